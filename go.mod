@@ -1,0 +1,3 @@
+module rookery
+
+go 1.26.0

@@ -1,0 +1,13 @@
+// Package codec turns Go values into bytes and back: messages, and the whole state of a kernel.
+//
+// An encoder and a decoder are generated for each type when it is first used, so none can be stale.
+// Equal values give equal bytes.
+//
+//   - All fields are written, exported or not, except those tagged `codec:"-"`: caches and links to
+//     the host. Funcs and channels are refused, so a closure cannot slip into saved state.
+//   - Pointers keep their identity within one value, cycles included. A pointer must point at a whole
+//     allocation, never at a field or an element of something else that is saved.
+//   - Maps are written in the order of their keys.
+//   - An interface may hold the types given to Register.
+//   - Decoding hostile bytes gives an error: never a panic, nor an allocation out of proportion.
+package codec

@@ -1,0 +1,19 @@
+// Package image describes immutable file trees, named by content hash. They stand for the chip's
+// disk: the only thing that kernels share. This package does no I/O; image/store does.
+package image
+
+// Hash names bytes that never change. The zero Hash names nothing.
+type Hash [32]byte
+
+// Disk gives a kernel the immutable files.
+//
+// A kernel's behaviour must not depend on the host, so these never fail: a hash that is in a log
+// and not on the disk is a panic, which halts the kernel with a report.
+type Disk interface {
+	// Tree returns the tree whose index has this hash.
+	Tree(Hash) *Tree
+
+	// Content returns the bytes of a file that is not empty. They are read-only, start on a page
+	// boundary and stay valid for ever; their capacity reaches to the next page boundary, with zeros.
+	Content(Hash) []byte
+}

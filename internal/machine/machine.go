@@ -1,0 +1,103 @@
+// Package machine is all that the two layers know of each other.
+//
+// The multikernel implements Machine and believes that kernels never fail and that messages
+// arrive once and in order per pair. The survival layer makes that true, and knows no page,
+// thread or file. Both import this package, and neither imports the other.
+package machine
+
+// Peer names one end of a channel: a kernel, 0 to N-1, or a client's attachment.
+type Peer uint64
+
+// FirstClient is the least Peer that names an attachment. An attachment is issued by one kernel's
+// log, talks to that kernel alone, and its name is never used again.
+const FirstClient Peer = 1 << 32
+
+// IsClient tells an attachment from a kernel.
+func (p Peer) IsClient() bool { return p >= FirstClient }
+
+// Input is one message, or the end of an attachment.
+type Input struct {
+	From Peer
+	// Payload is valid only during Apply, and is never written to.
+	Payload []byte
+	// Detached says that client From has left or expired. Nothing more comes from it, and what is
+	// sent to it is dropped.
+	Detached bool
+}
+
+// Send takes a message from a machine, during Apply or Run. The payload is valid only during the
+// call. A machine never sends to itself. A payload is at most MaxPayload bytes.
+type Send func(to Peer, payload []byte)
+
+// MaxPayload bounds one message.
+const MaxPayload = 64 << 20
+
+// Never is the time of a timer that is not set.
+const Never int64 = 1<<63 - 1
+
+// Machine is a deterministic state machine: its state and its messages follow from the inputs
+// given to Apply and the ticks at which they were given, and from nothing else.
+// It is used by one goroutine at a time.
+type Machine interface {
+	// Apply starts a window. now is the host's clock in Unix nanoseconds, as logged; it may be
+	// behind an earlier one. seed is fresh logged randomness. Apply may move Ticks on.
+	Apply(now int64, seed uint64, inputs []Input)
+
+	// Run executes up to the first stopping place at or after the absolute tick target, or until
+	// the machine is idle. Run(a) followed by Run(b), with a <= b, is the same as Run(b).
+	Run(target uint64)
+
+	// Ticks is the machine's position.
+	Ticks() uint64
+
+	// Idle reports that Run has nothing to do before the next Apply.
+	Idle() bool
+
+	// NextTimer is the time at which the machine wants an Apply even if no message has come, or
+	// Never. It applies to a busy machine as well.
+	NextTimer() int64
+
+	// Hash is a cheap digest of all that the machine has done so far. It survives Save and Load.
+	Hash() uint64
+
+	// Counters tells what the machine has done so far. It survives Save and Load.
+	Counters() Counters
+
+	// Save writes the state, between any two calls of Apply or Run. Unless whole is set, blocks
+	// that have not changed since the last Save or Load are named but not written.
+	// Saving changes nothing that the machine does later.
+	Save(w Saver, whole bool)
+
+	// Unsaved estimates the bytes that Save(w, false) would write now.
+	Unsaved() int64
+
+	// Load replaces the state of a machine that has not yet been given any input. block returns
+	// the bytes last put under a key; Load copies what it keeps.
+	Load(root []byte, block func(key uint64) []byte) error
+
+	// Close returns the machine's memory to the host.
+	Close()
+}
+
+// Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint
+// consists of the blocks that were put or kept; all others are dead. Slices are valid only during
+// the call. Keys are private to one chain of checkpoints, which starts with a whole one.
+type Saver interface {
+	Root(data []byte)
+	Put(key uint64, data []byte)
+	Keep(key uint64)
+}
+
+// Counters are the totals of one kernel. docs/interface.md defines them.
+type Counters struct {
+	Instructions       uint64 `json:"instructions"`
+	StateChanges       uint64 `json:"state_changes"`
+	CrossKernelChanges uint64 `json:"cross_kernel_changes"`
+	Migrations         uint64 `json:"migrations"`
+	PageTransfers      uint64 `json:"page_transfers"`
+	Messages           uint64 `json:"messages"`
+	UnknownCalls       uint64 `json:"unknown_calls"`
+}
+
+// Factory makes kernel id in its first state. That must be cheap: a chip makes a thousand.
+type Factory func(id int, send Send) Machine

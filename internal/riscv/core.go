@@ -1,0 +1,102 @@
+// Package riscv is the simulated core: RV64GC with Zba, Zbb, Zbs and Zicond, in user mode.
+//
+// Invariant: caches are invisible. What Run returns, and what it does to registers and memory,
+// follows from the registers, the memory and the budget alone, whatever is in the TLB or has been
+// translated, and whether the interpreter or the translator ran.
+package riscv
+
+import "rookery/internal/image"
+
+// The size of a page.
+const (
+	PageShift = 12
+	PageSize  = 1 << PageShift
+)
+
+// Extensions is a set of optional extensions.
+type Extensions uint8
+
+// The extensions that a core may have beyond RV64GC.
+const (
+	Zba Extensions = 1 << iota
+	Zbb
+	Zbs
+	Zicond
+)
+
+// Registers is all the state of a thread that the core knows.
+type Registers struct {
+	X    [32]uint64
+	F    [32]uint64
+	PC   uint64
+	FCSR uint32
+	// Reservation is the address reserved by LR, plus one, or 0. The kernel clears it whenever
+	// another thread or kernel may have written memory.
+	Reservation uint64
+}
+
+// Access is a way of using memory.
+type Access uint8
+
+// The kinds of access. An atomic memory operation and an SC are Writes; LR is a Write too, so that
+// a kernel owns the page before the pair begins.
+const (
+	Read Access = 1 << iota
+	Write
+	Execute
+)
+
+// Memory is an address space, as the kernel shows it to the core.
+type Memory interface {
+	// Resolve returns the page that holds addr, or false if the access must trap. It changes
+	// nothing that a guest can see, and the core calls it as often or as seldom as it likes. The
+	// answer stands until the kernel calls View.Flush for that page. A page that may be written
+	// may be read.
+	Resolve(addr uint64, access Access) (Page, bool)
+}
+
+// Page is where one page of an address space is.
+type Page struct {
+	// Bytes is outside the Go heap or kept alive by the kernel.
+	Bytes *[PageSize]byte
+	// Frame holds Bytes, if they can ever change. Otherwise it is nil.
+	Frame *Frame
+	// Text is set for Execute when the page lies in an untouched mapping of an immutable file.
+	Text *Text
+}
+
+// Text says that all of [Start, End) is executable and shows an immutable file from Offset on.
+// That stands until the kernel calls View.Flush for any page in the range.
+type Text struct {
+	File       image.Hash
+	Content    []byte // the whole file
+	Offset     uint64
+	Start, End uint64
+}
+
+// Cause is why Run returned.
+type Cause uint8
+
+// The causes. PC is after the instruction for Ecall, Pause and Counter, which count as executed.
+// For all others it is at an instruction that has had no effect and is not counted.
+const (
+	Budget     Cause = iota // the budget was used up at a stopping place
+	Ecall                   // a system call
+	Pause                   // the pause hint: the guest is spinning
+	Counter                 // a read of cycle, time or instret: the kernel sets X[Rd], unless Rd is 0
+	Fault                   // Memory refused Access at Addr
+	Misaligned              // an atomic access at an unaligned Addr
+	Breakpoint              // ebreak
+	Illegal                 // no core has this instruction
+	Missing                 // the instruction is in extension Needs, which this core lacks
+)
+
+// Trap describes the end of a Run.
+type Trap struct {
+	Cause  Cause
+	Access Access
+	Needs  Extensions
+	Rd     uint8
+	CSR    uint16
+	Addr   uint64
+}
