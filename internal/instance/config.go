@@ -1,0 +1,45 @@
+// Package instance is the Linux process around the survival layer: an event loop, sockets, a disk
+// and a clock. It also holds the other end of those sockets, for programs outside the chip:
+// Attach, Query and SetFaults.
+package instance
+
+import (
+	"path/filepath"
+	"strconv"
+)
+
+// Durability says what an entry must survive before a replica acknowledges it.
+type Durability string
+
+const (
+	// Power syncs every entry: it survives the loss of power on all hosts.
+	Power Durability = "power"
+	// Crash only writes it: it survives the end of every process, but not a reboot.
+	Crash Durability = "crash"
+)
+
+// Chip is what every instance and every client must agree on. It can be kept as JSON.
+type Chip struct {
+	// State is an existing folder, of any length of name. It holds a folder for each instance of
+	// this host, their sockets (under "sockets"), and the faults in force ("faults.json").
+	State string `json:"state"`
+	// Kernels is the number of kernels, and of instances. From three up, logs are replicated.
+	Kernels    int        `json:"kernels"`
+	Durability Durability `json:"durability"`
+}
+
+// Dir is the disk of instance id. Serve makes it if it is missing. To wipe a dead instance,
+// remove it.
+func (c Chip) Dir(id int) string {
+	return filepath.Join(c.State, "instances", strconv.Itoa(id))
+}
+
+// Config describes one instance.
+type Config struct {
+	Chip Chip `json:"chip"`
+	ID   int  `json:"id"`
+	// First is set for the very first process of this instance in the life of the chip, and never
+	// again: not after a crash, however early, nor after a wipe. Such a process votes at once, which
+	// is safe only if no other has ever spoken in its name.
+	First bool `json:"first"`
+}
