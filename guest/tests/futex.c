@@ -1,0 +1,187 @@
+/* Futexes, with the waiter and the waker on different CPUs. */
+#include "check.h"
+
+#include <linux/futex.h>
+
+static long futex(atomic_int *word, int op, int value, const void *timeout, atomic_int *word2, int value3) {
+    return syscall(SYS_futex, word, op, value, timeout, word2, value3);
+}
+
+static atomic_int word, other, woken;
+
+CASE(wait_checks_the_value) {
+    word = 1;
+    CHECK_ERR(futex(&word, FUTEX_WAIT_PRIVATE, 0, NULL, NULL, 0), EAGAIN);
+    CHECK_EQ(futex(&word, FUTEX_WAKE_PRIVATE, 1, NULL, NULL, 0), 0);
+}
+
+CASE(bad_arguments) {
+    CHECK_ERR(futex((atomic_int *)((char *)&word + 1), FUTEX_WAIT_PRIVATE, 0, NULL, NULL, 0), EINVAL);
+    CHECK_ERR(futex((atomic_int *)16, FUTEX_WAIT_PRIVATE, 0, NULL, NULL, 0), EFAULT);
+    CHECK_ERR(futex(&word, FUTEX_WAIT_PRIVATE, 0, (void *)16, NULL, 0), EFAULT);
+    CHECK_ERR(futex(&word, FUTEX_WAIT_PRIVATE, 0, (&(struct timespec){0, 1000000000}), NULL, 0), EINVAL);
+    CHECK_ERR(futex(&word, FUTEX_WAIT_BITSET_PRIVATE, 0, NULL, NULL, 0), EINVAL);
+    CHECK_ERR(futex(&word, 99, 0, NULL, NULL, 0), ENOSYS);
+}
+
+CASE(relative_timeout) {
+    int64_t start = now_ns();
+    CHECK_ERR(futex(&word, FUTEX_WAIT_PRIVATE, 0, (&(struct timespec){0, 20000000}), NULL, 0), ETIMEDOUT);
+    CHECK(now_ns() - start >= 20000000);
+}
+
+CASE(absolute_timeout) {
+    int64_t due = now_ns() + 20000000;
+    struct timespec at = {due / 1000000000, due % 1000000000};
+    CHECK_ERR(futex(&word, FUTEX_WAIT_BITSET_PRIVATE, 0, &at, NULL, FUTEX_BITSET_MATCH_ANY), ETIMEDOUT);
+    CHECK(now_ns() >= due);
+    OK(clock_gettime(CLOCK_REALTIME, &at));
+    CHECK_ERR(futex(&word, FUTEX_WAIT_BITSET_PRIVATE | FUTEX_CLOCK_REALTIME, 0, &at, NULL, FUTEX_BITSET_MATCH_ANY), ETIMEDOUT);
+}
+
+/* Waits once on word, with bit n of the bitset. */
+static void *waiter(void *n) {
+    on_cpu(1 + (long)n);
+    CHECK_EQ(futex(&word, FUTEX_WAIT_BITSET_PRIVATE, 0, NULL, NULL, 1 << (long)n), 0);
+    woken++;
+    return NULL;
+}
+
+enum { WAITERS = 4 };
+static pthread_t waiters[WAITERS];
+
+/* Returns when all waiters are queued: a requeue onto the same word counts them and moves nothing. */
+static void queue_waiters(void) {
+    on_cpu(0);
+    for (long n = 0; n < WAITERS; n++) waiters[n] = start_thread(waiter, n);
+    AWAIT(OK(futex(&word, FUTEX_CMP_REQUEUE_PRIVATE, 0, (void *)INT_MAX, &word, 0)) == WAITERS);
+}
+
+static void join_waiters(void) {
+    for (int n = 0; n < WAITERS; n++) join_thread(waiters[n]);
+}
+
+CASE(wake_wakes_as_many_as_asked) {
+    queue_waiters();
+    CHECK_EQ(futex(&word, FUTEX_WAKE_PRIVATE, 1, NULL, NULL, 0), 1);
+    AWAIT(woken == 1);
+    CHECK_EQ(futex(&word, FUTEX_WAKE_PRIVATE, INT_MAX, NULL, NULL, 0), WAITERS - 1);
+    join_waiters();
+}
+
+CASE(bitset_picks_the_waiter) {
+    queue_waiters();
+    for (int n = WAITERS - 1; n >= 0; n--) {
+        CHECK_EQ(futex(&word, FUTEX_WAKE_BITSET_PRIVATE, INT_MAX, NULL, NULL, 1 << n), 1);
+        join_thread(waiters[n]);
+    }
+}
+
+CASE(requeue_moves_waiters) {
+    queue_waiters();
+    CHECK_ERR(futex(&word, FUTEX_CMP_REQUEUE_PRIVATE, 1, (void *)2, &other, 7), EAGAIN);
+    CHECK_EQ(futex(&word, FUTEX_CMP_REQUEUE_PRIVATE, 1, (void *)2, &other, 0), 3);
+    CHECK_EQ(futex(&other, FUTEX_WAKE_PRIVATE, INT_MAX, NULL, NULL, 0), 2);
+    CHECK_EQ(futex(&word, FUTEX_WAKE_PRIVATE, INT_MAX, NULL, NULL, 0), 1);
+    join_waiters();
+}
+
+/* Takes strict turns through a word. A wake lost between check and enqueue would hang it. */
+static void take_turns(atomic_int *turn, int me, int flags) {
+    for (int round = 0; round < 500; round++) {
+        while (*turn != me) futex(turn, FUTEX_WAIT | flags, !me, NULL, NULL, 0);
+        *turn = !me;
+        OK(futex(turn, FUTEX_WAKE | flags, 1, NULL, NULL, 0));
+    }
+}
+
+static void *second_player(void *cpu) {
+    on_cpu((long)cpu);
+    take_turns(&word, 1, FUTEX_PRIVATE_FLAG);
+    return NULL;
+}
+
+CASE(threads_take_turns) {
+    pthread_t thread = start_thread(second_player, 2);
+    on_cpu(1);
+    take_turns(&word, 0, FUTEX_PRIVATE_FLAG);
+    join_thread(thread);
+}
+
+CASE(processes_take_turns) {
+    atomic_int *turn = shared_memory(PAGE);
+    pid_t pid = CHILD(2, take_turns(turn, 1, 0));
+    on_cpu(1);
+    take_turns(turn, 0, 0);
+    EXITS(pid, 0);
+}
+
+CASE(shared_futex_is_named_by_the_file_not_the_address) {
+    int fd = OK(memfd_create("futex", 0));
+    OK(ftruncate(fd, 2 * PAGE));
+    char *whole = OK(mmap(NULL, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0));
+    atomic_int *second = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, PAGE));
+    pid_t pid = CHILD(1, take_turns(second, 1, 0));
+    on_cpu(2);
+    take_turns((atomic_int *)(whole + PAGE), 0, 0);
+    EXITS(pid, 0);
+}
+
+static void ignore(int signal) { (void)signal; }
+
+static void *interrupted_waiter(void *cpu) {
+    on_cpu((long)cpu);
+    CHECK_ERR(futex(&word, FUTEX_WAIT_PRIVATE, 0, NULL, NULL, 0), EINTR);
+    woken = 1;
+    return NULL;
+}
+
+CASE(signal_interrupts_a_wait_and_leaves_the_queue) {
+    OK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, NULL));
+    on_cpu(0);
+    pthread_t thread = start_thread(interrupted_waiter, 1);
+    AWAIT((pthread_kill(thread, SIGUSR1), woken));
+    join_thread(thread);
+    CHECK_EQ(futex(&word, FUTEX_WAKE_PRIVATE, 1, NULL, NULL, 0), 0);
+}
+
+static pthread_mutex_t *robust_mutex(void) {
+    pthread_mutex_t *mutex = shared_memory(PAGE);
+    pthread_mutexattr_t attr;
+    pthread_mutexattr_init(&attr);
+    CHECK_EQ(pthread_mutexattr_setrobust(&attr, PTHREAD_MUTEX_ROBUST), 0);
+    CHECK_EQ(pthread_mutexattr_setpshared(&attr, PTHREAD_PROCESS_SHARED), 0);
+    CHECK_EQ(pthread_mutex_init(mutex, &attr), 0);
+    return mutex;
+}
+
+static void *lock_and_leave(void *mutex) {
+    on_cpu(1);
+    CHECK_EQ(pthread_mutex_lock(mutex), 0);
+    woken = 1;
+    sleep_ms(20);
+    return NULL;
+}
+
+CASE(robust_mutex_outlives_its_thread) {
+    pthread_mutex_t *mutex = robust_mutex();
+    on_cpu(0);
+    pthread_t thread = start_thread(lock_and_leave, (long)mutex);
+    AWAIT(woken);
+    CHECK_EQ(pthread_mutex_lock(mutex), EOWNERDEAD);
+    CHECK_EQ(pthread_mutex_consistent(mutex), 0);
+    CHECK_EQ(pthread_mutex_unlock(mutex), 0);
+    join_thread(thread);
+}
+
+CASE(robust_mutex_outlives_a_killed_process) {
+    pthread_mutex_t *mutex = robust_mutex();
+    atomic_int *locked = shared_memory(PAGE);
+    pid_t owner = CHILD(1, CHECK_EQ(pthread_mutex_lock(mutex), 0); *locked = 1; pause());
+    AWAIT(*locked);
+    pid_t heir = CHILD(2, CHECK_EQ(pthread_mutex_lock(mutex), EOWNERDEAD));
+    sleep_ms(20);
+    OK(kill(owner, SIGKILL));
+    DIES(owner, SIGKILL);
+    EXITS(heir, 0);
+}
