@@ -10,7 +10,7 @@ type Hash [32]byte
 // A kernel's behaviour must not depend on the host, so these never fail: a hash that is in a log
 // and not on the disk is a panic, which halts the kernel with a report.
 type Disk interface {
-	// Tree returns the tree whose index has this hash.
+	// Tree returns the tree whose index has this hash, or an empty one for the zero Hash.
 	Tree(Hash) *Tree
 
 	// Content returns the bytes of a file that is not empty. They are read-only, start on a page

@@ -1,0 +1,187 @@
+package image
+
+import (
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"strings"
+)
+
+// Entry describes one node to a Builder.
+type Entry struct {
+	Mode    Mode
+	Mtime   int64  // Unix nanoseconds
+	Size    int64  // of a file
+	Content Hash   // of a file that is not empty
+	Target  string // of a symbolic link
+}
+
+// Linux's limits on a name and on the target of a link.
+const (
+	maxName   = 255
+	maxTarget = 4095
+)
+
+// Builder makes the index of a Tree. Equal trees give equal bytes, in whatever order they were
+// added. The zero Builder holds an empty root.
+type Builder struct{ root draft }
+
+type draft struct {
+	Entry
+	children map[string]*draft
+}
+
+var impliedDir = Entry{Mode: Dir | 0o755}
+
+// Add puts e at a slash-separated path from the root, and makes any missing directories above it.
+// It replaces what was there, except that a directory keeps its children. It refuses a path that
+// has ".." or leads through anything but directories, so no name can reach out of the tree.
+func (b *Builder) Add(path string, e Entry) error {
+	if err := e.check(); err != nil {
+		return fmt.Errorf("%q: %w", path, err)
+	}
+	if b.root.Mode == 0 {
+		b.root.Entry = impliedDir
+	}
+	at := &b.root
+	for name := range strings.SplitSeq(path, "/") {
+		switch {
+		case name == "" || name == ".":
+			continue
+		case name == ".." || len(name) > maxName || strings.IndexByte(name, 0) >= 0:
+			return fmt.Errorf("%q: %q cannot be the name of a file", path, name)
+		case at.Mode.Type() != Dir:
+			return fmt.Errorf("%q: what holds %q is not a directory", path, name)
+		}
+		at = at.child(name)
+	}
+	if e.Mode.Type() != Dir {
+		if at == &b.root {
+			return fmt.Errorf("%q: the root must be a directory", path)
+		}
+		at.children = nil
+	}
+	at.Entry = e
+	return nil
+}
+
+// Get returns what was added at path. It follows no link.
+func (b *Builder) Get(path string) (Entry, bool) {
+	at := &b.root
+	for name := range strings.SplitSeq(path, "/") {
+		if name == "" || name == "." {
+			continue
+		}
+		if at = at.children[name]; at == nil {
+			return Entry{}, false
+		}
+	}
+	return at.Entry, true
+}
+
+func (e Entry) check() error {
+	switch e.Mode.Type() {
+	case Dir:
+	case Regular:
+		if e.Size < 0 || (e.Size == 0) != (e.Content == Hash{}) {
+			return fmt.Errorf("a size of %d does not go with content %v", e.Size, e.Content)
+		}
+	case Symlink:
+		if e.Target == "" || len(e.Target) > maxTarget || strings.IndexByte(e.Target, 0) >= 0 {
+			return fmt.Errorf("%q cannot be the target of a link", e.Target)
+		}
+	default:
+		return fmt.Errorf("mode %#o is not that of a file, directory or symbolic link", e.Mode)
+	}
+	return nil
+}
+
+func (d *draft) child(name string) *draft {
+	c := d.children[name]
+	if c == nil {
+		if d.children == nil {
+			d.children = map[string]*draft{}
+		}
+		c = &draft{Entry: impliedDir}
+		d.children[name] = c
+	}
+	return c
+}
+
+// placed is a draft that has been given its number.
+type placed struct {
+	*draft
+	name          string
+	parent, first Node
+	subdirs       uint32
+}
+
+func (b *Builder) breadthFirst() []placed {
+	if b.root.Mode == 0 {
+		b.root.Entry = impliedDir
+	}
+	nodes := []placed{{draft: &b.root}}
+	for n := 0; n < len(nodes); n++ {
+		children := nodes[n].children
+		if len(children) == 0 {
+			continue
+		}
+		nodes[n].first = Node(len(nodes))
+		for _, name := range slices.Sorted(maps.Keys(children)) {
+			nodes = append(nodes, placed{draft: children[name], name: name, parent: Node(n)})
+			if children[name].Mode.Type() == Dir {
+				nodes[n].subdirs++
+			}
+		}
+	}
+	return nodes
+}
+
+// Index returns the bytes that Open reads. Their Sum names the tree.
+func (b *Builder) Index() []byte {
+	nodes := b.breadthFirst()
+	slots := 2 << bits.Len(uint(len(nodes))) // at most half full
+	slotsAt := headerSize + len(nodes)*recordSize
+	index := make([]byte, slotsAt+slots*4)
+	var text []byte
+	for n, p := range nodes {
+		text = p.encode(index[headerSize+n*recordSize:], text)
+		if n == 0 {
+			continue
+		}
+		slot := int(firstSlot(p.parent, p.name)) & (slots - 1)
+		for le.Uint32(index[slotsAt+slot*4:]) != 0 {
+			slot = (slot + 1) & (slots - 1)
+		}
+		le.PutUint32(index[slotsAt+slot*4:], uint32(n))
+	}
+	copy(index, magic)
+	le.PutUint32(index[8:], uint32(len(nodes)))
+	le.PutUint32(index[12:], uint32(slots))
+	le.PutUint32(index[16:], uint32(len(text)))
+	return append(index, text...)
+}
+
+func (p placed) encode(record, text []byte) []byte {
+	le.PutUint32(record[atParent:], uint32(p.parent))
+	le.PutUint32(record[atName:], uint32(len(text)))
+	le.PutUint16(record[atNameLen:], uint16(len(p.name)))
+	le.PutUint16(record[atMode:], uint16(p.Mode))
+	le.PutUint64(record[atMtime:], uint64(p.Mtime))
+	text = append(text, p.name...)
+	switch p.Mode.Type() {
+	case Dir:
+		le.PutUint32(record[atFirst:], uint32(p.first))
+		le.PutUint32(record[atChildren:], uint32(len(p.children)))
+		le.PutUint32(record[atSubdirs:], p.subdirs)
+	case Regular:
+		le.PutUint64(record[atSize:], uint64(p.Size))
+		copy(record[atContent:], p.Content[:])
+	case Symlink:
+		le.PutUint32(record[atFirst:], uint32(len(text)))
+		le.PutUint64(record[atSize:], uint64(len(p.Target)))
+		text = append(text, p.Target...)
+	}
+	return text
+}

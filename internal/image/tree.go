@@ -1,0 +1,167 @@
+package image
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Node numbers a file, directory or symbolic link within one Tree, from 0 to Len()-1.
+type Node uint32
+
+// Root is the top directory of every Tree. It is its own parent.
+const Root Node = 0
+
+// Mode is a type and permissions, with the values of Linux's st_mode.
+type Mode uint32
+
+// The parts of a Mode. A Tree holds only these three types.
+const (
+	TypeMask Mode = 0o170000
+	Dir      Mode = 0o040000
+	Regular  Mode = 0o100000
+	Symlink  Mode = 0o120000
+	PermMask Mode = 0o7777
+)
+
+// Type is Dir, Regular or Symlink.
+func (m Mode) Type() Mode { return m & TypeMask }
+
+// Perm is the permissions, with the set-id and sticky bits.
+func (m Mode) Perm() Mode { return m & PermMask }
+
+// The index is a header, then one record for each node, then a hash table from (parent, name) to
+// node, then all names and link targets. Nodes are numbered breadth first, so the children of a
+// directory are consecutive, and they are sorted by name. Numbers are little-endian.
+const (
+	magic      = "rktree1\n"
+	headerSize = 24 // magic, nodes, slots, bytes of text, 0
+
+	atParent   = 0  // uint32
+	atName     = 4  // uint32, offset in the text
+	atNameLen  = 8  // uint16
+	atMode     = 10 // uint16
+	atFirst    = 12 // uint32: the first child, or the offset of a link's target
+	atChildren = 16 // uint32
+	atSubdirs  = 20 // uint32
+	atSize     = 24 // uint64
+	atMtime    = 32 // int64
+	atContent  = 40 // Hash
+	recordSize = 72
+)
+
+var le = binary.LittleEndian
+
+// Tree is an immutable file tree. It reads its index in place, so opening one costs nothing
+// however large it is, and the strings that it returns are not copies. It is safe for concurrent use.
+// A Tree does not belong in saved state: keep its Hash, and ask the Disk again.
+type Tree struct {
+	records []byte
+	slots   []byte // a power of two of uint32; 0 is empty, since Root is nobody's child
+	text    string
+}
+
+// Open returns the tree whose index a Builder made. The bytes must never change.
+func Open(index []byte) (*Tree, error) {
+	if len(index) < headerSize || string(index[:len(magic)]) != magic {
+		return nil, errors.New("not the index of a file tree")
+	}
+	nodes, slots, text := int(le.Uint32(index[8:])), int(le.Uint32(index[12:])), int(le.Uint32(index[16:]))
+	slotsAt := headerSize + nodes*recordSize
+	textAt := slotsAt + slots*4
+	if nodes == 0 || slots <= nodes || slots&(slots-1) != 0 || textAt+text != len(index) {
+		return nil, errors.New("the index of a file tree is damaged")
+	}
+	return &Tree{
+		records: index[headerSize:slotsAt],
+		slots:   index[slotsAt:textAt],
+		text:    unsafe.String(unsafe.SliceData(index[textAt:]), text),
+	}, nil
+}
+
+func (t *Tree) record(n Node) *[recordSize]byte {
+	return (*[recordSize]byte)(t.records[int(n)*recordSize:])
+}
+
+// Len is the number of nodes.
+func (t *Tree) Len() int { return len(t.records) / recordSize }
+
+// Parent is the directory that holds n.
+func (t *Tree) Parent(n Node) Node { return Node(le.Uint32(t.record(n)[atParent:])) }
+
+// Name is n's name in its parent. Root's is empty.
+func (t *Tree) Name(n Node) string {
+	r := t.record(n)
+	return t.text[le.Uint32(r[atName:]):][:le.Uint16(r[atNameLen:])]
+}
+
+// Mode is n's type and permissions.
+func (t *Tree) Mode(n Node) Mode { return Mode(le.Uint16(t.record(n)[atMode:])) }
+
+// Size is the length of a file or of a link's target, and 0 for a directory.
+func (t *Tree) Size(n Node) int64 { return int64(le.Uint64(t.record(n)[atSize:])) }
+
+// Mtime is when n was last modified, in Unix nanoseconds.
+func (t *Tree) Mtime(n Node) int64 { return int64(le.Uint64(t.record(n)[atMtime:])) }
+
+// Content names the bytes of a file. It is zero for an empty file, and for other types.
+func (t *Tree) Content(n Node) Hash { return Hash(t.record(n)[atContent:]) }
+
+// Target is where a symbolic link points, and empty for other types.
+func (t *Tree) Target(n Node) string {
+	if t.Mode(n).Type() != Symlink {
+		return ""
+	}
+	return t.text[le.Uint32(t.record(n)[atFirst:]):][:t.Size(n)]
+}
+
+// Children returns the nodes in dir, which are first to first+count-1, sorted by name.
+func (t *Tree) Children(dir Node) (first Node, count int) {
+	r := t.record(dir)
+	return Node(le.Uint32(r[atFirst:])), int(le.Uint32(r[atChildren:]))
+}
+
+// Subdirs counts the children of dir that are directories.
+func (t *Tree) Subdirs(dir Node) int { return int(le.Uint32(t.record(dir)[atSubdirs:])) }
+
+// Lookup finds one name in dir. It knows nothing of "." and "..".
+func (t *Tree) Lookup(dir Node, name string) (Node, bool) {
+	mask := uint32(len(t.slots)/4 - 1)
+	for slot := firstSlot(dir, name); ; slot++ {
+		n := Node(le.Uint32(t.slots[(slot&mask)*4:]))
+		if n == Root {
+			return 0, false
+		}
+		if t.Parent(n) == dir && t.Name(n) == name {
+			return n, true
+		}
+	}
+}
+
+func firstSlot(dir Node, name string) uint32 {
+	return uint32(xxh3.HashString(name)) + uint32(dir)*0x9e3779b1
+}
+
+// Find looks up each name of a slash-separated path in turn, from Root. It follows no link.
+func (t *Tree) Find(path string) (n Node, ok bool) {
+	for name := range strings.SplitSeq(path, "/") {
+		if name == "" || name == "." {
+			continue
+		}
+		if n, ok = t.Lookup(n, name); !ok {
+			return 0, false
+		}
+	}
+	return n, true
+}
+
+// Path is the way from Root to n, with no slash at either end.
+func (t *Tree) Path(n Node) string {
+	if t.Parent(n) == Root {
+		return t.Name(n)
+	}
+	return t.Path(t.Parent(n)) + "/" + t.Name(n)
+}
