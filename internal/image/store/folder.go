@@ -1,0 +1,178 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/image"
+)
+
+// copiers is how many files are taken in at once. They mostly wait for the disk, which serves many
+// syncs with one write of its journal.
+const copiers = 64
+
+// found is one name in a folder.
+type found struct {
+	path  string // from the top of the folder
+	entry image.Entry
+	stamp stamp
+}
+
+// scan lists a folder.
+type scan struct {
+	top   string
+	skip  []inode
+	found []found
+}
+
+// TakeIn keeps a copy of the folder dir, and returns the name of its tree. It follows no link inside
+// dir, and leaves out devices, sockets and FIFOs, the store itself, and the folders in skip. It reads
+// only files that have changed since dir was last taken in.
+func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
+	h, err := s.takeIn(dir, append(skip[:len(skip):len(skip)], string(s)))
+	if err != nil {
+		return h, fmt.Errorf("taking in %s: %w", dir, err)
+	}
+	return h, nil
+}
+
+func (s Store) takeIn(dir string, skip []string) (h image.Hash, err error) {
+	var sc scan
+	if sc.top, err = filepath.Abs(dir); err != nil {
+		return h, err
+	}
+	for _, path := range skip {
+		var st unix.Stat_t
+		if unix.Stat(path, &st) == nil {
+			sc.skip = append(sc.skip, stampOf(&st).inode)
+		}
+	}
+	began := time.Now()
+	if err := sc.visit(unix.AT_FDCWD, sc.top+"/.", "."); err != nil {
+		return h, err
+	}
+	if len(sc.found) == 0 {
+		return h, fs.ErrNotExist
+	}
+	unknown := s.readStamps(sc.top).fill(sc.found)
+	if err := s.copyAll(sc.top, unknown); err != nil {
+		return h, err
+	}
+	var b image.Builder
+	for _, f := range sc.found {
+		if err := b.Add(f.path, f.entry); err != nil {
+			return h, err
+		}
+	}
+	if h, err = s.PutTree(&b); err != nil || len(unknown) == 0 {
+		return h, err
+	}
+	return h, s.writeStamps(sc.top, sc.found, began)
+}
+
+// visit lists the entry name of the open directory parent, and all below it.
+func (sc *scan) visit(parent int, name, path string) error {
+	var st unix.Stat_t
+	if err := unix.Fstatat(parent, name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return unlessGone(err, path)
+	}
+	f := found{path: path, stamp: stampOf(&st)}
+	f.entry = image.Entry{Mode: image.Mode(st.Mode), Mtime: f.stamp.mtime}
+	switch f.entry.Mode.Type() {
+	case image.Regular:
+		f.entry.Size = st.Size
+		sc.found = append(sc.found, f)
+	case image.Symlink:
+		var buf [unix.PathMax]byte
+		n, err := unix.Readlinkat(parent, name, buf[:])
+		if err != nil {
+			return unlessGone(err, path)
+		}
+		f.entry.Target = string(buf[:n])
+		sc.found = append(sc.found, f)
+	case image.Dir:
+		if path == "." || !slices.Contains(sc.skip, f.stamp.inode) {
+			sc.found = append(sc.found, f)
+			return sc.visitChildren(parent, name, path)
+		}
+	}
+	return nil
+}
+
+func (sc *scan) visitChildren(parent int, name, path string) error {
+	fd, err := unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return unlessGone(err, path)
+	}
+	dir := os.NewFile(uintptr(fd), path)
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := sc.visit(fd, name, path+"/"+name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unlessGone lets a name vanish between being listed and being looked at.
+func unlessGone(err error, path string) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+// copyAll puts files in the store, and fills in their size and content.
+func (s Store) copyAll(top string, files []*found) error {
+	var next atomic.Int64
+	var failure atomic.Pointer[error]
+	var wg sync.WaitGroup
+	for range min(copiers, len(files)) {
+		wg.Go(func() {
+			for i := int(next.Add(1)) - 1; i < len(files) && failure.Load() == nil; i = int(next.Add(1)) - 1 {
+				e, err := s.PutFile(top + "/" + files[i].path)
+				if err != nil {
+					failure.CompareAndSwap(nil, &err)
+				}
+				files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
+			}
+		})
+	}
+	wg.Wait()
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// PutFile keeps a copy of the regular file at path, and describes it.
+func (s Store) PutFile(path string) (image.Entry, error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return image.Entry{}, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return image.Entry{}, err
+	}
+	if !info.Mode().IsRegular() {
+		return image.Entry{}, fmt.Errorf("%s is not a regular file", path)
+	}
+	e := image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: info.ModTime().UnixNano()}
+	e.Content, e.Size, err = s.putFile(f, info.Size())
+	return e, err
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"encoding/binary"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+)
+
+type inode struct{ device, number uint64 }
+
+// stamp is what stat says of a file. Every write moves ctime, and no call can set it back.
+type stamp struct {
+	inode
+	size, mtime, ctime int64
+}
+
+func stampOf(st *unix.Stat_t) stamp {
+	return stamp{inode{st.Dev, st.Ino}, st.Size, st.Mtim.Nano(), st.Ctim.Nano()}
+}
+
+// settled reports whether any write after the moment when would give the file another stamp. File
+// systems stamp by a coarse clock, so a file that is written twice in one of its ticks looks the same.
+func (s stamp) settled(when time.Time) bool {
+	tick := 50 * time.Millisecond
+	if s.ctime%1e9 == 0 {
+		tick = 2 * time.Second
+	}
+	return s.ctime < when.Add(-tick).UnixNano()
+}
+
+// stamps remembers the content of files, so that they need not be read again.
+type stamps map[stamp]image.Hash
+
+const stampSize = 5*8 + len(image.Hash{})
+
+func (s Store) stampsPath(dir string) string {
+	return s.path("folders", image.Sum([]byte(dir)).String())
+}
+
+// readStamps returns what is remembered of dir. Losing that only costs time.
+func (s Store) readStamps(dir string) stamps {
+	data, _ := os.ReadFile(s.stampsPath(dir))
+	known := make(stamps, len(data)/stampSize)
+	for ; len(data) >= stampSize; data = data[stampSize:] {
+		word := func(i int) uint64 { return binary.LittleEndian.Uint64(data[8*i:]) }
+		known[stamp{inode{word(0), word(1)}, int64(word(2)), int64(word(3)), int64(word(4))}] = image.Hash(data[40:])
+	}
+	return known
+}
+
+// fill gives each file its remembered content, and returns those that have to be read.
+func (known stamps) fill(files []found) (unknown []*found) {
+	for i := range files {
+		f := &files[i]
+		if f.entry.Mode.Type() != image.Regular || f.entry.Size == 0 {
+			continue
+		}
+		var ok bool
+		if f.entry.Content, ok = known[f.stamp]; !ok {
+			unknown = append(unknown, f)
+		}
+	}
+	return unknown
+}
+
+// writeStamps remembers the files of a scan that began at the given time.
+func (s Store) writeStamps(dir string, files []found, began time.Time) error {
+	data := make([]byte, 0, len(files)*stampSize)
+	for _, f := range files {
+		if f.entry.Content == (image.Hash{}) || !f.stamp.settled(began) {
+			continue
+		}
+		for _, word := range []uint64{f.stamp.device, f.stamp.number, uint64(f.stamp.size), uint64(f.stamp.mtime), uint64(f.stamp.ctime)} {
+			data = binary.LittleEndian.AppendUint64(data, word)
+		}
+		data = append(data, f.entry.Content[:]...)
+	}
+	// A stamp must not outlive, in a loss of power, the object that it names.
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	return s.writeError(hostfile.Write(s.stampsPath(dir), data))
+}

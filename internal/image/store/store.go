@@ -1,0 +1,151 @@
+// Package store keeps immutable files on the host, named by their content: images, job folders as
+// they were taken in, and carried-in programs. Any number of processes may use one store at once.
+//
+// Invariant: a file under objects/ is whole and on the disk before it gets its name, and never
+// changes afterwards. So a name that exists can be trusted, even after a loss of power.
+//
+//	objects/HASH   the bytes of a file, or the index of a tree
+//	images/NAME    the hash of a tree
+//	folders/HASH   what stat said of each file of a folder when it was last taken in
+//	translations/  the translator's cache
+//	tmp/           files on their way in
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+)
+
+// HomeVariable is the environment variable that moves the store.
+const HomeVariable = "ROOKERY_HOME"
+
+// Store is the absolute path of a store.
+type Store string
+
+// Default opens the user's store: $ROOKERY_HOME, or rookery in the user's cache folder.
+func Default() (Store, error) {
+	dir := os.Getenv(HomeVariable)
+	if dir == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return "", fmt.Errorf("no folder to keep images in (%w): set %s", err, HomeVariable)
+		}
+		dir = filepath.Join(cache, "rookery")
+	}
+	return Open(dir)
+}
+
+// Open opens the store in dir, and makes it if it is missing.
+func Open(dir string) (Store, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	for _, sub := range []string{"objects", "images", "folders", "translations", "tmp"} {
+		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
+			return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
+		}
+	}
+	return Store(dir), nil
+}
+
+func (s Store) path(names ...string) string {
+	return filepath.Join(append([]string{string(s)}, names...)...)
+}
+
+func (s Store) object(h image.Hash) string { return string(s) + "/objects/" + h.String() }
+
+// Translations is a folder for the translator's cache.
+func (s Store) Translations() string { return s.path("translations") }
+
+// Has reports whether the store holds the file or index h.
+func (s Store) Has(h image.Hash) bool {
+	if h == (image.Hash{}) {
+		return true
+	}
+	_, err := os.Lstat(s.object(h))
+	return err == nil
+}
+
+// Sync returns when all that the store holds would survive a loss of power.
+func (s Store) Sync() error { return hostfile.SyncDir(s.path("objects")) }
+
+// Put keeps data, and returns its name.
+func (s Store) Put(data []byte) (image.Hash, error) {
+	if h := image.Sum(data); s.Has(h) {
+		return h, nil
+	}
+	h, _, err := s.putStream(bytes.NewReader(data))
+	return h, err
+}
+
+// PutTree keeps the index of what b holds, and returns its name.
+func (s Store) PutTree(b *image.Builder) (image.Hash, error) { return s.Put(b.Index()) }
+
+// wholeInMemory is the size up to which a file is read once, into memory.
+const wholeInMemory = 4 << 20
+
+// putFile keeps what f holds. It writes nothing if the store has that already.
+func (s Store) putFile(f *os.File, sizeHint int64) (image.Hash, int64, error) {
+	if sizeHint <= wholeInMemory {
+		buf := bytes.NewBuffer(make([]byte, 0, sizeHint+bytes.MinRead))
+		if _, err := buf.ReadFrom(f); err != nil {
+			return image.Hash{}, 0, err
+		}
+		h, err := s.Put(buf.Bytes())
+		return h, int64(buf.Len()), err
+	}
+	if h, size, err := Sum(f); err != nil || s.Has(h) {
+		return h, size, err
+	}
+	if _, err := f.Seek(0, io.SeekStart); err != nil {
+		return image.Hash{}, 0, err
+	}
+	return s.putStream(f)
+}
+
+// Sum returns the name and length of what r holds.
+func Sum(r io.Reader) (image.Hash, int64, error) {
+	sum := sha256.New()
+	size, err := io.Copy(sum, r)
+	if size == 0 {
+		return image.Hash{}, 0, err
+	}
+	return image.Hash(sum.Sum(nil)), size, err
+}
+
+// putStream names the copy, not the source, so a source that changes cannot break the invariant.
+func (s Store) putStream(r io.Reader) (image.Hash, int64, error) {
+	tmp, err := os.CreateTemp(s.path("tmp"), "")
+	if err != nil {
+		return image.Hash{}, 0, s.writeError(err)
+	}
+	h, size, err := Sum(io.TeeReader(r, tmp))
+	if err == nil {
+		err = errors.Join(tmp.Chmod(0o444), tmp.Sync())
+	}
+	if err = errors.Join(err, tmp.Close()); err == nil && size > 0 {
+		if err = os.Rename(tmp.Name(), s.object(h)); err == nil {
+			return h, size, nil
+		}
+	}
+	os.Remove(tmp.Name())
+	return h, size, s.writeError(err)
+}
+
+// writeError adds the remedy to an error that a full disk has caused.
+func (s Store) writeError(err error) error {
+	if hostfile.IsFull(err) {
+		return fmt.Errorf("the disk of the store %s is full: make room, or set %s to a folder on another disk: %w",
+			s, HomeVariable, err)
+	}
+	return err
+}

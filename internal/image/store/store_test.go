@@ -1,0 +1,171 @@
+package store
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"rookery/internal/image"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// describe lists a tree, one node a line.
+func describe(s Store, h image.Hash) string {
+	disk := s.Disk()
+	tree := disk.Tree(h)
+	var lines []string
+	for n := image.Node(1); int(n) < tree.Len(); n++ {
+		line := fmt.Sprintf("%s %o %s", tree.Path(n), tree.Mode(n), tree.Target(n))
+		if tree.Content(n) != (image.Hash{}) {
+			line += string(disk.Content(tree.Content(n)))
+		}
+		lines = append(lines, strings.TrimSpace(line))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func TestTakeIn(t *testing.T) {
+	dir := t.TempDir()
+	s := must(Open(dir + "/store"))
+	check(t, os.MkdirAll(dir+"/sub/state", 0o700))
+	check(t, os.WriteFile(dir+"/sub/a", []byte("text"), 0o600))
+	check(t, os.WriteFile(dir+"/empty", nil, 0o700))
+	check(t, os.Symlink("/etc", dir+"/link"))
+	check(t, syscall.Mkfifo(dir+"/fifo", 0o600))
+	want := "empty 100700\nlink 120777 /etc\nsub 40700\nsub/a 100600 text"
+	if got := describe(s, must(s.TakeIn(dir, dir+"/sub/state"))); got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+	if _, err := s.TakeIn(dir + "/missing"); err == nil {
+		t.Error("a missing folder was taken in")
+	}
+}
+
+// A write that keeps size and mtime must be seen, whether it comes at once or after the stamp settled.
+func TestTakeInSeesEveryWrite(t *testing.T) {
+	s, dir := must(Open(t.TempDir())), t.TempDir()
+	for i := range 40 {
+		text := fmt.Sprintf("%02d", i)
+		check(t, os.WriteFile(dir+"/a", []byte(text), 0o600))
+		check(t, os.Chtimes(dir+"/a", time.Time{}, time.Unix(1, 0)))
+		if i%10 == 0 {
+			time.Sleep(60 * time.Millisecond)
+		}
+		if got := describe(s, must(s.TakeIn(dir))); got != "a 100600 "+text {
+			t.Fatalf("wrote %s and took in %q", text, got)
+		}
+	}
+}
+
+func writeTar(t *testing.T, headers ...tar.Header) string {
+	var buf bytes.Buffer
+	zip := gzip.NewWriter(&buf)
+	w := tar.NewWriter(zip)
+	for _, h := range headers {
+		check(t, w.WriteHeader(&h))
+		must(w.Write(bytes.Repeat([]byte("x"), int(h.Size))))
+	}
+	check(t, w.Close())
+	check(t, zip.Close())
+	path := filepath.Join(t.TempDir(), "a.tar.gz")
+	check(t, os.WriteFile(path, buf.Bytes(), 0o600))
+	return path
+}
+
+func TestImportTar(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	h := must(s.Import(writeTar(t,
+		tar.Header{Name: "./usr/a", Mode: 0o4755, Size: 2},
+		tar.Header{Name: "/b", Typeflag: tar.TypeLink, Linkname: "usr/a"},
+		tar.Header{Name: "c", Typeflag: tar.TypeSymlink, Linkname: "../../x"},
+		tar.Header{Name: "null", Typeflag: tar.TypeChar},
+	)))
+	if got, want := describe(s, h), "b 104755 xx\nc 120777 ../../x\nusr 40755\nusr/a 104755 xx"; got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+	for name, headers := range map[string][]tar.Header{
+		"dots":           {{Name: "../a"}},
+		"through a link": {{Name: "l", Typeflag: tar.TypeSymlink, Linkname: "/etc"}, {Name: "l/a"}},
+		"link outside":   {{Name: "l", Typeflag: tar.TypeLink, Linkname: "/etc/passwd"}},
+	} {
+		if _, err := s.Import(writeTar(t, headers...)); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+	cut := writeTar(t, tar.Header{Name: "a", Size: 9})
+	check(t, os.Truncate(cut, must(os.Stat(cut)).Size()-4))
+	if _, err := s.Import(cut); err == nil {
+		t.Error("a truncated archive was accepted")
+	}
+}
+
+func TestReplacedImageStaysUsable(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	old := must(s.Import(writeTar(t, tar.Header{Name: "a", Size: 1})))
+	check(t, s.SetName("x", old))
+	check(t, s.SetName("x", must(s.Import(writeTar(t, tar.Header{Name: "b", Size: 2})))))
+	if before, after := describe(s, old), describe(s, must(s.Resolve("x"))); before != "a 100000 x" || after != "b 100000 xx" {
+		t.Errorf("before: %q, after: %q", before, after)
+	}
+	if s.SetName("../x", old) == nil {
+		t.Error("a name with a slash was accepted")
+	}
+}
+
+func TestContentWithAndWithoutMappings(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	for _, used := range []int{0, mappingBudget / 2, mappingBudget} {
+		disk := s.Disk()
+		disk.mappings = used
+		for _, size := range []int{1, image.PageSize, smallFile + 1} {
+			want := bytes.Repeat([]byte{7}, size)
+			got := disk.Content(must(s.Put(want)))
+			padding := got[len(got):cap(got)]
+			if !bytes.Equal(got, want) || cap(got)%image.PageSize != 0 || len(bytes.Trim(padding, "\x00")) != 0 ||
+				uintptr(unsafe.Pointer(&got[0]))%image.PageSize != 0 {
+				t.Errorf("with %d mappings used, a file of %d bytes came back wrong", used, size)
+			}
+		}
+		if disk.mappings > mappingBudget {
+			t.Errorf("%d mappings", disk.mappings)
+		}
+	}
+}
+
+func BenchmarkTakeInUnchanged(b *testing.B) {
+	s, dir := must(Open(b.TempDir())), b.TempDir()
+	for i := range 100_000 {
+		sub := fmt.Sprintf("%s/d%d", dir, i/100)
+		check(b, os.MkdirAll(sub, 0o700))
+		check(b, os.WriteFile(fmt.Sprintf("%s/f%d.c", sub, i), fmt.Append(nil, i), 0o600))
+	}
+	time.Sleep(time.Second)
+	began := time.Now()
+	must(s.TakeIn(dir))
+	first := time.Since(began)
+	for b.Loop() {
+		must(s.TakeIn(dir))
+	}
+	b.ReportMetric(first.Seconds(), "s/first")
+}
