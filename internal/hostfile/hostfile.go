@@ -1,11 +1,16 @@
-// Package hostfile writes small files on the host so that a crash leaves the old or the new.
+// Package hostfile writes files on the host so that a crash leaves the old or the new.
 package hostfile
 
 import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/parallel"
 )
 
 // Write replaces the file at path, and returns when the new one is on the disk under that name.
@@ -36,3 +41,30 @@ func SyncDir(path string) error {
 
 // IsFull reports whether err comes from a disk, or a quota, that has no room left.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// fewFiles is as many as are worth syncing one by one. Syncing the whole file system is faster for
+// more, though it also waits for what other programs have written.
+const fewFiles = 256
+
+// SyncAll returns when n files, which open gives one at a time, are on the disk.
+func SyncAll(n int, open func(i int) (*os.File, error)) error {
+	var synced sync.Map // devices
+	return parallel.Each(n, 32, func(i int) error {
+		f, err := open(i)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		if n <= fewFiles {
+			return f.Sync()
+		}
+		var st unix.Stat_t
+		if err := unix.Fstat(int(f.Fd()), &st); err != nil {
+			return err
+		}
+		if _, done := synced.LoadOrStore(st.Dev, true); done {
+			return nil
+		}
+		return os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd())))
+	})
+}

@@ -7,18 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/image"
+	"rookery/internal/parallel"
 )
 
-// copiers is how many files are taken in at once. They mostly wait for the disk, which serves many
-// syncs with one write of its journal.
-const copiers = 64
+// copiers is how many files are read at once. More would only queue for the store's folders.
+const copiers = 8
 
 // found is one name in a folder.
 type found struct {
@@ -137,42 +135,11 @@ func unlessGone(err error, path string) error {
 
 // copyAll puts files in the store, and fills in their size and content.
 func (s Store) copyAll(top string, files []*found) error {
-	var next atomic.Int64
-	var failure atomic.Pointer[error]
-	var wg sync.WaitGroup
-	for range min(copiers, len(files)) {
-		wg.Go(func() {
-			for i := int(next.Add(1)) - 1; i < len(files) && failure.Load() == nil; i = int(next.Add(1)) - 1 {
-				e, err := s.PutFile(top + "/" + files[i].path)
-				if err != nil {
-					failure.CompareAndSwap(nil, &err)
-				}
-				files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
-			}
+	return s.inBatch(func(b *batch) error {
+		return parallel.Each(len(files), copiers, func(i int) error {
+			e, err := b.putFile(top + "/" + files[i].path)
+			files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
+			return err
 		})
-	}
-	wg.Wait()
-	if err := failure.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-// PutFile keeps a copy of the regular file at path, and describes it.
-func (s Store) PutFile(path string) (image.Entry, error) {
-	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return image.Entry{}, err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return image.Entry{}, err
-	}
-	if !info.Mode().IsRegular() {
-		return image.Entry{}, fmt.Errorf("%s is not a regular file", path)
-	}
-	e := image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: info.ModTime().UnixNano()}
-	e.Content, e.Size, err = s.putFile(f, info.Size())
-	return e, err
+	})
 }

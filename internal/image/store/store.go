@@ -12,9 +12,7 @@
 package store
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -79,38 +77,25 @@ func (s Store) Has(h image.Hash) bool {
 func (s Store) Sync() error { return hostfile.SyncDir(s.path("objects")) }
 
 // Put keeps data, and returns its name.
-func (s Store) Put(data []byte) (image.Hash, error) {
-	if h := image.Sum(data); s.Has(h) {
-		return h, nil
-	}
-	h, _, err := s.putStream(bytes.NewReader(data))
+func (s Store) Put(data []byte) (h image.Hash, err error) {
+	err = s.inBatch(func(b *batch) error {
+		h, err = b.put(data)
+		return err
+	})
 	return h, err
+}
+
+// PutFile keeps a copy of the regular file at path, and describes it.
+func (s Store) PutFile(path string) (e image.Entry, err error) {
+	err = s.inBatch(func(b *batch) error {
+		e, err = b.putFile(path)
+		return err
+	})
+	return e, err
 }
 
 // PutTree keeps the index of what b holds, and returns its name.
 func (s Store) PutTree(b *image.Builder) (image.Hash, error) { return s.Put(b.Index()) }
-
-// wholeInMemory is the size up to which a file is read once, into memory.
-const wholeInMemory = 4 << 20
-
-// putFile keeps what f holds. It writes nothing if the store has that already.
-func (s Store) putFile(f *os.File, sizeHint int64) (image.Hash, int64, error) {
-	if sizeHint <= wholeInMemory {
-		buf := bytes.NewBuffer(make([]byte, 0, sizeHint+bytes.MinRead))
-		if _, err := buf.ReadFrom(f); err != nil {
-			return image.Hash{}, 0, err
-		}
-		h, err := s.Put(buf.Bytes())
-		return h, int64(buf.Len()), err
-	}
-	if h, size, err := Sum(f); err != nil || s.Has(h) {
-		return h, size, err
-	}
-	if _, err := f.Seek(0, io.SeekStart); err != nil {
-		return image.Hash{}, 0, err
-	}
-	return s.putStream(f)
-}
 
 // Sum returns the name and length of what r holds.
 func Sum(r io.Reader) (image.Hash, int64, error) {
@@ -120,25 +105,6 @@ func Sum(r io.Reader) (image.Hash, int64, error) {
 		return image.Hash{}, 0, err
 	}
 	return image.Hash(sum.Sum(nil)), size, err
-}
-
-// putStream names the copy, not the source, so a source that changes cannot break the invariant.
-func (s Store) putStream(r io.Reader) (image.Hash, int64, error) {
-	tmp, err := os.CreateTemp(s.path("tmp"), "")
-	if err != nil {
-		return image.Hash{}, 0, s.writeError(err)
-	}
-	h, size, err := Sum(io.TeeReader(r, tmp))
-	if err == nil {
-		err = errors.Join(tmp.Chmod(0o444), tmp.Sync())
-	}
-	if err = errors.Join(err, tmp.Close()); err == nil && size > 0 {
-		if err = os.Rename(tmp.Name(), s.object(h)); err == nil {
-			return h, size, nil
-		}
-	}
-	os.Remove(tmp.Name())
-	return h, size, s.writeError(err)
 }
 
 // writeError adds the remedy to an error that a full disk has caused.

@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"sync"
 
 	"rookery/internal/image"
 )
@@ -82,9 +81,11 @@ func readOutput(cmd *exec.Cmd, read func(io.Reader) error) error {
 
 // readTar adds an archive to b. It writes only under the hash of what it has read, so no name in the
 // archive ever becomes a name on the host.
-func (s Store) readTar(r io.Reader, b *image.Builder) (err error) {
-	w := writer{store: s, turns: make(chan struct{}, copiers)}
-	defer func() { err = errors.Join(err, w.wait()) }()
+func (s Store) readTar(r io.Reader, b *image.Builder) error {
+	return s.inBatch(func(files *batch) error { return files.readTar(r, b) })
+}
+
+func (files *batch) readTar(r io.Reader, b *image.Builder) error {
 	archive := tar.NewReader(r)
 	for {
 		header, err := archive.Next()
@@ -107,8 +108,8 @@ func (s Store) readTar(r io.Reader, b *image.Builder) (err error) {
 				return fmt.Errorf("%q is a hard link to %q, which is no earlier file", header.Name, header.Linkname)
 			}
 		case tar.TypeReg, tar.TypeGNUSparse, tar.TypeCont:
-			e.Mode, e.Size = e.Mode|image.Regular, header.Size
-			if e.Content, err = w.put(archive, header.Size); err != nil {
+			e.Mode |= image.Regular
+			if e.Content, e.Size, err = files.putReader(archive, header.Size); err != nil {
 				return fmt.Errorf("%q: %w", header.Name, err)
 			}
 		default:
@@ -118,37 +119,4 @@ func (s Store) readTar(r io.Reader, b *image.Builder) (err error) {
 			return err
 		}
 	}
-}
-
-// writer overlaps the syncs of files that have to be read one after another.
-type writer struct {
-	store Store
-	turns chan struct{}
-	wg    sync.WaitGroup
-	once  sync.Once
-	err   error
-}
-
-func (w *writer) put(r io.Reader, size int64) (image.Hash, error) {
-	if size > wholeInMemory {
-		h, _, err := w.store.putStream(r)
-		return h, err
-	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(r, data); err != nil {
-		return image.Hash{}, err
-	}
-	w.turns <- struct{}{}
-	w.wg.Go(func() {
-		if _, err := w.store.Put(data); err != nil {
-			w.once.Do(func() { w.err = err })
-		}
-		<-w.turns
-	})
-	return image.Sum(data), nil
-}
-
-func (w *writer) wait() error {
-	w.wg.Wait()
-	return w.err
 }
