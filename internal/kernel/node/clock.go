@@ -1,0 +1,101 @@
+package node
+
+import (
+	"container/heap"
+
+	"rookery/internal/machine"
+)
+
+// Lengths of time, in the clock's nanoseconds.
+const (
+	Microsecond int64 = 1000
+	Millisecond       = 1000 * Microsecond
+	Second            = 1000 * Millisecond
+)
+
+// ticksPerNanosecond moves the clock on within a window. No host runs this fast, so the guest's
+// clock never outruns the real one.
+const ticksPerNanosecond = 32
+
+// clock is the time that was last learnt, and the position then.
+type clock struct {
+	time  int64
+	ticks uint64
+}
+
+// Now is the guest's clock, in Unix nanoseconds. It never goes back, and is never behind the clock
+// of a message that has been applied.
+func (n *Node) Now() int64 {
+	return n.clock.time + int64((n.Ticks-n.clock.ticks)/ticksPerNanosecond)
+}
+
+func (n *Node) learnTime(time int64) {
+	if time > n.Now() {
+		n.clock = clock{time, n.Ticks}
+	}
+}
+
+// BeginWindow takes in a log entry's time and randomness.
+func (n *Node) BeginWindow(now int64, seed uint64) {
+	n.learnTime(now)
+	n.random ^= seed
+}
+
+// FireTimers steps the tasks whose time has come.
+func (n *Node) FireTimers() {
+	for now := n.Now(); len(n.timers) > 0 && n.timers[0].alarm <= now; {
+		heap.Pop(&n.timers).(*Task).Wake()
+	}
+	n.Drain()
+}
+
+// NextTimer is when FireTimers next has work.
+func (n *Node) NextTimer() int64 {
+	if len(n.timers) == 0 {
+		return machine.Never
+	}
+	return n.timers[0].alarm
+}
+
+// WakeAt has the task stepped again at the given time, if nothing wakes it before. Every step must
+// ask anew. It returns ErrWait.
+func (t *Task) WakeAt(time int64) error {
+	switch {
+	case time == machine.Never:
+	case t.timer == 0:
+		t.alarm = time
+		heap.Push(&t.Node.timers, t)
+	case time < t.alarm:
+		t.alarm = time
+		heap.Fix(&t.Node.timers, t.timer-1)
+	}
+	return ErrWait
+}
+
+func (t *Task) clearAlarm() {
+	if t.timer != 0 {
+		heap.Remove(&t.Node.timers, t.timer-1)
+	}
+}
+
+type timerHeap []*Task
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].alarm < h[j].alarm }
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].timer, h[j].timer = i+1, j+1
+}
+
+func (h *timerHeap) Push(x any) {
+	*h = append(*h, x.(*Task))
+	x.(*Task).timer = len(*h)
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h, t.timer = nil, (*h)[:last], 0
+	return t
+}

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/machine"
+)
+
+// A Notice is a message that needs no answer and never waits. Its type must be given to
+// codec.Register.
+type Notice interface {
+	Deliver(n *Node, from ID)
+}
+
+// Report is what another kernel last said of its load, and when.
+type Report struct {
+	Load int
+	Time int64
+}
+
+// LoadOf returns what is known of a kernel's load.
+func (n *Node) LoadOf(id ID) Report { return n.loads[id] }
+
+// NoteLoad records a kernel's load that was learnt at second hand, or that this kernel is adding to.
+func (n *Node) NoteLoad(id ID, load int) { n.loads[id] = Report{load, n.Now()} }
+
+type kind uint8
+
+const (
+	kindNotice    kind = iota
+	kindRequest        // flag: already interrupted
+	kindAnswer         // flag: had to wait for a kernel
+	kindRefusal        // an answer that is an error
+	kindInterrupt      // no body
+)
+
+// header starts every message between kernels. The sender's clock and load go with it.
+type header struct {
+	kind     kind
+	flag     bool
+	question Name
+}
+
+// Tell sends a notice. One to this kernel is delivered at once, and is not copied.
+func (n *Node) Tell(to ID, notice Notice) {
+	if to == n.ID {
+		notice.Deliver(n, to)
+		return
+	}
+	n.send(to, header{kind: kindNotice}, notice)
+}
+
+// Post has r served at home, and drops the answer.
+func (n *Node) Post(home ID, r Request) { n.pose(home, Name{}, r, false) }
+
+// TellClient sends a registered value to a client that is attached to this kernel.
+func (n *Node) TellClient(to machine.Peer, message any) {
+	n.transmit(to, n.encoder.Append(n.buffer[:0], message))
+}
+
+func (n *Node) pose(to ID, question Name, r Request, interrupted bool) {
+	if to == n.ID {
+		n.admit(question, to, r, interrupted)
+		return
+	}
+	n.send(to, header{kindRequest, interrupted, question}, r)
+}
+
+// admit gives a request its task.
+func (n *Node) admit(question Name, from ID, r Request, interrupted bool) {
+	t := n.Spawn(r)
+	t.question, t.From, t.interrupted = question, from, interrupted
+	if question != (Name{}) {
+		t.From = question.Home
+		n.serving[question] = t
+	}
+}
+
+func (n *Node) answer(question Name, answer any, err error, crossed bool) {
+	switch {
+	case question.Home == n.ID:
+		n.settle(question.Serial, answer, err, crossed)
+	case err != nil:
+		n.send(question.Home, header{kindRefusal, true, question}, err)
+	default:
+		n.send(question.Home, header{kindAnswer, true, question}, answer)
+	}
+}
+
+func (n *Node) interrupt(q *question) {
+	name := Name{n.ID, q.serial}
+	if q.fetch != nil {
+		return // a grant always comes
+	}
+	if q.to != n.ID {
+		n.send(q.to, header{kind: kindInterrupt, question: name}, nil)
+	} else if t := n.serving[name]; t != nil {
+		t.Interrupt()
+	}
+}
+
+func (n *Node) send(to ID, h header, body any) {
+	first := byte(h.kind) << 1
+	if h.flag {
+		first |= 1
+	}
+	b := append(n.buffer[:0], first)
+	b = binary.LittleEndian.AppendUint64(b, uint64(n.Now()))
+	b = binary.AppendUvarint(b, uint64(n.Load))
+	b = binary.AppendUvarint(b, uint64(h.question.Home))
+	b = binary.AppendUvarint(b, h.question.Serial)
+	if body != nil {
+		b = n.encoder.Append(b, body)
+	}
+	n.Counters.Messages++
+	n.transmit(machine.Peer(to), b)
+}
+
+// keptBuffer is the most that is kept for the next message.
+const keptBuffer = 1 << 20
+
+func (n *Node) transmit(to machine.Peer, b []byte) {
+	n.Mix(xxh3.HashSeed(b, uint64(to)))
+	n.Charge(len(b))
+	n.Send(to, b)
+	if cap(b) <= keptBuffer {
+		n.buffer = b
+	}
+}
+
+// Receive applies a message from another kernel, and steps every task that it wakes. Kernels are
+// all of one build, so a message that makes no sense is a bug, and halts this one.
+func (n *Node) Receive(from ID, b []byte) {
+	h := header{kind: kind(b[0] >> 1), flag: b[0]&1 != 0}
+	n.learnTime(int64(binary.LittleEndian.Uint64(b[1:])))
+	b = b[9:]
+	next := func() uint64 {
+		v, size := binary.Uvarint(b)
+		b = b[size:]
+		return v
+	}
+	n.NoteLoad(from, int(next()))
+	h.question = Name{ID(next()), next()}
+
+	var body any
+	if len(b) > 0 {
+		var err error
+		if body, err = n.decoder.Decode(b); err != nil {
+			panic(fmt.Sprintf("kernel %d cannot read a message from kernel %d: %v", n.ID, from, err))
+		}
+	}
+	n.Ticks++
+	n.dispatch(from, h, body)
+	n.Drain()
+}
+
+func (n *Node) dispatch(from ID, h header, body any) {
+	switch h.kind {
+	case kindNotice:
+		body.(Notice).Deliver(n, from)
+	case kindRequest:
+		n.admit(h.question, from, body.(Request), h.flag)
+	case kindAnswer:
+		n.settle(h.question.Serial, body, nil, h.flag)
+	case kindRefusal:
+		n.settle(h.question.Serial, nil, body.(error), h.flag)
+	case kindInterrupt:
+		if t := n.serving[h.question]; t != nil {
+			t.Interrupt()
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"math/bits"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/machine"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register((*Node)(nil), abi.Errno(0), Name{}) }
+
+// ID numbers a kernel. Guests see kernel n as CPU n.
+type ID uint16
+
+// Name names something for ever, across the chip, and says where it was made.
+// The zero Name names nothing.
+type Name struct {
+	Home   ID
+	Serial uint64
+}
+
+// Config describes the chip. It is the same for every kernel, and never changes.
+type Config struct {
+	Cores []Core
+	// Image is the tree at "/". The zero Hash is an empty one.
+	Image image.Hash
+	// Pace makes slower cores get through fewer instructions.
+	Pace bool
+	// LeastMoves is how many running threads the balancer moves each second, at least, chip-wide.
+	LeastMoves int
+}
+
+// Core describes one core.
+type Core struct {
+	Type       string
+	Hertz      uint64
+	Extensions riscv.Extensions
+	Memory     uint64 // a limit, in bytes
+}
+
+// Host is what a kernel is given rather than what it saves.
+type Host struct {
+	Config *Config
+	Disk   image.Disk
+	Core   *riscv.Core
+	Send   machine.Send
+}
+
+// Node is the root of one kernel's state.
+type Node struct {
+	Host `codec:"-"`
+
+	ID ID
+	// Ticks is the kernel's position. Add to it to charge for long work.
+	Ticks    uint64
+	Counters machine.Counters
+	// Load is how many threads want this core. It rides on every message.
+	Load int
+
+	clock  clock
+	random uint64
+	digest uint64
+	serial uint64
+	parts  []any
+
+	ready   []*Task
+	timers  timerHeap
+	asked   map[uint64]*question // by serial
+	serving map[Name]*Task       // requests from elsewhere that wait here, by question
+	loads   map[ID]Report
+
+	encoder codec.Encoder `codec:"-"`
+	decoder codec.Decoder `codec:"-"`
+	buffer  []byte        `codec:"-"`
+}
+
+// New returns a kernel's first state.
+func New(id ID, host Host) *Node {
+	return &Node{
+		Host: host, ID: id,
+		asked: map[uint64]*question{}, serving: map[Name]*Task{}, loads: map[ID]Report{},
+	}
+}
+
+// Kernels is the size of the chip.
+func (n *Node) Kernels() int { return len(n.Config.Cores) }
+
+// Self describes this kernel's core.
+func (n *Node) Self() *Core { return &n.Config.Cores[n.ID] }
+
+// NewName returns a name that has never been used.
+func (n *Node) NewName() Name {
+	n.serial++
+	return Name{n.ID, n.serial}
+}
+
+// Charge moves the position on for work on so many bytes.
+func (n *Node) Charge(bytes int) { n.Ticks += uint64(bytes) / 16 }
+
+// Random returns the next number of a sequence (SplitMix64) that is stirred by every log entry.
+func (n *Node) Random() uint64 {
+	n.random += 0x9e3779b97f4a7c15
+	z := n.random
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return z ^ z>>31
+}
+
+// FillRandom fills b from Random.
+func (n *Node) FillRandom(b []byte) {
+	var r uint64
+	for i := range b {
+		if i%8 == 0 {
+			r = n.Random()
+		}
+		b[i] = byte(r >> (i % 8 * 8))
+	}
+}
+
+// Mix adds a value to the digest by which a replay is compared with the first run.
+func (n *Node) Mix(v uint64) { n.digest = bits.RotateLeft64(n.digest^v, 27) * 0x9e3779b97f4a7c15 }
+
+// Digest summarises all that was given to Mix, and every message sent.
+func (n *Node) Digest() uint64 { return n.digest }

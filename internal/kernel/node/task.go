@@ -1,0 +1,182 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"rookery/internal/abi"
+)
+
+// ErrWait ends a step that has arranged to be woken. Pass it up unchanged.
+var ErrWait = errors.New("the task must wait")
+
+// A Request is work that may have to wait. See the package comment.
+//
+// Its type, and that of its answer, must be given to codec.Register. Its error is ErrWait, the
+// result of Task.Forward, or a registered type such as abi.Errno. A request that is served where it
+// was made is not copied, and neither is its answer.
+type Request interface {
+	Serve(t *Task) (answer any, err error)
+}
+
+// A Task carries a Request through its steps.
+type Task struct {
+	Node *Node
+	// From is the kernel on whose behalf the request is being served.
+	From ID
+	// Crossed is set once the task has had to wait for another kernel.
+	Crossed bool
+
+	request     Request // nil when there is nothing to do
+	question    Name    // whom to answer, if anyone
+	turn        uint32  // counts steps, so that a Queue can tell a stale entry
+	woken       bool
+	interrupted bool
+	alarm       int64
+	timer       int // place in the timer heap, plus one
+
+	open     []*question // asked and not yet answered
+	fetching *question
+	refusals []refusal
+}
+
+// NewTask returns a task with nothing to do.
+func (n *Node) NewTask() *Task { return &Task{Node: n, From: n.ID} }
+
+// Spawn serves r in the background, from after the current step on. Its answer is dropped.
+func (n *Node) Spawn(r Request) *Task {
+	t := n.NewTask()
+	t.request = r
+	t.Wake()
+	return t
+}
+
+// Run gives an idle task a request, and takes the first step at once. Its answer is dropped.
+func (t *Task) Run(r Request) {
+	t.request, t.Crossed = r, false
+	t.step()
+}
+
+// Busy reports whether the task has a request that is not finished.
+func (t *Task) Busy() bool { return t.request != nil }
+
+// Wake has the task stepped again, after the current step.
+func (t *Task) Wake() {
+	if t.request != nil && !t.woken {
+		t.woken = true
+		t.Node.ready = append(t.Node.ready, t)
+	}
+}
+
+// Drain steps tasks until none is ready.
+func (n *Node) Drain() {
+	for i := 0; i < len(n.ready); i++ {
+		t := n.ready[i]
+		n.ready[i], t.woken = nil, false
+		t.step()
+	}
+	n.ready = n.ready[:0]
+}
+
+func (t *Task) step() {
+	if t.request == nil || t.fetching != nil {
+		return
+	}
+	t.Node.Ticks++
+	t.turn++
+	t.clearAlarm()
+	answer, err := t.request.Serve(t)
+	if t.fetching == nil {
+		t.refusals = nil
+	}
+	if err != ErrWait {
+		t.finish(answer, err)
+	}
+}
+
+func (t *Task) finish(answer any, err error) {
+	n, request := t.Node, t.request
+	t.request, t.interrupted = nil, false
+	t.turn++
+	t.clearAlarm()
+	if t.question == (Name{}) {
+		if to, ok := err.(forward); ok {
+			n.pose(ID(to), Name{}, request, false)
+		}
+		return
+	}
+	delete(n.serving, t.question)
+	if to, ok := err.(forward); ok {
+		n.pose(ID(to), t.question, request, false)
+	} else {
+		n.answer(t.question, answer, err, t.Crossed)
+	}
+}
+
+// forward is the error by which a request asks to be served elsewhere.
+type forward ID
+
+func (forward) Error() string { return "the request belongs to another kernel" }
+
+// Forward, returned from Serve, passes the request on to another kernel, which answers in this
+// one's place. An interruption does not follow it there.
+func (t *Task) Forward(to ID) error { return forward(to) }
+
+// Interrupt asks the task, and the requests that it has made elsewhere, to stop waiting for things
+// that may never happen. Other waits go on, and answers are still awaited, so nothing is lost.
+func (t *Task) Interrupt() {
+	if t.request == nil || t.interrupted {
+		return
+	}
+	t.interrupted = true
+	for _, q := range t.open {
+		t.Node.interrupt(q)
+	}
+	t.Wake()
+}
+
+// Interrupted reports whether Interrupt was called.
+func (t *Task) Interrupted() bool { return t.interrupted }
+
+// ClearInterrupt undoes Interrupt for the waits to come.
+func (t *Task) ClearInterrupt() { t.interrupted = false }
+
+// A Queue holds the tasks that wait for something to change. Its zero value is ready for use.
+// A task may be on many, and leaves them all when it is stepped.
+type Queue struct{ waiters []waiter }
+
+type waiter struct {
+	task *Task
+	turn uint32
+}
+
+func (w waiter) stale() bool { return w.turn != w.task.turn }
+
+// Wait puts t on the queue, and returns ErrWait.
+func (q *Queue) Wait(t *Task) error {
+	if len(q.waiters) == cap(q.waiters) {
+		q.waiters = slices.DeleteFunc(q.waiters, waiter.stale)
+		q.waiters = slices.Grow(q.waiters, len(q.waiters))
+	}
+	q.waiters = append(q.waiters, waiter{t, t.turn})
+	return ErrWait
+}
+
+// WaitInterruptibly is Wait, but returns ERESTARTSYS if t has been interrupted.
+func (q *Queue) WaitInterruptibly(t *Task) error {
+	if t.interrupted {
+		return abi.ERESTARTSYS
+	}
+	return q.Wait(t)
+}
+
+// WakeAll wakes the waiters, in the order in which they came.
+func (q *Queue) WakeAll() {
+	for _, w := range q.waiters {
+		if !w.stale() {
+			w.task.Wake()
+		}
+	}
+	clear(q.waiters)
+	q.waiters = q.waiters[:0]
+}

@@ -1,0 +1,119 @@
+package syscalls
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+)
+
+// Call is one system call in progress.
+//
+// Reading guest memory may have to wait, so a handler reads its arguments before it changes anything,
+// and keeps in its state what it needs afterwards. Writing never waits: see vm.Accessor.Write.
+type Call struct {
+	Node   *node.Node
+	Task   *node.Task
+	Thread *proc.Thread
+	Mem    *vm.Accessor
+	Number uint64
+	Args   [6]uint64
+	// Changed is for a handler to set when this call, unlike some of its kind, is a state change.
+	Changed bool
+	// Ask is for the handler that makes one request and needs no other state.
+	Ask node.Ask
+
+	state any
+}
+
+// stateOf declares what a handler remembers between steps. Call it only to set a package-level
+// variable. The function that it returns gives a call's T, which starts as the zero value.
+func stateOf[T any]() func(*Call) *T {
+	codec.Register((*T)(nil))
+	return func(c *Call) *T {
+		if c.state == nil {
+			c.state = new(T)
+		}
+		return c.state.(*T)
+	}
+}
+
+// Step takes the call one step on.
+func (c *Call) Step() (uint64, error) {
+	if c.Number >= uint64(len(table)) || table[c.Number] == nil {
+		c.Node.Counters.UnknownCalls++
+		return 0, abi.ENOSYS
+	}
+	row := table[c.Number]
+	result, err := row.Run(c)
+	if err == nil && (row.Changes || c.Changed) {
+		c.Node.Counters.StateChanges++
+		if c.Task.Crossed {
+			c.Node.Counters.CrossKernelChanges++
+		}
+	}
+	return result, err
+}
+
+// Int is argument i as a C int.
+func (c *Call) Int(i int) int { return int(int32(c.Args[i])) }
+
+// Files is the caller's descriptor table.
+func (c *Call) Files() *caps.Table { return c.Thread.Process.Files }
+
+// Attributes returns what the caller's threads share: working directory, limits, group and so on.
+// It may have to wait. The result is good for this step, and must not be written to.
+func (c *Call) Attributes() (*proc.Attributes, error) { return c.Thread.Process.Attributes(c.Task) }
+
+// Edit changes the caller's attributes, and returns what the edit returned.
+func (c *Call) Edit(ask *node.Ask, edit proc.Edit) (uint64, error) {
+	return proc.Change(c.Task, ask, c.Thread.Process.PID, edit)
+}
+
+// Raise sends the calling thread a signal from the kernel, such as SIGPIPE.
+func (c *Call) Raise(signal abi.Signal) {
+	c.Thread.Signal(abi.SigInfo{Signal: signal, Code: abi.SI_USER, PID: int32(c.Thread.Process.PID)})
+}
+
+// Deadline turns a timeout in nanoseconds into a time. Every step of a call gets the same answer,
+// and so does the same call when it starts again after an interruption that ran no handler.
+func (c *Call) Deadline(timeout int64) int64 { return c.Thread.Deadline(timeout) }
+
+// WaitMask blocks these signals instead of the usual ones until the call returns, as ppoll does.
+// Every step may call it. If it unblocks a pending signal, the task is interrupted.
+func (c *Call) WaitMask(mask abi.SigSet) { c.Thread.WaitMask(mask) }
+
+// Load reads a value of fixed size from guest memory. v is a pointer.
+func (c *Call) Load(addr uint64, v any) error {
+	b := make([]byte, binary.Size(v))
+	if err := c.Mem.Read(addr, b); err != nil {
+		return err
+	}
+	_, err := binary.Decode(b, binary.LittleEndian, v)
+	return err
+}
+
+// Store writes a value of fixed size to guest memory. It uses reflection: hot calls use Mem.Write.
+func (c *Call) Store(addr uint64, v any) {
+	b, err := binary.Append(nil, binary.LittleEndian, v)
+	if err != nil {
+		panic(err)
+	}
+	c.Mem.Write(addr, b)
+}
+
+// Timespec reads a struct timespec as nanoseconds, and refuses one that is not valid.
+func (c *Call) Timespec(addr uint64) (int64, error) {
+	var ts abi.Timespec
+	if err := c.Load(addr, &ts); err != nil {
+		return 0, err
+	}
+	if !ts.Valid() {
+		return 0, abi.EINVAL
+	}
+	return ts.Nanoseconds(), nil
+}

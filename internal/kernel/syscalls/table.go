@@ -1,0 +1,51 @@
+// Package syscalls is the Linux ABI: one table of calls, whose handlers unpack registers and guest
+// memory and leave the rules to the packages below.
+package syscalls
+
+import (
+	"fmt"
+	"slices"
+
+	"rookery/internal/abi"
+)
+
+// A handler takes one step of a call (see package node). It returns the call's result, an
+// abi.Errno, or node.ErrWait to be called again from the top.
+type handler func(c *Call) (uint64, error)
+
+// Syscall is a row of the table. A call with no row returns ENOSYS, and is counted.
+type Syscall struct {
+	Name string
+	Run  handler
+	// Changes says that success is a state change, as docs/interface.md counts them. A call that is
+	// one only at times sets Call.Changed instead.
+	Changes bool
+	// Gap says how the call falls short of Linux's, if it does.
+	Gap string
+}
+
+var table [len(abi.SyscallNames)]*Syscall
+
+// declare puts rows in the table, at the numbers that go with their names.
+func declare(rows ...Syscall) {
+	for i := range rows {
+		number := slices.Index(abi.SyscallNames[:], rows[i].Name)
+		if number < 0 || table[number] != nil {
+			panic(fmt.Sprintf("system call %q is unknown, or declared twice", rows[i].Name))
+		}
+		table[number] = &rows[i]
+	}
+}
+
+// Table lists every call of the ABI in order. Run is nil in those that are missing.
+func Table() []Syscall {
+	var rows []Syscall
+	for number, name := range abi.SyscallNames {
+		if row := table[number]; row != nil {
+			rows = append(rows, *row)
+		} else if name != "" {
+			rows = append(rows, Syscall{Name: name, Gap: "missing: returns ENOSYS"})
+		}
+	}
+	return rows
+}

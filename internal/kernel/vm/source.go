@@ -1,0 +1,44 @@
+package vm
+
+import (
+	"rookery/internal/image"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// Source is what a mapping shows. The zero Source is zeros.
+type Source struct {
+	// Content names an immutable file, which every kernel can read. Or else
+	Content image.Hash
+	// Object names pages that may change.
+	Object ObjectID
+	// Right is the capability that the mapping was made through, and that keeps Object alive.
+	// It is nil if there is nothing to keep alive and nothing that could be revoked.
+	Right Right
+	// Denied is what mprotect may never give a shared mapping.
+	Denied riscv.Access
+	// Path is for /proc/PID/maps.
+	Path string
+}
+
+// A Right names a capability. It is a plain comparable value of a registered type, so a copy of it
+// gives nothing: names travel, rights do not.
+type Right interface {
+	// Check returns nil if this kernel holds a grant of the right, or needs none. Otherwise it
+	// fetches one for t and returns ErrWait, or returns EKEYREVOKED. With a nil t it only looks, and
+	// changes nothing. It needs no reference here. Whoever recalls a grant calls Invalidate.
+	Check(n *node.Node, t *node.Task) error
+
+	// Retain adds a reference on a kernel that has one already, and Release gives one up.
+	Retain(n *node.Node)
+	Release(n *node.Node)
+
+	// Export makes a new reference, from one that is held here, that can travel in a message.
+	Export(n *node.Node) Ticket
+}
+
+// A Ticket is a reference on its way. It must be redeemed exactly once, on any kernel.
+type Ticket interface {
+	// Redeem makes it a reference held on n.
+	Redeem(n *node.Node)
+}
