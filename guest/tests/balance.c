@@ -1,0 +1,67 @@
+/* Placement and balancing, as guests see them. */
+#include "check.h"
+
+enum { BUSY = 256 };
+
+/* One page for each, so that reporting is no reason to move two together. */
+struct report { atomic_int cpu, moves; } __attribute__((aligned(PAGE)));
+
+static void compute_and_report(struct report *report) {
+    for (;;) {
+        for (volatile int n = 0; n < 20000; n++) {}
+        int cpu = sched_getcpu() + 1;
+        if (report->cpu == cpu) continue;
+        report->cpu = cpu;
+        report->moves++;
+    }
+}
+
+/* Tells whether all have reported, and cores of one type differ by at most one. The first quarter
+ * of a default chip is big. */
+static int is_even(const struct report *reports) {
+    int load[COUNT(cpu_ids) + 1] = {0}, big = cpus / 4 ?: 1;
+    for (int n = 0; n < BUSY; n++) load[reports[n].cpu]++;
+    for (int a = 0; a < cpus; a++)
+        for (int b = 0; b < cpus; b++)
+            if ((a < big) == (b < big) && load[a + 1] > load[b + 1] + 1) return 0;
+    return load[0] == 0 && load[1] > 0 && load[cpus] > 0;
+}
+
+static int total_moves(const struct report *reports) {
+    int moves = 0;
+    for (int n = 0; n < BUSY; n++) moves += reports[n].moves;
+    return moves;
+}
+
+/* Prints how long the spreading took. It fails by never settling. */
+CHIP_CASE(forked_processes_spread_and_stay) {
+    struct report *reports = shared_memory(BUSY * sizeof *reports);
+    pid_t pids[BUSY];
+    int64_t start = now_ns();
+    for (int n = 0; n < BUSY; n++)
+        if ((pids[n] = OK(fork())) == 0) compute_and_report(&reports[n]);
+    for (int moves = -1; moves != total_moves(reports) || !is_even(reports); sleep_ms(1000)) {
+        while (!is_even(reports)) sleep_ms(50);
+        moves = total_moves(reports);
+        printf("even after %ld ms and %d moves\n", (now_ns() - start) / 1000000, moves - BUSY);
+    }
+    for (int n = 0; n < BUSY; n++) OK(kill(pids[n], SIGKILL));
+    for (int n = 0; n < BUSY; n++) DIES(pids[n], SIGKILL);
+}
+
+static void *compute_forever(void *report) {
+    compute_and_report(report);
+    return NULL;
+}
+
+CHIP_CASE(busy_threads_get_a_core_each) {
+    int count = cpus < 8 ? cpus : 8, distinct = 0;
+    struct report *reports = private_memory(count * sizeof *reports);
+    for (int n = 0; n < count; n++) start_thread(compute_forever, (long)&reports[n]);
+    while (distinct < count) {
+        char taken[COUNT(cpu_ids) + 1] = {1};
+        sleep_ms(20);
+        distinct = 0;
+        for (int n = 0; n < count; n++) distinct += !taken[reports[n].cpu]++;
+    }
+}

@@ -1,0 +1,306 @@
+/* Mappings: what they hold, who sees it, and when they are gone. */
+#include "check.h"
+
+#include <setjmp.h>
+
+enum { RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
+
+static __thread sigjmp_buf escape;
+static __thread siginfo_t fault;
+
+static void on_fault(int signal, siginfo_t *info, void *context) {
+    (void)context;
+    fault = *info;
+    siglongjmp(escape, signal);
+}
+
+/* Gives the signal that an access raises, or 0. */
+static int access_raises(volatile char *p, int write) {
+    struct sigaction action = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO};
+    OK(sigaction(SIGSEGV, &action, NULL));
+    OK(sigaction(SIGBUS, &action, NULL));
+    int signal = sigsetjmp(escape, 1);
+    if (signal) return signal;
+    if (write) *p = 0x5a; else (void)*p;
+    return 0;
+}
+#define READ_RAISES(p) access_raises(p, 0)
+#define WRITE_RAISES(p) access_raises(p, 1)
+
+static int all_are(const char *p, size_t size, char value) {
+    while (size--)
+        if (*p++ != value) return 0;
+    return 1;
+}
+
+/* Makes a file whose page n is filled with 'a' + n. */
+static int lettered_file(int pages) {
+    int fd = OK(open("file", O_RDWR | O_CREAT, 0600));
+    char page[PAGE];
+    for (int n = 0; n < pages; n++) CHECK_EQ(write(fd, memset(page, 'a' + n, PAGE), PAGE), PAGE);
+    return fd;
+}
+
+CASE(new_memory_is_zero_every_time) {
+    for (int round = 0; round < 8; round++) {
+        on_cpu(round);
+        char *p = private_memory(16 * PAGE);
+        CHECK(all_are(p, 16 * PAGE, 0));
+        memset(p, 1, 16 * PAGE);
+        on_cpu(round + 1);
+        OK(munmap(p, 16 * PAGE));
+    }
+}
+
+CASE(bad_arguments) {
+    char *p = private_memory(2 * PAGE);
+    CHECK_ERR(mmap(NULL, 0, RW, ANON, -1, 0), EINVAL);
+    CHECK_ERR(mmap(NULL, PAGE, RW, MAP_ANONYMOUS, -1, 0), EINVAL);
+    CHECK_ERR(mmap(p + 1, PAGE, RW, ANON | MAP_FIXED, -1, 0), EINVAL);
+    CHECK_ERR(mmap(NULL, 1UL << 62, RW, ANON, -1, 0), ENOMEM);
+    CHECK_ERR(mmap(NULL, -1UL, RW, ANON, -1, 0), ENOMEM);
+    CHECK_ERR(mmap(NULL, PAGE, RW, MAP_PRIVATE, 999, 0), EBADF);
+    CHECK_ERR(munmap(p + 1, PAGE), EINVAL);
+    CHECK_ERR(munmap(p, 0), EINVAL);
+    CHECK_ERR(mprotect(p + 1, PAGE, RW), EINVAL);
+    OK(munmap(p + PAGE, PAGE));
+    OK(munmap(p + PAGE, PAGE));
+    CHECK_ERR(mprotect(p, 2 * PAGE, RW), ENOMEM);
+    CHECK_ERR(madvise(p + PAGE, PAGE, MADV_DONTNEED), ENOMEM);
+}
+
+CASE(unmap_splits_a_mapping) {
+    char *p = memset(private_memory(3 * PAGE), 7, 3 * PAGE);
+    on_cpu(1);
+    OK(munmap(p + PAGE, PAGE));
+    on_cpu(2);
+    CHECK_EQ(READ_RAISES(p + PAGE + 5), SIGSEGV);
+    CHECK_EQ(fault.si_addr, p + PAGE + 5);
+    CHECK_EQ(fault.si_code, SEGV_MAPERR);
+    CHECK(all_are(p, PAGE, 7) && all_are(p + 2 * PAGE, PAGE, 7));
+}
+
+CASE(protect_keeps_the_contents) {
+    char *p = memset(private_memory(3 * PAGE), 7, 3 * PAGE);
+    on_cpu(1);
+    OK(mprotect(p + PAGE, PAGE, PROT_READ));
+    CHECK_EQ(WRITE_RAISES(p + PAGE), SIGSEGV);
+    CHECK_EQ(fault.si_code, SEGV_ACCERR);
+    CHECK_EQ(READ_RAISES(p + PAGE), 0);
+    OK(mprotect(p + PAGE, PAGE, PROT_NONE));
+    on_cpu(2);
+    CHECK_EQ(READ_RAISES(p + PAGE), SIGSEGV);
+    OK(mprotect(p, 3 * PAGE, RW));
+    CHECK(all_are(p, 3 * PAGE, 7));
+    CHECK_EQ(WRITE_RAISES(p + PAGE), 0);
+}
+
+CASE(fixed_replaces_and_noreplace_refuses) {
+    char *p = memset(private_memory(3 * PAGE), 7, 3 * PAGE);
+    on_cpu(1);
+    CHECK_ERR(mmap(p + PAGE, PAGE, RW, ANON | MAP_FIXED_NOREPLACE, -1, 0), EEXIST);
+    CHECK_EQ(mmap(p + PAGE, PAGE, RW, ANON | MAP_FIXED, -1, 0), p + PAGE);
+    on_cpu(0);
+    CHECK(all_are(p, PAGE, 7) && all_are(p + PAGE, PAGE, 0) && all_are(p + 2 * PAGE, PAGE, 7));
+}
+
+/* Go's runtime reserves its heap at a hint like this one, and commits it piece by piece. */
+CASE(hint_and_huge_reservation) {
+    char *hint = (char *)0x20c0000000;
+    long size = 16L << 30;
+    on_cpu(1);
+    CHECK_EQ(mmap(hint, size, PROT_NONE, ANON | MAP_NORESERVE, -1, 0), hint);
+    for (long at = 0; at < size; at += size / 8) {
+        on_cpu(at >> 31);
+        OK(mmap(hint + at, 4 << 20, RW, ANON | MAP_FIXED, -1, 0));
+        hint[at] = 1 + (at >> 31);
+    }
+    for (long at = 0; at < size; at += size / 8) CHECK_EQ(hint[at], 1 + (at >> 31));
+    CHECK(OK(mmap(hint, PAGE, RW, ANON, -1, 0)) != hint);
+    OK(munmap(hint, size));
+    CHECK_EQ(READ_RAISES(hint + size / 2), SIGSEGV);
+}
+
+CASE(brk_grows_and_shrinks) {
+    char *base = OK(sbrk(0));
+    char *page = (char *)(((long)base + PAGE - 1) & -PAGE);
+    OK(brk(page + 8 * PAGE));
+    memset(page, 1, 8 * PAGE);
+    on_cpu(1);
+    OK(brk(page + PAGE));
+    CHECK_EQ(READ_RAISES(page + 2 * PAGE), SIGSEGV);
+    OK(brk(page + 8 * PAGE));
+    CHECK(all_are(page, PAGE, 1) && all_are(page + PAGE, 7 * PAGE, 0));
+}
+
+CASE(dontneed_zeroes_private_memory_only) {
+    char *private = memset(private_memory(2 * PAGE), 7, 2 * PAGE), *shared = memset(shared_memory(PAGE), 7, PAGE);
+    char *file = memset(OK(mmap(NULL, PAGE, RW, MAP_PRIVATE, lettered_file(1), 0)), 7, PAGE);
+    on_cpu(1);
+    OK(madvise(private, PAGE, MADV_DONTNEED));
+    OK(madvise(shared, PAGE, MADV_DONTNEED));
+    OK(madvise(file, PAGE, MADV_DONTNEED));
+    on_cpu(0);
+    CHECK(all_are(private, PAGE, 0) && all_are(private + PAGE, PAGE, 7));
+    CHECK(all_are(shared, PAGE, 7) && all_are(file, PAGE, 'a'));
+}
+
+CASE(remap_moves_grows_and_shrinks) {
+    char *p = memset(private_memory(4 * PAGE), 7, 4 * PAGE);
+    on_cpu(1);
+    CHECK_ERR(mremap(p, 2 * PAGE, 3 * PAGE, 0), ENOMEM);
+    char *q = OK(mremap(p, 2 * PAGE, 64 * PAGE, MREMAP_MAYMOVE));
+    CHECK_EQ(READ_RAISES(p), SIGSEGV);
+    on_cpu(2);
+    CHECK(all_are(q, 2 * PAGE, 7) && all_are(q + 2 * PAGE, 62 * PAGE, 0));
+    CHECK_EQ(mremap(q, 64 * PAGE, PAGE, 0), q);
+    CHECK_EQ(READ_RAISES(q + PAGE), SIGSEGV);
+    q[0] = 9;
+    CHECK_EQ(mremap(q, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, p + 2 * PAGE), p + 2 * PAGE);
+    CHECK_EQ(p[2 * PAGE], 9);
+}
+
+CASE(fork_copies_private_memory_and_shares_the_rest) {
+    char *private = memset(private_memory(8 * PAGE), 1, 8 * PAGE);
+    atomic_int *step = shared_memory(PAGE);
+    pid_t pid = CHILD(1,
+        AWAIT(*step == 1);
+        CHECK(all_are(private, 8 * PAGE, 1));
+        memset(private, 3, 8 * PAGE);
+        *step = 2);
+    memset(private, 2, 4 * PAGE);
+    *step = 1;
+    EXITS(pid, 0);
+    CHECK_EQ(*step, 2);
+    CHECK(all_are(private, 4 * PAGE, 2) && all_are(private + 4 * PAGE, 4 * PAGE, 1));
+}
+
+CASE(fork_gathers_pages_left_on_many_cpus) {
+    char *p = private_memory(8 * PAGE);
+    for (int n = 0; n < 8; n++) {
+        on_cpu(n);
+        memset(p + n * PAGE, 1 + n, PAGE);
+    }
+    EXITS(CHILD(3, for (int n = 0; n < 8; n++) CHECK(all_are(p + n * PAGE, PAGE, 1 + n))), 0);
+}
+
+CASE(private_file_mapping_leaves_the_file_alone) {
+    int fd = lettered_file(3);
+    char *p = OK(mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE, fd, PAGE)), byte;
+    on_cpu(1);
+    CHECK(all_are(p, PAGE, 'b') && all_are(p + PAGE, PAGE, 'c'));
+    p[0] = 'x';
+    CHECK_EQ(pread(fd, &byte, 1, PAGE), 1);
+    CHECK_EQ(byte, 'b');
+    OK(close(fd));
+    OK(unlink("file"));
+    on_cpu(2);
+    CHECK(p[0] == 'x' && all_are(p + PAGE, PAGE, 'c'));
+}
+
+CASE(shared_file_mapping_agrees_with_read_and_write) {
+    int fd = lettered_file(2);
+    char *p = OK(mmap(NULL, 2 * PAGE, RW, MAP_SHARED, fd, 0)), byte;
+    CHECK_EQ(p[PAGE], 'b');
+    EXITS(CHILD(1, p[0] = 'x'; CHECK_EQ(pwrite(fd, "y", 1, PAGE), 1)), 0);
+    CHECK_EQ(p[PAGE], 'y');
+    CHECK_EQ(pread(fd, &byte, 1, 0), 1);
+    CHECK_EQ(byte, 'x');
+    OK(msync(p, 2 * PAGE, MS_SYNC));
+}
+
+CASE(read_only_file_gives_no_writable_shared_mapping) {
+    close(lettered_file(1));
+    int fd = OK(open("file", O_RDONLY));
+    CHECK_ERR(mmap(NULL, PAGE, RW, MAP_SHARED, fd, 0), EACCES);
+    CHECK_ERR(mprotect(OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, fd, 0)), PAGE, RW), EACCES);
+}
+
+CASE(truncation_takes_pages_away) {
+    int fd = lettered_file(2);
+    char *p = OK(mmap(NULL, 3 * PAGE, RW, MAP_SHARED, fd, 0));
+    on_cpu(1);
+    CHECK_EQ(READ_RAISES(p + 2 * PAGE), SIGBUS);
+    CHECK_EQ(p[PAGE], 'b');
+    EXITS(CHILD(2, OK(ftruncate(fd, 10))), 0);
+    CHECK_EQ(READ_RAISES(p + PAGE), SIGBUS);
+    CHECK(all_are(p, 10, 'a') && all_are(p + 10, PAGE - 10, 0));
+}
+
+CASE(access_that_straddles_two_pages_held_elsewhere) {
+    char *p = private_memory(2 * PAGE);
+    typedef volatile uint64_t __attribute__((aligned(1))) loose;
+    on_cpu(1);
+    memset(p, 0x11, PAGE);
+    on_cpu(2);
+    memset(p + PAGE, 0x22, PAGE);
+    on_cpu(3);
+    CHECK_EQ(*(loose *)(p + PAGE - 4), 0x2222222211111111);
+    *(loose *)(p + PAGE - 4) = 0x0807060504030201;
+    on_cpu(0);
+    CHECK(p[PAGE - 1] == 4 && p[PAGE] == 5);
+}
+
+static void write_function(char *code, int result) {
+#ifdef __riscv
+    memcpy(code, (uint32_t[]){0x00000513 | result << 20, 0x00008067}, 8); /* li a0, result; ret */
+#else
+    memcpy(code, (uint8_t[]){0xb8, result, 0, 0, 0, 0xc3}, 6); /* mov eax, result; ret */
+#endif
+    __builtin___clear_cache(code, code + 8);
+}
+
+CASE(rewritten_code_runs_as_written) {
+    char *code = OK(mmap(NULL, PAGE, RW | PROT_EXEC, ANON, -1, 0));
+    for (int round = 1; round < 20; round++) {
+        write_function(code, round);
+        on_cpu(round / 3);
+        for (int call = 0; call < 2000; call++) CHECK_EQ(((int (*)(void))code)(), round);
+    }
+    OK(mprotect(code, PAGE, RW));
+    DIES(CHILD(1, ((int (*)(void))code)()), SIGSEGV);
+}
+
+static int recurse(long depth) {
+    volatile char frame[1000];
+    frame[0] = depth;
+    return depth ? recurse(depth - 1) + (frame[0] == (char)depth) : 0;
+}
+
+CASE(stack_grows_to_its_limit_and_no_further) {
+    CHECK_EQ(recurse(6000), 6000);
+    DIES(CHILD(1, recurse(1L << 30)), SIGSEGV);
+}
+
+static char *volatile victim;
+static pthread_barrier_t barrier;
+enum { SHARERS = 4, ROUNDS = 20 };
+
+static void *sharer(void *n) {
+    on_cpu(1 + (long)n);
+    for (int round = 0; round < ROUNDS; round++) {
+        pthread_barrier_wait(&barrier);
+        CHECK_EQ(access_raises(victim + (long)n, round & 1), 0);
+        pthread_barrier_wait(&barrier);
+        pthread_barrier_wait(&barrier);
+        CHECK_EQ(access_raises(victim + (long)n, round & 1), SIGSEGV);
+        pthread_barrier_wait(&barrier);
+    }
+    return NULL;
+}
+
+CASE(unmap_and_protect_reach_every_sharer) {
+    pthread_t threads[SHARERS];
+    pthread_barrier_init(&barrier, NULL, SHARERS + 1);
+    for (long n = 0; n < SHARERS; n++) threads[n] = start_thread(sharer, n);
+    on_cpu(0);
+    for (int round = 0; round < ROUNDS; round++) {
+        victim = private_memory(PAGE);
+        pthread_barrier_wait(&barrier);
+        pthread_barrier_wait(&barrier);
+        OK(round & 2 ? munmap(victim, PAGE) : mprotect(victim, PAGE, round & 1 ? PROT_READ : PROT_NONE));
+        pthread_barrier_wait(&barrier);
+        pthread_barrier_wait(&barrier);
+    }
+    for (int n = 0; n < SHARERS; n++) join_thread(threads[n]);
+}

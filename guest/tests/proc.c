@@ -1,0 +1,143 @@
+/* The parts of /proc, /sys and /dev that libc, Go, nproc and ps read. */
+#include "check.h"
+
+#include <dirent.h>
+#include <sys/random.h>
+#include <sys/sysinfo.h>
+
+/* Gives a whole file, in a buffer that the next call reuses. */
+__attribute__((format(printf, 1, 2))) static char *contents(const char *format, ...) {
+    static char text[1 << 18];
+    char path[PATH_MAX];
+    va_list args;
+    va_start(args, format);
+    vsnprintf(path, sizeof path, format, args);
+    va_end(args);
+    int fd = open(path, O_RDONLY), size = 0;
+    if (fd < 0) FAIL("open %s: %m", path);
+    for (int n; (n = OK(read(fd, text + size, sizeof text - 1 - size))) > 0;) size += n;
+    text[size] = 0;
+    OK(close(fd));
+    return text;
+}
+
+static char *link_target(const char *path) {
+    static char target[PATH_MAX];
+    target[OK(readlink(path, target, sizeof target - 1))] = 0;
+    return target;
+}
+
+/* Gives the number that follows a label. */
+static long field(const char *text, const char *label) {
+    const char *at = strstr(text, label);
+    if (!at) FAIL("no %s in:\n%s", label, text);
+    return atol(at + strlen(label));
+}
+
+static int lists(const char *folder, int number) {
+    DIR *dir = opendir(folder);
+    int found = 0;
+    CHECK(dir);
+    for (struct dirent *e; (e = readdir(dir));) found += e->d_name[0] != '.' && atoi(e->d_name) == number;
+    closedir(dir);
+    return found;
+}
+
+CASE(self_links) {
+    char folder[PATH_MAX];
+    on_cpu(1);
+    CHECK_EQ(atoi(link_target("/proc/self")), getpid());
+    CHECK_STR(link_target("/proc/self/cwd"), getcwd(folder, sizeof folder));
+    CHECK(link_target("/proc/self/exe")[0] == '/');
+    CHECK(!memcmp(contents("/proc/self/exe"), "\177ELF", 4));
+}
+
+CASE(descriptors) {
+    char path[PATH_MAX];
+    int fd = OK(open("file", O_RDWR | O_CREAT, 0600));
+    CHECK_EQ(write(fd, "hello", 5), 5);
+    OK(dup2(fd, 33));
+    on_cpu(1);
+    CHECK_STR(link_target("/proc/self/fd/33"), realpath("file", path));
+    CHECK_STR(contents("/proc/self/fd/33"), "hello");
+    CHECK_STR(contents("/dev/fd/33"), "hello");
+    CHECK(lists("/proc/self/fd", 33) == 1 && !lists("/proc/self/fd", 34));
+}
+
+HELPER(linger) {
+    OK(write(20, "x", 1));
+    return pause();
+}
+
+CASE(another_process_is_described) {
+    int ends[2], pid_field, parent, group;
+    char state;
+    OK(pipe(ends));
+    pid_t pid = CHILD(1, OK(dup2(ends[1], 20)); exec_helper("linger"));
+    CHECK_EQ(read(ends[0], &state, 1), 1);
+    on_cpu(2);
+    CHECK_EQ(lists("/proc", pid), 1);
+    CHECK_STR(contents("/proc/%d/cmdline", pid) + strlen(self) + 1, "linger");
+    CHECK_EQ(field(contents("/proc/%d/status", pid), "\nPPid:"), getpid());
+    do CHECK_EQ(sscanf(contents("/proc/%d/stat", pid), "%d (%*[^)]) %c %d %d", &pid_field, &state, &parent, &group), 4);
+    while (state != 'S');
+    CHECK(pid_field == pid && parent == getpid() && group == getpgrp());
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+    CHECK(!lists("/proc", pid));
+}
+
+static atomic_int tid;
+
+static void *linger(void *cpu) {
+    on_cpu((long)cpu);
+    tid = gettid();
+    pause();
+    return NULL;
+}
+
+CASE(threads_are_listed) {
+    start_thread(linger, 1);
+    AWAIT(tid);
+    CHECK(lists("/proc/self/task", tid) && lists("/proc/self/task", getpid()));
+    CHECK_EQ(field(contents("/proc/self/status"), "\nThreads:"), 2);
+}
+
+CASE(maps_show_mappings_and_the_stack) {
+    char line[64], *p = private_memory(3 * PAGE);
+    on_cpu(1);
+    OK(mprotect(p + PAGE, PAGE, PROT_READ));
+    sprintf(line, "%08lx-%08lx r--p", (long)p + PAGE, (long)p + 2 * PAGE);
+    CHECK(strstr(contents("/proc/self/maps"), line));
+    pthread_attr_t attr;
+    void *stack;
+    size_t size;
+    CHECK_EQ(pthread_getattr_np(pthread_self(), &attr), 0);
+    CHECK_EQ(pthread_attr_getstack(&attr, &stack, &size), 0);
+    CHECK((size_t)(line - (char *)stack) < size);
+}
+
+CASE(machine_is_described) {
+    struct sysinfo info;
+    int described = 0;
+    for (char *at = contents("/proc/cpuinfo"); (at = strstr(at, "processor\t")); at++) described++;
+    CHECK(described >= cpus);
+    CHECK_EQ(sysconf(_SC_NPROCESSORS_CONF) >= cpus, 1);
+    CHECK_EQ(contents("/sys/devices/system/cpu/online")[0], '0');
+    CHECK(field(contents("/proc/meminfo"), "MemTotal:") > 0);
+    CHECK(strstr(contents("/proc/stat"), "\nbtime "));
+    CHECK(strchr(contents("/proc/uptime"), '.') && strchr(contents("/proc/loadavg"), '/'));
+    CHECK(OK(sysinfo(&info)) == 0 && info.totalram > 0);
+}
+
+CASE(devices) {
+    long a[2] = {1, 1}, b[2] = {1, 1};
+    CHECK_EQ(write(OK(open("/dev/null", O_WRONLY)), a, 16), 16);
+    CHECK_STR(contents("/dev/null"), "");
+    CHECK(read(OK(open("/dev/zero", O_RDONLY)), a, 16) == 16 && !a[0] && !a[1]);
+    CHECK_ERR(write(OK(open("/dev/full", O_WRONLY)), a, 16), ENOSPC);
+    CHECK_EQ(read(OK(open("/dev/urandom", O_RDONLY)), a, 16), 16);
+    on_cpu(1);
+    CHECK_EQ(getrandom(b, 16, 0), 16);
+    CHECK(a[0] != a[1] && a[0] != b[0]);
+}

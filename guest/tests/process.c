@@ -1,0 +1,198 @@
+/* Processes: fork, vfork, wait, groups and sessions, with parent and child on different CPUs. */
+#include "check.h"
+
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/utsname.h>
+
+CASE(child_knows_itself_and_its_parent) {
+    pid_t parent = getpid(), *seen = shared_memory(PAGE);
+    pid_t pid = CHILD(1, *seen = getpid(); CHECK_EQ(getppid(), parent); CHECK_EQ(gettid(), getpid()); _exit(42));
+    EXITS(pid, 42);
+    CHECK_EQ(*seen, pid);
+    CHECK_ERR(kill(pid, 0), ESRCH);
+}
+
+CASE(wait_without_children) {
+    CHECK_ERR(wait(NULL), ECHILD);
+    CHECK_ERR(waitpid(getpid(), NULL, 0), ECHILD);
+    CHECK_ERR(waitpid(-1, NULL, 0x100), EINVAL);
+}
+
+CASE(nohang_and_nowait) {
+    atomic_int *go = shared_memory(PAGE);
+    pid_t pid = CHILD(1, AWAIT(*go); _exit(0x103));
+    CHECK_EQ(waitpid(pid, NULL, WNOHANG), 0);
+    *go = 1;
+    siginfo_t info;
+    OK(waitid(P_PID, pid, &info, WEXITED | WNOWAIT));
+    CHECK(info.si_pid == pid && info.si_code == CLD_EXITED && info.si_status == 3);
+    OK(kill(pid, 0));
+    on_cpu(2);
+    CHECK_EQ(waitpid(-1, NULL, WNOHANG), pid);
+}
+
+CASE(each_of_many_children_is_reaped_once) {
+    pid_t pids[100];
+    for (int n = 0; n < COUNT(pids); n++) {
+        if (n % 10 == 0) on_cpu(n / 10);
+        pids[n] = CHILD(n, _exit(n));
+    }
+    for (int n = 0, status; n < COUNT(pids); n++) {
+        pid_t pid = OK(wait(&status));
+        CHECK_EQ(pids[WEXITSTATUS(status)], pid);
+        pids[WEXITSTATUS(status)] = 0;
+    }
+    CHECK_ERR(wait(NULL), ECHILD);
+}
+
+static int descend(int depth) {
+    if (depth > 0) EXITS(CHILD(depth, _exit(descend(depth - 1))), depth - 1);
+    return depth;
+}
+
+CASE(chain_of_forks) { descend(20); }
+
+CASE(orphan_gets_a_new_parent) {
+    atomic_int *adopted = shared_memory(PAGE);
+    EXITS(CHILD(1, pid_t parent = getpid(); CHILD(2, AWAIT(getppid() != parent); *adopted = 1)), 0);
+    AWAIT(*adopted);
+    CHECK_ERR(wait(NULL), ECHILD);
+}
+
+CASE(ignored_sigchld_leaves_no_zombie) {
+    signal(SIGCHLD, SIG_IGN);
+    CHILD(1, sleep_ms(10));
+    CHECK_ERR(wait(NULL), ECHILD);
+}
+
+CASE(sigchld_names_the_child) {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, SIGCHLD);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    pid_t pid = CHILD(1, _exit(9));
+    siginfo_t info;
+    CHECK_EQ(sigwaitinfo(&set, &info), SIGCHLD);
+    CHECK(info.si_pid == pid && info.si_code == CLD_EXITED && info.si_status == 9);
+    CHECK_EQ(waitpid(pid, NULL, WNOHANG), pid);
+}
+
+CASE(vfork_shares_memory_and_holds_the_parent) {
+    static volatile int written;
+    pid_t pid = OK(vfork());
+    if (pid == 0) {
+        syscall(SYS_nanosleep, &(struct timespec){0, 10000000}, NULL);
+        written = 1;
+        _exit(5);
+    }
+    CHECK_EQ(written, 1);
+    EXITS(pid, 5);
+}
+
+HELPER(leave) { return atoi(argv[1]); }
+
+CASE(spawn_reports_success_and_failure) {
+    pid_t pid;
+    on_cpu(1);
+    CHECK_EQ(posix_spawn(&pid, self, NULL, NULL, (char *[]){self, "leave", "7", NULL}, environ), 0);
+    EXITS(pid, 7);
+    CHECK_EQ(posix_spawn(&pid, "/no/such/program", NULL, NULL, (char *[]){"x", NULL}, environ), ENOENT);
+}
+
+CASE(group_is_signalled_and_awaited_as_one) {
+    pid_t pids[4], outsider = CHILD(1, pause());
+    for (int n = 0; n < COUNT(pids); n++) {
+        pids[n] = CHILD(n + 1, pause());
+        OK(setpgid(pids[n], pids[0]));
+        CHECK_EQ(getpgid(pids[n]), pids[0]);
+    }
+    on_cpu(5);
+    OK(kill(-pids[0], SIGTERM));
+    for (int n = 0, status; n < COUNT(pids); n++) {
+        CHECK(OK(waitpid(-pids[0], &status, 0)) != outsider);
+        CHECK(WIFSIGNALED(status) && WTERMSIG(status) == SIGTERM);
+    }
+    CHECK_ERR(waitpid(-pids[0], NULL, 0), ECHILD);
+    CHECK_ERR(kill(-pids[0], 0), ESRCH);
+    OK(kill(outsider, SIGKILL));
+    DIES(outsider, SIGKILL);
+}
+
+CASE(child_inherits_its_group) {
+    pid_t leader = CHILD(1,
+        OK(setpgid(0, 0));
+        signal(SIGUSR1, SIG_DFL);
+        pid_t group = getpid(), pid = CHILD(2, CHECK_EQ(getpgrp(), group); pause());
+        signal(SIGUSR1, SIG_IGN);
+        OK(kill(0, SIGUSR1));
+        DIES(pid, SIGUSR1));
+    EXITS(leader, 0);
+}
+
+CASE(new_session) {
+    pid_t old = OK(getsid(0));
+    EXITS(CHILD(1,
+        CHECK_EQ(getsid(0), old);
+        CHECK_EQ(setsid(), getpid());
+        CHECK(getsid(0) == getpid() && getpgrp() == getpid());
+        CHECK_ERR(setsid(), EPERM);
+        CHECK_ERR(setpgid(0, getppid()), EPERM)), 0);
+    CHECK_ERR(getpgid(0x3ffffff0), ESRCH);
+}
+
+CASE(stop_and_continue) {
+    atomic_long *beats = shared_memory(PAGE);
+    pid_t pid = CHILD(1, for (;; sleep_ms(1)) ++*beats);
+    int status;
+    AWAIT(*beats);
+    OK(kill(pid, SIGSTOP));
+    CHECK_EQ(waitpid(pid, &status, WUNTRACED), pid);
+    CHECK(WIFSTOPPED(status) && WSTOPSIG(status) == SIGSTOP);
+    long stopped_at = *beats;
+    sleep_ms(30);
+    CHECK_EQ(*beats, stopped_at);
+    OK(kill(pid, SIGCONT));
+    CHECK_EQ(waitpid(pid, &status, WCONTINUED), pid);
+    CHECK(WIFCONTINUED(status));
+    AWAIT(*beats > stopped_at);
+    OK(kill(pid, SIGSTOP));
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
+CASE(limits_umask_and_name_are_inherited) {
+    struct rlimit limit;
+    char name[16];
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){20, 30}));
+    CHECK_ERR(setrlimit(RLIMIT_NOFILE, &(struct rlimit){31, 30}), EINVAL);
+    umask(027);
+    OK(prctl(PR_SET_NAME, "rook"));
+    EXITS(CHILD(1,
+        OK(getrlimit(RLIMIT_NOFILE, &limit));
+        CHECK(limit.rlim_cur == 20 && limit.rlim_max == 30);
+        CHECK_ERR(dup2(2, 20), EBADF);
+        CHECK_EQ(umask(0), 027);
+        OK(prctl(PR_GET_NAME, name));
+        CHECK_STR(name, "rook")), 0);
+    CHECK_EQ(umask(0), 027);
+}
+
+CASE(time_of_children_is_counted) {
+    pid_t pid = CHILD(1, while (clock() < CLOCKS_PER_SEC / 50) {});
+    struct rusage usage, total;
+    CHECK_EQ(wait4(pid, NULL, 0, &usage), pid);
+    OK(getrusage(RUSAGE_CHILDREN, &total));
+    CHECK(usage.ru_utime.tv_sec + usage.ru_utime.tv_usec + usage.ru_stime.tv_usec > 0);
+    CHECK(total.ru_utime.tv_sec + total.ru_utime.tv_usec + total.ru_stime.tv_usec > 0);
+}
+
+CASE(uname_says_linux) {
+    struct utsname name;
+    OK(uname(&name));
+    CHECK_STR(name.sysname, "Linux");
+#ifdef __riscv
+    CHECK_STR(name.machine, "riscv64");
+#endif
+}

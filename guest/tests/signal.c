@@ -1,0 +1,269 @@
+/* Signals: delivery, masks, queues, stacks and interrupted calls, between CPUs. */
+#include "check.h"
+
+#include <fenv.h>
+#include <poll.h>
+#include <setjmp.h>
+#include <ucontext.h>
+
+static atomic_int handled, handled_by;
+static siginfo_t last;
+static sigset_t mask_in_handler;
+static char *volatile stack_in_handler;
+
+static void record(int signal, siginfo_t *info, void *context) {
+    (void)signal, (void)context;
+    last = *info;
+    stack_in_handler = __builtin_frame_address(0);
+    sigprocmask(SIG_BLOCK, NULL, &mask_in_handler);
+    handled_by = gettid();
+    handled++;
+}
+
+static void handle(int signal, void (*handler)(int, siginfo_t *, void *), int flags) {
+    OK(sigaction(signal, &(struct sigaction){.sa_sigaction = handler, .sa_flags = SA_SIGINFO | flags}, NULL));
+}
+
+static sigset_t mask(int how, int signal) {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, signal);
+    CHECK_EQ(pthread_sigmask(how, &set, NULL), 0);
+    return set;
+}
+
+CASE(signal_to_oneself_is_handled_before_kill_returns) {
+    handle(SIGUSR1, record, 0);
+    on_cpu(1);
+    OK(kill(getpid(), SIGUSR1));
+    CHECK_EQ(handled, 1);
+    CHECK(last.si_signo == SIGUSR1 && last.si_code == SI_USER && last.si_pid == getpid());
+    CHECK(sigismember(&mask_in_handler, SIGUSR1));
+    raise(SIGUSR1);
+    CHECK_EQ(handled, 2);
+    CHECK_EQ(last.si_code, SI_TKILL);
+}
+
+CASE(bad_arguments) {
+    CHECK_ERR(sigaction(SIGKILL, &(struct sigaction){.sa_handler = SIG_IGN}, NULL), EINVAL);
+    CHECK_ERR(kill(getpid(), 65), EINVAL);
+    CHECK_ERR(kill(0x3ffffff0, 0), ESRCH);
+    CHECK_ERR(tgkill(getpid(), 0x3ffffff0, 0), ESRCH);
+    CHECK_ERR(syscall(SYS_rt_sigprocmask, 9, &mask_in_handler, NULL, 8), EINVAL);
+    CHECK_ERR(syscall(SYS_rt_sigprocmask, SIG_BLOCK, &mask_in_handler, NULL, 4), EINVAL);
+    CHECK_ERR(sigaltstack(&(stack_t){.ss_sp = &last, .ss_size = 16}, NULL), ENOMEM);
+}
+
+CASE(default_actions) {
+    int fatal[] = {SIGHUP, SIGTERM, SIGUSR1, SIGALRM, SIGRTMIN + 1}, harmless[] = {SIGCHLD, SIGURG, SIGWINCH, SIGCONT};
+    for (int n = 0; n < COUNT(fatal); n++) {
+        signal(fatal[n], SIG_DFL);
+        pid_t pid = CHILD(n + 1, pause());
+        OK(kill(pid, fatal[n]));
+        DIES(pid, fatal[n]);
+    }
+    for (int n = 0; n < COUNT(harmless); n++) raise(harmless[n]);
+    DIES(CHILD(1, abort()), SIGABRT);
+}
+
+CASE(spinning_process_is_killed) {
+    atomic_int *running = shared_memory(PAGE);
+    on_cpu(0);
+    pid_t pid = CHILD(1, *running = 1; for (;;) {});
+    AWAIT(*running);
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
+CASE(blocked_signals_merge_and_travel) {
+    sigset_t pending;
+    handle(SIGUSR1, record, 0);
+    mask(SIG_BLOCK, SIGUSR1);
+    EXITS(CHILD(1, for (int n = 0; n < 3; n++) OK(kill(getppid(), SIGUSR1))), 0);
+    on_cpu(2);
+    OK(sigpending(&pending));
+    CHECK(sigismember(&pending, SIGUSR1) && !handled);
+    EXITS(CHILD(3, OK(sigpending(&pending)); CHECK(!sigismember(&pending, SIGUSR1))), 0);
+    mask(SIG_UNBLOCK, SIGUSR1);
+    CHECK_EQ(handled, 1);
+}
+
+CASE(ignoring_discards_what_is_pending) {
+    mask(SIG_BLOCK, SIGUSR1);
+    raise(SIGUSR1);
+    signal(SIGUSR1, SIG_IGN);
+    signal(SIGUSR1, SIG_DFL);
+    mask(SIG_UNBLOCK, SIGUSR1);
+}
+
+CASE(realtime_signals_queue_in_order) {
+    sigset_t set = mask(SIG_BLOCK, SIGRTMIN);
+    pid_t pid = CHILD(1, for (int n = 0; n < 20; n++) OK(sigqueue(getppid(), SIGRTMIN, (union sigval){.sival_int = n})));
+    for (int n = 0; n < 20; n++) {
+        on_cpu(n / 4);
+        CHECK_EQ(sigwaitinfo(&set, &last), SIGRTMIN);
+        CHECK(last.si_value.sival_int == n && last.si_pid == pid && last.si_code == SI_QUEUE);
+    }
+    CHECK_ERR(sigtimedwait(&set, &last, &(struct timespec){0, 1000000}), EAGAIN);
+    EXITS(pid, 0);
+}
+
+CASE(resethand_and_nodefer) {
+    struct sigaction now;
+    handle(SIGUSR1, record, SA_RESETHAND | SA_NODEFER);
+    raise(SIGUSR1);
+    CHECK(handled && !sigismember(&mask_in_handler, SIGUSR1));
+    OK(sigaction(SIGUSR1, NULL, &now));
+    CHECK_EQ(now.sa_handler, SIG_DFL);
+}
+
+CASE(sigsuspend_restores_the_mask) {
+    sigset_t none, after;
+    sigemptyset(&none);
+    handle(SIGUSR1, record, SA_RESTART);
+    mask(SIG_BLOCK, SIGUSR1);
+    pid_t pid = CHILD(1, sleep_ms(10); OK(kill(getppid(), SIGUSR1)));
+    CHECK_ERR(sigsuspend(&none), EINTR);
+    CHECK_EQ(handled, 1);
+    sigprocmask(SIG_BLOCK, NULL, &after);
+    CHECK(sigismember(&after, SIGUSR1));
+    raise(SIGUSR1);
+    CHECK_ERR(ppoll(NULL, 0, NULL, &none), EINTR);
+    CHECK_EQ(handled, 2);
+    EXITS(pid, 0);
+}
+
+/* Starts a process that signals its parent until it is killed. */
+static pid_t pester(void) {
+    pid_t parent = getpid();
+    return CHILD(1, while (kill(parent, SIGUSR1) == 0) sleep_ms(2));
+}
+
+static void stop(pid_t pid) {
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
+CASE(blocked_calls_are_interrupted) {
+    int ends[2];
+    struct timespec left;
+    OK(pipe(ends));
+    handle(SIGUSR1, record, 0);
+    on_cpu(2);
+    pid_t pid = pester();
+    CHECK_ERR(read(ends[0], &left, 1), EINTR);
+    CHECK_ERR(waitpid(pid, NULL, 0), EINTR);
+    CHECK_ERR(pause(), EINTR);
+    CHECK_ERR(nanosleep(&(struct timespec){1000, 0}, &left), EINTR);
+    CHECK(left.tv_sec > 800 && left.tv_sec <= 1000);
+    stop(pid);
+}
+
+CASE(restart_hides_the_interruption) {
+    int ends[2];
+    char byte;
+    OK(pipe(ends));
+    handle(SIGUSR1, record, SA_RESTART);
+    pid_t pid = pester(), writer = CHILD(2, sleep_ms(50); OK(write(ends[1], "x", 1)); sleep_ms(50));
+    CHECK_EQ(read(ends[0], &byte, 1), 1);
+    CHECK_EQ(waitpid(writer, NULL, 0), writer);
+    CHECK_ERR(nanosleep(&(struct timespec){1000, 0}, NULL), EINTR);
+    stop(pid);
+}
+
+CASE(alternate_stack) {
+    stack_t stack = {.ss_sp = private_memory(16 * PAGE), .ss_size = 16 * PAGE}, now;
+    OK(sigaltstack(NULL, &now));
+    CHECK_EQ(now.ss_flags, SS_DISABLE);
+    OK(sigaltstack(&stack, NULL));
+    on_cpu(1);
+    for (int flags = 0; flags <= SA_ONSTACK; flags += SA_ONSTACK) {
+        handle(SIGUSR1, record, flags);
+        raise(SIGUSR1);
+        CHECK_EQ((size_t)(stack_in_handler - (char *)stack.ss_sp) < stack.ss_size, flags != 0);
+    }
+}
+
+static void repair(int signal, siginfo_t *info, void *context) {
+    (void)signal, (void)context;
+    OK(mprotect((void *)((long)info->si_addr & -PAGE), PAGE, PROT_READ | PROT_WRITE));
+    handled++;
+}
+
+CASE(faulting_instruction_runs_again) {
+    volatile char *p = OK(mmap(NULL, 4 * PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    handle(SIGSEGV, repair, 0);
+    for (int n = 0; n < 4; n++) p[n * PAGE] = n + 1;
+    for (int n = 0; n < 4; n++) CHECK_EQ(p[n * PAGE], n + 1);
+    CHECK_EQ(handled, 4);
+}
+
+CASE(blocked_fault_is_fatal) {
+    handle(SIGSEGV, record, 0);
+    DIES(CHILD(1, mask(SIG_BLOCK, SIGSEGV); *(volatile char *)stack_in_handler = 1), SIGSEGV);
+}
+
+static void disturb_floats(int signal, siginfo_t *info, void *context) {
+    static volatile double x = 3;
+    fesetround(FE_UPWARD);
+    for (int n = 0; n < 10; n++) x = x / 7 + n;
+    record(signal, info, context);
+}
+
+static double long_sum(void) {
+    static volatile double step = 0.1;
+    double sum = 0;
+    for (int n = 1; n < 20000; n++) sum += step / n;
+    return sum;
+}
+
+CASE(handler_leaves_a_computation_alone) {
+    double want = long_sum();
+    handle(SIGUSR1, disturb_floats, 0);
+    pid_t pid = pester();
+    while (handled < 20) CHECK(long_sum() == want);
+    stop(pid);
+}
+
+static atomic_int receiver_tid;
+
+static void *receiver(void *cpu) {
+    on_cpu((long)cpu);
+    mask(SIG_UNBLOCK, SIGUSR1);
+    receiver_tid = gettid();
+    while (handled < 2) {}
+    return NULL;
+}
+
+CASE(signal_finds_the_thread_that_takes_it) {
+    mask(SIG_BLOCK, SIGUSR1);
+    on_cpu(0);
+    pthread_t thread = start_thread(receiver, 1);
+    AWAIT(receiver_tid);
+    handle(SIGUSR1, record, 0); /* after the thread has left: its kernel must learn of the handler */
+    OK(kill(getpid(), SIGUSR1));
+    AWAIT(handled == 1);
+    CHECK_EQ(handled_by, receiver_tid);
+    EXITS(CHILD(2, OK(tgkill(getppid(), receiver_tid, SIGUSR1))), 0);
+    join_thread(thread);
+    CHECK_EQ(handled_by, receiver_tid);
+}
+
+#ifdef __riscv
+static void skip_instruction(int signal, siginfo_t *info, void *context) {
+    unsigned long *registers = ((ucontext_t *)context)->uc_mcontext.__gregs;
+    CHECK_EQ(info->si_addr, registers[REG_PC]);
+    registers[REG_PC] += 4;
+    registers[REG_A0] = signal;
+}
+
+CASE(handler_edits_the_context_of_a_trap) {
+    handle(SIGILL, skip_instruction, 0);
+    handle(SIGTRAP, skip_instruction, 0);
+    register long a0 asm("a0");
+    asm volatile("li a0, 0; .word 0xc0001073" : "=r"(a0)); /* unimp */
+    CHECK_EQ(a0, SIGILL);
+    asm volatile("li a0, 0; .word 0x00100073" : "=r"(a0)); /* ebreak */
+    CHECK_EQ(a0, SIGTRAP);
+}
+#endif

@@ -1,0 +1,123 @@
+/* Clocks, sleeps and timers. They may be late, and must never be early. */
+#include "check.h"
+
+#include <sys/time.h>
+#include <sys/times.h>
+
+#define MS 1000000L
+
+static sigset_t block(int signal) {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, signal);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    return set;
+}
+
+CASE(clocks_exist) {
+    clockid_t clocks[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID,
+                          CLOCK_MONOTONIC_RAW, CLOCK_REALTIME_COARSE, CLOCK_MONOTONIC_COARSE, CLOCK_BOOTTIME};
+    struct timespec t;
+    struct timeval v;
+    for (int n = 0; n < COUNT(clocks); n++) {
+        OK(clock_gettime(clocks[n], &t));
+        CHECK(t.tv_sec >= 0 && t.tv_nsec >= 0 && t.tv_nsec < 1000 * MS);
+        OK(clock_getres(clocks[n], &t));
+        CHECK(t.tv_sec == 0 && t.tv_nsec > 0);
+    }
+    CHECK_ERR(clock_gettime(99, &t), EINVAL);
+    OK(gettimeofday(&v, NULL));
+    CHECK(v.tv_sec > 1700000000);
+    OK(times(&(struct tms){0}));
+}
+
+CASE(clock_never_goes_back_across_cpus) {
+    int64_t before = now_ns();
+    for (int hop = 0; hop < 200; hop++) {
+        on_cpu(hop);
+        for (int n = 0; n < 50; n++) {
+            int64_t now = now_ns();
+            CHECK(now >= before);
+            before = now;
+        }
+    }
+}
+
+CASE(clock_is_not_behind_one_that_was_heard_of) {
+    _Atomic int64_t *stamp = shared_memory(PAGE);
+    pid_t pid = CHILD(1, for (int64_t end = now_ns() + 100 * MS; (*stamp = now_ns()) < end;) {} *stamp = -1);
+    on_cpu(0);
+    for (int64_t heard; (heard = *stamp) >= 0;) CHECK(now_ns() >= heard);
+    EXITS(pid, 0);
+}
+
+CASE(sleeps_last_long_enough) {
+    int64_t start = now_ns();
+    OK(nanosleep(&(struct timespec){0, 20 * MS}, NULL));
+    CHECK(now_ns() - start >= 20 * MS);
+    int64_t due = now_ns() + 20 * MS;
+    CHECK_EQ(clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){due / (1000 * MS), due % (1000 * MS)}, NULL), 0);
+    CHECK(now_ns() >= due);
+    CHECK_EQ(clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){1, 0}, NULL), 0);
+    CHECK_ERR(nanosleep(&(struct timespec){0, 1000 * MS}, NULL), EINVAL);
+    CHECK_ERR(nanosleep(&(struct timespec){-1, 0}, NULL), EINVAL);
+}
+
+CASE(endless_sleep_does_not_overflow) {
+    pid_t pid = CHILD(1, nanosleep(&(struct timespec){LONG_MAX, 999999999}, NULL));
+    sleep_ms(50);
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
+CASE(alarm_is_replaced_and_not_inherited) {
+    CHECK_EQ(alarm(1000), 0);
+    on_cpu(1);
+    EXITS(CHILD(2, CHECK_EQ(alarm(0), 0)), 0);
+    CHECK(alarm(0) > 800);
+    CHECK_EQ(alarm(0), 0);
+}
+
+CASE(alarm_stops_a_spinning_process) {
+    DIES(CHILD(1, OK(setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 20000}}, NULL)); for (;;) {}), SIGALRM);
+}
+
+CASE(interval_timer_follows_the_process) {
+    sigset_t set = block(SIGALRM);
+    struct itimerval timer = {{0, 5000}, {0, 5000}};
+    int64_t start = now_ns();
+    OK(setitimer(ITIMER_REAL, &timer, NULL));
+    for (int n = 0; n < 8; n++) {
+        on_cpu(n);
+        CHECK_EQ(sigwaitinfo(&set, NULL), SIGALRM);
+    }
+    CHECK(now_ns() - start >= 40 * MS);
+    OK(getitimer(ITIMER_REAL, &timer));
+    CHECK_EQ(timer.it_interval.tv_usec, 5000);
+}
+
+CASE(posix_timer) {
+    sigset_t set = block(SIGRTMIN);
+    timer_t timer;
+    siginfo_t info;
+    struct itimerspec left;
+    OK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN, .sigev_value.sival_int = 77}, &timer));
+    int64_t start = now_ns();
+    OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, 20 * MS}}, NULL));
+    on_cpu(1);
+    CHECK_EQ(sigwaitinfo(&set, &info), SIGRTMIN);
+    CHECK(now_ns() - start >= 20 * MS);
+    CHECK(info.si_code == SI_TIMER && info.si_value.sival_int == 77);
+    OK(timer_gettime(timer, &left));
+    CHECK(left.it_value.tv_sec == 0 && left.it_value.tv_nsec == 0);
+    OK(timer_delete(timer));
+    CHECK_ERR(timer_gettime(timer, &left), EINVAL);
+}
+
+CASE(processor_time_grows_with_work) {
+    on_cpu(1);
+    clock_t start = clock();
+    while (clock() - start < CLOCKS_PER_SEC / 100) {}
+    on_cpu(2);
+    CHECK(clock() - start >= CLOCKS_PER_SEC / 100);
+}
