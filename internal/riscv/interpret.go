@@ -1,0 +1,232 @@
+package riscv
+
+import "encoding/binary"
+
+// A decodeMemo remembers decoded instructions by their bits, not by their address. The interpreter
+// therefore fetches every instruction from memory, and changed code needs no invalidation. The zero
+// value is right: a word of zeros is ILLEGAL.
+type decodeMemo [1 << memoBits]struct {
+	word uint32
+	in   Inst
+}
+
+const memoBits = 12
+
+// interpret runs from r.PC, and counts the instructions off left. It returns stopped at a trap, or at
+// a stopping place where left is used up. Otherwise it returns after the first taken jump that finds
+// left at or below pause, so that the caller can look for translated code.
+//
+// This is the reference: what it does is what the core does.
+func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ Trap, stopped bool) {
+	var (
+		x, pc  = &r.X, r.PC
+		memo   = c.memo
+		tlb    = &s.state.TLB
+		code   *[PageSize]byte
+		codeAt = pc + PageSize // anywhere but here
+	)
+	for {
+		var word uint32
+		if at := pc - codeAt; at <= PageSize-4 {
+			word = binary.LittleEndian.Uint32(code[at:])
+		} else {
+			var trap Trap
+			if word, code, trap = s.fetch(pc); code == nil {
+				r.PC = pc
+				return left, trap, true
+			}
+			codeAt = pc &^ pageMask
+		}
+		full := word & (word >> 1) & 1
+		word &= 0xffff | -full
+		next := pc + 2 + 2*uint64(full)
+		known := &memo[word*0x9e3779b1>>(32-memoBits)]
+		if known.word != word {
+			known.word, known.in = word, Decode(word)
+		}
+		in := &known.in
+		a, b, imm := x[in.Rs1&31], x[in.Rs2&31], uint64(in.Imm)
+
+		var result uint64
+		var taken bool
+		switch in.Op {
+		case LUI:
+			result = imm
+		case AUIPC:
+			result = pc + imm
+		case ADDI:
+			result = a + imm
+		case ANDI:
+			result = a & imm
+		case SLLI:
+			result = a << (imm & 63)
+		case SRLI:
+			result = a >> (imm & 63)
+		case ADDIW:
+			result = word32(a + imm)
+		case ADD:
+			result = a + b
+		case SUB:
+			result = a - b
+		case AND:
+			result = a & b
+		case OR:
+			result = a | b
+		case JAL, JALR:
+			result, taken = next, true
+		case BEQ:
+			taken = a == b
+		case BNE:
+			taken = a != b
+		case BLT:
+			taken = int64(a) < int64(b)
+		case BGE:
+			taken = int64(a) >= int64(b)
+		case BLTU:
+			taken = a < b
+		case BGEU:
+			taken = a >= b
+		case LD:
+			if p := tlb.find(&tlb.Read, a+imm); p != nil {
+				result = binary.LittleEndian.Uint64(p[:])
+				break
+			}
+			goto other
+		case LW:
+			if p := tlb.find(&tlb.Read, a+imm); p != nil {
+				result = word32(uint64(binary.LittleEndian.Uint32(p[:])))
+				break
+			}
+			goto other
+		case LBU:
+			if p := tlb.find(&tlb.Read, a+imm); p != nil {
+				result = uint64(p[0])
+				break
+			}
+			goto other
+		case SD:
+			if p := tlb.find(&tlb.Write, a+imm); p != nil {
+				binary.LittleEndian.PutUint64(p[:], b)
+				break
+			}
+			goto other
+		default:
+			if in.Op < ADDI || in.Op > REMUW {
+				goto other
+			}
+			result = compute(in.Op, a, b|imm)
+		}
+		x[in.Rd&31] = result
+		x[0] = 0
+		left--
+		if !taken {
+			pc = next
+			continue
+		}
+		if in.Op == JALR {
+			pc = (a + imm) &^ 1
+		} else {
+			pc += imm
+		}
+		if left <= 0 && (in.Op == JALR || in.Imm <= 0) {
+			r.PC = pc
+			return left, Trap{Cause: Budget}, true
+		}
+		if left <= pause {
+			r.PC = pc
+			return left, Trap{}, false
+		}
+		continue
+
+	other:
+		trap := c.execute(s, r, *in)
+		x[0] = 0
+		switch trap.Cause {
+		case noTrap:
+			pc = next
+			left--
+		case Ecall, Pause, Counter:
+			r.PC = next
+			return left - 1, trap, true
+		default:
+			r.PC = pc
+			return left, trap, true
+		}
+	}
+}
+
+// noTrap is what one instruction reports if all went well: no instruction can itself cause Budget.
+const noTrap = Budget
+
+// execute does the instructions that may trap, none of which jumps.
+func (c *Core) execute(s *space, r *Registers, in Inst) Trap {
+	switch op := in.Op; {
+	case op.IsLoad():
+		return s.executeLoad(r, in)
+	case op.IsStore():
+		value := r.X[in.Rs2]
+		if op >= FSW {
+			value = r.F[in.Rs2]
+		}
+		return s.store(r.X[in.Rs1]+uint64(in.Imm), op.Size(), value)
+	case op.IsAtomic():
+		return s.executeAtomic(r, in)
+	case op.IsFloat():
+		return executeFloat(r, in)
+	case op.Needs()&^c.extensions != 0:
+		return Trap{Cause: Missing, Needs: op.Needs()}
+	case op.Needs() != 0:
+		r.X[in.Rd] = computeOptional(op, r.X[in.Rs1], r.X[in.Rs2]|uint64(in.Imm))
+		return Trap{}
+	case CSRRW <= op && op <= CSRRCI:
+		return executeCSR(r, in)
+	case op == FENCE:
+		return Trap{}
+	case op == PAUSE:
+		return Trap{Cause: Pause}
+	case op == ECALL:
+		return Trap{Cause: Ecall}
+	case op == EBREAK:
+		return Trap{Cause: Breakpoint}
+	}
+	return Trap{Cause: Illegal}
+}
+
+func executeCSR(r *Registers, in Inst) Trap {
+	op, operand := in.Op, uint32(r.X[in.Rs1])
+	if op >= CSRRWI {
+		op, operand = op-CSRRWI+CSRRW, uint32(in.Rs1)
+	}
+	var shift, mask uint32
+	switch in.Imm {
+	case CSRFlags:
+		mask = flagsMask
+	case CSRRound:
+		shift, mask = roundShift, 7
+	case CSRFloat:
+		mask = 0xff
+	case CSRCycle, CSRTime, CSRInstret:
+		if op != CSRRW && in.Rs1 == 0 {
+			return Trap{Cause: Counter, Rd: in.Rd, CSR: uint16(in.Imm)}
+		}
+		fallthrough
+	default:
+		return Trap{Cause: Illegal}
+	}
+	old := r.FCSR >> shift & mask
+	switch op {
+	case CSRRS:
+		operand |= old
+	case CSRRC:
+		operand = old &^ operand
+	}
+	r.FCSR = r.FCSR&^(mask<<shift) | operand&mask<<shift
+	r.X[in.Rd] = uint64(old)
+	return Trap{}
+}
+
+// The fields of FCSR.
+const (
+	flagsMask  = 31
+	roundShift = 5
+)

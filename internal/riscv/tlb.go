@@ -1,0 +1,128 @@
+package riscv
+
+import (
+	"math/bits"
+	"unsafe"
+)
+
+// TLBSize is the number of entries in a TLB. The index of a page is all that is left of its number
+// in the low 32 bits of an address, so it costs one shift, and only pages that are a multiple of
+// 4 GiB apart ever conflict. The host backs only the parts of the table that are used.
+const TLBSize = 1 << (32 - PageShift)
+
+// A TLB maps guest pages to host pages. Generated code reads it directly.
+//
+// Invariant: if Write[i] names a page then so does Read[i]; and no code has been translated from
+// that page's frame, so a store that hits needs no other check.
+type TLB struct {
+	Read   tags
+	_      [21 * 64]byte // keeps the parts of one entry out of the same set of the host's cache
+	Write  tags
+	_      [21 * 64]byte
+	Addend [TLBSize]uint64 // the host address less the guest address
+
+	used [TLBSize / runLength / 64]uint64 // the runs of entries that may hold anything
+}
+
+// tags holds page numbers. An empty entry may also be 0, except at the two ends of the table: only
+// an access that begins there can end in page 0.
+type tags [TLBSize]uint64
+
+const (
+	noPage    = ^uint64(0)
+	runLength = 64
+)
+
+// hostPointer turns the address of memory that the collector does not manage, or that somebody else
+// keeps alive, into a pointer.
+func hostPointer(addr uintptr) unsafe.Pointer { return *(*unsafe.Pointer)(unsafe.Pointer(&addr)) }
+
+// find returns the eight bytes at addr, if they lie in one page that has an entry.
+//
+//go:nocheckptr
+func (t *TLB) find(in *tags, addr uint64) *[8]byte {
+	i := uint32(addr) >> PageShift
+	if in[i] != (addr+7)>>PageShift {
+		return nil
+	}
+	return (*[8]byte)(hostPointer(uintptr(addr + t.Addend[i])))
+}
+
+// findPage returns the page that holds addr, if it has an entry.
+//
+//go:nocheckptr
+func (t *TLB) findPage(in *tags, addr uint64) *[PageSize]byte {
+	i := uint32(addr) >> PageShift
+	if !t.isUsed(i) || in[i] != addr>>PageShift {
+		return nil
+	}
+	return (*[PageSize]byte)(hostPointer(uintptr(addr&^pageMask + t.Addend[i])))
+}
+
+func (t *TLB) isUsed(i uint32) bool { return t.used[i/runLength/64]>>(i/runLength%64)&1 != 0 }
+
+func addend(addr uint64, bytes *[PageSize]byte) uint64 {
+	return uint64(uintptr(unsafe.Pointer(bytes))) - addr&^pageMask
+}
+
+func (t *TLB) fill(addr uint64, bytes *[PageSize]byte, writable bool) {
+	i := uint32(addr) >> PageShift
+	t.used[i/runLength/64] |= 1 << (i / runLength % 64)
+	t.Read[i], t.Addend[i] = addr>>PageShift, addend(addr, bytes)
+	if writable {
+		t.Write[i] = addr >> PageShift
+	} else {
+		t.Write[i] = noPage
+	}
+}
+
+// flush forgets the count pages from first on.
+func (t *TLB) flush(first, count uint64) {
+	const wordLength = 64 * runLength
+	for page, end := first, first+min(count, TLBSize); page < end; page++ {
+		switch i := uint32(page % TLBSize); {
+		case t.used[i/wordLength] == 0:
+			page |= wordLength - 1
+		case !t.isUsed(i):
+			page |= runLength - 1
+		case t.Read[i]-first < count:
+			t.Read[i], t.Write[i] = noPage, noPage
+		}
+	}
+}
+
+// usedRuns yields the first index of each run that may hold anything.
+func (t *TLB) usedRuns(yield func(int) bool) {
+	for w := range t.used {
+		for word := t.used[w]; word != 0; word &= word - 1 {
+			if !yield((w*64 + bits.TrailingZeros64(word)) * runLength) {
+				return
+			}
+		}
+	}
+}
+
+// protect takes away every right to write to the host page at bytes.
+func (t *TLB) protect(bytes *[PageSize]byte) {
+	for run := range t.usedRuns {
+		for i := run; i < run+runLength; i++ {
+			if t.Addend[i] == addend(t.Write[i]<<PageShift, bytes) {
+				t.Write[i] = noPage
+			}
+		}
+	}
+}
+
+// reset empties the TLB, or makes one of zeroed memory. It returns how many runs it cleared.
+func (t *TLB) reset() (runs int) {
+	for run := range t.usedRuns {
+		clear(t.Read[run : run+runLength])
+		clear(t.Write[run : run+runLength])
+		runs++
+	}
+	clear(t.used[:])
+	for _, i := range [...]int{0, TLBSize - 1} {
+		t.Read[i], t.Write[i] = noPage, noPage
+	}
+	return runs
+}
