@@ -1,0 +1,114 @@
+package abi
+
+// Termios is the kernel's struct termios.
+type Termios struct {
+	Input, Output, Control, Local uint32
+	Discipline                    uint8
+	Keys                          [19]uint8
+}
+
+// Winsize is struct winsize.
+type Winsize struct{ Rows, Columns, Width, Height uint16 }
+
+// Indices of Termios.Keys.
+const (
+	VINTR = iota
+	VQUIT
+	VERASE
+	VKILL
+	VEOF
+	VTIME
+	VMIN
+	VSWTC
+	VSTART
+	VSTOP
+	VSUSP
+	VEOL
+	VREPRINT
+	VDISCARD
+	VWERASE
+	VLNEXT
+	VEOL2
+)
+
+// Flags of Termios.Input.
+const (
+	ISTRIP = 0x20
+	INLCR  = 0x40
+	IGNCR  = 0x80
+	ICRNL  = 0x100
+	IXON   = 0x400
+	IXANY  = 0x800
+	IUTF8  = 0x4000
+)
+
+// Flags of Termios.Output.
+const (
+	OPOST = 0x1
+	ONLCR = 0x4
+	OCRNL = 0x8
+)
+
+// Flags of Termios.Control.
+const (
+	B38400 = 0xf
+	CS8    = 0x30
+	CREAD  = 0x80
+)
+
+// Flags of Termios.Local.
+const (
+	ISIG    = 0x1
+	ICANON  = 0x2
+	ECHO    = 0x8
+	ECHOE   = 0x10
+	ECHOK   = 0x20
+	ECHONL  = 0x40
+	NOFLSH  = 0x80
+	TOSTOP  = 0x100
+	ECHOCTL = 0x200
+	ECHOKE  = 0x800
+	IEXTEN  = 0x8000
+)
+
+// A terminal's ioctls. Those that end in 2 add the two speeds to a Termios.
+const (
+	TCGETS      = 0x5401
+	TCSETS      = 0x5402
+	TCSETSW     = 0x5403
+	TCSETSF     = 0x5404
+	TCSBRK      = 0x5409
+	TCXONC      = 0x540a
+	TCFLSH      = 0x540b
+	TIOCSCTTY   = 0x540e
+	TIOCGPGRP   = 0x540f
+	TIOCSPGRP   = 0x5410
+	TIOCOUTQ    = 0x5411
+	TIOCGWINSZ  = 0x5413
+	TIOCSWINSZ  = 0x5414
+	TIOCNOTTY   = 0x5422
+	TCSBRKP     = 0x5425
+	TIOCGSID    = 0x5429
+	TIOCGPTPEER = 0x5441
+	TCGETS2     = 0x802c542a
+	TCSETS2     = 0x402c542b
+	TCSETSW2    = 0x402c542c
+	TCSETSF2    = 0x402c542d
+	TIOCGPTN    = 0x80045430
+	TIOCSPTLCK  = 0x40045431
+)
+
+// Arguments of TCFLSH.
+const (
+	TCIFLUSH = iota
+	TCOFLUSH
+	TCIOFLUSH
+)
+
+// Arguments of TCXONC.
+const (
+	TCOOFF = iota
+	TCOON
+	TCIOFF
+	TCION
+)
