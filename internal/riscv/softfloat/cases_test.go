@@ -174,6 +174,10 @@ func (l layout) related(r *rand.Rand) operands {
 		x[0] = near(a * a)
 	case 5:
 		x[2] = near(math.Ldexp(a*b, r.IntN(240)-120))
+	case 6: // (1+ε)(1-ε+ε²) is 1+ε³, whose last bit is so far down that only a sticky bit keeps it
+		epsilon := math.Ldexp(1, r.IntN(3)-l.fractionBits/2)
+		x[0], x[1] = l.bits(1+epsilon), l.bits(1-epsilon+epsilon*epsilon)
+		x[2] = l.compose(r.IntN(130), x[2]) | x[2]&l.sign()
 	}
 	return x
 }
