@@ -108,7 +108,7 @@ func sampleState() *state {
 		u8: 200, u16: math.MaxUint16, u32: math.MaxUint32, u64: math.MaxUint64, f32: -1.5, f64: math.Pi,
 		text: "rook", data: []byte{1, 2, 3}, digest: [5]byte{4: 9}, regs: [3]uint64{1, 1 << 40, 3},
 		units: make([]struct{}, 3), unit: &struct{}{},
-		nodes: map[key]*node{}, set: map[int32]struct{}{-1: {}, 7: {}}, empty: map[bool]int{},
+		nodes: map[key]*node{}, set: map[int32]struct{}{-1: {}, 7: {}}, none: nil, empty: map[bool]int{},
 		shapes: []shape{square{2}, nil, &circle{3}, (*circle)(nil)},
 		any: []any{nil, 1, "s", []byte{1}, struct{}{}, errno(2), handle{shared.owner}, handle{},
 			pair[int]{1, 2}, pair[string]{"a", "b"}, map[int]string{1: "a"}, square{4}},
