@@ -84,9 +84,6 @@ func (s *space) executeLoad(r *Registers, in Inst) Trap {
 	return Trap{}
 }
 
-// nanBox fills the upper half of a floating-point register that holds a single.
-const nanBox = 0xffffffff << 32
-
 // executeAtomic needs no host atomics: a kernel runs one thread at a time, on memory of its own.
 func (s *space) executeAtomic(r *Registers, in Inst) Trap {
 	addr, operand, size := r.X[in.Rs1], r.X[in.Rs2], 4

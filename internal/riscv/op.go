@@ -212,6 +212,14 @@ func (op Op) IsFloat() bool { return FMADD <= op && op <= FMVFX }
 // Rounds reports whether op has a rounding mode.
 func (op Op) Rounds() bool { return FMADD <= op && op < FSGNJ }
 
+// WritesX reports whether Rd is an integer register.
+func (op Op) WritesX() bool {
+	if op.IsFloat() {
+		return FCVTW <= op && op <= FCVTLU || FLE <= op && op <= FMVXF
+	}
+	return op != FLW && op != FLD
+}
+
 var accessSizes = [...]uint8{
 	LB: 1, LH: 2, LW: 4, LD: 8, LBU: 1, LHU: 2, LWU: 4, FLW: 4, FLD: 8,
 	SB: 1, SH: 2, SW: 4, SD: 8, FSW: 4, FSD: 8,
