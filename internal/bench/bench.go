@@ -1,0 +1,146 @@
+// Package bench runs the workloads of docs/workloads.md on real instances, checks their answers, and
+// reports figures. Every time is the host's: either read here, or stamped by an instance.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+	"rookery/internal/rig"
+)
+
+// Options says how to run a workload.
+type Options struct {
+	Binary rig.Binary
+	Store  store.Store
+	// Image names an image with gcc and make, and Chip holds the other flags for `rookery up`.
+	Image string
+	Chip  []string
+	Seed  uint64
+	// Scale multiplies the amount of work. Only figures at 1 are the workload's.
+	Scale float64
+	// Quick leaves out the cold run, and runs the peer only if its outputs are not known yet.
+	Quick bool
+	// Rate and Duration are what day offers, in changes a second.
+	Rate     float64
+	Duration time.Duration
+	// Progress gets a line for each figure as it comes in. It may be nil.
+	Progress io.Writer
+}
+
+// A Workload is a row of docs/workloads.md.
+type Workload struct {
+	Name string
+	// Kernels is the size of chip that it is defined for.
+	Kernels int
+	run     func(*session) error
+}
+
+// Workloads lists them all.
+var Workloads = []Workload{
+	{"build", 256, build},
+	{"spawn", 256, spawn},
+	{"day", 256, day},
+	{"unmap", 64, guestProgram("unmap")},
+	{"revoke", 64, guestProgram("revoke")},
+	{"migrate", 64, guestProgram("migrate")},
+	{"hotpage", 64, guestProgram("hotpage")},
+	{"threads", 64, threads},
+	{"failover", 256, failover},
+}
+
+// session is one run of one workload.
+type session struct {
+	Options
+	ctx    context.Context
+	image  image.Hash
+	work   string // a scratch folder
+	report Report
+}
+
+// Run runs the workload. It fails on a wrong answer, and then the report holds the figures so far.
+func (w Workload) Run(ctx context.Context, o Options) (Report, error) {
+	s := &session{Options: o, ctx: ctx, report: Report{Workload: w.Name, Seed: o.Seed, Scale: o.Scale}}
+	var err error
+	if s.image, err = o.Store.Resolve(o.Image); err != nil {
+		return s.report, err
+	}
+	if s.work, err = os.MkdirTemp("", "rookery-bench-"); err != nil {
+		return s.report, err
+	}
+	defer os.RemoveAll(s.work)
+	err = w.run(s)
+	return s.report, err
+}
+
+// onChip starts a chip for as long as use runs.
+func (s *session) onChip(binary rig.Binary, flags []string, use func(*rig.Chip) error) error {
+	chip, err := binary.Up(s.ctx, slices.Concat([]string{"--image", s.Image}, flags)...)
+	if err != nil {
+		return err
+	}
+	status, err := chip.Status(s.ctx)
+	if err == nil {
+		s.report.Kernels = max(s.report.Kernels, len(status.Kernels))
+		err = use(chip)
+	}
+	return errors.Join(err, chip.Down())
+}
+
+func (s *session) add(phase, name string, value float64, unit string) {
+	f := Figure{phase, name, value, unit}
+	s.report.Figures = append(s.report.Figures, f)
+	if s.Progress != nil {
+		fmt.Fprintf(s.Progress, "%s: %s %s %s\n", phase, name, f.number(), unit)
+	}
+}
+
+func (s *session) scaled(amount int) int { return int(math.Ceil(float64(amount) * s.Scale)) }
+
+// folder makes a new empty folder.
+func (s *session) folder() (string, error) { return os.MkdirTemp(s.work, "") }
+
+// cost is what a job took, and what it printed.
+type cost struct {
+	wall, cpu time.Duration
+	output    string
+}
+
+// measure runs a job. On a chip, its CPU is the client's and that of all instances.
+func (s *session) measure(r rig.Runner, job rig.Job) (c cost, err error) {
+	instances := func() (time.Duration, error) { return 0, nil }
+	if chip, ok := r.(*rig.Chip); ok {
+		instances = func() (time.Duration, error) {
+			status, err := chip.Status(s.ctx)
+			return status.HostCPU(), err
+		}
+	}
+	before, err := instances()
+	if err != nil {
+		return c, err
+	}
+	cmd, start := r.Command(s.ctx, job), time.Now()
+	if c.output, err = rig.Output(cmd); err != nil {
+		return c, err
+	}
+	c.wall = time.Since(start)
+	after, err := instances()
+	c.cpu = after - before + cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	return c, err
+}
+
+func (s *session) addCost(phase string, c cost) {
+	s.add(phase, "wall time", c.wall.Seconds(), "s")
+	s.add(phase, "host CPU", c.cpu.Seconds(), "s")
+}
+
+func decimal(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }

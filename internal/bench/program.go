@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"rookery/guest"
+	"rookery/internal/rig"
+	"rookery/internal/stamp"
+)
+
+// guestProgram is a workload that is one program of guest/workloads.
+func guestProgram(name string, args ...string) func(*session) error {
+	return func(s *session) error {
+		return s.onStampingChip(s.Chip, func(chip *rig.Chip, stamps string) error {
+			job, err := s.compile(chip, name, append([]string{fmt.Sprint(s.Seed), decimal(s.Scale)}, args...)...)
+			if err != nil {
+				return err
+			}
+			return s.converse(chip, job, nil, func(p phase) error { return s.addPhase(p, stamps) })
+		})
+	}
+}
+
+func day(s *session) error { return guestProgram("day", s.dayLoad()...)(s) }
+
+func (s *session) dayLoad() []string {
+	return []string{decimal(s.Rate * s.Scale), decimal(s.Duration.Seconds())}
+}
+
+func (s *session) onStampingChip(flags []string, use func(chip *rig.Chip, stamps string) error) error {
+	stamps, err := s.folder()
+	if err != nil {
+		return err
+	}
+	return s.onChip(s.Binary.With(stamp.Variable, stamps), flags, func(chip *rig.Chip) error { return use(chip, stamps) })
+}
+
+// compile has the image's gcc compile a workload, on the chip, and returns the job that runs it.
+func (s *session) compile(chip *rig.Chip, name string, args ...string) (rig.Job, error) {
+	dir, err := s.folder()
+	if err == nil {
+		err = os.CopyFS(dir, guest.Workloads)
+	}
+	if err == nil {
+		_, err = rig.Output(chip.Command(s.ctx, rig.Job{Dir: dir, Args: []string{"gcc", "-O2", "-static", "-pthread", "-o", name, "workloads/" + name + ".c"}}))
+	}
+	return rig.Job{Dir: dir, Args: append([]string{"./" + name}, args...)}, err
+}
+
+// phase is a stretch of a workload, with the state of the chip at both ends.
+type phase struct {
+	name          string
+	count         float64 // of operations
+	start, end    time.Time
+	before, after rig.Status
+}
+
+func (p phase) perSecond(n float64) float64 { return n / p.end.Sub(p.start).Seconds() }
+func (p phase) counted(name string) float64 { return p.after.Counters[name] - p.before.Counters[name] }
+
+// converse runs a workload, and holds the host's end of the talk that workload.h describes. The
+// workload waits during begun, which may be nil, and ended.
+func (s *session) converse(chip *rig.Chip, job rig.Job, begun func(name string), ended func(phase) error) error {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	cmd := chip.Command(ctx, job)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	stdin, _ := cmd.StdinPipe() // these fail only when set twice
+	stdout, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	var p phase
+	var err error
+	for lines := bufio.NewScanner(stdout); err == nil && lines.Scan(); {
+		switch verb, rest, _ := strings.Cut(lines.Text(), " "); verb {
+		case "begin":
+			p = phase{name: rest}
+			p.before, err = chip.Status(ctx)
+			if begun != nil {
+				begun(p.name)
+			}
+			p.start = time.Now()
+			io.WriteString(stdin, "\n")
+		case "end":
+			p.end = time.Now()
+			p.count, _ = strconv.ParseFloat(rest, 64)
+			if p.after, err = chip.Status(ctx); err == nil {
+				err = ended(p)
+			}
+			io.WriteString(stdin, "\n")
+		case "note":
+			number, name, _ := strings.Cut(rest, " ")
+			value, _ := strconv.ParseFloat(number, 64)
+			s.add(p.name, name, value, "")
+		}
+	}
+	if err != nil {
+		cancel()
+	}
+	if failure := cmd.Wait(); failure != nil {
+		err = errors.Join(err, fmt.Errorf("%s failed in phase %q: %w\n%s", job.Args[0], p.name, failure, &stderr))
+	}
+	return err
+}
+
+func (s *session) addPhase(p phase, stamps string) error {
+	s.add(p.name, "operations", p.perSecond(p.count), "a second")
+	s.add(p.name, "wall time", p.end.Sub(p.start).Seconds(), "s")
+	s.add(p.name, "host CPU", (p.after.HostCPU() - p.before.HostCPU()).Seconds(), "s")
+	s.add(p.name, "host memory", float64(p.after.HostMemory())/(1<<30), "GiB")
+	for _, name := range []string{"state_changes", "cross_kernel_changes", "migrations", "page_transfers", "commits"} {
+		s.add(p.name, name, p.perSecond(p.counted(name)), "a second")
+	}
+	s.add(p.name, "messages, of all kinds", p.counted("messages")/max(p.count, 1), "an operation")
+	s.add(p.name, "takeovers", p.counted("takeovers"), "")
+	return s.addWaits(p, stamps)
+}
+
+// addWaits reports the waits that ended in a phase, kind by kind.
+func (s *session) addWaits(p phase, stamps string) error {
+	waits, err := stamp.Read(stamps)
+	lengths, messages := map[string][]float64{}, map[string][]float64{}
+	for _, w := range waits {
+		if w.End.After(p.start) {
+			lengths[w.Name] = append(lengths[w.Name], w.Length.Seconds()*1000)
+			messages[w.Name] = append(messages[w.Name], float64(w.Messages))
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(lengths)) {
+		s.add(p.name, kind+": calls timed", float64(len(lengths[kind])), "")
+		s.add(p.name, kind+": p50", quantile(lengths[kind], 0.5), "ms")
+		s.add(p.name, kind+": p99", quantile(lengths[kind], 0.99), "ms")
+		s.add(p.name, kind+": worst", quantile(lengths[kind], 1), "ms")
+		if s.report.Workload == "unmap" || s.report.Workload == "revoke" {
+			s.add(p.name, kind+": sent by the caller's kernel, p50", quantile(messages[kind], 0.5), "messages")
+		}
+	}
+	return err
+}
+
+func quantile(values []float64, q float64) float64 {
+	slices.Sort(values)
+	return values[min(int(q*float64(len(values))), len(values)-1)]
+}

@@ -1,0 +1,174 @@
+// Package rig runs real work the way a user would, for benchmarks and end-to-end tests: on a chip,
+// through the rookery command alone, and on qemu-user, which is the peer and the reference.
+package rig
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// Job is a program to run in the image.
+type Job struct {
+	Args []string
+	// Dir is the host folder that the job sees as /job, and Cwd the job's own, below that.
+	Dir, Cwd string
+	Env      []string
+}
+
+// Shell makes a job of a script.
+func Shell(dir, script string) Job { return Job{Dir: dir, Args: []string{"sh", "-ec", script}} }
+
+// A Runner is a Chip or a Peer.
+type Runner interface {
+	Command(ctx context.Context, job Job) *exec.Cmd
+}
+
+// Output runs a command, and returns its stdout. The error of one that fails quotes its last words.
+func Output(cmd *exec.Cmd) (string, error) {
+	var stdout, stderr bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	if err := cmd.Run(); err != nil {
+		return stdout.String(), fmt.Errorf("%.300s: %w\n%s%s", strings.Join(cmd.Args, " "), err, tail(stdout.String()), tail(stderr.String()))
+	}
+	return stdout.String(), nil
+}
+
+func tail(text string) string { return text[max(0, len(text)-4000):] }
+
+// Binary is a rookery executable, and what to add to its environment.
+type Binary struct {
+	Path string
+	Env  []string
+}
+
+// Command prepares a run of the binary. When ctx is done it gets a moment to clean up.
+func (b Binary) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, b.Path, args...)
+	cmd.Env = append(os.Environ(), b.Env...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = 3 * time.Second
+	return cmd
+}
+
+// With returns the binary with one more environment variable.
+func (b Binary) With(key, value string) Binary {
+	return Binary{b.Path, append(slices.Clip(b.Env), key+"="+value)}
+}
+
+// Chip is a chip that is up.
+type Chip struct {
+	Binary Binary
+	State  string
+}
+
+// Up starts a chip in a new temporary folder. The flags are those of `rookery up`.
+func (b Binary) Up(ctx context.Context, flags ...string) (*Chip, error) {
+	state, err := os.MkdirTemp("", "rookery-rig-")
+	if err != nil {
+		return nil, err
+	}
+	c := &Chip{b, state}
+	if _, err := c.Do(ctx, "up", flags...); err != nil {
+		c.Down()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Do runs one of rookery's commands on the chip.
+func (c *Chip) Do(ctx context.Context, command string, args ...string) (string, error) {
+	return Output(c.Binary.Command(ctx, append([]string{command, "--state", c.State}, args...)...))
+}
+
+// Down stops the chip, and removes its state.
+func (c *Chip) Down() error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	_, err := c.Do(ctx, "down")
+	return errors.Join(err, os.RemoveAll(c.State))
+}
+
+// Command prepares `rookery exec`.
+func (c *Chip) Command(ctx context.Context, job Job) *exec.Cmd {
+	args := []string{"exec", "--state", c.State}
+	if job.Dir != "" {
+		args = append(args, "--dir", job.Dir)
+	}
+	if job.Cwd != "" {
+		args = append(args, "--cwd", job.Cwd)
+	}
+	for _, setting := range job.Env {
+		args = append(args, "-e", setting)
+	}
+	return c.Binary.Command(ctx, slices.Concat(args, []string{"--"}, job.Args)...)
+}
+
+// Status is what `rookery status --json` prints.
+type Status struct {
+	Kernels []struct {
+		ID, Instance int
+		State        string
+		Instructions uint64
+	}
+	Instances []struct {
+		ID, PID    int
+		Dir, State string
+	}
+	Counters map[string]float64
+}
+
+// Status asks the chip how it is.
+func (c *Chip) Status(ctx context.Context) (s Status, err error) {
+	text, err := c.Do(ctx, "status", "--json")
+	if err == nil {
+		err = json.Unmarshal([]byte(text), &s)
+	}
+	return s, err
+}
+
+// Whole reports whether every replica has caught up and votes.
+func (s Status) Whole() bool {
+	for _, instance := range s.Instances {
+		if instance.State != "up" {
+			return false
+		}
+	}
+	return true
+}
+
+// HostCPU is the processor time that the living instances have used.
+func (s Status) HostCPU() time.Duration {
+	const userTime, systemTime, tick = 11, 12, 10 * time.Millisecond // fields after the name
+	var total time.Duration
+	for _, instance := range s.Instances {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", instance.PID))
+		if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) > systemTime {
+			user, _ := strconv.Atoi(fields[userTime])
+			system, _ := strconv.Atoi(fields[systemTime])
+			total += time.Duration(user+system) * tick
+		}
+	}
+	return total
+}
+
+// HostMemory is the bytes that the living instances have resident, with shared pages counted once.
+func (s Status) HostMemory() (total int64) {
+	for _, instance := range s.Instances {
+		rollup, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", instance.PID))
+		_, rest, _ := strings.Cut(string(rollup), "\nPss:")
+		var kib int64
+		fmt.Sscan(rest, &kib)
+		total += kib << 10
+	}
+	return total
+}

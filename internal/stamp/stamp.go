@@ -1,0 +1,106 @@
+// Package stamp times a guest's calls by the host's clock.
+//
+// The guest's own clock moves only with log entries, so it cannot see a wait for a window or for a
+// host core. A workload therefore makes the stamp call around a sample of its calls. To the kernel
+// that call does nothing; the instance appends its arguments and the host's time to a file.
+package stamp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"log"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+// Variable is the environment variable that names the folder in which instances keep their stamps.
+const Variable = "ROOKERY_STAMPS"
+
+// record is one stamp call. A nameless one starts a wait, and a named one ends it.
+type record struct {
+	Name   [16]byte
+	Ticket uint64
+	Due    int64 // when the wait began, or 0 if a nameless record with this ticket says
+	// Messages is how many the kernel had sent.
+	Messages uint64
+	Time     int64
+}
+
+// Recorder returns the function that takes an instance's stamp calls, or nil if none are wanted.
+// Each is written at once, so that a kill loses none.
+func Recorder() func(args [4]uint64, messages uint64) {
+	dir := os.Getenv(Variable)
+	if dir == "" {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(dir, strconv.Itoa(os.Getpid())), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		log.Printf("keeping no stamps: %v", err)
+		return nil
+	}
+	return func(args [4]uint64, messages uint64) {
+		b := make([]byte, 0, 48)
+		for _, word := range [...]uint64{args[0], args[1], args[2], args[3], messages, uint64(time.Now().UnixNano())} {
+			b = binary.LittleEndian.AppendUint64(b, word)
+		}
+		if _, err := file.Write(b); err != nil {
+			log.Printf("lost a stamp: %v", err)
+		}
+	}
+}
+
+// Wait is one timed call.
+type Wait struct {
+	Name string
+	End  time.Time
+	// Length runs from when the call was due, or else from when it was made.
+	Length time.Duration
+	// Messages is how many the caller's kernel sent meanwhile. It means something only for a call that
+	// had no due time, and that ended on the kernel where it began.
+	Messages int64
+}
+
+// Read returns the waits that the instances have recorded in dir, in no order. A replay stamps a
+// call again, later: the earliest stamp counts.
+func Read(dir string) ([]Wait, error) {
+	files, err := filepath.Glob(filepath.Join(dir, "*"))
+	if err != nil {
+		return nil, err
+	}
+	starts, ends := map[uint64]record{}, map[uint64]record{}
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		records := make([]record, len(data)/binary.Size(record{}))
+		if _, err := binary.Decode(data, binary.LittleEndian, records); err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			kept := ends
+			if r.Name[0] == 0 {
+				kept = starts
+			}
+			if old, ok := kept[r.Ticket]; !ok || r.Time < old.Time {
+				kept[r.Ticket] = r
+			}
+		}
+	}
+	var waits []Wait
+	for ticket, end := range ends {
+		start, ok := starts[ticket]
+		if end.Due != 0 {
+			start, ok = record{Time: end.Due, Messages: end.Messages}, true
+		}
+		if ok {
+			waits = append(waits, Wait{
+				Name: string(bytes.TrimRight(end.Name[:], "\x00")), End: time.Unix(0, end.Time),
+				Length: time.Duration(end.Time - start.Time), Messages: int64(end.Messages - start.Messages),
+			})
+		}
+	}
+	return waits, nil
+}

@@ -1,0 +1,29 @@
+package stamp
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWaitsArePairedAndReplaysIgnored(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv(Variable, dir)
+	stamp := Recorder()
+	due := time.Now().Add(-time.Hour)
+	stamp([4]uint64{0, 0, 1, 0}, 10)
+	stamp([4]uint64{'a', 0, 1, 0}, 13)
+	stamp([4]uint64{'b', 0, 2, uint64(due.UnixNano())}, 13)
+	stamp([4]uint64{0, 0, 3, 0}, 13) // never ends
+	firstRun := time.Now()
+	stamp([4]uint64{'a', 0, 1, 0}, 99)
+
+	waits, err := Read(dir)
+	if err != nil || len(waits) != 2 {
+		t.Fatalf("got %v, %v; want two waits", waits, err)
+	}
+	for _, w := range waits {
+		if w.End.After(firstRun) || w.Name == "a" && w.Messages != 3 || w.Name == "b" && w.Length < time.Hour {
+			t.Errorf("wrong wait: %+v", w)
+		}
+	}
+}
