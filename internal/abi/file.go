@@ -1,0 +1,134 @@
+package abi
+
+import "encoding/binary"
+
+// Flags of open, and of an open file description.
+const (
+	O_RDONLY    = 0
+	O_WRONLY    = 1
+	O_RDWR      = 2
+	O_ACCMODE   = 3
+	O_CREAT     = 0o100
+	O_EXCL      = 0o200
+	O_NOCTTY    = 0o400
+	O_TRUNC     = 0o1000
+	O_APPEND    = 0o2000
+	O_NONBLOCK  = 0o4000
+	O_DSYNC     = 0o10000
+	O_ASYNC     = 0o20000
+	O_DIRECT    = 0o40000
+	O_LARGEFILE = 0o100000
+	O_DIRECTORY = 0o200000
+	O_NOFOLLOW  = 0o400000
+	O_NOATIME   = 0o1000000
+	O_CLOEXEC   = 0o2000000
+	O_SYNC      = 0o4010000
+	O_PATH      = 0o10000000
+	O_TMPFILE   = 0o20200000
+)
+
+// The kinds of file, in a mode.
+const (
+	S_IFMT   = 0o170000
+	S_IFSOCK = 0o140000
+	S_IFLNK  = 0o120000
+	S_IFREG  = 0o100000
+	S_IFBLK  = 0o060000
+	S_IFDIR  = 0o040000
+	S_IFCHR  = 0o020000
+	S_IFIFO  = 0o010000
+)
+
+// Where lseek counts from.
+const (
+	SEEK_SET = iota
+	SEEK_CUR
+	SEEK_END
+	SEEK_DATA
+	SEEK_HOLE
+)
+
+// Commands of fcntl, and its one flag of a descriptor.
+const (
+	F_DUPFD         = 0
+	F_GETFD         = 1
+	F_SETFD         = 2
+	F_GETFL         = 3
+	F_SETFL         = 4
+	F_GETLK         = 5
+	F_SETLK         = 6
+	F_SETLKW        = 7
+	F_OFD_GETLK     = 36
+	F_OFD_SETLK     = 37
+	F_OFD_SETLKW    = 38
+	F_DUPFD_CLOEXEC = 1030
+	F_SETPIPE_SZ    = 1031
+	F_GETPIPE_SZ    = 1032
+	F_ADD_SEALS     = 1033
+	F_GET_SEALS     = 1034
+
+	FD_CLOEXEC = 1
+)
+
+// Commands of ioctl that are not for one kind of file.
+const (
+	FIONREAD = 0x541b
+	FIONBIO  = 0x5421
+	FIONCLEX = 0x5450
+	FIOCLEX  = 0x5451
+)
+
+// Flags of close_range.
+const (
+	CLOSE_RANGE_UNSHARE = 2
+	CLOSE_RANGE_CLOEXEC = 4
+)
+
+// Flags of preadv2 and pwritev2.
+const (
+	RWF_HIPRI = 1 << iota
+	RWF_DSYNC
+	RWF_SYNC
+	RWF_NOWAIT
+	RWF_APPEND
+)
+
+// Limits of one read or write.
+const (
+	IOV_MAX      = 1024
+	MAX_RW_COUNT = 0x7ffff000
+)
+
+// Stat is what struct stat says. Every file is root's, and times are in Unix nanoseconds.
+type Stat struct {
+	Dev, Ino            uint64
+	Mode, Nlink         uint32
+	Rdev                uint64
+	Size                int64
+	Atime, Mtime, Ctime int64
+}
+
+// BlockSize is every file's st_blksize.
+const BlockSize = 4096
+
+// Blocks is st_blocks.
+func (s *Stat) Blocks() int64 { return (s.Size + BlockSize - 1) / BlockSize * (BlockSize / 512) }
+
+// Bytes lays it out as struct stat.
+func (s *Stat) Bytes() []byte {
+	b, le := make([]byte, 128), binary.LittleEndian
+	le.PutUint64(b[0:], s.Dev)
+	le.PutUint64(b[8:], s.Ino)
+	le.PutUint32(b[16:], s.Mode)
+	le.PutUint32(b[20:], s.Nlink)
+	le.PutUint64(b[32:], s.Rdev)
+	le.PutUint64(b[48:], uint64(s.Size))
+	le.PutUint32(b[56:], BlockSize)
+	le.PutUint64(b[64:], uint64(s.Blocks()))
+	for i, ns := range [...]int64{s.Atime, s.Mtime, s.Ctime} {
+		t := NewTimespec(ns)
+		le.PutUint64(b[72+16*i:], uint64(t.Sec))
+		le.PutUint64(b[80+16*i:], uint64(t.Nsec))
+	}
+	return b
+}

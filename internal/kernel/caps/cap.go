@@ -1,0 +1,137 @@
+package caps
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(Cap{}, Ticket{}, abi.Stat{}) }
+
+// Rights are what a capability allows, numbered as in guest/rookery.h.
+type Rights uint8
+
+// The rights.
+const (
+	MayRead Rights = 1 << iota
+	MayWrite
+	MayMap
+	MayDerive
+	AllRights = MayRead | MayWrite | MayMap | MayDerive
+)
+
+// Has reports whether r includes all of other.
+func (r Rights) Has(other Rights) bool { return r&other == other }
+
+// AccessRights are the rights to read and write that flags of open ask for.
+func AccessRights(flags uint32) Rights {
+	if flags&abi.O_PATH != 0 {
+		return 0
+	}
+	return [...]Rights{MayRead, MayWrite, MayRead | MayWrite, 0}[flags&abi.O_ACCMODE]
+}
+
+// A Cap names a capability, and tells what never changes about it. The zero Cap names none.
+type Cap struct {
+	Home   node.ID
+	Rights Rights
+	// Derived is false for a root, which nothing can revoke.
+	Derived bool
+	Serial  uint64
+}
+
+// A Description is a capability at its home: an open file description.
+type Description struct {
+	Cap Cap
+	// Offset is the position in a Sized file. An Operation that may wait between reading and moving
+	// it holds Position meanwhile.
+	Offset   int64
+	Position coherence.Line
+	// Flags are the status flags. The access mode is in Cap.Rights.
+	Flags uint32
+
+	object *object // nil once it is closed or revoked
+
+	references int          // held on this kernel
+	exported   ledger       // held elsewhere, or on their way
+	calls      []*node.Task // Operations that are waiting
+	changed    node.Queue   // woken when it is revoked or closed, and when a call of a revoked one ends
+
+	first, last place       // in the family
+	grants      node.Set    // kernels on which it has been used for a mapping
+	revoked     *revocation // what destroyed it
+}
+
+// An object is what the capabilities of one family share.
+type object struct {
+	file   File
+	path   string
+	open   int // capabilities that are neither closed nor revoked
+	family family
+}
+
+// File is what the capability opens.
+func (d *Description) File() File { return d.object.file }
+
+// Path is what /proc/PID/fd shows.
+func (d *Description) Path() string { return d.object.path }
+
+// Call starts a call of one of the File's methods.
+func (d *Description) Call() Call { return Call{Flags: d.Flags, Offset: d.Offset} }
+
+// state is this package's part of a kernel.
+type state struct {
+	descriptions map[uint64]*Description // homed here, by serial
+	holdings     map[Cap]*holding        // homed elsewhere, and referred to here
+	granted      map[Cap]bool            // homed elsewhere, and usable here for mappings
+	tables       map[node.Name]*Table    // that have a name: homed or attached here
+}
+
+var part = node.NewPart(func(*node.Node) *state {
+	return &state{map[uint64]*Description{}, map[Cap]*holding{}, map[Cap]bool{}, map[node.Name]*Table{}}
+})
+
+// Census counts what a kernel keeps for this package. All are zero on a kernel that has no part in
+// any process.
+func Census(n *node.Node) (descriptions, holdings, grants, tables int) {
+	s := part.Of(n)
+	return len(s.descriptions), len(s.holdings), len(s.granted), len(s.tables)
+}
+
+// openOnly are the flags of open that say nothing about the description.
+const openOnly = abi.O_ACCMODE | abi.O_CREAT | abi.O_EXCL | abi.O_NOCTTY | abi.O_TRUNC | abi.O_CLOEXEC
+
+// NewRoot makes a root capability for a File that was opened with these flags, homed on n, and
+// returns its one reference. path is what /proc/PID/fd shows.
+func NewRoot(n *node.Node, file File, flags uint32, path string) Ticket {
+	rights := AccessRights(flags) | MayDerive
+	if _, ok := file.(Mapper); ok && flags&abi.O_PATH == 0 {
+		rights |= MayMap
+	}
+	return newDescription(n, &object{file: file, path: path}, Cap{Rights: rights}, flags).Share()
+}
+
+func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
+	c.Home, c.Serial = n.ID, n.NewName().Serial
+	d := &Description{Cap: c, Flags: flags &^ openOnly, object: o}
+	o.open++
+	part.Of(n).descriptions[c.Serial] = d
+	return d
+}
+
+// Find returns the description of a capability that is homed on n, if it can be used. The error is
+// EBADF or EKEYREVOKED.
+func Find(n *node.Node, c Cap) (*Description, error) {
+	d := part.Of(n).descriptions[c.Serial]
+	switch {
+	case d == nil:
+		return nil, abi.EBADF
+	case d.revoked != nil:
+		return nil, abi.EKEYREVOKED
+	}
+	return d, nil
+}
+
+// Watch has t woken when the capability is revoked or closed.
+func (d *Description) Watch(t *node.Task) { _ = d.changed.Wait(t) }

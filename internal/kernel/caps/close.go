@@ -1,0 +1,127 @@
+package caps
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Closing)(nil), (*giveBack)(nil)) }
+
+// A Closing gives up references, and waits until that has had its whole effect: a pipe's reader can
+// see the end, a lock is free. It sends one message to each home, and all are served side by side.
+// Its zero value is ready for use.
+type Closing struct {
+	tickets []Ticket // to go to their homes
+	files   []*lastClose
+	round   node.Round
+}
+
+type lastClose struct {
+	file File
+	call Call
+}
+
+// Add uses a ticket up. Wait must follow.
+func (c *Closing) Add(n *node.Node, t Ticket) {
+	if t.Cap.Home != n.ID {
+		c.tickets = append(c.tickets, t)
+		return
+	}
+	d := part.Of(n).descriptions[t.Cap.Serial]
+	d.exported.settle(t)
+	c.sweep(n, d)
+}
+
+// release gives up a reference that is held on n.
+func (c *Closing) release(n *node.Node, name Cap) {
+	s := part.Of(n)
+	if name.Home == n.ID {
+		d := s.descriptions[name.Serial]
+		d.references--
+		c.sweep(n, d)
+	} else if h := s.holdings[name]; h.references > 1 {
+		h.references--
+	} else {
+		c.tickets = append(c.tickets, name.take(n))
+	}
+}
+
+// sweep closes a description if nothing needs it any more.
+func (c *Closing) sweep(n *node.Node, d *Description) {
+	if d.references > 0 || len(d.exported) > 0 || len(d.calls) > 0 {
+		return
+	}
+	delete(part.Of(n).descriptions, d.Cap.Serial)
+	if d.revoked != nil {
+		return // the revoke does the rest
+	}
+	d.changed.WakeAll()
+	for _, holder := range d.grants {
+		n.Tell(holder, forgetGrant{d.Cap})
+	}
+	c.detach(d)
+}
+
+// detach parts a description from its object, which the last one closes.
+func (c *Closing) detach(d *Description) {
+	o := d.object
+	d.object = nil
+	o.family.remove(d)
+	if o.open--; o.open == 0 {
+		c.files = append(c.files, &lastClose{file: o.file})
+	}
+}
+
+// Wait returns ErrWait until all that was added has had its effect, and then nil.
+func (c *Closing) Wait(t *node.Task) error {
+	c.send(t)
+	c.files = slices.DeleteFunc(c.files, func(l *lastClose) bool {
+		return l.file.Close(t, &l.call) != node.ErrWait
+	})
+	if len(c.files) > 0 {
+		return node.ErrWait
+	}
+	return c.round.Wait()
+}
+
+func (c *Closing) send(t *node.Task) {
+	slices.SortStableFunc(c.tickets, func(a, b Ticket) int { return cmp.Compare(a.Cap.Home, b.Cap.Home) })
+	for len(c.tickets) > 0 {
+		home, count := c.tickets[0].Cap.Home, 1
+		for count < len(c.tickets) && c.tickets[count].Cap.Home == home {
+			count++
+		}
+		c.round.Ask(t, home, &giveBack{tickets: c.tickets[:count]})
+		c.tickets = c.tickets[count:]
+	}
+}
+
+// abandon stands in for Wait when there is no task to wait.
+func (c *Closing) abandon(n *node.Node) {
+	for _, t := range c.tickets {
+		n.Post(t.Cap.Home, &giveBack{tickets: []Ticket{t}})
+	}
+	if len(c.files) > 0 {
+		n.Spawn(&Closing{files: c.files})
+	}
+}
+
+// Serve is Wait, for a task of its own.
+func (c *Closing) Serve(t *node.Task) (any, error) { return nil, c.Wait(t) }
+
+// giveBack brings tickets to their home.
+type giveBack struct {
+	tickets []Ticket
+	closing Closing
+}
+
+func (g *giveBack) Serve(t *node.Task) (any, error) {
+	for _, ticket := range g.tickets {
+		g.closing.Add(t.Node, ticket)
+	}
+	g.tickets = nil
+	return g.closing.Serve(t)
+}

@@ -1,0 +1,106 @@
+package caps
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+// A File is what a root capability and its descendants open: a registered pointer type, made anew by
+// each open. Its methods are called at its home, after rights have been checked. They are steps (see
+// package node), so they may return ErrWait, and are then called again with the same Call.
+//
+// A wait that may never end must be interruptible: that is also how a revoke wakes it.
+//
+// A File may also be Sized, a Mapper, a Poller, Buffered, or a Locker. For anything else, write an
+// Operation.
+type File interface {
+	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
+	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
+	Read(t *node.Task, c *Call, size int) ([]byte, error)
+	// Write takes some of data, which it must copy, and says how much: at least a byte, or an error.
+	// It is then called for the rest, with a fresh Call. data has 1 to MaxTransfer bytes, and is all
+	// that the guest wrote unless it has MaxTransfer.
+	Write(t *node.Task, c *Call, data []byte) (int, error)
+	Stat(t *node.Task, c *Call) (abi.Stat, error)
+	// Close is called when the last reference has gone and no call is in progress. The guest's close
+	// or exit waits for it. It may not Fetch, and returns nil or ErrWait.
+	Close(t *node.Task, c *Call) error
+}
+
+// MaxTransfer is the most that one Read or Write moves. It is more than any datagram.
+const MaxTransfer = 256 << 10
+
+// A Call is one call of a File's method, from step to step.
+type Call struct {
+	// Flags are the description's status flags, such as O_NONBLOCK and O_APPEND.
+	Flags uint32
+	// Offset is where a Sized file is to read or write. A Write that appends sets it to where the data
+	// went. The File does not move it on.
+	Offset int64
+	// More is for a Read to set when it returns less than it could. It is then called for the rest,
+	// with a fresh Call.
+	More bool
+
+	// Ask and State are the File's to use. State holds a registered type.
+	Ask   node.Ask
+	State any
+}
+
+// Nonblocking reports whether the call must return EAGAIN rather than wait for the guest.
+func (c *Call) Nonblocking() bool { return c.Flags&abi.O_NONBLOCK != 0 }
+
+// Sized is a File that has positions: a regular file, a directory, /dev/null. On the others, lseek
+// and pread fail with ESPIPE.
+type Sized interface {
+	Size(t *node.Task, c *Call) (int64, error)
+}
+
+// A Mapper is a File whose root has the right to map.
+type Mapper interface {
+	// Map sets the Content or the Object of a Source, or neither for zeros. It may set Denied.
+	Map(t *node.Task, c *Call) (vm.Source, error)
+}
+
+// A Poller is a File that is not always ready. Its readiness is known at its home, so make the root
+// on the kernel that has the buffer.
+type Poller interface {
+	// Poll never waits. It tells how things are now, and arranges with Queue.Wait or Task.WakeAt for t
+	// to be woken when they change.
+	Poll(t *node.Task) Readiness
+}
+
+// Readiness is what a Poller tells.
+type Readiness struct {
+	// Events are POLLIN, POLLOUT, POLLHUP and so on. POLLRDNORM and POLLWRNORM are implied.
+	Events uint32
+	// Arrivals must change whenever data or a connection arrives, and Departures whenever room is made
+	// for writing. They are the edges of edge-triggered epoll.
+	Arrivals, Departures uint64
+}
+
+// Buffered is a File that is not Sized and answers FIONREAD.
+type Buffered interface {
+	Unread() int
+}
+
+// A Locker is a File that has record locks. See Table.OwnLocks.
+type Locker interface {
+	// Unlock drops all of a process's record locks on the file. It returns nil or ErrWait.
+	Unlock(t *node.Task, c *Call, owner int32) error
+}
+
+// Inert can be embedded in a File, for the methods that it has no use for.
+type Inert struct{}
+
+// Read fails with EINVAL.
+func (Inert) Read(*node.Task, *Call, int) ([]byte, error) { return nil, abi.EINVAL }
+
+// Write fails with EINVAL.
+func (Inert) Write(*node.Task, *Call, []byte) (int, error) { return 0, abi.EINVAL }
+
+// Stat describes a file of no kind, as an eventfd is.
+func (Inert) Stat(*node.Task, *Call) (abi.Stat, error) { return abi.Stat{Mode: 0o600, Nlink: 1}, nil }
+
+// Close does nothing.
+func (Inert) Close(*node.Task, *Call) error { return nil }

@@ -1,0 +1,198 @@
+package caps
+
+import (
+	"math"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Read)(nil), Data{}, (*Write)(nil), (*Seek)(nil)) }
+
+// Position says where a Read or Write happens. The zero Position is the description's own offset,
+// which then moves on.
+type Position struct {
+	Explicit bool
+	Offset   int64
+}
+
+// A transfer is what Read and Write have in common: a run of calls of the File.
+type transfer struct {
+	begun bool
+	holds bool // the description's offset
+	call  Call
+}
+
+func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position, flags uint32, size int) error {
+	if x.begun {
+		return nil
+	}
+	_, sized := d.File().(Sized)
+	switch {
+	case at.Explicit && !sized:
+		return abi.ESPIPE
+	case !d.Cap.Rights.Has(need):
+		return abi.EBADF
+	}
+	if x.holds = sized && !at.Explicit; x.holds {
+		if err := d.Position.Lock(t); err != nil {
+			return err
+		}
+		at.Offset = d.Offset
+	}
+	if at.Offset > math.MaxInt64-int64(size) {
+		d.Position.Unlock(t)
+		return abi.EINVAL
+	}
+	x.begun, x.call = true, Call{Flags: d.Flags | flags, Offset: at.Offset}
+	return nil
+}
+
+func (x *transfer) advance(t *node.Task, count int) {
+	t.Node.Charge(count)
+	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count)}
+}
+
+func (x *transfer) end(t *node.Task, d *Description, moved bool) {
+	if x.holds && moved {
+		d.Offset = x.call.Offset
+	}
+	d.Position.Unlock(t)
+}
+
+// Read is the Operation that reads up to MaxTransfer bytes. Its answer is Data.
+type Read struct {
+	At    Position
+	Size  int
+	Flags uint32 // status flags for this call alone
+
+	transfer transfer
+	gathered []byte
+}
+
+// Data is what was read. Bytes are good only in the step that is given them.
+type Data struct {
+	Bytes []byte
+	// Sized says that a further Read would not wait for a guest.
+	Sized bool
+}
+
+// Apply implements Operation.
+func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
+	x := &r.transfer
+	if err := x.begin(t, d, MayRead, r.At, r.Flags, r.Size); err != nil {
+		return nil, err
+	}
+	var err error
+	for more := true; more && len(r.gathered) < r.Size; {
+		var b []byte
+		if b, err = d.File().Read(t, &x.call, r.Size-len(r.gathered)); err == node.ErrWait {
+			return nil, err
+		}
+		if more = err == nil && x.call.More && len(b) > 0; more || r.gathered != nil {
+			b = append(slices.Grow(r.gathered, len(b)), b...)
+		}
+		x.advance(t, len(b)-len(r.gathered))
+		r.gathered = b
+	}
+	x.end(t, d, len(r.gathered) > 0)
+	if err != nil && len(r.gathered) == 0 {
+		return nil, err
+	}
+	_, sized := d.File().(Sized)
+	return Data{r.gathered, sized}, nil
+}
+
+// Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,
+// which is all of them unless an error stopped it part of the way.
+type Write struct {
+	At    Position
+	Bytes []byte
+	Flags uint32 // status flags for this call alone
+
+	transfer transfer
+	written  int
+}
+
+// Apply implements Operation.
+func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
+	x := &w.transfer
+	if err := x.begin(t, d, MayWrite, w.At, w.Flags, len(w.Bytes)); err != nil {
+		return nil, err
+	}
+	var err error
+	for err == nil && w.written < len(w.Bytes) {
+		var count int
+		if count, err = d.File().Write(t, &x.call, w.Bytes[w.written:]); err == node.ErrWait {
+			return nil, err
+		} else if err == nil {
+			x.advance(t, count)
+			w.written += count
+		}
+	}
+	x.end(t, d, w.written > 0)
+	if err != nil && w.written == 0 {
+		return nil, err
+	}
+	return w.written, nil
+}
+
+// Seek is the Operation of lseek. Its answer is the new offset, an int64.
+type Seek struct {
+	Offset int64
+	Whence int
+
+	call Call
+}
+
+// Apply implements Operation.
+func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
+	file, sized := d.File().(Sized)
+	switch {
+	case d.Flags&abi.O_PATH != 0:
+		return nil, abi.EBADF
+	case s.Whence < abi.SEEK_SET || s.Whence > abi.SEEK_HOLE:
+		return nil, abi.EINVAL
+	case !sized:
+		return nil, abi.ESPIPE
+	}
+	if err := d.Position.Lock(t); err != nil {
+		return nil, err
+	}
+	offset, err := s.target(t, d, file)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	d.Position.Unlock(t)
+	if err != nil {
+		return nil, err
+	}
+	if offset < 0 { // or it overflowed
+		return nil, abi.EINVAL
+	}
+	d.Offset = offset
+	return offset, nil
+}
+
+func (s *Seek) target(t *node.Task, d *Description, file Sized) (int64, error) {
+	switch s.Whence {
+	case abi.SEEK_SET:
+		return s.Offset, nil
+	case abi.SEEK_CUR:
+		return d.Offset + s.Offset, nil
+	}
+	size, err := file.Size(t, &s.call)
+	switch {
+	case err != nil:
+		return 0, err
+	case s.Whence == abi.SEEK_END:
+		return size + s.Offset, nil
+	case s.Offset < 0 || s.Offset >= size:
+		return 0, abi.ENXIO
+	case s.Whence == abi.SEEK_DATA: // a file may always claim to have no holes
+		return s.Offset, nil
+	}
+	return size, nil
+}

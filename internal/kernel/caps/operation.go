@@ -1,0 +1,86 @@
+package caps
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*use)(nil)) }
+
+// An Operation is a node.Request that is served at a capability's home, with its description.
+// It is of a registered type, and checks for itself the rights and the kind of File that it needs.
+// The description stays open until it has finished. It may not Forward.
+//
+// On a revoked capability it never starts. One that is waiting is interrupted, and the revoke waits
+// for it; ERESTARTSYS or EINTR then becomes EKEYREVOKED.
+type Operation interface {
+	Apply(t *node.Task, d *Description) (answer any, err error)
+}
+
+// Do applies op to what a descriptor names, as node.Do serves a request. Only the first call that
+// finds the descriptor looks at op.
+func Do[Answer any](t *node.Task, ask *node.Ask, table *Table, fd int, op Operation) (Answer, error) {
+	var c Cap
+	if !ask.Begun() {
+		var err error
+		if c, err = table.Lookup(t, fd); err != nil {
+			var none Answer
+			return none, err
+		}
+	}
+	return DoCap[Answer](t, ask, c, op)
+}
+
+// DoCap is Do for a capability that has been looked up. If it has been closed since, the error is EBADF.
+func DoCap[Answer any](t *node.Task, ask *node.Ask, c Cap, op Operation) (Answer, error) {
+	if ask.Begun() {
+		return node.Do[Answer](t, ask, c.Home, nil)
+	}
+	return node.Do[Answer](t, ask, c.Home, c.Request(op))
+}
+
+// Request is op as a request for c.Home, such as a node.Round needs.
+func (c Cap) Request(op Operation) node.Request { return &use{cap: c, op: op} }
+
+type use struct {
+	cap     Cap
+	op      Operation
+	waiting *Description // once it is among that description's calls
+}
+
+func (u *use) Serve(t *node.Task) (any, error) {
+	if u.waiting != nil {
+		return u.resume(t, u.waiting)
+	}
+	d, err := Find(t.Node, u.cap)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := u.op.Apply(t, d)
+	if err == node.ErrWait {
+		u.waiting, d.calls = d, append(d.calls, t)
+	}
+	return answer, err
+}
+
+func (u *use) resume(t *node.Task, d *Description) (any, error) {
+	answer, err := u.op.Apply(t, d)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	i := slices.Index(d.calls, t)
+	d.calls = slices.Delete(d.calls, i, i+1)
+	if d.revoked != nil {
+		d.changed.WakeAll()
+		if err == abi.ERESTARTSYS || err == abi.EINTR {
+			err = abi.EKEYREVOKED
+		}
+	}
+	var c Closing
+	c.sweep(t.Node, d)
+	c.abandon(t.Node)
+	return answer, err
+}

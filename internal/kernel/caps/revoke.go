@@ -1,0 +1,114 @@
+package caps
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(Derive{}, (*Revoke)(nil)) }
+
+// Derive is the Operation that makes a child, with offset 0 and its parent's status flags. Its answer
+// is a Ticket.
+type Derive struct {
+	Rights Rights
+	// Reopen has Flags stand in for the parent's, as when /proc/PID/fd/N is opened.
+	Reopen bool
+	Flags  uint32
+}
+
+// Apply implements Operation.
+func (r Derive) Apply(t *node.Task, parent *Description) (any, error) {
+	if !parent.Cap.Rights.Has(r.Rights | MayDerive) {
+		return nil, abi.EPERM
+	}
+	flags := parent.Flags
+	if r.Reopen {
+		flags = r.Flags
+	}
+	child := newDescription(t.Node, parent.object, Cap{Rights: r.Rights, Derived: true}, flags)
+	parent.object.family.adopt(parent, child)
+	return child.Share(), nil
+}
+
+// Revoke is the Operation that destroys a capability's descendants.
+//
+// Its first step marks them all, and from then on the home refuses to use, derive from or grant any
+// of them. What is left is what had begun: calls that are waiting here, and grants. It ends the first
+// and recalls the second, with one message to each kernel that holds any, all in one round.
+//
+// Invariant: a marked capability stays in its family until nothing can use it. So a second revoke
+// finds what the first is still working on, and waits for it.
+type Revoke struct {
+	own     *revocation
+	victims []*Description
+	quiet   int // so many victims at the front have no call left
+	recalls node.Round
+	earlier []*revocation
+}
+
+// A revocation is how the victims of one revoke tell whether it has finished.
+type revocation struct {
+	finished bool
+	waiters  node.Queue
+}
+
+// Apply implements Operation.
+func (r *Revoke) Apply(t *node.Task, d *Description) (any, error) {
+	if r.own == nil {
+		r.mark(t, d)
+	}
+	if err := r.finishOwn(t); err != nil {
+		return nil, err
+	}
+	for _, other := range r.earlier {
+		if !other.finished {
+			return nil, other.waiters.Wait(t)
+		}
+	}
+	return nil, nil
+}
+
+func (r *Revoke) mark(t *node.Task, d *Description) {
+	r.own = new(revocation)
+	descendants := d.object.family.descendants(d)
+	t.Node.Ticks += uint64(len(descendants))
+	r.victims = descendants[:0]
+	for _, victim := range descendants {
+		if victim.revoked != nil {
+			r.earlier = append(r.earlier, victim.revoked)
+			continue
+		}
+		victim.revoked = r.own
+		victim.changed.WakeAll()
+		for _, call := range victim.calls {
+			call.Interrupt()
+		}
+		r.victims = append(r.victims, victim)
+	}
+	r.earlier = slices.Compact(r.earlier)
+	recallGrants(t, &r.recalls, r.victims)
+}
+
+func (r *Revoke) finishOwn(t *node.Task) error {
+	if r.own.finished {
+		return nil
+	}
+	for ; r.quiet < len(r.victims); r.quiet++ {
+		if victim := r.victims[r.quiet]; len(victim.calls) > 0 {
+			return victim.changed.Wait(t)
+		}
+	}
+	if err := r.recalls.Wait(); err != nil {
+		return err
+	}
+	var none Closing // the revoker's own capability keeps the File open
+	for _, victim := range r.victims {
+		none.detach(victim)
+	}
+	r.own.finished, r.victims = true, nil
+	r.own.waiters.WakeAll()
+	return nil
+}

@@ -1,0 +1,63 @@
+package caps
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Stat)(nil), Describe{}, Status{}, SetFlags{}, (*Unread)(nil)) }
+
+// Stat is the Operation of fstat. Its answer is an abi.Stat.
+type Stat struct{ call Call }
+
+// Apply implements Operation.
+func (s *Stat) Apply(t *node.Task, d *Description) (any, error) { return d.File().Stat(t, &s.call) }
+
+// Describe is the Operation whose answer is a Status.
+type Describe struct{}
+
+// Status is what fcntl and /proc tell of a description.
+type Status struct {
+	Path   string
+	Flags  uint32 // with the access mode
+	Offset int64
+}
+
+// Apply implements Operation.
+func (Describe) Apply(_ *node.Task, d *Description) (any, error) {
+	flags := d.Flags
+	if flags&abi.O_PATH == 0 {
+		modes := [...]uint32{abi.O_ACCMODE, abi.O_RDONLY, abi.O_WRONLY, abi.O_RDWR}
+		flags |= modes[d.Cap.Rights&(MayRead|MayWrite)]
+	}
+	return Status{d.Path(), flags, d.Offset}, nil
+}
+
+// SetFlags is the Operation that sets the status flags under Mask, as far as fcntl can.
+type SetFlags struct{ Flags, Mask uint32 }
+
+// Apply implements Operation.
+func (s SetFlags) Apply(_ *node.Task, d *Description) (any, error) {
+	if d.Flags&abi.O_PATH != 0 {
+		return nil, abi.EBADF
+	}
+	mask := s.Mask & (abi.O_APPEND | abi.O_NONBLOCK | abi.O_NOATIME | abi.O_DIRECT)
+	d.Flags = d.Flags&^mask | s.Flags&mask
+	return nil, nil
+}
+
+// Unread is the Operation of FIONREAD. Its answer is an int64.
+type Unread struct{ call Call }
+
+// Apply implements Operation.
+func (u *Unread) Apply(t *node.Task, d *Description) (any, error) {
+	switch file := d.File().(type) {
+	case Buffered:
+		return int64(file.Unread()), nil
+	case Sized:
+		size, err := file.Size(t, &u.call)
+		return size - d.Offset, err
+	}
+	return nil, abi.ENOTTY
+}

@@ -1,0 +1,189 @@
+package caps
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+// A Table is a process's descriptors. At its home, each slot is a reference. On another kernel it is
+// attached: it has copies of some slots, which are only names, and changes go home.
+type Table struct {
+	node *node.Node
+	name node.Name // its Serial is zero until somebody wants it
+
+	slots  []slot
+	filled int // no slot below this is free
+	// lockOwner is the process, if it has ever asked for a record lock.
+	lockOwner int32
+	line      coherence.Line
+	holders   map[int]node.Set // of the slots that are granted
+	leaving   *removal         // of CloseOnExec or CloseAll
+
+	copies map[int]Cap // if it is attached
+}
+
+type slot struct {
+	cap         Cap
+	closeOnExec bool
+}
+
+func (s slot) empty() bool { return s.cap.Serial == 0 }
+
+// MaxDescriptors is the most that RLIMIT_NOFILE can allow.
+const MaxDescriptors = 1 << 20
+
+// NewTable returns an empty table, homed on n.
+func NewTable(n *node.Node) *Table { return &Table{node: n, name: node.Name{Home: n.ID}} }
+
+// Name is how other kernels find the table.
+func (tb *Table) Name() node.Name {
+	if tb.name.Serial == 0 {
+		tb.name = tb.node.NewName()
+		part.Of(tb.node).tables[tb.name] = tb
+	}
+	return tb.name
+}
+
+// AttachTable returns n's view of a table that is homed on another kernel.
+func AttachTable(n *node.Node, name node.Name) *Table {
+	tables := part.Of(n).tables
+	if tables[name] == nil {
+		tables[name] = &Table{node: n, name: name, copies: map[int]Cap{}}
+	}
+	return tables[name]
+}
+
+// Detach ends what AttachTable began. It sends nothing.
+func (tb *Table) Detach() { delete(part.Of(tb.node).tables, tb.name) }
+
+func (tb *Table) atHome() bool { return tb.name.Home == tb.node.ID }
+
+// Lookup returns what a descriptor names, or EBADF. It may Fetch.
+func (tb *Table) Lookup(t *node.Task, fd int) (Cap, error) {
+	if tb.atHome() || fd < 0 {
+		if !tb.has(fd) {
+			return Cap{}, abi.EBADF
+		}
+		return tb.slots[fd].cap, nil
+	}
+	if c, ok := tb.copies[fd]; ok {
+		return c, nil
+	}
+	return Cap{}, t.Fetch(tb.name.Home, fetchSlot{tb.name, fd})
+}
+
+func (tb *Table) has(fd int) bool { return fd >= 0 && fd < len(tb.slots) && !tb.slots[fd].empty() }
+
+// lowestFree is the first free descriptor from least on.
+func (tb *Table) lowestFree(least int) int {
+	for tb.has(tb.filled) {
+		tb.filled++
+	}
+	fd := max(least, tb.filled)
+	for tb.has(fd) {
+		fd++
+	}
+	return fd
+}
+
+func (tb *Table) set(fd int, s slot) {
+	if fd >= len(tb.slots) {
+		tb.slots = append(tb.slots, make([]slot, fd+1-len(tb.slots))...)
+	}
+	tb.slots[fd] = s
+}
+
+// Add puts a ticket in the lowest free slot of a table that is homed here, whatever the limit.
+// It is for a process that has not started.
+func (tb *Table) Add(ticket Ticket, closeOnExec bool) int {
+	fd := tb.lowestFree(0)
+	ticket.Redeem(tb.node)
+	tb.set(fd, slot{ticket.Cap, closeOnExec})
+	return fd
+}
+
+// Fork copies a table that is homed here. It sends nothing.
+func (tb *Table) Fork() *Table {
+	child := NewTable(tb.node)
+	child.slots, child.filled = slices.Clone(tb.used()), tb.filled
+	tb.node.Ticks += uint64(len(child.slots))
+	for _, s := range child.slots {
+		if !s.empty() {
+			s.cap.Retain(tb.node)
+		}
+	}
+	return child
+}
+
+// used are the slots up to the last that is not empty.
+func (tb *Table) used() []slot {
+	for len(tb.slots) > 0 && tb.slots[len(tb.slots)-1].empty() {
+		tb.slots = tb.slots[:len(tb.slots)-1]
+	}
+	return tb.slots
+}
+
+// CloseOnExec closes the descriptors that are so marked, side by side, and returns nil when that has
+// had its effect. The table is homed here, and attached nowhere.
+func (tb *Table) CloseOnExec(t *node.Task) error { return tb.leave(t, false) }
+
+// CloseAll is CloseOnExec for every descriptor, and ends the table.
+func (tb *Table) CloseAll(t *node.Task) error {
+	tb.Detach()
+	return tb.leave(t, true)
+}
+
+func (tb *Table) leave(t *node.Task, all bool) error {
+	if tb.leaving == nil {
+		tb.leaving, tb.holders, tb.line = new(removal), nil, coherence.Line{}
+	}
+	for fd, s := range tb.used() {
+		if !s.empty() && (all || s.closeOnExec) {
+			tb.leaving.remove(t, tb, fd)
+		}
+	}
+	if err := tb.leaving.wait(t); err != nil {
+		return err
+	}
+	tb.leaving = nil
+	return nil
+}
+
+// A TableImage is a table on its way to a new home.
+type TableImage struct {
+	slots     []movingSlot
+	lockOwner int32
+}
+
+type movingSlot struct {
+	fd          int
+	ticket      Ticket
+	closeOnExec bool
+}
+
+// Export ends a table that is homed here and attached nowhere. It sends nothing.
+func (tb *Table) Export() *TableImage {
+	image := &TableImage{lockOwner: tb.lockOwner}
+	for fd, s := range tb.slots {
+		if !s.empty() {
+			image.slots = append(image.slots, movingSlot{fd, s.cap.take(tb.node), s.closeOnExec})
+		}
+	}
+	tb.slots = nil
+	tb.Detach()
+	return image
+}
+
+// ImportTable uses an image up, and returns the table, homed on n. It sends nothing.
+func ImportTable(n *node.Node, image *TableImage) *Table {
+	tb := NewTable(n)
+	tb.lockOwner = image.lockOwner
+	for _, s := range image.slots {
+		s.ticket.Redeem(n)
+		tb.set(s.fd, slot{s.ticket.Cap, s.closeOnExec})
+	}
+	return tb
+}

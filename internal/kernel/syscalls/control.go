@@ -1,0 +1,113 @@
+package syscalls
+
+import (
+	"fmt"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+)
+
+// fcntl and ioctl are tables of calls in their own right. Each subject declares its commands, whose
+// handlers find the descriptor in argument 0 and their own argument in argument 2.
+var (
+	fcntls = map[uint32]handler{}
+	ioctls = map[uint32]handler{}
+)
+
+// declareFcntl gives commands of fcntl their handler.
+func declareFcntl(run handler, commands ...uint32) { declareCommands(fcntls, run, commands) }
+
+// declareIoctl gives commands of ioctl their handler, which returns ENOTTY for the wrong kind of file.
+func declareIoctl(run handler, commands ...uint32) { declareCommands(ioctls, run, commands) }
+
+func declareCommands(table map[uint32]handler, run handler, commands []uint32) {
+	for _, command := range commands {
+		if table[command] != nil {
+			panic(fmt.Sprintf("command %#x is declared twice", command))
+		}
+		table[command] = run
+	}
+}
+
+func init() {
+	declare(
+		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no leases, notification or signal-driven I/O"},
+		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals"},
+	)
+	declareFcntl(fcntlDuplicate, abi.F_DUPFD, abi.F_DUPFD_CLOEXEC)
+	declareFcntl(fcntlGetMark, abi.F_GETFD)
+	declareFcntl(func(c *Call) (uint64, error) { return setMark(c, c.Args[2]&abi.FD_CLOEXEC != 0) }, abi.F_SETFD)
+	declareFcntl(fcntlGetFlags, abi.F_GETFL)
+	declareFcntl(func(c *Call) (uint64, error) { return setFlags(c, uint32(c.Args[2]), ^uint32(0)) }, abi.F_SETFL)
+	declareIoctl(func(c *Call) (uint64, error) { return setMark(c, c.Int(1) == abi.FIOCLEX) }, abi.FIOCLEX, abi.FIONCLEX)
+	declareIoctl(ioctlNonblocking, abi.FIONBIO)
+	declareIoctl(ioctlUnread, abi.FIONREAD)
+}
+
+func sysFcntl(c *Call) (uint64, error) { return control(c, fcntls, abi.EINVAL) }
+func sysIoctl(c *Call) (uint64, error) { return control(c, ioctls, abi.ENOTTY) }
+
+func control(c *Call, table map[uint32]handler, unknown abi.Errno) (uint64, error) {
+	if run := table[uint32(c.Args[1])]; run != nil {
+		return run(c)
+	}
+	if _, err := c.usable(c.Int(0)); err != nil {
+		return 0, err
+	}
+	return 0, unknown
+}
+
+func fcntlDuplicate(c *Call) (uint64, error) {
+	c.Changed = true
+	return duplicate(c, c.Int(2), false, c.Int(1) == abi.F_DUPFD_CLOEXEC, abi.EINVAL)
+}
+
+func fcntlGetMark(c *Call) (uint64, error) {
+	if _, err := c.usable(c.Int(0)); err != nil {
+		return 0, err
+	}
+	marked, err := c.Files().Marked(c.Task, &c.Ask, c.Int(0))
+	if marked {
+		return abi.FD_CLOEXEC, err
+	}
+	return 0, err
+}
+
+func setMark(c *Call, closeOnExec bool) (uint64, error) {
+	fd := c.Int(0)
+	if _, err := c.usable(fd); err != nil {
+		return 0, err
+	}
+	return 0, c.Files().Mark(c.Task, &c.Ask, fd, fd, closeOnExec)
+}
+
+func fcntlGetFlags(c *Call) (uint64, error) {
+	status, err := apply[caps.Status](c, caps.Describe{})
+	return uint64(status.Flags), err
+}
+
+func setFlags(c *Call, flags, mask uint32) (uint64, error) {
+	_, err := apply[any](c, caps.SetFlags{Flags: flags, Mask: mask})
+	return 0, err
+}
+
+func ioctlNonblocking(c *Call) (uint64, error) {
+	var flags uint32
+	if !c.Ask.Begun() {
+		if err := c.Load(c.Args[2], &flags); err != nil {
+			return 0, err
+		}
+	}
+	if flags != 0 {
+		flags = abi.O_NONBLOCK
+	}
+	return setFlags(c, flags, abi.O_NONBLOCK)
+}
+
+func ioctlUnread(c *Call) (uint64, error) {
+	count, err := apply[int64](c, new(caps.Unread))
+	if err == nil {
+		c.Store(c.Args[2], int32(count))
+	}
+	return 0, err
+}

@@ -1,0 +1,138 @@
+package syscalls
+
+import (
+	"math"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "close", Run: sysClose, Changes: true},
+		Syscall{Name: "close_range", Run: sysCloseRange, Changes: true, Gap: "CLOSE_RANGE_UNSHARE leaves the table shared with the other threads"},
+		Syscall{Name: "dup", Run: sysDup, Changes: true},
+		Syscall{Name: "dup3", Run: sysDup3, Changes: true},
+		Syscall{Name: "fstat", Run: sysFstat},
+		Syscall{Name: "lseek", Run: sysLseek, Gap: "SEEK_HOLE finds only the end"},
+	)
+}
+
+// apply has op served for the descriptor in argument 0, with the call's own Ask.
+func apply[Answer any](c *Call, op caps.Operation) (Answer, error) {
+	return caps.Do[Answer](c.Task, &c.Ask, c.Files(), c.Int(0), op)
+}
+
+// Install gives the caller descriptors for tickets: see caps.Table.Install. Of flags, only O_CLOEXEC
+// counts. Keep the tickets in the call's state, and come back with them and the same ask after ErrWait.
+func (c *Call) Install(ask *node.Ask, flags uint32, tickets ...caps.Ticket) ([]int, error) {
+	limit, err := c.descriptorLimit(ask)
+	if err != nil {
+		if err != node.ErrWait {
+			for _, ticket := range tickets {
+				ticket.Drop(c.Node)
+			}
+		}
+		return nil, err
+	}
+	return c.Files().Install(c.Task, ask, limit, flags&abi.O_CLOEXEC != 0, tickets...)
+}
+
+// InstallOne is Install for the call whose result is the one descriptor.
+func (c *Call) InstallOne(ask *node.Ask, flags uint32, ticket caps.Ticket) (uint64, error) {
+	fds, err := c.Install(ask, flags, ticket)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(fds[0]), nil
+}
+
+// descriptorLimit is RLIMIT_NOFILE, for a request that is about to begin.
+func (c *Call) descriptorLimit(ask *node.Ask) (uint64, error) {
+	if ask.Begun() {
+		return caps.MaxDescriptors, nil
+	}
+	attributes, err := c.Attributes()
+	if err != nil {
+		return 0, err
+	}
+	return min(attributes.Limits[abi.RLIMIT_NOFILE].Cur, caps.MaxDescriptors), nil
+}
+
+// usable returns what a descriptor names, unless that has been revoked. It is for calls that do not
+// go to the capability's home. Once the call's Ask has begun, it checks nothing.
+func (c *Call) usable(fd int) (caps.Cap, error) {
+	if c.Ask.Begun() {
+		return caps.Cap{}, nil
+	}
+	named, err := c.Files().Lookup(c.Task, fd)
+	if err != nil {
+		return named, err
+	}
+	return named, named.Check(c.Node, c.Task)
+}
+
+func sysClose(c *Call) (uint64, error) {
+	fd := c.Int(0)
+	if fd < 0 {
+		return 0, abi.EBADF
+	}
+	count, err := c.Files().Close(c.Task, &c.Ask, fd, fd)
+	if err == nil && count == 0 {
+		return 0, abi.EBADF
+	}
+	return 0, err
+}
+
+func sysCloseRange(c *Call) (uint64, error) {
+	first, last, flags := uint32(c.Args[0]), uint32(c.Args[1]), uint32(c.Args[2])
+	if first > last || flags&^(abi.CLOSE_RANGE_UNSHARE|abi.CLOSE_RANGE_CLOEXEC) != 0 {
+		return 0, abi.EINVAL
+	}
+	from, to := int(min(first, math.MaxInt32)), int(min(last, math.MaxInt32))
+	if flags&abi.CLOSE_RANGE_CLOEXEC != 0 {
+		return 0, c.Files().Mark(c.Task, &c.Ask, from, to, true)
+	}
+	_, err := c.Files().Close(c.Task, &c.Ask, from, to)
+	return 0, err
+}
+
+func sysDup(c *Call) (uint64, error) { return duplicate(c, 0, false, false, abi.EMFILE) }
+
+func sysDup3(c *Call) (uint64, error) {
+	flags := c.Int(2)
+	if flags&^abi.O_CLOEXEC != 0 || c.Int(0) == c.Int(1) {
+		return 0, abi.EINVAL
+	}
+	return duplicate(c, c.Int(1), true, flags != 0, abi.EBADF)
+}
+
+// duplicate copies the descriptor in argument 0. outOfRange is the error for a target past the limit.
+func duplicate(c *Call, target int, exact, closeOnExec bool, outOfRange abi.Errno) (uint64, error) {
+	if _, err := c.usable(c.Int(0)); err != nil {
+		return 0, err
+	}
+	limit, err := c.descriptorLimit(&c.Ask)
+	if err != nil {
+		return 0, err
+	}
+	if uint64(target) >= limit {
+		return 0, outOfRange
+	}
+	fd, err := c.Files().Duplicate(c.Task, &c.Ask, c.Int(0), target, exact, closeOnExec, limit)
+	return uint64(fd), err
+}
+
+func sysFstat(c *Call) (uint64, error) {
+	stat, err := apply[abi.Stat](c, new(caps.Stat))
+	if err == nil {
+		c.Mem.Write(c.Args[1], stat.Bytes())
+	}
+	return 0, err
+}
+
+func sysLseek(c *Call) (uint64, error) {
+	offset, err := apply[int64](c, &caps.Seek{Offset: int64(c.Args[1]), Whence: c.Int(2)})
+	return uint64(offset), err
+}
