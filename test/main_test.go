@@ -1,0 +1,127 @@
+// Package test checks the whole system from outside: the rookery binary, real instances, and real
+// programs. It needs the Debian packages that test.sh installs, and -short skips what needs them.
+package test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+	"rookery/internal/rig"
+)
+
+// imageName is the Debian image that the tests make in the user's store, once.
+const imageName = "rookery-test"
+
+// patience is how long one small program may take before it counts as hung. It is no measure of speed.
+var patience = flag.Duration("patience", 5*time.Minute, "when to call a small program hung")
+
+var scratch string
+
+func TestMain(m *testing.M) {
+	var err error
+	if scratch, err = os.MkdirTemp("", "rookery-test-"); err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(scratch)
+	m.Run()
+}
+
+var buildBinary = sync.OnceValues(func() (rig.Binary, error) {
+	b := rig.Binary{Path: filepath.Join(scratch, "rookery")}
+	_, err := rig.Output(exec.Command("go", "build", "-o", b.Path, "rookery/cmd/rookery"))
+	return b, err
+})
+
+// rookery returns the binary, built from this tree.
+func rookery(t *testing.T) rig.Binary {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("runs real chips")
+	}
+	return must(buildBinary())(t)
+}
+
+var makeImage = sync.OnceValues(func() (image.Hash, error) {
+	s, err := store.Default()
+	if err != nil {
+		return image.Hash{}, err
+	}
+	if h, err := s.Named(imageName); err == nil {
+		return h, nil
+	}
+	b, _ := buildBinary()
+	if _, err := rig.Output(b.Command(context.Background(), "image", "debian", imageName)); err != nil {
+		return image.Hash{}, err
+	}
+	return s.Named(imageName)
+})
+
+// debian makes sure of the image, and returns the store that holds it.
+func debian(t *testing.T) (store.Store, image.Hash) {
+	t.Helper()
+	rookery(t)
+	return must(store.Default())(t), must(makeImage())(t)
+}
+
+// peer returns qemu-user in the image. It skips the test on a host that cannot run that.
+func peer(t *testing.T) *rig.Peer {
+	t.Helper()
+	s, h := debian(t)
+	p, err := rig.NewPeer(t.Context(), s, h)
+	if errors.Is(err, rig.ErrNoPeer) {
+		t.Skip(err)
+	}
+	return must(p, err)(t)
+}
+
+// up starts a chip with the image, for the rest of the test.
+func up(t *testing.T, kernels int) *rig.Chip {
+	t.Helper()
+	debian(t)
+	return upWith(t, rookery(t), "--image", imageName, "--kernels", strconv.Itoa(kernels))
+}
+
+func upWith(t *testing.T, b rig.Binary, flags ...string) *rig.Chip {
+	t.Helper()
+	chip := must(b.Up(within(t, 1), append(flags, "--durability", "crash")...))(t)
+	t.Cleanup(func() {
+		if err := chip.Down(); err != nil {
+			t.Error(err)
+		}
+	})
+	return chip
+}
+
+// within gives a context for so many small programs' worth of work.
+func within(t *testing.T, programs int) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(programs)**patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// run returns a command's stdout, and fails the test if the command fails.
+func run(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	return must(rig.Output(cmd))(t)
+}
+
+func must[T any](v T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v
+	}
+}

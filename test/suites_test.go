@@ -1,0 +1,129 @@
+package test
+
+import (
+	"context"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"rookery/internal/image/store"
+	"rookery/internal/parallel"
+	"rookery/internal/rig"
+)
+
+// exceptions are the tests written elsewhere that pass under qemu-user and not here, each with its
+// reason. docs/compatibility.md repeats them.
+var exceptions = map[string]string{}
+
+func goForGuests(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "CGO_ENABLED=0", "GOFLAGS=")
+	return cmd
+}
+
+// TestGoWithoutImage is `go test -exec`, as a user would type it.
+func TestGoWithoutImage(t *testing.T) {
+	for _, name := range []string{"sync", "sync/atomic", "math", "math/big"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(t, goForGuests(within(t, 3), "test", "-short", "-count=1", "-timeout=0", "-exec", rookery(t).Path+" run --kernels 8", name))
+		})
+	}
+}
+
+var goVerdict = regexp.MustCompile(`(?m)^\s*--- (PASS|FAIL|SKIP): (\S+)`)
+
+// TestGoInImage wants each of Go's short tests to pass that passes under qemu-user in the same tree.
+func TestGoInImage(t *testing.T) {
+	t.Parallel()
+	reference := peer(t)
+	goroot := strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT")))
+	for _, name := range []string{"time", "os", "os/exec", "os/signal", "io/fs", "path/filepath"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			verdicts := func(r rig.Runner) (map[string]string, string) {
+				dir := t.TempDir()
+				run(t, exec.Command("sh", "-ec", `mkdir "$2/lib"; cp -rL "$1/src" "$2"; cp -rL "$1/lib/time" "$2/lib"; chmod -R u+w "$2"`, "sh", goroot, dir))
+				run(t, goForGuests(t.Context(), "test", "-c", "-o", dir+"/go.test", name))
+				output, _ := r.Command(within(t, 3), rig.Job{
+					Dir: dir, Cwd: "src/" + name, Env: []string{"GOROOT=/job"}, Args: []string{"/job/go.test", "-test.short", "-test.v"},
+				}).CombinedOutput()
+				found := map[string]string{}
+				for _, m := range goVerdict.FindAllStringSubmatch(string(output), -1) {
+					found[m[2]] = m[1]
+				}
+				return found, string(output)
+			}
+			want, _ := verdicts(reference)
+			got, output := verdicts(up(t, 8))
+			compareVerdicts(t, name, got, want, output)
+		})
+	}
+}
+
+func compareVerdicts(t *testing.T, suite string, got, want map[string]string, output string) {
+	passed, skipped, wanted := 0, 0, 0
+	for _, test := range slices.Sorted(maps.Keys(want)) {
+		if want[test] != "PASS" {
+			continue
+		}
+		wanted++
+		top, _, _ := strings.Cut(test, "/")
+		switch {
+		case got[test] == "PASS":
+			passed++
+		case exceptions[suite+"."+top] != "":
+			skipped++
+		default:
+			t.Errorf("%s passes under qemu-user, and here: %q", test, got[test])
+		}
+	}
+	t.Logf("%s: qemu-user passes %d of %d; of those %d pass here, and %d are exceptions", suite, wanted, len(want), passed, skipped)
+	if t.Failed() || wanted == 0 {
+		t.Fatal(regexp.MustCompile(`(?m)^\s*(=== |--- PASS).*\n`).ReplaceAllString(output, ""))
+	}
+}
+
+// TestGCCTorture runs GCC's self-checking C programs. A small machine takes an even sample.
+func TestGCCTorture(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, t.TempDir()), "--kernels", "8")
+	dir := t.TempDir()
+	tarballs := must(filepath.Glob("/usr/src/gcc-12/gcc-12*.tar.xz"))(t)
+	if len(tarballs) == 0 {
+		t.Fatal("install gcc-12-source")
+	}
+	run(t, exec.Command("tar", "-xf", tarballs[0], "-C", dir, "--strip-components=3", "--wildcards", "*/testsuite/gcc.c-torture/execute", "*/testsuite/gcc.dg/*.[ch]"))
+	sources := must(filepath.Glob(dir + "/gcc.c-torture/execute/*.c"))(t)
+	stride := max(1, 16/runtime.NumCPU())
+
+	var onQemu, here atomic.Int32
+	parallel.Each(len(sources)/stride, runtime.NumCPU()/2+1, func(i int) error {
+		source := sources[i*stride]
+		program, ctx := strings.TrimSuffix(source, ".c"), within(t, 1)
+		defer os.Remove(program)
+		qemu := exec.CommandContext(ctx, "qemu-riscv64-static", program)
+		qemu.Dir = dir // where it would dump core
+		if exec.Command(crossCompiler, "-O2", "-w", "-static", "-o", program, source, "-lm").Run() != nil || qemu.Run() != nil {
+			return nil
+		}
+		onQemu.Add(1)
+		if _, err := rig.Output(chip.Command(ctx, rig.Job{Args: []string{program}})); err == nil {
+			here.Add(1)
+		} else if exceptions["torture."+filepath.Base(program)] == "" {
+			t.Error(err)
+		}
+		return nil
+	})
+	t.Logf("of %d programs, qemu-user passes %d, and of those %d pass here", len(sources)/stride, onQemu.Load(), here.Load())
+	if int(here.Load()) < (1570/stride)*98/100 || stride == 1 && here.Load() < 1570 {
+		t.Error("too few passed")
+	}
+}
