@@ -58,16 +58,13 @@ var debianFiles = map[string]string{
 }
 
 // Debian fetches Debian 13 for riscv64, with gcc, g++, make and the packages in with, and returns the
-// name of its tree. No install script runs, so it needs neither root nor an emulator. Progress, if
-// not nil, gets mmdebstrap's own.
-func (s Store) Debian(ctx context.Context, with []string, progress io.Writer) (image.Hash, error) {
+// name of its tree. No install script runs, so it needs neither root nor an emulator.
+func (s Store) Debian(ctx context.Context, with []string) (image.Hash, error) {
 	cmd := exec.CommandContext(ctx, "mmdebstrap", "--mode=chrootless", "--variant=extract", "--format=tar",
 		"--architectures=riscv64", "--include="+strings.Join(slices.Concat(debianPackages, with), ","), debianSuite, "-")
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it cleans up
 	var log bytes.Buffer
-	if cmd.Stderr = progress; progress == nil {
-		cmd.Stderr = &log
-	}
+	cmd.Stderr = &log
 	var b image.Builder
 	if err := readOutput(cmd, func(r io.Reader) error { return s.readTar(r, &b) }); err != nil {
 		return image.Hash{}, fmt.Errorf("fetching Debian: %w\n%s", err, bytes.TrimSpace(log.Bytes()))

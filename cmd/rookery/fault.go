@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/chip"
+)
+
+func init() { commands = append(commands, faultCommand) }
+
+func faultCommand() *cobra.Command {
+	cmd := group("fault", "Kill, pause, wipe or cut off instances of a chip, for real")
+	cmd.Example = `  rookery fault --state chip kill 3
+  rookery fault --state chip cut 0,4-7
+  rookery fault --state chip heal`
+	state := addStateFlag(cmd)
+	add := func(use, short string, args cobra.PositionalArgs, apply func(*chip.Chip, []string) error) {
+		cmd.AddCommand(&cobra.Command{
+			Use: use, Short: short, Args: args, ValidArgsFunction: cobra.NoFileCompletions,
+			RunE: func(_ *cobra.Command, args []string) error {
+				c, err := state.open()
+				if err != nil {
+					return err
+				}
+				return apply(c, args)
+			},
+		})
+	}
+	onInstances := func(name, short string, apply func(*chip.Chip, ...int) error) {
+		add(name+" N[,N|A-B]...", short, cobra.ArbitraryArgs, func(c *chip.Chip, args []string) error {
+			if len(args) == 0 {
+				return errors.New("which instances? Write them like 0,3,8-11")
+			}
+			ids, err := c.ParseInstances(args...)
+			if err != nil {
+				return err
+			}
+			return apply(c, ids...)
+		})
+	}
+	onInstances("kill", "End instances with SIGKILL; they stay down until restart", (*chip.Chip).Kill)
+	onInstances("wipe", "Kill instances and empty their disks; they stay down until restart", (*chip.Chip).Wipe)
+	onInstances("restart", "Start instances again, after killing any that run", (*chip.Chip).Restart)
+	onInstances("pause", "Freeze instances with SIGSTOP", (*chip.Chip).Pause)
+	onInstances("resume", "Wake paused instances", (*chip.Chip).Resume)
+	onInstances("cut", "Drop all traffic between these instances and the others", (*chip.Chip).Cut)
+	onInstances("mute", "Drop what these instances send, but let them hear", (*chip.Chip).Mute)
+	add("delay DURATION", "Hold every message between instances for so long", cobra.ExactArgs(1), func(c *chip.Chip, args []string) error {
+		d, err := time.ParseDuration(args[0])
+		if err != nil || d < 0 {
+			return fmt.Errorf("%q is not a delay: write it like 5ms", args[0])
+		}
+		return c.Delay(d)
+	})
+	add("heal", "End all cuts and any delay", cobra.NoArgs, func(c *chip.Chip, _ []string) error { return c.Heal() })
+	return cmd
+}

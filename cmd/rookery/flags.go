@@ -1,0 +1,99 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/chip"
+	"rookery/internal/image/store"
+	"rookery/internal/instance"
+)
+
+const defaultKernels = 8
+
+// chipFlags are the flags that describe a chip.
+type chipFlags struct {
+	cmd        *cobra.Command
+	kernels    int
+	file       string
+	image      string
+	durability string
+}
+
+func addChipFlags(cmd *cobra.Command) *chipFlags {
+	f := &chipFlags{cmd: cmd}
+	flags := cmd.Flags()
+	flags.IntVar(&f.kernels, "kernels", defaultKernels, "a chip of `N` cores, a quarter of them big")
+	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
+	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
+	flags.StringVar(&f.durability, "durability", "", "what saved work survives: `power` (a loss of it) or crash (of any process)")
+	must(cmd.MarkFlagFilename("chip", "toml"))
+	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
+	must(cmd.RegisterFlagCompletionFunc("durability",
+		cobra.FixedCompletions([]string{string(instance.Power), string(instance.Crash)}, cobra.ShellCompDirectiveNoFileComp)))
+	return f
+}
+
+// options describes the chip that was asked for, and warns if it would not survive a fault.
+func (f *chipFlags) options() (opts chip.Options, err error) {
+	opts.Image = f.image
+	if opts.Description, err = f.description(); err != nil {
+		return opts, err
+	}
+	if opts.Description.Kernels() < 3 {
+		say("with fewer than three kernels there is no fault tolerance")
+	}
+	return opts, nil
+}
+
+func (f *chipFlags) description() (d chip.Description, err error) {
+	switch {
+	case f.file != "" && f.cmd.Flags().Changed("kernels"):
+		return d, errors.New("give either --kernels or --chip, and not both")
+	case f.file != "":
+		d, err = chip.Load(f.file)
+	case f.kernels < 1 || f.kernels > chip.MaxKernels:
+		return d, fmt.Errorf("--kernels is %d, and must be from 1 to %d", f.kernels, chip.MaxKernels)
+	default:
+		d = chip.Corvid(f.kernels)
+	}
+	if f.durability != "" {
+		d.Durability = instance.Durability(f.durability)
+	}
+	return d, err
+}
+
+// stateFlag is the folder of a chip that outlives the command.
+type stateFlag struct{ dir string }
+
+func addStateFlag(cmd *cobra.Command) *stateFlag {
+	f := new(stateFlag)
+	cmd.PersistentFlags().StringVar(&f.dir, "state", "", "the chip's state folder, `DIR`")
+	must(cmd.MarkPersistentFlagDirname("state"))
+	return f
+}
+
+func (f *stateFlag) open() (*chip.Chip, error) {
+	if f.dir == "" {
+		return nil, errors.New("which chip? Give its folder with --state DIR")
+	}
+	return chip.Open(f.dir)
+}
+
+func completeImages(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+	s, err := store.Default()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	names, _ := s.Names()
+	return names, cobra.ShellCompDirectiveDefault
+}
+
+// must is for errors that only a mistake in this package can cause.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

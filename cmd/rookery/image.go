@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+)
+
+func init() { commands = append(commands, imageCommand) }
+
+func imageCommand() *cobra.Command {
+	cmd := group("image", "Make and list the root file systems that chips run")
+	cmd.Long = cmd.Short + ".\n\nThey are kept in the user's cache folder, or in $" + store.HomeVariable + "."
+	cmd.AddCommand(imageDebianCommand(), &cobra.Command{
+		Use:   "import NAME DIR|TAR",
+		Short: "Make an image from a folder or a tar archive",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			defer showProgress(func() string { return "importing " + args[1] })()
+			return makeImage(args[0], func(s store.Store) (image.Hash, error) { return s.Import(args[1]) })
+		},
+	}, &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls"},
+		Short:   "List the images",
+		Args:    cobra.NoArgs,
+		RunE:    func(*cobra.Command, []string) error { return listImages(os.Stdout) },
+	}, &cobra.Command{
+		Use:               "remove NAME",
+		Aliases:           []string{"rm"},
+		Short:             "Forget an image; chips that run it go on doing so",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeImages,
+		RunE: func(_ *cobra.Command, args []string) error {
+			s, err := store.Default()
+			if err != nil {
+				return err
+			}
+			return s.RemoveName(args[0])
+		},
+	})
+	return cmd
+}
+
+func imageDebianCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "debian NAME",
+		Short:   "Make an image of Debian 13 for riscv64, with gcc, g++ and make (needs mmdebstrap)",
+		Example: "  rookery image debian debian --with python3,cmake",
+		Args:    cobra.ExactArgs(1),
+	}
+	with := cmd.Flags().StringSlice("with", nil, "add the packages `PKG,PKG`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
+		defer stop()
+		defer showProgress(func() string { return "fetching and unpacking Debian" })()
+		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return s.Debian(ctx, *with) })
+	}
+	return cmd
+}
+
+func makeImage(name string, fill func(store.Store) (image.Hash, error)) error {
+	if err := store.CheckName(name); err != nil {
+		return err
+	}
+	s, err := store.Default()
+	if err != nil {
+		return err
+	}
+	h, err := fill(s)
+	if err != nil {
+		return err
+	}
+	return s.SetName(name, h)
+}
+
+func listImages(w io.Writer) error {
+	s, err := store.Default()
+	if err != nil {
+		return err
+	}
+	names, err := s.Names()
+	if err != nil {
+		return err
+	}
+	table := newTable(w)
+	fmt.Fprintln(table, "NAME\tFILES\tSIZE\tHASH")
+	for _, name := range names {
+		h, err := s.Named(name)
+		if err != nil {
+			return err
+		}
+		tree, err := s.Disk().OpenTree(h)
+		if err != nil {
+			return err
+		}
+		var size int64
+		for n := range image.Node(tree.Len()) {
+			size += tree.Size(n)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%.1fM\t%.12s\n", name, grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
+	}
+	return table.Flush()
+}

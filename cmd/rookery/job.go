@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/chip"
+	"rookery/internal/client"
+)
+
+func init() { commands = append(commands, runCommand, execCommand) }
+
+const jobHelp = `
+
+--dir appears to the job as /job, and what the job changes there is copied back when it ends.
+A PROGRAM that is a riscv64 file on the host is carried in. The exit status is the guest's, or 128 plus
+its signal; 124 is a timeout, 125 Rookery's own failure, 126 and 127 a program that cannot be run or found.`
+
+func runCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "run [flags] [--] PROGRAM [ARG...]",
+		Short: "Start a chip, run a program on it, and stop it",
+		Example: `  rookery run ./a.out
+  rookery run --kernels 16 --image debian --dir . -- make -j16`,
+	}
+	cmd.Long = cmd.Short + "." + jobHelp
+	chipFlags, jobFlags := addChipFlags(cmd), addJobFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		opts, err := chipFlags.options()
+		if err != nil {
+			return err
+		}
+		c, err := chip.Temporary(opts)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx, abort := context.WithCancelCause(cmd.Context())
+		defer abort(nil)
+		go func() { abort(c.Watch(ctx)) }()
+		return jobFlags.run(ctx, c, args)
+	}
+	return cmd
+}
+
+func execCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "exec --state DIR [flags] [--] PROGRAM [ARG...]",
+		Short:   "Run a program on a chip that is up",
+		Example: `  rookery exec --state chip --dir . -- make -j16`,
+	}
+	cmd.Long = cmd.Short + "." + jobHelp
+	state, jobFlags := addStateFlag(cmd), addJobFlags(cmd)
+	via := cmd.Flags().Int("via", 0, "talk to instance `N` alone, and start the program on its kernel")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := state.open()
+		if err != nil {
+			return err
+		}
+		if cmd.Flags().Changed("via") {
+			jobFlags.job.Via = via
+		}
+		ctx, abort := context.WithCancelCause(cmd.Context())
+		defer abort(nil)
+		go func() { // the job may never need the part that is in trouble
+			if err := c.Watch(ctx); errors.Is(err, chip.ErrNoChip) {
+				abort(err)
+			} else if err != nil {
+				say("warning: %v", err)
+			}
+		}()
+		return jobFlags.run(ctx, c, args)
+	}
+	return cmd
+}
+
+// jobFlags are the flags that describe a job.
+type jobFlags struct {
+	job   client.Job
+	stats string
+}
+
+func addJobFlags(cmd *cobra.Command) *jobFlags {
+	f := new(jobFlags)
+	flags := cmd.Flags()
+	flags.SetInterspersed(false)
+	flags.StringVar(&f.job.Dir, "dir", "", "show the host's folder `DIR` as /job, and copy back what changes")
+	flags.StringVar(&f.job.Cwd, "cwd", "", "start in `GUEST_DIR`, which may be relative to /job")
+	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
+	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
+	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
+	must(cmd.MarkFlagDirname("dir"))
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			return errors.New("there is no program to run; see `" + cmd.CommandPath() + " --help`")
+		}
+		return nil
+	}
+	return f
+}
+
+// run runs the job with this process's streams and signals.
+func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
+	job := f.job
+	job.Args, job.Stats = args, f.stats != ""
+	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
+	if f.stats != "" { // better to fail now than after the job
+		if err := os.WriteFile(f.stats, nil, 0o666); err != nil {
+			return err
+		}
+	}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
+	signals := make(chan os.Signal, 8)
+	job.Signals = signals
+	restore := func() {}
+	job.Prepared = func(job *client.Job) { // until then there is nothing to lose by just dying
+		for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
+			if sig != syscall.SIGHUP || !signal.Ignored(sig) { // nohup
+				signal.Notify(signals, sig)
+			}
+		}
+		restore = lendTerminal(job)
+	}
+	result, err := client.Run(ctx, c, job)
+	restore()
+	for _, note := range result.Notes {
+		say("%s", note)
+	}
+	if err == nil && f.stats != "" {
+		err = writeStats(f.stats, result)
+	}
+	if err != nil {
+		return err
+	}
+	return exitStatus(result.Status)
+}
+
+func writeStats(path string, result client.Result) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(printJSON(f, struct {
+		Counters    chip.Counters `json:"counters"`
+		WallSeconds float64       `json:"wall_seconds"`
+	}{result.Counters, result.Wall.Seconds()}), f.Close())
+}

@@ -1,0 +1,77 @@
+// Command rookery runs riscv64 Linux programs on a simulated many-core chip that has one kernel for
+// each core. docs/interface.md is its contract. This package holds only flags and printing.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/chip"
+	"rookery/internal/kernel/job/message"
+)
+
+// commands holds the maker of each subcommand. A file adds its own in init; nothing is made until
+// it is known that this process is no instance.
+var commands []func() *cobra.Command
+
+// exitStatus ends the program with a status and no more words.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
+
+func main() {
+	chip.Main()
+	err := rootCommand().Execute()
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		os.Exit(int(status))
+	}
+	if err != nil {
+		say("%v", err)
+		os.Exit(message.Failure)
+	}
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "rookery",
+		Short: "Run riscv64 Linux programs on a simulated chip with one kernel for each core",
+		Long: `Rookery simulates a many-core RISC-V chip that has no shared memory. Each core has its own
+kernel, in its own process. Unmodified Linux programs see one machine, and survive the loss of a kernel.
+
+Start with "rookery demo".`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	for _, command := range commands {
+		root.AddCommand(command())
+	}
+	return root
+}
+
+// say prints Rookery's own words, which never go to stdout.
+func say(format string, args ...any) {
+	text := strings.TrimRight(fmt.Sprintf(format, args...), "\n")
+	fmt.Fprintln(os.Stderr, "rookery: "+text)
+}
+
+// group makes a command that only holds others. Unlike cobra's own, it fails on a word that it does
+// not know, so a script cannot take a typing mistake for success.
+func group(use, short string) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var names []string
+			for _, sub := range cmd.Commands() {
+				names = append(names, sub.Name())
+			}
+			return fmt.Errorf("`%s` needs one of: %s", cmd.CommandPath(), strings.Join(names, ", "))
+		},
+	}
+}

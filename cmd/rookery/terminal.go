@@ -1,0 +1,85 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/term"
+
+	"rookery/internal/client"
+	"rookery/internal/kernel/job/message"
+)
+
+func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
+
+// inForeground reports whether f is a terminal that this process may read and set.
+func inForeground(f *os.File) bool {
+	group, err := unix.IoctlGetInt(int(f.Fd()), unix.TIOCGPGRP)
+	return err == nil && group == unix.Getpgrp()
+}
+
+// lendTerminal gives the job a terminal if the user has one, and returns how to take it back.
+// Keys then go to the job's own line discipline, Ctrl-C included.
+func lendTerminal(job *client.Job) (restore func()) {
+	if !inForeground(os.Stdin) || !isTerminal(os.Stdout) {
+		return func() {}
+	}
+	saved, err := term.MakeRaw(int(os.Stdin.Fd()))
+	if err != nil {
+		return func() {}
+	}
+	changed, resized := make(chan os.Signal, 1), make(chan message.Size)
+	signal.Notify(changed, syscall.SIGWINCH)
+	go func() {
+		for range changed {
+			resized <- terminalSize()
+		}
+	}()
+	job.Terminal = &client.Terminal{Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr)}
+	return func() { _ = term.Restore(int(os.Stdin.Fd()), saved) } // it fails if the terminal has gone
+}
+
+func terminalSize() message.Size {
+	columns, rows, _ := term.GetSize(int(os.Stdout.Fd())) // zeros stand for unknown
+	return message.Size{Rows: uint16(rows), Columns: uint16(columns)}
+}
+
+// showProgress keeps a line up to date on a terminal, once the work has taken long enough to need it.
+func showProgress(line func() string) (done func()) {
+	if !inForeground(os.Stderr) {
+		return func() {}
+	}
+	stop := make(chan struct{})
+	go func() {
+		began := time.Now()
+		for shown := false; ; shown = true {
+			select {
+			case <-stop:
+				if shown {
+					fmt.Fprint(os.Stderr, "\r\x1b[K")
+				}
+				stop <- struct{}{}
+				return
+			case <-time.After(500 * time.Millisecond):
+				fmt.Fprintf(os.Stderr, "\r\x1b[Krookery: %s (%.0f s)", line(), time.Since(began).Seconds())
+			}
+		}
+	}()
+	return func() {
+		stop <- struct{}{}
+		<-stop
+	}
+}
+
+func printJSON(w io.Writer, v any) error {
+	e := json.NewEncoder(w)
+	e.SetIndent("", "  ")
+	e.SetEscapeHTML(false)
+	return e.Encode(v)
+}

@@ -1,0 +1,200 @@
+// Package chip starts, watches, breaks and stops the processes of a simulated chip.
+//
+// All that there is to know is in the chip's state folder, so any command can act on a chip, and
+// the chip outlives every one of them, its supervisor included:
+//
+//	chip.json          what the chip is. Written once
+//	down               is there while the chip is meant to be stopped
+//	processes/N.lock   locked by the process of instance N, which is how its pid is found
+//	processes/N.log    what that process has said
+//	processes/N.held   is there while instance N is meant to stay dead
+//	processes/supervisor.{lock,log}
+//
+// The rest belongs to package instance. Instances and the supervisor are the calling program
+// itself, so that program must call Main first.
+package chip
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+	"rookery/internal/instance"
+)
+
+// Options describes a chip to be made.
+type Options struct {
+	Description Description
+	// Image is the name of an image, or a folder, or empty for none.
+	Image string
+	// Store is empty for the user's own.
+	Store store.Store
+}
+
+// Chip is a handle on a chip's state folder. It is safe for concurrent use.
+type Chip struct {
+	// State is the absolute path of the folder.
+	State string `json:"-"`
+	Description
+	// ImageName is only for people: the name may since have been given to another image.
+	ImageName string      `json:"image_name"`
+	Image     image.Hash  `json:"image"`
+	Store     store.Store `json:"store"`
+	// Build names the program that made the chip. No other could replay its logs.
+	Build string `json:"build"`
+
+	owner *owner // of a temporary chip, in the process that started it
+}
+
+// ErrNoChip says that a folder holds no chip.
+var ErrNoChip = errors.New("there is no chip")
+
+// Open returns the chip in a state folder, whether it is running or not.
+func Open(state string) (*Chip, error) {
+	state, err := filepath.Abs(state)
+	if err != nil {
+		return nil, err
+	}
+	c := &Chip{State: state}
+	text, err := os.ReadFile(c.path("chip.json"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s: start one with `rookery up --state %[2]s`", ErrNoChip, state)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err = json.Unmarshal(text, c); err == nil {
+		err = c.check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged (%w): restore it, or start a new chip in another folder", c.path("chip.json"), err)
+	}
+	return c, nil
+}
+
+// plan checks that this host can run a chip, and finds its image. It writes no state.
+func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {
+	c = &Chip{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: build()}
+	if c.Durability == "" {
+		c.Durability = durability
+	}
+	if c.State, err = filepath.Abs(state); err != nil {
+		return nil, err
+	}
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	if len(c.Hosts) > 0 {
+		return nil, errors.New("the chip file names hosts, and this build runs a chip on one machine only: remove the [[hosts]] tables")
+	}
+	if err := checkLimits(c.Kernels()); err != nil {
+		return nil, err
+	}
+	if c.Store == "" {
+		if c.Store, err = store.Default(); err != nil {
+			return nil, err
+		}
+	}
+	c.Image, err = c.Store.Resolve(opts.Image)
+	return c, err
+}
+
+// create writes the state of a new chip into its folder.
+func (c *Chip) create() error {
+	text, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
+		return err
+	}
+	if c.owner != nil { // nothing will look for it after a reboot
+		return os.WriteFile(c.path("chip.json"), text, 0o600)
+	}
+	return errors.Join(c.Store.Sync(), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))
+}
+
+// Instances is what package instance needs to reach the chip.
+func (c *Chip) Instances() instance.Chip {
+	return instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability}
+}
+
+// Replicated reports whether the chip survives the loss of an instance.
+func (c *Chip) Replicated() bool { return c.Kernels() >= 3 }
+
+// All lists the instances.
+func (c *Chip) All() []int {
+	ids := make([]int, c.Kernels())
+	for id := range ids {
+		ids[id] = id
+	}
+	return ids
+}
+
+// CheckUsable fails unless this program can give the chip work.
+func (c *Chip) CheckUsable() error {
+	if err := c.checkBuild(); err != nil {
+		return err
+	}
+	if c.owner == nil && !c.running() {
+		return fmt.Errorf("the chip in %s is down: resume it with `rookery up --state %[1]s`", c.State)
+	}
+	return nil
+}
+
+func (c *Chip) checkBuild() error {
+	if c.Build != build() {
+		return fmt.Errorf("the chip in %s was made by another build of rookery, and only that one can run it: "+
+			"use that build, or stop it with `rookery down` and start a chip in a new folder", c.State)
+	}
+	return nil
+}
+
+func (c *Chip) path(name string) string { return filepath.Join(c.State, name) }
+
+// process is the process of instance id.
+func (c *Chip) process(id int) process { return process(c.path("processes/" + strconv.Itoa(id))) }
+
+func (c *Chip) supervisor() process { return process(c.path("processes/supervisor")) }
+
+func (c *Chip) isDown() bool { return exists(c.path("down")) }
+
+func (c *Chip) running() bool {
+	if c.isDown() {
+		return false
+	}
+	for id := range c.Kernels() {
+		if c.process(id).pid() != 0 {
+			return true
+		}
+	}
+	return c.supervisor().pid() != 0
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+// build names this program by the id that the Go linker puts in a note near its start.
+var build = sync.OnceValue(func() string {
+	f, err := os.Open(self)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	head, _ := io.ReadAll(io.LimitReader(f, 32<<10))
+	_, rest, _ := bytes.Cut(head, []byte("\x04\x00\x00\x00Go\x00\x00"))
+	id, _, _ := bytes.Cut(rest, []byte{0})
+	return string(id)
+})

@@ -1,0 +1,171 @@
+package chip
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/BurntSushi/toml"
+
+	"rookery/chips"
+	"rookery/internal/instance"
+)
+
+// MaxKernels is the most cores that a chip can have: as many as glibc's set of CPUs holds.
+const MaxKernels = 1024
+
+// Description is what a chip file says. docs/chip-file.md is its reference.
+type Description struct {
+	// Pace makes slower cores really get through fewer instructions.
+	Pace bool `toml:"pace" json:"pace"`
+	// Durability is empty if the command is to choose.
+	Durability instance.Durability `toml:"durability" json:"durability"`
+	// LeastMoves makes the balancer move at least so many running threads a second.
+	LeastMoves int        `toml:"least_moves" json:"least_moves"`
+	Cores      []CoreType `toml:"cores" json:"cores"`
+	Hosts      []Host     `toml:"hosts" json:"hosts"`
+}
+
+// CoreType describes a run of equal cores.
+type CoreType struct {
+	Type   string `toml:"type" json:"type"`
+	Count  int    `toml:"count" json:"count"`
+	Clock  Hertz  `toml:"clock" json:"clock"`
+	ISA    ISA    `toml:"isa" json:"isa"`
+	Memory Bytes  `toml:"memory" json:"memory"`
+}
+
+// Host is a machine that runs a share of the instances.
+type Host struct {
+	Name    string `toml:"name" json:"name"`
+	Address string `toml:"address" json:"address"`
+}
+
+// What a core has when its chip file does not say.
+const (
+	defaultClock  Hertz = 1e9
+	defaultMemory Bytes = 4 << 30
+	leastMemory   Bytes = 1 << 20
+)
+
+// Load reads a chip file.
+func Load(path string) (Description, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Description{}, fmt.Errorf("reading the chip file: %w", err)
+	}
+	d, err := Parse(string(text))
+	if err != nil {
+		return d, fmt.Errorf("chip file %s: %w; see docs/chip-file.md", path, err)
+	}
+	return d, nil
+}
+
+// Parse reads the text of a chip file.
+func Parse(text string) (d Description, err error) {
+	meta, err := toml.Decode(text, &d)
+	if err != nil {
+		return d, err
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return d, fmt.Errorf("unknown key %q", unknown[0].String())
+	}
+	for i := range d.Cores {
+		c := &d.Cores[i]
+		c.Clock, c.Memory = cmp.Or(c.Clock, defaultClock), cmp.Or(c.Memory, defaultMemory)
+	}
+	return d, d.check()
+}
+
+// Corvid describes a chip of so many cores, big and little in the proportions of chips/corvid.toml.
+// The big ones come first, and there is at least one.
+func Corvid(kernels int) Description {
+	d, err := Parse(chips.Corvid)
+	if err != nil {
+		panic(err)
+	}
+	big := max(1, kernels*d.Cores[0].Count/d.Kernels())
+	d.Cores[0].Count, d.Cores[1].Count = big, kernels-big
+	if kernels == big {
+		d.Cores = d.Cores[:1]
+	}
+	return d
+}
+
+// Kernels counts the cores.
+func (d Description) Kernels() (n int) {
+	for _, c := range d.Cores {
+		n += c.Count
+	}
+	return n
+}
+
+// Core returns the type of core id.
+func (d Description) Core(id int) CoreType {
+	for _, c := range d.Cores {
+		if id < c.Count {
+			return c
+		}
+		id -= c.Count
+	}
+	panic("no such core")
+}
+
+// Fastest lists the cores that have the highest clock speed.
+func (d Description) Fastest() (ids []int) {
+	var best Hertz
+	for id := range d.Kernels() {
+		switch clock := d.Core(id).Clock; {
+		case clock > best:
+			best, ids = clock, append(ids[:0], id)
+		case clock == best:
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (d Description) check() error {
+	if d.Durability != "" && d.Durability != instance.Power && d.Durability != instance.Crash {
+		return fmt.Errorf(`durability is %q, and must be "power" or "crash"`, d.Durability)
+	}
+	if d.LeastMoves < 0 {
+		return errors.New("least_moves cannot be negative")
+	}
+	if len(d.Cores) == 0 {
+		return errors.New("there are no cores: add a [[cores]] table with a type and a count")
+	}
+	for i, c := range d.Cores {
+		switch {
+		case c.Type == "":
+			return fmt.Errorf("[[cores]] table %d has no type", i+1)
+		case c.Count < 1 || c.Count > MaxKernels:
+			return fmt.Errorf("the count of %q cores is %d, and must be from 1 to %d", c.Type, c.Count, MaxKernels)
+		case c.Memory < leastMemory:
+			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, leastMemory)
+		}
+	}
+	if d.Kernels() > MaxKernels {
+		return fmt.Errorf("there are %d cores, and %d is the most", d.Kernels(), MaxKernels)
+	}
+	return d.checkHosts()
+}
+
+func (d Description) checkHosts() error {
+	if len(d.Hosts) > d.Kernels() {
+		return fmt.Errorf("there are %d hosts for only %d cores", len(d.Hosts), d.Kernels())
+	}
+	named := map[string]bool{}
+	for i, h := range d.Hosts {
+		if h.Name == "" || named[h.Name] {
+			return fmt.Errorf("[[hosts]] table %d needs a name of its own", i+1)
+		}
+		named[h.Name] = true
+		if _, _, err := net.SplitHostPort(h.Address); err != nil {
+			return fmt.Errorf("the address of host %q is %q, and must be HOST:PORT", h.Name, h.Address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"rookery/internal/instance"
+)
+
+// processTimeout bounds the wait for Linux to end, pause or start a process.
+const processTimeout = time.Minute
+
+// ParseInstances reads lists of instances such as "0,3,8-11".
+func (c *Chip) ParseInstances(lists ...string) (ids []int, err error) {
+	for item := range strings.SplitSeq(strings.Join(lists, ","), ",") {
+		from, to, isRange := strings.Cut(item, "-")
+		if !isRange {
+			to = from
+		}
+		first, err1 := strconv.Atoi(from)
+		last, err2 := strconv.Atoi(to)
+		if err1 != nil || err2 != nil || first > last {
+			return nil, fmt.Errorf("%q is neither an instance nor a range: write them like 0,3,8-11", item)
+		}
+		if err := c.CheckInstances(first, last); err != nil {
+			return nil, err
+		}
+		for id := first; id <= last; id++ {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+// CheckInstances fails unless the chip has these instances.
+func (c *Chip) CheckInstances(ids ...int) error {
+	for _, id := range ids {
+		if id < 0 || id >= c.Kernels() {
+			return fmt.Errorf("there is no instance %d: this chip has 0 to %d", id, c.Kernels()-1)
+		}
+	}
+	return nil
+}
+
+// fault applies a fault to instances that exist, while no other command does.
+func (c *Chip) fault(ids []int, apply func(context.Context) error) error {
+	if err := c.CheckInstances(ids...); err != nil {
+		return err
+	}
+	return c.exclusively(func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), processTimeout)
+		defer cancel()
+		return apply(ctx)
+	})
+}
+
+// Kill ends instances with SIGKILL. They stay down until Restart.
+func (c *Chip) Kill(ids ...int) error {
+	return c.fault(ids, func(ctx context.Context) error { return c.kill(ctx, ids) })
+}
+
+func (c *Chip) kill(ctx context.Context, ids []int) error {
+	for _, id := range ids {
+		if err := c.process(id).hold(); err != nil {
+			return err
+		}
+	}
+	return stop(ctx, c.processes(ids), syscall.SIGKILL)
+}
+
+// Wipe kills instances and empties their disks. They stay down until Restart.
+func (c *Chip) Wipe(ids ...int) error {
+	return c.fault(ids, func(ctx context.Context) error {
+		if err := c.kill(ctx, ids); err != nil {
+			return err
+		}
+		for _, id := range ids {
+			dir := c.Instances().Dir(id)
+			if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Restart kills those of the instances that are running, and starts them all. It returns when their
+// processes exist; Ready tells when they have caught up.
+func (c *Chip) Restart(ids ...int) error {
+	return c.fault(ids, func(ctx context.Context) error {
+		if c.isDown() {
+			return c.CheckUsable()
+		}
+		if c.supervisor().pid() == 0 { // a new one would be this program, and so would its instances
+			if err := c.checkBuild(); err != nil {
+				return err
+			}
+		}
+		err := errors.Join(c.kill(ctx, ids), c.clearTrouble())
+		for _, id := range ids {
+			err = errors.Join(err, c.process(id).release())
+		}
+		if err = errors.Join(err, c.wakeSupervisor(ctx)); err != nil {
+			return err
+		}
+		for _, id := range ids {
+			if until(ctx, func() bool { return c.process(id).pid() != 0 || c.trouble() != nil }) != nil {
+				return fmt.Errorf("instance %d did not start: see %s", id, c.supervisor().log())
+			}
+		}
+		return c.trouble()
+	})
+}
+
+// Pause freezes instances with SIGSTOP.
+func (c *Chip) Pause(ids ...int) error {
+	return c.fault(ids, func(ctx context.Context) error {
+		pids, err := c.signal(ids, syscall.SIGSTOP)
+		for _, pid := range pids {
+			err = errors.Join(err, until(ctx, func() bool { return isPaused(pid) || hasEnded(pid) }))
+		}
+		return err
+	})
+}
+
+// Resume wakes paused instances.
+func (c *Chip) Resume(ids ...int) error {
+	if err := c.CheckInstances(ids...); err != nil {
+		return err
+	}
+	_, err := c.signal(ids, syscall.SIGCONT)
+	return err
+}
+
+// signal returns the pids of those instances that had a process.
+func (c *Chip) signal(ids []int, sig syscall.Signal) (pids []int, err error) {
+	for _, id := range ids {
+		pid, err := c.process(id).signal(sig)
+		if err != nil {
+			return nil, err
+		}
+		if pid != 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids, nil
+}
+
+// Cut drops all traffic between these instances and the others, on top of earlier cuts.
+func (c *Chip) Cut(ids ...int) error {
+	return c.changeNetwork(ids, func(f *instance.Faults) { f.Cuts = append(f.Cuts, ids) })
+}
+
+// Mute drops all that these instances send to the others, and lets them hear: a one-way cut.
+func (c *Chip) Mute(ids ...int) error {
+	return c.changeNetwork(ids, func(f *instance.Faults) { f.Mute = append(f.Mute, ids...) })
+}
+
+// Delay holds every message between instances for so long.
+func (c *Chip) Delay(d time.Duration) error {
+	return c.changeNetwork(nil, func(f *instance.Faults) { f.Delay = d })
+}
+
+// Heal ends all cuts and any delay.
+func (c *Chip) Heal() error {
+	return c.changeNetwork(nil, func(f *instance.Faults) { *f = instance.Faults{} })
+}
+
+func (c *Chip) changeNetwork(ids []int, change func(*instance.Faults)) error {
+	return c.fault(ids, func(context.Context) error {
+		f, err := instance.CurrentFaults(c.Instances())
+		if err != nil {
+			return err
+		}
+		change(&f)
+		return instance.SetFaults(c.Instances(), f)
+	})
+}

@@ -1,0 +1,101 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/instance"
+)
+
+// Watch asks so many instances a second how they are, in turn, so that it costs a large chip little.
+const watchedEachSecond = 32
+
+// Ready returns when every instance is up and every kernel runs, or with the reason why that will
+// never be. It waits for as long as a fault lasts.
+func (c *Chip) Ready(ctx context.Context) (err error) {
+	waiting := c.All() // spares those that are up from being asked again and again
+	stopped := until(ctx, func() bool {
+		asked := c.query(ctx, waiting)
+		waiting = waiting[:0]
+		for _, inst := range asked {
+			if inst.State != instance.Up {
+				waiting = append(waiting, inst.ID)
+			}
+		}
+		if err = c.diagnose(asked); err != nil || len(waiting) > 0 {
+			return err != nil
+		}
+		s := c.Status(ctx)
+		err = c.diagnose(s.Instances)
+		return err != nil || s.Ready()
+	})
+	if stopped != nil {
+		return fmt.Errorf("the chip is not ready (see `rookery status --state %s`): %w", c.State, stopped)
+	}
+	return err
+}
+
+// Watch returns the first trouble that will not mend by itself, such as a halted kernel or a full
+// disk, or nil when ctx is done.
+func (c *Chip) Watch(ctx context.Context) error {
+	for next := 0; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second):
+		}
+		ids := make([]int, min(watchedEachSecond, c.Kernels()))
+		for i := range ids {
+			ids[i], next = next, (next+1)%c.Kernels()
+		}
+		if err := c.diagnose(c.query(ctx, ids)); err != nil {
+			return err
+		}
+	}
+}
+
+// diagnose returns the first trouble among some instances.
+func (c *Chip) diagnose(instances []InstanceStatus) error {
+	for _, inst := range instances {
+		switch inst.State {
+		case instance.Refused:
+			return fmt.Errorf("instance %d refuses to run: %s", inst.ID, inst.Reason)
+		case instance.Failed:
+			return fmt.Errorf("instance %d has failed: %s", inst.ID, inst.Reason)
+		}
+		for _, k := range inst.leads {
+			if k.State == instance.Halted {
+				return fmt.Errorf("kernel %d has halted: %s", k.ID, k.Reason)
+			}
+		}
+	}
+	return c.trouble()
+}
+
+// troubleLasts is how long a report stands. The supervisor repeats one that is still true.
+const troubleLasts = 2 * lastBackoff
+
+// reportTrouble is how the supervisor tells of an instance that never lives to answer for itself.
+func (c *Chip) reportTrouble(what string) {
+	if err := hostfile.Write(c.path("processes/trouble"), []byte(what)); err != nil {
+		log.Print(err)
+	}
+}
+
+func (c *Chip) clearTrouble() error { return remove(c.path("processes/trouble")) }
+
+func (c *Chip) trouble() error {
+	if info, err := os.Stat(c.path("processes/trouble")); err == nil && time.Since(info.ModTime()) < troubleLasts {
+		what, _ := os.ReadFile(c.path("processes/trouble"))
+		return errors.New(string(what))
+	}
+	if !exists(c.path("chip.json")) {
+		return fmt.Errorf("%w in %s any more: its state has been removed", ErrNoChip, c.State)
+	}
+	return checkDisk(c.State)
+}

@@ -1,0 +1,131 @@
+package chip
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// What one instance needs before any guest runs. Each may come to have a socket to and from every
+// other.
+const (
+	threadsEach = 8
+	memoryEach  = 8 << 20
+	spareFiles  = 128
+	leastDisk   = 64 << 10
+)
+
+const unlimited = math.MaxUint64
+
+// limit is one thing that the host may have too little of.
+type limit struct {
+	what       string
+	need, have uint64
+	remedy     string // with %d for the need
+}
+
+// checkLimits fails, with the remedies, if this host cannot start so many instances.
+func checkLimits(kernels int) error { return shortfalls(kernels, hostLimits(uint64(kernels))) }
+
+func shortfalls(kernels int, limits []limit) (err error) {
+	for _, l := range limits {
+		if l.have < l.need {
+			err = errors.Join(err, fmt.Errorf("%d kernels need %d %s, and there are only %d: %s, or use fewer kernels",
+				kernels, l.need, l.what, l.have, fmt.Sprintf(l.remedy, l.need)))
+		}
+	}
+	return err
+}
+
+func hostLimits(kernels uint64) []limit {
+	threads, mebibytes := kernels*threadsEach, kernels*memoryEach>>20
+	inUse := threadsInUse()
+	processes := rlimit(unix.RLIMIT_NPROC).Cur
+	if os.Getuid() == 0 {
+		processes = unlimited
+	}
+	return []limit{
+		// Go raises the soft limit by itself.
+		{"open files for each process", 2*kernels + spareFiles, rlimit(unix.RLIMIT_NOFILE).Max,
+			"raise the hard limit with `ulimit -n %d`, as root or in /etc/security/limits.conf"},
+		{"processes and threads", threads, processes, "raise the limit above that with `ulimit -u %d`"},
+		{"process ids, with those in use", threads + inUse, readNumber("/proc/sys/kernel/pid_max"),
+			"run `sudo sysctl kernel.pid_max=%d`"},
+		{"threads, with those in use", threads + inUse, readNumber("/proc/sys/kernel/threads-max"),
+			"run `sudo sysctl kernel.threads-max=%d`"},
+		{"processes and threads in this control group", threads, cgroupLimit("pids.max"),
+			"raise its pids.max (TasksMax under systemd, --pids-limit in a container) above %d"},
+		{"MiB of free memory", mebibytes, availableMemory() >> 20, "end other programs until %d MiB are free"},
+		{"MiB of memory in this control group", mebibytes, cgroupLimit("memory.max") >> 20,
+			"raise its memory.max (MemoryMax under systemd, --memory in a container) above %dM"},
+	}
+}
+
+func rlimit(resource int) unix.Rlimit {
+	var r unix.Rlimit
+	if unix.Getrlimit(resource, &r) != nil {
+		return unix.Rlimit{Cur: unlimited, Max: unlimited}
+	}
+	return r
+}
+
+// numberAfter returns the number that follows label in a file. What cannot be read is no limit.
+func numberAfter(file, label string) uint64 {
+	text, _ := os.ReadFile(file)
+	_, rest, _ := strings.Cut(string(text), label)
+	if fields := strings.Fields(rest); len(fields) > 0 {
+		if n, err := strconv.ParseUint(fields[0], 10, 64); err == nil {
+			return n
+		}
+	}
+	return unlimited
+}
+
+func readNumber(file string) uint64 { return numberAfter(file, "") }
+
+func threadsInUse() uint64 {
+	if n := numberAfter("/proc/loadavg", "/"); n != unlimited {
+		return n
+	}
+	return 0
+}
+
+func availableMemory() uint64 {
+	return min(numberAfter("/proc/meminfo", "MemAvailable:"), unlimited>>10) << 10
+}
+
+// cgroupLimit returns the least of a limit over this process's control group and those above it.
+func cgroupLimit(name string) uint64 {
+	text, _ := os.ReadFile("/proc/self/cgroup")
+	_, group, _ := strings.Cut(string(text), "0::")
+	group, _, _ = strings.Cut(group, "\n")
+	least := uint64(unlimited)
+	for group = path.Clean("/" + group); ; group = path.Dir(group) {
+		least = min(least, readNumber(path.Join("/sys/fs/cgroup", group, name)))
+		if group == "/" {
+			return least
+		}
+	}
+}
+
+// checkDisk names a full disk, on which neither instances nor the supervisor could say why they fail.
+func checkDisk(dir string) error {
+	var fs unix.Statfs_t
+	if unix.Statfs(dir, &fs) != nil || fs.Blocks == 0 {
+		return nil
+	}
+	free := fs.Bavail
+	if os.Getuid() == 0 {
+		free = fs.Bfree
+	}
+	if free*uint64(fs.Bsize) < leastDisk || fs.Files > 0 && fs.Ffree == 0 {
+		return fmt.Errorf("the disk that holds %s is full (no space left on device): make room, or keep the chip's state on another", dir)
+	}
+	return nil
+}

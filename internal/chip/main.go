@@ -1,0 +1,71 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"log"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"rookery/internal/instance"
+)
+
+// The hidden commands, and their flags. They skip the command line's parser, since a chip starts
+// a thousand of them.
+const (
+	instanceCommand   = "_instance"   // STATE ID [--first]
+	supervisorCommand = "_supervisor" // STATE [--first] [--temporary]
+	firstFlag         = "--first"
+	temporaryFlag     = "--temporary"
+)
+
+// Main returns at once, unless this process was started as an instance or a supervisor: then it does
+// that work and exits. Call it first in main, or in TestMain.
+func Main() {
+	if len(os.Args) < 3 || os.Args[1] != instanceCommand && os.Args[1] != supervisorCommand {
+		return
+	}
+	// Linux has named it after the link that it was started by. The name is only for people.
+	_ = os.WriteFile("/proc/self/comm", []byte("rookery"), 0)
+	log.SetFlags(log.LstdFlags | log.Lmicroseconds)
+	state, rest := os.Args[2], os.Args[3:]
+	first := slices.Contains(rest, firstFlag)
+	var err error
+	if os.Args[1] == supervisorCommand {
+		err = supervise(state, first, slices.Contains(rest, temporaryFlag))
+	} else {
+		err = serve(state, rest, first)
+	}
+	if err != nil && !errors.Is(err, errTaken) {
+		log.Fatal(err)
+	}
+	os.Exit(0)
+}
+
+// serve is the life of an instance.
+func serve(state string, args []string, first bool) error {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	signal.Ignore(syscall.SIGHUP) // Linux sends it to paused processes whose supervisor has gone
+	c, err := Open(state)
+	if err != nil {
+		return err
+	}
+	if len(args) == 0 {
+		return errors.New("the number of the instance is missing")
+	}
+	id, err := strconv.Atoi(args[0])
+	if err != nil {
+		return err
+	}
+	if err := c.process(id).claim(); err != nil {
+		return err
+	}
+	if c.process(id).held() || c.isDown() {
+		return nil
+	}
+	return instance.Serve(ctx, instance.Config{Chip: c.Instances(), ID: id, First: first}, c.factory())
+}

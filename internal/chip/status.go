@@ -1,0 +1,156 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"rookery/internal/instance"
+	"rookery/internal/machine"
+	"rookery/internal/parallel"
+)
+
+// The states that are seen from outside. The others are package instance's.
+const (
+	// Down is an instance with no process.
+	Down = "down"
+	// Paused is an instance that SIGSTOP has frozen.
+	Paused = "paused"
+	// Silent is an instance that has a process and did not answer: it is starting, or overloaded.
+	Silent = "silent"
+	// Leaderless is a kernel that no answering instance runs.
+	Leaderless = "leaderless"
+)
+
+// queryTimeout is how long an instance that is not paused may take to answer.
+const queryTimeout = 3 * time.Second
+
+// Status is what `rookery status --json` prints.
+type Status struct {
+	Kernels   []KernelStatus   `json:"kernels"`
+	Instances []InstanceStatus `json:"instances"`
+	// Counters leaves out any kernel that is Leaderless.
+	Counters   Counters            `json:"counters"`
+	Faults     instance.Faults     `json:"faults"`
+	Durability instance.Durability `json:"durability"`
+	// Supervisor is its pid, or 0.
+	Supervisor int `json:"supervisor"`
+}
+
+// KernelStatus describes one kernel.
+type KernelStatus struct {
+	ID       int    `json:"id"`
+	CoreType string `json:"core_type"`
+	// Instance is where it runs, or -1.
+	Instance int    `json:"instance"`
+	State    string `json:"state"`
+	Reason   string `json:"reason,omitempty"`
+	Counters
+}
+
+// InstanceStatus describes one instance.
+type InstanceStatus struct {
+	ID int `json:"id"`
+	// PID is 0 if it is Down.
+	PID    int    `json:"pid"`
+	Dir    string `json:"dir"`
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+
+	leads []instance.KernelStatus
+}
+
+// Counters are those of both layers. docs/interface.md defines them.
+type Counters struct {
+	machine.Counters
+	Commits   uint64 `json:"commits"`
+	Takeovers uint64 `json:"takeovers"`
+}
+
+func (c *Counters) fields() []*uint64 {
+	return []*uint64{
+		&c.Instructions, &c.StateChanges, &c.CrossKernelChanges, &c.Migrations, &c.PageTransfers,
+		&c.Messages, &c.UnknownCalls, &c.Commits, &c.Takeovers,
+	}
+}
+
+// Plus returns the sum.
+func (c Counters) Plus(other Counters) Counters {
+	sum := c.fields()
+	for i, x := range other.fields() {
+		*sum[i] += *x
+	}
+	return c
+}
+
+// Since returns what has been added to earlier.
+func (c Counters) Since(earlier Counters) Counters {
+	rest := c.fields()
+	for i, x := range earlier.fields() {
+		*rest[i] -= min(*rest[i], *x)
+	}
+	return c
+}
+
+// Status asks every instance at once. It answers during any fault.
+func (c *Chip) Status(ctx context.Context) Status {
+	s := Status{Instances: c.query(ctx, c.All()), Durability: c.Durability, Supervisor: c.supervisor().pid()}
+	s.Faults, _ = instance.CurrentFaults(c.Instances()) // instances cannot apply what cannot be read
+	newest := make([]instance.KernelStatus, c.Kernels())
+	for id := range c.Kernels() {
+		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
+	}
+	for _, inst := range s.Instances {
+		for _, told := range inst.leads {
+			k, rival := &s.Kernels[told.ID], newest[told.ID]
+			if k.Instance >= 0 && cmp.Or(cmp.Compare(told.Epoch, rival.Epoch), cmp.Compare(told.Term, rival.Term)) <= 0 {
+				continue
+			}
+			newest[told.ID] = told
+			k.Instance, k.State, k.Reason = inst.ID, told.State, told.Reason
+			k.Counters = Counters{told.Counters, told.Commits, told.Takeovers}
+		}
+	}
+	for _, k := range s.Kernels {
+		s.Counters = s.Counters.Plus(k.Counters)
+	}
+	return s
+}
+
+// Ready reports whether every instance is up and every kernel runs.
+func (s Status) Ready() bool {
+	for id := range s.Instances {
+		if s.Instances[id].State != instance.Up || s.Kernels[id].State != instance.Running {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
+	list := make([]InstanceStatus, len(ids))
+	_ = parallel.Each(len(ids), 256, func(i int) error {
+		list[i] = c.queryOne(ctx, ids[i])
+		return nil
+	})
+	return list
+}
+
+func (c *Chip) queryOne(ctx context.Context, id int) InstanceStatus {
+	s := InstanceStatus{ID: id, PID: c.process(id).pid(), Dir: c.Instances().Dir(id)}
+	switch {
+	case s.PID == 0:
+		s.State = Down
+	case isPaused(s.PID):
+		s.State = Paused
+	default:
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		told, err := instance.Query(ctx, c.Instances(), id)
+		if err != nil {
+			told = instance.Status{State: Silent}
+		}
+		s.State, s.Reason, s.leads = told.State, told.Reason, told.Kernels
+	}
+	return s
+}

@@ -1,0 +1,211 @@
+package chip
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/signal"
+	"runtime"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/parallel"
+)
+
+// lookAgain tells a supervisor that a hold has been lifted. Its default action is to do nothing, so
+// it is safe to send to one that is still starting.
+const lookAgain = syscall.SIGWINCH
+
+const (
+	// adoptedPoll is how often instances that are not the supervisor's children are looked at.
+	adoptedPoll = 100 * time.Millisecond
+	// An instance that fails by itself within shortLife is restarted ever more slowly, and after
+	// hopeless such failures in a row it is reported to whoever waits for the chip.
+	shortLife    = 5 * time.Second
+	firstBackoff = 10 * time.Millisecond
+	lastBackoff  = 5 * time.Second
+	hopeless     = 5
+)
+
+// supervisor restarts instances that die. It has no other duty and keeps no state of its own, so
+// another can take its place at any time.
+type supervisor struct {
+	chip      *Chip
+	temporary bool
+	wards     []ward
+	children  map[int]int // instances by pid
+}
+
+// ward is what the supervisor knows of one instance.
+type ward struct {
+	pid       int // of a child, or 0
+	first     bool
+	started   time.Time
+	failures  int
+	notBefore time.Time
+}
+
+// supervise is the life of a supervisor. That of a temporary chip starts work on the first byte of
+// its standard input, and at the end of that input destroys the chip.
+func supervise(state string, first, temporary bool) error {
+	signal.Ignore(syscall.SIGHUP)
+	s := &supervisor{temporary: temporary, children: map[int]int{}}
+	ownerGone := make(chan struct{})
+	if temporary {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGTERM) // only the owner decides
+		defer s.destroy(state)
+		if _, err := os.Stdin.Read(make([]byte, 1)); err != nil {
+			return nil
+		}
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // an error is an end too
+			close(ownerGone)
+		}()
+	}
+	events := make(chan os.Signal, 1)
+	signal.Notify(events, syscall.SIGCHLD, lookAgain)
+	var err error
+	if s.chip, err = Open(state); err != nil {
+		return err
+	}
+	if err := s.chip.supervisor().claim(); err != nil {
+		return err
+	}
+	s.wards = make([]ward, s.chip.Kernels())
+	for id := range s.wards {
+		s.wards[id].first = first
+	}
+	for {
+		s.reapChildren()
+		wait, over := s.tend(ownerGone)
+		if over {
+			return nil
+		}
+		select {
+		case <-ownerGone:
+			return nil
+		case <-events:
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (s *supervisor) reapChildren() {
+	for {
+		var status unix.WaitStatus
+		pid, err := unix.Wait4(-1, &status, unix.WNOHANG, nil)
+		if pid <= 0 || err != nil {
+			return
+		}
+		id := s.children[pid]
+		delete(s.children, pid)
+		s.wards[id].pid = 0
+		if status.Exited() && status.ExitStatus() != 0 {
+			s.noteFailure(id, fmt.Sprintf("exited with status %d: %s", status.ExitStatus(), s.chip.process(id).lastWords()))
+		}
+	}
+}
+
+func (s *supervisor) noteFailure(id int, how string) {
+	log.Printf("instance %d %s", id, how)
+	w := &s.wards[id]
+	if time.Since(w.started) > shortLife {
+		w.failures = 0
+		return
+	}
+	w.notBefore = time.Now().Add(min(firstBackoff<<min(w.failures, 16), lastBackoff))
+	if w.failures++; w.failures >= hopeless {
+		s.chip.reportTrouble(fmt.Sprintf("instance %d cannot stay up: it %s", id, how))
+	}
+}
+
+// tend starts the instances that should run and do not. It returns how soon to look again if
+// nothing happens, and whether the supervisor's work is over.
+func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool) {
+	wait = time.Second
+	if !exists(s.chip.path("chip.json")) {
+		log.Print("the state folder has been removed: killing the instances")
+		s.killChildren()
+		return 0, true
+	}
+	if s.chip.isDown() {
+		return wait, len(s.children) == 0 && !s.temporary
+	}
+	var due []int
+	for id, w := range s.wards {
+		switch p := s.chip.process(id); {
+		case w.first:
+			due = append(due, id)
+		case w.pid != 0 || p.held():
+		case p.pid() != 0:
+			wait = min(wait, adoptedPoll)
+		case time.Now().Before(w.notBefore):
+			wait = min(wait, time.Until(w.notBefore))
+		default:
+			due = append(due, id)
+		}
+	}
+	s.startAll(due, abort)
+	return wait, false
+}
+
+func (s *supervisor) startAll(ids []int, abort <-chan struct{}) {
+	// A fork waits for the child's exec, so a few at a time go faster.
+	_ = parallel.Each(len(ids), min(8, runtime.NumCPU()), func(i int) error {
+		select {
+		case <-abort:
+			return io.EOF
+		default:
+			s.start(ids[i])
+			return nil
+		}
+	})
+	for _, id := range ids {
+		if pid := s.wards[id].pid; pid != 0 {
+			s.children[pid] = id
+		}
+	}
+}
+
+func (s *supervisor) start(id int) {
+	w := &s.wards[id]
+	l := launch{
+		args:   []string{instanceCommand, s.chip.State, strconv.Itoa(id)},
+		output: s.chip.process(id).log(),
+		env:    []string{"GOMAXPROCS=2"}, // or the runtime sets up for every core of the host
+	}
+	if w.first {
+		l.args = append(l.args, firstFlag)
+	}
+	if s.temporary {
+		l.sys.Pdeathsig = syscall.SIGKILL
+	}
+	w.started = time.Now()
+	var err error
+	if w.pid, err = l.start(); err != nil {
+		s.noteFailure(id, "could not be started: "+err.Error())
+		return
+	}
+	w.first = false
+}
+
+func (s *supervisor) killChildren() {
+	for pid := range s.children {
+		_ = unix.Kill(pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
+	}
+	for pid := range s.children {
+		reap(pid)
+	}
+	clear(s.children)
+}
+
+func (s *supervisor) destroy(state string) {
+	s.killChildren()
+	if err := os.RemoveAll(state); err != nil {
+		log.Print(err)
+	}
+}

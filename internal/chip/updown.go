@@ -1,0 +1,180 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/instance"
+)
+
+// stopGrace is how long an instance may take to sync its disk before it is killed. A killed one
+// loses nothing, unless its durability is "crash" and the host then reboots.
+const stopGrace = 2 * time.Minute
+
+// New makes a chip in the folder state, starts it, and returns when it is ready. It runs until Down.
+// Its durability is "power" unless opts says otherwise.
+func New(ctx context.Context, state string, opts Options) (*Chip, error) {
+	c, err := plan(state, opts, instance.Power)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(c.State, 0o700); err != nil {
+		return nil, fmt.Errorf("making the state folder: %w", err)
+	}
+	err = c.exclusively(func() error {
+		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) {
+			return fmt.Errorf("%s already holds all or part of a chip: choose another folder", c.State)
+		}
+		if err := c.create(); err != nil {
+			return fmt.Errorf("writing the chip's state: %w", err)
+		}
+		return c.startSupervisor(ctx, firstFlag)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, c.readyOrDown(ctx)
+}
+
+// Up resumes a chip, lifts every fault, and returns when the chip is ready.
+func (c *Chip) Up(ctx context.Context) error {
+	if err := c.checkBuild(); err != nil {
+		return err
+	}
+	if !c.Store.Has(c.Image) {
+		return fmt.Errorf("the store %s has lost the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
+	}
+	wasRunning := c.running()
+	if !wasRunning {
+		if err := checkLimits(c.Kernels()); err != nil {
+			return err
+		}
+	}
+	err := c.exclusively(func() error {
+		err := errors.Join(c.clearTrouble(), instance.SetFaults(c.Instances(), instance.Faults{}), c.Resume(c.All()...))
+		for id := range c.Kernels() {
+			err = errors.Join(err, c.process(id).release())
+		}
+		if err = errors.Join(err, remove(c.path("down"))); err != nil {
+			return err
+		}
+		return c.wakeSupervisor(ctx)
+	})
+	switch {
+	case err != nil:
+		return err
+	case wasRunning:
+		return c.Ready(ctx)
+	}
+	return c.readyOrDown(ctx)
+}
+
+// readyOrDown leaves no processes of a chip that did not start.
+func (c *Chip) readyOrDown(ctx context.Context) error {
+	err := c.Ready(ctx)
+	if err != nil {
+		err = errors.Join(err, c.Down(context.WithoutCancel(ctx)))
+	}
+	return err
+}
+
+// Down stops the chip's processes. Guests are not told, and carry on after Up.
+func (c *Chip) Down(ctx context.Context) error {
+	return c.exclusively(func() error {
+		// Without the mark a full disk could not be stopped, so then the supervisor goes first.
+		if touch(c.path("down")) != nil && c.owner == nil {
+			if err := stop(ctx, []process{c.supervisor()}, syscall.SIGKILL); err != nil {
+				return err
+			}
+		}
+		graceful, cancel := context.WithTimeout(ctx, stopGrace)
+		defer cancel()
+		if stop(graceful, c.processes(c.All()), syscall.SIGTERM) != nil {
+			if err := stop(ctx, c.processes(c.All()), syscall.SIGKILL); err != nil {
+				return err
+			}
+		}
+		if c.owner != nil {
+			return nil
+		}
+		// It ends by itself once it has reaped the instances.
+		return stop(ctx, []process{c.supervisor()}, lookAgain)
+	})
+}
+
+func (c *Chip) processes(ids []int) []process {
+	list := make([]process, len(ids))
+	for i, id := range ids {
+		list[i] = c.process(id)
+	}
+	return list
+}
+
+// stop signals processes, all at once, and waits until they have ended and let go of their files.
+func stop(ctx context.Context, list []process, sig syscall.Signal) error {
+	pids := make([]int, len(list))
+	for i, p := range list {
+		var err error
+		if pids[i], err = p.signal(sig); err != nil {
+			return err
+		}
+		if pids[i] != 0 && sig != syscall.SIGKILL {
+			_ = unix.Kill(pids[i], syscall.SIGCONT) // it may have ended already
+		}
+	}
+	for i, pid := range pids {
+		if pid == 0 {
+			continue
+		}
+		if err := until(ctx, func() bool { return list[i].pid() != pid && hasEnded(pid) }); err != nil {
+			return fmt.Errorf("waiting for process %d to end: %w", pid, err)
+		}
+	}
+	return nil
+}
+
+// wakeSupervisor has the supervisor look for work, and starts one if there is none.
+func (c *Chip) wakeSupervisor(ctx context.Context) error {
+	if pid, err := c.supervisor().signal(lookAgain); pid != 0 || c.owner != nil {
+		return err
+	}
+	return c.startSupervisor(ctx)
+}
+
+func (c *Chip) startSupervisor(ctx context.Context, flags ...string) error {
+	p := c.supervisor()
+	pid, err := launch{
+		args: append([]string{supervisorCommand, c.State}, flags...), output: p.log(),
+		sys: syscall.SysProcAttr{Setsid: true},
+	}.start()
+	if err != nil {
+		return err
+	}
+	go reap(pid)
+	if err := until(ctx, func() bool { return p.pid() != 0 || hasEnded(pid) }); err != nil || p.pid() != 0 {
+		return err
+	}
+	return fmt.Errorf("the supervisor did not start: %s", p.lastWords())
+}
+
+// exclusively keeps commands that start and stop processes from crossing.
+func (c *Chip) exclusively(do func() error) error {
+	dir, err := os.Open(c.State)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	for err = unix.EINTR; err == unix.EINTR; {
+		err = unix.Flock(int(dir.Fd()), unix.LOCK_EX)
+	}
+	if err != nil {
+		return fmt.Errorf("locking %s: %w", c.State, err)
+	}
+	return do()
+}

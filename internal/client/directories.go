@@ -1,0 +1,212 @@
+package client
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+	"rookery/internal/kernel/job/message"
+)
+
+const openDirFlags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
+
+// directories finds the host's directory for each of the job's, one name at a time and never through
+// a link, and in the end gives them their modes and times.
+type directories struct {
+	in    *installer
+	top   int
+	mount uint64
+	known map[string]*directory // by the job's path
+	// chain is the directories that are open, from just below the top down to the last one asked for.
+	chain []openDirectory
+}
+
+type directory struct {
+	name   string // on the host: another than the job's after a conflict
+	dirty  bool   // may have names that are not on the disk
+	mode   uint32 // to be set in the end, if not zero
+	mtime  int64  // likewise
+	theirs image.Mode
+}
+
+type openDirectory struct {
+	path string
+	fd   int
+}
+
+func openDirectories(in *installer) (*directories, error) {
+	top, err := unix.Open(in.top, openDirFlags&^unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	seen, err := look(top, ".", false)
+	return &directories{in: in, top: top, mount: mountOf(top), known: map[string]*directory{"": {theirs: seen.Mode}}}, err
+}
+
+func mountOf(fd int) uint64 {
+	var st unix.Statx_t
+	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st) // without it, the rename tells
+	return st.Mnt_id
+}
+
+func (d *directories) sameMount(fd int) bool { return mountOf(fd) == d.mount }
+
+func (d *directories) close() {
+	d.shorten(0)
+	unix.Close(d.top)
+}
+
+func (d *directories) shorten(length int) {
+	for _, o := range d.chain[length:] {
+		unix.Close(o.fd)
+	}
+	d.chain = d.chain[:length]
+}
+
+// open returns a directory that is about to be changed. The descriptor is good until the next call.
+func (d *directories) open(dir string, create bool) (int, error) {
+	fd, err := d.reach(dir, create)
+	if err != nil {
+		return -1, err
+	}
+	k := d.known[dir]
+	k.dirty = true
+	if k.theirs&0o300 != 0o300 && k.mode == 0 { // guests are root, and the user may not be
+		k.mode = uint32(k.theirs)
+		return fd, unix.Fchmod(fd, uint32(k.theirs.Perm())|0o700)
+	}
+	return fd, nil
+}
+
+func (d *directories) reach(dir string, create bool) (int, error) {
+	if dir == "" {
+		return d.top, nil
+	}
+	depth := strings.Count(dir, "/")
+	if depth < len(d.chain) && d.chain[depth].path == dir {
+		return d.chain[depth].fd, nil
+	}
+	parent, err := d.reach(parentOf(dir), create)
+	if err != nil {
+		return -1, err
+	}
+	k := d.known[dir]
+	if k == nil {
+		k = &directory{name: path.Base(dir)}
+	}
+	fd, err := unix.Openat(parent, k.name, openDirFlags, 0)
+	if create && err != nil && unlessAbsent(err) == nil {
+		if k.name, err = d.make(dir); err == nil {
+			fd, err = unix.Openat(parent, k.name, openDirFlags, 0)
+		}
+	}
+	if err != nil {
+		return -1, err
+	}
+	d.shorten(depth)
+	d.chain = append(d.chain, openDirectory{dir, fd})
+	if d.known[dir] == nil {
+		seen, _ := look(fd, ".", false)
+		d.known[dir], k.theirs = k, seen.Mode
+	}
+	return fd, nil
+}
+
+// make makes a directory where there is none, and returns the name that it got.
+func (d *directories) make(dir string) (string, error) {
+	parent, err := d.open(parentOf(dir), true)
+	if err != nil {
+		return "", err
+	}
+	name := path.Base(dir)
+	if node, ok := d.in.base.Find(dir); ok && d.in.base.Mode(node).Type() != image.Dir {
+		if theirs, _ := look(parent, name, true); theirs.Entry == d.in.entry(node) {
+			if err := unix.Unlinkat(parent, name, 0); err != nil {
+				return "", err
+			}
+		}
+	}
+	if err := unix.Mkdirat(parent, name, 0o755); err != unix.EEXIST {
+		return name, err
+	}
+	if theirs, _ := look(parent, name, false); theirs.Mode.Type() == image.Dir {
+		return name, nil // another job has just made it
+	}
+	aside, err := firstFree(name, func(name string) error { return unix.Mkdirat(parent, name, 0o755) })
+	d.in.conflict(dir, aside)
+	return aside, err
+}
+
+// set makes a directory of the job's, and notes its mode and time for the end.
+func (d *directories) set(c message.Change) error {
+	if _, err := d.open(c.Path, true); err != nil {
+		return err
+	}
+	k := d.known[c.Path]
+	k.mtime = c.Mtime
+	if node, ok := d.in.base.Find(c.Path); !ok || d.in.base.Mode(node) != c.Mode {
+		k.mode = uint32(c.Mode)
+	}
+	return nil
+}
+
+// forget is for a directory that is about to be removed.
+func (d *directories) forget(dir string) {
+	d.shorten(min(len(d.chain), strings.Count(dir, "/")))
+	delete(d.known, dir)
+}
+
+// deepestFirst lists the known directories, each after all that it holds.
+func (d *directories) deepestFirst() []string {
+	list := slices.Sorted(maps.Keys(d.known))
+	slices.Reverse(list)
+	return list
+}
+
+// hostPath is only for syncing, which can do no harm wherever it leads.
+func (d *directories) hostPath(dir string) string {
+	if dir == "" {
+		return d.in.top
+	}
+	name := path.Base(dir)
+	if k := d.known[dir]; k != nil {
+		name = k.name
+	}
+	return d.hostPath(parentOf(dir)) + "/" + name
+}
+
+// sync returns when the names that were changed are on the disk.
+func (d *directories) sync() error {
+	var paths []string
+	for dir, k := range d.known {
+		if k.dirty {
+			paths, k.dirty = append(paths, d.hostPath(dir)), false
+		}
+	}
+	return hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return os.Open(paths[i]) })
+}
+
+// settle sets modes and times, now that nothing more will be put in.
+func (d *directories) settle() (err error) {
+	for _, dir := range d.deepestFirst() {
+		k := d.known[dir]
+		fd, gone := d.reach(dir, false)
+		if gone != nil {
+			continue
+		}
+		if k.mtime != 0 {
+			_ = setMtime(fd, ".", k.mtime) // only its owner may, and a folder can be shared
+		}
+		if k.mode != 0 {
+			err = errors.Join(err, unix.Fchmod(fd, hostPerm(image.Mode(k.mode))))
+		}
+	}
+	return err
+}

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/image"
+)
+
+// conflictSuffix marks the job's version of something that the host has changed too.
+const conflictSuffix = ".rookery"
+
+// installer moves staged changes into the job's folder.
+//
+// Invariant: it destroys only what is still as it was taken in, and so is also in the store.
+// It follows no symbolic link, whoever made it.
+type installer struct {
+	*staging
+	base  *image.Tree
+	dirs  *directories
+	notes []string
+}
+
+// install returns what the user has to be told. One failure does not hold up the other files.
+func (st *staging) install(base *image.Tree) (notes []string, err error) {
+	in := &installer{staging: st, base: base}
+	if in.dirs, err = openDirectories(in); err != nil {
+		return nil, err
+	}
+	defer in.dirs.close()
+	var failures []error
+	// Removals come last, once all that might be the same data under a new name is on the disk.
+	for _, removals := range []bool{false, true} {
+		for i, c := range st.changes {
+			if removals != (c.Mode == 0) {
+				continue
+			}
+			if err := in.apply(i); err != nil && len(failures) < 5 {
+				failures = append(failures, fmt.Errorf("%s: %w", c.Path, err))
+			}
+		}
+		if err := errors.Join(append(failures, in.dirs.sync())...); err != nil {
+			return in.notes, err
+		}
+	}
+	st.discard()
+	return in.notes, in.dirs.settle()
+}
+
+func (in *installer) apply(index int) error {
+	switch c := in.changes[index]; c.Mode.Type() {
+	case 0:
+		if node, ok := in.base.Find(c.Path); ok {
+			return in.remove(node)
+		}
+	case image.Dir:
+		return in.dirs.set(c)
+	case image.Regular, image.Symlink:
+		return in.place(index)
+	}
+	return nil
+}
+
+// place gives a staged file or link its name.
+func (in *installer) place(index int) error {
+	c, staged := in.changes[index], in.path(index)
+	node, known := in.base.Find(c.Path)
+	if known && in.base.Mode(node).Type() == image.Dir {
+		if err := in.remove(node); err != nil {
+			return err
+		}
+	}
+	dir, err := in.dirs.open(parentOf(c.Path), true)
+	if err != nil {
+		return err
+	}
+	name := path.Base(c.Path)
+	if staged, err = in.bringNear(staged, dir); err != nil {
+		return err
+	}
+	if c.Mode.Type() == image.Regular && c.Mode&0o400 == 0 {
+		if err := unix.Chmod(staged, hostPerm(c.Mode)); err != nil {
+			return err
+		}
+	}
+	if err := renameNew(unix.AT_FDCWD, staged, dir, name); err != unix.EEXIST {
+		return err
+	}
+	theirs, _ := look(dir, name, true)
+	if known && theirs.Entry == in.entry(node) {
+		if swapped, err := swap(staged, dir, name, theirs); swapped || err != nil {
+			return err
+		}
+	} else if ours, _ := look(unix.AT_FDCWD, staged, true); ours.sameBytes(theirs) {
+		return unix.Unlink(staged)
+	}
+	aside, err := firstFree(name, func(name string) error { return renameNew(unix.AT_FDCWD, staged, dir, name) })
+	in.conflict(c.Path, aside)
+	return err
+}
+
+func (in *installer) conflict(name, aside string) {
+	in.notes = append(in.notes, fmt.Sprintf("conflict: %s changed on the host while the job ran, so both are kept: the job's is %s",
+		path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
+}
+
+// swap puts staged in the place of what was seen there. If that has changed since, it swaps back.
+func swap(staged string, dir int, name string, seen sighting) (bool, error) {
+	err := unix.Renameat2(unix.AT_FDCWD, staged, dir, name, unix.RENAME_EXCHANGE)
+	if err == unix.EINVAL || err == unix.ENOENT { // the file system cannot swap, or there is nothing to lose
+		return true, unix.Renameat(unix.AT_FDCWD, staged, dir, name)
+	}
+	if err != nil {
+		return false, err
+	}
+	if now, _ := look(unix.AT_FDCWD, staged, false); now.sameStat(seen) {
+		return true, unix.Unlink(staged)
+	}
+	return false, unix.Renameat2(unix.AT_FDCWD, staged, dir, name, unix.RENAME_EXCHANGE)
+}
+
+// remove takes away a node of the base, and all below it, as far as the host has not changed them.
+func (in *installer) remove(node image.Node) error {
+	first, count := in.base.Children(node)
+	for i := range count {
+		if err := in.remove(first + image.Node(i)); err != nil {
+			return err
+		}
+	}
+	full, name := in.base.Path(node), in.base.Name(node)
+	dir, err := in.dirs.open(parentOf(full), false)
+	if err != nil {
+		return unlessAbsent(err)
+	}
+	isDir := in.base.Mode(node).Type() == image.Dir
+	theirs, err := look(dir, name, !isDir)
+	switch {
+	case err != nil:
+		return unlessAbsent(err)
+	case isDir:
+		in.dirs.forget(full)
+		if err = unix.Unlinkat(dir, name, unix.AT_REMOVEDIR); err != unix.ENOTEMPTY && err != unix.ENOTDIR {
+			return err
+		}
+	case theirs.Entry == in.entry(node):
+		if now, _ := look(dir, name, false); now.sameStat(theirs) {
+			return unix.Unlinkat(dir, name, 0)
+		}
+	}
+	in.notes = append(in.notes, fmt.Sprintf("conflict: the job removed %s, but it changed on the host while the job ran, so it is kept",
+		path.Join(in.top, full)))
+	return nil
+}
+
+func unlessAbsent(err error) error {
+	if err == unix.ENOENT || err == unix.ENOTDIR || err == unix.ELOOP {
+		return nil
+	}
+	return err
+}
+
+// bringNear returns a name for a staged file on the file system of dir, where a rename can reach.
+func (in *installer) bringNear(staged string, dir int) (string, error) {
+	if in.dirs.sameMount(dir) {
+		return staged, nil
+	}
+	near := fmt.Sprintf("/proc/self/fd/%d/%s-%s", dir, path.Base(in.dir), path.Base(staged))
+	seen, err := look(unix.AT_FDCWD, staged, false)
+	if err != nil {
+		return "", err
+	}
+	if seen.Mode.Type() == image.Symlink {
+		err = os.Symlink(seen.Target, near)
+	} else {
+		err = copyFile(staged, near, seen.Mode)
+	}
+	return near, errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime))
+}
+
+func parentOf(name string) string {
+	dir, _ := path.Split(name)
+	return dir[:max(0, len(dir)-1)]
+}
+
+// entry describes a node of the base as look would.
+func (in *installer) entry(node image.Node) image.Entry {
+	t := in.base
+	return image.Entry{Mode: t.Mode(node), Mtime: t.Mtime(node), Size: t.Size(node), Content: t.Content(node), Target: t.Target(node)}
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+	"rookery/internal/kernel/job/message"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func shell(t *testing.T, dir, script string) {
+	t.Helper()
+	cmd := exec.Command("sh", "-ec", "umask 022; "+script)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", script, err, out)
+	}
+}
+
+// listing writes a folder as "dir/ file=text link->target".
+func listing(t *testing.T, top string) string {
+	var words []string
+	check(t, filepath.WalkDir(top, func(path string, d fs.DirEntry, err error) error {
+		name := strings.TrimPrefix(path, top+"/")
+		if target, err := os.Readlink(path); err == nil {
+			words = append(words, name+"->"+target)
+		} else if text, err := os.ReadFile(path); err == nil {
+			words = append(words, name+"="+strings.TrimSpace(string(text)))
+		} else if path != top {
+			words = append(words, name+"/")
+		}
+		return err
+	}))
+	return strings.Join(words, " ")
+}
+
+const jobTime = 1_500_000_000_123_456_789
+
+// stageAll stages changes that are written like a listing, with "-name" for a removal.
+func stageAll(t *testing.T, st *staging, changes string) {
+	for word := range strings.FieldsSeq(changes) {
+		c := message.Change{Mtime: jobTime}
+		name, text, isFile := strings.Cut(word, "=")
+		link, target, isLink := strings.Cut(word, "->")
+		switch {
+		case isFile:
+			c.Path, c.Mode, c.Size = name, image.Regular|0o644, int64(len(text))
+		case isLink:
+			c.Path, c.Mode, c.Target = link, image.Symlink|0o777, target
+		case word[0] == '-':
+			c.Path = word[1:]
+		default:
+			c.Path, c.Mode = strings.TrimSuffix(word, "/"), image.Dir|0o755
+		}
+		check(t, st.add(c))
+		if isFile {
+			check(t, st.write(message.Data{Bytes: []byte(text)}))
+		}
+	}
+}
+
+// takeIn makes a folder by a script, beside another called outside.
+func takeIn(t *testing.T, script string) (dir string, disk *store.Disk, base *image.Tree) {
+	root := t.TempDir()
+	shell(t, root, "mkdir job outside; echo secret >outside/f; cd job; "+script)
+	s, err := store.Open(root + "/store")
+	check(t, err)
+	h, err := s.TakeIn(root + "/job")
+	check(t, err)
+	disk = s.Disk()
+	return root + "/job", disk, disk.Tree(h)
+}
+
+func TestCopyBack(t *testing.T) {
+	for _, c := range []struct {
+		name, before, meanwhile, job, want string
+		conflicts                          int
+	}{
+		{"create", ":", ":", "a=1 d/ d/e/ d/e/b=2 l->a", "a=1 d/ d/e/ d/e/b=2 l->a", 0},
+		{"change", "echo 0 >a; ln -s x l; echo 0 >b", ":", "a=1 l->y", "a=1 b=0 l->y", 0},
+		{"remove", "mkdir -p d/e; echo 0 >d/e/a; echo 0 >b", ":", "-d", "b=0", 0},
+		{"file to directory", "echo 0 >a", ":", "a/ a/b=1", "a/ a/b=1", 0},
+		{"directory to file", "mkdir -p a/b; echo 0 >a/b/c", ":", "a=1", "a=1", 0},
+		{"both change", "echo 0 >a", "echo 2 >a", "a=1", "a=2 a.rookery=1", 1},
+		{"both change, and the host hides it", "echo 0 >a; touch -d @5 a", "echo 2 >a; touch -d @5 a", "a=1", "a=2 a.rookery=1", 1},
+		{"both create", ":", "echo 2 >a; echo 3 >a.rookery", "a=1", "a=2 a.rookery=3 a.rookery-2=1", 1},
+		{"both create the same", ":", "printf 1 >a", "a=1", "a=1", 0},
+		{"both make a directory", ":", "mkdir d; echo 2 >d/b", "d/ d/a=1", "d/ d/a=1 d/b=2", 0},
+		{"the job removes what the host changes", "echo 0 >a", "echo 2 >a", "-a", "a=2", 1},
+		{"the job removes where the host adds", "mkdir d; echo 0 >d/a", "echo 2 >d/b", "-d", "d/ d/b=2", 1},
+		{"the host removes what the job changes", "mkdir d; echo 0 >d/a", "rm -r d", "d/a=1", "d/ d/a=1", 0},
+		{"both remove", "mkdir d; echo 0 >d/a", "rm -r d", "-d", "", 0},
+		{"a file where the host has filled a directory", "mkdir a", "echo 2 >a/b", "a=1", "a/ a/b=2 a.rookery=1", 2},
+		{"the job turns a link into a directory", "ln -s ../outside d", ":", "d/ d/f=1", "d/ d/f=1", 0},
+		{"the job turns a link into a file", "ln -s ../outside/f l", ":", "l=1", "l=1", 0},
+		{"the host turns a directory into a link", "mkdir d; echo 0 >d/f", "rm -r d; ln -s ../outside d", "d/f=1", "d->../outside d.rookery/ d.rookery/f=1", 1},
+		{"a removal through the host's new link", "mkdir d; cp -p ../outside/f d", "rm -r d; ln -s ../outside d", "-d/f", "d->../outside", 0},
+		{"a write through the job's own link", ":", ":", "d->../outside d/f=1", "d->../outside d.rookery/ d.rookery/f=1", 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			dir, disk, base := takeIn(t, c.before)
+			shell(t, dir, c.meanwhile)
+			st, err := newStaging(dir, disk)
+			check(t, err)
+			stageAll(t, st, c.job)
+			check(t, st.sync())
+			notes, err := st.install(base)
+			check(t, err)
+			if got := listing(t, dir); got != c.want || len(notes) != c.conflicts {
+				t.Errorf("got %q with notes %q, want %q with %d", got, notes, c.want, c.conflicts)
+			}
+			if got := listing(t, filepath.Dir(dir)+"/outside"); got != "f=secret" {
+				t.Errorf("outside the folder there is now %q", got)
+			}
+		})
+	}
+}
+
+func TestCopyBackKeepsModesTimesAndLinks(t *testing.T) {
+	dir, disk, base := takeIn(t, "echo moved >old")
+	old, _ := base.Find("old")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	for _, c := range []message.Change{
+		{Path: "", Mode: image.Dir | 0o755},
+		{Path: "d", Mode: image.Dir | 0o550},
+		{Path: "d/new", Mode: image.Regular | 0o4751, Size: 6, Content: base.Content(old)},
+		{Path: "d/same", Mode: image.Regular | 0o4751, Size: 6, Link: "d/new"},
+		{Path: "hole\xff", Mode: image.Regular | 0o200, Size: 1 << 30},
+	} {
+		c.Mtime = jobTime
+		check(t, st.add(c))
+	}
+	check(t, st.sync())
+	_, err = st.install(base)
+	check(t, err)
+	defer os.Chmod(dir+"/d", 0o700)
+	for name, want := range map[string]string{".": "drwxr-xr-x", "d": "dr-xr-x---", "d/new": "-rwxr-x--x 6", "hole\xff": "--w------- 1073741824"} {
+		info, err := os.Stat(dir + "/" + name)
+		check(t, err)
+		if got := fmt.Sprint(info.Mode(), " ", info.Size()); !strings.HasPrefix(got, want) || info.ModTime().UnixNano() != jobTime {
+			t.Errorf("%s is %s of %v, want %s", name, got, info.ModTime(), want)
+		}
+	}
+	shell(t, dir, "test d/new -ef d/same; cmp old d/new")
+}
+
+func TestNamesThatLeaveTheFolderAreRefused(t *testing.T) {
+	dir, disk, _ := takeIn(t, ":")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	for _, path := range []string{"../outside/f", "/etc/passwd", "a/../../b", "a//b", ".", ""} {
+		if st.add(message.Change{Path: path, Mode: image.Regular}) == nil {
+			t.Errorf("%q was accepted", path)
+		}
+	}
+	st.discard()
+	if got := listing(t, dir); got != "" {
+		t.Errorf("a copy that was given up left %q", got)
+	}
+}
+
+func TestSwapGivesWayToALateChange(t *testing.T) {
+	dir, _, _ := takeIn(t, "echo 0 >a; echo 1 >staged")
+	f, err := os.Open(dir)
+	check(t, err)
+	defer f.Close()
+	seen, err := look(int(f.Fd()), "a", true)
+	check(t, err)
+	shell(t, dir, "echo later >a")
+	if swapped, err := swap(dir+"/staged", int(f.Fd()), "a", seen); swapped || err != nil || listing(t, dir) != "a=later staged=1" {
+		t.Errorf("swapped: %v, %v, leaving %q", swapped, err, listing(t, dir))
+	}
+}

@@ -1,0 +1,167 @@
+// Package client runs jobs on a chip: it takes a folder in, carries the job's streams and signals,
+// and copies back what the job changed.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"rookery/internal/chip"
+	"rookery/internal/image"
+	"rookery/internal/instance"
+	"rookery/internal/kernel/job/message"
+)
+
+// Job describes a program to be run. Only Args must be set.
+type Job struct {
+	// Args[0] is a program of the chip, or a riscv64 file of the host, which is carried in.
+	Args []string
+	// Env holds KEY=VALUE pairs, which add to or replace PATH and HOME.
+	Env []string
+	// Dir is the host's folder that the job sees as /job. Without it /job starts empty, and is lost.
+	Dir string
+	// Cwd is absolute, or relative to /job.
+	Cwd string
+	// Via is the one instance to talk to, and the kernel to start on.
+	Via *int
+
+	// Stdin is read only when the job wants input; a Read may still be waiting after Run has returned.
+	// Nil streams are empty, or dropped. One Write is made at a time to each of Stdout and Stderr.
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+	// Terminal, if set, makes the streams a terminal.
+	Terminal *Terminal
+	// Signals are passed on to the job.
+	Signals <-chan os.Signal
+	// Timeout ends the job, with status 124.
+	Timeout time.Duration
+	// Stats asks for Result.Counters.
+	Stats bool
+	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
+	// still set the streams, the terminal and the signals.
+	Prepared func(*Job)
+}
+
+// Terminal describes the user's terminal.
+type Terminal struct {
+	Size    message.Size
+	Resized <-chan message.Size
+	// StderrApart keeps stderr a pipe.
+	StderrApart bool
+}
+
+// Result tells how a job went.
+type Result struct {
+	// Status is the guest's exit status, 128 plus a signal, or one of package message's.
+	Status int
+	// Notes are for the user: why the program could not start, or which files were kept twice.
+	Notes    []string
+	Counters chip.Counters
+	// Wall runs from asking for the job until its folder has been copied back.
+	Wall time.Duration
+}
+
+// Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then the job is
+// killed, and nothing is copied back.
+func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
+	failed := Result{Status: message.Failure}
+	if err := c.CheckUsable(); err != nil {
+		return failed, err
+	}
+	s := &session{chip: c, job: job}
+	if err := s.prepare(); err != nil {
+		return failed, err
+	}
+	if job.Prepared != nil {
+		job.Prepared(&s.job)
+	}
+	if t := s.job.Terminal; t != nil {
+		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
+	}
+	var before chip.Counters
+	if job.Stats {
+		before = c.Status(ctx).Counters
+	}
+	began := time.Now()
+	if err := s.run(ctx); err != nil {
+		failed.Notes = s.result.Notes
+		return failed, err
+	}
+	s.result.Wall = time.Since(began)
+	if job.Stats { // a commit serves all jobs at once, so these two are the whole chip's
+		during := c.Status(ctx).Counters.Since(before)
+		s.result.Counters.Commits, s.result.Counters.Takeovers = during.Commits, during.Takeovers
+	}
+	return s.result, nil
+}
+
+// prepare puts all that the job needs of the host in the store, and writes its Start.
+func (s *session) prepare() (err error) {
+	job, files := s.job, s.chip.Store
+	if len(job.Args) == 0 {
+		return errors.New("there is no program to run")
+	}
+	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats}
+	if s.start.Env, err = environment(job.Env); err != nil {
+		return err
+	}
+	if job.Dir != "" {
+		if s.start.Folder, err = files.TakeIn(job.Dir, s.chip.State); err != nil {
+			return err
+		}
+	}
+	s.disk = files.Disk()
+	if s.folder, err = s.disk.OpenTree(s.start.Folder); err != nil {
+		return err
+	}
+	if s.start.Carried, err = s.carry(); err != nil {
+		return err
+	}
+	if s.chip.Durability == instance.Power && (job.Dir != "" || s.start.Carried != image.Hash{}) {
+		return files.Sync() // the log is about to name them
+	}
+	return nil
+}
+
+func environment(pairs []string) ([]string, error) {
+	env := []string{"PATH=/usr/bin:/bin", "HOME=/root"}
+	for _, pair := range pairs {
+		key, _, ok := strings.Cut(pair, "=")
+		if !ok || key == "" {
+			return nil, fmt.Errorf("%q cannot go in the environment: write KEY=VALUE", pair)
+		}
+		if i := slices.IndexFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") }); i >= 0 {
+			env[i] = pair
+		} else {
+			env = append(env, pair)
+		}
+	}
+	return env, nil
+}
+
+// Processes lists the chip's processes, in the order of their pids. It needs every kernel to answer.
+func Processes(ctx context.Context, c *chip.Chip) ([]message.Process, error) {
+	if err := c.CheckUsable(); err != nil {
+		return nil, err
+	}
+	l, err := attach(ctx, c, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	l.send(ctx, message.List{})
+	m, err := l.receive(ctx)
+	answer, ok := m.(message.Processes)
+	if !ok {
+		return nil, cmp.Or(err, fmt.Errorf("the kernel answered with %T", m))
+	}
+	slices.SortFunc(answer.List, func(a, b message.Process) int { return a.PID - b.PID })
+	return answer.List, nil
+}

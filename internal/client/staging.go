@@ -1,0 +1,175 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+	"rookery/internal/kernel/job/message"
+)
+
+// staging collects what a job changed in a folder of its own, inside the job's. Nothing of the user's
+// is touched until all of it is there and on the disk: so a failure half-way cannot leave the old name
+// of a renamed file removed and the new one missing.
+type staging struct {
+	top     string // the job's folder
+	dir     string
+	disk    image.Disk
+	changes []message.Change // a file or link waits under its index here
+	indexes map[string]int   // of files, by path
+	open    *os.File         // of the last change, while its Data comes
+	owed    int              // credit
+	kept    bool
+}
+
+// stagingPrefix starts the name of a staging folder.
+const stagingPrefix = ".rookery-incoming-"
+
+func newStaging(top string, disk image.Disk) (*staging, error) {
+	dir, err := os.MkdirTemp(top, stagingPrefix)
+	if err != nil {
+		return nil, err
+	}
+	return &staging{top: top, dir: dir, disk: disk, indexes: map[string]int{}}, nil
+}
+
+func (st *staging) path(index int) string { return filepath.Join(st.dir, strconv.Itoa(index)) }
+
+// isLocal accepts any bytes in a name, as Linux does, but no way out of the folder.
+func isLocal(path string) bool {
+	for name := range strings.SplitSeq(path, "/") {
+		if name == "" || name == "." || name == ".." {
+			return false
+		}
+	}
+	return true
+}
+
+func (st *staging) add(c message.Change) error {
+	if err := st.closeFile(); err != nil {
+		return err
+	}
+	if !isLocal(c.Path) && (c.Path != "" || c.Mode.Type() != image.Dir) {
+		return fmt.Errorf("%q is no name in the job's folder", c.Path)
+	}
+	path := st.path(len(st.changes))
+	st.changes = append(st.changes, c)
+	switch c.Mode.Type() {
+	case image.Symlink:
+		return errors.Join(os.Symlink(c.Target, path), setMtime(unix.AT_FDCWD, path, c.Mtime))
+	case image.Regular:
+		return st.addFile(c, path)
+	}
+	return nil
+}
+
+func (st *staging) addFile(c message.Change, path string) (err error) {
+	st.indexes[c.Path] = len(st.changes) - 1
+	if c.Link != "" {
+		first, ok := st.indexes[c.Link]
+		if !ok {
+			return fmt.Errorf("%q is a link to %q, which has not come", c.Path, c.Link)
+		}
+		return os.Link(st.path(first), path)
+	}
+	if st.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	if c.Content != (image.Hash{}) {
+		return st.write(message.Data{Bytes: st.disk.Content(c.Content)})
+	}
+	return nil
+}
+
+func (st *staging) write(d message.Data) error {
+	if st.open == nil {
+		return errors.New("the kernel sent data for no file")
+	}
+	_, err := st.open.WriteAt(d.Bytes, d.Offset)
+	return st.blame(err)
+}
+
+// blame names the job's file in an error, and not its temporary one.
+func (st *staging) blame(err error) error {
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		err = pathErr.Err
+	}
+	switch path := st.changes[len(st.changes)-1].Path; {
+	case hostfile.IsFull(err):
+		return fmt.Errorf("%s: the disk is full (%w): make room and run the job again", path, err)
+	case err != nil:
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (st *staging) closeFile() error {
+	f := st.open
+	if f == nil {
+		return nil
+	}
+	st.open = nil
+	c := st.changes[len(st.changes)-1]
+	// It stays readable for now, to be synced and compared.
+	return st.blame(cmp.Or(f.Truncate(c.Size), unix.Fchmod(int(f.Fd()), hostPerm(c.Mode)|0o400), f.Close(),
+		setMtime(unix.AT_FDCWD, f.Name(), c.Mtime)))
+}
+
+// hostPerm keeps a guest from making a program that runs as the host's user.
+func hostPerm(m image.Mode) uint32 {
+	if m.Type() == image.Regular {
+		m &^= unix.S_ISUID | unix.S_ISGID
+	}
+	return uint32(m.Perm())
+}
+
+func setMtime(dir int, name string, mtime int64) error {
+	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(mtime)}
+	return unix.UtimesNanoAt(dir, name, times, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// sync returns when all the files are on the disk.
+func (st *staging) sync() error {
+	if err := st.closeFile(); err != nil {
+		return err
+	}
+	var files []string
+	for i, c := range st.changes {
+		if c.Mode.Type() == image.Regular {
+			files = append(files, st.path(i))
+		}
+	}
+	return hostfile.SyncAll(len(files), func(i int) (*os.File, error) { return os.Open(files[i]) })
+}
+
+// keep leaves the folder for the user, with a list of what is what, and returns its name.
+func (st *staging) keep() string {
+	st.kept = true
+	var list []byte
+	for i, c := range st.changes {
+		if _, err := os.Lstat(st.path(i)); err == nil {
+			list = fmt.Appendf(list, "%d\t%s\n", i, c.Path)
+		}
+	}
+	_ = os.WriteFile(filepath.Join(st.dir, "names"), list, 0o600) // the files matter more
+	return st.dir
+}
+
+func (st *staging) discard() {
+	if st == nil || st.kept {
+		return
+	}
+	if st.open != nil {
+		st.open.Close()
+	}
+	os.RemoveAll(st.dir)
+}

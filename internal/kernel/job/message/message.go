@@ -1,0 +1,162 @@
+// Package message is what a client and a job's anchor kernel say to each other, through codec.
+//
+// One attachment carries one job, or one question:
+//
+//	client                        kernel
+//	Start                    ->
+//	                         <-   Refused, which is the end; or else
+//	Data, End, Signal, ...  <->   Data, Credit, Signalled
+//	                         <-   Exited, after the last Data of stdout and stderr
+//	Credit                  <->   Change, each followed by the Data of its file
+//	                         <-   Done
+//
+//	List                     ->
+//	                         <-   Processes
+//
+// Channels never push back, so bulk data is sent only against credit. A client that detaches before
+// Exited has its job killed.
+package message
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/machine"
+)
+
+func init() {
+	codec.Register(Start{}, Data{}, End{}, Credit{}, Signal{}, Stop{}, Size{}, List{},
+		Refused{}, Signalled{}, Exited{}, Change{}, Done{}, Processes{})
+}
+
+// Start asks for a job.
+type Start struct {
+	// Args[0] is looked for along the PATH in Env, unless it has a slash.
+	Args, Env []string
+	// Cwd is absolute, or relative to /job.
+	Cwd string
+	// Folder is the tree that appears as /job. Its changes are sent back only if CopyBack is set.
+	Folder   image.Hash
+	CopyBack bool
+	// Carried is a tree that holds one program from the host, or zero. That program runs if Args[0]
+	// has a slash, and otherwise if the PATH has no such name.
+	Carried image.Hash
+	// Terminal, if set, makes stdin and stdout a terminal of this size, and stderr too unless it is
+	// to be kept apart.
+	Terminal    *Size
+	StderrApart bool
+	// Count asks for the job's counters.
+	Count bool
+}
+
+// Stream names a flow of bytes.
+type Stream uint8
+
+// The streams. Files carries the content of changed files.
+const (
+	Stdin Stream = iota
+	Stdout
+	Stderr
+	Files
+	Streams = iota
+)
+
+// Window is the credit with which a kernel's streams start. Stdin starts with none, and gets some
+// only when the job wants to read: so a job leaves input that it does not want to whoever comes next.
+const Window = 1 << 20
+
+// Data is the next bytes of a stream. In Files it goes at Offset, and what is skipped is zeros.
+type Data struct {
+	Stream Stream
+	Offset int64
+	Bytes  []byte
+}
+
+// End closes Stdin, or says that nobody reads Stdout or Stderr any more.
+type End struct{ Stream Stream }
+
+// Credit lets the other end send so many more bytes.
+type Credit struct {
+	Stream Stream
+	Bytes  int
+}
+
+// Signal is for the job's first process, or its whole process group.
+type Signal struct {
+	Number int
+	Group  bool
+}
+
+// Signalled says that a Signal has been delivered.
+type Signalled struct{}
+
+// Stop ends all processes of the job: by SIGTERM, so that make removes what is half made, and
+// soon afterwards by SIGKILL.
+type Stop struct{}
+
+// Size is that of a terminal. On its own it says that the size has changed.
+type Size struct{ Rows, Columns uint16 }
+
+// Exit statuses that are not the guest's own.
+const (
+	TimedOut      = 124
+	Failure       = 125
+	CannotExecute = 126
+	NotFound      = 127
+)
+
+// Refused says that the job did not start.
+type Refused struct {
+	Status int
+	Reason string
+}
+
+// Exited tells how the job's first process ended.
+type Exited struct {
+	Code   int
+	Signal int
+}
+
+// Change says what is now at a path under /job. A directory comes before anything in it, and what is
+// not mentioned is as it was taken in. No path is mentioned twice.
+type Change struct {
+	Path string // "" is /job itself
+	// Mode is zero if the path, and all that was below it, is gone.
+	Mode  image.Mode
+	Mtime int64
+	Size  int64
+	// Target is where a symbolic link points.
+	Target string
+	// Content, if not zero, names the bytes of a file, and Link, if not empty, is an earlier Change
+	// of the same file. With neither, Data follows.
+	Content image.Hash
+	Link    string
+}
+
+// Cost is the credit that a Change takes.
+func (c Change) Cost() int { return 64 + len(c.Path) + len(c.Target) + len(c.Link) }
+
+// Done is the last word of a job.
+type Done struct {
+	Counters machine.Counters
+	// Notes are for the user: things that the kernels did to the job, or could not do for it.
+	Notes []string
+}
+
+// List asks for the chip's processes.
+type List struct{}
+
+// Processes answers List.
+type Processes struct{ List []Process }
+
+// Process is one line of `rookery ps`.
+type Process struct {
+	PID     int      `json:"pid"`
+	Parent  int      `json:"ppid"`
+	Kernel  int      `json:"kernel"`
+	State   string   `json:"state"`
+	Threads int      `json:"threads"`
+	CPU     float64  `json:"cpu_seconds"`
+	Memory  uint64   `json:"memory_bytes"`
+	Name    string   `json:"name"`
+	Args    []string `json:"args"`
+}
