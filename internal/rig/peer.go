@@ -76,7 +76,11 @@ func unpack(disk *store.Disk, h image.Hash, dir string) error {
 		}
 		switch tree.Mode(n).Type() {
 		case image.Regular:
-			return os.WriteFile(name, disk.Content(tree.Content(n)), fs.FileMode(tree.Mode(n))&fs.ModePerm)
+			var data []byte
+			if tree.Size(n) > 0 {
+				data = disk.Content(tree.Content(n))
+			}
+			return os.WriteFile(name, data, fs.FileMode(tree.Mode(n))&fs.ModePerm)
 		case image.Symlink:
 			return os.Symlink(tree.Target(n), name)
 		}
