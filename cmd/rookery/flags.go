@@ -20,6 +20,7 @@ type chipFlags struct {
 	file       string
 	image      string
 	durability string
+	leastMoves int
 }
 
 func addChipFlags(cmd *cobra.Command) *chipFlags {
@@ -29,6 +30,7 @@ func addChipFlags(cmd *cobra.Command) *chipFlags {
 	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
 	flags.StringVar(&f.durability, "durability", "", "what saved work survives: `power` (a loss of it) or crash (of any process)")
+	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
 	must(cmd.MarkFlagFilename("chip", "toml"))
 	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
 	must(cmd.RegisterFlagCompletionFunc("durability",
@@ -61,6 +63,9 @@ func (f *chipFlags) description() (d chip.Description, err error) {
 	}
 	if f.durability != "" {
 		d.Durability = instance.Durability(f.durability)
+	}
+	if f.cmd.Flags().Changed("least-moves") {
+		d.LeastMoves = f.leastMoves
 	}
 	return d, err
 }

@@ -66,5 +66,5 @@ var SyscallNames = [...]string{
 	465: "listxattrat", 466: "removexattrat", 467: "open_tree_attr", 468: "file_getattr", 469: "file_setattr",
 	470: "listns", 471: "rseq_slice_yield",
 
-	firstRookeryCall: "cap_derive", "cap_revoke", "cap_rights",
+	firstRookeryCall: "cap_derive", "cap_revoke", "cap_rights", "stamp",
 }

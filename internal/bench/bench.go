@@ -40,22 +40,22 @@ type Options struct {
 // A Workload is a row of docs/workloads.md.
 type Workload struct {
 	Name string
-	// Kernels is the size of chip that it is defined for.
-	Kernels int
+	// Kernels is the size of chip that it is defined for, and LeastMoves the balancer's setting.
+	Kernels, LeastMoves int
 	run     func(*session) error
 }
 
 // Workloads lists them all.
 var Workloads = []Workload{
-	{"build", 256, build},
-	{"spawn", 256, spawn},
-	{"day", 256, day},
-	{"unmap", 64, guestProgram("unmap")},
-	{"revoke", 64, guestProgram("revoke")},
-	{"migrate", 64, guestProgram("migrate")},
-	{"hotpage", 64, guestProgram("hotpage")},
-	{"threads", 64, threads},
-	{"failover", 256, failover},
+	{"build", 256, 0, build},
+	{"spawn", 256, 0, spawn},
+	{"day", 256, 5000, day},
+	{"unmap", 64, 0, guestProgram("unmap")},
+	{"revoke", 64, 0, guestProgram("revoke")},
+	{"migrate", 64, 0, guestProgram("migrate")},
+	{"hotpage", 64, 0, guestProgram("hotpage")},
+	{"threads", 64, 0, threads},
+	{"failover", 256, 0, failover},
 }
 
 // session is one run of one workload.

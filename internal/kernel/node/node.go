@@ -47,6 +47,8 @@ type Host struct {
 	Disk   image.Disk
 	Core   *riscv.Core
 	Send   machine.Send
+	// Stamp, if not nil, is told of each stamp call. Nothing comes back: see package stamp.
+	Stamp func(args [4]uint64, messages uint64)
 }
 
 // Node is the root of one kernel's state.

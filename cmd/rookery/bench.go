@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/bench"
+	"rookery/internal/image/store"
+	"rookery/internal/instance"
+)
+
+func init() { commands = append(commands, benchCommand) }
+
+func benchCommand() *cobra.Command {
+	var names []string
+	for _, w := range bench.Workloads {
+		names = append(names, w.Name)
+	}
+	cmd := &cobra.Command{
+		Use:   "bench " + strings.Join(names, "|"),
+		Short: "Run a workload of docs/workloads.md, check its answers, and print its figures",
+		Long: `Runs a workload of docs/workloads.md on real instances, and fails on a wrong answer. Unless told
+otherwise it uses the size of chip that the workload is defined for, and the image named "debian".`,
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: names,
+	}
+	chipFlags, flags := addChipFlags(cmd), cmd.Flags()
+	var o bench.Options
+	flags.Uint64Var(&o.Seed, "seed", 1, "what the workload's data and choices follow from")
+	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
+	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, and qemu-user only if its outputs are not remembered")
+	flags.Float64Var(&o.Rate, "rate", 2e6, "the changes a second that day offers")
+	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long day offers them")
+	asJSON := flags.Bool("json", false, "print JSON")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if o.Scale <= 0 || o.Rate <= 0 || o.Duration <= 0 {
+			return errors.New("--scale, --rate and --duration must be above 0")
+		}
+		w := bench.Workloads[slices.Index(names, args[0])]
+		if o.Binary.Path, err = os.Executable(); err != nil {
+			return err
+		}
+		if o.Store, err = store.Default(); err != nil {
+			return err
+		}
+		o.Image, o.Chip = chipFlags.forBench(w.Kernels, int(float64(w.LeastMoves)*o.Scale))
+		if inForeground(os.Stderr) {
+			o.Progress = os.Stderr
+		}
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		report, err := w.Run(ctx, o)
+		switch {
+		case err != nil:
+			report.WriteTable(os.Stderr)
+			return fmt.Errorf("%s: %w", w.Name, err)
+		case *asJSON:
+			return printJSON(os.Stdout, report)
+		}
+		return report.WriteTable(os.Stdout)
+	}
+	return cmd
+}
+
+// forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
+func (f *chipFlags) forBench(kernels, leastMoves int) (image string, flags []string) {
+	flags = []string{"--durability", cmp.Or(f.durability, string(instance.Crash))}
+	if f.cmd.Flags().Changed("kernels") {
+		flags = append(flags, "--kernels", strconv.Itoa(f.kernels))
+	} else if f.file == "" {
+		flags = append(flags, "--kernels", strconv.Itoa(kernels))
+	}
+	if f.file != "" {
+		flags = append(flags, "--chip", f.file)
+	}
+	if f.cmd.Flags().Changed("least-moves") {
+		flags = append(flags, "--least-moves", strconv.Itoa(f.leastMoves))
+	} else if leastMoves > 0 {
+		flags = append(flags, "--least-moves", strconv.Itoa(leastMoves))
+	}
+	return cmp.Or(f.image, "debian"), flags
+}
