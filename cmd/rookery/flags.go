@@ -23,10 +23,13 @@ type chipFlags struct {
 	leastMoves int
 }
 
-func addChipFlags(cmd *cobra.Command) *chipFlags {
+func addChipFlags(cmd *cobra.Command) *chipFlags { return addChipFlagsWith(cmd, defaultKernels) }
+
+// addChipFlagsWith is for a command that has its own default number of kernels.
+func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	f := &chipFlags{cmd: cmd}
 	flags := cmd.Flags()
-	flags.IntVar(&f.kernels, "kernels", defaultKernels, "a chip of `N` cores, a quarter of them big")
+	flags.IntVar(&f.kernels, "kernels", kernels, "a chip of `N` cores, a quarter of them big")
 	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
 	flags.StringVar(&f.durability, "durability", "", "what saved work survives: `power` (a loss of it) or crash (of any process)")
