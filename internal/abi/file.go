@@ -93,6 +93,9 @@ const (
 	RWF_APPEND
 )
 
+// SPLICE_F_NONBLOCK makes splice treat its pipe as non-blocking.
+const SPLICE_F_NONBLOCK = 2
+
 // Limits of one read or write.
 const (
 	IOV_MAX      = 1024

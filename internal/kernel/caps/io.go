@@ -111,6 +111,7 @@ type Write struct {
 	At    Position
 	Bytes []byte
 	Flags uint32 // status flags for this call alone
+	Once  bool   // stop as soon as the File has taken some
 
 	transfer transfer
 	written  int
@@ -123,7 +124,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
-	for err == nil && w.written < len(w.Bytes) {
+	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {
 		var count int
 		if count, err = d.File().Write(t, &x.call, w.Bytes[w.written:]); err == node.ErrWait {
 			return nil, err

@@ -15,7 +15,7 @@ func init() { codec.Register((*use)(nil)) }
 // The description stays open until it has finished. It may not Forward.
 //
 // On a revoked capability it never starts. One that is waiting is interrupted, and the revoke waits
-// for it; ERESTARTSYS or EINTR then becomes EKEYREVOKED.
+// for it; the error of an interrupted call then becomes EKEYREVOKED.
 type Operation interface {
 	Apply(t *node.Task, d *Description) (answer any, err error)
 }
@@ -75,7 +75,7 @@ func (u *use) resume(t *node.Task, d *Description) (any, error) {
 	d.calls = slices.Delete(d.calls, i, i+1)
 	if d.revoked != nil {
 		d.changed.WakeAll()
-		if err == abi.ERESTARTSYS || err == abi.EINTR {
+		if err == abi.ERESTARTSYS || err == abi.ERESTARTNOHAND || err == abi.EINTR {
 			err = abi.EKEYREVOKED
 		}
 	}

@@ -163,6 +163,20 @@ func (r *Round) Wait() error {
 	return nil
 }
 
+// Any reports whether some request has been answered.
+func (r *Round) Any() bool {
+	return slices.ContainsFunc(r.questions, func(q *question) bool { return q.answered })
+}
+
+// Interrupt interrupts the requests that have not been answered, and not the task that made them.
+func (r *Round) Interrupt(t *Task) {
+	for _, q := range r.questions {
+		if !q.answered {
+			t.Node.interrupt(q)
+		}
+	}
+}
+
 // Answer returns what came of request i, after Wait has returned nil.
 func (r *Round) Answer(i int) (any, error) { return r.questions[i].answer, r.questions[i].err }
 

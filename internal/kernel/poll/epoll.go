@@ -1,0 +1,222 @@
+package poll
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Epoll)(nil), Control{}, (*collect)(nil), []Event(nil)) }
+
+// An Epoll is a list of interests that is kept between waits.
+type Epoll struct {
+	caps.Inert
+	items map[itemKey]*item
+	order []*item // those that are removed stay until the next wait
+	// clock counts changes and deliveries. widened is its value when an interest last grew.
+	clock, widened uint64
+	waiters        node.Queue
+}
+
+// maxItems is the most that one Epoll holds.
+const maxItems = 1 << 16
+
+type itemKey struct {
+	fd  int
+	cap caps.Cap
+}
+
+type item struct {
+	key     itemKey
+	event   Event
+	isEpoll bool
+	seen    caps.Readiness // what was last delivered
+	spent   bool           // a one-shot that has fired
+	removed bool
+	// changed is when the interest last changed, which voids what earlier waits find. delivered is
+	// when it last had its turn.
+	changed, delivered uint64
+}
+
+// Event is struct epoll_event.
+type Event struct {
+	Events uint32
+	_      uint32
+	Data   uint64
+}
+
+// EventSize is its size in guest memory.
+const EventSize = 16
+
+// NewEpoll makes an epoll that is homed on n.
+func NewEpoll(n *node.Node) caps.Ticket {
+	return caps.NewRoot(n, &Epoll{items: map[itemKey]*item{}}, abi.O_RDWR, "anon_inode:[eventpoll]")
+}
+
+// epollOf returns what d opens, if that is an epoll on which it has the right.
+func epollOf(d *caps.Description, right caps.Rights) (*Epoll, error) {
+	e, ok := d.File().(*Epoll)
+	switch {
+	case !ok:
+		return nil, abi.EINVAL
+	case !d.Cap.Rights.Has(right):
+		return nil, abi.EBADF
+	}
+	return e, nil
+}
+
+// Control is the caps.Operation of epoll_ctl, for a target that has been through Probe.
+type Control struct {
+	Command int
+	FD      int
+	Target  caps.Cap
+	IsEpoll bool
+	Event   Event
+}
+
+// Apply implements caps.Operation.
+func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
+	e, err := epollOf(d, caps.MayWrite)
+	if err != nil {
+		return nil, err
+	}
+	key := itemKey{c.FD, c.Target}
+	it := e.items[key]
+	switch {
+	case c.Command == abi.EPOLL_CTL_ADD && it != nil:
+		return nil, abi.EEXIST
+	case c.Command == abi.EPOLL_CTL_ADD:
+		if len(e.items) == maxItems || c.IsEpoll && len(e.nested()) == maxNested {
+			return nil, abi.ENOSPC
+		}
+		it = e.add(key, c.IsEpoll)
+	case it == nil:
+		return nil, abi.ENOENT
+	case c.Command == abi.EPOLL_CTL_DEL:
+		e.remove(it)
+		return nil, nil
+	}
+	e.clock++
+	it.event, it.seen, it.spent, it.changed = c.Event, caps.Readiness{}, false, e.clock
+	e.widened = e.clock
+	e.waiters.WakeAll()
+	return nil, nil
+}
+
+func (e *Epoll) add(key itemKey, isEpoll bool) *item {
+	if len(e.order) > 2*len(e.items) {
+		e.compact()
+	}
+	it := &item{key: key, isEpoll: isEpoll}
+	e.items[key], e.order = it, append(e.order, it)
+	return it
+}
+
+func (e *Epoll) remove(it *item) {
+	if !it.removed {
+		it.removed = true
+		delete(e.items, it.key)
+	}
+}
+
+func (e *Epoll) compact() {
+	e.order = slices.DeleteFunc(e.order, func(it *item) bool { return it.removed })
+}
+
+// A watch waits for an Epoll's items, and starts again when they change.
+type watch struct {
+	items []*item // by Interest.Key
+	since uint64  // the epoll's clock when they were listed
+}
+
+// step returns what is found of the items that are as they were listed. It may return nothing early.
+func (w *watch) step(t *node.Task, e *Epoll, wait *Wait) ([]Found, error) {
+	if !wait.begun {
+		w.list(e, wait)
+	}
+	found, err := wait.attempt(t, e.widened > w.since)
+	if err != nil {
+		return nil, e.waiters.Wait(t)
+	}
+	return slices.DeleteFunc(found, func(f Found) bool {
+		it := w.items[f.Key]
+		if f.Err == abi.EBADF {
+			e.remove(it)
+		}
+		return it.removed || it.changed > w.since
+	}), nil
+}
+
+func (w *watch) list(e *Epoll, wait *Wait) {
+	e.compact()
+	w.items, w.since = w.items[:0], e.clock
+	wait.Interests = make([]Interest, 0, len(e.order))
+	for _, it := range e.order {
+		if !it.spent {
+			wait.Interests = append(wait.Interests, Interest{
+				Key: len(w.items), Cap: it.key.cap, Events: it.wanted(),
+				edge: it.event.Events&abi.EPOLLET != 0, seen: it.seen,
+			})
+			w.items = append(w.items, it)
+		}
+	}
+}
+
+func (it *item) wanted() uint32 { return it.event.Events&0xffff | abi.POLLERR | abi.POLLHUP }
+
+// Collect returns the caps.Operation of epoll_wait. Its answer is up to most Events, as a slice, which
+// is empty at the deadline. If it is interrupted first, it fails with ERESTARTNOHAND.
+func Collect(most int, deadline int64) caps.Operation {
+	return &collect{most: most, wait: Wait{Deadline: deadline}}
+}
+
+type collect struct {
+	most  int
+	watch watch
+	wait  Wait
+}
+
+func (c *collect) Apply(t *node.Task, d *caps.Description) (any, error) {
+	e, err := epollOf(d, caps.MayRead)
+	for err == nil {
+		var found []Found
+		switch found, err = c.watch.step(t, e, &c.wait); {
+		case err != nil:
+		case len(found) > 0:
+			return c.deliver(e, found), nil
+		case t.Node.Now() >= c.wait.Deadline:
+			return []Event(nil), nil
+		case t.Interrupted():
+			err = abi.ERESTARTNOHAND
+		}
+	}
+	return nil, err
+}
+
+// deliver takes those first that have waited longest, so that a short buffer starves none.
+func (c *collect) deliver(e *Epoll, found []Found) []Event {
+	items := c.watch.items
+	slices.SortStableFunc(found, func(a, b Found) int {
+		return cmp.Compare(items[a.Key].delivered, items[b.Key].delivered)
+	})
+	events := make([]Event, min(len(found), c.most))
+	for i := range events {
+		f, it := found[i], items[found[i].Key]
+		e.clock++
+		it.delivered = e.clock
+		if f.Err != nil { // revoked: it is reported until it is removed, or once if it is an edge
+			f.Readiness.Events = abi.POLLERR | abi.POLLHUP
+			it.spent = it.event.Events&abi.EPOLLET != 0
+		}
+		if it.event.Events&(abi.EPOLLET|abi.EPOLLONESHOT) != 0 {
+			it.seen, it.changed = f.Readiness, e.clock
+			it.spent = it.spent || it.event.Events&abi.EPOLLONESHOT != 0
+		}
+		events[i] = Event{Events: f.Readiness.Events & it.wanted(), Data: it.event.Data}
+	}
+	return events
+}

@@ -1,0 +1,86 @@
+package poll
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*peek)(nil), (*Probe)(nil)) }
+
+// An epoll can itself be waited for. These limits bound the work of one wait, whatever a guest builds.
+const (
+	maxDepth  = 4
+	maxNested = 8 // epolls in one epoll
+)
+
+func (e *Epoll) nested() (inner []caps.Cap) {
+	for _, it := range e.order {
+		if it.isEpoll && !it.removed {
+			inner = append(inner, it.key.cap)
+		}
+	}
+	return inner
+}
+
+// peek waits until an epoll has something to deliver, and leaves it there. It knows no edges.
+type peek struct {
+	key   int // of the outer interest
+	watch watch
+	wait  Wait
+}
+
+func (p *peek) Apply(t *node.Task, d *caps.Description) (any, error) {
+	e := d.File().(*Epoll)
+	for {
+		found, err := p.watch.step(t, e, &p.wait)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) > 0 {
+			return []Found{{Key: p.key, Readiness: caps.Readiness{Events: readable}}}, nil
+		}
+		if p.wait.over(t) {
+			return nil, nil
+		}
+	}
+}
+
+// Probe is the caps.Operation that tells whether its target may be put in the epoll Into. It fails
+// with EPERM for a file that is always ready, and with ELOOP if epolls would nest too deep or hold
+// themselves. Its answer, a bool, says whether the target is an epoll.
+type Probe struct {
+	// Into is zero if the target is not being added.
+	Into caps.Cap
+
+	depth int
+	round node.Round
+}
+
+// Apply implements caps.Operation.
+func (p *Probe) Apply(t *node.Task, d *caps.Description) (any, error) {
+	e, isEpoll := d.File().(*Epoll)
+	if _, polls := d.File().(caps.Poller); !isEpoll && !polls {
+		return nil, abi.EPERM
+	} else if !isEpoll {
+		return false, nil
+	}
+	if d.Cap == p.Into || p.depth == maxDepth {
+		return nil, abi.ELOOP
+	}
+	if p.round.Len() == 0 && p.Into != (caps.Cap{}) {
+		for _, inner := range e.nested() {
+			p.round.Ask(t, inner.Home, inner.Request(&Probe{Into: p.Into, depth: p.depth + 1}))
+		}
+	}
+	if err := p.round.Wait(); err != nil {
+		return nil, err
+	}
+	for i := range p.round.Len() {
+		if _, err := p.round.Answer(i); err == abi.ELOOP {
+			return nil, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,190 @@
+// Package poll waits for files to become ready, wherever they are: poll, select and epoll.
+//
+// Readiness is never cached or pushed. A waiter asks each home once, for all the files that are there,
+// and the home answers when one is ready. At the first answer the other homes are told to answer too.
+// So a write that has returned is seen by every later poll, and a file that nobody is waiting for
+// costs its writers nothing.
+package poll
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*scan)(nil), []Found(nil)) }
+
+// An Interest is one file that is waited for. It holds no reference.
+type Interest struct {
+	// Key is the caller's, and comes back in what is found.
+	Key int
+	Cap caps.Cap
+	// Events are those that end the wait.
+	Events uint32
+
+	// An edge-triggered interest ignores a file that has not changed since it was seen.
+	edge bool
+	seen caps.Readiness
+}
+
+// Found is an Interest that has ended a wait.
+type Found struct {
+	Key int
+	// Readiness has all the file's events, wanted or not.
+	Readiness caps.Readiness
+	// Err is EBADF if the capability has been closed, or EKEYREVOKED.
+	Err error
+}
+
+const (
+	readable = abi.POLLIN | abi.POLLRDNORM
+	writable = abi.POLLOUT | abi.POLLWRNORM
+)
+
+func (i *Interest) met(r caps.Readiness) bool {
+	hit := r.Events & i.Events
+	if hit == 0 || !i.edge {
+		return hit != 0
+	}
+	return r.Events&^i.seen.Events != 0 ||
+		hit&^writable != 0 && r.Arrivals != i.seen.Arrivals ||
+		hit&^readable != 0 && r.Departures != i.seen.Departures
+}
+
+// A Wait is one wait for any of some interests.
+type Wait struct {
+	Interests []Interest
+	// Deadline is a time, or machine.Never.
+	Deadline int64
+
+	depth   int // how many epolls it is inside
+	begun   bool
+	hurried bool       // the questions have been told to answer now
+	round   node.Round // first a question for each nested epoll, then one for each other home
+	nested  []Interest
+}
+
+// Step returns the interests that are met, in the order of their keys. It returns none only at the
+// deadline, or if t is interrupted.
+func (w *Wait) Step(t *node.Task) ([]Found, error) {
+	for {
+		found, err := w.attempt(t, false)
+		if err != nil || len(found) > 0 || w.over(t) {
+			return found, err
+		}
+	}
+}
+
+func (w *Wait) over(t *node.Task) bool { return t.Interrupted() || t.Node.Now() >= w.Deadline }
+
+// attempt asks every home once. It may come back with nothing, since what was ready here can be taken
+// while the other homes answer, and does so promptly if stop is set.
+func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
+	found := w.lookHere(t)
+	over := w.over(t)
+	stop = stop || over || len(found) > 0
+	if !w.begun {
+		w.begun, w.hurried = true, stop
+		w.askElsewhere(t)
+	}
+	if !stop && !w.round.Any() {
+		return nil, t.WakeAt(w.Deadline)
+	}
+	if !w.hurried && !over {
+		w.round.Interrupt(t)
+	}
+	w.hurried = true
+	if err := w.round.Wait(); err != nil {
+		return nil, err
+	}
+	found = w.gather(found)
+	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, depth: w.depth}
+	return found, nil
+}
+
+// lookHere polls the files that are homed here, each of which will wake t.
+func (w *Wait) lookHere(t *node.Task) (found []Found) {
+	t.Node.Ticks += uint64(len(w.Interests))
+	for k := range w.Interests {
+		i := &w.Interests[k]
+		if i.Cap.Home != t.Node.ID {
+			continue
+		}
+		d, err := caps.Find(t.Node, i.Cap)
+		if err == nil && d.Flags&abi.O_PATH != 0 {
+			err = abi.EBADF
+		}
+		if err != nil {
+			found = append(found, Found{Key: i.Key, Err: err})
+			continue
+		}
+		d.Watch(t)
+		if _, nested := d.File().(*Epoll); !nested {
+			if r := readiness(t, d.File()); i.met(r) {
+				found = append(found, Found{Key: i.Key, Readiness: r})
+			}
+		} else if !w.begun && w.depth < maxDepth && i.Events&readable != 0 {
+			w.nested = append(w.nested, *i)
+		}
+	}
+	return found
+}
+
+func readiness(t *node.Task, file caps.File) caps.Readiness {
+	poller, ok := file.(caps.Poller)
+	if !ok {
+		return caps.Readiness{Events: readable | writable}
+	}
+	r := poller.Poll(t)
+	for _, pair := range [...]uint32{readable, writable} {
+		if r.Events&pair != 0 {
+			r.Events |= pair
+		}
+	}
+	return r
+}
+
+func (w *Wait) askElsewhere(t *node.Task) {
+	deadline := w.Deadline
+	if w.hurried {
+		deadline = 0
+	}
+	for _, i := range w.nested {
+		w.round.Ask(t, i.Cap.Home, i.Cap.Request(&peek{key: i.Key, wait: Wait{Deadline: deadline, depth: w.depth + 1}}))
+	}
+	var far []Interest
+	for _, i := range w.Interests {
+		if i.Cap.Home != t.Node.ID {
+			far = append(far, i)
+		}
+	}
+	slices.SortStableFunc(far, func(a, b Interest) int { return cmp.Compare(a.Cap.Home, b.Cap.Home) })
+	for len(far) > 0 {
+		home, count := far[0].Cap.Home, 1
+		for count < len(far) && far[count].Cap.Home == home {
+			count++
+		}
+		w.round.Ask(t, home, &scan{Wait{Interests: far[:count], Deadline: deadline, depth: w.depth}})
+		far = far[count:]
+	}
+}
+
+func (w *Wait) gather(found []Found) []Found {
+	for i := range w.round.Len() {
+		// A nested epoll fails only when it is closed or revoked, which lookHere has seen too.
+		answer, _ := w.round.Answer(i)
+		more, _ := answer.([]Found)
+		found = append(found, more...)
+	}
+	slices.SortStableFunc(found, func(a, b Found) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(found, func(a, b Found) bool { return a.Key == b.Key })
+}
+
+// scan is the part of a Wait that one other kernel does.
+type scan struct{ wait Wait }
+
+func (s *scan) Serve(t *node.Task) (any, error) { return s.wait.Step(t) }

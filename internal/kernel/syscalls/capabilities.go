@@ -1,0 +1,45 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// These are Rookery's own calls: see guest/rookery.h.
+func init() {
+	declare(
+		Syscall{Name: "cap_derive", Run: sysCapDerive, Changes: true},
+		Syscall{Name: "cap_revoke", Run: sysCapRevoke, Changes: true},
+		Syscall{Name: "cap_rights", Run: sysCapRights},
+	)
+}
+
+var deriveState = stateOf[derivation]()
+
+type derivation struct{ install node.Ask }
+
+func sysCapDerive(c *Call) (uint64, error) {
+	rights := uint32(c.Args[1])
+	if rights&^uint32(caps.AllRights) != 0 {
+		if _, err := c.usable(c.Int(0)); err != nil {
+			return 0, err
+		}
+		return 0, abi.EINVAL
+	}
+	ticket, err := apply[caps.Ticket](c, caps.Derive{Rights: caps.Rights(rights)})
+	if err != nil {
+		return 0, err
+	}
+	return c.InstallOne(&deriveState(c).install, 0, ticket)
+}
+
+func sysCapRevoke(c *Call) (uint64, error) {
+	_, err := apply[any](c, new(caps.Revoke))
+	return 0, err
+}
+
+func sysCapRights(c *Call) (uint64, error) {
+	named, err := c.usable(c.Int(0))
+	return uint64(named.Rights), err
+}

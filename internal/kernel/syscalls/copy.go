@@ -1,0 +1,205 @@
+package syscalls
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "sendfile", Run: sysSendfile},
+		Syscall{Name: "copy_file_range", Run: sysCopyFileRange},
+		Syscall{Name: "splice", Run: sysSplice, Gap: "one end must be a regular file, or it returns EINVAL"},
+	)
+}
+
+// A copier moves bytes from one descriptor to another, through the caller's kernel.
+//
+// It reads a file at explicit offsets, and moves the file's own offset at the end, so that a short
+// write loses nothing. It reads a stream only into a regular file, where no write has to wait.
+type copier struct {
+	in, out copyEnd
+	checked bool
+	done    int
+	data    []byte // read and not yet written
+	stopped bool
+	err     error
+}
+
+type copyEnd struct {
+	cap          caps.Cap
+	pointer      uint64 // to the guest's offset, if it gave one
+	at           caps.Position
+	stat         abi.Stat
+	status       caps.Status
+	asks         [2]node.Ask
+	offsetLoaded bool
+}
+
+var copierState = stateOf[copier]()
+
+func (e *copyEnd) is(kind uint32) bool { return e.stat.Mode&abi.S_IFMT == kind }
+func (e *copyEnd) appends() bool       { return e.status.Flags&abi.O_APPEND != 0 }
+
+// start is where the copy begins.
+func (e *copyEnd) start() int64 {
+	if e.pointer != 0 {
+		return e.at.Offset
+	}
+	return e.status.Offset
+}
+
+func (e *copyEnd) open(c *Call, fd int, pointer uint64, right caps.Rights) (err error) {
+	if !e.offsetLoaded {
+		if e.cap, err = c.Files().Lookup(c.Task, fd); err != nil {
+			return err
+		}
+		if e.pointer, e.at.Explicit = pointer, pointer != 0; pointer != 0 {
+			if err = c.Load(pointer, &e.at.Offset); err != nil {
+				return err
+			}
+		}
+		e.offsetLoaded = true
+	}
+	if e.stat, err = caps.DoCap[abi.Stat](c.Task, &e.asks[0], e.cap, new(caps.Stat)); err != nil {
+		return err
+	}
+	if e.status, err = caps.DoCap[caps.Status](c.Task, &e.asks[1], e.cap, caps.Describe{}); err != nil {
+		return err
+	}
+	switch {
+	case !e.cap.Rights.Has(right):
+		return abi.EBADF
+	case e.pointer != 0 && (e.is(abi.S_IFIFO) || e.is(abi.S_IFSOCK)):
+		return abi.ESPIPE
+	case e.at.Offset < 0:
+		return abi.EINVAL
+	}
+	return nil
+}
+
+// copyArguments are those of all three calls.
+type copyArguments struct {
+	in, out             int
+	inOffset, outOffset uint64
+	size                uint64
+	flags               uint32 // status flags for the end that is a pipe
+}
+
+func sysSendfile(c *Call) (uint64, error) {
+	a := copyArguments{in: c.Int(1), out: c.Int(0), inOffset: c.Args[2], size: c.Args[3]}
+	return copyBetween(c, a, func(in, out *copyEnd) error {
+		if !in.is(abi.S_IFREG) || out.appends() {
+			return abi.EINVAL
+		}
+		return nil
+	})
+}
+
+func sysCopyFileRange(c *Call) (uint64, error) {
+	a := copyArguments{in: c.Int(0), inOffset: c.Args[1], out: c.Int(2), outOffset: c.Args[3], size: c.Args[4]}
+	return copyBetween(c, a, func(in, out *copyEnd) error {
+		size := int64(min(a.size, uint64(max(0, in.stat.Size-in.start()))))
+		overlap := in.start() < out.start()+size && out.start() < in.start()+size
+		switch {
+		case c.Int(5) != 0:
+			return abi.EINVAL
+		case in.is(abi.S_IFDIR):
+			return abi.EISDIR
+		case !in.is(abi.S_IFREG) || !out.is(abi.S_IFREG):
+			return abi.EINVAL
+		case out.appends():
+			return abi.EBADF
+		case overlap && in.stat.Dev == out.stat.Dev && in.stat.Ino == out.stat.Ino:
+			return abi.EINVAL
+		}
+		return nil
+	})
+}
+
+func sysSplice(c *Call) (uint64, error) {
+	a := copyArguments{in: c.Int(0), inOffset: c.Args[1], out: c.Int(2), outOffset: c.Args[3], size: c.Args[4]}
+	if c.Args[5]&abi.SPLICE_F_NONBLOCK != 0 {
+		a.flags = abi.O_NONBLOCK
+	}
+	return copyBetween(c, a, func(in, out *copyEnd) error {
+		if in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends() {
+			return nil
+		}
+		if in.is(abi.S_IFREG) && out.is(abi.S_IFIFO) {
+			return nil
+		}
+		return abi.EINVAL
+	})
+}
+
+func copyBetween(c *Call, a copyArguments, check func(in, out *copyEnd) error) (uint64, error) {
+	x := copierState(c)
+	if !x.checked {
+		if err := x.begin(c, a, check); err != nil {
+			return 0, err
+		}
+	}
+	for !x.stopped {
+		more, err := x.moveChunk(c, a)
+		if err == node.ErrWait {
+			return 0, err
+		}
+		c.Ask, x.stopped, x.err = node.Ask{}, !more, err
+		if more {
+			if err := nextChunk(c, x.done); err != nil {
+				return 0, err
+			}
+		}
+	}
+	if x.in.at.Explicit && x.in.pointer == 0 && x.done > 0 {
+		seek := &caps.Seek{Offset: x.in.at.Offset, Whence: abi.SEEK_SET}
+		if _, err := caps.DoCap[int64](c.Task, &c.Ask, x.in.cap, seek); err == node.ErrWait {
+			return 0, err
+		}
+	}
+	for _, end := range [...]*copyEnd{&x.in, &x.out} {
+		if end.pointer != 0 {
+			c.Store(end.pointer, end.at.Offset)
+		}
+	}
+	return partial(x.done, x.err)
+}
+
+func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) error) error {
+	if err := x.in.open(c, a.in, a.inOffset, caps.MayRead); err != nil {
+		return err
+	}
+	if err := x.out.open(c, a.out, a.outOffset, caps.MayWrite); err != nil {
+		return err
+	}
+	if err := check(&x.in, &x.out); err != nil {
+		return err
+	}
+	x.checked, x.in.at = true, caps.Position{Explicit: x.in.is(abi.S_IFREG), Offset: x.in.start()}
+	return nil
+}
+
+func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
+	if len(x.data) == 0 {
+		size := int(min(min(a.size, abi.MAX_RW_COUNT)-uint64(x.done), caps.MaxTransfer))
+		data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.in.cap, &caps.Read{At: x.in.at, Size: size, Flags: a.flags})
+		if err != nil || len(data.Bytes) == 0 {
+			return false, err
+		}
+		x.data, c.Ask = slices.Clone(data.Bytes), node.Ask{}
+	}
+	// As on Linux, a copy into a pipe waits for some room, and not for all of it.
+	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Once: x.out.is(abi.S_IFIFO)}
+	count, err := writeTo(c, &c.Ask, x.out.cap, write)
+	if err != nil {
+		return false, err
+	}
+	x.in.at.Offset += int64(count)
+	x.out.at.Offset += int64(count)
+	x.done, x.data = x.done+count, nil
+	return count == caps.MaxTransfer && x.in.at.Explicit && !write.Once, nil
+}

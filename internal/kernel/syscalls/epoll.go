@@ -1,0 +1,119 @@
+package syscalls
+
+import (
+	"math"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/poll"
+	"rookery/internal/machine"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "epoll_create1", Run: sysEpollCreate, Changes: true},
+		Syscall{Name: "epoll_ctl", Run: sysEpollControl, Gap: "EPOLLEXCLUSIVE wakes all; an epoll within an epoll is level-triggered"},
+		Syscall{Name: "epoll_pwait", Run: sysEpollWait},
+		Syscall{Name: "epoll_pwait2", Run: sysEpollWait2},
+	)
+}
+
+type epollCreation struct{ ticket caps.Ticket }
+
+var epollCreationState = stateOf[epollCreation]()
+
+func sysEpollCreate(c *Call) (uint64, error) {
+	flags := uint32(c.Args[0])
+	if flags&^abi.O_CLOEXEC != 0 {
+		return 0, abi.EINVAL
+	}
+	s := epollCreationState(c)
+	if s.ticket.Cap.Serial == 0 {
+		s.ticket = poll.NewEpoll(c.Node)
+	}
+	return c.InstallOne(&c.Ask, flags, s.ticket)
+}
+
+type epollControl struct {
+	epoll   caps.Cap
+	control poll.Control
+	probe   node.Ask
+}
+
+var epollControlState = stateOf[epollControl]()
+
+func sysEpollControl(c *Call) (_ uint64, err error) {
+	s := epollControlState(c)
+	if !s.probe.Begun() {
+		if err := s.begin(c); err != nil {
+			return 0, err
+		}
+	}
+	probe := new(poll.Probe)
+	if s.control.Command == abi.EPOLL_CTL_ADD {
+		probe.Into = s.epoll
+	}
+	s.control.IsEpoll, err = caps.DoCap[bool](c.Task, &s.probe, s.control.Target, probe)
+	// What has been revoked can still be taken out.
+	if err != nil && (err != abi.EKEYREVOKED || s.control.Command != abi.EPOLL_CTL_DEL) {
+		return 0, err
+	}
+	_, err = caps.DoCap[any](c.Task, &c.Ask, s.epoll, s.control)
+	return 0, err
+}
+
+func (s *epollControl) begin(c *Call) (err error) {
+	control := &s.control
+	control.Command, control.FD = c.Int(1), c.Int(2)
+	if control.Command != abi.EPOLL_CTL_DEL {
+		if err = c.Load(c.Args[3], &control.Event); err != nil {
+			return err
+		}
+	}
+	if s.epoll, err = c.Files().Lookup(c.Task, c.Int(0)); err != nil {
+		return err
+	}
+	if control.Target, err = c.Files().Lookup(c.Task, control.FD); err != nil {
+		return err
+	}
+	if control.Target == s.epoll || control.Command < abi.EPOLL_CTL_ADD || control.Command > abi.EPOLL_CTL_MOD {
+		return abi.EINVAL
+	}
+	return nil
+}
+
+func sysEpollWait(c *Call) (uint64, error) {
+	if timeout := int64(c.Int(3)); timeout >= 0 {
+		return epollWait(c, c.Deadline(timeout*node.Millisecond))
+	}
+	return epollWait(c, machine.Never)
+}
+
+func sysEpollWait2(c *Call) (uint64, error) {
+	if c.Args[3] == 0 || c.Ask.Begun() {
+		return epollWait(c, machine.Never)
+	}
+	timeout, err := c.Timespec(c.Args[3])
+	if err != nil {
+		return 0, err
+	}
+	return epollWait(c, c.Deadline(timeout))
+}
+
+func epollWait(c *Call, deadline int64) (uint64, error) {
+	most := c.Int(2)
+	if most <= 0 || most > math.MaxInt32/poll.EventSize {
+		return 0, abi.EINVAL
+	}
+	if !c.Ask.Begun() {
+		if err := c.maskWhileWaiting(c.Args[4], c.Args[5]); err != nil {
+			return 0, err
+		}
+	}
+	events, err := apply[[]poll.Event](c, poll.Collect(most, deadline))
+	if len(events) > 0 {
+		c.Store(c.Args[1], events)
+	}
+	return uint64(len(events)), err
+}

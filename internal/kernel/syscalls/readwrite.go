@@ -1,0 +1,167 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "read", Run: transferCall(readChunk, formPlain)},
+		Syscall{Name: "readv", Run: transferCall(readChunk, formVector)},
+		Syscall{Name: "pread64", Run: transferCall(readChunk, formOffset)},
+		Syscall{Name: "preadv", Run: transferCall(readChunk, formVector|formOffset)},
+		Syscall{Name: "preadv2", Run: transferCall(readChunk, formVector|formOffset|formFlags)},
+		Syscall{Name: "write", Run: transferCall(writeChunk, formPlain), Gap: "only a write of up to 256 KiB is atomic; RLIMIT_FSIZE is not enforced"},
+		Syscall{Name: "writev", Run: transferCall(writeChunk, formVector)},
+		Syscall{Name: "pwrite64", Run: transferCall(writeChunk, formOffset)},
+		Syscall{Name: "pwritev", Run: transferCall(writeChunk, formVector|formOffset)},
+		Syscall{Name: "pwritev2", Run: transferCall(writeChunk, formVector|formOffset|formFlags)},
+	)
+}
+
+// A transferForm says which arguments a read or write has.
+type transferForm uint8
+
+const (
+	formPlain  transferForm = 0
+	formVector transferForm = 1 << iota
+	formOffset
+	formFlags
+)
+
+// A transfer is a read or write of any size, done in chunks of at most caps.MaxTransfer.
+type transfer struct {
+	cap   caps.Cap // zero until the arguments have been read
+	left  buffers
+	at    caps.Position
+	flags uint32
+	done  int
+
+	room int    // of a read: how much of this chunk's memory is known to be writable
+	data []byte // of a write: this chunk
+}
+
+var transferState = stateOf[transfer]()
+
+// A chunkMover moves the next chunk, and says how many bytes that was and whether to go on.
+type chunkMover func(c *Call, x *transfer) (count int, more bool, err error)
+
+func transferCall(move chunkMover, form transferForm) handler {
+	return func(c *Call) (uint64, error) {
+		x := transferState(c)
+		if x.cap.Serial == 0 {
+			if err := x.begin(c, form); err != nil {
+				return 0, err
+			}
+		}
+		for {
+			count, more, err := move(c, x)
+			if err == node.ErrWait {
+				return 0, err
+			}
+			if x.done += count; !more {
+				return partial(x.done, err)
+			}
+			x.at.Offset += int64(count)
+			if err := nextChunk(c, x.done); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+// partial is the result of a call that has moved some bytes, and may then have met an error.
+func partial(done int, err error) (uint64, error) {
+	if done > 0 {
+		return uint64(done), nil
+	}
+	return 0, err
+}
+
+// nextChunk readies the call's Ask. Now and then it lets the kernel get on with other things first.
+func nextChunk(c *Call, done int) error {
+	c.Ask = node.Ask{}
+	if done/caps.MaxTransfer%64 == 0 {
+		return c.Task.WakeAt(c.Node.Now() + 1)
+	}
+	return nil
+}
+
+func (x *transfer) begin(c *Call, form transferForm) error {
+	if offset := int64(c.Args[3]); form&formOffset != 0 && (form&formFlags == 0 || offset != -1) {
+		if offset < 0 {
+			return abi.EINVAL
+		}
+		x.at = caps.Position{Explicit: true, Offset: offset}
+	}
+	named, err := c.Files().Lookup(c.Task, c.Int(0))
+	if err == nil && form&formFlags != 0 {
+		x.flags, err = transferFlags(c.Int(5))
+	}
+	if err == nil && form&formVector != 0 {
+		x.left, err = c.loadBuffers(c.Args[1], uint64(uint32(c.Args[2])))
+	} else if err == nil {
+		x.left, err = oneBuffer(c.Args[1], c.Args[2])
+	}
+	if err == nil {
+		x.cap = named
+	}
+	return err
+}
+
+func transferFlags(rwf int) (flags uint32, err error) {
+	if rwf&^(abi.RWF_HIPRI|abi.RWF_DSYNC|abi.RWF_SYNC|abi.RWF_NOWAIT|abi.RWF_APPEND) != 0 {
+		return 0, abi.EOPNOTSUPP
+	}
+	if rwf&abi.RWF_NOWAIT != 0 {
+		flags |= abi.O_NONBLOCK
+	}
+	if rwf&abi.RWF_APPEND != 0 {
+		flags |= abi.O_APPEND
+	}
+	return flags, nil
+}
+
+// readChunk takes no more from the file than the guest has room for, so a bad address loses nothing.
+func readChunk(c *Call, x *transfer) (int, bool, error) {
+	if !c.Ask.Begun() && x.cap.Rights.Has(caps.MayRead) {
+		if err := x.left.probe(c, &x.room, caps.MaxTransfer); err != nil {
+			return 0, false, err
+		}
+	}
+	data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.cap, &caps.Read{At: x.at, Size: x.room, Flags: x.flags})
+	if err != nil {
+		return 0, false, err
+	}
+	x.left.scatter(c, data.Bytes)
+	x.room = 0
+	count := len(data.Bytes)
+	return count, data.Sized && count == caps.MaxTransfer && len(x.left) > 0, nil
+}
+
+func writeChunk(c *Call, x *transfer) (int, bool, error) {
+	if !c.Ask.Begun() && x.cap.Rights.Has(caps.MayWrite) {
+		if err := x.left.gather(c, &x.data, caps.MaxTransfer); err == node.ErrWait || err != nil && len(x.data) == 0 {
+			return 0, false, err
+		}
+	}
+	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags})
+	if err != nil {
+		return 0, false, err
+	}
+	x.data = x.data[:0]
+	return count, count == caps.MaxTransfer && len(x.left) > 0, nil
+}
+
+// writeTo has a write served, and does what follows from it for the caller.
+func writeTo(c *Call, ask *node.Ask, to caps.Cap, write *caps.Write) (int, error) {
+	count, err := caps.DoCap[int](c.Task, ask, to, write)
+	if err == abi.EPIPE {
+		c.Raise(abi.SIGPIPE)
+	}
+	// What can be mapped is a file, and not a pipe or a terminal.
+	c.Changed = c.Changed || count > 0 && to.Rights.Has(caps.MayMap)
+	return count, err
+}
