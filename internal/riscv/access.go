@@ -46,14 +46,17 @@ func (s *space) store(addr uint64, size int, value uint64) Trap {
 
 // fetch returns the instruction at pc and the page where it begins, or no page and a trap.
 func (s *space) fetch(pc uint64) (word uint32, _ *[PageSize]byte, _ Trap) {
-	page := s.executable(pc)
+	page := s.executable(pc).bytes
 	if page == nil {
 		return 0, nil, fault(pc, Execute)
+	}
+	if at := pc & pageMask; at <= PageSize-4 {
+		return binary.LittleEndian.Uint32(page[at:]), page, Trap{}
 	}
 	for i := uint64(0); i < 2 || i < uint64(Length(word)); i++ {
 		from := page
 		if pc&pageMask+i >= PageSize {
-			if from = s.executable(pc + i); from == nil {
+			if from = s.executable(pc + i).bytes; from == nil {
 				return 0, nil, fault(pc+i, Execute)
 			}
 		}

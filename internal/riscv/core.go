@@ -26,13 +26,13 @@ const (
 
 // Registers is all the state of a thread that the core knows.
 type Registers struct {
-	X    [32]uint64
 	F    [32]uint64
 	PC   uint64
 	FCSR uint32
 	// Reservation is the address reserved by LR, plus one, or 0. The kernel clears it whenever
 	// another thread or kernel may have written memory.
 	Reservation uint64
+	X           [32]uint64 // last, so that in a State it lies next to the TLB
 }
 
 // Access is a way of using memory.

@@ -14,7 +14,8 @@ import (
 type Frame struct {
 	Bytes *[PageSize]byte
 
-	code *codePage // the places where it has been executed, if the core has an engine
+	code     *codePage // the addresses at which it has been executed, if the core has an engine
+	rewrites uint8     // how often a store has thrown its translation away
 }
 
 // Alloc gives f a page, outside the Go heap. Without zero, the page holds anything, and the kernel must

@@ -1,6 +1,9 @@
 package riscv
 
-import "math"
+import (
+	"math"
+	"unsafe"
+)
 
 // A Core runs the threads of one kernel. It is not safe for concurrent use.
 type Core struct {
@@ -10,10 +13,8 @@ type Core struct {
 	spaces     []*space
 	runs       uint64
 	memo       *decodeMemo
+	privateCode
 }
-
-// An Engine translates guest code for the host.
-type Engine interface{}
 
 // NewCore returns a core with these extensions. Without an engine it only interprets.
 func NewCore(extensions Extensions, engine Engine) *Core {
@@ -23,12 +24,14 @@ func NewCore(extensions Extensions, engine Engine) *Core {
 // Close frees all frames and caches.
 func (c *Core) Close() {
 	c.releaseSpaces()
+	c.dropPrivateCode()
 	c.frames.close()
 }
 
 // Trim gives spare memory back to the host.
 func (c *Core) Trim() {
 	c.releaseSpaces()
+	c.dropPrivateCode()
 	c.frames.trim()
 }
 
@@ -46,44 +49,72 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 	c.runs++
 	s.lastRun = c.runs
 	r.X[0] = 0
+	r.PC &^= 1 // as a return from the kernel does on hardware
 	start := int64(min(budget, math.MaxInt64/2))
-	left, trap, _ := c.interpret(s, r, start, math.MinInt64)
+	var left int64
+	if c.engine == nil {
+		left, trap, _ = c.interpret(s, r, start, math.MinInt64)
+	} else {
+		s.state.Registers = *r
+		left, trap = c.dispatch(s, start)
+		*r = s.state.Registers
+	}
 	return uint64(start - left), trap
 }
 
-// State is the part of a space that is outside the Go heap.
-type State struct{ TLB TLB }
+// coldStretch is how far the interpreter goes before looking again, where nothing is translated.
+const coldStretch = 200
 
-type codePage struct{}
-
-func (c *Core) forgetCode(f *Frame) { f.code = nil }
-
-type codeMap struct {
-	fetched [64]struct {
-		page  uint64
-		bytes *[PageSize]byte
-	}
-}
-
-func (s *space) resetCode() { s.codeMap = codeMap{} }
-
-func (s *space) flushCode(first, count uint64) {
-	for i := range min(count, 64) {
-		if e := &s.fetched[(first+i)%64]; e.page-first < count {
-			e.bytes = nil
+// dispatch runs generated code where there is some, and the interpreter in between.
+func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
+	r := &s.state.Registers
+	for stopped := false; !stopped; {
+		code, miss := s.entry(r.PC)
+		if code == 0 {
+			before := left
+			left, trap, stopped = c.interpret(s, r, left, left-miss.stretch())
+			c.warm(miss, before-left)
+			continue
+		}
+		left = c.enter(s, code, left)
+		switch s.state.Exit {
+		case ExitStop:
+			trap, stopped = Trap{Cause: Budget}, left <= 0
+		case ExitCall:
+			left += s.undoCall()
+			fallthrough
+		case ExitInterpret:
+			left, trap, stopped = c.interpret(s, r, left, left)
 		}
 	}
+	return left, trap
 }
 
-// executable returns the page that holds the instruction at pc, or nil.
-func (s *space) executable(pc uint64) *[PageSize]byte {
-	e := &s.fetched[pc>>PageShift%64]
-	if e.bytes == nil || e.page != pc>>PageShift {
-		page, ok := s.view.memory.Resolve(pc, Execute)
-		if !ok {
-			return nil
-		}
-		e.page, e.bytes = pc>>PageShift, page.Bytes
+func (c *Core) enter(s *space, code uintptr, left int64) int64 {
+	state := s.state
+	switch depth := (state.bottom() - state.Top) / unsafe.Sizeof(Call{}); {
+	case depth > keptCalls:
+		state.Top = state.bottom()
+	case state.Calls[len(state.Calls)-1-int(depth)].Guest == state.PC:
+		state.Top += unsafe.Sizeof(Call{}) // the interpreter made this return
 	}
-	return e.bytes
+	slice := min(left, MaxSlice)
+	state.Left = slice
+	c.engine.Enter(state, code)
+	return left - slice + state.Left
+}
+
+// bottom is the address of the outermost of Calls, which no return matches.
+func (s *State) bottom() uintptr { return uintptr(unsafe.Pointer(&s.Calls[len(s.Calls)-1])) }
+
+// undoCall moves PC back to the call of an ExitCall, and returns its number of instructions.
+func (s *space) undoCall() int64 {
+	r := &s.state.Registers
+	r.PC -= 4
+	word, _, _ := s.fetch(r.PC)
+	if in := Decode(word); in.Op == JALR && in.Rs1 == RA {
+		r.PC -= 4
+		return 2
+	}
+	return 1
 }

@@ -80,6 +80,7 @@ func (c *Core) attach(v *View) *space {
 		s.wear = 0
 	}
 	s.wear += s.state.TLB.reset()
+	s.state.Extensions = c.extensions
 	s.resetCode()
 	s.view, v.space = v, s
 	return s

@@ -1,0 +1,178 @@
+package riscv
+
+import "slices"
+
+// A codeMap is what a space knows of its executable pages.
+//
+// Invariant: State.Jumps and State.Calls lead only into code for texts and translatedPages.
+type codeMap struct {
+	fetched         [fetchedSize]fetchedPage
+	anyFetched      bool
+	texts           []mappedText
+	translatedPages []uint64 // sorted page numbers
+	filledJumps     []uint16 // the indices of State.Jumps that are in use
+}
+
+const fetchedSize = 512
+
+// A fetchedPage is an answer of Resolve for Execute.
+type fetchedPage struct {
+	number uint64
+	bytes  *[PageSize]byte
+	frame  *Frame
+}
+
+type mappedText struct {
+	start, end uint64
+	file       File
+}
+
+// executable returns the page that holds the instruction at pc. It has no bytes if that must trap.
+func (s *space) executable(pc uint64) *fetchedPage {
+	e := &s.fetched[pc>>PageShift%fetchedSize]
+	if e.bytes != nil && e.number == pc>>PageShift {
+		return e
+	}
+	page, ok := s.view.memory.Resolve(pc, Execute)
+	if !ok {
+		page = Page{}
+	}
+	*e = fetchedPage{pc >> PageShift, page.Bytes, page.Frame}
+	s.anyFetched = true
+	if page.Text != nil && s.core.engine != nil && s.textAt(pc) == nil {
+		s.addText(page.Text)
+	}
+	return e
+}
+
+func (s *space) textAt(pc uint64) *mappedText {
+	for i := range s.texts {
+		if t := &s.texts[i]; t.start <= pc && pc < t.end {
+			return t
+		}
+	}
+	return nil
+}
+
+// maxVariants bounds the search for a free slot. A text that finds none is translated page by page.
+const maxVariants = 4
+
+func (s *space) addText(text *Text) {
+	for variant := range maxVariants {
+		file := s.core.engine.File(text, variant)
+		if slot := file.Slot(); slot != NoSlot {
+			if slices.ContainsFunc(s.texts, func(t mappedText) bool { return t.file.Slot() == slot }) {
+				continue
+			}
+			s.state.Bases[slot] = text.Start
+		}
+		s.texts = append(s.texts, mappedText{text.Start, text.End, file})
+		return
+	}
+}
+
+// A miss is a place for which there is no generated code.
+type miss struct {
+	file File      // a translation that is still to come, or else
+	page *codePage // the page, unless it is not executable
+	near bool      // there is generated code nearby
+}
+
+func (m miss) stretch() int64 {
+	if m.near {
+		return 0
+	}
+	return coldStretch
+}
+
+// entry returns the generated code for pc, or 0 and why not.
+func (s *space) entry(pc uint64) (uintptr, miss) {
+	index := pc / 2 % JumpCacheSize
+	jump := &s.state.Jumps[index]
+	if jump.Guest == pc {
+		return jump.Host, miss{}
+	}
+	code, why := s.findEntry(pc)
+	if code != 0 {
+		if jump.Host == 0 {
+			s.filledJumps = append(s.filledJumps, uint16(index))
+		}
+		*jump = Jump{pc, code}
+	}
+	return code, why
+}
+
+func (s *space) findEntry(pc uint64) (uintptr, miss) {
+	text := s.textAt(pc)
+	if text == nil {
+		s.executable(pc)
+		text = s.textAt(pc)
+	}
+	if text != nil {
+		if text.file.Pending() {
+			return 0, miss{file: text.file}
+		}
+		if code := text.file.Entry(pc - text.start); code != 0 {
+			return code, miss{}
+		}
+	}
+	fetched := s.executable(pc)
+	if fetched.bytes == nil {
+		return 0, miss{}
+	}
+	page := s.core.codePage(fetched)
+	code := page.entry(pc)
+	if code != 0 {
+		if i, known := slices.BinarySearch(s.translatedPages, fetched.number); !known {
+			s.translatedPages = slices.Insert(s.translatedPages, i, fetched.number)
+		}
+	}
+	return code, miss{page: page, near: text != nil || page.code != nil}
+}
+
+// flushCode forgets the count pages from first on.
+func (s *space) flushCode(first, count uint64) {
+	for i := range min(count, fetchedSize) {
+		if e := &s.fetched[(first+i)%fetchedSize]; e.number-first < count {
+			*e = fetchedPage{}
+		}
+	}
+	texts := len(s.texts)
+	s.texts = slices.DeleteFunc(s.texts, func(t mappedText) bool {
+		return t.start>>PageShift < first+count && (t.end-1)>>PageShift >= first
+	})
+	if len(s.texts) < texts {
+		s.forgetFetched() // so that Resolve is asked what has become of the rest of the text
+		s.forgetEntries()
+	}
+	if i, _ := slices.BinarySearch(s.translatedPages, first); i < len(s.translatedPages) && s.translatedPages[i]-first < count {
+		s.forgetEntries()
+	}
+}
+
+func (s *space) resetCode() {
+	s.texts = s.texts[:0]
+	s.forgetFetched()
+	if s.core.engine != nil {
+		s.forgetEntries()
+	}
+}
+
+func (s *space) forgetFetched() {
+	if s.anyFetched {
+		clear(s.fetched[:])
+		s.anyFetched = false
+	}
+}
+
+// forgetEntries cuts every way into generated code.
+func (s *space) forgetEntries() {
+	state := s.state
+	for _, i := range s.filledJumps {
+		state.Jumps[i] = Jump{}
+	}
+	s.filledJumps, s.translatedPages = s.filledJumps[:0], s.translatedPages[:0]
+	state.Jumps[0].Guest = 2 // an address that belongs elsewhere, as 0 does for the others
+	state.Calls[len(state.Calls)-1].Guest = 1
+	state.Top = state.bottom()
+}

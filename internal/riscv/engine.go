@@ -1,0 +1,104 @@
+package riscv
+
+// An Engine translates guest code for the host. It may serve many cores at once.
+//
+// Generated code does only the common case. Wherever it cannot go on (a miss in the TLB, a trap, a
+// rare instruction) it leaves the registers exact, and the interpreter takes over until the next jump.
+type Engine interface {
+	// File returns the translation of a text, which may not exist yet. Different variants of one text
+	// have different slots, as far as chance allows.
+	File(text *Text, variant int) File
+	// NewArena returns room for the private translations of one core.
+	NewArena() Arena
+	// Enter runs generated code until it exits.
+	Enter(state *State, code uintptr)
+}
+
+// Code is a translated stretch of guest code.
+type Code interface {
+	// Entry returns where to enter for the instruction at this offset, or 0.
+	Entry(offset uint64) uintptr
+}
+
+// A File is the translation of a Text, wherever that is mapped.
+type File interface {
+	Code
+	// Slot is the element of State.Bases where the code expects the text's address, or NoSlot.
+	Slot() int
+	// Pending reports whether the translation is still to come.
+	Pending() bool
+	// Interpreted says that so many instructions were interpreted for want of it. It may wait a little.
+	Interpreted(instructions int64)
+}
+
+// NoSlot is the slot of code that was translated for one address.
+const NoSlot = -1
+
+// An Arena holds translations of single pages.
+type Arena interface {
+	// Translate translates the page at addr, with at least the given entries. It returns nil if the
+	// arena is full.
+	Translate(page *[PageSize]byte, addr uint64, entries *Halfwords) Code
+	// Close frees all the code.
+	Close()
+}
+
+// Halfwords is a set of even offsets in a page, a bit for each.
+type Halfwords [PageSize / 2 / 32]uint32
+
+// The sizes of the tables in a State.
+const (
+	Slots         = 512
+	JumpCacheSize = 4096
+	// MaxSlice is the most that generated code is given in Left. Go cannot preempt it, so this bounds
+	// how long a collection waits. It bounds the depth of Calls too, since a call checks Left.
+	MaxSlice = 1 << 17
+	// keptCalls is the greatest depth of Calls that is kept when generated code is entered again.
+	keptCalls = 1 << 12
+)
+
+// State is all the memory that generated code uses, other than the guest's pages.
+type State struct {
+	// Calls is the host's stack while generated code runs, with room for a trampoline. It only predicts
+	// returns: any part of it may be dropped at any time.
+	Calls [8 + MaxSlice + keptCalls]Call
+	// Jumps is indexed by the guest address halved.
+	Jumps [JumpCacheSize]Jump
+	Bases [Slots]uint64
+
+	Top        uintptr // the address of the innermost of Calls
+	HostStack  uintptr
+	HostFloat  uint32 // room for the host's floating-point status
+	Left       int64  // the instructions left to run, which may fall below 0
+	Exit       Exit
+	Extensions Extensions
+
+	Registers
+	TLB TLB
+}
+
+// A Call is a return that is expected.
+type Call struct {
+	Host  uintptr
+	Guest uint64
+}
+
+// A Jump is a known entry.
+type Jump struct {
+	Guest uint64
+	Host  uintptr
+}
+
+// Exit is why generated code returned.
+type Exit uint32
+
+// The exits.
+const (
+	ExitInterpret Exit = iota // it cannot do the instruction at PC
+	ExitJump                  // it has no entry for PC
+	ExitStop                  // Left was used up at the stopping place before PC
+	// ExitCall means that Left was used up on the way into a call that would return to PC. The call has
+	// been counted but has had no effect. It is a JAL or a JALR of four bytes, and if it is a JALR
+	// through RA then it includes the AUIPC before.
+	ExitCall
+)

@@ -1,0 +1,186 @@
+package jit
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A cache is a folder of images. Any of its files may be removed at any time.
+//
+// Invariant: a file that has its name is whole, and never changes. Reading hundreds of megabytes to check
+// them would cost each process more than it gains, so the names vouch for the files. A name includes the
+// translator's own build. A file is renamed into place once it is written, but under a name that holds
+// only until the host next boots, and gets its lasting name once it has been synced.
+type cache struct{ dir string }
+
+// A cacheEntry is the path of an image's lasting name, or "" if it is not to be shared.
+type cacheEntry string
+
+// hostIdentity returns names for this program's build and for this boot, or "" if it cannot tell.
+var hostIdentity = sync.OnceValues(func() (build, boot string) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", ""
+	}
+	program, err := os.Open("/proc/self/exe")
+	if err != nil {
+		return "", ""
+	}
+	defer program.Close()
+	// The linker puts a hash of the program among its headers, which also give the size of every part.
+	headers := make([]byte, 8<<10)
+	if _, err := io.ReadFull(program, headers); err != nil {
+		return "", ""
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256(headers)), strings.TrimSpace(string(bootID))
+})
+
+func (c cache) entry(key [sha256.Size]byte) cacheEntry {
+	if c.dir == "" {
+		return ""
+	}
+	build, _ := hostIdentity()
+	if build == "" {
+		return ""
+	}
+	return cacheEntry(filepath.Join(c.dir, hex.EncodeToString(key[:20])+"-"+build))
+}
+
+func (e cacheEntry) unsynced() string {
+	_, boot := hostIdentity()
+	return string(e) + "." + boot
+}
+
+// load maps the image, or returns nil.
+func (e cacheEntry) load() image {
+	if e == "" {
+		return nil
+	}
+	// In the order of renaming, so that a file is not missed in between.
+	for _, path := range [...]string{e.unsynced(), string(e)} {
+		if fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			defer unix.Close(fd)
+			return mapImage(fd)
+		}
+	}
+	return nil
+}
+
+func mapImage(fd int) image {
+	var info unix.Stat_t
+	if unix.Fstat(fd, &info) != nil || info.Size < 4*headerWords {
+		return nil
+	}
+	memory, err := unix.Mmap(fd, 0, int(info.Size), executable, unix.MAP_PRIVATE)
+	if err != nil {
+		return nil
+	}
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only advice
+	if int64(image(memory).word(sizeWord)) != info.Size {
+		unmap(memory)
+		return nil
+	}
+	return memory
+}
+
+// patience is how long a process waits for another to make an image. The other may be stopped, or its
+// lock would have gone with it. Those that give up queue on the next lock, so that only one takes over.
+var patience = 3 * time.Second
+
+// await returns the image if another process makes it, and otherwise leave to make it.
+func (e cacheEntry) await() (shared image, unlock func()) {
+	if e == "" || os.MkdirAll(filepath.Dir(string(e)), 0o700) != nil {
+		return nil, func() {}
+	}
+	for round := 0; ; round++ {
+		path := fmt.Sprintf("%s.lock%d", e, round)
+		lock, err := unix.Open(path, unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+		if err != nil {
+			return e.load(), func() {}
+		}
+		for deadline := time.Now().Add(patience << round); time.Now().Before(deadline); time.Sleep(2 * pause) {
+			taken := unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK
+			if shared = e.load(); shared != nil {
+				unix.Close(lock)
+				return shared, nil
+			}
+			if taken {
+				return nil, func() { unix.Close(lock) }
+			}
+		}
+		unix.Close(lock)
+	}
+}
+
+// store writes an image, and calls use with its mapping as soon as it can. It reports whether it did.
+func (e cacheEntry) store(m image, use func(image)) bool {
+	if e == "" {
+		return false
+	}
+	dir := filepath.Dir(string(e))
+	prune(dir, cacheLimit-int64(len(m)))
+	temporary, err := os.CreateTemp(dir, filepath.Base(string(e))+".new")
+	if err != nil {
+		return false
+	}
+	defer os.Remove(temporary.Name())
+	_, err = temporary.Write(m)
+	if temporary.Close() != nil || err != nil || os.Rename(temporary.Name(), e.unsynced()) != nil {
+		return false
+	}
+	mapped := e.load()
+	if mapped == nil {
+		return false
+	}
+	use(mapped)
+	go e.sync()
+	return true
+}
+
+// sync gives the image its lasting name. If it fails, the image is made again after the next boot.
+func (e cacheEntry) sync() {
+	written, err := os.Open(e.unsynced())
+	if err != nil {
+		return
+	}
+	defer written.Close()
+	// By the descriptor, since another process may have put an unsynced file under the name meanwhile.
+	synced := fmt.Sprintf("/proc/self/fd/%d", written.Fd())
+	if written.Sync() != nil {
+		return
+	}
+	os.Remove(string(e)) // one that could not be loaded
+	if unix.Linkat(unix.AT_FDCWD, synced, unix.AT_FDCWD, string(e), unix.AT_SYMLINK_FOLLOW) == nil {
+		os.Remove(e.unsynced())
+	}
+}
+
+// cacheLimit is the size of a cache in bytes, beyond which its oldest files are removed.
+const cacheLimit = 4 << 30
+
+func prune(dir string, limit int64) {
+	entries, _ := os.ReadDir(dir) // what cannot be listed cannot be pruned
+	var files []os.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, info := range files {
+		const overhead = 64 << 10 // so that the number of files is bounded too
+		if limit -= info.Size() + overhead; limit < 0 {
+			os.Remove(filepath.Join(dir, info.Name()))
+		}
+	}
+}

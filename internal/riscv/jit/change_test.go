@@ -1,0 +1,143 @@
+package jit
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"rookery/internal/riscv"
+	rt "rookery/internal/riscv/riscvtest"
+)
+
+const a0, a1, a2 = 10, 11, 12
+
+// adder returns a loop that stores a1 at a2 and then adds step to a0.
+func adder(step int) []byte {
+	return rt.Assemble(rt.S(rt.SW, a1, a2, 0), addStep(step), rt.J(0, -8)).Pages()
+}
+
+func addStep(step int) uint32 { return rt.I(rt.ADDI, a0, a0, step) }
+
+// laps runs an adder until it is hot, with its store going to target, and returns its mean step.
+func laps(t *testing.T, engine *countingEngine, s *rt.Space, at, target uint64, word uint32) float64 {
+	t.Helper()
+	const count = 100_000
+	r, before := riscv.Registers{PC: at}, engine.instructions
+	r.X[a1], r.X[a2] = uint64(word), target
+	if executed, trap := s.Core.Run(s.View, &r, 3*count); executed != 3*count || trap.Cause != riscv.Budget {
+		t.Fatalf("ran %d instructions to %+v", executed, trap)
+	}
+	if target == dataAt && engine.instructions == before {
+		t.Fatal("the loop was never translated")
+	}
+	return float64(r.X[a0]) / count
+}
+
+func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
+	type scene struct {
+		engine     *countingEngine
+		own, other *rt.Space
+		code       *riscv.Frame
+	}
+	writeFromOther := func(t *testing.T, s scene, step int) {
+		laps(t, s.engine, s.other, farCode, aliasAt+4, addStep(step))
+	}
+	for name, change := range map[string]func(*testing.T, scene){
+		"store to the next instruction": func(t *testing.T, s scene) {
+			if step := laps(t, s.engine, s.own, nearCode, nearCode+4, addStep(2)); step != 2 {
+				t.Errorf("the mean step is %v", step)
+			}
+		},
+		"store in another view": func(t *testing.T, s scene) { writeFromOther(t, s, 2) },
+		"kernel writes": func(_ *testing.T, s scene) {
+			s.own.Core.Modify(s.code)
+			copy(s.code.Bytes[:], adder(2))
+		},
+		"frame is used again": func(_ *testing.T, s scene) {
+			s.own.Core.Free(s.code)
+			s.own.Load(nearCode, adder(2), rt.All)
+		},
+		"another frame is mapped": func(_ *testing.T, s scene) { s.own.Load(nearCode, adder(2), rt.All) },
+		"a text is mapped":        func(_ *testing.T, s scene) { s.own.MapText(nearCode, adder(2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			engine := newEngine(t, "")
+			core := riscv.NewCore(0, engine)
+			defer core.Close()
+			s := scene{engine: engine, own: rt.NewSpace(core), other: rt.NewSpace(core)}
+			s.code = s.own.Load(nearCode, adder(1), rt.All)[0]
+			s.own.Load(dataAt, []byte{0}, rt.All)
+			s.other.Load(farCode, adder(0), rt.All)
+			s.other.Map(aliasAt, s.code, rt.All)
+			writeFromOther(t, s, 1) // so that its TLB allows the store before the code is translated
+			if step := laps(t, engine, s.own, nearCode, dataAt, 0); step != 1 {
+				t.Fatalf("before the change, the mean step is %v", step)
+			}
+			change(t, s)
+			if step := laps(t, engine, s.own, nearCode, dataAt, 0); step != 2 {
+				t.Errorf("after the change, the mean step is %v", step)
+			}
+		})
+	}
+}
+
+func TestAFlushEndsAText(t *testing.T) {
+	engine := newEngine(t, "")
+	s := rt.NewSpace(riscv.NewCore(0, engine))
+	defer s.Core.Close()
+	s.Load(dataAt, []byte{0}, rt.All)
+	for step := range 3 {
+		translateNow(engine, s.MapText(nearCode, adder(step)))
+		if got := laps(t, engine, s, nearCode, dataAt, 0); got != float64(step) {
+			t.Errorf("text %d has a mean step of %v", step, got)
+		}
+	}
+}
+
+// One file at many addresses needs a slot for each, and then runs out of variants.
+func TestOneTextAtManyAddresses(t *testing.T) {
+	engine := newEngine(t, "")
+	s := rt.NewSpace(riscv.NewCore(0, engine))
+	defer s.Core.Close()
+	code := rt.Assemble(rt.U(rt.AUIPC, a0, 0), rt.J(0, -4)).Pages()
+	for range 3 {
+		for at := uint64(farCode); at < farCode+8*riscv.PageSize; at += riscv.PageSize {
+			if _, mapped := s.Resolve(at, riscv.Execute); !mapped {
+				s.MapText(at, code)
+			}
+			r := riscv.Registers{PC: at}
+			if s.Core.Run(s.View, &r, 500_000); r.X[a0] != at {
+				t.Errorf("the text at %#x takes itself to be at %#x", at, r.X[a0])
+			}
+		}
+	}
+}
+
+// Calls that never return must not overrun State.Calls, and the collector must get its turn.
+func TestEndlessCallsBesideTheCollector(t *testing.T) {
+	const count = 20_000_000
+	engine := newEngine(t, "").Engine
+	code := rt.Assemble(rt.J(riscv.RA, 4), rt.J(riscv.RA, -4)).Pages()
+	var done atomic.Bool
+	var cores, collector sync.WaitGroup
+	collector.Go(func() {
+		for !done.Load() {
+			runtime.GC()
+		}
+	})
+	for range 4 {
+		cores.Go(func() {
+			s := rt.NewSpace(riscv.NewCore(0, engine))
+			defer s.Core.Close()
+			translateNow(engine, s.MapText(nearCode, code))
+			r := riscv.Registers{PC: nearCode}
+			if executed, _ := s.Core.Run(s.View, &r, count); executed != count || r.PC != nearCode {
+				t.Errorf("ran %d instructions to %#x", executed, r.PC)
+			}
+		})
+	}
+	cores.Wait()
+	done.Store(true)
+	collector.Wait()
+}

@@ -1,0 +1,156 @@
+package jit
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"rookery/internal/riscv"
+	rt "rookery/internal/riscv/riscvtest"
+)
+
+// A countingEngine counts the entries to generated code.
+type countingEngine struct {
+	riscv.Engine
+	entries, instructions int64
+}
+
+func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
+	before := state.Left
+	e.Engine.Enter(state, code)
+	e.entries++
+	e.instructions += before - state.Left
+}
+
+func newEngine(t testing.TB, dir string) *countingEngine {
+	engine := New(dir)
+	if engine == nil {
+		t.Skip("this host has no translator")
+	}
+	return &countingEngine{Engine: engine}
+}
+
+// translateNow returns once the engine has the translation of a text.
+func translateNow(engine riscv.Engine, text *riscv.Text) {
+	for file := engine.File(text, 0); file.Pending(); {
+		file.Interpreted(stretch)
+	}
+}
+
+// A machine is one side of a comparison.
+type machine struct {
+	*rt.Space
+	registers riscv.Registers
+	frames    []*riscv.Frame
+}
+
+// The ways in which a program is mapped.
+const (
+	movableText = iota
+	fixedText
+	mutableCode
+	selfModifying
+	mappings
+)
+
+func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at uint64, code, data []byte) *machine {
+	m := &machine{Space: rt.NewSpace(riscv.NewCore(extensions, engine))}
+	m.frames = m.Load(dataAt, data, riscv.Read|riscv.Write)
+	m.Map(dataAt+dataSize-riscv.PageSize, m.frames[len(m.frames)-1], riscv.Read)
+	m.frames = append(m.frames, m.Load(twinAt, data[riscv.PageSize:], riscv.Read|riscv.Write)...)
+	if how >= mutableCode {
+		for i, f := range m.Load(at, code, riscv.Read|riscv.Execute) {
+			m.Map(aliasAt+uint64(i)*riscv.PageSize, f, riscv.Read|riscv.Write)
+			m.frames = append(m.frames, f)
+		}
+	} else if text := m.MapText(at, code); engine != nil {
+		translateNow(engine, text)
+	}
+	return m
+}
+
+// scramble gives the registers fresh values, most of which let the program get somewhere.
+func scramble(r *rand.Rand, to *riscv.Registers, how int, someCode func() uint64) {
+	for i := range to.X {
+		to.X[i], to.F[i] = rt.Integer(r), rt.Float(r)
+	}
+	for _, x := range pointers {
+		to.X[x] = dataAt + 8*uint64(r.IntN(2*riscv.PageSize/8))
+		switch r.IntN(64) {
+		case 0, 1, 2, 3, 4, 5:
+			to.X[x] = dataAt + uint64(r.IntN(4)*riscv.PageSize+r.IntN(128)-64)
+		case 6, 7:
+			to.X[x] += twinAt - dataAt
+		case 8:
+			to.X[x] += 1 << (33 + r.IntN(31))
+		case 9:
+			to.X[x] = uint64(r.IntN(64) - 32)
+		case 10:
+			if how == selfModifying && r.IntN(16) == 0 {
+				to.X[x] = aliasAt + uint64(r.IntN(codeSize))
+			}
+		}
+	}
+	to.X[riscv.RA], to.PC = someCode()+uint64(r.IntN(2)), someCode()
+	to.FCSR = [...]uint32{0, 0, r.Uint32N(32), r.Uint32N(256)}[r.IntN(4)]
+}
+
+// compare runs the random program of a seed on the interpreter and on the engine.
+func compare(t *testing.T, engine riscv.Engine, seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 0))
+	code, starts := generate(r)
+	how, at := r.IntN(mappings), [...]uint64{nearCode, nearCode, farCode}[r.IntN(3)]
+	if how == fixedText {
+		copy(code, "\x7fELF............\x02\x00")
+	}
+	data := make([]byte, dataSize)
+	for i := range data {
+		data[i] = byte(r.Uint32())
+	}
+	extensions := [...]riscv.Extensions{15, riscv.Extensions(r.IntN(16))}[r.IntN(2)]
+	want, got := newMachine(nil, extensions, how, at, code, data), newMachine(engine, extensions, how, at, code, data)
+	defer want.Core.Close()
+	defer got.Core.Close()
+
+	for step := range 6000 {
+		if step == 0 || r.IntN(3) == 0 {
+			scramble(r, &want.registers, how, func() uint64 { return at + uint64(starts[r.IntN(len(starts))]) })
+		}
+		if r.IntN(200) == 0 {
+			got.View.Flush(0, 1<<r.IntN(48))
+		}
+		from, budget := want.registers, 1+r.Uint64N(1<<r.IntN(9))
+		got.registers = from
+		wantCount, wantTrap := want.Core.Run(want.View, &want.registers, budget)
+		gotCount, gotTrap := got.Core.Run(got.View, &got.registers, budget)
+		if gotCount != wantCount || gotTrap != wantTrap || got.registers != want.registers {
+			t.Fatalf("seed %d, step %d, budget %d from %x\ninterpreter: %d, %+v, %x\ntranslator:  %d, %+v, %x",
+				seed, step, budget, from, wantCount, wantTrap, want.registers, gotCount, gotTrap, got.registers)
+		}
+		for i, f := range want.frames {
+			if *f.Bytes != *got.frames[i].Bytes {
+				t.Fatalf("seed %d, step %d, budget %d from %x: frame %d differs", seed, step, budget, from, i)
+			}
+		}
+		if wantTrap.Cause >= riscv.Fault {
+			want.registers.PC += 4
+		}
+	}
+}
+
+func TestAgreesWithInterpreter(t *testing.T) {
+	engine, seeds := newEngine(t, ""), uint64(300)
+	if testing.Short() {
+		seeds = 40
+	}
+	for seed := range seeds {
+		compare(t, engine, seed)
+	}
+	if engine.instructions < int64(seeds)*10_000 {
+		t.Errorf("only %d instructions ran as generated code", engine.instructions)
+	}
+}
+
+func FuzzAgreesWithInterpreter(f *testing.F) {
+	f.Add(uint64(1 << 32))
+	f.Fuzz(func(t *testing.T, seed uint64) { compare(t, newEngine(t, ""), seed) })
+}

@@ -1,0 +1,18 @@
+// Package jit translates RV64 to x86-64.
+//
+// It translates whole units, never single blocks: all the text of an immutable file, once for every
+// process on the host (file.go, cache.go), or one page of code that can change, for one core
+// (arena.go). A unit is linked inside with direct jumps, and is never patched, so generated code is
+// never writable while it can be executed.
+//
+// A unit is made in these steps:
+//
+//   - scan.go sweeps the code for labels: the places where generated code can be entered.
+//   - region.go decodes from one label to the next, and fuses pairs of instructions.
+//   - group.go finds the loads and stores of a region that can share one look at the TLB.
+//   - emit*.go write the host's instructions, with the rare paths out of line.
+//   - unit.go runs those steps in parallel, and links the pieces.
+//
+// Invariant: generated code touches only the riscv.State, and bytes that a TLB entry in it covers. It
+// never calls Go, and relies on no signal.
+package jit

@@ -1,0 +1,226 @@
+package jit
+
+import "rookery/internal/riscv"
+
+// An emitter writes the code of one piece of a unit. It has two sections: the code that normally runs,
+// and the slow copies and exits, which are kept out of its way.
+type emitter struct {
+	*unit
+	section         // the one being written
+	other   section // swapped with it
+	slow    bool    // whether that is the second
+	planner planner
+	nodes   []node
+	known   knowledge
+	serving *group // the group that rax serves
+
+	defined []definition
+	exits   []place // each becomes a stub at the end of the second section
+	retries []retry // of the slow copy to come
+}
+
+// A section is code with the jumps in it that are still to be linked.
+type section struct {
+	assembler
+	links []link
+}
+
+// A link is a jump, by the offset of its end, and its target.
+type link struct {
+	end, to uint32
+	kind    linkKind
+}
+
+type linkKind uint8
+
+const (
+	toLabel    linkKind = iota // the guest's offset
+	toFunction                 // the same, for the entry that a call uses
+	toRoutine                  // an offset in the unit's image
+	toFast                     // an offset in the first section
+	toSlow                     // an offset in the second
+	toExit                     // an index of exits
+)
+
+// A definition says where in the first section the code for a label is.
+type definition struct{ label, at uint32 }
+
+// A retry is the link by which a group's first node goes to the slow copy.
+type retry struct{ node, link int }
+
+// knowledge is what holds at a point of a region, in the slow copy too.
+type knowledge struct {
+	pending    int32 // instructions that have been done but not yet counted off leftReg
+	extensions riscv.Extensions
+	nearest    bool // FCSR rounds to nearest
+}
+
+func (e *emitter) swap() {
+	e.section, e.other, e.slow = e.other, e.section, !e.slow
+}
+
+func (e *emitter) linkLast(kind linkKind, end int, to uint32) {
+	e.links = append(e.links, link{uint32(end), to, kind})
+}
+
+func (e *emitter) jumpTo(when condition, kind linkKind, to uint32) {
+	e.linkLast(kind, e.jump(when), to)
+}
+
+func (e *emitter) jumpToRoutine(when condition, routine int) {
+	e.jumpTo(when, toRoutine, uint32(routine))
+}
+
+// exit leaves n to the interpreter, on a condition. n must have had no effect so far.
+func (e *emitter) exit(when condition, n *node) { e.exitTo(when, placeOf(n.at, e.known.pending)) }
+
+func (e *emitter) exitTo(when condition, p place) {
+	if last := len(e.exits) - 1; last < 0 || e.exits[last] != p {
+		e.exits = append(e.exits, p)
+	}
+	e.jumpTo(when, toExit, uint32(len(e.exits)-1))
+}
+
+// exitSize is the length of a stub.
+const exitSize = 10
+
+func (e *emitter) loadPlace(p place) {
+	e.short(0xb8, rcx)
+	e.int32(int32(p))
+}
+
+// piece writes the regions whose labels are in a span, and returns where the stubs begin.
+func (e *emitter) piece(in span) (stubs int) {
+	fallsIn := false
+	for label := e.labels.next(in.start, in.end); label < in.end; {
+		following := e.labels.next(label+2, in.end)
+		e.define(label, fallsIn)
+		e.nodes = e.region(e.nodes[:0], label)
+		fallsIn = e.emitRegion(e.nodes)
+		if next := e.nodes[len(e.nodes)-1].next; fallsIn && (next != following || following == in.end) {
+			e.goTo(always, int64(next))
+			fallsIn = false
+		}
+		label = following
+	}
+	e.swap()
+	stubs = len(e.code)
+	for _, p := range e.exits {
+		e.loadPlace(p)
+		e.jumpToRoutine(always, e.routines.exitAt)
+	}
+	e.swap()
+	return stubs
+}
+
+// emitRegion returns whether control reaches its end.
+func (e *emitter) emitRegion(nodes []node) bool {
+	e.planner.plan(nodes)
+	e.known, e.serving = knowledge{}, nil
+	for i := 0; i < len(nodes); {
+		if g := nodes[i].group; g != nil && g.members > 1 {
+			i = e.emitTwice(nodes, i)
+		} else {
+			e.emitNode(&nodes[i], i)
+			i++
+		}
+	}
+	if last := &nodes[len(nodes)-1]; last.ends() {
+		return last.Op != riscv.ILLEGAL && last.Rd == riscv.RA
+	}
+	e.count(0)
+	return true
+}
+
+// emitTwice writes the nodes from start until no group is unfinished, and then their slow copy. It
+// returns the index of the next node.
+func (e *emitter) emitTwice(nodes []node, start int) (end int) {
+	before := e.known
+	e.retries = e.retries[:0]
+	for i, last := start, start; i <= last; i++ {
+		if g := nodes[i].group; g != nil {
+			last = max(last, g.last)
+		}
+		e.emitNode(&nodes[i], i)
+		end = i + 1
+	}
+	rejoin := len(e.code)
+	e.swap()
+	e.known = before
+	for i, retries := start, e.retries; i < end; i++ {
+		if len(retries) > 0 && retries[0].node == i {
+			e.other.links[retries[0].link].to = uint32(len(e.code))
+			retries = retries[1:]
+		}
+		e.emitNode(&nodes[i], i)
+	}
+	e.jumpTo(always, toFast, uint32(rejoin))
+	e.swap()
+	return end
+}
+
+// count takes the pending instructions, and so many more, off leftReg. If it does anything it sets
+// the flags.
+func (e *emitter) count(more uint8) {
+	if total := e.known.pending + int32(more); total != 0 {
+		e.immediate(sub, wide, direct(leftReg), total)
+	}
+	e.known.pending = 0
+}
+
+func (e *emitter) emitNode(n *node, index int) {
+	switch op := n.Op; {
+	case op.IsLoad() || op.IsStore():
+		e.access(n, index)
+	case op.IsBranch():
+		e.branch(n)
+		return
+	case op == riscv.JAL:
+		e.directJump(n)
+		return
+	case op == riscv.JALR:
+		e.indirectJump(n)
+		return
+	case op == riscv.ILLEGAL:
+		e.exit(always, n)
+		return
+	case op == riscv.FENCE:
+	case op < riscv.FENCE || op >= zeroExtend32:
+		e.integer(n)
+	case op.IsAtomic():
+		e.atomic(n)
+	case op.IsFloat():
+		e.float(n)
+	case op.Needs() != 0:
+		e.optional(n)
+	default:
+		e.csr(n)
+	}
+	if e.known.pending += int32(n.ticks); e.known.pending > maxPending-2 {
+		e.count(0)
+	}
+}
+
+// target returns the host register in which to compute a value for x.
+func target(x uint8) reg {
+	if guest[x].memory {
+		return rcx
+	}
+	return guest[x].base
+}
+
+// write sets the guest's register x.
+func (e *emitter) write(x uint8, from reg) {
+	if x != 0 && !guest[x].is(from) {
+		e.op(store|wide, from, guest[x])
+	}
+}
+
+// read returns a host register that holds x: its own, or else scratch.
+func (e *emitter) read(x uint8, scratch reg) reg {
+	if !guest[x].memory {
+		return guest[x].base
+	}
+	e.move(scratch, guest[x])
+	return scratch
+}

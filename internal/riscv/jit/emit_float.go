@@ -1,0 +1,238 @@
+package jit
+
+import (
+	"math"
+
+	"rookery/internal/riscv"
+	"rookery/internal/riscv/softfloat"
+)
+
+// The host's scalar arithmetic is IEEE 754, and like RISC-V's it detects tininess after rounding. So
+// when both round to nearest they differ only in NaNs and in conversions that are out of range. Those
+// go to the interpreter, which raises again any flag that the host has raised on the way.
+
+// Opcodes for a VEX prefix. Most take the prefix of a width too.
+const (
+	floatLoad      = 0x10 | x0F
+	floatStore     = 0x11 | x0F
+	fromInteger    = 0x2a | x0F
+	truncate       = 0x2c | x0F
+	toNearest      = 0x2d | x0F
+	compareQuietly = 0x2e | x0F
+	squareRoot     = 0x51 | x0F
+	andVectors     = 0x54 | x0F
+	orVectors      = 0x56 | x0F
+	xorVectors     = 0x57 | x0F
+	otherWidth     = 0x5a | x0F
+	floatMin       = 0x5d | x0F
+	floatMax       = 0x5f | x0F
+	compareToMask  = 0xc2 | x0F
+	toVector       = 0x6e | x0F | p66
+	fromVector     = 0x7e | x0F | p66
+	roundSingle    = 0x0a | x0F3A | p66 // and the next for a double
+	fusedFirst     = 0xa9 | x0F38 | p66 // then every second one, in RISC-V's order
+)
+
+// A width is the opcode flags for one floating-point format.
+type width struct {
+	scalar  opcode // of arithmetic
+	compare opcode // of compareQuietly
+	integer opcode // of the general register that holds as many bits
+}
+
+func widthOf(isDouble bool) width {
+	if isDouble {
+		return width{pF2, p66, wide}
+	}
+	return width{scalar: pF3}
+}
+
+// hostCanRound reports whether generated code has an instruction's rounding mode. A dynamic one is
+// tested when the code runs.
+func hostCanRound(in riscv.Inst) bool {
+	switch mode := in.Rounding(); {
+	case in.Op == riscv.FCVTWU || in.Op == riscv.FCVTLU:
+		return mode == softfloat.TowardZero
+	case mode == riscv.Dynamic || mode == softfloat.NearestEven:
+		return true
+	case in.Op == riscv.FCVTL:
+		return mode <= softfloat.Up
+	default:
+		return in.Op == riscv.FCVTW && mode == softfloat.TowardZero
+	}
+}
+
+// float leaves rax alone.
+func (e *emitter) float(n *node) {
+	if n.Op.Rounds() && n.Rounding() == riscv.Dynamic && !e.known.nearest {
+		e.testByte(fcsrField, roundingMask)
+		e.exit(notEqual, n)
+		e.known.nearest = true
+	}
+	w := widthOf(n.Wide())
+	switch op := n.Op; op {
+	case riscv.FCVTW, riscv.FCVTWU, riscv.FCVTL, riscv.FCVTLU:
+		e.toInteger(n, w)
+	case riscv.FCVTFW, riscv.FCVTFWU, riscv.FCVTFL, riscv.FCVTFLU:
+		e.fromInteger(n, w)
+	case riscv.FSGNJ, riscv.FSGNJN, riscv.FSGNJX:
+		e.injectSign(n, w)
+	case riscv.FMIN, riscv.FMAX:
+		e.minOrMax(n, w)
+	case riscv.FLE, riscv.FLT, riscv.FEQ:
+		e.vex(floatLoad|w.scalar, xmm0, 0, e.floatOperand(n, n.Rs1))
+		e.vex(compareToMask|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
+		e.byte(byte(riscv.FEQ - op)) // quiet for equality, and signalling for the others
+		e.vex(fromVector, xmm0, 0, direct(rcx))
+		e.immediate(and, 0, direct(rcx), 1)
+		e.write(n.Rd, rcx)
+	case riscv.FMVXF:
+		if n.Wide() {
+			e.move(rcx, floatReg(n.Rs1))
+		} else {
+			e.op(movsxd, rcx, floatReg(n.Rs1))
+		}
+		e.write(n.Rd, rcx)
+	case riscv.FMVFX:
+		e.move(rcx, guest[n.Rs1])
+		e.writeFloatBits(n.Rd, n.Wide())
+	default:
+		e.arithmetic(n, w)
+		e.vex(compareQuietly|w.compare, xmm0, 0, direct(xmm0))
+		e.exit(unordered, n)
+		e.writeFloat(n)
+	}
+}
+
+// floatOperand returns a register that n reads, having checked that a single is boxed.
+func (e *emitter) floatOperand(n *node, f uint8) operand {
+	if n.Wide() == (n.Op == riscv.FCVTFF) {
+		e.immediate(cmp, 0, floatReg(f).plus(4), -1)
+		e.exit(notEqual, n)
+	}
+	return floatReg(f)
+}
+
+// writeFloat sets n's result from xmm0.
+func (e *emitter) writeFloat(n *node) {
+	e.vex(floatStore|widthOf(n.Wide()).scalar, xmm0, 0, floatReg(n.Rd))
+	e.box(n.Rd, n.Wide())
+}
+
+// writeFloatBits sets a floating-point register from rcx.
+func (e *emitter) writeFloatBits(f uint8, isDouble bool) {
+	e.op(store|widthOf(isDouble).integer, rcx, floatReg(f))
+	e.box(f, isDouble)
+}
+
+func (e *emitter) box(f uint8, isDouble bool) {
+	if !isDouble {
+		e.op(movImm, 0, floatReg(f).plus(4))
+		e.int32(-1)
+	}
+}
+
+// arithmetic leaves its result in xmm0.
+func (e *emitter) arithmetic(n *node, w width) {
+	a := e.floatOperand(n, n.Rs1)
+	if n.Op == riscv.FCVTFF {
+		from := widthOf(!n.Wide()).scalar
+		e.vex(floatLoad|from, xmm0, 0, a)
+		e.vex(otherWidth|from, xmm0, xmm0, direct(xmm0))
+		return
+	}
+	e.vex(floatLoad|w.scalar, xmm0, 0, a)
+	switch n.Op {
+	case riscv.FSQRT:
+		e.vex(squareRoot|w.scalar, xmm0, xmm0, direct(xmm0))
+	case riscv.FADD, riscv.FSUB, riscv.FMUL, riscv.FDIV:
+		e.vex([...]opcode{0x58, 0x5c, 0x59, 0x5e}[n.Op-riscv.FADD]|x0F|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
+	default:
+		e.vex(floatLoad|w.scalar, xmm1, 0, e.floatOperand(n, n.Rs2))
+		e.vex(fusedFirst+2*opcode(n.Op-riscv.FMADD)|w.integer, xmm0, xmm1, e.floatOperand(n, n.Rs3()))
+	}
+}
+
+func (e *emitter) toInteger(n *node, w width) {
+	a := e.floatOperand(n, n.Rs1)
+	size, convert := wide, truncate
+	switch mode := n.Rounding(); {
+	case n.Op == riscv.FCVTWU:
+		e.exitUnlessBelow(n, a, 1<<32)
+	case n.Op == riscv.FCVTLU:
+		e.exitUnlessBelow(n, a, 1<<63)
+	case mode == softfloat.Down || mode == softfloat.Up:
+		// What is out of range for 64 bits is whole already, so this raises no flag too many.
+		e.vex(floatLoad|w.scalar, xmm0, 0, a)
+		e.vex(roundSingle+w.integer/wide, xmm0, xmm0, direct(xmm0))
+		e.byte(mode - softfloat.Down + 1)
+		a = direct(xmm0)
+	case mode != softfloat.TowardZero:
+		convert = toNearest
+	}
+	if n.Op == riscv.FCVTW {
+		size = 0
+	}
+	e.vex(convert|w.scalar|size, rcx, 0, a)
+	e.immediate(cmp, size, direct(rcx), 1) // overflows only for the host's "out of range"
+	e.exit(overflow, n)
+	if n.Op == riscv.FCVTW || n.Op == riscv.FCVTWU {
+		e.op(movsxd, rcx, direct(rcx))
+	}
+	e.write(n.Rd, rcx)
+}
+
+// exitUnlessBelow compares bits, so it also exits for NaNs and for all that has a sign.
+func (e *emitter) exitUnlessBelow(n *node, a operand, limit float64) {
+	if n.Wide() {
+		e.immediate(cmp, 0, a.plus(4), int32(math.Float64bits(limit)>>32))
+	} else {
+		e.immediate(cmp, 0, a, int32(math.Float32bits(float32(limit))))
+	}
+	e.exit(notBelow, n)
+}
+
+func (e *emitter) fromInteger(n *node, w width) {
+	e.op([...]opcode{movsxd, load, load | wide, load | wide}[n.Op-riscv.FCVTFW], rcx, guest[n.Rs1])
+	if n.Op == riscv.FCVTFLU {
+		e.op(test|wide, rcx, direct(rcx))
+		e.exit(negative, n)
+	}
+	e.vex(xorVectors, xmm0, xmm0, direct(xmm0))
+	e.vex(fromInteger|w.scalar|wide, xmm0, xmm0, direct(rcx))
+	e.writeFloat(n)
+}
+
+func (e *emitter) injectSign(n *node, w width) {
+	a, b := e.floatOperand(n, n.Rs1), e.floatOperand(n, n.Rs2)
+	e.op(load|w.integer, rcx, b)
+	if n.Op != riscv.FSGNJ || n.Rs1 != n.Rs2 {
+		// Make the top bit say whether the sign changes.
+		if n.Op != riscv.FSGNJX {
+			e.op(xor.from()|w.integer, rcx, a)
+		}
+		if n.Op == riscv.FSGNJN {
+			e.op(unary|w.integer, not, direct(rcx))
+		}
+		e.shift(shr, w.integer, direct(rcx), 63) // the host takes 31 for a single
+		e.shift(shl, w.integer, direct(rcx), 63)
+		e.op(xor.from()|w.integer, rcx, a)
+	}
+	e.writeFloatBits(n.Rd, n.Wide())
+}
+
+func (e *emitter) minOrMax(n *node, w width) {
+	choose, zeros := floatMin, orVectors
+	if n.Op == riscv.FMAX {
+		choose, zeros = floatMax, andVectors
+	}
+	e.vex(floatLoad|w.scalar, xmm0, 0, e.floatOperand(n, n.Rs1))
+	e.vex(floatLoad|w.scalar, xmm1, 0, e.floatOperand(n, n.Rs2))
+	e.vex(compareQuietly|w.compare, xmm0, 0, direct(xmm1))
+	e.exit(unordered, n)
+	differ := e.skip(notEqual)
+	e.vex(zeros, xmm1, xmm1, direct(xmm0)) // the host takes its second operand when they are equal
+	e.land(differ)
+	e.vex(choose|w.scalar, xmm0, xmm0, direct(xmm1))
+	e.writeFloat(n)
+}

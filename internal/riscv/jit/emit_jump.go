@@ -1,0 +1,137 @@
+package jit
+
+import "rookery/internal/riscv"
+
+// A call of the guest's is a call of the host's, so that the host predicts the return. The caller
+// pushes the guest's return address first, and the return checks that against RA.
+
+// functionEntrySize is the length of what define puts before the label of a function.
+const functionEntrySize = 10
+
+// define begins the code for a label.
+//
+// A function has an entry for direct calls, which does their common work: it tests the flags from the
+// caller's count, and sets RA from rax.
+func (e *emitter) define(label uint32, fallsIn bool) {
+	if e.functions.has(int64(label)) {
+		if fallsIn {
+			e.code = append(e.code, 0xeb, functionEntrySize)
+		}
+		start := len(e.code)
+		e.jumpToRoutine(notGreater, e.routines.exitCall)
+		e.write(riscv.RA, rax)
+		if len(e.code) < start+functionEntrySize {
+			e.byte(0x90)
+		}
+	}
+	e.defined = append(e.defined, definition{label, uint32(len(e.code))})
+}
+
+// goTo goes to an offset, inside the unit or not, with nothing pending.
+func (e *emitter) goTo(when condition, offset int64) {
+	if e.labels.has(offset) {
+		e.jumpTo(when, toLabel, uint32(offset))
+		return
+	}
+	if when != always {
+		defer e.land(e.skip(when ^ 1))
+	}
+	e.address(rax, e.source, offset)
+	e.jumpToRoutine(always, e.routines.jump)
+}
+
+// countOrExit counts a jump of one instruction, and leaves it to the interpreter if leftReg is used up.
+func (e *emitter) countOrExit(n *node) {
+	e.count(1)
+	e.exitTo(notGreater, placeOf(n.at, -1))
+}
+
+// branchConditions is indexed from BEQ. The second of each pair is for swapped operands.
+var branchConditions = [...][2]condition{
+	{equal, equal}, {notEqual, notEqual}, {less, greater}, {notLess, notGreater}, {below, above}, {notBelow, notAbove},
+}
+
+func (e *emitter) branch(n *node) {
+	if n.stops {
+		e.countOrExit(n)
+	} else {
+		e.count(1)
+	}
+	e.goTo(branchConditions[n.Op-riscv.BEQ][e.compare(n.Rs1, n.Rs2)], n.value)
+}
+
+// compare compares two guest registers, and returns 1 if it swapped them.
+func (e *emitter) compare(x, y uint8) (swapped int) {
+	if x == 0 || y != 0 && guest[x].memory && !guest[y].memory {
+		x, y, swapped = y, x, 1
+	}
+	switch {
+	case y != 0:
+		e.op(cmp.from()|wide, e.read(x, rcx), guest[y])
+	case guest[x].memory:
+		e.immediate(cmp, wide, guest[x], 0)
+	default:
+		e.op(test|wide, guest[x].base, guest[x])
+	}
+	return swapped
+}
+
+// link sets x to the address after n, without changing rax.
+func (e *emitter) link(x uint8, n *node) {
+	if x != 0 {
+		e.address(target(x), e.source, int64(n.next))
+		e.write(x, target(x))
+	}
+}
+
+func (e *emitter) directJump(n *node) {
+	switch {
+	case n.Rd == riscv.RA && e.functions.has(n.value):
+		e.address(rax, e.source, int64(n.next))
+		e.push(rax)
+		e.count(n.ticks)
+		e.jumpTo(call, toFunction, uint32(n.value))
+	case n.Rd == riscv.RA:
+		e.farCall(n)
+	case n.stops && n.Rd == 0 && e.labels.has(n.value):
+		e.count(1)
+		e.goTo(greater, n.value)
+		e.exitTo(always, placeOf(n.at, -1))
+	default:
+		if n.stops {
+			e.countOrExit(n)
+		} else {
+			e.count(1)
+		}
+		e.link(n.Rd, n)
+		e.goTo(always, n.value)
+	}
+}
+
+// farCall calls what has no entry for direct calls. It checks leftReg even where it cannot stop, to
+// bound the depth of State.Calls.
+func (e *emitter) farCall(n *node) {
+	e.countOrExit(n)
+	e.link(riscv.RA, n)
+	e.push(target(riscv.RA))
+	e.address(rax, e.source, n.value)
+	e.jumpToRoutine(call, e.routines.jump)
+}
+
+func (e *emitter) indirectJump(n *node) {
+	if n.Rd == 0 && n.Rs1 == riscv.RA && n.Imm == 0 {
+		e.count(1)
+		e.jumpToRoutine(always, e.routines.ret)
+		return
+	}
+	e.sum(rax, guest[n.Rs1], n.Imm)
+	e.link(n.Rd, n)
+	e.count(1)
+	if n.Rd == riscv.RA {
+		e.push(target(riscv.RA))
+		e.jumpToRoutine(call, e.routines.stopOrJump)
+		return
+	}
+	e.jumpToRoutine(notGreater, e.routines.stop)
+	e.linkLast(toRoutine, e.lookUp(), uint32(e.routines.miss))
+}

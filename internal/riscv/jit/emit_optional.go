@@ -1,0 +1,84 @@
+package jit
+
+import "rookery/internal/riscv"
+
+// optional does an instruction of Zba, Zbb, Zbs or Zicond. Whether the core has it is tested at run
+// time, so that all types of core share one translation.
+func (e *emitter) optional(n *node) {
+	if needs := n.Op.Needs(); e.known.extensions&needs == 0 {
+		e.testByte(extensionsField, byte(needs))
+		e.exit(equal, n)
+		e.known.extensions |= needs
+	}
+	switch a := guest[n.Rs1]; n.Op {
+	case riscv.CLZ, riscv.CTZ, riscv.CPOP:
+		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZ]|wide, rax, a)
+	case riscv.CLZW, riscv.CTZW, riscv.CPOPW:
+		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZW], rax, a)
+	case riscv.SEXTB, riscv.SEXTH, riscv.ZEXTH:
+		e.op([...]opcode{movsx8, movsx16, movzx16}[n.Op-riscv.SEXTB], rax, a)
+	case riscv.ADDUW, riscv.SH1ADDUW, riscv.SH2ADDUW, riscv.SH3ADDUW, riscv.SLLIUW:
+		e.op(load, rax, a)
+		e.finishOptional(n)
+	default:
+		e.move(rax, a)
+		e.finishOptional(n)
+	}
+	e.write(n.Rd, rax)
+}
+
+// finishOptional turns the first operand, in rax, into the result.
+func (e *emitter) finishOptional(n *node) {
+	result, b := direct(rax), guest[n.Rs2]
+	switch op := n.Op; op {
+	case riscv.ADDUW:
+		e.op(add.from()|wide, rax, b)
+	case riscv.SH1ADD, riscv.SH2ADD, riscv.SH3ADD, riscv.SH1ADDUW, riscv.SH2ADDUW, riscv.SH3ADDUW:
+		e.op(lea|wide, rax, indexed(e.read(n.Rs2, rcx), rax, uint8(op-riscv.SH1ADD)%3+1, 0))
+	case riscv.SLLIUW:
+		e.shift(shl, wide, result, n.Imm)
+	case riscv.ANDN, riscv.ORN, riscv.XNOR:
+		e.move(rcx, b)
+		e.op(unary|wide, not, direct(rcx))
+		e.op([...]alu{and, or, xor}[op-riscv.ANDN].from()|wide, rax, direct(rcx))
+	case riscv.MAX, riscv.MAXU, riscv.MIN, riscv.MINU:
+		e.op(cmp.from()|wide, rax, b)
+		e.op(cmov+opcode([...]condition{less, below, greater, above}[op-riscv.MAX])|wide, rax, b)
+	case riscv.ROL, riscv.ROR, riscv.RORI:
+		e.secondOperand(n, op == riscv.RORI)
+		e.op(shiftCL|wide, [...]reg{rol, ror, ror}[op-riscv.ROL], result)
+	case riscv.ROLW, riscv.RORW, riscv.RORIW:
+		e.secondOperand(n, op == riscv.RORIW)
+		e.op(shiftCL, [...]reg{rol, ror, ror}[op-riscv.ROLW], result)
+		e.op(movsxd, rax, result)
+	case riscv.ORCB:
+		const equalBytes = 0x74 | x0F | p66
+		e.vex(toVector|wide, xmm0, 0, result)
+		e.vex(xorVectors, xmm1, xmm1, direct(xmm1))
+		e.vex(equalBytes, xmm0, xmm0, direct(xmm1))
+		e.vex(fromVector|wide, xmm0, 0, result)
+		e.op(unary|wide, not, result)
+	case riscv.REV8:
+		e.code = append(e.code, 0x48, 0x0f, 0xc8) // bswap rax
+	case riscv.BEXT, riscv.BEXTI:
+		e.secondOperand(n, op == riscv.BEXTI)
+		e.vex(shrx|wide, rax, rcx, result)
+		e.immediate(and, 0, result, 1)
+	case riscv.BCLR, riscv.BINV, riscv.BSET, riscv.BCLRI, riscv.BINVI, riscv.BSETI:
+		e.secondOperand(n, op >= riscv.BCLRI)
+		e.op([...]opcode{0: btr, 2: btc, 3: bts}[(op-riscv.BCLR)%4]|wide, rcx, result)
+	case riscv.CZEROEQZ, riscv.CZERONEZ:
+		e.constant(rcx, 0)
+		e.op(cmp.from()|wide, rcx, b)
+		e.op(cmov+opcode([...]condition{equal, notEqual}[op-riscv.CZEROEQZ])|wide, rax, direct(rcx))
+	}
+}
+
+// secondOperand puts the immediate or Rs2 in rcx.
+func (e *emitter) secondOperand(n *node, immediate bool) {
+	if immediate {
+		e.constant(rcx, int64(n.Imm))
+	} else {
+		e.move(rcx, guest[n.Rs2])
+	}
+}

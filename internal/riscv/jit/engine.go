@@ -1,0 +1,78 @@
+package jit
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	disk "rookery/internal/image"
+	"rookery/internal/riscv"
+)
+
+type engine struct {
+	trampoline uintptr
+	cache      cache
+
+	mutex sync.Mutex
+	files map[fileKey]*file
+}
+
+// A fileKey is all that a shared translation depends on, but for the translator itself.
+type fileKey struct {
+	File         disk.Hash
+	Offset, Size uint64
+	Start        uint64 // 0 for code that runs at any address
+	Variant      int64
+}
+
+// New returns an engine that shares its translations with other processes through files in cacheDir,
+// which it makes if need be. With "" it keeps them to itself. It returns nil, which stands for the
+// interpreter, if the host is not x86-64-v3 or does not let a process make code.
+func New(cacheDir string) riscv.Engine {
+	if !hostIsSupported() || trampoline() == 0 {
+		return nil
+	}
+	return &engine{trampoline: trampoline(), cache: cache{cacheDir}, files: map[fileKey]*file{}}
+}
+
+var trampoline = sync.OnceValue(func() uintptr {
+	memory, err := mapAnonymous(riscv.PageSize, writable)
+	if err != nil {
+		return 0
+	}
+	a := assembler{memory[:0]}
+	a.trampoline()
+	if unix.Mprotect(memory, executable) != nil {
+		return 0
+	}
+	return uintptr(unsafe.Pointer(&memory[0]))
+})
+
+// Enter implements riscv.Engine.
+func (e *engine) Enter(state *riscv.State, code uintptr) { enter(e.trampoline, state, code) }
+
+// File implements riscv.Engine.
+func (e *engine) File(text *riscv.Text, variant int) riscv.File {
+	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant)}
+	fixed := linkedToAnAddress(text.Content)
+	if fixed {
+		key.Start = text.Start
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	f := e.files[key]
+	if f == nil {
+		encoded, _ := binary.Append(nil, binary.LittleEndian, key) // cannot fail: the size is fixed
+		sum := sha256.Sum256(encoded)
+		slot := riscv.NoSlot
+		if !fixed {
+			slot = int(binary.LittleEndian.Uint16(sum[:])) % riscv.Slots
+		}
+		f = openFile(*text, slot, e.cache.entry(sum))
+		e.files[key] = f
+	}
+	return f
+}

@@ -1,0 +1,161 @@
+package jit
+
+import (
+	"math/rand/v2"
+
+	"rookery/internal/riscv"
+	rt "rookery/internal/riscv/riscvtest"
+)
+
+// The address space of a random program.
+const (
+	codeSize  = 3 * riscv.PageSize
+	dataAt    = 0x200000 // two writable pages, a read-only one, and a hole
+	dataSize  = 3 * riscv.PageSize
+	twinAt    = dataAt + 1<<32 // competes for the same entries of the TLB
+	aliasAt   = 0x300000       // the code again, writable, if it is mutable
+	nearCode  = 0x100000
+	farCode   = 0x7654_3210_0000
+	firstCode = 64 // leaves room for an ELF header
+)
+
+// pointers are the registers that mostly hold addresses of data. Some are resident and some are not.
+var pointers = [...]uint8{riscv.SP, 8, 10, 15, 6, 24}
+
+// A generator writes a program that is random, but rich in what the translator fuses and groups.
+type generator struct {
+	*rand.Rand
+	rt.Program
+	starts []int // of the instructions so far
+	jumps  []func(target int) (at int, words []uint32)
+}
+
+func generate(r *rand.Rand) (code []byte, starts []int) {
+	g := generator{Rand: r, Program: make(rt.Program, firstCode)}
+	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.jump}
+	for range 16 { // each program has its own mix
+		kinds = append(kinds, kinds[r.IntN(len(kinds))])
+	}
+	for len(g.Program) < codeSize {
+		g.starts = append(g.starts, len(g.Program))
+		kinds[r.IntN(len(kinds))]()
+	}
+	for _, jump := range g.jumps {
+		target := g.starts[r.IntN(len(g.starts))]
+		if r.IntN(16) == 0 {
+			target += 2 * r.IntN(4)
+		}
+		at, words := jump(target)
+		copy(g.Program[at:], rt.Assemble(words...))
+	}
+	return g.Program[:codeSize], g.starts
+}
+
+func (g *generator) register() uint8 { return uint8(g.IntN(32)) }
+func (g *generator) base() uint8     { return pointers[g.IntN(len(pointers))] }
+
+// result returns a register to write, which is seldom a pointer.
+func (g *generator) result() uint8 {
+	for {
+		x, spared := g.register(), false
+		for _, p := range pointers {
+			spared = spared || p == x
+		}
+		if !spared || g.IntN(16) == 0 {
+			return x
+		}
+	}
+}
+
+func (g *generator) full(first, last riscv.Op, rs1 uint8) uint32 {
+	return rt.FullInstruction(g.Rand, rt.Op(g.Rand, first, last), g.result(), rs1)
+}
+
+func (g *generator) arithmetic() { g.Add(g.full(riscv.ADDI, riscv.REMUW, g.register())) }
+func (g *generator) float()      { g.Add(g.full(riscv.FMADD, riscv.FMVFX, g.register())) }
+
+func (g *generator) anything() {
+	switch g.IntN(4) {
+	case 0:
+		g.Add(g.full(riscv.ADDUW, riscv.CZERONEZ, g.register()))
+	case 1:
+		g.Add(g.full(riscv.CSRRW, riscv.AMOMAXU, g.base()))
+	case 2:
+		base := g.base()
+		g.Add(g.full(riscv.LR, riscv.LR, base), g.full(riscv.SC, riscv.SC, base))
+	default:
+		g.Add(rt.Instruction(g.Rand, rt.Op(g.Rand, riscv.ILLEGAL, riscv.CZERONEZ)))
+	}
+}
+
+func (g *generator) accessAt(base uint8, offset int) {
+	if word := g.full(riscv.LB, riscv.FSD, 0); riscv.Decode(word).Op.IsStore() {
+		g.Add(rt.S(word&0x707f, g.register(), base, offset))
+	} else {
+		g.Add(rt.I(word&0x707f, [...]uint8{g.result(), g.result(), g.result(), base}[g.IntN(4)], base, offset))
+	}
+}
+
+func (g *generator) access() {
+	for base := g.base(); g.IntN(3) != 0; {
+		g.accessAt(base, g.IntN(96)-32)
+	}
+}
+
+func (g *generator) pointer() { g.Add(rt.I(rt.ADDI, g.base(), g.base(), 8*(g.IntN(16)-8))) }
+
+func (g *generator) constant() {
+	x, value := g.register(), dataAt+g.IntN(dataSize+64)-32
+	switch g.IntN(8) {
+	case 0:
+		value = int(int32(rt.Integer(g.Rand)))
+		g.Add(rt.U([...]uint32{rt.LUI, rt.AUIPC}[g.IntN(2)], x, value))
+	case 1, 2, 3:
+		g.Add(rt.U(rt.LUI, x, value))
+	default:
+		value -= nearCode + len(g.Program)
+		g.Add(rt.U(rt.AUIPC, x, value))
+	}
+	if g.IntN(2) == 0 {
+		g.Add(rt.I([...]uint32{rt.ADDI, rt.ADDIW}[g.IntN(2)], x, x, value))
+		value = 0
+	}
+	for g.IntN(3) != 0 {
+		g.accessAt(x, value+g.IntN(2)*8)
+	}
+}
+
+func (g *generator) shifts() {
+	x, by := g.result(), 8*g.IntN(8)
+	left, right := uint32(rt.SLLI), [...]uint32{rt.SRLI, rt.SRAI, rt.SRLIW, rt.SRAIW}[g.IntN(4)]
+	if by < 32 && g.IntN(2) == 0 {
+		left = rt.SLLIW
+	}
+	g.Add(rt.I(left, x, g.register(), by), rt.I(right, x, x, by))
+}
+
+func (g *generator) jump() {
+	at, link := len(g.Program), [...]uint8{0, riscv.RA, riscv.RA, g.result()}[g.IntN(4)]
+	through := [...]uint8{riscv.RA, g.result()}[g.IntN(2)]
+	var words func(offset int) []uint32
+	switch g.IntN(10) {
+	case 0:
+		g.Add(rt.RET)
+		return
+	case 1:
+		words = func(offset int) []uint32 { return []uint32{rt.J(link, offset)} }
+	case 2:
+		words = func(offset int) []uint32 {
+			return []uint32{rt.U(rt.AUIPC, through, offset), rt.I(rt.JALR, link, through, offset+g.IntN(2))}
+		}
+	case 3:
+		words = func(offset int) []uint32 {
+			return []uint32{rt.U(rt.AUIPC, through, offset), rt.CompressedNoOp, rt.I(rt.JALR, link, through, offset+g.IntN(2))}
+		}
+	default:
+		op, x, y := g.full(riscv.BEQ, riscv.BGEU, 0)&0x707f, g.register()*uint8(min(g.IntN(8), 1)), g.register()*uint8(g.IntN(2))
+		words = func(offset int) []uint32 { return []uint32{rt.B(op, x, y, offset)} }
+	}
+	g.Add(words(0)...)
+	g.jumps = append(g.jumps, func(target int) (int, []uint32) { return at, words(target - at) })
+}

@@ -1,0 +1,181 @@
+package jit
+
+import "rookery/internal/riscv"
+
+// A group is some loads and stores of a region whose addresses differ by known amounts. One look at the
+// TLB, at the first of them, shows that all lie in one page and are allowed. If that fails, a slow copy
+// of the code takes them one by one, so nothing is assumed of an access that is never reached.
+type group struct {
+	root        root
+	low, high   int64 // the bytes that it covers, from the root
+	first, last int   // nodes
+	members     int
+	write       bool
+	branches    int  // how many branches of the region come before first
+	displaced   bool // rax serves another group between two of its members
+	spare       int  // the spare word that then keeps what rax had
+	keepsBase   bool // every member has its base in a host register
+
+	// This is set when the look at the TLB is written: what rax holds is the page's addend or, if
+	// pointer is set, the host address of the root plus bias.
+	pointer bool
+	bias    int32
+}
+
+// A root is a value that is not known until the code runs, but for these two.
+type root uint32
+
+const (
+	zeroRoot root = iota
+	unitRoot      // the unit's address
+)
+
+// A symbol is what is known of a register: that it is a root plus an offset.
+type symbol struct {
+	root   root
+	offset int64
+}
+
+const (
+	// A wider group more often straddles two pages, and takes the slow copy.
+	maxWidth, maxStackWidth = 128, 512
+	// maxOpen bounds the groups that can be joined at once: each may need a spare word.
+	maxOpen = len(resident)
+)
+
+// A planner forms the groups of a region.
+type planner struct {
+	groups   []group
+	open     []*group
+	values   [32]symbol
+	roots    root
+	branches int
+	current  *group // the one that rax serves
+}
+
+func (p *planner) plan(nodes []node) {
+	if cap(p.groups) < len(nodes) {
+		p.groups = make([]group, 2*len(nodes))
+	}
+	p.groups, p.open, p.branches, p.current = p.groups[:0], p.open[:0], 0, nil
+	for x := 1; x < len(p.values); x++ {
+		p.values[x] = symbol{root: unitRoot + root(x)}
+	}
+	p.roots = unitRoot + root(len(p.values))
+	for i := range nodes {
+		n := &nodes[i]
+		switch {
+		case n.Op.IsLoad() || n.Op.IsStore():
+			p.place(n, i)
+		case n.Op.IsBranch():
+			p.branches++
+		case usesScratch(n.Op):
+			p.open = p.open[:0]
+		}
+		if n.Rd != 0 && n.Op.WritesX() {
+			p.values[n.Rd] = p.result(n)
+		}
+	}
+}
+
+// usesScratch reports whether the code for op may change rax or the spare words.
+func usesScratch(op riscv.Op) bool {
+	return riscv.MULH <= op && op <= riscv.AMOMAXU && op != riscv.MULW || op.Needs() != 0 && op < zeroExtend32
+}
+
+func (p *planner) result(n *node) symbol {
+	result := symbol{offset: n.value}
+	switch n.Op {
+	case riscv.LUI:
+	case riscv.AUIPC:
+		result.root = unitRoot
+	case riscv.ADDI:
+		result = p.values[n.Rs1]
+		result.offset += int64(n.Imm)
+	default:
+		return p.fresh()
+	}
+	if !isModest(result.offset) {
+		return p.fresh()
+	}
+	return result
+}
+
+func (p *planner) fresh() symbol {
+	p.roots++
+	return symbol{root: p.roots}
+}
+
+// address returns the address of a load or store, and notes in it how to form that.
+func (p *planner) address(n *node) symbol {
+	switch n.from {
+	case fromConstant:
+		return symbol{zeroRoot, n.value}
+	case fromUnit:
+		return symbol{unitRoot, n.value}
+	}
+	address := p.values[n.Rs1]
+	n.delta = int32(address.offset)
+	address.offset += int64(n.Imm)
+	switch address.root {
+	case zeroRoot:
+		n.from, n.value = fromConstant, address.offset
+	case unitRoot:
+		n.from, n.value = fromUnit, address.offset
+	}
+	return address
+}
+
+// place puts the load or store at index i in a group.
+func (p *planner) place(n *node, i int) {
+	address := p.address(n)
+	low, high := address.offset, address.offset+int64(n.Op.Size())
+	var g *group
+	for _, open := range p.open {
+		if open.root == address.root && p.admits(open, n, min(open.low, low), max(open.high, high)) {
+			g = open
+			g.displaced = g.displaced || p.current != g
+			break
+		}
+	}
+	if g == nil {
+		p.groups = append(p.groups, group{root: address.root, low: low, high: high, first: i, branches: p.branches, keepsBase: true})
+		g = &p.groups[len(p.groups)-1]
+		p.admit(g)
+	}
+	g.low, g.high, g.last = min(g.low, low), max(g.high, high), i
+	g.members++
+	g.write = g.write || n.Op.IsStore()
+	g.keepsBase = g.keepsBase && !guest[n.Rs1].memory
+	n.group, p.current = g, g
+}
+
+// admit opens g, in the stead of the group that has been unused for longest if need be.
+func (p *planner) admit(g *group) {
+	if g.spare = len(p.open); g.spare < maxOpen {
+		p.open = append(p.open, g)
+		return
+	}
+	g.spare = 0
+	for i, open := range p.open {
+		if open.last < p.open[g.spare].last {
+			g.spare = i
+		}
+	}
+	p.open[g.spare] = g
+}
+
+// admits reports whether n is likely to pass the same look at the TLB as g, which would then cover
+// [low, high).
+func (p *planner) admits(g *group, n *node, low, high int64) bool {
+	if n.Rs1 == riscv.SP && n.from == fromRegister {
+		return high-low <= maxStackWidth
+	}
+	if n.Op.IsStore() && !g.write && g.branches != p.branches {
+		return false // the page may never be written
+	}
+	if n.from != fromRegister {
+		return low>>riscv.PageShift == (high-1)>>riscv.PageShift
+	}
+	return high-low <= maxWidth
+}

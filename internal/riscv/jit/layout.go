@@ -1,0 +1,81 @@
+package jit
+
+import (
+	"unsafe"
+
+	"rookery/internal/riscv"
+)
+
+// How generated code uses the host's registers: rax and rcx are scratch, rsp points into State.Calls,
+// and the rest hold the guest's most used registers, but for these two.
+const (
+	stateReg = rbp
+	leftReg  = r15 // State.Left, less what the code being run has yet to count
+)
+
+// resident lists the guest registers that live in host registers.
+var resident = [...]struct {
+	guest uint8
+	host  reg
+}{
+	{15, rdx}, {14, rsi}, {10, rdi}, {riscv.SP, rbx}, {8, r8}, {13, r9},
+	{11, r10}, {12, r11}, {9, r14}, {18, r13}, {19, r12},
+}
+
+// guest says where each guest register is. X[0] is in memory, and holds 0.
+var guest = func() (places [32]operand) {
+	for x := range places {
+		places[x] = home(uint8(x))
+	}
+	for _, r := range resident {
+		places[r.guest] = direct(r.host)
+	}
+	return places
+}()
+
+// layout is only for taking offsets.
+var layout *riscv.State
+
+// stateBias is where in a State stateReg points: so that X[1] to X[31], and the TLB after them, are
+// reached with one byte of displacement.
+const stateBias = unsafe.Offsetof(layout.Registers) + unsafe.Offsetof(layout.Registers.X) + 8 + 128
+
+func field(offset uintptr) operand { return at(stateReg, int32(offset)-int32(stateBias)) }
+
+func registersField(offset uintptr) operand { return field(unsafe.Offsetof(layout.Registers) + offset) }
+
+// tlbField returns the first element of one of the TLB's arrays.
+func tlbField(offset uintptr) operand { return field(unsafe.Offsetof(layout.TLB) + offset) }
+
+// home returns a guest register's place in the State. That of a resident one is free while generated
+// code runs.
+func home(x uint8) operand {
+	return registersField(unsafe.Offsetof(layout.Registers.X) + 8*uintptr(x))
+}
+
+// spare returns one of len(resident) words of scratch memory.
+func spare(i int) operand { return home(resident[i].guest) }
+
+func floatReg(f uint8) operand {
+	return registersField(unsafe.Offsetof(layout.Registers.F) + 8*uintptr(f))
+}
+
+var (
+	jumpsField       = field(unsafe.Offsetof(layout.Jumps))
+	basesField       = field(unsafe.Offsetof(layout.Bases))
+	topField         = field(unsafe.Offsetof(layout.Top))
+	hostStackField   = field(unsafe.Offsetof(layout.HostStack))
+	hostFloatField   = field(unsafe.Offsetof(layout.HostFloat))
+	leftField        = field(unsafe.Offsetof(layout.Left))
+	exitField        = field(unsafe.Offsetof(layout.Exit))
+	extensionsField  = field(unsafe.Offsetof(layout.Extensions))
+	pcField          = registersField(unsafe.Offsetof(layout.Registers.PC))
+	fcsrField        = registersField(unsafe.Offsetof(layout.Registers.FCSR))
+	reservationField = registersField(unsafe.Offsetof(layout.Registers.Reservation))
+	readTags         = tlbField(unsafe.Offsetof(layout.TLB.Read))
+	writeTags        = tlbField(unsafe.Offsetof(layout.TLB.Write))
+	addends          = tlbField(unsafe.Offsetof(layout.TLB.Addend))
+)
+
+// element returns the word of an array in the State that rcx selects.
+func element(array operand) operand { return indexed(array.base, rcx, 3, array.disp) }

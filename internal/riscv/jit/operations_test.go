@@ -1,0 +1,47 @@
+package jit
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"rookery/internal/riscv"
+	rt "rookery/internal/riscv/riscvtest"
+)
+
+// TestEveryOperation tries each computation alone on many operands, which random programs seldom keep
+// at the edges for long.
+func TestEveryOperation(t *testing.T) {
+	const encodings, trials, stride = 60, 150, 8
+	engine, r := newEngine(t, ""), rand.New(rand.NewPCG(1, 2))
+	var program rt.Program
+	for op := riscv.ADDI; op <= riscv.CZERONEZ; op++ {
+		for range encodings {
+			word := rt.FullInstruction(r, op, uint8(r.IntN(32)), uint8(r.IntN(32)))
+			program.Add(word, rt.I(rt.JALR, 0, 0, 0))
+		}
+	}
+	data := make([]byte, dataSize)
+	want := newMachine(nil, 15, movableText, nearCode, program.Pages(), data)
+	got := newMachine(engine, 15, movableText, nearCode, program.Pages(), data)
+	defer want.Core.Close()
+	defer got.Core.Close()
+	for at := 0; at < len(program); at += stride {
+		in := riscv.Decode(uint32(program[at]) | uint32(program[at+1])<<8 | uint32(program[at+2])<<16 | uint32(program[at+3])<<24)
+		for range trials {
+			from := rt.Operands(r, in)
+			from.PC = nearCode + uint64(at)
+			if in.Op.IsAtomic() && in.Rs1 != 0 {
+				from.X[in.Rs1], from.Reservation = dataAt, dataAt+r.Uint64N(2)
+			}
+			want.registers, got.registers = from, from
+			wantCount, wantTrap := want.Core.Run(want.View, &want.registers, 1)
+			gotCount, gotTrap := got.Core.Run(got.View, &got.registers, 1)
+			if gotCount != wantCount || gotTrap != wantTrap || got.registers != want.registers || *got.frames[0].Bytes != *want.frames[0].Bytes {
+				t.Fatalf("%+v from %x\ninterpreter: %+v, %x\ntranslator:  %+v, %x", in, from, wantTrap, want.registers, gotTrap, got.registers)
+			}
+		}
+	}
+	if all := int64(len(program) / stride * trials); engine.instructions < all {
+		t.Errorf("only %d instructions of %d runs were generated code", engine.instructions, all)
+	}
+}

@@ -1,0 +1,174 @@
+package jit
+
+import "rookery/internal/riscv"
+
+// routines holds the offsets of the code that a unit has once, at its start.
+type routines struct {
+	exitAt     int // leaves for the interpreter; ecx is a place
+	exitCall   int // leaves from a function's entry; rax is the return address
+	stop       int // leaves at a stopping place; rax is the guest's pc
+	stopOrJump int // stop if the flags say that leftReg is used up, and otherwise jump
+	jump       int // goes to the guest address in rax
+	miss       int // leaves for want of an entry; rax is the guest's pc
+	ret        int // the guest's return; the flags are as for stopOrJump
+	// translate turns the guest address in rax into the host's, or leaves as exitAt does. It is indexed
+	// by whether the access writes, and by the logarithm of its size.
+	translate  [2][4]int
+	readFlags  int // brings FCSR up to date with the host's flags
+	clearFlags int // clears the host's flags, if they would bring back any that FCSR has lost
+}
+
+// A place is an instruction's offset in the unit, with the number of instructions before it that have
+// not yet been counted off leftReg, which is -1 if the instruction itself has been.
+type place uint32
+
+const (
+	pendingBits = 6
+	maxPending  = 1<<pendingBits - 2
+	// maxText is how much guest code a unit can hold.
+	maxText = 2 << (32 - pendingBits)
+)
+
+func placeOf(offset uint32, pending int32) place {
+	return place(offset/2<<pendingBits | uint32(pending+1))
+}
+
+func (a *assembler) jumpBack(when condition, target int) {
+	end := a.jump(when)
+	patch(a.code, end, target)
+}
+
+func (a *assembler) routines(src *source) (r routines) {
+	leave := len(a.code)
+	a.leave()
+	leaveWith := func(why riscv.Exit) {
+		a.constant(rcx, int64(why))
+		a.jumpBack(always, leave)
+	}
+
+	r.exitAt = len(a.code)
+	a.op(load, rax, direct(rcx))
+	a.immediate(and, 0, direct(rcx), 1<<pendingBits-1)
+	a.op(sub.from()|wide, leftReg, direct(rcx))
+	a.immediate(add, wide, direct(leftReg), 1)
+	a.shift(shr, 0, direct(rax), pendingBits)
+	a.address(rcx, src, 0)
+	a.op(lea|wide, rax, indexed(rcx, rax, 1, 0))
+	leaveWith(riscv.ExitInterpret)
+
+	r.exitCall = len(a.code)
+	a.immediate(add, wide, direct(rsp), 16)
+	leaveWith(riscv.ExitCall)
+
+	r.stop = len(a.code)
+	a.immediate(and, wide, direct(rax), -2)
+	leaveWith(riscv.ExitStop)
+
+	r.miss = len(a.code)
+	a.immediate(and, wide, direct(rax), -2)
+	leaveWith(riscv.ExitJump)
+
+	r.stopOrJump = a.align(32)
+	a.jumpBack(notGreater, r.stop)
+	r.jump = len(a.code)
+	patch(a.code, a.lookUp(), r.miss)
+
+	r.ret = a.align(32)
+	a.move(rax, guest[riscv.RA])
+	a.jumpBack(notGreater, r.stop)
+	a.immediate(and, wide, direct(rax), -2)
+	a.op(cmp.from()|wide, rax, at(rsp, 8))
+	a.jumpBack(notEqual, r.jump)
+	a.code = append(a.code, 0xc2, 8, 0) // ret 8
+
+	for write, tags := range [...]operand{readTags, writeTags} {
+		for log := range r.translate[write] {
+			r.translate[write][log] = a.translateRoutine(tags, 1<<log, r.exitAt)
+		}
+	}
+	r.readFlags, r.clearFlags = a.flagRoutines()
+	return r
+}
+
+func (a *assembler) align(to int) int {
+	for len(a.code)%to != 0 {
+		a.byte(0xcc)
+	}
+	return len(a.code)
+}
+
+// address writes "r = the guest address of this offset in the unit".
+func (a *assembler) address(r reg, src *source, offset int64) {
+	if src.slot == riscv.NoSlot {
+		a.constant(r, int64(src.start)+offset)
+		return
+	}
+	a.move(r, src.base())
+	if offset != 0 {
+		a.immediate(add, wide, direct(r), int32(offset))
+	}
+}
+
+// lookUp goes to the guest address in rax through State.Jumps. It returns the jump taken on a miss.
+func (a *assembler) lookUp() (miss int) {
+	a.op(load, rcx, direct(rax))
+	a.immediate(and, 0, direct(rcx), 2*(riscv.JumpCacheSize-1))
+	a.op(cmp.from()|wide, rax, element(jumpsField))
+	miss = a.jump(notEqual)
+	a.op(indirect, jumpTo, element(jumpsField).plus(8))
+	return miss
+}
+
+// translateRoutine keeps the place on the stack, since the spare words may be in use.
+func (a *assembler) translateRoutine(tags operand, size int32, exitAt int) int {
+	start := a.align(16)
+	a.push(rcx)
+	a.push(rax)
+	a.op(load, rcx, direct(rax))
+	a.shift(shr, 0, direct(rcx), riscv.PageShift)
+	a.immediate(add, wide, direct(rax), size-1)
+	a.shift(shr, wide, direct(rax), riscv.PageShift)
+	a.op(cmp.from()|wide, rax, element(tags))
+	a.short(0x58, rax) // pop
+	miss := a.skip(notEqual)
+	a.op(add.from()|wide, rax, element(addends))
+	a.short(0x58, rcx)
+	a.ret()
+	a.land(miss)
+	a.short(0x58, rcx)
+	a.short(0x58, rax)
+	a.jumpBack(always, exitAt)
+	return start
+}
+
+// trampoline is called with the State in rdx, and goes to the generated code in rax.
+func (a *assembler) trampoline() {
+	a.op(lea|wide, stateReg, at(rdx, int32(stateBias)))
+	a.op(store|wide, rsp, hostStackField)
+	a.move(rsp, topField)
+	a.move(leftReg, leftField)
+	for _, r := range resident {
+		a.move(r.host, home(r.guest))
+	}
+	a.op(mxcsr, storeStatus, hostFloatField)
+	a.testByte(hostFloatField, hostFlagsMask)
+	clean := a.skip(equal)
+	a.clearHostFlags()
+	a.land(clean)
+	a.op(indirect, jumpTo, direct(rax))
+}
+
+// leave returns from the trampoline, with the guest's pc in rax and the exit in ecx.
+func (a *assembler) leave() {
+	a.op(store|wide, rax, pcField)
+	a.op(store, rcx, exitField)
+	a.op(store|wide, leftReg, leftField)
+	for _, r := range resident {
+		a.op(store|wide, r.host, home(r.guest))
+	}
+	a.op(store|wide, rsp, topField)
+	a.move(rsp, hostStackField)
+	a.readHostFlags()
+	a.op(or.into(), rcx, fcsrField)
+	a.ret()
+}
