@@ -19,6 +19,25 @@ type Source struct {
 	Denied riscv.Access
 	// Path is for /proc/PID/maps.
 	Path string
+
+	content []byte `codec:"-"`
+}
+
+// bytes returns the immutable file.
+func (s *Source) bytes(n *node.Node) []byte {
+	if s.content == nil && s.Content != (image.Hash{}) {
+		s.content = n.Disk.Content(s.Content)
+	}
+	return s.content
+}
+
+// Read reads the file for the kernel's own use: at least one byte, or an error.
+// The caller must know the size, and stay within it.
+func (s *Source) Read(t *node.Task, buf []byte, offset int64) (int, error) {
+	if s.Object != (ObjectID{}) {
+		return ReadObject(t, s.Object, buf, offset)
+	}
+	return copy(buf, s.bytes(t.Node)[offset:]), nil
 }
 
 // A Right names a capability. It is a plain comparable value of a registered type, so a copy of it

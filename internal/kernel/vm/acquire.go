@@ -1,0 +1,228 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(acquire{}, pageGrant{}, recallPage{}, returnedPage{}) }
+
+type pageKey struct {
+	Object ObjectID
+	Index  uint64
+}
+
+// before is the order in which one access may keep some pages while it waits for others.
+func (k pageKey) before(other pageKey) bool {
+	a, b := k.Object, other.Object
+	return slices.Compare(
+		[]uint64{uint64(a.name.Home), a.name.Serial, uint64(a.arena), k.Index},
+		[]uint64{uint64(b.name.Home), b.name.Serial, uint64(b.arena), other.Index}) < 0
+}
+
+// pageLine is a page's entry in its home's directory.
+//
+// Invariant: either one holder owns the page and the home's copy is absent, or all holders and the
+// home have equal copies that none may write. Holders never drop a page unasked, so the list is exact,
+// and a holder is never sent bytes that it has.
+type pageLine struct {
+	coherence.Line
+	exclusive bool
+}
+
+// has reports whether this kernel holds a page in at least the given mode.
+func (m *Memory) has(key pageKey, need mode) bool {
+	o := m.object(key.Object)
+	return o != nil && !o.beyondEnd(key.Index) && o.modeOf(o.pages.get(key.Index)) >= need
+}
+
+func (o *Object) beyondEnd(index uint64) bool {
+	return o.id.isFile() && o.atHome() && index >= RoundUp(uint64(o.size))>>pageShift
+}
+
+// acquire asks a page's home for a copy to read, or for the only copy. The home asks itself in the
+// same way, and so waits its turn like anyone else. It fails with EFAULT beyond the end of a file.
+type acquire struct {
+	Page  pageKey
+	Write bool
+	// Guess says that nothing waits for the page, so it is not worth a place in a queue.
+	Guess bool
+	// Follows says that the page is in the working set of a thread that has just arrived.
+	Follows bool
+}
+
+func (r acquire) Serve(t *node.Task) (any, error) {
+	o := Of(t.Node).object(r.Page.Object)
+	if o == nil || o.beyondEnd(r.Page.Index) {
+		return nil, abi.EFAULT
+	}
+	if o.fenced(r.Page.Index) {
+		return nil, o.unfenced.Wait(t)
+	}
+	p := o.pages.at(r.Page.Index)
+	if p.line == nil {
+		p.line, p.mode = new(pageLine), owned
+		o.lines++
+	}
+	if err := p.line.Lock(t); err != nil {
+		if r.Guess {
+			p.line.Unlock(t)
+			return nil, nil
+		}
+		return nil, err
+	}
+	if err := r.recallConflicts(t, p); err != nil {
+		return nil, err
+	}
+	grant, err := r.grant(t, o, p)
+	if err != nil {
+		return nil, err
+	}
+	if p.line.Unlock(t); p.line.Unused() {
+		p.line, p.mode = nil, absent
+		o.lines--
+	}
+	return grant, nil
+}
+
+// recallConflicts leaves no other kernel with a copy that conflicts with the one asked for.
+func (r acquire) recallConflicts(t *node.Task, p *page) error {
+	line := p.line
+	if !r.Write && !line.exclusive {
+		return nil
+	}
+	others := slices.Clone(line.Holders())
+	if others.Remove(t.From); len(others) == 0 {
+		return nil
+	}
+	if err := line.Recall(t, others, recallPage{r.Page, !r.Write}); err != nil {
+		return err
+	}
+	if r.Write {
+		for _, id := range others {
+			line.Remove(id)
+		}
+	}
+	if line.exclusive && t.From == t.Node.ID {
+		t.Node.Counters.PageTransfers++
+	}
+	line.exclusive, p.mode = false, max(p.mode, shared)
+	return nil
+}
+
+// grant gives up as much of the home's own copy as it must, and lists the new holder.
+func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
+	grant := pageGrant{Page: r.Page, Mode: modeFor(r.Write), Follows: r.Follows}
+	if t.From == t.Node.ID {
+		p.mode = max(p.mode, grant.Mode)
+		return grant, nil
+	}
+	keep := shared
+	if r.Write {
+		keep = absent
+	}
+	if p.mode > keep {
+		if err := o.memory.holds.wait(t, r.Page); err != nil {
+			return grant, err
+		}
+	}
+	if !p.line.Holders().Has(t.From) {
+		if grant.Data = p.frame.data(); p.frame == nil && r.Page.Index < o.basePages {
+			grant.Data = slices.Clone(o.beneath(r.Page.Index)[:])
+		}
+	}
+	o.demote(r.Page.Index, p, keep)
+	p.line.Add(t.From)
+	p.line.exclusive = p.line.exclusive || r.Write
+	return grant, nil
+}
+
+// demote reduces this kernel's copy of a page to at most the given mode.
+func (o *Object) demote(index uint64, p *page, keep mode) {
+	if p.mode <= keep {
+		return
+	}
+	o.flush(span{index, index + 1})
+	o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
+	if p.mode, p.lost = keep, true; keep == absent {
+		o.setFrame(p, nil)
+	}
+}
+
+// pageGrant answers acquire. Data is nil if the page is empty, or if the asker has it.
+type pageGrant struct {
+	Page    pageKey
+	Mode    mode
+	Data    []byte
+	Follows bool
+}
+
+func (g pageGrant) Install(n *node.Node) {
+	m, id := Of(n), g.Page.Object
+	o := m.object(id)
+	if o == nil && id.isFile() {
+		o = &Object{memory: m, id: id}
+		m.files[id] = o
+	}
+	if o == nil {
+		return // the address space has gone
+	}
+	p := o.pages.at(g.Page.Index)
+	p.unproven = p.unproven || g.Follows
+	if o.atHome() {
+		return
+	}
+	if g.Data != nil {
+		o.setFrame(p, m.frameOf(g.Data))
+		n.Counters.PageTransfers++
+	}
+	p.mode = max(p.mode, g.Mode)
+}
+
+// recallPage takes a page back from a holder, which may Keep a copy to read.
+type recallPage struct {
+	Page pageKey
+	Keep bool
+}
+
+func (r recallPage) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	if !m.has(r.Page, shared) {
+		return nil, nil // the whole range was recalled while this waited
+	}
+	if err := m.holds.wait(t, r.Page); err != nil {
+		return nil, err
+	}
+	o := m.object(r.Page.Object)
+	p := o.pages.at(r.Page.Index)
+	var answer any
+	if p.mode == owned {
+		answer = returnedPage{r.Page, p.frame.data()}
+	}
+	keep := absent
+	if r.Keep {
+		keep = shared
+	}
+	o.demote(r.Page.Index, p, keep)
+	return answer, nil
+}
+
+// returnedPage brings an owner's copy home. The home keeps it at once, so it is not lost if the request
+// that caused the recall has been abandoned.
+type returnedPage struct {
+	Page pageKey
+	Data []byte
+}
+
+func (r returnedPage) Install(n *node.Node) {
+	m := Of(n)
+	if o := m.object(r.Page.Object); o != nil && r.Data != nil {
+		o.setFrame(o.pages.at(r.Page.Index), m.frameOf(r.Data))
+	}
+}
+
+func (r returnedPage) Deliver(n *node.Node, _ node.ID) { r.Install(n) }

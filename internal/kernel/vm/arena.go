@@ -1,0 +1,217 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(fetchMapping{}, mappingGrant{}) }
+
+// The layout of an address space. A program starts with everything in arena 0.
+const (
+	arenaShift = 36
+	arenaSize  = 1 << arenaShift
+	// Bottom and Top bound the addresses that can be mapped.
+	Bottom = 0x1000
+	Top    = 1 << 47
+	// StackTop is the end of the first thread's stack, which may grow by up to MaxStack.
+	StackTop = arenaSize - 1<<20
+	MaxStack = 1 << 30
+	// mmap chooses addresses in arena 0 from here down.
+	mmapTop = arenaSize - 2*MaxStack
+	// mostMappings is Linux's usual limit, applied to each arena.
+	mostMappings = 65530
+)
+
+// An arena is a large aligned part of an address space, with a home of its own. There, mappings is the
+// truth. Elsewhere it holds the copies that have been granted.
+type arena struct {
+	number   uint64
+	mappings []*Mapping // in order
+	pages    *Object
+	last     *Mapping `codec:"-"` // what find last found
+}
+
+func (a *arena) home() node.ID    { return a.pages.id.home }
+func (a *arena) node() *node.Node { return a.pages.memory.node }
+func (a *arena) end() uint64      { return (a.number + 1) << arenaShift }
+
+// search returns the place of the first mapping that ends after addr.
+func (a *arena) search(addr uint64) int {
+	low, high := 0, len(a.mappings)
+	for low < high {
+		if middle := (low + high) / 2; a.mappings[middle].End <= addr {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// find returns the mapping that holds addr, or nil.
+func (a *arena) find(addr uint64) *Mapping {
+	if m := a.last; m != nil && m.Start <= addr && addr < m.End {
+		return m
+	}
+	if i := a.search(addr); i < len(a.mappings) && a.mappings[i].Start <= addr {
+		a.last = a.mappings[i]
+		return a.last
+	}
+	return nil
+}
+
+// overlap returns the places of the mappings that touch [start, end).
+func (a *arena) overlap(start, end uint64) (int, int) {
+	first := a.search(start)
+	last := first
+	for last < len(a.mappings) && a.mappings[last].Start < end {
+		last++
+	}
+	return first, last
+}
+
+func (a *arena) within(start, end uint64) []*Mapping {
+	first, last := a.overlap(start, end)
+	return a.mappings[first:last]
+}
+
+// covers reports whether all of [start, end) is mapped.
+func (a *arena) covers(start, end uint64) bool {
+	for _, m := range a.within(start, end) {
+		if m.Start > start {
+			return false
+		}
+		start = m.End
+	}
+	return start >= end
+}
+
+// holders returns the kernels that may have a copy of a mapping in [start, end).
+func (a *arena) holders(start, end uint64) (holders node.Set) {
+	for _, m := range a.within(start, end) {
+		holders.AddAll(m.holders)
+	}
+	return holders
+}
+
+// split makes addr a boundary between mappings.
+func (a *arena) split(addr uint64) {
+	i := a.search(addr)
+	if i == len(a.mappings) || a.mappings[i].Start >= addr {
+		return
+	}
+	m := a.mappings[i]
+	upper := m.part(addr, m.End)
+	if a.pages.atHome() {
+		upper.retain(a.node()).holders = slices.Clone(m.holders)
+	}
+	m.End = addr
+	a.mappings = slices.Insert(a.mappings, i+1, upper)
+}
+
+// isolate returns the mappings of exactly [start, end), about to be changed.
+func (a *arena) isolate(start, end uint64) []*Mapping {
+	a.split(start)
+	a.split(end)
+	a.pages.space.flush(start, end)
+	return a.within(start, end)
+}
+
+// remove takes the mappings out of [start, end), and leaves the pages.
+func (a *arena) remove(start, end uint64) {
+	if first, last := a.overlap(start, end); first == last {
+		return
+	}
+	for _, m := range a.isolate(start, end) {
+		if a.pages.atHome() {
+			m.release(a.node())
+		}
+	}
+	first, last := a.overlap(start, end)
+	a.mappings, a.last = slices.Delete(a.mappings, first, last), nil
+}
+
+// insert adds a mapping where there is none.
+func (a *arena) insert(m *Mapping) {
+	a.mappings = slices.Insert(a.mappings, a.search(m.Start), m)
+	a.pages.space.mapsShared = a.pages.space.mapsShared || m.Shared
+	a.join(m.End)
+	a.join(m.Start)
+}
+
+// join makes one mapping of the two that meet at addr, if they are alike.
+func (a *arena) join(addr uint64) {
+	i := a.search(addr)
+	if i == 0 || i == len(a.mappings) || !a.mappings[i].continues(a.mappings[i-1]) {
+		return
+	}
+	a.mappings[i-1].End = a.mappings[i].End
+	a.mappings, a.last = slices.Delete(a.mappings, i, i+1), nil
+}
+
+// gap returns the start of the highest free range of this size, or 0.
+func (a *arena) gap(size uint64) uint64 {
+	floor, end := max(a.number<<arenaShift, Bottom), a.end()
+	if a.number == 0 {
+		end = mmapTop
+	}
+	for i := min(a.search(end), len(a.mappings)-1); i >= 0; i-- {
+		m := a.mappings[i]
+		if m.End <= end && end-m.End >= size {
+			return end - size
+		}
+		end = min(end, m.Start)
+	}
+	if end >= floor && end-floor >= size {
+		return end - size
+	}
+	return 0
+}
+
+// fetchMapping asks an arena's home for the mapping that holds an address. EFAULT: there is none.
+type fetchMapping struct {
+	Arena ObjectID
+	Addr  uint64
+}
+
+func (r fetchMapping) Serve(t *node.Task) (any, error) {
+	a := Of(t.Node).arena(r.Arena)
+	if a == nil {
+		return nil, abi.EFAULT
+	}
+	// Holders are listed for each mapping, so the line only gives this its turn.
+	if err := a.pages.line.Lock(t); err != nil {
+		return nil, err
+	}
+	a.pages.line.Unlock(t)
+	m := a.find(r.Addr)
+	if m == nil {
+		return nil, abi.EFAULT
+	}
+	m.holders.Add(t.From)
+	return mappingGrant{r.Arena, m.part(m.Start, m.End)}, nil
+}
+
+type mappingGrant struct {
+	Arena   ObjectID
+	Mapping *Mapping
+}
+
+func (g mappingGrant) Install(n *node.Node) {
+	if a := Of(n).arena(g.Arena); a != nil {
+		a.remove(g.Mapping.Start, g.Mapping.End)
+		a.insert(g.Mapping)
+	}
+}
+
+// arena returns what this kernel knows of an arena, or nil if its address space has gone.
+func (m *Memory) arena(id ObjectID) *arena {
+	if s := m.spaces[id.name]; s != nil {
+		return s.learnArena(uint64(id.arena-1), id.home)
+	}
+	return nil
+}

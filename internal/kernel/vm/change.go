@@ -1,0 +1,221 @@
+package vm
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register((*edit)(nil)) }
+
+// Action is what a Change does to a range.
+type Action uint8
+
+// The actions.
+const (
+	Unmap   Action = iota
+	Protect        // ENOMEM if there is a hole
+	Discard        // make private pages empty again; ENOMEM if there is a hole
+	Probe          // change nothing; ENOMEM if there is a hole
+	Replace        // map, over whatever is there
+	Fill           // map; EEXIST if anything is there
+	Place          // map wherever there is room, at Start if that is free
+)
+
+// A Change alters the mappings of a range, one arena after another. Set its exported fields, with the
+// range aligned and below Top, and call Step until it no longer waits.
+//
+// Invariant: when it has returned, no kernel has a grant of what was changed.
+type Change struct {
+	Action Action
+	// Mapping gives the range, and whatever else the action needs. The caller keeps its reference.
+	Mapping
+
+	done uint64 // bytes
+	ask  node.Ask
+	// For Place: whether the hint has been tried, and the claim of new arenas.
+	hinted bool
+	claim  node.Ask
+}
+
+// Step returns the start of the range.
+func (c *Change) Step(t *node.Task, s *Space) (uint64, error) {
+	if c.Action == Place {
+		return c.place(t, s)
+	}
+	for c.done < c.End-c.Start {
+		start := c.Start + c.done
+		end := min(c.End, (start>>arenaShift+1)<<arenaShift)
+		a, err := s.reach(t, start, c.Action >= Replace)
+		if err == nil {
+			err = c.send(t, a, c.Action, start, end)
+		} else if err == abi.EFAULT && c.Action == Unmap {
+			err = nil
+		} else if err == abi.EFAULT {
+			err = abi.ENOMEM
+		}
+		if err != nil {
+			return 0, err
+		}
+		c.done = end - c.Start
+	}
+	return c.Start, nil
+}
+
+// send has the part of the change that lies in one arena made at that arena's home.
+func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) error {
+	var e *edit
+	if !c.ask.Begun() {
+		e = &edit{Arena: a.pages.id, Action: action, travelling: travelling{Mapping: c.part(start, end)}}
+		if action >= Replace {
+			e.travelling = e.Mapping.export(t.Node)
+		}
+	}
+	err := c.ask.Do(t, a.home(), e)
+	if err != node.ErrWait {
+		c.ask = node.Ask{}
+	}
+	return err
+}
+
+// place looks for room in an arena that this kernel is home to, so that the call sends nothing.
+func (c *Change) place(t *node.Task, s *Space) (uint64, error) {
+	size := c.End - c.Start
+	for {
+		if c.Start >= Bottom && c.Start>>arenaShift == (c.End-1)>>arenaShift && c.End <= Top && !c.hinted {
+			a, err := s.reach(t, c.Start, true)
+			if err == nil {
+				err = c.send(t, a, Fill, c.Start, c.End)
+			}
+			if err != abi.EEXIST {
+				return c.Start, err
+			}
+		}
+		// The gap is tried like a hint, because another thread may take it while this one waits its turn.
+		if start := s.Room(size); start != 0 && !c.claim.Begun() {
+			c.Start, c.End, c.hinted = start, start+size, false
+			continue
+		}
+		c.hinted = true
+		claimed, err := node.Do[arenaGrant](t, &c.claim, s.name.Home, claimArenas{s.name, (size + arenaSize - 1) >> arenaShift})
+		if err != nil {
+			return 0, err
+		}
+		if c.claim = (node.Ask{}); claimed.Count > 1 {
+			c.Action, c.Start, c.End = Fill, claimed.First<<arenaShift, claimed.First<<arenaShift+size
+			return c.Step(t, s)
+		}
+	}
+}
+
+// Room returns the start of a free range in an arena that this kernel is home to, or 0.
+func (s *Space) Room(size uint64) uint64 {
+	for _, a := range s.arenas {
+		if a.pages.atHome() && (a.number == 0 || a.number >= firstFreeArena) {
+			if start := a.gap(size); start != 0 {
+				return start
+			}
+		}
+	}
+	return 0
+}
+
+// edit is a change within one arena, served at its home.
+type edit struct {
+	Arena  ObjectID
+	Action Action
+	travelling
+}
+
+func (e *edit) Serve(t *node.Task) (any, error) {
+	a := Of(t.Node).arena(e.Arena)
+	if err := a.pages.line.Lock(t); err != nil {
+		return nil, err
+	}
+	err := e.check(a)
+	if err == nil {
+		err = e.recall(t, a)
+	}
+	if err == node.ErrWait {
+		return nil, err
+	}
+	m := e.arrive(t.Node)
+	if err == nil {
+		e.apply(a, m)
+	} else if e.Ticket != nil {
+		m.release(t.Node)
+	}
+	a.pages.line.Unlock(t)
+	return nil, err
+}
+
+func (e *edit) check(a *arena) error {
+	start, end := e.Mapping.Start, e.Mapping.End
+	if len(a.mappings) >= mostMappings && e.Action != Unmap {
+		return abi.ENOMEM
+	}
+	switch e.Action {
+	case Fill:
+		if len(a.within(start, end)) > 0 {
+			return abi.EEXIST
+		}
+	case Protect, Discard, Probe:
+		if !a.covers(start, end) {
+			return abi.ENOMEM
+		}
+	}
+	if e.Action == Protect {
+		for _, m := range a.within(start, end) {
+			if m.Source != nil && m.Source.denies(m.Shared, e.Mapping.Prot) {
+				return abi.EACCES
+			}
+		}
+	}
+	return nil
+}
+
+// denies reports whether a mapping may not have this protection. A private one can always be written.
+func (s *Source) denies(shared bool, prot riscv.Access) bool {
+	if !shared {
+		prot &^= riscv.Write
+	}
+	return s.Denied&prot != 0
+}
+
+func (e *edit) recall(t *node.Task, a *arena) error {
+	start, end := e.Mapping.Start, e.Mapping.End
+	recall := recallRange{Object: e.Arena, Spans: [2]span{spanOf(start, end)}, Pages: discardPages, Mappings: true}
+	switch e.Action {
+	case Probe:
+		return nil
+	case Discard:
+		recall.Mappings = false
+		return a.pages.reclaim(t, recall, nil)
+	case Protect:
+		recall.Pages = leavePages
+	}
+	return a.pages.reclaim(t, recall, a.holders(start, end))
+}
+
+func (e *edit) apply(a *arena, m *Mapping) {
+	switch e.Action {
+	case Probe:
+	case Protect:
+		for _, changed := range a.isolate(m.Start, m.End) {
+			changed.setProt(m.Prot)
+			changed.holders = nil
+		}
+		a.join(m.End)
+		a.join(m.Start)
+	case Discard:
+		a.pages.drop(spanOf(m.Start, m.End))
+	default:
+		a.remove(m.Start, m.End)
+		a.pages.drop(spanOf(m.Start, m.End))
+		if e.Action != Unmap {
+			m.setProt(m.Prot)
+			a.insert(m)
+		}
+	}
+}

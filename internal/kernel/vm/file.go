@@ -1,0 +1,198 @@
+package vm
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(bringHome{}, destroyFile{}, wakeUnfenced{}) }
+
+// NewObject makes the pages of a file, homed on n. They start as the immutable content base, if that
+// is not the zero Hash, and as zeros beyond it.
+func NewObject(n *node.Node, base image.Hash, size int64) *Object {
+	m := Of(n)
+	o := &Object{memory: m, id: ObjectID{name: n.NewName(), home: n.ID}, size: size, base: base}
+	if base != (image.Hash{}) {
+		o.basePages = RoundUp(uint64(size)) >> pageShift
+	}
+	m.files[o.id] = o
+	return o
+}
+
+// ID names the object.
+func (o *Object) ID() ObjectID { return o.id }
+
+// Size is the file's length, at its home.
+func (o *Object) Size() int64 { return o.size }
+
+// Shared reports whether any page is granted to another kernel.
+func (o *Object) Shared() bool { return o.lines > 0 }
+
+// beneath is what an empty page of a file holds. Away from the home it is always zeros, because a
+// grant brings the base content with it.
+func (o *Object) beneath(index uint64) *[PageSize]byte {
+	if index < o.basePages {
+		return pageOf(o.memory.node.Disk.Content(o.base), index)
+	}
+	return &zeros
+}
+
+// pageOf returns a page of an immutable file.
+func pageOf(content []byte, index uint64) *[PageSize]byte {
+	return (*[PageSize]byte)(content[index<<pageShift : (index+1)<<pageShift])
+}
+
+// bytes returns a file's page that this kernel may read.
+func (o *Object) bytes(index uint64) *[PageSize]byte {
+	if f := o.pages.get(index).frame; f != nil {
+		return f.Bytes
+	}
+	return o.beneath(index)
+}
+
+// ReadAt reads at the home, all in one step. It may return ErrWait first.
+func (o *Object) ReadAt(t *node.Task, buf []byte, offset int64) (int, error) {
+	buf = buf[:max(0, min(int64(len(buf)), o.size-offset))]
+	at := uint64(offset)
+	if err := o.gather(t, spanOf(at, at+uint64(len(buf))), shared); err != nil {
+		return 0, err
+	}
+	for rest := buf; len(rest) > 0; {
+		n := copy(rest, o.bytes(at >> pageShift)[at%PageSize:])
+		rest, at = rest[n:], at+uint64(n)
+	}
+	return len(buf), nil
+}
+
+// WriteAt writes at the home, all in one step, and grows the file to fit. It may return ErrWait first.
+func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if Full(t.Node) {
+		return abi.ENOSPC
+	}
+	at := uint64(offset)
+	if err := o.gather(t, spanOf(at, at+uint64(len(data))), owned); err != nil {
+		return err
+	}
+	for len(data) > 0 {
+		n := copy(o.writable(at >> pageShift)[at%PageSize:], data)
+		data, at = data[n:], at+uint64(n)
+	}
+	o.size = max(o.size, int64(at))
+	return nil
+}
+
+// writable returns a file's page that this kernel owns, for the kernel itself to write.
+func (o *Object) writable(index uint64) *[PageSize]byte {
+	return o.memory.modify(o.own(index, o.beneath(index)))
+}
+
+func (m *Memory) modify(f *frame) *[PageSize]byte {
+	m.dirty(f)
+	m.node.Core.Modify(&f.Frame)
+	return f.Bytes
+}
+
+// Truncate sets the size, at the home. When it returns nil, no kernel has a page beyond it.
+func (o *Object) Truncate(t *node.Task, size int64) error {
+	if size >= o.size {
+		o.size = size
+		return nil
+	}
+	last, within := uint64(size)>>pageShift, size%PageSize
+	if err := o.gather(t, span{last, everything.End}, owned); err != nil {
+		return err
+	}
+	if within != 0 {
+		clear(o.writable(last)[within:])
+	}
+	o.drop(span{RoundUp(uint64(size)) >> pageShift, everything.End})
+	o.size, o.basePages = size, min(o.basePages, last)
+	return nil
+}
+
+// gather returns nil if the home has all of s in the given mode, and otherwise has it brought home.
+func (o *Object) gather(t *node.Task, s span, need mode) error {
+	if o.lines == 0 {
+		return nil
+	}
+	for _, p := range o.pages.each(s) {
+		if p.line != nil && (need == owned || p.mode == absent) {
+			return t.Fetch(o.id.home, bringHome{o.id, s})
+		}
+	}
+	return nil
+}
+
+// bringHome takes a range of a file back from all who hold it.
+type bringHome struct {
+	Object ObjectID
+	Pages  span
+}
+
+func (r bringHome) Serve(t *node.Task) (any, error) {
+	return nil, Of(t.Node).reclaimFile(t, r.Object, r.Pages, returnPages)
+}
+
+func (m *Memory) reclaimFile(t *node.Task, id ObjectID, s span, fate fate) error {
+	o := m.files[id]
+	if o == nil {
+		return nil
+	}
+	if err := o.line.Lock(t); err != nil {
+		return err
+	}
+	if err := o.reclaim(t, recallRange{Object: id, Spans: [2]span{s}, Pages: fate}, nil); err != nil {
+		return err
+	}
+	o.line.Unlock(t)
+	return nil
+}
+
+// Destroy frees a file's pages, on every kernel that has any.
+func (o *Object) Destroy() {
+	if o.lines == 0 && !o.line.Busy() {
+		o.free()
+		return
+	}
+	o.memory.node.Spawn(destroyFile{o.id})
+}
+
+func (o *Object) free() {
+	o.drop(everything)
+	o.line.Abandon()
+	delete(o.memory.files, o.id)
+}
+
+type destroyFile struct{ Object ObjectID }
+
+func (r destroyFile) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	if err := m.reclaimFile(t, r.Object, everything, discardPages); err != nil {
+		return nil, err
+	}
+	m.files[r.Object].free()
+	return nil, nil
+}
+
+// ReadObject reads a file on any kernel, through grants of its pages. It reads at least one byte, or
+// fails. The caller must know the size, and stay within it; EFAULT says that it has shrunk since.
+func ReadObject(t *node.Task, id ObjectID, buf []byte, offset int64) (int, error) {
+	m, done := Of(t.Node), 0
+	for done < len(buf) {
+		at := uint64(offset) + uint64(done)
+		key := pageKey{id, at >> pageShift}
+		if !m.has(key, shared) {
+			if done > 0 {
+				break
+			}
+			return 0, m.fetch(t, key, false, spanOf(at, at+uint64(len(buf))).End+fileReadAhead)
+		}
+		done += copy(buf[done:], m.files[id].bytes(key.Index)[at%PageSize:])
+	}
+	return done, nil
+}

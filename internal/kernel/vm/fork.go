@@ -1,0 +1,178 @@
+package vm
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(freeze{}, describeArena{}, (*arenaListing)(nil)) }
+
+// Fork copies an address space, at its root. The copy lives on that kernel alone, and shares frames
+// until they are written.
+//
+// A space that spans kernels is frozen meanwhile: none of its threads runs anywhere, so the copy is
+// one snapshot although it is collected page by page.
+type Fork struct {
+	freezing, listing, thawing node.Round
+	child                      *Space
+	arena, page                int // how far the pages have been collected
+}
+
+// Step returns the copy, or ErrWait.
+func (f *Fork) Step(t *node.Task, s *Space) (*Space, error) {
+	if !s.Spans() && f.freezing.Len() == 0 {
+		return s.forkHere(), nil
+	}
+	if err := s.members.Lock(t); err != nil {
+		return nil, err
+	}
+	s.frozen = true
+	if err := f.freezing.AskAll(t, s.members.Holders(), freeze{s.name, true}); err != nil {
+		return nil, err
+	}
+	if err := f.copyMappings(t, s); err != nil {
+		return nil, err
+	}
+	if err := f.copyPages(t, s); err != nil {
+		return nil, err
+	}
+	if err := f.thawing.AskAll(t, s.members.Holders(), freeze{s.name, false}); err != nil {
+		return nil, err
+	}
+	s.setFrozen(false)
+	s.members.Unlock(t)
+	return f.child, nil
+}
+
+func (s *Space) newChild() *Space {
+	child := NewSpace(s.memory.node)
+	child.heap.start, child.heap.end = s.heap.start, s.heap.end
+	return child
+}
+
+func (s *Space) forkHere() *Space {
+	n, child := s.memory.node, s.newChild()
+	for _, a := range s.arenas {
+		copied := child.learnArena(a.number, n.ID)
+		for _, m := range a.mappings {
+			copied.insert(m.part(m.Start, m.End).retain(n))
+		}
+		for index, p := range a.pages.pages.each(everything) {
+			if p.frame != nil {
+				copied.pages.share(index, p.frame)
+			}
+		}
+		n.Ticks += uint64(a.pages.frames)
+	}
+	s.flush(0, Top)
+	return child
+}
+
+func (f *Fork) copyMappings(t *node.Task, s *Space) error {
+	if f.listing.Len() == 0 {
+		for _, a := range s.arenas {
+			f.listing.Ask(t, a.home(), describeArena{a.pages.id})
+		}
+	}
+	if err := f.listing.Wait(); err != nil || f.child != nil {
+		return err
+	}
+	f.child = s.newChild()
+	for i := range f.listing.Len() {
+		for _, m := range f.listed(i).Mappings {
+			f.child.learnArena(m.Mapping.Start>>arenaShift, t.Node.ID).insert(m.arrive(t.Node))
+		}
+	}
+	return nil
+}
+
+func (f *Fork) listed(i int) *arenaListing {
+	listing, _ := f.listing.Answer(i)
+	return listing.(*arenaListing)
+}
+
+// copyPages gets a read copy of each page in the usual way, and shares its frame with the child.
+func (f *Fork) copyPages(t *node.Task, s *Space) error {
+	m := s.memory
+	for ; f.arena < f.listing.Len(); f.arena, f.page = f.arena+1, 0 {
+		listing := f.listed(f.arena)
+		o := m.object(listing.Arena)
+		for ; f.page < len(listing.Pages); f.page++ {
+			index := listing.Pages[f.page]
+			if !m.has(pageKey{o.id, index}, shared) {
+				return m.fetchListed(t, o.id, listing.Pages[f.page:])
+			}
+			if frame := o.pages.get(index).frame; frame != nil {
+				o.flush(span{index, index + 1})
+				f.child.learnArena(index<<pageShift>>arenaShift, t.Node.ID).pages.share(index, frame)
+			}
+		}
+	}
+	return nil
+}
+
+// fetchListed waits for the first of some pages, and asks for the next ones with it.
+func (m *Memory) fetchListed(t *node.Task, id ObjectID, pages []uint64) error {
+	var ahead batch
+	for _, index := range pages[1:min(len(pages), mostRun)] {
+		if key := (pageKey{id, index}); !m.has(key, shared) {
+			ahead.add(id.home, acquire{Page: key, Guess: true})
+		}
+	}
+	ahead.start(m.node)
+	return t.Fetch(id.home, acquire{Page: pageKey{id, pages[0]}})
+}
+
+type freeze struct {
+	Space  node.Name
+	Frozen bool
+}
+
+func (r freeze) Serve(t *node.Task) (any, error) {
+	Attach(t.Node, r.Space).setFrozen(r.Frozen)
+	return nil, nil
+}
+
+func (s *Space) setFrozen(frozen bool) {
+	if s.frozen = frozen; !frozen {
+		s.thawed.WakeAll()
+	}
+}
+
+// Frozen reports that no thread may run in the space now.
+func (s *Space) Frozen() bool { return s.frozen }
+
+// Thaw returns ErrWait while the space is frozen.
+func (s *Space) Thaw(t *node.Task) error {
+	if s.frozen {
+		return s.thawed.Wait(t)
+	}
+	return nil
+}
+
+type describeArena struct{ Arena ObjectID }
+
+// arenaListing has an arena's mappings, and the numbers of its pages that may not be empty.
+type arenaListing struct {
+	Arena    ObjectID
+	Mappings []travelling
+	Pages    []uint64
+}
+
+func (r describeArena) Serve(t *node.Task) (any, error) {
+	a := Of(t.Node).arena(r.Arena)
+	if err := a.pages.line.Lock(t); err != nil {
+		return nil, err
+	}
+	a.pages.line.Unlock(t)
+	listing := &arenaListing{Arena: r.Arena}
+	for _, m := range a.mappings {
+		listing.Mappings = append(listing.Mappings, m.export(t.Node))
+		for index, p := range a.pages.pages.each(spanOf(m.Start, m.End)) {
+			if p.frame != nil || p.line != nil {
+				listing.Pages = append(listing.Pages, index)
+			}
+		}
+	}
+	return listing, nil
+}

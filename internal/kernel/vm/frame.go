@@ -1,0 +1,131 @@
+package vm
+
+import (
+	"errors"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/machine"
+	"rookery/internal/riscv"
+)
+
+// A frame holds the bytes of a page on this kernel. One with several references is copied before it
+// is written.
+type frame struct {
+	riscv.Frame
+	refs int32
+
+	// Caches: the frame's block in checkpoints, and whether that block is up to date.
+	saved bool
+	key   uint64
+}
+
+// zeros stands in for every page that has never been written.
+var zeros [PageSize]byte
+
+// newFrame returns a frame that holds a copy of content, or zeros if that is nil.
+func (m *Memory) newFrame(content *[PageSize]byte) *frame {
+	f := &frame{refs: 1}
+	blank := content == nil || content == &zeros
+	m.node.Core.Alloc(&f.Frame, blank)
+	if !blank {
+		*f.Bytes = *content
+	}
+	m.frames++
+	m.unsaved++
+	return f
+}
+
+// frameOf returns a frame for a page that came in a message, or nil for an empty one.
+func (m *Memory) frameOf(data []byte) *frame {
+	if data == nil {
+		return nil
+	}
+	return m.newFrame((*[PageSize]byte)(data))
+}
+
+// data copies the frame for a message.
+func (f *frame) data() []byte {
+	if f == nil {
+		return nil
+	}
+	return slices.Clone(f.Bytes[:])
+}
+
+func (m *Memory) release(f *frame) {
+	if f.refs--; f.refs > 0 {
+		return
+	}
+	if !f.saved {
+		m.unsaved--
+	}
+	m.frames--
+	m.node.Core.Free(&f.Frame)
+}
+
+// dirty must be called before anything may write to f.
+func (m *Memory) dirty(f *frame) {
+	if f.saved {
+		f.saved = false
+		m.unsaved++
+	}
+}
+
+// Unsaved is how many bytes of frames have changed since the last checkpoint.
+func (m *Memory) Unsaved() int64 { return int64(m.unsaved) * PageSize }
+
+// Saving is the codec's context while a kernel is saved. Frames go to Saver as blocks.
+type Saving struct {
+	Memory *Memory
+	Saver  machine.Saver
+	Whole  bool
+}
+
+// Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
+func (s *Saving) Done() {
+	s.Memory.unsaved = 0
+	s.Memory.node.Core.FlushAll()
+}
+
+// Loading is the codec's context while a kernel is loaded.
+type Loading struct {
+	Core    *riscv.Core
+	Block   func(key uint64) []byte
+	lastKey uint64
+}
+
+// Done ends the loading of m.
+func (l *Loading) Done(m *Memory) { m.lastKey = l.lastKey }
+
+// Encode names the frame's block, and writes the block if it has changed.
+func (f *frame) Encode(e *codec.Encoder) {
+	s := e.Context.(*Saving)
+	if f.key == 0 {
+		s.Memory.lastKey++
+		f.key = s.Memory.lastKey
+	}
+	if f.saved && !s.Whole {
+		s.Saver.Keep(f.key)
+	} else {
+		s.Saver.Put(f.key, f.Bytes[:])
+	}
+	f.saved = true
+	e.Uint(uint64(f.refs))
+	e.Uint(f.key)
+}
+
+// Decode is the reverse of Encode.
+func (f *frame) Decode(d *codec.Decoder) {
+	l, ok := d.Context.(*Loading)
+	if !ok {
+		d.Fail(errors.New("a frame outside a checkpoint"))
+	}
+	f.refs, f.key, f.saved = int32(d.Uint()), d.Uint(), true
+	block := l.Block(f.key)
+	if len(block) != PageSize {
+		d.Fail(errors.New("the checkpoint lacks a page"))
+	}
+	l.Core.Alloc(&f.Frame, false)
+	copy(f.Bytes[:], block)
+	l.lastKey = max(l.lastKey, f.key)
+}

@@ -1,0 +1,131 @@
+package vm
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register((*FutexWait)(nil), FutexWake{}) }
+
+// FutexKey names a word by its object, so that all who map it agree. Its sleepers are kept at the home
+// of its page.
+//
+// Invariant: no wake is missed. A thread checks the word while its kernel holds the page, and asks to
+// sleep in the same step. To change the word, a waker needs the home to recall that copy, and the
+// answer to the recall travels behind the request to sleep.
+type FutexKey struct {
+	object ObjectID
+	offset uint64
+}
+
+// Home is where requests about the futex are served.
+func (k FutexKey) Home() node.ID { return k.object.home }
+
+// FutexKey returns the key of the word at addr. It may return ErrWait.
+func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
+	if addr%4 != 0 {
+		return FutexKey{}, abi.EINVAL
+	}
+	a, m, err := x.Space.mapping(x.task, addr)
+	if err != nil {
+		return FutexKey{}, err
+	}
+	if m.Shared && m.Source.Object != (ObjectID{}) {
+		return FutexKey{m.Source.Object, m.Offset + addr - m.Start}, nil
+	}
+	return FutexKey{a.pages.id, addr}, nil
+}
+
+// Expect returns EAGAIN unless the aligned word at addr has this value. It may return ErrWait.
+func (x *Accessor) Expect(addr uint64, value uint32) error {
+	word, err := x.rest(addr, riscv.Read)
+	if err == nil && binary.LittleEndian.Uint32(word) != value {
+		return abi.EAGAIN
+	}
+	return err
+}
+
+type sleeper struct {
+	task  *node.Task
+	key   FutexKey
+	bits  uint32
+	woken bool
+}
+
+// FutexWait sleeps until a wake, an interruption or the deadline.
+type FutexWait struct {
+	Key      FutexKey
+	Bits     uint32
+	Deadline int64
+	sleeper  *sleeper
+}
+
+// Serve runs at the futex's home.
+func (w *FutexWait) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	if w.sleeper == nil {
+		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits}
+		m.futexes[w.Key] = append(m.futexes[w.Key], w.sleeper)
+	}
+	var err error
+	switch {
+	case w.sleeper.woken:
+		return nil, nil
+	case t.Node.Now() >= w.Deadline:
+		err = abi.ETIMEDOUT
+	case t.Interrupted():
+		err = abi.ERESTARTSYS
+	default:
+		return nil, t.WakeAt(w.Deadline)
+	}
+	m.takeSleepers(w.sleeper.key, 1, func(s *sleeper) bool { return s == w.sleeper })
+	return nil, err
+}
+
+// takeSleepers removes and returns up to limit sleepers that match, oldest first.
+func (m *Memory) takeSleepers(key FutexKey, limit int, match func(*sleeper) bool) (taken []*sleeper) {
+	left := slices.DeleteFunc(m.futexes[key], func(s *sleeper) bool {
+		if len(taken) >= limit || !match(s) {
+			return false
+		}
+		taken = append(taken, s)
+		return true
+	})
+	if len(left) == 0 {
+		delete(m.futexes, key)
+	} else {
+		m.futexes[key] = left
+	}
+	return taken
+}
+
+// FutexWake wakes Count sleepers, and moves Requeue more to another futex. It answers how many in all.
+type FutexWake struct {
+	Key     FutexKey
+	Bits    uint32
+	Count   int
+	To      FutexKey
+	Requeue int
+}
+
+// Serve runs at the futex's home.
+func (w FutexWake) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	taken := m.takeSleepers(w.Key, w.Count+w.Requeue, func(s *sleeper) bool { return s.bits&w.Bits != 0 })
+	for i, s := range taken {
+		// One that would have to change homes is woken instead, which futexes allow at any time.
+		if i >= w.Count && w.To.Home() == t.Node.ID {
+			s.key = w.To
+			m.futexes[w.To] = append(m.futexes[w.To], s)
+		} else {
+			s.woken = true
+			s.task.Wake()
+		}
+	}
+	return uint64(len(taken)), nil
+}

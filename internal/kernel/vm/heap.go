@@ -1,0 +1,52 @@
+package vm
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register((*setBreak)(nil)) }
+
+// heap is the memory that brk moves the end of.
+type heap struct {
+	start, end uint64
+	line       coherence.Line
+}
+
+// StartHeap sets the first break of a new space.
+func (s *Space) StartHeap(addr uint64) { s.heap.start, s.heap.end = addr, addr }
+
+// Break moves the break to addr if it can, and returns where it is. It may return ErrWait.
+func (s *Space) Break(t *node.Task, ask *node.Ask, addr uint64) (uint64, error) {
+	return node.Do[uint64](t, ask, s.name.Home, &setBreak{Space: s.name, Addr: addr})
+}
+
+type setBreak struct {
+	Space  node.Name
+	Addr   uint64
+	change *Change
+}
+
+func (r *setBreak) Serve(t *node.Task) (any, error) {
+	s := Of(t.Node).spaces[r.Space]
+	h := &s.heap
+	if err := h.line.Lock(t); err != nil {
+		return nil, err
+	}
+	if r.Addr >= h.start && r.Addr < mmapTop {
+		if old, next := RoundUp(h.end), RoundUp(r.Addr); r.change == nil && next >= old {
+			r.change = &Change{Action: Fill, Mapping: Mapping{Start: old, End: next, Prot: riscv.Read | riscv.Write}}
+		} else if r.change == nil {
+			r.change = &Change{Action: Unmap, Mapping: Mapping{Start: next, End: old}}
+		}
+		if _, err := r.change.Step(t, s); err == node.ErrWait {
+			return nil, err
+		} else if err == nil {
+			h.end = r.Addr
+		}
+	}
+	h.line.Unlock(t)
+	return h.end, nil
+}

@@ -1,0 +1,185 @@
+package vm
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// Why an access fails, apart from ErrWait.
+const (
+	// ErrUnmapped is for an address with no mapping.
+	ErrUnmapped = abi.EFAULT
+	// ErrForbidden is for one whose protection, or capability, does not allow the access.
+	ErrForbidden = abi.EACCES
+	// ErrBeyondEnd is for a page past the end of a mapped file.
+	ErrBeyondEnd = abi.ENXIO
+)
+
+// Resolve is how the core asks for a page. It only looks.
+func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
+	a := s.arenaAt(addr)
+	if a == nil {
+		return riscv.Page{}, false
+	}
+	m := a.find(addr)
+	if m == nil || s.permit(nil, m, access) != nil {
+		return riscv.Page{}, false
+	}
+	write := access == riscv.Write
+	if m.written {
+		p := a.pages.pages.get(addr >> pageShift)
+		if !a.pages.ready(p, write) {
+			return riscv.Page{}, false
+		}
+		if p.frame != nil {
+			return s.memory.show(p.frame, write), true
+		}
+	}
+	return s.resolveSource(m, addr, access)
+}
+
+// ready reports whether the core may use a page with no help from the kernel.
+func (o *Object) ready(p page, write bool) bool {
+	return !p.unproven && o.modeOf(p) >= modeFor(write) && (!write || p.frame != nil && p.frame.refs == 1)
+}
+
+func (m *Memory) show(f *frame, write bool) riscv.Page {
+	if write {
+		m.dirty(f)
+	}
+	return riscv.Page{Bytes: f.Bytes, Frame: &f.Frame}
+}
+
+// resolveSource finds the page of a mapping's source.
+func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (riscv.Page, bool) {
+	if m.Source == nil {
+		return riscv.Page{Bytes: &zeros}, true
+	}
+	key := m.sourcePage(addr)
+	if key.Object == (ObjectID{}) {
+		return s.resolveImmutable(m, key.Index, access)
+	}
+	o := s.memory.files[key.Object]
+	if o == nil || o.beyondEnd(key.Index) {
+		return riscv.Page{}, false
+	}
+	p := o.pages.get(key.Index)
+	if !o.ready(p, access == riscv.Write) {
+		return riscv.Page{}, false
+	}
+	s.memory.view(s, key.Object)
+	if p.frame == nil {
+		return riscv.Page{Bytes: o.beneath(key.Index)}, true
+	}
+	return s.memory.show(p.frame, access == riscv.Write), true
+}
+
+func (s *Space) resolveImmutable(m *Mapping, index uint64, access riscv.Access) (riscv.Page, bool) {
+	content := m.Source.bytes(s.memory.node)
+	size := RoundUp(uint64(len(content)))
+	if index >= size>>pageShift || access == riscv.Write {
+		return riscv.Page{}, false
+	}
+	found := riscv.Page{Bytes: pageOf(content, index)}
+	if access == riscv.Execute && !m.written {
+		found.Text = &riscv.Text{
+			File: m.Source.Content, Content: content, Offset: m.Offset,
+			Start: m.Start, End: min(m.End, m.Start+size-m.Offset),
+		}
+	}
+	return found, true
+}
+
+func (m *Mapping) sourcePage(addr uint64) pageKey {
+	return pageKey{m.Source.Object, (m.Offset + RoundDown(addr) - m.Start) >> pageShift}
+}
+
+// permit checks a mapping's protection and capability. With a nil t it only looks.
+func (s *Space) permit(t *node.Task, m *Mapping, access riscv.Access) error {
+	if m.Prot&access == 0 && (access != riscv.Read || m.Prot == 0) {
+		return ErrForbidden
+	}
+	right := m.right()
+	if right == nil {
+		return nil
+	}
+	err := right.Check(s.memory.node, t)
+	if err != nil && err != node.ErrWait {
+		return ErrForbidden
+	}
+	return err
+}
+
+// mapping returns the mapping that holds addr, and its arena, fetching grants as needed.
+func (s *Space) mapping(t *node.Task, addr uint64) (*arena, *Mapping, error) {
+	if addr >= Top {
+		return nil, nil, ErrUnmapped
+	}
+	a, err := s.reach(t, addr, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	if m := a.find(addr); m != nil {
+		return a, m, nil
+	}
+	if a.pages.atHome() {
+		return nil, nil, ErrUnmapped
+	}
+	return nil, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr)})
+}
+
+// locate does whatever it takes for Resolve to succeed, and returns the page: its bytes, and its frame
+// if the access is a write.
+func (x *Accessor) locate(addr uint64, access riscv.Access) (*[PageSize]byte, *frame, error) {
+	a, m, err := x.Space.mapping(x.task, addr)
+	if err == nil {
+		err = x.Space.permit(x.task, m, access)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	write := access == riscv.Write
+	if !m.written {
+		return x.locateSource(m, addr, write)
+	}
+	index := addr >> pageShift
+	p, err := x.need(a.pages, pageKey{a.pages.id, index}, write, m.End>>pageShift)
+	if err != nil {
+		return nil, nil, err
+	}
+	var bytes *[PageSize]byte
+	if p.frame != nil {
+		bytes = p.frame.Bytes
+	} else if bytes, _, err = x.locateSource(m, addr, false); err != nil {
+		return nil, nil, err
+	}
+	if !write {
+		return bytes, nil, nil
+	}
+	f := a.pages.own(index, bytes)
+	return f.Bytes, f, nil
+}
+
+func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize]byte, *frame, error) {
+	if m.Source == nil {
+		return &zeros, nil, nil
+	}
+	key := m.sourcePage(addr)
+	if key.Object == (ObjectID{}) {
+		found, ok := x.Space.resolveImmutable(m, key.Index, riscv.Read)
+		if !ok || write {
+			return nil, nil, ErrBeyondEnd
+		}
+		return found.Bytes, nil, nil
+	}
+	o := x.Space.memory.files[key.Object]
+	if _, err := x.need(o, key, write, m.sourcePage(m.End).Index); err != nil {
+		return nil, nil, err
+	}
+	if !write {
+		return o.bytes(key.Index), nil, nil
+	}
+	f := o.own(key.Index, o.beneath(key.Index))
+	return f.Bytes, f, nil
+}

@@ -1,0 +1,82 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// A Mapping is a range of addresses that is all of one kind. It lies within one arena.
+type Mapping struct {
+	Start, End uint64
+	Prot       riscv.Access
+	Shared     bool
+	// Source is nil for zeros, and is never changed. At the arena's home, each mapping holds one
+	// reference to its Right. A granted copy holds none.
+	Source *Source
+	Offset uint64
+
+	// written says that a private mapping has been writable, so its pages may differ from the source.
+	// Until then no kernel needs a grant of them, and code can be translated once for all.
+	written bool
+	holders node.Set
+}
+
+func (m *Mapping) right() Right {
+	if m.Source == nil {
+		return nil
+	}
+	return m.Source.Right
+}
+
+func (m *Mapping) setProt(prot riscv.Access) {
+	m.Prot, m.written = prot, m.written || prot&riscv.Write != 0 && !m.Shared
+}
+
+// part returns a copy of [start, end) of m, which may reach beyond it, with no reference of its own.
+func (m *Mapping) part(start, end uint64) *Mapping {
+	p := *m
+	p.Start, p.End, p.Offset, p.holders = start, end, m.Offset+start-m.Start, nil
+	return &p
+}
+
+// continues reports whether m and the mapping before it could be one.
+func (m *Mapping) continues(before *Mapping) bool {
+	return before.End == m.Start && before.Prot == m.Prot && before.written == m.written &&
+		before.Source == nil && m.Source == nil && slices.Equal(before.holders, m.holders)
+}
+
+// travelling is a mapping with a reference that can go in a message.
+type travelling struct {
+	Mapping *Mapping
+	Ticket  Ticket
+}
+
+func (m *Mapping) export(n *node.Node) travelling {
+	t := travelling{Mapping: m.part(m.Start, m.End)}
+	if right := m.right(); right != nil {
+		t.Ticket = right.Export(n)
+	}
+	return t
+}
+
+func (t travelling) arrive(n *node.Node) *Mapping {
+	if t.Ticket != nil {
+		t.Ticket.Redeem(n)
+	}
+	return t.Mapping
+}
+
+func (m *Mapping) retain(n *node.Node) *Mapping {
+	if right := m.right(); right != nil {
+		right.Retain(n)
+	}
+	return m
+}
+
+func (m *Mapping) release(n *node.Node) {
+	if right := m.right(); right != nil {
+		right.Release(n)
+	}
+}

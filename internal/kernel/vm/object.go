@@ -1,0 +1,138 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/image"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+// ObjectID names an Object. The zero ObjectID names none.
+type ObjectID struct {
+	name  node.Name // of the file's object, or of the address space
+	arena uint16    // the arena's number plus one, or 0 for a file
+	home  node.ID
+}
+
+// Home is the kernel that keeps the object's page directory.
+func (id ObjectID) Home() node.ID { return id.home }
+
+func (id ObjectID) isFile() bool { return id.arena == 0 }
+
+// An Object is an array of pages, as one kernel knows it. The pages of an arena are numbered by
+// their addresses.
+type Object struct {
+	memory *Memory
+	id     ObjectID
+	space  *Space // for an arena
+	pages  table
+	frames int
+
+	// The rest is kept at the home.
+
+	lines int // pages that have one
+	// line orders the operations on ranges. For an arena that includes grants of mappings.
+	line     coherence.Line
+	fence    *fence
+	unfenced node.Queue
+	// A file's size, and the immutable content that shows through its empty pages below basePages.
+	size      int64
+	base      image.Hash
+	basePages uint64
+}
+
+// object returns what this kernel has of an object, or nil.
+func (m *Memory) object(id ObjectID) *Object {
+	if id.isFile() {
+		return m.files[id]
+	}
+	if a := m.arena(id); a != nil {
+		return a.pages
+	}
+	return nil
+}
+
+func (o *Object) atHome() bool { return o.id.home == o.memory.node.ID }
+
+// modeOf says what this kernel may do with a page of o.
+func (o *Object) modeOf(p page) mode {
+	if p.line == nil && o.atHome() {
+		return owned
+	}
+	return p.mode
+}
+
+// setFrame replaces a page's frame. It takes over the reference to f, which may be nil.
+func (o *Object) setFrame(p *page, f *frame) {
+	if p.frame != nil {
+		o.memory.release(p.frame)
+		o.frames--
+	}
+	if p.frame = f; f != nil {
+		o.frames++
+	}
+}
+
+// own returns the frame of an owned page, ready to be written. An empty page starts as beneath.
+func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
+	p := o.pages.at(index)
+	if p.frame == nil || p.frame.refs > 1 {
+		if p.frame != nil {
+			beneath = p.frame.Bytes
+		}
+		f := o.memory.newFrame(beneath)
+		o.flush(span{index, index + 1})
+		o.setFrame(p, f)
+	}
+	return p.frame
+}
+
+// drop forgets this kernel's copy of some pages. At the home they must have no lines, and become empty.
+func (o *Object) drop(s span) {
+	o.flush(s)
+	for _, p := range o.pages.each(s) {
+		o.setFrame(p, nil)
+		*p = page{}
+	}
+	o.pages.prune(s)
+	o.memory.holds.forget(o.id, s)
+}
+
+// flush takes pages out of every TLB on this kernel.
+func (o *Object) flush(s span) {
+	if o.space != nil {
+		o.space.flush(s.First<<pageShift, min(s.End, Top>>pageShift)<<pageShift)
+		return
+	}
+	for _, viewer := range o.memory.viewers[o.id] {
+		viewer.flushFile(o.id, s)
+	}
+}
+
+// view notes that the TLB of s may come to show a file's pages.
+func (m *Memory) view(s *Space, id ObjectID) {
+	if s.viewed[id] {
+		return
+	}
+	if m.viewers == nil {
+		m.viewers = map[ObjectID][]*Space{}
+	}
+	if s.viewed == nil {
+		s.viewed = map[ObjectID]bool{}
+	}
+	s.viewed[id] = true
+	s.viewedList = append(s.viewedList, id)
+	m.viewers[id] = append(m.viewers[id], s)
+}
+
+// unview undoes every view by s, whose TLB must be empty.
+func (m *Memory) unview(s *Space) {
+	for _, id := range s.viewedList {
+		m.viewers[id] = slices.DeleteFunc(m.viewers[id], func(other *Space) bool { return other == s })
+		if len(m.viewers[id]) == 0 {
+			delete(m.viewers, id)
+		}
+	}
+	s.viewed, s.viewedList = nil, nil
+}

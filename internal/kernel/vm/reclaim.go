@@ -1,0 +1,132 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(recallRange{}) }
+
+// fate is what becomes of the pages in a range that is recalled.
+type fate uint8
+
+const (
+	leavePages   fate = iota // they stay where they are
+	returnPages              // they come home
+	discardPages             // they are not wanted
+)
+
+// A fence keeps page requests out of the ranges that are being reclaimed.
+type fence struct {
+	recall  recallRange
+	holders node.Set
+}
+
+func (o *Object) fenced(index uint64) bool {
+	if o.fence == nil || o.fence.recall.Pages == leavePages {
+		return false
+	}
+	spans := o.fence.recall.Spans
+	return spans[0].has(index) || spans[1].has(index)
+}
+
+// reclaim recalls ranges, in one round, from the holders of their pages and from the given others.
+// t must have its turn on o.line. When it returns nil, the home owns those pages, for this step.
+//
+// It never waits for a hold. Requests for single pages are abandoned wherever they have got to, and
+// start again once the fence is down.
+func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) error {
+	if o.fence == nil {
+		if o.lines == 0 && len(others) == 0 {
+			return nil
+		}
+		o.fence = &fence{recall, slices.Clone(others)}
+		o.eachLine(recall, func(p *page) { o.fence.holders.AddAll(p.line.Abandon()) })
+	}
+	if err := o.line.Recall(t, o.fence.holders, o.fence.recall); err != nil {
+		return err
+	}
+	o.eachLine(o.fence.recall, func(p *page) {
+		p.line, p.mode = nil, absent
+		o.lines--
+	})
+	if len(o.fence.holders) > 0 {
+		t.Node.Spawn(wakeUnfenced{o})
+	}
+	o.fence = nil
+	return nil
+}
+
+func (o *Object) eachLine(recall recallRange, visit func(*page)) {
+	if recall.Pages == leavePages {
+		return
+	}
+	for _, s := range recall.Spans {
+		for _, p := range o.pages.each(s) {
+			if p.line != nil {
+				visit(p)
+			}
+		}
+	}
+}
+
+// wakeUnfenced is a task of its own so that whoever asked for the range has a step before the others
+// take it away again.
+type wakeUnfenced struct{ object *Object }
+
+func (w wakeUnfenced) Serve(*node.Task) (any, error) {
+	w.object.unfenced.WakeAll()
+	return nil, nil
+}
+
+// recallRange is served by a holder. It takes effect in one step, so when the home has the answer no
+// thread there can use what was recalled.
+type recallRange struct {
+	Object   ObjectID
+	Spans    [2]span // mremap needs two
+	Pages    fate
+	Mappings bool
+}
+
+func (r recallRange) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	o := m.object(r.Object)
+	if o == nil {
+		return nil, nil
+	}
+	for _, s := range r.Spans {
+		if s.First == s.End {
+			continue
+		}
+		if r.Mappings {
+			o.space.arenaAt(s.First<<pageShift).remove(s.First<<pageShift, s.End<<pageShift)
+		}
+		if r.Pages == returnPages {
+			for index, p := range o.pages.each(s) {
+				if p.mode == owned && p.frame != nil {
+					t.Node.Tell(r.Object.home, returnedPage{pageKey{r.Object, index}, p.frame.Bytes[:]})
+					t.Node.Counters.PageTransfers++
+				}
+			}
+		}
+		if r.Pages != leavePages {
+			o.drop(s)
+		}
+	}
+	if r.Object.isFile() && o.blank() {
+		delete(m.files, r.Object)
+	}
+	return nil, nil
+}
+
+// blank reports that this kernel holds no page of o.
+func (o *Object) blank() bool {
+	for _, p := range o.pages.each(everything) {
+		if p.mode != absent {
+			return false
+		}
+	}
+	return true
+}

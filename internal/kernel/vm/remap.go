@@ -1,0 +1,126 @@
+package vm
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(remap{}) }
+
+// Remap grows or moves a range, within its arena, and returns where it is then.
+type Remap struct {
+	Start, Size, NewSize uint64
+	MayMove              bool
+	// To is where it must go, or 0.
+	To uint64
+}
+
+// Do may return ErrWait.
+func (r Remap) Do(t *node.Task, ask *node.Ask, s *Space) (uint64, error) {
+	a, err := s.reach(t, r.Start, false)
+	if err != nil {
+		return 0, err
+	}
+	if r.Start+r.Size > a.end() || r.To != 0 && (r.To>>arenaShift != a.number || r.To+r.NewSize > a.end()) {
+		return 0, abi.ENOMEM
+	}
+	return node.Do[uint64](t, ask, a.home(), remap{a.pages.id, r})
+}
+
+type remap struct {
+	Arena ObjectID
+	Remap
+}
+
+func (r remap) Serve(t *node.Task) (any, error) {
+	a := Of(t.Node).arena(r.Arena)
+	if err := a.pages.line.Lock(t); err != nil {
+		return nil, err
+	}
+	to, err := r.destination(a)
+	if err == nil {
+		err = r.move(t, a, to)
+	}
+	if err != node.ErrWait {
+		a.pages.line.Unlock(t)
+	}
+	return to, err
+}
+
+func (r remap) destination(a *arena) (uint64, error) {
+	end, newEnd := r.Start+r.Size, r.Start+r.NewSize
+	switch {
+	case !a.covers(r.Start, end):
+		return 0, abi.EFAULT
+	case len(a.mappings) >= mostMappings:
+		return 0, abi.ENOMEM
+	case r.To != 0:
+		return r.To, nil
+	case newEnd <= a.end() && len(a.within(end, newEnd)) == 0:
+		return r.Start, nil
+	}
+	if to := a.gap(r.NewSize); r.MayMove && to != 0 {
+		return to, nil
+	}
+	return 0, abi.ENOMEM
+}
+
+func (r remap) move(t *node.Task, a *arena, to uint64) error {
+	end, kept := r.Start+r.Size, min(r.Size, r.NewSize)
+	recall := recallRange{Object: r.Arena, Pages: returnPages, Mappings: true}
+	var holders node.Set
+	if to == r.Start {
+		recall.Spans[0] = spanOf(end, to+r.NewSize)
+	} else {
+		recall.Spans = [2]span{spanOf(r.Start, end), spanOf(to, to+r.NewSize)}
+		holders = a.holders(r.Start, end)
+		holders.AddAll(a.holders(to, to+r.NewSize))
+	}
+	if err := a.pages.reclaim(t, recall, holders); err != nil {
+		return err
+	}
+	if to != r.Start {
+		a.remove(to, to+r.NewSize)
+		a.pages.drop(recall.Spans[1])
+		a.shift(r.Start, r.Start+kept, to)
+		a.remove(r.Start, end)
+		a.pages.drop(recall.Spans[0])
+	}
+	if r.NewSize > kept {
+		a.insert(a.find(to+kept-1).part(to+kept, to+r.NewSize).retain(t.Node))
+	}
+	return nil
+}
+
+// shift copies the mappings of [start, end), and moves their frames, to a free range.
+func (a *arena) shift(start, end, to uint64) {
+	var mappings []*Mapping
+	for _, m := range a.within(start, end) {
+		moved := m.part(max(m.Start, start), min(m.End, end)).retain(a.node())
+		moved.Start, moved.End = moved.Start-start+to, moved.End-start+to
+		mappings = append(mappings, moved)
+	}
+	for _, m := range mappings {
+		a.insert(m)
+	}
+	type placed struct {
+		index uint64
+		frame *frame
+	}
+	var frames []placed
+	for index, p := range a.pages.pages.each(spanOf(start, end)) {
+		if p.frame != nil {
+			frames = append(frames, placed{index - start>>pageShift + to>>pageShift, p.frame})
+		}
+	}
+	for _, f := range frames {
+		a.pages.share(f.index, f.frame)
+	}
+}
+
+// share gives a page of o, which this kernel owns, another reference to a frame.
+func (o *Object) share(index uint64, f *frame) {
+	f.refs++
+	o.setFrame(o.pages.at(index), f)
+}

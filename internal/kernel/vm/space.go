@@ -1,0 +1,238 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register(findArena{}, claimArenas{}, arenaGrant{}, dropSpace{}) }
+
+// A Space is an address space, as one kernel knows it.
+//
+// Its root is the kernel in its name, which is the home of every process that uses it. The root says
+// which kernel is home to each arena. An arena's home never changes: a space moves only while one
+// kernel has it all, and then takes a new name (image.go). So all grants and recalls of a page pass
+// through one kernel, in order, and no message can be meant for a home that has left.
+type Space struct {
+	memory *Memory
+	name   node.Name
+	arenas []*arena // in order
+	// mapsShared says that there has been a shared mapping.
+	mapsShared bool
+	frozen     bool
+	thawed     node.Queue
+
+	// The rest is kept at the root.
+
+	users int
+	// members has the other kernels that know the space. A fork takes its turn, to keep new ones out.
+	members coherence.Line
+	heap    heap
+
+	view       *riscv.View       `codec:"-"`
+	viewed     map[ObjectID]bool `codec:"-"`
+	viewedList []ObjectID        `codec:"-"`
+}
+
+// NewSpace returns an empty address space with one user, and its root on n.
+func NewSpace(n *node.Node) *Space {
+	s := Attach(n, n.NewName())
+	s.users = 1
+	s.learnArena(0, n.ID)
+	return s
+}
+
+// Attach returns this kernel's part of a space. The root must have called Admit for it.
+func Attach(n *node.Node, name node.Name) *Space {
+	m := Of(n)
+	if m.spaces[name] == nil {
+		m.spaces[name] = &Space{memory: m, name: name}
+	}
+	return m.spaces[name]
+}
+
+// Admit, at the root, lists the kernel that t serves as one that knows the space. It may return ErrWait.
+func (s *Space) Admit(t *node.Task) error { return s.members.Grant(t) }
+
+// Name names the space.
+func (s *Space) Name() node.Name { return s.name }
+
+func (s *Space) atRoot() bool { return s.name.Home == s.memory.node.ID }
+
+// Spans reports whether more than one kernel knows the space.
+func (s *Space) Spans() bool { return !s.atRoot() || len(s.members.Holders()) > 0 }
+
+// Contested reports whether a thread on another kernel might write to the space.
+func (s *Space) Contested() bool { return s.mapsShared || s.Spans() }
+
+// Resident is how many bytes of private memory this kernel holds.
+func (s *Space) Resident() (bytes uint64) {
+	for _, a := range s.arenas {
+		bytes += uint64(a.pages.frames) * PageSize
+	}
+	return bytes
+}
+
+// Retain adds a user, at the root.
+func (s *Space) Retain() { s.users++ }
+
+// Release takes a user away, at the root. No thread of that user may be left anywhere.
+func (s *Space) Release() {
+	if s.users--; s.users > 0 {
+		return
+	}
+	for _, id := range s.members.Abandon() {
+		s.memory.node.Tell(id, dropSpace{s.name})
+	}
+	s.free()
+}
+
+type dropSpace struct{ Space node.Name }
+
+func (d dropSpace) Deliver(n *node.Node, _ node.ID) {
+	if s := Of(n).spaces[d.Space]; s != nil {
+		s.free()
+	}
+}
+
+// free wakes the requests that are left over, which are guesses that nobody waits for.
+func (s *Space) free() {
+	if s.view != nil {
+		s.view.Close()
+		s.view = nil
+	}
+	s.memory.unview(s)
+	for _, a := range s.arenas {
+		a.remove(0, Top)
+		a.pages.eachLine(recallRange{Spans: [2]span{everything}, Pages: discardPages}, func(p *page) { p.line.Abandon() })
+		a.pages.drop(everything)
+	}
+	delete(s.memory.spaces, s.name)
+}
+
+// View is the core's window on the space.
+func (s *Space) View() *riscv.View {
+	if s.view == nil {
+		s.view = s.memory.node.Core.NewView(s)
+	}
+	return s.view
+}
+
+func (s *Space) flush(start, end uint64) {
+	if s.view != nil {
+		s.view.Flush(start, end)
+	}
+}
+
+// flushFile takes some pages of a file out of the TLB, wherever they are mapped.
+func (s *Space) flushFile(id ObjectID, pages span) {
+	for _, a := range s.arenas {
+		for _, m := range a.mappings {
+			if m.Source == nil || m.Source.Object != id {
+				continue
+			}
+			shown := spanOf(m.Offset, m.Offset+m.End-m.Start)
+			if first, end := max(shown.First, pages.First), min(shown.End, pages.End); first < end {
+				s.flush(m.Start+(first-shown.First)<<pageShift, m.Start+(end-shown.First)<<pageShift)
+			}
+		}
+	}
+}
+
+func (s *Space) searchArena(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.arenas, number, func(a *arena, number uint64) int {
+		return int(a.number) - int(number)
+	})
+}
+
+// arenaAt returns the arena of an address, or nil if this kernel knows of none.
+func (s *Space) arenaAt(addr uint64) *arena {
+	if len(s.arenas) > 0 && s.arenas[0].number == addr>>arenaShift {
+		return s.arenas[0]
+	}
+	if i, found := s.searchArena(addr >> arenaShift); found {
+		return s.arenas[i]
+	}
+	return nil
+}
+
+// learnArena returns an arena whose home is known. That may be the first that this kernel hears of one
+// of its own, since another kernel's request can overtake the root's answer.
+func (s *Space) learnArena(number uint64, home node.ID) *arena {
+	i, found := s.searchArena(number)
+	if !found {
+		id := ObjectID{s.name, uint16(number + 1), home}
+		s.arenas = slices.Insert(s.arenas, i, &arena{number: number, pages: &Object{memory: s.memory, id: id, space: s}})
+	}
+	return s.arenas[i]
+}
+
+// reach returns the arena of an address below Top. If it has no home yet, this kernel may claim it;
+// otherwise the error is EFAULT.
+func (s *Space) reach(t *node.Task, addr uint64, claim bool) (*arena, error) {
+	switch a := s.arenaAt(addr); {
+	case a != nil:
+		return a, nil
+	case !s.atRoot():
+		return nil, t.Fetch(s.name.Home, findArena{s.name, addr >> arenaShift, claim})
+	case claim:
+		return s.learnArena(addr>>arenaShift, s.name.Home), nil
+	}
+	return nil, abi.EFAULT
+}
+
+type findArena struct {
+	Space  node.Name
+	Number uint64
+	Claim  bool
+}
+
+func (r findArena) Serve(t *node.Task) (any, error) {
+	s := Of(t.Node).spaces[r.Space]
+	if _, found := s.searchArena(r.Number); !found && !r.Claim {
+		return nil, abi.EFAULT
+	}
+	return arenaGrant{r.Space, r.Number, 1, s.learnArena(r.Number, t.From).home()}, nil
+}
+
+// claimArenas makes the asker the home of so many unused arenas in a row.
+type claimArenas struct {
+	Space node.Name
+	Count uint64
+}
+
+// firstFreeArena leaves the low addresses to programs that ask for them by name, as Go's heap does.
+const firstFreeArena = 32
+
+func (r claimArenas) Serve(t *node.Task) (any, error) {
+	s, first := Of(t.Node).spaces[r.Space], uint64(firstFreeArena)
+	for _, a := range s.arenas {
+		if a.number >= first && a.number < first+r.Count {
+			first = a.number + 1
+		}
+	}
+	if first+r.Count > Top>>arenaShift {
+		return nil, abi.ENOMEM
+	}
+	grant := arenaGrant{r.Space, first, r.Count, t.From}
+	grant.Install(t.Node)
+	return grant, nil
+}
+
+// arenaGrant names the home of some arenas. It is never recalled.
+type arenaGrant struct {
+	Space        node.Name
+	First, Count uint64
+	Home         node.ID
+}
+
+func (g arenaGrant) Install(n *node.Node) {
+	for i := range g.Count {
+		Of(n).spaces[g.Space].learnArena(g.First+i, g.Home)
+	}
+}

@@ -1,0 +1,124 @@
+package vm
+
+import (
+	"iter"
+	"slices"
+)
+
+// mode is what a kernel may do with its copy of a page.
+type mode uint8
+
+const (
+	absent mode = iota
+	shared      // read it
+	owned       // read and write it: there is no other copy
+)
+
+func modeFor(write bool) mode {
+	if write {
+		return owned
+	}
+	return shared
+}
+
+// page is one kernel's record of a page.
+type page struct {
+	// frame is nil while the page is empty: zeros, or what lies beneath it.
+	frame *frame
+	// line is kept at the home while other kernels hold or want the page. Without one the home owns it,
+	// whatever mode says.
+	line *pageLine
+	mode mode
+	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
+	// thread's working set.
+	unproven bool
+	// lost marks a page that this kernel has had to give up at some time.
+	lost bool
+}
+
+// span is a range of page numbers.
+type span struct{ First, End uint64 }
+
+// everything spans any object.
+var everything = span{0, 1 << 52}
+
+// spanOf returns the pages that the bytes [start, end) touch.
+func spanOf(start, end uint64) span { return span{start >> pageShift, RoundUp(end) >> pageShift} }
+
+func (s span) has(index uint64) bool { return s.First <= index && index < s.End }
+
+const chunkPages = 64
+
+// table is a sparse array of pages.
+type table struct {
+	chunks []chunk // in order
+	last   int     `codec:"-"` // where the last search ended
+}
+
+type chunk struct {
+	number uint64
+	pages  *[chunkPages]page
+}
+
+// search returns where the chunk with this number is, or would be.
+func (t *table) search(number uint64) (int, bool) {
+	if t.last < len(t.chunks) && t.chunks[t.last].number == number {
+		return t.last, true
+	}
+	low, high := 0, len(t.chunks)
+	for low < high {
+		if middle := (low + high) / 2; t.chunks[middle].number < number {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	t.last = low
+	return low, low < len(t.chunks) && t.chunks[low].number == number
+}
+
+// get returns a copy of a page's record.
+func (t *table) get(index uint64) page {
+	if i, found := t.search(index / chunkPages); found {
+		return t.chunks[i].pages[index%chunkPages]
+	}
+	return page{}
+}
+
+// at returns a page's record, to change it.
+func (t *table) at(index uint64) *page {
+	i, found := t.search(index / chunkPages)
+	if !found {
+		t.chunks = slices.Insert(t.chunks, i, chunk{index / chunkPages, new([chunkPages]page)})
+	}
+	return &t.chunks[i].pages[index%chunkPages]
+}
+
+// each visits the records in s that are not blank. The visitor must not add any.
+func (t *table) each(s span) iter.Seq2[uint64, *page] {
+	return func(yield func(uint64, *page) bool) {
+		i, _ := t.search(s.First / chunkPages)
+		for _, c := range t.chunks[i:] {
+			base := c.number * chunkPages
+			if base >= s.End {
+				return
+			}
+			for index := max(base, s.First); index < min(base+chunkPages, s.End); index++ {
+				if p := &c.pages[index-base]; *p != (page{}) && !yield(index, p) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// prune frees the blank chunks in s. One is spared when s is small, since it is likely to be used again.
+func (t *table) prune(s span) {
+	first, _ := t.search(s.First / chunkPages)
+	end, _ := t.search((s.End + chunkPages - 1) / chunkPages)
+	if end-first <= 1 && len(t.chunks) < 64 {
+		return
+	}
+	kept := slices.DeleteFunc(t.chunks[first:end], func(c chunk) bool { return *c.pages == [chunkPages]page{} })
+	t.chunks = slices.Delete(t.chunks, first+len(kept), end)
+}

@@ -1,0 +1,64 @@
+// Package vm is memory: frames, the objects that hold pages, and address spaces.
+//
+// Every page that can change belongs to an Object: a file, or the private memory of one arena of an
+// address space. The object's home keeps its page directory, and grants each page to one writer or to
+// any number of readers (acquire.go). An arena's home also orders the changes to its mappings, and
+// grants copies of them (arena.go). A kernel lets the core use a page only while it holds both.
+//
+// To follow a munmap: Change.Step (change.go) takes it to the arena's home, edit.Serve applies it,
+// and Object.reclaim (reclaim.go) first takes the range back from the kernels that hold any of it.
+package vm
+
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// PageSize is the size of a page.
+const PageSize = riscv.PageSize
+
+const pageShift = riscv.PageShift
+
+// RoundUp returns the first page boundary at or after addr.
+func RoundUp(addr uint64) uint64 { return RoundDown(addr + PageSize - 1) }
+
+// RoundDown returns the start of addr's page.
+func RoundDown(addr uint64) uint64 { return addr &^ (PageSize - 1) }
+
+// Memory is one kernel's share of all this.
+type Memory struct {
+	node    *node.Node
+	spaces  map[node.Name]*Space
+	files   map[ObjectID]*Object
+	futexes map[FutexKey][]*sleeper
+	frames  int
+	holds   holds
+
+	// viewers are the spaces whose TLBs may show a file's pages.
+	viewers map[ObjectID][]*Space `codec:"-"`
+	unsaved int                   `codec:"-"` // frames changed since the last checkpoint
+	lastKey uint64                `codec:"-"`
+}
+
+var part = node.NewPart(func(n *node.Node) *Memory {
+	return &Memory{
+		node: n, spaces: map[node.Name]*Space{}, files: map[ObjectID]*Object{},
+		futexes: map[FutexKey][]*sleeper{},
+	}
+})
+
+// Of returns a kernel's memory.
+func Of(n *node.Node) *Memory { return part.Of(n) }
+
+// Used is how many bytes of frames the kernel holds.
+func (m *Memory) Used() uint64 { return uint64(m.frames) * PageSize }
+
+// Exhausted reports that the kernel is over its limit, and must kill something.
+func (m *Memory) Exhausted() bool { return m.Used() > m.node.Self().Memory }
+
+// Full reports that the kernel should refuse what can be refused. What is left is for page faults,
+// which cannot.
+func Full(n *node.Node) bool { return Of(n).Used() > n.Self().Memory/8*7 }
+
+// Invalidate makes the core ask again about every page, after the grant of a Right was recalled.
+func Invalidate(n *node.Node) { n.Core.FlushAll() }
