@@ -18,17 +18,23 @@ import (
 type Accessor struct {
 	Space  *Space
 	Recent WorkingSet
-	// Fought is how long the thread has waited for pages that this kernel had before and lost, and
-	// Rival is the home of the last of them.
-	Fought int64
-	Rival  node.ID
+	Waits  Waits
 
 	task        *node.Task
 	pins        []pageKey
 	awaited     pageKey
-	awaitedFrom int64 // when the wait began, if it is a fight
+	awaitedFrom int64
 	writes      []pendingWrite
 	failed      bool
+}
+
+// Waits tells how a thread has waited for pages, so that threads that fight can be brought together.
+type Waits struct {
+	// Fights counts the waits for pages that this kernel had before and lost, and Cold the others.
+	Fights, Cold        int
+	FightTime, ColdTime int64
+	// Home is the home of the page of the last fight.
+	Home node.ID
 }
 
 type pendingWrite struct {
@@ -63,10 +69,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, limit uint64) (page,
 	if write {
 		m.holds.want(m.node, key)
 	}
-	x.awaited, x.awaitedFrom = key, 0
-	if p.lost {
-		x.awaitedFrom = m.node.Now()
-	}
+	x.awaited, x.awaitedFrom = key, m.node.Now()
 	if err := m.fetch(x.task, key, write, limit); err != node.ErrWait {
 		return p, ErrBeyondEnd
 	}
@@ -80,8 +83,10 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 	case key == x.awaited:
 		o.memory.holds.pin(n, key, write)
 		x.pins, x.awaited = append(x.pins, key), pageKey{}
-		if x.awaitedFrom != 0 {
-			x.Fought, x.Rival = x.Fought+n.Now()-x.awaitedFrom, key.Object.home
+		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
+			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
+		} else {
+			w.Cold, w.ColdTime = w.Cold+1, w.ColdTime+waited
 		}
 	case !p.unproven:
 		return

@@ -155,7 +155,8 @@ func (a *arena) join(addr uint64) {
 
 // gap returns the start of the highest free range of this size, or 0.
 func (a *arena) gap(size uint64) uint64 {
-	floor, end := max(a.number<<arenaShift, Bottom), a.end()
+	// Arenas start at different offsets, so that their first pages do not meet in the TLB.
+	floor, end := max(a.number<<arenaShift, Bottom), a.end()-(5+a.number%56)*(48<<20)
 	if a.number == 0 {
 		end = mmapTop
 	}

@@ -113,7 +113,7 @@ func (h *holds) pin(n *node.Node, key pageKey, write bool) {
 	}
 	held.pins++
 	if write && h.isHot(key) {
-		held.untilTick = n.Ticks + min(shortestHold<<(2*(h.lossOf(key).heat-1)), longestHold)
+		held.untilTick = n.Ticks + min(uint64(shortestHold)<<(2*(h.lossOf(key).heat-1)), longestHold)
 		held.untilTime = n.Now() + longestTime
 	}
 }

@@ -2,10 +2,6 @@ package vm
 
 import "rookery/internal/kernel/node"
 
-// mostMoved is the most private memory that goes with a process in one message. A thread with more
-// moves alone, and leaves its cold pages behind.
-const mostMoved = 8 << 20
-
 // An Image is a whole address space on its way to another kernel.
 type Image struct {
 	mappings           []travelling
@@ -18,9 +14,9 @@ type movedPage struct {
 	data  []byte
 }
 
-// Movable reports whether the space can be packed: it has one user, no other kernel has ever held any
-// of it, and it is small.
-func (s *Space) Movable() bool { return s.users == 1 && !s.Spans() && s.Resident() <= mostMoved }
+// Movable reports whether the space can be packed: it has one user, and no other kernel has ever held
+// any of it.
+func (s *Space) Movable() bool { return s.users == 1 && !s.Spans() }
 
 // Pack ends a Movable space here.
 func (s *Space) Pack() *Image {

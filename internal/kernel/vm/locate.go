@@ -82,7 +82,7 @@ func (s *Space) resolveImmutable(m *Mapping, index uint64, access riscv.Access) 
 		return riscv.Page{}, false
 	}
 	found := riscv.Page{Bytes: pageOf(content, index)}
-	if access == riscv.Execute && !m.written {
+	if access == riscv.Execute && !m.written && !m.Source.builtin {
 		found.Text = &riscv.Text{
 			File: m.Source.Content, Content: content, Offset: m.Offset,
 			Start: m.Start, End: min(m.End, m.Start+size-m.Offset),

@@ -20,11 +20,22 @@ type Source struct {
 	// Path is for /proc/PID/maps.
 	Path string
 
+	// builtin is a page that the kernel itself provides, in place of Content.
+	builtin bool
 	content []byte `codec:"-"`
 }
 
+// sigreturnPage is "li a7, 139; ecall". Unwinders know a signal frame by these very instructions.
+var sigreturnPage = [PageSize]byte{0x93, 0x08, 0xb0, 0x08, 0x73}
+
+// Sigreturn returns the source of the page that signal handlers return to.
+func Sigreturn() *Source { return &Source{builtin: true, Path: "[sigpage]"} }
+
 // bytes returns the immutable file.
 func (s *Source) bytes(n *node.Node) []byte {
+	if s.builtin {
+		return sigreturnPage[:]
+	}
 	if s.content == nil && s.Content != (image.Hash{}) {
 		s.content = n.Disk.Content(s.Content)
 	}

@@ -1,0 +1,79 @@
+package abi
+
+// Protections of mmap.
+const (
+	PROT_READ      = 1
+	PROT_WRITE     = 2
+	PROT_EXEC      = 4
+	PROT_SEM       = 8
+	PROT_GROWSDOWN = 0x1000000
+)
+
+// Flags of mmap.
+const (
+	MAP_SHARED          = 0x1
+	MAP_PRIVATE         = 0x2
+	MAP_SHARED_VALIDATE = 0x3
+	MAP_TYPE            = 0xf
+	MAP_FIXED           = 0x10
+	MAP_ANONYMOUS       = 0x20
+	MAP_NORESERVE       = 0x4000
+	MAP_HUGETLB         = 0x40000
+	MAP_FIXED_NOREPLACE = 0x100000
+)
+
+// Flags of mremap.
+const (
+	MREMAP_MAYMOVE = 1
+	MREMAP_FIXED   = 2
+)
+
+// Advice for madvise.
+const (
+	MADV_NORMAL         = 0
+	MADV_RANDOM         = 1
+	MADV_SEQUENTIAL     = 2
+	MADV_WILLNEED       = 3
+	MADV_DONTNEED       = 4
+	MADV_FREE           = 8
+	MADV_DOFORK         = 11
+	MADV_MERGEABLE      = 12
+	MADV_UNMERGEABLE    = 13
+	MADV_HUGEPAGE       = 14
+	MADV_NOHUGEPAGE     = 15
+	MADV_DONTDUMP       = 16
+	MADV_DODUMP         = 17
+	MADV_COLD           = 20
+	MADV_PAGEOUT        = 21
+	MADV_POPULATE_READ  = 22
+	MADV_POPULATE_WRITE = 23
+)
+
+// Flags of msync.
+const (
+	MS_ASYNC      = 1
+	MS_INVALIDATE = 2
+	MS_SYNC       = 4
+)
+
+// Operations and flags of futex.
+const (
+	FUTEX_WAIT           = 0
+	FUTEX_WAKE           = 1
+	FUTEX_REQUEUE        = 3
+	FUTEX_CMP_REQUEUE    = 4
+	FUTEX_WAKE_OP        = 5
+	FUTEX_WAIT_BITSET    = 9
+	FUTEX_WAKE_BITSET    = 10
+	FUTEX_PRIVATE_FLAG   = 128
+	FUTEX_CLOCK_REALTIME = 256
+
+	FUTEX_BITSET_MATCH_ANY = 0xffffffff
+)
+
+// The parts of a robust futex's word.
+const (
+	FUTEX_WAITERS    = 0x80000000
+	FUTEX_OWNER_DIED = 0x40000000
+	FUTEX_TID_MASK   = 0x3fffffff
+)

@@ -1,0 +1,148 @@
+package abi
+
+// Flags of clone.
+const (
+	CSIGNAL              = 0xff
+	CLONE_VM             = 0x100
+	CLONE_FS             = 0x200
+	CLONE_FILES          = 0x400
+	CLONE_SIGHAND        = 0x800
+	CLONE_VFORK          = 0x4000
+	CLONE_THREAD         = 0x10000
+	CLONE_SYSVSEM        = 0x40000
+	CLONE_SETTLS         = 0x80000
+	CLONE_PARENT_SETTID  = 0x100000
+	CLONE_CHILD_CLEARTID = 0x200000
+	CLONE_DETACHED       = 0x400000
+	CLONE_UNTRACED       = 0x800000
+	CLONE_CHILD_SETTID   = 0x1000000
+	CLONE_IO             = 0x80000000
+)
+
+// Options of wait4 and waitid.
+const (
+	WNOHANG    = 1
+	WSTOPPED   = 2
+	WEXITED    = 4
+	WCONTINUED = 8
+	WNOWAIT    = 0x1000000
+	// WTHREADS are __WNOTHREAD, __WALL and __WCLONE.
+	WTHREADS = 0xe0000000
+)
+
+// Whom waitid waits for.
+const (
+	P_ALL = iota
+	P_PID
+	P_PGID
+)
+
+// WaitStatus is what wait4 tells of a child.
+type WaitStatus uint32
+
+// StatusContinued is the status of a child that SIGCONT has resumed.
+const StatusContinued WaitStatus = 0xffff
+
+// StatusExited is the status of a child that called exit.
+func StatusExited(code int) WaitStatus { return WaitStatus(code&0xff) << 8 }
+
+// StatusKilled is the status of a child that a signal ended.
+func StatusKilled(signal Signal) WaitStatus { return WaitStatus(signal) }
+
+// StatusStopped is the status of a child that a signal stopped.
+func StatusStopped(signal Signal) WaitStatus { return WaitStatus(signal)<<8 | 0x7f }
+
+// Decode returns the CLD_ code, and the exit code or signal that goes with it.
+func (s WaitStatus) Decode() (code int32, value uint64) {
+	switch {
+	case s == StatusContinued:
+		return CLD_CONTINUED, uint64(SIGCONT)
+	case s&0x7f == 0x7f:
+		return CLD_STOPPED, uint64(s >> 8)
+	case s&0x7f != 0:
+		return CLD_KILLED, uint64(s & 0x7f)
+	}
+	return CLD_EXITED, uint64(s >> 8)
+}
+
+// ShellCode is the status as a shell gives it: the exit code, or 128 plus the signal.
+func (s WaitStatus) ShellCode() int {
+	code, value := s.Decode()
+	if code != CLD_EXITED {
+		value += 128
+	}
+	return int(value)
+}
+
+// Rlimit is struct rlimit.
+type Rlimit struct{ Cur, Max uint64 }
+
+// Resources that have a limit.
+const (
+	RLIMIT_CPU = iota
+	RLIMIT_FSIZE
+	RLIMIT_DATA
+	RLIMIT_STACK
+	RLIMIT_CORE
+	RLIMIT_RSS
+	RLIMIT_NPROC
+	RLIMIT_NOFILE
+	RLIMIT_MEMLOCK
+	RLIMIT_AS
+	RLIMIT_LOCKS
+	RLIMIT_SIGPENDING
+	RLIMIT_MSGQUEUE
+	RLIMIT_NICE
+	RLIMIT_RTPRIO
+	RLIMIT_RTTIME
+	RLIM_NLIMITS
+)
+
+// RLIM_INFINITY is no limit.
+const RLIM_INFINITY = ^uint64(0)
+
+// Rusage is struct rusage.
+type Rusage struct {
+	User, System Timeval
+	MaxRSS       int64 // KiB
+	_            [13]int64
+}
+
+// Operations of prctl.
+const (
+	PR_SET_PDEATHSIG = 1
+	PR_GET_PDEATHSIG = 2
+	PR_GET_DUMPABLE  = 3
+	PR_SET_NAME      = 15
+	PR_GET_NAME      = 16
+)
+
+// Entries of the auxiliary vector.
+const (
+	AT_NULL   = 0
+	AT_PHDR   = 3
+	AT_PHENT  = 4
+	AT_PHNUM  = 5
+	AT_PAGESZ = 6
+	AT_BASE   = 7
+	AT_FLAGS  = 8
+	AT_ENTRY  = 9
+	AT_UID    = 11
+	AT_EUID   = 12
+	AT_GID    = 13
+	AT_EGID   = 14
+	AT_HWCAP  = 16
+	AT_CLKTCK = 17
+	AT_SECURE = 23
+	AT_RANDOM = 25
+	AT_EXECFN = 31
+)
+
+// Registers that the ABI gives a meaning.
+const (
+	RegRA = 1
+	RegSP = 2
+	RegTP = 4
+	RegA0 = 10
+	RegA7 = 17
+)
