@@ -102,10 +102,11 @@ const (
 	MAX_RW_COUNT = 0x7ffff000
 )
 
-// Stat is what struct stat says. Every file is root's, and times are in Unix nanoseconds.
+// Stat is what struct stat says. Times are in Unix nanoseconds.
 type Stat struct {
 	Dev, Ino            uint64
 	Mode, Nlink         uint32
+	UID, GID            uint32
 	Rdev                uint64
 	Size                int64
 	Atime, Mtime, Ctime int64
@@ -124,6 +125,8 @@ func (s *Stat) Bytes() []byte {
 	le.PutUint64(b[8:], s.Ino)
 	le.PutUint32(b[16:], s.Mode)
 	le.PutUint32(b[20:], s.Nlink)
+	le.PutUint32(b[24:], s.UID)
+	le.PutUint32(b[28:], s.GID)
 	le.PutUint64(b[32:], s.Rdev)
 	le.PutUint64(b[48:], uint64(s.Size))
 	le.PutUint32(b[56:], BlockSize)

@@ -41,6 +41,8 @@ type Call struct {
 	// More is for a Read to set when it returns less than it could. It is then called for the rest,
 	// with a fresh Call.
 	More bool
+	// Shared tells Map that the mapping is MAP_SHARED.
+	Shared bool
 
 	// Ask and State are the File's to use. State holds a registered type.
 	Ask   node.Ask

@@ -1,0 +1,245 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// The grants of attributes, and what keeps an open file alive.
+
+func init() {
+	codec.Register((*fetchAttributes)(nil), (*grantAttributes)(nil), recallAttributes{}, pin{})
+}
+
+const (
+	// attributesLimit bounds the grants that a kernel keeps.
+	attributesLimit = 1 << 12
+	// calmDirectory is how long a directory must have been left alone for its attributes to be granted.
+	// Those who look at one are often about to change it.
+	calmDirectory = node.Second
+)
+
+// peekAttributes returns a file's attributes if that takes no message.
+func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
+	switch {
+	case f.Volume.Kind == Image:
+		return s.imageAttributes(n, f.Ref), true
+	case f.Volume.computed():
+		a := providers[f.Volume.Kind].Attributes(f.Inode.Serial)
+		a.Links = 1
+		a.Atime, a.Mtime, a.Ctime = n.Now(), n.Now(), n.Now()
+		return a, true
+	case f.Inode.Home == n.ID:
+		if in := s.inodes[f.Inode]; in != nil {
+			return in.Attributes, in.directory == nil || len(in.directory.changing) == 0
+		}
+		if f.inBase() && s.job(n, f.Volume) != nil {
+			return treeAttributes(s.tree(n, f.Volume), f.node()), true
+		}
+	default:
+		if a, granted := s.attributes[f.Inode]; granted {
+			return a, true
+		}
+		if f.inBase() && f.Type != abi.S_IFDIR {
+			tree := s.tree(n, f.Volume)
+			parent := Ref{f.Volume, f.Volume.baseInode(tree.Parent(f.node()))}
+			if _, how := s.peek(n, parent, tree.Name(f.node())); how == asInBase {
+				return treeAttributes(tree, f.node()), true
+			}
+		}
+	}
+	return Attributes{}, false
+}
+
+// attributesOf returns a file's attributes, or ESTALE. It leaves ask ready for the next request.
+func (s *state) attributesOf(t *node.Task, ask *node.Ask, f Node) (Attributes, error) {
+	if !ask.Begun() {
+		if a, ok := s.peekAttributes(t.Node, f); ok {
+			return a, nil
+		}
+	}
+	g, err := s.askGrant(t, ask, &fetchAttributes{File: f.Ref})
+	if err != nil {
+		return Attributes{}, err
+	}
+	return g.Attributes, nil
+}
+
+func (s *state) askGrant(t *node.Task, ask *node.Ask, r *fetchAttributes) (*grantAttributes, error) {
+	if !ask.Begun() {
+		s.asking++
+	}
+	g, err := node.Do[*grantAttributes](t, ask, r.File.Inode.Home, r)
+	if err != node.ErrWait {
+		s.asking--
+		*ask = node.Ask{}
+	}
+	return g, err
+}
+
+// statOf is attributesOf for a file that is open, or is the working directory.
+func (s *state) statOf(t *node.Task, ask *node.Ask, f Node) (abi.Stat, error) {
+	a, err := s.attributesOf(t, ask, f)
+	if err == abi.ESTALE && f.Type != abi.S_IFREG {
+		a, err = Attributes{Mode: f.Type | 0o755}, nil // only regular files are kept alive
+	}
+	return a.stat(f.Ref), err
+}
+
+// fetchAttributes asks for a grant, and for Size bytes of a regular file that go with it.
+type fetchAttributes struct {
+	File   Ref
+	Offset int64
+	Size   int
+
+	polls     node.Round
+	collected bool
+}
+
+func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
+	n, s := t.Node, part.Of(t.Node)
+	in, err := s.inode(n, r.File)
+	if err != nil {
+		return nil, err
+	}
+	if in.directory != nil && !r.collected {
+		if err := in.collect(t, r.File, &r.polls); err != nil {
+			return nil, err
+		}
+		r.collected = true
+	}
+	if err := in.line.Lock(t); err != nil {
+		return nil, err
+	}
+	data, err := s.readHere(t, &in.Attributes, in, r.Offset, r.Size)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	defer s.endTurn(t, r.File.Inode, in)
+	if err != nil {
+		return nil, err
+	}
+	g := in.grant(t, r.File)
+	g.Data = data
+	return g, nil
+}
+
+// grant answers with the attributes, and lists the asker as their holder unless they will not last.
+func (in *inode) grant(t *node.Task, r Ref) *grantAttributes {
+	g := &grantAttributes{Attributes: in.Attributes}
+	d := in.directory
+	if t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Now()-d.stamped >= calmDirectory) {
+		in.line.Add(t.From)
+		g.Inode = r.Inode
+	}
+	return g
+}
+
+// offerAttributes grants a file's attributes unasked, if it can be done in this step.
+func (s *state) offerAttributes(t *node.Task, r Ref) *grantAttributes {
+	if r.Inode.Home != t.Node.ID {
+		return nil
+	}
+	in, err := s.inode(t.Node, r)
+	if err != nil || in.line.Busy() || in.Links == 0 {
+		return nil
+	}
+	return in.grant(t, r)
+}
+
+type grantAttributes struct {
+	Inode      node.Name // zero if they are good only for once
+	Attributes Attributes
+	Data       []byte
+}
+
+func (g *grantAttributes) Install(n *node.Node) {
+	if g.Inode == (node.Name{}) {
+		return
+	}
+	s := part.Of(n)
+	if len(s.attributes) >= attributesLimit {
+		clear(s.attributes)
+	}
+	s.attributes[g.Inode] = g.Attributes
+}
+
+type recallAttributes struct{ Inode node.Name }
+
+func (r recallAttributes) Serve(t *node.Task) (any, error) {
+	part.Of(t.Node).dropAttributes(t.Node, r.Inode)
+	return nil, nil
+}
+
+// A use is how often another kernel's file is open here.
+//
+// Invariant: while it is open, this kernel is among the holders of its line or among its users. The pin
+// that makes it a user goes ahead of whatever ends the grant, on the same channel.
+type use struct {
+	opens  int32
+	pinned bool
+}
+
+func (s *state) dropAttributes(n *node.Node, name node.Name) {
+	delete(s.attributes, name)
+	if u, open := s.uses[name]; open && !u.pinned {
+		s.uses[name] = use{u.opens, true}
+		n.Tell(name.Home, pin{name, true})
+	}
+}
+
+// hold keeps a file alive until letGo. Without a grant it may be too late for that, which the next
+// request to its home will show.
+func (s *state) hold(n *node.Node, r Ref) {
+	switch {
+	case !r.Volume.writable() || r.inBase():
+	case r.Inode.Home == n.ID:
+		if in := s.inodes[r.Inode]; in != nil {
+			in.opens++
+		}
+	default:
+		u := s.uses[r.Inode]
+		u.opens++
+		s.uses[r.Inode] = u
+		if _, granted := s.attributes[r.Inode]; !granted {
+			s.dropAttributes(n, r.Inode)
+		}
+	}
+}
+
+func (s *state) letGo(n *node.Node, r Ref) {
+	switch u := s.uses[r.Inode]; {
+	case !r.Volume.writable() || r.inBase():
+	case r.Inode.Home == n.ID:
+		if in := s.inodes[r.Inode]; in != nil {
+			in.opens--
+			s.reap(n, r.Inode, in)
+		}
+	case u.opens > 1:
+		s.uses[r.Inode] = use{u.opens - 1, u.pinned}
+	default:
+		delete(s.uses, r.Inode)
+		if u.pinned {
+			n.Tell(r.Inode.Home, pin{r.Inode, false})
+		}
+	}
+}
+
+// pin tells an inode that the sender has become one of its users, or has ceased to be.
+type pin struct {
+	Inode node.Name
+	Open  bool
+}
+
+func (p pin) Deliver(n *node.Node, from node.ID) {
+	s := part.Of(n)
+	switch in := s.inodes[p.Inode]; {
+	case in == nil:
+	case p.Open:
+		in.users.Add(from)
+	default:
+		in.users.Remove(from)
+		s.reap(n, p.Inode, in)
+	}
+}

@@ -1,0 +1,253 @@
+package fs
+
+import (
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// The calls on a path that change an inode or one name.
+
+// Edit changes the file's inode.
+func (p *Path) Edit(t *node.Task, e Edit) error {
+	for {
+		if err := p.find(t, false); err != nil {
+			return err
+		}
+		if err := p.mayEdit(e); err != nil {
+			return err
+		}
+		var err error
+		if p.via != (caps.Cap{}) {
+			_, err = caps.DoCap[any](t, &p.ask, p.via, &EditOpen{Edit: e, ByPath: true})
+		} else {
+			_, err = edit[any](t, &p.ask, p.found.Ref, e)
+		}
+		if !p.stale(err) {
+			return err
+		}
+	}
+}
+
+func (p *Path) mayEdit(e Edit) error {
+	_, resize := e.(Resize)
+	switch {
+	case resize && p.found.Type == abi.S_IFDIR:
+		return abi.EISDIR
+	case resize && p.found.Type != abi.S_IFREG:
+		return abi.EINVAL
+	}
+	return nil
+}
+
+// NewFile describes a file to Make.
+type NewFile struct {
+	// Mode has the type. The caller's umask is yet to be applied.
+	Mode     uint32
+	Device   uint64
+	Target   string
+	Endpoint node.Name
+}
+
+// Make makes a file of any type, homed on this kernel, and returns its name across the chip.
+func (p *Path) Make(t *node.Task, file NewFile) (Ref, error) {
+	if err := p.vacancy(t, file.Mode&abi.S_IFMT == abi.S_IFDIR); err != nil {
+		return Ref{}, err
+	}
+	old, err := p.add(t, file, false)
+	if err == nil && old.exists() {
+		err = abi.EEXIST
+	}
+	return p.progress().made, err
+}
+
+// vacancy walks to where a name is to be made, and refuses what plainly cannot be.
+func (p *Path) vacancy(t *node.Task, isDir bool) error {
+	if err := p.parent(t); err != nil {
+		return err
+	}
+	switch {
+	case p.namesNoEntry():
+		return abi.EEXIST
+	case p.dir.Volume.writable() && (isDir || p.rest == ""):
+		if !p.ask.Begun() && p.knownToExist(t.Node) {
+			return abi.EEXIST
+		}
+		return nil
+	}
+	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, false)
+	switch {
+	case err != nil:
+		return err
+	case found.Type != 0:
+		return abi.EEXIST
+	case p.rest != "" && !isDir:
+		return abi.ENOENT
+	}
+	return abi.EROFS
+}
+
+func (p *Path) knownToExist(n *node.Node) bool {
+	s := part.Of(n)
+	e, how := s.peek(n, p.dir, p.name)
+	return e.exists() || how == asInBase && s.lookupBase(n, p.dir, p.name).exists()
+}
+
+// add makes a file and asks for the name, in that order, so that it takes one round trip. If the name
+// is taken it undoes the file, and returns what is there. With hold, the file is open from the start.
+func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
+	n, s, m := t.Node, part.Of(t.Node), p.progress()
+	if !p.ask.Begun() {
+		if err := p.makeFile(n, file); err != nil {
+			return Entry{}, err
+		}
+		if hold {
+			s.hold(n, m.made)
+		}
+	}
+	old, err := p.addName(t, &p.ask, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target})
+	if err != node.ErrWait && (err != nil || old.exists()) {
+		delete(s.inodes, m.made.Inode)
+		delete(s.shards, m.made.Inode)
+	}
+	return old, err
+}
+
+func (p *Path) addName(t *node.Task, ask *node.Ask, e Entry) (Entry, error) {
+	return changePlace[Entry](t, ask, p.dir, p.name, func(at place) node.Request { return &addName{At: at, Entry: e} })
+}
+
+func (p *Path) makeFile(n *node.Node, file NewFile) error {
+	s := part.Of(n)
+	if file.Mode&abi.S_IFMT != abi.S_IFLNK {
+		file.Mode &^= p.caller.Umask
+	}
+	made, in, err := s.makeInode(n, p.dir.Volume, file.Mode)
+	if err != nil {
+		return err
+	}
+	p.progress().made = made
+	in.Device, in.Endpoint = file.Device, file.Endpoint
+	if in.directory == nil {
+		in.Size = int64(len(file.Target))
+		return nil
+	}
+	in.directory.stamped = in.Mtime
+	sh := newShard(made)
+	sh.put(n, sh.slot(n, ".."), parentEntry(p.dir, p.name))
+	s.shards[made.Inode] = sh
+	return nil
+}
+
+// parentEntry is the ".." of a directory that is called name in dir.
+func parentEntry(dir Ref, name string) Entry {
+	return Entry{dir.Inode, abi.S_IFDIR, strings.Clone(name)}
+}
+
+// Remove removes a name: a directory's, or any other file's.
+func (p *Path) Remove(t *node.Task, isDir bool) error {
+	if err := p.parent(t); err != nil {
+		return err
+	}
+	if p.namesNoEntry() {
+		return refuseRemoval(p.name, isDir)
+	}
+	if !p.dir.Volume.writable() || p.rest != "" && !isDir {
+		return p.refuseUnlink(t, isDir)
+	}
+	m := p.progress()
+	for {
+		if err := m.backoff.wait(t); err != nil {
+			return err
+		}
+		old, err := changePlace[Entry](t, &p.ask, p.dir, p.name,
+			func(at place) node.Request { return &removeName{At: at, IsDir: isDir} })
+		switch err {
+		case nil:
+			return dropLink(t, &m.second, p.dir.Volume.node(old))
+		case errBusy:
+			p.ask = node.Ask{}
+			m.backoff.start(t.Node)
+		default:
+			return err
+		}
+	}
+}
+
+func refuseRemoval(name string, isDir bool) error {
+	switch {
+	case !isDir:
+		return abi.EISDIR
+	case name == ".":
+		return abi.EINVAL
+	case name == "..":
+		return abi.ENOTEMPTY
+	}
+	return abi.EBUSY
+}
+
+// refuseUnlink finds the error for a name that cannot be removed whatever it stands for.
+func (p *Path) refuseUnlink(t *node.Task, isDir bool) error {
+	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, false)
+	switch {
+	case err != nil:
+		return err
+	case found.Type == 0:
+		return abi.ENOENT
+	case found.Type == abi.S_IFDIR && !isDir:
+		return abi.EISDIR
+	case !p.dir.Volume.writable():
+		return abi.EROFS
+	}
+	return abi.ENOTDIR
+}
+
+// dropLink tells a file that it has lost a name. A directory knows already.
+func dropLink(t *node.Task, ask *node.Ask, file Node) error {
+	if file.Type == 0 || file.Type == abi.S_IFDIR {
+		return nil
+	}
+	if _, err := edit[any](t, ask, file.Ref, addLinks{-1}); err == node.ErrWait {
+		return err
+	}
+	return nil
+}
+
+// Link gives the file another name. The link is counted first, so that it is never counted too low.
+func (p *Path) Link(t *node.Task, to *Path) error {
+	if err := p.countLink(t, to); err != nil {
+		return err
+	}
+	old, err := to.addName(t, &to.ask, Entry{p.found.Inode, p.found.Type, p.found.Target})
+	if err == nil && old.exists() {
+		err = abi.EEXIST
+	}
+	if err != nil && err != node.ErrWait && dropLink(t, &p.progress().second, p.found) != nil {
+		return node.ErrWait
+	}
+	return err
+}
+
+func (p *Path) countLink(t *node.Task, to *Path) error {
+	for {
+		if err := p.find(t, false); err != nil {
+			return err
+		}
+		if !p.ask.Begun() {
+			if err := to.vacancy(t, false); err != nil {
+				return err
+			}
+		}
+		switch {
+		case p.found.Volume != to.dir.Volume:
+			return abi.EXDEV
+		case p.found.Type == abi.S_IFDIR, p.via.Derived: // a name would outlive the capability's revocation
+			return abi.EPERM
+		}
+		if _, err := edit[any](t, &p.ask, p.found.Ref, addLinks{1}); !p.stale(err) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// A place is a name in a writable directory, as a request names it.
+type place struct {
+	Dir  Ref
+	Name string
+	// Dropped says that the sender has given up its grants of the name, and has none on the way. That
+	// saves recalling them from the very kernel that waits for the change.
+	Dropped bool
+}
+
+// changePlace has a request served by the shard of a name. build makes it, once for each attempt.
+func changePlace[Answer any](t *node.Task, ask *node.Ask, dir Ref, name string, build func(place) node.Request) (Answer, error) {
+	s := part.Of(t.Node)
+	for {
+		var home node.ID
+		var request node.Request
+		if !ask.Begun() {
+			home = s.route(t.Node, dir, name)
+			request = build(place{dir, name, s.dropName(dir, name)})
+		}
+		answer, err := node.Do[Answer](t, ask, home, request)
+		if err != errSpread {
+			return answer, err
+		}
+		s.noteSpread(dir)
+		*ask = node.Ask{}
+	}
+}
+
+// A claim is a task's turn at one name, at the name's shard. A change goes through lock, prepare, set
+// and release; whoever calls lock must get to release.
+type claim struct {
+	shard    *shard
+	slot     *slot
+	class    *class // set once prepare has begun
+	recalled bool   // the class has been
+	prepared bool
+	report   node.Ask
+}
+
+// lock returns nil when it is t's turn. The slot then shows the name as it is.
+func (c *claim) lock(t *node.Task, p place) error {
+	if c.slot == nil {
+		if err := c.join(t, p); err != nil {
+			return err
+		}
+	}
+	return c.slot.line.Lock(t)
+}
+
+func (c *claim) join(t *node.Task, p place) error {
+	n := t.Node
+	sh, err := part.Of(n).shard(n, p.Dir)
+	switch {
+	case err != nil:
+		return err
+	case sh.phase == moving:
+		return sh.waits.Wait(t)
+	case sh.spread && shardHome(n, p.Dir, shardIndex(n, p.Name)) != n.ID:
+		return errSpread
+	}
+	c.shard, c.slot = sh, sh.slot(n, p.Name)
+	if c.slot.claims++; c.slot.claims == 1 {
+		sh.claimed = append(sh.claimed, c.slot)
+	}
+	if p.Dropped {
+		part.Of(n).noteDropped(t, p)
+	}
+	return nil
+}
+
+// noteDropped strikes the sender off the holders of a name, if that is homed here.
+func (s *state) noteDropped(t *node.Task, p place) {
+	sh := s.shards[p.Dir.Inode]
+	if sh == nil || sh.phase == moving || !sh.readers.Has(t.From) {
+		return
+	}
+	sh.class(classOf(p.Name)).line.Remove(t.From)
+	if sl := sh.slots[p.Name]; sl != nil {
+		sl.line.Remove(t.From)
+		sh.tidy(sl)
+	}
+}
+
+// prepare recalls every grant that covers the name, and has the directory's inode recall its own if
+// the change is one that shows there. All of that goes side by side.
+func (c *claim) prepare(t *node.Task, shows bool) error {
+	if c.prepared {
+		return nil
+	}
+	sh, sl := c.shard, c.slot
+	if c.class == nil {
+		c.class = sh.class(sl.class)
+		c.class.changing++
+	}
+	waiting := false
+	if !c.recalled && !c.class.line.Unused() {
+		if c.recalled = c.class.line.Change(t, recallName{sh.dir.Inode, sl.name}) == nil; c.recalled {
+			c.class.line.Unlock(t)
+		}
+		waiting = !c.recalled
+	}
+	if len(sl.line.Holders()) > 0 && sl.line.Change(t, recallName{sh.dir.Inode, sl.name}) != nil {
+		waiting = true
+	}
+	if shows && (!sh.reported || c.report.Begun()) {
+		// Any other error means that the directory is gone, which mayAdd finds out.
+		if c.report.Do(t, sh.dir.Inode.Home, &reportChange{Dir: sh.dir}) == node.ErrWait {
+			return node.ErrWait
+		}
+		sh.reported = true
+	}
+	if waiting {
+		return node.ErrWait
+	}
+	c.prepared = true
+	return nil
+}
+
+// mayAdd returns nil if the directory can take a new name in this step.
+func (c *claim) mayAdd(t *node.Task) error {
+	switch c.shard.phase {
+	case sealed:
+		return c.shard.waits.Wait(t)
+	case removed:
+		return abi.ENOENT
+	}
+	return nil
+}
+
+// set changes the name. Nobody sees that before release.
+func (c *claim) set(t *node.Task, e Entry) {
+	sh := c.shard
+	sh.subdirs += int32(count(e.isDir()) - count(c.slot.entry.isDir()))
+	sh.changed = stamp(t.Node)
+	sh.heat.note(sh.changed, t.From)
+	sh.put(t.Node, c.slot, e)
+}
+
+// release ends the claim, unless err is ErrWait. It returns err.
+func (c *claim) release(t *node.Task, err error) error {
+	if err == node.ErrWait || c.slot == nil {
+		return err
+	}
+	sh, sl := c.shard, c.slot
+	if c.class != nil {
+		c.class.changing--
+		c.class.changed = t.Node.Now()
+	}
+	sl.line.Unlock(t)
+	if sl.claims--; sl.claims == 0 {
+		i := slices.Index(sh.claimed, sl)
+		sh.claimed = slices.Delete(sh.claimed, i, i+1)
+	}
+	sh.tidy(sl)
+	if sh.heat.high(t.Node) {
+		sh.startSpreading(t.Node)
+	}
+	*c = claim{}
+	return err
+}

@@ -1,0 +1,184 @@
+package fs
+
+import (
+	"slices"
+	"strconv"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register((*device)(nil), (*zeroDevice)(nil)) }
+
+// A Special is a FIFO or a terminal that is being opened.
+type Special struct {
+	// Inode names a FIFO across the chip.
+	Inode node.Name
+	// Stat is what fstat should say. Its Rdev tells terminals apart.
+	Stat  abi.Stat
+	Path  string
+	Flags uint32
+	PID   int32
+}
+
+// OpenFIFO and OpenTerminal are set, in init, by the package that knows such files. Each makes the
+// request that opens one, whose answer is a caps.Ticket. A FIFO's is served at its Inode's home, and a
+// terminal's on the caller's kernel.
+var OpenFIFO, OpenTerminal func(Special) node.Request
+
+// The devices' numbers, which are Linux's.
+var (
+	nullDevice    = abi.Device(1, 3)
+	zerosDevice   = abi.Device(1, 5)
+	fullDevice    = abi.Device(1, 7)
+	randomDevice  = abi.Device(1, 8)
+	urandomDevice = abi.Device(1, 9)
+
+	// TTYDevice is /dev/tty, and PtmxDevice /dev/ptmx.
+	TTYDevice  = abi.Device(5, 0)
+	PtmxDevice = abi.Device(5, 2)
+)
+
+// PtsMajor is the major number of /dev/pts/N. Its minor number is N.
+const PtsMajor = 136
+
+type devFile struct {
+	name   string
+	mode   uint32
+	device uint64
+	target string
+}
+
+const character = abi.S_IFCHR | 0o666
+
+// devFiles are numbered by their place. The terminals in /dev/pts come after them.
+var devFiles = [...]devFile{
+	{name: "", mode: abi.S_IFDIR | 0o755},
+	ptsDirectory: {name: "pts", mode: abi.S_IFDIR | 0o755},
+	{name: "null", mode: character, device: nullDevice},
+	{name: "zero", mode: character, device: zerosDevice},
+	{name: "full", mode: character, device: fullDevice},
+	{name: "random", mode: character, device: randomDevice},
+	{name: "urandom", mode: character, device: urandomDevice},
+	{name: "tty", mode: character, device: TTYDevice},
+	{name: "ptmx", mode: character, device: PtmxDevice},
+	{name: "fd", mode: abi.S_IFLNK | 0o777, target: "/proc/self/fd"},
+	{name: "stdin", mode: abi.S_IFLNK | 0o777, target: "/proc/self/fd/0"},
+	{name: "stdout", mode: abi.S_IFLNK | 0o777, target: "/proc/self/fd/1"},
+	{name: "stderr", mode: abi.S_IFLNK | 0o777, target: "/proc/self/fd/2"},
+}
+
+const (
+	ptsDirectory  = 1
+	firstTerminal = uint64(len(devFiles))
+)
+
+// TerminalStat is what stat says of /dev/pts/N. ttyname wants fstat to say the same.
+func TerminalStat(number uint32) abi.Stat {
+	file := firstTerminal + uint64(number)
+	a := devices{}.Attributes(file)
+	a.Links = 1
+	return a.stat(Ref{Volume{Kind: Dev}, node.Name{Serial: file}})
+}
+
+// devices is the Provider of /dev. Nobody knows all the terminals, so /dev/pts lists none of them, has
+// a node for every number, and leaves it to open to tell.
+type devices struct{}
+
+func devEntry(file int) Entry {
+	return Entry{node.Name{Serial: uint64(file)}, devFiles[file].mode & abi.S_IFMT, devFiles[file].target}
+}
+
+func (devices) Lookup(_ *node.Task, _ *Query, dir uint64, name string) (Entry, error) {
+	if dir != ptsDirectory {
+		if i := slices.IndexFunc(devFiles[:], func(f devFile) bool { return f.name == name }); i > 0 {
+			return devEntry(i), nil
+		}
+	} else if name == ".." {
+		return Entry{Type: abi.S_IFDIR, Target: "pts"}, nil
+	} else if number, err := strconv.ParseUint(name, 10, 32); err == nil {
+		return Entry{Inode: node.Name{Serial: firstTerminal + number}, Type: abi.S_IFCHR}, nil
+	}
+	return Entry{}, nil
+}
+
+func (devices) List(_ *node.Task, _ *Query, dir uint64) (names []Listed, _ error) {
+	for i := 1; dir != ptsDirectory && i < len(devFiles); i++ {
+		names = append(names, Listed{Name: devFiles[i].name, Entry: devEntry(i)})
+	}
+	return names, nil
+}
+
+func (devices) Attributes(file uint64) Attributes {
+	if file >= firstTerminal {
+		return Attributes{Mode: abi.S_IFCHR | 0o620, Device: abi.Device(PtsMajor, uint32(file-firstTerminal))}
+	}
+	f := devFiles[file]
+	return Attributes{Mode: f.mode, Device: f.device, Size: int64(len(f.target))}
+}
+
+func (devices) Read(*node.Task, *Query, uint64) ([]byte, error) { return nil, abi.EINVAL }
+func (devices) Link(*node.Task, *Query, uint64) (Link, error)   { return Link{}, abi.EINVAL }
+
+// openSpecial opens a device, a FIFO or a socket's node.
+func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
+	n, s, m := t.Node, part.Of(t.Node), p.progress()
+	if m.second.Begun() {
+		return node.Do[caps.Ticket](t, &m.second, n.ID, nil)
+	}
+	a, err := s.attributesOf(t, &p.ask, p.found)
+	if err != nil {
+		return caps.Ticket{}, err
+	}
+	special := Special{p.found.Inode, a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID}
+	file := device{handle: handle{opened: p.opened()}, number: a.Device}
+	switch major, _ := abi.SplitDevice(a.Device); {
+	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:
+		return node.Do[caps.Ticket](t, &m.second, p.found.Inode.Home, OpenFIFO(special))
+	case p.found.Type != abi.S_IFCHR:
+	case a.Device == zerosDevice:
+		return caps.NewRoot(n, &zeroDevice{file}, flags, special.Path), nil
+	case slices.Contains([]uint64{nullDevice, fullDevice, randomDevice, urandomDevice}, a.Device):
+		return caps.NewRoot(n, &file, flags, special.Path), nil
+	case (a.Device == TTYDevice || a.Device == PtmxDevice || major == PtsMajor) && OpenTerminal != nil:
+		return node.Do[caps.Ticket](t, &m.second, n.ID, OpenTerminal(special))
+	}
+	return caps.Ticket{}, abi.ENXIO
+}
+
+// device is one of the devices that have no state.
+type device struct {
+	handle
+	number uint64
+}
+
+func (d *device) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
+
+func (d *device) Read(t *node.Task, _ *caps.Call, size int) ([]byte, error) {
+	if d.number == nullDevice {
+		return nil, nil
+	}
+	s := part.Of(t.Node)
+	s.buffer = slices.Grow(s.buffer[:0], size)[:size]
+	if d.number == randomDevice || d.number == urandomDevice {
+		t.Node.FillRandom(s.buffer)
+	} else {
+		clear(s.buffer)
+	}
+	return s.buffer[:size:size], nil
+}
+
+func (d *device) Write(_ *node.Task, _ *caps.Call, data []byte) (int, error) {
+	if d.number == fullDevice {
+		return 0, abi.ENOSPC
+	}
+	return len(data), nil
+}
+
+// zeroDevice is the one device that can be mapped.
+type zeroDevice struct{ device }
+
+func (*zeroDevice) Map(*node.Task, *caps.Call) (vm.Source, error) { return vm.Source{}, nil }

@@ -1,0 +1,25 @@
+// Package fs is the one file tree that all kernels share (docs/design.md, section 4).
+//
+// The tree is made of volumes. The image is immutable, so a lookup there sends nothing. /tmp,
+// /var/tmp, /dev/shm and /root are one writable volume, and each job's /job is another, which starts
+// as an immutable tree, its base. /dev, /proc and /sys are computed by Providers.
+//
+// # Names
+//
+// The names of a writable directory live in a shard at the directory's home. A shard holds only how
+// the directory differs from its base. A hot directory is spread over many shards, by hash of the name.
+//
+// Names fall into classes by their suffix, and other kernels are granted whole classes: every name
+// that is there, and thereby every name that is not. So a compiler's probes for headers cost one round
+// trip for each directory, and making an object file disturbs none of those who probe.
+//
+// A task holds at most two names, the two of a rename, and waits for the second only if it sorts
+// after the first. Where else it would have to wait for a name, it lets go and starts again.
+//
+// # Files
+//
+// An inode is homed where it was made, and its attributes are granted. A file of the base has no inode
+// until it is wanted: while the grant of its name shows no change, any kernel reads it from the base.
+// An inode lives while it has a link, is open anywhere, or is granted to a kernel, which may therefore
+// open it without a word.
+package fs

@@ -1,0 +1,251 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	codec.Register((*update)(nil), SetMode{}, SetOwner{}, SetTimes{}, Resize{}, AddSeals{},
+		addLinks{}, dropAllLinks{}, (*write)(nil), share{})
+}
+
+const (
+	// MaxSize is the greatest length of a file.
+	MaxSize  = 1 << 44
+	maxLinks = 65000
+)
+
+// An Edit is a change to an inode.
+type Edit interface {
+	// apply is called at the home when no grant is left. It may wait before it changes anything.
+	apply(t *node.Task, in *inode) (answer any, err error)
+}
+
+// edit has an Edit applied, once for each ask.
+func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, error) {
+	if !file.Volume.writable() {
+		var none Answer
+		return none, abi.EROFS
+	}
+	var request node.Request
+	if !ask.Begun() {
+		s := part.Of(t.Node)
+		s.dropAttributes(t.Node, file.Inode)
+		request = &update{File: file, Edit: e, Dropped: s.asking == 0}
+	}
+	return node.Do[Answer](t, ask, file.Inode.Home, request)
+}
+
+// update carries an Edit to the inode's home.
+type update struct {
+	File    Ref
+	Edit    Edit
+	Dropped bool // as in a place
+
+	expose node.Ask
+}
+
+func (r *update) Serve(t *node.Task) (any, error) {
+	n, s := t.Node, part.Of(t.Node)
+	in, err := s.inode(n, r.File)
+	if err != nil {
+		return nil, err
+	}
+	if r.Dropped {
+		in.line.Remove(t.From)
+		r.Dropped = false
+	}
+	if in.hidden || r.expose.Begun() {
+		if r.exposeBaseName(t) == node.ErrWait { // any other error says that the name is gone
+			return nil, node.ErrWait
+		}
+		in.hidden = false
+	}
+	if err := in.line.Change(t, recallAttributes{r.File.Inode}); err != nil {
+		return nil, err
+	}
+	answer, err := r.Edit.apply(t, in)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	if err == nil && in.kept {
+		s.noteTouched(n, r.File)
+	}
+	s.endTurn(t, r.File.Inode, in)
+	return answer, err
+}
+
+func (r *update) exposeBaseName(t *node.Task) error {
+	v, at := r.File.Volume, r.File.node()
+	tree := part.Of(t.Node).tree(t.Node, v)
+	_, err := changePlace[any](t, &r.expose, Ref{v, v.baseInode(tree.Parent(at))}, tree.Name(at),
+		func(p place) node.Request { return &exposeName{At: p} })
+	return err
+}
+
+// changed notes a change to the attributes, and written one to the content.
+func (in *inode) changed(n *node.Node) { in.Ctime, in.modified = stamp(n), true }
+
+func (in *inode) written(n *node.Node) {
+	in.changed(n)
+	in.Mtime = in.Ctime
+}
+
+// SetMode sets the permissions.
+type SetMode struct{ Mode uint32 }
+
+func (e SetMode) apply(t *node.Task, in *inode) (any, error) {
+	if in.Mode&abi.S_IFMT == abi.S_IFLNK {
+		return nil, abi.EOPNOTSUPP
+	}
+	in.Mode = in.Mode&abi.S_IFMT | e.Mode&0o7777
+	in.changed(t.Node)
+	return nil, nil
+}
+
+// SetOwner sets the owner and the group, each unless it is negative.
+type SetOwner struct{ UID, GID int32 }
+
+func (e SetOwner) apply(t *node.Task, in *inode) (any, error) {
+	if e.UID != -1 {
+		in.UID = uint32(e.UID)
+	}
+	if e.GID != -1 {
+		in.GID = uint32(e.GID)
+	}
+	if in.directory == nil {
+		in.Mode &^= abi.S_ISUID | (in.Mode&0o010)<<7 // set-group-id goes only if the group may execute
+	}
+	in.changed(t.Node)
+	return nil, nil
+}
+
+// SetTimes sets the times of access and of modification, as utimensat does.
+type SetTimes struct{ Atime, Mtime abi.Timespec }
+
+func (e SetTimes) apply(t *node.Task, in *inode) (any, error) {
+	in.changed(t.Node)
+	in.Atime, in.Mtime = chooseTime(e.Atime, in.Atime, in.Ctime), chooseTime(e.Mtime, in.Mtime, in.Ctime)
+	if in.directory != nil && e.Mtime.Nsec != abi.UTIME_OMIT {
+		in.directory.stamped = in.Ctime
+	}
+	return nil, nil
+}
+
+func chooseTime(given abi.Timespec, old, now int64) int64 {
+	const farthest = (1<<63-1)/node.Second - 1
+	switch given.Nsec {
+	case abi.UTIME_OMIT:
+		return old
+	case abi.UTIME_NOW:
+		return now
+	}
+	return max(-farthest, min(given.Sec, farthest))*node.Second + given.Nsec
+}
+
+// Resize sets the length of a regular file.
+type Resize struct {
+	Size     int64
+	GrowOnly bool
+}
+
+func (e Resize) apply(t *node.Task, in *inode) (any, error) {
+	switch {
+	case e.Size > MaxSize:
+		return nil, abi.EFBIG
+	case e.GrowOnly && e.Size <= in.Size:
+		return nil, nil
+	case e.Size > in.Size && in.Seals&abi.F_SEAL_GROW != 0, e.Size < in.Size && in.Seals&abi.F_SEAL_SHRINK != 0:
+		return nil, abi.EPERM
+	case e.Size == 0 && in.object == nil:
+		in.Content = image.Hash{}
+	case e.Size != in.Size:
+		if err := in.pages(t.Node).Truncate(t, e.Size); err != nil {
+			return nil, err
+		}
+	}
+	in.Size = e.Size
+	in.written(t.Node)
+	return nil, nil
+}
+
+// writeSeals forbid writing.
+const writeSeals = abi.F_SEAL_WRITE | abi.F_SEAL_FUTURE_WRITE
+
+// AddSeals seals a file that memfd_create made.
+type AddSeals struct{ Seals uint8 }
+
+func (e AddSeals) apply(_ *node.Task, in *inode) (any, error) {
+	switch {
+	case in.Seals&abi.F_SEAL_SEAL != 0 || in.kept:
+		return nil, abi.EPERM
+	case e.Seals&abi.F_SEAL_WRITE != 0 && in.mapped:
+		return nil, abi.EBUSY
+	}
+	in.Seals |= e.Seals
+	return nil, nil
+}
+
+// write answers with the offset at which Data went.
+type write struct {
+	Offset int64
+	Append bool
+	Data   []byte
+}
+
+func (e *write) apply(t *node.Task, in *inode) (any, error) {
+	if e.Append {
+		e.Offset = in.Size
+	}
+	switch end := e.Offset + int64(len(e.Data)); {
+	case end > MaxSize:
+		return nil, abi.EFBIG
+	case in.Seals&writeSeals != 0, end > in.Size && in.Seals&abi.F_SEAL_GROW != 0:
+		return nil, abi.EPERM
+	}
+	if err := in.pages(t.Node).WriteAt(t, e.Data, e.Offset); err != nil {
+		return nil, err
+	}
+	in.Size = in.object.Size()
+	in.written(t.Node)
+	return e.Offset, nil
+}
+
+// share readies a file for a mapping that must see later changes, and answers with its attributes.
+// Stores cannot be noticed one by one, so a file counts as written when it is mapped for writing.
+type share struct{ Writable bool }
+
+func (e share) apply(t *node.Task, in *inode) (any, error) {
+	in.pages(t.Node)
+	if e.Writable && in.Seals&writeSeals == 0 {
+		in.mapped = true
+		in.written(t.Node)
+	}
+	return in.Attributes, nil
+}
+
+// addLinks counts a name that is about to be made, or one that has been removed.
+type addLinks struct{ Count int32 }
+
+func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
+	switch {
+	case in.Links == 0 && (e.Count < 0 || !in.linkable):
+		return nil, abi.ENOENT
+	case e.Count > 0 && in.Links >= maxLinks:
+		return nil, abi.EMLINK
+	}
+	in.Links += uint32(e.Count)
+	in.Ctime = stamp(t.Node)
+	return nil, nil
+}
+
+// dropAllLinks is for a directory that has been removed, and for the end of a job.
+type dropAllLinks struct{}
+
+func (dropAllLinks) apply(_ *node.Task, in *inode) (any, error) {
+	in.Links = 0
+	return nil, nil
+}

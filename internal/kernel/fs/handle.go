@@ -1,0 +1,168 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	codec.Register((*handle)(nil), (*computed)(nil), (*Query)(nil), identify{}, opened{}, (*EditOpen)(nil), (*GetSeals)(nil), Sync{})
+}
+
+// opened tells what a capability opens.
+type opened struct {
+	Node
+	// Dir and Name are where it was when it was opened. Name is empty if it was nowhere.
+	Dir  Ref
+	Name string
+	// These are set only by identify.
+	Cap  caps.Cap
+	Path string
+}
+
+// A handle is what every open file of the tree has. By itself it is what O_PATH opens.
+type handle struct {
+	caps.Inert
+	opened opened
+	// owner names it as the holder of locks, once it has asked for one.
+	owner node.Name
+}
+
+func (h *handle) base() *handle { return h }
+
+// handleOf returns nil for a file that is not of the tree.
+func handleOf(d *caps.Description) *handle {
+	if file, ok := d.File().(interface{ base() *handle }); ok {
+		return file.base()
+	}
+	return nil
+}
+
+func (h *handle) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
+	return part.Of(t.Node).statOf(t, &c.Ask, h.opened.Node)
+}
+
+func (h *handle) Close(t *node.Task, c *caps.Call) error {
+	if h.owner == (node.Name{}) {
+		return nil
+	}
+	return h.unlockAll(t, c, lockOwner{File: h.owner})
+}
+
+// identify is the Operation whose answer is an opened.
+type identify struct{}
+
+func (identify) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	open := opened{Node: Node{Type: foreign}}
+	if h := handleOf(d); h != nil {
+		open = h.opened
+	}
+	open.Cap, open.Path = d.Cap, d.Path()
+	return open, nil
+}
+
+// EditOpen is the Operation that edits an open file's inode.
+type EditOpen struct {
+	Edit Edit
+	// ByPath says that the capability was named in a path, and so may be one that O_PATH made.
+	ByPath bool
+
+	ask node.Ask
+}
+
+// Apply implements caps.Operation.
+func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if d.Flags&abi.O_PATH != 0 && !e.ByPath {
+		return nil, abi.EBADF
+	}
+	if err := e.refusal(d); err != nil {
+		return nil, err
+	}
+	return edit[any](t, &e.ask, handleOf(d).opened.Ref, e.Edit)
+}
+
+func (e *EditOpen) refusal(d *caps.Description) error {
+	_, isRegular := d.File().(*regular)
+	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && !d.Cap.Derived
+	switch edit := e.Edit.(type) {
+	case Resize:
+		if edit.GrowOnly && !mayWrite {
+			return abi.EBADF
+		} else if edit.GrowOnly && !isRegular {
+			return abi.ENODEV
+		} else if !mayWrite || !isRegular {
+			return abi.EINVAL
+		}
+	case AddSeals:
+		if !mayWrite {
+			return abi.EPERM
+		} else if !isRegular {
+			return abi.EINVAL
+		}
+	}
+	if handleOf(d) == nil {
+		return abi.EPERM
+	}
+	return nil
+}
+
+// GetSeals is the Operation whose answer is a file's seals, a uint8.
+type GetSeals struct{ ask node.Ask }
+
+// Apply implements caps.Operation.
+func (g *GetSeals) Apply(t *node.Task, d *caps.Description) (any, error) {
+	file, ok := d.File().(*regular)
+	if !ok || !file.opened.Volume.writable() || file.opened.inBase() {
+		return nil, abi.EINVAL
+	}
+	a, err := part.Of(t.Node).attributesOf(t, &g.ask, file.opened.Node)
+	return a.Seals, err
+}
+
+// Sync is the Operation of fsync and of advice about caching. It has only to check the file: a write is
+// saved when it returns. Refusal is the error for a pipe or the like.
+type Sync struct{ Refusal abi.Errno }
+
+// Apply implements caps.Operation.
+func (s Sync) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	switch {
+	case d.Flags&abi.O_PATH != 0:
+		return nil, abi.EBADF
+	case handleOf(d) == nil && s.Refusal != 0:
+		return nil, s.Refusal
+	}
+	return nil, nil
+}
+
+// computed is a Provider's regular file. It is made anew whenever it is read from the start.
+type computed struct {
+	handle
+	text []byte
+	made bool
+}
+
+func (f *computed) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
+
+func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if c.Offset == 0 || !f.made || c.State != nil {
+		if c.State == nil {
+			c.State = new(Query)
+		}
+		text, err := providers[f.opened.Volume.Kind].Read(t, c.State.(*Query), f.opened.Inode.Serial)
+		if err != nil {
+			return nil, err
+		}
+		t.Node.Charge(len(text))
+		f.text, f.made = text, true
+	}
+	return window(f.text, c.Offset, size), nil
+}
+
+// window is at most size bytes of data, from offset on.
+func window(data []byte, offset int64, size int) []byte {
+	data = data[min(offset, int64(len(data))):]
+	size = min(size, len(data))
+	return data[:size:size]
+}

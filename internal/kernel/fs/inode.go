@@ -1,0 +1,133 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/image"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+// Attributes are what is granted of an inode.
+type Attributes struct {
+	Mode, Links, UID, GID uint32
+	Size                  int64
+	Atime, Mtime, Ctime   int64
+	// A regular file's bytes are in Object. Until it needs one, they are the immutable Content.
+	Object  vm.ObjectID
+	Content image.Hash
+	Seals   uint8
+	Device  uint64
+	// Endpoint is what was bound to a socket's node.
+	Endpoint node.Name
+}
+
+func (a *Attributes) hasObject() bool { return a.Object != vm.ObjectID{} }
+
+func (a *Attributes) stat(r Ref) abi.Stat {
+	return abi.Stat{
+		Dev: r.Volume.device(), Ino: r.number(), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
+		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime,
+	}
+}
+
+func treeAttributes(tree *image.Tree, at image.Node) Attributes {
+	time := tree.Mtime(at)
+	a := Attributes{
+		Mode: uint32(tree.Mode(at)), Links: 1, Size: tree.Size(at), Content: tree.Content(at),
+		Atime: time, Mtime: time, Ctime: time,
+	}
+	if tree.Mode(at).Type() == image.Dir {
+		a.Links, a.Size = 2+uint32(tree.Subdirs(at)), abi.BlockSize
+	}
+	return a
+}
+
+// An inode is a file at its home.
+type inode struct {
+	Attributes
+	line      coherence.Line
+	object    *vm.Object
+	directory *directoryState
+
+	opens int32    // on this kernel
+	users node.Set // other kernels that have it open, and may have no grant
+
+	// kept is set on a file of a running job's base. It outlives its links, since it may have been
+	// opened from the base, which nobody is told of.
+	kept     bool
+	hidden   bool // of the base, and its name does not yet differ: see exposeName
+	modified bool
+	linkable bool // though it has no link
+	mapped   bool // it has been, shared and writable
+}
+
+// inode finds a file that is homed here. ESTALE says that it has ceased to exist since it was named.
+func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
+	in := s.inodes[r.Inode]
+	switch {
+	case in != nil:
+		return in, nil
+	case r.isTop():
+		in = newInode(n, abi.S_IFDIR|tops[r.node()].mode)
+	case r.inBase() && s.job(n, r.Volume) != nil:
+		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r.node()), kept: true}
+		if in.hidden = in.Mode&abi.S_IFMT != abi.S_IFDIR; !in.hidden {
+			in.directory = new(directoryState)
+		}
+		job := s.job(n, r.Volume)
+		job.inodes = append(job.inodes, r.Inode)
+	default:
+		return nil, abi.ESTALE
+	}
+	s.inodes[r.Inode] = in
+	return in, nil
+}
+
+func newInode(n *node.Node, mode uint32) *inode {
+	now := stamp(n)
+	in := &inode{Attributes: Attributes{Mode: mode, Links: 1, Atime: now, Mtime: now, Ctime: now, Seals: abi.F_SEAL_SEAL}}
+	if mode&abi.S_IFMT == abi.S_IFDIR {
+		in.Links, in.Size, in.directory = 2, abi.BlockSize, new(directoryState)
+	}
+	return in
+}
+
+// makeInode makes a file that is homed here, with the one link that it is about to be given.
+func (s *state) makeInode(n *node.Node, v Volume, mode uint32) (Ref, *inode, error) {
+	if len(s.inodes) >= capacity(n) {
+		return Ref{}, nil, abi.ENOSPC
+	}
+	r, in := Ref{v, n.NewName()}, newInode(n, mode)
+	s.inodes[r.Inode] = in
+	return r, in, nil
+}
+
+// pages returns the file's object, which it makes if need be. Only a change may call it.
+func (in *inode) pages(n *node.Node) *vm.Object {
+	if in.object == nil {
+		in.object = vm.NewObject(n, in.Content, in.Size)
+		in.Object, in.Content = in.object.ID(), image.Hash{}
+	}
+	return in.object
+}
+
+func (s *state) endTurn(t *node.Task, name node.Name, in *inode) {
+	in.line.Unlock(t)
+	s.reap(t.Node, name, in)
+}
+
+// reap frees an inode that nothing keeps alive. If only grants do, it recalls them, and so learns
+// whether their holders have it open.
+func (s *state) reap(n *node.Node, name node.Name, in *inode) {
+	switch {
+	case in.Links > 0 || in.kept || in.opens > 0 || len(in.users) > 0 || in.line.Busy():
+	case len(in.line.Holders()) > 0:
+		n.Spawn(&update{File: Ref{Inode: name}, Edit: dropAllLinks{}})
+	default:
+		if in.object != nil {
+			in.object.Destroy()
+		}
+		delete(s.inodes, name)
+	}
+}

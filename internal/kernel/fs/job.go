@@ -1,0 +1,135 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(discardDirectory{}) }
+
+// A jobVolume is what the anchor knows of a running job's volume.
+type jobVolume struct {
+	moves *coherence.Line
+	// directories and inodes are the parts of the base that have been given a shard, and an inode.
+	directories, inodes []node.Name
+	// touched has the nodes of the base that have been changed, and those above them in the base.
+	touched map[image.Node]bool
+}
+
+func (s *state) job(n *node.Node, v Volume) *jobVolume {
+	if v.Kind != Job || v.Anchor != n.ID {
+		return nil
+	}
+	return s.jobs[v.Number]
+}
+
+func (s *state) noteTouched(n *node.Node, r Ref) {
+	if job := s.job(n, r.Volume); job != nil && r.inBase() {
+		for at := r.node(); !job.touched[at]; at = s.tree(n, r.Volume).Parent(at) {
+			job.touched[at] = true
+		}
+	}
+}
+
+// MountJob makes a job's volume, anchored on n, that starts as an immutable tree, and returns a context
+// whose working directory is its top. It takes the same time however large the tree is.
+func MountJob(n *node.Node, base, carried image.Hash) Context {
+	s := part.Of(n)
+	s.lastJob = (s.lastJob + 1) % (1 << 30)
+	v := Volume{Kind: Job, Anchor: n.ID, Number: s.lastJob, Base: base}
+	s.jobs[v.Number] = &jobVolume{moves: new(coherence.Line), touched: map[image.Node]bool{}}
+	return Context{Job: v, Carried: carried, Cwd: v.root(), Umask: 0o022}
+}
+
+// ReleaseJob frees a job's volume, at its anchor, and does not wait for that. A process that outlives
+// the job finds /job removed, and keeps the files that were made there and that it has open.
+func ReleaseJob(n *node.Node, ctx Context) {
+	s, v := part.Of(n), ctx.Job
+	job := s.job(n, v)
+	if job == nil {
+		return
+	}
+	delete(s.jobs, v.Number)
+	for _, dir := range job.directories {
+		n.Post(n.ID, discardDirectory{Ref{v, dir}})
+	}
+	for _, name := range job.inodes {
+		in := s.inodes[name]
+		in.kept, in.hidden = false, false
+		n.Post(n.ID, &update{File: Ref{v, name}, Edit: dropAllLinks{}})
+	}
+}
+
+// discard drops a link to a file of a job that has ended. The anchor sees to those of the base.
+func discard(n *node.Node, file Node) {
+	switch {
+	case file.inBase():
+	case file.Type == abi.S_IFDIR:
+		n.Post(file.Inode.Home, discardDirectory{file.Ref})
+	default:
+		n.Post(file.Inode.Home, &update{File: file.Ref, Edit: addLinks{-1}})
+	}
+}
+
+// discardDirectory removes a directory with all that is in it.
+type discardDirectory struct{ Dir Ref }
+
+func (r discardDirectory) Serve(t *node.Task) (any, error) {
+	n := t.Node
+	sh := part.Of(n).shards[r.Dir.Inode]
+	if sh == nil {
+		return nil, nil
+	}
+	if sh.phase == moving || sh.phase == sealed {
+		return nil, sh.waits.Wait(t)
+	}
+	for _, home := range shardHomes(n, r.Dir, sh.spread) {
+		if home != n.ID {
+			n.Post(home, &removeShard{Dir: r.Dir})
+		}
+	}
+	remove := &removeShard{Dir: r.Dir}
+	remove.end(n) // at once, lest it begin to spread
+	n.Post(n.ID, remove)
+	n.Post(n.ID, &update{File: r.Dir, Edit: dropAllLinks{}})
+	return nil, nil
+}
+
+// Chdir resolves a job's first working directory. Its zero value is ready.
+type Chdir struct{ path *Path }
+
+// Step returns ctx with path as its working directory.
+func (c *Chdir) Step(t *node.Task, ctx Context, path string) (Context, error) {
+	if c.path == nil {
+		p := NewPath(Caller{Context: ctx}, abi.AT_FDCWD, path, abi.AT_EMPTY_PATH)
+		c.path = &p
+	}
+	dir, err := c.path.Directory(t)
+	if err == nil {
+		ctx.Cwd = dir
+	}
+	return ctx, err
+}
+
+// Read reads a file that a Survey found. Its zero value is ready, and so it is after each answer.
+type Read struct{ ask node.Ask }
+
+// Step returns size bytes, or fewer at the end of the file. They are good only in this step.
+// size is at most caps.MaxTransfer.
+func (r *Read) Step(t *node.Task, file Ref, offset int64, size int) ([]byte, error) {
+	g, err := part.Of(t.Node).askGrant(t, &r.ask, &fetchAttributes{File: file, Offset: offset, Size: min(size, caps.MaxTransfer)})
+	if err != nil {
+		return nil, err
+	}
+	return g.Data, nil
+}
+
+// Census counts the inodes, shards, open files of other kernels and locked files that a kernel keeps.
+func Census(n *node.Node) (inodes, shards, uses, locked int) {
+	s := part.Of(n)
+	return len(s.inodes), len(s.shards), len(s.uses), len(s.locks)
+}

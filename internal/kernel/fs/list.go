@@ -1,0 +1,249 @@
+package fs
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// A name keeps its position in a listing for as long as it exists, and the offset of an open directory
+// is the position that was last returned. So a name that is there throughout is listed exactly once,
+// whatever else changes, and nobody keeps a snapshot.
+
+func init() { codec.Register((*listing)(nil), (*List)(nil), listShard{}, page{}) }
+
+// Listed is a name in a listing.
+type Listed struct {
+	Position uint64
+	Name     string
+	Entry    Entry
+}
+
+const (
+	dotPosition    = 1
+	parentPosition = 2
+	firstChild     = 3
+	// pageNames is how many names one shard lists at a time.
+	pageNames = 512
+)
+
+// A page is the names that follow some position.
+type page struct {
+	Names []Listed
+	More  bool
+}
+
+// add reports whether there was room.
+func (p *page) add(position uint64, name string, e Entry) bool {
+	if p.More = len(p.Names) == pageNames; !p.More && e.exists() {
+		p.Names = append(p.Names, Listed{position, name, e})
+	}
+	return !p.More
+}
+
+// addTree adds the children of a directory of an immutable tree, each as it is seen through view.
+func (p *page) addTree(tree *image.Tree, dir Ref, after uint64, view func(name string, e Entry) Entry) {
+	first, children := tree.Children(dir.node())
+	for position := max(after+1, firstChild); position-firstChild < uint64(children); position++ {
+		at := first + image.Node(position-firstChild)
+		if !p.add(position, tree.Name(at), view(tree.Name(at), baseEntry(dir.Volume, tree, at))) {
+			return
+		}
+	}
+}
+
+// listShard asks a shard for a page. It does not wait for names that are being changed.
+type listShard struct {
+	Dir    Ref
+	After  uint64
+	Spread bool // as far as the asker knows
+}
+
+func (r listShard) Serve(t *node.Task) (any, error) {
+	n, s := t.Node, part.Of(t.Node)
+	sh, err := s.shard(n, r.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if sh.spread && !r.Spread {
+		return nil, errSpread
+	}
+	var p page
+	view := func(name string, e Entry) Entry {
+		if sl := sh.slots[name]; sl != nil {
+			return sl.entry
+		} else if sh.spread && shardHome(n, r.Dir, shardIndex(n, name)) != n.ID {
+			return Entry{}
+		}
+		return e
+	}
+	if r.After < parentPosition {
+		p.add(parentPosition, "..", view("..", s.lookupBase(n, r.Dir, "..")))
+	}
+	if r.Dir.inBase() {
+		p.addTree(s.tree(n, r.Dir.Volume), r.Dir, r.After, view)
+	}
+	for _, added := range sh.added[sh.firstAfter(r.After):] {
+		if added.slot != nil && !p.add(added.at, added.slot.name, added.slot.entry) {
+			break
+		}
+	}
+	n.Charge(64 * len(p.Names))
+	return p, nil
+}
+
+// listWritable returns the next page of a writable directory, with ".." unless it is one of the tops.
+// It leaves round ready for the next.
+func (s *state) listWritable(t *node.Task, round *node.Round, dir Ref, after uint64) (page, error) {
+	if round.Len() == 0 {
+		spread := s.isSpread(t.Node, dir)
+		for _, home := range shardHomes(t.Node, dir, spread) {
+			round.Ask(t, home, listShard{dir, after, spread})
+		}
+	}
+	if err := round.Wait(); err != nil {
+		return page{}, err
+	}
+	merged, err := merge(round)
+	if *round = (node.Round{}); err == errSpread {
+		s.noteSpread(dir)
+		return s.listWritable(t, round, dir, after)
+	}
+	return merged, err
+}
+
+// merge joins the shards' pages, up to where the first of them was cut short.
+func merge(round *node.Round) (merged page, err error) {
+	end := ^uint64(0)
+	for i := range round.Len() {
+		answer, err := round.Answer(i)
+		if err != nil {
+			return page{}, err
+		}
+		p := answer.(page)
+		if merged.Names = append(merged.Names, p.Names...); p.More {
+			merged.More, end = true, min(end, p.Names[len(p.Names)-1].Position)
+		}
+	}
+	merged.Names = slices.DeleteFunc(merged.Names, func(l Listed) bool { return l.Position > end })
+	slices.SortFunc(merged.Names, func(a, b Listed) int { return cmp.Compare(a.Position, b.Position) })
+	return merged, nil
+}
+
+// listing is an open directory.
+type listing struct {
+	handle
+	context Context
+	// ahead is what follows the position from, as it was a moment ago.
+	ahead page
+	from  uint64
+}
+
+func (l *listing) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
+
+func (l *listing) Read(*node.Task, *caps.Call, int) ([]byte, error) { return nil, abi.EISDIR }
+
+// List is the Operation of getdents64. Its answer is at most Size bytes of records, a []byte.
+type List struct {
+	Size int
+
+	query   Query
+	waiting bool
+}
+
+// Apply implements caps.Operation.
+func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
+	l, ok := d.File().(*listing)
+	switch {
+	case d.Flags&abi.O_PATH != 0, ok && !d.Cap.Rights.Has(caps.MayRead):
+		return nil, abi.EBADF
+	case !ok:
+		return nil, abi.ENOTDIR
+	}
+	if err := d.Position.Lock(t); err != nil {
+		return nil, err
+	}
+	after := uint64(d.Offset)
+	if after == 0 || after != l.from || len(l.ahead.Names) == 0 && l.ahead.More || op.waiting {
+		ahead, err := op.next(t, l, after)
+		if op.waiting = err == node.ErrWait; op.waiting {
+			return nil, err
+		} else if err != nil {
+			d.Position.Unlock(t)
+			return nil, err
+		}
+		l.ahead, l.from = ahead, after
+	}
+	defer d.Position.Unlock(t)
+	records := l.take(op.Size)
+	if d.Offset = int64(l.from); records == nil && len(l.ahead.Names) > 0 {
+		return nil, abi.EINVAL
+	}
+	return records, nil
+}
+
+// take lays out as many names as fit.
+func (l *listing) take(size int) (records []byte) {
+	for len(l.ahead.Names) > 0 && len(records)+abi.DirentSize(l.ahead.Names[0].Name) <= size {
+		next := l.ahead.Names[0]
+		number := Ref{l.opened.Volume, next.Entry.Inode}.number()
+		records = abi.AppendDirent(records, number, next.Position, next.Entry.Type, next.Name)
+		l.ahead.Names, l.from = l.ahead.Names[1:], next.Position
+	}
+	return records
+}
+
+func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error) {
+	n, s, dir := t.Node, part.Of(t.Node), l.opened.Ref
+	switch {
+	case dir.Volume.writable():
+		p, err = s.listWritable(t, &op.query.Round, dir, after)
+	case dir.Volume.computed():
+		p.Names, err = providers[dir.Volume.Kind].List(t, &op.query, dir.Inode.Serial)
+		for i := range p.Names {
+			p.Names[i].Position = firstChild + uint64(i)
+		}
+		p.Names = p.Names[min(max(after, parentPosition)-parentPosition, uint64(len(p.Names))):]
+	case dir != madeUpVar:
+		p.addTree(s.tree(n, dir.Volume), dir, after, func(name string, e Entry) Entry {
+			if _, hidden := s.mounted(n, &l.context, dir, name); hidden {
+				return Entry{}
+			}
+			return e
+		})
+	}
+	if err != nil {
+		return page{}, err
+	}
+	if !dir.Volume.writable() && !p.More {
+		p.Names = append(p.Names, s.listMounts(n, &l.context, dir, after)...)
+	}
+	p.Names = slices.Insert(p.Names, 0, s.listDots(n, dir, p.Names, after)...)
+	return p, nil
+}
+
+func (s *state) listMounts(n *node.Node, c *Context, dir Ref, after uint64) (names []Listed) {
+	for i, name := range mountNames {
+		if root, ok := s.mounted(n, c, dir, name); ok && firstAdded+uint64(i) > after {
+			names = append(names, Listed{firstAdded + uint64(i), name, Entry{Inode: root.Inode, Type: abi.S_IFDIR}})
+		}
+	}
+	return names
+}
+
+// listDots returns those of "." and ".." that belong before names.
+func (s *state) listDots(n *node.Node, dir Ref, names []Listed, after uint64) (dots []Listed) {
+	if after < dotPosition {
+		dots = append(dots, Listed{dotPosition, ".", Entry{Inode: dir.Inode, Type: abi.S_IFDIR}})
+	}
+	if after < parentPosition && (len(names) == 0 || names[0].Position != parentPosition) {
+		up, _ := s.knownParent(n, dir)
+		dots = append(dots, Listed{parentPosition, "..", Entry{Inode: up.Inode, Type: abi.S_IFDIR}})
+	}
+	return dots
+}

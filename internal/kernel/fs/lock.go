@@ -1,0 +1,258 @@
+package fs
+
+import (
+	"math"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// Advisory locks are kept at one kernel for each file, and are never granted.
+
+func init() { codec.Register((*Flock)(nil), (*RecordLock)(nil), setLock{}, unlockAll{}, abi.Flock{}) }
+
+// maxLocks bounds the ranges that are locked in one file.
+const maxLocks = 1 << 12
+
+// A lockOwner is a process or an open file.
+type lockOwner struct {
+	PID  int32
+	File node.Name
+}
+
+type lock struct {
+	Owner       lockOwner
+	Type        int16 // abi.F_RDLCK and so on
+	Whole       bool  // it is flock's, and has nothing to do with record locks
+	First, Last int64
+}
+
+func (l lock) overlaps(other lock) bool {
+	return l.Whole == other.Whole && l.First <= other.Last && other.First <= l.Last
+}
+
+func (l lock) conflicts(other lock) bool {
+	return l.Type != abi.F_UNLCK && l.Owner != other.Owner && l.overlaps(other) &&
+		(l.Type == abi.F_WRLCK || other.Type == abi.F_WRLCK)
+}
+
+type lockTable struct {
+	locks   []lock
+	waiters node.Queue
+}
+
+// set gives a range its type, for one owner. It splits and joins that owner's other ranges.
+func (lt *lockTable) set(l lock) {
+	var kept []lock
+	for _, old := range lt.locks {
+		mine := old.Owner == l.Owner && old.Whole == l.Whole
+		switch {
+		case mine && old.Type == l.Type && old.First-1 <= l.Last && l.First-1 <= old.Last:
+			l.First, l.Last = min(l.First, old.First), max(l.Last, old.Last)
+		case mine && old.overlaps(l):
+			if before := old; old.First < l.First {
+				before.Last = l.First - 1
+				kept = append(kept, before)
+			}
+			if after := old; old.Last > l.Last {
+				after.First = l.Last + 1
+				kept = append(kept, after)
+			}
+		default:
+			kept = append(kept, old)
+		}
+	}
+	if lt.locks = kept; l.Type != abi.F_UNLCK {
+		lt.locks = append(kept, l)
+	}
+}
+
+func (s *state) locksChanged(file Ref, lt *lockTable) {
+	lt.waiters.WakeAll()
+	if s.locks[file] = lt; len(lt.locks) == 0 {
+		delete(s.locks, file)
+	}
+}
+
+func lockHome(n *node.Node, file Ref) node.ID {
+	if file.Volume.writable() {
+		return file.Inode.Home
+	}
+	return node.ID(file.Inode.Serial % uint64(n.Kernels()))
+}
+
+// setLock sets a lock, or only tests for one. A test's answer is an abi.Flock.
+type setLock struct {
+	File       Ref
+	Lock       lock
+	Test, Wait bool
+}
+
+func (r setLock) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	lt := s.locks[r.File]
+	if lt == nil {
+		lt = new(lockTable)
+	}
+	t.Node.Ticks += uint64(len(lt.locks))
+	i := slices.IndexFunc(lt.locks, r.Lock.conflicts)
+	switch {
+	case r.Test && i < 0:
+		return abi.Flock{Type: abi.F_UNLCK}, nil
+	case r.Test:
+		return lt.locks[i].describe(), nil
+	case i >= 0:
+		return nil, r.refuse(t, lt)
+	case len(lt.locks) >= maxLocks && (r.Lock.Type != abi.F_UNLCK || len(lt.locks) >= 2*maxLocks):
+		return nil, abi.ENOLCK
+	}
+	lt.set(r.Lock)
+	s.locksChanged(r.File, lt)
+	return nil, nil
+}
+
+func (r setLock) refuse(t *node.Task, lt *lockTable) error {
+	// As on Linux, flock gives up the old lock first, so two that convert theirs do not deadlock.
+	if i := slices.IndexFunc(lt.locks, func(l lock) bool { return l.Whole && l.Owner == r.Lock.Owner }); i >= 0 && r.Lock.Whole {
+		lt.locks = slices.Delete(lt.locks, i, i+1)
+		lt.waiters.WakeAll()
+	}
+	if !r.Wait {
+		return abi.EAGAIN
+	}
+	return lt.waiters.WaitInterruptibly(t)
+}
+
+func (l lock) describe() abi.Flock {
+	f := abi.Flock{Type: l.Type, Start: l.First, PID: l.Owner.PID}
+	if l.Last != math.MaxInt64 {
+		f.Len = l.Last - l.First + 1
+	}
+	if f.PID == 0 {
+		f.PID = -1
+	}
+	return f
+}
+
+type unlockAll struct {
+	File  Ref
+	Owner lockOwner
+}
+
+func (r unlockAll) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	if lt := s.locks[r.File]; lt != nil {
+		lt.locks = slices.DeleteFunc(lt.locks, func(l lock) bool { return l.Owner == r.Owner })
+		s.locksChanged(r.File, lt)
+	}
+	return nil, nil
+}
+
+func (h *handle) unlockAll(t *node.Task, c *caps.Call, owner lockOwner) error {
+	return c.Ask.Do(t, lockHome(t.Node, h.opened.Ref), unlockAll{h.opened.Ref, owner})
+}
+
+// Unlock implements caps.Locker.
+func (h *handle) Unlock(t *node.Task, c *caps.Call, owner int32) error {
+	return h.unlockAll(t, c, lockOwner{PID: owner})
+}
+
+func (h *handle) lockOwner(n *node.Node, pid int32) lockOwner {
+	if pid != 0 {
+		return lockOwner{PID: pid}
+	}
+	if h.owner == (node.Name{}) {
+		h.owner = n.NewName()
+	}
+	return lockOwner{File: h.owner}
+}
+
+func lockable(d *caps.Description) (*handle, error) {
+	h := handleOf(d)
+	switch {
+	case d.Flags&abi.O_PATH != 0:
+		return nil, abi.EBADF
+	case h == nil:
+		return nil, abi.EINVAL
+	}
+	return h, nil
+}
+
+// Flock is the Operation of flock.
+type Flock struct {
+	Type int16 // abi.F_RDLCK and so on
+	Wait bool
+
+	ask node.Ask
+}
+
+// Apply implements caps.Operation.
+func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
+	h, err := lockable(d)
+	if err != nil {
+		return nil, err
+	}
+	l := lock{Owner: h.lockOwner(t.Node, 0), Type: f.Type, Whole: true, Last: math.MaxInt64}
+	return nil, f.ask.Do(t, lockHome(t.Node, h.opened.Ref), setLock{File: h.opened.Ref, Lock: l, Wait: f.Wait})
+}
+
+// RecordLock is the Operation of fcntl's locks. A test's answer is an abi.Flock.
+type RecordLock struct {
+	Lock abi.Flock
+	// PID is the owner. If it is zero, the open file is.
+	PID        int32
+	Test, Wait bool
+
+	size, ask node.Ask
+}
+
+// Apply implements caps.Operation.
+func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
+	h, err := lockable(d)
+	if err != nil {
+		return nil, err
+	}
+	request := setLock{File: h.opened.Ref, Test: r.Test, Wait: r.Wait}
+	if !r.ask.Begun() {
+		if request.Lock, err = r.resolve(t, d, h); err != nil {
+			return nil, err
+		}
+	}
+	return node.Do[any](t, &r.ask, lockHome(t.Node, h.opened.Ref), request)
+}
+
+func (r *RecordLock) resolve(t *node.Task, d *caps.Description, h *handle) (lock, error) {
+	f, from := r.Lock, int64(0)
+	switch {
+	case f.Type < 0 || f.Type > abi.F_UNLCK || r.Test && f.Type == abi.F_UNLCK || f.Whence < 0 || f.Whence > abi.SEEK_END:
+		return lock{}, abi.EINVAL
+	case !r.Test && f.Type != abi.F_UNLCK && !d.Cap.Rights.Has([...]caps.Rights{caps.MayRead, caps.MayWrite}[f.Type]):
+		return lock{}, abi.EBADF
+	case f.Whence == abi.SEEK_CUR:
+		from = d.Offset
+	case f.Whence == abi.SEEK_END:
+		stat, err := part.Of(t.Node).statOf(t, &r.size, h.opened.Node)
+		if err != nil {
+			return lock{}, err
+		}
+		from = stat.Size
+	}
+	if f.Start > math.MaxInt64-from {
+		return lock{}, abi.EOVERFLOW
+	}
+	l := lock{Owner: h.lockOwner(t.Node, r.PID), Type: f.Type, First: from + f.Start, Last: math.MaxInt64}
+	switch {
+	case l.First < 0 || f.Len < 0 && l.First+f.Len < 0:
+		return lock{}, abi.EINVAL
+	case f.Len < 0:
+		l.First, l.Last = l.First+f.Len, l.First-1
+	case f.Len-1 > math.MaxInt64-l.First:
+		return lock{}, abi.EOVERFLOW
+	case f.Len > 0:
+		l.Last = l.First + f.Len - 1
+	}
+	return l, nil
+}

@@ -1,0 +1,248 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*lookupName)(nil), (*grantNames)(nil), recallName{}, recallDirectory{}) }
+
+const (
+	// A class is granted if it has been left alone for calmClass, and has at most largestClass names
+	// that differ from the base, in a shard that has at most largestScan.
+	calmClass    = 20 * node.Millisecond
+	largestClass = 512
+	largestScan  = 1 << 14
+	// Failing that, a file's name is granted singly once it has been looked up so often. Most
+	// temporary files are removed before then, with nothing to recall.
+	oftenAsked = 4
+	// viewLimit bounds the names and directories that a kernel keeps.
+	viewLimit = 1 << 14
+)
+
+// A view is what this kernel is granted of one directory.
+type view struct {
+	classes uint64
+	// differences has, for a granted class, the names that are not as in the base.
+	differences map[uint8]map[string]Entry
+	names       map[string]Entry // granted singly
+	spread      bool             // a hint, which never becomes wrong
+}
+
+// view finds or makes the view of a directory, to which so much is about to be added.
+func (s *state) view(dir node.Name, weight int) *view {
+	if s.viewWeight += weight; s.viewWeight > viewLimit {
+		s.views, s.viewWeight = map[node.Name]*view{}, weight
+	}
+	v := s.views[dir]
+	if v == nil {
+		v = new(view)
+		s.views[dir] = v
+	}
+	return v
+}
+
+// What a kernel can know of a name without asking.
+type knowledge uint8
+
+const (
+	unknown  knowledge = iota
+	asInBase           // and if it is a file, its attributes and content are the base's too
+	known              // the entry goes with it
+)
+
+// peek looks a name up in what is homed here or granted.
+func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
+	if sh := s.shards[dir.Inode]; sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
+		switch sl := sh.slots[name]; {
+		case sh.phase != inUse || sl != nil && sl.line.Busy():
+			return Entry{}, unknown
+		case sl == nil || sl.inBase && !sl.shadow:
+			return Entry{}, asInBase
+		default:
+			return sl.entry, known
+		}
+	}
+	v := s.views[dir.Inode]
+	if v == nil {
+		return Entry{}, unknown
+	}
+	if class := classOf(name); v.classes&(1<<class) != 0 {
+		if e, differs := v.differences[class][name]; differs {
+			return e, known
+		}
+		return Entry{}, asInBase
+	}
+	if e, granted := v.names[name]; granted {
+		return e, known
+	}
+	return Entry{}, unknown
+}
+
+// lookupWritable finds a name in a writable directory. It leaves ask ready for the next. With stat, the
+// file's attributes come along if they have the same home.
+func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string, stat bool) (Entry, error) {
+	n := t.Node
+	if !ask.Begun() {
+		switch e, how := s.peek(n, dir, name); how {
+		case known:
+			return e, nil
+		case asInBase:
+			return s.lookupBase(n, dir, name), nil
+		}
+		s.asking++
+	}
+	grant, err := node.Do[*grantNames](t, ask, s.route(n, dir, name), &lookupName{Dir: dir, Name: name, Stat: stat})
+	if err == node.ErrWait {
+		return Entry{}, err
+	}
+	s.asking--
+	*ask = node.Ask{}
+	switch err {
+	case nil:
+		return grant.Entry, nil
+	case errSpread:
+		s.noteSpread(dir)
+		return s.lookupWritable(t, ask, dir, name, stat)
+	}
+	return Entry{}, err
+}
+
+// lookupName asks a shard for one name, and for whatever else is worth granting.
+type lookupName struct {
+	Dir  Ref
+	Name string
+	Stat bool
+
+	claim claim
+}
+
+func (r *lookupName) Serve(t *node.Task) (any, error) {
+	if err := r.claim.lock(t, place{Dir: r.Dir, Name: r.Name}); err != nil {
+		return nil, err
+	}
+	sh, sl := r.claim.shard, r.claim.slot
+	if sh.phase == removed {
+		return nil, r.claim.release(t, abi.ENOENT)
+	}
+	g := &grantNames{Dir: r.Dir.Inode, Entry: sl.entry}
+	if t.From != t.Node.ID {
+		sh.grant(t, sl, g)
+		pristine := g.Classes&(1<<sl.class) != 0 && sl.inBase && !sl.shadow
+		if r.Stat && !pristine && sl.entry.exists() && !sl.entry.isDir() {
+			g.Attributes = part.Of(t.Node).offerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode})
+		}
+	}
+	return g, r.claim.release(t, nil)
+}
+
+// grant decides what goes with the answer to a lookup, and lists the asker as its holder.
+func (sh *shard) grant(t *node.Task, sl *slot, g *grantNames) {
+	if !sh.spread {
+		g.Classes = ^sh.stirred
+		if c := sh.classes[sl.class]; c != nil && sh.worthGranting(t.Node, c) {
+			c.line.Add(t.From)
+			g.Classes |= 1 << sl.class
+			g.Class, g.Differences = sl.class, sh.differencesIn(t.Node, sl.class)
+		}
+	}
+	if g.Classes&(1<<sl.class) == 0 && sl.entry.exists() {
+		sl.asked = min(sl.asked+1, oftenAsked)
+		if sl.asked == oftenAsked || sl.entry.isDir() || sl.entry.Type == abi.S_IFLNK {
+			sl.line.Add(t.From)
+			g.Name = sl.name
+		}
+	}
+	if g.Classes != 0 || g.Name != "" {
+		sh.readers.Add(t.From)
+	}
+}
+
+func (sh *shard) worthGranting(n *node.Node, c *class) bool {
+	return c.changing == 0 && n.Now()-c.changed >= calmClass &&
+		c.size <= largestClass && (c.size == 0 || len(sh.slots) <= largestScan)
+}
+
+func (sh *shard) differencesIn(n *node.Node, class uint8) map[string]Entry {
+	if sh.classes[class].size == 0 {
+		return nil
+	}
+	entries := map[string]Entry{}
+	for sl := range sh.differences {
+		if sl.class == class {
+			entries[sl.name] = sl.entry
+		}
+	}
+	n.Charge(16 * len(sh.slots))
+	return entries
+}
+
+// grantNames answers a lookup. Entry alone is good for once, and is no grant.
+type grantNames struct {
+	Dir         node.Name
+	Entry       Entry
+	Name        string // if Entry is granted singly
+	Classes     uint64
+	Class       uint8 // the one among them that has Differences
+	Differences map[string]Entry
+	Attributes  *grantAttributes
+}
+
+func (g *grantNames) Install(n *node.Node) {
+	if g.Attributes != nil {
+		g.Attributes.Install(n)
+	}
+	if g.Classes == 0 && g.Name == "" {
+		return
+	}
+	v := part.Of(n).view(g.Dir, 1+len(g.Differences))
+	v.classes |= g.Classes
+	if len(g.Differences) > 0 {
+		if v.differences == nil {
+			v.differences = map[uint8]map[string]Entry{}
+		}
+		v.differences[g.Class] = g.Differences
+	}
+	if g.Name != "" {
+		if v.names == nil {
+			v.names = map[string]Entry{}
+		}
+		v.names[g.Name] = g.Entry
+	}
+}
+
+func (s *state) forgetName(dir node.Name, name string) {
+	if v := s.views[dir]; v != nil {
+		class := classOf(name)
+		v.classes &^= 1 << class
+		delete(v.differences, class)
+		delete(v.names, name)
+	}
+}
+
+// dropName gives up the grants of a name that this kernel is about to change, and reports whether it
+// is sure to hold none when the request arrives.
+func (s *state) dropName(dir Ref, name string) bool {
+	s.forgetName(dir.Inode, name)
+	return s.asking == 0
+}
+
+// recallName takes back a name and its class.
+type recallName struct {
+	Dir  node.Name
+	Name string
+}
+
+func (r recallName) Serve(t *node.Task) (any, error) {
+	part.Of(t.Node).forgetName(r.Dir, r.Name)
+	return nil, nil
+}
+
+// recallDirectory takes back all the names of a directory.
+type recallDirectory struct{ Dir node.Name }
+
+func (r recallDirectory) Serve(t *node.Task) (any, error) {
+	delete(part.Of(t.Node).views, r.Dir)
+	return nil, nil
+}

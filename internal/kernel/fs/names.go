@@ -1,0 +1,138 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// The requests that change one name, at its shard.
+
+func init() {
+	codec.Register((*addName)(nil), (*removeName)(nil), (*setParent)(nil), (*exposeName)(nil))
+}
+
+// addName makes a name, unless it is there. It answers with what was there.
+type addName struct {
+	At    place
+	Entry Entry
+
+	claim claim
+}
+
+func (r *addName) Serve(t *node.Task) (any, error) {
+	old, err := r.step(t)
+	return old, r.claim.release(t, err)
+}
+
+func (r *addName) step(t *node.Task) (Entry, error) {
+	c := &r.claim
+	if err := c.lock(t, r.At); err != nil {
+		return Entry{}, err
+	}
+	if c.slot.entry.exists() {
+		return c.slot.entry, nil
+	}
+	if c.class == nil && part.Of(t.Node).names >= capacity(t.Node) {
+		return Entry{}, abi.ENOSPC
+	}
+	if err := c.prepare(t, true); err != nil {
+		return Entry{}, err
+	}
+	if err := c.mayAdd(t); err != nil {
+		return Entry{}, err
+	}
+	c.set(t, r.Entry)
+	return Entry{}, nil
+}
+
+// removeName takes a name away, and answers with what it stood for. A directory goes with its name.
+// For any other file, the asker must then drop the link.
+type removeName struct {
+	At    place
+	IsDir bool
+
+	claim  claim
+	remove node.Ask
+}
+
+func (r *removeName) Serve(t *node.Task) (any, error) {
+	old, err := r.step(t)
+	return old, r.claim.release(t, err)
+}
+
+func (r *removeName) step(t *node.Task) (Entry, error) {
+	c := &r.claim
+	if err := c.lock(t, r.At); err != nil {
+		return Entry{}, err
+	}
+	old := c.slot.entry
+	if !old.exists() {
+		return old, abi.ENOENT
+	}
+	if err := mayReplace(old, r.IsDir); err != nil {
+		return old, err
+	}
+	if err := c.prepare(t, true); err != nil {
+		return old, err
+	}
+	if old.isDir() {
+		dir := Ref{r.At.Dir.Volume, old.Inode}
+		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir}); err != nil {
+			return old, err
+		}
+	}
+	c.set(t, Entry{})
+	return old, nil
+}
+
+// mayReplace refuses to take a directory for a file, or a file for a directory.
+func mayReplace(old Entry, isDir bool) error {
+	switch {
+	case old.isDir() == isDir:
+		return nil
+	case isDir:
+		return abi.ENOTDIR
+	}
+	return abi.EISDIR
+}
+
+// setParent changes the ".." of a directory that is being renamed. Whoever holds that name waits for
+// no other, so anyone may wait for it.
+type setParent struct {
+	At     place
+	Parent Entry
+
+	claim claim
+}
+
+func (r *setParent) Serve(t *node.Task) (any, error) {
+	c := &r.claim
+	err := c.lock(t, r.At)
+	if err == nil {
+		err = c.prepare(t, false)
+	}
+	if err == nil {
+		c.shard.put(t.Node, c.slot, r.Parent)
+	}
+	return nil, c.release(t, err)
+}
+
+// exposeName makes a name of the base differ from it, though it stands for the same file. From then on
+// nobody takes the file's attributes from the base, and its inode is free to change.
+type exposeName struct {
+	At place
+
+	claim claim
+}
+
+func (r *exposeName) Serve(t *node.Task) (any, error) {
+	c := &r.claim
+	err := c.lock(t, r.At)
+	if err == nil && !c.slot.shadow {
+		if err = c.prepare(t, false); err == nil {
+			c.shard.put(t.Node, c.slot, c.slot.entry)
+		}
+	}
+	return nil, c.release(t, err)
+}

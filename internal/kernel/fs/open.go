@@ -1,0 +1,200 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// Open opens the file, with the flags and mode of openat. The ticket must be used up. The Path's own
+// flags do not count.
+func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
+	if flags&abi.O_PATH != 0 {
+		flags &= abi.O_PATH | abi.O_DIRECTORY | abi.O_NOFOLLOW | abi.O_CLOEXEC
+	} else {
+		flags |= abi.O_LARGEFILE
+	}
+	if p.flags = 0; flags&abi.O_NOFOLLOW != 0 {
+		p.flags = abi.AT_SYMLINK_NOFOLLOW
+	}
+	if flags&abi.O_TMPFILE&^abi.O_DIRECTORY != 0 {
+		return p.openUnnamed(t, flags, mode)
+	}
+	for {
+		created, err := p.findOrCreate(t, flags, mode)
+		if err != nil {
+			return caps.Ticket{}, err
+		}
+		if created {
+			return p.root(t.Node, p.newRegular(flags), flags), nil
+		}
+		if ticket, err := p.openFound(t, flags); !p.stale(err) {
+			return ticket, err
+		}
+	}
+}
+
+func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }
+
+func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err error) {
+	if flags&abi.O_CREAT == 0 {
+		return false, p.find(t, flags&(abi.O_TRUNC|abi.O_PATH) == 0)
+	}
+	if flags&abi.O_DIRECTORY != 0 {
+		return false, abi.EINVAL
+	}
+	for {
+		if err := p.parent(t); err != nil || p.stage == atEnd {
+			return false, err
+		}
+		if p.rest != "" && !p.namesNoEntry() {
+			return false, abi.EISDIR
+		}
+		old, err := p.create(t, mode)
+		switch {
+		case err != nil:
+			return false, err
+		case old.Type == 0:
+			p.found, p.stage = Node{Ref: p.more.made, Type: abi.S_IFREG}, atEnd
+			return true, nil
+		case flags&abi.O_EXCL != 0:
+			return false, abi.EEXIST
+		}
+		if err := p.arrive(old, flags&abi.O_NOFOLLOW == 0); err != nil {
+			return false, err
+		}
+	}
+}
+
+// create makes an open regular file under the last name, or returns what is there.
+func (p *Path) create(t *node.Task, mode uint32) (Node, error) {
+	if !p.dir.Volume.writable() || p.namesNoEntry() || !p.ask.Begun() && p.knownToExist(t.Node) {
+		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, false)
+		if err == nil && old.Type == 0 {
+			err = abi.EROFS
+		}
+		return old, err
+	}
+	old, err := p.add(t, NewFile{Mode: abi.S_IFREG | mode&0o7777}, true)
+	if err != node.ErrWait {
+		p.ask = node.Ask{}
+	}
+	return p.dir.Volume.node(old), err
+}
+
+func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
+	switch kind := p.found.Type; {
+	case flags&abi.O_DIRECTORY != 0 && kind != abi.S_IFDIR:
+		return caps.Ticket{}, abi.ENOTDIR
+	case kind == abi.S_IFDIR && (writes(flags) || flags&(abi.O_CREAT|abi.O_TRUNC) != 0):
+		return caps.Ticket{}, abi.EISDIR
+	case p.via != caps.Cap{}:
+		return p.reopen(t, flags)
+	case kind == abi.S_IFREG && !p.found.Volume.computed():
+		return p.openRegular(t, flags)
+	case flags&abi.O_PATH != 0:
+		return p.root(t.Node, &handle{opened: p.opened()}, flags), nil
+	case kind == abi.S_IFDIR:
+		return p.root(t.Node, &listing{handle: handle{opened: p.opened()}, context: p.caller.Context}, flags), nil
+	case kind == abi.S_IFLNK:
+		return caps.Ticket{}, abi.ELOOP
+	case kind == abi.S_IFREG && writes(flags):
+		return caps.Ticket{}, abi.EACCES
+	case kind == abi.S_IFREG:
+		return p.root(t.Node, &computed{handle: handle{opened: p.opened()}}, flags), nil
+	}
+	return p.openSpecial(t, flags)
+}
+
+func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: p.name} }
+
+func (p *Path) newRegular(flags uint32) *regular {
+	return &regular{handle: handle{opened: p.opened()}, writable: writes(flags)}
+}
+
+func (p *Path) root(n *node.Node, file caps.File, flags uint32) caps.Ticket {
+	return caps.NewRoot(n, file, flags, part.Of(n).knownPath(n, p.dir, p.name))
+}
+
+func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
+	n, s := t.Node, part.Of(t.Node)
+	switch {
+	case !p.found.Volume.writable() && (writes(flags) || flags&abi.O_TRUNC != 0):
+		return caps.Ticket{}, abi.EROFS
+	case flags&abi.O_TRUNC == 0:
+		if _, err := s.attributesOf(t, &p.ask, p.found); err != nil {
+			return caps.Ticket{}, err
+		}
+		s.hold(n, p.found.Ref)
+	default:
+		if !p.ask.Begun() {
+			s.hold(n, p.found.Ref)
+		}
+		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{}); err != nil {
+			if err != node.ErrWait {
+				s.letGo(n, p.found.Ref)
+			}
+			return caps.Ticket{}, err
+		}
+	}
+	return p.root(n, p.newRegular(flags), flags), nil
+}
+
+// reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.
+func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
+	rights := caps.AccessRights(flags) | caps.MayDerive
+	if !p.via.Rights.Has(rights) {
+		return caps.Ticket{}, abi.EACCES
+	}
+	if flags&abi.O_TRUNC != 0 && p.found.Type == abi.S_IFREG {
+		if _, err := caps.DoCap[any](t, &p.progress().second, p.via, &EditOpen{Edit: Resize{}}); err != nil {
+			return caps.Ticket{}, err
+		}
+	}
+	if flags&abi.O_PATH == 0 {
+		rights |= p.via.Rights & caps.MayMap
+	}
+	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, caps.Derive{Rights: rights, Reopen: true, Flags: flags})
+}
+
+// openUnnamed is O_TMPFILE.
+func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
+	if flags&(abi.O_TMPFILE|abi.O_CREAT) != abi.O_TMPFILE || !writes(flags) {
+		return caps.Ticket{}, abi.EINVAL
+	}
+	dir, err := p.Directory(t)
+	if err != nil {
+		return caps.Ticket{}, err
+	}
+	if !dir.Volume.writable() {
+		return caps.Ticket{}, abi.EROFS
+	}
+	s := part.Of(t.Node)
+	file, in, err := s.makeUnnamed(t.Node, dir.Volume, mode&0o7777&^p.caller.Umask)
+	if err != nil {
+		return caps.Ticket{}, err
+	}
+	in.linkable = flags&abi.O_EXCL == 0
+	return caps.NewRoot(t.Node, file, flags, s.knownPath(t.Node, dir, "# (deleted)")), nil
+}
+
+func (s *state) makeUnnamed(n *node.Node, v Volume, permissions uint32) (*regular, *inode, error) {
+	made, in, err := s.makeInode(n, v, abi.S_IFREG|permissions)
+	if err != nil {
+		return nil, nil, err
+	}
+	in.Links, in.opens = 0, 1
+	return &regular{handle: handle{opened: opened{Node: Node{Ref: made, Type: abi.S_IFREG}}}, writable: true}, in, nil
+}
+
+// NewMemoryFile is memfd_create.
+func NewMemoryFile(n *node.Node, name string, sealable bool) (caps.Ticket, error) {
+	file, in, err := part.Of(n).makeUnnamed(n, Volume{Kind: Anonymous}, 0o777)
+	if err != nil {
+		return caps.Ticket{}, err
+	}
+	if sealable {
+		in.Seals = 0
+	}
+	return caps.NewRoot(n, file, abi.O_RDWR|abi.O_LARGEFILE, "/memfd:"+name+" (deleted)"), nil
+}

@@ -1,0 +1,80 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+// Program is a file that is about to be executed.
+type Program struct {
+	// Source has a Right with one reference, or none. Its Path is canonical.
+	Source vm.Source
+	Size   int64
+}
+
+// OpenProgram opens a file for execve and for the loader. Set it to its zero value for another.
+type OpenProgram struct {
+	// PID is the process that /proc/self stands for.
+	PID int32
+
+	path    *Path
+	name    string
+	program *Program
+}
+
+// Step returns the program, with one reference however often it is called. The error is EACCES unless
+// it is a regular file that may be executed. flags are those of execveat, and table may be nil.
+func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd int, path string, flags int) (Program, error) {
+	if o.path == nil {
+		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID}, dirfd, path, flags)
+		o.path = &p
+	}
+	for o.program == nil {
+		if err := o.open(t); o.path.stale(err) {
+			o.name = ""
+		} else if err != nil {
+			return Program{}, err
+		}
+	}
+	return *o.program, nil
+}
+
+func (o *OpenProgram) open(t *node.Task) error {
+	p, s := o.path, part.Of(t.Node)
+	if err := p.find(t, true); err != nil {
+		return err
+	}
+	switch {
+	case p.found.Type == abi.S_IFLNK:
+		return abi.ELOOP
+	case p.found.Type != abi.S_IFREG, p.via.Derived && !p.via.Rights.Has(caps.MayRead|caps.MayMap):
+		return abi.EACCES
+	}
+	if o.name == "" {
+		open := p.opened()
+		open.Path = p.whole
+		name, err := open.path(t, &p.progress().namer)
+		if err == node.ErrWait {
+			return err
+		}
+		if o.name = name; name == "" {
+			o.name = "/memfd: (deleted)"
+		}
+	}
+	a, err := s.attributesOf(t, &p.ask, p.found)
+	if err != nil {
+		return err
+	}
+	if a.Mode&0o111 == 0 {
+		return abi.EACCES
+	}
+	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
+	if a.hasObject() {
+		s.hold(t.Node, p.found.Ref)
+		source = p.newRegular(abi.O_RDONLY).keep(t.Node, source)
+	}
+	o.program = &Program{source, a.Size}
+	return nil
+}

@@ -1,0 +1,43 @@
+package fs
+
+import (
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// A Provider computes a volume. It numbers its files as it likes, with 0 for the top directory.
+// Its methods are steps (see package node), and are called again with the same Query after ErrWait.
+type Provider interface {
+	// Lookup finds a name, which may be "..". A symbolic link whose Target is empty is one for Link.
+	Lookup(t *node.Task, q *Query, dir uint64, name string) (Entry, error)
+	// List returns a directory's names, without "." and "..", and leaves their positions unset.
+	List(t *node.Task, q *Query, dir uint64) ([]Listed, error)
+	// Attributes gives the Mode, and the Device or the Size if there is one.
+	Attributes(file uint64) Attributes
+	// Read returns all of a regular file.
+	Read(t *node.Task, q *Query, file uint64) ([]byte, error)
+	// Link tells where a symbolic link leads now.
+	Link(t *node.Task, q *Query, file uint64) (Link, error)
+}
+
+// A Query is one call of a Provider.
+type Query struct {
+	// PID and TID say who is looking. Only Lookup and Link are told.
+	PID, TID int32
+	// The rest is the Provider's to use. State holds a registered type.
+	Asks  [2]node.Ask
+	Round node.Round
+	State any
+}
+
+// A Link leads to a Path, to an open file, or else to a directory.
+type Link struct {
+	Path string
+	Cap  caps.Cap
+	Dir  Ref
+}
+
+var providers = [kinds]Provider{Dev: devices{}}
+
+// Provide mounts Proc or Sys. Call it only from init.
+func Provide(kind Kind, p Provider) { providers[kind] = p }

@@ -1,0 +1,166 @@
+package fs
+
+import (
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// The calls on a path that change nothing.
+
+// progress is what the longer calls remember, and the short ones need not allocate.
+type progress struct {
+	step    uint8
+	made    Ref
+	result  error
+	second  node.Ask
+	link    Link
+	open    opened
+	namer   Namer
+	backoff backoff
+}
+
+func (p *Path) progress() *progress {
+	if p.more == nil {
+		p.more = new(progress)
+	}
+	return p.more
+}
+
+// Stat describes the file.
+func (p *Path) Stat(t *node.Task) (abi.Stat, error) {
+	if err := p.find(t, true); err != nil {
+		return abi.Stat{}, err
+	}
+	if p.via != (caps.Cap{}) {
+		return caps.DoCap[abi.Stat](t, &p.ask, p.via, new(caps.Stat))
+	}
+	s := part.Of(t.Node)
+	if !p.byName() {
+		return s.statOf(t, &p.ask, p.found)
+	}
+	a, err := s.attributesOf(t, &p.ask, p.found)
+	if p.stale(err) {
+		return p.Stat(t)
+	}
+	return a.stat(p.found.Ref), err
+}
+
+// Access checks mode, as for root: only execution needs a permission, and writing a writable volume.
+func (p *Path) Access(t *node.Task, mode int) error {
+	if err := p.find(t, mode&abi.X_OK != 0); err != nil {
+		return err
+	}
+	if mode&abi.W_OK != 0 && p.found.Volume.Kind == Image && p.found.Type != foreign {
+		return abi.EROFS
+	}
+	if mode&abi.X_OK == 0 || p.found.Type == abi.S_IFDIR && !p.ask.Begun() {
+		return nil
+	}
+	a, err := p.attributes(t)
+	if err == nil && a.Mode&0o111 == 0 && a.Mode&abi.S_IFMT != abi.S_IFDIR {
+		return abi.EACCES
+	}
+	return err
+}
+
+// Readlink returns what a symbolic link says.
+func (p *Path) Readlink(t *node.Task) (string, error) {
+	if err := p.find(t, false); err != nil {
+		return "", err
+	}
+	switch {
+	case p.found.Type != abi.S_IFLNK && p.whole == "":
+		return "", abi.ENOENT
+	case p.found.Type != abi.S_IFLNK:
+		return "", abi.EINVAL
+	case p.found.Target != "":
+		return p.found.Target, nil
+	}
+	m := p.progress()
+	if m.step == 0 {
+		link, err := p.link(t)
+		if err != nil || link.Path != "" {
+			return link.Path, err
+		}
+		if m.open = (opened{Node: directory(link.Dir)}); link.Cap != (caps.Cap{}) {
+			if m.open, err = p.identify(t, link.Cap); err != nil {
+				return "", err
+			}
+		}
+		m.step++
+	}
+	return m.open.path(t, &m.namer)
+}
+
+// path names an open file. A directory is followed through renames; any other file is said to be under
+// the name by which it was opened.
+func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
+	dir, name := o.Dir, o.Name
+	switch {
+	case o.Type == abi.S_IFDIR:
+		dir, name = o.Ref, ""
+	case name == "":
+		return o.Path, nil
+	}
+	path, err := namer.Step(t, dir)
+	switch {
+	case err == abi.ENOENT && o.Path != "":
+		return o.Path + " (deleted)", nil
+	case err != nil || name == "":
+		return path, err
+	}
+	return strings.TrimSuffix(path, "/") + "/" + name, nil
+}
+
+// Directory returns the directory that the path names, as chdir needs.
+func (p *Path) Directory(t *node.Task) (Ref, error) {
+	if err := p.find(t, false); err != nil {
+		return Ref{}, err
+	}
+	if p.found.Type != abi.S_IFDIR {
+		return Ref{}, abi.ENOTDIR
+	}
+	return p.found.Ref, nil
+}
+
+// Endpoint returns what was bound to the socket's node that the path names.
+func (p *Path) Endpoint(t *node.Task) (node.Name, error) {
+	a, err := p.attributes(t)
+	if err == nil && a.Endpoint == (node.Name{}) {
+		err = abi.ECONNREFUSED
+	}
+	return a.Endpoint, err
+}
+
+// Statfs describes the file's volume. Files are kept in their homes' memory, and no kernel knows how
+// much of that is free, so a writable volume is said to be as large as the chip's memory, and empty.
+func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
+	if err := p.find(t, false); err != nil {
+		return abi.Statfs{}, err
+	}
+	v := p.found.Volume
+	st := abi.Statfs{
+		Type: abi.TMPFS_MAGIC, BlockSize: abi.BlockSize, FragmentSize: abi.BlockSize, ID: v.device(),
+		NameLength: abi.NAME_MAX, Flags: abi.ST_VALID | abi.ST_NOATIME,
+	}
+	switch {
+	case p.found.Type == foreign:
+		st.Type = abi.PIPEFS_MAGIC
+	case v.Kind == Image:
+		st.Type, st.Flags = abi.EROFS_SUPER_MAGIC, st.Flags|abi.ST_RDONLY
+	case v.Kind == Proc:
+		st.Type = abi.PROC_SUPER_MAGIC
+	case v.Kind == Sys:
+		st.Type = abi.SYSFS_MAGIC
+	case v.writable():
+		for _, core := range t.Node.Config.Cores {
+			st.Blocks += core.Memory / abi.BlockSize
+		}
+		st.Free, st.Available = st.Blocks, st.Blocks
+		st.Files, st.FreeFiles = st.Blocks, st.Blocks
+	}
+	return st, nil
+}

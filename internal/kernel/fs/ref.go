@@ -1,0 +1,141 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/image"
+	"rookery/internal/kernel/node"
+)
+
+// Kind tells volumes apart.
+type Kind uint8
+
+// The kinds of volume.
+const (
+	Image     Kind = iota
+	Shared         // /tmp, /var/tmp, /dev/shm and /root
+	Job            // one job's /job
+	Anonymous      // files that never have a name
+	Dev
+	Proc
+	Sys
+	kinds
+)
+
+// A Volume is a file system. No link or rename leads out of one.
+type Volume struct {
+	Kind Kind
+	// Anchor and Number name a job's volume. The anchor is home to all that was in its base.
+	Anchor node.ID
+	Number uint32
+	// Base is the immutable tree of a job's volume, or of an image other than the chip's own.
+	Base image.Hash
+}
+
+func (v Volume) writable() bool { return v.Kind == Shared || v.Kind == Job || v.Kind == Anonymous }
+func (v Volume) computed() bool { return v.Kind >= Dev }
+
+// A Ref names a file of any type. It is a plain value that keeps nothing alive. The zero Ref is "/".
+type Ref struct {
+	Volume Volume
+	// Inode is unique across all writable volumes, and its Home is the file's. In the image its Serial
+	// is an image.Node, and in a computed volume whatever the Provider likes.
+	Inode node.Name
+}
+
+// Inodes that exist before anyone makes them have serial numbers that Node.NewName never reaches.
+const (
+	baseBit = 1 << 63 // with the volume's number and an image.Node
+	topBit  = 1 << 62 // with the place in tops
+)
+
+func (v Volume) baseInode(at image.Node) node.Name {
+	if v.Kind == Image {
+		return node.Name{Serial: uint64(at)}
+	}
+	return node.Name{Home: v.Anchor, Serial: baseBit | uint64(v.Number)<<32 | uint64(at)}
+}
+
+func (v Volume) root() Ref { return Ref{v, v.baseInode(image.Root)} }
+
+func (r Ref) inBase() bool     { return r.Inode.Serial&baseBit != 0 }
+func (r Ref) isTop() bool      { return r.Volume.Kind == Shared && r.Inode.Serial&topBit != 0 }
+func (r Ref) node() image.Node { return image.Node(r.Inode.Serial) }
+
+// number is st_ino.
+func (r Ref) number() uint64 {
+	switch serial := r.Inode.Serial; {
+	case !r.Volume.writable():
+		return serial + 2
+	case r.inBase() || r.isTop():
+		return uint64(uint32(serial)) + 2
+	default:
+		return 1<<48 + serial<<16 | uint64(r.Inode.Home)
+	}
+}
+
+// device is st_dev.
+func (v Volume) device() uint64 {
+	if v.Kind == Job {
+		return abi.Device(1+uint32(v.Anchor), v.Number)
+	}
+	if v.Base != (image.Hash{}) {
+		return abi.Device(0, 15)
+	}
+	return abi.Device(0, 16+uint32(v.Kind))
+}
+
+// An Entry is what a name stands for. It has all that a walk needs, and none of it ever changes in a
+// file's life. The zero Entry is "not there".
+type Entry struct {
+	Inode node.Name
+	Type  uint32 // abi.S_IFREG and so on
+	// Target is where a symbolic link points. In the entry "..", it is the directory's own name.
+	Target string
+}
+
+func (e Entry) exists() bool { return e.Type != 0 }
+func (e Entry) isDir() bool  { return e.Type == abi.S_IFDIR }
+
+// A Node is the end of a walk. Its Type is zero if nothing is there.
+type Node struct {
+	Ref
+	Type   uint32
+	Target string
+}
+
+func (v Volume) node(e Entry) Node { return Node{Ref{v, e.Inode}, e.Type, e.Target} }
+func directory(r Ref) Node         { return Node{Ref: r, Type: abi.S_IFDIR} }
+
+// Context is a process's view of the tree. It is a plain value, with nothing to release.
+type Context struct {
+	// Job is what appears at /job. Without one, nothing does.
+	Job Volume
+	// Carried is an immutable tree that appears at /host, if it is set: what the job brought along.
+	Carried image.Hash
+	Cwd     Ref
+	Umask   uint32
+}
+
+// baseEntry describes a node of an immutable tree.
+func baseEntry(v Volume, tree *image.Tree, at image.Node) Entry {
+	return Entry{v.baseInode(at), uint32(tree.Mode(at).Type()), tree.Target(at)}
+}
+
+// lookupBase finds a name as it was before any change. A directory that was made started empty.
+func (s *state) lookupBase(n *node.Node, dir Ref, name string) Entry {
+	if !dir.inBase() {
+		return Entry{}
+	}
+	return lookupTree(s.tree(n, dir.Volume), dir, name)
+}
+
+func lookupTree(tree *image.Tree, dir Ref, name string) Entry {
+	if name == ".." {
+		return Entry{dir.Volume.baseInode(tree.Parent(dir.node())), abi.S_IFDIR, tree.Name(dir.node())}
+	}
+	at, found := tree.Lookup(dir.node(), name)
+	if !found {
+		return Entry{}
+	}
+	return baseEntry(dir.Volume, tree, at)
+}

@@ -1,0 +1,134 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register((*regular)(nil)) }
+
+// regular is an open regular file. It is homed where it was opened, so its offset is too, and it holds
+// its inode.
+type regular struct {
+	handle
+	writable bool
+}
+
+func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	return part.Of(t.Node).read(t, c, f.opened.Node, size)
+}
+
+// read uses the grants that it has, and fetches pages only while it has the attributes. Without those
+// it has the home read, which a busy writer cannot starve.
+func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {
+	if !c.Ask.Begun() {
+		if a, ok := s.peekAttributes(t.Node, file); ok {
+			data, err := s.readHere(t, &a, s.inodes[file.Inode], c.Offset, size)
+			if err != abi.EFAULT {
+				c.More = len(data) < size && c.Offset+int64(len(data)) < a.Size
+				return data, err
+			}
+		}
+	}
+	g, err := s.askGrant(t, &c.Ask, &fetchAttributes{File: file.Ref, Offset: c.Offset, Size: size})
+	if err != nil {
+		return nil, err
+	}
+	return g.Data, nil
+}
+
+// readHere reads a file whose attributes are known. in is nil unless it is homed here.
+func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, size int) ([]byte, error) {
+	size = int(min(int64(size), a.Size-offset))
+	switch {
+	case size <= 0:
+		return nil, nil
+	case !a.hasObject():
+		return window(t.Node.Disk.Content(a.Content), offset, size), nil
+	}
+	s.buffer = slices.Grow(s.buffer[:0], size)[:size]
+	var err error
+	if in != nil {
+		size, err = in.object.ReadAt(t, s.buffer, offset)
+	} else {
+		size, err = vm.ReadObject(t, a.Object, s.buffer, offset)
+	}
+	return s.buffer[:size:size], err
+}
+
+func (f *regular) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	var w *write
+	if !c.Ask.Begun() {
+		w = &write{Offset: c.Offset, Append: c.Flags&abi.O_APPEND != 0, Data: data}
+	}
+	offset, err := edit[int64](t, &c.Ask, f.opened.Ref, w)
+	if err == node.ErrWait && w != nil && f.opened.Inode.Home == t.Node.ID {
+		w.Data = slices.Clone(data)
+	}
+	if err != nil {
+		return 0, err
+	}
+	c.Offset = offset
+	return len(data), nil
+}
+
+func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
+	a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
+	return a.Size, err
+}
+
+// Map shows immutable content wherever it can, since that needs no grants, and its code is translated
+// once for all kernels. POSIX leaves it open whether a private mapping sees later writes.
+func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
+	writable := c.Shared && f.writable
+	if c.State == nil && !writable {
+		a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
+		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && a.Content != (image.Hash{}) {
+			return a.source(), err
+		}
+	}
+	c.State = true
+	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{writable})
+	return a.source(), err
+}
+
+func (a *Attributes) source() vm.Source {
+	source := vm.Source{Content: a.Content, Object: a.Object}
+	if a.Seals&writeSeals != 0 {
+		source.Denied = riscv.Write
+	}
+	return source
+}
+
+func (f *regular) Close(t *node.Task, c *caps.Call) error {
+	if err := f.handle.Close(t, c); err != nil {
+		return err
+	}
+	part.Of(t.Node).letGo(t.Node, f.opened.Ref)
+	return nil
+}
+
+// keep gives a Source of the file a Right that keeps it open, with one reference.
+func (f *regular) keep(n *node.Node, source vm.Source) vm.Source {
+	ticket := caps.NewRoot(n, f, abi.O_RDWR, source.Path)
+	ticket.Redeem(n)
+	source.Right = ticket.Cap
+	return source
+}
+
+// NewAnonymous makes the backing of a shared anonymous mapping. It is freed with the last reference to
+// its Right, of which it comes with one.
+func NewAnonymous(n *node.Node, size int64) vm.Source {
+	made, in := Ref{Volume{Kind: Anonymous}, n.NewName()}, newInode(n, abi.S_IFREG|0o777)
+	in.Links, in.opens, in.Size = 0, 1, size
+	part.Of(n).inodes[made.Inode] = in
+	file := &regular{handle: handle{opened: opened{Node: Node{Ref: made, Type: abi.S_IFREG}}}, writable: true}
+	return file.keep(n, vm.Source{Object: in.pages(n).ID(), Path: "/dev/zero (deleted)"})
+}

@@ -1,0 +1,330 @@
+package fs
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+// A rename goes to the shard of the old name, which claims it, and from there to the shard of the new
+// one, which decides. The old name stays claimed, and so unseen, until the answer is back: nobody can
+// see both names, or neither.
+
+func init() { codec.Register((*moveFrom)(nil), (*moveTo)(nil), (*moveDirectory)(nil)) }
+
+// A move is what a rename is to do.
+type move struct {
+	From, To place
+	Flags    uint32
+	// FromDir and ToDir say that the name ended in a slash.
+	FromDir, ToDir bool
+	// Above are the directories from each of the two up to the top. They are set only while the
+	// volume's moves are held up.
+	AboveFrom, AboveTo []node.Name
+}
+
+func (m *move) exchange() bool { return m.Flags&abi.RENAME_EXCHANGE != 0 }
+
+// Rename moves the file to another name, with the flags of renameat2.
+func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
+	if err := p.parent(t); err != nil {
+		return err
+	}
+	if err := to.parent(t); err != nil {
+		return err
+	}
+	switch {
+	case p.dir.Volume != to.dir.Volume:
+		return abi.EXDEV
+	case p.namesNoEntry(), to.namesNoEntry() && flags&abi.RENAME_NOREPLACE == 0:
+		return abi.EBUSY
+	case to.namesNoEntry():
+		return abi.EEXIST
+	case !p.dir.Volume.writable():
+		return abi.EROFS
+	}
+	replaced, err := p.move(t, move{
+		From: place{Dir: p.dir, Name: p.name}, To: place{Dir: to.dir, Name: to.name},
+		Flags: flags, FromDir: p.rest != "", ToDir: to.rest != "",
+	})
+	if err != nil {
+		return err
+	}
+	return dropLink(t, &p.more.second, p.dir.Volume.node(replaced))
+}
+
+func (p *Path) move(t *node.Task, what move) (replaced Entry, err error) {
+	const holdingMoves = 1
+	for m := p.progress(); ; p.ask = (node.Ask{}) {
+		if err := m.backoff.wait(t); err != nil {
+			return Entry{}, err
+		}
+		if m.step == holdingMoves {
+			replaced, err = node.Do[Entry](t, &p.ask, movesHome(t.Node, p.dir.Volume), &moveDirectory{Move: what})
+		} else {
+			replaced, err = what.start(t, &p.ask)
+		}
+		switch err {
+		case errMoves:
+			m.step = holdingMoves
+		case errBusy:
+			m.backoff.start(t.Node)
+		default:
+			return replaced, err
+		}
+	}
+}
+
+func (m move) start(t *node.Task, ask *node.Ask) (Entry, error) {
+	return changePlace[Entry](t, ask, m.From.Dir, m.From.Name, func(at place) node.Request {
+		m.From, m.To.Dropped = at, part.Of(t.Node).dropName(m.To.Dir, m.To.Name)
+		return &moveFrom{Move: m}
+	})
+}
+
+// moveFrom is a rename at the old name. It answers with the file that lost a name, if one did.
+type moveFrom struct {
+	Move move
+
+	claim claim
+	to    node.Ask
+}
+
+func (r *moveFrom) Serve(t *node.Task) (any, error) {
+	replaced, err := r.step(t)
+	return replaced, r.claim.release(t, err)
+}
+
+func (r *moveFrom) step(t *node.Task) (Entry, error) {
+	c, m := &r.claim, &r.Move
+	if m.To.Dropped {
+		part.Of(t.Node).noteDropped(t, m.To)
+		m.To.Dropped = false
+	}
+	if err := c.lock(t, m.From); err != nil {
+		return Entry{}, err
+	}
+	moved := c.slot.entry
+	if err := m.mayLeave(moved); err != nil || m.compare() == 0 {
+		return Entry{}, err
+	}
+	if err := c.prepare(t, true); err != nil {
+		return Entry{}, err
+	}
+	old, err := changePlace[Entry](t, &r.to, m.To.Dir, m.To.Name, func(at place) node.Request {
+		next := &moveTo{Move: *m, Moved: moved}
+		next.Move.To = at
+		return next
+	})
+	switch {
+	case err != nil:
+		return Entry{}, err
+	case old.Inode == moved.Inode: // two links to one file: POSIX says to do nothing
+		return Entry{}, nil
+	case m.exchange():
+		c.set(t, old)
+		return Entry{}, nil
+	}
+	c.set(t, Entry{})
+	return old, nil
+}
+
+// compare orders the new name against the old.
+func (m *move) compare() int {
+	to, from := m.To.Dir.Inode, m.From.Dir.Inode
+	return cmp.Or(cmp.Compare(to.Home, from.Home), cmp.Compare(to.Serial, from.Serial), cmp.Compare(m.To.Name, m.From.Name))
+}
+
+func (m *move) changesParent() bool { return m.From.Dir != m.To.Dir }
+
+func (m *move) mayLeave(moved Entry) error {
+	switch {
+	case !moved.exists():
+		return abi.ENOENT
+	case m.compare() == 0 && m.Flags&abi.RENAME_NOREPLACE != 0:
+		return abi.EEXIST
+	case !moved.isDir() && (m.FromDir || m.ToDir && !m.exchange()):
+		return abi.ENOTDIR
+	case !moved.isDir() || !m.changesParent():
+		return nil
+	case m.AboveTo == nil:
+		return errMoves
+	case slices.Contains(m.AboveTo, moved.Inode):
+		return abi.EINVAL
+	}
+	return nil
+}
+
+func (m *move) mayArrive(moved, old Entry) error {
+	above := old.Inode == m.From.Dir.Inode || slices.Contains(m.AboveFrom, old.Inode)
+	switch {
+	case !old.exists() && m.exchange():
+		return abi.ENOENT
+	case !old.exists():
+		return nil
+	case m.Flags&abi.RENAME_NOREPLACE != 0:
+		return abi.EEXIST
+	case !m.exchange() && above:
+		return abi.ENOTEMPTY
+	case !m.exchange():
+		return mayReplace(old, moved.isDir())
+	case !old.isDir() && m.ToDir:
+		return abi.ENOTDIR
+	case above:
+		return abi.EINVAL
+	case old.isDir() && m.changesParent() && m.AboveFrom == nil:
+		return errMoves
+	}
+	return nil
+}
+
+// moveTo is a rename at the new name. It answers with what was there.
+type moveTo struct {
+	Move  move
+	Moved Entry
+
+	claim   claim
+	remove  node.Ask
+	done    bool
+	old     Entry
+	parents [2]node.Ask
+}
+
+func (r *moveTo) Serve(t *node.Task) (any, error) {
+	var err error
+	if !r.done {
+		err = r.replace(t)
+	}
+	if r.done {
+		err = r.setParents(t)
+	}
+	return r.old, r.claim.release(t, err)
+}
+
+func (r *moveTo) replace(t *node.Task) error {
+	c, m := &r.claim, &r.Move
+	if err := c.lock(t, m.To); err == node.ErrWait && c.slot != nil && m.compare() < 0 {
+		return errBusy // whoever has it may be waiting for the old name
+	} else if err != nil {
+		return err
+	}
+	r.old = c.slot.entry
+	if err := m.mayArrive(r.Moved, r.old); err != nil || r.old.Inode == r.Moved.Inode {
+		return err
+	}
+	if err := c.prepare(t, true); err != nil {
+		return err
+	}
+	if !r.old.exists() {
+		if err := c.mayAdd(t); err != nil {
+			return err
+		}
+	} else if r.old.isDir() && !m.exchange() {
+		dir := Ref{m.To.Dir.Volume, r.old.Inode}
+		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir}); err != nil {
+			return err
+		}
+	}
+	c.set(t, r.Moved)
+	r.done = true
+	return nil
+}
+
+// setParents changes the ".." of what has moved, while both names are still claimed.
+func (r *moveTo) setParents(t *node.Task) error {
+	err := reparent(t, &r.parents[0], r.Moved, r.Move.To)
+	if r.Move.exchange() {
+		err = cmp.Or(reparent(t, &r.parents[1], r.old, r.Move.From), err)
+	}
+	return err
+}
+
+func reparent(t *node.Task, ask *node.Ask, moved Entry, to place) error {
+	if !moved.isDir() {
+		return nil
+	}
+	_, err := changePlace[any](t, ask, Ref{to.Dir.Volume, moved.Inode}, "..", func(at place) node.Request {
+		return &setParent{At: at, Parent: parentEntry(to.Dir, to.Name)}
+	})
+	if err == node.ErrWait {
+		return err
+	}
+	return nil // it can be gone only if its job has ended
+}
+
+func movesHome(n *node.Node, v Volume) node.ID {
+	if v.Kind == Job {
+		return v.Anchor
+	}
+	return top(n, rootHome).Inode.Home
+}
+
+// moveDirectory is a rename that gives a directory another parent. Two of those could make a cycle
+// between them, so in one volume they go one at a time, as on Linux. What is above a directory then
+// stays so.
+type moveDirectory struct {
+	Move move
+
+	line     *coherence.Line
+	from, to climb
+	move     node.Ask
+}
+
+func (r *moveDirectory) Serve(t *node.Task) (any, error) {
+	if s, v := part.Of(t.Node), r.Move.From.Dir.Volume; r.line == nil {
+		if r.line = s.sharedMoves; v.Kind == Job {
+			job := s.job(t.Node, v)
+			if job == nil {
+				return nil, abi.ENOENT
+			}
+			r.line = job.moves
+		}
+	}
+	replaced, err := r.step(t)
+	if err != node.ErrWait {
+		r.line.Unlock(t)
+	}
+	return replaced, err
+}
+
+func (r *moveDirectory) step(t *node.Task) (Entry, error) {
+	m := &r.Move
+	if err := r.line.Lock(t); err != nil {
+		return Entry{}, err
+	}
+	if err := r.from.step(t, m.From.Dir); err != nil {
+		return Entry{}, err
+	}
+	if err := r.to.step(t, m.To.Dir); err != nil {
+		return Entry{}, err
+	}
+	m.AboveFrom, m.AboveTo = r.from.passed, r.to.passed
+	return m.start(t, &r.move)
+}
+
+// A climb lists a directory and those above it in its volume.
+type climb struct {
+	passed []node.Name
+	ask    node.Ask
+}
+
+func (c *climb) step(t *node.Task, dir Ref) error {
+	if c.passed == nil {
+		c.passed = []node.Name{dir.Inode}
+	}
+	for s := part.Of(t.Node); ; {
+		dir.Inode = c.passed[len(c.passed)-1]
+		if _, isTop := s.mountPoint(t.Node, dir); isTop {
+			return nil
+		}
+		up, err := s.lookupWritable(t, &c.ask, dir, "..", false)
+		if err != nil {
+			return err
+		}
+		c.passed = append(c.passed, up.Inode)
+	}
+}

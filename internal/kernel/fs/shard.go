@@ -1,0 +1,228 @@
+package fs
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+// A shard orders the changes to a directory's names, or to its share of them if it is spread.
+type shard struct {
+	dir    Ref
+	spread bool
+	phase  phase
+	waits  node.Queue // for the phase to change
+
+	// slots has the names that differ from the base, are granted singly, or are claimed.
+	slots   map[string]*slot
+	shadows []*slot    // those that stand in place of a name in the base
+	added   []position // the others that exist, in the order of listing; a removed one leaves a hole
+	holes   int
+	last    uint64  // the greatest position given out
+	present int     // names that exist, the base's included
+	claimed []*slot // by any task
+
+	// readers are all the kernels that were granted anything. Unless the directory is spread, they hold
+	// every class that is not in stirred: such a class is as it was in the base.
+	readers node.Set
+	stirred uint64
+	classes map[uint8]*class
+
+	// reported is set while the directory's inode knows that it must ask here for what follows.
+	reported bool
+	changed  int64
+	subdirs  int32 // added since it last asked
+
+	heat heat
+}
+
+type phase uint8
+
+const (
+	inUse   phase = iota
+	moving        // being spread: nothing may be claimed
+	sealed        // empty, and perhaps about to be removed: nothing may be added
+	removed       // for good
+)
+
+// A slot is one name. Its line orders its changes, and lists those who are granted it singly.
+type slot struct {
+	name     string
+	entry    Entry
+	position uint64 // in added, if it is there
+	line     coherence.Line
+	claims   int32
+	class    uint8
+	asked    uint8
+	inBase   bool // the base has such a name, or it is ".."
+	shadow   bool // it is in shadows
+}
+
+type position struct {
+	at   uint64
+	slot *slot
+}
+
+// A class is the names with like suffixes, once one of them has been changed.
+type class struct {
+	line     coherence.Line
+	changing int   // claims that have begun to recall it
+	changed  int64 // when the last of them ended
+	size     int   // slots in shadows and added
+}
+
+// classOf puts names with the same suffix in the same class, 1 to 63. Class 0 is "..".
+func classOf(name string) uint8 {
+	if name == ".." {
+		return 0
+	}
+	dot := strings.LastIndexByte(name, '.')
+	if dot < 0 {
+		return 1
+	}
+	return 2 + uint8(xxh3.HashString(name[dot:])%62)
+}
+
+// firstAdded is the position in a listing after those of "." and ".." and of all names of the base.
+const firstAdded = 1 << 33
+
+func newShard(dir Ref) *shard {
+	return &shard{dir: dir, slots: map[string]*slot{}, last: firstAdded}
+}
+
+// shard finds this kernel's shard of a directory. Those that need no making appear when wanted.
+func (s *state) shard(n *node.Node, dir Ref) (*shard, error) {
+	sh := s.shards[dir.Inode]
+	switch {
+	case sh != nil:
+		if sh.phase == removed {
+			return nil, abi.ENOENT
+		}
+		return sh, nil
+	case dir.isTop():
+		sh = newShard(dir)
+		sh.spread = true
+	case dir.inBase() && s.job(n, dir.Volume) != nil:
+		sh = newShard(dir)
+		_, sh.present = s.tree(n, dir.Volume).Children(dir.node())
+		job := s.job(n, dir.Volume)
+		job.directories = append(job.directories, dir.Inode)
+	default:
+		return nil, abi.ENOENT
+	}
+	s.shards[dir.Inode] = sh
+	return sh, nil
+}
+
+// slot finds or makes the slot of a name. One that is left as it was must be given to tidy.
+func (sh *shard) slot(n *node.Node, name string) *slot {
+	sl := sh.slots[name]
+	if sl == nil {
+		name = strings.Clone(name) // or it would keep a whole path alive
+		sl = &slot{name: name, class: classOf(name), entry: part.Of(n).lookupBase(n, sh.dir, name)}
+		sl.inBase = sl.entry.exists() || name == ".."
+		sh.slots[name] = sl
+	}
+	return sl
+}
+
+func (sh *shard) tidy(sl *slot) {
+	if !sl.shadow && sl.position == 0 && sl.claims == 0 && sl.line.Unused() {
+		delete(sh.slots, sl.name)
+	}
+}
+
+// class returns the record of a class, which from then on is granted only to those who ask for it.
+func (sh *shard) class(number uint8) *class {
+	if sh.stirred&(1<<number) == 0 {
+		if sh.classes == nil {
+			sh.classes = map[uint8]*class{}
+		}
+		c := new(class)
+		for _, reader := range sh.readers {
+			c.line.Add(reader)
+		}
+		sh.classes[number] = c
+		sh.stirred |= 1 << number
+	}
+	return sh.classes[number]
+}
+
+// put gives a slot its entry. No grant may cover it.
+func (sh *shard) put(n *node.Node, sl *slot, e Entry) {
+	c := sh.class(sl.class)
+	switch {
+	case sl.inBase && !sl.shadow:
+		sl.shadow = true
+		sh.shadows = append(sh.shadows, sl)
+		c.size++
+	case sl.inBase:
+	case e.exists() && sl.position == 0:
+		// Each shard gives out positions of its own, so that all of them list in one order.
+		sh.last += maxShards - sh.last%maxShards + uint64(shardIndex(n, sl.name))
+		sl.position = sh.last
+		sh.added = append(sh.added, position{sl.position, sl})
+		c.size++
+		part.Of(n).names++
+	case !e.exists() && sl.position != 0:
+		sh.leaveHole(sl)
+		c.size--
+		part.Of(n).names--
+	}
+	if sl.name != ".." {
+		sh.present += count(e.exists()) - count(sl.entry.exists())
+	}
+	sl.entry = e
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// firstAfter is the index in added of the first position after at.
+func (sh *shard) firstAfter(at uint64) int {
+	i, _ := slices.BinarySearchFunc(sh.added, at+1, func(p position, at uint64) int { return cmp.Compare(p.at, at) })
+	return i
+}
+
+func (sh *shard) leaveHole(sl *slot) {
+	sh.added[sh.firstAfter(sl.position-1)].slot = nil
+	sl.position = 0
+	if sh.holes++; sh.holes > len(sh.added)/2 {
+		sh.added = slices.DeleteFunc(sh.added, func(p position) bool { return p.slot == nil })
+		sh.holes = 0
+	}
+}
+
+// differences yields the slots in which the shard differs from the base.
+func (sh *shard) differences(yield func(*slot) bool) {
+	for _, sl := range sh.shadows {
+		if !yield(sl) {
+			return
+		}
+	}
+	for _, p := range sh.added {
+		if p.slot != nil && !yield(p.slot) {
+			return
+		}
+	}
+}
+
+func (sh *shard) enter(p phase) {
+	sh.phase = p
+	sh.waits.WakeAll()
+}
+
+func (sh *shard) end(n *node.Node) {
+	part.Of(n).names -= len(sh.added) - sh.holes
+	sh.enter(removed)
+}

@@ -1,0 +1,98 @@
+package fs
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+// state is one kernel's share of the tree.
+type state struct {
+	// What is homed here.
+	shards  map[node.Name]*shard // by directory
+	inodes  map[node.Name]*inode
+	locks   map[Ref]*lockTable
+	jobs    map[uint32]*jobVolume
+	lastJob uint32
+	// sharedMoves orders the moves of directories in the shared volume.
+	sharedMoves *coherence.Line
+	// names counts those that the shards here have added.
+	names int
+
+	// What is granted to this kernel. It may be forgotten at any time, without a word to the home.
+	views      map[node.Name]*view // by directory
+	viewWeight int
+	attributes map[node.Name]Attributes
+	// asking counts the requests under way whose answers may be grants.
+	asking int
+
+	// uses are the files of other kernels that are open here.
+	uses map[node.Name]use
+
+	buffer   []byte      `codec:"-"` // for what is read in one step
+	image    *image.Tree `codec:"-"`
+	base     *image.Tree `codec:"-"` // the job's tree that was last wanted
+	baseHash image.Hash  `codec:"-"`
+}
+
+var part = node.NewPart(func(*node.Node) *state {
+	return &state{
+		shards: map[node.Name]*shard{}, inodes: map[node.Name]*inode{}, locks: map[Ref]*lockTable{},
+		jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{},
+		attributes: map[node.Name]Attributes{}, uses: map[node.Name]use{}, sharedMoves: new(coherence.Line),
+	}
+})
+
+// tree is the image, or the base of a job's volume.
+func (s *state) tree(n *node.Node, v Volume) *image.Tree {
+	if v.Kind == Image && v.Base == (image.Hash{}) {
+		if s.image == nil {
+			s.image = n.Disk.Tree(n.Config.Image)
+		}
+		return s.image
+	}
+	if s.base == nil || s.baseHash != v.Base {
+		s.base, s.baseHash = n.Disk.Tree(v.Base), v.Base
+	}
+	return s.base
+}
+
+// capacity is how many inodes a kernel will be home to, and how many names.
+func capacity(n *node.Node) int { return int(n.Self().Memory / 2048) }
+
+// stamp is the time of a change. It is later than the stamp of everything that this kernel has heard
+// of, so that make never sees an output as old as its input.
+func stamp(n *node.Node) int64 {
+	for start := n.Now(); n.Now() == start; {
+		n.Ticks += 16
+	}
+	return n.Now()
+}
+
+// again is an answer that no guest sees: nothing was done, and the request should be made anew.
+type again uint8
+
+const (
+	errSpread again = iota // at the shard that the name's hash picks
+	errBusy                // after a while, having let go of all names
+	errMoves               // with the volume's moves of directories held up
+)
+
+func (again) Error() string { return "the request must be made again" }
+
+func init() { codec.Register(again(0), Entry{}, Attributes{}) }
+
+// backoff spaces out the attempts that errBusy refused.
+type backoff struct{ until int64 }
+
+func (b *backoff) start(n *node.Node) {
+	b.until = n.Now() + 100*node.Microsecond + int64(n.Random()%uint64(node.Millisecond))
+}
+
+func (b *backoff) wait(t *node.Task) error {
+	if t.Node.Now() < b.until {
+		return t.WakeAt(b.until)
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package fs
+
+import (
+	"path"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*surveyFile)(nil), []Change(nil)) }
+
+// A Change is one way in which a job's folder differs from the tree that it started as.
+type Change struct {
+	// Path is relative to /job, and "." for /job itself.
+	Path string
+	// Removed says that what the tree has at Path is gone, and nothing has taken its place.
+	Removed bool
+	// Skipped says why what is at Path cannot be copied back, if it cannot.
+	Skipped string
+
+	Mode   image.Mode
+	Mtime  int64
+	Size   int64
+	Target string
+	// A regular file's bytes are the immutable Content, if that is set. Otherwise Read them from File.
+	Content image.Hash
+	File    Ref
+}
+
+// A Survey lists what a job has changed, at its anchor. Its zero value is ready.
+//
+// No path is listed twice. A directory comes before what is in it, and after what was in it if it is
+// gone. The cost is that of the directories that were changed: the rest of the base is never looked at.
+type Survey struct{ ask node.Ask }
+
+// Step returns the changes.
+func (s *Survey) Step(t *node.Task, ctx Context) ([]Change, error) {
+	if job := part.Of(t.Node).job(t.Node, ctx.Job); !s.ask.Begun() && !job.touched[image.Root] {
+		return nil, nil
+	}
+	return node.Do[[]Change](t, &s.ask, t.Node.ID, &surveyFile{File: directory(ctx.Job.root()), Path: ".", Was: ctx.Job.root()})
+}
+
+// surveyFile describes one file that may differ from the base, and all that differs beneath it.
+type surveyFile struct {
+	File Node
+	Path string
+	Was  Ref // the directory that the base has at Path, if both have one
+
+	changes  []Change
+	ask      node.Ask
+	after    uint64
+	listed   bool
+	present  map[image.Node]bool // children of Was whose names are still there
+	list     node.Round
+	children node.Round
+}
+
+func (r *surveyFile) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	if r.changes == nil {
+		a, err := s.attributesOf(t, &r.ask, r.File)
+		if err == abi.ESTALE {
+			return nil, nil // a process that outlives the job has removed it
+		} else if err != nil {
+			return nil, err
+		}
+		r.changes = []Change{{
+			Path: r.Path, Mode: image.Mode(a.Mode), Mtime: a.Mtime, Size: a.Size, Target: r.File.Target,
+			Content: a.Content, File: r.File.Ref,
+		}}
+		r.listed, r.present = r.File.Type != abi.S_IFDIR, map[image.Node]bool{}
+	}
+	for {
+		if err := r.gather(); err != nil {
+			return nil, err
+		}
+		if r.listed {
+			r.noteMissing(t.Node)
+			return r.changes, nil
+		}
+		p, err := s.listWritable(t, &r.list, r.File.Ref, max(r.after, parentPosition))
+		if err == node.ErrWait {
+			return nil, err
+		}
+		for _, l := range p.Names {
+			r.visit(t, l.Name, l.Entry)
+			r.after = l.Position
+		}
+		r.listed = !p.More
+	}
+}
+
+func (r *surveyFile) gather() error {
+	if err := r.children.Wait(); err != nil {
+		return err
+	}
+	for i := range r.children.Len() {
+		answer, _ := r.children.Answer(i)
+		changes, _ := answer.([]Change)
+		r.changes = append(r.changes, changes...)
+	}
+	r.children = node.Round{}
+	return nil
+}
+
+func (r *surveyFile) visit(t *node.Task, name string, e Entry) {
+	n, s, v := t.Node, part.Of(t.Node), r.File.Volume
+	child := &surveyFile{File: v.node(e), Path: path.Join(r.Path, name)}
+	if was := v.node(s.lookupBase(n, r.Was, name)); was.Type != 0 {
+		r.present[was.node()] = true
+		switch {
+		case was.Inode == e.Inode && !s.differs(n, was):
+			return
+		case was.Type != e.Type:
+			r.removeBeneath(s.tree(n, v), was.node())
+		case e.isDir():
+			child.Was = was.Ref
+		}
+	}
+	switch {
+	case e.Type != abi.S_IFREG && e.Type != abi.S_IFDIR && e.Type != abi.S_IFLNK:
+		r.changes = append(r.changes, Change{Path: child.Path, Skipped: "it is a FIFO, socket or device"})
+	case len(child.Path) >= abi.PATH_MAX:
+		r.changes = append(r.changes, Change{Path: child.Path, Skipped: "its path is too long"})
+	default:
+		r.children.Ask(t, n.ID, child)
+	}
+}
+
+// differs reports whether a file of the base, or anything beneath it, may have changed.
+func (s *state) differs(n *node.Node, file Node) bool {
+	if file.Type == abi.S_IFDIR {
+		job := s.job(n, file.Volume)
+		return job != nil && job.touched[file.node()]
+	}
+	in := s.inodes[file.Inode]
+	return in != nil && in.modified
+}
+
+func (r *surveyFile) noteMissing(n *node.Node) {
+	if !r.Was.inBase() {
+		return
+	}
+	tree := part.Of(n).tree(n, r.Was.Volume)
+	first, children := tree.Children(r.Was.node())
+	for i := range image.Node(children) {
+		if !r.present[first+i] {
+			r.remove(tree, first+i)
+		}
+	}
+}
+
+func (r *surveyFile) remove(tree *image.Tree, at image.Node) {
+	r.removeBeneath(tree, at)
+	r.changes = append(r.changes, Change{Path: tree.Path(at), Removed: true, Mode: tree.Mode(at)})
+}
+
+func (r *surveyFile) removeBeneath(tree *image.Tree, at image.Node) {
+	first, children := tree.Children(at)
+	for i := range image.Node(children) {
+		r.remove(tree, first+i)
+	}
+}

@@ -1,0 +1,266 @@
+package fs
+
+import (
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+const (
+	maxSymlinks = 40
+	// maxRestarts bounds how often a call starts again because its file vanished as it got there.
+	maxRestarts = 1000
+)
+
+// Caller is who a path is resolved for.
+type Caller struct {
+	Context
+	Files    *caps.Table // may be nil
+	PID, TID int32
+}
+
+// A Path is an argument of one call, and how far the call has got with it. Its exported methods are
+// steps (see package node): call one of them, until it returns something other than ErrWait.
+//
+// As on Linux, each name is looked up atomically and the path as a whole is not. A walk never goes
+// back, so changes to what it has passed cannot starve it.
+type Path struct {
+	caller Caller
+	dirfd  int
+	whole  string
+	flags  int
+
+	stage stage
+	dir   Ref
+	name  string // to be looked up in dir. It is empty for "/"
+	rest  string // what follows name
+	found Node
+	// via is the capability by which found was reached, if that was not by a name.
+	via      caps.Cap
+	links    uint8
+	restarts uint16
+
+	finder finder
+	// What the call remembers once the walk is over.
+	ask  node.Ask
+	more *progress
+}
+
+type stage uint8
+
+const (
+	atStart stage = iota
+	atName        // name is next
+	atLink        // found is a symbolic link, to be followed
+	atEnd         // found is the answer
+)
+
+// foreign is the Type of an open file that is not in the tree, such as a pipe.
+const foreign = abi.S_IFMT
+
+// NewPath starts on a path that is relative to a descriptor, or to abi.AT_FDCWD. Of the flags,
+// AT_SYMLINK_NOFOLLOW and AT_EMPTY_PATH count.
+func NewPath(caller Caller, dirfd int, path string, flags int) Path {
+	return Path{caller: caller, dirfd: dirfd, whole: path, flags: flags}
+}
+
+func (p *Path) start(t *node.Task) error {
+	from := directory(p.caller.Cwd)
+	switch {
+	case p.whole == "" && p.flags&abi.AT_EMPTY_PATH == 0:
+		return abi.ENOENT
+	case p.dirfd == abi.AT_FDCWD || strings.HasPrefix(p.whole, "/"):
+	case p.caller.Files == nil:
+		return abi.EBADF
+	default:
+		open, err := caps.Do[opened](t, &p.finder.ask, p.caller.Files, p.dirfd, identify{})
+		if err != nil {
+			return err
+		}
+		p.finder.ask = node.Ask{}
+		if from = open.Node; p.whole == "" {
+			p.via, p.dir, p.name = open.Cap, open.Dir, open.Name
+		}
+	}
+	switch {
+	case p.whole == "":
+		p.found, p.stage = from, atEnd
+	case from.Type != abi.S_IFDIR:
+		return abi.ENOTDIR
+	default:
+		p.dir = from.Ref
+		p.enter(p.whole)
+	}
+	return nil
+}
+
+// enter goes on along a path that is not empty, from dir or from the root.
+func (p *Path) enter(path string) {
+	if path[0] == '/' {
+		p.dir = Ref{}
+	}
+	p.rest = path
+	p.next()
+}
+
+// next splits off the next name. Slashes at the end stay in rest.
+func (p *Path) next() {
+	path := trimSlashes(p.rest)
+	end := strings.IndexByte(path, '/')
+	if end < 0 {
+		end = len(path)
+	}
+	p.name, p.rest, p.stage, p.via = path[:end], path[end:], atName, caps.Cap{}
+}
+
+func trimSlashes(path string) string {
+	for path != "" && path[0] == '/' {
+		path = path[1:]
+	}
+	return path
+}
+
+func (p *Path) atLast() bool { return trimSlashes(p.rest) == "" }
+
+// namesNoEntry reports whether the last name is one that cannot be made or removed.
+func (p *Path) namesNoEntry() bool { return p.name == "" || p.name == "." || p.name == ".." }
+
+// parent walks until only the last name is left, or a link has led straight to the end.
+func (p *Path) parent(t *node.Task) error {
+	for {
+		var err error
+		switch {
+		case p.stage == atStart:
+			err = p.start(t)
+		case p.stage == atLink:
+			err = p.follow(t)
+		case p.stage == atName && !p.atLast():
+			err = p.pass(t, true, false)
+		case len(p.name) > abi.NAME_MAX:
+			return abi.ENAMETOOLONG
+		default:
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// find walks to the end. With stat, it is worth getting the file's attributes on the way.
+func (p *Path) find(t *node.Task, stat bool) error {
+	for {
+		if err := p.parent(t); err != nil || p.stage == atEnd {
+			return err
+		}
+		if err := p.pass(t, p.flags&abi.AT_SYMLINK_NOFOLLOW == 0, stat); err != nil {
+			return err
+		}
+	}
+}
+
+// pass looks the next name up.
+func (p *Path) pass(t *node.Task, follow, stat bool) error {
+	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, stat)
+	if err != nil {
+		return err
+	}
+	return p.arrive(found, follow || p.rest != "")
+}
+
+// arrive takes in what the name stood for.
+func (p *Path) arrive(found Node, follow bool) error {
+	switch p.found = found; {
+	case found.Type == 0:
+		return abi.ENOENT
+	case found.Type == abi.S_IFLNK && follow:
+		if p.links++; p.links > maxSymlinks {
+			return abi.ELOOP
+		}
+		p.stage = atLink
+	case found.Type != abi.S_IFDIR && p.rest != "":
+		return abi.ENOTDIR
+	case p.atLast():
+		p.stage = atEnd
+	default:
+		p.dir = found.Ref
+		p.next()
+	}
+	return nil
+}
+
+func (p *Path) follow(t *node.Task) error {
+	link, err := p.link(t)
+	switch {
+	case err != nil:
+		return err
+	case link.Path != "":
+		p.enter(link.Path + p.rest)
+		return nil
+	case link.Cap == caps.Cap{}:
+		p.name = "."
+		return p.arrive(directory(link.Dir), false)
+	}
+	open, err := p.identify(t, link.Cap)
+	if err != nil {
+		return err
+	}
+	p.via, p.dir, p.name = link.Cap, open.Dir, open.Name
+	return p.arrive(open.Node, false)
+}
+
+// link tells where the symbolic link that was found leads. If that is to an open file, identify is next.
+func (p *Path) link(t *node.Task) (Link, error) {
+	switch {
+	case p.found.Target != "":
+		return Link{Path: p.found.Target}, nil
+	case p.finder.ask.Begun():
+		return Link{Cap: p.via}, nil
+	}
+	link, err := providers[p.found.Volume.Kind].Link(t, p.finder.begin(&p.caller), p.found.Inode.Serial)
+	p.finder.end(err)
+	return link, err
+}
+
+func (p *Path) identify(t *node.Task, c caps.Cap) (opened, error) {
+	p.via = c
+	open, err := caps.DoCap[opened](t, &p.finder.ask, c, identify{})
+	if err != node.ErrWait {
+		p.finder.ask = node.Ask{}
+	}
+	if err == abi.EBADF {
+		err = abi.ENOENT
+	}
+	return open, err
+}
+
+// stale reports whether err says that the file ceased to exist after its name was looked up. The name
+// may stand for another by now, so the walk is then set to start again.
+func (p *Path) stale(err error) bool {
+	if err != abi.ESTALE || !p.byName() || p.restarts == maxRestarts {
+		return false
+	}
+	*p = Path{caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
+	return true
+}
+
+func (p *Path) byName() bool { return p.via == caps.Cap{} && !p.namesNoEntry() }
+
+// attributes walks to the end, and returns the attributes of what is there.
+func (p *Path) attributes(t *node.Task) (Attributes, error) {
+	for {
+		if err := p.find(t, true); err != nil {
+			return Attributes{}, err
+		}
+		if p.found.Type == foreign {
+			stat, err := caps.DoCap[abi.Stat](t, &p.ask, p.via, new(caps.Stat))
+			return Attributes{Mode: stat.Mode}, err
+		}
+		a, err := part.Of(t.Node).attributesOf(t, &p.ask, p.found)
+		if !p.stale(err) {
+			return a, err
+		}
+	}
+}
