@@ -9,8 +9,7 @@ import (
 // The methods here that take an Ask work on any kernel, and are called again with it after ErrWait.
 
 func init() {
-	codec.Register((*install)(nil), installed{}, (*closeRange)(nil), (*duplicate)(nil), markRange{},
-		readMark{}, ownLocks{}, (*unlock)(nil), share{}, list{}, []Entry(nil))
+	codec.Register((*install)(nil), installed{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
 }
 
 // Install puts tickets in the lowest free slots, and returns their descriptors. If they do not all fit
@@ -54,8 +53,9 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 	for k, ticket := range i.tickets {
 		ticket.Redeem(t.Node)
 		tb.set(answer.fds[k], slot{ticket.Cap, i.closeOnExec})
-		if t.From != t.Node.ID && !tb.line.Busy() {
-			answer.grants = append(answer.grants, tb.grant(t.From, answer.fds[k]))
+		if t.From != t.Node.ID && !tb.lineOf(answer.fds[k]).Busy() {
+			tb.lineOf(answer.fds[k]).Add(t.From)
+			answer.grants = append(answer.grants, slotGrant{tb.name, answer.fds[k], ticket.Cap})
 		}
 	}
 	return answer, nil
@@ -65,91 +65,6 @@ func (i *install) refuse(n *node.Node) {
 	for _, ticket := range i.tickets {
 		ticket.Drop(n)
 	}
-}
-
-// A removal empties slots, and waits for what comes of it.
-type removal struct {
-	unlocks node.Round
-	closing Closing
-	locked  []Cap // references that are kept until the record locks are gone
-}
-
-func (r *removal) remove(t *node.Task, tb *Table, fd int) {
-	c := tb.slots[fd].cap
-	tb.slots[fd], tb.filled = slot{}, min(tb.filled, fd)
-	if tb.lockOwner == 0 {
-		r.closing.release(t.Node, c)
-		return
-	}
-	r.unlocks.Ask(t, c.Home, c.Request(&unlock{owner: tb.lockOwner}))
-	r.locked = append(r.locked, c)
-}
-
-func (r *removal) wait(t *node.Task) error {
-	if err := r.unlocks.Wait(); err != nil {
-		return err
-	}
-	for _, c := range r.locked {
-		r.closing.release(t.Node, c)
-	}
-	r.locked = nil
-	return r.closing.Wait(t)
-}
-
-// OwnLocks must come before a process takes a record lock. From then on, closing any of its
-// descriptors calls Unlock on a File that is a Locker, as POSIX has it.
-func (tb *Table) OwnLocks(t *node.Task, ask *node.Ask, owner int32) error {
-	_, err := atHome[any](t, ask, tb, ownLocks{owner})
-	return err
-}
-
-type ownLocks struct{ owner int32 }
-
-func (o ownLocks) apply(_ *node.Task, tb *Table) (any, error) {
-	tb.lockOwner = o.owner
-	return nil, nil
-}
-
-type unlock struct {
-	owner int32
-	call  Call
-}
-
-func (u *unlock) Apply(t *node.Task, d *Description) (any, error) {
-	if file, ok := d.File().(Locker); ok && d.Flags&abi.O_PATH == 0 {
-		return nil, file.Unlock(t, &u.call, u.owner)
-	}
-	return nil, nil
-}
-
-// Close closes the descriptors from first to last, waits until that has had its effect, and says how
-// many were open. first is not negative.
-func (tb *Table) Close(t *node.Task, ask *node.Ask, first, last int) (int, error) {
-	return atHome[int](t, ask, tb, &closeRange{first: first, last: last})
-}
-
-type closeRange struct {
-	first, last int
-	removed     bool
-	count       int
-	removal     removal
-}
-
-func (c *closeRange) apply(t *node.Task, tb *Table) (any, error) {
-	if !c.removed {
-		if err := tb.lockSlots(t, c.first, c.last); err != nil {
-			return nil, err
-		}
-		for fd := c.first; fd <= min(c.last, len(tb.slots)-1); fd++ {
-			if tb.has(fd) {
-				c.removal.remove(t, tb, fd)
-				c.count++
-			}
-		}
-		tb.line.Unlock(t)
-		c.removed = true
-	}
-	return c.count, c.removal.wait(t)
 }
 
 // Duplicate makes a second descriptor for what fd names: the lowest that is free from target on, or
@@ -177,10 +92,10 @@ func (d *duplicate) apply(t *node.Task, tb *Table) (any, error) {
 
 func (d *duplicate) place(t *node.Task, tb *Table) error {
 	if d.exact {
-		if err := tb.lockSlots(t, d.target, d.target); err != nil {
+		if err := tb.lockSlot(t, d.target, false); err != nil {
 			return err
 		}
-		defer tb.line.Unlock(t)
+		defer tb.unlockSlot(t, d.target)
 	} else {
 		d.target = tb.lowestFree(d.target)
 	}

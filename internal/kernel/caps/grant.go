@@ -80,7 +80,7 @@ func (r recall) Serve(t *node.Task) (any, error) {
 	for _, c := range r.caps {
 		delete(part.Of(t.Node).granted, c)
 	}
-	//INVALIDATE
+	vm.Invalidate(t.Node)
 	return nil, nil
 }
 
@@ -131,7 +131,7 @@ func (d *Description) mapThrough(holder node.ID, source vm.Source) mapped {
 	if !d.Cap.Rights.Has(MayWrite) {
 		source.Denied |= riscv.Write
 	}
-	if !d.Cap.Derived && source.Object == (vm.Source{}).Object {
+	if !d.Cap.Derived && source.Object == (vm.ObjectID{}) {
 		return mapped{source: source} // nothing to keep alive, and nothing to revoke
 	}
 	if d.Cap.Derived {

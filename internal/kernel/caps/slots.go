@@ -1,18 +1,52 @@
 package caps
 
 import (
-	"maps"
-	"slices"
-
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
 )
 
 // This is the descriptor table's row of the coherence protocol. Only slots that are filled are
-// granted, so filling one recalls nothing. The table has one line, and each slot its own holders.
+// granted, so filling one recalls nothing. Each has a line of its own, for as long as it needs one.
 
-func init() { codec.Register(fetchSlot{}, slotGrant{}, recallSlots{}, (*tableRequest)(nil)) }
+func init() { codec.Register(fetchSlot{}, slotGrant{}, recallSlot{}, (*tableRequest)(nil)) }
+
+func (tb *Table) lineOf(fd int) *coherence.Line {
+	if tb.lines == nil {
+		tb.lines = map[int]*coherence.Line{}
+	}
+	if tb.lines[fd] == nil {
+		tb.lines[fd] = new(coherence.Line)
+	}
+	return tb.lines[fd]
+}
+
+// lockSlot waits for t's turn at a slot, and recalls it. Call unlockSlot in the same step.
+// If excused is set, the kernel that t serves has given its copy up, and is not asked.
+func (tb *Table) lockSlot(t *node.Task, fd int, excused bool) error {
+	line := tb.lines[fd]
+	if line == nil {
+		return nil
+	}
+	if excused {
+		line.Remove(t.From)
+	}
+	return line.Change(t, recallSlot{tb.name, fd})
+}
+
+func (tb *Table) unlockSlot(t *node.Task, fd int) {
+	if line := tb.lines[fd]; line != nil {
+		line.Unlock(t)
+		tb.forgetIdleLine(fd)
+	}
+}
+
+func (tb *Table) forgetIdleLine(fd int) {
+	if tb.lines[fd].Unused() {
+		delete(tb.lines, fd)
+	}
+}
 
 type fetchSlot struct {
 	table node.Name
@@ -24,24 +58,16 @@ func (f fetchSlot) Serve(t *node.Task) (any, error) {
 	if tb == nil {
 		return nil, abi.EBADF
 	}
-	if err := tb.line.Grant(t); err != nil {
+	defer tb.forgetIdleLine(f.fd)
+	line := tb.lineOf(f.fd)
+	if err := line.Grant(t); err != nil {
 		return nil, err
 	}
 	if !tb.has(f.fd) {
+		line.Remove(t.From)
 		return nil, abi.EBADF
 	}
-	return tb.grant(t.From, f.fd), nil
-}
-
-// grant lists a holder of a slot. No change may be in progress.
-func (tb *Table) grant(holder node.ID, fd int) slotGrant {
-	if tb.holders == nil {
-		tb.holders = map[int]node.Set{}
-	}
-	holders := tb.holders[fd]
-	holders.Add(holder)
-	tb.holders[fd] = holders
-	return slotGrant{tb.name, fd, tb.slots[fd].cap}
+	return slotGrant{tb.name, f.fd, tb.slots[f.fd].cap}, nil
 }
 
 type slotGrant struct {
@@ -56,39 +82,14 @@ func (g slotGrant) Install(n *node.Node) {
 	}
 }
 
-// lockSlots waits for t's turn, and recalls the slots from first to last. Unlock the line afterwards.
-func (tb *Table) lockSlots(t *node.Task, first, last int) error {
-	if err := tb.line.Lock(t); err != nil || len(tb.holders) == 0 {
-		return err
-	}
-	last = min(last, len(tb.slots)-1)
-	var holders node.Set
-	for fd := first; fd <= last; fd++ {
-		holders.AddAll(tb.holders[fd])
-	}
-	if err := tb.line.Recall(t, holders, recallSlots{tb.name, first, last}); err != nil {
-		return err
-	}
-	for fd := first; fd <= last; fd++ {
-		delete(tb.holders, fd)
-	}
-	return nil
+type recallSlot struct {
+	table node.Name
+	fd    int
 }
 
-type recallSlots struct {
-	table       node.Name
-	first, last int
-}
-
-func (r recallSlots) Serve(t *node.Task) (any, error) {
-	if tb := part.Of(t.Node).tables[r.table]; tb != nil && r.first == r.last {
-		delete(tb.copies, r.first)
-	} else if tb != nil {
-		for _, fd := range slices.Sorted(maps.Keys(tb.copies)) {
-			if r.first <= fd && fd <= r.last {
-				delete(tb.copies, fd)
-			}
-		}
+func (r recallSlot) Serve(t *node.Task) (any, error) {
+	if tb := part.Of(t.Node).tables[r.table]; tb != nil {
+		delete(tb.copies, r.fd)
 	}
 	return nil, nil
 }

@@ -18,11 +18,13 @@ type Table struct {
 	filled int // no slot below this is free
 	// lockOwner is the process, if it has ever asked for a record lock.
 	lockOwner int32
-	line      coherence.Line
-	holders   map[int]node.Set // of the slots that are granted
-	leaving   *removal         // of CloseOnExec or CloseAll
+	lines     map[int]*coherence.Line // of the slots that are granted
+	leaving   *removal                // of CloseOnExec or CloseAll
 
-	copies map[int]Cap // if it is attached
+	// If it is attached:
+	copies  map[int]Cap
+	closing map[int]int // how many closes of each descriptor are on their way home
+	closed  node.Queue
 }
 
 type slot struct {
@@ -51,7 +53,7 @@ func (tb *Table) Name() node.Name {
 func AttachTable(n *node.Node, name node.Name) *Table {
 	tables := part.Of(n).tables
 	if tables[name] == nil {
-		tables[name] = &Table{node: n, name: name, copies: map[int]Cap{}}
+		tables[name] = &Table{node: n, name: name, copies: map[int]Cap{}, closing: map[int]int{}}
 	}
 	return tables[name]
 }
@@ -61,13 +63,16 @@ func (tb *Table) Detach() { delete(part.Of(tb.node).tables, tb.name) }
 
 func (tb *Table) atHome() bool { return tb.name.Home == tb.node.ID }
 
-// Lookup returns what a descriptor names, or EBADF. It may Fetch.
+// Lookup returns what a descriptor names, or EBADF. It may wait, but needs no Ask.
 func (tb *Table) Lookup(t *node.Task, fd int) (Cap, error) {
 	if tb.atHome() || fd < 0 {
 		if !tb.has(fd) {
 			return Cap{}, abi.EBADF
 		}
 		return tb.slots[fd].cap, nil
+	}
+	if tb.closing[fd] > 0 {
+		return Cap{}, tb.closed.Wait(t)
 	}
 	if c, ok := tb.copies[fd]; ok {
 		return c, nil
@@ -138,7 +143,7 @@ func (tb *Table) CloseAll(t *node.Task) error {
 
 func (tb *Table) leave(t *node.Task, all bool) error {
 	if tb.leaving == nil {
-		tb.leaving, tb.holders, tb.line = new(removal), nil, coherence.Line{}
+		tb.leaving, tb.lines = new(removal), nil
 	}
 	for fd, s := range tb.used() {
 		if !s.empty() && (all || s.closeOnExec) {

@@ -101,8 +101,13 @@ func (b buffers) probe(c *Call, good *int, most int) error {
 	for _, s := range b {
 		for passed < s.size && *good < most {
 			addr := s.addr + passed
-			count := min(s.size-passed, uint64(most-*good), riscv.PageSize-addr%riscv.PageSize)
-			if err := c.Mem.Writable(addr, int(count)); err == node.ErrWait || err != nil && *good == 0 {
+			count := min(s.size-passed, uint64(most-*good))
+			err := c.Mem.Writable(addr, count)
+			if err == abi.EFAULT { // find the edge page by page
+				count = min(count, riscv.PageSize-addr%riscv.PageSize)
+				err = c.Mem.Writable(addr, count)
+			}
+			if err == node.ErrWait || err != nil && *good == 0 {
 				return err
 			} else if err != nil {
 				return nil

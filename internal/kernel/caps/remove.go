@@ -1,0 +1,136 @@
+package caps
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*closeRange)(nil), (*emptied)(nil), ownLocks{}, (*unlock)(nil)) }
+
+// Close closes the descriptors from first to last, waits until that has had its effect, and says how
+// many were open. first is not negative.
+//
+// From another kernel, closing one descriptor that was opened and used there takes one round trip.
+// That kernel does not use the slot from now until the answer, so the home need not recall it. And the
+// answer brings the reference back, so the home need not send it.
+func (tb *Table) Close(t *node.Task, ask *node.Ask, first, last int) (int, error) {
+	excused := first == last && !tb.atHome()
+	if excused && !ask.Begun() {
+		tb.closing[first]++
+	}
+	e, err := atHome[*emptied](t, ask, tb, &closeRange{next: first, last: last, excused: excused})
+	if err != nil {
+		return 0, err
+	}
+	return e.count, e.rest.Wait(t)
+}
+
+type closeRange struct {
+	next, last int
+	excused    bool
+	removal    removal
+	answer     emptied
+}
+
+func (c *closeRange) apply(t *node.Task, tb *Table) (any, error) {
+	for ; c.next <= min(c.last, len(tb.slots)-1); c.next++ {
+		if err := tb.lockSlot(t, c.next, c.excused); err != nil {
+			return nil, err
+		}
+		if tb.has(c.next) {
+			c.removal.remove(t, tb, c.next)
+			c.answer.count++
+		}
+		tb.unlockSlot(t, c.next)
+	}
+	c.next = c.last + 1
+	if pending := &c.removal.closing.tickets; len(*pending) == 1 && (*pending)[0].Cap.Home == t.From {
+		c.answer.tickets, *pending = *pending, nil
+	}
+	if err := c.removal.wait(t); err != nil {
+		return nil, err
+	}
+	answer := c.answer
+	if c.excused {
+		answer.table, answer.fd = tb.name, c.last
+	}
+	return &answer, nil
+}
+
+// emptied answers a closeRange.
+type emptied struct {
+	count   int
+	table   node.Name // and the slot that the asker has stopped using, if it has
+	fd      int
+	tickets []Ticket // that are homed where the asker is
+	rest    Closing
+}
+
+func (e *emptied) Install(n *node.Node) {
+	for _, ticket := range e.tickets {
+		e.rest.Add(n, ticket)
+	}
+	if tb := part.Of(n).tables[e.table]; tb != nil && tb.closing[e.fd] > 0 {
+		delete(tb.copies, e.fd)
+		if tb.closing[e.fd]--; tb.closing[e.fd] == 0 {
+			delete(tb.closing, e.fd)
+			tb.closed.WakeAll()
+		}
+	}
+}
+
+// A removal empties slots, and waits for what comes of it.
+type removal struct {
+	unlocks node.Round
+	closing Closing
+	locked  []Cap // references that are kept until the record locks are gone
+}
+
+func (r *removal) remove(t *node.Task, tb *Table, fd int) {
+	c := tb.slots[fd].cap
+	tb.slots[fd], tb.filled = slot{}, min(tb.filled, fd)
+	if tb.lockOwner == 0 {
+		r.closing.release(t.Node, c)
+		return
+	}
+	r.unlocks.Ask(t, c.Home, c.Request(&unlock{owner: tb.lockOwner}))
+	r.locked = append(r.locked, c)
+}
+
+func (r *removal) wait(t *node.Task) error {
+	if err := r.unlocks.Wait(); err != nil {
+		return err
+	}
+	for _, c := range r.locked {
+		r.closing.release(t.Node, c)
+	}
+	r.locked = nil
+	return r.closing.Wait(t)
+}
+
+// OwnLocks must come before a process takes a record lock. From then on, closing any of its
+// descriptors calls Unlock on a File that is a Locker, as POSIX has it.
+func (tb *Table) OwnLocks(t *node.Task, ask *node.Ask, owner int32) error {
+	_, err := atHome[any](t, ask, tb, ownLocks{owner})
+	return err
+}
+
+type ownLocks struct{ owner int32 }
+
+func (o ownLocks) apply(_ *node.Task, tb *Table) (any, error) {
+	tb.lockOwner = o.owner
+	return nil, nil
+}
+
+type unlock struct {
+	owner int32
+	call  Call
+}
+
+func (u *unlock) Apply(t *node.Task, d *Description) (any, error) {
+	if file, ok := d.File().(Locker); ok && d.Flags&abi.O_PATH == 0 {
+		return nil, file.Unlock(t, &u.call, u.owner)
+	}
+	return nil, nil
+}
