@@ -92,13 +92,6 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{map[uint64]*Description{}, map[Cap]*holding{}, map[Cap]bool{}, map[node.Name]*Table{}}
 })
 
-// Census counts what a kernel keeps for this package. All are zero on a kernel that has no part in
-// any process.
-func Census(n *node.Node) (descriptions, holdings, grants, tables int) {
-	s := part.Of(n)
-	return len(s.descriptions), len(s.holdings), len(s.granted), len(s.tables)
-}
-
 // openOnly are the flags of open that say nothing about the description.
 const openOnly = abi.O_ACCMODE | abi.O_CREAT | abi.O_EXCL | abi.O_NOCTTY | abi.O_TRUNC | abi.O_CLOEXEC
 
@@ -113,11 +106,16 @@ func NewRoot(n *node.Node, file File, flags uint32, path string) Ticket {
 }
 
 func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
-	c.Home, c.Serial = n.ID, n.NewName().Serial
 	d := &Description{Cap: c, Flags: flags &^ openOnly, object: o}
 	o.open++
-	part.Of(n).descriptions[c.Serial] = d
+	d.christen(n)
 	return d
+}
+
+// christen makes n the description's home.
+func (d *Description) christen(n *node.Node) {
+	d.Cap.Home, d.Cap.Serial = n.ID, n.NewName().Serial
+	part.Of(n).descriptions[d.Cap.Serial] = d
 }
 
 // Find returns the description of a capability that is homed on n, if it can be used. The error is

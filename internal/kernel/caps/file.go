@@ -12,8 +12,8 @@ import (
 //
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
-// A File may also be Sized, a Mapper, a Poller, Buffered, or a Locker. For anything else, write an
-// Operation.
+// A File may also be Sized, a Mapper, a Poller, Buffered, a Locker or Portable. For anything else,
+// write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
 	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
@@ -90,6 +90,17 @@ type Buffered interface {
 type Locker interface {
 	// Unlock drops all of a process's record locks on the file. It returns nil or ErrWait.
 	Unlock(t *node.Task, c *Call, owner int32) error
+}
+
+// Portable is a File, never a Poller, that can move with a process which alone has it open.
+type Portable interface {
+	// Pack ends the File here, in place of Close. Or it returns nil, and the File stays as it is.
+	Pack(n *node.Node) Luggage
+}
+
+// Luggage is a File on its way to a new home: plain data, of a registered type.
+type Luggage interface {
+	Unpack(n *node.Node) File
 }
 
 // Inert can be embedded in a File, for the methods that it has no use for.

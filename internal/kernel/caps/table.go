@@ -156,39 +156,3 @@ func (tb *Table) leave(t *node.Task, all bool) error {
 	tb.leaving = nil
 	return nil
 }
-
-// A TableImage is a table on its way to a new home.
-type TableImage struct {
-	slots     []movingSlot
-	lockOwner int32
-}
-
-type movingSlot struct {
-	fd          int
-	ticket      Ticket
-	closeOnExec bool
-}
-
-// Export ends a table that is homed here and attached nowhere. It sends nothing.
-func (tb *Table) Export() *TableImage {
-	image := &TableImage{lockOwner: tb.lockOwner}
-	for fd, s := range tb.slots {
-		if !s.empty() {
-			image.slots = append(image.slots, movingSlot{fd, s.cap.take(tb.node), s.closeOnExec})
-		}
-	}
-	tb.slots = nil
-	tb.Detach()
-	return image
-}
-
-// ImportTable uses an image up, and returns the table, homed on n. It sends nothing.
-func ImportTable(n *node.Node, image *TableImage) *Table {
-	tb := NewTable(n)
-	tb.lockOwner = image.lockOwner
-	for _, s := range image.slots {
-		s.ticket.Redeem(n)
-		tb.set(s.fd, slot{s.ticket.Cap, s.closeOnExec})
-	}
-	return tb
-}
