@@ -122,7 +122,11 @@ func (s *story) name(name string, d descriptor) {
 
 func (s *story) observe(m nodetest.Message) {
 	s.report()
-	fmt.Fprintf(&s.text, "    k%d -> k%d: %s\n", m.From, m.To, s.describe(m.Body()))
+	what := s.describe(m.Body())
+	if m.Interrupts() {
+		what = "interrupt"
+	}
+	fmt.Fprintf(&s.text, "    k%d -> k%d: %s\n", m.From, m.To, what)
 }
 
 func (s *story) describe(body any) string {

@@ -22,6 +22,9 @@ type Message struct {
 	bytes []byte
 }
 
+// Interrupts reports whether the message only interrupts an earlier request.
+func (m Message) Interrupts() bool { return m.bytes[0]>>1 == 4 }
+
 // Body is a copy of what the message carries: a request, a notice or an answer, which may be nil.
 func (m Message) Body() any {
 	b := m.bytes[9:] // the kind and the clock
