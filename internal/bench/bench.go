@@ -42,7 +42,7 @@ type Workload struct {
 	Name string
 	// Kernels is the size of chip that it is defined for, and LeastMoves the balancer's setting.
 	Kernels, LeastMoves int
-	run     func(*session) error
+	run                 func(*session) error
 }
 
 // Workloads lists them all.
