@@ -14,9 +14,7 @@ import (
 type progress struct {
 	step    uint8
 	made    Ref
-	result  error
 	second  node.Ask
-	link    Link
 	open    opened
 	namer   Namer
 	backoff backoff

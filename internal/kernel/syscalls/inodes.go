@@ -1,0 +1,180 @@
+package syscalls
+
+import (
+	"cmp"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+)
+
+// The calls that change a file's attributes or length, and those that have nothing to do because a
+// write is saved when it returns.
+
+func init() {
+	const notOfTree = "EPERM on a pipe, socket or terminal"
+	declare(
+		Syscall{Name: "fchmod", Run: func(c *Call) (uint64, error) { return editOpen(c, newMode(c, 1)) }, Changes: true, Gap: notOfTree},
+		Syscall{Name: "fchmodat", Run: func(c *Call) (uint64, error) { return editAt(c, 0, newMode(c, 2)) }, Changes: true},
+		Syscall{Name: "fchmodat2", Run: func(c *Call) (uint64, error) { return editAt(c, c.Int(3), newMode(c, 2)) }, Changes: true},
+		Syscall{Name: "fchown", Run: func(c *Call) (uint64, error) { return editOpen(c, newOwner(c, 1)) }, Changes: true, Gap: notOfTree},
+		Syscall{Name: "fchownat", Run: func(c *Call) (uint64, error) { return editAt(c, c.Int(4), newOwner(c, 2)) }, Changes: true},
+		Syscall{Name: "utimensat", Run: sysUtimensat, Changes: true, Gap: notOfTree},
+		Syscall{Name: "truncate", Run: sysTruncate, Changes: true},
+		Syscall{Name: "ftruncate", Run: sysFtruncate, Changes: true},
+		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "sets the length and reserves no memory; no holes, zeroing or shifting"},
+		Syscall{Name: "fsync", Run: checkFile(abi.EINVAL)},
+		Syscall{Name: "fdatasync", Run: checkFile(abi.EINVAL)},
+		Syscall{Name: "sync_file_range", Run: checkFile(abi.ESPIPE)},
+		Syscall{Name: "syncfs", Run: checkFile(0)},
+		Syscall{Name: "sync", Run: func(*Call) (uint64, error) { return 0, nil }},
+		Syscall{Name: "readahead", Run: checkFile(abi.EINVAL), Gap: "advice is ignored"},
+		Syscall{Name: "fadvise64", Run: sysFadvise, Gap: "advice is ignored"},
+		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true,
+			Gap: "no huge pages; F_SEAL_WRITE fails with EBUSY once the file has ever been mapped shared"},
+	)
+	declareFcntl(fcntlAddSeals, abi.F_ADD_SEALS)
+	declareFcntl(func(c *Call) (uint64, error) {
+		seals, err := apply[uint8](c, new(fs.GetSeals))
+		return uint64(seals), err
+	}, abi.F_GET_SEALS)
+}
+
+func newMode(c *Call, i int) fs.Edit { return fs.SetMode{Mode: uint32(c.Args[i])} }
+
+func newOwner(c *Call, i int) fs.Edit {
+	return fs.SetOwner{UID: int32(c.Args[i]), GID: int32(c.Args[i+1])}
+}
+
+func editOpen(c *Call, e fs.Edit) (uint64, error) {
+	_, err := apply[any](c, &fs.EditOpen{Edit: e})
+	return 0, err
+}
+
+func editAt(c *Call, flags int, e fs.Edit) (uint64, error) { return editPath(c, onePath(c), flags, e) }
+
+func editPath(c *Call, p *pathArgument, flags int, e fs.Edit) (uint64, error) {
+	if flags&^(abi.AT_SYMLINK_NOFOLLOW|abi.AT_EMPTY_PATH) != 0 {
+		return 0, abi.EINVAL
+	}
+	if err := p.load(c, c.Int(0), c.Args[1], flags); err != nil {
+		return 0, err
+	}
+	return 0, p.Edit(c.Task, e)
+}
+
+type utimeState struct {
+	times  [2]abi.Timespec
+	loaded bool
+	path   pathArgument
+}
+
+var touching = stateOf[utimeState]()
+
+func sysUtimensat(c *Call) (uint64, error) {
+	s := touching(c)
+	if !s.loaded {
+		s.times = [2]abi.Timespec{{Nsec: abi.UTIME_NOW}, {Nsec: abi.UTIME_NOW}}
+		if c.Args[2] != 0 {
+			if err := c.Load(c.Args[2], &s.times); err != nil {
+				return 0, err
+			}
+		}
+		s.loaded = true
+	}
+	for _, time := range s.times {
+		if uint64(time.Nsec) >= 1e9 && time.Nsec != abi.UTIME_NOW && time.Nsec != abi.UTIME_OMIT {
+			return 0, abi.EINVAL
+		}
+	}
+	switch e := (fs.SetTimes{Atime: s.times[0], Mtime: s.times[1]}); {
+	case e.Atime.Nsec == abi.UTIME_OMIT && e.Mtime.Nsec == abi.UTIME_OMIT:
+		return 0, nil
+	case c.Args[1] != 0 || c.Int(0) == abi.AT_FDCWD:
+		return editPath(c, &s.path, c.Int(3), e)
+	case c.Int(3) != 0:
+		return 0, abi.EINVAL
+	default:
+		return editOpen(c, e)
+	}
+}
+
+func sysTruncate(c *Call) (uint64, error) {
+	if int64(c.Args[1]) < 0 {
+		return 0, abi.EINVAL
+	}
+	p, err := byPath.path(c)
+	if err != nil {
+		return 0, err
+	}
+	return 0, p.Edit(c.Task, fs.Resize{Size: int64(c.Args[1])})
+}
+
+func sysFtruncate(c *Call) (uint64, error) {
+	if int64(c.Args[1]) < 0 {
+		return 0, abi.EINVAL
+	}
+	return editOpen(c, fs.Resize{Size: int64(c.Args[1])})
+}
+
+func sysFallocate(c *Call) (uint64, error) {
+	mode, offset, length := c.Int(1), int64(c.Args[2]), int64(c.Args[3])
+	switch {
+	case offset < 0 || length <= 0:
+		return 0, abi.EINVAL
+	case mode&^abi.FALLOC_FL_KEEP_SIZE != 0:
+		return 0, abi.EOPNOTSUPP
+	case offset > fs.MaxSize-length:
+		return 0, abi.EFBIG
+	case mode != 0:
+		return editOpen(c, fs.Resize{GrowOnly: true})
+	}
+	return editOpen(c, fs.Resize{Size: offset + length, GrowOnly: true})
+}
+
+func checkFile(refusal abi.Errno) handler {
+	return func(c *Call) (uint64, error) {
+		_, err := apply[any](c, fs.Sync{Refusal: refusal})
+		return 0, err
+	}
+}
+
+func sysFadvise(c *Call) (uint64, error) {
+	const lastAdvice = 5 // POSIX_FADV_NOREUSE
+	_, err := checkFile(abi.ESPIPE)(c)
+	if int64(c.Args[2]) < 0 || uint32(c.Args[3]) > lastAdvice {
+		err = cmp.Or(err, error(abi.EINVAL))
+	}
+	return 0, err
+}
+
+var makingMemoryFile = stateOf[memoryFileState]()
+
+type memoryFileState struct{ ticket caps.Ticket }
+
+func sysMemfdCreate(c *Call) (uint64, error) {
+	const longestName = abi.NAME_MAX - len("memfd:")
+	s, flags := makingMemoryFile(c), uint32(c.Args[1])
+	if flags&^(abi.MFD_CLOEXEC|abi.MFD_ALLOW_SEALING) != 0 {
+		return 0, abi.EINVAL
+	}
+	if s.ticket.Cap == (caps.Cap{}) {
+		name, err := c.Mem.String(c.Args[0], longestName+1)
+		if err == abi.ENAMETOOLONG {
+			return 0, abi.EINVAL
+		} else if err != nil {
+			return 0, err
+		}
+		if s.ticket, err = fs.NewMemoryFile(c.Node, name, flags&abi.MFD_ALLOW_SEALING != 0); err != nil {
+			return 0, err
+		}
+	}
+	return c.InstallOne(&c.Ask, flags&abi.MFD_CLOEXEC*abi.O_CLOEXEC, s.ticket)
+}
+
+func fcntlAddSeals(c *Call) (uint64, error) {
+	if uint32(c.Args[2]) >= 2*abi.F_SEAL_FUTURE_WRITE {
+		return 0, abi.EINVAL
+	}
+	return editOpen(c, fs.AddSeals{Seals: uint8(c.Args[2])})
+}

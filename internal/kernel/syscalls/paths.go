@@ -1,0 +1,265 @@
+package syscalls
+
+import (
+	"cmp"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/proc"
+)
+
+// The calls that look at the file tree.
+
+func init() {
+	codec.Register(setCwd{}, setUmask(0))
+	declare(
+		Syscall{Name: "openat", Run: sysOpenat, Changes: true},
+		Syscall{Name: "newfstatat", Run: sysNewfstatat, Gap: "reading a file does not change its time of access"},
+		Syscall{Name: "statx", Run: sysStatx, Gap: "only the basic fields"},
+		Syscall{Name: "faccessat", Run: func(c *Call) (uint64, error) { return access(c, 0) }},
+		Syscall{Name: "faccessat2", Run: func(c *Call) (uint64, error) { return access(c, c.Int(3)) }},
+		Syscall{Name: "readlinkat", Run: sysReadlinkat},
+		Syscall{Name: "getdents64", Run: sysGetdents},
+		Syscall{Name: "chdir", Run: func(c *Call) (uint64, error) { return chdir(c, byPath) }},
+		Syscall{Name: "fchdir", Run: func(c *Call) (uint64, error) { return chdir(c, byDescriptor) }},
+		Syscall{Name: "getcwd", Run: sysGetcwd},
+		Syscall{Name: "umask", Run: func(c *Call) (uint64, error) { return c.Edit(&c.Ask, setUmask(c.Args[0]&0o777)) }},
+		Syscall{Name: "statfs", Run: func(c *Call) (uint64, error) { return statfs(c, byPath) }, Gap: statfsGap},
+		Syscall{Name: "fstatfs", Run: func(c *Call) (uint64, error) { return statfs(c, byDescriptor) }, Gap: statfsGap},
+	)
+}
+
+const statfsGap = "a writable volume is said to be as large as the chip's memory, and empty"
+
+// Caller says for whom the call's paths are resolved. It may have to wait.
+func (c *Call) Caller() (fs.Caller, error) {
+	attributes, err := c.Attributes()
+	if err != nil {
+		return fs.Caller{}, err
+	}
+	return fs.Caller{Context: attributes.FS, Files: c.Files(), PID: int32(c.Thread.Process.PID), TID: int32(c.Thread.TID)}, nil
+}
+
+// A pathArgument is read from guest memory once, and is then walked from step to step.
+type pathArgument struct {
+	fs.Path
+	loaded bool
+}
+
+func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
+	if p.loaded {
+		return nil
+	}
+	caller, err := c.Caller()
+	if err != nil {
+		return err
+	}
+	var path string
+	if addr != 0 || flags&abi.AT_EMPTY_PATH == 0 {
+		if path, err = c.Mem.String(addr, abi.PATH_MAX); err != nil {
+			return err
+		}
+	}
+	p.Path, p.loaded = fs.NewPath(caller, dirfd, path, flags), true
+	return nil
+}
+
+var onePath = stateOf[pathArgument]()
+
+// pathAt is the path of a call whose first two arguments are a directory and a name.
+func pathAt(c *Call, flags int) (*pathArgument, error) {
+	p := onePath(c)
+	return p, p.load(c, c.Int(0), c.Args[1], flags)
+}
+
+// A target is how a call's first argument names its file.
+type target uint8
+
+const (
+	byPath target = iota
+	byLink        // a path whose last link is not followed
+	byDescriptor
+)
+
+func (how target) path(c *Call) (*pathArgument, error) {
+	p := onePath(c)
+	switch {
+	case how == byPath:
+		return p, p.load(c, abi.AT_FDCWD, c.Args[0], 0)
+	case how == byLink:
+		return p, p.load(c, abi.AT_FDCWD, c.Args[0], abi.AT_SYMLINK_NOFOLLOW)
+	case c.Int(0) < 0:
+		return nil, abi.EBADF
+	}
+	return p, p.load(c, c.Int(0), 0, abi.AT_EMPTY_PATH)
+}
+
+type openState struct {
+	path   pathArgument
+	ticket caps.Ticket
+}
+
+var opening = stateOf[openState]()
+
+func sysOpenat(c *Call) (uint64, error) {
+	s, flags := opening(c), uint32(c.Args[2])
+	if err := s.path.load(c, c.Int(0), c.Args[1], 0); err != nil {
+		return 0, err
+	}
+	if s.ticket.Cap == (caps.Cap{}) {
+		ticket, err := s.path.Open(c.Task, flags, uint32(c.Args[3]))
+		if err != nil {
+			return 0, err
+		}
+		s.ticket = ticket
+	}
+	return c.InstallOne(&c.Ask, flags, s.ticket)
+}
+
+const statFlags = abi.AT_SYMLINK_NOFOLLOW | abi.AT_EMPTY_PATH | abi.AT_NO_AUTOMOUNT | abi.AT_STATX_SYNC_TYPE
+
+func statAt(c *Call, flags int) (abi.Stat, error) {
+	if flags&^statFlags != 0 {
+		return abi.Stat{}, abi.EINVAL
+	}
+	p, err := pathAt(c, flags)
+	if err != nil {
+		return abi.Stat{}, err
+	}
+	return p.Stat(c.Task)
+}
+
+func sysNewfstatat(c *Call) (uint64, error) {
+	stat, err := statAt(c, c.Int(3))
+	if err == nil {
+		c.Mem.Write(c.Args[2], stat.Bytes())
+	}
+	return 0, err
+}
+
+func sysStatx(c *Call) (uint64, error) {
+	if c.Int(2)&abi.AT_STATX_SYNC_TYPE == abi.AT_STATX_SYNC_TYPE || c.Int(3) < 0 {
+		return 0, abi.EINVAL
+	}
+	stat, err := statAt(c, c.Int(2))
+	if err == nil {
+		c.Mem.Write(c.Args[4], stat.Statx())
+	}
+	return 0, err
+}
+
+func access(c *Call, flags int) (uint64, error) {
+	mode := c.Int(2)
+	if mode&^(abi.R_OK|abi.W_OK|abi.X_OK) != 0 || flags&^(abi.AT_EACCESS|abi.AT_SYMLINK_NOFOLLOW|abi.AT_EMPTY_PATH) != 0 {
+		return 0, abi.EINVAL
+	}
+	p, err := pathAt(c, flags)
+	if err != nil {
+		return 0, err
+	}
+	return 0, p.Access(c.Task, mode)
+}
+
+func sysReadlinkat(c *Call) (uint64, error) {
+	if c.Int(3) <= 0 {
+		return 0, abi.EINVAL
+	}
+	if c.Args[1] == 0 {
+		return 0, abi.EFAULT
+	}
+	p, err := pathAt(c, abi.AT_SYMLINK_NOFOLLOW|abi.AT_EMPTY_PATH)
+	if err != nil {
+		return 0, err
+	}
+	text, err := p.Readlink(c.Task)
+	if err != nil {
+		return 0, err
+	}
+	text = text[:min(len(text), c.Int(3))]
+	c.Mem.Write(c.Args[2], []byte(text))
+	return uint64(len(text)), nil
+}
+
+func sysGetdents(c *Call) (uint64, error) {
+	records, err := apply[[]byte](c, &fs.List{Size: int(min(uint32(c.Args[2]), caps.MaxTransfer))})
+	if err == nil {
+		c.Mem.Write(c.Args[1], records)
+	}
+	return uint64(len(records)), err
+}
+
+type setCwd struct{ dir fs.Ref }
+
+func (e setCwd) Apply(a *proc.Attributes) (uint64, error) {
+	a.FS.Cwd = e.dir
+	return 0, nil
+}
+
+type setUmask uint32
+
+func (e setUmask) Apply(a *proc.Attributes) (uint64, error) {
+	old := a.FS.Umask
+	a.FS.Umask = uint32(e)
+	return uint64(old), nil
+}
+
+func chdir(c *Call, how target) (uint64, error) {
+	p, err := how.path(c)
+	if err != nil {
+		return 0, err
+	}
+	dir, err := p.Directory(c.Task)
+	if err != nil {
+		return 0, err
+	}
+	return c.Edit(&c.Ask, setCwd{dir})
+}
+
+var naming = stateOf[fs.Namer]()
+
+func sysGetcwd(c *Call) (uint64, error) {
+	caller, err := c.Caller()
+	if err != nil {
+		return 0, err
+	}
+	path, err := naming(c).Step(c.Task, caller.Cwd)
+	if err != nil {
+		return 0, err
+	}
+	if uint64(len(path)) >= c.Args[1] {
+		return 0, abi.ERANGE
+	}
+	c.Mem.Write(c.Args[0], append([]byte(path), 0))
+	return uint64(len(path) + 1), nil
+}
+
+func statfs(c *Call, how target) (uint64, error) {
+	p, err := how.path(c)
+	if err != nil {
+		return 0, err
+	}
+	st, err := p.Statfs(c.Task)
+	if err == nil {
+		c.Store(c.Args[1], &st)
+	}
+	return 0, err
+}
+
+// No volume has extended attributes. The calls find the file, and say so.
+func init() {
+	for how, prefix := range []string{byPath: "", byLink: "l", byDescriptor: "f"} {
+		for _, verb := range []string{"get", "set", "list", "remove"} {
+			declare(Syscall{Name: prefix + verb + "xattr", Run: target(how).refuseXattr, Gap: "no file has extended attributes: EOPNOTSUPP"})
+		}
+	}
+}
+
+func (how target) refuseXattr(c *Call) (uint64, error) {
+	p, err := how.path(c)
+	if err == nil {
+		err = p.Access(c.Task, 0)
+	}
+	return 0, cmp.Or(err, error(abi.EOPNOTSUPP))
+}
