@@ -259,3 +259,20 @@ CHIP_CASE(no_use_after_revoke_while_users_migrate) {
     current = ROUNDS;
     for (int i = 0; i < USERS; i++) join_thread(users[i]);
 }
+
+CHIP_CASE(a_family_is_the_same_after_its_process_has_moved) {
+    struct stat before, after;
+    char byte;
+    int root = new_root(), child = OK(cap_derive(root, ALL)), grandchild = OK(cap_derive(child, CAP_READ));
+    OK(fstat(root, &before));
+    for (int hop = 0; hop < 6; hop++) {
+        on_cpu(hop);
+        CHECK(read(grandchild, &byte, 1) == 1 && byte == 'a' + hop);
+        OK(fstat(child, &after));
+        CHECK(after.st_ino == before.st_ino && after.st_size == 6 && after.st_mtim.tv_nsec == before.st_mtim.tv_nsec);
+    }
+    OK(cap_revoke(child));
+    on_cpu(7);
+    CHECK_EQ(use(child), 1);
+    CHECK_ERR(use(grandchild), EKEYREVOKED);
+}

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/coherence"
@@ -20,13 +22,15 @@ type Attributes struct {
 	Device  uint64
 	// Endpoint is what was bound to a socket's node.
 	Endpoint node.Name
+	// Number is the st_ino of a file that has moved, and so has a new name. Otherwise it is zero.
+	Number uint64
 }
 
 func (a *Attributes) hasObject() bool { return a.Object != vm.ObjectID{} }
 
 func (a *Attributes) stat(r Ref) abi.Stat {
 	return abi.Stat{
-		Dev: r.Volume.device(), Ino: r.number(), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
+		Dev: r.Volume.device(), Ino: cmp.Or(a.Number, r.number()), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
 		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime,
 	}
 }

@@ -136,7 +136,7 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 		return 0, false, err
 	}
 	x.left.scatter(c, data.Bytes)
-	x.room = 0
+	x.room, c.Ask = 0, node.Ask{} // the bytes were only lent
 	count := len(data.Bytes)
 	return count, data.Sized && count == caps.MaxTransfer && len(x.left) > 0, nil
 }

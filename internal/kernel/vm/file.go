@@ -78,12 +78,23 @@ func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
 	if err := o.gather(t, spanOf(at, at+uint64(len(data))), owned); err != nil {
 		return err
 	}
+	o.put(data, at)
+	return nil
+}
+
+func (o *Object) put(data []byte, at uint64) {
 	for len(data) > 0 {
 		n := copy(o.writable(at >> pageShift)[at%PageSize:], data)
 		data, at = data[n:], at+uint64(n)
 	}
 	o.size = max(o.size, int64(at))
-	return nil
+}
+
+// NewObjectOf makes the pages of a file that has moved here, which cannot be refused.
+func NewObjectOf(n *node.Node, data []byte) *Object {
+	o := NewObject(n, image.Hash{}, 0)
+	o.put(data, 0)
+	return o
 }
 
 // writable returns a file's page that this kernel owns, for the kernel itself to write.

@@ -1,0 +1,60 @@
+package fs
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register((*luggage)(nil)) }
+
+// largestLuggage is the size of the largest memory file that moves with its process.
+const largestLuggage = 64 << 10
+
+// luggage is an open file that is moving with its process.
+type luggage struct {
+	file       regular
+	attributes *Attributes // of a memory file, whose inode moves too
+	data       []byte
+}
+
+// Pack implements caps.Portable. A file of an immutable tree can be read anywhere. A memory file has
+// no name, so its inode can go along if nothing else has ever been told of it.
+func (f *regular) Pack(n *node.Node) caps.Luggage {
+	s, r := part.Of(n), f.opened.Ref
+	if !r.Volume.writable() || r.inBase() {
+		return &luggage{file: *f}
+	}
+	in := s.inodes[r.Inode]
+	if r.Volume.Kind != Anonymous || in == nil || in.opens > 1 || len(in.users) > 0 || !in.line.Unused() ||
+		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
+		return nil
+	}
+	attributes := in.Attributes
+	attributes.Number = attributes.stat(r).Ino
+	packed := &luggage{file: *f, attributes: &attributes}
+	if in.object != nil {
+		packed.data = make([]byte, in.Size)
+		if _, err := in.object.ReadAt(n.NewTask(), packed.data, 0); err != nil {
+			panic("an object that is not shared had to wait")
+		}
+	}
+	s.letGo(n, r)
+	return packed
+}
+
+// Unpack implements caps.Luggage.
+func (l *luggage) Unpack(n *node.Node) caps.File {
+	file := l.file
+	if l.attributes != nil {
+		in := &inode{Attributes: *l.attributes, opens: 1}
+		if in.hasObject() {
+			in.object = vm.NewObjectOf(n, l.data)
+			in.Object = in.object.ID()
+		}
+		file.opened.Inode = n.NewName()
+		part.Of(n).inodes[file.opened.Inode] = in
+	}
+	return &file
+}
