@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"slices"
+
+	"rookery/internal/machine"
+)
+
+const (
+	// silenceLimit is how long a client may go unheard. It is long because the instance that a client
+	// talks through may be paused or cut off.
+	silenceLimit = 120 * second
+	// lastCall is how long it then has left, and all that it has once its socket has closed.
+	lastCall = 2 * second
+)
+
+// attachment is the part of a link that only a client's has.
+type attachment struct {
+	token     uint64
+	located   bool // this leader has heard from the client, so the route is known
+	expiresAt int64
+	warned    bool // its last call has begun
+	closing   bool // its detachment is on its way into the log
+}
+
+type attachments struct {
+	issued  uint64
+	byToken map[uint64]*link
+	// applicants are the clients whose attachment is on its way into the log.
+	applicants []applicant
+	expireAt   int64
+}
+
+type applicant struct {
+	token    uint64
+	instance int
+}
+
+func (c *link) reachable() bool { return c.located || !c.peer.IsClient() }
+
+// clientPeer names a kernel's n-th attachment.
+func clientPeer(kernel int, n uint64) machine.Peer {
+	return machine.FirstClient*machine.Peer(kernel+1) + machine.Peer(n)
+}
+
+// attach issues an attachment. Its entry is committed.
+func (l *leader) attach(token uint64) {
+	if l.byToken[token] != nil {
+		return
+	}
+	l.issued++
+	c := l.addLink(clientPeer(l.g.kernel, l.issued))
+	l.anchor(c, token)
+	if i := slices.IndexFunc(l.applicants, func(a applicant) bool { return a.token == token }); i >= 0 {
+		c.route.instance, c.located, c.owed = l.applicants[i].instance, true, flagRewind
+		l.applicants = slices.Delete(l.applicants, i, i+1)
+		l.touch(c)
+	}
+}
+
+func (l *leader) anchor(c *link, token uint64) {
+	c.token, l.byToken[token] = token, c
+	l.setExpiry(c, silenceLimit, false)
+}
+
+func (l *leader) setExpiry(c *link, after int64, warned bool) {
+	c.expiresAt, c.warned = l.n.now+after, warned
+	l.expireAt = min(l.expireAt, c.expiresAt)
+}
+
+// detach ends an attachment. Its entry is committed.
+func (l *leader) detach(c *link) {
+	if c.located {
+		l.transmit(c, c.route.instance, batch{flags: flagExpired})
+	}
+	l.queued -= c.queued
+	c.located = false
+	delete(l.byPeer, c.peer)
+	delete(l.byToken, c.token)
+	l.links = slices.DeleteFunc(l.links, func(other *link) bool { return other == c })
+}
+
+func (l *leader) close(c *link) {
+	if !c.closing {
+		c.closing, l.inbox = true, append(l.inbox, input{kind: inputDetach, from: c.peer})
+	}
+}
+
+func (l *leader) onClientBatch(from int, b *batch) {
+	c := l.byToken[b.token]
+	switch {
+	case b.flags&flagGone != 0:
+		if c != nil && (!c.located || c.route.instance == from) {
+			l.setExpiry(c, l.n.stretch(lastCall), true)
+		}
+	case c != nil && (b.peer == c.peer || b.peer == 0):
+		c.located = true
+		l.setExpiry(c, silenceLimit, false)
+		if c.closing {
+			b.messages = nil
+		}
+		if l.absorb(c, from, b); b.flags&flagClose != 0 && c.got+1 == b.first+uint64(len(b.messages)) {
+			l.close(c)
+		}
+	case b.peer == 0:
+		if !slices.ContainsFunc(l.applicants, func(a applicant) bool { return a.token == b.token }) {
+			l.applicants = append(l.applicants, applicant{b.token, from})
+			l.inbox = append(l.inbox, input{kind: inputAttach, number: b.token})
+		}
+	case b.peer <= clientPeer(l.g.kernel, l.issued): // a later one may have been issued by a later leader
+		l.n.send(from, frameToClient, l.g.kernel, &batch{peer: b.peer, token: b.token, term: l.term, flags: flagExpired})
+	}
+}
+
+// stepAttachments expires the clients that have fallen silent. The last call is timed from now, in
+// case it was this instance that was not listening.
+func (l *leader) stepAttachments() {
+	if !l.n.fire(&l.expireAt) {
+		return
+	}
+	for _, c := range l.links {
+		switch {
+		case !c.peer.IsClient() || c.closing:
+		case l.n.now < c.expiresAt:
+			l.expireAt = min(l.expireAt, c.expiresAt)
+		case c.warned && l.n.now-c.expiresAt < lastCall:
+			l.close(c)
+		default:
+			l.setExpiry(c, l.n.stretch(lastCall), true)
+		}
+	}
+}
+
+// relays are the routes of the kernels that this instance's clients talk to.
+type relays map[int]route
+
+// ReceiveClient takes a frame from a client, and returns the token under which the Host is to send
+// to that client, with the kernel that it talks to. ok is false for a malformed frame.
+func (n *Node) ReceiveClient(frame []byte) (token uint64, kernel int, ok bool) {
+	kind, kernel, body, ok := splitFrame(frame, n.cfg.Layout.Kernels)
+	var b batch
+	if !ok || kind != frameBatch || !decode(body, &b) || b.token == 0 {
+		return 0, 0, false
+	}
+	b.term, b.stamp = 0, 0
+	switch known, relayed := n.relays[kernel]; {
+	case b.flags&flagRelay == 0:
+		n.send(n.cfg.ID, frameBatch, kernel, &b)
+	case b.flags&flagPoke != 0 || !relayed:
+		n.sendToSeats(kernel, &b)
+	default:
+		n.send(known.instance, frameBatch, kernel, &b)
+	}
+	return b.token, kernel, true
+}
+
+// ClientGone says that the socket of a client has closed.
+func (n *Node) ClientGone(token uint64, kernel int) {
+	n.sendToSeats(kernel, &batch{token: token, flags: flagGone})
+}
+
+func (n *Node) sendToSeats(kernel int, b *batch) {
+	for _, instance := range n.cfg.Layout.Seats(kernel) {
+		n.send(instance, frameBatch, kernel, b)
+	}
+}
+
+func (n *Node) relayToClient(from, kernel int, b *batch) {
+	if n.relays == nil {
+		n.relays = relays{}
+	}
+	if b.term != 0 && b.term >= n.relays[kernel].term {
+		n.relays[kernel] = route{from, b.term}
+	}
+	n.buf = appendFrame(n.buf, frameToClient, kernel, b)
+	n.cfg.Host.SendClient(b.token, n.buf)
+	n.buf = reuse(n.buf)
+}

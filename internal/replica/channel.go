@@ -1,0 +1,178 @@
+package replica
+
+import "rookery/internal/machine"
+
+const (
+	// maxFlying bounds the bytes on one channel that have been sent and not committed, and maxBatch
+	// those in one frame. One message may exceed either.
+	maxFlying = 2 << 20
+	maxBatch  = 256 << 10
+	// messageOverhead is about what a message costs in memory beyond its payload.
+	messageOverhead = 48
+
+	// answerTime is how long a sender waits for an acknowledgement before it looks for the receiver.
+	answerTime = 300 * millisecond
+)
+
+type flags uint8
+
+const (
+	// flagPoke asks for an answer. It goes to every seat, and makes the backups check on the leader.
+	flagPoke flags = 1 << iota
+	// flagRewind asks for all after got to be sent again.
+	flagRewind
+	// flagRelay asks the instance that gets a client's batch to pass it on.
+	flagRelay
+	// flagClose says that the client has sent its last message, number first-1+len(messages).
+	flagClose
+	// flagGone says that the client's socket has closed.
+	flagGone
+	// flagExpired says that the attachment has ended.
+	flagExpired
+)
+
+// batch is the one frame of a channel, in either direction: some messages, and where its sender stands.
+type batch struct {
+	// peer is the sending kernel or, to or from a client, the attachment: zero until it is issued.
+	peer  machine.Peer
+	flags flags
+	// term is that of the sending leader, and stamp when it last heard from a majority.
+	term  uint64
+	stamp int64
+	// taken, got and acked are those of the sender's channel.
+	taken, got, acked uint64
+	first             uint64 // the number of messages[0]
+	messages          [][]byte
+
+	token   uint64 // names a client's process, and is zero between kernels
+	failure string // why the kernel will never answer
+}
+
+func (b *batch) code(c *coder) {
+	number(c, &b.peer)
+	number(c, &b.flags)
+	c.uint(&b.term)
+	number(c, &b.stamp)
+	for _, v := range [...]*uint64{&b.taken, &b.got, &b.acked, &b.first, &b.token} {
+		c.uint(v)
+	}
+	list(c, &b.messages, c.bytes)
+	c.string(&b.failure)
+}
+
+// route is where a kernel was last seen to be led.
+type route struct {
+	instance int
+	term     uint64
+}
+
+func firstRoute(kernel int) route { return route{kernel, foundingTerm(firstEpoch)} }
+
+// channel is one end of a pair of numbered streams. Messages count from 1.
+//
+// Invariants: acked <= posted, and taken <= got. queue holds the messages after acked, up to sent.
+// During a replay acked may be ahead of sent: those messages are made again, and dropped.
+type channel struct {
+	peer  machine.Peer
+	route route
+
+	sent, posted, acked uint64 // made, transmitted, and committed by the other end
+	queue               [][]byte
+	queued, flying      int // bytes in the queue, and of those transmitted
+
+	got, taken uint64 // received, and committed here
+	told       uint64 // taken, as last transmitted
+	owed       flags  // to go in the next batch
+	gapAt      uint64 // got+1 when a gap was last reported
+
+	retryAt int64
+	tries   int
+}
+
+func weight(payload []byte) int { return len(payload) + messageOverhead }
+
+func (c *channel) push(payload []byte) {
+	if c.sent++; c.sent > c.acked {
+		c.queue = append(c.queue, payload)
+		c.queued += weight(payload)
+	}
+}
+
+// hear takes in where the other end stands. from is the instance that spoke for it.
+func (c *channel) hear(from int, b *batch) {
+	for ; c.acked < b.taken && len(c.queue) > 0; c.acked++ {
+		w := weight(c.queue[0])
+		if c.queued -= w; c.acked < c.posted {
+			c.flying -= w
+		}
+		c.queue[0], c.queue = nil, c.queue[1:]
+	}
+	c.acked = max(c.acked, b.taken)
+	c.posted = max(c.posted, c.acked)
+	if b.flags&flagPoke != 0 {
+		c.owed |= flagRewind
+	}
+	if b.term < c.route.term {
+		return // what a deposed leader has merely received counts for nothing
+	}
+	moved := c.route != route{from, b.term}
+	if c.route = (route{from, b.term}); moved || b.flags&flagRewind != 0 {
+		c.posted, c.flying = max(c.acked, min(b.got, c.sent)), 0
+		for _, payload := range c.queue[:c.posted-c.acked] {
+			c.flying += weight(payload)
+		}
+	}
+}
+
+// answered reports whether b shows that the other end is alive and is not waiting for a lost message.
+func (c *channel) answered(b *batch) bool {
+	return b.term >= c.route.term && (b.taken > c.acked || b.flags&flagRewind != 0)
+}
+
+// accept returns those of b's messages that come next, and counts them as received.
+func (c *channel) accept(b *batch) [][]byte {
+	if len(b.messages) == 0 || b.first == 0 {
+		return nil
+	}
+	if b.first > c.got+1 {
+		if c.gapAt != c.got+1 {
+			c.gapAt, c.owed = c.got+1, c.owed|flagRewind
+		}
+		return nil
+	}
+	repeats := min(c.got+1-b.first, uint64(len(b.messages)))
+	if repeats > 0 {
+		c.told = 0 // the sender has missed an acknowledgement
+	}
+	c.got += uint64(len(b.messages)) - repeats
+	return b.messages[repeats:]
+}
+
+// pending reports whether a batch is due.
+func (c *channel) pending() bool { return c.owed != 0 || c.posted < c.sent && c.flying < maxFlying }
+
+// header returns a batch with no messages.
+func (c *channel) header(f flags) batch {
+	c.told = c.taken
+	return batch{flags: f, taken: c.taken, got: c.got, acked: c.acked, first: c.posted + 1}
+}
+
+// next returns the next batch, and counts its messages as transmitted.
+func (c *channel) next() batch {
+	b := c.header(c.owed)
+	c.owed = 0
+	unposted, size := c.queue[c.posted-c.acked:], 0
+	for len(b.messages) < len(unposted) && size < maxBatch && c.flying+size < maxFlying {
+		size += weight(unposted[len(b.messages)])
+		b.messages = unposted[:len(b.messages)+1]
+	}
+	c.posted += uint64(len(b.messages))
+	c.flying += size
+	return b
+}
+
+// searchAgain sets the time of the next poke.
+func (c *channel) searchAgain(now int64) {
+	c.retryAt = now + backoff(10*millisecond, answerTime, c.tries)
+	c.tries++
+}

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"rookery/internal/machine"
+)
+
+// checkpoint names the state of a kernel just after it applied the window at position: a committed
+// cut. The zero checkpoint is the kernel's first state.
+//
+// A chain is a file that one leader appends checkpoints to, the first whole and the others as
+// deltas. Each is: the blocks that changed, a manifest that locates all live blocks, and the ledger
+// of the channels. Backups copy the file byte for byte, so a size and a checksum of all before it
+// name a checkpoint together with its bases.
+type checkpoint struct {
+	position
+	chain                  uint64
+	manifest, ledger, size int64
+	sum                    uint32
+}
+
+func (k *checkpoint) code(c *coder) {
+	k.position.code(c)
+	c.uint(&k.chain)
+	number(c, &k.manifest)
+	number(c, &k.ledger)
+	number(c, &k.size)
+	number(c, &k.sum)
+}
+
+// chunkSize is how much of a chain is read, written or sent at a time.
+const chunkSize = 256 << 10
+
+var errDamaged = errors.New("the checkpoint is damaged")
+
+func (k *checkpoint) verify(f File) error {
+	buf := make([]byte, min(chunkSize, k.size))
+	var sum uint32
+	for at := int64(0); at < k.size; at += chunkSize {
+		chunk := buf[:min(chunkSize, k.size-at)]
+		if n, err := f.ReadAt(chunk, at); n < len(chunk) {
+			return fmt.Errorf("%w: %v", errDamaged, err)
+		}
+		sum = checksum(sum, chunk)
+	}
+	if sum != k.sum {
+		return errDamaged
+	}
+	return nil
+}
+
+// readPart reads the record that lies between two offsets of a chain.
+func readPart(f File, from, to int64, v coded) error {
+	data, err := readRange(f, from, to)
+	if err != nil {
+		return fmt.Errorf("%w: %v", errDamaged, err)
+	}
+	if _, state := readRecord(data, v); state != recordWhole {
+		return errDamaged
+	}
+	return nil
+}
+
+type extent struct {
+	key      uint64
+	at, size int64
+}
+
+// manifest is the engine's part of a checkpoint.
+type manifest struct {
+	length uint64 // of the window that has just begun
+	root   []byte
+	blocks []extent
+}
+
+func (m *manifest) code(c *coder) {
+	c.uint(&m.length)
+	c.bytes(&m.root)
+	list(c, &m.blocks, func(e *extent) {
+		c.uint(&e.key)
+		number(c, &e.at)
+		number(c, &e.size)
+	})
+}
+
+// load puts m in the state of the checkpoint, and returns the length of its window.
+func (k *checkpoint) load(f File, m machine.Machine) (length uint64, err error) {
+	var man manifest
+	if err := errors.Join(k.verify(f), readPart(f, k.manifest, k.ledger, &man)); err != nil {
+		return 0, err
+	}
+	blocks := make(map[uint64]extent, len(man.blocks))
+	for _, e := range man.blocks {
+		blocks[e.key] = e
+	}
+	var readErr error
+	err = m.Load(man.root, func(key uint64) []byte {
+		e, ok := blocks[key]
+		if !ok {
+			return nil
+		}
+		data, err := readRange(f, e.at, e.at+e.size)
+		if err != nil {
+			readErr = fmt.Errorf("%w: %v", errDamaged, err)
+		}
+		return data
+	})
+	return man.length, errors.Join(readErr, err)
+}
+
+// chainWriter appends checkpoints to a chain. It belongs to the engine from the moment that a save
+// is ordered until the engine reports it, and otherwise to the leader, who adds the ledger.
+type chainWriter struct {
+	file  File
+	syncs bool
+	// tip is the checkpoint being written. Its size and sum cover what has been flushed.
+	tip    checkpoint
+	blocks map[uint64]extent
+	next   manifest
+	live   int64 // bytes that the last checkpoint needs
+	buf    []byte
+	err    error
+}
+
+func (w *chainWriter) end() int64 { return w.tip.size + int64(len(w.buf)) }
+
+func (w *chainWriter) flush() {
+	if w.err == nil {
+		_, w.err = w.file.WriteAt(w.buf, w.tip.size)
+	}
+	w.tip.size, w.tip.sum = w.end(), checksum(w.tip.sum, w.buf)
+	w.buf = w.buf[:0]
+}
+
+// finish writes the record that ends the engine's part or the leader's.
+func (w *chainWriter) finish(v coded) {
+	w.buf = appendRecord(w.buf, v)
+	w.flush()
+	if w.buf = nil; w.syncs && w.err == nil {
+		w.err = w.file.Sync()
+	}
+}
+
+func (w *chainWriter) save(m machine.Machine, window *Window) {
+	w.tip.position = position{window.Term, window.Index}
+	w.next, w.live = manifest{length: window.Length}, 0
+	m.Save(w, w.tip.size == 0)
+	w.tip.manifest = w.end()
+	w.finish(&w.next)
+	w.tip.ledger = w.tip.size
+	w.live += w.tip.ledger - w.tip.manifest
+	w.next = manifest{}
+}
+
+// Root is part of machine.Saver, as are Put and Keep.
+func (w *chainWriter) Root(data []byte) { w.next.root = append([]byte(nil), data...) }
+
+func (w *chainWriter) Put(key uint64, data []byte) {
+	w.blocks[key] = extent{key, w.end(), int64(len(data))}
+	w.Keep(key)
+	if w.buf = append(w.buf, data...); len(w.buf) >= chunkSize {
+		w.flush()
+	}
+}
+
+func (w *chainWriter) Keep(key uint64) {
+	e, ok := w.blocks[key]
+	if !ok {
+		panic(fmt.Sprintf("the machine keeps block %#x, which it never put", key))
+	}
+	w.next.blocks = append(w.next.blocks, e)
+	w.live += e.size
+}

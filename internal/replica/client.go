@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+
+	"rookery/internal/machine"
+)
+
+// AnyInstance lets a Client find its own way to its kernel.
+const AnyInstance = -1
+
+// keepAlive is how often a client shows that it lives, and checks that its kernel does.
+const keepAlive = 500 * millisecond
+
+// ErrExpired ends an attachment that its kernel no longer knows.
+var ErrExpired = errors.New("the attachment has expired")
+
+// Client is the outer end of an attachment. Like a Node it does no I/O: give it what has arrived, and
+// then call Step.
+type Client struct {
+	channel
+	kernel int
+	seats  []int // the instances that it talks to
+	always flags
+	token  uint64
+	send   func(instance int, frame []byte)
+	buf    []byte
+
+	inbox   [][]byte
+	untold  int
+	ackAt   int64
+	aliveAt int64
+	closing bool
+	err     error
+}
+
+// NewClient starts to attach to a kernel, through instance via alone or through AnyInstance. token
+// is random, and not zero. send may lose frames, which are valid only during the call.
+func NewClient(layout Layout, kernel, via int, token uint64, send func(instance int, frame []byte)) *Client {
+	c := &Client{kernel: kernel, seats: layout.Seats(kernel), token: token, send: send, ackAt: never}
+	if c.route = firstRoute(kernel); via != AnyInstance {
+		c.seats, c.always, c.route.instance = []int{via}, flagRelay, via
+	}
+	return c
+}
+
+// Peer is the name of the attachment, or zero until the kernel has issued it.
+func (c *Client) Peer() machine.Peer { return c.peer }
+
+// Err is nil until the attachment ends. After Close, ErrExpired is the confirmation.
+func (c *Client) Err() error { return c.err }
+
+// Send queues a copy of a message.
+func (c *Client) Send(payload []byte) { c.push(bytes.Clone(payload)) }
+
+// Unacknowledged is about the bytes sent that the kernel is not known to have committed.
+func (c *Client) Unacknowledged() int { return c.queued }
+
+// Recv returns the next message, if one has come.
+func (c *Client) Recv() (payload []byte, ok bool) {
+	if len(c.inbox) == 0 {
+		return nil, false
+	}
+	payload, c.inbox[0], c.inbox = c.inbox[0], nil, c.inbox[1:]
+	return payload, true
+}
+
+// Close detaches, after all that was sent.
+func (c *Client) Close() { c.closing, c.owed = true, c.owed|flagClose }
+
+// Down says that the connection to an instance has closed or been refused.
+func (c *Client) Down(instance int) {
+	if instance == c.route.instance && c.tries == 0 {
+		c.retryAt = 0
+	}
+}
+
+// Receive takes a frame from an instance. The frame is valid only during the call.
+func (c *Client) Receive(now int64, from int, frame []byte) {
+	kind, kernel, body, ok := splitFrame(frame, c.kernel+1)
+	var b batch
+	if !ok || kind != frameToClient || kernel != c.kernel || !decode(body, &b) || b.token != c.token || c.err != nil {
+		return
+	}
+	switch {
+	case b.failure != "":
+		c.err = errors.New(b.failure)
+		return
+	case c.peer != 0 && b.peer != c.peer:
+		return
+	case b.flags&flagExpired != 0:
+		c.err = ErrExpired
+		return
+	}
+	if c.peer = b.peer; c.answered(&b) {
+		c.retryAt, c.tries = never, 0
+	}
+	c.hear(from, &b)
+	for _, payload := range c.accept(&b) {
+		c.inbox = append(c.inbox, bytes.Clone(payload))
+		c.untold += weight(payload)
+	}
+	if c.taken = c.got; c.told < c.taken {
+		c.ackAt = min(c.ackAt, now+ackDelay)
+	}
+}
+
+// Step sends what is due, and returns when it next wants to be called.
+func (c *Client) Step(now int64) int64 {
+	if c.err != nil {
+		return never
+	}
+	for c.peer != 0 && (c.pending() || c.untold >= ackBytes || now >= c.ackAt) {
+		c.transmit(c.route.instance, c.next())
+	}
+	if now >= min(c.retryAt, c.aliveAt) {
+		if c.aliveAt = now + keepAlive; now >= c.retryAt {
+			c.searchAgain(now)
+		}
+		for _, instance := range c.seats {
+			c.transmit(instance, c.header(flagPoke))
+		}
+	}
+	if c.retryAt == never && (len(c.queue) > 0 || c.closing) {
+		c.retryAt = now + answerTime
+	}
+	return min(c.retryAt, c.aliveAt, c.ackAt)
+}
+
+func (c *Client) transmit(instance int, b batch) {
+	b.peer, b.token, b.flags = c.peer, c.token, b.flags&^flagClose|c.always
+	if c.closing && c.posted >= c.sent {
+		b.flags |= flagClose
+	}
+	c.untold, c.ackAt = 0, never
+	c.buf = appendFrame(c.buf, frameBatch, c.kernel, &b)
+	c.send(instance, c.buf)
+	c.buf = reuse(c.buf)
+}

@@ -1,0 +1,329 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+
+	"rookery/internal/machine"
+)
+
+const (
+	// sliceTime is about how long one call of Run lasts. Generated code cannot be preempted, so this
+	// bounds how late a cut can be, and how long a message waits to leave a busy kernel.
+	sliceTime = 200 * microsecond
+	minSlice  = 2_000
+	// firstRate is the ticks a nanosecond that are assumed before any are measured.
+	firstRate = 0.1
+)
+
+// Engine executes the committed windows of one kernel.
+//
+// It is the only part of a Node that may be used by a second goroutine, so that Raft never waits for
+// a machine. Whoever drives the Node calls Work, from one goroutine at a time, until it gives Spent.
+type Engine struct {
+	// Only Work uses these.
+	kernel   int
+	cfg      *Config
+	machine  machine.Machine
+	from     checkpoint // to load first, from file
+	file     File
+	window   position
+	start    uint64 // Ticks just after the window's Apply
+	length   uint64
+	outputs  []output
+	now      progress
+	runTicks float64 // recent ticks of Run,
+	runTime  float64 // and the time that they took
+
+	mu    sync.Mutex
+	queue []job
+	// open is the one window that may run with no committed entry after it, and limit how far.
+	// Invariant: claimed <= limit. The machine is never told to run past claimed.
+	open, limit, claimed uint64
+	published            progress
+	mail                 []output
+	stalled              bool // Work has found nothing to do, and nothing has changed since
+	dropped              bool
+}
+
+// job is a committed window.
+type job struct {
+	window *Window
+	inputs []machine.Input
+	save   *chainWriter // if set, a checkpoint is taken just after Apply
+}
+
+// output is a message, or the news that the checkpoint that was ordered is written.
+type output struct {
+	to      machine.Peer
+	payload []byte
+	saved   bool
+}
+
+// progress is what the leader knows of its engine.
+type progress struct {
+	loaded      bool
+	begun       uint64 // the index of the last window applied
+	ticks, hash uint64 // just after that Apply
+	ran         uint64 // ticks since
+	idle        bool
+	timer       int64
+	spent       int64   // time in Apply and Run: what a replay would take
+	rate        float64 // ticks a nanosecond
+	unsaved     int64
+	counters    machine.Counters
+	failure     error
+}
+
+// Allowance says what Work may do.
+type Allowance int
+
+const (
+	// Nothing: only find out whether there is work.
+	Nothing Allowance = iota
+	// Brief: an Apply, or a slice of Run.
+	Brief
+	// Anything: also Save, Load and Close.
+	Anything
+)
+
+// Effort says what Work did.
+type Effort int
+
+const (
+	// Worked: call again.
+	Worked Effort = iota
+	// Reported: call again, and also Step the Node, for which there is news.
+	Reported
+	// Stalled: there is nothing to do until the Node has stepped and Ready holds.
+	Stalled
+	// TooLong: the next piece of work is not allowed, and was left undone.
+	TooLong
+	// Spent: the engine has released its machine, and will never work again.
+	Spent
+)
+
+func newEngine(cfg *Config, kernel int, from checkpoint, file File) *Engine {
+	e := &Engine{kernel: kernel, cfg: cfg, from: from, file: file}
+	e.now = progress{rate: firstRate, timer: never}
+	e.published = e.now
+	return e
+}
+
+// Kernel is the number of the kernel.
+func (e *Engine) Kernel() int { return e.kernel }
+
+// Ready reports whether Work may have something to do.
+func (e *Engine) Ready() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return !e.stalled
+}
+
+// Work does one piece of work.
+func (e *Engine) Work(allowed Allowance) (effort Effort) {
+	defer func() {
+		if p := recover(); p != nil {
+			e.now.failure = fmt.Errorf("panic: %v\n\n%s", p, debug.Stack())
+			e.outputs = nil
+			effort = e.publish(true)
+		}
+	}()
+	next, target, effort := e.plan(allowed)
+	switch {
+	case effort == Spent:
+		e.release()
+		return Spent
+	case effort != Worked:
+		return effort
+	case e.machine == nil:
+		e.load()
+	case next.window != nil:
+		e.apply(next)
+	default:
+		return e.publish(e.run(target))
+	}
+	return e.publish(true)
+}
+
+// plan picks the next window to apply, or else how far to run the present one.
+func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var end uint64
+	switch {
+	case e.dropped && e.machine != nil && allowed != Anything:
+		return next, 0, TooLong
+	case e.dropped:
+		return next, 0, Spent
+	case e.now.failure != nil:
+		e.stalled = true
+		return next, 0, Stalled
+	case e.machine == nil && e.file != nil && allowed != Anything:
+		return next, 0, TooLong
+	case e.machine == nil:
+		return next, 0, Worked
+	case len(e.queue) > 0:
+		end = min(e.queue[0].window.Cut, e.length)
+	case e.open == e.window.index:
+		end = e.limit
+	}
+	runs := !e.now.idle && e.now.ran < end
+	switch {
+	case !runs && len(e.queue) == 0:
+		e.stalled = true
+		return next, 0, Stalled
+	case allowed == Nothing, allowed == Brief && !runs && e.queue[0].save != nil:
+		return next, 0, TooLong
+	case runs:
+		target = min(end, e.now.ran+max(minSlice, uint64(e.now.rate*float64(sliceTime))))
+		e.claimed = target
+		return next, target, Worked
+	}
+	next, e.queue[0] = e.queue[0], job{}
+	e.queue, e.claimed = e.queue[1:], 0
+	return next, 0, Worked
+}
+
+func (e *Engine) load() {
+	e.machine = e.cfg.Factory(e.kernel, func(to machine.Peer, payload []byte) {
+		if len(payload) > machine.MaxPayload || !to.IsClient() && (int(to) == e.kernel || int(to) >= e.cfg.Layout.Kernels) {
+			panic(fmt.Sprintf("kernel %d cannot send %d bytes to peer %d", e.kernel, len(payload), to))
+		}
+		e.outputs = append(e.outputs, output{to: to, payload: bytes.Clone(payload)})
+	})
+	if e.file != nil {
+		e.length, e.now.failure = e.from.load(e.file, e.machine)
+		e.now.failure = errors.Join(e.now.failure, e.file.Close())
+		if e.file = nil; e.now.failure != nil {
+			return
+		}
+	}
+	e.now.loaded = true
+	e.begin(e.from.position)
+}
+
+func (e *Engine) apply(j job) {
+	w := j.window
+	if e.now.failure = e.check(w); e.now.failure != nil {
+		return
+	}
+	began := e.cfg.Host.Now()
+	e.machine.Apply(w.Now, w.Seed, j.inputs)
+	e.now.spent += e.cfg.Host.Now() - began
+	e.length = w.Length
+	e.begin(position{w.Term, w.Index})
+	if e.cfg.Observer != nil {
+		e.cfg.Observer.Applied(e.kernel, w, j.inputs, e.machine)
+	}
+	if j.save != nil {
+		j.save.save(e.machine, w)
+		e.outputs = append(e.outputs, output{saved: true})
+		e.inspect()
+	}
+}
+
+// check compares this execution with the one that w's proposer saw.
+func (e *Engine) check(w *Window) error {
+	switch {
+	case w.previous != e.window:
+		return fmt.Errorf("diverged: window %d cuts %v, but the window before it is %v", w.Index, w.previous, e.window)
+	case !w.heir && (w.ticks != e.now.ticks || w.hash != e.now.hash):
+		return fmt.Errorf("diverged: window %d began at tick %d with hash %#x, but at tick %d with hash %#x when it first ran",
+			e.window.index, e.now.ticks, e.now.hash, w.ticks, w.hash)
+	}
+	return nil
+}
+
+func (e *Engine) begin(window position) {
+	e.window, e.start = window, e.machine.Ticks()
+	e.now.begun, e.now.ticks, e.now.hash = window.index, e.start, e.machine.Hash()
+	e.inspect()
+}
+
+// run executes one slice, and reports whether the leader must hear of it.
+func (e *Engine) run(target uint64) bool {
+	const memory = 4 * millisecond
+	before, began := e.now, e.cfg.Host.Now()
+	e.machine.Run(e.start + target)
+	took := e.cfg.Host.Now() - began
+	e.inspect()
+	e.now.spent += took
+	if e.runTime > float64(memory) {
+		e.runTicks, e.runTime = e.runTicks/2, e.runTime/2
+	}
+	e.runTicks += float64(e.now.ran - before.ran)
+	if e.runTime += float64(took); e.runTime > float64(sliceTime) {
+		e.now.rate = e.runTicks / e.runTime
+	}
+	passedHalf := before.ran < e.length/2 && e.now.ran >= e.length/2
+	return len(e.outputs) > 0 || e.now.idle || e.now.timer != before.timer || passedHalf
+}
+
+func (e *Engine) inspect() {
+	m := e.machine
+	e.now.ran, e.now.idle, e.now.timer = m.Ticks()-e.start, m.Idle(), m.NextTimer()
+	e.now.unsaved, e.now.counters = m.Unsaved(), m.Counters()
+}
+
+func (e *Engine) publish(news bool) Effort {
+	e.mu.Lock()
+	e.published, e.mail = e.now, append(e.mail, e.outputs...)
+	e.mu.Unlock()
+	clear(e.outputs)
+	if e.outputs = e.outputs[:0]; news {
+		return Reported
+	}
+	return Worked
+}
+
+func (e *Engine) release() {
+	m, file := e.machine, e.file
+	if e.machine, e.file = nil, nil; file != nil {
+		file.Close()
+	}
+	if m != nil {
+		m.Close()
+	}
+}
+
+// The leader uses the methods below.
+
+// feed queues a committed window. It runs before the next is committed only if mine is set: only
+// the leader that proposed a window knows that nobody else will cut it.
+func (e *Engine) feed(j job, mine bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.queue, e.stalled = append(e.queue, j), false
+	if mine {
+		e.open, e.limit = j.window.Index, j.window.Length
+	}
+}
+
+// cut lets the open window, which must have begun, run for at most ahead more ticks, and returns
+// where it will stop.
+func (e *Engine) cut(ahead uint64) uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.limit = min(e.limit, e.claimed+ahead)
+	return e.limit
+}
+
+// collect returns the outputs since the last call, and the progress that they bring the engine to.
+// spare becomes the next buffer.
+func (e *Engine) collect(spare []output) ([]output, progress) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	mail := e.mail
+	e.mail = spare[:0]
+	return mail, e.published
+}
+
+func (e *Engine) drop() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.dropped, e.stalled, e.queue = true, false, nil
+}

@@ -1,0 +1,315 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// group is one seat of one kernel's Raft group.
+//
+// Invariant: an id belongs to one process and one epoch. Whenever the Raft state is given up, so is
+// the id, and so nobody ever forgets a vote or an acknowledgement.
+type group struct {
+	n      *Node
+	kernel int
+	seats  []int // instances
+	seat   int
+	store  *store
+	id     uint64
+
+	raft               *raft.RawNode // nil while the seat is outside the group
+	stirred            bool          // raft may have a Ready
+	members            members
+	term, vote, commit uint64
+	leaderID           uint64
+	// mustHold, unless zero, is the index that a newcomer's log must reach before it votes.
+	mustHold uint64
+
+	lead  *leader // set exactly while Raft says that this seat leads
+	watch watch
+	fetch fetch
+	join  join
+	round round
+}
+
+func newGroup(n *Node, kernel int, seats []int, seat int) *group {
+	g := &group{n: n, kernel: kernel, seats: seats, seat: seat}
+	if !n.cfg.First {
+		g.store = reopenStore(n.cfg.Disk, kernel, n.cfg.Boot)
+		if g.store.doubt != "" {
+			g.logf("the log here is %s, and will be replaced", g.store.doubt)
+		}
+		g.leave()
+		return g
+	}
+	g.store, g.id = newStore(n.cfg.Disk, kernel, n.cfg.Boot), firstID(seat)
+	ids := make([]uint64, len(seats))
+	for i := range ids {
+		ids[i] = firstID(i)
+	}
+	if seat == 0 {
+		g.found(firstEpoch, ids)
+	} else {
+		g.follow(foundingTerm(firstEpoch), ids[0], members{voters: ids})
+		g.watch = watch{due: never, unborn: true}
+	}
+	return g
+}
+
+func (g *group) logf(format string, args ...any) {
+	g.n.cfg.Host.Logf("kernel %d: %s", g.kernel, fmt.Sprintf(format, args...))
+}
+
+func (g *group) send(seat int, kind frameKind, body coded) {
+	g.n.send(g.seats[seat], kind, g.kernel, body)
+}
+
+func (g *group) broadcast(kind frameKind, body coded) {
+	for seat := range g.seats {
+		if seat != g.seat {
+			g.send(seat, kind, body)
+		}
+	}
+}
+
+// raftStorage gives Raft the group's log, which is replaced at each checkpoint.
+type raftStorage struct{ g *group }
+
+func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	g := s.g
+	return &pb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.commit)}, g.members.confState(), nil
+}
+func (s raftStorage) Entries(lo, hi, size uint64) ([]*pb.Entry, error) {
+	return s.g.store.log.Entries(lo, hi, size)
+}
+func (s raftStorage) Term(i uint64) (uint64, error)   { return s.g.store.log.Term(i) }
+func (s raftStorage) FirstIndex() (uint64, error)     { return s.g.store.log.FirstIndex() }
+func (s raftStorage) LastIndex() (uint64, error)      { return s.g.store.log.LastIndex() }
+func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.log.Snapshot() }
+
+// startRaft makes a Raft node from the group's term, vote and members. Only the checkpoint is taken
+// as committed.
+func (g *group) startRaft() {
+	g.commit = g.store.log.base.index
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: g.id, Storage: raftStorage{g}, Applied: g.commit, Logger: silentLogger{},
+		// Only a leader is ticked, and a tick is a heartbeat. Elections are called by watch.go.
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2, PreVote: true,
+		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: math.MaxUint64,
+		MaxInflightMsgs: 2048, MaxInflightBytes: 8 << 20,
+		DisableProposalForwarding: true,
+	})
+	if err != nil {
+		panic(err)
+	}
+	g.raft, g.stirred = node, true
+}
+
+// found starts an epoch with this seat as its leader. The others are counted as having voted for it,
+// which is true: none of these ids enters the group without having done so (follow).
+func (g *group) found(epoch uint64, ids []uint64) {
+	term := foundingTerm(epoch)
+	g.term, g.vote = term-1, 0
+	g.members = members{index: g.store.log.last().index + 1, voters: ids}
+	g.startRaft()
+	g.campaign()
+	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
+		for g.raft.HasReady() { // counts its own vote, and drops its requests for the others'
+			g.raft.Advance(g.foundingReady())
+		}
+		for _, id := range ids {
+			if id != g.id {
+				g.stepRaft(&raftMessage{kind: kind, from: id, to: g.id, term: term})
+			}
+		}
+	}
+	g.join.due, g.watch = never, watch{due: never}
+}
+
+// foundingReady handles a Ready of the appointed election. A group of one wins it there and then.
+func (g *group) foundingReady() raft.Ready {
+	rd := g.raft.Ready()
+	rd.Messages = nil
+	g.handleReady(&rd)
+	return rd
+}
+
+// follow enters the group as one who voted for its leader.
+func (g *group) follow(term, leaderID uint64, m members) {
+	g.term, g.vote, g.leaderID, g.members = term, leaderID, leaderID, m
+	g.startRaft()
+	g.trustLeader(0)
+}
+
+// leave gives up the Raft state, and with it the id.
+func (g *group) leave() {
+	g.resign()
+	g.dropFetch()
+	g.raft, g.leaderID, g.mustHold, g.round.fencedBy = nil, 0, 0, 0
+	g.id = g.n.cfg.Rand.Uint64()>>1&^(1<<seatBits-1) | 1<<62 | uint64(g.seat)
+	g.store.merge()
+	g.join = join{due: g.n.now}
+}
+
+func (g *group) resign() {
+	if g.lead != nil {
+		g.lead.stop()
+		g.lead = nil
+		g.trustLeader(0)
+	}
+}
+
+func (g *group) mayVote() bool { return g.raft != nil && g.mustHold == 0 }
+
+// settled reports whether the seat has caught up and votes.
+func (g *group) settled() bool {
+	return g.mayVote() && g.members.votes(g.id) && len(g.members.outgoing) == 0
+}
+
+func (g *group) campaign() {
+	_ = g.raft.Campaign() // it fails only for a seat that cannot stand
+	g.stirred = true
+}
+
+func (g *group) stepRaft(m *raftMessage) {
+	_ = g.raft.Step(m.forRaft()) // it fails only for an answer from an id that has been removed
+	g.stirred = true
+}
+
+func (g *group) receive(seat int, kind frameKind, body []byte) {
+	if kind == frameRaft {
+		handle(body, func(m *raftMessage) { g.onRaft(seat, m) })
+		return
+	}
+	g.drain() // the handlers below read the term, the role and the log
+	switch kind {
+	case frameProbe:
+		handle(body, func(p *probe) { g.onProbe(seat, p) })
+	case frameNote:
+		handle(body, g.onNote)
+	case frameReport:
+		handle(body, func(r *report) { g.onReport(seat, r) })
+	case frameWelcome:
+		handle(body, g.onWelcome)
+	case frameOrder:
+		handle(body, g.onOrder)
+	case frameOffer:
+		handle(body, g.onOffer)
+	case frameChunk:
+		handle(body, g.onChunk)
+	case framePull:
+		if g.lead != nil {
+			handle(body, func(c *chunk) { g.lead.onPull(seat, c) })
+		}
+	case frameHeld:
+		if g.lead != nil {
+			handle(body, func(h *held) { g.lead.onHeld(seat, h) })
+		}
+	}
+}
+
+func (g *group) onRaft(seat int, m *raftMessage) {
+	if g.raft == nil || m.to != g.id {
+		if m.kind == pb.MsgHeartbeat {
+			g.send(seat, frameReport, g.report())
+		}
+		return
+	}
+	switch m.kind {
+	case pb.MsgPreVote:
+		if !g.mayVote() || g.defendsLeader() {
+			return
+		}
+	case pb.MsgVote, pb.MsgTimeoutNow:
+		if !g.mayVote() {
+			return
+		}
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		if g.lead != nil && m.term == g.lead.term {
+			g.lead.onAnswer(seat, m)
+		}
+	}
+	g.stepRaft(m)
+}
+
+func (g *group) step() {
+	g.drain()
+	if g.lead != nil {
+		g.lead.step()
+	} else if g.raft != nil {
+		g.stepWatch()
+		g.stepFetch()
+	}
+	g.stepJoin()
+	g.drain()
+}
+
+// drain does what Raft asks for. Afterwards the store holds Raft's whole log.
+func (g *group) drain() {
+	for g.stirred && g.raft != nil && g.raft.HasReady() {
+		node := g.raft
+		rd := node.Ready()
+		g.handleReady(&rd)
+		node.Advance(rd)
+		g.n.again = true
+	}
+	g.stirred = false
+}
+
+func (g *group) handleReady(rd *raft.Ready) {
+	if rd.HardState != nil {
+		g.term, g.vote, g.commit = rd.GetTerm(), rd.GetVote(), rd.GetCommit()
+	}
+	if rd.SoftState != nil {
+		g.leaderID = rd.Lead
+	}
+	if g.lead != nil && (g.leaderID != g.id || g.lead.term != g.term) {
+		g.resign()
+	}
+	elected := g.lead == nil && g.leaderID == g.id
+	if elected {
+		g.dropFetch()
+		g.lead = newLeader(g)
+	}
+	// A leader's appends promise nothing of its own disk, so they travel while it writes.
+	for _, m := range rd.Messages {
+		if m.GetType() == pb.MsgApp && g.lead != nil {
+			g.lead.replicate(flatten(m))
+		}
+	}
+	if len(rd.Entries) > 0 {
+		if g.lead != nil {
+			g.n.cfg.Host.Flush()
+		} else {
+			g.trustLeader(0)
+		}
+		g.store.append(rd.Entries)
+		g.checkCaughtUp()
+	}
+	for _, m := range rd.Messages {
+		if m.GetType() != pb.MsgApp {
+			g.send(seatOf(m.GetTo()), frameRaft, flatten(m))
+		}
+	}
+	for _, e := range rd.CommittedEntries {
+		if e.GetType() == pb.EntryConfChangeV2 && e.GetIndex() > g.members.index {
+			g.changeMembers(e)
+		}
+	}
+}
+
+func (g *group) changeMembers(e *pb.Entry) {
+	var change pb.ConfChangeV2
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		panic(err)
+	}
+	cs := g.raft.ApplyConfChange(&change)
+	g.members = members{e.GetIndex(), cs.Voters, cs.VotersOutgoing, cs.Learners}
+	if g.lead != nil {
+		g.lead.membersChanged()
+	}
+}

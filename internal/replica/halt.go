@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// halt stops the kernel for the rest of the term, and leaves a bundle from which Replay shows why.
+// The seat stays leader, so that no backup meets the same end.
+func (l *leader) halt(why string) {
+	if l.halted != "" {
+		return
+	}
+	s := l.g.store
+	bundle := &store{disk: s.disk, prefix: bundlePrefix(l.g.kernel)}
+	summary, _, _ := strings.Cut(why, "\n")
+	l.halted = fmt.Sprintf("kernel %d has halted: %s; see %s", l.g.kernel, summary, s.disk.Path(bundle.prefix+"txt"))
+	l.n.cfg.Host.Logf("kernel %d has halted: %s", l.g.kernel, why)
+	l.engine.drop()
+	l.inbox = nil
+	if err := bundle.fill(s, why); err != nil {
+		l.halted += fmt.Sprintf(" (which could not be written: %v)", err)
+	}
+}
+
+func bundlePrefix(kernel int) string { return "halted." + storePrefix(kernel) }
+
+// fill makes s a copy of another store, with a report.
+func (s *store) fill(from *store, report string) (err error) {
+	defer catchDisk(&err)
+	s.readBest("") // finds a generation that an earlier bundle has not used
+	s.standing = standing{boot: from.boot}
+	s.copyIn(s.prefix+"txt", strings.NewReader(report+"\n"))
+	base := from.log.base
+	if base.chain != 0 {
+		chain := from.openChain(base.chain)
+		defer chain.Close()
+		s.copyIn(s.chainName(base.chain), io.NewSectionReader(chain, 0, base.size))
+	}
+	s.log = s.create(from.log.rebased(base))
+	defer s.log.file.Close()
+	s.sweep()
+	return nil
+}
+
+func (s *store) copyIn(name string, r io.Reader) {
+	_ = s.disk.Remove(name) // it is usually not there
+	f, err := s.disk.Open(name)
+	must(err)
+	defer f.Close()
+	_, err = io.Copy(io.NewOffsetWriter(f, 0), r)
+	must(err)
+}
+
+func catchDisk(err *error) {
+	switch p := recover().(type) {
+	case nil:
+	case diskError:
+		*err = p.error
+	default:
+		panic(p)
+	}
+}
+
+// Replay executes the bundle that a halted kernel left on cfg.Disk, and returns the panic or the
+// divergence that it meets, if any. It uses cfg's Layout, Factory, Observer and Host.Now.
+func Replay(cfg Config, kernel int) (err error) {
+	defer catchDisk(&err)
+	s := &store{disk: cfg.Disk, prefix: bundlePrefix(kernel)}
+	log := s.readBest("")
+	if s.doubt == doubtEmpty || s.doubt == doubtCorrupt {
+		return fmt.Errorf("the bundle %s* is %s", cfg.Disk.Path(s.prefix), s.doubt)
+	}
+	l := &leader{n: &Node{cfg: cfg}, g: &group{kernel: kernel, store: s}}
+	l.initPost()
+	if s.log = log; l.loadEngine() != nil {
+		return errDamaged
+	}
+	defer l.engine.release()
+	for _, e := range log.since(log.base.index) {
+		if isWindow(e) {
+			w := windowOf(e)
+			l.engine.feed(job{window: w, inputs: l.take(w)}, true)
+		}
+	}
+	for l.engine.Work(Anything) != Stalled {
+		_, l.progress = l.engine.collect(nil)
+	}
+	return l.progress.failure
+}
+
+// crashLoop holds back a kernel whose last several leaders all vanished before they had replayed it.
+// A fault that cannot be caught, such as a wild store in generated code, looks like that, and would
+// otherwise take down one instance after another. So does bad luck, so the kernel is tried again later.
+func (l *leader) crashLoop() bool {
+	const tolerated = 6
+	if l.holdUntil == 0 {
+		log, heirs := l.g.store.log, 0
+		for _, e := range slices.Backward(log.since(log.base.index)) {
+			if isWindow(e) {
+				if !windowOf(e).heir {
+					break
+				}
+				heirs++
+			}
+		}
+		if l.holdUntil = l.n.now; heirs > tolerated {
+			wait := backoff(5*second, 3600*second, heirs-tolerated-1)
+			l.holdUntil += wait
+			l.g.logf("its last %d leaders were lost before they had replayed it; waiting %d s", heirs-1, wait/second)
+		}
+	}
+	return !l.n.reached(l.holdUntil)
+}
+
+// obituary says why a client should not wait for g's kernel, if so. g is nil if this instance has
+// no seat in it, or has failed.
+func (n *Node) obituary(g *group) string {
+	switch {
+	case g == nil && n.failure != nil && n.cfg.Layout.Kernels < usualSeats:
+		return n.failure.Error()
+	case g == nil:
+		return ""
+	case g.lead != nil:
+		return g.lead.halted
+	}
+	return g.round.refusal
+}

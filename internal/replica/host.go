@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"rookery/internal/machine"
+)
+
+// Times are nanoseconds on the host's clock.
+const (
+	never       = machine.Never
+	microsecond = int64(time.Microsecond)
+	millisecond = int64(time.Millisecond)
+	second      = int64(time.Second)
+)
+
+// Config describes one instance to its Node.
+type Config struct {
+	Layout Layout
+	ID     int
+	// First says that no process has been this instance before, so that it may vote at once.
+	First bool
+	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log
+	// that was left unsynced in another boot counts as old.
+	Boot    string
+	Factory machine.Factory
+	Host    Host
+	Disk    Disk
+	Rand    *rand.Rand
+	// MaxReplay is the execution time, and MaxLog the bytes of log, after which a checkpoint is due
+	// even if it is dear.
+	MaxReplay time.Duration
+	MaxLog    int64
+	// Observer, if set, is told all that kernels do here.
+	Observer Observer
+}
+
+// Lane picks one of the two connections to an instance.
+type Lane int
+
+const (
+	// Urgent carries all but checkpoints.
+	Urgent Lane = iota
+	// Bulk carries checkpoints, so that they delay no commit.
+	Bulk
+)
+
+// Host is the world outside a Node. Frames may be lost, repeated or reordered, but not altered.
+// They are valid only during the call.
+type Host interface {
+	// Now is the time in Unix nanoseconds. It never goes back. Engines call it too.
+	Now() int64
+	Send(instance int, lane Lane, frame []byte)
+	// SendClient sends to the client that last gave this token to ReceiveClient.
+	SendClient(token uint64, frame []byte)
+	// Flush says that the Node is about to wait for its disk, so frames should leave now.
+	Flush()
+	// Logf tells people of something rare.
+	Logf(format string, args ...any)
+}
+
+// Disk is one folder of files.
+type Disk interface {
+	List() ([]string, error)
+	// Open creates the file if it is missing.
+	Open(name string) (File, error)
+	// Remove leaves the file usable to those who have it open.
+	Remove(name string) error
+	// Sync makes the list of names durable.
+	Sync() error
+	// Path names a file for people.
+	Path(name string) string
+}
+
+// File is an open file. Different Files may be used by different goroutines.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Sync() error
+}
+
+// Observer lets a test check that there is one history. It sees replays too.
+type Observer interface {
+	// Applied is called by an engine, just after it gave m the inputs of w.
+	Applied(kernel int, w *Window, inputs []machine.Input, m machine.Machine)
+	// Sent gives a kernel's message, and its number on its channel.
+	Sent(kernel int, to machine.Peer, number uint64, payload []byte)
+}
+
+// diskError unwinds to the Node's entry point, which stops every replica: after a failed write
+// nothing is known of the disk, so no caller in between could do better.
+type diskError struct{ error }
+
+func must(err error) {
+	if err != nil {
+		panic(diskError{err})
+	}
+}

@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A seat that is not settled keeps reporting to the others. The leader adds its new id as a learner,
+// welcomes it, and when it has caught up swaps it for the seat's old id in one joint change. If there
+// can be no leader, the reports start a recovery instead (recovery.go).
+
+type join struct {
+	due   int64
+	tries int
+}
+
+// report is what a seat says of itself.
+type report struct {
+	id, fence uint64
+	// epoch and members are those of its group, if it is in one.
+	epoch                   uint64
+	members                 members
+	leads, mayVote, settled bool
+
+	// The rest answers an order of a recovery.
+	round    uint64
+	pass     pass
+	fencedBy uint64
+	last     position // from passRead on
+	doubt    string
+}
+
+func (r *report) code(c *coder) {
+	c.uint(&r.id)
+	c.uint(&r.fence)
+	c.uint(&r.epoch)
+	r.members.code(c)
+	c.bool(&r.leads)
+	c.bool(&r.mayVote)
+	c.bool(&r.settled)
+	c.uint(&r.round)
+	number(c, &r.pass)
+	c.uint(&r.fencedBy)
+	r.last.code(c)
+	c.string(&r.doubt)
+}
+
+// welcome lets the process with id to into the group. The change that named it is committed.
+type welcome struct {
+	to, from, term uint64
+	members        members
+}
+
+func (w *welcome) code(c *coder) {
+	c.uint(&w.to)
+	c.uint(&w.from)
+	c.uint(&w.term)
+	w.members.code(c)
+}
+
+func (g *group) report() *report {
+	r := &report{
+		id: g.id, fence: g.store.fence, fencedBy: g.round.fencedBy,
+		leads: g.lead != nil, mayVote: g.mayVote(), settled: g.settled(),
+	}
+	if g.raft != nil {
+		r.epoch, r.members = epochOf(g.term), g.members
+	}
+	return r
+}
+
+func (g *group) stepJoin() {
+	j, n := &g.join, g.n
+	if g.settled() {
+		// Should it become unsettled, that is most likely for the moment of another seat's swap.
+		*j = join{due: n.now + probeGap}
+		return
+	}
+	if n.fire(&j.due) {
+		r := g.report()
+		g.broadcast(frameReport, r)
+		g.onReport(g.seat, r)
+		j.due = n.now + backoff(10*millisecond, 400*millisecond, j.tries)
+		j.tries++
+	}
+}
+
+func (g *group) onReport(seat int, r *report) {
+	if seatOf(r.id) != seat {
+		return
+	}
+	if g.lead != nil && seat != g.seat {
+		g.lead.onReport(seat, r)
+	} else if g.leaderID != 0 && seatOf(g.leaderID) == seat && r.id != g.leaderID {
+		g.loseLeader()
+	}
+	if g.seat == 0 {
+		g.coordinate(seat, r)
+	}
+}
+
+func (g *group) onWelcome(w *welcome) {
+	if g.raft != nil || w.to != g.id || epochOf(w.term) < g.store.fence {
+		return
+	}
+	g.store.fence, g.round.fencedBy, g.round.refusal = epochOf(w.term), 0, ""
+	g.store.branch()
+	g.mustHold = w.members.index
+	g.follow(w.term, w.from, w.members)
+	g.join = join{due: g.n.now} // its report makes the leader start sending
+}
+
+// checkCaughtUp lets a newcomer vote once it holds the entry that admitted it. That was proposed
+// after this process began, so all that was ever committed with this seat's help comes before it.
+func (g *group) checkCaughtUp() {
+	last := g.store.log.last()
+	if g.mustHold == 0 || last.index < g.mustHold || epochOf(last.term) != epochOf(g.term) {
+		return
+	}
+	g.mustHold, g.store.doubt = 0, ""
+	g.store.merge()
+}
+
+func (l *leader) onReport(seat int, r *report) {
+	if r.fence > epochOf(l.term) {
+		return // only a recovery can take it in
+	}
+	b := l.identify(seat, r.id)
+	if b.outside = r.epoch == 0; b.outside {
+		l.welcome(b)
+	} else if !r.settled && r.round == 0 {
+		l.heartbeat()
+	}
+	l.admit()
+}
+
+func (l *leader) welcome(b *backup) {
+	if g := l.g; b.outside && g.members.has(b.id) {
+		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, l.term, g.members})
+	}
+}
+
+func (l *leader) membersChanged() {
+	l.rush = true
+	for _, b := range l.backups {
+		l.welcome(b)
+	}
+}
+
+// admit proposes the next change of members that is called for, if no other is under way.
+func (l *leader) admit() {
+	g := l.g
+	if g.commit < l.changing || len(g.members.outgoing) > 0 {
+		return
+	}
+	for _, b := range l.backups {
+		if changes := l.changesFor(b); changes != nil {
+			g.drain()
+			if g.lead != l {
+				return
+			}
+			l.changing, l.rush, g.stirred = g.store.log.last().index+1, true, true
+			_ = g.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
+			return
+		}
+	}
+}
+
+func (l *leader) changesFor(b *backup) []*pb.ConfChangeSingle {
+	change := func(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
+		return &pb.ConfChangeSingle{Type: &kind, NodeId: &id}
+	}
+	m := &l.g.members
+	stale := slices.IndexFunc(m.learners, func(id uint64) bool { return seatOf(id) == b.seat && id != b.id })
+	switch {
+	case stale >= 0 && b.heard != 0:
+		return []*pb.ConfChangeSingle{change(pb.ConfChangeRemoveNode, m.learners[stale])}
+	case !m.has(b.id):
+		return []*pb.ConfChangeSingle{change(pb.ConfChangeAddLearnerNode, b.id)}
+	case !m.votes(b.id) && b.match >= m.index:
+		return []*pb.ConfChangeSingle{
+			change(pb.ConfChangeAddNode, b.id), change(pb.ConfChangeRemoveNode, m.voterAt(b.seat)),
+		}
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package replica
+
+import "rookery/internal/machine"
+
+// ledger is the leader's part of a checkpoint: the channels, as of the same window as the machine.
+type ledger struct {
+	commits, takeovers, issued uint64
+	lines                      []ledgerLine
+}
+
+type ledgerLine struct {
+	peer        machine.Peer
+	token       uint64
+	taken, sent uint64
+	queue       [][]byte // the last messages sent, which were not known to be committed
+}
+
+func (g *ledger) code(c *coder) {
+	c.uint(&g.commits)
+	c.uint(&g.takeovers)
+	c.uint(&g.issued)
+	list(c, &g.lines, func(line *ledgerLine) {
+		number(c, &line.peer)
+		c.uint(&line.token)
+		c.uint(&line.taken)
+		c.uint(&line.sent)
+		list(c, &line.queue, c.bytes)
+	})
+}
+
+// ledgerOfInputs starts the ledger of the window that has just been committed.
+func (l *leader) ledgerOfInputs() *ledger {
+	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.issued}
+	for _, c := range l.links {
+		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, taken: c.taken})
+	}
+	return g
+}
+
+// addOutputs completes it, when exactly the messages made before the checkpoint have been collected.
+// No other window is proposed in between, so links have only been added.
+func (l *leader) addOutputs(g *ledger) {
+	for i, c := range l.links {
+		if i == len(g.lines) {
+			g.lines = append(g.lines, ledgerLine{peer: c.peer})
+		}
+		g.lines[i].sent, g.lines[i].queue = c.sent, c.queue
+	}
+}
+
+func (l *leader) restore(g *ledger) {
+	l.commits, l.takeovers, l.issued = g.commits, g.takeovers, g.issued
+	for _, line := range g.lines {
+		c := l.addLink(line.peer)
+		c.taken, c.got = line.taken, line.taken
+		c.sent = line.sent - uint64(len(line.queue))
+		c.acked, c.posted = c.sent, c.sent
+		for _, payload := range line.queue {
+			c.push(payload)
+		}
+		if l.queued += c.queued; c.peer.IsClient() {
+			l.anchor(c, line.token)
+		}
+	}
+}

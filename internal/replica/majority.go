@@ -1,0 +1,170 @@
+package replica
+
+// A leader proposes windows only while its instance has lately heard from more than half of all
+// instances. On a small chip Raft sees to that. On a large one, if each busy instance pinged all
+// others, the pings would be most of the traffic. So an instance asks a witness, which calls the roll
+// on behalf of all who ask; and every batch between kernels relays the time of the last roll call, so
+// a kernel that is woken by another need not ask at all. Any instance can be a witness, and an idle
+// chip sends nothing.
+const (
+	// majorityLease is how long a roll call counts for, from when it was begun.
+	majorityLease = 1400 * millisecond
+	// An instance asks again when the last is askAge old. A witness calls again at callAge.
+	askAge  = 600 * millisecond
+	callAge = 300 * millisecond
+	// askTime is how long a witness has to answer before the next is tried.
+	askTime = 150 * millisecond
+	// widenAfter is how long a witness waits for those who answered last time, before it calls all.
+	widenAfter = 30 * millisecond
+)
+
+// roll is a question or an answer. Both times are on the clock of the one who asked.
+type roll struct{ echo, stamp int64 }
+
+func (r *roll) code(c *coder) {
+	number(c, &r.echo)
+	number(c, &r.stamp)
+}
+
+type majority struct {
+	n *Node
+	// stamp is a time after which more than half of all instances were heard from.
+	stamp int64
+
+	witnesses []int // in the order in which they are tried
+	witness   int   // an index into them
+	asked     bool  // and not yet answered
+	askAt     int64
+
+	heard    []int64 // for each instance, when the last ping that it answered was sent
+	calledAt int64   // when the last roll call began
+	proved   int64   // when the last one began that a majority answered
+	widenAt  int64
+	askers   []asker
+}
+
+type asker struct {
+	instance      int
+	echo, arrived int64
+}
+
+func (m *majority) init(n *Node) {
+	size := n.cfg.Layout.Kernels
+	m.n, m.widenAt = n, never
+	m.witnesses = []int{size - 1, size / 2, size / 4, n.cfg.ID}
+}
+
+// holds reports whether windows may be proposed, and keeps that so for as long as it is called.
+func (m *majority) holds() bool {
+	n := m.n
+	if n.cfg.Layout.Kernels <= maxSeats {
+		return true
+	}
+	age := n.now - m.stamp
+	if age > askAge && n.reached(m.askAt) {
+		if m.asked || m.witness == len(m.witnesses)-1 {
+			m.witness = (m.witness + 1) % len(m.witnesses)
+		}
+		m.asked, m.askAt, n.again = true, n.now+n.stretch(askTime), true
+		n.send(m.witnesses[m.witness], frameAsk, 0, &roll{echo: n.now})
+	}
+	return age < majorityLease+n.lag.value(n.now)
+}
+
+func (m *majority) down(instance int) {
+	if m.asked && m.witnesses[m.witness] == instance {
+		m.askAt = 0
+	}
+}
+
+// relayed takes another instance's stamp. One from a clock that is ahead is of no use.
+func (m *majority) relayed(stamp int64) {
+	if stamp > m.stamp && stamp <= m.n.now {
+		m.stamp = stamp
+	}
+}
+
+func (m *majority) receive(from int, kind frameKind, r *roll) {
+	n := m.n
+	switch kind {
+	case frameAsk:
+		m.onAsk(asker{from, r.echo, n.now})
+	case frameVouch:
+		n.lag.observe(n.now, n.now-r.echo)
+		m.relayed(r.stamp)
+		m.asked = m.asked && from != m.witnesses[m.witness]
+	case framePing:
+		n.send(from, framePong, 0, r)
+	case framePong:
+		m.onPong(from, r.echo)
+	}
+}
+
+func (m *majority) onAsk(a asker) {
+	n := m.n
+	if n.now-m.stamp < callAge {
+		m.vouch(a)
+		return
+	}
+	if len(m.askers) == n.cfg.Layout.Kernels {
+		m.askers = m.askers[1:]
+	}
+	if m.askers = append(m.askers, a); n.now-m.calledAt < callAge {
+		return
+	}
+	if m.heard == nil {
+		m.heard = make([]int64, n.cfg.Layout.Kernels)
+	}
+	// A bare majority is enough, so call one: those who answered last time.
+	wanted := len(m.heard)/2 + 1
+	for i, heard := range m.heard {
+		if heard >= m.calledAt && i != n.cfg.ID && wanted > 0 {
+			n.send(i, framePing, 0, &roll{echo: n.now})
+			wanted--
+		}
+	}
+	m.calledAt, m.heard[n.cfg.ID], m.widenAt = n.now, n.now, n.now+widenAfter
+}
+
+func (m *majority) step() {
+	if n := m.n; n.fire(&m.widenAt) {
+		for i, heard := range m.heard {
+			if heard < m.calledAt {
+				n.send(i, framePing, 0, &roll{echo: m.calledAt})
+			}
+		}
+	}
+}
+
+func (m *majority) onPong(from int, echo int64) {
+	if m.heard == nil || echo <= m.heard[from] || echo > m.calledAt {
+		return
+	}
+	if m.heard[from] = echo; echo <= m.proved {
+		return
+	}
+	count := 0
+	for _, heard := range m.heard {
+		if heard >= echo {
+			count++
+		}
+	}
+	if 2*count <= len(m.heard) {
+		return
+	}
+	m.n.lag.observe(m.n.now, m.n.now-echo)
+	if m.proved, m.stamp = echo, max(m.stamp, echo); echo == m.calledAt {
+		m.widenAt = never
+	}
+	for _, a := range m.askers {
+		m.vouch(a)
+	}
+	m.askers = nil
+}
+
+// vouch gives the stamp on the asker's clock. Its question took some time to come, so that errs on
+// the early side.
+func (m *majority) vouch(a asker) {
+	shift := a.echo - a.arrived
+	m.n.send(a.instance, frameVouch, 0, &roll{echo: m.n.now + shift, stamp: m.stamp + shift})
+}

@@ -1,0 +1,269 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// frameKind is the first byte of a frame. A kernel's number follows, and then the body.
+type frameKind uint8
+
+const (
+	frameRaft     frameKind = iota // raftMessage
+	frameBatch                     // batch, to a kernel
+	frameToClient                  // batch, on its way to a client
+	frameNotHere                   // elsewhere
+	frameProbe                     // probe
+	frameNote                      // note
+	frameReport                    // report
+	frameWelcome                   // welcome
+	frameOrder                     // order
+	frameOffer                     // offer
+	framePull                      // chunk, without data
+	frameChunk                     // chunk
+	frameHeld                      // held
+	frameAsk                       // roll, as are the next three
+	frameVouch
+	framePing
+	framePong
+	frameFailed // nothing: the sender's disk has failed
+)
+
+func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
+	buf = binary.AppendUvarint(append(buf, byte(kind)), uint64(kernel))
+	if body == nil {
+		return buf
+	}
+	return encode(buf, body)
+}
+
+func splitFrame(frame []byte, kernels int) (kind frameKind, kernel int, body []byte, ok bool) {
+	if len(frame) == 0 {
+		return 0, 0, nil, false
+	}
+	k, n := binary.Uvarint(frame[1:])
+	if n <= 0 || k >= uint64(kernels) {
+		return 0, 0, nil, false
+	}
+	return frameKind(frame[0]), int(k), frame[1+n:], true
+}
+
+// Node is the survival layer of one instance. It is used by one goroutine, which gives it what has
+// arrived, then calls Step, and then sees that its Engines get their Work done.
+type Node struct {
+	cfg      Config
+	groups   []*group
+	majority majority
+	relays   relays
+	started  []*Engine
+	failure  error // of the disk: all groups have stopped
+
+	now      int64
+	next     int64 // when Step is due
+	again    bool  // something has happened that another pass of Step must see
+	lag      lag
+	loopback [][]byte
+	buf      []byte // scratch, for a frame
+	chunk    []byte // scratch, for a piece of a checkpoint
+}
+
+// NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
+func NewNode(cfg Config) (n *Node) {
+	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never}
+	n.majority.init(n)
+	defer n.catch()
+	for kernel := range cfg.Layout.Kernels {
+		seats := cfg.Layout.Seats(kernel)
+		if seat := slices.Index(seats, cfg.ID); seat >= 0 {
+			n.groups = append(n.groups, newGroup(n, kernel, seats, seat))
+		}
+	}
+	return n
+}
+
+// catch stops every replica if the disk has failed.
+func (n *Node) catch() {
+	p := recover()
+	if p == nil {
+		return
+	}
+	err, ok := p.(diskError)
+	if !ok {
+		panic(p)
+	}
+	n.failure = fmt.Errorf("instance %d has stopped its replicas because its disk failed: %w; "+
+		"nothing that was confirmed is lost; make room or mend the disk, and restart it", n.cfg.ID, err.error)
+	n.cfg.Host.Logf("%v", n.failure)
+	for _, g := range n.groups {
+		g.resign()
+		g.broadcast(frameFailed, nil)
+	}
+	n.groups, n.next = nil, n.now
+}
+
+func (n *Node) group(kernel int) *group {
+	for _, g := range n.groups {
+		if g.kernel == kernel {
+			return g
+		}
+	}
+	return nil
+}
+
+func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
+	n.buf = appendFrame(n.buf, kind, kernel, body)
+	switch {
+	case to == n.cfg.ID:
+		n.loopback, n.again = append(n.loopback, bytes.Clone(n.buf)), true
+	case kind == frameChunk:
+		n.cfg.Host.Send(to, Bulk, n.buf)
+	default:
+		n.cfg.Host.Send(to, Urgent, n.buf)
+	}
+	n.buf = reuse(n.buf)
+}
+
+// Receive takes a frame from another instance. The frame is valid only during the call.
+func (n *Node) Receive(from int, frame []byte) {
+	defer n.catch()
+	n.now = n.cfg.Host.Now()
+	n.receive(from, frame)
+}
+
+func (n *Node) receive(from int, frame []byte) {
+	kind, kernel, body, ok := splitFrame(frame, n.cfg.Layout.Kernels)
+	if !ok {
+		return
+	}
+	switch kind {
+	case frameBatch:
+		handle(body, func(b *batch) { n.onBatch(from, kernel, b) })
+	case frameToClient:
+		handle(body, func(b *batch) { n.relayToClient(from, kernel, b) })
+	case frameNotHere:
+		handle(body, func(e *elsewhere) { n.onNotHere(from, kernel, e) })
+	case frameAsk, frameVouch, framePing, framePong:
+		handle(body, func(r *roll) { n.majority.receive(from, kind, r) })
+	case frameFailed:
+		n.down(from)
+	default:
+		if g := n.group(kernel); g != nil {
+			if seat := slices.Index(g.seats, from); seat >= 0 {
+				g.receive(seat, kind, body)
+			}
+		}
+	}
+}
+
+// handle gives f the message in body, unless it is malformed.
+func handle[T any, P interface {
+	*T
+	coded
+}](body []byte, f func(P)) {
+	if m := P(new(T)); decode(body, m) {
+		f(m)
+	}
+}
+
+// Down says that a connection to an instance has closed or been refused.
+func (n *Node) Down(instance int) {
+	n.now = n.cfg.Host.Now()
+	n.down(instance)
+}
+
+func (n *Node) down(instance int) {
+	n.majority.down(instance)
+	for _, g := range n.groups {
+		if g.lead != nil {
+			g.lead.down(instance)
+		} else if g.leaderID != 0 && g.seats[seatOf(g.leaderID)] == instance {
+			g.loseLeader()
+		}
+	}
+}
+
+// Step does all that is due, and returns when it next wants to be called if nothing arrives.
+func (n *Node) Step() int64 {
+	n.step()
+	return n.next
+}
+
+func (n *Node) step() {
+	defer n.catch()
+	n.now = n.cfg.Host.Now()
+	if late := n.now - n.next; late > 0 && late < second { // any later, and it was paused
+		n.lag.observe(n.now, late)
+	}
+	for n.again = true; n.again; {
+		n.again, n.next = false, never
+		frames := n.loopback
+		n.loopback = nil
+		for _, frame := range frames {
+			n.receive(n.cfg.ID, frame)
+		}
+		for _, g := range n.groups {
+			g.step()
+		}
+		n.majority.step()
+	}
+}
+
+// reached reports whether time t has come, and otherwise asks for a Step then.
+func (n *Node) reached(t int64) bool {
+	if n.now < t {
+		n.next = min(n.next, t)
+	}
+	return n.now >= t
+}
+
+// fire is reached for a timer that goes off once.
+func (n *Node) fire(timer *int64) bool {
+	if !n.reached(*timer) {
+		return false
+	}
+	*timer, n.again = never, true
+	return true
+}
+
+// Started returns the engines that were made since it was last called.
+func (n *Node) Started() []*Engine {
+	engines := n.started
+	n.started = nil
+	return engines
+}
+
+// Close ends the Node cleanly: its disk will still count as good after a reboot.
+func (n *Node) Close() error {
+	func() {
+		defer n.catch()
+		for _, g := range n.groups {
+			g.leave()
+			g.store.close()
+		}
+		n.groups = nil
+	}()
+	return n.failure
+}
+
+// lag is the worst delay that an instance has lately seen, in its own timers or in round trips.
+// Every timeout grows with it, so that a slow host or network is not taken for a dead one.
+type lag struct{ worst, at int64 }
+
+func (l *lag) value(now int64) int64 {
+	const halfLife = 3 * second
+	return l.worst >> min(63, (now-l.at)/halfLife)
+}
+
+func (l *lag) observe(now, delay int64) {
+	if delay = min(delay, 4*second); delay > l.value(now) {
+		l.worst, l.at = delay, now
+	}
+}
+
+// stretch lengthens a timeout by the lag.
+func (n *Node) stretch(timeout int64) int64 { return timeout + 2*n.lag.value(n.now) }
+
+// backoff doubles first with each try, up to most.
+func backoff(first, most int64, tries int) int64 { return min(most, first<<min(tries, 20)) }

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// raftMessage is a pb.Message on the wire. Protobuf would allocate each field apart; here the
+// message's pointers all lead into this one struct.
+type raftMessage struct {
+	kind                                   pb.MessageType
+	to, from, term, logTerm, index, commit uint64
+	hint                                   uint64
+	reject                                 bool
+	context                                []byte
+	entries                                []*pb.Entry
+	message                                pb.Message
+}
+
+func flatten(m *pb.Message) *raftMessage {
+	return &raftMessage{
+		kind: m.GetType(), to: m.GetTo(), from: m.GetFrom(), term: m.GetTerm(),
+		logTerm: m.GetLogTerm(), index: m.GetIndex(), commit: m.GetCommit(),
+		hint: m.GetRejectHint(), reject: m.GetReject(), context: m.Context, entries: m.Entries,
+	}
+}
+
+func (r *raftMessage) forRaft() *pb.Message {
+	m := &r.message
+	m.Type, m.To, m.From, m.Term = &r.kind, &r.to, &r.from, &r.term
+	m.LogTerm, m.Index, m.Commit = &r.logTerm, &r.index, &r.commit
+	m.RejectHint, m.Reject, m.Context, m.Entries = &r.hint, &r.reject, bytes.Clone(r.context), r.entries
+	return m
+}
+
+func (r *raftMessage) code(c *coder) {
+	number(c, &r.kind)
+	for _, v := range [...]*uint64{&r.to, &r.from, &r.term, &r.logTerm, &r.index, &r.commit, &r.hint} {
+		c.uint(v)
+	}
+	c.bool(&r.reject)
+	c.bytes(&r.context)
+	codeEntries(c, &r.entries)
+}
+
+// codeEntries copies what it reads, since entries outlive the buffer.
+func codeEntries(c *coder, entries *[]*pb.Entry) {
+	list(c, entries, func(e **pb.Entry) {
+		term, index, kind, data := (*e).GetTerm(), (*e).GetIndex(), (*e).GetType(), (*e).GetData()
+		c.uint(&term)
+		c.uint(&index)
+		number(c, &kind)
+		c.bytes(&data)
+		if c.reading {
+			*e = newEntry(term, index, kind, bytes.Clone(data))
+		}
+	})
+}
+
+func newEntry(term, index uint64, kind pb.EntryType, data []byte) *pb.Entry {
+	e := &struct {
+		pb.Entry
+		term, index uint64
+		kind        pb.EntryType
+	}{term: term, index: index, kind: kind}
+	e.Term, e.Index, e.Type, e.Data = &e.term, &e.index, &e.kind, data
+	return &e.Entry
+}
+
+// members is a group's Raft configuration, as of the entry at index. It is never stored: a process
+// that restarts is told it, or makes a new one in a recovery.
+type members struct {
+	index uint64
+	// outgoing is the previous set of voters, while a seat's id is being replaced.
+	voters, outgoing, learners []uint64
+}
+
+func (m *members) code(c *coder) {
+	c.uint(&m.index)
+	list(c, &m.voters, c.uint)
+	list(c, &m.outgoing, c.uint)
+	list(c, &m.learners, c.uint)
+}
+
+func (m *members) confState() *pb.ConfState {
+	return &pb.ConfState{
+		Voters: m.voters, VotersOutgoing: m.outgoing, Learners: m.learners,
+		AutoLeave: new(len(m.outgoing) > 0),
+	}
+}
+
+func (m *members) votes(id uint64) bool { return slices.Contains(m.voters, id) }
+
+func (m *members) has(id uint64) bool { return m.votes(id) || slices.Contains(m.learners, id) }
+
+// voterAt returns the id that votes for a seat.
+func (m *members) voterAt(seat int) uint64 {
+	return m.voters[slices.IndexFunc(m.voters, func(id uint64) bool { return seatOf(id) == seat })]
+}
+
+// quorum reports whether the ids for which yes holds can commit an entry.
+func (m *members) quorum(yes func(id uint64) bool) bool {
+	most := func(ids []uint64) bool {
+		count := 0
+		for _, id := range ids {
+			if yes(id) {
+				count++
+			}
+		}
+		return 2*count > len(ids)
+	}
+	return most(m.voters) && (len(m.outgoing) == 0 || most(m.outgoing))
+}
+
+// silentLogger drops Raft's chatter and keeps its assertions.
+type silentLogger struct{}
+
+var _ raft.Logger = silentLogger{}
+
+func (silentLogger) Debug(...any)              {}
+func (silentLogger) Debugf(string, ...any)     {}
+func (silentLogger) Info(...any)               {}
+func (silentLogger) Infof(string, ...any)      {}
+func (silentLogger) Warning(...any)            {}
+func (silentLogger) Warningf(string, ...any)   {}
+func (silentLogger) Error(...any)              {}
+func (silentLogger) Errorf(string, ...any)     {}
+func (silentLogger) Fatal(v ...any)            { panic(fmt.Sprint(v...)) }
+func (silentLogger) Fatalf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }
+func (silentLogger) Panic(v ...any)            { panic(fmt.Sprint(v...)) }
+func (silentLogger) Panicf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }

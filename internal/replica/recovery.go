@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Recovery starts a new epoch for a group whose live processes are no quorum. It needs every seat,
+// so the kernel's own seat always coordinates it. spec/recovery is its model.
+//
+// A round has four passes, and goes on to the next only when every seat has answered. Any answer
+// that shows a restart since the fence voids the round.
+type pass uint8
+
+const (
+	passNone pass = iota
+	// passSurvey asks who is there, and changes nothing: a healthy group is never stopped.
+	passSurvey
+	// passFence makes each seat write the new epoch and give up its id. No log changes after that.
+	passFence
+	// passRead asks how far each log goes.
+	passRead
+	// passLead appoints the seat with the greatest log. The others then join it as they would any
+	// leader, and so vote only once they hold its whole log and an entry of the new epoch.
+	passLead
+)
+
+// stuckAfter is how long a group may look able to elect a leader, with every seat present, and not
+// do so. A swap of ids that was cut short can leave it so.
+const stuckAfter = 5 * second
+
+type round struct {
+	// fencedBy is the round that this process last obeyed, until it joins a group.
+	fencedBy uint64
+	// refusal is the coordinator's reason for not going on.
+	refusal string
+
+	// The rest is the coordinator's.
+	order      order
+	reports    []*report
+	sentAt     int64
+	surveyedAt int64 // when all last answered a survey and none could lead
+	leaderless int64 // since when that has been so, or zero
+}
+
+type order struct {
+	round   uint64
+	pass    pass
+	epoch   uint64
+	refusal string
+	winner  uint64   // passLead
+	ids     []uint64 // passLead
+}
+
+func (o *order) code(c *coder) {
+	c.uint(&o.round)
+	number(c, &o.pass)
+	c.uint(&o.epoch)
+	c.string(&o.refusal)
+	c.uint(&o.winner)
+	list(c, &o.ids, c.uint)
+}
+
+func (g *group) onOrder(o *order) {
+	switch {
+	case o.pass == passFence && o.epoch > g.store.fence:
+		g.leave()
+		g.store.fence = o.epoch
+		g.store.writeStanding()
+		g.round.fencedBy, g.round.refusal = o.round, ""
+	case g.round.fencedBy != o.round:
+	case o.pass == passRead:
+		if o.refusal != "" && g.round.refusal == "" {
+			g.logf("%s", o.refusal)
+		}
+		g.round.refusal = o.refusal
+	case o.pass == passLead && o.winner == g.id && g.raft == nil:
+		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.log.last().index)
+		g.store.doubt = ""
+		g.store.writeStanding()
+		g.found(o.epoch, o.ids)
+		g.drain()
+	}
+	r := g.report()
+	if r.round, r.pass = o.round, o.pass; o.pass == passRead {
+		r.last, r.doubt = g.store.log.last(), g.store.doubt
+	}
+	g.send(0, frameReport, r)
+}
+
+// coordinate takes a report. Those that seats send unasked are its clock: they start a survey, or
+// repeat the order in force.
+func (g *group) coordinate(seat int, r *report) {
+	rd := &g.round
+	switch {
+	case r.round == 0:
+		if r.settled || g.n.now-rd.sentAt < 5*millisecond {
+			return
+		}
+		if rd.order.pass == passNone {
+			g.startPass(order{round: g.n.cfg.Rand.Uint64() | 1, pass: passSurvey})
+		} else {
+			g.sendOrder()
+		}
+	case r.round != rd.order.round || r.pass != rd.order.pass:
+	case r.pass == passLead:
+		if seat == seatOf(rd.order.winner) {
+			rd.order = order{}
+		}
+	case r.pass != passSurvey && r.fencedBy != r.round:
+		rd.order = order{}
+	default:
+		if rd.reports[seat] = r; !slices.Contains(rd.reports, nil) {
+			g.endPass()
+		}
+	}
+}
+
+func (g *group) startPass(o order) {
+	g.round.order, g.round.reports = o, make([]*report, len(g.seats))
+	g.sendOrder()
+}
+
+func (g *group) sendOrder() {
+	g.round.sentAt = g.n.now
+	for seat := range g.seats {
+		g.send(seat, frameOrder, &g.round.order)
+	}
+}
+
+func (g *group) endPass() {
+	rd := &g.round
+	o := rd.order
+	switch o.pass {
+	case passSurvey:
+		if !g.needsRecovery() {
+			rd.order = order{}
+			return
+		}
+		for _, r := range rd.reports {
+			o.epoch = max(o.epoch, r.fence+1, firstEpoch+1)
+		}
+	case passRead:
+		if o.refusal != "" {
+			return
+		}
+		if o.refusal = g.refusal(); o.refusal != "" {
+			g.startPass(o)
+			return
+		}
+		best := rd.reports[0]
+		for _, r := range rd.reports {
+			if o.ids = append(o.ids, r.id); r.last.after(best.last) {
+				best = r
+			}
+		}
+		o.winner = best.id
+	}
+	o.pass++
+	g.startPass(o)
+}
+
+// needsRecovery judges a survey.
+func (g *group) needsRecovery() bool {
+	rd := &g.round
+	var fence uint64
+	for _, r := range rd.reports {
+		fence = max(fence, r.fence)
+	}
+	electable := false
+	for _, r := range rd.reports {
+		alive := func(id uint64) bool {
+			other := rd.reports[seatOf(id)]
+			return other.id == id && (other.mayVote || r.leads)
+		}
+		if !r.mayVote || r.epoch < fence || !r.members.quorum(alive) {
+			continue
+		}
+		if electable = true; r.leads {
+			rd.leaderless = 0
+			return false
+		}
+	}
+	if electable && (rd.leaderless == 0 || g.n.now-rd.surveyedAt > stuckAfter/2) {
+		rd.leaderless = g.n.now
+	}
+	rd.surveyedAt = g.n.now
+	return !electable || g.n.now-rd.leaderless > g.n.stretch(stuckAfter)
+}
+
+// refusal says why the logs that were read cannot be trusted, if so. Each committed entry was on a
+// majority of the disks, so it is still on a good one unless a majority is bad.
+func (g *group) refusal() string {
+	var bad []string
+	for seat, r := range g.round.reports {
+		if r.doubt != "" {
+			bad = append(bad, fmt.Sprintf("instance %d's is %s", g.seats[seat], r.doubt))
+		}
+	}
+	if len(bad) <= len(g.seats)/2 {
+		return ""
+	}
+	return fmt.Sprintf("kernel %d cannot be recovered, because %d of its %d disks are bad (%s) and work that was "+
+		"confirmed may be missing; put a good disk back and restart its instance, or start a new chip",
+		g.kernel, len(bad), len(g.seats), strings.Join(bad, ", "))
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// What can be known to be wrong with a disk. An old copy cannot be told from a good one.
+const (
+	doubtEmpty    = "empty"
+	doubtCorrupt  = "corrupt"
+	doubtRebooted = "unsynced across a reboot"
+)
+
+// newStore makes the store of a chip's first start.
+func newStore(disk Disk, kernel int, boot string) *store {
+	s := &store{disk: disk, prefix: storePrefix(kernel), standing: standing{fence: firstEpoch, boot: boot}}
+	s.log = s.create(emptyLog(checkpoint{}))
+	return s
+}
+
+// reopenStore takes the best that earlier processes left, and writes it out again without any torn
+// or damaged tail.
+func reopenStore(disk Disk, kernel int, boot string) *store {
+	s := &store{disk: disk, prefix: storePrefix(kernel)}
+	best := s.readBest(boot)
+	modeChanged := s.boot != boot
+	s.boot = boot
+	if modeChanged && best.base.chain != 0 {
+		f := s.openChain(best.base.chain)
+		defer f.Close()
+		must(f.Sync())
+	}
+	s.log = s.create(best)
+	if modeChanged {
+		s.syncAll() // or a reboot could bring back the mark of a clean stop
+	}
+	s.sweep()
+	if modeChanged {
+		must(disk.Sync())
+	}
+	return s
+}
+
+// readBest returns the most advanced log that is whole, and sets the standing from all of them.
+func (s *store) readBest(boot string) *log {
+	names, err := s.disk.List()
+	must(err)
+	var best *log
+	for _, name := range names {
+		digits, isLog := strings.CutPrefix(name, s.prefix+"log.")
+		generation, err := strconv.ParseUint(digits, 10, 64)
+		if !isLog || err != nil {
+			continue
+		}
+		s.generation = max(s.generation, generation)
+		l, st := s.readLog(name)
+		if st.boot != "" {
+			if s.boot = st.boot; st.boot != boot {
+				st.doubt = doubtRebooted
+			}
+		}
+		if s.fence = max(s.fence, st.fence); st.doubt != "" {
+			s.doubt = st.doubt
+		}
+		if l != nil && (best == nil || l.last().after(best.last())) {
+			best = l
+		}
+	}
+	if best == nil {
+		if best = emptyLog(checkpoint{}); s.doubt == "" {
+			s.doubt = doubtEmpty
+		}
+	}
+	return best
+}
+
+// readLog returns as much of a log as can be trusted, or nil if it has no head or no checkpoint.
+func (s *store) readLog(name string) (l *log, st standing) {
+	data, err := readFile(s.disk, name)
+	if err != nil {
+		return nil, standing{doubt: doubtCorrupt}
+	}
+	for len(data) > 0 {
+		var r logRecord
+		rest, state := readRecord(data, &r)
+		// Some file systems leave zeros where a write was lost with the power.
+		if state == recordTorn || !slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
+			break
+		}
+		if state == recordCorrupt || !r.follows(l) {
+			st.doubt = doubtCorrupt
+			break
+		}
+		if r.kind == recordHead {
+			l = emptyLog(r.base)
+		}
+		if r.kind != recordEntries {
+			st = r.standing
+		}
+		if len(r.entries) > 0 {
+			l.add(r.entries)
+		}
+		data = rest
+	}
+	if l != nil && l.base.chain != 0 {
+		f := s.openChain(l.base.chain)
+		defer f.Close()
+		if l.base.verify(f) != nil {
+			l, st.doubt = nil, doubtCorrupt
+		}
+	}
+	return l, st
+}
+
+// follows reports whether r can be the next record of l, which is nil before its head.
+func (r *logRecord) follows(l *log) bool {
+	if r.kind == recordHead {
+		if l != nil {
+			return false
+		}
+		l = emptyLog(r.base)
+	}
+	if l == nil || len(r.entries) == 0 {
+		return l != nil
+	}
+	first := r.entries[0].GetIndex()
+	return first > l.before.index && first <= l.last().index+1
+}
+
+func readFile(disk Disk, name string) ([]byte, error) {
+	f, err := disk.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	return readRange(f, 0, size)
+}
+
+func readRange(f File, from, to int64) ([]byte, error) {
+	data := make([]byte, to-from)
+	if n, err := f.ReadAt(data, from); n < len(data) {
+		return nil, err
+	}
+	return data, nil
+}

@@ -1,0 +1,200 @@
+package replica
+
+import pb "go.etcd.io/raft/v3/raftpb"
+
+// Checkpoints travel beside Raft. The leader offers its newest to every backup, and a backup pulls
+// the part of the chain that it lacks, one chunk at a time: so a slow backup has at most one chunk
+// waiting for it, and holds up nobody.
+
+type offer struct {
+	to, from, term uint64
+	checkpoint     checkpoint
+	members        members
+}
+
+func (o *offer) code(c *coder) {
+	c.uint(&o.to)
+	c.uint(&o.from)
+	c.uint(&o.term)
+	o.checkpoint.code(c)
+	o.members.code(c)
+}
+
+// chunk is the bytes of a chain from at up to end.
+type chunk struct {
+	chain   uint64
+	at, end int64
+	data    []byte
+}
+
+func (k *chunk) code(c *coder) {
+	c.uint(&k.chain)
+	number(c, &k.at)
+	number(c, &k.end)
+	c.bytes(&k.data)
+}
+
+// held says which checkpoint a backup has, or that a chain failed its checksum.
+type held struct{ id, index, damaged uint64 }
+
+func (h *held) code(c *coder) {
+	c.uint(&h.id)
+	c.uint(&h.index)
+	c.uint(&h.damaged)
+}
+
+func (l *leader) offer(b *backup) {
+	g := l.g
+	if base := g.store.log.base; b.checkpoint < base.index || b.match < base.index {
+		g.send(b.seat, frameOffer, &offer{b.id, g.id, l.term, base, g.members})
+	}
+}
+
+func (l *leader) onPull(seat int, k *chunk) {
+	s := l.g.store
+	if k.chain != s.log.base.chain || k.at < 0 || k.at >= k.end || k.end > min(s.log.base.size, k.at+chunkSize) {
+		return
+	}
+	f := s.openChain(k.chain)
+	defer f.Close()
+	if l.n.chunk == nil {
+		l.n.chunk = make([]byte, chunkSize)
+	}
+	k.data = l.n.chunk[:k.end-k.at]
+	if n, _ := f.ReadAt(k.data, k.at); n < len(k.data) {
+		l.saveWanted, l.wholeWanted = true, true
+		return
+	}
+	l.backup(seat).pulledAt = l.n.now
+	l.g.send(seat, frameChunk, k)
+}
+
+func (l *leader) onHeld(seat int, h *held) {
+	b := l.backup(seat)
+	if b.id != h.id {
+		return
+	}
+	b.checkpoint = max(b.checkpoint, h.index)
+	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && l.saving == nil {
+		l.g.logf("the checkpoint here is damaged, and will be taken again")
+		l.saveWanted, l.wholeWanted = true, true
+	}
+}
+
+// fetch is a backup's copy of the chain that is on offer.
+type fetch struct {
+	offer    *offer
+	file     File
+	size     int64
+	sum      uint32
+	unsynced int64
+}
+
+func (g *group) dropFetch() {
+	if g.fetch.file != nil {
+		g.fetch.file.Close()
+	}
+	g.fetch = fetch{}
+}
+
+func (g *group) onOffer(o *offer) {
+	if g.raft == nil || g.lead != nil || o.to != g.id || o.term != g.term {
+		return
+	}
+	f, s, wanted := &g.fetch, g.store, &o.checkpoint
+	if wanted.index <= s.log.base.index {
+		g.confirm(o)
+		return
+	}
+	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain {
+		g.dropFetch()
+		s.growing, f.file = wanted.chain, s.openChain(wanted.chain)
+		if base := s.log.base; base.chain == wanted.chain {
+			f.size, f.sum = base.size, base.sum
+		}
+	} else if f.offer.checkpoint.size > wanted.size {
+		return
+	}
+	f.offer = o
+	if g.pull(); f.size == wanted.size && s.log.holds(wanted.position) {
+		g.confirm(o)
+	}
+}
+
+func (g *group) pull() {
+	f := &g.fetch
+	if wanted := &f.offer.checkpoint; f.size < wanted.size {
+		g.send(seatOf(f.offer.from), framePull, &chunk{chain: wanted.chain, at: f.size, end: min(wanted.size, f.size+chunkSize)})
+	}
+}
+
+func (g *group) onChunk(k *chunk) {
+	const syncEvery = 4 << 20 // so that no one sync holds up the instance for long
+	f := &g.fetch
+	if f.offer == nil || k.chain != f.offer.checkpoint.chain || k.at != f.size || k.end > f.offer.checkpoint.size {
+		return
+	}
+	o := f.offer
+	_, err := f.file.WriteAt(k.data, k.at)
+	must(err)
+	f.size, f.sum = f.size+int64(len(k.data)), checksum(f.sum, k.data)
+	whole := f.size == o.checkpoint.size
+	if f.unsynced += int64(len(k.data)); g.store.syncs() && (whole || f.unsynced >= syncEvery) {
+		must(f.file.Sync())
+		f.unsynced = 0
+	}
+	if whole && f.sum != o.checkpoint.sum {
+		g.send(seatOf(o.from), frameHeld, &held{id: g.id, damaged: k.chain})
+		g.dropFetch()
+		return
+	}
+	g.pull()
+}
+
+// stepFetch puts a checkpoint that has arrived whole to use.
+func (g *group) stepFetch() {
+	o, s := g.fetch.offer, g.store
+	if o == nil || g.fetch.size < o.checkpoint.size {
+		return
+	}
+	k := o.checkpoint
+	continues := s.log.holds(k.position)
+	if continues && g.commit < k.index {
+		return // Raft must first hear that the entries it covers are committed
+	}
+	if g.dropFetch(); s.syncs() && k.chain != s.log.base.chain {
+		must(s.disk.Sync())
+	}
+	if continues {
+		s.replace(s.log.rebased(k))
+	} else {
+		// Whatever is here is either covered by the checkpoint, or was never committed. To Raft this
+		// is a restart that forgets neither term nor vote.
+		s.replace(emptyLog(k))
+		if o.members.index > g.members.index {
+			g.members = o.members
+		}
+		g.startRaft()
+		g.leaderID = 0
+		g.checkCaughtUp()
+	}
+	g.confirm(o)
+}
+
+// confirm tells the leader, and its Raft, that all up to the checkpoint on offer is here.
+func (g *group) confirm(o *offer) {
+	seat := seatOf(o.from)
+	g.send(seat, frameHeld, &held{id: g.id, index: g.store.log.base.index})
+	if o.term == g.term && o.checkpoint.index > 0 {
+		g.send(seat, frameRaft, &raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.index})
+	}
+}
+
+// discard gives up a log whose checkpoint cannot be read. The seat then joins like one that was wiped.
+func (g *group) discard(why error) {
+	g.logf("%v; the log here will be replaced", why)
+	g.leave()
+	g.store.doubt = doubtCorrupt
+	g.store.replace(emptyLog(checkpoint{}))
+	g.n.again = true
+}

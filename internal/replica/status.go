@@ -1,0 +1,73 @@
+package replica
+
+import "rookery/internal/machine"
+
+// The states of an instance.
+const (
+	Up         = "up"
+	CatchingUp = "catching up"
+	Refused    = "refused"
+	Failed     = "failed"
+)
+
+// The states of a kernel.
+const (
+	Running   = "running"
+	Replaying = "replaying"
+	Waiting   = "waiting"
+	Halted    = "halted"
+)
+
+// Status is what a Node knows of itself.
+type Status struct {
+	State, Reason string
+	// Kernels lists those that it leads.
+	Kernels []KernelStatus
+}
+
+// KernelStatus describes one kernel. Its counts are totals over the kernel's life, wherever it ran.
+type KernelStatus struct {
+	ID        int              `json:"id"`
+	State     string           `json:"state"`
+	Reason    string           `json:"reason,omitempty"`
+	Epoch     uint64           `json:"epoch"`
+	Term      uint64           `json:"term"`
+	Counters  machine.Counters `json:"counters"`
+	Commits   uint64           `json:"commits"`
+	Takeovers uint64           `json:"takeovers"`
+}
+
+// Status describes the Node as of its last Step.
+func (n *Node) Status() Status {
+	if n.failure != nil {
+		return Status{State: Failed, Reason: n.failure.Error()}
+	}
+	s := Status{State: Up}
+	for _, g := range n.groups {
+		if g.round.refusal != "" {
+			s.State, s.Reason = Refused, g.round.refusal
+		} else if !g.settled() && s.State == Up {
+			s.State = CatchingUp
+		}
+		if g.lead != nil {
+			s.Kernels = append(s.Kernels, g.lead.status())
+		}
+	}
+	return s
+}
+
+func (l *leader) status() KernelStatus {
+	s := KernelStatus{
+		ID: l.g.kernel, State: Running, Epoch: epochOf(l.term), Term: uint64(uint32(l.term)),
+		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers,
+	}
+	switch stuck := l.g.commit < l.last.index && l.n.now-l.proposedAt > second; {
+	case l.halted != "":
+		s.State, s.Reason = Halted, l.halted
+	case l.waiting || stuck:
+		s.State = Waiting
+	case l.inherited || l.unproven:
+		s.State = Replaying
+	}
+	return s
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// store is what one seat has on disk: files named "k3.log.GENERATION" and "k3.chain.ID".
+//
+// A log file is only appended to. To drop entries, a new generation is written whole and the old one
+// is then removed. Terms, votes and members are not stored, because a process that restarts never
+// votes on the strength of its disk.
+type store struct {
+	disk   Disk
+	prefix string
+	standing
+	log *log
+	// old is the log that this seat had before it joined its group. It is kept until log is ahead.
+	old *log
+	// growing is a chain that no log names yet, but that is being written.
+	growing    uint64
+	generation uint64
+	buf        []byte
+}
+
+// standing is what a seat must remember besides its entries.
+type standing struct {
+	// fence is the least epoch whose group this seat may join.
+	fence uint64
+	// doubt says why the log may lack entries that this seat acknowledged. It is empty if nothing is
+	// known to be wrong, and stays until the seat has caught up.
+	doubt string
+	// boot is Config.Boot, or empty if all has been synced.
+	boot string
+}
+
+// logRecord is one record of a log file. The first is a head.
+type logRecord struct {
+	kind     recordKind
+	standing standing    // recordHead, recordStanding
+	base     checkpoint  // recordHead
+	entries  []*pb.Entry // recordHead, recordEntries
+}
+
+type recordKind uint8
+
+const (
+	recordHead recordKind = iota
+	recordStanding
+	recordEntries
+)
+
+func (r *logRecord) code(c *coder) {
+	number(c, &r.kind)
+	if r.kind != recordEntries {
+		c.uint(&r.standing.fence)
+		c.string(&r.standing.doubt)
+		c.string(&r.standing.boot)
+	}
+	if r.kind == recordHead {
+		r.base.code(c)
+	}
+	if r.kind != recordStanding {
+		codeEntries(c, &r.entries)
+	}
+}
+
+func storePrefix(kernel int) string { return fmt.Sprintf("k%d.", kernel) }
+
+func (s *store) chainName(chain uint64) string { return fmt.Sprintf("%schain.%016x", s.prefix, chain) }
+
+func (s *store) openChain(chain uint64) File {
+	f, err := s.disk.Open(s.chainName(chain))
+	must(err)
+	return f
+}
+
+func (s *store) syncs() bool { return s.boot == "" }
+
+func (s *store) write(l *log, r *logRecord) {
+	s.buf = appendRecord(s.buf[:0], r)
+	_, err := l.file.WriteAt(s.buf, l.size)
+	must(err)
+	l.size += int64(len(s.buf))
+	s.buf = reuse(s.buf)
+	if s.syncs() {
+		must(l.file.Sync())
+	}
+}
+
+// reuse returns a scratch buffer for next time, unless one large item has bloated it.
+func reuse(buf []byte) []byte {
+	if cap(buf) > 1<<20 {
+		return nil
+	}
+	return buf[:0]
+}
+
+// append returns when the entries may be acknowledged.
+func (s *store) append(entries []*pb.Entry) {
+	s.write(s.log, &logRecord{kind: recordEntries, entries: entries})
+	s.log.add(entries)
+}
+
+func (s *store) writeStanding() {
+	s.write(s.log, &logRecord{kind: recordStanding, standing: s.standing})
+}
+
+// create gives l a file. Its checkpoint must be on disk already.
+func (s *store) create(l *log) *log {
+	s.generation++
+	l.name, l.size = fmt.Sprintf("%slog.%d", s.prefix, s.generation), 0
+	var err error
+	l.file, err = s.disk.Open(l.name)
+	must(err)
+	s.write(l, &logRecord{kind: recordHead, standing: s.standing, base: l.base, entries: l.since(l.base.index)})
+	if s.syncs() {
+		must(s.disk.Sync())
+	}
+	return l
+}
+
+// replace makes l the log.
+func (s *store) replace(l *log) {
+	previous := s.log
+	s.log = s.create(l)
+	must(previous.file.Close())
+	s.sweep()
+}
+
+// branch starts a new log from the checkpoint alone, and keeps the present one as the old.
+func (s *store) branch() { s.old, s.log = s.log, s.create(emptyLog(s.log.base)) }
+
+// merge keeps whichever of the two logs is ahead.
+func (s *store) merge() {
+	if s.old == nil {
+		return
+	}
+	if s.old.last().after(s.log.last()) {
+		s.log, s.old = s.old, s.log
+	}
+	s.writeStanding()
+	must(s.old.file.Close())
+	s.old = nil
+	s.sweep()
+}
+
+// sweep removes the files that nothing needs.
+func (s *store) sweep() {
+	needed := []string{s.log.name, s.chainName(s.log.base.chain), s.chainName(s.growing)}
+	if s.old != nil {
+		needed = append(needed, s.old.name, s.chainName(s.old.base.chain))
+	}
+	names, err := s.disk.List()
+	must(err)
+	// Logs go first, and for good: one that came back without its chain would look corrupt.
+	for _, kind := range []string{"log.", "chain."} {
+		removed := false
+		for _, name := range names {
+			if strings.HasPrefix(name, s.prefix+kind) && !slices.Contains(needed, name) {
+				must(s.disk.Remove(name))
+				removed = true
+			}
+		}
+		if removed && kind == "log." && s.syncs() {
+			must(s.disk.Sync())
+		}
+	}
+}
+
+// syncAll makes the log and its checkpoint durable, whatever the mode.
+func (s *store) syncAll() {
+	if chain := s.log.base.chain; chain != 0 {
+		f := s.openChain(chain)
+		defer f.Close()
+		must(f.Sync())
+	}
+	must(s.log.file.Sync())
+	must(s.disk.Sync())
+}
+
+// close marks the log as one that a reboot does not age.
+func (s *store) close() {
+	s.merge()
+	if !s.syncs() {
+		s.syncAll()
+		s.boot = ""
+		s.writeStanding()
+	}
+	must(s.log.file.Close())
+}

@@ -1,0 +1,153 @@
+package replica
+
+// A backup watches its leader without heartbeats. New entries show that the leader lives, and a
+// leader with nothing to do says for how long it will be quiet. When word is overdue, or anybody
+// complains, the backup probes. Only a run of unanswered probes, or a closed socket, leads to an
+// election. Probes are counted and not timed, so a backup that was itself held up blames nobody.
+const (
+	silence    = 300 * millisecond // before the first probe
+	probeGap   = 100 * millisecond
+	probeLimit = 10
+	// probeDoubt is how many must be unanswered before a seat helps another to be elected.
+	probeDoubt = 6
+)
+
+type watch struct {
+	due    int64
+	heard  int64
+	misses int // probes since then; each beyond probeLimit was also an election
+	// unborn is set until the first word from a new chip's leader, which may not have started yet.
+	unborn bool
+	// elections counts those that this seat has lately called for want of an answer, the last at
+	// electedAt. Each makes it more patient.
+	elections int
+	electedAt int64
+}
+
+// probe asks the leader for a note. Sent to another backup, it asks that one to probe too.
+type probe struct {
+	term uint64 // zero if the sender follows nobody
+	echo int64
+}
+
+func (p *probe) code(c *coder) {
+	c.uint(&p.term)
+	number(c, &p.echo)
+}
+
+// note is a leader's word that it lives, and that it needs no watching for a while after index.
+type note struct {
+	term, index uint64
+	quiet       int64
+	echo        int64
+}
+
+func (m *note) code(c *coder) {
+	c.uint(&m.term)
+	c.uint(&m.index)
+	number(c, &m.quiet)
+	number(c, &m.echo)
+}
+
+func (g *group) trustLeader(quiet int64) {
+	w, n := &g.watch, g.n
+	w.heard, w.misses, w.unborn, w.due = n.now, 0, false, never
+	if quiet < never/2 {
+		w.due = n.now + quiet + n.stretch(silence)
+	}
+}
+
+// suspect starts probing, unless the leader has just been heard.
+func (g *group) suspect() {
+	if w := &g.watch; g.lead == nil && w.misses == 0 {
+		w.due = min(w.due, max(g.n.now, w.heard+probeGap))
+	}
+}
+
+// loseLeader skips the probes: the leader's process is known to be gone.
+func (g *group) loseLeader() {
+	if w := &g.watch; w.misses < probeLimit {
+		w.misses, w.due = probeLimit, g.n.now+g.turn()
+	}
+}
+
+// turn staggers the seats' elections.
+func (g *group) turn() int64 {
+	return int64(g.seat)*3*millisecond + g.n.cfg.Rand.Int64N(2*millisecond)
+}
+
+// defendsLeader reports whether this seat refuses to help in an election. So one seat that is cut
+// off, or slow, cannot depose a leader that the others hear.
+func (g *group) defendsLeader() bool {
+	if g.lead != nil {
+		g.lead.heartbeat()
+		return true
+	}
+	g.suspect()
+	return g.leaderID != 0 && g.watch.misses < probeDoubt
+}
+
+func (g *group) stepWatch() {
+	w, n := &g.watch, g.n
+	if !n.fire(&w.due) {
+		return
+	}
+	p := &probe{echo: n.now}
+	if g.leaderID != 0 {
+		p.term = g.term
+	}
+	if w.misses == 0 && g.leaderID != 0 {
+		g.send(seatOf(g.leaderID), frameProbe, p)
+	} else {
+		g.broadcast(frameProbe, p)
+	}
+	if w.misses++; w.misses <= probeLimit {
+		w.due = n.now + g.probeInterval()
+		return
+	}
+	if g.mayVote() {
+		g.campaign()
+	}
+	wait := backoff(20*millisecond, n.stretch(500*millisecond), w.misses-probeLimit-1)
+	w.due = n.now + wait + n.cfg.Rand.Int64N(wait)
+}
+
+func (g *group) probeInterval() int64 {
+	const memory = 10 * second
+	w, n := &g.watch, g.n
+	if n.now-w.electedAt > memory {
+		w.elections = 0
+	}
+	if w.misses == probeLimit {
+		w.elections, w.electedAt = min(w.elections+1, 4), n.now
+		return g.turn() + probeGap
+	}
+	if w.unborn {
+		return 5 * probeGap
+	}
+	return probeGap + int64(w.elections)*probeGap/4 + 4*n.lag.value(n.now)/probeLimit
+}
+
+func (g *group) onProbe(seat int, p *probe) {
+	if g.lead == nil {
+		g.suspect()
+		return
+	}
+	g.send(seat, frameNote, g.lead.note(p.echo))
+	if p.term != g.term {
+		g.lead.heartbeat() // it will follow, or tell of a later term
+	}
+}
+
+func (g *group) onNote(m *note) {
+	if g.raft == nil || g.lead != nil || m.term != g.term {
+		return
+	}
+	if m.echo != 0 {
+		g.n.lag.observe(g.n.now, g.n.now-m.echo)
+	}
+	if m.index != g.store.log.last().index {
+		m.quiet = 0
+	}
+	g.trustLeader(m.quiet)
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"math"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/machine"
+)
+
+// inFull is the cut that lets a window run to its end.
+const inFull = math.MaxUint64
+
+// Window is an entry of a kernel's log: stop the previous window, apply these inputs, and run.
+//
+// Cut and Length count from the tick at which Apply left the machine, and are targets for Run: the
+// machine stops at the first stopping place at or after them, or when it is idle.
+type Window struct {
+	// Term and Index are those of the entry. They are not encoded.
+	Term, Index uint64
+
+	previous position
+	// Cut is how long the previous window ran, if that is less than its Length.
+	Cut uint64
+	// heir marks a leader's first window. It knows nothing of the previous one, which runs in full.
+	heir bool
+	// standIn marks a window proposed away from the kernel's own instance.
+	standIn bool
+	// ticks and hash are the machine's just after it applied the previous window, unless heir is set.
+	ticks, hash uint64
+
+	Now    int64
+	Seed   uint64
+	Length uint64
+	inputs []input
+}
+
+type inputKind uint8
+
+const (
+	inputMessage inputKind = iota
+	inputAttach
+	inputDetach
+)
+
+type input struct {
+	kind inputKind
+	from machine.Peer
+	// number is a message's place on its channel, or the token of a client that asks to attach.
+	number  uint64
+	payload []byte
+}
+
+func (w *Window) code(c *coder) {
+	w.previous.code(c)
+	c.uint(&w.Cut)
+	c.bool(&w.heir)
+	c.bool(&w.standIn)
+	c.uint(&w.ticks)
+	c.uint(&w.hash)
+	number(c, &w.Now)
+	c.uint(&w.Seed)
+	c.uint(&w.Length)
+	list(c, &w.inputs, func(in *input) {
+		number(c, &in.kind)
+		number(c, &in.from)
+		c.uint(&in.number)
+		c.bytes(&in.payload)
+	})
+}
+
+// isWindow tells windows from Raft's own empty and membership entries.
+func isWindow(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) > 0 }
+
+func windowOf(e *pb.Entry) *Window {
+	w := &Window{Term: e.GetTerm(), Index: e.GetIndex()}
+	if !decode(e.Data, w) {
+		panic("replica: a window that passed its checksum cannot be decoded")
+	}
+	return w
+}
