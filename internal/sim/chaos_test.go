@@ -1,0 +1,161 @@
+package sim_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"rookery/internal/machine/toy"
+	"rookery/internal/sim"
+)
+
+var (
+	seeds   = flag.Int("seeds", 6*runtime.NumCPU()+40, "how many seeds TestChaos tries")
+	oneSeed = flag.Int("seed", -1, "the only seed that TestChaos tries, with a log")
+)
+
+// load keeps a few random jobs going on each of its clients, and checks their answers.
+type load struct {
+	chip    *sim.Chip
+	rand    *rand.Rand
+	clients []*sim.Client
+	pending map[uint64][]byte // the cargo of each job that is not answered
+	next    uint64
+	done    int
+	stopped bool
+	err     error
+}
+
+func startLoad(chip *sim.Chip, seed uint64, kernels int) (*load, error) {
+	l := &load{chip: chip, rand: rand.New(rand.NewPCG(seed, 3)), pending: map[uint64][]byte{}}
+	for i := range 3 {
+		kernel, via := l.rand.IntN(kernels), sim.AnyInstance
+		if i == 0 {
+			via = l.rand.IntN(kernels)
+		}
+		client, err := chip.Attach(kernel, via)
+		if err != nil {
+			return nil, err
+		}
+		var count uint64
+		client.OnMessage = func(payload []byte) {
+			a, err := toy.DecodeAnswer(payload)
+			if cargo, ok := l.pending[a.ID]; err != nil || !ok || !bytes.Equal(cargo, a.Cargo) || a.Count <= count {
+				l.err = fmt.Errorf("wrong answer to job %d (%v), count %d after %d", a.ID, err, a.Count, count)
+			}
+			delete(l.pending, a.ID)
+			l.done, count = l.done+1, a.Count
+			l.submitLater(client)
+		}
+		l.clients = append(l.clients, client)
+		l.submitLater(client)
+		l.submitLater(client)
+	}
+	return l, nil
+}
+
+func (l *load) submitLater(client *sim.Client) {
+	l.chip.After(time.Duration(l.rand.Int64N(int64(time.Second)>>l.rand.IntN(6))), func() {
+		if l.stopped {
+			return
+		}
+		l.next++
+		job := toy.Job{
+			ID: l.next, Hops: l.rand.IntN(8), Ticks: l.rand.Uint64N(100_000_000 >> l.rand.IntN(20)),
+			Pages: l.rand.IntN(100 >> l.rand.IntN(7)), Cargo: bytes.Repeat([]byte{byte(l.next)}, l.rand.IntN(100_000>>l.rand.IntN(17))),
+		}
+		if l.rand.IntN(4) == 0 {
+			job.Sleep = l.rand.Int64N(int64(200 * time.Millisecond))
+		}
+		l.pending[job.ID] = job.Cargo
+		client.Send(job.Encode())
+	})
+}
+
+// finish waits for every answer, and for the chip to be whole.
+func (l *load) finish() error {
+	l.stopped = true
+	if err := l.chip.RunUntil(func() bool { return len(l.pending) == 0 }); err != nil {
+		return fmt.Errorf("%d jobs are not answered: %w", len(l.pending), err)
+	}
+	for _, client := range l.clients {
+		if err := client.Close(); err != nil {
+			return fmt.Errorf("a client cannot detach: %w", err)
+		}
+	}
+	if err := l.chip.RunUntil(l.chip.Whole); err != nil {
+		return fmt.Errorf("the chip does not become whole: %w", err)
+	}
+	return l.err
+}
+
+func chaos(seed uint64, logf func(string, ...any)) (frames int, err error) {
+	kernels := []int{3, 3, 3, 4, 5, 5, 7, 8, 9, 9, 12, 1, 2}[seed%13]
+	chip := sim.New(sim.Options{
+		Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf,
+		Unsynced: seed%2 == 0, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+	})
+	defer chip.Close()
+	defer func() {
+		for id := 0; err != nil && logf != nil && id < kernels; id++ {
+			logf("instance %d: %+v", id, chip.Status(id))
+		}
+	}()
+	l, err := startLoad(chip, seed, kernels)
+	if err != nil {
+		return 0, err
+	}
+	const stormy = 10 * time.Second
+	chip.Chaos(stormy)
+	if err := chip.RunFor(stormy); err != nil {
+		return 0, err
+	}
+	err = l.finish()
+	return chip.Frames(), err
+}
+
+// TestChaos is the main test of the survival layer. To look into a failure: go test -run Chaos -seed N -v.
+func TestChaos(t *testing.T) {
+	if *oneSeed >= 0 {
+		if _, err := chaos(uint64(*oneSeed), t.Logf); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var next, failures atomic.Int64
+	var wg sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		wg.Go(func() {
+			for seed := next.Add(1); seed <= int64(*seeds) && failures.Load() < 5; seed = next.Add(1) {
+				func() {
+					defer func() {
+						if p := recover(); p != nil {
+							failures.Add(1)
+							t.Errorf("seed %d: panic: %v", seed, p)
+						}
+					}()
+					if _, err := chaos(uint64(seed), nil); err != nil {
+						failures.Add(1)
+						t.Error(err)
+					}
+				}()
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestSeedRepeats(t *testing.T) {
+	for seed := range uint64(4) {
+		first, _ := chaos(seed, nil)
+		if second, _ := chaos(seed, nil); first != second || first == 0 {
+			t.Errorf("seed %d sent %d frames, and then %d", seed, first, second)
+		}
+	}
+}

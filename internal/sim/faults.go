@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rookery/internal/replica"
+)
+
+// Kill ends an instance's process, if it has one. What it wrote stays, synced or not.
+func (c *Chip) Kill(id int) {
+	if p := c.end(id); p != nil {
+		for _, other := range c.instances {
+			if q := other.process; q != nil && !c.net.blocked[[2]int{id, q.id}] {
+				q.hearDown(c.net.clear[connection{from: uint64(id), to: uint64(q.id)}], id)
+			}
+		}
+	}
+}
+
+func (c *Chip) end(id int) *process {
+	p := c.instances[id].process
+	if p != nil {
+		p.dead, p.instance.process = true, nil
+		for _, m := range p.machines {
+			m.Close()
+		}
+	}
+	return p
+}
+
+// KillWhileWriting makes an instance die in the middle of one of its next few operations on its disk.
+func (c *Chip) KillWhileWriting(id int) { c.instances[id].disk.fuse = 1 + c.rand.IntN(12) }
+
+// LosePower ends an instance without closing its sockets, and loses some of what it had not synced.
+func (c *Chip) LosePower(id int) {
+	c.end(id)
+	c.instances[id].boots++
+	c.instances[id].disk.losePower(c.rand)
+}
+
+// Stop ends an instance cleanly.
+func (c *Chip) Stop(id int) {
+	if p := c.instances[id].process; p != nil {
+		_ = p.node.Close() // a failure leaves the disk unmarked, as a kill does
+		c.Kill(id)
+	}
+}
+
+// Restart starts an instance, if it is dead.
+func (c *Chip) Restart(id int) {
+	if in := c.instances[id]; in.process == nil {
+		c.start(in, false)
+	}
+}
+
+// Pause holds an instance still.
+func (c *Chip) Pause(id int) {
+	if p := c.instances[id].process; p != nil {
+		p.paused = true
+	}
+}
+
+// Resume lets it go on.
+func (c *Chip) Resume(id int) {
+	if p := c.instances[id].process; p != nil {
+		backlog := p.backlog
+		p.paused, p.backlog = false, nil
+		for _, f := range backlog {
+			p.do(c.now, f)
+		}
+	}
+}
+
+// Wipe kills an instance and empties its disk.
+func (c *Chip) Wipe(id int) { c.Restore(id, Image{newDisk()}) }
+
+// Image is a copy of a disk.
+type Image struct{ disk *disk }
+
+// Image copies an instance's disk.
+func (c *Chip) Image(id int) Image { return Image{c.instances[id].disk.clone()} }
+
+// Restore kills an instance and gives it a disk that was copied earlier.
+func (c *Chip) Restore(id int, image Image) {
+	c.Kill(id)
+	c.instances[id].disk = image.disk.clone()
+}
+
+// Corrupt damages some files of an instance, which may be running.
+func (c *Chip) Corrupt(id int) { c.instances[id].disk.corrupt(c.rand) }
+
+// SetFull says whether writes to an instance's disk fail.
+func (c *Chip) SetFull(id int, full bool) { c.instances[id].disk.full = full }
+
+// DiskUse is the bytes on an instance's disk.
+func (c *Chip) DiskUse(id int) (size int) {
+	for _, f := range c.instances[id].disk.files {
+		size += len(f.data)
+	}
+	return size
+}
+
+// Cut drops all traffic between these instances and the others, on top of earlier cuts.
+func (c *Chip) Cut(ids ...int) { c.block(ids, true, true) }
+
+// Mute drops only what they send to the others, and Deafen only what the others send to them.
+func (c *Chip) Mute(ids ...int) { c.block(ids, true, false) }
+
+// Deafen: see Mute.
+func (c *Chip) Deafen(ids ...int) { c.block(ids, false, true) }
+
+func (c *Chip) block(ids []int, out, in bool) {
+	for _, id := range ids {
+		for other := range c.instances {
+			if !slices.Contains(ids, other) {
+				c.net.blocked[[2]int{id, other}] = c.net.blocked[[2]int{id, other}] || out
+				c.net.blocked[[2]int{other, id}] = c.net.blocked[[2]int{other, id}] || in
+			}
+		}
+	}
+}
+
+// Delay adds to the time that every frame takes.
+func (c *Chip) Delay(d time.Duration) { c.net.delay = d }
+
+// Heal ends all cuts and delays.
+func (c *Chip) Heal() {
+	clear(c.net.blocked)
+	c.net.delay = 0
+}
+
+// Status is what an instance says of itself. Its State is empty if it is dead.
+func (c *Chip) Status(id int) replica.Status {
+	if p := c.instances[id].process; p != nil {
+		return p.node.Status()
+	}
+	return replica.Status{}
+}
+
+// Whole reports whether every instance is up, and runs its own kernel and no other.
+func (c *Chip) Whole() bool {
+	for id := range c.instances {
+		s := c.Status(id)
+		if s.State != replica.Up || len(s.Kernels) != 1 || s.Kernels[0].ID != id || s.Kernels[0].State != replica.Running {
+			return false
+		}
+	}
+	return true
+}

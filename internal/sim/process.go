@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"rookery/internal/machine"
+	"rookery/internal/replica"
+)
+
+// instance outlives its processes.
+type instance struct {
+	id      int
+	disk    *disk
+	boots   int
+	process *process // nil while it is dead
+}
+
+// process is one life of an instance, and the Host of its Node.
+type process struct {
+	chip *Chip
+	*instance
+	node     *replica.Node
+	engines  []*engine
+	machines []*timedMachine
+
+	dead, paused bool
+	backlog      []func() // what fell due while it was paused
+	stepAt       int64
+	said         string // in this event
+}
+
+type engine struct {
+	*replica.Engine
+	working bool
+}
+
+func (c *Chip) layout() replica.Layout { return replica.Layout{Kernels: c.opts.Kernels} }
+
+func (c *Chip) start(in *instance, first bool) {
+	p := &process{chip: c, instance: in, stepAt: machine.Never}
+	in.process, in.disk.fuse = p, 0
+	cfg := replica.Config{
+		Layout: c.layout(), ID: in.id, First: first, Factory: p.newMachine, Host: p, Disk: in.disk,
+		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
+		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
+	}
+	if c.opts.Unsynced {
+		cfg.Boot = fmt.Sprint("boot ", in.boots)
+	}
+	p.node = replica.NewNode(cfg)
+	p.stepSoon()
+}
+
+// do runs f in the process at time t, or when it is resumed, or never if it dies.
+func (p *process) do(t int64, f func()) {
+	p.chip.at(t, func() {
+		switch {
+		case p.dead:
+		case p.paused:
+			p.backlog = append(p.backlog, f)
+		default:
+			f()
+			p.review()
+		}
+	})
+}
+
+// review acts on what became of the process in an event.
+func (p *process) review() {
+	c := p.chip
+	if p.disk.blown() {
+		c.logf("instance %d dies in the middle of a write", p.id)
+		c.Kill(p.id)
+		return
+	}
+	said := p.said
+	if p.said = ""; said == "" || c.opts.MayHalt {
+		return
+	}
+	status := p.node.Status()
+	halted := slices.ContainsFunc(status.Kernels, func(k replica.KernelStatus) bool { return k.State == replica.Halted })
+	if halted || status.State == replica.Refused {
+		c.fail(errors.New(said))
+	}
+}
+
+func (p *process) stepSoon() {
+	p.stepBy(p.chip.now + int64(p.chip.between(0, 10*time.Microsecond)))
+}
+
+func (p *process) stepBy(t int64) {
+	if t >= p.stepAt {
+		return
+	}
+	p.stepAt = t
+	p.do(t, func() {
+		if p.stepAt == t {
+			p.step()
+		}
+	})
+}
+
+func (p *process) step() {
+	p.stepAt = machine.Never
+	p.stepBy(p.node.Step())
+	for _, e := range p.node.Started() {
+		p.engines = append(p.engines, &engine{Engine: e})
+	}
+	for _, e := range p.engines {
+		if !e.working && e.Ready() {
+			e.working = true
+			p.do(p.chip.now+int64(p.chip.between(0, 20*time.Microsecond)), func() { p.work(e) })
+		}
+	}
+}
+
+func (p *process) work(e *engine) {
+	switch e.Work(replica.Anything) {
+	case replica.Stalled:
+		e.working = false
+		return
+	case replica.Spent:
+		p.engines = slices.DeleteFunc(p.engines, func(other *engine) bool { return other == e })
+		return
+	case replica.Reported:
+		p.stepSoon()
+	}
+	p.do(p.Now(), func() { p.work(e) })
+}
+
+// Now is part of replica.Host, as are Flush and Logf.
+func (p *process) Now() int64 { return p.chip.now + p.chip.busy }
+
+func (p *process) Flush() {}
+
+func (p *process) Logf(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	p.said += text + "\n"
+	p.chip.logf("instance %d: %s", p.id, text)
+}
+
+// timedMachine makes a tick take a nanosecond.
+type timedMachine struct {
+	machine.Machine
+	chip   *Chip
+	closed bool
+}
+
+func (p *process) newMachine(id int, send machine.Send) machine.Machine {
+	m := &timedMachine{Machine: p.chip.opts.Factory(id, send), chip: p.chip}
+	p.machines = append(slices.DeleteFunc(p.machines, func(m *timedMachine) bool { return m.closed }), m)
+	return m
+}
+
+func (m *timedMachine) Run(target uint64) {
+	before := m.Ticks()
+	m.Machine.Run(target)
+	m.chip.busy += int64(m.Ticks()-before) + 100
+}
+
+func (m *timedMachine) Close() {
+	if !m.closed {
+		m.closed = true
+		m.Machine.Close()
+	}
+}
