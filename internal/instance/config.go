@@ -4,8 +4,13 @@
 package instance
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"path/filepath"
 	"strconv"
+
+	"rookery/internal/replica"
 )
 
 // Durability says what an entry must survive before a replica acknowledges it.
@@ -42,4 +47,28 @@ type Config struct {
 	// again: not after a crash, however early, nor after a wipe. Such a process votes at once, which
 	// is safe only if no other has ever spoken in its name.
 	First bool `json:"first"`
+}
+
+func (c Config) check() error {
+	if c.ID < 0 || c.ID >= c.Chip.Kernels {
+		return fmt.Errorf("a chip of %d kernels has no such instance", c.Chip.Kernels)
+	}
+	if d := c.Chip.Durability; d != Power && d != Crash {
+		return fmt.Errorf("durability is %q, and must be %q or %q", d, Power, Crash)
+	}
+	return nil
+}
+
+func (c Chip) layout() replica.Layout { return replica.Layout{Kernels: c.Kernels} }
+
+// boot is replica.Config's Boot.
+func (c Chip) boot() (string, error) {
+	if c.Durability == Power {
+		return "", nil
+	}
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if id = bytes.TrimSpace(id); err != nil || len(id) == 0 {
+		return "", fmt.Errorf("cannot tell one boot of this host from the next (%v); use durability %q", err, Power)
+	}
+	return string(id), nil
 }

@@ -1,0 +1,227 @@
+package instance
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"rookery/internal/machine"
+	"rookery/internal/replica"
+)
+
+// AnyInstance lets an attachment find its own way to its kernel.
+const AnyInstance = replica.AnyInstance
+
+// ErrExpired ends an attachment that its kernel does not know (any more): the client was silent
+// for too long, and the machine has been told that it left.
+var ErrExpired = replica.ErrExpired
+
+var errClosed = errors.New("the attachment is closed")
+
+// maxUnacknowledged is how much Send lets wait for the kernel.
+const maxUnacknowledged = 4 << 20
+
+// Attachment is a client's channel to one kernel. Messages cross it exactly once and in order,
+// through take-overs and restarts. Its methods may be called from any goroutine.
+type Attachment struct {
+	chip   Chip
+	life   context.Context // ends with Close
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	changed sync.Cond
+	client  *replica.Client
+	lines   map[int]*line
+	timer   *time.Timer
+	closing bool
+}
+
+// line is the connection to one instance. A goroutine writes it, so that a paused instance holds up
+// nothing else.
+type line struct {
+	out   []byte
+	ready chan struct{}
+}
+
+// Attach opens a channel to a kernel, through instance via alone or through AnyInstance. It waits,
+// until ctx is done, for the kernel to issue the attachment; ctx has no effect after that. If the
+// process dies, the machine soon gets an Input with Detached set.
+func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error) {
+	if kernel < 0 || kernel >= chip.Kernels || via < AnyInstance || via >= chip.Kernels {
+		return nil, fmt.Errorf("the chip has kernels and instances 0 to %d only", chip.Kernels-1)
+	}
+	var token [8]byte
+	rand.Read(token[:])
+	a := &Attachment{chip: chip, lines: map[int]*line{}}
+	a.life, a.cancel = context.WithCancel(context.Background())
+	a.changed.L = &a.mu
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.client = replica.NewClient(chip.layout(), kernel, via, binary.LittleEndian.Uint64(token[:])|1, a.queue)
+	a.timer = time.AfterFunc(0, func() { a.update(func() {}) })
+	if err := a.await(ctx, func() bool { return a.client.Peer() != 0 }); err != nil {
+		a.cancel()
+		return nil, fmt.Errorf("cannot attach to kernel %d: %w", kernel, err)
+	}
+	return a, nil
+}
+
+// Peer is the name by which the machine knows this attachment.
+func (a *Attachment) Peer() machine.Peer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.client.Peer()
+}
+
+// Send queues a copy of one message. It blocks only while some megabytes are unacknowledged.
+func (a *Attachment) Send(ctx context.Context, payload []byte) error {
+	if len(payload) > machine.MaxPayload {
+		return fmt.Errorf("a message of %d bytes is more than the %d that a kernel takes", len(payload), machine.MaxPayload)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	err := a.await(ctx, func() bool { return a.ended() == nil && a.client.Unacknowledged() < maxUnacknowledged })
+	if err == nil {
+		a.client.Send(payload)
+		a.step()
+	}
+	return err
+}
+
+// Recv returns the next message, which the caller may keep. It waits through faults, and fails if
+// ctx is done, the attachment is closed or expired, or the kernel has halted or been refused.
+func (a *Attachment) Recv(ctx context.Context) (payload []byte, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	err = a.await(ctx, func() (ok bool) {
+		payload, ok = a.client.Recv()
+		return ok
+	})
+	return payload, err
+}
+
+// Close detaches, after all that was sent. It waits for at most a second for the kernel to commit
+// that; failing that, the attachment expires.
+func (a *Attachment) Close() error {
+	ctx, cancel := context.WithTimeout(a.life, time.Second)
+	defer cancel()
+	defer a.cancel()
+	defer context.AfterFunc(ctx, func() { a.update(func() {}) })()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closing = true
+	a.client.Close()
+	for a.step(); a.client.Err() == nil && ctx.Err() == nil; {
+		a.changed.Wait()
+	}
+	if a.client.Err() == nil && a.client.Unacknowledged() > 0 {
+		return errors.New("the kernel has not confirmed the last messages")
+	}
+	return nil
+}
+
+func (a *Attachment) ended() error {
+	if a.closing {
+		return errClosed
+	}
+	return a.client.Err()
+}
+
+// await waits, with the lock held, until done holds or never will.
+func (a *Attachment) await(ctx context.Context, done func() bool) error {
+	if done() {
+		return nil
+	}
+	defer context.AfterFunc(ctx, func() { a.update(func() {}) })()
+	for {
+		if err := a.ended(); err != nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if a.changed.Wait(); done() {
+			return nil
+		}
+	}
+}
+
+func (a *Attachment) update(change func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change()
+	a.step()
+}
+
+func (a *Attachment) step() {
+	if t := now(); a.life.Err() == nil {
+		a.timer.Reset(time.Duration(min(a.client.Step(t)-t, int64(time.Minute))))
+	}
+	a.changed.Broadcast()
+}
+
+// queue is the Client's way to send. The lock is held.
+func (a *Attachment) queue(instance int, frame []byte) {
+	l := a.lines[instance]
+	if l == nil {
+		l = &line{ready: make(chan struct{}, 1)}
+		a.lines[instance] = l
+		go func() {
+			a.carry(instance, l)
+			a.update(func() {
+				delete(a.lines, instance)
+				a.client.Down(instance)
+			})
+		}()
+	}
+	if len(l.out) < maxQueued {
+		l.out = appendFrame(l.out, frame)
+	}
+	select {
+	case l.ready <- struct{}{}:
+	default:
+	}
+}
+
+// carry connects a line, and writes to it until it breaks.
+func (a *Attachment) carry(instance int, l *line) {
+	ctx, cancel := context.WithCancel(a.life)
+	defer cancel()
+	conn, err := a.chip.dial(ctx, instance, roleClient)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() {
+		a.listen(instance, conn)
+		cancel()
+	}()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.ready:
+		}
+		a.mu.Lock()
+		out := l.out
+		l.out = nil
+		a.mu.Unlock()
+		_, err = conn.Write(out)
+	}
+}
+
+func (a *Attachment) listen(instance int, conn io.Reader) {
+	for r := bufio.NewReaderSize(conn, 16<<10); ; {
+		frame, err := readFrame(r)
+		if err != nil {
+			return
+		}
+		a.update(func() { a.client.Receive(now(), instance, frame) })
+	}
+}

@@ -1,0 +1,137 @@
+package instance
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxQueued is how much may wait for a peer before further frames are dropped.
+	maxQueued = 16 << 20
+	// keptBuffer is the largest buffer that a connection keeps while it is not in use.
+	keptBuffer = 16 << 10
+)
+
+// conn is one connection of the event loop.
+type conn struct {
+	fd int // -1 until it is connected
+	hello
+	token  uint64 // roleClient
+	kernel int    // roleClient
+
+	in      []byte // the start of a frame
+	out     []byte
+	written int // of out
+
+	dirty, blocked, closed bool
+}
+
+func (n *network) queue(c *conn, frame []byte) {
+	if !c.closed && len(c.out)-c.written < maxQueued {
+		if c.out == nil && len(frame) > keptBuffer {
+			c.out, n.spare = n.spare, nil
+		}
+		c.out = appendFrame(c.out, frame)
+		n.markDirty(c)
+	}
+}
+
+func (n *network) markDirty(c *conn) {
+	if !c.dirty && len(c.out) > 0 {
+		c.dirty, n.dirty = true, append(n.dirty, c)
+	}
+}
+
+// Flush is part of replica.Host.
+func (n *network) Flush() {
+	for i, c := range n.dirty {
+		if c.dirty, n.dirty[i] = false, nil; c.fd >= 0 && !c.closed {
+			n.write(c)
+		}
+	}
+	n.dirty = n.dirty[:0]
+}
+
+func (n *network) write(c *conn) {
+	count, errno := raw(unix.SYS_SENDTO, c.fd, c.out[c.written:], unix.MSG_NOSIGNAL)
+	switch errno {
+	case 0:
+		c.written += count
+	case unix.EAGAIN:
+	default:
+		n.drop(c)
+		return
+	}
+	if c.written > len(c.out)/2 {
+		c.out, c.written = c.out[:copy(c.out, c.out[c.written:])], 0
+	}
+	if len(c.out) == 0 && cap(c.out) > keptBuffer {
+		n.recycle(&c.out)
+	}
+	if blocked := len(c.out) > 0; blocked != c.blocked {
+		events := uint32(unix.EPOLLIN)
+		if c.blocked = blocked; blocked {
+			events |= unix.EPOLLOUT
+		}
+		if n.poller.watch(unix.EPOLL_CTL_MOD, c.fd, events) != nil {
+			n.drop(c)
+		}
+	}
+}
+
+// recycle takes a large buffer from a connection. One is kept for the next that needs it, since
+// checkpoints come in hundreds of chunks.
+func (n *network) recycle(buf *[]byte) {
+	if size := cap(*buf); size > cap(n.spare) && size <= 1<<20 {
+		n.spare = (*buf)[:0]
+	}
+	*buf = nil
+}
+
+// read takes what one system call gives, so that no peer can keep the loop to itself.
+func (n *network) read(c *conn) {
+	if c.closed {
+		return
+	}
+	// A frame that has been begun is read to its end and no further, into a buffer of its own.
+	into := n.buf
+	if len(c.in) > 0 {
+		into = c.in[len(c.in):frameSize(c.in)]
+	}
+	count, errno := raw(unix.SYS_READ, c.fd, into, 0)
+	if errno == unix.EAGAIN {
+		return
+	}
+	if errno != 0 || count == 0 {
+		n.drop(c)
+		return
+	}
+	data, own := into[:count], c.in
+	if len(own) > 0 {
+		data = own[:len(own)+count]
+	}
+	for size := frameSize(data); size <= len(data) && !c.closed; size = frameSize(data) {
+		n.deliver(c, data[frameHeader:size])
+		data = data[size:]
+	}
+	switch size := frameSize(data); {
+	case size > maxFrame:
+		n.drop(c)
+	case len(own) > 0 && len(data) > 0:
+		c.in = slices.Grow(data, size-len(data))
+	case len(data) > 0:
+		c.in, n.spare = append(slices.Grow(n.spare, size), data...), nil
+	default:
+		n.recycle(&c.in)
+	}
+}
+
+// frameSize is the size of the frame that data starts, or of a header if that is not known yet.
+func frameSize(data []byte) int {
+	if len(data) < frameHeader {
+		return frameHeader
+	}
+	return frameHeader + int(binary.LittleEndian.Uint32(data))
+}

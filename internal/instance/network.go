@@ -1,0 +1,287 @@
+package instance
+
+import (
+	"bytes"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/machine"
+	"rookery/internal/replica"
+)
+
+// handler takes what the network receives.
+type handler interface {
+	fromInstance(id int, frame []byte)
+	fromClient(frame []byte) (token uint64, kernel int, ok bool)
+	lostInstance(id int)
+	lostClient(token uint64, kernel int)
+	status() []byte
+}
+
+// network is an instance's sockets. Connections are made when first needed, and carry both
+// directions. Nothing here ever blocks: what a peer does not take is queued, and then dropped.
+type network struct {
+	cfg      Config
+	handler  handler
+	poller   *poller
+	dir      socketDir
+	listener int
+
+	byFD    map[int]*conn
+	peers   [][2]*conn // by instance and lane: the connection that frames are sent on
+	clients map[uint64]*conn
+	dirty   []*conn // with something to write
+	lost    []*conn // closed, and not yet reported
+	// absent are the connections to instances that have not started yet, to be tried again at retryAt.
+	absent   []*conn
+	retryAt  int64
+	retryGap int64
+	buf      []byte // what is read goes here first
+	spare    []byte // see recycle
+
+	filter  filter
+	delayed []delayedFrame
+}
+
+type delayedFrame struct {
+	due   int64
+	to    int
+	lane  replica.Lane
+	frame []byte
+}
+
+func listen(cfg Config, h handler) (*network, error) {
+	n := &network{
+		cfg: cfg, handler: h, retryAt: machine.Never, buf: make([]byte, 64<<10),
+		byFD: map[int]*conn{}, peers: make([][2]*conn, cfg.Chip.Kernels), clients: map[uint64]*conn{},
+	}
+	var err error
+	if n.dir, err = cfg.Chip.openSockets(); err != nil {
+		return nil, err
+	}
+	if n.poller, err = newPoller(); err == nil {
+		err = n.bind()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen in %s: %w", n.dir.Name(), err)
+	}
+	n.loadFaults() // after binding, so that a change is either read here or announced later
+	return n, nil
+}
+
+// bind puts the socket in place only once it listens. So a socket that is missing belongs to an
+// instance that is yet to start, and one that refuses to an instance that has died.
+func (n *network) bind() (err error) {
+	if n.listener, err = newSocket(); err != nil {
+		return err
+	}
+	final := n.dir.address(n.cfg.ID)
+	first := final + ".new"
+	_ = os.Remove(first) // it is usually not there
+	if err := unix.Bind(n.listener, &unix.SockaddrUnix{Name: first}); err != nil {
+		return err
+	}
+	if err := unix.Listen(n.listener, 4096); err != nil {
+		return err
+	}
+	if err := os.Rename(first, final); err != nil {
+		return err
+	}
+	return n.poller.watch(unix.EPOLL_CTL_ADD, n.listener, unix.EPOLLIN|unix.EPOLLET)
+}
+
+func newSocket() (int, error) {
+	return unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+}
+
+func (n *network) close() {
+	unix.Close(n.listener)
+	for fd := range n.byFD {
+		unix.Close(fd)
+	}
+	n.poller.close()
+	n.dir.Close()
+}
+
+// Send is part of replica.Host.
+func (n *network) Send(to int, lane replica.Lane, frame []byte) {
+	switch {
+	case !n.filter.passes(n.cfg.ID, to):
+	case n.filter.Delay > 0:
+		n.delayed = append(n.delayed, delayedFrame{now() + int64(n.filter.Delay), to, lane, bytes.Clone(frame)})
+	default:
+		n.sendNow(to, lane, frame)
+	}
+}
+
+func (n *network) sendNow(to int, lane replica.Lane, frame []byte) {
+	c := n.peers[to][lane]
+	if c == nil {
+		c = &conn{fd: -1, hello: hello{roleInstance, lane, to}}
+		c.out = appendFrame(nil, hello{roleInstance, lane, n.cfg.ID}.encode())
+		n.peers[to][lane] = c
+		n.connect(c)
+	}
+	n.queue(c, frame)
+}
+
+// SendClient is part of replica.Host.
+func (n *network) SendClient(token uint64, frame []byte) {
+	if c := n.clients[token]; c != nil {
+		n.queue(c, frame)
+	}
+}
+
+func (n *network) connect(c *conn) {
+	fd, err := newSocket()
+	if err == nil {
+		if err = unix.Connect(fd, &unix.SockaddrUnix{Name: n.dir.address(c.id)}); err == nil {
+			n.adopt(c, fd)
+			return
+		}
+		unix.Close(fd)
+	}
+	if err == unix.ECONNREFUSED {
+		n.drop(c)
+		return
+	}
+	if err != unix.ENOENT && err != unix.EAGAIN {
+		log.Printf("cannot connect to instance %d: %v; trying again", c.id, err)
+	}
+	if n.absent = append(n.absent, c); n.retryAt == machine.Never {
+		n.retryGap = min(max(n.retryGap*3/2, int64(2*time.Millisecond)), int64(200*time.Millisecond))
+		n.retryAt = now() + n.retryGap
+	}
+}
+
+func (n *network) adopt(c *conn, fd int) {
+	c.fd, n.byFD[fd] = fd, c
+	if err := n.poller.watch(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN); err != nil {
+		log.Printf("cannot watch a connection: %v", err)
+		n.drop(c)
+	}
+	n.markDirty(c)
+}
+
+func (n *network) accept() {
+	for {
+		fd, _, err := unix.Accept4(n.listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		if err != nil {
+			if err != unix.EAGAIN {
+				log.Printf("cannot accept a connection: %v; raise the limit on open files", err)
+			}
+			return
+		}
+		c := &conn{}
+		n.adopt(c, fd)
+		n.read(c)
+	}
+}
+
+// poll waits until the deadline at most, and gives the handler what arrives.
+func (n *network) poll(deadline int64) {
+	if deadline = min(deadline, n.retryAt); len(n.delayed) > 0 {
+		deadline = min(deadline, n.delayed[0].due)
+	}
+	for _, e := range n.poller.wait(deadline) {
+		c := n.byFD[int(e.Fd)]
+		switch {
+		case int(e.Fd) == n.listener:
+			n.accept()
+		case c == nil:
+		case e.Events == unix.EPOLLOUT:
+			n.markDirty(c)
+		default:
+			n.markDirty(c)
+			n.read(c)
+		}
+	}
+	t := now()
+	for ; len(n.delayed) > 0 && n.delayed[0].due <= t; n.delayed = n.delayed[1:] {
+		n.sendNow(n.delayed[0].to, n.delayed[0].lane, n.delayed[0].frame)
+		n.delayed[0].frame = nil
+	}
+	if t >= n.retryAt {
+		absent := n.absent
+		n.absent, n.retryAt = nil, machine.Never
+		for _, c := range absent {
+			n.connect(c)
+		}
+	}
+}
+
+// deliver acts on one frame.
+func (n *network) deliver(c *conn, frame []byte) {
+	switch c.role {
+	case roleUnknown:
+		n.greet(c, frame)
+	case roleInstance:
+		if n.filter.passes(c.id, n.cfg.ID) {
+			n.handler.fromInstance(c.id, frame)
+		}
+	case roleClient:
+		token, kernel, ok := n.handler.fromClient(frame)
+		if !ok || c.token != 0 && c.token != token {
+			n.drop(c)
+			return
+		}
+		c.token, c.kernel, n.clients[token] = token, kernel, c
+	}
+}
+
+func (n *network) greet(c *conn, frame []byte) {
+	h, ok := decodeHello(frame, n.cfg.Chip.Kernels)
+	if !ok {
+		n.drop(c)
+		return
+	}
+	switch c.hello = h; c.role {
+	case roleInstance:
+		// If both ends called at once, each sends on its own connection and reads both.
+		if n.peers[c.id][c.lane] == nil {
+			n.peers[c.id][c.lane] = c
+		}
+	case roleStatus:
+		n.queue(c, n.handler.status())
+	case roleFaults:
+		n.loadFaults()
+		n.queue(c, nil)
+	}
+}
+
+// drop closes a connection. The handler hears of it later, since it may be the one that is sending.
+func (n *network) drop(c *conn) {
+	if c.closed {
+		return
+	}
+	if c.closed, c.out = true, nil; c.fd >= 0 {
+		delete(n.byFD, c.fd)
+		unix.Close(c.fd)
+	}
+	switch {
+	case c.role == roleInstance && n.peers[c.id][c.lane] == c:
+		n.peers[c.id][c.lane] = nil
+		n.lost = append(n.lost, c)
+	case c.role == roleClient && n.clients[c.token] == c:
+		delete(n.clients, c.token)
+		n.lost = append(n.lost, c)
+	}
+}
+
+// reportLosses tells the handler of closed connections, and reports whether there were any.
+func (n *network) reportLosses() bool {
+	lost := n.lost
+	n.lost = nil
+	for _, c := range lost {
+		if c.role == roleClient {
+			n.handler.lostClient(c.token, c.kernel)
+		} else if c.lane == replica.Urgent {
+			n.handler.lostInstance(c.id)
+		}
+	}
+	return len(lost) > 0
+}

@@ -1,0 +1,144 @@
+package instance
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"rookery/internal/machine"
+	"rookery/internal/replica"
+)
+
+// Serve runs an instance until ctx is done, and then syncs and marks its disk and returns nil.
+// Instances may start in any order. Messages for people go to the standard logger. Serve sets
+// GOMAXPROCS and the priority of its threads, so it wants a process of its own.
+func Serve(ctx context.Context, cfg Config, factory machine.Factory) error {
+	if err := serve(ctx, cfg, factory); err != nil {
+		return fmt.Errorf("instance %d: %w", cfg.ID, err)
+	}
+	return nil
+}
+
+func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	boot, err := cfg.Chip.boot()
+	if err != nil {
+		return err
+	}
+	runtime.GOMAXPROCS(threads)
+	preferWaking()
+	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
+	if err != nil {
+		return err
+	}
+	defer disk.close()
+	s := &server{cfg: cfg}
+	if s.network, err = listen(cfg, s); err != nil {
+		return err
+	}
+	defer s.network.close()
+
+	var seed [32]byte
+	crand.Read(seed[:])
+	s.node = replica.NewNode(replica.Config{
+		Layout: cfg.Chip.layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
+		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
+		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog,
+	})
+	defer context.AfterFunc(ctx, func() {
+		s.stopping.Store(true)
+		s.poller.wake()
+	})()
+	for !s.stopping.Load() {
+		s.poll(s.step())
+	}
+	err = s.node.Close()
+	for _, r := range s.runners {
+		r.stop()
+	}
+	return err
+}
+
+const (
+	// threads is GOMAXPROCS: the loop, a runner or two, and the collector.
+	threads = 4
+	maxLog  = 2 << 20
+)
+
+// maxReplay is how long a take-over may spend replaying. The promise is 2 s on 32 kernels and 5 s on
+// 256, and noticing, loading and chance need the rest.
+func maxReplay(kernels int) time.Duration {
+	return time.Second + time.Duration(min(kernels, 256))*7*time.Millisecond
+}
+
+// server is the event loop of an instance, and the Host of its Node.
+type server struct {
+	*network
+	cfg      Config
+	node     *replica.Node
+	runners  []*runner
+	stopping atomic.Bool
+}
+
+// step lets the Node and its engines do what is due, and returns when they next have something to do.
+func (s *server) step() int64 {
+	for {
+		next := s.stepNode()
+		for _, e := range s.node.Started() {
+			s.runners = append(s.runners, &runner{engine: e, poller: s.poller})
+		}
+		if !s.drive() {
+			return next
+		}
+	}
+}
+
+func (s *server) stepNode() int64 {
+	for {
+		next := s.node.Step()
+		if s.Flush(); !s.reportLosses() {
+			return next
+		}
+	}
+}
+
+// Now is part of replica.Host.
+func (s *server) Now() int64 { return now() }
+
+// Logf is part of replica.Host.
+func (s *server) Logf(format string, args ...any) { log.Printf(format, args...) }
+
+func (s *server) fromInstance(id int, frame []byte) { s.node.Receive(id, frame) }
+
+func (s *server) fromClient(frame []byte) (token uint64, kernel int, ok bool) {
+	return s.node.ReceiveClient(frame)
+}
+
+func (s *server) lostInstance(id int) { s.node.Down(id) }
+
+func (s *server) lostClient(token uint64, kernel int) { s.node.ClientGone(token, kernel) }
+
+func (s *server) status() []byte {
+	status := s.node.Status()
+	text, err := json.Marshal(Status{
+		ID: s.cfg.ID, PID: os.Getpid(), State: status.State, Reason: status.Reason, Kernels: status.Kernels,
+	})
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
+
+var started = time.Now()
+
+// now is the host's clock as it was at the start, moved on by one that never goes back.
+func now() int64 { return started.UnixNano() + int64(time.Since(started)) }

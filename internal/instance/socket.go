@@ -1,0 +1,127 @@
+package instance
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"rookery/internal/machine"
+	"rookery/internal/replica"
+)
+
+// On a socket, a frame is its length in four bytes and then its bytes. The first is a hello.
+const (
+	frameHeader = 4
+	maxFrame    = machine.MaxPayload + 16<<20
+)
+
+func appendFrame(buf, frame []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(buf, uint32(len(frame))), frame...)
+}
+
+func readFrame(r io.Reader) ([]byte, error) {
+	var header [frameHeader]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	size := binary.LittleEndian.Uint32(header[:])
+	if size > maxFrame {
+		return nil, errors.New("the other end is not a Rookery instance")
+	}
+	frame := make([]byte, size)
+	_, err := io.ReadFull(r, frame)
+	return frame, err
+}
+
+// role is what the caller wants of a connection.
+type role uint8
+
+const (
+	roleUnknown role = iota
+	roleInstance
+	roleClient
+	roleStatus // it is sent one frame
+	roleFaults // the faults have changed; it is sent one frame when they are in force
+)
+
+type hello struct {
+	role role
+	lane replica.Lane // roleInstance
+	id   int          // roleInstance
+}
+
+func (h hello) encode() []byte {
+	return binary.LittleEndian.AppendUint32([]byte{byte(h.role), byte(h.lane)}, uint32(h.id))
+}
+
+func decodeHello(frame []byte, kernels int) (h hello, ok bool) {
+	if len(frame) != 6 {
+		return h, false
+	}
+	h = hello{role(frame[0]), replica.Lane(frame[1]), int(binary.LittleEndian.Uint32(frame[2:]))}
+	return h, h.role > roleUnknown && h.role <= roleFaults && h.lane <= replica.Bulk && h.id < kernels
+}
+
+// socketDir is the open folder of a chip's sockets. They are named through its descriptor, because
+// the address of a socket may have only 108 bytes.
+type socketDir struct{ *os.File }
+
+func (c Chip) openSockets() (socketDir, error) {
+	dir := filepath.Join(c.State, "sockets")
+	if err := os.Mkdir(dir, 0o700); err != nil && !os.IsExist(err) {
+		return socketDir{}, err
+	}
+	f, err := os.Open(dir)
+	return socketDir{f}, err
+}
+
+func (d socketDir) address(id int) string {
+	return "/proc/self/fd/" + strconv.Itoa(int(d.Fd())) + "/" + strconv.Itoa(id)
+}
+
+// dial connects to an instance from outside the chip.
+func (c Chip) dial(ctx context.Context, id int, r role) (net.Conn, error) {
+	conn, err := c.connect(ctx, id)
+	if err != nil {
+		return nil, fmt.Errorf("instance %d does not listen: %w", id, err)
+	}
+	if _, err := conn.Write(appendFrame(nil, hello{role: r}.encode())); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c Chip) connect(ctx context.Context, id int) (net.Conn, error) {
+	dir, err := c.openSockets()
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", dir.address(id))
+	if op := new(net.OpError); errors.As(err, &op) {
+		err = op.Err // its address means nothing to a reader
+	}
+	return conn, err
+}
+
+// ask makes a connection for one answer.
+func (c Chip) ask(ctx context.Context, id int, r role) ([]byte, error) {
+	conn, err := c.dial(ctx, id, r)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	frame, err := readFrame(conn)
+	if err != nil {
+		return nil, fmt.Errorf("instance %d does not answer: %w", id, errors.Join(ctx.Err(), err))
+	}
+	return frame, nil
+}

@@ -1,0 +1,55 @@
+package instance
+
+import (
+	"context"
+	"encoding/json"
+
+	"rookery/internal/replica"
+)
+
+// The states of an instance. One that is dead or paused does not answer.
+const (
+	// Up: all its replicas have caught up and vote.
+	Up = replica.Up
+	// CatchingUp: some replica is rejoining its group, or recovering with it.
+	CatchingUp = replica.CatchingUp
+	// Refused: too many disks are bad to recover some kernel. Reason says which.
+	Refused = replica.Refused
+	// Failed: its disk is full or broken, so its replicas have stopped. Reason says how.
+	Failed = replica.Failed
+)
+
+// The states of a kernel, as told by the instance that leads it.
+const (
+	Running   = replica.Running
+	Replaying = replica.Replaying
+	// Waiting: its instance has not lately heard from a majority.
+	Waiting = replica.Waiting
+	// Halted: it panicked or diverged. Reason says how, and names the bundle.
+	Halted = replica.Halted
+)
+
+// Status is what one instance knows of itself.
+type Status struct {
+	ID     int    `json:"id"`
+	PID    int    `json:"pid"`
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// Kernels lists those that this instance leads. During a take-over a kernel may be listed by
+	// none, or by two: then the greater (Epoch, Term) is right.
+	Kernels []KernelStatus `json:"kernels"`
+}
+
+// KernelStatus describes one kernel.
+type KernelStatus = replica.KernelStatus
+
+// Query asks instance id for its status. It fails at once if nothing listens there, and when ctx is
+// done if the instance is paused. Cuts do not affect it.
+func Query(ctx context.Context, chip Chip, id int) (Status, error) {
+	var status Status
+	frame, err := chip.ask(ctx, id, roleStatus)
+	if err == nil {
+		err = json.Unmarshal(frame, &status)
+	}
+	return status, err
+}
