@@ -41,12 +41,21 @@ type Call struct {
 	// More is for a Read to set when it returns less than it could. It is then called for the rest,
 	// with a fresh Call.
 	More bool
+	// Caller is who reads or writes. It is zero for the kernel itself.
+	Caller Caller
 	// Shared tells Map that the mapping is MAP_SHARED.
 	Shared bool
 
 	// Ask and State are the File's to use. State holds a registered type.
 	Ask   node.Ask
 	State any
+}
+
+// Caller is what job control needs to know of the process that makes a call.
+type Caller struct {
+	PID, Group, Session int32
+	// Deaf are those of SIGTTIN and SIGTTOU that it blocks or ignores.
+	Deaf abi.SigSet
 }
 
 // Nonblocking reports whether the call must return EAGAIN rather than wait for the guest.
@@ -84,6 +93,11 @@ type Readiness struct {
 // Buffered is a File that is not Sized and answers FIONREAD.
 type Buffered interface {
 	Unread() int
+}
+
+// Framed is a File that carries messages, and so has a use for a write of no bytes.
+type Framed interface {
+	WriteEmpty(t *node.Task, c *Call) error
 }
 
 // A Locker is a File that has record locks. See Table.OwnLocks.

@@ -52,7 +52,7 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 
 func (x *transfer) advance(t *node.Task, count int) {
 	t.Node.Charge(count)
-	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count)}
+	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller}
 }
 
 func (x *transfer) end(t *node.Task, d *Description, moved bool) {
@@ -64,9 +64,10 @@ func (x *transfer) end(t *node.Task, d *Description, moved bool) {
 
 // Read is the Operation that reads up to MaxTransfer bytes. Its answer is Data.
 type Read struct {
-	At    Position
-	Size  int
-	Flags uint32 // status flags for this call alone
+	At     Position
+	Size   int
+	Flags  uint32 // status flags for this call alone
+	Caller Caller
 
 	transfer transfer
 	gathered []byte
@@ -86,6 +87,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
+	x.call.Caller = r.Caller
 	for more := true; more && len(r.gathered) < r.Size; {
 		var b []byte
 		if b, err = d.File().Read(t, &x.call, r.Size-len(r.gathered)); err == node.ErrWait {
@@ -108,10 +110,11 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 // Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,
 // which is all of them unless an error stopped it part of the way.
 type Write struct {
-	At    Position
-	Bytes []byte
-	Flags uint32 // status flags for this call alone
-	Once  bool   // stop as soon as the File has taken some
+	At     Position
+	Bytes  []byte
+	Flags  uint32 // status flags for this call alone
+	Caller Caller
+	Once   bool // stop as soon as the File has taken some
 
 	transfer transfer
 	written  int
@@ -124,6 +127,10 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
+	x.call.Caller = w.Caller
+	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 {
+		return 0, file.WriteEmpty(t, &x.call)
+	}
 	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {
 		var count int
 		if count, err = d.File().Write(t, &x.call, w.Bytes[w.written:]); err == node.ErrWait {

@@ -33,11 +33,12 @@ const (
 
 // A transfer is a read or write of any size, done in chunks of at most caps.MaxTransfer.
 type transfer struct {
-	cap   caps.Cap // zero until the arguments have been read
-	left  buffers
-	at    caps.Position
-	flags uint32
-	done  int
+	cap    caps.Cap // zero until the arguments have been read
+	left   buffers
+	at     caps.Position
+	flags  uint32
+	caller caps.Caller
+	done   int
 
 	room int    // of a read: how much of this chunk's memory is known to be writable
 	data []byte // of a write: this chunk
@@ -97,6 +98,9 @@ func (x *transfer) begin(c *Call, form transferForm) error {
 		x.at = caps.Position{Explicit: true, Offset: offset}
 	}
 	named, err := c.Files().Lookup(c.Task, c.Int(0))
+	if err == nil && !named.Rights.Has(caps.MayMap) { // no terminal can be mapped
+		x.caller, err = c.jobControl()
+	}
 	if err == nil && form&formFlags != 0 {
 		x.flags, err = transferFlags(c.Int(5))
 	}
@@ -131,7 +135,7 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.cap, &caps.Read{At: x.at, Size: x.room, Flags: x.flags})
+	data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.cap, &caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller})
 	if err != nil {
 		return 0, false, err
 	}
@@ -147,7 +151,7 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags})
+	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller})
 	if err != nil {
 		return 0, false, err
 	}
