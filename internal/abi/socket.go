@@ -128,3 +128,12 @@ const (
 
 // CmsghdrSize is the size of struct cmsghdr: a 64-bit length, a level and a type.
 const CmsghdrSize = 16
+
+// EFD_SEMAPHORE makes each read of an eventfd take one.
+const EFD_SEMAPHORE = 1
+
+// Flags of timerfd_settime.
+const (
+	TFD_TIMER_ABSTIME       = 1
+	TFD_TIMER_CANCEL_ON_SET = 2
+)

@@ -1,0 +1,246 @@
+/* Pipes, FIFOs, eventfd and timerfd, with the two ends on different CPUs. */
+#include "check.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/timerfd.h>
+
+static int ends[2];
+static char buffer[1 << 20];
+
+static int ready(int fd) {
+    struct pollfd p = {fd, POLLIN | POLLOUT, 0};
+    OK(poll(&p, 1, 0));
+    return p.revents;
+}
+
+static void ignore(int signal) { (void)signal; }
+
+CASE(pipe_carries_a_long_write_in_order) {
+    OK(pipe(ends));
+    pid_t writer = CHILD(1, {
+        for (int i = 0; i < COUNT(buffer); i++) buffer[i] = i % 251;
+        CHECK_EQ(write(ends[1], buffer, sizeof buffer), sizeof buffer);
+    });
+    close(ends[1]);
+    on_cpu(2);
+    long total = 0;
+    for (long n; (n = OK(read(ends[0], buffer, 10007))) > 0; total += n)
+        for (int i = 0; i < n; i++) CHECK_EQ((unsigned char)buffer[i], (total + i) % 251);
+    CHECK_EQ(total, sizeof buffer);
+    EXITS(writer, 0);
+}
+
+CASE(pipe_keeps_small_writes_whole) {
+    OK(pipe(ends));
+    for (int w = 1; w <= 4; w++) CHILD(w, {
+        memset(buffer, w, PIPE_BUF - 3);
+        for (int i = 0; i < 40; i++) CHECK_EQ(write(ends[1], buffer, PIPE_BUF - 3), PIPE_BUF - 3);
+    });
+    close(ends[1]);
+    long total = 0;
+    for (long n; (n = OK(read(ends[0], buffer + total, 1000))) > 0;) total += n;
+    CHECK_EQ(total, 160 * (PIPE_BUF - 3));
+    for (long i = 0; i < total; i++) CHECK_EQ(buffer[i], buffer[i - i % (PIPE_BUF - 3)]);
+}
+
+CASE(pipe_without_blocking) {
+    OK(pipe2(ends, O_NONBLOCK | O_CLOEXEC));
+    on_cpu(1);
+    CHECK_EQ(fcntl(ends[0], F_GETFD), FD_CLOEXEC);
+    CHECK_ERR(read(ends[0], buffer, 1), EAGAIN);
+    CHECK_EQ(read(ends[0], buffer, 0), 0);
+    CHECK_EQ(ready(ends[0]), 0);
+    CHECK_EQ(ready(ends[1]), POLLOUT);
+    int size = OK(fcntl(ends[1], F_GETPIPE_SZ)), queued;
+    CHECK_EQ(write(ends[1], buffer, sizeof buffer), size);
+    CHECK_ERR(write(ends[1], buffer, 1), EAGAIN);
+    CHECK_EQ(ready(ends[0]), POLLIN);
+    CHECK_EQ(ready(ends[1]), 0);
+    OK(ioctl(ends[0], FIONREAD, &queued));
+    CHECK_EQ(queued, size);
+    CHECK_ERR(fcntl(ends[1], F_SETPIPE_SZ, 4096), EBUSY);
+    CHECK_EQ(fcntl(ends[1], F_SETPIPE_SZ, 100000), 131072);
+    CHECK_EQ(write(ends[1], buffer, sizeof buffer), 131072 - size);
+    close(ends[1]);
+    CHECK_EQ(ready(ends[0]), POLLIN | POLLHUP);
+}
+
+CASE(pipe_refuses_what_it_is_not_for) {
+    struct stat a, b;
+    CHECK_ERR(pipe2(ends, O_APPEND), EINVAL);
+    CHECK_ERR(syscall(SYS_pipe2, 16, 0), EFAULT);
+    OK(pipe(ends));
+    CHECK_ERR(read(ends[1], buffer, 1), EBADF);
+    CHECK_ERR(write(ends[0], buffer, 1), EBADF);
+    CHECK_ERR(lseek(ends[0], 0, SEEK_SET), ESPIPE);
+    CHECK_ERR(pread(ends[0], buffer, 1, 0), ESPIPE);
+    CHECK(!isatty(ends[0]));
+    OK(fstat(ends[0], &a));
+    OK(fstat(ends[1], &b));
+    CHECK(S_ISFIFO(a.st_mode) && a.st_ino == b.st_ino);
+    CHECK_EQ(write(ends[1], "x", 1), 1);
+    CHECK_ERR(syscall(SYS_read, ends[0], 16, 1), EFAULT);
+    CHECK_EQ(read(ends[0], buffer, 9), 1);
+}
+
+CASE(pipe_with_no_reader) {
+    OK(pipe(ends));
+    pid_t blocked = CHILD(1, close(ends[0]); for (;;) OK(write(ends[1], buffer, sizeof buffer)));
+    sleep_ms(30);
+    close(ends[0]);
+    DIES(blocked, SIGPIPE);
+    signal(SIGPIPE, SIG_IGN);
+    CHECK_ERR(write(ends[1], "x", 1), EPIPE);
+    CHECK(ready(ends[1]) & POLLERR);
+}
+
+CASE(interrupted_reader_loses_nothing) {
+    OK(pipe(ends));
+    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, NULL);
+    pid_t reader = CHILD(1, for (int want = 0; want < 200; want++) {
+        int got;
+        CHECK_EQ(TEMP_FAILURE_RETRY(read(ends[0], &got, sizeof got)), sizeof got);
+        CHECK_EQ(got, want);
+    });
+    for (int i = 0; i < 200; i++) {
+        kill(reader, SIGUSR1);
+        CHECK_EQ(write(ends[1], &i, sizeof i), sizeof i);
+    }
+    EXITS(reader, 0);
+}
+
+CASE(killed_reader_takes_nothing) {
+    OK(pipe(ends));
+    pid_t reader = CHILD(1, OK(read(ends[0], buffer, 1)));
+    sleep_ms(30);
+    kill(reader, SIGKILL);
+    DIES(reader, SIGKILL);
+    CHECK_EQ(write(ends[1], "x", 1), 1);
+    CHECK_EQ(read(ends[0], buffer, 1), 1);
+}
+
+/* As make does: a token is taken for each job, and given back after it. */
+CASE(jobserver_keeps_its_tokens) {
+    atomic_int *running = shared_memory(PAGE);
+    pid_t makes[6];
+    OK(mkfifo("tokens", 0600));
+    int fd = OK(open("tokens", O_RDWR | O_NONBLOCK));
+    CHECK_EQ(write(fd, "++", 2), 2);
+    for (int i = 0; i < COUNT(makes); i++) makes[i] = CHILD(i, {
+        int in = OK(open("tokens", O_RDONLY | (i % 2 ? O_NONBLOCK : 0))), out = OK(open("tokens", O_WRONLY));
+        for (int job = 0; job < 10; job++) {
+            while (read(in, buffer, 1) != 1) OK(poll(&(struct pollfd){in, POLLIN, 0}, 1, -1));
+            CHECK(++*running <= 2);
+            --*running;
+            CHECK_EQ(write(out, buffer, 1), 1);
+        }
+    });
+    for (int i = 0; i < COUNT(makes); i++) EXITS(makes[i], 0);
+    CHECK_EQ(read(fd, buffer, 9), 2);
+}
+
+CASE(fifo_open_waits_for_the_other_end) {
+    OK(mkfifo("fifo", 0600));
+    CHECK_ERR(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO);
+    for (int writer_first = 0; writer_first < 2; writer_first++) {
+        pid_t writer = CHILD(1, sleep_ms(writer_first ? 0 : 30); CHECK_EQ(write(OK(open("fifo", O_WRONLY)), "hi", 2), 2));
+        sleep_ms(writer_first ? 30 : 0);
+        int fd = OK(open("fifo", O_RDONLY));
+        EXITS(writer, 0);
+        CHECK_EQ(read(fd, buffer, 9), 2);
+        CHECK_EQ(read(fd, buffer, 9), 0);
+        close(fd);
+    }
+}
+
+CASE(fifo_forgets_when_closed) {
+    struct stat by_name, by_fd;
+    OK(mkfifo("fifo", 0600));
+    on_cpu(1);
+    int fd = OK(open("fifo", O_RDWR));
+    CHECK_EQ(write(fd, "x", 1), 1);
+    OK(stat("fifo", &by_name));
+    OK(fstat(fd, &by_fd));
+    CHECK(by_name.st_ino == by_fd.st_ino && by_name.st_mode == by_fd.st_mode);
+    close(fd);
+    fd = OK(open("fifo", O_RDONLY | O_NONBLOCK));
+    CHECK_EQ(ready(fd), 0); /* no hang-up before there has been a writer */
+    CHECK_EQ(read(fd, buffer, 1), 0);
+    close(OK(open("fifo", O_WRONLY)));
+    CHECK_EQ(ready(fd), POLLHUP);
+}
+
+CASE(interrupted_fifo_open_leaves_no_end) {
+    OK(mkfifo("fifo", 0600));
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
+    on_cpu(1);
+    ualarm(20000, 20000);
+    CHECK_ERR(open("fifo", O_RDONLY), EINTR);
+    ualarm(0, 0);
+    CHECK_ERR(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO);
+}
+
+CASE(edge_for_each_write) {
+    OK(pipe(ends));
+    on_cpu(1);
+    int epoll = OK(epoll_create1(0));
+    struct epoll_event event = {.events = EPOLLIN | EPOLLET};
+    OK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event));
+    for (int i = 0; i < 3; i++) {
+        CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 0);
+        CHECK_EQ(write(ends[1], "x", 1), 1);
+        CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 1);
+    }
+}
+
+CASE(eventfd_counts) {
+    eventfd_t value;
+    int fd = OK(eventfd(3, 0));
+    OK(eventfd_write(fd, 4));
+    OK(eventfd_read(fd, &value));
+    CHECK_EQ(value, 7);
+    pid_t writer = CHILD(1, sleep_ms(20); OK(eventfd_write(fd, 5)));
+    on_cpu(2);
+    OK(eventfd_read(fd, &value));
+    CHECK_EQ(value, 5);
+    EXITS(writer, 0);
+    CHECK_ERR(read(fd, buffer, 7), EINVAL);
+    CHECK_ERR(eventfd_write(fd, -1), EINVAL);
+
+    fd = OK(eventfd(0, EFD_SEMAPHORE | EFD_NONBLOCK));
+    CHECK_EQ(ready(fd), POLLOUT);
+    CHECK_ERR(eventfd_read(fd, &value), EAGAIN);
+    OK(eventfd_write(fd, -2));
+    CHECK_EQ(ready(fd), POLLIN);
+    CHECK_ERR(eventfd_write(fd, 1), EAGAIN);
+    OK(eventfd_read(fd, &value));
+    CHECK_EQ(value, 1);
+}
+
+CASE(timerfd_counts_expiries) {
+    uint64_t count;
+    struct itimerspec was;
+    int fd = OK(timerfd_create(CLOCK_MONOTONIC, 0));
+    on_cpu(1);
+    int64_t start = now_ns();
+    OK(timerfd_settime(fd, 0, &(struct itimerspec){{0, 5000000}, {0, 20000000}}, NULL));
+    CHECK_EQ(poll(&(struct pollfd){fd, POLLIN, 0}, 1, -1), 1);
+    CHECK(now_ns() - start >= 20000000);
+    sleep_ms(20);
+    CHECK_EQ(read(fd, &count, 8), 8);
+    CHECK(count >= 5);
+    CHECK_EQ(read(fd, &count, 8), 8);
+    OK(timerfd_settime(fd, 0, &(struct itimerspec){{0, 0}, {1000, 0}}, &was));
+    CHECK_EQ(was.it_interval.tv_nsec, 5000000);
+    OK(timerfd_gettime(fd, &was));
+    CHECK(was.it_value.tv_sec > 900 && was.it_value.tv_sec <= 1000);
+    CHECK_EQ(ready(fd), 0);
+    OK(timerfd_settime(fd, TFD_TIMER_ABSTIME, &(struct itimerspec){{0, 0}, {start / 1000000000, start % 1000000000}}, NULL));
+    CHECK_EQ(read(fd, &count, 8), 8);
+    CHECK_EQ(count, 1);
+    CHECK_ERR(write(fd, &count, 8), EINVAL);
+    CHECK_ERR(timerfd_gettime(OK(eventfd(0, 0)), &was), EINVAL);
+}

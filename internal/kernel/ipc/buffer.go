@@ -1,0 +1,106 @@
+package ipc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// state is this package's part of a kernel.
+type state struct {
+	buffered uint64 // bytes in all Buffers
+	fifos    map[fifoKey]*pipe
+}
+
+var part = node.NewPart(func(*node.Node) *state { return &state{fifos: map[fifoKey]*pipe{}} })
+
+// Spare returns ENOMEM when a quarter of the kernel's memory is in Buffers. Each file bounds its own,
+// but nothing bounds the number of files.
+func Spare(n *node.Node) error {
+	if limit := n.Self().Memory / 4; limit > 0 && part.Of(n).buffered > limit {
+		return abi.ENOMEM
+	}
+	return nil
+}
+
+// A Buffer is a queue of bytes. It must be emptied before it is forgotten.
+type Buffer struct{ bytes []byte }
+
+// Len is the number of bytes queued.
+func (b *Buffer) Len() int { return len(b.bytes) }
+
+// Bytes are those queued, oldest first.
+func (b *Buffer) Bytes() []byte { return b.bytes }
+
+// Put adds a copy of data.
+func (b *Buffer) Put(n *node.Node, data []byte) {
+	b.bytes = append(b.bytes, data...)
+	part.Of(n).buffered += uint64(len(data))
+}
+
+// Take removes at most size bytes. They are never written to again.
+func (b *Buffer) Take(n *node.Node, size int) []byte {
+	size = min(size, len(b.bytes))
+	taken := b.bytes[:size:size]
+	if b.bytes = b.bytes[size:]; len(b.bytes) == 0 {
+		b.bytes = nil
+	}
+	part.Of(n).buffered -= uint64(size)
+	return taken
+}
+
+// Clear removes everything.
+func (b *Buffer) Clear(n *node.Node) { b.Take(n, b.Len()) }
+
+// Activity is where calls and polls wait for a file to change. They are woken in the order in which
+// they came, and those that find nothing queue up again in that order, so no waiter starves.
+type Activity struct {
+	waiters              node.Queue
+	arrivals, departures uint64
+}
+
+// Arrived says that there is more to read.
+func (a *Activity) Arrived() {
+	a.arrivals++
+	a.waiters.WakeAll()
+}
+
+// Departed says that there is more room to write.
+func (a *Activity) Departed() {
+	a.departures++
+	a.waiters.WakeAll()
+}
+
+// Changed says that something has happened which concerns readers and writers alike.
+func (a *Activity) Changed() {
+	a.arrivals++
+	a.Departed()
+}
+
+// Wait waits interruptibly for the next change, or returns EAGAIN.
+func (a *Activity) Wait(t *node.Task, nonblocking bool) error {
+	if nonblocking {
+		return abi.EAGAIN
+	}
+	return a.waiters.WaitInterruptibly(t)
+}
+
+// Report does the rest of caps.Poller's work, given the events.
+func (a *Activity) Report(t *node.Task, events uint32) caps.Readiness {
+	_ = a.waiters.Wait(t)
+	return caps.Readiness{Events: events, Arrivals: a.arrivals, Departures: a.departures}
+}
+
+// If returns events if the condition holds, and otherwise none.
+func If(condition bool, events uint32) uint32 {
+	if condition {
+		return events
+	}
+	return 0
+}
+
+// NewStat describes a new file that has no name, on a device that stands for its kind.
+func NewStat(n *node.Node, device uint64, mode uint32) abi.Stat {
+	now, inode := n.Now(), n.NewName().Serial*uint64(n.Kernels())+uint64(n.ID)
+	return abi.Stat{Dev: device, Ino: inode, Mode: mode, Nlink: 1, Atime: now, Mtime: now, Ctime: now}
+}

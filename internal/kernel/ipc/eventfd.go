@@ -1,0 +1,67 @@
+package ipc
+
+import (
+	"encoding/binary"
+	"math"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*eventFD)(nil)) }
+
+const (
+	countSize = 8
+	maxCount  = math.MaxUint64 - 1
+)
+
+type eventFD struct {
+	caps.Inert
+	count     uint64
+	semaphore bool
+	activity  Activity
+}
+
+// NewEventFD makes an eventfd on n.
+func NewEventFD(n *node.Node, count uint64, flags uint32) caps.Ticket {
+	e := &eventFD{count: count, semaphore: flags&abi.EFD_SEMAPHORE != 0}
+	return caps.NewRoot(n, e, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[eventfd]")
+}
+
+func (e *eventFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if size < countSize {
+		return nil, abi.EINVAL
+	}
+	if e.count == 0 {
+		return nil, e.activity.Wait(t, c.Nonblocking())
+	}
+	taken := e.count
+	if e.semaphore {
+		taken = 1
+	}
+	e.count -= taken
+	e.activity.Departed()
+	return binary.LittleEndian.AppendUint64(nil, taken), nil
+}
+
+func (e *eventFD) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if len(data) != countSize {
+		return 0, abi.EINVAL
+	}
+	added := binary.LittleEndian.Uint64(data)
+	if added > maxCount {
+		return 0, abi.EINVAL
+	}
+	if added > maxCount-e.count {
+		return 0, e.activity.Wait(t, c.Nonblocking())
+	}
+	e.count += added
+	e.activity.Arrived()
+	return countSize, nil
+}
+
+func (e *eventFD) Poll(t *node.Task) caps.Readiness {
+	return e.activity.Report(t, If(e.count > 0, abi.POLLIN)|If(e.count < maxCount, abi.POLLOUT))
+}

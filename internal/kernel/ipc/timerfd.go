@@ -1,0 +1,108 @@
+package ipc
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register((*timerFD)(nil), SetTimer{}, Timer{}) }
+
+// timerFD has no task of its own: expiries are counted when somebody looks, and whoever waits for one
+// sets their own alarm. So a timer that nobody watches keeps no kernel awake.
+type timerFD struct {
+	caps.Inert
+	epoch    int64 // the time at which its clock read zero
+	due      int64 // or machine.Never
+	interval int64
+	expiries uint64
+	activity Activity
+}
+
+// NewTimerFD makes a timerfd on n, whose clock read zero at epoch.
+func NewTimerFD(n *node.Node, epoch int64, flags uint32) caps.Ticket {
+	timer := &timerFD{epoch: epoch, due: machine.Never}
+	return caps.NewRoot(n, timer, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[timerfd]")
+}
+
+func (f *timerFD) catchUp(now int64) {
+	if now < f.due {
+		return
+	}
+	if f.expiries == 0 {
+		f.activity.Arrived()
+	}
+	if f.interval == 0 {
+		f.expiries, f.due = 1, machine.Never
+		return
+	}
+	late := now - f.due
+	f.expiries += uint64(late/f.interval) + 1
+	f.due = now + f.interval - late%f.interval
+}
+
+func (f *timerFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if size < countSize {
+		return nil, abi.EINVAL
+	}
+	if f.catchUp(t.Node.Now()); f.expiries == 0 {
+		if err := f.activity.Wait(t, c.Nonblocking()); err != node.ErrWait {
+			return nil, err
+		}
+		return nil, t.WakeAt(f.due)
+	}
+	count := f.expiries
+	f.expiries = 0
+	f.activity.Departed()
+	return binary.LittleEndian.AppendUint64(nil, count), nil
+}
+
+func (f *timerFD) Poll(t *node.Task) caps.Readiness {
+	if f.catchUp(t.Node.Now()); f.expiries == 0 {
+		_ = t.WakeAt(f.due)
+	}
+	return f.activity.Report(t, If(f.expiries > 0, abi.POLLIN))
+}
+
+// Timer is a struct itimerspec, in nanoseconds. A Value of zero is a timer that is off.
+type Timer struct{ Interval, Value int64 }
+
+// SetTimer is the Operation of timerfd_settime, and with no New that of timerfd_gettime. Its answer
+// is the Timer as it was.
+type SetTimer struct {
+	New      *Timer
+	Absolute bool
+}
+
+// Apply implements caps.Operation.
+func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
+	f, ok := d.File().(*timerFD)
+	if !ok {
+		return nil, abi.EINVAL
+	}
+	now := t.Node.Now()
+	f.catchUp(now)
+	old := Timer{Interval: f.interval}
+	if f.due != machine.Never {
+		old.Value = f.due - now
+	}
+	switch {
+	case s.New == nil:
+		return old, nil
+	case !d.Cap.Rights.Has(caps.MayWrite):
+		return nil, abi.EBADF
+	case s.New.Value == 0:
+		f.due = machine.Never
+	case s.Absolute:
+		f.due = f.epoch + s.New.Value
+	default:
+		f.due = now + s.New.Value
+	}
+	f.interval, f.expiries = s.New.Interval, 0
+	f.activity.Departed()
+	return old, nil
+}

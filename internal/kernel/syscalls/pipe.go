@@ -1,0 +1,117 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "pipe2", Run: sysPipe2, Changes: true, Gap: "no packet mode (O_DIRECT)"},
+		Syscall{Name: "eventfd2", Run: sysEventfd2, Changes: true},
+		Syscall{Name: "timerfd_create", Run: sysTimerfdCreate, Changes: true},
+		Syscall{Name: "timerfd_settime", Run: sysTimerfdSettime},
+		Syscall{Name: "timerfd_gettime", Run: func(c *Call) (uint64, error) { return setTimerfd(c, ipc.SetTimer{}, c.Args[1]) }},
+	)
+	declareFcntl(fcntlPipeSize, abi.F_GETPIPE_SZ, abi.F_SETPIPE_SZ)
+}
+
+// descriptorFlags are the flags that every call which makes a descriptor takes.
+const descriptorFlags = abi.O_CLOEXEC | abi.O_NONBLOCK
+
+var madeTickets = stateOf[[]caps.Ticket]()
+
+// installNew is the end of a call that makes a file. create is called once.
+func installNew(c *Call, flags uint32, create func() (caps.Ticket, error)) (uint64, error) {
+	made := madeTickets(c)
+	if *made == nil {
+		ticket, err := create()
+		if err != nil {
+			return 0, err
+		}
+		*made = []caps.Ticket{ticket}
+	}
+	return c.InstallOne(&c.Ask, flags, (*made)[0])
+}
+
+// installPair is installNew for two files, whose descriptors go to an array at addr.
+func installPair(c *Call, flags uint32, addr uint64, create func() ([]caps.Ticket, error)) (uint64, error) {
+	made := madeTickets(c)
+	if *made == nil {
+		err := c.Mem.Writable(addr, 8)
+		if err == nil {
+			*made, err = create()
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	fds, err := c.Install(&c.Ask, flags, *made...)
+	if err == nil {
+		c.Store(addr, []int32{int32(fds[0]), int32(fds[1])})
+	}
+	return 0, err
+}
+
+func sysPipe2(c *Call) (uint64, error) {
+	flags := uint32(c.Args[1])
+	if flags&^descriptorFlags != 0 {
+		return 0, abi.EINVAL
+	}
+	return installPair(c, flags, c.Args[0], func() ([]caps.Ticket, error) {
+		read, write := ipc.NewPipe(c.Node, flags)
+		return []caps.Ticket{read, write}, nil
+	})
+}
+
+func fcntlPipeSize(c *Call) (uint64, error) {
+	size, err := apply[int](c, ipc.PipeSize{Set: c.Int(1) == abi.F_SETPIPE_SZ, Size: uint32(c.Args[2])})
+	return uint64(size), err
+}
+
+func sysEventfd2(c *Call) (uint64, error) {
+	flags := uint32(c.Args[1])
+	if flags&^(descriptorFlags|abi.EFD_SEMAPHORE) != 0 {
+		return 0, abi.EINVAL
+	}
+	return installNew(c, flags, func() (caps.Ticket, error) {
+		return ipc.NewEventFD(c.Node, uint64(uint32(c.Args[0])), flags), nil
+	})
+}
+
+func sysTimerfdCreate(c *Call) (uint64, error) {
+	clock, flags := c.Int(0), uint32(c.Args[1])
+	if flags&^descriptorFlags != 0 || clock != abi.CLOCK_REALTIME && clock != abi.CLOCK_MONOTONIC && clock != abi.CLOCK_BOOTTIME {
+		return 0, abi.EINVAL
+	}
+	return installNew(c, flags, func() (caps.Ticket, error) {
+		return ipc.NewTimerFD(c.Node, 0, flags), nil
+	})
+}
+
+func sysTimerfdSettime(c *Call) (uint64, error) {
+	flags, timer := c.Int(1), new(ipc.Timer)
+	if flags&^(abi.TFD_TIMER_ABSTIME|abi.TFD_TIMER_CANCEL_ON_SET) != 0 {
+		return 0, abi.EINVAL
+	}
+	if !c.Ask.Begun() {
+		var err error
+		if timer.Interval, err = c.Timespec(c.Args[2]); err != nil {
+			return 0, err
+		}
+		if timer.Value, err = c.Timespec(c.Args[2] + 16); err != nil {
+			return 0, err
+		}
+	}
+	return setTimerfd(c, ipc.SetTimer{New: timer, Absolute: flags&abi.TFD_TIMER_ABSTIME != 0}, c.Args[3])
+}
+
+func setTimerfd(c *Call, op ipc.SetTimer, oldAddr uint64) (uint64, error) {
+	old, err := apply[ipc.Timer](c, op)
+	if err == nil && (oldAddr != 0 || op.New == nil) {
+		c.Store(oldAddr, []abi.Timespec{abi.NewTimespec(old.Interval), abi.NewTimespec(old.Value)})
+	}
+	return 0, err
+}
