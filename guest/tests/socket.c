@@ -1,0 +1,327 @@
+/* Unix sockets, and TCP and UDP on loopback, with the two ends on different CPUs. */
+#include "check.h"
+
+#include "../rookery.h"
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+static int pair[2];
+static char buffer[1 << 20];
+
+struct address {
+    union {
+        struct sockaddr any;
+        struct sockaddr_un un;
+        struct sockaddr_in in;
+        struct sockaddr_in6 in6;
+    };
+    socklen_t size;
+};
+
+/* named gives a unix address. A leading @ makes it abstract, and private to this test. */
+static struct address named(const char *path) {
+    struct address a = {.un.sun_family = AF_UNIX};
+    a.size = 2 + sprintf(a.un.sun_path, *path == '@' ? "%s%d" : "%s", path, getpid());
+    if (*path == '@') a.un.sun_path[0] = 0;
+    return a;
+}
+
+static struct address loopback(int family, int port) {
+    if (family == AF_INET6)
+        return (struct address){.in6 = {AF_INET6, port, 0, IN6ADDR_LOOPBACK_INIT, 0}, .size = sizeof(struct sockaddr_in6)};
+    return (struct address){.in = {AF_INET, port, {htonl(INADDR_LOOPBACK)}, {0}}, .size = sizeof(struct sockaddr_in)};
+}
+
+static struct address name_of(int fd) {
+    struct address a = {.size = sizeof a.un};
+    OK(getsockname(fd, &a.any, &a.size));
+    return a;
+}
+
+static int same(struct address a, struct address b) { return a.size == b.size && !memcmp(&a, &b, a.size); }
+
+static int bound(int type, struct address a) {
+    int fd = OK(socket(a.any.sa_family, type, 0));
+    OK(bind(fd, &a.any, a.size));
+    return fd;
+}
+
+static int listener(int type, struct address a) {
+    int fd = bound(type, a);
+    OK(listen(fd, 8));
+    return fd;
+}
+
+static int dial(int type, struct address a) {
+    int fd = OK(socket(a.any.sa_family, type, 0));
+    return connect(fd, &a.any, a.size) ? -1 : fd;
+}
+
+static int option(int fd, int level, int name) {
+    int value;
+    OK(getsockopt(fd, level, name, &value, &(socklen_t){sizeof value}));
+    return value;
+}
+
+static int await(int fd, int events, int timeout) {
+    struct pollfd p = {fd, events, 0};
+    OK(poll(&p, 1, timeout));
+    return p.revents;
+}
+
+static void send_fd(int socket, int fd) {
+    union { struct cmsghdr header; char space[CMSG_SPACE(sizeof fd)]; } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}};
+    memcpy(CMSG_DATA(&control.header), &fd, sizeof fd);
+    struct msghdr m = {.msg_iov = &(struct iovec){"f", 1}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    CHECK_EQ(sendmsg(socket, &m, 0), 1);
+}
+
+static int receive_fd(int socket, int flags) {
+    int fd;
+    union { struct cmsghdr header; char space[CMSG_SPACE(sizeof fd)]; } control;
+    struct msghdr m = {.msg_iov = &(struct iovec){buffer, 9}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    CHECK_EQ(recvmsg(socket, &m, flags), 1);
+    CHECK(m.msg_controllen == sizeof control && control.header.cmsg_type == SCM_RIGHTS && !(m.msg_flags & MSG_CTRUNC));
+    memcpy(&fd, CMSG_DATA(&control.header), sizeof fd);
+    return fd;
+}
+
+/* A client on one CPU sends a megabyte to a server on a second, through a listener made on a third. */
+static void converse(struct address at) {
+    int server = listener(SOCK_STREAM, at);
+    at = name_of(server);
+    pid_t client = CHILD(1, {
+        int fd = OK(dial(SOCK_STREAM, at));
+        struct address peer = {.size = sizeof peer.un}, own = name_of(fd);
+        OK(getpeername(fd, &peer.any, &peer.size));
+        CHECK(same(peer, at));
+        CHECK_ERR(connect(fd, &at.any, at.size), EISCONN);
+        for (int i = 0; i < COUNT(buffer); i++) buffer[i] = i % 251;
+        CHECK_EQ(send(fd, buffer, sizeof buffer, 0), sizeof buffer);
+        OK(shutdown(fd, SHUT_WR));
+        CHECK_EQ(recv(fd, &peer, sizeof peer, MSG_WAITALL), sizeof peer);
+        CHECK(same(peer, own));
+        CHECK_EQ(read(fd, buffer, 1), 0);
+    });
+    on_cpu(2);
+    struct address from = {.size = sizeof from.un};
+    int fd = OK(accept(server, &from.any, &from.size));
+    CHECK(same(name_of(fd), at));
+    CHECK_EQ(recv(fd, buffer, sizeof buffer, MSG_WAITALL), sizeof buffer);
+    for (int i = 0; i < COUNT(buffer); i++) CHECK_EQ((unsigned char)buffer[i], i % 251);
+    CHECK_EQ(read(fd, buffer, 1), 0);
+    CHECK_EQ(write(fd, &from, sizeof from), sizeof from);
+    close(fd);
+    EXITS(client, 0);
+    close(server);
+    CHECK_ERR(dial(SOCK_STREAM, at), ECONNREFUSED);
+}
+
+CASE(stream_by_path) { converse(named("socket")); }
+CASE(stream_by_abstract_name) { converse(named("@rookery")); }
+CASE(tcp) { converse(loopback(AF_INET, 0)); }
+
+CASE(tcp6) {
+    struct address a = loopback(AF_INET6, 0);
+    if (bind(socket(AF_INET6, SOCK_STREAM, 0), &a.any, a.size) == 0) converse(a); /* some hosts have no IPv6 */
+}
+
+CASE(names_are_taken_once) {
+    struct address all[] = {named("socket"), named("@taken"), loopback(AF_INET, 0)};
+    struct stat st;
+    for (int i = 0; i < COUNT(all); i++) {
+        int first = bound(SOCK_STREAM, all[i]);
+        struct address a = name_of(first);
+        on_cpu(i + 1);
+        int second = OK(socket(a.any.sa_family, SOCK_STREAM, 0));
+        CHECK_ERR(bind(second, &a.any, a.size), EADDRINUSE);
+        CHECK_ERR(dial(SOCK_STREAM, a), ECONNREFUSED);
+        close(first);
+        if (i == 0) {
+            OK(stat("socket", &st));
+            CHECK(S_ISSOCK(st.st_mode));
+            CHECK_ERR(open("socket", O_RDWR), ENXIO);
+            OK(unlink("socket"));
+            CHECK_ERR(dial(SOCK_STREAM, a), ENOENT);
+        }
+        OK(bind(second, &a.any, a.size));
+    }
+}
+
+CASE(stream_flags_and_shutdown) {
+    int queued;
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    on_cpu(1);
+    CHECK_ERR(recv(pair[0], buffer, 9, MSG_DONTWAIT), EAGAIN);
+    CHECK_EQ(write(pair[1], "ab", 2) + write(pair[1], "cd", 2), 4);
+    CHECK_EQ(recv(pair[0], buffer, 3, MSG_PEEK), 3);
+    OK(ioctl(pair[0], FIONREAD, &queued));
+    CHECK_EQ(queued, 4);
+    OK(shutdown(pair[1], SHUT_WR));
+    CHECK_EQ(await(pair[0], POLLIN | POLLOUT | POLLRDHUP, 0), POLLIN | POLLOUT | POLLRDHUP);
+    CHECK_ERR(send(pair[1], "x", 1, MSG_NOSIGNAL), EPIPE);
+    CHECK_EQ(recv(pair[0], buffer, 9, MSG_WAITALL), 4);
+    CHECK_STR(buffer, "abcd");
+    CHECK_EQ(write(pair[0], "unread", 6), 6);
+    close(pair[1]);
+    CHECK(await(pair[0], 0, 0) & POLLHUP);
+    CHECK_ERR(read(pair[0], buffer, 1), ECONNRESET);
+    CHECK_EQ(read(pair[0], buffer, 1), 0);
+    DIES(CHILD(2, OK(write(pair[0], "x", 1))), SIGPIPE);
+}
+
+CASE(messages_keep_their_bounds) {
+    int types[] = {SOCK_DGRAM, SOCK_SEQPACKET};
+    for (int i = 0; i < 2; i++) {
+        OK(socketpair(AF_UNIX, types[i], 0, pair));
+        EXITS(CHILD(1, CHECK_EQ(write(pair[1], "one", 3) + send(pair[1], "", 0, 0) + write(pair[1], buffer, 100000), 100003)), 0);
+        struct msghdr m = {.msg_iov = &(struct iovec){buffer, 2}, .msg_iovlen = 1};
+        CHECK_EQ(recvmsg(pair[0], &m, 0), 2);
+        CHECK_EQ(m.msg_flags, MSG_TRUNC);
+        CHECK_EQ(read(pair[0], buffer, 9), 0);
+        CHECK_EQ(recv(pair[0], buffer, 1, MSG_PEEK | MSG_TRUNC), 100000);
+        CHECK_EQ(read(pair[0], buffer, sizeof buffer), 100000);
+        CHECK_ERR(send(pair[0], buffer, sizeof buffer, 0), EMSGSIZE);
+    }
+}
+
+static void exchange_datagrams(struct address server_at, struct address client_at) {
+    int server = bound(SOCK_DGRAM, server_at);
+    server_at = name_of(server);
+    pid_t client = CHILD(1, {
+        int fd = bound(SOCK_DGRAM, client_at);
+        struct address own = name_of(fd);
+        CHECK_EQ(sendto(fd, &own, sizeof own, 0, &server_at.any, server_at.size), sizeof own);
+        OK(connect(fd, &server_at.any, server_at.size));
+        CHECK_EQ(read(fd, buffer, 9), 4);
+        CHECK_EQ(write(fd, "bye", 3), 3);
+    });
+    struct address from = {.size = sizeof from.un}, claimed;
+    CHECK_EQ(recvfrom(server, &claimed, sizeof claimed, 0, &from.any, &from.size), sizeof claimed);
+    CHECK(same(from, claimed));
+    CHECK_EQ(sendto(server, "pong", 4, 0, &from.any, from.size), 4);
+    CHECK_EQ(read(server, buffer, 9), 3);
+    EXITS(client, 0);
+}
+
+CASE(unix_datagrams) { exchange_datagrams(named("server"), named("@client")); }
+CASE(udp) { exchange_datagrams(loopback(AF_INET, 0), loopback(AF_INET, 0)); }
+
+CASE(udp_to_nobody) {
+    int gone = bound(SOCK_DGRAM, loopback(AF_INET, 0));
+    int fd = OK(dial(SOCK_DGRAM, name_of(gone)));
+    close(gone);
+    CHECK_EQ(write(fd, "x", 1), 1);
+    CHECK_ERR(read(fd, buffer, 1), ECONNREFUSED);
+}
+
+CASE(tcp_without_blocking) {
+    int server = listener(SOCK_STREAM | SOCK_NONBLOCK, loopback(AF_INET, 0));
+    struct address at = name_of(server);
+    CHECK_ERR(accept(server, NULL, NULL), EAGAIN);
+    on_cpu(1);
+    int client = OK(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+    CHECK_ERR(read(client, buffer, 1), ENOTCONN);
+    CHECK_ERR(connect(client, &at.any, at.size), EINPROGRESS);
+    CHECK_EQ(await(client, POLLOUT, -1), POLLOUT);
+    CHECK_EQ(option(client, SOL_SOCKET, SO_ERROR), 0);
+    CHECK_EQ(await(server, POLLIN, -1), POLLIN);
+    int fd = OK(accept4(server, NULL, NULL, SOCK_CLOEXEC));
+    long sent = 0, received = 0;
+    for (long n; (n = write(client, buffer, sizeof buffer)) > 0;) sent += n;
+    CHECK_EQ(errno, EAGAIN);
+    while (received < sent) received += OK(read(fd, buffer, sizeof buffer));
+    CHECK_EQ(await(client, POLLOUT, -1), POLLOUT);
+    CHECK_EQ(write(client, "unread", 6), 6);
+    await(fd, POLLIN, -1);
+    close(fd);
+    await(client, POLLIN, -1);
+    CHECK_ERR(read(client, buffer, 1), ECONNRESET);
+    CHECK_ERR(send(client, "x", 1, MSG_NOSIGNAL), EPIPE);
+}
+
+CASE(options_and_timeouts) {
+    struct ucred peer;
+    int server = listener(SOCK_SEQPACKET, named("socket"));
+    struct timeval limit = {0, 20000};
+    OK(setsockopt(server, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit));
+    CHECK_ERR(accept(server, NULL, NULL), EAGAIN);
+    CHECK_ERR(dial(SOCK_STREAM, named("socket")), EPROTOTYPE);
+    pid_t client = CHILD(1, OK(dial(SOCK_SEQPACKET, named("socket"))));
+    EXITS(client, 0);
+    int fd = OK(accept(server, NULL, NULL));
+    OK(getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}));
+    CHECK_EQ(peer.pid, client);
+    CHECK_EQ(option(fd, SOL_SOCKET, SO_TYPE), SOCK_SEQPACKET);
+    CHECK_EQ(option(server, SOL_SOCKET, SO_ACCEPTCONN), 1);
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    OK(setsockopt(pair[0], SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit));
+    CHECK_ERR(read(pair[0], buffer, 1), EAGAIN);
+    fd = OK(socket(AF_INET, SOCK_STREAM, 0));
+    OK(setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int)));
+    CHECK_EQ(option(fd, IPPROTO_TCP, TCP_NODELAY), 1);
+    CHECK_ERR(setsockopt(fd, SOL_SOCKET, 9999, &(int){1}, sizeof(int)), ENOPROTOOPT);
+    CHECK_ERR(listen(OK(open(".", O_RDONLY)), 1), ENOTSOCK);
+}
+
+CASE(descriptors_travel) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    EXITS(CHILD(1, {
+        int ends[2];
+        OK(pipe(ends));
+        CHECK_EQ(write(ends[1], "hello", 5), 5);
+        send_fd(pair[1], ends[0]);
+        int file = OK(open("file", O_CREAT | O_RDWR, 0600));
+        CHECK_EQ(write(file, "abc", 3), 3);
+        send_fd(pair[1], file);
+    }), 0);
+    on_cpu(2);
+    int end = receive_fd(pair[0], MSG_CMSG_CLOEXEC), file = receive_fd(pair[0], 0);
+    CHECK_EQ(fcntl(end, F_GETFD), FD_CLOEXEC);
+    CHECK_EQ(read(end, buffer, 9), 5);
+    CHECK_EQ(read(end, buffer, 9), 0);
+    CHECK_EQ(lseek(file, 0, SEEK_CUR), 3);
+}
+
+CASE(descriptors_that_nobody_takes_are_closed) {
+    for (int by_close = 0; by_close < 2; by_close++) {
+        int ends[2];
+        OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+        on_cpu(1 + by_close);
+        OK(pipe(ends));
+        send_fd(pair[1], ends[1]);
+        close(ends[1]);
+        CHECK_EQ(await(ends[0], POLLIN, 0), 0);
+        OK(by_close ? close(pair[0]) : read(pair[0], buffer, 1));
+        CHECK_EQ(read(ends[0], buffer, 1), 0);
+    }
+}
+
+CHIP_CASE(revoke_reaches_a_queued_descriptor) {
+    int root = OK(open("file", O_CREAT | O_RDWR, 0600));
+    on_cpu(1);
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, pair));
+    on_cpu(2);
+    int child = OK(cap_derive(root, CAP_READ));
+    send_fd(pair[1], child);
+    close(child);
+    OK(cap_revoke(root));
+    on_cpu(3);
+    CHECK_ERR(read(receive_fd(pair[0], 0), buffer, 1), EKEYREVOKED);
+}
+
+CHIP_CASE(revoke_wakes_a_blocked_receiver) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    int child = OK(cap_derive(pair[0], CAP_READ));
+    CHECK_ERR(send(child, "x", 1, 0), EBADF);
+    pid_t receiver = CHILD(1, CHECK_ERR(recv(child, buffer, 1, 0), EKEYREVOKED));
+    sleep_ms(30);
+    OK(cap_revoke(pair[0]));
+    CHECK_EQ(write(pair[1], "x", 1), 1);
+    EXITS(receiver, 0);
+    CHECK_EQ(read(pair[0], buffer, 1), 1);
+}

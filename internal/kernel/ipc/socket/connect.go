@@ -1,0 +1,239 @@
+package socket
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	codec.Register((*Bind)(nil), (*Listen)(nil), (*Connect)(nil), (*knock)(nil), (*Accept)(nil), Accepted{})
+}
+
+// maxBacklog is SOMAXCONN.
+const maxBacklog = 4096
+
+// Bind is the Operation of bind. For a path, the caller has made the node.
+type Bind struct {
+	Address Address
+	// Dry only checks that the socket could be bound, which comes before making a node.
+	Dry bool
+
+	binder binder
+}
+
+// Apply implements caps.Operation.
+func (op *Bind) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, 0)
+	switch a := op.Address; {
+	case err != nil:
+		return nil, err
+	case a.Family != s.family && s.family == abi.AF_INET:
+		return nil, abi.EAFNOSUPPORT
+	case a.Family != s.family, !s.unix() && s.connected && !s.bound, op.Dry && s.bound:
+		return nil, abi.EINVAL
+	case !a.ip.local():
+		return nil, abi.EADDRNOTAVAIL
+	case op.Dry:
+		return nil, nil
+	}
+	return nil, op.binder.bind(t, s, op.Address, false)
+}
+
+// Listen is the Operation of listen.
+type Listen struct {
+	Backlog uint32
+	PID     int32
+
+	binder binder
+}
+
+// Apply implements caps.Operation.
+func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, caps.MayRead)
+	if err != nil {
+		return nil, err
+	}
+	if s.datagram() {
+		return nil, abi.EOPNOTSUPP
+	}
+	if err := op.binder.ensure(t, s); err != nil {
+		return nil, err
+	}
+	if !s.bound || s.connected || s.connecting {
+		return nil, abi.EINVAL
+	}
+	s.listening, s.pid, s.backlog = true, op.PID, maxBacklog
+	// Past its backlog, TCP would go on trying in the background. Letting the client in looks the same.
+	if s.unix() {
+		s.backlog = int(min(op.Backlog, maxBacklog))
+	}
+	s.activity.Departed()
+	return nil, nil
+}
+
+func (s *socket) stopListening(n *node.Node, closing *caps.Closing) {
+	for _, a := range s.arrivals {
+		closing.Add(n, a.Socket)
+	}
+	s.listening, s.arrivals = false, nil
+	s.activity.Changed()
+}
+
+// Connect is the Operation of connect.
+type Connect struct {
+	To  Address
+	PID int32
+
+	begun       bool
+	binder      binder
+	find, knock node.Ask
+	server      Accepted
+}
+
+// Apply implements caps.Operation.
+func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, caps.MayWrite)
+	if err != nil {
+		return nil, err
+	}
+	if s.datagram() && op.To.Family == abi.AF_UNSPEC {
+		s.connected, s.peer = false, node.Name{}
+		return nil, nil
+	}
+	if !op.begun {
+		if err := op.begin(s); err != nil {
+			return nil, err
+		}
+	}
+	if s.datagram() {
+		return nil, op.aim(t, s)
+	}
+	nonblocking := d.Flags&abi.O_NONBLOCK != 0
+	if err = op.call(t, s, nonblocking); err == node.ErrWait {
+		return nil, err
+	}
+	s.connecting = false
+	s.activity.Changed()
+	if err == nil && nonblocking && !s.unix() {
+		err = abi.EINPROGRESS // it has completed, but programs expect to have to ask
+	}
+	return nil, err
+}
+
+func (op *Connect) begin(s *socket) (err error) {
+	switch {
+	case s.datagram():
+	case s.connected:
+		return abi.EISCONN
+	case s.connecting:
+		return abi.EALREADY
+	case s.listening:
+		return abi.EINVAL
+	}
+	if op.To, err = s.destination(op.To); err == nil {
+		op.begun, s.connecting = true, !s.datagram()
+	}
+	return err
+}
+
+// aim connects a datagram socket. UDP names an address, and a unix socket the very socket there.
+func (op *Connect) aim(t *node.Task, s *socket) error {
+	if err := op.binder.ensure(t, s); err != nil {
+		return err
+	}
+	if s.unix() {
+		other, err := s.find(t, &op.find, op.To)
+		if err != nil {
+			return err
+		}
+		s.peer, op.To = other.socket, other.own
+	}
+	s.connected, s.peerAddress = true, op.To
+	return nil
+}
+
+// call makes a connection. The server's end is whole before the listener hears of it, since it may be
+// accepted and used before the listener's answer gets here.
+func (op *Connect) call(t *node.Task, s *socket, nonblocking bool) error {
+	if err := op.binder.ensure(t, s); err != nil {
+		return err
+	}
+	listener, err := s.find(t, &op.find, op.To)
+	if err != nil {
+		return err
+	}
+	if !listener.listening {
+		return abi.ECONNREFUSED
+	}
+	if !op.knock.Begun() {
+		op.server = op.makeServer(t.Node, s, listener)
+	}
+	err = op.knock.Do(t, listener.socket.Home, &knock{listener.socket, op.server, s.patience(nonblocking, sendTimeout)})
+	if err != nil && err != node.ErrWait {
+		s.other(t.Node).peer = node.Name{}
+		s.connected, s.peer = false, node.Name{}
+		op.server.Socket.Drop(t.Node)
+	}
+	return err
+}
+
+func (op *Connect) makeServer(n *node.Node, client *socket, listener found) Accepted {
+	server := newSocket(n, listener.pid, listener.own.Family, client.kind)
+	server.own, server.options, client.pid = listener.own, listener.options, op.PID
+	server.own.ip = op.To.ip
+	client.join(server)
+	server.join(client)
+	server.peerAddress = client.source(op.To).seenBy(server.family)
+	return Accepted{server.root(n, 0), server.peerAddress}
+}
+
+// knock queues a connection at its listener. If it fails, the ticket is still the asker's.
+type knock struct {
+	listener node.Name
+	arrival  Accepted
+	patience patience
+}
+
+func (k *knock) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node).sockets[k.listener]
+	switch {
+	case s == nil || !s.listening:
+		return nil, abi.ECONNREFUSED
+	case len(s.arrivals) > s.backlog:
+		return nil, k.patience.wait(t, s)
+	}
+	s.arrivals = append(s.arrivals, k.arrival)
+	s.activity.Arrived()
+	return nil, nil
+}
+
+// Accept is the Operation of accept. Its answer is Accepted.
+type Accept struct{ patience patience }
+
+// Accepted is the server's end of a connection.
+type Accepted struct {
+	Socket caps.Ticket
+	From   Address
+}
+
+// Apply implements caps.Operation.
+func (op *Accept) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, caps.MayRead)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.datagram():
+		return nil, abi.EOPNOTSUPP
+	case !s.listening:
+		return nil, abi.EINVAL
+	case len(s.arrivals) == 0:
+		op.patience.begin(s, d.Flags&abi.O_NONBLOCK != 0, receiveTimeout)
+		return nil, op.patience.wait(t, s)
+	}
+	first := s.arrivals[0]
+	s.arrivals = s.arrivals[1:]
+	s.activity.Departed()
+	return first, nil
+}

@@ -1,0 +1,99 @@
+package socket
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/node"
+)
+
+const (
+	// messageCost is charged for each message beside its bytes, so that empty ones fill an inbox too.
+	messageCost = 256
+	// maxQueued bounds the descriptors that wait in one kernel's inboxes. It also bounds what is leaked
+	// by sockets that are kept open only by each other's inboxes, which nothing collects.
+	maxQueued = 1 << 14
+)
+
+// An inbox is what a socket has been sent. The lengths of its messages add up to that of its data.
+type inbox struct {
+	data     ipc.Buffer
+	messages []message
+}
+
+// A message is a datagram, or a stretch of a stream. Descriptors go with its first byte. They are only
+// references to capabilities, whose homes are asked at each use, so a revoke reaches them here too.
+type message struct {
+	length int
+	from   Address
+	pid    int32
+	rights []caps.Ticket
+}
+
+// room is how much more the socket's inbox should take.
+func (s *socket) room() int {
+	size := max(s.options.number(receiveBuffer), bufferSize)
+	return size - s.inbox.data.Len() - messageCost*len(s.inbox.messages)
+}
+
+// put adds a message to the socket's inbox.
+func (s *socket) put(n *node.Node, m message, data []byte) error {
+	state, in := part.Of(n), &s.inbox
+	if err := ipc.Spare(n); err != nil {
+		return abi.ENOBUFS
+	}
+	if state.queued+len(m.rights) > maxQueued {
+		return abi.ETOOMANYREFS
+	}
+	state.queued += len(m.rights)
+	in.data.Put(n, data)
+	m.length = len(data)
+	if last := len(in.messages) - 1; s.kind == abi.SOCK_STREAM && last >= 0 && continues(in.messages[last], m) {
+		in.messages[last].length += m.length
+	} else {
+		in.messages = append(in.messages, m)
+	}
+	s.activity.Arrived()
+	return nil
+}
+
+func continues(last, m message) bool { return last.pid == m.pid && len(last.rights)+len(m.rights) == 0 }
+
+// stretch is how much of a stream one read may take: up to the end of the first message that has
+// descriptors, and if senders matter, only what one sent.
+func (in *inbox) stretch(oneSender bool) int {
+	length := 0
+	for _, m := range in.messages {
+		if oneSender && m.pid != in.messages[0].pid {
+			break
+		}
+		if length += m.length; len(m.rights) > 0 {
+			break
+		}
+	}
+	return length
+}
+
+// consume removes so many bytes, or an empty message, and returns the descriptors that went with them.
+func (in *inbox) consume(n *node.Node, count int) (rights []caps.Ticket) {
+	in.data.Take(n, count)
+	for first := true; first || count > 0; first = false {
+		m := &in.messages[0]
+		rights, m.rights = append(rights, m.rights...), nil
+		taken := min(count, m.length)
+		count, m.length = count-taken, m.length-taken
+		if m.length == 0 {
+			in.messages = in.messages[1:]
+		}
+	}
+	part.Of(n).queued -= len(rights)
+	return rights
+}
+
+func (in *inbox) discard(n *node.Node, closing *caps.Closing) {
+	for len(in.messages) > 0 {
+		for _, ticket := range in.consume(n, in.messages[0].length) {
+			closing.Add(n, ticket)
+		}
+	}
+}

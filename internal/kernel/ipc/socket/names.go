@@ -1,0 +1,219 @@
+package socket
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*claim)(nil), key{}, release{}, (*find)(nil), found{}) }
+
+// A key is a name that sockets can be bound to.
+type key struct {
+	kind     int // each type of socket has its own ports and abstract names
+	port     uint16
+	abstract string
+	endpoint node.Name
+}
+
+func keyOf(a Address, kind int) key {
+	if a.InTree() {
+		return key{endpoint: a.Endpoint}
+	}
+	return key{kind: kind, port: a.port, abstract: a.Path}
+}
+
+// home deals ports out in turn, so that each kernel has some to give without asking.
+func (k key) home(n *node.Node) node.ID {
+	switch {
+	case k.port != 0:
+		return node.ID(int(k.port) % n.Kernels())
+	case k.abstract != "":
+		return node.ID(xxh3.HashString(k.abstract) % uint64(n.Kernels()))
+	}
+	return k.endpoint.Home
+}
+
+// A binding is one socket's hold on a key.
+type binding struct {
+	socket       node.Name
+	ip           ip
+	only6        bool
+	reuseAddress bool
+	reusePort    bool
+	outgoing     bool // it was made by connect, and takes no connections
+}
+
+func (b binding) covers(a ip) bool {
+	return b.ip == a || b.ip == any4 && a.is4() || b.ip == any6 && !(b.only6 && a.is4())
+}
+
+func (b binding) conflicts(old binding, k key) bool {
+	switch {
+	case k.port == 0:
+		return true
+	case b.reusePort && old.reusePort, b.reuseAddress && (old.outgoing || old.reuseAddress && k.kind == abi.SOCK_DGRAM):
+		return false
+	}
+	return b.covers(old.ip) || old.covers(b.ip)
+}
+
+// The ports that are given to a socket that asks for none, as on Linux.
+const firstFreePort, lastFreePort = 32768, 60999
+
+// claim binds a key at its home, or any free port wherever one is left. Its answer is the key.
+type claim struct {
+	key     key
+	binding binding
+	anyPort bool
+	tried   int // kernels that had no port left
+}
+
+func (c *claim) Serve(t *node.Task) (any, error) {
+	n := t.Node
+	names := part.Of(n).names
+	if c.anyPort && !c.choosePort(n) {
+		if c.tried++; c.tried == n.Kernels() {
+			return nil, abi.EADDRINUSE
+		}
+		return nil, t.Forward(node.ID((int(n.ID) + 1) % n.Kernels()))
+	}
+	if slices.ContainsFunc(names[c.key], func(old binding) bool { return c.binding.conflicts(old, c.key) }) {
+		return nil, abi.EADDRINUSE
+	}
+	names[c.key] = append(names[c.key], c.binding)
+	return c.key, nil
+}
+
+// choosePort goes round this kernel's ports, so that one that was just given up rests for a while.
+func (c *claim) choosePort(n *node.Node) bool {
+	s, step := part.Of(n), n.Kernels()
+	first := firstFreePort + (int(n.ID)+step-firstFreePort%step)%step
+	count := (lastFreePort-first)/step + 1
+	for range count {
+		s.portTurn++
+		if c.key.port = uint16(first + s.portTurn%count*step); s.names[c.key] == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// release undoes a claim.
+type release struct {
+	key    key
+	socket node.Name
+}
+
+func (r release) Serve(t *node.Task) (any, error) {
+	names := part.Of(t.Node).names
+	names[r.key] = slices.DeleteFunc(names[r.key], func(b binding) bool { return b.socket == r.socket })
+	if len(names[r.key]) == 0 {
+		delete(names, r.key)
+	}
+	return nil, nil
+}
+
+// find goes to a key's home, and on from there to the socket that is bound to it. Its answer is found.
+type find struct {
+	key    key
+	ip     ip
+	socket node.Name
+}
+
+type found struct {
+	socket    node.Name
+	kind      int
+	own       Address
+	listening bool
+	pid       int32
+	options   options
+}
+
+func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
+	k := keyOf(to, s.kind)
+	other, err := node.Do[found](t, ask, k.home(t.Node), &find{key: k, ip: to.ip})
+	if err == nil && other.kind != s.kind {
+		err = abi.EPROTOTYPE
+	}
+	return other, err
+}
+
+func (f *find) Serve(t *node.Task) (any, error) {
+	state := part.Of(t.Node)
+	if f.socket == (node.Name{}) {
+		for _, b := range state.names[f.key] {
+			if !b.outgoing && b.covers(f.ip) && (f.socket == node.Name{} || b.ip == f.ip) {
+				f.socket = b.socket
+			}
+		}
+		if f.socket != (node.Name{}) && f.socket.Home != t.Node.ID {
+			return nil, t.Forward(f.socket.Home)
+		}
+	}
+	s := state.sockets[f.socket]
+	if s == nil {
+		return nil, abi.ECONNREFUSED
+	}
+	return found{s.name, s.kind, s.own, s.listening, s.pid, s.options.clone()}, nil
+}
+
+// A binder gives a socket a name. The socket's line keeps two from doing so at once.
+type binder struct {
+	ask  node.Ask
+	done bool
+}
+
+// bind binds s to an address, in which the port or the path may be left for it to choose. If s has a
+// name already, that will do for implicit, and is otherwise EINVAL.
+func (b *binder) bind(t *node.Task, s *socket, a Address, implicit bool) error {
+	if b.done || implicit && s.bound && !b.ask.Begun() {
+		s.binding.Unlock(t)
+		return nil
+	}
+	if err := s.binding.Lock(t); err != nil {
+		return err
+	}
+	var err error = abi.EINVAL
+	if !s.bound {
+		if err = b.claim(t, s, a, implicit); err == node.ErrWait {
+			return err
+		}
+	}
+	s.binding.Unlock(t)
+	b.done = err == nil
+	return err
+}
+
+func (b *binder) claim(t *node.Task, s *socket, a Address, implicit bool) error {
+	if s.unix() && a.Path == "" {
+		a.Path = fmt.Sprintf("\x00%05x", s.stat.Ino)
+	}
+	c := &claim{key: keyOf(a, s.kind), anyPort: !s.unix() && a.port == 0, binding: binding{
+		socket: s.name, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
+		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort),
+	}}
+	home := t.Node.ID
+	if !c.anyPort {
+		home = c.key.home(t.Node)
+	}
+	k, err := node.Do[key](t, &b.ask, home, c)
+	if err == nil {
+		a.port = k.port
+		s.own, s.bound = a, true
+	}
+	return err
+}
+
+// ensure gives a TCP or UDP socket a port, if it has none.
+func (b *binder) ensure(t *node.Task, s *socket) error {
+	if s.unix() {
+		return nil
+	}
+	return b.bind(t, s, s.own, true)
+}

@@ -1,0 +1,217 @@
+package socket
+
+import (
+	"encoding/binary"
+	"maps"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(SetOption{}, GetOption{}) }
+
+// An Option is a level and a name, as setsockopt takes them.
+type Option struct{ Level, Name int }
+
+var (
+	reuseAddress    = Option{abi.SOL_SOCKET, abi.SO_REUSEADDR}
+	reusePort       = Option{abi.SOL_SOCKET, abi.SO_REUSEPORT}
+	passCredentials = Option{abi.SOL_SOCKET, abi.SO_PASSCRED}
+	linger          = Option{abi.SOL_SOCKET, abi.SO_LINGER}
+	sendBuffer      = Option{abi.SOL_SOCKET, abi.SO_SNDBUF}
+	receiveBuffer   = Option{abi.SOL_SOCKET, abi.SO_RCVBUF}
+	sendTimeout     = Option{abi.SOL_SOCKET, abi.SO_SNDTIMEO}
+	receiveTimeout  = Option{abi.SOL_SOCKET, abi.SO_RCVTIMEO}
+	only6           = Option{abi.IPPROTO_IPV6, abi.IPV6_V6ONLY}
+)
+
+// bufferSize is Linux's default for SO_SNDBUF and SO_RCVBUF, and its limit before doubling.
+const bufferSize = 212992
+
+// defaults has every option that can be set. Those with no name above tune a network that is not
+// there, and are only remembered.
+var defaults = map[Option][]byte{
+	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0),
+	linger: make([]byte, 8), sendTimeout: make([]byte, 16), receiveTimeout: make([]byte, 16),
+	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize),
+
+	{abi.SOL_SOCKET, abi.SO_DEBUG}:              word(0),
+	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:          word(0),
+	{abi.SOL_SOCKET, abi.SO_BROADCAST}:          word(0),
+	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:          word(0),
+	{abi.SOL_SOCKET, abi.SO_OOBINLINE}:          word(0),
+	{abi.SOL_SOCKET, abi.SO_PRIORITY}:           word(0),
+	{abi.IPPROTO_IP, abi.IP_TOS}:                word(0),
+	{abi.IPPROTO_IP, abi.IP_TTL}:                word(64),
+	{abi.IPPROTO_TCP, abi.TCP_NODELAY}:          word(0),
+	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           word(536),
+	{abi.IPPROTO_TCP, abi.TCP_CORK}:             word(0),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         word(7200),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:        word(75),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:          word(9),
+	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:         word(1),
+	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:     word(0),
+	{abi.IPPROTO_IPV6, abi.IPV6_UNICAST_HOPS}:   word(64),
+	{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}: word(1),
+	{abi.IPPROTO_IPV6, abi.IPV6_TCLASS}:         word(0),
+}
+
+func word(v int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(v)) }
+
+// options are those that have been set. A value is never written to.
+type options map[Option][]byte
+
+func (o options) clone() options { return maps.Clone(o) }
+
+func (o options) get(option Option) []byte {
+	if value := o[option]; value != nil {
+		return value
+	}
+	return defaults[option]
+}
+
+func (o options) number(option Option) int { return int(binary.LittleEndian.Uint32(o.get(option))) }
+func (o options) on(option Option) bool    { return o.number(option) != 0 }
+
+// abortive reports whether the socket is to linger for no time, which resets its connection.
+func (o options) abortive() bool {
+	return o.on(linger) && binary.LittleEndian.Uint32(o.get(linger)[4:]) == 0
+}
+
+func timeval(b []byte) abi.Timespec {
+	return abi.Timeval{Sec: int64(binary.LittleEndian.Uint64(b)), Usec: int64(binary.LittleEndian.Uint64(b[8:]))}.Timespec()
+}
+
+func (s *socket) hasLevel(level int) error {
+	switch {
+	case level == abi.SOL_SOCKET:
+		return nil
+	case s.unix():
+		return abi.EOPNOTSUPP
+	case level == abi.IPPROTO_IP, level == protocolOf(s.family, s.kind), level == abi.IPPROTO_IPV6 && s.family == abi.AF_INET6:
+		return nil
+	}
+	return abi.ENOPROTOOPT
+}
+
+// SetOption is the Operation of setsockopt.
+type SetOption struct {
+	Option Option
+	Value  []byte
+}
+
+// Apply implements caps.Operation.
+func (op SetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, 0)
+	if err == nil {
+		err = s.hasLevel(op.Option.Level)
+	}
+	size := len(defaults[op.Option])
+	switch {
+	case err != nil:
+		return nil, err
+	case size == 0:
+		return nil, abi.ENOPROTOOPT
+	case len(op.Value) < size, op.Option == only6 && s.bound:
+		return nil, abi.EINVAL
+	}
+	value := op.Value[:size]
+	switch op.Option {
+	case sendBuffer, receiveBuffer:
+		value = word(2 * max(min(int(binary.LittleEndian.Uint32(value)), bufferSize), 2304))
+	case sendTimeout, receiveTimeout:
+		if !timeval(value).Valid() {
+			return nil, abi.EDOM
+		}
+	}
+	if s.options == nil {
+		s.options = options{}
+	}
+	s.options[op.Option] = value
+	return nil, nil
+}
+
+// GetOption is the Operation of getsockopt. Its answer is the value, a []byte.
+type GetOption struct{ Option Option }
+
+// Apply implements caps.Operation.
+func (op GetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, 0)
+	if err == nil {
+		err = s.hasLevel(op.Option.Level)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if value := s.options.get(op.Option); value != nil {
+		return value, nil
+	}
+	if op.Option.Level != abi.SOL_SOCKET {
+		return nil, abi.ENOPROTOOPT
+	}
+	return s.fact(op.Option.Name)
+}
+
+// fact returns an option that cannot be set.
+func (s *socket) fact(name int) (any, error) {
+	switch name {
+	case abi.SO_TYPE:
+		return word(s.kind), nil
+	case abi.SO_DOMAIN:
+		return word(s.family), nil
+	case abi.SO_PROTOCOL:
+		return word(protocolOf(s.family, s.kind)), nil
+	case abi.SO_ACCEPTCONN:
+		if s.listening {
+			return word(1), nil
+		}
+		return word(0), nil
+	case abi.SO_ERROR:
+		failure := s.failure
+		s.failure = 0
+		return word(int(failure)), nil
+	case abi.SO_PEERCRED:
+		return Credentials(s.peerPID), nil
+	}
+	return nil, abi.ENOPROTOOPT
+}
+
+// Credentials is a struct ucred. Every guest is root.
+func Credentials(pid int32) []byte { return append(word(int(pid)), make([]byte, 8)...) }
+
+// patience is how long one call may wait. It can travel with a request.
+type patience struct {
+	begun, nonblocking bool
+	timeout, deadline  int64 // zero for none, and until the first wait
+}
+
+func (s *socket) patience(nonblocking bool, timeout Option) patience {
+	return patience{begun: true, nonblocking: nonblocking, timeout: timeval(s.options.get(timeout)).Nanoseconds()}
+}
+
+func (p *patience) begin(s *socket, nonblocking bool, timeout Option) {
+	if !p.begun {
+		*p = s.patience(nonblocking, timeout)
+	}
+}
+
+// wait waits for s to change. With a timeout, a call is not restarted after a handler.
+func (p *patience) wait(t *node.Task, s *socket) error {
+	err := s.activity.Wait(t, p.nonblocking)
+	if p.timeout == 0 || p.nonblocking {
+		return err
+	}
+	now := t.Node.Now()
+	if p.deadline == 0 {
+		p.deadline = now + p.timeout
+	}
+	switch {
+	case err != node.ErrWait:
+		return abi.EINTR
+	case now >= p.deadline:
+		return abi.EAGAIN
+	}
+	return t.WakeAt(p.deadline)
+}

@@ -1,0 +1,98 @@
+package socket
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Receive)(nil), Received{}) }
+
+// Receive is the Operation of recvmsg. Its answer is Received.
+type Receive struct {
+	Size  int
+	Flags uint32
+
+	patience patience
+}
+
+// Received is a datagram, or part of a stream. At the end of the stream it is empty.
+type Received struct {
+	Bytes []byte
+	// Length is that of Bytes, or of the whole datagram.
+	Length int
+	Stream bool
+	From   Address
+	// Rights are the receiver's to use up.
+	Rights []caps.Ticket
+	// Sender is zero unless the socket has SO_PASSCRED.
+	Sender int32
+}
+
+// Apply implements caps.Operation.
+func (op *Receive) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, caps.MayRead)
+	if err != nil {
+		return nil, err
+	}
+	return op.receive(t, s, d.Flags)
+}
+
+func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, error) {
+	switch {
+	case op.Flags&abi.MSG_OOB != 0:
+		return Received{}, abi.EOPNOTSUPP
+	case op.Flags&abi.MSG_ERRQUEUE != 0:
+		return Received{}, abi.EAGAIN
+	case len(s.inbox.messages) > 0:
+		return op.take(t.Node, s), nil
+	case s.failure != 0:
+		return Received{}, s.takeFailure()
+	case s.readShut, op.Size == 0 && s.kind == abi.SOCK_STREAM && s.connected:
+		return Received{}, nil
+	case !s.datagram() && !s.connected:
+		return Received{}, abi.ENOTCONN
+	}
+	op.patience.begin(s, status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0, receiveTimeout)
+	return Received{}, op.patience.wait(t, s)
+}
+
+func (op *Receive) take(n *node.Node, s *socket) Received {
+	first, credentials := s.inbox.messages[0], s.unix() && s.options.on(passCredentials)
+	r := Received{Length: first.length, Stream: s.kind == abi.SOCK_STREAM, From: first.from}
+	if r.Stream {
+		r.Length = min(op.Size, s.inbox.stretch(credentials))
+	}
+	if credentials {
+		r.Sender = first.pid
+	}
+	r.Bytes = s.inbox.data.Bytes()[:min(op.Size, r.Length)]
+	n.Charge(len(r.Bytes))
+	if op.Flags&abi.MSG_PEEK == 0 {
+		r.Rights = s.inbox.consume(n, r.Length)
+		s.madeRoom(n)
+	}
+	return r
+}
+
+// madeRoom wakes senders. Those of a connection wait on their own socket, and others on this one.
+func (s *socket) madeRoom(n *node.Node) {
+	if other := s.other(n); other != nil {
+		other.activity.Departed()
+	}
+	if s.datagram() {
+		s.activity.Departed()
+	}
+}
+
+func (s *socket) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if c.State == nil {
+		c.State = &Receive{Size: size}
+	}
+	r, err := c.State.(*Receive).receive(t, s, c.Flags)
+	for _, ticket := range r.Rights {
+		ticket.Drop(t.Node)
+	}
+	return r.Bytes, err
+}

@@ -1,0 +1,210 @@
+package socket
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Send)(nil), (*deliver)(nil)) }
+
+// maxUDP is the longest payload that fits in an IPv4 packet.
+const maxUDP = 65507
+
+// Send is the Operation of sendmsg. Its answer is how many bytes it sent, an int.
+type Send struct {
+	// Bytes are all that the guest sent, unless there are caps.MaxTransfer.
+	Bytes []byte
+	To    *Address
+	Flags uint32
+	PID   int32
+	// Rights are used up if the answer is not an error.
+	Rights []caps.Ticket
+
+	patience patience
+	sent     int // of a stream
+
+	// Of a datagram:
+	aimed         bool
+	to            Address
+	receiver      node.Name
+	binder        binder
+	find, deliver node.Ask
+}
+
+// Apply implements caps.Operation.
+func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, caps.MayWrite)
+	if err != nil {
+		return nil, err
+	}
+	t.Node.Charge(len(op.Bytes) - op.sent)
+	return op.send(t, s, d.Flags)
+}
+
+func (s *socket) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if c.State == nil {
+		c.State = &Send{Bytes: data, PID: c.Caller.PID}
+	}
+	return c.State.(*Send).send(t, s, c.Flags)
+}
+
+func (s *socket) WriteEmpty(t *node.Task, c *caps.Call) error {
+	_, err := s.Write(t, c, nil)
+	return err
+}
+
+func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
+	switch {
+	case op.Flags&abi.MSG_OOB != 0:
+		return 0, abi.EOPNOTSUPP
+	case len(op.Rights) > 0 && !s.unix():
+		return 0, abi.EINVAL
+	case s.kind != abi.SOCK_STREAM && len(op.Bytes) > bufferSize, s.datagram() && !s.unix() && len(op.Bytes) > maxUDP:
+		return 0, abi.EMSGSIZE
+	}
+	op.patience.begin(s, status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0, sendTimeout)
+	if s.datagram() {
+		return len(op.Bytes), op.sendDatagram(t, s)
+	}
+	err := op.sendConnected(t, s)
+	if err != node.ErrWait && op.sent > 0 {
+		err = nil
+	}
+	return op.sent, err
+}
+
+func (op *Send) sendConnected(t *node.Task, s *socket) error {
+	other := s.other(t.Node)
+	switch {
+	case s.unix() && !s.connected:
+		return abi.ENOTCONN
+	case s.unix() && op.To != nil && s.kind == abi.SOCK_STREAM:
+		return abi.EISCONN
+	case !s.unix() && s.failure != 0 && op.sent == 0:
+		return s.takeFailure()
+	case s.writeShut || !s.connected:
+		return abi.EPIPE
+	case s.kind == abi.SOCK_STREAM && len(op.Bytes) == 0:
+		for _, ticket := range op.Rights {
+			ticket.Drop(t.Node)
+		}
+		return nil
+	case other == nil: // TCP takes the data, and is answered by a reset
+		op.sent = len(op.Bytes)
+		s.shut(true, true)
+		return nil
+	case other.room() <= 0:
+		return op.patience.wait(t, s)
+	}
+	data := op.Bytes[op.sent:]
+	if s.kind == abi.SOCK_STREAM {
+		data = data[:min(len(data), other.room())]
+	}
+	if err := other.put(t.Node, message{from: s.sender(), pid: op.PID, rights: op.Rights}, data); err != nil {
+		return err
+	}
+	if op.sent, op.Rights = op.sent+len(data), nil; op.sent < len(op.Bytes) {
+		return op.patience.wait(t, s)
+	}
+	return nil
+}
+
+// sender is the address that comes with a unix socket's messages: none if it has no name.
+func (s *socket) sender() Address {
+	if s.own.Path == "" {
+		return Address{}
+	}
+	return s.own
+}
+
+func (op *Send) aim(s *socket) (err error) {
+	switch {
+	case s.failure != 0:
+		return s.takeFailure()
+	case s.writeShut:
+		return abi.EPIPE
+	case op.To != nil:
+		op.to, err = s.destination(*op.To)
+	case s.connected:
+		op.to, op.receiver = s.peerAddress, s.peer
+	case s.unix():
+		return abi.ENOTCONN
+	default:
+		return abi.EDESTADDRREQ
+	}
+	op.aimed = err == nil
+	return err
+}
+
+func (op *Send) sendDatagram(t *node.Task, s *socket) error {
+	if !op.aimed {
+		if err := op.aim(s); err != nil {
+			return err
+		}
+	}
+	if err := op.binder.ensure(t, s); err != nil {
+		return err
+	}
+	err := op.route(t, s)
+	if err == abi.ECONNREFUSED && !s.unix() { // UDP hears of it later, and only if it is connected
+		if s.connected {
+			s.failure = abi.ECONNREFUSED
+			s.activity.Changed()
+		}
+		return nil
+	}
+	return err
+}
+
+func (op *Send) route(t *node.Task, s *socket) error {
+	if op.receiver == (node.Name{}) {
+		other, err := s.find(t, &op.find, op.to)
+		if err != nil {
+			return err
+		}
+		op.receiver = other.socket
+	}
+	m := message{from: s.sender(), pid: op.PID, rights: op.Rights}
+	if !s.unix() {
+		m.from = s.source(op.to)
+	}
+	return op.deliver.Do(t, op.receiver.Home, &deliver{s.name, op.receiver, m, op.Bytes, op.patience})
+}
+
+// deliver puts a datagram in an inbox, at its home.
+type deliver struct {
+	sender, receiver node.Name
+	message          message
+	data             []byte
+	patience         patience
+}
+
+func (d *deliver) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node).sockets[d.receiver]
+	switch {
+	case s == nil:
+		return nil, abi.ECONNREFUSED
+	case !s.unix():
+		return nil, d.deliverUDP(t.Node, s)
+	case s.connected && s.peer != d.sender:
+		return nil, abi.EPERM
+	case s.readShut:
+		return nil, abi.EPIPE
+	case s.room() <= 0:
+		return nil, d.patience.wait(t, s)
+	}
+	return nil, s.put(t.Node, d.message, d.data)
+}
+
+func (d *deliver) deliverUDP(n *node.Node, s *socket) error {
+	d.message.from = d.message.from.seenBy(s.family)
+	switch {
+	case s.connected && s.peerAddress != d.message.from:
+		return abi.ECONNREFUSED
+	case s.room() <= 0:
+		return nil // dropped, as UDP may
+	}
+	return s.put(n, d.message, d.data)
+}

@@ -1,0 +1,259 @@
+package socket
+
+import (
+	"strconv"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*socket)(nil), Address{}, Name{}, Shutdown{}) }
+
+// state is this package's part of a kernel.
+type state struct {
+	sockets  map[node.Name]*socket // homed here
+	names    map[key][]binding     // homed here
+	portTurn int
+	queued   int // descriptors in the inboxes of these sockets
+}
+
+var part = node.NewPart(func(*node.Node) *state {
+	return &state{sockets: map[node.Name]*socket{}, names: map[key][]binding{}}
+})
+
+const socketDevice = 0x8
+
+type socket struct {
+	name         node.Name
+	stat         abi.Stat
+	family, kind int
+	pid          int32 // who made it, connected it or listens on it
+	options      options
+	activity     ipc.Activity
+
+	own     Address
+	bound   bool // it has claimed own
+	binding coherence.Line
+
+	connecting, connected bool
+	// peer is the other end of a connection, on this kernel, or whom a unix datagram socket is
+	// connected to, on any. It stays when that socket has been closed.
+	peer        node.Name
+	peerAddress Address
+	peerPID     int32
+
+	listening bool
+	backlog   int
+	arrivals  []Accepted
+
+	inbox               inbox
+	readShut, writeShut bool
+	failure             abi.Errno // to be reported once
+	closing             caps.Closing
+}
+
+// New makes a socket on n. kind may have O_NONBLOCK added.
+func New(n *node.Node, pid int32, family, kind, protocol int) (caps.Ticket, error) {
+	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
+		return caps.Ticket{}, err
+	}
+	return newSocket(n, pid, family, kind&abi.SOCK_TYPE_MASK).root(n, uint32(kind)), nil
+}
+
+// NewPair makes two sockets on n that are connected to each other.
+func NewPair(n *node.Node, pid int32, family, kind, protocol int) ([]caps.Ticket, error) {
+	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
+		return nil, err
+	}
+	if family != abi.AF_UNIX {
+		return nil, abi.EOPNOTSUPP
+	}
+	a, b := newSocket(n, pid, family, kind&abi.SOCK_TYPE_MASK), newSocket(n, pid, family, kind&abi.SOCK_TYPE_MASK)
+	a.join(b)
+	b.join(a)
+	return []caps.Ticket{a.root(n, uint32(kind)), b.root(n, uint32(kind))}, nil
+}
+
+func check(family, kind, protocol int) error {
+	switch {
+	case family != abi.AF_UNIX && family != abi.AF_INET && family != abi.AF_INET6:
+		return abi.EAFNOSUPPORT
+	case kind != abi.SOCK_STREAM && kind != abi.SOCK_DGRAM && (kind != abi.SOCK_SEQPACKET || family != abi.AF_UNIX):
+		return abi.ESOCKTNOSUPPORT
+	case protocol != 0 && protocol != protocolOf(family, kind):
+		return abi.EPROTONOSUPPORT
+	}
+	return nil
+}
+
+func protocolOf(family, kind int) int {
+	switch {
+	case family == abi.AF_UNIX:
+		return 0
+	case kind == abi.SOCK_STREAM:
+		return abi.IPPROTO_TCP
+	}
+	return abi.IPPROTO_UDP
+}
+
+func newSocket(n *node.Node, pid int32, family, kind int) *socket {
+	s := &socket{
+		name: n.NewName(), stat: ipc.NewStat(n, socketDevice, abi.S_IFSOCK|0o777),
+		family: family, kind: kind, pid: pid, own: Address{Family: family},
+	}
+	if family == abi.AF_INET {
+		s.own.ip = any4
+	}
+	part.Of(n).sockets[s.name] = s
+	return s
+}
+
+func (s *socket) root(n *node.Node, flags uint32) caps.Ticket {
+	return caps.NewRoot(n, s, flags&abi.O_NONBLOCK|abi.O_RDWR, "socket:["+strconv.FormatUint(s.stat.Ino, 10)+"]")
+}
+
+func (s *socket) join(other *socket) {
+	s.connected, s.peer, s.peerAddress, s.peerPID = true, other.name, other.own.seenBy(s.family), other.pid
+}
+
+// of returns the socket that a description opens, if the capability has these rights.
+func of(d *caps.Description, need caps.Rights) (*socket, error) {
+	s, ok := d.File().(*socket)
+	switch {
+	case !ok:
+		return nil, abi.ENOTSOCK
+	case !d.Cap.Rights.Has(need):
+		return nil, abi.EBADF
+	}
+	return s, nil
+}
+
+func (s *socket) unix() bool     { return s.family == abi.AF_UNIX }
+func (s *socket) datagram() bool { return s.kind == abi.SOCK_DGRAM }
+func (s *socket) only6() bool    { return s.options.on(only6) }
+
+// other is the peer, if that is open and on this kernel.
+func (s *socket) other(n *node.Node) *socket { return part.Of(n).sockets[s.peer] }
+
+func (s *socket) takeFailure() error {
+	if failure := s.failure; failure != 0 {
+		s.failure = 0
+		return failure
+	}
+	return nil
+}
+
+func (s *socket) shut(read, write bool) {
+	s.readShut, s.writeShut = s.readShut || read, s.writeShut || write
+	s.activity.Changed()
+}
+
+func (s *socket) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat, nil }
+
+func (s *socket) Unread() int {
+	if s.datagram() && len(s.inbox.messages) > 0 {
+		return s.inbox.messages[0].length
+	}
+	return s.inbox.data.Len()
+}
+
+func (s *socket) Poll(t *node.Task) caps.Readiness {
+	if s.listening {
+		return s.activity.Report(t, ipc.If(len(s.arrivals) > 0, abi.POLLIN))
+	}
+	other := s.other(t.Node)
+	if other != nil && s.datagram() && other.room() <= 0 {
+		other.activity.Report(t, 0) // it does not know who is connected to it
+	}
+	return s.activity.Report(t, ipc.If(len(s.inbox.messages) > 0, abi.POLLIN)|
+		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|
+		ipc.If(!s.connecting && (other == nil || s.writeShut || other.room() > 0), abi.POLLOUT)|
+		ipc.If(s.readShut && s.writeShut || !s.datagram() && !s.connected && !s.connecting, abi.POLLHUP)|
+		ipc.If(s.failure != 0, abi.POLLERR))
+}
+
+// Close waits until the socket's name is free, and what was queued on it has been closed in turn.
+func (s *socket) Close(t *node.Task, c *caps.Call) error {
+	n := t.Node
+	if sockets := part.Of(n).sockets; sockets[s.name] != nil {
+		delete(sockets, s.name)
+		s.hangUp(n)
+		s.stopListening(n, &s.closing)
+		s.inbox.discard(n, &s.closing)
+	}
+	var err error
+	if s.bound {
+		k := keyOf(s.own, s.kind)
+		err = c.Ask.Do(t, k.home(n), release{k, s.name})
+	}
+	if s.closing.Wait(t) != nil {
+		return node.ErrWait
+	}
+	return err
+}
+
+// hangUp tells the peer of a socket that is being closed.
+func (s *socket) hangUp(n *node.Node) {
+	s.activity.Changed()
+	other := s.other(n)
+	switch {
+	case other == nil:
+	case s.datagram():
+		other.activity.Departed()
+	case len(s.inbox.messages) > 0 || !s.unix() && s.options.abortive():
+		other.failure = abi.ECONNRESET
+		other.shut(true, true)
+	default:
+		other.shut(true, s.unix()) // TCP learns that nobody reads only by sending
+	}
+}
+
+// Shutdown is the Operation of shutdown.
+type Shutdown struct{ How int }
+
+// Apply implements caps.Operation.
+func (op Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
+	read, write := op.How != abi.SHUT_WR, op.How != abi.SHUT_RD
+	s, err := of(d, caps.MayWrite)
+	switch {
+	case err != nil:
+		return nil, err
+	case op.How < abi.SHUT_RD || op.How > abi.SHUT_RDWR:
+		return nil, abi.EINVAL
+	case s.listening && read:
+		closing := new(caps.Closing)
+		s.stopListening(t.Node, closing)
+		t.Node.Spawn(closing)
+		return nil, nil
+	case !s.unix() && !s.connected && !s.listening:
+		return nil, abi.ENOTCONN
+	}
+	s.shut(read, write)
+	if other := s.other(t.Node); other != nil && !s.datagram() {
+		other.shut(write, read && s.unix())
+	}
+	return nil, nil
+}
+
+// Name is the Operation of getsockname and getpeername. Its answer is an Address.
+type Name struct{ Peer bool }
+
+// Apply implements caps.Operation.
+func (op Name) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, 0)
+	switch {
+	case err != nil:
+		return nil, err
+	case op.Peer && !s.connected:
+		return nil, abi.ENOTCONN
+	case op.Peer:
+		return s.peerAddress, nil
+	case s.connected:
+		return s.source(s.peerAddress), nil
+	}
+	return s.own, nil
+}

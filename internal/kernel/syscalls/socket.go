@@ -1,0 +1,237 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "socket", Run: sysSocket, Changes: true, Gap: "unix sockets, and TCP and UDP on loopback; no netlink or raw sockets"},
+		Syscall{Name: "socketpair", Run: sysSocketpair, Changes: true},
+		Syscall{Name: "bind", Run: sysBind},
+		Syscall{Name: "listen", Run: sysListen, Gap: "TCP's backlog is always 4096"},
+		Syscall{Name: "connect", Run: sysConnect},
+		Syscall{Name: "accept", Run: func(c *Call) (uint64, error) { return accept(c, 0) }, Changes: true},
+		Syscall{Name: "accept4", Run: func(c *Call) (uint64, error) { return accept(c, uint32(c.Args[3])) }, Changes: true},
+		Syscall{Name: "shutdown", Run: sysShutdown},
+		Syscall{Name: "getsockname", Run: func(c *Call) (uint64, error) { return socketName(c, false) }},
+		Syscall{Name: "getpeername", Run: func(c *Call) (uint64, error) { return socketName(c, true) }},
+		Syscall{Name: "setsockopt", Run: sysSetsockopt, Gap: "options that tune a network are only remembered; no multicast"},
+		Syscall{Name: "getsockopt", Run: sysGetsockopt},
+	)
+}
+
+func validSocketType(kind uint32) bool { return kind&^(abi.SOCK_TYPE_MASK|descriptorFlags) == 0 }
+
+func sysSocket(c *Call) (uint64, error) {
+	if !validSocketType(uint32(c.Args[1])) {
+		return 0, abi.EINVAL
+	}
+	return installNew(c, uint32(c.Args[1]), func() (caps.Ticket, error) {
+		return socket.New(c.Node, c.Thread.Process.PID, c.Int(0), c.Int(1), c.Int(2))
+	})
+}
+
+func sysSocketpair(c *Call) (uint64, error) {
+	if !validSocketType(uint32(c.Args[1])) {
+		return 0, abi.EINVAL
+	}
+	return installPair(c, uint32(c.Args[1]), c.Args[3], func() ([]caps.Ticket, error) {
+		return socket.NewPair(c.Node, c.Thread.Process.PID, c.Int(0), c.Int(1), c.Int(2))
+	})
+}
+
+// addressing is a socket address on its way in from the guest.
+type addressing struct {
+	address  *socket.Address
+	checked  node.Ask
+	path     *fs.Path
+	endpoint node.Name // of the node that bind makes
+}
+
+var addressingState = stateOf[addressing]()
+
+func (a *addressing) load(c *Call, addr uint64, size int) error {
+	if a.address != nil {
+		return nil
+	}
+	if size < 0 || size > abi.SockaddrStorageSize {
+		return abi.EINVAL
+	}
+	b := make([]byte, size)
+	if err := c.Mem.Read(addr, b); err != nil {
+		return err
+	}
+	address, err := socket.ParseAddress(b)
+	if err != nil {
+		return err
+	}
+	if address.InTree() {
+		caller, err := c.Caller()
+		if err != nil {
+			return err
+		}
+		a.path = new(fs.NewPath(caller, abi.AT_FDCWD, address.Path, 0))
+	}
+	a.address = &address
+	return nil
+}
+
+// resolve loads an address that is to be reached, and looks it up if it is a path.
+func (a *addressing) resolve(c *Call, addr uint64, size int) error {
+	err := a.load(c, addr, size)
+	if err == nil && a.unresolved() {
+		a.address.Endpoint, err = a.path.Endpoint(c.Task)
+	}
+	return err
+}
+
+func (a *addressing) unresolved() bool { return a.path != nil && a.address.Endpoint == node.Name{} }
+
+// makeNode makes the socket node that bind is to leave in the file tree.
+func (a *addressing) makeNode(c *Call) error {
+	if a.endpoint == (node.Name{}) {
+		a.endpoint = c.Node.NewName()
+	}
+	_, err := a.path.Make(c.Task, fs.NewFile{Mode: abi.S_IFSOCK | 0o777, Endpoint: a.endpoint})
+	switch err {
+	case nil:
+		a.address.Endpoint, c.Changed = a.endpoint, true
+	case abi.EEXIST:
+		return abi.EADDRINUSE
+	}
+	return err
+}
+
+// storeSized writes as much of a value as fits in the length at lengthAddr, and returns that length.
+func (c *Call) storeSized(addr, lengthAddr uint64, value []byte) (int, error) {
+	var room int32
+	if err := c.Load(lengthAddr, &room); err != nil {
+		return 0, err
+	}
+	if room < 0 {
+		return 0, abi.EINVAL
+	}
+	c.Mem.Write(addr, value[:min(int(room), len(value))])
+	return int(room), nil
+}
+
+// storeAddress gives the guest an address, and its whole length.
+func (c *Call) storeAddress(addr, lengthAddr uint64, address socket.Address) error {
+	b := address.Bytes()
+	_, err := c.storeSized(addr, lengthAddr, b)
+	if err == nil {
+		c.Store(lengthAddr, int32(len(b)))
+	}
+	return err
+}
+
+func sysBind(c *Call) (uint64, error) {
+	a := addressingState(c)
+	if err := a.load(c, c.Args[1], c.Int(2)); err != nil {
+		return 0, err
+	}
+	if a.unresolved() {
+		_, err := caps.Do[any](c.Task, &a.checked, c.Files(), c.Int(0), &socket.Bind{Address: *a.address, Dry: true})
+		if err == nil {
+			err = a.makeNode(c)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	_, err := apply[any](c, &socket.Bind{Address: *a.address})
+	return 0, err
+}
+
+func sysListen(c *Call) (uint64, error) {
+	_, err := apply[any](c, &socket.Listen{Backlog: uint32(c.Args[1]), PID: c.Thread.Process.PID})
+	return 0, err
+}
+
+func sysConnect(c *Call) (uint64, error) {
+	a := addressingState(c)
+	if err := a.resolve(c, c.Args[1], c.Int(2)); err != nil {
+		return 0, err
+	}
+	_, err := apply[any](c, &socket.Connect{To: *a.address, PID: c.Thread.Process.PID})
+	return 0, err
+}
+
+type accepting struct {
+	flags, install node.Ask
+	told           bool // who it is from
+}
+
+var acceptingState = stateOf[accepting]()
+
+func accept(c *Call, flags uint32) (uint64, error) {
+	if flags&^descriptorFlags != 0 {
+		return 0, abi.EINVAL
+	}
+	accepted, err := apply[socket.Accepted](c, new(socket.Accept))
+	if err != nil {
+		return 0, err
+	}
+	a := acceptingState(c)
+	if flags&abi.O_NONBLOCK != 0 {
+		_, err = caps.DoCap[any](c.Task, &a.flags, accepted.Socket.Cap, caps.SetFlags{Flags: flags, Mask: abi.O_NONBLOCK})
+	}
+	if err == nil && c.Args[1] != 0 && !a.told {
+		err = c.storeAddress(c.Args[1], c.Args[2], accepted.From)
+		a.told = err == nil
+	}
+	if err == nil {
+		return c.InstallOne(&a.install, flags, accepted.Socket)
+	}
+	if err != node.ErrWait {
+		accepted.Socket.Drop(c.Node)
+	}
+	return 0, err
+}
+
+func sysShutdown(c *Call) (uint64, error) {
+	_, err := apply[any](c, socket.Shutdown{How: c.Int(1)})
+	return 0, err
+}
+
+func socketName(c *Call, peer bool) (uint64, error) {
+	address, err := apply[socket.Address](c, socket.Name{Peer: peer})
+	if err != nil {
+		return 0, err
+	}
+	return 0, c.storeAddress(c.Args[1], c.Args[2], address)
+}
+
+// longestOption is the size of a struct timeval.
+const longestOption = 16
+
+func sysSetsockopt(c *Call) (uint64, error) {
+	if c.Int(4) < 0 {
+		return 0, abi.EINVAL
+	}
+	op := socket.SetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}, Value: make([]byte, min(c.Int(4), longestOption))}
+	if !c.Ask.Begun() {
+		if err := c.Mem.Read(c.Args[3], op.Value); err != nil {
+			return 0, err
+		}
+	}
+	_, err := apply[any](c, op)
+	return 0, err
+}
+
+func sysGetsockopt(c *Call) (uint64, error) {
+	value, err := apply[[]byte](c, socket.GetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}})
+	if err != nil {
+		return 0, err
+	}
+	room, err := c.storeSized(c.Args[3], c.Args[4], value)
+	if err == nil {
+		c.Store(c.Args[4], int32(min(room, len(value))))
+	}
+	return 0, err
+}

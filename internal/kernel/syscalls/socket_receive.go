@@ -1,0 +1,169 @@
+package syscalls
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "recvfrom", Run: sysRecvfrom, Gap: "no out-of-band data"},
+		Syscall{Name: "recvmsg", Run: sysRecvmsg, Gap: "MSG_PEEK shows no descriptors"},
+		Syscall{Name: "recvmmsg", Run: sysRecvmmsg, Gap: "the timeout is ignored"},
+	)
+}
+
+// receiving is one message on its way in.
+type receiving struct {
+	envelope
+	room     int // how much of this chunk's memory is known to be writable
+	finished bool
+	last     socket.Received // without its bytes
+	flags    uint32          // for the guest
+	control  []byte
+	trimmed  bool // last.Rights are those that there is room for
+	install  node.Ask
+}
+
+var receivingState = stateOf[receiving]()
+
+func sysRecvfrom(c *Call) (uint64, error) {
+	r := receivingState(c)
+	err := r.openPlain(c)
+	if err == nil {
+		err = r.receive(c, uint32(c.Args[3]))
+	}
+	if err == nil && c.Args[4] != 0 {
+		err = c.storeAddress(c.Args[4], c.Args[5], r.last.From)
+	}
+	return uint64(r.done), err
+}
+
+func sysRecvmsg(c *Call) (uint64, error) {
+	return receivingState(c).recvmsg(c, c.Args[1], uint32(c.Args[2]))
+}
+
+func sysRecvmmsg(c *Call) (uint64, error) {
+	b := batchState(c)
+	return b.each(c, func(addr uint64) (uint64, error) {
+		flags := uint32(c.Args[3])
+		if flags&abi.MSG_WAITFORONE != 0 && b.done > 0 {
+			flags |= abi.MSG_DONTWAIT
+		}
+		return b.receiving.recvmsg(c, addr, flags)
+	})
+}
+
+func (r *receiving) recvmsg(c *Call, addr uint64, flags uint32) (uint64, error) {
+	err := r.open(c, addr)
+	if err == nil {
+		err = r.receive(c, flags)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if h := &r.header; h.Name != 0 {
+		from := r.last.From.Bytes()
+		c.Mem.Write(h.Name, from[:min(len(from), int(h.NameLen))])
+		c.Store(addr+abi.MsghdrNameLen, uint32(len(from)))
+	}
+	c.Mem.Write(r.header.Control, r.control)
+	c.Store(addr+abi.MsghdrControlLen, uint64(len(r.control)))
+	c.Store(addr+abi.MsghdrFlags, r.flags|flags&abi.MSG_CMSG_CLOEXEC)
+	return uint64(r.done), nil
+}
+
+// receive fills the buffers, and gathers the control data.
+func (r *receiving) receive(c *Call, flags uint32) error {
+	for !r.finished {
+		if err := r.receiveChunk(c, flags); err == node.ErrWait || err != nil && r.done == 0 {
+			return err
+		} else if err != nil {
+			r.finished = true
+		}
+	}
+	if !r.trimmed {
+		r.trim(c)
+	}
+	if len(r.last.Rights) == 0 {
+		return nil
+	}
+	var status uint32
+	if flags&abi.MSG_CMSG_CLOEXEC != 0 {
+		status = abi.O_CLOEXEC
+	}
+	fds, err := c.Install(&r.install, status, r.last.Rights...)
+	if err == node.ErrWait {
+		return err
+	}
+	r.last.Rights, c.Changed = nil, true
+	if err != nil {
+		r.flags |= abi.MSG_CTRUNC
+		return nil
+	}
+	var body []byte
+	for _, fd := range fds {
+		body = binary.LittleEndian.AppendUint32(body, uint32(fd))
+	}
+	r.addControl(abi.SCM_RIGHTS, body)
+	return nil
+}
+
+// receiveChunk takes no more than the guest has room for, so a bad address loses nothing of a stream.
+func (r *receiving) receiveChunk(c *Call, flags uint32) error {
+	if !c.Ask.Begun() {
+		if err := r.left.probe(c, &r.room, caps.MaxTransfer); err != nil {
+			return err
+		}
+	}
+	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, &socket.Receive{Size: r.room, Flags: flags})
+	if err != nil {
+		return err
+	}
+	r.left.scatter(c, got.Bytes)
+	count := len(got.Bytes)
+	if got.Length > count {
+		r.flags |= abi.MSG_TRUNC
+	}
+	if flags&abi.MSG_TRUNC != 0 {
+		count = got.Length
+	}
+	got.Bytes, c.Ask = nil, node.Ask{}
+	r.last, r.done, r.room = got, r.done+count, 0
+	wantsAll := flags&(abi.MSG_WAITALL|abi.MSG_PEEK) == abi.MSG_WAITALL
+	r.finished = !wantsAll || !got.Stream || count == 0 || len(r.left) == 0 || len(got.Rights) > 0
+	return nil
+}
+
+// trim adds the credentials, and closes the descriptors for which there is then no room.
+func (r *receiving) trim(c *Call) {
+	r.trimmed = true
+	if r.last.Sender != 0 {
+		r.addControl(abi.SCM_CREDENTIALS, socket.Credentials(r.last.Sender))
+	}
+	fit := max(r.controlRoom()-abi.CmsghdrSize, 0) / 4
+	if fit < len(r.last.Rights) {
+		for _, ticket := range r.last.Rights[fit:] {
+			ticket.Drop(c.Node)
+		}
+		r.last.Rights, r.flags = r.last.Rights[:fit], r.flags|abi.MSG_CTRUNC
+	}
+}
+
+func (r *receiving) controlRoom() int {
+	return int(min(r.header.ControlLen, maxControl)) - len(r.control)
+}
+
+func (r *receiving) addControl(kind uint32, body []byte) {
+	length, room, le := abi.CmsghdrSize+len(body), r.controlRoom(), binary.LittleEndian
+	if length > room {
+		r.flags |= abi.MSG_CTRUNC
+		return
+	}
+	r.control = le.AppendUint32(le.AppendUint32(le.AppendUint64(r.control, uint64(length)), abi.SOL_SOCKET), kind)
+	r.control = append(append(r.control, body...), make([]byte, min(controlSpace(length), room)-length)...)
+}

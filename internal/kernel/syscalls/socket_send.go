@@ -1,0 +1,213 @@
+package syscalls
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "sendto", Run: sysSendto, Gap: "no out-of-band data"},
+		Syscall{Name: "sendmsg", Run: sysSendmsg, Gap: "a socket that is queued on itself is never collected"},
+		Syscall{Name: "sendmmsg", Run: sysSendmmsg},
+	)
+}
+
+// maxControl is the most control data that a message may have, as Linux's optmem_max.
+const maxControl = 128 << 10
+
+// An envelope is a message's header, in either direction, and where its data is in guest memory.
+type envelope struct {
+	cap    caps.Cap // zero until the rest has been read
+	header abi.Msghdr
+	left   buffers
+	done   int
+}
+
+// open fills the envelope from a struct msghdr.
+func (e *envelope) open(c *Call, addr uint64) error {
+	if e.cap.Serial != 0 {
+		return nil
+	}
+	named, err := c.Files().Lookup(c.Task, c.Int(0))
+	if err == nil {
+		err = c.Load(addr, &e.header)
+	}
+	if err != nil {
+		return err
+	}
+	if e.header.IovLen > abi.IOV_MAX {
+		return abi.EMSGSIZE
+	}
+	if e.left, err = c.loadBuffers(e.header.Iov, e.header.IovLen); err == nil {
+		e.cap = named
+	}
+	return err
+}
+
+// openPlain fills the envelope from the arguments of sendto or recvfrom.
+func (e *envelope) openPlain(c *Call) (err error) {
+	if e.cap.Serial != 0 {
+		return nil
+	}
+	e.header = abi.Msghdr{Name: c.Args[4], NameLen: uint32(c.Args[5])}
+	if e.left, err = oneBuffer(c.Args[1], c.Args[2]); err == nil {
+		e.cap, err = c.Files().Lookup(c.Task, c.Int(0))
+	}
+	return err
+}
+
+// sending is one message on its way out.
+type sending struct {
+	envelope
+	to     addressing
+	pid    int32 // zero until the control data has been read
+	fds    []int // still to be made into rights
+	share  node.Ask
+	rights []caps.Ticket
+	data   []byte
+}
+
+var sendingState = stateOf[sending]()
+
+func sysSendto(c *Call) (uint64, error) {
+	s := sendingState(c)
+	if err := s.openPlain(c); err != nil {
+		return 0, err
+	}
+	return s.send(c, uint32(c.Args[3]))
+}
+
+func sysSendmsg(c *Call) (uint64, error) {
+	return sendingState(c).sendmsg(c, c.Args[1], uint32(c.Args[2]))
+}
+
+func (s *sending) sendmsg(c *Call, addr uint64, flags uint32) (uint64, error) {
+	if err := s.open(c, addr); err != nil {
+		return 0, err
+	}
+	return s.send(c, flags)
+}
+
+func (s *sending) send(c *Call, flags uint32) (uint64, error) {
+	err := s.prepare(c)
+	for more := true; err == nil && more; {
+		if more, err = s.sendChunk(c, flags); more {
+			err = nextChunk(c, s.done)
+		}
+	}
+	if err == node.ErrWait {
+		return 0, err
+	}
+	for _, unsent := range s.rights {
+		unsent.Drop(c.Node)
+	}
+	if err == abi.EPIPE && s.done == 0 && flags&abi.MSG_NOSIGNAL == 0 {
+		c.Raise(abi.SIGPIPE)
+	}
+	return partial(s.done, err)
+}
+
+func (s *sending) prepare(c *Call) error {
+	if h := &s.header; h.Name != 0 && h.NameLen != 0 {
+		if err := s.to.resolve(c, h.Name, int(h.NameLen)); err != nil {
+			return err
+		}
+	}
+	if s.pid == 0 {
+		if err := s.loadControl(c); err != nil {
+			return err
+		}
+	}
+	for ; len(s.fds) > 0; s.fds, s.share = s.fds[1:], (node.Ask{}) {
+		ticket, err := c.Files().Share(c.Task, &s.share, s.fds[0])
+		if err != nil {
+			return err
+		}
+		s.rights = append(s.rights, ticket)
+	}
+	return nil
+}
+
+func (s *sending) loadControl(c *Call) error {
+	if s.header.ControlLen > maxControl {
+		return abi.ENOBUFS
+	}
+	b, le := make([]byte, s.header.ControlLen), binary.LittleEndian
+	if err := c.Mem.Read(s.header.Control, b); err != nil {
+		return err
+	}
+	s.pid = c.Thread.Process.PID
+	for len(b) >= abi.CmsghdrSize {
+		length := le.Uint64(b)
+		if length < abi.CmsghdrSize || length > uint64(len(b)) {
+			return abi.EINVAL
+		}
+		switch level, kind, body := le.Uint32(b[8:]), le.Uint32(b[12:]), b[abi.CmsghdrSize:length]; {
+		case level != abi.SOL_SOCKET:
+		case kind == abi.SCM_RIGHTS && len(s.fds)+len(body)/4 <= abi.SCM_MAX_FD:
+			for fd := range slices.Chunk(body[:len(body)&^3], 4) {
+				s.fds = append(s.fds, int(int32(le.Uint32(fd))))
+			}
+		case kind == abi.SCM_CREDENTIALS && len(body) == len(socket.Credentials(0)) && int32(le.Uint32(body)) > 0:
+			s.pid = int32(le.Uint32(body))
+		default:
+			return abi.EINVAL
+		}
+		b = b[min(controlSpace(int(length)), len(b)):]
+	}
+	return nil
+}
+
+// controlSpace is how much room a control message of this length takes.
+func controlSpace(length int) int { return (length + 7) &^ 7 }
+
+func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
+	if !c.Ask.Begun() {
+		if err := s.left.gather(c, &s.data, caps.MaxTransfer); err != nil {
+			return false, err
+		}
+	}
+	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, PID: s.pid, Rights: s.rights}
+	count, err := caps.DoCap[int](c.Task, &c.Ask, s.cap, op)
+	if err != nil {
+		return false, err
+	}
+	s.done, s.data, s.rights = s.done+count, s.data[:0], nil
+	return count == caps.MaxTransfer && len(s.left) > 0, nil
+}
+
+// A batch is the messages of sendmmsg or recvmmsg.
+type batch struct {
+	done      int
+	sending   sending
+	receiving receiving
+}
+
+var batchState = stateOf[batch]()
+
+// each moves the messages one after another, given the address of each header.
+func (b *batch) each(c *Call, move func(addr uint64) (uint64, error)) (uint64, error) {
+	for b.done < int(min(uint32(c.Args[2]), abi.IOV_MAX)) {
+		addr := c.Args[1] + uint64(b.done)*abi.MmsghdrSize
+		length, err := move(addr)
+		if err == node.ErrWait {
+			return 0, err
+		} else if err != nil {
+			return partial(b.done, err)
+		}
+		c.Store(addr+abi.MmsghdrLen, uint32(length))
+		*b, c.Ask = batch{done: b.done + 1}, node.Ask{}
+	}
+	return uint64(b.done), nil
+}
+
+func sysSendmmsg(c *Call) (uint64, error) {
+	b := batchState(c)
+	return b.each(c, func(addr uint64) (uint64, error) { return b.sending.sendmsg(c, addr, uint32(c.Args[3])) })
+}
