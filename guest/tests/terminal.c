@@ -1,0 +1,159 @@
+/* Pseudo-terminals and job control, with the two sides on different CPUs. */
+#include "check.h"
+
+#include <poll.h>
+#include <pty.h>
+#include <sys/ioctl.h>
+#include <termios.h>
+
+static int master, slave;
+static char name[64], buffer[1 << 16];
+
+static void open_terminal(void) {
+    OK(openpty(&master, &slave, name, NULL, NULL));
+    on_cpu(1);
+}
+
+static void type(const char *text) { CHECK_EQ(write(master, text, strlen(text)), strlen(text)); }
+
+/* SHOWS requires that the screen gets this text next, in however many pieces. */
+#define SHOWS(text) ({ \
+    size_t got = 0; \
+    while (got < strlen(text)) got += OK(read(master, buffer + got, strlen(text) - got)); \
+    buffer[got] = 0; \
+    CHECK_STR(buffer, text); })
+
+#define READS(text) ({ buffer[OK(read(slave, buffer, 99))] = 0; CHECK_STR(buffer, text); })
+
+static void clear_flags(tcflag_t local, int min, int time) {
+    struct termios t;
+    OK(tcgetattr(slave, &t));
+    t.c_lflag &= ~local, t.c_cc[VMIN] = min, t.c_cc[VTIME] = time;
+    OK(tcsetattr(slave, TCSANOW, &t));
+}
+
+/* take_over makes the caller the leader of a session, whose terminal this is. */
+static void take_over(void) {
+    close(master);
+    OK(setsid());
+    OK(ioctl(slave, TIOCSCTTY, 0));
+}
+
+CASE(terminal_has_a_name) {
+    struct stat by_name, by_fd;
+    open_terminal();
+    CHECK(isatty(master) && isatty(slave));
+    CHECK_STR(ttyname(slave), name);
+    OK(stat(name, &by_name));
+    OK(fstat(slave, &by_fd));
+    CHECK(S_ISCHR(by_fd.st_mode) && by_fd.st_rdev == by_name.st_rdev);
+    CHECK_EQ(write(OK(open(name, O_WRONLY | O_NOCTTY)), "a\n", 2), 2);
+    SHOWS("a\r\n");
+    int locked = OK(posix_openpt(O_RDWR | O_NOCTTY));
+    CHECK_ERR(open(ptsname(locked), O_RDWR | O_NOCTTY), EIO);
+}
+
+CASE(lines_are_edited_and_echoed) {
+    open_terminal();
+    type("ax\177b\r");
+    SHOWS("ax\b \bb\r\n");
+    type("wrong\025one two\027\026\003\npart\004\004");
+    READS("ab\n");
+    READS("one \003\n");
+    READS("part");
+    READS("");
+    type("half");
+    CHECK_EQ(poll(&(struct pollfd){slave, POLLIN, 0}, 1, 20), 0);
+    clear_flags(ICANON, 1, 0);
+    READS("half");
+}
+
+CASE(raw_reads_follow_min_and_time) {
+    open_terminal();
+    clear_flags(ICANON | ECHO, 0, 0);
+    READS("");
+    clear_flags(0, 0, 1);
+    int64_t start = now_ns();
+    READS("");
+    CHECK(now_ns() - start >= 90000000);
+    clear_flags(0, 3, 0);
+    pid_t typist = CHILD(2, type("a"); sleep_ms(20); type("bc"));
+    READS("abc");
+    EXITS(typist, 0);
+    CHECK_EQ(poll(&(struct pollfd){master, POLLIN, 0}, 1, 0), 0);
+}
+
+CASE(long_output_arrives_whole) {
+    open_terminal();
+    pid_t writer = CHILD(2, memset(buffer, '\n', sizeof buffer); CHECK_EQ(write(slave, buffer, sizeof buffer), sizeof buffer));
+    close(slave);
+    long total = 0;
+    for (long n; (n = read(master, buffer, sizeof buffer)) > 0;) total += n;
+    CHECK_EQ(errno, EIO);
+    CHECK_EQ(total, 2 * sizeof buffer);
+    EXITS(writer, 0);
+}
+
+CASE(keys_signal_the_foreground) {
+    const struct { const char *key; int signal; } keys[] = {{"\003", SIGINT}, {"\034", SIGQUIT}, {"\032", SIGTSTP}, {NULL, SIGWINCH}};
+    for (int i = 0; i < COUNT(keys); i++) {
+        open_terminal();
+        pid_t leader = CHILD(2, {
+            sigset_t all;
+            sigfillset(&all);
+            sigprocmask(SIG_BLOCK, &all, NULL);
+            take_over();
+            CHECK_EQ(tcgetpgrp(slave), getpid());
+            CHECK_EQ(tcgetsid(slave), getpid());
+            CHECK_EQ(write(OK(open("/dev/tty", O_WRONLY)), "$", 1), 1);
+            CHECK_EQ(sigwaitinfo(&all, NULL), keys[i].signal);
+        });
+        SHOWS("$");
+        if (keys[i].key) type(keys[i].key);
+        else OK(ioctl(master, TIOCSWINSZ, &(struct winsize){30, 100, 0, 0}));
+        EXITS(leader, 0);
+    }
+    struct winsize size;
+    OK(ioctl(slave, TIOCGWINSZ, &size));
+    CHECK(size.ws_row == 30 && size.ws_col == 100);
+}
+
+CASE(background_reader_is_stopped) {
+    open_terminal();
+    type("line\n");
+    EXITS(CHILD(2, {
+        int status;
+        take_over();
+        pid_t job = CHILD(3, OK(setpgid(0, 0)); READS("line\n"));
+        OK(waitpid(job, &status, WUNTRACED));
+        CHECK(WIFSTOPPED(status) && WSTOPSIG(status) == SIGTTIN);
+        OK(tcsetpgrp(slave, job));
+        OK(kill(job, SIGCONT));
+        EXITS(job, 0);
+        signal(SIGTTIN, SIG_IGN);
+        CHECK_ERR(read(slave, buffer, 1), EIO);
+        signal(SIGTTOU, SIG_IGN);
+        OK(tcsetpgrp(slave, getpid()));
+    }), 0);
+}
+
+CASE(session_gets_its_terminal_by_opening_it) {
+    open_terminal();
+    CHECK_ERR(tcgetpgrp(slave), ENOTTY);
+    for (int round = 0; round < 2; round++) EXITS(CHILD(2, {
+        OK(setsid());
+        CHECK_ERR(open("/dev/tty", O_RDWR), ENXIO);
+        OK(open(name, O_RDWR));
+        CHECK_EQ(tcgetpgrp(OK(open("/dev/tty", O_RDWR))), getpid());
+    }), 0);
+}
+
+CASE(closing_the_master_hangs_up) {
+    open_terminal();
+    pid_t leader = CHILD(2, take_over(); CHECK_EQ(write(slave, "$", 1), 1); for (;;) pause());
+    SHOWS("$");
+    close(master);
+    DIES(leader, SIGHUP);
+    CHECK_EQ(read(slave, buffer, 1), 0);
+    CHECK_ERR(write(slave, "x", 1), EIO);
+}

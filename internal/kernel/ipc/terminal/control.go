@@ -1,0 +1,153 @@
+package terminal
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Control)(nil), Reply{}) }
+
+// Control is the Operation of a terminal's ioctls, on either side. Its answer is a Reply.
+type Control struct {
+	Command uint32
+	Caller  caps.Caller
+	// HasTerminal says that the caller has a controlling terminal.
+	HasTerminal bool
+	// The command takes one of these.
+	Modes  abi.Termios
+	Size   abi.Winsize
+	Number int32
+
+	admission, signals node.Round
+	applied            bool
+}
+
+// A Reply is what a Control found out.
+type Reply struct {
+	// Bytes are for the guest's argument to point at.
+	Bytes []byte
+	// Terminal names the terminal.
+	Terminal node.Name
+}
+
+// Apply implements caps.Operation.
+func (op *Control) Apply(t *node.Task, d *caps.Description) (any, error) {
+	var tty *terminal
+	m, onMaster := d.File().(*master)
+	if onMaster {
+		tty = m.tty
+	} else if s, ok := d.File().(*slave); ok {
+		tty = s.tty
+	} else {
+		return nil, abi.ENOTTY
+	}
+	if op.applied {
+		return Reply{Terminal: tty.name}, op.signals.Wait()
+	}
+	if op.disturbs() && !onMaster {
+		if err := tty.admit(t, &op.admission, op.Caller, abi.SIGTTOU); err != nil {
+			return nil, err
+		}
+	}
+	if tty.hungUp {
+		return nil, abi.EIO
+	}
+	if value, err := op.query(tty, onMaster); value != nil || err != nil {
+		b, _ := binary.Append(nil, binary.LittleEndian, value)
+		return Reply{Bytes: b}, err
+	}
+	if err := op.change(t, tty, onMaster); err != nil {
+		return nil, err
+	}
+	op.applied = true
+	return Reply{Terminal: tty.name}, op.signals.Wait()
+}
+
+// disturbs reports whether the command is only for the foreground.
+func (op *Control) disturbs() bool {
+	switch op.Command {
+	case abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCFLSH, abi.TCXONC, abi.TCSBRK, abi.TCSBRKP, abi.TIOCSPGRP:
+		return true
+	}
+	return false
+}
+
+// query returns the value that the command asks for, or nil if it is another kind of command.
+func (op *Control) query(tty *terminal, onMaster bool) (any, error) {
+	switch op.Command {
+	case abi.TCGETS:
+		return tty.modes, nil
+	case abi.TCGETS2:
+		return struct {
+			abi.Termios
+			In, Out uint32
+		}{tty.modes, 38400, 38400}, nil
+	case abi.TIOCGWINSZ:
+		return tty.size, nil
+	case abi.TIOCOUTQ: // output is at the master as soon as it is written
+		return int32(0), nil
+	case abi.TIOCGPTN:
+		return int32(tty.number), refuseUnless(onMaster, abi.ENOTTY)
+	case abi.TIOCGPGRP:
+		return tty.foreground, refuseUnless(onMaster || tty.controls(op.Caller), abi.ENOTTY)
+	case abi.TIOCGSID:
+		return tty.session, refuseUnless(onMaster && tty.session != 0 || tty.controls(op.Caller), abi.ENOTTY)
+	}
+	return nil, nil
+}
+
+func refuseUnless(condition bool, refusal abi.Errno) error {
+	if condition {
+		return nil
+	}
+	return refusal
+}
+
+func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
+	switch op.Command {
+	case abi.TCSETSF:
+		tty.flushInput(t.Node)
+		fallthrough
+	case abi.TCSETS, abi.TCSETSW:
+		tty.setModes(t.Node, op.Modes)
+	case abi.TCSBRK, abi.TCSBRKP: // there is no line to break, and nothing to drain
+	case abi.TCFLSH:
+		return tty.flush(t.Node, op.Number, onMaster)
+	case abi.TCXONC:
+		if op.Number == abi.TCOOFF || op.Number == abi.TCOON {
+			tty.setStopped(op.Number == abi.TCOOFF)
+		}
+		return refuseUnless(op.Number >= abi.TCOOFF && op.Number <= abi.TCION, abi.EINVAL)
+	case abi.TIOCSWINSZ:
+		if tty.size != op.Size {
+			tty.size = op.Size
+			send(t, &op.signals, -tty.foreground, abi.SIGWINCH)
+		}
+	case abi.TIOCSPTLCK:
+		if !onMaster {
+			return abi.ENOTTY
+		}
+		tty.locked = op.Number != 0
+	default:
+		return op.changeSession(t, tty)
+	}
+	return nil
+}
+
+func (tty *terminal) flush(n *node.Node, which int32, onMaster bool) error {
+	switch {
+	case which < abi.TCIFLUSH || which > abi.TCIOFLUSH:
+		return abi.EINVAL
+	case which == abi.TCOFLUSH:
+	case onMaster:
+		tty.output.Clear(n)
+		tty.activity.Departed()
+	default:
+		tty.flushInput(n)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package terminal
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*signalling)(nil), (*Release)(nil)) }
+
+// Kill sends a signal to a process, or to a group if target is negative. The package above, which
+// knows processes, sets it.
+var Kill func(t *node.Task, ask *node.Ask, target int32, info abi.SigInfo) error
+
+// send adds to a round the sending of some signals, one after another. A target of zero is nobody.
+func send(t *node.Task, round *node.Round, target int32, signals ...abi.Signal) {
+	if target != 0 {
+		round.Ask(t, t.Node.ID, &signalling{target: target, signals: signals})
+	}
+}
+
+type signalling struct {
+	target  int32
+	signals []abi.Signal
+	ask     node.Ask
+}
+
+func (s *signalling) Serve(t *node.Task) (any, error) {
+	for ; len(s.signals) > 0; s.signals, s.ask = s.signals[1:], (node.Ask{}) {
+		if err := Kill(t, &s.ask, s.target, abi.SigInfo{Signal: s.signals[0], Code: abi.SI_KERNEL}); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (tty *terminal) controls(c caps.Caller) bool {
+	return tty.session != 0 && tty.session == c.Session
+}
+
+// admit returns nil if the caller may use the terminal. A group in the background gets a signal
+// instead, and the call starts again when it has been dealt with.
+func (tty *terminal) admit(t *node.Task, round *node.Round, c caps.Caller, signal abi.Signal) error {
+	switch {
+	case round.Len() > 0:
+	case tty.hungUp || !tty.controls(c) || c.Group == tty.foreground:
+		return nil
+	case c.Deaf.Has(signal):
+		return refuseUnless(signal == abi.SIGTTOU, abi.EIO)
+	default:
+		send(t, round, -c.Group, signal)
+	}
+	if err := round.Wait(); err != nil {
+		return err
+	}
+	return abi.ERESTARTSYS
+}
+
+func (op *Control) changeSession(t *node.Task, tty *terminal) error {
+	leader, controls := op.Caller.PID == op.Caller.Session, tty.controls(op.Caller)
+	switch {
+	case op.Command == abi.TIOCSCTTY:
+		if leader && controls {
+			return nil
+		}
+		if !leader || op.HasTerminal || tty.session != 0 && op.Number != 1 {
+			return abi.EPERM
+		}
+		Assign(t.Node, tty.name, op.Caller.PID)
+	case !controls:
+		return abi.ENOTTY
+	case op.Command == abi.TIOCNOTTY:
+		if leader {
+			tty.release(t, &op.signals, abi.SIGHUP, abi.SIGCONT)
+		}
+	case op.Command != abi.TIOCSPGRP:
+		return abi.ENOTTY
+	case op.Number <= 0:
+		return abi.EINVAL
+	default:
+		tty.foreground = op.Number
+	}
+	return nil
+}
+
+func (tty *terminal) release(t *node.Task, round *node.Round, signals ...abi.Signal) {
+	send(t, round, -tty.foreground, signals...)
+	tty.session, tty.foreground = 0, 0
+}
+
+// Release is the Request, for the terminal's home, that says that its session's leader has exited.
+type Release struct {
+	Terminal node.Name
+	Session  int32
+
+	signals node.Round
+}
+
+// Serve implements node.Request.
+func (r *Release) Serve(t *node.Task) (any, error) {
+	if tty := part.Of(t.Node).named[r.Terminal]; tty != nil && tty.session == r.Session {
+		tty.release(t, &r.signals, abi.SIGHUP)
+	}
+	return nil, r.signals.Wait()
+}

@@ -1,0 +1,179 @@
+package terminal
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*master)(nil), (*slave)(nil), (*progress)(nil)) }
+
+// progress is what a call on either side remembers between steps.
+type progress struct {
+	signals  node.Round
+	typed    int   // by a write to the master, which now waits for its signal
+	seen     int   // bytes of input, when deadline was set
+	deadline int64 // of VTIME
+}
+
+func progressOf(c *caps.Call) *progress {
+	if c.State == nil {
+		c.State = new(progress)
+	}
+	return c.State.(*progress)
+}
+
+// master is the side of the keyboard and the screen.
+type master struct{ tty *terminal }
+
+func (m *master) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	tty := m.tty
+	switch {
+	case tty.output.Len() > 0:
+		tty.activity.Departed()
+		return tty.output.Take(t.Node, size), nil
+	case tty.slaveClosed:
+		return nil, abi.EIO
+	}
+	return nil, tty.activity.Wait(t, c.Nonblocking())
+}
+
+// Write types keys, up to the first that sends a signal.
+func (m *master) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	tty, p := m.tty, progressOf(c)
+	for p.typed < len(data) && p.signals.Len() == 0 && (!tty.inputFull() || tty.signalOf(data[p.typed]) != 0) {
+		if signal := tty.press(t.Node, data[p.typed]); signal != 0 {
+			send(t, &p.signals, -tty.foreground, signal)
+		}
+		p.typed++
+		tty.activity.Arrived()
+	}
+	if p.typed == 0 {
+		return 0, tty.activity.Wait(t, c.Nonblocking())
+	}
+	return p.typed, p.signals.Wait()
+}
+
+func (tty *terminal) inputFull() bool { return tty.input.Len()+len(tty.lines) >= queueSize }
+
+func (m *master) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
+	return abi.Stat{Mode: abi.S_IFCHR | 0o666, Nlink: 1, Rdev: fs.PtmxDevice}, nil
+}
+
+func (m *master) Unread() int { return m.tty.output.Len() }
+
+func (m *master) Poll(t *node.Task) caps.Readiness {
+	tty := m.tty
+	return tty.activity.Report(t,
+		ipc.If(tty.output.Len() > 0, abi.POLLIN)|ipc.If(!tty.inputFull(), abi.POLLOUT)|ipc.If(tty.slaveClosed, abi.POLLHUP))
+}
+
+// Close hangs up.
+func (m *master) Close(t *node.Task, c *caps.Call) error {
+	tty, s, signals := m.tty, part.Of(t.Node), &progressOf(c).signals
+	if !tty.hungUp {
+		tty.hungUp = true
+		delete(s.numbered, tty.number)
+		delete(s.named, tty.name)
+		tty.flushInput(t.Node)
+		tty.output.Clear(t.Node)
+		tty.activity.Changed()
+		send(t, signals, tty.session, abi.SIGHUP, abi.SIGCONT)
+		// The leader's exit will find no terminal, so its jobs are told now.
+		if tty.foreground != tty.session {
+			send(t, signals, -tty.foreground, abi.SIGHUP, abi.SIGCONT)
+		}
+	}
+	return signals.Wait()
+}
+
+// slave is the side that programs run on.
+type slave struct{ tty *terminal }
+
+func (s *slave) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	tty, p := s.tty, progressOf(c)
+	if err := tty.admit(t, &p.signals, c.Caller, abi.SIGTTIN); err != nil || tty.hungUp {
+		return nil, err
+	}
+	if tty.local(abi.ICANON) {
+		if len(tty.lines) == 0 {
+			return nil, tty.activity.Wait(t, c.Nonblocking())
+		}
+		size = min(size, tty.lines[0])
+		if tty.lines[0] -= size; tty.lines[0] == 0 {
+			tty.lines = tty.lines[1:]
+		}
+	} else if err := tty.awaitRaw(t, p, size, c.Nonblocking()); err != nil {
+		return nil, err
+	}
+	tty.activity.Departed()
+	return tty.input.Take(t.Node, size), nil
+}
+
+// awaitRaw returns nil when VMIN and VTIME let a read take what there is, be it nothing.
+func (tty *terminal) awaitRaw(t *node.Task, p *progress, size int, nonblocking bool) error {
+	least, timeout := int(tty.modes.Keys[abi.VMIN]), int64(tty.modes.Keys[abi.VTIME])*100*node.Millisecond
+	have, now := tty.input.Len(), t.Node.Now()
+	if have >= min(max(least, 1), size) || least == 0 && timeout == 0 {
+		return nil
+	}
+	err := tty.activity.Wait(t, nonblocking)
+	switch {
+	case err != node.ErrWait && have > 0:
+		return nil
+	case err != node.ErrWait, timeout == 0, least > 0 && have == 0:
+		return err
+	case p.deadline == 0 || have > p.seen:
+		p.deadline, p.seen = now+timeout, have
+	case now >= p.deadline:
+		return nil
+	}
+	return t.WakeAt(p.deadline)
+}
+
+func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	tty, p := s.tty, progressOf(c)
+	if tty.local(abi.TOSTOP) || p.signals.Len() > 0 {
+		if err := tty.admit(t, &p.signals, c.Caller, abi.SIGTTOU); err != nil {
+			return 0, err
+		}
+	}
+	switch {
+	case tty.hungUp:
+		return 0, abi.EIO
+	case !tty.writable():
+		return 0, tty.activity.Wait(t, c.Nonblocking())
+	}
+	data = data[:min(len(data), queueSize-tty.output.Len())]
+	tty.show(t.Node, data)
+	tty.activity.Arrived()
+	return len(data), nil
+}
+
+func (tty *terminal) writable() bool { return !tty.stopped && tty.output.Len() < queueSize }
+
+func (s *slave) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
+	return fs.TerminalStat(uint32(s.tty.number)), nil
+}
+
+func (s *slave) Unread() int { return s.tty.input.Len() }
+
+func (s *slave) Poll(t *node.Task) caps.Readiness {
+	tty, least := s.tty, 1
+	if keys := &tty.modes.Keys; !tty.local(abi.ICANON) && keys[abi.VTIME] == 0 {
+		least = max(least, int(keys[abi.VMIN]))
+	}
+	return tty.activity.Report(t, ipc.If(len(tty.lines) > 0 || tty.input.Len() >= least, abi.POLLIN)|
+		ipc.If(tty.writable(), abi.POLLOUT)|ipc.If(tty.hungUp, abi.POLLIN|abi.POLLOUT|abi.POLLERR|abi.POLLHUP))
+}
+
+func (s *slave) Close(*node.Task, *caps.Call) error {
+	if s.tty.slaves--; s.tty.slaves == 0 {
+		s.tty.slaveClosed = true
+		s.tty.activity.Changed()
+	}
+	return nil
+}

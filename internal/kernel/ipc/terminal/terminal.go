@@ -1,0 +1,188 @@
+// Package terminal holds pseudo-terminals: the line discipline, and the terminal's half of job control.
+//
+// A terminal lives where /dev/ptmx was opened, and its number says where that is. It knows its session
+// and its foreground group, and each call brings the caller's (caps.Caller), so that deciding who may
+// read costs no message.
+package terminal
+
+import (
+	"strconv"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(Open{}, Opened{}) }
+
+// state is this package's part of a kernel: the terminals whose master is open.
+type state struct {
+	numbered map[int]*terminal
+	named    map[node.Name]*terminal
+}
+
+var part = node.NewPart(func(*node.Node) *state {
+	return &state{map[int]*terminal{}, map[node.Name]*terminal{}}
+})
+
+const (
+	// maxTerminals is the most on one kernel.
+	maxTerminals = 1024
+	// queueSize is how much input or output may wait before its writer does.
+	queueSize = 64 << 10
+)
+
+type terminal struct {
+	name     node.Name
+	number   int
+	modes    abi.Termios
+	size     abi.Winsize
+	activity ipc.Activity
+
+	locked      bool // the slave cannot be opened yet
+	slaves      int
+	slaveClosed bool // it has been open, and is not now
+	hungUp      bool // the master is closed
+
+	session, foreground int32 // zero if it is no session's
+
+	input   ipc.Buffer // ready to be read
+	lines   []int      // in canonical mode, the lengths into which input is cut. An empty line is the end of the file
+	editing []byte     // the line that is being typed
+	literal bool       // the next key has no special meaning
+	output  ipc.Buffer
+	stopped bool // by VSTOP or TCOOFF
+}
+
+func control(key byte) byte { return key ^ 0x40 }
+
+var defaultModes = abi.Termios{
+	Input:   abi.ICRNL | abi.IXON,
+	Output:  abi.OPOST | abi.ONLCR,
+	Control: abi.B38400 | abi.CS8 | abi.CREAD,
+	Local:   abi.ISIG | abi.ICANON | abi.ECHO | abi.ECHOE | abi.ECHOK | abi.ECHOCTL | abi.ECHOKE | abi.IEXTEN,
+	Keys: [...]uint8{
+		abi.VINTR: control('C'), abi.VQUIT: control('\\'), abi.VERASE: control('?'), abi.VKILL: control('U'),
+		abi.VEOF: control('D'), abi.VMIN: 1, abi.VSTART: control('Q'), abi.VSTOP: control('S'),
+		abi.VSUSP: control('Z'), abi.VREPRINT: control('R'), abi.VDISCARD: control('O'),
+		abi.VWERASE: control('W'), abi.VLNEXT: control('V'), 18: 0,
+	},
+}
+
+// Home is where the terminal with this number lives, if there is one.
+func Home(n *node.Node, number int) node.ID { return node.ID(number % n.Kernels()) }
+
+func newTerminal(n *node.Node) (*terminal, error) {
+	s := part.Of(n)
+	if len(s.numbered) == maxTerminals {
+		return nil, abi.ENOSPC
+	}
+	tty := &terminal{name: n.NewName(), number: int(n.ID), modes: defaultModes}
+	for s.numbered[tty.number] != nil {
+		tty.number += n.Kernels()
+	}
+	s.numbered[tty.number], s.named[tty.name] = tty, tty
+	return tty, nil
+}
+
+func (tty *terminal) openMaster(n *node.Node, flags uint32) caps.Ticket {
+	return caps.NewRoot(n, &master{tty}, flags, "/dev/ptmx")
+}
+
+func (tty *terminal) openSlave(n *node.Node, flags uint32) caps.Ticket {
+	tty.slaves, tty.slaveClosed = tty.slaves+1, false
+	return caps.NewRoot(n, &slave{tty}, flags, "/dev/pts/"+strconv.Itoa(tty.number))
+}
+
+// NewMaster opens /dev/ptmx.
+func NewMaster(n *node.Node, flags uint32) (caps.Ticket, error) {
+	tty, err := newTerminal(n)
+	if err != nil {
+		return caps.Ticket{}, err
+	}
+	tty.locked = true
+	return tty.openMaster(n, flags), nil
+}
+
+// A Pair is a terminal that the kernel has made for a job.
+type Pair struct {
+	Name          node.Name
+	Master, Slave caps.Ticket
+}
+
+// NewPair makes a terminal on n. Kernel code uses the master through caps.DoCap, with caps.Read,
+// caps.Write and Control.
+func NewPair(n *node.Node, size abi.Winsize) (Pair, error) {
+	tty, err := newTerminal(n)
+	if err != nil {
+		return Pair{}, err
+	}
+	tty.size = size
+	return Pair{tty.name, tty.openMaster(n, abi.O_RDWR), tty.openSlave(n, abi.O_RDWR)}, nil
+}
+
+// Assign gives a terminal that is homed on n to a new session.
+func Assign(n *node.Node, name node.Name, leader int32) {
+	if tty := part.Of(n).named[name]; tty != nil {
+		tty.session, tty.foreground = leader, leader
+	}
+}
+
+// Open is the Request that opens a slave, at its home. Its answer is Opened.
+type Open struct {
+	// Name is the session's terminal, for /dev/tty. If it is zero, Number counts.
+	Name    node.Name
+	Number  int
+	Flags   uint32
+	Session int32
+	// Adopt says that the caller leads a session that has no terminal, and wants one.
+	Adopt bool
+}
+
+// Opened is a slave that has been opened.
+type Opened struct {
+	Ticket caps.Ticket
+	// Adopted is the terminal's name, if it has become the session's.
+	Adopted node.Name
+}
+
+// Serve implements node.Request.
+func (o Open) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	if o.Name != (node.Name{}) {
+		if tty := s.named[o.Name]; tty != nil && tty.session == o.Session {
+			return Opened{Ticket: tty.openSlave(t.Node, o.Flags)}, nil
+		}
+		return nil, abi.ENXIO
+	}
+	if tty := s.numbered[o.Number]; tty != nil {
+		return o.open(t.Node, tty)
+	}
+	return nil, abi.ENOENT
+}
+
+func (o Open) open(n *node.Node, tty *terminal) (any, error) {
+	if tty.locked {
+		return nil, abi.EIO
+	}
+	opened := Opened{Ticket: tty.openSlave(n, o.Flags)}
+	if o.Adopt && tty.session == 0 && opened.Ticket.Cap.Rights.Has(caps.MayRead) {
+		Assign(n, tty.name, o.Session)
+		opened.Adopted = tty.name
+	}
+	return opened, nil
+}
+
+// Apply makes Open the Operation of TIOCGPTPEER.
+func (o Open) Apply(t *node.Task, d *caps.Description) (any, error) {
+	m, ok := d.File().(*master)
+	switch {
+	case !ok:
+		return nil, abi.ENOTTY
+	case !d.Cap.Rights.Has(caps.MayRead | caps.MayWrite), d.Cap.Derived: // a new root would outlive a revoke
+		return nil, abi.EPERM
+	}
+	return o.open(t.Node, m.tty)
+}

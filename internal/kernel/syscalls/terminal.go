@@ -1,0 +1,136 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/terminal"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+func init() {
+	declareIoctl(ioctlTerminal,
+		abi.TCGETS, abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCGETS2, abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2,
+		abi.TCSBRK, abi.TCSBRKP, abi.TCXONC, abi.TCFLSH, abi.TIOCOUTQ, abi.TIOCGWINSZ, abi.TIOCSWINSZ,
+		abi.TIOCSCTTY, abi.TIOCNOTTY, abi.TIOCGPGRP, abi.TIOCSPGRP, abi.TIOCGSID, abi.TIOCGPTN, abi.TIOCSPTLCK)
+	declareIoctl(ioctlOpenPeer, abi.TIOCGPTPEER)
+
+	codec.Register((*openTerminal)(nil), setTerminal{})
+	fs.OpenTerminal = func(device fs.Special) node.Request { return &openTerminal{Special: device} }
+	terminal.Kill = func(t *node.Task, ask *node.Ask, target int32, info abi.SigInfo) error {
+		if target < 0 {
+			return proc.SignalGroup(t, ask, -target, info)
+		}
+		return proc.Kill(t, ask, target, info)
+	}
+}
+
+// jobControl describes the calling thread to a terminal.
+func (c *Call) jobControl() (caps.Caller, error) {
+	a, err := c.Attributes()
+	if err != nil {
+		return caps.Caller{}, err
+	}
+	caller := caps.Caller{PID: c.Thread.Process.PID, Group: a.Group, Session: a.Session}
+	for _, signal := range [...]abi.Signal{abi.SIGTTIN, abi.SIGTTOU} {
+		if c.Thread.Mask.Has(signal) || a.Action(signal).Handler == abi.SIG_IGN {
+			caller.Deaf |= signal.Set()
+		}
+	}
+	return caller, nil
+}
+
+// setTerminal is the Edit that changes the controlling terminal.
+type setTerminal struct{ name node.Name }
+
+func (s setTerminal) Apply(a *proc.Attributes) (uint64, error) {
+	a.Terminal = s.name
+	return 0, nil
+}
+
+var secondAsk = stateOf[node.Ask]()
+
+func ioctlTerminal(c *Call) (uint64, error) {
+	op := &terminal.Control{Command: uint32(c.Args[1])}
+	if !c.Ask.Begun() {
+		if err := loadTerminalControl(c, op); err != nil {
+			return 0, err
+		}
+	}
+	reply, err := apply[terminal.Reply](c, op)
+	switch {
+	case err != nil:
+		return 0, err
+	case op.Command == abi.TIOCSCTTY:
+		return c.Edit(secondAsk(c), setTerminal{reply.Terminal})
+	case op.Command == abi.TIOCNOTTY:
+		return c.Edit(secondAsk(c), setTerminal{})
+	}
+	c.Mem.Write(c.Args[2], reply.Bytes)
+	return 0, nil
+}
+
+func loadTerminalControl(c *Call, op *terminal.Control) error {
+	a, err := c.Attributes()
+	if err != nil {
+		return err
+	}
+	op.Caller, _ = c.jobControl()
+	op.HasTerminal = a.Terminal != node.Name{}
+	switch op.Command {
+	case abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2: // the speeds mean nothing
+		op.Command -= abi.TCSETS2 - abi.TCSETS
+		fallthrough
+	case abi.TCSETS, abi.TCSETSW, abi.TCSETSF:
+		return c.Load(c.Args[2], &op.Modes)
+	case abi.TIOCSWINSZ:
+		return c.Load(c.Args[2], &op.Size)
+	case abi.TIOCSPGRP, abi.TIOCSPTLCK:
+		return c.Load(c.Args[2], &op.Number)
+	}
+	op.Number = int32(c.Args[2])
+	return nil
+}
+
+func ioctlOpenPeer(c *Call) (uint64, error) {
+	flags := uint32(c.Args[2])
+	opened, err := apply[terminal.Opened](c, terminal.Open{Flags: flags & (abi.O_ACCMODE | abi.O_NONBLOCK)})
+	if err != nil {
+		return 0, err
+	}
+	c.Changed = true
+	return c.InstallOne(secondAsk(c), flags, opened.Ticket)
+}
+
+// openTerminal opens /dev/ptmx, /dev/tty or /dev/pts/N. Its answer is a caps.Ticket.
+type openTerminal struct {
+	fs.Special
+	describe, open, adopt node.Ask
+}
+
+func (o *openTerminal) Serve(t *node.Task) (any, error) {
+	if o.Stat.Rdev == fs.PtmxDevice {
+		return terminal.NewMaster(t.Node, o.Flags)
+	}
+	opener, err := proc.Describe(t, &o.describe, o.PID)
+	if err != nil {
+		return nil, err
+	}
+	a, none := opener.Attributes, node.Name{}
+	_, number := abi.SplitDevice(o.Stat.Rdev)
+	open := terminal.Open{Number: int(number), Flags: o.Flags, Session: a.Session}
+	open.Adopt = o.Flags&abi.O_NOCTTY == 0 && a.Session == o.PID && a.Terminal == none
+	home := terminal.Home(t.Node, open.Number)
+	if o.Stat.Rdev == fs.TTYDevice {
+		if open.Name, home = a.Terminal, a.Terminal.Home; a.Terminal == none {
+			return nil, abi.ENXIO
+		}
+	}
+	opened, err := node.Do[terminal.Opened](t, &o.open, home, open)
+	if err == nil && opened.Adopted != none {
+		_, err = proc.Change(t, &o.adopt, o.PID, setTerminal{opened.Adopted})
+	}
+	return opened.Ticket, err
+}
