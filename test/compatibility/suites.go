@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	_ "embed"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"rookery/internal/parallel"
+	"rookery/internal/rig"
+)
+
+var (
+	//go:embed python.py
+	pythonDriver string
+	//go:embed programs.sh
+	programsDriver string
+)
+
+// goGroups are the packages that lean on the kernel. Each has a row of its own.
+var goGroups = strings.Fields("net os os/exec os/signal runtime sync syscall time")
+
+func prepare(ctx context.Context, folder string) ([]suite, error) {
+	var suites []suite
+	for _, name := range strings.Fields("os threading subprocess mmap signal") {
+		suites = append(suites, driven("python/"+name, "Python's test_"+name, "python3", "-c", pythonDriver, "test.test_"+name))
+	}
+	suites = append(suites,
+		driven("stress-ng", "stress-ng --verify", "bash", "-c", programsDriver, "bash", "stress"),
+		driven("programs", "bash, perl, git, cmake and ninja", "bash", "-c", programsDriver, "bash", "use"))
+	goSuites, err := prepareGo(ctx, folder)
+	return append(suites, goSuites...), err
+}
+
+// driven is a suite whose program lists its cases when it is given none.
+func driven(name, group string, args ...string) suite {
+	return suite{name, group, rig.Job{Args: args}, func(cases []string) rig.Job {
+		return rig.Job{Args: slices.Concat(args, cases)}
+	}}
+}
+
+func forGuests(ctx context.Context, args ...string) (string, error) {
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "CGO_ENABLED=0", "GOFLAGS=")
+	return rig.Output(cmd)
+}
+
+// prepareGo makes a GOROOT for the guests, with a test program for each package of the standard library.
+func prepareGo(ctx context.Context, folder string) ([]suite, error) {
+	list, err := forGuests(ctx, "list", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}", "std")
+	if err != nil {
+		return nil, err
+	}
+	packages, root := strings.Fields(list), filepath.Join(folder, "goroot")
+	program := func(name string) string { return "/tests/" + strings.ReplaceAll(name, "/", "_") + ".test" }
+	err = rig.MakeOnce(root, func(dir string) error {
+		const copyTree = `r=$(go env GOROOT); mkdir "$1/lib"; cp -rL "$r/src" "$1"; cp -rL "$r/lib/time" "$1/lib"; chmod -R u+w "$1"`
+		if _, err := rig.Output(exec.CommandContext(ctx, "sh", "-ec", copyTree, "sh", dir)); err != nil {
+			return err
+		}
+		return parallel.Each(len(packages), runtime.NumCPU()/4+1, func(i int) error {
+			_, err := forGuests(ctx, "test", "-c", "-vet=off", "-o", dir+program(packages[i]), packages[i])
+			return err
+		})
+	})
+	var first, rest []suite
+	for _, name := range packages {
+		job := func(args ...string) rig.Job {
+			return rig.Job{Dir: root, Cwd: "src/" + name, Env: []string{"GOROOT=/job"}, Args: append([]string{"/job" + program(name)}, args...)}
+		}
+		s := suite{"go/" + name, "the rest of Go's standard library", job("-test.list=."), func(cases []string) rig.Job {
+			return job("-test.short", "-test.v", "-test.run=^("+strings.Join(cases, "|")+")$")
+		}}
+		if slices.Contains(goGroups, name) {
+			s.group = "Go's " + name
+			first = append(first, s)
+		} else {
+			rest = append(rest, s)
+		}
+	}
+	return append(first, rest...), err
+}
