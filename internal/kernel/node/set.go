@@ -31,3 +31,12 @@ func (s *Set) Remove(id ID) {
 		*s = slices.Delete(*s, i, i+1)
 	}
 }
+
+// Everyone is the set of all kernels.
+func (n *Node) Everyone() Set {
+	all := make(Set, n.Kernels())
+	for i := range all {
+		all[i] = ID(i)
+	}
+	return all
+}

@@ -2,6 +2,7 @@ package syscalls
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -24,6 +25,8 @@ type Call struct {
 	Args   [6]uint64
 	// Changed is for a handler to set when this call, unlike some of its kind, is a state change.
 	Changed bool
+	// Yielded is set by a handler that gives up the rest of the thread's slice.
+	Yielded bool
 	// Ask is for the handler that makes one request and needs no other state.
 	Ask node.Ask
 
@@ -57,6 +60,17 @@ func (c *Call) Step() (uint64, error) {
 		}
 	}
 	return result, err
+}
+
+// ErrGoHome is returned by a call that has done nothing yet, and must be made at the process's home.
+var ErrGoHome = errors.New("the call must be made at the process's home")
+
+// needHome returns ErrGoHome, unless the thread is there.
+func (c *Call) needHome() error {
+	if c.Thread.Process.Home != c.Node.ID {
+		return ErrGoHome
+	}
+	return nil
 }
 
 // Int is argument i as a C int.

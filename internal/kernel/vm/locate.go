@@ -23,7 +23,7 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 		return riscv.Page{}, false
 	}
 	m := a.find(addr)
-	if m == nil || s.permit(nil, m, access) != nil {
+	if m == nil || s.permit(nil, m, access) != nil || s.watched && access == riscv.Write {
 		return riscv.Page{}, false
 	}
 	write := access == riscv.Write
@@ -37,6 +37,13 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 		}
 	}
 	return s.resolveSource(m, addr, access)
+}
+
+// Watch makes every store fault, or no longer, to learn whether a loop changes anything.
+func (s *Space) Watch(on bool) {
+	if s.watched = on; on {
+		s.flush(0, Top)
+	}
 }
 
 // ready reports whether the core may use a page with no help from the kernel.
@@ -53,7 +60,7 @@ func (m *Memory) show(f *frame, write bool) riscv.Page {
 
 // resolveSource finds the page of a mapping's source.
 func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (riscv.Page, bool) {
-	if m.Source == nil {
+	if m.Source == nil || m.Source.Zeros() {
 		return riscv.Page{Bytes: &zeros}, true
 	}
 	key := m.sourcePage(addr)
@@ -162,7 +169,7 @@ func (x *Accessor) locate(addr uint64, access riscv.Access) (*[PageSize]byte, *f
 }
 
 func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize]byte, *frame, error) {
-	if m.Source == nil {
+	if m.Source == nil || m.Source.Zeros() {
 		return &zeros, nil, nil
 	}
 	key := m.sourcePage(addr)

@@ -31,6 +31,11 @@ var sigreturnPage = [PageSize]byte{0x93, 0x08, 0xb0, 0x08, 0x73}
 // Sigreturn returns the source of the page that signal handlers return to.
 func Sigreturn() *Source { return &Source{builtin: true, Path: "[sigpage]"} }
 
+// Zeros reports that the source shows nothing but zeros.
+func (s *Source) Zeros() bool {
+	return s.Content == (image.Hash{}) && s.Object == (ObjectID{}) && s.Path == ""
+}
+
 // bytes returns the immutable file.
 func (s *Source) bytes(n *node.Node) []byte {
 	if s.builtin {

@@ -24,6 +24,7 @@ type Space struct {
 	arenas []*arena // in order
 	// mapsShared says that there has been a shared mapping.
 	mapsShared bool
+	watched    bool
 	frozen     bool
 	thawed     node.Queue
 

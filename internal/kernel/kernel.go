@@ -1,0 +1,133 @@
+// Package kernel is the OS of one core: the machine.Machine that the survival layer keeps alive.
+//
+// This package only drives the others. It feeds them entries (kernel.go), runs threads on the core
+// (run.go), and takes a thread through the kernel when it traps (trap.go). Package node has the rules
+// that all kernel code keeps.
+package kernel
+
+import (
+	"fmt"
+
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sched"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
+	"rookery/internal/riscv"
+)
+
+// Host is what a kernel needs of the process that runs it. None of it can change what the kernel does.
+type Host struct {
+	Disk image.Disk
+	// Engine runs guest code. With nil, the interpreter does.
+	Engine riscv.Engine
+}
+
+// Kernel implements machine.Machine. All its state hangs from its node; the rest are shortcuts.
+type Kernel struct {
+	node   *node.Node
+	memory *vm.Memory
+	table  *proc.Table
+	sched  *sched.Scheduler
+	turn   *turn
+	spare  *trap
+	// rootSize is the size of the last checkpoint's root, as a guess at the next.
+	rootSize int
+}
+
+// New returns kernel id in its first state.
+func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
+	k := new(Kernel)
+	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
+	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: send}))
+	return k
+}
+
+func (k *Kernel) adopt(n *node.Node) {
+	k.node, k.memory, k.table, k.sched, k.turn = n, vm.Of(n), proc.Of(n), sched.Of(n), turnPart.Of(n)
+}
+
+// Node is the kernel's state, for tests to look at.
+func (k *Kernel) Node() *node.Node { return k.node }
+
+// Apply implements machine.Machine.
+func (k *Kernel) Apply(now int64, seed uint64, inputs []machine.Input) {
+	n := k.node
+	n.Ticks++
+	n.BeginWindow(now, seed)
+	k.sched.BeginWindow()
+	for _, in := range inputs {
+		if in.From.IsClient() {
+			receiveFromClient(n, in)
+			n.Drain()
+		} else {
+			n.Receive(node.ID(in.From), in.Payload)
+		}
+	}
+	k.sched.EndWindowInputs()
+	n.FireTimers()
+	k.settle()
+	k.makeWay(len(inputs) > 0)
+}
+
+// Ticks implements machine.Machine.
+func (k *Kernel) Ticks() uint64 { return k.node.Ticks }
+
+// Idle implements machine.Machine.
+func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }
+
+// wanted reports whether any thread wants the core.
+func (k *Kernel) wanted() bool { return k.table.Current != nil || k.table.Queue.Len() > 0 }
+
+// NextTimer implements machine.Machine.
+func (k *Kernel) NextTimer() int64 { return min(k.node.NextTimer(), k.sched.NextTimer()) }
+
+// Hash implements machine.Machine.
+func (k *Kernel) Hash() uint64 {
+	hash := k.node.Digest() + k.node.Ticks
+	if t := k.table.Current; t != nil {
+		hash ^= pose(&t.Registers)
+	}
+	return hash
+}
+
+// Counters implements machine.Machine.
+func (k *Kernel) Counters() machine.Counters { return k.node.Counters }
+
+// Save implements machine.Machine. Pages are blocks, and everything else is the root.
+func (k *Kernel) Save(w machine.Saver, whole bool) {
+	saving := &vm.Saving{Memory: k.memory, Saver: w, Whole: whole}
+	root := (&codec.Encoder{Context: saving}).Append(make([]byte, 0, k.rootSize), k.node)
+	w.Root(root)
+	k.rootSize = len(root)
+	saving.Done()
+}
+
+// Unsaved implements machine.Machine.
+func (k *Kernel) Unsaved() int64 { return k.memory.Unsaved() + int64(k.rootSize) }
+
+// Load implements machine.Machine.
+func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
+	loading := &vm.Loading{Core: k.node.Core, Block: block}
+	state, err := (&codec.Decoder{Context: loading}).Decode(root)
+	if err != nil {
+		return fmt.Errorf("loading kernel %d: %w", k.node.ID, err)
+	}
+	n, ok := state.(*node.Node)
+	if !ok || n.ID != k.node.ID {
+		return fmt.Errorf("loading kernel %d: the checkpoint is not of this kernel", k.node.ID)
+	}
+	n.Host = k.node.Host
+	k.adopt(n)
+	k.rootSize = len(root)
+	loading.Done(k.memory)
+	return nil
+}
+
+// Trim gives spare memory back to the host. It changes nothing else.
+func (k *Kernel) Trim() { k.node.Core.Trim() }
+
+// Close implements machine.Machine.
+func (k *Kernel) Close() { k.node.Core.Close() }

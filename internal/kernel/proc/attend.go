@@ -1,0 +1,93 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// Attend does what is due before the thread's next instruction: it ends, stops, or enters signal
+// handlers. It returns ErrWait until nothing is, or the thread is Gone.
+func (t *Thread) Attend() error {
+	// A new process may still have its id to write, which no one can be told has failed.
+	if !t.framing && t.exit == nil && t.Mem.Flush() == node.ErrWait {
+		return node.ErrWait
+	}
+	for !t.gone {
+		if done, err := t.attendOnce(); done || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Thread) attendOnce() (done bool, err error) {
+	p := t.Process
+	switch {
+	case t.framing:
+		return false, t.finishFrame()
+	case t.exit != nil && !t.taking.Begun():
+		return false, t.exit.step(t)
+	case t.taken != nil:
+		return false, t.act()
+	case t.taking.Begun():
+	case p.mood.Dying && p.mood.Survivor != t.TID:
+		t.exit = new(threadExit)
+		return false, nil
+	case p.mood.Stopped:
+		return false, p.changed.Wait(t.Task)
+	}
+	if t.taken, err = t.TakeSignal(^t.Mask); t.taken != nil || err != nil {
+		return false, err
+	}
+	if p.mood.Dying && p.mood.Survivor != t.TID || p.mood.Stopped {
+		return false, nil // learnt while asking the home
+	}
+	if t.savedMask != nil {
+		t.restoreMask()
+		return false, nil
+	}
+	if t.interrupted != 0 {
+		t.restartCall()
+	}
+	return true, nil
+}
+
+const ecallSize = 4
+
+func (t *Thread) restartCall() {
+	t.Registers.PC -= ecallSize
+	t.interrupted = 0
+}
+
+// act does what the process wants done about the signal that the thread has taken.
+func (t *Thread) act() error {
+	p, info := t.Process, *t.taken
+	attributes, err := p.Attributes(t.Task)
+	if err != nil {
+		return err
+	}
+	action := attributes.Action(info.Signal)
+	forced := synchronous.Has(info.Signal) && info.Code > 0
+	if forced && (t.Mask.Has(info.Signal) || action.Handler == abi.SIG_IGN) {
+		action.Handler = abi.SIG_DFL
+	}
+	t.taken = nil
+	switch {
+	case action.Handler > abi.SIG_IGN:
+		t.enterHandler(info, action)
+	case !forced && attributes.ignores(info.Signal):
+	case stoppers.Has(info.Signal):
+		t.errand(stop{p.PID, info.Signal})
+	default:
+		t.ExitGroup(abi.StatusKilled(info.Signal))
+	}
+	return nil
+}
+
+// errand begins a request to the home that must be answered before the thread goes on. It borrows the
+// Ask that takes signals, since its answer is none.
+func (t *Thread) errand(r node.Request) {
+	if t.taking.Do(t.Task, t.Process.Home, r) != node.ErrWait {
+		t.taking = node.Ask{}
+	}
+}

@@ -1,0 +1,179 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), SetAction{}, SetLimit{},
+		abi.SigAction{}, abi.Rlimit{})
+}
+
+// Attributes are what the threads of a process share and seldom change. They are never written in
+// place: a change makes a new record, so a fork or a grant can share the old one.
+type Attributes struct {
+	FS                     fs.Context
+	Parent, Group, Session PID
+	// Terminal names the controlling terminal, if there is one.
+	Terminal node.Name
+	Limits   [abi.RLIM_NLIMITS]abi.Rlimit
+	// Name is the short name that ps shows, and Exe the program's path.
+	Name, Exe string
+	Command   *Command
+	// Actions is nil while all are the default.
+	Actions *[abi.MaxSignal]abi.SigAction
+}
+
+// Command is what a program was started with.
+type Command struct{ Argv, Env []string }
+
+// Action returns what the process does about a signal.
+func (a *Attributes) Action(signal abi.Signal) abi.SigAction {
+	if a.Actions == nil {
+		return abi.SigAction{}
+	}
+	return a.Actions[signal-1]
+}
+
+// MostFiles is the hard limit on descriptors.
+const MostFiles = 1 << 20
+
+func firstLimits() (limits [abi.RLIM_NLIMITS]abi.Rlimit) {
+	for i := range limits {
+		limits[i] = abi.Rlimit{Cur: abi.RLIM_INFINITY, Max: abi.RLIM_INFINITY}
+	}
+	limits[abi.RLIMIT_STACK].Cur = 8 << 20
+	limits[abi.RLIMIT_CORE].Cur = 0
+	limits[abi.RLIMIT_NOFILE] = abi.Rlimit{Cur: 1024, Max: MostFiles}
+	limits[abi.RLIMIT_SIGPENDING] = abi.Rlimit{Cur: mostQueued, Max: mostQueued}
+	return limits
+}
+
+// Attributes returns them, or ErrWait. They are good for this step.
+func (p *Process) Attributes(t *node.Task) (*Attributes, error) {
+	if p.attributes == nil {
+		return nil, t.Fetch(p.Home, fetchAttributes{p.PID})
+	}
+	return p.attributes, nil
+}
+
+type fetchAttributes struct{ PID PID }
+
+func (r fetchAttributes) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	if err := p.line.Grant(t); err != nil {
+		return nil, err
+	}
+	return attributesGrant{r.PID, p.attributes}, nil
+}
+
+type attributesGrant struct {
+	PID        PID
+	Attributes *Attributes
+}
+
+func (g attributesGrant) Install(n *node.Node) { Of(n).processes[g.PID].attributes = g.Attributes }
+
+type recallAttributes struct{ PID PID }
+
+func (r recallAttributes) Serve(t *node.Task) (any, error) {
+	if p := Of(t.Node).processes[r.PID]; p != nil && !p.atHome() {
+		p.attributes = nil
+	}
+	return nil, nil
+}
+
+// edit applies f to a copy of the attributes, at the home, once no other kernel has them. It may return
+// ErrWait first.
+func (p *Process) edit(t *node.Task, f func(*Attributes) error) error {
+	if err := p.line.Change(t, recallAttributes{p.PID}); err != nil {
+		return err
+	}
+	p.line.Unlock(t)
+	next := *p.attributes
+	if err := f(&next); err != nil {
+		return err
+	}
+	p.attributes = &next
+	return nil
+}
+
+// An Edit changes attributes. Its type must be given to codec.Register.
+type Edit interface {
+	Apply(a *Attributes) (uint64, error)
+}
+
+// Change applies an edit to a process, wherever it is, and returns what the edit returned.
+func Change(t *node.Task, ask *node.Ask, pid PID, edit Edit) (uint64, error) {
+	return node.Do[uint64](t, ask, t.Node.ID, &change{PID: pid, Edit: edit})
+}
+
+type change struct {
+	PID     PID
+	Edit    Edit
+	process *Process
+}
+
+func (c *change) Serve(t *node.Task) (answer any, err error) {
+	if c.process == nil {
+		if c.process, err = Of(t.Node).find(t, c.PID); err != nil {
+			return nil, err
+		}
+	}
+	err = c.process.edit(t, func(a *Attributes) (err error) {
+		answer, err = c.Edit.Apply(a)
+		return err
+	})
+	return answer, err
+}
+
+// SetAction is sigaction. It answers with the old action.
+type SetAction struct {
+	PID    PID
+	Signal abi.Signal
+	Action abi.SigAction
+}
+
+// Serve runs at the process's home.
+func (r SetAction) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	old := p.attributes.Action(r.Signal)
+	err := p.edit(t, func(a *Attributes) error {
+		actions := new([abi.MaxSignal]abi.SigAction)
+		if a.Actions != nil {
+			*actions = *a.Actions
+		}
+		actions[r.Signal-1], a.Actions = r.Action, actions
+		return nil
+	})
+	if err == nil && p.attributes.ignores(r.Signal) {
+		p.discard(r.Signal.Set())
+	}
+	return old, err
+}
+
+// SetLimit is prlimit. It answers with the old limit.
+type SetLimit struct {
+	PID      PID
+	Resource int
+	Limit    *abi.Rlimit // nil only asks
+}
+
+// Serve finds the process from any kernel.
+func (r SetLimit) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	old := p.attributes.Limits[r.Resource]
+	if r.Limit == nil {
+		return old, nil
+	}
+	return old, p.edit(t, func(a *Attributes) error {
+		a.Limits[r.Resource] = *r.Limit
+		return nil
+	})
+}

@@ -1,0 +1,172 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register(addThread{}) }
+
+// What stops a fork bomb. Each is for one kernel.
+const (
+	// mostCrowded is how many threads of one job may wait for the core.
+	mostCrowded = 1024
+	// threadCost is the share of the memory limit that a thread stands for.
+	threadCost = 64 << 10
+)
+
+// cloneTicks is charged for making a process or a thread.
+const cloneTicks = 10_000
+
+// Clone makes a thread or a process. Set its exported fields, and call Step until it no longer waits.
+// A process is made at its parent's home, and needs no message unless the parent spans kernels.
+type Clone struct {
+	Flags                       uint64
+	Stack, TLS                  uint64
+	ParentTIDAddr, ChildTIDAddr uint64
+
+	tid   PID
+	made  bool
+	child *Thread // until it may run
+	ask   node.Ask
+	fork  vm.Fork
+	vfork *vforkWait
+}
+
+// vforkWait holds a parent up until its child has called exec or ended. Both happen at the child's home,
+// which is where the parent waits.
+type vforkWait struct {
+	parent *node.Task
+	over   bool
+}
+
+func (p *Process) releaseVfork() {
+	if w := p.vfork; w != nil {
+		w.over, p.vfork = true, nil
+		w.parent.Wake()
+	}
+}
+
+// Step returns the child's id.
+func (c *Clone) Step(t *Thread) (PID, error) {
+	k := t.Process.table
+	if c.tid == 0 {
+		n := k.node
+		if vm.Full(n) {
+			return 0, abi.ENOMEM
+		}
+		if k.Queue.crowd(t.Process.Job) >= mostCrowded || uint64(len(k.threads)+len(k.zombies)) >= n.Self().Memory/threadCost {
+			return 0, abi.EAGAIN
+		}
+		c.tid = k.newPID()
+		n.Ticks += cloneTicks
+	}
+	if !c.made {
+		create := c.process
+		if c.Flags&abi.CLONE_THREAD != 0 {
+			create = c.thread
+		}
+		if err := create(t); err != nil {
+			return 0, err
+		}
+		c.made = true
+	}
+	// The child must not run before its id is in the parent's memory.
+	if t.Mem.Flush() == node.ErrWait {
+		return 0, node.ErrWait
+	}
+	if c.child != nil {
+		k.Queue.Wake(c.child)
+		c.child = nil
+	}
+	if c.vfork != nil && !c.vfork.over && !t.Process.mood.Dying {
+		return 0, t.AwaitSignal()
+	}
+	return c.tid, nil
+}
+
+func (c *Clone) thread(t *Thread) error {
+	p := t.Process
+	if err := c.ask.Do(t.Task, p.Home, addThread{p.PID, c.tid}); err == node.ErrWait {
+		return err
+	} else if err != nil {
+		delete(p.table.taken, c.tid)
+		return err
+	}
+	child := c.start(t, p)
+	child.AltStack, child.Newborn = abi.SignalStack{}, true
+	return nil
+}
+
+type addThread struct{ PID, TID PID }
+
+func (r addThread) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	if p.mood.Dying {
+		return nil, abi.EAGAIN
+	}
+	p.tids = append(p.tids, r.TID)
+	return nil, nil
+}
+
+func (c *Clone) process(t *Thread) error {
+	parent, space := t.Process, t.Process.Space
+	if c.Flags&abi.CLONE_VM != 0 {
+		space.Retain()
+	} else {
+		var err error
+		if space, err = c.fork.Step(t.Task, space); err != nil {
+			return err
+		}
+	}
+	attributes := *parent.attributes
+	if attributes.Parent = parent.PID; c.Flags&abi.CLONE_CLEAR_SIGHAND != 0 {
+		attributes.dropHandlers()
+	}
+	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
+	p.Space, p.Files, p.exitSignal = space, parent.Files.Fork(), abi.Signal(c.Flags&abi.CSIGNAL)
+	if parent.children == nil {
+		parent.children = map[PID]*child{}
+	}
+	parent.children[p.PID] = &child{group: attributes.Group}
+	if c.Flags&abi.CLONE_VFORK != 0 {
+		c.vfork = &vforkWait{parent: t.Task}
+		p.vfork = c.vfork
+	}
+	c.start(t, p)
+	return nil
+}
+
+func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Process {
+	p := &Process{PID: pid, Home: k.node.ID, Job: job, table: k, attributes: attributes}
+	p.tids, p.started = []PID{pid}, k.node.Now()
+	k.processes[pid] = p
+	return p
+}
+
+// start makes the child's thread. It takes half of its parent's slice, so forking gains no time.
+func (c *Clone) start(parent *Thread, p *Process) *Thread {
+	child := p.addThread(parent.inherit(c.tid))
+	r, tid := &child.Registers, le.AppendUint32(nil, uint32(c.tid))
+	if c.Stack != 0 {
+		r.X[abi.RegSP] = c.Stack
+	}
+	if c.Flags&abi.CLONE_SETTLS != 0 {
+		r.X[abi.RegTP] = c.TLS
+	}
+	if c.Flags&abi.CLONE_CHILD_CLEARTID != 0 {
+		child.ClearTID = c.ChildTIDAddr
+	}
+	if c.Flags&abi.CLONE_CHILD_SETTID != 0 {
+		child.Mem.Write(c.ChildTIDAddr, tid)
+	}
+	if c.Flags&abi.CLONE_PARENT_SETTID != 0 {
+		parent.Mem.Write(c.ParentTIDAddr, tid)
+	}
+	parent.Credit /= 2
+	child.Credit = parent.Credit
+	c.child = child
+	return child
+}

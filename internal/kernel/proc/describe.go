@@ -1,0 +1,175 @@
+package proc
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() {
+	codec.Register(describe{}, Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), SetName(""), DeathWish{})
+}
+
+// State is what ps shows a process to be doing.
+type State byte
+
+// The states, as their letters.
+const (
+	Running  State = 'R'
+	Sleeping State = 'S'
+	Stopped  State = 'T'
+	Zombie   State = 'Z'
+)
+
+// Description is a process as /proc and ps show it.
+type Description struct {
+	PID        PID
+	Attributes Attributes
+	State      State
+	// Kernel is its home, and Kernels the others that its threads have run on.
+	Kernel  node.ID
+	Kernels node.Set
+	Job     node.Name
+	Threads []PID
+	// Started is a date, and the others are CPU times, in nanoseconds.
+	Started, Time, ChildTime int64
+	// Size is the bytes mapped, and Resident those of private memory. Both count only what its home holds.
+	Size, Resident uint64
+	Files          node.Name
+	// Pending is for the process. Blocked and Affinity are its first thread's, if that is at the home.
+	Pending, Blocked abi.SigSet
+	Affinity         node.Set
+}
+
+func (p *Process) describe() Description {
+	n := p.table.node
+	d := Description{
+		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
+		Threads: slices.Clone(p.tids), Started: p.started, Time: Duration(n, p.Ticks()), ChildTime: Duration(n, p.childTicks),
+		Size: p.Space.Size(), Resident: p.Space.Resident(), Files: p.Files.Name(), Pending: p.mood.Pending,
+	}
+	for _, t := range p.threads {
+		if !t.Task.Busy() || t == p.table.Current {
+			d.State = Running
+		}
+		if t.TID == p.PID {
+			d.Blocked, d.Affinity = t.Mask, t.Affinity
+		}
+	}
+	if p.mood.Stopped {
+		d.State = Stopped
+	}
+	return d
+}
+
+// Describe returns a process's description, wherever it is. It may return ErrWait.
+func Describe(t *node.Task, ask *node.Ask, pid PID) (Description, error) {
+	return node.Do[Description](t, ask, t.Node.ID, describe{pid})
+}
+
+type describe struct{ PID PID }
+
+func (r describe) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	if zombie := k.zombies[r.PID]; zombie != nil {
+		return *zombie, nil
+	}
+	p, err := k.find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	return p.describe(), nil
+}
+
+// List describes every process on the chip, in order, without their environments. It may return ErrWait.
+func List(t *node.Task, round *node.Round) ([]Description, error) {
+	if err := round.AskAll(t, t.Node.Everyone(), &describeAll{}); err != nil {
+		return nil, err
+	}
+	var all []Description
+	for i := range round.Len() {
+		answer, _ := round.Answer(i)
+		some, _ := answer.([]Description)
+		all = append(all, some...)
+	}
+	slices.SortFunc(all, func(a, b Description) int { return int(a.PID - b.PID) })
+	return all, nil
+}
+
+// describeAll lists the processes whose pids this kernel made. Asking their makers, and not their
+// homes, counts each once however it moves meanwhile.
+type describeAll struct{ round node.Round }
+
+func (r *describeAll) Serve(t *node.Task) (any, error) {
+	if r.round.Len() == 0 {
+		for _, pid := range slices.Sorted(maps.Keys(Of(t.Node).taken)) {
+			r.round.Ask(t, t.Node.ID, describe{pid})
+		}
+	}
+	if err := r.round.Wait(); err != nil {
+		return nil, err
+	}
+	var all []Description
+	for i := range r.round.Len() {
+		answer, _ := r.round.Answer(i)
+		if d, found := answer.(Description); found {
+			if d.Attributes.Actions = nil; d.Attributes.Command != nil {
+				d.Attributes.Command = &Command{Argv: d.Attributes.Command.Argv}
+			}
+			all = append(all, d)
+		}
+	}
+	return all, nil
+}
+
+// Maps returns a process's mappings, in order. It may return ErrWait.
+func Maps(t *node.Task, ask *node.Ask, pid PID) ([]vm.Mapping, error) {
+	return node.Do[[]vm.Mapping](t, ask, t.Node.ID, &listMaps{PID: pid})
+}
+
+type listMaps struct {
+	PID   PID
+	space *vm.Space
+	round node.Round
+}
+
+func (r *listMaps) Serve(t *node.Task) (any, error) {
+	if r.space == nil {
+		p, err := Of(t.Node).find(t, r.PID)
+		if err != nil {
+			return nil, err
+		}
+		r.space = p.Space
+	}
+	return r.space.Mappings(t, &r.round)
+}
+
+// SetName is the Edit that renames a process.
+type SetName string
+
+// Apply implements Edit.
+func (name SetName) Apply(a *Attributes) (uint64, error) {
+	a.Name = string(name)
+	return 0, nil
+}
+
+// DeathWish answers with the signal that a process gets when its parent ends, and sets it if Set.
+// It is served at the process's home.
+type DeathWish struct {
+	PID    PID
+	Set    bool
+	Signal abi.Signal
+}
+
+// Serve implements node.Request.
+func (r DeathWish) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	if r.Set {
+		p.deathWish = r.Signal
+	}
+	return int32(p.deathWish), nil
+}

@@ -1,0 +1,175 @@
+package proc
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register((*LoadError)(nil)) }
+
+// Exec replaces a process's program. It runs at the process's home.
+type Exec struct {
+	loader  loader
+	loaded  *loaded
+	robust  robustWalk
+	alone   bool // the other threads have been told to end
+	members node.Round
+	closed  bool
+}
+
+// NewExec prepares an execveat.
+func NewExec(dirfd int, path string, flags int, command Command) *Exec {
+	execfn := path
+	if dirfd != abi.AT_FDCWD && !strings.HasPrefix(path, "/") {
+		execfn = strings.TrimSuffix("/dev/fd/"+strconv.Itoa(dirfd)+"/"+path, "/")
+	}
+	if len(command.Argv) == 0 {
+		command.Argv = []string{""}
+	}
+	return &Exec{loader: loader{dirfd: dirfd, path: path, flags: flags, execfn: execfn, Command: command}}
+}
+
+// Step returns ErrWait, an errno with nothing changed, or nil with the thread at the new entry point.
+func (e *Exec) Step(t *Thread) (err error) {
+	p := t.Process
+	if e.loaded == nil {
+		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
+			return err
+		} else if err != nil {
+			return err.(*LoadError).Errno
+		}
+	}
+	if err := e.endOthers(t); err != nil {
+		if err != node.ErrWait {
+			e.loaded.space.Release()
+		}
+		return err
+	}
+	if err := e.robust.step(t); err != nil {
+		return err
+	}
+	if err := p.dismissMembers(t.Task, &e.members); err != nil {
+		return err
+	}
+	if !e.closed {
+		if err := p.Files.CloseOnExec(t.Task); err != nil {
+			return err
+		}
+		e.closed = true
+	}
+	if err := p.edit(t.Task, e.describe); err != nil {
+		return err
+	}
+	e.commit(t)
+	return nil
+}
+
+// endOthers returns nil once t is the only thread.
+func (e *Exec) endOthers(t *Thread) error {
+	p := t.Process
+	if !e.alone {
+		if p.mood.Dying {
+			return abi.EAGAIN // nobody sees it
+		}
+		e.alone = true
+		p.setMood(mood{Pending: p.mood.Pending, Dying: true, Survivor: t.TID})
+	}
+	if len(p.tids) > 1 {
+		return p.changed.Wait(t.Task)
+	}
+	return nil
+}
+
+// describe gives the attributes the new program's name, and the default for each signal that was caught.
+func (e *Exec) describe(a *Attributes) error {
+	l := &e.loader
+	a.Exe, a.Command = e.loaded.exe, &Command{l.Argv, l.Env}
+	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
+	a.dropHandlers()
+	return nil
+}
+
+// dropHandlers gives each signal that is caught its default action.
+func (a *Attributes) dropHandlers() {
+	old := *a
+	a.Actions = nil
+	for signal := abi.Signal(1); signal <= abi.MaxSignal; signal++ {
+		if old.Action(signal).Handler != abi.SIG_IGN {
+			continue
+		}
+		if a.Actions == nil {
+			a.Actions = new([abi.MaxSignal]abi.SigAction)
+		}
+		a.Actions[signal-1].Handler = abi.SIG_IGN
+	}
+}
+
+// ShortName cuts a name to what a thread can have.
+func ShortName(name string) string { return name[:min(len(name), 15)] }
+
+func (e *Exec) commit(t *Thread) {
+	p, k := t.Process, t.Process.table
+	t.Mem.Unpin()
+	p.Space.Release()
+	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
+	p.Settled, p.Gatherings = 0, 0
+	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 }))
+	if t.TID != p.PID {
+		delete(k.threads, t.TID)
+		k.forgetAll(traveller{t.TID, true}, t.visited, true)
+		t.TID, t.visited, p.tids[0], k.threads[p.PID] = p.PID, nil, p.PID, t
+	}
+	*t.Mem = *vm.NewAccessor(p.Space, t.Task)
+	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
+	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
+	if !p.Dying() {
+		p.setMood(mood{Pending: p.mood.Pending})
+	}
+	p.releaseVfork()
+}
+
+// Program is what a job starts with.
+type Program struct {
+	Path      string
+	Argv, Env []string
+	FS        fs.Context
+	// Files becomes the process's, if it starts.
+	Files *caps.Table
+	// Terminal is its controlling terminal, if it has one.
+	Terminal node.Name
+}
+
+// Spawn starts the first process of a job on this kernel, as the leader of a new session.
+type Spawn struct{ exec *Exec }
+
+// Step returns the process, ErrWait or a *LoadError. After an error it may be given another program.
+func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
+	if s.exec == nil {
+		s.exec = NewExec(abi.AT_FDCWD, program.Path, 0, Command{program.Argv, program.Env})
+	}
+	e, k := s.exec, Of(t.Node)
+	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, Limits: firstLimits()}
+	var err error
+	if e.loaded, err = e.loader.step(t, a, program.Files); err != node.ErrWait {
+		s.exec = nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	root := &Root{PID: k.newPID(), Job: t.Node.NewName()}
+	a.Group, a.Session = root.PID, root.PID
+	_ = e.describe(a)
+	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
+	p := k.newProcess(root.PID, root.Job, a)
+	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
+	k.Queue.Yield(p.addThread(Context{TID: root.PID, Registers: e.loaded.registers}))
+	return root, nil
+}

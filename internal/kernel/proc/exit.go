@@ -1,0 +1,199 @@
+package proc
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register(terminate{}, (*threadEnded)(nil), orphan{}, (*bury)(nil)) }
+
+// Exit ends the thread, when its call returns.
+func (t *Thread) Exit(status abi.WaitStatus) {
+	t.exit, t.Attention = &threadExit{status: status}, true
+}
+
+// ExitGroup ends the thread, and has the home end all the others.
+func (t *Thread) ExitGroup(status abi.WaitStatus) {
+	t.Exit(status)
+	t.Process.Terminate(status)
+}
+
+// Terminate ends a process, from any kernel that has a record of it.
+func (p *Process) Terminate(status abi.WaitStatus) {
+	p.table.node.Tell(p.Home, terminate{p.PID, status})
+}
+
+type terminate struct {
+	PID    PID
+	Status abi.WaitStatus
+}
+
+func (r terminate) Deliver(n *node.Node, _ node.ID) {
+	if p := Of(n).processes[r.PID]; p != nil && p.atHome() {
+		p.terminate(r.Status)
+	}
+}
+
+func (p *Process) terminate(status abi.WaitStatus) {
+	if !p.mood.Dying || p.mood.Survivor != 0 {
+		p.status = status
+		p.setMood(mood{Dying: true})
+	}
+}
+
+// Dying reports that the process is on its way out.
+func (p *Process) Dying() bool { return p.mood.Dying && p.mood.Survivor == 0 }
+
+// threadExit is the end of a thread, where it is.
+type threadExit struct {
+	status  abi.WaitStatus
+	robust  robustWalk
+	cleared bool
+	wake    node.Ask
+}
+
+func (e *threadExit) step(t *Thread) error {
+	p := t.Process
+	if err := e.robust.step(t); err != nil {
+		return err
+	}
+	if t.ClearTID != 0 && !p.Dying() {
+		if !e.cleared {
+			t.Mem.Write(t.ClearTID, make([]byte, 4))
+			e.cleared = true
+		}
+		if t.Mem.Flush() == node.ErrWait || wakeOne(t, &e.wake, t.ClearTID) == node.ErrWait {
+			return node.ErrWait
+		}
+	}
+	t.remove()
+	p.table.forgetAll(traveller{t.TID, true}, t.visited, t.TID != p.PID)
+	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, Ticks: t.Ticks})
+	return nil
+}
+
+// wakeOne wakes a thread that sleeps on a futex.
+func wakeOne(t *Thread, ask *node.Ask, addr uint64) error {
+	var key vm.FutexKey
+	if !ask.Begun() {
+		var err error
+		if key, err = t.Mem.FutexKey(addr); err != nil {
+			return err
+		}
+	}
+	return ask.Do(t.Task, key.Home(), vm.FutexWake{Key: key, Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: 1})
+}
+
+// threadEnded tells the home. After the last thread, it goes on to end the process.
+type threadEnded struct {
+	PID, TID PID
+	Status   abi.WaitStatus
+	Ticks    uint64
+
+	counted  bool
+	members  node.Round
+	released bool
+	leaving  node.Ask
+	orphans  node.Round
+}
+
+func (r *threadEnded) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	if !r.counted {
+		r.counted, p.tids, p.ownTicks = true, remove(p.tids, r.TID), p.ownTicks+r.Ticks
+		if r.TID == r.PID && !p.mood.Dying {
+			p.status = r.Status
+		}
+		if p.changed.WakeAll(); len(p.tids) > 0 {
+			return nil, nil
+		}
+		p.terminate(p.status)
+	}
+	return nil, r.endProcess(t, p)
+}
+
+// endProcess gives up all that the process has, before its parent can hear that it has ended.
+func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
+	k := p.table
+	if err := p.dismissMembers(t, &r.members); err != nil {
+		return err
+	}
+	if !r.released {
+		if err := p.Files.CloseAll(t); err != nil {
+			return err
+		}
+		r.released = true
+		p.Space.Release()
+		p.setTimers(nil)
+		p.releaseVfork()
+	}
+	if p.anchors > 0 {
+		return p.changed.Wait(t)
+	}
+	if err := p.leaveGroup(t, &r.leaving, p.attributes.Group); err != nil {
+		return err
+	}
+	if r.orphans.Len() == 0 {
+		for _, pid := range slices.Sorted(maps.Keys(p.children)) {
+			r.orphans.Ask(t, k.node.ID, orphan{pid, p.attributes.Group})
+		}
+	}
+	if err := r.orphans.Wait(); err != nil {
+		return err
+	}
+	for _, pid := range p.reports {
+		if p.children[pid].ended {
+			k.node.Post(k.maker(pid), reap{pid})
+		}
+	}
+	p.line.Abandon()
+	delete(k.processes, p.PID)
+	remains := p.describe()
+	remains.State, remains.Attributes.Command, remains.Attributes.Actions = Zombie, nil, nil
+	k.node.Post(k.maker(p.PID), &bury{Report: p.report(p.status), Remains: remains})
+	p.visited.Remove(k.maker(p.PID))
+	k.forgetAll(traveller{ID: p.PID}, p.visited, false)
+	return nil
+}
+
+// orphan tells a process that its parent has ended, and that its group, if it is that one, lists it now.
+type orphan struct{ PID, Group PID }
+
+func (r orphan) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	err = p.edit(t, func(a *Attributes) error {
+		a.Parent, p.rooted = Init, p.rooted || a.Group == r.Group
+		return nil
+	})
+	if err == nil && !p.mood.Dying {
+		p.signal(abi.SigInfo{Signal: p.deathWish})
+	}
+	return nil, err
+}
+
+// bury leaves a zombie with the kernel that made its pid, which is most often the parent's, and passes
+// the news on.
+type bury struct {
+	Report  report
+	Remains Description
+}
+
+func (b *bury) Serve(t *node.Task) (any, error) {
+	k, pid := Of(t.Node), b.Report.Child
+	delete(k.went, traveller{ID: pid})
+	k.zombies[pid] = &b.Remains
+	if root := k.roots[pid]; root != nil {
+		delete(k.roots, pid)
+		root.end(b.Report.Status)
+	}
+	k.node.Post(k.node.ID, b.Report)
+	return nil, nil
+}

@@ -1,0 +1,261 @@
+package proc
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	codec.Register(enrol{}, (*signalGroup)(nil), (*walk)(nil), (*SetGroup)(nil), markRooted{}, groupSession{})
+}
+
+// A group is a process group, at the kernel that made its number.
+//
+// It lists only its roots: the members whose parents are not members. The others are reached through
+// their parents, so that fork and exit tell the group nothing, and so that a signal reaches a child that
+// was forked just before its parent got it.
+type group struct {
+	session PID
+	roots   []PID
+	// line keeps the roots as they are during a walk. A parent that ends or leaves must wait for that, and
+	// so is still there to be walked through.
+	line coherence.Line
+}
+
+// enrol changes a group's roots. With a Session, it is a request to join, and may Create the group.
+type enrol struct {
+	Group, Session PID
+	Create         bool
+	Add            []PID
+	Remove         PID
+}
+
+func (r enrol) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	g := k.groups[r.Group]
+	if g == nil && r.Create {
+		g = &group{session: r.Session}
+		k.groups[r.Group] = g
+	}
+	if g == nil {
+		return nil, abi.EPERM
+	}
+	if err := g.line.Lock(t); err != nil {
+		return nil, err
+	}
+	defer k.unlockGroup(t, r.Group)
+	if r.Session != 0 && r.Session != g.session {
+		return nil, abi.EPERM
+	}
+	g.roots = append(remove(g.roots, r.Remove), r.Add...)
+	slices.Sort(g.roots)
+	g.roots = slices.Compact(g.roots)
+	return nil, nil
+}
+
+func (k *Table) unlockGroup(t *node.Task, id PID) {
+	g := k.groups[id]
+	if g.line.Unlock(t); len(g.roots) == 0 && !g.line.Busy() {
+		delete(k.groups, id)
+	}
+}
+
+// childrenIn lists the living children in a group.
+func (p *Process) childrenIn(id PID) []PID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.children)), func(pid PID) bool {
+		return p.children[pid].ended || p.children[pid].group != id
+	})
+}
+
+// leaveGroup puts the process's children in its place among a group's roots. It may return ErrWait.
+func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID) error {
+	var heirs []PID
+	if !ask.Begun() {
+		if heirs = p.childrenIn(id); len(heirs) == 0 && !p.rooted {
+			return nil
+		}
+	}
+	if err := ask.Do(t, p.table.maker(id), enrol{Group: id, Add: heirs, Remove: p.PID}); err == node.ErrWait {
+		return err
+	}
+	return nil
+}
+
+// SignalGroup sends a signal to every member of a process group.
+func SignalGroup(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
+	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Info: info})
+}
+
+type signalGroup struct {
+	Group PID
+	Info  abi.SigInfo
+	round node.Round
+}
+
+func (r *signalGroup) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	g := k.groups[r.Group]
+	if g == nil {
+		return nil, abi.ESRCH
+	}
+	if err := g.line.Lock(t); err != nil {
+		return nil, err
+	}
+	if r.round.Len() == 0 {
+		name := t.Node.NewName()
+		for _, pid := range g.roots {
+			r.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: r.Group, Name: name, Info: r.Info})
+		}
+	}
+	if err := r.round.Wait(); err != nil {
+		return nil, err
+	}
+	// A root that ended just as it was listed is dropped here.
+	for i := r.round.Len() - 1; i >= 0; i-- {
+		if _, err := r.round.Answer(i); err != nil {
+			g.roots = slices.Delete(g.roots, i, i+1)
+		}
+	}
+	k.unlockGroup(t, r.Group)
+	return nil, anySucceeded(&r.round)
+}
+
+// walk signals a process, and its descendants in the group.
+type walk struct {
+	PID, Group PID
+	Name       node.Name
+	Info       abi.SigInfo
+	round      node.Round
+}
+
+func (w *walk) Serve(t *node.Task) (any, error) {
+	if w.round.Len() > 0 {
+		return nil, w.round.Wait()
+	}
+	p, err := Of(t.Node).find(t, w.PID)
+	if err != nil || p.lastWalk == w.Name {
+		return nil, err
+	}
+	if p.lastWalk = w.Name; p.attributes.Group == w.Group {
+		p.signal(w.Info)
+	}
+	for _, pid := range p.childrenIn(w.Group) {
+		w.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: w.Group, Name: w.Name, Info: w.Info})
+	}
+	return nil, w.round.Wait()
+}
+
+// GroupSession returns the session of a process group, or ESRCH. It may return ErrWait.
+func GroupSession(t *node.Task, ask *node.Ask, id PID) (PID, error) {
+	return node.Do[PID](t, ask, Of(t.Node).maker(id), groupSession{id})
+}
+
+type groupSession struct{ Group PID }
+
+func (r groupSession) Serve(t *node.Task) (any, error) {
+	if g := Of(t.Node).groups[r.Group]; g != nil {
+		return g.session, nil
+	}
+	return nil, abi.ESRCH
+}
+
+// SetGroup is setpgid, or with NewSession setsid. Serve it on any kernel.
+type SetGroup struct {
+	PID, Group            PID
+	Caller, CallerSession PID
+	NewSession            bool
+
+	process               *Process
+	old                   PID
+	joining, leaving, tip node.Ask
+	moved                 bool
+}
+
+// Serve lists the process in its new group before it leaves the old, so no signal can miss it.
+func (r *SetGroup) Serve(t *node.Task) (_ any, err error) {
+	if r.process == nil {
+		p, err := Of(t.Node).find(t, r.PID)
+		if err != nil {
+			return nil, err
+		}
+		if p.anchors > 0 {
+			return nil, p.changed.Wait(t) // a shell and its child both ask
+		}
+		if err := r.check(p); err != nil || p.attributes.Group == r.Group {
+			return nil, err
+		}
+		r.process, r.old = p, p.attributes.Group
+		p.anchors++
+	}
+	if err = r.move(t, r.process); err != node.ErrWait {
+		r.process.anchors--
+		r.process.changed.WakeAll()
+	}
+	return nil, err
+}
+
+func (r *SetGroup) check(p *Process) error {
+	switch a := p.attributes; {
+	case r.NewSession && a.Group == p.PID:
+		return abi.EPERM
+	case r.NewSession:
+	case p.PID != r.Caller && a.Parent != r.Caller || p.Dying():
+		return abi.ESRCH
+	case a.Session != r.CallerSession || a.Session == p.PID:
+		return abi.EPERM
+	case p.PID != r.Caller && p.execed:
+		return abi.EACCES
+	}
+	return nil
+}
+
+func (r *SetGroup) move(t *node.Task, p *Process) error {
+	k, session := p.table, r.CallerSession
+	if r.NewSession {
+		session = p.PID
+	}
+	if !r.moved {
+		join := enrol{Group: r.Group, Session: session, Create: r.Group == p.PID, Add: []PID{p.PID}}
+		if err := r.joining.Do(t, k.maker(r.Group), join); err != nil {
+			return err
+		}
+		err := p.edit(t, func(a *Attributes) error {
+			if a.Group, a.Session = r.Group, session; r.NewSession {
+				a.Terminal = node.Name{}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		r.moved = true
+		for _, pid := range p.childrenIn(r.old) {
+			k.node.Post(k.node.ID, markRooted{pid})
+		}
+	}
+	if err := p.leaveGroup(t, &r.leaving, r.old); err != nil {
+		return err
+	}
+	if parent := p.attributes.Parent; parent != Init || r.tip.Begun() {
+		if r.tip.Do(t, k.node.ID, regroupChild{parent, p.PID, r.Group}) == node.ErrWait {
+			return node.ErrWait
+		}
+	}
+	p.rooted = true
+	return nil
+}
+
+type markRooted struct{ PID PID }
+
+func (r markRooted) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.PID)
+	if err == nil {
+		p.rooted = true
+	}
+	return nil, err
+}

@@ -1,0 +1,228 @@
+package proc
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+const (
+	// movableBase is where a position-independent program goes. Nothing is random, so that the same
+	// program looks the same to the translator each time.
+	movableBase = 0x5_5555_4000
+	// scriptLine and scriptDepth bound #! scripts, as Linux does.
+	scriptLine  = 256
+	scriptDepth = 4
+	// MostArguments is how many bytes of arguments and environment, with their pointers, a program can have.
+	MostArguments = 2 << 20
+	leastStack    = 128 << 10
+)
+
+// loader opens a program, and the interpreters that it names, and builds an address space for it.
+// It changes nothing else, so an exec that fails does no harm.
+type loader struct {
+	// The file to open next, and how.
+	dirfd int
+	path  string
+	flags int
+	// execfn is the path that was asked for.
+	execfn string
+	Command
+
+	opening         fs.OpenProgram
+	program, helper *executable // the helper is the dynamic linker
+	scripts         int
+}
+
+// loaded is a program that is ready to start.
+type loaded struct {
+	space     *vm.Space
+	registers riscv.Registers
+	exe       string
+}
+
+// step returns the program, ErrWait, or a *LoadError.
+func (l *loader) step(t *node.Task, a *Attributes, files *caps.Table) (*loaded, error) {
+	result, err := l.load(t, a, files)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	l.close(t.Node, &l.program)
+	l.close(t.Node, &l.helper)
+	if errno, plain := err.(abi.Errno); plain {
+		err = &LoadError{errno, fmt.Sprintf("%s: %s", l.path, describeErrno(errno))}
+	}
+	return result, err
+}
+
+func describeErrno(errno abi.Errno) string {
+	switch errno {
+	case abi.ENOENT:
+		return "no such file"
+	case abi.EACCES:
+		return "not an executable file"
+	}
+	return errno.Error()
+}
+
+func (l *loader) close(n *node.Node, e **executable) {
+	if *e != nil && (*e).Source.Right != nil {
+		(*e).Source.Right.Release(n)
+	}
+	*e = nil
+}
+
+func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **executable) error {
+	if *into != nil {
+		return nil
+	}
+	program, err := l.opening.Step(t, a.FS, files, l.dirfd, l.path, l.flags)
+	if err != nil {
+		return err
+	}
+	*into, l.opening, l.dirfd, l.flags = &executable{Program: program}, fs.OpenProgram{}, abi.AT_FDCWD, 0
+	return nil
+}
+
+func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, error) {
+	for elf := false; !elf; {
+		if err := l.open(t, a, files, &l.program); err != nil {
+			return nil, err
+		}
+		head, err := l.program.read(t, 0, uint64(min(l.program.Size, scriptLine)))
+		if err != nil {
+			return nil, err
+		}
+		if elf = bytes.HasPrefix(head, []byte(elfMagic)); !elf {
+			if err := l.followScript(t.Node, head); err != nil {
+				return nil, err
+			}
+		}
+	}
+	main, err := l.program.parse(t)
+	if err != nil {
+		return nil, err
+	}
+	var helper *elfLayout
+	if main.interpreter != "" {
+		l.path = main.interpreter
+		if err = l.open(t, a, files, &l.helper); err == abi.ENOENT {
+			return nil, &LoadError{abi.ENOENT, fmt.Sprintf("%s needs the loader %s, which the image lacks; "+
+				"link it with -static, or give an --image that has it", l.execfn, l.path)}
+		} else if err != nil {
+			return nil, err
+		}
+		if helper, err = l.helper.parse(t); err != nil {
+			return nil, err
+		}
+	}
+	result := &loaded{space: vm.NewSpace(t.Node), exe: l.program.Source.Path}
+	if err := l.build(t.Node, result, main, helper, a.Limits[abi.RLIMIT_STACK].Cur); err != nil {
+		result.space.Release()
+		return nil, err
+	}
+	return result, nil
+}
+
+// followScript makes the interpreter of a #! line the program.
+func (l *loader) followScript(n *node.Node, head []byte) error {
+	line, isScript := strings.CutPrefix(string(head), "#!")
+	line, _, _ = strings.Cut(line, "\n")
+	line, _, _ = strings.Cut(line, "\x00")
+	if line = strings.Trim(line, " \t"); !isScript || line == "" {
+		return &LoadError{abi.ENOEXEC, l.path + " is neither a riscv64 ELF program nor a #! script"}
+	}
+	if l.scripts++; l.scripts > scriptDepth {
+		return abi.ELOOP
+	}
+	words := []string{line}
+	if i := strings.IndexAny(line, " \t"); i >= 0 {
+		words = []string{line[:i], strings.TrimLeft(line[i:], " \t")}
+	}
+	script := l.path
+	if l.scripts == 1 {
+		script = l.execfn
+	}
+	l.Argv, l.path = slices.Concat(words, []string{script}, l.Argv[1:]), words[0]
+	l.close(n, &l.program)
+	return nil
+}
+
+func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, stackLimit uint64) error {
+	space := result.space
+	var bias, helperBias uint64
+	if main.movable {
+		bias = movableBase - main.start
+	}
+	if err := l.program.mapAt(space, main, bias); err != nil {
+		return err
+	}
+	space.StartHeap(main.end + bias)
+	result.registers.PC = main.entry + bias
+	if helper != nil {
+		if helper.movable {
+			helperBias = space.Room(helper.end-helper.start) - helper.start
+		}
+		if err := l.helper.mapAt(space, helper, helperBias); err != nil {
+			return err
+		}
+		result.registers.PC = helper.entry + helperBias
+	}
+	result.registers.PC &^= 1
+
+	const hardware = 1<<('I'-'A') | 1<<('M'-'A') | 1<<0 | 1<<('F'-'A') | 1<<('D'-'A') | 1<<('C'-'A')
+	stack := l.stack(n, []uint64{
+		abi.AT_PHDR, main.headers + bias, abi.AT_PHENT, elfSegmentSize, abi.AT_PHNUM, main.headerCount,
+		abi.AT_PAGESZ, vm.PageSize, abi.AT_BASE, helperBias, abi.AT_FLAGS, 0, abi.AT_ENTRY, main.entry + bias,
+		abi.AT_UID, 0, abi.AT_EUID, 0, abi.AT_GID, 0, abi.AT_EGID, 0, abi.AT_SECURE, 0,
+		abi.AT_HWCAP, hardware, abi.AT_CLKTCK, abi.ClockTicks,
+	})
+	size := max(StackSize(stackLimit), vm.RoundUp(uint64(len(stack)))+leastStack)
+	space.Map(vm.Mapping{Start: vm.StackTop - size, End: vm.StackTop, Prot: riscv.Read | riscv.Write})
+	space.Map(vm.Mapping{
+		Start: sigreturnAddress, End: sigreturnAddress + vm.PageSize, Prot: riscv.Read | riscv.Execute, Source: vm.Sigreturn(),
+	})
+	result.registers.X[abi.RegSP] = vm.StackTop - uint64(len(stack))
+	space.Fill(result.registers.X[abi.RegSP], stack)
+	return nil
+}
+
+// StackSize is how much stack the first thread has under a limit.
+func StackSize(limit uint64) uint64 { return vm.RoundUp(min(limit, vm.MaxStack)) }
+
+// stack lays out what a program finds above its first stack pointer: argc, argv, envp and the
+// auxiliary vector, and then the strings.
+func (l *loader) stack(n *node.Node, aux []uint64) []byte {
+	text := make([]byte, 16)
+	n.FillRandom(text)
+	var offsets []int
+	for _, s := range slices.Concat(l.Argv, l.Env, []string{l.execfn}) {
+		offsets = append(offsets, len(text))
+		text = append(append(text, s...), 0)
+	}
+	text = append(text, make([]byte, 8+-(len(text)+8)&15)...)
+	base := vm.StackTop - uint64(len(text))
+
+	words := []uint64{uint64(len(l.Argv))}
+	for _, count := range []int{len(l.Argv), len(l.Env)} {
+		for _, offset := range offsets[:count] {
+			words = append(words, base+uint64(offset))
+		}
+		words, offsets = append(words, 0), offsets[count:]
+	}
+	words = append(append(words, aux...), abi.AT_RANDOM, base, abi.AT_EXECFN, base+uint64(offsets[0]), abi.AT_NULL, 0)
+	words = append(words, make([]uint64, len(words)%2)...)
+	stack := make([]byte, 0, 8*len(words)+len(text))
+	for _, word := range words {
+		stack = le.AppendUint64(stack, word)
+	}
+	return append(stack, text...)
+}

@@ -1,0 +1,74 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+// Parcel is a thread on its way to another kernel.
+//
+// Invariant: a thread is in exactly one place. Pack takes it out of this kernel in the same step that
+// sends the parcel, a message arrives exactly once, and Unpack cannot refuse it.
+type Parcel struct {
+	PID     PID
+	Context Context
+	// Recent is for a thread that moves alone, and Whole for one that takes its process with it.
+	Recent vm.WorkingSet
+	Whole  *wholeProcess
+}
+
+type wholeProcess struct {
+	Job        node.Name
+	Space      *vm.Image
+	Files      *caps.TableImage
+	Attributes *Attributes
+	Mood       mood
+	Estate     estate
+}
+
+// Movable reports whether the process could go with its thread: it has only one, it lives on this
+// kernel alone, and nothing is being done to it. So a home never moves during a recall.
+func (p *Process) Movable() bool {
+	return p.atHome() && len(p.tids) == 1 && len(p.members) == 0 && p.Space.Movable() &&
+		p.anchors == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
+}
+
+// Pack takes a thread that is between calls out of this kernel, with its process if whole is set.
+// Otherwise the other kernel must be the home or a member. The parcel must be sent there in this step.
+func (t *Thread) Pack(to node.ID, whole bool) Parcel {
+	p, k := t.Process, t.Process.table
+	t.remove()
+	t.Registers.Reservation = 0
+	if !whole {
+		k.went[traveller{t.TID, true}] = to
+		t.visited.Add(k.node.ID)
+		return Parcel{PID: p.PID, Context: t.Context, Recent: t.Mem.Recent}
+	}
+	k.went[traveller{ID: p.PID}] = to
+	p.visited.Add(k.node.ID)
+	delete(k.processes, p.PID)
+	estate := p.estate
+	estate.timers = slices.Clone(p.timers)
+	p.setTimers(nil)
+	p.changed.WakeAll()
+	return Parcel{PID: p.PID, Context: t.Context, Whole: &wholeProcess{
+		p.Job, p.Space.Pack(), p.Files.Export(), p.attributes, p.mood, estate,
+	}}
+}
+
+// Unpack makes the thread this kernel's. The caller puts it in the run queue.
+func (parcel *Parcel) Unpack(n *node.Node) *Thread {
+	k := Of(n)
+	if w := parcel.Whole; w != nil {
+		p := k.newProcess(parcel.PID, w.Job, w.Attributes)
+		p.Space, p.Files, p.mood, p.estate = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.Mood, w.Estate
+		p.setTimers(p.timers)
+		delete(k.went, traveller{ID: p.PID})
+	}
+	p := k.processes[parcel.PID]
+	p.Space.Follow(parcel.Recent)
+	return p.addThread(parcel.Context)
+}

@@ -1,0 +1,206 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register(moodChanged{}, join{}, membership{}, dismiss{}) }
+
+// Process is one kernel's record of a process.
+type Process struct {
+	PID  PID
+	Home node.ID
+	// Job names the job that the process descends from. Jobs share a core equally.
+	Job   node.Name
+	Space *vm.Space
+	Files *caps.Table
+	// Condemned says that this kernel has killed it for want of memory.
+	Condemned bool
+
+	table      *Table
+	threads    []*Thread   // those that are here
+	attributes *Attributes // nil on a member that has no grant
+	mood       mood
+	// changed wakes whoever waits for the mood, for a signal or for a thread to end.
+	changed node.Queue
+
+	// The rest is kept at the home.
+
+	estate
+	members      node.Set
+	line         coherence.Line // of the attributes
+	childChanged node.Queue
+	alarm        *node.Task
+	vfork        *vforkWait
+	// anchors counts the requests in progress that need the process to stay at this home.
+	anchors int
+}
+
+// estate is what moves with a process's home.
+type estate struct {
+	// Settled is the time until which the balancer leaves threads that were brought together, and
+	// Gatherings how often that has been needed.
+	Settled    int64
+	Gatherings int
+
+	tids       []PID
+	signals    signalQueue
+	status     abi.WaitStatus
+	exitSignal abi.Signal
+	deathWish  abi.Signal // sent when the parent ends
+	execed     bool
+	children   map[PID]*child
+	reports    []PID // children with something to tell
+	rooted     bool  // listed by its group
+	lastWalk   node.Name
+	timers     []*Timer
+	lastTimer  int
+	started    int64
+	// Ticks of its threads that have ended, and of the children that it has waited for.
+	ownTicks, childTicks uint64
+	// toldTicks is the most that its clock has shown, which must not go back when a thread leaves the home.
+	toldTicks uint64
+	visited   node.Set
+}
+
+// mood is what every thread must heed. The home tells the members whenever it changes.
+type mood struct {
+	Pending abi.SigSet // a hint: the signals themselves are at the home
+	Stopped bool
+	// Dying ends every thread but Survivor, which is the one that has called exec, or 0.
+	Dying    bool
+	Survivor PID
+}
+
+func (p *Process) atHome() bool { return p.Home == p.table.node.ID }
+
+// Threads are those of its threads that are on this kernel. The caller must not change the slice.
+func (p *Process) Threads() []*Thread { return p.threads }
+
+func (p *Process) setMood(m mood) {
+	if m == p.mood {
+		return
+	}
+	p.mood = m
+	for _, id := range p.members {
+		p.table.node.Tell(id, moodChanged{p.PID, m})
+	}
+	p.changed.WakeAll()
+	if m.Stopped || m.Dying {
+		for _, t := range p.threads {
+			if t.TID != m.Survivor {
+				t.poke()
+			}
+		}
+	}
+	p.pokeTakers()
+}
+
+type moodChanged struct {
+	PID  PID
+	Mood mood
+}
+
+func (m moodChanged) Deliver(n *node.Node, _ node.ID) {
+	if p := Of(n).processes[m.PID]; p != nil {
+		p.setMood(m.Mood)
+	}
+}
+
+// Address says where a process's home is, and which program of it is meant.
+type Address struct {
+	PID   PID
+	Space node.Name // its root is the home
+}
+
+// Address is what Join needs.
+func (p *Process) Address() Address { return Address{p.PID, p.Space.Name()} }
+
+// Join makes this kernel ready to run threads of a process. It may return ErrWait.
+func (k *Table) Join(t *node.Task, ask *node.Ask, a Address) error {
+	if p := k.processes[a.PID]; p != nil && p.Space.Name() == a.Space && !ask.Begun() {
+		return nil
+	}
+	return ask.Do(t, a.Space.Home, join{a})
+}
+
+type join struct{ Address }
+
+func (j join) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[j.PID]
+	if p == nil || p.Space.Name() != j.Space {
+		return nil, abi.ESRCH
+	}
+	if err := p.Space.Admit(t); err != nil {
+		return nil, err
+	}
+	if p.mood.Dying {
+		return nil, abi.ESRCH
+	}
+	p.members.Add(t.From)
+	return membership{j.Address, p.Job, p.Files.Name(), p.mood}, nil
+}
+
+type membership struct {
+	Address
+	Job, Files node.Name
+	Mood       mood
+}
+
+func (m membership) Install(n *node.Node) {
+	if k := Of(n); k.processes[m.PID] == nil {
+		k.processes[m.PID] = &Process{
+			PID: m.PID, Home: m.Space.Home, Job: m.Job, table: k, mood: m.Mood,
+			Space: vm.Attach(n, m.Space), Files: caps.AttachTable(n, m.Files),
+		}
+	}
+}
+
+// dismissMembers ends every membership, once no thread is left away from the home.
+func (p *Process) dismissMembers(t *node.Task, round *node.Round) error {
+	if err := round.AskAll(t, p.members, dismiss{p.PID}); err != nil {
+		return err
+	}
+	for _, id := range p.members {
+		p.line.Remove(id)
+	}
+	p.members = nil
+	return nil
+}
+
+type dismiss struct{ PID PID }
+
+func (d dismiss) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	k.processes[d.PID].Files.Detach()
+	delete(k.processes, d.PID)
+	return nil, nil
+}
+
+// Ticks is how long its threads have run, at the home. Threads that are elsewhere count once they end.
+func (p *Process) Ticks() uint64 {
+	ticks := p.ownTicks
+	for _, t := range p.threads {
+		ticks += t.Ticks
+	}
+	return ticks
+}
+
+// Duration is the CPU time of so many ticks: one a cycle, on the chip's first core.
+func Duration(n *node.Node, ticks uint64) int64 {
+	return int64(float64(ticks) * 1e9 / float64(max(n.Config.Cores[0].Hertz, 1)))
+}
+
+func remove[T comparable](s []T, v T) []T {
+	if i := slices.Index(s, v); i >= 0 {
+		return slices.Delete(s, i, i+1)
+	}
+	return s
+}

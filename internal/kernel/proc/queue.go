@@ -1,0 +1,118 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
+
+// Slice is how many ticks a thread may run before others have their turn.
+const Slice = 2 << 20
+
+// RunQueue orders the threads that want the core. One that has slept and has some of its slice left
+// goes first. The others take turns job by job, so a job with thousands cannot starve the rest.
+type RunQueue struct {
+	urgent []*Thread
+	jobs   []*jobQueue
+	length int
+}
+
+type jobQueue struct {
+	job     node.Name
+	threads []*Thread
+}
+
+// Len is the number of threads in the queue.
+func (q *RunQueue) Len() int { return q.length }
+
+// Urgent reports whether a thread is waiting that has just woken.
+func (q *RunQueue) Urgent() bool { return len(q.urgent) > 0 }
+
+// Wake adds a thread that has not been running.
+func (q *RunQueue) Wake(t *Thread) {
+	if t.Credit <= 0 && !t.Mem.Pinning() {
+		q.Yield(t)
+		return
+	}
+	q.urgent = append(q.urgent, t)
+	q.length++
+}
+
+// Yield adds a thread at the back, with a new slice.
+func (q *RunQueue) Yield(t *Thread) {
+	t.Credit = Slice
+	j := q.of(t.Process.Job)
+	j.threads = append(j.threads, t)
+	q.length++
+}
+
+// Preempt adds a thread that has had to make way, to be next but for the urgent ones.
+func (q *RunQueue) Preempt(t *Thread) {
+	j := q.of(t.Process.Job)
+	j.threads = slices.Insert(j.threads, 0, t)
+	q.length++
+}
+
+func (q *RunQueue) of(job node.Name) *jobQueue {
+	for _, j := range q.jobs {
+		if j.job == job {
+			return j
+		}
+	}
+	q.jobs = append(q.jobs, &jobQueue{job: job})
+	return q.jobs[len(q.jobs)-1]
+}
+
+// Next removes and returns the thread to run, or nil.
+func (q *RunQueue) Next() (t *Thread) {
+	if q.length == 0 {
+		return nil
+	}
+	q.length--
+	if len(q.urgent) > 0 {
+		t, q.urgent = q.urgent[0], slices.Delete(q.urgent, 0, 1)
+		return t
+	}
+	j := q.jobs[0]
+	t, j.threads[0], j.threads = j.threads[0], nil, j.threads[1:]
+	if q.jobs = slices.Delete(q.jobs, 0, 1); len(j.threads) > 0 {
+		q.jobs = append(q.jobs, j)
+	}
+	return t
+}
+
+// Waiting visits the threads that have used up a slice, those with longest to wait first.
+func (q *RunQueue) Waiting(yield func(*Thread) bool) {
+	for _, j := range q.jobs {
+		for _, t := range slices.Backward(j.threads) {
+			if !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// Hurry makes a thread that is waiting urgent. It does nothing to any other.
+func (q *RunQueue) Hurry(t *Thread) {
+	for i, j := range q.jobs {
+		at := slices.Index(j.threads, t)
+		if at < 0 {
+			continue
+		}
+		if j.threads = slices.Delete(j.threads, at, at+1); len(j.threads) == 0 {
+			q.jobs = slices.Delete(q.jobs, i, i+1)
+		}
+		q.urgent = append(q.urgent, t)
+		return
+	}
+}
+
+// crowd is how many threads of a job are waiting.
+func (q *RunQueue) crowd(job node.Name) int {
+	for _, j := range q.jobs {
+		if j.job == job {
+			return len(j.threads)
+		}
+	}
+	return 0
+}

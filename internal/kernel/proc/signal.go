@@ -1,0 +1,333 @@
+package proc
+
+import (
+	"math/bits"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() {
+	codec.Register(kill{}, killThread{}, takeSignal{}, stop{}, abi.SigInfo{}, (*killAll)(nil), killHere{})
+}
+
+// Sets of signals.
+var (
+	unblockable = abi.SIGKILL.Set() | abi.SIGSTOP.Set()
+	stoppers    = abi.SIGSTOP.Set() | abi.SIGTSTP.Set() | abi.SIGTTIN.Set() | abi.SIGTTOU.Set()
+	harmless    = abi.SIGCHLD.Set() | abi.SIGCONT.Set() | abi.SIGURG.Set() | abi.SIGWINCH.Set()
+	synchronous = abi.SIGSEGV.Set() | abi.SIGBUS.Set() | abi.SIGILL.Set() | abi.SIGTRAP.Set() | abi.SIGFPE.Set()
+)
+
+// mostQueued bounds the signals that wait for one process or thread.
+const mostQueued = 4096
+
+type signalQueue struct {
+	set   abi.SigSet
+	infos []abi.SigInfo
+}
+
+func (q *signalQueue) put(info abi.SigInfo) error {
+	if q.set.Has(info.Signal) && info.Signal < abi.SIGRTMIN {
+		return nil
+	}
+	if q.set.Has(info.Signal) && len(q.infos) >= mostQueued {
+		return abi.EAGAIN
+	}
+	q.set, q.infos = q.set|info.Signal.Set(), append(q.infos, info)
+	return nil
+}
+
+// take removes the oldest of the lowest signal that is wanted, which there must be.
+func (q *signalQueue) take(wanted abi.SigSet) abi.SigInfo {
+	if wanted &= q.set; wanted&synchronous != 0 {
+		wanted &= synchronous
+	}
+	signal := abi.Signal(bits.TrailingZeros64(uint64(wanted)) + 1)
+	same := func(info abi.SigInfo) bool { return info.Signal == signal }
+	i := slices.IndexFunc(q.infos, same)
+	info := q.infos[i]
+	if q.infos = slices.Delete(q.infos, i, i+1); !slices.ContainsFunc(q.infos, same) {
+		q.set &^= signal.Set()
+	}
+	return info
+}
+
+func (q *signalQueue) discard(set abi.SigSet) {
+	q.set &^= set
+	q.infos = slices.DeleteFunc(q.infos, func(info abi.SigInfo) bool { return set.Has(info.Signal) })
+}
+
+func (a *Attributes) ignores(signal abi.Signal) bool {
+	handler := a.Action(signal).Handler
+	return handler == abi.SIG_IGN || handler == abi.SIG_DFL && harmless.Has(signal)
+}
+
+// signal sends a signal to a process, at its home.
+func (p *Process) signal(info abi.SigInfo) error {
+	signal := info.Signal
+	switch {
+	case signal == 0 || p.mood.Dying && p.mood.Survivor == 0:
+		return nil
+	case signal == abi.SIGKILL:
+		p.terminate(abi.StatusKilled(signal))
+		return nil
+	case signal == abi.SIGCONT:
+		p.discard(stoppers)
+		p.setStopped(false, abi.StatusContinued)
+	case stoppers.Has(signal):
+		p.discard(abi.SIGCONT.Set())
+	}
+	if signal == abi.SIGSTOP {
+		p.setStopped(true, abi.StatusStopped(signal))
+		return nil
+	}
+	// As in Linux, the first thread's mask decides whether an ignored signal is kept.
+	if first := p.table.threads[p.PID]; first != nil && first.ignoresNow(signal) {
+		return nil
+	}
+	err := p.signals.put(info)
+	p.publishPending()
+	return err
+}
+
+func (t *Thread) ignoresNow(signal abi.Signal) bool {
+	a := t.Process.attributes
+	return a != nil && a.ignores(signal) && !t.Mask.Has(signal) && (t.savedMask == nil || !t.savedMask.Has(signal))
+}
+
+func (p *Process) publishPending() {
+	m := p.mood
+	m.Pending = p.signals.set
+	p.setMood(m)
+}
+
+// discard drops pending signals of the process, and of its threads at the home.
+func (p *Process) discard(set abi.SigSet) {
+	for _, t := range p.threads {
+		t.signals.discard(set)
+	}
+	p.signals.discard(set)
+	p.publishPending()
+}
+
+func (p *Process) setStopped(stopped bool, status abi.WaitStatus) {
+	if m := p.mood; m.Stopped != stopped && !m.Dying {
+		m.Stopped = stopped
+		p.setMood(m)
+		p.table.node.Post(p.table.node.ID, p.report(status))
+	}
+}
+
+// stop is sent home by a thread that has taken a signal whose default is to stop.
+type stop struct {
+	PID    PID
+	Signal abi.Signal
+}
+
+func (s stop) Serve(t *node.Task) (any, error) {
+	Of(t.Node).processes[s.PID].setStopped(true, abi.StatusStopped(s.Signal))
+	return nil, nil
+}
+
+// pokeTakers finds each of the process's pending signals a thread on this kernel that could take it.
+// Other kernels do the same, and the first to ask the home has it.
+func (p *Process) pokeTakers() {
+	left := p.mood.Pending
+	for _, t := range p.threads {
+		if left&^t.Mask != 0 && t.exit == nil {
+			t.poke()
+			left &= t.Mask
+		}
+	}
+}
+
+// Signal sends a signal to this thread alone.
+func (t *Thread) Signal(info abi.SigInfo) error {
+	p := t.Process
+	if info.Signal == 0 {
+		return nil
+	}
+	if unblockable.Has(info.Signal) || info.Signal == abi.SIGCONT {
+		p.table.node.Post(p.Home, kill{p.PID, info})
+		return nil
+	}
+	if t.ignoresNow(info.Signal) {
+		return nil
+	}
+	err := t.signals.put(info)
+	if p.changed.WakeAll(); !t.Mask.Has(info.Signal) {
+		t.poke()
+	}
+	return err
+}
+
+// Force sends a signal that an instruction caused. If it is blocked or ignored, it kills.
+func (t *Thread) Force(info abi.SigInfo) {
+	t.taken, t.Attention = &info, true
+}
+
+// SetMask changes the signals that the thread blocks.
+func (t *Thread) SetMask(mask abi.SigSet) {
+	t.Mask = mask &^ unblockable
+	if t.signals.set&^t.Mask != 0 {
+		t.poke()
+	}
+	if pending := t.Process.mood.Pending; pending&^t.Mask != 0 {
+		t.poke()
+	} else if pending != 0 {
+		t.Process.pokeTakers()
+	}
+}
+
+// WaitMask sets the mask until the call returns.
+func (t *Thread) WaitMask(mask abi.SigSet) {
+	if t.savedMask == nil {
+		saved := t.Mask
+		t.savedMask = &saved
+		t.SetMask(mask)
+	}
+}
+
+func (t *Thread) restoreMask() {
+	if saved := t.savedMask; saved != nil {
+		t.savedMask = nil
+		t.SetMask(*saved)
+	}
+}
+
+// Pending returns the signals that wait for the thread or its process. It may return ErrWait.
+func (t *Thread) Pending(ask *node.Ask) (abi.SigSet, error) {
+	// Taking nothing brings the mood up to date.
+	err := ask.Do(t.Task, t.Process.Home, takeSignal{PID: t.Process.PID})
+	return t.signals.set | t.Process.mood.Pending, err
+}
+
+// TakeSignal removes a pending signal that is wanted. It returns nil if there is none, and may return
+// ErrWait.
+func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) {
+	p := t.Process
+	for {
+		if !t.taking.Begun() && t.signals.set&wanted != 0 {
+			info := t.signals.take(wanted)
+			return &info, nil
+		}
+		if !t.taking.Begun() && p.mood.Pending&wanted == 0 {
+			return nil, nil
+		}
+		info, err := node.Do[abi.SigInfo](t.Task, &t.taking, p.Home, takeSignal{p.PID, wanted})
+		if err != nil {
+			return nil, err
+		}
+		if t.taking = (node.Ask{}); info.Signal != 0 {
+			return &info, nil
+		}
+	}
+}
+
+// AwaitSignal has the thread's task stepped when a signal arrives, blocked or not.
+func (t *Thread) AwaitSignal() error { return t.Process.changed.Wait(t.Task) }
+
+type takeSignal struct {
+	PID    PID
+	Wanted abi.SigSet
+}
+
+func (r takeSignal) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	if p.signals.set&r.Wanted == 0 {
+		return nil, nil
+	}
+	info := p.signals.take(r.Wanted)
+	p.publishPending()
+	return p.noteTaken(info), nil
+}
+
+// Kill sends a signal to a process, wherever it is.
+func Kill(t *node.Task, ask *node.Ask, pid PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, kill{pid, info})
+}
+
+type kill struct {
+	PID  PID
+	Info abi.SigInfo
+}
+
+func (r kill) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	if k.zombies[r.PID] != nil {
+		return nil, nil
+	}
+	p, err := k.find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	return nil, p.signal(r.Info)
+}
+
+// KillThread sends a signal to a thread, wherever it is. If pid is not 0, it must be that process's.
+func KillThread(t *node.Task, ask *node.Ask, pid, tid PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, killThread{pid, tid, info})
+}
+
+type killThread struct {
+	PID, TID PID
+	Info     abi.SigInfo
+}
+
+func (r killThread) Serve(t *node.Task) (any, error) {
+	thread, err := Of(t.Node).FindThread(t, r.TID)
+	if err != nil {
+		return nil, err
+	}
+	if r.PID != 0 && r.PID != thread.Process.PID {
+		return nil, abi.ESRCH
+	}
+	return nil, thread.Signal(r.Info)
+}
+
+// KillAll sends a signal to every process of a job, or of all jobs for the zero Name, but for one.
+// It returns ESRCH if there was none. A process that moves or is born meanwhile may be missed.
+func KillAll(t *node.Task, ask *node.Ask, job node.Name, but PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, &killAll{here: killHere{job, but, info}})
+}
+
+type killAll struct {
+	here  killHere
+	round node.Round
+}
+
+func (r *killAll) Serve(t *node.Task) (any, error) {
+	if err := r.round.AskAll(t, t.Node.Everyone(), r.here); err != nil {
+		return nil, err
+	}
+	return nil, anySucceeded(&r.round)
+}
+
+func anySucceeded(round *node.Round) error {
+	for i := range round.Len() {
+		if _, err := round.Answer(i); err == nil {
+			return nil
+		}
+	}
+	return abi.ESRCH
+}
+
+type killHere struct {
+	Job  node.Name
+	But  PID
+	Info abi.SigInfo
+}
+
+func (r killHere) Serve(t *node.Task) (any, error) {
+	var err error = abi.ESRCH
+	for _, p := range Of(t.Node).Processes() {
+		if p.atHome() && p.PID != r.But && (r.Job == node.Name{} || r.Job == p.Job) {
+			p.signal(r.Info)
+			err = nil
+		}
+	}
+	return nil, err
+}

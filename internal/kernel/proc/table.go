@@ -1,0 +1,146 @@
+// Package proc is processes and threads: their births and deaths, signals, and the one pid space.
+//
+// A process has one home, which orders all changes to it. Another kernel on which one of its threads
+// runs is a member: it has a Process record too, with grants of what the threads share.
+package proc
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(forget{}) }
+
+// PID numbers a process or a thread. It also says which kernel made it.
+type PID = int32
+
+const (
+	// Init is the parent of every process that has no other. There is no such process.
+	Init PID = 1
+	// MaxPID is the greatest that fits in a futex.
+	MaxPID   = abi.FUTEX_TID_MASK
+	firstPID = 2
+)
+
+// Table is one kernel's processes and threads.
+type Table struct {
+	// Queue has the threads that want the core.
+	Queue RunQueue
+	// Current is the thread on the core, or nil.
+	Current *Thread
+
+	node      *node.Node
+	processes map[PID]*Process
+	threads   map[PID]*Thread
+	// went says where each process or thread went when it last left this kernel. Every pointer leads
+	// forward in time, behind the hand-off itself, so following them always ends where it is now.
+	went map[traveller]node.ID
+
+	// The rest is about the pids that this kernel made.
+
+	serial  int
+	taken   map[PID]bool
+	zombies map[PID]*Description
+	roots   map[PID]*Root
+	groups  map[PID]*group
+}
+
+type traveller struct {
+	ID     PID
+	Thread bool
+}
+
+var part = node.NewPart(func(n *node.Node) *Table {
+	return &Table{
+		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]node.ID{},
+		taken: map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
+	}
+})
+
+// Of returns a kernel's table.
+func Of(n *node.Node) *Table { return part.Of(n) }
+
+// maker is the kernel that made a pid, where every search for it can start.
+func (k *Table) maker(pid PID) node.ID {
+	return node.ID(int(max(pid, firstPID)-firstPID) % k.node.Kernels())
+}
+
+// newPID takes the next of this kernel's share of the numbers.
+func (k *Table) newPID() PID {
+	for {
+		pid := firstPID + k.serial*k.node.Kernels() + int(k.node.ID)
+		if k.serial++; pid > MaxPID {
+			k.serial = 0
+		} else if !k.taken[PID(pid)] && k.groups[PID(pid)] == nil {
+			k.taken[PID(pid)] = true
+			return PID(pid)
+		}
+	}
+}
+
+// find returns a process at its home. Elsewhere the error forwards t's request towards it.
+// A zombie is not found.
+func (k *Table) find(t *node.Task, pid PID) (*Process, error) {
+	if p := k.processes[pid]; p != nil && p.atHome() {
+		return p, nil
+	} else if p != nil {
+		return nil, t.Forward(p.Home)
+	}
+	if to, left := k.went[traveller{ID: pid}]; left {
+		return nil, t.Forward(to)
+	}
+	if maker := k.maker(pid); maker != k.node.ID {
+		return nil, t.Forward(maker)
+	}
+	return nil, abi.ESRCH
+}
+
+// FindThread returns a thread where it is. Elsewhere the error forwards t's request towards it.
+func (k *Table) FindThread(t *node.Task, tid PID) (*Thread, error) {
+	if thread := k.threads[tid]; thread != nil {
+		return thread, nil
+	}
+	if to, left := k.went[traveller{tid, true}]; left {
+		return nil, t.Forward(to)
+	}
+	// A first thread that has moved with its process leaves no pointers of its own.
+	if _, err := k.find(t, tid); err != nil {
+		return nil, err
+	}
+	return nil, abi.ESRCH
+}
+
+// forgetAll removes the pointers to something that has ended.
+func (k *Table) forgetAll(who traveller, visited node.Set, free bool) {
+	if free {
+		visited.Add(k.maker(who.ID))
+	}
+	for _, id := range visited {
+		k.node.Tell(id, forget{who, free})
+	}
+}
+
+type forget struct {
+	Who  traveller
+	Free bool // the number may be used again
+}
+
+func (f forget) Deliver(n *node.Node, _ node.ID) {
+	delete(Of(n).went, f.Who)
+	if f.Free {
+		delete(Of(n).taken, f.Who.ID)
+	}
+}
+
+// Processes returns the records that this kernel has, homed here or not, in order.
+func (k *Table) Processes() []*Process {
+	all := make([]*Process, 0, len(k.processes))
+	for _, pid := range slices.Sorted(maps.Keys(k.processes)) {
+		all = append(all, k.processes[pid])
+	}
+	return all
+}

@@ -1,0 +1,150 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+// Context is all that goes with a thread when it moves. It has names, and no rights.
+type Context struct {
+	TID       PID
+	Registers riscv.Registers
+	Mask      abi.SigSet
+	AltStack  abi.SignalStack
+	// ClearTID and RobustList are addresses that matter when the thread ends, or 0.
+	ClearTID, RobustList uint64
+	// Name is set if the thread has named itself.
+	Name string
+	// Affinity is where it may run, or nil for anywhere. It is never changed in place.
+	Affinity node.Set
+	// Needs are the extensions that it has been seen to use.
+	Needs riscv.Extensions
+	Ticks uint64
+	// Calling says that it is in a system call that has done nothing yet, and must begin again.
+	Calling bool
+
+	signals signalQueue
+	// deadline is that of the call in progress, or of the one about to start again.
+	deadline int64
+	visited  node.Set
+}
+
+// A Thread is on exactly one kernel, or in exactly one message.
+//
+// Here it is always in one of three states: in the run queue, on the core, or in the kernel, where its
+// Task is busy.
+type Thread struct {
+	Context
+	Process *Process
+	Task    *node.Task
+	Mem     *vm.Accessor
+
+	// Attention says that it must pass through the kernel before its next instruction.
+	Attention bool
+	// Credit is what is left of its time slice, in ticks.
+	Credit int64
+	// Newborn says that it has not run since it was made as a thread or called exec, so it is cheap to place.
+	Newborn bool
+	// Plans belongs to the scheduler.
+	Plans Plans
+
+	// interrupted is the error of a call that a signal has cut short, until that is dealt with.
+	interrupted abi.Errno
+	savedMask   *abi.SigSet // the mask to put back after a call that waits with another
+	taking      node.Ask
+	taken       *abi.SigInfo // a signal that is on its way to a handler
+	framing     bool         // its frame is being written
+	exit        *threadExit
+	gone        bool
+}
+
+// Plans is the scheduler's record of a thread on this kernel.
+type Plans struct {
+	// Reservation names the room that is kept for it on another kernel, if any.
+	Reservation node.Name
+	Reserved    int64 // when
+	// Joined says that the other kernel is a member of the process.
+	Joined bool
+	// Gathering says that it goes there to stop a fight over pages.
+	Gathering bool
+	// Seeking says that room is being looked for.
+	Seeking bool
+	// Arrived is Ticks when it came here, and Reviewed when its waits for pages were last reset.
+	Arrived, Reviewed uint64
+	// Yields counts its yields in a row, the last when Ticks was LastYield.
+	Yields, LastYield uint64
+	// Pose is a hash of its registers at the end of its last slice.
+	Pose uint64
+}
+
+func (p *Process) addThread(c Context) *Thread {
+	k := p.table
+	t := &Thread{Context: c, Process: p, Task: k.node.NewTask(), Attention: true}
+	t.Mem = vm.NewAccessor(p.Space, t.Task)
+	t.Plans.Arrived, t.Plans.Reviewed = c.Ticks, c.Ticks
+	p.threads = append(p.threads, t)
+	k.threads[t.TID] = t
+	delete(k.went, traveller{t.TID, true})
+	return t
+}
+
+func (t *Thread) remove() {
+	p := t.Process
+	t.Mem.Unpin()
+	t.gone = true
+	p.threads = remove(p.threads, t)
+	delete(p.table.threads, t.TID)
+	p.pokeTakers()
+}
+
+// Gone reports that the thread has ended, or left this kernel.
+func (t *Thread) Gone() bool { return t.gone }
+
+// poke makes the thread look at its signals and its process's mood, and cuts a wait short for that.
+func (t *Thread) poke() {
+	t.Attention = true
+	t.Task.Interrupt()
+}
+
+// MayRunOn reports whether the thread's affinity and needs allow a kernel.
+func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
+	return (c.Affinity == nil || c.Affinity.Has(id)) && n.Config.Cores[id].Extensions&c.Needs == c.Needs
+}
+
+// inherit returns the context of a child of t, as it returns from clone.
+func (t *Thread) inherit(tid PID) Context {
+	c := Context{
+		TID: tid, Registers: t.Registers, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
+		Affinity: slices.Clone(t.Affinity), Needs: t.Needs,
+	}
+	c.Registers.X[abi.RegA0], c.Registers.Reservation = 0, 0
+	return c
+}
+
+// Deadline turns a timeout into a time, the same for every step of a call.
+func (t *Thread) Deadline(timeout int64) int64 {
+	if t.deadline == 0 {
+		t.deadline = t.Task.Node.Now() + min(timeout, 1<<62)
+	}
+	return t.deadline
+}
+
+// Return ends a system call.
+func (t *Thread) Return(result uint64, err error) {
+	errno, _ := err.(abi.Errno)
+	switch {
+	case errno == abi.ERESTARTSYS || errno == abi.ERESTARTNOHAND:
+		t.interrupted, t.Attention = errno, true
+		return
+	case errno != 0:
+		result = -uint64(errno)
+	case err != nil:
+		panic("a system call failed with " + err.Error())
+	}
+	t.Registers.X[abi.RegA0], t.deadline = result, 0
+	t.restoreMask()
+}

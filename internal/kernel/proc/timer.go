@@ -1,0 +1,219 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+func init() {
+	codec.Register(alarm{}, CreateTimer{}, SetTimer{}, DeleteTimer{}, TimerState{}, ReadUsage{}, Usage{})
+}
+
+// A Timer sends a signal when a clock reaches a time. It is kept at the process's home.
+type Timer struct {
+	// ID is what timer_create returned, or IntervalTimer of one of setitimer's.
+	ID int
+	// CPU says that it runs on the process's CPU time, and not on the date.
+	CPU bool
+	// Info is the signal, which may be 0. It goes to Thread if that is not 0.
+	Info   abi.SigInfo
+	Thread PID
+
+	due, interval int64 // due is 0 while it is off
+	// overruns counts the times that it came due while its signal was waiting, and lastOverruns is that
+	// count for the signal last taken.
+	overruns, lastOverruns int64
+}
+
+// IntervalTimer is the ID of a timer of setitimer.
+func IntervalTimer(which int) int { return -1 - which }
+
+const (
+	mostTimers = 1024
+	// cpuTimerGap is the least time between looks at a timer of CPU time.
+	cpuTimerGap = 4 * node.Millisecond
+)
+
+func (p *Process) clock(timer *Timer) int64 {
+	if timer.CPU {
+		return Duration(p.table.node, p.Ticks()) + 1
+	}
+	return p.table.node.Now()
+}
+
+// setTimers replaces the timers, and has the task that watches them look again.
+func (p *Process) setTimers(timers []*Timer) {
+	p.timers = timers
+	if p.alarm != nil && p.alarm.Busy() {
+		p.alarm.Wake()
+	} else if len(timers) > 0 {
+		p.alarm = p.table.node.Spawn(alarm{p})
+	}
+}
+
+type alarm struct{ process *Process }
+
+func (a alarm) Serve(t *node.Task) (any, error) {
+	p, next := a.process, machine.Never
+	for _, timer := range p.timers {
+		now := p.clock(timer)
+		if timer.due != 0 && timer.due <= now {
+			p.fire(timer, now)
+		}
+		if timer.due != 0 && timer.CPU {
+			next = min(next, t.Node.Now()+max(timer.due-now, cpuTimerGap))
+		} else if timer.due != 0 {
+			next = min(next, timer.due)
+		}
+	}
+	if next == machine.Never {
+		return nil, nil
+	}
+	return nil, t.WakeAt(next)
+}
+
+func (p *Process) fire(timer *Timer, now int64) {
+	var missed int64
+	if timer.interval == 0 {
+		timer.due = 0
+	} else {
+		missed = (now - timer.due) / timer.interval
+		timer.due += (missed + 1) * timer.interval
+	}
+	switch info := timer.Info; {
+	case timer.Thread != 0:
+		info.UID, timer.lastOverruns = int32(missed), missed
+		p.table.node.Post(p.Home, killThread{p.PID, timer.Thread, info})
+	case timer.ID >= 0 && slices.Contains(p.signals.infos, info):
+		timer.overruns += missed + 1
+	default:
+		timer.overruns = missed
+		p.signal(info)
+	}
+}
+
+// noteTaken adds a timer's overruns to its signal.
+func (p *Process) noteTaken(info abi.SigInfo) abi.SigInfo {
+	if timer := p.timer(int(info.PID)); info.Code == abi.SI_TIMER && timer != nil {
+		timer.lastOverruns = min(timer.overruns, 1<<31-1)
+		info.UID = int32(timer.lastOverruns)
+	}
+	return info
+}
+
+func (p *Process) timer(id int) *Timer {
+	if i := slices.IndexFunc(p.timers, func(timer *Timer) bool { return timer.ID == id }); i >= 0 {
+		return p.timers[i]
+	}
+	return nil
+}
+
+// CreateTimer is timer_create, served at the process's home. It answers with the id.
+type CreateTimer struct {
+	PID   PID
+	Timer Timer
+	// ValueIsID makes the signal's value the id.
+	ValueIsID bool
+}
+
+// Serve implements node.Request.
+func (r CreateTimer) Serve(t *node.Task) (any, error) {
+	p, timer := Of(t.Node).processes[r.PID], r.Timer
+	if len(p.timers) >= mostTimers {
+		return nil, abi.EAGAIN
+	}
+	if timer.Thread != 0 && !slices.Contains(p.tids, timer.Thread) {
+		return nil, abi.EINVAL
+	}
+	timer.ID, timer.Info.Code, timer.Info.PID = p.lastTimer, abi.SI_TIMER, int32(p.lastTimer)
+	if r.ValueIsID {
+		timer.Info.Value = uint64(timer.ID)
+	}
+	p.lastTimer++
+	p.timers = append(p.timers, &timer)
+	return timer.ID, nil
+}
+
+// TimerState is a timer as a guest sees it, in nanoseconds.
+type TimerState struct{ Left, Interval, Overruns int64 }
+
+// SetTimer answers with a timer's state, and sets it if To is not nil. It is served at the home.
+type SetTimer struct {
+	PID PID
+	ID  int
+	To  *TimerState
+	// Absolute says that To.Left is a time on the timer's clock.
+	Absolute bool
+}
+
+// Serve implements node.Request.
+func (r SetTimer) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	timer := p.timer(r.ID)
+	if timer == nil && r.ID >= 0 {
+		return nil, abi.EINVAL
+	} else if timer == nil {
+		which := IntervalTimer(r.ID)
+		signal := [...]abi.Signal{abi.SIGALRM, abi.SIGVTALRM, abi.SIGPROF}[which]
+		timer = &Timer{ID: r.ID, CPU: which != abi.ITIMER_REAL, Info: abi.SigInfo{Signal: signal, Code: abi.SI_KERNEL}}
+		p.timers = append(p.timers, timer)
+	}
+	now, old := p.clock(timer), TimerState{Interval: timer.interval, Overruns: timer.lastOverruns}
+	if timer.due != 0 {
+		old.Left = max(timer.due-now, node.Microsecond)
+	}
+	if r.To != nil {
+		if timer.due, timer.interval = r.To.Left, r.To.Interval; timer.due == 0 {
+			timer.interval = 0
+		} else if !r.Absolute {
+			timer.due += now
+		}
+		p.setTimers(p.timers)
+	}
+	return old, nil
+}
+
+// DeleteTimer is timer_delete, served at the home.
+type DeleteTimer struct {
+	PID PID
+	ID  int
+}
+
+// Serve implements node.Request.
+func (r DeleteTimer) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	timer := p.timer(r.ID)
+	if timer == nil {
+		return nil, abi.EINVAL
+	}
+	p.setTimers(remove(p.timers, timer))
+	return nil, nil
+}
+
+// ReadUsage asks a process's home for its Usage. Ticks are those of the thread that asks, which the home
+// cannot see if it is elsewhere.
+type ReadUsage struct {
+	PID   PID
+	Ticks uint64
+}
+
+// Usage is CPU time in nanoseconds, and memory in bytes.
+type Usage struct {
+	Own, Children int64
+	Resident      uint64
+}
+
+// Serve implements node.Request.
+func (r ReadUsage) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	ticks := p.Ticks()
+	if t.From != t.Node.ID {
+		ticks += r.Ticks
+	}
+	p.toldTicks = max(p.toldTicks, ticks)
+	return Usage{Duration(t.Node, p.toldTicks), Duration(t.Node, p.childTicks), p.Space.Resident()}, nil
+}

@@ -1,0 +1,202 @@
+package proc
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(report{}, reap{}, (*Wait)(nil), Waited{}, regroupChild{}) }
+
+// child is a parent's record of a child, so that wait needs to ask nobody.
+type child struct {
+	group  PID
+	ended  bool
+	status abi.WaitStatus // if the parent's reports list it
+	ticks  uint64
+}
+
+// report tells a parent that a child has ended, stopped or continued.
+type report struct {
+	Parent, Child PID
+	Status        abi.WaitStatus
+	Signal        abi.Signal
+	Ticks         uint64
+}
+
+func (p *Process) report(status abi.WaitStatus) report {
+	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.Ticks() + p.childTicks}
+}
+
+func (r report) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	code, value := r.Status.Decode()
+	ended := code == abi.CLD_EXITED || code == abi.CLD_KILLED
+	var p *Process
+	if r.Parent != Init {
+		var err error
+		if p, err = k.find(t, r.Parent); err != nil && err != abi.ESRCH {
+			return nil, err
+		}
+	}
+	if p == nil || p.children[r.Child] == nil {
+		if ended {
+			k.node.Post(k.maker(r.Child), reap{r.Child})
+		}
+		return nil, nil
+	}
+	c := p.children[r.Child]
+	if c.ended {
+		return nil, nil // news of a stop that took a longer way
+	}
+	c.ended, c.status, c.ticks = ended, r.Status, r.Ticks
+	if !slices.Contains(p.reports, r.Child) {
+		p.reports = append(p.reports, r.Child)
+	}
+	action := p.attributes.Action(abi.SIGCHLD)
+	if ended && (action.Handler == abi.SIG_IGN || action.Flags&abi.SA_NOCLDWAIT != 0) {
+		p.dropChild(r.Child)
+		k.node.Post(k.maker(r.Child), reap{r.Child})
+	}
+	p.childChanged.WakeAll()
+	if !ended {
+		r.Signal = abi.SIGCHLD
+	}
+	if ended || action.Flags&abi.SA_NOCLDSTOP == 0 {
+		p.signal(abi.SigInfo{Signal: r.Signal, Code: code, PID: r.Child, Value: value})
+	}
+	return nil, nil
+}
+
+func (p *Process) dropChild(pid PID) {
+	delete(p.children, pid)
+	p.reports = remove(p.reports, pid)
+}
+
+// reap frees a zombie's pid.
+type reap struct{ PID PID }
+
+func (r reap) Serve(t *node.Task) (any, error) {
+	delete(Of(t.Node).zombies, r.PID)
+	delete(Of(t.Node).taken, r.PID)
+	return nil, nil
+}
+
+// regroupChild keeps a parent's record up to date.
+type regroupChild struct{ Parent, Child, Group PID }
+
+func (r regroupChild) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.Parent)
+	if err == nil && p.children[r.Child] != nil {
+		p.children[r.Child].group = r.Group
+		p.childChanged.WakeAll()
+	}
+	return nil, err
+}
+
+// Wait is wait4 and waitid, served at the parent's home. It answers with a Waited.
+type Wait struct {
+	Parent PID
+	// Child and Group narrow the choice, if they are not 0.
+	Child, Group PID
+	Options      uint32
+
+	found   Waited
+	reaping node.Ask
+}
+
+// Waited is what a child had to tell. PID is 0 if none had anything, with WNOHANG.
+type Waited struct {
+	PID    PID
+	Status abi.WaitStatus
+	Ticks  uint64
+}
+
+// Serve may be interrupted.
+func (w *Wait) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	p := k.processes[w.Parent]
+	if w.found.PID == 0 {
+		if reaped := w.take(p); w.found.PID != 0 && !reaped {
+			return w.found, nil
+		}
+	}
+	switch {
+	case w.found.PID != 0:
+		return w.found, w.reaping.Do(t, k.maker(w.found.PID), reap{w.found.PID})
+	case !w.anyChild(p):
+		return nil, abi.ECHILD
+	case w.Options&abi.WNOHANG != 0:
+		return w.found, nil
+	}
+	return nil, p.childChanged.WaitInterruptibly(t)
+}
+
+func (w *Wait) matches(pid PID, c *child) bool {
+	return (w.Child == 0 || w.Child == pid) && (w.Group == 0 || w.Group == c.group)
+}
+
+// take finds a report that is wanted, and says whether it was the child's last.
+func (w *Wait) take(p *Process) (reaped bool) {
+	for _, pid := range p.reports {
+		c, option := p.children[pid], uint32(abi.WSTOPPED)
+		if c.ended {
+			option = abi.WEXITED
+		} else if c.status == abi.StatusContinued {
+			option = abi.WCONTINUED
+		}
+		if w.Options&option == 0 || !w.matches(pid, c) {
+			continue
+		}
+		w.found = Waited{pid, c.status, c.ticks}
+		switch {
+		case w.Options&abi.WNOWAIT != 0:
+			return false
+		case !c.ended:
+			p.reports = remove(p.reports, pid)
+			return false
+		}
+		p.childTicks += c.ticks
+		p.dropChild(pid)
+		return true
+	}
+	return false
+}
+
+func (w *Wait) anyChild(p *Process) bool {
+	switch {
+	case w.Child != 0:
+		return p.children[w.Child] != nil
+	case w.Group == 0:
+		return len(p.children) > 0
+	}
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(p.children)), func(pid PID) bool {
+		return w.matches(pid, p.children[pid])
+	})
+}
+
+// Root is the first process of a job, as the kernel that started it sees it.
+type Root struct {
+	PID PID
+	// Job is what the process and all its descendants have as theirs.
+	Job    node.Name
+	ended  bool
+	status abi.WaitStatus
+	waits  node.Queue
+}
+
+func (r *Root) end(status abi.WaitStatus) {
+	r.ended, r.status = true, status
+	r.waits.WakeAll()
+}
+
+// Wait returns ErrWait until the process has ended.
+func (r *Root) Wait(t *node.Task) (abi.WaitStatus, error) {
+	if !r.ended {
+		return 0, r.waits.Wait(t)
+	}
+	return r.status, nil
+}

@@ -1,0 +1,177 @@
+package kernel
+
+import (
+	"math/bits"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/riscv"
+)
+
+// turn is about the thread on the core.
+type turn struct {
+	// resumed is the tick at which it last came from the kernel.
+	resumed uint64
+	// watching says that it seems to spin, and is being watched for a store.
+	watching bool
+}
+
+var turnPart = node.NewPart(func(*node.Node) *turn { return new(turn) })
+
+const (
+	// pinTicks is how long a thread keeps the pages that it has just been given.
+	pinTicks = 500
+	// watchTicks is how long a loop must go without a store to count as a spin.
+	watchTicks = 4000
+)
+
+// Run implements machine.Machine.
+//
+// Invariant: the target only bounds the core's budget. Every decision is taken at an absolute tick or at
+// a trap, so stopping anywhere else changes nothing.
+func (k *Kernel) Run(target uint64) {
+	for k.node.Ticks < target && !k.Idle() {
+		switch t := k.table.Current; {
+		case t == nil:
+			k.node.Ticks++
+			k.table.Current = k.table.Queue.Next()
+			k.resume(k.table.Current)
+		case t.Calling:
+			t.Calling = false
+			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
+		case t.Attention || t.Process.Space.Frozen():
+			k.enter(t, riscv.Trap{Cause: riscv.Budget})
+		default:
+			k.execute(t, target)
+		}
+	}
+}
+
+func (k *Kernel) resume(t *proc.Thread) {
+	t.Registers.Reservation, k.turn.resumed = 0, k.node.Ticks
+}
+
+// execute lets the core run a thread, until it traps or something is due.
+func (k *Kernel) execute(t *proc.Thread, target uint64) {
+	n := k.node
+	due := min(k.memory.NextReview(), n.Ticks+uint64(max(t.Credit, 0)))
+	if t.Mem.Pinning() {
+		due = min(due, k.turn.resumed+pinTicks)
+	}
+	executed, trap := n.Core.Run(t.Process.Space.View(), &t.Registers, max(min(target, due), n.Ticks+1)-n.Ticks)
+	n.Ticks += executed
+	n.Counters.Instructions += executed
+	t.Ticks += executed
+	t.Credit -= int64(executed)
+	if trap.Cause == riscv.Budget && n.Ticks < due {
+		return
+	}
+	n.Mix(n.Ticks ^ t.Registers.PC<<16)
+	if n.Ticks > k.turn.resumed {
+		t.Mem.Unpin()
+	}
+	if n.Ticks >= k.memory.NextReview() {
+		k.memory.ReviewHolds()
+	}
+	if trap.Cause != riscv.Budget {
+		k.enter(t, trap)
+	} else if t.Credit <= 0 {
+		k.endSlice(t)
+	} else {
+		t.Registers.Reservation = 0
+		k.settle()
+	}
+}
+
+// endSlice gives other threads their turn. A thread that has the same registers as at the end of its last
+// slice is first watched for a while: if it stores nothing, it spins, and naps.
+func (k *Kernel) endSlice(t *proc.Thread) {
+	was := t.Plans.Pose
+	t.Plans.Pose = pose(&t.Registers)
+	if t.Plans.Pose == was && t.Process.Space.Contested() {
+		if k.turn.watching {
+			k.start(t, trap{napping: true})
+			return
+		}
+		k.watch(t, true)
+		t.Credit = watchTicks
+		k.settle()
+		return
+	}
+	k.yield(t)
+}
+
+func (k *Kernel) yield(t *proc.Thread) {
+	k.leaveCore(t)
+	k.table.Queue.Yield(t)
+	k.sched.Churn(t)
+	k.sched.Balance()
+	k.settle()
+}
+
+func (k *Kernel) leaveCore(t *proc.Thread) {
+	k.watch(t, false)
+	k.table.Current = nil
+}
+
+func (k *Kernel) watch(t *proc.Thread, on bool) {
+	if k.turn.watching != on {
+		k.turn.watching = on
+		t.Process.Space.Watch(on)
+	}
+}
+
+// pose hashes the registers that an integer loop can change.
+func pose(r *riscv.Registers) uint64 {
+	hash := r.PC
+	for i := range r.X {
+		hash = bits.RotateLeft64(hash^r.X[i], 27)*0x9e3779b97f4a7c15 + r.F[i]
+	}
+	return hash
+}
+
+// makeWay follows an entry: a thread that it has woken takes the core, since another kernel or the
+// world outside is waiting for that one.
+func (k *Kernel) makeWay(hadInputs bool) {
+	t := k.table.Current
+	if t == nil {
+		return
+	}
+	if hadInputs {
+		t.Registers.Reservation = 0
+	}
+	if k.table.Queue.Urgent() && !t.Mem.Pinning() {
+		k.leaveCore(t)
+		k.table.Queue.Preempt(t)
+	}
+}
+
+// settle finishes what the last step has set off.
+func (k *Kernel) settle() {
+	k.sched.UpdateLoad()
+	k.node.Drain()
+	if k.memory.Exhausted() {
+		k.killLargest()
+		k.node.Drain()
+	}
+	if !k.wanted() {
+		k.memory.Idle()
+		k.node.Drain()
+	}
+}
+
+// killLargest ends the process that holds most of this kernel's memory.
+func (k *Kernel) killLargest() {
+	var largest *proc.Process
+	for _, p := range k.table.Processes() {
+		if largest == nil || p.Space.Resident() > largest.Space.Resident() {
+			largest = p
+		}
+	}
+	if largest != nil && !largest.Dying() && !largest.Condemned {
+		largest.Condemned = true
+		reportKill(k.node, largest)
+		largest.Terminate(abi.StatusKilled(abi.SIGKILL))
+	}
+}

@@ -1,0 +1,107 @@
+package sched
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+func init() { codec.Register((*proposal)(nil)) }
+
+// balancer pushes running threads from a kernel that has several to one that has at least two fewer.
+type balancer struct {
+	seeking int   // proposals in progress
+	next    int64 // no proposal before this
+	backOff int64
+	forced  int64 // when the next move is due that Config.LeastMoves asks for
+}
+
+const (
+	leastBackOff = 2 * node.Millisecond
+	mostBackOff  = 200 * node.Millisecond
+	mostSeeking  = 16
+	mostExamined = 64
+	// mostMovedToBalance is the largest process that is worth moving, and ticksPerByte how long it must
+	// have run here for each byte, so that moves cost a small share of its time.
+	mostMovedToBalance = 32 << 20
+	ticksPerByte       = 4
+)
+
+// Balance is called when a thread has used up its slice and gone back in the queue.
+func (s *Scheduler) Balance() {
+	b, load := &s.balancer, s.table.Queue.Len()
+	if load < 2 || s.node.Now() < b.next {
+		return
+	}
+	examined := 0
+	for t := range s.table.Queue.Waiting {
+		if examined++; b.seeking >= min(load/2, mostSeeking) || examined > mostExamined {
+			return
+		}
+		if s.worthMoving(t) {
+			s.propose(t, load-b.seeking)
+		}
+	}
+}
+
+func (s *Scheduler) worthMoving(t *proc.Thread) bool {
+	p := t.Process
+	switch {
+	case !free(t) || s.node.Now() < p.Settled:
+		return false
+	case p.Space.Spans() || len(p.Threads()) > 1:
+		return true
+	}
+	size := p.Space.Resident()
+	return p.Movable() && size <= mostMovedToBalance && (t.Ticks-t.Plans.Arrived >= size*ticksPerByte || size <= 1<<20)
+}
+
+func free(t *proc.Thread) bool {
+	return !t.Plans.Seeking && t.Plans.Reservation == (node.Name{}) && len(t.Affinity) != 1
+}
+
+// Churn moves a thread that is running, if the chip's least rate of moves calls for one. A kernel that
+// has had nothing to move catches up on at most a second's worth.
+func (s *Scheduler) Churn(t *proc.Thread) {
+	n, b := s.node, &s.balancer
+	if n.Config.LeastMoves == 0 || n.Now() < b.forced || !free(t) {
+		return
+	}
+	b.forced = max(b.forced, n.Now()-node.Second) + node.Second*int64(n.Kernels())/int64(n.Config.LeastMoves)
+	s.propose(t, 0)
+}
+
+func (s *Scheduler) propose(t *proc.Thread, load int) {
+	t.Plans.Seeking = true
+	s.balancer.seeking++
+	s.node.Spawn(&proposal{thread: t, load: load})
+}
+
+// A proposal looks for room for a thread, which runs on meanwhile.
+type proposal struct {
+	thread *proc.Thread
+	load   int
+	search Search
+}
+
+func (p *proposal) Serve(task *node.Task) (any, error) {
+	s, t := Of(task.Node), p.thread
+	var err error
+	if !t.Gone() {
+		w := wish{affinity: t.Affinity, load: p.load, mostMoved: mostMovedToBalance, patience: reservationTime}
+		if err = p.search.step(task, t, w); err == node.ErrWait {
+			return nil, err
+		}
+	}
+	b := &s.balancer
+	b.seeking--
+	t.Plans.Seeking = false
+	if err != nil {
+		b.backOff = min(max(2*b.backOff, leastBackOff), mostBackOff)
+		b.next = task.Node.Now() + b.backOff
+		return nil, nil
+	}
+	b.backOff, b.next = 0, 0
+	s.table.Queue.Hurry(t)
+	return nil, nil
+}

@@ -1,0 +1,115 @@
+package sched
+
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+)
+
+const (
+	// mostMovedOnDemand is the most memory that goes with a thread that asks to move. With more it goes
+	// alone, its working set follows, and its cold pages stay behind.
+	mostMovedOnDemand = 4 << 20
+
+	// How long a search may take: one that a guest asked for outlasts a take-over, and one that is only
+	// for speed does not hold a new process up for long.
+	pinPatience   = 8 * node.Second
+	placePatience = 250 * node.Millisecond
+	retryAfter    = 10 * node.Millisecond
+)
+
+// A Departure is a thread's last stop on its way from the kernel to the core: it goes to another kernel
+// instead if it must, or should.
+type Departure struct {
+	search Search
+	wish   wish
+	reason reason
+	retry  int64
+}
+
+type reason uint8
+
+const (
+	staying reason = iota
+	forbidden
+	crowded
+	fighting
+)
+
+// Step returns ErrWait, or nil with the thread either Gone or fit to run here.
+func (d *Departure) Step(t *proc.Thread) error {
+	n := t.Task.Node
+	s := Of(n)
+	for {
+		if t.Plans.Reservation != (node.Name{}) && s.handOff(t) {
+			return nil
+		}
+		if d.reason == staying {
+			if d.decide(s, t); d.reason == staying {
+				return nil
+			}
+		}
+		if n.Now() < d.retry {
+			return t.Task.WakeAt(d.retry)
+		}
+		err := d.search.step(t.Task, t, d.wish)
+		if err == node.ErrWait {
+			return err
+		}
+		if err != nil && d.reason == forbidden {
+			d.retry = n.Now() + retryAfter
+		}
+		t.Plans.Gathering, d.reason = err == nil && d.reason == fighting, staying
+	}
+}
+
+func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
+	n, newborn := s.node, t.Newborn
+	t.Newborn = false
+	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
+	if !t.MayRunOn(n, n.ID) {
+		d.reason, d.wish.patience = forbidden, pinPatience
+	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= t.Process.Settled {
+		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
+		// and with the warmest caches.
+		d.reason, d.wish.load = crowded, others+1
+	} else if to, found := meetingPlace(t); found && to == n.ID {
+		s.settle(t.Process)
+	} else if found && t.MayRunOn(n, to) {
+		d.reason, d.wish.affinity = fighting, node.Set{to}
+	}
+}
+
+// When a thread is found to wait for pages more than it computes. The counts keep a few slow answers,
+// on a busy host, from looking like a fight.
+const (
+	leastFights    = 8
+	leastFightTime = 20 * node.Millisecond
+	leastColdWaits = 512
+	// reviewTicks is how long a thread computes before its waits are forgotten.
+	reviewTicks = 100 << 20
+)
+
+// meetingPlace returns where a thread should go if it fights over pages. All who fight over the same
+// pages come to the same answer, with no message.
+func meetingPlace(t *proc.Thread) (node.ID, bool) {
+	w := t.Mem.Waits
+	ran := int64(t.Ticks - t.Plans.Reviewed) // taking a tick as a nanosecond, which is about what it costs
+	fights := w.Fights >= leastFights && w.FightTime > max(ran, leastFightTime) ||
+		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
+	if fights || ran > reviewTicks {
+		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks
+	}
+	if t.Process.Space.Spans() {
+		return t.Process.Home, fights
+	}
+	return w.Home, fights
+}
+
+// settle keeps the balancer from parting a process's threads again: for twice as long each time.
+func (s *Scheduler) settle(p *proc.Process) {
+	if now := s.node.Now(); now >= p.Settled {
+		p.Settled = now + 2*node.Second<<min(p.Gatherings, 6)
+		p.Gatherings++
+	}
+}

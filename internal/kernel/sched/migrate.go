@@ -1,0 +1,130 @@
+package sched
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+func init() { codec.Register((*arrival)(nil), SetAffinity{}, GetAffinity{}, node.Set(nil)) }
+
+// handOff sends a thread where room is reserved for it, and reports whether it went. It stays if things
+// have changed since. The thread must be between calls.
+func (s *Scheduler) handOff(t *proc.Thread) bool {
+	plans := t.Plans
+	t.Plans.Reservation, t.Plans.Gathering = node.Name{}, false
+	to := plans.Reservation.Home
+	stale := s.node.Now() > plans.Reserved+reservationTime && t.MayRunOn(s.node, s.node.ID)
+	if stale || !t.MayRunOn(s.node, to) || !plans.Joined && !t.Process.Movable() {
+		return false
+	}
+	s.send(to, &arrival{t.Pack(to, !plans.Joined), plans.Reservation, plans.Gathering})
+	return true
+}
+
+// Visit sends a thread to its process's home, to make there the call that it has just begun. fork and
+// exec need nearly all that the home has, and so go to it.
+func (s *Scheduler) Visit(t *proc.Thread) {
+	t.Calling = true
+	s.send(t.Process.Home, &arrival{Parcel: t.Pack(t.Process.Home, false)})
+}
+
+func (s *Scheduler) send(to node.ID, a *arrival) {
+	if s.table.Current != nil && s.table.Current.Gone() {
+		s.table.Current = nil
+	}
+	s.UpdateLoad()
+	s.node.Tell(to, a)
+}
+
+// arrival is the hand-off. From the moment that it is sent, the thread is the destination's.
+type arrival struct {
+	Parcel      proc.Parcel
+	Reservation node.Name
+	Gathering   bool
+}
+
+func (a *arrival) Deliver(n *node.Node, _ node.ID) {
+	s, t := Of(n), a.Parcel.Unpack(n)
+	if a.Gathering {
+		s.settle(t.Process)
+	}
+	t.Credit = proc.Slice
+	s.unreserve(a.Reservation)
+	s.table.Queue.Wake(t)
+	s.UpdateLoad()
+	n.Counters.Migrations++
+}
+
+// Pin is sched_setaffinity on oneself. It returns ErrWait, nil if the thread will be on an allowed
+// kernel before its next instruction, or EAGAIN with nothing changed.
+func (search *Search) Pin(t *proc.Thread, affinity node.Set) error {
+	n := t.Task.Node
+	if err := checkAffinity(t, affinity); err != nil {
+		return err
+	}
+	if search.ask.Begun() || !(&proc.Context{Affinity: affinity, Needs: t.Needs}).MayRunOn(n, n.ID) {
+		if err := search.step(t.Task, t, wish{affinity: affinity, mostMoved: mostMovedOnDemand, patience: pinPatience}); err != nil {
+			return err
+		}
+	}
+	t.Affinity = affinity
+	return nil
+}
+
+// checkAffinity refuses a set with no core that has what the thread has been seen to need.
+func checkAffinity(t *proc.Thread, affinity node.Set) error {
+	if !Possible(t.Task.Node, proc.Context{Affinity: affinity, Needs: t.Needs}) {
+		t.Needs = 0 // it may be done with those instructions; if not, it gets SIGILL
+	}
+	if affinity != nil && len(affinity) == 0 {
+		return abi.EINVAL
+	}
+	return nil
+}
+
+// Possible reports whether there is a core that a thread may run on.
+func Possible(n *node.Node, c proc.Context) bool {
+	if c.Needs == 0 {
+		return true
+	}
+	for id := range n.Kernels() {
+		if c.MayRunOn(n, node.ID(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// SetAffinity is sched_setaffinity on another thread, which moves before its next instruction.
+// Serve it on any kernel.
+type SetAffinity struct {
+	TID      proc.PID
+	Affinity node.Set // nil for all
+}
+
+// Serve implements node.Request.
+func (r SetAffinity) Serve(task *node.Task) (any, error) {
+	t, err := proc.Of(task.Node).FindThread(task, r.TID)
+	if err == nil {
+		err = checkAffinity(t, r.Affinity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.Affinity, t.Attention = r.Affinity, true
+	return nil, nil
+}
+
+// GetAffinity answers with a thread's affinity, which is nil for all kernels. Serve it on any kernel.
+type GetAffinity struct{ TID proc.PID }
+
+// Serve implements node.Request.
+func (r GetAffinity) Serve(task *node.Task) (any, error) {
+	t, err := proc.Of(task.Node).FindThread(task, r.TID)
+	if err != nil {
+		return nil, err
+	}
+	return t.Affinity, nil
+}

@@ -1,0 +1,88 @@
+// Package sched decides where threads run: it places new ones, balances running ones, brings together
+// those that fight over pages, and moves them. There is no central scheduler. Each kernel acts on its
+// own load, and on figures that ride on messages.
+//
+// To follow a migration: Departure.Step (depart.go) decides to go, seek.Serve (seek.go) reserves room at
+// the destination, and handOff (migrate.go) sends the thread in one message.
+package sched
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// Scheduler is one kernel's.
+type Scheduler struct {
+	node  *node.Node
+	table *proc.Table
+
+	reservations []reservation
+	// napping counts the threads that spin and have been put to sleep for it. They wake at the next entry.
+	napping int
+	naps    node.Queue
+	// stalled is when a thread last began to wait for another kernel. It will soon want the core again.
+	stalled int64
+
+	balancer balancer
+	pace     pace
+}
+
+var part = node.NewPart(func(n *node.Node) *Scheduler { return &Scheduler{node: n, table: proc.Of(n)} })
+
+// Of returns a kernel's scheduler.
+func Of(n *node.Node) *Scheduler { return part.Of(n) }
+
+// A reservation is room that is kept for a thread on its way. It only counts as load, so nothing goes
+// wrong if the thread comes after it has lapsed, or never.
+type reservation struct {
+	name   node.Name
+	lapses int64
+}
+
+const (
+	reservationTime = node.Second
+	stallTime       = 3 * node.Millisecond
+)
+
+// UpdateLoad sets the figure that messages carry.
+func (s *Scheduler) UpdateLoad() {
+	s.node.Load = s.table.Queue.Len() + len(s.reservations) + s.napping
+	if s.table.Current != nil {
+		s.node.Load++
+	}
+}
+
+// BeginWindow is called for each entry, before its messages.
+func (s *Scheduler) BeginWindow() {
+	now := s.node.Now()
+	s.reservations = slices.DeleteFunc(s.reservations, func(r reservation) bool { return r.lapses <= now })
+	s.UpdateLoad()
+	s.keepPace(now)
+}
+
+// EndWindowInputs is called for each entry, after its messages, which may be what a spinner waits for.
+func (s *Scheduler) EndWindowInputs() { s.naps.WakeAll() }
+
+// Stalled notes that a thread has begun to wait for another kernel.
+func (s *Scheduler) Stalled() { s.stalled = s.node.Now() }
+
+// demand is the load as a newcomer would find it.
+func (s *Scheduler) demand() int {
+	if s.UpdateLoad(); s.node.Load == 0 && s.node.Now() < s.stalled+stallTime {
+		return 1
+	}
+	return s.node.Load
+}
+
+func (s *Scheduler) reserve() node.Name {
+	r := reservation{s.node.NewName(), s.node.Now() + reservationTime}
+	s.reservations = append(s.reservations, r)
+	s.UpdateLoad()
+	return r.name
+}
+
+func (s *Scheduler) unreserve(name node.Name) {
+	s.reservations = slices.DeleteFunc(s.reservations, func(r reservation) bool { return r.name == name })
+}

@@ -1,0 +1,169 @@
+package sched
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register((*seek)(nil), offer{}) }
+
+const (
+	// mostHops is how many kernels one search may visit.
+	mostHops = 6
+	// For the first choosyHops, only an idle kernel will do, and faster ones are tried first.
+	choosyHops = 2
+	// After staleAfter, a kernel that was heard to be busy is worth trying again.
+	staleAfter = 500 * node.Millisecond
+)
+
+// seek looks for room for a thread. A kernel that has none passes it on, using what it knows of others.
+// The answer is an offer.
+type seek struct {
+	Process proc.Address
+	// Join says that the thread will come without its process.
+	Join     bool
+	Affinity node.Set
+	Needs    riscv.Extensions
+	// Load is the load of the kernel that the thread would leave, with it, or 0 if it goes however busy
+	// the other is.
+	Load int
+	// Seen starts with the kernel that asks.
+	Seen []sighting
+
+	reservation node.Name
+	joining     node.Ask
+}
+
+type sighting struct {
+	Kernel node.ID
+	Load   int
+}
+
+// offer has no Reservation if no room was found.
+type offer struct {
+	Reservation node.Name
+	Seen        []sighting
+}
+
+func (o offer) Install(n *node.Node) {
+	for _, s := range o.Seen[1:] {
+		n.NoteLoad(s.Kernel, s.Load)
+	}
+}
+
+func (r *seek) Serve(t *node.Task) (any, error) {
+	n, s := t.Node, Of(t.Node)
+	if r.reservation == (node.Name{}) {
+		if load := s.demand(); !r.suits(load) || vm.Full(n) {
+			r.Seen = append(r.Seen, sighting{n.ID, load})
+			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
+				return nil, t.Forward(next)
+			}
+			return offer{Seen: r.Seen}, nil
+		}
+		r.reservation = s.reserve()
+	}
+	if r.Join {
+		if err := s.table.Join(t, &r.joining, r.Process); err == node.ErrWait {
+			return nil, err
+		} else if err != nil {
+			s.unreserve(r.reservation)
+			return offer{Seen: r.Seen}, nil
+		}
+	}
+	return offer{r.reservation, r.Seen}, nil
+}
+
+// suits reports whether a kernel with this load should take the thread. A difference of two is needed,
+// so that no move is ever worth undoing.
+func (r *seek) suits(load int) bool {
+	return r.Load == 0 || load+2 <= r.Load && (load == 0 || len(r.Seen) > choosyHops || r.Load > 2*load+2)
+}
+
+// choose returns the most promising kernel that a search has not seen: the least loaded, then the
+// fastest, then one known to be so, which is also likely to have warm caches.
+func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
+	n, now := s.node, s.node.Now()
+	allowed := proc.Context{Affinity: r.Affinity, Needs: r.Needs}
+	var bestRank [3]int64
+	count, from := n.Kernels(), int(n.Random()%uint64(n.Kernels()))
+	if r.Affinity != nil {
+		count = len(r.Affinity)
+	}
+	for i := range count {
+		id := node.ID((from + i) % count)
+		if r.Affinity != nil {
+			id = r.Affinity[id]
+		}
+		if !allowed.MayRunOn(n, id) || slices.ContainsFunc(r.Seen, func(s sighting) bool { return s.Kernel == id }) {
+			continue
+		}
+		rank := [3]int64{0, 0, 1}
+		if report := n.LoadOf(id); report.Time != 0 && (report.Load == 0 || now < report.Time+staleAfter) {
+			rank[0], rank[2] = int64(report.Load), 0
+		}
+		if len(r.Seen) <= choosyHops {
+			rank[1] = -int64(n.Config.Cores[id].Hertz)
+		}
+		if !found || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank, found = id, rank, true
+		}
+	}
+	if found {
+		n.NoteLoad(best, int(bestRank[0])+1)
+	}
+	return best, found
+}
+
+// A Search is one attempt to reserve room for a thread, made by the kernel that has it.
+type Search struct {
+	ask      node.Ask
+	join     bool
+	space    node.Name
+	deadline int64
+}
+
+// wish is what a Search looks for.
+type wish struct {
+	affinity node.Set
+	load     int // as in seek
+	// mostMoved is the most memory that is worth sending to keep the process whole.
+	mostMoved uint64
+	patience  int64
+}
+
+// step returns ErrWait, EAGAIN if there is no room or no answer in time, or nil with the thread's Plans
+// set. The task need not be the thread's own, which can then run on.
+func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
+	n, p := task.Node, t.Process
+	var r *seek
+	var first node.ID
+	if !search.ask.Begun() {
+		search.join, search.space = !p.Movable() || p.Space.Resident() > w.mostMoved, p.Space.Name()
+		search.deadline = n.Now() + w.patience
+		r = &seek{
+			Process: p.Address(), Join: search.join, Affinity: w.affinity, Needs: t.Needs, Load: w.load,
+			Seen: []sighting{{Kernel: n.ID}},
+		}
+		var found bool
+		if first, found = Of(n).choose(r); !found {
+			return abi.EAGAIN
+		}
+	}
+	o, err := node.Do[offer](task, &search.ask, first, r)
+	if err == node.ErrWait && n.Now() < search.deadline {
+		return task.WakeAt(search.deadline)
+	}
+	// An answer that comes too late is dropped, and its reservation lapses.
+	if search.ask = (node.Ask{}); o.Reservation == (node.Name{}) || p.Space.Name() != search.space {
+		return abi.EAGAIN
+	}
+	t.Plans.Reservation, t.Plans.Reserved, t.Plans.Joined, t.Attention = o.Reservation, n.Now(), search.join, true
+	return nil
+}

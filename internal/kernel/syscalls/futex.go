@@ -1,0 +1,157 @@
+package syscalls
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "futex", Run: sysFutex, Gap: "no priority inheritance"},
+		Syscall{Name: "set_robust_list", Run: sysSetRobustList},
+		Syscall{Name: "get_robust_list", Run: sysGetRobustList, Gap: "only for the calling thread"},
+	)
+}
+
+func sysFutex(c *Call) (uint64, error) {
+	bits := uint32(abi.FUTEX_BITSET_MATCH_ANY)
+	op := c.Int(1) &^ (abi.FUTEX_PRIVATE_FLAG | abi.FUTEX_CLOCK_REALTIME)
+	if op == abi.FUTEX_WAIT_BITSET || op == abi.FUTEX_WAKE_BITSET {
+		if bits = uint32(c.Args[5]); bits == 0 {
+			return 0, abi.EINVAL
+		}
+	}
+	switch op {
+	case abi.FUTEX_WAIT, abi.FUTEX_WAIT_BITSET:
+		err := futexWait(c, bits, op == abi.FUTEX_WAIT_BITSET)
+		if err == abi.ERESTARTSYS && c.Args[3] != 0 {
+			err = abi.ERESTARTNOHAND
+		}
+		return 0, err
+	case abi.FUTEX_WAKE, abi.FUTEX_WAKE_BITSET:
+		return futexWake(c, &c.Ask, c.Args[0], vm.FutexWake{Bits: bits, Count: max(c.Int(2), 1)})
+	case abi.FUTEX_REQUEUE, abi.FUTEX_CMP_REQUEUE:
+		return futexRequeue(c, op == abi.FUTEX_CMP_REQUEUE)
+	case abi.FUTEX_WAKE_OP:
+		return futexWakeOp(c)
+	}
+	return 0, abi.ENOSYS
+}
+
+func futexWait(c *Call, bits uint32, absolute bool) error {
+	if c.Ask.Begun() {
+		return c.Ask.Do(c.Task, 0, nil)
+	}
+	deadline := machine.Never
+	if c.Args[3] != 0 {
+		timeout, err := c.Timespec(c.Args[3])
+		if err != nil {
+			return err
+		}
+		if deadline = timeout; !absolute {
+			deadline = c.Deadline(timeout)
+		}
+	}
+	key, err := c.Mem.FutexKey(c.Args[0])
+	if err == nil {
+		err = c.Mem.Expect(c.Args[0], uint32(c.Args[2]))
+	}
+	if err != nil {
+		return err
+	}
+	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline})
+}
+
+func futexWake(c *Call, ask *node.Ask, addr uint64, wake vm.FutexWake) (_ uint64, err error) {
+	if !ask.Begun() {
+		if wake.Key, err = c.Mem.FutexKey(addr); err != nil {
+			return 0, err
+		}
+	}
+	return node.Do[uint64](c.Task, ask, wake.Key.Home(), wake)
+}
+
+func futexRequeue(c *Call, compare bool) (_ uint64, err error) {
+	wake := vm.FutexWake{Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: c.Int(2), Requeue: c.Int(3)}
+	if wake.Count < 0 || wake.Requeue < 0 {
+		return 0, abi.EINVAL
+	}
+	if !c.Ask.Begun() {
+		if wake.To, err = c.Mem.FutexKey(c.Args[4]); err == nil && compare {
+			err = c.Mem.Expect(c.Args[0], uint32(c.Args[5]))
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return futexWake(c, &c.Ask, c.Args[0], wake)
+}
+
+type wakeOpState struct {
+	done, second bool
+	ask          node.Ask
+}
+
+var wakeOpOf = stateOf[wakeOpState]()
+
+func futexWakeOp(c *Call) (uint64, error) {
+	s := wakeOpOf(c)
+	if !s.done {
+		if c.Args[4]%4 != 0 {
+			return 0, abi.EINVAL
+		}
+		word, err := c.Mem.Word(c.Args[4])
+		if err != nil {
+			return 0, err
+		}
+		if s.second, err = applyWakeOp(word, uint32(c.Args[5])); err != nil {
+			return 0, err
+		}
+		s.done = true
+	}
+	woken, err := futexWake(c, &c.Ask, c.Args[0], vm.FutexWake{Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: max(c.Int(2), 1)})
+	if err != nil || !s.second {
+		return woken, err
+	}
+	more, err := futexWake(c, &s.ask, c.Args[4], vm.FutexWake{Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: max(c.Int(3), 1)})
+	return woken + more, err
+}
+
+// applyWakeOp changes a word as code says, and returns the comparison of its old value.
+func applyWakeOp(word []byte, code uint32) (bool, error) {
+	old, operand, against := int32(binary.LittleEndian.Uint32(word)), int32(code<<8)>>20, int32(code<<20)>>20
+	if code>>31 != 0 {
+		operand = 1 << (operand & 31)
+	}
+	results := []int32{operand, old + operand, old | operand, old &^ operand, old ^ operand}
+	tests := []bool{old == against, old != against, old < against, old <= against, old > against, old >= against}
+	op, test := int(code>>28&7), int(code>>24&15)
+	if op >= len(results) || test >= len(tests) {
+		return false, abi.ENOSYS
+	}
+	binary.LittleEndian.PutUint32(word, uint32(results[op]))
+	return tests[test], nil
+}
+
+const robustHeadSize = 24
+
+func sysSetRobustList(c *Call) (uint64, error) {
+	if c.Args[1] != robustHeadSize {
+		return 0, abi.EINVAL
+	}
+	c.Thread.RobustList = c.Args[0]
+	return 0, nil
+}
+
+func sysGetRobustList(c *Call) (uint64, error) {
+	if c.tid(0) != c.Thread.TID {
+		return 0, abi.EPERM
+	}
+	c.Store(c.Args[1], c.Thread.RobustList)
+	c.Store(c.Args[2], uint64(robustHeadSize))
+	return 0, nil
+}

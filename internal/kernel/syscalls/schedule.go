@@ -1,0 +1,180 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/sched"
+	"rookery/internal/riscv"
+)
+
+func init() {
+	const onePolicy = "every thread is SCHED_OTHER with a nice value of 0, and stays so"
+	declare(
+		Syscall{Name: "sched_yield", Run: sysSchedYield},
+		Syscall{Name: "sched_setaffinity", Run: sysSetAffinity},
+		Syscall{Name: "sched_getaffinity", Run: sysGetAffinity},
+		Syscall{Name: "getcpu", Run: sysGetcpu},
+		Syscall{Name: "riscv_hwprobe", Run: sysHwprobe, Gap: "no RISCV_HWPROBE_WHICH_CPUS"},
+		Syscall{Name: "sched_getscheduler", Run: succeed, Gap: onePolicy},
+		Syscall{Name: "sched_setscheduler", Run: onlyZero(1), Gap: onePolicy},
+		Syscall{Name: "sched_getparam", Run: sysSchedGetparam, Gap: onePolicy},
+		Syscall{Name: "sched_get_priority_max", Run: priorityBound(99)},
+		Syscall{Name: "sched_get_priority_min", Run: priorityBound(1)},
+		Syscall{Name: "getpriority", Run: func(*Call) (uint64, error) { return 20, nil }, Gap: onePolicy},
+		Syscall{Name: "setpriority", Run: onlyZero(2), Gap: onePolicy},
+	)
+}
+
+// onlyZero is a handler for setting something that is always 0: any other value is refused.
+func onlyZero(argument int) handler {
+	return func(c *Call) (uint64, error) {
+		if c.Int(argument) != 0 {
+			return 0, abi.EPERM
+		}
+		return 0, nil
+	}
+}
+
+func priorityBound(realTime uint64) handler {
+	return func(c *Call) (uint64, error) {
+		switch c.Int(0) {
+		case 1, 2: // SCHED_FIFO and SCHED_RR
+			return realTime, nil
+		case 0, 3, 5:
+			return 0, nil
+		}
+		return 0, abi.EINVAL
+	}
+}
+
+func sysSchedGetparam(c *Call) (uint64, error) {
+	c.Store(c.Args[1], int32(0))
+	return 0, nil
+}
+
+func sysSchedYield(c *Call) (uint64, error) {
+	c.Yielded = true
+	return 0, nil
+}
+
+// loadCPUSet reads a mask of CPUs. It returns nil for all of them, and EINVAL for none.
+func (c *Call) loadCPUSet(addr, size uint64) (set node.Set, err error) {
+	mask := make([]byte, min(size, uint64(c.Node.Kernels()+7)/8))
+	if err := c.Mem.Read(addr, mask); err != nil {
+		return nil, err
+	}
+	for id := range min(8*len(mask), c.Node.Kernels()) {
+		if mask[id/8]>>(id%8)&1 != 0 {
+			set = append(set, node.ID(id))
+		}
+	}
+	switch len(set) {
+	case 0:
+		return nil, abi.EINVAL
+	case c.Node.Kernels():
+		return nil, nil
+	}
+	return set, nil
+}
+
+type affinityState struct {
+	set    node.Set
+	read   bool
+	search sched.Search
+}
+
+var affinityOf = stateOf[affinityState]()
+
+func sysSetAffinity(c *Call) (_ uint64, err error) {
+	s := affinityOf(c)
+	if !s.read {
+		if s.set, err = c.loadCPUSet(c.Args[2], uint64(uint32(c.Args[1]))); err != nil {
+			return 0, err
+		}
+		s.read = true
+	}
+	if c.tid(0) == c.Thread.TID {
+		return 0, s.search.Pin(c.Thread, s.set)
+	}
+	return 0, c.Ask.Do(c.Task, c.Node.ID, sched.SetAffinity{TID: c.tid(0), Affinity: s.set})
+}
+
+func sysGetAffinity(c *Call) (uint64, error) {
+	mask := make([]byte, (c.Node.Kernels()+63)/64*8)
+	if size := uint32(c.Args[1]); size < uint32(len(mask)) || size%8 != 0 {
+		return 0, abi.EINVAL
+	}
+	set, err := node.Do[node.Set](c.Task, &c.Ask, c.Node.ID, sched.GetAffinity{TID: c.tid(0)})
+	if err != nil {
+		return 0, err
+	}
+	if set == nil {
+		set = c.Node.Everyone()
+	}
+	for _, id := range set {
+		mask[id/8] |= 1 << (id % 8)
+	}
+	c.Mem.Write(c.Args[2], mask)
+	return uint64(len(mask)), nil
+}
+
+func sysGetcpu(c *Call) (uint64, error) {
+	for i, value := range []node.ID{c.Node.ID, 0} {
+		if c.Args[i] != 0 {
+			c.Mem.Write(c.Args[i], []byte{byte(value), byte(value >> 8), 0, 0})
+		}
+	}
+	return 0, nil
+}
+
+// mostProbes bounds the keys of one riscv_hwprobe.
+const mostProbes = 256
+
+// sysHwprobe tells what all the chosen cores have.
+func sysHwprobe(c *Call) (_ uint64, err error) {
+	var set node.Set
+	if c.Int(4) != 0 || c.Args[1] > mostProbes {
+		return 0, abi.EINVAL
+	}
+	if c.Args[2] != 0 || c.Args[3] != 0 {
+		if set, err = c.loadCPUSet(c.Args[3], c.Args[2]); err != nil {
+			return 0, err
+		}
+	}
+	if set == nil {
+		set = c.Node.Everyone()
+	}
+	common := ^riscv.Extensions(0)
+	for _, id := range set {
+		common &= c.Node.Config.Cores[id].Extensions
+	}
+	pairs := make([][2]int64, c.Args[1])
+	if err := c.Load(c.Args[0], pairs); err != nil {
+		return 0, err
+	}
+	for i := range pairs {
+		pairs[i] = probe(pairs[i][0], common)
+	}
+	c.Store(c.Args[0], pairs)
+	return 0, nil
+}
+
+func probe(key int64, has riscv.Extensions) [2]int64 {
+	const (
+		vendor, architecture, implementation, base, extensions, performance, misaligned = 0, 1, 2, 3, 4, 5, 9
+
+		ima, floatsAndCompressed, fast = 1, 3, 3
+	)
+	switch key {
+	case vendor, architecture, implementation:
+		return [2]int64{key, 0}
+	case base:
+		return [2]int64{key, ima}
+	case performance, misaligned:
+		return [2]int64{key, fast}
+	case extensions:
+		bit := func(e riscv.Extensions, at int) int64 { return int64(min(has&e, 1)) << at }
+		return [2]int64{key, floatsAndCompressed | bit(riscv.Zba, 3) | bit(riscv.Zbb, 4) | bit(riscv.Zbs, 5) | bit(riscv.Zicond, 35)}
+	}
+	return [2]int64{-1, 0}
+}

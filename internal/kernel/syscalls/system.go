@@ -1,0 +1,202 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+func init() {
+	const limitGap = "only the limits on descriptors and the stack are enforced"
+	declare(
+		Syscall{Name: "uname", Run: sysUname},
+		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory; no loads"},
+		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, PR_GET_DUMPABLE and the parent's death signal"},
+		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random"},
+		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
+			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
+		}},
+		Syscall{Name: "getrlimit", Run: func(c *Call) (uint64, error) {
+			return limit(c, c.Thread.Process.PID, c.Int(0), 0, c.Args[1])
+		}},
+		Syscall{Name: "setrlimit", Gap: limitGap, Run: func(c *Call) (uint64, error) {
+			return limit(c, c.Thread.Process.PID, c.Int(0), c.Args[1], 0)
+		}},
+	)
+	const alwaysRoot = "guests are uid 0 and gid 0, and cannot become anything else"
+	for _, name := range []string{"getuid", "geteuid", "getgid", "getegid", "getgroups"} {
+		declare(Syscall{Name: name, Run: succeed})
+	}
+	declare(
+		Syscall{Name: "getresuid", Run: sysGetresid},
+		Syscall{Name: "getresgid", Run: sysGetresid},
+		Syscall{Name: "setuid", Run: stayRoot(1), Gap: alwaysRoot},
+		Syscall{Name: "setgid", Run: stayRoot(1), Gap: alwaysRoot},
+		Syscall{Name: "setreuid", Run: stayRoot(2), Gap: alwaysRoot},
+		Syscall{Name: "setregid", Run: stayRoot(2), Gap: alwaysRoot},
+		Syscall{Name: "setresuid", Run: stayRoot(3), Gap: alwaysRoot},
+		Syscall{Name: "setresgid", Run: stayRoot(3), Gap: alwaysRoot},
+		Syscall{Name: "setgroups", Run: onlyZero(0), Gap: alwaysRoot},
+	)
+}
+
+// stayRoot is a handler for setting so many ids, each of which may be 0, or -1 for no change.
+func stayRoot(ids int) handler {
+	return func(c *Call) (uint64, error) {
+		for i := range ids {
+			if c.Int(i) != 0 && c.Int(i) != -1 {
+				return 0, abi.EPERM
+			}
+		}
+		return 0, nil
+	}
+}
+
+func sysGetresid(c *Call) (uint64, error) {
+	for _, addr := range c.Args[:3] {
+		c.Store(addr, uint32(0))
+	}
+	return 0, nil
+}
+
+func sysUname(c *Call) (uint64, error) {
+	var fields [6][65]byte
+	for i, text := range []string{"Linux", abi.Hostname, abi.KernelRelease, "#1 SMP Rookery", "riscv64", "(none)"} {
+		copy(fields[i][:], text)
+	}
+	c.Store(c.Args[0], &fields)
+	return 0, nil
+}
+
+func sysSysinfo(c *Call) (uint64, error) {
+	var info struct {
+		Uptime      int64
+		_           [3]uint64
+		Total, Free uint64
+		_           [4]uint64
+		Processes   uint16
+		_           [22]byte
+		Unit        uint32
+		_           uint32
+	}
+	for i := range c.Node.Config.Cores {
+		info.Total += c.Node.Config.Cores[i].Memory
+	}
+	info.Uptime, info.Free, info.Processes, info.Unit = c.Node.Now()/node.Second, info.Total-min(info.Total, vm.Of(c.Node).Used()), 1, 1
+	c.Store(c.Args[0], &info)
+	return 0, nil
+}
+
+func sysGetrandom(c *Call) (uint64, error) {
+	const knownFlags, most = 7, 1 << 20
+	if c.Int(2)&^knownFlags != 0 {
+		return 0, abi.EINVAL
+	}
+	b := make([]byte, min(c.Args[1], most))
+	c.Node.FillRandom(b)
+	c.Mem.Write(c.Args[0], b)
+	return uint64(len(b)), nil
+}
+
+func sysPersonality(c *Call) (uint64, error) {
+	const query, noRandomize = 0xffffffff, 0x40000
+	if persona := uint32(c.Args[0]); persona != query && persona&^noRandomize != 0 {
+		return 0, abi.EINVAL
+	}
+	return noRandomize, nil
+}
+
+func sysPrctl(c *Call) (uint64, error) {
+	switch p := c.Thread.Process; c.Int(0) {
+	case abi.PR_GET_DUMPABLE:
+		return 1, nil
+	case abi.PR_SET_NAME:
+		return setName(c)
+	case abi.PR_GET_NAME:
+		a, err := c.Attributes()
+		if err != nil {
+			return 0, err
+		}
+		name := make([]byte, 16)
+		if copy(name, c.Thread.Name) == 0 {
+			copy(name, a.Name)
+		}
+		c.Mem.Write(c.Args[1], name)
+		return 0, nil
+	case abi.PR_SET_PDEATHSIG:
+		if c.Args[1] > uint64(abi.MaxSignal) {
+			return 0, abi.EINVAL
+		}
+		return 0, c.Ask.Do(c.Task, p.Home, proc.DeathWish{PID: p.PID, Set: true, Signal: abi.Signal(c.Args[1])})
+	case abi.PR_GET_PDEATHSIG:
+		signal, err := node.Do[int32](c.Task, &c.Ask, p.Home, proc.DeathWish{PID: p.PID})
+		if err == nil {
+			c.Store(c.Args[1], signal)
+		}
+		return 0, err
+	}
+	return 0, abi.EINVAL
+}
+
+func setName(c *Call) (uint64, error) {
+	t := c.Thread
+	if !c.Ask.Begun() {
+		name, err := c.Mem.String(c.Args[1], 16)
+		if err == abi.ENAMETOOLONG {
+			b := make([]byte, 15)
+			err = c.Mem.Read(c.Args[1], b)
+			name = string(b)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if t.Name = name; t.TID != t.Process.PID {
+			return 0, nil
+		}
+	}
+	return c.Edit(&c.Ask, proc.SetName(t.Name))
+}
+
+type limitState struct {
+	next  abi.Rlimit
+	stack vm.Change
+}
+
+var limitOf = stateOf[limitState]()
+
+// limit reads and sets a resource's limit. Either address may be 0.
+func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, error) {
+	if resource < 0 || resource >= abi.RLIM_NLIMITS {
+		return 0, abi.EINVAL
+	}
+	s, r := limitOf(c), proc.SetLimit{PID: pid, Resource: resource}
+	if next != 0 && !c.Ask.Begun() {
+		if err := c.Load(next, &s.next); err != nil {
+			return 0, err
+		}
+		if s.next.Cur > s.next.Max {
+			return 0, abi.EINVAL
+		} else if resource == abi.RLIMIT_NOFILE && s.next.Max > proc.MostFiles {
+			return 0, abi.EPERM
+		}
+		r.Limit = new(s.next)
+	}
+	old, err := node.Do[abi.Rlimit](c.Task, &c.Ask, c.Node.ID, r)
+	if err != nil {
+		return 0, err
+	}
+	// The stack is mapped to its limit from the start, so a higher limit maps more. gcc relies on that.
+	if was, now := proc.StackSize(old.Cur), proc.StackSize(s.next.Cur); resource == abi.RLIMIT_STACK && pid == c.Thread.Process.PID && now > was {
+		s.stack.Action, s.stack.Start, s.stack.End, s.stack.Prot = vm.Fill, vm.StackTop-now, vm.StackTop-was, riscv.Read|riscv.Write
+		if _, err := s.stack.Step(c.Task, c.Mem.Space); err == node.ErrWait {
+			return 0, err
+		}
+	}
+	if previous != 0 {
+		c.storeWords(previous, old.Cur, old.Max)
+	}
+	return 0, nil
+}

@@ -1,0 +1,216 @@
+package kernel
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sched"
+	"rookery/internal/kernel/syscalls"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+func init() { codec.Register((*trap)(nil)) }
+
+// trapTicks is charged to a thread's slice for each trap, so that one that does little else still
+// gives others their turn.
+const trapTicks = 200
+
+// A trap is a thread's passage through the kernel, carried by the thread's task: first what it came
+// for, then whatever is due before its next instruction.
+type trap struct {
+	thread *proc.Thread
+
+	calling, faulting, napping bool
+	call                       syscalls.Call
+	fault                      riscv.Trap
+	nap                        sched.Nap
+	// returning says that the call has its result, and only its writes to memory are left.
+	returning bool
+	result    uint64
+	err       error
+	departure sched.Departure
+}
+
+// enter takes the thread on the core into the kernel.
+func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
+	var tr trap
+	switch r := &t.Registers; why.Cause {
+	case riscv.Ecall:
+		tr.calling = true
+		tr.call = syscalls.Call{
+			Node: k.node, Task: t.Task, Thread: t, Mem: t.Mem, Number: r.X[abi.RegA7], Args: [6]uint64(r.X[abi.RegA0:]),
+		}
+	case riscv.Fault:
+		tr.faulting, tr.fault = true, why
+	case riscv.Pause:
+		tr.napping = sched.Spinning(t)
+		tr.call.Yielded = tr.napping
+	case riscv.Counter:
+		k.readCounter(t, why)
+	case riscv.Missing:
+		k.needExtension(t, why.Needs)
+	case riscv.Misaligned:
+		t.Force(abi.FaultInfo(abi.SIGBUS, abi.BUS_ADRALN, why.Addr))
+	case riscv.Breakpoint:
+		t.Force(abi.FaultInfo(abi.SIGTRAP, abi.TRAP_BRKPT, r.PC))
+	case riscv.Illegal:
+		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, r.PC))
+	}
+	k.start(t, tr)
+}
+
+// start takes a trap's first step. If that is also its last, the thread keeps the core.
+func (k *Kernel) start(t *proc.Thread, first trap) {
+	if k.spare == nil {
+		k.spare = new(trap)
+	}
+	tr := k.spare
+	*tr = first
+	tr.thread = t
+	k.watch(t, false)
+	t.Credit -= trapTicks
+	t.Task.Run(tr)
+	switch {
+	case t.Task.Busy():
+		if k.spare = nil; t.Task.Crossed {
+			k.sched.Stalled()
+		}
+		k.table.Current = nil
+	case t.Gone():
+		k.table.Current = nil
+	case t.Newborn:
+		// After an exec, the parent goes first, to show whether it has more to do.
+		k.table.Current = nil
+		k.node.Drain()
+		k.table.Queue.Wake(t)
+	case (t.Credit <= 0 || tr.call.Yielded) && !t.Mem.Pinning():
+		k.yield(t)
+		return
+	default:
+		k.sched.Churn(t)
+		k.resume(t)
+	}
+	k.settle()
+}
+
+// csrTime is the counter that shows the clock. The others show ticks.
+const csrTime = 0xc01
+
+// timeBase is the nanoseconds in a unit of the time counter, which runs at 10 MHz.
+const timeBase = 100
+
+func (k *Kernel) readCounter(t *proc.Thread, why riscv.Trap) {
+	value := t.Ticks
+	if why.CSR == csrTime {
+		value = uint64(k.node.Now() / timeBase)
+	}
+	if why.Rd != 0 {
+		t.Registers.X[why.Rd] = value
+	}
+}
+
+// needExtension has a thread move to a core that can run its next instruction, if it may run on any.
+func (k *Kernel) needExtension(t *proc.Thread, needs riscv.Extensions) {
+	if !sched.Possible(k.node, proc.Context{Affinity: t.Affinity, Needs: t.Needs | needs}) {
+		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, t.Registers.PC))
+		return
+	}
+	t.Needs, t.Attention = t.Needs|needs, true
+}
+
+// Serve implements node.Request.
+func (tr *trap) Serve(task *node.Task) (any, error) {
+	t, table := tr.thread, proc.Of(task.Node)
+	err := tr.step(t)
+	switch {
+	case err != nil && !task.Fetching():
+		t.Mem.Unpin()
+	case err == nil && !t.Gone() && table.Current != t:
+		table.Queue.Wake(t)
+	}
+	return nil, err
+}
+
+func (tr *trap) step(t *proc.Thread) error {
+	if tr.calling {
+		if err := tr.stepCall(t); err != nil || t.Gone() {
+			return err
+		}
+	}
+	if tr.faulting {
+		if err := tr.stepFault(t); err != nil {
+			return err
+		}
+	}
+	if tr.napping {
+		if err := tr.nap.Step(t.Task); err != nil {
+			return err
+		}
+		tr.napping, t.Credit = false, watchTicks
+	}
+	if tr.returning && t.Newborn {
+		return nil
+	}
+	return tr.leave(t)
+}
+
+func (tr *trap) stepCall(t *proc.Thread) error {
+	if !tr.returning {
+		switch tr.result, tr.err = tr.call.Step(); tr.err {
+		case node.ErrWait:
+			tr.err = nil
+			return node.ErrWait
+		case syscalls.ErrGoHome:
+			tr.err = nil
+			sched.Of(t.Task.Node).Visit(t)
+			return nil
+		}
+		tr.returning = true
+	}
+	if err := t.Mem.Flush(); err == node.ErrWait {
+		return err
+	} else if err != nil {
+		tr.err = err
+	}
+	t.Return(tr.result, tr.err)
+	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
+	t.Attention = t.Attention || t.Task.Crossed
+	return nil
+}
+
+func (tr *trap) stepFault(t *proc.Thread) error {
+	addr := tr.fault.Addr
+	switch err := t.Mem.Fault(addr, tr.fault.Access); err {
+	case node.ErrWait:
+		return err
+	case vm.ErrUnmapped:
+		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_MAPERR, addr))
+	case vm.ErrForbidden:
+		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_ACCERR, addr))
+	case vm.ErrBeyondEnd:
+		t.Force(abi.FaultInfo(abi.SIGBUS, abi.BUS_ADRERR, addr))
+	}
+	// A thread that has waited for another kernel may be better off there.
+	tr.faulting, t.Attention = false, t.Attention || t.Task.Crossed
+	return nil
+}
+
+// leave does what is due before the next instruction: signals, stopping, ending, or moving.
+func (tr *trap) leave(t *proc.Thread) error {
+	if !t.Attention && !t.Process.Space.Frozen() {
+		return nil
+	}
+	if err := t.Attend(); err != nil || t.Gone() {
+		return err
+	}
+	if err := tr.departure.Step(t); err != nil || t.Gone() {
+		return err
+	}
+	if err := t.Process.Space.Thaw(t.Task); err != nil {
+		return err
+	}
+	t.Attention = false
+	return nil
+}
