@@ -147,3 +147,9 @@ const (
 	RegA0 = 10
 	RegA7 = 17
 )
+
+// What uname tells. The release is that of the Linux whose ABI this follows.
+const (
+	Hostname      = "rookery"
+	KernelRelease = "6.12.0-rookery"
+)

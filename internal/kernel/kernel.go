@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/image"
+	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/sched"
@@ -60,8 +61,7 @@ func (k *Kernel) Apply(now int64, seed uint64, inputs []machine.Input) {
 	k.sched.BeginWindow()
 	for _, in := range inputs {
 		if in.From.IsClient() {
-			receiveFromClient(n, in)
-			n.Drain()
+			job.Receive(n, in)
 		} else {
 			n.Receive(node.ID(in.From), in.Payload)
 		}

@@ -171,7 +171,6 @@ func (k *Kernel) killLargest() {
 	}
 	if largest != nil && !largest.Dying() && !largest.Condemned {
 		largest.Condemned = true
-		reportKill(k.node, largest)
 		largest.Terminate(abi.StatusKilled(abi.SIGKILL))
 	}
 }

@@ -41,6 +41,7 @@ func NewExec(dirfd int, path string, flags int, command Command) *Exec {
 func (e *Exec) Step(t *Thread) (err error) {
 	p := t.Process
 	if e.loaded == nil {
+		e.loader.pid = p.PID
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
 		} else if err != nil {

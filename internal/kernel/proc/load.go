@@ -29,6 +29,7 @@ const (
 // loader opens a program, and the interpreters that it names, and builds an address space for it.
 // It changes nothing else, so an exec that fails does no harm.
 type loader struct {
+	pid PID // whom /proc/self means
 	// The file to open next, and how.
 	dirfd int
 	path  string
@@ -84,6 +85,7 @@ func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **exe
 	if *into != nil {
 		return nil
 	}
+	l.opening.PID = l.pid
 	program, err := l.opening.Step(t, a.FS, files, l.dirfd, l.path, l.flags)
 	if err != nil {
 		return err

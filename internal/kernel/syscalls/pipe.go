@@ -4,7 +4,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc"
-	"rookery/internal/kernel/node"
 )
 
 func init() {
