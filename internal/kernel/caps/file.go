@@ -12,8 +12,8 @@ import (
 //
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
-// A File may also be Sized, a Mapper, a Poller, Buffered, a Locker or Portable. For anything else,
-// write an Operation.
+// A File may also be Sized, a Mapper, a Poller, Buffered, Framed, a Locker or Portable. For anything
+// else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
 	// stay as they are for the rest of the step. size is 1 to MaxTransfer.

@@ -16,16 +16,15 @@ func init() { codec.Register((*timerFD)(nil), SetTimer{}, Timer{}) }
 // sets their own alarm. So a timer that nobody watches keeps no kernel awake.
 type timerFD struct {
 	caps.Inert
-	epoch    int64 // the time at which its clock read zero
 	due      int64 // or machine.Never
 	interval int64
 	expiries uint64
 	activity Activity
 }
 
-// NewTimerFD makes a timerfd on n, whose clock read zero at epoch.
-func NewTimerFD(n *node.Node, epoch int64, flags uint32) caps.Ticket {
-	timer := &timerFD{epoch: epoch, due: machine.Never}
+// NewTimerFD makes a timerfd on n. All the clocks that it can have show the same time.
+func NewTimerFD(n *node.Node, flags uint32) caps.Ticket {
+	timer := &timerFD{due: machine.Never}
 	return caps.NewRoot(n, timer, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[timerfd]")
 }
 
@@ -98,7 +97,7 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case s.New.Value == 0:
 		f.due = machine.Never
 	case s.Absolute:
-		f.due = f.epoch + s.New.Value
+		f.due = s.New.Value
 	default:
 		f.due = now + s.New.Value
 	}

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -97,6 +98,7 @@ type threadEnded struct {
 
 	counted  bool
 	members  node.Round
+	hangUp   node.Ask
 	released bool
 	leaving  node.Ask
 	orphans  node.Round
@@ -122,6 +124,11 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	k := p.table
 	if err := p.dismissMembers(t, &r.members); err != nil {
 		return err
+	}
+	if a := p.attributes; a.Session == p.PID && a.Terminal != (node.Name{}) {
+		if err := r.hangUp.Do(t, a.Terminal.Home, &terminal.Release{Terminal: a.Terminal, Session: p.PID}); err != nil {
+			return err
+		}
 	}
 	if !r.released {
 		if err := p.Files.CloseAll(t); err != nil {

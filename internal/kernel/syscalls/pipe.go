@@ -86,7 +86,7 @@ func sysTimerfdCreate(c *Call) (uint64, error) {
 		return 0, abi.EINVAL
 	}
 	return installNew(c, flags, func() (caps.Ticket, error) {
-		return ipc.NewTimerFD(c.Node, 0, flags), nil
+		return ipc.NewTimerFD(c.Node, flags), nil
 	})
 }
 
