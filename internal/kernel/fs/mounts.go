@@ -150,7 +150,7 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, stat bool
 // begin and end go around each step of a call of a Provider.
 func (f *finder) begin(c *Caller) *Query {
 	if f.query == nil {
-		f.query = &Query{PID: c.PID, TID: c.TID}
+		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files}
 	}
 	return f.query
 }

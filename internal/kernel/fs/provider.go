@@ -22,8 +22,9 @@ type Provider interface {
 
 // A Query is one call of a Provider.
 type Query struct {
-	// PID and TID say who is looking. Only Lookup and Link are told.
+	// PID, TID and Files say who is looking. Only Lookup and Link are told.
 	PID, TID int32
+	Files    *caps.Table
 	// The rest is the Provider's to use. State holds a registered type.
 	Asks  [2]node.Ask
 	Round node.Round

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/proc"
+	_ "rookery/internal/kernel/procfs" // mounts /proc and /sys
 )
 
 // The calls that look at the file tree.

@@ -1,0 +1,92 @@
+/* flock, and record locks of processes and of open files. */
+#include "check.h"
+
+#include <sys/file.h>
+
+static int open_file(void) { return OK(open("f", O_RDWR | O_CREAT, 0644)); }
+
+static int lock(int fd, int command, int type, off_t start, off_t length) {
+    return fcntl(fd, command, &(struct flock){.l_type = type, .l_start = start, .l_len = length});
+}
+
+static struct flock blocker(int fd, off_t start) {
+    struct flock l = {.l_type = F_WRLCK, .l_start = start, .l_len = 1};
+    OK(fcntl(fd, F_GETLK, &l));
+    return l;
+}
+
+CASE(flock_belongs_to_the_open_file) {
+    int fd = open_file(), copy = OK(dup(fd));
+    OK(flock(fd, LOCK_EX));
+    OK(close(fd));
+    EXITS(CHILD(1, CHECK_ERR(flock(open_file(), LOCK_SH | LOCK_NB), EWOULDBLOCK); OK(flock(copy, LOCK_SH))), 0);
+    EXITS(CHILD(2, OK(flock(open_file(), LOCK_SH | LOCK_NB)); OK(lock(open_file(), F_SETLK, F_WRLCK, 0, 0))), 0);
+    OK(close(copy));
+    EXITS(CHILD(3, OK(flock(open_file(), LOCK_EX | LOCK_NB))), 0);
+}
+
+CASE(ranges_split_and_join) {
+    int fd = open_file();
+    pid_t owner = getpid();
+    OK(lock(fd, F_SETLK, F_WRLCK, 10, 10));
+    OK(lock(fd, F_SETLK, F_WRLCK, 20, 0));
+    OK(lock(fd, F_SETLK, F_RDLCK, 40, -10));
+    OK(lock(fd, F_SETLK, F_UNLCK, 50, 1));
+    EXITS(CHILD(1, {
+        CHECK_EQ(blocker(fd, 9).l_type, F_UNLCK);
+        CHECK(blocker(fd, 15).l_start == 10 && blocker(fd, 15).l_len == 20 && blocker(fd, 15).l_pid == owner);
+        CHECK_EQ(blocker(fd, 30).l_type, F_RDLCK);
+        CHECK(blocker(fd, 99).l_start == 51 && blocker(fd, 99).l_len == 0);
+        OK(lock(fd, F_SETLK, F_RDLCK, 30, 10));
+        OK(lock(fd, F_SETLK, F_WRLCK, 50, 1));
+        CHECK_ERR(lock(fd, F_SETLK, F_RDLCK, 30, 11), EAGAIN);
+    }), 0);
+    CHECK_ERR(lock(fd, F_SETLK, F_WRLCK, 5, -6), EINVAL);
+    CHECK_ERR(lock(OK(open("f", O_RDONLY)), F_SETLK, F_WRLCK, 0, 1), EBADF);
+}
+
+CASE(any_close_drops_a_process_locks_but_not_a_file_locks) {
+    int fd = open_file();
+    OK(lock(fd, F_SETLK, F_WRLCK, 0, 1));
+    OK(lock(fd, F_OFD_SETLK, F_WRLCK, 1, 1));
+    on_cpu(1);
+    OK(close(open_file()));
+    EXITS(CHILD(2, CHECK_EQ(blocker(fd, 0).l_type, F_UNLCK); CHECK_EQ(blocker(fd, 1).l_pid, -1)), 0);
+}
+
+CASE(locks_exclude) {
+    enum { WORKERS = 6, TURNS = 30 };
+    for (int way = 0; way < 2; way++) {
+        pid_t workers[WORKERS];
+        OK(ftruncate(open_file(), 0));
+        for (int w = 0; w < WORKERS; w++)
+            workers[w] = CHILD(w, for (int i = 0; i < TURNS; i++) {
+                int fd = open_file(), count = 0;
+                OK(way ? flock(fd, LOCK_EX) : lock(fd, F_SETLKW, F_WRLCK, 0, 0));
+                OK(pread(fd, &count, sizeof count, 0));
+                count++;
+                OK(pwrite(fd, &count, sizeof count, 0));
+                OK(close(fd));
+            });
+        for (int w = 0; w < WORKERS; w++) EXITS(workers[w], 0);
+        int count;
+        OK(read(open_file(), &count, sizeof count));
+        CHECK_EQ(count, WORKERS * TURNS);
+    }
+}
+
+static void ignore(int signal) { (void)signal; }
+
+CASE(signal_ends_a_wait_and_death_frees_a_lock) {
+    int fd = open_file();
+    pid_t holder = CHILD(1, OK(lock(fd, F_SETLK, F_WRLCK, 0, 0)); pause());
+    AWAIT(blocker(fd, 0).l_type != F_UNLCK);
+    on_cpu(2);
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL));
+    ualarm(20000, 20000);
+    CHECK_ERR(lock(fd, F_SETLKW, F_WRLCK, 0, 0), EINTR);
+    ualarm(0, 0);
+    OK(kill(holder, SIGKILL));
+    OK(TEMP_FAILURE_RETRY(lock(fd, F_SETLKW, F_WRLCK, 0, 0)));
+    DIES(holder, SIGKILL);
+}

@@ -1,0 +1,187 @@
+package procfs
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+)
+
+// The files that describe the chip.
+
+func init() { codec.Register(askUsage{}, usage{}) }
+
+var chipFiles = []fixedFile{
+	{"cpuinfo", text(cpuinfo)},
+	{"filesystems", constant("\terofs\nnodev\ttmpfs\nnodev\tdevtmpfs\nnodev\tproc\nnodev\tsysfs")},
+	{"loadavg", fromUsage(loadavg)},
+	{"meminfo", fromUsage(meminfo)},
+	{"mounts", constant(mounts(mountsLine))},
+	{"stat", fromUsage(cpuTimes)},
+	{"uptime", fromUsage(uptime)},
+	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery)")},
+	{"sys/fs/nr_open", constant(strconv.Itoa(proc.MostFiles))},
+	{"sys/kernel/hostname", constant(abi.Hostname)},
+	{"sys/kernel/osrelease", constant(abi.KernelRelease)},
+	{"sys/kernel/ostype", constant("Linux")},
+	{"sys/kernel/pid_max", constant(strconv.Itoa(proc.MaxPID + 1))},
+	{"sys/kernel/random/uuid", text(uuid)},
+	{"sys/vm/overcommit_memory", constant("1")},
+}
+
+const cpus = "devices/system/cpu/"
+
+var sysFiles = []fixedFile{
+	{cpus + "online", text(allCPUs)},
+	{cpus + "possible", text(allCPUs)},
+	{cpus + "present", text(allCPUs)},
+	{cpus + "offline", constant("")},
+	{cpus + "kernel_max", text(func(n *node.Node, _ int) string { return strconv.Itoa(n.Kernels() - 1) })},
+	{cpus + "cpu#/online", constant("1")},
+	{cpus + "cpu#/cpufreq/cpuinfo_max_freq", text(kilohertz)},
+	{cpus + "cpu#/cpufreq/cpuinfo_min_freq", text(kilohertz)},
+	{cpus + "cpu#/topology/core_id", text(thisCPU)},
+	{cpus + "cpu#/topology/core_siblings_list", text(allCPUs)},
+	{cpus + "cpu#/topology/physical_package_id", constant("0")},
+	{cpus + "cpu#/topology/thread_siblings_list", text(thisCPU)},
+}
+
+func thisCPU(_ *node.Node, cpu int) string { return strconv.Itoa(cpu) }
+
+func allCPUs(n *node.Node, _ int) string { return cpuList(n.Everyone()) }
+
+// cpuList writes a set as ranges, such as "0-3,8".
+func cpuList(set node.Set) string {
+	var ranges []string
+	for first, last := 0, 0; first < len(set); first = last + 1 {
+		for last = first; last+1 < len(set) && set[last+1] == set[last]+1; last++ {
+		}
+		if ranges = append(ranges, fmt.Sprint(set[first])); last > first {
+			ranges[len(ranges)-1] += fmt.Sprint("-", set[last])
+		}
+	}
+	return strings.Join(ranges, ",")
+}
+
+func kilohertz(n *node.Node, cpu int) string { return fmt.Sprint(n.Config.Cores[cpu].Hertz / 1000) }
+
+func cpuinfo(n *node.Node, _ int) string {
+	var blocks []string
+	for id, core := range n.Config.Cores {
+		isa := "rv64imafdc_zicsr_zifencei"
+		for bit, name := range []string{"zba", "zbb", "zbs", "zicond"} {
+			if core.Extensions&(1<<bit) != 0 {
+				isa += "_" + name
+			}
+		}
+		blocks = append(blocks, fmt.Sprintf("processor\t: %d\nhart\t\t: %[1]d\nisa\t\t: %s\nuarch\t\t: rookery,%s\ncpu MHz\t\t: %d\n",
+			id, isa, core.Type, core.Hertz/1e6))
+	}
+	return strings.Join(blocks, "\n")
+}
+
+func uuid(n *node.Node, _ int) string {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Random()), n.Random())
+	b[6], b[8] = b[6]&0x0f|0x40, b[8]&0x3f|0x80
+	return fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
+}
+
+const (
+	mountsLine    = "%[3]s %[2]s %[3]s %[4]s 0 0"
+	mountinfoLine = "%[1]d 1 0:%[1]d / %[2]s %[4]s - %[3]s %[3]s %[4]s"
+)
+
+// mounts gives format the number, place, type and options of each.
+func mounts(format string) string {
+	var lines []string
+	for i, m := range [][3]string{
+		{"/", "erofs", "ro"}, {"/dev", "devtmpfs", "ro"}, {"/proc", "proc", "ro"}, {"/sys", "sysfs", "ro"},
+		{"/tmp", "tmpfs", "rw"}, {"/var/tmp", "tmpfs", "rw"}, {"/dev/shm", "tmpfs", "rw"}, {"/root", "tmpfs", "rw"},
+		{"/job", "tmpfs", "rw"},
+	} {
+		lines = append(lines, fmt.Sprintf(format, i+1, m[0], m[1], m[2]+",noatime"))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// usage is what one kernel says of itself, or the sum over all.
+type usage struct {
+	Busy, Idle         int64 // in ticks of abi.ClockTicks
+	Memory, Used       uint64
+	Running, Processes int
+}
+
+type askUsage struct{}
+
+func (askUsage) Serve(t *node.Task) (any, error) {
+	n := t.Node
+	u := usage{
+		Busy: clockTicks(proc.Duration(n, n.Counters.Instructions)), Memory: n.Self().Memory,
+		Used: min(vm.Of(n).Used(), n.Self().Memory), Running: n.Load,
+	}
+	u.Idle = max(0, clockTicks(n.Now())-u.Busy)
+	for _, p := range proc.Of(n).Processes() {
+		if p.Home == n.ID {
+			u.Processes++
+		}
+	}
+	return u, nil
+}
+
+func clockTicks(ns int64) int64 { return ns / (node.Second / abi.ClockTicks) }
+
+// fromUsage is a reader that asks every kernel.
+func fromUsage(f func(n *node.Node, total usage, each []usage) string) reader {
+	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
+		if err := q.Round.AskAll(t, t.Node.Everyone(), askUsage{}); err != nil {
+			return "", err
+		}
+		var sum usage
+		each := make([]usage, q.Round.Len())
+		for i := range each {
+			answer, _ := q.Round.Answer(i)
+			u := answer.(usage)
+			each[i], sum = u, usage{sum.Busy + u.Busy, sum.Idle + u.Idle, sum.Memory + u.Memory, sum.Used + u.Used,
+				sum.Running + u.Running, sum.Processes + u.Processes}
+		}
+		return f(t.Node, sum, each), nil
+	}
+}
+
+// loadavg gives the load as it is now, three times: no kernel wakes up to keep an average.
+func loadavg(_ *node.Node, total usage, _ []usage) string {
+	return fmt.Sprintf("%d.00 %[1]d.00 %[1]d.00 %[1]d/%d 0\n", total.Running, total.Processes)
+}
+
+func meminfo(_ *node.Node, total usage, _ []usage) string {
+	var b strings.Builder
+	sizes := []uint64{total.Memory, total.Memory - total.Used, total.Memory - total.Used, 0, 0, 0, 0}
+	for i, name := range []string{"MemTotal:", "MemFree:", "MemAvailable:", "Buffers:", "Cached:", "SwapTotal:", "SwapFree:"} {
+		fmt.Fprintf(&b, "%-15s %8d kB\n", name, sizes[i]>>10)
+	}
+	return b.String()
+}
+
+// The chip has no moment of booting that all kernels know, so times since boot count from 1970, as
+// CLOCK_BOOTTIME does.
+func uptime(n *node.Node, total usage, _ []usage) string {
+	now := clockTicks(n.Now())
+	return fmt.Sprintf("%d.%02d %d.%02d\n", now/100, now%100, total.Idle/100, total.Idle%100)
+}
+
+func cpuTimes(_ *node.Node, total usage, each []usage) string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "cpu  %d 0 0 %d 0 0 0 0 0 0\n", total.Busy, total.Idle)
+	for id, u := range each {
+		fmt.Fprintf(&b, "cpu%d %d 0 0 %d 0 0 0 0 0 0\n", id, u.Busy, u.Idle)
+	}
+	fmt.Fprintf(&b, "btime 0\nprocs_running %d\nprocs_blocked 0\n", total.Running)
+	return b.String()
+}

@@ -1,0 +1,121 @@
+package procfs
+
+import (
+	"fmt"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+// The texts in /proc/PID. Those in task/TID are the process's, with the thread's number.
+
+func described(f func(d *proc.Description, tid proc.PID) string) func(*node.Task, *fs.Query, *proc.Description, proc.PID) (string, error) {
+	return func(_ *node.Task, _ *fs.Query, d *proc.Description, tid proc.PID) (string, error) {
+		return f(d, tid), nil
+	}
+}
+
+func command(d *proc.Description) proc.Command {
+	if d.Attributes.Command == nil || d.State == proc.Zombie {
+		return proc.Command{}
+	}
+	return *d.Attributes.Command
+}
+
+func terminated(list []string) string {
+	if len(list) == 0 {
+		return ""
+	}
+	return strings.Join(list, "\x00") + "\x00"
+}
+
+func cmdline(d *proc.Description, _ proc.PID) string { return terminated(command(d).Argv) }
+func environ(d *proc.Description, _ proc.PID) string { return terminated(command(d).Env) }
+func comm(d *proc.Description, _ proc.PID) string    { return d.Attributes.Name + "\n" }
+
+// dispositions are the signals that the process ignores, and those that it catches.
+func dispositions(d *proc.Description) (ignored, caught abi.SigSet) {
+	for signal := abi.Signal(1); signal <= abi.MaxSignal; signal++ {
+		switch d.Attributes.Action(signal).Handler {
+		case abi.SIG_DFL:
+		case abi.SIG_IGN:
+			ignored |= signal.Set()
+		default:
+			caught |= signal.Set()
+		}
+	}
+	return ignored, caught
+}
+
+// stat has the 52 fields of proc_pid_stat(5). Those that mean nothing here are zero.
+func stat(d *proc.Description, tid proc.PID) string {
+	a := &d.Attributes
+	ignored, caught := dispositions(d)
+	fields := [53]any{
+		1: tid, 2: "(" + a.Name + ")", 3: string(d.State), 4: a.Parent, 5: a.Group, 6: a.Session, 8: -1,
+		14: clockTicks(d.Time), 16: clockTicks(d.ChildTime), 18: 20, 20: max(1, len(d.Threads)), 22: clockTicks(d.Started),
+		23: d.Size, 24: d.Resident / vm.PageSize, 25: a.Limits[abi.RLIMIT_RSS].Cur,
+		31: uint32(d.Pending), 32: uint32(d.Blocked), 33: uint32(ignored), 34: uint32(caught), 38: int(abi.SIGCHLD), 39: d.Kernel,
+	}
+	for i := range fields {
+		if fields[i] == nil {
+			fields[i] = 0
+		}
+	}
+	return fmt.Sprintln(fields[1:]...)
+}
+
+func statm(d *proc.Description, _ proc.PID) string {
+	return fmt.Sprintf("%d %d 0 0 0 %[2]d 0\n", d.Size/vm.PageSize, d.Resident/vm.PageSize)
+}
+
+var stateNames = map[proc.State]string{
+	proc.Running: "running", proc.Sleeping: "sleeping", proc.Stopped: "stopped", proc.Zombie: "zombie",
+}
+
+func status(t *node.Task, _ *fs.Query, d *proc.Description, tid proc.PID) (string, error) {
+	var b strings.Builder
+	a := &d.Attributes
+	fmt.Fprintf(&b, "Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", a.Name, a.FS.Umask, d.State, stateNames[d.State])
+	fmt.Fprintf(&b, "Tgid:\t%d\nPid:\t%d\nPPid:\t%d\nTracerPid:\t0\n", d.PID, tid, a.Parent)
+	b.WriteString("Uid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nGroups:\t\n")
+	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmRSS:\t%8d kB\nThreads:\t%d\n", d.Size>>10, d.Resident>>10, max(1, len(d.Threads)))
+	ignored, caught := dispositions(d)
+	fmt.Fprintf(&b, "ShdPnd:\t%016x\nSigBlk:\t%016x\nSigIgn:\t%016x\nSigCgt:\t%016x\n", d.Pending, d.Blocked, ignored, caught)
+	allowed := d.Affinity
+	if len(allowed) == 0 {
+		allowed = t.Node.Everyone()
+	}
+	fmt.Fprintf(&b, "Cpus_allowed_list:\t%s\n", cpuList(allowed))
+	return b.String(), nil
+}
+
+func maps(t *node.Task, q *fs.Query, d *proc.Description, _ proc.PID) (string, error) {
+	if d.State == proc.Zombie {
+		return "", nil
+	}
+	mappings, err := proc.Maps(t, &q.Asks[1], d.PID)
+	var b strings.Builder
+	for _, m := range mappings {
+		rights := []byte("---p")
+		for i, access := range []riscv.Access{riscv.Read, riscv.Write, riscv.Execute} {
+			if m.Prot&access != 0 {
+				rights[i] = "rwx"[i]
+			}
+		}
+		if m.Shared {
+			rights[3] = 's'
+		}
+		if m.Source == nil || m.Source.Path == "" {
+			fmt.Fprintf(&b, "%08x-%08x %s 00000000 00:00 0 \n", m.Start, m.End, rights)
+		} else {
+			fmt.Fprintf(&b, "%-72s %s\n", fmt.Sprintf("%08x-%08x %s %08x 00:00 0", m.Start, m.End, rights, m.Offset), m.Source.Path)
+		}
+	}
+	return b.String(), err
+}

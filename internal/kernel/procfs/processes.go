@@ -1,0 +1,278 @@
+package procfs
+
+import (
+	"slices"
+	"strconv"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// processes is the Provider of /proc. What is not about one process is fixed.
+type processes struct{ fixed }
+
+// A processFile is /proc/PID or something in it.
+type processFile struct {
+	pid  proc.PID
+	kind kind
+	// index is the descriptor plus one in fd/N, and elsewhere the thread in task/TID. Else it is zero.
+	index int32
+}
+
+type kind uint8
+
+const (
+	top kind = iota
+	descriptors
+	threads
+	cwd
+	exe
+	root
+	firstText
+)
+
+// kinds has at most 16 rows: see serial.
+var kinds = [...]struct {
+	name string
+	text func(t *node.Task, q *fs.Query, d *proc.Description, tid proc.PID) (string, error)
+}{
+	descriptors: {name: "fd"}, threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
+	firstText: {"cmdline", described(cmdline)},
+	{"comm", described(comm)},
+	{"environ", described(environ)},
+	{"maps", maps},
+	{"mountinfo", described(func(*proc.Description, proc.PID) string { return mounts(mountinfoLine) + "\n" })},
+	{"mounts", described(func(*proc.Description, proc.PID) string { return mounts(mountsLine) + "\n" })},
+	{"stat", described(stat)},
+	{"statm", described(statm)},
+	{"status", status},
+}
+
+// The two links that depend on who looks have numbers of their own, with no pid.
+const (
+	selfLink = 1<<29 + iota
+	threadSelfLink
+)
+
+func (f processFile) serial() uint64 { return uint64(f.pid)<<34 | uint64(f.kind)<<30 | uint64(f.index) }
+
+func parse(serial uint64) processFile {
+	return processFile{proc.PID(serial >> 34), kind(serial >> 30 & 15), int32(serial & (1<<30 - 1))}
+}
+
+func (f processFile) mode() uint32 {
+	switch {
+	case f.kind >= firstText:
+		return fileMode
+	case f.kind >= cwd || f.kind == descriptors && f.index != 0:
+		return linkMode
+	}
+	return directoryMode
+}
+
+func (f processFile) entry() fs.Entry {
+	return fs.Entry{Inode: node.Name{Serial: f.serial()}, Type: f.mode() & abi.S_IFMT}
+}
+
+// child is a name in /proc/PID or /proc/PID/task/TID. Threads share all their directories.
+func (f processFile) child(k kind) processFile {
+	if f.kind = k; k < cwd {
+		f.index = 0
+	}
+	return f
+}
+
+func (f processFile) name() string {
+	switch {
+	case f.kind != top:
+		return kinds[f.kind].name
+	case f.index != 0:
+		return strconv.Itoa(int(f.index))
+	}
+	return strconv.Itoa(int(f.pid))
+}
+
+func (f processFile) parent() fs.Entry {
+	up := fs.Entry{Type: abi.S_IFDIR}
+	if f.kind != top {
+		up = processFile{pid: f.pid}.entry()
+	} else if f.index != 0 {
+		up = f.child(threads).entry()
+	}
+	up.Target = f.name()
+	return up
+}
+
+func link(serial uint64, target string) fs.Entry {
+	return fs.Entry{Inode: node.Name{Serial: serial}, Type: abi.S_IFLNK, Target: target}
+}
+
+func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (fs.Entry, error) {
+	f := parse(dir)
+	number, numeric := parseNumber(name)
+	switch self := strconv.Itoa(int(q.PID)); {
+	case dir == 0 && name == "self":
+		return link(selfLink, self), nil
+	case dir == 0 && name == "thread-self":
+		return link(threadSelfLink, self+"/task/"+strconv.Itoa(int(q.TID))), nil
+	case dir == 0 && numeric && number > 0:
+		return lookupProcess(t, q, proc.PID(number))
+	case f.pid == 0:
+		return p.fixed.Lookup(t, q, dir, name)
+	case name == "..":
+		return f.parent(), nil
+	case f.kind == top:
+		for k := range kind(len(kinds)) {
+			if kinds[k].name == name {
+				return f.child(k).entry(), nil
+			}
+		}
+	case !numeric:
+	case f.kind == threads:
+		d, err := describe(t, q, f.pid)
+		if err != nil || !slices.Contains(d.Threads, proc.PID(number)) {
+			return fs.Entry{}, err
+		}
+		return processFile{pid: f.pid, index: int32(number)}.entry(), nil
+	default:
+		_, err := descriptor(t, q, f.pid, number)
+		f.index = int32(number + 1)
+		return f.entry(), err
+	}
+	return fs.Entry{}, nil
+}
+
+func lookupProcess(t *node.Task, q *fs.Query, pid proc.PID) (_ fs.Entry, err error) {
+	if pid != q.PID {
+		_, err = describe(t, q, pid)
+	}
+	return processFile{pid: pid}.entry(), err
+}
+
+func describe(t *node.Task, q *fs.Query, pid proc.PID) (proc.Description, error) {
+	d, err := proc.Describe(t, &q.Asks[0], pid)
+	if err == abi.ESRCH {
+		err = abi.ENOENT
+	}
+	return d, err
+}
+
+func descriptorsOf(t *node.Task, q *fs.Query, pid proc.PID) ([]caps.Entry, error) {
+	for {
+		d, err := describe(t, q, pid)
+		if err != nil || d.State == proc.Zombie {
+			return nil, err
+		}
+		entries, err := caps.List(t, &q.Asks[1], d.Files)
+		if err != abi.EBADF || q.State == d.Files {
+			return entries, notFound(err)
+		}
+		q.Asks, q.State = [2]node.Ask{}, d.Files // the process has moved or ended
+	}
+}
+
+func notFound(err error) error {
+	if err == abi.EBADF {
+		return abi.ENOENT
+	}
+	return err
+}
+
+func descriptor(t *node.Task, q *fs.Query, pid proc.PID, fd int) (caps.Cap, error) {
+	if pid == q.PID && q.Files != nil {
+		c, err := q.Files.Lookup(t, fd)
+		return c, notFound(err)
+	}
+	entries, err := descriptorsOf(t, q, pid)
+	if err != nil {
+		return caps.Cap{}, err
+	}
+	if i := slices.IndexFunc(entries, func(e caps.Entry) bool { return e.FD == fd }); i >= 0 {
+		return entries[i].Cap, nil
+	}
+	return caps.Cap{}, abi.ENOENT
+}
+
+func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Listed, err error) {
+	add := func(name string, f processFile) { names = append(names, fs.Listed{Name: name, Entry: f.entry()}) }
+	switch f := parse(dir); {
+	case f.pid == 0:
+		if names, _ = p.fixed.List(t, q, dir); dir != 0 {
+			return names, nil
+		}
+		names = append(names, fs.Listed{Name: "self", Entry: link(selfLink, "")}, fs.Listed{Name: "thread-self", Entry: link(threadSelfLink, "")})
+		all, err := proc.List(t, &q.Round)
+		for _, d := range all {
+			add(strconv.Itoa(int(d.PID)), processFile{pid: d.PID})
+		}
+		return names, err
+	case f.kind == top:
+		for k := top + 1; int(k) < len(kinds); k++ {
+			if k != threads || f.index == 0 {
+				add(kinds[k].name, f.child(k))
+			}
+		}
+		return names, nil
+	case f.kind == threads:
+		d, err := describe(t, q, f.pid)
+		for _, tid := range d.Threads {
+			add(strconv.Itoa(int(tid)), processFile{pid: f.pid, index: tid})
+		}
+		return names, err
+	default:
+		entries, err := descriptorsOf(t, q, f.pid)
+		for _, e := range entries {
+			add(strconv.Itoa(e.FD), processFile{f.pid, descriptors, int32(e.FD + 1)})
+		}
+		return names, err
+	}
+}
+
+func (p processes) Attributes(file uint64) fs.Attributes {
+	switch f := parse(file); {
+	case f.pid != 0:
+		return fs.Attributes{Mode: f.mode()}
+	case file >= selfLink:
+		return fs.Attributes{Mode: linkMode}
+	}
+	return p.fixed.Attributes(file)
+}
+
+func (p processes) Read(t *node.Task, q *fs.Query, file uint64) ([]byte, error) {
+	f := parse(file)
+	if f.pid == 0 {
+		return p.fixed.Read(t, q, file)
+	}
+	d, err := proc.Describe(t, &q.Asks[0], f.pid)
+	if err != nil {
+		return nil, err
+	}
+	if f.index == 0 {
+		f.index = f.pid
+	}
+	s, err := kinds[f.kind].text(t, q, &d, f.index)
+	return []byte(s), err
+}
+
+func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
+	f := parse(file)
+	if f.kind == descriptors {
+		c, err := descriptor(t, q, f.pid, int(f.index-1))
+		return fs.Link{Cap: c}, err
+	}
+	d, err := describe(t, q, f.pid)
+	switch {
+	case err != nil:
+		return fs.Link{}, err
+	case d.State == proc.Zombie:
+		return fs.Link{}, abi.ENOENT
+	case f.kind == cwd:
+		return fs.Link{Dir: d.Attributes.FS.Cwd}, nil
+	case f.kind == exe:
+		return fs.Link{Path: d.Attributes.Exe}, nil
+	}
+	return fs.Link{}, nil
+}
