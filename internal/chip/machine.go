@@ -1,8 +1,53 @@
 package chip
 
-import "rookery/internal/machine"
+import (
+	"os"
 
-// factory makes the chip's kernels.
+	"rookery/internal/instance"
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+	"rookery/internal/riscv"
+	"rookery/internal/riscv/jit"
+	"rookery/internal/stamp"
+)
+
+// EngineVariable, set to "interpreter" in the environment, switches the translator off.
+const EngineVariable = "ROOKERY_ENGINE"
+
+// factory makes the chip's kernels. Those of one process share its disk and its translator.
 func (c *Chip) factory() machine.Factory {
-	return func(int, machine.Send) machine.Machine { panic("package kernel is not written yet") }
+	config, host := c.kernelConfig(), kernel.Host{Disk: c.Store.Disk()}
+	if os.Getenv(EngineVariable) != "interpreter" {
+		host.Engine = jit.New(c.Store.Translations())
+	}
+	recorder := stamp.Recorder()
+	return func(id int, send machine.Send) machine.Machine {
+		k := kernel.New(config, id, host, send)
+		k.Node().Stamp = recorder
+		return k
+	}
+}
+
+func (c *Chip) kernelConfig() node.Config {
+	config := node.Config{Image: c.Image, Pace: c.Pace, LeastMoves: c.LeastMoves, Cores: make([]node.Core, c.Kernels())}
+	for id := range config.Cores {
+		core := c.Core(id)
+		config.Cores[id] = node.Core{
+			Type: core.Type, Hertz: uint64(core.Clock), Extensions: riscv.Extensions(core.ISA), Memory: uint64(core.Memory),
+		}
+	}
+	return config
+}
+
+// Replay executes again what a kernel did before it halted in an instance, and returns the panic or
+// divergence that it meets.
+func (c *Chip) Replay(id, kernel int) error {
+	if err := c.checkBuild(); err != nil {
+		return err
+	}
+	if err := c.CheckInstances(id, kernel); err != nil {
+		return err
+	}
+	return instance.Replay(c.Instances(), id, kernel, c.factory())
 }

@@ -117,6 +117,19 @@ func (c *Chip) Status(ctx context.Context) Status {
 	return s
 }
 
+// Since adds up what the kernels have done since an earlier status, or for the zero Status since the
+// chip was made. It leaves out a kernel that was Leaderless in either.
+func (s Status) Since(earlier Status) (sum Counters) {
+	for id, k := range s.Kernels {
+		if earlier.Kernels == nil {
+			sum = sum.Plus(k.Counters)
+		} else if was := earlier.Kernels[id]; was.State != Leaderless {
+			sum = sum.Plus(k.Counters.Since(was.Counters))
+		}
+	}
+	return sum
+}
+
 // Ready reports whether every instance is up and every kernel runs.
 func (s Status) Ready() bool {
 	for id := range s.Instances {

@@ -176,7 +176,7 @@ func (s *supervisor) start(id int) {
 	l := launch{
 		args:   []string{instanceCommand, s.chip.State, strconv.Itoa(id)},
 		output: s.chip.process(id).log(),
-		env:    []string{"GOMAXPROCS=2"}, // or the runtime sets up for every core of the host
+		env:    []string{"GOMAXPROCS=4"}, // or the runtime sets up for every core of the host
 	}
 	if w.first {
 		l.args = append(l.args, firstFlag)

@@ -71,7 +71,7 @@ func machineOf(name string) (machine elf.Machine, ok bool) {
 func (s *session) refuse(m message.Refused) {
 	program := s.job.Args[0]
 	s.result.Status = m.Status
-	if m.Status != message.NotFound || s.start.Carried != (image.Hash{}) || s.inFolder(program) {
+	if !m.Absent || s.start.Carried != (image.Hash{}) || s.inFolder(program) {
 		s.note("%s", m.Reason)
 		return
 	}

@@ -20,14 +20,15 @@ const conflictSuffix = ".rookery"
 // It follows no symbolic link, whoever made it.
 type installer struct {
 	*staging
-	base  *image.Tree
-	dirs  *directories
-	notes []string
+	base    *image.Tree
+	dirs    *directories
+	notes   []string
+	removed map[image.Node]bool // or kept with a note
 }
 
 // install returns what the user has to be told. One failure does not hold up the other files.
 func (st *staging) install(base *image.Tree) (notes []string, err error) {
-	in := &installer{staging: st, base: base}
+	in := &installer{staging: st, base: base, removed: map[image.Node]bool{}}
 	if in.dirs, err = openDirectories(in); err != nil {
 		return nil, err
 	}
@@ -125,6 +126,10 @@ func swap(staged string, dir int, name string, seen sighting) (bool, error) {
 
 // remove takes away a node of the base, and all below it, as far as the host has not changed them.
 func (in *installer) remove(node image.Node) error {
+	if in.removed[node] {
+		return nil
+	}
+	in.removed[node] = true
 	first, count := in.base.Children(node)
 	for i := range count {
 		if err := in.remove(first + image.Node(i)); err != nil {

@@ -62,7 +62,9 @@ type Result struct {
 	// Status is the guest's exit status, 128 plus a signal, or one of package message's.
 	Status int
 	// Notes are for the user: why the program could not start, or which files were kept twice.
-	Notes    []string
+	Notes []string
+	// Counters are the job's own; but messages, page transfers, commits and take-overs are those of
+	// the whole chip while it ran.
 	Counters chip.Counters
 	// Wall runs from asking for the job until its folder has been copied back.
 	Wall time.Duration
@@ -85,9 +87,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
 	}
-	var before chip.Counters
-	if job.Stats {
-		before = c.Status(ctx).Counters
+	var before chip.Status
+	if s.fresh = c.IsFresh(); job.Stats && !s.fresh {
+		before = c.Status(ctx)
 	}
 	began := time.Now()
 	if err := s.run(ctx); err != nil {
@@ -95,9 +97,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		return failed, err
 	}
 	s.result.Wall = time.Since(began)
-	if job.Stats { // a commit serves all jobs at once, so these two are the whole chip's
-		during := c.Status(ctx).Counters.Since(before)
-		s.result.Counters.Commits, s.result.Counters.Takeovers = during.Commits, during.Takeovers
+	if job.Stats {
+		own, all := &s.result.Counters, c.Status(ctx).Since(before)
+		own.Messages, own.PageTransfers, own.Commits, own.Takeovers = all.Messages, all.PageTransfers, all.Commits, all.Takeovers
 	}
 	return s.result, nil
 }
@@ -151,7 +153,7 @@ func Processes(ctx context.Context, c *chip.Chip) ([]message.Process, error) {
 	if err := c.CheckUsable(); err != nil {
 		return nil, err
 	}
-	l, err := attach(ctx, c, nil)
+	l, err := attach(ctx, c, nil, false)
 	if err != nil {
 		return nil, err
 	}

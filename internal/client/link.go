@@ -20,7 +20,7 @@ type link struct{ *instance.Attachment }
 
 // attach opens a link to kernel via, through that instance alone. With no via it draws one of the
 // fastest cores, so that no kernel anchors every job; and if that one is silent, any other.
-func attach(ctx context.Context, c *chip.Chip, via *int) (link, error) {
+func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, error) {
 	if via != nil {
 		if err := c.CheckInstances(*via); err != nil {
 			return link{}, err
@@ -32,7 +32,7 @@ func attach(ctx context.Context, c *chip.Chip, via *int) (link, error) {
 		return link{a}, nil
 	}
 	choices := c.Fastest()
-	if c.IsFresh() {
+	if fresh {
 		choices = choices[:1] // the first to start
 	}
 	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.All() {

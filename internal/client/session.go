@@ -27,6 +27,7 @@ type session struct {
 	start  message.Start
 	disk   *store.Disk
 	folder *image.Tree // as it was taken in
+	fresh  bool        // the chip has only just been started
 
 	link    link
 	input   *input
@@ -76,7 +77,7 @@ func (s *session) connect(ctx context.Context, timeout <-chan time.Time) error {
 	attached := make(chan error)
 	go func() {
 		var err error
-		s.link, err = attach(ctx, s.chip, s.job.Via)
+		s.link, err = attach(ctx, s.chip, s.job.Via, s.fresh)
 		attached <- err
 	}()
 	select {
@@ -168,9 +169,11 @@ func (s *session) handle(ctx context.Context, m any) error {
 			s.outputs[m.Stream].add(m.Bytes)
 			return nil
 		}
-		return s.stage(ctx, len(m.Bytes), func(st *staging) error { return st.write(m) })
+		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.write(m) })
 	case message.Change:
 		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.add(m) })
+	case message.Withdrawn:
+		return s.stage(ctx, 0, (*staging).withdraw)
 	case message.Done:
 		return s.finish(m)
 	default:
@@ -211,6 +214,9 @@ func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error
 func (s *session) finish(m message.Done) error {
 	s.result.Counters.Counters = m.Counters
 	s.result.Notes = append(s.result.Notes, m.Notes...)
+	if m.Failure != "" {
+		return s.copyError(errors.New(m.Failure), "nothing there was changed")
+	}
 	if s.staging == nil {
 		return errOver
 	}

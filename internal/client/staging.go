@@ -77,7 +77,8 @@ func (st *staging) addFile(c message.Change, path string) (err error) {
 	if c.Link != "" {
 		first, ok := st.indexes[c.Link]
 		if !ok {
-			return fmt.Errorf("%q is a link to %q, which has not come", c.Path, c.Link)
+			st.changes = st.changes[:len(st.changes)-1] // its file was withdrawn
+			return nil
 		}
 		return os.Link(st.path(first), path)
 	}
@@ -88,6 +89,18 @@ func (st *staging) addFile(c message.Change, path string) (err error) {
 		return st.write(message.Data{Bytes: st.disk.Content(c.Content)})
 	}
 	return nil
+}
+
+// withdraw forgets the last change.
+func (st *staging) withdraw() error {
+	if st.open == nil {
+		return errors.New("the kernel withdrew no file")
+	}
+	err := errors.Join(st.open.Close(), os.Remove(st.open.Name()))
+	last := len(st.changes) - 1
+	delete(st.indexes, st.changes[last].Path)
+	st.open, st.changes = nil, st.changes[:last]
+	return err
 }
 
 func (st *staging) write(d message.Data) error {

@@ -1,9 +1,11 @@
 package kernel
 
 import (
+	"fmt"
 	"math/bits"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/riscv"
@@ -62,6 +64,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	executed, trap := n.Core.Run(t.Process.Space.View(), &t.Registers, max(min(target, due), n.Ticks+1)-n.Ticks)
 	n.Ticks += executed
 	n.Counters.Instructions += executed
+	t.Process.Account.Counters.Instructions += executed
 	t.Ticks += executed
 	t.Credit -= int64(executed)
 	if trap.Cause == riscv.Budget && n.Ticks < due {
@@ -171,6 +174,8 @@ func (k *Kernel) killLargest() {
 	}
 	if largest != nil && !largest.Dying() && !largest.Condemned {
 		largest.Condemned = true
+		job.Report(k.node, largest.Job, fmt.Sprintf("kernel %d ran out of its %d MiB of memory and killed process %d, which held %d MiB; "+
+			"a chip file can give it more", k.node.ID, k.node.Self().Memory>>20, largest.PID, largest.Space.Resident()>>20))
 		largest.Terminate(abi.StatusKilled(abi.SIGKILL))
 	}
 }

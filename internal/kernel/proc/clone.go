@@ -140,7 +140,7 @@ func (c *Clone) process(t *Thread) error {
 }
 
 func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Process {
-	p := &Process{PID: pid, Home: k.node.ID, Job: job, table: k, attributes: attributes}
+	p := &Process{PID: pid, Home: k.node.ID, Job: job, Account: k.account(job), table: k, attributes: attributes}
 	p.tids, p.started = []PID{pid}, k.node.Now()
 	k.processes[pid] = p
 	return p

@@ -15,6 +15,8 @@ import (
 type LoadError struct {
 	Errno  abi.Errno
 	Reason string
+	// Absent says that there is no such program, as opposed to no such loader or interpreter.
+	Absent bool
 }
 
 func (e *LoadError) Error() string { return e.Reason }
@@ -50,7 +52,7 @@ type piece struct {
 }
 
 func (e *executable) corrupt(why string) error {
-	return &LoadError{abi.ENOEXEC, fmt.Sprintf("%s is a corrupt ELF file: %s", e.Source.Path, why)}
+	return &LoadError{Errno: abi.ENOEXEC, Reason: fmt.Sprintf("%s is a corrupt ELF file: %s", e.Source.Path, why)}
 }
 
 // read returns a small part of the file. It may return ErrWait.
@@ -144,9 +146,9 @@ func (e *executable) checkHeader(header []byte) error {
 		if name == "" {
 			name = "another architecture"
 		}
-		return &LoadError{abi.ENOEXEC, fmt.Sprintf("%s is an ELF file for %s; build it for riscv64", e.Source.Path, name)}
+		return &LoadError{Errno: abi.ENOEXEC, Reason: fmt.Sprintf("%s is an ELF file for %s; build it for riscv64", e.Source.Path, name)}
 	case kind != elfExecutable && kind != elfShared:
-		return &LoadError{abi.ENOEXEC, e.Source.Path + " is an ELF file but not a program; link it first"}
+		return &LoadError{Errno: abi.ENOEXEC, Reason: e.Source.Path + " is an ELF file but not a program; link it first"}
 	case le.Uint16(header[54:]) != elfSegmentSize || count > mostSegments:
 		return e.corrupt("its program headers make no sense")
 	}

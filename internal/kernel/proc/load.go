@@ -59,7 +59,12 @@ func (l *loader) step(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 	l.close(t.Node, &l.program)
 	l.close(t.Node, &l.helper)
 	if errno, plain := err.(abi.Errno); plain {
-		err = &LoadError{errno, fmt.Sprintf("%s: %s", l.path, describeErrno(errno))}
+		failure := &LoadError{Errno: errno, Reason: fmt.Sprintf("%s: %s", l.path, describeErrno(errno))}
+		if err = failure; l.path == l.execfn {
+			failure.Absent = errno == abi.ENOENT || errno == abi.ENOTDIR
+		} else {
+			failure.Reason = l.execfn + ": its interpreter " + failure.Reason
+		}
 	}
 	return result, err
 }
@@ -117,7 +122,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 	if main.interpreter != "" {
 		l.path = main.interpreter
 		if err = l.open(t, a, files, &l.helper); err == abi.ENOENT {
-			return nil, &LoadError{abi.ENOENT, fmt.Sprintf("%s needs the loader %s, which the image lacks; "+
+			return nil, &LoadError{Errno: abi.ENOENT, Reason: fmt.Sprintf("%s needs the loader %s, which the image lacks; "+
 				"link it with -static, or give an --image that has it", l.execfn, l.path)}
 		} else if err != nil {
 			return nil, err
@@ -140,7 +145,7 @@ func (l *loader) followScript(n *node.Node, head []byte) error {
 	line, _, _ = strings.Cut(line, "\n")
 	line, _, _ = strings.Cut(line, "\x00")
 	if line = strings.Trim(line, " \t"); !isScript || line == "" {
-		return &LoadError{abi.ENOEXEC, l.path + " is neither a riscv64 ELF program nor a #! script"}
+		return &LoadError{Errno: abi.ENOEXEC, Reason: l.path + " is neither a riscv64 ELF program nor a #! script"}
 	}
 	if l.scripts++; l.scripts > scriptDepth {
 		return abi.ELOOP

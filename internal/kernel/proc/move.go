@@ -41,6 +41,7 @@ func (p *Process) Movable() bool {
 func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p, k := t.Process, t.Process.table
 	t.remove()
+	p.Account.sent.Add(to)
 	t.Registers.Reservation = 0
 	if !whole {
 		k.went[traveller{t.TID, true}] = to

@@ -18,9 +18,10 @@ type Process struct {
 	PID  PID
 	Home node.ID
 	// Job names the job that the process descends from. Jobs share a core equally.
-	Job   node.Name
-	Space *vm.Space
-	Files *caps.Table
+	Job     node.Name
+	Account *Account
+	Space   *vm.Space
+	Files   *caps.Table
 	// Condemned says that this kernel has killed it for want of memory.
 	Condemned bool
 
@@ -157,7 +158,7 @@ type membership struct {
 func (m membership) Install(n *node.Node) {
 	if k := Of(n); k.processes[m.PID] == nil {
 		k.processes[m.PID] = &Process{
-			PID: m.PID, Home: m.Space.Home, Job: m.Job, table: k, mood: m.Mood,
+			PID: m.PID, Home: m.Space.Home, Job: m.Job, Account: k.account(m.Job), table: k, mood: m.Mood,
 			Space: vm.Attach(n, m.Space), Files: caps.AttachTable(n, m.Files),
 		}
 	}

@@ -36,6 +36,7 @@ type Table struct {
 	node      *node.Node
 	processes map[PID]*Process
 	threads   map[PID]*Thread
+	accounts  map[node.Name]*Account // by job
 	// went says where each process or thread went when it last left this kernel. Every pointer leads
 	// forward in time, behind the hand-off itself, so following them always ends where it is now.
 	went map[traveller]node.ID
@@ -58,6 +59,7 @@ var part = node.NewPart(func(n *node.Node) *Table {
 	return &Table{
 		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]node.ID{},
 		taken: map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
+		accounts: map[node.Name]*Account{},
 	}
 })
 

@@ -89,6 +89,9 @@ func (p *Process) addThread(c Context) *Thread {
 	p.threads = append(p.threads, t)
 	k.threads[t.TID] = t
 	delete(k.went, traveller{t.TID, true})
+	if p.Account.doomed {
+		p.Terminate(abi.StatusKilled(abi.SIGKILL))
+	}
 	return t
 }
 

@@ -55,6 +55,7 @@ func (a *arrival) Deliver(n *node.Node, _ node.ID) {
 	s.table.Queue.Wake(t)
 	s.UpdateLoad()
 	n.Counters.Migrations++
+	t.Process.Account.Counters.Migrations++
 }
 
 // Pin is sched_setaffinity on oneself. It returns ErrWait, nil if the thread will be on an allowed

@@ -49,14 +49,17 @@ func stateOf[T any]() func(*Call) *T {
 func (c *Call) Step() (uint64, error) {
 	if c.Number >= uint64(len(table)) || table[c.Number] == nil {
 		c.Node.Counters.UnknownCalls++
+		c.Thread.Process.Account.Counters.UnknownCalls++
 		return 0, abi.ENOSYS
 	}
 	row := table[c.Number]
 	result, err := row.Run(c)
 	if err == nil && (row.Changes || c.Changed) {
 		c.Node.Counters.StateChanges++
+		c.Thread.Process.Account.Counters.StateChanges++
 		if c.Task.Crossed {
 			c.Node.Counters.CrossKernelChanges++
+			c.Thread.Process.Account.Counters.CrossKernelChanges++
 		}
 	}
 	return result, err

@@ -25,7 +25,7 @@ import (
 
 func init() {
 	codec.Register(Start{}, Data{}, End{}, Credit{}, Signal{}, Stop{}, Size{}, List{},
-		Refused{}, Signalled{}, Exited{}, Change{}, Done{}, Processes{})
+		Refused{}, Signalled{}, Exited{}, Change{}, Withdrawn{}, Done{}, Processes{})
 }
 
 // Start asks for a job.
@@ -71,6 +71,9 @@ type Data struct {
 	Bytes  []byte
 }
 
+// Cost is the credit that Data takes in Files, where even zeros are work.
+func (d Data) Cost() int { return 1024 + len(d.Bytes) }
+
 // End closes Stdin, or says that nobody reads Stdout or Stderr any more.
 type End struct{ Stream Stream }
 
@@ -108,6 +111,8 @@ const (
 type Refused struct {
 	Status int
 	Reason string
+	// Absent says that the program itself is what is missing.
+	Absent bool
 }
 
 // Exited tells how the job's first process ended.
@@ -135,11 +140,16 @@ type Change struct {
 // Cost is the credit that a Change takes.
 func (c Change) Cost() int { return 64 + len(c.Path) + len(c.Target) + len(c.Link) }
 
+// Withdrawn takes back the last Change, whose file could not be read whole.
+type Withdrawn struct{}
+
 // Done is the last word of a job.
 type Done struct {
 	Counters machine.Counters
 	// Notes are for the user: things that the kernels did to the job, or could not do for it.
 	Notes []string
+	// Failure, if not empty, says why the Changes are not all there.
+	Failure string
 }
 
 // List asks for the chip's processes.

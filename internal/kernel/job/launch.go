@@ -1,0 +1,135 @@
+package job
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/terminal"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// carriedDir is where package fs shows a program that was carried in.
+const carriedDir = "/host/"
+
+// launch starts a job's first process.
+type launch struct {
+	chdir   fs.Chdir
+	program proc.Program // has Files once the working directory is found
+	untried []string
+	spawn   proc.Spawn
+	refusal *message.Refused // the best reason so far
+}
+
+// step returns the process, or why there is none, or ErrWait.
+func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error) {
+	if l.program.Files == nil {
+		if err := l.prepare(t, j); err == node.ErrWait {
+			return nil, nil, err
+		} else if err != nil {
+			return nil, &message.Refused{Status: message.Failure, Reason: err.Error()}, nil
+		}
+	}
+	for len(l.untried) > 0 {
+		p := l.program
+		if p.Path = l.untried[0]; strings.HasPrefix(p.Path, carriedDir) {
+			p.Argv = append([]string{p.Path}, p.Argv[1:]...) // so that it can start itself again
+		}
+		root, err := l.spawn.Step(t, p)
+		if failure, failed := err.(*proc.LoadError); failed {
+			l.note(failure)
+			continue
+		}
+		if err == nil {
+			terminal.Assign(t.Node, p.Terminal, root.PID)
+		}
+		return root, nil, err
+	}
+	if err := l.program.Files.CloseAll(t); err != nil {
+		return nil, nil, err
+	}
+	return nil, cmp.Or(l.refusal, notFound(j.start.Args[0])), nil
+}
+
+func (l *launch) prepare(t *node.Task, j *job) error {
+	start := &j.start
+	if len(start.Args) == 0 {
+		return errors.New("there is no program to run")
+	}
+	size := 0
+	for _, list := range [][]string{start.Args, start.Env} {
+		for _, s := range list {
+			size += len(s) + 1 + 8
+		}
+	}
+	if size > proc.MostArguments {
+		return fmt.Errorf("the arguments and environment take %d bytes, and %d is the most", size, proc.MostArguments)
+	}
+	view, err := l.chdir.Step(t, j.view, start.Cwd)
+	if err == node.ErrWait {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("--cwd %s: %w; give a folder of the chip's, from / or from /job", start.Cwd, err)
+	}
+	tickets, tty, err := j.streams.open(t.Node, start)
+	if err != nil {
+		return fmt.Errorf("kernel %d has no terminal left (%w): run the job with its input from a pipe", t.Node.ID, err)
+	}
+	l.program = proc.Program{Argv: start.Args, Env: start.Env, FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
+	for _, ticket := range tickets {
+		l.program.Files.Add(ticket, false)
+	}
+	l.untried = candidates(start)
+	return nil
+}
+
+// candidates lists where the program may be, in order.
+func candidates(start *message.Start) (paths []string) {
+	name := start.Args[0]
+	if name != "" && !strings.Contains(name, "/") {
+		for _, pair := range start.Env {
+			if dirs, found := strings.CutPrefix(pair, "PATH="); found {
+				for dir := range strings.SplitSeq(dirs, ":") {
+					paths = append(paths, cmp.Or(dir, ".")+"/"+name)
+				}
+			}
+		}
+	}
+	switch {
+	case start.Carried != image.Hash{}:
+		return append(paths, carriedDir+path.Base(name))
+	case strings.Contains(name, "/"):
+		return []string{name}
+	}
+	return paths
+}
+
+// note goes on to the next candidate, as a shell would, unless this one is there and is a program.
+func (l *launch) note(failure *proc.LoadError) {
+	l.untried = l.untried[1:]
+	switch {
+	case failure.Absent:
+	case failure.Errno == abi.EACCES:
+		l.refusal = cmp.Or(l.refusal, &message.Refused{Status: message.CannotExecute, Reason: failure.Reason})
+	case failure.Errno == abi.ENOENT: // its loader or interpreter is what is missing
+		l.refusal, l.untried = &message.Refused{Status: message.NotFound, Reason: failure.Reason}, nil
+	default:
+		l.refusal, l.untried = &message.Refused{Status: message.CannotExecute, Reason: failure.Reason}, nil
+	}
+}
+
+func notFound(name string) *message.Refused {
+	what := "command not found"
+	if strings.Contains(name, "/") {
+		what = "no such file"
+	}
+	return &message.Refused{Status: message.NotFound, Absent: true, Reason: name + ": " + what}
+}

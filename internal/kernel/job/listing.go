@@ -1,0 +1,47 @@
+package job
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register((*listing)(nil)) }
+
+// listing answers a client's List.
+type listing struct {
+	client machine.Peer
+	round  node.Round
+}
+
+func (l *listing) Serve(t *node.Task) (any, error) {
+	all, err := proc.List(t, &l.round)
+	if err != nil {
+		return nil, err
+	}
+	answer := message.Processes{List: make([]message.Process, len(all))}
+	for i, d := range all {
+		answer.List[i] = message.Process{
+			PID: int(d.PID), Parent: int(d.Attributes.Parent), Kernel: int(d.Kernel), State: string(d.State),
+			Threads: len(d.Threads), CPU: float64(d.Time) / float64(node.Second), Memory: d.Resident, Name: d.Attributes.Name,
+		}
+		if command := d.Attributes.Command; command != nil {
+			answer.List[i].Args = abridge(command.Argv, machine.MaxPayload/4/len(all))
+		}
+	}
+	t.Node.TellClient(l.client, answer)
+	return nil, nil
+}
+
+// abridge keeps the first so many bytes of some words, so that the whole list fits in a message.
+func abridge(words []string, room int) (kept []string) {
+	for _, word := range words {
+		if room <= 0 {
+			break
+		}
+		kept, room = append(kept, word[:min(len(word), room)]), room-len(word)-4
+	}
+	return kept
+}

@@ -1,0 +1,138 @@
+package job
+
+import (
+	"bytes"
+	"fmt"
+
+	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+)
+
+// readers is how many pieces of files are fetched at once. The files are homed wherever they were
+// made, so one at a time would cost a round trip for each.
+const readers = 32
+
+// sending streams what a job has changed to its client.
+type sending struct {
+	credit    int
+	survey    fs.Survey
+	surveyed  bool
+	changes   []fs.Change       // not yet cut into pieces
+	offset    int64             // in the first of them
+	first     map[fs.Ref]string // the path under which each file is sent
+	withdrawn string            // the last file that could not be read whole
+	pieces    []*piece          // in the order in which they go
+}
+
+// A piece is a Change, or some bytes of the file that it describes, or both.
+type piece struct {
+	change *message.Change
+	path   string
+	file   fs.Ref
+	offset int64
+	size   int
+	read   fs.Read
+	data   []byte
+
+	hasData, failed bool
+}
+
+func (s *sending) step(t *node.Task, j *job) error {
+	if !s.surveyed && j.start.CopyBack {
+		changes, err := s.survey.Step(t, j.view)
+		if err == node.ErrWait {
+			return err
+		} else if err != nil {
+			j.done.Failure = fmt.Sprintf("listing what the job changed: %v", err)
+		}
+		s.changes, s.surveyed, s.first = changes, true, map[fs.Ref]string{}
+	}
+	for {
+		if j.detached {
+			s.changes = nil // the reads that have begun are still seen through
+		}
+		for len(s.pieces) < readers && len(s.changes) > 0 {
+			s.cut(j)
+		}
+		if len(s.pieces) == 0 {
+			return nil
+		}
+		for _, p := range s.pieces {
+			p.fetch(t)
+		}
+		if p := s.pieces[0]; p.size > 0 || s.credit <= 0 && !j.detached {
+			return node.ErrWait
+		}
+		s.send(t.Node, j, s.pieces[0])
+		s.pieces = s.pieces[1:]
+	}
+}
+
+// cut makes the next piece.
+func (s *sending) cut(j *job) {
+	c := s.changes[0]
+	p := &piece{path: c.Path, file: c.File, offset: s.offset}
+	if s.offset == 0 {
+		p.change = s.describe(j, c)
+	}
+	if m := p.change; s.offset > 0 || m != nil && m.Mode.Type() == image.Regular && m.Link == "" && m.Content == (image.Hash{}) {
+		p.size = int(min(c.Size-s.offset, caps.MaxTransfer))
+	}
+	if s.offset += int64(p.size); p.size == 0 || s.offset == c.Size {
+		s.changes, s.offset = s.changes[1:], 0
+	}
+	s.pieces = append(s.pieces, p)
+}
+
+func (s *sending) describe(j *job, c fs.Change) *message.Change {
+	switch {
+	case c.Skipped != "":
+		j.note("%q was not copied back: %s", c.Path, c.Skipped)
+		return nil
+	case c.Removed:
+		return &message.Change{Path: c.Path}
+	case c.Path == ".":
+		c.Path = ""
+	}
+	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content}
+	if c.Mode.Type() == image.Regular {
+		if m.Link = s.first[c.File]; m.Link == "" {
+			s.first[c.File] = c.Path
+		}
+	}
+	return m
+}
+
+// fetch sets size to 0 once the bytes are here.
+func (p *piece) fetch(t *node.Task) {
+	if p.size == 0 {
+		return
+	}
+	data, err := p.read.Step(t, p.file, p.offset, p.size)
+	if err == node.ErrWait {
+		return
+	}
+	p.hasData, p.failed = true, err != nil || len(data) < p.size
+	p.size, p.data = 0, bytes.Clone(bytes.TrimRight(data, "\x00"))
+	t.Node.Charge(len(data))
+}
+
+func (s *sending) send(n *node.Node, j *job, p *piece) {
+	if p.change != nil {
+		s.credit -= p.change.Cost()
+		n.TellClient(j.client, *p.change)
+	}
+	switch {
+	case p.failed && s.withdrawn != p.path:
+		s.withdrawn = p.path
+		j.note("%q was not copied back: a process that outlived the job changed it meanwhile", p.path)
+		n.TellClient(j.client, message.Withdrawn{})
+	case p.hasData && s.withdrawn != p.path:
+		data := message.Data{Stream: message.Files, Offset: p.offset, Bytes: p.data}
+		s.credit -= data.Cost()
+		n.TellClient(j.client, data)
+	}
+}

@@ -1,0 +1,139 @@
+package job
+
+import (
+	"strconv"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register((*input)(nil), (*output)(nil)) }
+
+const (
+	streamDevice = 0xf
+	// atomicWrite is PIPE_BUF: a write of so many bytes is never split.
+	atomicWrite = 4096
+)
+
+// stream is what input and output have in common. To a guest each is one end of a pipe; the other end
+// is the client.
+type stream struct {
+	caps.Inert
+	client   machine.Peer
+	stat     abi.Stat
+	activity ipc.Activity
+	// ended says that the client's end has gone, and closed that the guests' has.
+	ended, closed bool
+}
+
+func newStream(n *node.Node, client machine.Peer) stream {
+	return stream{client: client, stat: ipc.NewStat(n, streamDevice, abi.S_IFIFO|0o600)}
+}
+
+func (s *stream) path() string { return "pipe:[" + strconv.FormatUint(s.stat.Ino, 10) + "]" }
+
+func (s *stream) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat, nil }
+
+func (s *stream) end() {
+	s.ended = true
+	s.activity.Changed()
+}
+
+// input is a job's stdin.
+//
+// Invariant: what is buffered and what the client may still send add up to at most message.Window.
+type input struct {
+	stream
+	data   ipc.Buffer
+	credit int // that the client has
+}
+
+// want asks for more, once there is room for a good deal. Nothing is asked for before the first read
+// or poll.
+func (in *input) want(n *node.Node) {
+	if room := message.Window - in.data.Len() - in.credit; room >= message.Window/2 && !in.ended {
+		in.credit += room
+		n.TellClient(in.client, message.Credit{Stream: message.Stdin, Bytes: room})
+	}
+}
+
+// arrive drops what a client had no credit for.
+func (in *input) arrive(n *node.Node, data []byte) {
+	data = data[:min(len(data), in.credit)]
+	if in.credit -= len(data); !in.closed {
+		in.data.Put(n, data)
+		in.activity.Arrived()
+	}
+}
+
+func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	data := in.data.Take(t.Node, size)
+	if in.want(t.Node); len(data) > 0 || in.ended {
+		return data, nil
+	}
+	return nil, in.activity.Wait(t, c.Nonblocking())
+}
+
+func (in *input) Unread() int { return in.data.Len() }
+
+func (in *input) Poll(t *node.Task) caps.Readiness {
+	in.want(t.Node)
+	return in.activity.Report(t, ipc.If(in.data.Len() > 0, abi.POLLIN)|ipc.If(in.ended, abi.POLLHUP))
+}
+
+func (in *input) Close(t *node.Task, _ *caps.Call) error {
+	in.closed = true
+	in.data.Clear(t.Node)
+	return nil
+}
+
+// output is a job's stdout or stderr. It has no buffer: a write that has returned is in the client's
+// channel, and so ahead of the news that the job has exited.
+type output struct {
+	stream
+	which  message.Stream
+	credit int
+	// orphaned says that the job is over. What its leftover processes write is dropped, so that a
+	// server that was left running does not die of its log.
+	orphaned bool
+}
+
+func (out *output) grant(bytes int) {
+	out.credit = min(out.credit+max(0, min(bytes, message.Window)), message.Window)
+	out.activity.Departed()
+}
+
+func (out *output) orphan() {
+	out.orphaned = true
+	out.activity.Changed()
+}
+
+func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	switch {
+	case out.ended:
+		return 0, abi.EPIPE
+	case out.orphaned:
+		return len(data), nil
+	case out.credit < min(len(data), atomicWrite):
+		return 0, out.activity.Wait(t, c.Nonblocking())
+	}
+	data = data[:min(len(data), out.credit)]
+	out.credit -= len(data)
+	t.Node.TellClient(out.client, message.Data{Stream: out.which, Bytes: data})
+	return len(data), nil
+}
+
+func (out *output) Poll(t *node.Task) caps.Readiness {
+	return out.activity.Report(t, ipc.If(out.credit >= atomicWrite || out.orphaned, abi.POLLOUT)|ipc.If(out.ended, abi.POLLERR))
+}
+
+func (out *output) Close(*node.Task, *caps.Call) error {
+	out.closed = true
+	out.activity.Changed()
+	return nil
+}

@@ -1,0 +1,169 @@
+package job
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc/terminal"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register((*keyboard)(nil), (*screen)(nil)) }
+
+// streams are a job's three. Guests hold them directly, or else hold a terminal, whose master a
+// keyboard and a screen tie to stdin and stdout.
+type streams struct {
+	stdin          *input
+	stdout, stderr *output
+
+	master           *caps.Ticket
+	keyboard, screen *node.Task
+}
+
+func newStreams(n *node.Node, client machine.Peer) *streams {
+	return &streams{
+		stdin:  &input{stream: newStream(n, client)},
+		stdout: &output{stream: newStream(n, client), which: message.Stdout, credit: message.Window},
+		stderr: &output{stream: newStream(n, client), which: message.Stderr, credit: message.Window},
+	}
+}
+
+// open returns descriptors 0, 1 and 2, and the terminal if there is one.
+func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Ticket, tty node.Name, err error) {
+	if start.Terminal == nil {
+		return [3]caps.Ticket{
+			caps.NewRoot(n, s.stdin, abi.O_RDONLY, s.stdin.path()),
+			caps.NewRoot(n, s.stdout, abi.O_WRONLY, s.stdout.path()),
+			caps.NewRoot(n, s.stderr, abi.O_WRONLY, s.stderr.path()),
+		}, tty, nil
+	}
+	pair, err := terminal.NewPair(n, winsize(*start.Terminal))
+	if err != nil {
+		return tickets, tty, err
+	}
+	slave, _ := caps.Find(n, pair.Slave.Cap)
+	tickets = [3]caps.Ticket{pair.Slave, slave.Share()}
+	if start.StderrApart {
+		tickets[2] = caps.NewRoot(n, s.stderr, abi.O_WRONLY, s.stderr.path())
+	} else {
+		tickets[2], s.stderr.closed = slave.Share(), true
+	}
+	s.master = &pair.Master
+	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
+	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
+	return tickets, pair.Name, nil
+}
+
+func winsize(size message.Size) abi.Winsize {
+	return abi.Winsize{Rows: size.Rows, Columns: size.Columns}
+}
+
+func (s *streams) resize(n *node.Node, size message.Size) {
+	if s.master != nil {
+		n.Spawn(s.master.Cap.Request(&terminal.Control{Command: abi.TIOCSWINSZ, Size: winsize(size)}))
+	}
+}
+
+func (s *streams) output(which message.Stream) *output {
+	switch which {
+	case message.Stdout:
+		return s.stdout
+	case message.Stderr:
+		return s.stderr
+	}
+	return nil
+}
+
+func (s *streams) end(which message.Stream) {
+	if out := s.output(which); out != nil {
+		out.end()
+	} else {
+		s.stdin.end()
+	}
+}
+
+// drain returns nil when no process can write any more, or else at the deadline; but only once the
+// screen has shown what was written until then.
+func (s *streams) drain(t *node.Task, deadline int64) error {
+	late := t.Node.Now() >= deadline
+	for _, out := range []*output{s.stdout, s.stderr} {
+		switch {
+		case out.closed || out.orphaned:
+			continue
+		case !late:
+			_ = t.WakeAt(deadline)
+		case out == s.stdout && s.screen != nil:
+			s.screen.Interrupt()
+		default:
+			continue
+		}
+		return out.activity.Wait(t, false)
+	}
+	return nil
+}
+
+// orphan parts the streams from the client, and hangs the terminal up.
+func (s *streams) orphan(n *node.Node) {
+	s.stdin.end()
+	s.stdin.data.Clear(n)
+	s.stdout.orphan()
+	s.stderr.orphan()
+	if s.master != nil {
+		s.keyboard.Interrupt()
+		s.screen.Interrupt()
+		s.master.Drop(n)
+		s.master = nil
+	}
+}
+
+// keyboard types stdin into a terminal.
+type keyboard struct {
+	stdin  *input
+	master caps.Cap
+	typing *caps.Write
+	ask    node.Ask
+}
+
+func (k *keyboard) Serve(t *node.Task) (any, error) {
+	for {
+		if k.typing == nil {
+			keys, err := k.stdin.Read(t, new(caps.Call), caps.MaxTransfer)
+			if len(keys) == 0 {
+				return nil, err
+			}
+			k.typing, k.ask = &caps.Write{Bytes: keys}, node.Ask{}
+		}
+		if _, err := caps.DoCap[int](t, &k.ask, k.master, k.typing); err != nil {
+			return nil, err
+		}
+		k.typing = nil
+	}
+}
+
+// screen sends what a terminal shows to stdout. Once it is interrupted, it makes one last read.
+type screen struct {
+	stdout *output
+	master caps.Cap
+	ask    node.Ask
+}
+
+func (s *screen) Serve(t *node.Task) (any, error) {
+	out := s.stdout
+	for last := false; !last; s.ask = (node.Ask{}) {
+		// One read takes all that a terminal can hold, so it waits for that much credit.
+		if out.credit < caps.MaxTransfer && !out.ended && !out.orphaned {
+			out.activity.Report(t, 0) // which waits even when interrupted
+			return nil, node.ErrWait
+		}
+		data, err := caps.DoCap[caps.Data](t, &s.ask, s.master, &caps.Read{Size: caps.MaxTransfer})
+		if err == node.ErrWait {
+			return nil, err
+		}
+		if last = err != nil || t.Interrupted(); err == nil {
+			_, _ = out.Write(t, new(caps.Call), data.Bytes) // it has the credit, so it fails only if nobody reads
+		}
+	}
+	return nil, out.Close(t, nil)
+}

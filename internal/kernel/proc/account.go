@@ -1,0 +1,100 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register((*Tally)(nil), audit{}, Account{}) }
+
+// An Account is one kernel's record of a job.
+//
+// Invariant: a thread never leaves for a kernel that is not in sent. So following sent from the anchor
+// finds every kernel that the job has been on, and no other is ever asked.
+type Account struct {
+	// Counters has only what a thread is plainly the cause of: not messages, nor page transfers.
+	Counters machine.Counters
+	sent     node.Set
+	// doomed kills whatever is born or arrives after the rest of the job was killed.
+	doomed bool
+}
+
+func (k *Table) account(job node.Name) *Account {
+	a := k.accounts[job]
+	if a == nil {
+		a = new(Account)
+		k.accounts[job] = a
+	}
+	return a
+}
+
+// A Tally visits every kernel that a job has been on, from its anchor. It adds up the job's accounts
+// and closes them, or with Kill ends all of its processes.
+type Tally struct {
+	Job      node.Name
+	Kill     bool
+	Counters machine.Counters
+
+	found node.Set
+	wave  node.Round
+}
+
+// Serve returns ErrWait or nil.
+func (r *Tally) Serve(t *node.Task) (any, error) {
+	next := node.Set{t.Node.ID}
+	for {
+		if err := r.wave.Wait(); err != nil {
+			return nil, err
+		}
+		for i := range r.wave.Len() {
+			answer, _ := r.wave.Answer(i)
+			r.add(answer.(Account).Counters)
+			next.AddAll(answer.(Account).sent)
+		}
+		r.wave = node.Round{}
+		for _, id := range next {
+			if !r.found.Has(id) {
+				r.found.Add(id)
+				r.wave.Ask(t, id, audit{r.Job, r.Kill})
+			}
+		}
+		if r.wave.Len() == 0 {
+			return nil, nil
+		}
+	}
+}
+
+func (r *Tally) add(c machine.Counters) {
+	r.Counters.Instructions += c.Instructions
+	r.Counters.StateChanges += c.StateChanges
+	r.Counters.CrossKernelChanges += c.CrossKernelChanges
+	r.Counters.Migrations += c.Migrations
+	r.Counters.UnknownCalls += c.UnknownCalls
+}
+
+// audit is a Tally's visit. It answers with the Account.
+type audit struct {
+	Job  node.Name
+	Kill bool
+}
+
+func (r audit) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	a := k.account(r.Job)
+	if r.Kill {
+		a.doomed = true
+		for _, p := range k.Processes() {
+			if p.Job == r.Job {
+				p.Terminate(abi.StatusKilled(abi.SIGKILL))
+			}
+		}
+	}
+	if !a.doomed { // a thread of a doomed job may still be on its way here
+		delete(k.accounts, r.Job)
+	}
+	return Account{Counters: a.Counters, sent: slices.Clone(a.sent)}, nil
+}
