@@ -1,0 +1,178 @@
+package fs
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
+)
+
+// costs checks the messages that a call takes, whether or not it succeeds.
+func (c *chip) costs(messages int, what string, on node.ID, a action) {
+	c.t.Helper()
+	if _, traffic := c.measure(on, a); traffic.Messages != messages {
+		c.t.Errorf("%s took %d messages, want %d", what, traffic.Messages, messages)
+	}
+}
+
+func numbered(format string, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf(format, i))
+	}
+	return names
+}
+
+func TestACompileAsksOnceForADirectory(t *testing.T) {
+	headers := numbered("%d.h", 30)
+	c := newChip(t, 16, []string{"usr/include/stdio.h"}, append(headers, "a.c"))
+	for on := node.ID(1); on < 16; on++ {
+		c.costs(0, "reading from the image", on, c.path("/usr/include/stdio.h").reading())
+		c.costs(2, "reading a source", on, c.path("a.c").reading())
+		for _, header := range headers {
+			c.costs(0, "a probe", on, step(c.path(header+".gch").Stat))
+			c.costs(0, "a probe", on, c.path("sys/"+header).reading())
+			c.costs(0, "reading a header", on, c.path(header).reading())
+		}
+	}
+	c.costs(2+2*14, "making the first object", 1, c.path("a.o").writing(0, "a"))
+	c.costs(2, "making another", 2, c.path("b.o").writing(0, "b"))
+	c.costs(0, "a probe after that", 3, c.path("stdio.h").reading())
+}
+
+func TestATemporaryFileCostsOneRoundTripAStep(t *testing.T) {
+	c := newChip(t, 16, nil, nil)
+	c.must(1, c.path("/tmp/d").mkdir())
+	c.must(5, c.path("/tmp/d/first").writing(0, ""))
+	c.costs(2, "creating", 5, c.path("/tmp/d/x").writing(abi.O_EXCL, "x"))
+	c.costs(2, "renaming", 5, c.path("/tmp/d/x").renaming(c.path("/tmp/d/y"), 0))
+	c.costs(2, "removing", 5, c.path("/tmp/d/y").removing(false))
+	c.must(5, c.path("/tmp/d/own").mkdir())
+	own := c.directory("/tmp/d/own")
+	c.costs(0, "creating in one's own directory", 5, c.path("x").in(own).writing(0, "x"))
+	c.costs(0, "renaming there", 5, c.path("x").in(own).renaming(c.path("y").in(own), 0))
+	c.costs(0, "removing there", 5, c.path("y").in(own).removing(false))
+}
+
+func TestSmallReadsComeFromGrants(t *testing.T) {
+	c := newChip(t, 4, nil, nil)
+	c.must(1, c.path("a.o").writing(0, string(make([]byte, 30_000))))
+	file := c.must(2, c.path("a.o").opening(abi.O_RDONLY)).(caps.Ticket)
+	c.must(2, using(file, &caps.Read{Size: 64}))
+	for offset := int64(29_000); offset > 0; offset -= 1000 {
+		c.costs(0, "a read", 2, using(file, &caps.Read{At: caps.Position{Explicit: true, Offset: offset}, Size: 64}))
+		c.costs(0, "a seek", 2, using(file, &caps.Seek{Whence: abi.SEEK_END}))
+	}
+}
+
+// Every kernel makes files in one directory, while a listing of it is under way.
+func TestAHotDirectorySpreads(t *testing.T) {
+	const kernels, rounds = 64, 100
+	staying := numbered("d/s%d", 2*pageNames)
+	c := newChip(t, kernels, nil, staying[:pageNames+9])
+	for _, path := range staying[pageNames+9:] {
+		c.must(0, c.path(path).symlink("x"))
+	}
+	dir := c.must(9, c.path("d").opening(abi.O_RDONLY)).(caps.Ticket)
+	listed := c.listSome(9, dir, 1000)
+
+	heard := make([]int, kernels)
+	c.Observe = func(m nodetest.Message) { heard[m.To]++ }
+	for round := range rounds {
+		if round == rounds/2 {
+			clear(heard)
+		}
+		for on := range node.ID(kernels) {
+			c.Start(on, c.path(fmt.Sprintf("d/%d.%d", on, round)).symlink("x"))
+		}
+		c.Settle()
+	}
+	if most := slices.Max(heard); most > kernels*rounds/2/8 {
+		t.Errorf("one kernel was sent %d messages for %d changes", most, kernels*rounds/2)
+	}
+
+	for some := listed; len(some) > 0; listed = append(listed, some...) {
+		some = c.listSome(9, dir, 1+abi.DirentSize("63.99")<<(len(listed)%10))
+	}
+	slices.Sort(listed)
+	if want := 2 + len(staying) + kernels*rounds; len(listed) != want || len(slices.Compact(listed)) != want {
+		t.Errorf("%d names were listed, want %d different ones", len(listed), want)
+	}
+	for i, name := range c.list(3, "d") {
+		if i%100 == 0 || i == len(listed)-3 {
+			if _, err := c.try(7, c.path("d").removing(true)); err != abi.ENOTEMPTY {
+				t.Fatalf("removing the directory: %v", err)
+			}
+		}
+		c.must(4, c.path("d/"+name).removing(false))
+	}
+	c.must(7, c.path("d").removing(true))
+	dir.Drop(c.Nodes[9])
+	c.checkReleased()
+}
+
+func TestGrantsAreBounded(t *testing.T) {
+	c := newChip(t, 2, nil, nil)
+	for _, dir := range numbered("%d", 2*viewLimit) {
+		c.must(0, c.path(dir).mkdir())
+		c.must(0, c.path(dir+"/f").symlink("x"))
+		c.stat(1, dir+"/f")
+	}
+	if s := part.Of(c.Nodes[1]); len(s.views) > viewLimit || len(s.attributes) > attributesLimit {
+		t.Errorf("%d views and %d attributes are kept", len(s.views), len(s.attributes))
+	}
+}
+
+func TestMountsNeedNoImage(t *testing.T) {
+	for _, inImage := range [][]string{nil, {"tmp/hidden", "var/tmp/hidden", "dev"}} {
+		c := newChip(t, 3, inImage, nil)
+		if got, want := c.list(1, "/"), []string{"dev", "job", "root", "tmp", "var"}; !slices.Equal(got, want) {
+			t.Errorf("/ has %q, want %q", got, want)
+		}
+		for _, path := range []string{"/tmp", "/var/tmp", "/dev/shm", "/root", "/job"} {
+			c.must(1, c.path(path+"/d").mkdir())
+			dir, namer := c.directory(path+"/d/../../../.."+path+"/d"), new(Namer)
+			if got := c.must(2, func(t *node.Task, _ *node.Ask) (any, error) { return namer.Step(t, dir) }); got != path+"/d" {
+				t.Errorf("%s/d calls itself %s", path, got)
+			}
+			if got := c.list(2, path); !slices.Equal(got, []string{"d"}) {
+				t.Errorf("%s has %q", path, got)
+			}
+		}
+		for want, a := range map[error]action{
+			abi.EROFS: c.path("/var/x").mkdir(), abi.EXDEV: c.path("/tmp/d").renaming(c.path("/job/e"), 0),
+		} {
+			if _, err := c.try(0, a); err != want {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	}
+}
+
+func BenchmarkImageLookup(b *testing.B) {
+	c := newChip(b, 1, []string{"usr/include/riscv64-linux-gnu/bits/types/time_t.h"}, nil)
+	t := c.Nodes[0].NewTask()
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := c.path("/usr/include/riscv64-linux-gnu/bits/types/time_t.h").Readlink(t); err != abi.EINVAL {
+			b.Fatal(err)
+		}
+	}
+}
+
+func BenchmarkCreateRenameRemove(b *testing.B) {
+	c := newChip(b, 1, nil, nil)
+	t := c.Nodes[0].NewTask()
+	b.ReportAllocs()
+	for b.Loop() {
+		file, err := c.path("x").Open(t, abi.O_CREAT|abi.O_WRONLY, 0o644)
+		if err != nil || c.path("x").Rename(t, c.path("y"), 0) != nil || c.path("y").Remove(t, false) != nil {
+			b.Fatal(err)
+		}
+		file.Drop(t.Node)
+		t.Node.Drain()
+	}
+}
