@@ -1,0 +1,190 @@
+package kernel_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
+	"rookery/internal/sim"
+)
+
+var (
+	oneSeed = flag.Uint64("seed", 0, "run only this seed")
+	seeds   = flag.Int("seeds", 0, "how many seeds to run; the default depends on the cores")
+)
+
+// program is a guest, as the only file of an image.
+type program struct {
+	disk  image.MemoryDisk
+	image image.Hash
+}
+
+func compile(t *testing.T, source string) *program {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "guest")
+	out, err := exec.Command("riscv64-linux-gnu-gcc", "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", path, source).CombinedOutput()
+	if err != nil {
+		t.Fatalf("compiling %s (./test.sh installs the compiler): %v\n%s", source, err, out)
+	}
+	binary, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := new(program)
+	p.image = p.disk.PutFiles(map[string][]byte{"guest": binary})
+	return p
+}
+
+func (p *program) factory(kernels, leastMoves int) machine.Factory {
+	config := node.Config{Image: p.image, LeastMoves: leastMoves}
+	for range kernels {
+		config.Cores = append(config.Cores, node.Core{Type: "test", Hertz: 1e9, Memory: 1 << 30})
+	}
+	return func(id int, send machine.Send) machine.Machine {
+		return kernel.New(config, id, kernel.Host{Disk: &p.disk}, send)
+	}
+}
+
+// start begins a job, and returns a function that waits for it to print "ok" and exit with 0.
+func start(chip *sim.Chip, args ...string) (func() error, error) {
+	client, err := chip.Attach(0, sim.AnyInstance)
+	if err != nil {
+		return nil, err
+	}
+	client.Send(codec.Append(nil, message.Start{Args: append([]string{"/guest"}, args...)}))
+	return func() error {
+		var output []byte
+		for {
+			payload, err := client.Recv()
+			if err != nil {
+				return fmt.Errorf("%w; the guest had printed %q", err, output)
+			}
+			switch m, _ := codec.Decode(payload); m := m.(type) {
+			case message.Data:
+				output = append(output, m.Bytes...)
+			case message.Refused:
+				return errors.New(m.Reason)
+			case message.Exited:
+				if m != (message.Exited{}) || string(output) != "ok\n" {
+					return fmt.Errorf("the guest ended with %+v, and printed %q", m, output)
+				}
+			case message.Done:
+				return client.Close()
+			}
+		}
+	}, nil
+}
+
+func nodesOf(chip *sim.Chip, kernels int) []*node.Node {
+	var nodes []*node.Node
+	for id := range kernels {
+		k, running := chip.Machine(id).(*kernel.Kernel)
+		if !running {
+			return nil
+		}
+		nodes = append(nodes, k.Node())
+	}
+	return nodes
+}
+
+// eachSeed runs a scenario on many seeds, side by side, and names those that fail.
+func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
+	next, last := new(atomic.Uint64), uint64(perCore*runtime.NumCPU())
+	switch {
+	case *oneSeed != 0:
+		next.Store(*oneSeed - 1)
+		last = *oneSeed
+	case *seeds != 0:
+		last = uint64(*seeds)
+	case testing.Short():
+		last = uint64(runtime.NumCPU())
+	}
+	var workers sync.WaitGroup
+	for range runtime.NumCPU() {
+		workers.Go(func() {
+			for seed := next.Add(1); seed <= last && !t.Failed(); seed = next.Add(1) {
+				if err := scenario(seed); err != nil {
+					t.Errorf("repeat with -run %s -seed %d: %v", t.Name(), seed, err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// TestInvariants checks the whole chip after every event, and that nothing is left at the end. The
+// simulator also replays each kernel's log with other slices, and saves and loads it at random.
+func TestInvariants(t *testing.T) {
+	guest := compile(t, "testdata/churn.c")
+	eachSeed(t, 32, func(seed uint64) error {
+		kernels := 2 + int(seed%4)
+		var chip *sim.Chip
+		var audited uint64
+		chip = sim.New(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, int(seed%3)*2000),
+			AfterStep: func() error {
+				nodes, ticks := nodesOf(chip, kernels), uint64(0)
+				for _, n := range nodes {
+					ticks += n.Ticks
+				}
+				if ticks == audited {
+					return nil // no kernel has done anything
+				}
+				audited = ticks
+				return errors.Join(vm.Audit(nodes), proc.Audit(nodes))
+			},
+		})
+		defer chip.Close()
+		finish, err := start(chip, fmt.Sprint(seed), "40")
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
+			return err
+		}
+		for _, n := range nodesOf(chip, kernels) {
+			if used, left := vm.Of(n).Used(), proc.Of(n).Leftovers(); used != 0 || left != 0 {
+				return fmt.Errorf("kernel %d is left with %d bytes of frames and %d records of processes", n.ID, used, left)
+			}
+		}
+		return nil
+	})
+}
+
+// TestGuestSurvivesFaults runs the same guest while instances crash, pause, lose their disks and are cut off.
+func TestGuestSurvivesFaults(t *testing.T) {
+	guest := compile(t, "testdata/churn.c")
+	eachSeed(t, 4, func(seed uint64) error {
+		kernels := 3 + int(seed%3)
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0), Lossy: seed%2 == 0})
+		defer chip.Close()
+		finish, err := start(chip, fmt.Sprint(seed), "200")
+		if err != nil {
+			return err
+		}
+		chip.Chaos(3 * time.Second)
+		return finish()
+	})
+}
+
+func TestEveryTypeCanBeSaved(t *testing.T) {
+	if err := codec.Check(); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,105 @@
+package vm
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
+
+// Audit checks this package's invariants across a whole chip, given in order. Only a simulation can see
+// every kernel at one moment, so it is for tests.
+//
+//   - Each page has one owner, or only readers, whose copies are equal.
+//   - Each copy of a page or of a mapping is known to its home.
+//   - No copy of a mapping allows what its home does not.
+func Audit(nodes []*node.Node) error {
+	for _, n := range nodes {
+		for _, o := range Of(n).objects() {
+			home := Of(nodes[o.id.home]).peek(o.id)
+			if o.atHome() || home == nil {
+				continue // what is left of a space that has ended cannot be used
+			}
+			if err := auditPages(nodes, o, home); err != nil {
+				return fmt.Errorf("kernel %d, object %v: %w", n.ID, o.id, err)
+			}
+			if err := auditMappings(o, home); err != nil {
+				return fmt.Errorf("kernel %d, object %v: %w", n.ID, o.id, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Memory) objects() []*Object {
+	byName := func(a, b node.Name) int { return int(a.Serial<<16|uint64(a.Home)) - int(b.Serial<<16|uint64(b.Home)) }
+	var all []*Object
+	for _, id := range slices.SortedFunc(maps.Keys(m.files), func(a, b ObjectID) int { return byName(a.name, b.name) }) {
+		all = append(all, m.files[id])
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(m.spaces), byName) {
+		for _, a := range m.spaces[name].arenas {
+			all = append(all, a.pages)
+		}
+	}
+	return all
+}
+
+// peek is object, but learns nothing.
+func (m *Memory) peek(id ObjectID) *Object {
+	if id.isFile() {
+		return m.files[id]
+	}
+	if s := m.spaces[id.name]; s != nil {
+		if a := s.arenaAt(uint64(id.arena-1) << arenaShift); a != nil {
+			return a.pages
+		}
+	}
+	return nil
+}
+
+func auditPages(nodes []*node.Node, o, home *Object) error {
+	me := o.memory.node.ID
+	for index, p := range o.pages.each(everything) {
+		if p.mode == absent {
+			continue
+		}
+		line := home.pages.get(index).line
+		if listed := line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
+			return fmt.Errorf("the home does not know of this copy of page %#x", index)
+		}
+		for _, n := range nodes {
+			other := Of(n).peek(o.id)
+			if other == nil || other == o || other.modeOf(other.pages.get(index)) == absent {
+				continue
+			}
+			if p.mode == owned {
+				return fmt.Errorf("it owns page %#x, and kernel %d has a copy", index, n.ID)
+			}
+			if *o.bytes(index) != *other.bytes(index) {
+				return fmt.Errorf("its copy of page %#x differs from kernel %d's", index, n.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func auditMappings(o, home *Object) error {
+	if o.space == nil {
+		return nil
+	}
+	start := uint64(o.id.arena-1) << arenaShift
+	truth := home.space.arenaAt(start)
+	for _, copied := range o.space.arenaAt(start).mappings {
+		if !truth.covers(copied.Start, copied.End) {
+			return fmt.Errorf("its mapping at %#x has outlived an unmap", copied.Start)
+		}
+		for _, m := range truth.within(copied.Start, copied.End) {
+			if m.Prot != copied.Prot || m.right() != copied.right() || !m.holders.Has(o.memory.node.ID) {
+				return fmt.Errorf("its mapping at %#x is not what the home has, or is unknown there", copied.Start)
+			}
+		}
+	}
+	return nil
+}
