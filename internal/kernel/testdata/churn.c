@@ -111,7 +111,7 @@ static void step(long me) {
     switch (draw(16)) {
     case 0: case 1: on_cpu(draw(cpus)); break;
     case 2: on_any_cpu(); break;
-    case 3: case 4: atomic_total++, added[me]++; break;
+    case 3: case 4: atomic_total++; added[me]++; break;
     case 5: pthread_mutex_lock(&lock), locked_total++, locked[me]++, pthread_mutex_unlock(&lock); break;
     case 6: case 7: toggle(&stages[me]); break;
     case 8: case 9: case 10: probe(&stages[draw(THREADS)]); break;
