@@ -70,7 +70,8 @@ func (q *RunQueue) Next() (t *Thread) {
 	}
 	q.length--
 	if len(q.urgent) > 0 {
-		t, q.urgent = q.urgent[0], slices.Delete(q.urgent, 0, 1)
+		t = q.urgent[0]
+		q.urgent = slices.Delete(q.urgent, 0, 1)
 		return t
 	}
 	j := q.jobs[0]
