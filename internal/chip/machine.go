@@ -3,7 +3,6 @@ package chip
 import (
 	"os"
 
-	"rookery/internal/instance"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
@@ -38,16 +37,4 @@ func (c *Chip) kernelConfig() node.Config {
 		}
 	}
 	return config
-}
-
-// Replay executes again what a kernel did before it halted in an instance, and returns the panic or
-// divergence that it meets.
-func (c *Chip) Replay(id, kernel int) error {
-	if err := c.checkBuild(); err != nil {
-		return err
-	}
-	if err := c.CheckInstances(id, kernel); err != nil {
-		return err
-	}
-	return instance.Replay(c.Instances(), id, kernel, c.factory())
 }

@@ -205,7 +205,7 @@ func (s *supervisor) killChildren() {
 
 func (s *supervisor) destroy(state string) {
 	s.killChildren()
-	if err := os.RemoveAll(state); err != nil {
+	if err := removeState(state); err != nil {
 		log.Print(err)
 	}
 }

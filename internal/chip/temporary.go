@@ -3,8 +3,11 @@ package chip
 import (
 	"crypto/rand"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -84,7 +87,26 @@ func (c *Chip) Close() {
 	o.writer.Close()
 	<-o.gone
 	o.reader.Close()
-	os.RemoveAll(c.State) // in case the supervisor could not
+	_ = removeState(c.State) // in case the supervisor could not
+}
+
+// removeState removes a temporary chip's folder. If a kernel has halted, which is a bug of Rookery's,
+// it keeps just what `rookery replay` needs.
+func removeState(state string) error {
+	if len(bundles(state)) == 0 {
+		return os.RemoveAll(state)
+	}
+	var all []string
+	err := filepath.WalkDir(state, func(path string, _ fs.DirEntry, err error) error {
+		if name := filepath.Base(path); name != "chip.json" && !strings.HasPrefix(name, bundlePrefix) {
+			all = append(all, path)
+		}
+		return err
+	})
+	for _, path := range slices.Backward(all) {
+		os.Remove(path) // which spares the folders that hold a bundle
+	}
+	return err
 }
 
 // IsFresh reports, once, that this process has just started the chip, and that its later instances

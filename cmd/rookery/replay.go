@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func init() { commands = append(commands, replayCommand) }
+
+func replayCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replay --state DIR",
+		Short: "Repeat what a halted kernel did, up to its panic or divergence",
+		Long: `Repeat what each halted kernel of a chip did, in this process, where a debugger can watch.
+
+Any build may replay: one that has only gained a print, or a fix, reads the same bundles. The exit status
+is 1 if a kernel fails again.`,
+		Args: cobra.NoArgs,
+	}
+	state := addStateFlag(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		c, err := state.open()
+		if err != nil {
+			return err
+		}
+		if len(c.Bundles()) == 0 {
+			return fmt.Errorf("no kernel of the chip in %s has halted, so there is nothing to replay", c.State)
+		}
+		status := 0
+		for _, b := range c.Bundles() {
+			outcome := "replayed to the end of its log without failing"
+			if err := c.Replay(b); err != nil {
+				outcome, status = err.Error(), 1
+			}
+			fmt.Printf("kernel %d, on instance %d: %s\n", b.Kernel, b.Instance, outcome)
+		}
+		return exitStatus(status)
+	}
+	return cmd
+}

@@ -1,0 +1,34 @@
+package chip
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+
+	"rookery/internal/instance"
+)
+
+// bundlePrefix starts the names of the files that a halted kernel leaves in its instance's folder.
+const bundlePrefix = "halted."
+
+// A Bundle is the checkpoint and log of a kernel that halted.
+type Bundle struct{ Instance, Kernel int }
+
+func bundles(state string) (list []Bundle) {
+	reports, _ := fs.Glob(os.DirFS(state), "instances/*/"+bundlePrefix+"k*.txt")
+	for _, name := range reports {
+		var b Bundle
+		if _, err := fmt.Sscanf(name, "instances/%d/"+bundlePrefix+"k%d", &b.Instance, &b.Kernel); err == nil {
+			list = append(list, b)
+		}
+	}
+	return list
+}
+
+// Bundles lists what halted kernels have left.
+func (c *Chip) Bundles() []Bundle { return bundles(c.State) }
+
+// Replay executes a bundle in this process, and returns the panic or divergence that it meets.
+func (c *Chip) Replay(b Bundle) error {
+	return instance.Replay(c.Instances(), b.Instance, b.Kernel, c.factory())
+}
