@@ -172,7 +172,10 @@ func (g pageGrant) Install(n *node.Node) {
 		return // the address space has gone
 	}
 	p := o.pages.at(g.Page.Index)
-	p.unproven = p.unproven || g.Follows
+	if g.Follows {
+		p.unproven = true
+		o.flush(span{g.Page.Index, g.Page.Index + 1})
+	}
 	if o.atHome() {
 		return
 	}
