@@ -128,11 +128,13 @@ CHIP_CASE(random_calls) {
     signal(SIGUSR1, SIG_IGN);
     for (int seed = first; seed < first + count; seed++) {
         printf("seed %d\n", seed);
-        pid_t pid = CHILD(seed, fuzz(seed));
+        OK(mkdir("play", 0700));
+        pid_t pid = CHILD(seed, OK(chdir("play")); fuzz(seed));
         for (int waited = 0; OK(waitpid(pid, NULL, WNOHANG)) == 0; waited++) {
             kill(pid, waited < 100 ? SIGUSR1 : SIGKILL);
             sleep_ms(2);
         }
+        OK(nftw("play", remove_entry, 8, FTW_DEPTH | FTW_PHYS)); /* its files may fill a kernel's memory */
     }
     check_machine();
 }
