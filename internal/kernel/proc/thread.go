@@ -51,6 +51,8 @@ type Thread struct {
 	Newborn bool
 	// Plans belongs to the scheduler.
 	Plans Plans
+	// Left is woken when it is Gone.
+	Left node.Queue
 
 	// interrupted is the error of a call that a signal has cut short, until that is dealt with.
 	interrupted abi.Errno
@@ -73,6 +75,8 @@ type Plans struct {
 	Gathering bool
 	// Seeking says that room is being looked for.
 	Seeking bool
+	// Evicted says that it may not run here, and waits for room elsewhere.
+	Evicted bool
 	// Arrived is Ticks when it came here, and Reviewed when its waits for pages were last reset.
 	Arrived, Reviewed uint64
 	// Yields counts its yields in a row, the last when Ticks was LastYield.
@@ -99,6 +103,7 @@ func (t *Thread) remove() {
 	p := t.Process
 	t.Mem.Unpin()
 	t.gone = true
+	t.Left.WakeAll()
 	p.threads = remove(p.threads, t)
 	delete(p.table.threads, t.TID)
 	p.pokeTakers()

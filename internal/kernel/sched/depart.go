@@ -67,7 +67,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 	n, newborn := s.node, t.Newborn
 	t.Newborn = false
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
-	if !t.MayRunOn(n, n.ID) {
+	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {
 		d.reason, d.wish.patience = forbidden, pinPatience
 	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= t.Process.Settled {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,

@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/proc"
 )
 
-func init() { codec.Register((*arrival)(nil), SetAffinity{}, GetAffinity{}, node.Set(nil)) }
+func init() { codec.Register((*arrival)(nil), (*SetAffinity)(nil), GetAffinity{}, node.Set(nil)) }
 
 // handOff sends a thread where room is reserved for it, and reports whether it went. It stays if things
 // have changed since. The thread must be between calls.
@@ -103,19 +103,35 @@ func Possible(n *node.Node, c proc.Context) bool {
 type SetAffinity struct {
 	TID      proc.PID
 	Affinity node.Set // nil for all
+
+	thread   *proc.Thread
+	deadline int64
 }
 
-// Serve implements node.Request.
-func (r SetAffinity) Serve(task *node.Task) (any, error) {
-	t, err := proc.Of(task.Node).FindThread(task, r.TID)
-	if err == nil {
-		err = checkAffinity(t, r.Affinity)
+// Serve waits, as Linux does, for a thread that wants the core to have left. Otherwise a caller in a loop
+// could change the destination for ever, faster than room can be reserved there.
+func (r *SetAffinity) Serve(task *node.Task) (any, error) {
+	n := task.Node
+	if r.thread == nil {
+		t, err := proc.Of(n).FindThread(task, r.TID)
+		if err == nil {
+			err = checkAffinity(t, r.Affinity)
+		}
+		if err != nil {
+			return nil, err
+		}
+		t.Affinity, t.Attention = r.Affinity, true
+		if t.Task.Busy() && !t.Plans.Evicted {
+			return nil, nil
+		}
+		r.thread, r.deadline = t, n.Now()+placePatience
+		proc.Of(n).Queue.Hurry(t)
 	}
-	if err != nil {
-		return nil, err
+	if r.thread.Gone() || r.thread.MayRunOn(n, n.ID) || n.Now() >= r.deadline {
+		return nil, nil
 	}
-	t.Affinity, t.Attention = r.Affinity, true
-	return nil, nil
+	r.thread.Left.Wait(task)
+	return nil, task.WakeAt(r.deadline)
 }
 
 // GetAffinity answers with a thread's affinity, which is nil for all kernels. Serve it on any kernel.

@@ -8,7 +8,7 @@ import (
 
 func init() { codec.Register(remap{}) }
 
-// Remap grows or moves a range, within its arena, and returns where it is then.
+// Remap resizes or moves a range, within its arena, and returns where it is then.
 type Remap struct {
 	Start, Size, NewSize uint64
 	MayMove              bool
@@ -57,7 +57,7 @@ func (r remap) destination(a *arena) (uint64, error) {
 		return 0, abi.ENOMEM
 	case r.To != 0:
 		return r.To, nil
-	case newEnd <= a.end() && len(a.within(end, newEnd)) == 0:
+	case newEnd <= end || newEnd <= a.end() && len(a.within(end, newEnd)) == 0:
 		return r.Start, nil
 	}
 	if to := a.gap(r.NewSize); r.MayMove && to != 0 {
@@ -69,14 +69,14 @@ func (r remap) destination(a *arena) (uint64, error) {
 func (r remap) move(t *node.Task, a *arena, to uint64) error {
 	end, kept := r.Start+r.Size, min(r.Size, r.NewSize)
 	recall := recallRange{Object: r.Arena, Pages: returnPages, Mappings: true}
-	var holders node.Set
+	// What is left behind, and what is newly covered. Either may be empty.
+	left, covered := r.Start, to
 	if to == r.Start {
-		recall.Spans[0] = spanOf(end, to+r.NewSize)
-	} else {
-		recall.Spans = [2]span{spanOf(r.Start, end), spanOf(to, to+r.NewSize)}
-		holders = a.holders(r.Start, end)
-		holders.AddAll(a.holders(to, to+r.NewSize))
+		left, covered = left+kept, covered+kept
 	}
+	recall.Spans = [2]span{spanOf(left, end), spanOf(covered, to+r.NewSize)}
+	holders := a.holders(left, end)
+	holders.AddAll(a.holders(covered, to+r.NewSize))
 	if err := a.pages.reclaim(t, recall, holders); err != nil {
 		return err
 	}
@@ -84,7 +84,9 @@ func (r remap) move(t *node.Task, a *arena, to uint64) error {
 		a.remove(to, to+r.NewSize)
 		a.pages.drop(recall.Spans[1])
 		a.shift(r.Start, r.Start+kept, to)
-		a.remove(r.Start, end)
+	}
+	if left < end {
+		a.remove(left, end)
 		a.pages.drop(recall.Spans[0])
 	}
 	if r.NewSize > kept {
