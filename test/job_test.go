@@ -1,0 +1,241 @@
+package test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestStreamsAndStatus(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 4)
+	sh := func(script string, flags ...string) *session {
+		return begin(t, on(t, chip, "exec", append(flags, "sh", "-c", script)...))
+	}
+	s := sh("echo out; echo err >&2; exit 7")
+	expect(t, "stdout", s.ends(7), "out\n")
+	expect(t, "stderr", s.stderr.String(), "err\n")
+	sh("kill -SEGV $$").ends(128 + 11)
+	expect(t, "environment", begin(t, on(t, chip, "exec", "-e", "A=b,c=d", "-e", "HOME=/x", "env")).ends(0), "PATH=/usr/bin:/bin\nHOME=/x\nA=b,c=d\n")
+	expect(t, "cwd", sh("pwd; id -u").ends(0)+sh("pwd", "--cwd", "/usr").ends(0), "/job\n0\n/usr\n")
+	expect(t, "via", sh("exec cut -d' ' -f39 /proc/self/stat", "--via", "3").ends(0), "3\n")
+	expect(t, "a late writer", sh("(sleep 0.01; echo late) &").ends(0), "late\n")
+
+	big := make([]byte, 5<<20)
+	rand.Read(big)
+	cat := on(t, chip, "exec", "taskset", "-c", "2", "cat")
+	cat.Stdin = strings.NewReader(string(big))
+	expect(t, "cat", begin(t, cat).ends(0), string(big))
+
+	exec := chip.Binary.Path + " exec --state " + chip.State
+	expect(t, "input that the job does not want", onHost(t, "/", "echo mine | { "+exec+" true; cat; }"), "mine\n")
+	expect(t, "a reader that leaves", onHost(t, "/", "exec 3>&1; { "+exec+" yes || echo $? >&3; } | head -1 >/dev/null"), "141\n")
+}
+
+func TestRefusalsSayWhy(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	dir := t.TempDir()
+	onHost(t, dir, `echo 'int main(void) { return 0; }' >a.c
+		riscv64-linux-gnu-gcc a.c -o dynamic; riscv64-linux-gnu-gcc -static a.c -o static
+		head -c 100 static >cut; cp static unmarked; chmod -x unmarked; cp /bin/true foreign
+		echo '#!/bin/nothing' >script; chmod +x cut script; printf '[[cores]]\ntype="a"\ncuont=1\n' >bad.toml`)
+	for _, c := range []struct {
+		args   string
+		status int
+		words  string
+	}{
+		{"run ./static", 0, ""},
+		{"run --kernels 2 static", 0, "no fault tolerance"},
+		{"run ./dynamic", 127, "ld-linux-riscv64"},
+		{"run --image " + imageName + " ./dynamic", 0, ""},
+		{"run ./cut", 126, "corrupt"},
+		{"run ./unmarked", 126, "not an executable"},
+		{"run ./foreign", 126, "riscv64"},
+		{"run --dir . ./foreign", 126, "riscv64"},
+		{"run --dir . ./script", 127, "/bin/nothing"},
+		{"run --dir . /job", 126, "not an executable"},
+		{"run ./script", 127, "--dir"},
+		{"run make", 127, "--image"},
+		{"run --cwd nowhere ./static", 125, "nowhere"},
+		{"run --dir nowhere ./static", 125, "nowhere"},
+		{"run --image nowhere ./static", 125, "rookery image"},
+		{"run --chip bad.toml ./static", 125, "cuont"},
+		{"run --kernels 0 ./static", 125, "--kernels"},
+		{"run --durability never ./static", 125, "never"},
+		{"run -e A ./static", 125, "KEY=VALUE"},
+		{"run --nonsense", 125, "--help"},
+		{"exec --state nowhere true", 125, "rookery up"},
+		{"fault --state nowhere kil 1", 125, "kill"},
+	} {
+		cmd := rookery(t).Command(within(t, 1), strings.Fields(c.args)...)
+		cmd.Dir = dir
+		expect(t, c.args, begin(t, cmd).ends(c.status, c.words), "")
+	}
+	expect(t, "low limits", onHost(t, dir, "ulimit -n 200; "+rookery(t).Path+" run --kernels 64 ./static 2>&1 | grep -c 'ulimit -n 256'"), "1\n")
+}
+
+// The same script must leave the same folder behind, on the chip and on the host.
+func TestFolderComesBack(t *testing.T) {
+	t.Parallel()
+	const before = `mkdir -p keep gone/deep moved/sub becomes-file; for f in keep/a keep/b keep/c gone/deep/a moved/sub/a becomes-file/a becomes-dir old; do echo $f >$f; done
+		ln -s /etc/passwd out; ln -s a keep/link; find . -exec touch -h -d @1000 {} +`
+	const job = `echo more >>keep/a; chmod 750 keep/b; rm -r gone becomes-file becomes-dir out; mv moved elsewhere; mv old new; echo x >becomes-file; echo x >out
+		mkdir -p becomes-dir/sub; seq 500000 >becomes-dir/sub/big; ln becomes-dir/sub/big same; ln -sf b keep/link; : >empty
+		truncate -s 9M sparse; echo end >>sparse; echo x >"$(printf 'odd\n\377')"; mkdir -m 500 closed
+		find . -newermt @1001 -exec touch -h -d @2000.5 {} +`
+	const list = `find . -type d -printf '%p %m %T@\n' -o -printf '%p %M %n %s %T@ %l\n' | sort; find . -type f -exec cksum {} + | sort`
+	chip, host := t.TempDir(), t.TempDir()
+	onHost(t, chip, "umask 022;"+before)
+	onHost(t, host, "umask 022;"+before+"\n"+job)
+	begin(t, runInImage(t, "--dir", chip, "sh", "-ec", job+"; exit 9")).ends(9)
+	if got, want := onHost(t, chip, list), onHost(t, host, list); got != want {
+		t.Errorf("the chip left\n%s\nand the host\n%s", got, want)
+	}
+}
+
+func TestConflictKeepsBoth(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "echo old >a; echo old >b")
+	s := begin(t, runInImage(t, "--dir", dir, "sh", "-c", "echo job >a; rm b; echo ready; read x"))
+	s.await("ready")
+	onHost(t, dir, "echo host >a; echo host >b")
+	s.enter("\n")
+	s.ends(0, "a.rookery", "removed "+dir+"/b")
+	expect(t, "the folder", onHost(t, dir, "grep -r . | sort"), "a.rookery:job\na:host\nb:host\n")
+}
+
+func TestJobsAreEnded(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 4)
+	idle := func() bool { return run(t, on(t, chip, "ps", "--json")) == "[]\n" }
+	// These hide in another session, on another kernel, and ignore what can be ignored.
+	const stubborn = `trap '' TERM HUP; setsid taskset -c 3 sh -c 'while :; do sleep 1000 & sleep 0.1; done' & echo x >partial; echo ready; wait`
+
+	dir := t.TempDir()
+	begin(t, on(t, chip, "exec", "--dir", dir, "--timeout", "5s", "sh", "-c", stubborn)).ends(124, "timed out")
+	expect(t, "what a timeout leaves", onHost(t, dir, "cat partial"), "x\n")
+	if !eventually(idle) {
+		t.Fatalf("after a timeout: %s", run(t, on(t, chip, "ps")))
+	}
+
+	s := begin(t, on(t, chip, "exec", "sh", "-c", stubborn))
+	s.await("ready")
+	if list := run(t, on(t, chip, "ps")); !strings.Contains(list, "trap") {
+		t.Errorf("ps does not show the job: %s", list)
+	}
+	_ = s.cmd.Process.Kill()
+	if !eventually(idle) {
+		t.Fatalf("after its client was killed: %s", run(t, on(t, chip, "ps")))
+	}
+
+	for script, status := range map[string]int{"": 130, "trap 'exit 5' INT;": 5} {
+		s = begin(t, on(t, chip, "exec", "sh", "-c", script+"sh -c 'echo ready; exec sleep 1000'; exit 1"))
+		s.await("ready")
+		_ = s.cmd.Process.Signal(syscall.SIGINT)
+		s.ends(status)
+	}
+
+	begin(t, on(t, chip, "exec", "sh", "-c", "while sleep 0.1; do echo x; echo x >>/tmp/log; done &")).ends(0)
+	begin(t, on(t, chip, "exec", "sh", "-c", "rm -f /tmp/log; until test -s /tmp/log; do sleep 0.1; done")).ends(0)
+}
+
+func TestRunLeavesNothing(t *testing.T) {
+	t.Parallel()
+	for _, sig := range []syscall.Signal{0, syscall.SIGINT, syscall.SIGTERM, syscall.SIGKILL} {
+		tmp := t.TempDir()
+		cmd := runInImage(t, "sh", "-c", "echo ready; read x")
+		cmd.Env, cmd.SysProcAttr = append(cmd.Environ(), "TMPDIR="+tmp), &syscall.SysProcAttr{Setpgid: true}
+		s := begin(t, cmd)
+		s.await("ready")
+		if n := len(processesNaming(tmp)); n != 5 {
+			t.Errorf("a chip of 4 kernels has %d processes", n)
+		}
+		gone := func() bool { return len(processesNaming(tmp)) == 0 && len(must(os.ReadDir(tmp))(t)) == 0 }
+		_ = syscall.Kill(-cmd.Process.Pid, sig)
+		switch sig {
+		case 0:
+			s.enter("\n")
+			s.ends(0)
+		case syscall.SIGKILL:
+			eventually(gone)
+		default:
+			s.ends(128 + int(sig))
+		}
+		if !gone() {
+			t.Errorf("signal %d left processes %v, or state in %s", sig, processesNaming(tmp), tmp)
+		}
+	}
+}
+
+// A job's own counters do not depend on what else runs.
+func TestStats(t *testing.T) {
+	t.Parallel()
+	chip, file := up(t, 4), t.TempDir()+"/stats.json"
+	measure := func() map[string]uint64 {
+		begin(t, on(t, chip, "exec", "--via", "0", "--stats", file, "sh", "-c", "exec taskset -c 2 taskset -c 3 seq 100000")).ends(0)
+		var stats struct {
+			Counters    map[string]uint64
+			WallSeconds float64 `json:"wall_seconds"`
+		}
+		if err := json.Unmarshal(must(os.ReadFile(file))(t), &stats); err != nil || stats.WallSeconds <= 0 {
+			t.Fatalf("%+v: %v", stats, err)
+		}
+		return stats.Counters
+	}
+	alone := measure()
+	for _, name := range []string{"instructions", "state_changes", "migrations", "messages", "commits"} {
+		if alone[name] == 0 {
+			t.Errorf("no %s in %v", name, alone)
+		}
+	}
+	begin(t, on(t, chip, "exec", "sh", "-c", "echo ready; while :; do ls /usr/bin >/tmp/x; done")).await("ready")
+	if beside := measure(); beside["state_changes"] != alone["state_changes"] || beside["instructions"]/1000 > alone["instructions"]/990 {
+		t.Errorf("alone: %v; beside another job: %v", alone, beside)
+	}
+}
+
+func TestTerminal(t *testing.T) {
+	t.Parallel()
+	master := must(os.OpenFile("/dev/ptmx", os.O_RDWR, 0))(t)
+	defer master.Close()
+	fd := int(master.Fd())
+	must(0, unix.IoctlSetPointerInt(fd, unix.TIOCSPTLCK, 0))(t)
+	slave := must(os.OpenFile(fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(fd, unix.TIOCGPTN))(t)), os.O_RDWR|syscall.O_NOCTTY, 0))(t)
+	defer slave.Close()
+	before := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t)
+
+	cmd := runInImage(t, "-e", "PS1=rook> ", "bash", "--norc")
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = slave, slave, slave, &syscall.SysProcAttr{Setsid: true, Setctty: true}
+	s := begin(t, cmd)
+	s.stdin = master
+	go io.Copy(&s.stdout, master)
+	s.await("rook> ")
+	must(0, unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: 33, Col: 99}))(t)
+	s.enter("until stty size | grep -x '33 ..'; do :; done\r")
+	s.await("33 99")
+	s.enter("sh -c 'echo $((6*7)); exec sleep 1000'\r")
+	s.await("42\r\n")
+	s.enter("\x1a")
+	s.await("Stopped")
+	s.enter("kill -9 %1; wait; sh -c 'echo $((7*7)); exec sleep 1000'\r")
+	s.await("49\r\n")
+	s.enter("\x03")
+	s.await("^C")
+	s.enter("echo status $?\r")
+	s.await("status 130")
+	s.enter("seq 30000; exit 3\r")
+	s.ends(3)
+	s.await(strings.ReplaceAll(counted(30000), "\n", "\r\n"))
+	if after := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t); after != before {
+		t.Errorf("the terminal was left as %+v, from %+v", after, before)
+	}
+}

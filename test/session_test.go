@@ -1,0 +1,145 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"rookery/internal/rig"
+)
+
+// transcript is what a command has written so far.
+type transcript struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (tr *transcript) Write(b []byte) (int, error) {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	tr.text = append(tr.text, b...)
+	return len(b), nil
+}
+
+func (tr *transcript) String() string {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	return string(tr.text)
+}
+
+// A session is a command that a test talks to while it runs.
+type session struct {
+	t              *testing.T
+	cmd            *exec.Cmd
+	stdin          io.WriteCloser
+	stdout, stderr transcript
+}
+
+func begin(t *testing.T, cmd *exec.Cmd) *session {
+	t.Helper()
+	s := &session{t: t, cmd: cmd}
+	if cmd.Stdin == nil {
+		s.stdin = must(cmd.StdinPipe())(t)
+	}
+	if cmd.Stdout == nil {
+		cmd.Stdout, cmd.Stderr = &s.stdout, &s.stderr
+	}
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Process.Kill() })
+	return s
+}
+
+// await returns once the command has written text to stdout.
+func (s *session) await(text string) {
+	s.t.Helper()
+	if !eventually(func() bool { return strings.Contains(s.stdout.String(), text) }) {
+		s.t.Fatalf("waited for %q, and got %q and on stderr %q", text, &s.stdout, &s.stderr)
+	}
+}
+
+func (s *session) enter(text string) {
+	s.t.Helper()
+	must(io.WriteString(s.stdin, text))(s.t)
+}
+
+// ends waits for the command, and checks its status and that stderr has each of some words.
+func (s *session) ends(status int, words ...string) (stdout string) {
+	s.t.Helper()
+	_ = s.cmd.Wait() // the status tells
+	if got := s.cmd.ProcessState.ExitCode(); got != status {
+		s.t.Errorf("%q ended with status %d, want %d; stderr: %s", s.cmd.Args[1:], got, status, &s.stderr)
+	}
+	for _, word := range words {
+		if !strings.Contains(s.stderr.String(), word) {
+			s.t.Errorf("%q does not say %q on stderr: %s", s.cmd.Args[1:], word, &s.stderr)
+		}
+	}
+	return s.stdout.String()
+}
+
+func eventually(holds func() bool) bool {
+	for deadline := time.Now().Add(*patience); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// runInImage prepares `rookery run` on a small chip.
+func runInImage(t *testing.T, args ...string) *exec.Cmd {
+	t.Helper()
+	debian(t)
+	return rookery(t).Command(within(t, 1), append([]string{"run", "--kernels", "4", "--image", imageName}, args...)...)
+}
+
+// on prepares one of rookery's commands for a chip that is up.
+func on(t *testing.T, chip *rig.Chip, command string, args ...string) *exec.Cmd {
+	return chip.Binary.Command(within(t, 1), append([]string{command, "--state", chip.State}, args...)...)
+}
+
+func expect(t *testing.T, what, got, want string) {
+	t.Helper()
+	if got != want {
+		t.Errorf("%s: got %.300q, want %.300q", what, got, want)
+	}
+}
+
+// onHost runs a script in a folder of the host, and returns its output.
+func onHost(t *testing.T, dir, script string) string {
+	t.Helper()
+	cmd := exec.Command("sh", "-ec", script)
+	cmd.Dir = dir
+	return run(t, cmd)
+}
+
+// processesNaming lists the host's processes that have path in their arguments.
+func processesNaming(path string) (pids []int) {
+	names, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, name := range names {
+		if args, _ := os.ReadFile(name); bytes.Contains(args, []byte(path)) {
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(name)))
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// counted is what `seq n` prints.
+func counted(n int) string {
+	var text []byte
+	for i := range n {
+		text = fmt.Appendln(text, i+1)
+	}
+	return string(text)
+}
