@@ -8,7 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -96,6 +98,7 @@ type launch struct {
 
 // start returns the pid of a child, which the caller must reap.
 func (l launch) start() (int, error) {
+	keepInheritedFiles()
 	output, err := os.OpenFile(l.output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return 0, err
@@ -116,6 +119,17 @@ func (l launch) start() (int, error) {
 	}
 	return pid, nil
 }
+
+// keepInheritedFiles keeps the descriptors that this process was started with from its children. They
+// would be shared by all instances, and a caller that reads one would never see it end.
+var keepInheritedFiles = sync.OnceFunc(func() {
+	entries, _ := os.ReadDir("/proc/self/fd")
+	for _, e := range entries {
+		if fd, _ := strconv.Atoi(e.Name()); fd > 2 {
+			unix.CloseOnExec(fd)
+		}
+	}
+})
 
 // reap waits for a child to end.
 func reap(pid int) (status unix.WaitStatus) {
