@@ -71,8 +71,9 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		return
 	}
 	n.Mix(n.Ticks ^ t.Registers.PC<<16)
-	if n.Ticks > k.turn.resumed {
+	if n.Ticks > k.turn.resumed && t.Mem.Pinning() {
 		t.Mem.Unpin()
+		t.Attention = true // it may have put a move off, or be better off where those pages were
 	}
 	if n.Ticks >= k.memory.NextReview() {
 		k.memory.ReviewHolds()

@@ -103,6 +103,20 @@ func nodesOf(chip *sim.Chip, kernels int) []*node.Node {
 	return nodes
 }
 
+// threadsOf says where every thread is, to explain a hang.
+func threadsOf(nodes []*node.Node) (text string) {
+	for _, n := range nodes {
+		for _, p := range proc.Of(n).Processes() {
+			for _, t := range p.Threads() {
+				r := &t.Registers
+				text += fmt.Sprintf("kernel %d: thread %d of %d: pc %#x, a7 %d, a0 %#x, in the kernel: %t, fetching: %t\n",
+					n.ID, t.TID, p.PID, r.PC, r.X[17], r.X[10], t.Task.Busy(), t.Task.Fetching())
+			}
+		}
+	}
+	return text
+}
+
 // eachSeed runs a scenario on many seeds, side by side, and names those that fail.
 func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 	next, last := new(atomic.Uint64), uint64(perCore*runtime.NumCPU())
@@ -156,7 +170,7 @@ func TestInvariants(t *testing.T) {
 			return err
 		}
 		if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
-			return err
+			return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
 		}
 		for _, n := range nodesOf(chip, kernels) {
 			if used, left := vm.Of(n).Used(), proc.Of(n).Leftovers(); used != 0 || left != 0 {

@@ -176,7 +176,6 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 	}
 	t.Return(tr.result, tr.err)
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
-	t.Attention = t.Attention || t.Task.Crossed
 	return nil
 }
 
@@ -192,8 +191,7 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	case vm.ErrBeyondEnd:
 		t.Force(abi.FaultInfo(abi.SIGBUS, abi.BUS_ADRERR, addr))
 	}
-	// A thread that has waited for another kernel may be better off there.
-	tr.faulting, t.Attention = false, t.Attention || t.Task.Crossed
+	tr.faulting = false
 	return nil
 }
 

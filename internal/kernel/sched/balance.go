@@ -64,7 +64,7 @@ func free(t *proc.Thread) bool {
 // has had nothing to move catches up on at most a second's worth.
 func (s *Scheduler) Churn(t *proc.Thread) {
 	n, b := s.node, &s.balancer
-	if n.Config.LeastMoves == 0 || n.Now() < b.forced || !free(t) {
+	if n.Config.LeastMoves == 0 || n.Now() < b.forced || !free(t) || t.Ticks == t.Plans.Arrived {
 		return
 	}
 	b.forced = max(b.forced, n.Now()-node.Second) + node.Second*int64(n.Kernels())/int64(n.Config.LeastMoves)

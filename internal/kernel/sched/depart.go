@@ -40,6 +40,9 @@ const (
 func (d *Departure) Step(t *proc.Thread) error {
 	n := t.Task.Node
 	s := Of(n)
+	if t.Mem.Pinning() && t.MayRunOn(n, n.ID) {
+		return nil // it must first use the pages that it waited for, or it might move for ever and never run
+	}
 	for {
 		if t.Plans.Reservation != (node.Name{}) && s.handOff(t) {
 			return nil
