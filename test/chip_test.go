@@ -136,6 +136,7 @@ func TestInstancesShareNothingWritable(t *testing.T) {
 		holders, writable := map[string]map[int]bool{}, map[string]string{}
 		for _, inst := range status(t, chip).Instances {
 			for _, u := range uses(t, inst.PID) {
+				u.file += u.name // a log that is removed hands its inode number on while this looks
 				if holders[u.file] == nil {
 					holders[u.file] = map[int]bool{}
 				}

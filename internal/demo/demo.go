@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"rookery/internal/chip"
@@ -42,6 +42,7 @@ type Demo struct {
 
 	project project
 	chip    *chip.Chip
+	began   time.Time
 	report  Report
 }
 
@@ -102,7 +103,7 @@ func (d *Demo) build(ctx context.Context) error {
 	r, w := io.Pipe()
 	followed := make(chan error)
 	go func() {
-		err := d.follow(r)
+		err := d.follow(ctx, r)
 		r.Close()
 		followed <- err
 	}()
@@ -115,34 +116,41 @@ func (d *Demo) build(ctx context.Context) error {
 	return errors.Join(<-followed, err)
 }
 
-// follow shows the build's progress, and half-way kills a kernel that is compiling.
-func (d *Demo) follow(progress io.Reader) error {
-	began, total := time.Now(), len(d.project.plan)
-	running, used := map[string]int{}, map[int]bool{}
-	d.report.Killed = -1
+// follow shows the build's progress, and half-way kills a kernel.
+func (d *Demo) follow(ctx context.Context, progress io.Reader) error {
+	d.began, d.report.Killed = time.Now(), -1
+	total, used := len(d.project.plan), map[int]bool{}
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
-		var event, name string
+		var name string
 		var kernel int
-		if _, err := fmt.Sscan(lines.Text(), &event, &name, &kernel); err != nil {
+		if _, err := fmt.Sscan(lines.Text(), &name, &kernel); err != nil {
 			return fmt.Errorf("the build said %q: %w", lines.Text(), err)
 		}
-		if event == "start" {
-			running[name], used[kernel] = kernel, true
-		} else {
-			delete(running, name)
-			d.report.Steps++
-			d.say("  %5.1f s  [%2d/%d]  %-22s kernel %d, %s", time.Since(began).Seconds(),
-				d.report.Steps, total, name, kernel, d.chip.Core(kernel).Type)
-		}
-		if d.report.Killed < 0 && d.report.Steps >= total/2 && len(running) > 0 && d.chip.Replicated() {
-			name = slices.Max(slices.Collect(maps.Keys(running)))
-			if err := d.chip.Kill(running[name]); err != nil {
+		used[kernel] = true
+		d.report.Steps, d.report.Kernels = d.report.Steps+1, len(used)
+		d.announce("[%2d/%d]  %-22s kernel %d, %s", d.report.Steps, total, name, kernel, d.chip.Core(kernel).Type)
+		if d.report.Killed < 0 && d.report.Steps >= total/2 && d.chip.Replicated() {
+			if err := d.killCompiler(ctx); err != nil {
 				return err
 			}
-			d.report.Killed, d.report.Survivor = running[name], name
-			d.say("  %5.1f s  >>> kill -9 of kernel %d, which is in the middle of %s", time.Since(began).Seconds(), running[name], name)
 		}
 	}
-	d.report.Kernels = len(used)
 	return nil
+}
+
+func (d *Demo) announce(format string, args ...any) {
+	d.say("  %5.1f s  %s", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// killCompiler kills the kernel under a compiler that is well under way, if there is one.
+func (d *Demo) killCompiler(ctx context.Context) error {
+	list, err := client.Processes(ctx, d.chip)
+	for _, p := range slices.Backward(list) {
+		if p.Name == "compile" && p.State == "R" && p.CPU > 0.01 {
+			d.report.Killed, d.report.Survivor = p.Kernel, strings.TrimPrefix(p.Args[1], "-p=")
+			d.announce(">>> kill -9 of kernel %d, which is in the middle of %s", p.Kernel, d.report.Survivor)
+			return d.chip.Kill(p.Kernel)
+		}
+	}
+	return err
 }

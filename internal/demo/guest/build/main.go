@@ -1,5 +1,5 @@
 // Command build is the demo's make. It runs the steps of plan.json, each as soon as those that it needs
-// are done, and says when and on which CPU each starts and ends. It uses only the standard library,
+// are done, and says on which CPU each has ended. It uses only the standard library,
 // since it is compiled from this one file wherever the demo runs.
 //
 //	build TOOLS JOBS
@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
+	"unsafe"
 )
 
 type step struct {
@@ -60,16 +62,20 @@ func run(s step, tools string) {
 	cmd := exec.Command(filepath.Join(tools, s.Tool), s.Args...)
 	cmd.Stdout, cmd.Stderr = os.Stderr, os.Stderr
 	check(cmd.Start())
-	cpu := cpuOf(cmd.Process.Pid)
-	fmt.Println("start", s.Name, cpu)
+	cpu := lastCPU(cmd.Process.Pid)
 	if err := cmd.Wait(); err != nil {
 		log.Fatalf("%s: %v", s.Name, err)
 	}
-	fmt.Println("done", s.Name, cpu)
+	fmt.Println(s.Name, cpu)
 }
 
-// cpuOf reads field 39 of a process's stat.
-func cpuOf(pid int) string {
+// lastCPU waits for a child to end, without reaping it, and reads field 39 of its stat.
+func lastCPU(pid int) string {
+	const byPID = 1
+	var info [128]byte
+	for errno := syscall.EINTR; errno == syscall.EINTR; {
+		_, _, errno = syscall.Syscall6(syscall.SYS_WAITID, byPID, uintptr(pid), uintptr(unsafe.Pointer(&info)), syscall.WEXITED|syscall.WNOWAIT, 0, 0)
+	}
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	check(err)
 	return strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')'):]))[37]
