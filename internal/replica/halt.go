@@ -91,28 +91,30 @@ func Replay(cfg Config, kernel int) (err error) {
 	return l.progress.failure
 }
 
-// crashLoop holds back a kernel whose last several leaders all vanished before they had replayed it.
-// A fault that cannot be caught, such as a wild store in generated code, looks like that, and would
-// otherwise take down one instance after another. So does bad luck, so the kernel is tried again later.
-func (l *leader) crashLoop() bool {
+// coolOff returns when a new leader may replay its kernel: at once, unless the last several leaders
+// all vanished before they had done so. A fault that cannot be caught, such as a wild store in
+// generated code, looks like that, and would otherwise take down one instance after another without
+// pause. So does bad luck, so the kernel is tried again, at longer and longer intervals.
+func (g *group) coolOff() int64 {
 	const tolerated = 6
-	if l.holdUntil == 0 {
-		log, heirs := l.g.store.log, 0
-		for _, e := range slices.Backward(log.since(log.base.index)) {
-			if isWindow(e) {
-				if !windowOf(e).heir {
-					break
-				}
-				heirs++
-			}
+	var heirs int
+	var last int64
+	for _, e := range slices.Backward(g.store.log.since(g.store.log.base.index)) {
+		if !isWindow(e) {
+			continue
 		}
-		if l.holdUntil = l.n.now; heirs > tolerated {
-			wait := backoff(5*second, 3600*second, heirs-tolerated-1)
-			l.holdUntil += wait
-			l.g.logf("its last %d leaders were lost before they had replayed it; waiting %d s", heirs-1, wait/second)
+		w := windowOf(e)
+		if !w.heir {
+			break
 		}
+		heirs, last = heirs+1, max(last, w.Now)
 	}
-	return !l.n.reached(l.holdUntil)
+	if heirs < tolerated {
+		return 0
+	}
+	wait := backoff(2*second, 600*second, heirs-tolerated)
+	g.logf("its last %d leaders were lost before they had replayed it; the next try comes %d s after the last", heirs, wait/second)
+	return min(last, g.n.now) + wait
 }
 
 // obituary says why a client should not wait for g's kernel, if so. g is nil if this instance has

@@ -41,7 +41,7 @@ type leader struct {
 	unproven   bool     // this term's only window is its first
 	proposedAt int64
 	roundTrip  int64 // of a commit, smoothed
-	holdUntil  int64 // see crashLoop
+	holdUntil  int64 // see coolOff
 
 	post
 	attachments
@@ -59,7 +59,7 @@ func newLeader(g *group) *leader {
 			break
 		}
 	}
-	l.inherited = l.last.index != 0
+	l.inherited, l.holdUntil = l.last.index != 0, g.coolOff()
 	l.initPost()
 	l.initBackups()
 	if l.inherited {
@@ -77,7 +77,7 @@ func (l *leader) stop() {
 
 func (l *leader) step() {
 	g := l.g
-	if l.engine == nil && !l.inherited && g.commit >= l.last.index && l.halted == "" && !l.crashLoop() {
+	if l.engine == nil && !l.inherited && g.commit >= l.last.index {
 		l.startEngine()
 	}
 	if l.engine != nil && g.lead == l {
@@ -169,7 +169,7 @@ func (l *leader) caughtUp() bool { return l.progress.loaded && l.progress.begun 
 
 func (l *leader) maybePropose() {
 	l.waiting = false
-	if l.halted != "" || l.leaving || !l.inherited && !(l.caughtUp() && l.wantsWindow()) {
+	if l.halted != "" || l.leaving || !l.n.reached(l.holdUntil) || !l.inherited && !(l.caughtUp() && l.wantsWindow()) {
 		return
 	}
 	if l.waiting = !l.n.majority.holds(); l.waiting {
