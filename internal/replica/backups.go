@@ -95,8 +95,11 @@ func (l *leader) onAnswer(seat int, m *raftMessage) {
 
 // replicate sends an append, or holds it back.
 func (l *leader) replicate(m *raftMessage) {
+	if m.term != l.term || seatOf(m.to) == l.g.seat {
+		return // the latter is for this seat's former id
+	}
 	b := l.backup(seatOf(m.to))
-	if m.term != l.term || m.to != b.id && b.heard != 0 {
+	if m.to != b.id && b.heard != 0 {
 		return
 	}
 	if h := b.held; h != nil && h.to == m.to && h.index+uint64(len(h.entries)) == m.index {

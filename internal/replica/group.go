@@ -213,6 +213,9 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 }
 
 func (g *group) onRaft(seat int, m *raftMessage) {
+	if seat == g.seat {
+		return // it was meant for this seat's former id
+	}
 	if g.raft == nil || m.to != g.id {
 		if m.kind == pb.MsgHeartbeat {
 			g.send(seat, frameReport, g.report())

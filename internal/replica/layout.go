@@ -12,9 +12,11 @@ const (
 // Layout says where the replicas of a chip sit.
 type Layout struct {
 	Kernels int
-	// HostOf gives the host of each instance. It is nil if there is only one.
-	HostOf []int
+	Hosts   int // zero means one
 }
+
+// HostOf gives each host an equal run of the instances.
+func (l Layout) HostOf(instance int) int { return instance * l.Hosts / l.Kernels }
 
 // Seats lists the instances that keep a kernel's log. The first is the kernel's own.
 //
@@ -37,19 +39,13 @@ func (l Layout) Seats(kernel int) []int {
 	return seats
 }
 
-// seatFrom finds the first instance from start whose host has none of the taken seats or, if there
-// are too few hosts for that, the first that is free.
-func (l Layout) seatFrom(start int, taken []int) int {
-	for i := range l.HostOf {
-		seat := (start + i) % l.Kernels
-		if !slices.ContainsFunc(taken, func(t int) bool { return l.HostOf[t] == l.HostOf[seat] }) {
-			return seat
-		}
+// seatFrom finds the first instance from seat whose host has none of the taken seats, if there are
+// enough hosts for that.
+func (l Layout) seatFrom(seat int, taken []int) int {
+	for l.Hosts >= usualSeats && slices.ContainsFunc(taken, func(t int) bool { return l.HostOf(t) == l.HostOf(seat) }) {
+		seat = (seat + 1) % l.Kernels
 	}
-	for slices.Contains(taken, start) {
-		start = (start + 1) % l.Kernels
-	}
-	return start
+	return seat
 }
 
 // A Raft id is random but for its low bits, which are its seat. A Raft term has the epoch in its

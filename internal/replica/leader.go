@@ -35,13 +35,14 @@ type leader struct {
 	halted   string
 	waiting  bool // for a majority
 
-	last       position // of the last window in the log
-	length     uint64   // of that window, if it is this term's
-	inherited  bool     // it is not this term's
-	unproven   bool     // this term's only window is its first
-	proposedAt int64
-	roundTrip  int64 // of a commit, smoothed
-	holdUntil  int64 // see coolOff
+	last        position // of the last window in the log
+	length      uint64   // of that window, if it is this term's
+	inherited   bool     // it is not this term's
+	unproven    bool     // this term's only window is its first
+	proposedAt  int64
+	committedAt int64
+	roundTrip   int64 // of a commit, smoothed
+	holdUntil   int64 // see coolOff
 
 	post
 	attachments
@@ -134,7 +135,7 @@ func (l *leader) feed() {
 		mine := w.Term == l.term
 		if mine {
 			l.roundTrip += (min(l.n.now-l.proposedAt, 20*millisecond) - l.roundTrip) / 8
-			j.save = l.orderSave()
+			j.save, l.committedAt = l.orderSave(), l.n.now
 			l.committed(w.Index)
 		}
 		l.engine.feed(j, mine)
@@ -173,8 +174,8 @@ func (l *leader) maybePropose() {
 		return
 	}
 	if l.waiting = !l.n.majority.holds(); l.waiting {
-		if !l.inherited {
-			l.engine.cut(0) // the window may be longer than it was meant to be
+		if !l.inherited && l.n.reached(l.committedAt+windowTime) {
+			l.engine.cut(0) // the window is taking longer than it was meant to
 		}
 		return
 	}

@@ -33,8 +33,9 @@ type majority struct {
 
 	witnesses []int // in the order in which they are tried
 	witness   int   // an index into them
-	asked     bool  // and not yet answered
 	askAt     int64
+	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
+	giveUpAt int64
 
 	heard    []int64 // for each instance, when the last ping that it answered was sent
 	calledAt int64   // when the last roll call began
@@ -50,7 +51,7 @@ type asker struct {
 
 func (m *majority) init(n *Node) {
 	size := n.cfg.Layout.Kernels
-	m.n, m.widenAt = n, never
+	m.n, m.widenAt, m.giveUpAt = n, never, never
 	m.witnesses = []int{size - 1, size / 2, size / 4, n.cfg.ID}
 }
 
@@ -62,18 +63,18 @@ func (m *majority) holds() bool {
 	}
 	age := n.now - m.stamp
 	if age > askAge && n.reached(m.askAt) {
-		if m.asked || m.witness == len(m.witnesses)-1 {
-			m.witness = (m.witness + 1) % len(m.witnesses)
+		if n.now >= m.giveUpAt || m.witness == len(m.witnesses)-1 { // it is its own witness only once
+			m.witness, m.giveUpAt = (m.witness+1)%len(m.witnesses), never
 		}
-		m.asked, m.askAt, n.again = true, n.now+n.stretch(askTime), true
+		m.askAt, m.giveUpAt, n.again = n.now+askTime, min(m.giveUpAt, n.now+n.stretch(askTime)), true
 		n.send(m.witnesses[m.witness], frameAsk, 0, &roll{echo: n.now})
 	}
 	return age < majorityLease+n.lag.value(n.now)
 }
 
 func (m *majority) down(instance int) {
-	if m.asked && m.witnesses[m.witness] == instance {
-		m.askAt = 0
+	if m.giveUpAt != never && m.witnesses[m.witness] == instance {
+		m.askAt, m.giveUpAt = 0, 0
 	}
 }
 
@@ -91,8 +92,9 @@ func (m *majority) receive(from int, kind frameKind, r *roll) {
 		m.onAsk(asker{from, r.echo, n.now})
 	case frameVouch:
 		n.lag.observe(n.now, n.now-r.echo)
-		m.relayed(r.stamp)
-		m.asked = m.asked && from != m.witnesses[m.witness]
+		if m.relayed(r.stamp); from == m.witnesses[m.witness] {
+			m.giveUpAt = never
+		}
 	case framePing:
 		n.send(from, framePong, 0, r)
 	case framePong:

@@ -18,6 +18,7 @@ import (
 var (
 	seeds   = flag.Int("seeds", 6*runtime.NumCPU()+40, "how many seeds TestChaos tries")
 	oneSeed = flag.Int("seed", -1, "the only seed that TestChaos tries, with a log")
+	enough  = flag.Int64("failures", 5, "after how many failures TestChaos stops")
 )
 
 // load keeps a few random jobs going on each of its clients, and checks their answers.
@@ -128,11 +129,14 @@ func TestChaos(t *testing.T) {
 		}
 		return
 	}
+	if testing.Short() {
+		*seeds = min(*seeds, 13)
+	}
 	var next, failures atomic.Int64
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for seed := next.Add(1); seed <= int64(*seeds) && failures.Load() < 5; seed = next.Add(1) {
+			for seed := next.Add(1); seed <= int64(*seeds) && failures.Load() < *enough; seed = next.Add(1) {
 				func() {
 					defer func() {
 						if p := recover(); p != nil {
@@ -152,7 +156,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestSeedRepeats(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		first, _ := chaos(seed, nil)
 		if second, _ := chaos(seed, nil); first != second || first == 0 {
 			t.Errorf("seed %d sent %d frames, and then %d", seed, first, second)

@@ -19,6 +19,7 @@ type history struct {
 	kernels []*shadow
 	// streams has the digest of each message that one peer has sent to another.
 	streams map[[2]machine.Peer][]uint64
+	ignored bool
 }
 
 // shadow is a copy of a kernel that no fault touches. It follows one window behind.
@@ -56,7 +57,11 @@ func (h *history) close() {
 	}
 }
 
-func (h *history) failf(format string, args ...any) { h.chip.fail(fmt.Errorf(format, args...)) }
+func (h *history) failf(format string, args ...any) {
+	if !h.ignored {
+		h.chip.fail(fmt.Errorf(format, args...))
+	}
+}
 
 // Applied is part of replica.Observer, as is Sent.
 func (h *history) Applied(kernel int, w *replica.Window, inputs []machine.Input, m machine.Machine) {

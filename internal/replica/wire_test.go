@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// samples has one value of everything that is decoded.
+func samples() []coded {
+	k := checkpoint{position{5, 6}, 7, 8, 9, 10, 11}
+	m := members{3, []uint64{8, 9, 10}, []uint64{8, 9, 18}, []uint64{17}}
+	entries := []*pb.Entry{newEntry(1, 2, pb.EntryNormal, []byte("data"))}
+	return []coded{
+		&raftMessage{kind: pb.MsgApp, to: 9, from: 8, term: 4, entries: entries},
+		&batch{peer: 1, flags: flagPoke, stamp: -1, first: 1, messages: [][]byte{{1}, {}}, token: 2, failure: "no"},
+		&Window{Cut: inFull, heir: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
+		&report{id: 9, members: m, doubt: doubtEmpty}, &welcome{1, 2, 3, m}, &offer{1, 2, 3, k, m},
+		&order{1, passLead, 2, "", 3, []uint64{4}}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
+		&chunk{1, 2, 3, []byte{4}}, &held{1, 2, 3}, &elsewhere{1},
+		&logRecord{recordHead, standing{2, doubtCorrupt, "boot"}, k, entries},
+		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
+		&ledger{1, 2, 3, []ledgerLine{{4, 5, 6, 7, [][]byte{{8}}}}},
+	}
+}
+
+// FuzzDecode checks that no bytes make a decoder panic, and that what decodes encodes stably.
+func FuzzDecode(f *testing.F) {
+	for i, v := range samples() {
+		data := encode(nil, v)
+		if !decode(data, samples()[i]) || decode(data[:len(data)-1], samples()[i]) {
+			f.Errorf("%T does not decode, or does so without its last byte", v)
+		}
+		f.Add(uint8(i), data)
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
+		first, second := samples(), samples()
+		i := int(kind) % len(first)
+		splitFrame(data, 3)
+		if !decode(data, first[i]) {
+			return
+		}
+		once := encode(nil, first[i])
+		if !decode(once, second[i]) || !bytes.Equal(once, encode(nil, second[i])) {
+			t.Errorf("%T changes when it is encoded and decoded", first[i])
+		}
+	})
+}
+
+func TestRecordsTellTornFromCorrupt(t *testing.T) {
+	record := appendRecord(nil, &probe{1 << 40, 2})
+	for size := range record {
+		if _, state := readRecord(record[:size], &probe{}); state != recordTorn {
+			t.Errorf("the first %d bytes do not count as torn", size)
+		}
+	}
+	for bit := range 8 * len(record) {
+		damaged := bytes.Clone(record)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, state := readRecord(damaged, &probe{}); state != recordCorrupt {
+			t.Errorf("a flip of bit %d does not count as corrupt", bit)
+		}
+	}
+}
+
+func TestSeatsAreOnDifferentHosts(t *testing.T) {
+	for _, size := range []int{8, 9, 100, 256} {
+		for hosts := 1; hosts <= 8; hosts++ {
+			layout, load := Layout{size, hosts}, make([]int, size)
+			for kernel := range size {
+				seats := layout.Seats(kernel)
+				var used []int
+				for _, seat := range seats {
+					used = append(used, layout.HostOf(seat))
+					load[seat]++
+				}
+				slices.Sort(used)
+				distinct := len(slices.Compact(slices.Sorted(slices.Values(seats))))
+				if seats[0] != kernel || distinct != 3 || len(slices.Compact(used)) != min(hosts, 3) {
+					t.Fatalf("%d kernels on %d hosts: kernel %d has seats %v", size, hosts, kernel, seats)
+				}
+			}
+			if most := slices.Max(load); most > 6 {
+				t.Errorf("%d kernels on %d hosts: one instance has %d seats", size, hosts, most)
+			}
+		}
+	}
+}

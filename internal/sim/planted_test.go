@@ -1,0 +1,95 @@
+package sim_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+type edit struct{ file, old, new string }
+
+// Each of these is compiled into internal/replica, and the named test must then fail as described.
+var plantedBugs = []struct {
+	name, test, symptom string
+	edits               []edit
+}{
+	{"running an entry before it commits", "TestChaos", "two histories", []edit{
+		{"leader.go", "since(l.fed)[:g.commit-l.fed]", "since(l.fed)"},
+		{"leader.go", "l.fed = g.commit", "l.fed = g.store.log.last().index"},
+	}},
+	{"an heir cutting the window that it inherits", "TestChaos", "two histories", []edit{
+		{"leader.go", "Cut: inFull", "Cut: 0"},
+	}},
+	{"running past a proposed cut", "TestChaos", "two histories", []edit{
+		{"engine.go", "e.limit = min(e.limit, e.claimed+ahead)\n\treturn e.limit", "return min(e.limit, e.claimed+ahead)"},
+	}},
+	{"delivering a message twice", "TestChaos", "is not the message that was sent|came in place of", []edit{
+		{"channel.go", "repeats := min(c.got+1-b.first, uint64(len(b.messages)))", "repeats := uint64(0)"},
+	}},
+	{"acknowledging a message before it commits", "TestChaos", "history is lost|not answered", []edit{
+		{"channel.go", "taken: c.taken, got", "taken: c.got, got"},
+	}},
+	{"acknowledging an entry before it is synced", "TestChaos", "two histories|history is lost|cannot be recovered", []edit{
+		{"store.go", "\tif s.syncs() {\n\t\tmust(l.file.Sync())", "\tif s.syncs() && r.kind != recordEntries {\n\t\tmust(l.file.Sync())"},
+	}},
+	{"recovering from the first log and not the greatest", "TestChaos", "two histories|history is lost|panic", []edit{
+		{"recovery.go", "r.last.after(best.last)", "false"},
+	}},
+	{"voting from an old disk", "TestOldDiskDoesNotVote", "two histories|without the one good copy", []edit{
+		{"group.go", "\t\tg.leave()\n\t\treturn g", "\t\tg.id = firstID(seat)\n" +
+			"\t\tg.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), " +
+			"members{voters: []uint64{firstID(0), firstID(1), firstID(2)}})\n\t\treturn g"},
+	}},
+	{"ignoring the majority rule", "TestMinorityStops", "the minority side ran", []edit{
+		{"majority.go", "return age < majorityLease", "return true || age < majorityLease"},
+	}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the survival layer once for each bug")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			cmd := exec.Command("go", "test", "-vet=off", "-overlay", overlay(t, bug.edits), "-run", "^"+bug.test+"$", ".", "-seeds=2000", "-failures=1")
+			cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+			out, err := cmd.CombinedOutput()
+			if err == nil || !regexp.MustCompile("(?s)--- FAIL.*("+bug.symptom+")").Match(out) {
+				t.Errorf("%s does not report %q:\n%s", bug.test, bug.symptom, out)
+			}
+		})
+	}
+}
+
+// overlay writes the edited files, and returns the name of the file that tells the compiler of them.
+func overlay(t *testing.T, edits []edit) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, e := range edits {
+		original, err := filepath.Abs(filepath.Join("../replica", e.file))
+		must(err)
+		source := original
+		if replaced[original] != "" {
+			source = replaced[original]
+		}
+		text, err := os.ReadFile(source)
+		if must(err); strings.Count(string(text), e.old) != 1 {
+			t.Fatalf("%s no longer has %q exactly once: plant this bug anew", e.file, e.old)
+		}
+		replaced[original] = filepath.Join(dir, e.file)
+		must(os.WriteFile(replaced[original], []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o600))
+	}
+	text, err := json.Marshal(map[string]any{"Replace": replaced})
+	must(err)
+	must(os.WriteFile(filepath.Join(dir, "overlay.json"), text, 0o600))
+	return filepath.Join(dir, "overlay.json")
+}
