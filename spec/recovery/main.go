@@ -1,0 +1,238 @@
+// Recovery checks restart and cold recovery for one kernel's seats: three, four or five.
+//
+// Properties: one history (no index is committed with two different entries), and no
+// loss (every leader that can commit holds all that was committed before).
+//
+// The rule that is checked:
+//   - A restarted seat is no voter. It rejoins when a quorum of the others commits its new id.
+//   - A disk's log is replaced only by one whose last (epoch, term, index) is greater.
+//   - Any seat may start a recovery at any time, even needlessly. It fences itself
+//     first, and the round dies if it restarts or joins a later round.
+//   - A seat accepts a fence only for an epoch above the one on its disk. It writes the
+//     epoch and gives up its Raft id.
+//   - Only when all are fenced are their logs asked for. A seat answers only if it
+//     is still the process that was fenced, and has joined no other round or group.
+//   - With all reports, the very process that reported the greatest log leads the first
+//     term of the new epoch, unelected. Each other process that reported votes once it
+//     holds that log and an entry of the new epoch. Only such an entry commits the log.
+//
+// Restarts are unbounded. A bad disk is empty, or an image from any earlier moment. At most
+// half of the seats are bad at a time, each until it is a voter again.
+// A membership change is one step, and Raft is trusted to make it so.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"rookery/spec/search"
+)
+
+var variants = map[string]string{
+	"design":          "the rule above",
+	"one-pass":        "a seat reports its log in its answer to the fence",
+	"old-reports":     "one-pass, and the collector was not fenced before the reports were made",
+	"two-reports":     "recovery goes on with one seat missing",
+	"no-fence":        "a seat reports, and stays in the old group",
+	"fence-in-memory": "the fence's epoch is not written to disk",
+	"longest-log":     "'most advanced' means longest",
+	"no-epoch":        "'most advanced' is Raft's (term, index), and terms start again",
+	"learner-drops":   "a learner replaces its log with the first piece that it is sent",
+	"id-from-disk":    "the new Raft id is a counter on the disk, so an old disk repeats one",
+	"tail-committed":  "the recovered log counts as committed at once",
+	"votes-early":     "a seat votes in the new epoch before it holds the recovered log",
+	"two-bad":         "one disk too many is bad: outside the promise",
+}
+
+var (
+	variant   = flag.String("variant", "design", fmt.Sprint("one of ", slices.Sorted(maps.Keys(variants))))
+	maxLog    = flag.Int("log", 2, "entries, at most 4")
+	maxTerm   = flag.Int("terms", 2, "terms in each epoch")
+	maxRounds = flag.Int("rounds", 2, "cold recoveries, finished or not, at most 3")
+	seats     = flag.Int("seats", 3, "seats, at most 5")
+	images    = flag.Bool("images", true, "old disks as well as empty ones")
+)
+
+// entry's round stands for its content. The protocol never looks at it.
+type entry struct{ epoch, term, round uint8 }
+
+type log struct {
+	e [5]entry // index 0 is unused
+	n uint8
+}
+
+type disk struct {
+	log   log
+	fence uint8
+}
+
+type seat struct {
+	disk
+	image         disk // an old copy that may come back
+	bad           bool
+	voter, leader bool
+	group         entry // a voter's epoch and term, and the round that made its group
+	round         uint8 // the recovery that this process has answered
+	runs          bool  // it is collecting that recovery's reports
+	fenced        uint8 // bit per unfinished round that has this seat's answer to its fence
+	reported      uint8 // bit per unfinished round that has this seat's log
+	best          uint8 // bit per round in which that log is the greatest
+	// Its last acknowledgement, which may outlive it. Three seats need none: one commits.
+	ackedIn entry
+	acked   uint8
+}
+
+type round struct {
+	epoch   uint8
+	best    log
+	decided bool
+}
+
+type global struct {
+	rounds    [4]round // index 0 is unused
+	started   uint8
+	committed log // history
+}
+
+type state struct {
+	s [5]seat
+	global
+}
+
+func is(v string) bool { return *variant == v }
+
+// rank orders logs by how advanced they are.
+func (l *log) rank() int {
+	e := l.e[l.n]
+	return int(e.epoch)<<16 | int(e.term)<<8 | int(l.n)
+}
+
+// recoveryRank is rank, unless a variant gets it wrong.
+func (l *log) recoveryRank() int {
+	switch {
+	case is("longest-log"):
+		return int(l.n)<<24 | l.rank()
+	case is("no-epoch"):
+		return l.rank() & 0xffff
+	}
+	return l.rank()
+}
+
+func (l log) prefix(n uint8) log {
+	clear(l.e[n+1:])
+	l.n = n
+	return l
+}
+
+func (s *seat) leave() { s.voter, s.leader, s.group, s.round, s.runs = false, false, entry{}, 0, false }
+
+func (s *seat) follows(l *seat) bool {
+	return s.voter && s.group.round == l.group.round && s.group.term <= l.group.term
+}
+
+func (s *state) commit(l log) string {
+	n := min(l.n, s.committed.n)
+	if l.prefix(n) != s.committed.prefix(n) {
+		return "a committed entry was replaced: two histories"
+	}
+	if l.n > n {
+		s.committed = l
+	}
+	return ""
+}
+
+// quorum reports whether enough seats have answered round r.
+func (s *state) quorum(r uint8, answered func(*seat) uint8) bool {
+	count := 0
+	for i := range s.s {
+		count += int(answered(&s.s[i]) >> r & 1)
+	}
+	return count == *seats || count == *seats-1 && is("two-reports")
+}
+
+func (s *state) fence(i, r uint8) {
+	n := &s.s[i]
+	if !is("no-fence") {
+		n.leave()
+	}
+	n.fence, n.round, n.runs = s.rounds[r].epoch, r, false
+	n.fenced |= 1 << r
+	if is("one-pass") || is("old-reports") {
+		s.report(i, r)
+	}
+}
+
+func (s *state) report(i, r uint8) {
+	n, rd := &s.s[i], &s.rounds[r]
+	first := !slices.ContainsFunc(s.s[:], func(n seat) bool { return n.reported>>r&1 == 1 })
+	n.reported |= 1 << r
+	if first || n.log.recoveryRank() > rd.best.recoveryRank() {
+		for j := range s.s {
+			s.s[j].best &^= 1 << r
+		}
+		rd.best, n.best = n.log, n.best|1<<r
+	}
+	rd.decided = s.quorum(r, func(n *seat) uint8 { return n.reported })
+}
+
+// open reports whether round r can still take reports.
+func (s *state) open(r uint8) bool {
+	alive := is("old-reports")
+	for i := range s.s {
+		alive = alive || s.s[i].runs && s.s[i].round == r
+	}
+	return alive && !s.rounds[r].decided
+}
+
+// tidy forgets what can no longer matter, to keep the search small.
+func (s *state) tidy() {
+	for i := range s.s {
+		n := &s.s[i]
+		if n.acked > 0 && !slices.ContainsFunc(s.s[:], func(l seat) bool { return l.leader && l.group == n.ackedIn }) {
+			n.ackedIn, n.acked = entry{}, 0
+		}
+	}
+	for r := uint8(1); r <= s.started; r++ {
+		if s.open(r) {
+			continue
+		}
+		awaited := false
+		for i := range s.s {
+			n := &s.s[i]
+			n.fenced &^= 1 << r
+			n.reported &^= 1 << r
+			if n.round != r || !s.rounds[r].decided {
+				n.best &^= 1 << r
+			}
+			if n.round == r {
+				n.runs = false
+				if awaited = s.rounds[r].decided; !awaited {
+					n.round = 0
+				}
+			}
+		}
+		if !awaited {
+			s.rounds[r] = round{decided: true}
+		}
+	}
+}
+
+func main() {
+	flag.Parse()
+	if variants[*variant] == "" {
+		flag.Usage()
+		os.Exit(2)
+	}
+	var start state
+	for i := range *seats {
+		start.s[i].voter = true
+	}
+	name := fmt.Sprintf("recovery/%s (seats %d, log %d, terms %d, rounds %d, images %v)", *variant, *seats, *maxLog, *maxTerm, *maxRounds, *images)
+	key := func(s *state) uint64 { return search.Symmetric(s.s[:*seats], s.global) }
+	if search.Run(name, start, key, next) != is("design") {
+		os.Exit(1) // the design failed, or a wrong variant went unnoticed
+	}
+}
