@@ -2,6 +2,7 @@ package instance
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -40,6 +41,7 @@ type Attachment struct {
 	lines   map[int]*line
 	timer   *time.Timer
 	closing bool
+	refusal error
 }
 
 // line is the connection to one instance. A goroutine writes it, so that a paused instance holds up
@@ -130,7 +132,7 @@ func (a *Attachment) ended() error {
 	if a.closing {
 		return errClosed
 	}
-	return a.client.Err()
+	return cmp.Or(a.client.Err(), a.refusal)
 }
 
 // await waits, with the lock held, until done holds or never will.
@@ -195,6 +197,9 @@ func (a *Attachment) carry(instance int, l *line) {
 	defer cancel()
 	conn, err := a.chip.dial(ctx, instance, roleClient)
 	if err != nil {
+		if errors.Is(err, ErrRefused) {
+			a.update(func() { a.refusal = err })
+		}
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })

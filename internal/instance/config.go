@@ -31,7 +31,24 @@ type Chip struct {
 	// Kernels is the number of kernels, and of instances. From three up, logs are replicated.
 	Kernels    int        `json:"kernels"`
 	Durability Durability `json:"durability"`
+
+	// Hosts has the address of each host's ServeHost, or is empty if all instances are on this one.
+	Hosts []string `json:"hosts,omitempty"`
+	// Here is this machine's place in Hosts, or Outside. Each host has a State of its own.
+	Here int `json:"here,omitempty"`
+	// Key is a secret from NewKey, and Build names the program. A host refuses whoever has another.
+	Key   []byte `json:"key,omitempty"`
+	Build string `json:"build,omitempty"`
 }
+
+// Outside is the Here of a client that is on none of the hosts.
+const Outside = -1
+
+// HostOf returns the place in Hosts of the host that runs instance id.
+func (c Chip) HostOf(id int) int { return c.layout().HostOf(id) }
+
+// IsLocal reports whether instance id runs on this machine.
+func (c Chip) IsLocal(id int) bool { return len(c.Hosts) == 0 || c.HostOf(id) == c.Here }
 
 // Dir is the disk of instance id. Serve makes it if it is missing. To wipe a dead instance,
 // remove it.
@@ -53,13 +70,16 @@ func (c Config) check() error {
 	if c.ID < 0 || c.ID >= c.Chip.Kernels {
 		return fmt.Errorf("a chip of %d kernels has no such instance", c.Chip.Kernels)
 	}
+	if !c.Chip.IsLocal(c.ID) {
+		return fmt.Errorf("it belongs on the host at %s", c.Chip.Hosts[c.Chip.HostOf(c.ID)])
+	}
 	if d := c.Chip.Durability; d != Power && d != Crash {
 		return fmt.Errorf("durability is %q, and must be %q or %q", d, Power, Crash)
 	}
 	return nil
 }
 
-func (c Chip) layout() replica.Layout { return replica.Layout{Kernels: c.Kernels} }
+func (c Chip) layout() replica.Layout { return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)} }
 
 // boot is replica.Config's Boot.
 func (c Chip) boot() (string, error) {

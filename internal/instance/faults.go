@@ -28,6 +28,24 @@ func (c Chip) faultsFile() string { return filepath.Join(c.State, "faults.json")
 // SetFaults replaces the faults in force, for instances that run now and for those that start or
 // wake later. It returns when all that answer have applied them.
 func SetFaults(chip Chip, f Faults) error {
+	errs := make([]error, len(chip.Hosts)+1)
+	var wg sync.WaitGroup
+	for host := range chip.Hosts {
+		if host != chip.Here {
+			wg.Go(func() {
+				conn, err := chip.callHost(context.Background(), host, request{Faults: &f})
+				if errs[host] = err; err == nil {
+					conn.Close()
+				}
+			})
+		}
+	}
+	errs[len(chip.Hosts)] = setLocalFaults(chip, f)
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+func setLocalFaults(chip Chip, f Faults) error {
 	text, err := json.Marshal(f)
 	if err != nil {
 		return err
@@ -46,6 +64,9 @@ func SetFaults(chip Chip, f Faults) error {
 	}
 	var wg sync.WaitGroup
 	for id := range chip.Kernels {
+		if !chip.IsLocal(id) {
+			continue
+		}
 		wg.Go(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 			defer cancel()

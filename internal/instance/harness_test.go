@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -52,6 +53,14 @@ type testChip struct {
 }
 
 func startChip(t testing.TB, kernels int, durability instance.Durability) *testChip {
+	c := newChip(t, kernels, durability)
+	for id := range kernels {
+		c.spawn(id, true)
+	}
+	return c
+}
+
+func newChip(t testing.TB, kernels int, durability instance.Durability) *testChip {
 	state := filepath.Join(t.TempDir(), strings.Repeat("long", 30)) // more than a socket's address holds
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	c := &testChip{
@@ -74,10 +83,16 @@ func startChip(t testing.TB, kernels int, durability instance.Durability) *testC
 			t.Logf("the instances said:\n%s", text)
 		}
 	})
-	for id := range kernels {
-		c.spawn(id, true)
-	}
 	return c
+}
+
+// onHost is the chip as one of its hosts sees it.
+func (c *testChip) onHost(host int) instance.Chip {
+	chip := c.Chip
+	if len(chip.Hosts) > 0 {
+		chip.Here, chip.State = host, filepath.Join(c.State, strconv.Itoa(host))
+	}
+	return chip
 }
 
 func (c *testChip) must(err error) {
@@ -88,7 +103,7 @@ func (c *testChip) must(err error) {
 }
 
 func (c *testChip) spawn(id int, first bool) {
-	text, err := json.Marshal(instance.Config{Chip: c.Chip, ID: id, First: first})
+	text, err := json.Marshal(instance.Config{Chip: c.onHost(c.HostOf(id)), ID: id, First: first})
 	c.must(err)
 	cmd := exec.Command(os.Args[0])
 	cmd.Env = append(os.Environ(), configVariable+"="+string(text), "GORACE=atexit_sleep_ms=0")

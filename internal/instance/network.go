@@ -137,13 +137,10 @@ func (n *network) SendClient(token uint64, frame []byte) {
 }
 
 func (n *network) connect(c *conn) {
-	fd, err := newSocket()
+	fd, err := n.open(c.id)
 	if err == nil {
-		if err = unix.Connect(fd, &unix.SockaddrUnix{Name: n.dir.address(c.id)}); err == nil {
-			n.adopt(c, fd)
-			return
-		}
-		unix.Close(fd)
+		n.adopt(c, fd)
+		return
 	}
 	if err == unix.ECONNREFUSED {
 		n.drop(c)
@@ -156,6 +153,19 @@ func (n *network) connect(c *conn) {
 		n.retryGap = min(max(n.retryGap*3/2, int64(2*time.Millisecond)), int64(200*time.Millisecond))
 		n.retryAt = now() + n.retryGap
 	}
+}
+
+func (n *network) open(id int) (int, error) {
+	if !n.cfg.Chip.IsLocal(id) {
+		return n.cfg.Chip.tunnel(id)
+	}
+	fd, err := newSocket()
+	if err == nil {
+		if err = unix.Connect(fd, &unix.SockaddrUnix{Name: n.dir.address(id)}); err != nil {
+			unix.Close(fd)
+		}
+	}
+	return fd, err
 }
 
 func (n *network) adopt(c *conn, fd int) {

@@ -99,6 +99,9 @@ func (c Chip) dial(ctx context.Context, id int, r role) (net.Conn, error) {
 }
 
 func (c Chip) connect(ctx context.Context, id int) (net.Conn, error) {
+	if !c.IsLocal(id) {
+		return c.callHost(ctx, c.HostOf(id), request{Instance: id})
+	}
 	dir, err := c.openSockets()
 	if err != nil {
 		return nil, err

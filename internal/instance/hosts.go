@@ -1,0 +1,199 @@
+package instance
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Between hosts a connection is tunnelled: the caller speaks TLS to the far host's one port, and
+// ServeHost joins that to the instance's socket. So the event loop knows only unix sockets, and a
+// host needs one port however many instances it has.
+
+// ErrRefused says that a host will not talk to this program.
+var ErrRefused = errors.New("refused")
+
+const (
+	callTime = 10 * time.Second
+	// deadAfter is how long a connection may go unacknowledged before it is closed and made anew.
+	// Left to itself, TCP would wait for minutes after a long cut.
+	deadAfter = 4 * time.Second
+)
+
+// request is the first frame of a tunnel. It is answered with a reply.
+type request struct {
+	Build    string
+	Instance int
+	Faults   *Faults // if set, they are for the host, and there is no tunnel
+}
+
+type reply struct {
+	Error   string
+	Refused bool
+}
+
+func writeJSON(w io.Writer, v any) error {
+	text, err := json.Marshal(v)
+	if err == nil {
+		_, err = w.Write(appendFrame(nil, text))
+	}
+	return err
+}
+
+func readJSON(r io.Reader, v any) error {
+	frame, err := readFrame(r)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(frame, v)
+}
+
+func giveUpEarly(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadAfter.Milliseconds()))
+	})
+}
+
+func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, error) {
+	config, err := tlsConfig(c.Key)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	dialer := tls.Dialer{Config: config, NetDialer: &net.Dialer{Control: giveUpEarly}}
+	conn, err := dialer.DialContext(ctx, "tcp", c.Hosts[host])
+	if err != nil {
+		return nil, fmt.Errorf("the host at %s: %w", c.Hosts[host], err)
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var answer reply
+	req.Build = c.Build
+	if err = writeJSON(conn, req); err == nil {
+		err = readJSON(conn, &answer)
+	}
+	switch {
+	case answer.Refused:
+		err = fmt.Errorf("%w: %s", ErrRefused, answer.Error)
+	case answer.Error != "":
+		err = errors.New(answer.Error)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("the host at %s: %w", c.Hosts[host], err)
+	}
+	return conn, nil
+}
+
+var warnRefused sync.Once
+
+// tunnel returns a socket that leads to an instance on another host, and that closes if there is
+// no getting there.
+func (c Chip) tunnel(id int) (int, error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	go func() {
+		near := os.NewFile(uintptr(fds[1]), "tunnel")
+		defer near.Close()
+		far, err := c.connect(context.Background(), id)
+		if err == nil {
+			join(near, far)
+			return
+		}
+		if errors.Is(err, ErrRefused) {
+			warnRefused.Do(func() { log.Print(err) })
+		}
+		time.Sleep(50 * time.Millisecond) // or every frame would cost a handshake
+	}()
+	return fds[0], nil
+}
+
+// join copies both ways until either end closes, and then closes both.
+func join(a, b io.ReadWriteCloser) {
+	pump := func(to, from io.ReadWriteCloser) {
+		// The wrappers make it use this buffer: there may be thousands of tunnels.
+		_, _ = io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, 16<<10))
+		to.Close()
+		from.Close()
+	}
+	go pump(a, b)
+	pump(b, a)
+}
+
+// ServeHost lets other hosts, and clients elsewhere, reach this host's instances through a TCP
+// listener. It closes the listener and returns nil when ctx is done.
+func ServeHost(ctx context.Context, chip Chip, listener net.Listener) error {
+	config, err := tlsConfig(chip.Key)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			go chip.answer(ctx, conn, config)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			log.Printf("cannot accept a connection from another host: %v", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config) {
+	if tcp, ok := plain.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = giveUpEarly("", "", raw)
+		}
+	}
+	far := tls.Server(plain, config)
+	defer far.Close()
+	defer context.AfterFunc(ctx, func() { plain.Close() })()
+	var req request
+	_ = far.SetDeadline(time.Now().Add(callTime))
+	if err := readJSON(far, &req); err != nil {
+		if err != io.EOF {
+			log.Printf("turned away %s: %v", plain.RemoteAddr(), err)
+		}
+		return
+	}
+	var near net.Conn
+	var err error
+	switch id := req.Instance; {
+	case req.Build != c.Build:
+		_ = writeJSON(far, reply{fmt.Sprintf("it runs build %s and this is build %s; use one binary everywhere", c.Build, req.Build), true})
+		return
+	case req.Faults != nil:
+		err = setLocalFaults(c, *req.Faults)
+	case id < 0 || id >= c.Kernels || !c.IsLocal(id):
+		_ = writeJSON(far, reply{fmt.Sprintf("it does not run instance %d; use one chip file everywhere", id), true})
+		return
+	default:
+		near, err = c.connect(ctx, id)
+	}
+	var answer reply
+	if err != nil {
+		answer.Error = err.Error()
+	}
+	_ = writeJSON(far, answer) // if it fails, so will the tunnel
+	if _ = far.SetDeadline(time.Time{}); near != nil {
+		join(near, far)
+	}
+}
