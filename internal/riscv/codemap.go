@@ -23,8 +23,13 @@ type fetchedPage struct {
 }
 
 type mappedText struct {
-	start, end uint64
-	file       File
+	Text
+	variant       int
+	plain, direct File // with the same slot. The second is nil until there is a window
+
+	// What the entries lead to.
+	inUse      File
+	generation int
 }
 
 // executable returns the page that holds the instruction at pc. It has no bytes if that must trap.
@@ -47,7 +52,7 @@ func (s *space) executable(pc uint64) *fetchedPage {
 
 func (s *space) textAt(pc uint64) *mappedText {
 	for i := range s.texts {
-		if t := &s.texts[i]; t.start <= pc && pc < t.end {
+		if t := &s.texts[i]; t.Start <= pc && pc < t.End {
 			return t
 		}
 	}
@@ -59,16 +64,41 @@ const maxVariants = 4
 
 func (s *space) addText(text *Text) {
 	for variant := range maxVariants {
-		file := s.core.engine.File(text, variant)
-		if slot := file.Slot(); slot != NoSlot {
-			if slices.ContainsFunc(s.texts, func(t mappedText) bool { return t.file.Slot() == slot }) {
+		plain := s.core.engine.File(text, variant, false)
+		slot := plain.Slot()
+		if slot != NoSlot {
+			if slices.ContainsFunc(s.texts, func(t mappedText) bool { return t.plain.Slot() == slot }) {
 				continue
 			}
 			s.state.Bases[slot] = text.Start
 		}
-		s.texts = append(s.texts, mappedText{text.Start, text.End, file})
+		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain})
+		if text.End-text.Start >= hugeText && s.window == nil && s.failures == 0 {
+			s.openWindow(maxCredit)
+		}
 		return
 	}
+}
+
+// fileFor returns the best translation of a text. It forgets the entries if that has changed.
+func (s *space) fileFor(t *mappedText) File {
+	best := t.plain
+	if s.window != nil && t.End <= WindowSize {
+		if t.direct == nil {
+			t.direct = s.core.engine.File(&t.Text, t.variant, true)
+			t.direct.Demand()
+		}
+		if !t.direct.Pending() || t.plain.Pending() && t.End-t.Start >= hugeText {
+			best = t.direct
+		}
+	}
+	if generation := best.Generation(); best != t.inUse || generation != t.generation {
+		if t.inUse != nil {
+			s.forgetEntries()
+		}
+		t.inUse, t.generation = best, generation
+	}
+	return best
 }
 
 // A miss is a place for which there is no generated code.
@@ -106,13 +136,15 @@ func (s *space) findEntry(pc uint64) (uintptr, miss) {
 	text := s.textAt(pc)
 	if text == nil {
 		s.executable(pc)
+		s.keepWindowIfFit()
 		text = s.textAt(pc)
 	}
 	if text != nil {
-		if text.file.Pending() {
-			return 0, miss{file: text.file}
+		file := s.fileFor(text)
+		if file.Pending() {
+			return 0, miss{file: file}
 		}
-		if code := text.file.Entry(pc - text.start); code != 0 {
+		if code := file.Entry(pc - text.Start); code != 0 {
 			return code, miss{}
 		}
 	}
@@ -139,7 +171,7 @@ func (s *space) flushCode(first, count uint64) {
 	}
 	texts := len(s.texts)
 	s.texts = slices.DeleteFunc(s.texts, func(t mappedText) bool {
-		return t.start>>PageShift < first+count && (t.end-1)>>PageShift >= first
+		return t.Start>>PageShift < first+count && (t.End-1)>>PageShift >= first
 	})
 	if len(s.texts) < texts {
 		s.forgetFetched() // so that Resolve is asked what has become of the rest of the text

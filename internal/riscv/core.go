@@ -61,6 +61,9 @@ type Page struct {
 	Bytes *[PageSize]byte
 	// Frame holds Bytes, if they can ever change. Otherwise it is nil.
 	Frame *Frame
+	// File may be set if Bytes lie in the content of an immutable file, to all of that. It lets the core
+	// have the host map many pages at once.
+	File []byte
 	// Text is set for Execute when the page lies in an untouched mapping of an immutable file.
 	Text *Text
 }

@@ -7,7 +7,10 @@ package riscv
 type Engine interface {
 	// File returns the translation of a text, which may not exist yet. Different variants of one text
 	// have different slots, as far as chance allows.
-	File(text *Text, variant int) File
+	// Direct code uses a window, and the rest uses the TLB.
+	File(text *Text, variant int, direct bool) File
+	// NewWindow returns an empty window, or nil if there is none to be had.
+	NewWindow() Window
 	// NewArena returns room for the private translations of one core.
 	NewArena() Arena
 	// Enter runs generated code until it exits.
@@ -29,6 +32,17 @@ type File interface {
 	Pending() bool
 	// Interpreted says that so many instructions were interpreted for want of it. It may wait a little.
 	Interpreted(instructions int64)
+	// Demand has the translation made without waiting for that.
+	Demand()
+	// Locate returns the offset of the load or store that direct code does at a host address, and how
+	// many instructions before it have not been counted off Left.
+	Locate(host uintptr) (offset uint64, pending int64, ok bool)
+	// Burst is how many instructions in every MaxSlice the file wants to be told of by Sample.
+	Burst() int64
+	// Sample says that so many instructions ran from a jump to this offset, and the last jumped.
+	Sample(offset uint64, instructions int64)
+	// Generation grows when Entry begins to lead to better code. The old code stays valid.
+	Generation() int
 }
 
 // NoSlot is the slot of code that was translated for one address.
@@ -67,6 +81,8 @@ type State struct {
 	Bases [Slots]uint64
 
 	Top        uintptr // the address of the innermost of Calls
+	Window     uintptr // the window's Base, or 0
+	FaultAt    uintptr // for ExitFault, the host's address with the low bit set for a store
 	HostStack  uintptr
 	HostFloat  uint32 // room for the host's floating-point status
 	Left       int64  // the instructions left to run, which may fall below 0
@@ -97,6 +113,8 @@ const (
 	ExitInterpret Exit = iota // it cannot do the instruction at PC
 	ExitJump                  // it has no entry for PC
 	ExitStop                  // Left was used up at the stopping place before PC
+	// ExitFault means that the host refused an access to the window. PC is the host's.
+	ExitFault
 	// ExitCall means that Left was used up on the way into a call that would return to PC. The call has
 	// been counted but has had no effect. It is a JAL or a JALR of four bytes, and if it is a JALR
 	// through RA then it includes the AUIPC before.

@@ -1,10 +1,8 @@
 package riscv
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
-	"unsafe"
+	"math/bits"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,17 +13,25 @@ type Frame struct {
 	Bytes *[PageSize]byte
 
 	code     *codePage // the addresses at which it has been executed, if the core has an engine
+	number   uint32    // in the pool
 	rewrites uint8     // how often a store has thrown its translation away
+	exposed  bool      // a window may let the guest store to it
 }
 
 // Alloc gives f a page, outside the Go heap. Without zero, the page holds anything, and the kernel must
 // overwrite all of it.
-func (c *Core) Alloc(f *Frame, zero bool) { *f = Frame{Bytes: c.frames.take(zero)} }
+func (c *Core) Alloc(f *Frame, zero bool) {
+	number, used := c.frames.take()
+	*f = Frame{Bytes: (*[PageSize]byte)(c.frames.from(number)), number: uint32(number)}
+	if zero && used {
+		clear(f.Bytes[:])
+	}
+}
 
 // Free takes back f's page. The kernel must flush every view that shows it before that view next runs.
 func (c *Core) Free(f *Frame) {
 	c.Modify(f)
-	c.frames.dirty = append(c.frames.dirty, f.Bytes)
+	c.frames.used.add(int(f.number))
 	f.Bytes = nil
 }
 
@@ -36,78 +42,134 @@ func (c *Core) Modify(f *Frame) {
 	}
 }
 
-const (
-	chunkSize = 2 << 20 // one huge page of the host
-	// smallChunks is how many chunks a core takes page by page before it asks for huge pages, so that
-	// a kernel which runs little stays small.
-	smallChunks = 2
-	// extentSize is how much address space is reserved at once, which bounds the host's mappings.
-	extentSize = 64 * chunkSize
-)
+// extentPages is how much address space is reserved at once, which bounds the host's mappings.
+const extentPages = 1 << 15
 
-// A framePool hands out pages, the most recently freed first: they are in the host's caches, and
-// memory that the host has never backed is dear to touch.
+// A framePool hands out pages that the host has backed before any others, since those are dear to touch.
+// It goes by number, so that frames which are allocated together mostly lie together, and a window can
+// show them with one mapping.
 type framePool struct {
-	dirty   []*[PageSize]byte
-	clean   []*[PageSize]byte // given back to the host, so zero
-	fresh   []byte            // never used, so zero
 	extents [][]byte
+	used    numberSet // free, and holding anything
+	trimmed numberSet // free, and given back to the host, so zero
+	touched int       // the pages from here on have never been handed out
+
+	// If the pool is to serve windows, its first pages are in a file that no other process has.
+	wantsFile bool
+	file      int
+	inFile    int
 }
 
-func (p *framePool) take(zero bool) (page *[PageSize]byte) {
-	if n := len(p.dirty) - 1; n >= 0 {
-		page, p.dirty = p.dirty[n], p.dirty[:n]
-		if zero {
-			clear(page[:])
-		}
-		return page
+func (p *framePool) take() (number int, used bool) {
+	if number = p.used.takeLeast(); number >= 0 {
+		return number, true
 	}
-	if n := len(p.clean) - 1; n >= 0 {
-		page, p.clean = p.clean[n], p.clean[:n]
-		return page
+	if number = p.trimmed.takeLeast(); number >= 0 {
+		return number, false
 	}
-	if len(p.fresh) == 0 {
+	if p.touched == len(p.extents)*extentPages {
 		p.grow()
 	}
-	page, p.fresh = (*[PageSize]byte)(p.fresh), p.fresh[PageSize:]
-	return page
+	p.touched++
+	return p.touched - 1, false
+}
+
+// from returns the memory from a page to the end of its extent.
+func (p *framePool) from(number int) []byte {
+	return p.extents[number/extentPages][number%extentPages*PageSize:]
 }
 
 func (p *framePool) grow() {
-	extent := reserve(extentSize + chunkSize)
-	p.fresh = extent[-uintptr(unsafe.Pointer(&extent[0]))%chunkSize:][:extentSize]
-	huge := p.fresh
-	if len(p.extents) == 0 {
-		huge = huge[smallChunks*chunkSize:]
+	var extent []byte
+	if p.wantsFile {
+		extent = p.growFile()
 	}
-	_ = unix.Madvise(huge, unix.MADV_HUGEPAGE) // only advice
+	if extent == nil {
+		p.wantsFile, extent = false, reserve(extentPages*PageSize)
+	}
 	p.extents = append(p.extents, extent)
 }
+
+// growFile returns nil if the host refuses.
+func (p *framePool) growFile() (extent []byte) {
+	var err error
+	if p.inFile == 0 {
+		if p.file, err = memoryFile(); err != nil {
+			return nil
+		}
+	}
+	const size = extentPages * PageSize
+	end := int64(p.inFile) * PageSize
+	if unix.Ftruncate(p.file, end+size) == nil {
+		extent, _ = unix.Mmap(p.file, end, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if extent != nil {
+		p.inFile += extentPages
+	} else if p.inFile == 0 {
+		unix.Close(p.file)
+	}
+	return extent
+}
+
+func memoryFile() (int, error) { return unix.MemfdCreate("rookery-frames", unix.MFD_CLOEXEC) }
 
 // trim gives the free pages back to the host.
 func (p *framePool) trim() {
 	if unix.Getpagesize() != PageSize {
 		return
 	}
-	address := func(page *[PageSize]byte) uintptr { return uintptr(unsafe.Pointer(page)) }
-	slices.SortFunc(p.dirty, func(a, b *[PageSize]byte) int { return cmp.Compare(address(a), address(b)) })
-	for rest := p.dirty; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && address(rest[n]) == address(rest[n-1])+PageSize {
-			n++
+	for next := p.used.takeLeast(); next >= 0; {
+		first, count := next, 0
+		for ; next == first+count && (count == 0 || next%extentPages != 0); next = p.used.takeLeast() {
+			p.trimmed.add(next)
+			count++
 		}
-		discard(unsafe.Slice(&rest[0][0], n*PageSize))
-		rest = rest[n:]
+		if first < p.inFile {
+			discard(p.from(first)[:count*PageSize], unix.MADV_REMOVE)
+		} else {
+			discard(p.from(first)[:count*PageSize], unix.MADV_DONTNEED)
+		}
 	}
-	slices.Reverse(p.dirty)
-	p.clean, p.dirty = append(p.clean, p.dirty...), nil
 }
 
 func (p *framePool) close() {
 	for _, extent := range p.extents {
 		release(extent)
 	}
+	if p.inFile > 0 {
+		unix.Close(p.file)
+	}
 	*p = framePool{}
+}
+
+// A numberSet is a bitmap, with a second one of the words that are not zero.
+type numberSet struct {
+	words, summary []uint64
+	skip           int // so much of summary is zero
+}
+
+func (s *numberSet) add(n int) {
+	for n/64 >= len(s.words) {
+		s.words, s.summary = append(s.words, make([]uint64, 64)...), append(s.summary, 0)
+	}
+	s.words[n/64] |= 1 << (n % 64)
+	s.summary[n/64/64] |= 1 << (n / 64 % 64)
+	s.skip = min(s.skip, n/64/64)
+}
+
+// takeLeast returns -1 if the set is empty.
+func (s *numberSet) takeLeast() int {
+	for ; s.skip < len(s.summary); s.skip++ {
+		if summary := &s.summary[s.skip]; *summary != 0 {
+			w := s.skip*64 + bits.TrailingZeros64(*summary)
+			n := w*64 + bits.TrailingZeros64(s.words[w])
+			if s.words[w] &= s.words[w] - 1; s.words[w] == 0 {
+				*summary &= *summary - 1
+			}
+			return n
+		}
+	}
+	return -1
 }
 
 // reserve returns zeroed memory that the host backs as it is touched.
@@ -120,9 +182,9 @@ func reserve(size int) []byte {
 	return memory
 }
 
-// discard zeroes memory, if it can by giving it back to the host.
-func discard(memory []byte) {
-	if unix.Madvise(memory, unix.MADV_DONTNEED) != nil {
+// discard zeroes memory, if it can by giving it back to the host with this advice.
+func discard(memory []byte, advice int) {
+	if unix.Madvise(memory, advice) != nil {
 		clear(memory)
 	}
 }

@@ -3,7 +3,7 @@ package riscv
 // privateCode is a core's translations of single pages: of code that can change, and of the places in
 // a text that its shared translation has no entry for.
 //
-// Invariant: no TLB lets the guest store to a frame that has a translation. So the first store comes to
+// Invariant: no TLB or window lets the guest store to a frame that has a translation. So the first store comes to
 // Modify, in the interpreter, and the translation is gone before the next instruction.
 type privateCode struct {
 	arena      Arena
@@ -131,16 +131,25 @@ func (c *Core) translate(p *codePage) {
 	for _, s := range c.spaces {
 		if s.view != nil {
 			s.state.TLB.protect(p.bytes)
+			if p.frame.exposed {
+				s.hide(0, WindowSize>>PageShift)
+			}
 		}
 	}
+	p.frame.exposed = false
+}
+
+func (f *Frame) isTranslated() bool {
+	p := f.code
+	for p != nil && p.code == nil {
+		p = p.next
+	}
+	return p != nil
 }
 
 // forgetCode drops all that is known of the code in f.
 func (c *Core) forgetCode(f *Frame) {
-	translated := false
-	for p := f.code; p != nil; p = p.next {
-		translated = translated || p.code != nil
-	}
+	translated := f.isTranslated()
 	f.code = nil
 	if translated {
 		f.rewrites = min(f.rewrites+1, maxRewrites)

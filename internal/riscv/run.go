@@ -13,12 +13,13 @@ type Core struct {
 	spaces     []*space
 	runs       uint64
 	memo       *decodeMemo
+	unsampled  int64 // instructions of generated code since the last burst of samples
 	privateCode
 }
 
 // NewCore returns a core with these extensions. Without an engine it only interprets.
 func NewCore(extensions Extensions, engine Engine) *Core {
-	return &Core{extensions: extensions, engine: engine}
+	return &Core{extensions: extensions, engine: engine, frames: framePool{wantsFile: engine != nil}}
 }
 
 // Close frees all frames and caches.
@@ -68,7 +69,12 @@ const coldStretch = 200
 // dispatch runs generated code where there is some, and the interpreter in between.
 func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 	r := &s.state.Registers
+	if s.refused.Cause == Fault {
+		s.retryFault()
+		s.refused = Trap{}
+	}
 	for stopped := false; !stopped; {
+		s.keepWindowIfFit()
 		code, miss := s.entry(r.PC)
 		if code == 0 {
 			before := left
@@ -80,32 +86,73 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 		switch s.state.Exit {
 		case ExitStop:
 			trap, stopped = Trap{Cause: Budget}, left <= 0
-		case ExitCall:
-			left += s.undoCall()
-			fallthrough
-		case ExitInterpret:
+		case ExitJump:
+		default:
+			left += s.mend()
 			left, trap, stopped = c.interpret(s, r, left, left)
+		}
+		if !stopped && c.unsampled >= MaxSlice {
+			left, trap, stopped = c.sample(s, left)
 		}
 	}
 	return left, trap
 }
 
+// sample interprets for a moment, if the file that is running wants to know which way its branches go.
+func (c *Core) sample(s *space, left int64) (_ int64, trap Trap, stopped bool) {
+	r := &s.state.Registers
+	c.unsampled = 0
+	text := s.textAt(r.PC)
+	if text == nil {
+		return left, trap, false
+	}
+	file, start, size := s.fileFor(text), text.Start, text.End-text.Start
+	for end := left - file.Burst(); left > end && !stopped; {
+		offset, before := r.PC-start, left
+		if left, trap, stopped = c.interpret(s, r, left, left); offset < size && !stopped {
+			file.Sample(offset, before-left)
+		}
+		s.state.returned()
+	}
+	return left, trap, stopped
+}
+
 func (c *Core) enter(s *space, code uintptr, left int64) int64 {
 	state := s.state
-	switch depth := (state.bottom() - state.Top) / unsafe.Sizeof(Call{}); {
-	case depth > keptCalls:
+	if state.depth() > keptCalls {
 		state.Top = state.bottom()
-	case state.Calls[len(state.Calls)-1-int(depth)].Guest == state.PC:
-		state.Top += unsafe.Sizeof(Call{}) // the interpreter made this return
 	}
-	slice := min(left, MaxSlice)
+	state.returned()
+	slice := min(left, MaxSlice-c.unsampled%MaxSlice)
 	state.Left = slice
 	c.engine.Enter(state, code)
+	c.unsampled += slice - state.Left
+	s.account(slice - state.Left)
 	return left - slice + state.Left
+}
+
+func (s *State) depth() int { return int((s.bottom() - s.Top) / unsafe.Sizeof(Call{})) }
+
+// returned drops the innermost of Calls if the interpreter has just made that return.
+func (s *State) returned() {
+	if s.Calls[len(s.Calls)-1-s.depth()].Guest == s.PC {
+		s.Top += unsafe.Sizeof(Call{})
+	}
 }
 
 // bottom is the address of the outermost of Calls, which no return matches.
 func (s *State) bottom() uintptr { return uintptr(unsafe.Pointer(&s.Calls[len(s.Calls)-1])) }
+
+// mend leaves PC at the instruction that generated code could not do, and returns what to add to Left.
+func (s *space) mend() int64 {
+	switch s.state.Exit {
+	case ExitCall:
+		return s.undoCall()
+	case ExitFault:
+		return -s.serveFault()
+	}
+	return 0
+}
 
 // undoCall moves PC back to the call of an ExitCall, and returns its number of instructions.
 func (s *space) undoCall() int64 {

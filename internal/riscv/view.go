@@ -1,6 +1,10 @@
 package riscv
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // A View is the core's knowledge of one address space. It is tiny: the caches belong to a space,
 // which it borrows from the core when it runs and keeps until other views need it.
@@ -20,12 +24,15 @@ func (v *View) Flush(start, end uint64) {
 		count := (end-1)>>PageShift - first + 1
 		s.state.TLB.flush(first, count)
 		s.flushCode(first, count)
+		s.hide(first, count)
 	}
 }
 
 // Close gives back the view's caches.
 func (v *View) Close() {
 	if s := v.space; s != nil {
+		s.closeWindow()
+		s.windowing = windowing{}
 		s.view, s.lastRun, v.space = nil, 0, nil
 	}
 }
@@ -36,6 +43,7 @@ func (c *Core) FlushAll() {
 		if s.view != nil {
 			s.state.TLB.reset()
 			s.resetCode()
+			s.hide(0, WindowSize>>PageShift)
 		}
 	}
 }
@@ -57,6 +65,7 @@ type space struct {
 	memory  []byte
 	state   *State // in memory
 	codeMap
+	windowing
 }
 
 // attach lends v a spare space, or a new one, or the one that has waited longest.
@@ -76,7 +85,7 @@ func (c *Core) attach(v *View) *space {
 		s.view.Close()
 	}
 	if s.wear > maxWear {
-		discard(s.memory)
+		discard(s.memory, unix.MADV_DONTNEED)
 		s.wear = 0
 	}
 	s.wear += s.state.TLB.reset()
@@ -113,6 +122,7 @@ func (s *space) page(addr uint64, access Access) *[PageSize]byte {
 	if access == Write && page.Frame != nil {
 		s.core.Modify(page.Frame)
 	}
+	s.changes++
 	tlb.fill(addr, page.Bytes, access == Write)
 	return page.Bytes
 }

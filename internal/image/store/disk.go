@@ -112,7 +112,7 @@ func (d *Disk) readLocked(path string) ([]byte, error) {
 	room := (size + image.PageSize - 1) &^ (image.PageSize - 1)
 	if d.mappings < mappingBudget/2 || size > smallFile && d.mappings < mappingBudget {
 		defer unix.Close(fd)
-		data, err := unix.Mmap(fd, 0, room, unix.PROT_READ, unix.MAP_PRIVATE)
+		data, err := unix.Mmap(fd, 0, room, unix.PROT_READ, unix.MAP_SHARED) // so that the core can map it again
 		if err != nil {
 			return nil, err
 		}

@@ -88,7 +88,7 @@ func (s *Space) resolveImmutable(m *Mapping, index uint64, access riscv.Access) 
 	if index >= size>>pageShift || access == riscv.Write {
 		return riscv.Page{}, false
 	}
-	found := riscv.Page{Bytes: pageOf(content, index)}
+	found := riscv.Page{Bytes: pageOf(content, index), File: content}
 	if access == riscv.Execute && !m.written && !m.Source.builtin {
 		found.Text = &riscv.Text{
 			File: m.Source.Content, Content: content, Offset: m.Offset,

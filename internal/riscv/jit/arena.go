@@ -56,10 +56,11 @@ var untranslated = make(image, 4*headerWords)
 const (
 	writable   = unix.PROT_READ | unix.PROT_WRITE
 	executable = unix.PROT_READ | unix.PROT_EXEC
+	anonymous  = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 )
 
 func mapAnonymous(size, protection int) ([]byte, error) {
-	return unix.Mmap(-1, 0, size, protection, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	return unix.Mmap(-1, 0, size, protection, anonymous)
 }
 
 func unmap(memory []byte) {

@@ -56,6 +56,13 @@ func (c cache) entry(key [sha256.Size]byte) cacheEntry {
 	return cacheEntry(filepath.Join(c.dir, hex.EncodeToString(key[:20])+"-"+build))
 }
 
+func (e cacheEntry) generation(number int) cacheEntry {
+	if e == "" {
+		return ""
+	}
+	return e + cacheEntry(fmt.Sprint("-", number))
+}
+
 func (e cacheEntry) unsynced() string {
 	_, boot := hostIdentity()
 	return string(e) + "." + boot
@@ -97,54 +104,63 @@ func mapImage(fd int) image {
 // lock would have gone with it. Those that give up queue on the next lock, so that only one takes over.
 var patience = 3 * time.Second
 
-// await returns the image if another process makes it, and otherwise leave to make it.
-func (e cacheEntry) await() (shared image, unlock func()) {
+// await waits until found reports that another process has made the image, or it is ours to make.
+func (e cacheEntry) await(found func() bool) (unlock func(), ours bool) {
 	if e == "" || os.MkdirAll(filepath.Dir(string(e)), 0o700) != nil {
-		return nil, func() {}
+		return func() {}, true
 	}
 	for round := 0; ; round++ {
 		path := fmt.Sprintf("%s.lock%d", e, round)
 		lock, err := unix.Open(path, unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 		if err != nil {
-			return e.load(), func() {}
+			return func() {}, !found()
 		}
 		for deadline := time.Now().Add(patience << round); time.Now().Before(deadline); time.Sleep(2 * pause) {
 			taken := unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK
-			if shared = e.load(); shared != nil {
+			if found() {
 				unix.Close(lock)
-				return shared, nil
+				return nil, false
 			}
 			if taken {
-				return nil, func() { unix.Close(lock) }
+				return func() { unix.Close(lock) }, true
 			}
 		}
 		unix.Close(lock)
 	}
 }
 
-// store writes an image, and calls use with its mapping as soon as it can. It reports whether it did.
-func (e cacheEntry) store(m image, use func(image)) bool {
+// store writes an image and returns its mapping, or nil.
+func (e cacheEntry) store(m image) image {
 	if e == "" {
-		return false
+		return nil
 	}
 	dir := filepath.Dir(string(e))
 	prune(dir, cacheLimit-int64(len(m)))
 	temporary, err := os.CreateTemp(dir, filepath.Base(string(e))+".new")
 	if err != nil {
-		return false
+		return nil
 	}
 	defer os.Remove(temporary.Name())
 	_, err = temporary.Write(m)
 	if temporary.Close() != nil || err != nil || os.Rename(temporary.Name(), e.unsynced()) != nil {
-		return false
+		return nil
 	}
-	mapped := e.load()
-	if mapped == nil {
-		return false
-	}
-	use(mapped)
 	go e.sync()
-	return true
+	return e.load()
+}
+
+// remove removes the image, with whatever else bears its name.
+func (e cacheEntry) remove() {
+	if e == "" {
+		return
+	}
+	dir, name := filepath.Split(string(e))
+	entries, _ := os.ReadDir(dir) // what is left will be pruned in time
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), name) {
+			os.RemoveAll(filepath.Join(dir, entry.Name()))
+		}
+	}
 }
 
 // sync gives the image its lasting name. If it fails, the image is made again after the next boot.
@@ -180,7 +196,7 @@ func prune(dir string, limit int64) {
 	for _, info := range files {
 		const overhead = 64 << 10 // so that the number of files is bounded too
 		if limit -= info.Size() + overhead; limit < 0 {
-			os.Remove(filepath.Join(dir, info.Name()))
+			os.RemoveAll(filepath.Join(dir, info.Name()))
 		}
 	}
 }

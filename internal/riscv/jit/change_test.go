@@ -41,7 +41,7 @@ func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
 		code       *riscv.Frame
 	}
 	writeFromOther := func(t *testing.T, s scene, step int) {
-		laps(t, s.engine, s.other, farCode, aliasAt+4, addStep(step))
+		laps(t, s.engine, s.other, nearCode, aliasAt+4, addStep(step))
 	}
 	for name, change := range map[string]func(*testing.T, scene){
 		"store to the next instruction": func(t *testing.T, s scene) {
@@ -61,16 +61,19 @@ func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
 		"another frame is mapped": func(_ *testing.T, s scene) { s.own.Load(nearCode, adder(2), rt.All) },
 		"a text is mapped":        func(_ *testing.T, s scene) { s.own.MapText(nearCode, adder(2)) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		test := func(t *testing.T, windowed bool) {
 			engine := newEngine(t, "")
 			core := riscv.NewCore(0, engine)
 			defer core.Close()
 			s := scene{engine: engine, own: rt.NewSpace(core), other: rt.NewSpace(core)}
 			s.code = s.own.Load(nearCode, adder(1), rt.All)[0]
 			s.own.Load(dataAt, []byte{0}, rt.All)
-			s.other.Load(farCode, adder(0), rt.All)
+			translateNow(engine, s.other.MapText(nearCode, adder(0)), nil)
+			if windowed {
+				openWindow(s.other)
+			}
 			s.other.Map(aliasAt, s.code, rt.All)
-			writeFromOther(t, s, 1) // so that its TLB allows the store before the code is translated
+			writeFromOther(t, s, 1) // so that its caches allow the store before the code is translated
 			if step := laps(t, engine, s.own, nearCode, dataAt, 0); step != 1 {
 				t.Fatalf("before the change, the mean step is %v", step)
 			}
@@ -78,7 +81,8 @@ func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
 			if step := laps(t, engine, s.own, nearCode, dataAt, 0); step != 2 {
 				t.Errorf("after the change, the mean step is %v", step)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { withAndWithoutWindow(t, test) })
 	}
 }
 
@@ -88,7 +92,7 @@ func TestAFlushEndsAText(t *testing.T) {
 	defer s.Core.Close()
 	s.Load(dataAt, []byte{0}, rt.All)
 	for step := range 3 {
-		translateNow(engine, s.MapText(nearCode, adder(step)))
+		translateNow(engine, s.MapText(nearCode, adder(step)), nil)
 		if got := laps(t, engine, s, nearCode, dataAt, 0); got != float64(step) {
 			t.Errorf("text %d has a mean step of %v", step, got)
 		}
@@ -130,7 +134,7 @@ func TestEndlessCallsBesideTheCollector(t *testing.T) {
 		cores.Go(func() {
 			s := rt.NewSpace(riscv.NewCore(0, engine))
 			defer s.Core.Close()
-			translateNow(engine, s.MapText(nearCode, code))
+			translateNow(engine, s.MapText(nearCode, code), nil)
 			r := riscv.Registers{PC: nearCode}
 			if executed, _ := s.Core.Run(s.View, &r, count); executed != count || r.PC != nearCode {
 				t.Errorf("ran %d instructions to %#x", executed, r.PC)

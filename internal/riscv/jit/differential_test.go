@@ -8,34 +8,6 @@ import (
 	rt "rookery/internal/riscv/riscvtest"
 )
 
-// A countingEngine counts the entries to generated code.
-type countingEngine struct {
-	riscv.Engine
-	entries, instructions int64
-}
-
-func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
-	before := state.Left
-	e.Engine.Enter(state, code)
-	e.entries++
-	e.instructions += before - state.Left
-}
-
-func newEngine(t testing.TB, dir string) *countingEngine {
-	engine := New(dir)
-	if engine == nil {
-		t.Skip("this host has no translator")
-	}
-	return &countingEngine{Engine: engine}
-}
-
-// translateNow returns once the engine has the translation of a text.
-func translateNow(engine riscv.Engine, text *riscv.Text) {
-	for file := engine.File(text, 0); file.Pending(); {
-		file.Interpreted(stretch)
-	}
-}
-
 // A machine is one side of a comparison.
 type machine struct {
 	*rt.Space
@@ -52,7 +24,7 @@ const (
 	mappings
 )
 
-func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at uint64, code, data []byte) *machine {
+func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at uint64, code, data []byte, samples map[sample]int64) *machine {
 	m := &machine{Space: rt.NewSpace(riscv.NewCore(extensions, engine))}
 	m.frames = m.Load(dataAt, data, riscv.Read|riscv.Write)
 	m.Map(dataAt+dataSize-riscv.PageSize, m.frames[len(m.frames)-1], riscv.Read)
@@ -63,7 +35,7 @@ func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at ui
 			m.frames = append(m.frames, f)
 		}
 	} else if text := m.MapText(at, code); engine != nil {
-		translateNow(engine, text)
+		translateNow(engine, text, samples)
 	}
 	return m
 }
@@ -95,7 +67,7 @@ func scramble(r *rand.Rand, to *riscv.Registers, how int, someCode func() uint64
 }
 
 // compare runs the random program of a seed on the interpreter and on the engine.
-func compare(t *testing.T, engine riscv.Engine, seed uint64) {
+func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	code, starts := generate(r)
 	how, at := r.IntN(mappings), [...]uint64{nearCode, nearCode, farCode}[r.IntN(3)]
@@ -107,7 +79,12 @@ func compare(t *testing.T, engine riscv.Engine, seed uint64) {
 		data[i] = byte(r.Uint32())
 	}
 	extensions := [...]riscv.Extensions{15, riscv.Extensions(r.IntN(16))}[r.IntN(2)]
-	want, got := newMachine(nil, extensions, how, at, code, data), newMachine(engine, extensions, how, at, code, data)
+	samples := map[sample]int64{}
+	for range r.IntN(2) * r.IntN(2000) {
+		samples[sample{uint32(starts[r.IntN(len(starts))] + r.IntN(20)/18*r.IntN(20000)), r.Uint32N(40)}] += 1 << r.IntN(12)
+	}
+	want := newMachine(nil, extensions, how, at, code, data, nil)
+	got := newMachine(engine, extensions, how, at, code, data, samples)
 	defer want.Core.Close()
 	defer got.Core.Close()
 
@@ -115,8 +92,17 @@ func compare(t *testing.T, engine riscv.Engine, seed uint64) {
 		if step == 0 || r.IntN(3) == 0 {
 			scramble(r, &want.registers, how, func() uint64 { return at + uint64(starts[r.IntN(len(starts))]) })
 		}
-		if r.IntN(200) == 0 {
+		if windowed && (step == 0 || !engine.windowed && r.IntN(16) == 0) {
+			openWindow(want.Space)
+			openWindow(got.Space)
+		}
+		switch r.IntN(200) {
+		case 0:
 			got.View.Flush(0, 1<<r.IntN(48))
+		case 1, 2:
+			page, frame, allowed := dataAt+r.Uint64N(3)*riscv.PageSize, r.IntN(4), [...]riscv.Access{0, riscv.Read, rt.All, rt.All}[r.IntN(4)]
+			want.Map(page, want.frames[frame], allowed)
+			got.Map(page, got.frames[frame], allowed)
 		}
 		from, budget := want.registers, 1+r.Uint64N(1<<r.IntN(9))
 		got.registers = from
@@ -138,19 +124,21 @@ func compare(t *testing.T, engine riscv.Engine, seed uint64) {
 }
 
 func TestAgreesWithInterpreter(t *testing.T) {
-	engine, seeds := newEngine(t, ""), uint64(300)
-	if testing.Short() {
-		seeds = 40
-	}
-	for seed := range seeds {
-		compare(t, engine, seed)
-	}
-	if engine.instructions < int64(seeds)*10_000 {
-		t.Errorf("only %d instructions ran as generated code", engine.instructions)
-	}
+	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
+		engine, seeds := newEngine(t, ""), int64(200)
+		if testing.Short() {
+			seeds = 30
+		}
+		for seed := range seeds {
+			compare(t, engine, uint64(seed), windowed)
+		}
+		if engine.instructions < seeds*5000 || windowed && engine.faults < seeds*100 {
+			t.Errorf("only %d instructions ran as generated code, with %d faults", engine.instructions, engine.faults)
+		}
+	})
 }
 
 func FuzzAgreesWithInterpreter(f *testing.F) {
-	f.Add(uint64(1 << 32))
-	f.Fuzz(func(t *testing.T, seed uint64) { compare(t, newEngine(t, ""), seed) })
+	f.Add(uint64(1<<32), true)
+	f.Fuzz(func(t *testing.T, seed uint64, windowed bool) { compare(t, newEngine(t, ""), seed, windowed) })
 }

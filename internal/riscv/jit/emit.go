@@ -14,9 +14,10 @@ type emitter struct {
 	known   knowledge
 	serving *group // the group that rax serves
 
-	defined []definition
-	exits   []place // each becomes a stub at the end of the second section
-	retries []retry // of the slow copy to come
+	defined  []definition
+	exits    []place  // each becomes a stub at the end of the second section
+	accesses []access // to the window, all in the first section
+	retries  []retry  // of the slow copy to come
 }
 
 // A section is code with the jumps in it that are still to be linked.
@@ -89,13 +90,13 @@ func (e *emitter) loadPlace(p place) {
 	e.int32(int32(p))
 }
 
-// piece writes the regions whose labels are in a span, and returns where the stubs begin.
-func (e *emitter) piece(in span) (stubs int) {
+// emitPlain writes the regions whose labels are in a span, but for those that traces define.
+func (e *emitter) emitPlain(in span) {
 	fallsIn := false
-	for label := e.labels.next(in.start, in.end); label < in.end; {
-		following := e.labels.next(label+2, in.end)
+	for label := e.nextPlain(in.start, in.end); label < in.end; {
+		following := e.nextPlain(label+2, in.end)
 		e.define(label, fallsIn)
-		e.nodes = e.region(e.nodes[:0], label)
+		e.nodes = e.decodeRun(e.nodes[:0], label, e.beforeLabel)
 		fallsIn = e.emitRegion(e.nodes)
 		if next := e.nodes[len(e.nodes)-1].next; fallsIn && (next != following || following == in.end) {
 			e.goTo(always, int64(next))
@@ -103,6 +104,17 @@ func (e *emitter) piece(in span) (stubs int) {
 		}
 		label = following
 	}
+}
+
+func (e *emitter) nextPlain(from, end uint32) uint32 {
+	for from = e.labels.next(from, end); from < end && e.traced.has(int64(from)); {
+		from = e.labels.next(from+2, end)
+	}
+	return from
+}
+
+// emitExits ends the second section with the stubs, and returns where they begin.
+func (e *emitter) emitExits() (stubs int) {
 	e.swap()
 	stubs = len(e.code)
 	for _, p := range e.exits {
@@ -115,7 +127,7 @@ func (e *emitter) piece(in span) (stubs int) {
 
 // emitRegion returns whether control reaches its end.
 func (e *emitter) emitRegion(nodes []node) bool {
-	e.planner.plan(nodes)
+	e.planner.plan(nodes, e.direct)
 	e.known, e.serving = knowledge{}, nil
 	for i := 0; i < len(nodes); {
 		if g := nodes[i].group; g != nil && g.members > 1 {
@@ -125,8 +137,8 @@ func (e *emitter) emitRegion(nodes []node) bool {
 			i++
 		}
 	}
-	if last := &nodes[len(nodes)-1]; last.ends() {
-		return last.Op != riscv.ILLEGAL && last.Rd == riscv.RA
+	if last := &nodes[len(nodes)-1]; last.ends() && !last.followed {
+		return last.isCall()
 	}
 	e.count(0)
 	return true
@@ -196,6 +208,15 @@ func (e *emitter) emitNode(n *node, index int) {
 	default:
 		e.csr(n)
 	}
+	e.pass(n)
+	if n.Rd == riscv.SP && n.Op.WritesX() && (n.Op != riscv.ADDI || n.Rs1 != riscv.SP) {
+		e.op(cmp.from()|wide, e.read(riscv.SP, rcx), limit) // see guardSize
+		e.exitTo(notBelow, placeOf(n.next, e.known.pending))
+	}
+}
+
+// pass notes that n has been done.
+func (e *emitter) pass(n *node) {
 	if e.known.pending += int32(n.ticks); e.known.pending > maxPending-2 {
 		e.count(0)
 	}

@@ -40,10 +40,12 @@ func (e *emitter) goTo(when condition, offset int64) {
 	e.jumpToRoutine(always, e.routines.jump)
 }
 
-// countOrExit counts a jump of one instruction, and leaves it to the interpreter if leftReg is used up.
-func (e *emitter) countOrExit(n *node) {
-	e.count(1)
-	e.exitTo(notGreater, placeOf(n.at, -1))
+// countJump counts a jump of one instruction. With check, it leaves the jump to the interpreter if
+// leftReg is used up.
+func (e *emitter) countJump(n *node, check bool) {
+	if e.count(1); check {
+		e.exitTo(notGreater, placeOf(n.at, -1))
+	}
 }
 
 // branchConditions is indexed from BEQ. The second of each pair is for swapped operands.
@@ -52,12 +54,52 @@ var branchConditions = [...][2]condition{
 }
 
 func (e *emitter) branch(n *node) {
-	if n.stops {
-		e.countOrExit(n)
-	} else {
-		e.count(1)
+	leaves := func() condition {
+		when := branchConditions[n.Op-riscv.BEQ][e.compare(n.Rs1, n.Rs2)]
+		if n.followed {
+			return when ^ 1
+		}
+		return when
 	}
-	e.goTo(branchConditions[n.Op-riscv.BEQ][e.compare(n.Rs1, n.Rs2)], n.value)
+	to := n.value
+	if n.followed {
+		to = int64(n.next)
+	}
+	if !n.seldom {
+		e.countJump(n, n.stops)
+		e.goTo(leaves(), to)
+		return
+	}
+	e.aside(leaves(), func() {
+		e.countJump(n, n.stops && !n.followed)
+		e.goTo(always, to)
+	})
+	e.stay(n)
+}
+
+// stay accounts for a jump that has stayed in the region.
+func (e *emitter) stay(n *node) {
+	if n.stops && n.followed {
+		e.countJump(n, true)
+	} else {
+		e.pass(n)
+	}
+}
+
+// aside writes code that does not come back, to run on a condition, out of the fast path.
+func (e *emitter) aside(when condition, write func()) {
+	known := e.known
+	if e.slow {
+		over := e.skip(when ^ 1)
+		write()
+		e.land(over)
+	} else {
+		e.jumpTo(when, toSlow, uint32(len(e.other.code)))
+		e.swap()
+		write()
+		e.swap()
+	}
+	e.known = known
 }
 
 // compare compares two guest registers, and returns 1 if it swapped them.
@@ -86,6 +128,8 @@ func (e *emitter) link(x uint8, n *node) {
 
 func (e *emitter) directJump(n *node) {
 	switch {
+	case n.followed:
+		e.stay(n)
 	case n.Rd == riscv.RA && e.functions.has(n.value):
 		e.address(rax, e.source, int64(n.next))
 		e.push(rax)
@@ -98,11 +142,7 @@ func (e *emitter) directJump(n *node) {
 		e.goTo(greater, n.value)
 		e.exitTo(always, placeOf(n.at, -1))
 	default:
-		if n.stops {
-			e.countOrExit(n)
-		} else {
-			e.count(1)
-		}
+		e.countJump(n, n.stops)
 		e.link(n.Rd, n)
 		e.goTo(always, n.value)
 	}
@@ -111,7 +151,7 @@ func (e *emitter) directJump(n *node) {
 // farCall calls what has no entry for direct calls. It checks leftReg even where it cannot stop, to
 // bound the depth of State.Calls.
 func (e *emitter) farCall(n *node) {
-	e.countOrExit(n)
+	e.countJump(n, true)
 	e.link(riscv.RA, n)
 	e.push(target(riscv.RA))
 	e.address(rax, e.source, n.value)

@@ -8,6 +8,10 @@ import (
 
 // access does a load or a store.
 func (e *emitter) access(n *node, index int) {
+	if e.direct {
+		e.accessWindow(n)
+		return
+	}
 	if e.slow {
 		e.addressOf(n)
 		e.loadPlace(placeOf(n.at, e.known.pending))
@@ -34,6 +38,33 @@ func (e *emitter) access(n *node, index int) {
 	default:
 		e.transfer(n, indexed(rax, guest[n.Rs1].base, 0, n.Imm))
 	}
+}
+
+// An access says that the host's instructions from an offset on, if they fault, do so for a place.
+type access struct {
+	at    uint32
+	place place
+}
+
+// accessWindow does a load or a store in direct code. If the host refuses, nothing has changed.
+func (e *emitter) accessWindow(n *node) {
+	var memory operand
+	switch n.from {
+	case fromConstant:
+		memory = absolute(int32(n.value))
+	case fromUnit:
+		e.move(rax, e.base())
+		memory = at(rax, int32(n.value))
+	default:
+		memory = at(e.read(n.Rs1, rax), n.Imm)
+		if n.unbounded {
+			e.op(cmp.from()|wide, memory.base, limit)
+			e.exit(notBelow, n)
+		}
+	}
+	memory.inWindow = true
+	e.accesses = append(e.accesses, access{uint32(len(e.code)), placeOf(n.at, e.known.pending)})
+	e.transfer(n, memory)
 }
 
 // addressOf puts the guest address of a load or store in rax.

@@ -26,6 +26,7 @@ type fileKey struct {
 	Offset, Size uint64
 	Start        uint64 // 0 for code that runs at any address
 	Variant      int64
+	Direct       bool
 }
 
 // New returns an engine that shares its translations with other processes through files in cacheDir,
@@ -38,6 +39,9 @@ func New(cacheDir string) riscv.Engine {
 	return &engine{trampoline: trampoline(), cache: cache{cacheDir}, files: map[fileKey]*file{}}
 }
 
+// faultRoutine is the address of the routine of that name, once there is a trampoline.
+var faultRoutine uintptr
+
 var trampoline = sync.OnceValue(func() uintptr {
 	memory, err := mapAnonymous(riscv.PageSize, writable)
 	if err != nil {
@@ -45,6 +49,8 @@ var trampoline = sync.OnceValue(func() uintptr {
 	}
 	a := assembler{memory[:0]}
 	a.trampoline()
+	faultRoutine = uintptr(unsafe.Pointer(&memory[a.align(16)]))
+	a.faultRoutine()
 	if unix.Mprotect(memory, executable) != nil {
 		return 0
 	}
@@ -55,8 +61,8 @@ var trampoline = sync.OnceValue(func() uintptr {
 func (e *engine) Enter(state *riscv.State, code uintptr) { enter(e.trampoline, state, code) }
 
 // File implements riscv.Engine.
-func (e *engine) File(text *riscv.Text, variant int) riscv.File {
-	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant)}
+func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
+	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant), Direct: direct}
 	fixed := linkedToAnAddress(text.Content)
 	if fixed {
 		key.Start = text.Start
@@ -66,12 +72,11 @@ func (e *engine) File(text *riscv.Text, variant int) riscv.File {
 	f := e.files[key]
 	if f == nil {
 		encoded, _ := binary.Append(nil, binary.LittleEndian, key) // cannot fail: the size is fixed
-		sum := sha256.Sum256(encoded)
 		slot := riscv.NoSlot
 		if !fixed {
-			slot = int(binary.LittleEndian.Uint16(sum[:])) % riscv.Slots
+			slot = (int(binary.LittleEndian.Uint16(text.File[:])) + variant) % riscv.Slots
 		}
-		f = openFile(*text, slot, e.cache.entry(sum))
+		f = openFile(*text, slot, direct, e.cache.entry(sha256.Sum256(encoded)))
 		e.files[key] = f
 	}
 	return f

@@ -12,28 +12,69 @@ import (
 )
 
 // A file is the translation of a text. It comes from the cache, or else is made in the background once
-// the text has been interpreted for a while. It is then kept for as long as the process lives.
+// the text has been interpreted for a while. Later generations are made from samples (profile.go). All
+// are kept for as long as the process lives, since a core may still be running them.
 type file struct {
-	text  riscv.Text
-	slot  int
-	entry cacheEntry
+	text   riscv.Text
+	slot   int
+	direct bool
+	entry  cacheEntry
 
-	image atomic.Pointer[image] // nil while it is pending
-	heat  atomic.Int64          // instructions interpreted
-	ready chan struct{}
+	current  atomic.Pointer[generation] // nil while the first is pending
+	heat     atomic.Int64               // instructions interpreted
+	demanded sync.Once
+	ready    chan struct{} // closed when there is a first
+	profile
 }
 
-func openFile(text riscv.Text, slot int, entry cacheEntry) *file {
-	f := &file{text: text, slot: slot, entry: entry, ready: make(chan struct{})}
-	if m := entry.load(); m != nil {
-		f.image.Store(&m)
-	}
+type generation struct {
+	image
+	number   int
+	previous *generation
+}
+
+func openFile(text riscv.Text, slot int, direct bool, entry cacheEntry) *file {
+	f := &file{text: text, slot: slot, direct: direct, entry: entry, ready: make(chan struct{})}
+	f.loadAfter(-1)
 	return f
 }
 
+// loadAfter takes the latest generation from the cache, and reports whether there was one after this.
+func (f *file) loadAfter(number int) bool {
+	for latest := lastGeneration; latest > number; latest-- {
+		if m := f.entry.generation(latest).load(); m != nil {
+			f.publish(m, latest)
+			return true
+		}
+	}
+	return false
+}
+
+func (f *file) publish(m image, number int) {
+	if f.current.Swap(&generation{m, number, f.current.Load()}) == nil {
+		close(f.ready)
+	}
+}
+
 func (f *file) Slot() int                   { return f.slot }
-func (f *file) Pending() bool               { return f.image.Load() == nil }
-func (f *file) Entry(offset uint64) uintptr { return f.image.Load().Entry(offset) }
+func (f *file) Pending() bool               { return f.current.Load() == nil }
+func (f *file) Entry(offset uint64) uintptr { return f.current.Load().Entry(offset) }
+
+func (f *file) Locate(host uintptr) (offset uint64, pending int64, ok bool) {
+	for g := f.current.Load(); g != nil; g = g.previous {
+		if p, ok := g.locate(host); ok {
+			return p.offset(), p.pending(), true
+		}
+	}
+	return 0, 0, false
+}
+
+func (f *file) Generation() int {
+	if g := f.current.Load(); g != nil {
+		return g.number
+	}
+	return 0
+}
 
 const (
 	// Every process that wants a translation would interpret while it is being made, and take the host's
@@ -50,7 +91,7 @@ func (f *file) Interpreted(instructions int64) {
 	switch {
 	case after < 0:
 	case before < 0:
-		go f.obtain()
+		f.Demand()
 	case before/stretch != after/stretch:
 		select {
 		case <-f.ready:
@@ -59,36 +100,52 @@ func (f *file) Interpreted(instructions int64) {
 	}
 }
 
-func (f *file) publish(m image) {
-	f.image.Store(&m)
-	close(f.ready)
+// Demand implements riscv.File.
+func (f *file) Demand() {
+	f.demanded.Do(func() {
+		if f.Pending() {
+			go f.obtain(0, nil)
+		}
+	})
 }
 
-// obtain waits for another process to make the translation, or makes it.
-func (f *file) obtain() {
-	shared, unlock := f.entry.await()
-	if shared != nil {
-		f.publish(shared)
+// obtain waits for another process to make a generation, or makes it from the samples that gather returns.
+func (f *file) obtain(number int, gather func() map[sample]int64) {
+	entry := f.entry.generation(number)
+	unlock, ours := entry.await(func() bool { return f.loadAfter(number - 1) })
+	if !ours {
 		return
 	}
 	defer unlock()
-	src := textSource(&f.text, f.slot)
+	src := textSource(&f.text, f.slot, f.direct)
+	if gather != nil {
+		src.samples = gather()
+	}
+	switch built := build(src, entry); {
+	case built != nil:
+		f.publish(built, number)
+	case f.Pending():
+		f.publish(untranslated, lastGeneration)
+	default:
+		f.publish(f.current.Load().image, lastGeneration)
+	}
+}
+
+// build returns the image of src from the cache if it can be put there, or else from private memory, or nil.
+func build(src *source, entry cacheEntry) image {
 	room, err := mapAnonymous(imageBound(len(src.text)), writable)
 	if err != nil {
-		f.publish(untranslated)
-		return
+		return nil
 	}
 	_ = unix.Madvise(room[min(len(room), hugePage):], unix.MADV_HUGEPAGE) // only advice
-	built, err := translateOnAllCores(src, room)
-	if err != nil {
-		built = untranslated
-	} else if f.entry.store(built, f.publish) {
-		unmap(room)
-		return
-	} else if unix.Mprotect(room, executable) != nil {
-		built = untranslated
+	var shared image
+	if built, err := translateOnAllCores(src, room); err == nil {
+		if shared = entry.store(built); shared == nil && unix.Mprotect(room, executable) == nil {
+			return built
+		}
 	}
-	f.publish(built)
+	go unmap(room)
+	return shared
 }
 
 const hugePage = 2 << 20

@@ -40,7 +40,7 @@ const (
 	// A wider group more often straddles two pages, and takes the slow copy.
 	maxWidth, maxStackWidth = 128, 512
 	// maxOpen bounds the groups that can be joined at once: each may need a spare word.
-	maxOpen = len(resident)
+	maxOpen = spares
 )
 
 // A planner forms the groups of a region.
@@ -50,10 +50,11 @@ type planner struct {
 	values   [32]symbol
 	roots    root
 	branches int
-	current  *group // the one that rax serves
+	current  *group   // the one that rax serves
+	bounded  [64]root // in direct code, some of those that are known to be near the window
 }
 
-func (p *planner) plan(nodes []node) {
+func (p *planner) plan(nodes []node, direct bool) {
 	if cap(p.groups) < len(nodes) {
 		p.groups = make([]group, 2*len(nodes))
 	}
@@ -62,10 +63,13 @@ func (p *planner) plan(nodes []node) {
 		p.values[x] = symbol{root: unitRoot + root(x)}
 	}
 	p.roots = unitRoot + root(len(p.values))
+	p.bounded = [len(p.bounded)]root{}
 	for i := range nodes {
 		n := &nodes[i]
-		switch {
-		case n.Op.IsLoad() || n.Op.IsStore():
+		switch access := n.Op.IsLoad() || n.Op.IsStore(); {
+		case access && direct:
+			p.bound(n)
+		case access:
 			p.place(n, i)
 		case n.Op.IsBranch():
 			p.branches++
@@ -124,6 +128,15 @@ func (p *planner) address(n *node) symbol {
 		n.from, n.value = fromUnit, address.offset
 	}
 	return address
+}
+
+// bound decides whether direct code must test a base against the limit. Once is enough for each root,
+// and SP is always near the window.
+func (p *planner) bound(n *node) {
+	root := p.address(n).root
+	known := &p.bounded[int(root)%len(p.bounded)]
+	n.unbounded = n.from == fromRegister && root != p.values[riscv.SP].root && root != *known
+	*known = root
 }
 
 // place puts the load or store at index i in a group.

@@ -3,19 +3,23 @@ package jit
 import (
 	"encoding/binary"
 	"math/bits"
+	"sort"
 	"unsafe"
 )
 
 // An image is a translated unit. It holds no address of the host's, so it runs wherever it is mapped.
 //
 // It is a header, then an index with two words for every 32 halfwords of guest code: which of them have
-// labels, and how many labels come before. Then, for each label, the offset of its code. Then the code.
+// labels, and how many labels come before. Then, for each label, the offset of its code. Then a directory
+// of the pieces of code, and the pieces, each followed by a list of its accesses to the window.
 type image []byte
 
 // The header's words.
 const (
-	sizeWord  = iota // of the whole image
-	indexWord        // the number of pairs in the index
+	sizeWord      = iota // of the whole image
+	indexWord            // the number of pairs in the index
+	directoryWord        // the word where the directory begins
+	piecesWord           // the number of pieces
 	headerWords
 )
 
@@ -45,7 +49,7 @@ func (m image) Entry(offset uint64) uintptr {
 }
 
 // writeIndex returns the offset at which code may begin.
-func (m image) writeIndex(labels offsetSet) int {
+func (m image) writeIndex(labels offsetSet, pieces int) int {
 	m.setWord(indexWord, uint32(len(labels)))
 	before := 0
 	for i, word := range labels {
@@ -53,7 +57,45 @@ func (m image) writeIndex(labels offsetSet) int {
 		m.setWord(uint64(headerWords+2*i+1), uint32(before))
 		before += bits.OnesCount32(word)
 	}
-	return roundUp(4*(headerWords+2*len(labels)+before), cacheLine)
+	directory := headerWords + 2*len(labels) + before
+	m.setWord(directoryWord, uint32(directory))
+	m.setWord(piecesWord, uint32(pieces))
+	return roundUp(4*(directory+pieceWords*pieces), cacheLine)
+}
+
+// The words that the directory has for a piece.
+const (
+	codeWord  = iota // its offset
+	listWord         // the offset of its list
+	countWord        // the length of that
+	pieceWords
+)
+
+const accessSize = 8
+
+func (m image) pieceWord(piece int, word uint64) uint64 {
+	return uint64(m.word(directoryWord)) + pieceWords*uint64(piece) + word
+}
+
+func (m image) writeAccesses(piece, code, list int, accesses []access) {
+	m.setWord(m.pieceWord(piece, codeWord), uint32(code))
+	m.setWord(m.pieceWord(piece, listWord), uint32(list))
+	m.setWord(m.pieceWord(piece, countWord), uint32(len(accesses)))
+	for i, a := range accesses {
+		binary.LittleEndian.PutUint64(m[list+accessSize*i:], uint64(a.place)<<32|uint64(a.at+uint32(code)))
+	}
+}
+
+// locate returns the place of the access to the window at a host address, if that is in the image.
+func (m image) locate(host uintptr) (_ place, ok bool) {
+	at := uint64(host - uintptr(unsafe.Pointer(&m[0])))
+	if at >= uint64(len(m)) {
+		return 0, false
+	}
+	piece := sort.Search(int(m.word(piecesWord)), func(i int) bool { return uint64(m.word(m.pieceWord(i, codeWord))) > at }) - 1
+	list := uint64(m.word(m.pieceWord(piece, listWord))) / 4
+	after := sort.Search(int(m.word(m.pieceWord(piece, countWord))), func(i int) bool { return uint64(m.word(list+2*uint64(i))) > at })
+	return place(m.word(list + 2*uint64(after) - 1)), true
 }
 
 const cacheLine = 64

@@ -53,7 +53,12 @@ func home(x uint8) operand {
 	return registersField(unsafe.Offsetof(layout.Registers.X) + 8*uintptr(x))
 }
 
-// spare returns one of len(resident) words of scratch memory.
+// spares is the number of words of scratch memory.
+const spares = len(resident) - 1
+
+// limit holds the size of the window, or the greatest number if there is none.
+var limit = home(resident[spares].guest)
+
 func spare(i int) operand { return home(resident[i].guest) }
 
 func floatReg(f uint8) operand {
@@ -64,6 +69,8 @@ var (
 	jumpsField       = field(unsafe.Offsetof(layout.Jumps))
 	basesField       = field(unsafe.Offsetof(layout.Bases))
 	topField         = field(unsafe.Offsetof(layout.Top))
+	windowField      = field(unsafe.Offsetof(layout.Window))
+	faultAtField     = field(unsafe.Offsetof(layout.FaultAt))
 	hostStackField   = field(unsafe.Offsetof(layout.HostStack))
 	hostFloatField   = field(unsafe.Offsetof(layout.HostFloat))
 	leftField        = field(unsafe.Offsetof(layout.Left))

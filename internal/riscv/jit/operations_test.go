@@ -21,8 +21,8 @@ func TestEveryOperation(t *testing.T) {
 		}
 	}
 	data := make([]byte, dataSize)
-	want := newMachine(nil, 15, movableText, nearCode, program.Pages(), data)
-	got := newMachine(engine, 15, movableText, nearCode, program.Pages(), data)
+	want := newMachine(nil, 15, movableText, nearCode, program.Pages(), data, nil)
+	got := newMachine(engine, 15, movableText, nearCode, program.Pages(), data, nil)
 	defer want.Core.Close()
 	defer got.Core.Close()
 	for at := 0; at < len(program); at += stride {

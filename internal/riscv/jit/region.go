@@ -13,11 +13,14 @@ type node struct {
 	value    int64
 	ticks    uint8 // how many instructions it stands for
 	stops    bool  // a stopping place follows, if it jumps
+	followed bool  // the region goes on at its target, so a branch leaves it by not being taken
+	seldom   bool  // a branch seldom leaves the region
 
 	// The rest is for loads and stores: see group.go.
-	from  addressing
-	group *group
-	delta int32 // Rs1, less the group's root
+	from      addressing
+	group     *group
+	delta     int32 // Rs1, less the group's root
+	unbounded bool  // in direct code, Rs1 may be anywhere
 }
 
 // addressing is how a load or store forms its address.
@@ -45,20 +48,27 @@ func (n *node) ends() bool {
 	return n.Op == riscv.JAL || n.Op == riscv.JALR || n.Op == riscv.ILLEGAL
 }
 
-// region decodes from a label to the first jump or label. Control enters a region only at its start.
-func (u *unit) region(nodes []node, at uint32) []node {
-	for {
+// decodeRun appends the nodes from an offset on, up to a jump or the instruction that isLast picks.
+//
+// A region is one run from a label to the next, or several runs along a trace. Control enters it only
+// at its start.
+func (u *unit) decodeRun(nodes []node, at uint32, isLast func(*node) bool) []node {
+	for first := len(nodes); ; {
 		in, next := u.decode(at)
-		n := node{Inst: in, at: at, next: next, ticks: 1}
-		u.simplify(&n)
-		if last := len(nodes) - 1; last < 0 || !u.fuse(&nodes[last], &n) {
-			nodes = append(nodes, n)
+		nodes = append(nodes, node{Inst: in, at: at, next: next, ticks: 1})
+		last := len(nodes) - 1
+		n := &nodes[last]
+		u.simplify(n)
+		if last > first && u.fuse(&nodes[last-1], n) {
+			nodes, n = nodes[:last], &nodes[last-1]
 		}
-		if at = next; n.ends() || int(at) == len(u.text) || u.labels.has(int64(at)) {
+		if at = next; n.ends() || int(at) == len(u.text) || isLast(n) {
 			return nodes
 		}
 	}
 }
+
+func (u *unit) beforeLabel(n *node) bool { return u.labels.has(int64(n.next)) }
 
 func (u *unit) simplify(n *node) {
 	switch op := n.Op; {
@@ -73,6 +83,8 @@ func (u *unit) simplify(n *node) {
 		}
 	case op == riscv.ADD && n.Rs1 == 0:
 		n.Op, n.Rs1, n.Rs2 = riscv.ADDI, n.Rs2, 0
+	case (op == riscv.JAL || op == riscv.JALR) && n.Rd == riscv.SP:
+		n.Op = riscv.ILLEGAL // SP could not be tested after it
 	case op == riscv.JAL || op.IsBranch():
 		n.value, n.stops = int64(n.at)+int64(n.Imm), n.Imm <= 0
 	case op >= riscv.FENCE && leftToInterpreter(n.Inst):

@@ -33,6 +33,9 @@ func placeOf(offset uint32, pending int32) place {
 	return place(offset/2<<pendingBits | uint32(pending+1))
 }
 
+func (p place) offset() uint64 { return uint64(p>>pendingBits) * 2 }
+func (p place) pending() int64 { return int64(p&(1<<pendingBits-1)) - 1 }
+
 func (a *assembler) jumpBack(when condition, target int) {
 	end := a.jump(when)
 	patch(a.code, end, target)
@@ -68,9 +71,12 @@ func (a *assembler) routines(src *source) (r routines) {
 	a.immediate(and, wide, direct(rax), -2)
 	leaveWith(riscv.ExitJump)
 
-	r.stopOrJump = a.align(32)
-	a.jumpBack(notGreater, r.stop)
 	r.jump = len(a.code)
+	a.op(test|wide, leftReg, direct(leftReg)) // bounds what runs in one entry by the size of a unit
+	a.jumpBack(notGreater, r.miss)
+
+	r.stopOrJump = len(a.code)
+	a.jumpBack(notGreater, r.stop)
 	patch(a.code, a.lookUp(), r.miss)
 
 	r.ret = a.align(32)
@@ -150,12 +156,33 @@ func (a *assembler) trampoline() {
 	for _, r := range resident {
 		a.move(r.host, home(r.guest))
 	}
+	a.enterWindow()
 	a.op(mxcsr, storeStatus, hostFloatField)
 	a.testByte(hostFloatField, hostFlagsMask)
 	clean := a.skip(equal)
 	a.clearHostFlags()
 	a.land(clean)
 	a.op(indirect, jumpTo, direct(rax))
+}
+
+// enterWindow sets the limit, and GS if there is a window. Go makes no use of GS.
+func (a *assembler) enterWindow() {
+	a.move(rcx, windowField)
+	a.op(test|wide, rcx, direct(rcx))
+	none := a.skip(equal)
+	const setGS = 3
+	a.op(0xae|x0F|pF3|wide, setGS, direct(rcx))
+	a.constant(rcx, riscv.WindowSize+1)
+	a.land(none)
+	a.immediate(sub, wide, direct(rcx), 1)
+	a.op(store|wide, rcx, limit)
+}
+
+// faultRoutine is where the handler of SIGSEGV resumes, with the host's pc in rax and State.FaultAt in rcx.
+func (a *assembler) faultRoutine() {
+	a.op(store|wide, rcx, faultAtField)
+	a.constant(rcx, int64(riscv.ExitFault))
+	a.leave()
 }
 
 // leave returns from the trampoline, with the guest's pc in rax and the exit in ecx.

@@ -10,13 +10,15 @@ import (
 
 // A source is the guest code of one unit.
 type source struct {
-	text  []byte
-	slot  int    // where its address is found at run time, or NoSlot
-	start uint64 // its address, if it has no slot
+	text   []byte
+	slot   int    // where its address is found at run time, or NoSlot
+	start  uint64 // its address, if it has no slot
+	direct bool   // loads and stores use a window
 	// sections are the parts of text that are worth scanning, in order. Like entries they are only a
 	// hint: what has no label is interpreted.
 	sections []span
 	entries  *riscv.Halfwords
+	samples  map[sample]int64 // with how often each was seen
 }
 
 // A span is a range of offsets.
@@ -44,10 +46,10 @@ func linkedToAnAddress(content []byte) bool {
 }
 
 // textSource returns the source for the part of a text that the file has bytes for.
-func textSource(t *riscv.Text, slot int) *source {
+func textSource(t *riscv.Text, slot int, direct bool) *source {
 	text := t.Content[min(t.Offset, uint64(len(t.Content))):]
 	size := min(uint64(len(text)), t.End-t.Start, maxText-riscv.PageSize) &^ 1
-	s := &source{text: text[:size], slot: slot, start: t.Start}
+	s := &source{text: text[:size], slot: slot, start: t.Start, direct: direct}
 	end := uint64(0)
 	for _, h := range sectionHeaders(t.Content) {
 		start := h.Off - t.Offset

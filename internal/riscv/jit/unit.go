@@ -2,6 +2,7 @@ package jit
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -9,13 +10,20 @@ import (
 // A unit is a source on its way to being an image.
 type unit struct {
 	scanner
+	traced   offsetSet // the labels that traces define
 	routines routines
 	image    image
-	used     atomic.Int64 // of image
+
+	mutex  sync.Mutex
+	used   int // of image
+	placed int // pieces, which are in the order of their offsets
 }
 
-// pieceSize is how much guest code one worker takes at a time.
-const pieceSize = 64 << 10
+// How much one worker takes at a time.
+const (
+	pieceSize      = 64 << 10
+	tracesPerPiece = 4096
+)
 
 var errTooBig = errors.New("the translation is too big")
 
@@ -25,31 +33,42 @@ func imageBound(size int) int { return min(64*size+64<<10, 1<<31-1<<12) }
 // translate builds the image of src in room, with an emitter for each worker.
 func translate(src *source, room []byte, emitters []emitter) (image, error) {
 	size := len(src.text)
-	u := &unit{scanner: scanner{src, newOffsetSet(size), newOffsetSet(size)}, image: room}
+	u := &unit{scanner: scanner{src, newOffsetSet(size), newOffsetSet(size)}, traced: newOffsetSet(size), image: room}
 	if src.entries != nil {
 		copy(u.labels, src.entries[:])
 	}
 	sweeps := pieces(src.sections...)
 	inParallel(len(emitters), len(sweeps), func(_, i int) { u.sweep(sweeps[i]) })
-
-	start := assembler{room[:u.image.writeIndex(u.labels)]}
+	traces := u.traces(src.samples)
+	hot, spans := slices.Collect(slices.Chunk(traces, tracesPerPiece)), pieces(span{0, uint32(size)})
+	start := assembler{room[:u.image.writeIndex(u.labels, len(hot)+len(spans))]}
 	u.routines = start.routines(src)
-	u.used.Store(int64(start.align(cacheLine)))
+	u.used = start.align(cacheLine)
 
-	spans := pieces(span{0, uint32(size)})
-	unlinked := make([][]link, len(spans))
-	inParallel(len(emitters), len(spans), func(worker, i int) { unlinked[i] = u.emit(&emitters[worker], spans[i]) })
-	used := u.used.Load()
-	if used > int64(len(room)) {
+	// The traces go first, so that they lie together.
+	unlinked := make([][]link, len(hot)+len(spans))
+	inParallel(len(emitters), len(hot), func(worker, i int) {
+		e := emitters[worker].reset(u)
+		for _, trace := range hot[i] {
+			e.emitTrace(trace)
+		}
+		unlinked[i] = u.place(e, span{})
+	})
+	inParallel(len(emitters), len(spans), func(worker, i int) {
+		e := emitters[worker].reset(u)
+		e.emitPlain(spans[i])
+		unlinked[len(hot)+i] = u.place(e, spans[i])
+	})
+	if u.used > len(room) {
 		return nil, errTooBig
 	}
-	inParallel(len(emitters), len(spans), func(_, i int) {
+	inParallel(len(emitters), len(unlinked), func(_, i int) {
 		for _, l := range unlinked[i] {
 			u.linkLabel(l)
 		}
 	})
-	u.image.setWord(sizeWord, uint32(used))
-	return u.image[:used], nil
+	u.image.setWord(sizeWord, uint32(u.used))
+	return u.image[:u.used], nil
 }
 
 func pieces(spans ...span) (cut []span) {
@@ -76,22 +95,25 @@ func inParallel(workers, jobs int, do func(worker, job int)) {
 	others.Wait()
 }
 
-// emit adds the code for the labels in a span to the image. It returns the jumps to other labels,
-// which may not have their code yet.
-func (u *unit) emit(e *emitter, in span) (unlinked []link) {
+func (e *emitter) reset(u *unit) *emitter {
 	e.unit = u
 	e.code, e.links, e.other.code, e.other.links = e.code[:0], e.links[:0], e.other.code[:0], e.other.links[:0]
-	e.defined, e.exits = e.defined[:0], e.exits[:0]
-	stubs := e.piece(in)
+	e.defined, e.exits, e.accesses = e.defined[:0], e.exits[:0], e.accesses[:0]
+	return e
+}
 
-	size := int64(roundUp(len(e.code)+len(e.other.code), cacheLine))
-	end := u.used.Add(size)
-	if end > int64(len(u.image)) {
+// place adds what e has written to the image. The labels in a span then have their code. It returns the
+// jumps to other labels.
+func (u *unit) place(e *emitter, in span) (unlinked []link) {
+	stubs := e.emitExits()
+	codeSize := roundUp(len(e.code)+len(e.other.code), 4)
+	piece, fast, ok := u.allot(codeSize + accessSize*len(e.accesses))
+	if !ok {
 		return nil
 	}
-	fast := int(end - size)
 	slow := fast + copy(u.image[fast:], e.code)
 	copy(u.image[slow:], e.other.code)
+	u.image.writeAccesses(piece, fast, fast+codeSize, e.accesses)
 	for _, d := range e.defined {
 		u.image.setWord(u.image.labelWord(uint64(d.label)), uint32(fast)+d.at)
 	}
@@ -117,6 +139,14 @@ func (u *unit) emit(e *emitter, in span) (unlinked []link) {
 	resolve(e.links, fast)
 	resolve(e.other.links, slow)
 	return unlinked
+}
+
+func (u *unit) allot(size int) (piece, offset int, ok bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	piece, offset = u.placed, u.used
+	u.placed, u.used = piece+1, offset+roundUp(size, cacheLine)
+	return piece, offset, u.used <= len(u.image)
 }
 
 func (u *unit) linkLabel(l link) {

@@ -31,14 +31,17 @@ type operand struct {
 	base, index reg // the index is rsp if there is none
 	scale       uint8
 	memory      bool
+	inWindow    bool // the address is from the window's base, which is GS's
+	noBase      bool
 	disp        int32
 }
 
 func direct(r reg) operand            { return operand{base: r} }
-func at(base reg, disp int32) operand { return operand{base, rsp, 0, true, disp} }
+func at(base reg, disp int32) operand { return indexed(base, rsp, 0, disp) }
+func absolute(addr int32) operand     { return operand{index: rsp, memory: true, noBase: true, disp: addr} }
 
 func indexed(base, index reg, scale uint8, disp int32) operand {
-	return operand{base, index, scale, true, disp}
+	return operand{base: base, index: index, scale: scale, memory: true, disp: disp}
 }
 
 func (o operand) is(r reg) bool { return !o.memory && o.base == r }
@@ -150,6 +153,9 @@ func extensions(r reg, rm operand) byte { return byte(r>>3<<2 | rm.index>>3<<1 |
 
 func (a *assembler) op(op opcode, r reg, rm operand) {
 	code := a.code
+	if rm.inWindow {
+		code = append(code, 0x65)
+	}
 	if prefix := op >> prefixShift; prefix != 0 {
 		code = append(code, "\x00\x66\xf3\xf2"[prefix&3])
 	}
@@ -180,6 +186,8 @@ func appendOperands(code []byte, op byte, r reg, rm operand) []byte {
 	switch {
 	case !rm.memory:
 		return append(code, op, 0xc0|mode|base)
+	case rm.noBase:
+		return binary.LittleEndian.AppendUint32(append(code, op, mode|4, 0x25), uint32(rm.disp))
 	case rm.disp == 0 && base != byte(rbp):
 	case fits8(rm.disp):
 		mode |= 0x40

@@ -58,7 +58,7 @@ func (s *Space) Load(addr uint64, content []byte, allowed riscv.Access) (frames 
 func (s *Space) MapText(addr uint64, content []byte) *riscv.Text {
 	text := &riscv.Text{File: sha256.Sum256(content), Content: content, Start: addr, End: addr + uint64(len(content))}
 	for at := 0; at < len(content); at += riscv.PageSize {
-		page := riscv.Page{Bytes: (*[riscv.PageSize]byte)(content[at:]), Text: text}
+		page := riscv.Page{Bytes: (*[riscv.PageSize]byte)(content[at:]), File: content, Text: text}
 		s.pages[(addr+uint64(at))>>riscv.PageShift] = mapping{page, riscv.Read | riscv.Execute}
 	}
 	s.View.Flush(text.Start, text.End)

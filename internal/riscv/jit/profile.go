@@ -1,0 +1,117 @@
+package jit
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// While a file has a generation to come, cores sample it. A process writes its samples to the cache in
+// batches, each a file of its own, and the process that finds enough there makes the next generation.
+// So the layout follows what the whole host runs, not the first moments of one program.
+
+// lastGeneration is the one that is no longer sampled. The one before is made soon, from many samples
+// of a short time, and this one from fewer samples of a long time.
+const lastGeneration = 2
+
+var bursts = [lastGeneration + 1]int64{256, 32, 0}
+
+const (
+	sampleSize = 8
+	batchSize  = 8192 * sampleSize
+	// maxSample bounds the work that one sample from a damaged file can cause.
+	maxSample = 1 << 10
+)
+
+// A profile is the samples of a file that this process holds.
+type profile struct {
+	mutex sync.Mutex
+	batch []byte
+
+	handing  sync.Mutex // held while a batch is handed in, and while a generation is made
+	unshared [][]byte   // the batches that could not be written
+}
+
+// Burst implements riscv.File.
+func (f *file) Burst() int64 {
+	if f.Pending() {
+		return 0
+	}
+	return bursts[f.Generation()]
+}
+
+// Sample implements riscv.File.
+func (f *file) Sample(offset uint64, instructions int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.batch = binary.LittleEndian.AppendUint64(f.batch, uint64(instructions)<<32|min(offset, maxText))
+	if len(f.batch) == batchSize {
+		go f.handIn(f.batch)
+		f.batch = nil
+	}
+}
+
+// batchesNeeded grows with the text, as do both its hot code and the cost of translating it again.
+func (f *file) batchesNeeded(generation int) int {
+	return (4 + int((f.text.End-f.text.Start)>>17)) << generation
+}
+
+func (f *file) handIn(batch []byte) {
+	if !f.handing.TryLock() {
+		return
+	}
+	defer f.handing.Unlock()
+	current := f.Generation()
+	if current == lastGeneration || f.loadAfter(current) {
+		return
+	}
+	entry := f.entry.generation(current)
+	shared, ok := entry.addBatch(batch)
+	if !ok {
+		f.unshared = append(f.unshared, batch)
+	}
+	if len(shared)+len(f.unshared) < f.batchesNeeded(current) {
+		return
+	}
+	f.obtain(current+1, func() map[sample]int64 {
+		samples := map[sample]int64{}
+		for _, batch := range f.unshared {
+			tally(samples, batch)
+		}
+		for _, path := range shared {
+			batch, _ := os.ReadFile(path) // any part of a batch will do
+			tally(samples, batch)
+		}
+		return samples
+	})
+	f.unshared = nil
+	entry.remove()
+}
+
+func tally(samples map[sample]int64, batch []byte) {
+	for ; len(batch) >= sampleSize; batch = batch[sampleSize:] {
+		if s := (sample{binary.LittleEndian.Uint32(batch), binary.LittleEndian.Uint32(batch[4:])}); s.instructions <= maxSample {
+			samples[s]++
+		}
+	}
+}
+
+// addBatch writes a batch of samples of an image, and returns the paths of all of them.
+func (e cacheEntry) addBatch(batch []byte) (paths []string, ok bool) {
+	dir := string(e) + ".samples"
+	if e == "" || os.MkdirAll(dir, 0o700) != nil {
+		return nil, false
+	}
+	file, err := os.CreateTemp(dir, "")
+	if err != nil {
+		return nil, false
+	}
+	_, err = file.Write(batch)
+	ok = file.Close() == nil && err == nil
+	entries, _ := os.ReadDir(dir) // fewer only put the next generation off
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(dir, entry.Name()))
+	}
+	return paths, ok
+}

@@ -1,0 +1,61 @@
+package jit
+
+import (
+	"testing"
+
+	"rookery/internal/riscv"
+	rt "rookery/internal/riscv/riscvtest"
+)
+
+// A countingEngine counts what generated code does.
+type countingEngine struct {
+	riscv.Engine
+	instructions, faults int64
+	windowed             bool // at the latest entry
+}
+
+func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
+	before := state.Left
+	e.Engine.Enter(state, code)
+	e.instructions += before - state.Left
+	if e.windowed = state.Window != 0; state.Exit == riscv.ExitFault {
+		e.faults++
+	}
+}
+
+func newEngine(t testing.TB, dir string) *countingEngine {
+	engine := New(dir)
+	if engine == nil {
+		t.Skip("this host has no translator")
+	}
+	return &countingEngine{Engine: engine}
+}
+
+// translateNow returns once the engine has both translations of a text, laid out for the samples.
+func translateNow(engine riscv.Engine, text *riscv.Text, samples map[sample]int64) {
+	for _, direct := range []bool{false, true} {
+		if f := engine.File(text, 0, direct).(*file); f.Pending() {
+			f.obtain(lastGeneration, func() map[sample]int64 { return samples })
+		}
+	}
+}
+
+// openWindow gives a space a new view, and that a window, by running a text that claims to be huge.
+func openWindow(s *rt.Space) {
+	const at = 1 << 30
+	s.View.Close()
+	s.View = s.Core.NewView(s)
+	s.MapText(at, rt.Assemble(rt.ECALL).Pages()).End += 64 << 20
+	s.Core.Run(s.View, &riscv.Registers{PC: at}, 1)
+}
+
+// withAndWithoutWindow runs a test both ways.
+func withAndWithoutWindow(t *testing.T, test func(t *testing.T, windowed bool)) {
+	t.Run("TLB", func(t *testing.T) { test(t, false) })
+	t.Run("window", func(t *testing.T) {
+		if New("") == nil || mappingLimit() == 0 {
+			t.Skip("this host has no windows")
+		}
+		test(t, true)
+	})
+}

@@ -1,0 +1,250 @@
+package jit
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/riscv"
+)
+
+// guardSize is the address space on each side of a window that is never mapped.
+//
+// Direct code tests a base against the window's size, and then adds offsets of at most 2^32 freely. It
+// never tests SP, which is in the window at every entry and is tested after any change but the addition
+// of an immediate. An entry runs at most MaxSlice instructions and then each of one unit's once, and
+// none adds more than 2^9 for each of its bytes.
+const guardSize = 1 << 37
+
+const _ = uint(guardSize - (maxText<<9 + riscv.MaxSlice<<11 + 1<<33))
+
+// A window is address space that this process keeps for ever, so nothing else is ever mapped in it.
+//
+// Invariant: blocks has every page that the host allows an access to.
+type window struct {
+	base     unsafe.Pointer
+	blocks   map[uint64]block64 // by the page's number over 64
+	mappings int64              // at least as many as the host has for it
+	spent    int64
+}
+
+// A block64 has a bit for each of 64 pages.
+type block64 struct{ readable, writable uint64 }
+
+// windows is the process's stock. The host has address space for a few hundred.
+var windows struct {
+	sync.Mutex
+	spare    []*window
+	made     int
+	mappings atomic.Int64
+	shortest atomic.Int64 // nanoseconds for a change
+}
+
+const maxWindows = 64
+
+// mappingLimit leaves a quarter of the host's limit to Go, which cannot do without. It is 0 if this
+// process can have no windows.
+var mappingLimit = sync.OnceValue(func() int64 {
+	text, _ := os.ReadFile("/proc/sys/vm/max_map_count")
+	most, err := strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64)
+	if err != nil || !catchFaults() {
+		return 0
+	}
+	return most * 3 / 4
+})
+
+// NewWindow implements riscv.Engine.
+func (*engine) NewWindow() riscv.Window {
+	windows.Lock()
+	defer windows.Unlock()
+	if last := len(windows.spare) - 1; last >= 0 {
+		w := windows.spare[last]
+		windows.spare = windows.spare[:last]
+		return w
+	}
+	if windows.made == maxWindows || mappingLimit() == 0 {
+		return nil
+	}
+	start, err := unix.MmapPtr(-1, 0, nil, riscv.WindowSize+2*guardSize, unix.PROT_NONE, anonymous)
+	if err != nil {
+		return nil
+	}
+	windows.made++
+	return &window{base: unsafe.Add(start, guardSize), blocks: map[uint64]block64{}}
+}
+
+func (w *window) Base() uintptr { return uintptr(w.base) }
+
+func (w *window) Close() {
+	w.hideAll()
+	w.spent = 0
+	windows.Lock()
+	defer windows.Unlock()
+	windows.spare = append(windows.spare, w)
+}
+
+func (w *window) Allows(addr uint64) riscv.Access {
+	page := addr >> riscv.PageShift
+	b := w.blocks[page/64]
+	return riscv.Access(b.readable>>(page%64)&1)*riscv.Read | riscv.Access(b.writable>>(page%64)&1)*riscv.Write
+}
+
+func (w *window) Spent() int64 {
+	spent := w.spent
+	w.spent = 0
+	return spent
+}
+
+// charge adds the cost of a change that began at start. Hosts differ a hundredfold in that, but a busy
+// host makes most timings too long, so it goes by the shortest so far.
+func (w *window) charge(start time.Time) {
+	const meanOverShortest = 4 // with the cost of undoing it
+	if took, shortest := int64(time.Since(start)), windows.shortest.Load(); shortest == 0 || took < shortest {
+		windows.shortest.Store(took)
+	}
+	w.spent += meanOverShortest * windows.shortest.Load()
+}
+
+func (w *window) at(addr uint64) unsafe.Pointer { return unsafe.Add(w.base, addr) }
+
+func (w *window) replace(addr, size uint64, protection, flags, file int, offset int64) error {
+	_, err := unix.MmapPtr(file, offset, w.at(addr), uintptr(size), protection, flags|unix.MAP_FIXED)
+	return err
+}
+
+// change has the host change one range, and reports whether it did. If not, the window is now empty.
+func (w *window) change(mappings int64, do func() error) bool {
+	defer w.charge(time.Now())
+	w.mappings += mappings
+	if windows.mappings.Add(mappings) <= mappingLimit() && do() == nil {
+		return true
+	}
+	w.hideAll()
+	return false
+}
+
+func (w *window) show(addr, size uint64, access riscv.Access, do func() error) {
+	mappings := int64(2)
+	if w.Allows(addr) == 0 && w.Allows(addr-1)|w.Allows(addr+size) != 0 {
+		mappings = 1 // it begins or ends where another does
+	}
+	if !w.change(mappings, do) {
+		return
+	}
+	const pageCost = 200 // nanoseconds
+	w.spent += pageCost * int64(size>>riscv.PageShift)
+	for first, end := addr>>riscv.PageShift, (addr+size)>>riscv.PageShift; first < end; first = first&^63 + 64 {
+		b, pages := w.blocks[first/64], pagesOf(first/64, first, end)
+		if b.readable |= pages; access == riscv.Write {
+			b.writable |= pages
+		}
+		w.blocks[first/64] = b
+	}
+}
+
+// pagesOf returns the bits that a block has for the pages in [first, end).
+func pagesOf(block, first, end uint64) uint64 {
+	below := func(page uint64) uint64 { return 1<<(max(page, block*64)-block*64) - 1 }
+	return below(end) &^ below(first)
+}
+
+func (w *window) ShowFile(addr, size uint64, file int, offset int64, access riscv.Access) {
+	protection := unix.PROT_READ
+	if access == riscv.Write {
+		protection = writable
+	}
+	w.show(addr, size, access, func() error {
+		return w.replace(addr, size, protection, unix.MAP_SHARED|unix.MAP_POPULATE, file, offset)
+	})
+}
+
+func (w *window) ShowConstant(addr uint64, pages []byte) {
+	w.show(addr, uint64(len(pages)), riscv.Read, func() error {
+		// Outside the window first: a host that refuses may still have unmapped the destination.
+		size := uintptr(len(pages))
+		twin, err := unix.MremapPtr(unsafe.Pointer(&pages[0]), 0, nil, size, unix.MREMAP_MAYMOVE)
+		if err != nil {
+			return w.showCopy(addr, pages) // they are not in a shared mapping
+		}
+		if err = unix.Mprotect(unsafe.Slice((*byte)(twin), size), unix.PROT_READ); err == nil {
+			_, err = unix.MremapPtr(twin, size, w.at(addr), size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED)
+		}
+		if err != nil {
+			_ = unix.MunmapPtr(twin, size) // a failure only wastes address space
+		}
+		return err
+	})
+}
+
+var zeros [riscv.PageSize]byte
+
+func (w *window) showCopy(addr uint64, pages []byte) error {
+	if bytes.Equal(pages, zeros[:]) {
+		return w.replace(addr, riscv.PageSize, unix.PROT_READ, anonymous, -1, 0)
+	}
+	if err := w.replace(addr, uint64(len(pages)), writable, anonymous|unix.MAP_POPULATE, -1, 0); err != nil {
+		return err
+	}
+	shown := unsafe.Slice((*byte)(w.at(addr)), len(pages))
+	copy(shown, pages)
+	return unix.Mprotect(shown, unix.PROT_READ)
+}
+
+func (w *window) Hide(first, count uint64) {
+	end := min(first+count, riscv.WindowSize>>riscv.PageShift)
+	if first >= end || !w.forget(first, end) {
+		return
+	}
+	if len(w.blocks) == 0 {
+		w.hideAll()
+		w.spent += windows.shortest.Load()
+		return
+	}
+	w.change(2, func() error {
+		return w.replace(first<<riscv.PageShift, (end-first)<<riscv.PageShift, unix.PROT_NONE, anonymous, -1, 0)
+	})
+}
+
+// forget takes the pages in [first, end) out of blocks, and reports whether there were any.
+func (w *window) forget(first, end uint64) (found bool) {
+	forgetIn := func(number uint64) {
+		b, pages := w.blocks[number], pagesOf(number, first, end)
+		if b.readable&pages == 0 {
+			return
+		}
+		if found = true; b.readable&^pages == 0 {
+			delete(w.blocks, number)
+		} else {
+			w.blocks[number] = block64{b.readable &^ pages, b.writable &^ pages}
+		}
+	}
+	if (end-first)/64 > uint64(len(w.blocks)) {
+		for number := range w.blocks {
+			forgetIn(number)
+		}
+		return found
+	}
+	for number := first / 64; number*64 < end; number++ {
+		forgetIn(number)
+	}
+	return found
+}
+
+func (w *window) hideAll() {
+	if w.mappings == 0 {
+		return
+	}
+	if err := w.replace(0, riscv.WindowSize, unix.PROT_NONE, anonymous, -1, 0); err != nil {
+		panic(fmt.Sprintf("jit: the host refused to empty a window: %v", err))
+	}
+	windows.mappings.Add(-w.mappings)
+	w.mappings = 0
+	clear(w.blocks)
+}
