@@ -33,7 +33,7 @@ A *stall* is a move that has to wait for the home. *Exit* is the most round trip
 The plan had been weights or indirect counts. No share of the weight suits both a wide family and a deep one, and a stall means
 that exporting a table can wait, which every caller would have had to be ready for. Indirect counts never stall, but leave a
 trail of kernels that hold nothing, and an exit that must have its effect before it returns then walks that trail.
-Generations have neither fault, and the code is 170 lines (`internal/kernel/caps/count.go`).
+Generations have neither fault, and the code is 140 lines (`internal/kernel/caps/count.go`).
 
 ## What we added
 
