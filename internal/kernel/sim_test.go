@@ -63,6 +63,10 @@ func (p *program) factory(kernels, leastMoves int) machine.Factory {
 
 // start begins a job, and returns a function that waits for it to print "ok" and exit with 0.
 func start(chip *sim.Chip, args ...string) (func() error, error) {
+	return startExpecting(chip, "ok\n", args...)
+}
+
+func startExpecting(chip *sim.Chip, want string, args ...string) (func() error, error) {
 	client, err := chip.Attach(0, sim.AnyInstance)
 	if err != nil {
 		return nil, err
@@ -81,7 +85,7 @@ func start(chip *sim.Chip, args ...string) (func() error, error) {
 			case message.Refused:
 				return errors.New(m.Reason)
 			case message.Exited:
-				if m != (message.Exited{}) || string(output) != "ok\n" {
+				if m != (message.Exited{}) || string(output) != want {
 					return fmt.Errorf("the guest ended with %+v, and printed %q", m, output)
 				}
 			case message.Done:

@@ -92,6 +92,13 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{map[uint64]*Description{}, map[Cap]*holding{}, map[Cap]bool{}, map[node.Name]*Table{}}
 })
 
+// Leftovers counts what a kernel still keeps for this package, which is nothing once every process
+// has ended.
+func Leftovers(n *node.Node) int {
+	s := part.Of(n)
+	return len(s.descriptions) + len(s.holdings) + len(s.granted) + len(s.tables)
+}
+
 // openOnly are the flags of open that say nothing about the description.
 const openOnly = abi.O_ACCMODE | abi.O_CREAT | abi.O_EXCL | abi.O_NOCTTY | abi.O_TRUNC | abi.O_CLOEXEC
 

@@ -126,9 +126,8 @@ func (a arrival) Deliver(n *node.Node, _ node.ID) { *arrivals.Of(n) = append(*ar
 func (r *rig) requireEmpty() {
 	r.t.Helper()
 	for _, n := range r.Nodes {
-		s := part.Of(n)
-		if len(s.descriptions)+len(s.holdings)+len(s.granted)+len(s.tables) > 0 {
-			r.t.Errorf("kernel %d still has %+v", n.ID, *s)
+		if Leftovers(n) > 0 {
+			r.t.Errorf("kernel %d still has %+v", n.ID, *part.Of(n))
 		}
 	}
 }
