@@ -11,8 +11,9 @@ import (
 // A Table is a process's descriptors. At its home, each slot is a reference. On another kernel it is
 // attached: it has copies of some slots, which are only names, and changes go home.
 type Table struct {
-	node *node.Node
-	name node.Name // its Serial is zero until somebody wants it
+	node  *node.Node
+	name  node.Name // its Serial is zero until somebody wants it
+	ended bool
 
 	slots  []slot
 	filled int // no slot below this is free
@@ -40,9 +41,9 @@ const MaxDescriptors = 1 << 20
 // NewTable returns an empty table, homed on n.
 func NewTable(n *node.Node) *Table { return &Table{node: n, name: node.Name{Home: n.ID}} }
 
-// Name is how other kernels find the table.
+// Name is how other kernels find the table, until it has ended.
 func (tb *Table) Name() node.Name {
-	if tb.name.Serial == 0 {
+	if tb.name.Serial == 0 && !tb.ended {
 		tb.name = tb.node.NewName()
 		part.Of(tb.node).tables[tb.name] = tb
 	}
@@ -59,7 +60,10 @@ func AttachTable(n *node.Node, name node.Name) *Table {
 }
 
 // Detach ends what AttachTable began. It sends nothing.
-func (tb *Table) Detach() { delete(part.Of(tb.node).tables, tb.name) }
+func (tb *Table) Detach() {
+	delete(part.Of(tb.node).tables, tb.name)
+	tb.ended = true
+}
 
 func (tb *Table) atHome() bool { return tb.name.Home == tb.node.ID }
 
