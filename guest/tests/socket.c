@@ -3,6 +3,7 @@
 
 #include "../rookery.h"
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -266,6 +267,13 @@ CASE(options_and_timeouts) {
     CHECK_EQ(option(fd, IPPROTO_TCP, TCP_NODELAY), 1);
     CHECK_ERR(setsockopt(fd, SOL_SOCKET, 9999, &(int){1}, sizeof(int)), ENOPROTOOPT);
     CHECK_ERR(listen(OK(open(".", O_RDONLY)), 1), ENOTSOCK);
+}
+
+CASE(loopback_is_listed) {
+    struct ifaddrs *a;
+    OK(getifaddrs(&a));
+    while (a && !(a->ifa_addr && a->ifa_addr->sa_family == AF_INET && !strcmp(a->ifa_name, "lo"))) a = a->ifa_next;
+    CHECK(a && ((struct sockaddr_in *)a->ifa_addr)->sin_addr.s_addr == htonl(INADDR_LOOPBACK));
 }
 
 CASE(descriptors_travel) {

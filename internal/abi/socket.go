@@ -2,10 +2,11 @@ package abi
 
 // Address families.
 const (
-	AF_UNSPEC = 0
-	AF_UNIX   = 1
-	AF_INET   = 2
-	AF_INET6  = 10
+	AF_UNSPEC  = 0
+	AF_UNIX    = 1
+	AF_INET    = 2
+	AF_INET6   = 10
+	AF_NETLINK = 16
 )
 
 // Types of socket. The flags O_NONBLOCK and O_CLOEXEC may be added to one.
@@ -25,6 +26,9 @@ const (
 	IPPROTO_UDP  = 17
 	IPPROTO_IPV6 = 41
 )
+
+// NETLINK_ROUTE is the protocol that tells of interfaces and addresses.
+const NETLINK_ROUTE = 0
 
 // Options at SOL_SOCKET.
 const (

@@ -10,7 +10,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "socket", Run: sysSocket, Changes: true, Gap: "unix sockets, and TCP and UDP on loopback; no netlink or raw sockets"},
+		Syscall{Name: "socket", Run: sysSocket, Changes: true, Gap: "unix sockets, TCP and UDP on loopback, and enough of netlink to list that; no raw sockets"},
 		Syscall{Name: "socketpair", Run: sysSocketpair, Changes: true},
 		Syscall{Name: "bind", Run: sysBind},
 		Syscall{Name: "listen", Run: sysListen, Gap: "TCP's backlog is always 4096"},

@@ -51,9 +51,9 @@ func ParseAddress(b []byte) (Address, error) {
 	if len(b) < 2 {
 		return Address{}, abi.EINVAL
 	}
-	a := Address{Family: int(binary.LittleEndian.Uint16(b))}
+	a := Address{Family: int(le.Uint16(b))}
 	switch {
-	case a.Family == abi.AF_UNSPEC:
+	case a.Family == abi.AF_UNSPEC, a.Family == abi.AF_NETLINK:
 	case a.Family == abi.AF_UNIX && len(b) <= abi.SockaddrUnSize:
 		if a.Path = string(b[2:]); a.InTree() {
 			a.Path, _, _ = strings.Cut(a.Path, "\x00")
@@ -73,7 +73,7 @@ func ParseAddress(b []byte) (Address, error) {
 
 // Bytes lays it out as a struct sockaddr. The zero Address has none.
 func (a Address) Bytes() []byte {
-	b := binary.LittleEndian.AppendUint16(nil, uint16(a.Family))
+	b := le.AppendUint16(nil, uint16(a.Family))
 	switch a.Family {
 	case abi.AF_UNIX:
 		if b = append(b, a.Path...); a.InTree() {
@@ -86,6 +86,8 @@ func (a Address) Bytes() []byte {
 	case abi.AF_INET6:
 		b = append(binary.BigEndian.AppendUint16(b, a.port), 0, 0, 0, 0)
 		return append(append(b, a.ip[:]...), 0, 0, 0, 0)
+	case abi.AF_NETLINK:
+		return le.AppendUint64(append(b, 0, 0), uint64(a.port))
 	}
 	return nil
 }
@@ -99,6 +101,8 @@ func (a Address) seenBy(family int) Address {
 // destination checks an address that s is to reach, and makes it definite.
 func (s *socket) destination(to Address) (Address, error) {
 	switch {
+	case s.netlink():
+		return to, abi.EOPNOTSUPP
 	case s.unix():
 		if to.Family != abi.AF_UNIX || to.Path == "" {
 			return to, abi.EINVAL

@@ -35,7 +35,7 @@ func (op *Bind) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EINVAL
 	case !a.ip.local():
 		return nil, abi.EADDRNOTAVAIL
-	case op.Dry:
+	case op.Dry, s.netlink():
 		return nil, nil
 	}
 	return nil, op.binder.bind(t, s, op.Address, false)

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"encoding/binary"
 	"maps"
 
 	"rookery/internal/abi"
@@ -58,7 +57,7 @@ var defaults = map[Option][]byte{
 	{abi.IPPROTO_IPV6, abi.IPV6_TCLASS}:         word(0),
 }
 
-func word(v int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(v)) }
+func word(v int) []byte { return le.AppendUint32(nil, uint32(v)) }
 
 // options are those that have been set. A value is never written to.
 type options map[Option][]byte
@@ -72,16 +71,16 @@ func (o options) get(option Option) []byte {
 	return defaults[option]
 }
 
-func (o options) number(option Option) int { return int(binary.LittleEndian.Uint32(o.get(option))) }
+func (o options) number(option Option) int { return int(le.Uint32(o.get(option))) }
 func (o options) on(option Option) bool    { return o.number(option) != 0 }
 
 // abortive reports whether the socket is to linger for no time, which resets its connection.
 func (o options) abortive() bool {
-	return o.on(linger) && binary.LittleEndian.Uint32(o.get(linger)[4:]) == 0
+	return o.on(linger) && le.Uint32(o.get(linger)[4:]) == 0
 }
 
 func timeval(b []byte) abi.Timespec {
-	return abi.Timeval{Sec: int64(binary.LittleEndian.Uint64(b)), Usec: int64(binary.LittleEndian.Uint64(b[8:]))}.Timespec()
+	return abi.Timeval{Sec: int64(le.Uint64(b)), Usec: int64(le.Uint64(b[8:]))}.Timespec()
 }
 
 func (s *socket) hasLevel(level int) error {
@@ -120,7 +119,7 @@ func (op SetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	value := op.Value[:size]
 	switch op.Option {
 	case sendBuffer, receiveBuffer:
-		value = word(2 * max(min(int(binary.LittleEndian.Uint32(value)), bufferSize), 2304))
+		value = word(2 * max(min(int(le.Uint32(value)), bufferSize), 2304))
 	case sendTimeout, receiveTimeout:
 		if !timeval(value).Valid() {
 			return nil, abi.EDOM

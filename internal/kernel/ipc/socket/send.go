@@ -64,6 +64,9 @@ func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
 	case s.kind != abi.SOCK_STREAM && len(op.Bytes) > bufferSize, s.datagram() && !s.unix() && len(op.Bytes) > maxUDP:
 		return 0, abi.EMSGSIZE
 	}
+	if s.netlink() {
+		return len(op.Bytes), s.answer(t.Node, op.Bytes)
+	}
 	op.patience.begin(s, status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0, sendTimeout)
 	if s.datagram() {
 		return len(op.Bytes), op.sendDatagram(t, s)

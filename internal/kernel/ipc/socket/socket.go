@@ -58,6 +58,9 @@ type socket struct {
 
 // New makes a socket on n. kind may have O_NONBLOCK added.
 func New(n *node.Node, pid int32, family, kind, protocol int) (caps.Ticket, error) {
+	if family == abi.AF_NETLINK && kind&abi.SOCK_TYPE_MASK == abi.SOCK_RAW {
+		kind += abi.SOCK_DGRAM - abi.SOCK_RAW
+	}
 	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
 		return caps.Ticket{}, err
 	}
@@ -80,6 +83,7 @@ func NewPair(n *node.Node, pid int32, family, kind, protocol int) ([]caps.Ticket
 
 func check(family, kind, protocol int) error {
 	switch {
+	case family == abi.AF_NETLINK && kind == abi.SOCK_DGRAM && protocol == abi.NETLINK_ROUTE:
 	case family != abi.AF_UNIX && family != abi.AF_INET && family != abi.AF_INET6:
 		return abi.EAFNOSUPPORT
 	case kind != abi.SOCK_STREAM && kind != abi.SOCK_DGRAM && (kind != abi.SOCK_SEQPACKET || family != abi.AF_UNIX):
@@ -92,7 +96,7 @@ func check(family, kind, protocol int) error {
 
 func protocolOf(family, kind int) int {
 	switch {
-	case family == abi.AF_UNIX:
+	case family == abi.AF_UNIX || family == abi.AF_NETLINK:
 		return 0
 	case kind == abi.SOCK_STREAM:
 		return abi.IPPROTO_TCP
@@ -105,8 +109,11 @@ func newSocket(n *node.Node, pid int32, family, kind int) *socket {
 		name: n.NewName(), stat: ipc.NewStat(n, socketDevice, abi.S_IFSOCK|0o777),
 		family: family, kind: kind, pid: pid, own: Address{Family: family},
 	}
-	if family == abi.AF_INET {
+	switch family {
+	case abi.AF_INET:
 		s.own.ip = any4
+	case abi.AF_NETLINK: // no other socket can reach it, so its number need not be unique
+		s.own.port = 1
 	}
 	part.Of(n).sockets[s.name] = s
 	return s
