@@ -87,6 +87,9 @@ func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	key := itemKey{c.FD, c.Target}
 	it := e.items[key]
 	switch {
+	case c.Event.Events&abi.EPOLLEXCLUSIVE != 0 && (c.Command == abi.EPOLL_CTL_MOD || c.IsEpoll),
+		c.Command == abi.EPOLL_CTL_MOD && it != nil && it.event.Events&abi.EPOLLEXCLUSIVE != 0:
+		return nil, abi.EINVAL
 	case c.Command == abi.EPOLL_CTL_ADD && it != nil:
 		return nil, abi.EEXIST
 	case c.Command == abi.EPOLL_CTL_ADD:
