@@ -98,8 +98,9 @@ func (k *Kernel) start(t *proc.Thread, first trap) {
 // csrTime is the counter that shows the clock. The others show ticks.
 const csrTime = 0xc01
 
-// timeBase is the nanoseconds in a unit of the time counter, which runs at 10 MHz.
-const timeBase = 100
+// timeBase is the nanoseconds in a unit of the time counter, which runs at 1 GHz. The clock moves
+// slowly within a window, and at a coarser rate programs that order events by it see too many ties.
+const timeBase = 1
 
 func (k *Kernel) readCounter(t *proc.Thread, why riscv.Trap) {
 	value := t.Ticks
