@@ -1,4 +1,4 @@
-/* Pipes, FIFOs, eventfd and timerfd, with the two ends on different CPUs. */
+/* Pipes, FIFOs, pidfd, eventfd and timerfd, with the two ends on different CPUs. */
 #include "check.h"
 
 #include <poll.h>
@@ -194,6 +194,19 @@ CASE(edge_for_each_write) {
         CHECK_EQ(write(ends[1], "x", 1), 1);
         CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 1);
     }
+}
+
+CASE(pidfd_follows_a_process_to_its_end) {
+    siginfo_t info;
+    pid_t child = CHILD(1, for (;;) pause());
+    on_cpu(2);
+    int fd = OK(syscall(SYS_pidfd_open, child, 0));
+    CHECK_EQ(ready(fd), 0);
+    OK(syscall(SYS_pidfd_send_signal, fd, SIGTERM, NULL, 0));
+    CHECK_EQ(poll(&(struct pollfd){fd, POLLIN, 0}, 1, -1), 1);
+    OK(waitid(P_PIDFD, fd, &info, WEXITED));
+    CHECK(info.si_pid == child && info.si_status == SIGTERM);
+    CHECK_ERR(syscall(SYS_pidfd_send_signal, fd, 0, NULL, 0), ESRCH);
 }
 
 CASE(eventfd_counts) {

@@ -36,6 +36,7 @@ const (
 	P_ALL = iota
 	P_PID
 	P_PGID
+	P_PIDFD
 )
 
 // WaitStatus is what wait4 tells of a child.
@@ -114,6 +115,8 @@ const (
 	PR_SET_PDEATHSIG = 1
 	PR_GET_PDEATHSIG = 2
 	PR_GET_DUMPABLE  = 3
+	PR_GET_KEEPCAPS  = 7
+	PR_SET_KEEPCAPS  = 8
 	PR_SET_NAME      = 15
 	PR_GET_NAME      = 16
 )

@@ -20,6 +20,7 @@ type Attributes struct {
 	// Terminal names the controlling terminal, if there is one.
 	Terminal node.Name
 	Limits   [abi.RLIM_NLIMITS]abi.Rlimit
+	Nice     int8
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string
 	Command   *Command

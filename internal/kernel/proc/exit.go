@@ -197,6 +197,7 @@ func (b *bury) Serve(t *node.Task) (any, error) {
 	k, pid := Of(t.Node), b.Report.Child
 	delete(k.went, traveller{ID: pid})
 	k.zombies[pid] = &b.Remains
+	k.tellWatchers(pid, false)
 	if root := k.roots[pid]; root != nil {
 		delete(k.roots, pid)
 		root.end(b.Report.Status)

@@ -48,6 +48,7 @@ type Table struct {
 	zombies map[PID]*Description
 	roots   map[PID]*Root
 	groups  map[PID]*group
+	watched map[PID]*pidFD
 }
 
 type traveller struct {
@@ -59,6 +60,7 @@ var part = node.NewPart(func(n *node.Node) *Table {
 	return &Table{
 		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]node.ID{},
 		taken: map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
+		watched:  map[PID]*pidFD{},
 		accounts: map[node.Name]*Account{},
 	}
 })

@@ -19,6 +19,8 @@ type Context struct {
 	ClearTID, RobustList uint64
 	// Name is set if the thread has named itself.
 	Name string
+	// KeepCapabilities is only remembered: it concerns a change of uid, which cannot happen.
+	KeepCapabilities bool
 	// Affinity is where it may run, or nil for anywhere. It is never changed in place.
 	Affinity node.Set
 	// Needs are the extensions that it has been seen to use.
@@ -127,7 +129,7 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
 		TID: tid, Registers: t.Registers, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
-		Affinity: slices.Clone(t.Affinity), Needs: t.Needs,
+		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, KeepCapabilities: t.KeepCapabilities,
 	}
 	c.Registers.X[abi.RegA0], c.Registers.Reservation = 0, 0
 	return c

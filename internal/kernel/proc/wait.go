@@ -82,6 +82,7 @@ type reap struct{ PID PID }
 func (r reap) Serve(t *node.Task) (any, error) {
 	delete(Of(t.Node).zombies, r.PID)
 	delete(Of(t.Node).taken, r.PID)
+	Of(t.Node).tellWatchers(r.PID, true)
 	return nil, nil
 }
 

@@ -18,7 +18,7 @@ func init() {
 		Syscall{Name: "exit", Run: sysExit, Changes: true},
 		Syscall{Name: "exit_group", Run: sysExitGroup, Changes: true},
 		Syscall{Name: "wait4", Run: sysWait4},
-		Syscall{Name: "waitid", Run: sysWaitid, Gap: "no pidfds"},
+		Syscall{Name: "waitid", Run: sysWaitid},
 		Syscall{Name: "set_tid_address", Run: sysSetTIDAddress},
 		Syscall{Name: "getpid", Run: func(c *Call) (uint64, error) { return uint64(c.Thread.Process.PID), nil }},
 		Syscall{Name: "gettid", Run: func(c *Call) (uint64, error) { return uint64(c.Thread.TID), nil }},
@@ -221,6 +221,11 @@ func sysWaitid(c *Call) (uint64, error) {
 		group = id
 	case kind == abi.P_PGID && id == 0:
 		group = -1
+	case kind == abi.P_PIDFD:
+		var err error
+		if child, err = namedPID(c, c.Int(1), abi.ECHILD); err != nil {
+			return 0, err
+		}
 	case kind != abi.P_ALL:
 		return 0, abi.EINVAL
 	}

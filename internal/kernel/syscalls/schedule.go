@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	const onePolicy = "every thread is SCHED_OTHER with a nice value of 0, and stays so"
+	const onePolicy = "every thread is SCHED_OTHER, and stays so"
 	declare(
 		Syscall{Name: "sched_yield", Run: sysSchedYield},
 		Syscall{Name: "sched_setaffinity", Run: sysSetAffinity},
@@ -20,8 +20,6 @@ func init() {
 		Syscall{Name: "sched_getparam", Run: sysSchedGetparam, Gap: onePolicy},
 		Syscall{Name: "sched_get_priority_max", Run: priorityBound(99)},
 		Syscall{Name: "sched_get_priority_min", Run: priorityBound(1)},
-		Syscall{Name: "getpriority", Run: func(*Call) (uint64, error) { return 20, nil }, Gap: onePolicy},
-		Syscall{Name: "setpriority", Run: onlyZero(2), Gap: onePolicy},
 	)
 }
 

@@ -14,7 +14,7 @@ func init() {
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory; no loads"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, PR_GET_DUMPABLE and the parent's death signal"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, PR_GET_DUMPABLE, KEEPCAPS and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random"},
 		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
@@ -113,6 +113,16 @@ func sysPrctl(c *Call) (uint64, error) {
 	switch p := c.Thread.Process; c.Int(0) {
 	case abi.PR_GET_DUMPABLE:
 		return 1, nil
+	case abi.PR_SET_KEEPCAPS:
+		if c.Args[1] <= 1 {
+			c.Thread.KeepCapabilities = c.Args[1] == 1
+			return 0, nil
+		}
+	case abi.PR_GET_KEEPCAPS:
+		if c.Thread.KeepCapabilities {
+			return 1, nil
+		}
+		return 0, nil
 	case abi.PR_SET_NAME:
 		return setName(c)
 	case abi.PR_GET_NAME:

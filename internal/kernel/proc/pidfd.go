@@ -1,0 +1,71 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*pidFD)(nil), openPID{}, NamedPID{}) }
+
+// A pidFD is homed on the kernel that made its pid, which hears of the end wherever that happens. All
+// the opens of one process share one.
+type pidFD struct {
+	caps.Inert
+	pid           PID
+	ended, reaped bool
+	activity      ipc.Activity
+}
+
+// OpenPID is pidfd_open, for a pid that is not a thread's. It may return ErrWait.
+func OpenPID(t *node.Task, ask *node.Ask, pid PID, flags uint32) (caps.Ticket, error) {
+	return node.Do[caps.Ticket](t, ask, Of(t.Node).maker(pid), openPID{pid, flags})
+}
+
+type openPID struct {
+	PID   PID
+	Flags uint32
+}
+
+func (r openPID) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	if !k.taken[r.PID] {
+		return nil, abi.ESRCH
+	}
+	if k.watched[r.PID] == nil {
+		k.watched[r.PID] = &pidFD{pid: r.PID, ended: k.zombies[r.PID] != nil}
+	}
+	return caps.NewRoot(t.Node, k.watched[r.PID], r.Flags|abi.O_RDWR, "anon_inode:[pidfd]"), nil
+}
+
+// tellWatchers says that a process has ended, and perhaps that its number is free.
+func (k *Table) tellWatchers(pid PID, reaped bool) {
+	if f := k.watched[pid]; f != nil {
+		f.ended, f.reaped = true, reaped
+		f.activity.Changed()
+	}
+	if reaped {
+		delete(k.watched, pid)
+	}
+}
+
+func (f *pidFD) Poll(t *node.Task) caps.Readiness {
+	return f.activity.Report(t, ipc.If(f.ended, abi.POLLIN)|ipc.If(f.reaped, abi.POLLHUP))
+}
+
+// NamedPID is the caps.Operation whose answer is the PID that a pidfd names, or 0 once that is free.
+type NamedPID struct{}
+
+// Apply implements caps.Operation.
+func (NamedPID) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	f, ok := d.File().(*pidFD)
+	switch {
+	case !ok || !d.Cap.Rights.Has(caps.MayWrite):
+		return nil, abi.EBADF
+	case f.reaped:
+		return PID(0), nil
+	}
+	return f.pid, nil
+}
