@@ -140,3 +140,41 @@ func TestContentIsLinearizable(t *testing.T) {
 		})
 	})
 }
+
+// A spread directory is found empty at one shard after another, while names are being made in it.
+func TestOnlyAnEmptyDirectoryIsRemoved(t *testing.T) {
+	seeds(t, 200, func(t *testing.T, random *rand.Rand) {
+		c := newChip(t, 4, nil, nil)
+		c.must(1, c.path("d").mkdir())
+		dir := c.directory("d")
+		c.spread(dir)
+		c.Settle()
+		type state struct {
+			names   [2]bool
+			removed bool
+		}
+		checkLinear(c, random, state{}, func(int) (action, func(state) (state, any, error)) {
+			i, makes := random.IntN(2), random.IntN(3) == 0
+			if random.IntN(8) == 0 {
+				return c.path("d").removing(true), func(s state) (state, any, error) {
+					if s.removed {
+						return s, nil, abi.ENOENT
+					} else if s != (state{}) {
+						return s, nil, abi.ENOTEMPTY
+					}
+					return state{removed: true}, nil, nil
+				}
+			}
+			p := c.path(strconv.Itoa(i)).in(dir)
+			return map[bool]action{true: p.symlink("x"), false: p.removing(false)}[makes], func(s state) (state, any, error) {
+				if s.removed || !makes && !s.names[i] {
+					return s, nil, abi.ENOENT
+				} else if makes && s.names[i] {
+					return s, nil, abi.EEXIST
+				}
+				s.names[i] = makes
+				return s, nil, nil
+			}
+		})
+	})
+}

@@ -1,9 +1,11 @@
 package fs
 
 import (
+	"slices"
 	"strings"
 
 	"rookery/internal/abi"
+	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -137,7 +139,9 @@ func (p *Path) parent(t *node.Task) error {
 		case p.stage == atLink:
 			err = p.follow(t)
 		case p.stage == atName && !p.atLast():
-			err = p.pass(t, true, false)
+			if !p.skim(t.Node) {
+				err = p.pass(t, true, false)
+			}
 		case len(p.name) > abi.NAME_MAX:
 			return abi.ENAMETOOLONG
 		default:
@@ -159,6 +163,22 @@ func (p *Path) find(t *node.Task, stat bool) error {
 			return err
 		}
 	}
+}
+
+// skim is a short cut for pass. It takes the commonest step of all: into a directory of the image, on
+// which nothing can be mounted.
+func (p *Path) skim(n *node.Node) bool {
+	if p.dir.Volume.Kind != Image || p.dir.Inode == madeUpVar.Inode || slices.Contains(mountNames[:], p.name) {
+		return false
+	}
+	tree := part.Of(n).tree(n, p.dir.Volume)
+	at, found := tree.Lookup(p.dir.node(), p.name)
+	if !found || tree.Mode(at).Type() != image.Dir {
+		return false
+	}
+	p.dir.Inode.Serial = uint64(at)
+	p.next()
+	return true
 }
 
 // pass looks the next name up.
