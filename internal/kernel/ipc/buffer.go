@@ -14,6 +14,9 @@ type state struct {
 
 var part = node.NewPart(func(*node.Node) *state { return &state{fifos: map[fifoKey]*pipe{}} })
 
+// Leftovers is zero on a kernel that is home to no buffered byte and no open FIFO.
+func Leftovers(n *node.Node) int { return int(part.Of(n).buffered) + len(part.Of(n).fifos) }
+
 // Spare returns ENOMEM when a quarter of the kernel's memory is in Buffers. Each file bounds its own,
 // but nothing bounds the number of files.
 func Spare(n *node.Node) error {

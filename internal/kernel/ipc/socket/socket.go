@@ -25,6 +25,12 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{sockets: map[node.Name]*socket{}, names: map[key][]binding{}}
 })
 
+// Leftovers is zero on a kernel that is home to no socket and no name.
+func Leftovers(n *node.Node) int {
+	s := part.Of(n)
+	return len(s.sockets) + len(s.names) + s.queued
+}
+
 const socketDevice = 0x8
 
 type socket struct {

@@ -27,6 +27,9 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{map[int]*terminal{}, map[node.Name]*terminal{}}
 })
 
+// Leftovers is zero on a kernel that is home to no terminal.
+func Leftovers(n *node.Node) int { return len(part.Of(n).numbered) + len(part.Of(n).named) }
+
 const (
 	// maxTerminals is the most on one kernel.
 	maxTerminals = 1024

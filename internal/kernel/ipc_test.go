@@ -1,0 +1,68 @@
+package kernel_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/ipc/terminal"
+	"rookery/internal/sim"
+)
+
+var subjects = flag.String("subjects", "pipe,socket,terminal", "the files of guest/tests to simulate")
+
+var caseName = regexp.MustCompile(`(?m)^(?:CHIP_)?CASE\((\w+)\)`)
+
+// TestCommunication runs the guest tests of pipes, sockets and terminals with messages delayed at random,
+// threads on the move, and in every third run instances failing. So each kind of blocked call is saved,
+// loaded and replayed, and nothing may be left when its files are closed.
+func TestCommunication(t *testing.T) {
+	for subject := range strings.SplitSeq(*subjects, ",") {
+		t.Run(subject, func(t *testing.T) {
+			path := "../../guest/tests/" + subject + ".c"
+			source, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			guest, cases := compile(t, path), caseName.FindAllStringSubmatch(string(source), -1)
+			eachSeed(t, 8, func(seed uint64) error {
+				name := cases[int(seed)%len(cases)][1]
+				if err := communicate(guest, name, seed, int(seed)/len(cases)); err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func communicate(guest *program, name string, seed uint64, round int) error {
+	kernels := 3 + round%4
+	chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, round%2*2000)})
+	defer chip.Close()
+	finish, err := startExpecting(chip, "", name)
+	if err != nil {
+		return err
+	}
+	if round%3 == 1 {
+		chip.Chaos(time.Second)
+	}
+	if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
+		return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
+	}
+	for _, n := range nodesOf(chip, kernels) {
+		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n)}
+		if left != [len(left)]int{} {
+			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets and terminals", n.ID, left)
+		}
+	}
+	return nil
+}
