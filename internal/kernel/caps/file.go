@@ -69,7 +69,8 @@ type Sized interface {
 
 // A Mapper is a File whose root has the right to map.
 type Mapper interface {
-	// Map sets the Content or the Object of a Source, or neither for zeros. It may set Denied.
+	// Map sets the Content or the Object of a Source, or its Path for an empty file, or none of them for
+	// zeros. It may set Denied.
 	Map(t *node.Task, c *Call) (vm.Source, error)
 }
 

@@ -127,7 +127,9 @@ func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 
 // mapThrough completes a Source for the kernel that asked, which is given a grant at once.
 func (d *Description) mapThrough(holder node.ID, source vm.Source) mapped {
-	source.Path = d.Path()
+	if !source.Zeros() {
+		source.Path = d.Path()
+	}
 	if !d.Cap.Rights.Has(MayWrite) {
 		source.Denied |= riscv.Write
 	}

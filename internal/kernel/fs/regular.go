@@ -58,7 +58,7 @@ func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, s
 	if in != nil {
 		size, err = in.object.ReadAt(t, s.buffer, offset)
 	} else {
-		size, err = vm.ReadObject(t, a.Object, s.buffer, offset)
+		size, err = vm.ReadObject(t, a.Object, a.Size, s.buffer, offset)
 	}
 	return s.buffer[:size:size], err
 }
@@ -91,16 +91,16 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 	if c.State == nil && !writable {
 		a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
 		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && a.Content != (image.Hash{}) {
-			return a.source(), err
+			return f.source(&a), err
 		}
 	}
 	c.State = true
 	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{writable})
-	return a.source(), err
+	return f.source(&a), err
 }
 
-func (a *Attributes) source() vm.Source {
-	source := vm.Source{Content: a.Content, Object: a.Object}
+func (f *regular) source(a *Attributes) vm.Source {
+	source := vm.Source{Content: a.Content, Object: a.Object, Path: f.opened.Name}
 	if a.Seals&writeSeals != 0 {
 		source.Denied = riscv.Write
 	}

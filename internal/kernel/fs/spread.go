@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"strings"
+
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/codec"
@@ -15,7 +17,7 @@ const (
 	maxShards = 32
 	// A directory is hot when hotWriters other kernels, or all, make hotChanges within hotPeriod.
 	// No build comes near that, and so a build's directories keep their grants of classes.
-	hotChanges = 256
+	hotChanges = 512
 	hotWriters = 4
 	hotPeriod  = 100 * node.Millisecond
 	// largestSpread keeps the names of a directory that is being spread within one message a shard.
@@ -29,7 +31,20 @@ func shardIndex(n *node.Node, name string) int {
 	if name == ".." {
 		return 0
 	}
-	return int(xxh3.HashString(name) % uint64(shardCount(n)))
+	return int(xxh3.HashString(stem(name)) % uint64(shardCount(n)))
+}
+
+// stem is a name without its suffixes of a few letters. Most renames only change those, as from
+// "x.o.tmp" to "x.o", and so stay within one shard.
+func stem(name string) string {
+	const longestSuffix = 4
+	for {
+		rest := strings.TrimRightFunc(name, func(r rune) bool { return 'a' <= r && r <= 'z' })
+		if len(rest) < 2 || rest[len(rest)-1] != '.' || len(name)-len(rest) > longestSuffix {
+			return name
+		}
+		name = rest[:len(rest)-1]
+	}
 }
 
 func shardHome(n *node.Node, dir Ref, index int) node.ID {

@@ -191,8 +191,8 @@ func (r destroyFile) Serve(t *node.Task) (any, error) {
 }
 
 // ReadObject reads a file on any kernel, through grants of its pages. It reads at least one byte, or
-// fails. The caller must know the size, and stay within it; EFAULT says that it has shrunk since.
-func ReadObject(t *node.Task, id ObjectID, buf []byte, offset int64) (int, error) {
+// fails. The caller must stay within size, as reading ahead does; EFAULT says that it has shrunk since.
+func ReadObject(t *node.Task, id ObjectID, size int64, buf []byte, offset int64) (int, error) {
 	m, done := Of(t.Node), 0
 	for done < len(buf) {
 		at := uint64(offset) + uint64(done)
@@ -201,7 +201,7 @@ func ReadObject(t *node.Task, id ObjectID, buf []byte, offset int64) (int, error
 			if done > 0 {
 				break
 			}
-			return 0, m.fetch(t, key, false, spanOf(at, at+uint64(len(buf))).End+fileReadAhead)
+			return 0, m.fetch(t, key, false, RoundUp(uint64(size))>>pageShift)
 		}
 		done += copy(buf[done:], m.files[id].bytes(key.Index)[at%PageSize:])
 	}

@@ -51,7 +51,7 @@ func (s *Source) bytes(n *node.Node) []byte {
 // The caller must know the size, and stay within it.
 func (s *Source) Read(t *node.Task, buf []byte, offset int64) (int, error) {
 	if s.Object != (ObjectID{}) {
-		return ReadObject(t, s.Object, buf, offset)
+		return ReadObject(t, s.Object, offset+int64(len(buf)), buf, offset)
 	}
 	return copy(buf, s.bytes(t.Node)[offset:]), nil
 }
