@@ -82,7 +82,13 @@ func (n *Node) admit(question Name, from ID, r Request, interrupted bool) {
 func (n *Node) answer(question Name, answer any, err error, crossed bool) {
 	switch {
 	case question.Home == n.ID:
-		n.settle(question.Serial, answer, err, crossed)
+		// A grant to this kernel must be used before the next request on its line, which has been woken
+		// already, takes it away again.
+		q := n.asked[question.Serial]
+		asker := q.task
+		if n.settle(question.Serial, answer, err, crossed); q.fetch != nil {
+			asker.step()
+		}
 	case err != nil:
 		n.send(question.Home, header{kindRefusal, true, question}, err)
 	default:
