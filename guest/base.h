@@ -8,6 +8,7 @@
 #include <limits.h>
 #include <pthread.h>
 #include <sched.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdatomic.h>
@@ -132,6 +133,15 @@ static inline void *private_memory(size_t size) {
 
 static inline void *shared_memory(size_t size) {
     return OK(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+}
+
+/* After escape_from_faults, a SIGSEGV goes to the thread's last sigsetjmp(fault_exit, 0). */
+static __thread sigjmp_buf fault_exit;
+
+static inline void leave_fault(int signal) { siglongjmp(fault_exit, signal); }
+
+static inline void escape_from_faults(void) {
+    OK(sigaction(SIGSEGV, &(struct sigaction){.sa_handler = leave_fault, .sa_flags = SA_NODEFER}, NULL));
 }
 
 static inline int64_t now_ns(void) {

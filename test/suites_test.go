@@ -20,7 +20,10 @@ import (
 
 // exceptions are the tests written elsewhere that pass under qemu-user and not here, each with its
 // reason. docs/compatibility.md repeats them.
-var exceptions = map[string]string{}
+var exceptions = map[string]string{
+	"os/exec.TestFindExecutableVsNoexec": "it skips, since there is no mount",
+	"os.TestGetPollFDAndNetwork":         "its tcp4 case skips, since the only sockets are unix ones",
+}
 
 func goForGuests(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "go", args...)
@@ -28,12 +31,13 @@ func goForGuests(ctx context.Context, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// TestGoWithoutImage is `go test -exec`, as a user would type it.
+// TestGoWithoutImage is `go test -exec`, as a user would type it. An example of package sync reads its
+// own source, and a guest sees no host file but those of --dir.
 func TestGoWithoutImage(t *testing.T) {
 	for _, name := range []string{"sync", "sync/atomic", "math", "math/big"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			run(t, goForGuests(within(t, 3), "test", "-short", "-count=1", "-timeout=0", "-exec", rookery(t).Path+" run --kernels 8", name))
+			run(t, goForGuests(within(t, 3), "test", "-short", "-count=1", "-timeout=0", "-exec", rookery(t).Path+" run --kernels 8 --dir .", name))
 		})
 	}
 }

@@ -1,17 +1,14 @@
 /* Mappings: what they hold, who sees it, and when they are gone. */
 #include "check.h"
 
-#include <setjmp.h>
-
 enum { RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
 
-static __thread sigjmp_buf escape;
 static __thread siginfo_t fault;
 
 static void on_fault(int signal, siginfo_t *info, void *context) {
     (void)context;
     fault = *info;
-    siglongjmp(escape, signal);
+    siglongjmp(fault_exit, signal);
 }
 
 /* Gives the signal that an access raises, or 0. */
@@ -19,7 +16,7 @@ static int access_raises(volatile char *p, int write) {
     struct sigaction action = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO};
     OK(sigaction(SIGSEGV, &action, NULL));
     OK(sigaction(SIGBUS, &action, NULL));
-    int signal = sigsetjmp(escape, 1);
+    int signal = sigsetjmp(fault_exit, 1);
     if (signal) return signal;
     if (write) *p = 0x5a; else (void)*p;
     return 0;

@@ -2,8 +2,6 @@
  * succeeds. RACES sets how many times each case takes a right away from each user. */
 #include "check.h"
 
-#include <setjmp.h>
-
 #include "../rookery.h"
 
 enum { USERS = 4, RW = PROT_READ | PROT_WRITE };
@@ -15,12 +13,9 @@ static volatile char *target;
 static int root, derived;
 static void (*give)(void), (*take)(void);
 static int (*use)(void);
-static __thread sigjmp_buf escape;
-
-static void on_fault(int signal) { siglongjmp(escape, signal); }
 
 static int store_succeeds(void) {
-    if (sigsetjmp(escape, 0)) return 0;
+    if (sigsetjmp(fault_exit, 0)) return 0;
     *target = 1;
     return 1;
 }
@@ -45,7 +40,7 @@ static void *user(void *argument) {
 static void race(void) {
     long rounds = atol(getenv("RACES") ?: "100");
     pthread_t users[USERS];
-    OK(sigaction(SIGSEGV, &(struct sigaction){.sa_handler = on_fault, .sa_flags = SA_NODEFER}, NULL));
+    escape_from_faults();
     target = (char *)private_memory(3 * PAGE) + PAGE;
     for (long n = 0; n < USERS; n++) users[n] = start_thread(user, n);
     for (long round = 0; round < rounds; round++) {

@@ -14,11 +14,14 @@ static struct { atomic_long step; } __attribute__((aligned(PAGE))) owner;
 static struct { atomic_long step; int fd; } __attribute__((aligned(PAGE))) links[WIDTH];
 static struct { sem_t count; } __attribute__((aligned(PAGE))) reports;
 
-static int use_succeeds(int fd) {
+/* Uses a capability by a call and through a mapping, and gives how many of the two succeeded. */
+static int use(int fd, volatile uint64_t *mapped) {
     uint64_t got;
     long size = pread(fd, &got, sizeof got, 0);
     CHECK(size < 0 ? errno == EKEYREVOKED : size == sizeof got && got == seed);
-    return size > 0;
+    if (sigsetjmp(fault_exit, 0)) return size > 0;
+    CHECK_EQ(*mapped, seed);
+    return 1 + (size > 0);
 }
 
 static void hop(void) { on_cpu(draw() % width); }
@@ -26,12 +29,15 @@ static void hop(void) { on_cpu(draw() % width); }
 static void hold(int me, long step) {
     while (owner.step != step || (deep && me > 0 && links[me - 1].step != step)) hop();
     on_cpu(me);
-    int fd = links[me].fd = OK(cap_derive(deep && me > 0 ? links[me - 1].fd : root, CAP_READ | CAP_DERIVE));
-    CHECK(use_succeeds(fd));
+    int fd = links[me].fd = OK(cap_derive(deep && me > 0 ? links[me - 1].fd : root, CAP_READ | CAP_MAP | CAP_DERIVE));
+    uint64_t *mapped = OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, fd, 0));
+    CHECK_EQ(use(fd, mapped), 2);
     links[me].step = step;
     sem_post(&reports.count);
-    for (; owner.step == step; hop()) use_succeeds(fd);
-    if (use_succeeds(fd)) late_uses++;
+    for (; owner.step == step; hop()) use(fd, mapped);
+    int late = use(fd, mapped);
+    if (late) late_uses += late;
+    OK(munmap(mapped, PAGE));
     OK(close(fd));
     sem_post(&reports.count);
 }
@@ -57,6 +63,7 @@ static void work(int me) {
 
 int main(int argc, char **argv) {
     set_up(argc, argv);
+    escape_from_faults();
     on_cpu(width);
     root = OK(memfd_create("root", 0));
     CHECK_EQ(write(root, &seed, sizeof seed), sizeof seed);

@@ -19,9 +19,6 @@ static const struct variant {
 
 static char *areas[WIDTH];
 static pthread_barrier_t barrier;
-static __thread sigjmp_buf escape;
-
-static void on_fault(int signal) { siglongjmp(escape, signal); }
 
 /* Regions are one page, and a page apart. Odd and even rounds use different ones. */
 static volatile uint64_t *region(int owner, long round, long n) {
@@ -39,7 +36,7 @@ static int touchers(int owner, long round, long n) {
 static void must_hold(volatile uint64_t *p, uint64_t want) { CHECK_EQ(*p, want); }
 
 static void must_fault(volatile uint64_t *p, uint64_t old) {
-    if (!sigsetjmp(escape, 0)) FAIL("read %#lx after the unmap of a page that held %#lx", *p, old);
+    if (!sigsetjmp(fault_exit, 0)) FAIL("read %#lx after the unmap of a page that held %#lx", *p, old);
 }
 
 static void visit_others(int me, long round, void (*visit)(volatile uint64_t *, uint64_t)) {
@@ -91,7 +88,7 @@ static void find_area(int me) {
 
 int main(int argc, char **argv) {
     set_up(argc, argv);
-    OK(sigaction(SIGSEGV, &(struct sigaction){.sa_handler = on_fault, .sa_flags = SA_NODEFER}, NULL));
+    escape_from_faults();
     pthread_barrier_init(&barrier, NULL, width);
     start_team(width);
     run_team(find_area);

@@ -11,8 +11,6 @@
 
 #include "../base.h"
 
-#include <setjmp.h>
-
 enum { WIDTH = 64 }; /* the most kernels that one process spreads over */
 
 static uint64_t seed;

@@ -121,7 +121,7 @@ func (s *session) measure(r rig.Runner, job rig.Job) (c cost, err error) {
 	if chip, ok := r.(*rig.Chip); ok {
 		instances = func() (time.Duration, error) {
 			status, err := chip.Status(s.ctx)
-			return status.HostCPU(), err
+			return status.HostCPU, err
 		}
 	}
 	before, err := instances()

@@ -34,7 +34,7 @@ func build(s *session) error {
 		if err != nil {
 			return err
 		}
-		boot := cost{wall: time.Since(start), cpu: status.HostCPU()}
+		boot := cost{wall: time.Since(start), cpu: status.HostCPU}
 		s.addCost("starting the chip", boot)
 		for _, phase := range phases {
 			c, err := b.runAndCompare(chip)

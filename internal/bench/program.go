@@ -119,7 +119,7 @@ func (s *session) converse(chip *rig.Chip, job rig.Job, begun func(name string),
 func (s *session) addPhase(p phase, stamps string) error {
 	s.add(p.name, "operations", p.perSecond(p.count), "a second")
 	s.add(p.name, "wall time", p.end.Sub(p.start).Seconds(), "s")
-	s.add(p.name, "host CPU", (p.after.HostCPU() - p.before.HostCPU()).Seconds(), "s")
+	s.add(p.name, "host CPU", (p.after.HostCPU - p.before.HostCPU).Seconds(), "s")
 	s.add(p.name, "host memory", float64(p.after.HostMemory())/(1<<30), "GiB")
 	for _, name := range []string{"state_changes", "cross_kernel_changes", "migrations", "page_transfers", "commits"} {
 		s.add(p.name, name, p.perSecond(p.counted(name)), "a second")

@@ -125,6 +125,8 @@ type Status struct {
 		Dir, State string
 	}
 	Counters map[string]float64
+	// HostCPU is the processor time that the living instances had used. It is read from the host.
+	HostCPU time.Duration `json:"-"`
 }
 
 // Status asks the chip how it is.
@@ -133,6 +135,7 @@ func (c *Chip) Status(ctx context.Context) (s Status, err error) {
 	if err == nil {
 		err = json.Unmarshal([]byte(text), &s)
 	}
+	s.HostCPU = s.readHostCPU()
 	return s, err
 }
 
@@ -146,8 +149,7 @@ func (s Status) Whole() bool {
 	return true
 }
 
-// HostCPU is the processor time that the living instances have used.
-func (s Status) HostCPU() time.Duration {
+func (s Status) readHostCPU() time.Duration {
 	const userTime, systemTime, tick = 11, 12, 10 * time.Millisecond // fields after the name
 	var total time.Duration
 	for _, instance := range s.Instances {

@@ -17,7 +17,7 @@ const (
 	// atomicWrite is PIPE_BUF: a write of so many bytes is never split.
 	atomicWrite     = 4096
 	defaultPipeSize = 64 << 10
-	maxPipeSize     = 1 << 20
+	MaxPipeSize     = 1 << 20
 )
 
 type pipe struct {
@@ -138,7 +138,7 @@ func (s PipeSize) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	p, size := e.pipe, 1<<bits.Len32(max(s.Size, atomicWrite)-1)
 	switch {
 	case !s.Set:
-	case size > maxPipeSize:
+	case size > MaxPipeSize:
 		return nil, abi.EPERM
 	case size < p.data.Len():
 		return nil, abi.EBUSY

@@ -33,6 +33,7 @@ const (
 	elfRISCV       = 243
 	segmentLoad    = 1
 	segmentInterp  = 3
+	segmentStack   = 0x6474e551
 	mostSegments   = 128
 )
 
@@ -85,6 +86,8 @@ type elfLayout struct {
 	interpreter          string
 	segments             []segment
 	start, end           uint64
+	// stackProt is what the stack allows besides reading and writing. GCC's nested functions run there.
+	stackProt riscv.Access
 }
 
 type segment struct {
@@ -119,6 +122,8 @@ func (e *executable) parse(t *node.Task) (*elfLayout, error) {
 		switch kind, flags := le.Uint32(table), le.Uint32(table[4:]); {
 		case kind == segmentInterp:
 			l.interpreter, err = e.interpreter(t, s)
+		case kind == segmentStack:
+			l.stackProt = riscv.Access(flags&1) * riscv.Execute
 		case kind == segmentLoad && s.size > 0:
 			s.prot = riscv.Access(flags>>2&1)*riscv.Read | riscv.Access(flags>>1&1)*riscv.Write | riscv.Access(flags&1)*riscv.Execute
 			err = e.addSegment(t, l, s)

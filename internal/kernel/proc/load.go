@@ -193,7 +193,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, st
 		abi.AT_HWCAP, hardware, abi.AT_CLKTCK, abi.ClockTicks,
 	})
 	size := max(StackSize(stackLimit), vm.RoundUp(uint64(len(stack)))+leastStack)
-	space.Map(vm.Mapping{Start: vm.StackTop - size, End: vm.StackTop, Prot: riscv.Read | riscv.Write})
+	space.Map(vm.Mapping{Start: vm.StackTop - size, End: vm.StackTop, Prot: riscv.Read | riscv.Write | main.stackProt})
 	space.Map(vm.Mapping{
 		Start: sigreturnAddress, End: sigreturnAddress + vm.PageSize, Prot: riscv.Read | riscv.Execute, Source: vm.Sigreturn(),
 	})

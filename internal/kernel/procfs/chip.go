@@ -9,6 +9,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -28,6 +29,7 @@ var chipFiles = []fixedFile{
 	{"uptime", fromUsage(uptime)},
 	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery)")},
 	{"sys/fs/nr_open", constant(strconv.Itoa(proc.MostFiles))},
+	{"sys/fs/pipe-max-size", constant(strconv.Itoa(ipc.MaxPipeSize))},
 	{"sys/kernel/hostname", constant(abi.Hostname)},
 	{"sys/kernel/osrelease", constant(abi.KernelRelease)},
 	{"sys/kernel/ostype", constant("Linux")},
