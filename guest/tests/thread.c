@@ -126,6 +126,18 @@ CASE(stores_are_ordered_across_pages) {
     on_threads(2, store_then_load);
 }
 
+/* The writer is at the page's home, where a grant is no message, and must get its turn all the same. */
+static void write_among_readers(long n) {
+    pthread_barrier_wait(&barrier);
+    for (; n == 0 && total < ROUNDS; sleep_ms(1)) total++;
+    while (total < ROUNDS) {}
+}
+
+CASE(readers_do_not_starve_a_writer) {
+    pthread_barrier_init(&barrier, NULL, 8);
+    on_threads(8, write_among_readers);
+}
+
 static void trade_allocations(long n) {
     static long *_Atomic slots[16];
     for (int round = 0; round < ROUNDS; round++) {

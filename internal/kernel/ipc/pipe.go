@@ -17,7 +17,8 @@ const (
 	// atomicWrite is PIPE_BUF: a write of so many bytes is never split.
 	atomicWrite     = 4096
 	defaultPipeSize = 64 << 10
-	MaxPipeSize     = 1 << 20
+	// MaxPipeSize is the most that a pipe can be made to hold.
+	MaxPipeSize = 1 << 20
 )
 
 type pipe struct {
