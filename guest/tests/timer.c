@@ -121,3 +121,39 @@ CASE(processor_time_grows_with_work) {
     on_cpu(2);
     CHECK(clock() - start >= CLOCKS_PER_SEC / 100);
 }
+
+static atomic_int worked, may_end;
+
+static void *work_then_rest(void *cpu) {
+    struct timespec used;
+    on_cpu((long)cpu);
+    do {
+        for (volatile int i = 0; i < 100000; i++) {}
+        OK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used));
+    } while (used.tv_sec == 0 && used.tv_nsec < 10 * MS);
+    worked = 1;
+    AWAIT(may_end);
+    return NULL;
+}
+
+CASE(processor_time_counts_threads_elsewhere) {
+    on_cpu(0);
+    pthread_t worker = start_thread(work_then_rest, 1);
+    AWAIT(worked);
+    CHECK(clock() >= CLOCKS_PER_SEC / 100);
+    may_end = 1;
+    join_thread(worker);
+}
+
+CASE(timer_on_a_threads_clock_counts_only_that_thread) {
+    sigset_t set = block(SIGRTMIN);
+    timer_t timer;
+    OK(timer_create(CLOCK_THREAD_CPUTIME_ID, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN}, &timer));
+    OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, 8 * MS}}, NULL));
+    may_end = 1;
+    join_thread(start_thread(work_then_rest, 1));
+    CHECK_ERR(sigtimedwait(&set, NULL, &(struct timespec){0, 10 * MS}), EAGAIN);
+    on_cpu(2);
+    while (sigtimedwait(&set, NULL, &(struct timespec){0, 0}) != SIGRTMIN)
+        for (volatile int i = 0; i < 100000; i++) {}
+}

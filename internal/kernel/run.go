@@ -107,6 +107,7 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 }
 
 func (k *Kernel) yield(t *proc.Thread) {
+	t.FireTimers()
 	k.leaveCore(t)
 	k.table.Queue.Yield(t)
 	k.sched.Churn(t)

@@ -123,6 +123,7 @@ func (e *Exec) commit(t *Thread) {
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
 	p.Settled, p.Gatherings = 0, 0
 	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 }))
+	t.timers = nil
 	if t.TID != p.PID {
 		delete(k.threads, t.TID)
 		k.forgetAll(traveller{t.TID, true}, t.visited, true)

@@ -30,6 +30,7 @@ type Context struct {
 	Calling bool
 
 	signals signalQueue
+	timers  []Timer // on its own CPU clock
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline int64
 	visited  node.Set

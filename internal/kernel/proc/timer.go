@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	codec.Register(alarm{}, CreateTimer{}, SetTimer{}, DeleteTimer{}, TimerState{}, ReadUsage{}, Usage{})
+	codec.Register(alarm{}, CreateTimer{}, (*SetTimer)(nil), DeleteTimer{}, TimerState{}, (*ReadUsage)(nil), readTicks{}, Usage{})
 }
 
 // A Timer sends a signal when a clock reaches a time. It is kept at the process's home.
@@ -19,6 +19,8 @@ type Timer struct {
 	ID int
 	// CPU says that it runs on the process's CPU time, and not on the date.
 	CPU bool
+	// Clock, if not 0, is the thread on whose CPU time it runs instead.
+	Clock PID
 	// Info is the signal, which may be 0. It goes to Thread if that is not 0.
 	Info   abi.SigInfo
 	Thread PID
@@ -76,15 +78,20 @@ func (a alarm) Serve(t *node.Task) (any, error) {
 	return nil, t.WakeAt(next)
 }
 
-func (p *Process) fire(timer *Timer, now int64) {
-	var missed int64
+// advance sets a timer that is due for its next time, and says how many times it has missed.
+func (timer *Timer) advance(now int64) (missed int64) {
 	if timer.interval == 0 {
 		timer.due = 0
 	} else {
 		missed = (now - timer.due) / timer.interval
 		timer.due += (missed + 1) * timer.interval
 	}
-	switch info := timer.Info; {
+	return missed
+}
+
+func (p *Process) fire(timer *Timer, now int64) {
+	switch info, missed := timer.Info, timer.advance(now); {
+	case timer.CPU && timer.ID < 0 && p.signalRunning(info):
 	case timer.Thread != 0:
 		info.UID, timer.lastOverruns = int32(missed), missed
 		p.table.node.Post(p.Home, killThread{p.PID, timer.Thread, info})
@@ -148,12 +155,19 @@ type SetTimer struct {
 	To  *TimerState
 	// Absolute says that To.Left is a time on the timer's clock.
 	Absolute bool
+
+	ask node.Ask
 }
 
 // Serve implements node.Request.
-func (r SetTimer) Serve(t *node.Task) (any, error) {
+func (r *SetTimer) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	timer := p.timer(r.ID)
+	if r.ask.Begun() {
+		return node.Do[TimerState](t, &r.ask, p.Home, nil)
+	} else if timer != nil && timer.Clock != 0 {
+		return node.Do[TimerState](t, &r.ask, p.Home, setThreadTimer{*timer, *r})
+	}
 	if timer == nil && r.ID >= 0 {
 		return nil, abi.EINVAL
 	} else if timer == nil {
@@ -162,7 +176,15 @@ func (r SetTimer) Serve(t *node.Task) (any, error) {
 		timer = &Timer{ID: r.ID, CPU: which != abi.ITIMER_REAL, Info: abi.SigInfo{Signal: signal, Code: abi.SI_KERNEL}}
 		p.timers = append(p.timers, timer)
 	}
-	now, old := p.clock(timer), TimerState{Interval: timer.interval, Overruns: timer.lastOverruns}
+	old := r.apply(timer, p.clock(timer))
+	if r.To != nil {
+		p.setTimers(p.timers)
+	}
+	return old, nil
+}
+
+func (r *SetTimer) apply(timer *Timer, now int64) TimerState {
+	old := TimerState{Interval: timer.interval, Overruns: timer.lastOverruns}
 	if timer.due != 0 {
 		old.Left = max(timer.due-now, node.Microsecond)
 	}
@@ -172,9 +194,8 @@ func (r SetTimer) Serve(t *node.Task) (any, error) {
 		} else if !r.Absolute {
 			timer.due += now
 		}
-		p.setTimers(p.timers)
 	}
-	return old, nil
+	return old
 }
 
 // DeleteTimer is timer_delete, served at the home.
@@ -190,15 +211,29 @@ func (r DeleteTimer) Serve(t *node.Task) (any, error) {
 	if timer == nil {
 		return nil, abi.EINVAL
 	}
-	p.setTimers(remove(p.timers, timer))
+	if p.setTimers(remove(p.timers, timer)); timer.Clock != 0 {
+		t.Node.Post(p.Home, setThreadTimer{*timer, SetTimer{To: new(TimerState)}})
+	}
 	return nil, nil
 }
 
-// ReadUsage asks a process's home for its Usage. Ticks are those of the thread that asks, which the home
-// cannot see if it is elsewhere.
+// ReadUsage asks a process's home for its Usage, and the home asks the members. A thread that moves
+// meanwhile may be missed, or counted twice.
 type ReadUsage struct {
-	PID   PID
-	Ticks uint64
+	PID PID
+
+	ticks uint64
+	round node.Round
+}
+
+// readTicks answers with how long a process's threads on this kernel have run.
+type readTicks struct{ PID PID }
+
+func (r readTicks) Serve(t *node.Task) (any, error) {
+	if p := Of(t.Node).processes[r.PID]; p != nil {
+		return p.Ticks(), nil
+	}
+	return uint64(0), nil
 }
 
 // Usage is CPU time in nanoseconds, and memory in bytes.
@@ -208,12 +243,18 @@ type Usage struct {
 }
 
 // Serve implements node.Request.
-func (r ReadUsage) Serve(t *node.Task) (any, error) {
+func (r *ReadUsage) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
-	ticks := p.Ticks()
-	if t.From != t.Node.ID {
-		ticks += r.Ticks
+	if r.round.Len() == 0 {
+		r.ticks = p.Ticks()
 	}
-	p.toldTicks = max(p.toldTicks, ticks)
+	if err := r.round.AskAll(t, p.members, readTicks{r.PID}); err != nil {
+		return nil, err
+	}
+	for i := range r.round.Len() {
+		ticks, _ := r.round.Answer(i)
+		r.ticks += ticks.(uint64)
+	}
+	p.toldTicks = max(p.toldTicks, r.ticks)
 	return Usage{Duration(t.Node, p.toldTicks), Duration(t.Node, p.childTicks), p.Space.Resident()}, nil
 }

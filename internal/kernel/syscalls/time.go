@@ -7,18 +7,18 @@ import (
 )
 
 func init() {
-	const cpuGap = "a process's CPU time counts a thread that is away from its home once it ends"
+	const cpuGap = "a timer of the process's CPU time counts a thread that is away from its home once it ends"
 	declare(
-		Syscall{Name: "clock_gettime", Run: sysClockGettime, Gap: "the monotonic clocks show the date; " + cpuGap},
+		Syscall{Name: "clock_gettime", Run: sysClockGettime, Gap: "the monotonic clocks show the date"},
 		Syscall{Name: "clock_getres", Run: sysClockGetres},
 		Syscall{Name: "gettimeofday", Run: sysGettimeofday},
 		Syscall{Name: "nanosleep", Run: func(c *Call) (uint64, error) { return sleep(c, false, c.Args[0], c.Args[1]) }},
 		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep, Gap: "not on CPU clocks"},
-		Syscall{Name: "times", Run: sysTimes, Gap: cpuGap},
+		Syscall{Name: "times", Run: sysTimes},
 		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only user time and present memory"},
 		Syscall{Name: "getitimer", Run: func(c *Call) (uint64, error) { return intervalTimer(c, 0, c.Args[1]) }},
-		Syscall{Name: "setitimer", Run: func(c *Call) (uint64, error) { return intervalTimer(c, c.Args[1], c.Args[2]) }},
-		Syscall{Name: "timer_create", Run: sysTimerCreate, Gap: "a thread's CPU clock is taken as its process's"},
+		Syscall{Name: "setitimer", Run: func(c *Call) (uint64, error) { return intervalTimer(c, c.Args[1], c.Args[2]) }, Gap: cpuGap},
+		Syscall{Name: "timer_create", Run: sysTimerCreate, Gap: cpuGap},
 		Syscall{Name: "timer_settime", Run: sysTimerSettime},
 		Syscall{Name: "timer_gettime", Run: func(c *Call) (uint64, error) { return posixTimer(c, 0, c.Args[1]) }},
 		Syscall{Name: "timer_getoverrun", Run: sysTimerGetoverrun},
@@ -53,7 +53,7 @@ func (c *Call) clockOf(id int) clockKind {
 
 func (c *Call) usage() (proc.Usage, error) {
 	p := c.Thread.Process
-	return node.Do[proc.Usage](c.Task, &c.Ask, p.Home, proc.ReadUsage{PID: p.PID, Ticks: c.Thread.Ticks})
+	return node.Do[proc.Usage](c.Task, &c.Ask, p.Home, &proc.ReadUsage{PID: p.PID})
 }
 
 func (c *Call) storeTimespec(addr uint64, ns int64) {
@@ -165,7 +165,7 @@ func sysGetrusage(c *Call) (uint64, error) {
 }
 
 func (c *Call) setTimer(id int, times *[2]abi.Timespec, absolute bool) (proc.TimerState, error) {
-	r := proc.SetTimer{PID: c.Thread.Process.PID, ID: id, Absolute: absolute}
+	r := &proc.SetTimer{PID: c.Thread.Process.PID, ID: id, Absolute: absolute}
 	if times != nil {
 		if !times[0].Valid() || !times[1].Valid() {
 			return proc.TimerState{}, abi.EINVAL
@@ -224,6 +224,9 @@ func sysTimerSettime(c *Call) (uint64, error) {
 func sysTimerCreate(c *Call) (uint64, error) {
 	clock := c.clockOf(c.Int(0))
 	r := proc.CreateTimer{PID: c.Thread.Process.PID, Timer: proc.Timer{CPU: clock != dateClock}, ValueIsID: c.Args[1] == 0}
+	if clock == threadClock {
+		r.Timer.Clock = c.Thread.TID
+	}
 	event := struct {
 		Value               uint64
 		Signal, How, Thread int32

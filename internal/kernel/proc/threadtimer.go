@@ -1,0 +1,60 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(setThreadTimer{}) }
+
+// A timer on a thread's CPU clock is named at the process's home, like any other. While it is set, a copy
+// travels with the thread, which is the only one that knows that clock.
+
+// setThreadTimer is SetTimer for such a timer, served where the thread is.
+type setThreadTimer struct {
+	Timer Timer
+	Set   SetTimer
+}
+
+func (r setThreadTimer) Serve(t *node.Task) (any, error) {
+	thread, err := Of(t.Node).FindThread(t, r.Timer.Clock)
+	if err != nil {
+		return nil, err
+	}
+	timer := r.Timer
+	if i := slices.IndexFunc(thread.timers, func(old Timer) bool { return old.ID == timer.ID }); i >= 0 {
+		timer, thread.timers = thread.timers[i], slices.Delete(thread.timers, i, i+1)
+	}
+	old := r.Set.apply(&timer, Duration(t.Node, thread.Ticks)+1)
+	if timer.due != 0 {
+		thread.timers = append(thread.timers, timer)
+	}
+	return old, nil
+}
+
+// FireTimers sends the signals of the timers on the thread's clock. It is called between time slices.
+func (t *Thread) FireTimers() {
+	n := t.Task.Node
+	for i := range t.timers {
+		timer, now := &t.timers[i], Duration(n, t.Ticks)+1
+		if timer.due == 0 || timer.due > now {
+			continue
+		}
+		info := timer.Info
+		timer.lastOverruns = timer.advance(now)
+		if info.UID = int32(timer.lastOverruns); timer.Thread != 0 {
+			n.Post(n.ID, killThread{t.Process.PID, timer.Thread, info})
+		} else {
+			n.Post(n.ID, kill{t.Process.PID, info})
+		}
+	}
+}
+
+// signalRunning gives a profiling signal to the process's thread that is on this core, if one is.
+func (p *Process) signalRunning(info abi.SigInfo) bool {
+	t := p.table.Current
+	return t != nil && t.Process == p && !t.Mask.Has(info.Signal) && t.Signal(info) == nil
+}
