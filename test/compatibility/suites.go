@@ -24,10 +24,18 @@ var (
 // goGroups are the packages that lean on the kernel. Each has a row of its own.
 var goGroups = strings.Fields("net os os/exec os/signal runtime sync syscall time")
 
+var pythonModules = strings.Fields(`
+	posix fcntl ioctl fileio shutil tempfile glob resource time faulthandler fork1 wait3 wait4 eintr
+	select selectors poll epoll pty tty termios openpty socket socketserver
+	asyncio.test_events asyncio.test_subprocess asyncio.test_streams multiprocessing_fork.test_processes`)
+
 func prepare(ctx context.Context, folder string) ([]suite, error) {
 	var suites []suite
 	for _, name := range strings.Fields("os threading subprocess mmap signal") {
 		suites = append(suites, driven("python/"+name, "Python's test_"+name, "python3", "-c", pythonDriver, "test.test_"+name))
+	}
+	for _, name := range pythonModules {
+		suites = append(suites, driven("python/more/"+name, "more of Python's tests of the OS", "python3", "-c", pythonDriver, "test.test_"+name))
 	}
 	suites = append(suites,
 		driven("stress-ng", "stress-ng --verify", "bash", "-c", programsDriver, "bash", "stress"),
