@@ -4,7 +4,8 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-packages=(gcc libc6-dev gcc-riscv64-linux-gnu libc6-dev-riscv64-cross gcc-12-source qemu-user qemu-user-static
+packages=(slurmctld slurmd slurm-client munge
+	gcc libc6-dev gcc-riscv64-linux-gnu libc6-dev-riscv64-cross gcc-12-source qemu-user qemu-user-static
 	mmdebstrap debian-archive-keyring util-linux xz-utils)
 
 install_missing() {

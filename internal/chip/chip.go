@@ -10,6 +10,8 @@
 //	processes/N.held   is there while instance N is meant to stay dead
 //	processes/supervisor.{lock,log}
 //
+// A chip on several hosts has such a folder on each, and commands reach the others through errands.
+//
 // The rest belongs to package instance. Instances and the supervisor are the calling program
 // itself, so that program must call Main first.
 package chip
@@ -53,7 +55,13 @@ type Chip struct {
 	// Build names the program that made the chip. No other could replay its logs.
 	Build string `json:"build"`
 
-	owner *owner // of a temporary chip, in the process that started it
+	// These are for a chip that has hosts. Here is the place of this one among them, and Founders tells
+	// the chip from any other (founding.go).
+	Here     int      `json:"here,omitempty"`
+	Key      []byte   `json:"key,omitempty"`
+	Founders []string `json:"founders,omitempty"`
+
+	owner *owner // in the process with which the chip's instances end, if there is one
 }
 
 // ErrNoChip says that a folder holds no chip.
@@ -94,10 +102,7 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	if len(c.Hosts) > 0 {
-		return nil, errors.New("the chip file names hosts, and this build runs a chip on one machine only: remove the [[hosts]] tables")
-	}
-	if err := checkLimits(c.Kernels()); err != nil {
+	if err := checkLimits(c.Description); err != nil {
 		return nil, err
 	}
 	if c.Store == "" {
@@ -118,7 +123,7 @@ func (c *Chip) create() error {
 	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
 		return err
 	}
-	if c.owner != nil { // nothing will look for it after a reboot
+	if c.isTemporary() { // nothing will look for it after a reboot
 		return os.WriteFile(c.path("chip.json"), text, 0o600)
 	}
 	return errors.Join(c.Store.Sync(), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))
@@ -126,7 +131,14 @@ func (c *Chip) create() error {
 
 // Instances is what package instance needs to reach the chip.
 func (c *Chip) Instances() instance.Chip {
-	return instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability}
+	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Key: c.Key, Build: c.Build}
+	for _, h := range c.Hosts {
+		chip.Hosts = append(chip.Hosts, h.Address)
+	}
+	if len(c.Founders) > 0 {
+		chip.Identity = c.Founders[0]
+	}
+	return chip
 }
 
 // Replicated reports whether the chip survives the loss of an instance.
@@ -146,10 +158,13 @@ func (c *Chip) CheckUsable() error {
 	if err := c.checkBuild(); err != nil {
 		return err
 	}
-	if c.owner == nil && !c.running() {
-		return fmt.Errorf("the chip in %s is down: resume it with `rookery up --state %[1]s`", c.State)
+	switch {
+	case c.owner != nil || c.running():
+		return nil
+	case len(c.Hosts) > 0:
+		return fmt.Errorf("the host in %s is down: resume it with `rookery host`, or use the state of another host", c.State)
 	}
-	return nil
+	return fmt.Errorf("the chip in %s is down: resume it with `rookery up --state %[1]s`", c.State)
 }
 
 func (c *Chip) checkBuild() error {
@@ -167,13 +182,16 @@ func (c *Chip) process(id int) process { return process(c.path("processes/" + st
 
 func (c *Chip) supervisor() process { return process(c.path("processes/supervisor")) }
 
+// office is the process of `rookery host`.
+func (c *Chip) office() process { return process(c.path("processes/host")) }
+
 func (c *Chip) isDown() bool { return exists(c.path("down")) }
 
 func (c *Chip) running() bool {
 	if c.isDown() {
 		return false
 	}
-	for id := range c.Kernels() {
+	for _, id := range c.local() {
 		if c.process(id).pid() != 0 {
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 
 	"github.com/BurntSushi/toml"
 
@@ -100,6 +101,12 @@ func (d Description) Kernels() (n int) {
 		n += c.Count
 	}
 	return n
+}
+
+// Same reports whether two descriptions are of one chip. The addresses of its hosts may differ.
+func (d Description) Same(other Description) bool {
+	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves &&
+		slices.Equal(d.Cores, other.Cores) && slices.EqualFunc(d.Hosts, other.Hosts, func(a, b Host) bool { return a.Name == b.Name })
 }
 
 // Core returns the type of core id.

@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,24 +51,23 @@ func (c *Chip) CheckInstances(ids ...int) error {
 	return nil
 }
 
-// fault applies a fault to instances that exist, while no other command does.
-func (c *Chip) fault(ids []int, apply func(context.Context) error) error {
-	if err := c.CheckInstances(ids...); err != nil {
-		return err
-	}
-	return c.exclusively(func() error {
-		ctx, cancel := context.WithTimeout(context.Background(), processTimeout)
-		defer cancel()
-		return apply(ctx)
-	})
-}
-
 // Kill ends instances with SIGKILL. They stay down until Restart.
-func (c *Chip) Kill(ids ...int) error {
-	return c.fault(ids, func(ctx context.Context) error { return c.kill(ctx, ids) })
-}
+func (c *Chip) Kill(ids ...int) error { return c.everywhere(context.Background(), kill, ids) }
 
-func (c *Chip) kill(ctx context.Context, ids []int) error {
+// Wipe kills instances and empties their disks. They stay down until Restart.
+func (c *Chip) Wipe(ids ...int) error { return c.everywhere(context.Background(), wipe, ids) }
+
+// Restart kills those of the instances that are running, and starts them all. It returns when their
+// processes exist; Ready tells when they have caught up.
+func (c *Chip) Restart(ids ...int) error { return c.everywhere(context.Background(), restart, ids) }
+
+// Pause freezes instances with SIGSTOP.
+func (c *Chip) Pause(ids ...int) error { return c.everywhere(context.Background(), pause, ids) }
+
+// Resume wakes paused instances.
+func (c *Chip) Resume(ids ...int) error { return c.everywhere(context.Background(), resume, ids) }
+
+func (c *Chip) killHere(ctx context.Context, ids []int) error {
 	for _, id := range ids {
 		if err := c.process(id).hold(); err != nil {
 			return err
@@ -76,66 +76,50 @@ func (c *Chip) kill(ctx context.Context, ids []int) error {
 	return stop(ctx, c.processes(ids), syscall.SIGKILL)
 }
 
-// Wipe kills instances and empties their disks. They stay down until Restart.
-func (c *Chip) Wipe(ids ...int) error {
-	return c.fault(ids, func(ctx context.Context) error {
-		if err := c.kill(ctx, ids); err != nil {
-			return err
-		}
-		for _, id := range ids {
-			dir := c.Instances().Dir(id)
-			if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// Restart kills those of the instances that are running, and starts them all. It returns when their
-// processes exist; Ready tells when they have caught up.
-func (c *Chip) Restart(ids ...int) error {
-	return c.fault(ids, func(ctx context.Context) error {
-		if c.isDown() {
-			return c.CheckUsable()
-		}
-		if c.supervisor().pid() == 0 { // a new one would be this program, and so would its instances
-			if err := c.checkBuild(); err != nil {
-				return err
-			}
-		}
-		err := errors.Join(c.kill(ctx, ids), c.clearTrouble())
-		for _, id := range ids {
-			err = errors.Join(err, c.process(id).release())
-		}
-		if err = errors.Join(err, c.wakeSupervisor(ctx)); err != nil {
-			return err
-		}
-		for _, id := range ids {
-			if until(ctx, func() bool { return c.process(id).pid() != 0 || c.trouble() != nil }) != nil {
-				return fmt.Errorf("instance %d did not start: see %s", id, c.supervisor().log())
-			}
-		}
-		return c.trouble()
-	})
-}
-
-// Pause freezes instances with SIGSTOP.
-func (c *Chip) Pause(ids ...int) error {
-	return c.fault(ids, func(ctx context.Context) error {
-		pids, err := c.signal(ids, syscall.SIGSTOP)
-		for _, pid := range pids {
-			err = errors.Join(err, until(ctx, func() bool { return isPaused(pid) || hasEnded(pid) }))
-		}
-		return err
-	})
-}
-
-// Resume wakes paused instances.
-func (c *Chip) Resume(ids ...int) error {
-	if err := c.CheckInstances(ids...); err != nil {
+func (c *Chip) wipeHere(ctx context.Context, ids []int) error {
+	if err := c.killHere(ctx, ids); err != nil {
 		return err
 	}
+	for _, id := range ids {
+		dir := c.Instances().Dir(id)
+		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Chip) restartHere(ctx context.Context, ids []int) error {
+	// With no supervisor a new one would be this program, and so would its instances.
+	if noSupervisor := c.supervisor().pid() == 0; c.isDown() || noSupervisor && len(c.Hosts) > 0 {
+		return cmp.Or(c.CheckUsable(), errors.New("the chip is being taken down"))
+	} else if noSupervisor && c.checkBuild() != nil {
+		return c.checkBuild()
+	}
+	err := errors.Join(c.killHere(ctx, ids), c.clearTrouble())
+	for _, id := range ids {
+		err = errors.Join(err, c.process(id).release())
+	}
+	if err = errors.Join(err, c.wakeSupervisor(ctx)); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if until(ctx, func() bool { return c.process(id).pid() != 0 || c.trouble() != nil }) != nil {
+			return fmt.Errorf("instance %d did not start: see %s", id, c.supervisor().log())
+		}
+	}
+	return c.trouble()
+}
+
+func (c *Chip) pauseHere(ctx context.Context, ids []int) error {
+	pids, err := c.signal(ids, syscall.SIGSTOP)
+	for _, pid := range pids {
+		err = errors.Join(err, until(ctx, func() bool { return isPaused(pid) || hasEnded(pid) }))
+	}
+	return err
+}
+
+func (c *Chip) resumeHere(ids []int) error {
 	_, err := c.signal(ids, syscall.SIGCONT)
 	return err
 }
@@ -175,7 +159,10 @@ func (c *Chip) Heal() error {
 }
 
 func (c *Chip) changeNetwork(ids []int, change func(*instance.Faults)) error {
-	return c.fault(ids, func(context.Context) error {
+	if err := c.CheckInstances(ids...); err != nil {
+		return err
+	}
+	return c.exclusively(func() error {
 		f, err := instance.CurrentFaults(c.Instances())
 		if err != nil {
 			return err

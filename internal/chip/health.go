@@ -42,17 +42,17 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 
 // Watch returns the first trouble that will not mend by itself, such as a halted kernel or a full
 // disk, or nil when ctx is done.
-func (c *Chip) Watch(ctx context.Context) error {
+func (c *Chip) Watch(ctx context.Context) error { return c.watch(ctx, c.All()) }
+
+func (c *Chip) watch(ctx context.Context, all []int) error {
 	for next := 0; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(time.Second):
 		}
-		ids := make([]int, min(watchedEachSecond, c.Kernels()))
-		for i := range ids {
-			ids[i], next = next, (next+1)%c.Kernels()
-		}
+		ids := all[next:min(next+watchedEachSecond, len(all))]
+		next = (next + len(ids)) % len(all)
 		if err := c.diagnose(c.query(ctx, ids)); err != nil {
 			return err
 		}

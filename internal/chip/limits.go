@@ -30,11 +30,10 @@ type limit struct {
 	remedy     string // with %d for the need
 }
 
-// checkLimits fails, with the remedies, if this host cannot start so many instances.
-func checkLimits(kernels int) error { return shortfalls(kernels, hostLimits(uint64(kernels))) }
-
-func shortfalls(kernels int, limits []limit) (err error) {
-	for _, l := range limits {
+// checkLimits fails, with the remedies, if this host cannot start its share of a chip.
+func checkLimits(d Description) (err error) {
+	kernels, hosts := uint64(d.Kernels()), uint64(max(1, len(d.Hosts)))
+	for _, l := range hostLimits(kernels, (kernels+hosts-1)/hosts) {
 		if l.have < l.need {
 			err = errors.Join(err, fmt.Errorf("%d kernels need %d %s, and there are only %d: %s, or use fewer kernels",
 				kernels, l.need, l.what, l.have, fmt.Sprintf(l.remedy, l.need)))
@@ -43,8 +42,8 @@ func shortfalls(kernels int, limits []limit) (err error) {
 	return err
 }
 
-func hostLimits(kernels uint64) []limit {
-	threads, mebibytes := kernels*threadsEach, kernels*memoryEach>>20
+func hostLimits(kernels, here uint64) []limit {
+	threads, mebibytes := here*threadsEach, here*memoryEach>>20
 	inUse := threadsInUse()
 	processes := rlimit(unix.RLIMIT_NPROC).Cur
 	if os.Getuid() == 0 {

@@ -16,7 +16,11 @@ const EngineVariable = "ROOKERY_ENGINE"
 
 // factory makes the chip's kernels. Those of one process share its disk and its translator.
 func (c *Chip) factory() machine.Factory {
-	config, host := c.kernelConfig(), kernel.Host{Disk: c.Store.Disk()}
+	disk := c.Store.Disk()
+	if len(c.Hosts) > 1 {
+		disk.Fetch = c.fetch
+	}
+	config, host := c.kernelConfig(), kernel.Host{Disk: disk}
 	if os.Getenv(EngineVariable) != "interpreter" {
 		host.Engine = jit.New(c.Store.Translations())
 	}

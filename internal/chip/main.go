@@ -17,8 +17,9 @@ import (
 // a thousand of them.
 const (
 	instanceCommand   = "_instance"   // STATE ID [--first]
-	supervisorCommand = "_supervisor" // STATE [--first] [--temporary]
+	supervisorCommand = "_supervisor" // STATE [--first] [--tied|--temporary]
 	firstFlag         = "--first"
+	tiedFlag          = "--tied"
 	temporaryFlag     = "--temporary"
 )
 
@@ -32,12 +33,11 @@ func Main() {
 	_ = os.WriteFile("/proc/self/comm", []byte("rookery"), 0)
 	log.SetFlags(log.LstdFlags | log.Lmicroseconds)
 	state, rest := os.Args[2], os.Args[3:]
-	first := slices.Contains(rest, firstFlag)
 	var err error
 	if os.Args[1] == supervisorCommand {
-		err = supervise(state, first, slices.Contains(rest, temporaryFlag))
+		err = supervise(state, rest)
 	} else {
-		err = serve(state, rest, first)
+		err = serve(state, rest)
 	}
 	if err != nil && !errors.Is(err, errTaken) {
 		log.Fatal(err)
@@ -46,7 +46,7 @@ func Main() {
 }
 
 // serve is the life of an instance.
-func serve(state string, args []string, first bool) error {
+func serve(state string, args []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
 	signal.Ignore(syscall.SIGHUP) // Linux sends it to paused processes whose supervisor has gone
@@ -67,5 +67,5 @@ func serve(state string, args []string, first bool) error {
 	if c.process(id).held() || c.isDown() {
 		return nil
 	}
-	return instance.Serve(ctx, instance.Config{Chip: c.Instances(), ID: id, First: first}, c.factory())
+	return instance.Serve(ctx, instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag)}, c.factory())
 }

@@ -3,6 +3,7 @@ package chip
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"rookery/internal/instance"
@@ -18,12 +19,17 @@ const (
 	Paused = "paused"
 	// Silent is an instance that has a process and did not answer: it is starting, or overloaded.
 	Silent = "silent"
+	// Unreachable is an instance whose host does not answer.
+	Unreachable = "unreachable"
 	// Leaderless is a kernel that no answering instance runs.
 	Leaderless = "leaderless"
 )
 
-// queryTimeout is how long an instance that is not paused may take to answer.
-const queryTimeout = 3 * time.Second
+// How long an instance that is not paused may take to answer, and a host for all of its own.
+const (
+	queryTimeout = 3 * time.Second
+	hostTimeout  = 2 * queryTimeout
+)
 
 // Status is what `rookery status --json` prints.
 type Status struct {
@@ -50,7 +56,8 @@ type KernelStatus struct {
 
 // InstanceStatus describes one instance.
 type InstanceStatus struct {
-	ID int `json:"id"`
+	ID   int    `json:"id"`
+	Host string `json:"host,omitempty"`
 	// PID is 0 if it is Down.
 	PID    int    `json:"pid"`
 	Dir    string `json:"dir"`
@@ -140,17 +147,42 @@ func (s Status) Ready() bool {
 	return true
 }
 
+// query asks some instances, which are given in order.
 func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 	list := make([]InstanceStatus, len(ids))
-	_ = parallel.Each(len(ids), 256, func(i int) error {
-		list[i] = c.queryOne(ctx, ids[i])
+	_ = c.byHost(ids, func(host int, share []int) error {
+		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
+		defer cancel()
+		o, err := c.ask(ctx, host, errand{Verb: look, IDs: share})
+		first, _ := slices.BinarySearch(ids, share[0]) // a host has a run of the instances
+		for i, id := range share {
+			s := &list[first+i]
+			if err != nil {
+				*s = InstanceStatus{ID: id, State: Unreachable, Reason: err.Error()}
+			} else {
+				*s = o.Instances[i].InstanceStatus
+				s.leads = o.Instances[i].Leads
+			}
+			if len(c.Hosts) > 0 {
+				s.Host = c.Hosts[host].Name
+			}
+		}
 		return nil
 	})
 	return list
 }
 
-func (c *Chip) queryOne(ctx context.Context, id int) InstanceStatus {
-	s := InstanceStatus{ID: id, PID: c.process(id).pid(), Dir: c.Instances().Dir(id)}
+func (c *Chip) lookHere(ctx context.Context, ids []int) []sighting {
+	list := make([]sighting, len(ids))
+	_ = parallel.Each(len(ids), 256, func(i int) error {
+		list[i] = c.lookAt(ctx, ids[i])
+		return nil
+	})
+	return list
+}
+
+func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
+	s.InstanceStatus = InstanceStatus{ID: id, PID: c.process(id).pid(), Dir: c.Instances().Dir(id)}
 	switch {
 	case s.PID == 0:
 		s.State = Down
@@ -163,7 +195,7 @@ func (c *Chip) queryOne(ctx context.Context, id int) InstanceStatus {
 		if err != nil {
 			told = instance.Status{State: Silent}
 		}
-		s.State, s.Reason, s.leads = told.State, told.Reason, told.Kernels
+		s.State, s.Reason, s.Leads = told.State, told.Reason, told.Kernels
 	}
 	return s
 }

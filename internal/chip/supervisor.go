@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -34,10 +35,11 @@ const (
 // supervisor restarts instances that die. It has no other duty and keeps no state of its own, so
 // another can take its place at any time.
 type supervisor struct {
-	chip      *Chip
-	temporary bool
-	wards     []ward
-	children  map[int]int // instances by pid
+	chip     *Chip
+	tied     bool // to an owner
+	local    []int
+	wards    []ward      // by instance
+	children map[int]int // instances by pid
 }
 
 // ward is what the supervisor knows of one instance.
@@ -49,15 +51,19 @@ type ward struct {
 	notBefore time.Time
 }
 
-// supervise is the life of a supervisor. That of a temporary chip starts work on the first byte of
-// its standard input, and at the end of that input destroys the chip.
-func supervise(state string, first, temporary bool) error {
+// supervise is the life of a supervisor. One that is tied to an owner starts work on the first byte of
+// its standard input. At the end of that input it kills the instances, and removes a temporary chip.
+func supervise(state string, flags []string) error {
+	temporary := slices.Contains(flags, temporaryFlag)
 	signal.Ignore(syscall.SIGHUP)
-	s := &supervisor{temporary: temporary, children: map[int]int{}}
+	s := &supervisor{tied: temporary || slices.Contains(flags, tiedFlag), children: map[int]int{}}
 	ownerGone := make(chan struct{})
 	if temporary {
+		defer removeState(state)
+	}
+	if s.tied {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGTERM) // only the owner decides
-		defer s.destroy(state)
+		defer s.killChildren()
 		if _, err := os.Stdin.Read(make([]byte, 1)); err != nil {
 			return nil
 		}
@@ -76,8 +82,9 @@ func supervise(state string, first, temporary bool) error {
 		return err
 	}
 	s.wards = make([]ward, s.chip.Kernels())
-	for id := range s.wards {
-		s.wards[id].first = first
+	s.local = s.chip.local()
+	for _, id := range s.local {
+		s.wards[id].first = slices.Contains(flags, firstFlag)
 	}
 	for {
 		s.reapChildren()
@@ -133,11 +140,11 @@ func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool)
 		return 0, true
 	}
 	if s.chip.isDown() {
-		return wait, len(s.children) == 0 && !s.temporary
+		return wait, len(s.children) == 0 && !s.tied
 	}
 	var due []int
-	for id, w := range s.wards {
-		switch p := s.chip.process(id); {
+	for _, id := range s.local {
+		switch w, p := s.wards[id], s.chip.process(id); {
 		case w.first:
 			due = append(due, id)
 		case w.pid != 0 || p.held():
@@ -181,7 +188,7 @@ func (s *supervisor) start(id int) {
 	if w.first {
 		l.args = append(l.args, firstFlag)
 	}
-	if s.temporary {
+	if s.tied {
 		l.sys.Pdeathsig = syscall.SIGKILL
 	}
 	w.started = time.Now()
@@ -201,11 +208,4 @@ func (s *supervisor) killChildren() {
 		reap(pid)
 	}
 	clear(s.children)
-}
-
-func (s *supervisor) destroy(state string) {
-	s.killChildren()
-	if err := removeState(state); err != nil {
-		log.Print(err)
-	}
 }

@@ -14,9 +14,11 @@ import (
 	"rookery/internal/instance"
 )
 
-// owner ties a temporary chip to this process. The supervisor reads a pipe that only this process can
-// write, and destroys the chip when it ends: so not even SIGKILL leaves anything behind.
+// owner ties a chip's instances to this process. The supervisor reads a pipe that only this process can
+// write, and kills them when it ends: so not even SIGKILL leaves anything behind.
 type owner struct {
+	state          string
+	tie            string // tiedFlag or temporaryFlag
 	reader, writer *os.File
 	used, closing  atomic.Bool
 	gone           chan struct{}
@@ -25,23 +27,17 @@ type owner struct {
 // Temporary starts a chip that lasts until Close, or until this process ends. Its durability is
 // "crash" unless opts says otherwise. It takes work at once; Ready tells when all of it is up.
 func Temporary(opts Options) (*Chip, error) {
+	if len(opts.Description.Hosts) > 0 {
+		return nil, errHasHosts
+	}
 	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, instance.Crash)
 	if err != nil {
 		return nil, err
 	}
-	o := &owner{gone: make(chan struct{})}
-	c.owner = o
-	if o.reader, o.writer, err = os.Pipe(); err != nil {
-		return nil, err
-	}
 	// The supervisor comes before the folder, so there is no moment at which nobody would remove it.
-	pid, err := o.startSupervisor(c.State, firstFlag)
-	if err != nil {
-		o.reader.Close()
-		o.writer.Close()
+	if c.owner, err = newOwner(c.State, temporaryFlag, firstFlag); err != nil {
 		return nil, err
 	}
-	go o.keepSupervisor(c.State, pid)
 	if err = os.Mkdir(c.State, 0o700); err == nil {
 		err = c.create()
 	}
@@ -49,13 +45,31 @@ func Temporary(opts Options) (*Chip, error) {
 		c.Close()
 		return nil, fmt.Errorf("making the chip's state: %w; set TMPDIR to a folder with room", err)
 	}
-	o.proceed()
+	c.owner.proceed()
 	return c, nil
 }
 
-func (o *owner) startSupervisor(state string, flags ...string) (int, error) {
+// newOwner starts a supervisor, which waits for proceed.
+func newOwner(state, tie string, flags ...string) (o *owner, err error) {
+	o = &owner{state: state, tie: tie, gone: make(chan struct{})}
+	if o.reader, o.writer, err = os.Pipe(); err != nil {
+		return nil, err
+	}
+	pid, err := o.startSupervisor(flags...)
+	if err != nil {
+		o.reader.Close()
+		o.writer.Close()
+		return nil, err
+	}
+	go o.keepSupervisor(pid)
+	return o, nil
+}
+
+func (c *Chip) isTemporary() bool { return c.owner != nil && c.owner.tie == temporaryFlag }
+
+func (o *owner) startSupervisor(flags ...string) (int, error) {
 	return launch{
-		args:  append([]string{supervisorCommand, state, temporaryFlag}, flags...),
+		args:  append([]string{supervisorCommand, o.state, o.tie}, flags...),
 		stdin: o.reader, output: os.DevNull,
 		sys: syscall.SysProcAttr{Setsid: true},
 	}.start()
@@ -65,11 +79,11 @@ func (o *owner) startSupervisor(state string, flags ...string) (int, error) {
 func (o *owner) proceed() { _, _ = o.writer.Write([]byte{1}) }
 
 // keepSupervisor replaces a supervisor that is killed. Its instances die with it, and recover.
-func (o *owner) keepSupervisor(state string, pid int) {
+func (o *owner) keepSupervisor(pid int) {
 	defer close(o.gone)
 	for reap(pid).Signaled() && !o.closing.Load() {
 		var err error
-		if pid, err = o.startSupervisor(state); err != nil {
+		if pid, err = o.startSupervisor(); err != nil {
 			return
 		}
 		o.proceed()
@@ -77,7 +91,7 @@ func (o *owner) keepSupervisor(state string, pid int) {
 }
 
 // Close destroys a temporary chip, and returns when its processes and its state are gone.
-// It does nothing to any other chip.
+// It does nothing to a chip from New or Open.
 func (c *Chip) Close() {
 	o := c.owner
 	if o == nil {
@@ -87,7 +101,9 @@ func (c *Chip) Close() {
 	o.writer.Close()
 	<-o.gone
 	o.reader.Close()
-	_ = removeState(c.State) // in case the supervisor could not
+	if c.isTemporary() {
+		_ = removeState(c.State) // in case the supervisor could not
+	}
 }
 
 // removeState removes a temporary chip's folder. If a kernel has halted, which is a bug of Rookery's,
@@ -111,4 +127,4 @@ func removeState(state string) error {
 
 // IsFresh reports, once, that this process has just started the chip, and that its later instances
 // may still be starting.
-func (c *Chip) IsFresh() bool { return c.owner != nil && !c.owner.used.Swap(true) }
+func (c *Chip) IsFresh() bool { return c.isTemporary() && !c.owner.used.Swap(true) }

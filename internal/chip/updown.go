@@ -17,9 +17,14 @@ import (
 // loses nothing, unless its durability is "crash" and the host then reboots.
 const stopGrace = 2 * time.Minute
 
+var errHasHosts = errors.New("the chip file names hosts: run `rookery host` on each of them (see docs/hosts.md)")
+
 // New makes a chip in the folder state, starts it, and returns when it is ready. It runs until Down.
 // Its durability is "power" unless opts says otherwise.
 func New(ctx context.Context, state string, opts Options) (*Chip, error) {
+	if len(opts.Description.Hosts) > 0 {
+		return nil, errHasHosts
+	}
 	c, err := plan(state, opts, instance.Power)
 	if err != nil {
 		return nil, err
@@ -28,7 +33,7 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 		return nil, fmt.Errorf("making the state folder: %w", err)
 	}
 	err = c.exclusively(func() error {
-		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) {
+		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) || c.office().pid() != 0 {
 			return fmt.Errorf("%s already holds all or part of a chip: choose another folder", c.State)
 		}
 		if err := c.create(); err != nil {
@@ -47,21 +52,23 @@ func (c *Chip) Up(ctx context.Context) error {
 	if err := c.checkBuild(); err != nil {
 		return err
 	}
+	if len(c.Hosts) > 0 { // only `rookery host` starts those
+		if err := c.CheckUsable(); err != nil {
+			return err
+		}
+		return c.Ready(ctx)
+	}
 	if !c.Store.Has(c.Image) {
 		return fmt.Errorf("the store %s has lost the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
 	}
 	wasRunning := c.running()
 	if !wasRunning {
-		if err := checkLimits(c.Kernels()); err != nil {
+		if err := checkLimits(c.Description); err != nil {
 			return err
 		}
 	}
 	err := c.exclusively(func() error {
-		err := errors.Join(c.clearTrouble(), instance.SetFaults(c.Instances(), instance.Faults{}), c.Resume(c.All()...))
-		for id := range c.Kernels() {
-			err = errors.Join(err, c.process(id).release())
-		}
-		if err = errors.Join(err, remove(c.path("down"))); err != nil {
+		if err := errors.Join(instance.SetFaults(c.Instances(), instance.Faults{}), c.resumeHere(c.All()), c.liftHolds()); err != nil {
 			return err
 		}
 		return c.wakeSupervisor(ctx)
@@ -75,6 +82,15 @@ func (c *Chip) Up(ctx context.Context) error {
 	return c.readyOrDown(ctx)
 }
 
+// liftHolds lets every instance of this host start.
+func (c *Chip) liftHolds() error {
+	err := c.clearTrouble()
+	for _, id := range c.local() {
+		err = errors.Join(err, c.process(id).release())
+	}
+	return errors.Join(err, remove(c.path("down")))
+}
+
 // readyOrDown leaves no processes of a chip that did not start.
 func (c *Chip) readyOrDown(ctx context.Context) error {
 	err := c.Ready(ctx)
@@ -86,6 +102,18 @@ func (c *Chip) readyOrDown(ctx context.Context) error {
 
 // Down stops the chip's processes. Guests are not told, and carry on after Up.
 func (c *Chip) Down(ctx context.Context) error {
+	if len(c.Hosts) == 0 {
+		return c.downHere(ctx)
+	}
+	return c.byHost(c.All(), func(host int, _ []int) error {
+		if _, err := c.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
+			return err
+		}
+		return nil
+	})
+}
+
+func (c *Chip) downHere(ctx context.Context) error {
 	return c.exclusively(func() error {
 		// Without the mark a full disk could not be stopped, so then the supervisor goes first.
 		if touch(c.path("down")) != nil && c.owner == nil {
@@ -95,12 +123,12 @@ func (c *Chip) Down(ctx context.Context) error {
 		}
 		graceful, cancel := context.WithTimeout(ctx, stopGrace)
 		defer cancel()
-		if stop(graceful, c.processes(c.All()), syscall.SIGTERM) != nil {
-			if err := stop(ctx, c.processes(c.All()), syscall.SIGKILL); err != nil {
+		if stop(graceful, c.processes(c.local()), syscall.SIGTERM) != nil {
+			if err := stop(ctx, c.processes(c.local()), syscall.SIGKILL); err != nil {
 				return err
 			}
 		}
-		if c.owner != nil {
+		if c.owner != nil || len(c.Hosts) > 0 { // it ends with its owner
 			return nil
 		}
 		// It ends by itself once it has reaped the instances.
@@ -141,7 +169,7 @@ func stop(ctx context.Context, list []process, sig syscall.Signal) error {
 
 // wakeSupervisor has the supervisor look for work, and starts one if there is none.
 func (c *Chip) wakeSupervisor(ctx context.Context) error {
-	if pid, err := c.supervisor().signal(lookAgain); pid != 0 || c.owner != nil {
+	if pid, err := c.supervisor().signal(lookAgain); pid != 0 || c.owner != nil || len(c.Hosts) > 0 {
 		return err
 	}
 	return c.startSupervisor(ctx)

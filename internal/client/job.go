@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"rookery/internal/chip"
-	"rookery/internal/image"
-	"rookery/internal/instance"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -78,7 +76,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		return failed, err
 	}
 	s := &session{chip: c, job: job}
-	if err := s.prepare(); err != nil {
+	if err := s.prepare(ctx); err != nil {
 		return failed, err
 	}
 	if job.Prepared != nil {
@@ -105,7 +103,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 }
 
 // prepare puts all that the job needs of the host in the store, and writes its Start.
-func (s *session) prepare() (err error) {
+func (s *session) prepare(ctx context.Context) (err error) {
 	job, files := s.job, s.chip.Store
 	if len(job.Args) == 0 {
 		return errors.New("there is no program to run")
@@ -126,10 +124,7 @@ func (s *session) prepare() (err error) {
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
-	if s.chip.Durability == instance.Power && (job.Dir != "" || s.start.Carried != image.Hash{}) {
-		return files.Sync() // the log is about to name them
-	}
-	return nil
+	return s.chip.Secure(ctx, s.start.Folder, s.start.Carried)
 }
 
 func environment(pairs []string) ([]string, error) {

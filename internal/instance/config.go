@@ -39,6 +39,9 @@ type Chip struct {
 	// Key is a secret from NewKey, and Build names the program. A host refuses whoever has another.
 	Key   []byte `json:"key,omitempty"`
 	Build string `json:"build,omitempty"`
+	// Identity tells this chip from an earlier one that had the same key. A host lets nobody with
+	// another reach its instances.
+	Identity string `json:"identity,omitempty"`
 }
 
 // Outside is the Here of a client that is on none of the hosts.

@@ -34,7 +34,9 @@ const (
 // request is the first frame of a tunnel. It is answered with a reply.
 type request struct {
 	Build    string
+	Identity string
 	Instance int
+	Office   bool    // the connection is for the host's Office, and there is no tunnel
 	Faults   *Faults // if set, they are for the host, and there is no tunnel
 }
 
@@ -79,7 +81,7 @@ func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, er
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var answer reply
-	req.Build = c.Build
+	req.Build, req.Identity = c.Build, c.Identity
 	if err = writeJSON(conn, req); err == nil {
 		err = readJSON(conn, &answer)
 	}
@@ -136,7 +138,30 @@ func join(a, b io.ReadWriteCloser) {
 // ServeHost lets other hosts, and clients elsewhere, reach this host's instances through a TCP
 // listener. It closes the listener and returns nil when ctx is done.
 func ServeHost(ctx context.Context, chip Chip, listener net.Listener) error {
-	config, err := tlsConfig(chip.Key)
+	return ServeOffice(ctx, emptyOffice{chip}, listener)
+}
+
+// An Office is the program around a host's instances, which has business of its own with other hosts.
+type Office interface {
+	// Chip is asked for each connection. Only its Identity may change, once, from empty.
+	Chip() Chip
+	// Answer is given the far end of a CallOffice, which is closed when it returns.
+	Answer(context.Context, net.Conn)
+}
+
+type emptyOffice struct{ chip Chip }
+
+func (o emptyOffice) Chip() Chip                     { return o.chip }
+func (emptyOffice) Answer(context.Context, net.Conn) {}
+
+// CallOffice connects to the Office of another host, which has the same key and build.
+func CallOffice(ctx context.Context, chip Chip, host int) (net.Conn, error) {
+	return chip.callHost(ctx, host, request{Office: true})
+}
+
+// ServeOffice is ServeHost for a host that has an Office.
+func ServeOffice(ctx context.Context, office Office, listener net.Listener) error {
+	config, err := tlsConfig(office.Chip().Key)
 	if err != nil {
 		return err
 	}
@@ -145,7 +170,7 @@ func ServeHost(ctx context.Context, chip Chip, listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			go chip.answer(ctx, conn, config)
+			go office.Chip().answer(ctx, conn, config, office)
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -157,7 +182,7 @@ func ServeHost(ctx context.Context, chip Chip, listener net.Listener) error {
 	}
 }
 
-func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config) {
+func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, office Office) {
 	if tcp, ok := plain.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = giveUpEarly("", "", raw)
@@ -179,6 +204,11 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config) {
 	switch id := req.Instance; {
 	case req.Build != c.Build:
 		_ = writeJSON(far, reply{fmt.Sprintf("it runs build %s and this is build %s; use one binary everywhere", c.Build, req.Build), true})
+		return
+	case req.Office:
+		defer office.Answer(ctx, far)
+	case req.Identity != c.Identity:
+		_ = writeJSON(far, reply{"it belongs to another chip, or has not joined this one yet", c.Identity != ""})
 		return
 	case req.Faults != nil:
 		err = setLocalFaults(c, *req.Faults)

@@ -21,6 +21,9 @@ const (
 
 // Disk is a store as kernels see it. It opens nothing until asked, and is safe for concurrent use.
 type Disk struct {
+	// Fetch, if it is set before the first use, is given a chance to put a missing file in the store.
+	Fetch func(image.Hash) error
+
 	store Store
 
 	mu       sync.RWMutex
@@ -90,6 +93,11 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 		return data, nil
 	}
 	data, err := d.readLocked(d.store.object(h))
+	if err == unix.ENOENT && d.Fetch != nil {
+		if err = d.Fetch(h); err == nil {
+			data, err = d.readLocked(d.store.object(h))
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the store %s cannot give file %v (%w): import the image or folder that held it again",
 			d.store, h, err)

@@ -1,0 +1,157 @@
+package chip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"rookery/internal/image"
+	"rookery/internal/instance"
+)
+
+// An errand is something that has to be done on a particular host. On another host than this, it
+// crosses a connection of its own as JSON, and is answered with an outcome.
+type errand struct {
+	Verb verb
+	// IDs are instances of that host.
+	IDs []int
+	// Hashes are files to send, or trees to pull from host From.
+	Hashes []image.Hash
+	From   int
+}
+
+type verb string
+
+const (
+	greet   verb = "greet"
+	send    verb = "send" // is answered with the files, and no outcome
+	pull    verb = "pull"
+	look    verb = "look"
+	kill    verb = "kill"
+	wipe    verb = "wipe"
+	restart verb = "restart"
+	pause   verb = "pause"
+	resume  verb = "resume"
+	down    verb = "down"
+)
+
+type outcome struct {
+	Error     string
+	Greeting  greeting
+	Instances []sighting
+}
+
+// sighting is an InstanceStatus with nothing left out.
+type sighting struct {
+	InstanceStatus
+	Leads []instance.KernelStatus
+}
+
+// unreachableError is the failure of an errand that may not have been done.
+type unreachableError struct{ error }
+
+func (e unreachableError) Unwrap() error { return e.error }
+
+// carryOut does an errand on this host.
+func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
+	switch e.Verb {
+	case pull:
+		return o, c.pullTrees(ctx, e.Hashes, e.From)
+	case look:
+		o.Instances = c.lookHere(ctx, e.IDs)
+		return o, nil
+	case resume:
+		return o, c.resumeHere(e.IDs)
+	case down:
+		return o, c.downHere(ctx)
+	}
+	return o, c.exclusively(func() error {
+		ctx, cancel := context.WithTimeout(ctx, processTimeout)
+		defer cancel()
+		switch e.Verb {
+		case kill:
+			return c.killHere(ctx, e.IDs)
+		case wipe:
+			return c.wipeHere(ctx, e.IDs)
+		case restart:
+			return c.restartHere(ctx, e.IDs)
+		case pause:
+			return c.pauseHere(ctx, e.IDs)
+		}
+		return fmt.Errorf("no errand is called %q", e.Verb)
+	})
+}
+
+// ask has an errand done on a host, which may be this one.
+func (c *Chip) ask(ctx context.Context, host int, e errand) (o outcome, err error) {
+	if host == c.Here {
+		return c.carryOut(ctx, e)
+	}
+	err = c.call(ctx, host, e, func(conn net.Conn) error { return json.NewDecoder(conn).Decode(&o) })
+	if err == nil && o.Error != "" {
+		err = fmt.Errorf("host %s: %s", c.Hosts[host].Name, o.Error)
+	}
+	return o, err
+}
+
+// call sends an errand to another host, and has the answer read.
+func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn) error) error {
+	conn, err := instance.CallOffice(ctx, c.Instances(), host)
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		if err = json.NewEncoder(conn).Encode(e); err == nil {
+			err = read(conn)
+		}
+	}
+	if err != nil {
+		return unreachableError{fmt.Errorf("host %s: %w", c.Hosts[host].Name, err)}
+	}
+	return nil
+}
+
+// byHost calls do for each host that has any of the instances, all at once.
+func (c *Chip) byHost(ids []int, do func(host int, ids []int) error) error {
+	shares := make([][]int, max(1, len(c.Hosts)))
+	for _, id := range ids {
+		host := c.hostOf(id)
+		shares[host] = append(shares[host], id)
+	}
+	errs := make([]error, len(shares))
+	var wg sync.WaitGroup
+	for host, share := range shares {
+		if len(share) > 0 {
+			wg.Go(func() { errs[host] = do(host, share) })
+		}
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// everywhere has something done to instances, each on its own host.
+func (c *Chip) everywhere(ctx context.Context, v verb, ids []int) error {
+	if err := c.CheckInstances(ids...); err != nil {
+		return err
+	}
+	return c.byHost(ids, func(host int, ids []int) error {
+		_, err := c.ask(ctx, host, errand{Verb: v, IDs: ids})
+		return err
+	})
+}
+
+func (c *Chip) hostOf(id int) int {
+	return instance.Chip{Kernels: c.Kernels(), Hosts: make([]string, len(c.Hosts))}.HostOf(id)
+}
+
+// local lists the instances of this host.
+func (c *Chip) local() (ids []int) {
+	for id := range c.Kernels() {
+		if c.hostOf(id) == c.Here {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,125 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"slices"
+	"time"
+
+	"rookery/internal/image"
+	"rookery/internal/instance"
+)
+
+// silenceLimit is how long a host may send nothing in the middle of a file.
+const silenceLimit = 15 * time.Second
+
+// Secure returns when trees that have been put in this host's store are as safe as a log entry that
+// names them will be: synced if the durability asks for it, and on a second host if there is one.
+func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
+	if trees = slices.DeleteFunc(trees, func(h image.Hash) bool { return h == image.Hash{} }); len(trees) == 0 {
+		return nil
+	}
+	if c.Durability == instance.Power {
+		if err := c.Store.Sync(); err != nil {
+			return err
+		}
+	}
+	if len(c.Hosts) < 2 {
+		return nil
+	}
+	results := make(chan error, len(c.Hosts))
+	for _, host := range c.others(0) {
+		go func() {
+			_, err := c.ask(ctx, host, errand{Verb: pull, Hashes: trees, From: c.Here})
+			results <- err
+		}()
+	}
+	// A host that is late gets each file when a kernel first wants it, which is slower but as safe.
+	var enough <-chan time.Time
+	var failures error
+	began := time.Now()
+	for range len(c.Hosts) - 1 {
+		select {
+		case <-enough:
+			return nil
+		case err := <-results:
+			if failures = errors.Join(failures, err); err == nil && enough == nil {
+				enough = time.After(time.Second + 2*time.Since(began))
+			}
+		}
+	}
+	if enough == nil {
+		return fmt.Errorf("no other host could take a copy of the job's files, so it was not started: %w", failures)
+	}
+	return nil
+}
+
+// others lists the other hosts, from first on and round.
+func (c *Chip) others(first int) (hosts []int) {
+	for i := range c.Hosts {
+		if host := (first + i) % len(c.Hosts); host != c.Here {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// pullTrees brings trees, with all their files, into this host's store.
+func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) error {
+	for _, tree := range trees {
+		if err := c.pullFiles(ctx, []image.Hash{tree}, from); err != nil {
+			return err
+		}
+		contents, err := c.Store.Contents(tree)
+		if err != nil {
+			return err
+		}
+		if err := c.pullFiles(ctx, contents, from); err != nil {
+			return err
+		}
+	}
+	return c.Store.Sync()
+}
+
+// pullFiles asks one host after another, starting at from, for what is still missing.
+func (c *Chip) pullFiles(ctx context.Context, files []image.Hash, from int) (failures error) {
+	files = c.Store.Lacking(files)
+	for _, host := range c.others(from) {
+		if len(files) == 0 {
+			break
+		}
+		failures = errors.Join(failures, c.call(ctx, host, errand{Verb: send, Hashes: files}, func(conn net.Conn) error {
+			return c.Store.Receive(impatient{conn}, files)
+		}))
+		files = c.Store.Lacking(files)
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	return cmp.Or(failures, fmt.Errorf("no host has file %v", files[0]))
+}
+
+// impatient gives up on a host that has stopped sending.
+type impatient struct{ net.Conn }
+
+func (r impatient) Read(b []byte) (int, error) {
+	_ = r.SetReadDeadline(time.Now().Add(silenceLimit)) // if it fails, so does the read
+	return r.Conn.Read(b)
+}
+
+// fetch brings in a file that a kernel wants now. It waits for as long as a host that may have it
+// cannot be reached, since a kernel has no way to do without.
+func (c *Chip) fetch(h image.Hash) error {
+	for {
+		err := c.pullFiles(context.Background(), []image.Hash{h}, c.Here)
+		if _, later := errors.AsType[unreachableError](err); !later {
+			return err
+		}
+		log.Printf("waiting for file %v: %v", h, err)
+		time.Sleep(time.Second)
+	}
+}

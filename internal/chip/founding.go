@@ -1,0 +1,97 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rookery/internal/image"
+	"rookery/internal/instance"
+	"rookery/internal/parallel"
+)
+
+// A host with an empty folder cannot tell whether the chip is new or the host is a replacement. Its
+// instances may vote at once only in the first case. So each `rookery host` draws a random name for
+// itself. The first host founds the chip when every other has answered that it knows of none, and
+// records the names that answered. The others adopt that record from whoever has it.
+//
+// Invariant: a host starts instances only after it has written the record, and they are First only in
+// the very process that the record names. So no two processes are ever First for one instance, and a
+// chip of which any host remembers anything is never founded again.
+
+// greeting is what a host says of itself.
+type greeting struct {
+	Process     string
+	Description Description
+	// The image is the chip's, or before there are Founders the one that this host was given.
+	Founders  []string
+	ImageName string
+	Image     image.Hash
+}
+
+const greetingTimeout = 3 * time.Second
+
+// found waits until there is a record, and returns a greeting that has it.
+func (o *office) found(ctx context.Context, waiting func(string)) (record greeting, err error) {
+	c := o.chip.Load()
+	stopped := until(ctx, func() bool {
+		var heard []greeting
+		var silent []string
+		if heard, silent, err = o.greetAll(ctx); err != nil {
+			return true
+		}
+		if i := slices.IndexFunc(heard, func(g greeting) bool { return g.Founders != nil }); i >= 0 {
+			record = heard[i]
+		} else if len(silent) == 0 && c.Here == 0 {
+			record = newRecord(heard)
+		} else if len(silent) > 0 {
+			waiting("waiting for " + strings.Join(silent, "; "))
+		}
+		return record.Founders != nil
+	})
+	return record, errors.Join(stopped, err)
+}
+
+// newRecord takes the image of the first host that was given one.
+func newRecord(all []greeting) (record greeting) {
+	for _, g := range all {
+		record.Founders = append(record.Founders, g.Process)
+		if record.ImageName == "" {
+			record.ImageName, record.Image = g.ImageName, g.Image
+		}
+	}
+	return record
+}
+
+// greetAll returns each host's greeting, or the zero one, and why those are missing. It fails on a host
+// with which this one could never make a chip.
+func (o *office) greetAll(ctx context.Context) (heard []greeting, silent []string, err error) {
+	c := o.chip.Load()
+	heard, errs := make([]greeting, len(c.Hosts)), make([]error, len(c.Hosts))
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	_ = parallel.Each(len(c.Hosts), len(c.Hosts), func(host int) error {
+		answer := outcome{Greeting: o.greeting()}
+		if host != c.Here {
+			answer, errs[host] = c.ask(ctx, host, errand{Verb: greet})
+		}
+		heard[host] = answer.Greeting
+		return nil
+	})
+	for host, g := range heard {
+		switch name := c.Hosts[host].Name; {
+		case errors.Is(errs[host], instance.ErrRefused) && c.Founders == nil && host == 0:
+			return nil, nil, errs[host] // whoever differs from the first host is the stranger
+		case errs[host] != nil:
+			silent = append(silent, errs[host].Error())
+		case !g.Description.Same(c.Description):
+			return nil, nil, fmt.Errorf("host %s describes another chip: give every host the same chip file and flags", name)
+		case g.Founders != nil && c.Founders != nil && !slices.Equal(g.Founders, c.Founders):
+			return nil, nil, fmt.Errorf("%s holds another chip than host %s runs: use an empty folder to join that one", c.State, name)
+		}
+	}
+	return heard, silent, nil
+}

@@ -1,0 +1,177 @@
+package test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+// smallImage makes a folder that has a shell and a few tools, and is quick to send between hosts.
+func smallImage(t *testing.T) string {
+	dir := t.TempDir()
+	run(t, runInImage(t, "--dir", dir, "sh", "-ec", `mkdir -p bin lib
+		cd /bin; cp -L sh cat taskset /job/bin; cd /lib; cp -L ld-linux* riscv64-linux-gnu/libc.so.6 /job/lib`))
+	return dir
+}
+
+func freeAddress(t *testing.T) string {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer l.Close()
+	return l.Addr().String()
+}
+
+func (s *session) awaitSaid(text string) {
+	s.t.Helper()
+	if !eventually(func() bool { return strings.Contains(s.stderr.String(), text) }) {
+		s.t.Fatalf("waited for %q, and got %q", text, &s.stderr)
+	}
+}
+
+// Each host has a folder and a store of its own, so all that they share goes through their ports.
+func TestHosts(t *testing.T) {
+	t.Parallel()
+	root, job := t.TempDir(), t.TempDir()
+	file := "[[cores]]\ntype = 'a'\ncount = 9\n"
+	var hosts [3]*rig.Chip
+	for i := range hosts {
+		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
+		dir := fmt.Sprint(root, "/", i)
+		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"}
+	}
+	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	var running [3]*session
+	start := func(i int, flags ...string) *session {
+		running[i] = begin(t, on(t, hosts[i], "host", append(flags, "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i))...))
+		return running[i]
+	}
+	start(0).awaitSaid("waiting for host h1")
+	start(1, "--key", root+"/other.key").ends(125, "different keys")
+	start(1, "--durability", "crash").ends(125, "another chip")
+	start(1, "--image", smallImage(t))
+	start(2).awaitSaid("ready")
+
+	// One job's folder is taken in on the host that is then lost, and is first read after that.
+	onHost(t, job, "echo one >a; echo two >b")
+	lost := t.TempDir()
+	onHost(t, lost, "echo zero >a")
+	late := begin(t, on(t, hosts[2], "exec", "--dir", lost, "sh", "-c", "echo ready; read x; taskset -c 7 cat a >/tmp/a"))
+	late.await("ready")
+	s := begin(t, on(t, hosts[0], "exec", "--dir", job, "sh", "-c",
+		"echo ready; read x; taskset -c 8 cat b >c; echo read; read x; taskset -c 8 cat a >d"))
+	s.await("ready")
+	_ = running[2].cmd.Process.Kill()
+	eventually(func() bool { return len(processesNaming("\x00_instance\x00"+hosts[2].State)) == 0 })
+	must(0, os.RemoveAll(root+"/2/store"))(t)
+	expect(t, "a lost host", status(t, hosts[0]).Instances[8].State, "unreachable")
+	s.enter("\n")
+	s.await("read\n")
+	late.enter("\n")
+	late.ends(0)
+	must(0, os.RemoveAll(root+"/2"))(t)
+
+	// Its replacement starts with nothing, and must get the image, the logs and the job's files.
+	start(2).awaitSaid("ready")
+	if !eventually(func() bool { return status(t, hosts[2]).Kernels[8].Instance == 8 }) {
+		t.Fatal("kernel 8 was not handed back")
+	}
+	s.enter("\n")
+	s.ends(0)
+	expect(t, "the job's files", onHost(t, job, "cat c d"), "two\none\n")
+
+	run(t, on(t, hosts[0], "fault", "wipe", "4"))
+	expect(t, "a fault on another host", status(t, hosts[2]).Instances[4].State, "down")
+	run(t, on(t, hosts[2], "fault", "restart", "4"))
+	awaitWhole(t, hosts[0])
+
+	run(t, on(t, hosts[1], "down"))
+	for _, host := range running {
+		host.ends(0)
+	}
+	for i := range hosts {
+		start(i)
+	}
+	running[0].awaitSaid("ready")
+	expect(t, "after a restart", run(t, on(t, hosts[2], "exec", "cat", "/tmp/a")), "zero\n")
+	for _, host := range running {
+		_ = host.cmd.Process.Signal(syscall.SIGTERM)
+		host.ends(0)
+	}
+	if !eventually(func() bool { return len(processesNaming(root)) == 0 }) {
+		t.Errorf("processes are left: %v", processesNaming(root))
+	}
+}
+
+// slurmConf is a cluster of three nodes on this machine.
+const slurmConf = `ClusterName=test
+SlurmctldHost=%[2]s(127.0.0.1)
+SlurmctldPort=%[3]s
+SlurmUser=root
+AuthInfo=socket=%[1]s/munge.socket
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
+StateSaveLocation=%[1]s
+SlurmctldPidFile=%[1]s/ctld.pid
+SlurmdSpoolDir=%[1]s/spool.%%n
+SlurmdPidFile=%[1]s/%%n.pid
+NodeName=n1 NodeHostname=%[2]s NodeAddr=127.0.0.1 Port=%[4]s
+NodeName=n2 NodeHostname=%[2]s NodeAddr=127.0.0.1 Port=%[5]s
+NodeName=n3 NodeHostname=%[2]s NodeAddr=127.0.0.1 Port=%[6]s
+PartitionName=all Nodes=ALL Default=YES State=UP
+`
+
+func startSlurm(t *testing.T) (env string) {
+	if _, err := exec.LookPath("slurmd"); err != nil || os.Getuid() != 0 {
+		t.Skip("needs root, and Debian's slurmctld, slurmd, slurm-client and munge")
+	}
+	dir := must(os.MkdirTemp(scratch, "slurm"))(t)
+	machine, _, _ := strings.Cut(must(os.Hostname())(t), ".")
+	values := []any{dir, machine}
+	for range 4 {
+		values = append(values, strings.TrimPrefix(freeAddress(t), "127.0.0.1:"))
+	}
+	must(0, os.WriteFile(dir+"/slurm.conf", fmt.Appendf(nil, slurmConf, values...), 0o644))(t)
+	onHost(t, dir, "umask 077; head -c 128 /dev/urandom >munge.key")
+	env = "SLURM_CONF=" + dir + "/slurm.conf"
+	daemon := func(line string) {
+		cmd := exec.Command("sh", "-c", "exec "+line)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), env)
+		s := begin(t, cmd)
+		t.Cleanup(func() {
+			_ = cmd.Process.Signal(syscall.SIGTERM)
+			if _ = cmd.Wait(); t.Failed() {
+				t.Log(line, ": ", &s.stderr)
+			}
+		})
+	}
+	daemon("munged -Ff --key-file $PWD/munge.key --socket $PWD/munge.socket --pid-file $PWD/munge.pid --seed-file $PWD/munge.seed")
+	eventually(func() bool { _, err := os.Stat(dir + "/munge.socket"); return err == nil })
+	for _, line := range []string{"slurmctld -D", "slurmd -D -N n1", "slurmd -D -N n2", "slurmd -D -N n3"} {
+		daemon(line)
+	}
+	return env
+}
+
+func TestSlurm(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	env, shared := startSlurm(t), t.TempDir()
+	chip := &rig.Chip{Binary: rookery(t), State: shared + "/n2"}
+	for round := range 2 { // the second resumes the chip, on other ports
+		cmd := exec.CommandContext(within(t, 1), "srun", "-N3", chip.Binary.Path, "host", "--state", shared, "--kernels", "9", "--image", imageName)
+		cmd.Env = append(os.Environ(), env)
+		srun := begin(t, cmd)
+		srun.awaitSaid("use it with --state " + chip.State)
+		script := fmt.Sprintf("echo %d >>/tmp/log; taskset -c 8 cat /tmp/log", round+1)
+		expect(t, "the log", run(t, on(t, chip, "exec", "sh", "-c", script)), counted(round+1))
+		run(t, on(t, chip, "down"))
+		srun.ends(0)
+	}
+}
