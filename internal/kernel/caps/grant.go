@@ -69,10 +69,6 @@ func recallGrants(t *node.Task, round *node.Round, victims []*Description) {
 		}
 		d.grants = nil
 	}
-	if fanOut != "flat" && len(holders) > 0 {
-		spread(t, round, holders, victims)
-		return
-	}
 	for _, holder := range holders {
 		round.Ask(t, holder, recall{held[holder]})
 	}
