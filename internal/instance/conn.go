@@ -29,13 +29,19 @@ type conn struct {
 }
 
 func (n *network) queue(c *conn, frame []byte) {
-	if !c.closed && len(c.out)-c.written < maxQueued {
-		if c.out == nil && len(frame) > keptBuffer {
-			c.out, n.spare = n.spare, nil
-		}
-		c.out = appendFrame(c.out, frame)
-		n.markDirty(c)
+	if c.closed || len(c.out)-c.written >= maxQueued {
+		return
 	}
+	c.out = binary.LittleEndian.AppendUint32(c.out, uint32(len(frame)))
+	if len(frame) > keptBuffer && c.fd >= 0 && !c.blocked {
+		// Spare a large frame the copy, as far as the socket has room. An error shows again in write.
+		sent, _ := unix.SendmsgBuffers(c.fd, [][]byte{c.out[c.written:], frame}, nil, nil, unix.MSG_NOSIGNAL)
+		ofOut := min(sent, len(c.out)-c.written)
+		c.out, c.written = c.out[:copy(c.out, c.out[c.written+ofOut:])], 0
+		frame = frame[sent-ofOut:]
+	}
+	c.out = append(c.out, frame...)
+	n.markDirty(c)
 }
 
 func (n *network) markDirty(c *conn) {
@@ -47,7 +53,7 @@ func (n *network) markDirty(c *conn) {
 // Flush is part of replica.Host.
 func (n *network) Flush() {
 	for i, c := range n.dirty {
-		if c.dirty, n.dirty[i] = false, nil; c.fd >= 0 && !c.closed {
+		if c.dirty, n.dirty[i] = false, nil; c.fd >= 0 && len(c.out) > 0 {
 			n.write(c)
 		}
 	}
@@ -68,7 +74,7 @@ func (n *network) write(c *conn) {
 		c.out, c.written = c.out[:copy(c.out, c.out[c.written:])], 0
 	}
 	if len(c.out) == 0 && cap(c.out) > keptBuffer {
-		n.recycle(&c.out)
+		c.out = nil
 	}
 	if blocked := len(c.out) > 0; blocked != c.blocked {
 		events := uint32(unix.EPOLLIN)
@@ -81,7 +87,7 @@ func (n *network) write(c *conn) {
 	}
 }
 
-// recycle takes a large buffer from a connection. One is kept for the next that needs it, since
+// recycle takes back the buffer of a frame that came in pieces. One is kept for the next that needs it, since
 // checkpoints come in hundreds of chunks.
 func (n *network) recycle(buf *[]byte) {
 	if size := cap(*buf); size > cap(n.spare) && size <= 1<<20 {

@@ -174,6 +174,7 @@ func (n *network) adopt(c *conn, fd int) {
 		log.Printf("cannot watch a connection: %v", err)
 		n.drop(c)
 	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 512<<10) // room for a chunk, if the host allows
 	n.markDirty(c)
 }
 

@@ -75,6 +75,10 @@ type Machine interface {
 	// the bytes last put under a key; Load copies what it keeps.
 	Load(root []byte, block func(key uint64) []byte) error
 
+	// Trim gives caches and spare memory back to the host, and changes nothing else. It is called
+	// when the machine has been idle for a while.
+	Trim()
+
 	// Close returns the machine's memory to the host.
 	Close()
 }

@@ -10,7 +10,7 @@ import (
 // backups, the eager ones. What is for the others, and every bare notice of a commit, is held back
 // and merged, until the next chores or until an eager backup turns out to be slow.
 const (
-	choresEvery  = 100 * millisecond
+	choresEvery  = 200 * millisecond
 	minHedge     = 400 * microsecond
 	maxHeldBytes = 256 << 10
 )
@@ -161,11 +161,14 @@ func (l *leader) stepBackups() {
 	if g.drain(); g.lead != l {
 		return
 	}
-	changing := g.commit < l.changing || len(g.members.outgoing) > 0
-	if l.n.fire(&l.hurryAt) || l.rush || chores || changing {
+	urgent := l.n.fire(&l.hurryAt) || l.rush || g.commit < l.changing || len(g.members.outgoing) > 0
+	if urgent || chores {
 		l.rush = false
 		for _, b := range l.backups {
-			l.release(b)
+			// A busy kernel's next window will carry the notice of a commit.
+			if urgent || !b.eager || l.progress.idle {
+				l.release(b)
+			}
 		}
 	}
 	if chores {
@@ -198,7 +201,7 @@ func (l *leader) chores() {
 	if !behind {
 		l.retries, l.retryAt = 0, 0
 	} else if retry {
-		l.retryAt = l.n.now + backoff(choresEvery/2, 500*millisecond, l.retries)
+		l.retryAt = l.n.now + backoff(choresEvery/4, 500*millisecond, l.retries)
 		l.retries++
 	}
 }

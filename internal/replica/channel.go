@@ -11,7 +11,7 @@ const (
 	messageOverhead = 48
 
 	// answerTime is how long a sender waits for an acknowledgement before it looks for the receiver.
-	answerTime = 300 * millisecond
+	answerTime = 400 * millisecond
 )
 
 type flags uint8

@@ -3,6 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 
 	"rookery/internal/machine"
 )
@@ -11,7 +14,7 @@ import (
 // cut. The zero checkpoint is the kernel's first state.
 //
 // A chain is a file that one leader appends checkpoints to, the first whole and the others as
-// deltas. Each is: the blocks that changed, a manifest that locates all live blocks, and the ledger
+// deltas. Each is: the blocks that changed, each compressed, a manifest that locates all live blocks, and the ledger
 // of the channels. Backups copy the file byte for byte, so a size and a checksum of all before it
 // name a checkpoint together with its bases.
 type checkpoint struct {
@@ -30,8 +33,11 @@ func (k *checkpoint) code(c *coder) {
 	number(c, &k.sum)
 }
 
-// chunkSize is how much of a chain is read, written or sent at a time.
-const chunkSize = 256 << 10
+// A chain is read and sent chunkSize bytes at a time, and written writeSize.
+const (
+	chunkSize = 256 << 10
+	writeSize = 64 << 10
+)
 
 var errDamaged = errors.New("the checkpoint is damaged")
 
@@ -40,7 +46,7 @@ func (k *checkpoint) verify(f File) error {
 	var sum uint32
 	for at := int64(0); at < k.size; at += chunkSize {
 		chunk := buf[:min(chunkSize, k.size-at)]
-		if n, err := f.ReadAt(chunk, at); n < len(chunk) {
+		if err := readFull(f, chunk, at); err != nil {
 			return fmt.Errorf("%w: %v", errDamaged, err)
 		}
 		sum = checksum(sum, chunk)
@@ -95,13 +101,19 @@ func (k *checkpoint) load(f File, m machine.Machine) (length uint64, err error) 
 	for _, e := range man.blocks {
 		blocks[e.key] = e
 	}
-	var readErr error
-	err = m.Load(man.root, func(key uint64) []byte {
+	root, readErr := s2.Decode(nil, man.root)
+	if readErr != nil {
+		return 0, fmt.Errorf("%w: %v", errDamaged, readErr)
+	}
+	err = m.Load(root, func(key uint64) []byte {
 		e, ok := blocks[key]
 		if !ok {
 			return nil
 		}
 		data, err := readRange(f, e.at, e.at+e.size)
+		if err == nil {
+			data, err = s2.Decode(nil, data)
+		}
 		if err != nil {
 			readErr = fmt.Errorf("%w: %v", errDamaged, err)
 		}
@@ -138,7 +150,7 @@ func (w *chainWriter) flush() {
 func (w *chainWriter) finish(v coded) {
 	w.buf = appendRecord(w.buf, v)
 	w.flush()
-	if w.buf = nil; w.syncs && w.err == nil {
+	if w.buf = reuse(w.buf); w.syncs && w.err == nil {
 		w.err = w.file.Sync()
 	}
 }
@@ -155,12 +167,14 @@ func (w *chainWriter) save(m machine.Machine, window *Window) {
 }
 
 // Root is part of machine.Saver, as are Put and Keep.
-func (w *chainWriter) Root(data []byte) { w.next.root = append([]byte(nil), data...) }
+func (w *chainWriter) Root(data []byte) { w.next.root = s2.Encode(nil, data) }
 
 func (w *chainWriter) Put(key uint64, data []byte) {
-	w.blocks[key] = extent{key, w.end(), int64(len(data))}
+	w.buf = slices.Grow(w.buf, s2.MaxEncodedLen(len(data)))
+	size := len(s2.Encode(w.buf[len(w.buf):cap(w.buf)], data))
+	w.blocks[key] = extent{key, w.end(), int64(size)}
 	w.Keep(key)
-	if w.buf = append(w.buf, data...); len(w.buf) >= chunkSize {
+	if w.buf = w.buf[:len(w.buf)+size]; len(w.buf) >= writeSize {
 		w.flush()
 	}
 }

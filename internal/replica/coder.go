@@ -81,6 +81,15 @@ func (c *coder) bytes(v *[]byte) {
 	}
 }
 
+// rest codes the bytes up to the end.
+func (c *coder) rest(v *[]byte) {
+	if c.reading {
+		*v, c.buf = c.buf, nil
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
 func (c *coder) string(v *string) {
 	b := []byte(*v)
 	if c.bytes(&b); c.reading {

@@ -46,11 +46,12 @@ type Engine struct {
 	published            progress
 	mail                 []output
 	stalled              bool // Work has found nothing to do, and nothing has changed since
-	dropped              bool
+	trimWanted, dropped  bool
 }
 
-// job is a committed window.
+// job is a committed window, or else a call of Trim.
 type job struct {
+	trim   bool
 	window *Window
 	inputs []machine.Input
 	save   *chainWriter // if set, a checkpoint is taken just after Apply
@@ -71,11 +72,13 @@ type progress struct {
 	ran         uint64 // ticks since
 	idle        bool
 	timer       int64
-	spent       int64   // time in Apply and Run: what a replay would take
-	rate        float64 // ticks a nanosecond
-	unsaved     int64
-	counters    machine.Counters
-	failure     error
+	// spent is the time in Apply and Run, which is what a replay would take on a host as busy. worked
+	// leaves out what was probably spent waiting for a core.
+	spent, worked int64
+	rate          float64 // ticks a nanosecond
+	unsaved       int64
+	counters      machine.Counters
+	failure       error
 }
 
 // Allowance says what Work may do.
@@ -143,6 +146,8 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 		e.load()
 	case next.window != nil:
 		e.apply(next)
+	case next.trim:
+		e.machine.Trim()
 	default:
 		return e.publish(e.run(target))
 	}
@@ -173,6 +178,12 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 	}
 	runs := !e.now.idle && e.now.ran < end
 	switch {
+	case !runs && len(e.queue) == 0 && e.trimWanted:
+		if allowed != Anything {
+			return next, 0, TooLong
+		}
+		e.trimWanted = false
+		return job{trim: true}, 0, Worked
 	case !runs && len(e.queue) == 0:
 		e.stalled = true
 		return next, 0, Stalled
@@ -213,7 +224,7 @@ func (e *Engine) apply(j job) {
 	}
 	began := e.cfg.Host.Now()
 	e.machine.Apply(w.Now, w.Seed, j.inputs)
-	e.now.spent += e.cfg.Host.Now() - began
+	e.account(began)
 	e.length = w.Length
 	e.begin(position{w.Term, w.Index})
 	if e.cfg.Observer != nil {
@@ -249,9 +260,8 @@ func (e *Engine) run(target uint64) bool {
 	const memory = 4 * millisecond
 	before, began := e.now, e.cfg.Host.Now()
 	e.machine.Run(e.start + target)
-	took := e.cfg.Host.Now() - began
+	took := e.account(began)
 	e.inspect()
-	e.now.spent += took
 	if e.runTime > float64(memory) {
 		e.runTicks, e.runTime = e.runTicks/2, e.runTime/2
 	}
@@ -261,6 +271,14 @@ func (e *Engine) run(target uint64) bool {
 	}
 	passedHalf := before.ran < e.length/2 && e.now.ran >= e.length/2
 	return len(e.outputs) > 0 || e.now.idle || e.now.timer != before.timer || passedHalf
+}
+
+// account charges the time since began, and returns the part of it that counts as work.
+func (e *Engine) account(began int64) int64 {
+	took := e.cfg.Host.Now() - began
+	worked := min(took, 3*sliceTime)
+	e.now.spent, e.now.worked = e.now.spent+took, e.now.worked+worked
+	return worked
 }
 
 func (e *Engine) inspect() {
@@ -297,7 +315,7 @@ func (e *Engine) release() {
 func (e *Engine) feed(j job, mine bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.queue, e.stalled = append(e.queue, j), false
+	e.queue, e.stalled, e.trimWanted = append(e.queue, j), false, false
 	if mine {
 		e.open, e.limit = j.window.Index, j.window.Length
 	}
@@ -320,6 +338,12 @@ func (e *Engine) collect(spare []output) ([]output, progress) {
 	mail := e.mail
 	e.mail = spare[:0]
 	return mail, e.published
+}
+
+func (e *Engine) trim() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.trimWanted, e.stalled = true, false
 }
 
 func (e *Engine) drop() {

@@ -6,12 +6,15 @@ import (
 )
 
 const (
-	// renewEvery is the longest that a busy kernel runs without a new window, and so without a new
-	// reading of the clock.
-	renewEvery = 25 * millisecond
-	// windowTime is about how long a window would take in full. An heir must run that much blind.
-	windowTime = 80 * millisecond
-	minWindow  = 200_000
+	// windowTime is about how long a window would take in full, on a core of its own. An heir must run
+	// that much blind. A busy kernel gets its next window, and with it a new reading of the clock, half
+	// way through, or after renewEvery if it is kept waiting for a core.
+	windowTime = 100 * millisecond
+	renewEvery = 150 * millisecond
+	// A kernel that has worked for trimWork is trimmed when it has been idle for trimAfter.
+	trimWork  = 10 * millisecond
+	trimAfter = 5 * second
+	minWindow = 200_000
 	// maxWindowBytes bounds the messages of one window, unless there is only one.
 	maxWindowBytes = 1 << 20
 	// maxOutbox is how much a kernel may have unacknowledged before its threads are held up.
@@ -43,6 +46,7 @@ type leader struct {
 	committedAt int64
 	roundTrip   int64 // of a commit, smoothed
 	holdUntil   int64 // see coolOff
+	trimmed     int64 // progress.worked at the last Trim
 
 	post
 	attachments
@@ -92,6 +96,7 @@ func (l *leader) step() {
 	l.stepPost()
 	l.stepHandback()
 	l.maybePropose()
+	l.maybeTrim()
 	l.stepBackups()
 }
 
@@ -174,13 +179,20 @@ func (l *leader) maybePropose() {
 		return
 	}
 	if l.waiting = !l.n.majority.holds(); l.waiting {
-		if !l.inherited && l.n.reached(l.committedAt+windowTime) {
+		if !l.inherited && l.n.reached(l.committedAt+renewEvery) {
 			l.engine.cut(0) // the window is taking longer than it was meant to
 		}
 		return
 	}
 	if l.g.drain(); l.g.lead == l {
 		l.propose()
+	}
+}
+
+func (l *leader) maybeTrim() {
+	if p := &l.progress; p.idle && p.worked > l.trimmed+trimWork && l.n.reached(l.proposedAt+trimAfter) {
+		l.trimmed = p.worked
+		l.engine.trim()
 	}
 }
 
@@ -210,13 +222,13 @@ func (l *leader) propose() {
 		previous: l.last, Cut: inFull, heir: l.inherited, standIn: g.seat != 0,
 		Now: n.now, Seed: n.cfg.Rand.Uint64(), Length: l.nextLength(),
 	}
+	ahead := l.roundTrip
 	if !w.heir {
 		w.ticks, w.hash = l.progress.ticks, l.progress.hash
 		w.inputs = l.takeInbox()
 		// Cut ahead by what runs during the commit. With nobody waiting, leave room for a slow one.
-		ahead := l.roundTrip
 		if len(w.inputs) == 0 && n.now < l.progress.timer {
-			ahead = 2*ahead + 2*sliceTime
+			ahead = 2*ahead + millisecond
 		}
 		w.Cut = l.engine.cut(max(minSlice, l.ticksIn(ahead)))
 		l.saveNext = l.saveDue()
@@ -231,6 +243,6 @@ func (l *leader) propose() {
 	l.last = position{l.term, g.store.log.last().index + 1}
 	l.length, l.proposedAt = w.Length, n.now
 	l.inherited, l.unproven = false, w.heir
-	l.hurryAt = n.now + max(minHedge, 2*l.roundTrip)
+	l.hurryAt = n.now + max(minHedge, 2*ahead)
 	g.stirred = true
 }

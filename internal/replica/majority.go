@@ -10,7 +10,7 @@ const (
 	// majorityLease is how long a roll call counts for, from when it was begun.
 	majorityLease = 1400 * millisecond
 	// An instance asks again when the last is askAge old. A witness calls again at callAge.
-	askAge  = 600 * millisecond
+	askAge  = 500 * millisecond
 	callAge = 300 * millisecond
 	// askTime is how long a witness has to answer before the next is tried.
 	askTime = 150 * millisecond
@@ -33,6 +33,7 @@ type majority struct {
 
 	witnesses []int // in the order in which they are tried
 	witness   int   // an index into them
+	misses    int   // witnesses in a row that did not answer
 	askAt     int64
 	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
 	giveUpAt int64
@@ -52,7 +53,7 @@ type asker struct {
 func (m *majority) init(n *Node) {
 	size := n.cfg.Layout.Kernels
 	m.n, m.widenAt, m.giveUpAt = n, never, never
-	m.witnesses = []int{size - 1, size / 2, size / 4, n.cfg.ID}
+	m.witnesses = []int{size - 1, size / 2, size / 4}
 }
 
 // holds reports whether windows may be proposed, and keeps that so for as long as it is called.
@@ -63,8 +64,12 @@ func (m *majority) holds() bool {
 	}
 	age := n.now - m.stamp
 	if age > askAge && n.reached(m.askAt) {
-		if n.now >= m.giveUpAt || m.witness == len(m.witnesses)-1 { // it is its own witness only once
+		if n.now >= m.giveUpAt {
 			m.witness, m.giveUpAt = (m.witness+1)%len(m.witnesses), never
+			m.misses++
+		}
+		if m.misses >= len(m.witnesses) { // until one of them answers, it is its own witness
+			n.send(n.cfg.ID, frameAsk, 0, &roll{echo: n.now})
 		}
 		m.askAt, m.giveUpAt, n.again = n.now+askTime, min(m.giveUpAt, n.now+n.stretch(askTime)), true
 		n.send(m.witnesses[m.witness], frameAsk, 0, &roll{echo: n.now})
@@ -93,7 +98,7 @@ func (m *majority) receive(from int, kind frameKind, r *roll) {
 	case frameVouch:
 		n.lag.observe(n.now, n.now-r.echo)
 		if m.relayed(r.stamp); from == m.witnesses[m.witness] {
-			m.giveUpAt = never
+			m.giveUpAt, m.misses = never, 0
 		}
 	case framePing:
 		n.send(from, framePong, 0, r)

@@ -66,7 +66,6 @@ type Node struct {
 	lag      lag
 	loopback [][]byte
 	buf      []byte // scratch, for a frame
-	chunk    []byte // scratch, for a piece of a checkpoint
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
@@ -114,12 +113,9 @@ func (n *Node) group(kernel int) *group {
 
 func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
 	n.buf = appendFrame(n.buf, kind, kernel, body)
-	switch {
-	case to == n.cfg.ID:
+	if to == n.cfg.ID {
 		n.loopback, n.again = append(n.loopback, bytes.Clone(n.buf)), true
-	case kind == frameChunk:
-		n.cfg.Host.Send(to, Bulk, n.buf)
-	default:
+	} else {
 		n.cfg.Host.Send(to, Urgent, n.buf)
 	}
 	n.buf = reuse(n.buf)

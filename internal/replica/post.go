@@ -10,7 +10,7 @@ import (
 
 const (
 	// An acknowledgement rides on the next message back, or goes alone after ackDelay or ackBytes.
-	ackDelay = 100 * millisecond
+	ackDelay = 150 * millisecond
 	ackBytes = maxFlying / 4
 )
 

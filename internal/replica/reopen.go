@@ -144,8 +144,12 @@ func readFile(disk Disk, name string) ([]byte, error) {
 
 func readRange(f File, from, to int64) ([]byte, error) {
 	data := make([]byte, to-from)
-	if n, err := f.ReadAt(data, from); n < len(data) {
-		return nil, err
+	return data, readFull(f, data, from)
+}
+
+func readFull(f File, data []byte, at int64) error {
+	if n, err := f.ReadAt(data, at); n < len(data) {
+		return err
 	}
-	return data, nil
+	return nil
 }

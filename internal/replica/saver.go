@@ -6,10 +6,10 @@ package replica
 const (
 	// A checkpoint costs about this much, on its three seats together.
 	saveFixedCost   = 2 * millisecond
-	saveCostPerByte = 3 // nanoseconds
+	saveCostPerByte = 4 // nanoseconds
 
-	// It is taken when it costs less than 1/cheapRatio of the debt or, once the debt has passed
-	// Config.MaxReplay, less than 1/dearRatio.
+	// It is taken when it costs less than 1/cheapRatio of the work since the last or, once the debt has
+	// passed Config.MaxReplay, less than 1/dearRatio.
 	cheapRatio = 60
 	dearRatio  = 4
 
@@ -25,22 +25,23 @@ type saver struct {
 	saving   *ledger
 	// saveWanted asks for a checkpoint whatever it costs, and wholeWanted that it start a new chain.
 	saveWanted, wholeWanted bool
-	// spentBefore is the engine's time at the last checkpoint, and logged the bytes logged or sent since.
-	spentBefore, logged int64
+	// before is the engine's progress at the last checkpoint, and logged the bytes logged or sent since.
+	before progress
+	logged int64
 }
 
-func (l *leader) debt() int64 { return l.progress.spent - l.spentBefore }
+func (l *leader) debt() int64 { return l.progress.spent - l.before.spent }
 
 func (l *leader) saveDue() bool {
 	if l.saving != nil {
 		return false
 	}
 	cfg, unsaved := &l.n.cfg, l.progress.unsaved
-	debt, cost := l.debt(), saveFixedCost+unsaved*saveCostPerByte
+	work, cost := l.progress.worked-l.before.worked, saveFixedCost+unsaved*saveCostPerByte
 	overdue := func(times int64) bool {
-		return debt > times*int64(cfg.MaxReplay) && debt > dearRatio*cost || l.logged > times*(cfg.MaxLog+unsaved/2)
+		return l.debt() > times*int64(cfg.MaxReplay) && work > dearRatio*cost || l.logged > times*(cfg.MaxLog+unsaved/2)
 	}
-	if !l.saveWanted && debt < cheapRatio*cost && !overdue(1) {
+	if !l.saveWanted && work < cheapRatio*cost && !overdue(1) {
 		return false
 	}
 	// A backup that is still copying the last checkpoint would never finish one. It gets some time.
@@ -81,7 +82,7 @@ func (l *leader) finishSave() {
 		must(s.disk.Sync())
 	}
 	s.replace(s.log.rebased(l.chain.tip))
-	l.saving, l.spentBefore = nil, l.progress.spent
+	l.saving, l.before = nil, l.progress
 	for _, b := range l.backups {
 		l.release(b)
 		l.offer(b)

@@ -1,6 +1,10 @@
 package replica
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // Checkpoints travel beside Raft. The leader offers its newest to every backup, and a backup pulls
 // the part of the chain that it lacks, one chunk at a time: so a slow backup has at most one chunk
@@ -31,7 +35,7 @@ func (k *chunk) code(c *coder) {
 	c.uint(&k.chain)
 	number(c, &k.at)
 	number(c, &k.end)
-	c.bytes(&k.data)
+	c.rest(&k.data)
 }
 
 // held says which checkpoint a backup has, or that a chain failed its checksum.
@@ -52,21 +56,21 @@ func (l *leader) offer(b *backup) {
 
 func (l *leader) onPull(seat int, k *chunk) {
 	s := l.g.store
-	if k.chain != s.log.base.chain || k.at < 0 || k.at >= k.end || k.end > min(s.log.base.size, k.at+chunkSize) {
+	if k.chain != s.log.base.chain || k.at < 0 || k.at >= k.end || len(k.data) > 0 || k.end > min(s.log.base.size, k.at+chunkSize) {
 		return
 	}
 	f := s.openChain(k.chain)
 	defer f.Close()
-	if l.n.chunk == nil {
-		l.n.chunk = make([]byte, chunkSize)
-	}
-	k.data = l.n.chunk[:k.end-k.at]
-	if n, _ := f.ReadAt(k.data, k.at); n < len(k.data) {
+	// The data is the rest of the frame, so it can be read straight into place.
+	n := l.n
+	head := appendFrame(n.buf, frameChunk, l.g.kernel, k)
+	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
+	if n.buf = reuse(frame); readFull(f, frame[len(head):], k.at) != nil {
 		l.saveWanted, l.wholeWanted = true, true
 		return
 	}
-	l.backup(seat).pulledAt = l.n.now
-	l.g.send(seat, frameChunk, k)
+	l.backup(seat).pulledAt = n.now
+	n.cfg.Host.Send(l.g.seats[seat], Bulk, frame)
 }
 
 func (l *leader) onHeld(seat int, h *held) {

@@ -5,7 +5,7 @@ package replica
 // complains, the backup probes. Only a run of unanswered probes, or a closed socket, leads to an
 // election. Probes are counted and not timed, so a backup that was itself held up blames nobody.
 const (
-	silence    = 300 * millisecond // before the first probe
+	silence    = 450 * millisecond // before the first probe
 	probeGap   = 100 * millisecond
 	probeLimit = 10
 	// probeDoubt is how many must be unanswered before a seat helps another to be elected.

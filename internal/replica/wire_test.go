@@ -19,7 +19,7 @@ func samples() []coded {
 		&Window{Cut: inFull, heir: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
 		&report{id: 9, members: m, doubt: doubtEmpty}, &welcome{1, 2, 3, m}, &offer{1, 2, 3, k, m},
 		&order{1, passLead, 2, "", 3, []uint64{4}}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
-		&chunk{1, 2, 3, []byte{4}}, &held{1, 2, 3}, &elsewhere{1},
+		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
 		&logRecord{recordHead, standing{2, doubtCorrupt, "boot"}, k, entries},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
 		&ledger{1, 2, 3, []ledgerLine{{4, 5, 6, 7, [][]byte{{8}}}}},

@@ -222,6 +222,7 @@ func (m *Machine) Idle() bool                 { return len(m.Ready) == 0 }
 func (m *Machine) Hash() uint64               { return m.state.Hash }
 func (m *Machine) Counters() machine.Counters { return m.state.Counters }
 func (m *Machine) Unsaved() int64             { return m.unsaved }
+func (m *Machine) Trim()                      {}
 func (m *Machine) Close()                     { m.pages = nil }
 
 func (m *Machine) NextTimer() int64 {
