@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
+	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -149,6 +150,11 @@ func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 		st.Type = abi.PIPEFS_MAGIC
 	case v.Kind == Image:
 		st.Type, st.Flags = abi.EROFS_SUPER_MAGIC, st.Flags|abi.ST_RDONLY
+		tree := part.Of(t.Node).tree(t.Node, v)
+		for at := range image.Node(tree.Len()) {
+			st.Blocks += uint64(tree.Size(at)+abi.BlockSize-1) / abi.BlockSize
+		}
+		st.Files, t.Node.Ticks = uint64(tree.Len()), t.Node.Ticks+uint64(tree.Len())
 	case v.Kind == Proc:
 		st.Type = abi.PROC_SUPER_MAGIC
 	case v.Kind == Sys:

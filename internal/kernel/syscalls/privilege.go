@@ -15,6 +15,9 @@ func init() {
 		Syscall{Name: "getpriority", Run: sysGetpriority, Gap: niceGap},
 		Syscall{Name: "setpriority", Run: sysSetpriority, Gap: niceGap},
 	)
+	for _, name := range []string{"clock_settime", "settimeofday", "sethostname", "setdomainname", "mount", "umount2", "chroot", "reboot"} {
+		declare(Syscall{Name: name, Run: func(*Call) (uint64, error) { return 0, abi.EPERM }, Gap: "no guest may change the machine: EPERM"})
+	}
 }
 
 // rootCapabilities are the effective, permitted and inheritable sets: first their low words, then the high.
