@@ -45,6 +45,21 @@ func imageCommand() *cobra.Command {
 			}
 			return s.RemoveName(args[0])
 		},
+	}, &cobra.Command{
+		Use:   "prune",
+		Short: "Free the disk of old job folders, programs and translations, and of removed images",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			s, err := store.Default()
+			if err != nil {
+				return err
+			}
+			freed, err := s.Prune()
+			if err == nil {
+				say("freed %.1f MiB in %s", float64(freed)/(1<<20), s)
+			}
+			return err
+		},
 	})
 	return cmd
 }

@@ -30,6 +30,10 @@ func lendTerminal(job *client.Job) (restore func()) {
 	if !inForeground(os.Stdin) || !isTerminal(os.Stdout) {
 		return func() {}
 	}
+	// One that is raw already is another program's. Giving it back as that would leave it raw for good.
+	if modes, err := unix.IoctlGetTermios(int(os.Stdin.Fd()), unix.TCGETS); err != nil || modes.Lflag&unix.ICANON == 0 {
+		return func() {}
+	}
 	saved, err := term.MakeRaw(int(os.Stdin.Fd()))
 	if err != nil {
 		return func() {}

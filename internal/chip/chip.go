@@ -126,7 +126,7 @@ func (c *Chip) create() error {
 	if c.isTemporary() { // nothing will look for it after a reboot
 		return os.WriteFile(c.path("chip.json"), text, 0o600)
 	}
-	return errors.Join(c.Store.Sync(), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))
+	return errors.Join(c.Store.Sync(), c.Store.NeededBy(c.path("chip.json")), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))
 }
 
 // Instances is what package instance needs to reach the chip.

@@ -61,6 +61,9 @@ func (c *Chip) Up(ctx context.Context) error {
 	if !c.Store.Has(c.Image) {
 		return fmt.Errorf("the store %s has lost the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
 	}
+	if err := c.Store.NeededBy(c.path("chip.json")); err != nil { // the folder may have been moved
+		return err
+	}
 	wasRunning := c.running()
 	if !wasRunning {
 		if err := checkLimits(c.Description); err != nil {

@@ -113,7 +113,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if job.Dir != "" {
-		if s.start.Folder, err = files.TakeIn(job.Dir, s.chip.State); err != nil {
+		if s.start.Folder, err = files.TakeIn(job.Dir, append(stagingFolders(job.Dir), s.chip.State)...); err != nil {
 			return err
 		}
 	}

@@ -103,8 +103,9 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 	s.outputs[message.Stderr] = startOutput(ctx, s.link, message.Stderr, s.job.Stderr)
 	events := s.listen(ctx)
 	var resized <-chan message.Size
+	var interrupted <-chan struct{}
 	if s.job.Terminal != nil {
-		resized = s.job.Terminal.Resized
+		resized, interrupted = s.job.Terminal.Resized, s.input.interrupted
 	}
 	for err == nil {
 		select {
@@ -116,6 +117,11 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 			err = context.Cause(ctx)
 		case size := <-resized:
 			s.link.send(ctx, size)
+		case <-interrupted:
+			// The job's terminal decides what the key means. But if the job cannot even be reached, the
+			// user must have a way out.
+			s.ending, s.undelivered = syscall.SIGINT, s.undelivered+1
+			s.link.send(ctx, message.Signal{Group: true})
 		case sig := <-s.job.Signals:
 			s.pass(ctx, sig.(syscall.Signal))
 		case <-timeout:

@@ -34,6 +34,15 @@ type staging struct {
 // stagingPrefix starts the name of a staging folder.
 const stagingPrefix = ".rookery-incoming-"
 
+// stagingFolders lists those of other jobs in a folder.
+func stagingFolders(top string) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*")
+	for _, name := range names {
+		paths = append(paths, filepath.Join(top, name))
+	}
+	return paths
+}
+
 func newStaging(top string, disk image.Disk) (*staging, error) {
 	dir, err := os.MkdirTemp(top, stagingPrefix)
 	if err != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -14,14 +15,18 @@ import (
 // inputChunk is the most that one message of input carries.
 const inputChunk = 256 << 10
 
+const controlC = 3
+
 // input sends stdin, as far as the kernel gives credit.
 type input struct {
 	credit  atomic.Int64
 	granted chan struct{}
+	// interrupted is nudged when Ctrl-C is read.
+	interrupted chan struct{}
 }
 
 func startInput(ctx context.Context, l link, r io.Reader) *input {
-	in := &input{granted: make(chan struct{}, 1)}
+	in := &input{granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1)}
 	go func() {
 		if r != nil {
 			in.copy(ctx, l, r)
@@ -31,8 +36,8 @@ func startInput(ctx context.Context, l link, r io.Reader) *input {
 	return in
 }
 
-func (in *input) grant(bytes int) {
-	in.credit.Add(int64(bytes))
+func (in *input) grant(credit int) {
+	in.credit.Add(int64(credit))
 	nudge(in.granted)
 }
 
@@ -54,6 +59,9 @@ func (in *input) copy(ctx context.Context, l link, r io.Reader) {
 		if n > 0 {
 			in.credit.Add(int64(-n))
 			l.send(ctx, message.Data{Stream: message.Stdin, Bytes: buf[:n]})
+			if bytes.IndexByte(buf[:n], controlC) >= 0 {
+				nudge(in.interrupted)
+			}
 		}
 		if err != nil {
 			return

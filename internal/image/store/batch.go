@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"sync"
 
@@ -83,9 +84,13 @@ func (b *batch) putReader(r io.Reader, size int64) (image.Hash, int64, error) {
 	return h, int64(buf.Len()), err
 }
 
+var errGone = errors.New("there is no such file")
+
 func (b *batch) putFile(path string) (e image.Entry, err error) {
 	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return e, fmt.Errorf("%s: %w", path, errGone)
+	} else if err != nil {
 		return e, err
 	}
 	defer f.Close()

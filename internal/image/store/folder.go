@@ -67,6 +67,9 @@ func (s Store) takeIn(dir string, skip []string) (h image.Hash, err error) {
 	}
 	var b image.Builder
 	for _, f := range sc.found {
+		if f.entry.Mode == 0 {
+			continue // it was removed before it could be read
+		}
 		if err := b.Add(f.path, f.entry); err != nil {
 			return h, err
 		}
@@ -139,6 +142,9 @@ func (s Store) copyAll(top string, files []*found) error {
 		return parallel.Each(len(files), copiers, func(i int) error {
 			e, err := b.putFile(top + "/" + files[i].path)
 			files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
+			if errors.Is(err, errGone) {
+				files[i].entry.Mode, err = 0, nil
+			}
 			return err
 		})
 	})

@@ -9,6 +9,7 @@
 //	folders/HASH   what stat said of each file of a folder when it was last taken in
 //	translations/  the translator's cache
 //	tmp/           files on their way in
+//	users/         a link to each chip that outlives its command
 package store
 
 import (
@@ -17,6 +18,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
@@ -47,11 +50,12 @@ func Open(dir string) (Store, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, sub := range []string{"objects", "images", "folders", "translations", "tmp"} {
+	for _, sub := range []string{"objects", "images", "folders", "translations", "tmp", "users"} {
 		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
 			return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 		}
 	}
+	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -168,4 +169,41 @@ func BenchmarkTakeInUnchanged(b *testing.B) {
 		must(s.TakeIn(dir))
 	}
 	b.ReportMetric(first.Seconds(), "s/first")
+}
+
+func TestPruneKeepsWhatIsNeeded(t *testing.T) {
+	s, dir, state := must(Open(t.TempDir())), t.TempDir(), t.TempDir()
+	check(t, s.SetName("x", must(s.Import(writeTar(t, tar.Header{Name: "a", Size: 1})))))
+	check(t, os.WriteFile(dir+"/b", []byte("job"), 0o600))
+	time.Sleep(60 * time.Millisecond) // so that its stamp is kept
+	job := must(s.TakeIn(dir))
+
+	check(t, s.NeededBy(state))
+	if _, err := s.Prune(); err == nil || !s.Has(job) {
+		t.Fatal("pruned under a chip")
+	}
+	check(t, os.Remove(state))
+	other := must(os.Open(string(s)))
+	check(t, syscall.Flock(int(other.Fd()), syscall.LOCK_SH))
+	if _, err := s.Prune(); err == nil || !s.Has(job) {
+		t.Fatal("pruned under another command")
+	}
+	other.Close()
+	if freed := must(s.Prune()); freed == 0 || s.Has(job) {
+		t.Errorf("freed %d bytes", freed)
+	}
+	if got := describe(s, must(s.Named("x"))) + ", " + describe(s, must(s.TakeIn(dir))); got != "a 100000 x, b 100600 job" {
+		t.Errorf("afterwards: %q", got)
+	}
+}
+
+func TestExchangeKeepsOnlyWholeFiles(t *testing.T) {
+	from, to := must(Open(t.TempDir())), must(Open(t.TempDir()))
+	hashes := []image.Hash{must(from.Put([]byte("whole"))), image.Sum([]byte("absent")), must(from.Put([]byte("cut short")))}
+	var wire bytes.Buffer
+	check(t, from.Send(&wire, hashes))
+	wire.Truncate(wire.Len() - 1)
+	if err := to.Receive(&wire, hashes); err == nil || !slices.Equal(to.Lacking(hashes), hashes[1:]) {
+		t.Errorf("%v, and it lacks %v", err, to.Lacking(hashes))
+	}
 }

@@ -83,7 +83,7 @@ func (j *job) receive(n *node.Node, m any) {
 	case message.Size:
 		j.streams.resize(n, m)
 	case message.Signal:
-		if m.Number > 0 && m.Number <= int(abi.MaxSignal) {
+		if m.Number >= 0 && m.Number <= int(abi.MaxSignal) {
 			n.Spawn(&signalling{job: j, Signal: m})
 		}
 	case message.Stop:

@@ -83,7 +83,7 @@ type Credit struct {
 	Bytes  int
 }
 
-// Signal is for the job's first process, or its whole process group.
+// Signal is for the job's first process, or its whole process group. Number 0 does nothing to them.
 type Signal struct {
 	Number int
 	Group  bool
