@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,9 +35,9 @@ func TestStreamsAndStatus(t *testing.T) {
 	cat.Stdin = strings.NewReader(string(big))
 	expect(t, "cat", begin(t, cat).ends(0), string(big))
 
-	exec := chip.Binary.Path + " exec --state " + chip.State
-	expect(t, "input that the job does not want", onHost(t, "/", "echo mine | { "+exec+" true; cat; }"), "mine\n")
-	expect(t, "a reader that leaves", onHost(t, "/", "exec 3>&1; { "+exec+" yes || echo $? >&3; } | head -1 >/dev/null"), "141\n")
+	command := chip.Binary.Path + " exec --state " + chip.State
+	expect(t, "input that the job does not want", onHost(t, "/", "echo mine | { "+command+" true; cat; }"), "mine\n")
+	expect(t, "a reader that leaves", onHost(t, "/", "exec 3>&1; { "+command+" yes || echo $? >&3; } | head -1 >/dev/null"), "141\n")
 }
 
 func TestRefusalsSayWhy(t *testing.T) {
@@ -203,21 +204,30 @@ func TestStats(t *testing.T) {
 	}
 }
 
-func TestTerminal(t *testing.T) {
-	t.Parallel()
+// beginOnTerminal gives a command a terminal, which must be as it was when the test ends.
+func beginOnTerminal(t *testing.T, cmd *exec.Cmd) (s *session, fd int) {
 	master := must(os.OpenFile("/dev/ptmx", os.O_RDWR, 0))(t)
-	defer master.Close()
-	fd := int(master.Fd())
+	fd = int(master.Fd())
 	must(0, unix.IoctlSetPointerInt(fd, unix.TIOCSPTLCK, 0))(t)
 	slave := must(os.OpenFile(fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(fd, unix.TIOCGPTN))(t)), os.O_RDWR|syscall.O_NOCTTY, 0))(t)
-	defer slave.Close()
 	before := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t)
-
-	cmd := runInImage(t, "-e", "PS1=rook> ", "bash", "--norc")
+	t.Cleanup(func() {
+		if after := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t); after != before {
+			t.Errorf("the terminal was left as %+v, from %+v", after, before)
+		}
+		slave.Close()
+		master.Close()
+	})
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = slave, slave, slave, &syscall.SysProcAttr{Setsid: true, Setctty: true}
-	s := begin(t, cmd)
+	s = begin(t, cmd)
 	s.stdin = master
 	go io.Copy(&s.stdout, master)
+	return s, fd
+}
+
+func TestTerminal(t *testing.T) {
+	t.Parallel()
+	s, fd := beginOnTerminal(t, runInImage(t, "-e", "PS1=rook> ", "bash", "--norc"))
 	s.await("rook> ")
 	must(0, unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: 33, Col: 99}))(t)
 	s.enter("until stty size | grep -x '33 ..'; do :; done\r")
@@ -235,7 +245,21 @@ func TestTerminal(t *testing.T) {
 	s.enter("seq 30000; exit 3\r")
 	s.ends(3)
 	s.await(strings.ReplaceAll(counted(30000), "\n", "\r\n"))
-	if after := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t); after != before {
-		t.Errorf("the terminal was left as %+v, from %+v", after, before)
-	}
+}
+
+func TestTerminalIsNeverATrap(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	s, _ := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x; exit $x"))
+	s.await("ready")
+	s.enter("\x1a") // with no shell to type fg in
+	s.await("^Z")
+	s.enter("4\r")
+	s.ends(4)
+
+	s, _ = beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x"))
+	s.await("ready")
+	run(t, on(t, chip, "fault", "pause", "0-2"))
+	s.enter("\x03")
+	s.ends(130)
 }
