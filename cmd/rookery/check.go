@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/check"
+)
+
+func init() { commands = append(commands, checkCommand) }
+
+func checkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Break a chip under load, and check what its clients saw against the promises",
+		Long: `Starts a chip, and has clients race on files, mappings, capabilities and processes and migrate threads,
+while its instances are killed, stopped, robbed of their disks and cut off. Then it checks all that the
+clients sent and got back against docs/promises.md. It needs Go, and no image.
+
+The exit status is 0 if every promise was kept, and 1 if not: then it leaves a history to read.`,
+		Args: cobra.NoArgs,
+	}
+	chipFlags, flags := addChipFlagsWith(cmd, 5), cmd.Flags()
+	var o check.Options
+	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long the faults go on; there is at least one of each kind")
+	flags.Uint64Var(&o.Seed, "seed", 0, "what the faults and calls follow from (default: a new one)")
+	flags.StringSliceVar(&o.Faults, "faults", check.FaultKinds, "the `KINDS` of fault to do")
+	flags.DurationVar(&o.Patience, "patience", 3*time.Minute, "when to say that the chip is stuck")
+	flags.StringVar(&o.Evidence, "evidence", "", "the `DIR` for the history of a failure (default: a temporary one)")
+	asJSON := flags.Bool("json", false, "print JSON")
+	verbose := flags.BoolP("verbose", "v", false, "tell of each fault, even if stderr is no terminal")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if o.Patience <= 0 {
+			return errors.New("--patience must be above 0")
+		}
+		if o.Chip, err = chipFlags.options(); err != nil {
+			return err
+		}
+		if !flags.Changed("seed") {
+			o.Seed = uint64(rand.Uint32())
+		}
+		if *verbose || inForeground(os.Stderr) {
+			o.Progress = os.Stderr
+		}
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		report, err := check.Run(ctx, o)
+		if report.Calls == 0 {
+			return err
+		}
+		if *asJSON {
+			err = errors.Join(err, printJSON(os.Stdout, report))
+		} else {
+			printVerdict(report)
+		}
+		if err == nil && len(report.Violations) > 0 {
+			return exitStatus(1)
+		}
+		return err
+	}
+	return cmd
+}
+
+func printVerdict(r check.Report) {
+	const mostShown = 10
+	var faults []string
+	for _, kind := range check.FaultKinds {
+		if n := r.Faults[kind]; n > 0 {
+			faults = append(faults, fmt.Sprint(n, " ", kind))
+		}
+	}
+	fmt.Printf("%d kernels, seed %d, %.0f s\n", r.Kernels, r.Seed, r.Seconds)
+	fmt.Printf("%d calls by %d clients on %d objects, with %d moves, and %d withdrawals that refused %d uses\n",
+		r.Calls, r.Clients, r.Objects, r.Moves, r.Withdrawals, r.Refusals)
+	fmt.Printf("faults: %s\n", strings.Join(faults, ", "))
+	fmt.Printf("the last change on the minority side of a cut was sent %.2f s into it\n", r.MinoritySeconds)
+	if len(r.Violations) == 0 {
+		fmt.Println("every promise was kept")
+		return
+	}
+	for _, v := range r.Violations[:min(len(r.Violations), mostShown)] {
+		fmt.Println("BROKEN:", v)
+	}
+	fmt.Printf("%d violations: read %s/violations.txt\n", len(r.Violations), r.Evidence)
+}

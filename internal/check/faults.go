@@ -1,0 +1,236 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// wholeUpTo is the size up to which every instance holds every log, so that a majority can do all.
+const wholeUpTo = 7
+
+// breaker does one fault after another, each to a chip that is whole.
+type breaker struct {
+	*run
+	random    *rand.Rand
+	witnesses []*agent
+	disks     []string
+}
+
+// FaultKinds lists the faults, by the names that Options.Faults takes.
+var FaultKinds = []string{"kill", "pause", "cut", "mute", "wipe", "age", "corrupt", "kill-all", "down", "storm"}
+
+// strike goes through the kinds in random order, again and again. It does each at least once.
+func (b *breaker) strike(kinds []string, until time.Duration) {
+	do := map[string]func(){
+		"kill": b.kill, "pause": b.pause, "kill-all": b.killAll, "down": b.down, "storm": b.storm,
+		"cut":  func() { b.cut("cut", b.chip.Cut) },
+		"mute": func() { b.cut("mute", b.chip.Mute) },
+		"wipe": func() { b.spoil("wipe", b.victim(), func(id int) error { return b.chip.Wipe(id) }) },
+		"corrupt": func() {
+			b.spoil("corrupt", b.victim(), func(id int) error { return CorruptDisk(b.disks[id], b.random) })
+		},
+		"age": b.age,
+	}
+	for first := true; b.now() < until || first; first = false {
+		for _, i := range b.random.Perm(len(kinds)) {
+			if first || b.now() < until {
+				b.rest(300, 1500)
+				do[kinds[i]]()
+				b.recover()
+			}
+		}
+		b.rest(0, 100)
+	}
+}
+
+func (b *breaker) rest(leastMilliseconds, most int) {
+	b.sleep(time.Duration(leastMilliseconds+b.random.IntN(most-leastMilliseconds)) * time.Millisecond)
+}
+
+func (b *breaker) victim() int { return b.random.IntN(b.chip.Kernels()) }
+
+// some picks so many instances: neighbours, or scattered.
+func (b *breaker) some(n int) []int {
+	ids := b.random.Perm(b.chip.Kernels())[:n]
+	if b.random.IntN(2) == 0 {
+		for i := range ids {
+			ids[i] = (ids[0] + i) % b.chip.Kernels()
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// minority is often as large as can be.
+func (b *breaker) minority() []int {
+	most := (b.chip.Kernels() - 1) / 2
+	return b.some(pick(b.random, most, 1+b.random.IntN(most)))
+}
+
+// hold records a fault that is in force, for at least a time, and until the spared have got on.
+func (b *breaker) hold(f Fault, least time.Duration, spared []*agent) {
+	f.Start = b.now()
+	for _, a := range spared {
+		f.Spared = append(f.Spared, a.id)
+	}
+	b.say("%s", f.What)
+	defer b.record(func(h *History) {
+		f.End = b.now()
+		h.Faults = append(h.Faults, f)
+	})
+	b.sleep(least)
+	b.awaitProgress(spared, f.Start, "during "+f.What)
+}
+
+// apartFrom lists the witnesses whose clients do not depend on these instances.
+func (b *breaker) apartFrom(ids ...int) []*agent {
+	return slices.DeleteFunc(slices.Clone(b.witnesses), func(a *agent) bool { return slices.Contains(ids, a.Via) })
+}
+
+func (b *breaker) awaitProgress(agents []*agent, since time.Duration, when string) {
+	deadline := b.now() + b.Patience
+	for _, a := range agents {
+		for a.progress.Load() <= int64(since) {
+			if b.sleep(10 * time.Millisecond); b.now() > deadline {
+				b.fail("%s stood still for %v %s", a.Name, b.Patience, when)
+			}
+		}
+	}
+}
+
+// recover waits until every instance is up, and every witness has got on.
+func (b *breaker) recover() {
+	b.patiently("to be whole again", b.chip.Ready)
+	b.awaitProgress(b.witnesses, b.now(), "after the faults had ended")
+}
+
+func (b *breaker) patiently(what string, wait func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(b.ctx, b.Patience)
+	defer cancel()
+	if err := wait(ctx); err != nil {
+		b.fail("waiting for the chip %s: %v", what, err)
+		b.exitIfOver()
+	}
+}
+
+func (b *breaker) kill() {
+	id := b.victim()
+	b.try(b.chip.Kill(id))
+	f := Fault{Kind: "kill", What: fmt.Sprint("kill ", id)}
+	if b.random.IntN(3) == 0 { // it is back before anybody has taken over
+		b.hold(f, 0, nil)
+	} else {
+		b.hold(f, 0, b.apartFrom(id))
+	}
+	b.try(b.chip.Restart(id))
+}
+
+// pause outlasts any timeout: it ends only when the instance's kernel has been taken over.
+func (b *breaker) pause() {
+	id := b.victim()
+	b.try(b.chip.Pause(id))
+	b.hold(Fault{Kind: "pause", What: fmt.Sprint("pause ", id)}, time.Duration(1+b.random.IntN(6))*time.Second, b.apartFrom(id))
+	b.try(b.chip.Resume(id))
+}
+
+func (b *breaker) cut(kind string, cut func(...int) error) {
+	ids := b.minority()
+	b.try(cut(ids...))
+	var spared []*agent
+	if b.chip.Kernels() <= wholeUpTo || len(ids) == 1 {
+		spared = b.apartFrom(ids...)
+	}
+	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", ids), Isolated: ids}, 2*stopsWithin, spared)
+	b.try(b.chip.Heal())
+}
+
+// spoil ruins one disk while all other instances are up. Then others may be lost before it has caught
+// up: the worst time, since the spoilt disk now takes part in a recovery.
+func (b *breaker) spoil(kind string, id int, ruin func(id int) error) {
+	b.patiently("to be whole", b.chip.Ready)
+	b.try(b.chip.Kill(id))
+	b.try(ruin(id))
+	f, restart := Fault{Kind: kind, What: fmt.Sprint(kind, " the disk of ", id)}, []int{id}
+	if b.random.IntN(2) == 0 {
+		restart = append(restart, b.some(pick(b.random, 1, 2, b.chip.Kernels()))...)
+		f.What += fmt.Sprint(", and kill ", restart[1:])
+		b.try(b.chip.Kill(restart[1:]...))
+	}
+	b.hold(f, 0, nil)
+	slices.Sort(restart)
+	b.try(b.chip.Restart(slices.Compact(restart)...))
+}
+
+// age puts back a copy of a disk, which is seconds old or, from the second time on, may be minutes.
+func (b *breaker) age() {
+	id := b.victim()
+	backup := filepath.Join(b.scratch, "disk"+strconv.Itoa(id))
+	if _, err := os.Stat(backup); err != nil || b.random.IntN(2) == 0 {
+		b.try(b.chip.Pause(id))
+		b.try(CopyDisk(b.disks[id], backup))
+		b.try(b.chip.Resume(id))
+		b.rest(500, 2000)
+	}
+	b.spoil("age", id, func(id int) error { return CopyDisk(backup, b.disks[id]) })
+}
+
+func (b *breaker) killAll() {
+	b.try(b.chip.Kill(b.chip.All()...))
+	b.hold(Fault{Kind: "kill-all", What: "kill every instance"}, 0, nil)
+	b.patiently("to come up", b.chip.Up)
+}
+
+func (b *breaker) down() {
+	b.patiently("to go down", b.chip.Down)
+	b.hold(Fault{Kind: "down", What: "take the chip down"}, 0, nil)
+	b.patiently("to come up", b.chip.Up)
+}
+
+// storm piles up faults, and waits for nothing between them. So they hit take-overs, hand-backs,
+// rejoining and recovery half way.
+func (b *breaker) storm() {
+	var paused, killed []int
+	for range 4 + b.random.IntN(8) {
+		ids := b.some(1 + b.random.IntN(2+b.chip.Kernels()/8))
+		what := pick(b.random, "kill", "restart", "restart", "pause", "cut", "mute", "delay", "heal")
+		switch what {
+		case "kill":
+			b.try(b.chip.Kill(ids...))
+			paused, killed = without(paused, ids), append(without(killed, ids), ids...)
+		case "restart":
+			ids = append(without(killed, ids), ids...)
+			b.try(b.chip.Restart(ids...))
+			paused, killed = without(paused, ids), nil
+		case "pause":
+			ids = without(ids, killed)
+			b.try(b.chip.Pause(ids...))
+			paused = append(without(paused, ids), ids...)
+		case "cut":
+			b.try(b.chip.Cut(ids...))
+		case "mute":
+			b.try(b.chip.Mute(ids...))
+		case "delay":
+			delay := time.Duration(1+b.random.IntN(40)) * time.Millisecond
+			b.try(b.chip.Delay(delay))
+			what, ids = fmt.Sprint("delay by ", delay), nil
+		case "heal":
+			b.try(b.chip.Heal())
+			b.try(b.chip.Resume(paused...))
+			what, ids, paused = "heal, and resume", paused, nil
+		}
+		b.hold(Fault{Kind: "storm", What: fmt.Sprint("in a storm, ", what, " ", ids)}, time.Duration(b.random.IntN(900))*time.Millisecond, nil)
+	}
+	b.try(b.chip.Heal())
+	b.try(b.chip.Resume(paused...))
+	b.try(b.chip.Restart(killed...))
+}
+
+func without(ids, others []int) []int {
+	return slices.DeleteFunc(slices.Clone(ids), func(id int) bool { return slices.Contains(others, id) })
+}

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// names are those of one Names object. They are in two directories, which have different homes.
+var names = [...]string{"a/x", "a/y", "b/x", "b/y"}
+
+// state is a word, in [0]; or a log's count and sum; or the target of each name, 0 where there is none.
+type state [len(names)]uint64
+
+// step is the sequential specification of every object: what a call does to it, and what it answers.
+func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
+	switch c.Op {
+	case Load, Read, Inspect, Count:
+		out = s[0]
+	case Store, Write:
+		s[0] = c.In
+	case Add:
+		out, s[0] = s[0], s[0]+c.In
+	case Append:
+		s[0], s[1] = s[0]+1, s[1]+c.In
+	case Sum:
+		out = s[1]
+	case Symlink:
+		if s[c.From] != 0 {
+			return s, 0, syscall.EEXIST
+		}
+		s[c.From] = c.In
+	default:
+		target := s[c.From]
+		switch {
+		case target == 0:
+			err = syscall.ENOENT
+		case c.Op == Readlink:
+			out = target
+		case c.Op == Unlink:
+			s[c.From] = 0
+		case c.Op == Rename:
+			s[c.From] = 0
+			s[c.To] = target
+		}
+	}
+	return s, out, err
+}
+
+var model = porcupine.Model{
+	Init: func() any { return state{} },
+	Step: func(before, call, _ any) (bool, any) {
+		c := call.(*Call)
+		next, out, err := before.(state).step(c)
+		return !c.answered() || out == c.Out && err == c.Err, next
+	},
+}
+
+// ordered reports whether a call belongs in its object's order. A use that was refused does not: it
+// must have had no effect, and verifyRights judges the refusal.
+func ordered(c *Call) bool {
+	switch c.Op {
+	case Load, Store, Add, Read, Write, Inspect, Append, Count, Sum, Symlink, Readlink, Unlink, Rename:
+		return c.Err == 0 || !c.Object.Kind.canBeWithdrawn()
+	}
+	return false
+}
+
+// verifyOrder checks that an object's calls are linearizable. One with no answer ends at infinity, so
+// it can be put last, where it is as good as never made.
+func verifyOrder(o Object, calls []*Call, search time.Duration) []Violation {
+	var operations []porcupine.Operation
+	for _, c := range calls {
+		if ordered(c) {
+			operations = append(operations, porcupine.Operation{Input: c, Call: int64(c.Start), Return: int64(c.End)})
+		}
+	}
+	switch porcupine.CheckOperationsTimeout(model, operations, search) {
+	case porcupine.Ok:
+		return nil
+	case porcupine.Illegal:
+		what := fmt.Sprintf("%v: no order of its calls explains their answers", o)
+		return []Violation{{Saved, what, firstUnexplained(operations, search), calls}}
+	}
+	return []Violation{{Saved, fmt.Sprintf("%v: undecided after a search of %v, which is no pass", o, search), nil, calls}}
+}
+
+// firstUnexplained returns, of the calls that the longest legal order leaves out, the first to end.
+func firstUnexplained(operations []porcupine.Operation, search time.Duration) (first *Call) {
+	_, info := porcupine.CheckOperationsVerbose(model, operations, search)
+	var longest []int
+	for _, order := range info.PartialLinearizations()[0] {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	explained := make([]bool, len(operations))
+	for _, i := range longest {
+		explained[i] = true
+	}
+	for i, operation := range operations {
+		if c := operation.Input.(*Call); !explained[i] && (first == nil || c.End < first.End) {
+			first = c
+		}
+	}
+	return first
+}
