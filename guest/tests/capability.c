@@ -276,3 +276,15 @@ CHIP_CASE(a_family_is_the_same_after_its_process_has_moved) {
     CHECK_EQ(use(child), 1);
     CHECK_ERR(use(grandchild), EKEYREVOKED);
 }
+
+CHIP_CASE(a_lock_taken_through_a_revoked_capability_ends_with_its_owner) {
+    struct flock whole = {.l_type = F_WRLCK};
+    atomic_int *stage = shared_memory(PAGE);
+    int root = OK(open("f", O_RDWR | O_CREAT, 0644)), child = OK(cap_derive(root, ALL));
+    pid_t owner = CHILD(1, OK(close(root)); OK(fcntl(child, F_SETLK, &whole)); *stage = 1; AWAIT(*stage == 2));
+    AWAIT(*stage == 1);
+    OK(cap_revoke(root));
+    *stage = 2;
+    EXITS(owner, 0);
+    OK(fcntl(root, F_SETLK, &whole));
+}

@@ -91,6 +91,23 @@ CASE(limit_on_descriptors) {
     OK(close(39));
 }
 
+/* Each copy of this table is 16 MiB, which a kernel must count and refuse. */
+CHIP_CASE(huge_tables_harm_nobody_else) {
+    enum { MOST = 1 << 20 };
+    int fd = new_file("f", ""), ends[2], forks = 0;
+    on_cpu(0);
+    OK(pipe(ends));
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){MOST, MOST}));
+    OK(dup2(fd, MOST - 1));
+    for (pid_t pid; (pid = fork()) != -1; CHECK(++forks < 100))
+        if (pid == 0) _exit(close(ends[1]) || read(ends[0], &(char){0}, 1));
+    CHECK_EQ(errno, ENOMEM);
+    OK(close(MOST - 1));
+    EXITS(CHILD(0, OK(open("f", O_RDONLY))), 0);
+    OK(close(ends[1]));
+    while (wait(NULL) > 0) {}
+}
+
 CASE(close_range_closes_or_marks) {
     int fd = new_file("f", "");
     for (int to = 20; to < 26; to++) OK(dup2(fd, to));

@@ -61,6 +61,7 @@ type Description struct {
 	first, last place       // in the family
 	grants      node.Set    // kernels on which it has been used for a mapping
 	revoked     *revocation // what destroyed it
+	locker      Locker      // its File, if that is one, for when it is closed after a revoke
 }
 
 // An object is what the capabilities of one family share.
@@ -86,17 +87,21 @@ type state struct {
 	holdings     map[Cap]*holding        // homed elsewhere, and referred to here
 	granted      map[Cap]bool            // homed elsewhere, and usable here for mappings
 	tables       map[node.Name]*Table    // that have a name: homed or attached here
+	extraSlots   int                     // see quota.go
 }
 
 var part = node.NewPart(func(*node.Node) *state {
-	return &state{map[uint64]*Description{}, map[Cap]*holding{}, map[Cap]bool{}, map[node.Name]*Table{}}
+	return &state{
+		descriptions: map[uint64]*Description{}, holdings: map[Cap]*holding{},
+		granted: map[Cap]bool{}, tables: map[node.Name]*Table{},
+	}
 })
 
 // Leftovers counts what a kernel still keeps for this package, which is nothing once every process
 // has ended.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.descriptions) + len(s.holdings) + len(s.granted) + len(s.tables)
+	return len(s.descriptions) + len(s.holdings) + len(s.granted) + len(s.tables) + s.extraSlots
 }
 
 // openOnly are the flags of open that say nothing about the description.

@@ -48,6 +48,9 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 		if least = answer.fds[k] + 1; least > i.limit {
 			i.refuse(t.Node)
 			return nil, abi.EMFILE
+		} else if !tb.fits(answer.fds[k]) {
+			i.refuse(t.Node)
+			return nil, abi.ENFILE
 		}
 	}
 	for k, ticket := range i.tickets {
@@ -102,7 +105,7 @@ func (d *duplicate) place(t *node.Task, tb *Table) error {
 	if !tb.has(d.fd) {
 		return abi.EBADF
 	}
-	if d.target >= d.limit {
+	if d.target >= d.limit || !tb.fits(d.target) {
 		return abi.EMFILE
 	}
 	c := tb.slots[d.fd].cap

@@ -103,7 +103,8 @@ type Framed interface {
 
 // A Locker is a File that has record locks. See Table.OwnLocks.
 type Locker interface {
-	// Unlock drops all of a process's record locks on the file. It returns nil or ErrWait.
+	// Unlock drops all of a process's record locks on the file. It returns nil or ErrWait. For a
+	// capability that was revoked, it may come after Close.
 	Unlock(t *node.Task, c *Call, owner int32) error
 }
 

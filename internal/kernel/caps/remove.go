@@ -94,7 +94,7 @@ func (r *removal) remove(t *node.Task, tb *Table, fd int) {
 		r.closing.release(t.Node, c)
 		return
 	}
-	r.unlocks.Ask(t, c.Home, c.Request(&unlock{owner: tb.lockOwner}))
+	r.unlocks.Ask(t, c.Home, &unlock{cap: c, owner: tb.lockOwner})
 	r.locked = append(r.locked, c)
 }
 
@@ -123,14 +123,22 @@ func (o ownLocks) apply(_ *node.Task, tb *Table) (any, error) {
 	return nil, nil
 }
 
+// unlock is no Operation, since closing a revoked capability must drop the locks too. The sender
+// keeps a reference meanwhile.
 type unlock struct {
+	cap   Cap
 	owner int32
 	call  Call
 }
 
-func (u *unlock) Apply(t *node.Task, d *Description) (any, error) {
-	if file, ok := d.File().(Locker); ok && d.Flags&abi.O_PATH == 0 {
-		return nil, file.Unlock(t, &u.call, u.owner)
+func (u *unlock) Serve(t *node.Task) (any, error) {
+	d := part.Of(t.Node).descriptions[u.cap.Serial]
+	file := d.locker
+	if d.object != nil {
+		file, _ = d.File().(Locker)
 	}
-	return nil, nil
+	if file == nil || d.Flags&abi.O_PATH != 0 {
+		return nil, nil
+	}
+	return nil, file.Unlock(t, &u.call, u.owner)
 }

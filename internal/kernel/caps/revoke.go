@@ -106,6 +106,7 @@ func (r *Revoke) finishOwn(t *node.Task) error {
 	}
 	var none Closing // the revoker's own capability keeps the File open
 	for _, victim := range r.victims {
+		victim.locker, _ = victim.File().(Locker)
 		none.detach(victim)
 	}
 	r.own.finished, r.victims = true, nil

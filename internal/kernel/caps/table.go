@@ -17,6 +17,7 @@ type Table struct {
 
 	slots  []slot
 	filled int // no slot below this is free
+	extra  int // slots that are charged to the kernel's allowance
 	// lockOwner is the process, if it has ever asked for a record lock.
 	lockOwner int32
 	lines     map[int]*coherence.Line // of the slots that are granted
@@ -63,6 +64,7 @@ func AttachTable(n *node.Node, name node.Name) *Table {
 func (tb *Table) Detach() {
 	delete(part.Of(tb.node).tables, tb.name)
 	tb.ended = true
+	tb.refund()
 }
 
 func (tb *Table) atHome() bool { return tb.name.Home == tb.node.ID }
@@ -101,6 +103,7 @@ func (tb *Table) lowestFree(least int) int {
 func (tb *Table) set(fd int, s slot) {
 	if fd >= len(tb.slots) {
 		tb.slots = append(tb.slots, make([]slot, fd+1-len(tb.slots))...)
+		tb.charge()
 	}
 	tb.slots[fd] = s
 }
@@ -114,10 +117,11 @@ func (tb *Table) Add(ticket Ticket, closeOnExec bool) int {
 	return fd
 }
 
-// Fork copies a table that is homed here. It sends nothing.
+// Fork copies a table that is homed here, and Forkable. It sends nothing.
 func (tb *Table) Fork() *Table {
 	child := NewTable(tb.node)
 	child.slots, child.filled = slices.Clone(tb.used()), tb.filled
+	child.charge()
 	tb.node.Ticks += uint64(len(child.slots))
 	for _, s := range child.slots {
 		if !s.empty() {
@@ -157,6 +161,8 @@ func (tb *Table) leave(t *node.Task, all bool) error {
 	if err := tb.leaving.wait(t); err != nil {
 		return err
 	}
-	tb.leaving = nil
+	if tb.leaving = nil; all {
+		tb.slots = nil
+	}
 	return nil
 }

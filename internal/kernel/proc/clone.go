@@ -54,7 +54,7 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 	k := t.Process.table
 	if c.tid == 0 {
 		n := k.node
-		if vm.Full(n) {
+		if vm.Full(n) || c.Flags&abi.CLONE_THREAD == 0 && !t.Process.Files.Forkable() {
 			return 0, abi.ENOMEM
 		}
 		if k.Queue.crowd(t.Process.Job) >= mostCrowded || uint64(len(k.threads)+len(k.zombies)) >= n.Self().Memory/threadCost {

@@ -1,0 +1,39 @@
+package caps
+
+import "rookery/internal/kernel/node"
+
+// RLIMIT_NOFILE is a guest's own to raise, so it does not bound a kernel's memory. Every table may have
+// ordinarySlots. What tables have beyond that comes out of one allowance for the kernel, so that those
+// which use it up harm no ordinary process.
+const (
+	ordinarySlots = 1024
+	// memoryPerSlot is how much of the core's memory earns one slot of the allowance. A slot and its
+	// description take about a sixth of it.
+	memoryPerSlot = 2048
+)
+
+func allows(n *node.Node, more int) bool {
+	return more <= 0 || part.Of(n).extraSlots+more <= int(n.Self().Memory/memoryPerSlot)
+}
+
+// fits reports whether the table may grow to have this descriptor.
+func (tb *Table) fits(fd int) bool { return allows(tb.node, fd+1-ordinarySlots-tb.extra) }
+
+// Forkable reports whether the kernel has room for a copy of the table.
+func (tb *Table) Forkable() bool { return allows(tb.node, len(tb.used())-ordinarySlots) }
+
+// Movable reports whether every kernel has room for the table, so that none need be asked.
+func (tb *Table) Movable() bool { return len(tb.used()) <= ordinarySlots }
+
+// charge has the table's slots paid for. It keeps the most that it has ever had, as their memory does.
+func (tb *Table) charge() {
+	if more := len(tb.slots) - ordinarySlots - tb.extra; more > 0 {
+		tb.extra += more
+		part.Of(tb.node).extraSlots += more
+	}
+}
+
+func (tb *Table) refund() {
+	part.Of(tb.node).extraSlots -= tb.extra
+	tb.extra = 0
+}
