@@ -54,7 +54,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 		if o.Store, err = store.Default(); err != nil {
 			return err
 		}
-		o.Image, o.Chip = chipFlags.forBench(w.Kernels, int(float64(w.LeastMoves)*o.Scale))
+		o.Image, o.Chip = chipFlags.forBench(w.Kernels)
 		if inForeground(os.Stderr) {
 			o.Progress = os.Stderr
 		}
@@ -74,7 +74,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 }
 
 // forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
-func (f *chipFlags) forBench(kernels, leastMoves int) (image string, flags []string) {
+func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	flags = []string{"--durability", cmp.Or(f.durability, string(instance.Crash))}
 	if f.cmd.Flags().Changed("kernels") {
 		flags = append(flags, "--kernels", strconv.Itoa(f.kernels))
@@ -86,8 +86,6 @@ func (f *chipFlags) forBench(kernels, leastMoves int) (image string, flags []str
 	}
 	if f.cmd.Flags().Changed("least-moves") {
 		flags = append(flags, "--least-moves", strconv.Itoa(f.leastMoves))
-	} else if leastMoves > 0 {
-		flags = append(flags, "--least-moves", strconv.Itoa(leastMoves))
 	}
 	return cmp.Or(f.image, "debian"), flags
 }

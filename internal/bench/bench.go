@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"rookery/internal/image"
@@ -40,22 +41,22 @@ type Options struct {
 // A Workload is a row of docs/workloads.md.
 type Workload struct {
 	Name string
-	// Kernels is the size of chip that it is defined for, and LeastMoves the balancer's setting.
-	Kernels, LeastMoves int
-	run                 func(*session) error
+	// Kernels is the size of chip that it is defined for.
+	Kernels int
+	run     func(*session) error
 }
 
 // Workloads lists them all.
 var Workloads = []Workload{
-	{"build", 256, 0, build},
-	{"spawn", 256, 0, spawn},
-	{"day", 256, 5000, day},
-	{"unmap", 64, 0, guestProgram("unmap")},
-	{"revoke", 64, 0, guestProgram("revoke")},
-	{"migrate", 64, 0, guestProgram("migrate")},
-	{"hotpage", 64, 0, guestProgram("hotpage")},
-	{"threads", 64, 0, threads},
-	{"failover", 256, 0, failover},
+	{"build", 256, build},
+	{"spawn", 256, spawn},
+	{"day", 256, day},
+	{"unmap", 64, guestProgram("unmap")},
+	{"revoke", 64, guestProgram("revoke")},
+	{"migrate", 64, guestProgram("migrate")},
+	{"hotpage", 64, guestProgram("hotpage")},
+	{"threads", 64, threads},
+	{"failover", 256, failover},
 }
 
 // session is one run of one workload.
@@ -97,10 +98,13 @@ func (s *session) onChip(binary rig.Binary, flags []string, use func(*rig.Chip) 
 }
 
 func (s *session) add(phase, name string, value float64, unit string) {
-	f := Figure{phase, name, value, unit}
+	s.addFigure(Figure{Phase: phase, Name: name, Value: value, Unit: unit})
+}
+
+func (s *session) addFigure(f Figure) {
 	s.report.Figures = append(s.report.Figures, f)
 	if s.Progress != nil {
-		fmt.Fprintf(s.Progress, "%s: %s %s %s\n", phase, name, f.number(), unit)
+		fmt.Fprintf(s.Progress, "%s: %s %s %s\n", f.Phase, strings.TrimSpace(f.Call+" "+f.Name), f.number(), f.Unit)
 	}
 }
 

@@ -25,7 +25,7 @@ func failover(s *session) error {
 	if err != nil {
 		return err
 	}
-	err = s.underFaults("build", func(chip *rig.Chip, begun func()) (time.Duration, float64, error) {
+	err = s.underFaults("build", s.Chip, func(chip *rig.Chip, begun func()) (time.Duration, float64, error) {
 		begun()
 		c, err := b.runAndCompare(chip)
 		return c.wall, 1 / c.wall.Seconds(), err
@@ -33,11 +33,11 @@ func failover(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.underFaults("day", func(chip *rig.Chip, begun func()) (length time.Duration, throughput float64, err error) {
-		job, err := s.compile(chip, "day", append([]string{fmt.Sprint(s.Seed), decimal(s.Scale)}, s.dayLoad()...)...)
-		if err != nil {
-			return 0, 0, err
-		}
+	job, err := s.compile("day", s.dayLoad()...)
+	if err != nil {
+		return err
+	}
+	return s.underFaults("day", s.dayChip(), func(chip *rig.Chip, begun func()) (length time.Duration, throughput float64, err error) {
 		err = s.converse(chip, job, func(name string) {
 			if name == "offered" {
 				begun()
@@ -52,12 +52,12 @@ func failover(s *session) error {
 	})
 }
 
-func (s *session) underFaults(name string, run load) error {
-	return s.onChip(s.Binary, s.Chip, func(chip *rig.Chip) error {
-		pulse, err := s.compile(chip, "pulse")
-		if err != nil {
-			return err
-		}
+func (s *session) underFaults(name string, flags []string, run load) error {
+	pulse, err := s.compile("pulse")
+	if err != nil {
+		return err
+	}
+	return s.onChip(s.Binary, flags, func(chip *rig.Chip) error {
 		length, calm, err := run(chip, func() {})
 		if err == nil && name == "build" { // the first one also made the translations
 			length, calm, err = run(chip, func() {})

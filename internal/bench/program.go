@@ -20,42 +20,47 @@ import (
 )
 
 // guestProgram is a workload that is one program of guest/workloads.
-func guestProgram(name string, args ...string) func(*session) error {
-	return func(s *session) error {
-		return s.onStampingChip(s.Chip, func(chip *rig.Chip, stamps string) error {
-			job, err := s.compile(chip, name, append([]string{fmt.Sprint(s.Seed), decimal(s.Scale)}, args...)...)
-			if err != nil {
-				return err
-			}
-			return s.converse(chip, job, nil, func(p phase) error { return s.addPhase(p, stamps) })
-		})
-	}
+func guestProgram(name string) func(*session) error {
+	return func(s *session) error { return s.runProgram(s.Chip, name) }
 }
 
-func day(s *session) error { return guestProgram("day", s.dayLoad()...)(s) }
+func day(s *session) error { return s.runProgram(s.dayChip(), "day", s.dayLoad()...) }
+
+// dayChip forces the balancer's rate, unless the user's own flags, which come later, say otherwise.
+func (s *session) dayChip() []string {
+	return append([]string{"--least-moves", strconv.Itoa(s.scaled(5000))}, s.Chip...)
+}
 
 func (s *session) dayLoad() []string {
 	return []string{decimal(s.Rate * s.Scale), decimal(s.Duration.Seconds())}
 }
 
-func (s *session) onStampingChip(flags []string, use func(chip *rig.Chip, stamps string) error) error {
+func (s *session) runProgram(flags []string, name string, args ...string) error {
+	job, err := s.compile(name, args...)
+	if err != nil {
+		return err
+	}
 	stamps, err := s.folder()
 	if err != nil {
 		return err
 	}
-	return s.onChip(s.Binary.With(stamp.Variable, stamps), flags, func(chip *rig.Chip) error { return use(chip, stamps) })
+	return s.onChip(s.Binary.With(stamp.Variable, stamps), flags, func(chip *rig.Chip) error {
+		return s.converse(chip, job, nil, func(p phase) error { return s.addPhase(p, stamps) })
+	})
 }
 
-// compile has the image's gcc compile a workload, on the chip, and returns the job that runs it.
-func (s *session) compile(chip *rig.Chip, name string, args ...string) (rig.Job, error) {
+// compile has the image's gcc compile a workload, on a small chip of its own, and returns the job that
+// runs it with the seed, the scale and args.
+func (s *session) compile(name string, args ...string) (rig.Job, error) {
 	dir, err := s.folder()
 	if err == nil {
 		err = os.CopyFS(dir, guest.Workloads)
 	}
 	if err == nil {
-		_, err = rig.Output(chip.Command(s.ctx, rig.Job{Dir: dir, Args: []string{"gcc", "-O2", "-static", "-pthread", "-o", name, "workloads/" + name + ".c"}}))
+		_, err = rig.Output(s.Binary.Command(s.ctx, "run", "--kernels", "1", "--image", s.Image, "--dir", dir,
+			"gcc", "-O2", "-static", "-pthread", "-o", name, "workloads/"+name+".c"))
 	}
-	return rig.Job{Dir: dir, Args: append([]string{"./" + name}, args...)}, err
+	return rig.Job{Dir: dir, Args: append([]string{"./" + name, fmt.Sprint(s.Seed), decimal(s.Scale)}, args...)}, err
 }
 
 // phase is a stretch of a workload, with the state of the chip at both ends.
@@ -121,7 +126,8 @@ func (s *session) addPhase(p phase, stamps string) error {
 	s.add(p.name, "wall time", p.end.Sub(p.start).Seconds(), "s")
 	s.add(p.name, "host CPU", (p.after.HostCPU - p.before.HostCPU).Seconds(), "s")
 	s.add(p.name, "host memory", float64(p.after.HostMemory())/(1<<30), "GiB")
-	for _, name := range []string{"state_changes", "cross_kernel_changes", "migrations", "page_transfers", "commits"} {
+	s.add(p.name, "changes that were cross-kernel", 100*p.counted("cross_kernel_changes")/max(p.counted("state_changes"), 1), "%")
+	for _, name := range []string{"state_changes", "migrations", "page_transfers", "commits"} {
 		s.add(p.name, name, p.perSecond(p.counted(name)), "a second")
 	}
 	s.add(p.name, "messages, of all kinds", p.counted("messages")/max(p.count, 1), "an operation")
@@ -140,12 +146,12 @@ func (s *session) addWaits(p phase, stamps string) error {
 		}
 	}
 	for _, kind := range slices.Sorted(maps.Keys(lengths)) {
-		s.add(p.name, kind+": calls timed", float64(len(lengths[kind])), "")
-		s.add(p.name, kind+": p50", quantile(lengths[kind], 0.5), "ms")
-		s.add(p.name, kind+": p99", quantile(lengths[kind], 0.99), "ms")
-		s.add(p.name, kind+": worst", quantile(lengths[kind], 1), "ms")
-		if s.report.Workload == "unmap" || s.report.Workload == "revoke" {
-			s.add(p.name, kind+": sent by the caller's kernel, p50", quantile(messages[kind], 0.5), "messages")
+		s.addFigure(Figure{p.name, kind, "p50", quantile(lengths[kind], 0.5), "ms"})
+		s.addFigure(Figure{p.name, kind, "p99", quantile(lengths[kind], 0.99), "ms"})
+		s.addFigure(Figure{p.name, kind, "worst", quantile(lengths[kind], 1), "ms"})
+		s.addFigure(Figure{p.name, kind, "timed", float64(len(lengths[kind])), "calls"})
+		if sent := quantile(messages[kind], 0.5); sent > 0 && s.report.Workload != "migrate" {
+			s.addFigure(Figure{p.name, kind, "sent by the caller's kernel, p50", sent, "messages"})
 		}
 	}
 	return err

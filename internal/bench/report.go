@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 )
 
@@ -19,7 +20,9 @@ type Report struct {
 
 // Figure is one measured number.
 type Figure struct {
-	Phase string  `json:"phase"`
+	Phase string `json:"phase"`
+	// Call is the kind of call, if the figure is about waits.
+	Call  string  `json:"call,omitempty"`
 	Name  string  `json:"name"`
 	Value float64 `json:"value"`
 	Unit  string  `json:"unit,omitempty"`
@@ -37,12 +40,22 @@ func (f Figure) number() string {
 func (r Report) WriteTable(w io.Writer) error {
 	fmt.Fprintf(w, "%s on %d kernels, seed %d, scale %g; all times are by the host's clock\n", r.Workload, r.Kernels, r.Seed, r.Scale)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for i, f := range r.Figures {
-		phase := f.Phase
-		if i > 0 && phase == r.Figures[i-1].Phase {
+	var last Figure
+	for _, f := range r.Figures {
+		phase, value := f.Phase, strings.TrimSpace(f.number()+" "+f.Unit)
+		if phase == last.Phase {
 			phase = ""
 		}
-		fmt.Fprintf(table, "%s\t%s\t%10s %s\n", phase, f.Name, f.number(), f.Unit)
+		switch {
+		case f.Call == "":
+			fmt.Fprintf(table, "\n%s\t%s\t%s", phase, f.Name, value)
+		case f.Call != last.Call || phase != "":
+			fmt.Fprintf(table, "\n%s\twait for %s\t%s %s", phase, f.Call, f.Name, value)
+		default:
+			fmt.Fprintf(table, ", %s %s", f.Name, value)
+		}
+		last = f
 	}
+	fmt.Fprintln(table)
 	return table.Flush()
 }
