@@ -52,6 +52,8 @@ func trialOf(r *rand.Rand, op riscv.Op, program *rt.Program, at uint64) (word ui
 	}
 	registers := rt.Operands(r, in)
 	switch {
+	case op == riscv.CTZW && uint32(registers.X[in.Rs1]) == 0:
+		registers.X[in.Rs1] = 0 // or qemu-user 7.2 counts on into the upper half
 	case op.IsAtomic():
 		registers.X[in.Rs1] = at + memoryAt
 	case op.IsLoad() || op.IsStore():

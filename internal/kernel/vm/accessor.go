@@ -109,7 +109,10 @@ func (x *Accessor) Pinning() bool { return len(x.pins) > 0 }
 // Fault serves a page fault. It returns nil when the instruction can be tried again, ErrWait, or why
 // the access can never succeed.
 func (x *Accessor) Fault(addr uint64, access riscv.Access) error {
-	_, _, err := x.locate(addr, access)
+	_, f, err := x.locate(addr, access)
+	if f != nil {
+		x.growAhead(addr)
+	}
 	return err
 }
 
