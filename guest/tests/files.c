@@ -195,3 +195,34 @@ CASE(reopening_gives_another_offset) {
     put(by_number(fd), "z");
     CHECK_STR(text_of(fd), "z");
 }
+
+CASE(reader_sees_stores_to_a_mapping) {
+    put("f", "old");
+    on_cpu(1);
+    int fd = OK(open("f", O_RDONLY));
+    CHECK_STR(text_of(fd), "old");
+    int64_t written = ns(stat_of("f").st_mtim);
+    char *mapped = OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, OK(open("f", O_RDWR)), 0));
+    CHECK_EQ(ns(stat_of("f").st_mtim), written);
+    CHECK_STR(text_of(fd), "old");
+    EXITS(CHILD(2, OK(mprotect(mapped, PAGE, PROT_WRITE)); *mapped = 'O'), 0);
+    CHECK_STR(text_of(fd), "Old");
+    OK(utimensat(AT_FDCWD, "/dev/null", NULL, 0));
+}
+
+HELPER(outlive) {
+    if (argc == 1) return 7;
+    OK(unlink(argv[1]));
+    put(argv[1], "not a program");
+    on_cpu(2);
+    return execl("/proc/self/exe", "again", "outlive", NULL);
+}
+
+CASE(program_runs_again_after_it_is_replaced) {
+    char *bytes = private_memory(8 << 20);
+    long size = OK(read(OK(open(self, O_RDONLY)), bytes, 8 << 20));
+    int fd = OK(creat("copy", 0755));
+    CHECK_EQ(write(fd, bytes, size), size);
+    OK(close(fd));
+    EXITS(CHILD(1, OK(execl("./copy", "copy", "outlive", "copy", NULL))), 7);
+}

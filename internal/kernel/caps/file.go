@@ -43,8 +43,9 @@ type Call struct {
 	More bool
 	// Caller is who reads or writes. It is zero for the kernel itself.
 	Caller Caller
-	// Shared tells Map that the mapping is MAP_SHARED.
-	Shared bool
+	// These tell Map that the mapping is MAP_SHARED; that it is so and mprotect could make it writable;
+	// and that it is so and writable from the start.
+	Shared, MayStore, Stores bool
 
 	// Ask and State are the File's to use. State holds a registered type.
 	Ask   node.Ask

@@ -15,9 +15,22 @@ func init() {
 const (
 	// attributesLimit bounds the grants that a kernel keeps.
 	attributesLimit = 1 << 12
+	// A file of at most smallFile bytes is granted whole, to whoever opens it for reading. contentLimit
+	// bounds the bytes that a kernel keeps of them.
+	smallFile    = 64 << 10
+	contentLimit = 1 << 20
 	// calmDirectory is how long a directory must have been left alone for its attributes to be granted.
 	// Those who look at one are often about to change it.
 	calmDirectory = node.Second
+)
+
+// want is how much of a file a call is going to need, and so is worth getting on the way.
+type want uint8
+
+const (
+	wantName want = iota
+	wantAttributes
+	wantContent
 )
 
 // peekAttributes returns a file's attributes if that takes no message.
@@ -54,12 +67,16 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 
 // attributesOf returns a file's attributes, or ESTALE. It leaves ask ready for the next request.
 func (s *state) attributesOf(t *node.Task, ask *node.Ask, f Node) (Attributes, error) {
+	return s.acquire(t, ask, f, wantAttributes)
+}
+
+func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes, error) {
 	if !ask.Begun() {
 		if a, ok := s.peekAttributes(t.Node, f); ok {
 			return a, nil
 		}
 	}
-	g, err := s.askGrant(t, ask, &fetchAttributes{File: f.Ref})
+	g, err := s.askGrant(t, ask, &fetchAttributes{File: f.Ref, Want: w})
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -90,6 +107,7 @@ func (s *state) statOf(t *node.Task, ask *node.Ask, f Node) (abi.Stat, error) {
 // fetchAttributes asks for a grant, and for Size bytes of a regular file that go with it.
 type fetchAttributes struct {
 	File   Ref
+	Want   want
 	Offset int64
 	Size   int
 
@@ -112,46 +130,55 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	if err := in.line.Lock(t); err != nil {
 		return nil, err
 	}
-	data, err := s.readHere(t, &in.Attributes, in, r.Offset, r.Size)
-	if err == node.ErrWait {
-		return nil, err
+	var data []byte
+	if r.Want != wantContent || !in.isSmall() || t.From == n.ID {
+		if data, err = s.readHere(t, &in.Attributes, in, r.Offset, r.Size); err == node.ErrWait {
+			return nil, err
+		}
 	}
 	defer s.endTurn(t, r.File.Inode, in)
 	if err != nil {
 		return nil, err
 	}
-	g := in.grant(t, r.File)
+	g := in.grant(t, r.File, r.Want)
 	g.Data = data
 	return g, nil
 }
 
 // grant answers with the attributes, and lists the asker as their holder unless they will not last.
-func (in *inode) grant(t *node.Task, r Ref) *grantAttributes {
+func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
 	d := in.directory
 	if t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Now()-d.stamped >= calmDirectory) {
 		in.line.Add(t.From)
 		g.Inode = r.Inode
+		if w == wantContent && in.isSmall() {
+			g.Content = make([]byte, in.Size)
+			if _, err := in.object.ReadAt(t, g.Content, 0); err != nil {
+				panic("a file that nobody can store to has a page away from its home")
+			}
+		}
 	}
 	return g
 }
 
 // offerAttributes grants a file's attributes unasked, if it can be done in this step.
-func (s *state) offerAttributes(t *node.Task, r Ref) *grantAttributes {
+func (s *state) offerAttributes(t *node.Task, r Ref, w want) *grantAttributes {
 	if r.Inode.Home != t.Node.ID {
 		return nil
 	}
 	in, err := s.inode(t.Node, r)
-	if err != nil || in.line.Busy() || in.Links == 0 {
+	if err != nil || in.line.Busy() || in.Links == 0 || in.line.Holders().Has(t.From) {
 		return nil
 	}
-	return in.grant(t, r)
+	return in.grant(t, r, w)
 }
 
 type grantAttributes struct {
 	Inode      node.Name // zero if they are good only for once
 	Attributes Attributes
-	Data       []byte
+	Content    []byte // all of a small file, as part of the grant
+	Data       []byte // what was to be read, unless there is Content
 }
 
 func (g *grantAttributes) Install(n *node.Node) {
@@ -163,6 +190,14 @@ func (g *grantAttributes) Install(n *node.Node) {
 		clear(s.attributes)
 	}
 	s.attributes[g.Inode] = g.Attributes
+	if g.Content == nil {
+		return
+	}
+	if s.contentBytes > contentLimit {
+		s.contents, s.contentBytes = map[node.Name][]byte{}, 0
+	}
+	s.contentBytes += len(g.Content) - len(s.contents[g.Inode])
+	s.contents[g.Inode] = g.Content
 }
 
 type recallAttributes struct{ Inode node.Name }
@@ -183,6 +218,8 @@ type use struct {
 
 func (s *state) dropAttributes(n *node.Node, name node.Name) {
 	delete(s.attributes, name)
+	s.contentBytes -= len(s.contents[name])
+	delete(s.contents, name)
 	if u, open := s.uses[name]; open && !u.pinned {
 		s.uses[name] = use{u.opens, true}
 		n.Tell(name.Home, pin{name, true})

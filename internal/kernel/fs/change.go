@@ -13,7 +13,7 @@ import (
 // Edit changes the file's inode.
 func (p *Path) Edit(t *node.Task, e Edit) error {
 	for {
-		if err := p.find(t, false); err != nil {
+		if err := p.find(t, wantName); err != nil {
 			return err
 		}
 		if err := p.mayEdit(e); err != nil {
@@ -77,7 +77,7 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 		}
 		return nil
 	}
-	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, false)
+	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
 	switch {
 	case err != nil:
 		return err
@@ -190,7 +190,7 @@ func refuseRemoval(name string, isDir bool) error {
 
 // refuseUnlink finds the error for a name that cannot be removed whatever it stands for.
 func (p *Path) refuseUnlink(t *node.Task, isDir bool) error {
-	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, false)
+	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
 	switch {
 	case err != nil:
 		return err
@@ -232,7 +232,7 @@ func (p *Path) Link(t *node.Task, to *Path) error {
 
 func (p *Path) countLink(t *node.Task, to *Path) error {
 	for {
-		if err := p.find(t, false); err != nil {
+		if err := p.find(t, wantName); err != nil {
 			return err
 		}
 		if !p.ask.Begun() {

@@ -60,13 +60,21 @@ func TestATemporaryFileCostsOneRoundTripAStep(t *testing.T) {
 
 func TestSmallReadsComeFromGrants(t *testing.T) {
 	c := newChip(t, 4, nil, nil)
-	c.must(1, c.path("a.o").writing(0, string(make([]byte, 30_000))))
+	c.must(1, c.path("a.o").writing(0, string(make([]byte, smallFile+1))))
 	file := c.must(2, c.path("a.o").opening(abi.O_RDONLY)).(caps.Ticket)
 	c.must(2, using(file, &caps.Read{Size: 64}))
-	for offset := int64(29_000); offset > 0; offset -= 1000 {
+	for offset := int64(smallFile); offset > 0; offset -= 1000 {
 		c.costs(0, "a read", 2, using(file, &caps.Read{At: caps.Position{Explicit: true, Offset: offset}, Size: 64}))
 		c.costs(0, "a seek", 2, using(file, &caps.Seek{Whence: abi.SEEK_END}))
 	}
+}
+
+func TestASmallFileComesWithItsAttributes(t *testing.T) {
+	c := newChip(t, 4, nil, nil)
+	c.must(1, c.path("a.o").writing(0, string(make([]byte, smallFile))))
+	c.pass(2 * calmClass)
+	c.costs(4, "finding and reading it", 2, c.path("a.o").reading())
+	c.costs(0, "reading it again", 2, c.path("a.o").reading())
 }
 
 // Every kernel makes files in one directory, while a listing of it is under way.

@@ -26,8 +26,10 @@ type Edit interface {
 
 // edit has an Edit applied, once for each ask.
 func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, error) {
-	if !file.Volume.writable() {
-		var none Answer
+	var none Answer
+	if touch := (abi.Timespec{Nsec: abi.UTIME_NOW}); file.Volume.Kind == Dev && e == (SetTimes{touch, touch}) {
+		return none, nil // a device's times are always now
+	} else if !file.Volume.writable() {
 		return none, abi.EROFS
 	}
 	var request node.Request
@@ -182,7 +184,7 @@ func (e AddSeals) apply(_ *node.Task, in *inode) (any, error) {
 	switch {
 	case in.Seals&abi.F_SEAL_SEAL != 0 || in.kept:
 		return nil, abi.EPERM
-	case e.Seals&abi.F_SEAL_WRITE != 0 && in.mapped:
+	case e.Seals&abi.F_SEAL_WRITE != 0 && in.Mapped:
 		return nil, abi.EBUSY
 	}
 	in.Seals |= e.Seals
@@ -215,14 +217,16 @@ func (e *write) apply(t *node.Task, in *inode) (any, error) {
 }
 
 // share readies a file for a mapping that must see later changes, and answers with its attributes.
-// Stores cannot be noticed one by one, so a file counts as written when it is mapped for writing.
-type share struct{ Writable bool }
+// Stores cannot be noticed one by one, so a file counts as written when it is mapped for writing, and
+// is copied back if it ever could have been.
+type share struct{ MayStore, Stores bool }
 
 func (e share) apply(t *node.Task, in *inode) (any, error) {
 	in.pages(t.Node)
-	if e.Writable && in.Seals&writeSeals == 0 {
-		in.mapped = true
-		in.written(t.Node)
+	if e.MayStore && in.Seals&writeSeals == 0 {
+		if in.Mapped, in.modified = true, true; e.Stores {
+			in.written(t.Node)
+		}
 	}
 	return in.Attributes, nil
 }

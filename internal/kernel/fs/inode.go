@@ -19,7 +19,9 @@ type Attributes struct {
 	Object  vm.ObjectID
 	Content image.Hash
 	Seals   uint8
-	Device  uint64
+	// Mapped says that the bytes may change while the attributes do not, by stores to a shared mapping.
+	Mapped bool
+	Device uint64
 	// Endpoint is what was bound to a socket's node.
 	Endpoint node.Name
 	// Number is the st_ino of a file that has moved, and so has a new name. Otherwise it is zero.
@@ -27,6 +29,11 @@ type Attributes struct {
 }
 
 func (a *Attributes) hasObject() bool { return a.Object != vm.ObjectID{} }
+
+// isSmall reports whether the file's bytes can be granted with its attributes, and recalled with them.
+func (a *Attributes) isSmall() bool {
+	return a.hasObject() && !a.Mapped && a.Size > 0 && a.Size <= smallFile
+}
 
 func (a *Attributes) stat(r Ref) abi.Stat {
 	return abi.Stat{
@@ -63,7 +70,6 @@ type inode struct {
 	hidden   bool // of the base, and its name does not yet differ: see exposeName
 	modified bool
 	linkable bool // though it has no link
-	mapped   bool // it has been, shared and writable
 }
 
 // inode finds a file that is homed here. ESTALE says that it has ceased to exist since it was named.

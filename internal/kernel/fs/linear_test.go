@@ -120,6 +120,10 @@ func TestContentIsLinearizable(t *testing.T) {
 			c.must(2, c.path("f").removing(false))
 			c.must(2, c.path("f").writing(0, "f"))
 		}
+		padding := int64(random.IntN(2) * smallFile) // a large file is read through its pages
+		if padding > 0 {
+			c.must(3, c.path("f").once(abi.O_WRONLY, &caps.Write{At: caps.Position{Explicit: true, Offset: padding}, Bytes: []byte("f")}))
+		}
 		var files [6]caps.Ticket
 		for i := range files {
 			files[i] = c.must(node.ID(i%4), c.path("f").opening(abi.O_RDWR|abi.O_APPEND)).(caps.Ticket)
@@ -130,12 +134,12 @@ func TestContentIsLinearizable(t *testing.T) {
 				return using(files[client], &caps.Write{Bytes: []byte(text)}),
 					func(s string) (string, any, error) { return s + text, len(text), nil }
 			case 2:
-				return c.path("f").editing(Resize{}), func(string) (string, any, error) { return "", nil, nil }
+				return c.path("f").editing(Resize{Size: padding}), func(string) (string, any, error) { return "", nil, nil }
 			case 3, 4:
 				return using(files[client], &caps.Seek{Whence: abi.SEEK_END}),
-					func(s string) (string, any, error) { return s, int64(len(s)), nil }
+					func(s string) (string, any, error) { return s, padding + int64(len(s)), nil }
 			}
-			return using(files[client], &caps.Read{At: caps.Position{Explicit: true}, Size: 4096}),
+			return using(files[client], &caps.Read{At: caps.Position{Explicit: true, Offset: padding}, Size: 4096}),
 				func(s string) (string, any, error) { return s, s, nil }
 		})
 	})

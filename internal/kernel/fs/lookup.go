@@ -80,9 +80,9 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 	return Entry{}, unknown
 }
 
-// lookupWritable finds a name in a writable directory. It leaves ask ready for the next. With stat, the
-// file's attributes come along if they have the same home.
-func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string, stat bool) (Entry, error) {
+// lookupWritable finds a name in a writable directory. It leaves ask ready for the next. What else is
+// wanted of the file comes along if it has the same home.
+func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string, w want) (Entry, error) {
 	n := t.Node
 	if !ask.Begun() {
 		switch e, how := s.peek(n, dir, name); how {
@@ -93,7 +93,7 @@ func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string
 		}
 		s.asking++
 	}
-	grant, err := node.Do[*grantNames](t, ask, s.route(n, dir, name), &lookupName{Dir: dir, Name: name, Stat: stat})
+	grant, err := node.Do[*grantNames](t, ask, s.route(n, dir, name), &lookupName{Dir: dir, Name: name, Want: w})
 	if err == node.ErrWait {
 		return Entry{}, err
 	}
@@ -104,7 +104,7 @@ func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string
 		return grant.Entry, nil
 	case errSpread:
 		s.noteSpread(dir)
-		return s.lookupWritable(t, ask, dir, name, stat)
+		return s.lookupWritable(t, ask, dir, name, w)
 	}
 	return Entry{}, err
 }
@@ -113,7 +113,7 @@ func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string
 type lookupName struct {
 	Dir  Ref
 	Name string
-	Stat bool
+	Want want
 
 	claim claim
 }
@@ -130,8 +130,8 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 	if t.From != t.Node.ID {
 		sh.grant(t, sl, g)
 		pristine := g.Classes&(1<<sl.class) != 0 && sl.inBase && !sl.shadow
-		if r.Stat && !pristine && sl.entry.exists() && !sl.entry.isDir() {
-			g.Attributes = part.Of(t.Node).offerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode})
+		if r.Want != wantName && !pristine && sl.entry.exists() && !sl.entry.isDir() {
+			g.Attributes = part.Of(t.Node).offerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode}, r.Want)
 		}
 	}
 	return g, r.claim.release(t, nil)

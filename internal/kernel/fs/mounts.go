@@ -117,7 +117,7 @@ type finder struct {
 }
 
 // lookup finds one name in any directory. What is not there is no error, but a Node without a Type.
-func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, stat bool) (Node, error) {
+func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (Node, error) {
 	n, s := t.Node, part.Of(t.Node)
 	switch {
 	case name == "." || name == "":
@@ -137,7 +137,7 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, stat bool
 	var err error
 	switch v := dir.Volume; {
 	case v.writable():
-		e, err = s.lookupWritable(t, &f.ask, dir, name, stat)
+		e, err = s.lookupWritable(t, &f.ask, dir, name, w)
 	case v.computed():
 		e, err = providers[v.Kind].Lookup(t, f.begin(c), dir.Inode.Serial, name)
 		f.end(err)
@@ -175,7 +175,7 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 		m.begun, m.at = true, dir
 	}
 	for m.at != (Ref{}) {
-		up, err := m.finder.lookup(t, new(Caller), m.at, "..", false)
+		up, err := m.finder.lookup(t, new(Caller), m.at, "..", wantName)
 		switch {
 		case err != nil:
 			return "", err

@@ -26,7 +26,7 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			return caps.Ticket{}, err
 		}
 		if created {
-			return p.root(t.Node, p.newRegular(flags), flags), nil
+			return p.root(t.Node, p.newRegular(), flags), nil
 		}
 		if ticket, err := p.openFound(t, flags); !p.stale(err) {
 			return ticket, err
@@ -36,9 +36,19 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 
 func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }
 
+func wanted(flags uint32) want {
+	switch {
+	case flags&(abi.O_TRUNC|abi.O_PATH) != 0:
+		return wantName
+	case writes(flags):
+		return wantAttributes
+	}
+	return wantContent
+}
+
 func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err error) {
 	if flags&abi.O_CREAT == 0 {
-		return false, p.find(t, flags&(abi.O_TRUNC|abi.O_PATH) == 0)
+		return false, p.find(t, wanted(flags))
 	}
 	if flags&abi.O_DIRECTORY != 0 {
 		return false, abi.EINVAL
@@ -69,7 +79,7 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 // create makes an open regular file under the last name, or returns what is there.
 func (p *Path) create(t *node.Task, mode uint32) (Node, error) {
 	if !p.dir.Volume.writable() || p.namesNoEntry() || !p.ask.Begun() && p.knownToExist(t.Node) {
-		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, false)
+		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
 		if err == nil && old.Type == 0 {
 			err = abi.EROFS
 		}
@@ -108,9 +118,7 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 
 func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: p.name} }
 
-func (p *Path) newRegular(flags uint32) *regular {
-	return &regular{handle: handle{opened: p.opened()}, writable: writes(flags)}
-}
+func (p *Path) newRegular() *regular { return &regular{handle{opened: p.opened()}} }
 
 func (p *Path) root(n *node.Node, file caps.File, flags uint32) caps.Ticket {
 	return caps.NewRoot(n, file, flags, part.Of(n).knownPath(n, p.dir, p.name))
@@ -122,7 +130,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	case !p.found.Volume.writable() && (writes(flags) || flags&abi.O_TRUNC != 0):
 		return caps.Ticket{}, abi.EROFS
 	case flags&abi.O_TRUNC == 0:
-		if _, err := s.attributesOf(t, &p.ask, p.found); err != nil {
+		if _, err := s.acquire(t, &p.ask, p.found, wanted(flags)); err != nil {
 			return caps.Ticket{}, err
 		}
 		s.hold(n, p.found.Ref)
@@ -137,7 +145,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 			return caps.Ticket{}, err
 		}
 	}
-	return p.root(n, p.newRegular(flags), flags), nil
+	return p.root(n, p.newRegular(), flags), nil
 }
 
 // reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.
@@ -184,7 +192,7 @@ func (s *state) makeUnnamed(n *node.Node, v Volume, permissions uint32) (*regula
 		return nil, nil, err
 	}
 	in.Links, in.opens = 0, 1
-	return &regular{handle: handle{opened: opened{Node: Node{Ref: made, Type: abi.S_IFREG}}}, writable: true}, in, nil
+	return unnamed(made), in, nil
 }
 
 // NewMemoryFile is memfd_create.

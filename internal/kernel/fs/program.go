@@ -12,6 +12,8 @@ type Program struct {
 	// Source has a Right with one reference, or none. Its Path is canonical.
 	Source vm.Source
 	Size   int64
+	// File is what /proc/PID/exe opens. It is not set if that would get round a capability.
+	File Node
 }
 
 // OpenProgram opens a file for execve and for the loader. Set it to its zero value for another.
@@ -43,7 +45,7 @@ func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd i
 
 func (o *OpenProgram) open(t *node.Task) error {
 	p, s := o.path, part.Of(t.Node)
-	if err := p.find(t, true); err != nil {
+	if err := p.find(t, wantAttributes); err != nil {
 		return err
 	}
 	switch {
@@ -73,8 +75,10 @@ func (o *OpenProgram) open(t *node.Task) error {
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
 	if a.hasObject() {
 		s.hold(t.Node, p.found.Ref)
-		source = p.newRegular(abi.O_RDONLY).keep(t.Node, source)
+		source = p.newRegular().keep(t.Node, source)
 	}
-	o.program = &Program{source, a.Size}
+	if o.program = (&Program{Source: source, Size: a.Size}); !p.via.Derived {
+		o.program.File = p.found
+	}
 	return nil
 }

@@ -34,6 +34,8 @@ type Query struct {
 // A Link leads to a Path, to an open file, or else to a directory.
 type Link struct {
 	Path string
+	// File, if it is set, is what Path once named, and where the link leads whatever is there now.
+	File Node
 	Cap  caps.Cap
 	Dir  Ref
 }

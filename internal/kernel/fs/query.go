@@ -30,7 +30,7 @@ func (p *Path) progress() *progress {
 
 // Stat describes the file.
 func (p *Path) Stat(t *node.Task) (abi.Stat, error) {
-	if err := p.find(t, true); err != nil {
+	if err := p.find(t, wantAttributes); err != nil {
 		return abi.Stat{}, err
 	}
 	if p.via != (caps.Cap{}) {
@@ -49,7 +49,7 @@ func (p *Path) Stat(t *node.Task) (abi.Stat, error) {
 
 // Access checks mode, as for root: only execution needs a permission, and writing a writable volume.
 func (p *Path) Access(t *node.Task, mode int) error {
-	if err := p.find(t, mode&abi.X_OK != 0); err != nil {
+	if err := p.find(t, [...]want{wantName, abi.X_OK: wantAttributes}[mode&abi.X_OK]); err != nil {
 		return err
 	}
 	if mode&abi.W_OK != 0 && p.found.Volume.Kind == Image && p.found.Type != foreign {
@@ -67,7 +67,7 @@ func (p *Path) Access(t *node.Task, mode int) error {
 
 // Readlink returns what a symbolic link says.
 func (p *Path) Readlink(t *node.Task) (string, error) {
-	if err := p.find(t, false); err != nil {
+	if err := p.find(t, wantName); err != nil {
 		return "", err
 	}
 	switch {
@@ -116,7 +116,7 @@ func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
 
 // Directory returns the directory that the path names, as chdir needs.
 func (p *Path) Directory(t *node.Task) (Ref, error) {
-	if err := p.find(t, false); err != nil {
+	if err := p.find(t, wantName); err != nil {
 		return Ref{}, err
 	}
 	if p.found.Type != abi.S_IFDIR {
@@ -137,7 +137,7 @@ func (p *Path) Endpoint(t *node.Task) (node.Name, error) {
 // Statfs describes the file's volume. Files are kept in their homes' memory, and no kernel knows how
 // much of that is free, so a writable volume is said to be as large as the chip's memory, and empty.
 func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
-	if err := p.find(t, false); err != nil {
+	if err := p.find(t, wantName); err != nil {
 		return abi.Statfs{}, err
 	}
 	v := p.found.Volume

@@ -16,9 +16,10 @@ func init() { codec.Register((*regular)(nil)) }
 
 // regular is an open regular file. It is homed where it was opened, so its offset is too, and it holds
 // its inode.
-type regular struct {
-	handle
-	writable bool
+type regular struct{ handle }
+
+func unnamed(file Ref) *regular {
+	return &regular{handle{opened: opened{Node: Node{Ref: file, Type: abi.S_IFREG}}}}
 }
 
 func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
@@ -29,7 +30,10 @@ func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 // it has the home read, which a busy writer cannot starve.
 func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {
 	if !c.Ask.Begun() {
-		if a, ok := s.peekAttributes(t.Node, file); ok {
+		if content, ok := s.contents[file.Inode]; ok {
+			return window(content, c.Offset, size), nil
+		}
+		if a, ok := s.peekAttributes(t.Node, file); ok && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
 			data, err := s.readHere(t, &a, s.inodes[file.Inode], c.Offset, size)
 			if err != abi.EFAULT {
 				c.More = len(data) < size && c.Offset+int64(len(data)) < a.Size
@@ -37,9 +41,12 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 			}
 		}
 	}
-	g, err := s.askGrant(t, &c.Ask, &fetchAttributes{File: file.Ref, Offset: c.Offset, Size: size})
+	g, err := s.askGrant(t, &c.Ask, &fetchAttributes{File: file.Ref, Want: wantContent, Offset: c.Offset, Size: size})
 	if err != nil {
 		return nil, err
+	}
+	if g.Content != nil {
+		return window(g.Content, c.Offset, size), nil
 	}
 	return g.Data, nil
 }
@@ -87,15 +94,14 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 // Map shows immutable content wherever it can, since that needs no grants, and its code is translated
 // once for all kernels. POSIX leaves it open whether a private mapping sees later writes.
 func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
-	writable := c.Shared && f.writable
-	if c.State == nil && !writable {
+	if c.State == nil && !c.MayStore {
 		a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
 		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && a.Content != (image.Hash{}) {
 			return f.source(&a), err
 		}
 	}
 	c.State = true
-	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{writable})
+	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{c.MayStore, c.Stores})
 	return f.source(&a), err
 }
 
@@ -129,6 +135,5 @@ func NewAnonymous(n *node.Node, size int64) vm.Source {
 	made, in := Ref{Volume{Kind: Anonymous}, n.NewName()}, newInode(n, abi.S_IFREG|0o777)
 	in.Links, in.opens, in.Size = 0, 1, size
 	part.Of(n).inodes[made.Inode] = in
-	file := &regular{handle: handle{opened: opened{Node: Node{Ref: made, Type: abi.S_IFREG}}}, writable: true}
-	return file.keep(n, vm.Source{Object: in.pages(n).ID(), Path: "/dev/zero (deleted)"})
+	return unnamed(made).keep(n, vm.Source{Object: in.pages(n).ID(), Path: "/dev/zero (deleted)"})
 }

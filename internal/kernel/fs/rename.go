@@ -321,7 +321,7 @@ func (c *climb) step(t *node.Task, dir Ref) error {
 		if _, isTop := s.mountPoint(t.Node, dir); isTop {
 			return nil
 		}
-		up, err := s.lookupWritable(t, &c.ask, dir, "..", false)
+		up, err := s.lookupWritable(t, &c.ask, dir, "..", wantName)
 		if err != nil {
 			return err
 		}

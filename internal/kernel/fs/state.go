@@ -21,9 +21,11 @@ type state struct {
 	names int
 
 	// What is granted to this kernel. It may be forgotten at any time, without a word to the home.
-	views      map[node.Name]*view // by directory
-	viewWeight int
-	attributes map[node.Name]Attributes
+	views        map[node.Name]*view // by directory
+	viewWeight   int
+	attributes   map[node.Name]Attributes
+	contents     map[node.Name][]byte
+	contentBytes int
 	// asking counts the requests under way whose answers may be grants.
 	asking int
 
@@ -40,7 +42,8 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		shards: map[node.Name]*shard{}, inodes: map[node.Name]*inode{}, locks: map[Ref]*lockTable{},
 		jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{},
-		attributes: map[node.Name]Attributes{}, uses: map[node.Name]use{}, sharedMoves: new(coherence.Line),
+		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
+		uses: map[node.Name]use{}, sharedMoves: new(coherence.Line),
 	}
 })
 

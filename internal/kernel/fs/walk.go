@@ -140,9 +140,9 @@ func (p *Path) parent(t *node.Task) error {
 			err = p.follow(t)
 		case p.stage == atName && !p.atLast():
 			if !p.skim(t.Node) {
-				err = p.pass(t, true, false)
+				err = p.pass(t, true, wantName)
 			}
-		case len(p.name) > abi.NAME_MAX:
+		case p.stage == atName && len(p.name) > abi.NAME_MAX:
 			return abi.ENAMETOOLONG
 		default:
 			return nil
@@ -153,13 +153,13 @@ func (p *Path) parent(t *node.Task) error {
 	}
 }
 
-// find walks to the end. With stat, it is worth getting the file's attributes on the way.
-func (p *Path) find(t *node.Task, stat bool) error {
+// find walks to the end.
+func (p *Path) find(t *node.Task, w want) error {
 	for {
 		if err := p.parent(t); err != nil || p.stage == atEnd {
 			return err
 		}
-		if err := p.pass(t, p.flags&abi.AT_SYMLINK_NOFOLLOW == 0, stat); err != nil {
+		if err := p.pass(t, p.flags&abi.AT_SYMLINK_NOFOLLOW == 0, w); err != nil {
 			return err
 		}
 	}
@@ -182,8 +182,8 @@ func (p *Path) skim(n *node.Node) bool {
 }
 
 // pass looks the next name up.
-func (p *Path) pass(t *node.Task, follow, stat bool) error {
-	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, stat)
+func (p *Path) pass(t *node.Task, follow bool, w want) error {
+	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, w)
 	if err != nil {
 		return err
 	}
@@ -216,6 +216,9 @@ func (p *Path) follow(t *node.Task) error {
 	switch {
 	case err != nil:
 		return err
+	case link.File.Type != 0:
+		p.dir, p.name = Ref{}, trimSlashes(link.Path)
+		return p.arrive(link.File, false)
 	case link.Path != "":
 		p.enter(link.Path + p.rest)
 		return nil
@@ -271,7 +274,7 @@ func (p *Path) byName() bool { return p.via == caps.Cap{} && !p.namesNoEntry() }
 // attributes walks to the end, and returns the attributes of what is there.
 func (p *Path) attributes(t *node.Task) (Attributes, error) {
 	for {
-		if err := p.find(t, true); err != nil {
+		if err := p.find(t, wantAttributes); err != nil {
 			return Attributes{}, err
 		}
 		if p.found.Type == foreign {

@@ -23,6 +23,7 @@ type Attributes struct {
 	Nice     int8
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string
+	ExeFile   fs.Node
 	Command   *Command
 	// Actions is nil while all are the default.
 	Actions *[abi.MaxSignal]abi.SigAction

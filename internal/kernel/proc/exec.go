@@ -92,7 +92,7 @@ func (e *Exec) endOthers(t *Thread) error {
 // describe gives the attributes the new program's name, and the default for each signal that was caught.
 func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
-	a.Exe, a.Command = e.loaded.exe, &Command{l.Argv, l.Env}
+	a.Exe, a.ExeFile, a.Command = e.loaded.exe, e.loaded.exeFile, &Command{l.Argv, l.Env}
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.dropHandlers()
 	return nil

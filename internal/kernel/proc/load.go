@@ -48,6 +48,7 @@ type loaded struct {
 	space     *vm.Space
 	registers riscv.Registers
 	exe       string
+	exeFile   fs.Node
 }
 
 // step returns the program, ErrWait, or a *LoadError.
@@ -131,7 +132,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 			return nil, err
 		}
 	}
-	result := &loaded{space: vm.NewSpace(t.Node), exe: l.program.Source.Path}
+	result := &loaded{space: vm.NewSpace(t.Node), exe: l.program.Source.Path, exeFile: l.program.File}
 	if err := l.build(t.Node, result, main, helper, a.Limits[abi.RLIMIT_STACK].Cur); err != nil {
 		result.space.Release()
 		return nil, err
