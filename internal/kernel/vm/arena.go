@@ -17,11 +17,13 @@ const (
 	// Bottom and Top bound the addresses that can be mapped.
 	Bottom = 0x1000
 	Top    = 1 << 47
+	// firstTop is the end of what is used of arena 0. AddressSanitizer wants the rest for its shadow.
+	firstTop = 0xd_0000_0000
 	// StackTop is the end of the first thread's stack, which may grow by up to MaxStack.
-	StackTop = arenaSize - 1<<20
+	StackTop = firstTop - 1<<20
 	MaxStack = 1 << 30
 	// mmap chooses addresses in arena 0 from here down.
-	mmapTop = arenaSize - 2*MaxStack
+	mmapTop = firstTop - 2*MaxStack
 	// mostMappings is Linux's usual limit, applied to each arena.
 	mostMappings = 65530
 )
