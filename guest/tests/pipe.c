@@ -1,10 +1,11 @@
-/* Pipes, FIFOs, pidfd, eventfd and timerfd, with the two ends on different CPUs. */
+/* Pipes, FIFOs, pidfd, signalfd, eventfd and timerfd, with the two ends on different CPUs. */
 #include "check.h"
 
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
+#include <sys/signalfd.h>
 #include <sys/timerfd.h>
 
 static int ends[2];
@@ -207,6 +208,26 @@ CASE(pidfd_follows_a_process_to_its_end) {
     OK(waitid(P_PIDFD, fd, &info, WEXITED));
     CHECK(info.si_pid == child && info.si_status == SIGTERM);
     CHECK_ERR(syscall(SYS_pidfd_send_signal, fd, 0, NULL, 0), ESRCH);
+}
+
+CASE(signalfd_gives_blocked_signals) {
+    struct signalfd_siginfo info;
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, SIGCHLD);
+    sigprocmask(SIG_BLOCK, &set, NULL);
+    int fd = OK(signalfd(-1, &set, 0));
+    for (int polls = 0; polls < 2; polls++) {
+        on_cpu(1 + polls);
+        CHECK_EQ(ready(fd), 0);
+        pid_t child = CHILD(3, sleep_ms(20); _exit(7));
+        if (polls) CHECK_EQ(poll(&(struct pollfd){fd, POLLIN, 0}, 1, -1), 1);
+        CHECK_EQ(read(fd, &info, sizeof info), sizeof info);
+        CHECK(info.ssi_signo == SIGCHLD && (pid_t)info.ssi_pid == child && info.ssi_status == 7);
+        EXITS(child, 7);
+    }
+    OK(fcntl(fd, F_SETFL, O_NONBLOCK));
+    CHECK_ERR(read(fd, &info, sizeof info), EAGAIN);
 }
 
 CASE(eventfd_counts) {

@@ -33,7 +33,7 @@ type wholeProcess struct {
 // kernel alone, and nothing is being done to it. So a home never moves during a recall.
 func (p *Process) Movable() bool {
 	return p.atHome() && len(p.tids) == 1 && len(p.members) == 0 && p.Space.Movable() && p.Files.Movable() &&
-		p.anchors == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
+		p.anchors == 0 && p.signalFDs == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
 }
 
 // Pack takes a thread that is between calls out of this kernel, with its process if whole is set.

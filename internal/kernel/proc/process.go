@@ -42,6 +42,8 @@ type Process struct {
 	vfork        *vforkWait
 	// anchors counts the requests in progress that need the process to stay at this home.
 	anchors int
+	// signalFDs counts those that it has made and that are open, which keep it here too.
+	signalFDs int
 }
 
 // estate is what moves with a process's home.

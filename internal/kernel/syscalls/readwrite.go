@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 )
 
 func init() {
@@ -136,6 +137,9 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 		}
 	}
 	data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.cap, &caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller})
+	if wanted, ok := err.(proc.SignalsWanted); ok {
+		data.Bytes, err = readSignal(c, wanted)
+	}
 	if err != nil {
 		return 0, false, err
 	}
