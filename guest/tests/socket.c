@@ -4,6 +4,7 @@
 #include "../rookery.h"
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <net/if.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -274,6 +275,8 @@ CASE(loopback_is_listed) {
     OK(getifaddrs(&a));
     while (a && !(a->ifa_addr && a->ifa_addr->sa_family == AF_INET && !strcmp(a->ifa_name, "lo"))) a = a->ifa_next;
     CHECK(a && ((struct sockaddr_in *)a->ifa_addr)->sin_addr.s_addr == htonl(INADDR_LOOPBACK));
+    CHECK_STR(if_indextoname(if_nametoindex("lo"), buffer), "lo");
+    CHECK_EQ(if_nametoindex("none"), 0);
 }
 
 CASE(descriptors_travel) {

@@ -86,6 +86,13 @@ const (
 	MSG_CMSG_CLOEXEC = 0x40000000
 )
 
+// The ioctls that turn an interface's name into its number and back, and the size of that name.
+const (
+	SIOCGIFNAME  = 0x8910
+	SIOCGIFINDEX = 0x8933
+	IFNAMSIZ     = 16
+)
+
 // What shutdown ends.
 const (
 	SHUT_RD = iota

@@ -20,6 +20,12 @@ const (
 	multipart = 2
 )
 
+// The chip's one interface.
+const (
+	InterfaceName  = "lo"
+	InterfaceIndex = 1
+)
+
 var le = binary.LittleEndian
 
 func (s *socket) netlink() bool { return s.family == abi.AF_NETLINK }
@@ -37,14 +43,14 @@ func loopbackLink() []byte {
 		address, name, mtu              = 1, 3, 4
 	)
 	b := le.AppendUint16([]byte{abi.AF_UNSPEC, 0}, loopbackType)
-	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, 1), upLoopbackRunning), 0)
-	return attribute(attribute(attribute(b, name, []byte("lo\x00")), mtu, word(65536)), address, make([]byte, 6))
+	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, InterfaceIndex), upLoopbackRunning), 0)
+	return attribute(attribute(attribute(b, name, []byte(InterfaceName+"\x00")), mtu, word(65536)), address, make([]byte, 6))
 }
 
 // loopbackAddress is a struct ifaddrmsg, and its attributes.
 func loopbackAddress(family, prefix byte, ip []byte) []byte {
 	const permanent, hostScope, address = 0x80, 254, 1
-	return attribute(le.AppendUint32([]byte{family, prefix, permanent, hostScope}, 1), address, ip)
+	return attribute(le.AppendUint32([]byte{family, prefix, permanent, hostScope}, InterfaceIndex), address, ip)
 }
 
 // answer puts the answer to a request in the socket's own inbox.
