@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,16 +83,28 @@ func (o *office) greetAll(ctx context.Context) (heard []greeting, silent []strin
 		return nil
 	})
 	for host, g := range heard {
-		switch name := c.Hosts[host].Name; {
-		case errors.Is(errs[host], instance.ErrRefused) && c.Founders == nil && host == 0:
-			return nil, nil, errs[host] // whoever differs from the first host is the stranger
-		case errs[host] != nil:
-			silent = append(silent, errs[host].Error())
-		case !g.Description.Same(c.Description):
-			return nil, nil, fmt.Errorf("host %s describes another chip: give every host the same chip file and flags", name)
-		case g.Founders != nil && c.Founders != nil && !slices.Equal(g.Founders, c.Founders):
-			return nil, nil, fmt.Errorf("%s holds another chip than host %s runs: use an empty folder to join that one", c.State, name)
+		quarrel := c.quarrel(c.Hosts[host].Name, g, errs[host])
+		// One of the two must go, and it should be the newcomer: never a host that others rely on.
+		if quarrel != nil && (g.Founders != nil || host == 0 && c.Founders == nil) {
+			return nil, nil, quarrel
+		}
+		if err := cmp.Or(quarrel, errs[host]); err != nil {
+			heard[host], silent = greeting{}, append(silent, err.Error())
 		}
 	}
 	return heard, silent, nil
+}
+
+// quarrel returns why a host, which gave a greeting or an error, could never be in one chip with this.
+func (c *Chip) quarrel(name string, g greeting, err error) error {
+	switch {
+	case errors.Is(err, instance.ErrRefused):
+		return err
+	case err != nil:
+	case !g.Description.Same(c.Description):
+		return fmt.Errorf("host %s describes another chip: give every host the same chip file and flags", name)
+	case g.Founders != nil && c.Founders != nil && !slices.Equal(g.Founders, c.Founders):
+		return fmt.Errorf("%s holds another chip than host %s runs: use an empty folder to join that one", c.State, name)
+	}
+	return nil
 }
