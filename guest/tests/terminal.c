@@ -137,6 +137,14 @@ CASE(background_reader_is_stopped) {
     }), 0);
 }
 
+CASE(leader_is_not_stopped_with_nobody_to_continue_it) {
+    open_terminal();
+    pid_t leader = CHILD(2, take_over(); CHECK_EQ(write(slave, "$", 1), 1); READS("on\n"));
+    SHOWS("$");
+    type("\032on\n");
+    EXITS(leader, 0);
+}
+
 CASE(session_gets_its_terminal_by_opening_it) {
     open_terminal();
     CHECK_ERR(tcgetpgrp(slave), ENOTTY);

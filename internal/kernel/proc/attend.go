@@ -78,6 +78,8 @@ func (t *Thread) act() error {
 	case !forced && attributes.ignores(info.Signal):
 	case stoppers.Has(info.Signal) && attributes.Group == attributes.Session && attributes.Terminal != node.Name{}:
 		// No shell is there to continue the group of a terminal's first process. Linux calls it orphaned.
+	case stoppers.Has(info.Signal) && attributes.Group == attributes.Session && attributes.Terminal != (node.Name{}):
+		// The leader's group has no shell to continue it. Linux spares every such orphaned group.
 	case stoppers.Has(info.Signal):
 		t.errand(stop{p.PID, info.Signal})
 	default:

@@ -48,6 +48,8 @@ func (tty *terminal) admit(t *node.Task, round *node.Round, c caps.Caller, signa
 		return nil
 	case c.Deaf.Has(signal):
 		return refuseUnless(signal == abi.SIGTTOU, abi.EIO)
+	case c.Group == c.Session: // the signal would not stop it
+		return abi.EIO
 	default:
 		send(t, round, -c.Group, signal)
 	}
