@@ -169,13 +169,12 @@ func (s *space) flushCode(first, count uint64) {
 			*e = fetchedPage{}
 		}
 	}
-	texts := len(s.texts)
-	s.texts = slices.DeleteFunc(s.texts, func(t mappedText) bool {
-		return t.Start>>PageShift < first+count && (t.End-1)>>PageShift >= first
-	})
-	if len(s.texts) < texts {
-		s.forgetFetched() // so that Resolve is asked what has become of the rest of the text
-		s.forgetEntries()
+	for i := len(s.texts) - 1; i >= 0; i-- {
+		if t := &s.texts[i]; t.Start>>PageShift < first+count && (t.End-1)>>PageShift >= first {
+			s.texts = slices.Delete(s.texts, i, i+1)
+			s.forgetFetched() // so that Resolve is asked what has become of the rest of the text
+			s.forgetEntries()
+		}
 	}
 	if i, _ := slices.BinarySearch(s.translatedPages, first); i < len(s.translatedPages) && s.translatedPages[i]-first < count {
 		s.forgetEntries()

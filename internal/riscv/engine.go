@@ -63,10 +63,10 @@ type Halfwords [PageSize / 2 / 32]uint32
 // The sizes of the tables in a State.
 const (
 	Slots         = 512
-	JumpCacheSize = 4096
+	JumpCacheSize = 1 << 14
 	// MaxSlice is the most that generated code is given in Left. Go cannot preempt it, so this bounds
 	// how long a collection waits. It bounds the depth of Calls too, since a call checks Left.
-	MaxSlice = 1 << 17
+	MaxSlice = 1 << 19
 	// keptCalls is the greatest depth of Calls that is kept when generated code is entered again.
 	keptCalls = 1 << 12
 )

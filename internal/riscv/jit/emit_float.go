@@ -23,6 +23,10 @@ const (
 	andVectors     = 0x54 | x0F
 	orVectors      = 0x56 | x0F
 	xorVectors     = 0x57 | x0F
+	floatAdd       = 0x58 | x0F
+	floatMultiply  = 0x59 | x0F
+	floatSubtract  = 0x5c | x0F
+	floatDivide    = 0x5e | x0F
 	otherWidth     = 0x5a | x0F
 	floatMin       = 0x5d | x0F
 	floatMax       = 0x5f | x0F
@@ -55,8 +59,8 @@ func hostCanRound(in riscv.Inst) bool {
 		return mode == softfloat.TowardZero
 	case mode == riscv.Dynamic || mode == softfloat.NearestEven:
 		return true
-	case in.Op == riscv.FCVTL:
-		return mode <= softfloat.Up
+	case in.Op == riscv.FCVTL || riscv.FCVTFW <= in.Op && in.Op <= riscv.FCVTFLU:
+		return true
 	default:
 		return in.Op == riscv.FCVTW && mode == softfloat.TowardZero
 	}
@@ -146,7 +150,7 @@ func (e *emitter) arithmetic(n *node, w width) {
 	case riscv.FSQRT:
 		e.vex(squareRoot|w.scalar, xmm0, xmm0, direct(xmm0))
 	case riscv.FADD, riscv.FSUB, riscv.FMUL, riscv.FDIV:
-		e.vex([...]opcode{0x58, 0x5c, 0x59, 0x5e}[n.Op-riscv.FADD]|x0F|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
+		e.vex([...]opcode{floatAdd, floatSubtract, floatMultiply, floatDivide}[n.Op-riscv.FADD]|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
 	default:
 		e.vex(floatLoad|w.scalar, xmm1, 0, e.floatOperand(n, n.Rs2))
 		e.vex(fusedFirst+2*opcode(n.Op-riscv.FMADD)|w.integer, xmm0, xmm1, e.floatOperand(n, n.Rs3()))
@@ -161,11 +165,9 @@ func (e *emitter) toInteger(n *node, w width) {
 		e.exitUnlessBelow(n, a, 1<<32)
 	case n.Op == riscv.FCVTLU:
 		e.exitUnlessBelow(n, a, 1<<63)
-	case mode == softfloat.Down || mode == softfloat.Up:
+	case softfloat.Down <= mode && mode <= softfloat.NearestAway:
 		// What is out of range for 64 bits is whole already, so this raises no flag too many.
-		e.vex(floatLoad|w.scalar, xmm0, 0, a)
-		e.vex(roundSingle+w.integer/wide, xmm0, xmm0, direct(xmm0))
-		e.byte(mode - softfloat.Down + 1)
+		e.makeWhole(a, w, mode)
 		a = direct(xmm0)
 	case mode != softfloat.TowardZero:
 		convert = toNearest
@@ -180,6 +182,26 @@ func (e *emitter) toInteger(n *node, w width) {
 		e.op(movsxd, rcx, direct(rcx))
 	}
 	e.write(n.Rd, rcx)
+}
+
+// makeWhole leaves a in xmm0, rounded down, up, or to the nearest with ties away from zero.
+func (e *emitter) makeWhole(a operand, w width, mode uint8) {
+	const down, towardZero = 1, 3 // the host's numbers
+	round := func(to reg, how byte) {
+		e.vex(roundSingle+w.integer/wide, to, xmm1, direct(xmm1))
+		e.byte(how)
+	}
+	e.vex(floatLoad|w.scalar, xmm1, 0, a)
+	if mode != softfloat.NearestAway {
+		round(xmm0, down+mode-softfloat.Down)
+		return
+	}
+	// Add the whole part of twice the fraction. Every sum is exact.
+	round(xmm0, towardZero)
+	e.vex(floatSubtract|w.scalar, xmm1, xmm1, direct(xmm0))
+	e.vex(floatAdd|w.scalar, xmm1, xmm1, direct(xmm1))
+	round(xmm1, towardZero)
+	e.vex(floatAdd|w.scalar, xmm0, xmm0, direct(xmm1))
 }
 
 // exitUnlessBelow compares bits, so it also exits for NaNs and for all that has a sign.
@@ -198,9 +220,26 @@ func (e *emitter) fromInteger(n *node, w width) {
 		e.op(test|wide, rcx, direct(rcx))
 		e.exit(negative, n)
 	}
+	if mode := n.Rounding(); mode != riscv.Dynamic && mode != softfloat.NearestEven {
+		e.exitUnlessExact(n)
+	}
 	e.vex(xorVectors, xmm0, xmm0, direct(xmm0))
 	e.vex(fromInteger|w.scalar|wide, xmm0, xmm0, direct(rcx))
 	e.writeFloat(n)
+}
+
+// exitUnlessExact exits unless the integer in rcx is so small that no mode rounds it.
+func (e *emitter) exitUnlessExact(n *node) {
+	digits := int32(24)
+	if n.Wide() {
+		digits = 53
+	}
+	e.vex(toVector|wide, xmm0, 0, direct(rcx))
+	e.shift(sar, wide, direct(rcx), digits)
+	e.immediate(add, wide, direct(rcx), 1)
+	e.immediate(cmp, wide, direct(rcx), 1)
+	e.exit(above, n)
+	e.vex(fromVector|wide, xmm0, 0, direct(rcx))
 }
 
 func (e *emitter) injectSign(n *node, w width) {

@@ -6,7 +6,7 @@ import "rookery/internal/riscv"
 // pushes the guest's return address first, and the return checks that against RA.
 
 // functionEntrySize is the length of what define puts before the label of a function.
-const functionEntrySize = 10
+const functionEntrySize = 9
 
 // define begins the code for a label.
 //
@@ -17,12 +17,8 @@ func (e *emitter) define(label uint32, fallsIn bool) {
 		if fallsIn {
 			e.code = append(e.code, 0xeb, functionEntrySize)
 		}
-		start := len(e.code)
 		e.jumpToRoutine(notGreater, e.routines.exitCall)
 		e.write(riscv.RA, rax)
-		if len(e.code) < start+functionEntrySize {
-			e.byte(0x90)
-		}
 	}
 	e.defined = append(e.defined, definition{label, uint32(len(e.code))})
 }

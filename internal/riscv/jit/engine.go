@@ -18,7 +18,18 @@ type engine struct {
 
 	mutex sync.Mutex
 	files map[fileKey]*file
+	keys  map[disk.Hash]int // how many of files each has
 }
+
+// maxKeys stops a guest that maps one file in ever new ways from filling the host with translations.
+const maxKeys = 24
+
+// refused is a file without entries, which leaves a text to be translated page by page.
+var refused = func() *file {
+	f := &file{slot: riscv.NoSlot}
+	f.current.Store(&generation{image: untranslated, number: lastGeneration})
+	return f
+}()
 
 // A fileKey is all that a shared translation depends on, but for the translator itself.
 type fileKey struct {
@@ -36,7 +47,7 @@ func New(cacheDir string) riscv.Engine {
 	if !hostIsSupported() || trampoline() == 0 {
 		return nil
 	}
-	return &engine{trampoline: trampoline(), cache: cache{cacheDir}, files: map[fileKey]*file{}}
+	return &engine{trampoline: trampoline(), cache: cache{cacheDir}, files: map[fileKey]*file{}, keys: map[disk.Hash]int{}}
 }
 
 // faultRoutine is the address of the routine of that name, once there is a trampoline.
@@ -71,6 +82,10 @@ func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
 	defer e.mutex.Unlock()
 	f := e.files[key]
 	if f == nil {
+		if e.keys[text.File] == maxKeys {
+			return refused
+		}
+		e.keys[text.File]++
 		encoded, _ := binary.Append(nil, binary.LittleEndian, key) // cannot fail: the size is fixed
 		slot := riscv.NoSlot
 		if !fixed {

@@ -2,8 +2,8 @@ package jit
 
 import "rookery/internal/riscv"
 
-// The guest's floating-point flags are those in FCSR together with those that have accrued in the
-// host's MXCSR since generated code was entered. The host always rounds to nearest.
+// The guest's floating-point flags are those in FCSR together with those in the host's MXCSR while
+// generated code runs. The host always rounds to nearest.
 const (
 	hostFlagsMask = 0x3d // all but "denormal operand", which RISC-V lacks
 	hostDefault   = 0x1f80
@@ -30,10 +30,16 @@ func (a *assembler) readHostFlags() {
 	a.land(none)
 }
 
+// clearHostFlags clears the host's flags if there are any that FCSR lacks. It is slow when it does.
 func (a *assembler) clearHostFlags() {
+	a.readHostFlags()
+	a.op(load, rax, fcsrField)
+	a.vex(andn, rax, rax, direct(rcx))
+	kept := a.skip(equal)
 	a.op(movImm, 0, hostFloatField)
 	a.int32(hostDefault)
 	a.op(mxcsr, loadStatus, hostFloatField)
+	a.land(kept)
 }
 
 func (a *assembler) flagRoutines() (read, clear int) {
@@ -43,12 +49,7 @@ func (a *assembler) flagRoutines() (read, clear int) {
 	a.ret()
 
 	clear = a.align(16)
-	a.readHostFlags()
-	a.op(load, rax, fcsrField)
-	a.vex(andn, rax, rax, direct(rcx))
-	kept := a.skip(equal)
 	a.clearHostFlags()
-	a.land(kept)
 	a.ret()
 	return read, clear
 }

@@ -13,13 +13,13 @@ const (
 	leftReg  = r15 // State.Left, less what the code being run has yet to count
 )
 
-// resident lists the guest registers that live in host registers.
+// resident lists the guest registers that live in host registers: the eleven that a compiler uses most.
 var resident = [...]struct {
 	guest uint8
 	host  reg
 }{
 	{15, rdx}, {14, rsi}, {10, rdi}, {riscv.SP, rbx}, {8, r8}, {13, r9},
-	{11, r10}, {12, r11}, {9, r14}, {18, r13}, {19, r12},
+	{11, r10}, {12, r11}, {9, r14}, {18, r13}, {riscv.RA, r12},
 }
 
 // guest says where each guest register is. X[0] is in memory, and holds 0.

@@ -15,7 +15,7 @@ import (
 // of a short time, and this one from fewer samples of a long time.
 const lastGeneration = 2
 
-var bursts = [lastGeneration + 1]int64{256, 32, 0}
+var bursts = [lastGeneration + 1]int64{1024, 128, 0}
 
 const (
 	sampleSize = 8

@@ -15,7 +15,7 @@ type routines struct {
 	// by whether the access writes, and by the logarithm of its size.
 	translate  [2][4]int
 	readFlags  int // brings FCSR up to date with the host's flags
-	clearFlags int // clears the host's flags, if they would bring back any that FCSR has lost
+	clearFlags int // does clearHostFlags
 }
 
 // A place is an instruction's offset in the unit, with the number of instructions before it that have
@@ -135,14 +135,14 @@ func (a *assembler) translateRoutine(tags operand, size int32, exitAt int) int {
 	a.immediate(add, wide, direct(rax), size-1)
 	a.shift(shr, wide, direct(rax), riscv.PageShift)
 	a.op(cmp.from()|wide, rax, element(tags))
-	a.short(0x58, rax) // pop
+	a.pop(rax)
 	miss := a.skip(notEqual)
 	a.op(add.from()|wide, rax, element(addends))
-	a.short(0x58, rcx)
+	a.pop(rcx)
 	a.ret()
 	a.land(miss)
-	a.short(0x58, rcx)
-	a.short(0x58, rax)
+	a.pop(rcx)
+	a.pop(rax)
 	a.jumpBack(always, exitAt)
 	return start
 }
@@ -157,11 +157,9 @@ func (a *assembler) trampoline() {
 		a.move(r.host, home(r.guest))
 	}
 	a.enterWindow()
-	a.op(mxcsr, storeStatus, hostFloatField)
-	a.testByte(hostFloatField, hostFlagsMask)
-	clean := a.skip(equal)
+	a.push(rax)
 	a.clearHostFlags()
-	a.land(clean)
+	a.pop(rax)
 	a.op(indirect, jumpTo, direct(rax))
 }
 

@@ -88,13 +88,11 @@ const (
 	bts             = 0xab | x0F
 	btr             = 0xb3 | x0F
 	btc             = 0xbb | x0F
-	shlx            = 0xf7 | x0F38 | p66 // these five need a VEX prefix
+	shlx            = 0xf7 | x0F38 | p66 // these four need a VEX prefix
 	sarx            = 0xf7 | x0F38 | pF3
 	shrx            = 0xf7 | x0F38 | pF2
-	rorx            = 0xf0 | x0F3A | pF2
 	andn            = 0xf2 | x0F38
 	movImm   opcode = 0xc7
-	movImm8  opcode = 0xc6
 	unary    opcode = 0xf7 // with one of the digits below
 	testImm8        = 0xf6 | byteRM
 	shiftCL  opcode = 0xd3
@@ -106,7 +104,7 @@ const (
 const (
 	not, neg, mul, imulWide, div, idiv reg = 2, 3, 4, 5, 6, 7
 	rol, ror, shl, shr, sar            reg = 0, 1, 4, 5, 7
-	jumpTo, pushFrom                   reg = 4, 6
+	jumpTo                             reg = 4
 	loadStatus, storeStatus            reg = 2, 3
 )
 
@@ -266,6 +264,7 @@ func (a *assembler) short(op byte, r reg) {
 }
 
 func (a *assembler) push(r reg) { a.short(0x50, r) }
+func (a *assembler) pop(r reg)  { a.short(0x58, r) }
 func (a *assembler) ret()       { a.byte(0xc3) }
 
 // jump writes a jump or call, and returns the offset of its end, which patch needs.
