@@ -51,7 +51,7 @@ const (
 
 	startingCredit, maxCredit = 20e6, 100e6
 	instructionsPerSaving     = 8 // a nanosecond
-	faultCost, exitCost       = 2000, 60
+	faultCost                 = 2000
 
 	// Pages around a fault are shown with it, within an aligned range. Those shown for writing will be
 	// in the next checkpoint.
@@ -61,9 +61,6 @@ const (
 // account is told of each stretch of generated code, and opens or closes the window.
 func (s *space) account(instructions int64) {
 	if s.window != nil {
-		if s.state.Exit == ExitInterpret {
-			s.credit -= exitCost // perhaps for an address beyond the window
-		}
 		s.credit = min(s.credit+instructions/instructionsPerSaving, maxCredit)
 		return
 	}

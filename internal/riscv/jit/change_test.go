@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"unsafe"
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
@@ -144,4 +145,34 @@ func TestEndlessCallsBesideTheCollector(t *testing.T) {
 	cores.Wait()
 	done.Store(true)
 	collector.Wait()
+}
+
+// The handler of SIGSEGV must pass on what is not its own, even on a thread that has used a window.
+func TestGoStillGetsItsFaults(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	engine := newEngine(t, "")
+	s := rt.NewSpace(riscv.NewCore(0, engine))
+	defer s.Core.Close()
+	translateNow(engine, s.MapText(nearCode, adder(1)), nil)
+	openWindow(s)
+	var secret uint32
+	if s.Core.Run(s.View, &riscv.Registers{PC: nearCode}, 1); engine.window == 0 {
+		t.Skip("this host has no windows")
+	}
+	host := uint64(uintptr(unsafe.Pointer(&secret)))
+	for _, addr := range []uint64{0, host, host - engine.window, riscv.WindowSize, 1 << 63, 1<<64 - 4} {
+		r := riscv.Registers{PC: nearCode, X: [32]uint64{a1: 1, a2: addr}}
+		before := engine.faults
+		if _, trap := s.Core.Run(s.View, &r, 1); trap.Addr != addr || trap.Cause != riscv.Fault || engine.faults != before+1 {
+			t.Errorf("a store to %#x: %+v", addr, trap)
+		}
+	}
+	defer func() {
+		if recover() == nil || secret != 0 {
+			t.Errorf("no panic, or the guest has written %d", secret)
+		}
+	}()
+	var nothing *uint32
+	secret = *nothing
 }

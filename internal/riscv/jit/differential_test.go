@@ -92,7 +92,7 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 		if step == 0 || r.IntN(3) == 0 {
 			scramble(r, &want.registers, how, func() uint64 { return at + uint64(starts[r.IntN(len(starts))]) })
 		}
-		if windowed && (step == 0 || !engine.windowed && r.IntN(16) == 0) {
+		if windowed && (step == 0 || engine.window == 0 && r.IntN(16) == 0) {
 			openWindow(want.Space)
 			openWindow(got.Space)
 		}

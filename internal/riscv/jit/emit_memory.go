@@ -48,6 +48,7 @@ type access struct {
 
 // accessWindow does a load or a store in direct code. If the host refuses, nothing has changed.
 func (e *emitter) accessWindow(n *node) {
+	e.accesses = append(e.accesses, access{uint32(len(e.code)), placeOf(n.at, e.known.pending)})
 	var memory operand
 	switch n.from {
 	case fromConstant:
@@ -56,15 +57,25 @@ func (e *emitter) accessWindow(n *node) {
 		e.move(rax, e.base())
 		memory = at(rax, int32(n.value))
 	default:
-		memory = at(e.read(n.Rs1, rax), n.Imm)
-		if n.unbounded {
-			e.op(cmp.from()|wide, memory.base, limit)
-			e.exit(notBelow, n)
+		if memory = at(e.read(n.Rs1, rax), n.Imm); n.unbounded {
+			e.faultUnlessInWindow(memory.base)
 		}
 	}
 	memory.inWindow = true
-	e.accesses = append(e.accesses, access{uint32(len(e.code)), placeOf(n.at, e.known.pending)})
 	e.transfer(n, memory)
+}
+
+// boundsTrap is how the handler knows faultUnlessInWindow: its last three bytes, the first lowest.
+const boundsTrap = 0xfd_73_f4
+
+// faultUnlessInWindow is the commonest thing that direct code adds, so it is squeezed into six bytes and
+// has no stub: it jumps back to the last byte of its own comparison, which is also the privileged HLT.
+func (a *assembler) faultUnlessInWindow(r reg) {
+	a.op(cmp.from()|wide, r, limit)
+	if a.code[len(a.code)-1] != boundsTrap&0xff {
+		panic("jit: the limit is not where faultUnlessInWindow needs it")
+	}
+	a.code = append(a.code, boundsTrap>>8&0xff, boundsTrap>>16)
 }
 
 // addressOf puts the guest address of a load or store in rax.

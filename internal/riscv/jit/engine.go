@@ -51,6 +51,8 @@ func New(cacheDir string) riscv.Engine {
 }
 
 // faultRoutine is the address of the routine of that name, once there is a trampoline.
+//
+//lint:ignore U1000 the handler of SIGSEGV reads it
 var faultRoutine uintptr
 
 var trampoline = sync.OnceValue(func() uintptr {

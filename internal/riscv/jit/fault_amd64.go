@@ -8,7 +8,8 @@ import (
 	"rookery/internal/riscv"
 )
 
-// For the handler.
+//lint:file-ignore U1000 the handler uses these
+
 const (
 	windowGuard = guardSize
 	windowSpan  = riscv.WindowSize + 2*guardSize

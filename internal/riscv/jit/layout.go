@@ -18,8 +18,8 @@ var resident = [...]struct {
 	guest uint8
 	host  reg
 }{
-	{15, rdx}, {14, rsi}, {10, rdi}, {riscv.SP, rbx}, {8, r8}, {13, r9},
-	{11, r10}, {12, r11}, {9, r14}, {18, r13}, {riscv.RA, r12},
+	{14, rsi}, {10, rdi}, {riscv.SP, rbx}, {8, r8}, {13, r9}, {11, r10},
+	{12, r11}, {9, r14}, {18, r13}, {riscv.RA, r12}, {15, rdx},
 }
 
 // guest says where each guest register is. X[0] is in memory, and holds 0.
@@ -37,8 +37,8 @@ var guest = func() (places [32]operand) {
 var layout *riscv.State
 
 // stateBias is where in a State stateReg points: so that X[1] to X[31], and the TLB after them, are
-// reached with one byte of displacement.
-const stateBias = unsafe.Offsetof(layout.Registers) + unsafe.Offsetof(layout.Registers.X) + 8 + 128
+// reached with one byte of displacement, and that for limit is the opcode of HLT.
+const stateBias = unsafe.Offsetof(layout.Registers) + unsafe.Offsetof(layout.Registers.X) + 8 + 124
 
 func field(offset uintptr) operand { return at(stateReg, int32(offset)-int32(stateBias)) }
 

@@ -11,14 +11,14 @@ import (
 type countingEngine struct {
 	riscv.Engine
 	instructions, faults int64
-	windowed             bool // at the latest entry
+	window               uint64 // at the latest entry
 }
 
 func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
 	before := state.Left
 	e.Engine.Enter(state, code)
 	e.instructions += before - state.Left
-	if e.windowed = state.Window != 0; state.Exit == riscv.ExitFault {
+	if e.window = uint64(state.Window); state.Exit == riscv.ExitFault {
 		e.faults++
 	}
 }
