@@ -110,7 +110,7 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	old, err := p.addName(t, &p.ask, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target})
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		delete(s.inodes, m.made.Inode)
-		delete(s.shards, m.made.Inode)
+		(&removeShard{Dir: m.made}).end(n)
 	}
 	return old, err
 }

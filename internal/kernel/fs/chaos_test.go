@@ -167,10 +167,8 @@ func (c *chip) checkReleased() {
 	}
 	c.Settle()
 	for _, n := range c.Nodes {
-		s := part.Of(n)
-		if len(s.inodes)+len(s.shards)+len(s.uses)+s.names+s.asking != 0 {
-			c.t.Errorf("kernel %d keeps %d inodes, %d shards, %d uses and %d names, and is asking %d times",
-				n.ID, len(s.inodes), len(s.shards), len(s.uses), s.names, s.asking)
+		if left := Leftovers(n); left != 0 {
+			c.t.Errorf("kernel %d keeps %d things", n.ID, left)
 		}
 	}
 }

@@ -127,9 +127,3 @@ func (r *Read) Step(t *node.Task, file Ref, offset int64, size int) ([]byte, err
 	}
 	return g.Data, nil
 }
-
-// Census counts the inodes, shards, open files of other kernels and locked files that a kernel keeps.
-func Census(n *node.Node) (inodes, shards, uses, locked int) {
-	s := part.Of(n)
-	return len(s.inodes), len(s.shards), len(s.uses), len(s.locks)
-}

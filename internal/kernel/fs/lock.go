@@ -24,7 +24,10 @@ type lockOwner struct {
 }
 
 type lock struct {
-	Owner       lockOwner
+	Owner lockOwner
+	// Via is the open file through which it was set. It goes when that does, at the latest, even if its
+	// owner never closes a descriptor because that was revoked, or was closed while the call waited.
+	Via         node.Name
 	Type        int16 // abi.F_RDLCK and so on
 	Whole       bool  // it is flock's, and has nothing to do with record locks
 	First, Last int64
@@ -145,7 +148,7 @@ type unlockAll struct {
 func (r unlockAll) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	if lt := s.locks[r.File]; lt != nil {
-		lt.locks = slices.DeleteFunc(lt.locks, func(l lock) bool { return l.Owner == r.Owner })
+		lt.locks = slices.DeleteFunc(lt.locks, func(l lock) bool { return l.Owner == r.Owner || l.Via == r.Owner.File })
 		s.locksChanged(r.File, lt)
 	}
 	return nil, nil
@@ -160,14 +163,16 @@ func (h *handle) Unlock(t *node.Task, c *caps.Call, owner int32) error {
 	return h.unlockAll(t, c, lockOwner{PID: owner})
 }
 
-func (h *handle) lockOwner(n *node.Node, pid int32) lockOwner {
-	if pid != 0 {
-		return lockOwner{PID: pid}
-	}
+// newLock starts a lock of the whole file, for a process or else for the open file.
+func (h *handle) newLock(n *node.Node, pid int32, kind int16) lock {
 	if h.owner == (node.Name{}) {
 		h.owner = n.NewName()
 	}
-	return lockOwner{File: h.owner}
+	l := lock{Owner: lockOwner{PID: pid}, Via: h.owner, Type: kind, Last: math.MaxInt64}
+	if pid == 0 {
+		l.Owner.File = h.owner
+	}
+	return l
 }
 
 func lockable(d *caps.Description) (*handle, error) {
@@ -195,7 +200,8 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := lock{Owner: h.lockOwner(t.Node, 0), Type: f.Type, Whole: true, Last: math.MaxInt64}
+	l := h.newLock(t.Node, 0, f.Type)
+	l.Whole = true
 	return nil, f.ask.Do(t, lockHome(t.Node, h.opened.Ref), setLock{File: h.opened.Ref, Lock: l, Wait: f.Wait})
 }
 
@@ -243,8 +249,8 @@ func (r *RecordLock) resolve(t *node.Task, d *caps.Description, h *handle) (lock
 	if f.Start > math.MaxInt64-from {
 		return lock{}, abi.EOVERFLOW
 	}
-	l := lock{Owner: h.lockOwner(t.Node, r.PID), Type: f.Type, First: from + f.Start, Last: math.MaxInt64}
-	switch {
+	l := h.newLock(t.Node, r.PID, f.Type)
+	switch l.First = from + f.Start; {
 	case l.First < 0 || f.Len < 0 && l.First+f.Len < 0:
 		return lock{}, abi.EINVAL
 	case f.Len < 0:

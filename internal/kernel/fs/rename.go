@@ -306,6 +306,9 @@ func (r *moveDirectory) step(t *node.Task) (Entry, error) {
 	return m.start(t, &r.move)
 }
 
+// deepest keeps a climb within a message.
+const deepest = 1 << 20
+
 // A climb lists a directory and those above it in its volume.
 type climb struct {
 	passed []node.Name
@@ -320,6 +323,9 @@ func (c *climb) step(t *node.Task, dir Ref) error {
 		dir.Inode = c.passed[len(c.passed)-1]
 		if _, isTop := s.mountPoint(t.Node, dir); isTop {
 			return nil
+		}
+		if len(c.passed) > deepest {
+			return abi.ELOOP
 		}
 		up, err := s.lookupWritable(t, &c.ask, dir, "..", wantName)
 		if err != nil {

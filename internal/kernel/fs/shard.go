@@ -26,6 +26,7 @@ type shard struct {
 	holes   int
 	last    uint64  // the greatest position given out
 	present int     // names that exist, the base's included
+	weight  int     // of shadows and added
 	claimed []*slot // by any task
 
 	// readers are all the kernels that were granted anything. Unless the directory is spread, they hold
@@ -39,7 +40,8 @@ type shard struct {
 	changed  int64
 	subdirs  int32 // added since it last asked
 
-	heat heat
+	heat     heat
+	tooLarge bool // to be spread
 }
 
 type phase uint8
@@ -156,6 +158,10 @@ func (sh *shard) class(number uint8) *class {
 
 // put gives a slot its entry. No grant may cover it.
 func (sh *shard) put(n *node.Node, sl *slot, e Entry) {
+	if sl.shadow || !sl.inBase {
+		sh.weigh(n, -sl.entry.weight())
+	}
+	sh.weigh(n, e.weight())
 	c := sh.class(sl.class)
 	switch {
 	case sl.inBase && !sl.shadow:
@@ -169,16 +175,24 @@ func (sh *shard) put(n *node.Node, sl *slot, e Entry) {
 		sl.position = sh.last
 		sh.added = append(sh.added, position{sl.position, sl})
 		c.size++
-		part.Of(n).names++
 	case !e.exists() && sl.position != 0:
 		sh.leaveHole(sl)
 		c.size--
-		part.Of(n).names--
 	}
 	if sl.name != ".." {
 		sh.present += count(e.exists()) - count(sl.entry.exists())
 	}
 	sl.entry = e
+}
+
+// weight is the room that an entry takes with its name, in units of somewhat less than 2 KiB.
+func (e Entry) weight() int { return count(e.exists()) + len(e.Target)/1024 }
+
+func (sh *shard) weigh(n *node.Node, more int) {
+	if sh.phase != removed {
+		sh.weight += more
+		part.Of(n).names += more
+	}
 }
 
 func count(b bool) int {
@@ -223,6 +237,6 @@ func (sh *shard) enter(p phase) {
 }
 
 func (sh *shard) end(n *node.Node) {
-	part.Of(n).names -= len(sh.added) - sh.holes
+	sh.weigh(n, -sh.weight)
 	sh.enter(removed)
 }

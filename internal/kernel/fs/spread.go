@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -20,8 +21,8 @@ const (
 	hotChanges = 512
 	hotWriters = 4
 	hotPeriod  = 100 * node.Millisecond
-	// largestSpread keeps the names of a directory that is being spread within one message a shard.
-	largestSpread = 1 << 13
+	// largestSpread is the weight of the names that fit in the one message that makes a shard.
+	largestSpread = 1 << 15
 )
 
 func shardCount(n *node.Node) int { return min(maxShards, n.Kernels()) }
@@ -107,7 +108,14 @@ func (h *heat) high(n *node.Node) bool {
 // startSpreading spreads the directory, if it is at rest. A hot directory mostly is: nothing in it is
 // granted, so a change takes one step.
 func (sh *shard) startSpreading(n *node.Node) {
-	if !sh.spread && sh.phase == inUse && len(sh.claimed) == 0 && len(sh.slots) <= largestSpread*shardCount(n) {
+	if sh.spread || sh.tooLarge || sh.phase != inUse || len(sh.claimed) > 0 {
+		return
+	}
+	var weights [maxShards]int
+	for sl := range sh.differences {
+		weights[shardIndex(n, sl.name)] += max(1, sl.entry.weight())
+	}
+	if sh.tooLarge = slices.Max(weights[:]) > largestSpread; !sh.tooLarge {
 		sh.enter(moving)
 		n.Spawn(&spreadDirectory{old: sh})
 	}
@@ -183,7 +191,6 @@ func (r *adoptShard) adopt(n *node.Node) *shard {
 		if sl.position = l.Position; sl.position != 0 {
 			sh.added = append(sh.added, position{sl.position, sl})
 			sh.class(sl.class).size++
-			part.Of(n).names++
 		}
 		sh.put(n, sl, l.Entry)
 	}

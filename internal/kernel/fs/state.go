@@ -17,7 +17,7 @@ type state struct {
 	lastJob uint32
 	// sharedMoves orders the moves of directories in the shared volume.
 	sharedMoves *coherence.Line
-	// names counts those that the shards here have added.
+	// names is the weight of the shards here.
 	names int
 
 	// What is granted to this kernel. It may be forgotten at any time, without a word to the home.
@@ -59,6 +59,18 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 		s.base, s.baseHash = n.Disk.Tree(v.Base), v.Base
 	}
 	return s.base
+}
+
+// Leftovers counts what a kernel keeps of files, beside grants. It is zero once every job has ended and
+// the shared volume is empty.
+func Leftovers(n *node.Node) int {
+	s := part.Of(n)
+	left := len(s.inodes) + len(s.shards) + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking
+	for which := range tops {
+		dir := top(n, which).Inode
+		left -= count(s.inodes[dir] != nil) + count(s.shards[dir] != nil)
+	}
+	return left
 }
 
 // capacity is how many inodes a kernel will be home to, and how many names.
