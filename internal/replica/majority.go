@@ -7,8 +7,12 @@ package replica
 // a kernel that is woken by another need not ask at all. Any instance can be a witness, and an idle
 // chip sends nothing.
 const (
-	// majorityLease is how long a roll call counts for, from when it was begun.
+	// majorityLease is how long a roll call counts for, from when it was begun. Unlike a timeout it does
+	// not grow with the lag, which one pause can raise: it is a promise.
 	majorityLease = 1400 * millisecond
+	// grace is how long each answer counts for, where answers keep coming with less than that of their
+	// lease left. Without it a network or a host that is so slow would stop the chip for good.
+	grace = 400 * millisecond
 	// An instance asks again when the last is askAge old. A witness calls again at callAge.
 	askAge  = 500 * millisecond
 	callAge = 300 * millisecond
@@ -30,6 +34,8 @@ type majority struct {
 	n *Node
 	// stamp is a time after which more than half of all instances were heard from.
 	stamp int64
+	// lateSince is when the first of an unbroken run of late answers came.
+	lateSince, graceEnds int64
 
 	witnesses []int // in the order in which they are tried
 	witness   int   // an index into them
@@ -52,7 +58,7 @@ type asker struct {
 
 func (m *majority) init(n *Node) {
 	size := n.cfg.Layout.Kernels
-	m.n, m.widenAt, m.giveUpAt = n, never, never
+	m.n, m.widenAt, m.giveUpAt, m.lateSince = n, never, never, never
 	m.witnesses = []int{size - 1, size / 2, size / 4}
 }
 
@@ -74,7 +80,7 @@ func (m *majority) holds() bool {
 		m.askAt, m.giveUpAt, n.again = n.now+askTime, min(m.giveUpAt, n.now+n.stretch(askTime)), true
 		n.send(m.witnesses[m.witness], frameAsk, 0, &roll{echo: n.now})
 	}
-	return age < majorityLease+n.lag.value(n.now)
+	return age < majorityLease || n.now < m.graceEnds
 }
 
 func (m *majority) down(instance int) {
@@ -90,6 +96,16 @@ func (m *majority) relayed(stamp int64) {
 	}
 }
 
+// excuse grants grace for a late answer, but only if its roll call began after another late answer
+// came. So what waited in a socket during a pause gets none.
+func (m *majority) excuse(stamp int64) {
+	if now := m.n.now; now-m.stamp <= majorityLease-grace {
+		m.lateSince = never
+	} else if m.lateSince = min(m.lateSince, now); stamp > m.lateSince {
+		m.graceEnds = now + grace
+	}
+}
+
 func (m *majority) receive(from int, kind frameKind, r *roll) {
 	n := m.n
 	switch kind {
@@ -97,7 +113,8 @@ func (m *majority) receive(from int, kind frameKind, r *roll) {
 		m.onAsk(asker{from, r.echo, n.now})
 	case frameVouch:
 		n.lag.observe(n.now, n.now-r.echo)
-		if m.relayed(r.stamp); from == m.witnesses[m.witness] {
+		m.relayed(r.stamp)
+		if m.excuse(r.stamp); from == m.witnesses[m.witness] {
 			m.giveUpAt, m.misses = never, 0
 		}
 	case framePing:

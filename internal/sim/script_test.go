@@ -134,6 +134,38 @@ func TestMinorityStops(t *testing.T) {
 	}
 }
 
+// An instance that is stopped with a question on its way gets the answer seconds late. That must not
+// buy it time in the next cut.
+func TestMinorityStopsAfterPause(t *testing.T) {
+	minority := []int{0, 4, 11, 6, 3}
+	for seed := range uint64(12) {
+		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
+		s.attach(0, 0).Send(forever.Encode())
+		s.Delay(20 * time.Millisecond)
+		s.must(s.RunFor(time.Second + time.Duration(seed)*40*time.Millisecond))
+		for _, id := range minority {
+			s.Pause(id)
+		}
+		s.must(s.RunFor(4 * time.Second))
+		for _, id := range minority {
+			s.Resume(id)
+		}
+		s.must(s.RunFor(time.Second))
+		s.Cut(minority...)
+		s.must(s.RunFor(2 * time.Second))
+		if ticks := s.ticksIn(0, 3*time.Second); ticks != 0 {
+			t.Fatalf("seed %d: the minority side ran %d ticks more than two seconds after the cut", seed, ticks)
+		}
+	}
+}
+
+func TestRollCallSlowerThanItsLeaseStillCounts(t *testing.T) {
+	s := begin(t, sim.Options{Kernels: 9, Patience: 5 * time.Minute})
+	client := s.attach(0, sim.AnyInstance)
+	s.Delay(900 * time.Millisecond)
+	s.call(client, toy.Job{Hops: 5, Ticks: 100_000_000})
+}
+
 func TestMajorityOfSmallChipCarriesOn(t *testing.T) {
 	s := begin(t, sim.Options{Kernels: 5})
 	client := s.attach(0, sim.AnyInstance)
