@@ -11,6 +11,7 @@ import (
 
 // The calls' numbers on riscv64, and those of guest/rookery.h.
 const (
+	sysPipe2, sysRead, sysMremap                              = 59, 63, 216
 	sysMkdirat, sysUnlinkat, sysSymlinkat, sysFtruncate       = 34, 35, 36, 46
 	sysOpenat, sysClose, sysWrite, sysPread, sysPwrite        = 56, 57, 64, 67, 68
 	sysReadlinkat, sysFstat, sysSetaffinity, sysKill          = 78, 80, 122, 129
@@ -92,7 +93,9 @@ func linkTarget(r *wire.Reply) uint64 {
 	return target
 }
 
-func exitStatus(r *wire.Reply) uint64 { return uint64(binary.LittleEndian.Uint32(r.Data[:])) }
+func exitStatus(r *wire.Reply) uint64 { return intAt(r, 0) }
+
+func intAt(r *wire.Reply, i int) uint64 { return uint64(binary.LittleEndian.Uint32(r.Data[4*i:])) }
 
 // must makes a call that has no reason to fail, and ends the run if it does.
 func (a *agent) must(c Call, q wire.Request) uint64 {
@@ -106,6 +109,11 @@ func (a *agent) must(c Call, q wire.Request) uint64 {
 
 func (a *agent) open(path string, flags int) uint64 {
 	return a.must(Call{Op: "open"}, request(sysOpenat, cwd, path, flags, 0o666))
+}
+
+// borrow derives from another agent's descriptor.
+func (a *agent) borrow(owner *agent, fd uint64, flags int) uint64 {
+	return a.open(fmt.Sprintf("/proc/%d/fd/%d", owner.pid, fd), flags)
 }
 
 func (a *agent) close(fd uint64) { a.must(Call{Op: "close"}, request(sysClose, fd)) }

@@ -148,6 +148,7 @@ func (r *run) cast(random *rand.Rand, start func(func(*rand.Rand) func())) (witn
 	for number := range min(4+kernels/8, 12) {
 		start(func(random *rand.Rand) func() { return r.newTeam(number, random).play })
 	}
+	start(func(random *rand.Rand) func() { return func() { r.visit(random) } })
 	var workers []*agent
 	for number := range min(2+kernels/16, 6) {
 		a := r.newAgent(fmt.Sprint("worker", number), random.IntN(kernels), number%2 == 1, true)
@@ -169,8 +170,8 @@ func (r *run) cast(random *rand.Rand, start func(func(*rand.Rand) func())) (witn
 	return witnesses
 }
 
-// awaitGroup waits for agents. Their work may be long on a slow host, so it fails only when none has
-// been answered within patience, or one call has waited that long since the faults ended.
+// awaitGroup waits for agents, with no fault in force. Their work may be long on a slow host, so it fails
+// only when for the length of its patience one call goes unanswered, or none is made.
 func (r *run) awaitGroup(agents *sync.WaitGroup, to string) {
 	done := make(chan struct{})
 	go func() { agents.Wait(); close(done) }()
@@ -183,10 +184,11 @@ func (r *run) awaitGroup(agents *sync.WaitGroup, to string) {
 		}
 		stuck := false
 		r.record(func(h *History) {
-			stuck = slices.ContainsFunc(h.Calls, func(c *Call) bool { return !c.answered() && c.Start < since+r.Patience/2 })
+			stuck = len(h.Calls) == 0 || h.Calls[len(h.Calls)-1].Start < since ||
+				slices.ContainsFunc(h.Calls, func(c *Call) bool { return !c.answered() && c.Start < since })
 		})
 		if stuck {
-			r.fail("the agents did not %s: a call had no answer for %v, with no fault in force", to, r.Patience/2)
+			r.fail("the agents did not %s: one was stuck for %v, with no fault in force", to, r.Patience)
 		}
 	}
 }

@@ -57,6 +57,9 @@ type agent struct {
 	waiting  chan *exchange
 	unread   []byte // of a request
 	partial  []byte // of a reply
+	// leaving says that its job is meant to end, and left is closed when it has.
+	leaving atomic.Bool
+	left    chan struct{}
 	// progress is the Start of the last state change that was confirmed.
 	progress atomic.Int64
 }
@@ -69,9 +72,10 @@ type exchange struct {
 	reply chan wire.Reply
 }
 
-// newAgent starts a job. It is never meant to end.
+// newAgent starts a job.
 func (r *run) newAgent(role string, home int, via, roams bool) *agent {
 	a := &agent{run: r, home: home, requests: make(chan []byte, inFlight), waiting: make(chan *exchange, inFlight)}
+	a.left = make(chan struct{})
 	a.Agent = Agent{Name: role, Via: Anywhere, Roams: roams}
 	var stderr strings.Builder
 	job := client.Job{Args: []string{r.program}, Stdin: a, Stdout: a, Stderr: &stderr}
@@ -81,9 +85,23 @@ func (r *run) newAgent(role string, home int, via, roams bool) *agent {
 	r.record(func(h *History) { a.id, h.Agents = len(h.Agents), append(h.Agents, a.Agent) })
 	r.jobs.Go(func() {
 		result, err := client.Run(r.ctx, r.chip, job)
+		if err == nil && result.Status == 0 && a.leaving.Load() {
+			close(a.left)
+			return
+		}
 		r.fail("the job of %s ended: status %d, error %v, notes %q, stderr %q", a.Name, result.Status, err, result.Notes, &stderr)
 	})
 	return a
+}
+
+// leave ends the job's input, and so the job.
+func (a *agent) leave() {
+	a.leaving.Store(true)
+	close(a.requests)
+	select {
+	case <-a.left:
+	case <-a.run.ctx.Done():
+	}
 }
 
 // Read is the job's stdin.
@@ -92,8 +110,10 @@ func (a *agent) Read(p []byte) (int, error) {
 		select {
 		case a.unread = <-a.requests:
 		case <-a.run.ctx.Done():
-			return 0, io.EOF
 		}
+	}
+	if len(a.unread) == 0 {
+		return 0, io.EOF
 	}
 	n := copy(p, a.unread)
 	a.unread = a.unread[n:]

@@ -23,15 +23,16 @@ type breaker struct {
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "pause", "cut", "mute", "wipe", "age", "corrupt", "kill-all", "down", "storm"}
+var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "wipe", "age", "corrupt", "kill-all", "down", "storm"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
 	do := map[string]func(){
 		"kill": b.kill, "pause": b.pause, "kill-all": b.killAll, "down": b.down, "storm": b.storm,
-		"cut":  func() { b.cut("cut", b.chip.Cut) },
-		"mute": func() { b.cut("mute", b.chip.Mute) },
-		"wipe": func() { b.spoil("wipe", b.victim(), func(id int) error { return b.chip.Wipe(id) }) },
+		"cut":       func() { b.cut("cut", b.chip.Cut) },
+		"mute":      func() { b.cut("mute", b.chip.Mute) },
+		"pause-cut": func() { b.cut("pause-cut", b.cutInSleep) },
+		"wipe":      func() { b.spoil("wipe", b.victim(), func(id int) error { return b.chip.Wipe(id) }) },
 		"corrupt": func() {
 			b.spoil("corrupt", b.victim(), func(id int) error { return CorruptDisk(b.disks[id], b.random) })
 		},
@@ -148,6 +149,14 @@ func (b *breaker) cut(kind string, cut func(...int) error) {
 	}
 	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", ids), Isolated: ids}, 2*stopsWithin, spared)
 	b.try(b.chip.Heal())
+}
+
+// cutInSleep cuts instances off while they are stopped. They wake with old news of a majority.
+func (b *breaker) cutInSleep(ids ...int) error {
+	b.try(b.chip.Pause(ids...))
+	b.rest(1000, 4000)
+	b.try(b.chip.Cut(ids...))
+	return b.chip.Resume(ids...)
 }
 
 // spoil ruins one disk while all other instances are up. Then others may be lost before it has caught

@@ -41,6 +41,7 @@ const (
 	Word       Kind = "file"
 	Log        Kind = "log"
 	Names      Kind = "names"
+	Pipe       Kind = "pipe"
 	Mapping    Kind = "mapping"
 	Capability Kind = "capability"
 	Process    Kind = "process"
@@ -68,9 +69,11 @@ const (
 	Load, Store, Add, Read, Write, Inspect Op = "load", "store", "amoadd", "pread", "pwrite", "inspect"
 	// On a log: add the record In; tell the number of records; tell their sum.
 	Append, Count, Sum Op = "append", "count", "sum"
+	// On a pipe: write the record In; read one, without waiting.
+	Put, Take Op = "put", "take"
 	// On names: From is the name, To the second name, and In or Out the target of the link.
 	Symlink, Readlink, Unlink, Rename Op = "symlink", "readlink", "unlink", "rename"
-	// These set the rights on their object to Rights. One object has one of them at a time.
+	// These set the rights on their object to Rights. Only those that take all rights away may overlap.
 	Map, Protect, Unmap, Share, Revoke, Fork, Reap Op = "mmap", "mprotect", "munmap", "share", "revoke", "fork", "wait4"
 	// These use a right and learn nothing else: a call that is given the mapping as its buffer, a
 	// cap_derive, and a look for a process.
@@ -133,7 +136,7 @@ func (h *History) describe(c *Call) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s %s  %-22s %-17s %s", seconds(c.Start), seconds(c.End), h.Agents[c.Agent].Name, c.Object, c.Op)
 	switch c.Op {
-	case Store, Add, Write, Append, Move:
+	case Store, Add, Write, Append, Put, Move:
 		fmt.Fprintf(&b, " %d", c.In)
 	case Symlink:
 		fmt.Fprintf(&b, " %s to %d", names[c.From], c.In)

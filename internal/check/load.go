@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"syscall"
 	"time"
@@ -20,6 +21,20 @@ func (a *agent) witness() {
 			a.access(o, Inspect, v)
 		}
 		a.close(v.fd)
+	}
+}
+
+// visit starts one short job after another, so that faults also hit attaching, starting and exiting.
+// Each reads what the last wrote, and writes anew.
+func (r *run) visit(random *rand.Rand) {
+	o := Object{Word, r.objects.Add(1)}
+	for n := 0; !r.ending.Load(); n++ {
+		a := r.newAgent(fmt.Sprint("visitor", n), random.IntN(r.chip.Kernels()), random.IntN(2) == 0, true)
+		v := view{fd: a.grow(a.open("/tmp/"+o.String(), syscall.O_RDWR|syscall.O_CREAT))}
+		a.access(o, Read, v)
+		a.access(o, Write, v)
+		a.leave()
+		r.sleep(200 * time.Millisecond)
 	}
 }
 

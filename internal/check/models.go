@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 // names are those of one Names object. They are in two directories, which have different homes.
 var names = [...]string{"a/x", "a/y", "b/x", "b/y"}
 
-// state is a word, in [0]; or a log's count and sum; or the target of each name, 0 where there is none.
+// state is a word, in [0]; or a log's count and sum; or a pipe's records, or the target of each name,
+// with 0 where there is none.
 type state [len(names)]uint64
 
 // step is the sequential specification of every object: what a call does to it, and what it answers.
@@ -27,6 +29,15 @@ func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
 		s[0], s[1] = s[0]+1, s[1]+c.In
 	case Sum:
 		out = s[1]
+	case Put:
+		if free := slices.Index(s[:], 0); free >= 0 { // pipeRound never has more under way
+			s[free] = c.In
+		}
+	case Take:
+		if s[0] == 0 {
+			return s, 0, syscall.EAGAIN
+		}
+		out, s = s[0], state{s[1], s[2], s[3]}
 	case Symlink:
 		if s[c.From] != 0 {
 			return s, 0, syscall.EEXIST
@@ -62,7 +73,7 @@ var model = porcupine.Model{
 // must have had no effect, and verifyRights judges the refusal.
 func ordered(c *Call) bool {
 	switch c.Op {
-	case Load, Store, Add, Read, Write, Inspect, Append, Count, Sum, Symlink, Readlink, Unlink, Rename:
+	case Load, Store, Add, Read, Write, Inspect, Append, Count, Sum, Put, Take, Symlink, Readlink, Unlink, Rename:
 		return c.Err == 0 || !c.Object.Kind.canBeWithdrawn()
 	}
 	return false

@@ -63,11 +63,11 @@ func verifyRights(o Object, calls []*Call) []Violation {
 }
 
 // outcomes tells whether a use may succeed, and whether it may be refused. What a change sets can be in
-// force from when it is sent until the next change has returned. Before the first there is no right.
+// force from when it is sent until a later one has returned. Before the first there is no right.
 func outcomes(changes []*Call, use *Call, need Rights) (may, mayNot bool) {
 	mayNot = len(changes) == 0 || use.Start <= changes[0].End
 	for i, change := range changes {
-		if change.Start > use.End || i+1 < len(changes) && changes[i+1].End < use.Start {
+		if change.Start > use.End || slices.ContainsFunc(changes[i+1:], func(later *Call) bool { return later.End < use.Start }) {
 			continue
 		}
 		if change.Rights&need != 0 {

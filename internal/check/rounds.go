@@ -1,7 +1,6 @@
 package check
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"syscall"
@@ -35,7 +34,8 @@ func (t *team) auditFile(path string, read func(a *agent, fd uint64)) {
 	})
 }
 
-// logRound appends to a file, which all try to create. A write that is lost or done twice shows.
+// logRound appends to a file: by O_APPEND, with all trying to create it, or at an offset that threads
+// share. A write that is lost or done twice shows.
 func (t *team) logRound() {
 	o, path := t.newObject(Log)
 	count := func(a *agent, fd uint64) {
@@ -44,17 +44,49 @@ func (t *team) logRound() {
 	sum := func(a *agent, fd uint64) {
 		a.do(Call{Object: o, Op: Sum}, request(sysPread, fd, room(wire.DataSize), wire.DataSize, 0), recordSum)
 	}
+	shared, sharing := uint64(0), t.threads && t.random.IntN(2) == 0
+	if sharing {
+		shared = t.anyone().open(path, syscall.O_RDWR|syscall.O_CREAT)
+		defer t.anyone().close(shared)
+	}
 	t.each(func(_ int, a *agent, random *rand.Rand) {
-		fd := a.open(path, syscall.O_RDWR|syscall.O_CREAT|syscall.O_APPEND)
+		fd := shared
+		if !sharing {
+			fd = a.open(path, syscall.O_RDWR|syscall.O_CREAT|syscall.O_APPEND)
+			defer a.close(fd)
+		}
 		for range wire.DataSize / wordSize / teamSize {
 			record := t.run.unique()
 			a.do(Call{Object: o, Op: Append, In: record}, request(sysWrite, fd, bytesOf(record), wordSize), wordWritten)
 			pick(random, count, sum)(a, fd)
 			a.wander(random)
 		}
-		a.close(fd)
 	})
 	t.auditFile(path, func(a *agent, fd uint64) { count(a, fd); sum(a, fd) })
+}
+
+// pipeRound passes records through a pipe, as make passes its tokens.
+func (t *team) pipeRound() {
+	o, _ := t.newObject(Pipe)
+	owner := t.anyone()
+	ends := owner.do(Call{Op: "pipe"}, request(sysPipe2, room(wordSize), 0), nil)
+	t.each(func(_ int, a *agent, random *rand.Rand) {
+		in := a.borrow(owner, intAt(&ends, 0), syscall.O_RDONLY|syscall.O_NONBLOCK)
+		out := a.borrow(owner, intAt(&ends, 1), syscall.O_WRONLY)
+		for n, owed := 0, 0; n < 12; n++ {
+			if record := t.run.unique(); owed < 1 && random.IntN(3) > 0 {
+				a.do(Call{Object: o, Op: Put, In: record}, request(sysWrite, out, bytesOf(record), wordSize), wordWritten)
+				owed++
+			} else if a.do(Call{Object: o, Op: Take}, request(sysRead, in, room(wordSize), wordSize), wordRead).Errno == 0 {
+				owed--
+			}
+			a.wander(random)
+		}
+		a.close(in)
+		a.close(out)
+	})
+	owner.close(intAt(&ends, 0))
+	owner.close(intAt(&ends, 1))
 }
 
 // namesRound makes, reads, renames and removes symbolic links: names whose value comes with them.
@@ -97,14 +129,15 @@ func (t *team) namesRound() {
 	})
 }
 
-// mappingRound has threads on several kernels use a page while they protect and unmap it.
+// mappingRound has threads on several kernels use a page while they protect it, and unmap or remap it.
 func (t *team) mappingRound() {
 	o, _ := t.newObject(Mapping)
 	size := (1 + t.random.IntN(3)) * pageSize
 	flags := syscall.MAP_ANON | pick(t.random, syscall.MAP_PRIVATE, syscall.MAP_PRIVATE, syscall.MAP_SHARED)
-	start := t.anyone().must(Call{Object: o, Op: Map, Rights: MayRead | MayWrite}, request(sysMmap, 0, size, int(MayRead|MayWrite), flags, -1, 0))
+	start := t.anyone().must(Call{Object: o, Op: Map, Rights: MayRead | MayWrite}, request(sysMmap, 0, 2*size, int(MayRead|MayWrite), flags, -1, 0))
 	v := view{address: start + uint64(t.random.IntN(size/wordSize)*wordSize)}
-	uses := pick(t.random, []Op{Load, Load, Store, Add, Pass}, []Op{Load, Load, Load, Load, Load, Load, Pass, Store})
+	elsewhere, remap := start+uint64(size), t.random.IntN(3) == 0
+	uses := pick(t.random, []Op{Load, Load, Store, Add, Pass}, []Op{Load, Load, Load, Load, Load, Load, Pass, Store}, []Op{Load})
 	t.contest(func(_ int, a *agent, random *rand.Rand) { a.access(o, pick(random, uses...), v) }, func(pause func()) {
 		for range t.random.IntN(4) {
 			pause()
@@ -112,8 +145,18 @@ func (t *team) mappingRound() {
 			t.anyone().must(Call{Object: o, Op: Protect, Rights: rights}, request(sysMprotect, start, size, int(rights)))
 		}
 		pause()
-		t.anyone().must(Call{Object: o, Op: Unmap}, request(sysMunmap, start, size))
+		if !remap {
+			t.withdraw(nil, Call{Object: o, Op: Unmap}, request(sysMunmap, start, size))
+		} else {
+			const toThatAddress = 3 // MREMAP_MAYMOVE | MREMAP_FIXED
+			t.anyone().must(Call{Object: o, Op: Unmap}, request(sysMremap, start, size, size, toThatAddress, elsewhere))
+		}
 	})
+	if remap {
+		t.anyone().must(Call{Op: "protect again"}, request(sysMprotect, elsewhere, size, int(MayRead)))
+		t.anyone().do(Call{Object: o, Op: Inspect}, instruction(wire.Load, v.address-start+elsewhere), nil)
+	}
+	t.anyone().must(Call{Op: "unmap the rest"}, request(sysMunmap, elsewhere, size))
 }
 
 // capabilityRound revokes a tree of capabilities, whose holders use them, map them and derive more.
@@ -130,14 +173,14 @@ func (t *team) capabilityRound() {
 	shared := owner.must(Call{Object: o, Op: Share, Rights: MayRead | MayWrite}, request(sysDerive, root, allRights))
 	views := make([]view, len(t.members))
 	t.each(func(i int, a *agent, _ *rand.Rand) {
-		views[i] = a.view(a.open(fmt.Sprintf("/proc/%d/fd/%d", owner.pid, shared), syscall.O_RDWR))
+		views[i] = a.view(a.borrow(owner, shared, syscall.O_RDWR))
 	})
 	if t.random.IntN(2) == 0 { // its children go to the root
 		owner.close(shared)
 	} else {
 		defer owner.close(shared)
 	}
-	uses := pick(t.random, []Op{Load, Store, Add, Read, Write, Derive}, []Op{Load, Load, Load, Load, Read, Derive})
+	uses := pick(t.random, []Op{Load, Store, Add, Read, Write, Derive}, []Op{Load, Load, Load, Load, Read, Derive}, []Op{Load})
 	t.contest(func(i int, a *agent, random *rand.Rand) {
 		if op := pick(random, uses...); op != Derive {
 			a.access(o, op, views[i])
@@ -147,11 +190,7 @@ func (t *team) capabilityRound() {
 		}
 	}, func(pause func()) {
 		pause()
-		revoker := owner
-		if t.threads {
-			revoker = t.anyone()
-		}
-		revoker.must(Call{Object: o, Op: Revoke}, request(sysCapRevoke, root))
+		t.withdraw(owner, Call{Object: o, Op: Revoke}, request(sysCapRevoke, root))
 	})
 	owner.access(o, Inspect, view{fd: root})
 	owner.close(root)

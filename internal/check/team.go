@@ -48,8 +48,7 @@ func (r *run) newTeam(number int, random *rand.Rand) *team {
 // adopt has a new thread of a's process take over the streams of another job.
 func (a *agent) adopt(other *agent) {
 	other.must(Call{Op: "lend its streams"}, instruction(wire.Lend))
-	in := a.open(fmt.Sprintf("/proc/%d/fd/0", other.pid), syscall.O_RDONLY)
-	out := a.open(fmt.Sprintf("/proc/%d/fd/1", other.pid), syscall.O_WRONLY)
+	in, out := a.borrow(other, 0, syscall.O_RDONLY), a.borrow(other, 1, syscall.O_WRONLY)
 	a.must(Call{Op: "clone"}, instruction(wire.Thread, in, out, other.sent))
 	other.pid = a.pid
 }
@@ -61,7 +60,7 @@ func (a *agent) settle() {
 }
 
 func (t *team) play() {
-	rounds := []func(){t.wordRound, t.logRound, t.namesRound, t.capabilityRound, t.capabilityRound, t.processRound}
+	rounds := []func(){t.wordRound, t.logRound, t.namesRound, t.pipeRound, t.capabilityRound, t.capabilityRound, t.processRound}
 	if t.threads {
 		rounds = append(rounds, t.mappingRound, t.mappingRound, t.mappingRound)
 	}
@@ -99,6 +98,20 @@ func (t *team) alongside(lead func(), do func(i int, a *agent, random *rand.Rand
 		members.Go(func() { do(i, a, random) })
 	}
 	lead()
+}
+
+// withdraw has one agent make a call. If they are threads, a second may make it at the same time: neither
+// may then return just because the other has begun.
+func (t *team) withdraw(owner *agent, c Call, q wire.Request) {
+	callers := []*agent{owner}
+	if t.threads {
+		callers = []*agent{t.anyone(), t.anyone()}[t.random.IntN(2):]
+	}
+	var calls sync.WaitGroup
+	for _, a := range callers {
+		calls.Go(func() { a.must(c, q) })
+	}
+	calls.Wait()
 }
 
 // wander moves an agent now and then, so that migrations race with everything else.

@@ -46,6 +46,11 @@ func newStory() *story {
 	add("count", bob, 22, 23, Call{Object: log, Op: Count, Out: 1})
 	add("sum", bob, 24, 25, Call{Object: log, Op: Sum, Out: 7})
 
+	pipe := Object{Pipe, 9}
+	add("put", ann, 26, 27, Call{Object: pipe, Op: Put, In: 8})
+	add("take", bob, 26, 27, Call{Object: pipe, Op: Take, Out: 8})
+	add("take from empty", bob, 28, 29, Call{Object: pipe, Op: Take, Err: syscall.EAGAIN})
+
 	add("link", ann, 30, 32, Call{Object: dir, Op: Symlink, From: 0, In: 5})
 	add("second link", bob, 31, 33, Call{Object: dir, Op: Symlink, From: 0, In: 6, Err: syscall.EEXIST})
 	add("rename", ann, 34, 39, Call{Object: dir, Op: Rename, From: 0, To: 2})
@@ -63,6 +68,7 @@ func newStory() *story {
 
 	add("share", ann, 60, 61, Call{Object: right, Op: Share, Rights: all})
 	add("use", bob, 62, 63, Call{Object: right, Op: Write, In: 3000})
+	add("slow revoke", eve, 64, 75, Call{Object: right, Op: Revoke})
 	add("revoke", ann, 64, 65, Call{Object: right, Op: Revoke})
 	add("refused write", bob, 66, 67, Call{Object: right, Op: Write, In: 4000, Err: syscall.EKEYREVOKED})
 	add("refused derive", bob, 68, 69, Call{Object: right, Op: Derive, Err: syscall.EKEYREVOKED})
@@ -103,6 +109,7 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a value is seen and then unseen", "early read", out(0), Saved},
 		{"an append is lost", "count", out(0), Saved},
 		{"an append is done twice", "sum", out(14), Saved},
+		{"a record is read twice", "take from empty", out(8), Saved},
 		{"two make the same name", "second link", succeed, Saved},
 		{"a rename shows both names", "old name", out(5), Saved},
 		{"a confirmed file is missing", "open", fail(syscall.ENOENT), Saved},
