@@ -1,13 +1,12 @@
 package sim_test
 
 import (
-	"encoding/json"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"rookery/internal/rig"
 )
 
 type edit struct{ file, old, new string }
@@ -68,28 +67,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 // overlay writes the edited files, and returns the name of the file that tells the compiler of them.
 func overlay(t *testing.T, edits []edit) string {
-	dir, replaced := t.TempDir(), map[string]string{}
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
+	var all []rig.Edit
 	for _, e := range edits {
-		original, err := filepath.Abs(filepath.Join("../replica", e.file))
-		must(err)
-		source := original
-		if replaced[original] != "" {
-			source = replaced[original]
-		}
-		text, err := os.ReadFile(source)
-		if must(err); strings.Count(string(text), e.old) != 1 {
-			t.Fatalf("%s no longer has %q exactly once: plant this bug anew", e.file, e.old)
-		}
-		replaced[original] = filepath.Join(dir, e.file)
-		must(os.WriteFile(replaced[original], []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o600))
+		all = append(all, rig.Edit{File: e.file, Old: e.old, New: e.new})
 	}
-	text, err := json.Marshal(map[string]any{"Replace": replaced})
-	must(err)
-	must(os.WriteFile(filepath.Join(dir, "overlay.json"), text, 0o600))
-	return filepath.Join(dir, "overlay.json")
+	name, err := rig.Plant(t.TempDir(), "../replica", all)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return name
 }

@@ -1,0 +1,119 @@
+package test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"rookery/internal/check"
+	"rookery/internal/rig"
+)
+
+var planted = flag.Bool("planted", false, "build rookery with each of some bugs, and want `rookery check` to find them")
+
+// verdict runs `rookery check`, and returns its report and the beginning of its explanations.
+func verdict(t *testing.T, b rig.Binary, flags ...string) (report check.Report, explained string) {
+	t.Helper()
+	evidence := t.TempDir()
+	s := begin(t, b.Command(within(t, 6), append([]string{"check", "--json", "--evidence", evidence}, flags...)...))
+	_ = s.cmd.Wait() // the report tells
+	if err := json.Unmarshal([]byte(s.stdout.String()), &report); err != nil {
+		t.Fatalf("no verdict: %v; stderr: %s", err, &s.stderr)
+	}
+	s.ends(min(len(report.Violations), 1))
+	text, _ := os.ReadFile(filepath.Join(evidence, "violations.txt"))
+	return report, string(text[:min(len(text), 30_000)])
+}
+
+// TestPromises does one fault of each kind: to a chip on which every instance holds every log, and to
+// one on which the majority rule has work to do.
+func TestPromises(t *testing.T) {
+	for kernels, durability := range map[string]string{"5": "power", "9": "crash"} {
+		t.Run(kernels, func(t *testing.T) {
+			t.Parallel()
+			report, explained := verdict(t, rookery(t), "--kernels", kernels, "--durability", durability,
+				"--duration", "0", "--seed", kernels, "--patience", patience.String())
+			if len(report.Violations) > 0 {
+				t.Fatal(explained)
+			}
+			if len(report.Faults) != len(check.FaultKinds) || report.Refusals == 0 || report.Moves == 0 {
+				t.Errorf("too little was tried: %+v", report)
+			}
+		})
+	}
+}
+
+func edit(file, old, new string) rig.Edit { return rig.Edit{File: file, Old: old, New: new} }
+
+var plantedBugs = []struct {
+	name, flags, symptom string
+	edits                []rig.Edit
+}{
+	{"running an entry before it commits", "--kernels 5 --faults cut", "promise [136]|out of step|halted", []rig.Edit{
+		edit("replica/leader.go", "since(l.fed)[:g.commit-l.fed]", "since(l.fed)"),
+		edit("replica/leader.go", "l.fed = g.commit", "l.fed = g.store.log.last().index"),
+	}},
+	{"voting from an old disk", "--kernels 3 --faults age", "promise [136]|out of step|halted|panic", []rig.Edit{
+		edit("replica/group.go", "\t\tg.leave()\n\t\treturn g", "\t\tg.id = firstID(seat)\n"+
+			"\t\tg.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), "+
+			"members{voters: []uint64{firstID(0), firstID(1), firstID(2)}})\n\t\treturn g"),
+	}},
+	{"ignoring the majority rule", "--kernels 16 --faults cut", "promise 4", []rig.Edit{
+		edit("replica/majority.go", "return age < majorityLease", "return true || age < majorityLease"),
+	}},
+	{"skipping a holder in the recall of a mapping", "--kernels 5 --faults=", "promise 2.*mapping", []rig.Edit{
+		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, a.holders(start, end))",
+			"holders := a.holders(start, end)\nreturn a.pages.reclaim(t, recall, holders[min(1, len(holders)):])"),
+	}},
+	{"skipping a holder in a revoke", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
+		edit("kernel/caps/grant.go", "range holders {", "range holders[min(1, len(holders)):] {"),
+	}},
+	{"returning from a revoke before the holders have answered", "--kernels 16 --faults cut", "promise 2.*capability", []rig.Edit{
+		edit("kernel/caps/revoke.go", "r.recalls.Wait(); err != nil", "r.recalls.Wait(); err != nil && err != node.ErrWait"),
+	}},
+	{"carrying a right with a thread", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
+		edit("kernel/caps/grant.go", "\t\tdelete(part.Of(t.Node).granted, c)", "\t\tpart.Of(t.Node).granted[c] = false"),
+		edit("kernel/caps/grant.go", "\treturn t.Fetch(c.Home, fetchGrant{c})", "if _, recalled := part.Of(n).granted[c]; !recalled {\n"+
+			"part.Of(n).granted[c] = true\nreturn nil\n}\nreturn t.Fetch(c.Home, fetchGrant{c})"),
+	}},
+	{"delivering a hand-off twice", "--kernels 5 --faults=", "promise [36]|halted|status 139", []rig.Edit{
+		edit("kernel/sched/migrate.go", "\ts.node.Tell(to, a)", "\ts.node.Tell(to, a)\nif a.Parcel.Whole == nil {\ns.node.Tell(to, a)\n}"),
+	}},
+	{"losing a register in a hand-off", "--kernels 5 --faults=", "promise 3.*registers", []rig.Edit{
+		edit("kernel/proc/move.go", "t.Registers.Reservation = 0", "t.Registers.Reservation, t.Registers.F[17] = 0, 0"),
+	}},
+}
+
+// TestCheckFindsPlantedBugs is not part of every run, since a race may need many tries to show. A chip
+// that merely stands still does not count as a find.
+func TestCheckFindsPlantedBugs(t *testing.T) {
+	if !*planted {
+		t.Skip("give -planted")
+	}
+	const tries = 10
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			b := rig.Binary{Path: filepath.Join(dir, "rookery")}
+			run(t, exec.Command("go", "build", "-overlay", must(rig.Plant(dir, "../internal", bug.edits))(t), "-o", b.Path, "rookery/cmd/rookery"))
+			for seed := 1; seed <= tries; seed++ {
+				report, _ := verdict(t, b, append(strings.Fields(bug.flags), "--duration", "15s", "--patience", "30s", "--seed", strconv.Itoa(seed))...)
+				for _, violation := range report.Violations {
+					if regexp.MustCompile(bug.symptom).MatchString(violation) {
+						t.Logf("found in run %d, among %d calls: %.300s", seed, report.Calls, violation)
+						return
+					}
+				}
+				t.Logf("run %d: %.300q", seed, report.Violations)
+			}
+			t.Errorf("not found in %d runs", tries)
+		})
+	}
+}
