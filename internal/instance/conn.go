@@ -35,7 +35,7 @@ func (n *network) queue(c *conn, frame []byte) {
 	c.out = binary.LittleEndian.AppendUint32(c.out, uint32(len(frame)))
 	if len(frame) > keptBuffer && c.fd >= 0 && !c.blocked {
 		// Spare a large frame the copy, as far as the socket has room. An error shows again in write.
-		sent, _ := unix.SendmsgBuffers(c.fd, [][]byte{c.out[c.written:], frame}, nil, nil, unix.MSG_NOSIGNAL)
+		sent := rawSendBoth(c.fd, c.out[c.written:], frame)
 		ofOut := min(sent, len(c.out)-c.written)
 		c.out, c.written = c.out[:copy(c.out, c.out[c.written+ofOut:])], 0
 		frame = frame[sent-ofOut:]

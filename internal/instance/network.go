@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,7 +37,8 @@ type network struct {
 	clients map[uint64]*conn
 	dirty   []*conn // with something to write
 	lost    []*conn // closed, and not yet reported
-	// absent are the connections to instances that have not started yet, to be tried again at retryAt.
+	// absent are the connections to instances that have not started yet, to be tried again at retryAt
+	// and with each frame. The gap grows, or those that have started would starve those that have not.
 	absent   []*conn
 	retryAt  int64
 	retryGap int64
@@ -124,6 +126,8 @@ func (n *network) sendNow(to int, lane replica.Lane, frame []byte) {
 		c = &conn{fd: -1, hello: hello{roleInstance, lane, to}}
 		c.out = appendFrame(nil, hello{roleInstance, lane, n.cfg.ID}.encode())
 		n.peers[to][lane] = c
+	}
+	if c.fd < 0 {
 		n.connect(c)
 	}
 	n.queue(c, frame)
@@ -149,8 +153,11 @@ func (n *network) connect(c *conn) {
 	if err != unix.ENOENT && err != unix.EAGAIN {
 		log.Printf("cannot connect to instance %d: %v; trying again", c.id, err)
 	}
-	if n.absent = append(n.absent, c); n.retryAt == machine.Never {
-		n.retryGap = min(max(n.retryGap*3/2, int64(2*time.Millisecond)), int64(200*time.Millisecond))
+	if !slices.Contains(n.absent, c) {
+		n.absent, n.retryAt, n.retryGap = append(n.absent, c), machine.Never, 0
+	}
+	if n.retryAt == machine.Never {
+		n.retryGap = min(max(n.retryGap*3/2, int64(5*time.Millisecond)), int64(3*time.Second))
 		n.retryAt = now() + n.retryGap
 	}
 }
@@ -161,8 +168,8 @@ func (n *network) open(id int) (int, error) {
 	}
 	fd, err := newSocket()
 	if err == nil {
-		if err = unix.Connect(fd, &unix.SockaddrUnix{Name: n.dir.address(id)}); err != nil {
-			unix.Close(fd)
+		if err = rawConnect(fd, n.dir.address(id)); err != nil {
+			rawClose(fd)
 		}
 	}
 	return fd, err
@@ -174,13 +181,13 @@ func (n *network) adopt(c *conn, fd int) {
 		log.Printf("cannot watch a connection: %v", err)
 		n.drop(c)
 	}
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 512<<10) // room for a chunk, if the host allows
+	rawSendBuffer(fd, 512<<10) // room for a chunk, if the host allows
 	n.markDirty(c)
 }
 
 func (n *network) accept() {
 	for {
-		fd, _, err := unix.Accept4(n.listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		fd, err := rawAccept(n.listener)
 		if err != nil {
 			if err != unix.EAGAIN {
 				log.Printf("cannot accept a connection: %v; raise the limit on open files", err)
@@ -217,9 +224,9 @@ func (n *network) poll(deadline int64) {
 		n.delayed[0].frame = nil
 	}
 	if t >= n.retryAt {
-		absent := n.absent
-		n.absent, n.retryAt = nil, machine.Never
-		for _, c := range absent {
+		n.retryAt = machine.Never
+		n.absent = slices.DeleteFunc(n.absent, func(c *conn) bool { return c.fd >= 0 || c.closed })
+		for _, c := range n.absent {
 			n.connect(c)
 		}
 	}
@@ -271,7 +278,7 @@ func (n *network) drop(c *conn) {
 	}
 	if c.closed, c.out = true, nil; c.fd >= 0 {
 		delete(n.byFD, c.fd)
-		unix.Close(c.fd)
+		rawClose(c.fd)
 	}
 	switch {
 	case c.role == roleInstance && n.peers[c.id][c.lane] == c:

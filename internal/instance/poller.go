@@ -113,13 +113,3 @@ func (p *poller) close() {
 	unix.Close(p.timer)
 	unix.Close(p.event)
 }
-
-// raw makes a system call on a descriptor and a buffer that is not empty.
-func raw(call uintptr, fd int, data []byte, arg int64) (int, unix.Errno) {
-	for {
-		n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(arg), 0, 0)
-		if errno != unix.EINTR {
-			return int(n), errno
-		}
-	}
-}

@@ -180,7 +180,7 @@ func (l *leader) stepBackups() {
 // when there is nothing left to do, so an idle group sends nothing.
 func (l *leader) chores() {
 	log, note := l.g.store.log, l.note(0)
-	retry, behind := l.n.now >= l.retryAt, false
+	retry, behind := l.n.now >= l.retryAt || l.g.commit < l.last.index, false
 	for _, b := range l.backups {
 		stuck := b.match < note.index && b.match == b.lastMatch
 		lacking := b.checkpoint < log.base.index && l.n.now-b.pulledAt > choresEvery
@@ -194,16 +194,20 @@ func (l *leader) chores() {
 			b.noted = note.index
 			l.g.send(b.seat, frameNote, note)
 		}
-		if b.match < note.index || b.checkpoint < log.base.index || b.noted != note.index && l.halted == "" {
+		moving := b.match < note.index && !stuck || b.checkpoint < log.base.index && !lacking
+		if moving || b.noted != note.index && l.halted == "" {
 			l.scheduleChores()
 		}
 	}
 	if !behind {
 		l.retries, l.retryAt = 0, 0
-	} else if retry {
-		l.retryAt = l.n.now + backoff(choresEvery/4, 500*millisecond, l.retries)
+		return
+	}
+	if retry {
+		l.retryAt = l.n.now + backoff(choresEvery/2, 2*second, l.retries)
 		l.retries++
 	}
+	l.choresAt = min(l.choresAt, l.retryAt)
 }
 
 // note says how long the backups may go without news. A kernel is quiet if nothing would be
