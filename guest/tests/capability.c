@@ -277,6 +277,27 @@ CHIP_CASE(a_family_is_the_same_after_its_process_has_moved) {
     CHECK_ERR(use(grandchild), EKEYREVOKED);
 }
 
+/* The child's copy keeps the file behind when the parent moves. It is sent for once the child has gone. */
+CHIP_CASE(a_file_is_the_same_after_it_has_caught_up_with_its_process) {
+    atomic_int *leave = shared_memory(PAGE);
+    on_cpu(0);
+    int root = new_root();
+    pid_t child = CHILD(0, AWAIT(*leave); CHECK_EQ(lseek(root, 0, SEEK_CUR), 40));
+    on_cpu(1);
+    for (int i = 0; i < 200; i++) {
+        if (i == 40) {
+            *leave = 1;
+            EXITS(child, 0);
+        }
+        CHECK_EQ(write(root, &(char){i}, 1), 1);
+    }
+    int leaf = OK(cap_derive(root, CAP_READ));
+    for (int i = 0; i < 200; i++) {
+        unsigned char byte;
+        CHECK(read(leaf, &byte, 1) == 1 && byte == i);
+    }
+}
+
 CHIP_CASE(a_lock_taken_through_a_revoked_capability_ends_with_its_owner) {
     struct flock whole = {.l_type = F_WRLCK};
     atomic_int *stage = shared_memory(PAGE);

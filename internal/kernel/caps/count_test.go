@@ -124,3 +124,25 @@ func TestPrivateFamilyMovesWithItsProcess(t *testing.T) {
 	r.finish(r.exit(other))
 	r.requireEmpty()
 }
+
+func TestFileThatWasLeftBehindIsSummonedOnceItIsPrivate(t *testing.T) {
+	r := newRig(t, 2)
+	fd := r.open(0, &testFile{portable: true}).fd
+	child := r.tables[0].Fork()
+	parent := r.move(r.tables[0], 1)
+	use := func(times int) (messages int) {
+		for range times {
+			messages += r.finish(r.Start(1, func(t *node.Task, _ *node.Ask) (any, error) { return nil, parent.Summon(t, fd) })).Messages
+		}
+		return messages
+	}
+	if messages := use(100); messages != 6 || parent.slots[fd].cap.Home != 0 {
+		t.Fatalf("while it was shared, summoning took %d messages and left it at %v", messages, parent.slots[fd].cap)
+	}
+	r.finish(r.exit(child))
+	if messages := use(1000); messages != 2 || parent.slots[fd].cap.Home != 1 {
+		t.Fatalf("summoning took %d messages and left it at %v", messages, parent.slots[fd].cap)
+	}
+	r.finish(r.exit(parent))
+	r.requireEmpty()
+}

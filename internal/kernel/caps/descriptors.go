@@ -55,7 +55,7 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 	}
 	for k, ticket := range i.tickets {
 		ticket.Redeem(t.Node)
-		tb.set(answer.fds[k], slot{ticket.Cap, i.closeOnExec})
+		tb.set(answer.fds[k], slot{cap: ticket.Cap, closeOnExec: i.closeOnExec})
 		if t.From != t.Node.ID && !tb.lineOf(answer.fds[k]).Busy() {
 			tb.lineOf(answer.fds[k]).Add(t.From)
 			answer.grants = append(answer.grants, slotGrant{tb.name, answer.fds[k], ticket.Cap})
@@ -113,7 +113,7 @@ func (d *duplicate) place(t *node.Task, tb *Table) error {
 	if tb.has(d.target) {
 		d.removal.remove(t, tb, d.target)
 	}
-	tb.set(d.target, slot{c, d.closeOnExec})
+	tb.set(d.target, slot{cap: c, closeOnExec: d.closeOnExec})
 	return nil
 }
 

@@ -33,8 +33,6 @@ func (tb *Table) Export() *TableImage {
 	for _, f := range image.families {
 		for _, d := range f.members {
 			leaving[d.Cap] = d
-			delete(part.Of(tb.node).descriptions, d.Cap.Serial)
-			d.changed.WakeAll()
 		}
 	}
 	for fd, s := range tb.slots {
@@ -64,8 +62,7 @@ func (tb *Table) packFamilies() (packed []movingFamily) {
 			continue
 		}
 		o := d.object
-		file, portable := o.file.(Portable)
-		if !portable || len(d.exported)+len(d.calls)+len(d.grants) > 0 {
+		if _, portable := o.file.(Portable); !portable || !d.unshared() {
 			continue
 		}
 		if uses[d]++; uses[d] < d.references {
@@ -74,30 +71,53 @@ func (tb *Table) packFamilies() (packed []movingFamily) {
 		if members[o] = append(members[o], d); len(members[o]) < o.open {
 			continue
 		}
-		if luggage := file.Pack(tb.node); luggage != nil {
-			o.file = nil
-			packed = append(packed, movingFamily{o, luggage, members[o]})
+		if family, ok := pack(tb.node, o, members[o]); ok {
+			packed = append(packed, family)
 		}
 	}
 	return packed
 }
 
+// unshared reports whether nothing has to do with d but references that are held here.
+func (d *Description) unshared() bool { return len(d.exported)+len(d.calls)+len(d.grants) == 0 }
+
+// pack takes an object and all its capabilities out of n, if the File agrees.
+func pack(n *node.Node, o *object, members []*Description) (movingFamily, bool) {
+	family := movingFamily{object: o, members: members}
+	if file, ok := o.file.(Portable); ok {
+		family.luggage = file.Pack(n)
+	}
+	if family.luggage == nil {
+		return family, false
+	}
+	o.file = nil
+	for _, d := range members {
+		delete(part.Of(n).descriptions, d.Cap.Serial)
+		d.changed.WakeAll()
+	}
+	return family, true
+}
+
+func (f *movingFamily) arrive(n *node.Node) {
+	f.object.file = f.luggage.Unpack(n)
+	for _, d := range f.members {
+		d.christen(n)
+	}
+}
+
 // ImportTable uses an image up, and returns the table, homed on n. It sends nothing.
 func ImportTable(n *node.Node, image *TableImage) *Table {
 	for _, f := range image.families {
-		f.object.file = f.luggage.Unpack(n)
-		for _, d := range f.members {
-			d.christen(n)
-		}
+		f.arrive(n)
 	}
 	tb := NewTable(n)
 	tb.lockOwner = image.lockOwner
 	for _, s := range image.slots {
 		if s.description != nil {
-			tb.set(s.fd, slot{s.description.Cap, s.closeOnExec})
+			tb.set(s.fd, slot{cap: s.description.Cap, closeOnExec: s.closeOnExec})
 		} else {
 			s.ticket.Redeem(n)
-			tb.set(s.fd, slot{s.ticket.Cap, s.closeOnExec})
+			tb.set(s.fd, slot{cap: s.ticket.Cap, closeOnExec: s.closeOnExec})
 		}
 	}
 	return tb

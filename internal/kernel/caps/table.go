@@ -22,6 +22,7 @@ type Table struct {
 	lockOwner int32
 	lines     map[int]*coherence.Line // of the slots that are granted
 	leaving   *removal                // of CloseOnExec or CloseAll
+	summoning *node.Ask
 
 	// If it is attached:
 	copies  map[int]Cap
@@ -32,6 +33,7 @@ type Table struct {
 type slot struct {
 	cap         Cap
 	closeOnExec bool
+	uses        uint32 // from afar: see Summon
 }
 
 func (s slot) empty() bool { return s.cap.Serial == 0 }
@@ -113,7 +115,7 @@ func (tb *Table) set(fd int, s slot) {
 func (tb *Table) Add(ticket Ticket, closeOnExec bool) int {
 	fd := tb.lowestFree(0)
 	ticket.Redeem(tb.node)
-	tb.set(fd, slot{ticket.Cap, closeOnExec})
+	tb.set(fd, slot{cap: ticket.Cap, closeOnExec: closeOnExec})
 	return fd
 }
 

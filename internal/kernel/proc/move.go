@@ -29,10 +29,13 @@ type wholeProcess struct {
 	Estate     estate
 }
 
+// Solitary reports whether the process is homed here and has one thread.
+func (p *Process) Solitary() bool { return p.atHome() && len(p.tids) == 1 }
+
 // Movable reports whether the process could go with its thread: it has only one, it lives on this
 // kernel alone, and nothing is being done to it. So a home never moves during a recall.
 func (p *Process) Movable() bool {
-	return p.atHome() && len(p.tids) == 1 && len(p.members) == 0 && p.Space.Movable() && p.Files.Movable() &&
+	return p.Solitary() && len(p.members) == 0 && p.Space.Movable() && p.Files.Movable() &&
 		p.anchors == 0 && p.signalFDs == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
 }
 

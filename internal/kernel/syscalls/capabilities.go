@@ -27,6 +27,9 @@ func sysCapDerive(c *Call) (uint64, error) {
 		}
 		return 0, abi.EINVAL
 	}
+	if err := c.summon(); err != nil {
+		return 0, err
+	}
 	ticket, err := apply[caps.Ticket](c, caps.Derive{Rights: caps.Rights(rights)})
 	if err != nil {
 		return 0, err

@@ -73,6 +73,14 @@ func (c *Call) usable(fd int) (caps.Cap, error) {
 	return named, named.Check(c.Node, c.Task)
 }
 
+// summon goes before a use of the descriptor in argument 0: see caps.Table.Summon.
+func (c *Call) summon() error {
+	if c.Ask.Begun() || !c.Thread.Process.Solitary() {
+		return nil
+	}
+	return c.Files().Summon(c.Task, c.Int(0))
+}
+
 func sysClose(c *Call) (uint64, error) {
 	fd := c.Int(0)
 	if fd < 0 {

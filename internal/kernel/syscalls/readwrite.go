@@ -98,6 +98,9 @@ func (x *transfer) begin(c *Call, form transferForm) error {
 		}
 		x.at = caps.Position{Explicit: true, Offset: offset}
 	}
+	if err := c.summon(); err != nil {
+		return err
+	}
 	named, err := c.Files().Lookup(c.Task, c.Int(0))
 	if err == nil && !named.Rights.Has(caps.MayMap) { // no terminal can be mapped
 		x.caller, err = c.jobControl()

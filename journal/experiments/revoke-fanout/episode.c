@@ -40,5 +40,11 @@ int main(void) {
     OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, root, 0)); /* which keeps the family here */
     on_cpu(2);
     measure("after a move, without it", 1000);
+    open_root();
+    pid_t child = CHILD(2, pause());
+    on_cpu(1);
+    OK(kill(child, SIGKILL));
+    wait_status(child);
+    measure("after a move while a child shared it", 20000);
     join_thread(start_thread(away, 0));
 }
