@@ -77,7 +77,10 @@ func TestEveryUsableCopyOfASlotIsCurrent(t *testing.T) {
 			}
 			for _, table := range r.tables[1:] {
 				for fd := range 4 {
-					if c, ok := table.copies[fd]; ok && table.closing[fd] == 0 && (!r.tables[0].has(fd) || r.tables[0].slots[fd].cap != c) {
+					if _, copied := table.copies[fd]; !copied {
+						continue
+					}
+					if c, err := table.Lookup(table.node.NewTask(), fd); err == nil && (!r.tables[0].has(fd) || r.tables[0].slots[fd].cap != c) {
 						t.Fatalf("seed %d: kernel %d has a stale copy of slot %d", seed, table.node.ID, fd)
 					}
 				}
