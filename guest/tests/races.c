@@ -1,98 +1,106 @@
 /* Promise 2 under migration: no use that begins after a revoke, munmap or mprotect has returned
- * succeeds. RACES sets how many times each case takes a right away from each user. */
+ * succeeds. A race is one right taken from one user that migrates without pause. RACES sets how many
+ * each case runs. */
 #include "check.h"
 
 #include "../rookery.h"
 
-enum { USERS = 4, RW = PROT_READ | PROT_WRITE };
+enum { USERS = 4, RIGHTS = 32, RW = PROT_READ | PROT_WRITE };
 
-/* The owner makes phase odd when it has given the right, and even when it has taken it away. It
- * gives again only when every user has tried in the even phase. */
-static atomic_long phase, tried[USERS], used;
-static volatile char *target;
-static int root, derived;
-static void (*give)(void), (*take)(void);
-static int (*use)(void);
+/* Rights are numbered on from round to round. In each, the owner gives RIGHTS of them, waits for every
+ * user to have used them all, and takes them one by one without waiting for anybody. */
+static struct { atomic_long value; } __attribute__((aligned(PAGE))) given, taken, used[USERS], denied[USERS];
+static long total;
+static char *area;
+static void (*give)(long right), (*take)(long right);
+static int (*use)(long right, int store);
 
-static int store_succeeds(void) {
+static char *page_of(long right) { return area + right % RIGHTS * 2 * PAGE; }
+
+static int access_succeeds(long right, int store) {
+    volatile char *p = page_of(right);
     if (sigsetjmp(fault_exit, 0)) return 0;
-    *target = 1;
+    if (store) *p = 1; else (void)*p;
     return 1;
 }
 
 static void *user(void *argument) {
-    long me = (long)argument;
-    for (long turn = me, before; (before = phase) >= 0; turn++) {
-        on_cpu(turn);
-        before = phase;
-        if (before <= 0 || tried[me] == before) {
-            sched_yield();
-        } else if (before & 1) {
-            used += use();
-        } else {
-            if (use()) FAIL("a use succeeded after its right was taken, in phase %ld", before);
-            tried[me] = before;
+    long me = (long)argument, seen = 0, checked = 0;
+    for (long hop = me; checked < total; hop++) {
+        on_cpu(hop);
+        if (given.value > seen) {
+            for (; seen < given.value; seen++) CHECK(use(seen, seen % USERS == me));
+            used[me].value = seen;
         }
+        long gone = taken.value;
+        /* The next few are being taken just now, so either outcome is right. */
+        for (long right = gone; right < gone + 2 && right < seen; right++) use(right, right % USERS == me);
+        for (; checked < gone; checked++)
+            if (use(checked, checked % USERS == me)) FAIL("right %ld was used after it was taken", checked);
+        denied[me].value = checked;
+        sched_yield();
     }
     return NULL;
 }
 
 static void race(void) {
-    long rounds = atol(getenv("RACES") ?: "100");
     pthread_t users[USERS];
+    total = (atol(getenv("RACES") ?: "1000") / USERS / RIGHTS + 1) * RIGHTS;
+    area = private_memory(RIGHTS * 2 * PAGE);
     escape_from_faults();
-    target = (char *)private_memory(3 * PAGE) + PAGE;
     for (long n = 0; n < USERS; n++) users[n] = start_thread(user, n);
-    for (long round = 0; round < rounds; round++) {
-        on_cpu(round / 4);
-        give();
-        long before = used;
-        phase++;
-        while (used == before) sched_yield();
-        take();
-        phase++;
-        for (int n = 0; n < USERS; n++)
-            while (tried[n] != phase) sched_yield();
+    for (long first = 0, end = RIGHTS; first < total; first = end, end += RIGHTS) {
+        on_cpu(first / RIGHTS);
+        for (long right = first; right < end; right++) give(right);
+        given.value = end;
+        for (int n = 0; n < USERS; n++) AWAIT(used[n].value == end);
+        for (long right = first; right < end; taken.value = ++right) take(right);
+        for (int n = 0; n < USERS; n++) AWAIT(denied[n].value == end);
     }
-    phase = -1;
     for (int n = 0; n < USERS; n++) join_thread(users[n]);
+    printf("%ld races\n", total * USERS);
 }
 
-static void map(void) { OK(mmap((void *)target, PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)); }
-static void unmap(void) { OK(munmap((void *)target, PAGE)); }
-static void make_writable(void) { OK(mprotect((void *)target, PAGE, RW)); }
-static void make_read_only(void) { OK(mprotect((void *)target, PAGE, PROT_READ)); }
+static void map(long right) { OK(mmap(page_of(right), PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)); }
+static void unmap(long right) { OK(munmap(page_of(right), PAGE)); }
 
 CASE(unmap_against_migrating_users) {
-    give = map, take = unmap, use = store_succeeds;
+    give = map, take = unmap, use = access_succeeds;
     race();
 }
+
+/* Odd rights are only made read-only, so what is taken is the right to store. */
+static void allow(long right) { OK(mprotect(page_of(right), PAGE, RW)); }
+static void forbid(long right) { OK(mprotect(page_of(right), PAGE, right & 1 ? PROT_READ : PROT_NONE)); }
+static int protected_access_succeeds(long right, int store) { return access_succeeds(right, store || right & 1); }
 
 CASE(protect_against_migrating_users) {
-    give = make_writable, take = make_read_only, use = store_succeeds;
+    give = allow, take = forbid, use = protected_access_succeeds;
     race();
 }
 
-static void derive(void) {
-    if (!root) {
-        root = OK(memfd_create("root", 0));
-        OK(ftruncate(root, PAGE));
-    }
-    if (derived) OK(close(derived));
-    derived = OK(cap_derive(root, CAP_READ | CAP_WRITE | CAP_MAP));
-    OK(mmap((void *)target, PAGE, RW, MAP_SHARED | MAP_FIXED, derived, 0));
+static int roots[RIGHTS], derived[RIGHTS];
+
+static void derive(long right) {
+    int n = right % RIGHTS;
+    if (right >= RIGHTS) OK(close(derived[n])), OK(close(roots[n]));
+    roots[n] = OK(memfd_create("root", 0));
+    OK(ftruncate(roots[n], PAGE));
+    derived[n] = OK(cap_derive(roots[n], CAP_READ | CAP_WRITE | CAP_MAP));
+    OK(mmap(page_of(right), PAGE, RW, MAP_SHARED | MAP_FIXED, derived[n], 0));
 }
 
-static void revoke_all(void) { OK(cap_revoke(root)); }
+static void revoke_derived(long right) { OK(cap_revoke(roots[right % RIGHTS])); }
 
-static int read_or_store_succeeds(void) {
+/* The access goes first: the call asks the capability's home, and so could hide a stale mapping. */
+static int access_or_call_succeeds(long right, int store) {
     char byte;
-    long got = pread(derived, &byte, 1, 0);
+    int accessed = access_succeeds(right, store), got = pread(derived[right % RIGHTS], &byte, 1, 0);
     CHECK(got == 1 || errno == EKEYREVOKED);
-    return store_succeeds() || got == 1;
+    return accessed || got == 1;
 }
 
 CHIP_CASE(revoke_against_migrating_users) {
-    give = derive, take = revoke_all, use = read_or_store_succeeds;
+    give = derive, take = revoke_derived, use = access_or_call_succeeds;
     race();
 }
