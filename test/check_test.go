@@ -77,6 +77,11 @@ var plantedBugs = []struct {
 	{"returning from a revoke before the holders have answered", "--kernels 16 --faults cut", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/revoke.go", "r.recalls.Wait(); err != nil", "r.recalls.Wait(); err != nil && err != node.ErrWait"),
 	}},
+	{"returning from an unmap before the holders have answered", "--kernels 16 --faults cut", "promise 2.*mapping", []rig.Edit{
+		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, a.holders(start, end))", "if e.Action == Unmap {\n"+
+			"for _, id := range a.holders(start, end) {\nvar b batch\nb.add(id, recall)\nb.start(t.Node)\n}\nreturn nil\n}\n"+
+			"return a.pages.reclaim(t, recall, a.holders(start, end))"),
+	}},
 	{"carrying a right with a thread", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/grant.go", "\t\tdelete(part.Of(t.Node).granted, c)", "\t\tpart.Of(t.Node).granted[c] = false"),
 		edit("kernel/caps/grant.go", "\treturn t.Fetch(c.Home, fetchGrant{c})", "if _, recalled := part.Of(n).granted[c]; !recalled {\n"+

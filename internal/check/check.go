@@ -57,6 +57,7 @@ type run struct {
 	jobs            sync.WaitGroup
 	ending          atomic.Bool // the faults are over: finish the round, and audit
 	objects, values atomic.Int64
+	signal          atomic.Pointer[chan struct{}] // set during an ambush
 
 	mutex   sync.Mutex
 	history History

@@ -122,6 +122,7 @@ func (b *breaker) patiently(what string, wait func(context.Context) error) {
 
 func (b *breaker) kill() {
 	id := b.victim()
+	b.amidWithdrawals()
 	b.try(b.chip.Kill(id))
 	f := Fault{Kind: "kill", What: fmt.Sprint("kill ", id)}
 	if b.random.IntN(3) == 0 { // it is back before anybody has taken over
@@ -135,14 +136,19 @@ func (b *breaker) kill() {
 // pause outlasts any timeout: it ends only when the instance's kernel has been taken over.
 func (b *breaker) pause() {
 	id := b.victim()
+	b.amidWithdrawals()
 	b.try(b.chip.Pause(id))
 	b.hold(Fault{Kind: "pause", What: fmt.Sprint("pause ", id)}, time.Duration(1+b.random.IntN(6))*time.Second, b.apartFrom(id))
 	b.try(b.chip.Resume(id))
 }
 
 func (b *breaker) cut(kind string, cut func(...int) error) {
-	ids := b.minority()
+	ids, spring := b.minority(), func() {}
+	if b.random.IntN(2) == 0 {
+		spring = b.ambush()
+	}
 	b.try(cut(ids...))
+	spring()
 	var spared []*agent
 	if b.chip.Kernels() <= wholeUpTo || len(ids) == 1 {
 		spared = b.apartFrom(ids...)
@@ -190,6 +196,7 @@ func (b *breaker) age() {
 }
 
 func (b *breaker) killAll() {
+	b.amidWithdrawals()
 	b.try(b.chip.Kill(b.chip.All()...))
 	b.hold(Fault{Kind: "kill-all", What: "kill every instance"}, 0, nil)
 	b.patiently("to come up", b.chip.Up)

@@ -137,8 +137,8 @@ func (t *team) mappingRound() {
 	start := t.anyone().must(Call{Object: o, Op: Map, Rights: MayRead | MayWrite}, request(sysMmap, 0, 2*size, int(MayRead|MayWrite), flags, -1, 0))
 	v := view{address: start + uint64(t.random.IntN(size/wordSize)*wordSize)}
 	elsewhere, remap := start+uint64(size), t.random.IntN(3) == 0
-	uses := pick(t.random, []Op{Load, Load, Store, Add, Pass}, []Op{Load, Load, Load, Load, Load, Load, Pass, Store}, []Op{Load})
-	t.contest(func(_ int, a *agent, random *rand.Rand) { a.access(o, pick(random, uses...), v) }, func(pause func()) {
+	uses := pick(t.random, []Op{Load, Load, Store, Add, Pass}, []Op{Load, Load, Load, Load, Load, Load, Pass, Store})
+	t.contest(func(_ int, a *agent, random *rand.Rand) { a.access(o, t.choose(random, uses), v) }, func(pause func()) {
 		for range t.random.IntN(4) {
 			pause()
 			rights := pick(t.random, 0, MayRead, MayRead|MayWrite)
@@ -180,9 +180,9 @@ func (t *team) capabilityRound() {
 	} else {
 		defer owner.close(shared)
 	}
-	uses := pick(t.random, []Op{Load, Store, Add, Read, Write, Derive}, []Op{Load, Load, Load, Load, Read, Derive}, []Op{Load})
+	uses := pick(t.random, []Op{Load, Store, Add, Read, Write, Derive}, []Op{Load, Load, Load, Load, Read, Derive})
 	t.contest(func(i int, a *agent, random *rand.Rand) {
-		if op := pick(random, uses...); op != Derive {
+		if op := t.choose(random, uses); op != Derive {
 			a.access(o, op, views[i])
 		} else if child := a.do(Call{Object: o, Op: Derive}, request(sysDerive, views[i].fd, allRights), nil); child.Errno == 0 {
 			a.close(views[i].fd)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ type team struct {
 	random  *rand.Rand
 	members []*agent
 	threads bool
+	lurking atomic.Bool
 	// audits look again, much later, at what earlier rounds left behind.
 	audits []func()
 }
@@ -103,6 +105,7 @@ func (t *team) alongside(lead func(), do func(i int, a *agent, random *rand.Rand
 // withdraw has one agent make a call. If they are threads, a second may make it at the same time: neither
 // may then return just because the other has begun.
 func (t *team) withdraw(owner *agent, c Call, q wire.Request) {
+	t.lurk()
 	callers := []*agent{owner}
 	if t.threads {
 		callers = []*agent{t.anyone(), t.anyone()}[t.random.IntN(2):]
@@ -125,6 +128,7 @@ func (a *agent) wander(random *rand.Rand) {
 // it, and some more times afterwards. change calls pause to let a few uses through.
 func (t *team) contest(use func(i int, a *agent, random *rand.Rand), change func(pause func())) {
 	const eager, afterwards = 60, 3
+	defer t.lurking.Store(false)
 	used, changed := make(chan struct{}, 1), make(chan struct{})
 	t.alongside(func() {
 		change(func() {
@@ -134,7 +138,7 @@ func (t *team) contest(use func(i int, a *agent, random *rand.Rand), change func
 		})
 		close(changed)
 	}, func(i int, a *agent, random *rand.Rand) {
-		for n, left := 0, afterwards; left > 0; n++ {
+		for n, left, home := 0, afterwards, false; left > 0; n++ {
 			if n > eager { // a fault holds the change up: keep the object's history short
 				t.run.sleep(100 * time.Millisecond)
 			}
@@ -148,7 +152,11 @@ func (t *team) contest(use func(i int, a *agent, random *rand.Rand), change func
 			case used <- struct{}{}:
 			default:
 			}
-			a.wander(random)
+			if !t.lurking.Load() {
+				a.wander(random)
+			} else if !home {
+				home = a.move(a.home)
+			}
 		}
 	})
 }
