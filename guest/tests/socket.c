@@ -279,6 +279,21 @@ CASE(loopback_is_listed) {
     CHECK_EQ(if_nametoindex("none"), 0);
 }
 
+CASE(splice_between_streams_loses_nothing) {
+    int ends[2];
+    long sent = 0, received = 0;
+    OK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair));
+    on_cpu(1);
+    OK(pipe2(ends, O_NONBLOCK));
+    on_cpu(2);
+    do sent += OK(write(ends[1], buffer, 4096)); while (splice(ends[0], NULL, pair[1], NULL, 4096, 0) > 0);
+    CHECK_EQ(errno, EAGAIN);
+    do {
+        for (long n; (n = read(ends[0], buffer, sizeof buffer)) > 0;) received += n;
+    } while (splice(pair[0], NULL, ends[1], NULL, sizeof buffer, SPLICE_F_NONBLOCK) > 0);
+    CHECK_EQ(received, sent);
+}
+
 CASE(descriptors_travel) {
     OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
     EXITS(CHILD(1, {

@@ -123,7 +123,9 @@ CASE(background_reader_is_stopped) {
     type("line\n");
     EXITS(CHILD(2, {
         int status;
+        pid_t outside = getpgrp();
         take_over();
+        CHECK_ERR(tcsetpgrp(slave, outside), EPERM);
         pid_t job = CHILD(3, OK(setpgid(0, 0)); READS("line\n"));
         OK(waitpid(job, &status, WUNTRACED));
         CHECK(WIFSTOPPED(status) && WSTOPSIG(status) == SIGTTIN);

@@ -41,6 +41,8 @@ type Call struct {
 	// More is for a Read to set when it returns less than it could. It is then called for the rest,
 	// with a fresh Call.
 	More bool
+	// Overfill tells a stream to take all of a write, room or not.
+	Overfill bool
 	// Caller is who reads or writes. It is zero for the kernel itself.
 	Caller Caller
 	// These tell Map that the mapping is MAP_SHARED; that it is so and mprotect could make it writable;

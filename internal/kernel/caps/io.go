@@ -52,7 +52,7 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 
 func (x *transfer) advance(t *node.Task, count int) {
 	t.Node.Charge(count)
-	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller}
+	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller, Overfill: x.call.Overfill}
 }
 
 func (x *transfer) end(t *node.Task, d *Description, moved bool) {
@@ -110,11 +110,12 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 // Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,
 // which is all of them unless an error stopped it part of the way.
 type Write struct {
-	At     Position
-	Bytes  []byte
-	Flags  uint32 // status flags for this call alone
-	Caller Caller
-	Once   bool // stop as soon as the File has taken some
+	At       Position
+	Bytes    []byte
+	Flags    uint32 // status flags for this call alone
+	Caller   Caller
+	Once     bool // stop as soon as the File has taken some
+	Overfill bool
 
 	transfer transfer
 	written  int
@@ -127,7 +128,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
-	x.call.Caller = w.Caller
+	x.call.Caller, x.call.Overfill = w.Caller, w.Overfill
 	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 {
 		return 0, file.WriteEmpty(t, &x.call)
 	}

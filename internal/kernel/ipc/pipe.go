@@ -83,8 +83,11 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if p.readers.open == 0 {
 		return 0, abi.EPIPE
 	}
-	count := min(len(data), p.room())
-	if count == 0 || count < len(data) && len(data) <= atomicWrite {
+	count := len(data)
+	if !c.Overfill {
+		count = min(count, p.room())
+	}
+	if count <= 0 || count < len(data) && len(data) <= atomicWrite {
 		return 0, p.activity.Wait(t, c.Nonblocking())
 	}
 	if err := Spare(t.Node); err != nil {

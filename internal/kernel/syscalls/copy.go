@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
@@ -12,17 +13,18 @@ func init() {
 	declare(
 		Syscall{Name: "sendfile", Run: sysSendfile},
 		Syscall{Name: "copy_file_range", Run: sysCopyFileRange},
-		Syscall{Name: "splice", Run: sysSplice, Gap: "one end must be a regular file, or it returns EINVAL"},
+		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a device; between two streams it may overfill the second by 256 KiB"},
 	)
 }
 
 // A copier moves bytes from one descriptor to another, through the caller's kernel.
 //
 // It reads a file at explicit offsets, and moves the file's own offset at the end, so that a short
-// write loses nothing. It reads a stream only into a regular file, where no write has to wait.
+// write loses nothing. It reads a stream only when no write will have to wait.
 type copier struct {
 	in, out copyEnd
 	checked bool
+	room    node.Ask
 	done    int
 	data    []byte // read and not yet written
 	stopped bool
@@ -42,6 +44,7 @@ type copyEnd struct {
 var copierState = stateOf[copier]()
 
 func (e *copyEnd) is(kind uint32) bool { return e.stat.Mode&abi.S_IFMT == kind }
+func (e *copyEnd) stream() bool        { return e.is(abi.S_IFIFO) || e.is(abi.S_IFSOCK) }
 func (e *copyEnd) appends() bool       { return e.status.Flags&abi.O_APPEND != 0 }
 
 // start is where the copy begins.
@@ -73,7 +76,7 @@ func (e *copyEnd) open(c *Call, fd int, pointer uint64, right caps.Rights) (err 
 	switch {
 	case !e.cap.Rights.Has(right):
 		return abi.EBADF
-	case e.pointer != 0 && (e.is(abi.S_IFIFO) || e.is(abi.S_IFSOCK)):
+	case e.pointer != 0 && e.stream():
 		return abi.ESPIPE
 	case e.at.Offset < 0:
 		return abi.EINVAL
@@ -126,10 +129,12 @@ func sysSplice(c *Call) (uint64, error) {
 		a.flags = abi.O_NONBLOCK
 	}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
-		if in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends() {
+		switch {
+		case in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends(), in.is(abi.S_IFREG) && out.is(abi.S_IFIFO):
 			return nil
-		}
-		if in.is(abi.S_IFREG) && out.is(abi.S_IFIFO) {
+		case in.is(abi.S_IFIFO) && out.is(abi.S_IFCHR):
+			return nil
+		case in.stream() && out.stream() && (in.is(abi.S_IFIFO) || out.is(abi.S_IFIFO)) && in.stat != out.stat:
 			return nil
 		}
 		return abi.EINVAL
@@ -183,9 +188,23 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 	return nil
 }
 
+func (x *copier) awaitRoom(c *Call, a copyArguments) error {
+	_, err := caps.DoCap[any](c.Task, &x.room, x.out.cap, ipc.AwaitRoom{Flags: a.flags})
+	if err == abi.EPIPE {
+		c.Raise(abi.SIGPIPE)
+	}
+	return err
+}
+
 func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
+	streams := x.in.stream() && !x.out.is(abi.S_IFREG)
 	if len(x.data) == 0 {
 		size := int(min(min(a.size, abi.MAX_RW_COUNT)-uint64(x.done), caps.MaxTransfer))
+		if streams {
+			if err := x.awaitRoom(c, a); err != nil {
+				return false, err
+			}
+		}
 		data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.in.cap, &caps.Read{At: x.in.at, Size: size, Flags: a.flags})
 		if err != nil || len(data.Bytes) == 0 {
 			return false, err
@@ -193,7 +212,7 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 		x.data, c.Ask = slices.Clone(data.Bytes), node.Ask{}
 	}
 	// As on Linux, a copy into a pipe waits for some room, and not for all of it.
-	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Once: x.out.is(abi.S_IFIFO)}
+	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Once: x.out.is(abi.S_IFIFO), Overfill: streams}
 	count, err := writeTo(c, &c.Ask, x.out.cap, write)
 	if err != nil {
 		return false, err

@@ -87,10 +87,27 @@ func loadTerminalControl(c *Call, op *terminal.Control) error {
 		return c.Load(c.Args[2], &op.Modes)
 	case abi.TIOCSWINSZ:
 		return c.Load(c.Args[2], &op.Size)
-	case abi.TIOCSPGRP, abi.TIOCSPTLCK:
+	case abi.TIOCSPTLCK:
 		return c.Load(c.Args[2], &op.Number)
+	case abi.TIOCSPGRP:
+		return loadForeground(c, op)
 	}
 	op.Number = int32(c.Args[2])
+	return nil
+}
+
+// loadForeground refuses a group of another session. One that is not found may be all zombies, which
+// groups do not list, and a shell must be able to name that.
+func loadForeground(c *Call, op *terminal.Control) error {
+	if err := c.Load(c.Args[2], &op.Number); err != nil {
+		return err
+	}
+	switch session, err := proc.GroupSession(c.Task, secondAsk(c), op.Number); {
+	case err == node.ErrWait:
+		return err
+	case err == nil && session != op.Caller.Session:
+		return abi.EPERM
+	}
 	return nil
 }
 

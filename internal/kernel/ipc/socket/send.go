@@ -23,6 +23,7 @@ type Send struct {
 	Rights []caps.Ticket
 
 	patience patience
+	overfill bool
 	sent     int // of a stream
 
 	// Of a datagram:
@@ -45,7 +46,7 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 func (s *socket) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if c.State == nil {
-		c.State = &Send{Bytes: data, PID: c.Caller.PID}
+		c.State = &Send{Bytes: data, PID: c.Caller.PID, overfill: c.Overfill}
 	}
 	return c.State.(*Send).send(t, s, c.Flags)
 }
@@ -98,11 +99,11 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		op.sent = len(op.Bytes)
 		s.shut(true, true)
 		return nil
-	case other.room() <= 0:
+	case other.room() <= 0 && !op.overfill:
 		return op.patience.wait(t, s)
 	}
 	data := op.Bytes[op.sent:]
-	if s.kind == abi.SOCK_STREAM {
+	if s.kind == abi.SOCK_STREAM && !op.overfill {
 		data = data[:min(len(data), other.room())]
 	}
 	if err := other.put(t.Node, message{from: s.sender(), pid: op.PID, rights: op.Rights}, data); err != nil {
