@@ -27,6 +27,13 @@ func (c *testChip) cpu() (total time.Duration) {
 	return total
 }
 
+func (c *testChip) total(of func(instance.KernelStatus) uint64) (total uint64) {
+	for id := range c.Kernels {
+		total += of(c.await(id, func(s instance.Status) bool { return len(s.Kernels) > 0 }).Kernels[0])
+	}
+	return total
+}
+
 // BenchmarkHop times a message from one kernel to another, which is one commit, with some number of
 // such chains going at once.
 func BenchmarkHop(b *testing.B) {
@@ -53,6 +60,35 @@ func BenchmarkHop(b *testing.B) {
 	}
 }
 
+// BenchmarkCrowd keeps four cores full with short jobs on 64 kernels, and times a hop's share of them.
+func BenchmarkCrowd(b *testing.B) {
+	for _, chains := range []int{64, 512} {
+		b.Run(fmt.Sprint("chains=", chains), func(b *testing.B) {
+			confine(b, 4)
+			c := startChip(b, 64, instance.Crash)
+			c.awaitWhole()
+			a := c.attach(0, instance.AnyInstance)
+			run := func(hops int) {
+				for range chains {
+					c.must(a.Send(c.ctx, toy.Job{Hops: hops / chains}.Encode()))
+				}
+				for range chains {
+					_, err := receive(c.ctx, a, 0)
+					c.must(err)
+				}
+			}
+			run(20_000) // makes the connections
+			commits := func(k instance.KernelStatus) uint64 { return k.Commits }
+			commitsBefore, before := c.total(commits), c.cpu()
+			b.ResetTimer()
+			run(b.N)
+			b.StopTimer()
+			b.ReportMetric(float64(c.cpu()-before)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(c.total(commits)-commitsBefore)/float64(b.N), "commits/op")
+		})
+	}
+}
+
 // BenchmarkHopOnBusyHost times hops while five kernels compute for every two cores, and a third of
 // all kernels do. It also reports how much of that computing gets done.
 func BenchmarkHopOnBusyHost(b *testing.B) {
@@ -63,11 +99,8 @@ func BenchmarkHopOnBusyHost(b *testing.B) {
 	for i := range busy {
 		c.must(c.attach(i*kernels/busy, instance.AnyInstance).Send(c.ctx, toy.Job{Ticks: 1 << 50}.Encode()))
 	}
-	instructions := func() (total uint64) {
-		for id := range kernels {
-			total += c.await(id, func(s instance.Status) bool { return len(s.Kernels) > 0 }).Kernels[0].Counters.Instructions
-		}
-		return total
+	instructions := func() uint64 {
+		return c.total(func(k instance.KernelStatus) uint64 { return k.Counters.Instructions })
 	}
 	var mu sync.Mutex
 	var waits []time.Duration

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replica"
 )
 
 const (
@@ -77,7 +79,10 @@ func (n *network) write(c *conn) {
 		c.out = nil
 	}
 	if blocked := len(c.out) > 0; blocked != c.blocked {
-		events := uint32(unix.EPOLLIN)
+		var events uint32
+		if c.lane != replica.Mail {
+			events = unix.EPOLLIN
+		}
 		if c.blocked = blocked; blocked {
 			events |= unix.EPOLLOUT
 		}

@@ -33,7 +33,7 @@ type network struct {
 	listener int
 
 	byFD    map[int]*conn
-	peers   [][2]*conn // by instance and lane: the connection that frames are sent on
+	peers   [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
 	clients map[uint64]*conn
 	dirty   []*conn // with something to write
 	lost    []*conn // closed, and not yet reported
@@ -59,7 +59,7 @@ type delayedFrame struct {
 func listen(cfg Config, h handler) (*network, error) {
 	n := &network{
 		cfg: cfg, handler: h, retryAt: machine.Never, buf: make([]byte, 64<<10),
-		byFD: map[int]*conn{}, peers: make([][2]*conn, cfg.Chip.Kernels), clients: map[uint64]*conn{},
+		byFD: map[int]*conn{}, peers: make([][replica.Lanes]*conn, cfg.Chip.Kernels), clients: map[uint64]*conn{},
 	}
 	var err error
 	if n.dir, err = cfg.Chip.openSockets(); err != nil {
@@ -144,6 +144,7 @@ func (n *network) connect(c *conn) {
 	fd, err := n.open(c.id)
 	if err == nil {
 		n.adopt(c, fd)
+		n.sort(c)
 		return
 	}
 	if err == unix.ECONNREFUSED {
@@ -185,6 +186,13 @@ func (n *network) adopt(c *conn, fd int) {
 	n.markDirty(c)
 }
 
+// sort watches a connection to an instance as its lane deserves.
+func (n *network) sort(c *conn) {
+	if c.lane == replica.Mail && !c.closed && n.poller.moveToMail(c.fd) != nil {
+		n.drop(c)
+	}
+}
+
 func (n *network) accept() {
 	for {
 		fd, err := rawAccept(n.listener)
@@ -201,11 +209,11 @@ func (n *network) accept() {
 }
 
 // poll waits until the deadline at most, and gives the handler what arrives.
-func (n *network) poll(deadline int64) {
+func (n *network) poll(deadline int64, mail bool) {
 	if deadline = min(deadline, n.retryAt); len(n.delayed) > 0 {
 		deadline = min(deadline, n.delayed[0].due)
 	}
-	for _, e := range n.poller.wait(deadline) {
+	for _, e := range n.poller.wait(deadline, mail) {
 		c := n.byFD[int(e.Fd)]
 		switch {
 		case int(e.Fd) == n.listener:
@@ -259,8 +267,9 @@ func (n *network) greet(c *conn, frame []byte) {
 	}
 	switch c.hello = h; c.role {
 	case roleInstance:
+		n.sort(c)
 		// If both ends called at once, each sends on its own connection and reads both.
-		if n.peers[c.id][c.lane] == nil {
+		if n.peers[c.id][c.lane] == nil && !c.closed {
 			n.peers[c.id][c.lane] = c
 		}
 	case roleStatus:
@@ -297,7 +306,7 @@ func (n *network) reportLosses() bool {
 	for _, c := range lost {
 		if c.role == roleClient {
 			n.handler.lostClient(c.token, c.kernel)
-		} else if c.lane == replica.Urgent {
+		} else if c.lane != replica.Bulk {
 			n.handler.lostInstance(c.id)
 		}
 	}

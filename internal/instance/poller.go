@@ -14,6 +14,8 @@ import (
 	"rookery/internal/machine"
 )
 
+const maxEvents = 128
+
 // poller waits for sockets, a deadline, or another thread.
 //
 // It has an epoll of its own, but sleeps in Go's, and all its calls are raw. An ordinary system call
@@ -21,12 +23,16 @@ import (
 // hundreds of instances that each wake briefly, that is most of the work.
 type poller struct {
 	epoll, timer, event int
-	file                *os.File
-	conn                syscall.RawConn
-	check               func(uintptr) bool
-	events              []unix.EpollEvent
-	count               int
-	armed               int64 // when the timer will go off
+	// mail is a second epoll, for sockets that are not always worth waking for.
+	mail      int
+	mailArmed bool
+
+	file   *os.File
+	conn   syscall.RawConn
+	check  func(uintptr) bool
+	events []unix.EpollEvent
+	count  int
+	armed  int64 // when the timer will go off
 
 	woken  atomic.Bool
 	mu     sync.Mutex // keeps wake from writing to a descriptor that is closed
@@ -34,12 +40,14 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	p := &poller{events: make([]unix.EpollEvent, 64), armed: machine.Never}
-	var errs [3]error
+	p := &poller{events: make([]unix.EpollEvent, 2*maxEvents), armed: machine.Never}
+	var errs [4]error
+	p.mail, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.timer, errs[1] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	p.event, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.epoll, true),
+		p.watch(unix.EPOLL_CTL_ADD, p.mail, unix.EPOLLONESHOT),
 		p.watch(unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET),
 		p.watch(unix.EPOLL_CTL_ADD, p.event, unix.EPOLLIN|unix.EPOLLET))
 	if err != nil {
@@ -48,11 +56,8 @@ func newPoller() (*poller, error) {
 	p.file = os.NewFile(uintptr(p.epoll), "epoll")
 	p.conn, err = p.file.SyscallConn()
 	p.check = func(uintptr) bool {
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
-		if p.count = int(n); errno != 0 {
-			p.count = 0
-		}
-		return n != 0
+		p.count = rawReady(p.epoll, p.events[:maxEvents])
+		return p.count > 0
 	}
 	return p, err
 }
@@ -61,8 +66,17 @@ func (p *poller) watch(op, fd int, events uint32) error {
 	return unix.EpollCtl(p.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 
+// moveToMail stops input on a socket from ending a wait that wants no mail.
+func (p *poller) moveToMail(fd int) error {
+	return errors.Join(p.watch(unix.EPOLL_CTL_MOD, fd, 0),
+		unix.EpollCtl(p.mail, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
+}
+
 // wait returns the events of sockets, and perhaps others. It may return early.
-func (p *poller) wait(deadline int64) []unix.EpollEvent {
+func (p *poller) wait(deadline int64, mail bool) []unix.EpollEvent {
+	if mail && !p.mailArmed {
+		p.mailArmed = p.watch(unix.EPOLL_CTL_MOD, p.mail, unix.EPOLLIN|unix.EPOLLONESHOT) == nil
+	}
 	p.arm(deadline)
 	if err := p.conn.Read(p.check); err != nil {
 		panic(err)
@@ -73,7 +87,12 @@ func (p *poller) wait(deadline int64) []unix.EpollEvent {
 			p.armed = machine.Never
 		case p.event:
 			p.woken.Store(false)
+		case p.mail:
+			p.mailArmed = false
 		}
+	}
+	if !p.mailArmed { // whatever woke it, the next window should have all that has come
+		p.count += rawReady(p.mail, p.events[p.count:])
 	}
 	return p.events[:p.count]
 }
@@ -110,6 +129,7 @@ func (p *poller) close() {
 	defer p.mu.Unlock()
 	p.closed = true
 	p.file.Close()
+	unix.Close(p.mail)
 	unix.Close(p.timer)
 	unix.Close(p.event)
 }

@@ -31,6 +31,19 @@ func rawSendBoth(fd int, first, second []byte) int {
 	return int(n)
 }
 
+// rawReady returns how many events an epoll has now.
+func rawReady(epoll int, events []unix.EpollEvent) int {
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		if errno == 0 {
+			return int(n)
+		}
+		if errno != unix.EINTR {
+			panic(errno)
+		}
+	}
+}
+
 func rawConnect(fd int, path string) error {
 	address := unix.RawSockaddrUnix{Family: unix.AF_UNIX}
 	copy(unsafe.Slice((*byte)(unsafe.Pointer(&address.Path)), len(address.Path)-1), path)

@@ -59,7 +59,8 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		s.poller.wake()
 	})()
 	for !s.stopping.Load() {
-		s.poll(s.step())
+		next := s.step()
+		s.poll(next, s.node.WantsMail())
 	}
 	err = s.node.Close()
 	for _, r := range s.runners {

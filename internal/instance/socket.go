@@ -65,7 +65,7 @@ func decodeHello(frame []byte, kernels int) (h hello, ok bool) {
 		return h, false
 	}
 	h = hello{role(frame[0]), replica.Lane(frame[1]), int(binary.LittleEndian.Uint32(frame[2:]))}
-	return h, h.role > roleUnknown && h.role <= roleFaults && h.lane <= replica.Bulk && h.id < kernels
+	return h, h.role > roleUnknown && h.role <= roleFaults && h.lane < replica.Lanes && h.id < kernels
 }
 
 // socketDir is the open folder of a chip's sockets. They are named through its descriptor, because

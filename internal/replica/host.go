@@ -37,14 +37,18 @@ type Config struct {
 	Observer Observer
 }
 
-// Lane picks one of the two connections to an instance.
+// Lane picks one of the connections to an instance.
 type Lane int
 
 const (
-	// Urgent carries all but checkpoints.
+	// Urgent carries Raft, and all else that is small and must be seen at once.
 	Urgent Lane = iota
+	// Mail carries the channels. It need not be read while the Node does not want it: see WantsMail.
+	Mail
 	// Bulk carries checkpoints, so that they delay no commit.
 	Bulk
+	// Lanes is their number.
+	Lanes
 )
 
 // Host is the world outside a Node. Frames may be lost, repeated or reordered, but not altered.

@@ -48,6 +48,7 @@ type leader struct {
 	holdUntil   int64 // see coolOff
 	trimmed     int64 // progress.worked at the last Trim
 
+	pace
 	post
 	attachments
 	backupSet
@@ -97,6 +98,7 @@ func (l *leader) step() {
 	l.stepHandback()
 	l.maybePropose()
 	l.maybeTrim()
+	l.listen()
 	l.stepBackups()
 }
 
@@ -178,6 +180,9 @@ func (l *leader) maybePropose() {
 	if l.halted != "" || l.leaving || !l.n.reached(l.holdUntil) || !l.inherited && !(l.caughtUp() && l.wantsWindow()) {
 		return
 	}
+	if !l.n.reached(l.proposedAt + l.gap()) {
+		return
+	}
 	if l.waiting = !l.n.majority.holds(); l.waiting {
 		if !l.inherited && l.n.reached(l.committedAt+renewEvery) {
 			l.engine.cut(0) // the window is taking longer than it was meant to
@@ -226,6 +231,7 @@ func (l *leader) propose() {
 	if !w.heir {
 		w.ticks, w.hash = l.progress.ticks, l.progress.hash
 		w.inputs = l.takeInbox()
+		l.countCauses(w)
 		// Cut ahead by what runs during the commit. With nobody waiting, leave room for a slow one.
 		if len(w.inputs) == 0 && n.now < l.progress.timer {
 			ahead = 2*ahead + millisecond

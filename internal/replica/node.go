@@ -113,9 +113,12 @@ func (n *Node) group(kernel int) *group {
 
 func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
 	n.buf = appendFrame(n.buf, kind, kernel, body)
-	if to == n.cfg.ID {
+	switch {
+	case to == n.cfg.ID:
 		n.loopback, n.again = append(n.loopback, bytes.Clone(n.buf)), true
-	} else {
+	case kind == frameBatch:
+		n.cfg.Host.Send(to, Mail, n.buf)
+	default:
 		n.cfg.Host.Send(to, Urgent, n.buf)
 	}
 	n.buf = reuse(n.buf)
@@ -221,6 +224,19 @@ func (n *Node) fire(timer *int64) bool {
 	}
 	*timer, n.again = never, true
 	return true
+}
+
+// WantsMail reports, after a Step, whether a message could be proposed now. If not, the Mail lane may
+// as well wait until the next Step, and then be read in one go: waking is most of what a message costs.
+func (n *Node) WantsMail() bool {
+	leads := false
+	for _, g := range n.groups {
+		if g.lead != nil && !g.lead.deaf {
+			return true
+		}
+		leads = leads || g.lead != nil
+	}
+	return !leads
 }
 
 // Started returns the engines that were made since it was last called.
