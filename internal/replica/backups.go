@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -25,7 +23,7 @@ type backup struct {
 	steady  bool   // it accepted the last append
 	eager   bool
 
-	held      *raftMessage
+	held      raftMessage // an append, unless its addressee is zero
 	heldBytes int
 
 	checkpoint uint64 // the index of the one that it has
@@ -94,7 +92,7 @@ func (l *leader) onAnswer(seat int, m *raftMessage) {
 }
 
 // replicate sends an append, or holds it back.
-func (l *leader) replicate(m *raftMessage) {
+func (l *leader) replicate(m raftMessage) {
 	if m.term != l.term || seatOf(m.to) == l.g.seat {
 		return // the latter is for this seat's former id
 	}
@@ -102,10 +100,11 @@ func (l *leader) replicate(m *raftMessage) {
 	if m.to != b.id && b.heard != 0 {
 		return
 	}
-	if h := b.held; h != nil && h.to == m.to && h.index+uint64(len(h.entries)) == m.index {
-		h.entries, h.commit = append(slices.Clip(h.entries), m.entries...), m.commit
+	if h := &b.held; h.to == m.to && h.index+uint64(len(h.entries)) == m.index {
+		h.entries, h.commit = append(h.entries, m.entries...), m.commit
 	} else {
 		l.release(b)
+		m.entries = append(b.held.entries, m.entries...)
 		b.held = m
 	}
 	for _, e := range m.entries {
@@ -118,9 +117,10 @@ func (l *leader) replicate(m *raftMessage) {
 }
 
 func (l *leader) release(b *backup) {
-	if b.held != nil {
-		l.g.send(b.seat, frameRaft, b.held)
-		b.held, b.heldBytes = nil, 0
+	if b.held.to != 0 {
+		l.g.sendRaft(b.held)
+		clear(b.held.entries)
+		b.held, b.heldBytes = raftMessage{entries: b.held.entries[:0]}, 0
 	}
 }
 

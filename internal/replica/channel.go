@@ -105,7 +105,11 @@ func (c *channel) hear(from int, b *batch) {
 		if c.queued -= w; c.acked < c.posted {
 			c.flying -= w
 		}
-		c.queue[0], c.queue = nil, c.queue[1:]
+		if c.queue[0] = nil; len(c.queue) == 1 {
+			c.queue = c.queue[:0] // keeps the room for the next
+		} else {
+			c.queue = c.queue[1:]
+		}
 	}
 	c.acked = max(c.acked, b.taken)
 	c.posted = max(c.posted, c.acked)

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"sync"
 )
 
 // coder reads or writes fields, so that one method of a type describes both directions.
@@ -16,16 +17,24 @@ type coder struct {
 // coded is anything that goes on the wire or on disk.
 type coded interface{ code(*coder) }
 
-func encode(buf []byte, v coded) []byte {
-	c := coder{buf: buf}
-	v.code(&c)
-	return c.buf
+// coders spares every frame an allocation: a coder is passed through an interface, so it escapes.
+var coders = sync.Pool{New: func() any { return new(coder) }}
+
+// use runs a coder over v, and returns it as that leaves it.
+func (c coder) use(v coded) coder {
+	p := coders.Get().(*coder)
+	*p = c
+	v.code(p)
+	c, *p = *p, coder{}
+	coders.Put(p)
+	return c
 }
+
+func encode(buf []byte, v coded) []byte { return coder{buf: buf}.use(v).buf }
 
 // decode reports whether data is exactly one v.
 func decode(data []byte, v coded) bool {
-	c := coder{buf: data, reading: true}
-	v.code(&c)
+	c := coder{buf: data, reading: true}.use(v)
 	return !c.bad && len(c.buf) == 0
 }
 

@@ -34,6 +34,11 @@ type group struct {
 	fetch fetch
 	join  join
 	round round
+
+	// These are scratch, to spare each commit some allocations.
+	decoded, outgoing raftMessage
+	inbound           inbound
+	inboundBusy       bool
 }
 
 func newGroup(n *Node, kernel int, seats []int, seat int) *group {
@@ -176,13 +181,25 @@ func (g *group) campaign() {
 }
 
 func (g *group) stepRaft(m *raftMessage) {
-	_ = g.raft.Step(m.forRaft()) // it fails only for an answer from an id that has been removed
-	g.stirred = true
+	in := &g.inbound
+	if g.inboundBusy {
+		in = new(inbound)
+	}
+	in.raftMessage = *m
+	_ = g.raft.Step(in.forRaft()) // it fails only for an answer from an id that has been removed
+	g.stirred, g.inboundBusy = true, true
+}
+
+func (g *group) sendRaft(m raftMessage) {
+	g.outgoing = m
+	g.send(seatOf(m.to), frameRaft, &g.outgoing)
 }
 
 func (g *group) receive(seat int, kind frameKind, body []byte) {
 	if kind == frameRaft {
-		handle(body, func(m *raftMessage) { g.onRaft(seat, m) })
+		if m := &g.decoded; decode(body, m) {
+			g.onRaft(seat, m)
+		}
 		return
 	}
 	g.drain() // the handlers below read the term, the role and the log
@@ -260,7 +277,7 @@ func (g *group) drain() {
 		node.Advance(rd)
 		g.n.again = true
 	}
-	g.stirred = false
+	g.stirred, g.inboundBusy = false, false
 }
 
 func (g *group) handleReady(rd *raft.Ready) {
@@ -295,7 +312,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 	}
 	for _, m := range rd.Messages {
 		if m.GetType() != pb.MsgApp {
-			g.send(seatOf(m.GetTo()), frameRaft, flatten(m))
+			g.sendRaft(flatten(m))
 		}
 	}
 	for _, e := range rd.CommittedEntries {

@@ -64,7 +64,7 @@ func (l *leader) leave(home *backup) {
 		h.leaving, h.giveUpAt, l.rush, n.again = true, n.now+n.stretch(300*millisecond), true, true
 	}
 	if home.match == g.store.log.last().index && n.reached(h.urgeAt) {
-		g.send(0, frameRaft, &raftMessage{kind: pb.MsgTimeoutNow, to: home.id, from: g.id, term: l.term})
+		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: home.id, from: g.id, term: l.term})
 		h.urgeAt = h.giveUpAt
 	}
 }

@@ -60,12 +60,13 @@ type Node struct {
 	started  []*Engine
 	failure  error // of the disk: all groups have stopped
 
-	now      int64
-	next     int64 // when Step is due
-	again    bool  // something has happened that another pass of Step must see
-	lag      lag
-	loopback [][]byte
-	buf      []byte // scratch, for a frame
+	now               int64
+	next              int64 // when Step is due
+	again             bool  // something has happened that another pass of Step must see
+	lag               lag
+	loopback          [][]byte
+	batchIn, batchOut batch  // scratch
+	buf               []byte // scratch, for a frame
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
@@ -138,7 +139,9 @@ func (n *Node) receive(from int, frame []byte) {
 	}
 	switch kind {
 	case frameBatch:
-		handle(body, func(b *batch) { n.onBatch(from, kernel, b) })
+		if decode(body, &n.batchIn) {
+			n.onBatch(from, kernel, &n.batchIn)
+		}
 	case frameToClient:
 		handle(body, func(b *batch) { n.relayToClient(from, kernel, b) })
 	case frameNotHere:

@@ -129,7 +129,9 @@ func (l *leader) takeInbox() []input {
 		size += weight(l.inbox[count].payload)
 	}
 	inputs := l.inbox[:count]
-	l.inbox = l.inbox[count:]
+	if l.inbox = l.inbox[count:]; len(l.inbox) == 0 {
+		l.inbox = inputs[:0] // nothing arrives before they are encoded
+	}
 	return inputs
 }
 
@@ -277,13 +279,15 @@ func (l *leader) poke(c *link) {
 	}
 }
 
-func (l *leader) transmit(c *link, instance int, b batch) {
+func (l *leader) transmit(c *link, instance int, next batch) {
+	b := &l.n.batchOut
+	*b = next
 	b.term, c.untold = l.term, 0
 	if c.peer.IsClient() {
 		b.peer, b.token = c.peer, c.token
-		l.n.send(instance, frameToClient, l.g.kernel, &b)
+		l.n.send(instance, frameToClient, l.g.kernel, b)
 	} else {
 		b.peer, b.stamp = machine.Peer(l.g.kernel), l.n.majority.stamp
-		l.n.send(instance, frameBatch, int(c.peer), &b)
+		l.n.send(instance, frameBatch, int(c.peer), b)
 	}
 }

@@ -9,8 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// raftMessage is a pb.Message on the wire. Protobuf would allocate each field apart; here the
-// message's pointers all lead into this one struct.
+// raftMessage is a pb.Message on the wire.
 type raftMessage struct {
 	kind                                   pb.MessageType
 	to, from, term, logTerm, index, commit uint64
@@ -18,18 +17,24 @@ type raftMessage struct {
 	reject                                 bool
 	context                                []byte
 	entries                                []*pb.Entry
-	message                                pb.Message
 }
 
-func flatten(m *pb.Message) *raftMessage {
-	return &raftMessage{
+func flatten(m *pb.Message) raftMessage {
+	return raftMessage{
 		kind: m.GetType(), to: m.GetTo(), from: m.GetFrom(), term: m.GetTerm(),
 		logTerm: m.GetLogTerm(), index: m.GetIndex(), commit: m.GetCommit(),
 		hint: m.GetRejectHint(), reject: m.GetReject(), context: m.Context, entries: m.Entries,
 	}
 }
 
-func (r *raftMessage) forRaft() *pb.Message {
+// inbound is a message for Raft. Protobuf would allocate each field apart; here the pointers all lead
+// into this one struct. Raft's answers share them, so it may be used again only after the next Ready.
+type inbound struct {
+	raftMessage
+	message pb.Message
+}
+
+func (r *inbound) forRaft() *pb.Message {
 	m := &r.message
 	m.Type, m.To, m.From, m.Term = &r.kind, &r.to, &r.from, &r.term
 	m.LogTerm, m.Index, m.Commit = &r.logTerm, &r.index, &r.commit

@@ -190,7 +190,7 @@ func (g *group) confirm(o *offer) {
 	seat := seatOf(o.from)
 	g.send(seat, frameHeld, &held{id: g.id, index: g.store.log.base.index})
 	if o.term == g.term && o.checkpoint.index > 0 {
-		g.send(seat, frameRaft, &raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.index})
+		g.sendRaft(raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.index})
 	}
 }
 

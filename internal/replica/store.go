@@ -23,7 +23,8 @@ type store struct {
 	// growing is a chain that no log names yet, but that is being written.
 	growing    uint64
 	generation uint64
-	buf        []byte
+	buf        []byte    // scratch
+	record     logRecord // scratch
 }
 
 // standing is what a seat must remember besides its entries.
@@ -101,7 +102,8 @@ func reuse(buf []byte) []byte {
 
 // append returns when the entries may be acknowledged.
 func (s *store) append(entries []*pb.Entry) {
-	s.write(s.log, &logRecord{kind: recordEntries, entries: entries})
+	s.record = logRecord{kind: recordEntries, entries: entries}
+	s.write(s.log, &s.record)
 	s.log.add(entries)
 }
 
