@@ -113,6 +113,7 @@ const (
 	ExitInterpret Exit = iota // it cannot do the instruction at PC
 	ExitJump                  // it has no entry for PC
 	ExitStop                  // Left was used up at the stopping place before PC
+	ExitEcall                 // the instruction before PC was an ECALL
 	// ExitFault means that the host refused an access to the window. PC is the host's.
 	ExitFault
 	// ExitCall means that Left was used up on the way into a call that would return to PC. The call has

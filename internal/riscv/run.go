@@ -86,6 +86,8 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 		switch s.state.Exit {
 		case ExitStop:
 			trap, stopped = Trap{Cause: Budget}, left <= 0
+		case ExitEcall:
+			return left, Trap{Cause: Ecall}
 		case ExitJump:
 		default:
 			left += s.mend()

@@ -193,6 +193,11 @@ func (e *emitter) emitNode(n *node, index int) {
 	case op == riscv.JALR:
 		e.indirectJump(n)
 		return
+	case op == riscv.ECALL:
+		e.count(1)
+		e.address(rax, e.source, int64(n.next))
+		e.jumpToRoutine(always, e.routines.ecall)
+		return
 	case op == riscv.ILLEGAL:
 		e.exit(always, n)
 		return

@@ -35,7 +35,7 @@ const (
 // leftToInterpreter reports whether generated code never does an instruction.
 func leftToInterpreter(in riscv.Inst) bool {
 	switch in.Op {
-	case riscv.ILLEGAL, riscv.ECALL, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS:
+	case riscv.ILLEGAL, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS:
 		return true
 	case riscv.CSRRW, riscv.CSRRS, riscv.CSRRC, riscv.CSRRWI, riscv.CSRRSI, riscv.CSRRCI:
 		return in.Imm < riscv.CSRFlags || in.Imm > riscv.CSRFloat
@@ -45,7 +45,7 @@ func leftToInterpreter(in riscv.Inst) bool {
 
 // ends reports whether generated code never goes from n to the instruction after it.
 func (n *node) ends() bool {
-	return n.Op == riscv.JAL || n.Op == riscv.JALR || n.Op == riscv.ILLEGAL
+	return n.Op == riscv.JAL || n.Op == riscv.JALR || n.Op == riscv.ECALL || n.Op == riscv.ILLEGAL
 }
 
 // decodeRun appends the nodes from an offset on, up to a jump or the instruction that isLast picks.

@@ -7,6 +7,7 @@ type routines struct {
 	exitAt     int // leaves for the interpreter; ecx is a place
 	exitCall   int // leaves from a function's entry; rax is the return address
 	stop       int // leaves at a stopping place; rax is the guest's pc
+	ecall      int // leaves after an ECALL; rax is the guest's pc
 	stopOrJump int // stop if the flags say that leftReg is used up, and otherwise jump
 	jump       int // goes to the guest address in rax
 	miss       int // leaves for want of an entry; rax is the guest's pc
@@ -62,6 +63,9 @@ func (a *assembler) routines(src *source) (r routines) {
 	r.exitCall = len(a.code)
 	a.immediate(add, wide, direct(rsp), 16)
 	leaveWith(riscv.ExitCall)
+
+	r.ecall = len(a.code)
+	leaveWith(riscv.ExitEcall)
 
 	r.stop = len(a.code)
 	a.immediate(and, wide, direct(rax), -2)

@@ -84,7 +84,7 @@ func (s *scanner) sweep(in span) {
 				s.jumpTarget(inst, (upper[inst.Rs1]+int64(inst.Imm))&^1)
 			}
 			s.label(int64(next))
-		case op != riscv.ILLEGAL && leftToInterpreter(inst):
+		case op == riscv.ECALL || op != riscv.ILLEGAL && leftToInterpreter(inst):
 			s.label(int64(next))
 		case op == riscv.ILLEGAL:
 			if following, _ := s.decode(min(next, uint32(len(s.text)))); following.Op != riscv.ILLEGAL {
