@@ -114,9 +114,14 @@ func (w *window) charge(start time.Time) {
 
 func (w *window) at(addr uint64) unsafe.Pointer { return unsafe.Add(w.base, addr) }
 
+// replace makes a raw call: it is short, and telling Go's scheduler would keep its monitor thread awake.
 func (w *window) replace(addr, size uint64, protection, flags, file int, offset int64) error {
-	_, err := unix.MmapPtr(file, offset, w.at(addr), uintptr(size), protection, flags|unix.MAP_FIXED)
-	return err
+	_, _, errno := unix.RawSyscall6(unix.SYS_MMAP, uintptr(w.at(addr)), uintptr(size),
+		uintptr(protection), uintptr(flags|unix.MAP_FIXED), uintptr(file), uintptr(offset))
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // change has the host change one range, and reports whether it did. If not, the window is now empty.
