@@ -32,13 +32,15 @@ step() {
 
 install_missing
 mapfile -t units < <(go list ./... | grep -vx rookery/test)
+# Kernel code and the models start no goroutine, so the race detector would only make them ten times slower.
+mapfile -t concurrent < <(printf '%s\n' "${units[@]}" | grep -v '^rookery/\(internal/kernel\|spec\)')
 
 step gofmt formatted
 step "go vet" go vet ./...
 step staticcheck go tool staticcheck ./...
 step "no cgo" env CGO_ENABLED=0 go build -o /dev/null ./cmd/rookery
 step "tests of each package" go test -timeout 30m "${units[@]}"
-step "race detector" go test -race -short -timeout 30m "${units[@]}"
+step "race detector" go test -race -short -timeout 30m "${concurrent[@]}"
 # Each of these starts whole chips, so fewer run at once than there are cores.
 step "tests on real chips" go test -count=1 -timeout 60m -parallel $(($(nproc) / 3 + 2)) ./test
 
