@@ -3,7 +3,9 @@
  *     riscv64-linux-gnu-gcc -O2 -static -o ends ends.c && rookery run --kernels 8 ./ends
  */
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sched.h>
 #include <stdio.h>
 #include <sys/socket.h>
@@ -69,7 +71,34 @@ static double microseconds_an_echo(int server, int client) {
     return taken / echoes * 1e6;
 }
 
+/* Each CPU takes the one token and gives it back, for two seconds: by a blocking read, or by polling first as make does. */
+static void share_a_token(int polls) {
+    int ends[2];
+    on_cpu(0);
+    if (pipe2(ends, polls ? O_NONBLOCK : 0) || write(ends[1], buffer, 1) != 1) _exit(1);
+    printf("turns at the token, %s:", polls ? "polling" : "blocking");
+    double end = now() + 2;
+    for (int cpu = 0; cpu < 8; cpu++) {
+        if (fork()) continue;
+        on_cpu(cpu);
+        int turns = 0;
+        while (now() < end) {
+            if (polls) poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, -1);
+            if (read(ends[0], buffer, 1) != 1) continue;
+            usleep(1000);
+            turns += write(ends[1], buffer, 1);
+        }
+        printf(" cpu%d=%d", cpu, turns);
+        _exit(0);
+    }
+    while (wait(NULL) > 0) {}
+    printf("\n");
+}
+
 int main(void) {
+    setvbuf(stdout, NULL, _IONBF, 0);
+    share_a_token(0);
+    share_a_token(1);
     int places[][2] = {{0, 0}, {0, 1}, {1, 0}, {1, 2}};
     for (int i = 0; i < 4; i++)
         printf("pipe at 0, writer at %d, reader at %d: %.0f MB/s in writes of 4 KiB, %.0f MB/s in writes of 64 KiB\n", places[i][0], places[i][1],
