@@ -17,6 +17,10 @@ const (
 	threadCost = 64 << 10
 )
 
+// afterVfork is the least slice that a parent has when its child has called exec: enough to get to wait,
+// if that is what it does next, before the child is placed.
+const afterVfork = Slice / 8
+
 // cloneTicks is charged for making a process or a thread.
 const cloneTicks = 10_000
 
@@ -83,6 +87,9 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 	}
 	if c.vfork != nil && !c.vfork.over && !t.Process.mood.Dying {
 		return 0, t.AwaitSignal()
+	}
+	if c.vfork != nil {
+		t.Credit = max(t.Credit, afterVfork)
 	}
 	return c.tid, nil
 }
