@@ -122,6 +122,13 @@ func (forward) Error() string { return "the request belongs to another kernel" }
 // one's place. An interruption does not follow it there.
 func (t *Task) Forward(to ID) error { return forward(to) }
 
+// Become, returned from Serve, has the task go on with another request, whose answer is given instead.
+// It is only for a request that has a task of its own, as Fetch gives it.
+func (t *Task) Become(r Request) (any, error) {
+	t.request = r
+	return r.Serve(t)
+}
+
 // Interrupt asks the task, and the requests that it has made elsewhere, to stop waiting for things
 // that may never happen. Other waits go on, and answers are still awaited, so nothing is lost.
 func (t *Task) Interrupt() {

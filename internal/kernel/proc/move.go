@@ -47,6 +47,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.Account.sent.Add(to)
 	t.Registers.Reservation = 0
 	if !whole {
+		p.Space.Surrender(t.Mem.Recent)
 		k.went[traveller{t.TID, true}] = to
 		t.visited.Add(k.node.ID)
 		return Parcel{PID: p.PID, Context: t.Context, Recent: t.Mem.Recent}

@@ -195,7 +195,7 @@ func (x *Accessor) Writable(addr, size uint64) error {
 		return abi.EFAULT
 	}
 	for end := addr + size; addr < end; {
-		_, m, err := x.Space.mapping(x.task, addr)
+		_, m, err := x.Space.mapping(x.task, addr, 0)
 		if err == nil {
 			err = x.Space.permit(x.task, m, riscv.Write)
 		}

@@ -27,8 +27,8 @@ func (k pageKey) before(other pageKey) bool {
 // pageLine is a page's entry in its home's directory.
 //
 // Invariant: either one holder owns the page and the home's copy is absent, or all holders and the
-// home have equal copies that none may write. Holders never drop a page unasked, so the list is exact,
-// and a holder is never sent bytes that it has.
+// home have equal copies that none may write. A holder says when it drops a page, so the list is
+// exact, and a holder is never sent bytes that it has.
 type pageLine struct {
 	coherence.Line
 	exclusive bool
@@ -82,22 +82,30 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.line.Unlock(t); p.line.Unused() {
+	p.line.Unlock(t)
+	o.tidy(p)
+	return grant, nil
+}
+
+// tidy drops a page's line if the home has the only copy, and nobody wants one.
+func (o *Object) tidy(p *page) {
+	if p.line.Unused() {
 		p.line, p.mode = nil, absent
 		o.lines--
 	}
-	return grant, nil
 }
 
 // recallConflicts leaves no other kernel with a copy that conflicts with the one asked for.
 func (r acquire) recallConflicts(t *node.Task, p *page) error {
 	line := p.line
-	if !r.Write && !line.exclusive {
-		return nil
+	var others node.Set
+	if r.Write || line.exclusive {
+		others = slices.Clone(line.Holders())
+		others.Remove(t.From)
 	}
-	others := slices.Clone(line.Holders())
-	if others.Remove(t.From); len(others) == 0 {
-		return nil
+	if len(others) == 0 {
+		// A holder may have surrendered the page since it was recalled. Its answer must still come first.
+		return line.Recall(t, nil, nil)
 	}
 	if err := line.Recall(t, others, recallPage{r.Page, !r.Write}); err != nil {
 		return err
@@ -130,7 +138,7 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 			return grant, err
 		}
 	}
-	if !p.line.Holders().Has(t.From) {
+	if grant.Held = p.line.Holders().Has(t.From); !grant.Held {
 		if grant.Data = p.frame.data(); p.frame == nil && r.Page.Index < o.basePages {
 			grant.Data = slices.Clone(o.beneath(r.Page.Index)[:])
 		}
@@ -153,11 +161,12 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 	}
 }
 
-// pageGrant answers acquire. Data is nil if the page is empty, or if the asker has it.
+// pageGrant answers acquire. Data is nil if the page is empty, or if the asker Held it.
 type pageGrant struct {
 	Page    pageKey
 	Mode    mode
 	Data    []byte
+	Held    bool
 	Follows bool
 }
 
@@ -173,10 +182,9 @@ func (g pageGrant) Install(n *node.Node) {
 	}
 	p := o.pages.at(g.Page.Index)
 	if g.Follows {
-		p.unproven = true
-		o.flush(span{g.Page.Index, g.Page.Index + 1})
+		o.doubt(g.Page.Index)
 	}
-	if o.atHome() {
+	if o.atHome() || g.Held && p.mode == absent {
 		return
 	}
 	if g.Data != nil {

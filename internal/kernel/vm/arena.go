@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
 )
 
 func init() { codec.Register(fetchMapping{}, mappingGrant{}) }
@@ -179,6 +180,8 @@ func (a *arena) gap(size uint64) uint64 {
 type fetchMapping struct {
 	Arena ObjectID
 	Addr  uint64
+	// Access, if it is not 0, asks for the page as well, which saves a round trip.
+	Access riscv.Access
 }
 
 func (r fetchMapping) Serve(t *node.Task) (any, error) {
@@ -196,7 +199,13 @@ func (r fetchMapping) Serve(t *node.Task) (any, error) {
 		return nil, abi.EFAULT
 	}
 	m.holders.Add(t.From)
-	return mappingGrant{r.Arena, m.part(m.Start, m.End)}, nil
+	grant := mappingGrant{r.Arena, m.part(m.Start, m.End)}
+	if !m.written || m.Prot&r.Access == 0 {
+		return grant, nil
+	}
+	// The mapping goes now, since a recall of it may follow while the page is waited for.
+	t.Node.Tell(t.From, grant)
+	return t.Become(acquire{Page: pageKey{r.Arena, r.Addr >> pageShift}, Write: r.Access == riscv.Write})
 }
 
 type mappingGrant struct {
@@ -210,6 +219,8 @@ func (g mappingGrant) Install(n *node.Node) {
 		a.insert(g.Mapping)
 	}
 }
+
+func (g mappingGrant) Deliver(n *node.Node, _ node.ID) { g.Install(n) }
 
 // arena returns what this kernel knows of an arena, or nil if its address space has gone.
 func (m *Memory) arena(id ObjectID) *arena {

@@ -31,7 +31,7 @@ func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
 	if addr%4 != 0 {
 		return FutexKey{}, abi.EINVAL
 	}
-	a, m, err := x.Space.mapping(x.task, addr)
+	a, m, err := x.Space.mapping(x.task, addr, 0)
 	if err != nil {
 		return FutexKey{}, err
 	}

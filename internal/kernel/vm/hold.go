@@ -45,10 +45,10 @@ type loss struct {
 const (
 	// A page that is wanted back within so many ticks of losing it grows hotter.
 	fightTicks = 100_000
-	// Each degree of heat holds it four times as long, from shortestHold up to longestHold.
+	// Each degree of heat holds it eight times as long, from shortestHold up to longestHold.
 	shortestHold = 128 << 10
-	longestHold  = 32 << 20
-	hottest      = 5
+	longestHold  = 64 << 20
+	hottest      = 4
 	longestTime  = 25 * node.Millisecond
 
 	firstProbeGap = 2048
@@ -113,7 +113,7 @@ func (h *holds) pin(n *node.Node, key pageKey, write bool) {
 	}
 	held.pins++
 	if write && h.isHot(key) {
-		held.untilTick = n.Ticks + min(uint64(shortestHold)<<(2*(h.lossOf(key).heat-1)), longestHold)
+		held.untilTick = n.Ticks + min(uint64(shortestHold)<<(3*(h.lossOf(key).heat-1)), longestHold)
 		held.untilTime = n.Now() + longestTime
 	}
 }

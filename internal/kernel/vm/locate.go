@@ -118,8 +118,9 @@ func (s *Space) permit(t *node.Task, m *Mapping, access riscv.Access) error {
 	return err
 }
 
-// mapping returns the mapping that holds addr, and its arena, fetching grants as needed.
-func (s *Space) mapping(t *node.Task, addr uint64) (*arena, *Mapping, error) {
+// mapping returns the mapping that holds addr, and its arena, fetching grants as needed: the page's
+// too, if the caller says how it is about to use it.
+func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena, *Mapping, error) {
 	if addr >= Top {
 		return nil, nil, ErrUnmapped
 	}
@@ -133,13 +134,13 @@ func (s *Space) mapping(t *node.Task, addr uint64) (*arena, *Mapping, error) {
 	if a.pages.atHome() {
 		return nil, nil, ErrUnmapped
 	}
-	return nil, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr)})
+	return nil, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access})
 }
 
 // locate does whatever it takes for Resolve to succeed, and returns the page: its bytes, and its frame
 // if the access is a write.
 func (x *Accessor) locate(addr uint64, access riscv.Access) (*[PageSize]byte, *frame, error) {
-	a, m, err := x.Space.mapping(x.task, addr)
+	a, m, err := x.Space.mapping(x.task, addr, access)
 	if err == nil {
 		err = x.Space.permit(x.task, m, access)
 	}

@@ -11,10 +11,38 @@ func init() { codec.Register((*batch)(nil)) }
 const (
 	// A file is usually read in order, and read copies take nothing from other readers.
 	fileReadAhead = 16
-	// Otherwise it asks for as many again as it holds just before the fault, once that is leastRun.
-	leastRun = 4
-	mostRun  = 128
+	// Otherwise it asks for more each time that a fault comes just where the last one's pages ended.
+	mostRun = 128
 )
+
+// streams remembers the last few runs of faults on consecutive pages.
+type streams struct {
+	recent [8]stream
+	oldest int
+}
+
+// A stream last faulted at first, and asked for ahead pages more.
+type stream struct {
+	first pageKey
+	ahead uint64
+}
+
+// advance notes a fault, and returns how many pages to ask for after it.
+func (s *streams) advance(key pageKey, least uint64) uint64 {
+	for i := range s.recent {
+		r := &s.recent[i]
+		if r.first.Object != key.Object || key.Index < r.first.Index || key.Index > r.first.Index+r.ahead+1 {
+			continue
+		}
+		if key.Index <= r.first.Index+r.ahead {
+			return 0 // it is on its way, or has been taken away again
+		}
+		r.first, r.ahead = key, min(4*r.ahead+2, mostRun)
+		return r.ahead
+	}
+	s.recent[s.oldest], s.oldest = stream{key, least}, (s.oldest+1)%len(s.recent)
+	return least
+}
 
 // fetch asks for a page that t needs now, and for those after it, below limit, that it will probably
 // need soon.
@@ -22,23 +50,17 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, limit uint64) erro
 	if err := t.Fetch(key.Object.home, acquire{Page: key, Write: write}); err != node.ErrWait {
 		return err
 	}
-	need, run := modeFor(write), uint64(0)
-	for run < min(mostRun, key.Index) && m.has(pageKey{key.Object, key.Index - run - 1}, need) {
-		run++
-	}
-	if run < leastRun || m.holds.isHot(key) {
-		run = 0
-	}
+	need, least := modeFor(write), uint64(0)
 	if key.Object.isFile() && !write {
-		run = max(run, fileReadAhead)
+		least = fileReadAhead
 	}
+	run := m.streams.advance(key, least)
 	var ahead batch
 	for index := key.Index + 1; index < min(limit, key.Index+1+run); index++ {
 		next := pageKey{key.Object, index}
-		if m.has(next, need) {
-			break
+		if !m.has(next, need) {
+			ahead.add(key.Object.home, acquire{Page: next, Write: write, Guess: true})
 		}
-		ahead.add(key.Object.home, acquire{Page: next, Write: write, Guess: true})
 	}
 	ahead.start(m.node)
 	return node.ErrWait
@@ -66,54 +88,4 @@ func (b *batch) Serve(t *node.Task) (any, error) {
 		b.round.Ask(t, b.homes[i], b.requests[i])
 	}
 	return nil, b.round.Wait()
-}
-
-// A WorkingSet names the pages that a thread has lately faulted on. It goes with the thread.
-type WorkingSet struct {
-	touches []touch
-	next    int
-}
-
-type touch struct {
-	page  pageKey
-	write bool
-}
-
-const workingSetPages = 64
-
-func (w *WorkingSet) add(key pageKey, write bool) {
-	for i := range w.touches {
-		if t := &w.touches[i]; t.page.Index == key.Index && t.page == key {
-			t.write = t.write || write
-			return
-		}
-	}
-	if len(w.touches) < workingSetPages {
-		w.touches = append(w.touches, touch{key, write})
-		return
-	}
-	w.touches[w.next] = touch{key, write}
-	w.next = (w.next + 1) % workingSetPages
-}
-
-// Follow asks for the working set of a thread that has arrived. The set holds only names: each grant
-// comes from its home, so one that was revoked on the way cannot be had.
-func (s *Space) Follow(w WorkingSet) {
-	var b batch
-	asked := uint64(0)
-	for _, t := range w.touches {
-		home := t.page.Object.home
-		if !s.memory.has(t.page, modeFor(t.write)) {
-			b.add(home, acquire{Page: t.page, Write: t.write, Guess: true, Follows: true})
-		}
-		addr := t.page.Index << pageShift
-		if t.page.Object.isFile() || home == s.memory.node.ID || s.arenaAt(addr).find(addr) != nil {
-			continue
-		}
-		if addr-asked > workingSetPages*PageSize { // a neighbour's mapping is probably the same
-			b.add(home, fetchMapping{t.page.Object, addr})
-			asked = addr
-		}
-	}
-	b.start(s.memory.node)
 }

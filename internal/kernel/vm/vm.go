@@ -33,6 +33,7 @@ type Memory struct {
 	futexes map[FutexKey][]*sleeper
 	frames  int
 	holds   holds
+	streams streams
 
 	// viewers are the spaces whose TLBs may show a file's pages.
 	viewers map[ObjectID][]*Space `codec:"-"`

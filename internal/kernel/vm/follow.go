@@ -1,0 +1,102 @@
+package vm
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(surrender{}) }
+
+// A WorkingSet names the pages that a thread has lately faulted on. It goes with the thread.
+type WorkingSet struct {
+	touches []touch
+	next    int
+}
+
+type touch struct {
+	page  pageKey
+	write bool
+}
+
+const workingSetPages = 64
+
+func (w *WorkingSet) add(key pageKey, write bool) {
+	for i := range w.touches {
+		if t := &w.touches[i]; t.page.Index == key.Index && t.page == key {
+			t.write = t.write || write
+			return
+		}
+	}
+	if len(w.touches) < workingSetPages {
+		w.touches = append(w.touches, touch{key, write})
+		return
+	}
+	w.touches[w.next] = touch{key, write}
+	w.next = (w.next + 1) % workingSetPages
+}
+
+// Follow asks for the working set of a thread that has arrived. The set holds only names: each grant
+// comes from its home, so one that was revoked on the way cannot be had.
+func (s *Space) Follow(w WorkingSet) {
+	var b batch
+	asked := uint64(0)
+	for _, t := range w.touches {
+		home := t.page.Object.home
+		if !s.memory.has(t.page, modeFor(t.write)) {
+			b.add(home, acquire{Page: t.page, Write: t.write, Guess: true, Follows: true})
+		} else {
+			s.memory.object(t.page.Object).doubt(t.page.Index)
+		}
+		addr := t.page.Index << pageShift
+		if t.page.Object.isFile() || home == s.memory.node.ID || s.arenaAt(addr).find(addr) != nil {
+			continue
+		}
+		if addr-asked > workingSetPages*PageSize { // a neighbour's mapping is probably the same
+			b.add(home, fetchMapping{Arena: t.page.Object, Addr: addr})
+			asked = addr
+		}
+	}
+	b.start(s.memory.node)
+}
+
+// doubt makes the next use of a page fault, which shows that it is still in a working set.
+func (o *Object) doubt(index uint64) {
+	o.pages.at(index).unproven = true
+	o.flush(span{index, index + 1})
+}
+
+// Surrender sends home the pages of a working set that this kernel owns, as its thread leaves. They are
+// then there when the destination asks, which saves it the round trip of a recall.
+func (s *Space) Surrender(w WorkingSet) {
+	m := s.memory
+	for _, t := range w.touches {
+		if !t.write || t.page.Object.home == m.node.ID || !m.has(t.page, owned) || m.holds.find(t.page) != nil {
+			continue
+		}
+		o := m.object(t.page.Object)
+		p, returned := o.pages.at(t.page.Index), returnedPage{Page: t.page}
+		if p.frame != nil {
+			returned.Data = p.frame.Bytes[:]
+		}
+		m.node.Tell(t.page.Object.home, surrender{returned})
+		o.demote(t.page.Index, p, absent)
+		p.lost = false // not in a fight
+	}
+}
+
+// surrender is the one way in which a holder gives a page up unasked. A recall that crosses it finds
+// nothing, and its answer comes after this; a grant that crosses it says that it needs the old copy.
+type surrender struct{ returnedPage }
+
+func (s surrender) Deliver(n *node.Node, from node.ID) {
+	o := Of(n).object(s.Page.Object)
+	if o == nil {
+		return
+	}
+	s.Install(n)
+	p := o.pages.at(s.Page.Index)
+	p.line.Remove(from)
+	if p.line.exclusive, p.mode = false, owned; !o.fenced(s.Page.Index) {
+		o.tidy(p)
+	}
+}
