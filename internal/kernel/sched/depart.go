@@ -86,9 +86,10 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 // When a thread is found to wait for pages more than it computes. The counts keep a few slow answers,
 // on a busy host, from looking like a fight.
 const (
-	leastFights    = 8
+	leastFights    = 96
+	leastHotFights = 6
 	leastFightTime = 20 * node.Millisecond
-	leastColdWaits = 512
+	leastColdWaits = 1024
 	// reviewTicks is how long a thread computes before its waits are forgotten.
 	reviewTicks = 100 << 20
 )
@@ -98,7 +99,7 @@ const (
 func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	w := t.Mem.Waits
 	ran := int64(t.Ticks - t.Plans.Reviewed) // taking a tick as a nanosecond, which is about what it costs
-	fights := w.Fights >= leastFights && w.FightTime > max(ran, leastFightTime) ||
+	fights := (w.Fights >= leastFights || w.Hot >= leastHotFights) && w.FightTime > max(ran, leastFightTime) ||
 		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
 	if fights || ran > reviewTicks {
 		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks

@@ -31,7 +31,8 @@ type Accessor struct {
 // Waits tells how a thread has waited for pages, so that threads that fight can be brought together.
 type Waits struct {
 	// Fights counts the waits for pages that this kernel had before and lost, and Cold the others.
-	Fights, Cold        int
+	// Hot counts the fights over pages that it wanted back at once.
+	Fights, Hot, Cold   int
 	FightTime, ColdTime int64
 	// Home is the home of the page of the last fight.
 	Home node.ID
@@ -45,9 +46,9 @@ type pendingWrite struct {
 // NewAccessor returns one for the thread whose calls t carries.
 func NewAccessor(s *Space, t *node.Task) *Accessor { return &Accessor{Space: s, task: t} }
 
-// need returns a page of o, which may be nil, once this kernel holds it in the right mode. Pages below
-// limit may be asked for with it.
-func (x *Accessor) need(o *Object, key pageKey, write bool, limit uint64) (page, error) {
+// need returns a page of o, which may be nil, once this kernel holds it in the right mode. Pages within
+// bounds may be asked for with it.
+func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, error) {
 	var p page
 	if o != nil {
 		if o.beyondEnd(key.Index) {
@@ -70,7 +71,11 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, limit uint64) (page,
 		m.holds.want(m.node, key)
 	}
 	x.awaited, x.awaitedFrom = key, m.node.Now()
-	if err := m.fetch(x.task, key, write, limit); err != node.ErrWait {
+	var near span
+	if !p.lost && !key.Object.isFile() {
+		near = neighbourhood(key.Index, x.Waits.Cold)
+	}
+	if err := m.fetch(x.task, key, write, bounds, near); err != node.ErrWait {
 		return p, ErrBeyondEnd
 	}
 	return p, node.ErrWait
@@ -85,6 +90,9 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		x.pins, x.awaited = append(x.pins, key), pageKey{}
 		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
 			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
+			if o.memory.holds.isHot(key) {
+				w.Hot++
+			}
 		} else {
 			w.Cold, w.ColdTime = w.Cold+1, w.ColdTime+waited
 		}

@@ -155,8 +155,10 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 		return
 	}
 	o.flush(span{index, index + 1})
-	o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
-	if p.mode, p.lost = keep, true; keep == absent {
+	if p.frame != nil {
+		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
+	}
+	if p.mode, p.lost = keep, p.lost || p.frame != nil; keep == absent {
 		o.setFrame(p, nil)
 	}
 }

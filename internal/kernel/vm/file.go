@@ -201,7 +201,7 @@ func ReadObject(t *node.Task, id ObjectID, size int64, buf []byte, offset int64)
 			if done > 0 {
 				break
 			}
-			return 0, m.fetch(t, key, false, RoundUp(uint64(size))>>pageShift)
+			return 0, m.fetch(t, key, false, spanOf(0, uint64(size)), span{})
 		}
 		done += copy(buf[done:], m.files[id].bytes(key.Index)[at%PageSize:])
 	}

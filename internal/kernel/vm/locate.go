@@ -152,7 +152,7 @@ func (x *Accessor) locate(addr uint64, access riscv.Access) (*[PageSize]byte, *f
 		return x.locateSource(m, addr, write)
 	}
 	index := addr >> pageShift
-	p, err := x.need(a.pages, pageKey{a.pages.id, index}, write, m.End>>pageShift)
+	p, err := x.need(a.pages, pageKey{a.pages.id, index}, write, spanOf(m.Start, m.End))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -182,7 +182,7 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 		return found.Bytes, nil, nil
 	}
 	o := x.Space.memory.files[key.Object]
-	if _, err := x.need(o, key, write, m.sourcePage(m.End).Index); err != nil {
+	if _, err := x.need(o, key, write, span{m.Offset >> pageShift, m.sourcePage(m.End).Index}); err != nil {
 		return nil, nil, err
 	}
 	if !write {

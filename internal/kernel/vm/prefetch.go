@@ -44,9 +44,20 @@ func (s *streams) advance(key pageKey, least uint64) uint64 {
 	return least
 }
 
-// fetch asks for a page that t needs now, and for those after it, below limit, that it will probably
-// need soon.
-func (m *Memory) fetch(t *node.Task, key pageKey, write bool, limit uint64) error {
+// neighbourhood returns the pages to ask for around a fault, for a thread that has made so many on pages
+// that this kernel never had. One that keeps doing so has left its memory behind, or is filling memory
+// that it mapped elsewhere.
+func neighbourhood(index uint64, coldFaults int) span {
+	size := uint64(1) << min(coldFaults/4, 8)
+	if size < 8 {
+		return span{}
+	}
+	return span{index &^ (size - 1), index&^(size-1) + size}
+}
+
+// fetch asks for a page that t needs now, and for those within bounds that it will probably need soon:
+// the next ones of a stream, or else those of near that were never taken from this kernel.
+func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span) error {
 	if err := t.Fetch(key.Object.home, acquire{Page: key, Write: write}); err != node.ErrWait {
 		return err
 	}
@@ -55,10 +66,14 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, limit uint64) erro
 		least = fileReadAhead
 	}
 	run := m.streams.advance(key, least)
+	if run > 0 {
+		near = span{key.Index, key.Index + 1 + run}
+	}
 	var ahead batch
-	for index := key.Index + 1; index < min(limit, key.Index+1+run); index++ {
+	o := m.object(key.Object)
+	for index := max(near.First, bounds.First); index < min(near.End, bounds.End); index++ {
 		next := pageKey{key.Object, index}
-		if !m.has(next, need) {
+		if next != key && !m.has(next, need) && (run > 0 || o == nil || !o.pages.get(index).lost) {
 			ahead.add(key.Object.home, acquire{Page: next, Write: write, Guess: true})
 		}
 	}
