@@ -88,8 +88,10 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 const (
 	leastFights    = 96
 	leastHotFights = 6
-	leastFightTime = 20 * node.Millisecond
+	leastFightTime = 100 * node.Millisecond
 	leastColdWaits = 1024
+	// firstTruce is long, since to part threads that still fight costs about a second.
+	firstTruce = 10 * node.Second
 	// reviewTicks is how long a thread computes before its waits are forgotten.
 	reviewTicks = 100 << 20
 )
@@ -99,7 +101,7 @@ const (
 func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	w := t.Mem.Waits
 	ran := int64(t.Ticks - t.Plans.Reviewed) // taking a tick as a nanosecond, which is about what it costs
-	fights := (w.Fights >= leastFights || w.Hot >= leastHotFights) && w.FightTime > max(ran, leastFightTime) ||
+	fights := (w.Fights >= leastFights || w.Hot >= leastHotFights) && w.FightTime > max(2*ran, leastFightTime) ||
 		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
 	if fights || ran > reviewTicks {
 		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks
@@ -110,10 +112,10 @@ func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	return w.Home, fights
 }
 
-// settle keeps the balancer from parting a process's threads again: for twice as long each time.
+// settle keeps the balancer from parting a process's threads again: for four times as long each time.
 func (s *Scheduler) settle(p *proc.Process) {
 	if now := s.node.Now(); now >= p.Settled {
-		p.Settled = now + 2*node.Second<<min(p.Gatherings, 6)
+		p.Settled = now + firstTruce<<min(2*p.Gatherings, 8)
 		p.Gatherings++
 	}
 }
