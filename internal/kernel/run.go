@@ -13,8 +13,6 @@ import (
 
 // turn is about the thread on the core.
 type turn struct {
-	// resumed is the tick at which it last came from the kernel.
-	resumed uint64
 	// watching says that it seems to spin, and is being watched for a store.
 	watching bool
 }
@@ -22,8 +20,9 @@ type turn struct {
 var turnPart = node.NewPart(func(*node.Node) *turn { return new(turn) })
 
 const (
-	// pinTicks is how long a thread keeps the pages that it has just been given.
-	pinTicks = 500
+	// pinTicks is how long a thread runs before it lets go of pages that it was given. It keeps them across
+	// faults on others meanwhile, so that it gets to use a few together.
+	pinTicks = 4000
 	// watchTicks is how long a loop must go without a store to count as a spin.
 	watchTicks = 4000
 )
@@ -38,7 +37,7 @@ func (k *Kernel) Run(target uint64) {
 		case t == nil:
 			k.node.Ticks++
 			k.table.Current = k.table.Queue.Next()
-			k.resume(k.table.Current)
+			k.table.Current.Registers.Reservation = 0
 		case t.Calling:
 			t.Calling = false
 			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
@@ -50,28 +49,28 @@ func (k *Kernel) Run(target uint64) {
 	}
 }
 
-func (k *Kernel) resume(t *proc.Thread) {
-	t.Registers.Reservation, k.turn.resumed = 0, k.node.Ticks
-}
-
 // execute lets the core run a thread, until it traps or something is due.
 func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	n := k.node
-	due := min(k.memory.NextReview(), n.Ticks+uint64(max(t.Credit, 0)))
-	if t.Mem.Pinning() {
-		due = min(due, k.turn.resumed+pinTicks)
+	due, pinning := n.Ticks+uint64(max(t.Credit, 0)), t.Mem.Pinning()
+	if pinning {
+		due = n.Ticks + pinTicks - min(t.Mem.PinnedFor, pinTicks) // even if its slice is over
 	}
+	due = min(due, k.memory.NextReview())
 	executed, trap := n.Core.Run(t.Process.Space.View(), &t.Registers, max(min(target, due), n.Ticks+1)-n.Ticks)
 	n.Ticks += executed
 	n.Counters.Instructions += executed
 	t.Process.Account.Counters.Instructions += executed
 	t.Ticks += executed
 	t.Credit -= int64(executed)
+	if pinning {
+		t.Mem.PinnedFor += executed
+	}
 	if trap.Cause == riscv.Budget && n.Ticks < due {
 		return
 	}
 	n.Mix(n.Ticks ^ t.Registers.PC<<16)
-	if n.Ticks > k.turn.resumed && t.Mem.Pinning() {
+	if t.Mem.PinnedFor >= pinTicks {
 		t.Mem.Unpin()
 		t.Attention = true // it may have put a move off, or be better off where those pages were
 	}
@@ -80,7 +79,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	}
 	if trap.Cause != riscv.Budget {
 		k.enter(t, trap)
-	} else if t.Credit <= 0 {
+	} else if t.Credit <= 0 && !t.Mem.Pinning() {
 		k.endSlice(t)
 	} else {
 		t.Registers.Reservation = 0

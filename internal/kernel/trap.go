@@ -90,7 +90,7 @@ func (k *Kernel) start(t *proc.Thread, first trap) {
 		return
 	default:
 		k.sched.Churn(t)
-		k.resume(t)
+		t.Registers.Reservation = 0
 	}
 	k.settle()
 }
@@ -126,8 +126,9 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
 	err := tr.step(t)
 	switch {
-	case err != nil && !task.Fetching():
+	case err != nil && !task.Fetching() && t.Mem.Pinning():
 		t.Mem.Unpin()
+		t.Attention = true // as in execute
 	case err == nil && !t.Gone() && table.Current != t:
 		table.Queue.Wake(t)
 	}

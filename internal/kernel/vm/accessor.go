@@ -19,6 +19,8 @@ type Accessor struct {
 	Space  *Space
 	Recent WorkingSet
 	Waits  Waits
+	// PinnedFor is how many ticks the thread has run with pages pinned, since it last let go of all.
+	PinnedFor uint64
 
 	task        *node.Task
 	pins        []pageKey
@@ -108,7 +110,7 @@ func (x *Accessor) Unpin() {
 	for _, key := range x.pins {
 		x.Space.memory.holds.unpin(key)
 	}
-	x.pins = x.pins[:0]
+	x.pins, x.PinnedFor = x.pins[:0], 0
 }
 
 // Pinning reports whether any page is pinned.

@@ -46,12 +46,12 @@ const (
 	// A page that is wanted back within so many ticks of losing it grows hotter.
 	fightTicks = 100_000
 	// Each degree of heat holds it eight times as long, from shortestHold up to longestHold.
-	shortestHold = 128 << 10
-	longestHold  = 64 << 20
+	shortestHold = 160 << 10
+	longestHold  = 80 << 20
 	hottest      = 4
 	longestTime  = 25 * node.Millisecond
 
-	firstProbeGap = 2048
+	firstProbeGap = 64 << 10
 	lastProbeGap  = 512 << 10
 )
 
