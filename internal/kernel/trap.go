@@ -126,8 +126,7 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
 	err := tr.step(t)
 	switch {
-	case err != nil && !task.Fetching() && t.Mem.Pinning():
-		t.Mem.Unpin()
+	case err != nil && t.Mem.Waiting():
 		t.Attention = true // as in execute
 	case err == nil && !t.Gone() && table.Current != t:
 		table.Queue.Wake(t)

@@ -36,6 +36,9 @@ func (l *Line) Holders() node.Set { return l.holders }
 // Busy reports whether some task has its turn.
 func (l *Line) Busy() bool { return len(l.queue) > 0 }
 
+// Waiting is how many tasks wait for their turn.
+func (l *Line) Waiting() int { return max(len(l.queue)-1, 0) }
+
 // Unused reports whether the line is as good as a new one.
 func (l *Line) Unused() bool { return !l.Busy() && len(l.holders) == 0 }
 

@@ -87,6 +87,9 @@ func (p *Process) atHome() bool { return p.Home == p.table.node.ID }
 // Threads are those of its threads that are on this kernel. The caller must not change the slice.
 func (p *Process) Threads() []*Thread { return p.threads }
 
+// Together reports whether all its threads are on this kernel, its home.
+func (p *Process) Together() bool { return len(p.threads) == len(p.tids) }
+
 func (p *Process) setMood(m mood) {
 	if m == p.mood {
 		return

@@ -26,6 +26,8 @@ type Context struct {
 	// Needs are the extensions that it has been seen to use.
 	Needs riscv.Extensions
 	Ticks uint64
+	// Truce is the time until which the balancer leaves it where it went to stop a fight.
+	Truce int64
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
 	Calling bool
 

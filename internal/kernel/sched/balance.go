@@ -47,7 +47,7 @@ func (s *Scheduler) Balance() {
 func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	p := t.Process
 	switch {
-	case !free(t) || s.node.Now() < p.Settled:
+	case !free(t) || s.node.Now() < max(p.Settled, t.Truce):
 		return false
 	case p.Space.Spans() || len(p.Threads()) > 1:
 		return true

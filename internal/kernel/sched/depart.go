@@ -77,7 +77,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 		// and with the warmest caches.
 		d.reason, d.wish.load = crowded, others+1
 	} else if to, found := meetingPlace(t); found && to == n.ID {
-		s.settle(t.Process)
+		s.settle(t)
 	} else if found && t.MayRunOn(n, to) {
 		d.reason, d.wish.affinity = fighting, node.Set{to}
 	}
@@ -112,10 +112,13 @@ func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	return w.Home, fights
 }
 
-// settle keeps the balancer from parting a process's threads again: for four times as long each time.
-func (s *Scheduler) settle(p *proc.Process) {
-	if now := s.node.Now(); now >= p.Settled {
-		p.Settled = now + firstTruce<<min(2*p.Gatherings, 8)
+// settle keeps the balancer from moving a thread that has come to stop a fight. If it was the last to be
+// away, none of the process's threads is sent away again: for four times as long each time.
+func (s *Scheduler) settle(t *proc.Thread) {
+	p, now := t.Process, s.node.Now()
+	t.Truce = now + firstTruce<<min(2*p.Gatherings, 8)
+	if p.Together() && now >= p.Settled {
+		p.Settled = t.Truce
 		p.Gatherings++
 	}
 }

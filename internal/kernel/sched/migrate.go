@@ -48,7 +48,7 @@ type arrival struct {
 func (a *arrival) Deliver(n *node.Node, _ node.ID) {
 	s, t := Of(n), a.Parcel.Unpack(n)
 	if a.Gathering {
-		s.settle(t.Process)
+		s.settle(t)
 	}
 	t.Credit = proc.Slice
 	s.unreserve(a.Reservation)

@@ -24,6 +24,7 @@ type Accessor struct {
 
 	task        *node.Task
 	pins        []pageKey
+	inOrder     bool // this step has asked for a page, keeping only the pins before it
 	awaited     pageKey
 	awaitedFrom int64
 	writes      []pendingWrite
@@ -66,9 +67,12 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		if pinned.before(key) {
 			return false
 		}
-		m.holds.unpin(pinned)
+		m.unpin(pinned)
 		return true
 	})
+	if p.migratory && !write {
+		write, o.pages.at(key.Index).guessed = true, true
+	}
 	if write {
 		m.holds.want(m.node, key)
 	}
@@ -80,6 +84,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 	if err := m.fetch(x.task, key, write, bounds, near); err != node.ErrWait {
 		return p, ErrBeyondEnd
 	}
+	x.inOrder = true
 	return p, node.ErrWait
 }
 
@@ -88,7 +93,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 	n := o.memory.node
 	switch {
 	case key == x.awaited:
-		o.memory.holds.pin(n, key, write)
+		o.memory.holds.pin(n, key, write || p.guessed)
 		x.pins, x.awaited = append(x.pins, key), pageKey{}
 		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
 			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
@@ -108,9 +113,19 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 // Unpin lets go of the pages that were fetched, once the thread has got on or waits for something else.
 func (x *Accessor) Unpin() {
 	for _, key := range x.pins {
-		x.Space.memory.holds.unpin(key)
+		x.Space.memory.unpin(key)
 	}
 	x.pins, x.PinnedFor = x.pins[:0], 0
+}
+
+// Waiting must be called when the thread begins to wait. Any wait but for the next page in order might
+// be part of a cycle, so it lets go of all pins, and reports whether there were any.
+func (x *Accessor) Waiting() (unpinned bool) {
+	if unpinned = !x.inOrder && x.Pinning(); unpinned {
+		x.Unpin()
+	}
+	x.inOrder = false
+	return unpinned
 }
 
 // Pinning reports whether any page is pinned.

@@ -124,7 +124,7 @@ func (r acquire) recallConflicts(t *node.Task, p *page) error {
 
 // grant gives up as much of the home's own copy as it must, and lists the new holder.
 func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
-	grant := pageGrant{Page: r.Page, Mode: modeFor(r.Write), Follows: r.Follows}
+	grant := pageGrant{Page: r.Page, Mode: modeFor(r.Write), Follows: r.Follows, Crowded: p.line.Waiting() >= crowd}
 	if t.From == t.Node.ID {
 		p.mode = max(p.mode, grant.Mode)
 		return grant, nil
@@ -155,6 +155,7 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 		return
 	}
 	o.flush(span{index, index + 1})
+	p.migratory, p.guessed = p.mode == owned && p.frame != nil && !p.guessed, false
 	if p.frame != nil {
 		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
 	}
@@ -170,6 +171,8 @@ type pageGrant struct {
 	Data    []byte
 	Held    bool
 	Follows bool
+	// Crowded says that several others wait for the page.
+	Crowded bool
 }
 
 func (g pageGrant) Install(n *node.Node) {
@@ -185,6 +188,9 @@ func (g pageGrant) Install(n *node.Node) {
 	p := o.pages.at(g.Page.Index)
 	if g.Follows {
 		o.doubt(g.Page.Index)
+	}
+	if g.Crowded && g.Mode == owned {
+		m.holds.record(g.Page).heat = hottest
 	}
 	if o.atHome() || g.Held && p.mode == absent {
 		return

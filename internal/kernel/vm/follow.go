@@ -80,7 +80,7 @@ func (s *Space) Surrender(w WorkingSet) {
 		}
 		m.node.Tell(t.page.Object.home, surrender{returned})
 		o.demote(t.page.Index, p, absent)
-		p.lost = false // not in a fight
+		p.lost, p.migratory = false, false // not in a fight
 	}
 }
 

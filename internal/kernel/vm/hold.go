@@ -45,9 +45,11 @@ type loss struct {
 const (
 	// A page that is wanted back within so many ticks of losing it grows hotter.
 	fightTicks = 100_000
+	// One that so many others wait for is as hot as can be at once, so that a latecomer gets a full share.
+	crowd = 3
 	// Each degree of heat holds it eight times as long, from shortestHold up to longestHold.
 	shortestHold = 160 << 10
-	longestHold  = 80 << 20
+	longestHold  = 64 << 20
 	hottest      = 4
 	longestTime  = 25 * node.Millisecond
 
@@ -69,12 +71,18 @@ func (h *holds) lose(n *node.Node, key pageKey, had mode) {
 	if had != owned {
 		return
 	}
+	l := h.record(key)
+	l.tick, l.live = n.Ticks, true
+}
+
+// record returns a page's record, which takes the place of the oldest if it is new.
+func (h *holds) record(key pageKey) *loss {
 	l := h.lossOf(key)
 	if l == nil {
 		l, h.nextLoss = &h.losses[h.nextLoss], (h.nextLoss+1)%len(h.losses)
-		l.heat = 0
+		*l = loss{page: key}
 	}
-	l.page, l.tick, l.live = key, n.Ticks, true
+	return l
 }
 
 func (h *holds) lossOf(key pageKey) *loss {
@@ -118,9 +126,12 @@ func (h *holds) pin(n *node.Node, key pageKey, write bool) {
 	}
 }
 
-func (h *holds) unpin(key pageKey) {
+func (m *Memory) unpin(key pageKey) {
+	h := &m.holds
 	if held := h.find(key); held != nil && held.pins > 0 {
-		held.pins--
+		if held.pins--; held.probeAt != 0 {
+			held.checksum = m.checksum(key) // the access that asked for it is no reason to keep it
+		}
 		h.expire(func(other *hold) bool { return other == held && held.untilTick == 0 })
 	}
 }

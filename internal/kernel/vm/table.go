@@ -34,6 +34,9 @@ type page struct {
 	unproven bool
 	// lost marks a page that this kernel has had to give up at some time.
 	lost bool
+	// migratory marks one that this kernel wrote while it last had it. It will probably do so again, as with
+	// a lock, so a read asks for ownership. That is guessed until a store proves it right.
+	migratory, guessed bool
 }
 
 // span is a range of page numbers.
