@@ -20,8 +20,7 @@ type turn struct {
 var turnPart = node.NewPart(func(*node.Node) *turn { return new(turn) })
 
 const (
-	// pinTicks is how long a thread runs before it lets go of pages that it was given. It keeps them across
-	// faults on others meanwhile, so that it gets to use a few together.
+	// pinTicks is how long a thread keeps the pages that it has just been given, if it does not trap before.
 	pinTicks = 4000
 	// watchTicks is how long a loop must go without a store to count as a spin.
 	watchTicks = 4000
@@ -70,7 +69,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		return
 	}
 	n.Mix(n.Ticks ^ t.Registers.PC<<16)
-	if t.Mem.PinnedFor >= pinTicks {
+	if t.Mem.PinnedFor >= pinTicks || t.Mem.PinnedFor > 0 && trap.Cause != riscv.Budget {
 		t.Mem.Unpin()
 		t.Attention = true // it may have put a move off, or be better off where those pages were
 	}

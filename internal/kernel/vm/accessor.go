@@ -19,7 +19,7 @@ type Accessor struct {
 	Space  *Space
 	Recent WorkingSet
 	Waits  Waits
-	// PinnedFor is how many ticks the thread has run with pages pinned, since it last let go of all.
+	// PinnedFor is how many ticks the thread has run since the last of its pages was pinned.
 	PinnedFor uint64
 
 	task        *node.Task
@@ -94,7 +94,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 	switch {
 	case key == x.awaited:
 		o.memory.holds.pin(n, key, write || p.guessed)
-		x.pins, x.awaited = append(x.pins, key), pageKey{}
+		x.pins, x.awaited, x.PinnedFor = append(x.pins, key), pageKey{}, 0
 		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
 			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
 			if o.memory.holds.isHot(key) {
