@@ -38,6 +38,8 @@ func TestBuildUnderFaults(t *testing.T) {
 
 	cmd := chip.Command(within(t, 12), job)
 	stdout := bufio.NewReader(must(cmd.StdoutPipe())(t))
+	var stderr transcript
+	cmd.Stderr = &stderr
 	build := begin(t, cmd)
 	faultsOver, rounds := make(chan struct{}), make(chan int)
 	go func() {
@@ -47,7 +49,7 @@ func TestBuildUnderFaults(t *testing.T) {
 			fmt.Fprintln(build.stdin, round)
 			for line := range strings.Lines(fmt.Sprint(want, "end of ", round, "\n")) {
 				if got, err := stdout.ReadString('\n'); got != line {
-					t.Errorf("in round %d stdout has %q where %q is due (%v)", round, got, line, err)
+					t.Errorf("in round %d stdout has %q where %q is due (%v); stderr: %s", round, got, line, err, &stderr)
 					return
 				}
 			}
