@@ -146,6 +146,21 @@ func TestContentIsLinearizable(t *testing.T) {
 }
 
 // A spread directory is found empty at one shard after another, while names are being made in it.
+// Files of the image, and files that are made on kernel 0, are both numbered from one up.
+func TestImageFileIsNotTakenForAGrantedOne(t *testing.T) {
+	inImage := numbered("lib/%d", 200)
+	c := newChip(t, 2, inImage, nil)
+	for _, path := range numbered("%d.o", 20) {
+		c.must(0, c.path(path).writing(0, "object"))
+		c.must(1, c.path(path).reading())
+	}
+	for _, path := range inImage {
+		if got := c.must(1, c.path("/"+path).reading()); got != path {
+			t.Fatalf("/%s reads as %q", path, got)
+		}
+	}
+}
+
 func TestOnlyAnEmptyDirectoryIsRemoved(t *testing.T) {
 	seeds(t, 200, func(t *testing.T, random *rand.Rand) {
 		c := newChip(t, 4, nil, nil)

@@ -38,7 +38,8 @@ func (v Volume) computed() bool { return v.Kind >= Dev }
 type Ref struct {
 	Volume Volume
 	// Inode is unique across all writable volumes, and its Home is the file's. In the image its Serial
-	// is an image.Node, and in a computed volume whatever the Provider likes.
+	// is an image.Node, and in a computed volume whatever the Provider likes: either may equal a writable
+	// file's, so test the volume before trusting a table that is keyed by Inode.
 	Inode node.Name
 }
 

@@ -30,7 +30,7 @@ func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 // it has the home read, which a busy writer cannot starve.
 func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {
 	if !c.Ask.Begun() {
-		if content, ok := s.contents[file.Inode]; ok {
+		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
 			return window(content, c.Offset, size), nil
 		}
 		if a, ok := s.peekAttributes(t.Node, file); ok && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
