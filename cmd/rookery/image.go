@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/image"
 	"rookery/internal/image/store"
+	"rookery/internal/insight"
 )
 
 func init() { commands = append(commands, imageCommand) }
@@ -120,7 +121,7 @@ func listImages(w io.Writer) error {
 		for n := range image.Node(tree.Len()) {
 			size += tree.Size(n)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%.1fM\t%.12s\n", name, grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
+		fmt.Fprintf(table, "%s\t%s\t%.1fM\t%.12s\n", name, insight.Grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
 	}
 	return table.Flush()
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -81,8 +82,9 @@ func execCommand() *cobra.Command {
 
 // jobFlags are the flags that describe a job.
 type jobFlags struct {
-	job   client.Job
-	stats string
+	job     client.Job
+	stats   string
+	insight insightFlags
 }
 
 func addJobFlags(cmd *cobra.Command) *jobFlags {
@@ -94,6 +96,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
 	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
+	f.insight.add(cmd)
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 {
@@ -109,10 +112,13 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.Args, job.Stats = args, f.stats != ""
 	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
-	if f.stats != "" { // better to fail now than after the job
+	if f.stats != "" && f.stats != "-" { // better to fail now than after the job
 		if err := os.WriteFile(f.stats, nil, 0o666); err != nil {
 			return err
 		}
+	}
+	if err := f.insight.begin(&job); err != nil {
+		return err
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
 	signals := make(chan os.Signal, 8)
@@ -124,29 +130,28 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 				signal.Notify(signals, sig)
 			}
 		}
-		restore = lendTerminal(job)
+		if !f.insight.showsCalls() {
+			restore = lendTerminal(job)
+		}
 	}
 	result, err := client.Run(ctx, c, job)
 	restore()
 	for _, note := range result.Notes {
 		say("%s", note)
 	}
-	if err == nil && f.stats != "" {
-		err = writeStats(f.stats, result)
-	}
 	if err != nil {
+		return errors.Join(err, f.insight.endCalls())
+	}
+	stats := func(w io.Writer) error { return printStats(w, result) }
+	if err := errors.Join(f.insight.endCalls(), writeFile(f.stats, stats), f.insight.writeModel(c, args, result)); err != nil {
 		return err
 	}
 	return exitStatus(result.Status)
 }
 
-func writeStats(path string, result client.Result) error {
-	f, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(printJSON(f, struct {
+func printStats(w io.Writer, result client.Result) error {
+	return printJSON(w, struct {
 		Counters    chip.Counters `json:"counters"`
 		WallSeconds float64       `json:"wall_seconds"`
-	}{result.Counters, result.Wall.Seconds()}), f.Close())
+	}{result.Counters, result.Wall.Seconds()})
 }

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"rookery/internal/chip"
 	"rookery/internal/client"
+	"rookery/internal/insight"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -50,7 +50,7 @@ func printStatus(w io.Writer, s chip.Status) error {
 	for id, k := range s.Kernels {
 		inst := s.Instances[id]
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", id, k.CoreType, k.State, orDash(k.Instance, -1),
-			grouped(k.Instructions), inst.State, orDash(inst.PID, 0))
+			insight.Grouped(k.Instructions), inst.State, orDash(inst.PID, 0))
 		if k.Reason != "" {
 			reasons = append(reasons, fmt.Sprintf("kernel %d: %s", id, k.Reason))
 		}
@@ -76,13 +76,13 @@ func printStatus(w io.Writer, s chip.Status) error {
 }
 
 func printCounters(table io.Writer, c chip.Counters) {
-	fmt.Fprintf(table, "instructions\t%s\n", grouped(c.Instructions))
-	fmt.Fprintf(table, "state changes\t%s (%s across kernels)\n", grouped(c.StateChanges), grouped(c.CrossKernelChanges))
-	fmt.Fprintf(table, "migrations\t%s\n", grouped(c.Migrations))
-	fmt.Fprintf(table, "page transfers\t%s\n", grouped(c.PageTransfers))
-	fmt.Fprintf(table, "messages\t%s\n", grouped(c.Messages))
-	fmt.Fprintf(table, "commits\t%s\n", grouped(c.Commits))
-	fmt.Fprintf(table, "take-overs\t%s\n", grouped(c.Takeovers))
+	fmt.Fprintf(table, "instructions\t%s\n", insight.Grouped(c.Instructions))
+	fmt.Fprintf(table, "state changes\t%s (%s across kernels)\n", insight.Grouped(c.StateChanges), insight.Grouped(c.CrossKernelChanges))
+	fmt.Fprintf(table, "migrations\t%s\n", insight.Grouped(c.Migrations))
+	fmt.Fprintf(table, "page transfers\t%s\n", insight.Grouped(c.PageTransfers))
+	fmt.Fprintf(table, "messages\t%s\n", insight.Grouped(c.Messages))
+	fmt.Fprintf(table, "commits\t%s\n", insight.Grouped(c.Commits))
+	fmt.Fprintf(table, "take-overs\t%s\n", insight.Grouped(c.Takeovers))
 }
 
 func orDash(n, none int) string {
@@ -90,14 +90,6 @@ func orDash(n, none int) string {
 		return "-"
 	}
 	return strconv.Itoa(n)
-}
-
-// grouped writes a number with commas between its thousands.
-func grouped(n uint64) string {
-	if n < 1000 {
-		return strconv.FormatUint(n, 10)
-	}
-	return fmt.Sprintf("%s,%03d", grouped(n/1000), n%1000)
 }
 
 func psCommand() *cobra.Command {
@@ -138,17 +130,7 @@ func printProcesses(w io.Writer, list []message.Process) error {
 			command = "[" + p.Name + "]"
 		}
 		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%d\t%.2fs\t%.1fM\t%s\n",
-			p.PID, p.Parent, p.Kernel, p.State, p.Threads, p.CPU, float64(p.Memory)/(1<<20), printable(command))
+			p.PID, p.Parent, p.Kernel, p.State, p.Threads, p.CPU, float64(p.Memory)/(1<<20), insight.Printable(command))
 	}
 	return table.Flush()
-}
-
-// printable keeps what a guest has named from steering the user's terminal.
-func printable(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsPrint(r) {
-			return r
-		}
-		return '?'
-	}, text)
 }

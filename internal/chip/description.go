@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/BurntSushi/toml"
 
@@ -24,9 +25,11 @@ type Description struct {
 	// Durability is empty if the command is to choose.
 	Durability instance.Durability `toml:"durability" json:"durability"`
 	// LeastMoves makes the balancer move at least so many running threads a second.
-	LeastMoves int        `toml:"least_moves" json:"least_moves"`
-	Cores      []CoreType `toml:"cores" json:"cores"`
-	Hosts      []Host     `toml:"hosts" json:"hosts"`
+	LeastMoves int `toml:"least_moves" json:"least_moves"`
+	// Latency is how long a message between cores takes in a report's model. Zero is the default.
+	Latency time.Duration `toml:"latency" json:"latency"`
+	Cores   []CoreType    `toml:"cores" json:"cores"`
+	Hosts   []Host        `toml:"hosts" json:"hosts"`
 }
 
 // CoreType describes a run of equal cores.
@@ -103,6 +106,9 @@ func (d Description) Kernels() (n int) {
 	return n
 }
 
+// MessageLatency is Latency, or its default.
+func (d Description) MessageLatency() time.Duration { return cmp.Or(d.Latency, time.Microsecond) }
+
 // Same reports whether two descriptions are of one chip. The addresses of its hosts may differ.
 func (d Description) Same(other Description) bool {
 	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves &&
@@ -138,8 +144,8 @@ func (d Description) check() error {
 	if d.Durability != "" && d.Durability != instance.Power && d.Durability != instance.Crash {
 		return fmt.Errorf(`durability is %q, and must be "power" or "crash"`, d.Durability)
 	}
-	if d.LeastMoves < 0 {
-		return errors.New("least_moves cannot be negative")
+	if d.LeastMoves < 0 || d.Latency < 0 {
+		return errors.New("least_moves and latency cannot be negative")
 	}
 	if len(d.Cores) == 0 {
 		return errors.New("there are no cores: add a [[cores]] table with a type and a count")

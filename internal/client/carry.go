@@ -42,14 +42,42 @@ func (s *session) carry() (image.Hash, error) {
 
 // inFolder reports whether a path of the guest's names something that was taken in with the folder.
 func (s *session) inFolder(name string) bool {
+	rest, under := s.underJob(name)
+	_, found := s.folder.Find(rest)
+	return under && found
+}
+
+// underJob returns a path of the guest's from /job on.
+func (s *session) underJob(name string) (rest string, ok bool) {
 	for _, dir := range []string{s.job.Cwd, "/job"} {
 		if !path.IsAbs(name) {
 			name = path.Join(dir, name)
 		}
 	}
-	rest, under := strings.CutPrefix(path.Clean(name), "/job/")
-	_, found := s.folder.Find(rest)
-	return under && found
+	return strings.CutPrefix(path.Clean(name), "/job/")
+}
+
+// readProgram looks for a program where it may have come from. It is only for naming addresses, so it may
+// miss one that was started from another working directory, or through a link in the image.
+func (s *session) readProgram(name string) []byte {
+	for _, place := range []struct {
+		tree image.Hash
+		name string
+	}{{s.start.Carried, path.Base(name)}, {s.chip.Image, name}, {s.chip.Image, "usr/" + name}, {s.chip.Image, "usr/bin/" + name}} {
+		if tree, err := s.disk.OpenTree(place.tree); err == nil {
+			if n, ok := tree.Find(place.name); ok && tree.Mode(n).Type() == image.Regular && tree.Size(n) > 0 {
+				return s.disk.Content(tree.Content(n))
+			}
+		}
+	}
+	root, err := os.OpenRoot(s.job.Dir)
+	if err != nil {
+		return nil
+	}
+	defer root.Close()
+	local, _ := s.underJob(name)
+	data, _ := root.ReadFile(local)
+	return data
 }
 
 // machineOf reads the start of a regular file on the host. It is ok if that looks like an ELF file.

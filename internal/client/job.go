@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rookery/internal/chip"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -42,6 +43,8 @@ type Job struct {
 	Timeout time.Duration
 	// Stats asks for Result.Counters.
 	Stats bool
+	// Observe, if set, is given the job's events as they come.
+	Observe func([]event.Event)
 	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
 	// still set the streams, the terminal and the signals.
 	Prepared func(*Job)
@@ -66,6 +69,8 @@ type Result struct {
 	Counters chip.Counters
 	// Wall runs from asking for the job until its folder has been copied back.
 	Wall time.Duration
+	// ReadProgram returns a program of the job's by the name that it was started by, or nil.
+	ReadProgram func(name string) []byte
 }
 
 // Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then the job is
@@ -94,7 +99,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		failed.Notes = s.result.Notes
 		return failed, err
 	}
-	s.result.Wall = time.Since(began)
+	s.result.Wall, s.result.ReadProgram = time.Since(began), s.readProgram
 	if job.Stats {
 		own, all := &s.result.Counters, c.Status(ctx).Since(before)
 		own.Messages, own.PageTransfers, own.Commits, own.Takeovers = all.Messages, all.PageTransfers, all.Commits, all.Takeovers
@@ -108,7 +113,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if len(job.Args) == 0 {
 		return errors.New("there is no program to run")
 	}
-	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats}
+	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	if s.start.Env, err = environment(job.Env); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/chip"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -45,8 +46,8 @@ type session struct {
 // errOver ends a session whose result is complete.
 var errOver = errors.New("the job is over")
 
-// event is a message from the kernel, or the reason why there will be no more.
-type event struct {
+// arrival is a message from the kernel, or the reason why there will be no more.
+type arrival struct {
 	message any
 	err     error
 }
@@ -101,7 +102,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 	s.input = startInput(ctx, s.link, s.job.Stdin)
 	s.outputs[message.Stdout] = startOutput(ctx, s.link, message.Stdout, s.job.Stdout)
 	s.outputs[message.Stderr] = startOutput(ctx, s.link, message.Stderr, s.job.Stderr)
-	events := s.listen(ctx)
+	arrivals := s.listen(ctx)
 	var resized <-chan message.Size
 	var interrupted <-chan struct{}
 	if s.job.Terminal != nil {
@@ -109,7 +110,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 	}
 	for err == nil {
 		select {
-		case e := <-events:
+		case e := <-arrivals:
 			if err = e.err; err == nil {
 				err = s.handle(ctx, e.message)
 			}
@@ -140,21 +141,21 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 	return err
 }
 
-func (s *session) listen(ctx context.Context) <-chan event {
-	events := make(chan event, 16)
+func (s *session) listen(ctx context.Context) <-chan arrival {
+	arrivals := make(chan arrival, 16)
 	go func() {
-		for e := (event{}); e.err == nil; {
+		for e := (arrival{}); e.err == nil; {
 			if e.message, e.err = s.link.receive(ctx); e.err != nil {
 				e.err = fmt.Errorf("the job was lost: %w", errors.Join(context.Cause(ctx), e.err))
 			}
 			select {
-			case events <- e:
+			case arrivals <- e:
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
-	return events
+	return arrivals
 }
 
 func (s *session) handle(ctx context.Context, m any) error {
@@ -180,6 +181,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.add(m) })
 	case message.Withdrawn:
 		return s.stage(ctx, 0, (*staging).withdraw)
+	case event.Batch:
+		s.job.Observe(m.Events)
 	case message.Done:
 		return s.finish(m)
 	default:

@@ -3,6 +3,7 @@ package kernel
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/sched"
@@ -27,10 +28,11 @@ type trap struct {
 	fault                      riscv.Trap
 	nap                        sched.Nap
 	// returning says that the call has its result, and only its writes to memory are left.
-	returning bool
-	result    uint64
-	err       error
-	departure sched.Departure
+	returning   bool
+	result      uint64
+	err         error
+	departure   sched.Departure
+	observation *observation // if the thread is observed
 }
 
 // enter takes the thread on the core into the kernel.
@@ -57,6 +59,9 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 		t.Force(abi.FaultInfo(abi.SIGTRAP, abi.TRAP_BRKPT, r.PC))
 	case riscv.Illegal:
 		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, r.PC))
+	}
+	if t.Observer != 0 {
+		tr.observation = &observation{Event: event.Event{Began: k.node.Now(), Number: tr.call.Number, Args: tr.call.Args}}
 	}
 	k.start(t, tr)
 }
@@ -158,6 +163,11 @@ func (tr *trap) step(t *proc.Thread) error {
 }
 
 func (tr *trap) stepCall(t *proc.Thread) error {
+	if tr.observation != nil && !tr.returning {
+		if err := tr.observation.before(t); err != nil {
+			return err
+		}
+	}
 	if !tr.returning {
 		switch tr.result, tr.err = tr.call.Step(); tr.err {
 		case node.ErrWait:
@@ -175,6 +185,11 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 	} else if err != nil {
 		tr.err = err
 	}
+	if tr.observation != nil {
+		if err := tr.observation.after(t, tr.result, tr.err); err != nil {
+			return err
+		}
+	}
 	t.Return(tr.result, tr.err)
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
 	return nil
@@ -185,6 +200,10 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	switch err := t.Mem.Fault(addr, tr.fault.Access); err {
 	case node.ErrWait:
 		return err
+	case nil:
+		if tr.observation != nil {
+			tr.observation.resolved(t, addr)
+		}
 	case vm.ErrUnmapped:
 		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_MAPERR, addr))
 	case vm.ErrForbidden:

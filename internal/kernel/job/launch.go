@@ -84,6 +84,9 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 		return fmt.Errorf("kernel %d has no terminal left (%w): run the job with its input from a pipe", t.Node.ID, err)
 	}
 	l.program = proc.Program{Argv: start.Args, Env: start.Env, FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
+	if start.Observe {
+		l.program.Observer = j.client
+	}
 	for _, ticket := range tickets {
 		l.program.Files.Add(ticket, false)
 	}

@@ -21,6 +21,7 @@ type Account struct {
 	sent     node.Set
 	// doomed kills whatever is born or arrives after the rest of the job was killed.
 	doomed bool
+	diary  *diary // if the job is observed
 }
 
 func (k *Table) account(job node.Name) *Account {
@@ -85,6 +86,7 @@ type audit struct {
 func (r audit) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	a := k.account(r.Job)
+	a.diary.send(t.Node) // ahead of the answer, and so of the job's last word
 	if r.Kill {
 		a.doomed = true
 		for _, p := range k.Processes() {

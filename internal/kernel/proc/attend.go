@@ -2,6 +2,7 @@ package proc
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/node"
 )
 
@@ -72,6 +73,7 @@ func (t *Thread) act() error {
 		action.Handler = abi.SIG_DFL
 	}
 	t.taken = nil
+	t.Record(event.Event{Kind: event.Signal, Number: uint64(info.Signal)})
 	switch {
 	case action.Handler > abi.SIG_IGN:
 		t.enterHandler(info, action)

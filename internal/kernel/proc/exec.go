@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
 )
 
 func init() { codec.Register((*LoadError)(nil)) }
@@ -147,6 +148,8 @@ type Program struct {
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
 	Terminal node.Name
+	// Observer is the client to tell of its events, or 0.
+	Observer machine.Peer
 }
 
 // Spawn starts the first process of a job on this kernel, as the leader of a new session.
@@ -172,6 +175,6 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
-	k.Queue.Yield(p.addThread(Context{TID: root.PID, Registers: e.loaded.registers}))
+	k.Queue.Yield(p.addThread(Context{TID: root.PID, Observer: program.Observer, Registers: e.loaded.registers}))
 	return root, nil
 }

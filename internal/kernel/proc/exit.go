@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -72,6 +73,7 @@ func (e *threadExit) step(t *Thread) error {
 			return node.ErrWait
 		}
 	}
+	t.Record(event.Event{Kind: event.End})
 	t.remove()
 	p.table.forgetAll(traveller{t.TID, true}, t.visited, t.TID != p.PID)
 	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, Ticks: t.Ticks})

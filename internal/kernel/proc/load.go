@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// movableBase is where a position-independent program goes. Nothing is random, so that the same
+	// MovableBase is where a position-independent program goes. Nothing is random, so that the same
 	// program looks the same to the translator each time.
-	movableBase = 0x5_5555_4000
+	MovableBase = 0x5_5555_4000
 	// scriptLine and scriptDepth bound #! scripts, as Linux does.
 	scriptLine  = 256
 	scriptDepth = 4
@@ -168,7 +168,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, st
 	space := result.space
 	var bias, helperBias uint64
 	if main.movable {
-		bias = movableBase - main.start
+		bias = MovableBase - main.start
 	}
 	if err := l.program.mapAt(space, main, bias); err != nil {
 		return err

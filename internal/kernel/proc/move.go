@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -43,6 +44,7 @@ func (p *Process) Movable() bool {
 // Otherwise the other kernel must be the home or a member. The parcel must be sent there in this step.
 func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p, k := t.Process, t.Process.table
+	t.Record(event.Event{Kind: event.Leave, Number: uint64(to)})
 	t.remove()
 	p.Account.sent.Add(to)
 	t.Registers.Reservation = 0

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
 	"rookery/internal/riscv"
 )
 
@@ -28,6 +29,8 @@ type Context struct {
 	Ticks uint64
 	// Truce is the time until which the balancer leaves it where it went to stop a fight.
 	Truce int64
+	// Observer is the client that is told of its events, or 0.
+	Observer machine.Peer
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
 	Calling bool
 
@@ -131,7 +134,7 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 // inherit returns the context of a child of t, as it returns from clone.
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
-		TID: tid, Registers: t.Registers, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
+		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
 		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, KeepCapabilities: t.KeepCapabilities,
 	}
 	c.Registers.X[abi.RegA0], c.Registers.Reservation = 0, 0

@@ -46,6 +46,8 @@ type Start struct {
 	StderrApart bool
 	// Count asks for the job's counters.
 	Count bool
+	// Observe asks for an event.Batch now and then. All have come before Done, if Count is set too.
+	Observe bool
 }
 
 // Stream names a flow of bytes.

@@ -1,0 +1,154 @@
+package insight
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"rookery/internal/chip"
+	"rookery/internal/image"
+	"rookery/internal/kernel/event"
+)
+
+// mostRows bounds each of a report's lists of the worst.
+const mostRows = 15
+
+// Report sums a job up. All its seconds are modelled, but for WallSeconds.
+type Report struct {
+	Command         []string      `json:"command"`
+	ModelledSeconds float64       `json:"modelled_seconds"`
+	LatencySeconds  float64       `json:"latency_seconds"`
+	WallSeconds     float64       `json:"wall_seconds"`
+	Counters        chip.Counters `json:"counters"`
+	// Types has a Use for each type of core, and Cores one for each core.
+	Types []Use `json:"core_types"`
+	Cores []Use `json:"cores"`
+	// Programs took most time, Calls held threads up longest, and Pages were waited for most often.
+	Programs []Program `json:"programs"`
+	Calls    []Call    `json:"calls"`
+	Pages    []Page    `json:"pages"`
+}
+
+// Use tells how much of some equal cores the job used. An instruction is a cycle.
+type Use struct {
+	Type         string     `json:"type"`
+	Clock        chip.Hertz `json:"clock"`
+	Count        int        `json:"count"`
+	Used         int        `json:"used"`
+	Instructions uint64     `json:"instructions"`
+	// Load is the share of the job's time for which they were busy.
+	Load float64 `json:"load"`
+}
+
+// Program is the time that cores spent on one program.
+type Program struct {
+	Name    string  `json:"name"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Call sums up one kind of system call, or page faults.
+type Call struct {
+	Name  string `json:"name"`
+	Count int    `json:"count"`
+	// Crossed is how many waited for another kernel, and so caused messages.
+	Crossed int     `json:"crossed"`
+	Seconds float64 `json:"wait_seconds"`
+}
+
+// Page is an address of a program that threads had to fetch from other kernels.
+type Page struct {
+	Program string `json:"program"`
+	Address uint64 `json:"address"`
+	// Symbol names the address that was wanted most, if the program has a name for it.
+	Symbol  string `json:"symbol,omitempty"`
+	Waits   int    `json:"waits"`
+	Kernels int    `json:"kernels"`
+}
+
+// Report fills in all but what only the client knows: Command, WallSeconds and Counters. read returns
+// the bytes of a program of the job's, or nil.
+func (m *Model) Report(read func(path string) []byte) Report {
+	r := Report{ModelledSeconds: m.Time / 1e9, LatencySeconds: m.Latency() / 1e9, Calls: m.calls(), Pages: m.pages(read)}
+	programs := map[string]*Program{}
+	for _, t := range m.Chip.Cores {
+		all := Use{Type: t.Type, Clock: t.Clock, Count: t.Count}
+		for range t.Count {
+			core := len(r.Cores)
+			one := Use{Type: t.Type, Clock: t.Clock, Count: 1, Used: min(1, len(m.Spans[core])), Instructions: m.Instructions[core]}
+			for _, s := range m.Spans[core] {
+				one.Load += (s.End - s.Start) / m.Time
+				entry(programs, s.Program, Program{Name: s.Program}).Seconds += (s.End - s.Start) / 1e9
+			}
+			all.Used, all.Instructions, all.Load = all.Used+one.Used, all.Instructions+one.Instructions, all.Load+one.Load/float64(t.Count)
+			r.Cores = append(r.Cores, one)
+		}
+		r.Types = append(r.Types, all)
+	}
+	r.Programs = worst(programs, func(a, b *Program) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	return r
+}
+
+func (m *Model) calls() []Call {
+	calls := map[string]*Call{}
+	for i := range m.Events {
+		e := &m.Events[i]
+		name := "(page fault)"
+		if e.Kind == event.Call {
+			name = nameOf(e)
+		} else if e.Kind != event.Fault {
+			continue
+		}
+		c := entry(calls, name, Call{Name: name})
+		if c.Count, c.Seconds = c.Count+1, c.Seconds+m.Waits[i]/1e9; e.Crossed {
+			c.Crossed++
+		}
+	}
+	return worst(calls, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count) })
+}
+
+func (m *Model) pages(read func(path string) []byte) (list []Page) {
+	type place struct {
+		program string
+		address uint64
+	}
+	type tally struct {
+		Page
+		kernels   map[uint16]bool
+		addresses map[uint64]int
+		wanted    uint64
+	}
+	pages := map[place]*tally{}
+	for _, f := range m.faults {
+		at := place{f.program, f.addr &^ (image.PageSize - 1)}
+		p := entry(pages, at, tally{Page: Page{Program: at.program, Address: at.address}})
+		if p.Waits++; p.kernels == nil {
+			p.kernels, p.addresses = map[uint16]bool{}, map[uint64]int{}
+		}
+		if p.addresses[f.addr]++; p.addresses[f.addr] > p.addresses[p.wanted] {
+			p.wanted = f.addr
+		}
+		p.kernels[f.kernel] = true
+	}
+	for _, p := range worst(pages, func(a, b *tally) int { return cmp.Or(a.Waits-b.Waits, cmp.Compare(b.Address, a.Address)) }) {
+		p.Kernels, p.Symbol = len(p.kernels), symbolAt(read(p.Program), p.wanted)
+		list = append(list, p.Page)
+	}
+	return list
+}
+
+func entry[K comparable, V any](m map[K]*V, key K, first V) *V {
+	if m[key] == nil {
+		v := first
+		m[key] = &v
+	}
+	return m[key]
+}
+
+// worst returns the greatest values, greatest first.
+func worst[K comparable, V any](m map[K]*V, compare func(a, b *V) int) (list []V) {
+	sorted := slices.SortedFunc(maps.Values(m), func(a, b *V) int { return compare(b, a) })
+	for _, v := range sorted[:min(len(sorted), mostRows)] {
+		list = append(list, *v)
+	}
+	return list
+}

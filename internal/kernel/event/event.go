@@ -1,0 +1,65 @@
+// Package event is what the threads of an observed job tell its client. Package insight turns that into
+// a list of calls, a timeline and a report. A job that is not observed makes no events.
+package event
+
+import "rookery/internal/codec"
+
+func init() { codec.Register(Batch{}) }
+
+// Batch is some events of one kernel, in order.
+type Batch struct{ Events []Event }
+
+// Kind tells events apart.
+type Kind uint8
+
+// The kinds of event.
+const (
+	// Call is a system call that has returned.
+	Call Kind = iota
+	// Fault is a wait for a page of another kernel. Args[0] is the address.
+	Fault
+	// Signal is the signal Number, about to take effect.
+	Signal
+	// Leave is a migration to kernel Number.
+	Leave
+	// End is the end of a thread.
+	End
+)
+
+// An Event is something that happened to a thread.
+type Event struct {
+	Kind     Kind
+	Kernel   uint16
+	PID, TID int32
+	// Instructions is how many the thread has executed in its life.
+	Instructions uint64
+	// Began and Ended are by the guest's clock, which is never behind that of any cause.
+	Began, Ended int64
+	// Waited says that it took more than one step, and Crossed that it waited for another kernel.
+	Waited, Crossed bool
+
+	Number uint64
+	Args   [6]uint64
+	Result uint64
+	Errno  uint16
+	// Texts has, in the order of the arguments, what those that are Quoted point at. One that could not
+	// be read is Unreadable.
+	Texts []string
+	// Files names what a Channel argument, or each descriptor of a Pair, is open on.
+	Files [2]File
+}
+
+// File names an open file, across the chip.
+type File struct {
+	Home   uint16
+	Serial uint64
+}
+
+// Unreadable stands for a text whose address was bad.
+const Unreadable = "\x00?"
+
+// The most that is told of a buffer, and of a list of strings.
+const (
+	MostBytes = 48
+	MostWords = 32
+)

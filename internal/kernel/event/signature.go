@@ -1,0 +1,71 @@
+package event
+
+import (
+	"strings"
+	"sync"
+
+	"rookery/internal/abi"
+)
+
+// The letters of a signature, one for each argument. The others are 'd' for an int, 'l' for a long, 'x' for
+// flags or an address, 'o' for a mode, 'a' for a directory's descriptor, 'O' for open's flags, 'P' for a
+// protection, 'M' for mmap's flags and 'S' for a signal.
+const (
+	String  = 's'
+	Words   = 'v' // a list of strings, told with a zero byte after each
+	In      = 'i' // a buffer whose length is the next argument
+	Out     = 'r' // a buffer whose length is the result
+	Channel = 'f' // a descriptor through which one thread may wake another
+	Pair    = 'p' // where the two descriptors of a pipe go
+)
+
+// Quoted reports whether an argument has a place in Event.Texts.
+func Quoted(letter byte) bool { return strings.IndexByte("svirp", letter) >= 0 }
+
+// Signature describes the arguments of a call.
+func Signature(number uint64) string {
+	if known := signatures(); number < uint64(len(known)) {
+		return known[number]
+	}
+	return unknown
+}
+
+const unknown = "xxxxxx"
+
+var signatures = sync.OnceValue(func() []string {
+	byName := map[string]string{}
+	for entry := range strings.FieldsSeq(table) {
+		name, letters, _ := strings.Cut(entry, ":")
+		byName[name] = letters
+	}
+	list := make([]string, len(abi.SyscallNames))
+	for number, name := range abi.SyscallNames {
+		letters, known := byName[name]
+		if !known {
+			letters = unknown
+		}
+		list[number] = letters
+	}
+	return list
+})
+
+const table = `
+read:frl write:fil readv:fxd writev:fxd pread64:drll pwrite64:dill preadv:dxdl pwritev:dxdl lseek:dld sendfile:ddxl
+copy_file_range:dxdxlx splice:dxdxlx
+openat:asOo close:d close_range:ddx dup:d dup3:ddx fcntl:ddx ioctl:dxx flock:dd pipe2:px memfd_create:sx
+newfstatat:asxx fstat:dx statx:asxxx statfs:sx fstatfs:dx faccessat:aso faccessat2:asox readlinkat:asrl getdents64:dxl
+getcwd:rl chdir:s fchdir:d umask:o mkdirat:aso mknodat:asox unlinkat:asx symlinkat:sas linkat:asasx renameat2:asasx
+truncate:sl ftruncate:dl fallocate:dxll fchmod:do fchmodat:aso fchown:ddd fchownat:asddx utimensat:asxx fsync:d fdatasync:d sync:
+getxattr:ssxl lgetxattr:ssxl fgetxattr:dsxl listxattr:sxl llistxattr:sxl fadvise64:dlld
+ppoll:xdxx pselect6:dxxxxx epoll_create1:x epoll_ctl:dddx epoll_pwait:dxddx eventfd2:dx signalfd4:dxlx
+timerfd_create:dx timerfd_settime:dxxx
+socket:dxd socketpair:dxdp bind:dxd listen:dd accept:dxx accept4:dxxx connect:dxd shutdown:dd getsockname:dxx getpeername:dxx
+sendto:filxxd recvfrom:frlxxx sendmsg:fxx recvmsg:fxx setsockopt:dddxd getsockopt:dddxx
+brk:x mmap:xlPMdx munmap:xl mprotect:xlP mremap:xllxx madvise:xld msync:xlx riscv_flush_icache:xxx membarrier:dx
+clone:xxxxx clone3:xl execve:svx execveat:asvxx exit:d exit_group:d wait4:dxxx waitid:ddxxx
+getpid: getppid: gettid: getuid: geteuid: getgid: getegid: getpgid:d setpgid:dd getsid:d setsid: set_tid_address:x
+set_robust_list:xl rseq:xlxx futex:xddxxx prlimit64:ddxx getrusage:dx times:x prctl:dxxxx uname:x sysinfo:x getrandom:xlx
+riscv_hwprobe:xllxx sched_yield: sched_getaffinity:dlx sched_setaffinity:dlx getcpu:xx
+kill:dS tkill:dS tgkill:ddS rt_sigaction:Sxx rt_sigprocmask:dxx rt_sigreturn: rt_sigsuspend:x rt_sigtimedwait:xxx sigaltstack:xx
+clock_gettime:dx clock_getres:dx gettimeofday:xx nanosleep:xx clock_nanosleep:dxxx setitimer:dxx
+cap_derive:dx cap_revoke:d cap_rights:d`

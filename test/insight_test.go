@@ -1,0 +1,59 @@
+package test
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"rookery/internal/insight"
+)
+
+func TestStrace(t *testing.T) {
+	t.Parallel()
+	s := begin(t, runInImage(t, "--strace=execve,openat,write,signal,move", "sh", "-c", "taskset -c 3 cat /nothing; kill -USR1 $$"))
+	s.ends(128 + 10)
+	inOrder := `(?s)k\d\] --- moves to kernel 3 ---.*k3\] execve\("/usr/bin/cat", \["cat", "/nothing"\], 0x\w+\) = 0.*` +
+		`openat\(AT_FDCWD, "/nothing", O_RDONLY, 0\) = -1 ENOENT.*write\(2, "cat: ", 5\) = 5.*--- SIGUSR1 ---`
+	if lines := s.stderr.String(); !regexp.MustCompile(inOrder).MatchString(lines) || strings.Contains(lines, "mmap") {
+		t.Errorf("got\n%s", lines)
+	}
+	begin(t, runInImage(t, "--strace=open", "true")).ends(125, `"open"`)
+}
+
+// The chip has one core at 3 GHz and three at 1.5 GHz. testdata/known.c has the work.
+func TestModelledTime(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, ".", "riscv64-linux-gnu-gcc -O2 -pthread testdata/known.c -o "+dir+"/known")
+	const big, little = 100e6 / 3e9, 100e6 / 1.5e9
+	for work, want := range map[string]float64{"forks": 2*little + big, "threads": little + big, "turns": big + little} {
+		file := dir + "/" + work
+		begin(t, runInImage(t, "--report", file+".html", "--trace", file+".json", dir+"/known", work)).ends(0)
+		r := must(insight.ParseReport(must(os.ReadFile(file + ".html"))(t)))(t)
+		if t.Logf("%s: modelled %.4f s, by hand %.4f s", work, r.ModelledSeconds, want); math.Abs(r.ModelledSeconds/want-1) > 0.1 {
+			t.Errorf("%s is more than a tenth out", work)
+		}
+		if sum := r.Types[0].Instructions + r.Types[1].Instructions; sum != r.Counters.Instructions {
+			t.Errorf("%s: the cores ran %d instructions, and the job %d", work, sum, r.Counters.Instructions)
+		}
+		if work == "threads" && (len(r.Pages) == 0 || r.Pages[0].Symbol != "hot_counter") {
+			t.Errorf("the most contended pages are %+v", r.Pages)
+		}
+		var timeline struct{ TraceEvents []struct{ Ph string } }
+		must(0, json.Unmarshal(must(os.ReadFile(file+".json"))(t), &timeline))(t)
+		phases := map[string]int{}
+		for _, e := range timeline.TraceEvents {
+			phases[e.Ph]++
+		}
+		if phases["X"] == 0 || phases["s"] == 0 || phases["s"] != phases["f"] {
+			t.Errorf("%s: the timeline has %v", work, phases)
+		}
+	}
+	out := run(t, rookery(t).Command(within(t, 1), "compare", dir+"/threads.html", dir+"/forks.html"))
+	if !regexp.MustCompile(`modelled time .* 1\.[5-8]\d`).MatchString(out) {
+		t.Errorf("the comparison is\n%s", out)
+	}
+}
