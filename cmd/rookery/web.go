@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/web"
+)
+
+func init() { commands = append(commands, webCommand) }
+
+const tokenVariable = "ROOKERY_TOKEN"
+
+func webCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "web --state DIR",
+		Short: "Serve a live page of a chip, and its /metrics for Prometheus",
+		Long: `Serve a live page of a chip, and its /metrics for Prometheus, until interrupted. It listens only on the
+loopback address, and prints the page's address with a fresh token. Set $` + tokenVariable + ` to choose the token.`,
+		Args: cobra.NoArgs,
+	}
+	state, port := addStateFlag(cmd), cmd.Flags().Int("port", 0, "listen on this `PORT`, and not on any free one")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		c, err := state.open()
+		if err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(*port))
+		if err != nil {
+			return fmt.Errorf("%w: choose another --port, or none", err)
+		}
+		page := web.New(c)
+		if token := os.Getenv(tokenVariable); token != "" {
+			page.Token = token
+		}
+		fmt.Printf("http://%s/?token=%s\n", listener.Addr(), url.QueryEscape(page.Token))
+		return (&http.Server{Handler: page, ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
+	}
+	return cmd
+}
