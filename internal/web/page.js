@@ -131,7 +131,7 @@ async function updateProcesses() {
   $("processes").replaceChildren();
   for (const p of list ?? []) {
     const row = add($("processes"), "tr"), command = p.args?.join(" ") ?? `[${p.name}]`;
-    for (const text of [p.pid, p.kernel, p.state, p.threads, p.cpu_seconds.toFixed(2), command]) add(row, "td", text);
+    for (const text of [p.pid, p.kernel, p.state, p.threads, p.cpu_seconds.toFixed(2), command.replace(/^\S*\//, "")]) add(row, "td", text);
     row.title = command;
   }
 }

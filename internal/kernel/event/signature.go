@@ -1,8 +1,8 @@
 package event
 
 import (
+	"slices"
 	"strings"
-	"sync"
 
 	"rookery/internal/abi"
 )
@@ -24,30 +24,31 @@ func Quoted(letter byte) bool { return strings.IndexByte("svirp", letter) >= 0 }
 
 // Signature describes the arguments of a call.
 func Signature(number uint64) string {
-	if known := signatures(); number < uint64(len(known)) {
-		return known[number]
+	if number < uint64(len(signatures)) {
+		return signatures[number]
 	}
 	return unknown
 }
 
 const unknown = "xxxxxx"
 
-var signatures = sync.OnceValue(func() []string {
+var signatures = func() []string {
 	byName := map[string]string{}
 	for entry := range strings.FieldsSeq(table) {
 		name, letters, _ := strings.Cut(entry, ":")
 		byName[name] = letters
 	}
-	list := make([]string, len(abi.SyscallNames))
-	for number, name := range abi.SyscallNames {
-		letters, known := byName[name]
-		if !known {
-			letters = unknown
+	list := slices.Repeat([]string{unknown}, len(abi.SyscallNames))
+	for number, name := range &abi.SyscallNames {
+		if name == "" {
+			continue // as most are
 		}
-		list[number] = letters
+		if letters, known := byName[name]; known {
+			list[number] = letters
+		}
 	}
 	return list
-})
+}()
 
 const table = `
 read:frl write:fil readv:fxd writev:fxd pread64:drll pwrite64:dill preadv:dxdl pwritev:dxdl lseek:dld sendfile:ddxl
