@@ -1,8 +1,8 @@
 // Package riscv is the simulated core: RV64GC with Zba, Zbb, Zbs and Zicond, in user mode.
 //
 // Invariant: caches are invisible. What Run returns, and what it does to registers and memory,
-// follows from the registers, the memory and the budget alone, whatever is in the TLB or has been
-// translated, and whether the interpreter or the translator ran.
+// follows from the registers, the memory and the budget alone, whatever is in the TLB or a window or
+// has been translated, and whether the interpreter or the translator ran.
 package riscv
 
 import "rookery/internal/image"

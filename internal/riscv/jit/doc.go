@@ -8,11 +8,15 @@
 // A unit is made in these steps:
 //
 //   - scan.go sweeps the code for labels: the places where generated code can be entered.
+//   - trace.go finds the hot paths, once profile.go has gathered samples.
 //   - region.go decodes from one label to the next, and fuses pairs of instructions.
 //   - group.go finds the loads and stores of a region that can share one look at the TLB.
 //   - emit*.go write the host's instructions, with the rare paths out of line.
 //   - unit.go runs those steps in parallel, and links the pieces.
 //
-// Invariant: generated code touches only the riscv.State, and bytes that a TLB entry in it covers. It
-// never calls Go, and relies on no signal.
+// A text has two translations. Plain code looks each address up in the TLB. Direct code leaves that to
+// the host's page tables, through a window (window.go), and a fault there comes back as an exit.
+//
+// Invariant: generated code touches only the riscv.State, the bytes that a TLB entry in it covers, and
+// its window with the guards around that. It never calls Go.
 package jit

@@ -90,11 +90,11 @@ func (e *emitter) loadPlace(p place) {
 	e.int32(int32(p))
 }
 
-// emitPlain writes the regions whose labels are in a span, but for those that traces define.
-func (e *emitter) emitPlain(in span) {
+// emitUntraced writes the regions whose labels are in a span, but for those that traces define.
+func (e *emitter) emitUntraced(in span) {
 	fallsIn := false
-	for label := e.nextPlain(in.start, in.end); label < in.end; {
-		following := e.nextPlain(label+2, in.end)
+	for label := e.nextUntraced(in.start, in.end); label < in.end; {
+		following := e.nextUntraced(label+2, in.end)
 		e.define(label, fallsIn)
 		e.nodes = e.decodeRun(e.nodes[:0], label, e.beforeLabel)
 		fallsIn = e.emitRegion(e.nodes)
@@ -106,7 +106,7 @@ func (e *emitter) emitPlain(in span) {
 	}
 }
 
-func (e *emitter) nextPlain(from, end uint32) uint32 {
+func (e *emitter) nextUntraced(from, end uint32) uint32 {
 	for from = e.labels.next(from, end); from < end && e.traced.has(int64(from)); {
 		from = e.labels.next(from+2, end)
 	}

@@ -10,7 +10,7 @@ import (
 
 // A big program spends its time waiting for the host to fetch instructions, and translation makes it
 // four times bigger. So once there are samples, what they saw is translated a second time, as traces:
-// chains of blocks along the likelier way of each branch, packed together. The plain translation stays
+// chains of blocks along the likelier way of each branch, packed together. The untraced code stays
 // for all the rest. Samples only steer the layout: any samples at all give code that is right.
 
 // A sample is a stretch that ran from the target of one jump up to and including the next taken jump.
@@ -27,7 +27,7 @@ type block struct {
 	entered  int64  // how often the block before it in its trace led to it
 	previous bool   // whether there is one
 	otherEnd *block // of its trace, if it is at an end
-	defines  bool   // the code for its label is here, and not in the plain translation
+	defines  bool   // the code for its label is here, and not in the untraced code
 }
 
 // A tracer finds the traces of a unit.
@@ -131,13 +131,14 @@ func (t *tracer) chain(blocks []*block) {
 	}
 }
 
-// seldom is how many times less often than a block an edge must be seen to be left off the fast path.
-const seldom, seldomIn = 32, 32
+// seldom is how many times less often than a block an edge into or out of it must be seen, to be left off
+// the fast path.
+const seldom = 32
 
-// addLabels decides whether others enter the trace at b. If few would, they use the plain translation
+// addLabels decides whether others enter the trace at b. If few would, they use the untraced code
 // until the next label that is defined, and the trace goes on as one region.
 func (t *tracer) addLabels(b *block) {
-	b.defines = b.defines || !b.previous || (b.runs-b.entered)*seldomIn > b.runs
+	b.defines = b.defines || !b.previous || (b.runs-b.entered)*seldom > b.runs
 	if b.defines {
 		t.labels.add(b.start)
 		t.traced.add(b.start)

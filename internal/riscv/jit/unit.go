@@ -56,7 +56,7 @@ func translate(src *source, room []byte, emitters []emitter) (image, error) {
 	})
 	inParallel(len(emitters), len(spans), func(worker, i int) {
 		e := emitters[worker].reset(u)
-		e.emitPlain(spans[i])
+		e.emitUntraced(spans[i])
 		unlinked[len(hot)+i] = u.place(e, spans[i])
 	})
 	if u.used > len(room) {
