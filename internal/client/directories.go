@@ -22,7 +22,7 @@ const openDirFlags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O
 type directories struct {
 	in    *installer
 	top   int
-	mount uint64
+	mount uint64                // of the staging folder
 	known map[string]*directory // by the job's path
 	// chain is the directories that are open, from just below the top down to the last one asked for.
 	chain []openDirectory
@@ -47,16 +47,16 @@ func openDirectories(in *installer) (*directories, error) {
 		return nil, err
 	}
 	seen, err := look(top, ".", false)
-	return &directories{in: in, top: top, mount: mountOf(top), known: map[string]*directory{"": {theirs: seen.Mode}}}, err
+	return &directories{in: in, top: top, mount: mountOf(unix.AT_FDCWD, in.dir), known: map[string]*directory{"": {theirs: seen.Mode}}}, err
 }
 
-func mountOf(fd int) uint64 {
+func mountOf(dir int, name string) uint64 {
 	var st unix.Statx_t
-	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st) // without it, the rename tells
+	_ = unix.Statx(dir, name, unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st) // without it, the rename tells
 	return st.Mnt_id
 }
 
-func (d *directories) sameMount(fd int) bool { return mountOf(fd) == d.mount }
+func (d *directories) sameMount(fd int) bool { return mountOf(fd, "") == d.mount }
 
 func (d *directories) close() {
 	d.shorten(0)

@@ -45,7 +45,7 @@ func (st *staging) install(base *image.Tree) (notes []string, err error) {
 			}
 		}
 		if err := errors.Join(append(failures, in.dirs.sync())...); err != nil {
-			return in.notes, err
+			return in.notes, errors.Join(err, in.dirs.settle())
 		}
 	}
 	st.discard()

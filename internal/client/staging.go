@@ -45,6 +45,10 @@ func stagingFolders(top string) (paths []string) {
 
 func newStaging(top string, disk image.Disk) (*staging, error) {
 	dir, err := os.MkdirTemp(top, stagingPrefix)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
+		// A folder further down may be writable; and if none is, the user is still left the files.
+		dir, err = os.MkdirTemp("", stagingPrefix[1:])
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -62,6 +62,7 @@ func listen(cfg Config, h handler) (*network, error) {
 		byFD: map[int]*conn{}, peers: make([][replica.Lanes]*conn, cfg.Chip.Kernels), clients: map[uint64]*conn{},
 	}
 	var err error
+	_ = os.Mkdir(cfg.Chip.socketsPath(), 0o700) // if it is not there after that, opening it says why
 	if n.dir, err = cfg.Chip.openSockets(); err != nil {
 		return nil, err
 	}

@@ -73,13 +73,11 @@ func decodeHello(frame []byte, kernels int) (h hello, ok bool) {
 type socketDir struct{ *os.File }
 
 func (c Chip) openSockets() (socketDir, error) {
-	dir := filepath.Join(c.State, "sockets")
-	if err := os.Mkdir(dir, 0o700); err != nil && !os.IsExist(err) {
-		return socketDir{}, err
-	}
-	f, err := os.Open(dir)
+	f, err := os.Open(c.socketsPath())
 	return socketDir{f}, err
 }
+
+func (c Chip) socketsPath() string { return filepath.Join(c.State, "sockets") }
 
 func (d socketDir) address(id int) string {
 	return "/proc/self/fd/" + strconv.Itoa(int(d.Fd())) + "/" + strconv.Itoa(id)
