@@ -16,10 +16,6 @@ const (
 	// An instance asks again when the last is askAge old. A witness calls again at callAge.
 	askAge  = 500 * millisecond
 	callAge = 300 * millisecond
-	// askTime is how long a witness has to answer before the next is tried.
-	askTime = 150 * millisecond
-	// widenAfter is how long a witness waits for those who answered last time, before it calls all.
-	widenAfter = 30 * millisecond
 )
 
 // roll is a question or an answer. Both times are on the clock of the one who asked.
@@ -37,12 +33,7 @@ type majority struct {
 	// lateSince is when the first of an unbroken run of late answers came.
 	lateSince, graceEnds int64
 
-	witnesses []int // in the order in which they are tried
-	witness   int   // an index into them
-	misses    int   // witnesses in a row that did not answer
-	askAt     int64
-	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
-	giveUpAt int64
+	witnesses witnesses
 
 	heard    []int64 // for each instance, when the last ping that it answered was sent
 	calledAt int64   // when the last roll call began
@@ -57,9 +48,8 @@ type asker struct {
 }
 
 func (m *majority) init(n *Node) {
-	size := n.cfg.Layout.Kernels
-	m.n, m.widenAt, m.giveUpAt, m.lateSince = n, never, never, never
-	m.witnesses = []int{size - 1, size / 2, size / 4}
+	m.n, m.widenAt, m.lateSince = n, never, never
+	m.witnesses.init(n)
 }
 
 // holds reports whether windows may be proposed, and keeps that so for as long as it is called.
@@ -69,24 +59,10 @@ func (m *majority) holds() bool {
 		return true
 	}
 	age := n.now - m.stamp
-	if age > askAge && n.reached(m.askAt) {
-		if n.now >= m.giveUpAt {
-			m.witness, m.giveUpAt = (m.witness+1)%len(m.witnesses), never
-			m.misses++
-		}
-		if m.misses >= len(m.witnesses) { // until one of them answers, it is its own witness
-			n.send(n.cfg.ID, frameAsk, 0, &roll{echo: n.now})
-		}
-		m.askAt, m.giveUpAt, n.again = n.now+askTime, min(m.giveUpAt, n.now+n.stretch(askTime)), true
-		n.send(m.witnesses[m.witness], frameAsk, 0, &roll{echo: n.now})
+	if age > askAge {
+		m.witnesses.ask()
 	}
 	return age < majorityLease || n.now < m.graceEnds
-}
-
-func (m *majority) down(instance int) {
-	if m.giveUpAt != never && m.witnesses[m.witness] == instance {
-		m.askAt, m.giveUpAt = 0, 0
-	}
 }
 
 // relayed takes another instance's stamp. One from a clock that is ahead is of no use.
@@ -114,9 +90,8 @@ func (m *majority) receive(from int, kind frameKind, r *roll) {
 	case frameVouch:
 		n.lag.observe(n.now, n.now-r.echo)
 		m.relayed(r.stamp)
-		if m.excuse(r.stamp); from == m.witnesses[m.witness] {
-			m.giveUpAt, m.misses = never, 0
-		}
+		m.excuse(r.stamp)
+		m.witnesses.answered(from)
 	case framePing:
 		n.send(from, framePong, 0, r)
 	case framePong:
@@ -133,13 +108,18 @@ func (m *majority) onAsk(a asker) {
 	if len(m.askers) == n.cfg.Layout.Kernels {
 		m.askers = m.askers[1:]
 	}
-	if m.askers = append(m.askers, a); n.now-m.calledAt < callAge {
+	wait := callAge
+	if m.proved < m.calledAt {
+		wait = 2 * m.witnesses.patience // a second call would only slow the answers to the first
+	}
+	if m.askers = append(m.askers, a); n.now-m.calledAt < wait {
 		return
 	}
 	if m.heard == nil {
 		m.heard = make([]int64, n.cfg.Layout.Kernels)
 	}
-	// A bare majority is enough, so call one: those who answered last time.
+	// A bare majority is enough, so call one: those who answered last time. The rest are called soon
+	// after, unless those answer.
 	wanted := len(m.heard)/2 + 1
 	for i, heard := range m.heard {
 		if heard >= m.calledAt && i != n.cfg.ID && wanted > 0 {
@@ -147,7 +127,7 @@ func (m *majority) onAsk(a asker) {
 			wanted--
 		}
 	}
-	m.calledAt, m.heard[n.cfg.ID], m.widenAt = n.now, n.now, n.now+widenAfter
+	m.calledAt, m.heard[n.cfg.ID], m.widenAt = n.now, n.now, n.now+m.witnesses.patience/5
 }
 
 func (m *majority) step() {

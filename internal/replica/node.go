@@ -176,7 +176,7 @@ func (n *Node) Down(instance int) {
 }
 
 func (n *Node) down(instance int) {
-	n.majority.down(instance)
+	n.majority.witnesses.down(instance)
 	for _, g := range n.groups {
 		if g.lead != nil {
 			g.lead.down(instance)

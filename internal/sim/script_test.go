@@ -166,6 +166,20 @@ func TestRollCallSlowerThanItsLeaseStillCounts(t *testing.T) {
 	s.call(client, toy.Job{Hops: 5, Ticks: 100_000_000})
 }
 
+// When nobody answers in time, as on an overloaded host, the instances must not all call the roll.
+func TestRollCallsStayFew(t *testing.T) {
+	const kernels = 200
+	s := begin(t, sim.Options{Kernels: kernels})
+	s.must(s.RunFor(time.Second))
+	s.each(func(id int) { s.attach(id, id).Send(toy.Job{Sleep: int64(time.Second), Hops: 1000}.Encode()) })
+	s.Delay(3 * time.Second)
+	before := s.Frames()
+	s.must(s.RunFor(10 * time.Second))
+	if each := (s.Frames() - before) / kernels / 10; each > kernels/2 {
+		t.Errorf("each instance sends %d frames a second", each)
+	}
+}
+
 func TestMajorityOfSmallChipCarriesOn(t *testing.T) {
 	s := begin(t, sim.Options{Kernels: 5})
 	client := s.attach(0, sim.AnyInstance)

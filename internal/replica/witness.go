@@ -1,0 +1,80 @@
+package replica
+
+// witnesses picks whom to ask whether a majority can be heard.
+//
+// A roll call costs a message to half of the chip, so few instances must be witnesses at a time, above
+// all when the host is overloaded and nobody answers in time. So all instances try the same list in
+// the same order, go down it more and more slowly, and work their way back up.
+type witnesses struct {
+	n      *Node
+	stride int
+	// patience is how long a witness has to answer. A roll call takes longer on a larger chip.
+	patience int64
+
+	place  int // in the list
+	misses int // witnesses in a row that did not answer
+	askAt  int64
+	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
+	giveUpAt int64
+	// retry counts the times that one higher up has been asked, and retryAt is the next.
+	retry   int
+	retryAt int64
+}
+
+func (w *witnesses) init(n *Node) {
+	size := n.cfg.Layout.Kernels
+	w.n, w.giveUpAt, w.patience = n, never, 150*millisecond*int64(max(128, size))/128
+	// Steps of about 0.38 of the chip keep the first few far from each other, and on different hosts.
+	for w.stride = size*38/100 + 1; !coprime(w.stride, size); {
+		w.stride++
+	}
+}
+
+func coprime(a, b int) bool {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a == 1
+}
+
+// at gives the list, in which every instance appears.
+func (w *witnesses) at(place int) int {
+	size := w.n.cfg.Layout.Kernels
+	return (size/2 + place*w.stride) % size
+}
+
+// ask sends a question, unless the last is too recent.
+func (w *witnesses) ask() {
+	const eager, retryEvery = 3, 2 * second
+	n := w.n
+	if !n.reached(w.askAt) {
+		return
+	}
+	if n.now >= w.giveUpAt {
+		w.place, w.giveUpAt, w.retryAt = (w.place+1)%n.cfg.Layout.Kernels, never, n.now+retryEvery
+		w.misses++
+	}
+	wait := backoff(w.patience, 32*w.patience, max(0, w.misses-eager))
+	w.askAt, w.giveUpAt, n.again = n.now+w.patience, min(w.giveUpAt, n.now+n.stretch(wait)), true
+	n.send(w.at(w.place), frameAsk, 0, &roll{echo: n.now})
+	if w.place > 0 && n.now >= w.retryAt {
+		n.send(w.at(w.retry%w.place), frameAsk, 0, &roll{echo: n.now})
+		w.retry, w.retryAt = w.retry+1, n.now+retryEvery
+	}
+}
+
+func (w *witnesses) answered(instance int) {
+	for place := 0; place <= w.place; place++ {
+		if w.at(place) == instance {
+			w.place, w.misses, w.giveUpAt = place, 0, never
+			w.askAt = min(w.askAt, w.n.now+grace/2)
+		}
+	}
+}
+
+// down moves on at once from a witness that is dead. It cannot be overloaded, so that is no miss.
+func (w *witnesses) down(instance int) {
+	if w.giveUpAt != never && w.at(w.place) == instance {
+		w.place, w.giveUpAt, w.askAt = (w.place+1)%w.n.cfg.Layout.Kernels, never, 0
+	}
+}
