@@ -22,7 +22,6 @@ import (
 // reason. docs/compatibility.md repeats them.
 var exceptions = map[string]string{
 	"os/exec.TestFindExecutableVsNoexec": "it skips, since there is no mount",
-	"os.TestGetPollFDAndNetwork":         "its tcp4 case skips, since the only sockets are unix ones",
 }
 
 func goForGuests(ctx context.Context, args ...string) *exec.Cmd {

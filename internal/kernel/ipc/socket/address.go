@@ -2,7 +2,6 @@ package socket
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"strings"
 
 	"rookery/internal/abi"
@@ -31,9 +30,9 @@ var (
 	loopback4 = ip{10: 0xff, 0xff, 127, 0, 0, 1}
 )
 
-func (a ip) is4() bool      { return netip.AddrFrom16(a).Is4In6() }
+func (a ip) is4() bool      { return [12]byte(a[:]) == [12]byte(any4[:]) }
 func (a ip) wildcard() bool { return a == any4 || a == any6 }
-func (a ip) local() bool    { return a.wildcard() || netip.AddrFrom16(a).Unmap().IsLoopback() }
+func (a ip) local() bool    { return a.wildcard() || a == loopback6 || a.is4() && a[12] == loopback4[12] }
 
 // loopback is the address from which this one is reached.
 func (a ip) loopback() ip {
