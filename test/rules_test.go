@@ -37,6 +37,9 @@ func load(t *testing.T, mode packages.LoadMode, patterns ...string) []*packages.
 
 func TestKernelIsDeterministic(t *testing.T) {
 	for _, p := range load(t, packages.LoadSyntax, "rookery/internal/kernel/...") {
+		if strings.HasSuffix(p.Name, "test") {
+			continue // a rig for tests
+		}
 		for _, breach := range breaches(p) {
 			t.Error(breach)
 		}

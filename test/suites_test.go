@@ -2,13 +2,10 @@ package test
 
 import (
 	"context"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,12 +14,6 @@ import (
 	"rookery/internal/parallel"
 	"rookery/internal/rig"
 )
-
-// exceptions are the tests written elsewhere that pass under qemu-user and not here, each with its
-// reason. docs/compatibility.md repeats them.
-var exceptions = map[string]string{
-	"os/exec.TestFindExecutableVsNoexec": "it skips, since there is no mount",
-}
 
 func goForGuests(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "go", args...)
@@ -41,56 +32,22 @@ func TestGoWithoutImage(t *testing.T) {
 	}
 }
 
-var goVerdict = regexp.MustCompile(`(?m)^\s*--- (PASS|FAIL|SKIP): (\S+)`)
-
-// TestGoInImage wants each of Go's short tests to pass that passes under qemu-user in the same tree.
+// TestGoInImage runs Go's short tests in a copy of GOROOT. It has the machine to itself, since some of
+// them look at the clock. qemu-user is not run beside it, because package os hangs there now and then:
+// ./compatibility does that.
 func TestGoInImage(t *testing.T) {
-	t.Parallel()
-	reference := peer(t)
+	debian(t)
 	goroot := strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT")))
 	for _, name := range []string{"time", "os", "os/exec", "os/signal", "io/fs", "path/filepath"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			verdicts := func(r rig.Runner) (map[string]string, string) {
-				dir := t.TempDir()
-				run(t, exec.Command("sh", "-ec", `mkdir "$2/lib"; cp -rL "$1/src" "$2"; cp -rL "$1/lib/time" "$2/lib"; chmod -R u+w "$2"`, "sh", goroot, dir))
-				run(t, goForGuests(t.Context(), "test", "-c", "-o", dir+"/go.test", name))
-				output, _ := r.Command(within(t, 3), rig.Job{
-					Dir: dir, Cwd: "src/" + name, Env: []string{"GOROOT=/job"}, Args: []string{"/job/go.test", "-test.short", "-test.v"},
-				}).CombinedOutput()
-				found := map[string]string{}
-				for _, m := range goVerdict.FindAllStringSubmatch(string(output), -1) {
-					found[m[2]] = m[1]
-				}
-				return found, string(output)
-			}
-			want, _ := verdicts(reference)
-			got, output := verdicts(up(t, 8))
-			compareVerdicts(t, name, got, want, output)
+			dir := t.TempDir()
+			run(t, exec.Command("sh", "-ec", `mkdir "$2/lib"; cp -rL "$1/src" "$2"; cp -rL "$1/lib/time" "$2/lib"; chmod -R u+w "$2"`, "sh", goroot, dir))
+			run(t, goForGuests(t.Context(), "test", "-c", "-o", dir+"/go.test", name))
+			run(t, up(t, 8).Command(within(t, 3), rig.Job{
+				Dir: dir, Cwd: "src/" + name, Env: []string{"GOROOT=/job"}, Args: []string{"/job/go.test", "-test.short"},
+			}))
 		})
-	}
-}
-
-func compareVerdicts(t *testing.T, suite string, got, want map[string]string, output string) {
-	passed, skipped, wanted := 0, 0, 0
-	for _, test := range slices.Sorted(maps.Keys(want)) {
-		if want[test] != "PASS" {
-			continue
-		}
-		wanted++
-		top, _, _ := strings.Cut(test, "/")
-		switch {
-		case got[test] == "PASS":
-			passed++
-		case exceptions[suite+"."+top] != "":
-			skipped++
-		default:
-			t.Errorf("%s passes under qemu-user, and here: %q", test, got[test])
-		}
-	}
-	t.Logf("%s: qemu-user passes %d of %d; of those %d pass here, and %d are exceptions", suite, wanted, len(want), passed, skipped)
-	if t.Failed() || wanted == 0 {
-		t.Fatal(regexp.MustCompile(`(?m)^\s*(=== |--- PASS).*\n`).ReplaceAllString(output, ""))
 	}
 }
 
@@ -112,15 +69,14 @@ func TestGCCTorture(t *testing.T) {
 		source := sources[i*stride]
 		program, ctx := strings.TrimSuffix(source, ".c"), within(t, 1)
 		defer os.Remove(program)
-		qemu := exec.CommandContext(ctx, "qemu-riscv64-static", program)
-		qemu.Dir = dir // where it would dump core
+		qemu := exec.CommandContext(ctx, "prlimit", "--cpu=10", "--core=0", "qemu-riscv64-static", program) // a few never end
 		if exec.Command(crossCompiler, "-O2", "-w", "-static", "-o", program, source, "-lm").Run() != nil || qemu.Run() != nil {
 			return nil
 		}
 		onQemu.Add(1)
 		if _, err := rig.Output(chip.Command(ctx, rig.Job{Args: []string{program}})); err == nil {
 			here.Add(1)
-		} else if exceptions["torture."+filepath.Base(program)] == "" {
+		} else {
 			t.Error(err)
 		}
 		return nil
