@@ -139,15 +139,21 @@ func (t *team) mappingRound() {
 	elsewhere, remap := start+uint64(size), t.random.IntN(3) == 0
 	uses := pick(t.random, []Op{Load, Load, Store, Add, Pass}, []Op{Load, Load, Load, Load, Load, Load, Pass, Store})
 	t.contest(func(_ int, a *agent, random *rand.Rand) { a.access(o, t.choose(random, uses), v) }, func(pause func()) {
-		for range t.random.IntN(4) {
-			pause()
-			rights := pick(t.random, 0, MayRead, MayRead|MayWrite)
+		protect := func(rights Rights) {
 			t.anyone().must(Call{Object: o, Op: Protect, Rights: rights}, request(sysMprotect, start, size, int(rights)))
+			pause()
 		}
 		pause()
+		for range t.random.IntN(4) {
+			protect(pick(t.random, 0, MayRead, MayRead|MayWrite))
+		}
+		if t.run.signal.Load() != nil { // an ambush needs holders
+			protect(MayRead)
+		}
 		if !remap {
 			t.withdraw(nil, Call{Object: o, Op: Unmap}, request(sysMunmap, start, size))
 		} else {
+			t.lurk()
 			const toThatAddress = 3 // MREMAP_MAYMOVE | MREMAP_FIXED
 			t.anyone().must(Call{Object: o, Op: Unmap}, request(sysMremap, start, size, size, toThatAddress, elsewhere))
 		}
