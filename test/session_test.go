@@ -55,7 +55,12 @@ func begin(t *testing.T, cmd *exec.Cmd) *session {
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = cmd.Process.Kill() })
+	t.Cleanup(func() {
+		_ = cmd.Process.Kill()
+		if t.Failed() {
+			t.Logf("%.200q said: %.2000s", cmd.Args[1:], &s.stderr)
+		}
+	})
 	return s
 }
 
