@@ -30,6 +30,7 @@ type Options struct {
 	// Scale multiplies the amount of work. Only figures at 1 are the workload's.
 	Scale float64
 	// Quick leaves out the cold run, and runs the peer only if its outputs are not known yet.
+	// Of failover, it leaves only the kill during build.
 	Quick bool
 	// Rate and Duration are what day offers, in changes a second.
 	Rate     float64
@@ -57,6 +58,10 @@ var Workloads = []Workload{
 	{"hotpage", 64, guestProgram("hotpage")},
 	{"threads", 64, threads},
 	{"failover", 256, failover},
+	{"ninja", 256, ninja},
+	{"configure", 256, configure},
+	{"single", 256, single},
+	{"start", 256, startUp},
 }
 
 // session is one run of one workload.

@@ -88,16 +88,21 @@ func (s *session) newBuilds() (*builds, error) {
 }
 
 // run builds a fresh copy of the source.
-func (b *builds) run(r rig.Runner) (c cost, made outputs, err error) {
-	dir, err := b.folder()
+func (b *builds) run(r rig.Runner) (cost, outputs, error) {
+	return b.runOnCopy(r, b.source, "sh", "build.sh")
+}
+
+// runOnCopy runs a program in a fresh copy of source, and returns what the copy holds afterwards.
+func (s *session) runOnCopy(r rig.Runner, source string, args ...string) (c cost, made outputs, err error) {
+	dir, err := s.folder()
 	if err != nil {
 		return c, nil, err
 	}
 	defer os.RemoveAll(dir)
-	if err := copyTree(b.ctx, b.source, dir); err != nil {
+	if err := copyTree(s.ctx, source, dir); err != nil {
 		return c, nil, err
 	}
-	if c, err = b.measure(r, rig.Job{Dir: dir, Args: []string{"sh", "build.sh"}}); err != nil {
+	if c, err = s.measure(r, rig.Job{Dir: dir, Args: args}); err != nil {
 		return c, nil, err
 	}
 	made, err = readOutputs(dir)

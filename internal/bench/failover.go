@@ -30,7 +30,7 @@ func failover(s *session) error {
 		c, err := b.runAndCompare(chip)
 		return c.wall, 1 / c.wall.Seconds(), err
 	})
-	if err != nil {
+	if err != nil || s.Quick {
 		return err
 	}
 	job, err := s.compile("day", s.dayLoad()...)
@@ -86,6 +86,9 @@ func (s *session) underFaults(name string, flags []string, run load) error {
 			s.add(name+", "+f.do, "longest stall on the victim's kernel", stall.Seconds(), "s")
 			s.add(name+", "+f.do, "from "+f.undo+" to full redundancy", repair.Seconds(), "s")
 			s.add(name+", "+f.do, "throughput lost", 100*(1-throughput/calm), "%")
+			if s.Quick {
+				break
+			}
 		}
 		return nil
 	})
