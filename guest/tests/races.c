@@ -1,16 +1,16 @@
 /* Promise 2 under migration: no use that begins after a revoke, munmap or mprotect has returned
  * succeeds. A race is one right taken from one user that migrates without pause. RACES sets how many
- * each case runs. */
+ * each case runs, and USERS how many users there are. */
 #include "check.h"
 
 #include "../rookery.h"
 
-enum { USERS = 4, RIGHTS = 32, RW = PROT_READ | PROT_WRITE };
+enum { MOST_USERS = 64, RIGHTS = 32, RW = PROT_READ | PROT_WRITE };
 
 /* Rights are numbered on from round to round. In each, the owner gives RIGHTS of them, waits for every
  * user to have used them all, and takes them one by one without waiting for anybody. */
-static struct { atomic_long value; } __attribute__((aligned(PAGE))) given, taken, used[USERS], denied[USERS];
-static long total;
+static struct { atomic_long value; } __attribute__((aligned(PAGE))) given, taken, used[MOST_USERS], denied[MOST_USERS];
+static long total, users;
 static char *area;
 static void (*give)(long right), (*take)(long right);
 static int (*use)(long right, int store);
@@ -29,14 +29,14 @@ static void *user(void *argument) {
     for (long hop = me; checked < total; hop++) {
         on_cpu(hop);
         if (given.value > seen) {
-            for (; seen < given.value; seen++) CHECK(use(seen, seen % USERS == me));
+            for (; seen < given.value; seen++) CHECK(use(seen, seen % users == me));
             used[me].value = seen;
         }
         long gone = taken.value;
         /* The next few are being taken just now, so either outcome is right. */
-        for (long right = gone; right < gone + 2 && right < seen; right++) use(right, right % USERS == me);
+        for (long right = gone; right < gone + 2 && right < seen; right++) use(right, right % users == me);
         for (; checked < gone; checked++)
-            if (use(checked, checked % USERS == me)) FAIL("right %ld was used after it was taken", checked);
+            if (use(checked, checked % users == me)) FAIL("right %ld was used after it was taken", checked);
         denied[me].value = checked;
         sched_yield();
     }
@@ -44,21 +44,23 @@ static void *user(void *argument) {
 }
 
 static void race(void) {
-    pthread_t users[USERS];
-    total = (atol(getenv("RACES") ?: "1000") / USERS / RIGHTS + 1) * RIGHTS;
+    pthread_t threads[MOST_USERS];
+    users = atol(getenv("USERS") ?: "4");
+    CHECK(0 < users && users <= MOST_USERS);
+    total = (atol(getenv("RACES") ?: "1000") / users / RIGHTS + 1) * RIGHTS;
     area = private_memory(RIGHTS * 2 * PAGE);
     escape_from_faults();
-    for (long n = 0; n < USERS; n++) users[n] = start_thread(user, n);
+    for (long n = 0; n < users; n++) threads[n] = start_thread(user, n);
     for (long first = 0, end = RIGHTS; first < total; first = end, end += RIGHTS) {
         on_cpu(first / RIGHTS);
         for (long right = first; right < end; right++) give(right);
         given.value = end;
-        for (int n = 0; n < USERS; n++) AWAIT(used[n].value == end);
+        for (int n = 0; n < users; n++) AWAIT(used[n].value == end);
         for (long right = first; right < end; taken.value = ++right) take(right);
-        for (int n = 0; n < USERS; n++) AWAIT(denied[n].value == end);
+        for (int n = 0; n < users; n++) AWAIT(denied[n].value == end);
     }
-    for (int n = 0; n < USERS; n++) join_thread(users[n]);
-    printf("%ld races\n", total * USERS);
+    for (int n = 0; n < users; n++) join_thread(threads[n]);
+    printf("%ld races\n", total * users);
 }
 
 static void map(long right) { OK(mmap(page_of(right), PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)); }
