@@ -49,6 +49,8 @@ type Chip struct {
 	Held map[Link]bool
 	// Observe, if it is set, sees each message just before it is delivered.
 	Observe func(Message)
+	// Receive, if it is set, delivers each message in place of Node.Receive.
+	Receive func(link Link, payload []byte)
 
 	inFlight []Message
 }
@@ -58,13 +60,17 @@ func New(kernels int) *Chip {
 	c := &Chip{Held: map[Link]bool{}}
 	config := &node.Config{Cores: slices.Repeat([]node.Core{{Memory: 1 << 30}}, kernels)}
 	for id := range node.ID(kernels) {
-		send := func(to machine.Peer, payload []byte) {
-			c.inFlight = append(c.inFlight, Message{Link{id, node.ID(to)}, slices.Clone(payload)})
-		}
-		host := node.Host{Config: config, Core: riscv.NewCore(0, nil), Send: send}
+		host := node.Host{Config: config, Core: riscv.NewCore(0, nil), Send: c.Sender(id)}
 		c.Nodes = append(c.Nodes, node.New(id, host))
 	}
 	return c
+}
+
+// Sender is how a kernel sends to the others.
+func (c *Chip) Sender(from node.ID) machine.Send {
+	return func(to machine.Peer, payload []byte) {
+		c.inFlight = append(c.inFlight, Message{Link{from, node.ID(to)}, slices.Clone(payload)})
+	}
 }
 
 // Traffic is what it took for a chip to come to rest.
@@ -101,11 +107,15 @@ func (c *Chip) Settle() (traffic Traffic) {
 
 // DeliverAny delivers the oldest message of a link that is picked at random, if there is any.
 func (c *Chip) DeliverAny(random *rand.Rand) bool {
-	if len(c.inFlight) == 0 {
+	return len(c.inFlight) > 0 && c.DeliverNext(c.inFlight[random.IntN(len(c.inFlight))].Link)
+}
+
+// DeliverNext delivers the oldest message of a link, held or not, if there is any.
+func (c *Chip) DeliverNext(link Link) bool {
+	i := slices.IndexFunc(c.inFlight, func(m Message) bool { return m.Link == link })
+	if i < 0 {
 		return false
 	}
-	link := c.inFlight[random.IntN(len(c.inFlight))].Link
-	i := slices.IndexFunc(c.inFlight, func(m Message) bool { return m.Link == link })
 	m := c.inFlight[i]
 	c.inFlight = slices.Delete(c.inFlight, i, i+1)
 	c.deliver(m)
@@ -116,7 +126,11 @@ func (c *Chip) deliver(m Message) {
 	if c.Observe != nil {
 		c.Observe(m)
 	}
-	c.Nodes[m.To].Receive(m.From, m.bytes)
+	if c.Receive != nil {
+		c.Receive(m.Link, m.bytes)
+	} else {
+		c.Nodes[m.To].Receive(m.From, m.bytes)
+	}
 }
 
 // A Call stands for a system call. It is not data, so a kernel cannot be saved until it is done.
