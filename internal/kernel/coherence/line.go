@@ -39,6 +39,9 @@ func (l *Line) Busy() bool { return len(l.queue) > 0 }
 // Waiting is how many tasks wait for their turn.
 func (l *Line) Waiting() int { return max(len(l.queue)-1, 0) }
 
+// Queued reports whether t has its turn, or waits for it.
+func (l *Line) Queued(t *node.Task) bool { return slices.Contains(l.queue, t) }
+
 // Unused reports whether the line is as good as a new one.
 func (l *Line) Unused() bool { return !l.Busy() && len(l.holders) == 0 }
 
@@ -48,7 +51,7 @@ func (l *Line) Lock(t *node.Task) error {
 	if len(l.queue) > 0 && l.queue[0] == t {
 		return nil
 	}
-	if !slices.Contains(l.queue, t) {
+	if !l.Queued(t) {
 		l.queue = append(l.queue, t)
 	}
 	if l.queue[0] != t {

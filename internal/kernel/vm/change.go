@@ -130,7 +130,7 @@ type edit struct {
 
 func (e *edit) Serve(t *node.Task) (any, error) {
 	a := Of(t.Node).arena(e.Arena)
-	if err := a.pages.line.Lock(t); err != nil {
+	if err := a.lockToChange(t); err != nil {
 		return nil, err
 	}
 	err := e.check(a)

@@ -150,6 +150,15 @@ func (s *Space) Thaw(t *node.Task) error {
 	return nil
 }
 
+// lockToChange returns nil once it is t's turn to change an arena. A call that began before a fork's
+// freeze may get here after it, and must not take away pages that the fork has listed and not yet copied.
+func (a *arena) lockToChange(t *node.Task) error {
+	if s := a.pages.space; s.frozen && !a.pages.line.Queued(t) {
+		return s.Thaw(t)
+	}
+	return a.pages.line.Lock(t)
+}
+
 type describeArena struct{ Arena ObjectID }
 
 // arenaListing has an arena's mappings, and the numbers of its pages that may not be empty.

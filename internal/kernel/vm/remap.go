@@ -35,7 +35,7 @@ type remap struct {
 
 func (r remap) Serve(t *node.Task) (any, error) {
 	a := Of(t.Node).arena(r.Arena)
-	if err := a.pages.line.Lock(t); err != nil {
+	if err := a.lockToChange(t); err != nil {
 		return nil, err
 	}
 	to, err := r.destination(a)
