@@ -9,7 +9,7 @@ import (
 // The grants of attributes, and what keeps an open file alive.
 
 func init() {
-	codec.Register((*fetchAttributes)(nil), (*grantAttributes)(nil), recallAttributes{}, pin{})
+	codec.Register((*fetchAttributes)(nil), (*grantAttributes)(nil), recallAttributes{}, stillOpen{}, pin{})
 }
 
 const (
@@ -203,9 +203,19 @@ func (g *grantAttributes) Install(n *node.Node) {
 type recallAttributes struct{ Inode node.Name }
 
 func (r recallAttributes) Serve(t *node.Task) (any, error) {
-	part.Of(t.Node).dropAttributes(t.Node, r.Inode)
+	if part.Of(t.Node).forgetAttributes(r.Inode) {
+		return stillOpen{r.Inode, t.Node.ID}, nil
+	}
 	return nil, nil
 }
+
+// stillOpen is a pin that needs no message of its own, since it answers a recall.
+type stillOpen struct {
+	Inode node.Name
+	User  node.ID
+}
+
+func (o stillOpen) Install(n *node.Node) { pin{o.Inode, true}.Deliver(n, o.User) }
 
 // A use is how often another kernel's file is open here.
 //
@@ -217,13 +227,21 @@ type use struct {
 }
 
 func (s *state) dropAttributes(n *node.Node, name node.Name) {
+	if s.forgetAttributes(name) {
+		n.Tell(name.Home, pin{name, true})
+	}
+}
+
+// forgetAttributes ends a grant, and reports whether the home must now be sent a pin.
+func (s *state) forgetAttributes(name node.Name) bool {
 	delete(s.attributes, name)
 	s.contentBytes -= len(s.contents[name])
 	delete(s.contents, name)
-	if u, open := s.uses[name]; open && !u.pinned {
+	u, open := s.uses[name]
+	if open {
 		s.uses[name] = use{u.opens, true}
-		n.Tell(name.Home, pin{name, true})
 	}
+	return open && !u.pinned
 }
 
 // hold keeps a file alive until letGo. Without a grant it may be too late for that, which the next

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
@@ -66,7 +68,7 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		}
 		in.hidden = false
 	}
-	if err := in.line.Change(t, recallAttributes{r.File.Inode}); err != nil {
+	if err := r.recall(t, in); err != nil {
 		return nil, err
 	}
 	answer, err := r.Edit.apply(t, in)
@@ -78,6 +80,24 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	}
 	s.endTurn(t, r.File.Inode, in)
 	return answer, err
+}
+
+// recall takes the attributes back. If the edit is sure to cut pages off, that is done now, so that a
+// kernel that holds both is asked once.
+func (r *update) recall(t *node.Task, in *inode) error {
+	if err := in.line.Lock(t); err != nil {
+		return err
+	}
+	recall := recallAttributes{r.File.Inode}
+	if e, ok := r.Edit.(Resize); ok && !e.GrowOnly && e.Size < in.Size && in.object != nil && in.Seals&abi.F_SEAL_SHRINK == 0 {
+		if err := in.object.Truncate(t, e.Size, in.line.Holders(), recall); err != nil {
+			return err
+		}
+		for _, id := range slices.Clone(in.line.Holders()) {
+			in.line.Remove(id)
+		}
+	}
+	return in.line.Change(t, recall)
 }
 
 func (r *update) exposeBaseName(t *node.Task) error {
@@ -165,7 +185,7 @@ func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 	case e.Size == 0 && in.object == nil:
 		in.Content = image.Hash{}
 	case e.Size != in.Size:
-		if err := in.pages(t.Node).Truncate(t, e.Size); err != nil {
+		if err := in.pages(t.Node).Truncate(t, e.Size, nil, nil); err != nil {
 			return nil, err
 		}
 	}

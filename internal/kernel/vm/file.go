@@ -108,20 +108,24 @@ func (m *Memory) modify(f *frame) *[PageSize]byte {
 	return f.Bytes
 }
 
-// Truncate sets the size, at the home. When it returns nil, no kernel has a page beyond it.
-func (o *Object) Truncate(t *node.Task, size int64) error {
+// Truncate sets the size, at the home. When it returns nil, no kernel has a page beyond it. If the file
+// shrinks, others serve also, which shares its messages with the recall of the pages.
+// After ErrWait, every step must come back to it.
+func (o *Object) Truncate(t *node.Task, size int64, others node.Set, also node.Request) error {
 	if size >= o.size {
 		o.size = size
 		return nil
 	}
 	last, within := uint64(size)>>pageShift, size%PageSize
-	if err := o.gather(t, span{last, everything.End}, owned); err != nil {
+	doomed := span{RoundUp(uint64(size)) >> pageShift, everything.End}
+	recall := recallRange{Object: o.id, Spans: [2]span{{last, everything.End}}, Pages: returnPages, Doomed: doomed, Also: also}
+	if err := o.reclaimInTurn(t, recall, others); err != nil {
 		return err
 	}
 	if within != 0 {
 		clear(o.writable(last)[within:])
 	}
-	o.drop(span{RoundUp(uint64(size)) >> pageShift, everything.End})
+	o.drop(doomed)
 	o.size, o.basePages = size, min(o.basePages, last)
 	return nil
 }
@@ -154,10 +158,14 @@ func (m *Memory) reclaimFile(t *node.Task, id ObjectID, s span, fate fate) error
 	if o == nil {
 		return nil
 	}
+	return o.reclaimInTurn(t, recallRange{Object: id, Spans: [2]span{s}, Pages: fate, Patient: fate == returnPages}, nil)
+}
+
+func (o *Object) reclaimInTurn(t *node.Task, recall recallRange, others node.Set) error {
 	if err := o.line.Lock(t); err != nil {
 		return err
 	}
-	if err := o.reclaim(t, recallRange{Object: id, Spans: [2]span{s}, Pages: fate}, nil); err != nil {
+	if err := o.reclaim(t, recall, others); err != nil {
 		return err
 	}
 	o.line.Unlock(t)

@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(recallRange{}) }
+func init() { codec.Register((*recallRange)(nil)) }
 
 // fate is what becomes of the pages in a range that is recalled.
 type fate uint8
@@ -35,7 +35,7 @@ func (o *Object) fenced(index uint64) bool {
 // reclaim recalls ranges, in one round, from the holders of their pages and from the given others.
 // t must have its turn on o.line. When it returns nil, the home owns those pages, for this step.
 //
-// It never waits for a hold. Requests for single pages are abandoned wherever they have got to, and
+// It never waits for a hold's time. Requests for single pages are abandoned wherever they have got to, and
 // start again once the fence is down.
 func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) error {
 	if o.fence == nil {
@@ -45,7 +45,7 @@ func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) erro
 		o.fence = &fence{recall, slices.Clone(others)}
 		o.eachLine(recall, func(p *page) { o.fence.holders.AddAll(p.line.Abandon()) })
 	}
-	if err := o.line.Recall(t, o.fence.holders, o.fence.recall); err != nil {
+	if err := o.line.Recall(t, o.fence.holders, &o.fence.recall); err != nil {
 		return err
 	}
 	o.eachLine(o.fence.recall, func(p *page) {
@@ -88,14 +88,42 @@ type recallRange struct {
 	Spans    [2]span // mremap needs two
 	Pages    fate
 	Mappings bool
+	// Doomed pages are discarded, whatever Pages says.
+	Doomed span
+	// Also, if set, is another recall, which never waits. It is served in the same step, and gives the answer.
+	Also node.Request
+	// Patient lets an access that has just been granted a page of the first span use it first. Otherwise
+	// a loop of reads or writes at a file's home could keep a mapping of it from ever being used.
+	Patient  bool
+	deadline int64
 }
 
-func (r recallRange) Serve(t *node.Task) (any, error) {
-	m := Of(t.Node)
-	o := m.object(r.Object)
-	if o == nil {
-		return nil, nil
+// patience bounds a recall's wait for a pin, whose thread may itself be waiting for the fence.
+const patience = 2 * node.Millisecond
+
+func (r *recallRange) Serve(t *node.Task) (any, error) {
+	m, now := Of(t.Node), t.Node.Now()
+	if r.deadline == 0 {
+		r.deadline = now + patience
 	}
+	if r.Patient && now < r.deadline && slices.ContainsFunc(m.holds.held, r.pinned) {
+		m.holds.released.Wait(t)
+		return nil, t.WakeAt(r.deadline)
+	}
+	if o := m.object(r.Object); o != nil {
+		r.giveUp(t, o)
+	}
+	if r.Also != nil {
+		return r.Also.Serve(t)
+	}
+	return nil, nil
+}
+
+func (r *recallRange) pinned(h *hold) bool {
+	return h.pins > 0 && h.page.Object == r.Object && r.Spans[0].has(h.page.Index)
+}
+
+func (r *recallRange) giveUp(t *node.Task, o *Object) {
 	for _, s := range r.Spans {
 		if s.First == s.End {
 			continue
@@ -105,7 +133,7 @@ func (r recallRange) Serve(t *node.Task) (any, error) {
 		}
 		if r.Pages == returnPages {
 			for index, p := range o.pages.each(s) {
-				if p.mode == owned && p.frame != nil {
+				if p.mode == owned && p.frame != nil && !r.Doomed.has(index) {
 					t.Node.Tell(r.Object.home, returnedPage{pageKey{r.Object, index}, p.frame.Bytes[:]})
 					t.Node.Counters.PageTransfers++
 				}
@@ -116,9 +144,8 @@ func (r recallRange) Serve(t *node.Task) (any, error) {
 		}
 	}
 	if r.Object.isFile() && o.blank() {
-		delete(m.files, r.Object)
+		delete(o.memory.files, r.Object)
 	}
-	return nil, nil
 }
 
 // blank reports that this kernel holds no page of o.
