@@ -35,10 +35,10 @@ type program struct {
 	image image.Hash
 }
 
-func compile(t *testing.T, source string) *program {
+func compile(t *testing.T, source string, flags ...string) *program {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "guest")
-	out, err := exec.Command("riscv64-linux-gnu-gcc", "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", path, source).CombinedOutput()
+	out, err := exec.Command("riscv64-linux-gnu-gcc", append(flags, "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", path, source)...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("compiling %s (./test.sh installs the compiler): %v\n%s", source, err, out)
 	}

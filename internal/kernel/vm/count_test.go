@@ -1,0 +1,81 @@
+package vm
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/riscv"
+)
+
+// TestChangeAsksEachHolderOnce counts the messages of each change to a range, on 64 kernels that all
+// run the process. The range is homed on kernel 5, and k others have read one page of it and written
+// two more each. What a file's attributes add to a truncate is counted in package test.
+func TestChangeAsksEachHolderOnce(t *testing.T) {
+	const home, far = 5, 6
+	for _, call := range []string{"munmap", "mprotect", "MAP_FIXED", "MADV_DONTNEED", "truncate"} {
+		for _, k := range []int{0, 1, 4, 62} {
+			for _, caller := range []node.ID{home, far} {
+				if call == "truncate" && caller != home {
+					continue
+				}
+				t.Run(fmt.Sprintf("%s/%d holders/by k%d", call, k, caller), func(t *testing.T) {
+					r := newRig(t, 64)
+					others := slices.DeleteFunc(r.Nodes[0].Everyone(), func(id node.ID) bool { return id == home || id == far })
+					want := nodetest.Traffic{Messages: 2 * k, Hops: 2 * min(k, 1), Hearers: slices.Clone(others[:k])}
+					if caller != home {
+						want.Messages, want.Hops = want.Messages+2, want.Hops+2
+						want.Hearers.Add(caller)
+					}
+					if want.Messages > 0 {
+						want.Hearers.Add(home)
+					}
+					got := r.finish(r.shareAndChange(call, home, caller, others[:k]))
+					if got.Messages != want.Messages || got.Hops != want.Hops || !slices.Equal(got.Hearers, want.Hearers) {
+						t.Errorf("it took %+v, want %+v", got, want)
+					}
+					if err := Audit(r.Nodes); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+	}
+}
+
+// shareAndChange has holders use a range, and begins a call on it. Every kernel uses another range of
+// the same arena, which is no reason for it to hear of this one.
+func (r *rig) shareAndChange(call string, home, caller node.ID, holders node.Set) *nodetest.Call {
+	const pages = 1024
+	m := private(address(home, 0), pages)
+	var file *Object
+	if call == "truncate" {
+		file = r.mapFile(home, m.Start, pages)
+	} else {
+		r.finish(r.change(home, Fill, m))
+	}
+	r.finish(r.change(home, Fill, private(address(home, 1), 1)))
+	r.finish(r.store(home, m.Start, 1))
+	for _, n := range r.Nodes {
+		r.finish(r.load(n.ID, address(home, 1)))
+	}
+	for _, id := range holders {
+		r.finish(r.load(id, m.Start))
+		r.finish(r.store(id, m.Start+(16*uint64(id)+4)*PageSize, 1))
+		r.finish(r.store(id, m.Start+(16*uint64(id)+8)*PageSize, 1))
+	}
+	switch call {
+	case "munmap":
+		return r.change(caller, Unmap, m)
+	case "mprotect":
+		m.Prot = riscv.Read
+		return r.change(caller, Protect, m)
+	case "MAP_FIXED":
+		return r.change(caller, Replace, m)
+	case "MADV_DONTNEED":
+		return r.change(caller, Discard, m)
+	}
+	return r.Start(home, func(t *node.Task, _ *node.Ask) (any, error) { return nil, file.Truncate(t, 100, nil, nil) })
+}

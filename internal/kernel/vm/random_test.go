@@ -1,0 +1,114 @@
+package vm
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/riscv"
+)
+
+// TestEveryLoadSeesTheLastStore has four kernels fight over two private pages and two of a file, and
+// migrate, guess, map anew, read and truncate, while messages arrive in random order.
+func TestEveryLoadSeesTheLastStore(t *testing.T) {
+	seeds := uint64(1000)
+	if testing.Short() {
+		seeds = 50
+	}
+	for seed := range seeds {
+		f := &fight{rig: newRig(t, 4), random: rand.New(rand.NewPCG(seed, 0)), seed: seed, truth: map[uint64]byte{}}
+		f.finish(f.change(fightHome, Fill, private(privatePages, 2)))
+		f.file = f.mapFile(fightHome, filePages, 2)
+		var calls [4]*nodetest.Call
+		for range 400 {
+			if on := node.ID(f.random.IntN(12)); on >= 4 {
+				f.DeliverAny(f.random)
+			} else if calls[on] == nil || calls[on].Done {
+				calls[on] = f.begin(on)
+			}
+			if err := Audit(f.Nodes); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+		for range 100 { // no thread runs on, so timed holds must end as on an idle core
+			for _, n := range f.Nodes {
+				Of(n).Idle()
+				n.Drain()
+			}
+			f.Settle()
+		}
+		for on, call := range calls {
+			if call != nil && (!call.Done || call.Err != nil) {
+				t.Fatalf("seed %d: the last call on kernel %d ended with %v", seed, on, call.Err)
+			}
+		}
+	}
+}
+
+const fightHome = 1
+
+var privatePages, filePages = address(fightHome, 0), address(fightHome, 1)
+
+type fight struct {
+	*rig
+	random *rand.Rand
+	seed   uint64
+	file   *Object
+	truth  map[uint64]byte
+}
+
+func (f *fight) begin(on node.ID) *nodetest.Call {
+	Of(f.Nodes[on]).Idle()
+	f.Nodes[on].Drain()
+	page := f.random.Uint64N(2) * PageSize
+	addr := []uint64{privatePages, filePages}[f.random.IntN(2)] + page
+	switch choice := f.random.IntN(10); {
+	case choice < 2:
+		return f.access(on, addr, riscv.Read, func(b *byte) any { f.see(addr, *b); return nil })
+	case choice < 5:
+		return f.access(on, addr, riscv.Write, func(b *byte) any { f.see(addr, *b); *b++; f.truth[addr] = *b; return nil })
+	case choice < 6:
+		f.guess(on, f.keyOf(addr), f.random.IntN(2) == 0)
+	case on == fightHome:
+		return f.changeAtHome(choice, page)
+	case choice < 9:
+		f.migrate(on, (on+1+node.ID(f.random.IntN(3)))%4)
+	default:
+		return f.change(on, Protect, private(addr, 1))
+	}
+	return nil
+}
+
+// changeAtHome begins a call that takes effect in the step in which it returns.
+func (f *fight) changeAtHome(choice int, page uint64) *nodetest.Call {
+	change := &Change{Action: []Action{Replace, Discard}[f.random.IntN(2)], Mapping: private(privatePages+page, 1)}
+	return f.Start(fightHome, func(t *node.Task, _ *node.Ask) (_ any, err error) {
+		var b [1]byte
+		switch choice {
+		case 6:
+			if _, err = change.Step(t, f.threads[fightHome].Space); err == nil {
+				f.truth[privatePages+page] = 0
+			}
+		case 7:
+			if _, err = f.file.ReadAt(t, b[:], int64(page)); err == nil {
+				f.see(filePages+page, b[0])
+			}
+		case 8:
+			if err = f.file.WriteAt(t, []byte{9}, int64(page)); err == nil {
+				f.truth[filePages+page] = 9
+			}
+		default: // cut the file after its first byte, and grow it again
+			if err = f.file.Truncate(t, 1, nil, nil); err == nil {
+				f.truth[filePages+PageSize], err = 0, f.file.Truncate(t, 2*PageSize, nil, nil)
+			}
+		}
+		return nil, err
+	})
+}
+
+func (f *fight) see(addr uint64, value byte) {
+	if value != f.truth[addr] {
+		f.t.Fatalf("seed %d: %#x holds %d, want %d", f.seed, addr, value, f.truth[addr])
+	}
+}
