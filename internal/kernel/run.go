@@ -168,7 +168,7 @@ func (k *Kernel) settle() {
 func (k *Kernel) killLargest() {
 	var largest *proc.Process
 	for _, p := range k.table.Processes() {
-		if largest == nil || p.Space.Resident() > largest.Space.Resident() {
+		if largest == nil || p.Space.Weight() > largest.Space.Weight() {
 			largest = p
 		}
 	}

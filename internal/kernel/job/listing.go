@@ -28,20 +28,9 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 			Threads: len(d.Threads), CPU: float64(d.Time) / float64(node.Second), Memory: d.Resident, Name: d.Attributes.Name,
 		}
 		if command := d.Attributes.Command; command != nil {
-			answer.List[i].Args = abridge(command.Argv, machine.MaxPayload/4/len(all))
+			answer.List[i].Args = proc.Abridge(command.Argv, machine.MaxPayload/4/len(all))
 		}
 	}
 	t.Node.TellClient(l.client, answer)
 	return nil, nil
-}
-
-// abridge keeps the first so many bytes of some words, so that the whole list fits in a message.
-func abridge(words []string, room int) (kept []string) {
-	for _, word := range words {
-		if room <= 0 {
-			break
-		}
-		kept, room = append(kept, word[:min(len(word), room)]), room-len(word)-4
-	}
-	return kept
 }

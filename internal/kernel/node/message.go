@@ -35,6 +35,7 @@ const (
 	kindAnswer         // flag: had to wait for a kernel
 	kindRefusal        // an answer that is an error
 	kindInterrupt      // no body
+	kindPiece          // no header: see sendInPieces
 )
 
 // header starts every message between kernels. The sender's clock and load go with it.
@@ -122,7 +123,28 @@ func (n *Node) send(to ID, h header, body any) {
 		b = n.encoder.Append(b, body)
 	}
 	n.Counters.Messages++
-	n.transmit(machine.Peer(to), b)
+	if len(b) > pieceSize {
+		n.sendInPieces(to, b)
+	} else {
+		n.transmit(machine.Peer(to), b)
+	}
+}
+
+// pieceSize is far below what a channel takes, so that no entry holds its receiver up for long.
+const pieceSize = 1 << 20
+
+// sendInPieces sends a message whose size a guest may have chosen. The last piece is flagged, and nothing
+// comes between them on their channel.
+func (n *Node) sendInPieces(to ID, b []byte) {
+	var piece []byte
+	for len(b) > 0 {
+		size := min(len(b), pieceSize)
+		piece = append(append(piece[:0], byte(kindPiece)<<1), b[:size]...)
+		if b = b[size:]; len(b) == 0 {
+			piece[0] |= 1
+		}
+		n.transmit(machine.Peer(to), piece)
+	}
 }
 
 // keptBuffer is the most that is kept for the next message.
@@ -141,6 +163,14 @@ func (n *Node) transmit(to machine.Peer, b []byte) {
 // all of one build, so a message that makes no sense is a bug, and halts this one.
 func (n *Node) Receive(from ID, b []byte) {
 	h := header{kind: kind(b[0] >> 1), flag: b[0]&1 != 0}
+	if h.kind == kindPiece {
+		if n.pieces[from] = append(n.pieces[from], b[1:]...); h.flag {
+			whole := n.pieces[from]
+			delete(n.pieces, from)
+			n.Receive(from, whole)
+		}
+		return
+	}
 	n.learnTime(int64(binary.LittleEndian.Uint64(b[1:])))
 	b = b[9:]
 	next := func() uint64 {

@@ -73,6 +73,7 @@ type Node struct {
 	asked   map[uint64]*question // by serial
 	serving map[Name]*Task       // requests from elsewhere that wait here, by question
 	loads   map[ID]Report
+	pieces  map[ID][]byte // of long messages, as far as they have come
 
 	encoder codec.Encoder `codec:"-"`
 	decoder codec.Decoder `codec:"-"`
@@ -83,7 +84,7 @@ type Node struct {
 func New(id ID, host Host) *Node {
 	return &Node{
 		Host: host, ID: id,
-		asked: map[uint64]*question{}, serving: map[Name]*Task{}, loads: map[ID]Report{},
+		asked: map[uint64]*question{}, serving: map[Name]*Task{}, loads: map[ID]Report{}, pieces: map[ID][]byte{},
 	}
 }
 

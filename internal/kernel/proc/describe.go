@@ -118,12 +118,26 @@ func (r *describeAll) Serve(t *node.Task) (any, error) {
 		answer, _ := r.round.Answer(i)
 		if d, found := answer.(Description); found {
 			if d.Attributes.Actions = nil; d.Attributes.Command != nil {
-				d.Attributes.Command = &Command{Argv: d.Attributes.Command.Argv}
+				d.Attributes.Command = &Command{Argv: Abridge(d.Attributes.Command.Argv, listedArguments)}
 			}
 			all = append(all, d)
 		}
 	}
 	return all, nil
+}
+
+// listedArguments is how many bytes of a command List gives.
+const listedArguments = 2048
+
+// Abridge keeps about the first so many bytes of some words.
+func Abridge(words []string, room int) (kept []string) {
+	for _, word := range words {
+		if room <= 0 {
+			break
+		}
+		kept, room = append(kept, word[:min(len(word), room)]), room-len(word)-4
+	}
+	return kept
 }
 
 // Maps returns a process's mappings, in order. It may return ErrWait.

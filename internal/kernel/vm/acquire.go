@@ -66,7 +66,9 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	p := o.pages.at(r.Page.Index)
 	if p.line == nil {
 		p.line, p.mode = new(pageLine), owned
-		o.lines++
+		if o.lines++; o.lines%256 == 0 && o.space != nil {
+			o.space.recount()
+		}
 	}
 	if err := p.line.Lock(t); err != nil {
 		if r.Guess {

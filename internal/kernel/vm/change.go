@@ -143,6 +143,9 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	m := e.arrive(t.Node)
 	if err == nil {
 		e.apply(a, m)
+		if len(a.mappings)%64 == 0 {
+			a.pages.space.recount()
+		}
 	} else if e.Ticket != nil {
 		m.release(t.Node)
 	}

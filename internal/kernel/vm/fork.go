@@ -39,6 +39,7 @@ func (f *Fork) Step(t *node.Task, s *Space) (*Space, error) {
 	if err := f.thawing.AskAll(t, s.members.Holders(), freeze{s.name, false}); err != nil {
 		return nil, err
 	}
+	f.child.recount()
 	s.setFrozen(false)
 	s.members.Unlock(t)
 	return f.child, nil
@@ -65,6 +66,7 @@ func (s *Space) forkHere() *Space {
 		n.Ticks += uint64(a.pages.frames)
 	}
 	s.flush(0, Top)
+	child.recount()
 	return child
 }
 

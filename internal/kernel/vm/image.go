@@ -47,6 +47,7 @@ func (image *Image) Unpack(n *node.Node) *Space {
 		o := s.learnArena(p.index<<pageShift>>arenaShift, n.ID).pages
 		o.setFrame(o.pages.at(p.index), s.memory.frameOf(p.data))
 	}
+	s.recount()
 	n.Counters.PageTransfers += uint64(len(image.pages))
 	return s
 }

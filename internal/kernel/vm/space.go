@@ -24,6 +24,7 @@ type Space struct {
 	arenas []*arena // in order
 	// mapsShared says that there has been a shared mapping.
 	mapsShared bool
+	records    uint64 // its share of Memory.records
 	watched    bool
 	frozen     bool
 	thawed     node.Queue
@@ -71,6 +72,19 @@ func (s *Space) Spans() bool { return !s.atRoot() || len(s.members.Holders()) > 
 // Contested reports whether a thread on another kernel might write to the space.
 func (s *Space) Contested() bool { return s.mapsShared || s.Spans() }
 
+// recount brings the space's share of the kernel's records up to date.
+func (s *Space) recount() {
+	s.memory.records -= s.records
+	s.records = 0
+	for _, a := range s.arenas {
+		s.records += uint64(len(a.mappings)*mappingCost + len(a.pages.pages.chunks)*chunkCost)
+	}
+	s.memory.records += s.records
+}
+
+// Weight is how many bytes the kernel would get back if the space ended, at most.
+func (s *Space) Weight() uint64 { return s.Resident() + s.records }
+
 // Resident is how many bytes of private memory this kernel holds.
 func (s *Space) Resident() (bytes uint64) {
 	for _, a := range s.arenas {
@@ -108,6 +122,7 @@ func (s *Space) free() {
 		s.view = nil
 	}
 	s.memory.unview(s)
+	s.memory.records -= s.records
 	for _, a := range s.arenas {
 		a.remove(0, Top)
 		a.pages.eachLine(recallRange{Spans: [2]span{everything}, Pages: discardPages}, func(p *page) { p.line.Abandon() })

@@ -32,6 +32,8 @@ type Memory struct {
 	files   map[ObjectID]*Object
 	futexes map[FutexKey][]*sleeper
 	frames  int
+	// records is the bytes of the address spaces' own tables. A guest can make those large with no frames.
+	records uint64
 	holds   holds
 	streams streams
 
@@ -51,8 +53,14 @@ var part = node.NewPart(func(n *node.Node) *Memory {
 // Of returns a kernel's memory.
 func Of(n *node.Node) *Memory { return part.Of(n) }
 
-// Used is how many bytes of frames the kernel holds.
-func (m *Memory) Used() uint64 { return uint64(m.frames) * PageSize }
+// Used is how many bytes count against the kernel's limit.
+func (m *Memory) Used() uint64 { return uint64(m.frames)*PageSize + m.records }
+
+// About what the records of a mapping, and of a chunk of pages, take of the host's memory.
+const (
+	mappingCost = 96
+	chunkCost   = 24 * chunkPages
+)
 
 // Exhausted reports that the kernel is over its limit, and must kill something.
 func (m *Memory) Exhausted() bool { return m.Used() > m.node.Self().Memory }
