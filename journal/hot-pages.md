@@ -1,0 +1,31 @@
+# Pages that threads fight over: how the policy was tuned
+
+[hot-pages-options.md](hot-pages-options.md) compares the designs. This is what went wrong on the way to the one that was kept. Figures are
+from a quiet 8-core VM, one to three runs each, where a message takes about 160 µs.
+
+**The conflict.** Ten writers of one page must cause at most 200 transfers a second, so an owner must keep it for over 5 ms. Two threads that
+take turns must make 1,000 turns a second, so an owner must give it up at once. No fixed time does both. What tells them apart is whether
+the owner is *using* the page: a hold lasts only while the page's bytes keep changing, as a checksum shows at doubling intervals.
+
+| step | what was seen | change | then |
+|---|---|---|---|
+| 1 | With forced moves, the simulator hung on at least 25 of 64 seeds. A thread was given its page, moved before it ran, and asked again, for ever | It uses a page that it waited for before any move that is not required (7aa08df) | no hang in 200 seeds |
+| 2 | Turns took 8 messages and not 4 | Read-ahead took "the pages before this one are here" for a stream, and stole the neighbours. Now a stream is a fault just where the last one's pages ended (8c0ddde) | 1,008 to 1,416 turns a second |
+| 3 | `xz -T16` was no faster on 64 kernels than on one (38.4 s against 37.1) | Workers that had mapped their tables before they moved fetched them one page at a time, at random, and that counted as a fight. A thread that keeps faulting on pages new to its kernel now asks for aligned blocks, up to 256 (88c1280) | still gathered |
+| 4 | They were gathered in the first 70 ms, while the main thread fed them | A fight needs 100 ms of waiting, and twice the time computed (b6599e2) | still gathered, later |
+| 5 | A trace of faults showed why: all the workers' mutexes share one page. Each lock read it and then wrote it, two transfers | A kernel that wrote a page when it last had it asks for ownership at the first read, and unlearns that if no store follows (f0bfb09) | turns 1,600 to 3,300 a second, by placement; `xz -T7` 2.6 s against 7.9 on one kernel |
+| 6 | One thread that came home stopped the whole process from spreading. xz's main thread always waits more than it computes | The truce covers the process only when its last far thread has come home (f0bfb09) | |
+| 7 | The slowest of ten writers got none of its share. Latecomers needed four rounds to heat up, while the others held for 16 ms each | A grant says if several others wait, and the page is then as hot as can be at once (f0bfb09) | still none |
+| 8 | That was the failed idea below | (339165a) | 0.895 of an equal share, 125 to 151 transfers a second, 93 to 99% of one kernel's adds, in three runs |
+
+**The failed idea** (0220f23). A thread that needs two contended pages loses the first while it waits for the second. Keeping pins across
+faults, for 4,000 instructions and in address order, seemed free of deadlock and sure to help. It did nothing for xz. It deadlocked, most likely because
+a fetch of a mapping can turn into a wait for a page, out of order. And with that mended, a thread that left a barrier kept the barrier's
+page pinned for the 120 ms that it queued for the hot one, so the ten started one after another. Pins now end at the next trap.
+
+**Go's compiler** shares so much that no placement beats one kernel. It is gathered within a few tenths of a second. The balancer first
+tried again after 2 s, and each try cost about one: 5.8 to 6.2 s against 4.4 on one kernel. With 10 s, and four times as long each time, it
+took 3.5 to 4.6 s.
+
+**Spinning.** A thread whose registers are the same at the end of two slices may be spinning, or may be adding to memory with an atomic
+instruction that changes no register. So its stores are made to fault for 4,000 ticks. Only if there is none does it nap.
