@@ -42,6 +42,7 @@ type backupSet struct {
 	rush     bool
 	hurryAt  int64
 	choresAt int64
+	released uint64 // the last index as of the last chores, which all have had time to acknowledge
 	// retries counts the heartbeats since every backup was last up to date, and retryAt is the next.
 	retries int
 	retryAt int64
@@ -152,7 +153,9 @@ func (l *leader) heartbeat() {
 	}
 }
 
-func (l *leader) scheduleChores() { l.choresAt = min(l.choresAt, l.n.now+choresEvery) }
+func (l *leader) scheduleChores() {
+	l.choresAt = min(l.choresAt, l.n.now+choresEvery+2*l.n.lag.ofHost(l.n.now))
+}
 
 func (l *leader) stepBackups() {
 	g := l.g
@@ -182,7 +185,7 @@ func (l *leader) chores() {
 	log, note := l.g.store.log, l.note(0)
 	retry, behind := l.n.now >= l.retryAt || l.g.commit < l.last.index, false
 	for _, b := range l.backups {
-		stuck := b.match < note.index && b.match == b.lastMatch
+		stuck := b.match < l.released && b.match == b.lastMatch
 		lacking := b.checkpoint < log.base.index && l.n.now-b.pulledAt > choresEvery
 		if retry && (stuck || lacking) {
 			l.heartbeat()
@@ -199,12 +202,12 @@ func (l *leader) chores() {
 			l.scheduleChores()
 		}
 	}
-	if !behind {
+	if l.released = note.index; !behind {
 		l.retries, l.retryAt = 0, 0
 		return
 	}
 	if retry {
-		l.retryAt = l.n.now + backoff(choresEvery/2, 2*second, l.retries)
+		l.retryAt = l.n.now + l.n.stretch(backoff(choresEvery/2, 2*second, l.retries))
 		l.retries++
 	}
 	l.choresAt = min(l.choresAt, l.retryAt)

@@ -85,8 +85,8 @@ type channel struct {
 	owed       flags  // to go in the next batch
 	gapAt      uint64 // got+1 when a gap was last reported
 
-	retryAt int64
-	tries   int
+	retryAt, retryGap int64
+	hunting           bool
 }
 
 func weight(payload []byte) int { return len(payload) + messageOverhead }
@@ -175,8 +175,21 @@ func (c *channel) next() batch {
 	return b
 }
 
-// searchAgain sets the time of the next poke.
-func (c *channel) searchAgain(now int64) {
-	c.retryAt = now + backoff(10*millisecond, answerTime, c.tries)
-	c.tries++
+// searchAgain sets the time of the next poke. Pokes go to every seat and make the backups probe, so
+// where silence may just be overload they are sparing.
+func (c *channel) searchAgain(now, slack int64) {
+	if c.retryGap == 0 {
+		c.retryGap = answerTime
+	}
+	c.retryAt, c.retryGap = now+c.retryGap+slack, min(2*c.retryGap, 3*answerTime)
 }
+
+// hunt starts poking at once and often: the other end is known to have moved, or to be about to.
+func (c *channel) hunt(now int64) {
+	if !c.hunting {
+		c.hunting, c.retryAt, c.retryGap = true, now, 10*millisecond
+	}
+}
+
+// found ends any search.
+func (c *channel) found() { c.hunting, c.retryAt, c.retryGap = false, never, 0 }

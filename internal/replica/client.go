@@ -39,6 +39,7 @@ type Client struct {
 // is random, and not zero. send may lose frames, which are valid only during the call.
 func NewClient(layout Layout, kernel, via int, token uint64, send func(instance int, frame []byte)) *Client {
 	c := &Client{kernel: kernel, seats: layout.Seats(kernel), token: token, send: send, ackAt: never}
+	c.hunt(0) // the chip may be starting
 	if c.route = firstRoute(kernel); via != AnyInstance {
 		c.seats, c.always, c.route.instance = []int{via}, flagRelay, via
 	}
@@ -71,8 +72,8 @@ func (c *Client) Close() { c.closing, c.owed = true, c.owed|flagClose }
 
 // Down says that the connection to an instance has closed or been refused.
 func (c *Client) Down(instance int) {
-	if instance == c.route.instance && c.tries == 0 {
-		c.retryAt = 0
+	if instance == c.route.instance {
+		c.hunt(0)
 	}
 }
 
@@ -94,7 +95,7 @@ func (c *Client) Receive(now int64, from int, frame []byte) {
 		return
 	}
 	if c.peer = b.peer; c.answered(&b) {
-		c.retryAt, c.tries = never, 0
+		c.found()
 	}
 	c.hear(from, &b)
 	for _, payload := range c.accept(&b) {
@@ -116,7 +117,7 @@ func (c *Client) Step(now int64) int64 {
 	}
 	if now >= min(c.retryAt, c.aliveAt) {
 		if c.aliveAt = now + keepAlive; now >= c.retryAt {
-			c.searchAgain(now)
+			c.searchAgain(now, 0)
 		}
 		for _, instance := range c.seats {
 			c.transmit(instance, c.header(flagPoke))

@@ -81,7 +81,7 @@ func (g *group) stepJoin() {
 		r := g.report()
 		g.broadcast(frameReport, r)
 		g.onReport(g.seat, r)
-		j.due = n.now + backoff(10*millisecond, 1500*millisecond, j.tries)
+		j.due = n.now + backoff(10*millisecond, 1500*millisecond, j.tries) + 2*n.lag.ofHost(n.now)
 		j.tries++
 	}
 }

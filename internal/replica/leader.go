@@ -65,7 +65,8 @@ func newLeader(g *group) *leader {
 			break
 		}
 	}
-	l.inherited, l.holdUntil = l.last.index != 0, g.coolOff()
+	// A kernel that has never run needs no first window, unless there is a take-over to record.
+	l.inherited, l.holdUntil = l.last.index != 0 || g.seat != 0, g.coolOff()
 	l.initPost()
 	l.initBackups()
 	if l.inherited {
@@ -141,13 +142,20 @@ func (l *leader) feed() {
 		l.logged += int64(len(e.Data)) + entryOverhead
 		mine := w.Term == l.term
 		if mine {
-			l.roundTrip += (min(l.n.now-l.proposedAt, 20*millisecond) - l.roundTrip) / 8
+			l.timeCommit(l.n.now - l.proposedAt)
 			j.save, l.committedAt = l.orderSave(), l.n.now
 			l.committed(w.Index)
 		}
 		l.engine.feed(j, mine)
 	}
 	l.fed = g.commit
+}
+
+func (l *leader) timeCommit(took int64) {
+	l.roundTrip += (min(took, 20*millisecond) - l.roundTrip) / 8
+	if took < second { // any longer, and it was a fault
+		l.n.lag.observe(l.n.now, took)
+	}
 }
 
 func (l *leader) collect() {

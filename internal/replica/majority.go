@@ -11,7 +11,8 @@ const (
 	// not grow with the lag, which one pause can raise: it is a promise.
 	majorityLease = 1400 * millisecond
 	// grace is how long each answer counts for, where answers keep coming with less than that of their
-	// lease left. Without it a network or a host that is so slow would stop the chip for good.
+	// lease left. Without it a network or a host that is so slow would stop the chip for good. It is longer on
+	// a host that is overloaded, where the promise does not hold and every question adds to the load.
 	grace = 400 * millisecond
 	// An instance asks again when the last is askAge old. A witness calls again at callAge.
 	askAge  = 500 * millisecond
@@ -59,7 +60,7 @@ func (m *majority) holds() bool {
 		return true
 	}
 	age := n.now - m.stamp
-	if age > askAge {
+	if age > askAge && m.graceEnds-n.now <= grace+2*n.lag.ofHost(n.now) {
 		m.witnesses.ask()
 	}
 	return age < majorityLease || n.now < m.graceEnds
@@ -78,7 +79,7 @@ func (m *majority) excuse(stamp int64) {
 	if now := m.n.now; now-m.stamp <= majorityLease-grace {
 		m.lateSince = never
 	} else if m.lateSince = min(m.lateSince, now); stamp > m.lateSince {
-		m.graceEnds = now + grace
+		m.graceEnds = now + grace + 8*m.n.lag.ofHost(now)
 	}
 }
 
@@ -112,7 +113,7 @@ func (m *majority) onAsk(a asker) {
 	if m.proved < m.calledAt {
 		wait = 2 * m.witnesses.patience // a second call would only slow the answers to the first
 	}
-	if m.askers = append(m.askers, a); n.now-m.calledAt < wait {
+	if m.askers = append(m.askers, a); n.now-m.calledAt < wait+2*n.lag.ofHost(n.now) {
 		return
 	}
 	if m.heard == nil {
@@ -127,7 +128,7 @@ func (m *majority) onAsk(a asker) {
 			wanted--
 		}
 	}
-	m.calledAt, m.heard[n.cfg.ID], m.widenAt = n.now, n.now, n.now+m.witnesses.patience/5
+	m.calledAt, m.heard[n.cfg.ID], m.widenAt = n.now, n.now, n.now+n.stretch(m.witnesses.patience/5)
 }
 
 func (m *majority) step() {

@@ -195,8 +195,8 @@ func (n *Node) Step() int64 {
 func (n *Node) step() {
 	defer n.catch()
 	n.now = n.cfg.Host.Now()
-	if late := n.now - n.next; late > 0 && late < second { // any later, and it was paused
-		n.lag.observe(n.now, late)
+	if n.now >= n.next {
+		n.lag.late(n.now, n.now-n.next)
 	}
 	for n.again = true; n.again; {
 		n.again, n.next = false, never
@@ -261,24 +261,3 @@ func (n *Node) Close() error {
 	}()
 	return n.failure
 }
-
-// lag is the worst delay that an instance has lately seen, in its own timers or in round trips.
-// Every timeout grows with it, so that a slow host or network is not taken for a dead one.
-type lag struct{ worst, at int64 }
-
-func (l *lag) value(now int64) int64 {
-	const halfLife = 3 * second
-	return l.worst >> min(63, (now-l.at)/halfLife)
-}
-
-func (l *lag) observe(now, delay int64) {
-	if delay = min(delay, 4*second); delay > l.value(now) {
-		l.worst, l.at = delay, now
-	}
-}
-
-// stretch lengthens a timeout by the lag.
-func (n *Node) stretch(timeout int64) int64 { return timeout + 2*n.lag.value(n.now) }
-
-// backoff doubles first with each try, up to most.
-func backoff(first, most int64, tries int) int64 { return min(most, first<<min(tries, 20)) }

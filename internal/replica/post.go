@@ -176,7 +176,7 @@ func (l *leader) onBatch(from int, b *batch) {
 
 func (l *leader) absorb(c *link, from int, b *batch) {
 	if c.answered(b) {
-		c.retryAt, c.tries = never, 0
+		c.found()
 	}
 	l.queued -= c.queued
 	c.hear(from, b)
@@ -224,8 +224,9 @@ func (l *leader) reroute(instance int) {
 }
 
 func (l *leader) misrouted(c *link, instance int) {
-	if c.route.instance == instance && len(c.queue) > 0 && c.tries == 0 {
-		c.retryAt, l.scanAt = l.n.now, l.n.now
+	if c.route.instance == instance && len(c.queue) > 0 {
+		c.hunt(l.n.now)
+		l.scanAt = min(l.scanAt, c.retryAt)
 	}
 }
 
@@ -269,7 +270,7 @@ func (l *leader) scan() {
 }
 
 func (l *leader) poke(c *link) {
-	c.searchAgain(l.n.now)
+	c.searchAgain(l.n.now, l.n.stretch(0))
 	if c.peer.IsClient() {
 		l.transmit(c, c.route.instance, c.header(flagPoke))
 		return

@@ -125,7 +125,7 @@ func (g *group) probeInterval() int64 {
 	if w.unborn {
 		return 5 * probeGap
 	}
-	return probeGap + int64(w.elections)*probeGap/4 + 4*n.lag.value(n.now)/probeLimit
+	return probeGap + int64(w.elections)*probeGap/4 + 4*n.lag.value(n.now)/probeLimit + n.lag.ofHost(n.now)
 }
 
 func (g *group) onProbe(seat int, p *probe) {

@@ -55,11 +55,12 @@ func (w *witnesses) ask() {
 		w.misses++
 	}
 	wait := backoff(w.patience, 32*w.patience, max(0, w.misses-eager))
-	w.askAt, w.giveUpAt, n.again = n.now+w.patience, min(w.giveUpAt, n.now+n.stretch(wait)), true
+	w.giveUpAt, n.again = min(w.giveUpAt, n.now+n.stretch(wait)), true
+	w.askAt = n.now + max(w.patience, min(wait, 4*w.patience), 2*n.lag.ofHost(n.now))
 	n.send(w.at(w.place), frameAsk, 0, &roll{echo: n.now})
 	if w.place > 0 && n.now >= w.retryAt {
 		n.send(w.at(w.retry%w.place), frameAsk, 0, &roll{echo: n.now})
-		w.retry, w.retryAt = w.retry+1, n.now+retryEvery
+		w.retry, w.retryAt = w.retry+1, n.now+n.stretch(retryEvery)
 	}
 }
 
@@ -67,7 +68,6 @@ func (w *witnesses) answered(instance int) {
 	for place := 0; place <= w.place; place++ {
 		if w.at(place) == instance {
 			w.place, w.misses, w.giveUpAt = place, 0, never
-			w.askAt = min(w.askAt, w.n.now+grace/2)
 		}
 	}
 }

@@ -35,6 +35,9 @@ type Options struct {
 	Unsynced bool
 	// Lossy makes the network lose, repeat and reorder a few frames.
 	Lossy bool
+	// EventCost, if set, puts all instances on one core, which takes this long over each frame, timer
+	// or piece of work.
+	EventCost time.Duration
 	// MaxLog is the bytes of log after which a checkpoint is due. The default is a megabyte.
 	MaxLog int64
 	// MayHalt lets a kernel halt, or be refused, without ending the run.
@@ -61,6 +64,8 @@ type Chip struct {
 	net       network
 	// busy is the time that the machines have taken in this event.
 	busy int64
+	// coreFree is when the core of Options.EventCost has done all that is waiting for it.
+	coreFree int64
 }
 
 // epoch is when every simulated chip starts: 2027-01-01.

@@ -57,7 +57,8 @@ func (c *Chip) start(in *instance, first bool) {
 
 // do runs f in the process at time t, or when it is resumed, or never if it dies.
 func (p *process) do(t int64, f func()) {
-	p.chip.at(t, func() {
+	c := p.chip
+	run := func() {
 		switch {
 		case p.dead:
 		case p.paused:
@@ -66,6 +67,14 @@ func (p *process) do(t int64, f func()) {
 			f()
 			p.review()
 		}
+	}
+	if c.opts.EventCost == 0 {
+		c.at(t, run)
+		return
+	}
+	c.at(t, func() {
+		c.coreFree = max(c.coreFree, c.now) + int64(c.opts.EventCost)
+		c.at(c.coreFree, run)
 	})
 }
 

@@ -180,6 +180,28 @@ func TestRollCallsStayFew(t *testing.T) {
 	}
 }
 
+// Retries must not feed the overload that causes them. The burst is some seconds' work for the host.
+func TestOverloadPasses(t *testing.T) {
+	const kernels, jobs = 300, 1000
+	for _, cost := range []time.Duration{30 * time.Microsecond, 100 * time.Microsecond, 300 * time.Microsecond} {
+		s := begin(t, sim.Options{Kernels: kernels, EventCost: cost, Patience: 5 * time.Minute})
+		s.must(s.RunFor(5 * time.Second))
+		client := s.attach(0, sim.AnyInstance)
+		began, before := s.Now(), s.Frames()
+		for range jobs {
+			client.Send(toy.Job{Hops: 2}.Encode())
+		}
+		for range jobs {
+			s.answer(client)
+		}
+		frames := s.Frames() - before
+		t.Logf("at %v an event: %v, %d frames, %d take-overs", cost, s.Now().Sub(began), frames, s.takeovers())
+		if s.takeovers() != 0 || frames > 50*jobs {
+			t.Error("the overload has fed on itself")
+		}
+	}
+}
+
 func TestMajorityOfSmallChipCarriesOn(t *testing.T) {
 	s := begin(t, sim.Options{Kernels: 5})
 	client := s.attach(0, sim.AnyInstance)
@@ -311,6 +333,13 @@ func TestDivergenceHalts(t *testing.T) {
 		t.Fatalf("the client is told %v", err)
 	}
 	s.call(s.attach(1, sim.AnyInstance), toy.Job{})
+}
+
+func TestTakeoverOfUnusedKernelCounts(t *testing.T) {
+	s := begin(t, sim.Options{Kernels: 3})
+	s.must(s.RunFor(time.Second))
+	s.Kill(1)
+	s.must(s.RunUntil(func() bool { return s.takeovers() == 1 }))
 }
 
 func TestBusyKernelIsHandedBack(t *testing.T) {

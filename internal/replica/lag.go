@@ -1,0 +1,45 @@
+package replica
+
+// lag is the worst delay that an instance has lately seen, in its own timers or in round trips.
+// Every timeout and every retry grows with it, so that a slow host or network is not taken for a dead
+// one, and is not slowed further by questions about it.
+type lag struct {
+	worst, at int64
+	lateness  int64 // of the last timer
+}
+
+func (l *lag) value(now int64) int64 {
+	halfLife := max(3*second, 2*l.worst)
+	return l.worst >> min(63, (now-l.at)/halfLife)
+}
+
+func (l *lag) raise(now, delay int64) {
+	if delay > l.value(now) {
+		l.worst, l.at = delay, now
+	}
+}
+
+// observe takes a round trip. A long one may have spent a pause in a socket, so it counts only in part.
+func (l *lag) observe(now, trip int64) { l.raise(now, min(trip, 3*second/2)) }
+
+// late takes how late a timer was. Very late once is a pause; twice running, it is the host.
+func (l *lag) late(now, by int64) {
+	sample := by
+	if by > second {
+		sample = min(by, l.lateness, 60*second)
+	}
+	l.raise(now, sample)
+	l.lateness = by
+}
+
+// ofHost is the part of the lag that is known not to be the network's. Only that is made worse by
+// sending more.
+func (l *lag) ofHost(now int64) int64 { return min(l.lateness, l.value(now)) }
+
+// stretch lengthens a timeout by the lag. An answer that needs a commit waits for a core several times.
+func (n *Node) stretch(timeout int64) int64 {
+	return timeout + 2*n.lag.value(n.now) + 4*n.lag.ofHost(n.now)
+}
+
+// backoff doubles first with each try, up to most.
+func backoff(first, most int64, tries int) int64 { return min(most, first<<min(tries, 20)) }
