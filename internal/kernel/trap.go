@@ -32,7 +32,6 @@ type trap struct {
 	result      uint64
 	err         error
 	departure   sched.Departure
-	shipment    vm.Shipment
 	observation *observation // if the thread is observed
 }
 
@@ -198,10 +197,6 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 
 func (tr *trap) stepFault(t *proc.Thread) error {
 	addr := tr.fault.Addr
-	if shipped, err := tr.shipment.Step(t.Mem, &t.Registers, addr); shipped {
-		tr.faulting = err != nil
-		return err
-	}
 	switch err := t.Mem.Fault(addr, tr.fault.Access); err {
 	case node.ErrWait:
 		return err

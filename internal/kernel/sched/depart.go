@@ -103,7 +103,6 @@ func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	ran := int64(t.Ticks - t.Plans.Reviewed) // taking a tick as a nanosecond, which is about what it costs
 	fights := (w.Fights >= leastFights || w.Hot >= leastHotFights) && w.FightTime > max(2*ran, leastFightTime) ||
 		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
-	fights = fights && !vm.Trying("no-gathering")
 	if fights || ran > reviewTicks {
 		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks
 	}

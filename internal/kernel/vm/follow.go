@@ -38,9 +38,6 @@ func (w *WorkingSet) add(key pageKey, write bool) {
 // Follow asks for the working set of a thread that has arrived. The set holds only names: each grant
 // comes from its home, so one that was revoked on the way cannot be had.
 func (s *Space) Follow(w WorkingSet) {
-	if Trying("lazy") {
-		return
-	}
 	var b batch
 	asked := uint64(0)
 	for _, t := range w.touches {
@@ -71,9 +68,6 @@ func (o *Object) doubt(index uint64) {
 // Surrender sends home the pages of a working set that this kernel owns, as its thread leaves. They are
 // then there when the destination asks, which saves it the round trip of a recall.
 func (s *Space) Surrender(w WorkingSet) {
-	if Trying("lazy") || Trying("no-surrender") {
-		return
-	}
 	m := s.memory
 	for _, t := range w.touches {
 		if !t.write || t.page.Object.home == m.node.ID || !m.has(t.page, owned) || m.holds.find(t.page) != nil {

@@ -120,7 +120,7 @@ func (h *holds) pin(n *node.Node, key pageKey, write bool) {
 		h.held = append(h.held, held)
 	}
 	held.pins++
-	if write && h.isHot(key) && !Trying("no-holds") {
+	if write && h.isHot(key) {
 		held.untilTick = n.Ticks + min(uint64(shortestHold)<<(3*(h.lossOf(key).heat-1)), longestHold)
 		held.untilTime = n.Now() + longestTime
 	}

@@ -61,9 +61,6 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	if err := t.Fetch(key.Object.home, acquire{Page: key, Write: write}); err != node.ErrWait {
 		return err
 	}
-	if Trying("no-read-ahead") {
-		return node.ErrWait
-	}
 	need, least := modeFor(write), uint64(0)
 	if key.Object.isFile() && !write {
 		least = fileReadAhead

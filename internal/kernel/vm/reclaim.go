@@ -39,21 +39,13 @@ func (o *Object) fenced(index uint64) bool {
 // start again once the fence is down.
 func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) error {
 	if o.fence == nil {
-		if Trying("everyone") && recall.Mappings && o.space.Spans() && len(o.space.arenaAt(recall.Spans[0].First<<pageShift).within(recall.Spans[0].First<<pageShift, recall.Spans[0].End<<pageShift)) > 0 {
-			others = t.Node.Everyone()
-			others.Remove(t.Node.ID)
-		}
 		if o.lines == 0 && len(others) == 0 {
 			return nil
 		}
 		o.fence = &fence{recall, slices.Clone(others)}
 		o.eachLine(recall, func(p *page) { o.fence.holders.AddAll(p.line.Abandon()) })
 	}
-	asked, request := o.fence.holders, node.Request(&o.fence.recall)
-	if Trying("tree") && recall.Mappings && len(asked) > branches {
-		asked, request = asked[:branches], &relayedRecall{Recall: o.fence.recall, Holders: asked}
-	}
-	if err := o.line.Recall(t, asked, request); err != nil {
+	if err := o.line.Recall(t, o.fence.holders, &o.fence.recall); err != nil {
 		return err
 	}
 	o.eachLine(o.fence.recall, func(p *page) {
