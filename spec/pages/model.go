@@ -1,0 +1,210 @@
+// Package pages is an exhaustive model of pages and mappings (internal/kernel/vm).
+//
+// Kernel 0 is home to one mapping of one page. Two threads fault on it, guess that they will need it,
+// store to it, and migrate among three kernels, surrendering it as they go. Meanwhile the home unmaps
+// it, maps it anew, protects it or brings it home. Messages keep their order on each link, and are
+// otherwise delivered in any order. In place of bytes, each copy knows whether it is the latest.
+//
+// Safety: a page has one owner or only readers, every copy is the latest, and no kernel has a mapping
+// that allows more than the last change to have returned.
+// Progress: when no message is left and no thread has a page to use, nothing waits.
+//
+// home.go and holder.go follow acquire.go, follow.go, reclaim.go and arena.go, under the same names.
+package pages
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"rookery/spec/search"
+)
+
+// A Variant is the protocol, or a plausible way to get it wrong.
+type Variant uint8
+
+// The variants.
+const (
+	Correct Variant = iota
+	// CarryPage sends a page along with its thread, and tells the home where it went.
+	CarryPage
+	// TrustHeldGrant believes a grant that came without bytes, after the page was surrendered.
+	TrustHeldGrant
+	// NoFence serves requests for a page while its range is being recalled.
+	NoFence
+	// MapDuringChange grants a mapping while it is being recalled.
+	MapDuringChange
+	// MappingWaitsForPage sends a mapping only with the page that was asked for at the same time.
+	MappingWaitsForPage
+	// OnlyMappingHolders does not recall a range from a kernel that has the page and not the mapping.
+	OnlyMappingHolders
+	// DropAbandonedPage ignores a page that comes back for a request that was abandoned.
+	DropAbandonedPage
+	// ForgetAbandoned does not start abandoned requests again.
+	ForgetAbandoned
+	// RecallOvertakes sends recalls of ranges by a faster way than grants, as a tree would.
+	RecallOvertakes
+)
+
+const (
+	kernels = 3
+	threads = 2
+	home    = 0
+	// nobody is the thread that waits for a guess.
+	nobody = threads
+)
+
+// Bounds says how many of each there may be in one run.
+type Bounds struct{ Asks, Moves, Changes uint8 }
+
+// A level is what may be done with a page, or what a mapping allows.
+type level uint8
+
+const (
+	absent level = iota
+	shared
+	owned
+)
+
+// A set holds kernels, one bit each.
+type set uint8
+
+func (s set) has(k uint8) bool { return s>>k&1 != 0 }
+
+type change uint8
+
+const (
+	unchanging change = iota
+	unmap
+	replace
+	protect
+	bringHome
+)
+
+type kind uint8
+
+const (
+	none kind = iota
+	fetchMapping
+	mappingGrant
+	refusal
+	acquire
+	pageGrant
+	recallPage
+	pageRecalled
+	recallRange
+	returnedPage
+	rangeRecalled
+	surrender
+	handOff
+	carried
+)
+
+// A message is also how a request is kept while it waits at the home.
+type message struct {
+	kind kind
+	// from is the kernel that asked, and who its thread.
+	from, who uint8
+	// level is what is asked for or granted, or what a recall lets the holder keep.
+	level level
+	// mapping goes with a page only in a wrong variant.
+	mapping       level
+	bytes, latest bool
+	// abandoned marks a recall of the page, or its answer, that no request waits for any more.
+	abandoned bool
+	change    change
+}
+
+// A queue holds messages oldest first.
+type queue [8]message
+
+func (q *queue) push(m message) { q[slices.Index(q[:], message{})] = m }
+
+func (q *queue) take(place int) message {
+	m := q[place]
+	_ = slices.Delete(q[:], place, place+1)
+	return m
+}
+
+type thread struct {
+	on uint8
+	// pinning says that it has been granted the page and has not run since.
+	flying, waiting, pinning bool
+}
+
+type kernel struct {
+	mapping, page level
+	latest        bool
+	recall        message // that waits for a pin
+}
+
+type state struct {
+	variant Variant
+	left    Bounds
+	links   [kernels][kernels]queue
+	threads [threads]thread
+	kernels [kernels]kernel
+
+	// At the home: the page's line,
+	holders, unanswered  set
+	exclusive, recalling bool
+	line                 queue
+	// the mapping's holders, and the change in progress with its fence and those that wait for it.
+	mappers, fence set
+	change         change
+	parked         queue
+}
+
+var seed = maphash.MakeSeed()
+
+// Check visits every state of a variant, and reports whether it is safe and makes progress.
+func Check(name string, v Variant, b Bounds) bool {
+	start := state{variant: v, left: b, threads: [threads]thread{{on: 1}, {on: 2}}}
+	start.kernels[home] = kernel{mapping: owned, page: owned, latest: true}
+	return search.Run(name, start, func(s *state) uint64 { return maphash.Comparable(seed, *s) | 1 }, next)
+}
+
+func (s *state) send(from, to uint8, m message) { s.links[from][to].push(m) }
+
+// eachMessage visits all that are on a link.
+func (s *state) eachMessage(visit func(*message)) {
+	for from := range s.links {
+		for to := range s.links[from] {
+			q := &s.links[from][to]
+			for i := 0; i < len(q) && q[i].kind != none; i++ {
+				visit(&q[i])
+			}
+		}
+	}
+}
+
+// write makes one kernel's copy the only one that is the latest.
+func (s *state) write(on uint8) {
+	s.eachMessage(func(m *message) { m.latest = false })
+	for k := range s.kernels {
+		s.kernels[k].latest = k == int(on)
+	}
+}
+
+func (s *state) violation() string {
+	copies, owners := 0, 0
+	for _, k := range s.kernels {
+		switch {
+		case k.mapping > s.kernels[home].mapping:
+			return "a mapping has outlived the change that took it away"
+		case k.page != absent && !k.latest:
+			return "a kernel may read a copy that is not the latest"
+		case k.page == owned:
+			owners++
+		}
+		copies += int(min(k.page, shared))
+	}
+	if owners > 0 && copies > 1 {
+		return "a kernel owns the page, and another has a copy"
+	}
+	return ""
+}
+
+func (s *state) unfinished() bool {
+	return s.change != unchanging || s.line[0].kind != none ||
+		slices.ContainsFunc(s.threads[:], func(t thread) bool { return t.flying || t.waiting })
+}

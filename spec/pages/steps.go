@@ -1,0 +1,111 @@
+package pages
+
+import "rookery/spec/search"
+
+type attempt func(search.Step, func(*state))
+
+// next emits every state that can follow s.
+func next(s *state, emit search.Emit[state]) {
+	var after state
+	steps := 0
+	try := func(step search.Step, act func(*state)) {
+		after = *s
+		act(&after)
+		after.drain()
+		steps++
+		emit(&after, step, after.violation())
+	}
+	// These are bound to happen.
+	for i, t := range s.threads {
+		if t.pinning {
+			try(search.Step{Format: "thread %d runs", A: uint8(i)}, func(s *state) { s.threads[i].pinning = false })
+		}
+	}
+	for from := range uint8(kernels) {
+		for to := range uint8(kernels) {
+			s.deliveries(from, to, try)
+		}
+	}
+	if steps == 0 && s.unfinished() {
+		emit(s, search.Step{Format: "nothing more is bound to happen"}, "a change or a thread waits for ever")
+	}
+	// These may.
+	for i, t := range s.threads {
+		if !t.flying && !t.waiting {
+			s.threadSteps(uint8(i), t, try)
+		}
+	}
+	for c := unmap; c <= bringHome && s.change == unchanging && s.left.Changes > 0; c++ {
+		if c == replace || s.kernels[home].mapping != absent {
+			try(search.Step{Format: "the home begins to " + changeNames[c]}, func(s *state) { s.reclaim(c) })
+		}
+	}
+}
+
+func (s *state) threadSteps(i uint8, t thread, try attempt) {
+	k := s.kernels[t.on]
+	if k.mapping == owned && k.page == owned {
+		try(search.Step{Format: "thread %d stores on k%d", A: i, B: t.on}, func(s *state) { s.write(t.on) })
+	}
+	if t.pinning {
+		return
+	}
+	for want := shared; want <= owned && s.left.Asks > 0; want++ {
+		if k.mapping == absent && t.on != home || k.mapping >= want && k.page < want {
+			try(search.Step{Format: "thread %d faults on k%d, to " + levelNames[want], A: i, B: t.on}, func(s *state) { s.fault(i, want) })
+		}
+		if k.page < want {
+			try(search.Step{Format: "k%d guesses that it will " + levelNames[want], A: t.on}, func(s *state) {
+				s.left.Asks--
+				s.ask(message{kind: acquire, from: t.on, who: nobody, level: want})
+			})
+		}
+	}
+	for to := range uint8(kernels) {
+		if to != t.on && s.left.Moves > 0 {
+			try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) { s.leave(i, to) })
+		}
+	}
+}
+
+func (s *state) deliveries(from, to uint8, try attempt) {
+	for place, m := range &s.links[from][to] {
+		if m.kind == none {
+			return
+		}
+		if place == 0 || s.variant == RecallOvertakes && m.kind == recallRange {
+			try(search.Step{Format: kindNames[m.kind] + " goes from k%d to k%d", A: from, B: to}, func(s *state) {
+				if m := s.links[from][to].take(place); to == home && m.kind != handOff {
+					s.atHome(from, m)
+				} else {
+					s.atHolder(to, m)
+				}
+			})
+		}
+	}
+}
+
+var (
+	levelNames  = [...]string{shared: "read", owned: "write"}
+	changeNames = [...]string{unmap: "unmap", replace: "map anew", protect: "protect", bringHome: "bring the page home"}
+	kindNames   = [...]string{
+		fetchMapping: "a request for the mapping", mappingGrant: "the mapping", refusal: "a refusal",
+		acquire: "a request for the page", pageGrant: "a grant of the page", recallPage: "a recall of the page",
+		pageRecalled: "the answer to a recall of the page", recallRange: "a recall of the range", returnedPage: "the page",
+		rangeRecalled: "the answer to a recall of the range", surrender: "a surrender", handOff: "a thread",
+		carried: "news of where the page went",
+	}
+)
+
+// drain steps whatever has been woken, as a kernel does before it reads another message.
+func (s *state) drain() {
+	for k := uint8(1); k < kernels; k++ {
+		s.serveRecall(k)
+	}
+	if s.change != unchanging && s.fence == 0 {
+		s.finishChange()
+	}
+	for s.line[0].kind != none && s.recallConflicts(s.line[0]) && s.grant(s.line[0]) {
+		s.line.take(0)
+	}
+}
