@@ -77,7 +77,7 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 		}
 		return nil, err
 	}
-	if err := r.recallConflicts(t, p); err != nil {
+	if err := r.recallConflicts(t, o, p); err != nil {
 		return nil, err
 	}
 	grant, err := r.grant(t, o, p)
@@ -98,7 +98,7 @@ func (o *Object) tidy(p *page) {
 }
 
 // recallConflicts leaves no other kernel with a copy that conflicts with the one asked for.
-func (r acquire) recallConflicts(t *node.Task, p *page) error {
+func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 	line := p.line
 	var others node.Set
 	if r.Write || line.exclusive {
@@ -115,6 +115,7 @@ func (r acquire) recallConflicts(t *node.Task, p *page) error {
 	if r.Write {
 		for _, id := range others {
 			line.Remove(id)
+			o.former.Add(id)
 		}
 	}
 	if line.exclusive && t.From == t.Node.ID {

@@ -184,7 +184,10 @@ func (o *Object) Destroy() {
 func (o *Object) free() {
 	o.drop(everything)
 	o.line.Abandon()
-	delete(o.memory.files, o.id)
+	o.memory.forgetFile(o.id)
+	for _, id := range o.former {
+		o.memory.node.Post(id, &recallRange{Object: o.id, Spans: [2]span{everything}, Pages: discardPages})
+	}
 }
 
 type destroyFile struct{ Object ObjectID }

@@ -96,6 +96,7 @@ func (s surrender) Deliver(n *node.Node, from node.ID) {
 	s.Install(n)
 	p := o.pages.at(s.Page.Index)
 	p.line.Remove(from)
+	o.former.Add(from)
 	if p.line.exclusive, p.mode = false, owned; !o.fenced(s.Page.Index) {
 		o.tidy(p)
 	}

@@ -36,6 +36,8 @@ type Object struct {
 	line     coherence.Line
 	fence    *fence
 	unfenced node.Queue
+	// former are the kernels that have given up single pages. They still have a record of the object.
+	former node.Set
 	// A file's size, and the immutable content that shows through its empty pages below basePages.
 	size      int64
 	base      image.Hash
@@ -135,4 +137,15 @@ func (m *Memory) unview(s *Space) {
 		}
 	}
 	s.viewed, s.viewedList = nil, nil
+}
+
+// forgetFile ends this kernel's record of a file, of which no TLB may show a page.
+func (m *Memory) forgetFile(id ObjectID) {
+	for _, s := range m.viewers[id] {
+		if delete(s.viewed, id); len(s.viewedList) > 2*len(s.viewed) {
+			s.viewedList = slices.DeleteFunc(s.viewedList, func(other ObjectID) bool { return !s.viewed[other] })
+		}
+	}
+	delete(m.viewers, id)
+	delete(m.files, id)
 }

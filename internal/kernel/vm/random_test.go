@@ -43,6 +43,7 @@ func TestEveryLoadSeesTheLastStore(t *testing.T) {
 				t.Fatalf("seed %d: the last call on kernel %d ended with %v", seed, on, call.Err)
 			}
 		}
+		f.destroyFile()
 	}
 }
 
@@ -110,5 +111,17 @@ func (f *fight) changeAtHome(choice int, page uint64) *nodetest.Call {
 func (f *fight) see(addr uint64, value byte) {
 	if value != f.truth[addr] {
 		f.t.Fatalf("seed %d: %#x holds %d, want %d", f.seed, addr, value, f.truth[addr])
+	}
+}
+
+// destroyFile requires that no kernel then keeps any record of it.
+func (f *fight) destroyFile() {
+	f.file.Destroy()
+	f.Nodes[fightHome].Drain()
+	f.Settle()
+	for _, x := range f.threads {
+		if m := x.Space.memory; len(m.files)+len(m.viewers)+len(x.Space.viewed) > 0 {
+			f.t.Fatalf("seed %d: kernel %d keeps a record of a file that has been destroyed", f.seed, m.node.ID)
+		}
 	}
 }

@@ -144,7 +144,7 @@ func (r *recallRange) giveUp(t *node.Task, o *Object) {
 		}
 	}
 	if r.Object.isFile() && o.blank() {
-		delete(o.memory.files, r.Object)
+		o.memory.forgetFile(r.Object)
 	}
 }
 
