@@ -23,7 +23,9 @@ written once and never patched. The price is translating the part that never run
 A text is translated only after it has been interpreted for a while, so a tiny program never waits for its own.
 
 The others go on interpreting, but sleep for most of the time. That is reasoning, not measurement: on two cores, eighty of them would leave
-the translating process a fortieth of the machine. If it is killed its lock goes with it. If it is stopped, one other takes over after three seconds.
+the translating process a fortieth of the machine. If it is killed its lock goes with it. If it is stopped, one other takes over
+after three seconds without a sign of life. At first that was three seconds in all, and at a load average of 450 a cold build spent 7.1% of its CPU
+in the translator's workers, as waiters gave up on a holder that was only slow. With the signs it is 2.6% (one run each).
 
 ## Why no checksum
 Every instance would read 146 MB to check it, where it uses a few. Names vouch for files instead. A name holds the content's hash, the range,

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -98,35 +97,6 @@ func mapImage(fd int) image {
 		return nil
 	}
 	return memory
-}
-
-// patience is how long a process waits for another to make an image. The other may be stopped, or its
-// lock would have gone with it. Those that give up queue on the next lock, so that only one takes over.
-var patience = 3 * time.Second
-
-// await waits until found reports that another process has made the image, or it is ours to make.
-func (e cacheEntry) await(found func() bool) (unlock func(), ours bool) {
-	if e == "" || os.MkdirAll(filepath.Dir(string(e)), 0o700) != nil {
-		return func() {}, true
-	}
-	for round := 0; ; round++ {
-		path := fmt.Sprintf("%s.lock%d", e, round)
-		lock, err := unix.Open(path, unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
-		if err != nil {
-			return func() {}, !found()
-		}
-		for deadline := time.Now().Add(patience << round); time.Now().Before(deadline); time.Sleep(2 * pause) {
-			taken := unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK
-			if found() {
-				unix.Close(lock)
-				return nil, false
-			}
-			if taken {
-				return func() { unix.Close(lock) }, true
-			}
-		}
-		unix.Close(lock)
-	}
 }
 
 // store writes an image and returns its mapping, or nil.

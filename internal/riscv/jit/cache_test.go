@@ -1,11 +1,14 @@
 package jit
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
@@ -82,9 +85,9 @@ func TestABadCacheOnlyCostsTime(t *testing.T) {
 			return os.Rename(string(entry), string(entry)+".an-earlier-boot")
 		},
 		"its maker is stopped": func(entry cacheEntry) error {
-			unlock, _ := entry.await(func() bool { return false })
-			t.Cleanup(unlock)
-			return os.Remove(string(entry))
+			lock, err := os.Open(string(entry) + ".lock0")
+			t.Cleanup(func() { lock.Close() })
+			return errors.Join(err, unix.Flock(int(lock.Fd()), unix.LOCK_EX), os.Remove(string(entry)))
 		},
 		"not a folder": func(entry cacheEntry) error {
 			dir := filepath.Dir(string(entry))

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 )
 
 // While a file has a generation to come, cores sample it. A process writes its samples to the cache in
@@ -29,13 +30,15 @@ type profile struct {
 	mutex sync.Mutex
 	batch []byte
 
+	enough atomic.Bool // the next generation is being made
+
 	handing  sync.Mutex // held while a batch is handed in, and while a generation is made
 	unshared [][]byte   // the batches that could not be written
 }
 
 // Burst implements riscv.File.
 func (f *file) Burst() int64 {
-	if f.Pending() {
+	if f.Pending() || f.enough.Load() {
 		return 0
 	}
 	return bursts[f.Generation()]
@@ -74,6 +77,8 @@ func (f *file) handIn(batch []byte) {
 	if len(shared)+len(f.unshared) < f.batchesNeeded(current) {
 		return
 	}
+	f.enough.Store(true)
+	defer f.enough.Store(false)
 	f.obtain(current+1, func() map[sample]int64 {
 		samples := map[sample]int64{}
 		for _, batch := range f.unshared {
