@@ -1,0 +1,88 @@
+# The audit: checking the promises from outside
+
+`rookery check` was written from the documents, before its author had read the kernel or the replicas. The promises and the last
+results are in [docs/promises.md](../docs/promises.md). All runs here shared a 32-core machine with other work, at load averages of
+70 to 3,000.
+
+## Bugs that it found
+
+### A file of the image read as another file (a wrong answer; fixed in 37475df)
+`TestBuildUnderFaults`, confined to two cores, failed twice in about twenty runs. Once the linker complained that
+`/lib/ld-linux-riscv64-lp64d.so.1` defined `luaopen_math`: it had been given the bytes of `lmathlib.o`. The other time the job ended with
+status 127 and stderr was not kept; a loader that is given an object file for a library ends so, but that is a guess.
+
+No fault was needed. A kernel keeps the contents of small files that it has been granted, keyed by inode. Inodes of the image are
+`{home 0, serial n}`, and so is the n-th thing that kernel 0 names. Every other table tested the volume first, and `read` did not.
+
+*How it got past.* It takes a small file made on kernel 0, read on another kernel, and an image file with just that number read there
+while the grant lasts. The file system's tests had images of a few files, and the builds had been lucky. `rookery check` cannot see it at
+all, since it uses no image. What found it was one real build, repeated, on a chip that stays up so that its serial numbers move on. Keep
+both kinds of test. `TestImageFileIsNotTakenForAGrantedOne` fails without the fix; with it the build passed 48 runs of 48.
+
+### The minority ran on for more than two seconds after a pause (fixed in 1d34126)
+On 64 kernels a witness behind a cut had a write confirmed that was sent 2.41 s into it. Its calls took 1 to 2 ms, so the host was not
+to blame. A storm had stopped that instance five seconds earlier.
+
+The majority's lease was 1.4 s plus the *lag*, the worst delay lately seen. The event loop knew not to count a pause as lag, but the round
+trip of a roll call counted too, and an answer that waits in a socket during SIGSTOP has a round trip of seconds.
+
+*How it got past.* `TestMinorityStops` cuts a chip that has had no other fault, and the chaos tests do not time the minority. It also takes
+a question under way at the moment of the pause: 19 real cuts of 16 kernels made during a pause, on purpose, did not show it.
+
+| tried | result |
+|---|---|
+| a fixed lease | the two seconds hold, but with 400 ms of delay each way a roll call takes 1.6 s, and the chip never runs again (`TestSlowNetworkCausesNoTakeover`) |
+| a fixed lease, and 400 ms of grace for a late answer whose roll call began after another late answer came | both hold, and the chip runs at 900 ms each way. A pause makes answers late once; only real slowness does so twice running. Kept |
+
+`TestMinorityStopsAfterPause` fails without the fix. In every run since, the last change on a minority side was sent less than 1.4 s into the cut.
+
+### Not bugs, or not fixed
+- **Two runs stood still for 90 s**, on 5 and 16 kernels, and so failed: they had been given a patience of 90 s. A third chip stalled over the
+  same seconds and recovered. Another chip of 1,000 kernels was syncing to the same disk (load 1,757; tasks waiting for I/O 71% of the time),
+  and single calls were still being answered, after 10 to 70 s. No answer was wrong. Later runs used the default patience, three minutes.
+- **`mremap` to a fixed address fails with ENOMEM** if a thread on another kernel reserved that range, since it lies in another arena. The
+  refusal is clean, and the table of calls admits it. The checker now remaps within one reservation.
+- **A job with `--via` is lost in a cut of more than two minutes** (tried: 135 s; one without `--via` went on). That is by design, but no
+  document said so.
+- The guest tests, run in a loop on 8 kernels through 248 restarts, had one timeout at 100 s: `migrate`, in its last case. The whole file takes
+  28 s with no fault, and that case alone then passed 387 runs of 387 under restarts, so it is taken for slowness.
+
+## Planted bugs
+`go test ./test -run Planted -planted` compiles each in, and runs `check` for 15 s at a time until it is found. A chip that only stands
+still does not count. At 5d344ac:
+
+| bug | found in run | as |
+|---|---|---|
+| running an entry before it commits | 1 | a kernel halts: "history is lost" |
+| voting from an old disk | 1 | Raft panics, and the instance cannot stay up |
+| ignoring the majority rule | 1 | promise 4: a change 3.9 s into a cut |
+| skipping a holder in the recall of a mapping | 1 | promise 2 |
+| skipping a holder in a revoke | 1 | promise 2 |
+| returning from a revoke before the holders have answered | 1 | promise 2 |
+| returning from an unmap before the holders have answered | 2 | promise 2 |
+| carrying a right with a thread | 1 | promise 2 |
+| delivering a hand-off twice | 1 | the guest dies of SIGSEGV |
+| losing one register in a hand-off | 1 | promise 3 |
+
+Three of them trip the system's own guards, or kill the guest, before a client sees a wrong answer. An old disk's vote could lose data only
+if another seat lagged, which the rule of one bad disk on a whole chip all but forbids; the simulator's `TestOldDiskDoesNotVote` stages that.
+
+**The checker at first missed the revoke that does not wait**: 0 finds in 10 runs with storms on 5 kernels, and 0 in 10 with cuts on 16. The
+recall leaves together with the revoke's answer, so it beats any later request, unless the holder is cut off *and still running*. That is so only
+for the 1.4 s of a lease, and a revoke seldom fell there. Hence the ambush (`internal/check/ambush.go`): teams hold their withdrawals back
+until the moment of the cut, and meanwhile only load. The like bug in unmap is still the hardest: it was found in run 1, 9 and 2 of three tries.
+
+## Choices
+- **A client for each thread, and the host's clock.** A flag in shared memory that says "the unmap has returned" would travel behind the recall,
+  and hide that nobody waited. So a thread takes over the stdin and stdout of a second job, through `/proc/PID/fd`.
+- **A Go guest without Go's runtime.** C needs a cross compiler or an image. Go's runtime shares pages among its threads, which would order the
+  races and stop a thread behind a cut. The agent is linked to start at its own entry, and has no logic: it makes the call that it is sent. Neither
+  alternative was built.
+- **Rights are not checked with Porcupine.** An unmap is not atomic, on Linux or in the promise. Uses are held against intervals, and only the
+  values that they read and write are searched for an order.
+- **Many small objects.** Each has some dozens of calls, so no search has run out of time, and a violation fits on a screen.
+
+## Not covered
+`check` runs on one host, and no run had more than 256 kernels or lasted more than 11 minutes. It does not cut the power, fill a disk, or try
+sockets, signals, futexes or `exec` under faults; other tests do some of that. It times faults to meet withdrawals but not each step of a
+migration, which it hits only by chance.
