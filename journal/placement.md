@@ -22,3 +22,18 @@ gets an eighth of a slice back (`proc/clone.go`).
 
 The two machines differ, so this overstates the gain; [docs/performance.md](../docs/performance.md) has both versions on one. The rule itself
 works: a whole `build`, with its 334 compiles and four runs of `configure`, made 639 migrations even before it.
+
+## The last uneven pair
+256 busy processes forked on one of 64 kernels must be even within two seconds. On real instances they were nearly even in a few seconds
+and then crawled, but that host was too loaded to tell why. The simulator could (`kernel/balance_test.go`): all that is left at the end
+is one kernel with five and one with three, and the first had to find the second by chance. It also preferred kernels that it knew nothing
+recent about to one that it knew to have three, and that one refused it anyway, because a search's first hops took only idle kernels.
+
+| | simulated seconds until even |
+|---|---|
+| as it was, four seeds | 0.6, 1.9, 3.3, 7.5 |
+| a fresh report of room outranks an old report, and a crowded kernel is not choosy | 0.5, 0.7, 1.1, 3.5 |
+| and every kernel that a search passes through notes what it has seen, ten seeds | 0.3 to 0.6 |
+
+The last costs no message: the other 62 kernels were searching all along, and only told themselves. Each run made 293 to 342 moves, where
+252 would do, and none in the second after.

@@ -16,7 +16,8 @@ func init() { codec.Register((*seek)(nil), offer{}) }
 const (
 	// mostHops is how many kernels one search may visit.
 	mostHops = 6
-	// For the first choosyHops, only an idle kernel will do, and faster ones are tried first.
+	// For the first choosyHops, faster kernels are tried first, and only an idle one will do unless the
+	// asker is crowded.
 	choosyHops = 2
 	// After staleAfter, a kernel that was heard to be busy is worth trying again.
 	staleAfter = 500 * node.Millisecond
@@ -51,8 +52,10 @@ type offer struct {
 	Seen        []sighting
 }
 
-func (o offer) Install(n *node.Node) {
-	for _, s := range o.Seen[1:] {
+func (o offer) Install(n *node.Node) { noteLoads(n, o.Seen) }
+
+func noteLoads(n *node.Node, seen []sighting) {
+	for _, s := range seen[1:] {
 		n.NoteLoad(s.Kernel, s.Load)
 	}
 }
@@ -60,6 +63,7 @@ func (o offer) Install(n *node.Node) {
 func (r *seek) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, Of(t.Node)
 	if r.reservation == (node.Name{}) {
+		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
 		if load := s.demand(); !r.suits(load) || vm.Full(n) {
 			r.Seen = append(r.Seen, sighting{n.ID, load})
 			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
@@ -83,7 +87,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 // suits reports whether a kernel with this load should take the thread. A difference of two is needed,
 // so that no move is ever worth undoing.
 func (r *seek) suits(load int) bool {
-	return r.Load == 0 || load+2 <= r.Load && (load == 0 || len(r.Seen) > choosyHops || r.Load > 2*load+2)
+	return r.Load == 0 || load+2 <= r.Load && (load == 0 || len(r.Seen) > choosyHops || r.Load > 3)
 }
 
 // choose returns the most promising kernel that a search has not seen: the least loaded, then the
@@ -107,6 +111,9 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 		rank := [3]int64{0, 0, 1}
 		if report := n.LoadOf(id); report.Time != 0 && (report.Load == 0 || now < report.Time+staleAfter) {
 			rank[0], rank[2] = int64(report.Load), 0
+		} else {
+			// An old report may have become just good enough, but a new one that says so goes first.
+			rank[0] = int64(min(report.Load, max(r.Load-2, 0)))
 		}
 		if len(r.Seen) <= choosyHops {
 			rank[1] = -int64(n.Config.Cores[id].Hertz)
