@@ -208,6 +208,8 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		handle(body, func(p *probe) { g.onProbe(seat, p) })
 	case frameNote:
 		handle(body, g.onNote)
+	case frameClosing:
+		g.watch.closing = true
 	case frameReport:
 		handle(body, func(r *report) { g.onReport(seat, r) })
 	case frameWelcome:

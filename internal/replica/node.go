@@ -28,7 +28,8 @@ const (
 	frameVouch
 	framePing
 	framePong
-	frameFailed // nothing: the sender's disk has failed
+	frameFailed  // nothing: the sender's disk has failed
+	frameClosing // nothing: the sender is stopping cleanly
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
@@ -181,7 +182,7 @@ func (n *Node) down(instance int) {
 		if g.lead != nil {
 			g.lead.down(instance)
 		} else if g.leaderID != 0 && g.seats[seatOf(g.leaderID)] == instance {
-			g.loseLeader()
+			g.leaderDown()
 		}
 	}
 }
@@ -253,6 +254,12 @@ func (n *Node) Started() []*Engine {
 func (n *Node) Close() error {
 	func() {
 		defer n.catch()
+		for _, g := range n.groups {
+			if g.lead != nil {
+				g.broadcast(frameClosing, nil)
+			}
+		}
+		n.cfg.Host.Flush()
 		for _, g := range n.groups {
 			g.leave()
 			g.store.close()

@@ -18,6 +18,9 @@ type watch struct {
 	misses int // probes since then; each beyond probeLimit was also an election
 	// unborn is set until the first word from a new chip's leader, which may not have started yet.
 	unborn bool
+	// closing says that the leader is stopping cleanly. Most likely so is the whole chip, and a take-over
+	// would be wasted, so its closed socket only starts the probes.
+	closing bool
 	// elections counts those that this seat has lately called for want of an answer, the last at
 	// electedAt. Each makes it more patient.
 	elections int
@@ -51,7 +54,7 @@ func (m *note) code(c *coder) {
 
 func (g *group) trustLeader(quiet int64) {
 	w, n := &g.watch, g.n
-	w.heard, w.misses, w.unborn, w.due = n.now, 0, false, never
+	w.heard, w.misses, w.unborn, w.closing, w.due = n.now, 0, false, false, never
 	if quiet < never/2 {
 		w.due = n.now + quiet + n.stretch(silence)
 	}
@@ -61,6 +64,14 @@ func (g *group) trustLeader(quiet int64) {
 func (g *group) suspect() {
 	if w := &g.watch; g.lead == nil && w.misses == 0 {
 		w.due = min(w.due, max(g.n.now, w.heard+probeGap))
+	}
+}
+
+func (g *group) leaderDown() {
+	if g.watch.closing {
+		g.suspect()
+	} else {
+		g.loseLeader()
 	}
 }
 

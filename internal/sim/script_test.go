@@ -342,6 +342,21 @@ func TestTakeoverOfUnusedKernelCounts(t *testing.T) {
 	s.must(s.RunUntil(func() bool { return s.takeovers() == 1 }))
 }
 
+func TestStoppingInTurnIsNoTakeover(t *testing.T) {
+	s := begin(t, sim.Options{Kernels: 5})
+	client := s.attach(0, sim.AnyInstance)
+	s.call(client, toy.Job{Hops: 30})
+	s.each(func(id int) {
+		s.Stop(id)
+		s.must(s.RunFor(100 * time.Millisecond))
+	})
+	s.each(s.Restart)
+	s.call(client, toy.Job{Hops: 30})
+	if s.must(s.RunUntil(s.Whole)); s.takeovers() != 0 {
+		t.Errorf("there were %d take-overs", s.takeovers())
+	}
+}
+
 func TestBusyKernelIsHandedBack(t *testing.T) {
 	s := begin(t, sim.Options{Kernels: 3})
 	client := s.attach(0, sim.AnyInstance)
