@@ -34,7 +34,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(threads)
+	runtime.GOMAXPROCS(threads(cfg.Chip))
 	preferWaking()
 	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
 	if err != nil {
@@ -69,11 +69,11 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	return err
 }
 
-const (
-	// threads is GOMAXPROCS: the loop, a runner or two, and the collector.
-	threads = 4
-	maxLog  = 2 << 20
-)
+const maxLog = 2 << 20
+
+// threads is GOMAXPROCS. The loop must never wait for a place, even if the instance runs every kernel
+// that it has a seat in.
+func threads(chip Chip) int { return max(4, len(chip.layout().Seats(0))+1) }
 
 // maxReplay is how long a take-over may spend replaying. The promise is 2 s on 32 kernels and 5 s on
 // 256, and noticing, loading and chance need the rest.

@@ -28,6 +28,8 @@ type saver struct {
 	// before is the engine's progress at the last checkpoint, and logged the bytes logged or sent since.
 	before progress
 	logged int64
+	// The last checkpoint was ordered at saveOrdered, and took saveTook.
+	saveOrdered, saveTook int64
 }
 
 func (l *leader) debt() int64 { return l.progress.spent - l.before.spent }
@@ -42,6 +44,10 @@ func (l *leader) saveDue() bool {
 		return l.debt() > times*int64(cfg.MaxReplay) && work > dearRatio*cost || l.logged > times*(cfg.MaxLog+unsaved/2)
 	}
 	if !l.saveWanted && work < cheapRatio*cost && !overdue(1) {
+		return false
+	}
+	// Whatever the estimate says, the kernel does not spend most of its time being saved.
+	if !l.saveWanted && !l.n.reached(l.saveOrdered+min(l.saveTook, 5*second)*dearRatio) {
 		return false
 	}
 	// A backup that is still copying the last checkpoint would never finish one. It gets some time.
@@ -67,7 +73,7 @@ func (l *leader) orderSave() *chainWriter {
 			tip: checkpoint{chain: s.growing}, blocks: map[uint64]extent{},
 		}
 	}
-	l.saving = l.ledgerOfInputs()
+	l.saving, l.saveOrdered = l.ledgerOfInputs(), l.n.now
 	l.saveNext, l.saveWanted, l.wholeWanted, l.logged = false, false, false, 0
 	return l.chain
 }
@@ -82,7 +88,7 @@ func (l *leader) finishSave() {
 		must(s.disk.Sync())
 	}
 	s.replace(s.log.rebased(l.chain.tip))
-	l.saving, l.before = nil, l.progress
+	l.saving, l.before, l.saveTook = nil, l.progress, l.n.now-l.saveOrdered
 	for _, b := range l.backups {
 		l.release(b)
 		l.offer(b)
