@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -84,6 +86,7 @@ func execCommand() *cobra.Command {
 type jobFlags struct {
 	job     client.Job
 	stats   string
+	gdb     int
 	insight insightFlags
 }
 
@@ -96,6 +99,8 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
 	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
+	flags.IntVar(&f.gdb, "gdb", -1, "wait for gdb on this loopback `PORT`, or on any that is free for 0")
+	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
@@ -119,6 +124,14 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	}
 	if err := f.insight.begin(&job); err != nil {
 		return err
+	}
+	if f.gdb >= 0 {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", f.gdb))
+		if err != nil {
+			return fmt.Errorf("--gdb: %w; give another port, or 0 for any", err)
+		}
+		job.Debugger = listener
+		say("waiting for: gdb-multiarch -ex 'target remote %s'", listener.Addr())
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
 	signals := make(chan os.Signal, 8)

@@ -65,7 +65,7 @@ func (s *session) readProgram(name string) []byte {
 		name string
 	}{{s.start.Carried, path.Base(name)}, {s.chip.Image, name}, {s.chip.Image, "usr/" + name}, {s.chip.Image, "usr/bin/" + name}} {
 		if tree, err := s.disk.OpenTree(place.tree); err == nil {
-			if n, ok := tree.Find(place.name); ok && tree.Mode(n).Type() == image.Regular && tree.Size(n) > 0 {
+			if n, ok := findFollowing(tree, place.name); ok && tree.Mode(n).Type() == image.Regular && tree.Size(n) > 0 {
 				return s.disk.Content(tree.Content(n))
 			}
 		}
@@ -78,6 +78,21 @@ func (s *session) readProgram(name string) []byte {
 	local, _ := s.underJob(name)
 	data, _ := root.ReadFile(local)
 	return data
+}
+
+// findFollowing finds a path, following symbolic links at its end.
+func findFollowing(tree *image.Tree, name string) (image.Node, bool) {
+	const mostLinks = 8
+	n, ok := tree.Find(name)
+	for links := 0; ok && tree.Mode(n).Type() == image.Symlink && links < mostLinks; links++ {
+		if target := tree.Target(n); path.IsAbs(target) {
+			name = target
+		} else {
+			name = path.Join(path.Dir(name), target)
+		}
+		n, ok = tree.Find(name)
+	}
+	return n, ok
 }
 
 // machineOf reads the start of a regular file on the host. It is ok if that looks like an ELF file.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -45,6 +46,8 @@ type Job struct {
 	Stats bool
 	// Observe, if set, is given the job's events as they come.
 	Observe func([]event.Event)
+	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
+	Debugger net.Listener
 	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
 	// still set the streams, the terminal and the signals.
 	Prepared func(*Job)
@@ -114,6 +117,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		return errors.New("there is no program to run")
 	}
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
+	s.start.Debug = job.Debugger != nil
 	if s.start.Env, err = environment(job.Env); err != nil {
 		return err
 	}

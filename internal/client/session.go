@@ -10,6 +10,7 @@ import (
 	"rookery/internal/chip"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 )
@@ -30,11 +31,12 @@ type session struct {
 	folder *image.Tree // as it was taken in
 	fresh  bool        // the chip has only just been started
 
-	link    link
-	input   *input
-	outputs [message.Streams]*output
-	staging *staging
-	result  Result
+	link     link
+	input    *input
+	outputs  [message.Streams]*output
+	staging  *staging
+	debugger *debugger
+	result   Result
 
 	exited   bool
 	timedOut bool
@@ -102,6 +104,10 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 	s.input = startInput(ctx, s.link, s.job.Stdin)
 	s.outputs[message.Stdout] = startOutput(ctx, s.link, message.Stdout, s.job.Stdout)
 	s.outputs[message.Stderr] = startOutput(ctx, s.link, message.Stderr, s.job.Stderr)
+	if s.job.Debugger != nil {
+		s.debugger = s.startDebugger(ctx)
+		defer s.debugger.finish(s.job.Debugger)
+	}
 	arrivals := s.listen(ctx)
 	var resized <-chan message.Size
 	var interrupted <-chan struct{}
@@ -181,6 +187,10 @@ func (s *session) handle(ctx context.Context, m any) error {
 		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.add(m) })
 	case message.Withdrawn:
 		return s.stage(ctx, 0, (*staging).withdraw)
+	case debug.Answer:
+		offer(s.debugger.answers, m)
+	case debug.Halted:
+		offer(s.debugger.halted, m)
 	case event.Batch:
 		s.job.Observe(m.Events)
 	case message.Done:
@@ -192,7 +202,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 }
 
 func (s *session) exit(m message.Exited) {
-	s.exited = true
+	if s.exited = true; s.debugger != nil {
+		offer(s.debugger.exited, m)
+	}
 	switch {
 	case s.timedOut:
 	case m.Signal != 0:

@@ -5,8 +5,10 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/machine"
 )
 
@@ -85,6 +87,10 @@ func (j *job) receive(n *node.Node, m any) {
 	case message.Signal:
 		if m.Number >= 0 && m.Number <= int(abi.MaxSignal) {
 			n.Spawn(&signalling{job: j, Signal: m})
+		}
+	case debug.Request:
+		if j.root != nil {
+			n.Spawn(&debugging{client: j.client, request: &proc.Debug{PID: j.root.PID, Request: m}})
 		}
 	case message.Stop:
 		j.stop(n, stopGrace)

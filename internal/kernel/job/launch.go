@@ -87,6 +87,9 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if start.Observe {
 		l.program.Observer = j.client
 	}
+	if start.Debug {
+		l.program.Debugger = j.client
+	}
 	for _, ticket := range tickets {
 		l.program.Files.Add(ticket, false)
 	}

@@ -34,13 +34,16 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	case p.mood.Dying && p.mood.Survivor != t.TID:
 		t.exit = new(threadExit)
 		return false, nil
-	case p.mood.Stopped:
+	case t.held():
 		return false, p.changed.Wait(t.Task)
+	case t.shown != nil:
+		t.resumeSignal()
+		return false, nil
 	}
 	if t.taken, err = t.TakeSignal(^t.Mask); t.taken != nil || err != nil {
 		return false, err
 	}
-	if p.mood.Dying && p.mood.Survivor != t.TID || p.mood.Stopped {
+	if p.mood.Dying && p.mood.Survivor != t.TID || t.held() || t.shown != nil {
 		return false, nil // learnt while asking the home
 	}
 	if t.savedMask != nil {
@@ -60,6 +63,9 @@ func (t *Thread) restartCall() {
 	t.interrupted = 0
 }
 
+// isFault tells a signal that an instruction caused from one that was sent.
+func isFault(info abi.SigInfo) bool { return synchronous.Has(info.Signal) && info.Code > 0 }
+
 // act does what the process wants done about the signal that the thread has taken.
 func (t *Thread) act() error {
 	p, info := t.Process, *t.taken
@@ -68,11 +74,14 @@ func (t *Thread) act() error {
 		return err
 	}
 	action := attributes.Action(info.Signal)
-	forced := synchronous.Has(info.Signal) && info.Code > 0
+	forced := isFault(info)
 	if forced && (t.Mask.Has(info.Signal) || action.Handler == abi.SIG_IGN) {
 		action.Handler = abi.SIG_DFL
 	}
 	t.taken = nil
+	if t.haltsFor(info, forced, action.Handler == abi.SIG_DFL && !(harmless|stoppers).Has(info.Signal)) {
+		return nil
+	}
 	t.Record(event.Event{Kind: event.Signal, Number: uint64(info.Signal)})
 	switch {
 	case action.Handler > abi.SIG_IGN:
@@ -80,8 +89,6 @@ func (t *Thread) act() error {
 	case !forced && attributes.ignores(info.Signal):
 	case stoppers.Has(info.Signal) && attributes.Group == attributes.Session && attributes.Terminal != node.Name{}:
 		// No shell is there to continue the group of a terminal's first process. Linux calls it orphaned.
-	case stoppers.Has(info.Signal) && attributes.Group == attributes.Session && attributes.Terminal != (node.Name{}):
-		// The leader's group has no shell to continue it. Linux spares every such orphaned group.
 	case stoppers.Has(info.Signal):
 		t.errand(stop{p.PID, info.Signal})
 	default:

@@ -30,7 +30,11 @@ type Attributes struct {
 }
 
 // Command is what a program was started with.
-type Command struct{ Argv, Env []string }
+type Command struct {
+	Argv, Env []string
+	// Aux is the auxiliary vector, which the loader adds.
+	Aux []byte
+}
 
 // Action returns what the process does about a signal.
 func (a *Attributes) Action(signal abi.Signal) abi.SigAction {

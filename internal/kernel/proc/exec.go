@@ -8,6 +8,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -93,7 +94,7 @@ func (e *Exec) endOthers(t *Thread) error {
 // describe gives the attributes the new program's name, and the default for each signal that was caught.
 func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
-	a.Exe, a.ExeFile, a.Command = e.loaded.exe, e.loaded.exeFile, &Command{l.Argv, l.Env}
+	a.Exe, a.ExeFile, a.Command = e.loaded.exe, e.loaded.exeFile, new(l.Command)
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.dropHandlers()
 	return nil
@@ -150,6 +151,8 @@ type Program struct {
 	Terminal node.Name
 	// Observer is the client to tell of its events, or 0.
 	Observer machine.Peer
+	// Debugger is the client that debugs it, or 0. If there is one, it starts halted.
+	Debugger machine.Peer
 }
 
 // Spawn starts the first process of a job on this kernel, as the leader of a new session.
@@ -158,7 +161,7 @@ type Spawn struct{ exec *Exec }
 // Step returns the process, ErrWait or a *LoadError. After an error it may be given another program.
 func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	if s.exec == nil {
-		s.exec = NewExec(abi.AT_FDCWD, program.Path, 0, Command{program.Argv, program.Env})
+		s.exec = NewExec(abi.AT_FDCWD, program.Path, 0, Command{Argv: program.Argv, Env: program.Env})
 	}
 	e, k := s.exec, Of(t.Node)
 	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, Limits: firstLimits()}
@@ -176,5 +179,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
 	k.Queue.Yield(p.addThread(Context{TID: root.PID, Observer: program.Observer, Registers: e.loaded.registers}))
+	p.mood.Debugger = program.Debugger
+	p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
 	return root, nil
 }

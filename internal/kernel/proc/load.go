@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -226,7 +227,9 @@ func (l *loader) stack(n *node.Node, aux []uint64) []byte {
 		}
 		words, offsets = append(words, 0), offsets[count:]
 	}
-	words = append(append(words, aux...), abi.AT_RANDOM, base, abi.AT_EXECFN, base+uint64(offsets[0]), abi.AT_NULL, 0)
+	aux = append(aux, abi.AT_RANDOM, base, abi.AT_EXECFN, base+uint64(offsets[0]), abi.AT_NULL, 0)
+	l.Aux, _ = binary.Append(nil, le, aux)
+	words = append(words, aux...)
 	words = append(words, make([]uint64, len(words)%2)...)
 	stack := make([]byte, 0, 8*len(words)+len(text))
 	for _, word := range words {

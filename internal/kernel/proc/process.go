@@ -80,6 +80,7 @@ type mood struct {
 	// Dying ends every thread but Survivor, which is the one that has called exec, or 0.
 	Dying    bool
 	Survivor PID
+	tracing
 }
 
 func (p *Process) atHome() bool { return p.Home == p.table.node.ID }
@@ -99,9 +100,9 @@ func (p *Process) setMood(m mood) {
 		p.table.node.Tell(id, moodChanged{p.PID, m})
 	}
 	p.changed.WakeAll()
-	if m.Stopped || m.Dying {
+	if m.Stopped || m.Halted || m.Dying {
 		for _, t := range p.threads {
-			if t.TID != m.Survivor {
+			if t.held() || m.Dying && t.TID != m.Survivor {
 				t.poke()
 			}
 		}

@@ -48,6 +48,8 @@ type Start struct {
 	Count bool
 	// Observe asks for an event.Batch now and then. All have come before Done, if Count is set too.
 	Observe bool
+	// Debug starts the first process halted, for a debugger: see package debug.
+	Debug bool
 }
 
 // Stream names a flow of bytes.

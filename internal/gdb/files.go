@@ -1,0 +1,36 @@
+package gdb
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+)
+
+// file answers a vFile packet. gdb reads the program and its libraries this way, so that the user need
+// not unpack the image.
+func (s *stub) file(request string) string {
+	const noSuchFile, badDescriptor = "F-1,2", "F-1,9"
+	op, args, _ := strings.Cut(request, ":")
+	first, rest, _ := strings.Cut(args, ",")
+	switch op {
+	case "open":
+		path, _ := hex.DecodeString(first)
+		content := s.target.ReadFile(string(path))
+		if content == nil {
+			return noSuchFile
+		}
+		s.files = append(s.files, content)
+		return fmt.Sprintf("F%x", len(s.files)-1)
+	case "pread":
+		fd := number(first)
+		if fd >= uint64(len(s.files)) {
+			return badDescriptor
+		}
+		length, offset, _ := strings.Cut(rest, ",")
+		part, _ := window(s.files[fd], offset+","+length)
+		return fmt.Sprintf("F%x;%s", len(part), escape(part))
+	case "close", "setfs":
+		return "F0"
+	}
+	return ""
+}

@@ -1,0 +1,80 @@
+package vm
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// An Intrusion is a debugger's read or write, at the root of a space whose threads are halted. It stays
+// within one page. A write to private memory is made whatever its protection, as a breakpoint needs.
+type Intrusion struct {
+	accessor *Accessor
+	addr     uint64
+	data     []byte
+	write    bool
+	// The page is opened for a write, written, and closed again.
+	opening, closing *Change
+	opened, written  bool
+}
+
+// Intrude prepares to write data at addr or, if there is none, to read up to size bytes.
+func Intrude(s *Space, t *node.Task, addr, size uint64, data []byte) *Intrusion {
+	in := &Intrusion{accessor: NewAccessor(s, t), addr: addr, data: data, write: len(data) > 0}
+	if !in.write {
+		in.data = make([]byte, min(size, PageSize-addr%PageSize))
+	}
+	s.Retain()
+	return in
+}
+
+// Step returns the bytes, ErrWait or EFAULT.
+func (in *Intrusion) Step() ([]byte, error) {
+	x := in.accessor
+	var err error
+	if in.write {
+		err = in.store()
+	} else {
+		err = x.Read(in.addr, in.data)
+	}
+	if err == node.ErrWait {
+		x.Waiting()
+		return nil, err
+	}
+	x.Unpin()
+	x.Space.Release()
+	return in.data, err
+}
+
+func (in *Intrusion) store() error {
+	x, start := in.accessor, RoundDown(in.addr)
+	if in.opening == nil {
+		_, m, err := x.Space.mapping(x.task, in.addr, 0)
+		if err != nil {
+			return err
+		}
+		if m.Shared && m.Prot&riscv.Write == 0 || in.addr-start+uint64(len(in.data)) > PageSize {
+			return abi.EFAULT
+		}
+		in.opening = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot | riscv.Write}}
+		in.closing = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot}}
+	}
+	if !in.opened {
+		if _, err := in.opening.Step(x.task, x.Space); err != nil {
+			return err
+		}
+		in.opened = true
+		x.Write(in.addr, in.data)
+	}
+	if !in.written {
+		err := x.Flush()
+		if err == node.ErrWait {
+			return err
+		}
+		in.written, x.failed = true, err != nil
+	}
+	if _, err := in.closing.Step(x.task, x.Space); err != nil {
+		return err
+	}
+	return x.Flush()
+}

@@ -1,0 +1,48 @@
+package test
+
+import (
+	"bufio"
+	"io"
+	"os/exec"
+	"regexp"
+	"testing"
+)
+
+func TestGDB(t *testing.T) {
+	t.Parallel()
+	program := t.TempDir() + "/debuggee"
+	onHost(t, ".", crossCompiler+" -g -pthread testdata/debuggee.c -o "+program)
+	t.Run("follows a thread that migrates", func(t *testing.T) {
+		debug(t, []string{program}, 206, `(?s)Breakpoint 1, visit \(cpu=2\).*on kernel 1.*on kernel 2\) visit.*total \*= 2.*\$1 = 2\n`+
+			`.*visit \(cpu=3\).*on kernel 3\) visit.*in travel.*exited with code 0316`,
+			"break visit", "continue", "info threads", "next", "print total", "continue", "info threads", "backtrace 2",
+			"set var total = 100", "continue")
+	})
+	t.Run("shows a crash", func(t *testing.T) {
+		debug(t, []string{program, "crash"}, 128+11, `(?s)received signal SIGSEGV.*in main \(argc=2.*terminated with signal SIGSEGV`,
+			"continue", "continue")
+	})
+	t.Run("leaves it running", func(t *testing.T) {
+		debug(t, []string{program}, 14, `Breakpoint 1, visit`, "break visit", "continue", "detach")
+	})
+}
+
+// debug runs a job under gdb, and checks how it ends and what gdb says.
+func debug(t *testing.T, job []string, status int, want string, commands ...string) {
+	cmd := runInImage(t, append([]string{"--gdb", "0"}, job...)...)
+	stderr := bufio.NewReader(must(cmd.StderrPipe())(t))
+	must(0, cmd.Start())(t)
+	address := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(must(stderr.ReadString('\n'))(t))
+	args := []string{"-nx", "-batch", "-ex", "set remotetimeout 600", "-ex", "target remote " + address}
+	for _, command := range commands {
+		args = append(args, "-ex", command)
+	}
+	said, _ := exec.CommandContext(within(t, 1), "gdb-multiarch", args...).CombinedOutput()
+	if !regexp.MustCompile(want).Match(said) {
+		t.Errorf("gdb said:\n%s", said)
+	}
+	rest, _ := io.ReadAll(stderr)
+	if cmd.Wait(); cmd.ProcessState.ExitCode() != status {
+		t.Errorf("the job ended with %v, and not %d:\n%s", cmd.ProcessState, status, rest)
+	}
+}
