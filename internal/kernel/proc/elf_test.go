@@ -31,6 +31,7 @@ func load(t *testing.T, file []byte) error {
 	n := node.New(0, node.Host{Config: &node.Config{Cores: []node.Core{{Memory: 1 << 30}}}, Disk: &disk, Core: core})
 	source := vm.Source{Content: disk.PutFile(0o755, file).Content, Path: "/fuzzed"}
 	l := &loader{program: &executable{Program: fs.Program{Source: source, Size: int64(len(file))}}}
+	l.helper = l.program
 	task := n.NewTask()
 	layout, err := l.program.parse(task)
 	if err != nil {
