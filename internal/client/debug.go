@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"rookery/internal/abi"
+	"rookery/internal/gdb"
+	"rookery/internal/kernel/debug"
+	"rookery/internal/kernel/job/message"
+)
+
+// debugger passes messages between a session and the gdb that connects to it. No send blocks: one
+// request is out at a time, and a process halts again only after it was resumed.
+type debugger struct {
+	answers chan debug.Answer
+	halted  chan debug.Halted
+	exited  chan message.Exited
+	over    chan struct{} // closed when gdb has been told all
+}
+
+// startDebugger serves the first gdb that connects.
+func (s *session) startDebugger(ctx context.Context) *debugger {
+	listener := s.job.Debugger
+	d := &debugger{make(chan debug.Answer, 1), make(chan debug.Halted, 1), make(chan message.Exited, 1), make(chan struct{})}
+	ask := func(r debug.Request) debug.Answer {
+		s.link.send(ctx, r)
+		select {
+		case answer := <-d.answers:
+			return answer
+		case exit := <-d.exited:
+			d.exited <- exit
+		case <-ctx.Done():
+		}
+		return debug.Answer{Failed: true}
+	}
+	go func() {
+		defer close(d.over)
+		conn, err := listener.Accept()
+		if listener.Close(); err != nil {
+			return
+		}
+		defer conn.Close()
+		gdb.Serve(conn, gdb.Target{
+			Ask: ask, Halted: d.halted, Exited: d.exited, ReadFile: s.readProgram,
+			Kill: func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },
+		})
+	}()
+	return d
+}
+
+// finish gives gdb a moment to hear how the process ended.
+func (d *debugger) finish(listener net.Listener) {
+	listener.Close()
+	select {
+	case <-d.over:
+	case <-time.After(time.Second):
+	}
+}
+
+// offer passes a message on, unless gdb has gone and left the last one unread.
+func offer[T any](to chan T, m T) {
+	select {
+	case to <- m:
+	default:
+	}
+}

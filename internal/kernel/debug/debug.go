@@ -1,0 +1,53 @@
+// Package debug is what a debugger's client and a job's anchor say to each other, about the job's first
+// process. The client sends one Request at a time, and gets one Answer to each.
+package debug
+
+import "rookery/internal/codec"
+
+func init() { codec.Register(Request{}, Answer{}, Halted{}) }
+
+// Op is what a Request asks for. All but Halt need the process to be halted.
+type Op uint8
+
+// The operations.
+const (
+	Halt           Op = iota
+	Resume            // all threads, or with TID only that one
+	Detach            // and resume
+	ListThreads       //
+	ReadAux           // the auxiliary vector, with the program's path
+	ReadRegisters     // of TID: x0 to x31, pc, f0 to f31 and fcsr, as 64-bit words
+	WriteRegisters    // the same
+	ReadMemory        // up to Size bytes at Addr
+	WriteMemory       // even if it is code
+)
+
+// RegistersSize is the length of the Data that holds a thread's registers.
+const RegistersSize = (32 + 1 + 32 + 1) * 8
+
+// Request is from the client.
+type Request struct {
+	Op         Op
+	TID        int32
+	Addr, Size uint64
+	Data       []byte
+	// Pass is the thread that is to take the fault that it halted for, on Resume. Any other that halted for
+	// one tries its instruction again.
+	Pass int32
+}
+
+// Answer is to a Request.
+type Answer struct {
+	Failed  bool
+	Data    []byte
+	Path    string
+	Threads []int32
+	// Kernel is where the thread is whose registers were read.
+	Kernel int
+}
+
+// Halted says that the process has halted, and for what.
+type Halted struct {
+	TID    int32
+	Signal int
+}
