@@ -55,3 +55,9 @@ the competition came from other scheduling groups; they cost nothing, and stay. 
 0.5 ms and a p99 of 6 ms (one run).
 
 What remains is a message to a kernel that is computing and waiting for a core: it cannot be applied until that thread has finished its slice.
+
+## Garbage
+Allocation and collection were 22% of a crowded hop. Reusing our own structures gave no gain that the noise would show; most of the rest is
+Raft's, whose messages have a pointer for each field. Collecting less often did: with `GOGC=300`, 64 chains cost 60, 61 and 82 µs a hop
+against 69, 77 and 92, and 512 chains 15, 16 and 24 against 19, 19 and 29 (load 180). That would quadruple a large heap too, so an instance
+has a ballast of up to 10 MB instead, which helps only the small ones.
