@@ -140,6 +140,9 @@ func (f forget) Deliver(n *node.Node, _ node.ID) {
 	}
 }
 
+// Process returns the record that this kernel has of a process, or nil.
+func (k *Table) Process(pid PID) *Process { return k.processes[pid] }
+
 // Processes returns the records that this kernel has, homed here or not, in order.
 func (k *Table) Processes() []*Process {
 	all := make([]*Process, 0, len(k.processes))

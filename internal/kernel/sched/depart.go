@@ -83,12 +83,13 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 	}
 }
 
-// When a thread is found to wait for pages more than it computes. The counts keep a few slow answers,
-// on a busy host, from looking like a fight.
+// A thread fights if it waits for pages more than it computes, for long enough not to be just starting:
+// many short waits, or a few for pages that others hold. The counts keep slow answers on a busy host from
+// looking like a fight.
 const (
-	leastFights    = 96
+	leastFights    = 256
 	leastHotFights = 6
-	leastFightTime = 100 * node.Millisecond
+	leastHotTime   = 500 * node.Millisecond
 	leastColdWaits = 1024
 	// firstTruce is long, since to part threads that still fight costs about a second.
 	firstTruce = 10 * node.Second
@@ -101,7 +102,7 @@ const (
 func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	w := t.Mem.Waits
 	ran := int64(t.Ticks - t.Plans.Reviewed) // taking a tick as a nanosecond, which is about what it costs
-	fights := (w.Fights >= leastFights || w.Hot >= leastHotFights) && w.FightTime > max(2*ran, leastFightTime) ||
+	fights := (w.Fights >= leastFights || w.Hot >= leastHotFights && w.FightTime > leastHotTime) && w.FightTime > 2*ran ||
 		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
 	if fights || ran > reviewTicks {
 		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks

@@ -64,7 +64,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, Of(t.Node)
 	if r.reservation == (node.Name{}) {
 		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
-		if load := s.demand(); !r.suits(load) || vm.Full(n) {
+		if load := max(s.demand(), s.siblings(r)); !r.suits(load) || vm.Full(n) {
 			r.Seen = append(r.Seen, sighting{n.ID, load})
 			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
 				return nil, t.Forward(next)
@@ -82,6 +82,15 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 		}
 	}
 	return offer{r.reservation, r.Seen}, nil
+}
+
+// siblings is 1 if the thread's process has a thread here already and the search can still be choosy. One
+// that sleeps now is most likely waiting for work from the same source, and will want the core at the same time.
+func (s *Scheduler) siblings(r *seek) int {
+	if p := s.table.Process(r.Process.PID); p != nil && len(r.Seen) < mostHops {
+		return min(len(p.Threads()), 1)
+	}
+	return 0
 }
 
 // suits reports whether a kernel with this load should take the thread. A difference of two is needed,
