@@ -158,7 +158,9 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 		return
 	}
 	o.flush(span{index, index + 1})
-	p.migratory, p.guessed = p.mode == owned && p.frame != nil && !p.guessed, false
+	if p.mode == owned { // losing the read copy that is left of it says nothing new
+		p.migratory, p.guessed = p.frame != nil && !p.guessed, false
+	}
 	if p.frame != nil {
 		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
 	}

@@ -79,3 +79,17 @@ func (r *rig) shareAndChange(call string, home, caller node.ID, holders node.Set
 	}
 	return r.Start(home, func(t *node.Task, _ *node.Ask) (any, error) { return nil, file.Truncate(t, 100, nil, nil) })
 }
+
+// Two threads away from the home take turns to read a page and then write it. Each soon asks for
+// ownership at its read, so that a turn is one transfer.
+func TestTakingTurnsIsOneTransferEach(t *testing.T) {
+	r, addr := newRig(t, 3), address(0, 0)
+	r.finish(r.change(0, Fill, private(addr, 1)))
+	for turn := range 8 {
+		on := node.ID(1 + turn%2)
+		messages := r.finish(r.load(on, addr)).Messages + r.finish(r.store(on, addr, 1)).Messages
+		if Of(r.Nodes[on]).Idle(); turn >= 2 && messages != 4 {
+			t.Errorf("turn %d took %d messages, want 4", turn, messages)
+		}
+	}
+}
