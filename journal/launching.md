@@ -34,7 +34,8 @@ Instances skip the command line's parser.
 `up --kernels 1000`, confined to two cores of that VM that others were also using, took 22 s. Idle, it used 0.001 of a core,
 2.1 GiB (PSS) and 7,871 threads; the limits check assumes 8 threads and 8 MiB for each kernel. Resuming that chip after `down` did
 not finish in six minutes at commit 3915b3b: each overloaded instance gave up on its witnesses and called the roll itself, and
-one that was looked at had 1,670 descriptors open.
+one that was looked at had 1,670 descriptors open. At commit 1c985de, where no instance is its own witness, the same chip
+started in 8.4 s, answered `ps` in 1.4 s and resumed in 17.5 s (one run, with the two cores still shared).
 
 ## What the tests found
 
