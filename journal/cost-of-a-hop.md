@@ -61,3 +61,9 @@ Allocation and collection were 22% of a crowded hop. Reusing our own structures 
 Raft's, whose messages have a pointer for each field. Collecting less often did: with `GOGC=300`, 64 chains cost 60, 61 and 82 µs a hop
 against 69, 77 and 92, and 512 chains 15, 16 and 24 against 19, 19 and 29 (load 180). That would quadruple a large heap too, so an instance
 has a ballast of up to 10 MB instead, which helps only the small ones.
+
+## Acknowledgements
+In the simulator, with 128 kernels sending 75,000 messages a second at random, 392,000 frames were sent in 2 s. The messages and their commits
+explain 317,000. Most of the rest were acknowledgements that had found no ride within 150 ms, because each pair talks only five times a second.
+A crowded sender now lets them wait a second longer, and the rest fell from 75,600 to 13,600. The price is that such a sender takes a second
+longer to complain of a receiver that hangs.

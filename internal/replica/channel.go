@@ -29,6 +29,8 @@ const (
 	flagGone
 	// flagExpired says that the attachment has ended.
 	flagExpired
+	// flagPatient says that the acknowledgement of these messages may wait for patientDelay longer.
+	flagPatient
 )
 
 // batch is the one frame of a channel, in either direction: some messages, and where its sender stands.

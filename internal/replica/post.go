@@ -12,6 +12,10 @@ const (
 	// An acknowledgement rides on the next message back, or goes alone after ackDelay or ackBytes.
 	ackDelay = 150 * millisecond
 	ackBytes = maxFlying / 4
+	// Among hundreds of busy kernels each pair talks only a few times a second, and acknowledgements
+	// that went alone would be a third of all frames. So a crowded sender gives them longer to find a
+	// ride. It is slower to notice a receiver that hangs, but the backups of a busy one watch it anyway.
+	patientDelay = second
 )
 
 // post is a leader's channels.
@@ -33,6 +37,9 @@ type link struct {
 	channel
 	isDirty bool
 	untold  int // bytes taken since the last acknowledgement
+	ackAt   int64
+	// patient says that the peer sets flagPatient, and waitsLong that this end has.
+	patient, waitsLong bool
 	attachment
 }
 
@@ -55,7 +62,7 @@ func (l *leader) initPost() {
 }
 
 func (l *leader) addLink(peer machine.Peer) *link {
-	c := &link{channel: channel{peer: peer, retryAt: never}}
+	c := &link{channel: channel{peer: peer, retryAt: never}, ackAt: never}
 	if !peer.IsClient() {
 		c.route = firstRoute(int(peer))
 	}
@@ -116,7 +123,7 @@ func (l *leader) take(w *Window) []machine.Input {
 			if c.untold += weight(in.payload); c.untold >= ackBytes {
 				l.touch(c)
 			}
-			l.scanAt = min(l.scanAt, l.n.now+ackDelay)
+			l.oweAck(c)
 			inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
 		}
 	}
@@ -190,10 +197,22 @@ func (l *leader) absorb(c *link, from int, b *batch) {
 		number := c.got - uint64(len(fresh)-1-i)
 		l.inbox = append(l.inbox, input{from: c.peer, number: number, payload: bytes.Clone(payload)})
 	}
+	if len(b.messages) > 0 {
+		c.patient = b.flags&flagPatient != 0
+	}
 	if c.told < c.taken {
-		l.scanAt = min(l.scanAt, l.n.now+ackDelay)
+		l.oweAck(c)
 	}
 	l.touch(c)
+}
+
+func (l *leader) oweAck(c *link) {
+	at := l.n.now + ackDelay
+	if c.patient {
+		at += patientDelay
+	}
+	c.ackAt = min(c.ackAt, at)
+	l.scanAt = min(l.scanAt, c.ackAt)
 }
 
 func (l *leader) stakeClaims() { l.staked, l.claims = l.claims, nil }
@@ -240,12 +259,18 @@ func (l *leader) stepPost() {
 			continue
 		}
 		for c.pending() || c.untold >= ackBytes {
-			l.transmit(c, c.route.instance, c.next())
+			b := c.next()
+			if len(b.messages) > 0 && l.causes >= crowded && !c.peer.IsClient() {
+				b.flags, c.waitsLong = b.flags|flagPatient, true
+			}
+			l.transmit(c, c.route.instance, b)
 		}
 		if len(c.queue) == 0 {
-			c.retryAt = never
+			c.retryAt, c.waitsLong = never, false
 		} else if c.retryAt == never {
-			c.retryAt = l.n.now + l.n.stretch(answerTime)
+			if c.retryAt = l.n.now + l.n.stretch(answerTime); c.waitsLong {
+				c.retryAt += patientDelay
+			}
 		}
 		l.scanAt = min(l.scanAt, c.retryAt)
 	}
@@ -262,10 +287,10 @@ func (l *leader) scan() {
 		}
 		if l.n.now >= c.retryAt {
 			l.poke(c)
-		} else if c.told < c.taken {
+		} else if l.n.now+ackDelay/2 >= c.ackAt {
 			l.transmit(c, c.route.instance, c.header(0))
 		}
-		l.scanAt = min(l.scanAt, c.retryAt)
+		l.scanAt = min(l.scanAt, c.retryAt, c.ackAt)
 	}
 }
 
@@ -283,7 +308,7 @@ func (l *leader) poke(c *link) {
 func (l *leader) transmit(c *link, instance int, next batch) {
 	b := &l.n.batchOut
 	*b = next
-	b.term, c.untold = l.term, 0
+	b.term, c.untold, c.ackAt = l.term, 0, never
 	if c.peer.IsClient() {
 		b.peer, b.token = c.peer, c.token
 		l.n.send(instance, frameToClient, l.g.kernel, b)
