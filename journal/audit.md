@@ -71,6 +71,8 @@ if another seat lagged, which the rule of one bad disk on a whole chip all but f
 recall leaves together with the revoke's answer, so it beats any later request, unless the holder is cut off *and still running*. That is so only
 for the 1.4 s of a lease, and a revoke seldom fell there. Hence the ambush (`internal/check/ambush.go`): teams hold their withdrawals back
 until the moment of the cut, and meanwhile only load. The like bug in unmap is still the hardest: it was found in run 1, 9 and 2 of three tries.
+In a fourth, at b79e9d1, nine runs showed no breach of promise 2: seven passed, and two failed in other ways. So `-planted` can fail on that
+bug, and a short `check` is weak evidence against it.
 
 ## Choices
 - **A client for each thread, and the host's clock.** A flag in shared memory that says "the unmap has returned" would travel behind the recall,

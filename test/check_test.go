@@ -79,7 +79,7 @@ var plantedBugs = []struct {
 	}},
 	{"returning from an unmap before the holders have answered", "--kernels 16 --faults cut", "promise 2.*mapping", []rig.Edit{
 		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, a.holders(start, end))", "if e.Action == Unmap {\n"+
-			"for _, id := range a.holders(start, end) {\nvar b batch\nb.add(id, recall)\nb.start(t.Node)\n}\nreturn nil\n}\n"+
+			"for _, id := range a.holders(start, end) {\nvar b batch\nb.add(id, &recall)\nb.start(t.Node)\n}\nreturn nil\n}\n"+
 			"return a.pages.reclaim(t, recall, a.holders(start, end))"),
 	}},
 	{"carrying a right with a thread", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
