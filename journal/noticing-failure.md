@@ -31,10 +31,12 @@ Each of these was a retry that was harmless on 16 kernels and fed on itself on 1
    | no heartbeat for a backup whose entries were only held back | 33 s | 68,000 |
    | a late answer from a majority is good for longer on a late host | 28 s | 55,000 |
    | timeouts allow for an answer that waits for a core several times | 24 s | 49,000 |
+   | in place of the last but one: the lease itself is longer while timers are over 150 ms late | 19 s | 37,000 |
 
    The first guess, pokes, was nearly worthless. Counting frames by kind showed that over half were roll calls. The cause was that any
-   lateness over a second was taken for a pause and ignored, so the worse the overload, the less of it was seen. Afterwards the real
-   message to all 1,000 kernels took 2.3 s and 0.9 s.
+   lateness over a second was taken for a pause and ignored, so the worse the overload, the less of it was seen. Before the last row, the real
+   message to all 1,000 kernels took 2.3 s and 0.9 s. Without the threshold of 150 ms the burst takes 13 s, but then a host that is merely
+   busy could break the promise of two seconds.
 
 Two more were found in the simulator. When the lease lapsed, the leader stopped the running window at once; on a network with a round trip of
 800 ms that threw away nearly every window. And the guard against a kernel that crashes each of its leaders counted leaders that were

@@ -4,8 +4,8 @@ package replica
 // Every timeout and every retry grows with it, so that a slow host or network is not taken for a dead
 // one, and is not slowed further by questions about it.
 type lag struct {
-	worst, at int64
-	lateness  int64 // of the last timer
+	worst, at        int64
+	lateness, before int64 // of the last timer, and of the one before
 }
 
 func (l *lag) value(now int64) int64 {
@@ -29,12 +29,19 @@ func (l *lag) late(now, by int64) {
 		sample = min(by, l.lateness, 60*second)
 	}
 	l.raise(now, sample)
-	l.lateness = by
+	l.lateness, l.before = by, l.lateness
 }
 
 // ofHost is the part of the lag that is known not to be the network's. Only that is made worse by
 // sending more.
 func (l *lag) ofHost(now int64) int64 { return min(l.lateness, l.value(now)) }
+
+// overload is the part of that which neither a busy host nor a single pause explains. One timer that is
+// nearly on time ends it.
+func (l *lag) overload(now int64) int64 {
+	const busy = 150 * millisecond
+	return max(0, min(l.before, l.ofHost(now))-busy)
+}
 
 // stretch lengthens a timeout by the lag. An answer that needs a commit waits for a core several times.
 func (n *Node) stretch(timeout int64) int64 {

@@ -11,9 +11,10 @@ const (
 	// not grow with the lag, which one pause can raise: it is a promise.
 	majorityLease = 1400 * millisecond
 	// grace is how long each answer counts for, where answers keep coming with less than that of their
-	// lease left. Without it a network or a host that is so slow would stop the chip for good. It is longer on
-	// a host that is overloaded, where the promise does not hold and every question adds to the load.
+	// lease left. Without it a network or a host that is so slow would stop the chip for good.
 	grace = 400 * millisecond
+	// overloadSlack is how many times the lateness of its timers an overloaded instance adds to the lease.
+	overloadSlack = 16
 	// An instance asks again when the last is askAge old. A witness calls again at callAge.
 	askAge  = 500 * millisecond
 	callAge = 300 * millisecond
@@ -59,8 +60,10 @@ func (m *majority) holds() bool {
 	if n.cfg.Layout.Kernels <= maxSeats {
 		return true
 	}
-	age := n.now - m.stamp
-	if age > askAge && m.graceEnds-n.now <= grace+2*n.lag.ofHost(n.now) {
+	// On an overloaded host the promise does not hold. There no answer could come within the lease, and
+	// every question adds to the load.
+	age := n.now - m.stamp - overloadSlack*n.lag.overload(n.now)
+	if age > askAge {
 		m.witnesses.ask()
 	}
 	return age < majorityLease || n.now < m.graceEnds
@@ -79,7 +82,7 @@ func (m *majority) excuse(stamp int64) {
 	if now := m.n.now; now-m.stamp <= majorityLease-grace {
 		m.lateSince = never
 	} else if m.lateSince = min(m.lateSince, now); stamp > m.lateSince {
-		m.graceEnds = now + grace + 8*m.n.lag.ofHost(now)
+		m.graceEnds = now + grace
 	}
 }
 
