@@ -65,3 +65,34 @@ CHIP_CASE(busy_threads_get_a_core_each) {
         for (int n = 0; n < count; n++) distinct += !taken[reports[n].cpu]++;
     }
 }
+
+static _Alignas(PAGE) atomic_long contended;
+
+static void *add_forever(void *argument) {
+    struct report *report = argument;
+    on_cpu(report->cpu - 1);
+    on_any_cpu();
+    for (;;) {
+        for (int n = 0; n < 1000; n++) contended++;
+        int cpu = sched_getcpu() + 1;
+        if (report->cpu != cpu) report->cpu = cpu;
+    }
+    return NULL;
+}
+
+/* Prints how long the gathering took. It fails by never happening. */
+CHIP_CASE(threads_that_fight_come_together) {
+    enum { WRITERS = 10 };
+    struct report *reports = private_memory(WRITERS * sizeof *reports);
+    int64_t start = now_ns();
+    for (int n = 0; n < WRITERS; n++) {
+        reports[n].cpu = n % cpus + 1;
+        start_thread(add_forever, (long)&reports[n]);
+    }
+    for (int apart = 1; apart;) {
+        sleep_ms(20);
+        apart = 0;
+        for (int n = 0; n < WRITERS; n++) apart |= reports[n].cpu != reports[0].cpu;
+    }
+    printf("together after %ld ms\n", (now_ns() - start) / 1000000);
+}

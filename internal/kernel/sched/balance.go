@@ -97,7 +97,7 @@ func (p *proposal) Serve(task *node.Task) (any, error) {
 	b.seeking--
 	t.Plans.Seeking = false
 	if err != nil {
-		b.backOff = min(max(2*b.backOff, leastBackOff), mostBackOff)
+		b.backOff = min(max(b.backOff+b.backOff/2, leastBackOff), mostBackOff)
 		b.next = task.Node.Now() + b.backOff
 		return nil, nil
 	}

@@ -88,7 +88,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 // looking like a fight.
 const (
 	leastFights    = 256
-	leastHotFights = 6
+	leastHotFights = 2
 	leastHotTime   = 500 * node.Millisecond
 	leastColdWaits = 1024
 	// firstTruce is long, since to part threads that still fight costs about a second.
@@ -100,11 +100,14 @@ const (
 // meetingPlace returns where a thread should go if it fights over pages. All who fight over the same
 // pages come to the same answer, with no message.
 func meetingPlace(t *proc.Thread) (node.ID, bool) {
-	w := t.Mem.Waits
+	w, now := t.Mem.Waits, t.Task.Node.Now()
 	ran := int64(t.Ticks - t.Plans.Reviewed) // taking a tick as a nanosecond, which is about what it costs
-	fights := (w.Fights >= leastFights || w.Hot >= leastHotFights && w.FightTime > leastHotTime) && w.FightTime > 2*ran ||
+	// A hold is long in ticks, and ticks in a tight loop are cheap, so there the clock is the measure.
+	mostlyWaits := w.Fights > 0 && 3*w.FightTime > 2*(now-w.Since)
+	fights := w.Fights >= leastFights && w.FightTime > 2*ran ||
+		w.Hot >= leastHotFights && w.FightTime > leastHotTime && mostlyWaits ||
 		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
-	if fights || ran > reviewTicks {
+	if fights || ran > reviewTicks && !mostlyWaits {
 		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks
 	}
 	if t.Process.Space.Spans() {

@@ -2,6 +2,7 @@ package vm
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -37,6 +38,8 @@ type Waits struct {
 	// Hot counts the fights over pages that it wanted back at once.
 	Fights, Hot, Cold   int
 	FightTime, ColdTime int64
+	// Since is when the first fight began.
+	Since int64
 	// Home is the home of the page of the last fight.
 	Home node.ID
 }
@@ -96,6 +99,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		o.memory.holds.pin(n, key, write || p.guessed)
 		x.pins, x.awaited, x.PinnedFor = append(x.pins, key), pageKey{}, 0
 		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
+			w.Since = cmp.Or(w.Since, x.awaitedFrom)
 			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
 			if o.memory.holds.isHot(key) {
 				w.Hot++
