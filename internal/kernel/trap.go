@@ -26,6 +26,7 @@ type trap struct {
 	calling, faulting, napping bool
 	call                       syscalls.Call
 	fault                      riscv.Trap
+	fetching                   bool // the fault waits for another kernel
 	nap                        sched.Nap
 	// returning says that the call has its result, and only its writes to memory are left.
 	returning   bool
@@ -197,7 +198,12 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 
 func (tr *trap) stepFault(t *proc.Thread) error {
 	addr := tr.fault.Addr
-	switch err := t.Mem.Fault(addr, tr.fault.Access); err {
+	err := t.Mem.Fault(addr, tr.fault.Access)
+	if waits := err == node.ErrWait; waits != tr.fetching {
+		tr.fetching = waits
+		sched.Of(t.Task.Node).Fetching(waits)
+	}
+	switch err {
 	case node.ErrWait:
 		return err
 	case nil:

@@ -7,6 +7,9 @@ package replica
 const (
 	gapTrips = 4
 	maxGap   = 3 * millisecond
+	// A round trip of up to easyTrip shows a host with cores to spare. There a gap would only slow a
+	// chain of messages through one kernel, such as the hand-over of a contended page.
+	easyTrip = 250 * microsecond
 	// crowded is the average number of causes of a window from which on there is a gap.
 	crowded = 1.4
 	// maxDeaf bounds how long mail goes unread while a commit is slow.
@@ -37,7 +40,7 @@ func (l *leader) gap() int64 {
 	if l.causes < crowded {
 		return 0
 	}
-	return min(gapTrips*l.roundTrip, maxGap)
+	return min(gapTrips*max(l.roundTrip-easyTrip, 0), maxGap)
 }
 
 func (l *leader) listen() {

@@ -22,6 +22,8 @@ type Scheduler struct {
 	// napping counts the threads that spin and have been put to sleep for it. They wake at the next entry.
 	napping int
 	naps    node.Queue
+	// fetching counts the threads that wait for a page, which is only a pause in their running.
+	fetching int
 	// stalled is when a thread last began to wait for another kernel. It will soon want the core again.
 	stalled int64
 
@@ -48,7 +50,7 @@ const (
 
 // UpdateLoad sets the figure that messages carry.
 func (s *Scheduler) UpdateLoad() {
-	s.node.Load = s.table.Queue.Len() + len(s.reservations) + s.napping
+	s.node.Load = s.table.Queue.Len() + len(s.reservations) + s.napping + s.fetching
 	if s.table.Current != nil {
 		s.node.Load++
 	}
@@ -67,6 +69,15 @@ func (s *Scheduler) EndWindowInputs() { s.naps.WakeAll() }
 
 // Stalled notes that a thread has begun to wait for another kernel.
 func (s *Scheduler) Stalled() { s.stalled = s.node.Now() }
+
+// Fetching notes that a thread has begun to wait for a page, or has stopped.
+func (s *Scheduler) Fetching(begun bool) {
+	if begun {
+		s.fetching++
+	} else {
+		s.fetching--
+	}
+}
 
 // demand is the load as a newcomer would find it.
 func (s *Scheduler) demand() int {

@@ -124,6 +124,9 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 			// An old report may have become just good enough, but a new one that says so goes first.
 			rank[0] = int64(min(report.Load, max(r.Load-2, 0)))
 		}
+		if r.Join {
+			rank[2] = 1 - rank[2] // a kernel that a thread's kernel has heard from probably has a sibling of it
+		}
 		if len(r.Seen) <= choosyHops {
 			rank[1] = -int64(n.Config.Cores[id].Hertz)
 		}
