@@ -121,19 +121,17 @@ func (s *session) folder() (string, error) { return os.MkdirTemp(s.work, "") }
 // cost is what a job took, and what it printed.
 type cost struct {
 	wall, cpu time.Duration
+	kernels   int // that ran any of it
 	output    string
 }
 
 // measure runs a job. On a chip, its CPU is the client's and that of all instances.
 func (s *session) measure(r rig.Runner, job rig.Job) (c cost, err error) {
-	instances := func() (time.Duration, error) { return 0, nil }
+	status := func() (rig.Status, error) { return rig.Status{}, nil }
 	if chip, ok := r.(*rig.Chip); ok {
-		instances = func() (time.Duration, error) {
-			status, err := chip.Status(s.ctx)
-			return status.HostCPU, err
-		}
+		status = func() (rig.Status, error) { return chip.Status(s.ctx) }
 	}
-	before, err := instances()
+	before, err := status()
 	if err != nil {
 		return c, err
 	}
@@ -142,8 +140,13 @@ func (s *session) measure(r rig.Runner, job rig.Job) (c cost, err error) {
 		return c, err
 	}
 	c.wall = time.Since(start)
-	after, err := instances()
-	c.cpu = after - before + cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	after, err := status()
+	c.cpu = after.HostCPU - before.HostCPU + cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	for i, k := range after.Kernels {
+		if k.Instructions > before.Kernels[i].Instructions {
+			c.kernels++
+		}
+	}
 	return c, err
 }
 

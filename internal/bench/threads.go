@@ -8,21 +8,26 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 
 	"rookery/internal/rig"
 )
 
-// compileArgs has Go's compiler use 16 threads.
-var compileArgs = []string{"-c", "16", "-p", "sample", "-D", ".", "-trimpath", "/job=>.", "-o", "sample.a", "sample.go"}
+// xzBlocks is how many pieces xz has to share out.
+const xzBlocks = 32
 
-// threadedPrograms each make a file, which must be the same on any number of kernels.
-var threadedPrograms = []struct {
-	name, output string
-	args         []string
-	check        string // a script that fails if the output is wrong
-}{
-	{"xz -T16", "data.xz", []string{"xz", "-T16", "--block-size=1MiB", "--keep", "--force", "data"}, "xz -dc data.xz | cmp - data"},
-	{"Go's compiler", "sample.a", append([]string{"./compile"}, compileArgs...), "cmp sample.a native.a"},
+// threadedProgram makes a file, which must be the same on any number of kernels.
+type threadedProgram struct {
+	name    string
+	command string
+	check   string // a script that fails if the file is wrong, and removes it
+}
+
+func (s *session) threadedPrograms() []threadedProgram {
+	return []threadedProgram{
+		{"xz -T16", fmt.Sprintf("xz -T16 --block-size=%d --keep data", s.scaled(1<<20)), "xz -dc data.xz | cmp - data; rm data.xz"},
+		{"Go's compiler", "./compile -c 16 -p sample -D . -trimpath /job=>. -o sample.a sample.go", "cmp sample.a native.a; rm sample.a"},
+	}
 }
 
 // threads times threaded programs on the chip, and on a chip of one kernel.
@@ -33,17 +38,18 @@ func threads(s *session) error {
 	}
 	alone := map[string]cost{}
 	run := func(chip *rig.Chip) error {
-		for _, p := range threadedPrograms {
-			c, err := s.measure(chip, rig.Job{Dir: dir, Args: p.args})
+		for _, p := range s.threadedPrograms() {
+			c, err := s.measure(chip, rig.Job{Dir: dir, Args: strings.Fields(p.command)})
 			if err != nil {
 				return err
 			}
-			if _, err := rig.Output(chip.Command(s.ctx, rig.Shell(dir, p.check+"; rm "+p.output))); err != nil {
+			if _, err := rig.Output(chip.Command(s.ctx, rig.Shell(dir, p.check))); err != nil {
 				return fmt.Errorf("wrong answer from %s: %w", p.name, err)
 			}
 			if one, ok := alone[p.name]; ok {
 				s.addCost(p.name+" on all kernels", c)
 				s.add(p.name+" on all kernels", "against one kernel", one.wall.Seconds()/c.wall.Seconds(), "times faster")
+				s.add(p.name+" on all kernels", "kernels that it ran on", float64(c.kernels), "")
 			} else {
 				s.addCost(p.name+" on one kernel", c)
 				alone[p.name] = c
@@ -66,7 +72,7 @@ func (s *session) threadInputs() (string, error) {
 	}
 	random := rand.New(rand.NewPCG(s.Seed, 1))
 	err = errors.Join(
-		os.WriteFile(filepath.Join(dir, "data"), prose(random, s.scaled(32<<20)), 0o644),
+		os.WriteFile(filepath.Join(dir, "data"), prose(random, xzBlocks*s.scaled(1<<20)), 0o644),
 		os.WriteFile(filepath.Join(dir, "sample.go"), goSource(random, s.scaled(3000)), 0o644))
 	for _, args := range [][]string{
 		{"build", "-o", "compile", "cmd/compile"},
