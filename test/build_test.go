@@ -10,13 +10,16 @@ import (
 )
 
 // TestWorkloads runs a little of each benchmark, for its answers. Among them are Lua and zlib against
-// qemu-user byte for byte, and xz and Go's compiler with their threads on many kernels.
+// qemu-user byte for byte, and xz and Go's compiler on a chip of many kernels.
 func TestWorkloads(t *testing.T) {
 	s, _ := debian(t)
 	for _, w := range bench.Workloads {
 		t.Run(w.Name, func(t *testing.T) {
 			t.Parallel()
-			if w.Name == "build" || w.Name == "failover" {
+			switch w.Name {
+			case "ninja", "configure":
+				t.Skip("it cannot be made smaller, and takes minutes under qemu-user")
+			case "build", "failover", "single":
 				peer(t)
 			}
 			report, err := w.Run(within(t, 6), bench.Options{
@@ -25,6 +28,11 @@ func TestWorkloads(t *testing.T) {
 			})
 			if err != nil || len(report.Figures) == 0 {
 				t.Fatalf("%d figures, and then: %v", len(report.Figures), err)
+			}
+			for _, f := range report.Figures {
+				if f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value < 8 {
+					t.Errorf("xz ran on only %v of 16 kernels", f.Value)
+				}
 			}
 		})
 	}
