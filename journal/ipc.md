@@ -79,6 +79,8 @@ read and write of a file that cannot be mapped carries its caller's group and se
 
 Between two streams, a splice holds data that it has read and may not be able to write. We first refused it with EINVAL, which
 programs take as a hint to copy. Now it waits for room, reads, and then overfills the destination if it must.
+That still lost the chunk if the destination failed meanwhile, as when its reader left while the splice waited for the source. So what
+is not written is now put back at the front of the source. With one reader that is exact; a second one may overtake it.
 
 Allowing socket to pipe, while pipe to device was still refused, was a mistake that Go's `TestSplice` caught: Go had already
 moved the data into its pipe when the second half failed.

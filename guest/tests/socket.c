@@ -294,6 +294,54 @@ CASE(splice_between_streams_loses_nothing) {
     CHECK_EQ(received, sent);
 }
 
+/* The destination's reader goes away while the splice waits for its source. */
+static void splice_to_nobody(int from[2]) {
+    int to[2];
+    signal(SIGPIPE, SIG_IGN);
+    on_cpu(1);
+    OK(pipe(to));
+    pid_t splicer = CHILD(2, close(to[0]); CHECK_ERR(splice(from[0], NULL, to[1], NULL, 3, 0), EPIPE));
+    sleep_ms(200);
+    close(to[0]);
+    CHECK_EQ(write(from[1], "abcde", 5), 5);
+    EXITS(splicer, 0);
+    CHECK(read(from[0], buffer, 9) == 5 && !memcmp(buffer, "abcde", 5));
+}
+
+CASE(a_failed_splice_leaves_its_bytes_in_a_pipe) {
+    OK(pipe(pair));
+    splice_to_nobody(pair);
+}
+
+/* On Linux this splice keeps the pipe locked, so the close never returns. */
+CHIP_CASE(a_failed_splice_leaves_its_bytes_in_a_socket) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    splice_to_nobody(pair);
+}
+
+CASE(a_splice_to_a_full_device_leaves_its_bytes) {
+    int ends[2], full = OK(open("/dev/full", O_WRONLY));
+    OK(pipe2(ends, O_NONBLOCK));
+    CHECK_EQ(write(ends[1], "abcde", 5), 5);
+    CHECK_EQ(splice(ends[0], NULL, full, NULL, 3, 0), -1);
+    CHECK(read(ends[0], buffer, 9) == 5 && !memcmp(buffer, "abcde", 5));
+}
+
+/* Not every host allows this. */
+CHIP_CASE(a_socket_can_listen_after_its_connect_has_failed) {
+    struct address nobody = name_of(bound(SOCK_STREAM, loopback(AF_INET, 0))), any = loopback(AF_INET, 0);
+    for (int binds = 0; binds < 2; binds++) {
+        on_cpu(1);
+        int fd = OK(socket(AF_INET, SOCK_STREAM, 0));
+        CHECK_ERR(connect(fd, &nobody.any, nobody.size), ECONNREFUSED);
+        if (binds) OK(bind(fd, &any.any, any.size));
+        OK(listen(fd, 1));
+        on_cpu(2);
+        CHECK_EQ(write(OK(dial(SOCK_STREAM, loopback(AF_INET, name_of(fd).in.sin_port))), "x", 1), 1);
+        CHECK_EQ(read(OK(accept(fd, NULL, NULL)), buffer, 9), 1);
+    }
+}
+
 CASE(descriptors_travel) {
     OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
     EXITS(CHILD(1, {

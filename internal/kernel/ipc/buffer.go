@@ -1,6 +1,8 @@
 package ipc
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
@@ -38,6 +40,12 @@ func (b *Buffer) Bytes() []byte { return b.bytes }
 // Put adds a copy of data.
 func (b *Buffer) Put(n *node.Node, data []byte) {
 	b.bytes = append(b.bytes, data...)
+	part.Of(n).buffered += uint64(len(data))
+}
+
+// PutFirst adds a copy of data before all else.
+func (b *Buffer) PutFirst(n *node.Node, data []byte) {
+	b.bytes = slices.Concat(data, b.bytes)
 	part.Of(n).buffered += uint64(len(data))
 }
 

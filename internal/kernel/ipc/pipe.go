@@ -78,6 +78,11 @@ func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	return nil, p.activity.Wait(t, c.Nonblocking())
 }
 
+func (e *pipeEnd) Rewind(n *node.Node, data []byte) {
+	e.pipe.data.PutFirst(n, data)
+	e.pipe.activity.Arrived()
+}
+
 func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	p := e.pipe
 	if p.readers.open == 0 {

@@ -7,11 +7,11 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(AwaitRoom{}) }
+func init() { codec.Register(AwaitRoom{}, PutBack{}) }
 
 // AwaitRoom is the Operation that waits until a write to a stream would not. A splice between
-// two streams does that before it reads, and then writes with Overfill: so it never holds data that it
-// can neither deliver nor put back.
+// two streams does that before it reads, and then writes with Overfill: so it never waits while it
+// holds data.
 type AwaitRoom struct{ Flags uint32 }
 
 // Apply implements caps.Operation.
@@ -31,4 +31,21 @@ func (a AwaitRoom) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.ERESTARTSYS
 	}
 	return nil, node.ErrWait
+}
+
+// PutBack is the Operation that returns bytes to the front of the stream that they were read from. A splice
+// does that with what its destination has refused.
+type PutBack struct{ Bytes []byte }
+
+// A Rewinder is a stream that can take bytes back. It must take them however full it is.
+type Rewinder interface {
+	Rewind(n *node.Node, data []byte)
+}
+
+// Apply implements caps.Operation.
+func (p PutBack) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if stream, ok := d.File().(Rewinder); ok {
+		stream.Rewind(t.Node, p.Bytes)
+	}
+	return nil, nil
 }

@@ -13,14 +13,15 @@ func init() {
 	declare(
 		Syscall{Name: "sendfile", Run: sysSendfile},
 		Syscall{Name: "copy_file_range", Run: sysCopyFileRange},
-		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a device; between two streams it may overfill the second by 256 KiB"},
+		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a device; between two streams it may overfill the second by 256 KiB; what it cannot write it puts back, where another reader may have overtaken it"},
 	)
 }
 
 // A copier moves bytes from one descriptor to another, through the caller's kernel.
 //
 // It reads a file at explicit offsets, and moves the file's own offset at the end, so that a short
-// write loses nothing. It reads a stream only when no write will have to wait.
+// write loses nothing. It reads a stream only when no write will have to wait, and puts back
+// what it could not write.
 type copier struct {
 	in, out copyEnd
 	checked bool
@@ -160,6 +161,11 @@ func copyBetween(c *Call, a copyArguments, check func(in, out *copyEnd) error) (
 			}
 		}
 	}
+	if x.in.stream() && len(x.data) > 0 {
+		if _, err := caps.DoCap[any](c.Task, &c.Ask, x.in.cap, ipc.PutBack{Bytes: x.data}); err == node.ErrWait {
+			return 0, err
+		}
+	}
 	if x.in.at.Explicit && x.in.pointer == 0 && x.done > 0 {
 		seek := &caps.Seek{Offset: x.in.at.Offset, Whence: abi.SEEK_SET}
 		if _, err := caps.DoCap[int64](c.Task, &c.Ask, x.in.cap, seek); err == node.ErrWait {
@@ -219,6 +225,6 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 	}
 	x.in.at.Offset += int64(count)
 	x.out.at.Offset += int64(count)
-	x.done, x.data = x.done+count, nil
+	x.done, x.data = x.done+count, x.data[count:]
 	return count == caps.MaxTransfer && x.in.at.Explicit && !write.Once, nil
 }

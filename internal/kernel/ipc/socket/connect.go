@@ -90,6 +90,9 @@ type Connect struct {
 	binder      binder
 	find, knock node.Ask
 	server      Accepted
+	called      bool
+	outcome     error
+	release     node.Ask
 }
 
 // Apply implements caps.Operation.
@@ -111,8 +114,14 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, op.aim(t, s)
 	}
 	nonblocking := d.Flags&abi.O_NONBLOCK != 0
-	if err = op.call(t, s, nonblocking); err == node.ErrWait {
-		return nil, err
+	if !op.called {
+		if err = op.call(t, s, nonblocking); err == node.ErrWait {
+			return nil, err
+		}
+		op.called, op.outcome = true, err
+	}
+	if err = op.outcome; err != nil && s.giveUpPort(t, &op.release) == node.ErrWait {
+		return nil, node.ErrWait
 	}
 	s.connecting = false
 	s.activity.Changed()

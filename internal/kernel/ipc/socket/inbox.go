@@ -1,6 +1,8 @@
 package socket
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc"
@@ -55,6 +57,13 @@ func (s *socket) put(n *node.Node, m message, data []byte) error {
 	}
 	s.activity.Arrived()
 	return nil
+}
+
+// Rewind implements ipc.Rewinder.
+func (s *socket) Rewind(n *node.Node, data []byte) {
+	s.inbox.data.PutFirst(n, data)
+	s.inbox.messages = slices.Insert(s.inbox.messages, 0, message{length: len(data), from: s.peerAddress, pid: s.peerPID})
+	s.activity.Arrived()
 }
 
 func continues(last, m message) bool { return last.pid == m.pid && len(last.rights)+len(m.rights) == 0 }

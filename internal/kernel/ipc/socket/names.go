@@ -205,7 +205,7 @@ func (b *binder) claim(t *node.Task, s *socket, a Address, implicit bool) error 
 	k, err := node.Do[key](t, &b.ask, home, c)
 	if err == nil {
 		a.port = k.port
-		s.own, s.bound = a, true
+		s.own, s.bound, s.outgoing = a, true, c.binding.outgoing
 	}
 	return err
 }
@@ -216,4 +216,17 @@ func (b *binder) ensure(t *node.Task, s *socket) error {
 		return nil
 	}
 	return b.bind(t, s, s.own, true)
+}
+
+// giveUpPort frees the port that a failed connect was given. It takes no connections, so a listen needs another.
+func (s *socket) giveUpPort(t *node.Task, ask *node.Ask) error {
+	if !s.outgoing {
+		return nil
+	}
+	k := keyOf(s.own, s.kind)
+	err := ask.Do(t, k.home(t.Node), release{k, s.name})
+	if err == nil {
+		s.own.port, s.bound, s.outgoing = 0, false, false
+	}
+	return err
 }

@@ -41,9 +41,10 @@ type socket struct {
 	options      options
 	activity     ipc.Activity
 
-	own     Address
-	bound   bool // it has claimed own
-	binding coherence.Line
+	own      Address
+	bound    bool // it has claimed own
+	outgoing bool // and did so in order to connect
+	binding  coherence.Line
 
 	connecting, connected bool
 	// peer is the other end of a connection, on this kernel, or whom a unix datagram socket is
