@@ -138,6 +138,9 @@ func (c *Chip) Status(id int) replica.Status {
 	return replica.Status{}
 }
 
+// Handled counts the events of an instance: its frames, timers and pieces of work. It changes in no others.
+func (c *Chip) Handled(id int) int { return c.instances[id].handled }
+
 // Whole reports whether every instance is up, and runs its own kernel and no other.
 func (c *Chip) Whole() bool {
 	for id := range c.instances {

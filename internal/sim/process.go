@@ -16,6 +16,7 @@ type instance struct {
 	id      int
 	disk    *disk
 	boots   int
+	handled int      // events
 	process *process // nil while it is dead
 }
 
@@ -64,6 +65,7 @@ func (p *process) do(t int64, f func()) {
 		case p.paused:
 			p.backlog = append(p.backlog, f)
 		default:
+			p.handled++
 			f()
 			p.review()
 		}

@@ -1,0 +1,175 @@
+package kernel_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
+	"rookery/internal/sim"
+)
+
+var everyEvent = flag.Bool("every-event", false, "TestKillAtEveryStep also kills after the events of other instances")
+
+// A scene is one operation of testdata/steps.c, and the instances that have a part in it.
+type scene struct {
+	name  string
+	roles []role
+}
+
+type role struct {
+	name     string
+	instance int
+}
+
+var (
+	movers  = []role{{"source", 1}, {"destination", 2}}
+	holders = []role{{"caller", 0}, {"home", 1}, {"writing holder", 2}, {"reading holder", 3}}
+	scenes  = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}}
+)
+
+const sceneKernels = 4
+
+// A kill ends an instance after the simulator's event of that number, and restarts it after a while.
+type kill struct {
+	role
+	event int
+	down  time.Duration
+}
+
+// A take is what happened in one playing of a scene.
+type take struct {
+	begin, end int // the events in which the guest made its stamps
+	// steps are each instance's own events, from begin to end.
+	steps [sceneKernels][]int
+	// atHome says that the operation returned on its process's home.
+	atHome bool
+}
+
+// TestKillAtEveryStep plays each operation once, to list the steps of each instance: every frame, timer
+// and piece of work, and so every commit. Then, for each step of each role, it plays it again from the
+// same seed, and kills that instance exactly there. The guest checks the promises.
+func TestKillAtEveryStep(t *testing.T) {
+	guest := compile(t, "testdata/steps.c")
+	for _, s := range scenes {
+		t.Run(s.name, func(t *testing.T) {
+			calm, err := s.play(guest, kill{})
+			if err != nil || calm.begin == 0 || calm.end <= calm.begin || calm.atHome == (s.name == "thread") {
+				t.Fatalf("with no fault: %v (events %d to %d, at home: %t)", err, calm.begin, calm.end, calm.atHome)
+			}
+			kills, queue := s.kills(calm), make(chan kill)
+			t.Logf("%d events, %d kills", calm.end-calm.begin+1, len(kills))
+			var workers sync.WaitGroup
+			for range runtime.NumCPU() {
+				workers.Go(func() {
+					for k := range queue {
+						got, err := s.play(guest, k)
+						if err == nil && (got.begin != calm.begin || got.end < k.event) {
+							err = fmt.Errorf("the kill missed the operation, which took events %d to %d", got.begin, got.end)
+						}
+						if err != nil {
+							t.Errorf("the %s, killed for %v after event %d of %d to %d: %v", k.name, k.down, k.event, calm.begin, calm.end, err)
+						}
+					}
+				})
+			}
+			for i := 0; i < len(kills) && !t.Failed(); i++ {
+				queue <- kills[i]
+			}
+			close(queue)
+			workers.Wait()
+		})
+	}
+}
+
+// kills lists the runs. An instance is back either at once, or long after its kernel was taken over.
+func (s scene) kills(calm take) (kills []kill) {
+	for _, r := range s.roles {
+		for event := calm.begin; event <= calm.end; event++ {
+			if *everyEvent || event == calm.begin || event == calm.end || slices.Contains(calm.steps[r.instance], event) {
+				kills = append(kills, kill{r, event, time.Millisecond}, kill{r, event, time.Second})
+			}
+		}
+	}
+	if *everyEvent || !testing.Short() && runtime.NumCPU() >= 8 {
+		return kills
+	}
+	var few []kill
+	for i := 0; i < len(kills); i += 7 {
+		few = append(few, kills[i])
+	}
+	return few
+}
+
+// play runs the scene until the guest has passed, the chip is whole, and nothing of the guest is left.
+func (s scene) play(guest *program, k kill) (got take, err error) {
+	var chip *sim.Chip
+	var handled [sceneKernels]int
+	event, factory := 1, guest.factory(sceneKernels, 0)
+	chip = sim.New(sim.Options{
+		Kernels: sceneKernels, Seed: max(1, *oneSeed),
+		Factory: func(id int, send machine.Send) machine.Machine {
+			m := factory(id, send).(*kernel.Kernel)
+			m.Node().Stamp = func(args [4]uint64, _ uint64) { got.stamp(m.Node(), args[0], event) }
+			return m
+		},
+		AfterStep: func() error {
+			for id, before := range handled {
+				if handled[id] = chip.Handled(id); handled[id] != before && got.begin != 0 && got.end == 0 {
+					got.steps[id] = append(got.steps[id], event)
+				}
+			}
+			if event == k.event {
+				chip.Kill(k.instance)
+				chip.After(k.down, func() { chip.Restart(k.instance) })
+			}
+			event++
+			return nil
+		},
+	})
+	defer chip.Close()
+	finish, err := start(chip, s.name)
+	if err != nil {
+		return got, err
+	}
+	if err := errors.Join(finish(), chip.RunUntil(chip.Whole)); err != nil {
+		return got, fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, sceneKernels)))
+	}
+	if err := chip.RunUntil(func() bool { return leftovers(chip) == nil }); err != nil {
+		return got, errors.Join(err, leftovers(chip))
+	}
+	return got, nil
+}
+
+// stamp notes the first time that the guest makes each stamp. Later ones are replays.
+func (got *take) stamp(n *node.Node, which uint64, event int) {
+	const begin, end = 1, 2
+	switch {
+	case which == begin && got.begin == 0:
+		got.begin = event
+	case which == end && got.end == 0:
+		got.end, got.atHome = event, proc.Of(n).Current.Process.Home == n.ID
+	}
+}
+
+func leftovers(chip *sim.Chip) error {
+	for id := range sceneKernels {
+		k, used := chip.Machine(id).(*kernel.Kernel)
+		if !used {
+			continue // it has had no window
+		}
+		if bytes, left := vm.Of(k.Node()).Used(), proc.Of(k.Node()).Leftovers(); bytes != 0 || left != 0 {
+			return fmt.Errorf("kernel %d is left with %d bytes of frames and %d records of processes", id, bytes, left)
+		}
+	}
+	return nil
+}
