@@ -69,19 +69,27 @@ func (m *majority) holds() bool {
 	return age < majorityLease || n.now < m.graceEnds
 }
 
-// relayed takes another instance's stamp. One from a clock that is ahead is of no use.
+// relayed takes another instance's stamp. One from a clock that is ahead is of no use. One that is
+// timely ends a run of late answers, whichever way it came.
 func (m *majority) relayed(stamp int64) {
 	if stamp > m.stamp && stamp <= m.n.now {
 		m.stamp = stamp
 	}
+	if m.timely() {
+		m.lateSince = never
+	}
 }
+
+func (m *majority) timely() bool { return m.n.now-m.stamp <= majorityLease-grace }
 
 // excuse grants grace for a late answer, but only if its roll call began after another late answer
 // came. So what waited in a socket during a pause gets none.
 func (m *majority) excuse(stamp int64) {
-	if now := m.n.now; now-m.stamp <= majorityLease-grace {
-		m.lateSince = never
-	} else if m.lateSince = min(m.lateSince, now); stamp > m.lateSince {
+	if m.timely() {
+		return
+	}
+	now := m.n.now
+	if m.lateSince = min(m.lateSince, now); stamp > m.lateSince {
 		m.graceEnds = now + grace
 	}
 }
