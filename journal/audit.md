@@ -88,3 +88,25 @@ bug, and a short `check` is weak evidence against it.
 `check` runs on one host, and no run had more than 256 kernels or lasted more than 11 minutes. It does not cut the power, fill a disk, or try
 sockets, signals, futexes or `exec` under faults; other tests do some of that. It times faults to meet withdrawals but not each step of a
 migration, which it hits only by chance.
+
+## A kill at every step
+
+Random faults meet a given step of a migration only by chance. `TestKillAtEveryStep` plays one operation in the simulator, lists each
+party's events, and replays the seed once for each, with that party killed there and restarted after 1 ms or after 1 s.
+
+| operation | events on the chip | runs |
+|---|---|---|
+| a whole process moves | 94 | 132 |
+| a thread moves, and touches its dirty pages | 437 | 780 |
+| revoke | 134 | 280 |
+| munmap | 312 | 636 |
+
+All passed, in 120 CPU-seconds on a shared host. Killing after the other instances' events as well (`-every-event`) changes only when
+the others notice, and takes over three times as many runs.
+
+Of five planted bugs it caught four. A message delivered twice, and an heir that cuts the window it inherits, pass without a kill and fail
+with one in all four operations. A holder that keeps its TLB, or its mapping, fails even without. It missed a message that is acknowledged
+before it commits, which `TestChaos` is there to catch.
+
+A second reading of `replica/majority.go` found that only a witness's answer ended a run of late answers. An instance that lived on relayed
+stamps therefore took two pauses, however far apart, for a slow network (`TestPausesFarApartEarnNoGrace`).
