@@ -35,7 +35,7 @@ const (
 type Status struct {
 	Kernels   []KernelStatus   `json:"kernels"`
 	Instances []InstanceStatus `json:"instances"`
-	// Counters leaves out any kernel that is Leaderless.
+	// Counters has, for a kernel that is being taken over, the last that any status showed.
 	Counters   Counters            `json:"counters"`
 	Faults     instance.Faults     `json:"faults"`
 	Durability instance.Durability `json:"durability"`
@@ -78,6 +78,7 @@ func (c *Counters) fields() []*uint64 {
 	return []*uint64{
 		&c.Instructions, &c.StateChanges, &c.CrossKernelChanges, &c.Migrations, &c.PageTransfers,
 		&c.Messages, &c.UnknownCalls, &c.Commits, &c.Takeovers,
+		&c.Memory, &c.Files, &c.Descriptors, &c.Processes, &c.Placement, &c.Communication, &c.Other,
 	}
 }
 
@@ -118,6 +119,7 @@ func (c *Chip) Status(ctx context.Context) Status {
 			k.Counters = Counters{told.Counters, told.Commits, told.Takeovers}
 		}
 	}
+	c.keepFromFalling(s.Kernels)
 	for _, k := range s.Kernels {
 		s.Counters = s.Counters.Plus(k.Counters)
 	}

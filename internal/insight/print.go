@@ -113,7 +113,26 @@ func (r *Report) tables() []*table {
 			cores.add(id, u.Type, Grouped(u.Instructions), percent(u.Load))
 		}
 	}
-	return []*table{summary, types, programs, calls, pages, cores}
+	return []*table{summary, types, programs, calls, r.causes(), pages, cores}
+}
+
+func (r *Report) causes() *table {
+	t := &table{title: "Messages, by cause"}
+	t.add("cause", "messages", "share")
+	add := func(cause string, count uint64) {
+		if count > 0 {
+			t.add(cause, Grouped(count), percent(float64(count)/float64(r.Counters.Messages)))
+		}
+	}
+	c := r.Counters.Causes
+	add("pages and mappings", c.Memory)
+	add("names and files", c.Files)
+	add("descriptors, reads and writes", c.Descriptors)
+	add("processes and signals", c.Processes)
+	add("placement and migration", c.Placement)
+	add("sockets, terminals and polling", c.Communication)
+	add("the rest", c.Other)
+	return t
 }
 
 // WriteText writes the report for a terminal.

@@ -101,6 +101,18 @@ type Counters struct {
 	PageTransfers      uint64 `json:"page_transfers"`
 	Messages           uint64 `json:"messages"`
 	UnknownCalls       uint64 `json:"unknown_calls"`
+	Causes
+}
+
+// Causes divides Messages by what they were about. An answer counts with its request.
+type Causes struct {
+	Memory        uint64 `json:"messages_memory"`
+	Files         uint64 `json:"messages_files"`
+	Descriptors   uint64 `json:"messages_descriptors"`
+	Processes     uint64 `json:"messages_processes"`
+	Placement     uint64 `json:"messages_placement"`
+	Communication uint64 `json:"messages_communication"`
+	Other         uint64 `json:"messages_other"`
 }
 
 // Factory makes kernel id in its first state. That must be cheap: a chip makes a thousand.

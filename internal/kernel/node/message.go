@@ -51,7 +51,7 @@ func (n *Node) Tell(to ID, notice Notice) {
 		notice.Deliver(n, to)
 		return
 	}
-	n.send(to, header{kind: kindNotice}, notice)
+	n.send(to, header{kind: kindNotice}, notice, notice)
 }
 
 // Post has r served at home, and drops the answer.
@@ -67,7 +67,7 @@ func (n *Node) pose(to ID, question Name, r Request, interrupted bool) {
 		n.admit(question, to, r, interrupted)
 		return
 	}
-	n.send(to, header{kindRequest, interrupted, question}, r)
+	n.send(to, header{kindRequest, interrupted, question}, r, r)
 }
 
 // admit gives a request its task.
@@ -80,7 +80,7 @@ func (n *Node) admit(question Name, from ID, r Request, interrupted bool) {
 	}
 }
 
-func (n *Node) answer(question Name, answer any, err error, crossed bool) {
+func (n *Node) answer(question Name, r Request, answer any, err error, crossed bool) {
 	switch {
 	case question.Home == n.ID:
 		// A grant to this kernel must be used before the next request on its line, which has been woken
@@ -91,9 +91,9 @@ func (n *Node) answer(question Name, answer any, err error, crossed bool) {
 			asker.step()
 		}
 	case err != nil:
-		n.send(question.Home, header{kindRefusal, true, question}, err)
+		n.send(question.Home, header{kindRefusal, true, question}, err, r)
 	default:
-		n.send(question.Home, header{kindAnswer, true, question}, answer)
+		n.send(question.Home, header{kindAnswer, true, question}, answer, r)
 	}
 }
 
@@ -103,13 +103,13 @@ func (n *Node) interrupt(q *question) {
 		return // a grant always comes
 	}
 	if q.to != n.ID {
-		n.send(q.to, header{kind: kindInterrupt, question: name}, nil)
+		n.send(q.to, header{kind: kindInterrupt, question: name}, nil, nil)
 	} else if t := n.serving[name]; t != nil {
 		t.Interrupt()
 	}
 }
 
-func (n *Node) send(to ID, h header, body any) {
+func (n *Node) send(to ID, h header, body, about any) {
 	first := byte(h.kind) << 1
 	if h.flag {
 		first |= 1
@@ -122,7 +122,7 @@ func (n *Node) send(to ID, h header, body any) {
 	if body != nil {
 		b = n.encoder.Append(b, body)
 	}
-	n.Counters.Messages++
+	n.count(about)
 	if len(b) > pieceSize {
 		n.sendInPieces(to, b)
 	} else {

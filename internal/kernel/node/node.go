@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/bits"
+	"reflect"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -75,9 +76,10 @@ type Node struct {
 	loads   map[ID]Report
 	pieces  map[ID][]byte // of long messages, as far as they have come
 
-	encoder codec.Encoder `codec:"-"`
-	decoder codec.Decoder `codec:"-"`
-	buffer  []byte        `codec:"-"`
+	encoder codec.Encoder            `codec:"-"`
+	decoder codec.Decoder            `codec:"-"`
+	buffer  []byte                   `codec:"-"`
+	causes  map[reflect.Type]*uint64 `codec:"-"` // a cache of totalOf
 }
 
 // New returns a kernel's first state.

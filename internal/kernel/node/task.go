@@ -60,6 +60,9 @@ func (t *Task) Run(r Request) {
 // Busy reports whether the task has a request that is not finished.
 func (t *Task) Busy() bool { return t.request != nil }
 
+// Request is what the task is busy with, or nil.
+func (t *Task) Request() Request { return t.request }
+
 // Wake has the task stepped again, after the current step.
 func (t *Task) Wake() {
 	if t.request != nil && !t.woken {
@@ -109,7 +112,7 @@ func (t *Task) finish(answer any, err error) {
 	if to, ok := err.(forward); ok {
 		n.pose(ID(to), t.question, request, false)
 	} else {
-		n.answer(t.question, answer, err, t.Crossed)
+		n.answer(t.question, request, answer, err, t.Crossed)
 	}
 }
 

@@ -1,0 +1,40 @@
+package chip
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// highestFile holds the greatest counts that each kernel has been seen with. It is only a memory of what
+// was shown: it is not synced, and a status does without it.
+const highestFile = "counters"
+
+// keepFromFalling raises each count to the greatest that any earlier status has shown. Only a leader
+// executes, so nobody has a kernel's counts while it is leaderless, and they start again from a checkpoint
+// while it is replayed. The replay always gets as far as what was shown.
+func (c *Chip) keepFromFalling(kernels []KernelStatus) {
+	f, err := os.OpenFile(filepath.Join(c.State, highestFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	// The holder may have been stopped, and a status must answer. So without the lock it only reads.
+	locked := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+	var counts []*uint64
+	for id := range kernels {
+		counts = append(counts, kernels[id].fields()...)
+	}
+	highest, risen := make([]byte, 8*len(counts)), false
+	_, _ = f.ReadAt(highest, 0) // what is missing is zero
+	for i, count := range counts {
+		was := binary.LittleEndian.Uint64(highest[8*i:])
+		risen, *count = risen || *count > was, max(*count, was)
+		binary.LittleEndian.PutUint64(highest[8*i:], *count)
+	}
+	if locked && risen {
+		_, _ = f.WriteAt(highest, 0)
+	}
+}
