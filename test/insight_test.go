@@ -42,6 +42,11 @@ func TestModelledTime(t *testing.T) {
 		if work == "threads" && (len(r.Pages) == 0 || r.Pages[0].Symbol != "hot_counter") {
 			t.Errorf("the most contended pages are %+v", r.Pages)
 		}
+		c := r.Counters.Causes
+		if sum := c.Memory + c.Files + c.Descriptors + c.Processes + c.Placement + c.Communication + c.Other; sum != r.Counters.Messages ||
+			c.Placement == 0 || work == "threads" && c.Memory == 0 || work == "turns" && c.Descriptors < 100 {
+			t.Errorf("%s: the causes of %d messages are %+v", work, r.Counters.Messages, c)
+		}
 		var timeline struct{ TraceEvents []struct{ Ph string } }
 		must(0, json.Unmarshal(must(os.ReadFile(file+".json"))(t), &timeline))(t)
 		phases := map[string]int{}

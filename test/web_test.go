@@ -10,7 +10,7 @@ import (
 func TestWeb(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 4)
-	begin(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x # <img src=x>")).await("ready")
+	begin(t, on(t, chip, "exec", "sh", "-c", "sh -c 'sleep 0.1; echo ready; read x'; : # <img src=x>")).await("ready")
 	server := begin(t, on(t, chip, "web"))
 	server.await("\n")
 	site, query, _ := strings.Cut(strings.TrimSpace(server.stdout.String()), "?")
@@ -24,7 +24,7 @@ func TestWeb(t *testing.T) {
 			t.Errorf("%s %s: %s: %.300s", method, path, response.Status, body)
 		}
 	}
-	for _, path := range []string{"", "status", "metrics", "processes", "?token=wrong"} {
+	for _, path := range []string{"", "status", "metrics", "processes", "debug/pprof/goroutine?instance=0", "?token=wrong"} {
 		ask("GET", path, "", 401, "token")
 	}
 	ask("POST", "fault/kill?instances=1", "", 401, "token")
@@ -34,7 +34,26 @@ func TestWeb(t *testing.T) {
 
 	ask("GET", "?"+query, "", 200, "<title>Rookery")
 	ask("GET", "processes?"+query, "", 200, `\u003cimg`)
+	ask("GET", "processes?"+query, "", 200, `"wait4":1`)
+	const gzip = "\x1f\x8b"
+	ask("GET", "debug/pprof/profile?instance=2&seconds=1&"+query, "", 200, gzip)
+	ask("GET", "debug/pprof/goroutine?instance=2&"+query, "", 200, gzip)
+	ask("GET", "debug/pprof/heap?instance=2&"+query, "", 409, "GODEBUG")
+	ask("GET", "debug/pprof/profile?instance=4&"+query, "", 409, "instance=3")
 	ask("POST", "fault/kill?instances=1&"+query, strings.TrimSuffix(site, "/"), 200, "")
 	ask("GET", "metrics?"+query, "", 200, "rookery_instance_up{id=\"0\"} 1\nrookery_instance_up{id=\"1\"} 0\n")
 	ask("POST", "fault/kill?instances=9&"+query, "", 409, "no instance 9")
+}
+
+func TestCountersNeverFall(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 4)
+	run(t, on(t, chip, "exec", "--via", "1", "true"))
+	before := status(t, chip).Counters
+	run(t, on(t, chip, "fault", "pause", "1"))
+	for name, count := range status(t, chip).Counters {
+		if count < before[name] || before["instructions"] == 0 {
+			t.Errorf("%s went from %v to %v", name, before[name], count)
+		}
+	}
 }

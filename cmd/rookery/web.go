@@ -23,7 +23,11 @@ func webCommand() *cobra.Command {
 		Use:   "web --state DIR",
 		Short: "Serve a live page of a chip, and its /metrics for Prometheus",
 		Long: `Serve a live page of a chip, and its /metrics for Prometheus, until interrupted. It listens only on the
-loopback address, and prints the page's address with a fresh token. Set $` + tokenVariable + ` to choose the token.`,
+loopback address, and prints the page's address with a fresh token. Set $` + tokenVariable + ` to choose the token.
+
+It also serves Go's profiles of each instance, as /debug/pprof/profile, goroutine, heap and allocs.`,
+		Example: `  ROOKERY_TOKEN=secret rookery web --state chip --port 7000 &
+  go tool pprof 'http://127.0.0.1:7000/debug/pprof/profile?instance=3&seconds=10&token=secret'`,
 		Args: cobra.NoArgs,
 	}
 	state, port := addStateFlag(cmd), cmd.Flags().Int("port", 0, "listen on this `PORT`, and not on any free one")

@@ -106,6 +106,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if job.Stats {
 		own, all := &s.result.Counters, c.Status(ctx).Since(before)
 		own.Messages, own.PageTransfers, own.Commits, own.Takeovers = all.Messages, all.PageTransfers, all.Commits, all.Takeovers
+		own.Causes = all.Causes
 	}
 	return s.result, nil
 }
@@ -154,20 +155,26 @@ func environment(pairs []string) ([]string, error) {
 
 // Processes lists the chip's processes, in the order of their pids. It needs every kernel to answer.
 func Processes(ctx context.Context, c *chip.Chip) ([]message.Process, error) {
+	answer, err := Survey(ctx, c, message.List{})
+	return answer.List, err
+}
+
+// Survey is Processes, with whatever else question asks for.
+func Survey(ctx context.Context, c *chip.Chip, question message.List) (none message.Processes, _ error) {
 	if err := c.CheckUsable(); err != nil {
-		return nil, err
+		return none, err
 	}
 	l, err := attach(ctx, c, nil, false)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer l.Close()
-	l.send(ctx, message.List{})
+	l.send(ctx, question)
 	m, err := l.receive(ctx)
 	answer, ok := m.(message.Processes)
 	if !ok {
-		return nil, cmp.Or(err, fmt.Errorf("the kernel answered with %T", m))
+		return none, cmp.Or(err, fmt.Errorf("the kernel answered with %T", m))
 	}
 	slices.SortFunc(answer.List, func(a, b message.Process) int { return a.PID - b.PID })
-	return answer.List, nil
+	return answer, nil
 }

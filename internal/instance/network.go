@@ -250,6 +250,8 @@ func (n *network) deliver(c *conn, frame []byte) {
 		if n.filter.passes(c.id, n.cfg.ID) {
 			n.handler.fromInstance(c.id, frame)
 		}
+	case roleProfile:
+		n.serveProfile(c, frame)
 	case roleClient:
 		token, kernel, ok := n.handler.fromClient(frame)
 		if !ok || c.token != 0 && c.token != token {

@@ -36,6 +36,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	}
 	runtime.GOMAXPROCS(threads(cfg.Chip))
 	preferWaking()
+	stopSamplingHeap()
 	defer runtime.KeepAlive(ballast(cfg.Chip))
 	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
 	if err != nil {

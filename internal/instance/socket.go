@@ -46,8 +46,9 @@ const (
 	roleUnknown role = iota
 	roleInstance
 	roleClient
-	roleStatus // it is sent one frame
-	roleFaults // the faults have changed; it is sent one frame when they are in force
+	roleStatus  // it is sent one frame
+	roleFaults  // the faults have changed; it is sent one frame when they are in force
+	roleProfile // it sends one frame, and is sent one
 )
 
 type hello struct {
@@ -65,7 +66,7 @@ func decodeHello(frame []byte, kernels int) (h hello, ok bool) {
 		return h, false
 	}
 	h = hello{role(frame[0]), replica.Lane(frame[1]), int(binary.LittleEndian.Uint32(frame[2:]))}
-	return h, h.role > roleUnknown && h.role <= roleFaults && h.lane < replica.Lanes && h.id < kernels
+	return h, h.role > roleUnknown && h.role <= roleProfile && h.lane < replica.Lanes && h.id < kernels
 }
 
 // socketDir is the open folder of a chip's sockets. They are named through its descriptor, because
@@ -112,14 +113,17 @@ func (c Chip) connect(ctx context.Context, id int) (net.Conn, error) {
 	return conn, err
 }
 
-// ask makes a connection for one answer.
-func (c Chip) ask(ctx context.Context, id int, r role) ([]byte, error) {
+// ask makes a connection for one answer, after sending any frames.
+func (c Chip) ask(ctx context.Context, id int, r role, frames ...[]byte) ([]byte, error) {
 	conn, err := c.dial(ctx, id, r)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	for _, frame := range frames {
+		_, _ = conn.Write(appendFrame(nil, frame)) // an error shows again in reading
+	}
 	frame, err := readFrame(conn)
 	if err != nil {
 		return nil, fmt.Errorf("instance %d does not answer: %w", id, errors.Join(ctx.Err(), err))

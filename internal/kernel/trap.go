@@ -140,6 +140,14 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	return nil, err
 }
 
+// Awaited implements proc.Waiter.
+func (tr *trap) Awaited() (proc.Stall, bool) {
+	if tr.faulting {
+		return proc.Stall{Fault: true, What: tr.fault.Addr}, true
+	}
+	return proc.Stall{What: tr.call.Number}, tr.calling
+}
+
 func (tr *trap) step(t *proc.Thread) error {
 	if tr.calling {
 		if err := tr.stepCall(t); err != nil || t.Gone() {

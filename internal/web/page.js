@@ -7,7 +7,7 @@ const rates = [
   ["instructions", "instructions"], ["state_changes", "state changes"], ["cross_kernel_changes", "across kernels"],
   ["migrations", "migrations"], ["page_transfers", "page transfers"], ["messages", "messages"], ["commits", "commits"],
 ].map(([key, name]) => ({ key, name, history: [], byKernel: [] }));
-const cells = [], chosen = new Set();
+const cells = [], chosen = new Set(), samples = [];
 let shown = rates[0], latest, lastClicked = 0;
 
 async function ask(path, method = "GET") {
@@ -124,9 +124,23 @@ async function updateStatus() {
   draw();
 }
 
+// drawWaits ranks the calls or the pages that threads were found waiting for.
+function drawWaits(kind) {
+  const sums = new Map(), most = 6;
+  for (const [name, threads] of samples.flatMap(s => Object.entries(s[kind]))) sums.set(name, (sums.get(name) ?? 0) + threads);
+  $(kind).replaceChildren();
+  for (const [name, sum] of [...sums].sort((a, b) => b[1] - a[1]).slice(0, most)) {
+    const row = add($(kind), "tr");
+    for (const text of [name, (sum / samples.length).toFixed(1)]) add(row, "td", text);
+  }
+  if (!sums.size) add(add($(kind), "tr"), "td", "none");
+}
+
 async function updateProcesses() {
   if (!$("follow").checked) return;
-  const { total, list } = await ask("processes");
+  const { total, list, waits } = await ask("processes");
+  if (samples.push(waits) > 10) samples.shift();
+  ["calls", "pages"].forEach(drawWaits);
   $("total").textContent = `${total} in all`;
   $("processes").replaceChildren();
   for (const p of list ?? []) {

@@ -1,4 +1,4 @@
-// Package web serves the live page of a chip, and its metrics. Whoever can use the page can break the
+// Package web serves the live page of a chip, its metrics and its profiles. Whoever can use the page can break the
 // chip, so every request needs a token, and none may come from another site.
 package web
 
@@ -55,6 +55,7 @@ func New(c *chip.Chip) *Server {
 	s.mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { reply(w, s.status(), nil) })
 	s.mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { writeMetrics(w, s.status().Status) })
 	s.mux.HandleFunc("GET /processes", s.processes)
+	s.mux.HandleFunc("GET /debug/pprof/{name}", s.profile)
 	s.mux.HandleFunc("POST /fault/{kind}", s.fault)
 	return s
 }
@@ -97,15 +98,16 @@ func (s *Server) status() snapshot {
 	return s.latest
 }
 
-// processes answers with those that run, and then those that have run longest.
+// processes answers with those that run, and then those that have run longest, and with a sample of waits.
 func (s *Server) processes(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), listTimeout)
 	defer cancel()
-	list, err := client.Processes(ctx, s.chip)
+	seen, err := client.Survey(ctx, s.chip, message.List{Waits: true})
+	list := seen.List
 	slices.SortStableFunc(list, func(a, b message.Process) int {
 		return cmp.Or(strings.Compare(a.State, b.State), cmp.Compare(b.CPU, a.CPU))
 	})
-	reply(w, map[string]any{"total": len(list), "list": list[:min(len(list), mostProcesses)]}, err)
+	reply(w, map[string]any{"total": len(list), "list": list[:min(len(list), mostProcesses)], "waits": newSample(seen)}, err)
 }
 
 func (s *Server) fault(w http.ResponseWriter, r *http.Request) {

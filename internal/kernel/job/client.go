@@ -63,8 +63,8 @@ func Receive(n *node.Node, in machine.Input) {
 		jobs[in.From] = newJob(n, in.From, start)
 		n.Spawn(jobs[in.From])
 	default: // anything but a List is for a job that has just ended
-		if _, lists := m.(message.List); lists {
-			n.Spawn(&listing{client: in.From})
+		if list, lists := m.(message.List); lists {
+			n.Spawn(&listing{client: in.From, wantsWaits: list.Waits})
 		}
 	}
 }

@@ -12,11 +12,20 @@ func init() { codec.Register((*listing)(nil)) }
 
 // listing answers a client's List.
 type listing struct {
-	client machine.Peer
-	round  node.Round
+	client     machine.Peer
+	round      node.Round
+	wantsWaits bool
+	sampling   node.Round
 }
 
 func (l *listing) Serve(t *node.Task) (any, error) {
+	var waits []proc.Stall
+	if l.wantsWaits {
+		var err error
+		if waits, err = proc.Stalls(t, &l.sampling); err != nil {
+			return nil, err
+		}
+	}
 	all, err := proc.List(t, &l.round)
 	if err != nil {
 		return nil, err
@@ -30,6 +39,9 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 		if command := d.Attributes.Command; command != nil {
 			answer.List[i].Args = proc.Abridge(command.Argv, machine.MaxPayload/4/len(all))
 		}
+	}
+	for _, w := range waits {
+		answer.Waits = append(answer.Waits, message.Wait{PID: int(w.PID), Fault: w.Fault, What: w.What})
 	}
 	t.Node.TellClient(l.client, answer)
 	return nil, nil

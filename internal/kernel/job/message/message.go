@@ -157,10 +157,23 @@ type Done struct {
 }
 
 // List asks for the chip's processes.
-type List struct{}
+type List struct {
+	// Waits asks for Processes.Waits too.
+	Waits bool
+}
 
 // Processes answers List.
-type Processes struct{ List []Process }
+type Processes struct {
+	List  []Process
+	Waits []Wait
+}
+
+// A Wait is a thread that was found waiting for the page with an address, or else in the call with a number.
+type Wait struct {
+	PID   int
+	Fault bool
+	What  uint64
+}
 
 // Process is one line of `rookery ps`.
 type Process struct {
