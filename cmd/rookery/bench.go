@@ -39,8 +39,8 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	flags.Uint64Var(&o.Seed, "seed", 1, "what the workload's data and choices follow from")
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, and qemu-user only if its outputs are not remembered")
-	flags.Float64Var(&o.Rate, "rate", 2e6, "the changes a second that day offers")
-	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long day offers them")
+	flags.Float64Var(&o.Rate, "rate", 2e6, "for day: the state changes a second that it offers")
+	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day: how long it runs")
 	asJSON := flags.Bool("json", false, "print JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

@@ -32,7 +32,7 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	flags.IntVar(&f.kernels, "kernels", kernels, "a chip of `N` cores, a quarter of them big")
 	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
-	flags.StringVar(&f.durability, "durability", "", "what saved work survives: `power` (a loss of it) or crash (of any process)")
+	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check) or crash (of any process)")
 	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
 	must(cmd.MarkFlagFilename("chip", "toml"))
 	must(cmd.RegisterFlagCompletionFunc("image", completeImages))

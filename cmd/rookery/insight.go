@@ -32,7 +32,7 @@ type insightFlags struct {
 
 func (f *insightFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&f.filter, "strace", "", "show system calls: all, or as in --strace=openat,execve or --strace='!futex', some `CALLS`")
+	flags.StringVar(&f.filter, "strace", "", "show all system calls, or only some `CALLS`: --strace=openat,execve or --strace='!futex'")
 	flags.Lookup("strace").NoOptDefVal = "all"
 	flags.StringVar(&f.straceFile, "strace-file", "", "write what --strace shows to `FILE`, and not to stderr")
 	flags.StringVar(&f.trace, "trace", "", "write a timeline for Perfetto to `FILE.json`")

@@ -152,6 +152,9 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	for _, note := range result.Notes {
 		say("%s", note)
 	}
+	if err != nil && len(c.Bundles()) > 0 {
+		err = fmt.Errorf("%w\nThat is a bug in Rookery. To repeat it: rookery replay --state %s", err, c.State)
+	}
 	if err != nil {
 		return errors.Join(err, f.insight.endCalls())
 	}

@@ -52,7 +52,7 @@ func printStatus(w io.Writer, s chip.Status) error {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", id, k.CoreType, k.State, orDash(k.Instance, -1),
 			insight.Grouped(k.Instructions), inst.State, orDash(inst.PID, 0))
 		if k.Reason != "" {
-			reasons = append(reasons, fmt.Sprintf("kernel %d: %s", id, k.Reason))
+			reasons = append(reasons, k.Reason)
 		}
 		if inst.Reason != "" {
 			reasons = append(reasons, fmt.Sprintf("instance %d: %s", id, inst.Reason))

@@ -70,7 +70,7 @@ func (c *Chip) diagnose(instances []InstanceStatus) error {
 		}
 		for _, k := range inst.leads {
 			if k.State == instance.Halted {
-				return fmt.Errorf("kernel %d has halted: %s", k.ID, k.Reason)
+				return errors.New(k.Reason)
 			}
 		}
 	}
