@@ -29,3 +29,21 @@ took 3.5 to 4.6 s.
 
 **Spinning.** A thread whose registers are the same at the end of two slices may be spinning, or may be adding to memory with an atomic
 instruction that changes no register. So its stores are made to fault for 4,000 ticks. Only if there is none does it nap.
+
+## The second round
+On a quiet 32-core host, `xz -T16` was then only 1.58 times faster on 64 kernels than on one, with under three cores busy. The 8-core runs
+with `-T7` had hidden that. A log of every move, and then of every wait, showed four things.
+
+| what was seen | change |
+|---|---|
+| While the main thread feeds the workers it holds their page, so a new worker waits 100 ms before it has computed anything. It was gathered, and its tables were then on the wrong kernel for good | A few long waits are a fight only after 500 ms (b588e62). That gave 6.5 times, warm |
+| A kernel whose worker waited for a page reported no load, and was "known to be idle", so the next worker was put there too | Waiting for a page counts as load, and a thread prefers a kernel that its own has *not* heard from (bade7f9) |
+| On a busy host every wait was a multiple of 3.1 ms: the gap that a leader leaves between windows when messages come from many sides. A page's hand-over needs two windows at its home | No gap while a commit's round trip is under 250 µs (bade7f9) |
+| Ten unpinned adders were no longer gathered at all. Step 7 had made holds longer than the span in which fights were counted, and no test looked | A held page's fight is judged by the share of the clock spent waiting, and `threads_that_fight_come_together` tests it (bade7f9's parent) |
+
+[docs/performance.md](../docs/performance.md) has the final figures. On an overloaded host the waits are the host scheduler's, and xz's workers
+are still gathered; nothing is lost by that but the cost of fetching their tables.
+
+**Forced moves are dear for a thread that leaves its memory behind.** With `--least-moves 400` on 16 kernels, the one busy thread of Go's
+compiler took all of the chip's moves, ran about 10,000 instructions between them, and had not finished in 200 s. With 4 a second it took
+45 s and not 4, on a shared host, and its output was right. The setting is for load tests.
