@@ -1,0 +1,50 @@
+# The journal
+
+One entry for each decision: the problem, what was measured, what lost and what was guessed wrong. Start with
+[commit-first.md](commit-first.md) and [emulating-the-core.md](emulating-the-core.md), from which most of the rest follows.
+
+## The aim
+- [job-and-target.md](job-and-target.md): the main job and the number that matters, chosen before the design.
+- [prior-art.md](prior-art.md): what was taken from Barrelfish and Popcorn Linux, and what was not.
+
+## Surviving faults
+- [commit-first.md](commit-first.md): why a kernel's inputs are committed before it runs, and its calls are not.
+- [cost-of-a-hop.md](cost-of-a-hop.md): what a message between kernels costs.
+- [windows-and-checkpoints.md](windows-and-checkpoints.md): how long a window is, and how often a checkpoint is taken.
+- [noticing-failure.md](noticing-failure.md): noticing a failure with no heartbeats, and without causing one.
+- [recovery.md](recovery.md): recovering a lost quorum with Raft's own machinery.
+
+## The core
+- [emulating-the-core.md](emulating-the-core.md): emulating RISC-V, against running guests natively.
+- [translator.md](translator.md): the translator, bottleneck by bottleneck.
+- [shared-translations.md](shared-translations.md): translations shared by all kernels, against private ones.
+- [windows-on-memory.md](windows-on-memory.md): letting the host's page tables stand in for the TLB.
+- [floating-point.md](floating-point.md): integers for the truth, the host for speed.
+
+## The multikernel
+- [waiting-is-data.md](waiting-is-data.md): how kernel code waits, when a blocked call must be saved.
+- [encoders.md](encoders.md): the encoders of messages and checkpoints are generated at first use.
+- [homes-that-move.md](homes-that-move.md): a home moves only when nobody else holds anything of it.
+- [placement.md](placement.md): where a new process goes.
+- [hand-off.md](hand-off.md): a thread's pages follow it eagerly.
+- [hot-pages-options.md](hot-pages-options.md): a hot page can be held, have its threads gathered, or stay at home.
+- [hot-pages.md](hot-pages.md): how that policy was tuned.
+- [revoke.md](revoke.md): a whole derivation tree has one home, so a revoke walks no chain.
+- [reference-counts.md](reference-counts.md): references to an open file are counted by generation.
+- [names-and-grants.md](names-and-grants.md): names in a directory are granted by suffix.
+- [hot-directories.md](hot-directories.md): a hot directory is spread by the stem of the name.
+- [ipc.md](ipc.md): pipes, sockets and terminals are served at one home.
+- [readiness.md](readiness.md): readiness for `poll` and `epoll` is asked for, never pushed.
+
+## The tool
+- [launching.md](launching.md): starting, finding and ending a chip's processes.
+- [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
+- [modelled-time.md](modelled-time.md): time on the chip comes from playing a job's events again.
+- [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
+
+## Knowing that it works
+- [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
+- [audit.md](audit.md): checking the promises from outside, and what that found.
+- [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
+
+[experiments/](experiments) has the small programs and patches behind some of the figures.

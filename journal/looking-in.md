@@ -1,0 +1,28 @@
+# Looking into a running chip, at no cost while nobody looks
+
+## The problem
+The live page should show hot pages and waits, a report should say what the messages were about, and `status` should never count
+backwards. A build may not pay for any of it, and a kernel must stay deterministic. None of the alternatives below was built or timed.
+
+## Waits are sampled
+A kernel could keep a table of waits by call and by page, but every trap would pay for it, and it would be part of every checkpoint. Instead
+the page asks each kernel which of its threads are in a call or a fault *now*. The question is an input like any other, so replay is
+unharmed. With four threads pinned to four kernels and writing one page, a sample found three waiting for that page, as it should. A
+short wait is missed, and a page has no symbol: `--report` has both, since it sees every event.
+
+## A message's cause is its package
+`--report` knows which calls waited for another kernel, but not how many messages each set off, and many messages belong to no call.
+Naming a cause at each of some 140 handlers would go stale. So a message is counted under the package of its Go type, and an answer with its
+request: one look into a small map for each message. The test asks that the causes add up to `messages` exactly.
+
+The first guess was that a pipe's traffic would count as `ipc`. Of 214 messages of two processes that take turns on pipes, 202 counted as `caps`
+and none as `ipc`: a read is an operation on a capability, whatever is behind it. The report's label says so.
+
+## Counts are remembered by who shows them
+In the tutorial's take-over, `status` showed 0 instructions for the kernel that ran the job. Only a leader executes, so no backup
+knows the counts, and putting them in the log would make every entry longer. The state folder now keeps the greatest that any `status` has
+shown. A `status` that finds another writing only reads, so with several at once a count can still fall back by what came since the last.
+
+## Profiles come through the instance's own socket
+A listener in each of 1,000 instances would be 1,000 more ports to guard. The event loop hands the asking connection to a goroutine instead.
+Linking `runtime/pprof` switches the sampling of allocations on, so an instance switches it off again unless `GODEBUG` asks for it.
