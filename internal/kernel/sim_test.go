@@ -51,11 +51,16 @@ func compile(t *testing.T, source string, flags ...string) *program {
 	return p
 }
 
-func (p *program) factory(kernels, leastMoves int) machine.Factory {
+func (p *program) config(kernels, leastMoves int) node.Config {
 	config := node.Config{Image: p.image, LeastMoves: leastMoves}
 	for range kernels {
 		config.Cores = append(config.Cores, node.Core{Type: "test", Hertz: 1e9, Memory: 1 << 30})
 	}
+	return config
+}
+
+func (p *program) factory(kernels, leastMoves int) machine.Factory {
+	config := p.config(kernels, leastMoves)
 	return func(id int, send machine.Send) machine.Machine {
 		return kernel.New(config, id, kernel.Host{Disk: &p.disk}, send)
 	}
