@@ -36,7 +36,7 @@ with `-T7` had hidden that. A log of every move, and then of every wait, showed 
 
 | what was seen | change |
 |---|---|
-| While the main thread feeds the workers it holds their page, so a new worker waits 100 ms before it has computed anything. It was gathered, and its tables were then on the wrong kernel for good | A few long waits are a fight only after 500 ms (b588e62). That gave 6.5 times, warm |
+| While the main thread feeds the workers it holds their page, so a new worker waits 100 ms before it has computed anything. It was gathered, and its tables were then on the wrong kernel for good | A few long waits are a fight only after 500 ms (b588e62; later 400, since ten adders then took 0.89 to 1.02 s to gather). That gave 6.5 times, warm |
 | A kernel whose worker waited for a page reported no load, and was "known to be idle", so the next worker was put there too | Waiting for a page counts as load, and a thread prefers a kernel that its own has *not* heard from (bade7f9) |
 | On a busy host every wait was a multiple of 3.1 ms: the gap that a leader leaves between windows when messages come from many sides. A page's hand-over needs two windows at its home | No gap while a commit's round trip is under 250 µs (bade7f9) |
 | Ten unpinned adders were no longer gathered at all. Step 7 had made holds longer than the span in which fights were counted, and no test looked | A held page's fight is judged by the share of the clock spent waiting, and `threads_that_fight_come_together` tests it (bade7f9's parent) |

@@ -89,7 +89,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 const (
 	leastFights    = 256
 	leastHotFights = 2
-	leastHotTime   = 500 * node.Millisecond
+	leastHotTime   = 400 * node.Millisecond
 	leastColdWaits = 1024
 	// firstTruce is long, since to part threads that still fight costs about a second.
 	firstTruce = 10 * node.Second
