@@ -37,3 +37,9 @@ another scheduler than the kernels have.
 What it does not know: caches and pipelines; the kernels' own instructions; how many round trips a call really made (it counts
 one); which write a `poll` was woken by (it takes the job's latest); and that a spinning thread would have spun for longer or
 shorter.
+
+## A bug that only a small host showed
+On two processors of a shared machine, 13 of 168 runs of the four threads were modelled at 0.067 s. The first guess was a `pthread_join` that
+finds its thread gone, and so makes no call for the model to see. `--strace` showed that the joins had waited. A thread's `exit` wakes its joiner
+*before* the event of its end, so the joiner could go on unordered. The call itself now counts as the end, and 321 of 321 runs gave 0.100 s.
+The first guess is still a limit: threads that order themselves through memory alone are not ordered in the model.

@@ -177,7 +177,7 @@ func (m *Model) begin(t *thread, e *event.Event) {
 	case e.Kind == event.Fault:
 		m.faults = append(m.faults, fault{t.program, e.Args[0], e.Kernel})
 		return
-	case e.Kind == event.End:
+	case e.Kind == event.End || name == "exit": // which wakes a joiner before the thread has ended
 		m.ended[e.PID] = max(m.ended[e.PID], t.time)
 	case e.Errno != 0:
 		return
