@@ -10,6 +10,7 @@
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
 // home.go and holder.go follow acquire.go, follow.go, reclaim.go and arena.go, under the same names.
+// Not modelled: the time of a hold, which only delays a recall as a pin does; ranges of several pages; fork.
 package pages
 
 import (
