@@ -41,6 +41,7 @@ the process while it could not be proposed anyway.
 We expected much more: an earlier experiment had cut commits threefold with a gap. It offered a fixed rate. This benchmark is closed
 and fills its cores, and then the queue for a core does the batching by itself. With 64 chains nothing changed (0.75 commits a hop).
 Both are kept, on the evidence of the commits; the difference in CPU is within the noise. They should be measured again on `day`, on a quiet host.
+The gap later turned out to slow the hand-overs of a contended page on a host with cores to spare, so there is now none while a round trip is under 250 µs.
 
 ## Yielding against throughput (20 of 64 kernels computing, on 8 cores that others used too; load 310 to 560)
 | | p50 a hop, ms | p99, ms | ticks computed in a nanosecond of CPU |

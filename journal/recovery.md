@@ -27,3 +27,6 @@ appends to the old id of the leader's own seat.
 Nine bugs are compiled into the layer one at a time, by `go test -overlay`, so that the real code carries no switches for them. Each is
 caught within seconds. Two are often caught first by something other than the shadow: a repeated message by the toy machine, and an heir that cuts
 its inherited window by the layer's own guard against lost history.
+
+`TestChaos` passed 10,000 seeds at `551f1b4`, in about 50 minutes of CPU. After the later changes to retries and to the lease, a run that was cut short
+had passed about 1,800. In its first 3,000 seeds it had found two bugs, both told here and in [noticing-failure.md](noticing-failure.md); neither lost data.
