@@ -3,9 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/check"
+	"rookery/internal/chip"
 )
 
 func init() { commands = append(commands, checkCommand) }
@@ -25,6 +28,8 @@ func checkCommand() *cobra.Command {
 while its instances are killed, stopped, robbed of their disks and cut off. Then it checks all that the
 clients sent and got back against docs/promises.md. It needs Go, and no image.
 
+With --state it tries a chip that is already running, and leaves the faults to you: see docs/hosts.md.
+
 The exit status is 0 if every promise was kept, and 1 if not: then it leaves a history to read.`,
 		Args: cobra.NoArgs,
 	}
@@ -35,6 +40,9 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	flags.StringSliceVar(&o.Faults, "faults", check.FaultKinds, "the `KINDS` of fault to do")
 	flags.DurationVar(&o.Patience, "patience", 3*time.Minute, "when to say that the chip is stuck")
 	flags.StringVar(&o.Evidence, "evidence", "", "the `DIR` for the history of a failure (default: a temporary one)")
+	state := flags.String("state", "", "try the running chip in `DIR`, and do no faults")
+	flags.StringVar(&o.Diary, "diary", "", "with --state, a `FILE` that tells which faults you did, and when")
+	cmd.MarkFlagsMutuallyExclusive("state", "faults")
 	asJSON := flags.Bool("json", false, "print JSON")
 	verbose := flags.BoolP("verbose", "v", false, "tell of each fault, even if stderr is no terminal")
 
@@ -42,7 +50,15 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 		if o.Patience <= 0 {
 			return errors.New("--patience must be above 0")
 		}
-		if o.Chip, err = chipFlags.options(); err != nil {
+		switch {
+		case *state != "":
+			o.Running, err = chip.Open(*state)
+		case o.Diary != "":
+			err = errors.New("--diary is for a running chip: give that with --state")
+		default:
+			o.Chip, err = chipFlags.options()
+		}
+		if err != nil {
 			return err
 		}
 		if !flags.Changed("seed") {
@@ -73,10 +89,8 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 func printVerdict(r check.Report) {
 	const mostShown = 10
 	var faults []string
-	for _, kind := range check.FaultKinds {
-		if n := r.Faults[kind]; n > 0 {
-			faults = append(faults, fmt.Sprint(n, " ", kind))
-		}
+	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+		faults = append(faults, fmt.Sprint(r.Faults[kind], " ", kind))
 	}
 	fmt.Printf("%d kernels, seed %d, %.0f s\n", r.Kernels, r.Seed, r.Seconds)
 	fmt.Printf("%d calls by %d clients on %d objects, with %d moves, and %d withdrawals that refused %d uses\n",

@@ -30,6 +30,10 @@ import (
 // Options describes a run.
 type Options struct {
 	Chip chip.Options
+	// Running, if set, is tried in place of a new chip. The checker then does no faults of its own, and reads
+	// those that others did from the file Diary, if there is one (outside.go).
+	Running *chip.Chip
+	Diary   string
 	// Duration is how long faults go on. It is stretched until there has been one of each kind.
 	Duration time.Duration
 	// Seed decides the faults and the calls. The host decides how they fall together.
@@ -66,8 +70,11 @@ type run struct {
 // errJudge ends a run whose history is to be judged. Any other cause is the checker's own failure.
 var errJudge = errors.New("the run is over")
 
-// Run starts a chip, tries it and destroys it. An error says that there is no verdict.
+// Run starts a chip, tries it and destroys it, or tries one that is Running. An error says that there is no verdict.
 func Run(ctx context.Context, o Options) (report Report, err error) {
+	if o.Running != nil {
+		o.Chip.Description = o.Running.Description
+	}
 	if o.Chip.Description.Kernels() < 3 {
 		return report, errors.New("nothing is promised of fewer than three kernels; give --kernels 3 or more")
 	}
@@ -85,8 +92,10 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 		return report, err
 	}
 	o.Chip.Description.Durability = cmp.Or(o.Chip.Description.Durability, instance.Power)
-	if r.chip, err = chip.Temporary(o.Chip); err != nil {
-		return report, err
+	if r.chip = o.Running; r.chip == nil {
+		if r.chip, err = chip.Temporary(o.Chip); err != nil {
+			return report, err
+		}
 	}
 	defer r.chip.Close()
 	if err := r.chip.Ready(ctx); err != nil {
@@ -124,10 +133,11 @@ func (r *run) conduct(all *sync.WaitGroup) {
 	b := &breaker{run: r, witnesses: r.cast(random, start), random: branch(random)}
 	all.Go(playing.Wait)
 	r.awaitGroup(&ready, "start")
-	for _, in := range r.chip.Status(r.ctx).Instances {
-		b.disks = append(b.disks, in.Dir)
+	if r.Running != nil {
+		b.endure()
+	} else {
+		b.strike(r.Faults, r.now()+r.Duration)
 	}
-	b.strike(r.Faults, r.now()+r.Duration)
 	r.ending.Store(true)
 	r.awaitGroup(&playing, "finish")
 	r.stop(errJudge)

@@ -27,6 +27,9 @@ var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "wipe", "
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
+	for _, in := range b.chip.Status(b.ctx).Instances {
+		b.disks = append(b.disks, in.Dir)
+	}
 	do := map[string]func(){
 		"kill": b.kill, "pause": b.pause, "kill-all": b.killAll, "down": b.down, "storm": b.storm,
 		"cut":       func() { b.cut("cut", b.chip.Cut) },

@@ -32,6 +32,8 @@ type Report struct {
 	Faults map[string]int `json:"faults"`
 	// MinoritySeconds is how long into a cut the last state change on its minority side was sent.
 	MinoritySeconds float64 `json:"minority_seconds"`
+	// Stalls has, for each kind of fault, the longest that one held up a call of an agent that had to carry on.
+	Stalls map[string]float64 `json:"stall_seconds"`
 
 	Violations []string `json:"violations"`
 	// Evidence is the folder with the history, if there are violations.
@@ -60,7 +62,7 @@ func (r *run) judge(ctx context.Context) (Report, error) {
 }
 
 func summarize(h *History) Report {
-	report := Report{Clients: len(h.Agents), Calls: len(h.Calls), Faults: map[string]int{}}
+	report := Report{Clients: len(h.Agents), Calls: len(h.Calls), Faults: map[string]int{}, Stalls: map[string]float64{}}
 	objects, byAgent := map[Object]bool{}, make([][]*Call, len(h.Agents))
 	for _, c := range h.Calls {
 		byAgent[c.Agent] = append(byAgent[c.Agent], c)
@@ -79,6 +81,11 @@ func summarize(h *History) Report {
 	report.Objects = len(objects)
 	for _, f := range h.Faults {
 		report.Faults[f.Kind]++
+		for _, id := range f.Spared {
+			for _, c := range byAgent[id] {
+				report.Stalls[f.Kind] = max(report.Stalls[f.Kind], (min(c.End, f.End) - max(c.Start, f.Start)).Seconds())
+			}
+		}
 		for id, a := range h.Agents {
 			if slices.Contains(f.Isolated, a.Via) {
 				for _, c := range changesBetween(byAgent[id], f.Start, f.End) {
@@ -102,14 +109,16 @@ func (r *run) leaveEvidence(dir string, found []Violation, status chip.Status) e
 		fill(w)
 		return errors.Join(w.Flush(), file.Close())
 	}
-	return errors.Join(
+	err := errors.Join(
 		os.MkdirAll(dir, 0o755),
 		write("violations.txt", func(w io.Writer) { h.Explain(w, found) }),
 		write("history.txt", func(w io.Writer) { h.list(w, h.Calls, h.Faults, nil) }),
 		write("status.json", func(w io.Writer) { _ = json.NewEncoder(w).Encode(status) }), // Flush tells
-		r.chip.Kill(r.chip.All()...),
-		CopyDisk(r.chip.State, filepath.Join(dir, "state")),
 	)
+	if r.Running != nil { // it is not ours to stop
+		return err
+	}
+	return errors.Join(err, r.chip.Kill(r.chip.All()...), CopyDisk(r.chip.State, filepath.Join(dir, "state")))
 }
 
 // Explain writes each violation with the calls that show it, among the faults of their time.

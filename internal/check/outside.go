@@ -1,0 +1,86 @@
+package check
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"rookery/internal/chip"
+)
+
+// A chip that is already running, on real hosts, is broken by other hands: a switch, a firewall, a plug.
+// They say in a diary what they did. Each line is a Unix time by the checker's clock, a kind of fault and the
+// hosts that it hit, and the fault lasts until the next line. So a fault is noted once it is in force, and
+// "end" before it is undone:
+//
+//	1800000010.5 cut b
+//	1800000020.5 end
+
+// endure lets the agents play while others do the faults.
+func (b *breaker) endure() {
+	b.say("the agents have started")
+	b.sleep(b.Duration)
+	b.recover()
+	if b.Diary == "" {
+		return
+	}
+	text, err := os.ReadFile(b.Diary)
+	b.try(err)
+	faults, err := readDiary(string(text), b.chip, b.began, b.witnesses)
+	b.try(err)
+	b.record(func(h *History) { h.Faults = faults })
+}
+
+// readDiary returns the faults of a diary. The hosts of a "cut" or "mute" are a minority that must stop.
+// While a fault hits just one host, every witness that does not talk to that host must carry on.
+func readDiary(text string, c *chip.Chip, began time.Time, witnesses []*agent) (faults []Fault, err error) {
+	for line := range strings.Lines(text) {
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
+		unix, err := strconv.ParseFloat(words[0], 64)
+		if err != nil || len(words) < 2 {
+			return nil, fmt.Errorf("the diary's line %q should be a Unix time, a kind of fault, and hosts", line)
+		}
+		at := time.UnixMicro(int64(unix * 1e6)).Sub(began)
+		if n := len(faults); n > 0 && faults[n-1].End == Never {
+			faults[n-1].End = at
+		}
+		f, hosts := Fault{Kind: words[1], What: strings.Join(words[1:], " "), Start: at, End: Never}, words[2:]
+		hit, err := instancesOf(c, hosts)
+		if err != nil {
+			return nil, err
+		}
+		if f.Kind == "cut" || f.Kind == "mute" {
+			f.Isolated = hit
+		}
+		for _, a := range witnesses {
+			if len(hosts) == 1 && !slices.Contains(hit, a.Via) {
+				f.Spared = append(f.Spared, a.id)
+			}
+		}
+		if f.Kind != "end" {
+			faults = append(faults, f)
+		}
+	}
+	if n := len(faults); n > 0 && faults[n-1].End == Never {
+		return nil, fmt.Errorf(`the diary has no "end" for %q: give the faults a longer --duration`, faults[n-1].What)
+	}
+	return faults, nil
+}
+
+func instancesOf(c *chip.Chip, hosts []string) (ids []int, err error) {
+	layout := c.Instances()
+	for _, name := range hosts {
+		host := slices.IndexFunc(c.Hosts, func(h chip.Host) bool { return h.Name == name })
+		if host < 0 {
+			return nil, fmt.Errorf("the diary names %q, which is no host of the chip", name)
+		}
+		ids = append(ids, slices.DeleteFunc(c.All(), func(id int) bool { return layout.HostOf(id) != host })...)
+	}
+	return ids, nil
+}
