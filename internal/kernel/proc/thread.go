@@ -88,6 +88,8 @@ type Plans struct {
 	Evicted bool
 	// Arrived is Ticks when it came here, and Reviewed when its waits for pages were last reset.
 	Arrived, Reviewed uint64
+	// FileCalls counts its reads and writes since it came here.
+	FileCalls uint64
 	// Yields counts its yields in a row, the last when Ticks was LastYield.
 	Yields, LastYield uint64
 	// Pose is a hash of its registers at the end of its last slice.

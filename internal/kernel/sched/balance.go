@@ -25,6 +25,9 @@ const (
 	// have run here for each byte, so that moves cost a small share of its time.
 	mostMovedToBalance = 32 << 20
 	ticksPerByte       = 4
+	// An open file stays behind, so after a move each read or write of it is a round trip. A linker makes
+	// thousands in a few milliseconds, which between hosts would take it a minute.
+	ticksPerFileCall = 100_000
 )
 
 // Balance is called when a thread has used up its slice and gone back in the queue.
@@ -52,8 +55,9 @@ func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	case p.Space.Spans() || len(p.Threads()) > 1:
 		return true
 	}
-	size := p.Space.Resident()
-	return p.Movable() && size <= mostMovedToBalance && (t.Ticks-t.Plans.Arrived >= size*ticksPerByte || size <= 1<<20)
+	size, ran := p.Space.Resident(), t.Ticks-t.Plans.Arrived
+	repays := ran >= size*ticksPerByte && ran >= t.Plans.FileCalls*ticksPerFileCall
+	return p.Movable() && size <= mostMovedToBalance && (repays || size <= 1<<20)
 }
 
 func free(t *proc.Thread) bool {

@@ -98,6 +98,7 @@ func (x *transfer) begin(c *Call, form transferForm) error {
 		}
 		x.at = caps.Position{Explicit: true, Offset: offset}
 	}
+	c.Thread.Plans.FileCalls++
 	if err := c.summon(); err != nil {
 		return err
 	}
