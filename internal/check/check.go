@@ -104,6 +104,9 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.began = time.Now()
+	if o.Running != nil { // it may still have the files of an earlier run
+		r.objects.Store(r.began.UnixMilli())
+	}
 	var all sync.WaitGroup
 	all.Go(func() { r.fail("the chip gave up: %v", r.chip.Watch(r.ctx)) })
 	all.Go(func() { r.conduct(&all) })
