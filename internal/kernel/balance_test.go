@@ -58,3 +58,15 @@ func TestBusyProcessesSpreadAndStay(t *testing.T) {
 		})
 	}
 }
+
+func TestProcessesStayWithTheirBusyFiles(t *testing.T) {
+	chip := sim.New(sim.Options{Kernels: 3, Unsynced: true, Factory: compile(t, "testdata/linkers.c").factory(3, 0)})
+	defer chip.Close()
+	finish, err := start(chip)
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
