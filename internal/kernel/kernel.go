@@ -82,7 +82,9 @@ func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }
 func (k *Kernel) wanted() bool { return k.table.Current != nil || k.table.Queue.Len() > 0 }
 
 // NextTimer implements machine.Machine.
-func (k *Kernel) NextTimer() int64 { return min(k.node.NextTimer(), k.sched.NextTimer()) }
+func (k *Kernel) NextTimer() int64 {
+	return k.node.ByHostClock(min(k.node.NextTimer(), k.sched.NextTimer()))
+}
 
 // Hash implements machine.Machine.
 func (k *Kernel) Hash() uint64 {

@@ -64,6 +64,7 @@ type Node struct {
 	Load int
 
 	clock  clock
+	host   hostClock
 	random uint64
 	digest uint64
 	serial uint64
