@@ -185,7 +185,7 @@ func (r *run) cast(random *rand.Rand, start func(func(*rand.Rand) func())) (witn
 }
 
 // awaitGroup waits for agents, with no fault in force. Their work may be long on a slow host, so it fails
-// only when for the length of its patience one call goes unanswered, or none is made.
+// only when a call has gone unanswered for half of its patience, or none is made in the whole of it.
 func (r *run) awaitGroup(agents *sync.WaitGroup, to string) {
 	done := make(chan struct{})
 	go func() { agents.Wait(); close(done) }()
@@ -199,10 +199,10 @@ func (r *run) awaitGroup(agents *sync.WaitGroup, to string) {
 		stuck := false
 		r.record(func(h *History) {
 			stuck = len(h.Calls) == 0 || h.Calls[len(h.Calls)-1].Start < since ||
-				slices.ContainsFunc(h.Calls, func(c *Call) bool { return !c.answered() && c.Start < since })
+				slices.ContainsFunc(h.Calls, func(c *Call) bool { return !c.answered() && c.Start < since+r.Patience/2 })
 		})
 		if stuck {
-			r.fail("the agents did not %s: one was stuck for %v, with no fault in force", to, r.Patience)
+			r.fail("the agents did not %s: one was stuck for %v, with no fault in force", to, r.Patience/2)
 		}
 	}
 }

@@ -156,7 +156,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestSeedRepeats(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
 		first, _ := chaos(seed, nil)
 		if second, _ := chaos(seed, nil); first != second || first == 0 {
 			t.Errorf("seed %d sent %d frames, and then %d", seed, first, second)

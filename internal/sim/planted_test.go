@@ -11,22 +11,19 @@ import (
 
 type edit struct{ file, old, new string }
 
-// forked is what the shadow, or else the chip itself, says of a kernel with two pasts.
-const forked = "two histories|history is lost|diverged"
-
 // Each of these is compiled into internal/replica, and the named test must then fail as described.
 var plantedBugs = []struct {
 	name, test, symptom string
 	edits               []edit
 }{
-	{"running an entry before it commits", "TestChaos", forked, []edit{
+	{"running an entry before it commits", "TestChaos", "two histories", []edit{
 		{"leader.go", "since(l.fed)[:g.commit-l.fed]", "since(l.fed)"},
 		{"leader.go", "l.fed = g.commit", "l.fed = g.store.log.last().index"},
 	}},
-	{"an heir cutting the window that it inherits", "TestChaos", forked, []edit{
+	{"an heir cutting the window that it inherits", "TestChaos", "two histories", []edit{
 		{"leader.go", "Cut: inFull", "Cut: 0"},
 	}},
-	{"running past a proposed cut", "TestChaos", forked, []edit{
+	{"running past a proposed cut", "TestChaos", "two histories", []edit{
 		{"engine.go", "e.limit = min(e.limit, e.claimed+ahead)\n\treturn e.limit", "return min(e.limit, e.claimed+ahead)"},
 	}},
 	{"delivering a message twice", "TestChaos", "is not the message that was sent|came in place of", []edit{
@@ -35,10 +32,10 @@ var plantedBugs = []struct {
 	{"acknowledging a message before it commits", "TestChaos", "history is lost|not answered", []edit{
 		{"channel.go", "taken: c.taken, got", "taken: c.got, got"},
 	}},
-	{"acknowledging an entry before it is synced", "TestChaos", forked + "|cannot be recovered", []edit{
+	{"acknowledging an entry before it is synced", "TestChaos", "two histories|history is lost|cannot be recovered", []edit{
 		{"store.go", "\tif s.syncs() {\n\t\tmust(l.file.Sync())", "\tif s.syncs() && r.kind != recordEntries {\n\t\tmust(l.file.Sync())"},
 	}},
-	{"recovering from the first log and not the greatest", "TestChaos", forked + "|panic", []edit{
+	{"recovering from the first log and not the greatest", "TestChaos", "two histories|history is lost|panic", []edit{
 		{"recovery.go", "r.last.after(best.last)", "false"},
 	}},
 	{"voting from an old disk", "TestOldDiskDoesNotVote", "two histories|without the one good copy", []edit{
