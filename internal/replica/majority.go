@@ -69,7 +69,7 @@ func (m *majority) holds() bool {
 	return age < majorityLease || n.now < m.graceEnds
 }
 
-// relayed takes another instance's stamp. One from a clock that is ahead is of no use. One that is
+// relayed takes a stamp, another instance's or that of this one's own roll call. One from a clock that is ahead is of no use. One that is
 // timely ends a run of late answers, whichever way it came.
 func (m *majority) relayed(stamp int64) {
 	if stamp > m.stamp && stamp <= m.n.now {
@@ -169,7 +169,8 @@ func (m *majority) onPong(from int, echo int64) {
 		return
 	}
 	m.n.lag.observe(m.n.now, m.n.now-echo)
-	if m.proved, m.stamp = echo, max(m.stamp, echo); echo == m.calledAt {
+	m.relayed(echo)
+	if m.proved = echo; echo == m.calledAt {
 		m.widenAt = never
 	}
 	for _, a := range m.askers {
