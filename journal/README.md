@@ -45,6 +45,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 ## Knowing that it works
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
+- [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 
 [experiments/](experiments) has the small programs and patches behind some of the figures.

@@ -1,0 +1,82 @@
+# The first runs on real hosts
+
+Until now `rookery host` had run only on loopback. These runs were on virtual machines with 4 cores and 16 GiB each, 1 to 2 ms
+apart. Their network goes through tunnels that use the machines' own cores (a tunnel was the busiest process on two of the three
+hosts where we looked), and their processors may differ by a factor of two. So compare figures only within this page.
+
+## Missed, or not run
+- **`day` with 1,000 kernels on 16 hosts did not finish.** Making the processes took 29 s, and the offered phase had not ended 92 s
+  later. Each pair of instances has its own TLS connections, and each costs the far `rookery host` two descriptors. The first host ran out at
+  its limit of 20,000 ("too many open files"). The check before starting does not count these. Not fixed: the cure is one connection
+  for each pair of hosts.
+- **`day` with 256 kernels on 32 hosts made 286,000 changes a second** of the 2 million offered.
+- **16 hosts against 4 is 3.08 times by the medians**, and 2.8 to 3.5 by single runs. That is on the bar of 3, with no slack.
+- **Some builds still take nearly twice as long.** In the one that we looked into, all was waiting for one `ld`: see below.
+- Each of the two builds with 1,000 kernels had one take-over, with no fault. The first host was 99% busy.
+- Not run: latencies of `day` (each host keeps its own stamps), `day` for longer than 5 s, a build across a loss of power on all
+  hosts (its client was on one), durability "crash" under faults, faults on more than 5 hosts, Slurm or systemd on real machines.
+- Outputs were compared with an undisturbed run's on a chip, and not with qemu-user's.
+
+## Faults
+`rookery check --state` ran its clients against the running chip, with durability "power", while the machines were broken from outside.
+In runs 1 to 3 it was on a sixth machine that could reach both sides of every cut. No command sets that up: we gave it a copy
+of `chip.json` with `"here": -1`, held the supervisor's lock by hand, and had first run it once on a host, so that the stores had its guest.
+Beside it ran builds of three copies of Lua and two of zlib, 167 objects.
+
+| run | hosts, kernels | faults | seconds, calls | result |
+|---|---|---|---|---|
+| 1 | 5, 20 | cuts of one host and of two, a one-way cut, a pause, a loss of power, a disk at 20 operations a second, and a bad network (20 ms, 10 ms of jitter, 2% lost, 2% reordered, 1% doubled) | 195, 128,986 | one violation, the checker's own; build right |
+| 2 | 5, 20 | the same kinds, a host destroyed and replaced by an empty one, and two hosts restarted an hour ahead and an hour behind, and then cut off | 267, 151,596 | all kept; 4 builds right |
+| 3 | 5, 20 | all hosts lose power at once, three times | 49, 25,581 | all kept |
+RUN4
+
+In run 2 the last change behind a cut was sent 0.98 s into it. The longest that a fault of one host held up a witness elsewhere was 0.6 s for
+a cut or a loss of power, 1.4 s for a one-way cut (2.6 s in run 1), 2.0 s for the destroyed host, and 7.1 s for the slow disk. The
+replacement had fetched the image and caught up 9 s after it was started. Runs 1 to 3 came before the clock's fix, and run 1 before the balancer's.
+
+## What that found
+**The checker met its own old file.** In run 1 the very first read of `/tmp/file-1` returned what an earlier check of that chip had left there.
+A check of a running chip now numbers its objects from the time of day. The judge is unchanged.
+
+**A clock that is ahead stopped every timer** (963c96e). The guest's clock follows the fastest host and never goes back. After one host had
+been an hour ahead, the chip's clock stood still, and `sleep 1` had not ended after 5 s on any of three kernels: it would have taken the hour.
+`check` passed all the same, since its guests never sleep. A kernel whose host is more than a second behind it now adds the difference to
+the logged time. With hosts an hour ahead and an hour behind, a job with `sleep 1` then took 1.04 to 1.14 s. Refusing times from the future
+would have been simpler, but `make` needs a file to be newer than its inputs. The guest's date stays ahead until the host's catches up, and
+moves of a kernel among hosts with three different clocks can put it further ahead.
+
+**A moved linker crawls** (d42fedf). The first three builds ran into limits of 60, 40 and 22 s, with the chip nearly idle but for a few `ld` that
+had used 0.02 s of CPU. We took it for a deadlock, but they were advancing, and `rookery fault delay 1ms` shows the same on one host. A link makes
+thousands of seeks and reads. An open file that a job has written stays where it was opened, so after a move each of those is a round trip.
+The balancer now leaves a process alone while it reads or writes more than once in 100,000 ticks. Builds of that size then took 17 to 38 s.
+
+That is not the whole cure. One of two builds on 32 hosts took 106 s instead of 67, and ended with a lone `ld` on another kernel than its parent. We did
+not see whether it had been moved, or was only reading from afar. The real cure is probably for any open regular file to move with its process.
+
+## The build on more hosts
+Durability "crash", a quarter of the cores big. There were five projects for every 8 host cores, each with `-j8` and text of its own. The time
+is the client's, with taking the folder in and copying it back, after one small build to warm the translations. All runs of one size gave the same hash.
+
+| hosts | kernels | objects | seconds | jobs an hour, median |
+|---|---|---|---|---|
+| 4 | 32 | 334 | 43.2, 44.8, 42.4 | 27,900 |
+| 16 | 128 | 1,336 | 61.5, 56.1, 51.0 | 85,800 |
+| 16 | 1,000 | 1,336 | 91.3, 88.6 | 53,500 |
+| 32 | 256 | 2,672 | 66.9, 105.6 | 143,800 and 91,100 |
+| 16, with big and little cores in turn | 128 | 1,336 | 53.9, 96.9, and a third was stopped unfinished | 89,200 and 49,600 |
+
+**What limits it is the processors of the first quarter of the hosts.** Hosts take equal runs of the cores, so those have all the big ones,
+which new processes try first. On 16 hosts they were 77% busy or more and the rest 40 to 58%. On 32 it was 74 to 88% and 33 to 54%. With
+1,000 kernels three of the first four were at 79 to 99%, and the last twelve at 6 to 28%. A chip file that lists big and little cores in turn
+evened that out (62 to 80% everywhere), but was no faster in two runs. No host that we looked at used more than 3.7 GB.
+
+## `day`
+40,000 processes, `--least-moves 5000`, 2 million changes a second offered for 5 s, one run of each.
+
+| hosts | kernels | making the processes | offered | flat out |
+|---|---|---|---|---|
+| 32 | 256 | 3.8 s | 5.27 million changes in 18.4 s: 286,000 a second | 174,000 a second |
+| 16 | 1,000 | 28.9 s | did not end | not reached |
+
+On 32 hosts there were 26,222 migrations in the 41 s, and no take-over. The first host was 68% busy and most others 20 to 30%, so the limit is not
+the processors. We think that it is round trips: 9% of the changes crossed kernels, and the busiest processes wait for each in turn.
