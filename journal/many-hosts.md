@@ -5,9 +5,13 @@ apart. Their network goes through tunnels that use the machines' own cores (a tu
 hosts where we looked), and their processors may differ by a factor of two. So compare figures only within this page.
 
 ## Missed, or not run
+- **A job is lost if its client is cut off from another host for more than about 6 s.** That breaks promise 5, which allows two
+  minutes. Run 4 found it: a job with `--via` ended with status 125, "the attachment has expired". From the code, the far host gives up
+  on the connection after 4 s, its instance takes the closed socket for a dead client, and the kernel then waits only 2 s. A client without `--via`
+  should be open to the same. The earlier runs never cut a client off. Run 4 ended there, so no run with faults of hosts has passed since the clock's fix.
 - **`day` with 1,000 kernels on 16 hosts did not finish.** Making the processes took 29 s, and the offered phase had not ended 92 s
   later. Each pair of instances has its own TLS connections, and each costs the far `rookery host` two descriptors. The first host ran out at
-  its limit of 20,000 ("too many open files"). The check before starting does not count these. Not fixed: the cure is one connection
+  its limit of 20,000 ("too many open files"). The check before starting does not count these. Two minutes later only 937 instances were seen up. Not fixed: the cure is one connection
   for each pair of hosts.
 - **`day` with 256 kernels on 32 hosts made 286,000 changes a second** of the 2 million offered.
 - **16 hosts against 4 is 3.08 times by the medians**, and 2.8 to 3.5 by single runs. That is on the bar of 3, with no slack.
@@ -28,7 +32,7 @@ Beside it ran builds of three copies of Lua and two of zlib, 167 objects.
 | 1 | 5, 20 | cuts of one host and of two, a one-way cut, a pause, a loss of power, a disk at 20 operations a second, and a bad network (20 ms, 10 ms of jitter, 2% lost, 2% reordered, 1% doubled) | 195, 128,986 | one violation, the checker's own; build right |
 | 2 | 5, 20 | the same kinds, a host destroyed and replaced by an empty one, and two hosts restarted an hour ahead and an hour behind, and then cut off | 267, 151,596 | all kept; 4 builds right |
 | 3 | 5, 20 | all hosts lose power at once, three times | 49, 25,581 | all kept |
-RUN4
+| 4 | 4, 16 | with the checker on the first host, that host is cut off for 7 s; another has a clock an hour behind | 16, 3,302 | **promise 5 broken**; build right |
 
 In run 2 the last change behind a cut was sent 0.98 s into it. The longest that a fault of one host held up a witness elsewhere was 0.6 s for
 a cut or a loss of power, 1.4 s for a one-way cut (2.6 s in run 1), 2.0 s for the destroyed host, and 7.1 s for the slow disk. The
@@ -63,12 +67,12 @@ is the client's, with taking the folder in and copying it back, after one small 
 | 16 | 128 | 1,336 | 61.5, 56.1, 51.0 | 85,800 |
 | 16 | 1,000 | 1,336 | 91.3, 88.6 | 53,500 |
 | 32 | 256 | 2,672 | 66.9, 105.6 | 143,800 and 91,100 |
-| 16, with big and little cores in turn | 128 | 1,336 | 53.9, 96.9, and a third was stopped unfinished | 89,200 and 49,600 |
+| 16, with big and little cores in turn | 128 | 1,336 | 53.9, 96.9, 51.7 | 89,200 |
 
 **What limits it is the processors of the first quarter of the hosts.** Hosts take equal runs of the cores, so those have all the big ones,
 which new processes try first. On 16 hosts they were 77% busy or more and the rest 40 to 58%. On 32 it was 74 to 88% and 33 to 54%. With
 1,000 kernels three of the first four were at 79 to 99%, and the last twelve at 6 to 28%. A chip file that lists big and little cores in turn
-evened that out (62 to 80% everywhere), but was no faster in two runs. No host that we looked at used more than 3.7 GB.
+evened that out (62 to 80% everywhere), but was hardly faster. No host that we looked at used more than 3.7 GB.
 
 ## `day`
 40,000 processes, `--least-moves 5000`, 2 million changes a second offered for 5 s, one run of each.
