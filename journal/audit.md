@@ -110,3 +110,55 @@ before it commits, which `TestChaos` is there to catch.
 
 A second reading of `replica/majority.go` found that only a witness's answer ended a run of late answers. An instance that lived on relayed
 stamps therefore took two pauses, however far apart, for a slow network (`TestPausesFarApartEarnNoGrace`).
+
+## A second reading: were the fault tests loosened?
+
+Somebody who had written none of the code read every changed or deleted line in the history of `internal/sim`, `internal/check`, `spec`, the
+tests of `internal/instance`, `internal/kernel/sim_test.go`, `test/check_test.go`, `test/faults_test.go` and `guest/tests/races.c`.
+
+| change | as strict as before? | what was done |
+|---|---|---|
+| 66b24d1: the simulator's planted forks also count as caught by a "history is lost" or "diverged" halt | No. A blind shadow could have passed behind the chip's own guard | Undone; all nine are caught as first written |
+| 64abdf8: `TestSeedRepeats` tries two seeds, not four | No | Undone; it passes |
+| 36a23ab: while agents start or finish, `check` lets a call wait its whole patience, not half. It also fails if no call is made | No to the first; the second is stricter | Half again, and the new rule stays. `TestPromises` passes |
+| e439b9d: `races.c` races 32 rights a round | In part. It has 1,024 races for 400, wants every granted use to succeed, and tries loads. But in its unmap and revoke cases a page has one writer where it had four, an address is given 8 times for 100, and no root is revoked twice | The old file is back beside it, as `contests.c`, and passes on 1 kernel and on 8 |
+| `Chaos` fills no disk on fewer than three kernels | No, but nothing is promised there | Left. With it, 48 of 80 such seeds fail. In all 12 that were looked into, a client had been told that the disk was full, and so had jobs with no answer |
+| `TestFaultsUnderLoad` waits for the victim's own count of take-overs | It is strict now: a seat must be seen running the victim's kernel, and the count must survive the hand-back | Left |
+| 64abdf8: `Unwatch` turns the shadow off | Yes. Only two tests use it, which fork a kernel on purpose and want the halt | |
+| 64abdf8: `TestChaos` tries 13 seeds under `-short` | Yes, without `-short` | |
+| 36a23ab: a right ends when *any* later change has returned | Stricter | |
+| d11d0ee, 5d344ac: teams that only load come with an ambush, and not by chance | Stricter, by the planted revoke that only the ambush finds | |
+| 40226e8: a planted bug follows a change of type | Yes | |
+| the rest | Yes: helpers, messages and new cases. No line of a model in `spec` was changed | |
+
+The changes to `Chaos` and `TestFaultsUnderLoad` were made before their first commits, so there is no old text to compare with. The same holds for
+the planted bugs that count a panic as caught: one in the simulator, and one for `check`. They show that the bug does not pass in silence, and not
+that the checker would see its wrong answer.
+
+One weakness is old. With "running an entry before it commits" planted, the first seed ends in a panic of Raft's, so the shadow's report has to come
+from the second worker's seed. It would be missed if that worker had not begun by then.
+
+### The fix to the run of late answers (3acc503)
+It is right as far as it goes. It only ever withholds grace, and only while the lease has 400 ms left, and its test fails without it. But a stamp
+has a third way in: a witness's own roll call sets it in `onPong`, without ending the run. A scratch test of two pauses with only such a roll call
+between them got 400 ms of grace, as would any instance that gets no timely stamp between them. It takes a question under way at both pauses, and
+neither a timely answer nor a batch from another instance while the stamp is fresh. No chip has shown it, and it bears on promise 4 alone. It is not
+fixed, since the replicas had had their last change; `onPong` should pass its stamp through `relayed`.
+
+### Promised, and not checked by `rookery check`
+| promise | what else checks it |
+|---|---|
+| a real build gives the right output under faults; the image; `/job` and its copy to the host | `TestBuildUnderFaults` |
+| promise 1 for sockets, signals, futexes, `exec`, locks, terminals, and reads or writes of more than a few words | `guest/tests`, mostly without faults |
+| what is saved survives a loss of power: SIGKILL leaves the host's cache whole, so a missing sync passes | `TestChaos`, on simulated disks only |
+| a full disk stops only its instance; two bad disks are refused; a diverged replay halts | the simulator's scripts |
+| promise 2 for a truncate and for `mmap(MAP_FIXED)` over a mapping | `guest/tests`, without faults |
+| promise 3 at each step of a move, which it meets only by chance | `TestKillAtEveryStep` |
+| promise 3 for signal masks, pending signals, `fcsr`, and the ten integer registers that carry no pattern | not looked into |
+| promise 4 for a call that is sent in the first two seconds, which is only held to promise 1 | |
+| promise 5 for a majority that has lost more than one of over seven instances; the end of a client unheard for two minutes | by hand, for the client |
+| promise 6 for stderr, and for an exit status other than 0 | `test/job_test.go`, without faults |
+| several hosts, and clocks that differ | `TestHostIsLostAndReplaced`, on one machine |
+| that kernels share no memory, that Linux programs run unmodified, and every figure of speed or size | other tests, and `rookery bench` |
+
+"Purely local work may continue" allows and does not promise, so nothing checks it.
