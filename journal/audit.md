@@ -142,8 +142,14 @@ from the second worker's seed. It would be missed if that worker had not begun b
 It is right as far as it goes. It only ever withholds grace, and only while the lease has 400 ms left, and its test fails without it. But a stamp
 has a third way in: a witness's own roll call sets it in `onPong`, without ending the run. A scratch test of two pauses with only such a roll call
 between them got 400 ms of grace, as would any instance that gets no timely stamp between them. It takes a question under way at both pauses, and
-neither a timely answer nor a batch from another instance while the stamp is fresh. No chip has shown it, and it bears on promise 4 alone. It is not
-fixed, since the replicas had had their last change; `onPong` should pass its stamp through `relayed`.
+neither a timely answer nor a batch from another instance while the stamp is fresh. No chip has shown it, and it bears on promise 4 alone.
+e1fc2ab passes that stamp through `relayed`, and was read too: the stamp comes out as before, unless the clock was set back, when it is refused.
+Two pauses with no timely stamp of any kind between them still earn the grace.
+
+### Running many seeds
+`TestChaos -seeds 10000` in one process with 12 threads got only 2 to 4 cores of a busy host, and was stopped at about seed 3,360 after 640 s,
+with no verdict. A second try with less garbage collection was no faster, and was stopped after a minute. As 25 processes of 400 seeds each, with
+a scratch flag for the first seed, 10,000 seeds took under four minutes. Those are the runs in [promises.md](../docs/promises.md).
 
 ### Promised, and not checked by `rookery check`
 | promise | what else checks it |
@@ -158,7 +164,7 @@ fixed, since the replicas had had their last change; `onPong` should pass its st
 | promise 4 for a call that is sent in the first two seconds, which is only held to promise 1 | |
 | promise 5 for a majority that has lost more than one of over seven instances; the end of a client unheard for two minutes | by hand, for the client |
 | promise 6 for stderr, and for an exit status other than 0 | `test/job_test.go`, without faults |
-| several hosts, and clocks that differ | `TestHostIsLostAndReplaced`, on one machine |
+| several hosts, and clocks that differ, unless it is given such a chip and others do the faults | `TestHostIsLostAndReplaced`; [many-hosts.md](many-hosts.md), where promise 5 was broken |
 | that kernels share no memory, that Linux programs run unmodified, and every figure of speed or size | other tests, and `rookery bench` |
 
 "Purely local work may continue" allows and does not promise, so nothing checks it.
