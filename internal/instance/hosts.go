@@ -29,6 +29,8 @@ const (
 	// deadAfter is how long a connection may go unacknowledged before it is closed and made anew.
 	// Left to itself, TCP would wait for minutes after a long cut.
 	deadAfter = 4 * time.Second
+	// benefitOfDoubt outlasts the silence that a kernel allows a client.
+	benefitOfDoubt = 150 * time.Second
 )
 
 // request is the first frame of a tunnel. It is answered with a reply.
@@ -36,6 +38,7 @@ type request struct {
 	Build    string
 	Identity string
 	Instance int
+	Client   bool    // the tunnel is an attachment's
 	Office   bool    // the connection is for the host's Office, and there is no tunnel
 	Faults   *Faults // if set, they are for the host, and there is no tunnel
 }
@@ -110,7 +113,7 @@ func (c Chip) tunnel(id int) (int, error) {
 	go func() {
 		near := os.NewFile(uintptr(fds[1]), "tunnel")
 		defer near.Close()
-		far, err := c.connect(context.Background(), id)
+		far, err := c.connect(context.Background(), id, roleInstance)
 		if err == nil {
 			join(near, far)
 			return
@@ -133,6 +136,28 @@ func join(a, b io.ReadWriteCloser) {
 	}
 	go pump(a, b)
 	pump(b, a)
+}
+
+// joinClient is join for a client's tunnel. An instance takes a closed socket for the client's death, and
+// ends its job. So it is shown one only if the client hung up, and not if the network broke the connection.
+func joinClient(ctx context.Context, near, far net.Conn) {
+	defer near.Close()
+	nearEnded := make(chan struct{})
+	go func() {
+		defer close(nearEnded)
+		defer far.Close()
+		if _, err := io.Copy(far, near); err != nil {
+			_, _ = io.Copy(io.Discard, near) // the kernel repeats what is not acknowledged
+		}
+	}()
+	if _, err := io.Copy(near, far); err != nil {
+		far.Close()
+		select {
+		case <-nearEnded:
+		case <-ctx.Done():
+		case <-time.After(benefitOfDoubt):
+		}
+	}
 }
 
 // ServeHost lets other hosts, and clients elsewhere, reach this host's instances through a TCP
@@ -216,14 +241,16 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		_ = writeJSON(far, reply{fmt.Sprintf("it does not run instance %d; use one chip file everywhere", id), true})
 		return
 	default:
-		near, err = c.connect(ctx, id)
+		near, err = c.connect(ctx, id, roleUnknown)
 	}
 	var answer reply
 	if err != nil {
 		answer.Error = err.Error()
 	}
 	_ = writeJSON(far, answer) // if it fails, so will the tunnel
-	if _ = far.SetDeadline(time.Time{}); near != nil {
+	if _ = far.SetDeadline(time.Time{}); near != nil && req.Client {
+		joinClient(ctx, near, far)
+	} else if near != nil {
 		join(near, far)
 	}
 }

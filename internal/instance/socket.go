@@ -86,7 +86,7 @@ func (d socketDir) address(id int) string {
 
 // dial connects to an instance from outside the chip.
 func (c Chip) dial(ctx context.Context, id int, r role) (net.Conn, error) {
-	conn, err := c.connect(ctx, id)
+	conn, err := c.connect(ctx, id, r)
 	if err != nil {
 		return nil, fmt.Errorf("instance %d does not listen: %w", id, err)
 	}
@@ -97,9 +97,9 @@ func (c Chip) dial(ctx context.Context, id int, r role) (net.Conn, error) {
 	return conn, nil
 }
 
-func (c Chip) connect(ctx context.Context, id int) (net.Conn, error) {
+func (c Chip) connect(ctx context.Context, id int, r role) (net.Conn, error) {
 	if !c.IsLocal(id) {
-		return c.callHost(ctx, c.HostOf(id), request{Instance: id})
+		return c.callHost(ctx, c.HostOf(id), request{Instance: id, Client: r == roleClient})
 	}
 	dir, err := c.openSockets()
 	if err != nil {
