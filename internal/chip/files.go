@@ -17,6 +17,9 @@ import (
 // silenceLimit is how long a host may send nothing in the middle of a file.
 const silenceLimit = 15 * time.Second
 
+// cutLimit is how long a job waits for a second host. A kernel waits as long for a client.
+const cutLimit = 2 * time.Minute
+
 // Secure returns when trees that have been put in this host's store are as safe as a log entry that
 // names them will be: synced if the durability asks for it, and on a second host if there is one.
 func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
@@ -31,6 +34,17 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 	if len(c.Hosts) < 2 {
 		return nil
 	}
+	// A cut may heal, and until then nothing could be started from here anyway.
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		err := c.spread(ctx, trees)
+		if _, later := errors.AsType[unreachableError](err); !later || ctx.Err() != nil || time.Since(began) > cutLimit {
+			return err
+		}
+	}
+}
+
+// spread offers trees to all other hosts, and fails if none has taken them.
+func (c *Chip) spread(ctx context.Context, trees []image.Hash) error {
 	results := make(chan error, len(c.Hosts))
 	for _, host := range c.others(0) {
 		go func() {
