@@ -5,10 +5,7 @@ apart. Their network goes through tunnels that use the machines' own cores (a tu
 hosts where we looked), and their processors may differ by a factor of two. So compare figures only within this page.
 
 ## Missed, or not run
-- **A job is lost if its client is cut off from another host for more than about 6 s.** That breaks promise 5, which allows two
-  minutes. Run 4 found it: a job with `--via` ended with status 125, "the attachment has expired". From the code, the far host gives up
-  on the connection after 4 s, its instance takes the closed socket for a dead client, and the kernel then waits only 2 s. A client without `--via`
-  should be open to the same. The earlier runs never cut a client off. Run 4 ended there, so no run with faults of hosts has passed since the clock's fix.
+- Only run 6, which is short and had no build beside it, came after all the fixes.
 - **`day` with 1,000 kernels on 16 hosts did not finish.** Making the processes took 29 s, and the offered phase had not ended 92 s
   later. Each pair of instances has its own TLS connections, and each costs the far `rookery host` two descriptors. The first host ran out at
   its limit of 20,000 ("too many open files"). The check before starting does not count these. Two minutes later only 937 instances were seen up. Not fixed: the cure is one connection
@@ -33,6 +30,8 @@ Beside it ran builds of three copies of Lua and two of zlib, 167 objects.
 | 2 | 5, 20 | the same kinds, a host destroyed and replaced by an empty one, and two hosts restarted an hour ahead and an hour behind, and then cut off | 267, 151,596 | all kept; 4 builds right |
 | 3 | 5, 20 | all hosts lose power at once, three times | 49, 25,581 | all kept |
 | 4 | 4, 16 | with the checker on the first host, that host is cut off for 7 s; another has a clock an hour behind | 16, 3,302 | **promise 5 broken**; build right |
+| 5 | 4, 16 | the same cut, with clocks an hour ahead and behind | 8, 2,404 | **a new job was refused** |
+| 6 | 4, 16 | the same, and then a one-way cut, a pause and a loss of power | 65, 41,641 | all kept |
 
 In run 2 the last change behind a cut was sent 0.98 s into it. The longest that a fault of one host held up a witness elsewhere was 0.6 s for
 a cut or a loss of power, 1.4 s for a one-way cut (2.6 s in run 1), 2.0 s for the destroyed host, and 7.1 s for the slow disk. The
@@ -48,6 +47,12 @@ been an hour ahead, the chip's clock stood still, and `sleep 1` had not ended af
 the logged time. With hosts an hour ahead and an hour behind, a job with `sleep 1` then took 1.04 to 1.14 s. Refusing times from the future
 would have been simpler, but `make` needs a file to be newer than its inputs. The guest's date stays ahead until the host's catches up, and
 moves of a kernel among hosts with three different clocks can put it further ahead.
+
+**A client that was cut off lost its job.** In run 4 a job ended with "the attachment has expired", though promise 5 allows a client two
+minutes. The far host gave up on the connection after 4 s, its instance took the closed socket for a dead client, and the kernel then waited
+only 2 s. Runs 1 to 3 never cut a client off. A host now shows the instance a closed socket only if the client hung up. The price is that
+a dead client whose connection was reset keeps its job for the two minutes. Run 5 then found that a job could not be started from a host
+that was cut off, for want of a second copy of its files. It now waits for up to two minutes. Only run 6 tests that.
 
 **A moved linker crawls** (d42fedf). The first three builds ran into limits of 60, 40 and 22 s, with the chip nearly idle but for a few `ld` that
 had used 0.02 s of CPU. We took it for a deadlock, but they were advancing, and `rookery fault delay 1ms` shows the same on one host. A link makes

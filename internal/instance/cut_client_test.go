@@ -55,7 +55,7 @@ func TestClientOutlastsBrokenConnection(t *testing.T) {
 	afar.Hosts = slices.Concat([]string{address}, c.Hosts[1:])
 	a, err := instance.Attach(c.ctx, afar, 0, 0)
 	c.must(err)
-	cut(5 * time.Second)
+	cut(8 * time.Second) // well past the last call that a dead client gets
 	_, err = call(c.ctx, a, toy.Job{Hops: 1})
 	c.must(err)
 
