@@ -134,9 +134,11 @@ func TestChaos(t *testing.T) {
 	}
 	var next, failures atomic.Int64
 	var wg sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	// The first seeds are all run, so that what is reported does not depend on which worker starts first.
+	workers := int64(runtime.GOMAXPROCS(0))
+	for range workers {
 		wg.Go(func() {
-			for seed := next.Add(1); seed <= int64(*seeds) && failures.Load() < *enough; seed = next.Add(1) {
+			for seed := next.Add(1); seed <= int64(*seeds) && (seed <= workers || failures.Load() < *enough); seed = next.Add(1) {
 				func() {
 					defer func() {
 						if p := recover(); p != nil {
