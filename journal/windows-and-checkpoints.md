@@ -52,5 +52,5 @@ wins the election.
 
 ## Half an hour of builds
 16 kernels built Lua with `make -j4` 223 times in a row, on a shared host, at about commit b588e62. Sampled each minute, the instances'
-memory (PSS) stayed between 1.23 and 1.67 GB and their folders between 95 and 254 MB, with no trend in either. Every executable had the same
+memory (PSS) stayed between 1.18 and 1.67 GB and their folders between 95 and 254 MB, with no trend in either. Every executable had the same
 hash, and there was no take-over. Nor was there one with 16 busy kernels held to 2 cores for a minute.
