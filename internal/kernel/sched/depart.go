@@ -88,7 +88,6 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 // looking like a fight.
 const (
 	leastFights    = 256
-	leastHotFights = 2
 	leastHotTime   = 400 * node.Millisecond
 	leastColdWaits = 1024
 	// firstTruce is long, since to part threads that still fight costs about a second.
@@ -105,7 +104,7 @@ func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	// A hold is long in ticks, and ticks in a tight loop are cheap, so there the clock is the measure.
 	mostlyWaits := w.Fights > 0 && 3*w.FightTime > 2*(now-w.Since)
 	fights := w.Fights >= leastFights && w.FightTime > 2*ran ||
-		w.Hot >= leastHotFights && w.FightTime > leastHotTime && mostlyWaits ||
+		w.Hot > 0 && w.FightTime > leastHotTime && mostlyWaits ||
 		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
 	if fights || ran > reviewTicks && !mostlyWaits {
 		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks

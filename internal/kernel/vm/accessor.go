@@ -35,7 +35,8 @@ type Accessor struct {
 // Waits tells how a thread has waited for pages, so that threads that fight can be brought together.
 type Waits struct {
 	// Fights counts the waits for pages that this kernel had before and lost, and Cold the others.
-	// Hot counts the fights over pages that it wanted back at once.
+	// Hot counts the fights over pages that it had kept writing for as long as it held them. A thread that
+	// only takes a lock now and then may wait as long, but is better off where it is.
 	Fights, Hot, Cold   int
 	FightTime, ColdTime int64
 	// Since is when the first fight began.
@@ -101,7 +102,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
 			w.Since = cmp.Or(w.Since, x.awaitedFrom)
 			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
-			if o.memory.holds.isHot(key) {
+			if o.memory.holds.wasBusy(key) {
 				w.Hot++
 			}
 		} else {

@@ -40,6 +40,8 @@ type loss struct {
 	tick uint64
 	heat uint8
 	live bool
+	// busy says that the page kept changing for long while this kernel last held it.
+	busy bool
 }
 
 const (
@@ -110,6 +112,14 @@ func (h *holds) want(n *node.Node, key pageKey) {
 func (h *holds) isHot(key pageKey) bool {
 	l := h.lossOf(key)
 	return l != nil && l.heat > 0
+}
+
+// wasBusy reports whether this kernel's last hold on a page was in earnest, and forgets that.
+func (h *holds) wasBusy(key pageKey) (busy bool) {
+	if l := h.lossOf(key); l != nil {
+		busy, l.busy = l.busy, false
+	}
+	return busy
 }
 
 // pin holds a page that has just been granted, until unpin.
@@ -209,6 +219,9 @@ func (m *Memory) ReviewHolds() {
 		was := held.checksum
 		held.checksum, held.probeGap = m.checksum(held.page), min(2*held.probeGap, lastProbeGap)
 		held.probeAt = n.Ticks + held.probeGap
+		if held.checksum != was && held.probeGap == lastProbeGap {
+			m.holds.record(held.page).busy = true
+		}
 		return held.checksum == was || n.Now() >= held.untilTime
 	})
 }
