@@ -41,8 +41,15 @@ with `-T7` had hidden that. A log of every move, and then of every wait, showed 
 | On a busy host every wait was a multiple of 3.1 ms: the gap that a leader leaves between windows when messages come from many sides. A page's hand-over needs two windows at its home | No gap while a commit's round trip is under 250 µs (bade7f9) |
 | Ten unpinned adders were no longer gathered at all. Step 7 had made holds longer than the span in which fights were counted, and no test looked | A held page's fight is judged by the share of the clock spent waiting, and `threads_that_fight_come_together` tests it (bade7f9's parent) |
 
-[docs/performance.md](../docs/performance.md) has the final figures. On an overloaded host the waits are the host scheduler's, and xz's workers
-are still gathered; nothing is lost by that but the cost of fetching their tables.
+**The last of those undid the first.** xz's workers also spend most of the clock waiting, at times, so they were gathered again, and xz went
+back to 1.6 times. That was seen here at once, and blamed on the overloaded host: a wrong guess that only a quiet run showed up. No threshold
+on *waiting* tells the two apart. What does is what a thread does with the page once it has it: an adder writes it for the whole hold, and a
+worker takes a lock and is done. The checksums of a hold know that already, so a long wait now counts only after such a hold (da2874a).
+Alternately, three runs each: over 20 s before, and 9.8, 9.2 and 8.4 s after, against 61.4 on one kernel. Ten adders still gather in 0.7 to 0.8 s.
+
+That is 6.3 to 7.3 times, and the bar of 8 is missed. The runs use 71 to 79 s of host CPU, so about 8 of the 16 workers are busy on average.
+In the traces, taken on a loaded host, nearly all waiting was for five pages: three of the heap, with the workers' mutexes, and two of libc's data. Each hand-over passes
+through their home twice. Sending a page straight from owner to owner is the next thing to try.
 
 **Forced moves are dear for a thread that leaves its memory behind.** With `--least-moves 400` on 16 kernels, the one busy thread of Go's
 compiler took all of the chip's moves, ran about 10,000 instructions between them, and had not finished in 200 s. With 4 a second it took
