@@ -3,7 +3,6 @@ package kernel_test
 import (
 	"errors"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -16,21 +15,7 @@ import (
 // run with instances failing. Each case removes what it made, and then nothing may be left of it.
 func TestFiles(t *testing.T) {
 	for _, subject := range []string{"files", "names", "locks"} {
-		t.Run(subject, func(t *testing.T) {
-			path := "../../guest/tests/" + subject + ".c"
-			source, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			guest, cases := compile(t, path), caseName.FindAllStringSubmatch(string(source), -1)
-			eachSeed(t, 2, func(seed uint64) error {
-				name := cases[int(seed)%len(cases)][1]
-				if err := useFiles(guest, name, seed, int(seed)/len(cases)); err != nil {
-					return fmt.Errorf("%s: %w", name, err)
-				}
-				return nil
-			})
-		})
+		eachCase(t, subject, 2, useFiles)
 	}
 }
 

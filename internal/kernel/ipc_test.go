@@ -4,7 +4,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -26,21 +25,7 @@ var caseName = regexp.MustCompile(`(?m)^(?:CHIP_)?CASE\((\w+)\)`)
 // loaded and replayed, and nothing may be left when its files are closed.
 func TestCommunication(t *testing.T) {
 	for subject := range strings.SplitSeq(*subjects, ",") {
-		t.Run(subject, func(t *testing.T) {
-			path := "../../guest/tests/" + subject + ".c"
-			source, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			guest, cases := compile(t, path), caseName.FindAllStringSubmatch(string(source), -1)
-			eachSeed(t, 8, func(seed uint64) error {
-				name := cases[int(seed)%len(cases)][1]
-				if err := communicate(guest, name, seed, int(seed)/len(cases)); err != nil {
-					return fmt.Errorf("%s: %w", name, err)
-				}
-				return nil
-			})
-		})
+		eachCase(t, subject, 8, communicate)
 	}
 }
 

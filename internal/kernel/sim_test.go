@@ -151,6 +151,26 @@ func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 	workers.Wait()
 }
 
+// eachCase runs the cases of a file of guest/tests in turn, one for each seed. round counts the times that
+// the case has come up before.
+func eachCase(t *testing.T, subject string, perCore int, run func(guest *program, name string, seed uint64, round int) error) {
+	t.Run(subject, func(t *testing.T) {
+		path := "../../guest/tests/" + subject + ".c"
+		source, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		guest, cases := compile(t, path), caseName.FindAllStringSubmatch(string(source), -1)
+		eachSeed(t, perCore, func(seed uint64) error {
+			name := cases[int(seed)%len(cases)][1]
+			if err := run(guest, name, seed, int(seed)/len(cases)); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	})
+}
+
 // TestInvariants checks the whole chip after every event, and that nothing is left at the end. The
 // simulator also replays each kernel's log with other slices, and saves and loads it at random.
 func TestInvariants(t *testing.T) {
