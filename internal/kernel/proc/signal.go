@@ -288,10 +288,10 @@ func (r killThread) Serve(t *node.Task) (any, error) {
 	return nil, thread.Signal(r.Info)
 }
 
-// KillAll sends a signal to every process of a job, or of all jobs for the zero Name, but for one.
+// KillAll sends a signal to every process on the chip but one.
 // It returns ESRCH if there was none. A process that moves or is born meanwhile may be missed.
-func KillAll(t *node.Task, ask *node.Ask, job node.Name, but PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, &killAll{here: killHere{job, but, info}})
+func KillAll(t *node.Task, ask *node.Ask, but PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, &killAll{here: killHere{but, info}})
 }
 
 type killAll struct {
@@ -316,7 +316,6 @@ func anySucceeded(round *node.Round) error {
 }
 
 type killHere struct {
-	Job  node.Name
 	But  PID
 	Info abi.SigInfo
 }
@@ -324,7 +323,7 @@ type killHere struct {
 func (r killHere) Serve(t *node.Task) (any, error) {
 	var err error = abi.ESRCH
 	for _, p := range Of(t.Node).Processes() {
-		if p.atHome() && p.PID != r.But && (r.Job == node.Name{} || r.Job == p.Job) {
+		if p.atHome() && p.PID != r.But {
 			p.signal(r.Info)
 			err = nil
 		}

@@ -208,7 +208,7 @@ func sysKill(c *Call) (uint64, error) {
 	case pid > 0:
 		return 0, proc.Kill(c.Task, &c.Ask, pid, info)
 	case pid == -1:
-		return 0, proc.KillAll(c.Task, &c.Ask, node.Name{}, c.Thread.Process.PID, info)
+		return 0, proc.KillAll(c.Task, &c.Ask, c.Thread.Process.PID, info)
 	case pid < 0 || c.Ask.Begun():
 		return 0, proc.SignalGroup(c.Task, &c.Ask, -pid, info)
 	}
