@@ -17,6 +17,7 @@ import (
 
 var (
 	seeds   = flag.Int("seeds", 6*runtime.NumCPU()+40, "how many seeds TestChaos tries")
+	skipped = flag.Int64("after", 0, "TestChaos begins after this seed, so that several processes can share the work")
 	oneSeed = flag.Int("seed", -1, "the only seed that TestChaos tries, with a log")
 	enough  = flag.Int64("failures", 5, "after how many failures TestChaos stops")
 )
@@ -138,7 +139,8 @@ func TestChaos(t *testing.T) {
 	workers := int64(runtime.GOMAXPROCS(0))
 	for range workers {
 		wg.Go(func() {
-			for seed := next.Add(1); seed <= int64(*seeds) && (seed <= workers || failures.Load() < *enough); seed = next.Add(1) {
+			for n := next.Add(1); n <= int64(*seeds) && (n <= workers || failures.Load() < *enough); n = next.Add(1) {
+				seed := *skipped + n
 				func() {
 					defer func() {
 						if p := recover(); p != nil {
