@@ -49,8 +49,13 @@ Applying each change as it arrives is simplest, and loses data: if the chip fail
 old name is gone and the new one has not come. So everything is first written to a folder inside the job's, and synced.
 Then files are renamed into place, those directories are synced, and only then is anything removed. What is replaced or
 removed has just been hashed and found equal to what was taken in, so it is still in the store. A replacement uses
-`RENAME_EXCHANGE` and looks at what came out, so a write that lands after the check is swapped back. A removal has no such
-guard: a write in the microseconds between its last `stat` and its `unlink` is lost.
+`RENAME_EXCHANGE` and looks at what came out, so a write that lands after the check is swapped back.
+
+That first version had two holes. A removal had no such guard, so a write between its last `stat` and its `unlink` was lost. And no look
+can see a write that has yet to come through a descriptor that is already open. Now a removal too first renames the file to a hidden name,
+and what came out is hashed again. Linux refuses a read lease on a file that is open or mapped for writing, so asking for one finds the
+writers, and their file is kept as a conflict. Leases tell nothing about another user's file, or on NFS and SMB: there, a program that
+holds the file open and writes after the copy loses that write, as it would to `rm`.
 
 Files live on the kernels that made them. Time from the job's last instruction until `exec` returned, for 2,000 small files
 on another kernel than the anchor, three runs each, on a heavily loaded host:

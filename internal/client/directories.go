@@ -127,8 +127,8 @@ func (d *directories) make(dir string) (string, error) {
 	}
 	name := path.Base(dir)
 	if node, ok := d.in.base.Find(dir); ok && d.in.base.Mode(node).Type() != image.Dir {
-		if theirs, _ := look(parent, name, true); theirs.Entry == d.in.entry(node) {
-			if err := unix.Unlinkat(parent, name, 0); err != nil {
+		if taken := d.in.entry(node); disposable(parent, name, taken) {
+			if _, err := d.in.unlink(parent, name, taken); err != nil {
 				return "", err
 			}
 		}

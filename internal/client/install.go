@@ -16,14 +16,15 @@ const conflictSuffix = ".rookery"
 
 // installer moves staged changes into the job's folder.
 //
-// Invariant: it destroys only what is still as it was taken in, and so is also in the store.
+// Invariant: it destroys only what is still as it was taken in, and so is also in the store (displace.go).
 // It follows no symbolic link, whoever made it.
 type installer struct {
 	*staging
-	base    *image.Tree
-	dirs    *directories
-	notes   []string
-	removed map[image.Node]bool // or kept with a note
+	base     *image.Tree
+	dirs     *directories
+	notes    []string
+	removed  map[image.Node]bool // or kept with a note
+	unlinked int                 // how many files, for their hidden names
 }
 
 // install returns what the user has to be told. One failure does not hold up the other files.
@@ -91,12 +92,11 @@ func (in *installer) place(index int) error {
 	if err := renameNew(unix.AT_FDCWD, staged, dir, name); err != unix.EEXIST {
 		return err
 	}
-	theirs, _ := look(dir, name, true)
-	if known && theirs.Entry == in.entry(node) {
-		if swapped, err := swap(staged, dir, name, theirs); swapped || err != nil {
+	if known && disposable(dir, name, in.entry(node)) {
+		if swapped, err := in.swap(staged, dir, name, in.entry(node)); swapped || err != nil {
 			return err
 		}
-	} else if ours, _ := look(unix.AT_FDCWD, staged, true); ours.sameBytes(theirs) {
+	} else if sameBytes(staged, dir, name) {
 		return unix.Unlink(staged)
 	}
 	aside, err := firstFree(name, func(name string) error { return renameNew(unix.AT_FDCWD, staged, dir, name) })
@@ -107,21 +107,6 @@ func (in *installer) place(index int) error {
 func (in *installer) conflict(name, aside string) {
 	in.notes = append(in.notes, fmt.Sprintf("conflict: %s changed on the host while the job ran, so both are kept: the job's is %s",
 		path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
-}
-
-// swap puts staged in the place of what was seen there. If that has changed since, it swaps back.
-func swap(staged string, dir int, name string, seen sighting) (bool, error) {
-	err := unix.Renameat2(unix.AT_FDCWD, staged, dir, name, unix.RENAME_EXCHANGE)
-	if err == unix.EINVAL || err == unix.ENOENT { // the file system cannot swap, or there is nothing to lose
-		return true, unix.Renameat(unix.AT_FDCWD, staged, dir, name)
-	}
-	if err != nil {
-		return false, err
-	}
-	if now, _ := look(unix.AT_FDCWD, staged, false); now.sameStat(seen) {
-		return true, unix.Unlink(staged)
-	}
-	return false, unix.Renameat2(unix.AT_FDCWD, staged, dir, name, unix.RENAME_EXCHANGE)
 }
 
 // remove takes away a node of the base, and all below it, as far as the host has not changed them.
@@ -142,8 +127,7 @@ func (in *installer) remove(node image.Node) error {
 		return unlessAbsent(err)
 	}
 	isDir := in.base.Mode(node).Type() == image.Dir
-	theirs, err := look(dir, name, !isDir)
-	switch {
+	switch _, err := look(dir, name, false); {
 	case err != nil:
 		return unlessAbsent(err)
 	case isDir:
@@ -151,9 +135,9 @@ func (in *installer) remove(node image.Node) error {
 		if err = unix.Unlinkat(dir, name, unix.AT_REMOVEDIR); err != unix.ENOTEMPTY && err != unix.ENOTDIR {
 			return err
 		}
-	case theirs.Entry == in.entry(node):
-		if now, _ := look(dir, name, false); now.sameStat(theirs) {
-			return unix.Unlinkat(dir, name, 0)
+	case disposable(dir, name, in.entry(node)):
+		if gone, err := in.unlink(dir, name, in.entry(node)); gone || err != nil {
+			return err
 		}
 	}
 	in.notes = append(in.notes, fmt.Sprintf("conflict: the job removed %s, but it changed on the host while the job ran, so it is kept",

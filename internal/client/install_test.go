@@ -173,15 +173,42 @@ func TestNamesThatLeaveTheFolderAreRefused(t *testing.T) {
 	}
 }
 
-func TestSwapGivesWayToALateChange(t *testing.T) {
-	dir, _, _ := takeIn(t, "echo 0 >a; echo 1 >staged")
-	f, err := os.Open(dir)
-	check(t, err)
-	defer f.Close()
-	seen, err := look(int(f.Fd()), "a", true)
-	check(t, err)
-	shell(t, dir, "echo later >a")
-	if swapped, err := swap(dir+"/staged", int(f.Fd()), "a", seen); swapped || err != nil || listing(t, dir) != "a=later staged=1" {
-		t.Errorf("swapped: %v, %v, leaving %q", swapped, err, listing(t, dir))
+// The change comes after the installer has looked, and keeps the file's size and time.
+func TestALateChangeIsPutBack(t *testing.T) {
+	for _, change := range []string{"echo 2 >a", "echo 2 >b; mv b a"} {
+		dir, _, _ := takeIn(t, "echo 0 >a; touch -d @5 a; echo 1 >staged")
+		f, err := os.Open(dir)
+		check(t, err)
+		defer f.Close()
+		in, fd := &installer{staging: &staging{dir: stagingPrefix}}, int(f.Fd())
+		taken, err := look(fd, "a", true)
+		check(t, err)
+		shell(t, dir, change+"; touch -d @5 a")
+		if swapped, err := in.swap(dir+"/staged", fd, "a", taken); swapped || err != nil || listing(t, dir) != "a=2 staged=1" {
+			t.Errorf("%s: swapped: %v, %v, leaving %q", change, swapped, err, listing(t, dir))
+		}
+		if gone, err := in.unlink(fd, "a", taken); gone || err != nil || listing(t, dir) != "a=2 staged=1" {
+			t.Errorf("%s: removed: %v, %v, leaving %q", change, gone, err, listing(t, dir))
+		}
+	}
+}
+
+func TestAFileThatTheHostIsAboutToWriteIsKept(t *testing.T) {
+	for job, want := range map[string]string{"-a": "a=2", "a=1": "a=2 a.rookery=1", "a/": "a=2 a.rookery/"} {
+		dir, disk, base := takeIn(t, "echo 0 >a")
+		writer, err := os.OpenFile(dir+"/a", os.O_WRONLY, 0)
+		check(t, err)
+		defer writer.Close()
+		st, err := newStaging(dir, disk)
+		check(t, err)
+		stageAll(t, st, job)
+		check(t, st.sync())
+		notes, err := st.install(base)
+		check(t, err)
+		_, err = writer.WriteString("2")
+		check(t, err)
+		if got := listing(t, dir); got != want || len(notes) != 1 {
+			t.Errorf("after %s there is %q with notes %q, want %q with one", job, got, notes, want)
+		}
 	}
 }

@@ -12,47 +12,41 @@ import (
 	"rookery/internal/image/store"
 )
 
-// sighting is what was at a name on the host.
-type sighting struct {
-	image.Entry
-	inode uint64
-}
+const openFileFlags = unix.O_RDONLY | unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_CLOEXEC
 
-func (s sighting) sameStat(other sighting) bool {
-	s.Content = other.Content
-	return s == other
-}
-
-func (s sighting) sameBytes(other sighting) bool {
-	s.Mtime = other.Mtime
-	return s.Mode != 0 && s.Entry == other.Entry
+// sameBytes reports whether a staged file and what is at a name differ only in their times.
+func sameBytes(staged string, dir int, name string) bool {
+	ours, _ := look(unix.AT_FDCWD, staged, true)
+	theirs, err := look(dir, name, true)
+	ours.Mtime = theirs.Mtime
+	return err == nil && ours == theirs
 }
 
 // look describes what is at a name, with its content if that is wanted. On an error it returns the
-// zero sighting, which matches nothing.
-func look(dir int, name string, content bool) (sighting, error) {
+// zero entry, which matches nothing.
+func look(dir int, name string, content bool) (image.Entry, error) {
 	var st unix.Stat_t
 	if err := unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return sighting{}, err
+		return image.Entry{}, err
 	}
-	s := sighting{image.Entry{Mode: image.Mode(st.Mode), Mtime: st.Mtim.Nano(), Size: st.Size}, st.Ino}
+	s := image.Entry{Mode: image.Mode(st.Mode), Mtime: st.Mtim.Nano(), Size: st.Size}
 	switch {
 	case s.Mode.Type() == image.Symlink:
 		var buf [unix.PathMax]byte
 		n, err := unix.Readlinkat(dir, name, buf[:])
 		if err != nil {
-			return sighting{}, err
+			return image.Entry{}, err
 		}
 		s.Target, s.Size = string(buf[:n]), int64(n)
 	case s.Mode.Type() == image.Regular && content:
-		fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		fd, err := unix.Openat(dir, name, openFileFlags, 0)
 		if err != nil {
-			return sighting{}, err
+			return image.Entry{}, err
 		}
 		f := os.NewFile(uintptr(fd), name)
 		defer f.Close()
 		if s.Content, _, err = store.Sum(f); err != nil {
-			return sighting{}, err
+			return image.Entry{}, err
 		}
 	}
 	return s, nil
