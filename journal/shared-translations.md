@@ -27,11 +27,17 @@ the translating process a fortieth of the machine. If it is killed its lock goes
 after three seconds without a sign of life. At first that was three seconds in all, and at a load average of 450 a cold build spent 7.1% of its CPU
 in the translator's workers, as waiters gave up on a holder that was only slow. With the signs it is 2.6% (one run each).
 
-## Why no checksum
-Every instance would read 146 MB to check it, where it uses a few. Names vouch for files instead. A name holds the content's hash, the range,
+## The checksum, and who reads it
+At first there was none: every instance would read 146 MB to check it, where it uses a few. Names vouched for files instead. A name holds the content's hash, the range,
 and the translator's own build. A file is renamed into place whole, under a name that includes the boot, and gets its lasting name only after it has
-been synced; so a loss of power cannot leave a torn file that is believed, and nobody waits for the sync. A disk that silently changes a synced
-file is not covered, and could make a kernel diverge or crash. Emptying the cache cures that.
+been synced; so a loss of power cannot leave a torn file that is believed, and nobody waits for the sync. But a file that was damaged
+later was run, and could give a wrong answer.
+
+Now each ends with a CRC-32C of its name and content. Checking 146 MB takes 27 ms (`BenchmarkLoad`, on a shared machine), so 7 s of CPU if 256
+instances all did. The first leaves a receipt with the boot, the inode, the size, both times and the minute, and a load that finds it
+takes 11 us. A write voids the receipt at once, and the clock voids it within a minute, during which the pages are still in memory.
+A checksum for each piece was not built: pieces jump straight to each other, so nothing sees the first use of one. Still not covered is a file
+that is changed while an instance has it mapped.
 
 ## Position independence
 An executable that is linked to an address is translated for that address. Any other text finds its base in a slot that its hash

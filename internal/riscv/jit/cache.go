@@ -16,10 +16,9 @@ import (
 
 // A cache is a folder of images. Any of its files may be removed at any time.
 //
-// Invariant: a file that has its name is whole, and never changes. Reading hundreds of megabytes to check
-// them would cost each process more than it gains, so the names vouch for the files. A name includes the
-// translator's own build. A file is renamed into place once it is written, but under a name that holds
-// only until the host next boots, and gets its lasting name once it has been synced.
+// Invariant: only a file that is as this build of the translator wrote it is run. Its name includes the
+// build, and it has a checksum (checksum.go). It is renamed into place once it is written, but under a
+// name that holds only until the host next boots, and gets its lasting name once it has been synced.
 type cache struct{ dir string }
 
 // A cacheEntry is the path of an image's lasting name, or "" if it is not to be shared.
@@ -74,28 +73,28 @@ func (e cacheEntry) load() image {
 	}
 	// In the order of renaming, so that a file is not missed in between.
 	for _, path := range [...]string{e.unsynced(), string(e)} {
-		if fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
-			defer unix.Close(fd)
-			return mapImage(fd)
+		if file, err := os.Open(path); err == nil {
+			defer file.Close()
+			return e.mapImage(file)
 		}
 	}
 	return nil
 }
 
-func mapImage(fd int) image {
+func (e cacheEntry) mapImage(file *os.File) image {
 	var info unix.Stat_t
-	if unix.Fstat(fd, &info) != nil || info.Size < 4*headerWords {
+	if unix.Fstat(int(file.Fd()), &info) != nil {
 		return nil
 	}
-	memory, err := unix.Mmap(fd, 0, int(info.Size), executable, unix.MAP_PRIVATE)
+	if info.Size < 4*headerWords+checksumSize || !e.intact(file, &info) {
+		os.Remove(file.Name()) // so that nobody reads it again
+		return nil
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, int(info.Size-checksumSize), executable, unix.MAP_PRIVATE)
 	if err != nil {
 		return nil
 	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only advice
-	if int64(image(memory).word(sizeWord)) != info.Size {
-		unmap(memory)
-		return nil
-	}
 	return memory
 }
 
@@ -111,8 +110,7 @@ func (e cacheEntry) store(m image) image {
 		return nil
 	}
 	defer os.Remove(temporary.Name())
-	_, err = temporary.Write(m)
-	if temporary.Close() != nil || err != nil || os.Rename(temporary.Name(), e.unsynced()) != nil {
+	if !e.writeChecked(temporary, m) || os.Rename(temporary.Name(), e.unsynced()) != nil {
 		return nil
 	}
 	go e.sync()

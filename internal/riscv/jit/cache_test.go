@@ -81,6 +81,19 @@ func TestABadCacheOnlyCostsTime(t *testing.T) {
 	patience = 20 * time.Millisecond
 	for name, spoil := range map[string]func(entry cacheEntry) error{
 		"cut short": func(entry cacheEntry) error { return os.Truncate(string(entry), 100) },
+		"one bit is wrong, and its time is as before": func(entry cacheEntry) error {
+			if entry.load() == nil { // which leaves a receipt
+				return errors.New("it cannot be loaded")
+			}
+			time.Sleep(20 * time.Millisecond) // a tick of the file system's clock
+			info, _ := os.Stat(string(entry))
+			content, err := os.ReadFile(string(entry))
+			content[len(content)-checksumSize-1] ^= 1
+			return errors.Join(err, os.WriteFile(string(entry), content, 0o600), os.Chtimes(string(entry), time.Time{}, info.ModTime()))
+		},
+		"it has another's name": func(entry cacheEntry) error {
+			return os.Rename(string(entry), strings.TrimSuffix(string(entry), "0")+"1")
+		},
 		"written before a loss of power": func(entry cacheEntry) error {
 			return os.Rename(string(entry), string(entry)+".an-earlier-boot")
 		},
@@ -103,6 +116,22 @@ func TestABadCacheOnlyCostsTime(t *testing.T) {
 		if _, found := runAdder(t, dir, 0); found {
 			t.Errorf("%s: it was used", name)
 		}
+	}
+}
+
+// The size is that of cc1's translation.
+func BenchmarkLoad(b *testing.B) {
+	entry := cacheEntry(b.TempDir() + "/image")
+	unmap(entry.store(make(image, 146<<20)))
+	for name, receipt := range map[string]bool{"first": false, "later": true} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if !receipt {
+					os.Remove(string(entry) + ".checked")
+				}
+				unmap(entry.load())
+			}
+		})
 	}
 }
 

@@ -16,8 +16,7 @@ type image []byte
 
 // The header's words.
 const (
-	sizeWord      = iota // of the whole image
-	indexWord            // the number of pairs in the index
+	indexWord     = iota // the number of pairs in the index
 	directoryWord        // the word where the directory begins
 	piecesWord           // the number of pieces
 	headerWords

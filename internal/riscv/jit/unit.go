@@ -67,7 +67,6 @@ func translate(src *source, room []byte, emitters []emitter) (image, error) {
 			u.linkLabel(l)
 		}
 	})
-	u.image.setWord(sizeWord, uint32(u.used))
 	return u.image[:u.used], nil
 }
 
