@@ -157,6 +157,39 @@ CASE(remap_moves_grows_and_shrinks) {
     CHECK_EQ(p[2 * PAGE], 9);
 }
 
+CASE(remap_moves_into_what_another_cpu_mapped) {
+    on_cpu(1);
+    char *p = memset(private_memory(3 * PAGE), 7, 3 * PAGE);
+    char *file = OK(mmap(NULL, PAGE, RW, MAP_SHARED, lettered_file(2), 0));
+    on_cpu(2);
+    char *q = memset(private_memory(8 * PAGE), 1, 8 * PAGE);
+    p[PAGE] = 8;
+    on_cpu(3);
+    CHECK_EQ(mremap(p, 3 * PAGE, 4 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, q + PAGE), q + PAGE);
+    CHECK_EQ(mremap(file, PAGE, 2 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, q + 6 * PAGE), q + 6 * PAGE);
+    CHECK_ERR(mremap(p, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, file), EFAULT);
+    for (int n = 0; n < 3; n++) {
+        on_cpu(n);
+        CHECK_EQ(READ_RAISES(p + PAGE), SIGSEGV);
+        CHECK(all_are(q, PAGE, 1) && all_are(q + PAGE, PAGE, 7) && q[2 * PAGE] == 8 && all_are(q + 3 * PAGE, PAGE, 7));
+        CHECK(all_are(q + 4 * PAGE, PAGE, 0) && all_are(q + 5 * PAGE, PAGE, 1) && q[6 * PAGE] == 'a' && q[7 * PAGE] == 'b');
+    }
+}
+
+/* The address is where two arenas meet. */
+CASE(remap_moves_to_and_from_a_round_address) {
+    char *p = memset(private_memory(5 * PAGE), 7, 5 * PAGE), *q = (char *)(3L << 36) - 2 * PAGE;
+    p[3 * PAGE] = 8;
+    CHECK_EQ(mremap(p, 5 * PAGE, 4 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, q), q);
+    CHECK_EQ(READ_RAISES(p + 4 * PAGE), SIGSEGV);
+    on_cpu(1);
+    CHECK(all_are(q, 3 * PAGE, 7) && q[3 * PAGE] == 8);
+    CHECK_EQ(mremap(q, 4 * PAGE, 3 * PAGE, 0), q);
+    CHECK_EQ(READ_RAISES(q + 3 * PAGE), SIGSEGV);
+    p = OK(mremap(q, 3 * PAGE, 6 * PAGE, MREMAP_MAYMOVE));
+    CHECK(all_are(p, 3 * PAGE, 7) && all_are(p + 3 * PAGE, 3 * PAGE, 0));
+}
+
 CASE(fork_copies_private_memory_and_shares_the_rest) {
     char *private = memset(private_memory(8 * PAGE), 1, 8 * PAGE);
     atomic_int *step = shared_memory(PAGE);
@@ -222,6 +255,31 @@ CASE(truncation_takes_pages_away) {
     EXITS(CHILD(2, OK(ftruncate(fd, 10))), 0);
     CHECK_EQ(READ_RAISES(p + PAGE), SIGBUS);
     CHECK(all_are(p, 10, 'a') && all_are(p + 10, PAGE - 10, 0));
+}
+
+CASE(truncation_takes_private_copies_away) {
+    int fd = lettered_file(4);
+    char *p = OK(mmap(NULL, 4 * PAGE, RW, MAP_PRIVATE, fd, 0));
+    for (int n = 0; n < 4; n++) {
+        on_cpu(n);
+        p[n * PAGE] = 'x';
+    }
+    EXITS(CHILD(2, OK(ftruncate(fd, 3 * PAGE))), 0);
+    CHECK_EQ(READ_RAISES(p + 3 * PAGE), SIGBUS);
+    on_cpu(0);
+    CHECK_EQ(p[2 * PAGE], 'x');
+    /* Copies that are cut off stay lost when the file grows again, even if nobody looks in between. */
+    OK(ftruncate(fd, PAGE + 10));
+    OK(ftruncate(fd, 4 * PAGE));
+    OK(ftruncate(fd, 3 * PAGE));
+    EXITS(CHILD(1, CHECK_EQ(p[2 * PAGE], 0); CHECK_EQ(WRITE_RAISES(p + 3 * PAGE), SIGBUS)), 0);
+    CHECK(p[0] == 'x' && p[PAGE] == 'x' && p[2 * PAGE - 1] == 'b' && p[2 * PAGE] == 0);
+    p[2 * PAGE] = 'y';
+    on_cpu(1);
+    CHECK_EQ(p[2 * PAGE], 'y');
+    OK(ftruncate(fd, 0));
+    CHECK_EQ(READ_RAISES(p), SIGBUS);
+    CHECK_ERR(write(fd, p + 2 * PAGE, 1), EFAULT);
 }
 
 CASE(access_that_straddles_two_pages_held_elsewhere) {

@@ -16,7 +16,7 @@ func init() {
 		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages; MAP_GROWSDOWN does not grow"},
 		Syscall{Name: "munmap", Run: sysMunmap, Changes: true},
 		Syscall{Name: "mprotect", Run: sysMprotect, Changes: true},
-		Syscall{Name: "mremap", Run: sysMremap, Changes: true, Gap: "moves only within a 64 GiB arena; no MREMAP_DONTUNMAP"},
+		Syscall{Name: "mremap", Run: sysMremap, Changes: true, Gap: "no MREMAP_DONTUNMAP"},
 		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored; no MADV_DONTFORK, MADV_WIPEONFORK or MADV_REMOVE"},
 		Syscall{Name: "msync", Run: sysMsync},
 		Syscall{Name: "mincore", Run: sysMincore, Gap: "every mapped page is said to be resident"},

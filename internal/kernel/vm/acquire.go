@@ -184,8 +184,7 @@ func (g pageGrant) Install(n *node.Node) {
 	m, id := Of(n), g.Page.Object
 	o := m.object(id)
 	if o == nil && id.isFile() {
-		o = &Object{memory: m, id: id}
-		m.files[id] = o
+		o = m.file(id)
 	}
 	if o == nil {
 		return // the address space has gone

@@ -42,6 +42,9 @@ func (a *arena) home() node.ID    { return a.pages.id.home }
 func (a *arena) node() *node.Node { return a.pages.memory.node }
 func (a *arena) end() uint64      { return (a.number + 1) << arenaShift }
 
+// arenaEnd returns the end of the arena that holds addr.
+func arenaEnd(addr uint64) uint64 { return (addr>>arenaShift + 1) << arenaShift }
+
 // search returns the place of the first mapping that ends after addr.
 func (a *arena) search(addr uint64) int {
 	low, high := 0, len(a.mappings)

@@ -46,7 +46,7 @@ func (c *Change) Step(t *node.Task, s *Space) (uint64, error) {
 	}
 	for c.done < c.End-c.Start {
 		start := c.Start + c.done
-		end := min(c.End, (start>>arenaShift+1)<<arenaShift)
+		end := min(c.End, arenaEnd(start))
 		a, err := s.reach(t, start, c.Action >= Replace)
 		if err == nil {
 			err = c.send(t, a, c.Action, start, end)

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
@@ -118,7 +120,9 @@ func (o *Object) Truncate(t *node.Task, size int64, others node.Set, also node.R
 	}
 	last, within := uint64(size)>>pageShift, size%PageSize
 	doomed := span{RoundUp(uint64(size)) >> pageShift, everything.End}
-	recall := recallRange{Object: o.id, Spans: [2]span{{last, everything.End}}, Pages: returnPages, Doomed: doomed, Also: also}
+	recall := recallRange{Object: o.id, Spans: [2]span{{last, everything.End}}, Pages: returnPages, Doomed: doomed, Cuts: true, Also: also}
+	others = slices.Clone(others)
+	others.AddAll(o.copiers)
 	if err := o.reclaimInTurn(t, recall, others); err != nil {
 		return err
 	}
@@ -126,6 +130,8 @@ func (o *Object) Truncate(t *node.Task, size int64, others node.Set, also node.R
 		clear(o.writable(last)[within:])
 	}
 	o.drop(doomed)
+	o.cuts, o.copiers = o.cuts.with(doomed.First), nil
+	o.flush(everything)
 	o.size, o.basePages = size, min(o.basePages, last)
 	return nil
 }
@@ -185,8 +191,9 @@ func (o *Object) free() {
 	o.drop(everything)
 	o.line.Abandon()
 	o.memory.forgetFile(o.id)
+	o.former.AddAll(o.copiers)
 	for _, id := range o.former {
-		o.memory.node.Post(id, &recallRange{Object: o.id, Spans: [2]span{everything}, Pages: discardPages})
+		o.memory.node.Post(id, &recallRange{Object: o.id, Spans: [2]span{everything}, Pages: discardPages, Cuts: true})
 	}
 }
 

@@ -23,11 +23,7 @@ func (f *Fork) Step(t *node.Task, s *Space) (*Space, error) {
 	if !s.Spans() && f.freezing.Len() == 0 {
 		return s.forkHere(), nil
 	}
-	if err := s.members.Lock(t); err != nil {
-		return nil, err
-	}
-	s.frozen = true
-	if err := f.freezing.AskAll(t, s.members.Holders(), freeze{s.name, true}); err != nil {
+	if err := s.freezeAll(t, &f.freezing); err != nil {
 		return nil, err
 	}
 	if err := f.copyMappings(t, s); err != nil {
@@ -36,12 +32,10 @@ func (f *Fork) Step(t *node.Task, s *Space) (*Space, error) {
 	if err := f.copyPages(t, s); err != nil {
 		return nil, err
 	}
-	if err := f.thawing.AskAll(t, s.members.Holders(), freeze{s.name, false}); err != nil {
+	if err := s.thawAll(t, &f.thawing); err != nil {
 		return nil, err
 	}
 	f.child.recount()
-	s.setFrozen(false)
-	s.members.Unlock(t)
 	return f.child, nil
 }
 
@@ -123,6 +117,25 @@ func (m *Memory) fetchListed(t *node.Task, id ObjectID, pages []uint64) error {
 	}
 	ahead.start(m.node)
 	return t.Fetch(id.home, acquire{Page: pageKey{id, pages[0]}})
+}
+
+// freezeAll, at the root, returns nil once no thread of the space runs anywhere. Every step must come back to
+// it until thawAll has returned nil.
+func (s *Space) freezeAll(t *node.Task, round *node.Round) error {
+	if err := s.members.Lock(t); err != nil {
+		return err
+	}
+	s.frozen = true
+	return round.AskAll(t, s.members.Holders(), freeze{s.name, true})
+}
+
+func (s *Space) thawAll(t *node.Task, round *node.Round) error {
+	if err := round.AskAll(t, s.members.Holders(), freeze{s.name, false}); err != nil {
+		return err
+	}
+	s.setFrozen(false)
+	s.members.Unlock(t)
+	return nil
 }
 
 type freeze struct {

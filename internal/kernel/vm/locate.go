@@ -102,16 +102,18 @@ func (m *Mapping) sourcePage(addr uint64) pageKey {
 	return pageKey{m.Source.Object, (m.Offset + RoundDown(addr) - m.Start) >> pageShift}
 }
 
-// permit checks a mapping's protection and capability. With a nil t it only looks.
+// permit checks a mapping's protection and capability, and that its pages have outlived no truncate. With a nil t it only looks.
 func (s *Space) permit(t *node.Task, m *Mapping, access riscv.Access) error {
 	if m.Prot&access == 0 && (access != riscv.Read || m.Prot == 0) {
 		return ErrForbidden
 	}
-	right := m.right()
-	if right == nil {
-		return nil
+	var err error
+	if right := m.right(); right != nil {
+		err = right.Check(s.memory.node, t)
 	}
-	err := right.Check(s.memory.node, t)
+	if err == nil && m.copiesFile() {
+		err = s.checkCuts(t, m)
+	}
 	if err != nil && err != node.ErrWait {
 		return ErrForbidden
 	}

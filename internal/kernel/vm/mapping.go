@@ -20,6 +20,8 @@ type Mapping struct {
 	// written says that a private mapping has been writable, so its pages may differ from the source.
 	// Until then no kernel needs a grant of them, and code can be translated once for all.
 	written bool
+	// trimmed counts the truncates of the source that its pages have been cut down to (cut.go).
+	trimmed uint64
 	holders node.Set
 }
 

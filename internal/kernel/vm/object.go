@@ -28,6 +28,9 @@ type Object struct {
 	space  *Space // for an arena
 	pages  table
 	frames int
+	// cuts are a file's truncates (cut.go). Away from the home they are a grant, while knowsCuts.
+	cuts      cuts
+	knowsCuts bool
 
 	// The rest is kept at the home.
 
@@ -38,6 +41,8 @@ type Object struct {
 	unfenced node.Queue
 	// former are the kernels that have given up single pages. They still have a record of the object.
 	former node.Set
+	// copiers are the kernels that have a grant of cuts.
+	copiers node.Set
 	// A file's size, and the immutable content that shows through its empty pages below basePages.
 	size      int64
 	base      image.Hash
@@ -53,6 +58,14 @@ func (m *Memory) object(id ObjectID) *Object {
 		return a.pages
 	}
 	return nil
+}
+
+// file returns this kernel's record of a file, which may be new.
+func (m *Memory) file(id ObjectID) *Object {
+	if m.files[id] == nil {
+		m.files[id] = &Object{memory: m, id: id}
+	}
+	return m.files[id]
 }
 
 func (o *Object) atHome() bool { return o.id.home == o.memory.node.ID }

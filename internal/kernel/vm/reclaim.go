@@ -88,6 +88,7 @@ type recallRange struct {
 	Spans    [2]span // mremap needs two
 	Pages    fate
 	Mappings bool
+	Cuts     bool
 	// Doomed pages are discarded, whatever Pages says.
 	Doomed span
 	// Also, if set, is another recall, which never waits. It is served in the same step, and gives the answer.
@@ -143,7 +144,11 @@ func (r *recallRange) giveUp(t *node.Task, o *Object) {
 			o.drop(s)
 		}
 	}
-	if r.Object.isFile() && o.blank() {
+	if r.Cuts && o.knowsCuts {
+		o.flush(everything)
+		o.cuts, o.knowsCuts = nil, false
+	}
+	if r.Object.isFile() && !o.knowsCuts && o.blank() {
 		o.memory.forgetFile(r.Object)
 	}
 }

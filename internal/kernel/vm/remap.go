@@ -8,7 +8,7 @@ import (
 
 func init() { codec.Register(remap{}) }
 
-// Remap resizes or moves a range, within its arena, and returns where it is then.
+// Remap resizes or moves a range, and returns where it is then.
 type Remap struct {
 	Start, Size, NewSize uint64
 	MayMove              bool
@@ -23,11 +23,12 @@ func (r Remap) Do(t *node.Task, ask *node.Ask, s *Space) (uint64, error) {
 		return 0, err
 	}
 	if r.Start+r.Size > a.end() || r.To != 0 && (r.To>>arenaShift != a.number || r.To+r.NewSize > a.end()) {
-		return 0, abi.ENOMEM
+		return node.Do[uint64](t, ask, s.name.Home, &relocate{Space: s.name, Remap: r})
 	}
 	return node.Do[uint64](t, ask, a.home(), remap{a.pages.id, r})
 }
 
+// remap is a Remap within one arena, served at its home.
 type remap struct {
 	Arena ObjectID
 	Remap

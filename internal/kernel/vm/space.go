@@ -225,14 +225,20 @@ type claimArenas struct {
 // firstFreeArena leaves the low addresses to programs that ask for them by name, as Go's heap does.
 const firstFreeArena = 32
 
-func (r claimArenas) Serve(t *node.Task) (any, error) {
-	s, first := Of(t.Node).spaces[r.Space], uint64(firstFreeArena)
+// freeArenas returns the first of so many unused arenas in a row, at the root.
+func (s *Space) freeArenas(count uint64) (first uint64, found bool) {
+	first = firstFreeArena
 	for _, a := range s.arenas {
-		if a.number >= first && a.number < first+r.Count {
+		if a.number >= first && a.number < first+count {
 			first = a.number + 1
 		}
 	}
-	if first+r.Count > Top>>arenaShift {
+	return first, first+count <= Top>>arenaShift
+}
+
+func (r claimArenas) Serve(t *node.Task) (any, error) {
+	first, found := Of(t.Node).spaces[r.Space].freeArenas(r.Count)
+	if !found {
 		return nil, abi.ENOMEM
 	}
 	grant := arenaGrant{r.Space, first, r.Count, t.From}

@@ -1,0 +1,198 @@
+package vm
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*relocate)(nil), (*exchange)(nil), (*parcel)(nil)) }
+
+// relocate is a Remap that concerns more than one arena, served at the root. No one home can make it in
+// one step, so the space is frozen meanwhile, as for a fork: nobody sees the range in both places or in neither.
+type relocate struct {
+	Space node.Name
+	Remap
+
+	freezing, thawing node.Round
+	planned           bool
+	plan              []*exchange // what is left to do, in order
+	ask               node.Ask
+	load              parcel // at its new addresses
+	failure           error
+}
+
+func (r *relocate) Serve(t *node.Task) (any, error) {
+	s := Of(t.Node).spaces[r.Space]
+	if err := s.freezeAll(t, &r.freezing); err != nil {
+		return nil, err
+	}
+	if !r.planned {
+		r.planned, r.failure = true, r.makePlan(s, t.From)
+	}
+	for ; r.failure == nil && len(r.plan) > 0; r.plan, r.ask = r.plan[1:], (node.Ask{}) {
+		next := r.plan[0]
+		if next.Step == deliver && !r.ask.Begun() {
+			next.Load = r.load.unload(t.Node, next.Start, next.End)
+		}
+		taken, err := node.Do[*parcel](t, &r.ask, next.Arena.home, next)
+		if err == node.ErrWait {
+			return nil, err
+		}
+		if r.failure = err; taken != nil {
+			r.take(t.Node, taken)
+		}
+	}
+	if err := s.thawAll(t, &r.thawing); err != nil {
+		return nil, err
+	}
+	return r.To, r.failure
+}
+
+// makePlan puts all that can fail first. The caller's kernel becomes the home of any new arena.
+func (r *relocate) makePlan(s *Space, caller node.ID) error {
+	end, kept := r.Start+r.Size, min(r.Size, r.NewSize)
+	for addr := r.Start; addr < end; addr = arenaEnd(addr) {
+		if s.arenaAt(addr) == nil {
+			return abi.EFAULT
+		}
+	}
+	add := func(step exchangeStep, start, end uint64) {
+		for ; start < end; start = arenaEnd(start) {
+			a := s.learnArena(start>>arenaShift, caller)
+			r.plan = append(r.plan, &exchange{Arena: a.pages.id, Step: step, Start: start, End: min(end, a.end())})
+		}
+	}
+	add(verify, r.Start, end)
+	add(deliver, r.Start+kept, end) // nothing is bound for there, so this unmaps it
+	if r.To == 0 && r.NewSize <= r.Size {
+		r.To = r.Start
+		return nil
+	}
+	if r.To == 0 {
+		first, found := s.freeArenas((r.NewSize + arenaSize - 1) >> arenaShift)
+		if !found || !r.MayMove {
+			return abi.ENOMEM
+		}
+		r.To = first << arenaShift
+	}
+	add(collect, r.Start, r.Start+kept)
+	add(deliver, r.To, r.To+r.NewSize)
+	return nil
+}
+
+// take adds what was collected from one arena to the load. The last mapping grows to the new size.
+func (r *relocate) take(n *node.Node, taken *parcel) {
+	for _, arrived := range taken.Mappings {
+		m := arrived.arrive(n)
+		if m.End == r.Start+r.Size {
+			m.End = r.Start + r.NewSize
+		}
+		m.Start, m.End = m.Start-r.Start+r.To, m.End-r.Start+r.To
+		r.load.Mappings = append(r.load.Mappings, travelling{Mapping: m})
+	}
+	for _, p := range taken.Pages {
+		r.load.Pages = append(r.load.Pages, movedPage{p.index - r.Start>>pageShift + r.To>>pageShift, p.data})
+	}
+}
+
+// A parcel is the mappings and pages of a range, each in order.
+type parcel struct {
+	Mappings []travelling
+	Pages    []movedPage
+}
+
+// unload takes [start, end) off the front of a parcel whose references are held on n.
+func (p *parcel) unload(n *node.Node, start, end uint64) (front parcel) {
+	for len(p.Mappings) > 0 && p.Mappings[0].Mapping.Start < end {
+		m := p.Mappings[0].Mapping
+		front.Mappings = append(front.Mappings, m.part(max(m.Start, start), min(m.End, end)).export(n))
+		if m.End > end {
+			break
+		}
+		m.release(n)
+		p.Mappings = p.Mappings[1:]
+	}
+	for len(p.Pages) > 0 && p.Pages[0].index < end>>pageShift {
+		front.Pages, p.Pages = append(front.Pages, p.Pages[0]), p.Pages[1:]
+	}
+	return front
+}
+
+type exchangeStep uint8
+
+const (
+	verify  exchangeStep = iota // EFAULT if the range has a hole
+	collect                     // unmap it, and answer with a parcel of what it held
+	deliver                     // put Load in place of what it holds
+)
+
+// exchange is one arena's share of a relocate. It is the only change that is made to a frozen space.
+type exchange struct {
+	Arena      ObjectID
+	Step       exchangeStep
+	Start, End uint64
+	Load       parcel
+}
+
+func (x *exchange) Serve(t *node.Task) (answer any, err error) {
+	a := Of(t.Node).arena(x.Arena)
+	if err := a.pages.line.Lock(t); err != nil {
+		return nil, err
+	}
+	if x.Step != verify {
+		answer, err = x.replace(t, a)
+	} else if !a.covers(x.Start, x.End) {
+		err = abi.EFAULT
+	}
+	if err != node.ErrWait {
+		a.pages.line.Unlock(t)
+	}
+	return answer, err
+}
+
+func (x *exchange) replace(t *node.Task, a *arena) (taken any, err error) {
+	pages := spanOf(x.Start, x.End)
+	recall := recallRange{Object: x.Arena, Spans: [2]span{pages}, Pages: discardPages, Mappings: true}
+	if x.Step == collect {
+		recall.Pages = returnPages
+	}
+	if err := a.pages.reclaim(t, recall, a.holders(x.Start, x.End)); err != nil {
+		return nil, err
+	}
+	if x.Step == collect {
+		p := new(parcel)
+		p.pack(a, x.Start, x.End)
+		taken = p
+	}
+	a.remove(x.Start, x.End)
+	a.pages.drop(pages)
+	x.Load.unpack(a.pages.space)
+	return taken, nil
+}
+
+// pack adds a copy of a range of which this kernel has every page.
+func (p *parcel) pack(a *arena, start, end uint64) {
+	for _, m := range a.within(start, end) {
+		p.Mappings = append(p.Mappings, m.part(max(m.Start, start), min(m.End, end)).export(a.node()))
+	}
+	for index, page := range a.pages.pages.each(spanOf(start, end)) {
+		if page.frame != nil {
+			p.Pages = append(p.Pages, movedPage{index, page.frame.data()})
+		}
+	}
+}
+
+// unpack fills a free range, in arenas that this kernel is home to.
+func (p *parcel) unpack(s *Space) {
+	n := s.memory.node
+	for _, m := range p.Mappings {
+		s.learnArena(m.Mapping.Start>>arenaShift, n.ID).insert(m.arrive(n))
+	}
+	for _, moved := range p.Pages {
+		o := s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).pages
+		o.setFrame(o.pages.at(moved.index), s.memory.frameOf(moved.data))
+	}
+	s.recount()
+	n.Counters.PageTransfers += uint64(len(p.Pages))
+}
