@@ -9,20 +9,22 @@ import (
 	"io"
 	"log"
 	"net"
-	"os"
-	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replica"
 )
 
-// Between hosts a connection is tunnelled: the caller speaks TLS to the far host's one port, and
-// ServeHost joins that to the instance's socket. So the event loop knows only unix sockets, and a
-// host needs one port however many instances it has.
+// A host has one port, and all who call it speak TLS. Other hosts bring trunks, which carry all frames
+// between instances (exchange.go). A client gets a tunnel, which ServeHost joins to one instance's
+// socket. So the event loop knows only unix sockets.
 
 // ErrRefused says that a host will not talk to this program.
 var ErrRefused = errors.New("refused")
+
+var errNotJoined = errors.New("it has not joined the chip yet")
 
 const (
 	callTime = 10 * time.Second
@@ -33,13 +35,15 @@ const (
 	benefitOfDoubt = 150 * time.Second
 )
 
-// request is the first frame of a tunnel. It is answered with a reply.
+// request is the first frame of a connection. It is answered with a reply.
 type request struct {
 	Build    string
 	Identity string
 	Instance int
-	Client   bool    // the tunnel is an attachment's
-	Office   bool    // the connection is for the host's Office, and there is no tunnel
+	Client   bool // the tunnel is an attachment's
+	Office   bool // the connection is for the host's Office, and there is no tunnel
+	Trunk    bool // the connection is a trunk, for Lane
+	Lane     replica.Lane
 	Faults   *Faults // if set, they are for the host, and there is no tunnel
 }
 
@@ -91,6 +95,8 @@ func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, er
 	switch {
 	case answer.Refused:
 		err = fmt.Errorf("%w: %s", ErrRefused, answer.Error)
+	case answer.Error == errNotJoined.Error():
+		err = errNotJoined
 	case answer.Error != "":
 		err = errors.New(answer.Error)
 	}
@@ -101,36 +107,10 @@ func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, er
 	return conn, nil
 }
 
-var warnRefused sync.Once
-
-// tunnel returns a socket that leads to an instance on another host, and that closes if there is
-// no getting there.
-func (c Chip) tunnel(id int) (int, error) {
-	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return 0, err
-	}
-	go func() {
-		near := os.NewFile(uintptr(fds[1]), "tunnel")
-		defer near.Close()
-		far, err := c.connect(context.Background(), id, roleInstance)
-		if err == nil {
-			join(near, far)
-			return
-		}
-		if errors.Is(err, ErrRefused) {
-			warnRefused.Do(func() { log.Print(err) })
-		}
-		time.Sleep(50 * time.Millisecond) // or every frame would cost a handshake
-	}()
-	return fds[0], nil
-}
-
 // join copies both ways until either end closes, and then closes both.
 func join(a, b io.ReadWriteCloser) {
 	pump := func(to, from io.ReadWriteCloser) {
-		// The wrappers make it use this buffer: there may be thousands of tunnels.
-		_, _ = io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, 16<<10))
+		_, _ = io.Copy(to, from)
 		to.Close()
 		from.Close()
 	}
@@ -190,24 +170,33 @@ func ServeOffice(ctx context.Context, office Office, listener net.Listener) erro
 	if err != nil {
 		return err
 	}
+	x, err := startExchange(ctx, office.Chip)
+	if err != nil {
+		return err
+	}
+	return acceptAll(ctx, listener, func(conn net.Conn) { office.Chip().answer(ctx, conn, config, office, x) })
+}
+
+// acceptAll serves each connection in a goroutine. It closes the listener and returns nil when ctx is done.
+func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn)) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			go office.Chip().answer(ctx, conn, config, office)
+			go serve(conn)
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
-			log.Printf("cannot accept a connection from another host: %v", err)
+			log.Printf("cannot accept a connection: %v", err)
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
 }
 
-func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, office Office) {
+func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, office Office, x *exchange) {
 	if tcp, ok := plain.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = giveUpEarly("", "", raw)
@@ -232,9 +221,13 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		return
 	case req.Office:
 		defer office.Answer(ctx, far)
+	case req.Identity != c.Identity && c.Identity == "":
+		err = errNotJoined
 	case req.Identity != c.Identity:
-		_ = writeJSON(far, reply{"it belongs to another chip, or has not joined this one yet", c.Identity != ""})
+		_ = writeJSON(far, reply{"it belongs to another chip", true})
 		return
+	case req.Trunk && req.Lane >= 0 && req.Lane < replica.Lanes:
+		defer x.serveTrunk(far, req.Lane)
 	case req.Faults != nil:
 		err = setLocalFaults(c, *req.Faults)
 	case id < 0 || id >= c.Kernels || !c.IsLocal(id):

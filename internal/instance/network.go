@@ -34,6 +34,7 @@ type network struct {
 
 	byFD    map[int]*conn
 	peers   [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
+	far     far
 	clients map[uint64]*conn
 	dirty   []*conn // with something to write
 	lost    []*conn // closed, and not yet reported
@@ -73,6 +74,7 @@ func listen(cfg Config, h handler) (*network, error) {
 		return nil, fmt.Errorf("cannot listen in %s: %w", n.dir.Name(), err)
 	}
 	n.loadFaults() // after binding, so that a change is either read here or announced later
+	n.joinExchange()
 	return n, nil
 }
 
@@ -122,6 +124,10 @@ func (n *network) Send(to int, lane replica.Lane, frame []byte) {
 }
 
 func (n *network) sendNow(to int, lane replica.Lane, frame []byte) {
+	if !n.cfg.Chip.IsLocal(to) {
+		n.sendFar(to, lane, frame)
+		return
+	}
 	c := n.peers[to][lane]
 	if c == nil {
 		c = &conn{fd: -1, hello: hello{roleInstance, lane, to}}
@@ -148,11 +154,11 @@ func (n *network) connect(c *conn) {
 		n.sort(c)
 		return
 	}
-	if err == unix.ECONNREFUSED {
+	if err == unix.ECONNREFUSED && c.role == roleInstance {
 		n.drop(c)
 		return
 	}
-	if err != unix.ENOENT && err != unix.EAGAIN {
+	if err != unix.ENOENT && err != unix.EAGAIN && err != unix.ECONNREFUSED {
 		log.Printf("cannot connect to instance %d: %v; trying again", c.id, err)
 	}
 	if !slices.Contains(n.absent, c) {
@@ -165,9 +171,6 @@ func (n *network) connect(c *conn) {
 }
 
 func (n *network) open(id int) (int, error) {
-	if !n.cfg.Chip.IsLocal(id) {
-		return n.cfg.Chip.tunnel(id)
-	}
 	fd, err := newSocket()
 	if err == nil {
 		if err = rawConnect(fd, n.dir.address(id)); err != nil {
@@ -250,6 +253,8 @@ func (n *network) deliver(c *conn, frame []byte) {
 		if n.filter.passes(c.id, n.cfg.ID) {
 			n.handler.fromInstance(c.id, frame)
 		}
+	case roleExchange:
+		n.fromFar(frame)
 	case roleProfile:
 		n.serveProfile(c, frame)
 	case roleClient:
@@ -296,6 +301,8 @@ func (n *network) drop(c *conn) {
 	case c.role == roleInstance && n.peers[c.id][c.lane] == c:
 		n.peers[c.id][c.lane] = nil
 		n.lost = append(n.lost, c)
+	case c.role == roleExchange:
+		n.lost = append(n.lost, c)
 	case c.role == roleClient && n.clients[c.token] == c:
 		delete(n.clients, c.token)
 		n.lost = append(n.lost, c)
@@ -309,6 +316,8 @@ func (n *network) reportLosses() bool {
 	for _, c := range lost {
 		if c.role == roleClient {
 			n.handler.lostClient(c.token, c.kernel)
+		} else if c.role == roleExchange {
+			n.joinExchange()
 		} else if c.lane != replica.Bulk {
 			n.handler.lostInstance(c.id)
 		}

@@ -46,9 +46,10 @@ const (
 	roleUnknown role = iota
 	roleInstance
 	roleClient
-	roleStatus  // it is sent one frame
-	roleFaults  // the faults have changed; it is sent one frame when they are in force
-	roleProfile // it sends one frame, and is sent one
+	roleStatus   // it is sent one frame
+	roleFaults   // the faults have changed; it is sent one frame when they are in force
+	roleProfile  // it sends one frame, and is sent one
+	roleExchange // only ever the caller's own note of whom it has called
 )
 
 type hello struct {
@@ -81,7 +82,11 @@ func (c Chip) openSockets() (socketDir, error) {
 func (c Chip) socketsPath() string { return filepath.Join(c.State, "sockets") }
 
 func (d socketDir) address(id int) string {
-	return "/proc/self/fd/" + strconv.Itoa(int(d.Fd())) + "/" + strconv.Itoa(id)
+	name := "exchange"
+	if id != theExchange {
+		name = strconv.Itoa(id)
+	}
+	return "/proc/self/fd/" + strconv.Itoa(int(d.Fd())) + "/" + name
 }
 
 // dial connects to an instance from outside the chip.
