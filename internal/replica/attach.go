@@ -82,7 +82,8 @@ func (l *leader) detach(c *link) {
 
 func (l *leader) close(c *link) {
 	if !c.closing {
-		c.closing, l.inbox = true, append(l.inbox, input{kind: inputDetach, from: c.peer})
+		c.closing = true
+		l.arrive(input{kind: inputDetach, from: c.peer})
 	}
 }
 

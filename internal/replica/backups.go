@@ -217,7 +217,7 @@ func (l *leader) chores() {
 // overlooked were it to hang: no thread can run, and every message has been acknowledged.
 func (l *leader) note(echo int64) *note {
 	m := &note{term: l.term, index: l.g.store.log.last().index, echo: echo}
-	if p := &l.progress; l.caughtUp() && p.idle && l.queued == 0 && len(l.inbox) == 0 && l.halted == "" {
+	if p := &l.progress; l.caughtUp() && p.idle && l.queued == 0 && len(l.inbox)+len(l.quarantine) == 0 && l.halted == "" {
 		m.quiet = max(0, p.timer-l.n.now)
 	}
 	return m

@@ -43,6 +43,7 @@ type batch struct {
 	stamp int64
 	// taken, got and acked are those of the sender's channel.
 	taken, got, acked uint64
+	ofTaken           digest
 	first             uint64 // the number of messages[0]
 	messages          [][]byte
 
@@ -58,6 +59,7 @@ func (b *batch) code(c *coder) {
 	for _, v := range [...]*uint64{&b.taken, &b.got, &b.acked, &b.first, &b.token} {
 		c.uint(v)
 	}
+	number(c, &b.ofTaken)
 	list(c, &b.messages, c.bytes)
 	c.string(&b.failure)
 }
@@ -87,6 +89,7 @@ type channel struct {
 	owed       flags  // to go in the next batch
 	gapAt      uint64 // got+1 when a gap was last reported
 
+	digests
 	retryAt, retryGap int64
 	hunting           bool
 }
@@ -97,12 +100,15 @@ func (c *channel) push(payload []byte) {
 	if c.sent++; c.sent > c.acked {
 		c.queue = append(c.queue, payload)
 		c.queued += weight(payload)
+	} else {
+		c.made.add(payload)
 	}
 }
 
 // hear takes in where the other end stands. from is the instance that spoke for it.
 func (c *channel) hear(from int, b *batch) {
 	for ; c.acked < b.taken && len(c.queue) > 0; c.acked++ {
+		c.made.add(c.queue[0])
 		w := weight(c.queue[0])
 		if c.queued -= w; c.acked < c.posted {
 			c.flying -= w
@@ -113,7 +119,9 @@ func (c *channel) hear(from int, b *batch) {
 			c.queue = c.queue[1:]
 		}
 	}
-	c.acked = max(c.acked, b.taken)
+	if b.taken >= c.acked {
+		c.acked, c.heard = b.taken, b.ofTaken
+	}
 	c.posted = max(c.posted, c.acked)
 	if b.flags&flagPoke != 0 {
 		c.owed |= flagRewind
@@ -160,7 +168,7 @@ func (c *channel) pending() bool { return c.owed != 0 || c.posted < c.sent && c.
 // header returns a batch with no messages.
 func (c *channel) header(f flags) batch {
 	c.told = c.taken
-	return batch{flags: f, taken: c.taken, got: c.got, acked: c.acked, first: c.posted + 1}
+	return batch{flags: f, taken: c.taken, got: c.got, acked: c.acked, ofTaken: c.ofTaken, first: c.posted + 1}
 }
 
 // next returns the next batch, and counts its messages as transmitted.

@@ -101,6 +101,7 @@ func (c *Client) Receive(now int64, from int, frame []byte) {
 	for _, payload := range c.accept(&b) {
 		c.inbox = append(c.inbox, bytes.Clone(payload))
 		c.untold += weight(payload)
+		c.ofTaken.add(payload)
 	}
 	if c.taken = c.got; c.told < c.taken {
 		c.ackAt = min(c.ackAt, now+ackDelay)

@@ -242,6 +242,10 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		return
 	}
 	switch m.kind {
+	case pb.MsgApp:
+		if m.term == g.term && g.overfull() {
+			return
+		}
 	case pb.MsgPreVote:
 		if !g.mayVote() || g.defendsLeader() {
 			return

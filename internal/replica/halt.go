@@ -19,7 +19,7 @@ func (l *leader) halt(why string) {
 	l.halted = fmt.Sprintf("kernel %d has halted: %s; see %s", l.g.kernel, summary, s.disk.Path(bundle.prefix+"txt"))
 	l.n.cfg.Host.Logf("kernel %d has halted: %s", l.g.kernel, why)
 	l.engine.drop()
-	l.inbox = nil
+	l.inbox, l.quarantine = nil, nil
 	if err := bundle.fill(s, why); err != nil {
 		l.halted += fmt.Sprintf(" (which could not be written: %v)", err)
 	}

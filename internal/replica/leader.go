@@ -51,6 +51,7 @@ type leader struct {
 	pace
 	post
 	attachments
+	quarantine
 	backupSet
 	saver
 	handback
@@ -95,6 +96,7 @@ func (l *leader) step() {
 		return
 	}
 	l.stepAttachments()
+	l.stepQuarantine()
 	l.stepPost()
 	l.stepHandback()
 	l.maybePropose()

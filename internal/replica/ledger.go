@@ -13,6 +13,8 @@ type ledgerLine struct {
 	token       uint64
 	taken, sent uint64
 	queue       [][]byte // the last messages sent, which were not known to be committed
+	// ofTaken is the digest of the messages taken, and made of those that were sent before the queue.
+	ofTaken, made digest
 }
 
 func (g *ledger) code(c *coder) {
@@ -25,6 +27,8 @@ func (g *ledger) code(c *coder) {
 		c.uint(&line.taken)
 		c.uint(&line.sent)
 		list(c, &line.queue, c.bytes)
+		number(c, &line.ofTaken)
+		number(c, &line.made)
 	})
 }
 
@@ -32,7 +36,7 @@ func (g *ledger) code(c *coder) {
 func (l *leader) ledgerOfInputs() *ledger {
 	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.issued}
 	for _, c := range l.links {
-		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, taken: c.taken})
+		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, taken: c.taken, ofTaken: c.ofTaken})
 	}
 	return g
 }
@@ -44,7 +48,7 @@ func (l *leader) addOutputs(g *ledger) {
 		if i == len(g.lines) {
 			g.lines = append(g.lines, ledgerLine{peer: c.peer})
 		}
-		g.lines[i].sent, g.lines[i].queue = c.sent, c.queue
+		g.lines[i].sent, g.lines[i].queue, g.lines[i].made = c.sent, c.queue, c.made
 	}
 }
 
@@ -52,7 +56,7 @@ func (l *leader) restore(g *ledger) {
 	l.commits, l.takeovers, l.issued = g.commits, g.takeovers, g.issued
 	for _, line := range g.lines {
 		c := l.addLink(line.peer)
-		c.taken, c.got = line.taken, line.taken
+		c.taken, c.got, c.digests = line.taken, line.taken, digests{line.ofTaken, line.made, line.made}
 		c.sent = line.sent - uint64(len(line.queue))
 		c.acked, c.posted = c.sent, c.sent
 		for _, payload := range line.queue {

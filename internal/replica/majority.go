@@ -34,6 +34,8 @@ type majority struct {
 	stamp int64
 	// lateSince is when the first of an unbroken run of late answers came.
 	lateSince, graceEnds int64
+	// testAt is a timer that tests whether the host is as overloaded as it seems, or zero.
+	testAt int64
 
 	witnesses witnesses
 
@@ -62,11 +64,25 @@ func (m *majority) holds() bool {
 	}
 	// On an overloaded host the promise does not hold. There no answer could come within the lease, and
 	// every question adds to the load.
-	age := n.now - m.stamp - overloadSlack*n.lag.overload(n.now)
-	if age > askAge {
+	age, slack := n.now-m.stamp, overloadSlack*n.lag.overload(n.now)
+	if age-slack > askAge {
 		m.witnesses.ask()
 	}
-	return age < majorityLease || n.now < m.graceEnds
+	return age < majorityLease || n.now < m.graceEnds || age-slack < majorityLease && m.stillOverloaded()
+}
+
+// stillOverloaded tells overload from pauses in a row, which make timers just as late: a timer that is
+// set afterwards is late as well. If it is not, that ends the overload, and this is not asked again.
+func (m *majority) stillOverloaded() bool {
+	if m.testAt == 0 {
+		m.testAt = m.n.now + millisecond
+	}
+	return m.n.reached(m.testAt)
+}
+
+// covers reports whether the lease, with neither grace nor slack, reaches to time t.
+func (m *majority) covers(t int64) bool {
+	return m.n.cfg.Layout.Kernels <= maxSeats || t-m.stamp < majorityLease
 }
 
 // relayed takes a stamp, another instance's or that of this one's own roll call. One from a clock that is ahead is of no use. One that is
@@ -143,6 +159,9 @@ func (m *majority) onAsk(a asker) {
 }
 
 func (m *majority) step() {
+	if m.n.lag.overload(m.n.now) == 0 {
+		m.testAt = 0
+	}
 	if n := m.n; n.fire(&m.widenAt) {
 		for i, heard := range m.heard {
 			if heard < m.calledAt {

@@ -119,6 +119,7 @@ func (l *leader) take(w *Window) []machine.Input {
 			inputs = append(inputs, machine.Input{From: in.from, Detached: true})
 		case in.number == c.taken+1:
 			c.taken++
+			c.ofTaken.add(in.payload)
 			c.got = max(c.got, c.taken)
 			if c.untold += weight(in.payload); c.untold >= ackBytes {
 				l.touch(c)
@@ -195,7 +196,7 @@ func (l *leader) absorb(c *link, from int, b *batch) {
 	fresh := c.accept(b)
 	for i, payload := range fresh {
 		number := c.got - uint64(len(fresh)-1-i)
-		l.inbox = append(l.inbox, input{from: c.peer, number: number, payload: bytes.Clone(payload)})
+		l.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
 	}
 	if len(b.messages) > 0 {
 		c.patient = b.flags&flagPatient != 0
@@ -254,8 +255,10 @@ func (l *leader) stepPost() {
 		l.scan()
 	}
 	for _, c := range l.dirty {
-		c.isDirty = false
-		if !c.reachable() {
+		if c.isDirty = false; c.forked() {
+			l.halt(fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.acked, c.peer))
+		}
+		if !c.reachable() || c.forked() {
 			continue
 		}
 		for c.pending() || c.untold >= ackBytes {

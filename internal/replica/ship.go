@@ -92,6 +92,17 @@ type fetch struct {
 	size     int64
 	sum      uint32
 	unsynced int64
+	pulledAt int64
+}
+
+// overfull reports that this backup gets entries faster than the checkpoints that would let it drop them.
+// It then takes no more until it has one. That holds nobody up unless a quorum needs it, and then no new
+// checkpoint is made, so it catches up. It never waits for a leader that has stopped sending chunks.
+func (g *group) overfull() bool {
+	const logs, patience = 8, 10 * second
+	f := &g.fetch
+	return f.offer != nil && f.size < f.offer.checkpoint.size && f.offer.term == g.term &&
+		g.store.log.size > logs*g.n.cfg.MaxLog+2*f.offer.checkpoint.size && g.n.now-f.pulledAt < patience
 }
 
 func (g *group) dropFetch() {
@@ -112,7 +123,8 @@ func (g *group) onOffer(o *offer) {
 	}
 	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain {
 		g.dropFetch()
-		s.growing, f.file = wanted.chain, s.openChain(wanted.chain)
+		s.growing, f.file, f.pulledAt = wanted.chain, s.openChain(wanted.chain), g.n.now
+		s.sweep() // of any chain that was given up half way
 		if base := s.log.base; base.chain == wanted.chain {
 			f.size, f.sum = base.size, base.sum
 		}
@@ -141,7 +153,7 @@ func (g *group) onChunk(k *chunk) {
 	o := f.offer
 	_, err := f.file.WriteAt(k.data, k.at)
 	must(err)
-	f.size, f.sum = f.size+int64(len(k.data)), checksum(f.sum, k.data)
+	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), checksum(f.sum, k.data), g.n.now
 	whole := f.size == o.checkpoint.size
 	if f.unsynced += int64(len(k.data)); g.store.syncs() && (whole || f.unsynced >= syncEvery) {
 		must(f.file.Sync())

@@ -46,7 +46,7 @@ func (n *Node) Status() Status {
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal
-		} else if !g.settled() && s.State == Up {
+		} else if (!g.settled() || g.overfull()) && s.State == Up {
 			s.State = CatchingUp
 		}
 		if g.lead != nil {
@@ -64,7 +64,7 @@ func (l *leader) status() KernelStatus {
 	switch stuck := l.g.commit < l.last.index && l.n.now-l.proposedAt > second; {
 	case l.halted != "":
 		s.State, s.Reason = Halted, l.halted
-	case l.waiting || stuck:
+	case l.waiting || stuck || len(l.quarantine) > 0:
 		s.State = Waiting
 	case l.inherited || l.unproven:
 		s.State = Replaying

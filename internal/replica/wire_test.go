@@ -22,7 +22,7 @@ func samples() []coded {
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
 		&logRecord{recordHead, standing{2, doubtCorrupt, "boot"}, k, entries},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
-		&ledger{1, 2, 3, []ledgerLine{{4, 5, 6, 7, [][]byte{{8}}}}},
+		&ledger{1, 2, 3, []ledgerLine{{4, 5, 6, 7, [][]byte{{8}}, 9, 10}}},
 	}
 }
 

@@ -124,10 +124,13 @@ func (c *Chip) block(ids []int, out, in bool) {
 // Delay adds to the time that every frame takes.
 func (c *Chip) Delay(d time.Duration) { c.net.delay = d }
 
+// SlowCheckpoints adds to the time that each chunk of a checkpoint takes to reach these instances.
+func (c *Chip) SlowCheckpoints(d time.Duration, ids ...int) { c.net.bulkDelay, c.net.slowed = d, ids }
+
 // Heal ends all cuts and delays.
 func (c *Chip) Heal() {
 	clear(c.net.blocked)
-	c.net.delay = 0
+	c.net.delay, c.net.slowed = 0, nil
 }
 
 // Status is what an instance says of itself. Its State is empty if it is dead.

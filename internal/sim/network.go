@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"rookery/internal/replica"
@@ -13,6 +14,9 @@ type network struct {
 	// usual is the longest that most frames take. The seed picks it, between one host and many.
 	usual time.Duration
 	delay time.Duration
+	// bulkDelay is added on the Bulk lane to the instances in slowed.
+	bulkDelay time.Duration
+	slowed    []int
 	// clear is when each connection has delivered all that it was given.
 	clear   map[connection]int64
 	blocked map[[2]int]bool
@@ -35,6 +39,9 @@ func (n *network) arrivals(conn connection) []int64 {
 	c := n.chip
 	n.frames++
 	took := c.between(n.usual/8, n.usual) + n.delay
+	if conn.lane == replica.Bulk && slices.Contains(n.slowed, int(conn.to)) {
+		took += n.bulkDelay
+	}
 	if c.rand.IntN(50) == 0 {
 		took += c.between(0, 20*n.usual)
 	}

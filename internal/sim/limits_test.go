@@ -1,0 +1,121 @@
+package sim_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/machine"
+	"rookery/internal/machine/toy"
+	"rookery/internal/replica"
+	"rookery/internal/sim"
+)
+
+// stutter pauses instances again and again, and lets them run only briefly in between. They are cut
+// off during the last pause, and wake more than two seconds later.
+func (s *script) stutter(ids []int, pauses int, between time.Duration) {
+	for i := range pauses {
+		for _, id := range ids {
+			s.Pause(id)
+		}
+		s.must(s.RunFor(time.Second))
+		if i == pauses-1 {
+			s.Cut(ids...)
+		}
+		s.must(s.RunFor(3 * time.Second))
+		for _, id := range ids {
+			s.Resume(id)
+		}
+		s.must(s.RunFor(between))
+	}
+}
+
+// All three seats of kernel 0 are in the minority, so nobody takes it over during a pause.
+var strandedSeats = []int{0, 4, 8}
+
+// Pauses in a row cannot be told from overload. Even so, no call that is sent behind the cut is answered.
+func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {
+	for seed := range uint64(48) {
+		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
+		client := s.attach(0, 0)
+		client.Send(forever.Encode())
+		s.must(s.RunFor(time.Second))
+		s.stutter(strandedSeats, 2+int(seed%3), 20*time.Microsecond<<(seed%16))
+		client.Send(toy.Job{}.Encode())
+		s.must(s.RunFor(10 * time.Second))
+		if _, answered := client.TryRecv(); answered {
+			t.Fatalf("seed %d: a call that was sent 3 s into a cut was answered", seed)
+		}
+		s.Heal()
+		s.answer(client)
+	}
+}
+
+// What is running finishes the window that was committed before the pause, and starts no other.
+func TestMinorityStopsAfterManyPauses(t *testing.T) {
+	for seed := range uint64(24) {
+		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
+		s.attach(0, 0).Send(forever.Encode())
+		s.must(s.RunFor(time.Second))
+		s.stutter(strandedSeats, 2+int(seed%3), 10*time.Millisecond<<(seed%4))
+		if ticks := s.ticksIn(0, 10*time.Second); ticks > 150_000_000 {
+			t.Fatalf("seed %d: the minority side ran %d ticks, more than a window, 3 s into a cut", seed, ticks)
+		}
+	}
+}
+
+// Checkpoints reach one backup, and then both, far more slowly than they are made. With both, the
+// kernel has to wait for them.
+func TestSlowBackupKeepsItsDiskLevel(t *testing.T) {
+	for _, slow := range [][]int{{2}, {1, 2}} {
+		s := begin(t, sim.Options{Kernels: 3, MaxLog: 20_000})
+		client := s.attach(0, sim.AnyInstance)
+		s.SlowCheckpoints(2*time.Second, slow...)
+		for range 1500 {
+			s.call(client, toy.Job{Pages: 2000, Cargo: make([]byte, 20_000)})
+			if use := s.DiskUse(2); use > 12<<20 {
+				t.Fatalf("with %v slow, a backup of one small kernel has %d bytes on its disk", slow, use)
+			}
+		}
+		if state := s.Status(2).State; len(slow) == 1 && state != replica.CatchingUp {
+			t.Errorf("a backup that is far behind says that it is %s", state)
+		}
+		s.Kill(0)
+		if count := s.call(client, toy.Job{}); count != 1501 {
+			t.Errorf("after a take-over the kernel counts %d jobs of 1501", count)
+		}
+		s.Heal()
+		s.Restart(0)
+		s.must(s.RunUntil(s.Whole))
+	}
+}
+
+// Only the last byte of what a replay sends differs, so the hashes in the log agree.
+func TestDivergenceInTheLastWindowHalts(t *testing.T) {
+	for _, job := range []toy.Job{{Cargo: []byte("echo")}, {Cargo: []byte("echo"), Hops: 1, Sleep: int64(time.Second)}} {
+		replaying := false
+		s := begin(t, sim.Options{Kernels: 3, MayHalt: true, Factory: func(id int, send machine.Send) machine.Machine {
+			wayward := replaying
+			return toy.Factory(3, false)(id, func(to machine.Peer, payload []byte) {
+				if wayward {
+					payload[len(payload)-1]++
+				}
+				send(to, payload)
+			})
+		}})
+		s.Unwatch()
+		client := s.attach(0, sim.AnyInstance)
+		client.Send(job.Encode())
+		s.must(s.RunFor(1500 * time.Millisecond))
+		replaying = true
+		s.Kill(0)
+		s.must(s.RunUntil(func() (halted bool) {
+			s.each(func(id int) {
+				for _, k := range s.Status(id).Kernels {
+					halted = halted || k.ID == 0 && strings.Contains(k.Reason, "diverged")
+				}
+			})
+			return halted
+		}))
+	}
+}
