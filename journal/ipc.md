@@ -80,7 +80,13 @@ read and write of a file that cannot be mapped carries its caller's group and se
 Between two streams, a splice holds data that it has read and may not be able to write. We first refused it with EINVAL, which
 programs take as a hint to copy. Now it waits for room, reads, and then overfills the destination if it must.
 That still lost the chunk if the destination failed meanwhile, as when its reader left while the splice waited for the source. So what
-is not written is now put back at the front of the source. With one reader that is exact; a second one may overtake it.
+is not written is put back at the front of the source.
+
+At first the caller's kernel read, wrote and put back in three calls. That lost bytes in three more ways: the source could be revoked or
+closed between the first and the third, a job's stdin could not take bytes back, and a second reader could overtake them or see the end.
+Letting the put-back through a revoked capability would have mended only the first. Now the whole splice is one operation at the source's
+home, which a revoke or close waits for like any other, and other readers wait while it holds bytes. `sendfile` and `copy_file_range` read at
+explicit offsets, so they never held the only copy.
 
 Allowing socket to pipe, while pipe to device was still refused, was a mistake that Go's `TestSplice` caught: Go had already
 moved the data into its pipe when the second half failed.

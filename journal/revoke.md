@@ -98,3 +98,6 @@ home need not recall it, and the reference comes back with the answer.
 - We guessed that hopping threads were dragging along, for writing, pages that they only read. Fixing that left the messages for
   each revoke as they were (76,871 and 76,906 on 33 kernels), so it was dropped.
 - Closing a revoked descriptor did not drop its process's record locks, since nothing was served on a revoked capability.
+- Mending that was not enough. A revoke left the locks in place, so a borrower could keep the lender out of its own file, and could no longer
+  even unlock it. And `flock`'s owner was the open file that a whole family shares, so a child could undo its parent's lock. Now each
+  lock names the capability that it came through, and the close or revoke that ends the capability drops it before returning.

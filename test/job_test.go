@@ -40,6 +40,14 @@ func TestStreamsAndStatus(t *testing.T) {
 	expect(t, "a reader that leaves", onHost(t, "/", "exec 3>&1; { "+command+" yes || echo $? >&3; } | head -1 >/dev/null"), "141\n")
 }
 
+func TestAFailedSpliceLeavesItsBytesInStdin(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "riscv64-linux-gnu-gcc", "../guest/tests/socket.c")
+	cmd := rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--", program, "splice_stdin_in_vain")
+	cmd.Stdin = strings.NewReader("abcde")
+	expect(t, "what is left", run(t, cmd), "abcde")
+}
+
 func TestRefusalsSayWhy(t *testing.T) {
 	t.Parallel()
 	debian(t)

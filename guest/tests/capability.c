@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <setjmp.h>
 #include <sys/epoll.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 
 enum { ALL = CAP_READ | CAP_WRITE | CAP_MAP | CAP_DERIVE };
@@ -308,4 +309,112 @@ CHIP_CASE(a_lock_taken_through_a_revoked_capability_ends_with_its_owner) {
     *stage = 2;
     EXITS(owner, 0);
     OK(fcntl(root, F_SETLK, &whole));
+}
+
+/* Each kind of lock, taken through a child on another CPU. */
+static int take_lock(int fd, int kind, int wait) {
+    struct flock whole = {.l_type = F_WRLCK};
+    if (kind == 2) return flock(fd, LOCK_EX | (wait ? 0 : LOCK_NB));
+    return fcntl(fd, kind ? (wait ? F_OFD_SETLKW : F_OFD_SETLK) : (wait ? F_SETLKW : F_SETLK), &whole);
+}
+
+CHIP_CASE(revoke_ends_the_locks_taken_through_a_capability) {
+    for (int kind = 0; kind < 3; kind++) {
+        atomic_int *stage = shared_memory(PAGE);
+        on_cpu(kind);
+        int root = OK(open("f", O_RDWR | O_CREAT, 0644)), child = OK(cap_derive(root, ALL)), other = OK(open("f", O_RDWR));
+        pid_t owner = CHILD(1, OK(take_lock(child, kind, 0)); *stage = 1; AWAIT(*stage == 2);
+                            CHECK_ERR(take_lock(child, kind, 0), EKEYREVOKED));
+        AWAIT(*stage == 1);
+        CHECK_ERR(take_lock(other, kind, 0), EAGAIN);
+        OK(cap_revoke(root));
+        OK(take_lock(other, kind, 0));
+        *stage = 2;
+        EXITS(owner, 0);
+        OK(close_range(root, other, 0));
+    }
+}
+
+/* The waiter is woken by the unlock and by the revoke at about the same time. */
+CHIP_CASE(a_wait_for_a_lock_leaves_none_behind_a_revoke) {
+    for (int kind = 0; kind < 3; kind++) {
+        atomic_int *leave = shared_memory(PAGE);
+        int root = OK(open("f", O_RDWR | O_CREAT, 0644)), child = OK(cap_derive(root, ALL)), holder = OK(open("f", O_RDWR));
+        OK(take_lock(holder, kind, 0));
+        pid_t waiter = CHILD(1, close(holder); CHECK(take_lock(child, kind, 1) == 0 || errno == EKEYREVOKED); AWAIT(*leave));
+        sleep_ms(20);
+        OK(close(holder));
+        OK(cap_revoke(root));
+        OK(take_lock(root, kind, 0));
+        *leave = 1;
+        EXITS(waiter, 0);
+        OK(close_range(root, child, 0));
+    }
+}
+
+CHIP_CASE(a_child_has_its_own_locks) {
+    for (int kind = 1; kind < 3; kind++) {
+        int root = OK(open("f", O_RDWR | O_CREAT, 0644)), child = OK(cap_derive(root, ALL));
+        OK(take_lock(root, kind, 0));
+        CHECK_ERR(take_lock(child, kind, 0), EAGAIN);
+        OK(flock(child, LOCK_UN));
+        OK(fcntl(child, F_OFD_SETLK, &(struct flock){.l_type = F_UNLCK}));
+        CHECK_ERR(take_lock(child, kind, 0), EAGAIN);
+        CHECK_ERR(take_lock(OK(cap_derive(root, 0)), kind, 0), EBADF);
+        OK(close(root));
+        OK(take_lock(child, kind, 0));
+        OK(close(child));
+    }
+}
+
+CHIP_CASE(revoke_leaves_the_locks_taken_through_the_parent) {
+    struct flock first = {.l_type = F_WRLCK, .l_len = 1}, second = {.l_type = F_WRLCK, .l_start = 1, .l_len = 1};
+    int root = OK(open("f", O_RDWR | O_CREAT, 0644)), child = OK(cap_derive(root, ALL));
+    OK(fcntl(root, F_SETLK, &first));
+    OK(fcntl(child, F_SETLK, &second));
+    OK(cap_revoke(root));
+    EXITS(CHILD(1, CHECK_ERR(fcntl(root, F_SETLK, &first), EAGAIN); OK(fcntl(root, F_SETLK, &second))), 0);
+}
+
+/* The destination refuses the bytes, since its reader has gone, while the source is being revoked. */
+CHIP_CASE(a_splice_whose_source_is_revoked_loses_nothing) {
+    signal(SIGPIPE, SIG_IGN);
+    for (int round = 0; round < 6; round++) {
+        int from[2], to[2];
+        char text[8];
+        on_cpu(0);
+        OK(round % 2 ? pipe(from) : socketpair(AF_UNIX, SOCK_STREAM, 0, from));
+        int loan = OK(cap_derive(from[0], CAP_READ));
+        on_cpu(1);
+        OK(pipe(to));
+        pid_t splicer = CHILD(2, close(to[0]); CHECK(splice(loan, NULL, to[1], NULL, 3, 0) == -1 && (errno == EPIPE || errno == EKEYREVOKED)));
+        on_cpu(0);
+        sleep_ms(30);
+        OK(close(to[0]));
+        CHECK_EQ(write(from[1], "abcde", 5), 5);
+        OK(cap_revoke(from[0]));
+        CHECK(read(from[0], text, sizeof text) == 5 && !memcmp(text, "abcde", 5));
+        EXITS(splicer, 0);
+    }
+}
+
+CHIP_CASE(revoke_of_either_end_wakes_a_splice) {
+    int from[2], to[2];
+    char text[8];
+    OK(pipe(from));
+    on_cpu(1);
+    OK(pipe(to));
+    int out = OK(cap_derive(to[1], CAP_WRITE)), in = OK(cap_derive(from[0], CAP_READ));
+    pid_t starved = CHILD(2, CHECK_ERR(splice(from[0], NULL, out, NULL, 3, 0), EKEYREVOKED));
+    sleep_ms(30);
+    OK(cap_revoke(to[1]));
+    EXITS(starved, 0);
+
+    CHECK_EQ(write(from[1], "abcde", 5), 5);
+    for (int room = OK(fcntl(to[1], F_SETPIPE_SZ, PAGE)); room > 0; room -= sizeof text) OK(write(to[1], "12345678", sizeof text));
+    pid_t choked = CHILD(2, CHECK_ERR(splice(in, NULL, to[1], NULL, 3, 0), EKEYREVOKED));
+    sleep_ms(30);
+    OK(cap_revoke(from[0]));
+    EXITS(choked, 0);
+    CHECK(read(from[0], text, sizeof text) == 5 && !memcmp(text, "abcde", 5));
 }

@@ -319,12 +319,35 @@ CHIP_CASE(a_failed_splice_leaves_its_bytes_in_a_socket) {
     splice_to_nobody(pair);
 }
 
+/* The reader comes while the first three bytes are on their way to a destination that will refuse them. */
+CHIP_CASE(no_reader_overtakes_a_splice_that_fails) {
+    int to[2];
+    signal(SIGPIPE, SIG_IGN);
+    on_cpu(1);
+    OK(pipe(to));
+    on_cpu(0);
+    OK(pipe(pair));
+    pid_t splicer = CHILD(2, close(to[0]); close(pair[1]); CHECK(splice(pair[0], NULL, to[1], NULL, 3, 0) <= 0));
+    sleep_ms(100);
+    close(to[0]);
+    CHECK_EQ(write(pair[1], "abcde", 5), 5);
+    close(pair[1]);
+    CHECK(read(pair[0], buffer, 9) == 5 && !memcmp(buffer, "abcde", 5));
+    EXITS(splicer, 0);
+}
+
 CASE(a_splice_to_a_full_device_leaves_its_bytes) {
     int ends[2], full = OK(open("/dev/full", O_WRONLY));
     OK(pipe2(ends, O_NONBLOCK));
     CHECK_EQ(write(ends[1], "abcde", 5), 5);
     CHECK_EQ(splice(ends[0], NULL, full, NULL, 3, 0), -1);
     CHECK(read(ends[0], buffer, 9) == 5 && !memcmp(buffer, "abcde", 5));
+}
+
+/* For a job's stdin, which no case has. It prints what is left after a splice that failed. */
+HELPER(splice_stdin_in_vain) {
+    CHECK_ERR(splice(0, NULL, OK(open("/dev/full", O_WRONLY)), NULL, 3, 0), ENOSPC);
+    return write(1, buffer, OK(read(0, buffer, 9))) < 0;
 }
 
 /* Not every host allows this. */

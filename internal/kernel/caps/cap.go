@@ -62,6 +62,7 @@ type Description struct {
 	grants      node.Set    // kernels on which it has been used for a mapping
 	revoked     *revocation // what destroyed it
 	locker      Locker      // its File, if that is one, for when it is closed after a revoke
+	lockName    node.Name   // zero until a lock is asked for through it
 }
 
 // An object is what the capabilities of one family share.

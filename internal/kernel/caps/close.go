@@ -15,6 +15,7 @@ func init() { codec.Register((*Closing)(nil), (*giveBack)(nil)) }
 // Its zero value is ready for use.
 type Closing struct {
 	tickets []Ticket // to go to their homes
+	unlocks []*lastUnlock
 	files   []*lastClose
 	round   node.Round
 }
@@ -68,6 +69,7 @@ func (c *Closing) sweep(n *node.Node, d *Description) {
 // detach parts a description from its object, which the last one closes.
 func (c *Closing) detach(d *Description) {
 	o := d.object
+	c.dropLocks(d)
 	d.object = nil
 	o.family.remove(d)
 	if o.open--; o.open == 0 {
@@ -78,6 +80,12 @@ func (c *Closing) detach(d *Description) {
 // Wait returns ErrWait until all that was added has had its effect, and then nil.
 func (c *Closing) Wait(t *node.Task) error {
 	c.send(t)
+	c.unlocks = slices.DeleteFunc(c.unlocks, func(l *lastUnlock) bool {
+		return l.file.Unlock(t, &l.call, 0, l.through) != node.ErrWait
+	})
+	if len(c.unlocks) > 0 {
+		return node.ErrWait
+	}
 	c.files = slices.DeleteFunc(c.files, func(l *lastClose) bool {
 		return l.file.Close(t, &l.call) != node.ErrWait
 	})
@@ -104,8 +112,8 @@ func (c *Closing) abandon(n *node.Node) {
 	for _, t := range c.tickets {
 		n.Post(t.Cap.Home, &giveBack{tickets: []Ticket{t}})
 	}
-	if len(c.files) > 0 {
-		n.Spawn(&Closing{files: c.files})
+	if len(c.unlocks)+len(c.files) > 0 {
+		n.Spawn(&Closing{unlocks: c.unlocks, files: c.files})
 	}
 }
 

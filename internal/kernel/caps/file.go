@@ -104,13 +104,6 @@ type Framed interface {
 	WriteEmpty(t *node.Task, c *Call) error
 }
 
-// A Locker is a File that has record locks. See Table.OwnLocks.
-type Locker interface {
-	// Unlock drops all of a process's record locks on the file. It returns nil or ErrWait. For a
-	// capability that was revoked, it may come after Close.
-	Unlock(t *node.Task, c *Call, owner int32) error
-}
-
 // Portable is a File, never a Poller, that can move with a process which alone has it open.
 type Portable interface {
 	// Pack ends the File here, in place of Close. Or it returns nil, and the File stays as it is.

@@ -1,12 +1,11 @@
 package caps
 
 import (
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*closeRange)(nil), (*emptied)(nil), ownLocks{}, (*unlock)(nil)) }
+func init() { codec.Register((*closeRange)(nil), (*emptied)(nil)) }
 
 // Close closes the descriptors from first to last, waits until that has had its effect, and says how
 // many were open. first is not negative.
@@ -107,38 +106,4 @@ func (r *removal) wait(t *node.Task) error {
 	}
 	r.locked = nil
 	return r.closing.Wait(t)
-}
-
-// OwnLocks must come before a process takes a record lock. From then on, closing any of its
-// descriptors calls Unlock on a File that is a Locker, as POSIX has it.
-func (tb *Table) OwnLocks(t *node.Task, ask *node.Ask, owner int32) error {
-	_, err := atHome[any](t, ask, tb, ownLocks{owner})
-	return err
-}
-
-type ownLocks struct{ owner int32 }
-
-func (o ownLocks) apply(_ *node.Task, tb *Table) (any, error) {
-	tb.lockOwner = o.owner
-	return nil, nil
-}
-
-// unlock is no Operation, since closing a revoked capability must drop the locks too. The sender
-// keeps a reference meanwhile.
-type unlock struct {
-	cap   Cap
-	owner int32
-	call  Call
-}
-
-func (u *unlock) Serve(t *node.Task) (any, error) {
-	d := part.Of(t.Node).descriptions[u.cap.Serial]
-	file := d.locker
-	if d.object != nil {
-		file, _ = d.File().(Locker)
-	}
-	if file == nil || d.Flags&abi.O_PATH != 0 {
-		return nil, nil
-	}
-	return nil, file.Unlock(t, &u.call, u.owner)
 }

@@ -36,8 +36,8 @@ func (r Derive) Apply(t *node.Task, parent *Description) (any, error) {
 // Revoke is the Operation that destroys a capability's descendants.
 //
 // Its first step marks them all, and from then on the home refuses to use, derive from or grant any
-// of them. What is left is what had begun: calls that are waiting here, and grants. It ends the first
-// and recalls the second, with one message to each kernel that holds any, all in one round.
+// of them. What is left is what had begun: calls that are waiting here, locks, and grants. It ends the
+// first two and recalls the third, with one message to each kernel that holds any, all in one round.
 //
 // Invariant: a marked capability stays in its family until nothing can use it. So a second revoke
 // finds what the first is still working on, and waits for it.
@@ -46,6 +46,7 @@ type Revoke struct {
 	victims []*Description
 	quiet   int // so many victims at the front have no call left
 	recalls node.Round
+	unlocks Closing
 	earlier []*revocation
 }
 
@@ -97,9 +98,14 @@ func (r *Revoke) finishOwn(t *node.Task) error {
 		return nil
 	}
 	for ; r.quiet < len(r.victims); r.quiet++ {
-		if victim := r.victims[r.quiet]; len(victim.calls) > 0 {
+		victim := r.victims[r.quiet]
+		if len(victim.calls) > 0 {
 			return victim.changed.Wait(t)
 		}
+		r.unlocks.dropLocks(victim)
+	}
+	if err := r.unlocks.Wait(t); err != nil {
+		return err
 	}
 	if err := r.recalls.Wait(); err != nil {
 		return err

@@ -26,8 +26,6 @@ type opened struct {
 type handle struct {
 	caps.Inert
 	opened opened
-	// owner names it as the holder of locks, once it has asked for one.
-	owner node.Name
 }
 
 func (h *handle) base() *handle { return h }
@@ -42,13 +40,6 @@ func handleOf(d *caps.Description) *handle {
 
 func (h *handle) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 	return part.Of(t.Node).statOf(t, &c.Ask, h.opened.Node)
-}
-
-func (h *handle) Close(t *node.Task, c *caps.Call) error {
-	if h.owner == (node.Name{}) {
-		return nil
-	}
-	return h.unlockAll(t, c, lockOwner{File: h.owner})
 }
 
 // identify is the Operation whose answer is an opened.

@@ -25,9 +25,9 @@ type lockOwner struct {
 
 type lock struct {
 	Owner lockOwner
-	// Via is the open file through which it was set. It goes when that does, at the latest, even if its
-	// owner never closes a descriptor because that was revoked, or was closed while the call waited.
+	// Via is the capability through which it was set. It goes when that is closed or revoked.
 	Via         node.Name
+	Revocable   bool  // Via is
 	Type        int16 // abi.F_RDLCK and so on
 	Whole       bool  // it is flock's, and has nothing to do with record locks
 	First, Last int64
@@ -42,6 +42,12 @@ func (l lock) conflicts(other lock) bool {
 		(l.Type == abi.F_WRLCK || other.Type == abi.F_WRLCK)
 }
 
+// joins reports whether two neighbouring locks of one owner can become one. They cannot if a revoke may end
+// just one of them.
+func (l lock) joins(other lock) bool {
+	return l.Type == other.Type && (l.Via == other.Via || !l.Revocable && !other.Revocable)
+}
+
 type lockTable struct {
 	locks   []lock
 	waiters node.Queue
@@ -53,7 +59,7 @@ func (lt *lockTable) set(l lock) {
 	for _, old := range lt.locks {
 		mine := old.Owner == l.Owner && old.Whole == l.Whole
 		switch {
-		case mine && old.Type == l.Type && old.First-1 <= l.Last && l.First-1 <= old.Last:
+		case mine && old.joins(l) && old.First-1 <= l.Last && l.First-1 <= old.Last:
 			l.First, l.Last = min(l.First, old.First), max(l.Last, old.Last)
 		case mine && old.overlaps(l):
 			if before := old; old.First < l.First {
@@ -154,23 +160,16 @@ func (r unlockAll) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-func (h *handle) unlockAll(t *node.Task, c *caps.Call, owner lockOwner) error {
-	return c.Ask.Do(t, lockHome(t.Node, h.opened.Ref), unlockAll{h.opened.Ref, owner})
-}
-
 // Unlock implements caps.Locker.
-func (h *handle) Unlock(t *node.Task, c *caps.Call, owner int32) error {
-	return h.unlockAll(t, c, lockOwner{PID: owner})
+func (h *handle) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
+	return c.Ask.Do(t, lockHome(t.Node, h.opened.Ref), unlockAll{h.opened.Ref, lockOwner{process, through}})
 }
 
 // newLock starts a lock of the whole file, for a process or else for the open file.
-func (h *handle) newLock(n *node.Node, pid int32, kind int16) lock {
-	if h.owner == (node.Name{}) {
-		h.owner = n.NewName()
-	}
-	l := lock{Owner: lockOwner{PID: pid}, Via: h.owner, Type: kind, Last: math.MaxInt64}
+func newLock(n *node.Node, d *caps.Description, pid int32, kind int16) lock {
+	l := lock{Owner: lockOwner{PID: pid}, Via: d.LockName(n), Revocable: d.Cap.Derived, Type: kind, Last: math.MaxInt64}
 	if pid == 0 {
-		l.Owner.File = h.owner
+		l.Owner.File = l.Via
 	}
 	return l
 }
@@ -200,7 +199,10 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := h.newLock(t.Node, 0, f.Type)
+	if f.Type != abi.F_UNLCK && d.Cap.Rights&(caps.MayRead|caps.MayWrite) == 0 {
+		return nil, abi.EBADF
+	}
+	l := newLock(t.Node, d, 0, f.Type)
 	l.Whole = true
 	return nil, f.ask.Do(t, lockHome(t.Node, h.opened.Ref), setLock{File: h.opened.Ref, Lock: l, Wait: f.Wait})
 }
@@ -249,7 +251,7 @@ func (r *RecordLock) resolve(t *node.Task, d *caps.Description, h *handle) (lock
 	if f.Start > math.MaxInt64-from {
 		return lock{}, abi.EOVERFLOW
 	}
-	l := h.newLock(t.Node, r.PID, f.Type)
+	l := newLock(t.Node, d, r.PID, f.Type)
 	switch l.First = from + f.Start; {
 	case l.First < 0 || f.Len < 0 && l.First+f.Len < 0:
 		return lock{}, abi.EINVAL

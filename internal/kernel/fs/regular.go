@@ -113,10 +113,7 @@ func (f *regular) source(a *Attributes) vm.Source {
 	return source
 }
 
-func (f *regular) Close(t *node.Task, c *caps.Call) error {
-	if err := f.handle.Close(t, c); err != nil {
-		return err
-	}
+func (f *regular) Close(t *node.Task, _ *caps.Call) error {
 	part.Of(t.Node).letGo(t.Node, f.opened.Ref)
 	return nil
 }

@@ -68,6 +68,16 @@ func (b *Buffer) Clear(n *node.Node) { b.Take(n, b.Len()) }
 type Activity struct {
 	waiters              node.Queue
 	arrivals, departures uint64
+	splicing             bool // a Splice holds bytes that it may put back
+}
+
+// AwaitSplice waits while a splice holds bytes of the stream. That is not long, so even a call that must not
+// block waits, as it does for a pipe's mutex on Linux.
+func (a *Activity) AwaitSplice(t *node.Task) error {
+	if a.splicing {
+		return a.waiters.WaitInterruptibly(t)
+	}
+	return nil
 }
 
 // Arrived says that there is more to read.

@@ -68,6 +68,9 @@ func (p *pipe) room() int { return p.size - p.data.Len() }
 
 func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	p := e.pipe
+	if err := p.activity.AwaitSplice(t); err != nil {
+		return nil, err
+	}
 	switch {
 	case p.data.Len() > 0:
 		p.activity.Departed()
@@ -77,6 +80,8 @@ func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	}
 	return nil, p.activity.Wait(t, c.Nonblocking())
 }
+
+func (e *pipeEnd) Activity() *Activity { return &e.pipe.activity }
 
 func (e *pipeEnd) Rewind(n *node.Node, data []byte) {
 	e.pipe.data.PutFirst(n, data)

@@ -46,7 +46,8 @@ func (s *stream) end() {
 
 // input is a job's stdin.
 //
-// Invariant: what is buffered and what the client may still send add up to at most message.Window.
+// Invariant: what is buffered and what the client may still send add up to at most message.Window, and one
+// read that a splice has put back.
 type input struct {
 	stream
 	data   ipc.Buffer
@@ -72,11 +73,21 @@ func (in *input) arrive(n *node.Node, data []byte) {
 }
 
 func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if err := in.activity.AwaitSplice(t); err != nil {
+		return nil, err
+	}
 	data := in.data.Take(t.Node, size)
 	if in.want(t.Node); len(data) > 0 || in.ended {
 		return data, nil
 	}
 	return nil, in.activity.Wait(t, c.Nonblocking())
+}
+
+func (in *input) Activity() *ipc.Activity { return &in.activity }
+
+func (in *input) Rewind(n *node.Node, data []byte) {
+	in.data.PutFirst(n, data)
+	in.activity.Arrived()
 }
 
 func (in *input) Unread() int { return in.data.Len() }

@@ -13,19 +13,17 @@ func init() {
 	declare(
 		Syscall{Name: "sendfile", Run: sysSendfile},
 		Syscall{Name: "copy_file_range", Run: sysCopyFileRange},
-		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a device; between two streams it may overfill the second by 256 KiB; what it cannot write it puts back, where another reader may have overtaken it"},
+		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a device; between two streams it may overfill the second by 256 KiB"},
 	)
 }
 
-// A copier moves bytes from one descriptor to another, through the caller's kernel.
+// A copier moves bytes from one descriptor to another.
 //
 // It reads a file at explicit offsets, and moves the file's own offset at the end, so that a short
-// write loses nothing. It reads a stream only when no write will have to wait, and puts back
-// what it could not write.
+// write loses nothing. A stream has no offsets, and is spliced at its home: see ipc.Splice.
 type copier struct {
 	in, out copyEnd
 	checked bool
-	room    node.Ask
 	done    int
 	data    []byte // read and not yet written
 	stopped bool
@@ -161,11 +159,6 @@ func copyBetween(c *Call, a copyArguments, check func(in, out *copyEnd) error) (
 			}
 		}
 	}
-	if x.in.stream() && len(x.data) > 0 {
-		if _, err := caps.DoCap[any](c.Task, &c.Ask, x.in.cap, ipc.PutBack{Bytes: x.data}); err == node.ErrWait {
-			return 0, err
-		}
-	}
 	if x.in.at.Explicit && x.in.pointer == 0 && x.done > 0 {
 		seek := &caps.Seek{Offset: x.in.at.Offset, Whence: abi.SEEK_SET}
 		if _, err := caps.DoCap[int64](c.Task, &c.Ask, x.in.cap, seek); err == node.ErrWait {
@@ -194,23 +187,20 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 	return nil
 }
 
-func (x *copier) awaitRoom(c *Call, a copyArguments) error {
-	_, err := caps.DoCap[any](c.Task, &x.room, x.out.cap, ipc.AwaitRoom{Flags: a.flags})
-	if err == abi.EPIPE {
-		c.Raise(abi.SIGPIPE)
-	}
+func (x *copier) splice(c *Call, a copyArguments, size int) error {
+	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Overfill: !x.out.is(abi.S_IFREG)}
+	count, err := caps.DoCap[int](c.Task, &c.Ask, x.in.cap, op)
+	wrote(c, x.out.cap, count, err)
+	x.done, x.out.at.Offset = count, x.out.at.Offset+int64(count)
 	return err
 }
 
 func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
-	streams := x.in.stream() && !x.out.is(abi.S_IFREG)
+	size := int(min(min(a.size, abi.MAX_RW_COUNT)-uint64(x.done), caps.MaxTransfer))
+	if x.in.stream() {
+		return false, x.splice(c, a, size)
+	}
 	if len(x.data) == 0 {
-		size := int(min(min(a.size, abi.MAX_RW_COUNT)-uint64(x.done), caps.MaxTransfer))
-		if streams {
-			if err := x.awaitRoom(c, a); err != nil {
-				return false, err
-			}
-		}
 		data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.in.cap, &caps.Read{At: x.in.at, Size: size, Flags: a.flags})
 		if err != nil || len(data.Bytes) == 0 {
 			return false, err
@@ -218,7 +208,7 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 		x.data, c.Ask = slices.Clone(data.Bytes), node.Ask{}
 	}
 	// As on Linux, a copy into a pipe waits for some room, and not for all of it.
-	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Once: x.out.is(abi.S_IFIFO), Overfill: streams}
+	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Once: x.out.is(abi.S_IFIFO)}
 	count, err := writeTo(c, &c.Ask, x.out.cap, write)
 	if err != nil {
 		return false, err
@@ -226,5 +216,5 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 	x.in.at.Offset += int64(count)
 	x.out.at.Offset += int64(count)
 	x.done, x.data = x.done+count, x.data[count:]
-	return count == caps.MaxTransfer && x.in.at.Explicit && !write.Once, nil
+	return count == caps.MaxTransfer && !write.Once, nil
 }

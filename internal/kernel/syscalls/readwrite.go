@@ -167,13 +167,17 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 	return count, count == caps.MaxTransfer && len(x.left) > 0, nil
 }
 
-// writeTo has a write served, and does what follows from it for the caller.
 func writeTo(c *Call, ask *node.Ask, to caps.Cap, write *caps.Write) (int, error) {
 	count, err := caps.DoCap[int](c.Task, ask, to, write)
+	wrote(c, to, count, err)
+	return count, err
+}
+
+// wrote does what follows for the caller from a write.
+func wrote(c *Call, to caps.Cap, count int, err error) {
 	if err == abi.EPIPE {
 		c.Raise(abi.SIGPIPE)
 	}
 	// What can be mapped is a file, and not a pipe or a terminal.
 	c.Changed = c.Changed || count > 0 && to.Rights.Has(caps.MayMap)
-	return count, err
 }

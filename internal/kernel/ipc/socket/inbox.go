@@ -59,7 +59,10 @@ func (s *socket) put(n *node.Node, m message, data []byte) error {
 	return nil
 }
 
-// Rewind implements ipc.Rewinder.
+// Activity implements ipc.Source.
+func (s *socket) Activity() *ipc.Activity { return &s.activity }
+
+// Rewind implements ipc.Source.
 func (s *socket) Rewind(n *node.Node, data []byte) {
 	s.inbox.data.PutFirst(n, data)
 	s.inbox.messages = slices.Insert(s.inbox.messages, 0, message{length: len(data), from: s.peerAddress, pid: s.peerPID})

@@ -40,6 +40,9 @@ func (op *Receive) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, error) {
+	if err := s.activity.AwaitSplice(t); err != nil {
+		return Received{}, err
+	}
 	switch {
 	case op.Flags&abi.MSG_OOB != 0:
 		return Received{}, abi.EOPNOTSUPP

@@ -1,0 +1,134 @@
+package ipc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*Splice)(nil), awaitRoom{}, awaitRevoke{}) }
+
+// A Source is a stream that can be spliced from. Its reads begin with Activity.AwaitSplice.
+type Source interface {
+	Activity() *Activity
+	// Rewind puts bytes back in front, however full the stream is.
+	Rewind(n *node.Node, data []byte)
+}
+
+// Splice is the Operation that moves bytes from a stream to another file. Its answer is how many, an int.
+//
+// Invariant: a byte that has left the source is either written or put back, before the Operation ends and
+// before any other reader is served. A revoke and a close both wait for an Operation, so neither loses any.
+type Splice struct {
+	To    caps.Cap
+	At    caps.Position
+	Size  int
+	Flags uint32 // status flags for this call alone
+	// Overfill has it wait for room first, and then write all that it read: so it never waits for a guest
+	// while it holds bytes.
+	Overfill bool
+
+	room, write node.Ask
+	revoke      node.Round // watches the destination while the source is empty
+	read        caps.Read
+	data        []byte
+
+	ended bool
+	count int
+	err   error
+}
+
+// Apply implements caps.Operation.
+func (s *Splice) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if !s.ended {
+		count, err := s.move(t, d)
+		if err == node.ErrWait {
+			return nil, err
+		}
+		s.ended, s.count, s.err = true, count, err
+		s.revoke.Interrupt(t)
+	}
+	if err := s.revoke.Wait(); err != nil {
+		return nil, err
+	}
+	return s.count, s.err
+}
+
+func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
+	source, ok := d.File().(Source)
+	if !ok {
+		return 0, abi.EINVAL
+	}
+	if s.data == nil {
+		if err := s.take(t, d); err != nil || s.data == nil {
+			return 0, err
+		}
+		source.Activity().splicing = true
+	}
+	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Overfill: s.Overfill, Once: s.Overfill}
+	count, err := caps.DoCap[int](t, &s.write, s.To, write)
+	if err == node.ErrWait {
+		return 0, err
+	}
+	if count < len(s.data) {
+		source.Rewind(t.Node, s.data[count:])
+	}
+	source.Activity().splicing = false
+	source.Activity().waiters.WakeAll()
+	return count, err
+}
+
+// take reads the source, and leaves data nil at its end.
+func (s *Splice) take(t *node.Task, d *caps.Description) error {
+	if s.Overfill {
+		if _, err := caps.DoCap[any](t, &s.room, s.To, awaitRoom{s.Flags}); err != nil {
+			return err
+		}
+	}
+	if s.revoke.Any() {
+		if _, err := s.revoke.Answer(0); err == abi.EKEYREVOKED {
+			return err
+		}
+	}
+	s.read.Size, s.read.Flags = s.Size, s.Flags
+	answer, err := s.read.Apply(t, d)
+	if err == node.ErrWait && s.To.Derived && s.revoke.Len() == 0 {
+		s.revoke.Ask(t, s.To.Home, s.To.Request(awaitRevoke{}))
+	}
+	if err == nil {
+		s.data = append(s.data, answer.(caps.Data).Bytes...)
+	}
+	return err
+}
+
+// awaitRevoke is the Operation that only waits to be interrupted, as a revoke does to it.
+type awaitRevoke struct{}
+
+func (awaitRevoke) Apply(t *node.Task, _ *caps.Description) (any, error) {
+	if t.Interrupted() {
+		return nil, abi.EINTR
+	}
+	return nil, node.ErrWait
+}
+
+// awaitRoom is the Operation that waits until a write to a stream would not.
+type awaitRoom struct{ Flags uint32 }
+
+func (a awaitRoom) Apply(t *node.Task, d *caps.Description) (any, error) {
+	file, ok := d.File().(caps.Poller)
+	if !ok {
+		return nil, nil
+	}
+	switch events := file.Poll(t).Events; {
+	case events&(abi.POLLERR|abi.POLLHUP) != 0:
+		return nil, abi.EPIPE
+	case events&abi.POLLOUT != 0:
+		return nil, nil
+	case (d.Flags|a.Flags)&abi.O_NONBLOCK != 0:
+		return nil, abi.EAGAIN
+	case t.Interrupted():
+		return nil, abi.ERESTARTSYS
+	}
+	return nil, node.ErrWait
+}
