@@ -222,9 +222,11 @@ func (e *Engine) apply(j job) {
 	if e.now.failure = e.check(w); e.now.failure != nil {
 		return
 	}
+	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
 	e.machine.Apply(w.Now, w.Seed, j.inputs)
 	e.account(began)
+	e.cfg.Breakpoint.atInputs(Applied, e.kernel, j.inputs)
 	e.length = w.Length
 	e.begin(position{w.Term, w.Index})
 	if e.cfg.Observer != nil {

@@ -310,10 +310,13 @@ func (g *group) handleReady(rd *raft.Ready) {
 	if len(rd.Entries) > 0 {
 		if g.lead != nil {
 			g.n.cfg.Host.Flush()
+			g.n.cfg.Breakpoint.atEntries(Proposed, g.kernel, rd.Entries)
 		} else {
 			g.trustLeader(0)
 		}
-		g.store.append(rd.Entries)
+		if g.store.append(rd.Entries); g.lead == nil {
+			g.n.cfg.Breakpoint.atEntries(Stored, g.kernel, rd.Entries)
+		}
 		g.checkCaughtUp()
 	}
 	for _, m := range rd.Messages {

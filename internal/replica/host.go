@@ -34,7 +34,8 @@ type Config struct {
 	MaxReplay time.Duration
 	MaxLog    int64
 	// Observer, if set, is told all that kernels do here.
-	Observer Observer
+	Observer   Observer
+	Breakpoint Breakpoint
 }
 
 // Lane picks one of the connections to an instance.

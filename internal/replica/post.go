@@ -96,6 +96,7 @@ func (l *leader) enqueue(to machine.Peer, payload []byte) {
 	l.queued += c.queued
 	l.logged += int64(len(payload))
 	l.touch(c)
+	l.n.cfg.Breakpoint.at(Made, machine.Peer(l.g.kernel), to, payload)
 	if o := l.n.cfg.Observer; o != nil {
 		o.Sent(l.g.kernel, to, c.sent, payload)
 	}
@@ -196,6 +197,7 @@ func (l *leader) absorb(c *link, from int, b *batch) {
 	fresh := c.accept(b)
 	for i, payload := range fresh {
 		number := c.got - uint64(len(fresh)-1-i)
+		l.n.cfg.Breakpoint.at(Arrived, c.peer, machine.Peer(l.g.kernel), payload)
 		l.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
 	}
 	if len(b.messages) > 0 {
@@ -267,6 +269,7 @@ func (l *leader) stepPost() {
 				b.flags, c.waitsLong = b.flags|flagPatient, true
 			}
 			l.transmit(c, c.route.instance, b)
+			l.n.cfg.Breakpoint.atSent(l.n.cfg.Host, l.g.kernel, c.peer, b.messages)
 		}
 		if len(c.queue) == 0 {
 			c.retryAt, c.waitsLong = never, false

@@ -119,6 +119,7 @@ type Status struct {
 		ID, Instance int
 		State        string
 		Instructions uint64
+		Takeovers    uint64
 	}
 	Instances []struct {
 		ID, PID    int

@@ -104,3 +104,14 @@ func Read(dir string) ([]Wait, error) {
 	}
 	return waits, nil
 }
+
+// Count returns how many stamp calls the instances have recorded in dir so far, replays included.
+func Count(dir string) (count int) {
+	entries, _ := os.ReadDir(dir) // none, if it is not there yet
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			count += int(info.Size()) / binary.Size(record{})
+		}
+	}
+	return count
+}

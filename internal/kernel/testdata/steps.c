@@ -1,22 +1,32 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|revoke|unmap */
+ * kills an instance between the stamps. Usage: steps process|thread|revoke|unmap [live]
+ *
+ * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
+ * operation, and `steps load` is run beside it. */
 #include "../../../guest/base.h"
 #include "../../../guest/registers.h"
 #include "../../../guest/rookery.h"
+#include <poll.h>
 
-/* The job's client is attached to CPU 0. steps_test.go knows these parts. */
+/* The job's client is attached to CPU 0. The two steps_test.go know these parts. */
 enum { SOURCE = 1, DESTINATION = 2 };
 enum { CALLER = 0, HOME = 1, WRITER = 2, READER = 3 };
 
 enum { SYS_stamp = 4099, BEGIN = 1, END = 2, PAGES = 3, WORDS = PAGES * PAGE / sizeof(long), RW = PROT_READ | PROT_WRITE };
 
+static int live;
+
 /* The nap puts the stamp in an earlier window than the operation's first step. */
 static void begin(void) {
+    if (live) sleep_ms(20);
     syscall(SYS_stamp, BEGIN);
     sleep_ms(1);
 }
 
-static void end(void) { syscall(SYS_stamp, END); }
+static void end(void) {
+    if (live) sleep_ms(20);
+    syscall(SYS_stamp, END);
+}
 
 /* ---- Promise 3 ---- */
 
@@ -65,17 +75,38 @@ static int can_use(long cpu) {
     return 1;
 }
 
+/* Each has a page to itself, so that the holders' loops send nothing. */
+static struct { _Alignas(PAGE) volatile int64_t value; } returned_at, last_use_at[READER + 1];
+
+/* A kernel's clock is never behind that of a message which it has applied. So a call that has waited for
+ * a holder returns later, by the guest's clock, than that holder's last use began. */
+static long use_until_refused(long cpu) {
+    for (long uses = 0;; uses++, sleep_ms(3)) {
+        int64_t returned = returned_at.value, began = now_ns();
+        if (!can_use(cpu)) return uses;
+        CHECK(!returned);
+        last_use_at[cpu].value = began;
+        if (uses == 1) pthread_barrier_wait(&barrier);
+    }
+}
+
 /* A holder's use changes no state elsewhere, so only the recall can stop the second. */
 static void *hold(void *argument) {
     long cpu = (long)argument;
     on_cpu(cpu);
     CHECK(can_use(cpu));
     if (derived >= 0) CHECK_EQ(cap_rights(derived), CAP_READ | CAP_WRITE | CAP_MAP);
-    pthread_barrier_wait(&barrier);
+    long uses = 1;
+    if (live) {
+        uses += use_until_refused(cpu);
+        AWAIT(returned_at.value);
+    } else {
+        pthread_barrier_wait(&barrier);
+    }
     pthread_barrier_wait(&barrier);
     CHECK(!can_use(cpu));
     if (derived >= 0) CHECK_ERR(pwrite(derived, "x", 1, 0), EKEYREVOKED);
-    return NULL;
+    return (void *)uses;
 }
 
 static void *provide(void *revocable) {
@@ -98,17 +129,59 @@ static void withdraw(int by_revoke) {
     sleep_ms(50); /* until the holders are asleep */
     begin();
     OK(by_revoke ? cap_revoke(root) : munmap((void *)pages, 2 * PAGE));
+    int64_t returned = now_ns();
     end();
+    returned_at.value = returned;
     pthread_barrier_wait(&barrier);
-    join_thread(writer);
+    long writes = join_thread(writer);
     join_thread(reader);
+    CHECK(last_use_at[WRITER].value <= returned && last_use_at[READER].value <= returned);
     CHECK_EQ(pread(root, &written, sizeof written, 0), sizeof written);
-    CHECK_EQ(written, 1); /* the dirty page outlives the right to it */
+    CHECK_EQ(written, writes); /* the dirty page outlives the right to it */
+}
+
+/* ---- Load ---- */
+
+/* A worker maps and unmaps, and has a count sent back through pipes, until it gets 0 in its place. */
+static void work(int requests, int replies) {
+    for (long count = 1, reply = 1; reply; count++, sleep_ms(10)) {
+        volatile long *memory = private_memory(PAGES * PAGE);
+        for (long i = 0; i < WORDS; i++) memory[i] = count + i;
+        CHECK_EQ(write(requests, &count, sizeof count), sizeof count);
+        CHECK_EQ(read(replies, &reply, sizeof reply), sizeof reply);
+        CHECK(reply == count || reply == 0);
+        for (long i = 0; i < WORDS; i++) CHECK_EQ(memory[i], count + i);
+        OK(munmap((void *)memory, PAGES * PAGE));
+    }
+}
+
+/* Each party gets a worker, which talks only to this process's CPU. It goes on until stdin ends. */
+static void load(void) {
+    int requests[READER + 1][2], replies[READER + 1][2];
+    pid_t workers[READER + 1];
+    on_cpu(sched_getcpu());
+    for (int cpu = 0; cpu <= READER; cpu++) {
+        OK(pipe(requests[cpu]));
+        OK(pipe(replies[cpu]));
+        workers[cpu] = CHILD(cpu, work(requests[cpu][1], replies[cpu][0]));
+    }
+    for (long count = 1, reply = 1, got; reply; count++) {
+        if (count == 3) dprintf(1, "loaded\n");
+        reply = OK(poll(&(struct pollfd){.fd = 0, .events = POLLIN}, 1, 0)) ? 0 : count;
+        for (int cpu = 0; cpu <= READER; cpu++) {
+            CHECK_EQ(read(requests[cpu][0], &got, sizeof got), sizeof got);
+            CHECK_EQ(got, count);
+            CHECK_EQ(write(replies[cpu][1], &reply, sizeof reply), sizeof reply);
+        }
+    }
+    for (int cpu = 0; cpu <= READER; cpu++) EXITS(workers[cpu], 0);
 }
 
 int main(int argc, char **argv) {
     find_cpus();
-    if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
+    live = argc > 2;
+    if (!strcmp(argv[1], "load")) load();
+    else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");
 }

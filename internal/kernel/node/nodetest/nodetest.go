@@ -26,8 +26,11 @@ type Message struct {
 func (m Message) Interrupts() bool { return m.bytes[0]>>1 == 4 }
 
 // Body is a copy of what the message carries: a request, a notice or an answer, which may be nil.
-func (m Message) Body() any {
-	b := m.bytes[9:] // the kind and the clock
+func (m Message) Body() any { return BodyOf(m.bytes) }
+
+// BodyOf is Body, for a message as it is given to the survival layer.
+func BodyOf(payload []byte) any {
+	b := payload[9:] // the kind and the clock
 	for range 3 {    // the load and the question
 		_, size := binary.Uvarint(b)
 		b = b[size:]

@@ -1,0 +1,161 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"rookery/internal/replica"
+	"rookery/internal/rig"
+)
+
+var stride = flag.Int("stride", 97, "TestKillAtEveryRealStep makes one in so many of its kills")
+
+// A scene is one operation of the kernel's testdata/steps.c. Its parties are named by their instances.
+type scene struct {
+	name    string
+	parties map[int]string
+}
+
+var (
+	holders = map[int]string{0: "caller", 1: "home", 2: "writing holder", 3: "reading holder"}
+	scenes  = []scene{
+		{"process", map[int]string{1: "source", 2: "destination"}},
+		{"thread", map[int]string{0: "home", 1: "source", 2: "destination"}},
+		{"revoke", holders},
+		{"unmap", holders},
+	}
+)
+
+const stepsGuest = "../internal/kernel/testdata/steps.c"
+
+// TestKillAtEveryRealStep plays each operation a few times on real instances, under load, to find its
+// messages. Then, for each stage of each message and for each party, it plays it on a new chip, and sends
+// that party SIGKILL while the instance that has the message stands at that stage. The guest checks the promises.
+func TestKillAtEveryRealStep(t *testing.T) {
+	b, guest := rookery(t), compile(t, crossCompiler, stepsGuest)
+	for _, s := range scenes {
+		t.Run(s.name, func(t *testing.T) {
+			usual, rare := s.discover(t, b, guest)
+			t.Logf("the messages are:\n%s\nand at times:\n%s", strings.Join(usual, "\n"), strings.Join(rare, "\n"))
+			kills := s.kills(slices.Concat(usual, rare))
+			var hits, misses atomic.Int64
+			t.Cleanup(func() {
+				t.Logf("%d messages, %d places for a kill; %d were hit, and %d of a rare message never came", len(usual)+len(rare), len(kills), hits.Load(), misses.Load())
+			})
+			for i := 0; i < len(kills); i += *stride {
+				k := kills[i]
+				t.Run(k.name(s), func(t *testing.T) {
+					t.Parallel()
+					// Timing decides whether some messages are sent. A run without the kill must be right too.
+					const tries = 12
+					for range tries {
+						if s.play(t, b, guest, k).hit {
+							hits.Add(1)
+							return
+						}
+					}
+					if misses.Add(1); slices.Contains(usual, k.message) {
+						t.Errorf("the step did not come in %d runs", tries)
+					}
+				})
+			}
+		})
+	}
+}
+
+// discover returns the messages that every undisturbed run has, and those that only some have.
+func (s scene) discover(t *testing.T, b rig.Binary, guest string) (usual, rare []string) {
+	const runs = 6
+	seen := map[string]int{}
+	for range runs {
+		for message, stages := range s.play(t, b, guest, kill{}).passed {
+			if seen[message]++; len(stages) != len(replica.Stages) {
+				t.Fatalf("%s was seen only as %v: a breakpoint has been lost", message, slices.Collect(maps.Keys(stages)))
+			}
+		}
+	}
+	for _, message := range slices.Sorted(maps.Keys(seen)) {
+		if seen[message] == runs {
+			usual = append(usual, message)
+		} else {
+			rare = append(rare, message)
+		}
+	}
+	for id, party := range s.parties {
+		if !slices.ContainsFunc(usual, func(message string) bool { return strings.Contains(message, fmt.Sprint("k", id)) }) {
+			t.Fatalf("the %s has no part in %q", party, usual)
+		}
+	}
+	return usual, rare
+}
+
+// A kill is of the instance victim, when a message is first at a stage. The supervisor restarts it at
+// once, unless it stays down until the guest has ended.
+type kill struct {
+	message   string
+	stage     replica.Stage
+	victim    int
+	staysDown bool
+}
+
+func (k kill) name(s scene) string {
+	return fmt.Sprintf("%s is %s, kill the %s%s", k.message, k.stage, s.parties[k.victim], map[bool]string{true: " for good"}[k.staysDown])
+}
+
+func (s scene) kills(messages []string) (all []kill) {
+	for _, message := range messages {
+		for _, stage := range replica.Stages {
+			for _, victim := range slices.Sorted(maps.Keys(s.parties)) {
+				all = append(all, kill{message, stage, victim, false}, kill{message, stage, victim, true})
+			}
+		}
+	}
+	return all
+}
+
+// play runs the scene on a new chip, which must be whole again afterwards.
+func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire {
+	w := newTripwire(t, k)
+	chip := must(w.attach(b).Up(within(t, 1), "--kernels", "8", "--durability", "crash"))(t)
+	defer func() { must(0, chip.Down())(t) }()
+	pid := status(t, chip).Instances[k.victim].PID
+	w.arm(func() error { return k.strike(t, chip, pid) })
+
+	load := begin(t, on(t, chip, "exec", "--via", fmt.Sprint(loadKernel), guest, "load"))
+	load.await("loaded\n")
+	job := begin(t, on(t, chip, "exec", guest, s.name, "live"))
+	expect(t, "the guest's verdict", job.ends(0), "ok\n")
+	load.stdin.Close()
+	expect(t, "the load's verdict", load.ends(0), "loaded\nok\n")
+	if w.disarm(); t.Failed() {
+		t.Fatal(run(t, on(t, chip, "status")))
+	}
+	if w.hit {
+		if k.staysDown {
+			run(t, on(t, chip, "fault", "restart", fmt.Sprint(k.victim)))
+		}
+		if !eventually(func() bool { st := status(t, chip); return st.Whole() && st.Kernels[k.victim].Takeovers > 0 }) {
+			t.Fatalf("the chip is not whole, or the victim's kernel was not taken over:\n%s", run(t, on(t, chip, "status")))
+		}
+	}
+	return w
+}
+
+// strike returns when the process is gone.
+func (k kill) strike(t *testing.T, chip *rig.Chip, pid int) error {
+	if k.staysDown {
+		_, err := chip.Do(within(t, 1), "fault", "kill", fmt.Sprint(k.victim))
+		return err
+	}
+	err := syscall.Kill(pid, syscall.SIGKILL)
+	if err == nil && !eventually(func() bool { return syscall.Kill(pid, 0) != nil }) {
+		err = fmt.Errorf("process %d does not end", pid)
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"rookery/internal/instance"
+	_ "rookery/internal/kernel" // for the types of its messages
+	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/replica"
+	"rookery/internal/rig"
+	"rookery/internal/stamp"
+)
+
+// loadKernel is home to the load. It is the first that has no part in any scene.
+const loadKernel = 4
+
+// A tripwire listens to the breakpoints of a chip's instances. It names the messages that the parties make
+// between the guest's two stamps, follows them, and strikes at one stage of one.
+type tripwire struct {
+	t   *testing.T
+	dir string
+
+	mu     sync.Mutex
+	target kill
+	strike func() error      // nil unless it is armed
+	names  map[string]string // by channel and payload
+	counts map[string]int    // by channel and type
+	passed map[string]map[replica.Stage]bool
+	hit    bool
+}
+
+func newTripwire(t *testing.T, target kill) *tripwire {
+	w := &tripwire{
+		t: t, dir: must(os.MkdirTemp(scratch, ""))(t), target: target,
+		names: map[string]string{}, counts: map[string]int{}, passed: map[string]map[replica.Stage]bool{},
+	}
+	must(0, os.Mkdir(w.stamps(), 0o700))(t)
+	listener := must(net.Listen("unix", w.socket()))(t)
+	t.Cleanup(func() {
+		listener.Close()
+		os.RemoveAll(w.dir)
+	})
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go w.serve(conn)
+		}
+	}()
+	return w
+}
+
+func (w *tripwire) socket() string { return filepath.Join(w.dir, "socket") }
+func (w *tripwire) stamps() string { return filepath.Join(w.dir, "stamps") }
+
+func (w *tripwire) attach(b rig.Binary) rig.Binary {
+	return b.With(instance.BreakpointVariable, w.socket()).With(stamp.Variable, w.stamps())
+}
+
+func (w *tripwire) arm(strike func() error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.strike = strike
+}
+
+func (w *tripwire) disarm() { w.arm(nil) }
+
+func (w *tripwire) serve(conn net.Conn) {
+	defer conn.Close()
+	for steps := json.NewDecoder(conn); ; {
+		var step replica.Step
+		if steps.Decode(&step) != nil {
+			return
+		}
+		if step.From < loadKernel && step.To < loadKernel {
+			w.follow(step)
+		}
+		_, _ = conn.Write([]byte{0}) // it may have been killed
+	}
+}
+
+// follow runs while the instance stands at the step.
+func (w *tripwire) follow(step replica.Step) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.strike == nil {
+		return
+	}
+	channel := fmt.Sprintf("k%d to k%d", step.From, step.To)
+	key := channel + string(step.Payload)
+	if w.names[key] == "" && step.Stage == replica.Made && stamp.Count(w.stamps()) == 1 {
+		kind := channel + " " + strings.NewReplacer("*", "", "<nil>", "answer").Replace(fmt.Sprintf("%T", nodetest.BodyOf(step.Payload)))
+		w.counts[kind]++
+		w.names[key] = fmt.Sprint(kind, " ", w.counts[kind])
+		w.passed[w.names[key]] = map[replica.Stage]bool{}
+	}
+	name := w.names[key]
+	if name == "" {
+		return
+	}
+	if w.passed[name][step.Stage] = true; name == w.target.message && step.Stage == w.target.stage {
+		if err := w.strike(); err != nil {
+			w.t.Error(err)
+		}
+		w.hit, w.strike = true, nil
+	}
+}
