@@ -21,6 +21,11 @@ import (
 
 func init() { commands = append(commands, benchCommand) }
 
+const (
+	benchImage = "debian"
+	dayRate    = 2e6
+)
+
 func benchCommand() *cobra.Command {
 	var names []string
 	for _, w := range bench.Workloads {
@@ -39,7 +44,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	flags.Uint64Var(&o.Seed, "seed", 1, "what the workload's data and choices follow from")
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, and qemu-user only if its outputs are not remembered")
-	flags.Float64Var(&o.Rate, "rate", 2e6, "for day: the state changes a second that it offers")
+	flags.Float64Var(&o.Rate, "rate", dayRate, "for day: the state changes a second that it offers")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day: how long it runs")
 	asJSON := flags.Bool("json", false, "print JSON")
 
@@ -48,10 +53,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 			return errors.New("--scale, --rate and --duration must be above 0")
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
-		if o.Binary.Path, err = os.Executable(); err != nil {
-			return err
-		}
-		if o.Store, err = store.Default(); err != nil {
+		if err := findBinaryAndStore(&o); err != nil {
 			return err
 		}
 		o.Image, o.Chip = chipFlags.forBench(w.Kernels)
@@ -73,6 +75,13 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	return cmd
 }
 
+func findBinaryAndStore(o *bench.Options) (err error) {
+	if o.Binary.Path, err = os.Executable(); err == nil {
+		o.Store, err = store.Default()
+	}
+	return err
+}
+
 // forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
 func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	flags = []string{"--durability", cmp.Or(f.durability, string(instance.Crash))}
@@ -87,5 +96,5 @@ func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	if f.cmd.Flags().Changed("least-moves") {
 		flags = append(flags, "--least-moves", strconv.Itoa(f.leastMoves))
 	}
-	return cmp.Or(f.image, "debian"), flags
+	return cmp.Or(f.image, benchImage), flags
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rookery/internal/bench"
 	"rookery/internal/check"
 	"rookery/internal/chip"
 )
@@ -28,6 +30,9 @@ func checkCommand() *cobra.Command {
 while its instances are killed, stopped, robbed of their disks and cut off. Then it checks all that the
 clients sent and got back against docs/promises.md. It needs Go, and no image.
 
+--load runs real work beside them, again and again, and checks its answers too. That needs the image named
+"debian", and build needs qemu-user. The soak is: rookery check --kernels 16 --load build,day,grind --duration 1h
+
 With --state it tries a chip that is already running, and leaves the faults to you: see docs/hosts.md.
 
 The exit status is 0 if every promise was kept, and 1 if not: then it leaves a history to read.`,
@@ -38,6 +43,8 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long the faults go on; there is at least one of each kind")
 	flags.Uint64Var(&o.Seed, "seed", 0, "what the faults and calls follow from (default: a new one)")
 	flags.StringSliceVar(&o.Faults, "faults", check.FaultKinds, "the `KINDS` of fault to do")
+	flags.StringSliceVar(&o.Loads, "load", nil, "`WORKLOADS` to run meanwhile: "+strings.Join(bench.Backgrounds, ", "))
+	flags.Float64Var(&o.Bench.Scale, "scale", 0.02, "with --load, do this part of each workload's work in a round")
 	flags.DurationVar(&o.Patience, "patience", 3*time.Minute, "when to say that the chip is stuck")
 	flags.StringVar(&o.Evidence, "evidence", "", "the `DIR` for the history of a failure (default: a temporary one)")
 	state := flags.String("state", "", "try the running chip in `DIR`, and do no faults")
@@ -57,6 +64,9 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 			err = errors.New("--diary is for a running chip: give that with --state")
 		default:
 			o.Chip, err = chipFlags.options()
+		}
+		if err == nil && len(o.Loads) > 0 {
+			err = prepareForLoads(&o, chipFlags)
 		}
 		if err != nil {
 			return err
@@ -86,6 +96,19 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	return cmd
 }
 
+// prepareForLoads gives the chip the image, and the balancer the rate, that `rookery bench` would.
+func prepareForLoads(o *check.Options, f *chipFlags) (err error) {
+	if o.Bench.Scale <= 0 {
+		return errors.New("--scale must be above 0")
+	}
+	o.Chip.Image = cmp.Or(f.image, benchImage)
+	o.Bench.Image, o.Bench.Rate, o.Bench.Duration = o.Chip.Image, dayRate, 10*time.Second
+	if slices.Contains(o.Loads, "day") && !f.cmd.Flags().Changed("least-moves") {
+		o.Chip.Description.LeastMoves = int(bench.DayMoves * o.Bench.Scale)
+	}
+	return findBinaryAndStore(&o.Bench)
+}
+
 func printVerdict(r check.Report) {
 	const mostShown = 10
 	var faults []string
@@ -96,6 +119,9 @@ func printVerdict(r check.Report) {
 	fmt.Printf("%d calls by %d clients on %d objects, with %d moves, and %d withdrawals that refused %d uses\n",
 		r.Calls, r.Clients, r.Objects, r.Moves, r.Withdrawals, r.Refusals)
 	fmt.Printf("faults: %s\n", strings.Join(faults, ", "))
+	for _, load := range slices.Sorted(maps.Keys(r.Rounds)) {
+		fmt.Printf("%s: %d rounds, with %d objects or calls\n", load, r.Rounds[load], r.Done[load])
+	}
 	fmt.Printf("the last change on the minority side of a cut was sent %.2f s into it\n", r.MinoritySeconds)
 	if len(r.Violations) == 0 {
 		fmt.Println("every promise was kept")

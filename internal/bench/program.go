@@ -26,9 +26,12 @@ func guestProgram(name string) func(*session) error {
 
 func day(s *session) error { return s.runProgram(s.dayChip(), "day", s.dayLoad()...) }
 
+// DayMoves is how many running threads a second the balancer moves during day.
+const DayMoves = 5000
+
 // dayChip forces the balancer's rate, unless the user's own flags, which come later, say otherwise.
 func (s *session) dayChip() []string {
-	return append([]string{"--least-moves", strconv.Itoa(s.scaled(5000))}, s.Chip...)
+	return append([]string{"--least-moves", strconv.Itoa(s.scaled(DayMoves))}, s.Chip...)
 }
 
 func (s *session) dayLoad() []string {

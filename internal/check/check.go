@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rookery/internal/bench"
 	"rookery/internal/chip"
 	"rookery/internal/instance"
 )
@@ -40,6 +41,9 @@ type Options struct {
 	Seed uint64
 	// Faults are some of FaultKinds.
 	Faults []string
+	// Loads are some of bench.Backgrounds. They run beside the agents, again and again, as Bench says.
+	Loads []string
+	Bench bench.Options
 	// Patience is how long anything may take that is promised to happen at all. It is no measure of speed.
 	Patience time.Duration
 	// Evidence is the folder for the history of a run that fails. If empty, a temporary one is made.
@@ -56,6 +60,7 @@ type run struct {
 	chip    *chip.Chip
 	scratch string
 	program string
+	loads   []background
 	began   time.Time
 
 	jobs            sync.WaitGroup
@@ -89,6 +94,9 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 	}
 	defer os.RemoveAll(r.scratch)
 	if r.program, err = buildAgent(ctx, r.scratch); err != nil {
+		return report, err
+	}
+	if err := r.prepareLoads(ctx); err != nil {
 		return report, err
 	}
 	o.Chip.Description.Durability = cmp.Or(o.Chip.Description.Durability, instance.Power)
@@ -136,6 +144,11 @@ func (r *run) conduct(all *sync.WaitGroup) {
 	b := &breaker{run: r, witnesses: r.cast(random, start), random: branch(random)}
 	all.Go(playing.Wait)
 	r.awaitGroup(&ready, "start")
+	var loads sync.WaitGroup
+	for _, load := range r.loads {
+		loads.Go(func() { r.repeat(load) })
+	}
+	all.Go(loads.Wait)
 	if r.Running != nil {
 		b.endure()
 	} else {
@@ -143,6 +156,7 @@ func (r *run) conduct(all *sync.WaitGroup) {
 	}
 	r.ending.Store(true)
 	r.awaitGroup(&playing, "finish")
+	r.awaitLoads(&loads)
 	r.stop(errJudge)
 }
 

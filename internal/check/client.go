@@ -89,9 +89,13 @@ func (r *run) newAgent(role string, home int, via, roams bool) *agent {
 			close(a.left)
 			return
 		}
-		r.fail("the job of %s ended: status %d, error %v, notes %q, stderr %q", a.Name, result.Status, err, result.Notes, &stderr)
+		r.fail("the job of %s ended: %s", a.Name, describeEnd(result, err, stderr.String()))
 	})
 	return a
+}
+
+func describeEnd(result client.Result, err error, stderr string) string {
+	return fmt.Sprintf("status %d, error %v, notes %q, stderr %q", result.Status, err, result.Notes, stderr)
 }
 
 // leave ends the job's input, and so the job.

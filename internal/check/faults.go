@@ -20,6 +20,7 @@ type breaker struct {
 	random    *rand.Rand
 	witnesses []*agent
 	disks     []string
+	weighAt   time.Duration
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
@@ -47,6 +48,7 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 				b.rest(300, 1500)
 				do[kinds[i]]()
 				b.recover()
+				b.weigh()
 			}
 		}
 		b.rest(0, 100)

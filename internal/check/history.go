@@ -17,6 +17,9 @@ type History struct {
 	// Calls of one agent are in the order in which they were sent.
 	Calls  []*Call
 	Faults []Fault
+	// Rounds are those of the background workloads, as they ended.
+	Rounds     []Round
+	Footprints []Footprint
 	// Trouble is what ended the run early: a job that died, a kernel that halted, a chip that stood still.
 	Trouble []string
 }

@@ -34,6 +34,10 @@ type Report struct {
 	MinoritySeconds float64 `json:"minority_seconds"`
 	// Stalls has, for each kind of fault, the longest that one held up a call of an agent that had to carry on.
 	Stalls map[string]float64 `json:"stall_seconds"`
+	// Rounds counts the runs of each background workload, and Done the objects that they compiled or the calls that they made.
+	Rounds     map[string]int `json:"rounds,omitempty"`
+	Done       map[string]int `json:"done,omitempty"`
+	Footprints []Footprint    `json:"footprints"`
 
 	Violations []string `json:"violations"`
 	// Evidence is the folder with the history, if there are violations.
@@ -78,7 +82,12 @@ func summarize(h *History) Report {
 			report.Refusals++
 		}
 	}
-	report.Objects = len(objects)
+	report.Objects, report.Footprints = len(objects), h.Footprints
+	report.Rounds, report.Done = map[string]int{}, map[string]int{}
+	for _, round := range h.Rounds {
+		report.Rounds[round.Load]++
+		report.Done[round.Load] += round.Done
+	}
 	for _, f := range h.Faults {
 		report.Faults[f.Kind]++
 		for _, id := range f.Spared {

@@ -59,6 +59,12 @@ func Verify(h *History, search time.Duration) (found []Violation) {
 	for _, f := range h.Faults {
 		found = append(found, verifyFault(h, f, byAgent)...)
 	}
+	for _, round := range h.Rounds {
+		if round.Wrong != "" {
+			what := fmt.Sprintf("%q, from %v to %v, went wrong: %s", round.Command, round.Start, round.End, round.Wrong)
+			found = append(found, Violation{Promise: Saved, What: what})
+		}
+	}
 	for _, what := range h.Trouble {
 		found = append(found, Violation{Promise: CarriesOn, What: what, Evidence: unanswered(h.Calls)})
 	}
