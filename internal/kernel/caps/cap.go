@@ -89,6 +89,7 @@ type state struct {
 	granted      map[Cap]bool            // homed elsewhere, and usable here for mappings
 	tables       map[node.Name]*Table    // that have a name: homed or attached here
 	extraSlots   int                     // see quota.go
+	reserved     int                     // likewise
 }
 
 var part = node.NewPart(func(*node.Node) *state {
@@ -102,7 +103,7 @@ var part = node.NewPart(func(*node.Node) *state {
 // has ended.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.descriptions) + len(s.holdings) + len(s.granted) + len(s.tables) + s.extraSlots
+	return len(s.descriptions) + len(s.holdings) + len(s.granted) + len(s.tables) + s.extraSlots + s.reserved
 }
 
 // openOnly are the flags of open that say nothing about the description.

@@ -37,3 +37,17 @@ func (tb *Table) refund() {
 	part.Of(tb.node).extraSlots -= tb.extra
 	tb.extra = 0
 }
+
+// Reserve pays for bytes that an open file keeps at a guest's wish, and reports whether there was room. All such
+// files share a quarter of the kernel's memory: each may bound its own, but a guest can open many.
+func Reserve(n *node.Node, bytes int) bool {
+	s := part.Of(n)
+	if limit := int(n.Self().Memory / 4); limit > 0 && s.reserved+bytes > limit {
+		return false
+	}
+	s.reserved += bytes
+	return true
+}
+
+// Unreserve gives back what Reserve took.
+func Unreserve(n *node.Node, bytes int) { part.Of(n).reserved -= bytes }

@@ -146,9 +146,22 @@ func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 			return nil, err
 		}
 		t.Node.Charge(len(text))
+		if f.forget(t.Node); !caps.Reserve(t.Node, len(text)) {
+			return nil, abi.ENOMEM
+		}
 		f.text, f.made = text, true
 	}
 	return window(f.text, c.Offset, size), nil
+}
+
+func (f *computed) forget(n *node.Node) {
+	caps.Unreserve(n, len(f.text))
+	f.text, f.made = nil, false
+}
+
+func (f *computed) Close(t *node.Task, c *caps.Call) error {
+	f.forget(t.Node)
+	return f.handle.Close(t, c)
 }
 
 // window is at most size bytes of data, from offset on.

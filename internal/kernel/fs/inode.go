@@ -105,7 +105,7 @@ func newInode(n *node.Node, mode uint32) *inode {
 
 // makeInode makes a file that is homed here, with the one link that it is about to be given.
 func (s *state) makeInode(n *node.Node, v Volume, mode uint32) (Ref, *inode, error) {
-	if len(s.inodes) >= capacity(n) {
+	if Full(n) {
 		return Ref{}, nil, abi.ENOSPC
 	}
 	r, in := Ref{v, n.NewName()}, newInode(n, mode)

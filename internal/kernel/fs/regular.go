@@ -126,6 +126,9 @@ func (f *regular) keep(n *node.Node, source vm.Source) vm.Source {
 	return source
 }
 
+// Full reports that the kernel is home to as many files as it will be.
+func Full(n *node.Node) bool { return len(part.Of(n).inodes) >= capacity(n) }
+
 // NewAnonymous makes the backing of a shared anonymous mapping. It is freed with the last reference to
 // its Right, of which it comes with one.
 func NewAnonymous(n *node.Node, size int64) vm.Source {

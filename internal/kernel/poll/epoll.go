@@ -17,13 +17,17 @@ type Epoll struct {
 	caps.Inert
 	items map[itemKey]*item
 	order []*item // those that are removed stay until the next wait
+	paid  int     // for so many items: the most that it has had, as its memory keeps that size
 	// clock counts changes and deliveries. widened is its value when an interest last grew.
 	clock, widened uint64
 	waiters        node.Queue
 }
 
-// maxItems is the most that one Epoll holds.
-const maxItems = 1 << 16
+const (
+	// maxItems is the most that one Epoll holds.
+	maxItems = 1 << 16
+	itemCost = 256 // bytes
+)
 
 type itemKey struct {
 	fd  int
@@ -93,7 +97,7 @@ func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case c.Command == abi.EPOLL_CTL_ADD && it != nil:
 		return nil, abi.EEXIST
 	case c.Command == abi.EPOLL_CTL_ADD:
-		if len(e.items) == maxItems || c.IsEpoll && len(e.nested()) == maxNested {
+		if len(e.items) == maxItems || c.IsEpoll && len(e.nested()) == maxNested || !e.payForAnother(t.Node) {
 			return nil, abi.ENOSPC
 		}
 		it = e.add(key, c.IsEpoll)
@@ -108,6 +112,19 @@ func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	e.widened = e.clock
 	e.waiters.WakeAll()
 	return nil, nil
+}
+
+func (e *Epoll) payForAnother(n *node.Node) bool {
+	if len(e.items) == e.paid && caps.Reserve(n, itemCost) {
+		e.paid++
+	}
+	return len(e.items) < e.paid
+}
+
+// Close implements caps.File.
+func (e *Epoll) Close(t *node.Task, _ *caps.Call) error {
+	caps.Unreserve(t.Node, e.paid*itemCost)
+	return nil
 }
 
 func (e *Epoll) add(key itemKey, isEpoll bool) *item {

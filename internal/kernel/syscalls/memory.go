@@ -108,6 +108,9 @@ func planMmap(c *Call, change *vm.Change) error {
 		if source.Right != nil {
 			source.Right.Release(c.Node)
 		}
+		if fs.Full(c.Node) {
+			return abi.ENOMEM
+		}
 		source, change.Offset = fs.NewAnonymous(c.Node, int64(end-addr)), 0
 	}
 	if !source.Zeros() || source.Right != nil {

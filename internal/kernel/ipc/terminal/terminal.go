@@ -31,8 +31,8 @@ var part = node.NewPart(func(*node.Node) *state {
 func Leftovers(n *node.Node) int { return len(part.Of(n).numbered) + len(part.Of(n).named) }
 
 const (
-	// maxTerminals is the most on one kernel.
-	maxTerminals = 1024
+	// maxTerminals is the most on one kernel, and each needs memoryPerTerminal of the core's.
+	maxTerminals, memoryPerTerminal = 1024, 1 << 20
 	// queueSize is how much input or output may wait before its writer does.
 	queueSize = 64 << 10
 )
@@ -79,7 +79,7 @@ func Home(n *node.Node, number int) node.ID { return node.ID(number % n.Kernels(
 
 func newTerminal(n *node.Node) (*terminal, error) {
 	s := part.Of(n)
-	if len(s.numbered) == maxTerminals {
+	if len(s.numbered) >= min(maxTerminals, int(n.Self().Memory/memoryPerTerminal)) {
 		return nil, abi.ENOSPC
 	}
 	tty := &terminal{name: n.NewName(), number: int(n.ID), modes: defaultModes}
