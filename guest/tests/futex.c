@@ -86,6 +86,11 @@ CASE(requeue_moves_waiters) {
     join_waiters();
 }
 
+CASE(requeue_from_the_last_byte_of_a_page_is_refused) {
+    char *page = private_memory(2 * PAGE);
+    CHECK_ERR(futex((void *)(page + PAGE - 1), FUTEX_CMP_REQUEUE_PRIVATE, 1, (void *)1, &other, 0), EINVAL);
+}
+
 /* Takes strict turns through a word. A wake lost between check and enqueue would hang it. */
 static void take_turns(atomic_int *turn, int me, int flags) {
     for (int round = 0; round < 500; round++) {

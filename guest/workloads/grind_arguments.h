@@ -16,7 +16,7 @@ static long edge(void) {
     return ONE_OF(0, -1, 1, PAGE - 1, INT_MAX, INT_MIN, UINT_MAX, LONG_MAX, LONG_MIN, -PAGE, LONG_MAX - PAGE + 1, power, power - 1, -power, draw());
 }
 
-static long or_edge(long value) { return below(30) ? value : edge(); }
+static long or_edge(long value) { return below(30) ? value : below(3) ? edge() : ONE_OF(value - 1, value + 1, value | (PAGE - 1), value | 1L << 32); }
 static long play_address(void) { return (long)play + below(PLAY_PAGES) * PAGE; }
 static long descriptor(void) { return below(DESCRIPTORS); }
 static long size(void) { return ONE_OF(0, 1, 8, 8, 16, 100, 128, PAGE, PAGE + 1, 3 * PAGE, below(300), below(70000), below(300000)); }

@@ -41,8 +41,11 @@ func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
 	return FutexKey{a.pages.id, addr}, nil
 }
 
-// Expect returns EAGAIN unless the aligned word at addr has this value. It may return ErrWait.
+// Expect returns EAGAIN unless the word at addr has this value. It may return ErrWait.
 func (x *Accessor) Expect(addr uint64, value uint32) error {
+	if addr%4 != 0 {
+		return abi.EINVAL
+	}
 	word, err := x.rest(addr, riscv.Read)
 	if err == nil && binary.LittleEndian.Uint32(word) != value {
 		return abi.EAGAIN
