@@ -62,6 +62,7 @@ var Workloads = []Workload{
 	{"configure", 256, configure},
 	{"single", 256, single},
 	{"start", 256, startUp},
+	{"survive", 256, survive},
 }
 
 // session is one run of one workload.
