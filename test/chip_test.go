@@ -192,9 +192,7 @@ func uses(t *testing.T, pid int) (all []use) {
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	debian(t)
-	if err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "none", t.TempDir()).Run(); err != nil {
-		t.Skipf("this host has no user namespaces to mount a small disk in: %v", err)
-	}
+	needMounts(t)
 	for name, script := range map[string]string{
 		"folder": `echo old >$small/a; $run --dir $small sh -c 'echo new >a; seq 2000000 >big' || s=$?
 			test "$(ls -A $small) $(cat $small/a)" = "a old"; exit $s`,
