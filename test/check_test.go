@@ -74,10 +74,10 @@ var plantedBugs = []struct {
 	{"skipping a holder in a revoke", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/grant.go", "range holders {", "range holders[min(1, len(holders)):] {"),
 	}},
-	{"returning from a revoke before the holders have answered", "--kernels 16 --faults cut", "promise 2.*capability", []rig.Edit{
+	{"returning from a revoke before the holders have answered", "--kernels 16 --faults strand", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/revoke.go", "r.recalls.Wait(); err != nil", "r.recalls.Wait(); err != nil && err != node.ErrWait"),
 	}},
-	{"returning from an unmap before the holders have answered", "--kernels 16 --faults cut", "promise 2.*mapping", []rig.Edit{
+	{"returning from an unmap before the holders have answered", "--kernels 16 --faults strand", "promise 2.*mapping", []rig.Edit{
 		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, a.holders(start, end))", "if e.Action == Unmap {\n"+
 			"for _, id := range a.holders(start, end) {\nvar b batch\nb.add(id, &recall)\nb.start(t.Node)\n}\nreturn nil\n}\n"+
 			"return a.pages.reclaim(t, recall, a.holders(start, end))"),
@@ -98,16 +98,17 @@ var plantedBugs = []struct {
 // TestCheckFindsPlantedBugs is not part of every run, since a race may need many tries to show. A chip
 // that merely stands still does not count as a find.
 func TestCheckFindsPlantedBugs(t *testing.T) {
-	if !*planted {
-		t.Skip("give -planted")
-	}
 	const tries = 10
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
+			overlay := must(rig.Plant(dir, "../internal", bug.edits))(t) // always, so that it keeps up with the code
+			if !*planted {
+				t.Skip("give -planted")
+			}
 			b := rig.Binary{Path: filepath.Join(dir, "rookery")}
-			run(t, exec.Command("go", "build", "-overlay", must(rig.Plant(dir, "../internal", bug.edits))(t), "-o", b.Path, "rookery/cmd/rookery"))
+			run(t, exec.Command("go", "build", "-overlay", overlay, "-o", b.Path, "rookery/cmd/rookery"))
 			for seed := 1; seed <= tries; seed++ {
 				report, _ := verdict(t, b, append(strings.Fields(bug.flags), "--duration", "15s", "--patience", "30s", "--seed", strconv.Itoa(seed))...)
 				for _, violation := range report.Violations {

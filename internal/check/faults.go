@@ -19,12 +19,13 @@ type breaker struct {
 	*run
 	random    *rand.Rand
 	witnesses []*agent
+	castaways *castaways
 	disks     []string
 	weighAt   time.Duration
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "wipe", "age", "corrupt", "kill-all", "down", "storm"}
+var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
@@ -40,7 +41,7 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		"corrupt": func() {
 			b.spoil("corrupt", b.victim(), func(id int) error { return CorruptDisk(b.disks[id], b.random) })
 		},
-		"age": b.age,
+		"age": b.age, "strand": b.strand,
 	}
 	for first := true; b.now() < until || first; first = false {
 		for _, i := range b.random.Perm(len(kinds)) {
