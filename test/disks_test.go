@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/check"
 	"rookery/internal/rig"
 )
 
@@ -134,12 +133,12 @@ func TestRefusalNamesTheDisks(t *testing.T) {
 	b.goesOn()
 
 	spoil()
-	must(0, check.CopyDisk(b.disk(4), aside))(t)
+	must(0, rig.CopyDisk(b.disk(4), aside))(t)
 	must(0, os.RemoveAll(b.disk(4)))(t)
 	for range 2 { // a second start must not launder the disks
 		begin(t, b.up(t, "")).ends(125, "cannot be recovered", "instance 1's is empty", "instance 3's is corrupt", "instance 4's is empty")
 	}
-	must(0, check.CopyDisk(aside, b.disk(4)))(t)
+	must(0, rig.CopyDisk(aside, b.disk(4)))(t)
 	b.do("up")
 	if printed := b.stdout.String(); !strings.HasPrefix(b.do("exec", "cat", "/tmp/book"), printed) {
 		t.Errorf("of %d lines that were confirmed, some are lost", b.confirmed())

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/check"
 	"rookery/internal/rig"
 )
 
@@ -79,7 +78,7 @@ func TestBuildUnderFaults(t *testing.T) {
 	}
 	for i, id := range []int{makesKernel, 0, 2, 3, 4, 5, 6, 7} {
 		disk := status(t, chip).Instances[id].Dir
-		must(0, check.CopyDisk(disk, backup))(t)
+		must(0, rig.CopyDisk(disk, backup))(t)
 		kinds := []string{"kill", "pause", "wipe", "age", "corrupt"}
 		if id != makesKernel {
 			kinds = kinds[i%len(kinds):][:1]
@@ -91,10 +90,10 @@ func TestBuildUnderFaults(t *testing.T) {
 				fault(kind, id)
 			case "age":
 				fault("kill", id)
-				must(0, check.CopyDisk(backup, disk))(t)
+				must(0, rig.CopyDisk(backup, disk))(t)
 			case "corrupt":
 				fault("kill", id)
-				must(0, check.CorruptDisk(disk, random))(t)
+				must(0, rig.CorruptDisk(disk, random))(t)
 			}
 			if awaitTakeOver(id); kind == "pause" {
 				fault("resume", id)

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"rookery/internal/check"
 	"rookery/internal/rig"
 )
 
@@ -214,14 +213,14 @@ func (o *ordeal) wipe() {
 
 func (o *ordeal) corrupt() {
 	v := o.findVictim()
-	o.spoil(v, func() error { return check.CorruptDisk(v.disk, o.random) })
+	o.spoil(v, func() error { return rig.CorruptDisk(v.disk, o.random) })
 }
 
 // age puts back a copy that was whole when it was made, a second of building ago.
 func (o *ordeal) age() {
 	v := o.findVictim()
 	backup, err := o.folder()
-	if o.try(err) && o.fault("pause", v) && o.try(check.CopyDisk(v.disk, backup)) && o.fault("resume", v) && o.sleep(time.Second) {
-		o.spoil(v, func() error { return check.CopyDisk(backup, v.disk) })
+	if o.try(err) && o.fault("pause", v) && o.try(rig.CopyDisk(v.disk, backup)) && o.fault("resume", v) && o.sleep(time.Second) {
+		o.spoil(v, func() error { return rig.CopyDisk(backup, v.disk) })
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"rookery/internal/rig"
 )
 
 // wholeUpTo is the size up to which every instance holds every log, so that a majority can do all.
@@ -39,7 +41,7 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		"pause-cut": func() { b.cut("pause-cut", b.cutInSleep) },
 		"wipe":      func() { b.spoil("wipe", b.victim(), func(id int) error { return b.chip.Wipe(id) }) },
 		"corrupt": func() {
-			b.spoil("corrupt", b.victim(), func(id int) error { return CorruptDisk(b.disks[id], b.random) })
+			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disks[id], b.random) })
 		},
 		"age": b.age, "strand": b.strand,
 	}
@@ -194,11 +196,11 @@ func (b *breaker) age() {
 	backup := filepath.Join(b.scratch, "disk"+strconv.Itoa(id))
 	if _, err := os.Stat(backup); err != nil || b.random.IntN(2) == 0 {
 		b.try(b.chip.Pause(id))
-		b.try(CopyDisk(b.disks[id], backup))
+		b.try(rig.CopyDisk(b.disks[id], backup))
 		b.try(b.chip.Resume(id))
 		b.rest(500, 2000)
 	}
-	b.spoil("age", id, func(id int) error { return CopyDisk(backup, b.disks[id]) })
+	b.spoil("age", id, func(id int) error { return rig.CopyDisk(backup, b.disks[id]) })
 }
 
 func (b *breaker) killAll() {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"rookery/internal/rig"
 )
 
 // Footprint is what a whole chip took of its host at some time.
@@ -31,7 +33,7 @@ func (b *breaker) weigh() {
 		_, _ = fmt.Sscan(rest, &kib)
 		open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", in.PID))
 		f.MemoryMiB, f.OpenFiles = f.MemoryMiB+kib, f.OpenFiles+len(open)
-		paths, _ := filesIn(in.Dir)
+		paths, _ := rig.FilesIn(in.Dir)
 		for _, path := range paths {
 			if info, err := os.Stat(in.Dir + path); err == nil {
 				f.DiskMiB += info.Size()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rookery/internal/chip"
+	"rookery/internal/rig"
 )
 
 // Report is the verdict on a run, and how much it rests on.
@@ -127,7 +128,7 @@ func (r *run) leaveEvidence(dir string, found []Violation, status chip.Status) e
 	if r.Running != nil { // it is not ours to stop
 		return err
 	}
-	return errors.Join(err, r.chip.Kill(r.chip.All()...), CopyDisk(r.chip.State, filepath.Join(dir, "state")))
+	return errors.Join(err, r.chip.Kill(r.chip.All()...), rig.CopyDisk(r.chip.State, filepath.Join(dir, "state")))
 }
 
 // Explain writes each violation with the calls that show it, among the faults of their time.

@@ -1,4 +1,4 @@
-package check
+package rig
 
 import (
 	"errors"
@@ -8,7 +8,8 @@ import (
 	"path/filepath"
 )
 
-func filesIn(dir string) (paths []string, err error) {
+// FilesIn lists the regular files under dir, each by what follows dir in its path.
+func FilesIn(dir string) (paths []string, err error) {
 	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path[len(dir):])
@@ -21,13 +22,13 @@ func filesIn(dir string) (paths []string, err error) {
 // CopyDisk makes the files in the folder to those of the folder from. A file that goes away
 // meanwhile is left out, as in any backup of a disk that is in use.
 func CopyDisk(from, to string) error {
-	old, _ := filesIn(to) // it need not exist
+	old, _ := FilesIn(to) // it need not exist
 	for _, path := range old {
 		if err := os.Remove(to + path); err != nil {
 			return err
 		}
 	}
-	paths, err := filesIn(from)
+	paths, err := FilesIn(from)
 	for _, path := range paths {
 		data, failure := os.ReadFile(from + path)
 		if !errors.Is(failure, fs.ErrNotExist) {
@@ -39,7 +40,7 @@ func CopyDisk(from, to string) error {
 
 // CorruptDisk damages at least one of a folder's files, and about half: a bit, a block, its end or all of it.
 func CorruptDisk(dir string, random *rand.Rand) error {
-	paths, err := filesIn(dir)
+	paths, err := FilesIn(dir)
 	if err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func CorruptDisk(dir string, random *rand.Rand) error {
 		case 0, 1:
 			data[at] ^= 1 << random.IntN(8)
 		case 2:
-			clear(data[at:min(len(data), at+pageSize)])
+			clear(data[at:min(len(data), at+4096)])
 		case 3:
 			data = data[:at]
 		case 4:
