@@ -1,19 +1,22 @@
 package riscv
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // A codeMap is what a space knows of its executable pages.
 //
 // Invariant: State.Jumps and State.Calls lead only into code for texts and translatedPages.
 type codeMap struct {
 	fetched         [fetchedSize]fetchedPage
-	anyFetched      bool
+	fetchedSet      uint64 // which of fetched are good
 	texts           []mappedText
 	translatedPages []uint64 // sorted page numbers
 	filledJumps     []uint16 // the indices of State.Jumps that are in use
 }
 
-const fetchedSize = 512
+const fetchedSize = 64
 
 // A fetchedPage is an answer of Resolve for Execute.
 type fetchedPage struct {
@@ -34,20 +37,57 @@ type mappedText struct {
 
 // executable returns the page that holds the instruction at pc. It has no bytes if that must trap.
 func (s *space) executable(pc uint64) *fetchedPage {
-	e := &s.fetched[pc>>PageShift%fetchedSize]
-	if e.bytes != nil && e.number == pc>>PageShift {
+	number := pc >> PageShift
+	e, bit := &s.fetched[number%fetchedSize], uint64(1)<<(number%fetchedSize)
+	if s.fetchedSet&bit != 0 && e.number == number {
 		return e
+	}
+	page := s.resolveCode(pc)
+	*e = fetchedPage{number, page.Bytes, page.Frame}
+	if s.fetchedSet &^= bit; page.Bytes != nil {
+		s.fetchedSet |= bit
+	}
+	return e
+}
+
+func (s *space) resolveCode(pc uint64) Page {
+	if t := s.textAt(pc); t != nil {
+		if at := t.Offset + pc&^pageMask - t.Start; at+PageSize <= uint64(len(t.Content)) {
+			return Page{Bytes: (*[PageSize]byte)(t.Content[at:])}
+		}
 	}
 	page, ok := s.view.memory.Resolve(pc, Execute)
 	if !ok {
-		page = Page{}
+		return Page{}
 	}
-	*e = fetchedPage{pc >> PageShift, page.Bytes, page.Frame}
-	s.anyFetched = true
 	if page.Text != nil && s.core.engine != nil && s.textAt(pc) == nil {
 		s.addText(page.Text)
 	}
-	return e
+	return page
+}
+
+// isIn reports whether m has the text too.
+func (t *Text) isIn(m Memory) bool {
+	page, ok := m.Resolve(t.Start, Execute)
+	other := page.Text
+	return ok && other != nil && other.Start == t.Start && other.End == t.End && other.Offset == t.Offset && other.File == t.File
+}
+
+func (s *space) hasOnlyTextsOf(m Memory) bool {
+	for i := range s.texts {
+		if !s.texts[i].isIn(m) {
+			return false
+		}
+	}
+	return len(s.texts) > 0
+}
+
+// keepTextsOf forgets the texts that m lacks. Processes of one program thus pass on their entries.
+func (s *space) keepTextsOf(m Memory) {
+	before := len(s.texts)
+	if s.texts = slices.DeleteFunc(s.texts, func(t mappedText) bool { return !t.isIn(m) }); len(s.texts) < before {
+		s.keepEntriesInTexts()
+	}
 }
 
 func (s *space) textAt(pc uint64) *mappedText {
@@ -73,9 +113,7 @@ func (s *space) addText(text *Text) {
 			s.state.Bases[slot] = text.Start
 		}
 		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain})
-		if text.End-text.Start >= hugeText && s.window == nil && s.failures == 0 {
-			s.openWindow(maxCredit)
-		}
+		s.openWindowForHuge(text)
 		return
 	}
 }
@@ -164,16 +202,16 @@ func (s *space) findEntry(pc uint64) (uintptr, miss) {
 
 // flushCode forgets the count pages from first on.
 func (s *space) flushCode(first, count uint64) {
-	for i := range min(count, fetchedSize) {
-		if e := &s.fetched[(first+i)%fetchedSize]; e.number-first < count {
-			*e = fetchedPage{}
+	for set := s.fetchedSet; set != 0; set &= set - 1 {
+		if i := bits.TrailingZeros64(set); s.fetched[i].number-first < count {
+			s.fetchedSet &^= 1 << i
 		}
 	}
 	for i := len(s.texts) - 1; i >= 0; i-- {
 		if t := &s.texts[i]; t.Start>>PageShift < first+count && (t.End-1)>>PageShift >= first {
 			s.texts = slices.Delete(s.texts, i, i+1)
-			s.forgetFetched() // so that Resolve is asked what has become of the rest of the text
-			s.forgetEntries()
+			s.fetchedSet = 0 // so that Resolve is asked what has become of the rest of the text
+			s.keepEntriesInTexts()
 		}
 	}
 	if i, _ := slices.BinarySearch(s.translatedPages, first); i < len(s.translatedPages) && s.translatedPages[i]-first < count {
@@ -181,29 +219,43 @@ func (s *space) flushCode(first, count uint64) {
 	}
 }
 
-func (s *space) resetCode() {
-	s.texts = s.texts[:0]
-	s.forgetFetched()
-	if s.core.engine != nil {
-		s.forgetEntries()
+// forgetCodePages forgets all but the texts.
+func (s *space) forgetCodePages() {
+	s.fetchedSet = 0
+	if slices.ContainsFunc(s.translatedPages, s.outsideTexts) {
+		s.keepEntriesInTexts()
 	}
 }
 
-func (s *space) forgetFetched() {
-	if s.anyFetched {
-		clear(s.fetched[:])
-		s.anyFetched = false
-	}
+func (s *space) outsideTexts(page uint64) bool { return s.textAt(page<<PageShift) == nil }
+
+// keepEntriesInTexts cuts every way into generated code but that of the texts.
+func (s *space) keepEntriesInTexts() {
+	s.filledJumps = slices.DeleteFunc(s.filledJumps, func(i uint16) bool {
+		jump := &s.state.Jumps[i]
+		if s.outsideTexts(jump.Guest >> PageShift) {
+			*jump = Jump{}
+		}
+		return jump.Host == 0
+	})
+	s.translatedPages = slices.DeleteFunc(s.translatedPages, s.outsideTexts)
+	s.forgetCalls()
 }
 
 // forgetEntries cuts every way into generated code.
 func (s *space) forgetEntries() {
-	state := s.state
 	for _, i := range s.filledJumps {
-		state.Jumps[i] = Jump{}
+		s.state.Jumps[i] = Jump{}
 	}
 	s.filledJumps, s.translatedPages = s.filledJumps[:0], s.translatedPages[:0]
-	state.Jumps[0].Guest = 2 // an address that belongs elsewhere, as 0 does for the others
+	s.forgetCalls()
+}
+
+func (s *space) forgetCalls() {
+	state := s.state
+	if state.Jumps[0].Host == 0 {
+		state.Jumps[0].Guest = 2 // an address that belongs elsewhere, as 0 does for the others
+	}
 	state.Calls[len(state.Calls)-1].Guest = 1
 	state.Top = state.bottom()
 }

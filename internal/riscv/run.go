@@ -11,7 +11,9 @@ type Core struct {
 	engine     Engine
 	frames     framePool
 	spaces     []*space
+	light      *space // the last that a view with few pages ran in
 	runs       uint64
+	flushes    uint64 // calls of FlushAll
 	memo       *decodeMemo
 	unsampled  int64 // instructions of generated code since the last burst of samples
 	privateCode
@@ -43,6 +45,9 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 	s := v.space
 	if s == nil {
 		s = c.attach(v)
+	} else if s.flushes != c.flushes {
+		s.keepTextsOf(v.memory)
+		s.forgetPages()
 	}
 	if c.memo == nil {
 		c.memo = new(decodeMemo)
@@ -59,6 +64,9 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 		s.state.Registers = *r
 		left, trap = c.dispatch(s, start)
 		*r = s.state.Registers
+	}
+	if s.isLight() {
+		c.light = s
 	}
 	return uint64(start - left), trap
 }

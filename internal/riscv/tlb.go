@@ -1,9 +1,6 @@
 package riscv
 
-import (
-	"math/bits"
-	"unsafe"
-)
+import "unsafe"
 
 // TLBSize is the number of entries in a TLB. The index of a page is all that is left of its number
 // in the low 32 bits of an address, so it costs one shift, and only pages that are a multiple of
@@ -21,17 +18,16 @@ type TLB struct {
 	_      [21 * 64]byte
 	Addend [TLBSize]uint64 // the host address less the guest address
 
-	used [TLBSize / runLength / 64]uint64 // the runs of entries that may hold anything
+	// The first count of filled are the entries that are not 0 in Read.
+	count  int
+	filled [TLBSize]uint32
 }
 
 // tags holds page numbers. An empty entry may also be 0, except at the two ends of the table: only
 // an access that begins there can end in page 0.
 type tags [TLBSize]uint64
 
-const (
-	noPage    = ^uint64(0)
-	runLength = 64
-)
+const noPage = ^uint64(0)
 
 // hostPointer turns the address of memory that the collector does not manage, or that somebody else
 // keeps alive, into a pointer.
@@ -53,13 +49,11 @@ func (t *TLB) find(in *tags, addr uint64) *[8]byte {
 //go:nocheckptr
 func (t *TLB) findPage(in *tags, addr uint64) *[PageSize]byte {
 	i := uint32(addr) >> PageShift
-	if !t.isUsed(i) || in[i] != addr>>PageShift {
+	if in[i] != addr>>PageShift {
 		return nil
 	}
 	return (*[PageSize]byte)(hostPointer(uintptr(addr&^pageMask + t.Addend[i])))
 }
-
-func (t *TLB) isUsed(i uint32) bool { return t.used[i/runLength/64]>>(i/runLength%64)&1 != 0 }
 
 func addend(addr uint64, bytes *[PageSize]byte) uint64 {
 	return uint64(uintptr(unsafe.Pointer(bytes))) - addr&^pageMask
@@ -67,7 +61,9 @@ func addend(addr uint64, bytes *[PageSize]byte) uint64 {
 
 func (t *TLB) fill(addr uint64, bytes *[PageSize]byte, writable bool) {
 	i := uint32(addr) >> PageShift
-	t.used[i/runLength/64] |= 1 << (i / runLength % 64)
+	if t.Read[i] == 0 && i != 0 {
+		t.list(i)
+	}
 	t.Read[i], t.Addend[i] = addr>>PageShift, addend(addr, bytes)
 	if writable {
 		t.Write[i] = addr >> PageShift
@@ -76,53 +72,47 @@ func (t *TLB) fill(addr uint64, bytes *[PageSize]byte, writable bool) {
 	}
 }
 
+func (t *TLB) list(i uint32) {
+	t.filled[t.count] = i
+	t.count++
+}
+
 // flush forgets the count pages from first on.
 func (t *TLB) flush(first, count uint64) {
-	const wordLength = 64 * runLength
-	for page, end := first, first+min(count, TLBSize); page < end; page++ {
-		switch i := uint32(page % TLBSize); {
-		case t.used[i/wordLength] == 0:
-			page |= wordLength - 1
-		case !t.isUsed(i):
-			page |= runLength - 1
-		case t.Read[i]-first < count:
+	forget := func(i uint32) {
+		if page := t.Read[i]; page-first < count && (page != 0 || i == 0) {
 			t.Read[i], t.Write[i] = noPage, noPage
 		}
 	}
-}
-
-// usedRuns yields the first index of each run that may hold anything.
-func (t *TLB) usedRuns(yield func(int) bool) {
-	for w := range t.used {
-		for word := t.used[w]; word != 0; word &= word - 1 {
-			if !yield((w*64 + bits.TrailingZeros64(word)) * runLength) {
-				return
-			}
+	if count < uint64(t.count) {
+		for page := range count {
+			forget(uint32((first + page) % TLBSize))
 		}
+		return
+	}
+	for _, i := range t.filled[:t.count] {
+		forget(i)
 	}
 }
 
 // protect takes away every right to write to the host page at bytes.
 func (t *TLB) protect(bytes *[PageSize]byte) {
-	for run := range t.usedRuns {
-		for i := run; i < run+runLength; i++ {
-			if t.Addend[i] == addend(t.Write[i]<<PageShift, bytes) {
-				t.Write[i] = noPage
-			}
+	for _, i := range t.filled[:t.count] {
+		if t.Addend[i] == addend(t.Write[i]<<PageShift, bytes) {
+			t.Write[i] = noPage
 		}
 	}
 }
 
-// reset empties the TLB, or makes one of zeroed memory. It returns how many runs it cleared.
-func (t *TLB) reset() (runs int) {
-	for run := range t.usedRuns {
-		clear(t.Read[run : run+runLength])
-		clear(t.Write[run : run+runLength])
-		runs++
+// reset empties the TLB, or makes one of zeroed memory. It returns how many entries it cleared.
+func (t *TLB) reset() (cleared int) {
+	for _, i := range t.filled[:t.count] {
+		t.Read[i], t.Write[i] = 0, 0
 	}
-	clear(t.used[:])
-	for _, i := range [...]int{0, TLBSize - 1} {
+	cleared, t.count = t.count, 0
+	for _, i := range [...]uint32{0, TLBSize - 1} {
 		t.Read[i], t.Write[i] = noPage, noPage
+		t.list(i)
 	}
-	return runs
+	return cleared
 }

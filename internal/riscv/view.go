@@ -37,23 +37,18 @@ func (v *View) Close() {
 	}
 }
 
-// FlushAll forgets every page of every view.
-func (c *Core) FlushAll() {
-	for _, s := range c.spaces {
-		if s.view != nil {
-			s.state.TLB.reset()
-			s.resetCode()
-			s.hide(0, WindowSize>>PageShift)
-		}
-	}
-}
+// FlushAll forgets every page of every view. Each finds that out when it next runs.
+func (c *Core) FlushAll() { c.flushes++ }
 
 const (
 	// maxSpaces is how many views of a core keep their caches.
 	maxSpaces = 48
-	// maxWear is how many runs of TLB entries may be cleared by hand before the host takes the table
+	// Beyond so many spaces, views that hold at most fewPages take turns in one, if they run the same texts.
+	// Filling it again costs less than fetching a space of their own into the host's caches.
+	fewSpaces, fewPages = 4, 48
+	// maxWear is how many TLB entries may be cleared by hand before the host takes the table
 	// back. Views with different layouts touch different parts, and would in time touch it all.
-	maxWear = 1 << 14
+	maxWear = 1 << 18
 )
 
 // A space holds the caches of one view.
@@ -61,6 +56,7 @@ type space struct {
 	core    *Core
 	view    *View // nil while it is spare
 	lastRun uint64
+	flushes uint64 // the core's, when the caches were last good
 	wear    int
 	memory  []byte
 	state   *State // in memory
@@ -68,9 +64,31 @@ type space struct {
 	windowing
 }
 
-// attach lends v a spare space, or a new one, or the one that has waited longest.
+// attach lends v a space.
 func (c *Core) attach(v *View) *space {
-	var s *space
+	s := c.light
+	if s == nil || len(c.spaces) < fewSpaces || !s.isLight() || !s.hasOnlyTextsOf(v.memory) {
+		s = c.idlestSpace()
+		s.keepTextsOf(v.memory)
+	}
+	if s.view != nil {
+		s.view.Close()
+	}
+	s.view, v.space = v, s
+	s.forgetPages()
+	for i := range s.texts {
+		s.openWindowForHuge(&s.texts[i].Text)
+	}
+	return s
+}
+
+// isLight reports whether little is lost if another view takes s.
+func (s *space) isLight() bool {
+	return s.view != nil && s.window == nil && s.state.TLB.count <= fewPages && s.computed < period/8
+}
+
+// idlestSpace returns a spare space, or a new one, or the one that has waited longest, without a view.
+func (c *Core) idlestSpace() (s *space) {
 	for _, other := range c.spaces {
 		if s == nil || other.lastRun < s.lastRun {
 			s = other
@@ -79,6 +97,7 @@ func (c *Core) attach(v *View) *space {
 	if s == nil || s.view != nil && len(c.spaces) < maxSpaces {
 		s = &space{core: c, memory: reserve(int(unsafe.Sizeof(State{})))}
 		s.state = (*State)(unsafe.Pointer(&s.memory[0]))
+		s.wear = maxWear + 1
 		c.spaces = append(c.spaces, s)
 	}
 	if s.view != nil {
@@ -86,13 +105,19 @@ func (c *Core) attach(v *View) *space {
 	}
 	if s.wear > maxWear {
 		discard(s.memory, unix.MADV_DONTNEED)
-		s.wear = 0
+		s.wear, s.state.Extensions = 0, c.extensions
+		s.texts = nil
+		s.forgetEntries()
 	}
-	s.wear += s.state.TLB.reset()
-	s.state.Extensions = c.extensions
-	s.resetCode()
-	s.view, v.space = v, s
 	return s
+}
+
+// forgetPages empties the caches of pages, and leaves what is known of texts.
+func (s *space) forgetPages() {
+	s.wear += s.state.TLB.reset()
+	s.flushes = s.core.flushes
+	s.forgetCodePages()
+	s.hide(0, WindowSize>>PageShift)
 }
 
 func (c *Core) releaseSpaces() {
@@ -102,7 +127,7 @@ func (c *Core) releaseSpaces() {
 		}
 		release(s.memory)
 	}
-	c.spaces = nil
+	c.spaces, c.light = nil, nil
 }
 
 // page returns the page that holds addr for a Read or a Write, or nil.

@@ -72,6 +72,12 @@ func (s *space) account(instructions int64) {
 	}
 }
 
+func (s *space) openWindowForHuge(text *Text) {
+	if text.End-text.Start >= hugeText && s.window == nil && s.failures == 0 {
+		s.openWindow(maxCredit)
+	}
+}
+
 func (s *space) openWindow(credit int64) {
 	if s.window = s.core.engine.NewWindow(); s.window != nil {
 		s.credit, s.state.Window = credit, s.window.Base()

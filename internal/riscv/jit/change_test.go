@@ -1,6 +1,8 @@
 package jit
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -96,6 +98,48 @@ func TestAFlushEndsAText(t *testing.T) {
 		translateNow(engine, s.MapText(nearCode, adder(step)), nil)
 		if got := laps(t, engine, s, nearCode, dataAt, 0); got != float64(step) {
 			t.Errorf("text %d has a mean step of %v", step, got)
+		}
+	}
+}
+
+// Small processes take turns in one set of caches. None may run another's code, or store to its pages.
+func TestViewsThatTakeTurns(t *testing.T) {
+	engine, random := newEngine(t, ""), rand.New(rand.NewPCG(1, 2))
+	core := riscv.NewCore(0, engine)
+	defer core.Close()
+	type process struct {
+		*rt.Space
+		data  *riscv.Frame
+		steps [2]int
+	}
+	places := [...]uint64{nearCode, farCode}
+	load := func(p *process, which int) {
+		if p.steps[which] = max(random.IntN(12)-9, 0); random.IntN(8) == 0 {
+			p.Load(places[which], adder(p.steps[which]), rt.All)
+		} else {
+			translateNow(engine, p.MapText(places[which], adder(p.steps[which])), nil)
+		}
+	}
+	processes := make([]process, 80)
+	for i := range processes {
+		p := &processes[i]
+		p.Space = rt.NewSpace(core)
+		p.data = p.Load(dataAt, []byte{0}, rt.All)[0]
+		load(p, 0)
+		load(p, 1)
+	}
+	for turn := range 20_000 {
+		p, which := &processes[random.IntN(len(processes))], random.IntN(2)
+		switch random.IntN(50) {
+		case 0:
+			load(p, which)
+		case 1:
+			core.FlushAll()
+		}
+		r := riscv.Registers{PC: places[which], X: [32]uint64{a1: uint64(turn), a2: dataAt}}
+		core.Run(p.View, &r, 3000)
+		if stored := binary.LittleEndian.Uint32(p.data.Bytes[:]); r.X[a0] != uint64(1000*p.steps[which]) || stored != uint32(turn) {
+			t.Fatalf("turn %d: a step of %d came to %d, and %d was stored", turn, p.steps[which], r.X[a0], stored)
 		}
 	}
 }

@@ -99,6 +99,8 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 		switch r.IntN(200) {
 		case 0:
 			got.View.Flush(0, 1<<r.IntN(48))
+		case 3:
+			got.Core.FlushAll()
 		case 1, 2:
 			page, frame, allowed := dataAt+r.Uint64N(3)*riscv.PageSize, r.IntN(4), [...]riscv.Access{0, riscv.Read, rt.All, rt.All}[r.IntN(4)]
 			want.Map(page, want.frames[frame], allowed)
