@@ -257,5 +257,5 @@ func (s *space) forgetCalls() {
 		state.Jumps[0].Guest = 2 // an address that belongs elsewhere, as 0 does for the others
 	}
 	state.Calls[len(state.Calls)-1].Guest = 1
-	state.Top = state.bottom()
+	state.Top, s.stall.resume = state.bottom(), 0
 }

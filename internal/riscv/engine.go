@@ -2,8 +2,8 @@ package riscv
 
 // An Engine translates guest code for the host. It may serve many cores at once.
 //
-// Generated code does only the common case. Wherever it cannot go on (a miss in the TLB, a trap, a
-// rare instruction) it leaves the registers exact, and the interpreter takes over until the next jump.
+// Generated code does only the common case. Wherever it cannot go on (a trap, a rare instruction) it
+// leaves the registers exact, and the interpreter takes over until the next jump.
 type Engine interface {
 	// File returns the translation of a text, which may not exist yet. Different variants of one text
 	// have different slots, as far as chance allows.
@@ -21,6 +21,15 @@ type Engine interface {
 type Code interface {
 	// Entry returns where to enter for the instruction at this offset, or 0.
 	Entry(offset uint64) uintptr
+	// Locate finds the load or store that direct code does at a host address.
+	Locate(host uintptr) (_ Site, ok bool)
+}
+
+// A Site is a load or store in direct code.
+type Site struct {
+	Offset  uint64
+	Pending int64   // how many instructions before it have not been counted off Left
+	Host    uintptr // where its code begins
 }
 
 // A File is the translation of a Text, wherever that is mapped.
@@ -34,9 +43,6 @@ type File interface {
 	Interpreted(instructions int64)
 	// Demand has the translation made without waiting for that.
 	Demand()
-	// Locate returns the offset of the load or store that direct code does at a host address, and how
-	// many instructions before it have not been counted off Left.
-	Locate(host uintptr) (offset uint64, pending int64, ok bool)
 	// Burst is how many instructions in every MaxSlice the file wants to be told of by Sample.
 	Burst() int64
 	// Sample says that so many instructions ran from a jump to this offset, and the last jumped.
@@ -80,13 +86,21 @@ type State struct {
 	Jumps [JumpCacheSize]Jump
 	Bases [Slots]uint64
 
-	Top        uintptr // the address of the innermost of Calls
-	Window     uintptr // the window's Base, or 0
-	FaultAt    uintptr // for ExitFault, the host's address with the low bit set for a store
-	HostStack  uintptr
-	HostFloat  uint32 // room for the host's floating-point status
-	Left       int64  // the instructions left to run, which may fall below 0
-	Exit       Exit
+	Top    uintptr // the address of the innermost of Calls
+	Window uintptr // the window's Base, or 0
+	// Addr is the host's address for ExitFault, with the low bit set for a store, and the guest's for
+	// ExitMiss. Code that is entered at Resume takes it for the host's.
+	Addr      uintptr
+	Resume    uintptr // for ExitMiss, where to go on
+	HostStack uintptr
+	HostFloat uint32 // room for the host's floating-point status
+	Left      int64  // the instructions left to run, which may fall below 0
+	Pending   int64  // for ExitMiss, how much of Left the code at Resume will count again
+	Exit      Exit
+	Missed    struct {
+		Size   uint8
+		Access Access
+	} // for ExitMiss
 	Extensions Extensions
 
 	Registers
@@ -114,6 +128,7 @@ const (
 	ExitJump                  // it has no entry for PC
 	ExitStop                  // Left was used up at the stopping place before PC
 	ExitEcall                 // the instruction before PC was an ECALL
+	ExitMiss                  // the load or store at PC is not in the TLB
 	// ExitFault means that the host refused an access to the window. PC is the host's.
 	ExitFault
 	// ExitCall means that Left was used up on the way into a call that would return to PC. The call has

@@ -61,7 +61,9 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 	if c.engine == nil {
 		left, trap, _ = c.interpret(s, r, start, math.MinInt64)
 	} else {
-		s.state.Registers = *r
+		if s.stall.resume == 0 || s.state.Registers != *r {
+			s.state.Registers, s.stall.resume = *r, 0
+		}
 		left, trap = c.dispatch(s, start)
 		*r = s.state.Registers
 	}
@@ -77,18 +79,25 @@ const coldStretch = 200
 // dispatch runs generated code where there is some, and the interpreter in between.
 func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 	r := &s.state.Registers
-	if s.refused.Cause == Fault {
-		s.retryFault()
-		s.refused = Trap{}
-	}
 	for stopped := false; !stopped; {
 		s.keepWindowIfFit()
-		code, miss := s.entry(r.PC)
-		if code == 0 {
-			before := left
-			left, trap, stopped = c.interpret(s, r, left, left-miss.stretch())
-			c.warm(miss, before-left)
-			continue
+		var code uintptr
+		if s.stall.resume != 0 {
+			var pending int64
+			if code, pending = s.unstall(); code == 0 {
+				left, trap, stopped = c.interpretStall(s, left)
+				continue
+			}
+			left += pending
+		} else {
+			var miss miss
+			if code, miss = s.entry(r.PC); code == 0 {
+				before := left
+				left, trap, stopped = c.interpret(s, r, left, left-miss.stretch())
+				c.warm(miss, before-left)
+				continue
+			}
+			s.state.returned()
 		}
 		left = c.enter(s, code, left)
 		switch s.state.Exit {
@@ -98,7 +107,9 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 			return left, Trap{Cause: Ecall}
 		case ExitJump:
 		default:
-			left += s.mend()
+			if left += s.mend(); s.stall.resume != 0 {
+				continue
+			}
 			left, trap, stopped = c.interpret(s, r, left, left)
 		}
 		if !stopped && c.unsampled >= MaxSlice {
@@ -106,6 +117,14 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 		}
 	}
 	return left, trap
+}
+
+// interpretStall leaves a stall to the interpreter. It lasts if that traps at once.
+func (c *Core) interpretStall(s *space, before int64) (left int64, trap Trap, stopped bool) {
+	if left, trap, stopped = c.interpret(s, &s.state.Registers, before, before); left != before || trap.Cause != Fault {
+		s.stall.resume = 0
+	}
+	return left, trap, stopped
 }
 
 // sample interprets for a moment, if the file that is running wants to know which way its branches go.
@@ -132,7 +151,6 @@ func (c *Core) enter(s *space, code uintptr, left int64) int64 {
 	if state.depth() > keptCalls {
 		state.Top = state.bottom()
 	}
-	state.returned()
 	slice := min(left, MaxSlice-c.unsampled%MaxSlice)
 	state.Left = slice
 	c.engine.Enter(state, code)
@@ -159,7 +177,9 @@ func (s *space) mend() int64 {
 	case ExitCall:
 		return s.undoCall()
 	case ExitFault:
-		return -s.serveFault()
+		return -s.noteFault()
+	case ExitMiss:
+		s.noteMiss()
 	}
 	return 0
 }

@@ -60,6 +60,7 @@ type space struct {
 	wear    int
 	memory  []byte
 	state   *State // in memory
+	stall   stall
 	codeMap
 	windowing
 }
@@ -74,7 +75,7 @@ func (c *Core) attach(v *View) *space {
 	if s.view != nil {
 		s.view.Close()
 	}
-	s.view, v.space = v, s
+	s.view, v.space, s.stall.resume = v, s, 0
 	s.forgetPages()
 	for i := range s.texts {
 		s.openWindowForHuge(&s.texts[i].Text)

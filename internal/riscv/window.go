@@ -35,7 +35,6 @@ type windowing struct {
 	window Window
 	credit int64 // nanoseconds that the window has saved, less those that it has cost
 
-	refused  Trap  // the latest fault in the window, if the kernel had to serve it
 	computed int64 // instructions in the current period, without a window
 	changes  int64 // fills and flushes in it
 	failures uint8 // windows that have not paid
@@ -96,7 +95,7 @@ func (s *space) keepWindowIfFit() {
 func (s *space) closeWindow() {
 	if s.window != nil {
 		s.window.Close()
-		s.window, s.state.Window, s.refused = nil, 0, Trap{}
+		s.window, s.state.Window = nil, 0
 		s.forgetEntries()
 	}
 }
@@ -108,37 +107,13 @@ func (s *space) hide(first, count uint64) {
 	}
 }
 
-// serveFault makes the State exact after an ExitFault, and fills the window. It returns how many
-// instructions had been done and not counted.
-func (s *space) serveFault() (pending int64) {
-	state := s.state
-	pending = s.locateFault(uintptr(state.PC))
-	s.credit -= faultCost
-	s.refused = fault(uint64(state.FaultAt&^1-state.Window), Read<<(state.FaultAt&1))
-	s.retryFault()
-	return pending
-}
-
-func (s *space) locateFault(host uintptr) (pending int64) {
-	for i := range s.texts {
-		if text := &s.texts[i]; text.direct != nil {
-			if offset, pending, ok := text.direct.Locate(host); ok {
-				s.state.PC = text.Start + offset
-				return pending
-			}
-		}
-	}
-	panic("riscv: a fault in a window came from no known access")
-}
-
-// retryFault fills the window for the latest fault, if Memory now allows it.
-func (s *space) retryFault() {
-	addr, access := s.refused.Addr&^pageMask, s.refused.Access
+// fillWindow shows the page of a fault, if Memory allows it, and reports whether it is now shown.
+func (s *space) fillWindow(addr uint64, access Access) bool {
+	addr &^= pageMask
 	page, ok := s.showable(addr, access)
 	if !ok {
-		return
+		return false
 	}
-	s.refused = Trap{}
 	around := uint64(readAround)
 	if access == Write {
 		around = writeAround
@@ -164,6 +139,7 @@ func (s *space) retryFault() {
 		s.window.ShowConstant(start, unsafe.Slice(&first.Bytes[0], end-start))
 	}
 	s.credit -= s.window.Spent()
+	return s.window.Allows(addr)&access != 0
 }
 
 // showable returns a page that the window does not yet allow an access to, but may.

@@ -119,7 +119,11 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 				t.Fatalf("seed %d, step %d, budget %d from %x: frame %d differs", seed, step, budget, from, i)
 			}
 		}
-		if wantTrap.Cause >= riscv.Fault {
+		if page := wantTrap.Addr &^ (riscv.PageSize - 1); wantTrap.Cause == riscv.Fault && page-dataAt < dataSize && r.IntN(4) == 0 {
+			frame := r.IntN(4) // the kernel serves the fault
+			want.Map(page, want.frames[frame], rt.All)
+			got.Map(page, got.frames[frame], rt.All)
+		} else if wantTrap.Cause >= riscv.Fault {
 			want.registers.PC += 4
 		}
 	}

@@ -130,7 +130,7 @@ func (e *emitter) emitRegion(nodes []node) bool {
 	e.planner.plan(nodes, e.direct)
 	e.known, e.serving = knowledge{}, nil
 	for i := 0; i < len(nodes); {
-		if g := nodes[i].group; g != nil && g.members > 1 {
+		if nodes[i].group != nil {
 			i = e.emitTwice(nodes, i)
 		} else {
 			e.emitNode(&nodes[i], i)

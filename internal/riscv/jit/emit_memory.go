@@ -112,12 +112,8 @@ func (e *emitter) check(n *node, g *group, index int) {
 		g.pointer, g.bias = !g.keepsBase || g.members > 2, n.delta
 		e.compareTag(tags, base, low-n.delta, last-n.delta)
 	}
-	if g.members == 1 {
-		e.exit(notEqual, n)
-	} else {
-		e.retries = append(e.retries, retry{index, len(e.links)})
-		e.jumpTo(notEqual, toSlow, 0)
-	}
+	e.retries = append(e.retries, retry{index, len(e.links)})
+	e.jumpTo(notEqual, toSlow, 0)
 	e.move(rax, addend)
 	if g.pointer {
 		e.op(add.from()|wide, rax, base)

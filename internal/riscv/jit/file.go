@@ -60,13 +60,11 @@ func (f *file) Slot() int                   { return f.slot }
 func (f *file) Pending() bool               { return f.current.Load() == nil }
 func (f *file) Entry(offset uint64) uintptr { return f.current.Load().Entry(offset) }
 
-func (f *file) Locate(host uintptr) (offset uint64, pending int64, ok bool) {
-	for g := f.current.Load(); g != nil; g = g.previous {
-		if p, ok := g.locate(host); ok {
-			return p.offset(), p.pending(), true
-		}
+func (f *file) Locate(host uintptr) (site riscv.Site, ok bool) {
+	for g := f.current.Load(); g != nil && !ok; g = g.previous {
+		site, ok = g.Locate(host)
 	}
-	return 0, 0, false
+	return site, ok
 }
 
 func (f *file) Generation() int {

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"sort"
 	"unsafe"
+
+	"rookery/internal/riscv"
 )
 
 // An image is a translated unit. It holds no address of the host's, so it runs wherever it is mapped.
@@ -85,16 +87,17 @@ func (m image) writeAccesses(piece, code, list int, accesses []access) {
 	}
 }
 
-// locate returns the place of the access to the window at a host address, if that is in the image.
-func (m image) locate(host uintptr) (_ place, ok bool) {
+// Locate implements riscv.Code.
+func (m image) Locate(host uintptr) (_ riscv.Site, ok bool) {
 	at := uint64(host - uintptr(unsafe.Pointer(&m[0])))
 	if at >= uint64(len(m)) {
-		return 0, false
+		return riscv.Site{}, false
 	}
 	piece := sort.Search(int(m.word(piecesWord)), func(i int) bool { return uint64(m.word(m.pieceWord(i, codeWord))) > at }) - 1
 	list := uint64(m.word(m.pieceWord(piece, listWord))) / 4
 	after := sort.Search(int(m.word(m.pieceWord(piece, countWord))), func(i int) bool { return uint64(m.word(list+2*uint64(i))) > at })
-	return place(m.word(list + 2*uint64(after) - 1)), true
+	start, p := m.word(list+2*uint64(after)-2), place(m.word(list+2*uint64(after)-1))
+	return riscv.Site{Offset: p.offset(), Pending: p.pending(), Host: uintptr(unsafe.Pointer(&m[start]))}, true
 }
 
 const cacheLine = 64

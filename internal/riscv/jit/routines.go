@@ -12,7 +12,7 @@ type routines struct {
 	jump       int // goes to the guest address in rax
 	miss       int // leaves for want of an entry; rax is the guest's pc
 	ret        int // the guest's return; the flags are as for stopOrJump
-	// translate turns the guest address in rax into the host's, or leaves as exitAt does. It is indexed
+	// translate turns the guest address in rax into the host's, or leaves from the place in ecx. It is indexed
 	// by whether the access writes, and by the logarithm of its size.
 	translate  [2][4]int
 	readFlags  int // brings FCSR up to date with the host's flags
@@ -51,14 +51,16 @@ func (a *assembler) routines(src *source) (r routines) {
 	}
 
 	r.exitAt = len(a.code)
-	a.op(load, rax, direct(rcx))
-	a.immediate(and, 0, direct(rcx), 1<<pendingBits-1)
-	a.op(sub.from()|wide, leftReg, direct(rcx))
-	a.immediate(add, wide, direct(leftReg), 1)
-	a.shift(shr, 0, direct(rax), pendingBits)
-	a.address(rcx, src, 0)
-	a.op(lea|wide, rax, indexed(rcx, rax, 1, 0))
+	a.goToPlace(src)
 	leaveWith(riscv.ExitInterpret)
+
+	missAt := len(a.code)
+	a.op(store|wide, rax, addrField)
+	a.pop(rcx)
+	a.pop(rax)
+	a.op(store|wide, rax, resumeField)
+	a.goToPlace(src)
+	leaveWith(riscv.ExitMiss)
 
 	r.exitCall = len(a.code)
 	a.immediate(add, wide, direct(rsp), 16)
@@ -91,13 +93,25 @@ func (a *assembler) routines(src *source) (r routines) {
 	a.jumpBack(notEqual, r.jump)
 	a.code = append(a.code, 0xc2, 8, 0) // ret 8
 
-	for write, tags := range [...]operand{readTags, writeTags} {
+	for write := range r.translate {
 		for log := range r.translate[write] {
-			r.translate[write][log] = a.translateRoutine(tags, 1<<log, r.exitAt)
+			r.translate[write][log] = a.translateRoutine(riscv.Read<<write, 1<<log, missAt)
 		}
 	}
 	r.readFlags, r.clearFlags = a.flagRoutines()
 	return r
+}
+
+// goToPlace makes leftReg exact for the place in ecx, and puts the guest's pc in rax.
+func (a *assembler) goToPlace(src *source) {
+	a.op(load, rax, direct(rcx))
+	a.immediate(and, 0, direct(rcx), 1<<pendingBits-1)
+	a.immediate(sub, wide, direct(rcx), 1)
+	a.op(sub.from()|wide, leftReg, direct(rcx))
+	a.op(store|wide, rcx, pendingField)
+	a.shift(shr, 0, direct(rax), pendingBits)
+	a.address(rcx, src, 0)
+	a.op(lea|wide, rax, indexed(rcx, rax, 1, 0))
 }
 
 func (a *assembler) align(to int) int {
@@ -130,7 +144,11 @@ func (a *assembler) lookUp() (miss int) {
 }
 
 // translateRoutine keeps the place on the stack, since the spare words may be in use.
-func (a *assembler) translateRoutine(tags operand, size int32, exitAt int) int {
+func (a *assembler) translateRoutine(access riscv.Access, size int32, missAt int) int {
+	tags := readTags
+	if access == riscv.Write {
+		tags = writeTags
+	}
 	start := a.align(16)
 	a.push(rcx)
 	a.push(rax)
@@ -145,9 +163,9 @@ func (a *assembler) translateRoutine(tags operand, size int32, exitAt int) int {
 	a.pop(rcx)
 	a.ret()
 	a.land(miss)
-	a.pop(rcx)
-	a.pop(rax)
-	a.jumpBack(always, exitAt)
+	a.constant(rcx, int64(access)<<8|int64(size))
+	a.op(store|p66, rcx, missedField)
+	a.jumpBack(always, missAt)
 	return start
 }
 
@@ -163,8 +181,9 @@ func (a *assembler) trampoline() {
 	a.enterWindow()
 	a.push(rax)
 	a.clearHostFlags()
-	a.pop(rax)
-	a.op(indirect, jumpTo, direct(rax))
+	a.pop(rcx)
+	a.move(rax, addrField)
+	a.op(indirect, jumpTo, direct(rcx))
 }
 
 // enterWindow sets the limit, and GS if there is a window. Go makes no use of GS.
@@ -180,9 +199,9 @@ func (a *assembler) enterWindow() {
 	a.op(store|wide, rcx, limit)
 }
 
-// faultRoutine is where the handler of SIGSEGV resumes, with the host's pc in rax and State.FaultAt in rcx.
+// faultRoutine is where the handler of SIGSEGV resumes, with the host's pc in rax and State.Addr in rcx.
 func (a *assembler) faultRoutine() {
-	a.op(store|wide, rcx, faultAtField)
+	a.op(store|wide, rcx, addrField)
 	a.constant(rcx, int64(riscv.ExitFault))
 	a.leave()
 }
