@@ -46,6 +46,10 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, and qemu-user only if its outputs are not remembered")
 	flags.Float64Var(&o.Rate, "rate", dayRate, "for day: the state changes a second that it offers")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day: how long it runs")
+	flags.StringVar(&o.State, "state", "", "use the running chip in `DIR`, which may be on many hosts")
+	for _, name := range []string{"kernels", "chip", "durability", "least-moves"} {
+		cmd.MarkFlagsMutuallyExclusive("state", name)
+	}
 	asJSON := flags.Bool("json", false, "print JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -53,6 +57,9 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 			return errors.New("--scale, --rate and --duration must be above 0")
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
+		if o.State != "" && slices.Contains([]string{"start", "threads", "failover"}, w.Name) {
+			return fmt.Errorf("%s needs chips of its own: leave out --state", w.Name)
+		}
 		if err := findBinaryAndStore(&o); err != nil {
 			return err
 		}

@@ -26,6 +26,8 @@ type Options struct {
 	// Image names an image with gcc and make, and Chip holds the other flags for `rookery up`.
 	Image string
 	Chip  []string
+	// State, if set, is the folder of a running chip with that image, to use in place of a new one.
+	State string
 	Seed  uint64
 	// Scale multiplies the amount of work. Only figures at 1 are the workload's.
 	Scale float64
@@ -72,6 +74,8 @@ type session struct {
 	image  image.Hash
 	work   string // a scratch folder
 	report Report
+	// manyHosts says that the chip's CPU time and memory cannot be read from here.
+	manyHosts bool
 }
 
 // Run runs the workload. It fails on a wrong answer, and then the report holds the figures so far.
@@ -89,18 +93,26 @@ func (w Workload) Run(ctx context.Context, o Options) (Report, error) {
 	return s.report, err
 }
 
-// onChip starts a chip for as long as use runs.
+// onChip starts a chip for as long as use runs, unless the user has given one.
 func (s *session) onChip(binary rig.Binary, flags []string, use func(*rig.Chip) error) error {
+	if s.State != "" {
+		return s.useChip(&rig.Chip{Binary: binary, State: s.State}, use)
+	}
 	chip, err := binary.Up(s.ctx, slices.Concat([]string{"--image", s.Image}, flags)...)
 	if err != nil {
 		return err
 	}
+	return errors.Join(s.useChip(chip, use), chip.Down())
+}
+
+func (s *session) useChip(chip *rig.Chip, use func(*rig.Chip) error) error {
 	status, err := chip.Status(s.ctx)
-	if err == nil {
-		s.report.Kernels = max(s.report.Kernels, len(status.Kernels))
-		err = use(chip)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, chip.Down())
+	s.report.Kernels = max(s.report.Kernels, len(status.Kernels))
+	s.manyHosts = status.Instances[0].Host != ""
+	return use(chip)
 }
 
 func (s *session) add(phase, name string, value float64, unit string) {
@@ -153,7 +165,9 @@ func (s *session) measure(r rig.Runner, job rig.Job) (c cost, err error) {
 
 func (s *session) addCost(phase string, c cost) {
 	s.add(phase, "wall time", c.wall.Seconds(), "s")
-	s.add(phase, "host CPU", c.cpu.Seconds(), "s")
+	if !s.manyHosts {
+		s.add(phase, "host CPU", c.cpu.Seconds(), "s")
+	}
 }
 
 func decimal(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }

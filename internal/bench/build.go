@@ -22,7 +22,7 @@ func build(s *session) error {
 		return err
 	}
 	binary, phases := s.Binary, []string{"first"}
-	if !s.Quick {
+	if !s.Quick && s.State == "" {
 		phases = []string{"cold", "warm"}
 		if binary, err = s.withoutCaches(); err != nil {
 			return err
@@ -35,7 +35,9 @@ func build(s *session) error {
 			return err
 		}
 		boot := cost{wall: time.Since(start), cpu: status.HostCPU}
-		s.addCost("starting the chip", boot)
+		if s.State == "" {
+			s.addCost("starting the chip", boot)
+		}
 		for _, phase := range phases {
 			c, err := b.runAndCompare(chip)
 			if err != nil {

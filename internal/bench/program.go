@@ -3,6 +3,7 @@ package bench
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,9 @@ func (s *session) runProgram(flags []string, name string, args ...string) error 
 	stamps, err := s.folder()
 	if err != nil {
 		return err
+	}
+	if s.State != "" { // its instances keep stamps only where they were told to
+		stamps = cmp.Or(os.Getenv(stamp.Variable), stamps)
 	}
 	return s.onChip(s.Binary.With(stamp.Variable, stamps), flags, func(chip *rig.Chip) error {
 		return s.converse(chip, job, nil, func(p phase) error { return s.addPhase(p, stamps) })
@@ -126,9 +130,10 @@ func (s *session) converse(chip *rig.Chip, job rig.Job, begun func(name string),
 
 func (s *session) addPhase(p phase, stamps string) error {
 	s.add(p.name, "operations", p.perSecond(p.count), "a second")
-	s.add(p.name, "wall time", p.end.Sub(p.start).Seconds(), "s")
-	s.add(p.name, "host CPU", (p.after.HostCPU - p.before.HostCPU).Seconds(), "s")
-	s.add(p.name, "host memory", float64(p.after.HostMemory())/(1<<30), "GiB")
+	s.addCost(p.name, cost{wall: p.end.Sub(p.start), cpu: p.after.HostCPU - p.before.HostCPU})
+	if !s.manyHosts {
+		s.add(p.name, "host memory", float64(p.after.HostMemory())/(1<<30), "GiB")
+	}
 	s.add(p.name, "changes that were cross-kernel", 100*p.counted("cross_kernel_changes")/max(p.counted("state_changes"), 1), "%")
 	for _, name := range []string{"state_changes", "migrations", "page_transfers", "commits"} {
 		s.add(p.name, name, p.perSecond(p.counted(name)), "a second")

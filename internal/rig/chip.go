@@ -122,8 +122,8 @@ type Status struct {
 		Takeovers    uint64
 	}
 	Instances []struct {
-		ID, PID    int
-		Dir, State string
+		ID, PID          int
+		Host, Dir, State string
 	}
 	Counters map[string]float64
 	// HostCPU is the processor time that the living instances had used. It is read from the host.
