@@ -60,7 +60,7 @@ func TestHosts(t *testing.T) {
 	onHost(t, job, "echo one >a; echo two >b")
 	lost := t.TempDir()
 	onHost(t, lost, "echo zero >a")
-	late := begin(t, on(t, hosts[2], "exec", "--dir", lost, "sh", "-c", "echo ready; read x; taskset -c 7 cat a >/tmp/a"))
+	late := begin(t, on(t, hosts[2], "exec", "--dir", lost, "sh", "-c", "echo ready; read x; taskset -c 5 cat a >/tmp/a"))
 	late.await("ready")
 	s := begin(t, on(t, hosts[0], "exec", "--dir", job, "sh", "-c",
 		"echo ready; read x; taskset -c 8 cat b >c; echo read; read x; taskset -c 8 cat a >d"))

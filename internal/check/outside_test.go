@@ -11,12 +11,12 @@ import (
 
 func TestDiary(t *testing.T) {
 	c := &chip.Chip{Description: chip.Description{Cores: []chip.CoreType{{Count: 6}}, Hosts: []chip.Host{{Name: "a"}, {Name: "b"}, {Name: "c"}}}}
-	witnesses := []*agent{{id: 0, Agent: Agent{Via: 0}}, {id: 1, Agent: Agent{Via: 3}}, {id: 2, Agent: Agent{Via: Anywhere}}}
+	witnesses := []*agent{{id: 0, Agent: Agent{Via: 0}}, {id: 1, Agent: Agent{Via: 4}}, {id: 2, Agent: Agent{Via: Anywhere}}}
 	read := func(text string) ([]Fault, error) { return readDiary(text, c, time.Unix(100, 0), witnesses) }
 
 	got, err := read("101 cut b\n103.5 end\n\n104 pause a\n105 lossy\n107 end\n")
 	want := []Fault{
-		{Kind: "cut", What: "cut b", Start: time.Second, End: 3500 * time.Millisecond, Isolated: []int{2, 3}, Spared: []int{0, 2}},
+		{Kind: "cut", What: "cut b", Start: time.Second, End: 3500 * time.Millisecond, Isolated: []int{1, 4}, Spared: []int{0, 2}},
 		{Kind: "pause", What: "pause a", Start: 4 * time.Second, End: 5 * time.Second, Spared: []int{1, 2}},
 		{Kind: "lossy", What: "lossy", Start: 5 * time.Second, End: 7 * time.Second},
 	}

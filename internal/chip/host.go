@@ -157,7 +157,7 @@ func (s Share) watch(ctx context.Context, c *Chip) {
 	defer cancel()
 	go func() {
 		ids := c.local()
-		s.Say(fmt.Sprintf("host %s runs instances %d to %d", c.Hosts[c.Here].Name, ids[0], ids[len(ids)-1]))
+		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.Hosts[c.Here].Name, len(ids), c.Kernels()))
 		err := c.Ready(ctx)
 		if err == nil {
 			s.Say("the chip is ready: use it with --state " + c.State)

@@ -156,9 +156,9 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 		defer cancel()
 		o, err := c.ask(ctx, host, errand{Verb: look, IDs: share})
-		first, _ := slices.BinarySearch(ids, share[0]) // a host has a run of the instances
 		for i, id := range share {
-			s := &list[first+i]
+			place, _ := slices.BinarySearch(ids, id)
+			s := &list[place]
 			if err != nil {
 				*s = InstanceStatus{ID: id, State: Unreachable, Reason: err.Error()}
 			} else {

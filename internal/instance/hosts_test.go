@@ -48,22 +48,22 @@ func TestHostIsLostAndReplaced(t *testing.T) {
 	c.awaitWhole()
 
 	stops[1]()
-	for id := 3; id < 6; id++ {
+	for id := 1; id < 9; id += 3 {
 		c.kill(id)
 		c.must(os.RemoveAll(c.onHost(1).Dir(id)))
 	}
-	_, err := call(c.ctx, c.attach(3, instance.AnyInstance), toy.Job{Hops: 100})
+	_, err := call(c.ctx, c.attach(1, instance.AnyInstance), toy.Job{Hops: 100})
 	c.must(err)
 	listener, err := net.Listen("tcp", c.Hosts[1])
 	c.must(err)
 	c.serveHost(1, listener)
-	for id := 3; id < 6; id++ {
+	for id := 1; id < 9; id += 3 {
 		c.restart(id)
 	}
 	c.awaitWhole()
 
-	c.must(instance.SetFaults(c.Chip, instance.Faults{Cuts: [][]int{{0, 1, 2}}}))
-	c.await(3, func(s instance.Status) bool { return s.State == instance.Up })
+	c.must(instance.SetFaults(c.Chip, instance.Faults{Cuts: [][]int{{0, 3, 6}}}))
+	c.await(1, func(s instance.Status) bool { return s.State == instance.Up })
 	_, err = call(c.ctx, c.attach(0, instance.AnyInstance), toy.Job{Hops: 100})
 	c.must(errors.Join(err, instance.SetFaults(c.Chip, instance.Faults{})))
 	stop()

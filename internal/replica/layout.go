@@ -15,8 +15,8 @@ type Layout struct {
 	Hosts   int // zero means one
 }
 
-// HostOf gives each host an equal run of the instances.
-func (l Layout) HostOf(instance int) int { return instance * l.Hosts / l.Kernels }
+// HostOf deals the instances out in turn, so that each host has its share of every type of core.
+func (l Layout) HostOf(instance int) int { return instance % max(1, l.Hosts) }
 
 // Seats lists the instances that keep a kernel's log. The first is the kernel's own.
 //
