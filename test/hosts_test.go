@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -174,4 +175,11 @@ func TestSlurm(t *testing.T) {
 		run(t, on(t, chip, "down"))
 		srun.ends(0)
 	}
+
+	job := t.TempDir()
+	cmd := exec.CommandContext(within(t, 1), "sbatch", "--wait", "-N3", "--output", shared+"/output", "../deploy/rookery.sbatch",
+		shared, "9", imageName, "--dir", job, "--", "sh", "-c", "cat /tmp/log >log; exit 3")
+	cmd.Env = append(os.Environ(), env, "PATH="+filepath.Dir(chip.Binary.Path)+":"+os.Getenv("PATH"))
+	begin(t, cmd).ends(3)
+	expect(t, "the log, in a batch job", onHost(t, job, "cat log"), counted(2))
 }
