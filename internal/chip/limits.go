@@ -10,10 +10,12 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replica"
 )
 
 // What one instance needs before any guest runs. Each may come to have a socket to and from every
-// other.
+// other on its host.
 const (
 	threadsEach = 8
 	memoryEach  = 8 << 20
@@ -33,7 +35,7 @@ type limit struct {
 // checkLimits fails, with the remedies, if this host cannot start its share of a chip.
 func checkLimits(d Description) (err error) {
 	kernels, hosts := uint64(d.Kernels()), uint64(max(1, len(d.Hosts)))
-	for _, l := range hostLimits(kernels, (kernels+hosts-1)/hosts) {
+	for _, l := range hostLimits((kernels+hosts-1)/hosts, hosts) {
 		if l.have < l.need {
 			err = errors.Join(err, fmt.Errorf("%d kernels need %d %s, and there are only %d: %s, or use fewer kernels",
 				kernels, l.need, l.what, l.have, fmt.Sprintf(l.remedy, l.need)))
@@ -42,7 +44,12 @@ func checkLimits(d Description) (err error) {
 	return err
 }
 
-func hostLimits(kernels, here uint64) []limit {
+// hostLimits is for one of so many hosts, which has so many instances here.
+func hostLimits(here, hosts uint64) []limit {
+	files := 2*here + spareFiles
+	if hosts > 1 { // `rookery host` has a socket for each lane of each instance, and a trunk each way for each of each host
+		files += uint64(replica.Lanes) * (here + 2*hosts)
+	}
 	threads, mebibytes := here*threadsEach, here*memoryEach>>20
 	inUse := threadsInUse()
 	processes := rlimit(unix.RLIMIT_NPROC).Cur
@@ -51,17 +58,17 @@ func hostLimits(kernels, here uint64) []limit {
 	}
 	return []limit{
 		// Go raises the soft limit by itself.
-		{"open files for each process", 2*kernels + spareFiles, rlimit(unix.RLIMIT_NOFILE).Max,
+		{"open files for each process", files, rlimit(unix.RLIMIT_NOFILE).Max,
 			"raise the hard limit with `ulimit -n %d`, as root or in /etc/security/limits.conf"},
 		{"processes and threads", threads, processes, "raise the limit above that with `ulimit -u %d`"},
 		{"process ids, with those in use", threads + inUse, readNumber("/proc/sys/kernel/pid_max"),
 			"run `sudo sysctl kernel.pid_max=%d`"},
 		{"threads, with those in use", threads + inUse, readNumber("/proc/sys/kernel/threads-max"),
 			"run `sudo sysctl kernel.threads-max=%d`"},
-		{"processes and threads in this control group", threads, cgroupLimit("pids.max"),
+		{"processes and threads in this control group", threads, cgroupLimit("pids", "pids.max", "pids.max"),
 			"raise its pids.max (TasksMax under systemd, --pids-limit in a container) above %d"},
 		{"MiB of free memory", mebibytes, availableMemory() >> 20, "end other programs until %d MiB are free"},
-		{"MiB of memory in this control group", mebibytes, cgroupLimit("memory.max") >> 20,
+		{"MiB of memory in this control group", mebibytes, cgroupLimit("memory", "memory.limit_in_bytes", "memory.max") >> 20,
 			"raise its memory.max (MemoryMax under systemd, --memory in a container) above %dM"},
 	}
 }
@@ -99,18 +106,32 @@ func availableMemory() uint64 {
 	return min(numberAfter("/proc/meminfo", "MemAvailable:"), unlimited>>10) << 10
 }
 
-// cgroupLimit returns the least of a limit over this process's control group and those above it.
-func cgroupLimit(name string) uint64 {
+// cgroupLimit returns the least of a limit over this process's control group and those above it. The
+// limit has a name for each version of control groups, and a host may use either for its controller.
+func cgroupLimit(controller, version1, version2 string) uint64 {
 	text, _ := os.ReadFile("/proc/self/cgroup")
-	_, group, _ := strings.Cut(string(text), "0::")
-	group, _, _ = strings.Cut(group, "\n")
+	return leastOverGroups(string(text), "/sys/fs/cgroup", controller, version1, version2)
+}
+
+func leastOverGroups(memberships, root, controller, version1, version2 string) uint64 {
 	least := uint64(unlimited)
-	for group = path.Clean("/" + group); ; group = path.Dir(group) {
-		least = min(least, readNumber(path.Join("/sys/fs/cgroup", group, name)))
-		if group == "/" {
-			return least
+	for line := range strings.Lines(memberships) {
+		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
+		controllers, group, _ := strings.Cut(line, ":")
+		name := version2
+		if controllers == controller {
+			name = version1
+		} else if controllers != "" {
+			continue
+		}
+		for group = path.Clean("/" + group); ; group = path.Dir(group) {
+			least = min(least, readNumber(path.Join(root, controllers, group, name)))
+			if group == "/" {
+				break
+			}
 		}
 	}
+	return least
 }
 
 // checkDisk names a full disk, on which neither instances nor the supervisor could say why they fail.
