@@ -1,7 +1,9 @@
 package instance
 
 import (
+	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -30,4 +32,12 @@ func schedule(tid int, policy uint32, slice time.Duration) {
 		attr.Policy, attr.Runtime = policy, uint64(slice)
 		_ = unix.SchedSetAttr(tid, attr, 0)
 	}
+}
+
+// crowd is replica.Config's Crowd.
+func crowd() (runnable int) {
+	text, _ := os.ReadFile("/proc/loadavg")
+	var average float64
+	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &average, &average, &average, &runnable) // what cannot be read is no crowd
+	return runnable / runtime.NumCPU()
 }

@@ -54,7 +54,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	s.node = replica.NewNode(replica.Config{
 		Layout: cfg.Chip.layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
-		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog, Breakpoint: breakpoint(),
+		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog, Crowd: crowd, Breakpoint: breakpoint(),
 	})
 	defer context.AfterFunc(ctx, func() {
 		s.stopping.Store(true)

@@ -33,6 +33,8 @@ type Config struct {
 	// even if it is dear.
 	MaxReplay time.Duration
 	MaxLog    int64
+	// Crowd, if set, says how many threads want each of the host's cores now.
+	Crowd func() int
 	// Observer, if set, is told all that kernels do here.
 	Observer   Observer
 	Breakpoint Breakpoint

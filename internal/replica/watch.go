@@ -136,7 +136,17 @@ func (g *group) probeInterval() int64 {
 	if w.unborn {
 		return 5 * probeGap
 	}
-	return probeGap + int64(w.elections)*probeGap/4 + 4*n.lag.value(n.now)/probeLimit + n.lag.ofHost(n.now)
+	return probeGap + int64(w.elections)*probeGap/4 + 4*n.lag.value(n.now)/probeLimit + n.lag.ofHost(n.now) + g.crowding()
+}
+
+// crowding is the time that a probe gets because the host is crowded, which the lag does not show: Linux wakes
+// a backup that has been asleep on time, while a leader with a little work to do waits for its turn again and again.
+func (g *group) crowding() int64 {
+	const usual, turn = 16, 4 * millisecond
+	if crowd := g.n.cfg.Crowd; crowd != nil && g.watch.misses > 1 {
+		return int64(max(0, crowd()-usual)) * turn
+	}
+	return 0
 }
 
 func (g *group) onProbe(seat int, p *probe) {
