@@ -57,7 +57,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 			return errors.New("--scale, --rate and --duration must be above 0")
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
-		if o.State != "" && slices.Contains([]string{"start", "threads", "failover"}, w.Name) {
+		if o.State != "" && slices.Contains([]string{"start", "threads", "failover", "survive"}, w.Name) {
 			return fmt.Errorf("%s needs chips of its own: leave out --state", w.Name)
 		}
 		if err := findBinaryAndStore(&o); err != nil {
