@@ -120,6 +120,45 @@ CASE(group_is_signalled_and_awaited_as_one) {
     DIES(outsider, SIGKILL);
 }
 
+static void *dirty_pages_elsewhere(void *cpu) {
+    on_cpu((long)cpu);
+    for (char *pages = private_memory(64 * PAGE);; sleep_ms(1)) memset(pages, 1, 64 * PAGE);
+    return NULL;
+}
+
+static volatile sig_atomic_t told_to_end;
+static void note_end(int signal) { told_to_end = signal; }
+
+/* A fork of a process that spans kernels takes long enough for a signal to come in the middle. A child that
+ * missed it would hold the pipe open for good. */
+CASE(signal_to_a_group_reaches_a_child_that_is_being_forked) {
+    for (int round = 0; round < 12; round++) {
+        int ends[2], sent = round % 2 ? SIGKILL : SIGUSR1;
+        OK(pipe(ends));
+        pid_t leader = CHILD(0, {
+            sigset_t all, none;
+            sigfillset(&all), sigemptyset(&none);
+            OK(setpgid(0, 0));
+            signal(SIGUSR1, note_end);
+            sigprocmask(SIG_SETMASK, &all, NULL);
+            for (long n = 1; n < 4; n++) start_thread(dirty_pages_elsewhere, n);
+            sigprocmask(SIG_SETMASK, &none, NULL);
+            for (int n = 0; n < 200 && !told_to_end; n++) {
+                if (OK(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)) == 0) break;
+                if (n == 2) CHECK_EQ(write(ends[1], "", 1), 1);
+            }
+            AWAIT(told_to_end);
+        });
+        OK(close(ends[1]));
+        CHECK_EQ(read(ends[0], &(char){0}, 1), 1);
+        sleep_ms(round);
+        OK(kill(-leader, sent));
+        CHECK_EQ(read(ends[0], &(char){0}, 1), 0);
+        wait_status(leader);
+        OK(close(ends[0]));
+    }
+}
+
 CASE(child_inherits_its_group) {
     pid_t leader = CHILD(1,
         OK(setpgid(0, 0));

@@ -36,7 +36,10 @@ type Clone struct {
 	child *Thread // until it may run
 	ask   node.Ask
 	fork  vm.Fork
-	vfork *vforkWait
+	// forking says that it counts among the parent's forks, and came after so many of the missed signals.
+	forking bool
+	after   int
+	vfork   *vforkWait
 }
 
 // vforkWait holds a parent up until its child has called exec or ended. Both happen at the child's home,
@@ -118,15 +121,34 @@ func (r addThread) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-func (c *Clone) process(t *Thread) error {
-	parent, space := t.Process, t.Process.Space
+// space returns the child's memory, and the signals that its group was sent while that was copied. The walks
+// could not see the child, and the parent's memory was perhaps copied before its handlers ran.
+func (c *Clone) space(t *Thread) (_ *vm.Space, missed []abi.SigInfo, err error) {
+	parent := t.Process
 	if c.Flags&abi.CLONE_VM != 0 {
-		space.Retain()
-	} else {
-		var err error
-		if space, err = c.fork.Step(t.Task, space); err != nil {
-			return err
-		}
+		parent.Space.Retain()
+		return parent.Space, nil, nil
+	}
+	if !c.forking {
+		c.forking, c.after = true, len(parent.missed)
+		parent.forks++
+	}
+	space, err := c.fork.Step(t.Task, parent.Space)
+	if err == node.ErrWait {
+		return nil, nil, err
+	}
+	missed = parent.missed[c.after:]
+	if parent.forks--; parent.forks == 0 {
+		parent.missed = nil
+	}
+	return space, missed, err
+}
+
+func (c *Clone) process(t *Thread) error {
+	parent := t.Process
+	space, missed, err := c.space(t)
+	if err != nil {
+		return err
 	}
 	attributes := *parent.attributes
 	if attributes.Parent = parent.PID; c.Flags&abi.CLONE_CLEAR_SIGHAND != 0 {
@@ -143,6 +165,12 @@ func (c *Clone) process(t *Thread) error {
 		p.vfork = c.vfork
 	}
 	c.start(t, p)
+	if parent.mood.Dying { // whatever killed it has not seen the child. Linux would have failed the fork
+		p.signal(abi.SigInfo{Signal: abi.SIGKILL})
+	}
+	for _, info := range missed {
+		p.signal(info)
+	}
 	return nil
 }
 

@@ -125,6 +125,9 @@ func (r *signalGroup) Serve(t *node.Task) (any, error) {
 	return nil, anySucceeded(&r.round)
 }
 
+// mostMissed bounds what is kept for children that are being forked.
+const mostMissed = 1024
+
 // walk signals a process, and its descendants in the group.
 type walk struct {
 	PID, Group PID
@@ -143,6 +146,9 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	}
 	if p.lastWalk = w.Name; p.attributes.Group == w.Group {
 		p.signal(w.Info)
+		if p.forks > 0 && w.Info.Signal != 0 && len(p.missed) < mostMissed {
+			p.missed = append(p.missed, w.Info)
+		}
 	}
 	for _, pid := range p.childrenIn(w.Group) {
 		w.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: w.Group, Name: w.Name, Info: w.Info})

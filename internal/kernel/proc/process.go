@@ -42,6 +42,9 @@ type Process struct {
 	vfork        *vforkWait
 	// anchors counts the requests in progress that need the process to stay at this home.
 	anchors int
+	// forks counts the children that are being made, and missed is what the group has been sent since there was none.
+	forks  int
+	missed []abi.SigInfo
 	// signalFDs counts those that it has made and that are open, which keep it here too.
 	signalFDs int
 }
