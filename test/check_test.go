@@ -66,6 +66,7 @@ var plantedBugs = []struct {
 	}},
 	{"ignoring the majority rule", "--kernels 16 --faults cut", "promise 4", []rig.Edit{
 		edit("replica/majority.go", "return age < majorityLease", "return true || age < majorityLease"),
+		edit("replica/majority.go", "t-m.stamp < majorityLease", "true"),
 	}},
 	{"skipping a holder in the recall of a mapping", "--kernels 5 --faults=", "promise 2.*mapping", []rig.Edit{
 		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, a.holders(start, end))",

@@ -46,6 +46,9 @@ var plantedBugs = []struct {
 	{"ignoring the majority rule", "TestMinorityStops", "the minority side ran", []edit{
 		{"majority.go", "return age < majorityLease", "return true || age < majorityLease"},
 	}},
+	{"giving a client's call the slack of an overloaded host", "TestMinorityAnswersNothingAfterManyPauses", "was answered", []edit{
+		{"majority.go", "t-m.stamp < majorityLease", "true"},
+	}},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
