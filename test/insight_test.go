@@ -29,17 +29,27 @@ func TestModelledTime(t *testing.T) {
 	dir := t.TempDir()
 	onHost(t, ".", "riscv64-linux-gnu-gcc -O2 -pthread testdata/known.c -o "+dir+"/known")
 	const big, little = 100e6 / 3e9, 100e6 / 1.5e9
-	for work, want := range map[string]float64{"forks": 2*little + big, "threads": little + big, "turns": big + little} {
+	hottest := map[string]string{"threads": "hot_counter", "library": "optind (libc.so.6)"}
+	for work, want := range map[string]float64{
+		"forks": 2*little + big, "threads": little + big, "library": little + big, "turns": big + little,
+		"free-crowd": 800e6 / 7.5e9, "free-pool": 600e6 / 4.5e9, "free-threads": 800e6 / 7.5e9,
+	} {
 		file := dir + "/" + work
 		begin(t, runInImage(t, "--report", file+".html", "--trace", file+".json", dir+"/known", work)).ends(0)
 		r := must(insight.ParseReport(must(os.ReadFile(file + ".html"))(t)))(t)
-		if t.Logf("%s: modelled %.4f s, by hand %.4f s", work, r.ModelledSeconds, want); math.Abs(r.ModelledSeconds/want-1) > 0.1 {
+		if t.Logf("%s: modelled %.4f s, as run %.4f s, by hand %.4f s", work, r.ModelledSeconds, r.AsRunSeconds, want); math.Abs(r.ModelledSeconds/want-1) > 0.1 {
 			t.Errorf("%s is more than a tenth out", work)
 		}
 		if sum := r.Types[0].Instructions + r.Types[1].Instructions; sum != r.Counters.Instructions {
 			t.Errorf("%s: the cores ran %d instructions, and the job %d", work, sum, r.Counters.Instructions)
 		}
-		if work == "threads" && (len(r.Pages) == 0 || r.Pages[0].Symbol != "hot_counter") {
+		if strings.HasPrefix(work, "free-") {
+			continue // where it ran is not known
+		}
+		if math.Abs(r.AsRunSeconds/want-1) > 0.1 {
+			t.Errorf("%s took %.4f s where it ran", work, r.AsRunSeconds)
+		}
+		if symbol := hottest[work]; symbol != "" && (len(r.Pages) == 0 || r.Pages[0].Symbol != symbol) {
 			t.Errorf("the most contended pages are %+v", r.Pages)
 		}
 		c := r.Counters.Causes

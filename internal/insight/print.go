@@ -16,7 +16,8 @@ import (
 )
 
 const caveat = "Times are from a model, not from a chip: one instruction a cycle, a round trip for each wait on another kernel, " +
-	"no caches, and no time for the kernels' own work. Threads are where this run put them."
+	"no caches, and no time for the kernels' own work. For the modelled time, threads that are not pinned take idle cores, " +
+	"and those that have run longest the fastest. Loads and waits are with threads where this run put them, which varies from run to run."
 
 // A table is one part of a report, the same in text and in HTML. Its first row is its heading.
 type table struct {
@@ -75,6 +76,7 @@ func (r *Report) figures() []figure {
 	}
 	return []figure{
 		{"modelled time", r.ModelledSeconds, seconds(r.ModelledSeconds)},
+		{"as this run placed threads", r.AsRunSeconds, seconds(r.AsRunSeconds)},
 		{"latency of a message", r.LatencySeconds, seconds(r.LatencySeconds)},
 		count("cores", uint64(len(r.Cores))), count("cores used", uint64(used)),
 		count("instructions", c.Instructions), count("state changes", c.StateChanges),

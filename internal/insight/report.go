@@ -15,8 +15,11 @@ const mostRows = 15
 
 // Report sums a job up. All its seconds are modelled, but for WallSeconds.
 type Report struct {
-	Command         []string      `json:"command"`
+	Command []string `json:"command"`
+	// ModelledSeconds has threads where the model puts them. AsRunSeconds, like all that follows, has them
+	// where the kernels did.
 	ModelledSeconds float64       `json:"modelled_seconds"`
+	AsRunSeconds    float64       `json:"as_run_seconds"`
 	LatencySeconds  float64       `json:"latency_seconds"`
 	WallSeconds     float64       `json:"wall_seconds"`
 	Counters        chip.Counters `json:"counters"`
@@ -59,16 +62,19 @@ type Call struct {
 type Page struct {
 	Program string `json:"program"`
 	Address uint64 `json:"address"`
-	// Symbol names the address that was wanted most, if the program has a name for it.
+	// Symbol says what is at the address that was wanted most.
 	Symbol  string `json:"symbol,omitempty"`
 	Waits   int    `json:"waits"`
 	Kernels int    `json:"kernels"`
 }
 
 // Report fills in all but what only the client knows: Command, WallSeconds and Counters. read returns
-// the bytes of a program of the job's, or nil.
+// the bytes of a program or library of the job's, or nil.
 func (m *Model) Report(read func(path string) []byte) Report {
-	r := Report{ModelledSeconds: m.Time / 1e9, LatencySeconds: m.Latency() / 1e9, Calls: m.calls(), Pages: m.pages(read)}
+	r := Report{
+		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.Time / 1e9, LatencySeconds: float64(m.Chip.MessageLatency()) / 1e9,
+		Calls: m.calls(), Pages: m.pages(read),
+	}
 	programs := map[string]*Program{}
 	for _, t := range m.Chip.Cores {
 		all := Use{Type: t.Type, Clock: t.Clock, Count: t.Count}
@@ -116,6 +122,7 @@ func (m *Model) pages(read func(path string) []byte) (list []Page) {
 		kernels   map[uint16]bool
 		addresses map[uint64]int
 		wanted    uint64
+		files     []MappedFile
 	}
 	pages := map[place]*tally{}
 	for _, f := range m.faults {
@@ -125,12 +132,12 @@ func (m *Model) pages(read func(path string) []byte) (list []Page) {
 			p.kernels, p.addresses = map[uint16]bool{}, map[uint64]int{}
 		}
 		if p.addresses[f.addr]++; p.addresses[f.addr] > p.addresses[p.wanted] {
-			p.wanted = f.addr
+			p.wanted, p.files = f.addr, f.files
 		}
 		p.kernels[f.kernel] = true
 	}
 	for _, p := range worst(pages, func(a, b *tally) int { return cmp.Or(a.Waits-b.Waits, cmp.Compare(b.Address, a.Address)) }) {
-		p.Kernels, p.Symbol = len(p.kernels), symbolAt(read(p.Program), p.wanted)
+		p.Kernels, p.Symbol = len(p.kernels), Describe(p.wanted, p.files, read)
 		list = append(list, p.Page)
 	}
 	return list

@@ -18,25 +18,56 @@ static void pin(int cpu) {
 	while (sched_setaffinity(0, sizeof set, &set)) {}
 }
 
-volatile long hot_counter;
+volatile int hot_counter;
+static volatile int *counter = &hot_counter;
 
 static void *worker(void *cpu) {
 	pin((long)cpu);
 	for (int i = 0; i < 50; i++) {
 		burn(1);
-		hot_counter++;
+		++*counter;
 	}
 	return 0;
 }
 
+static void *free_worker(void *unused) {
+	burn(25);
+	return 0;
+}
+
+static void *ticker(void *unused) {
+	for (;;) usleep(1000);
+}
+
+// The kernels place this work as they please.
+static void unpinned(const char *work) {
+	pthread_t threads[16];
+	if (!strcmp(work, "crowd")) { // ten for each core
+		for (int i = 0; i < 40; i++)
+			if (!fork()) burn(10), _exit(0);
+	} else if (!strcmp(work, "pool")) { // two at a time, as under make -j2
+		for (int i = 0; i < 60; i++) {
+			if (i >= 2) wait(0);
+			if (!fork()) burn(5), _exit(0);
+		}
+	} else { // four threads for each core, and one that only ticks
+		pthread_create(&threads[0], 0, ticker, 0);
+		for (int i = 0; i < 16; i++) pthread_create(&threads[i], 0, free_worker, 0);
+		for (int i = 0; i < 16; i++) pthread_join(threads[i], 0);
+	}
+	while (wait(0) > 0) {}
+}
+
 int main(int argc, char **argv) {
+	if (!strncmp(argv[1], "free-", 5)) return unpinned(argv[1] + 5), 0;
+	if (!strcmp(argv[1], "library")) counter = &optind;
 	pin(0);
 	if (!strcmp(argv[1], "forks")) { // two on each core, and then one alone
 		for (int i = 0; i < 8; i++)
 			if (!fork()) pin(i % 4), burn(50), _exit(0);
 		while (wait(0) > 0) {}
 		burn(50);
-	} else if (!strcmp(argv[1], "threads")) {
+	} else if (!strcmp(argv[1], "threads") || !strcmp(argv[1], "library")) {
 		pthread_t threads[4];
 		for (long i = 0; i < 4; i++) pthread_create(&threads[i], 0, worker, (void *)i);
 		for (int i = 0; i < 4; i++) pthread_join(threads[i], 0);

@@ -37,6 +37,8 @@ type Event struct {
 	Began, Ended int64
 	// Waited says that it took more than one step, and Crossed that it waited for another kernel.
 	Waited, Crossed bool
+	// Pinned says that from now on the thread may not run on every kernel.
+	Pinned bool
 
 	Number uint64
 	Args   [6]uint64

@@ -34,6 +34,7 @@ func (t *Thread) Record(e event.Event) {
 	n, p := t.Task.Node, t.Process
 	e.Kernel, e.PID, e.TID, e.Instructions = uint16(n.ID), p.PID, t.TID, t.Ticks
 	e.Began, e.Ended = cmp.Or(e.Began, n.Now()), n.Now()
+	e.Pinned = t.Needs != 0 || t.Affinity != nil && len(t.Affinity) < n.Kernels()
 	if p.Account.diary == nil {
 		p.Account.diary = &diary{anchor: p.Job.Home, client: t.Observer}
 	}
