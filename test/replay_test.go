@@ -1,0 +1,40 @@
+package test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+// A build whose kernels panic in uname halts one. The advice that it prints repeats the panic, and
+// the build without the bug gets past it.
+func TestReplay(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	dir := t.TempDir()
+	const uname = "func sysUname(c *Call) (uint64, error) {"
+	overlay := must(rig.Plant(dir, "../internal", []rig.Edit{
+		{File: "kernel/syscalls/system.go", Old: uname, New: uname + `if c.Node.ID == 2 { panic("planted in uname") };`},
+	}))(t)
+	buggy := rig.Binary{Path: filepath.Join(dir, "rookery")}.With("TMPDIR", dir)
+	run(t, exec.Command("go", "build", "-overlay", overlay, "-o", buggy.Path, "rookery/cmd/rookery"))
+
+	job := begin(t, buggy.Command(within(t, 1), "run", "--kernels", "4", "--image", imageName, "taskset", "-c", "2", "uname"))
+	job.ends(125, "kernel 2 has halted", "planted in uname")
+	advice := regexp.MustCompile(`rookery (replay --state \S+)`).FindStringSubmatch(job.stderr.String())
+	if advice == nil {
+		t.Fatal("it does not say how to repeat the failure")
+	}
+	replay := strings.Fields(advice[1])
+	if out := begin(t, buggy.Command(within(t, 1), replay...)).ends(1); !regexp.MustCompile(`(?s)^kernel 2.*planted in uname.*sysUname`).MatchString(out) {
+		t.Errorf("the replay gave %s", out)
+	}
+	if out := run(t, rookery(t).Command(within(t, 1), replay...)); !strings.Contains(out, "without failing") {
+		t.Errorf("without the bug, the replay gave %s", out)
+	}
+	begin(t, on(t, up(t, 3), "replay")).ends(125, "nothing to replay")
+}
