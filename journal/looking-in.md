@@ -8,7 +8,19 @@ backwards. A build may not pay for any of it, and a kernel must stay determinist
 A kernel could keep a table of waits by call and by page, but every trap would pay for it, and it would be part of every checkpoint. Instead
 the page asks each kernel which of its threads are in a call or a fault *now*. The question is an input like any other, so replay is
 unharmed. With four threads pinned to four kernels and writing one page, a sample found three waiting for that page, as it should. A
-short wait is missed, and a page has no symbol: `--report` has both, since it sees every event.
+short wait is missed: `--report` sees every event. For a symbol, the sample also asks up to four waiting processes for their mappings, and
+the server reads the files from the store.
+
+Moves cannot be sampled, since they take no time. Each kernel keeps its last four arrivals, which costs a migration one store.
+
+On a real chip of 1,000 kernels with two builds, on 14 shared processors at a load of 150, a status took 0.1 to 0.75 s and a sample 7 to
+9 s. So the page rests for three times as long as a round took. Chromium's main thread was busy for 1.4 s of 30.
+
+## The trace, in Perfetto
+Perfetto's trace processor (v49), which is what its UI imports with, read three traces with no error. For a build of Lua it found
+all 2,206 slices on 21 named tracks, and 55 flows for 55 migrations, each between two slices of one thread on different tracks. The
+UI itself has not been looked at. The third trace had 3 arrows for 5 migrations: a thread that moves before its first instruction has no
+slice to leave from. It now leaves from its parent's.
 
 ## A message's cause is its package
 `--report` knows which calls waited for another kernel, but not how many messages each set off, and many messages belong to no call.

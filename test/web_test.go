@@ -3,6 +3,8 @@ package test
 import (
 	"io"
 	"net/http"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -43,6 +45,28 @@ func TestWeb(t *testing.T) {
 	ask("POST", "fault/kill?instances=1&"+query, strings.TrimSuffix(site, "/"), 200, "")
 	ask("GET", "metrics?"+query, "", 200, "rookery_instance_up{id=\"0\"} 1\nrookery_instance_up{id=\"1\"} 0\n")
 	ask("POST", "fault/kill?instances=9&"+query, "", 409, "no instance 9")
+}
+
+// The page as a browser builds it, while threads fight over a page and one keeps moving.
+func TestPageInChromium(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("chromium"); err != nil {
+		t.Skip("needs chromium")
+	}
+	chip, dir := up(t, 4), t.TempDir()
+	onHost(t, ".", "riscv64-linux-gnu-gcc -O2 -pthread testdata/known.c -o '"+dir+"/<img src=x>'")
+	begin(t, on(t, chip, "exec", dir+"/<img src=x>", "fight"))
+	server := begin(t, on(t, chip, "web"))
+	server.await("\n")
+	shown := regexp.MustCompile(`(?s)4 running.*<path d=.*>\(page fault\).*>hot_counter · page \w+ of &lt;img src=x&gt;.*>[03] → [03]`)
+	var page string
+	if !eventually(func() bool {
+		page = run(t, exec.CommandContext(within(t, 1), "chromium", "--headless", "--no-sandbox", "--disable-background-networking",
+			"--user-data-dir="+dir, "--virtual-time-budget=1500", "--dump-dom", strings.TrimSpace(server.stdout.String())))
+		return shown.MatchString(page)
+	}) || regexp.MustCompile(`<td[^>]*>[^<]*<img`).MatchString(page) {
+		t.Errorf("the page is\n%s", regexp.MustCompile(`(?s)<style.*</style>|<script.*</script>`).ReplaceAllString(page, ""))
+	}
 }
 
 func TestCountersNeverFall(t *testing.T) {

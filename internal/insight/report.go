@@ -13,6 +13,9 @@ import (
 // mostRows bounds each of a report's lists of the worst.
 const mostRows = 15
 
+// PageFault stands for the name of a call, where a thread waited for a page.
+const PageFault = "(page fault)"
+
 // Report sums a job up. All its seconds are modelled, but for WallSeconds.
 type Report struct {
 	Command []string `json:"command"`
@@ -98,7 +101,7 @@ func (m *Model) calls() []Call {
 	calls := map[string]*Call{}
 	for i := range m.Events {
 		e := &m.Events[i]
-		name := "(page fault)"
+		name := PageFault
 		if e.Kind == event.Call {
 			name = nameOf(e)
 		} else if e.Kind != event.Fault {

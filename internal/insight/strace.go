@@ -96,10 +96,16 @@ func nameOf(e *event.Event) string {
 		return "move"
 	case e.Kind != event.Call:
 		return ""
-	case e.Number < uint64(len(abi.SyscallNames)) && abi.SyscallNames[e.Number] != "":
-		return abi.SyscallNames[e.Number]
 	}
-	return fmt.Sprintf("syscall_%#x", e.Number)
+	return CallName(e.Number)
+}
+
+// CallName names a system call, even one that Linux lacks.
+func CallName(number uint64) string {
+	if number < uint64(len(abi.SyscallNames)) && abi.SyscallNames[number] != "" {
+		return abi.SyscallNames[number]
+	}
+	return fmt.Sprintf("syscall_%#x", number)
 }
 
 func describe(e *event.Event) string {

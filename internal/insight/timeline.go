@@ -61,6 +61,7 @@ func (m *Model) WriteTimeline(w io.Writer) error {
 }
 
 // around returns the thread's last span before a move and its first after it, or nil if there is none near.
+// A thread that moves before its first instruction leaves from what ran last there, most often its parent.
 func (m *Model) around(move Move) (from, to *Span) {
 	const near = 256
 	firstAfter := func(spans []Span) int {
@@ -71,6 +72,9 @@ func (m *Model) around(move Move) (from, to *Span) {
 		if source[i].TID == move.TID {
 			from = &source[i]
 		}
+	}
+	if i := firstAfter(source) - 1; from == nil && i >= 0 {
+		from = &source[i]
 	}
 	for i, n := firstAfter(target), 0; i < len(target) && n < near && to == nil; i, n = i+1, n+1 {
 		if target[i].TID == move.TID {

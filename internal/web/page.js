@@ -8,7 +8,7 @@ const rates = [
   ["migrations", "migrations"], ["page_transfers", "page transfers"], ["messages", "messages"], ["commits", "commits"],
 ].map(([key, name]) => ({ key, name, history: [], byKernel: [] }));
 const cells = [], chosen = new Set(), samples = [];
-let shown = rates[0], latest, lastClicked = 0;
+let shown = rates[0], latest, lastClicked = 0, lastMove = 0;
 
 async function ask(path, method = "GET") {
   const response = await fetch(path, { method, headers: { Authorization: "Bearer " + token } });
@@ -20,11 +20,19 @@ function add(parent, tag, text = "", className = "") {
   return parent.appendChild(Object.assign(document.createElement(tag), { textContent: text, className }));
 }
 
-// every starts each round when the last has ended, so a slow chip is not asked more.
+function addRow(table, texts) {
+  const row = add(table, "tr");
+  for (const text of texts) add(row, "td", text);
+  return row;
+}
+
+// every rests after each round for several times as long as that took, so a slow chip is asked less.
 async function every(milliseconds, round, complain) {
   for (;;) {
+    const began = performance.now();
     if (!document.hidden) await round().catch(complain);
-    await new Promise(resolve => setTimeout(resolve, milliseconds));
+    const rest = Math.min(Math.max(milliseconds, 3 * (performance.now() - began)), 10 * milliseconds);
+    await new Promise(resolve => setTimeout(resolve, rest));
   }
 }
 
@@ -116,10 +124,14 @@ function draw() {
   for (const button of $("faults").children) button.disabled = !ids.length && button.textContent !== "heal";
 }
 
+function begin(kernels) {
+  makeCells(kernels);
+  every(2000, updateProcesses, error => { $("total").textContent = "Not every kernel answers: " + error.message; });
+}
+
 async function updateStatus() {
   const now = await ask("status");
-  if (latest) measure(latest, now); else makeCells(now.kernels);
-  if (!latest) $("follow").checked = now.kernels.length <= 256;
+  if (latest) measure(latest, now); else begin(now.kernels);
   latest = now;
   draw();
 }
@@ -128,25 +140,50 @@ async function updateStatus() {
 function drawWaits(kind) {
   const sums = new Map(), most = 6;
   for (const [name, threads] of samples.flatMap(s => Object.entries(s[kind]))) sums.set(name, (sums.get(name) ?? 0) + threads);
+  const ranked = [...sums].sort((a, b) => b[1] - a[1]), total = list => list.reduce((sum, [, n]) => sum + n, 0), all = total(ranked);
+  if (ranked.length > most + 1) ranked.push([`${ranked.length - most} others`, total(ranked.splice(most))]);
   $(kind).replaceChildren();
-  for (const [name, sum] of [...sums].sort((a, b) => b[1] - a[1]).slice(0, most)) {
-    const row = add($(kind), "tr");
-    for (const text of [name, (sum / samples.length).toFixed(1)]) add(row, "td", text);
+  for (const [name, sum] of ranked) {
+    const row = addRow($(kind), [name, (sum / samples.length).toFixed(1)]);
+    row.title = name;
+    row.style.setProperty("--share", `${100 * sum / all}%`);
   }
-  if (!sums.size) add(add($(kind), "tr"), "td", "none");
+  if (!ranked.length) addRow($(kind), ["none"]);
+}
+
+function addShape(tag, attributes) {
+  const shape = $("arrows").appendChild(document.createElementNS("http://www.w3.org/2000/svg", tag));
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
+}
+
+// drawMoves shows the latest migrations since the last sample: as few as can be told apart.
+function drawMoves(moves) {
+  const fresh = moves.filter(m => m.time > lastMove).sort((a, b) => b.time - a.time).slice(0, 40);
+  const centre = cell => [cell.offsetLeft + cell.offsetWidth / 2, cell.offsetTop + cell.offsetHeight / 2];
+  const ends = fresh.map(m => [...centre(cells[m.from]), ...centre(cells[m.to])]);
+  $("arrows").replaceChildren();
+  for (const [x, y, toX, toY] of ends) {
+    const bend = `${(x + toX) / 2 + (toY - y) / 8} ${(y + toY) / 2 - (toX - x) / 8}`;
+    addShape("path", { d: `M${x} ${y} Q${bend} ${toX} ${toY}`, pathLength: 1 });
+    addShape("circle", { cx: toX, cy: toY, r: 3 });
+  }
+  $("moves").replaceChildren();
+  for (const m of fresh.slice(0, 3)) addRow($("moves"), [`thread ${m.tid}`, `${m.from} → ${m.to}`]);
+  if (!fresh.length) addRow($("moves"), ["none"]);
+  lastMove = fresh[0]?.time ?? lastMove;
 }
 
 async function updateProcesses() {
-  if (!$("follow").checked) return;
-  const { total, list, waits } = await ask("processes");
-  if (samples.push(waits) > 10) samples.shift();
+  if (!$("follow").checked) return drawMoves([]);
+  const { total, list, sample } = await ask("processes");
+  if (samples.push(sample) > 10) samples.shift();
   ["calls", "pages"].forEach(drawWaits);
+  drawMoves(sample.moves ?? []);
   $("total").textContent = `${total} in all`;
   $("processes").replaceChildren();
   for (const p of list ?? []) {
-    const row = add($("processes"), "tr"), command = p.args?.join(" ") ?? `[${p.name}]`;
-    for (const text of [p.pid, p.kernel, p.state, p.threads, p.cpu_seconds.toFixed(2), command.replace(/^\S*\//, "")]) add(row, "td", text);
-    row.title = command;
+    const command = p.args?.join(" ") ?? `[${p.name}]`;
+    addRow($("processes"), [p.pid, p.kernel, p.state, p.threads, p.cpu_seconds.toFixed(2), command.replace(/^\S*\//, "")]).title = command;
   }
 }
 
@@ -157,4 +194,3 @@ $("faults").onclick = ({ target }) => {
 };
 makeRates();
 every(1000, updateStatus, error => Object.assign($("health"), { textContent: "No answer: " + error.message, className: "trouble" }));
-every(2000, updateProcesses, error => { $("total").textContent = "Not every kernel answers: " + error.message; });

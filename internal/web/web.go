@@ -17,6 +17,7 @@ import (
 
 	"rookery/internal/chip"
 	"rookery/internal/client"
+	"rookery/internal/image"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -26,7 +27,7 @@ var files embed.FS
 const (
 	// statusLasts is how long one status serves all who ask, since getting one wakes every instance.
 	statusLasts   = 500 * time.Millisecond
-	listTimeout   = 10 * time.Second
+	listTimeout   = 30 * time.Second
 	mostProcesses = 200
 )
 
@@ -36,6 +37,7 @@ type Server struct {
 	Token string
 
 	chip *chip.Chip
+	disk image.Disk
 	mux  *http.ServeMux
 
 	mu     sync.Mutex
@@ -50,7 +52,7 @@ type snapshot struct {
 
 // New makes a server with a fresh token.
 func New(c *chip.Chip) *Server {
-	s := &Server{Token: rand.Text(), chip: c, mux: http.NewServeMux()}
+	s := &Server{Token: rand.Text(), chip: c, disk: c.Store.Disk(), mux: http.NewServeMux()}
 	s.mux.HandleFunc("GET /{$}", s.page)
 	s.mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { reply(w, s.status(), nil) })
 	s.mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { writeMetrics(w, s.status().Status) })
@@ -98,16 +100,16 @@ func (s *Server) status() snapshot {
 	return s.latest
 }
 
-// processes answers with those that run, and then those that have run longest, and with a sample of waits.
+// processes answers with those that run, and then those that have run longest, and with a sample of waits and moves.
 func (s *Server) processes(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), listTimeout)
 	defer cancel()
-	seen, err := client.Survey(ctx, s.chip, message.List{Waits: true})
+	seen, err := client.Survey(ctx, s.chip, message.List{Sample: true})
 	list := seen.List
 	slices.SortStableFunc(list, func(a, b message.Process) int {
 		return cmp.Or(strings.Compare(a.State, b.State), cmp.Compare(b.CPU, a.CPU))
 	})
-	reply(w, map[string]any{"total": len(list), "list": list[:min(len(list), mostProcesses)], "waits": newSample(seen)}, err)
+	reply(w, map[string]any{"total": len(list), "list": list[:min(len(list), mostProcesses)], "sample": newSample(seen, s.disk)}, err)
 }
 
 func (s *Server) fault(w http.ResponseWriter, r *http.Request) {

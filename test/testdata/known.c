@@ -30,6 +30,10 @@ static void *worker(void *cpu) {
 	return 0;
 }
 
+static void *fighter(void *cpu) {
+	for (pin((long)cpu);;) ++*counter;
+}
+
 static void *free_worker(void *unused) {
 	burn(25);
 	return 0;
@@ -60,6 +64,11 @@ static void unpinned(const char *work) {
 
 int main(int argc, char **argv) {
 	if (!strncmp(argv[1], "free-", 5)) return unpinned(argv[1] + 5), 0;
+	if (!strcmp(argv[1], "fight")) { // until it is killed, with a thread that keeps moving
+		pthread_t thread;
+		for (long i = 1; i < 3; i++) pthread_create(&thread, 0, fighter, (void *)i);
+		for (int i = 0;; i++) pin(i % 2 * 3), usleep(20000);
+	}
 	if (!strcmp(argv[1], "library")) counter = &optind;
 	pin(0);
 	if (!strcmp(argv[1], "forks")) { // two on each core, and then one alone

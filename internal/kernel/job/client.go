@@ -64,7 +64,7 @@ func Receive(n *node.Node, in machine.Input) {
 		n.Spawn(jobs[in.From])
 	default: // anything but a List is for a job that has just ended
 		if list, lists := m.(message.List); lists {
-			n.Spawn(&listing{client: in.From, wantsWaits: list.Waits})
+			n.Spawn(&listing{client: in.From, wantsSample: list.Sample})
 		}
 	}
 }

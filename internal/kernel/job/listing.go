@@ -12,25 +12,25 @@ func init() { codec.Register((*listing)(nil)) }
 
 // listing answers a client's List.
 type listing struct {
-	client     machine.Peer
-	round      node.Round
-	wantsWaits bool
-	sampling   node.Round
+	client      machine.Peer
+	round       node.Round
+	wantsSample bool
+	sampler     sampler
 }
 
 func (l *listing) Serve(t *node.Task) (any, error) {
-	var waits []proc.Stall
-	if l.wantsWaits {
-		var err error
-		if waits, err = proc.Stalls(t, &l.sampling); err != nil {
+	var answer message.Processes
+	if l.wantsSample {
+		if err := l.sampler.step(t); err != nil {
 			return nil, err
 		}
+		answer.Sample = l.sampler.sample
 	}
 	all, err := proc.List(t, &l.round)
 	if err != nil {
 		return nil, err
 	}
-	answer := message.Processes{List: make([]message.Process, len(all))}
+	answer.List = make([]message.Process, len(all))
 	for i, d := range all {
 		answer.List[i] = message.Process{
 			PID: int(d.PID), Parent: int(d.Attributes.Parent), Kernel: int(d.Kernel), State: string(d.State),
@@ -39,9 +39,6 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 		if command := d.Attributes.Command; command != nil {
 			answer.List[i].Args = proc.Abridge(command.Argv, machine.MaxPayload/4/len(all))
 		}
-	}
-	for _, w := range waits {
-		answer.Waits = append(answer.Waits, message.Wait{PID: int(w.PID), Fault: w.Fault, What: w.What})
 	}
 	t.Node.TellClient(l.client, answer)
 	return nil, nil

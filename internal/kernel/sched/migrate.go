@@ -45,7 +45,7 @@ type arrival struct {
 	Gathering   bool
 }
 
-func (a *arrival) Deliver(n *node.Node, _ node.ID) {
+func (a *arrival) Deliver(n *node.Node, from node.ID) {
 	s, t := Of(n), a.Parcel.Unpack(n)
 	if a.Gathering {
 		s.settle(t)
@@ -54,6 +54,7 @@ func (a *arrival) Deliver(n *node.Node, _ node.ID) {
 	s.unreserve(a.Reservation)
 	s.table.Queue.Wake(t)
 	s.UpdateLoad()
+	t.NoteArrival(from)
 	n.Counters.Migrations++
 	t.Process.Account.Counters.Migrations++
 }

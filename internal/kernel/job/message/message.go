@@ -158,21 +158,47 @@ type Done struct {
 
 // List asks for the chip's processes.
 type List struct {
-	// Waits asks for Processes.Waits too.
-	Waits bool
+	// Sample asks for Processes.Sample too.
+	Sample bool
 }
 
 // Processes answers List.
 type Processes struct {
-	List  []Process
-	Waits []Wait
+	List   []Process
+	Sample Sample
 }
 
-// A Wait is a thread that was found waiting for the page with an address, or else in the call with a number.
+// A Sample is a glance at what threads are doing.
+type Sample struct {
+	Waits []Wait
+	Moves []Move
+	// Files has, for some of the processes that wait for pages, the files that they map from the beginning.
+	Files []MappedFile
+}
+
+// A Wait is so many threads of a process that were found waiting for the page with an address, or else
+// so many of any that were in the call with a number.
 type Wait struct {
-	PID   int
-	Fault bool
-	What  uint64
+	PID     int
+	Fault   bool
+	What    uint64
+	Threads int
+}
+
+// A Move is a recent migration.
+type Move struct {
+	TID  int   `json:"tid"`
+	From int   `json:"from"`
+	To   int   `json:"to"`
+	Time int64 `json:"time"`
+}
+
+// A MappedFile has Content if it is in the store.
+type MappedFile struct {
+	PID         int
+	Path        string
+	Content     image.Hash
+	Start, Size uint64
 }
 
 // Process is one line of `rookery ps`.
