@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"rookery/internal/replica"
 )
 
 const (
@@ -28,6 +26,7 @@ type conn struct {
 	written int // of out
 
 	dirty, blocked, closed bool
+	mail                   bool // it is watched as mail
 }
 
 func (n *network) queue(c *conn, frame []byte) {
@@ -79,17 +78,23 @@ func (n *network) write(c *conn) {
 		c.out = nil
 	}
 	if blocked := len(c.out) > 0; blocked != c.blocked {
-		var events uint32
-		if c.lane != replica.Mail {
-			events = unix.EPOLLIN
-		}
-		if c.blocked = blocked; blocked {
-			events |= unix.EPOLLOUT
-		}
-		if n.poller.watch(unix.EPOLL_CTL_MOD, c.fd, events) != nil {
+		if c.blocked = blocked; n.watchRoom(c) != nil {
 			n.drop(c)
 		}
 	}
+}
+
+// watchRoom has room in a socket end a wait for as long as the connection is blocked.
+func (n *network) watchRoom(c *conn) error {
+	switch {
+	case c.mail && c.blocked:
+		return n.poller.watch(unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLOUT)
+	case c.mail:
+		return n.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0)
+	case c.blocked:
+		return n.poller.watch(unix.EPOLL_CTL_MOD, c.fd, unix.EPOLLIN|unix.EPOLLOUT)
+	}
+	return n.poller.watch(unix.EPOLL_CTL_MOD, c.fd, unix.EPOLLIN)
 }
 
 // recycle takes back the buffer of a frame that came in pieces. One is kept for the next that needs it, since
@@ -101,10 +106,11 @@ func (n *network) recycle(buf *[]byte) {
 	*buf = nil
 }
 
-// read takes what one system call gives, so that no peer can keep the loop to itself.
-func (n *network) read(c *conn) {
+// read takes what one system call gives, so that no peer can keep the loop to itself. It reports whether
+// that was all there was.
+func (n *network) read(c *conn) (drained bool) {
 	if c.closed {
-		return
+		return true
 	}
 	// A frame that has been begun is read to its end and no further, into a buffer of its own.
 	into := n.buf
@@ -113,11 +119,11 @@ func (n *network) read(c *conn) {
 	}
 	count, errno := raw(unix.SYS_READ, c.fd, into, 0)
 	if errno == unix.EAGAIN {
-		return
+		return true
 	}
 	if errno != 0 || count == 0 {
 		n.drop(c)
-		return
+		return true
 	}
 	data, own := into[:count], c.in
 	if len(own) > 0 {
@@ -137,6 +143,7 @@ func (n *network) read(c *conn) {
 	default:
 		n.recycle(&c.in)
 	}
+	return count < len(into)
 }
 
 // frameSize is the size of the frame that data starts, or of a header if that is not known yet.

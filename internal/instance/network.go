@@ -192,7 +192,7 @@ func (n *network) adopt(c *conn, fd int) {
 
 // sort watches a connection to an instance as its lane deserves.
 func (n *network) sort(c *conn) {
-	if c.lane == replica.Mail && !c.closed && n.poller.moveToMail(c.fd) != nil {
+	if c.mail = c.lane == replica.Mail && !c.closed; c.mail && n.poller.moveToMail(c.fd) != nil {
 		n.drop(c)
 	}
 }
@@ -213,7 +213,7 @@ func (n *network) accept() {
 }
 
 // poll waits until the deadline at most, and gives the handler what arrives.
-func (n *network) poll(deadline int64, mail bool) {
+func (n *network) poll(deadline int64, mail replica.Appetite) {
 	if deadline = min(deadline, n.retryAt); len(n.delayed) > 0 {
 		deadline = min(deadline, n.delayed[0].due)
 	}
@@ -227,7 +227,10 @@ func (n *network) poll(deadline int64, mail bool) {
 			n.markDirty(c)
 		default:
 			n.markDirty(c)
-			n.read(c)
+			// Mail is reported by edges. What is left unread, a closing too, must make another.
+			if drained := n.read(c); c.mail && !c.closed && (!drained || e.Events != unix.EPOLLIN) {
+				_ = n.poller.watchMail(unix.EPOLL_CTL_MOD, c.fd) // it fails only for a socket that is not watched
+			}
 		}
 	}
 	t := now()

@@ -12,20 +12,24 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/machine"
+	"rookery/internal/replica"
 )
 
 const maxEvents = 128
 
 // poller waits for sockets, a deadline, or another thread.
 //
-// It has an epoll of its own, but sleeps in Go's, and all its calls are raw. An ordinary system call
-// wakes the runtime's monitor thread, which then polls some sixty times before it sleeps again; with
-// hundreds of instances that each wake briefly, that is most of the work.
+// All its calls are raw. An ordinary system call wakes the runtime's monitor thread, which then polls some
+// sixty times before it sleeps again; with hundreds of instances that each wake briefly, that is most of the
+// work. The monitor goes to sleep only if it finds every goroutine parked, so the loop usually parks, in Go's
+// own poller. That takes four calls for each wake-up where one would do. So a loop that wakes often sleeps in
+// a raw call, for as long as nothing shows that the runtime wants its attention.
 type poller struct {
 	epoll, timer, event int
-	// mail is a second epoll, for sockets that are not always worth waking for.
+	// mail is a second epoll, for sockets that are not always worth waking for. It reports edges.
 	mail      int
 	mailArmed bool
+	mailRead  int64 // when it was last asked
 
 	file   *os.File
 	conn   syscall.RawConn
@@ -34,13 +38,26 @@ type poller struct {
 	count  int
 	armed  int64 // when the timer will go off
 
+	woke, pause int64 // the end of the last wait, and the usual time from one to the next
+	parkUntil   int64
+
 	woken  atomic.Bool
 	mu     sync.Mutex // keeps wake from writing to a descriptor that is closed
 	closed bool
 }
 
+const (
+	// A loop that wakes more often than every briskPause sleeps in raw calls, of at most longestRaw.
+	briskPause = int64(2 * time.Millisecond)
+	longestRaw = int64(20 * time.Millisecond)
+	// monitorPeriod is a little more than the longest that the runtime's monitor sleeps while it is awake.
+	monitorPeriod = int64(12 * time.Millisecond)
+	// oldestMail bounds how long mail is left unread by a loop that is awake anyway.
+	oldestMail = int64(5 * time.Millisecond)
+)
+
 func newPoller() (*poller, error) {
-	p := &poller{events: make([]unix.EpollEvent, 2*maxEvents), armed: machine.Never}
+	p := &poller{events: make([]unix.EpollEvent, 2*maxEvents), armed: machine.Never, pause: longestRaw}
 	var errs [4]error
 	p.mail, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -56,7 +73,7 @@ func newPoller() (*poller, error) {
 	p.file = os.NewFile(uintptr(p.epoll), "epoll")
 	p.conn, err = p.file.SyscallConn()
 	p.check = func(uintptr) bool {
-		p.count = rawReady(p.epoll, p.events[:maxEvents])
+		p.count = rawEvents(p.epoll, p.events[:maxEvents], 0)
 		return p.count > 0
 	}
 	return p, err
@@ -68,19 +85,20 @@ func (p *poller) watch(op, fd int, events uint32) error {
 
 // moveToMail stops input on a socket from ending a wait that wants no mail.
 func (p *poller) moveToMail(fd int) error {
-	return errors.Join(p.watch(unix.EPOLL_CTL_MOD, fd, 0),
-		unix.EpollCtl(p.mail, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
+	return errors.Join(p.watch(unix.EPOLL_CTL_DEL, fd, 0), p.watchMail(unix.EPOLL_CTL_ADD, fd))
+}
+
+// watchMail has a socket reported if it has input now, and then whenever more comes.
+func (p *poller) watchMail(op, fd int) error {
+	return unix.EpollCtl(p.mail, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)})
 }
 
 // wait returns the events of sockets, and perhaps others. It may return early.
-func (p *poller) wait(deadline int64, mail bool) []unix.EpollEvent {
-	if mail && !p.mailArmed {
+func (p *poller) wait(deadline int64, mail replica.Appetite) []unix.EpollEvent {
+	if mail.Wakes && !p.mailArmed {
 		p.mailArmed = p.watch(unix.EPOLL_CTL_MOD, p.mail, unix.EPOLLIN|unix.EPOLLONESHOT) == nil
 	}
-	p.arm(deadline)
-	if err := p.conn.Read(p.check); err != nil {
-		panic(err)
-	}
+	p.sleep(deadline)
 	for _, e := range p.events[:p.count] {
 		switch int(e.Fd) {
 		case p.timer:
@@ -88,19 +106,44 @@ func (p *poller) wait(deadline int64, mail bool) []unix.EpollEvent {
 		case p.event:
 			p.woken.Store(false)
 		case p.mail:
-			p.mailArmed = false
+			p.mailArmed, mail.From = false, 0
 		}
 	}
-	if !p.mailArmed { // whatever woke it, the next window should have all that has come
-		p.count += rawReady(p.mail, p.events[p.count:])
+	if !p.mailArmed && p.woke >= min(mail.From, p.mailRead+oldestMail) {
+		p.count, p.mailRead = p.count+rawEvents(p.mail, p.events[p.count:], 0), p.woke
 	}
 	return p.events[:p.count]
 }
 
-func (p *poller) arm(deadline int64) {
+// sleep fills events.
+func (p *poller) sleep(deadline int64) {
+	t := now()
+	switch {
+	case deadline <= t:
+		p.check(0)
+		p.woke = t
+		return
+	case p.pause < briskPause && t >= p.parkUntil:
+		p.arm(min(deadline, t+longestRaw), t)
+		if p.count = rawEvents(p.epoll, p.events[:maxEvents], -1); p.count == 0 {
+			p.park() // it took a signal, which is how the runtime stops a goroutine
+		}
+	default:
+		p.arm(deadline, t)
+		if err := p.conn.Read(p.check); err != nil {
+			panic(err)
+		}
+	}
+	t = now()
+	p.pause, p.woke = p.pause+(min(t-p.woke, 2*longestRaw)-p.pause)/16, t
+}
+
+// park has the loop sleep as Go expects for a while, because another goroutine has work.
+func (p *poller) park() { p.parkUntil = now() + monitorPeriod }
+
+func (p *poller) arm(deadline, t int64) {
 	// Setting the timer costs less than a needless wake-up, but one that is far off can wait.
 	const far = int64(2 * time.Millisecond)
-	t := now()
 	if deadline == p.armed || deadline > p.armed && p.armed > t+far {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These calls never block, and do not tell Go's scheduler of themselves: see poller.
+// These calls do not tell Go's scheduler of themselves: see poller.
 
 // raw makes a system call on a descriptor and a buffer that is not empty.
 func raw(call uintptr, fd int, data []byte, arg int64) (int, unix.Errno) {
@@ -31,17 +31,16 @@ func rawSendBoth(fd int, first, second []byte) int {
 	return int(n)
 }
 
-// rawReady returns how many events an epoll has now.
-func rawReady(epoll int, events []unix.EpollEvent) int {
-	for {
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-		if errno == 0 {
-			return int(n)
-		}
-		if errno != unix.EINTR {
-			panic(errno)
-		}
+// rawEvents returns how many events an epoll has. With a timeout of -1 it waits for one, or for a signal.
+func rawEvents(epoll int, events []unix.EpollEvent, timeout int) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeout), 0, 0)
+	switch errno {
+	case 0:
+		return int(n)
+	case unix.EINTR: // never without a wait
+		return 0
 	}
+	panic(errno)
 }
 
 func rawConnect(fd int, path string) error {

@@ -9,9 +9,14 @@ import (
 	"rookery/internal/replica"
 )
 
-// inlineTime is for how long in one turn the loop starts slices of a kernel itself. Most windows
-// answer a message and end within it, and for those waking a thread would cost more than the work.
-const inlineTime = int64(100 * time.Microsecond)
+// The loop runs a kernel itself while that keeps coming to rest. Most windows answer a message or make a few
+// calls, and for those waking a thread, and being woken by it, would cost more than the work.
+const (
+	// turnTime is for how long the loop starts slices of a kernel before it looks at its sockets again.
+	turnTime = int64(100 * time.Microsecond)
+	// mostTurns is how many turns in a row it takes before the kernel goes to its thread.
+	mostTurns = 10
+)
 
 // runner is the thread on which an engine does its long work, so that the loop stays free for Raft.
 type runner struct {
@@ -20,47 +25,62 @@ type runner struct {
 	signal chan struct{} // nil until the thread is first needed
 	// awake says that the engine is the thread's. Otherwise it is the loop's.
 	awake atomic.Bool
-	// inlineUntil is when the loop's present turn with the engine ends, or zero.
-	inlineUntil int64
+	// turnEnds is when the loop's present turn with the engine ends, or zero.
+	turnEnds int64
+	turns    int // since the engine last had nothing to do
 }
 
-// drive works the engines that are the loop's until one has news for the Node, and reports whether
-// one has. Those that need longer go to their threads.
-func (s *server) drive() bool {
+// drive works the engines that are the loop's. It returns Reported as soon as one has news for the Node,
+// TooLong if one wants another turn, and otherwise Stalled.
+func (s *server) drive() replica.Effort {
+	result := replica.Stalled
 	for i, r := range s.runners {
-		if r.awake.Load() || !r.engine.Ready() {
+		if r.awake.Load() {
+			s.poller.park()
 			continue
 		}
-		switch r.inline() {
+		if !r.engine.Ready() {
+			continue
+		}
+		switch r.takeTurn() {
 		case replica.Reported:
-			return true
+			return replica.Reported
 		case replica.Spent:
 			r.stop()
 			s.runners = slices.Delete(s.runners, i, i+1)
-			return true
+			return replica.Reported
+		case replica.TooLong:
+			result = replica.TooLong
 		}
 	}
 	for _, r := range s.runners {
-		r.inlineUntil = 0
+		r.turnEnds = 0
 	}
-	return false
+	return result
 }
 
-func (r *runner) inline() replica.Effort {
-	if r.inlineUntil == 0 {
-		r.inlineUntil = now() + inlineTime
+func (r *runner) takeTurn() replica.Effort {
+	if r.turnEnds == 0 {
+		r.turnEnds = now() + turnTime
 	}
 	for {
 		allowed := replica.Brief
-		if now() >= r.inlineUntil {
+		if now() >= r.turnEnds {
 			allowed = replica.Nothing
 		}
-		effort := r.engine.Work(allowed)
-		if effort == replica.TooLong {
-			r.wake()
-		}
-		if effort != replica.Worked {
+		switch effort := r.engine.Work(allowed); {
+		case effort == replica.Worked:
+		case effort == replica.Stalled:
+			r.turns = 0
 			return effort
+		case effort != replica.TooLong:
+			return effort
+		case allowed == replica.Nothing && r.turns < mostTurns:
+			r.turns++
+			return effort
+		default:
+			r.wake()
+			return replica.Stalled
 		}
 	}
 }
@@ -70,6 +90,7 @@ func (r *runner) wake() {
 		r.signal = make(chan struct{}, 1)
 		go r.run()
 	}
+	r.poller.park()
 	r.awake.Store(true)
 	r.signal <- struct{}{}
 }

@@ -62,7 +62,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	})()
 	for !s.stopping.Load() {
 		next := s.step()
-		s.poll(next, s.node.WantsMail())
+		s.poll(next, s.node.Appetite())
 	}
 	err = s.node.Close()
 	for _, r := range s.runners {
@@ -103,8 +103,11 @@ func (s *server) step() int64 {
 		for _, e := range s.node.Started() {
 			s.runners = append(s.runners, &runner{engine: e, poller: s.poller})
 		}
-		if !s.drive() {
+		switch s.drive() {
+		case replica.Stalled:
 			return next
+		case replica.TooLong:
+			return 0
 		}
 	}
 }

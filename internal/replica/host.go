@@ -46,7 +46,7 @@ type Lane int
 const (
 	// Urgent carries Raft, and all else that is small and must be seen at once.
 	Urgent Lane = iota
-	// Mail carries the channels. It need not be read while the Node does not want it: see WantsMail.
+	// Mail carries the channels. It need not be read while the Node does not want it: see Appetite.
 	Mail
 	// Bulk carries checkpoints, so that they delay no commit.
 	Bulk

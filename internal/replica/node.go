@@ -230,17 +230,27 @@ func (n *Node) fire(timer *int64) bool {
 	return true
 }
 
-// WantsMail reports, after a Step, whether a message could be proposed now. If not, the Mail lane may
-// as well wait until the next Step, and then be read in one go: waking is most of what a message costs.
-func (n *Node) WantsMail() bool {
-	leads := false
+// Appetite says when the Mail lane is worth reading. Waking is most of what a message costs, so mail that
+// could not be proposed anyway may as well wait, and then be read in one go.
+type Appetite struct {
+	// From is when the next window may be proposed. From then on, mail is to be read before each Step.
+	From int64
+	// Wakes says that mail should cause a Step.
+	Wakes bool
+}
+
+// Appetite is good from one Step until the next.
+func (n *Node) Appetite() Appetite {
+	a := Appetite{From: never}
 	for _, g := range n.groups {
-		if g.lead != nil && !g.lead.deaf {
-			return true
+		if l := g.lead; l != nil {
+			a = Appetite{min(a.From, l.proposedAt+l.gap()), a.Wakes || !l.deaf}
 		}
-		leads = leads || g.lead != nil
 	}
-	return !leads
+	if a.From == never {
+		return Appetite{Wakes: true}
+	}
+	return a
 }
 
 // Started returns the engines that were made since it was last called.

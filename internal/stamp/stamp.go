@@ -12,7 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
+	"unsafe"
 )
 
 // Variable is the environment variable that names the folder in which instances keep their stamps.
@@ -35,7 +37,7 @@ func Recorder() func(args [4]uint64, messages uint64) {
 	if dir == "" {
 		return nil
 	}
-	file, err := os.OpenFile(filepath.Join(dir, strconv.Itoa(os.Getpid())), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	fd, err := syscall.Open(filepath.Join(dir, strconv.Itoa(os.Getpid())), os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_CLOEXEC, 0o600)
 	if err != nil {
 		log.Printf("keeping no stamps: %v", err)
 		return nil
@@ -45,8 +47,9 @@ func Recorder() func(args [4]uint64, messages uint64) {
 		for _, word := range [...]uint64{args[0], args[1], args[2], args[3], messages, uint64(time.Now().UnixNano())} {
 			b = binary.LittleEndian.AppendUint64(b, word)
 		}
-		if _, err := file.Write(b); err != nil {
-			log.Printf("lost a stamp: %v", err)
+		// An ordinary call would wake the runtime's monitor, and so add to the waits that it times.
+		if _, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b))); errno != 0 {
+			log.Printf("lost a stamp: %v", errno)
 		}
 	}
 }
