@@ -99,35 +99,6 @@ func (c *compiler) refuse(format string, args ...any) plan {
 	return plan{}
 }
 
-func (c *compiler) structure(t reflect.Type) plan {
-	type field struct {
-		*plan
-		offset uintptr
-	}
-	var fields []field
-	for _, f := range savedFields(t) {
-		if c.err != nil {
-			break
-		}
-		fields = append(fields, field{c.plan(f.Type), f.Offset})
-		if c.err != nil {
-			c.err = fmt.Errorf("%v.%s: %w", t, f.Name, c.err)
-		}
-	}
-	return plan{
-		encode: func(e *Encoder, p unsafe.Pointer) {
-			for _, f := range fields {
-				f.encode(e, unsafe.Add(p, f.offset))
-			}
-		},
-		decode: func(d *Decoder, p unsafe.Pointer) {
-			for _, f := range fields {
-				f.decode(d, unsafe.Add(p, f.offset))
-			}
-		},
-	}
-}
-
 // savedFields returns the fields of a struct that are written. It leaves out those of no size,
 // whose address may lie past the end of the struct.
 func savedFields(t reflect.Type) []reflect.StructField {

@@ -3,6 +3,7 @@ package codec
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"unsafe"
 )
 
@@ -66,41 +67,52 @@ func (c *compiler) pointer(t reflect.Type) plan {
 	}
 }
 
+// A numbering gives objects the numbers 0, 1, 2... as it meets them.
+type numbering struct {
+	objects []object
+	// slots is an open hash table of numbers plus one, at most half full, once there are more than fewObjects.
+	slots []uint32
+}
+
 // fewObjects is how many objects are searched one by one. Most messages have no more.
 const fewObjects = 16
 
-// A numbering gives objects the numbers 0, 1, 2... as it meets them.
-type numbering struct {
-	few  []object
-	rest map[object]int
-}
-
 // number returns the number of o, and whether it had one already.
 func (m *numbering) number(o object) (n int, seen bool) {
-	for n, known := range m.few {
-		if known == o {
+	if len(m.objects) < fewObjects {
+		if n = slices.Index(m.objects, o); n >= 0 {
 			return n, true
 		}
-	}
-	if len(m.few) < fewObjects {
-		m.few = append(m.few, o)
-		return len(m.few) - 1, false
-	}
-	if n, seen = m.rest[o]; !seen {
-		if m.rest == nil {
-			m.rest = map[object]int{}
+	} else {
+		if 2*len(m.objects) >= len(m.slots) {
+			m.grow()
 		}
-		n = fewObjects + len(m.rest)
-		m.rest[o] = n
+		slot := m.slot(o)
+		if *slot != 0 {
+			return int(*slot - 1), true
+		}
+		*slot = uint32(len(m.objects) + 1)
 	}
-	return n, seen
+	m.objects = append(m.objects, o)
+	return len(m.objects) - 1, false
 }
 
-func (m *numbering) reset() {
-	m.few = emptied(m.few)
-	if len(m.rest) > maxKept {
-		m.rest = nil
-	} else if len(m.rest) > 0 {
-		clear(m.rest)
+// slot hashes the address, which is safe because the collector moves nothing that a value points at.
+func (m *numbering) slot(o object) *uint32 {
+	for i := uint64(uintptr(o.addr)) * 0x9e3779b97f4a7c15 >> 32; ; i++ {
+		if slot := &m.slots[i&uint64(len(m.slots)-1)]; *slot == 0 || m.objects[*slot-1] == o {
+			return slot
+		}
 	}
 }
+
+func (m *numbering) grow() {
+	size := max(4*len(m.slots), 16*fewObjects)
+	m.slots = slices.Grow(m.slots[:0], size)[:size]
+	clear(m.slots)
+	for n, o := range m.objects {
+		*m.slot(o) = uint32(n + 1)
+	}
+}
+
+func (m *numbering) reset() { m.objects, m.slots = emptied(m.objects), emptied(m.slots[:0]) }

@@ -54,7 +54,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	s.node = replica.NewNode(replica.Config{
 		Layout: cfg.Chip.layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
-		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog, Crowd: crowd, Breakpoint: breakpoint(),
+		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Breakpoint: breakpoint(),
 	})
 	defer context.AfterFunc(ctx, func() {
 		s.stopping.Store(true)
@@ -71,7 +71,8 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	return err
 }
 
-const maxLog = 2 << 20
+// maxLog is how much a kernel may log or send before it is saved. Three instances keep that in memory.
+func maxLog(kernels int) int64 { return min(4<<20, (1000<<20)/int64(kernels)+1<<20) }
 
 // threads is GOMAXPROCS. The loop must never wait for a place, even if the instance runs every kernel
 // that it has a seat in.

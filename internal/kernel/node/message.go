@@ -3,7 +3,9 @@ package node
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/machine"
@@ -22,10 +24,20 @@ type Report struct {
 }
 
 // LoadOf returns what is known of a kernel's load.
-func (n *Node) LoadOf(id ID) Report { return n.loads[id] }
+func (n *Node) LoadOf(id ID) Report {
+	if n.loads == nil {
+		return Report{}
+	}
+	return n.loads[id]
+}
 
 // NoteLoad records a kernel's load that was learnt at second hand, or that this kernel is adding to.
-func (n *Node) NoteLoad(id ID, load int) { n.loads[id] = Report{load, n.Now()} }
+func (n *Node) NoteLoad(id ID, load int) {
+	if n.loads == nil {
+		n.loads = make([]Report, n.Kernels())
+	}
+	n.loads[id] = Report{load, n.Now()}
+}
 
 type kind uint8
 
@@ -36,6 +48,7 @@ const (
 	kindRefusal        // an answer that is an error
 	kindInterrupt      // no body
 	kindPiece          // no header: see sendInPieces
+	kindSqueezed       // no header: see squeeze
 )
 
 // header starts every message between kernels. The sender's clock and load go with it.
@@ -59,7 +72,9 @@ func (n *Node) Post(home ID, r Request) { n.pose(home, Name{}, r, false) }
 
 // TellClient sends a registered value to a client that is attached to this kernel.
 func (n *Node) TellClient(to machine.Peer, message any) {
-	n.transmit(to, n.encoder.Append(n.buffer[:0], message))
+	b := n.encoder.Append(n.buffer[:0], message)
+	n.keep(b)
+	n.transmit(to, b)
 }
 
 func (n *Node) pose(to ID, question Name, r Request, interrupted bool) {
@@ -123,11 +138,40 @@ func (n *Node) send(to ID, h header, body, about any) {
 		b = n.encoder.Append(b, body)
 	}
 	n.count(about)
-	if len(b) > pieceSize {
+	if n.keep(b); len(b) > pieceSize {
 		n.sendInPieces(to, b)
 	} else {
-		n.transmit(machine.Peer(to), b)
+		n.transmit(machine.Peer(to), n.squeeze(b))
 	}
+}
+
+// leastSqueezed is the size from which a message is worth compressing.
+const leastSqueezed = 1024
+
+// squeeze compresses a message, if that helps. On its way it is copied some twenty times, into three logs
+// among others, and pages are mostly zeros. The result depends on nothing but b and the build.
+func (n *Node) squeeze(b []byte) []byte {
+	if len(b) < leastSqueezed {
+		return b
+	}
+	size := 1 + s2.MaxEncodedLen(len(b))
+	n.squeezed = slices.Grow(n.squeezed[:0], size)[:size]
+	n.squeezed[0] = byte(kindSqueezed) << 1
+	if size = 1 + len(s2.Encode(n.squeezed[1:], b)); size > len(b)/8*7 {
+		return b
+	}
+	return n.squeezed[:size]
+}
+
+func (n *Node) unsqueeze(from ID, b []byte) []byte {
+	size, err := s2.DecodedLen(b)
+	if err == nil && size <= pieceSize {
+		// Receive is done with the bytes before it sends anything.
+		if n.squeezed, err = s2.Decode(n.squeezed, b); err == nil {
+			return n.squeezed
+		}
+	}
+	panic(fmt.Sprintf("kernel %d cannot expand a message of %d bytes from kernel %d: %v", n.ID, size, from, err))
 }
 
 // pieceSize is far below what a channel takes, so that no entry holds its receiver up for long.
@@ -154,6 +198,9 @@ func (n *Node) transmit(to machine.Peer, b []byte) {
 	n.Mix(xxh3.HashSeed(b, uint64(to)))
 	n.Charge(len(b))
 	n.Send(to, b)
+}
+
+func (n *Node) keep(b []byte) {
 	if cap(b) <= keptBuffer {
 		n.buffer = b
 	}
@@ -162,6 +209,9 @@ func (n *Node) transmit(to machine.Peer, b []byte) {
 // Receive applies a message from another kernel, and steps every task that it wakes. Kernels are
 // all of one build, so a message that makes no sense is a bug, and halts this one.
 func (n *Node) Receive(from ID, b []byte) {
+	if kind(b[0]>>1) == kindSqueezed {
+		b = n.unsqueeze(from, b[1:])
+	}
 	h := header{kind: kind(b[0] >> 1), flag: b[0]&1 != 0}
 	if h.kind == kindPiece {
 		if n.pieces[from] = append(n.pieces[from], b[1:]...); h.flag {

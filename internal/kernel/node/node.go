@@ -74,20 +74,21 @@ type Node struct {
 	timers  timerHeap
 	asked   map[uint64]*question // by serial
 	serving map[Name]*Task       // requests from elsewhere that wait here, by question
-	loads   map[ID]Report
-	pieces  map[ID][]byte // of long messages, as far as they have come
+	loads   []Report             // by kernel
+	pieces  map[ID][]byte        // of long messages, as far as they have come
 
-	encoder codec.Encoder            `codec:"-"`
-	decoder codec.Decoder            `codec:"-"`
-	buffer  []byte                   `codec:"-"`
-	causes  map[reflect.Type]*uint64 `codec:"-"` // a cache of totalOf
+	encoder  codec.Encoder            `codec:"-"`
+	decoder  codec.Decoder            `codec:"-"`
+	buffer   []byte                   `codec:"-"`
+	squeezed []byte                   `codec:"-"`
+	causes   map[reflect.Type]*uint64 `codec:"-"` // a cache of totalOf
 }
 
 // New returns a kernel's first state.
 func New(id ID, host Host) *Node {
 	return &Node{
 		Host: host, ID: id,
-		asked: map[uint64]*question{}, serving: map[Name]*Task{}, loads: map[ID]Report{}, pieces: map[ID][]byte{},
+		asked: map[uint64]*question{}, serving: map[Name]*Task{}, pieces: map[ID][]byte{},
 	}
 }
 
