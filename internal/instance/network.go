@@ -32,7 +32,7 @@ type network struct {
 	dir      socketDir
 	listener int
 
-	byFD    map[int]*conn
+	byFD    []*conn
 	peers   [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
 	far     far
 	clients map[uint64]*conn
@@ -60,7 +60,7 @@ type delayedFrame struct {
 func listen(cfg Config, h handler) (*network, error) {
 	n := &network{
 		cfg: cfg, handler: h, retryAt: machine.Never, buf: make([]byte, 64<<10),
-		byFD: map[int]*conn{}, peers: make([][replica.Lanes]*conn, cfg.Chip.Kernels), clients: map[uint64]*conn{},
+		peers: make([][replica.Lanes]*conn, cfg.Chip.Kernels), clients: map[uint64]*conn{},
 	}
 	var err error
 	_ = os.Mkdir(cfg.Chip.socketsPath(), 0o700) // if it is not there after that, opening it says why
@@ -105,8 +105,10 @@ func newSocket() (int, error) {
 
 func (n *network) close() {
 	unix.Close(n.listener)
-	for fd := range n.byFD {
-		unix.Close(fd)
+	for fd, c := range n.byFD {
+		if c != nil {
+			unix.Close(fd)
+		}
 	}
 	n.poller.close()
 	n.dir.Close()
@@ -181,6 +183,7 @@ func (n *network) open(id int) (int, error) {
 }
 
 func (n *network) adopt(c *conn, fd int) {
+	n.byFD = append(n.byFD, make([]*conn, max(0, fd+1-len(n.byFD)))...)
 	c.fd, n.byFD[fd] = fd, c
 	if err := n.poller.watch(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN); err != nil {
 		log.Printf("cannot watch a connection: %v", err)
@@ -218,7 +221,10 @@ func (n *network) poll(deadline int64, mail replica.Appetite) {
 		deadline = min(deadline, n.delayed[0].due)
 	}
 	for _, e := range n.poller.wait(deadline, mail) {
-		c := n.byFD[int(e.Fd)]
+		var c *conn
+		if int(e.Fd) < len(n.byFD) {
+			c = n.byFD[e.Fd]
+		}
 		switch {
 		case int(e.Fd) == n.listener:
 			n.accept()
@@ -297,7 +303,7 @@ func (n *network) drop(c *conn) {
 		return
 	}
 	if c.closed, c.out = true, nil; c.fd >= 0 {
-		delete(n.byFD, c.fd)
+		n.byFD[c.fd] = nil
 		rawClose(c.fd)
 	}
 	switch {

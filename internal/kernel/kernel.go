@@ -33,7 +33,6 @@ type Kernel struct {
 	table  *proc.Table
 	sched  *sched.Scheduler
 	turn   *turn
-	spare  *trap
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
 }

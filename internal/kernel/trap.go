@@ -69,18 +69,16 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 
 // start takes a trap's first step. If that is also its last, the thread keeps the core.
 func (k *Kernel) start(t *proc.Thread, first trap) {
-	if k.spare == nil {
-		k.spare = new(trap)
-	}
-	tr := k.spare
+	tr := k.turn.takeTrap()
 	*tr = first
 	tr.thread = t
 	k.watch(t, false)
 	t.Credit -= trapTicks
 	t.Task.Run(tr)
+	yielded := tr.call.Yielded
 	switch {
 	case t.Task.Busy():
-		if k.spare = nil; t.Task.Crossed {
+		if t.Task.Crossed {
 			k.sched.Stalled()
 		}
 		k.table.Current = nil
@@ -91,7 +89,7 @@ func (k *Kernel) start(t *proc.Thread, first trap) {
 		k.table.Current = nil
 		k.node.Drain()
 		k.table.Queue.Wake(t)
-	case (t.Credit <= 0 || tr.call.Yielded) && !t.Mem.Pinning():
+	case (t.Credit <= 0 || yielded) && !t.Mem.Pinning():
 		k.yield(t)
 		return
 	default:
@@ -137,7 +135,21 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	case err == nil && !t.Gone() && table.Current != t:
 		table.Queue.Wake(t)
 	}
+	if turn := turnPart.Of(task.Node); err == nil && len(turn.spare) < mostSpare {
+		turn.spare = append(turn.spare, tr)
+	}
 	return nil, err
+}
+
+const mostSpare = 8
+
+func (turn *turn) takeTrap() (tr *trap) {
+	last := len(turn.spare) - 1
+	if last < 0 {
+		return new(trap)
+	}
+	tr, turn.spare = turn.spare[last], turn.spare[:last]
+	return tr
 }
 
 // Awaited implements proc.Waiter.

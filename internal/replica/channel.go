@@ -1,6 +1,10 @@
 package replica
 
-import "rookery/internal/machine"
+import (
+	"slices"
+
+	"rookery/internal/machine"
+)
 
 const (
 	// maxFlying bounds the bytes on one channel that have been sent and not committed, and maxBatch
@@ -60,7 +64,12 @@ func (b *batch) code(c *coder) {
 		c.uint(v)
 	}
 	number(c, &b.ofTaken)
-	list(c, &b.messages, c.bytes)
+	if n := c.count(len(b.messages)); c.reading {
+		b.messages = slices.Grow(b.messages[:0], n)[:n] // nothing keeps the list of a batch that was read
+	}
+	for i := range b.messages {
+		c.bytes(&b.messages[i])
+	}
 	c.string(&b.failure)
 }
 

@@ -22,10 +22,12 @@ const (
 type post struct {
 	links  []*link
 	byPeer map[machine.Peer]*link
-	dirty  []*link // those that may have a batch due
-	scanAt int64   // when some link may need an acknowledgement or a retry
-	queued int     // bytes in all queues
-	inbox  []input // received and not yet proposed
+	// byKernel has the links to kernels again, where they are quicker to find.
+	byKernel []*link
+	dirty    []*link // those that may have a batch due
+	scanAt   int64   // when some link may need an acknowledgement or a retry
+	queued   int     // bytes in all queues
+	inbox    []input // received and not yet proposed
 
 	commits, takeovers uint64
 	// claims are to be tested by the next window, and staked by the one in flight.
@@ -64,7 +66,10 @@ func (l *leader) initPost() {
 func (l *leader) addLink(peer machine.Peer) *link {
 	c := &link{channel: channel{peer: peer, retryAt: never}, ackAt: never}
 	if !peer.IsClient() {
-		c.route = firstRoute(int(peer))
+		if l.byKernel == nil {
+			l.byKernel = make([]*link, l.n.cfg.Layout.Kernels)
+		}
+		c.route, l.byKernel[peer] = firstRoute(int(peer)), c
 	}
 	l.links, l.byPeer[peer] = append(l.links, c), c
 	return c
@@ -72,6 +77,9 @@ func (l *leader) addLink(peer machine.Peer) *link {
 
 // link returns the channel to a peer, or nil for an attachment that does not exist.
 func (l *leader) link(peer machine.Peer) *link {
+	if peer < machine.Peer(len(l.byKernel)) && l.byKernel[peer] != nil {
+		return l.byKernel[peer]
+	}
 	c := l.byPeer[peer]
 	if c == nil && !peer.IsClient() {
 		c = l.addLink(peer)

@@ -14,16 +14,21 @@ func init() { codec.Register((*closeRange)(nil), (*emptied)(nil)) }
 // That kernel does not use the slot from now until the answer, so the home need not recall it. And the
 // answer brings the reference back, so the home need not send it.
 func (tb *Table) Close(t *node.Task, ask *node.Ask, first, last int) (int, error) {
-	excused := first == last && !tb.atHome()
-	if excused && !ask.Begun() {
-		tb.closing[first]++
+	var request *closeRange
+	if !ask.Begun() {
+		request = closeRanges.Lend(t, closeRange{next: first, last: last, excused: first == last && !tb.atHome()})
+		if request.excused {
+			tb.closing[first]++
+		}
 	}
-	e, err := atHome[*emptied](t, ask, tb, &closeRange{next: first, last: last, excused: excused})
+	e, err := atHome[*emptied](t, ask, tb, request)
 	if err != nil {
 		return 0, err
 	}
 	return e.count, e.rest.Wait(t)
 }
+
+var closeRanges = node.NewLender[closeRange]()
 
 type closeRange struct {
 	next, last int

@@ -81,6 +81,9 @@ type Node struct {
 	decoder  codec.Decoder            `codec:"-"`
 	buffer   []byte                   `codec:"-"`
 	squeezed []byte                   `codec:"-"`
+	stepping *Task                    `codec:"-"`
+	stock    []any                    `codec:"-"` // by Lender
+	loans    []loan                   `codec:"-"`
 	causes   map[reflect.Type]*uint64 `codec:"-"` // a cache of totalOf
 }
 

@@ -85,10 +85,16 @@ func (t *Task) step() {
 	if t.request == nil || t.fetching != nil {
 		return
 	}
-	t.Node.Ticks++
+	n := t.Node
+	n.Ticks++
 	t.turn++
 	t.clearAlarm()
+	outer, loans := n.stepping, len(n.loans)
+	n.stepping = t
 	answer, err := t.request.Serve(t)
+	n.stepping = outer
+	_, forwarded := err.(forward)
+	n.endLoans(loans, err != ErrWait && !forwarded)
 	if t.fetching == nil {
 		t.refusals = nil
 	}

@@ -45,6 +45,19 @@ func stateOf[T any]() func(*Call) *T {
 	}
 }
 
+// lentStateOf is stateOf for the commonest calls, to whose state nothing refers once they have returned.
+func lentStateOf[T any]() func(*Call) *T {
+	codec.Register((*T)(nil))
+	lender := node.NewLender[T]()
+	return func(c *Call) *T {
+		if c.state == nil {
+			var blank T
+			c.state = lender.Lend(c.Task, blank)
+		}
+		return c.state.(*T)
+	}
+}
+
 // Step takes the call one step on.
 func (c *Call) Step() (uint64, error) {
 	if c.Number >= uint64(len(table)) || table[c.Number] == nil {
@@ -125,10 +138,11 @@ func (c *Call) Store(addr uint64, v any) {
 
 // Timespec reads a struct timespec as nanoseconds, and refuses one that is not valid.
 func (c *Call) Timespec(addr uint64) (int64, error) {
-	var ts abi.Timespec
-	if err := c.Load(addr, &ts); err != nil {
+	var b [16]byte
+	if err := c.Mem.Read(addr, b[:]); err != nil {
 		return 0, err
 	}
+	ts := abi.Timespec{Sec: int64(binary.LittleEndian.Uint64(b[:])), Nsec: int64(binary.LittleEndian.Uint64(b[8:]))}
 	if !ts.Valid() {
 		return 0, abi.EINVAL
 	}

@@ -15,7 +15,9 @@ func init() {
 	)
 }
 
-var deriveState = stateOf[derivation]()
+var deriveState = lentStateOf[derivation]()
+
+var revokes = node.NewLender[caps.Revoke]()
 
 type derivation struct{ install node.Ask }
 
@@ -38,7 +40,7 @@ func sysCapDerive(c *Call) (uint64, error) {
 }
 
 func sysCapRevoke(c *Call) (uint64, error) {
-	_, err := apply[any](c, new(caps.Revoke))
+	_, err := apply[any](c, revokes.Lend(c.Task, caps.Revoke{}))
 	return 0, err
 }
 

@@ -53,7 +53,7 @@ type mmapState struct {
 	ready  bool
 }
 
-var mmapOf = stateOf[mmapState]()
+var mmapOf = lentStateOf[mmapState]()
 
 func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
@@ -114,12 +114,12 @@ func planMmap(c *Call, change *vm.Change) error {
 		source, change.Offset = fs.NewAnonymous(c.Node, int64(end-addr)), 0
 	}
 	if !source.Zeros() || source.Right != nil {
-		change.Source = &source
+		change.Source = new(source)
 	}
 	return nil
 }
 
-var changeOf = stateOf[vm.Change]()
+var changeOf = lentStateOf[vm.Change]()
 
 // changeRange applies an action to the pages that the first two arguments name.
 func changeRange(c *Call, action vm.Action, prot riscv.Access, outside abi.Errno) (uint64, error) {
