@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
@@ -30,6 +32,9 @@ func (m Message) Body() any { return BodyOf(m.bytes) }
 
 // BodyOf is Body, for a message as it is given to the survival layer.
 func BodyOf(payload []byte) any {
+	if payload[0]>>1 == 6 { // it is squeezed
+		payload, _ = s2.Decode(nil, payload[1:])
+	}
 	b := payload[9:] // the kind and the clock
 	for range 3 {    // the load and the question
 		_, size := binary.Uvarint(b)
