@@ -13,7 +13,8 @@ type codeMap struct {
 	fetchedSet      uint64 // which of fetched are good
 	texts           []mappedText
 	translatedPages []uint64 // sorted page numbers
-	filledJumps     []uint16 // the indices of State.Jumps that are in use
+	copying
+	filledJumps []uint16 // the indices of State.Jumps that are in use
 }
 
 const fetchedSize = 64
@@ -27,6 +28,7 @@ type fetchedPage struct {
 
 type mappedText struct {
 	Text
+	copy          *textCopy // if it is one
 	variant       int
 	plain, direct File // with the same slot. The second is nil until there is a window
 
@@ -51,7 +53,8 @@ func (s *space) executable(pc uint64) *fetchedPage {
 }
 
 func (s *space) resolveCode(pc uint64) Page {
-	if t := s.textAt(pc); t != nil {
+	// Not from a copy: the interpreter keeps the page across a store that changes it.
+	if t := s.textAt(pc); t != nil && t.copy == nil {
 		if at := t.Offset + pc&^pageMask - t.Start; at+PageSize <= uint64(len(t.Content)) {
 			return Page{Bytes: (*[PageSize]byte)(t.Content[at:])}
 		}
@@ -60,13 +63,17 @@ func (s *space) resolveCode(pc uint64) Page {
 	if !ok {
 		return Page{}
 	}
-	if page.Text != nil && s.core.engine != nil && s.textAt(pc) == nil {
+	switch {
+	case s.core.engine == nil || s.textAt(pc) != nil:
+	case page.Text != nil:
 		s.addText(page.Text)
+	default:
+		s.findCopy(page)
 	}
 	return page
 }
 
-// isIn reports whether m has the text too.
+// isIn reports whether m has the text too. It never has a copy.
 func (t *Text) isIn(m Memory) bool {
 	page, ok := m.Resolve(t.Start, Execute)
 	other := page.Text
@@ -84,9 +91,16 @@ func (s *space) hasOnlyTextsOf(m Memory) bool {
 
 // keepTextsOf forgets the texts that m lacks. Processes of one program thus pass on their entries.
 func (s *space) keepTextsOf(m Memory) {
-	before := len(s.texts)
-	if s.texts = slices.DeleteFunc(s.texts, func(t mappedText) bool { return !t.isIn(m) }); len(s.texts) < before {
-		s.keepEntriesInTexts()
+	s.dropTexts(func(t *mappedText) bool { return !t.isIn(m) })
+}
+
+func (s *space) dropTexts(drop func(*mappedText) bool) {
+	for i := len(s.texts) - 1; i >= 0; i-- {
+		if drop(&s.texts[i]) {
+			s.texts = slices.Delete(s.texts, i, i+1)
+			s.fetchedSet = 0 // so that Resolve is asked what has become of the text
+			s.keepEntriesInTexts()
+		}
 	}
 }
 
@@ -102,7 +116,9 @@ func (s *space) textAt(pc uint64) *mappedText {
 // maxVariants bounds the search for a free slot. A text that finds none is translated page by page.
 const maxVariants = 4
 
-func (s *space) addText(text *Text) {
+func (s *space) addText(text *Text) bool {
+	// A mapping may have grown since a part of it became a text.
+	s.dropTexts(func(t *mappedText) bool { return t.Start < text.End && text.Start < t.End })
 	for variant := range maxVariants {
 		plain := s.core.engine.File(text, variant, false)
 		slot := plain.Slot()
@@ -114,8 +130,9 @@ func (s *space) addText(text *Text) {
 		}
 		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain})
 		s.openWindowForHuge(text)
-		return
+		return true
 	}
+	return false
 }
 
 // fileFor returns the best translation of a text. It forgets the entries if that has changed.
@@ -207,13 +224,7 @@ func (s *space) flushCode(first, count uint64) {
 			s.fetchedSet &^= 1 << i
 		}
 	}
-	for i := len(s.texts) - 1; i >= 0; i-- {
-		if t := &s.texts[i]; t.Start>>PageShift < first+count && (t.End-1)>>PageShift >= first {
-			s.texts = slices.Delete(s.texts, i, i+1)
-			s.fetchedSet = 0 // so that Resolve is asked what has become of the rest of the text
-			s.keepEntriesInTexts()
-		}
-	}
+	s.dropTexts(func(t *mappedText) bool { return t.Start>>PageShift < first+count && (t.End-1)>>PageShift >= first })
 	if i, _ := slices.BinarySearch(s.translatedPages, first); i < len(s.translatedPages) && s.translatedPages[i]-first < count {
 		s.forgetEntries()
 	}

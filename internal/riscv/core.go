@@ -66,7 +66,12 @@ type Page struct {
 	File []byte
 	// Text is set for Execute when the page lies in an untouched mapping of an immutable file.
 	Text *Text
+	// Program may be set for Execute instead, to a mapping of a file that can change and probably will not.
+	Program *Range
 }
+
+// A Range is the pages in [Start, End).
+type Range struct{ Start, End uint64 }
 
 // Text says that all of [Start, End) is executable and shows an immutable file from Offset on.
 // That stands until the kernel calls View.Flush for any page in the range.

@@ -13,6 +13,7 @@ type Frame struct {
 	Bytes *[PageSize]byte
 
 	code     *codePage // the addresses at which it has been executed, if the core has an engine
+	copy     *textCopy // what it has been copied into
 	number   uint32    // in the pool
 	rewrites uint8     // how often a store has thrown its translation away
 	exposed  bool      // a window may let the guest store to it
@@ -39,6 +40,9 @@ func (c *Core) Free(f *Frame) {
 func (c *Core) Modify(f *Frame) {
 	if f.code != nil {
 		c.forgetCode(f)
+	}
+	if f.copy != nil {
+		c.forgetCopy(f)
 	}
 }
 

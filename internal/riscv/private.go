@@ -88,7 +88,7 @@ func (c *Core) constantPage(at *fetchedPage) *codePage {
 }
 
 // warm accounts for instructions that were interpreted after a miss, and translates what has paid.
-func (c *Core) warm(m miss, instructions int64) {
+func (c *Core) warm(s *space, m miss, instructions int64) {
 	if m.file != nil {
 		m.file.Interpreted(instructions)
 	}
@@ -104,6 +104,7 @@ func (c *Core) warm(m miss, instructions int64) {
 	}
 	if p.heat >= needed && (p.frame == nil || p.frame.holds(p)) {
 		c.translate(p)
+		s.noteWaste(p.number << PageShift)
 	}
 }
 

@@ -94,7 +94,7 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 			if code, miss = s.entry(r.PC); code == 0 {
 				before := left
 				left, trap, stopped = c.interpret(s, r, left, left-miss.stretch())
-				c.warm(miss, before-left)
+				c.warm(s, miss, before-left)
 				continue
 			}
 			s.state.returned()
@@ -133,6 +133,7 @@ func (c *Core) sample(s *space, left int64) (_ int64, trap Trap, stopped bool) {
 	c.unsampled = 0
 	text := s.textAt(r.PC)
 	if text == nil {
+		s.noteWaste(r.PC)
 		return left, trap, false
 	}
 	file, start, size := s.fileFor(text), text.Start, text.End-text.Start

@@ -104,6 +104,13 @@ func (t *TLB) protect(bytes *[PageSize]byte) {
 	}
 }
 
+// protectAll takes away every right to write.
+func (t *TLB) protectAll() {
+	for _, i := range t.filled[:t.count] {
+		t.Write[i] = noPage
+	}
+}
+
 // reset empties the TLB, or makes one of zeroed memory. It returns how many entries it cleared.
 func (t *TLB) reset() (cleared int) {
 	for _, i := range t.filled[:t.count] {

@@ -32,7 +32,7 @@ func (v *View) Flush(start, end uint64) {
 func (v *View) Close() {
 	if s := v.space; s != nil {
 		s.closeWindow()
-		s.windowing = windowing{}
+		s.windowing, s.copying = windowing{}, copying{}
 		s.view, s.lastRun, v.space = nil, 0, nil
 	}
 }

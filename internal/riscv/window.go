@@ -153,7 +153,7 @@ func (s *space) showable(addr uint64, access Access) (Page, bool) {
 		return page, ok && access == Read
 	}
 	if access == Write {
-		if f.isTranslated() {
+		if f.isTranslated() || f.copy != nil {
 			return page, false
 		}
 		f.exposed = true

@@ -139,6 +139,11 @@ func (x *Accessor) Pinning() bool { return len(x.pins) > 0 }
 // Fault serves a page fault. It returns nil when the instruction can be tried again, ErrWait, or why
 // the access can never succeed.
 func (x *Accessor) Fault(addr uint64, access riscv.Access) error {
+	if access == riscv.Execute {
+		if err := x.fetchProgram(addr); err != nil {
+			return err
+		}
+	}
 	_, f, err := x.locate(addr, access)
 	if f != nil {
 		x.growAhead(addr)

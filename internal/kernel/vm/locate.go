@@ -72,14 +72,21 @@ func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (ris
 		return riscv.Page{}, false
 	}
 	p := o.pages.get(key.Index)
+	p.unproven = p.unproven && access != riscv.Execute // the core wants all of a program, even what never runs
 	if !o.ready(p, access == riscv.Write) {
 		return riscv.Page{}, false
 	}
 	s.memory.view(s, key.Object)
+	var found riscv.Page
 	if p.frame == nil {
-		return riscv.Page{Bytes: o.beneath(key.Index)}, true
+		found.Bytes = o.beneath(key.Index)
+	} else {
+		found = s.memory.show(p.frame, access == riscv.Write)
 	}
-	return s.memory.show(p.frame, access == riscv.Write), true
+	if access == riscv.Execute && m.isProgram() {
+		found.Program = &riscv.Range{Start: m.Start, End: m.End}
+	}
+	return found, true
 }
 
 func (s *Space) resolveImmutable(m *Mapping, index uint64, access riscv.Access) (riscv.Page, bool) {

@@ -28,6 +28,7 @@ type Object struct {
 	space  *Space // for an arena
 	pages  table
 	frames int
+	sweep  sweep
 	// cuts are a file's truncates (cut.go). Away from the home they are a grant, while knowsCuts.
 	cuts      cuts
 	knowsCuts bool

@@ -48,7 +48,7 @@ func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
 	}
 	for name, change := range map[string]func(*testing.T, scene){
 		"store to the next instruction": func(t *testing.T, s scene) {
-			if step := laps(t, s.engine, s.own, nearCode, nearCode+4, addStep(2)); step != 2 {
+			if step := laps(t, s.engine, s.own, nearCode, aliasAt+4, addStep(2)); step != 2 {
 				t.Errorf("the mean step is %v", step)
 			}
 		},
@@ -64,12 +64,17 @@ func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
 		"another frame is mapped": func(_ *testing.T, s scene) { s.own.Load(nearCode, adder(2), rt.All) },
 		"a text is mapped":        func(_ *testing.T, s scene) { s.own.MapText(nearCode, adder(2)) },
 	} {
-		test := func(t *testing.T, windowed bool) {
+		test := func(t *testing.T, windowed, copied bool) {
 			engine := newEngine(t, "")
 			core := riscv.NewCore(0, engine)
 			defer core.Close()
 			s := scene{engine: engine, own: rt.NewSpace(core), other: rt.NewSpace(core)}
 			s.code = s.own.Load(nearCode, adder(1), rt.All)[0]
+			if copied {
+				s.own.MapProgram(nearCode, []*riscv.Frame{s.code})
+				wasteTime(s.own)
+			}
+			s.own.Map(aliasAt, s.code, rt.All)
 			s.own.Load(dataAt, []byte{0}, rt.All)
 			translateNow(engine, s.other.MapText(nearCode, adder(0)), nil)
 			if windowed {
@@ -80,12 +85,41 @@ func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
 			if step := laps(t, engine, s.own, nearCode, dataAt, 0); step != 1 {
 				t.Fatalf("before the change, the mean step is %v", step)
 			}
+			if copied != (engine.copies == 1) {
+				t.Fatalf("%d copies were made", engine.copies)
+			}
 			change(t, s)
 			if step := laps(t, engine, s.own, nearCode, dataAt, 0); step != 2 {
 				t.Errorf("after the change, the mean step is %v", step)
 			}
 		}
-		t.Run(name, func(t *testing.T) { withAndWithoutWindow(t, test) })
+		for how, copied := range map[string]bool{"page": false, "copy": true} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				withAndWithoutWindow(t, func(t *testing.T, windowed bool) { test(t, windowed, copied) })
+			})
+		}
+	}
+}
+
+// The next process finds the copy, but only for the same pages in the same order.
+func TestACopyServesLaterViews(t *testing.T) {
+	engine := newEngine(t, t.TempDir())
+	core := riscv.NewCore(0, engine)
+	defer core.Close()
+	first := rt.NewSpace(core)
+	frames := first.LoadProgram(nearCode, append(adder(1), adder(2)...))
+	first.Load(dataAt, []byte{0}, rt.All)
+	wasteTime(first)
+	laps(t, engine, first, nearCode, dataAt, 0)
+	for want, order := range map[float64][]*riscv.Frame{1: frames, 2: {frames[1], frames[0]}} {
+		next := rt.NewSpace(core)
+		next.MapProgram(farCode, order)
+		next.Load(dataAt, []byte{0}, rt.All)
+		before := engine.instructions
+		step := laps(t, engine, next, farCode, dataAt, 0)
+		if atOnce := engine.instructions-before > 299_900; step != want || atOnce != (want == 1) || engine.copies != 1 {
+			t.Errorf("a step of %v came to %v, translated at once: %t, with %d copies", want, step, atOnce, engine.copies)
+		}
 	}
 }
 

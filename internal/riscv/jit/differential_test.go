@@ -30,7 +30,7 @@ func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at ui
 	m.Map(dataAt+dataSize-riscv.PageSize, m.frames[len(m.frames)-1], riscv.Read)
 	m.frames = append(m.frames, m.Load(twinAt, data[riscv.PageSize:], riscv.Read|riscv.Write)...)
 	if how >= mutableCode {
-		for i, f := range m.Load(at, code, riscv.Read|riscv.Execute) {
+		for i, f := range m.LoadProgram(at, code) {
 			m.Map(aliasAt+uint64(i)*riscv.PageSize, f, riscv.Read|riscv.Write)
 			m.frames = append(m.frames, f)
 		}
@@ -96,6 +96,11 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 			openWindow(want.Space)
 			openWindow(got.Space)
 		}
+		if how >= mutableCode && seed%2 == 0 && step%2000 == 1 {
+			before := engine.instructions
+			wasteTime(got.Space)
+			engine.instructions = before
+		}
 		switch r.IntN(200) {
 		case 0:
 			got.View.Flush(0, 1<<r.IntN(48))
@@ -138,8 +143,8 @@ func TestAgreesWithInterpreter(t *testing.T) {
 		for seed := range seeds {
 			compare(t, engine, uint64(seed), windowed)
 		}
-		if engine.instructions < seeds*5000 || windowed && engine.faults < seeds*100 {
-			t.Errorf("only %d instructions ran as generated code, with %d faults", engine.instructions, engine.faults)
+		if engine.instructions < seeds*5000 || windowed && engine.faults < seeds*100 || engine.copies < seeds/16 {
+			t.Errorf("only %d instructions ran as generated code, with %d faults and %d copies", engine.instructions, engine.faults, engine.copies)
 		}
 	})
 }

@@ -19,6 +19,10 @@ type engine struct {
 	mutex sync.Mutex
 	files map[fileKey]*file
 	keys  map[disk.Hash]int // how many of files each has
+
+	copying       sync.Mutex
+	copies        map[disk.Hash][]byte
+	unsharedBytes int
 }
 
 // maxKeys stops a guest that maps one file in ever new ways from filling the host with translations.
@@ -47,7 +51,10 @@ func New(cacheDir string) riscv.Engine {
 	if !hostIsSupported() || trampoline() == 0 {
 		return nil
 	}
-	return &engine{trampoline: trampoline(), cache: cache{cacheDir}, files: map[fileKey]*file{}, keys: map[disk.Hash]int{}}
+	return &engine{
+		trampoline: trampoline(), cache: cache{cacheDir},
+		files: map[fileKey]*file{}, keys: map[disk.Hash]int{}, copies: map[disk.Hash][]byte{},
+	}
 }
 
 // faultRoutine is the address of the routine of that name, once there is a trampoline.

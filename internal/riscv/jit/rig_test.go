@@ -3,6 +3,7 @@ package jit
 import (
 	"testing"
 
+	disk "rookery/internal/image"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
 )
@@ -10,8 +11,8 @@ import (
 // A countingEngine counts what generated code does.
 type countingEngine struct {
 	riscv.Engine
-	instructions, faults int64
-	window               uint64 // at the latest entry
+	instructions, faults, copies int64
+	window                       uint64 // at the latest entry
 }
 
 func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
@@ -21,6 +22,22 @@ func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
 	if e.window = uint64(state.Window); state.Exit == riscv.ExitFault {
 		e.faults++
 	}
+}
+
+// Keep also translates the copy at once.
+func (e *countingEngine) Keep(pages []*[riscv.PageSize]byte) (disk.Hash, []byte) {
+	name, content := e.Engine.Keep(pages)
+	e.copies++
+	translateNow(e, &riscv.Text{File: name, Content: content, End: uint64(len(content))}, nil)
+	return name, content
+}
+
+// wasteTime makes the core eager to copy a program.
+func wasteTime(s *rt.Space) {
+	const at = 3 << 29
+	loop := s.Load(at, rt.Assemble(rt.I(rt.ADDI, 0, 0, 0), rt.I(rt.ADDI, 0, 0, 0), rt.J(0, -8)), rt.All)
+	s.Core.Run(s.View, &riscv.Registers{PC: at}, 20*riscv.MaxSlice)
+	s.Map(at, loop[0], 0)
 }
 
 func newEngine(t testing.TB, dir string) *countingEngine {

@@ -64,3 +64,19 @@ func (s *Space) MapText(addr uint64, content []byte) *riscv.Text {
 	s.View.Flush(text.Start, text.End)
 	return text
 }
+
+// LoadProgram is Load for code in a file that can change.
+func (s *Space) LoadProgram(addr uint64, content []byte) []*riscv.Frame {
+	frames := s.Load(addr, content, 0)
+	s.MapProgram(addr, frames)
+	return frames
+}
+
+// MapProgram shows the frames of such a file at addr.
+func (s *Space) MapProgram(addr uint64, frames []*riscv.Frame) {
+	all := &riscv.Range{Start: addr, End: addr + uint64(len(frames))*riscv.PageSize}
+	for i, f := range frames {
+		s.pages[addr>>riscv.PageShift+uint64(i)] = mapping{riscv.Page{Bytes: f.Bytes, Frame: f, Program: all}, riscv.Read | riscv.Execute}
+	}
+	s.View.Flush(all.Start, all.End)
+}

@@ -1,0 +1,69 @@
+package vm
+
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// The core runs a program that has just been built several times faster if it has every page of it. So once
+// faults have brought a good part, the kernel fetches the rest. That at most multiplies what it has paid.
+
+const (
+	sweepAfter = 8   // faults must have brought one page in so many
+	sweepRun   = 256 // pages that are asked for at once
+)
+
+// A sweep fetches a range of a file's pages, once each and in order.
+type sweep struct {
+	faults uint64 // of instructions, since the last sweep
+	rest   span
+}
+
+// isProgram reports whether m is code in a file that can change, as a loader maps it.
+func (m *Mapping) isProgram() bool {
+	return m.Prot&riscv.Execute != 0 && !m.written && !m.Shared && m.Source != nil && m.Source.Object != (ObjectID{})
+}
+
+// fetchProgram comes before the fault of an instruction. It returns ErrWait while a sweep goes on.
+func (x *Accessor) fetchProgram(addr uint64) error {
+	a, memory := x.Space.arenaAt(addr), x.Space.memory
+	if a == nil {
+		return nil
+	}
+	m := a.find(addr)
+	if m == nil || !m.isProgram() || x.Space.permit(nil, m, riscv.Execute) != nil {
+		return nil
+	}
+	key, size := m.sourcePage(addr), m.End-m.Start
+	o := memory.files[key.Object]
+	if o == nil || o.atHome() {
+		return nil
+	}
+	s := &o.sweep
+	if s.rest.First == s.rest.End && !memory.has(key, shared) {
+		s.faults++
+		if s.faults*fileReadAhead*sweepAfter >= size>>pageShift && memory.Used()+size < memory.node.Self().Memory/2 {
+			s.faults, s.rest = 0, spanOf(m.Offset, m.Offset+size)
+		}
+	}
+	var missing []uint64
+	for ; s.rest.First < s.rest.End && len(missing) < sweepRun; s.rest.First++ {
+		if !memory.has(pageKey{o.id, s.rest.First}, shared) {
+			missing = append(missing, s.rest.First)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	var run batch
+	last := len(missing) - 1
+	for _, index := range missing[:last] {
+		run.add(o.id.home, acquire{Page: pageKey{o.id, index}, Guess: true})
+	}
+	run.start(memory.node)
+	if x.task.Fetch(o.id.home, acquire{Page: pageKey{o.id, missing[last]}, Guess: true}) != node.ErrWait {
+		s.rest = span{} // the file has shrunk
+		return nil
+	}
+	return node.ErrWait
+}
