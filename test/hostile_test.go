@@ -97,3 +97,21 @@ func residentPeak(pid int) (bytes int64) {
 	_, _ = fmt.Sscan(rest, &bytes)
 	return bytes << 10
 }
+
+// TestCopyBackStaysInItsFolder has a job turn folders into links and links into folders, which a careless
+// copy would follow.
+func TestCopyBackStaysInItsFolder(t *testing.T) {
+	t.Parallel()
+	outside, dir := t.TempDir(), t.TempDir()
+	onHost(t, outside, "echo secret >file; mkdir sub; echo secret >sub/file")
+	onHost(t, dir, fmt.Sprintf("ln -s %s out; ln -s %[1]s/file link; ln -s %[1]s/file other; mkdir -p was/sub; echo a >was/file; echo a >was/sub/file", outside))
+	const describe = "find . -printf '%p %m %T@ %s\n' | sort; cat file sub/file"
+	before := onHost(t, outside, describe)
+	script := fmt.Sprintf(`! cat link out/file
+		rm out link; mkdir -p out/sub; echo mine | tee out/file out/sub/file link >/dev/null; chmod 777 out link
+		rm -r was; ln -s %s was; ln -s %[1]s/sub new; touch -h -d 2001-01-01 other new
+		mkdir -p %[1]s/sub; echo mine | tee was/file new/file new/more other >/dev/null`, outside)
+	expect(t, "what the job read", run(t, runInImage(t, "--dir", dir, "sh", "-ec", script)), "")
+	expect(t, "the files outside", onHost(t, outside, describe), before)
+	expect(t, "the files inside", onHost(t, dir, "cat link out/sub/file; readlink was"), "mine\nmine\n"+outside+"\n")
+}

@@ -148,6 +148,61 @@ CHIP_CASE(random_instructions) {
     check_machine();
 }
 
+/* One function for each way to touch memory, at the least and the greatest offset from its argument. */
+#define TOUCH(name, ...) __attribute__((noinline)) static void name(long at) { asm volatile(__VA_ARGS__ ::"r"(at) : "t0", "ft0", "memory"); }
+TOUCH(load_low, "ld t0, -2048(%0)")
+TOUCH(load_high, "lbu t0, 2047(%0)")
+TOUCH(store_low, "sd zero, -2048(%0)")
+TOUCH(store_high, "sw zero, 2047(%0)")
+TOUCH(load_float, "fld ft0, 2047(%0)")
+TOUCH(store_float, "fsd ft0, -2048(%0)")
+TOUCH(swap, "amoswap.d t0, zero, (%0)")
+TOUCH(reserve, "lr.d t0, (%0); sc.d t0, t0, (%0)")
+
+static int faults(void (*touch)(long), long at) {
+    if (sigsetjmp(fault_exit, 0)) return 1;
+    touch(at);
+    return 0;
+}
+
+/* Translated code reaches guest memory by the host's own addresses. No sum may wrap round into the guest, or lead out of it. */
+CHIP_CASE(translated_code_stays_in_its_address_space) {
+    void (*touches[])(long) = {load_low, load_high, store_low, store_high, load_float, store_float, swap, reserve};
+    long mine = (long)private_memory(4 * PAGE) + 2 * PAGE;
+    escape_from_faults();
+    for (int n = 0; n < COUNT(touches); n++)
+        for (int bit = 37; bit < 64; bit++) {
+            for (int again = 0; again < 20000; again++) touches[n](mine);
+            unsigned long far = 1UL << bit;
+            unsigned long wild[] = {mine + 3 * far, mine - 3 * far, -far, 3 * far - 8, 3 * far, -8 * bit, 0x7fUL << 40 | far, 0xcUL << 40 | far};
+            for (int i = 0; i < COUNT(wild); i++)
+                if (!faults(touches[n], wild[i])) FAIL("touch %d reached %#lx", n, wild[i]);
+        }
+}
+
+static void check_zeros(const char *p, long size) {
+    for (long at = 0; at < size; at++) CHECK_EQ(p[at], 0);
+}
+
+CHIP_CASE(new_memory_holds_nothing_of_others) {
+    enum { SIZE = 256 * PAGE };
+    for (int round = 0; round < 16; round++) {
+        int fd = OK(memfd_create("m", 0));
+        EXITS(CHILD(round, {
+            memset(shared_memory(SIZE), 's', SIZE);
+            CHECK_EQ(write(fd, memset(private_memory(SIZE), 's', SIZE), SIZE), SIZE);
+            OK(ftruncate(fd, 1));
+        }), 0);
+        on_cpu(round + round % 2);
+        check_zeros(private_memory(SIZE), SIZE);
+        check_zeros(shared_memory(SIZE), SIZE);
+        char *file = OK(mmap(NULL, SIZE, PROT_READ, round % 4 < 2 ? MAP_SHARED : MAP_PRIVATE, fd, 0));
+        check_zeros(file + 1, PAGE - 1);
+        OK(ftruncate(fd, SIZE));
+        check_zeros(file + 1, SIZE - 1);
+    }
+}
+
 CHIP_CASE(fork_bomb_meets_eagain) {
     atomic_int *refusal = shared_memory(PAGE);
     pid_t bomb = OK(fork());

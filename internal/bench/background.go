@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // Backgrounds names the workloads that can run again and again on a chip that somebody else owns, and breaks.
-var Backgrounds = []string{"build", "day", "grind"}
+var Backgrounds = []string{"build", "day", "unmap", "revoke", "migrate", "hotpage", "grind"}
 
 // A Round is one run of a background workload.
 type Round struct {
@@ -28,12 +29,12 @@ func Background(ctx context.Context, name string, o Options, work string) (next 
 	if s.image, err = o.Store.Resolve(o.Image); err != nil {
 		return nil, err
 	}
-	switch name {
-	case "build":
+	switch {
+	case name == "build":
 		return s.buildRounds()
-	case "day":
+	case name == "day":
 		return s.programRounds(name, s.dayLoad()...)
-	case "grind":
+	case slices.Contains(Backgrounds, name):
 		return s.programRounds(name)
 	}
 	return nil, fmt.Errorf("there is no load %q; choose from %v", name, Backgrounds)
