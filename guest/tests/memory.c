@@ -30,6 +30,14 @@ static int all_are(const char *p, size_t size, char value) {
     return 1;
 }
 
+static void *sleeper(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
+/* A process with one thread takes all its memory along when it moves. With two, memory stays where it was mapped. */
+static void leave_memory_behind(void) { start_thread(sleeper, 0); }
+
 /* Makes a file whose page n is filled with 'a' + n. */
 static int lettered_file(int pages) {
     int fd = OK(open("file", O_RDWR | O_CREAT, 0600));
@@ -158,6 +166,7 @@ CASE(remap_moves_grows_and_shrinks) {
 }
 
 CASE(remap_moves_into_what_another_cpu_mapped) {
+    leave_memory_behind();
     on_cpu(1);
     char *p = memset(private_memory(3 * PAGE), 7, 3 * PAGE);
     char *file = OK(mmap(NULL, PAGE, RW, MAP_SHARED, lettered_file(2), 0));
@@ -178,6 +187,7 @@ CASE(remap_moves_into_what_another_cpu_mapped) {
 
 /* The address is where two arenas meet. */
 CASE(remap_moves_to_and_from_a_round_address) {
+    leave_memory_behind();
     char *p = memset(private_memory(5 * PAGE), 7, 5 * PAGE), *q = (char *)(3L << 36) - 2 * PAGE;
     p[3 * PAGE] = 8;
     CHECK_EQ(mremap(p, 5 * PAGE, 4 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, q), q);
@@ -258,6 +268,7 @@ CASE(truncation_takes_pages_away) {
 }
 
 CASE(truncation_takes_private_copies_away) {
+    leave_memory_behind();
     int fd = lettered_file(4);
     char *p = OK(mmap(NULL, 4 * PAGE, RW, MAP_PRIVATE, fd, 0));
     for (int n = 0; n < 4; n++) {
@@ -280,6 +291,28 @@ CASE(truncation_takes_private_copies_away) {
     OK(ftruncate(fd, 0));
     CHECK_EQ(READ_RAISES(p), SIGBUS);
     CHECK_ERR(write(fd, p + 2 * PAGE, 1), EFAULT);
+}
+
+static atomic_long *protected_counter;
+static atomic_int *adders_done;
+
+static void *add_from_afar(void *cpu) {
+    on_cpu((long)cpu);
+    for (int n = 0; n < 10; n++, sleep_ms(1)) ++*protected_counter;
+    ++*adders_done;
+    return NULL;
+}
+
+CASE(endless_mprotect_starves_nobody) {
+    on_cpu(0);
+    adders_done = shared_memory(PAGE);
+    for (int shared = 0; shared < 2; shared++) {
+        protected_counter = shared ? shared_memory(PAGE) : private_memory(PAGE);
+        *adders_done = 0;
+        for (long n = 1; n <= 3; n++) start_thread(add_from_afar, n);
+        while (*adders_done < 3) OK(mprotect(protected_counter, PAGE, RW));
+        CHECK_EQ(*protected_counter, 30);
+    }
 }
 
 CASE(access_that_straddles_two_pages_held_elsewhere) {

@@ -28,6 +28,7 @@ type Accessor struct {
 	inOrder     bool // this step has asked for a page, keeping only the pins before it
 	awaited     pageKey
 	awaitedFrom int64
+	search      search
 	writes      []pendingWrite
 	failed      bool
 }

@@ -27,8 +27,8 @@ func (k pageKey) before(other pageKey) bool {
 // pageLine is a page's entry in its home's directory.
 //
 // Invariant: either one holder owns the page and the home's copy is absent, or all holders and the
-// home have equal copies that none may write. A holder says when it drops a page, so the list is
-// exact, and a holder is never sent bytes that it has.
+// home have equal copies that none may write. An owner says when it gives a page up. A reader
+// need not, so only an owner is trusted to have the bytes.
 type pageLine struct {
 	coherence.Line
 	exclusive bool
@@ -141,13 +141,14 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 			return grant, err
 		}
 	}
-	if grant.Held = p.line.Holders().Has(t.From); !grant.Held {
+	if grant.Held = p.line.exclusive && p.line.Holders().Has(t.From); !grant.Held {
 		if grant.Data = p.frame.data(); p.frame == nil && r.Page.Index < o.basePages {
-			grant.Data = slices.Clone(o.beneath(r.Page.Index)[:])
+			grant.Data = slices.Clone(significant(o.beneath(r.Page.Index)))
 		}
 	}
 	o.demote(r.Page.Index, p, keep)
 	p.line.Add(t.From)
+	o.lend(t.From)
 	p.line.exclusive = p.line.exclusive || r.Write
 	return grant, nil
 }
@@ -169,7 +170,7 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 	}
 }
 
-// pageGrant answers acquire. Data is nil if the page is empty, or if the asker Held it.
+// pageGrant answers acquire. Data is nil if the page is empty, or if the asker Held it as its owner.
 type pageGrant struct {
 	Page    pageKey
 	Mode    mode
@@ -190,6 +191,7 @@ func (g pageGrant) Install(n *node.Node) {
 		return // the address space has gone
 	}
 	p := o.pages.at(g.Page.Index)
+	o.received++
 	if g.Follows {
 		o.doubt(g.Page.Index)
 	}
@@ -199,7 +201,7 @@ func (g pageGrant) Install(n *node.Node) {
 	if o.atHome() || g.Held && p.mode == absent {
 		return
 	}
-	if g.Data != nil {
+	if g.Data != nil && p.mode == absent {
 		o.setFrame(p, m.frameOf(g.Data))
 		n.Counters.PageTransfers++
 	}

@@ -202,6 +202,7 @@ func (r fetchMapping) Serve(t *node.Task) (any, error) {
 		return nil, abi.EFAULT
 	}
 	m.holders.Add(t.From)
+	a.pages.lend(t.From)
 	grant := mappingGrant{r.Arena, m.part(m.Start, m.End)}
 	if !m.written || m.Prot&r.Access == 0 {
 		return grant, nil
@@ -220,6 +221,7 @@ func (g mappingGrant) Install(n *node.Node) {
 	if a := Of(n).arena(g.Arena); a != nil {
 		a.remove(g.Mapping.Start, g.Mapping.End)
 		a.insert(g.Mapping)
+		a.pages.received++
 	}
 }
 

@@ -75,6 +75,9 @@ func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) 
 		if action >= Replace {
 			e.travelling = e.Mapping.export(t.Node)
 		}
+		if e.Release = a.release(action, start, end); action == Protect {
+			a.expectUse(e.Mapping)
+		}
 	}
 	err := c.ask.Do(t, a.home(), e)
 	if err != node.ErrWait {
@@ -127,8 +130,9 @@ func (s *Space) Room(size uint64) uint64 {
 
 // edit is a change within one arena, served at its home.
 type edit struct {
-	Arena  ObjectID
-	Action Action
+	Arena   ObjectID
+	Action  Action
+	Release release
 	travelling
 }
 
@@ -200,9 +204,11 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 		recall.Mappings = false
 		return a.pages.reclaim(t, recall, nil)
 	case Protect:
-		recall.Pages = leavePages
+		recall.Pages, recall.Patient = leavePages, true
 	}
-	return a.pages.reclaim(t, recall, a.holders(start, end))
+	holders := a.holders(start, end)
+	e.Release.spare(t, a.pages, recall, holders)
+	return a.pages.reclaim(t, recall, holders)
 }
 
 func (e *edit) apply(a *arena, m *Mapping) {

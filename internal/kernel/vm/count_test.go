@@ -80,6 +80,28 @@ func (r *rig) shareAndChange(call string, home, caller node.ID, holders node.Set
 	return r.Start(home, func(t *node.Task, _ *node.Ask) (any, error) { return nil, file.Truncate(t, 100, nil, nil) })
 }
 
+// A kernel takes over a small region that another has filled, as from a queue: it protects, reads and unmaps it.
+func TestFarCallerIsNotRecalled(t *testing.T) {
+	r, m := newRig(t, 2), private(address(0, 0), 2)
+	for _, write := range []bool{false, true} {
+		r.finish(r.change(0, Fill, m))
+		r.finish(r.store(0, m.Start, 1))
+		r.finish(r.load(1, m.Start+PageSize))
+		if got := r.finish(r.change(1, Protect, m)); got.Hops != 2 {
+			t.Errorf("mprotect took %+v, want 2 hops", got)
+		}
+		if got := r.finish(r.load(1, m.Start)); got.Messages != 0 {
+			t.Errorf("the load took %+v, want no message", got)
+		}
+		if write {
+			r.finish(r.store(1, m.Start, 2))
+		}
+		if got := r.finish(r.change(1, Unmap, m)); got.Hops != 2 {
+			t.Errorf("munmap took %+v, want 2 hops", got)
+		}
+	}
+}
+
 // Two threads away from the home take turns to read a page and then write it. Each soon asks for
 // ownership at its read, so that a turn is one transfer.
 func TestTakingTurnsIsOneTransferEach(t *testing.T) {

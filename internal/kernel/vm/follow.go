@@ -74,17 +74,21 @@ func (s *Space) Surrender(w WorkingSet) {
 			continue
 		}
 		o := m.object(t.page.Object)
-		p, returned := o.pages.at(t.page.Index), returnedPage{Page: t.page}
-		if p.frame != nil {
-			returned.Data = p.frame.Bytes[:]
-		}
-		m.node.Tell(t.page.Object.home, surrender{returned})
-		o.demote(t.page.Index, p, absent)
-		p.lost, p.migratory = false, false // not in a fight
+		o.surrender(t.page.Index, o.pages.at(t.page.Index))
 	}
 }
 
-// surrender is the one way in which a holder gives a page up unasked. A recall that crosses it finds
+func (o *Object) surrender(index uint64, p *page) {
+	returned := returnedPage{Page: pageKey{o.id, index}}
+	if p.frame != nil {
+		returned.Data = significant(p.frame.Bytes)
+	}
+	o.memory.node.Tell(o.id.home, surrender{returned})
+	o.demote(index, p, absent)
+	p.lost, p.migratory = false, false // not in a fight
+}
+
+// surrender is the one way in which an owner gives a page up unasked. A recall that crosses it finds
 // nothing, and its answer comes after this; a grant that crosses it says that it needs the old copy.
 type surrender struct{ returnedPage }
 

@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -41,7 +42,12 @@ func (m *Memory) frameOf(data []byte) *frame {
 	if data == nil {
 		return nil
 	}
-	return m.newFrame((*[PageSize]byte)(data))
+	if len(data) == PageSize {
+		return m.newFrame((*[PageSize]byte)(data))
+	}
+	f := m.newFrame(nil)
+	copy(f.Bytes[:], data)
+	return f
 }
 
 // data copies the frame for a message.
@@ -49,7 +55,19 @@ func (f *frame) data() []byte {
 	if f == nil {
 		return nil
 	}
-	return slices.Clone(f.Bytes[:])
+	return slices.Clone(significant(f.Bytes))
+}
+
+// significant leaves off the zeros at the end of a page, since every byte of a message goes into three logs.
+// It keeps at least one byte, to tell the page from an empty one.
+func significant(page *[PageSize]byte) []byte {
+	end := PageSize
+	for _, step := range [...]int{512, 32} {
+		for end > step && bytes.Equal(page[end-step:end], zeros[:step]) {
+			end -= step
+		}
+	}
+	return page[:end]
 }
 
 func (m *Memory) release(f *frame) {

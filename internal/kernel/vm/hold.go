@@ -15,9 +15,10 @@ import (
 //   - the page is hot, its time is not up, the core is not idle, and its bytes keep changing. The last
 //     test is what lets a spinning thread, or two that take turns, give a page up at once.
 //
-// A recall of a range never waits.
+// A recall of a range never waits for that time.
 type holds struct {
 	held     []*hold
+	claims   []claim
 	released node.Queue
 	losses   [8]loss
 	nextLoss int

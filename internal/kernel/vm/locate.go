@@ -143,17 +143,12 @@ func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena,
 	if a.pages.atHome() {
 		return nil, nil, ErrUnmapped
 	}
-	return nil, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access})
+	return a, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access})
 }
 
-// locate does whatever it takes for Resolve to succeed, and returns the page: its bytes, and its frame
-// if the access is a write.
-func (x *Accessor) locate(addr uint64, access riscv.Access) (*[PageSize]byte, *frame, error) {
-	a, m, err := x.Space.mapping(x.task, addr, access)
-	if err == nil {
-		err = x.Space.permit(x.task, m, access)
-	}
-	if err != nil {
+// locateIn is locate, once the mapping is here.
+func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Access) (*[PageSize]byte, *frame, error) {
+	if err := x.Space.permit(x.task, m, access); err != nil {
 		return nil, nil, err
 	}
 	write := access == riscv.Write

@@ -32,6 +32,9 @@ type Object struct {
 	// cuts are a file's truncates (cut.go). Away from the home they are a grant, while knowsCuts.
 	cuts      cuts
 	knowsCuts bool
+	// received counts the grants of an arena, and lent those to each kernel (release.go).
+	received uint64
+	lent     map[node.ID]uint64
 
 	// The rest is kept at the home.
 

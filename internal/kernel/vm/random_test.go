@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/riscv"
@@ -27,10 +28,12 @@ func TestEveryLoadSeesTheLastStore(t *testing.T) {
 			} else if calls[on] == nil || calls[on].Done {
 				calls[on] = f.begin(on)
 			}
+			f.noteHoles()
 			if err := Audit(f.Nodes); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 		}
+		f.Observe = func(nodetest.Message) { f.noteHoles() }
 		for range 100 { // no thread runs on, so timed holds must end as on an idle core
 			for _, n := range f.Nodes {
 				Of(n).Idle()
@@ -39,7 +42,7 @@ func TestEveryLoadSeesTheLastStore(t *testing.T) {
 			f.Settle()
 		}
 		for on, call := range calls {
-			if call != nil && (!call.Done || call.Err != nil) {
+			if call != nil && (!call.Done || call.Err != nil && !metHole(call.Err)) {
 				t.Fatalf("seed %d: the last call on kernel %d ended with %v", seed, on, call.Err)
 			}
 		}
@@ -75,11 +78,36 @@ func (f *fight) begin(on node.ID) *nodetest.Call {
 		return f.changeAtHome(choice, page)
 	case choice < 9:
 		f.migrate(on, (on+1+node.ID(f.random.IntN(3)))%4)
-	default:
+	case f.random.IntN(2) == 0:
 		return f.change(on, Protect, private(addr, 1))
+	default:
+		return f.remake(on, privatePages+page)
 	}
 	return nil
 }
+
+// remake unmaps a page from afar, and maps it again.
+func (f *fight) remake(on node.ID, addr uint64) *nodetest.Call {
+	unmap, fill := &Change{Action: Unmap, Mapping: private(addr, 1)}, &Change{Action: Fill, Mapping: private(addr, 1)}
+	return f.Start(on, func(t *node.Task, _ *node.Ask) (_ any, err error) {
+		if _, err = unmap.Step(t, f.threads[on].Space); err == nil {
+			_, err = fill.Step(t, f.threads[on].Space)
+		}
+		return nil, err
+	})
+}
+
+// noteHoles makes a page that its home has unmapped read as zero, once it is mapped again.
+func (f *fight) noteHoles() {
+	for addr := privatePages; addr < privatePages+2*PageSize; addr += PageSize {
+		if f.threads[fightHome].Space.arenaAt(addr).find(addr) == nil {
+			f.truth[addr] = 0
+		}
+	}
+}
+
+// metHole reports an error that remake can cause.
+func metHole(err error) bool { return err == abi.EFAULT || err == abi.ENOMEM || err == abi.EEXIST }
 
 // changeAtHome begins a call that takes effect in the step in which it returns.
 func (f *fight) changeAtHome(choice int, page uint64) *nodetest.Call {
@@ -109,7 +137,7 @@ func (f *fight) changeAtHome(choice int, page uint64) *nodetest.Call {
 }
 
 func (f *fight) see(addr uint64, value byte) {
-	if value != f.truth[addr] {
+	if f.noteHoles(); value != f.truth[addr] {
 		f.t.Fatalf("seed %d: %#x holds %d, want %d", f.seed, addr, value, f.truth[addr])
 	}
 }

@@ -42,8 +42,7 @@ func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) erro
 		if o.lines == 0 && len(others) == 0 {
 			return nil
 		}
-		o.fence = &fence{recall, slices.Clone(others)}
-		o.eachLine(recall, func(p *page) { o.fence.holders.AddAll(p.line.Abandon()) })
+		o.raiseFence(recall, others)
 	}
 	if err := o.line.Recall(t, o.fence.holders, &o.fence.recall); err != nil {
 		return err
@@ -57,6 +56,11 @@ func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) erro
 	}
 	o.fence = nil
 	return nil
+}
+
+func (o *Object) raiseFence(recall recallRange, others node.Set) {
+	o.fence = &fence{recall, slices.Clone(others)}
+	o.eachLine(recall, func(p *page) { o.fence.holders.AddAll(p.line.Abandon()) })
 }
 
 func (o *Object) eachLine(recall recallRange, visit func(*page)) {
@@ -94,7 +98,8 @@ type recallRange struct {
 	// Also, if set, is another recall, which never waits. It is served in the same step, and gives the answer.
 	Also node.Request
 	// Patient lets an access that has just been granted a page of the first span use it first. Otherwise
-	// a loop of reads or writes at a file's home could keep a mapping of it from ever being used.
+	// a loop of reads or writes at a file's home could keep a mapping of it from ever being used,
+	// and so could a loop of mprotect (seek.go).
 	Patient  bool
 	deadline int64
 }
@@ -104,12 +109,14 @@ const patience = 2 * node.Millisecond
 
 func (r *recallRange) Serve(t *node.Task) (any, error) {
 	m, now := Of(t.Node), t.Node.Now()
-	if r.deadline == 0 {
-		r.deadline = now + patience
-	}
-	if r.Patient && now < r.deadline && slices.ContainsFunc(m.holds.held, r.pinned) {
-		m.holds.released.Wait(t)
-		return nil, t.WakeAt(r.deadline)
+	if r.Patient {
+		if r.deadline == 0 {
+			r.deadline = max(now, m.claimedUntil(r.Object, r.Spans[0])) + patience
+		}
+		if now < r.deadline && (slices.ContainsFunc(m.holds.held, r.pinned) || m.claimedUntil(r.Object, r.Spans[0]) > now) {
+			m.holds.released.Wait(t)
+			return nil, t.WakeAt(r.deadline)
+		}
 	}
 	if o := m.object(r.Object); o != nil {
 		r.giveUp(t, o)
@@ -135,7 +142,7 @@ func (r *recallRange) giveUp(t *node.Task, o *Object) {
 		if r.Pages == returnPages {
 			for index, p := range o.pages.each(s) {
 				if p.mode == owned && p.frame != nil && !r.Doomed.has(index) {
-					t.Node.Tell(r.Object.home, returnedPage{pageKey{r.Object, index}, p.frame.Bytes[:]})
+					t.Node.Tell(r.Object.home, returnedPage{pageKey{r.Object, index}, significant(p.frame.Bytes)})
 					t.Node.Counters.PageTransfers++
 				}
 			}

@@ -128,7 +128,7 @@ func (r *rig) guess(on node.ID, key pageKey, write bool) {
 // keyOf names the page at an address that its arena's home has mapped.
 func (r *rig) keyOf(addr uint64) pageKey {
 	a := r.threads[addr>>arenaShift-firstFreeArena].Space.arenaAt(addr)
-	if m := a.find(addr); m.Shared {
+	if m := a.find(addr); m != nil && m.Shared {
 		return m.sourcePage(addr)
 	}
 	return pageKey{a.pages.id, addr >> pageShift}

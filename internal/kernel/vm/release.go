@@ -1,0 +1,84 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// A kernel that changes a range away from its home usually holds some of it. It gives that up before it asks,
+// which saves the round trip of a recall. A grant may cross the request, so each side counts the grants
+// between them, and the home spares the caller only if the counts agree.
+
+// A release goes with a change whose caller has given up all that the change would recall.
+type release struct {
+	Made bool
+	// Received is how many grants of the arena the caller had had by then.
+	Received uint64
+}
+
+// smallRange is the most pages that are sent one way or the other to save a round trip.
+const smallRange = 4
+
+// lend counts a grant, at the home.
+func (o *Object) lend(to node.ID) {
+	if o.space == nil {
+		return
+	}
+	if o.lent == nil {
+		o.lent = map[node.ID]uint64{}
+	}
+	o.lent[to]++
+}
+
+// release gives up what an unmap or a protect of [start, end) would recall, if that is cheap and no thread
+// is about to use it.
+func (a *arena) release(action Action, start, end uint64) release {
+	o, pages := a.pages, spanOf(start, end)
+	if o.atHome() || action != Unmap && action != Protect || o.memory.claimedUntil(o.id, pages) > a.node().Now() ||
+		slices.ContainsFunc(o.memory.holds.held, func(h *hold) bool { return h.page.Object == o.id && pages.has(h.page.Index) }) {
+		return release{}
+	}
+	if action == Unmap && !o.releasePages(pages) {
+		return release{}
+	}
+	a.remove(start, end)
+	return release{true, o.received}
+}
+
+func (o *Object) releasePages(s span) bool {
+	count := 0
+	for _, p := range o.pages.each(s) {
+		if p.mode == owned {
+			if count++; count > smallRange {
+				return false
+			}
+		}
+	}
+	for index, p := range o.pages.each(s) {
+		if p.mode == owned {
+			o.surrender(index, p)
+		}
+	}
+	o.drop(s)
+	return true
+}
+
+// spare begins a recall that leaves the caller out, if its release still holds.
+func (r release) spare(t *node.Task, o *Object, recall recallRange, others node.Set) {
+	if r.Made && o.fence == nil && o.lent[t.From] == r.Received {
+		o.raiseFence(recall, others)
+		o.fence.holders.Remove(t.From)
+	}
+}
+
+// expectUse asks for a small range that is being protected from afar, right behind the request.
+func (a *arena) expectUse(m *Mapping) {
+	if a.pages.atHome() || m.Prot == 0 || m.End-m.Start > smallRange*PageSize {
+		return
+	}
+	var b batch
+	b.add(a.home(), fetchMapping{a.pages.id, m.Start, riscv.Read})
+	b.start(a.node())
+}
