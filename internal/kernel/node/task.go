@@ -186,6 +186,9 @@ func (q *Queue) WaitInterruptibly(t *Task) error {
 	return q.Wait(t)
 }
 
+// Waiting reports whether any task may be on the queue.
+func (q *Queue) Waiting() bool { return len(q.waiters) > 0 }
+
 // WakeAll wakes the waiters, in the order in which they came.
 func (q *Queue) WakeAll() {
 	for _, w := range q.waiters {

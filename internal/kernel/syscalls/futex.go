@@ -42,19 +42,23 @@ func sysFutex(c *Call) (uint64, error) {
 	return 0, abi.ENOSYS
 }
 
+type futexWaitState struct {
+	deadline int64
+	timed    bool
+}
+
+var futexWaitOf = stateOf[futexWaitState]()
+
 func futexWait(c *Call, bits uint32, absolute bool) error {
 	if c.Ask.Begun() {
-		return c.Ask.Do(c.Task, 0, nil)
-	}
-	deadline := machine.Never
-	if c.Args[3] != 0 {
-		timeout, err := c.Timespec(c.Args[3])
-		if err != nil {
+		if err := c.Ask.Do(c.Task, 0, nil); err != vm.ErrOvertaken {
 			return err
 		}
-		if deadline = timeout; !absolute {
-			deadline = c.Deadline(timeout)
-		}
+		c.Ask = node.Ask{}
+	}
+	deadline, err := futexDeadline(c, absolute)
+	if err != nil {
+		return err
 	}
 	key, err := c.Mem.FutexKey(c.Args[0])
 	if err == nil {
@@ -63,7 +67,25 @@ func futexWait(c *Call, bits uint32, absolute bool) error {
 	if err != nil {
 		return err
 	}
-	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline})
+	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Tenure: key.Tenure(c.Node)})
+}
+
+// futexDeadline reads the timeout once, however often the word is checked.
+func futexDeadline(c *Call, absolute bool) (int64, error) {
+	if c.Args[3] == 0 {
+		return machine.Never, nil
+	}
+	s := futexWaitOf(c)
+	if !s.timed {
+		timeout, err := c.Timespec(c.Args[3])
+		if err != nil {
+			return 0, err
+		}
+		if s.deadline, s.timed = timeout, true; !absolute {
+			s.deadline = c.Deadline(timeout)
+		}
+	}
+	return s.deadline, nil
 }
 
 func futexWake(c *Call, ask *node.Ask, addr uint64, wake vm.FutexWake) (_ uint64, err error) {

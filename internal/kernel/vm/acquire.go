@@ -32,6 +32,11 @@ func (k pageKey) before(other pageKey) bool {
 type pageLine struct {
 	coherence.Line
 	exclusive bool
+	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
+	tenure  uint64
+	passers node.Set
+	// A request to sleep that was made in a tenure before soundFrom may have missed its wake (futex.go).
+	soundFrom uint64
 }
 
 // has reports whether this kernel holds a page in at least the given mode.
@@ -65,7 +70,7 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	}
 	p := o.pages.at(r.Page.Index)
 	if p.line == nil {
-		p.line, p.mode = new(pageLine), owned
+		p.line, p.mode = &pageLine{soundFrom: o.tenures + 1}, owned
 		if o.lines++; o.lines%256 == 0 && o.space != nil {
 			o.space.recount()
 		}
@@ -76,6 +81,10 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 			return nil, nil
 		}
 		return nil, err
+	}
+	if h := r.handOver(t, o, p.line); h != nil {
+		p.line.Unlock(t)
+		return t.Become(h)
 	}
 	if err := r.recallConflicts(t, o, p); err != nil {
 		return nil, err
@@ -109,7 +118,11 @@ func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 		// A holder may have surrendered the page since it was recalled. Its answer must still come first.
 		return line.Recall(t, nil, nil)
 	}
-	if err := line.Recall(t, others, recallPage{r.Page, !r.Write}); err != nil {
+	recall := recallPage{Page: r.Page, Keep: !r.Write}
+	if line.exclusive {
+		recall.Tenure, recall.Promised = line.tenure, len(line.passers) > 0
+	}
+	if err := line.Recall(t, others, recall); err != nil {
 		return err
 	}
 	if r.Write {
@@ -121,7 +134,7 @@ func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 	if line.exclusive && t.From == t.Node.ID {
 		t.Node.Counters.PageTransfers++
 	}
-	line.exclusive, p.mode = false, max(p.mode, shared)
+	line.exclusive, line.passers, p.mode = false, nil, max(p.mode, shared)
 	return nil
 }
 
@@ -149,7 +162,9 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	o.demote(r.Page.Index, p, keep)
 	p.line.Add(t.From)
 	o.lend(t.From)
-	p.line.exclusive = p.line.exclusive || r.Write
+	if r.Write && !grant.Held {
+		grant.Tenure = o.newTenure(p.line, t.From)
+	}
 	return grant, nil
 }
 
@@ -174,6 +189,7 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 type pageGrant struct {
 	Page    pageKey
 	Mode    mode
+	Tenure  uint64
 	Data    []byte
 	Held    bool
 	Follows bool
@@ -205,25 +221,41 @@ func (g pageGrant) Install(n *node.Node) {
 		o.setFrame(p, m.frameOf(g.Data))
 		n.Counters.PageTransfers++
 	}
-	p.mode = max(p.mode, g.Mode)
+	p.mode, p.tenure = max(p.mode, g.Mode), max(p.tenure, g.Tenure)
+	if o.arrivals.Waiting() {
+		n.Spawn(wakeLater{&o.arrivals})
+	}
 }
 
 // recallPage takes a page back from a holder, which may Keep a copy to read.
 type recallPage struct {
 	Page pageKey
 	Keep bool
+	// Tenure is 0 for a reader. If it is only Promised, the page may be behind this recall.
+	Tenure   uint64
+	Promised bool
 }
 
 func (r recallPage) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
+	o := m.object(r.Page.Object)
+	if o != nil && r.Promised {
+		if err := o.awaitTenure(t, r.Page.Index, r.Tenure); err != nil {
+			return nil, err
+		}
+		r.Promised = false
+		return t.Become(r)
+	}
 	if !m.has(r.Page, shared) {
-		return nil, nil // the whole range was recalled while this waited
+		return nil, nil // it was given up, or the whole range was recalled while this waited
+	}
+	p := o.pages.at(r.Page.Index)
+	if p.mode == owned && p.tenure != r.Tenure {
+		return nil, nil // and has since been handed here anew
 	}
 	if err := m.holds.wait(t, r.Page); err != nil {
 		return nil, err
 	}
-	o := m.object(r.Page.Object)
-	p := o.pages.at(r.Page.Index)
 	var answer any
 	if p.mode == owned {
 		answer = returnedPage{r.Page, p.frame.data()}

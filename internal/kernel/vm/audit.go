@@ -66,7 +66,8 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 			continue
 		}
 		line := home.pages.get(index).line
-		if listed := line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
+		passing := line != nil && line.passers.Has(me) && p.tenure < line.tenure
+		if listed := passing || line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
 			return fmt.Errorf("the home does not know of this copy of page %#x", index)
 		}
 		for _, n := range nodes {

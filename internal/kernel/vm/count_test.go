@@ -110,8 +110,8 @@ func TestTakingTurnsIsOneTransferEach(t *testing.T) {
 	for turn := range 8 {
 		on := node.ID(1 + turn%2)
 		messages := r.finish(r.load(on, addr)).Messages + r.finish(r.store(on, addr, 1)).Messages
-		if Of(r.Nodes[on]).Idle(); turn >= 2 && messages != 4 {
-			t.Errorf("turn %d took %d messages, want 4", turn, messages)
+		if Of(r.Nodes[on]).Idle(); turn >= 2 && messages != 3 {
+			t.Errorf("turn %d took %d messages, want 3", turn, messages)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(bringHome{}, destroyFile{}, wakeUnfenced{}) }
+func init() { codec.Register(bringHome{}, destroyFile{}, wakeLater{}) }
 
 // NewObject makes the pages of a file, homed on n. They start as the immutable content base, if that
 // is not the zero Hash, and as zeros beyond it.

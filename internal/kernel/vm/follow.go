@@ -83,14 +83,18 @@ func (o *Object) surrender(index uint64, p *page) {
 	if p.frame != nil {
 		returned.Data = significant(p.frame.Bytes)
 	}
-	o.memory.node.Tell(o.id.home, surrender{returned})
+	o.memory.node.Tell(o.id.home, surrender{returned, p.tenure})
 	o.demote(index, p, absent)
 	p.lost, p.migratory = false, false // not in a fight
 }
 
 // surrender is the one way in which an owner gives a page up unasked. A recall that crosses it finds
 // nothing, and its answer comes after this; a grant that crosses it says that it needs the old copy.
-type surrender struct{ returnedPage }
+// If a handOver crosses it, the home keeps the bytes for that, which comes back behind this.
+type surrender struct {
+	returnedPage
+	Tenure uint64
+}
 
 func (s surrender) Deliver(n *node.Node, from node.ID) {
 	o := Of(n).object(s.Page.Object)
@@ -99,7 +103,11 @@ func (s surrender) Deliver(n *node.Node, from node.ID) {
 	}
 	s.Install(n)
 	p := o.pages.at(s.Page.Index)
+	if p.line.tenure != s.Tenure {
+		return
+	}
 	p.line.Remove(from)
+	p.line.passers = nil
 	o.former.Add(from)
 	if p.line.exclusive, p.mode = false, owned; !o.fenced(s.Page.Index) {
 		o.tidy(p)

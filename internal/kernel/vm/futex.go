@@ -17,7 +17,8 @@ func init() { codec.Register((*FutexWait)(nil), FutexWake{}) }
 //
 // Invariant: no wake is missed. A thread checks the word while its kernel holds the page, and asks to
 // sleep in the same step. To change the word, a waker needs the home to recall that copy, and the
-// answer to the recall travels behind the request to sleep.
+// answer to the recall travels behind the request to sleep. A page that is handed over does not pass the
+// home, so an owner's request names its tenure, and is refused if a wake in a later one has come first.
 type FutexKey struct {
 	object ObjectID
 	offset uint64
@@ -60,11 +61,33 @@ type sleeper struct {
 	woken bool
 }
 
+// ErrOvertaken says that a FutexWait may have missed its wake, so that the word must be checked again.
+const ErrOvertaken = abi.ESTALE
+
+// Tenure is what a FutexWait must name, in the step in which its word is checked.
+func (k FutexKey) Tenure(n *node.Node) uint64 {
+	if p := k.page(n); p.mode == owned {
+		return p.tenure
+	}
+	return 0
+}
+
+// page returns the record of a word in private memory. No other is ever handed over.
+func (k FutexKey) page(n *node.Node) page {
+	if a := k.object; !a.isFile() {
+		if o := Of(n).object(a); o != nil {
+			return o.pages.get(k.offset >> pageShift)
+		}
+	}
+	return page{}
+}
+
 // FutexWait sleeps until a wake, an interruption or the deadline.
 type FutexWait struct {
 	Key      FutexKey
 	Bits     uint32
 	Deadline int64
+	Tenure   uint64
 	sleeper  *sleeper
 }
 
@@ -72,6 +95,9 @@ type FutexWait struct {
 func (w *FutexWait) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
 	if w.sleeper == nil {
+		if line := w.Key.page(t.Node).line; w.Tenure != 0 && (line == nil || w.Tenure < line.soundFrom) {
+			return nil, ErrOvertaken
+		}
 		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits}
 		m.futexes[w.Key] = append(m.futexes[w.Key], w.sleeper)
 	}
@@ -119,6 +145,9 @@ type FutexWake struct {
 // Serve runs at the futex's home.
 func (w FutexWake) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
+	if line := w.Key.page(t.Node).line; line != nil {
+		line.soundFrom = max(line.soundFrom, line.tenure)
+	}
 	taken := m.takeSleepers(w.Key, w.Count+w.Requeue, func(s *sleeper) bool { return s.bits&w.Bits != 0 })
 	for i, s := range taken {
 		// One that would have to change homes is woken instead, which futexes allow at any time.

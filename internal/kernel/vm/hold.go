@@ -115,6 +115,11 @@ func (h *holds) isHot(key pageKey) bool {
 	return l != nil && l.heat > 0
 }
 
+func (h *holds) isHottest(key pageKey) bool {
+	l := h.lossOf(key)
+	return l != nil && l.heat == hottest
+}
+
 // wasBusy reports whether this kernel's last hold on a page was in earnest, and forgets that.
 func (h *holds) wasBusy(key pageKey) (busy bool) {
 	if l := h.lossOf(key); l != nil {

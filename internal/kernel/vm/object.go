@@ -35,10 +35,14 @@ type Object struct {
 	// received counts the grants of an arena, and lent those to each kernel (release.go).
 	received uint64
 	lent     map[node.ID]uint64
+	// passing are the requests to hand pages over that wait here, and arrivals all that wait for a tenure.
+	passing  []*handOver
+	arrivals node.Queue
 
 	// The rest is kept at the home.
 
-	lines int // pages that have one
+	lines   int // pages that have one
+	tenures uint64
 	// line orders the operations on ranges. For an arena that includes grants of mappings.
 	line     coherence.Line
 	fence    *fence

@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"flag"
 	"math/rand/v2"
 	"testing"
 
@@ -10,10 +11,12 @@ import (
 	"rookery/internal/riscv"
 )
 
+var fights = flag.Uint64("seeds", 1000, "how many random fights to run")
+
 // TestEveryLoadSeesTheLastStore has four kernels fight over two private pages and two of a file, and
 // migrate, guess, map anew, read and truncate, while messages arrive in random order.
 func TestEveryLoadSeesTheLastStore(t *testing.T) {
-	seeds := uint64(1000)
+	seeds := *fights
 	if testing.Short() {
 		seeds = 50
 	}
@@ -34,9 +37,11 @@ func TestEveryLoadSeesTheLastStore(t *testing.T) {
 			}
 		}
 		f.Observe = func(nodetest.Message) { f.noteHoles() }
-		for range 100 { // no thread runs on, so timed holds must end as on an idle core
+		for range 100 { // no thread runs on, so timed holds must end as on an idle core, and claims by the clock
 			for _, n := range f.Nodes {
 				Of(n).Idle()
+				n.BeginWindow(n.Now()+node.Second, 0)
+				n.FireTimers()
 				n.Drain()
 			}
 			f.Settle()
@@ -60,6 +65,8 @@ type fight struct {
 	seed   uint64
 	file   *Object
 	truth  map[uint64]byte
+	// One remake at a time, or a hole could come and go unseen within one step.
+	remaking bool
 }
 
 func (f *fight) begin(on node.ID) *nodetest.Call {
@@ -78,7 +85,7 @@ func (f *fight) begin(on node.ID) *nodetest.Call {
 		return f.changeAtHome(choice, page)
 	case choice < 9:
 		f.migrate(on, (on+1+node.ID(f.random.IntN(3)))%4)
-	case f.random.IntN(2) == 0:
+	case f.random.IntN(2) == 0 || f.remaking:
 		return f.change(on, Protect, private(addr, 1))
 	default:
 		return f.remake(on, privatePages+page)
@@ -93,6 +100,7 @@ func (f *fight) remake(on node.ID, addr uint64) *nodetest.Call {
 		if _, err = unmap.Step(t, f.threads[on].Space); err == nil {
 			_, err = fill.Step(t, f.threads[on].Space)
 		}
+		f.remaking = err == node.ErrWait
 		return nil, err
 	})
 }

@@ -25,11 +25,7 @@ type fence struct {
 }
 
 func (o *Object) fenced(index uint64) bool {
-	if o.fence == nil || o.fence.recall.Pages == leavePages {
-		return false
-	}
-	spans := o.fence.recall.Spans
-	return spans[0].has(index) || spans[1].has(index)
+	return o.fence != nil && o.fence.recall.covers(index)
 }
 
 // reclaim recalls ranges, in one round, from the holders of their pages and from the given others.
@@ -47,12 +43,12 @@ func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) erro
 	if err := o.line.Recall(t, o.fence.holders, &o.fence.recall); err != nil {
 		return err
 	}
-	o.eachLine(o.fence.recall, func(p *page) {
+	o.eachLine(o.fence.recall, func(_ uint64, p *page) {
 		p.line, p.mode = nil, absent
 		o.lines--
 	})
 	if len(o.fence.holders) > 0 {
-		t.Node.Spawn(wakeUnfenced{o})
+		t.Node.Spawn(wakeLater{&o.unfenced})
 	}
 	o.fence = nil
 	return nil
@@ -60,32 +56,38 @@ func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) erro
 
 func (o *Object) raiseFence(recall recallRange, others node.Set) {
 	o.fence = &fence{recall, slices.Clone(others)}
-	o.eachLine(recall, func(p *page) { o.fence.holders.AddAll(p.line.Abandon()) })
+	o.eachLine(recall, func(index uint64, p *page) {
+		if line := p.line; len(line.passers) > 0 {
+			o.fence.holders.AddAll(line.passers)
+			o.fence.recall.Promises = append(o.fence.recall.Promises, promise{line.Holders()[0], index, line.tenure})
+		}
+		o.fence.holders.AddAll(p.line.Abandon())
+	})
 }
 
-func (o *Object) eachLine(recall recallRange, visit func(*page)) {
+func (o *Object) eachLine(recall recallRange, visit func(uint64, *page)) {
 	if recall.Pages == leavePages {
 		return
 	}
 	for _, s := range recall.Spans {
-		for _, p := range o.pages.each(s) {
+		for index, p := range o.pages.each(s) {
 			if p.line != nil {
-				visit(p)
+				visit(index, p)
 			}
 		}
 	}
 }
 
-// wakeUnfenced is a task of its own so that whoever asked for the range has a step before the others
+// wakeLater is a task of its own so that whoever asked for a page or a range has a step before the others
 // take it away again.
-type wakeUnfenced struct{ object *Object }
+type wakeLater struct{ queue *node.Queue }
 
-func (w wakeUnfenced) Serve(*node.Task) (any, error) {
-	w.object.unfenced.WakeAll()
+func (w wakeLater) Serve(*node.Task) (any, error) {
+	w.queue.WakeAll()
 	return nil, nil
 }
 
-// recallRange is served by a holder. It takes effect in one step, so when the home has the answer no
+// recallRange is served by a holder. It takes effect in its last step, so when the home has the answer no
 // thread there can use what was recalled.
 type recallRange struct {
 	Object   ObjectID
@@ -94,7 +96,8 @@ type recallRange struct {
 	Mappings bool
 	Cuts     bool
 	// Doomed pages are discarded, whatever Pages says.
-	Doomed span
+	Doomed   span
+	Promises []promise
 	// Also, if set, is another recall, which never waits. It is served in the same step, and gives the answer.
 	Also node.Request
 	// Patient lets an access that has just been granted a page of the first span use it first. Otherwise
@@ -119,12 +122,19 @@ func (r *recallRange) Serve(t *node.Task) (any, error) {
 		}
 	}
 	if o := m.object(r.Object); o != nil {
+		if err := r.clearChains(t, o); err != nil {
+			return nil, err
+		}
 		r.giveUp(t, o)
 	}
 	if r.Also != nil {
 		return r.Also.Serve(t)
 	}
 	return nil, nil
+}
+
+func (r *recallRange) covers(index uint64) bool {
+	return r.Pages != leavePages && (r.Spans[0].has(index) || r.Spans[1].has(index))
 }
 
 func (r *recallRange) pinned(h *hold) bool {

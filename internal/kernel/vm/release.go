@@ -60,8 +60,10 @@ func (o *Object) releasePages(s span) bool {
 		if p.mode == owned {
 			o.surrender(index, p)
 		}
+		o.demote(index, p, absent)
+		*p = page{tenure: p.tenure} // which a message on its way may name
 	}
-	o.drop(s)
+	o.pages.prune(s)
 	return true
 }
 

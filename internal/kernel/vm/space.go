@@ -125,7 +125,8 @@ func (s *Space) free() {
 	s.memory.records -= s.records
 	for _, a := range s.arenas {
 		a.remove(0, Top)
-		a.pages.eachLine(recallRange{Spans: [2]span{everything}, Pages: discardPages}, func(p *page) { p.line.Abandon() })
+		a.pages.eachLine(recallRange{Spans: [2]span{everything}, Pages: discardPages}, func(_ uint64, p *page) { p.line.Abandon() })
+		a.pages.arrivals.WakeAll()
 		a.pages.drop(everything)
 	}
 	delete(s.memory.spaces, s.name)

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/machine"
 	"rookery/internal/riscv"
 )
 
@@ -17,6 +18,7 @@ import (
 //	k1 loads A          k1 stores 7 in A        k1 guesses A        (asks to own it, ahead of need)
 //	k1 faults on A      (for a store, and has yet to run)           k1 runs
 //	k1 migrates to k2   k0 preads F             k0 truncates F      k0 forks, and its child loads A
+//	k1 sleeps on A      k1 wakes A              (a futex, whose word has just been checked)
 func TestStories(t *testing.T) {
 	nodetest.TellStories(t, func(t *testing.T) nodetest.Stage {
 		s := &story{rig: newRig(t, 4), addresses: map[string]uint64{}, files: map[string]*Object{}, names: map[pageKey]string{}}
@@ -63,6 +65,8 @@ func (s *story) play(words []string) nodetest.Outcome {
 		})
 	case "truncates":
 		call = s.Start(on, func(t *node.Task, _ *node.Ask) (any, error) { return nil, file.Truncate(t, 0, nil, nil) })
+	case "sleeps", "wakes":
+		call = s.futex(on, addr, words[1] == "wakes")
 	case "forks,":
 		call = s.forkAndLoad(on, addr)
 	default:
@@ -82,6 +86,15 @@ func (s *story) create(on node.ID, name string, file bool) {
 		s.finish(s.change(on, Fill, private(addr, 1)))
 	}
 	s.names[s.keyOf(addr)] = name
+}
+
+func (s *story) futex(on node.ID, addr uint64, wake bool) *nodetest.Call {
+	key := FutexKey{s.keyOf(addr).Object, addr}
+	var request node.Request = &FutexWait{Key: key, Bits: 1, Deadline: machine.Never, Tenure: key.Tenure(s.Nodes[on])}
+	if wake {
+		request = FutexWake{Key: key, Bits: 1, Count: 1}
+	}
+	return s.Start(on, func(t *node.Task, ask *node.Ask) (any, error) { return nil, ask.Do(t, key.Home(), request) })
 }
 
 func (s *story) forkAndLoad(on node.ID, addr uint64) *nodetest.Call {
@@ -125,6 +138,17 @@ func (s *story) describe(body any) string {
 			return fmt.Sprintf("%s your copy of %s", verbs[b.Mode], s.names[b.Page])
 		}
 		return verbs[b.Mode] + " " + s.content(returnedPage{b.Page, b.Data})
+	case *handOver:
+		if b.Surrendered {
+			return "you have " + s.names[b.Page] + ", so hand it over"
+		}
+		return "hand over " + s.names[b.Page]
+	case *FutexWait:
+		return "let me sleep"
+	case FutexWake:
+		return "wake a sleeper"
+	case uint64:
+		return fmt.Sprint(b, " woken")
 	case recallPage:
 		return "recall " + s.names[b.Page]
 	case returnedPage:

@@ -59,7 +59,7 @@ func (m *Memory) Used() uint64 { return uint64(m.frames)*PageSize + m.records }
 // About what the records of a mapping, and of a chunk of pages, take of the host's memory.
 const (
 	mappingCost = 96
-	chunkCost   = 24 * chunkPages
+	chunkCost   = 32 * chunkPages
 )
 
 // Exhausted reports that the kernel is over its limit, and must kill something.

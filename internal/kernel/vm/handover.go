@@ -1,0 +1,145 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A private page goes straight from its owner to the next. The home lists the next owner at once, and
+// forwards its request to the present one, who may itself still be waiting for the page. So the queue of
+// writers is a chain through their kernels, and the page moves along it at one message a turn.
+//
+// The home numbers each tenure of ownership, and whatever it sends to an owner names one. That is needed
+// because a recall can now overtake the page.
+//
+// Invariant: the page visits every tenure in order. So once it has reached the last, which is the one that
+// the home lists, no earlier owner has it.
+
+func init() { codec.Register((*handOver)(nil)) }
+
+// newTenure lists a kernel as the page's owner, at the home.
+func (o *Object) newTenure(line *pageLine, owner node.ID) uint64 {
+	o.tenures++
+	line.tenure, line.exclusive = o.tenures, true
+	line.Add(owner)
+	return line.tenure
+}
+
+// handOver returns what a request becomes if the page's owner can answer it, and otherwise nil.
+// t must have its turn.
+func (r acquire) handOver(t *node.Task, o *Object, line *pageLine) *handOver {
+	if !line.exclusive || r.Guess || o.id.isFile() || t.From == t.Node.ID {
+		return nil
+	}
+	h := &handOver{Page: r.Page, Owner: line.Holders()[0], Tenure: line.tenure}
+	if h.Owner == t.From {
+		return h
+	}
+	if !r.Write {
+		return nil
+	}
+	line.Remove(h.Owner)
+	line.passers.Add(h.Owner)
+	o.lend(t.From)
+	h.Next = o.newTenure(line, t.From)
+	return h
+}
+
+// handOver has the Owner end its Tenure, and grant the Next to the kernel that asked. If that is the owner
+// itself, which has asked twice, there is no Next and it only waits for the page.
+type handOver struct {
+	Page         pageKey
+	Owner        node.ID
+	Tenure, Next uint64
+	// Surrendered says that the owner had sent the page home, from where it goes on.
+	Surrendered bool
+	// A recall of the range makes it urgent, so that it waits for no hold.
+	urgent bool
+}
+
+func (h *handOver) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	o := m.object(h.Page.Object)
+	switch {
+	case o == nil:
+		return nil, nil
+	case !o.atHome():
+		return h.atOwner(t, o)
+	case !h.Surrendered:
+		return nil, t.Forward(h.Owner)
+	}
+	p := o.pages.at(h.Page.Index)
+	grant := h.grant(p)
+	o.setFrame(p, nil)
+	return grant, nil
+}
+
+func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
+	if !slices.Contains(o.passing, h) {
+		o.passing = append(o.passing, h)
+	}
+	if err := o.awaitTenure(t, h.Page.Index, h.Tenure); err != nil {
+		return nil, err
+	}
+	p, holds := o.pages.at(h.Page.Index), &o.memory.holds
+	if h.Next != 0 && p.mode == owned && !h.urgent {
+		if err := holds.wait(t, h.Page); err != nil {
+			return nil, err
+		}
+	}
+	o.passing = slices.DeleteFunc(o.passing, func(other *handOver) bool { return other == h })
+	if h.Next == 0 {
+		return nil, nil
+	}
+	if h.Surrendered = p.mode != owned; h.Surrendered {
+		return nil, t.Forward(o.id.home) // behind the page
+	}
+	grant := h.grant(p)
+	grant.Crowded = holds.isHottest(h.Page)
+	o.demote(h.Page.Index, p, absent)
+	return grant, nil
+}
+
+func (h *handOver) grant(p *page) pageGrant {
+	return pageGrant{Page: h.Page, Mode: owned, Tenure: h.Next, Data: p.frame.data()}
+}
+
+// awaitTenure returns ErrWait while the page has yet to arrive for a tenure of this kernel.
+func (o *Object) awaitTenure(t *node.Task, index, tenure uint64) error {
+	if o.pages.get(index).tenure < tenure {
+		return o.arrivals.Wait(t)
+	}
+	return nil
+}
+
+// A promise is the last tenure of a page that may still be on its way along a chain.
+type promise struct {
+	Owner         node.ID
+	Index, Tenure uint64
+}
+
+// clearChains returns nil once this kernel has passed on what it has of the pages that are recalled, and
+// has those that end up here. What it has yet to receive and pass on, the last owner waits for.
+func (r *recallRange) clearChains(t *node.Task, o *Object) error {
+	hurried := false
+	for _, h := range o.passing {
+		if !h.urgent && r.covers(h.Page.Index) {
+			h.urgent, hurried = true, true
+		}
+	}
+	if hurried {
+		o.memory.holds.released.WakeAll()
+		t.Wake()
+		return node.ErrWait
+	}
+	for ; len(r.Promises) > 0; r.Promises = r.Promises[1:] {
+		if p := r.Promises[0]; p.Owner == t.Node.ID {
+			if err := o.awaitTenure(t, p.Index, p.Tenure); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
