@@ -49,10 +49,9 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.Account.sent.Add(to)
 	t.Registers.Reservation = 0
 	if !whole {
-		p.Space.Surrender(t.Mem.Recent)
 		k.went[traveller{t.TID, true}] = to
 		t.visited.Add(k.node.ID)
-		return Parcel{PID: p.PID, Context: t.Context, Recent: t.Mem.Recent}
+		return Parcel{PID: p.PID, Context: t.Context, Recent: t.Mem.Consign(to)}
 	}
 	k.went[traveller{ID: p.PID}] = to
 	p.visited.Add(k.node.ID)
@@ -75,7 +74,7 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 		p.setTimers(p.timers)
 		delete(k.went, traveller{ID: p.PID})
 	}
-	p := k.processes[parcel.PID]
-	p.Space.Follow(parcel.Recent)
-	return p.addThread(parcel.Context)
+	t := k.processes[parcel.PID].addThread(parcel.Context)
+	t.Mem.Follow(parcel.Recent)
+	return t
 }

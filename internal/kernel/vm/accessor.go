@@ -25,7 +25,8 @@ type Accessor struct {
 
 	task        *node.Task
 	pins        []pageKey
-	inOrder     bool // this step has asked for a page, keeping only the pins before it
+	coming      []consignment // that were sent after it when it last moved
+	inOrder     bool          // this step has asked for a page, keeping only the pins before it
 	awaited     pageKey
 	awaitedFrom int64
 	search      search
@@ -66,6 +67,9 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 			x.use(o, key, p, write)
 			return p, nil
 		}
+	}
+	if err := x.awaitDelivery(key.Object.home); err != nil {
+		return p, err
 	}
 	m := x.Space.memory
 	x.pins = slices.DeleteFunc(x.pins, func(pinned pageKey) bool {

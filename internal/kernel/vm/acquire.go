@@ -70,10 +70,7 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	}
 	p := o.pages.at(r.Page.Index)
 	if p.line == nil {
-		p.line, p.mode = &pageLine{soundFrom: o.tenures + 1}, owned
-		if o.lines++; o.lines%256 == 0 && o.space != nil {
-			o.space.recount()
-		}
+		o.enlist(p)
 	}
 	if err := p.line.Lock(t); err != nil {
 		if r.Guess {
@@ -96,6 +93,14 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	p.line.Unlock(t)
 	o.tidy(p)
 	return grant, nil
+}
+
+// enlist gives a line to a page that the home owns.
+func (o *Object) enlist(p *page) {
+	p.line, p.mode = &pageLine{soundFrom: o.tenures + 1}, owned
+	if o.lines++; o.lines%256 == 0 && o.space != nil {
+		o.space.recount()
+	}
 }
 
 // tidy drops a page's line if the home has the only copy, and nobody wants one.

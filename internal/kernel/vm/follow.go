@@ -11,11 +11,14 @@ func init() { codec.Register(surrender{}) }
 type WorkingSet struct {
 	touches []touch
 	next    int
+	coming  []consignment // while the thread is on its way
 }
 
 type touch struct {
 	page  pageKey
 	write bool
+	// passed says that the page has been sent after the thread (consign.go).
+	passed bool
 }
 
 const workingSetPages = 64
@@ -28,19 +31,28 @@ func (w *WorkingSet) add(key pageKey, write bool) {
 		}
 	}
 	if len(w.touches) < workingSetPages {
-		w.touches = append(w.touches, touch{key, write})
+		w.touches = append(w.touches, touch{page: key, write: write})
 		return
 	}
-	w.touches[w.next] = touch{key, write}
+	w.touches[w.next] = touch{page: key, write: write}
 	w.next = (w.next + 1) % workingSetPages
 }
 
-// Follow asks for the working set of a thread that has arrived. The set holds only names: each grant
-// comes from its home, so one that was revoked on the way cannot be had.
-func (s *Space) Follow(w WorkingSet) {
+// Follow asks for the rest of the working set of a thread that has arrived. The set holds only names: each
+// grant comes from its home, so one that was revoked on the way cannot be had.
+func (x *Accessor) Follow(w WorkingSet) {
+	s := x.Space
+	x.coming = w.coming
+	for _, c := range w.coming {
+		s.memory.meet(c.Name)
+	}
 	var b batch
 	asked := uint64(0)
 	for _, t := range w.touches {
+		if t.passed {
+			s.memory.object(t.page.Object) // learns the home of its arena, which saves asking the root
+			continue
+		}
 		home := t.page.Object.home
 		if !s.memory.has(t.page, modeFor(t.write)) {
 			b.add(home, acquire{Page: t.page, Write: t.write, Guess: true, Follows: true})
@@ -65,25 +77,17 @@ func (o *Object) doubt(index uint64) {
 	o.flush(span{index, index + 1})
 }
 
-// Surrender sends home the pages of a working set that this kernel owns, as its thread leaves. They are
-// then there when the destination asks, which saves it the round trip of a recall.
-func (s *Space) Surrender(w WorkingSet) {
-	m := s.memory
-	for _, t := range w.touches {
-		if !t.write || t.page.Object.home == m.node.ID || !m.has(t.page, owned) || m.holds.find(t.page) != nil {
-			continue
-		}
-		o := m.object(t.page.Object)
-		o.surrender(t.page.Index, o.pages.at(t.page.Index))
-	}
-}
-
 func (o *Object) surrender(index uint64, p *page) {
 	returned := returnedPage{Page: pageKey{o.id, index}}
 	if p.frame != nil {
 		returned.Data = significant(p.frame.Bytes)
 	}
 	o.memory.node.Tell(o.id.home, surrender{returned, p.tenure})
+	o.letGo(index, p)
+}
+
+// letGo drops this kernel's copy of a page that it has sent away unasked.
+func (o *Object) letGo(index uint64, p *page) {
 	o.demote(index, p, absent)
 	p.lost, p.migratory = false, false // not in a fight
 }
@@ -106,10 +110,15 @@ func (s surrender) Deliver(n *node.Node, from node.ID) {
 	if p.line.tenure != s.Tenure {
 		return
 	}
-	p.line.Remove(from)
-	p.line.passers = nil
-	o.former.Add(from)
+	o.strike(p.line, from)
 	if p.line.exclusive, p.mode = false, owned; !o.fenced(s.Page.Index) {
 		o.tidy(p)
 	}
+}
+
+// strike takes an owner that has surrendered a page off its line.
+func (o *Object) strike(line *pageLine, owner node.ID) {
+	line.Remove(owner)
+	line.passers = nil
+	o.former.Add(owner)
 }

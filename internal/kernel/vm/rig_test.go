@@ -104,8 +104,7 @@ func (r *rig) store(on node.ID, addr uint64, value byte) *nodetest.Call {
 func (r *rig) migrate(from, to node.ID) {
 	x := r.threads[from]
 	x.Unpin()
-	x.Space.Surrender(x.Recent)
-	r.Nodes[from].Tell(to, arrival{x.Space.Name(), x.Recent})
+	r.Nodes[from].Tell(to, arrival{x.Space.Name(), x.Consign(to)})
 	x.Recent = WorkingSet{}
 	r.Nodes[from].Drain()
 }
@@ -115,7 +114,9 @@ type arrival struct {
 	Recent WorkingSet
 }
 
-func (a arrival) Deliver(n *node.Node, _ node.ID) { Attach(n, a.Space).Follow(a.Recent) }
+func (a arrival) Deliver(n *node.Node, _ node.ID) {
+	NewAccessor(Attach(n, a.Space), nil).Follow(a.Recent)
+}
 
 // guess asks for a page ahead of need, as the neighbour of a fault is.
 func (r *rig) guess(on node.ID, key pageKey, write bool) {

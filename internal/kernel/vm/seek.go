@@ -28,6 +28,9 @@ const mostTries = 7
 // locate does whatever it takes for Resolve to succeed, and returns the page: its bytes, and its frame
 // if the access is a write.
 func (x *Accessor) locate(addr uint64, access riscv.Access) (bytes *[PageSize]byte, f *frame, err error) {
+	if err := x.awaitMapping(addr); err != nil {
+		return nil, nil, err
+	}
 	a, m, err := x.Space.mapping(x.task, addr, access)
 	if err == nil {
 		bytes, f, err = x.locateIn(a, m, addr, access)

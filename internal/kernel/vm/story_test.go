@@ -1,7 +1,9 @@
 package vm
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	"rookery/internal/abi"
@@ -153,8 +155,10 @@ func (s *story) describe(body any) string {
 		return "recall " + s.names[b.Page]
 	case returnedPage:
 		return "here is " + s.content(b)
-	case surrender:
-		return "I give up " + s.content(b.returnedPage)
+	case *surrender:
+		return fmt.Sprintf("I give up %s, for k%d", s.contents(b.Pages), b.To)
+	case *delivery:
+		return fmt.Sprintf("for the thread: write %s, with %d mappings", s.contents(b.Pages), len(b.Mappings))
 	case *recallRange:
 		if b.Object.isFile() {
 			return "recall the range of " + s.names[pageKey{b.Object, 0}]
@@ -178,4 +182,12 @@ var verbs = [...]string{shared: "read", owned: "write"}
 
 func (s *story) content(p returnedPage) string {
 	return fmt.Sprintf("%s = %d", s.names[p.Page], append(p.Data, 0)[0])
+}
+
+func (s *story) contents(pages []passedPage) string {
+	var all []string
+	for _, p := range pages {
+		all = append(all, s.content(returnedPage{p.Page, p.Data.bytes}))
+	}
+	return cmp.Or(strings.Join(all, ", "), "nothing")
 }

@@ -36,6 +36,8 @@ type Memory struct {
 	records uint64
 	holds   holds
 	streams streams
+	// halfCome has the consignments of which either the thread or the pages have come.
+	halfCome map[node.Name]*node.Queue
 
 	// viewers are the spaces whose TLBs may show a file's pages.
 	viewers map[ObjectID][]*Space `codec:"-"`
@@ -46,7 +48,7 @@ type Memory struct {
 var part = node.NewPart(func(n *node.Node) *Memory {
 	return &Memory{
 		node: n, spaces: map[node.Name]*Space{}, files: map[ObjectID]*Object{},
-		futexes: map[FutexKey][]*sleeper{},
+		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{},
 	}
 })
 
