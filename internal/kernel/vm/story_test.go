@@ -155,7 +155,9 @@ func (s *story) describe(body any) string {
 		return "recall " + s.names[b.Page]
 	case returnedPage:
 		return "here is " + s.content(b)
-	case *surrender:
+	case surrender:
+		return "I give up " + s.content(b.returnedPage)
+	case *shipment:
 		return fmt.Sprintf("I give up %s, for k%d", s.contents(b.Pages), b.To)
 	case *delivery:
 		return fmt.Sprintf("for the thread: write %s, with %d mappings", s.contents(b.Pages), len(b.Mappings))
