@@ -109,6 +109,7 @@ func (k *Kernel) yield(t *proc.Thread) {
 	t.FireTimers()
 	k.leaveCore(t)
 	k.table.Queue.Yield(t)
+	k.sched.EndTrial(t)
 	k.sched.Churn(t)
 	k.sched.Balance()
 	k.settle()

@@ -82,6 +82,7 @@ type Plans struct {
 	Joined bool
 	// Gathering says that it goes there to stop a fight over pages.
 	Gathering bool
+	Trial     Trial
 	// Seeking says that room is being looked for.
 	Seeking bool
 	// Evicted says that it may not run here, and waits for room elsewhere.
@@ -95,6 +96,17 @@ type Plans struct {
 	// Pose is a hash of its registers at the end of its last slice.
 	Pose uint64
 }
+
+// A Trial is the short run that a new program has on a crowded kernel, before it is placed.
+type Trial uint8
+
+// The stages of a trial.
+const (
+	NoTrial Trial = iota
+	TrialDue
+	OnTrial
+	Tried
+)
 
 func (p *Process) addThread(c Context) *Thread {
 	k := p.table

@@ -13,7 +13,6 @@ type balancer struct {
 	seeking int   // proposals in progress
 	next    int64 // no proposal before this
 	backOff int64
-	forced  int64 // when the next move is due that Config.LeastMoves asks for
 }
 
 const (
@@ -62,17 +61,6 @@ func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 
 func free(t *proc.Thread) bool {
 	return !t.Plans.Seeking && t.Plans.Reservation == (node.Name{}) && len(t.Affinity) != 1
-}
-
-// Churn moves a thread that is running, if the chip's least rate of moves calls for one. A kernel that
-// has had nothing to move catches up on at most a second's worth.
-func (s *Scheduler) Churn(t *proc.Thread) {
-	n, b := s.node, &s.balancer
-	if n.Config.LeastMoves == 0 || n.Now() < b.forced || !free(t) || t.Ticks == t.Plans.Arrived {
-		return
-	}
-	b.forced = max(b.forced, n.Now()-node.Second) + node.Second*int64(n.Kernels())/int64(n.Config.LeastMoves)
-	s.propose(t, 0)
 }
 
 func (s *Scheduler) propose(t *proc.Thread, load int) {

@@ -16,6 +16,10 @@ const (
 	pinPatience   = 8 * node.Second
 	placePatience = 250 * node.Millisecond
 	retryAfter    = 10 * node.Millisecond
+
+	// trialTicks is how long a new program runs before it is placed. That costs less than a move does, and one
+	// that has ended by then needs none.
+	trialTicks = 32 << 10
 )
 
 // A Departure is a thread's last stop on its way from the kernel to the core: it goes to another kernel
@@ -67,7 +71,10 @@ func (d *Departure) Step(t *proc.Thread) error {
 }
 
 func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
-	n, newborn := s.node, t.Newborn
+	n, newborn := s.node, t.Newborn || t.Plans.Trial == proc.Tried
+	if t.Plans.Trial == proc.Tried {
+		t.Plans.Trial = proc.NoTrial
+	}
 	t.Newborn = false
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
 	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {
@@ -75,6 +82,10 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= t.Process.Settled {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
+		if t.Plans.Trial == proc.TrialDue {
+			t.Plans.Trial, t.Credit = proc.OnTrial, min(t.Credit, trialTicks)
+			return
+		}
 		d.reason, d.wish.load = crowded, others+1
 	} else if to, found := meetingPlace(t); found && to == n.ID {
 		s.settle(t)
@@ -123,5 +134,13 @@ func (s *Scheduler) settle(t *proc.Thread) {
 	if p.Together() && now >= p.Settled {
 		p.Settled = t.Truce
 		p.Gatherings++
+	}
+}
+
+// EndTrial follows a yield. It has a program whose trial is over placed before anything else runs.
+func (s *Scheduler) EndTrial(t *proc.Thread) {
+	if t.Plans.Trial == proc.OnTrial {
+		t.Plans.Trial, t.Attention = proc.Tried, true
+		s.table.Queue.Hurry(t)
 	}
 }

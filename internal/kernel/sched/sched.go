@@ -28,6 +28,7 @@ type Scheduler struct {
 	stalled int64
 
 	balancer balancer
+	churn    churn
 	pace     pace
 }
 

@@ -8,11 +8,6 @@ type Image struct {
 	heapStart, heapEnd uint64
 }
 
-type movedPage struct {
-	index uint64
-	data  []byte
-}
-
 // Movable reports whether the space can be packed: it has one user, and no other kernel has ever held
 // any of it.
 func (s *Space) Movable() bool { return s.users == 1 && !s.Spans() }

@@ -92,7 +92,8 @@ func (r *relocate) take(n *node.Node, taken *parcel) {
 		r.load.Mappings = append(r.load.Mappings, travelling{Mapping: m})
 	}
 	for _, p := range taken.Pages {
-		r.load.Pages = append(r.load.Pages, movedPage{p.index - r.Start>>pageShift + r.To>>pageShift, p.data})
+		p.index += r.To>>pageShift - r.Start>>pageShift
+		r.load.Pages = append(r.load.Pages, p)
 	}
 }
 
@@ -178,7 +179,7 @@ func (p *parcel) pack(a *arena, start, end uint64) {
 	}
 	for index, page := range a.pages.pages.each(spanOf(start, end)) {
 		if page.frame != nil {
-			p.Pages = append(p.Pages, movedPage{index, page.frame.data()})
+			p.Pages = append(p.Pages, a.difference(index, page.frame.Bytes))
 		}
 	}
 }
@@ -190,8 +191,7 @@ func (p *parcel) unpack(s *Space) {
 		s.learnArena(m.Mapping.Start>>arenaShift, n.ID).insert(m.arrive(n))
 	}
 	for _, moved := range p.Pages {
-		o := s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).pages
-		o.setFrame(o.pages.at(moved.index), s.memory.frameOf(moved.data))
+		s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).restore(moved)
 	}
 	s.recount()
 	n.Counters.PageTransfers += uint64(len(p.Pages))

@@ -69,7 +69,13 @@ func (m *Memory) Exhausted() bool { return m.Used() > m.node.Self().Memory }
 
 // Full reports that the kernel should refuse what can be refused. What is left is for page faults,
 // which cannot.
-func Full(n *node.Node) bool { return Of(n).Used() > n.Self().Memory/8*7 }
+func Full(n *node.Node) bool { return Spare(n) == 0 }
+
+// Spare is how many more bytes the kernel can take before it is Full.
+func Spare(n *node.Node) uint64 {
+	limit := n.Self().Memory / 8 * 7
+	return limit - min(limit, Of(n).Used())
+}
 
 // Invalidate makes the core ask again about every page, after the grant of a Right was recalled.
 func Invalidate(n *node.Node) { n.Core.FlushAll() }

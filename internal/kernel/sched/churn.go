@@ -1,0 +1,83 @@
+package sched
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register(askInvitation{}, invitation{}, (*inviting)(nil)) }
+
+// churn makes the moves that Config.LeastMoves asks for.
+//
+// In each period every kernel sends to one partner, and is the partner of one, so that no kernel fills up or runs
+// out of threads. It reserves room there for the whole period, and a move is then a single message.
+type churn struct {
+	due    int64 // when the next move is
+	period int64 // for which an invitation was last asked
+	room   invitation
+}
+
+// churnPeriod is short enough for an invitation to outlast it.
+const churnPeriod = reservationTime * 3 / 4
+
+// An invitation is room for whole processes of so many bytes in all. Like a reservation, it lapses.
+type invitation struct {
+	Name  node.Name
+	Bytes uint64
+	Given int64
+}
+
+type askInvitation struct{}
+
+func (askInvitation) Serve(t *node.Task) (any, error) {
+	n := t.Node
+	return invitation{n.NewName(), vm.Spare(n) / 4, n.Now()}, nil
+}
+
+func (i invitation) Install(n *node.Node) { Of(n).churn.room = i }
+
+// Churn moves a thread that is running, if one is due. A kernel that has had nothing to move catches up on at
+// most a second's worth.
+func (s *Scheduler) Churn(t *proc.Thread) {
+	n, c := s.node, &s.churn
+	if n.Config.LeastMoves == 0 || n.Now() < c.due || !free(t) || t.Ticks == t.Plans.Arrived || n.Kernels() == 1 {
+		return
+	}
+	now, p, partner := n.Now(), t.Process, s.invite()
+	switch size := p.Space.Resident(); {
+	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner):
+		s.propose(t, 0)
+	case now >= c.room.Given+reservationTime || size > c.room.Bytes || !t.MayRunOn(n, c.room.Name.Home):
+		return
+	default:
+		c.room.Bytes -= size
+		t.Plans.Reservation, t.Plans.Reserved, t.Plans.Joined, t.Attention = c.room.Name, c.room.Given, false, true
+	}
+	// It aims a sixteenth above the rate, since a thread may end before it leaves.
+	c.due = max(c.due, now-node.Second) + node.Second*15/16*int64(n.Kernels())/int64(n.Config.LeastMoves)
+}
+
+// invite returns this period's partner, whom it asks for room if it has not yet.
+func (s *Scheduler) invite() node.ID {
+	const scatter = 1_000_003 // a prime, so that every distance has its turn
+	n, c := s.node, &s.churn
+	period, kernels := n.Now()/churnPeriod, int64(n.Kernels())
+	partner := node.ID((int64(n.ID) + 1 + period*scatter%(kernels-1)) % kernels)
+	if period != c.period {
+		c.period = period
+		n.Spawn(&inviting{partner: partner})
+	}
+	return partner
+}
+
+// inviting waits for an invitation, which takes effect on arrival.
+type inviting struct {
+	partner node.ID
+	ask     node.Ask
+}
+
+func (i *inviting) Serve(t *node.Task) (any, error) {
+	return nil, i.ask.Do(t, i.partner, askInvitation{})
+}

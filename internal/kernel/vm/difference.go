@@ -1,0 +1,58 @@
+package vm
+
+import (
+	"math/bits"
+
+	"rookery/internal/riscv"
+)
+
+// A movedPage is a private page that goes with its mapping, as its difference from what lies beneath it: zeros, or
+// a file that every kernel can read. Most pages of a small process differ from that in a few lines.
+type movedPage struct {
+	index uint64
+	// lines has a bit for each line of the page that differs, and data has those lines.
+	lines uint64
+	data  []byte
+}
+
+const lineSize = PageSize / 64
+
+// beneath is what a private page showed before it was written, if that can never change, and otherwise zeros.
+func (a *arena) beneath(index uint64) *[PageSize]byte {
+	addr := index << pageShift
+	if m := a.find(addr); m != nil && m.Source != nil && m.Source.Object == (ObjectID{}) {
+		if page, ok := a.pages.space.resolveImmutable(m, m.sourcePage(addr).Index, riscv.Read); ok {
+			return page.Bytes
+		}
+	}
+	return &zeros
+}
+
+func (a *arena) difference(index uint64, page *[PageSize]byte) movedPage {
+	moved, base := movedPage{index: index}, a.beneath(index)
+	for at := 0; at < PageSize; at += lineSize {
+		if string(page[at:at+lineSize]) != string(base[at:at+lineSize]) {
+			moved.lines |= 1 << (at / lineSize)
+		}
+	}
+	moved.data = make([]byte, 0, bits.OnesCount64(moved.lines)*lineSize)
+	for at := range moved.offsets {
+		moved.data = append(moved.data, page[at:at+lineSize]...)
+	}
+	return moved
+}
+
+// restore is the reverse of difference, in an arena that has the page's mapping.
+func (a *arena) restore(moved movedPage) {
+	f, data := a.pages.memory.newFrame(a.beneath(moved.index)), moved.data
+	for at := range moved.offsets {
+		data = data[copy(f.Bytes[at:at+lineSize], data):]
+	}
+	a.pages.setFrame(a.pages.pages.at(moved.index), f)
+}
+
+// offsets yields where each line that differs begins.
+func (p movedPage) offsets(yield func(int) bool) {
+	for left := p.lines; left != 0 && yield(bits.TrailingZeros64(left)*lineSize); left &= left - 1 {
+	}
+}
