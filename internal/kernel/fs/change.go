@@ -116,7 +116,8 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 }
 
 func (p *Path) addName(t *node.Task, ask *node.Ask, e Entry) (Entry, error) {
-	return changePlace[Entry](t, ask, p.dir, p.name, func(at place) node.Request { return &addName{At: at, Entry: e} })
+	answer, err := changePlace[added](t, ask, p.dir, p.name, func(at place) node.Request { return &addName{At: at, Entry: e} })
+	return answer.Old, err
 }
 
 func (p *Path) makeFile(n *node.Node, file NewFile) error {
@@ -158,6 +159,12 @@ func (p *Path) Remove(t *node.Task, isDir bool) error {
 		return p.refuseUnlink(t, isDir)
 	}
 	m := p.progress()
+	if !isDir && !p.ask.Begun() && !m.removed.exists() {
+		m.removed = part.Of(t.Node).removeBorrowed(t.Node, p.dir, p.name)
+	}
+	if m.removed.exists() {
+		return dropLink(t, &m.second, p.dir.Volume.node(m.removed))
+	}
 	for {
 		if err := m.backoff.wait(t); err != nil {
 			return err

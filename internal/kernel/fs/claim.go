@@ -24,6 +24,9 @@ func changePlace[Answer any](t *node.Task, ask *node.Ask, dir Ref, name string, 
 		var request node.Request
 		if !ask.Begun() {
 			home = s.route(t.Node, dir, name)
+			if b := s.borrowed[lender{dir.Inode, home}]; b != nil && (b.Name == "" || b.covers(name)) {
+				s.giveBack(t.Node, lender{dir.Inode, home})
+			}
 			request = build(place{dir, name, s.dropName(dir, name)})
 		}
 		answer, err := node.Do[Answer](t, ask, home, request)
@@ -53,7 +56,11 @@ func (c *claim) lock(t *node.Task, p place) error {
 			return err
 		}
 	}
-	return c.slot.line.Lock(t)
+	if err := c.slot.line.Lock(t); err != nil || c.slot.loan == nil {
+		return err
+	}
+	c.shard.recall(t.Node, c.slot.loan)
+	return c.shard.waits.Wait(t)
 }
 
 func (c *claim) join(t *node.Task, p place) error {
@@ -140,9 +147,13 @@ func (c *claim) mayAdd(t *node.Task) error {
 func (c *claim) set(t *node.Task, e Entry) {
 	sh := c.shard
 	sh.subdirs += int32(count(e.isDir()) - count(c.slot.entry.isDir()))
-	sh.changed = stamp(t.Node)
-	sh.heat.note(sh.changed, t.From)
+	c.noteChange(t)
 	sh.put(t.Node, c.slot, e)
+}
+
+func (c *claim) noteChange(t *node.Task) {
+	c.shard.changed = stamp(t.Node)
+	c.shard.heat.note(c.shard.changed, t.From)
 }
 
 // release ends the claim, unless err is ErrWait. It returns err.

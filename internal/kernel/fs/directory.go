@@ -11,8 +11,8 @@ import (
 // What a directory's inode and its shards say to each other.
 
 func init() {
-	codec.Register((*reportChange)(nil), pollShard{}, polled{},
-		(*removeDirectory)(nil), sealShard{}, unsealShard{}, (*removeShard)(nil))
+	codec.Register((*reportChange)(nil), (*pollShard)(nil), polled{},
+		(*removeDirectory)(nil), (*sealShard)(nil), unsealShard{}, (*removeShard)(nil))
 }
 
 // reportChange tells a directory's inode that a shard is about to change. The shard then changes as it
@@ -46,18 +46,28 @@ type directoryState struct {
 // collect brings the attributes up to date with every change that has returned.
 func (in *inode) collect(t *node.Task, dir Ref, round *node.Round) error {
 	changing := in.directory.changing
-	if round.Len() == 0 && len(changing) == 1 && changing[0] == t.Node.ID {
-		pollShard{dir.Inode}.poll(t.Node).Install(t.Node)
+	poll := &pollShard{Dir: dir.Inode}
+	if round.Len() == 0 && len(changing) == 1 && changing[0] == t.Node.ID && !part.Of(t.Node).hasLent(dir.Inode) {
+		poll.poll(t.Node).Install(t.Node)
 		return nil
 	}
-	return round.AskAll(t, changing, pollShard{dir.Inode})
+	return round.AskAll(t, changing, poll)
 }
 
-type pollShard struct{ Dir node.Name }
+type pollShard struct {
+	Dir node.Name
 
-func (r pollShard) Serve(t *node.Task) (any, error) { return r.poll(t.Node), nil }
+	loans reclaim
+}
 
-func (r pollShard) poll(n *node.Node) polled {
+func (r *pollShard) Serve(t *node.Task) (any, error) {
+	if err := r.loans.step(t, part.Of(t.Node).shards[r.Dir]); err != nil {
+		return nil, err
+	}
+	return r.poll(t.Node), nil
+}
+
+func (r *pollShard) poll(n *node.Node) polled {
 	answer := polled{Dir: r.Dir, Shard: n.ID}
 	if sh := part.Of(n).shards[r.Dir]; sh != nil {
 		answer.Changed, answer.Subdirs, answer.Busy = sh.changed, sh.subdirs, len(sh.claimed) > 0
@@ -95,6 +105,7 @@ func (p polled) Install(n *node.Node) {
 type removeDirectory struct {
 	Dir Ref
 
+	loans         reclaim
 	homes         node.Set
 	seal, verdict node.Round
 	unlink        node.Ask
@@ -110,12 +121,15 @@ func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 		if sh.phase == moving {
 			return nil, sh.waits.Wait(t)
 		}
+		if err := r.loans.step(t, sh); err != nil {
+			return nil, err
+		}
 		if err := sh.seal(); err != nil {
 			return nil, err
 		}
 		r.homes = shardHomes(n, r.Dir, sh.spread)
 	}
-	if err := r.seal.AskAll(t, r.homes, sealShard{r.Dir}); err != nil {
+	if err := r.seal.AskAll(t, r.homes, &sealShard{Dir: r.Dir}); err != nil {
 		return nil, err
 	}
 	if refusal := r.refusal(); refusal != nil {
@@ -159,10 +173,17 @@ func (sh *shard) seal() error {
 	return nil
 }
 
-type sealShard struct{ Dir Ref }
+type sealShard struct {
+	Dir Ref
 
-func (r sealShard) Serve(t *node.Task) (any, error) {
+	loans reclaim
+}
+
+func (r *sealShard) Serve(t *node.Task) (any, error) {
 	sh, err := part.Of(t.Node).shard(t.Node, r.Dir)
+	if err == nil {
+		err = r.loans.step(t, sh)
+	}
 	if err != nil {
 		return nil, err
 	}

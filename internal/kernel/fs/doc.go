@@ -13,6 +13,8 @@
 // that is there, and thereby every name that is not. So a compiler's probes for headers cost one round
 // trip for each directory, and making an object file disturbs none of those who probe.
 //
+// Where files are short-lived, the kernel that makes one is lent its name, and renames and removes it with no message.
+//
 // A task holds at most two names, the two of a rename, and waits for the second only if it sorts
 // after the first. Where else it would have to wait for a name, it lets go and starts again.
 //

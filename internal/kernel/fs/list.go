@@ -15,7 +15,7 @@ import (
 // is the position that was last returned. So a name that is there throughout is listed exactly once,
 // whatever else changes, and nobody keeps a snapshot.
 
-func init() { codec.Register((*listing)(nil), (*List)(nil), listShard{}, page{}) }
+func init() { codec.Register((*listing)(nil), (*List)(nil), (*listShard)(nil), page{}) }
 
 // Listed is a name in a listing.
 type Listed struct {
@@ -62,9 +62,11 @@ type listShard struct {
 	Dir    Ref
 	After  uint64
 	Spread bool // as far as the asker knows
+
+	loans reclaim
 }
 
-func (r listShard) Serve(t *node.Task) (any, error) {
+func (r *listShard) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
 	sh, err := s.shard(n, r.Dir)
 	if err != nil {
@@ -72,6 +74,9 @@ func (r listShard) Serve(t *node.Task) (any, error) {
 	}
 	if sh.spread && !r.Spread {
 		return nil, errSpread
+	}
+	if err := r.loans.step(t, sh); err != nil {
+		return nil, err
 	}
 	var p page
 	view := func(name string, e Entry) Entry {
@@ -103,7 +108,7 @@ func (s *state) listWritable(t *node.Task, round *node.Round, dir Ref, after uin
 	if round.Len() == 0 {
 		spread := s.isSpread(t.Node, dir)
 		for _, home := range shardHomes(t.Node, dir, spread) {
-			round.Ask(t, home, listShard{dir, after, spread})
+			round.Ask(t, home, &listShard{Dir: dir, After: after, Spread: spread})
 		}
 	}
 	if err := round.Wait(); err != nil {

@@ -56,13 +56,18 @@ const (
 func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 	if sh := s.shards[dir.Inode]; sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
 		switch sl := sh.slots[name]; {
-		case sh.phase != inUse || sl != nil && sl.line.Busy():
+		case sh.phase != inUse || sl != nil && (sl.line.Busy() || sl.loan != nil):
 			return Entry{}, unknown
 		case sl == nil || sl.inBase && !sl.shadow:
 			return Entry{}, asInBase
 		default:
 			return sl.entry, known
 		}
+	}
+	if b := s.loanOf(n, dir, name); b != nil && b.Name == name {
+		return b.Entry, known
+	} else if b != nil {
+		return Entry{}, known
 	}
 	v := s.views[dir.Inode]
 	if v == nil {

@@ -9,10 +9,10 @@ import (
 // The requests that change one name, at its shard.
 
 func init() {
-	codec.Register((*addName)(nil), (*removeName)(nil), (*setParent)(nil), (*exposeName)(nil))
+	codec.Register((*addName)(nil), added{}, (*removeName)(nil), (*setParent)(nil), (*exposeName)(nil))
 }
 
-// addName makes a name, unless it is there. It answers with what was there.
+// addName makes a name, unless it is there. Its answer is an added.
 type addName struct {
 	At    place
 	Entry Entry
@@ -21,29 +21,45 @@ type addName struct {
 }
 
 func (r *addName) Serve(t *node.Task) (any, error) {
-	old, err := r.step(t)
-	return old, r.claim.release(t, err)
+	answer, err := r.step(t)
+	return answer, r.claim.release(t, err)
 }
 
-func (r *addName) step(t *node.Task) (Entry, error) {
+// added has what was there already, or else perhaps a loan of the new name.
+type added struct {
+	Old  Entry
+	Home node.ID
+	Loan *borrowed
+}
+
+func (a added) Install(n *node.Node) {
+	if a.Loan != nil {
+		part.Of(n).borrow(n, a.Home, a.Loan)
+	}
+}
+
+func (r *addName) step(t *node.Task) (added, error) {
 	c := &r.claim
 	if err := c.lock(t, r.At); err != nil {
-		return Entry{}, err
+		return added{}, err
 	}
 	if c.slot.entry.exists() {
-		return c.slot.entry, nil
+		return added{Old: c.slot.entry}, nil
 	}
 	if c.class == nil && part.Of(t.Node).names >= capacity(t.Node) {
-		return Entry{}, abi.ENOSPC
+		return added{}, abi.ENOSPC
 	}
 	if err := c.prepare(t, true); err != nil {
-		return Entry{}, err
+		return added{}, err
 	}
 	if err := c.mayAdd(t); err != nil {
-		return Entry{}, err
+		return added{}, err
+	}
+	if loan := c.lend(t, r.Entry); loan != nil {
+		return added{Home: t.Node.ID, Loan: loan}, nil
 	}
 	c.set(t, r.Entry)
-	return Entry{}, nil
+	return added{}, nil
 }
 
 // removeName takes a name away, and answers with what it stood for. A directory goes with its name.
@@ -82,6 +98,7 @@ func (r *removeName) step(t *node.Task) (Entry, error) {
 			return old, err
 		}
 	}
+	c.shard.noteOwn(t, old)
 	c.set(t, Entry{})
 	return old, nil
 }

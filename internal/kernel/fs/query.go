@@ -15,6 +15,7 @@ import (
 type progress struct {
 	step    uint8
 	made    Ref
+	removed Entry // under a loan
 	second  node.Ask
 	open    opened
 	namer   Namer

@@ -47,10 +47,14 @@ func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 	case !p.dir.Volume.writable():
 		return abi.EROFS
 	}
-	replaced, err := p.move(t, move{
+	what := move{
 		From: place{Dir: p.dir, Name: p.name}, To: place{Dir: to.dir, Name: to.name},
 		Flags: flags, FromDir: p.rest != "", ToDir: to.rest != "",
-	})
+	}
+	if !p.ask.Begun() && part.Of(t.Node).moveBorrowed(t.Node, &what) {
+		return nil
+	}
+	replaced, err := p.move(t, what)
 	if err != nil {
 		return err
 	}
@@ -128,6 +132,9 @@ func (r *moveFrom) step(t *node.Task) (Entry, error) {
 	case m.exchange():
 		c.set(t, old)
 		return Entry{}, nil
+	}
+	if !m.changesParent() && m.To.Name == stem(m.From.Name) {
+		c.shard.noteOwn(t, moved)
 	}
 	c.set(t, Entry{})
 	return old, nil

@@ -17,7 +17,7 @@ type shard struct {
 	dir    Ref
 	spread bool
 	phase  phase
-	waits  node.Queue // for the phase to change
+	waits  node.Queue // for the phase to change, or a loan to end
 
 	// slots has the names that differ from the base, are granted singly, or are claimed.
 	slots   map[string]*slot
@@ -40,6 +40,10 @@ type shard struct {
 	changed  int64
 	subdirs  int32 // added since it last asked
 
+	loans      []*loan
+	favour     int
+	reclaiming int // tasks that wait for all loans to be back
+
 	heat     heat
 	tooLarge bool // to be spread
 }
@@ -59,6 +63,7 @@ type slot struct {
 	entry    Entry
 	position uint64 // in added, if it is there
 	line     coherence.Line
+	loan     *loan
 	claims   int32
 	class    uint8
 	asked    uint8
@@ -135,7 +140,7 @@ func (sh *shard) slot(n *node.Node, name string) *slot {
 }
 
 func (sh *shard) tidy(sl *slot) {
-	if !sl.shadow && sl.position == 0 && sl.claims == 0 && sl.line.Unused() {
+	if !sl.shadow && sl.position == 0 && sl.claims == 0 && sl.loan == nil && sl.line.Unused() {
 		delete(sh.slots, sl.name)
 	}
 }

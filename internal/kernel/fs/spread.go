@@ -111,6 +111,11 @@ func (sh *shard) startSpreading(n *node.Node) {
 	if sh.spread || sh.tooLarge || sh.phase != inUse || len(sh.claimed) > 0 {
 		return
 	}
+	if len(sh.loans) > 0 {
+		sh.recall(n, sh.loans...)
+		sh.favour = -mostFavour
+		return
+	}
 	var weights [maxShards]int
 	for sl := range sh.differences {
 		weights[shardIndex(n, sl.name)] += max(1, sl.entry.weight())

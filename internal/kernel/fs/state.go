@@ -29,6 +29,8 @@ type state struct {
 	// asking counts the requests under way whose answers may be grants.
 	asking int
 
+	borrowed map[lender]*borrowed
+
 	// uses are the files of other kernels that are open here.
 	uses map[node.Name]use
 
@@ -43,7 +45,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		shards: map[node.Name]*shard{}, inodes: map[node.Name]*inode{}, locks: map[Ref]*lockTable{},
 		jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{},
 		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
-		uses: map[node.Name]use{}, sharedMoves: new(coherence.Line),
+		uses: map[node.Name]use{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 	}
 })
 
