@@ -70,3 +70,44 @@ func TestProcessesStayWithTheirBusyFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) {
+	chip := sim.New(sim.Options{Kernels: 3, Unsynced: true, Factory: compile(t, "testdata/newborns.c").factory(3, 0)})
+	defer chip.Close()
+	finish, err := start(chip)
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Forced moves must not gather the processes on the fast cores, which would leave the others nothing to move.
+func TestForcedMovesKeepTheirRate(t *testing.T) {
+	const kernels, rate = 8, 160
+	guest := compile(t, "testdata/dozers.c")
+	config := guest.config(kernels, rate)
+	config.Cores[0].Hertz, config.Cores[1].Hertz = 3e9, 3e9
+	chip := sim.New(sim.Options{Kernels: kernels, Unsynced: true, Factory: func(id int, send machine.Send) machine.Machine {
+		return kernel.New(config, id, kernel.Host{Disk: &guest.disk}, send)
+	}})
+	defer chip.Close()
+	if _, err := start(chip); err != nil {
+		t.Fatal(err)
+	}
+	runFor := func(d time.Duration) (moves, messages uint64) {
+		if err := chip.RunFor(d); err != nil {
+			t.Fatal(err)
+		}
+		for _, n := range nodesOf(chip, kernels) {
+			moves, messages = moves+n.Counters.Migrations, messages+n.Counters.Messages
+		}
+		return moves, messages
+	}
+	moves, messages := runFor(2 * time.Second)
+	laterMoves, laterMessages := runFor(3 * time.Second)
+	if moves, messages = laterMoves-moves, laterMessages-messages; moves < 3*rate || messages > moves*5/4 {
+		t.Errorf("three seconds had %d moves and %d messages; want %d moves, of about one message each", moves, messages, 3*rate)
+	}
+}

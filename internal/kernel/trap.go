@@ -79,7 +79,7 @@ func (k *Kernel) start(t *proc.Thread, first trap) {
 	switch {
 	case t.Task.Busy():
 		if t.Task.Crossed {
-			k.sched.Stalled()
+			k.sched.Stalled(t)
 		}
 		k.table.Current = nil
 	case t.Gone():

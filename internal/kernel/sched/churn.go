@@ -19,8 +19,14 @@ type churn struct {
 	room   invitation
 }
 
-// churnPeriod is short enough for an invitation to outlast it.
-const churnPeriod = reservationTime * 3 / 4
+const (
+	// churnPeriod is short enough for an invitation to outlast it.
+	churnPeriod = reservationTime * 3 / 4
+	// A thread that has waited for another kernel within afterStall ticks is about to use what it got, which stays
+	// here. It is moved only when no other has turned up within churnGrace.
+	afterStall = 1000
+	churnGrace = 100 * node.Millisecond
+)
 
 // An invitation is room for whole processes of so many bytes in all. Like a reservation, it lapses.
 type invitation struct {
@@ -43,6 +49,9 @@ func (i invitation) Install(n *node.Node) { Of(n).churn.room = i }
 func (s *Scheduler) Churn(t *proc.Thread) {
 	n, c := s.node, &s.churn
 	if n.Config.LeastMoves == 0 || n.Now() < c.due || !free(t) || t.Ticks == t.Plans.Arrived || n.Kernels() == 1 {
+		return
+	}
+	if t.Ticks < t.Plans.Stalled+afterStall && n.Now() < c.due+churnGrace {
 		return
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()

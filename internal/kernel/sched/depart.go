@@ -83,7 +83,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {
-			t.Plans.Trial, t.Credit = proc.OnTrial, min(t.Credit, trialTicks)
+			t.Plans.Trial, t.Credit = proc.OnTrial, trialTicks
 			return
 		}
 		d.reason, d.wish.load = crowded, others+1

@@ -69,7 +69,7 @@ func (s *Scheduler) BeginWindow() {
 func (s *Scheduler) EndWindowInputs() { s.naps.WakeAll() }
 
 // Stalled notes that a thread has begun to wait for another kernel.
-func (s *Scheduler) Stalled() { s.stalled = s.node.Now() }
+func (s *Scheduler) Stalled(t *proc.Thread) { s.stalled, t.Plans.Stalled = s.node.Now(), t.Ticks }
 
 // Fetching notes that a thread has begun to wait for a page, or has stopped.
 func (s *Scheduler) Fetching(begun bool) {
