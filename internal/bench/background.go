@@ -12,7 +12,7 @@ import (
 )
 
 // Backgrounds names the workloads that can run again and again on a chip that somebody else owns, and breaks.
-var Backgrounds = []string{"build", "day", "unmap", "revoke", "migrate", "hotpage", "grind"}
+var Backgrounds = []string{"build", "day", "unmap", "revoke", "migrate", "hotpage", "thrice", "grind"}
 
 // A Round is one run of a background workload.
 type Round struct {
