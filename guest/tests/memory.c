@@ -293,6 +293,37 @@ CASE(truncation_takes_private_copies_away) {
     CHECK_ERR(write(fd, p + 2 * PAGE, 1), EFAULT);
 }
 
+/* Each CPU maps many small regions. One reads them all, again and again, as they change, go and come back. */
+CASE(many_small_regions_are_seen_as_they_are_now) {
+    enum { OWNERS = 7, REGIONS = 6 };
+    char *areas[OWNERS];
+    leave_memory_behind();
+    for (int owner = 0; owner < OWNERS; owner++) {
+        on_cpu(owner);
+        areas[owner] = OK(mmap(NULL, 2 * REGIONS * PAGE, PROT_NONE, ANON, -1, 0));
+    }
+    for (int owner = 0; owner < OWNERS; owner++) OK(munmap(areas[owner], 2 * REGIONS * PAGE));
+    for (int step = 0; step < 12; step++) {
+        for (int owner = 0; owner < OWNERS; owner++) {
+            on_cpu(owner + step / 8);
+            for (int n = 0; n < REGIONS; n++) {
+                char *p = areas[owner] + 2 * n * PAGE;
+                if (step % 4 == 0) OK(mmap(p, PAGE, RW, ANON | MAP_FIXED_NOREPLACE, -1, 0));
+                if (step % 4 < 2) p[n * 800] = step + owner + 1;
+                if (step % 4 == 2) OK(mprotect(p, PAGE, n % 2 ? PROT_NONE : PROT_READ));
+                if (step % 4 == 3) OK(munmap(p, PAGE));
+            }
+        }
+        on_cpu(OWNERS);
+        for (int owner = 0; owner < OWNERS; owner++)
+            for (int n = 0; n < REGIONS - (step % 4 == 0); n++) { /* the last stays untouched at first */
+                char *p = areas[owner] + 2 * n * PAGE;
+                if (step % 4 < 2) CHECK_EQ(p[n * 800], step + owner + 1);
+                else CHECK_EQ(READ_RAISES(p), step % 4 == 3 || n % 2 ? SIGSEGV : 0);
+            }
+    }
+}
+
 static atomic_long *protected_counter;
 static atomic_int *adders_done;
 

@@ -32,6 +32,8 @@ func (k pageKey) before(other pageKey) bool {
 type pageLine struct {
 	coherence.Line
 	exclusive bool
+	// offered says that kernels that are not listed may have copies to read (offer.go).
+	offered bool
 	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
 	tenure  uint64
 	passers node.Set
@@ -68,9 +70,12 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	if o.fenced(r.Page.Index) {
 		return nil, o.unfenced.Wait(t)
 	}
-	p := o.pages.at(r.Page.Index)
-	if p.line == nil {
-		o.enlist(p)
+	p := o.lined(r.Page.Index)
+	if p.line.offered && r.Write {
+		if r.Guess {
+			return nil, nil
+		}
+		return nil, t.Fetch(t.Node.ID, withdrawOffer{r.Page})
 	}
 	if err := p.line.Lock(t); err != nil {
 		if r.Guess {
@@ -95,17 +100,21 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	return grant, nil
 }
 
-// enlist gives a line to a page that the home owns.
-func (o *Object) enlist(p *page) {
-	p.line, p.mode = &pageLine{soundFrom: o.tenures + 1}, owned
-	if o.lines++; o.lines%256 == 0 && o.space != nil {
-		o.space.recount()
+// lined returns a page's record at the home, with a line.
+func (o *Object) lined(index uint64) *page {
+	p := o.pages.at(index)
+	if p.line == nil {
+		p.line, p.mode = &pageLine{soundFrom: o.tenures + 1}, owned
+		if o.lines++; o.lines%256 == 0 && o.space != nil {
+			o.space.recount()
+		}
 	}
+	return p
 }
 
 // tidy drops a page's line if the home has the only copy, and nobody wants one.
 func (o *Object) tidy(p *page) {
-	if p.line.Unused() {
+	if p.line.Unused() && !p.line.offered {
 		p.line, p.mode = nil, absent
 		o.lines--
 	}

@@ -32,10 +32,12 @@ const (
 // An arena is a large aligned part of an address space, with a home of its own. There, mappings is the
 // truth. Elsewhere it holds the copies that have been granted.
 type arena struct {
-	number   uint64
-	mappings []*Mapping // in order
-	pages    *Object
-	last     *Mapping `codec:"-"` // what find last found
+	number    uint64
+	mappings  []*Mapping // in order
+	pages     *Object
+	offers    offers
+	vacancies vacancies
+	last      *Mapping `codec:"-"` // what find last found
 }
 
 func (a *arena) home() node.ID    { return a.pages.id.home }
@@ -185,6 +187,8 @@ type fetchMapping struct {
 	Addr  uint64
 	// Access, if it is not 0, asks for the page as well, which saves a round trip.
 	Access riscv.Access
+	// Touring asks for an offer of the next mappings (offer.go).
+	Touring bool
 }
 
 func (r fetchMapping) Serve(t *node.Task) (any, error) {
@@ -199,9 +203,15 @@ func (r fetchMapping) Serve(t *node.Task) (any, error) {
 	a.pages.line.Unlock(t)
 	m := a.find(r.Addr)
 	if m == nil {
+		if r.Access != 0 {
+			a.grantHoles(t.From, r.Addr)
+		}
 		return nil, abi.EFAULT
 	}
 	m.holders.Add(t.From)
+	if r.Touring && a.canOffer(m) {
+		t.Node.Tell(t.From, a.offer(t.From, m.End))
+	}
 	a.pages.lend(t.From)
 	grant := mappingGrant{r.Arena, m.part(m.Start, m.End)}
 	if !m.written || m.Prot&r.Access == 0 {

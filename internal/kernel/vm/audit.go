@@ -13,7 +13,7 @@ import (
 //
 //   - Each page has one owner, or only readers, whose copies are equal.
 //   - Each copy of a page or of a mapping is known to its home.
-//   - No copy of a mapping allows what its home does not.
+//   - No copy of a mapping allows what its home does not, and no known hole is mapped.
 func Audit(nodes []*node.Node) error {
 	for _, n := range nodes {
 		for _, o := range Of(n).objects() {
@@ -67,7 +67,8 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		}
 		line := home.pages.get(index).line
 		passing := line != nil && line.passers.Has(me) && p.tenure < line.tenure
-		if listed := passing || line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
+		taken := line != nil && line.offered && p.mode == shared && home.arena().offers.holders.Has(me)
+		if listed := passing || taken || line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
 			return fmt.Errorf("the home does not know of this copy of page %#x", index)
 		}
 		for _, n := range nodes {
@@ -90,14 +91,23 @@ func auditMappings(o, home *Object) error {
 	if o.space == nil {
 		return nil
 	}
-	start := uint64(o.id.arena-1) << arenaShift
-	truth := home.space.arenaAt(start)
-	for _, copied := range o.space.arenaAt(start).mappings {
+	truth, me := home.arena(), o.memory.node.ID
+	for _, hole := range o.arena().vacancies.holes {
+		if !home.fenced(hole.First) && len(truth.within(hole.First<<pageShift, hole.End<<pageShift)) > 0 {
+			return fmt.Errorf("it knows a hole at page %#x, where something is mapped", hole.First)
+		}
+	}
+	for _, open := range o.arena().offers.open {
+		if line := home.pages.get(open.Start >> pageShift).line; line == nil || !line.offered || !truth.offers.holders.Has(me) {
+			return fmt.Errorf("its offer at %#x has been withdrawn", open.Start)
+		}
+	}
+	for _, copied := range o.arena().mappings {
 		if !truth.covers(copied.Start, copied.End) {
 			return fmt.Errorf("its mapping at %#x has outlived an unmap", copied.Start)
 		}
 		for _, m := range truth.within(copied.Start, copied.End) {
-			if m.Prot != copied.Prot || m.right() != copied.right() || !m.holders.Has(o.memory.node.ID) {
+			if m.Prot != copied.Prot || m.right() != copied.right() || !m.holders.Has(me) && !truth.offers.holders.Has(me) {
 				return fmt.Errorf("its mapping at %#x is not what the home has, or is unknown there", copied.Start)
 			}
 		}

@@ -75,6 +75,7 @@ func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) 
 		if action >= Replace {
 			e.travelling = e.Mapping.export(t.Node)
 		}
+		a.pages.space.tour.end()
 		if e.Release = a.release(action, start, end); action == Protect {
 			a.expectUse(e.Mapping)
 		}
@@ -195,19 +196,62 @@ func (s *Source) denies(shared bool, prot riscv.Access) bool {
 }
 
 func (e *edit) recall(t *node.Task, a *arena) error {
-	start, end := e.Mapping.Start, e.Mapping.End
-	recall := recallRange{Object: e.Arena, Spans: [2]span{spanOf(start, end)}, Pages: discardPages, Mappings: true}
+	pages, o := spanOf(e.Mapping.Start, e.Mapping.End), a.pages
+	recall := recallRange{Object: e.Arena, Spans: [2]span{pages}, Pages: discardPages, Mappings: true}
+	var occupied span
 	switch e.Action {
 	case Probe:
 		return nil
 	case Discard:
 		recall.Mappings = false
-		return a.pages.reclaim(t, recall, nil)
 	case Protect:
 		recall.Pages, recall.Patient = leavePages, true
+	case Fill, Replace:
+		occupied = pages
 	}
-	holders := a.holders(start, end)
-	e.Release.spare(t, a.pages, recall, holders)
+	holders, err := a.prepare(t, recall, occupied)
+	if err != nil {
+		return err
+	}
+	if o.fence == nil && (len(holders) > 0 || e.Release.Made) {
+		recall.Vacate = e.Action == Unmap && a.vacancies.wanted(holders)
+		o.raiseFence(recall, holders)
+		if e.Release.holds(o, t.From) {
+			o.fence.holders.Remove(t.From)
+		}
+		if recall.Vacate {
+			a.vacancies.list(pages, o.fence.holders)
+		}
+	}
+	return o.reclaim(t, recall, holders)
+}
+
+// prepare comes before a reclaim. It takes back the offers of its ranges, and the holes of a range that is
+// to be occupied, and returns the holders of the mappings that it recalls.
+func (a *arena) prepare(t *node.Task, recall recallRange, occupied span) (holders node.Set, err error) {
+	if err := a.occupy(t, occupied); err != nil {
+		return nil, err
+	}
+	for _, s := range recall.Spans {
+		if s.First >= s.End {
+			continue
+		}
+		if err := a.withdraw(t, s); err != nil {
+			return nil, err
+		}
+		if recall.Mappings {
+			holders.AddAll(a.holders(s.First<<pageShift, s.End<<pageShift))
+		}
+	}
+	return holders, nil
+}
+
+// reclaim is prepare, and then Object.reclaim.
+func (a *arena) reclaim(t *node.Task, recall recallRange, occupied span) error {
+	holders, err := a.prepare(t, recall, occupied)
+	if err != nil {
+		return err
+	}
 	return a.pages.reclaim(t, recall, holders)
 }
 

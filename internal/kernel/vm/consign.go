@@ -118,8 +118,8 @@ func (s *shipment) sendOwn(m *Memory) {
 	d := &delivery{Name: s.Name}
 	for _, given := range s.Pages {
 		o := m.object(given.Page.Object)
-		if p := o.pages.at(given.Page.Index); p.line == nil && !o.fenced(given.Page.Index) {
-			o.enlist(p)
+		if index := given.Page.Index; o.pages.get(index).line == nil && !o.fenced(index) {
+			o.lined(index)
 			d.add(o, given, s.To)
 		}
 	}

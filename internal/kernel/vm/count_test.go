@@ -102,6 +102,57 @@ func TestFarCallerIsNotRecalled(t *testing.T) {
 	}
 }
 
+// Kernel 2 reads twenty small regions of kernel 0, and kernel 1 a few of them. They are unmapped, tried and mapped again.
+func TestToursAndHolesSaveRoundTrips(t *testing.T) {
+	const regions = 20
+	r := newRig(t, 3)
+	region := func(n int) Mapping { return private(address(0, 0)+uint64(n)*2*PageSize, 1) }
+	// each adds up the round trips of a call on the first so many regions.
+	each := func(count int, want error, call func(Mapping) *nodetest.Call) (trips int) {
+		for n := range count {
+			c := call(region(n))
+			if trips += r.Settle().Hops / 2; !c.Done || c.Err != want {
+				t.Fatalf("the call on region %d ended with %v, want %v", n, c.Err, want)
+			}
+			if err := Audit(r.Nodes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return trips
+	}
+	load := func(on node.ID) func(Mapping) *nodetest.Call {
+		return func(m Mapping) *nodetest.Call { return r.load(on, m.Start) }
+	}
+	fill := func(m Mapping) *nodetest.Call { return r.change(0, Fill, m) }
+	unmap := func(m Mapping) *nodetest.Call { return r.change(0, Unmap, m) }
+	want := func(what string, got, want int) {
+		if t.Helper(); got != want {
+			t.Errorf("%s took %d round trips, want %d", what, got, want)
+		}
+	}
+	r.finish(r.change(0, Fill, private(address(0, 1), 1)))
+	for on := range node.ID(3) {
+		r.finish(r.store(on, address(0, 1), 1))
+	}
+	for round := range 2 {
+		want("mapping", each(regions, nil, fill), round)
+		want("reading all", each(regions, nil, load(2)), faultsBeforeOffers+1)
+		want("reading a few", each(5, nil, load(1)), faultsBeforeOffers+1)
+		want("unmapping", each(5, nil, unmap), 5+1)
+		if got := r.finish(unmap(region(5))); got.Hearers.Has(1) {
+			t.Error("kernel 1 heard of a region that it was offered and never touched")
+		}
+		each(regions, nil, unmap)
+		want("trying them", each(regions, ErrUnmapped, load(2)), 1-round)
+		r.threads[2].Space.tour.end()
+	}
+	for _, trips := range []int{1, 1, 0} { // kernel 2 no longer tries them
+		want("mapping", each(1, nil, fill), trips)
+		each(1, nil, load(2))
+		each(1, nil, unmap)
+	}
+}
+
 // Two threads away from the home take turns to read a page and then write it. Each soon asks for
 // ownership at its read, so that a turn is one transfer.
 func TestTakingTurnsIsOneTransferEach(t *testing.T) {

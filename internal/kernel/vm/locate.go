@@ -140,10 +140,13 @@ func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena,
 	if m := a.find(addr); m != nil {
 		return a, m, nil
 	}
-	if a.pages.atHome() {
+	if a.pages.atHome() || a.vacancies.use(addr>>pageShift) {
 		return nil, nil, ErrUnmapped
 	}
-	return a, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access})
+	if m := a.takeUp(addr); m != nil {
+		return a, m, nil
+	}
+	return a, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access, a.wantsOffer(access)})
 }
 
 // locateIn is locate, once the mapping is here.

@@ -76,6 +76,9 @@ func (m *Memory) file(id ObjectID) *Object {
 	return m.files[id]
 }
 
+// arena returns the arena whose pages these are.
+func (o *Object) arena() *arena { return o.space.arenaAt(uint64(o.id.arena-1) << arenaShift) }
+
 func (o *Object) atHome() bool { return o.id.home == o.memory.node.ID }
 
 // modeOf says what this kernel may do with a page of o.

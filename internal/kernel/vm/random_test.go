@@ -14,7 +14,7 @@ import (
 var fights = flag.Uint64("seeds", 1000, "how many random fights to run")
 
 // TestEveryLoadSeesTheLastStore has four kernels fight over two private pages and two of a file, and
-// migrate, guess, map anew, read and truncate, while messages arrive in random order.
+// migrate, guess, take offers, map anew, read and truncate, while messages arrive in random order.
 func TestEveryLoadSeesTheLastStore(t *testing.T) {
 	seeds := *fights
 	if testing.Short() {
@@ -79,6 +79,8 @@ func (f *fight) begin(on node.ID) *nodetest.Call {
 		return f.access(on, addr, riscv.Read, func(b *byte) any { f.see(addr, *b); return nil })
 	case choice < 5:
 		return f.access(on, addr, riscv.Write, func(b *byte) any { f.see(addr, *b); *b++; f.truth[addr] = *b; return nil })
+	case choice < 6 && on != fightHome && f.random.IntN(2) == 0:
+		f.askOffer(on, privatePages)
 	case choice < 6:
 		f.guess(on, f.keyOf(addr), f.random.IntN(2) == 0)
 	case on == fightHome:

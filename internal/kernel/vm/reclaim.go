@@ -95,6 +95,8 @@ type recallRange struct {
 	Pages    fate
 	Mappings bool
 	Cuts     bool
+	// Vacate says that the range is being unmapped, and may be kept as a hole (vacancy.go).
+	Vacate bool
 	// Doomed pages are discarded, whatever Pages says.
 	Doomed   span
 	Promises []promise
@@ -147,7 +149,10 @@ func (r *recallRange) giveUp(t *node.Task, o *Object) {
 			continue
 		}
 		if r.Mappings {
-			o.space.arenaAt(s.First<<pageShift).remove(s.First<<pageShift, s.End<<pageShift)
+			a := o.arena()
+			if a.remove(s.First<<pageShift, s.End<<pageShift); r.Vacate {
+				a.vacancies.learn(s)
+			}
 		}
 		if r.Pages == returnPages {
 			for index, p := range o.pages.each(s) {

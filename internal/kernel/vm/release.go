@@ -67,13 +67,8 @@ func (o *Object) releasePages(s span) bool {
 	return true
 }
 
-// spare begins a recall that leaves the caller out, if its release still holds.
-func (r release) spare(t *node.Task, o *Object, recall recallRange, others node.Set) {
-	if r.Made && o.fence == nil && o.lent[t.From] == r.Received {
-		o.raiseFence(recall, others)
-		o.fence.holders.Remove(t.From)
-	}
-}
+// holds reports whether the home may leave the caller out of a recall that it begins now.
+func (r release) holds(o *Object, caller node.ID) bool { return r.Made && o.lent[caller] == r.Received }
 
 // expectUse asks for a small range that is being protected from afar, right behind the request.
 func (a *arena) expectUse(m *Mapping) {
@@ -81,6 +76,6 @@ func (a *arena) expectUse(m *Mapping) {
 		return
 	}
 	var b batch
-	b.add(a.home(), fetchMapping{a.pages.id, m.Start, riscv.Read})
+	b.add(a.home(), fetchMapping{Arena: a.pages.id, Addr: m.Start, Access: riscv.Read})
 	b.start(a.node())
 }

@@ -158,7 +158,7 @@ func (x *exchange) replace(t *node.Task, a *arena) (taken any, err error) {
 	if x.Step == collect {
 		recall.Pages = returnPages
 	}
-	if err := a.pages.reclaim(t, recall, a.holders(x.Start, x.End)); err != nil {
+	if err := a.reclaim(t, recall, pages); err != nil {
 		return nil, err
 	}
 	if x.Step == collect {

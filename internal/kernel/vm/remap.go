@@ -76,9 +76,7 @@ func (r remap) move(t *node.Task, a *arena, to uint64) error {
 		left, covered = left+kept, covered+kept
 	}
 	recall.Spans = [2]span{spanOf(left, end), spanOf(covered, to+r.NewSize)}
-	holders := a.holders(left, end)
-	holders.AddAll(a.holders(covered, to+r.NewSize))
-	if err := a.pages.reclaim(t, recall, holders); err != nil {
+	if err := a.reclaim(t, recall, recall.Spans[1]); err != nil {
 		return err
 	}
 	if to != r.Start {

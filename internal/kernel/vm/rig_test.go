@@ -126,6 +126,15 @@ func (r *rig) guess(on node.ID, key pageKey, write bool) {
 	r.Nodes[on].Drain()
 }
 
+// askOffer asks an arena for an offer, as a tour does.
+func (r *rig) askOffer(on node.ID, addr uint64) {
+	var b batch
+	id := r.keyOf(addr).Object
+	b.add(id.home, askOffer{id})
+	b.start(r.Nodes[on])
+	r.Nodes[on].Drain()
+}
+
 // keyOf names the page at an address that its arena's home has mapped.
 func (r *rig) keyOf(addr uint64) pageKey {
 	a := r.threads[addr>>arenaShift-firstFreeArena].Space.arenaAt(addr)

@@ -25,6 +25,7 @@ type Space struct {
 	// mapsShared says that there has been a shared mapping.
 	mapsShared bool
 	records    uint64 // its share of Memory.records
+	tour       tour
 	watched    bool
 	frozen     bool
 	thawed     node.Queue

@@ -127,7 +127,7 @@ func (s *story) describe(body any) string {
 		return "done"
 	case abi.Errno:
 		return b.Error()
-	case findArena, arenaGrant:
+	case findArena, arenaGrant, holeGrant:
 		return ""
 	case fetchMapping:
 		return "what is mapped at " + s.nameAt(b.Addr) + "?"
