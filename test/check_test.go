@@ -69,8 +69,7 @@ var plantedBugs = []struct {
 		edit("replica/majority.go", "t-m.stamp < majorityLease", "true"),
 	}},
 	{"skipping a holder in the recall of a mapping", "--kernels 5 --faults=", "promise 2.*mapping", []rig.Edit{
-		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, a.holders(start, end))",
-			"holders := a.holders(start, end)\nreturn a.pages.reclaim(t, recall, holders[min(1, len(holders)):])"),
+		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, holders)", "return a.pages.reclaim(t, recall, holders[min(1, len(holders)):])"),
 	}},
 	{"skipping a holder in a revoke", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/grant.go", "range holders {", "range holders[min(1, len(holders)):] {"),
@@ -79,9 +78,9 @@ var plantedBugs = []struct {
 		edit("kernel/caps/revoke.go", "r.recalls.Wait(); err != nil", "r.recalls.Wait(); err != nil && err != node.ErrWait"),
 	}},
 	{"returning from an unmap before the holders have answered", "--kernels 16 --faults strand", "promise 2.*mapping", []rig.Edit{
-		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, a.holders(start, end))", "if e.Action == Unmap {\n"+
-			"for _, id := range a.holders(start, end) {\nvar b batch\nb.add(id, &recall)\nb.start(t.Node)\n}\nreturn nil\n}\n"+
-			"return a.pages.reclaim(t, recall, a.holders(start, end))"),
+		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, holders)", "if e.Action == Unmap {\n"+
+			"for _, id := range holders {\nvar b batch\nb.add(id, &recall)\nb.start(t.Node)\n}\nreturn nil\n}\n"+
+			"return a.pages.reclaim(t, recall, holders)"),
 	}},
 	{"carrying a right with a thread", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/grant.go", "\t\tdelete(part.Of(t.Node).granted, c)", "\t\tpart.Of(t.Node).granted[c] = false"),

@@ -20,15 +20,18 @@ var stride = flag.Int("stride", 97, "TestKillAtEveryRealStep makes one in so man
 type scene struct {
 	name    string
 	parties map[int]string
+	// stamps is how many the guest makes: one as it begins, and one for each thread that sees it end.
+	stamps int
 }
 
 var (
 	holders = map[int]string{0: "caller", 1: "home", 2: "writing holder", 3: "reading holder"}
 	scenes  = []scene{
-		{"process", map[int]string{1: "source", 2: "destination"}},
-		{"thread", map[int]string{0: "home", 1: "source", 2: "destination"}},
-		{"revoke", holders},
-		{"unmap", holders},
+		{"process", map[int]string{1: "source", 2: "destination"}, 2},
+		{"thread", map[int]string{0: "home", 1: "source", 2: "destination"}, 2},
+		{"pushed", map[int]string{0: "caller", 1: "source", 2: "destination"}, 2},
+		{"revoke", holders, 4},
+		{"unmap", holders, 4},
 	}
 )
 
@@ -121,7 +124,7 @@ func (s scene) kills(messages []string) (all []kill) {
 
 // play runs the scene on a new chip, which must be whole again afterwards.
 func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire {
-	w := newTripwire(t, k)
+	w := newTripwire(t, k, s.stamps)
 	chip := must(w.attach(b).Up(within(t, 1), "--kernels", "8", "--durability", "crash"))(t)
 	defer func() { must(0, chip.Down())(t) }()
 	pid := status(t, chip).Instances[k.victim].PID

@@ -22,10 +22,11 @@ import (
 const loadKernel = 4
 
 // A tripwire listens to the breakpoints of a chip's instances. It names the messages that the parties make
-// between the guest's two stamps, follows them, and strikes at one stage of one.
+// between the guest's first stamp and its last, follows them, and strikes at one stage of one.
 type tripwire struct {
-	t   *testing.T
-	dir string
+	t         *testing.T
+	dir       string
+	lastStamp int
 
 	mu     sync.Mutex
 	target kill
@@ -36,9 +37,9 @@ type tripwire struct {
 	hit    bool
 }
 
-func newTripwire(t *testing.T, target kill) *tripwire {
+func newTripwire(t *testing.T, target kill, lastStamp int) *tripwire {
 	w := &tripwire{
-		t: t, dir: must(os.MkdirTemp(scratch, ""))(t), target: target,
+		t: t, dir: must(os.MkdirTemp(scratch, ""))(t), target: target, lastStamp: lastStamp,
 		names: map[string]string{}, counts: map[string]int{}, passed: map[string]map[replica.Stage]bool{},
 	}
 	must(0, os.Mkdir(w.stamps(), 0o700))(t)
@@ -84,6 +85,11 @@ func (w *tripwire) serve(conn net.Conn) {
 	}
 }
 
+func (w *tripwire) underWay() bool {
+	made := stamp.Count(w.stamps())
+	return made > 0 && made < w.lastStamp
+}
+
 // follow runs while the instance stands at the step.
 func (w *tripwire) follow(step replica.Step) {
 	w.mu.Lock()
@@ -93,7 +99,7 @@ func (w *tripwire) follow(step replica.Step) {
 	}
 	channel := fmt.Sprintf("k%d to k%d", step.From, step.To)
 	key := channel + string(step.Payload)
-	if w.names[key] == "" && step.Stage == replica.Made && stamp.Count(w.stamps()) == 1 {
+	if w.names[key] == "" && step.Stage == replica.Made && w.underWay() {
 		kind := channel + " " + strings.NewReplacer("*", "", "<nil>", "answer").Replace(fmt.Sprintf("%T", nodetest.BodyOf(step.Payload)))
 		w.counts[kind]++
 		w.names[key] = fmt.Sprint(kind, " ", w.counts[kind])

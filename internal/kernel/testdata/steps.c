@@ -1,5 +1,5 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|revoke|unmap [live]
+ * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap [live]
  *
  * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
  * operation, and `steps load` is run beside it. */
@@ -62,6 +62,35 @@ static void migrate(int whole) {
     CHECK_STR(steps, "LA");
 }
 
+/* The sum is in a floating-point register, and the rounds in memory, whenever the move comes. */
+static void compute_until_pushed(void) {
+    volatile long *memory = private_memory(PAGES * PAGE);
+    double sum = 0;
+    for (long round = 0, after = 0; after < 2; round++, after += sched_getcpu() == DESTINATION) {
+        for (long i = 0; i < WORDS; i++, sum++) CHECK_EQ(memory[i]++, round);
+        CHECK(sum == (round + 1.0) * WORDS);
+        if (round == 1) CHECK_EQ(write(trail[1], "L", 1), 1);
+    }
+    CHECK_EQ(write(trail[1], "A", 1), 1);
+}
+
+static void push(void) {
+    char steps[8] = "";
+    cpu_set_t there = {0};
+    CPU_SET(DESTINATION, &there);
+    on_cpu(CALLER);
+    OK(pipe(trail));
+    pid_t child = CHILD(SOURCE, compute_until_pushed());
+    CHECK_EQ(read(trail[0], steps, 1), 1);
+    begin();
+    OK(sched_setaffinity(child, sizeof there, &there));
+    EXITS(child, 0);
+    end();
+    sleep_ms(100); /* for a double to show itself */
+    OK(read(trail[0], steps + 1, sizeof steps - 2));
+    CHECK_STR(steps, "LA");
+}
+
 /* ---- Promise 2 ---- */
 
 static volatile long *pages; /* the writer has the first, and the reader the second */
@@ -99,6 +128,7 @@ static void *hold(void *argument) {
     long uses = 1;
     if (live) {
         uses += use_until_refused(cpu);
+        end();
         AWAIT(returned_at.value);
     } else {
         pthread_barrier_wait(&barrier);
@@ -181,6 +211,7 @@ int main(int argc, char **argv) {
     find_cpus();
     live = argc > 2;
     if (!strcmp(argv[1], "load")) load();
+    else if (!strcmp(argv[1], "pushed")) push();
     else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");
