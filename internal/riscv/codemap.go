@@ -129,6 +129,7 @@ func (s *space) addText(text *Text) bool {
 			s.state.Bases[slot] = text.Start
 		}
 		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain})
+		s.highest = max(s.highest, text.End-1)
 		s.openWindowForHuge(text)
 		return true
 	}
@@ -138,7 +139,7 @@ func (s *space) addText(text *Text) bool {
 // fileFor returns the best translation of a text. It forgets the entries if that has changed.
 func (s *space) fileFor(t *mappedText) File {
 	best := t.plain
-	if s.window != nil && t.End <= WindowSize {
+	if s.window != nil && t.End <= s.state.WindowSize {
 		if t.direct == nil {
 			t.direct = s.core.engine.File(&t.Text, t.variant, true)
 			t.direct.Demand()

@@ -85,7 +85,7 @@ func (c *Core) copyText(pages []Page) *textCopy {
 		if s.view != nil {
 			s.state.TLB.protectAll()
 			if exposed {
-				s.hide(0, WindowSize>>PageShift)
+				s.hideAll()
 			}
 		}
 	}

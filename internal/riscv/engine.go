@@ -13,8 +13,8 @@ type Engine interface {
 	File(text *Text, variant int, direct bool) File
 	// Keep returns a copy of some pages that lasts for ever, and its hash. It returns nil if it has too many.
 	Keep(pages []*[PageSize]byte) (image.Hash, []byte)
-	// NewWindow returns an empty window, or nil if there is none to be had.
-	NewWindow() Window
+	// NewWindow returns an empty window that reaches an address, or nil if there is none to be had.
+	NewWindow(highest uint64) Window
 	// NewArena returns room for the private translations of one core.
 	NewArena() Arena
 	// Enter runs generated code until it exits.
@@ -90,8 +90,9 @@ type State struct {
 	Jumps [JumpCacheSize]Jump
 	Bases [Slots]uint64
 
-	Top    uintptr // the address of the innermost of Calls
-	Window uintptr // the window's Base, or 0
+	Top        uintptr // the address of the innermost of Calls
+	Window     uintptr // the window's Base, or 0
+	WindowSize uint64  // its Size, or the greatest number
 	// Addr is the host's address for ExitFault, with the low bit set for a store, and the guest's for
 	// ExitMiss. Code that is entered at Resume takes it for the host's.
 	Addr      uintptr

@@ -23,8 +23,12 @@ type Frame struct {
 // overwrite all of it.
 func (c *Core) Alloc(f *Frame, zero bool) {
 	number, used := c.frames.take()
-	*f = Frame{Bytes: (*[PageSize]byte)(c.frames.from(number)), number: uint32(number)}
-	if zero && used {
+	c.frames.give(f, number, zero && used)
+}
+
+func (p *framePool) give(f *Frame, number int, wipe bool) {
+	*f = Frame{Bytes: (*[PageSize]byte)(p.from(number)), number: uint32(number)}
+	if wipe {
 		clear(f.Bytes[:])
 	}
 }
@@ -32,7 +36,11 @@ func (c *Core) Alloc(f *Frame, zero bool) {
 // Free takes back f's page. The kernel must flush every view that shows it before that view next runs.
 func (c *Core) Free(f *Frame) {
 	c.Modify(f)
-	c.frames.used.add(int(f.number))
+	if b := c.frames.blockOf(f); b != nil {
+		c.frames.giveBack(b, int(f.number)-b.first)
+	} else {
+		c.frames.used.add(int(f.number))
+	}
 	f.Bytes = nil
 }
 
@@ -57,6 +65,7 @@ type framePool struct {
 	used    numberSet // free, and holding anything
 	trimmed numberSet // free, and given back to the host, so zero
 	touched int       // the pages from here on have never been handed out
+	blockPool
 
 	// If the pool is to serve windows, its first pages are in a file that no other process has.
 	wantsFile bool
@@ -128,11 +137,17 @@ func (p *framePool) trim() {
 			p.trimmed.add(next)
 			count++
 		}
-		if first < p.inFile {
-			discard(p.from(first)[:count*PageSize], unix.MADV_REMOVE)
-		} else {
-			discard(p.from(first)[:count*PageSize], unix.MADV_DONTNEED)
-		}
+		p.discard(first, count)
+	}
+	p.trimBlocks()
+}
+
+// discard zeroes some pages of one extent.
+func (p *framePool) discard(first, count int) {
+	if first < p.inFile {
+		discard(p.from(first)[:count*PageSize], unix.MADV_REMOVE)
+	} else {
+		discard(p.from(first)[:count*PageSize], unix.MADV_DONTNEED)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestFramesAreZeroAndKeepTheirBytes(t *testing.T) {
@@ -12,11 +14,17 @@ func TestFramesAreZeroAndKeepTheirBytes(t *testing.T) {
 		c.frames.wantsFile = inFile
 		c.frames.grow()
 		c.frames.touched = extentPages - 3000 // so that it goes on into a second extent
+		views := [...]*View{c.NewView(nil), c.NewView(nil)}
 		frames := make([]Frame, 10_000)
 		for step := range 100_000 {
 			i := r.IntN(len(frames))
 			if f := &frames[i]; f.Bytes == nil {
-				if c.Alloc(f, true); *f.Bytes != [PageSize]byte{} {
+				if i%3 == 0 {
+					c.Alloc(f, true)
+				} else {
+					views[i%2].Alloc(f, uint64(i/8)*PageSize, true) // often where another still is
+				}
+				if *f.Bytes != [PageSize]byte{} {
 					t.Fatalf("step %d: frame %d is not zero", step, f.number)
 				}
 				binary.LittleEndian.PutUint64(f.Bytes[:], uint64(i+1))
@@ -29,9 +37,33 @@ func TestFramesAreZeroAndKeepTheirBytes(t *testing.T) {
 				c.Trim()
 			}
 		}
-		if c.frames.touched > extentPages-3000+len(frames) || inFile != (c.frames.inFile > 0) {
+		if c.frames.touched > extentPages-3000+len(frames)+7*blockPages || inFile != (c.frames.inFile > 0) {
 			t.Errorf("%d pages were touched, and %d are in a file", c.frames.touched, c.frames.inFile)
 		}
 		c.Close()
+	}
+}
+
+// A guest that leaves one page in each block must not make the host keep all the others.
+func TestBlocksKeepFewIdlePages(t *testing.T) {
+	c := NewCore(0, nil)
+	defer c.Close()
+	c.frames.wantsFile = true
+	v, frames := c.NewView(nil), make([]Frame, 40*blockPages)
+	for i := range frames {
+		v.Alloc(&frames[i], uint64(i)*PageSize, true)
+		frames[i].Bytes[0] = 1
+		if i >= blockPages && i%blockPages != 0 && frames[i].number != frames[i-1].number+1 {
+			t.Fatalf("page %d does not adjoin the one before", i)
+		}
+		if i%blockPages == blockPages-1 {
+			for j := range blockPages - 1 {
+				c.Free(&frames[i-j])
+			}
+		}
+	}
+	var info unix.Stat_t
+	if err := unix.Fstat(c.frames.file, &info); err != nil || info.Blocks*512/PageSize > idleSlack+4*blockPages {
+		t.Errorf("the host backs %d pages: %v", info.Blocks*512/PageSize, err)
 	}
 }

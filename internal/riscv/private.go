@@ -133,7 +133,7 @@ func (c *Core) translate(p *codePage) {
 		if s.view != nil {
 			s.state.TLB.protect(p.bytes)
 			if p.frame.exposed {
-				s.hide(0, WindowSize>>PageShift)
+				s.hideAll()
 			}
 		}
 	}

@@ -12,6 +12,8 @@ type View struct {
 	core   *Core
 	memory Memory
 	space  *space
+	frames int // that it has been given, up to fewFrames
+	blocks map[uint64]*block
 }
 
 // NewView returns a view of m.
@@ -78,6 +80,7 @@ func (c *Core) attach(v *View) *space {
 	s.view, v.space, s.stall.resume = v, s, 0
 	s.forgetPages()
 	for i := range s.texts {
+		s.highest = max(s.highest, s.texts[i].End-1)
 		s.openWindowForHuge(&s.texts[i].Text)
 	}
 	return s
@@ -106,7 +109,7 @@ func (c *Core) idlestSpace() (s *space) {
 	}
 	if s.wear > maxWear {
 		discard(s.memory, unix.MADV_DONTNEED)
-		s.wear, s.state.Extensions = 0, c.extensions
+		s.wear, s.state.Extensions, s.state.WindowSize = 0, c.extensions, noWindow
 		s.texts = nil
 		s.forgetEntries()
 	}
@@ -118,7 +121,7 @@ func (s *space) forgetPages() {
 	s.wear += s.state.TLB.reset()
 	s.flushes = s.core.flushes
 	s.forgetCodePages()
-	s.hide(0, WindowSize>>PageShift)
+	s.hideAll()
 }
 
 func (c *Core) releaseSpaces() {
@@ -149,6 +152,7 @@ func (s *space) page(addr uint64, access Access) *[PageSize]byte {
 		s.core.Modify(page.Frame)
 	}
 	s.changes++
+	s.highest = max(s.highest, addr)
 	tlb.fill(addr, page.Bytes, access == Write)
 	return page.Bytes
 }

@@ -4,24 +4,28 @@ import "unsafe"
 
 // A look at the TLB is most of what generated code does. So a view that computes for long gets a window:
 // a part of the host's address space in which the host's own page tables mirror the guest's lowest
-// WindowSize bytes. Direct code uses it with no look at the TLB, and a host fault stands for a miss.
+// addresses. Direct code uses it with no look at the TLB, and a host fault stands for a miss.
 //
 // A window is one more cache, under the same rules as the TLB. But filling or flushing it costs
 // microseconds, so a view keeps it only while it pays.
 
-// WindowSize is how much of an address space a window can show.
-const WindowSize = 1 << 36
+// noWindow is State.WindowSize without one.
+const noWindow = ^uint64(0)
 
 // A Window is the host's side of a window. A Show that fails shows less.
 type Window interface {
 	// Base is the host's address for the guest's address 0.
 	Base() uintptr
+	// Size is how much of an address space it can show.
+	Size() uint64
 	// Allows returns what the window allows at addr: nothing, Read, or Read and Write.
 	Allows(addr uint64) Access
 	// ShowFile shows size bytes of an open file from an offset on.
 	ShowFile(addr, size uint64, file int, offset int64, access Access)
 	// ShowConstant shows pages that never change. If there are several, they are in one host mapping.
 	ShowConstant(addr uint64, pages []byte)
+	// Collapse asks the host for a huge page, for a whole block that is shown.
+	Collapse(addr uint64)
 	// Hide takes away the count pages from first on.
 	Hide(first, count uint64)
 	// Spent returns about how many nanoseconds all this has cost since the last call.
@@ -32,8 +36,10 @@ type Window interface {
 
 // windowing is what a space keeps to decide whether to have a window.
 type windowing struct {
-	window Window
-	credit int64 // nanoseconds that the window has saved, less those that it has cost
+	window  Window
+	credit  int64  // nanoseconds that the window has saved, less those that it has cost
+	highest uint64 // of the addresses that the view has used
+	unspent int64  // instructions that have been run in a window, less those spent on huge pages
 
 	computed int64 // instructions in the current period, without a window
 	changes  int64 // fills and flushes in it
@@ -54,13 +60,19 @@ const (
 
 	// Pages around a fault are shown with it, within an aligned range. Those shown for writing will be
 	// in the next checkpoint.
-	readAround, writeAround = 1 << 20, 128 << 10
+	readAround, writeAround = BlockSize, 128 << 10
+	// But if so many such ranges of a block have been written, probably all of it will be.
+	manyWritten = 3
+
+	// A huge page takes a millisecond or more to make, so only a long run gets any, and one at a time.
+	hugePagesAfter, instructionsPerHugePage = 2 << 30, 32 << 20
 )
 
 // account is told of each stretch of generated code, and opens or closes the window.
 func (s *space) account(instructions int64) {
 	if s.window != nil {
 		s.credit = min(s.credit+instructions/instructionsPerSaving, maxCredit)
+		s.unspent += instructions
 		return
 	}
 	if s.computed += instructions; s.computed >= period<<(2*s.failures) {
@@ -78,16 +90,21 @@ func (s *space) openWindowForHuge(text *Text) {
 }
 
 func (s *space) openWindow(credit int64) {
-	if s.window = s.core.engine.NewWindow(); s.window != nil {
-		s.credit, s.state.Window = credit, s.window.Base()
+	if s.window = s.core.engine.NewWindow(max(s.highest, s.state.X[SP])); s.window != nil {
+		s.credit, s.state.Window, s.state.WindowSize = credit, s.window.Base(), s.window.Size()
 		s.forgetEntries()
 	}
 }
 
 // keepWindowIfFit must come before every search for an entry: direct code takes SP to be in the window.
 func (s *space) keepWindowIfFit() {
-	if s.window != nil && (s.credit < 0 || s.state.X[SP] >= WindowSize) {
-		s.closeWindow()
+	if s.window == nil || s.credit >= 0 && max(s.highest, s.state.X[SP]) < s.state.WindowSize {
+		return
+	}
+	if s.closeWindow(); s.credit >= 0 {
+		s.openWindow(s.credit) // a bigger one
+	}
+	if s.window == nil {
 		s.failures = min(s.failures+1, maxFailures)
 	}
 }
@@ -95,10 +112,12 @@ func (s *space) keepWindowIfFit() {
 func (s *space) closeWindow() {
 	if s.window != nil {
 		s.window.Close()
-		s.window, s.state.Window = nil, 0
+		s.window, s.state.Window, s.state.WindowSize = nil, 0, noWindow
 		s.forgetEntries()
 	}
 }
+
+func (s *space) hideAll() { s.hide(0, noWindow>>PageShift) }
 
 func (s *space) hide(first, count uint64) {
 	if s.changes++; s.window != nil {
@@ -114,6 +133,41 @@ func (s *space) fillWindow(addr uint64, access Access) bool {
 	if !ok {
 		return false
 	}
+	if page.Frame == nil || !s.showBlock(addr, page.Frame, access) {
+		s.showRun(addr, page, access)
+	}
+	s.credit -= s.window.Spent()
+	return s.window.Allows(addr)&access != 0
+}
+
+// showBlock shows the whole block that a frame is in, if it lies at these addresses and is all in use.
+func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
+	b, start := s.core.frames.blockOf(f), addr&^(BlockSize-1)
+	if b == nil || b.count < blockPages {
+		return false
+	}
+	written := 0
+	for at := start; at < start+BlockSize; at += writeAround {
+		written += int(s.window.Allows(at) & Write / Write)
+	}
+	if access == Read && written > 0 || access == Write && written < manyWritten {
+		return false
+	}
+	for i := range blockPages {
+		if page, ok := s.usable(start+uint64(i)*PageSize, access); !ok || page.Frame == nil || int(page.Frame.number) != b.first+i {
+			return false
+		}
+	}
+	s.window.ShowFile(start, BlockSize, s.core.frames.file, int64(b.first)*PageSize, access)
+	if !b.huge && s.unspent > hugePagesAfter {
+		s.window.Collapse(start)
+		b.huge, s.unspent = true, s.unspent-instructionsPerHugePage
+	}
+	return true
+}
+
+// showRun shows a page with those around it that adjoin it.
+func (s *space) showRun(addr uint64, page Page, access Access) {
 	around := uint64(readAround)
 	if access == Write {
 		around = writeAround
@@ -138,15 +192,18 @@ func (s *space) fillWindow(addr uint64, access Access) bool {
 	} else {
 		s.window.ShowConstant(start, unsafe.Slice(&first.Bytes[0], end-start))
 	}
-	s.credit -= s.window.Spent()
-	return s.window.Allows(addr)&access != 0
 }
 
 // showable returns a page that the window does not yet allow an access to, but may.
 func (s *space) showable(addr uint64, access Access) (Page, bool) {
-	if addr >= WindowSize || s.window.Allows(addr)&access != 0 {
+	if addr >= s.state.WindowSize || s.window.Allows(addr)&access != 0 {
 		return Page{}, false
 	}
+	return s.usable(addr, access)
+}
+
+// usable returns a page that the window may allow an access to.
+func (s *space) usable(addr uint64, access Access) (Page, bool) {
 	page, ok := s.view.memory.Resolve(addr, access)
 	f := page.Frame
 	if !ok || f == nil {

@@ -232,7 +232,7 @@ func (g pageGrant) Install(n *node.Node) {
 		return
 	}
 	if g.Data != nil && p.mode == absent {
-		o.setFrame(p, m.frameOf(g.Data))
+		o.setFrame(p, o.frameOf(g.Page.Index, g.Data))
 		n.Counters.PageTransfers++
 	}
 	p.mode, p.tenure = max(p.mode, g.Mode), max(p.tenure, g.Tenure)
@@ -292,7 +292,7 @@ type returnedPage struct {
 func (r returnedPage) Install(n *node.Node) {
 	m := Of(n)
 	if o := m.object(r.Page.Object); o != nil && r.Data != nil {
-		o.setFrame(o.pages.at(r.Page.Index), m.frameOf(r.Data))
+		o.setFrame(o.pages.at(r.Page.Index), o.frameOf(r.Page.Index, r.Data))
 	}
 }
 

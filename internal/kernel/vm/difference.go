@@ -44,7 +44,7 @@ func (a *arena) difference(index uint64, page *[PageSize]byte) movedPage {
 
 // restore is the reverse of difference, in an arena that has the page's mapping.
 func (a *arena) restore(moved movedPage) {
-	f, data := a.pages.memory.newFrame(a.beneath(moved.index)), moved.data
+	f, data := a.pages.newFrame(moved.index, a.beneath(moved.index)), moved.data
 	for at := range moved.offsets {
 		data = data[copy(f.Bytes[at:at+lineSize], data):]
 	}

@@ -24,11 +24,15 @@ type frame struct {
 // zeros stands in for every page that has never been written.
 var zeros [PageSize]byte
 
-// newFrame returns a frame that holds a copy of content, or zeros if that is nil.
-func (m *Memory) newFrame(content *[PageSize]byte) *frame {
-	f := &frame{refs: 1}
+// newFrame returns a frame for a page of o that holds a copy of content, or zeros if that is nil.
+func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
+	m, f := o.memory, &frame{refs: 1}
 	blank := content == nil || content == &zeros
-	m.node.Core.Alloc(&f.Frame, blank)
+	if o.space != nil {
+		o.space.View().Alloc(&f.Frame, index<<pageShift, blank)
+	} else {
+		m.node.Core.Alloc(&f.Frame, blank)
+	}
 	if !blank {
 		*f.Bytes = *content
 	}
@@ -38,14 +42,14 @@ func (m *Memory) newFrame(content *[PageSize]byte) *frame {
 }
 
 // frameOf returns a frame for a page that came in a message, or nil for an empty one.
-func (m *Memory) frameOf(data []byte) *frame {
+func (o *Object) frameOf(index uint64, data []byte) *frame {
 	if data == nil {
 		return nil
 	}
 	if len(data) == PageSize {
-		return m.newFrame((*[PageSize]byte)(data))
+		return o.newFrame(index, (*[PageSize]byte)(data))
 	}
-	f := m.newFrame(nil)
+	f := o.newFrame(index, nil)
 	copy(f.Bytes[:], data)
 	return f
 }

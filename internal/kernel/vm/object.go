@@ -107,7 +107,7 @@ func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 		if p.frame != nil {
 			beneath = p.frame.Bytes
 		}
-		f := o.memory.newFrame(beneath)
+		f := o.newFrame(index, beneath)
 		o.flush(span{index, index + 1})
 		o.setFrame(p, f)
 	}

@@ -239,7 +239,7 @@ func TestGoStillGetsItsFaults(t *testing.T) {
 		t.Skip("this host has no windows")
 	}
 	host := uint64(uintptr(unsafe.Pointer(&secret)))
-	for _, addr := range []uint64{0, host, host - engine.window, riscv.WindowSize, 1 << 63, 1<<64 - 4} {
+	for _, addr := range []uint64{0, host, host - engine.window, narrowWindow, 1 << 63, 1<<64 - 4} {
 		r := riscv.Registers{PC: nearCode, X: [32]uint64{a1: 1, a2: addr}}
 		before := engine.faults
 		if _, trap := s.Core.Run(s.View, &r, 1); trap.Addr != addr || trap.Cause != riscv.Fault || engine.faults != before+1 {

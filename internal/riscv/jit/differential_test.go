@@ -70,7 +70,7 @@ func scramble(r *rand.Rand, to *riscv.Registers, how int, someCode func() uint64
 func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	code, starts := generate(r)
-	how, at := r.IntN(mappings), [...]uint64{nearCode, nearCode, farCode}[r.IntN(3)]
+	how, at := r.IntN(mappings), [...]uint64{nearCode, nearCode, wideCode, farCode}[r.IntN(4)]
 	if how == fixedText {
 		copy(code, "\x7fELF............\x02\x00")
 	}

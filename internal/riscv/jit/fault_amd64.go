@@ -4,15 +4,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"rookery/internal/riscv"
 )
 
 //lint:file-ignore U1000 the handler uses these
 
 const (
-	windowGuard = guardSize
-	windowSpan  = riscv.WindowSize + 2*guardSize
+	windowGuard  = guardSize
+	windowSpanAt = spanAt
 )
 
 // goHandler is Go's own handler of SIGSEGV, which gets every fault but those in the thread's window.

@@ -35,8 +35,9 @@ pageFault:
 	MOVQ $const_windowGuard, R8
 	ADDQ CX, R8
 	SUBQ AX, R8
-	MOVQ $const_windowSpan, AX
-	CMPQ R8, AX
+	MOVQ $const_windowSpanAt, R9
+	SUBQ R9, AX
+	CMPQ R8, (AX)
 	JAE  notOurs
 
 ours:

@@ -15,6 +15,7 @@ const (
 	twinAt    = dataAt + 1<<32 // competes for the same entries of the TLB
 	aliasAt   = 0x300000       // the code again, writable, if it is mutable
 	nearCode  = 0x100000
+	wideCode  = 0x123_4567_8000 // needs a wide window
 	farCode   = 0x7654_3210_0000
 	firstCode = 64 // leaves room for an ELF header
 )

@@ -70,6 +70,7 @@ var (
 	basesField       = field(unsafe.Offsetof(layout.Bases))
 	topField         = field(unsafe.Offsetof(layout.Top))
 	windowField      = field(unsafe.Offsetof(layout.Window))
+	windowSizeField  = field(unsafe.Offsetof(layout.WindowSize))
 	addrField        = field(unsafe.Offsetof(layout.Addr))
 	resumeField      = field(unsafe.Offsetof(layout.Resume))
 	pendingField     = field(unsafe.Offsetof(layout.Pending))

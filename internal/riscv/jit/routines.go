@@ -193,9 +193,8 @@ func (a *assembler) enterWindow() {
 	none := a.skip(equal)
 	const setGS = 3
 	a.op(0xae|x0F|pF3|wide, setGS, direct(rcx))
-	a.constant(rcx, riscv.WindowSize+1)
 	a.land(none)
-	a.immediate(sub, wide, direct(rcx), 1)
+	a.move(rcx, windowSizeField)
 	a.op(store|wide, rcx, limit)
 }
 

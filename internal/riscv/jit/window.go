@@ -2,8 +2,11 @@ package jit
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -30,6 +33,7 @@ const _ = uint(guardSize - (maxText<<9 + riscv.MaxSlice<<11 + 1<<33))
 // Invariant: blocks has every page that the host allows an access to.
 type window struct {
 	base     unsafe.Pointer
+	size     uint64
 	blocks   map[uint64]block64 // by the page's number over 64
 	mappings int64              // at least as many as the host has for it
 	spent    int64
@@ -43,11 +47,17 @@ var windows struct {
 	sync.Mutex
 	spare    []*window
 	made     int
+	reserved uint64 // bytes
 	mappings atomic.Int64
 	shortest atomic.Int64 // nanoseconds for a change
 }
 
-const maxWindows = 64
+const (
+	maxWindows = 64
+	// Most programs keep to the first narrowWindow bytes. Threads on other kernels, and Go's heap, need a
+	// wider window, and the process has room for only a few of those.
+	narrowWindow, maxReserved = 1 << 36, 5 << 44
+)
 
 // mappingLimit leaves a quarter of the host's limit to Go, which cannot do without. It is 0 if this
 // process can have no windows.
@@ -61,26 +71,64 @@ var mappingLimit = sync.OnceValue(func() int64 {
 })
 
 // NewWindow implements riscv.Engine.
-func (*engine) NewWindow() riscv.Window {
-	windows.Lock()
-	defer windows.Unlock()
-	if last := len(windows.spare) - 1; last >= 0 {
-		w := windows.spare[last]
-		windows.spare = windows.spare[:last]
-		return w
-	}
-	if windows.made == maxWindows || mappingLimit() == 0 {
+func (*engine) NewWindow(highest uint64) riscv.Window {
+	if highest >= maxReserved {
 		return nil
 	}
-	start, err := unix.MmapPtr(-1, 0, nil, riscv.WindowSize+2*guardSize, unix.PROT_NONE, anonymous)
+	size := max(narrowWindow, uint64(1)<<bits.Len64(highest))
+	windows.Lock()
+	defer windows.Unlock()
+	if w := takeSpare(size, size); w != nil {
+		return w
+	}
+	if windows.made < maxWindows && windows.reserved+size+2*guardSize <= maxReserved && mappingLimit() > 0 {
+		if w := reserveWindow(size); w != nil {
+			windows.made++
+			windows.reserved += size + 2*guardSize
+			return w
+		}
+	}
+	if w := takeSpare(size, maxReserved); w != nil {
+		return w
+	}
+	return nil
+}
+
+func takeSpare(least, most uint64) *window {
+	for i, w := range slices.Backward(windows.spare) {
+		if least <= w.size && w.size <= most {
+			windows.spare = slices.Delete(windows.spare, i, i+1)
+			return w
+		}
+	}
+	return nil
+}
+
+// spanAt is how far below a window's base the handler of SIGSEGV finds its size, with the guards.
+const spanAt = guardSize + riscv.PageSize
+
+func reserveWindow(size uint64) *window {
+	total := uintptr(spanAt + riscv.BlockSize + size + guardSize)
+	start, err := unix.MmapPtr(-1, 0, nil, total, unix.PROT_NONE, anonymous)
 	if err != nil {
 		return nil
 	}
-	windows.made++
-	return &window{base: unsafe.Add(start, guardSize), blocks: map[uint64]block64{}}
+	base := unsafe.Add(start, spanAt+-(uintptr(start)+spanAt)%riscv.BlockSize)
+	span := unsafe.Slice((*byte)(unsafe.Add(base, -spanAt)), riscv.PageSize)
+	if unix.Mprotect(span, writable) != nil {
+		_ = unix.MunmapPtr(start, total) // a failure only wastes address space
+		return nil
+	}
+	binary.LittleEndian.PutUint64(span, size+2*guardSize)
+	return &window{base: base, size: size, blocks: map[uint64]block64{}}
 }
 
 func (w *window) Base() uintptr { return uintptr(w.base) }
+func (w *window) Size() uint64  { return w.size }
+
+func (w *window) Collapse(addr uint64) {
+	_ = unix.Madvise(unsafe.Slice((*byte)(w.at(addr)), riscv.BlockSize), unix.MADV_COLLAPSE) // only advice
+}
 
 func (w *window) Close() {
 	w.hideAll()
@@ -203,7 +251,7 @@ func (w *window) showCopy(addr uint64, pages []byte) error {
 }
 
 func (w *window) Hide(first, count uint64) {
-	end := min(first+count, riscv.WindowSize>>riscv.PageShift)
+	end := min(first+count, w.size>>riscv.PageShift)
 	if first >= end || !w.forget(first, end) {
 		return
 	}
@@ -246,7 +294,7 @@ func (w *window) hideAll() {
 	if w.mappings == 0 {
 		return
 	}
-	if err := w.replace(0, riscv.WindowSize, unix.PROT_NONE, anonymous, -1, 0); err != nil {
+	if err := w.replace(0, w.size, unix.PROT_NONE, anonymous, -1, 0); err != nil {
 		panic(fmt.Sprintf("jit: the host refused to empty a window: %v", err))
 	}
 	windows.mappings.Add(-w.mappings)

@@ -1,0 +1,136 @@
+package riscv
+
+// One call of the host's can show only frames that adjoin, and a huge page needs them in order. So a view with
+// many frames gets a block of the pool for each part of its addresses, and each frame lies where its address says.
+
+// BlockSize is the size of a block, and of the host's huge pages.
+const BlockSize = 2 << 20
+
+const (
+	blockPages = BlockSize / PageSize
+	// fewFrames is how many frames a view is given before it has blocks.
+	fewFrames = 128
+	// The host backs at most so many free pages of blocks, and as many as were ever in use at once.
+	idleSlack = 4096
+)
+
+// A block is an aligned part of the pool.
+type block struct {
+	first       int // the number of its first frame
+	taken, used pageSet
+	count       int // of taken
+	huge        bool
+
+	// While any page is taken, it is the view's block for these addresses over BlockSize.
+	view *View
+	at   uint64
+}
+
+// A pageSet has a bit for each page of a block. Pages that are not in used are zero, and not backed.
+type pageSet [blockPages / 64]uint64
+
+func (s *pageSet) has(i int) bool { return s[i/64]>>(i%64)&1 != 0 }
+func (s *pageSet) flip(i int)     { s[i/64] ^= 1 << (i % 64) }
+
+// blockPool is the part of a framePool that is in blocks.
+type blockPool struct {
+	blocks            []*block // by the number of the first frame over blockPages, or nil
+	spare             []*block
+	taken, peak, idle int // pages
+}
+
+// Alloc is the core's Alloc, for a frame that v will show at addr.
+func (v *View) Alloc(f *Frame, addr uint64, zero bool) {
+	p, i := &v.core.frames, int(addr>>PageShift%blockPages)
+	if v.frames < fewFrames || !p.wantsFile {
+		v.frames++
+	} else if b := v.block(addr / BlockSize); !b.taken.has(i) {
+		p.give(f, b.first+i, p.takeFrom(b, i) && zero)
+		return
+	}
+	v.core.Alloc(f, zero)
+}
+
+func (v *View) block(at uint64) *block {
+	b := v.blocks[at]
+	if b == nil {
+		if v.blocks == nil {
+			v.blocks = map[uint64]*block{}
+		}
+		b = v.core.frames.spareBlock()
+		b.view, b.at, v.blocks[at] = v, at, b
+	}
+	return b
+}
+
+func (p *framePool) spareBlock() *block {
+	if last := len(p.spare) - 1; last >= 0 {
+		b := p.spare[last]
+		p.spare = p.spare[:last]
+		return b
+	}
+	for ; p.touched%blockPages != 0; p.touched++ {
+		p.trimmed.add(p.touched)
+	}
+	if p.touched == len(p.extents)*extentPages {
+		p.grow()
+	}
+	b := &block{first: p.touched}
+	p.blocks = append(append(p.blocks, make([]*block, p.touched/blockPages-len(p.blocks))...), b)
+	p.touched += blockPages
+	return b
+}
+
+// blockOf returns nil for a frame that is in none.
+func (p *blockPool) blockOf(f *Frame) *block {
+	if i := int(f.number) / blockPages; i < len(p.blocks) {
+		return p.blocks[i]
+	}
+	return nil
+}
+
+func (p *framePool) takeFrom(b *block, i int) (used bool) {
+	if used = b.used.has(i); used {
+		p.idle--
+	} else {
+		if p.idle > p.peak+idleSlack {
+			p.trimBlocks()
+		}
+		b.used.flip(i)
+	}
+	b.taken.flip(i)
+	b.count++
+	p.taken++
+	p.peak = max(p.peak, p.taken)
+	return used
+}
+
+func (p *blockPool) giveBack(b *block, i int) {
+	b.taken.flip(i)
+	p.taken--
+	p.idle++
+	if b.count--; b.count == 0 {
+		delete(b.view.blocks, b.at)
+		b.view, p.spare = nil, append(p.spare, b)
+	}
+}
+
+// trimBlocks gives their free pages back to the host.
+func (p *framePool) trimBlocks() {
+	for _, b := range p.blocks {
+		if b == nil || b.used == b.taken {
+			continue
+		}
+		for i := 0; i < blockPages; i++ {
+			start := i
+			for i < blockPages && !b.taken.has(i) {
+				i++
+			}
+			if i > start {
+				p.discard(b.first+start, i-start)
+			}
+		}
+		b.used, b.huge = b.taken, false
+	}
+	p.idle, p.peak = 0, p.taken
+}
