@@ -33,7 +33,7 @@ If DIR already holds a chip, resume it with the processes that it was running, a
 			if err != nil {
 				return err
 			}
-			defer showProgress(func() string { return fmt.Sprintf("starting %d kernels", opts.Description.Kernels()) })()
+			defer showProgress(fmt.Sprintf("starting %d kernels", opts.Description.Kernels()))()
 			_, err = chip.New(ctx, state.dir, opts)
 			return err
 		}
@@ -43,7 +43,7 @@ If DIR already holds a chip, resume it with the processes that it was running, a
 		if err := flags.agreeWith(c); err != nil {
 			return fmt.Errorf("%w: leave the flag out to resume it, or use another folder for a new chip", err)
 		}
-		defer showProgress(func() string { return fmt.Sprintf("resuming %d kernels", c.Kernels()) })()
+		defer showProgress(fmt.Sprintf("resuming %d kernels", c.Kernels()))()
 		return c.Up(ctx)
 	}
 	return cmd
@@ -81,7 +81,7 @@ func downCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer showProgress(func() string { return "waiting for the instances to sync their disks" })()
+		defer showProgress("waiting for the instances to sync their disks")()
 		return c.Down(cmd.Context())
 	}
 	return cmd

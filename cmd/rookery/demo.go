@@ -27,9 +27,7 @@ func demoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		d := demo.Demo{Options: opts, Out: os.Stdout, Waiting: func(what string) func() {
-			return showProgress(func() string { return what })
-		}}
+		d := demo.Demo{Options: opts, Out: os.Stdout, Waiting: showProgress}
 		report, err := d.Run(ctx)
 		if err != nil {
 			return err

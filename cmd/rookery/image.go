@@ -24,7 +24,7 @@ func imageCommand() *cobra.Command {
 		Short: "Make an image from a folder or a tar archive",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			defer showProgress(func() string { return "importing " + args[1] })()
+			defer showProgress("importing " + args[1])()
 			return makeImage(args[0], func(s store.Store) (image.Hash, error) { return s.Import(args[1]) })
 		},
 	}, &cobra.Command{
@@ -76,7 +76,7 @@ func imageDebianCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
-		defer showProgress(func() string { return "fetching and unpacking Debian" })()
+		defer showProgress("fetching and unpacking Debian")()
 		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return s.Debian(ctx, *with) })
 	}
 	return cmd

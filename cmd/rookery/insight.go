@@ -47,7 +47,7 @@ func (f *insightFlags) begin(job *client.Job) (err error) {
 	if f.filter != "" {
 		if f.straceOut = os.Stderr; f.straceFile != "" {
 			if f.straceOut, err = os.Create(f.straceFile); err != nil {
-				return err
+				return fmt.Errorf("--strace-file: %w", err)
 			}
 		}
 		if f.strace, err = insight.NewStrace(f.straceOut, f.filter); err != nil {
@@ -90,8 +90,10 @@ func (f *insightFlags) writeModel(c *chip.Chip, args []string, result client.Res
 	if len(f.events) == 0 {
 		return nil
 	}
+	done := showProgress("modelling the job")
 	model := insight.NewModel(c.Description, args[0], f.events)
 	report := model.Report(result.ReadProgram)
+	done()
 	report.Command, report.WallSeconds, report.Counters = args, result.Wall.Seconds(), result.Counters
 	write := report.WriteText
 	switch filepath.Ext(f.report) {

@@ -38,7 +38,9 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		started := showProgress(fmt.Sprintf("starting %d kernels", opts.Description.Kernels()))
 		c, err := chip.Temporary(opts)
+		started()
 		if err != nil {
 			return err
 		}
@@ -103,9 +105,9 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)
 	must(cmd.MarkFlagDirname("dir"))
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
+	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if len(args) == 0 {
-			return errors.New("there is no program to run; see `" + cmd.CommandPath() + " --help`")
+			return errors.New("there is no program to run")
 		}
 		return nil
 	}
@@ -117,9 +119,10 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.Args, job.Stats = args, f.stats != ""
 	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
-	if f.stats != "" && f.stats != "-" { // better to fail now than after the job
-		if err := os.WriteFile(f.stats, nil, 0o666); err != nil {
-			return err
+	job.Waiting = showProgress
+	for flag, file := range map[string]string{"stats": f.stats, "report": f.insight.report, "trace": f.insight.trace} {
+		if err := writeFile(file, func(io.Writer) error { return nil }); err != nil { // better now than after the job
+			return fmt.Errorf("--%s: %w", flag, err)
 		}
 	}
 	if err := f.insight.begin(&job); err != nil {

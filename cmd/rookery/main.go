@@ -30,7 +30,7 @@ func main() {
 		os.Exit(int(status))
 	}
 	if err != nil {
-		say("%v", err)
+		say("%v", advised(err))
 		os.Exit(message.Failure)
 	}
 }
@@ -52,6 +52,11 @@ Start with "rookery demo".`,
 	for _, command := range commands {
 		root.AddCommand(command())
 	}
+	root.InitDefaultCompletionCmd()
+	if completion, _, err := root.Find([]string{"completion"}); err == nil {
+		completion.RunE = needSubcommand
+	}
+	adviseOnArguments(root)
 	return root
 }
 
@@ -64,14 +69,13 @@ func say(format string, args ...any) {
 // group makes a command that only holds others. Unlike cobra's own, it fails on a word that it does
 // not know, so a script cannot take a typing mistake for success.
 func group(use, short string) *cobra.Command {
-	return &cobra.Command{
-		Use: use, Short: short,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			var names []string
-			for _, sub := range cmd.Commands() {
-				names = append(names, sub.Name())
-			}
-			return fmt.Errorf("`%s` needs one of: %s", cmd.CommandPath(), strings.Join(names, ", "))
-		},
+	return &cobra.Command{Use: use, Short: short, RunE: needSubcommand}
+}
+
+func needSubcommand(cmd *cobra.Command, _ []string) error {
+	var names []string
+	for _, sub := range cmd.Commands() {
+		names = append(names, sub.Name())
 	}
+	return fmt.Errorf("`%s` needs one of: %s", cmd.CommandPath(), strings.Join(names, ", "))
 }

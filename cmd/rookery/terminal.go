@@ -54,8 +54,9 @@ func terminalSize() message.Size {
 	return message.Size{Rows: uint16(rows), Columns: uint16(columns)}
 }
 
-// showProgress keeps a line up to date on a terminal, once the work has taken long enough to need it.
-func showProgress(line func() string) (done func()) {
+// showProgress keeps a line up to date on a terminal, once the work has taken long enough to need it. It leaves
+// the cursor where it is, so that a guest's unfinished line is kept.
+func showProgress(what string) (done func()) {
 	if !inForeground(os.Stderr) {
 		return func() {}
 	}
@@ -66,12 +67,12 @@ func showProgress(line func() string) (done func()) {
 			select {
 			case <-stop:
 				if shown {
-					fmt.Fprint(os.Stderr, "\r\x1b[K")
+					fmt.Fprint(os.Stderr, "\x1b[K")
 				}
 				stop <- struct{}{}
 				return
 			case <-time.After(500 * time.Millisecond):
-				fmt.Fprintf(os.Stderr, "\r\x1b[Krookery: %s (%.0f s)", line(), time.Since(began).Seconds())
+				fmt.Fprintf(os.Stderr, "\x1b7rookery: %s (%.0f s)\x1b[K\x1b8", what, time.Since(began).Seconds())
 			}
 		}
 	}()

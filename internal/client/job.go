@@ -51,6 +51,8 @@ type Job struct {
 	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
 	// still set the streams, the terminal and the signals.
 	Prepared func(*Job)
+	// Waiting, if set, is called when something begins that may take long, and its result when that ends.
+	Waiting func(what string) (done func())
 }
 
 // Terminal describes the user's terminal.
@@ -83,7 +85,10 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if err := c.CheckUsable(); err != nil {
 		return failed, err
 	}
-	s := &session{chip: c, job: job}
+	if job.Waiting == nil {
+		job.Waiting = func(string) func() { return func() {} }
+	}
+	s := &session{chip: c, job: job, copied: func() {}}
 	if err := s.prepare(ctx); err != nil {
 		return failed, err
 	}
@@ -117,6 +122,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if len(job.Args) == 0 {
 		return errors.New("there is no program to run")
 	}
+	defer job.Waiting("taking the job's files in")()
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Debug = job.Debugger != nil
 	if s.start.Env, err = environment(job.Env); err != nil {

@@ -35,6 +35,7 @@ type session struct {
 	input    *input
 	outputs  [message.Streams]*output
 	staging  *staging
+	copied   func() // ends the sign of progress
 	debugger *debugger
 	result   Result
 
@@ -77,6 +78,7 @@ func (s *session) run(ctx context.Context) error {
 func (s *session) connect(ctx context.Context, timeout <-chan time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer s.job.Waiting("waiting for the chip")()
 	attached := make(chan error)
 	go func() {
 		var err error
@@ -134,14 +136,14 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 		case <-timeout:
 			if s.timedOut = !s.exited; s.timedOut {
 				s.result.Status = message.TimedOut
-				s.note("timed out after %v", s.job.Timeout)
+				s.note("timed out after %v; give a longer --timeout if it needs one", s.job.Timeout)
 				s.link.send(ctx, message.Stop{})
 			}
 		case <-s.silence():
 			err = s.leave()
 		}
 	}
-	if err == errOver {
+	if s.copied(); err == errOver {
 		return s.flush(ctx)
 	}
 	return err
@@ -217,6 +219,7 @@ func (s *session) exit(m message.Exited) {
 // stage keeps part of what the job changed, and returns the credit that it took.
 func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error) (err error) {
 	if s.staging == nil {
+		s.copied = s.job.Waiting("copying the job's files back")
 		s.staging, err = newStaging(s.job.Dir, s.disk)
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os/exec"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -57,6 +58,9 @@ var debianFiles = map[string]string{
 	"etc/shells":      "/bin/sh\n/bin/bash\n/bin/dash\n",
 }
 
+// chatter is the lines of mmdebstrap's that only tell of progress.
+var chatter = regexp.MustCompile(`(?m)^I: .*\n`)
+
 // Debian fetches Debian 13 for riscv64, with gcc, g++, make and the packages in with, and returns the
 // name of its tree. No install script runs, so it needs neither root nor an emulator.
 func (s Store) Debian(ctx context.Context, with []string) (image.Hash, error) {
@@ -67,7 +71,7 @@ func (s Store) Debian(ctx context.Context, with []string) (image.Hash, error) {
 	cmd.Stderr = &log
 	var b image.Builder
 	if err := readOutput(cmd, func(r io.Reader) error { return s.readTar(r, &b) }); err != nil {
-		return image.Hash{}, fmt.Errorf("fetching Debian: %w\n%s", err, bytes.TrimSpace(log.Bytes()))
+		return image.Hash{}, fmt.Errorf("fetching Debian: %w\n%s", err, bytes.TrimSpace(chatter.ReplaceAll(log.Bytes(), nil)))
 	}
 	if err := s.configureDebian(&b); err != nil {
 		return image.Hash{}, err

@@ -28,7 +28,7 @@ func (s Store) Import(path string) (h image.Hash, err error) {
 	}
 	var b image.Builder
 	if err := decompress(f, func(r io.Reader) error { return s.readTar(r, &b) }); err != nil {
-		return h, fmt.Errorf("importing %s as a tar archive: %w", path, err)
+		return h, fmt.Errorf("importing %s as a tar archive: %w; give a folder, or a whole archive", path, err)
 	}
 	return s.PutTree(&b)
 }

@@ -77,7 +77,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if err == node.ErrWait {
 		return err
 	} else if err != nil {
-		return fmt.Errorf("--cwd %s: %w; give a folder of the chip's, from / or from /job", start.Cwd, err)
+		return fmt.Errorf("--cwd %s cannot be entered (%w); give a folder of the chip's, from / or from /job", start.Cwd, err)
 	}
 	tickets, tty, err := j.streams.open(t.Node, start)
 	if err != nil {
