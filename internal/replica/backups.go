@@ -8,8 +8,10 @@ import (
 // backups, the eager ones. What is for the others, and every bare notice of a commit, is held back
 // and merged, until the next chores or until an eager backup turns out to be slow.
 const (
-	choresEvery  = 200 * millisecond
-	minHedge     = 400 * microsecond
+	choresEvery = 200 * millisecond
+	// hedge is how much later than usual an eager backup may be. On a full host one often waits that long
+	// for a core, and turning to another would only add to the queue.
+	hedge        = 4 * millisecond
 	maxHeldBytes = 256 << 10
 )
 

@@ -259,6 +259,6 @@ func (l *leader) propose() {
 	l.last = position{l.term, g.store.log.last().index + 1}
 	l.length, l.proposedAt = w.Length, n.now
 	l.inherited, l.unproven = false, w.heir
-	l.hurryAt = n.now + max(minHedge, 2*ahead, l.gap()) // one timer then serves for both
+	l.hurryAt = n.now + hedge + 2*ahead
 	g.stirred = true
 }
