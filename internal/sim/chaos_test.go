@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ var (
 	skipped = flag.Int64("after", 0, "TestChaos begins after this seed, so that several processes can share the work")
 	oneSeed = flag.Int("seed", -1, "the only seed that TestChaos tries, with a log")
 	enough  = flag.Int64("failures", 5, "after how many failures TestChaos stops")
+	symptom = flag.String("symptom", "", "only failures that match this count towards -failures; any fails the test")
 )
 
 // load keeps a few random jobs going on each of its clients, and checks their answers.
@@ -134,6 +136,12 @@ func TestChaos(t *testing.T) {
 		*seeds = min(*seeds, 13)
 	}
 	var next, failures atomic.Int64
+	counted := regexp.MustCompile(*symptom)
+	fail := func(err error) {
+		if t.Error(err); counted.MatchString(err.Error()) {
+			failures.Add(1)
+		}
+	}
 	var wg sync.WaitGroup
 	// The first seeds are all run, so that what is reported does not depend on which worker starts first.
 	workers := int64(runtime.GOMAXPROCS(0))
@@ -144,13 +152,11 @@ func TestChaos(t *testing.T) {
 				func() {
 					defer func() {
 						if p := recover(); p != nil {
-							failures.Add(1)
-							t.Errorf("seed %d: panic: %v", seed, p)
+							fail(fmt.Errorf("seed %d: panic: %v", seed, p))
 						}
 					}()
 					if _, err := chaos(uint64(seed), nil); err != nil {
-						failures.Add(1)
-						t.Error(err)
+						fail(err)
 					}
 				}()
 			}
