@@ -65,11 +65,13 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 		}
 		o.Image, o.Chip = chipFlags.forBench(w.Kernels)
 		if inForeground(os.Stderr) {
-			o.Progress = os.Stderr
+			o.Progress = overProgress{}
 		}
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 		defer stop()
+		done := showProgress("running " + w.Name)
 		report, err := w.Run(ctx, o)
+		done()
 		switch {
 		case err != nil:
 			report.WriteTable(os.Stderr)

@@ -82,6 +82,14 @@ func showProgress(what string) (done func()) {
 	}
 }
 
+// overProgress writes whole lines to stderr while showProgress is at work.
+type overProgress struct{}
+
+func (overProgress) Write(line []byte) (int, error) {
+	_, err := fmt.Fprintf(os.Stderr, "\x1b[K%s", line)
+	return len(line), err
+}
+
 func printJSON(w io.Writer, v any) error {
 	e := json.NewEncoder(w)
 	e.SetIndent("", "  ")

@@ -158,9 +158,9 @@ function addShape(tag, attributes) {
 
 // drawMoves shows the latest migrations since the last sample: as few as can be told apart.
 function drawMoves(moves) {
-  const fresh = moves.filter(m => m.time > lastMove).sort((a, b) => b.time - a.time).slice(0, 40);
-  const centre = cell => [cell.offsetLeft + cell.offsetWidth / 2, cell.offsetTop + cell.offsetHeight / 2];
-  const ends = fresh.map(m => [...centre(cells[m.from]), ...centre(cells[m.to])]);
+  const fresh = moves.filter(m => m.time > lastMove).sort((a, b) => b.time - a.time).slice(0, 16);
+  const foot = cell => [cell.offsetLeft + cell.offsetWidth / 2, cell.offsetTop + cell.offsetHeight - 5]; // below its number
+  const ends = fresh.map(m => [...foot(cells[m.from]), ...foot(cells[m.to])]);
   $("arrows").replaceChildren();
   for (const [x, y, toX, toY] of ends) {
     const bend = `${(x + toX) / 2 + (toY - y) / 8} ${(y + toY) / 2 - (toX - x) / 8}`;
