@@ -32,19 +32,50 @@ func (s *state) leave(i, to uint8) {
 		if s.variant == CarryPage && to != home {
 			parcel.bytes, parcel.latest = true, k.latest
 			s.send(from, home, message{kind: carried, from: to})
+			k.demote(absent)
 		} else {
-			s.send(from, home, message{kind: surrender, bytes: true, latest: k.latest})
+			s.surrender(from, to)
 		}
-		k.demote(absent)
 	}
 	s.left.Moves--
 	s.threads[i].flying = true
 	s.send(from, to, parcel)
 }
 
+// surrender gives the page up to its home, which may pass it on.
+func (s *state) surrender(from, passTo uint8) {
+	k := &s.kernels[from]
+	s.send(from, home, message{kind: surrender, from: passTo, tenure: k.tenure, bytes: true, latest: k.latest})
+	k.demote(absent)
+}
+
+// beginChange asks for a change. A kernel that is not the home first releases what it can.
+func (s *state) beginChange(on uint8, c change) {
+	k, e := &s.kernels[on], message{kind: edit, from: on, change: c}
+	if s.left.Changes--; on != home && !s.pinned(on) {
+		if c == unmap && k.page == owned {
+			s.surrender(on, home)
+		} else if c == unmap {
+			k.demote(absent)
+		}
+		k.mapping, e.released, e.received = absent, true, k.received
+	}
+	s.ask(e)
+}
+
 func (k *kernel) demote(keep level) {
-	k.page = min(k.page, keep)
-	k.latest = k.latest && k.page != absent
+	if k.page > keep {
+		k.page, k.latest = keep, k.latest && keep != absent
+	}
+}
+
+func (k *kernel) takeUp() {
+	if k.mapping = k.offer.level; k.page == absent {
+		k.page, k.latest, k.tenure = shared, k.offer.latest, k.offer.tenure
+	}
+	k.offer = message{}
+	k.received++
+	k.taken++
 }
 
 func (s *state) atHolder(on uint8, m message) {
@@ -56,22 +87,35 @@ func (s *state) atHolder(on uint8, m message) {
 		}
 	case mappingGrant:
 		k.mapping = m.level
+		k.received++
 		s.wake(m.who, false)
 	case refusal:
+		k.hole = true
 		s.wake(m.who, false)
 	case pageGrant:
-		if m.bytes {
+		if m.bytes && k.page == absent {
 			k.latest = m.latest
 		}
 		if m.bytes || k.page != absent || s.variant == TrustHeldGrant {
 			k.page = max(k.page, m.level)
 		}
-		k.mapping = max(k.mapping, m.mapping)
+		k.mapping, k.tenure = max(k.mapping, m.mapping), max(k.tenure, m.tenure)
+		k.received++
 		s.wake(m.who, k.page >= m.level)
 	case recallPage:
 		k.recall = m
+	case handOver:
+		k.passing.push(m)
 	case recallRange:
-		s.giveUp(on, m.change)
+		k.rangeRecall = m
+		for i := range k.passing {
+			k.passing[i].urgent = k.passing[i].kind != none && (k.passing[i].urgent || m.change != protect)
+		}
+	case offerGrant:
+		k.offer = m
+	case recallOffer:
+		s.send(on, home, message{kind: takenUp, level: level(min(k.taken, 1)), received: k.taken})
+		k.offer, k.taken = message{}, 0
 	}
 }
 
@@ -81,28 +125,60 @@ func (s *state) wake(who uint8, pinning bool) {
 	}
 }
 
-// serveRecall answers a recall of the page, unless it must wait for a pin.
+// serveHandOvers passes the page on, once it has come and is not pinned.
+func (s *state) serveHandOvers(on uint8) {
+	k := &s.kernels[on]
+	for i := 0; k.passing[i].kind != none; {
+		h := k.passing[i]
+		if k.tenure < h.tenure || h.next != 0 && k.page == owned && s.pinned(on) && !h.urgent {
+			i++
+			continue
+		}
+		switch k.passing.take(i); {
+		case h.next == 0:
+			s.wake(h.who, false)
+		case k.page != owned:
+			s.send(on, home, h)
+		default:
+			s.send(on, h.from, message{kind: pageGrant, who: h.who, level: owned, tenure: h.next, bytes: true, latest: k.latest})
+			k.demote(absent)
+		}
+	}
+}
+
+// serveRecall answers a recall of the page, unless it must wait for the page or for a pin.
 func (s *state) serveRecall(on uint8) {
 	k := &s.kernels[on]
-	if k.recall.kind == none || k.page != absent && s.pinned(on) {
+	if k.recall.kind == none || k.tenure < k.recall.tenure && s.variant != RecallDoesNotWait {
 		return
 	}
-	bytes := k.page == owned
+	stale := k.page == owned && k.tenure != k.recall.tenure
+	if k.page != absent && !stale && s.pinned(on) {
+		return
+	}
+	bytes := k.page == owned && !stale
 	s.send(on, home, message{kind: pageRecalled, bytes: bytes, latest: bytes && k.latest, abandoned: k.recall.abandoned})
-	k.demote(k.recall.level)
+	if !stale {
+		k.demote(k.recall.level)
+	}
 	k.recall = message{}
 }
 
-// giveUp serves a recall of the range, whatever is pinned.
-func (s *state) giveUp(on uint8, c change) {
+// serveRangeRecall waits for a page that is promised to this kernel, and for no pin.
+func (s *state) serveRangeRecall(on uint8) {
 	k := &s.kernels[on]
-	if c != bringHome {
+	r := k.rangeRecall
+	if r.kind == none || r.from == on && k.tenure < r.tenure {
+		return
+	}
+	if r.change != bringHome {
 		k.mapping = absent
 	} else if k.page == owned {
 		s.send(on, home, message{kind: returnedPage, bytes: true, latest: k.latest})
 	}
-	if c != protect {
+	if r.change != protect {
 		k.demote(absent)
 	}
+	k.hole, k.rangeRecall = r.change == unmap || k.hole && r.change != replace, message{}
 	s.send(on, home, message{kind: rangeRecalled})
 }

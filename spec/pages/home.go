@@ -17,45 +17,107 @@ func (s *state) atHome(from uint8, m message) {
 	case rangeRecalled:
 		s.fence &^= 1 << from
 	case surrender:
-		s.holders &^= 1 << from
-		s.exclusive, own.page = false, owned
+		s.surrendered(from, m)
+	case handOver: // its owner had surrendered the page
+		s.send(home, m.from, message{kind: pageGrant, who: m.who, level: owned, tenure: m.next, bytes: true, latest: own.latest})
+		own.latest = false
 	case carried:
 		s.holders = 1 << m.from
+	case edit:
+		s.edit(m)
+	case askOffer:
+		s.offer(m)
+	case takenUp:
+		s.takenUp(from, m)
+	case sleep, wake:
+		s.futex(m)
 	}
+}
+
+// surrendered takes a page back, or passes it on to where its thread has gone.
+func (s *state) surrendered(from uint8, m message) {
+	if m.tenure != s.tenure && s.variant != TrustAnySurrender {
+		return
+	}
+	own := &s.kernels[home]
+	s.holders, s.passers = s.holders&^(1<<from), 0
+	if m.from != home && s.line[0].kind == none && !s.fenced() {
+		s.lend(m.from, message{kind: pageGrant, who: nobody, level: owned, tenure: s.newTenure(m.from), bytes: true, latest: own.latest})
+		own.latest = false
+		return
+	}
+	s.exclusive, own.page = false, owned
+}
+
+// busy reports whether some task has its turn on the arena.
+func (s *state) busy() bool { return s.change != unchanging || s.withdrawing }
+
+func (s *state) fenced() bool { return s.raised && s.change != protect }
+
+func (s *state) lend(to uint8, grant message) {
+	s.lent[to]++
+	s.send(home, to, grant)
 }
 
 // fetchMapping sends the mapping, and becomes a request for the page if that is allowed.
 func (s *state) fetchMapping(r message) {
 	mapping := s.kernels[home].mapping
 	switch {
-	case s.change != unchanging && s.variant != MapDuringChange:
+	case s.busy() && s.variant != MapDuringChange:
 		s.parked.push(r)
 		return
 	case mapping == absent:
+		s.vacancy |= 1 << r.from
 		s.send(home, r.from, message{kind: refusal, who: r.who})
 		return
 	}
 	s.mappers |= 1 << r.from
 	if mapping < r.level {
-		s.send(home, r.from, message{kind: mappingGrant, who: r.who, level: mapping})
+		s.lend(r.from, message{kind: mappingGrant, who: r.who, level: mapping})
 		return
 	}
 	if s.variant == MappingWaitsForPage {
 		r.mapping = mapping
 	} else {
-		s.send(home, r.from, message{kind: mappingGrant, who: nobody, level: mapping})
+		s.lend(r.from, message{kind: mappingGrant, who: nobody, level: mapping})
 	}
 	r.kind = acquire
 	s.acquire(r)
 }
 
 func (s *state) acquire(r message) {
-	switch {
-	case s.change != unchanging && s.change != protect && s.variant != NoFence:
+	switch offered := s.offered != 0 && r.level == owned && s.variant != StoreToOffered; {
+	case s.fenced() && s.variant != NoFence:
 		s.parked.push(r)
+	case offered && r.who == nobody:
+	case offered:
+		if s.parked.push(r); !s.busy() {
+			s.withdraw()
+		}
 	case r.who != nobody || s.line[0].kind == none: // a guess is not worth a place in a queue
 		s.line.push(r)
 	}
+}
+
+func (s *state) newTenure(owner uint8) uint8 {
+	s.tenure++
+	s.holders, s.exclusive = s.holders|1<<owner, true
+	return s.tenure
+}
+
+// handOver reports whether r has been forwarded to the page's owner.
+func (s *state) handOver(r message) bool {
+	owner := s.holders.first()
+	if !s.exclusive || r.who == nobody || r.from == home || r.level != owned && owner != r.from {
+		return false
+	}
+	if r.kind, r.tenure = handOver, s.tenure; owner != r.from {
+		s.holders, s.passers = 0, s.passers|1<<owner
+		s.lent[r.from]++
+		r.next = s.newTenure(r.from)
+	}
+	s.send(home, owner, r)
+	return true
 }
 
 // recallConflicts reports whether no other kernel is left with a copy that conflicts with r.
@@ -66,7 +128,11 @@ func (s *state) recallConflicts(r message) bool {
 	}
 	if others != 0 && !s.recalling {
 		s.recalling, s.unanswered = true, others
-		s.sendAll(others, message{kind: recallPage, level: owned - r.level})
+		recall := message{kind: recallPage, level: owned - r.level}
+		if s.exclusive {
+			recall.tenure = s.tenure
+		}
+		s.sendAll(others, recall)
 	}
 	if s.unanswered != 0 {
 		return false
@@ -75,7 +141,7 @@ func (s *state) recallConflicts(r message) bool {
 		if r.level == owned {
 			s.holders &^= others
 		}
-		s.exclusive, s.kernels[home].page = false, max(s.kernels[home].page, shared)
+		s.exclusive, s.passers, s.kernels[home].page = false, 0, max(s.kernels[home].page, shared)
 	}
 	return true
 }
@@ -99,33 +165,61 @@ func (s *state) grant(r message) bool {
 	if own.page > keep && s.pinned(home) {
 		return false
 	}
-	bytes := !s.holders.has(r.from)
-	s.send(home, r.from, message{kind: pageGrant, who: r.who, level: r.level, mapping: r.mapping, bytes: bytes, latest: bytes && own.latest})
+	bytes := !s.exclusive || !s.holders.has(r.from)
+	grant := message{kind: pageGrant, who: r.who, level: r.level, mapping: r.mapping, bytes: bytes, latest: bytes && own.latest}
+	if s.holders |= 1 << r.from; bytes && r.level == owned {
+		grant.tenure = s.newTenure(r.from)
+	} else if bytes {
+		grant.tenure = s.tenure
+	}
+	s.lend(r.from, grant)
 	own.demote(keep)
-	s.holders |= 1 << r.from
-	s.exclusive = s.exclusive || r.level == owned
 	return true
 }
 
-// reclaim begins a change: it abandons the page's line, and recalls the range from all holders at once.
-func (s *state) reclaim(c change) {
-	s.left.Changes--
-	s.change = c
-	if c != bringHome {
+// edit begins a change, which may come from afar with a release.
+func (s *state) edit(e message) {
+	if s.busy() {
+		s.parked.push(e)
+		return
+	}
+	if s.change, s.asked = e.change, e; s.offered != 0 && s.variant != ChangeWhatIsOffered {
+		s.withdraw()
+	}
+}
+
+// raiseFence abandons the page's line, and recalls the range from all holders at once. The recall of holes, which
+// is a round of its own in the kernel, goes with it.
+func (s *state) raiseFence() {
+	c, recall := s.change, message{kind: recallRange, change: s.change}
+	if s.raised = true; c != bringHome {
 		s.fence = s.mappers
 	}
 	if c != protect {
 		if s.variant != OnlyMappingHolders || c == bringHome {
-			s.fence |= s.holders
+			s.fence |= s.holders | s.passers
+		}
+		if s.passers != 0 && s.variant != NoPromises {
+			recall.from, recall.tenure = s.holders.first(), s.tenure
 		}
 		s.abandon()
 	}
-	s.sendAll(s.fence, message{kind: recallRange, change: c})
+	if e := s.asked; e.released && (e.received == s.lent[e.from] || s.variant == TrustAnyRelease) {
+		s.fence &^= 1 << e.from
+	}
+	if c == unmap {
+		s.vacancy |= s.fence
+	} else if c == replace && s.variant != KeepHoles {
+		s.fence, s.vacancy = s.fence|s.vacancy, 0
+	}
+	s.sendAll(s.fence, recall)
 }
 
 func (s *state) abandon() {
-	if s.variant != ForgetAbandoned {
-		s.parked = s.line
+	for _, r := range s.line {
+		if r.kind != none && s.variant != ForgetAbandoned {
+			s.parked.push(r)
+		}
 	}
 	s.line, s.holders, s.unanswered, s.recalling = queue{}, 0, 0, false
 	mark := func(m *message) { m.abandoned = m.kind == recallPage || m.kind == pageRecalled }
@@ -135,21 +229,68 @@ func (s *state) abandon() {
 	}
 }
 
-// finishChange applies the change, which then returns, and starts the requests that waited.
+// finishChange applies the change, which then returns.
 func (s *state) finishChange() {
 	own := &s.kernels[home]
 	if s.change != protect {
-		s.holders, s.exclusive, own.page = 0, false, owned
+		s.holders, s.passers, s.exclusive, own.page = 0, 0, false, owned
+		s.soundFrom = s.tenure
 	}
 	if s.change != bringHome {
-		s.mappers, own.mapping = 0, [...]level{unmap: absent, replace: owned, protect: shared}[s.change]
+		s.mappers, own.mapping = 0, [...]level{unmap: absent, replace: owned, protect: min(shared, own.mapping)}[s.change]
 	}
 	if s.change == unmap || s.change == replace {
 		s.write(home) // zeros
 	}
+	s.change, s.raised, s.asked = unchanging, false, message{}
+	s.unpark()
+}
+
+// unpark starts the requests that waited.
+func (s *state) unpark() {
 	parked := s.parked
-	s.change, s.parked = unchanging, queue{}
+	s.parked = queue{}
 	for _, r := range parked {
 		s.atHome(r.from, r)
+	}
+}
+
+func (s *state) offer(r message) {
+	own := &s.kernels[home]
+	if s.busy() {
+		s.parked.push(r)
+	} else if own.mapping != absent && !s.exclusive && s.line[0].kind == none && !s.pinned(home) && !s.mappers.has(r.from) {
+		own.demote(shared)
+		s.offered |= 1 << r.from
+		s.send(home, r.from, message{kind: offerGrant, level: own.mapping, tenure: s.tenure, latest: own.latest})
+	}
+}
+
+func (s *state) withdraw() {
+	s.withdrawing = true
+	s.sendAll(s.offered, message{kind: recallOffer})
+}
+
+func (s *state) takenUp(by uint8, m message) {
+	if m.level != absent {
+		s.mappers, s.holders = s.mappers|1<<by, s.holders|1<<by
+		s.lent[by] += m.received
+	}
+	if s.offered &^= 1 << by; s.offered == 0 {
+		if s.withdrawing = false; s.change == unchanging {
+			s.unpark()
+		}
+	}
+}
+
+func (s *state) futex(m message) {
+	switch {
+	case m.kind == wake:
+		s.soundFrom = max(s.soundFrom, s.tenure)
+		s.missed = s.sleeper == changed
+	case s.missed && (m.tenure >= s.soundFrom || m.level == shared && s.variant == TrustReadersSleep || s.variant == TrustAnySleep):
+		s.sleeper = lost
+	default:
+		s.sleeper, s.missed = awake, false
 	}
 }

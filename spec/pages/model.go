@@ -1,20 +1,23 @@
 // Package pages is an exhaustive model of pages and mappings (internal/kernel/vm).
 //
 // Kernel 0 is home to one mapping of one page. Two threads fault on it, guess that they will need it,
-// store to it, and migrate among three kernels, surrendering it as they go. Meanwhile the home unmaps
-// it, maps it anew, protects it or brings it home. Messages keep their order on each link, and are
-// otherwise delivered in any order. In place of bytes, each copy knows whether it is the latest.
+// store to it, take up offers of it, sleep on it as a futex, and migrate among three kernels, surrendering it as
+// they go. Meanwhile the home unmaps it, maps it anew, protects it or brings it home, and the threads unmap
+// and protect it from afar. Messages keep their order on each link, and are otherwise delivered in any
+// order. In place of bytes, each copy knows whether it is the latest.
 //
-// Safety: a page has one owner or only readers, every copy is the latest, and no kernel has a mapping
-// that allows more than the last change to have returned.
+// Safety: a page has one owner or only readers, every copy is the latest, no kernel has a mapping that allows
+// more than the last change to have returned, or knows a hole where the last has mapped, and no wake is missed.
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
-// home.go and holder.go follow acquire.go, follow.go, reclaim.go and arena.go, under the same names.
-// Not modelled: the time of a hold, which only delays a recall as a pin does; ranges of several pages; fork.
+// home.go and holder.go follow acquire.go, handover.go, follow.go, consign.go, reclaim.go, release.go, offer.go,
+// vacancy.go, futex.go and arena.go, under the same names. Not modelled: the time of a hold or a claim, which only
+// delays a recall as a pin does; ranges of several pages; fork.
 package pages
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"rookery/spec/search"
@@ -44,6 +47,23 @@ const (
 	ForgetAbandoned
 	// RecallOvertakes sends recalls of ranges by a faster way than grants, as a tree would.
 	RecallOvertakes
+	// RecallDoesNotWait answers a recall of the page that has overtaken the page.
+	RecallDoesNotWait
+	// NoPromises does the same for a recall of the range.
+	NoPromises
+	// TrustAnySurrender takes a surrender for the listed owner's, though a hand-over has crossed it.
+	TrustAnySurrender
+	// TrustAnySleep lets a thread sleep after its wake has come by way of a hand-over.
+	TrustAnySleep
+	// TrustReadersSleep does so only for a reader, whose kernel may yet be about to own the page.
+	TrustReadersSleep
+	// TrustAnyRelease spares the caller of a change without counting grants.
+	TrustAnyRelease
+	// StoreToOffered and ChangeWhatIsOffered do not withdraw an offer first.
+	StoreToOffered
+	ChangeWhatIsOffered
+	// KeepHoles maps where a kernel knows a hole.
+	KeepHoles
 )
 
 const (
@@ -55,7 +75,7 @@ const (
 )
 
 // Bounds says how many of each there may be in one run.
-type Bounds struct{ Asks, Moves, Changes uint8 }
+type Bounds struct{ Asks, Moves, Changes, Offers, Sleeps uint8 }
 
 // A level is what may be done with a page, or what a mapping allows.
 type level uint8
@@ -70,6 +90,7 @@ const (
 type set uint8
 
 func (s set) has(k uint8) bool { return s>>k&1 != 0 }
+func (s set) first() uint8     { return uint8(bits.TrailingZeros8(uint8(s))) }
 
 type change uint8
 
@@ -98,6 +119,14 @@ const (
 	surrender
 	handOff
 	carried
+	handOver
+	edit
+	askOffer
+	offerGrant
+	recallOffer
+	takenUp
+	sleep
+	wake
 )
 
 // A message is also how a request is kept while it waits at the home.
@@ -113,6 +142,12 @@ type message struct {
 	// abandoned marks a recall of the page, or its answer, that no request waits for any more.
 	abandoned bool
 	change    change
+	// tenure is the one that is granted, recalled or ended, and next the one that a hand-over begins.
+	tenure, next uint8
+	urgent       bool
+	// A change may be released, by a caller that had received so many grants.
+	released bool
+	received uint8
 }
 
 // A queue holds messages oldest first.
@@ -133,10 +168,25 @@ type thread struct {
 }
 
 type kernel struct {
-	mapping, page level
-	latest        bool
-	recall        message // that waits for a pin
+	mapping, page           level
+	latest                  bool
+	tenure, received, taken uint8
+	hole                    bool
+	offer                   message
+	// What waits for the page, or for a pin.
+	recall, rangeRecall message
+	passing             queue
 }
+
+// A sleeper is how far the one request to sleep has got.
+type sleeper uint8
+
+const (
+	awake   sleeper = iota
+	checked         // and the request is on its way
+	changed         // and another kernel has since stored, and sent a wake
+	lost
+)
 
 type state struct {
 	variant Variant
@@ -146,13 +196,24 @@ type state struct {
 	kernels [kernels]kernel
 
 	// At the home: the page's line,
-	holders, unanswered  set
-	exclusive, recalling bool
-	line                 queue
+	holders, passers, unanswered set
+	tenure, soundFrom            uint8
+	exclusive, recalling         bool
+	line                         queue
 	// the mapping's holders, and the change in progress with its fence and those that wait for it.
 	mappers, fence set
 	change         change
+	asked          message
+	raised         bool
 	parked         queue
+	lent           [kernels]uint8
+	// Those who may have an offer, or know a hole.
+	offered, vacancy set
+	withdrawing      bool
+
+	sleeper  sleeper
+	sleepsOn uint8
+	missed   bool // a wake has come before the sleep that it was meant for
 }
 
 var seed = maphash.MakeSeed()
@@ -182,16 +243,21 @@ func (s *state) eachMessage(visit func(*message)) {
 func (s *state) write(on uint8) {
 	s.eachMessage(func(m *message) { m.latest = false })
 	for k := range s.kernels {
-		s.kernels[k].latest = k == int(on)
+		s.kernels[k].latest, s.kernels[k].offer.latest = k == int(on), false
 	}
 }
 
 func (s *state) violation() string {
+	if s.sleeper == lost {
+		return "a thread sleeps after its wake"
+	}
 	copies, owners := 0, 0
 	for _, k := range s.kernels {
 		switch {
 		case k.mapping > s.kernels[home].mapping:
 			return "a mapping has outlived the change that took it away"
+		case k.hole && s.kernels[home].mapping != absent && s.change != unmap:
+			return "a kernel knows a hole where something is mapped"
 		case k.page != absent && !k.latest:
 			return "a kernel may read a copy that is not the latest"
 		case k.page == owned:
@@ -206,6 +272,6 @@ func (s *state) violation() string {
 }
 
 func (s *state) unfinished() bool {
-	return s.change != unchanging || s.line[0].kind != none ||
+	return s.busy() || s.line[0].kind != none ||
 		slices.ContainsFunc(s.threads[:], func(t thread) bool { return t.flying || t.waiting })
 }

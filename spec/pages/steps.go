@@ -37,7 +37,7 @@ func next(s *state, emit search.Emit[state]) {
 	}
 	for c := unmap; c <= bringHome && s.change == unchanging && s.left.Changes > 0; c++ {
 		if c == replace || s.kernels[home].mapping != absent {
-			try(search.Step{Format: "the home begins to " + changeNames[c]}, func(s *state) { s.reclaim(c) })
+			try(search.Step{Format: "the home begins to " + changeNames[c]}, func(s *state) { s.beginChange(home, c) })
 		}
 	}
 }
@@ -47,11 +47,15 @@ func (s *state) threadSteps(i uint8, t thread, try attempt) {
 	if k.mapping == owned && k.page == owned {
 		try(search.Step{Format: "thread %d stores on k%d", A: i, B: t.on}, func(s *state) { s.write(t.on) })
 	}
+	s.futexSteps(i, t, try)
 	if t.pinning {
 		return
 	}
+	if t.on != home {
+		s.farSteps(t.on, try)
+	}
 	for want := shared; want <= owned && s.left.Asks > 0; want++ {
-		if k.mapping == absent && t.on != home || k.mapping >= want && k.page < want {
+		if k.mapping == absent && t.on != home && !k.hole && k.offer.kind == none || k.mapping >= want && k.page < want {
 			try(search.Step{Format: "thread %d faults on k%d, to " + levelNames[want], A: i, B: t.on}, func(s *state) { s.fault(i, want) })
 		}
 		if k.page < want {
@@ -65,6 +69,42 @@ func (s *state) threadSteps(i uint8, t thread, try attempt) {
 		if to != t.on && s.left.Moves > 0 {
 			try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) { s.leave(i, to) })
 		}
+	}
+}
+
+func (s *state) farSteps(on uint8, try attempt) {
+	for _, c := range []change{unmap, protect} {
+		if s.left.Changes > 0 {
+			try(search.Step{Format: "k%d begins to " + changeNames[c], A: on}, func(s *state) { s.beginChange(on, c) })
+		}
+	}
+	if s.left.Offers > 0 {
+		try(search.Step{Format: "k%d asks for an offer", A: on}, func(s *state) {
+			s.left.Offers--
+			s.ask(message{kind: askOffer, from: on})
+		})
+	}
+	if k := s.kernels[on]; k.mapping == absent && k.offer.kind != none {
+		try(search.Step{Format: "k%d takes up its offer", A: on}, func(s *state) { s.kernels[on].takeUp() })
+	}
+}
+
+func (s *state) futexSteps(i uint8, t thread, try attempt) {
+	k := s.kernels[t.on]
+	if s.left.Sleeps > 0 && t.on != home && k.mapping != absent && k.page != absent {
+		request := message{kind: sleep, from: t.on, level: k.page, tenure: k.tenure}
+		try(search.Step{Format: "thread %d checks the word and asks to sleep", A: i}, func(s *state) {
+			s.left.Sleeps--
+			s.sleeper, s.sleepsOn = checked, t.on
+			s.ask(request)
+		})
+	}
+	if s.sleeper == checked && t.on != s.sleepsOn && k.mapping == owned && k.page == owned {
+		try(search.Step{Format: "thread %d stores and wakes", A: i}, func(s *state) {
+			s.write(t.on)
+			s.sleeper = changed
+			s.ask(message{kind: wake, from: t.on})
+		})
 	}
 }
 
@@ -93,19 +133,27 @@ var (
 		acquire: "a request for the page", pageGrant: "a grant of the page", recallPage: "a recall of the page",
 		pageRecalled: "the answer to a recall of the page", recallRange: "a recall of the range", returnedPage: "the page",
 		rangeRecalled: "the answer to a recall of the range", surrender: "a surrender", handOff: "a thread",
-		carried: "news of where the page went",
+		carried: "news of where the page went", handOver: "a hand-over", edit: "a change", askOffer: "a request for an offer",
+		offerGrant: "an offer", recallOffer: "a recall of the offer", takenUp: "what was taken up", sleep: "a request to sleep", wake: "a wake",
 	}
 )
 
 // drain steps whatever has been woken, as a kernel does before it reads another message.
 func (s *state) drain() {
 	for k := uint8(1); k < kernels; k++ {
+		s.serveHandOvers(k)
+		s.serveRecall(k)
+		s.serveRangeRecall(k)
 		s.serveRecall(k)
 	}
-	if s.change != unchanging && s.fence == 0 {
-		s.finishChange()
+	for s.change != unchanging && !s.withdrawing && s.fence == 0 {
+		if s.raised {
+			s.finishChange()
+		} else {
+			s.raiseFence()
+		}
 	}
-	for s.line[0].kind != none && s.recallConflicts(s.line[0]) && s.grant(s.line[0]) {
+	for r := s.line[0]; r.kind != none && (s.handOver(r) || s.recallConflicts(r) && s.grant(r)); r = s.line[0] {
 		s.line.take(0)
 	}
 }

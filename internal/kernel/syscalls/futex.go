@@ -67,7 +67,7 @@ func futexWait(c *Call, bits uint32, absolute bool) error {
 	if err != nil {
 		return err
 	}
-	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Tenure: key.Tenure(c.Node)})
+	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Sight: key.Sight(c.Node)})
 }
 
 // futexDeadline reads the timeout once, however often the word is checked.
@@ -90,7 +90,7 @@ func futexDeadline(c *Call, absolute bool) (int64, error) {
 
 func futexWake(c *Call, ask *node.Ask, addr uint64, wake vm.FutexWake) (_ uint64, err error) {
 	if !ask.Begun() {
-		if wake.Key, err = c.Mem.FutexKey(addr); err != nil {
+		if wake.Key, err = c.Mem.WakeKey(addr); err != nil {
 			return 0, err
 		}
 	}

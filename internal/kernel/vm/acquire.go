@@ -37,7 +37,7 @@ type pageLine struct {
 	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
 	tenure  uint64
 	passers node.Set
-	// A request to sleep that was made in a tenure before soundFrom may have missed its wake (futex.go).
+	// A request to sleep that was made with a copy older than soundFrom may have missed its wake (futex.go).
 	soundFrom uint64
 }
 
@@ -104,7 +104,7 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 func (o *Object) lined(index uint64) *page {
 	p := o.pages.at(index)
 	if p.line == nil {
-		p.line, p.mode = &pageLine{soundFrom: o.tenures + 1}, owned
+		p.line, p.mode = &pageLine{soundFrom: o.tenures}, owned
 		if o.lines++; o.lines%256 == 0 && o.space != nil {
 			o.space.recount()
 		}
@@ -178,6 +178,8 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	o.lend(t.From)
 	if r.Write && !grant.Held {
 		grant.Tenure = o.newTenure(p.line, t.From)
+	} else if !grant.Held {
+		grant.Tenure = o.tenures
 	}
 	return grant, nil
 }

@@ -18,7 +18,7 @@ func init() { codec.Register((*FutexWait)(nil), FutexWake{}) }
 // Invariant: no wake is missed. A thread checks the word while its kernel holds the page, and asks to
 // sleep in the same step. To change the word, a waker needs the home to recall that copy, and the
 // answer to the recall travels behind the request to sleep. A page that is handed over does not pass the
-// home, so an owner's request names its tenure, and is refused if a wake in a later one has come first.
+// home, so a request dates its copy, and is refused if a wake in a later tenure has come first.
 type FutexKey struct {
 	object ObjectID
 	offset uint64
@@ -40,6 +40,19 @@ func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
 		return FutexKey{m.Source.Object, m.Offset + addr - m.Start}, nil
 	}
 	return FutexKey{a.pages.id, addr}, nil
+}
+
+// WakeKey is FutexKey for a wake. It reads the word, since that may have been changed on another kernel, from
+// where a request to sleep is still on its way. A waker that has just changed it here has the page already.
+func (x *Accessor) WakeKey(addr uint64) (FutexKey, error) {
+	key, err := x.FutexKey(addr)
+	if err != nil || !x.Space.Contested() {
+		return key, err
+	}
+	if _, err := x.rest(addr, riscv.Read); err == node.ErrWait {
+		return key, err
+	}
+	return key, nil
 }
 
 // Expect returns EAGAIN unless the word at addr has this value. It may return ErrWait.
@@ -64,12 +77,16 @@ type sleeper struct {
 // ErrOvertaken says that a FutexWait may have missed its wake, so that the word must be checked again.
 const ErrOvertaken = abi.ESTALE
 
-// Tenure is what a FutexWait must name, in the step in which its word is checked.
-func (k FutexKey) Tenure(n *node.Node) uint64 {
-	if p := k.page(n); p.mode == owned {
-		return p.tenure
-	}
-	return 0
+// A Sight dates the copy in which a word was checked, if that can matter.
+type Sight struct {
+	Far    bool
+	Tenure uint64
+}
+
+// Sight is for a FutexWait, in the step in which its word is checked.
+func (k FutexKey) Sight(n *node.Node) Sight {
+	p := k.page(n)
+	return Sight{k.Home() != n.ID && p.mode != absent, p.tenure}
 }
 
 // page returns the record of a word in private memory. No other is ever handed over.
@@ -87,7 +104,7 @@ type FutexWait struct {
 	Key      FutexKey
 	Bits     uint32
 	Deadline int64
-	Tenure   uint64
+	Sight    Sight
 	sleeper  *sleeper
 }
 
@@ -95,7 +112,7 @@ type FutexWait struct {
 func (w *FutexWait) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
 	if w.sleeper == nil {
-		if line := w.Key.page(t.Node).line; w.Tenure != 0 && (line == nil || w.Tenure < line.soundFrom) {
+		if line := w.Key.page(t.Node).line; w.Sight.Far && (line == nil || w.Sight.Tenure < line.soundFrom) {
 			return nil, ErrOvertaken
 		}
 		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits}

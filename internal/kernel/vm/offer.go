@@ -36,6 +36,8 @@ type offers struct {
 	open  []offered
 	taken []span
 	asked bool
+	// since dates what is open, as a grant to read is dated.
+	since uint64
 }
 
 // A tour is a run of faults that each needed a mapping from another kernel, to read, with no change
@@ -84,7 +86,7 @@ func (a *arena) canOffer(m *Mapping) bool {
 
 // offer is for the task whose turn it is. It begins at the first mapping that ends after addr.
 func (a *arena) offer(to node.ID, addr uint64) offerGrant {
-	o, grant, size := a.pages, offerGrant{Arena: a.pages.id}, 0
+	o, grant, size := a.pages, offerGrant{Arena: a.pages.id, Since: a.pages.tenures}, 0
 	ahead := a.mappings[a.search(addr):]
 	for _, m := range ahead[:min(len(ahead), mostOffered)] {
 		if size >= offerBytes || !a.canOffer(m) || m.holders.Has(to) {
@@ -125,6 +127,7 @@ func (r askOffer) Serve(t *node.Task) (any, error) {
 
 type offerGrant struct {
 	Arena    ObjectID
+	Since    uint64
 	Mappings []offered
 }
 
@@ -134,7 +137,7 @@ func (g offerGrant) Install(n *node.Node) {
 		return
 	}
 	f := &a.offers
-	if f.asked = false; len(f.open) == 0 || len(f.open) >= mostOpen {
+	if f.asked, f.since = false, g.Since; len(f.open) == 0 || len(f.open) >= mostOpen {
 		f.open = g.Mappings
 		return
 	}
@@ -178,7 +181,7 @@ func (a *arena) takeUp(addr uint64) *Mapping {
 	for n, data := range taken.Pages {
 		if p := o.pages.at(taken.Start>>pageShift + uint64(n)); p.mode == absent {
 			o.setFrame(p, o.frameOf(taken.Start>>pageShift+uint64(n), data))
-			p.mode = shared
+			p.mode, p.tenure = shared, f.since
 			a.node().Counters.PageTransfers++
 		}
 	}

@@ -91,12 +91,20 @@ func (s *story) create(on node.ID, name string, file bool) {
 }
 
 func (s *story) futex(on node.ID, addr uint64, wake bool) *nodetest.Call {
-	key := FutexKey{s.keyOf(addr).Object, addr}
-	var request node.Request = &FutexWait{Key: key, Bits: 1, Deadline: machine.Never, Tenure: key.Tenure(s.Nodes[on])}
-	if wake {
-		request = FutexWake{Key: key, Bits: 1, Count: 1}
-	}
-	return s.Start(on, func(t *node.Task, ask *node.Ask) (any, error) { return nil, ask.Do(t, key.Home(), request) })
+	x := s.threads[on]
+	return s.Start(on, func(t *node.Task, ask *node.Ask) (any, error) {
+		if x.task = t; ask.Begun() {
+			return nil, ask.Do(t, 0, nil)
+		}
+		key, err := x.WakeKey(addr)
+		if err != nil {
+			return nil, err
+		}
+		if x.Unpin(); wake {
+			return nil, ask.Do(t, key.Home(), FutexWake{Key: key, Bits: 1, Count: 1})
+		}
+		return nil, ask.Do(t, key.Home(), &FutexWait{Key: key, Bits: 1, Deadline: machine.Never, Sight: key.Sight(t.Node)})
+	})
 }
 
 func (s *story) forkAndLoad(on node.ID, addr uint64) *nodetest.Call {

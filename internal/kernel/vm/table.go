@@ -28,7 +28,8 @@ type page struct {
 	// line is kept at the home while other kernels hold or want the page. Without one the home owns it,
 	// whatever mode says.
 	line *pageLine
-	// tenure is the last one that this kernel has had, away from the home (handover.go).
+	// tenure dates the last copy that this kernel has had, away from the home (handover.go). For a read copy it
+	// is the last tenure that the home had granted, of any page.
 	tenure uint64
 	mode   mode
 	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
