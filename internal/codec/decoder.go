@@ -52,6 +52,16 @@ func (d *Decoder) Decode(b []byte) (v any, err error) {
 	return d.root, nil
 }
 
+// DecodeValue reads what AppendValue wrote into what ptr points at.
+func (d *Decoder) DecodeValue(b []byte, ptr any) (err error) {
+	defer d.end(&err)
+	d.buf, d.pos, d.credit = b, 0, len(b)
+	if d.Value(ptr); d.pos != len(b) {
+		d.Fail(errTrailing)
+	}
+	return nil
+}
+
 // end turns a failure into an error, and lets go of the input and of all that was decoded.
 func (d *Decoder) end(err *error) {
 	size := len(d.buf)

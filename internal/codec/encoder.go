@@ -37,6 +37,14 @@ func (e *Encoder) Append(dst []byte, v any) []byte {
 	return e.buf
 }
 
+// AppendValue is Append for what ptr points at, whose type need not be registered. DecodeValue reads it.
+func (e *Encoder) AppendValue(dst []byte, ptr any) []byte {
+	defer e.reset()
+	e.buf = dst
+	e.Value(ptr)
+	return e.buf
+}
+
 func (e *Encoder) reset() {
 	e.buf, e.root = nil, nil
 	e.pointers.reset()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/shelf"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/sim"
 )
@@ -39,4 +40,34 @@ func useFiles(guest *program, name string, seed uint64, round int) error {
 		}
 	}
 	return nil
+}
+
+// Every simulation checks that no change to a record escapes the checkpoints.
+func init() { shelf.Doubt() }
+
+// sizes is a machine.Saver that counts the bytes of records, and not those of pages.
+type sizes struct{ bytes int }
+
+func (s *sizes) Root(data []byte) { s.bytes += len(data) }
+func (s *sizes) Keep(uint64)      {}
+
+func (s *sizes) Put(_ uint64, data []byte) {
+	if len(data) != vm.PageSize {
+		s.bytes += len(data)
+	}
+}
+
+func TestFilesAtRestAreNotSavedAgain(t *testing.T) {
+	chip := sim.New(sim.Options{Kernels: 1, Unsynced: true, Factory: compile(t, "testdata/hoard.c").factory(1, 0)})
+	defer chip.Close()
+	_, err := start(chip)
+	if err = errors.Join(err, chip.RunFor(5*time.Second)); err != nil {
+		t.Fatal(err)
+	}
+	var whole, again sizes
+	chip.Machine(0).Save(&whole, true)
+	chip.Machine(0).Save(&again, false)
+	if again.bytes > whole.bytes/20 {
+		t.Errorf("with nothing changed, a checkpoint has %d bytes of records, of %d in all", again.bytes, whole.bytes)
+	}
 }

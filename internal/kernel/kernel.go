@@ -10,10 +10,12 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/image"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/sched"
+	"rookery/internal/kernel/shelf"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
@@ -35,6 +37,7 @@ type Kernel struct {
 	turn   *turn
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
+	blocks   int // that it named
 }
 
 // New returns kernel id in its first state.
@@ -97,21 +100,24 @@ func (k *Kernel) Hash() uint64 {
 // Counters implements machine.Machine.
 func (k *Kernel) Counters() machine.Counters { return k.node.Counters }
 
-// Save implements machine.Machine. Pages are blocks, and everything else is the root.
+// Save implements machine.Machine. Pages and the records of files are in blocks, and everything else is the root.
 func (k *Kernel) Save(w machine.Saver, whole bool) {
-	saving := &vm.Saving{Memory: k.memory, Saver: w, Whole: whole}
+	saving := k.memory.Save(w, whole)
 	root := (&codec.Encoder{Context: saving}).Append(make([]byte, 0, k.rootSize), k.node)
 	w.Root(root)
-	k.rootSize = len(root)
+	k.rootSize, k.blocks = len(root), saving.Blocks()
 	saving.Done()
 }
 
 // Unsaved implements machine.Machine.
-func (k *Kernel) Unsaved() int64 { return k.memory.Unsaved() + int64(k.rootSize) }
+func (k *Kernel) Unsaved() int64 { return k.memory.Unsaved() + int64(k.rootSize+k.blocks*keepCost) }
+
+// keepCost is about what naming a block costs a checkpoint, in bytes.
+const keepCost = 24
 
 // Load implements machine.Machine.
 func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
-	loading := &vm.Loading{Core: k.node.Core, Block: block}
+	loading := &vm.Loading{Loading: shelf.Loading{Blocks: block}, Core: k.node.Core}
 	state, err := (&codec.Decoder{Context: loading}).Decode(root)
 	if err != nil {
 		return fmt.Errorf("loading kernel %d: %w", k.node.ID, err)
@@ -124,6 +130,7 @@ func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
 	k.adopt(n)
 	k.rootSize = len(root)
 	loading.Done(k.memory)
+	fs.Loaded(n)
 	return nil
 }
 

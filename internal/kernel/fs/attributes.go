@@ -44,7 +44,7 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 		a.Atime, a.Mtime, a.Ctime = n.Now(), n.Now(), n.Now()
 		return a, true
 	case f.Inode.Home == n.ID:
-		if in := s.inodes[f.Inode]; in != nil {
+		if in := s.inodes.Look(f.Inode); in != nil {
 			return in.Attributes, in.directory == nil || len(in.directory.changing) == 0
 		}
 		if f.inBase() && s.job(n, f.Volume) != nil {
@@ -250,7 +250,7 @@ func (s *state) hold(n *node.Node, r Ref) {
 	switch {
 	case !r.Volume.writable() || r.inBase():
 	case r.Inode.Home == n.ID:
-		if in := s.inodes[r.Inode]; in != nil {
+		if in := s.inodes.Get(r.Inode); in != nil {
 			in.opens++
 		}
 	default:
@@ -267,7 +267,7 @@ func (s *state) letGo(n *node.Node, r Ref) {
 	switch u := s.uses[r.Inode]; {
 	case !r.Volume.writable() || r.inBase():
 	case r.Inode.Home == n.ID:
-		if in := s.inodes[r.Inode]; in != nil {
+		if in := s.inodes.Get(r.Inode); in != nil {
 			in.opens--
 			s.reap(n, r.Inode, in)
 		}
@@ -289,7 +289,7 @@ type pin struct {
 
 func (p pin) Deliver(n *node.Node, from node.ID) {
 	s := part.Of(n)
-	switch in := s.inodes[p.Inode]; {
+	switch in := s.inodes.Get(p.Inode); {
 	case in == nil:
 	case p.Open:
 		in.users.Add(from)

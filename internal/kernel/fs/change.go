@@ -109,7 +109,7 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	}
 	old, err := p.addName(t, &p.ask, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target})
 	if err != node.ErrWait && (err != nil || old.exists()) {
-		delete(s.inodes, m.made.Inode)
+		s.inodes.Delete(m.made.Inode)
 		(&removeShard{Dir: m.made}).end(n)
 	}
 	return old, err
@@ -138,7 +138,7 @@ func (p *Path) makeFile(n *node.Node, file NewFile) error {
 	in.directory.stamped = in.Mtime
 	sh := newShard(made)
 	sh.put(n, sh.slot(n, ".."), parentEntry(p.dir, p.name))
-	s.shards[made.Inode] = sh
+	s.shards.Set(made.Inode, sh)
 	return nil
 }
 

@@ -86,12 +86,12 @@ func (c *claim) join(t *node.Task, p place) error {
 
 // noteDropped strikes the sender off the holders of a name, if that is homed here.
 func (s *state) noteDropped(t *node.Task, p place) {
-	sh := s.shards[p.Dir.Inode]
+	sh := s.shards.Get(p.Dir.Inode)
 	if sh == nil || sh.phase == moving || !sh.readers.Has(t.From) {
 		return
 	}
 	sh.class(classOf(p.Name)).line.Remove(t.From)
-	if sl := sh.slots[p.Name]; sl != nil {
+	if sl := sh.slots.byName.Get(p.Name); sl != nil {
 		sl.line.Remove(t.From)
 		sh.tidy(sl)
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
-	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
@@ -184,19 +183,4 @@ func BenchmarkCreateRenameRemove(b *testing.B) {
 		file.Drop(t.Node)
 		t.Node.Drain()
 	}
-}
-
-// BenchmarkSave is what empty files add to each checkpoint of the kernel that made them.
-func BenchmarkSave(b *testing.B) {
-	const files = 200_000
-	c := newChip(b, 1, nil, nil)
-	for _, name := range numbered("f%d.c", files) {
-		c.must(0, c.path(name).making(NewFile{Mode: abi.S_IFREG}))
-	}
-	var saved []byte
-	for b.Loop() {
-		saved = new(codec.Encoder).Append(saved[:0], part.Of(c.Nodes[0]))
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*files), "ns/file")
-	b.ReportMetric(float64(len(saved))/files, "B/file")
 }

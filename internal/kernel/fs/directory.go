@@ -61,7 +61,7 @@ type pollShard struct {
 }
 
 func (r *pollShard) Serve(t *node.Task) (any, error) {
-	if err := r.loans.step(t, part.Of(t.Node).shards[r.Dir]); err != nil {
+	if err := r.loans.step(t, part.Of(t.Node).shards.Get(r.Dir)); err != nil {
 		return nil, err
 	}
 	return r.poll(t.Node), nil
@@ -69,7 +69,7 @@ func (r *pollShard) Serve(t *node.Task) (any, error) {
 
 func (r *pollShard) poll(n *node.Node) polled {
 	answer := polled{Dir: r.Dir, Shard: n.ID}
-	if sh := part.Of(n).shards[r.Dir]; sh != nil {
+	if sh := part.Of(n).shards.Get(r.Dir); sh != nil {
 		answer.Changed, answer.Subdirs, answer.Busy = sh.changed, sh.subdirs, len(sh.claimed) > 0
 		sh.subdirs, sh.reported = 0, sh.reported && answer.Busy
 	}
@@ -86,7 +86,7 @@ type polled struct {
 }
 
 func (p polled) Install(n *node.Node) {
-	in := part.Of(n).inodes[p.Dir]
+	in := part.Of(n).inodes.Get(p.Dir)
 	if in == nil || in.Links == 0 {
 		return
 	}
@@ -215,7 +215,7 @@ func (r *removeShard) Serve(t *node.Task) (any, error) {
 
 func (r *removeShard) end(n *node.Node) {
 	s := part.Of(n)
-	if sh := s.shards[r.Dir.Inode]; sh != nil && sh.phase != removed {
+	if sh := s.shards.Get(r.Dir.Inode); sh != nil && sh.phase != removed {
 		sh.end(n)
 		r.holders = slices.Clone(sh.readers)
 		for sl := range sh.differences {
@@ -225,6 +225,6 @@ func (r *removeShard) end(n *node.Node) {
 		}
 	}
 	if s.job(n, r.Dir.Volume) == nil || !r.Dir.inBase() {
-		delete(s.shards, r.Dir.Inode) // else it stays, lest it appear again as it is in the base
+		s.shards.Delete(r.Dir.Inode) // else it stays, lest it appear again as it is in the base
 	}
 }

@@ -58,7 +58,7 @@ func treeAttributes(tree *image.Tree, at image.Node) Attributes {
 type inode struct {
 	Attributes
 	line      coherence.Line
-	object    *vm.Object
+	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
 
 	opens int32    // on this kernel
@@ -74,7 +74,7 @@ type inode struct {
 
 // inode finds a file that is homed here. ESTALE says that it has ceased to exist since it was named.
 func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
-	in := s.inodes[r.Inode]
+	in := s.inodes.Get(r.Inode)
 	switch {
 	case in != nil:
 		return in, nil
@@ -90,7 +90,7 @@ func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
 	default:
 		return nil, abi.ESTALE
 	}
-	s.inodes[r.Inode] = in
+	s.inodes.Set(r.Inode, in)
 	return in, nil
 }
 
@@ -109,7 +109,7 @@ func (s *state) makeInode(n *node.Node, v Volume, mode uint32) (Ref, *inode, err
 		return Ref{}, nil, abi.ENOSPC
 	}
 	r, in := Ref{v, n.NewName()}, newInode(n, mode)
-	s.inodes[r.Inode] = in
+	s.inodes.Set(r.Inode, in)
 	return r, in, nil
 }
 
@@ -138,6 +138,6 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 		if in.object != nil {
 			in.object.Destroy()
 		}
-		delete(s.inodes, name)
+		s.inodes.Delete(name)
 	}
 }

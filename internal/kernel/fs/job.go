@@ -58,7 +58,7 @@ func ReleaseJob(n *node.Node, ctx Context) {
 		n.Post(n.ID, discardDirectory{Ref{v, dir}})
 	}
 	for _, name := range job.inodes {
-		in := s.inodes[name]
+		in := s.inodes.Get(name)
 		in.kept, in.hidden = false, false
 		n.Post(n.ID, &update{File: Ref{v, name}, Edit: dropAllLinks{}})
 	}
@@ -80,7 +80,7 @@ type discardDirectory struct{ Dir Ref }
 
 func (r discardDirectory) Serve(t *node.Task) (any, error) {
 	n := t.Node
-	sh := part.Of(n).shards[r.Dir.Inode]
+	sh := part.Of(n).shards.Get(r.Dir.Inode)
 	if sh == nil {
 		return nil, nil
 	}

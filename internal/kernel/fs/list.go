@@ -80,7 +80,7 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	}
 	var p page
 	view := func(name string, e Entry) Entry {
-		if sl := sh.slots[name]; sl != nil {
+		if sl := sh.slots.byName.Look(name); sl != nil {
 			return sl.entry
 		} else if sh.spread && shardHome(n, r.Dir, shardIndex(n, name)) != n.ID {
 			return Entry{}
@@ -93,7 +93,7 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	if r.Dir.inBase() {
 		p.addTree(s.tree(n, r.Dir.Volume), r.Dir, r.After, view)
 	}
-	for _, added := range sh.added[sh.firstAfter(r.After):] {
+	for _, added := range sh.slots.added[sh.firstAfter(r.After):] {
 		if added.slot != nil && !p.add(added.at, added.slot.name, added.slot.entry) {
 			break
 		}

@@ -71,7 +71,7 @@ func (c *claim) lend(t *node.Task, file Entry) *borrowed {
 	}
 	slots := []*slot{c.slot}
 	if plain := stem(name); plain != name {
-		if plain == "." || plain == ".." || sh.slots[plain] != nil || !sh.class(classOf(plain)).line.Unused() {
+		if plain == "." || plain == ".." || sh.slots.byName.Get(plain) != nil || !sh.class(classOf(plain)).line.Unused() {
 			return nil
 		}
 		slots = append(slots, sh.slot(t.Node, plain))
@@ -98,7 +98,7 @@ func (sh *shard) recall(n *node.Node, loans ...*loan) {
 }
 
 func (s *state) hasLent(dir node.Name) bool {
-	return s.shards[dir] != nil && len(s.shards[dir].loans) > 0
+	return s.shards.Get(dir) != nil && len(s.shards.Get(dir).loans) > 0
 }
 
 // A reclaim takes all of a shard's loans back. No more are made until it has.
@@ -156,10 +156,10 @@ func (s *state) giveBack(n *node.Node, shard lender) {
 
 // Deliver ends the loan.
 func (b *borrowed) Deliver(n *node.Node, _ node.ID) {
-	sh := part.Of(n).shards[b.Dir]
-	l := sh.slots[b.First].loan
+	sh := part.Of(n).shards.Get(b.Dir)
+	l := sh.slots.byName.Get(b.First).loan
 	if b.Name != "" {
-		sh.put(n, sh.slots[b.Name], b.Entry)
+		sh.put(n, sh.slots.byName.Get(b.Name), b.Entry)
 	}
 	for _, sl := range l.slots {
 		sl.loan = nil

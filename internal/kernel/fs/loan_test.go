@@ -14,7 +14,7 @@ import (
 // favour makes every shard of a directory lend all that it can.
 func (c *chip) favour(dir Ref) {
 	for _, n := range c.Nodes {
-		if sh := part.Of(n).shards[dir.Inode]; sh != nil {
+		if sh := part.Of(n).shards.Get(dir.Inode); sh != nil {
 			sh.favour = mostFavour
 		}
 	}

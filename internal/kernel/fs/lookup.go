@@ -54,8 +54,8 @@ const (
 
 // peek looks a name up in what is homed here or granted.
 func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
-	if sh := s.shards[dir.Inode]; sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
-		switch sl := sh.slots[name]; {
+	if sh := s.shards.Look(dir.Inode); sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
+		switch sl := sh.slots.byName.Look(name); {
 		case sh.phase != inUse || sl != nil && (sl.line.Busy() || sl.loan != nil):
 			return Entry{}, unknown
 		case sl == nil || sl.inBase && !sl.shadow:
@@ -166,7 +166,7 @@ func (sh *shard) grant(t *node.Task, sl *slot, g *grantNames) {
 
 func (sh *shard) worthGranting(n *node.Node, c *class) bool {
 	return c.changing == 0 && n.Now()-c.changed >= calmClass &&
-		c.size <= largestClass && (c.size == 0 || len(sh.slots) <= largestScan)
+		c.size <= largestClass && (c.size == 0 || sh.slots.byName.Len() <= largestScan)
 }
 
 func (sh *shard) differencesIn(n *node.Node, class uint8) map[string]Entry {
@@ -179,7 +179,7 @@ func (sh *shard) differencesIn(n *node.Node, class uint8) map[string]Entry {
 			entries[sl.name] = sl.entry
 		}
 	}
-	n.Charge(16 * len(sh.slots))
+	n.Charge(16 * sh.slots.byName.Len())
 	return entries
 }
 

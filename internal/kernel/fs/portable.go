@@ -26,7 +26,7 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 	if !r.Volume.writable() || r.inBase() {
 		return &luggage{file: *f}
 	}
-	in := s.inodes[r.Inode]
+	in := s.inodes.Get(r.Inode)
 	if r.Volume.Kind != Anonymous || in == nil || in.opens > 1 || len(in.users) > 0 || !in.line.Unused() ||
 		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
 		return nil
@@ -54,7 +54,7 @@ func (l *luggage) Unpack(n *node.Node) caps.File {
 			in.Object = in.object.ID()
 		}
 		file.opened.Inode = n.NewName()
-		part.Of(n).inodes[file.opened.Inode] = in
+		part.Of(n).inodes.Set(file.opened.Inode, in)
 	}
 	return &file
 }

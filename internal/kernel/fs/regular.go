@@ -34,7 +34,7 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 			return window(content, c.Offset, size), nil
 		}
 		if a, ok := s.peekAttributes(t.Node, file); ok && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
-			data, err := s.readHere(t, &a, s.inodes[file.Inode], c.Offset, size)
+			data, err := s.readHere(t, &a, s.inodes.Look(file.Inode), c.Offset, size)
 			if err != abi.EFAULT {
 				c.More = len(data) < size && c.Offset+int64(len(data)) < a.Size
 				return data, err
@@ -127,13 +127,13 @@ func (f *regular) keep(n *node.Node, source vm.Source) vm.Source {
 }
 
 // Full reports that the kernel is home to as many files as it will be.
-func Full(n *node.Node) bool { return len(part.Of(n).inodes) >= capacity(n) }
+func Full(n *node.Node) bool { return part.Of(n).inodes.Len() >= capacity(n) }
 
 // NewAnonymous makes the backing of a shared anonymous mapping. It is freed with the last reference to
 // its Right, of which it comes with one.
 func NewAnonymous(n *node.Node, size int64) vm.Source {
 	made, in := Ref{Volume{Kind: Anonymous}, n.NewName()}, newInode(n, abi.S_IFREG|0o777)
 	in.Links, in.opens, in.Size = 0, 1, size
-	part.Of(n).inodes[made.Inode] = in
+	part.Of(n).inodes.Set(made.Inode, in)
 	return unnamed(made).keep(n, vm.Source{Object: in.pages(n).ID(), Path: "/dev/zero (deleted)"})
 }

@@ -19,11 +19,7 @@ type shard struct {
 	phase  phase
 	waits  node.Queue // for the phase to change, or a loan to end
 
-	// slots has the names that differ from the base, are granted singly, or are claimed.
-	slots   map[string]*slot
-	shadows []*slot    // those that stand in place of a name in the base
-	added   []position // the others that exist, in the order of listing; a removed one leaves a hole
-	holes   int
+	slots   slotTable
 	last    uint64  // the greatest position given out
 	present int     // names that exist, the base's included
 	weight  int     // of shadows and added
@@ -65,6 +61,7 @@ type slot struct {
 	line     coherence.Line
 	loan     *loan
 	claims   int32
+	order    int32 // in shadows
 	class    uint8
 	asked    uint8
 	inBase   bool // the base has such a name, or it is ".."
@@ -100,12 +97,12 @@ func classOf(name string) uint8 {
 const firstAdded = 1 << 33
 
 func newShard(dir Ref) *shard {
-	return &shard{dir: dir, slots: map[string]*slot{}, last: firstAdded}
+	return &shard{dir: dir, last: firstAdded}
 }
 
 // shard finds this kernel's shard of a directory. Those that need no making appear when wanted.
 func (s *state) shard(n *node.Node, dir Ref) (*shard, error) {
-	sh := s.shards[dir.Inode]
+	sh := s.shards.Get(dir.Inode)
 	switch {
 	case sh != nil:
 		if sh.phase == removed {
@@ -123,25 +120,25 @@ func (s *state) shard(n *node.Node, dir Ref) (*shard, error) {
 	default:
 		return nil, abi.ENOENT
 	}
-	s.shards[dir.Inode] = sh
+	s.shards.Set(dir.Inode, sh)
 	return sh, nil
 }
 
 // slot finds or makes the slot of a name. One that is left as it was must be given to tidy.
 func (sh *shard) slot(n *node.Node, name string) *slot {
-	sl := sh.slots[name]
+	sl := sh.slots.byName.Get(name)
 	if sl == nil {
 		name = strings.Clone(name) // or it would keep a whole path alive
 		sl = &slot{name: name, class: classOf(name), entry: part.Of(n).lookupBase(n, sh.dir, name)}
 		sl.inBase = sl.entry.exists() || name == ".."
-		sh.slots[name] = sl
+		sh.slots.byName.Set(name, sl)
 	}
 	return sl
 }
 
 func (sh *shard) tidy(sl *slot) {
 	if !sl.shadow && sl.position == 0 && sl.claims == 0 && sl.loan == nil && sl.line.Unused() {
-		delete(sh.slots, sl.name)
+		sh.slots.byName.Delete(sl.name)
 	}
 }
 
@@ -170,15 +167,15 @@ func (sh *shard) put(n *node.Node, sl *slot, e Entry) {
 	c := sh.class(sl.class)
 	switch {
 	case sl.inBase && !sl.shadow:
-		sl.shadow = true
-		sh.shadows = append(sh.shadows, sl)
+		sl.shadow, sl.order = true, int32(len(sh.slots.shadows))
+		sh.slots.shadows = append(sh.slots.shadows, sl)
 		c.size++
 	case sl.inBase:
 	case e.exists() && sl.position == 0:
 		// Each shard gives out positions of its own, so that all of them list in one order.
 		sh.last += maxShards - sh.last%maxShards + uint64(shardIndex(n, sl.name))
 		sl.position = sh.last
-		sh.added = append(sh.added, position{sl.position, sl})
+		sh.slots.added = append(sh.slots.added, position{sl.position, sl})
 		c.size++
 	case !e.exists() && sl.position != 0:
 		sh.leaveHole(sl)
@@ -209,27 +206,27 @@ func count(b bool) int {
 
 // firstAfter is the index in added of the first position after at.
 func (sh *shard) firstAfter(at uint64) int {
-	i, _ := slices.BinarySearchFunc(sh.added, at+1, func(p position, at uint64) int { return cmp.Compare(p.at, at) })
+	i, _ := slices.BinarySearchFunc(sh.slots.added, at+1, func(p position, at uint64) int { return cmp.Compare(p.at, at) })
 	return i
 }
 
 func (sh *shard) leaveHole(sl *slot) {
-	sh.added[sh.firstAfter(sl.position-1)].slot = nil
+	sh.slots.added[sh.firstAfter(sl.position-1)].slot = nil
 	sl.position = 0
-	if sh.holes++; sh.holes > len(sh.added)/2 {
-		sh.added = slices.DeleteFunc(sh.added, func(p position) bool { return p.slot == nil })
-		sh.holes = 0
+	if sh.slots.holes++; sh.slots.holes > len(sh.slots.added)/2 {
+		sh.slots.added = slices.DeleteFunc(sh.slots.added, func(p position) bool { return p.slot == nil })
+		sh.slots.holes = 0
 	}
 }
 
 // differences yields the slots in which the shard differs from the base.
 func (sh *shard) differences(yield func(*slot) bool) {
-	for _, sl := range sh.shadows {
+	for _, sl := range sh.slots.shadows {
 		if !yield(sl) {
 			return
 		}
 	}
-	for _, p := range sh.added {
+	for _, p := range sh.slots.added {
 		if p.slot != nil && !yield(p.slot) {
 			return
 		}

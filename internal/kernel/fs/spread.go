@@ -67,7 +67,7 @@ func (s *state) isSpread(n *node.Node, dir Ref) bool {
 		return true
 	}
 	if dir.Inode.Home == n.ID {
-		sh := s.shards[dir.Inode]
+		sh := s.shards.Look(dir.Inode)
 		return sh != nil && sh.spread
 	}
 	v := s.views[dir.Inode]
@@ -194,12 +194,12 @@ func (r *adoptShard) adopt(n *node.Node) *shard {
 	for _, l := range r.Names {
 		sl := sh.slot(n, l.Name)
 		if sl.position = l.Position; sl.position != 0 {
-			sh.added = append(sh.added, position{sl.position, sl})
+			sh.slots.added = append(sh.slots.added, position{sl.position, sl})
 			sh.class(sl.class).size++
 		}
 		sh.put(n, sl, l.Entry)
 	}
 	sh.last = r.Last
-	part.Of(n).shards[r.Dir.Inode] = sh
+	part.Of(n).shards.Set(r.Dir.Inode, sh)
 	return sh
 }

@@ -5,13 +5,14 @@ import (
 	"rookery/internal/image"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/shelf"
 )
 
 // state is one kernel's share of the tree.
 type state struct {
 	// What is homed here.
-	shards  map[node.Name]*shard // by directory
-	inodes  map[node.Name]*inode
+	shards  shelf.Map[node.Name, *shard] // by directory
+	inodes  shelf.Map[node.Name, *inode]
 	locks   map[Ref]*lockTable
 	jobs    map[uint32]*jobVolume
 	lastJob uint32
@@ -42,8 +43,8 @@ type state struct {
 
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
-		shards: map[node.Name]*shard{}, inodes: map[node.Name]*inode{}, locks: map[Ref]*lockTable{},
-		jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{},
+		locks: map[Ref]*lockTable{},
+		jobs:  map[uint32]*jobVolume{}, views: map[node.Name]*view{},
 		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 	}
@@ -67,10 +68,10 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 // the shared volume is empty.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	left := len(s.inodes) + len(s.shards) + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking
+	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking
 	for which := range tops {
 		dir := top(n, which).Inode
-		left -= count(s.inodes[dir] != nil) + count(s.shards[dir] != nil)
+		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)
 	}
 	return left
 }

@@ -136,7 +136,7 @@ func (s *state) differs(n *node.Node, file Node) bool {
 		job := s.job(n, file.Volume)
 		return job != nil && job.touched[file.node()]
 	}
-	in := s.inodes[file.Inode]
+	in := s.inodes.Get(file.Inode)
 	return in != nil && in.modified
 }
 

@@ -35,9 +35,10 @@ func Audit(nodes []*node.Node) error {
 func (m *Memory) objects() []*Object {
 	byName := func(a, b node.Name) int { return int(a.Serial<<16|uint64(a.Home)) - int(b.Serial<<16|uint64(b.Home)) }
 	var all []*Object
-	for _, id := range slices.SortedFunc(maps.Keys(m.files), func(a, b ObjectID) int { return byName(a.name, b.name) }) {
-		all = append(all, m.files[id])
+	for _, o := range m.files.Unordered() {
+		all = append(all, o)
 	}
+	slices.SortFunc(all, func(a, b *Object) int { return byName(a.id.name, b.id.name) })
 	for _, name := range slices.SortedFunc(maps.Keys(m.spaces), byName) {
 		for _, a := range m.spaces[name].arenas {
 			all = append(all, a.pages)
@@ -49,7 +50,7 @@ func (m *Memory) objects() []*Object {
 // peek is object, but learns nothing.
 func (m *Memory) peek(id ObjectID) *Object {
 	if id.isFile() {
-		return m.files[id]
+		return m.files.Look(id)
 	}
 	if s := m.spaces[id.name]; s != nil {
 		if a := s.arenaAt(uint64(id.arena-1) << arenaShift); a != nil {

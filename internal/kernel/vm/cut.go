@@ -49,7 +49,7 @@ func (m *Mapping) copiesFile() bool {
 // checkCuts returns nil if the invariant lets m be used. With a nil t it only looks.
 func (s *Space) checkCuts(t *node.Task, m *Mapping) error {
 	id := m.Source.Object
-	o := s.memory.files[id]
+	o := s.memory.files.Get(id)
 	known := o != nil && (o.atHome() || o.knowsCuts)
 	switch {
 	case known && o.cuts.count() == m.trimmed:
@@ -67,7 +67,7 @@ func (s *Space) checkCuts(t *node.Task, m *Mapping) error {
 type fetchCuts struct{ File ObjectID }
 
 func (r fetchCuts) Serve(t *node.Task) (any, error) {
-	o := Of(t.Node).files[r.File]
+	o := Of(t.Node).files.Get(r.File)
 	if o == nil {
 		return nil, abi.EFAULT
 	}

@@ -19,8 +19,26 @@ func NewObject(n *node.Node, base image.Hash, size int64) *Object {
 	if base != (image.Hash{}) {
 		o.basePages = RoundUp(uint64(size)) >> pageShift
 	}
-	m.files[o.id] = o
+	m.files.Set(o.id, o)
 	return o
+}
+
+// File returns the pages of a file that is homed on n.
+func File(n *node.Node, id ObjectID) *Object { return Of(n).files.Look(id) }
+
+// touch must begin each change that comes by a pointer which was kept from an earlier step.
+func (o *Object) touch() { o.memory.files.Get(o.id) }
+
+// Settled implements shelf.Record, for a file.
+func (o *Object) Settled() bool {
+	return o.lines == 0 && !o.line.Busy() && o.fence == nil && !o.unfenced.Waiting() && !o.arrivals.Waiting()
+}
+
+// Untie implements shelf.Tied.
+func (o *Object) Untie() func() {
+	m := o.memory
+	o.memory = nil
+	return func() { o.memory = m }
 }
 
 // ID names the object.
@@ -73,6 +91,7 @@ func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
 	if len(data) == 0 {
 		return nil
 	}
+	o.touch()
 	if Full(t.Node) {
 		return abi.ENOSPC
 	}
@@ -114,7 +133,7 @@ func (m *Memory) modify(f *frame) *[PageSize]byte {
 // shrinks, others serve also, which shares its messages with the recall of the pages.
 // After ErrWait, every step must come back to it.
 func (o *Object) Truncate(t *node.Task, size int64, others node.Set, also node.Request) error {
-	if size >= o.size {
+	if o.touch(); size >= o.size {
 		o.size = size
 		return nil
 	}
@@ -160,7 +179,7 @@ func (r bringHome) Serve(t *node.Task) (any, error) {
 }
 
 func (m *Memory) reclaimFile(t *node.Task, id ObjectID, s span, fate fate) error {
-	o := m.files[id]
+	o := m.files.Get(id)
 	if o == nil {
 		return nil
 	}
@@ -180,7 +199,7 @@ func (o *Object) reclaimInTurn(t *node.Task, recall recallRange, others node.Set
 
 // Destroy frees a file's pages, on every kernel that has any.
 func (o *Object) Destroy() {
-	if o.lines == 0 && !o.line.Busy() {
+	if o.touch(); o.lines == 0 && !o.line.Busy() {
 		o.free()
 		return
 	}
@@ -204,7 +223,7 @@ func (r destroyFile) Serve(t *node.Task) (any, error) {
 	if err := m.reclaimFile(t, r.Object, everything, discardPages); err != nil {
 		return nil, err
 	}
-	m.files[r.Object].free()
+	m.files.Get(r.Object).free()
 	return nil, nil
 }
 
@@ -221,7 +240,7 @@ func ReadObject(t *node.Task, id ObjectID, size int64, buf []byte, offset int64)
 			}
 			return 0, m.fetch(t, key, false, spanOf(0, uint64(size)), span{})
 		}
-		done += copy(buf[done:], m.files[id].bytes(key.Index)[at%PageSize:])
+		done += copy(buf[done:], m.files.Get(id).bytes(key.Index)[at%PageSize:])
 	}
 	return done, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/shelf"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
 )
@@ -96,40 +97,48 @@ func (m *Memory) dirty(f *frame) {
 // Unsaved is how many bytes of frames have changed since the last checkpoint.
 func (m *Memory) Unsaved() int64 { return int64(m.unsaved) * PageSize }
 
-// Saving is the codec's context while a kernel is saved. Frames go to Saver as blocks.
+// Saving is the codec's context while a kernel is saved. Frames go to its Saver as blocks.
 type Saving struct {
-	Memory *Memory
-	Saver  machine.Saver
-	Whole  bool
+	shelf.Saving
+	memory *Memory
+}
+
+// Save begins a checkpoint.
+func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
+	return &Saving{shelf.Saving{Saver: w, Whole: whole, LastKey: m.lastKey}, m}
 }
 
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
 func (s *Saving) Done() {
-	s.Memory.unsaved = 0
-	s.Memory.node.Core.FlushAll()
+	s.memory.unsaved, s.memory.lastKey = 0, s.LastKey
+	s.memory.node.Core.FlushAll()
 }
 
 // Loading is the codec's context while a kernel is loaded.
 type Loading struct {
-	Core    *riscv.Core
-	Block   func(key uint64) []byte
-	lastKey uint64
+	shelf.Loading
+	Core *riscv.Core
 }
 
 // Done ends the loading of m.
-func (l *Loading) Done(m *Memory) { m.lastKey = l.lastKey }
+func (l *Loading) Done(m *Memory) {
+	l.Finish()
+	m.lastKey = l.LastKey
+	for _, o := range m.files.Unordered() {
+		o.memory = m
+	}
+}
 
 // Encode names the frame's block, and writes the block if it has changed.
 func (f *frame) Encode(e *codec.Encoder) {
 	s := e.Context.(*Saving)
 	if f.key == 0 {
-		s.Memory.lastKey++
-		f.key = s.Memory.lastKey
+		f.key = s.NewKey()
 	}
 	if f.saved && !s.Whole {
-		s.Saver.Keep(f.key)
+		s.Keep(f.key)
 	} else {
-		s.Saver.Put(f.key, f.Bytes[:])
+		s.Put(f.key, f.Bytes[:])
 	}
 	f.saved = true
 	e.Uint(uint64(f.refs))
@@ -149,5 +158,4 @@ func (f *frame) Decode(d *codec.Decoder) {
 	}
 	l.Core.Alloc(&f.Frame, false)
 	copy(f.Bytes[:], block)
-	l.lastKey = max(l.lastKey, f.key)
 }

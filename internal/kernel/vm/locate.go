@@ -67,7 +67,7 @@ func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (ris
 	if key.Object == (ObjectID{}) {
 		return s.resolveImmutable(m, key.Index, access)
 	}
-	o := s.memory.files[key.Object]
+	o := s.memory.files.Get(key.Object)
 	if o == nil || o.beyondEnd(key.Index) {
 		return riscv.Page{}, false
 	}
@@ -188,7 +188,7 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 		}
 		return found.Bytes, nil, nil
 	}
-	o := x.Space.memory.files[key.Object]
+	o := x.Space.memory.files.Get(key.Object)
 	if _, err := x.need(o, key, write, span{m.Offset >> pageShift, m.sourcePage(m.End).Index}); err != nil {
 		return nil, nil, err
 	}

@@ -60,7 +60,7 @@ type Object struct {
 // object returns what this kernel has of an object, or nil.
 func (m *Memory) object(id ObjectID) *Object {
 	if id.isFile() {
-		return m.files[id]
+		return m.files.Get(id)
 	}
 	if a := m.arena(id); a != nil {
 		return a.pages
@@ -70,10 +70,10 @@ func (m *Memory) object(id ObjectID) *Object {
 
 // file returns this kernel's record of a file, which may be new.
 func (m *Memory) file(id ObjectID) *Object {
-	if m.files[id] == nil {
-		m.files[id] = &Object{memory: m, id: id}
+	if m.files.Get(id) == nil {
+		m.files.Set(id, &Object{memory: m, id: id})
 	}
-	return m.files[id]
+	return m.files.Get(id)
 }
 
 // arena returns the arena whose pages these are.
@@ -171,5 +171,5 @@ func (m *Memory) forgetFile(id ObjectID) {
 		}
 	}
 	delete(m.viewers, id)
-	delete(m.files, id)
+	m.files.Delete(id)
 }

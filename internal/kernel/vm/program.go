@@ -35,7 +35,7 @@ func (x *Accessor) fetchProgram(addr uint64) error {
 		return nil
 	}
 	key, size := m.sourcePage(addr), m.End-m.Start
-	o := memory.files[key.Object]
+	o := memory.files.Get(key.Object)
 	if o == nil || o.atHome() {
 		return nil
 	}

@@ -158,7 +158,7 @@ func (f *fight) destroyFile() {
 	f.Nodes[fightHome].Drain()
 	f.Settle()
 	for _, x := range f.threads {
-		if m := x.Space.memory; len(m.files)+len(m.viewers)+len(x.Space.viewed) > 0 {
+		if m := x.Space.memory; m.files.Len()+len(m.viewers)+len(x.Space.viewed) > 0 {
 			f.t.Fatalf("seed %d: kernel %d keeps a record of a file that has been destroyed", f.seed, m.node.ID)
 		}
 	}

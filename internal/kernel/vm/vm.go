@@ -11,6 +11,7 @@ package vm
 
 import (
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/shelf"
 	"rookery/internal/riscv"
 )
 
@@ -29,7 +30,7 @@ func RoundDown(addr uint64) uint64 { return addr &^ (PageSize - 1) }
 type Memory struct {
 	node    *node.Node
 	spaces  map[node.Name]*Space
-	files   map[ObjectID]*Object
+	files   shelf.Map[ObjectID, *Object]
 	futexes map[FutexKey][]*sleeper
 	frames  int
 	// records is the bytes of the address spaces' own tables. A guest can make those large with no frames.
@@ -47,7 +48,7 @@ type Memory struct {
 
 var part = node.NewPart(func(n *node.Node) *Memory {
 	return &Memory{
-		node: n, spaces: map[node.Name]*Space{}, files: map[ObjectID]*Object{},
+		node: n, spaces: map[node.Name]*Space{},
 		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{},
 	}
 })
