@@ -67,15 +67,6 @@ func (s WaitStatus) Decode() (code int32, value uint64) {
 	return CLD_EXITED, uint64(s >> 8)
 }
 
-// ShellCode is the status as a shell gives it: the exit code, or 128 plus the signal.
-func (s WaitStatus) ShellCode() int {
-	code, value := s.Decode()
-	if code != CLD_EXITED {
-		value += 128
-	}
-	return int(value)
-}
-
 // Rlimit is struct rlimit.
 type Rlimit struct{ Cur, Max uint64 }
 
