@@ -66,3 +66,9 @@ on another kernel than the anchor, three runs each, on a heavily loaded host:
 | 32 | 0.32, 0.38, 0.45 s | 0.79, 0.83, 0.86 s |
 
 The two differ only in the constant `readers` of `internal/kernel/job/sending.go`.
+
+## A damaged store
+A file of the store was trusted by its name, so one that the disk had damaged gave a guest wrong bytes, and importing it again changed nothing.
+Now each is hashed when a process first maps it; above 128 KiB one process a minute does that for all, as for
+[translations](shared-translations.md). A damaged file is removed, and fetched again on a chip of many hosts. Otherwise the kernel that needs it
+halts, and says to import it again.

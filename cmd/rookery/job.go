@@ -156,7 +156,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		say("%s", note)
 	}
 	if err != nil && len(c.Bundles()) > 0 {
-		err = fmt.Errorf("%w\nThat is a bug in Rookery. To repeat it: rookery replay --state %s", err, c.State)
+		err = fmt.Errorf("%w\nUnless a file was missing or damaged, that is a bug in Rookery. To repeat it: rookery replay --state %s", err, c.State)
 	}
 	if err != nil {
 		return errors.Join(err, f.insight.endCalls())

@@ -66,7 +66,8 @@ func (s *session) readProgram(name string) []byte {
 	}{{s.start.Carried, path.Base(name)}, {s.chip.Image, name}, {s.chip.Image, "usr/" + name}, {s.chip.Image, "usr/bin/" + name}} {
 		if tree, err := s.disk.OpenTree(place.tree); err == nil {
 			if n, ok := findFollowing(tree, place.name); ok && tree.Mode(n).Type() == image.Regular && tree.Size(n) > 0 {
-				return s.disk.Content(tree.Content(n))
+				data, _ := s.disk.Read(tree.Content(n))
+				return data
 			}
 		}
 	}

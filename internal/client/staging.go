@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -23,7 +24,7 @@ import (
 type staging struct {
 	top     string // the job's folder
 	dir     string
-	disk    image.Disk
+	disk    *store.Disk
 	changes []message.Change // a file or link waits under its index here
 	indexes map[string]int   // of files, by path
 	open    *os.File         // of the last change, while its Data comes
@@ -43,7 +44,7 @@ func stagingFolders(top string) (paths []string) {
 	return paths
 }
 
-func newStaging(top string, disk image.Disk) (*staging, error) {
+func newStaging(top string, disk *store.Disk) (*staging, error) {
 	dir, err := os.MkdirTemp(top, stagingPrefix)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
 		// A folder further down may be writable; and if none is, the user is still left the files.
@@ -99,7 +100,11 @@ func (st *staging) addFile(c message.Change, path string) (err error) {
 		return err
 	}
 	if c.Content != (image.Hash{}) {
-		return st.write(message.Data{Bytes: st.disk.Content(c.Content)})
+		data, err := st.disk.Read(c.Content)
+		if err != nil {
+			return st.blame(err)
+		}
+		return st.write(message.Data{Bytes: data})
 	}
 	return nil
 }

@@ -1,4 +1,5 @@
-// Package hostfile writes files on the host so that a crash leaves the old or the new.
+// Package hostfile writes files on the host so that a crash leaves the old or the new, and shares the
+// work of checking them.
 package hostfile
 
 import (

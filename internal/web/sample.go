@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/insight"
 	"rookery/internal/kernel/job/message"
 )
@@ -19,7 +20,7 @@ type sample struct {
 // mostNamed bounds the work of looking symbols up, for one sample.
 const mostNamed = 16
 
-func newSample(seen message.Processes, disk image.Disk) sample {
+func newSample(seen message.Processes, disk *store.Disk) sample {
 	names := make(map[int]string, len(seen.List))
 	for _, p := range seen.List {
 		names[p.PID] = p.Name
@@ -41,7 +42,7 @@ func newSample(seen message.Processes, disk image.Disk) sample {
 
 // describe names the address that threads wait for. A file that a job has made is not in the store, and
 // so has no symbols here.
-func describe(w message.Wait, all []message.MappedFile, disk image.Disk) string {
+func describe(w message.Wait, all []message.MappedFile, disk *store.Disk) string {
 	var files []insight.MappedFile
 	contents := map[string]image.Hash{}
 	for _, f := range all {
@@ -53,9 +54,7 @@ func describe(w message.Wait, all []message.MappedFile, disk image.Disk) string 
 		return "?"
 	}
 	return insight.Describe(w.What, files, func(path string) []byte {
-		if contents[path] == (image.Hash{}) {
-			return nil
-		}
-		return disk.Content(contents[path])
+		data, _ := disk.Read(contents[path])
+		return data
 	})
 }

@@ -17,7 +17,7 @@ import (
 
 	"rookery/internal/chip"
 	"rookery/internal/client"
-	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -37,7 +37,7 @@ type Server struct {
 	Token string
 
 	chip *chip.Chip
-	disk image.Disk
+	disk *store.Disk
 	mux  *http.ServeMux
 
 	mu     sync.Mutex

@@ -1,13 +1,15 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
@@ -40,19 +42,24 @@ func (s Store) Disk() *Disk {
 
 // Content implements image.Disk.
 func (d *Disk) Content(h image.Hash) []byte {
-	d.mu.RLock()
-	data := d.contents[h]
-	d.mu.RUnlock()
-	if data != nil {
-		return data
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	data, err := d.loadLocked(h)
+	data, err := d.Read(h)
 	if err != nil {
 		panic(err)
 	}
 	return data
+}
+
+// Read is Content for callers that can handle an error.
+func (d *Disk) Read(h image.Hash) ([]byte, error) {
+	d.mu.RLock()
+	data := d.contents[h]
+	d.mu.RUnlock()
+	if data != nil {
+		return data, nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.loadLocked(h)
 }
 
 // Tree implements image.Disk.
@@ -92,10 +99,10 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 	if data := d.contents[h]; data != nil {
 		return data, nil
 	}
-	data, err := d.readLocked(d.store.object(h))
-	if err == unix.ENOENT && d.Fetch != nil {
+	data, err := d.readLocked(h)
+	if (err == unix.ENOENT || err == errDamaged) && d.Fetch != nil {
 		if err = d.Fetch(h); err == nil {
-			data, err = d.readLocked(d.store.object(h))
+			data, err = d.readLocked(h)
 		}
 	}
 	if err != nil {
@@ -106,20 +113,36 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 	return data, nil
 }
 
-func (d *Disk) readLocked(path string) ([]byte, error) {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+var errDamaged = errors.New("it was damaged, and has been removed")
+
+// checkedEachTime is the size up to which hashing a file costs little more than a receipt would.
+const checkedEachTime = 128 << 10
+
+// readLocked returns only what matches its name.
+func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
+	fd, err := unix.Open(d.store.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
+	defer unix.Close(fd)
 	var st unix.Stat_t
-	if err := unix.Fstat(fd, &st); err != nil {
-		unix.Close(fd)
+	if err = unix.Fstat(fd, &st); err == nil && st.Size > 0 {
+		data, err = d.mapLocked(fd, int(st.Size))
+	}
+	if err != nil {
 		return nil, err
 	}
-	size := int(st.Size)
+	matches := func() bool { return image.Sum(data) == h }
+	if st.Size <= checkedEachTime && matches() || st.Size > checkedEachTime && hostfile.Intact(&st, d.store.path("checked", h.String()), matches) {
+		return data, nil
+	}
+	d.store.removeDamaged(h)
+	return nil, errDamaged
+}
+
+func (d *Disk) mapLocked(fd, size int) ([]byte, error) {
 	room := (size + image.PageSize - 1) &^ (image.PageSize - 1)
 	if d.mappings < mappingBudget/2 || size > smallFile && d.mappings < mappingBudget {
-		defer unix.Close(fd)
 		data, err := unix.Mmap(fd, 0, room, unix.PROT_READ, unix.MAP_SHARED) // so that the core can map it again
 		if err != nil {
 			return nil, err
@@ -127,14 +150,17 @@ func (d *Disk) readLocked(path string) ([]byte, error) {
 		d.mappings++
 		return data[:size], nil
 	}
-	f := os.NewFile(uintptr(fd), path)
-	defer f.Close()
 	data, err := d.allocateLocked(room)
 	if err != nil {
 		return nil, err
 	}
-	_, err = io.ReadFull(f, data[:size])
-	return data[:size], err
+	for done := 0; done < size; {
+		n, err := unix.Read(fd, data[done:size])
+		if done += n; n <= 0 {
+			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+	}
+	return data[:size], nil
 }
 
 func (d *Disk) allocateLocked(room int) ([]byte, error) {

@@ -62,7 +62,7 @@ func (s Store) Prune() (freed int64, err error) {
 		return 0, err
 	}
 	// Stamps go first, and for good: one must never name a file that is not there.
-	for _, sub := range []string{"folders", "objects", "translations", "tmp", "users"} {
+	for _, sub := range []string{"folders", "objects", "checked", "translations", "tmp", "users"} {
 		entries, _ := os.ReadDir(s.path(sub))
 		for _, e := range entries {
 			if info, err := e.Info(); err == nil && !(sub == "objects" && keep[e.Name()]) {
@@ -77,6 +77,18 @@ func (s Store) Prune() (freed int64, err error) {
 		}
 	}
 	return freed, nil
+}
+
+// removeDamaged lets the next import put a file in again. Stamps go first, as in Prune. If it fails, the
+// next reader finds the damage too.
+func (s Store) removeDamaged(h image.Hash) {
+	stamps, _ := os.ReadDir(s.path("folders"))
+	for _, e := range stamps {
+		os.Remove(s.path("folders", e.Name()))
+	}
+	if hostfile.SyncDir(s.path("folders")) == nil {
+		os.Remove(s.object(h))
+	}
 }
 
 func (s Store) users() (dirs []string) {

@@ -2,11 +2,13 @@
 // they were taken in, and carried-in programs. Any number of processes may use one store at once.
 //
 // Invariant: a file under objects/ is whole and on the disk before it gets its name, and never
-// changes afterwards. So a name that exists can be trusted, even after a loss of power.
+// changes afterwards. So a name that exists can be trusted, even after a loss of power. Against a disk that
+// goes bad, a Disk checks each file by its name before it is used.
 //
 //	objects/HASH   the bytes of a file, or the index of a tree
 //	images/NAME    the hash of a tree
 //	folders/HASH   what stat said of each file of a folder when it was last taken in
+//	checked/HASH   a receipt for the last check of a large file
 //	translations/  the translator's cache
 //	tmp/           files on their way in
 //	users/         a link to each chip that outlives its command
@@ -50,7 +52,7 @@ func Open(dir string) (Store, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, sub := range []string{"objects", "images", "folders", "translations", "tmp", "users"} {
+	for _, sub := range []string{"objects", "images", "folders", "checked", "translations", "tmp", "users"} {
 		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
 			return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 		}

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -205,5 +206,27 @@ func TestExchangeKeepsOnlyWholeFiles(t *testing.T) {
 	wire.Truncate(wire.Len() - 1)
 	if err := to.Receive(&wire, hashes); err == nil || !slices.Equal(to.Lacking(hashes), hashes[1:]) {
 		t.Errorf("%v, and it lacks %v", err, to.Lacking(hashes))
+	}
+}
+
+func TestADamagedFileIsRefusedAndCanBeTakenInAgain(t *testing.T) {
+	for _, size := range []int{100, checkedEachTime + 1} {
+		s, dir, content := must(Open(t.TempDir())), t.TempDir(), make([]byte, size)
+		check(t, os.WriteFile(dir+"/a", content, 0o600))
+		time.Sleep(100 * time.Millisecond) // so that the file is stamped
+		must(s.TakeIn(dir))
+		h := image.Sum(content)
+		must(s.Disk().Read(h))      // which leaves a receipt
+		time.Sleep(20 * time.Millisecond) // a tick of the file system's clock
+		content[size/2] ^= 1
+		check(t, os.Chmod(s.object(h), 0o600))
+		check(t, os.WriteFile(s.object(h), content, 0))
+		if _, err := s.Disk().Read(h); !errors.Is(err, errDamaged) {
+			t.Errorf("reading %d damaged bytes gave the error %v", size, err)
+		}
+		must(s.TakeIn(dir))
+		if image.Sum(must(s.Disk().Read(h))) != h {
+			t.Errorf("%d bytes are still damaged", size)
+		}
 	}
 }
