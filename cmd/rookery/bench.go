@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"slices"
 	"strconv"
 	"strings"
@@ -67,7 +66,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 		if inForeground(os.Stderr) {
 			o.Progress = overProgress{}
 		}
-		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()
 		done := showProgress("running " + w.Name)
 		report, err := w.Run(ctx, o)

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
@@ -53,22 +52,11 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	asJSON := flags.Bool("json", false, "print JSON")
 	verbose := flags.BoolP("verbose", "v", false, "tell of each fault, even if stderr is no terminal")
 
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Patience <= 0 {
 			return errors.New("--patience must be above 0")
 		}
-		switch {
-		case *state != "":
-			o.Running, err = chip.Open(*state)
-		case o.Diary != "":
-			err = errors.New("--diary is for a running chip: give that with --state")
-		default:
-			o.Chip, err = chipFlags.options()
-		}
-		if err == nil && len(o.Loads) > 0 {
-			err = prepareForLoads(&o, chipFlags)
-		}
-		if err != nil {
+		if err := chooseChip(&o, *state, chipFlags); err != nil {
 			return err
 		}
 		if !flags.Changed("seed") {
@@ -77,7 +65,7 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 		if *verbose || inForeground(os.Stderr) {
 			o.Progress = os.Stderr
 		}
-		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()
 		report, err := check.Run(ctx, o)
 		if report.Calls == 0 {
@@ -94,6 +82,22 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 		return err
 	}
 	return cmd
+}
+
+// chooseChip opens the running chip in state, or describes a new one.
+func chooseChip(o *check.Options, state string, f *chipFlags) (err error) {
+	switch {
+	case state != "":
+		o.Running, err = chip.Open(state)
+	case o.Diary != "":
+		err = errors.New("--diary is for a running chip: give that with --state")
+	default:
+		o.Chip, err = f.options()
+	}
+	if err == nil && len(o.Loads) > 0 {
+		err = prepareForLoads(o, f)
+	}
+	return err
 }
 
 // prepareForLoads gives the chip the image, and the balancer the rate, that `rookery bench` would.

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +30,7 @@ Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is 
 	name := cmd.Flags().String("name", "", "which of the chip file's hosts this is (default: the machine's name)")
 	key := cmd.Flags().String("key", "", "the chip's secret, made if `FILE` is missing (default: the chip file's name with .key added)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
+		ctx, stop := interruptible(cmd)
 		defer stop()
 		share := chip.Share{Say: func(text string) { say("%s", text) }}
 		if share.Options, err = flags.options(); err != nil {

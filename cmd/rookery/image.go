@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -74,7 +72,7 @@ func imageDebianCommand() *cobra.Command {
 	}
 	with := cmd.Flags().StringSlice("with", nil, "add the packages `PKG,PKG`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
+		ctx, stop := interruptible(cmd)
 		defer stop()
 		defer showProgress("fetching and unpacking Debian")()
 		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return s.Debian(ctx, *with) })

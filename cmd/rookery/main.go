@@ -3,10 +3,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -58,6 +61,11 @@ Start with "rookery demo".`,
 	}
 	adviseOnArguments(root)
 	return root
+}
+
+// interruptible gives a context that ends with Ctrl-C, SIGTERM or one of more, so that the command can clean up.
+func interruptible(cmd *cobra.Command, more ...os.Signal) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(cmd.Context(), append(more, syscall.SIGINT, syscall.SIGTERM)...)
 }
 
 // say prints Rookery's own words, which never go to stdout.

@@ -216,49 +216,6 @@ func (s *session) exit(m message.Exited) {
 	}
 }
 
-// stage keeps part of what the job changed, and returns the credit that it took.
-func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error) (err error) {
-	if s.staging == nil {
-		s.copied = s.job.Waiting("copying the job's files back")
-		s.staging, err = newStaging(s.job.Dir, s.disk)
-	}
-	if err == nil {
-		err = keep(s.staging)
-	}
-	if err != nil {
-		return s.copyError(err, "nothing there was changed")
-	}
-	if s.staging.owed += cost; s.staging.owed >= message.Window/4 {
-		s.link.send(ctx, message.Credit{Stream: message.Files, Bytes: s.staging.owed})
-		s.staging.owed = 0
-	}
-	return nil
-}
-
-func (s *session) finish(m message.Done) error {
-	s.result.Counters.Counters = m.Counters
-	s.result.Notes = append(s.result.Notes, m.Notes...)
-	if m.Failure != "" {
-		return s.copyError(errors.New(m.Failure), "nothing there was changed")
-	}
-	if s.staging == nil {
-		return errOver
-	}
-	if err := s.staging.sync(); err != nil {
-		return s.copyError(err, "nothing there was changed")
-	}
-	notes, err := s.staging.install(s.folder)
-	s.result.Notes = append(s.result.Notes, notes...)
-	if err != nil {
-		return s.copyError(err, "the job's files that are not in place yet are in "+s.staging.keep())
-	}
-	return errOver
-}
-
-func (s *session) copyError(err error, outcome string) error {
-	return fmt.Errorf("copying the job's files back to %s: %w; %s", s.job.Dir, err, outcome)
-}
-
 // pass sends a signal on as a terminal or kill would have.
 func (s *session) pass(ctx context.Context, sig syscall.Signal) {
 	if sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGTERM || sig == syscall.SIGHUP {

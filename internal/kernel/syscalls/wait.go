@@ -1,0 +1,86 @@
+package syscalls
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+func init() {
+	declare(
+		Syscall{Name: "wait4", Run: sysWait4},
+		Syscall{Name: "waitid", Run: sysWaitid},
+	)
+}
+
+// wait asks the home. A group of -1 means the caller's.
+func wait(c *Call, child, group proc.PID, options uint32, usage uint64) (proc.Waited, error) {
+	if group == -1 && !c.Ask.Begun() {
+		a, err := c.Attributes()
+		if err != nil {
+			return proc.Waited{}, err
+		}
+		group = a.Group
+	}
+	p := c.Thread.Process
+	found, err := node.Do[proc.Waited](c.Task, &c.Ask, p.Home, &proc.Wait{Parent: p.PID, Child: child, Group: group, Options: options})
+	if found.PID != 0 && err == nil && usage != 0 {
+		c.Store(usage, abi.Rusage{User: abi.NewTimeval(proc.Duration(c.Node, found.Ticks))})
+	}
+	c.Changed = found.PID != 0 && options&abi.WNOWAIT == 0
+	return found, err
+}
+
+func sysWait4(c *Call) (uint64, error) {
+	var child, group proc.PID
+	switch pid := proc.PID(c.Int(0)); {
+	case uint32(c.Args[2])&^(abi.WNOHANG|abi.WSTOPPED|abi.WCONTINUED|abi.WTHREADS) != 0:
+		return 0, abi.EINVAL
+	case pid > 0:
+		child = pid
+	case pid == 0:
+		group = -1
+	case pid < -1:
+		group = -pid
+	}
+	found, err := wait(c, child, group, uint32(c.Args[2])|abi.WEXITED, c.Args[3])
+	if err == nil && found.PID != 0 && c.Args[1] != 0 {
+		c.Mem.Write(c.Args[1], binary.LittleEndian.AppendUint32(nil, uint32(found.Status)))
+	}
+	return uint64(found.PID), err
+}
+
+func sysWaitid(c *Call) (uint64, error) {
+	const events = abi.WEXITED | abi.WSTOPPED | abi.WCONTINUED
+	var child, group proc.PID
+	id, options := proc.PID(c.Int(1)), uint32(c.Args[3])
+	switch kind := c.Int(0); {
+	case options&events == 0 || options&^(events|abi.WNOHANG|abi.WNOWAIT|abi.WTHREADS) != 0:
+		return 0, abi.EINVAL
+	case kind == abi.P_PID && id > 0:
+		child = id
+	case kind == abi.P_PGID && id > 0:
+		group = id
+	case kind == abi.P_PGID && id == 0:
+		group = -1
+	case kind == abi.P_PIDFD:
+		var err error
+		if child, err = namedPID(c, c.Int(1), abi.ECHILD); err != nil {
+			return 0, err
+		}
+	case kind != abi.P_ALL:
+		return 0, abi.EINVAL
+	}
+	found, err := wait(c, child, group, options, c.Args[4])
+	if err == nil && c.Args[2] != 0 {
+		var info abi.SigInfo
+		if found.PID != 0 {
+			info.Signal, info.PID = abi.SIGCHLD, found.PID
+			info.Code, info.Value = found.Status.Decode()
+		}
+		c.Mem.Write(c.Args[2], info.Bytes())
+	}
+	return 0, err
+}
