@@ -44,6 +44,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, and qemu-user only if its outputs are not remembered")
 	flags.Float64Var(&o.Rate, "rate", dayRate, "for day: the state changes a second that it offers")
+	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day: how many of the busiest processes have threads on 64 kernels")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day: how long it runs")
 	flags.StringVar(&o.State, "state", "", "use the running chip in `DIR`, which may be on many hosts")
 	for _, name := range []string{"kernels", "chip", "durability", "least-moves"} {
@@ -52,8 +53,8 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	asJSON := flags.Bool("json", false, "print JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if o.Scale <= 0 || o.Rate <= 0 || o.Duration <= 0 {
-			return errors.New("--scale, --rate and --duration must be above 0")
+		if o.Scale <= 0 || o.Rate <= 0 || o.Wide <= 0 || o.Duration <= 0 {
+			return errors.New("--scale, --rate, --wide and --duration must be above 0")
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
 		if o.State != "" && slices.Contains([]string{"start", "threads", "failover", "survive"}, w.Name) {

@@ -1,7 +1,7 @@
-/* day SEED SCALE RATE SECONDS: the customer's typical day, first at an offered rate and then flat out.
+/* day SEED SCALE RATE SECONDS WIDE: the customer's typical day, first at an offered rate and then flat out.
  *
  * Process r of 40,000 makes changes in proportion to 1/r, in evenly spaced bursts from a random start.
- * The 16 busiest have threads on 64 kernels, and leave fork to the others. Processes are made and
+ * The WIDE busiest have threads on 64 kernels, and leave fork to the others. Processes are made and
  * told what to do by one leader on each kernel, so that the benchmark itself has no centre. */
 #include "workload.h"
 
@@ -9,7 +9,7 @@
 
 #include "episodes.h"
 
-enum { PROCESSES = 40000, WIDE = 16, BURST = 32 /* changes */, STAMPS = 5000 /* a second */ };
+enum { PROCESSES = 40000, BURST = 32 /* changes */, STAMPS = 5000 /* a second */ };
 
 /* A wide process has a thread for each such share of the day, and at least one on each kernel. */
 static const double LANE_SHARE = 1.0 / 3000;
@@ -165,14 +165,15 @@ static void start_leaders(void) {
 
 int main(int argc, char **argv) {
     if (argc == 2) return atoi(argv[1]); /* the child of a process episode */
-    CHECK_EQ(argc, 5);
+    CHECK_EQ(argc, 6);
     set_up(argc, argv);
     double rate = atof(argv[3]), seconds = atof(argv[4]);
     CHECK((program = realpath(argv[0], NULL)));
     OK(chdir(mkdtemp((char[]){"/tmp/day.XXXXXX"})));
     setpgid(0, 0);
     processes = scaled(PROCESSES);
-    wide = processes / 2 < scaled(WIDE) ? 0 : scaled(WIDE);
+    wide = scaled(atol(argv[5]));
+    if (processes / 2 < wide) wide = 0;
     for (long rank = 1; rank <= processes; rank++) harmonic += 1.0 / rank;
     for (long rank = 1; rank <= wide; rank++) wide_share += share_of(rank);
 

@@ -37,6 +37,8 @@ type Options struct {
 	// Rate and Duration are what day offers, in changes a second.
 	Rate     float64
 	Duration time.Duration
+	// Wide is how many of its processes span kernels, if not DayWide.
+	Wide int
 	// Progress gets a line for each figure as it comes in. It may be nil.
 	Progress io.Writer
 }

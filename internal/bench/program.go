@@ -35,8 +35,12 @@ func (s *session) dayChip() []string {
 	return append([]string{"--least-moves", strconv.Itoa(s.scaled(DayMoves))}, s.Chip...)
 }
 
+// DayWide is how many of day's processes must have threads on 64 kernels for a tenth of its changes to be
+// cross-kernel, as its definition asks. For the baseline, whose protocols waited more often, 16 were enough.
+const DayWide = 28
+
 func (s *session) dayLoad() []string {
-	return []string{decimal(s.Rate * s.Scale), decimal(s.Duration.Seconds())}
+	return []string{decimal(s.Rate * s.Scale), decimal(s.Duration.Seconds()), strconv.Itoa(cmp.Or(s.Wide, DayWide))}
 }
 
 func (s *session) runProgram(flags []string, name string, args ...string) error {
