@@ -20,6 +20,7 @@ type block struct {
 	taken, used pageSet
 	count       int // of taken
 	huge        bool
+	rewrites    int // how often a window has shown all of it for writing
 
 	// While any page is taken, it is the view's block for these addresses over BlockSize.
 	view *View
@@ -58,7 +59,7 @@ func (v *View) block(at uint64) *block {
 			v.blocks = map[uint64]*block{}
 		}
 		b = v.core.frames.spareBlock()
-		b.view, b.at, v.blocks[at] = v, at, b
+		b.view, b.at, b.rewrites, v.blocks[at] = v, at, 0, b
 	}
 	return b
 }

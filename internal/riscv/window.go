@@ -64,8 +64,8 @@ const (
 	// But if so many such ranges of a block have been written, probably all of it will be.
 	manyWritten = 3
 
-	// A huge page takes a millisecond or more to make, so only a long run gets any, and one at a time.
-	hugePagesAfter, instructionsPerHugePage = 2 << 30, 32 << 20
+	// A huge page takes milliseconds to make. It pays for a block that is written all over again and again.
+	manyRewrites, instructionsPerHugePage = 2, 32 << 20
 )
 
 // account is told of each stretch of generated code, and opens or closes the window.
@@ -159,7 +159,10 @@ func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
 		}
 	}
 	s.window.ShowFile(start, BlockSize, s.core.frames.file, int64(b.first)*PageSize, access)
-	if !b.huge && s.unspent > hugePagesAfter {
+	if access == Write {
+		b.rewrites++
+	}
+	if !b.huge && b.rewrites >= manyRewrites && s.unspent > instructionsPerHugePage {
 		s.window.Collapse(start)
 		b.huge, s.unspent = true, s.unspent-instructionsPerHugePage
 	}
