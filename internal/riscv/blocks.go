@@ -1,13 +1,11 @@
 package riscv
 
-// One call of the host's can show only frames that adjoin, and a huge page needs them in order. So a view with
-// many frames gets a block of the pool for each part of its addresses, and each frame lies where its address says.
-
-// BlockSize is the size of a block, and of the host's huge pages.
-const BlockSize = 2 << 20
+// One call of the host's can show only frames that adjoin. So a view with many frames gets a block of
+// the pool for each part of its addresses, and each frame lies where its address says.
 
 const (
-	blockPages = BlockSize / PageSize
+	blockSize  = 2 << 20
+	blockPages = blockSize / PageSize
 	// fewFrames is how many frames a view is given before it has blocks.
 	fewFrames = 128
 	// The host backs at most so many free pages of blocks, and as many as were ever in use at once.
@@ -19,10 +17,8 @@ type block struct {
 	first       int // the number of its first frame
 	taken, used pageSet
 	count       int // of taken
-	huge        bool
-	rewrites    int // how often a window has shown all of it for writing
 
-	// While any page is taken, it is the view's block for these addresses over BlockSize.
+	// While any page is taken, it is the view's block for these addresses over blockSize.
 	view *View
 	at   uint64
 }
@@ -45,7 +41,7 @@ func (v *View) Alloc(f *Frame, addr uint64, zero bool) {
 	p, i := &v.core.frames, int(addr>>PageShift%blockPages)
 	if v.frames < fewFrames || !p.wantsFile {
 		v.frames++
-	} else if b := v.block(addr / BlockSize); !b.taken.has(i) {
+	} else if b := v.block(addr / blockSize); !b.taken.has(i) {
 		p.give(f, b.first+i, p.takeFrom(b, i) && zero)
 		return
 	}
@@ -59,7 +55,7 @@ func (v *View) block(at uint64) *block {
 			v.blocks = map[uint64]*block{}
 		}
 		b = v.core.frames.spareBlock()
-		b.view, b.at, b.rewrites, v.blocks[at] = v, at, 0, b
+		b.view, b.at, v.blocks[at] = v, at, b
 	}
 	return b
 }
@@ -131,7 +127,7 @@ func (p *framePool) trimBlocks() {
 				p.discard(b.first+start, i-start)
 			}
 		}
-		b.used, b.huge = b.taken, false
+		b.used = b.taken
 	}
 	p.idle, p.peak = 0, p.taken
 }

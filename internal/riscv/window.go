@@ -24,8 +24,6 @@ type Window interface {
 	ShowFile(addr, size uint64, file int, offset int64, access Access)
 	// ShowConstant shows pages that never change. If there are several, they are in one host mapping.
 	ShowConstant(addr uint64, pages []byte)
-	// Collapse asks the host for a huge page, for a whole block that is shown.
-	Collapse(addr uint64)
 	// Hide takes away the count pages from first on.
 	Hide(first, count uint64)
 	// Spent returns about how many nanoseconds all this has cost since the last call.
@@ -39,7 +37,6 @@ type windowing struct {
 	window  Window
 	credit  int64  // nanoseconds that the window has saved, less those that it has cost
 	highest uint64 // of the addresses that the view has used
-	unspent int64  // instructions that have been run in a window, less those spent on huge pages
 
 	computed int64 // instructions in the current period, without a window
 	changes  int64 // fills and flushes in it
@@ -60,19 +57,15 @@ const (
 
 	// Pages around a fault are shown with it, within an aligned range. Those shown for writing will be
 	// in the next checkpoint.
-	readAround, writeAround = BlockSize, 128 << 10
+	readAround, writeAround = blockSize, 128 << 10
 	// But if so many such ranges of a block have been written, probably all of it will be.
 	manyWritten = 3
-
-	// A huge page takes milliseconds to make. It pays for a block that is written all over again and again.
-	manyRewrites, instructionsPerHugePage = 2, 32 << 20
 )
 
 // account is told of each stretch of generated code, and opens or closes the window.
 func (s *space) account(instructions int64) {
 	if s.window != nil {
 		s.credit = min(s.credit+instructions/instructionsPerSaving, maxCredit)
-		s.unspent += instructions
 		return
 	}
 	if s.computed += instructions; s.computed >= period<<(2*s.failures) {
@@ -142,12 +135,12 @@ func (s *space) fillWindow(addr uint64, access Access) bool {
 
 // showBlock shows the whole block that a frame is in, if it lies at these addresses and is all in use.
 func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
-	b, start := s.core.frames.blockOf(f), addr&^(BlockSize-1)
+	b, start := s.core.frames.blockOf(f), addr&^(blockSize-1)
 	if b == nil || b.count < blockPages {
 		return false
 	}
 	written := 0
-	for at := start; at < start+BlockSize; at += writeAround {
+	for at := start; at < start+blockSize; at += writeAround {
 		written += int(s.window.Allows(at) & Write / Write)
 	}
 	if access == Read && written > 0 || access == Write && written < manyWritten {
@@ -158,14 +151,7 @@ func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
 			return false
 		}
 	}
-	s.window.ShowFile(start, BlockSize, s.core.frames.file, int64(b.first)*PageSize, access)
-	if access == Write {
-		b.rewrites++
-	}
-	if !b.huge && b.rewrites >= manyRewrites && s.unspent > instructionsPerHugePage {
-		s.window.Collapse(start)
-		b.huge, s.unspent = true, s.unspent-instructionsPerHugePage
-	}
+	s.window.ShowFile(start, blockSize, s.core.frames.file, int64(b.first)*PageSize, access)
 	return true
 }
 

@@ -20,7 +20,7 @@ import (
 
 // guardSize is the address space on each side of a window that is never mapped.
 //
-// Direct code tests a base against the window's size, and then adds offsets of at most 2^32 freely. It
+// Direct code tests a base against the window's size, and then adds offsets of at most 2^32 freely, and one index (bounds.go). It
 // never tests SP, which is in the window at every entry and is tested after any change but the addition
 // of an immediate. An entry runs at most MaxSlice instructions and then each of one unit's once, and
 // none adds more than 2^9 for each of its bytes.
@@ -108,27 +108,22 @@ func takeSpare(least, most uint64) *window {
 const spanAt = guardSize + riscv.PageSize
 
 func reserveWindow(size uint64) *window {
-	total := uintptr(spanAt + riscv.BlockSize + size + guardSize)
+	total := uintptr(spanAt + size + guardSize)
 	start, err := unix.MmapPtr(-1, 0, nil, total, unix.PROT_NONE, anonymous)
 	if err != nil {
 		return nil
 	}
-	base := unsafe.Add(start, spanAt+-(uintptr(start)+spanAt)%riscv.BlockSize)
-	span := unsafe.Slice((*byte)(unsafe.Add(base, -spanAt)), riscv.PageSize)
+	span := unsafe.Slice((*byte)(start), riscv.PageSize)
 	if unix.Mprotect(span, writable) != nil {
 		_ = unix.MunmapPtr(start, total) // a failure only wastes address space
 		return nil
 	}
 	binary.LittleEndian.PutUint64(span, size+2*guardSize)
-	return &window{base: base, size: size, blocks: map[uint64]block64{}}
+	return &window{base: unsafe.Add(start, spanAt), size: size, blocks: map[uint64]block64{}}
 }
 
 func (w *window) Base() uintptr { return uintptr(w.base) }
 func (w *window) Size() uint64  { return w.size }
-
-func (w *window) Collapse(addr uint64) {
-	_ = unix.Madvise(unsafe.Slice((*byte)(w.at(addr)), riscv.BlockSize), unix.MADV_COLLAPSE) // only advice
-}
 
 func (w *window) Close() {
 	w.hideAll()
