@@ -169,7 +169,7 @@ func (s *State) returned() {
 	}
 }
 
-// bottom is the address of the outermost of Calls, which no return matches.
+// bottom is the address of the outermost of Calls, which stays whatever returns.
 func (s *State) bottom() uintptr { return uintptr(unsafe.Pointer(&s.Calls[len(s.Calls)-1])) }
 
 // mend leaves PC at the instruction that generated code could not do, and returns what to add to Left.

@@ -9,6 +9,7 @@ type emitter struct {
 	section         // the one being written
 	other   section // swapped with it
 	slow    bool    // whether that is the second
+	hot     bool    // the piece is of traces, for which speed is worth more bytes
 	planner planner
 	nodes   []node
 	known   knowledge
@@ -58,6 +59,7 @@ type knowledge struct {
 
 func (e *emitter) swap() {
 	e.section, e.other, e.slow = e.other, e.section, !e.slow
+	e.here()
 }
 
 func (e *emitter) linkLast(kind linkKind, end int, to uint32) {
@@ -156,12 +158,12 @@ func (e *emitter) emitTwice(nodes []node, start int) (end int) {
 		e.emitNode(&nodes[i], i)
 		end = i + 1
 	}
-	rejoin := len(e.code)
+	rejoin := e.here()
 	e.swap()
 	e.known = before
 	for i, retries := start, e.retries; i < end; i++ {
 		if len(retries) > 0 && retries[0].node == i {
-			e.other.links[retries[0].link].to = uint32(len(e.code))
+			e.other.links[retries[0].link].to = uint32(e.here())
 			retries = retries[1:]
 		}
 		e.emitNode(&nodes[i], i)
@@ -175,7 +177,10 @@ func (e *emitter) emitTwice(nodes []node, start int) (end int) {
 // the flags.
 func (e *emitter) count(more uint8) {
 	if total := e.known.pending + int32(more); total != 0 {
-		e.immediate(sub, wide, direct(leftReg), total)
+		current := e.stored.end == len(e.code)
+		if e.immediate(sub, wide, direct(leftReg), total); current {
+			e.stored.end = len(e.code)
+		}
 	}
 	e.known.pending = 0
 }
@@ -239,6 +244,7 @@ func target(x uint8) reg {
 func (e *emitter) write(x uint8, from reg) {
 	if x != 0 && !guest[x].is(from) {
 		e.op(store|wide, from, guest[x])
+		e.stored = stored{len(e.code), from, guest[x]}
 	}
 }
 

@@ -4,7 +4,7 @@ import "rookery/internal/riscv"
 
 // sum writes "r = from + v".
 func (a *assembler) sum(r reg, from operand, v int32) {
-	if v != 0 && !from.memory && from.base != r {
+	if from = a.latest(from); v != 0 && !from.memory && from.base != r {
 		a.op(lea|wide, r, at(from.base, v))
 		return
 	}
@@ -49,7 +49,7 @@ func (e *emitter) compute(n *node, r reg) reg {
 	case riscv.AUIPC:
 		e.address(r, e.source, n.value)
 	case riscv.ADDIW:
-		e.addImmediateWord(r, a, n.Imm)
+		e.addImmediateWord(r, e.latest(a), n.Imm)
 	case riscv.SLTI, riscv.SLTIU:
 		e.immediate(cmp, wide, a, n.Imm)
 		e.setFrom([...]condition{less, below}[n.Op-riscv.SLTI], r)
@@ -72,7 +72,7 @@ func (e *emitter) compute(n *node, r reg) reg {
 		e.vex([...]opcode{shlx, shrx, sarx}[n.Op-riscv.SLLW], r, e.read(n.Rs2, rcx), a)
 		e.op(movsxd, r, direct(r))
 	case zeroExtend32, zeroExtend16, signExtend16, signExtend8:
-		e.op([...]opcode{load, movzx16, movsx16, movsx8}[n.Op-zeroExtend32], r, a)
+		e.op([...]opcode{load, movzx16, movsx16, movsx8}[n.Op-zeroExtend32], r, e.latest(a))
 	default:
 		return e.binary(n, r)
 	}
@@ -157,7 +157,7 @@ var binaryOpcodes = [...]opcode{
 func (e *emitter) binary(n *node, r reg) reg {
 	op, a, b := binaryOpcodes[n.Op], guest[n.Rs1], guest[n.Rs2]
 	subtracts, result := op&^wide == sub.from(), r
-	if b.is(r) && !subtracts {
+	if e.latest(b).is(r) && !subtracts {
 		a, b = b, a
 	}
 	switch {

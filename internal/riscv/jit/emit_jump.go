@@ -20,7 +20,7 @@ func (e *emitter) define(label uint32, fallsIn bool) {
 		e.jumpToRoutine(notGreater, e.routines.exitCall)
 		e.write(riscv.RA, rax)
 	}
-	e.defined = append(e.defined, definition{label, uint32(len(e.code))})
+	e.defined = append(e.defined, definition{label, uint32(e.here())})
 }
 
 // goTo goes to an offset, inside the unit or not, with nothing pending.
@@ -104,12 +104,16 @@ func (e *emitter) compare(x, y uint8) (swapped int) {
 		x, y, swapped = y, x, 1
 	}
 	switch {
+	case y != 0 && !guest[x].memory:
+		e.op(cmp.from()|wide, guest[x].base, e.latest(guest[y]))
+	case y != 0 && !e.latest(guest[y]).memory:
+		e.op(cmp.into()|wide, e.latest(guest[y]).base, guest[x])
 	case y != 0:
 		e.op(cmp.from()|wide, e.read(x, rcx), guest[y])
-	case guest[x].memory:
+	case e.latest(guest[x]).memory:
 		e.immediate(cmp, wide, guest[x], 0)
 	default:
-		e.op(test|wide, guest[x].base, guest[x])
+		e.op(test|wide, e.latest(guest[x]).base, e.latest(guest[x]))
 	}
 	return swapped
 }
@@ -156,18 +160,47 @@ func (e *emitter) farCall(n *node) {
 
 func (e *emitter) indirectJump(n *node) {
 	if n.Rd == 0 && n.Rs1 == riscv.RA && n.Imm == 0 {
-		e.count(1)
-		e.jumpToRoutine(always, e.routines.ret)
+		e.guestReturn()
 		return
 	}
 	e.sum(rax, guest[n.Rs1], n.Imm)
 	e.link(n.Rd, n)
 	e.count(1)
 	if n.Rd == riscv.RA {
-		e.push(target(riscv.RA))
-		e.jumpToRoutine(call, e.routines.stopOrJump)
+		e.indirectCall()
 		return
 	}
 	e.jumpToRoutine(notGreater, e.routines.stop)
 	e.linkLast(toRoutine, e.lookUp(), uint32(e.routines.miss))
+	e.op(indirect, jumpTo, jumpFound)
+}
+
+func (e *emitter) guestReturn() {
+	if e.count(1); e.hot {
+		stops := e.skip(notGreater)
+		e.op(cmp.from()|wide, guest[riscv.RA].base, at(rsp, 8))
+		unexpected := e.skip(notEqual)
+		e.retAndDrop()
+		e.land(stops)
+		e.land(unexpected)
+	}
+	e.jumpToRoutine(always, e.routines.ret)
+}
+
+// indirectCall calls the guest address in rax, with the flags of the count.
+func (e *emitter) indirectCall() {
+	e.push(target(riscv.RA))
+	if !e.hot || e.slow {
+		e.jumpToRoutine(call, e.routines.stopOrJump)
+		return
+	}
+	aside := uint32(len(e.other.code))
+	e.jumpTo(notGreater, toSlow, aside)
+	e.linkLast(toSlow, e.lookUp(), aside)
+	e.op(indirect, callTo, jumpFound)
+	e.swap()
+	e.op(test|wide, leftReg, direct(leftReg))
+	e.jumpToRoutine(call, e.routines.stopOrJump)
+	e.jumpTo(always, toFast, uint32(len(e.other.code)))
+	e.swap()
 }

@@ -48,7 +48,8 @@ type access struct {
 
 // accessWindow does a load or a store in direct code. If the host refuses, nothing has changed.
 func (e *emitter) accessWindow(n *node) {
-	e.accesses = append(e.accesses, access{uint32(len(e.code)), placeOf(n.at, e.known.pending)})
+	// The code goes on from here after a fault, with nothing in rax or rcx.
+	e.accesses = append(e.accesses, access{uint32(e.here()), placeOf(n.at, e.known.pending)})
 	var memory operand
 	switch n.from {
 	case fromConstant:

@@ -62,15 +62,20 @@ func New(cacheDir string) riscv.Engine {
 //lint:ignore U1000 the handler of SIGSEGV reads it
 var faultRoutine uintptr
 
+// bottomRoutine is the same for the routine of its name.
+var bottomRoutine uintptr
+
 var trampoline = sync.OnceValue(func() uintptr {
 	memory, err := mapAnonymous(riscv.PageSize, writable)
 	if err != nil {
 		return 0
 	}
-	a := assembler{memory[:0]}
+	a := assembler{code: memory[:0]}
 	a.trampoline()
 	faultRoutine = uintptr(unsafe.Pointer(&memory[a.align(16)]))
 	a.faultRoutine()
+	bottomRoutine = uintptr(unsafe.Pointer(&memory[a.align(16)]))
+	a.bottomRoutine()
 	if unix.Mprotect(memory, executable) != nil {
 		return 0
 	}
@@ -78,7 +83,10 @@ var trampoline = sync.OnceValue(func() uintptr {
 })
 
 // Enter implements riscv.Engine.
-func (e *engine) Enter(state *riscv.State, code uintptr) { enter(e.trampoline, state, code) }
+func (e *engine) Enter(state *riscv.State, code uintptr) {
+	state.Calls[len(state.Calls)-1].Host = bottomRoutine
+	enter(e.trampoline, state, code)
+}
 
 // File implements riscv.Engine.
 func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {

@@ -33,7 +33,7 @@ type generator struct {
 
 func generate(r *rand.Rand) (code []byte, starts []int) {
 	g := generator{Rand: r, Program: make(rt.Program, firstCode)}
-	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.jump}
+	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.index, g.jump}
 	for range 16 { // each program has its own mix
 		kinds = append(kinds, kinds[r.IntN(len(kinds))])
 	}
@@ -104,6 +104,20 @@ func (g *generator) access() {
 }
 
 func (g *generator) pointer() { g.Add(rt.I(rt.ADDI, g.base(), g.base(), 8*(g.IntN(16)-8))) }
+
+// index reaches into an array, mostly with a small number.
+func (g *generator) index() {
+	x, base := g.result(), g.base()
+	g.accessAt(base, 0)
+	g.Add(rt.I([...]uint32{rt.ANDI, rt.ANDI, rt.ADDIW, rt.SRLI}[g.IntN(4)], x, g.register(), g.IntN(64)))
+	for g.IntN(2) == 0 {
+		g.Add(rt.I([...]uint32{rt.SLLI, rt.ADDI}[g.IntN(2)], x, x, g.IntN(1<<g.IntN(7))))
+	}
+	for more := true; more; more = g.IntN(4) == 0 {
+		g.Add(rt.R([...]uint32{rt.ADD, rt.ADD, rt.SUB}[g.IntN(3)], x, [...]uint8{base, base, x}[g.IntN(3)], [...]uint8{x, x, base}[g.IntN(3)]))
+	}
+	g.accessAt(x, 0)
+}
 
 func (g *generator) constant() {
 	x, value := g.register(), dataAt+g.IntN(dataSize+64)-32

@@ -50,8 +50,9 @@ type planner struct {
 	values   [32]symbol
 	roots    root
 	branches int
-	current  *group   // the one that rax serves
-	bounded  [64]root // in direct code, some of those that are known to be near the window
+	current  *group    // the one that rax serves
+	reaches  [32]reach // in direct code
+	bounded  [64]root  // in direct code, some of those that are known to be near the window
 }
 
 func (p *planner) plan(nodes []node, direct bool) {
@@ -63,7 +64,7 @@ func (p *planner) plan(nodes []node, direct bool) {
 		p.values[x] = symbol{root: unitRoot + root(x)}
 	}
 	p.roots = unitRoot + root(len(p.values))
-	p.bounded = [len(p.bounded)]root{}
+	p.bounded, p.reaches = [len(p.bounded)]root{}, [len(p.reaches)]reach{0: 1}
 	for i := range nodes {
 		n := &nodes[i]
 		switch access := n.Op.IsLoad() || n.Op.IsStore(); {
@@ -77,7 +78,7 @@ func (p *planner) plan(nodes []node, direct bool) {
 			p.open = p.open[:0]
 		}
 		if n.Rd != 0 && n.Op.WritesX() {
-			p.values[n.Rd] = p.result(n)
+			p.reaches[n.Rd], p.values[n.Rd] = p.reach(n), p.result(n)
 		}
 	}
 }
@@ -128,15 +129,6 @@ func (p *planner) address(n *node) symbol {
 		n.from, n.value = fromUnit, address.offset
 	}
 	return address
-}
-
-// bound decides whether direct code must test a base against the limit. Once is enough for each root,
-// and SP is always near the window.
-func (p *planner) bound(n *node) {
-	root := p.address(n).root
-	known := &p.bounded[int(root)%len(p.bounded)]
-	n.unbounded = n.from == fromRegister && root != p.values[riscv.SP].root && root != *known
-	*known = root
 }
 
 // place puts the load or store at index i in a group.

@@ -11,7 +11,7 @@ type routines struct {
 	stopOrJump int // stop if the flags say that leftReg is used up, and otherwise jump
 	jump       int // goes to the guest address in rax
 	miss       int // leaves for want of an entry; rax is the guest's pc
-	ret        int // the guest's return; the flags are as for stopOrJump
+	ret        int // the guest's return
 	// translate turns the guest address in rax into the host's, or leaves from the place in ecx. It is indexed
 	// by whether the access writes, and by the logarithm of its size.
 	translate  [2][4]int
@@ -83,15 +83,18 @@ func (a *assembler) routines(src *source) (r routines) {
 
 	r.stopOrJump = len(a.code)
 	a.jumpBack(notGreater, r.stop)
-	patch(a.code, a.lookUp(), r.miss)
+	miss := a.lookUp()
+	patch(a.code, miss, r.miss)
+	a.op(indirect, jumpTo, jumpFound)
 
 	r.ret = a.align(32)
 	a.move(rax, guest[riscv.RA])
+	a.op(test|wide, leftReg, direct(leftReg))
 	a.jumpBack(notGreater, r.stop)
 	a.immediate(and, wide, direct(rax), -2)
 	a.op(cmp.from()|wide, rax, at(rsp, 8))
 	a.jumpBack(notEqual, r.jump)
-	a.code = append(a.code, 0xc2, 8, 0) // ret 8
+	a.retAndDrop()
 
 	for write := range r.translate {
 		for log := range r.translate[write] {
@@ -133,14 +136,15 @@ func (a *assembler) address(r reg, src *source, offset int64) {
 	}
 }
 
-// lookUp goes to the guest address in rax through State.Jumps. It returns the jump taken on a miss.
+// jumpFound holds the code that lookUp has found.
+var jumpFound = element(jumpsField).plus(8)
+
+// lookUp looks for the guest address in rax in State.Jumps. It returns the jump taken on a miss.
 func (a *assembler) lookUp() (miss int) {
 	a.op(load, rcx, direct(rax))
 	a.immediate(and, 0, direct(rcx), 2*(riscv.JumpCacheSize-1))
 	a.op(cmp.from()|wide, rax, element(jumpsField))
-	miss = a.jump(notEqual)
-	a.op(indirect, jumpTo, element(jumpsField).plus(8))
-	return miss
+	return a.jump(notEqual)
 }
 
 // translateRoutine keeps the place on the stack, since the spare words may be in use.
@@ -202,6 +206,15 @@ func (a *assembler) enterWindow() {
 func (a *assembler) faultRoutine() {
 	a.op(store|wide, rcx, addrField)
 	a.constant(rcx, int64(riscv.ExitFault))
+	a.leave()
+}
+
+// bottomRoutine is the Host of the outermost of State.Calls. Its Guest is odd, but so may RA be.
+func (a *assembler) bottomRoutine() {
+	a.immediate(sub, wide, direct(rsp), 16)
+	a.move(rax, guest[riscv.RA])
+	a.immediate(and, wide, direct(rax), -2)
+	a.constant(rcx, int64(riscv.ExitJump))
 	a.leave()
 }
 

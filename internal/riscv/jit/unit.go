@@ -41,7 +41,7 @@ func translate(src *source, room []byte, emitters []emitter) (image, error) {
 	inParallel(len(emitters), len(sweeps), func(_, i int) { u.sweep(sweeps[i]) })
 	traces := u.traces(src.samples)
 	hot, spans := slices.Collect(slices.Chunk(traces, tracesPerPiece)), pieces(span{0, uint32(size)})
-	start := assembler{room[:u.image.writeIndex(u.labels, len(hot)+len(spans))]}
+	start := assembler{code: room[:u.image.writeIndex(u.labels, len(hot)+len(spans))]}
 	u.routines = start.routines(src)
 	u.used = start.align(cacheLine)
 
@@ -49,9 +49,11 @@ func translate(src *source, room []byte, emitters []emitter) (image, error) {
 	unlinked := make([][]link, len(hot)+len(spans))
 	inParallel(len(emitters), len(hot), func(worker, i int) {
 		e := emitters[worker].reset(u)
+		e.hot = true
 		for _, trace := range hot[i] {
 			e.emitTrace(trace)
 		}
+		e.shorten()
 		unlinked[i] = u.place(e, span{})
 	})
 	inParallel(len(emitters), len(spans), func(worker, i int) {
@@ -95,7 +97,7 @@ func inParallel(workers, jobs int, do func(worker, job int)) {
 }
 
 func (e *emitter) reset(u *unit) *emitter {
-	e.unit = u
+	e.unit, e.hot, e.stored, e.other.stored = u, false, stored{}, stored{}
 	e.code, e.links, e.other.code, e.other.links = e.code[:0], e.links[:0], e.other.code[:0], e.other.links[:0]
 	e.defined, e.exits, e.accesses = e.defined[:0], e.exits[:0], e.accesses[:0]
 	return e

@@ -26,7 +26,7 @@ import (
 // none adds more than 2^9 for each of its bytes.
 const guardSize = 1 << 37
 
-const _ = uint(guardSize - (maxText<<9 + riscv.MaxSlice<<11 + 1<<33))
+const _ = uint(guardSize - (maxText<<9 + riscv.MaxSlice<<11 + 1<<maxIndex + 1<<33))
 
 // A window is address space that this process keeps for ever, so nothing else is ever mapped in it.
 //

@@ -104,7 +104,7 @@ const (
 const (
 	not, neg, mul, imulWide, div, idiv reg = 2, 3, 4, 5, 6, 7
 	rol, ror, shl, shr, sar            reg = 0, 1, 4, 5, 7
-	jumpTo                             reg = 4
+	callTo, jumpTo                     reg = 2, 4
 	loadStatus, storeStatus            reg = 2, 3
 )
 
@@ -138,7 +138,31 @@ const (
 )
 
 // An assembler appends instructions to code.
-type assembler struct{ code []byte }
+type assembler struct {
+	code   []byte
+	stored stored
+}
+
+// stored says that, at an offset in the code, a register still holds what was stored from it.
+type stored struct {
+	end  int
+	from reg
+	to   operand
+}
+
+// here returns the offset of the next instruction, for something else to go to.
+func (a *assembler) here() int {
+	a.stored = stored{}
+	return len(a.code)
+}
+
+// latest returns the cheapest place from which the next instruction can read the value of o.
+func (a *assembler) latest(o operand) operand {
+	if a.stored.end == len(a.code) && a.stored.to == o && o.memory {
+		return direct(a.stored.from)
+	}
+	return o
+}
 
 func fits8(v int32) bool  { return v == int32(int8(v)) }
 func fits32(v int64) bool { return v == int64(int32(v)) }
@@ -233,7 +257,7 @@ func (a *assembler) testByte(rm operand, mask byte) {
 
 // move writes "r = from", unless that is so already.
 func (a *assembler) move(r reg, from operand) {
-	if !from.is(r) {
+	if from = a.latest(from); !from.is(r) {
 		a.op(load|wide, r, from)
 	}
 }
@@ -267,6 +291,9 @@ func (a *assembler) push(r reg) { a.short(0x50, r) }
 func (a *assembler) pop(r reg)  { a.short(0x58, r) }
 func (a *assembler) ret()       { a.byte(0xc3) }
 
+// retAndDrop returns, and drops one more word from the stack.
+func (a *assembler) retAndDrop() { a.code = append(a.code, 0xc2, 8, 0) }
+
 // jump writes a jump or call, and returns the offset of its end, which patch needs.
 func (a *assembler) jump(when condition) int {
 	switch when {
@@ -295,4 +322,4 @@ func (a *assembler) skip(when condition) int {
 	return len(a.code)
 }
 
-func (a *assembler) land(skip int) { a.code[skip-1] = byte(len(a.code) - skip) }
+func (a *assembler) land(skip int) { a.code[skip-1] = byte(a.here() - skip) }
