@@ -69,7 +69,7 @@ var plantedBugs = []struct {
 		edit("replica/majority.go", "t-m.stamp < majorityLease", "true"),
 	}},
 	{"skipping a holder in the recall of a mapping", "--kernels 5 --faults=", "promise 2.*mapping", []rig.Edit{
-		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, holders)", "return a.pages.reclaim(t, recall, holders[min(1, len(holders)):])"),
+		edit("kernel/vm/change.go", "\treturn holders, nil", "\treturn holders[min(1, len(holders)):], nil"),
 	}},
 	{"skipping a holder in a revoke", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/grant.go", "range holders {", "range holders[min(1, len(holders)):] {"),
@@ -78,9 +78,8 @@ var plantedBugs = []struct {
 		edit("kernel/caps/revoke.go", "r.recalls.Wait(); err != nil", "r.recalls.Wait(); err != nil && err != node.ErrWait"),
 	}},
 	{"returning from an unmap before the holders have answered", "--kernels 16 --faults strand", "promise 2.*mapping", []rig.Edit{
-		edit("kernel/vm/change.go", "return a.pages.reclaim(t, recall, holders)", "if e.Action == Unmap {\n"+
-			"for _, id := range holders {\nvar b batch\nb.add(id, &recall)\nb.start(t.Node)\n}\nreturn nil\n}\n"+
-			"return a.pages.reclaim(t, recall, holders)"),
+		edit("kernel/vm/change.go", "\tif o.fence == nil && (", "if e.Action == Unmap {\n"+
+			"for _, id := range holders {\nvar b batch\nb.add(id, &recall)\nb.start(t.Node)\n}\nreturn nil\n}\nif o.fence == nil && ("),
 	}},
 	{"carrying a right with a thread", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/grant.go", "\t\tdelete(part.Of(t.Node).granted, c)", "\t\tpart.Of(t.Node).granted[c] = false"),
@@ -103,8 +102,9 @@ func TestCheckFindsPlantedBugs(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			overlay := must(rig.Plant(dir, "../internal", bug.edits))(t) // always, so that it keeps up with the code
-			if !*planted {
+			overlay := must(rig.Plant(dir, "../internal", bug.edits))(t)
+			if !*planted { // it must still compile, so that it keeps up with the code
+				run(t, exec.Command("go", "build", "-overlay", overlay, "../internal/"+filepath.Dir(bug.edits[0].File)))
 				t.Skip("give -planted")
 			}
 			b := rig.Binary{Path: filepath.Join(dir, "rookery")}
