@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"strconv"
@@ -142,16 +141,29 @@ func reap(pid int) (status unix.WaitStatus) {
 
 // runState returns the letter by which Linux tells what a process is doing, or 0 if it is gone.
 func runState(pid int) byte {
-	f, err := os.Open(fmt.Sprintf("/proc/%d/stat", pid))
-	if err != nil {
-		return 0
+	state, _ := lookUp(pid)
+	return state
+}
+
+// A life is one process. Its pid alone is not enough to wait for it by: a chip of 1,000 kernels has so many
+// threads that Linux may give the number to another before the next look.
+type life struct {
+	pid  int
+	born string
+}
+
+func lookUp(pid int) (state byte, l life) {
+	const startTime = 19 // among the fields after the name
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > startTime {
+		return fields[0][0], life{pid, string(fields[startTime])}
 	}
-	defer f.Close()
-	stat, _ := io.ReadAll(f)
-	if i := bytes.LastIndexByte(stat, ')'); i >= 0 && i+2 < len(stat) {
-		return stat[i+2]
-	}
-	return 0
+	return 0, life{pid: pid}
+}
+
+func (l life) isOver() bool {
+	_, now := lookUp(l.pid)
+	return now != l || hasEnded(l.pid)
 }
 
 func isPaused(pid int) bool { return runState(pid) == 'T' }

@@ -149,9 +149,10 @@ func (c *Chip) processes(ids []int) []process {
 
 // stop signals processes, all at once, and waits until they have ended and let go of their files.
 func stop(ctx context.Context, list []process, sig syscall.Signal) error {
-	pids := make([]int, len(list))
+	pids, lives := make([]int, len(list)), make([]life, len(list))
 	for i, p := range list {
 		var err error
+		_, lives[i] = lookUp(p.pid())
 		if pids[i], err = p.signal(sig); err != nil {
 			return err
 		}
@@ -163,7 +164,7 @@ func stop(ctx context.Context, list []process, sig syscall.Signal) error {
 		if pid == 0 {
 			continue
 		}
-		if err := until(ctx, func() bool { return list[i].pid() != pid && hasEnded(pid) }); err != nil {
+		if err := until(ctx, func() bool { return list[i].pid() != pid && (hasEnded(pid) || lives[i].pid == pid && lives[i].isOver()) }); err != nil {
 			return fmt.Errorf("waiting for process %d to end: %w", pid, err)
 		}
 	}
