@@ -13,6 +13,7 @@ type balancer struct {
 	seeking int   // proposals in progress
 	next    int64 // no proposal before this
 	backOff int64
+	alone   uint64 // the tick at which a slice last ended with no other thread waiting
 }
 
 const (
@@ -24,6 +25,9 @@ const (
 	// have run here for each byte, so that moves cost a small share of its time.
 	mostMovedToBalance = 32 << 20
 	ticksPerByte       = 4
+	// The kernel must also have been crowded for about as long as the move takes. A make that wakes beside
+	// a compiler soon sleeps again.
+	crowdedTicksPerByte = 16
 	// An open file stays behind, so after a move each read or write of it is a round trip. A linker makes
 	// thousands in a few milliseconds, which between hosts would take it a minute.
 	ticksPerFileCall = 100_000
@@ -32,6 +36,9 @@ const (
 // Balance is called when a thread has used up its slice and gone back in the queue.
 func (s *Scheduler) Balance() {
 	b, load := &s.balancer, s.table.Queue.Len()
+	if load < 2 {
+		b.alone = s.node.Ticks
+	}
 	if load < 2 || s.node.Now() < b.next {
 		return
 	}
@@ -55,7 +62,8 @@ func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 		return true
 	}
 	size, ran := p.Space.Resident(), t.Ticks-t.Plans.Arrived
-	repays := ran >= size*ticksPerByte && ran >= t.Plans.FileCalls*ticksPerFileCall
+	crowded := s.node.Ticks - s.balancer.alone
+	repays := ran >= size*ticksPerByte && crowded >= size*crowdedTicksPerByte && ran >= t.Plans.FileCalls*ticksPerFileCall
 	return p.Movable() && size <= mostMovedToBalance && (repays || size <= 1<<20)
 }
 
