@@ -3,8 +3,9 @@ package vm
 // A heap that grows takes a fault for each page, and if the core has a window the host takes one too. So
 // a fault that ends a run of written pages brings the next few with it.
 const (
-	leastBehind = 8
-	mostAhead   = 16
+	leastFrames  = 128 // that the arena must have: a small process is better left small
+	aheadPerPage = 4
+	mostAhead    = 32
 )
 
 // growAhead follows a store that faulted at addr. It gives frames only to empty private pages that no other
@@ -12,16 +13,15 @@ const (
 func (x *Accessor) growAhead(addr uint64) {
 	a := x.Space.arenaAt(addr)
 	m := a.find(addr)
-	if !m.written || m.Source != nil || !a.pages.atHome() || addr-m.Start < leastBehind*PageSize {
+	if !m.written || m.Source != nil || !a.pages.atHome() || a.pages.frames < leastFrames {
 		return
 	}
-	index := addr >> pageShift
-	for behind := index - leastBehind; behind < index; behind++ {
-		if a.pages.pages.get(behind).frame == nil {
-			return
-		}
+	index, ahead := addr>>pageShift, uint64(0)
+	for behind := index; ahead < mostAhead && behind > m.Start>>pageShift && a.pages.pages.get(behind-1).frame != nil; behind-- {
+		ahead += aheadPerPage
 	}
-	for index++; index%mostAhead != 0 && index < m.End>>pageShift; index++ {
+	end := min(index+1+ahead, m.End>>pageShift, index&^(mostAhead-1)+mostAhead)
+	for index++; index < end; index++ {
 		if p := a.pages.pages.get(index); p.frame != nil || p.line != nil {
 			return
 		}
