@@ -34,6 +34,8 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [reference-counts.md](reference-counts.md): references to an open file are counted by generation.
 - [names-and-grants.md](names-and-grants.md): names in a directory are granted by suffix.
 - [hot-directories.md](hot-directories.md): a hot directory is spread by the stem of the name.
+- [lent-names.md](lent-names.md): a short-lived file's name is lent to the kernel that makes it.
+- [records-at-rest.md](records-at-rest.md): a checkpoint writes only the records of files that have changed.
 - [ipc.md](ipc.md): pipes, sockets and terminals are served at one home.
 - [readiness.md](readiness.md): readiness for `poll` and `epoll` is asked for, never pushed.
 

@@ -55,7 +55,6 @@ suffixes of up to four letters. That took a quarter off the messages.
 | 256 kernels make 1,024,000 empty files in one directory | 75 s, and 2.1 s to list them | 7.4 GiB; 4.8 GiB with 25,600 files |
 | one process makes a million, on a chip of four | 34 s | 1.7 GiB |
 
-Both at a load of about 70. The second shows a weakness. A file is homed where it was made, and a checkpoint writes all of a kernel's
-records again: 140 bytes and about 4 µs for each file on the shared host (`BenchmarkSave`). With a million on one kernel, that kernel stood
-still for up to 4.7 s at a time, with no take-over. Saving records in blocks that can be kept from one checkpoint to the next would cure it.
-The records of a file's pages would need the same, and we have done neither.
+Both at a load of about 70. The second shows a weakness. A file is homed where it was made, and a checkpoint wrote all of a kernel's
+records again: 140 bytes and about 4 µs for each file on the shared host. With a million on one kernel, that kernel stood
+still for up to 4.7 s at a time, with no take-over. [records-at-rest.md](records-at-rest.md) has the cure.

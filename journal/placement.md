@@ -37,3 +37,25 @@ recent about to one that it knew to have three, and that one refused it anyway, 
 
 The last costs no message: the other 62 kernels were searching all along, and only told themselves. Each run made 293 to 342 moves, where
 252 would do, and none in the second after.
+
+## A trial before the move
+On a kernel with other work every new program was sent away, and most of `day`'s end after 7,500 instructions. A whole episode of fork, exec,
+exit and wait costs 95 µs where it starts (`experiments/episodes`, on a shared host). Sending the child away adds a search of two messages or
+more, the hand-off, and the news of its end, and the parent waits for them all. So a new program first runs for 32,768 ticks, which costs
+less than the move would, and is placed only if it is still there. That is the usual answer to renting or buying: at worst it pays for both.
+
+## Moves at a forced rate
+`day` asks the balancer for 5,000 moves a second. Each was an ordinary search, and that was wrong in two ways.
+
+- **It could not keep the rate.** A search prefers fast cores, so the processes collected there, and the other kernels had nothing left to move.
+  In the simulator, with two fast cores of eight, 245 moves were made where 480 were due (`TestForcedMovesKeepTheirRate`).
+- **It was three messages**, and by the time that the offer came the thread had usually gone back to sleep.
+
+Now each kernel has one partner for three quarters of a second, chosen from the clock so that each is the partner of exactly one. It reserves
+room there once, and each move is then just the hand-off (`sched/churn.go`).
+
+That message was 55 KB for one of `day`'s processes, nearly all of it zeros or unchanged parts of the program's data, and it was copied four
+times before compression made 7.5 KB of it. Pages now go as the 64-byte lines in which they differ from what lies beneath them
+(`vm/difference.go`): 13 KB, and 4.5 KB compressed. A process that hops between two of three kernels on demand, with its three commits, took
+1,160 µs of CPU a hop before this and 460 µs after, on a shared host; cheaper commits, made at the same time, are part of that. About 170 µs of
+the 460 is kernel code. A forced move has that and one commit, which it shares with whatever else arrives.

@@ -1,0 +1,41 @@
+# A short-lived file's name is lent to the kernel that makes it
+
+## The problem
+
+`day` makes, renames and removes 22,000 files a second, in directories that all kernels share. Each of the three calls was a round trip to
+the directory's home: six messages and six hops in a row. That was the largest source of messages after the descriptors of wide processes,
+and every later call of a burst waits behind those hops. Real programs do the same with their temporary files.
+
+## Options
+
+1. **Ask the home each time**, as before.
+2. **Lend the directory**, or a class of its names, to one kernel. In `day` the next writer is nearly always another kernel, so each create would
+   add a recall. Not built.
+3. **Lend the name.** The create must still go to the home, which alone knows that the name is free. Its answer lends that name, and the name's
+   stem, which is what `x.new` is usually renamed to. The borrower renames and removes with no message (`fs/loan.go`).
+
+A loan has no timer, since that would be a message and a commit for each file. It goes back just ahead of the borrower's next request to that
+shard, in the same commit, or when somebody else wants the name, a listing, the directory's time, or to remove or spread it.
+
+That recall makes a loan a loss for a file that is made for another kernel to read, as a compiler's output is. So a shard keeps a score: one
+up for each request that a loan saved or would have, sixteen down for a recall, and it lends while the score is positive. A job's own folder
+never lends.
+
+## Figures
+
+`day` at scale 0.1 on 64 kernels, 50,000 changes a second for 10 s, counted by the type of each message. One run each, on a crowded host.
+
+| requests for each create | rename | remove | loans returned | loans recalled |
+|---|---|---|---|---|
+| ask the home | 0.96 | 0.96 | | |
+| lend | 0.52 | 0.52 | not noted | not noted |
+| lend, and do not force a move on a thread that has just waited | 0.09 | 0.09 | 0.19 | 0.01 |
+
+What is left is mostly the first file of each directory, which earns the score: there were only 28 files for each. In a run with 54 it was 0.04.
+
+The middle row was a surprise. Time passes while a thread waits for its create, so that is just when a forced move falls due. The thread left,
+and its loan and its inode stayed behind.
+
+A change counts as cross-kernel only if it waited for another kernel, so this takes about two points off that share of `day`.
+
+`TestLentNamesAreLinearizable` races the borrower against others who take the names back, and `TestFilesForOthersAreSeldomLent` holds the score to its purpose.
