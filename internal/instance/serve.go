@@ -38,6 +38,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	preferWaking()
 	stopSamplingHeap()
 	defer runtime.KeepAlive(ballast(cfg.Chip))
+	paceCollections(cfg.Chip)
 	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
 	if err != nil {
 		return err
@@ -77,10 +78,6 @@ func maxLog(kernels int) int64 { return min(4<<20, (1000<<20)/int64(kernels)+1<<
 // threads is GOMAXPROCS. The loop must never wait for a place, even if the instance runs every kernel
 // that it has a seat in.
 func threads(chip Chip) int { return max(4, len(chip.layout().Seats(0))+1) }
-
-// ballast makes the collector wait for more garbage while the heap is small, as most instances' are.
-// It is never touched, but the garbage is, so there is less of it on a chip with many instances.
-func ballast(chip Chip) []byte { return make([]byte, min(10<<20, (2500<<20)/chip.Kernels)) }
 
 // maxReplay is how long a take-over may spend replaying. The promise is 2 s on 32 kernels and 5 s on
 // 256, and noticing, loading and chance need the rest.

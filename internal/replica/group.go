@@ -37,7 +37,8 @@ type group struct {
 
 	// These are scratch, to spare each commit some allocations.
 	decoded, outgoing raftMessage
-	inbound           inbound
+	inbound, proposal inbound
+	proposed          pb.Entry
 	inboundBusy       bool
 }
 
@@ -188,6 +189,17 @@ func (g *group) stepRaft(m *raftMessage) {
 	in.raftMessage = *m
 	_ = g.raft.Step(in.forRaft()) // it fails only for an answer from an id that has been removed
 	g.stirred, g.inboundBusy = true, true
+}
+
+// propose is RawNode.Propose, less its allocations. Raft copies the entry.
+func (g *group) propose(data []byte) {
+	p := &g.proposal
+	p.raftMessage = raftMessage{kind: pb.MsgProp, from: g.id, entries: append(p.entries[:0], &g.proposed)}
+	g.proposed.Data = data
+	if err := g.raft.Step(p.forRaft()); err != nil {
+		panic(err)
+	}
+	g.proposed.Data, g.stirred = nil, true
 }
 
 func (g *group) sendRaft(m raftMessage) {

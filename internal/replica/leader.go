@@ -251,14 +251,11 @@ func (l *leader) propose() {
 		l.stakeClaims()
 	}
 	n.buf = encode(n.buf, w)
-	if err := g.raft.Propose(n.buf); err != nil { // Raft copies it
-		panic(err)
-	}
+	g.propose(n.buf)
 	n.buf = reuse(n.buf)
 	clear(w.inputs)
 	l.last = position{l.term, g.store.log.last().index + 1}
 	l.length, l.proposedAt = w.Length, n.now
 	l.inherited, l.unproven = false, w.heir
 	l.hurryAt = n.now + hedge + 2*ahead
-	g.stirred = true
 }

@@ -10,6 +10,8 @@ const (
 	// A round trip of up to easyTrip shows a host with cores to spare. There a gap would only slow a
 	// chain of messages through one kernel, such as the hand-over of a contended page.
 	easyTrip = 250 * microsecond
+	// The gap is no longer than enoughInputs usually take to come. So a busy home, for which many wait, has none.
+	enoughInputs = 3
 	// crowded is the average number of causes of a window from which on there is a gap.
 	crowded = 1.4
 	// maxDeaf bounds how long mail goes unread while a commit is slow.
@@ -18,7 +20,9 @@ const (
 
 type pace struct {
 	causes float64 // senders and timers in a window, smoothed
-	deaf   bool    // no message could be proposed now
+	// inputs is how many a window has, and spacing the time from one window to the next, both smoothed.
+	inputs, spacing float64
+	deaf            bool // no message could be proposed now
 }
 
 func (l *leader) countCauses(w *Window) {
@@ -31,6 +35,8 @@ func (l *leader) countCauses(w *Window) {
 			count++
 		}
 	}
+	l.inputs += (float64(len(w.inputs)) - l.inputs) / 16
+	l.spacing += (float64(min(w.Now-l.proposedAt, maxDeaf)) - l.spacing) / 16
 	// One burst, such as the answers to a wide recall, does not make a crowd.
 	l.causes += (float64(min(count, 3)) - l.causes) / 16
 }
@@ -40,7 +46,7 @@ func (l *leader) gap() int64 {
 	if l.causes < crowded {
 		return 0
 	}
-	return min(gapTrips*max(l.roundTrip-easyTrip, 0), maxGap)
+	return min(gapTrips*max(l.roundTrip-easyTrip, 0), maxGap, int64(enoughInputs*l.spacing/max(l.inputs, 1)))
 }
 
 func (l *leader) listen() {

@@ -1,0 +1,75 @@
+package instance
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A collection stops the loop twice, and each time waits for threads that on a full host have no core. That
+// sets the tail of every wait. So an instance trades memory for fewer collections, as far as its host has it.
+
+// ballast makes the collector wait for more garbage while the heap is small, as most instances' are.
+// It is never touched, but the garbage is, so there is less of it on a chip with many instances.
+func ballast(chip Chip) []byte { return make([]byte, min(10<<20, (2500<<20)/chip.Kernels)) }
+
+const (
+	usualGarbage, ampleGarbage = 100, 300 // percent of what is live
+	// Collections are frequent if so many in a row come within frequentGap, and no longer once one takes rareGap.
+	frequentRun = 3
+	frequentGap = int64(4 * time.Second)
+	rareGap     = int64(30 * time.Second)
+)
+
+// collections follows the collector, and allows ample garbage while it runs frequently.
+type collections struct {
+	// allowance is the most garbage that may be called ample.
+	allowance uint64
+	last      int64
+	run       int
+	percent   int
+}
+
+func paceCollections(chip Chip) {
+	var host unix.Sysinfo_t
+	if percent := readMetric("/gc/gogc:percent"); percent != usualGarbage || unix.Sysinfo(&host) != nil {
+		return // the user has chosen
+	}
+	neighbours := chip.Kernels/max(1, len(chip.Hosts)) + 1
+	allowance := min(256<<20, uint64(host.Totalram)*uint64(host.Unit)/8/uint64(neighbours))
+	(&collections{allowance: allowance, percent: usualGarbage}).watch()
+}
+
+// watch has collected called after the next collection.
+func (c *collections) watch() { runtime.AddCleanup(new([32]byte), (*collections).collected, c) }
+
+func (c *collections) collected() {
+	switch gap := now() - c.last; {
+	case gap > rareGap:
+		c.run = 0
+	case gap < frequentGap:
+		c.run++
+	case c.run < frequentRun:
+		c.run = 0
+	}
+	c.last = now()
+	percent := usualGarbage
+	if c.run >= frequentRun {
+		afforded := c.allowance / max(1, readMetric("/gc/heap/live:bytes"))
+		percent = min(max(100*int(afforded), usualGarbage), ampleGarbage)
+	}
+	if percent != c.percent {
+		c.percent = percent
+		debug.SetGCPercent(percent)
+	}
+	c.watch()
+}
+
+func readMetric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
