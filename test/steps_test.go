@@ -32,6 +32,7 @@ var (
 		{"pushed", map[int]string{0: "caller", 1: "source", 2: "destination"}, 2},
 		{"revoke", holders, 4},
 		{"unmap", holders, 4},
+		{"private", holders, 4}, // an unmap of memory that has no file
 	}
 )
 

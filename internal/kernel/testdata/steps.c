@@ -1,5 +1,5 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap [live]
+ * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private [live]
  *
  * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
  * operation, and `steps load` is run beside it. */
@@ -94,7 +94,7 @@ static void push(void) {
 /* ---- Promise 2 ---- */
 
 static volatile long *pages; /* the writer has the first, and the reader the second */
-static int root, derived = -1;
+static int root, derived = -1, anonymous;
 static pthread_barrier_t barrier;
 
 static int can_use(long cpu) {
@@ -144,7 +144,7 @@ static void *provide(void *revocable) {
     root = OK(memfd_create("object", 0));
     OK(ftruncate(root, 2 * PAGE));
     if (revocable) derived = OK(cap_derive(root, CAP_READ | CAP_WRITE | CAP_MAP));
-    pages = OK(mmap(NULL, 2 * PAGE, RW, MAP_SHARED, revocable ? derived : root, 0));
+    pages = anonymous ? private_memory(2 * PAGE) : OK(mmap(NULL, 2 * PAGE, RW, MAP_SHARED, revocable ? derived : root, 0));
     return NULL;
 }
 
@@ -161,13 +161,14 @@ static void withdraw(int by_revoke) {
     OK(by_revoke ? cap_revoke(root) : munmap((void *)pages, 2 * PAGE));
     int64_t returned = now_ns();
     end();
+    if (live) sleep_ms(100); /* so that the messages for this store come after the holders' stamps */
     returned_at.value = returned;
     pthread_barrier_wait(&barrier);
     long writes = join_thread(writer);
     join_thread(reader);
     CHECK(last_use_at[WRITER].value <= returned && last_use_at[READER].value <= returned);
     CHECK_EQ(pread(root, &written, sizeof written, 0), sizeof written);
-    CHECK_EQ(written, writes); /* the dirty page outlives the right to it */
+    CHECK_EQ(written, anonymous ? 0 : writes); /* the dirty page outlives the right to it */
 }
 
 /* ---- Load ---- */
@@ -210,6 +211,7 @@ static void load(void) {
 int main(int argc, char **argv) {
     find_cpus();
     live = argc > 2;
+    anonymous = !strcmp(argv[1], "private");
     if (!strcmp(argv[1], "load")) load();
     else if (!strcmp(argv[1], "pushed")) push();
     else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
