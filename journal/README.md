@@ -48,6 +48,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 ## Knowing that it works
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
+- [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 
