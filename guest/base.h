@@ -75,12 +75,23 @@ static inline void find_cpus(void) {
         if (CPU_ISSET(id, &set)) cpu_ids[cpus++] = id;
 }
 
+/* A move may be refused with EAGAIN while kernels are cut off. A program that is meant to run through
+ * that is compiled with -DPATIENT, and then says so and asks again. */
+#ifndef PATIENT
+#define PATIENT 0
+#endif
+
+static inline void note_refusal(void) { dprintf(1, "note 1 refused move\n"); }
+
 /* on_cpu moves the calling thread to the n-th CPU, modulo cpus, and pins it there. */
 static inline void on_cpu(int n) {
     cpu_set_t set;
     CPU_ZERO(&set);
     CPU_SET(cpu_ids[n % cpus], &set);
-    OK(sched_setaffinity(0, sizeof set, &set));
+    while (sched_setaffinity(0, sizeof set, &set) == -1) {
+        if (!PATIENT || errno != EAGAIN) FAIL("the move to CPU %d failed: %m", cpu_ids[n % cpus]);
+        note_refusal();
+    }
 }
 
 /* on_any_cpu undoes on_cpu. */

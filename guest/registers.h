@@ -2,9 +2,7 @@
 #ifndef REGISTERS_H
 #define REGISTERS_H
 
-#include <stdint.h>
-#include <string.h>
-#include <sys/syscall.h>
+#include "base.h"
 
 struct registers { uint64_t x[32], f[32], fcsr; };
 
@@ -43,6 +41,10 @@ static inline int hop_keeps_registers(int cpu, uint64_t seed) {
     before.x[17] = SYS_sched_setaffinity;
     after = before;
     call_with_registers(&after);
+    if (PATIENT && after.x[10] == (uint64_t)-EAGAIN) {
+        after.x[10] = 0;
+        return !memcmp(&before, &after, sizeof before) && (note_refusal(), hop_keeps_registers(cpu, seed));
+    }
     return !memcmp(&before, &after, sizeof before);
 }
 

@@ -76,6 +76,8 @@ type session struct {
 	image  image.Hash
 	work   string // a scratch folder
 	report Report
+	// patient is 1 if programs are to ask again for a move that is refused: see guest/base.h.
+	patient int
 	// manyHosts says that the chip's CPU time and memory cannot be read from here.
 	manyHosts bool
 }

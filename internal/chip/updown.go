@@ -164,7 +164,9 @@ func stop(ctx context.Context, list []process, sig syscall.Signal) error {
 		if pid == 0 {
 			continue
 		}
-		if err := until(ctx, func() bool { return list[i].pid() != pid && (hasEnded(pid) || lives[i].pid == pid && lives[i].isOver()) }); err != nil {
+		if err := until(ctx, func() bool {
+			return list[i].pid() != pid && (hasEnded(pid) || lives[i].pid == pid && lives[i].isOver())
+		}); err != nil {
 			return fmt.Errorf("waiting for process %d to end: %w", pid, err)
 		}
 	}
