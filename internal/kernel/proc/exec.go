@@ -133,7 +133,10 @@ func (e *Exec) commit(t *Thread) {
 	}
 	*t.Mem = *vm.NewAccessor(p.Space, t.Task)
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
-	t.Newborn, t.Attention, t.Plans = true, true, Plans{Trial: TrialDue, Arrived: t.Ticks, Reviewed: t.Ticks}
+	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
+	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
+		t.Plans.Trial = TrialDue
+	}
 	if !p.Dying() {
 		p.setMood(mood{Pending: p.mood.Pending})
 	}

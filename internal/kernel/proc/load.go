@@ -48,6 +48,7 @@ type loader struct {
 type loaded struct {
 	space     *vm.Space
 	registers riscv.Registers
+	dynamic   bool
 	exe       string
 	exeFile   fs.Node
 }
@@ -133,7 +134,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 			return nil, err
 		}
 	}
-	result := &loaded{space: vm.NewSpace(t.Node), exe: l.program.Source.Path, exeFile: l.program.File}
+	result := &loaded{space: vm.NewSpace(t.Node), dynamic: helper != nil, exe: l.program.Source.Path, exeFile: l.program.File}
 	if err := l.build(t.Node, result, main, helper, a.Limits[abi.RLIMIT_STACK].Cur); err != nil {
 		result.space.Release()
 		return nil, err
