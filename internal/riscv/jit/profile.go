@@ -13,10 +13,10 @@ import (
 // So the layout follows what the whole host runs, not the first moments of one program.
 
 // lastGeneration is the one that is no longer sampled. The one before is made soon, from many samples
-// of a short time, and this one from fewer samples of a long time.
+// of a short time, and this one from those and twice as many of a long time.
 const lastGeneration = 2
 
-var bursts = [lastGeneration + 1]int64{1024, 128, 0}
+var bursts = [lastGeneration + 1]int64{1024, 192, 0}
 
 const (
 	sampleSize = 8
@@ -57,7 +57,7 @@ func (f *file) Sample(offset uint64, instructions int64) {
 
 // batchesNeeded grows with the text, as do both its hot code and the cost of translating it again.
 func (f *file) batchesNeeded(generation int) int {
-	return (4 + int((f.text.End-f.text.Start)>>17)) << generation
+	return (4 + int((f.text.End-f.text.Start)>>17)) * (1 + 2*generation)
 }
 
 func (f *file) handIn(batch []byte) {
@@ -69,8 +69,7 @@ func (f *file) handIn(batch []byte) {
 	if current == lastGeneration || f.loadAfter(current) {
 		return
 	}
-	entry := f.entry.generation(current)
-	shared, ok := entry.addBatch(batch)
+	shared, ok := f.entry.addBatch(batch)
 	if !ok {
 		f.unshared = append(f.unshared, batch)
 	}
@@ -90,8 +89,11 @@ func (f *file) handIn(batch []byte) {
 		}
 		return samples
 	})
-	f.unshared = nil
-	entry.remove()
+	f.entry.generation(current).remove()
+	if f.Generation() == lastGeneration {
+		f.unshared = nil
+		f.entry.samples().remove()
+	}
 }
 
 func tally(samples map[sample]int64, batch []byte) {
@@ -102,9 +104,17 @@ func tally(samples map[sample]int64, batch []byte) {
 	}
 }
 
-// addBatch writes a batch of samples of an image, and returns the paths of all of them.
+// samples is the folder of the batches for all generations.
+func (e cacheEntry) samples() cacheEntry {
+	if e == "" {
+		return ""
+	}
+	return e + ".samples"
+}
+
+// addBatch writes a batch of samples of a text, and returns the paths of all of them.
 func (e cacheEntry) addBatch(batch []byte) (paths []string, ok bool) {
-	dir := string(e) + ".samples"
+	dir := string(e.samples())
 	if e == "" || os.MkdirAll(dir, 0o700) != nil {
 		return nil, false
 	}
