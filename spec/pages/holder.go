@@ -13,6 +13,9 @@ func (s *state) fault(i uint8, want level) {
 }
 
 func (s *state) ask(request message) {
+	if k := &s.kernels[request.from]; request.kind == acquire && request.from != home && request.level == owned && k.page == shared {
+		request.keeps, k.kept = true, true
+	}
 	if request.from == home {
 		s.atHome(home, request)
 	} else {
@@ -52,15 +55,20 @@ func (s *state) surrender(from, passTo uint8) {
 // beginChange asks for a change. A kernel that is not the home first releases what it can.
 func (s *state) beginChange(on uint8, c change) {
 	k, e := &s.kernels[on], message{kind: edit, from: on, change: c}
-	if s.left.Changes--; on != home && !s.pinned(on) {
+	if s.left.Changes--; on != home && !s.pinned(on) && !s.mustKeep(k, c) {
 		if c == unmap && k.page == owned {
 			s.surrender(on, home)
 		} else if c == unmap {
 			k.demote(absent)
 		}
+		k.kept = k.kept && c != unmap
 		k.mapping, e.released, e.received = absent, true, k.received
 	}
 	s.ask(e)
+}
+
+func (s *state) mustKeep(k *kernel, c change) bool {
+	return c == unmap && k.kept && k.page != owned && s.variant != ReleaseWhatIsKept
 }
 
 func (k *kernel) demote(keep level) {
@@ -93,6 +101,9 @@ func (s *state) atHolder(on uint8, m message) {
 		k.hole = true
 		s.wake(m.who, false)
 	case pageGrant:
+		if m.keeps {
+			k.page = owned
+		}
 		if m.bytes && k.page == absent {
 			k.latest = m.latest
 		}
@@ -178,6 +189,7 @@ func (s *state) serveRangeRecall(on uint8) {
 	}
 	if r.change != protect {
 		k.demote(absent)
+		k.kept = false
 	}
 	k.hole, k.rangeRecall = r.change == unmap || k.hole && r.change != replace, message{}
 	s.send(on, home, message{kind: rangeRecalled})

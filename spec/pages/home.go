@@ -88,6 +88,7 @@ func (s *state) fetchMapping(r message) {
 func (s *state) acquire(r message) {
 	switch offered := s.offered != 0 && r.level == owned && s.variant != StoreToOffered; {
 	case s.fenced() && s.variant != NoFence:
+		r.keeps = false
 		s.parked.push(r)
 	case offered && r.who == nobody:
 	case offered:
@@ -167,6 +168,9 @@ func (s *state) grant(r message) bool {
 	}
 	bytes := !s.exclusive || !s.holders.has(r.from)
 	grant := message{kind: pageGrant, who: r.who, level: r.level, mapping: r.mapping, bytes: bytes, latest: bytes && own.latest}
+	if bytes && r.keeps && s.holders.has(r.from) {
+		grant.keeps, grant.bytes = true, false
+	}
 	if s.holders |= 1 << r.from; bytes && r.level == owned {
 		grant.tenure = s.newTenure(r.from)
 	} else if bytes {
@@ -217,7 +221,7 @@ func (s *state) raiseFence() {
 
 func (s *state) abandon() {
 	for _, r := range s.line {
-		if r.kind != none && s.variant != ForgetAbandoned {
+		if r.keeps = false; r.kind != none && s.variant != ForgetAbandoned {
 			s.parked.push(r)
 		}
 	}

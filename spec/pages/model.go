@@ -59,6 +59,8 @@ const (
 	TrustReadersSleep
 	// TrustAnyRelease spares the caller of a change without counting grants.
 	TrustAnyRelease
+	// ReleaseWhatIsKept drops a read copy after asking to own it.
+	ReleaseWhatIsKept
 	// StoreToOffered and ChangeWhatIsOffered do not withdraw an offer first.
 	StoreToOffered
 	ChangeWhatIsOffered
@@ -145,6 +147,8 @@ type message struct {
 	// tenure is the one that is granted, recalled or ended, and next the one that a hand-over begins.
 	tenure, next uint8
 	urgent       bool
+	// keeps says that the asker has a read copy, so that the grant needs no bytes.
+	keeps bool
 	// A change may be released, by a caller that had received so many grants.
 	released bool
 	received uint8
@@ -171,7 +175,7 @@ type kernel struct {
 	mapping, page           level
 	latest                  bool
 	tenure, received, taken uint8
-	hole                    bool
+	hole, kept              bool
 	offer                   message
 	// What waits for the page, or for a pin.
 	recall, rangeRecall message

@@ -10,13 +10,13 @@ var larger = flag.Bool("larger", false, "also check bounds that take minutes, an
 
 func TestProtocolHolds(t *testing.T) {
 	all := []Bounds{
-		{Asks: 2, Moves: 1, Changes: 1}, {Asks: 3, Changes: 1}, {Asks: 2, Changes: 2},
+		{Asks: 2, Moves: 1, Changes: 1}, {Asks: 3, Moves: 1, Changes: 1}, {Asks: 2, Changes: 2},
 		{Asks: 2, Changes: 1, Offers: 1}, {Asks: 3, Moves: 1, Sleeps: 1},
 	}
 	if testing.Short() {
 		all = all[:1]
 	} else if *larger {
-		all = append(all, Bounds{Asks: 3, Moves: 1, Changes: 1}, Bounds{Asks: 2, Moves: 2, Changes: 2}, Bounds{Asks: 4, Changes: 1},
+		all = append(all, Bounds{Asks: 2, Moves: 2, Changes: 2}, Bounds{Asks: 4, Changes: 1},
 			Bounds{Asks: 2, Changes: 2, Offers: 1}, Bounds{Asks: 2, Moves: 1, Changes: 1, Offers: 2}, Bounds{Asks: 3, Changes: 1, Offers: 1, Sleeps: 1})
 	}
 	for _, bounds := range all {
@@ -43,7 +43,7 @@ func TestWrongVariantsFail(t *testing.T) {
 		"forget abandoned requests": ForgetAbandoned, "a recall overtakes": RecallOvertakes,
 		"a recall does not wait for the page": RecallDoesNotWait, "no promises": NoPromises, "trust any surrender": TrustAnySurrender,
 		"trust any sleep": TrustAnySleep, "trust a reader's sleep": TrustReadersSleep, "trust any release": TrustAnyRelease, "store to what is offered": StoreToOffered,
-		"change what is offered": ChangeWhatIsOffered, "keep holes": KeepHoles,
+		"change what is offered": ChangeWhatIsOffered, "release what is kept": ReleaseWhatIsKept, "keep holes": KeepHoles,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bounds, special := needs[variant]

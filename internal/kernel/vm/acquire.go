@@ -28,7 +28,7 @@ func (k pageKey) before(other pageKey) bool {
 //
 // Invariant: either one holder owns the page and the home's copy is absent, or all holders and the
 // home have equal copies that none may write. An owner says when it gives a page up. A reader
-// need not, so only an owner is trusted to have the bytes.
+// need not, so it is sent the bytes again unless it has promised to keep them.
 type pageLine struct {
 	coherence.Line
 	exclusive bool
@@ -60,6 +60,20 @@ type acquire struct {
 	Guess bool
 	// Follows says that the page is in the working set of a thread that has just arrived.
 	Follows bool
+	// Keeps says that the asker has a read copy, and will keep it until it is recalled.
+	Keeps bool
+}
+
+// request returns an acquire for a page. One for ownership need not bring bytes that are here already.
+func (m *Memory) request(key pageKey, write, guess bool) acquire {
+	r := acquire{Page: key, Write: write, Guess: guess}
+	if !write || key.Object.home == m.node.ID {
+		return r
+	}
+	if o := m.object(key.Object); o != nil && o.pages.get(key.Index).mode == shared {
+		r.Keeps, o.pages.at(key.Index).kept = true, true
+	}
+	return r
 }
 
 func (r acquire) Serve(t *node.Task) (any, error) {
@@ -68,6 +82,10 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 		return nil, abi.EFAULT
 	}
 	if o.fenced(r.Page.Index) {
+		if r.Keeps {
+			r.Keeps = false // that copy is being recalled
+			return t.Become(r)
+		}
 		return nil, o.unfenced.Wait(t)
 	}
 	p := o.lined(r.Page.Index)
@@ -168,7 +186,9 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 			return grant, err
 		}
 	}
-	if grant.Held = p.line.exclusive && p.line.Holders().Has(t.From); !grant.Held {
+	listed := p.line.Holders().Has(t.From)
+	owns := listed && p.line.exclusive
+	if grant.Held = owns || listed && r.Keeps; !grant.Held {
 		if grant.Data = p.frame.data(); p.frame == nil && r.Page.Index < o.basePages {
 			grant.Data = slices.Clone(significant(o.beneath(r.Page.Index)))
 		}
@@ -176,9 +196,9 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	o.demote(r.Page.Index, p, keep)
 	p.line.Add(t.From)
 	o.lend(t.From)
-	if r.Write && !grant.Held {
+	if r.Write && !owns {
 		grant.Tenure = o.newTenure(p.line, t.From)
-	} else if !grant.Held {
+	} else if !owns {
 		grant.Tenure = o.tenures
 	}
 	return grant, nil
@@ -201,7 +221,7 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 	}
 }
 
-// pageGrant answers acquire. Data is nil if the page is empty, or if the asker Held it as its owner.
+// pageGrant answers acquire. Data is nil if the page is empty, or if the asker Held it.
 type pageGrant struct {
 	Page    pageKey
 	Mode    mode

@@ -58,7 +58,7 @@ func neighbourhood(index uint64, coldFaults int) span {
 // fetch asks for a page that t needs now, and for those within bounds that it will probably need soon:
 // the next ones of a stream, or else those of near that were never taken from this kernel.
 func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span) error {
-	if err := t.Fetch(key.Object.home, acquire{Page: key, Write: write}); err != node.ErrWait {
+	if err := t.Fetch(key.Object.home, m.request(key, write, false)); err != node.ErrWait {
 		return err
 	}
 	need, least := modeFor(write), uint64(0)
@@ -74,7 +74,7 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	for index := max(near.First, bounds.First); index < min(near.End, bounds.End); index++ {
 		next := pageKey{key.Object, index}
 		if next != key && !m.has(next, need) && (run > 0 || o == nil || !o.pages.get(index).lost) {
-			ahead.add(key.Object.home, acquire{Page: next, Write: write, Guess: true})
+			ahead.add(key.Object.home, m.request(next, write, true))
 		}
 	}
 	ahead.start(m.node)

@@ -29,7 +29,12 @@ func TestEveryLoadSeesTheLastStore(t *testing.T) {
 			if on := node.ID(f.random.IntN(12)); on >= 4 {
 				f.DeliverAny(f.random)
 			} else if calls[on] == nil || calls[on].Done {
+				was := f.remaking
 				calls[on] = f.begin(on)
+				f.overlapped[on] = was != 0 && was == f.targets[on]
+			}
+			for on, call := range calls {
+				f.overlapped[on] = f.overlapped[on] || call != nil && !call.Done && f.remaking != 0 && f.remaking == f.targets[on]
 			}
 			f.noteHoles()
 			if err := Audit(f.Nodes); err != nil {
@@ -47,7 +52,7 @@ func TestEveryLoadSeesTheLastStore(t *testing.T) {
 			f.Settle()
 		}
 		for on, call := range calls {
-			if call != nil && (!call.Done || call.Err != nil && !metHole(call.Err)) {
+			if call != nil && (!call.Done || call.Err != nil && !f.metHole(on, call.Err)) {
 				t.Fatalf("seed %d: the last call on kernel %d ended with %v", seed, on, call.Err)
 			}
 		}
@@ -65,8 +70,12 @@ type fight struct {
 	seed   uint64
 	file   *Object
 	truth  map[uint64]byte
-	// One remake at a time, or a hole could come and go unseen within one step.
-	remaking bool
+	// remaking is the page that is being unmapped and mapped again, which only odd seeds do. There is one at a
+	// time, or a hole could come and go unseen within one step.
+	remaking uint64
+	// For each kernel, the address of its last call, and whether that page was being remade meanwhile.
+	targets    [4]uint64
+	overlapped [4]bool
 }
 
 func (f *fight) begin(on node.ID) *nodetest.Call {
@@ -74,6 +83,7 @@ func (f *fight) begin(on node.ID) *nodetest.Call {
 	f.Nodes[on].Drain()
 	page := f.random.Uint64N(2) * PageSize
 	addr := []uint64{privatePages, filePages}[f.random.IntN(2)] + page
+	f.targets[on] = addr
 	switch choice := f.random.IntN(10); {
 	case choice < 2:
 		return f.access(on, addr, riscv.Read, func(b *byte) any { f.see(addr, *b); return nil })
@@ -84,13 +94,16 @@ func (f *fight) begin(on node.ID) *nodetest.Call {
 	case choice < 6:
 		f.guess(on, f.keyOf(addr), f.random.IntN(2) == 0)
 	case on == fightHome:
+		if f.targets[on] = filePages + page; choice == 6 {
+			f.targets[on] = privatePages + page
+		}
 		return f.changeAtHome(choice, page)
 	case choice < 9:
 		f.migrate(on, (on+1+node.ID(f.random.IntN(3)))%4)
-	case f.random.IntN(2) == 0 || f.remaking:
+	case f.seed%2 == 0 || f.remaking != 0 || addr >= filePages:
 		return f.change(on, Protect, private(addr, 1))
 	default:
-		return f.remake(on, privatePages+page)
+		return f.remake(on, addr)
 	}
 	return nil
 }
@@ -102,7 +115,12 @@ func (f *fight) remake(on node.ID, addr uint64) *nodetest.Call {
 		if _, err = unmap.Step(t, f.threads[on].Space); err == nil {
 			_, err = fill.Step(t, f.threads[on].Space)
 		}
-		f.remaking = err == node.ErrWait
+		if f.remaking = addr; err != node.ErrWait {
+			f.remaking = 0
+		}
+		if err == abi.EEXIST { // the home has mapped it anew in between
+			return nil, nil
+		}
 		return nil, err
 	})
 }
@@ -116,8 +134,10 @@ func (f *fight) noteHoles() {
 	}
 }
 
-// metHole reports an error that remake can cause.
-func metHole(err error) bool { return err == abi.EFAULT || err == abi.ENOMEM || err == abi.EEXIST }
+// metHole reports whether a remake is the reason for a call's error.
+func (f *fight) metHole(on int, err error) bool {
+	return f.overlapped[on] && (err == abi.EFAULT || err == abi.ENOMEM)
+}
 
 // changeAtHome begins a call that takes effect in the step in which it returns.
 func (f *fight) changeAtHome(choice int, page uint64) *nodetest.Call {

@@ -51,9 +51,10 @@ func (o *Object) releasePages(s span) bool {
 	count := 0
 	for _, p := range o.pages.each(s) {
 		if p.mode == owned {
-			if count++; count > smallRange {
-				return false
-			}
+			count++
+		}
+		if count > smallRange || p.kept && p.mode != owned {
+			return false
 		}
 	}
 	for index, p := range o.pages.each(s) {

@@ -121,7 +121,7 @@ func (a arrival) Deliver(n *node.Node, _ node.ID) {
 // guess asks for a page ahead of need, as the neighbour of a fault is.
 func (r *rig) guess(on node.ID, key pageKey, write bool) {
 	var b batch
-	b.add(key.Object.home, acquire{Page: key, Write: write, Guess: true})
+	b.add(key.Object.home, Of(r.Nodes[on]).request(key, write, true))
 	b.start(r.Nodes[on])
 	r.Nodes[on].Drain()
 }

@@ -35,6 +35,8 @@ type page struct {
 	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
 	// thread's working set.
 	unproven bool
+	// kept marks a page whose read copy must not be released: a request to own it may be on its way.
+	kept bool
 	// lost marks a page that this kernel has had to give up at some time.
 	lost bool
 	// migratory marks one that this kernel wrote while it last had it. It will probably do so again, as with
