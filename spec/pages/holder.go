@@ -82,8 +82,7 @@ func (k *kernel) takeUp() {
 		k.page, k.latest, k.tenure = shared, k.offer.latest, k.offer.tenure
 	}
 	k.offer = message{}
-	k.received++
-	k.taken++
+	k.taken = true
 }
 
 func (s *state) atHolder(on uint8, m message) {
@@ -125,8 +124,11 @@ func (s *state) atHolder(on uint8, m message) {
 	case offerGrant:
 		k.offer = m
 	case recallOffer:
-		s.send(on, home, message{kind: takenUp, level: level(min(k.taken, 1)), received: k.taken})
-		k.offer, k.taken = message{}, 0
+		s.send(on, home, message{kind: takenUp, taken: k.taken})
+		if k.taken {
+			k.received++
+		}
+		k.offer, k.taken = message{}, false
 	}
 }
 

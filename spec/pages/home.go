@@ -276,9 +276,9 @@ func (s *state) withdraw() {
 }
 
 func (s *state) takenUp(by uint8, m message) {
-	if m.level != absent {
+	if m.taken {
 		s.mappers, s.holders = s.mappers|1<<by, s.holders|1<<by
-		s.lent[by] += m.received
+		s.lent[by]++
 	}
 	if s.offered &^= 1 << by; s.offered == 0 {
 		if s.withdrawing = false; s.change == unchanging {

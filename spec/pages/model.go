@@ -149,6 +149,7 @@ type message struct {
 	urgent       bool
 	// keeps says that the asker has a read copy, so that the grant needs no bytes.
 	keeps bool
+	taken bool // an offer
 	// A change may be released, by a caller that had received so many grants.
 	released bool
 	received uint8
@@ -172,11 +173,11 @@ type thread struct {
 }
 
 type kernel struct {
-	mapping, page           level
-	latest                  bool
-	tenure, received, taken uint8
-	hole, kept              bool
-	offer                   message
+	mapping, page     level
+	latest            bool
+	tenure, received  uint8
+	hole, kept, taken bool
+	offer             message
 	// What waits for the page, or for a pin.
 	recall, rangeRecall message
 	passing             queue

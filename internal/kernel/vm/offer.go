@@ -186,7 +186,6 @@ func (a *arena) takeUp(addr uint64) *Mapping {
 		}
 	}
 	f.open, f.taken = slices.Delete(f.open, i, i+1), append(f.taken, spanOf(taken.Start, taken.end()))
-	o.received++
 	return a.find(addr)
 }
 
@@ -236,6 +235,7 @@ func (r recallOffer) Serve(t *node.Task) (any, error) {
 	answer, w := takenUp{r.Arena, t.Node.ID, a.offers.taken}, &a.pages.space.tour
 	if w.wariness += 2 * faultsBeforeOffers; len(answer.Mappings) > 0 {
 		w.wariness = 0
+		a.pages.received++ // not before, or it could make up for a grant that is on its way
 	}
 	a.offers.open, a.offers.taken = nil, nil
 	w.end()
@@ -261,6 +261,8 @@ func (u takenUp) Install(n *node.Node) {
 		for index := s.First; index < s.End; index++ {
 			a.pages.pages.at(index).line.Add(u.By)
 		}
+	}
+	if len(u.Mappings) > 0 {
 		a.pages.lend(u.By)
 	}
 }
