@@ -89,6 +89,8 @@ type Plans struct {
 	Evicted bool
 	// Arrived is Ticks when it came here, and Reviewed when its waits for pages were last reset.
 	Arrived, Reviewed uint64
+	// Came is when it came here from another kernel.
+	Came int64
 	// Stalled is Ticks when it last waited for another kernel.
 	Stalled uint64
 	// FileCalls counts its reads and writes since it came here.

@@ -51,7 +51,10 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	if n.Config.LeastMoves == 0 || n.Now() < c.due || !free(t) || t.Ticks == t.Plans.Arrived || n.Kernels() == 1 {
 		return
 	}
-	if t.Ticks < t.Plans.Stalled+afterStall && n.Now() < c.due+churnGrace {
+	// It aims a sixteenth above the rate, since a thread may end before it leaves.
+	gap := node.Second * 15 / 16 * int64(n.Kernels()) / int64(n.Config.LeastMoves)
+	// A thread stays for a while, or the last one that runs would be passed along by kernels in arrears, and get nothing done.
+	if n.Now() < t.Plans.Came+gap/4 || t.Ticks < t.Plans.Stalled+afterStall && n.Now() < c.due+churnGrace {
 		return
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
@@ -64,8 +67,7 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 		c.room.Bytes -= size
 		t.Plans.Reservation, t.Plans.Reserved, t.Plans.Joined, t.Attention = c.room.Name, c.room.Given, false, true
 	}
-	// It aims a sixteenth above the rate, since a thread may end before it leaves.
-	c.due = max(c.due, now-node.Second) + node.Second*15/16*int64(n.Kernels())/int64(n.Config.LeastMoves)
+	c.due = max(c.due, now-node.Second) + gap
 }
 
 // invite returns this period's partner, whom it asks for room if it has not yet.

@@ -50,7 +50,7 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 	if a.Gathering {
 		s.settle(t)
 	}
-	t.Credit = proc.Slice
+	t.Credit, t.Plans.Came = proc.Slice, n.Now()
 	s.unreserve(a.Reservation)
 	s.table.Queue.Wake(t)
 	s.UpdateLoad()
