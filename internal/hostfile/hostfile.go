@@ -4,8 +4,10 @@ package hostfile
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -43,20 +45,28 @@ func SyncDir(path string) error {
 // IsFull reports whether err comes from a disk, or a quota, that has no room left.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// fewFiles is as many as are worth syncing one by one. Syncing the whole file system is faster for
-// more, though it also waits for what other programs have written.
-const fewFiles = 256
+// fewFiles returns how many are worth syncing one by one. Syncing the whole file system is faster for
+// more, but it also waits for what other programs have written, such as the logs of a busy chip.
+func fewFiles() int {
+	const always, kilobytesPerFile = 256, 64
+	var dirty int
+	text, _ := os.ReadFile("/proc/meminfo")
+	_, rest, _ := strings.Cut(string(text), "Dirty:")
+	_, _ = fmt.Sscan(rest, &dirty) // without it, none
+	return always + dirty/kilobytesPerFile
+}
 
 // SyncAll returns when n files, which open gives one at a time, are on the disk.
 func SyncAll(n int, open func(i int) (*os.File, error)) error {
 	var synced sync.Map // devices
+	few := n <= fewFiles()
 	return parallel.Each(n, 32, func(i int) error {
 		f, err := open(i)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
-		if n <= fewFiles {
+		if few {
 			return f.Sync()
 		}
 		var st unix.Stat_t
