@@ -38,3 +38,13 @@ shown. A `status` that finds another writing only reads, so with several at once
 ## Profiles come through the instance's own socket
 A listener in each of 1,000 instances would be 1,000 more ports to guard. The event loop hands the asking connection to a goroutine instead.
 Linking `runtime/pprof` switches the sampling of allocations on, so an instance switches it off again unless `GODEBUG` asks for it.
+
+## What it all costs while it is off
+`build` was timed at a626db4 against the same code with the tests for an observer or a debugger, the counting of causes and the record of
+arrivals compiled out: five alternating runs each, on a quiet 32-core machine. The means were 10.28 against 10.21 s, and 257.2 against 256.6 s of
+CPU; the medians 10.4 against 10.1 s. Runs spread by 5% either way, so that cannot resolve 2%. A profile can: of 14,132 samples in the instances
+(scale 0.3, a shared host), none was in a hook, and the functions that hold the tests for nil had 8 in all, which is 0.06%.
+
+## The demo, the first time
+With empty caches of Go's and Rookery's, `go run ./cmd/rookery demo` took 43 s on 32 cores and 131 s on 2 (a626db4, once each, modules already
+downloaded). Its build on the chip was 6.6 and 22 s of that; most of the rest is the host compiling Go's compiler.
