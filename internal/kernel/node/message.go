@@ -151,7 +151,7 @@ const leastSqueezed = 1024
 // squeeze compresses a message, if that helps. On its way it is copied some twenty times, into three logs
 // among others, and pages are mostly zeros. The result depends on nothing but b and the build.
 func (n *Node) squeeze(b []byte) []byte {
-	if len(b) < leastSqueezed {
+	if len(b) < leastSqueezed || !sparse(b) {
 		return b
 	}
 	size := 1 + s2.MaxEncodedLen(len(b))
@@ -161,6 +161,18 @@ func (n *Node) squeeze(b []byte) []byte {
 		return b
 	}
 	return n.squeezed[:size]
+}
+
+// sparse reports whether a sample of b has a fair share of zeros. Compressing all else costs more than it saves.
+func sparse(b []byte) bool {
+	const samples = 64
+	zeros := 0
+	for i := range samples {
+		if at := (len(b) - 4) * i / samples; binary.LittleEndian.Uint32(b[at:]) == 0 {
+			zeros++
+		}
+	}
+	return zeros >= samples/8
 }
 
 func (n *Node) unsqueeze(from ID, b []byte) []byte {
