@@ -101,6 +101,7 @@ type State struct {
 	HostFloat uint32 // room for the host's floating-point status
 	Left      int64  // the instructions left to run, which may fall below 0
 	Pending   int64  // for ExitMiss, how much of Left the code at Resume will count again
+	Swaps     uint64 // the engine's own: 0 for an entry, and left as it is for code that goes on
 	Exit      Exit
 	Missed    struct {
 		Size   uint8

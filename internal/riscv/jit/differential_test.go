@@ -69,7 +69,7 @@ func scramble(r *rand.Rand, to *riscv.Registers, how int, someCode func() uint64
 // compare runs the random program of a seed on the interpreter and on the engine.
 func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	r := rand.New(rand.NewPCG(seed, 0))
-	code, starts := generate(r)
+	code, starts, loops := generate(r)
 	how, at := r.IntN(mappings), [...]uint64{nearCode, nearCode, wideCode, farCode}[r.IntN(4)]
 	if how == fixedText {
 		copy(code, "\x7fELF............\x02\x00")
@@ -82,6 +82,9 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	samples := map[sample]int64{}
 	for range r.IntN(2) * r.IntN(2000) {
 		samples[sample{uint32(starts[r.IntN(len(starts))] + r.IntN(20)/18*r.IntN(20000)), r.Uint32N(40)}] += 1 << r.IntN(12)
+	}
+	for _, s := range loops[:r.IntN(2)*len(loops)] {
+		samples[s] += 1 << r.IntN(16)
 	}
 	want := newMachine(nil, extensions, how, at, code, data, nil)
 	got := newMachine(engine, extensions, how, at, code, data, samples)
@@ -143,8 +146,9 @@ func TestAgreesWithInterpreter(t *testing.T) {
 		for seed := range seeds {
 			compare(t, engine, uint64(seed), windowed)
 		}
-		if engine.instructions < seeds*5000 || windowed && engine.faults < seeds*100 || engine.copies < seeds/16 {
-			t.Errorf("only %d instructions ran as generated code, with %d faults and %d copies", engine.instructions, engine.faults, engine.copies)
+		if engine.instructions < seeds*5000 || windowed && engine.faults < seeds*100 || engine.copies < seeds/16 || engine.swapped < seeds*10 {
+			t.Errorf("only %d instructions ran as generated code, with %d faults, %d copies and %d exits from zones",
+				engine.instructions, engine.faults, engine.copies, engine.swapped)
 		}
 	})
 }

@@ -10,15 +10,19 @@ type emitter struct {
 	other   section // swapped with it
 	slow    bool    // whether that is the second
 	hot     bool    // the piece is of traces, for which speed is worth more bytes
+	zone    *zone   // that the code is in, if any
+	guest   *places
+	inner   map[uint32]*zone // the labels of this piece that are in zones
 	planner planner
 	nodes   []node
 	known   knowledge
 	serving *group // the group that rax serves
 
-	defined  []definition
-	exits    []place  // each becomes a stub at the end of the second section
-	accesses []access // to the window, all in the first section
-	retries  []retry  // of the slow copy to come
+	defined   []definition
+	entrances []definition // to zones, in the second section
+	exits     []place      // each becomes a stub at the end of the second section
+	accesses  []access     // to the window, all in the first section
+	retries   []retry      // of the slow copy to come
 }
 
 // A section is code with the jumps in it that are still to be linked.
@@ -37,6 +41,7 @@ type linkKind uint8
 
 const (
 	toLabel    linkKind = iota // the guest's offset
+	toInner                    // the same, from inside its zone
 	toFunction                 // the same, for the entry that a call uses
 	toRoutine                  // an offset in the unit's image
 	toFast                     // an offset in the first section
@@ -45,7 +50,10 @@ const (
 )
 
 // A definition says where in the first section the code for a label is.
-type definition struct{ label, at uint32 }
+type definition struct {
+	label, at uint32
+	kind      linkKind // of the jumps that it serves
+}
 
 // A retry is the link by which a group's first node goes to the slow copy.
 type retry struct{ node, link int }
@@ -129,7 +137,7 @@ func (e *emitter) emitExits() (stubs int) {
 
 // emitRegion returns whether control reaches its end.
 func (e *emitter) emitRegion(nodes []node) bool {
-	e.planner.plan(nodes, e.direct)
+	e.planner.plan(nodes, e.guest, e.direct)
 	e.known, e.serving = knowledge{}, nil
 	for i := 0; i < len(nodes); {
 		if nodes[i].group != nil {
@@ -233,26 +241,26 @@ func (e *emitter) pass(n *node) {
 }
 
 // target returns the host register in which to compute a value for x.
-func target(x uint8) reg {
-	if guest[x].memory {
+func (e *emitter) target(x uint8) reg {
+	if e.guest[x].memory {
 		return rcx
 	}
-	return guest[x].base
+	return e.guest[x].base
 }
 
 // write sets the guest's register x.
 func (e *emitter) write(x uint8, from reg) {
-	if x != 0 && !guest[x].is(from) {
-		e.op(store|wide, from, guest[x])
-		e.stored = stored{len(e.code), from, guest[x]}
+	if x != 0 && !e.guest[x].is(from) {
+		e.op(store|wide, from, e.guest[x])
+		e.stored = stored{len(e.code), from, e.guest[x]}
 	}
 }
 
 // read returns a host register that holds x: its own, or else scratch.
 func (e *emitter) read(x uint8, scratch reg) reg {
-	if !guest[x].memory {
-		return guest[x].base
+	if !e.guest[x].memory {
+		return e.guest[x].base
 	}
-	e.move(scratch, guest[x])
+	e.move(scratch, e.guest[x])
 	return scratch
 }

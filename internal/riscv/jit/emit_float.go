@@ -15,6 +15,7 @@ import (
 const (
 	floatLoad      = 0x10 | x0F
 	floatStore     = 0x11 | x0F
+	moveVector     = 0x28 | x0F
 	fromInteger    = 0x2a | x0F
 	truncate       = 0x2c | x0F
 	toNearest      = 0x2d | x0F
@@ -84,7 +85,7 @@ func (e *emitter) float(n *node) {
 	case riscv.FMIN, riscv.FMAX:
 		e.minOrMax(n, w)
 	case riscv.FLE, riscv.FLT, riscv.FEQ:
-		e.vex(floatLoad|w.scalar, xmm0, 0, e.floatOperand(n, n.Rs1))
+		e.loadFloat(xmm0, w.scalar, e.floatOperand(n, n.Rs1))
 		e.vex(compareToMask|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
 		e.byte(byte(riscv.FEQ - op)) // quiet for equality, and signalling for the others
 		e.vex(fromVector, xmm0, 0, direct(rcx))
@@ -98,7 +99,7 @@ func (e *emitter) float(n *node) {
 		}
 		e.write(n.Rd, rcx)
 	case riscv.FMVFX:
-		e.move(rcx, guest[n.Rs1])
+		e.move(rcx, e.guest[n.Rs1])
 		e.writeFloatBits(n.Rd, n.Wide())
 	default:
 		e.arithmetic(n, w)
@@ -114,6 +115,20 @@ func (e *emitter) floatOperand(n *node, f uint8) operand {
 		e.immediate(cmp, 0, floatReg(f).plus(4), -1)
 		e.exit(notEqual, n)
 	}
+	return mirror(f)
+}
+
+func (e *emitter) loadFloat(to reg, scalar opcode, from operand) {
+	if from.memory {
+		e.vex(floatLoad|scalar, to, 0, from)
+	} else {
+		e.vex(moveVector, to, 0, from)
+	}
+}
+
+// floatBits is floatOperand for the host's integer instructions.
+func (e *emitter) floatBits(n *node, f uint8) operand {
+	e.floatOperand(n, f)
 	return floatReg(f)
 }
 
@@ -121,12 +136,22 @@ func (e *emitter) floatOperand(n *node, f uint8) operand {
 func (e *emitter) writeFloat(n *node) {
 	e.vex(floatStore|widthOf(n.Wide()).scalar, xmm0, 0, floatReg(n.Rd))
 	e.box(n.Rd, n.Wide())
+	if m := mirror(n.Rd); !m.memory && n.Wide() {
+		e.vex(moveVector, m.base, 0, direct(xmm0))
+	} else if !m.memory {
+		e.vex(orVectors, m.base, xmm0, direct(boxMask))
+	}
 }
 
 // writeFloatBits sets a floating-point register from rcx.
 func (e *emitter) writeFloatBits(f uint8, isDouble bool) {
 	e.op(store|widthOf(isDouble).integer, rcx, floatReg(f))
 	e.box(f, isDouble)
+	if m := mirror(f); !m.memory {
+		if e.vex(toVector|wide, m.base, 0, direct(rcx)); !isDouble {
+			e.vex(orVectors, m.base, m.base, direct(boxMask))
+		}
+	}
 }
 
 func (e *emitter) box(f uint8, isDouble bool) {
@@ -141,18 +166,18 @@ func (e *emitter) arithmetic(n *node, w width) {
 	a := e.floatOperand(n, n.Rs1)
 	if n.Op == riscv.FCVTFF {
 		from := widthOf(!n.Wide()).scalar
-		e.vex(floatLoad|from, xmm0, 0, a)
+		e.loadFloat(xmm0, from, a)
 		e.vex(otherWidth|from, xmm0, xmm0, direct(xmm0))
 		return
 	}
-	e.vex(floatLoad|w.scalar, xmm0, 0, a)
+	e.loadFloat(xmm0, w.scalar, a)
 	switch n.Op {
 	case riscv.FSQRT:
 		e.vex(squareRoot|w.scalar, xmm0, xmm0, direct(xmm0))
 	case riscv.FADD, riscv.FSUB, riscv.FMUL, riscv.FDIV:
 		e.vex([...]opcode{floatAdd, floatSubtract, floatMultiply, floatDivide}[n.Op-riscv.FADD]|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
 	default:
-		e.vex(floatLoad|w.scalar, xmm1, 0, e.floatOperand(n, n.Rs2))
+		e.loadFloat(xmm1, w.scalar, e.floatOperand(n, n.Rs2))
 		e.vex(fusedFirst+2*opcode(n.Op-riscv.FMADD)|w.integer, xmm0, xmm1, e.floatOperand(n, n.Rs3()))
 	}
 }
@@ -162,9 +187,9 @@ func (e *emitter) toInteger(n *node, w width) {
 	size, convert := wide, truncate
 	switch mode := n.Rounding(); {
 	case n.Op == riscv.FCVTWU:
-		e.exitUnlessBelow(n, a, 1<<32)
+		e.exitUnlessBelow(n, floatReg(n.Rs1), 1<<32)
 	case n.Op == riscv.FCVTLU:
-		e.exitUnlessBelow(n, a, 1<<63)
+		e.exitUnlessBelow(n, floatReg(n.Rs1), 1<<63)
 	case softfloat.Down <= mode && mode <= softfloat.NearestAway:
 		// What is out of range for 64 bits is whole already, so this raises no flag too many.
 		e.makeWhole(a, w, mode)
@@ -191,7 +216,7 @@ func (e *emitter) makeWhole(a operand, w width, mode uint8) {
 		e.vex(roundSingle+w.integer/wide, to, xmm1, direct(xmm1))
 		e.byte(how)
 	}
-	e.vex(floatLoad|w.scalar, xmm1, 0, a)
+	e.loadFloat(xmm1, w.scalar, a)
 	if mode != softfloat.NearestAway {
 		round(xmm0, down+mode-softfloat.Down)
 		return
@@ -215,7 +240,7 @@ func (e *emitter) exitUnlessBelow(n *node, a operand, limit float64) {
 }
 
 func (e *emitter) fromInteger(n *node, w width) {
-	e.op([...]opcode{movsxd, load, load | wide, load | wide}[n.Op-riscv.FCVTFW], rcx, guest[n.Rs1])
+	e.op([...]opcode{movsxd, load, load | wide, load | wide}[n.Op-riscv.FCVTFW], rcx, e.guest[n.Rs1])
 	if n.Op == riscv.FCVTFLU {
 		e.op(test|wide, rcx, direct(rcx))
 		e.exit(negative, n)
@@ -243,7 +268,7 @@ func (e *emitter) exitUnlessExact(n *node) {
 }
 
 func (e *emitter) injectSign(n *node, w width) {
-	a, b := e.floatOperand(n, n.Rs1), e.floatOperand(n, n.Rs2)
+	a, b := e.floatBits(n, n.Rs1), e.floatBits(n, n.Rs2)
 	e.op(load|w.integer, rcx, b)
 	if n.Op != riscv.FSGNJ || n.Rs1 != n.Rs2 {
 		// Make the top bit say whether the sign changes.
@@ -265,8 +290,8 @@ func (e *emitter) minOrMax(n *node, w width) {
 	if n.Op == riscv.FMAX {
 		choose, zeros = floatMax, andVectors
 	}
-	e.vex(floatLoad|w.scalar, xmm0, 0, e.floatOperand(n, n.Rs1))
-	e.vex(floatLoad|w.scalar, xmm1, 0, e.floatOperand(n, n.Rs2))
+	e.loadFloat(xmm0, w.scalar, e.floatOperand(n, n.Rs1))
+	e.loadFloat(xmm1, w.scalar, e.floatOperand(n, n.Rs2))
 	e.vex(compareQuietly|w.compare, xmm0, 0, direct(xmm1))
 	e.exit(unordered, n)
 	differ := e.skip(notEqual)

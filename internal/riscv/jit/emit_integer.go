@@ -38,13 +38,13 @@ func (e *emitter) integer(n *node) {
 	case riscv.DIVW, riscv.DIVUW, riscv.REMW, riscv.REMUW:
 		e.divide(n, 0, n.Op-riscv.DIVW)
 	default:
-		e.write(n.Rd, e.compute(n, target(n.Rd)))
+		e.write(n.Rd, e.compute(n, e.target(n.Rd)))
 	}
 }
 
 // compute returns the register that holds n's result: r if it can be.
 func (e *emitter) compute(n *node, r reg) reg {
-	a := guest[n.Rs1]
+	a := e.guest[n.Rs1]
 	switch n.Op {
 	case riscv.AUIPC:
 		e.address(r, e.source, n.value)
@@ -80,24 +80,24 @@ func (e *emitter) compute(n *node, r reg) reg {
 }
 
 func (e *emitter) setConstant(x uint8, v int64) {
-	if guest[x].memory && fits32(v) && v != 0 {
-		e.op(movImm|wide, 0, guest[x])
+	if e.guest[x].memory && fits32(v) && v != 0 {
+		e.op(movImm|wide, 0, e.guest[x])
 		e.int32(int32(v))
 		return
 	}
-	e.constant(target(x), v)
-	e.write(x, target(x))
+	e.constant(e.target(x), v)
+	e.write(x, e.target(x))
 }
 
 func (e *emitter) addImmediate(n *node) {
 	switch {
 	case n.Imm == 0:
-		e.write(n.Rd, e.read(n.Rs1, target(n.Rd)))
+		e.write(n.Rd, e.read(n.Rs1, e.target(n.Rd)))
 	case n.Rd == n.Rs1:
-		e.immediate(add, wide, guest[n.Rd], n.Imm)
+		e.immediate(add, wide, e.guest[n.Rd], n.Imm)
 	default:
-		e.sum(target(n.Rd), guest[n.Rs1], n.Imm)
-		e.write(n.Rd, target(n.Rd))
+		e.sum(e.target(n.Rd), e.guest[n.Rs1], n.Imm)
+		e.write(n.Rd, e.target(n.Rd))
 	}
 }
 
@@ -114,17 +114,17 @@ func (e *emitter) addImmediateWord(r reg, a operand, v int32) {
 }
 
 func (e *emitter) logicalImmediate(n *node, op alu) {
-	r := target(n.Rd)
+	r := e.target(n.Rd)
 	switch {
 	case op == and && n.Imm == 0xff:
-		e.op(movzx8, r, guest[n.Rs1])
+		e.op(movzx8, r, e.guest[n.Rs1])
 	case op == and && n.Imm >= 0:
-		if !guest[n.Rs1].is(r) {
-			e.op(load, r, guest[n.Rs1])
+		if !e.guest[n.Rs1].is(r) {
+			e.op(load, r, e.guest[n.Rs1])
 		}
 		e.immediate(and, 0, direct(r), n.Imm)
 	default:
-		e.move(r, guest[n.Rs1])
+		e.move(r, e.guest[n.Rs1])
 		e.immediate(op, wide, direct(r), n.Imm)
 	}
 	e.write(n.Rd, r)
@@ -132,12 +132,12 @@ func (e *emitter) logicalImmediate(n *node, op alu) {
 
 func (e *emitter) shiftImmediateWord(n *node, r reg) {
 	if n.Op == riscv.SRAIW || n.Imm == 0 {
-		e.op(movsxd, r, guest[n.Rs1])
+		e.op(movsxd, r, e.guest[n.Rs1])
 		e.shift(sar, wide, direct(r), n.Imm)
 		return
 	}
-	if !guest[n.Rs1].is(r) {
-		e.op(load, r, guest[n.Rs1])
+	if !e.guest[n.Rs1].is(r) {
+		e.op(load, r, e.guest[n.Rs1])
 	}
 	if n.Op == riscv.SRLIW {
 		e.shift(shr, 0, direct(r), n.Imm) // which clears the sign
@@ -155,7 +155,7 @@ var binaryOpcodes = [...]opcode{
 
 // binary is compute for the operations that the host does with two operands.
 func (e *emitter) binary(n *node, r reg) reg {
-	op, a, b := binaryOpcodes[n.Op], guest[n.Rs1], guest[n.Rs2]
+	op, a, b := binaryOpcodes[n.Op], e.guest[n.Rs1], e.guest[n.Rs2]
 	subtracts, result := op&^wide == sub.from(), r
 	if e.latest(b).is(r) && !subtracts {
 		a, b = b, a
@@ -181,8 +181,8 @@ func (e *emitter) binary(n *node, r reg) reg {
 }
 
 func (e *emitter) multiplyHigh(n *node) {
-	e.move(rax, guest[n.Rs1])
-	e.move(rcx, guest[n.Rs2])
+	e.move(rax, e.guest[n.Rs1])
+	e.move(rcx, e.guest[n.Rs2])
 	e.op(store|wide, rdx, spare(0))
 	switch n.Op {
 	case riscv.MULH:
@@ -206,7 +206,7 @@ func (e *emitter) multiplyHigh(n *node) {
 // counts as DIV, DIVU, REM and REMU do.
 func (e *emitter) divide(n *node, size opcode, variant riscv.Op) {
 	signed, result := variant&1 == 0, [...]reg{rax, rdx}[variant>>1]
-	e.move(rcx, guest[n.Rs2])
+	e.move(rcx, e.guest[n.Rs2])
 	if signed {
 		e.op(lea|size, rax, at(rcx, 1))
 		e.immediate(cmp, size, direct(rax), 1)
@@ -215,7 +215,7 @@ func (e *emitter) divide(n *node, size opcode, variant riscv.Op) {
 		e.op(test|size, rcx, direct(rcx))
 		e.exit(equal, n)
 	}
-	e.move(rax, guest[n.Rs1])
+	e.move(rax, e.guest[n.Rs1])
 	e.op(store|wide, rdx, spare(0))
 	if signed {
 		e.move(rdx, direct(rax))

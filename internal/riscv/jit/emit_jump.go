@@ -20,11 +20,15 @@ func (e *emitter) define(label uint32, fallsIn bool) {
 		e.jumpToRoutine(notGreater, e.routines.exitCall)
 		e.write(riscv.RA, rax)
 	}
-	e.defined = append(e.defined, definition{label, uint32(e.here())})
+	e.defined = append(e.defined, definition{label, uint32(e.here()), toLabel})
 }
 
 // goTo goes to an offset, inside the unit or not, with nothing pending.
 func (e *emitter) goTo(when condition, offset int64) {
+	if e.zone != nil {
+		e.goFromZone(when, offset)
+		return
+	}
 	if e.labels.has(offset) {
 		e.jumpTo(when, toLabel, uint32(offset))
 		return
@@ -86,9 +90,9 @@ func (e *emitter) stay(n *node) {
 func (e *emitter) aside(when condition, write func()) {
 	known := e.known
 	if e.slow {
-		over := e.skip(when ^ 1)
+		over := e.jump(when ^ 1)
 		write()
-		e.land(over)
+		patch(e.code, over, e.here())
 	} else {
 		e.jumpTo(when, toSlow, uint32(len(e.other.code)))
 		e.swap()
@@ -100,20 +104,20 @@ func (e *emitter) aside(when condition, write func()) {
 
 // compare compares two guest registers, and returns 1 if it swapped them.
 func (e *emitter) compare(x, y uint8) (swapped int) {
-	if x == 0 || y != 0 && guest[x].memory && !guest[y].memory {
+	if x == 0 || y != 0 && e.guest[x].memory && !e.guest[y].memory {
 		x, y, swapped = y, x, 1
 	}
 	switch {
-	case y != 0 && !guest[x].memory:
-		e.op(cmp.from()|wide, guest[x].base, e.latest(guest[y]))
-	case y != 0 && !e.latest(guest[y]).memory:
-		e.op(cmp.into()|wide, e.latest(guest[y]).base, guest[x])
+	case y != 0 && !e.guest[x].memory:
+		e.op(cmp.from()|wide, e.guest[x].base, e.latest(e.guest[y]))
+	case y != 0 && !e.latest(e.guest[y]).memory:
+		e.op(cmp.into()|wide, e.latest(e.guest[y]).base, e.guest[x])
 	case y != 0:
-		e.op(cmp.from()|wide, e.read(x, rcx), guest[y])
-	case e.latest(guest[x]).memory:
-		e.immediate(cmp, wide, guest[x], 0)
+		e.op(cmp.from()|wide, e.read(x, rcx), e.guest[y])
+	case e.latest(e.guest[x]).memory:
+		e.immediate(cmp, wide, e.guest[x], 0)
 	default:
-		e.op(test|wide, e.latest(guest[x]).base, e.latest(guest[x]))
+		e.op(test|wide, e.latest(e.guest[x]).base, e.latest(e.guest[x]))
 	}
 	return swapped
 }
@@ -121,8 +125,8 @@ func (e *emitter) compare(x, y uint8) (swapped int) {
 // link sets x to the address after n, without changing rax.
 func (e *emitter) link(x uint8, n *node) {
 	if x != 0 {
-		e.address(target(x), e.source, int64(n.next))
-		e.write(x, target(x))
+		e.address(e.target(x), e.source, int64(n.next))
+		e.write(x, e.target(x))
 	}
 }
 
@@ -153,7 +157,7 @@ func (e *emitter) directJump(n *node) {
 func (e *emitter) farCall(n *node) {
 	e.countJump(n, true)
 	e.link(riscv.RA, n)
-	e.push(target(riscv.RA))
+	e.push(e.target(riscv.RA))
 	e.address(rax, e.source, n.value)
 	e.jumpToRoutine(call, e.routines.jump)
 }
@@ -163,7 +167,7 @@ func (e *emitter) indirectJump(n *node) {
 		e.guestReturn()
 		return
 	}
-	e.sum(rax, guest[n.Rs1], n.Imm)
+	e.sum(rax, e.guest[n.Rs1], n.Imm)
 	e.link(n.Rd, n)
 	e.count(1)
 	if n.Rd == riscv.RA {
@@ -178,7 +182,7 @@ func (e *emitter) indirectJump(n *node) {
 func (e *emitter) guestReturn() {
 	if e.count(1); e.hot {
 		stops := e.skip(notGreater)
-		e.op(cmp.from()|wide, guest[riscv.RA].base, at(rsp, 8))
+		e.op(cmp.from()|wide, e.guest[riscv.RA].base, at(rsp, 8))
 		unexpected := e.skip(notEqual)
 		e.retAndDrop()
 		e.land(stops)
@@ -189,7 +193,7 @@ func (e *emitter) guestReturn() {
 
 // indirectCall calls the guest address in rax, with the flags of the count.
 func (e *emitter) indirectCall() {
-	e.push(target(riscv.RA))
+	e.push(e.target(riscv.RA))
 	if !e.hot || e.slow {
 		e.jumpToRoutine(call, e.routines.stopOrJump)
 		return

@@ -36,7 +36,7 @@ func (e *emitter) access(n *node, index int) {
 	case g.pointer:
 		e.transfer(n, at(rax, n.delta-g.bias+n.Imm))
 	default:
-		e.transfer(n, indexed(rax, guest[n.Rs1].base, 0, n.Imm))
+		e.transfer(n, indexed(rax, e.guest[n.Rs1].base, 0, n.Imm))
 	}
 }
 
@@ -87,7 +87,7 @@ func (e *emitter) addressOf(n *node) {
 	case fromUnit:
 		e.address(rax, e.source, n.value)
 	default:
-		e.sum(rax, guest[n.Rs1], n.Imm)
+		e.sum(rax, e.guest[n.Rs1], n.Imm)
 	}
 }
 
@@ -98,7 +98,7 @@ func (e *emitter) check(n *node, g *group, index int) {
 		tags = writeTags
 	}
 	low, last := int32(g.low), int32(g.high-1)
-	base, addend := guest[n.Rs1], element(addends)
+	base, addend := e.guest[n.Rs1], element(addends)
 	switch n.from {
 	case fromConstant:
 		entry := int32(uint32(low)>>riscv.PageShift) * 8
@@ -157,8 +157,8 @@ func (e *emitter) transfer(n *node, memory operand) {
 		e.op(op, rcx, memory)
 		e.writeFloatBits(n.Rd, n.Op == riscv.FLD)
 	case n.Op.IsLoad():
-		e.op(op, target(n.Rd), memory)
-		e.write(n.Rd, target(n.Rd))
+		e.op(op, e.target(n.Rd), memory)
+		e.write(n.Rd, e.target(n.Rd))
 	case n.Op == riscv.FSW || n.Op == riscv.FSD:
 		e.op(op&wide|load, rcx, floatReg(n.Rs2))
 		e.op(op, rcx, memory)
@@ -176,7 +176,7 @@ func (e *emitter) atomic(n *node) {
 	if n.Wide() {
 		size, bytes, extend = wide, 8, load|wide
 	}
-	address := guest[n.Rs1]
+	address := e.guest[n.Rs1]
 	e.testByte(address, byte(bytes-1))
 	e.exit(notEqual, n)
 	e.compareTag(writeTags, address, 0, 0)
@@ -194,7 +194,7 @@ func (e *emitter) atomic(n *node) {
 	default:
 		e.op(extend, rcx, memory)
 		e.op(store|wide, rcx, spare(0))
-		e.move(rcx, guest[n.Rs2])
+		e.move(rcx, e.guest[n.Rs2])
 		e.update(n.Op, size, memory)
 		e.move(rcx, spare(0))
 	}
@@ -203,7 +203,7 @@ func (e *emitter) atomic(n *node) {
 
 // storeConditional leaves its result in rcx.
 func (e *emitter) storeConditional(n *node, size opcode) {
-	e.sum(rcx, guest[n.Rs1], 1)
+	e.sum(rcx, e.guest[n.Rs1], 1)
 	e.op(cmp.from()|wide, rcx, reservationField)
 	lost := e.skip(notEqual)
 	e.op(store|size, e.read(n.Rs2, rcx), at(rax, 0))

@@ -10,7 +10,7 @@ func (e *emitter) optional(n *node) {
 		e.exit(equal, n)
 		e.known.extensions |= needs
 	}
-	switch a := guest[n.Rs1]; n.Op {
+	switch a := e.guest[n.Rs1]; n.Op {
 	case riscv.CLZ, riscv.CTZ, riscv.CPOP:
 		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZ]|wide, rax, a)
 	case riscv.CLZW, riscv.CTZW, riscv.CPOPW:
@@ -29,7 +29,7 @@ func (e *emitter) optional(n *node) {
 
 // finishOptional turns the first operand, in rax, into the result.
 func (e *emitter) finishOptional(n *node) {
-	result, b := direct(rax), guest[n.Rs2]
+	result, b := direct(rax), e.guest[n.Rs2]
 	switch op := n.Op; op {
 	case riscv.ADDUW:
 		e.op(add.from()|wide, rax, b)
@@ -79,6 +79,6 @@ func (e *emitter) secondOperand(n *node, immediate bool) {
 	if immediate {
 		e.constant(rcx, int64(n.Imm))
 	} else {
-		e.move(rcx, guest[n.Rs2])
+		e.move(rcx, e.guest[n.Rs2])
 	}
 }

@@ -85,7 +85,9 @@ var trampoline = sync.OnceValue(func() uintptr {
 // Enter implements riscv.Engine.
 func (e *engine) Enter(state *riscv.State, code uintptr) {
 	state.Calls[len(state.Calls)-1].Host = bottomRoutine
+	swaps(state.Swaps).apply(&state.X)
 	enter(e.trampoline, state, code)
+	swaps(state.Swaps).apply(&state.X)
 }
 
 // File implements riscv.Engine.

@@ -71,7 +71,7 @@ func (e *emitter) csr(n *node) {
 		op -= riscv.CSRRWI - riscv.CSRRW
 		e.constant(rcx, int64(n.Rs1))
 	} else {
-		e.move(rcx, guest[n.Rs1])
+		e.move(rcx, e.guest[n.Rs1])
 	}
 	e.op(load, rax, fcsrField)
 	e.immediate(and, 0, direct(rax), mask)

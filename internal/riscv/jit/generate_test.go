@@ -27,13 +27,14 @@ var pointers = [...]uint8{riscv.SP, 8, 10, 15, 6, 24}
 type generator struct {
 	*rand.Rand
 	rt.Program
-	starts []int // of the instructions so far
+	starts []int    // of the instructions so far
+	loops  []sample // each from the start of a loop to its branch
 	jumps  []func(target int) (at int, words []uint32)
 }
 
-func generate(r *rand.Rand) (code []byte, starts []int) {
+func generate(r *rand.Rand) (code []byte, starts []int, loops []sample) {
 	g := generator{Rand: r, Program: make(rt.Program, firstCode)}
-	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.index, g.jump}
+	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.index, g.loop, g.jump}
 	for range 16 { // each program has its own mix
 		kinds = append(kinds, kinds[r.IntN(len(kinds))])
 	}
@@ -49,7 +50,7 @@ func generate(r *rand.Rand) (code []byte, starts []int) {
 		at, words := jump(target)
 		copy(g.Program[at:], rt.Assemble(words...))
 	}
-	return g.Program[:codeSize], g.starts
+	return g.Program[:codeSize], g.starts, g.loops
 }
 
 func (g *generator) register() uint8 { return uint8(g.IntN(32)) }
@@ -147,6 +148,32 @@ func (g *generator) shifts() {
 		left = rt.SLLIW
 	}
 	g.Add(rt.I(left, x, g.register(), by), rt.I(right, x, x, by))
+}
+
+// loop goes round a few times, with a branch over part of its body.
+func (g *generator) loop() {
+	body := func() {
+		for range g.IntN(4) {
+			[]func(){g.arithmetic, g.arithmetic, g.access, g.float, g.index, g.anything}[g.IntN(6)]()
+		}
+	}
+	count := func(from int) (instructions uint32) {
+		for ; from < len(g.Program); instructions++ {
+			from += riscv.Length(uint32(g.Program[from]))
+		}
+		return instructions
+	}
+	start, counter := len(g.Program), g.result()
+	body()
+	skip := len(g.Program)
+	g.Add(rt.BEQ)
+	toSkip := count(start)
+	body()
+	join := len(g.Program)
+	copy(g.Program[skip:], rt.Assemble(rt.B(rt.BEQ, g.register(), 0, join-skip)))
+	g.Add(rt.I(rt.ADDI, counter, counter, 1), rt.I(rt.ANDI, counter, counter, 3))
+	g.Add(rt.B(rt.BNE, counter, 0, start-len(g.Program)))
+	g.loops = append(g.loops, sample{uint32(start), count(start)}, sample{uint32(start), toSkip}, sample{uint32(join), count(join)})
 }
 
 func (g *generator) jump() {

@@ -55,7 +55,7 @@ type planner struct {
 	bounded  [64]root  // in direct code, some of those that are known to be near the window
 }
 
-func (p *planner) plan(nodes []node, direct bool) {
+func (p *planner) plan(nodes []node, guest *places, direct bool) {
 	if cap(p.groups) < len(nodes) {
 		p.groups = make([]group, 2*len(nodes))
 	}
@@ -71,7 +71,7 @@ func (p *planner) plan(nodes []node, direct bool) {
 		case access && direct:
 			p.bound(n)
 		case access:
-			p.place(n, i)
+			p.place(n, i, guest[n.Rs1])
 		case n.Op.IsBranch():
 			p.branches++
 		case usesScratch(n.Op):
@@ -132,7 +132,7 @@ func (p *planner) address(n *node) symbol {
 }
 
 // place puts the load or store at index i in a group.
-func (p *planner) place(n *node, i int) {
+func (p *planner) place(n *node, i int, base operand) {
 	address := p.address(n)
 	low, high := address.offset, address.offset+int64(n.Op.Size())
 	var g *group
@@ -151,7 +151,7 @@ func (p *planner) place(n *node, i int) {
 	g.low, g.high, g.last = min(g.low, low), max(g.high, high), i
 	g.members++
 	g.write = g.write || n.Op.IsStore()
-	g.keepsBase = g.keepsBase && !guest[n.Rs1].memory
+	g.keepsBase = g.keepsBase && !base.memory
 	n.group, p.current = g, g
 }
 

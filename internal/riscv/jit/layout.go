@@ -1,6 +1,7 @@
 package jit
 
 import (
+	"slices"
 	"unsafe"
 
 	"rookery/internal/riscv"
@@ -22,8 +23,11 @@ var resident = [...]struct {
 	{12, r11}, {9, r14}, {18, r13}, {riscv.RA, r12}, {15, rdx},
 }
 
-// guest says where each guest register is. X[0] is in memory, and holds 0.
-var guest = func() (places [32]operand) {
+// places says where each guest register is. X[0] is in memory, and holds 0.
+type places [32]operand
+
+// usual holds everywhere but in a zone.
+var usual = func() (places places) {
 	for x := range places {
 		places[x] = home(uint8(x))
 	}
@@ -32,6 +36,23 @@ var guest = func() (places [32]operand) {
 	}
 	return places
 }()
+
+// mirrored lists the floating-point registers that compilers use first. Each has a mirror in a host register,
+// from firstMirror on, which spares a chain of operations the wait for memory. The State always has them too.
+var mirrored = [...]uint8{15, 14, 13, 12, 11, 10, 0, 1, 2, 3, 8, 9, 18}
+
+const (
+	firstMirror reg = 2
+	boxMask     reg = 15 // holds the upper half of a boxed single
+)
+
+// mirror returns the quickest place to read a floating-point register from.
+func mirror(f uint8) operand {
+	if i := slices.Index(mirrored[:], f); i >= 0 {
+		return direct(firstMirror + reg(i))
+	}
+	return floatReg(f)
+}
 
 // layout is only for taking offsets.
 var layout *riscv.State
@@ -71,6 +92,7 @@ var (
 	topField         = field(unsafe.Offsetof(layout.Top))
 	windowField      = field(unsafe.Offsetof(layout.Window))
 	windowSizeField  = field(unsafe.Offsetof(layout.WindowSize))
+	swapsField       = field(unsafe.Offsetof(layout.Swaps))
 	addrField        = field(unsafe.Offsetof(layout.Addr))
 	resumeField      = field(unsafe.Offsetof(layout.Resume))
 	pendingField     = field(unsafe.Offsetof(layout.Pending))

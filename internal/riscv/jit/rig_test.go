@@ -11,14 +11,17 @@ import (
 // A countingEngine counts what generated code does.
 type countingEngine struct {
 	riscv.Engine
-	instructions, faults, copies int64
-	window                       uint64 // at the latest entry
+	instructions, faults, copies, swapped int64
+	window                                uint64 // at the latest entry
 }
 
 func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
 	before := state.Left
 	e.Engine.Enter(state, code)
 	e.instructions += before - state.Left
+	if state.Swaps != 0 {
+		e.swapped++
+	}
 	if e.window = uint64(state.Window); state.Exit == riscv.ExitFault {
 		e.faults++
 	}

@@ -88,7 +88,7 @@ func (a *assembler) routines(src *source) (r routines) {
 	a.op(indirect, jumpTo, jumpFound)
 
 	r.ret = a.align(32)
-	a.move(rax, guest[riscv.RA])
+	a.move(rax, usual[riscv.RA])
 	a.op(test|wide, leftReg, direct(leftReg))
 	a.jumpBack(notGreater, r.stop)
 	a.immediate(and, wide, direct(rax), -2)
@@ -182,6 +182,11 @@ func (a *assembler) trampoline() {
 	for _, r := range resident {
 		a.move(r.host, home(r.guest))
 	}
+	for _, f := range mirrored {
+		a.vex(floatLoad|pF2, mirror(f).base, 0, floatReg(f))
+	}
+	a.constant(rcx, -1<<32)
+	a.vex(toVector|wide, boxMask, 0, direct(rcx))
 	a.enterWindow()
 	a.push(rax)
 	a.clearHostFlags()
@@ -212,7 +217,7 @@ func (a *assembler) faultRoutine() {
 // bottomRoutine is the Host of the outermost of State.Calls. Its Guest is odd, but so may RA be.
 func (a *assembler) bottomRoutine() {
 	a.immediate(sub, wide, direct(rsp), 16)
-	a.move(rax, guest[riscv.RA])
+	a.move(rax, usual[riscv.RA])
 	a.immediate(and, wide, direct(rax), -2)
 	a.constant(rcx, int64(riscv.ExitJump))
 	a.leave()

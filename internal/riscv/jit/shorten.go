@@ -6,10 +6,7 @@ import "sort"
 // after all of the piece has been written. No such jump lies under a skip.
 func (e *emitter) shorten() {
 	const passes = 3 // each brings more jumps into reach
-	defined := make(map[uint32]uint32, len(e.defined))
-	for _, d := range e.defined {
-		defined[d.label] = d.at
-	}
+	defined := e.definitions()
 	// saved[i] is how many bytes the links before i have lost.
 	saved, short := make([]uint32, len(e.links)+1), make([]bool, len(e.links))
 	moved := func(at uint32) uint32 {
@@ -17,7 +14,7 @@ func (e *emitter) shorten() {
 	}
 	for range passes {
 		for i, l := range e.links {
-			if to, ok := defined[l.to]; ok && l.kind == toLabel && !short[i] {
+			if to, ok := defined[link{to: l.to, kind: l.kind}]; ok && !short[i] {
 				short[i] = fits8(int32(moved(to) - (l.end - saved[i+1])))
 			}
 		}
@@ -38,7 +35,7 @@ func (e *emitter) shorten() {
 		if size == 6 {
 			op = e.code[l.end-5] - 0x10
 		}
-		code = append(append(code, e.code[from:l.end-size]...), op, byte(moved(defined[l.to])-moved(l.end)))
+		code = append(append(code, e.code[from:l.end-size]...), op, byte(moved(defined[link{to: l.to, kind: l.kind}])-moved(l.end)))
 		from = l.end
 	}
 	for i := range e.defined {
@@ -53,6 +50,15 @@ func (e *emitter) shorten() {
 		}
 	}
 	e.code, e.links = append(code, e.code[from:]...), kept
+}
+
+// definitions returns where in the first section a link would lead, by its kind and target.
+func (e *emitter) definitions() map[link]uint32 {
+	defined := make(map[link]uint32, len(e.defined))
+	for _, d := range e.defined {
+		defined[link{to: d.label, kind: d.kind}] = d.at
+	}
+	return defined
 }
 
 // longJumpSize returns the size of the jump at the end of code.

@@ -27,7 +27,9 @@ type block struct {
 	entered  int64  // how often the block before it in its trace led to it
 	previous bool   // whether there is one
 	otherEnd *block // of its trace, if it is at an end
-	defines  bool   // the code for its label is here, and not in the untraced code
+	zone     *zone
+	depth    int  // for findZones
+	defines  bool // the code for its label is here, and not in the untraced code
 }
 
 // A tracer finds the traces of a unit.
@@ -52,6 +54,12 @@ func (u *unit) traces(samples map[sample]int64) []*block {
 	t.addReturns()
 	blocks := slices.SortedFunc(maps.Values(t.blocks), func(a, b *block) int { return int(a.start) - int(b.start) })
 	t.chain(blocks)
+	t.findZones(blocks)
+	for _, b := range blocks {
+		if b.next != nil && b.next.zone != b.zone {
+			b.next.defines = true
+		}
+	}
 	for _, b := range blocks {
 		t.addLabels(b)
 	}
@@ -167,10 +175,26 @@ func order(blocks []*block) (heads []*block) {
 // classBits is the logarithm of the ratio of heat between one class and the next.
 const classBits = 3
 
-// emitTrace writes the trace that begins with b.
+// emitTraces writes a piece of the traces that begin with these blocks.
+func (e *emitter) emitTraces(heads []*block) {
+	e.hot, e.inner = true, map[uint32]*zone{}
+	for _, b := range heads {
+		for ; b != nil; b = b.next {
+			if b.defines && b.zone != nil {
+				e.inner[b.start] = b.zone
+			}
+		}
+	}
+	for _, b := range heads {
+		e.emitTrace(b)
+	}
+	e.shorten()
+	e.linkInner()
+}
+
 func (e *emitter) emitTrace(b *block) {
-	for b != nil {
-		e.define(b.start, false)
+	for fallsIn := false; b != nil; fallsIn = true {
+		e.defineInZone(b, fallsIn)
 		e.nodes = e.nodes[:0]
 		for {
 			e.nodes = e.decodeRun(e.nodes, b.start, func(n *node) bool { return n.next >= b.last.next })
@@ -189,4 +213,5 @@ func (e *emitter) emitTrace(b *block) {
 			e.goTo(always, int64(e.nodes[len(e.nodes)-1].next))
 		}
 	}
+	e.setZone(nil)
 }

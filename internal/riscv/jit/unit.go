@@ -49,11 +49,7 @@ func translate(src *source, room []byte, emitters []emitter) (image, error) {
 	unlinked := make([][]link, len(hot)+len(spans))
 	inParallel(len(emitters), len(hot), func(worker, i int) {
 		e := emitters[worker].reset(u)
-		e.hot = true
-		for _, trace := range hot[i] {
-			e.emitTrace(trace)
-		}
-		e.shorten()
+		e.emitTraces(hot[i])
 		unlinked[i] = u.place(e, span{})
 	})
 	inParallel(len(emitters), len(spans), func(worker, i int) {
@@ -97,6 +93,7 @@ func inParallel(workers, jobs int, do func(worker, job int)) {
 }
 
 func (e *emitter) reset(u *unit) *emitter {
+	e.guest, e.entrances = &usual, e.entrances[:0]
 	e.unit, e.hot, e.stored, e.other.stored = u, false, stored{}, stored{}
 	e.code, e.links, e.other.code, e.other.links = e.code[:0], e.links[:0], e.other.code[:0], e.other.links[:0]
 	e.defined, e.exits, e.accesses = e.defined[:0], e.exits[:0], e.accesses[:0]
@@ -116,7 +113,12 @@ func (u *unit) place(e *emitter, in span) (unlinked []link) {
 	copy(u.image[slow:], e.other.code)
 	u.image.writeAccesses(piece, fast, fast+codeSize, e.accesses)
 	for _, d := range e.defined {
-		u.image.setWord(u.image.labelWord(uint64(d.label)), uint32(fast)+d.at)
+		if d.kind == toLabel {
+			u.image.setWord(u.image.labelWord(uint64(d.label)), uint32(fast)+d.at)
+		}
+	}
+	for _, d := range e.entrances {
+		u.image.setWord(u.image.labelWord(uint64(d.label)), uint32(slow)+d.at)
 	}
 	resolve := func(links []link, start int) {
 		for _, l := range links {
