@@ -380,6 +380,41 @@ CASE(rewritten_code_runs_as_written) {
     DIES(CHILD(1, ((int (*)(void))code)()), SIGSEGV);
 }
 
+/* It runs for long enough that a translator takes all of the file at once. */
+CASE(code_in_a_file_runs_as_last_written) {
+    enum { PAGES = 300 };
+    char function[8] = {0};
+    on_cpu(0);
+    int fd = OK(open("code", O_RDWR | O_CREAT, 0700));
+    OK(ftruncate(fd, PAGES * PAGE));
+    char *code = OK(mmap(NULL, PAGES * PAGE, PROT_READ | PROT_EXEC, MAP_SHARED, fd, 0));
+    char *private = OK(mmap(NULL, PAGES * PAGE, PROT_READ | PROT_EXEC, MAP_PRIVATE, fd, 0));
+    write_function(function, 1);
+    for (int page = 0; page < PAGES; page++) CHECK_EQ(pwrite(fd, function, sizeof function, page * PAGE), sizeof function);
+    for (int round = 2; round < 5; round++) {
+        on_cpu(round % 2);
+        for (int call = 0; call < 2000 * PAGES; call++) CHECK_EQ(((int (*)(void))(private + call % PAGES * PAGE))(), call % PAGES == 7 ? round - 1 : 1);
+        on_cpu(round / 4);
+        write_function(function, round);
+        CHECK_EQ(pwrite(fd, function, sizeof function, 7 * PAGE), sizeof function);
+        __builtin___clear_cache(private + 7 * PAGE, private + 8 * PAGE);
+    }
+    CHECK_EQ(((int (*)(void))(code + 7 * PAGE))(), 4);
+}
+
+CASE(code_runs_while_its_file_is_written) {
+    char function[8] = {0};
+    on_cpu(0);
+    int fd = OK(open("code", O_RDWR | O_CREAT, 0700));
+    write_function(function, 9);
+    CHECK_EQ(write(fd, function, sizeof function), sizeof function);
+    int (*code)(void) = OK(mmap(NULL, PAGE, PROT_READ | PROT_EXEC, MAP_PRIVATE, fd, 0));
+    pid_t caller = CHILD(1, for (int call = 0; call < 20; call++) { CHECK_EQ(code(), 9); usleep(1000); });
+    int status;
+    while (OK(waitpid(caller, &status, WNOHANG)) == 0) CHECK_EQ(pwrite(fd, "x", 1, 2000), 1);
+    CHECK_EQ(status, 0);
+}
+
 static int recurse(long depth) {
     volatile char frame[1000];
     frame[0] = depth;

@@ -17,6 +17,9 @@ const (
 type sweep struct {
 	faults uint64 // of instructions, since the last sweep
 	rest   span
+	// Each sweep doubles the faults that the next needs. Its pages are not pinned, so with no faults
+	// between them a writer could keep a thread from ever running.
+	count uint8
 }
 
 // isProgram reports whether m is code in a file that can change, as a loader maps it.
@@ -42,13 +45,19 @@ func (x *Accessor) fetchProgram(addr uint64) error {
 	s := &o.sweep
 	if s.rest.First == s.rest.End && !memory.has(key, shared) {
 		s.faults++
-		if s.faults*fileReadAhead*sweepAfter >= size>>pageShift && memory.Used()+size < memory.node.Self().Memory/2 {
-			s.faults, s.rest = 0, spanOf(m.Offset, m.Offset+size)
+		enough := max(size>>pageShift/(fileReadAhead*sweepAfter), 1) << s.count
+		if s.faults >= enough && memory.Used()+size < memory.node.Self().Memory/2 {
+			*s = sweep{rest: spanOf(m.Offset, m.Offset+size), count: min(s.count+1, 16)}
 		}
 	}
+	return s.step(x.task, o)
+}
+
+// step asks for the next run of pages, and returns nil if there is none.
+func (s *sweep) step(t *node.Task, o *Object) error {
 	var missing []uint64
 	for ; s.rest.First < s.rest.End && len(missing) < sweepRun; s.rest.First++ {
-		if !memory.has(pageKey{o.id, s.rest.First}, shared) {
+		if !o.memory.has(pageKey{o.id, s.rest.First}, shared) {
 			missing = append(missing, s.rest.First)
 		}
 	}
@@ -60,10 +69,9 @@ func (x *Accessor) fetchProgram(addr uint64) error {
 	for _, index := range missing[:last] {
 		run.add(o.id.home, acquire{Page: pageKey{o.id, index}, Guess: true})
 	}
-	run.start(memory.node)
-	if x.task.Fetch(o.id.home, acquire{Page: pageKey{o.id, missing[last]}, Guess: true}) != node.ErrWait {
-		s.rest = span{} // the file has shrunk
-		return nil
+	run.start(t.Node)
+	if t.Fetch(o.id.home, acquire{Page: pageKey{o.id, missing[last]}, Guess: true}) == node.ErrWait {
+		return node.ErrWait
 	}
-	return node.ErrWait
+	return nil // the file has shrunk
 }

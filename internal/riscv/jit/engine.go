@@ -20,9 +20,9 @@ type engine struct {
 	files map[fileKey]*file
 	keys  map[disk.Hash]int // how many of files each has
 
-	copying       sync.Mutex
-	copies        map[disk.Hash][]byte
-	unsharedBytes int
+	copying     sync.Mutex
+	copies      map[disk.Hash][]byte
+	copiedBytes int
 }
 
 // maxKeys stops a guest that maps one file in ever new ways from filling the host with translations.

@@ -7,11 +7,11 @@ import (
 	"rookery/internal/riscv"
 )
 
-// Copies and their translations stay mapped for as long as the process lives, so they are bounded: in
-// number, and in the bytes of those that the cache could not take.
+// Copies and their translations stay mapped for as long as the process lives, so they are bounded. One that
+// the cache could not take counts several times, since it is in the process's own memory.
 const (
-	maxCopies        = 1024
-	maxUnsharedBytes = 512 << 20
+	maxCopies, maxCopiedBytes = 1024, 2 << 30
+	unsharedWeight            = 4
 )
 
 // Keep implements riscv.Engine. A copy goes in the cache, so that the host has it only once.
@@ -24,7 +24,7 @@ func (e *engine) Keep(pages []*[riscv.PageSize]byte) (name disk.Hash, content []
 
 	e.copying.Lock()
 	defer e.copying.Unlock()
-	if content = e.copies[name]; content != nil || len(e.copies) == maxCopies {
+	if content = e.copies[name]; content != nil || len(e.copies) == maxCopies || e.copiedBytes > maxCopiedBytes {
 		return name, content
 	}
 	entry := e.cache.entry(sha256.Sum256(append(name[:], "copy"...))) // no guest can make this the name of an image
@@ -33,12 +33,10 @@ func (e *engine) Keep(pages []*[riscv.PageSize]byte) (name disk.Hash, content []
 		for _, page := range pages {
 			whole = append(whole, page[:]...)
 		}
-		if content = entry.store(whole); content == nil && e.unsharedBytes+len(whole) <= maxUnsharedBytes {
-			content, e.unsharedBytes = whole, e.unsharedBytes+len(whole)
+		if content = entry.store(whole); content == nil {
+			content, e.copiedBytes = whole, e.copiedBytes+(unsharedWeight-1)*len(whole)
 		}
 	}
-	if content != nil {
-		e.copies[name] = content
-	}
+	e.copies[name], e.copiedBytes = content, e.copiedBytes+len(content)
 	return name, content
 }
