@@ -226,3 +226,21 @@ CASE(program_runs_again_after_it_is_replaced) {
     OK(close(fd));
     EXITS(CHILD(1, OK(execl("./copy", "copy", "outlive", "copy", NULL))), 7);
 }
+
+CASE(open_file_outlives_its_name_wherever_its_process_goes) {
+    put("f", "0123456789");
+    for (int start = 0; start < 3; start++) {
+        on_cpu(start);
+        int fd = OK(open("f", O_RDWR));
+        if (start == 2) OK(unlink("f"));
+        for (int hop = 0; hop < 5; hop++) {
+            char digit;
+            on_cpu(start + hop + 1);
+            CHECK_EQ(read(fd, &digit, 1), 1);
+            CHECK_EQ(digit, '0' + 2 * hop);
+            CHECK_EQ(write(fd, "x", 1), 1);
+        }
+        CHECK_STR(text_of(fd), "0x2x4x6x8x");
+        OK(close(fd));
+    }
+}

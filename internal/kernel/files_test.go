@@ -71,3 +71,18 @@ func TestFilesAtRestAreNotSavedAgain(t *testing.T) {
 		t.Errorf("with nothing changed, a checkpoint has %d bytes of records, of %d in all", again.bytes, whole.bytes)
 	}
 }
+
+func TestAnOpenFileMovesWithItsProcess(t *testing.T) {
+	chip := sim.New(sim.Options{Kernels: 2, Factory: compile(t, "testdata/linker.c").factory(2, 0)})
+	defer chip.Close()
+	finish, err := startExpecting(chip, "")
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sent := nodesOf(chip, 2)[1].Counters.Messages; sent > 100 {
+		t.Errorf("1,000 seeks and reads after a move took %d requests", sent)
+	}
+}

@@ -118,7 +118,7 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 
 func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: p.name} }
 
-func (p *Path) newRegular() *regular { return &regular{handle{opened: p.opened()}} }
+func (p *Path) newRegular() *regular { return &regular{handle: handle{opened: p.opened()}} }
 
 func (p *Path) root(n *node.Node, file caps.File, flags uint32) caps.Ticket {
 	return caps.NewRoot(n, file, flags, part.Of(n).knownPath(n, p.dir, p.name))

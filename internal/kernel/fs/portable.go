@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-func init() { codec.Register((*luggage)(nil)) }
+func init() { codec.Register((*luggage)(nil), dropHold{}) }
 
 // largestLuggage is the size of the largest memory file that moves with its process.
 const largestLuggage = 64 << 10
@@ -19,15 +19,23 @@ type luggage struct {
 	data       []byte
 }
 
-// Pack implements caps.Portable. A file of an immutable tree can be read anywhere. A memory file has
+// Pack implements caps.Portable. A file of an immutable tree can be read anywhere. So can one
+// that has a name, by grants, and its hold on the inode stays behind. A memory file has
 // no name, so its inode can go along if nothing else has ever been told of it.
 func (f *regular) Pack(n *node.Node) caps.Luggage {
 	s, r := part.Of(n), f.opened.Ref
 	if !r.Volume.writable() || r.inBase() {
 		return &luggage{file: *f}
 	}
+	if r.Volume.Kind != Anonymous {
+		packed := &luggage{file: *f}
+		if !f.moved {
+			packed.file.moved, packed.file.holder = true, n.ID
+		}
+		return packed
+	}
 	in := s.inodes.Get(r.Inode)
-	if r.Volume.Kind != Anonymous || in == nil || in.opens > 1 || len(in.users) > 0 || !in.line.Unused() ||
+	if in == nil || in.opens > 1 || len(in.users) > 0 || !in.line.Unused() ||
 		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
 		return nil
 	}
@@ -57,4 +65,12 @@ func (l *luggage) Unpack(n *node.Node) caps.File {
 		part.Of(n).inodes.Set(file.opened.Inode, in)
 	}
 	return &file
+}
+
+// dropHold tells the kernel where a file was opened that it has been closed elsewhere.
+type dropHold struct{ File Ref }
+
+func (r dropHold) Serve(t *node.Task) (any, error) {
+	part.Of(t.Node).letGo(t.Node, r.File)
+	return nil, nil
 }

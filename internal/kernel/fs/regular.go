@@ -14,12 +14,17 @@ import (
 
 func init() { codec.Register((*regular)(nil)) }
 
-// regular is an open regular file. It is homed where it was opened, so its offset is too, and it holds
-// its inode.
-type regular struct{ handle }
+// regular is an open regular file. It is homed where it was opened, so its offset is too, until it moves
+// with its process. It holds its inode.
+type regular struct {
+	handle
+	// Once it has moved, the hold is still that of the kernel holder, so that it never lapses on the way.
+	moved  bool
+	holder node.ID
+}
 
 func unnamed(file Ref) *regular {
-	return &regular{handle{opened: opened{Node: Node{Ref: file, Type: abi.S_IFREG}}}}
+	return &regular{handle: handle{opened: opened{Node: Node{Ref: file, Type: abi.S_IFREG}}}}
 }
 
 func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
@@ -114,7 +119,11 @@ func (f *regular) source(a *Attributes) vm.Source {
 }
 
 func (f *regular) Close(t *node.Task, _ *caps.Call) error {
-	part.Of(t.Node).letGo(t.Node, f.opened.Ref)
+	if f.moved {
+		t.Node.Post(f.holder, dropHold{f.opened.Ref})
+	} else {
+		part.Of(t.Node).letGo(t.Node, f.opened.Ref)
+	}
 	return nil
 }
 
