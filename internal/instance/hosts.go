@@ -170,6 +170,7 @@ func ServeOffice(ctx context.Context, office Office, listener net.Listener) erro
 	if err != nil {
 		return err
 	}
+	preferWaking() // every commit passes through two exchanges, twice
 	x, err := startExchange(ctx, office.Chip)
 	if err != nil {
 		return err
