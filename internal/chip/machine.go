@@ -33,7 +33,8 @@ func (c *Chip) factory() machine.Factory {
 }
 
 func (c *Chip) kernelConfig() node.Config {
-	config := node.Config{Image: c.Image, Pace: c.Pace, LeastMoves: c.LeastMoves, Cores: make([]node.Core, c.Kernels())}
+	config := node.Config{Image: c.Image, Pace: c.Pace, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1}
+	config.Cores = make([]node.Core, c.Kernels())
 	for id := range config.Cores {
 		core := c.Core(id)
 		config.Cores[id] = node.Core{

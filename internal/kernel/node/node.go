@@ -32,6 +32,8 @@ type Config struct {
 	Pace bool
 	// LeastMoves is how many running threads the balancer moves each second, at least, chip-wide.
 	LeastMoves int
+	// ManyHosts says that kernels are on different machines, where moving memory costs far more.
+	ManyHosts bool
 }
 
 // Core describes one core.

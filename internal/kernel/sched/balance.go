@@ -28,8 +28,9 @@ const (
 	// The kernel must also have been crowded for about as long as the move takes. A make that wakes beside
 	// a compiler soon sleeps again.
 	crowdedTicksPerByte = 16
-	// An open file stays behind, so after a move each read or write of it is a round trip. A linker makes
-	// thousands in a few milliseconds, which between hosts would take it a minute.
+	// Between hosts a move takes farther times as long: each byte is sent, and then twice more as log.
+	farther = 16
+	// A file stays where it was made, so after a move each write of it is a round trip.
 	ticksPerFileCall = 100_000
 )
 
@@ -63,6 +64,9 @@ func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	}
 	size, ran := p.Space.Resident(), t.Ticks-t.Plans.Arrived
 	crowded := s.node.Ticks - s.balancer.alone
+	if s.node.Config.ManyHosts {
+		crowded /= farther
+	}
 	repays := ran >= size*ticksPerByte && crowded >= size*crowdedTicksPerByte && ran >= t.Plans.FileCalls*ticksPerFileCall
 	return p.Movable() && size <= mostMovedToBalance && (repays || size <= 1<<20)
 }
