@@ -17,7 +17,7 @@ import (
 // What one instance needs before any guest runs. Each may come to have a socket to and from every
 // other on its host.
 const (
-	threadsEach = 10
+	threadsEach = 11
 	memoryEach  = 8 << 20
 	spareFiles  = 128
 	leastDisk   = 64 << 10

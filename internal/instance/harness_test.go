@@ -1,6 +1,7 @@
 package instance_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/instance"
+	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
 )
 
@@ -38,9 +40,26 @@ func TestMain(m *testing.M) {
 	log.SetPrefix(fmt.Sprintf("[%d] ", cfg.ID))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	if err := instance.Serve(ctx, cfg, toy.Factory(cfg.Chip.Kernels, true)); err != nil {
+	factory := func(id int, send machine.Send) machine.Machine {
+		return dawdler{toy.Factory(cfg.Chip.Kernels, true)(id, send)}
+	}
+	if err := instance.Serve(ctx, cfg, factory); err != nil {
 		log.Fatal(err)
 	}
+}
+
+// A dawdler takes longer than any timeout to apply a job whose cargo is dawdle.
+type dawdler struct{ machine.Machine }
+
+var dawdle = []byte("take your time over this")
+
+func (d dawdler) Apply(now int64, seed uint64, inputs []machine.Input) {
+	for _, in := range inputs {
+		if bytes.Contains(in.Payload, dawdle) {
+			time.Sleep(4 * time.Second)
+		}
+	}
+	d.Machine.Apply(now, seed, inputs)
 }
 
 // testChip is a chip of real processes.

@@ -224,3 +224,16 @@ func TestBusyHostSeesNoTakeover(t *testing.T) {
 		t.Errorf("there were %d take-overs", takeovers)
 	}
 }
+
+func TestSlowWindowSeesNoTakeover(t *testing.T) {
+	c := startChip(t, 3, instance.Crash)
+	c.awaitWhole()
+	a := c.attach(0, instance.AnyInstance)
+	for _, cargo := range [][]byte{nil, dawdle, nil, dawdle, nil} {
+		_, err := call(c.ctx, a, toy.Job{Cargo: cargo})
+		c.must(err)
+	}
+	if takeovers := c.awaitWhole(); takeovers != 0 {
+		t.Errorf("there were %d take-overs", takeovers)
+	}
+}

@@ -123,7 +123,7 @@ func (p *poller) sleep(deadline int64) {
 		p.check(0)
 		p.woke = t
 		return
-	case p.pause < briskPause && t >= p.parkUntil:
+	case p.brisk() && t >= p.parkUntil:
 		p.arm(min(deadline, t+longestRaw), t)
 		if p.count = rawEvents(p.epoll, p.events[:maxEvents], -1); p.count == 0 {
 			p.park() // it took a signal, which is how the runtime stops a goroutine
@@ -137,6 +137,8 @@ func (p *poller) sleep(deadline int64) {
 	t = now()
 	p.pause, p.woke = p.pause+(min(t-p.woke, 2*longestRaw)-p.pause)/16, t
 }
+
+func (p *poller) brisk() bool { return p.pause < briskPause }
 
 // park has the loop sleep as Go expects for a while, because another goroutine has work.
 func (p *poller) park() { p.parkUntil = now() + monitorPeriod }

@@ -22,8 +22,9 @@ const (
 type runner struct {
 	engine *replica.Engine
 	poller *poller
+	relief *relief
 	signal chan struct{} // nil until the thread is first needed
-	// awake says that the engine is the thread's. Otherwise it is the loop's.
+	// awake says that the engine is the thread's, or that of a loop that has been relieved. Otherwise it is the loop's.
 	awake atomic.Bool
 	// turnEnds is when the loop's present turn with the engine ends, or zero.
 	turnEnds int64
@@ -60,15 +61,17 @@ func (s *server) drive() replica.Effort {
 }
 
 func (r *runner) takeTurn() replica.Effort {
-	if r.turnEnds == 0 {
-		r.turnEnds = now() + turnTime
-	}
 	for {
-		allowed := replica.Brief
-		if now() >= r.turnEnds {
+		t, allowed := now(), replica.Brief
+		if r.turnEnds == 0 {
+			r.turnEnds = t + turnTime
+		} else if t >= r.turnEnds {
 			allowed = replica.Nothing
 		}
-		switch effort := r.engine.Work(allowed); {
+		r.relief.enter(r, t)
+		effort := r.engine.Work(allowed)
+		r.relief.leave(r)
+		switch {
 		case effort == replica.Worked:
 		case effort == replica.Stalled:
 			r.turns = 0

@@ -44,7 +44,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		return err
 	}
 	defer disk.close()
-	s := &server{cfg: cfg}
+	s := &server{cfg: cfg, stopped: make(chan struct{})}
 	if s.network, err = listen(cfg, s); err != nil {
 		return err
 	}
@@ -61,10 +61,12 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		s.stopping.Store(true)
 		s.poller.wake()
 	})()
-	for !s.stopping.Load() {
-		next := s.step()
-		s.poll(next, s.node.Appetite())
+	if s.relief, err = newRelief(s.loop); err != nil {
+		return err
 	}
+	defer s.relief.close()
+	go s.loop()
+	<-s.stopped
 	err = s.node.Close()
 	for _, r := range s.runners {
 		r.stop()
@@ -91,7 +93,20 @@ type server struct {
 	cfg      Config
 	node     *replica.Node
 	runners  []*runner
+	relief   *relief
 	stopping atomic.Bool
+	stopped  chan struct{}
+}
+
+func (s *server) loop() {
+	for !s.stopping.Load() {
+		next := s.step()
+		if !s.poller.brisk() {
+			s.relief.rest()
+		}
+		s.poll(next, s.node.Appetite())
+	}
+	close(s.stopped)
 }
 
 // step lets the Node and its engines do what is due, and returns when they next have something to do.
@@ -99,7 +114,7 @@ func (s *server) step() int64 {
 	for {
 		next := s.stepNode()
 		for _, e := range s.node.Started() {
-			s.runners = append(s.runners, &runner{engine: e, poller: s.poller})
+			s.runners = append(s.runners, &runner{engine: e, poller: s.poller, relief: s.relief})
 		}
 		switch s.drive() {
 		case replica.Stalled:

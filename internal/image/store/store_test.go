@@ -216,7 +216,7 @@ func TestADamagedFileIsRefusedAndCanBeTakenInAgain(t *testing.T) {
 		time.Sleep(100 * time.Millisecond) // so that the file is stamped
 		must(s.TakeIn(dir))
 		h := image.Sum(content)
-		must(s.Disk().Read(h))      // which leaves a receipt
+		must(s.Disk().Read(h))            // which leaves a receipt
 		time.Sleep(20 * time.Millisecond) // a tick of the file system's clock
 		content[size/2] ^= 1
 		check(t, os.Chmod(s.object(h), 0o600))

@@ -14,6 +14,8 @@ const (
 	calmClass    = 20 * node.Millisecond
 	largestClass = 512
 	largestScan  = 1 << 14
+	// A class of up to smallClass such names is cheap enough to send with every answer.
+	smallClass = 8
 	// Failing that, a file's name is granted singly once it has been looked up so often. Most
 	// temporary files are removed before then, with nothing to recall.
 	oftenAsked = 4
@@ -97,12 +99,17 @@ func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string
 			return s.lookupBase(n, dir, name), nil
 		}
 		s.asking++
+		s.askingIn[dir.Inode]++
 	}
-	grant, err := node.Do[*grantNames](t, ask, s.route(n, dir, name), &lookupName{Dir: dir, Name: name, Want: w})
+	request := &lookupName{Dir: dir, Name: name, Want: w, Follower: s.askingIn[dir.Inode] > 1}
+	grant, err := node.Do[*grantNames](t, ask, s.route(n, dir, name), request)
 	if err == node.ErrWait {
 		return Entry{}, err
 	}
 	s.asking--
+	if s.askingIn[dir.Inode]--; s.askingIn[dir.Inode] == 0 {
+		delete(s.askingIn, dir.Inode)
+	}
 	*ask = node.Ask{}
 	switch err {
 	case nil:
@@ -119,6 +126,9 @@ type lookupName struct {
 	Dir  Ref
 	Name string
 	Want want
+	// Follower says that the kernel has another lookup under way in the directory. A hundred processes that
+	// miss together must not each be sent a long list of names.
+	Follower bool
 
 	claim claim
 }
@@ -133,7 +143,7 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 	}
 	g := &grantNames{Dir: r.Dir.Inode, Entry: sl.entry}
 	if t.From != t.Node.ID {
-		sh.grant(t, sl, g)
+		sh.grant(t, sl, g, r.Follower)
 		pristine := g.Classes&(1<<sl.class) != 0 && sl.inBase && !sl.shadow
 		if r.Want != wantName && !pristine && sl.entry.exists() && !sl.entry.isDir() {
 			g.Attributes = part.Of(t.Node).offerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode}, r.Want)
@@ -143,10 +153,10 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 }
 
 // grant decides what goes with the answer to a lookup, and lists the asker as its holder.
-func (sh *shard) grant(t *node.Task, sl *slot, g *grantNames) {
+func (sh *shard) grant(t *node.Task, sl *slot, g *grantNames, follower bool) {
 	if !sh.spread {
 		g.Classes = ^sh.stirred
-		if c := sh.classes[sl.class]; c != nil && sh.worthGranting(t.Node, c) {
+		if c := sh.classes[sl.class]; c != nil && sh.worthGranting(t.Node, c) && (!follower || c.size <= smallClass) {
 			c.line.Add(t.From)
 			g.Classes |= 1 << sl.class
 			g.Class, g.Differences = sl.class, sh.differencesIn(t.Node, sl.class)

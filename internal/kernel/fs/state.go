@@ -28,7 +28,8 @@ type state struct {
 	contents     map[node.Name][]byte
 	contentBytes int
 	// asking counts the requests under way whose answers may be grants.
-	asking int
+	asking   int
+	askingIn map[node.Name]int // the lookups among them, by directory
 
 	borrowed map[lender]*borrowed
 
@@ -44,7 +45,7 @@ type state struct {
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		locks: map[Ref]*lockTable{},
-		jobs:  map[uint32]*jobVolume{}, views: map[node.Name]*view{},
+		jobs:  map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
 		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 	}
@@ -68,7 +69,7 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 // the shared volume is empty.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking
+	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)
