@@ -101,6 +101,30 @@ func TestChangesToCodeTakeEffectAtOnce(t *testing.T) {
 	}
 }
 
+// A copy has pages that have never run, and a store to those must end it too.
+func TestAStoreToAnyPageEndsACopy(t *testing.T) {
+	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
+		engine := newEngine(t, "")
+		core := riscv.NewCore(0, engine)
+		defer core.Close()
+		own, other := rt.NewSpace(core), rt.NewSpace(core)
+		frames := own.LoadProgram(nearCode, append(adder(1), adder(1)...))
+		own.Load(dataAt, []byte{0}, rt.All)
+		translateNow(engine, other.MapText(nearCode, adder(0)), nil)
+		if windowed {
+			openWindow(other)
+		}
+		other.Map(aliasAt, frames[1], rt.All)
+		laps(t, engine, other, nearCode, aliasAt+4, addStep(1))
+		wasteTime(own)
+		laps(t, engine, own, nearCode, dataAt, 0)
+		laps(t, engine, other, nearCode, aliasAt+4, addStep(2))
+		if step := laps(t, engine, own, nearCode+riscv.PageSize, dataAt, 0); step != 2 || engine.copies != 1 {
+			t.Errorf("the mean step is %v, after %d copies", step, engine.copies)
+		}
+	})
+}
+
 // The next process finds the copy, but only for the same pages in the same order.
 func TestACopyServesLaterViews(t *testing.T) {
 	engine := newEngine(t, t.TempDir())

@@ -1,0 +1,52 @@
+package jit
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+
+	"rookery/internal/riscv"
+	rt "rookery/internal/riscv/riscvtest"
+)
+
+// A window shows a whole block at once, but not if some of its pages have moved or are protected.
+func TestWindowsShowBlocksAsTheyAreMapped(t *testing.T) {
+	const at, pages = 1 << 28, 4 * 512
+	engine, random := newEngine(t, ""), rand.New(rand.NewPCG(3, 4))
+	s := rt.NewSpace(riscv.NewCore(0, engine))
+	defer s.Core.Close()
+	translateNow(engine, s.MapText(nearCode, rt.Assemble(rt.I(rt.LD, a0, a2, 0), rt.S(rt.SD, a1, a2, 0), rt.ECALL).Pages()), nil)
+	openWindow(s)
+	frames, allowed := make([]*riscv.Frame, pages), make([]riscv.Access, pages)
+	show := func(page int, f *riscv.Frame, access riscv.Access) {
+		frames[page], allowed[page] = f, access
+		s.Map(at+uint64(page)*riscv.PageSize, f, access)
+	}
+	for page := range frames {
+		f := new(riscv.Frame)
+		s.View.Alloc(f, at+uint64(page)*riscv.PageSize, true)
+		show(page, f, rt.All)
+	}
+	show(2*512+9, frames[2*512+9], riscv.Read)
+	first, second := frames[3*512+5], frames[3*512+6]
+	show(3*512+5, second, rt.All)
+	show(3*512+6, first, rt.All)
+	for step := range uint64(20 * pages) {
+		if step%(5*pages) == 0 {
+			s.Core.FlushAll()
+		}
+		page := random.IntN(pages)
+		word := frames[page].Bytes[:8]
+		old, r := binary.LittleEndian.Uint64(word), riscv.Registers{PC: nearCode, X: [32]uint64{a1: step, a2: at + uint64(page)*riscv.PageSize}}
+		want, wantCause := step, riscv.Ecall
+		if allowed[page] == riscv.Read {
+			want, wantCause = old, riscv.Fault
+		}
+		if _, trap := s.Core.Run(s.View, &r, 10); trap.Cause != wantCause || r.X[a0] != old || binary.LittleEndian.Uint64(word) != want {
+			t.Fatalf("step %d, page %d: %+v, having loaded %d for %d and left %x", step, page, trap, r.X[a0], old, word)
+		}
+	}
+	if engine.window != 0 && engine.faults > pages {
+		t.Errorf("%d pages took %d faults", pages, engine.faults)
+	}
+}
