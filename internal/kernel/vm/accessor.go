@@ -117,7 +117,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		return
 	}
 	o.pages.at(key.Index).unproven = false
-	x.Recent.add(key, write || p.unproven && o.modeOf(p) == owned)
+	x.Recent.add(key, write || p.unproven && o.modeOf(p) == owned, p.unproven)
 }
 
 // Unpin lets go of the pages that were fetched, once the thread has got on or waits for something else.

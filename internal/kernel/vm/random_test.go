@@ -21,43 +21,65 @@ func TestEveryLoadSeesTheLastStore(t *testing.T) {
 		seeds = 50
 	}
 	for seed := range seeds {
-		f := &fight{rig: newRig(t, 4), random: rand.New(rand.NewPCG(seed, 0)), seed: seed, truth: map[uint64]byte{}}
-		f.finish(f.change(fightHome, Fill, private(privatePages, 2)))
-		f.file = f.mapFile(fightHome, filePages, 2)
+		f := newFight(t, seed)
 		var calls [4]*nodetest.Call
 		for range 400 {
 			if on := node.ID(f.random.IntN(12)); on >= 4 {
 				f.DeliverAny(f.random)
-			} else if calls[on] == nil || calls[on].Done {
-				was := f.remaking
-				calls[on] = f.begin(on)
-				f.overlapped[on] = was != 0 && was == f.targets[on]
+			} else {
+				f.start(&calls, on, func() *nodetest.Call { return f.begin(on) })
 			}
-			for on, call := range calls {
-				f.overlapped[on] = f.overlapped[on] || call != nil && !call.Done && f.remaking != 0 && f.remaking == f.targets[on]
-			}
-			f.noteHoles()
-			if err := Audit(f.Nodes); err != nil {
-				t.Fatalf("seed %d: %v", seed, err)
-			}
+			f.check(&calls)
 		}
-		f.Observe = func(nodetest.Message) { f.noteHoles() }
-		for range 100 { // no thread runs on, so timed holds must end as on an idle core, and claims by the clock
-			for _, n := range f.Nodes {
-				Of(n).Idle()
-				n.BeginWindow(n.Now()+node.Second, 0)
-				n.FireTimers()
-				n.Drain()
-			}
-			f.Settle()
-		}
-		for on, call := range calls {
-			if call != nil && (!call.Done || call.Err != nil && !f.metHole(on, call.Err)) {
-				t.Fatalf("seed %d: the last call on kernel %d ended with %v", seed, on, call.Err)
-			}
-		}
-		f.destroyFile()
+		f.end(&calls)
 	}
+}
+
+func newFight(t *testing.T, seed uint64) *fight {
+	f := &fight{rig: newRig(t, 4), random: rand.New(rand.NewPCG(seed, 0)), seed: seed, truth: map[uint64]byte{}}
+	f.finish(f.change(fightHome, Fill, private(privatePages, 2)))
+	f.file = f.mapFile(fightHome, filePages, 2)
+	return f
+}
+
+// start begins a kernel's next call, if its last has ended.
+func (f *fight) start(calls *[4]*nodetest.Call, on node.ID, begin func() *nodetest.Call) {
+	if calls[on] == nil || calls[on].Done {
+		was := f.remaking
+		calls[on] = begin()
+		f.overlapped[on] = was != 0 && was == f.targets[on]
+	}
+}
+
+// check follows every event.
+func (f *fight) check(calls *[4]*nodetest.Call) {
+	for on, call := range calls {
+		f.overlapped[on] = f.overlapped[on] || call != nil && !call.Done && f.remaking != 0 && f.remaking == f.targets[on]
+	}
+	f.noteHoles()
+	if err := Audit(f.Nodes); err != nil {
+		f.t.Fatalf("seed %d: %v", f.seed, err)
+	}
+}
+
+// end lets every call finish.
+func (f *fight) end(calls *[4]*nodetest.Call) {
+	f.Observe = func(nodetest.Message) { f.noteHoles() }
+	for range 100 { // no thread runs on, so timed holds must end as on an idle core, and claims by the clock
+		for _, n := range f.Nodes {
+			Of(n).Idle()
+			n.BeginWindow(n.Now()+node.Second, 0)
+			n.FireTimers()
+			n.Drain()
+		}
+		f.Settle()
+	}
+	for on, call := range calls {
+		if call != nil && (!call.Done || call.Err != nil && !f.metHole(on, call.Err)) {
+			f.t.Fatalf("seed %d: the last call on kernel %d ended with %v", f.seed, on, call.Err)
+		}
+	}
+	f.destroyFile()
 }
 
 const fightHome = 1

@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/codec"
@@ -126,6 +127,11 @@ func (r *recallRange) Serve(t *node.Task) (any, error) {
 	if o := m.object(r.Object); o != nil {
 		if err := r.clearChains(t, o); err != nil {
 			return nil, err
+		}
+		if r.Pages != leavePages {
+			if err := cmp.Or(o.endSublets(t, r.Spans[0]), o.endSublets(t, r.Spans[1])); err != nil {
+				return nil, err
+			}
 		}
 		r.giveUp(t, o)
 	}
