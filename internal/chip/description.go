@@ -24,7 +24,8 @@ type Description struct {
 	Pace bool `toml:"pace" json:"pace"`
 	// Durability is empty if the command is to choose.
 	Durability instance.Durability `toml:"durability" json:"durability"`
-	// LeastMoves makes the balancer move at least so many running threads a second.
+	// LeastMoves makes the balancer move at least so many running threads a second, if it finds them. It
+	// passes over processes with one thread and more than 4 MiB.
 	LeastMoves int `toml:"least_moves" json:"least_moves"`
 	// Latency is how long a message between cores takes in a report's model. Zero is the default.
 	Latency time.Duration `toml:"latency" json:"latency"`

@@ -59,6 +59,8 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
 	switch size := p.Space.Resident(); {
+	case p.Solitary() && size > mostMovedOnDemand:
+		return // a compiler, say, which would do little else than fetch its memory
 	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner):
 		s.propose(t, 0)
 	case now >= c.room.Given+reservationTime || size > c.room.Bytes || !t.MayRunOn(n, c.room.Name.Home):

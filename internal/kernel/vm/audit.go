@@ -68,7 +68,11 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		line, me, tenure := home.pages.get(index).line, o.memory.node.ID, p.tenure
 		if p.tenancy == guest {
 			me = o.trails[index].Landlord
-			let := Of(nodes[me]).peek(o.id).pages.get(index)
+			owner := Of(nodes[me]).peek(o.id)
+			if owner == nil {
+				continue // the space has ended
+			}
+			let := owner.pages.get(index)
 			if tenure = let.tenure; let.tenancy < landlord {
 				return fmt.Errorf("it is the guest of page %#x, which kernel %d has not sublet", index, me)
 			}
