@@ -136,16 +136,6 @@ func (l *leader) committed(index uint64) {
 			wanted--
 		}
 	}
-	// Two of three instances are each other's eager backup, so that one wake-up serves an answer and an append.
-	if len(l.backups) == usualSeats-1 && l.g.seat == 0 {
-		partner := 0
-		if l.g.kernel/(l.n.cfg.Layout.Kernels/usualSeats) == 1 {
-			partner = 1
-		}
-		if b := l.backups[partner]; b.steady && l.n.now-b.heard < 2*choresEvery && l.g.members.votes(b.id) {
-			b.eager, l.backups[1-partner].eager = true, false
-		}
-	}
 }
 
 func (l *leader) down(instance int) {

@@ -33,7 +33,7 @@ func (l Layout) Seats(kernel int) []int {
 		}
 	default:
 		for i := 1; i < usualSeats; i++ {
-			seats = append(seats, l.seatFrom((kernel+i*(n/usualSeats))%(n-n%usualSeats), seats))
+			seats = append(seats, l.seatFrom((kernel+i*n/usualSeats)%n, seats))
 		}
 	}
 	return seats

@@ -190,8 +190,7 @@ func (l *leader) maybePropose() {
 	if l.halted != "" || l.leaving || !l.n.reached(l.holdUntil) || !l.inherited && !(l.caughtUp() && l.wantsWindow()) {
 		return
 	}
-	// An instance that is awake anyway proposes early, so that its append shares a frame with its answer.
-	if l.n.now < l.proposedAt+l.gap()/3 && !l.n.reached(l.proposedAt+l.gap()) {
+	if !l.n.reached(l.proposedAt + l.gap()) {
 		return
 	}
 	if l.waiting = !l.n.majority.holds(); l.waiting {

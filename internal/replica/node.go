@@ -244,7 +244,7 @@ func (n *Node) Appetite() Appetite {
 	a := Appetite{From: never}
 	for _, g := range n.groups {
 		if l := g.lead; l != nil {
-			a = Appetite{min(a.From, l.proposedAt+l.gap()/3), a.Wakes || !l.deaf}
+			a = Appetite{min(a.From, l.proposedAt+l.gap()), a.Wakes || !l.deaf}
 		}
 	}
 	if a.From == never {
