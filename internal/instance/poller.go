@@ -38,9 +38,8 @@ type poller struct {
 	count  int
 	armed  int64 // when the timer will go off
 
-	woke, pause      int64 // the end of the last wait, and the usual time from one to the next
-	restUntil, crowd int64
-	parkUntil        int64
+	woke, pause int64 // the end of the last wait, and the usual time from one to the next
+	parkUntil   int64
 
 	woken  atomic.Bool
 	mu     sync.Mutex // keeps wake from writing to a descriptor that is closed
@@ -124,7 +123,6 @@ func (p *poller) sleep(deadline int64) {
 		p.check(0)
 		p.woke = t
 		return
-	case p.linger(deadline, t):
 	case p.brisk() && t >= p.parkUntil:
 		p.arm(min(deadline, t+longestRaw), t)
 		if p.count = rawEvents(p.epoll, p.events[:maxEvents], -1); p.count == 0 {
@@ -141,29 +139,6 @@ func (p *poller) sleep(deadline int64) {
 }
 
 func (p *poller) brisk() bool { return p.pause < briskPause }
-
-// linger polls for a while on a host with cores to spare, and reports whether anything came.
-func (p *poller) linger(deadline, t int64) bool {
-	const most, crowded, rest = int64(300 * time.Microsecond), int64(30 * time.Microsecond), int64(50 * time.Millisecond)
-	if t < p.restUntil || !p.brisk() {
-		return false
-	}
-	for end := min(deadline, t+most); t < end; {
-		unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		before := t
-		if t = now(); t-before > crowded {
-			if p.crowd += 8; p.crowd > 32 {
-				p.restUntil = t + rest
-			}
-			return false
-		}
-		if p.check(0) {
-			p.crowd = max(p.crowd-1, 0)
-			return true
-		}
-	}
-	return false
-}
 
 // park has the loop sleep as Go expects for a while, because another goroutine has work.
 func (p *poller) park() { p.parkUntil = now() + monitorPeriod }
