@@ -16,13 +16,13 @@ func init() {
 // below limit, none is installed and the error is EMFILE. The first call uses the tickets up, whatever
 // comes of it.
 func (tb *Table) Install(t *node.Task, ask *node.Ask, limit uint64, closeOnExec bool, tickets ...Ticket) ([]int, error) {
-	answer, err := atHome[installed](t, ask, tb, installs.Lend(t, install{tickets, bound(limit), closeOnExec}))
+	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{tickets, bound(limit), closeOnExec}))
 	return answer.fds, err
 }
 
 func bound(limit uint64) int { return int(min(limit, MaxDescriptors)) }
 
-var installs = node.NewLender[install]()
+var installs = node.NewScratch[install]()
 
 type install struct {
 	tickets     []Ticket

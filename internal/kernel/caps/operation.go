@@ -39,10 +39,10 @@ func DoCap[Answer any](t *node.Task, ask *node.Ask, c Cap, op Operation) (Answer
 	if ask.Begun() {
 		return node.Do[Answer](t, ask, c.Home, nil)
 	}
-	return node.Do[Answer](t, ask, c.Home, uses.Lend(t, use{cap: c, op: op}))
+	return node.Do[Answer](t, ask, c.Home, uses.New(t, use{cap: c, op: op}))
 }
 
-var uses = node.NewLender[use]()
+var uses = node.NewScratch[use]()
 
 // Request is op as a request for c.Home, such as a node.Round needs.
 func (c Cap) Request(op Operation) node.Request { return &use{cap: c, op: op} }

@@ -16,7 +16,7 @@ func init() { codec.Register((*closeRange)(nil), (*emptied)(nil)) }
 func (tb *Table) Close(t *node.Task, ask *node.Ask, first, last int) (int, error) {
 	var request *closeRange
 	if !ask.Begun() {
-		request = closeRanges.Lend(t, closeRange{next: first, last: last, excused: first == last && !tb.atHome()})
+		request = closeRanges.New(t, closeRange{next: first, last: last, excused: first == last && !tb.atHome()})
 		if request.excused {
 			tb.closing[first]++
 		}
@@ -28,7 +28,7 @@ func (tb *Table) Close(t *node.Task, ask *node.Ask, first, last int) (int, error
 	return e.count, e.rest.Wait(t)
 }
 
-var closeRanges = node.NewLender[closeRange]()
+var closeRanges = node.NewScratch[closeRange]()
 
 type closeRange struct {
 	next, last int

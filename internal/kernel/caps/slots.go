@@ -117,14 +117,14 @@ func (r *tableRequest) Serve(t *node.Task) (any, error) {
 	return r.change.apply(t, r.table)
 }
 
-var tableRequests = node.NewLender[tableRequest]()
+var tableRequests = node.NewScratch[tableRequest]()
 
 // atHome has a change served at the table's home, as node.Do would.
 func atHome[Answer any](t *node.Task, ask *node.Ask, tb *Table, c change) (Answer, error) {
 	if ask.Begun() {
 		return node.Do[Answer](t, ask, tb.name.Home, nil)
 	}
-	r := tableRequests.Lend(t, tableRequest{name: tb.name, change: c})
+	r := tableRequests.New(t, tableRequest{name: tb.name, change: c})
 	if tb.atHome() {
 		r.table = tb
 	}

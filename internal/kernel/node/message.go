@@ -3,9 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/machine"
@@ -145,64 +143,6 @@ func (n *Node) send(to ID, h header, body, about any) {
 	}
 }
 
-// leastSqueezed is the size from which a message is worth compressing.
-const leastSqueezed = 1024
-
-// squeeze compresses a message, if that helps. On its way it is copied some twenty times, into three logs
-// among others, and pages are mostly zeros. The result depends on nothing but b and the build.
-func (n *Node) squeeze(b []byte) []byte {
-	if len(b) < leastSqueezed || !sparse(b) {
-		return b
-	}
-	size := 1 + s2.MaxEncodedLen(len(b))
-	n.squeezed = slices.Grow(n.squeezed[:0], size)[:size]
-	n.squeezed[0] = byte(kindSqueezed) << 1
-	if size = 1 + len(s2.Encode(n.squeezed[1:], b)); size > len(b)/8*7 {
-		return b
-	}
-	return n.squeezed[:size]
-}
-
-// sparse reports whether a sample of b has a fair share of zeros. Compressing all else costs more than it saves.
-func sparse(b []byte) bool {
-	const samples = 64
-	zeros := 0
-	for i := range samples {
-		if at := (len(b) - 4) * i / samples; binary.LittleEndian.Uint32(b[at:]) == 0 {
-			zeros++
-		}
-	}
-	return zeros >= samples/8
-}
-
-func (n *Node) unsqueeze(from ID, b []byte) []byte {
-	size, err := s2.DecodedLen(b)
-	if err == nil && size <= pieceSize {
-		// Receive is done with the bytes before it sends anything.
-		if n.squeezed, err = s2.Decode(n.squeezed, b); err == nil {
-			return n.squeezed
-		}
-	}
-	panic(fmt.Sprintf("kernel %d cannot expand a message of %d bytes from kernel %d: %v", n.ID, size, from, err))
-}
-
-// pieceSize is far below what a channel takes, so that no entry holds its receiver up for long.
-const pieceSize = 1 << 20
-
-// sendInPieces sends a message whose size a guest may have chosen. The last piece is flagged, and nothing
-// comes between them on their channel.
-func (n *Node) sendInPieces(to ID, b []byte) {
-	var piece []byte
-	for len(b) > 0 {
-		size := min(len(b), pieceSize)
-		piece = append(append(piece[:0], byte(kindPiece)<<1), b[:size]...)
-		if b = b[size:]; len(b) == 0 {
-			piece[0] |= 1
-		}
-		n.transmit(machine.Peer(to), piece)
-	}
-}
-
 // keptBuffer is the most that is kept for the next message.
 const keptBuffer = 1 << 20
 
@@ -226,11 +166,7 @@ func (n *Node) Receive(from ID, b []byte) {
 	}
 	h := header{kind: kind(b[0] >> 1), flag: b[0]&1 != 0}
 	if h.kind == kindPiece {
-		if n.pieces[from] = append(n.pieces[from], b[1:]...); h.flag {
-			whole := n.pieces[from]
-			delete(n.pieces, from)
-			n.Receive(from, whole)
-		}
+		n.receivePiece(from, b[1:], h.flag)
 		return
 	}
 	n.learnTime(int64(binary.LittleEndian.Uint64(b[1:])))

@@ -89,12 +89,12 @@ func (t *Task) step() {
 	n.Ticks++
 	t.turn++
 	t.clearAlarm()
-	outer, loans := n.stepping, len(n.loans)
+	outer, inUse := n.stepping, len(n.inUse)
 	n.stepping = t
 	answer, err := t.request.Serve(t)
 	n.stepping = outer
 	_, forwarded := err.(forward)
-	n.endLoans(loans, err != ErrWait && !forwarded)
+	n.endScratch(inUse, err != ErrWait && !forwarded)
 	if t.fetching == nil {
 		t.refusals = nil
 	}

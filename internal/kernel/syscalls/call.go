@@ -45,14 +45,14 @@ func stateOf[T any]() func(*Call) *T {
 	}
 }
 
-// lentStateOf is stateOf for the commonest calls, to whose state nothing refers once they have returned.
-func lentStateOf[T any]() func(*Call) *T {
+// scratchStateOf is stateOf for the commonest calls, to whose state nothing refers once they have returned.
+func scratchStateOf[T any]() func(*Call) *T {
 	codec.Register((*T)(nil))
-	lender := node.NewLender[T]()
+	scratch := node.NewScratch[T]()
 	return func(c *Call) *T {
 		if c.state == nil {
 			var blank T
-			c.state = lender.Lend(c.Task, blank)
+			c.state = scratch.New(c.Task, blank)
 		}
 		return c.state.(*T)
 	}

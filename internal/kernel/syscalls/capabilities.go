@@ -15,9 +15,9 @@ func init() {
 	)
 }
 
-var deriveState = lentStateOf[derivation]()
+var deriveState = scratchStateOf[derivation]()
 
-var revokes = node.NewLender[caps.Revoke]()
+var revokes = node.NewScratch[caps.Revoke]()
 
 type derivation struct{ install node.Ask }
 
@@ -40,7 +40,7 @@ func sysCapDerive(c *Call) (uint64, error) {
 }
 
 func sysCapRevoke(c *Call) (uint64, error) {
-	_, err := apply[any](c, revokes.Lend(c.Task, caps.Revoke{}))
+	_, err := apply[any](c, revokes.New(c.Task, caps.Revoke{}))
 	return 0, err
 }
 

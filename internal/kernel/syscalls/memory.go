@@ -53,7 +53,7 @@ type mmapState struct {
 	ready  bool
 }
 
-var mmapOf = lentStateOf[mmapState]()
+var mmapOf = scratchStateOf[mmapState]()
 
 func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
@@ -119,7 +119,7 @@ func planMmap(c *Call, change *vm.Change) error {
 	return nil
 }
 
-var changeOf = lentStateOf[vm.Change]()
+var changeOf = scratchStateOf[vm.Change]()
 
 // changeRange applies an action to the pages that the first two arguments name.
 func changeRange(c *Call, action vm.Action, prot riscv.Access, outside abi.Errno) (uint64, error) {

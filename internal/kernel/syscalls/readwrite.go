@@ -45,9 +45,9 @@ type transfer struct {
 	data []byte // of a write: this chunk
 }
 
-var transferState = lentStateOf[transfer]()
+var transferState = scratchStateOf[transfer]()
 
-var reads = node.NewLender[caps.Read]()
+var reads = node.NewScratch[caps.Read]()
 
 // A chunkMover moves the next chunk, and says how many bytes that was and whether to go on.
 type chunkMover func(c *Call, x *transfer) (count int, more bool, err error)
@@ -142,7 +142,7 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.cap, reads.Lend(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller}))
+	data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.cap, reads.New(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller}))
 	if wanted, ok := err.(proc.SignalsWanted); ok {
 		data.Bytes, err = readSignal(c, wanted)
 	}
@@ -150,7 +150,7 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 		return 0, false, err
 	}
 	x.left.scatter(c, data.Bytes)
-	x.room, c.Ask = 0, node.Ask{} // the bytes were only lent
+	x.room, c.Ask = 0, node.Ask{} // the bytes were good only in this step
 	count := len(data.Bytes)
 	return count, data.Sized && count == caps.MaxTransfer && len(x.left) > 0, nil
 }

@@ -63,15 +63,15 @@ func (c *Change) Step(t *node.Task, s *Space) (uint64, error) {
 	return c.Start, nil
 }
 
-var edits, editedRanges = node.NewLender[edit](), node.NewLender[Mapping]()
+var edits, editedRanges = node.NewScratch[edit](), node.NewScratch[Mapping]()
 
 // send has the part of the change that lies in one arena made at that arena's home.
 func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) error {
 	var e *edit
 	if !c.ask.Begun() {
 		// Only a mapping that is to be inserted outlives the edit, and that one is a copy.
-		e = edits.Lend(t, edit{Arena: a.pages.id, Action: action})
-		e.Mapping = editedRanges.Lend(t, *c.part(start, end))
+		e = edits.New(t, edit{Arena: a.pages.id, Action: action})
+		e.Mapping = editedRanges.New(t, *c.part(start, end))
 		if action >= Replace {
 			e.travelling = e.Mapping.export(t.Node)
 		}

@@ -1,0 +1,56 @@
+package node
+
+// Most calls finish in their first step, and all that they allocate is then garbage. Fresh memory is never in
+// the processor's caches, so a Scratch hands out the same few objects again and again. It is a cache: an
+// object that came from it is like any other, and is saved if the kernel is.
+
+// A Scratch makes short-lived objects of one type.
+type Scratch[T any] struct{ index int }
+
+var scratchCount int
+
+// NewScratch declares a Scratch. Call it only to set a package-level variable.
+func NewScratch[T any]() *Scratch[T] {
+	scratchCount++
+	return &Scratch[T]{scratchCount - 1}
+}
+
+// New returns a pointer to a copy of value. Nothing may refer to it once t has finished its request,
+// and so neither may the answer. If t waits instead, the object is not taken back.
+func (s *Scratch[T]) New(t *Task, value T) *T {
+	n := t.Node
+	if n.stock == nil {
+		n.stock = make([]any, scratchCount)
+	}
+	p, _ := n.stock[s.index].(*T)
+	if n.stock[s.index] = nil; p == nil {
+		p = new(T)
+	}
+	if *p = value; len(n.inUse) < mostInUse && t == n.stepping {
+		n.inUse = append(n.inUse, scratchObject{s, p})
+	}
+	return p
+}
+
+// mostInUse bounds what is noted of a step that makes objects in a loop.
+const mostInUse = 16
+
+type scratchObject struct {
+	from   interface{ takeBack(n *Node, object any) }
+	object any
+}
+
+func (s *Scratch[T]) takeBack(n *Node, object any) {
+	var blank T
+	*object.(*T), n.stock[s.index] = blank, object
+}
+
+// endScratch follows a step, which began when so many objects were in use.
+func (n *Node) endScratch(before int, finished bool) {
+	for i, used := range n.inUse[before:] {
+		if n.inUse[before+i] = (scratchObject{}); finished {
+			used.from.takeBack(n, used.object)
+		}
+	}
+	n.inUse = n.inUse[:before]
+}
