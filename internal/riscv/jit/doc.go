@@ -10,6 +10,7 @@
 //   - scan.go sweeps the code for labels: the places where generated code can be entered.
 //   - trace.go finds the hot paths, once profile.go has gathered samples.
 //   - zone.go gives hot loops their own choice of registers.
+//   - port.go lets traces go to each other without counting instructions on the way.
 //   - region.go decodes from one label to the next, and fuses pairs of instructions.
 //   - group.go finds the loads and stores of a region that can share one look at the TLB.
 //   - emit*.go write the host's instructions, with the rare paths out of line.

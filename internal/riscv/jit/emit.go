@@ -12,14 +12,14 @@ type emitter struct {
 	hot     bool    // the piece is of traces, for which speed is worth more bytes
 	zone    *zone   // that the code is in, if any
 	guest   *places
-	inner   map[uint32]*zone // the labels of this piece that are in zones
+	ports   map[uint32]*port // the labels of this piece, if it is of traces
 	planner planner
 	nodes   []node
 	known   knowledge
 	serving *group // the group that rax serves
 
 	defined   []definition
-	entrances []definition // to zones, in the second section
+	entrances []definition // to ports, in the second section
 	exits     []place      // each becomes a stub at the end of the second section
 	accesses  []access     // to the window, all in the first section
 	retries   []retry      // of the slow copy to come
@@ -41,7 +41,7 @@ type linkKind uint8
 
 const (
 	toLabel    linkKind = iota // the guest's offset
-	toInner                    // the same, from inside its zone
+	toInner                    // the same, for a port, past its entrance
 	toFunction                 // the same, for the entry that a call uses
 	toRoutine                  // an offset in the unit's image
 	toFast                     // an offset in the first section
@@ -107,7 +107,8 @@ func (e *emitter) emitUntraced(in span) {
 		following := e.nextUntraced(label+2, in.end)
 		e.define(label, fallsIn)
 		e.nodes = e.decodeRun(e.nodes[:0], label, e.beforeLabel)
-		fallsIn = e.emitRegion(e.nodes)
+		fallsIn = e.emitRegion(e.nodes, 0)
+		e.count(0)
 		if next := e.nodes[len(e.nodes)-1].next; fallsIn && (next != following || following == in.end) {
 			e.goTo(always, int64(next))
 			fallsIn = false
@@ -136,9 +137,9 @@ func (e *emitter) emitExits() (stubs int) {
 }
 
 // emitRegion returns whether control reaches its end.
-func (e *emitter) emitRegion(nodes []node) bool {
+func (e *emitter) emitRegion(nodes []node, pending int32) bool {
 	e.planner.plan(nodes, e.guest, e.direct)
-	e.known, e.serving = knowledge{}, nil
+	e.known, e.serving = knowledge{pending: pending}, nil
 	for i := 0; i < len(nodes); {
 		if nodes[i].group != nil {
 			i = e.emitTwice(nodes, i)
@@ -148,9 +149,9 @@ func (e *emitter) emitRegion(nodes []node) bool {
 		}
 	}
 	if last := &nodes[len(nodes)-1]; last.ends() && !last.followed {
+		e.known.pending = 0
 		return last.isCall()
 	}
-	e.count(0)
 	return true
 }
 
@@ -184,13 +185,18 @@ func (e *emitter) emitTwice(nodes []node, start int) (end int) {
 // count takes the pending instructions, and so many more, off leftReg. If it does anything it sets
 // the flags.
 func (e *emitter) count(more uint8) {
-	if total := e.known.pending + int32(more); total != 0 {
+	e.known.pending += int32(more)
+	e.countAllBut(0)
+}
+
+func (e *emitter) countAllBut(pending int32) {
+	if total := e.known.pending - pending; total != 0 {
 		current := e.stored.end == len(e.code)
 		if e.immediate(sub, wide, direct(leftReg), total); current {
 			e.stored.end = len(e.code)
 		}
 	}
-	e.known.pending = 0
+	e.known.pending = pending
 }
 
 func (e *emitter) emitNode(n *node, index int) {

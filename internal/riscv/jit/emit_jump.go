@@ -23,10 +23,14 @@ func (e *emitter) define(label uint32, fallsIn bool) {
 	e.defined = append(e.defined, definition{label, uint32(e.here()), toLabel})
 }
 
-// goTo goes to an offset, inside the unit or not, with nothing pending.
+// goTo goes to an offset, inside the unit or not, with nothing pending or else after countFor.
 func (e *emitter) goTo(when condition, offset int64) {
+	if p := e.portAt(offset); p != nil && p.agrees(e.known.pending) {
+		e.jumpTo(when, toInner, uint32(offset))
+		return
+	}
 	if e.zone != nil {
-		e.goFromZone(when, offset)
+		e.leaveZone(when, offset)
 		return
 	}
 	if e.labels.has(offset) {
@@ -48,6 +52,16 @@ func (e *emitter) countJump(n *node, check bool) {
 	}
 }
 
+// countJumpTo counts a direct jump as far as its check and its target need.
+func (e *emitter) countJumpTo(n *node, check bool, offset int64) {
+	if check {
+		e.countJump(n, true)
+	} else {
+		e.pass(n)
+	}
+	e.countFor(offset)
+}
+
 // branchConditions is indexed from BEQ. The second of each pair is for swapped operands.
 var branchConditions = [...][2]condition{
 	{equal, equal}, {notEqual, notEqual}, {less, greater}, {notLess, notGreater}, {below, above}, {notBelow, notAbove},
@@ -66,14 +80,19 @@ func (e *emitter) branch(n *node) {
 		to = int64(n.next)
 	}
 	if !n.seldom {
-		e.countJump(n, n.stops)
+		e.countJumpTo(n, n.stops, to)
 		e.goTo(leaves(), to)
 		return
 	}
-	e.aside(leaves(), func() {
-		e.countJump(n, n.stops && !n.followed)
-		e.goTo(always, to)
-	})
+	checks := n.stops && !n.followed
+	if p := e.portAt(to); p != nil && !checks && (p.fixed || p.head) && p.agrees(e.known.pending+1) {
+		e.jumpTo(leaves(), toInner, uint32(to))
+	} else {
+		e.aside(leaves(), func() {
+			e.countJumpTo(n, checks, to)
+			e.goTo(always, to)
+		})
+	}
 	e.stay(n)
 }
 
@@ -146,7 +165,7 @@ func (e *emitter) directJump(n *node) {
 		e.goTo(greater, n.value)
 		e.exitTo(always, placeOf(n.at, -1))
 	default:
-		e.countJump(n, n.stops)
+		e.countJumpTo(n, n.stops, n.value)
 		e.link(n.Rd, n)
 		e.goTo(always, n.value)
 	}

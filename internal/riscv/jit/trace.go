@@ -22,6 +22,7 @@ type block struct {
 	last         node
 	instructions uint32
 	runs, taken  int64 // how often it was seen, and how often it then jumped
+	stopsBefore  int64 // how often a direct jump to it was a stopping place
 
 	next     *block // in its trace
 	entered  int64  // how often the block before it in its trace led to it
@@ -56,6 +57,9 @@ func (u *unit) traces(samples map[sample]int64) []*block {
 	t.chain(blocks)
 	t.findZones(blocks)
 	for _, b := range blocks {
+		if next, weights := t.successors(b); b.last.stops && next[0] != nil {
+			next[0].stopsBefore += weights[0]
+		}
 		if b.next != nil && b.next.zone != b.zone {
 			b.next.defines = true
 		}
@@ -177,14 +181,8 @@ const classBits = 3
 
 // emitTraces writes a piece of the traces that begin with these blocks.
 func (e *emitter) emitTraces(heads []*block) {
-	e.hot, e.inner = true, map[uint32]*zone{}
-	for _, b := range heads {
-		for ; b != nil; b = b.next {
-			if b.defines && b.zone != nil {
-				e.inner[b.start] = b.zone
-			}
-		}
-	}
+	e.hot = true
+	e.openPorts(heads)
 	for _, b := range heads {
 		e.emitTrace(b)
 	}
@@ -194,7 +192,7 @@ func (e *emitter) emitTraces(heads []*block) {
 
 func (e *emitter) emitTrace(b *block) {
 	for fallsIn := false; b != nil; fallsIn = true {
-		e.defineInZone(b, fallsIn)
+		pending := e.definePort(b, fallsIn)
 		e.nodes = e.nodes[:0]
 		for {
 			e.nodes = e.decodeRun(e.nodes, b.start, func(n *node) bool { return n.next >= b.last.next })
@@ -209,9 +207,11 @@ func (e *emitter) emitTrace(b *block) {
 				break
 			}
 		}
-		if e.emitRegion(e.nodes) && b == nil {
-			e.goTo(always, int64(e.nodes[len(e.nodes)-1].next))
+		if next := int64(e.nodes[len(e.nodes)-1].next); e.emitRegion(e.nodes, pending) && b == nil {
+			e.countFor(next)
+			e.goTo(always, next)
 		}
 	}
 	e.setZone(nil)
+	e.known.pending = 0
 }

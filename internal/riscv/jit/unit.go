@@ -22,7 +22,7 @@ type unit struct {
 // How much one worker takes at a time.
 const (
 	pieceSize      = 64 << 10
-	tracesPerPiece = 4096
+	tracesPerPiece = 1 << 16
 )
 
 var errTooBig = errors.New("the translation is too big")
@@ -93,7 +93,7 @@ func inParallel(workers, jobs int, do func(worker, job int)) {
 }
 
 func (e *emitter) reset(u *unit) *emitter {
-	e.guest, e.entrances = &usual, e.entrances[:0]
+	e.guest, e.ports, e.entrances = &usual, nil, e.entrances[:0]
 	e.unit, e.hot, e.stored, e.other.stored = u, false, stored{}, stored{}
 	e.code, e.links, e.other.code, e.other.links = e.code[:0], e.links[:0], e.other.code[:0], e.other.links[:0]
 	e.defined, e.exits, e.accesses = e.defined[:0], e.exits[:0], e.accesses[:0]
