@@ -19,6 +19,8 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [translator.md](translator.md): the translator, bottleneck by bottleneck.
 - [shared-translations.md](shared-translations.md): translations shared by all kernels, against private ones.
 - [windows-on-memory.md](windows-on-memory.md): letting the host's page tables stand in for the TLB.
+- [small-processes-on-the-core.md](small-processes-on-the-core.md): many small processes take turns in one set of the core's caches.
+- [just-built-programs.md](just-built-programs.md): the core copies a program that can change, to translate it whole.
 - [floating-point.md](floating-point.md): integers for the truth, the host for speed.
 
 ## The multikernel

@@ -14,7 +14,7 @@ above 500, so all are slow; [translator.md](translator.md) has the method.
 | private: each page once it is hot, linked through the jump cache | 8.09 (7.43 to 9.37) | not measured |
 
 Both losers are still there, because each has another job. The first is what an engine does when it has no cache, or cannot write it. The second
-serves code that can change, and the few entries that the sweep for labels misses.
+serves code that can change ([until it is copied](just-built-programs.md)), and the few entries that the sweep for labels misses.
 
 ## Why the whole text, ahead of time
 Sharing only what has run needs a file that grows, and instances may share nothing writable. A whole text can be linked with direct jumps,

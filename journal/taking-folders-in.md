@@ -37,7 +37,8 @@ loss of power leaves a short file under a good name, and a wrong build later.
 | write all, one `syncfs`, then rename all; 8 at once (load 6) | 4.9 s | 0.38 s |
 
 The guess was that 64 syncs at once would share the file system's work. They reached 2,700 a second. `syncfs` also waits for
-what other programs have written, so up to 256 files are still synced one by one. That threshold was not measured.
+what other programs have written, so up to 256 files are still synced one by one. That threshold was not measured. A busy chip's own logs are among what others have written, so it grows by
+one file for each 64 KiB that the host has yet to write. With 300 MB of that, 600 files came back in 0.25 to 0.29 s for 0.53 to 0.74 (three runs each, in turn).
 
 The unchanged case is a `stat` of each file against a remembered (device, inode, size, mtime, ctime). A file whose ctime is
 within 50 ms of the scan (2 s where the file system keeps whole seconds) is not remembered, since a second write in the same

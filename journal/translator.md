@@ -65,13 +65,45 @@ Then three upper bounds, taken by leaving code out whether or not that is right,
 | no tests of bases against the window | 1.01 (0.90 to 1.06) |
 | returns inline, not through one routine | 1.00 (0.97 to 1.03) |
 
-An earlier, quieter run had put the tests of bases at 6% when they were ten bytes long. Work on generated code stopped here.
+An earlier, quieter run had put the tests of bases at 6% when they were ten bytes long. Work on generated code stopped here, until section 5.
 
 ## 4. Floating point
 The host does what rounds to nearest, and its sticky flags count as part of FCSR. A kernel of matrix products and calls to libm took
 5.0 s against qemu-user's 15.0 and 0.28 native. It left generated code ten million times, for the static roundings in `floor` and
 `round`, and cleared the host's flags at each entry. With those roundings generated, and the flags cleared only if FCSR lacks one, it takes
-2.4 s. Floating-point registers still live in memory.
+2.4 s.
+
+## 5. A second look, on another processor
+These are from an Intel Xeon (Emerald Rapids), on two cores that nothing else used, of a busy machine. The work is `cc1 -O2` on `lparser.c`, 2.8 billion
+instructions, in a whole `rookery run`, so generated code is three quarters of the time. Pairs agree within 2%, but **translating the same text again moved the
+time by up to 5%**, for no reason that we found. Only the rows marked † were repeated with new translations.
+
+| bounds, by leaving out what is needed | time, median of 6 to 10 runs |
+|---|---|
+| no tests of bases | 0.95 |
+| no counting at forward branches and labels | 0.98 |
+| both | 0.92 |
+| a register for the window's base, in place of GS and of one resident register † | 0.99, 1.00 |
+| ten resident registers † | 1.05, 1.00 |
+| a quarter of the samples; a sixteenth † | 1.08, 1.04; 1.14, 1.04 |
+
+A load through GS takes 7 cycles there and not 5, so we had guessed 8% for the register. It was not kept. Fewer samples clearly cost, so the last
+layout now uses the samples of the first as well.
+
+| kept | `cc1` | others |
+|---|---|---|
+| returns and indirect calls inline, short jumps, no second load of what was just stored, no test of a base that is small or near a tested one | 0.97 | |
+| zones: a nest of loops without calls chooses its own registers; and 13 floating-point registers mirrored | 1.00 | xz 0.94, floating point 0.74, Lua 1.00 |
+| ports: a jump between traces need not count † | 0.98 to 1.00, six times | |
+| all of that, with the [changes to windows](windows-on-memory.md#frames-by-address) † | 0.95 to 0.96, three times | xz 0.79, floating point 0.77, Lua 0.97 |
+
+So a compiler gains little from better code: it runs 3.5 billion guest instructions a second, on some 1.5 host instructions each, and the rest is waiting.
+The random programs found one bug at once: an inline return compares RA unmasked, and 1 matched the entry at the bottom of the stack of calls.
+
+Two things outside the core were worth as much to a build. The balancer moved a compiler with its 20 MB when `make` woke beside it: one build of Lua
+on two cores moved 23,018 pages and took 10.1 and 10.5 s, and then 2,533 and 8.6 and 8.9 s. And [copying back](taking-folders-in.md) waited for the chip's logs.
+Two guesses failed. Slices of 40 ms on the host changed nothing (0.98 against 0.97 s). And in a model of `build` with measured jobs, giving old
+jobs more of a core shortened the tail by at most 1%, so that was not built.
 
 ## Other programs, one run each, heavily shared
 | | native | qemu-user | as a text | as mutable code |

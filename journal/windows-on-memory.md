@@ -17,11 +17,11 @@ A small C program gave the price: 5.2 µs to take a fault and map one page of a 
 of 16. For some 7,000 pages that is 50 ms against a gain of 400. So it was built.
 
 ## What was built
-A view that has run 8 million instructions with few changes, or that runs a text of 16 MiB, gets 64 GiB of the host's address space. Frames live in a memory
+A view that has run 8 million instructions with few changes, or that runs a text of 16 MiB, gets 64 GiB of the host's address space, or as much more as it has used. Frames live in a memory
 file of the kernel's own, so they can be mapped there again, and immutable files are mapped again from the store. A fault goes to a handler of thirty
 instructions in front of Go's, which turns it into an ordinary exit. The window is filled from the same `Resolve` as the TLB, and emptied by the same `Flush`, so it is as invisible.
 
-It is the wrong cache for a process that maps and unmaps all the time, or whose threads use other kernels' arenas. So a window earns credit for each instruction
+It is the wrong cache for a process that maps and unmaps all the time. So a window earns credit for each instruction
 and pays for each change, and when it is in debt the view goes back to the TLB, for four times longer after each failure. Both kinds of code stay for that reason.
 
 With all costs in, the TLB takes 1.39 times as long as a window (1.30 to 1.51, 16 paired runs), and a window 2.0 times as long as native.
@@ -36,6 +36,26 @@ In a whole build on 256 kernels, the calls that fill and empty windows were 4 to
 One host call can map only frames that adjoin. So the pool hands out the lowest free frame, not the latest, and a fault at the end of eight written pages brings up to
 15 more. A more eager rule, as many again as the run behind, from 2 to 32, cut the calls in half a build from 255,000 to 199,000 but mapped 1,013,000 pages for 857,000.
 That is about a draw, with more to checkpoint, so it was dropped.
+
+## Frames by address
+One thread of xz was slower than under qemu-user. It touches 94 MB at random, so neighbouring pages had scattered frames, each needed a call after every checkpoint,
+and its window was always in debt. Now a view with more than 128 frames gets a block of the pool for each 2 MiB of its addresses (`blocks.go`). xz keeps its window,
+and takes 0.86 of the CPU (0.83 to 0.87, 4 paired runs).
+
+With frames sure to adjoin, the eager rule above pays after all. A fault brings four pages for each written one behind it, up to 32. A small compile takes 878 faults of the
+host's for 1,382, and 0.97 of the time (0.96 to 0.99, 8 paired runs).
+
+**Huge pages lost.** A full block can be collapsed into one, even where the host gives memory files none by itself. But on this virtual machine that took 1 to 6 ms.
+
+| time against no huge pages, 4 paired runs each | xz | a C++ compile |
+|---|---|---|
+| once a view has run 2 billion instructions (91f25be) | 0.91, 0.94 | 1.04 |
+| for a block that is written all over a second time (47379dd) | 0.95 | 1.07 |
+
+## Wide windows
+Go's heap, and a thread on another kernel, lie far above 64 GiB, and so went through the TLB. A window is now the least power of two that holds all that its view has used.
+A process reserves at most 80 TiB for them, which is two for threads on the last of 256 kernels; a view that gets none uses the TLB. Go's compiler, in its third run on two
+cores, took 8.4 s for 12.3 on one kernel, and 9.2 for 18.6 on eight (one run each, with all else that changed that day). Its first run on one kernel took 17.2 s for 14.9.
 
 ## What it costs elsewhere
 Frames in a memory file get no huge pages on a usual host, and are dearer to touch first: 3.0 µs a page against 1.2. Tools count a page in a window twice in a
