@@ -218,3 +218,15 @@ func TestDemo(t *testing.T) {
 		}
 	}
 }
+
+// An instance whose table of descriptors has to grow stands still for 25 ms.
+func TestInstancesStartWithRoomForTheirSockets(t *testing.T) {
+	t.Parallel()
+	const kernels = 64
+	pid := status(t, upWith(t, rookery(t), "--kernels", fmt.Sprint(kernels))).Instances[kernels-1].PID
+	_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))(t)), "FDSize:")
+	var size int
+	if must(fmt.Sscan(rest, &size))(t); size < 6*kernels {
+		t.Errorf("its table has room for %d descriptors", size)
+	}
+}

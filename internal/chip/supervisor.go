@@ -83,6 +83,7 @@ func supervise(state string, flags []string) error {
 	}
 	s.wards = make([]ward, s.chip.Kernels())
 	s.local = s.chip.local()
+	widenFileTable(len(s.local))
 	for _, id := range s.local {
 		s.wards[id].first = slices.Contains(flags, firstFlag)
 	}
