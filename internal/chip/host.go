@@ -53,7 +53,7 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	open, closeOffice := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeOffice()
 	go func() {
-		if err := instance.ServeOffice(open, o, s.Listener); err != nil {
+		if err := instance.ServeHost(open, o, s.Listener); err != nil {
 			s.Say(err.Error())
 		}
 	}()

@@ -38,17 +38,11 @@ type Attachment struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	client  *replica.Client
-	lines   map[int]*line
+	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
+	lines   map[int]*outlet
 	timer   *time.Timer
 	closing bool
 	refusal error
-}
-
-// line is the connection to one instance. A goroutine writes it, so that a paused instance holds up
-// nothing else.
-type line struct {
-	out   []byte
-	ready chan struct{}
 }
 
 // Attach opens a channel to a kernel, through instance via alone or through AnyInstance. It waits,
@@ -60,7 +54,7 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	}
 	var token [8]byte
 	rand.Read(token[:])
-	a := &Attachment{chip: chip, lines: map[int]*line{}}
+	a := &Attachment{chip: chip, lines: map[int]*outlet{}}
 	a.life, a.cancel = context.WithCancel(context.Background())
 	a.changed.L = &a.mu
 	a.mu.Lock()
@@ -72,13 +66,6 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 		return nil, fmt.Errorf("cannot attach to kernel %d: %w", kernel, err)
 	}
 	return a, nil
-}
-
-// Peer is the name by which the machine knows this attachment.
-func (a *Attachment) Peer() machine.Peer {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.client.Peer()
 }
 
 // Send queues a copy of one message. It blocks only while some megabytes are unacknowledged.
@@ -172,7 +159,8 @@ func (a *Attachment) step() {
 func (a *Attachment) queue(instance int, frame []byte) {
 	l := a.lines[instance]
 	if l == nil {
-		l = &line{ready: make(chan struct{}, 1)}
+		l = new(outlet)
+		l.init(maxQueued)
 		a.lines[instance] = l
 		go func() {
 			a.carry(instance, l)
@@ -182,17 +170,11 @@ func (a *Attachment) queue(instance int, frame []byte) {
 			})
 		}()
 	}
-	if len(l.out) < maxQueued {
-		l.out = appendFrame(l.out, frame)
-	}
-	select {
-	case l.ready <- struct{}{}:
-	default:
-	}
+	l.put(appendFrame(nil, frame))
 }
 
 // carry connects a line, and writes to it until it breaks.
-func (a *Attachment) carry(instance int, l *line) {
+func (a *Attachment) carry(instance int, l *outlet) {
 	ctx, cancel := context.WithCancel(a.life)
 	defer cancel()
 	conn, err := a.chip.dial(ctx, instance, roleClient)
@@ -207,18 +189,7 @@ func (a *Attachment) carry(instance int, l *line) {
 		a.listen(instance, conn)
 		cancel()
 	}()
-	for err == nil {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.ready:
-		}
-		a.mu.Lock()
-		out := l.out
-		l.out = nil
-		a.mu.Unlock()
-		_, err = conn.Write(out)
-	}
+	l.drain(ctx, conn)
 }
 
 func (a *Attachment) listen(instance int, conn io.Reader) {

@@ -140,12 +140,6 @@ func joinClient(ctx context.Context, near, far net.Conn) {
 	}
 }
 
-// ServeHost lets other hosts, and clients elsewhere, reach this host's instances through a TCP
-// listener. It closes the listener and returns nil when ctx is done.
-func ServeHost(ctx context.Context, chip Chip, listener net.Listener) error {
-	return ServeOffice(ctx, emptyOffice{chip}, listener)
-}
-
 // An Office is the program around a host's instances, which has business of its own with other hosts.
 type Office interface {
 	// Chip is asked for each connection. Only its Identity may change, once, from empty.
@@ -154,18 +148,14 @@ type Office interface {
 	Answer(context.Context, net.Conn)
 }
 
-type emptyOffice struct{ chip Chip }
-
-func (o emptyOffice) Chip() Chip                     { return o.chip }
-func (emptyOffice) Answer(context.Context, net.Conn) {}
-
 // CallOffice connects to the Office of another host, which has the same key and build.
 func CallOffice(ctx context.Context, chip Chip, host int) (net.Conn, error) {
 	return chip.callHost(ctx, host, request{Office: true})
 }
 
-// ServeOffice is ServeHost for a host that has an Office.
-func ServeOffice(ctx context.Context, office Office, listener net.Listener) error {
+// ServeHost lets other hosts, and clients elsewhere, reach this host's instances and its Office through a
+// TCP listener. It closes the listener and returns nil when ctx is done.
+func ServeHost(ctx context.Context, office Office, listener net.Listener) error {
 	config, err := tlsConfig(office.Chip().Key)
 	if err != nil {
 		return err

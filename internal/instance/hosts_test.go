@@ -36,9 +36,14 @@ func startHosts(t testing.TB, kernels, hosts int) (c *testChip, stops []func()) 
 	return c, stops
 }
 
+type emptyOffice struct{ chip instance.Chip }
+
+func (o emptyOffice) Chip() instance.Chip            { return o.chip }
+func (emptyOffice) Answer(context.Context, net.Conn) {}
+
 func (c *testChip) serveHost(host int, listener net.Listener) (stop func()) {
 	ctx, stop := context.WithCancel(c.ctx)
-	go instance.ServeHost(ctx, c.onHost(host), listener)
+	go instance.ServeHost(ctx, emptyOffice{c.onHost(host)}, listener)
 	return stop
 }
 
