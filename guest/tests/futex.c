@@ -106,6 +106,41 @@ static void *second_player(void *cpu) {
     return NULL;
 }
 
+/* One page is shared by all, who only load from it and operate on it atomically, or sleep on it at the barrier. */
+static struct {
+    pthread_barrier_t barrier;
+    atomic_long wide;
+    atomic_int narrow;
+    volatile int8_t byte;
+    volatile uint16_t half;
+    volatile uint32_t word;
+} __attribute__((aligned(PAGE))) crowd = {.byte = -2, .half = 0xfffe, .word = 0xfffffffe};
+
+enum { CROWD = 24, CROWD_ROUNDS = 6 };
+
+static void *join_crowd(void *me) {
+    long tickets = 0;
+    on_cpu((long)me);
+    for (long round = 1; round <= CROWD_ROUNDS; round++) {
+        tickets += atomic_fetch_add(&crowd.narrow, -1);
+        atomic_fetch_add(&crowd.wide, 1L << 32);
+        pthread_barrier_wait(&crowd.barrier);
+        CHECK_EQ(crowd.wide, round * CROWD << 32);
+        CHECK_EQ(round % 3 == 0 ? crowd.byte + 2L : round % 3 == 1 ? crowd.half - 0xfffeL : crowd.word - 0xfffffffeL, 0);
+        pthread_barrier_wait(&crowd.barrier);
+    }
+    return (void *)tickets;
+}
+
+CASE(crowd_meets_at_a_barrier) {
+    pthread_t threads[CROWD];
+    long tickets = 0, all = CROWD * CROWD_ROUNDS;
+    pthread_barrier_init(&crowd.barrier, NULL, CROWD);
+    for (long n = 0; n < CROWD; n++) threads[n] = start_thread(join_crowd, n);
+    for (long n = 0; n < CROWD; n++) tickets += join_thread(threads[n]);
+    CHECK_EQ(tickets, -all * (all - 1) / 2);
+}
+
 CASE(threads_take_turns) {
     pthread_t thread = start_thread(second_player, 2);
     on_cpu(1);

@@ -27,6 +27,7 @@ type trap struct {
 	call                       syscalls.Call
 	fault                      riscv.Trap
 	fetching                   bool // the fault waits for another kernel
+	outing                     vm.Outing
 	nap                        sched.Nap
 	// returning says that the call has its result, and only its writes to memory are left.
 	returning   bool
@@ -218,7 +219,7 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 
 func (tr *trap) stepFault(t *proc.Thread) error {
 	addr := tr.fault.Addr
-	err := t.Mem.Fault(addr, tr.fault.Access)
+	err := tr.serveFault(t)
 	if waits := err == node.ErrWait; waits != tr.fetching {
 		tr.fetching = waits
 		sched.Of(t.Task.Node).Fetching(waits)
@@ -239,6 +240,22 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	}
 	tr.faulting = false
 	return nil
+}
+
+// serveFault brings the page to the instruction, or the instruction to the page.
+func (tr *trap) serveFault(t *proc.Thread) error {
+	if tr.observation == nil { // a debugger's step must end at a trap
+		done, err := t.Mem.RunErrand(&tr.outing, &t.Registers, tr.fault)
+		if done {
+			t.Ticks++
+			t.Task.Node.Counters.Instructions++
+			t.Process.Account.Counters.Instructions++
+		}
+		if done || err != nil {
+			return err
+		}
+	}
+	return t.Mem.Fault(tr.fault.Addr, tr.fault.Access)
 }
 
 // leave does what is due before the next instruction: signals, stopping, ending, or moving.

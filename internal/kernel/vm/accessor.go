@@ -30,6 +30,7 @@ type Accessor struct {
 	awaited     pageKey
 	awaitedFrom int64
 	search      search
+	errands     errands
 	writes      []pendingWrite
 	failed      bool
 }

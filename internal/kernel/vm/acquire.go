@@ -34,6 +34,7 @@ type pageLine struct {
 	exclusive bool
 	// offered says that kernels that are not listed may have copies to read (offer.go).
 	offered bool
+	throng  throng
 	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
 	tenure  uint64
 	passers node.Set
@@ -62,6 +63,8 @@ type acquire struct {
 	Follows bool
 	// Keeps says that the asker has a read copy, and will keep it until it is recalled.
 	Keeps bool
+	// Shuns says that the asker knew the page to be central, and needs it all the same.
+	Shuns bool
 }
 
 // request returns an acquire for a page. One for ownership need not bring bytes that are here already.
@@ -94,6 +97,9 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 			return nil, nil
 		}
 		return nil, t.Fetch(t.Node.ID, withdrawOffer{r.Page})
+	}
+	if !r.Guess && t.From != t.Node.ID && o.space != nil && (r.Shuns || !p.line.Unused()) && !p.line.Queued(t) {
+		p.line.throng.note(t, r.Shuns)
 	}
 	if err := p.line.Lock(t); err != nil {
 		if r.Guess {
@@ -132,7 +138,7 @@ func (o *Object) lined(index uint64) *page {
 
 // tidy drops a page's line if the home has the only copy, and nobody wants one.
 func (o *Object) tidy(p *page) {
-	if p.line.Unused() && !p.line.offered {
+	if p.line.Unused() && !p.line.offered && !p.line.throng.central(o.memory.node) {
 		p.line, p.mode = nil, absent
 		o.lines--
 	}
@@ -173,6 +179,7 @@ func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 // grant gives up as much of the home's own copy as it must, and lists the new holder.
 func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	grant := pageGrant{Page: r.Page, Mode: modeFor(r.Write), Follows: r.Follows, Crowded: p.line.Waiting() >= crowd}
+	grant.Central = p.line.throng.central(t.Node)
 	if t.From == t.Node.ID {
 		p.mode = max(p.mode, grant.Mode)
 		return grant, nil
@@ -231,6 +238,7 @@ type pageGrant struct {
 	Follows bool
 	// Crowded says that several others wait for the page.
 	Crowded bool
+	Central bool
 }
 
 func (g pageGrant) Install(n *node.Node) {
@@ -258,6 +266,7 @@ func (g pageGrant) Install(n *node.Node) {
 		n.Counters.PageTransfers++
 	}
 	p.mode, p.tenure = max(p.mode, g.Mode), max(p.tenure, g.Tenure)
+	p.central = g.Central
 	if o.arrivals.Waiting() {
 		n.Spawn(wakeLater{&o.arrivals})
 	}

@@ -33,7 +33,7 @@ func (r acquire) handOver(t *node.Task, o *Object, line *pageLine) *handOver {
 	if !line.exclusive || r.Guess || o.id.isFile() || t.From == t.Node.ID {
 		return nil
 	}
-	h := &handOver{Page: r.Page, Owner: line.Holders()[0], Tenure: line.tenure}
+	h := &handOver{Page: r.Page, Owner: line.Holders()[0], Tenure: line.tenure, Central: line.throng.central(t.Node)}
 	if h.Owner == t.From {
 		return h
 	}
@@ -53,6 +53,7 @@ type handOver struct {
 	Page         pageKey
 	Owner        node.ID
 	Tenure, Next uint64
+	Central      bool
 	// Surrendered says that the owner had sent the page home, from where it goes on.
 	Surrendered bool
 	// A recall of the range makes it urgent, so that it waits for no hold.
@@ -106,7 +107,7 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 }
 
 func (h *handOver) grant(p *page) pageGrant {
-	return pageGrant{Page: h.Page, Mode: owned, Tenure: h.Next, Data: p.frame.data()}
+	return pageGrant{Page: h.Page, Mode: owned, Tenure: h.Next, Central: h.Central, Data: p.frame.data()}
 }
 
 // awaitTenure returns ErrWait while the page has yet to arrive for a tenure of this kernel.

@@ -58,7 +58,11 @@ func neighbourhood(index uint64, coldFaults int) span {
 // fetch asks for a page that t needs now, and for those within bounds that it will probably need soon:
 // the next ones of a stream, or else those of near that were never taken from this kernel.
 func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span) error {
-	if err := t.Fetch(key.Object.home, m.request(key, write, false)); err != node.ErrWait {
+	demand := m.request(key, write, false)
+	if o := m.object(key.Object); o != nil {
+		demand.Shuns = o.pages.get(key.Index).central
+	}
+	if err := t.Fetch(key.Object.home, demand); err != node.ErrWait {
 		return err
 	}
 	need, least := modeFor(write), uint64(0)

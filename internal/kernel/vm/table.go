@@ -41,6 +41,8 @@ type page struct {
 	unproven bool
 	// kept marks a page whose read copy must not be released: a request to own it may be on its way.
 	kept bool
+	// central marks a page that its home would rather keep, and run errands on (errand.go).
+	central bool
 	// lost marks a page that this kernel has had to give up at some time.
 	lost bool
 	// migratory marks one that this kernel wrote while it last had it. It will probably do so again, as with
