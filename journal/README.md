@@ -31,6 +31,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [hand-off.md](hand-off.md): a thread's pages follow it eagerly.
 - [hot-pages-options.md](hot-pages-options.md): a hot page can be held, have its threads gathered, or stay at home.
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
+- [hand-overs.md](hand-overs.md): a page goes straight from owner to owner, and what that broke.
 - [unmap.md](unmap.md): an unmap asks the holders, all at once.
 - [revoke.md](revoke.md): a whole derivation tree has one home, so a revoke walks no chain.
 - [reference-counts.md](reference-counts.md): references to an open file are counted by generation.

@@ -49,7 +49,7 @@ Alternately, three runs each: over 20 s before, and 9.8, 9.2 and 8.4 s after, ag
 
 That is 6.3 to 7.3 times, and the bar of 8 is missed. The runs use 71 to 79 s of host CPU, so about 8 of the 16 workers are busy on average.
 In the traces, taken on a loaded host, nearly all waiting was for five pages: three of the heap, with the workers' mutexes, and two of libc's data. Each hand-over passes
-through their home twice. Sending a page straight from owner to owner is the next thing to try.
+through their home twice. Sending a page straight from owner to owner came next: [hand-overs.md](hand-overs.md).
 
 **Forced moves are dear for a thread that leaves its memory behind.** With `--least-moves 400` on 16 kernels, the one busy thread of Go's
 compiler took all of the chip's moves, ran about 10,000 instructions between them, and had not finished in 200 s. With 4 a second it took
