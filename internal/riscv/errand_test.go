@@ -12,9 +12,6 @@ import (
 func TestErrandIsWhatTheCoreDoes(t *testing.T) {
 	const operands, ecall = 12<<15 | 10<<7, 0x73 // a0 from (a2)
 	var words []uint32
-	for width := range uint32(7) {
-		words = append(words, 8<<20|width<<12|operands|0x03)
-	}
 	for _, kind := range []uint32{0x00, 0x01, 0x04, 0x08, 0x0c, 0x10, 0x14, 0x18, 0x1c} {
 		words = append(words, kind<<27|11<<20|2<<12|operands|0x2f, kind<<27|11<<20|3<<12|operands|0x2f)
 	}
@@ -25,7 +22,6 @@ func TestErrandIsWhatTheCoreDoes(t *testing.T) {
 		frame := s.Load(dataAt, make([]byte, riscv.PageSize), riscv.Read|riscv.Write)[0]
 		for range 50 {
 			binary.LittleEndian.PutUint64(frame.Bytes[0:], random.Uint64())
-			binary.LittleEndian.PutUint64(frame.Bytes[8:], random.Uint64())
 			r, page := riscv.Registers{PC: codeAt}, *frame.Bytes
 			r.X[11], r.X[12] = random.Uint64(), dataAt
 			e, possible := riscv.ErrandOf(&r, riscv.Decode(word))

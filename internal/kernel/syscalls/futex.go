@@ -55,21 +55,19 @@ func futexWait(c *Call, bits uint32, absolute bool) error {
 			return err
 		}
 		c.Ask = node.Ask{}
-		c.Mem.Recheck(c.Args[0])
 	}
 	deadline, err := futexDeadline(c, absolute)
 	if err != nil {
 		return err
 	}
 	key, err := c.Mem.FutexKey(c.Args[0])
+	if err == nil {
+		err = c.Mem.Expect(c.Args[0], uint32(c.Args[2]))
+	}
 	if err != nil {
 		return err
 	}
-	sight, err := c.Mem.Check(key, c.Args[0], uint32(c.Args[2]))
-	if err != nil {
-		return err
-	}
-	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Sight: sight})
+	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Sight: key.Sight(c.Node)})
 }
 
 // futexDeadline reads the timeout once, however often the word is checked.

@@ -80,7 +80,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		m.unpin(pinned)
 		return true
 	})
-	if p.migratory && !write {
+	if p.migratory && !write && !p.central {
 		write, o.pages.at(key.Index).guessed = true, true
 	}
 	if write {

@@ -36,6 +36,7 @@ type arena struct {
 	mappings  []*Mapping // in order
 	pages     *Object
 	offers    offers
+	errands   []*errand // that are pending, at the home
 	vacancies vacancies
 	last      *Mapping `codec:"-"` // what find last found
 }

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -8,13 +10,14 @@ import (
 )
 
 // When dozens of kernels each want a moment with one page, as at a barrier, even a chain of hand-overs is one
-// hop after another. Such a page is central: it stays at its home, and loads and atomic operations go there as
-// errands, side by side. A thread that needs more than a few, or a plain store or a reservation, still asks for the
-// page, and if many do so the page stops being central.
+// hop after another, and all who only read the page wait in it too. Such a page is central: its home keeps it,
+// and grants copies to read. Atomic operations go there as errands, and all that have come are done at once,
+// after one recall. A store, a reservation or a long run of operations still asks for the page, and if many do
+// so it stops being central.
 //
 // Being central is only a hint. An errand is an access by the home, under the home's own mapping and grant.
 
-func init() { codec.Register(errand{}) }
+func init() { codec.Register((*errand)(nil)) }
 
 // A throng is what a page's home knows of how it is asked for.
 type throng struct {
@@ -39,7 +42,7 @@ const (
 	mostErrands = 8
 )
 
-// note counts a request from afar. One that shuns is for the page itself, by a kernel that knew it to be central.
+// note counts a request from afar. One that shuns is to own the page, by a kernel that knew it to be central.
 func (g *throng) note(t *node.Task, shuns bool) {
 	now := t.Node.Now()
 	if shuns {
@@ -58,45 +61,65 @@ func (g *throng) central(n *node.Node) bool { return g.credit > 0 && n.Now()-g.r
 // errDeclined has the asker get the page in the usual way.
 const errDeclined = abi.EREMOTE
 
-// centralPage returns the bytes of a central page at its home, for one access in this step.
-func (m *Memory) centralPage(t *node.Task, id ObjectID, addr uint64, access riscv.Access) (*[PageSize]byte, error) {
-	a, key := m.arena(id), pageKey{id, addr >> pageShift}
-	if a == nil {
-		return nil, errDeclined
-	}
-	mapping, p := a.find(addr), a.pages.pages.get(key.Index)
-	if mapping == nil || !mapping.plain(access) || p.line == nil || !p.line.throng.central(m.node) {
-		return nil, errDeclined
-	}
-	write := access == riscv.Write
-	switch {
-	case !m.has(key, modeFor(write)):
-		return nil, t.Fetch(id.home, acquire{Page: key, Write: write})
-	case p.frame == nil:
-		return nil, errDeclined
-	}
-	if p.line.throng.note(t, false); write {
-		return m.modify(a.pages.own(key.Index, nil)), nil
-	}
-	return p.frame.Bytes, nil
-}
-
-// plain reports whether private memory allows an access with no right or history to check.
-func (m *Mapping) plain(access riscv.Access) bool {
-	return m.written && m.Prot&access != 0 && m.right() == nil && !m.copiesFile()
-}
-
 type errand struct {
 	Arena ObjectID
 	riscv.Errand
+
+	// While it is pending at the home, and then its result.
+	task     *node.Task
+	finished bool
+	value    uint64
+	err      error
 }
 
-func (e errand) Serve(t *node.Task) (any, error) {
-	page, err := Of(t.Node).centralPage(t, e.Arena, e.Addr, e.Access())
-	if err != nil {
+// Serve has the first errand on a page fetch it, and then do all that are pending.
+func (e *errand) Serve(t *node.Task) (any, error) {
+	if e.finished {
+		return e.value, e.err
+	}
+	a, key := Of(t.Node).arena(e.Arena), pageKey{e.Arena, e.Addr >> pageShift}
+	if a == nil {
+		return nil, errDeclined
+	}
+	alike := func(other *errand) bool { return other.Addr>>pageShift == key.Index }
+	if e.task == nil {
+		e.task, a.errands = t, append(a.errands, e)
+		if line := a.pages.pages.get(key.Index).line; line != nil {
+			line.throng.note(t, false)
+		}
+	}
+	if a.errands[slices.IndexFunc(a.errands, alike)] != e {
+		return nil, node.ErrWait
+	}
+	page, err := a.centralPage(t, key)
+	if err == node.ErrWait {
 		return nil, err
 	}
-	return e.Do(page), nil
+	a.errands = slices.DeleteFunc(a.errands, func(other *errand) bool {
+		if other.finished = alike(other); other.finished {
+			if other.err = err; err == nil {
+				other.value = other.Do(page)
+			}
+			other.task.Wake()
+		}
+		return other.finished
+	})
+	return e.value, e.err
+}
+
+// centralPage returns the bytes of a central page at its home, to be written in this step.
+func (a *arena) centralPage(t *node.Task, key pageKey) (*[PageSize]byte, error) {
+	m, p := a.find(key.Index<<pageShift), a.pages.pages.get(key.Index)
+	plain := m != nil && m.written && m.Prot&riscv.Write != 0 && m.right() == nil && !m.copiesFile()
+	switch {
+	case !plain || p.line == nil || !p.line.throng.central(t.Node):
+		return nil, errDeclined
+	case p.mode != owned:
+		return nil, t.Fetch(t.Node.ID, acquire{Page: key, Write: true})
+	case p.frame == nil:
+		return nil, errDeclined
+	}
+	return a.pages.memory.modify(a.pages.own(key.Index, nil)), nil
 }
 
 // errands is what a thread keeps of this.
@@ -110,81 +133,64 @@ type errands struct {
 type Outing struct {
 	tried, over bool
 	ask         node.Ask
-	arena       ObjectID
-	rd, length  uint8
+	rd          uint8
 }
 
-// centralArena returns the arena of an address if this kernel lacks that page and believes it to be central.
-func (x *Accessor) centralArena(addr uint64, access riscv.Access) *arena {
-	a := x.Space.arenaAt(addr)
-	if a == nil || a.pages.atHome() {
-		return nil
-	}
-	if p := a.pages.pages.get(addr >> pageShift); !p.central || p.mode >= modeFor(access == riscv.Write) {
-		return nil
-	}
-	return a
-}
-
-// RunErrand has the instruction that faulted at addr done at the page's home, if that is the better way.
+// RunErrand has an instruction that has faulted done at the page's home, if that is the better way.
 // It reports whether the instruction is finished, and may return ErrWait first. If not, Fault comes next.
 func (x *Accessor) RunErrand(o *Outing, r *riscv.Registers, fault riscv.Trap) (done bool, err error) {
-	var request errand
+	var request *errand
 	if !o.tried {
-		o.tried, o.over = true, !x.planErrand(o, &request, r, fault)
+		request = x.planErrand(o, r, fault)
+		o.tried, o.over = true, request == nil
 	}
 	if o.over {
 		return false, nil
 	}
-	value, err := node.Do[uint64](x.task, &o.ask, o.arena.home, request)
+	a := x.Space.arenaAt(fault.Addr)
+	value, err := node.Do[uint64](x.task, &o.ask, a.home(), request)
 	if err == node.ErrWait {
 		return false, err
 	}
 	if o.over = true; err != nil {
-		x.Space.memory.decentre(o.arena, fault.Addr)
+		a.pages.pages.at(fault.Addr >> pageShift).central = false
 		return false, nil
 	}
-	if r.PC += uint64(o.length); o.rd != 0 {
+	if r.PC += 4; o.rd != 0 {
 		r.X[o.rd] = value
 	}
 	x.errands.tick = x.task.Node.Ticks
 	return true, nil
 }
 
-func (x *Accessor) planErrand(o *Outing, request *errand, r *riscv.Registers, fault riscv.Trap) bool {
-	a := x.centralArena(fault.Addr, fault.Access)
-	if a == nil || fault.Access == riscv.Execute {
-		return false
+func (x *Accessor) planErrand(o *Outing, r *riscv.Registers, fault riscv.Trap) *errand {
+	a := x.Space.arenaAt(fault.Addr)
+	if a == nil || fault.Access != riscv.Write || a.pages.atHome() {
+		return nil
+	}
+	if p := a.pages.pages.get(fault.Addr >> pageShift); !p.central || p.mode == owned {
+		return nil
 	}
 	if x.task.Node.Ticks-x.errands.tick > fightTicks {
 		x.errands.run = 0
 	}
-	word, found := x.Space.instruction(r.PC)
-	in := riscv.Decode(word)
+	in := riscv.Decode(x.Space.instruction(r.PC))
 	e, possible := riscv.ErrandOf(r, in)
-	if !found || !possible || e.Addr != fault.Addr || x.errands.run >= mostErrands {
-		return false
+	if !possible || e.Addr != fault.Addr || x.errands.run >= mostErrands {
+		return nil
 	}
-	x.errands.run++
-	*request, o.arena, o.rd, o.length = errand{a.pages.id, e}, a.pages.id, in.Rd, uint8(riscv.Length(word))
-	return true
+	x.errands.run, o.rd = x.errands.run+1, in.Rd
+	return &errand{Arena: a.pages.id, Errand: e}
 }
 
-// decentre forgets that a page is central.
-func (m *Memory) decentre(id ObjectID, addr uint64) {
-	if o := m.object(id); o != nil && o.pages.get(addr>>pageShift).central {
-		o.pages.at(addr >> pageShift).central = false
-	}
-}
-
-// instruction only looks.
-func (s *Space) instruction(pc uint64) (word uint32, found bool) {
-	for i := 0; i < 2 || i < riscv.Length(word); i++ {
-		page, found := s.Resolve(pc+uint64(i), riscv.Execute)
+// instruction only looks. It returns 0, which is illegal, if the four bytes at pc are not all here.
+func (s *Space) instruction(pc uint64) (word uint32) {
+	for i := range uint64(4) {
+		page, found := s.Resolve(pc+i, riscv.Execute)
 		if !found {
-			return 0, false
+			return 0
 		}
-		word |= uint32(page.Bytes[(pc+uint64(i))%PageSize]) << (8 * i)
+		word |= uint32(page.Bytes[(pc+i)%PageSize]) << (8 * i)
 	}
-	return word, true
+	return word
 }

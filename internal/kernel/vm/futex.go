@@ -57,6 +57,7 @@ func (x *Accessor) WakeKey(addr uint64) (FutexKey, error) {
 
 // Expect returns EAGAIN unless the word at addr has this value. It may return ErrWait.
 func (x *Accessor) Expect(addr uint64, value uint32) error {
+	x.errands.run = 0
 	if addr%4 != 0 {
 		return abi.EINVAL
 	}
@@ -74,17 +75,13 @@ type sleeper struct {
 	woken bool
 }
 
-// ErrOvertaken says that a FutexWait may have missed its wake, or could not be checked at the home, so that the word must be checked again.
+// ErrOvertaken says that a FutexWait may have missed its wake, so that the word must be checked again.
 const ErrOvertaken = abi.ESTALE
 
-// A Sight says how a word was checked.
+// A Sight dates the copy in which a word was checked, if that can matter.
 type Sight struct {
-	// Far says that it was in a copy away from the home, which is of this Tenure.
 	Far    bool
 	Tenure uint64
-	// Left says that it was not: the page is central, and the home is to check for this Value.
-	Left  bool
-	Value uint32
 }
 
 // Sight is for a FutexWait, in the step in which its word is checked.
@@ -97,42 +94,7 @@ func (k FutexKey) Sight(n *node.Node) Sight {
 		}
 		o.pages.at(index).slept = true
 	}
-	return Sight{Far: k.Home() != n.ID && p.mode != absent, Tenure: p.tenure}
-}
-
-// Check is Expect for a FutexWait, which must be sent in the same step.
-func (x *Accessor) Check(key FutexKey, addr uint64, value uint32) (Sight, error) {
-	if a := x.centralArena(addr, riscv.Read); a != nil && a.pages.id == key.object {
-		x.errands.run = 0
-		return Sight{Left: true, Value: value}, nil
-	}
-	err := x.Expect(addr, value)
-	return key.Sight(x.task.Node), err
-}
-
-// Recheck follows ErrOvertaken, so that the next Check gets the page.
-func (x *Accessor) Recheck(addr uint64) {
-	if a := x.Space.arenaAt(addr); a != nil {
-		x.Space.memory.decentre(a.pages.id, addr)
-	}
-}
-
-// admit returns nil if the word has the value that the sleeper expects, or a wake will follow.
-func (w *FutexWait) admit(t *node.Task) error {
-	if !w.Sight.Left {
-		if line := w.Key.page(t.Node).line; w.Sight.Far && (line == nil || w.Sight.Tenure < line.soundFrom) {
-			return ErrOvertaken
-		}
-		return nil
-	}
-	page, err := Of(t.Node).centralPage(t, w.Key.object, w.Key.offset, riscv.Read)
-	switch {
-	case err == errDeclined:
-		return ErrOvertaken
-	case err == nil && binary.LittleEndian.Uint32(page[w.Key.offset%PageSize:]) != w.Sight.Value:
-		return abi.EAGAIN
-	}
-	return err
+	return Sight{k.Home() != n.ID && p.mode != absent, p.tenure}
 }
 
 // page returns the record of a word in private memory. No other is ever handed over.
@@ -158,8 +120,8 @@ type FutexWait struct {
 func (w *FutexWait) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
 	if w.sleeper == nil {
-		if err := w.admit(t); err != nil {
-			return nil, err
+		if line := w.Key.page(t.Node).line; w.Sight.Far && (line == nil || w.Sight.Tenure < line.soundFrom) {
+			return nil, ErrOvertaken
 		}
 		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits}
 		m.futexes[w.Key] = append(m.futexes[w.Key], w.sleeper)

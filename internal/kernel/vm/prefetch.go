@@ -59,7 +59,7 @@ func neighbourhood(index uint64, coldFaults int) span {
 // the next ones of a stream, or else those of near that were never taken from this kernel.
 func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span) error {
 	demand := m.request(key, write, false)
-	if o := m.object(key.Object); o != nil {
+	if o := m.object(key.Object); o != nil && write {
 		demand.Shuns = o.pages.get(key.Index).central
 	}
 	if err := t.Fetch(key.Object.home, demand); err != node.ErrWait {

@@ -103,8 +103,7 @@ func (s *story) futex(on node.ID, addr uint64, wake bool) *nodetest.Call {
 		if x.Unpin(); wake {
 			return nil, ask.Do(t, key.Home(), FutexWake{Key: key, Bits: 1, Count: 1})
 		}
-		sight, _ := x.Check(key, addr, 0) // whatever its value
-		return nil, ask.Do(t, key.Home(), &FutexWait{Key: key, Bits: 1, Deadline: machine.Never, Sight: sight})
+		return nil, ask.Do(t, key.Home(), &FutexWait{Key: key, Bits: 1, Deadline: machine.Never, Sight: key.Sight(t.Node)})
 	})
 }
 
