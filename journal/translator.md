@@ -75,8 +75,8 @@ The host does what rounds to nearest, and its sticky flags count as part of FCSR
 
 ## 5. A second look, on another processor
 These are from an Intel Xeon (Emerald Rapids), on two cores that nothing else used, of a busy machine. The work is `cc1 -O2` on `lparser.c`, 2.8 billion
-instructions, in a whole `rookery run`, so generated code is three quarters of the time. Pairs agree within 2%, but **translating the same text again moved the
-time by up to 5%**, for no reason that we found. Only the rows marked † were repeated with new translations.
+instructions, in a whole `rookery run`, so generated code is three quarters of the time. Most pairs agree within 2%, but **the same comparison in another sitting moved
+by up to 10%**, for no reason that we found. Only the rows marked † were repeated in other sittings.
 
 | bounds, by leaving out what is needed | time, median of 6 to 10 runs |
 |---|---|
@@ -97,7 +97,7 @@ layout now uses the samples of the first as well.
 | ports: a jump between traces need not count † | 0.98 to 1.00, six times | |
 | all of that, with the [changes to windows](windows-on-memory.md#frames-by-address) † | 0.95 to 0.96, three times | xz 0.79, floating point 0.77, Lua 0.97 |
 
-So a compiler gains little from better code: it runs 3.5 billion guest instructions a second, on some 1.5 host instructions each, and the rest is waiting.
+So a compiler gains little from better code: it runs 3.5 billion guest instructions a second already.
 The random programs found one bug at once: an inline return compares RA unmasked, and 1 matched the entry at the bottom of the stack of calls.
 
 Two things outside the core were worth as much to a build. The balancer moved a compiler with its 20 MB when `make` woke beside it: one build of Lua

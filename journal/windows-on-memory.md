@@ -39,7 +39,7 @@ That is about a draw, with more to checkpoint, so it was dropped.
 
 ## Frames by address
 One thread of xz was slower than under qemu-user. It touches 94 MB at random, so neighbouring pages had scattered frames, each needed a call after every checkpoint,
-and its window was always in debt. Now a view with more than 128 frames gets a block of the pool for each 2 MiB of its addresses (`blocks.go`). xz keeps its window,
+and it ran on the TLB. Now a view with more than 128 frames gets a block of the pool for each 2 MiB of its addresses (`blocks.go`). xz keeps its window,
 and takes 0.86 of the CPU (0.83 to 0.87, 4 paired runs).
 
 With frames sure to adjoin, the eager rule above pays after all. A fault brings four pages for each written one behind it, up to 32. A small compile takes 878 faults of the
