@@ -148,6 +148,65 @@ CHIP_CASE(random_instructions) {
     check_machine();
 }
 
+/* Gives a child a little time, since it may loop or block for good. */
+static void let_run(pid_t pid) {
+    for (int waited = 0; OK(waitpid(pid, NULL, WNOHANG)) == 0; waited++) {
+        if (waited > 5) kill(pid, SIGKILL);
+        sleep_ms(2);
+    }
+}
+
+static int fuzz_rounds(void) {
+    srandom(atoi(getenv("FUZZ_SEED") ?: "1"));
+    return 10 * atoi(getenv("FUZZ_COUNT") ?: "30");
+}
+
+/* The words that are spoilt are those of the ELF header and the table of segments. */
+CHIP_CASE(damaged_programs) {
+    static long program[3 * PAGE / 8], copy[COUNT(program)];
+    CHECK_EQ(read(OK(open(self, O_RDONLY)), program, sizeof program), sizeof program);
+    for (int round = fuzz_rounds(); round > 0; round--) {
+        memcpy(copy, program, sizeof copy);
+        for (int n = random() % 4; n >= 0; n--) copy[2 + random() % 50] = hostile_argument((char *)0x10000) + (random() % 2 ? 0 : copy[random() % 50]);
+        int fd = OK(open("damaged", O_WRONLY | O_CREAT | O_TRUNC, 0700));
+        OK(write(fd, copy, random() % 8 ? sizeof copy : random() % sizeof copy));
+        if (random() % 2) OK(ftruncate(fd, 1L << (16 + random() % 22)));
+        OK(close(fd));
+        let_run(CHILD(round, close_range(0, ~0U, 0); execl("damaged", "damaged", "--list", NULL)));
+    }
+    check_machine();
+}
+
+static void spoil_frame(int signal, siginfo_t *info, void *frame) {
+    for (int n = random() % 40; n >= 0; n--) ((long *)frame)[random() % (sizeof(ucontext_t) / 8)] = hostile_argument(frame);
+    (void)signal, (void)info;
+}
+
+/* These are the calls that random_calls spares, and a return from a signal whose frame has been written over. */
+CHIP_CASE(random_clones_and_signal_frames) {
+    long *memory = private_memory(5 * PAGE);
+    for (int round = fuzz_rounds(); round > 0; round--) {
+        const long sharing = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD;
+        long flags = (random() & (CLONE_SETTLS | CLONE_PARENT_SETTID | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) |
+                     (random() % 2 ? sharing : random() & (CLONE_VM | CLONE_VFORK | 0xff));
+        for (int n = 0; n < 16; n++) memory[n] = random() % 3 ? hostile_argument((char *)memory) : 0;
+        pid_t pid = CHILD(round, {
+            OK(setsid());
+            close_range(0, ~0U, 0);
+            sigaltstack((stack_t *)memory, NULL);
+            syscall(SYS_set_robust_list, memory, 24);
+            sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = spoil_frame, .sa_flags = SA_SIGINFO | (round % 8 ? 0 : SA_ONSTACK)}, NULL);
+            if (round % 3 == 0) syscall(SYS_clone, flags, memory[1], memory[2], memory[3], memory[4]);
+            if (round % 3 == 1) memory[0] = flags & ~0xff, syscall(SYS_clone3, memory, 64 + round % 4 * 8);
+            on_cpu(round + 1);
+            raise(SIGUSR1);
+        });
+        let_run(pid);
+        kill(-pid, SIGKILL);
+    }
+    check_machine();
+}
+
 /* One function for each way to touch memory, at the least and the greatest offset from its argument. */
 #define TOUCH(name, ...) __attribute__((noinline)) static void name(long at) { asm volatile(__VA_ARGS__ ::"r"(at) : "t0", "ft0", "memory"); }
 TOUCH(load_low, "ld t0, -2048(%0)")
