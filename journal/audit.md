@@ -168,3 +168,69 @@ a scratch flag for the first seed, 10,000 seeds took under four minutes. Those a
 | that kernels share no memory, that Linux programs run unmodified, and every figure of speed or size | other tests, and `rookery bench` |
 
 "Purely local work may continue" allows and does not promise, so nothing checks it.
+
+# The second audit: real work as load, and hostile parties
+
+Another reader, who had written none of the system, went through the documents again and built what the table above lacks. All runs
+shared 14 cores with other work, at load averages of 80 to 250, unless [promises.md](../docs/promises.md) says otherwise.
+
+## What was added
+| | what it asks |
+|---|---|
+| `check --load` | `build`, `day` and the sharing workloads run again and again beside the agents. Each checks its own answers; `build` against qemu-user's |
+| `grind` (`TestGrind`, and a load) | gangs of threads on several kernels make random calls, with arguments of the right kind, on the same few descriptors, names and pages. They are killed in mid-call, and must go away |
+| `thrice` (`TestStoriesComeOutAsOnLinux`, and a load) | 600 random steps on memory, files, names and capabilities must come out the same on one kernel, on the move, in turns on several, and on Linux |
+| `TestHogs` | 29 ways to take something without end. An instance whose kernel has 32 MiB must stay under 192 MiB |
+| `guest/tests/hostile.c` | translated loads and stores at addresses that could wrap or alias; new memory is zero; damaged ELF files; wild `clone`s and signal frames |
+| `TestCopyBackStaysInItsFolder` | links and folders that change places cannot lead a job's files out of its folder |
+| `TestIntruderOnEverySocket` | noise, huge frames, and overheard frames that are repeated, reordered, cut short or lengthened, while `check` runs |
+| `TestIntruderWithoutTheKey` | the like on hosts' ports, with no certificate, its own, or the chip's without its key |
+| `TestGuestsWhileHarried`, `TestStreamsAndStatusWhileHarried` | the guest tests, stderr, exit statuses and `status`, under faults |
+
+## Bugs that it found
+
+### A guest could halt a kernel with one call (fixed in 88041d9)
+`FUTEX_CMP_REQUEUE` compared its word before anything had checked that it was aligned. At the last byte of a page the read ran off the
+page, and the kernel panicked. Two of the first three wild runs of `grind` hit it.
+
+*How it got past.* `random_calls` draws each argument from all kinds, so the call, its command, a valid second word and a bad first one
+all but never came together. `FUTEX_WAIT` makes the same two calls in the other order. `requeue_from_the_last_byte_of_a_page_is_refused` has it.
+
+### A signal to a group could miss a child (fixed in b75ea78)
+Three of five runs of `grind` never ended: one process had outlived SIGKILL to its group. A signal reaches a group by walking from parents to
+children. The `fork` of a process that spans kernels waits for them, and a walk that came meanwhile signalled the parent and saw no child. So Ctrl-C,
+too, could leave a process behind. The child now gets the signals that it missed, and dies with a parent that was killed.
+
+Starting the fork again, as Linux does for a signal that is pending at its start, was not built: with a timer that is shorter than the fork, it would never end.
+
+*How it got past.* The fork bomb's processes have one thread, so their forks are one step, and its test kills again and again until none is left.
+`signal_to_a_group_reaches_a_child_that_is_being_forked` kills once. It hangs without the fix.
+
+### A guest could make an instance grow without bound (fixed in ff10482)
+| by | an instance, for a kernel of 32 MiB | now |
+|---|---|---|
+| items in many epolls | past 512 MiB in 4 s, and stopped there | they come out of a quarter of the kernel's memory: ENOSPC |
+| open files of `/proc`, each with its text | the same | the same quarter: ENOMEM |
+| shared anonymous mappings, an inode each | 235 MiB for one process | they count as files: ENOMEM |
+| full terminals | 326 MiB, and no more | one for each MiB, and at most 1,024 |
+
+*How it got past.* Each object had a bound of its own, and the one test of a hog used `malloc`. The other 25 ways were bounded already; the
+largest of all 29 is now 86 MiB. A hog can still use up what its kernel allows, and honest work there is then refused too: jobs have no quotas.
+
+### A kill on 1,000 kernels waited a minute, and failed (34dda07, if the guess is right)
+The first `check` on 1,000 kernels ended with no verdict: "waiting for process 14933 to end". That process had had SIGKILL. The host had 32,768 pids
+and 11,000 threads, and went through the numbers about once a minute, so most likely a new thread had got that pid. That was not seen, and
+a second run before the fix did not fail. The wait now knows a process by its start time too. *How it got past:* no chip of that size had had faults.
+
+### Not bugs, or not fixed
+- **The checker's own false alarm.** `migrate`, as a load, failed after a pause and a cut of over 8 s in all. It takes a refused move for lost registers, and
+  its message does not say which it saw. Promise 3 allows the refusal, and a pause of 10 s brought one on. Loads now compare the registers after a refusal too, and ask again (77d2ce2).
+- **Forced moves ruin a compiler.** With `--least-moves 100` on 16 kernels and no fault, one `gcc -O2` took 81 s for 8, with 771 moves and 397,000 page
+  transfers (at 0dcf84b or just after). Under faults a build had not ended after 21 minutes, and that soak was stopped. So `check` forces no moves when a build is among its loads.
+- **Where two errors apply,** Rookery's can differ from Linux's, and depend on the kernel: `link` of a folder onto a name that exists gives EEXIST or EPERM.
+  A `pread` with nothing to read gives EFAULT for a bad buffer, which Linux never looks at.
+- **What is stored past the end of a file,** through a mapping, reads as zero once the file has grown. Linux's memfd keeps it. `thrice` avoids these three.
+
+## Not covered
+An intruder tells no well-formed lie: instances trust each other, and whoever can open their sockets owns the chip. It did not overhear TLS between
+real hosts, only its own handshakes. gdb's port got no garbage. `grind` has no right answers, so it finds only halts, hangs and divergence.
