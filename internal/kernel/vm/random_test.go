@@ -11,7 +11,10 @@ import (
 	"rookery/internal/riscv"
 )
 
-var fights = flag.Uint64("seeds", 1000, "how many random fights to run")
+var (
+	fights    = flag.Uint64("seeds", 1000, "how many random fights to run")
+	firstSeed = flag.Uint64("first", 0, "the first seed of TestEverythingAtOnce")
+)
 
 // TestEveryLoadSeesTheLastStore has four kernels fight over two private pages and two of a file, and
 // migrate, guess, take offers, map anew, read and truncate, while messages arrive in random order.
