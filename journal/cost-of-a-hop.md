@@ -12,6 +12,8 @@ At the quietest moment (load 29, one run) a hop took 56 µs with no replicas, 13
 `power`. So the aim was not met there. In a profile, 37% was the host's waking of threads and switching between them: a hop is three
 wake-ups, and all that follows is about not having more.
 
+Three of the choices below were changed later, on the evidence of `day`: see [typical-day.md](typical-day.md).
+
 ## One chain of messages on 16 kernels (load 570), µs a hop
 | | wall | CPU |
 |---|---|---|
