@@ -37,7 +37,7 @@ Counting system calls showed what the profile did not. For 39,000 commits a seco
 | The gap is no longer than four inputs take (three were kept): p99 of a wide call | side by side, near the limit | 578 ms | 259 |
 | Three times the live heap in garbage, not once: the same | the same | 185 ms | 99 |
 
-- **Hedging was a third of all commits.** It was set to two round trips, which is right for a backup that has hung. On a full host the
+- **Over a third of all commits were hedged.** It was set to two round trips, which is right for a backup that has hung. On a full host the
   round trip is a queue for a core with a long tail, and each hedge added two wake-ups to that queue. We found it only because there
   were 2.45 writes of a log for each commit.
 - **The collector sets the tail, and not the mean.** It has 3% of the profile. But it stops the loop until threads that have no core have had one.
