@@ -46,7 +46,7 @@ the first caller's other threads still use the range. Giving up first has its ow
 
 A far thread asked for a mapping, and the next `mprotect` of a loop recalled it before the thread had run. The guest test
 `endless_mprotect_starves_nobody` did not finish in 100 s. Now an access that has its mapping pins it until it has run, and one that must ask again
-stakes a claim, for twice as long each time up to 128 ms. Only `mprotect` waits for these, and only by the clock.
+stakes it out, for twice as long each time up to 128 ms. Only `mprotect` waits for these, and only by the clock.
 
 ## What the checks found
 

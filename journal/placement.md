@@ -56,6 +56,6 @@ room there once, and each move is then just the hand-off (`sched/churn.go`).
 
 That message was 55 KB for one of `day`'s processes, nearly all of it zeros or unchanged parts of the program's data, and it was copied four
 times before compression made 7.5 KB of it. Pages now go as the 64-byte lines in which they differ from what lies beneath them
-(`vm/difference.go`): 13 KB, and 4.5 KB compressed. A process that hops between two of three kernels on demand, with its three commits, took
+(`vm/parcel.go`): 13 KB, and 4.5 KB compressed. A process that hops between two of three kernels on demand, with its three commits, took
 1,160 µs of CPU a hop before this and 460 µs after, on a shared host; cheaper commits, made at the same time, are part of that. About 170 µs of
 the 460 is kernel code. A forced move has that and one commit, which it shares with whatever else arrives.

@@ -42,7 +42,7 @@ func (s *state) surrendered(from uint8, m message) {
 	own := &s.kernels[home]
 	s.holders, s.passers = s.holders&^(1<<from), 0
 	if m.from != home && s.line[0].kind == none && !s.fenced() {
-		s.lend(m.from, message{kind: pageGrant, who: nobody, level: owned, tenure: s.newTenure(m.from), bytes: true, latest: own.latest})
+		s.countGrant(m.from, message{kind: pageGrant, who: nobody, level: owned, tenure: s.newTenure(m.from), bytes: true, latest: own.latest})
 		own.latest = false
 		return
 	}
@@ -54,8 +54,8 @@ func (s *state) busy() bool { return s.change != unchanging || s.withdrawing }
 
 func (s *state) fenced() bool { return s.raised && s.change != protect }
 
-func (s *state) lend(to uint8, grant message) {
-	s.lent[to]++
+func (s *state) countGrant(to uint8, grant message) {
+	s.granted[to]++
 	s.send(home, to, grant)
 }
 
@@ -73,13 +73,13 @@ func (s *state) fetchMapping(r message) {
 	}
 	s.mappers |= 1 << r.from
 	if mapping < r.level {
-		s.lend(r.from, message{kind: mappingGrant, who: r.who, level: mapping})
+		s.countGrant(r.from, message{kind: mappingGrant, who: r.who, level: mapping})
 		return
 	}
 	if s.variant == MappingWaitsForPage {
 		r.mapping = mapping
 	} else {
-		s.lend(r.from, message{kind: mappingGrant, who: nobody, level: mapping})
+		s.countGrant(r.from, message{kind: mappingGrant, who: nobody, level: mapping})
 	}
 	r.kind = acquire
 	s.acquire(r)
@@ -114,7 +114,7 @@ func (s *state) handOver(r message) bool {
 	}
 	if r.kind, r.tenure = handOver, s.tenure; owner != r.from {
 		s.holders, s.passers = 0, s.passers|1<<owner
-		s.lent[r.from]++
+		s.granted[r.from]++
 		r.next = s.newTenure(r.from)
 	}
 	s.send(home, owner, r)
@@ -176,7 +176,7 @@ func (s *state) grant(r message) bool {
 	} else if bytes {
 		grant.tenure = s.tenure
 	}
-	s.lend(r.from, grant)
+	s.countGrant(r.from, grant)
 	own.demote(keep)
 	return true
 }
@@ -208,7 +208,7 @@ func (s *state) raiseFence() {
 		}
 		s.abandon()
 	}
-	if e := s.asked; e.released && (e.received == s.lent[e.from] || s.variant == TrustAnyRelease) {
+	if e := s.asked; e.released && (e.received == s.granted[e.from] || s.variant == TrustAnyRelease) {
 		s.fence &^= 1 << e.from
 	}
 	if c == unmap {
@@ -278,7 +278,7 @@ func (s *state) withdraw() {
 func (s *state) takenUp(by uint8, m message) {
 	if m.taken {
 		s.mappers, s.holders = s.mappers|1<<by, s.holders|1<<by
-		s.lent[by]++
+		s.granted[by]++
 	}
 	if s.offered &^= 1 << by; s.offered == 0 {
 		if s.withdrawing = false; s.change == unchanging {

@@ -212,7 +212,7 @@ type state struct {
 	asked          message
 	raised         bool
 	parked         queue
-	lent           [kernels]uint8
+	granted        [kernels]uint8
 	// Those who may have an offer, or know a hole.
 	offered, vacancy set
 	withdrawing      bool

@@ -75,14 +75,24 @@ func (l *Line) Unlock(t *node.Task) {
 	}
 }
 
+// Pass returns nil after the changes that came first, and keeps no turn. It is for a grant whose holders are
+// listed in more detail than the line could.
+func (l *Line) Pass(t *node.Task) error {
+	if !l.Busy() {
+		return nil
+	}
+	err := l.Lock(t)
+	if err == nil {
+		l.Unlock(t)
+	}
+	return err
+}
+
 // Grant lists the kernel that t serves as a holder, after the changes that came first. When it
 // returns nil, the same step must answer with the copy.
 func (l *Line) Grant(t *node.Task) error {
-	if l.Busy() {
-		if err := l.Lock(t); err != nil {
-			return err
-		}
-		l.Unlock(t)
+	if err := l.Pass(t); err != nil {
+		return err
 	}
 	if t.From != t.Node.ID {
 		l.Add(t.From)

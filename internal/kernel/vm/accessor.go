@@ -29,7 +29,7 @@ type Accessor struct {
 	inOrder     bool          // this step has asked for a page, keeping only the pins before it
 	awaited     pageKey
 	awaitedFrom int64
-	search      search
+	retry       retry
 	errands     errands
 	writes      []pendingWrite
 	failed      bool

@@ -202,7 +202,7 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	}
 	o.demote(r.Page.Index, p, keep)
 	p.line.Add(t.From)
-	o.lend(t.From)
+	o.countGrant(t.From)
 	if r.Write && !owns {
 		grant.Tenure = o.newTenure(p.line, t.From)
 	} else if !owns {

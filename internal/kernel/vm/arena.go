@@ -197,11 +197,9 @@ func (r fetchMapping) Serve(t *node.Task) (any, error) {
 	if a == nil {
 		return nil, abi.EFAULT
 	}
-	// Holders are listed for each mapping, so the line only gives this its turn.
-	if err := a.pages.line.Lock(t); err != nil {
+	if err := a.pages.line.Pass(t); err != nil {
 		return nil, err
 	}
-	a.pages.line.Unlock(t)
 	m := a.find(r.Addr)
 	if m == nil {
 		if r.Access != 0 {
@@ -213,7 +211,7 @@ func (r fetchMapping) Serve(t *node.Task) (any, error) {
 	if r.Touring && a.canOffer(m) {
 		t.Node.Tell(t.From, a.offer(t.From, m.End))
 	}
-	a.pages.lend(t.From)
+	a.pages.countGrant(t.From)
 	grant := mappingGrant{r.Arena, m.part(m.Start, m.End)}
 	if !m.written || m.Prot&r.Access == 0 {
 		return grant, nil

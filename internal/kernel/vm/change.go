@@ -226,35 +226,6 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 	return o.reclaim(t, recall, holders)
 }
 
-// prepare comes before a reclaim. It takes back the offers of its ranges, and the holes of a range that is
-// to be occupied, and returns the holders of the mappings that it recalls.
-func (a *arena) prepare(t *node.Task, recall recallRange, occupied span) (holders node.Set, err error) {
-	if err := a.occupy(t, occupied); err != nil {
-		return nil, err
-	}
-	for _, s := range recall.Spans {
-		if s.First >= s.End {
-			continue
-		}
-		if err := a.withdraw(t, s); err != nil {
-			return nil, err
-		}
-		if recall.Mappings {
-			holders.AddAll(a.holders(s.First<<pageShift, s.End<<pageShift))
-		}
-	}
-	return holders, nil
-}
-
-// reclaim is prepare, and then Object.reclaim.
-func (a *arena) reclaim(t *node.Task, recall recallRange, occupied span) error {
-	holders, err := a.prepare(t, recall, occupied)
-	if err != nil {
-		return err
-	}
-	return a.pages.reclaim(t, recall, holders)
-}
-
 func (e *edit) apply(a *arena, m *Mapping) {
 	switch e.Action {
 	case Probe:

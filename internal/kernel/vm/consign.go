@@ -147,7 +147,7 @@ type delivery struct {
 // add lists the destination as the owner of a page that has no holder, and as a holder of its mapping.
 func (d *delivery) add(o *Object, given passedPage, to node.ID) {
 	given.Tenure = o.newTenure(o.pages.get(given.Page.Index).line, to)
-	o.lend(to)
+	o.countGrant(to)
 	d.Pages = append(d.Pages, given)
 	if o.space == nil || o.line.Busy() {
 		return
@@ -155,7 +155,7 @@ func (d *delivery) add(o *Object, given passedPage, to node.ID) {
 	addr := given.Page.Index << pageShift
 	if m := o.space.arenaAt(addr).find(addr); m != nil && !m.holders.Has(to) {
 		m.holders.Add(to)
-		o.lend(to)
+		o.countGrant(to)
 		d.Mappings = append(d.Mappings, mappingGrant{o.id, m.part(m.Start, m.End)})
 	}
 }

@@ -71,10 +71,9 @@ func (r fetchCuts) Serve(t *node.Task) (any, error) {
 	if o == nil {
 		return nil, abi.EFAULT
 	}
-	if err := o.line.Lock(t); err != nil {
+	if err := o.line.Pass(t); err != nil {
 		return nil, err
 	}
-	o.line.Unlock(t)
 	o.copiers.Add(t.From)
 	return cutsGrant{r.File, o.cuts}, nil
 }

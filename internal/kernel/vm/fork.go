@@ -185,10 +185,9 @@ type arenaListing struct {
 
 func (r describeArena) Serve(t *node.Task) (any, error) {
 	a := Of(t.Node).arena(r.Arena)
-	if err := a.pages.line.Lock(t); err != nil {
+	if err := a.pages.line.Pass(t); err != nil {
 		return nil, err
 	}
-	a.pages.line.Unlock(t)
 	listing := &arenaListing{Arena: r.Arena}
 	for _, m := range a.mappings {
 		listing.Mappings = append(listing.Mappings, m.export(t.Node))

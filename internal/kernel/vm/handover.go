@@ -42,7 +42,7 @@ func (r acquire) handOver(t *node.Task, o *Object, line *pageLine) *handOver {
 	}
 	line.Remove(h.Owner)
 	line.passers.Add(h.Owner)
-	o.lend(t.From)
+	o.countGrant(t.From)
 	h.Next = o.newTenure(line, t.From)
 	return h
 }

@@ -18,7 +18,7 @@ import (
 // A recall of a range never waits for that time.
 type holds struct {
 	held     []*hold
-	claims   []claim
+	stakes   []stake
 	released node.Queue
 	losses   [8]loss
 	nextLoss int

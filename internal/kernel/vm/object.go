@@ -32,9 +32,9 @@ type Object struct {
 	// cuts are a file's truncates (cut.go). Away from the home they are a grant, while knowsCuts.
 	cuts      cuts
 	knowsCuts bool
-	// received counts the grants of an arena, and lent those to each kernel (release.go).
+	// received counts the grants of an arena, and granted those to each kernel (release.go).
 	received uint64
-	lent     map[node.ID]uint64
+	granted  map[node.ID]uint64
 	// passing are the requests to hand pages over that wait here, and arrivals all that wait for a tenure.
 	passing  []*handOver
 	arrivals node.Queue

@@ -84,7 +84,7 @@ func (a *arena) canOffer(m *Mapping) bool {
 	return true
 }
 
-// offer is for the task whose turn it is. It begins at the first mapping that ends after addr.
+// offer is for a task that has passed the line. It begins at the first mapping that ends after addr.
 func (a *arena) offer(to node.ID, addr uint64) offerGrant {
 	o, grant, size := a.pages, offerGrant{Arena: a.pages.id, Since: a.pages.tenures}, 0
 	ahead := a.mappings[a.search(addr):]
@@ -118,10 +118,9 @@ func (r askOffer) Serve(t *node.Task) (any, error) {
 	if a == nil {
 		return nil, nil
 	}
-	if err := a.pages.line.Lock(t); err != nil {
+	if err := a.pages.line.Pass(t); err != nil {
 		return nil, err
 	}
-	a.pages.line.Unlock(t)
 	return a.offer(t.From, 0), nil
 }
 
@@ -263,6 +262,6 @@ func (u takenUp) Install(n *node.Node) {
 		}
 	}
 	if len(u.Mappings) > 0 {
-		a.pages.lend(u.By)
+		a.pages.countGrant(u.By)
 	}
 }

@@ -29,6 +29,35 @@ func (o *Object) fenced(index uint64) bool {
 	return o.fence != nil && o.fence.recall.covers(index)
 }
 
+// prepare comes before a reclaim. It takes back the offers of its ranges, and the holes of a range that is
+// to be occupied, and returns the holders of the mappings that it recalls.
+func (a *arena) prepare(t *node.Task, recall recallRange, occupied span) (holders node.Set, err error) {
+	if err := a.occupy(t, occupied); err != nil {
+		return nil, err
+	}
+	for _, s := range recall.Spans {
+		if s.First >= s.End {
+			continue
+		}
+		if err := a.withdraw(t, s); err != nil {
+			return nil, err
+		}
+		if recall.Mappings {
+			holders.AddAll(a.holders(s.First<<pageShift, s.End<<pageShift))
+		}
+	}
+	return holders, nil
+}
+
+// reclaim is prepare, and then Object.reclaim.
+func (a *arena) reclaim(t *node.Task, recall recallRange, occupied span) error {
+	holders, err := a.prepare(t, recall, occupied)
+	if err != nil {
+		return err
+	}
+	return a.pages.reclaim(t, recall, holders)
+}
+
 // reclaim recalls ranges, in one round, from the holders of their pages and from the given others.
 // t must have its turn on o.line. When it returns nil, the home owns those pages, for this step.
 //
@@ -80,7 +109,7 @@ func (o *Object) eachLine(recall recallRange, visit func(uint64, *page)) {
 }
 
 // wakeLater is a task of its own so that whoever asked for a page or a range has a step before the others
-// take it away again.
+// take it away again. It ends before the kernel can be saved, so it may point at a field.
 type wakeLater struct{ queue *node.Queue }
 
 func (w wakeLater) Serve(*node.Task) (any, error) {
@@ -105,7 +134,7 @@ type recallRange struct {
 	Also node.Request
 	// Patient lets an access that has just been granted a page of the first span use it first. Otherwise
 	// a loop of reads or writes at a file's home could keep a mapping of it from ever being used,
-	// and so could a loop of mprotect (seek.go).
+	// and so could a loop of mprotect (retry.go).
 	Patient  bool
 	deadline int64
 }
@@ -117,9 +146,9 @@ func (r *recallRange) Serve(t *node.Task) (any, error) {
 	m, now := Of(t.Node), t.Node.Now()
 	if r.Patient {
 		if r.deadline == 0 {
-			r.deadline = max(now, m.claimedUntil(r.Object, r.Spans[0])) + patience
+			r.deadline = max(now, m.stakedUntil(r.Object, r.Spans[0])) + patience
 		}
-		if now < r.deadline && (slices.ContainsFunc(m.holds.held, r.pinned) || m.claimedUntil(r.Object, r.Spans[0]) > now) {
+		if now < r.deadline && (slices.ContainsFunc(m.holds.held, r.pinned) || m.stakedUntil(r.Object, r.Spans[0]) > now) {
 			m.holds.released.Wait(t)
 			return nil, t.WakeAt(r.deadline)
 		}

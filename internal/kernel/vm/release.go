@@ -21,22 +21,22 @@ type release struct {
 // smallRange is the most pages that are sent one way or the other to save a round trip.
 const smallRange = 4
 
-// lend counts a grant, at the home.
-func (o *Object) lend(to node.ID) {
+// countGrant is for the home.
+func (o *Object) countGrant(to node.ID) {
 	if o.space == nil {
 		return
 	}
-	if o.lent == nil {
-		o.lent = map[node.ID]uint64{}
+	if o.granted == nil {
+		o.granted = map[node.ID]uint64{}
 	}
-	o.lent[to]++
+	o.granted[to]++
 }
 
 // release gives up what an unmap or a protect of [start, end) would recall, if that is cheap and no thread
 // is about to use it.
 func (a *arena) release(action Action, start, end uint64) release {
 	o, pages := a.pages, spanOf(start, end)
-	if o.atHome() || action != Unmap && action != Protect || o.memory.claimedUntil(o.id, pages) > a.node().Now() ||
+	if o.atHome() || action != Unmap && action != Protect || o.memory.stakedUntil(o.id, pages) > a.node().Now() ||
 		slices.ContainsFunc(o.memory.holds.held, func(h *hold) bool { return h.page.Object == o.id && pages.has(h.page.Index) }) {
 		return release{}
 	}
@@ -69,7 +69,9 @@ func (o *Object) releasePages(s span) bool {
 }
 
 // holds reports whether the home may leave the caller out of a recall that it begins now.
-func (r release) holds(o *Object, caller node.ID) bool { return r.Made && o.lent[caller] == r.Received }
+func (r release) holds(o *Object, caller node.ID) bool {
+	return r.Made && o.granted[caller] == r.Received
+}
 
 // expectUse asks for a small range that is being protected from afar, right behind the request.
 func (a *arena) expectUse(m *Mapping) {

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*relocate)(nil), (*exchange)(nil), (*parcel)(nil)) }
+func init() { codec.Register((*relocate)(nil), (*exchange)(nil)) }
 
 // relocate is a Remap that concerns more than one arena, served at the root. No one home can make it in
 // one step, so the space is frozen meanwhile, as for a fork: nobody sees the range in both places or in neither.
@@ -97,29 +97,6 @@ func (r *relocate) take(n *node.Node, taken *parcel) {
 	}
 }
 
-// A parcel is the mappings and pages of a range, each in order.
-type parcel struct {
-	Mappings []travelling
-	Pages    []movedPage
-}
-
-// unload takes [start, end) off the front of a parcel whose references are held on n.
-func (p *parcel) unload(n *node.Node, start, end uint64) (front parcel) {
-	for len(p.Mappings) > 0 && p.Mappings[0].Mapping.Start < end {
-		m := p.Mappings[0].Mapping
-		front.Mappings = append(front.Mappings, m.part(max(m.Start, start), min(m.End, end)).export(n))
-		if m.End > end {
-			break
-		}
-		m.release(n)
-		p.Mappings = p.Mappings[1:]
-	}
-	for len(p.Pages) > 0 && p.Pages[0].index < end>>pageShift {
-		front.Pages, p.Pages = append(front.Pages, p.Pages[0]), p.Pages[1:]
-	}
-	return front
-}
-
 type exchangeStep uint8
 
 const (
@@ -170,29 +147,4 @@ func (x *exchange) replace(t *node.Task, a *arena) (taken any, err error) {
 	a.pages.drop(pages)
 	x.Load.unpack(a.pages.space)
 	return taken, nil
-}
-
-// pack adds a copy of a range of which this kernel has every page.
-func (p *parcel) pack(a *arena, start, end uint64) {
-	for _, m := range a.within(start, end) {
-		p.Mappings = append(p.Mappings, m.part(max(m.Start, start), min(m.End, end)).export(a.node()))
-	}
-	for index, page := range a.pages.pages.each(spanOf(start, end)) {
-		if page.frame != nil {
-			p.Pages = append(p.Pages, a.difference(index, page.frame.Bytes))
-		}
-	}
-}
-
-// unpack fills a free range, in arenas that this kernel is home to.
-func (p *parcel) unpack(s *Space) {
-	n := s.memory.node
-	for _, m := range p.Mappings {
-		s.learnArena(m.Mapping.Start>>arenaShift, n.ID).insert(m.arrive(n))
-	}
-	for _, moved := range p.Pages {
-		s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).restore(moved)
-	}
-	s.recount()
-	n.Counters.PageTransfers += uint64(len(p.Pages))
 }

@@ -16,8 +16,8 @@ func init() { codec.Register(findArena{}, claimArenas{}, arenaGrant{}, dropSpace
 //
 // Its root is the kernel in its name, which is the home of every process that uses it. The root says
 // which kernel is home to each arena. An arena's home never changes: a space moves only while one
-// kernel has it all, and then takes a new name (image.go). So all grants and recalls of a page pass
-// through one kernel, in order, and no message can be meant for a home that has left.
+// kernel has it all, and then takes a new name (image.go). So one kernel orders all the grants and recalls
+// of a page, and no message can be meant for a home that has left.
 type Space struct {
 	memory *Memory
 	name   node.Name

@@ -79,7 +79,7 @@ func (v *vacancies) use(index uint64) bool {
 }
 
 // grantHoles tells a kernel that is being refused a mapping the holes of that block.
-// It is for the task whose turn it is.
+// It is for a task that has passed the line.
 func (a *arena) grantHoles(to node.ID, addr uint64) {
 	if len(a.vacancies.listed) >= mostHoles {
 		return
