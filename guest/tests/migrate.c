@@ -141,3 +141,29 @@ CASE(threads_in_flight_at_exit_kill_exec_and_fork) {
         DIES(pid, SIGKILL);
     }
 }
+
+static void *stay(void *unused) {
+    pause();
+    return unused;
+}
+
+/* A page that a thread only reads must not follow it as if written, even from the file's home, which owns it. */
+CASE(a_file_that_a_wanderer_reads_can_still_be_opened) {
+    on_cpu(1);
+    int fd = OK(open("small", O_RDWR | O_CREAT, 0600));
+    CHECK_EQ(write(fd, "rook", 4), 4);
+    volatile char *page = mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, fd, 0);
+    CHECK(page != MAP_FAILED);
+    start_thread(stay, 0); /* so that this one moves alone */
+    on_cpu(2);
+    CHECK_EQ(page[0], 'r');
+    CHECK_EQ(write(fd, "s", 1), 1); /* which leaves the home with the only copy */
+    on_cpu(1);
+    CHECK_EQ(page[0], 'r');
+    on_cpu(3);
+    CHECK_EQ(page[0], 'r');
+    char text[8] = "";
+    on_cpu(4);
+    CHECK_EQ(read(OK(open("small", O_RDONLY)), text, 7), 5);
+    CHECK_STR(text, "rooks");
+}

@@ -118,7 +118,9 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		return
 	}
 	o.pages.at(key.Index).unproven = false
-	x.Recent.add(key, write || p.unproven && o.modeOf(p) == owned, p.unproven)
+	// A page that came to be written still counts as written. But a file's home owns even those that may only be read.
+	write = write || p.unproven && o.modeOf(p) == owned && !(key.Object.isFile() && o.atHome())
+	x.Recent.add(key, write, p.unproven)
 }
 
 // Unpin lets go of the pages that were fetched, once the thread has got on or waits for something else.
