@@ -75,12 +75,9 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 // ISA is what a core has beyond RV64GC, written like "rv64gc_zba_zbb".
 type ISA riscv.Extensions
 
-// extensionNames is in the order of the bits of riscv.Extensions.
-var extensionNames = []string{"zba", "zbb", "zbs", "zicond"}
-
 func (isa ISA) String() string {
 	text := "rv64gc"
-	for bit, name := range extensionNames {
+	for bit, name := range riscv.ExtensionNames {
 		if isa&(1<<bit) != 0 {
 			text += "_" + name
 		}
@@ -99,12 +96,12 @@ func (isa *ISA) UnmarshalText(text []byte) error {
 	}
 	*isa = 0
 	for _, name := range parts[1:] {
-		bit := slices.Index(extensionNames, name)
+		bit := slices.Index(riscv.ExtensionNames, name)
 		switch {
 		case bit >= 0:
 			*isa |= 1 << bit
 		case name != "zicsr" && name != "zifencei": // these are part of G
-			return fmt.Errorf("isa %q has the extension %q, and only %s are known", text, name, strings.Join(extensionNames, ", "))
+			return fmt.Errorf("isa %q has the extension %q, and only %s are known", text, name, strings.Join(riscv.ExtensionNames, ", "))
 		}
 	}
 	return nil

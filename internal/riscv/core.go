@@ -24,6 +24,9 @@ const (
 	Zicond
 )
 
+// ExtensionNames are in the order of their bits.
+var ExtensionNames = []string{"zba", "zbb", "zbs", "zicond"}
+
 // Registers is all the state of a thread that the core knows.
 type Registers struct {
 	F    [32]uint64

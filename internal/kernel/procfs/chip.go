@@ -13,6 +13,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
 )
 
 // The files that describe the chip.
@@ -78,7 +79,7 @@ func cpuinfo(n *node.Node, _ int) string {
 	var blocks []string
 	for id, core := range n.Config.Cores {
 		isa := "rv64imafdc_zicsr_zifencei"
-		for bit, name := range []string{"zba", "zbb", "zbs", "zicond"} {
+		for bit, name := range riscv.ExtensionNames {
 			if core.Extensions&(1<<bit) != 0 {
 				isa += "_" + name
 			}

@@ -1,0 +1,169 @@
+package vm
+
+import (
+	"bytes"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// How a system call reads and writes guest memory. A read may have to wait, and a write never does.
+
+// rest returns the bytes from addr to the end of its page, as a system call would use them.
+func (x *Accessor) rest(addr uint64, access riscv.Access) ([]byte, error) {
+	page, f, err := x.locate(addr, access)
+	switch {
+	case err == node.ErrWait:
+		return nil, err
+	case err != nil:
+		return nil, abi.EFAULT
+	case f != nil:
+		x.Space.memory.modify(f)
+	}
+	return page[addr%PageSize:], nil
+}
+
+// Read fills buf, or returns ErrWait or EFAULT. For more than a few pages, use ReadSome.
+func (x *Accessor) Read(addr uint64, buf []byte) error {
+	for len(buf) > 0 {
+		from, err := x.rest(addr, riscv.Read)
+		if err != nil {
+			return err
+		}
+		n := copy(buf, from)
+		buf, addr = buf[n:], addr+uint64(n)
+	}
+	return nil
+}
+
+// ReadSome reads at least one byte, and as many more as it can without waiting, or fails.
+func (x *Accessor) ReadSome(addr uint64, buf []byte) (int, error) {
+	from, err := x.rest(addr, riscv.Read)
+	if err != nil {
+		return 0, err
+	}
+	done := copy(buf, from)
+	for done < len(buf) {
+		next, ok := x.Space.Resolve(addr+uint64(done), riscv.Read)
+		if !ok {
+			break
+		}
+		done += copy(buf[done:], next.Bytes[:])
+	}
+	x.task.Node.Charge(done)
+	return done, nil
+}
+
+// String reads a C string of fewer than limit bytes. A longer one is ENAMETOOLONG.
+func (x *Accessor) String(addr uint64, limit int) (string, error) {
+	var text []byte
+	for {
+		from, err := x.rest(addr+uint64(len(text)), riscv.Read)
+		if err != nil {
+			return "", err
+		}
+		from = from[:min(len(from), limit-len(text))]
+		if end := bytes.IndexByte(from, 0); end >= 0 {
+			return string(text) + string(from[:end]), nil
+		}
+		if text = append(text, from...); len(text) == limit {
+			return "", abi.ENAMETOOLONG
+		}
+	}
+}
+
+// Word returns four aligned bytes that this step may read and write atomically.
+func (x *Accessor) Word(addr uint64) ([]byte, error) {
+	to, err := x.rest(addr, riscv.Write)
+	if err != nil {
+		return nil, err
+	}
+	return to[:4], nil
+}
+
+// Writable returns nil if the range is mapped for writing, so that data need not be consumed in vain.
+// It may return ErrWait.
+func (x *Accessor) Writable(addr, size uint64) error {
+	if addr+size < addr {
+		return abi.EFAULT
+	}
+	for end := addr + size; addr < end; {
+		_, m, err := x.Space.mapping(x.task, addr, 0)
+		if err == nil {
+			err = x.Space.permit(x.task, m, riscv.Write)
+		}
+		if err == node.ErrWait {
+			return err
+		} else if err != nil {
+			return abi.EFAULT
+		}
+		addr = m.End
+	}
+	return nil
+}
+
+type pendingWrite struct {
+	addr uint64
+	data []byte
+}
+
+// Write never waits. What it cannot do at once it keeps for Flush, which the thread goes through on
+// its way back to the guest.
+func (x *Accessor) Write(addr uint64, data []byte) {
+	x.task.Node.Charge(len(data))
+	for len(data) > 0 && len(x.writes) == 0 {
+		to := x.local(addr)
+		if to == nil {
+			break
+		}
+		n := copy(to, data)
+		data, addr = data[n:], addr+uint64(n)
+	}
+	if len(data) > 0 {
+		x.writes = append(x.writes, pendingWrite{addr, slices.Clone(data)})
+	}
+}
+
+// local returns the bytes from addr to the end of its page if it is private memory that can be written
+// with no message, and otherwise nil.
+func (x *Accessor) local(addr uint64) []byte {
+	a := x.Space.arenaAt(addr)
+	if a == nil {
+		return nil
+	}
+	m := a.find(addr)
+	if m == nil || !m.written || x.Space.permit(nil, m, riscv.Write) != nil {
+		return nil
+	}
+	p := a.pages.pages.get(addr >> pageShift)
+	if a.pages.modeOf(p) != owned || p.frame == nil && m.Source != nil && m.Source.Object != (ObjectID{}) {
+		return nil
+	}
+	to, _ := x.rest(addr, riscv.Write)
+	return to
+}
+
+// Flush finishes the writes. It returns ErrWait, then nil, or EFAULT if any could not be done.
+func (x *Accessor) Flush() error {
+	for len(x.writes) > 0 {
+		w := &x.writes[0]
+		to, err := x.rest(w.addr, riscv.Write)
+		if err == node.ErrWait {
+			return err
+		}
+		n := copy(to, w.data)
+		w.data, w.addr, x.failed = w.data[n:], w.addr+uint64(n), x.failed || err != nil
+		if err != nil || len(w.data) == 0 {
+			x.writes = x.writes[1:]
+		}
+		x.Unpin()
+	}
+	x.writes = nil
+	if x.failed {
+		x.failed = false
+		return abi.EFAULT
+	}
+	return nil
+}
