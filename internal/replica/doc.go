@@ -9,8 +9,8 @@
 //
 // When things fail: a backup notices (watch.go) and takes the kernel over, a restarted seat rejoins
 // (join.go) and gets its kernel back (handback.go), a group without a quorum starts a new epoch
-// (recovery.go), the minority side of a cut stops (majority.go), and a kernel that diverges or
-// panics halts (halt.go).
+// (recovery.go), the minority side of a cut stops (majority.go, quarantine.go), and a kernel that
+// diverges (digest.go) or panics halts (halt.go).
 //
 // docs/design.md states the rules, spec/ checks them, and docs/survival.md follows a take-over
 // through this code.

@@ -85,8 +85,8 @@ func (m *majority) covers(t int64) bool {
 	return m.n.cfg.Layout.Kernels <= maxSeats || t-m.stamp < majorityLease
 }
 
-// relayed takes a stamp, another instance's or that of this one's own roll call. One from a clock that is ahead is of no use. One that is
-// timely ends a run of late answers, whichever way it came.
+// relayed takes a stamp, another instance's or that of this one's own roll call. One from a clock that is
+// ahead is of no use. One that is timely ends a run of late answers, whichever way it came.
 func (m *majority) relayed(stamp int64) {
 	if stamp > m.stamp && stamp <= m.n.now {
 		m.stamp = stamp

@@ -13,7 +13,8 @@
 // that is there, and thereby every name that is not. So a compiler's probes for headers cost one round
 // trip for each directory, and making an object file disturbs none of those who probe.
 //
-// Where files are short-lived, the kernel that makes one is lent its name, and renames and removes it with no message.
+// Where files are short-lived, the kernel that makes one is lent its name, and renames and removes it with
+// no message (loan.go).
 //
 // A task holds at most two names, the two of a rename, and waits for the second only if it sorts
 // after the first. Where else it would have to wait for a name, it lets go and starts again.
@@ -24,4 +25,7 @@
 // A file of the base has no inode until it is wanted: while the grant of its name shows no change, any
 // kernel reads it from the base. An inode lives while it has a link, is open anywhere, or is granted to
 // a kernel, which may therefore open it without a word.
+//
+// To follow a call, start at Path (walk.go). lookup.go has the grants of names, claim.go what every change of a
+// name goes through, and attributes.go and edit.go the same for inodes.
 package fs

@@ -3,7 +3,8 @@
 // own load, and on figures that ride on messages.
 //
 // To follow a migration: Departure.Step (depart.go) decides to go, seek.Serve (seek.go) reserves room at
-// the destination, and handOff (migrate.go) sends the thread in one message.
+// the destination, and handOff (migrate.go) sends the thread in one message. churn.go makes moves for their
+// own sake, when the chip file asks for them.
 package sched
 
 import (

@@ -1,12 +1,3 @@
-// Package vm is memory: frames, the objects that hold pages, and address spaces.
-//
-// Every page that can change belongs to an Object: a file, or the private memory of one arena of an
-// address space. The object's home keeps its page directory, and grants each page to one writer or to
-// any number of readers (acquire.go). An arena's home also orders the changes to its mappings, and
-// grants copies of them (arena.go). A kernel lets the core use a page only while it holds both.
-//
-// To follow a munmap: Change.Step (change.go) takes it to the arena's home, edit.Serve applies it,
-// and Object.reclaim (reclaim.go) first takes the range back from the kernels that hold any of it.
 package vm
 
 import (

@@ -1,0 +1,22 @@
+// Package vm is memory: frames, the objects that hold pages, and address spaces.
+//
+// Every page that can change belongs to an Object: a file, or the private memory of one arena of an
+// address space. The object's home keeps its page directory, and grants each page to one writer or to
+// any number of readers (acquire.go). An arena's home also orders the changes to its mappings, and
+// grants copies of them (arena.go). A kernel lets the core use a page only while it holds both.
+//
+// # Where things are
+//
+//   - Records: object.go, table.go and frame.go for pages; space.go, arena.go, mapping.go and source.go for
+//     address spaces; file.go for a file's pages at its home.
+//   - An access: locate.go finds the page, accessor.go waits for it, and copy.go serves system calls.
+//   - A change: change.go, remap.go and relocate.go, heap.go, and cut.go for truncates. Each first takes its range back
+//     from those who hold any of it, with reclaim.go. To follow a munmap, start at Change.Step.
+//   - A whole space: build.go makes one, fork.go copies one, and image.go and parcel.go move one.
+//   - Progress under contention: hold.go and retry.go. Asking ahead: prefetch.go, program.go, ahead.go and follow.go.
+//   - Sleeping on a word: futex.go.
+//
+// The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go,
+// consign.go, sublet.go, release.go, offer.go, vacancy.go and errand.go. docs/architecture.md lists them.
+// Audit (audit.go) states what must hold in spite of them all.
+package vm
