@@ -69,7 +69,7 @@ var plantedBugs = []struct {
 		edit("replica/majority.go", "t-m.stamp < majorityLease", "true"),
 	}},
 	{"skipping a holder in the recall of a mapping", "--kernels 5 --faults=", "promise 2.*mapping", []rig.Edit{
-		edit("kernel/vm/change.go", "\treturn holders, nil", "\treturn holders[min(1, len(holders)):], nil"),
+		edit("kernel/vm/reclaim.go", "\treturn holders, nil", "\treturn holders[min(1, len(holders)):], nil"),
 	}},
 	{"skipping a holder in a revoke", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
 		edit("kernel/caps/grant.go", "range holders {", "range holders[min(1, len(holders)):] {"),
