@@ -12,8 +12,7 @@
 //
 // home.go and holder.go follow acquire.go, handover.go, follow.go, consign.go, reclaim.go, release.go, offer.go,
 // vacancy.go, futex.go and arena.go, under the same names. Not modelled: the time of a hold or a claim, which only
-// delays a recall as a pin does; ranges of several pages; fork; sublets, which the home sees as a holder that is slow
-// to answer, and which TestSubletPagesComeBack races on the real code.
+// delays a recall as a pin does; ranges of several pages; fork.
 package pages
 
 import (

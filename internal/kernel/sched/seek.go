@@ -28,10 +28,9 @@ const (
 type seek struct {
 	Process proc.Address
 	// Join says that the thread will come without its process.
-	Join      bool
-	Landmarks vm.Landmarks
-	Affinity  node.Set
-	Needs     riscv.Extensions
+	Join     bool
+	Affinity node.Set
+	Needs    riscv.Extensions
 	// Load is the load of the kernel that the thread would leave, with it, or 0 if it goes however busy
 	// the other is.
 	Load int
@@ -81,7 +80,6 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 			s.unreserve(r.reservation)
 			return offer{Seen: r.Seen}, nil
 		}
-		r.Landmarks.Fetch(n)
 	}
 	return offer{r.reservation, r.Seen}, nil
 }
@@ -171,9 +169,6 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 		r = &seek{
 			Process: p.Address(), Join: search.join, Affinity: w.affinity, Needs: t.Needs, Load: w.load,
 			Seen: []sighting{{Kernel: n.ID}},
-		}
-		if search.join {
-			r.Landmarks = t.Mem.Landmarks()
 		}
 		var found bool
 		if first, found = Of(n).choose(r); !found {

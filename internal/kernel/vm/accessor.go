@@ -113,7 +113,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 	o.pages.at(key.Index).unproven = false
 	// A page that came to be written still counts as written. But a file's home owns even those that may only be read.
 	write = write || p.unproven && o.modeOf(p) == owned && !(key.Object.isFile() && o.atHome())
-	x.Recent.add(key, write, p.unproven)
+	x.Recent.add(key, write)
 }
 
 // Unpin lets go of the pages that were fetched, once the thread has got on or waits for something else.

@@ -218,7 +218,7 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 	}
 	o.flush(span{index, index + 1})
 	if p.mode == owned { // losing the read copy that is left of it says nothing new
-		p.migratory, p.guessed, p.slept = p.frame != nil && !p.guessed, false, false
+		p.migratory, p.guessed = p.frame != nil && !p.guessed, false
 	}
 	if p.frame != nil {
 		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
@@ -290,11 +290,6 @@ func (r recallPage) Serve(t *node.Task) (any, error) {
 		}
 		r.Promised = false
 		return t.Become(r)
-	}
-	if o != nil {
-		if err := o.endSublets(t, span{r.Page.Index, r.Page.Index + 1}); err != nil {
-			return nil, err
-		}
 	}
 	if !m.has(r.Page, shared) {
 		return nil, nil // it was given up, or the whole range was recalled while this waited

@@ -12,7 +12,7 @@ import (
 // every kernel at one moment, so it is for tests.
 //
 //   - Each page has one owner, or only readers, whose copies are equal.
-//   - Each copy of a page or of a mapping is known to its home, or to a landlord that is.
+//   - Each copy of a page or of a mapping is known to its home.
 //   - No copy of a mapping allows what its home does not, and no known hole is mapped.
 func Audit(nodes []*node.Node) error {
 	for _, n := range nodes {
@@ -61,23 +61,13 @@ func (m *Memory) peek(id ObjectID) *Object {
 }
 
 func auditPages(nodes []*node.Node, o, home *Object) error {
+	me := o.memory.node.ID
 	for index, p := range o.pages.each(everything) {
 		if p.mode == absent {
 			continue
 		}
-		line, me, tenure := home.pages.get(index).line, o.memory.node.ID, p.tenure
-		if p.tenancy == guest {
-			me = o.trails[index].Landlord
-			owner := Of(nodes[me]).peek(o.id)
-			if owner == nil {
-				continue // the space has ended
-			}
-			let := owner.pages.get(index)
-			if tenure = let.tenure; let.tenancy < landlord {
-				return fmt.Errorf("it is the guest of page %#x, which kernel %d has not sublet", index, me)
-			}
-		}
-		passing := line != nil && line.passers.Has(me) && tenure < line.tenure
+		line := home.pages.get(index).line
+		passing := line != nil && line.passers.Has(me) && p.tenure < line.tenure
 		taken := line != nil && line.offered && p.mode == shared && home.arena().offers.holders.Has(me)
 		if listed := passing || taken || line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
 			return fmt.Errorf("the home does not know of this copy of page %#x", index)

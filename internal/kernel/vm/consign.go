@@ -8,7 +8,7 @@ import (
 )
 
 // The pages that a thread has been writing go after it through their homes, in one message to each home and
-// one from there, and the destination does not have to ask. Those that have done so before are sublet instead.
+// one from there, and the destination does not have to ask.
 //
 // Invariant: the home lists the new holder before it sends a page on, and sends none on that it is recalling.
 // So a page that is passed on is no different from one that was given up, and then granted on a guess.
@@ -45,21 +45,12 @@ type passedPage struct {
 func (x *Accessor) Consign(to node.ID) WorkingSet {
 	m, w := x.Space.memory, x.Recent
 	var shipments []*shipment
-	var straight sublet
 	for i := range w.touches {
 		t := &w.touches[i]
 		if t.passed = t.write && m.has(t.page, owned) && m.holds.find(t.page) == nil; !t.passed {
 			continue
 		}
-		home, o := t.page.Object.home, m.object(t.page.Object)
-		if home == to && o.evict(t.page.Index) {
-			t.passed = false // the home has its own way to get it
-			continue
-		}
-		if home != to && o.maySublet(*t) {
-			straight.add(o, t.page.Index)
-			continue
-		}
+		home := t.page.Object.home
 		at := slices.IndexFunc(shipments, func(s *shipment) bool { return s.Home == home })
 		if at < 0 {
 			at, shipments = len(shipments), append(shipments, &shipment{consignment: consignment{m.node.NewName(), home}, To: to})
@@ -67,7 +58,6 @@ func (x *Accessor) Consign(to node.ID) WorkingSet {
 		}
 		shipments[at].Pages = append(shipments[at].Pages, m.wrap(t.page))
 	}
-	straight.send(m, to)
 	for _, s := range shipments {
 		if s.Home == m.node.ID {
 			s.sendOwn(m)

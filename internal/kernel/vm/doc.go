@@ -17,6 +17,6 @@
 //   - Sleeping on a word: futex.go.
 //
 // The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go,
-// consign.go, sublet.go, release.go, offer.go, vacancy.go and errand.go. docs/architecture.md lists them.
+// consign.go, release.go, offer.go, vacancy.go and errand.go. docs/architecture.md lists them.
 // Audit (audit.go) states what must hold in spite of them all.
 package vm

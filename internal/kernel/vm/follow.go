@@ -17,26 +17,24 @@ type WorkingSet struct {
 type touch struct {
 	page  pageKey
 	write bool
-	// followed says that the page came here with the thread.
-	followed bool
 	// passed says that the page has been sent after the thread (consign.go).
 	passed bool
 }
 
 const workingSetPages = 64
 
-func (w *WorkingSet) add(key pageKey, write, followed bool) {
+func (w *WorkingSet) add(key pageKey, write bool) {
 	for i := range w.touches {
 		if t := &w.touches[i]; t.page.Index == key.Index && t.page == key {
-			t.write, t.followed = t.write || write, t.followed && followed
+			t.write = t.write || write
 			return
 		}
 	}
 	if len(w.touches) < workingSetPages {
-		w.touches = append(w.touches, touch{page: key, write: write, followed: followed})
+		w.touches = append(w.touches, touch{page: key, write: write})
 		return
 	}
-	w.touches[w.next] = touch{page: key, write: write, followed: followed}
+	w.touches[w.next] = touch{page: key, write: write}
 	w.next = (w.next + 1) % workingSetPages
 }
 

@@ -87,13 +87,6 @@ type Sight struct {
 // Sight is for a FutexWait, in the step in which its word is checked.
 func (k FutexKey) Sight(n *node.Node) Sight {
 	p := k.page(n)
-	if k.Home() != n.ID && p.mode == owned {
-		o, index := Of(n).object(k.object), k.offset>>pageShift
-		if o.evict(index) { // A guest's copy is as old as can be. If that is too old, the next must not be a guest's.
-			return Sight{Far: true}
-		}
-		o.pages.at(index).slept = true
-	}
 	return Sight{k.Home() != n.ID && p.mode != absent, p.tenure}
 }
 

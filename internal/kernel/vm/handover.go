@@ -84,9 +84,6 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 	if err := o.awaitTenure(t, h.Page.Index, h.Tenure); err != nil {
 		return nil, err
 	}
-	if err := o.endSublets(t, span{h.Page.Index, h.Page.Index + 1}); err != nil {
-		return nil, err
-	}
 	p, holds := o.pages.at(h.Page.Index), &o.memory.holds
 	if h.Next != 0 && p.mode == owned && !h.urgent {
 		if err := holds.wait(t, h.Page); err != nil {

@@ -146,9 +146,6 @@ func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena,
 	if m := a.takeUp(addr); m != nil {
 		return a, m, nil
 	}
-	if a.pages.pages.get(addr>>pageShift).tenancy == guest {
-		access = 0 // the page is here already
-	}
 	return a, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access, a.wantsOffer(access)})
 }
 

@@ -38,7 +38,6 @@ type Object struct {
 	// passing are the requests to hand pages over that wait here, and arrivals all that wait for a tenure.
 	passing  []*handOver
 	arrivals node.Queue
-	trails   map[uint64]trail
 
 	// The rest is kept at the home.
 

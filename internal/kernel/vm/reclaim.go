@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"cmp"
 	"slices"
 
 	"rookery/internal/codec"
@@ -156,11 +155,6 @@ func (r *recallRange) Serve(t *node.Task) (any, error) {
 	if o := m.object(r.Object); o != nil {
 		if err := r.clearChains(t, o); err != nil {
 			return nil, err
-		}
-		if r.Pages != leavePages {
-			if err := cmp.Or(o.endSublets(t, r.Spans[0]), o.endSublets(t, r.Spans[1])); err != nil {
-				return nil, err
-			}
 		}
 		r.giveUp(t, o)
 	}

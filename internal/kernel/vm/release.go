@@ -53,7 +53,7 @@ func (o *Object) releasePages(s span) bool {
 		if p.mode == owned {
 			count++
 		}
-		if count > smallRange || p.tenancy != ordinary || p.kept && p.mode != owned {
+		if count > smallRange || p.kept && p.mode != owned {
 			return false
 		}
 	}

@@ -167,14 +167,6 @@ func (s *story) describe(body any) string {
 		return "I give up " + s.content(b.returnedPage)
 	case *shipment:
 		return fmt.Sprintf("I give up %s, for k%d", s.contents(b.Pages), b.To)
-	case *sublet:
-		var pages []passedPage
-		for _, p := range b.Pages {
-			pages = append(pages, passedPage{Page: p.Page, Data: p.Data})
-		}
-		return fmt.Sprintf("%s, which is k%d's", s.contents(pages), b.Pages[0].Landlord)
-	case wantBack:
-		return s.names[b.Page] + " is wanted back"
 	case *delivery:
 		return fmt.Sprintf("for the thread: write %s, with %d mappings", s.contents(b.Pages), len(b.Mappings))
 	case *recallRange:

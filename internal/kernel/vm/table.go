@@ -32,10 +32,6 @@ type page struct {
 	// is the last tenure that the home had granted, of any page.
 	tenure uint64
 	mode   mode
-	// tenancy tells whether the page has been sublet, by this kernel or to it (sublet.go). It is not sublet while a
-	// request to sleep on it may be on its way, which slept says.
-	tenancy tenancy
-	slept   bool
 	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
 	// thread's working set.
 	unproven bool
