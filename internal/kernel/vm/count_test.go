@@ -146,7 +146,7 @@ func TestToursAndHolesSaveRoundTrips(t *testing.T) {
 		want("trying them", each(regions, ErrUnmapped, load(2)), 1-round)
 		r.threads[2].Space.tour.end()
 	}
-	for _, trips := range []int{1, 1, 0} { // kernel 2 no longer tries them
+	for _, trips := range []int{1, 1, 1, 0} { // kernel 2 no longer tries them
 		want("mapping", each(1, nil, fill), trips)
 		each(1, nil, load(2))
 		each(1, nil, unmap)

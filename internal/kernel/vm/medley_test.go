@@ -42,6 +42,7 @@ type medley struct {
 	players []*player
 	slots   []*slot
 	stores  uint32
+	stalled nodetest.Link
 
 	file       *Object
 	truncating bool
@@ -107,7 +108,7 @@ func (m *medley) step() {
 	case choice == 0:
 		m.pass(m.Nodes[m.random.IntN(4)], node.Millisecond)
 	case choice < 16+int(m.seed%5)*4:
-		m.DeliverAny(m.random)
+		m.deliver()
 	default:
 		if p := m.players[m.random.IntN(len(m.players))]; p.Accessor != nil && (p.call == nil || p.call.Done) {
 			m.act(p)
@@ -116,6 +117,22 @@ func (m *medley) step() {
 	m.observe()
 	err := Audit(m.Nodes)
 	m.require(err == nil, "%v", err)
+}
+
+// deliver holds one link back, in two seeds of three, so that whole conversations can overtake a message.
+func (m *medley) deliver() {
+	if m.seed%3 == 0 {
+		m.DeliverAny(m.random)
+		return
+	}
+	if m.random.IntN(60) == 0 {
+		m.stalled = nodetest.Link{From: node.ID(m.random.IntN(4)), To: node.ID(m.random.IntN(2))}
+	}
+	for _, i := range m.random.Perm(16) {
+		if link := (nodetest.Link{From: node.ID(i / 4), To: node.ID(i % 4)}); link != m.stalled && m.DeliverNext(link) {
+			return
+		}
+	}
 }
 
 // pass lets time go by on an idle kernel.
@@ -361,6 +378,9 @@ func (m *medley) fork(p *player) {
 
 // sleep has a thread of its own sleep on whatever the futex's word is.
 func (m *medley) sleep(p *player) {
+	if m.word <= uint32(m.seed%7) && m.random.IntN(2) == 0 {
+		m.stalled = nodetest.Link{From: p.on, To: 1}
+	}
 	x, saw := NewAccessor(p.Space, nil), new(uint32)
 	m.sleepers = append(m.sleepers, napper{saw: saw, call: m.Start(p.on, func(t *node.Task, ask *node.Ask) (any, error) {
 		if x.task = t; ask.Begun() {
@@ -379,7 +399,11 @@ func (m *medley) sleep(p *player) {
 }
 
 // signal changes the futex's word. The wake comes later, and perhaps from another kernel.
+// There are few, since each would make up for the ones before.
 func (m *medley) signal(p *player) {
+	if m.word > uint32(m.seed%7) || m.stalled.To != 1 && m.seed%3 != 0 {
+		return
+	}
 	m.begin(p, func(*node.Task, *node.Ask) error {
 		page, err := m.instruction(p, m.common, riscv.Write)
 		if err == nil {

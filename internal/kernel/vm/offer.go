@@ -46,6 +46,8 @@ type tour struct {
 	faults, offers int
 	// wariness grows when offers go unused.
 	wariness int
+	// useful counts the offers that were taken from, since every arena was last asked.
+	useful int
 }
 
 const (
@@ -58,6 +60,9 @@ const (
 	mostOpen    = 4 * mostOffered
 )
 
+// proven reports that the last tour was a long one, so that the next need not begin slowly.
+func (w *tour) proven() bool { return w.useful >= 2*offersBeforeAll }
+
 func (w *tour) end() { w.faults, w.offers = 0, 0 }
 
 // wantsOffer notes that a mapping must be fetched, and reports whether to ask for the next ones too.
@@ -67,7 +72,7 @@ func (a *arena) wantsOffer(access riscv.Access) bool {
 		return false
 	}
 	w.faults++
-	return w.faults > faultsBeforeOffers+w.wariness && !a.offers.asked
+	return (w.proven() || w.faults > faultsBeforeOffers+w.wariness) && !a.offers.asked
 }
 
 // canOffer reports whether a mapping is small and plain, and nobody is writing it from afar or about to.
@@ -151,9 +156,10 @@ func (g offerGrant) Deliver(n *node.Node, _ node.ID) {
 	if s == nil || len(g.Mappings) == 0 {
 		return
 	}
-	if s.tour.offers++; s.tour.offers != offersBeforeAll {
+	if s.tour.offers++; s.tour.offers != offersBeforeAll && !s.tour.proven() {
 		return
 	}
+	s.tour.faults, s.tour.offers, s.tour.useful = max(s.tour.faults, faultsBeforeOffers), offersBeforeAll, 0
 	var b batch
 	for _, a := range s.arenas {
 		if !a.pages.atHome() && len(a.offers.open) == 0 && !a.offers.asked && a.pages.id != g.Arena {
@@ -233,7 +239,7 @@ func (r recallOffer) Serve(t *node.Task) (any, error) {
 	}
 	answer, w := takenUp{r.Arena, t.Node.ID, a.offers.taken}, &a.pages.space.tour
 	if w.wariness += 2 * faultsBeforeOffers; len(answer.Mappings) > 0 {
-		w.wariness = 0
+		w.wariness, w.useful = 0, w.useful+1
 		a.pages.received++ // not before, or it could make up for a grant that is on its way
 	}
 	a.offers.open, a.offers.taken = nil, nil

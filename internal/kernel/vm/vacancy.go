@@ -2,6 +2,7 @@ package vm
 
 import (
 	"slices"
+	"sort"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -9,7 +10,7 @@ import (
 
 // "Nothing is mapped there" is a grant too, for programs that fault on purpose. A kernel that has been
 // refused a mapping is told the holes around it, and from then on keeps as holes what is unmapped under it.
-// The price is a recall when something is mapped nearby, so that ends as soon as the holes go unused.
+// The price is a recall when something is mapped nearby, so that ends when the holes go unused.
 //
 // Invariant: a hole that a kernel knows lies in a vacancy that lists it, and nothing is mapped in the hole
 // until the vacancy has been recalled.
@@ -27,15 +28,17 @@ type vacancies struct {
 	// At the home: the runs, which do not touch, and the kernels that have a use for holes.
 	listed  []vacancy
 	probers node.Set
-	// Elsewhere: the holes, by where they start, and whether one has been used since the last recall.
+	// Elsewhere: the holes, in order and apart, and how many recalls there have been since one was used.
 	holes []span
-	used  bool
+	idle  int
 }
 
 const (
 	blockPages = 512
 	// mostHoles bounds both lists. Beyond it, kernels ask the home as if there were no such grants.
 	mostHoles = 1024
+	// A kernel that lags may see one recall more before it gets to use its holes.
+	mostIdle = 2
 )
 
 func (s span) blocks() span {
@@ -58,24 +61,30 @@ func (v *vacancies) list(s span, holders node.Set) {
 	v.listed = append(v.listed, joined)
 }
 
-func (v *vacancies) search(index uint64) (int, bool) {
-	return slices.BinarySearchFunc(v.holes, index, func(hole span, index uint64) int { return int(hole.First) - int(index) })
+// search returns the place of the first hole that ends after a page.
+func (v *vacancies) search(index uint64) int {
+	return sort.Search(len(v.holes), func(i int) bool { return v.holes[i].End > index })
 }
 
 func (v *vacancies) learn(hole span) {
-	if i, found := v.search(hole.First); found {
-		v.holes[i].End = max(v.holes[i].End, hole.End)
-	} else if len(v.holes) < mostHoles {
-		v.holes = slices.Insert(v.holes, i, hole)
+	first := v.search(hole.First)
+	last := first
+	for ; last < len(v.holes) && v.holes[last].overlaps(hole); last++ {
+		hole = span{min(hole.First, v.holes[last].First), max(hole.End, v.holes[last].End)}
+	}
+	if last > first || len(v.holes) < mostHoles {
+		v.holes = slices.Replace(v.holes, first, last, hole)
 	}
 }
 
 // use reports whether a page is known to be unmapped.
 func (v *vacancies) use(index uint64) bool {
-	i, found := v.search(index)
-	found = found || i > 0 && v.holes[i-1].has(index)
-	v.used = v.used || found
-	return found
+	i := v.search(index)
+	if i == len(v.holes) || !v.holes[i].has(index) {
+		return false
+	}
+	v.idle = 0
+	return true
 }
 
 // grantHoles tells a kernel that is being refused a mapping the holes of that block.
@@ -110,7 +119,7 @@ func (g holeGrant) Deliver(n *node.Node, _ node.ID) {
 		for _, hole := range g.Holes {
 			a.vacancies.learn(hole)
 		}
-		a.vacancies.used = true // the refusal stands for a use
+		a.vacancies.idle = 0 // the refusal stands for a use
 	}
 }
 
@@ -146,10 +155,9 @@ func (r recallHoles) Serve(t *node.Task) (any, error) {
 	}
 	v := &a.vacancies
 	v.holes = slices.DeleteFunc(v.holes, r.Pages.overlaps)
-	if !v.used {
+	if v.idle++; v.idle > mostIdle {
 		return holesUnused{r.Arena, t.Node.ID}, nil
 	}
-	v.used = false
 	return nil, nil
 }
 
