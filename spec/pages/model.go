@@ -10,9 +10,9 @@
 // more than the last change to have returned, or knows a hole where the last has mapped, and no wake is missed.
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
-// home.go and holder.go follow acquire.go, handover.go, follow.go, consign.go, reclaim.go, release.go, offer.go,
-// vacancy.go, futex.go and arena.go, under the same names. Not modelled: the time of a hold or a claim, which only
-// delays a recall as a pin does; ranges of several pages; fork.
+// home.go and holder.go follow acquire.go, recall.go, handover.go, follow.go, consign.go, reclaim.go, release.go,
+// offer.go, vacancy.go, futex.go and arena.go, under the same names. Not modelled: the time of a hold or a stake,
+// which only delays a recall as a pin does; ranges of several pages; fork.
 package pages
 
 import (

@@ -21,23 +21,23 @@ type consignment struct {
 	Home node.ID
 }
 
-// lent is the bytes of a page in a notice, which are not copied: they are good only until it has been delivered.
-type lent struct{ bytes []byte }
+// uncopied is the bytes of a page in a notice, which are not copied: they are good only until it has been delivered.
+type uncopied struct{ bytes []byte }
 
 // Encode implements codec.Custom.
-func (l *lent) Encode(e *codec.Encoder) { e.Bytes(l.bytes) }
+func (u *uncopied) Encode(e *codec.Encoder) { e.Bytes(u.bytes) }
 
 // Decode implements codec.Custom.
-func (l *lent) Decode(d *codec.Decoder) {
-	if l.bytes = d.Bytes(); len(l.bytes) == 0 {
-		l.bytes = nil
+func (u *uncopied) Decode(d *codec.Decoder) {
+	if u.bytes = d.Bytes(); len(u.bytes) == 0 {
+		u.bytes = nil
 	}
 }
 
 type passedPage struct {
 	Page   pageKey
 	Tenure uint64
-	Data   lent
+	Data   uncopied
 }
 
 // Consign gives up the pages of a leaving thread's working set that it has written and this kernel owns. It

@@ -2,8 +2,9 @@
 //
 // Every page that can change belongs to an Object: a file, or the private memory of one arena of an
 // address space. The object's home keeps its page directory, and grants each page to one writer or to
-// any number of readers (acquire.go). An arena's home also orders the changes to its mappings, and
-// grants copies of them (arena.go). A kernel lets the core use a page only while it holds both.
+// any number of readers (acquire.go), and takes it back from them (recall.go). An arena's home also orders the
+// changes to its mappings, and grants copies of them (arena.go).
+// A kernel lets the core use a page only while it holds both.
 //
 // # Where things are
 //

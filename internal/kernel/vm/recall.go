@@ -1,0 +1,65 @@
+package vm
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(recallPage{}, returnedPage{}) }
+
+// recallPage takes a page back from a holder, which may Keep a copy to read.
+type recallPage struct {
+	Page pageKey
+	Keep bool
+	// Tenure is 0 for a reader. If it is only Promised, the page may be behind this recall.
+	Tenure   uint64
+	Promised bool
+}
+
+func (r recallPage) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	o := m.object(r.Page.Object)
+	if o != nil && r.Promised {
+		if err := o.awaitTenure(t, r.Page.Index, r.Tenure); err != nil {
+			return nil, err
+		}
+		r.Promised = false
+		return t.Become(r)
+	}
+	if !m.has(r.Page, shared) {
+		return nil, nil // it was given up, or the whole range was recalled while this waited
+	}
+	p := o.pages.at(r.Page.Index)
+	if p.mode == owned && p.tenure != r.Tenure {
+		return nil, nil // and has since been handed here anew
+	}
+	if err := m.holds.wait(t, r.Page); err != nil {
+		return nil, err
+	}
+	var answer any
+	if p.mode == owned {
+		answer = returnedPage{r.Page, p.frame.data()}
+	}
+	keep := absent
+	if r.Keep {
+		keep = shared
+	}
+	o.demote(r.Page.Index, p, keep)
+	return answer, nil
+}
+
+// returnedPage brings an owner's copy home. The home keeps it at once, so it is not lost if the request
+// that caused the recall has been abandoned.
+type returnedPage struct {
+	Page pageKey
+	Data []byte
+}
+
+func (r returnedPage) Install(n *node.Node) {
+	m := Of(n)
+	if o := m.object(r.Page.Object); o != nil && r.Data != nil {
+		o.setFrame(o.pages.at(r.Page.Index), o.frameOf(r.Page.Index, r.Data))
+	}
+}
+
+func (r returnedPage) Deliver(n *node.Node, _ node.ID) { r.Install(n) }
