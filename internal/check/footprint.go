@@ -3,7 +3,6 @@ package check
 import (
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"rookery/internal/rig"
@@ -25,22 +24,19 @@ func (b *breaker) weigh() {
 	}
 	b.weighAt = b.now() + time.Minute
 	f := Footprint{Seconds: b.now().Round(time.Second).Seconds()}
+	var memory, disk int64
 	for _, in := range b.chip.Status(b.ctx).Instances {
 		// What cannot be read has just gone, and weighs nothing.
-		rollup, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", in.PID))
-		_, rest, _ := strings.Cut(string(rollup), "\nPss:")
-		var kib int64
-		_, _ = fmt.Sscan(rest, &kib)
 		open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", in.PID))
-		f.MemoryMiB, f.OpenFiles = f.MemoryMiB+kib, f.OpenFiles+len(open)
+		memory, f.OpenFiles = memory+rig.Resident(in.PID), f.OpenFiles+len(open)
 		paths, _ := rig.FilesIn(in.Dir)
 		for _, path := range paths {
 			if info, err := os.Stat(in.Dir + path); err == nil {
-				f.DiskMiB += info.Size()
+				disk += info.Size()
 			}
 		}
 	}
-	f.MemoryMiB, f.DiskMiB = f.MemoryMiB>>10, f.DiskMiB>>20
+	f.MemoryMiB, f.DiskMiB = memory>>20, disk>>20
 	b.say("the chip takes %d MiB of memory, %d MiB of disk and %d open files", f.MemoryMiB, f.DiskMiB, f.OpenFiles)
 	b.record(func(h *History) { h.Footprints = append(h.Footprints, f) })
 }

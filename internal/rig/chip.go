@@ -167,11 +167,16 @@ func (s Status) readHostCPU() time.Duration {
 // HostMemory is the bytes that the living instances have resident, with shared pages counted once.
 func (s Status) HostMemory() (total int64) {
 	for _, instance := range s.Instances {
-		rollup, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", instance.PID))
-		_, rest, _ := strings.Cut(string(rollup), "\nPss:")
-		var kib int64
-		fmt.Sscan(rest, &kib)
-		total += kib << 10
+		total += Resident(instance.PID)
 	}
 	return total
+}
+
+// Resident is a process's share of the host's memory, in bytes, or 0 if it has gone.
+func Resident(pid int) int64 {
+	rollup, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
+	_, rest, _ := strings.Cut(string(rollup), "\nPss:")
+	var kib int64
+	fmt.Sscan(rest, &kib)
+	return kib << 10
 }
