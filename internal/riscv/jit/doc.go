@@ -3,7 +3,7 @@
 // It translates whole units, never single blocks: all the text of an immutable file, once for every
 // process on the host (file.go, cache.go), or one page of code that can change, for one core
 // (arena.go). A unit is linked inside with direct jumps, and is never patched, so generated code is
-// never writable while it can be executed.
+// never writable while it can be executed. A copy of code that could change may stand in for a file (keep.go).
 //
 // A unit is made in these steps:
 //
@@ -13,7 +13,9 @@
 //   - port.go lets traces go to each other without counting instructions on the way.
 //   - region.go decodes from one label to the next, and fuses pairs of instructions.
 //   - group.go finds the loads and stores of a region that can share one look at the TLB.
-//   - emit*.go write the host's instructions, with the rare paths out of line.
+//   - bounds.go finds those that need no test against the window.
+//   - emit*.go write the host's instructions, with the rare paths out of line; x86.go encodes them.
+//   - shorten.go gives the near jumps of traces their short form.
 //   - unit.go runs those steps in parallel, and links the pieces.
 //
 // A text has two translations. Plain code looks each address up in the TLB. Direct code leaves that to
