@@ -29,7 +29,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [encoders.md](encoders.md): the encoders of messages and checkpoints are generated at first use.
 - [homes-that-move.md](homes-that-move.md): a home moves only when nobody else holds anything of it.
 - [placement.md](placement.md): where a new process goes.
-- [hand-off.md](hand-off.md): a thread's pages follow it eagerly.
+- [hand-off.md](hand-off.md): a thread's pages follow it eagerly: pulled, pushed or sublet.
 - [hot-pages-options.md](hot-pages-options.md): a hot page can be held, have its threads gathered, or stay at home.
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
 - [hand-overs.md](hand-overs.md): a page goes straight from owner to owner, and what that broke.

@@ -44,6 +44,10 @@ exit and wait costs 95 µs where it starts (`experiments/episodes`, on a shared 
 more, the hand-off, and the news of its end, and the parent waits for them all. So a new program first runs for 32,768 ticks, which costs
 less than the move would, and is placed only if it is still there. That is the usual answer to renting or buying: at worst it pays for both.
 
+Giving every program a trial made `build` a fifth slower: 12.7 and 12.1 s against 10.1 and 10.3, with 13% more CPU. A dynamically linked program cannot
+even be loaded in that time, so now only static ones have a trial (1af2a98), and `build` took 8.37 s against 9.00 for the code before all this. A change to the
+balancer (788b6be) came in between, so we do not know for certain which mended it.
+
 ## Moves at a forced rate
 `day` asks the balancer for 5,000 moves a second. Each was an ordinary search, and that was wrong in two ways.
 
@@ -53,6 +57,11 @@ less than the move would, and is placed only if it is still there. That is the u
 
 Now each kernel has one partner for three quarters of a second, chosen from the clock so that each is the partner of exactly one. It reserves
 room there once, and each move is then just the hand-off (`sched/churn.go`).
+
+That was too eager at first. A kernel that had had nothing to move was in arrears, and passed a thread on at its first call. So when few threads were left running
+they got nothing done, and `day`'s flat-out phase fell from about 830,000 changes a second to 580,000, with cores idle. A thread now stays for a quarter of the gap between
+two moves. A process of one thread and more than 4 MiB is passed over: a compiler that was moved 771 times took ten times as long. At 1,000,000 changes a
+second and below, `day` had 5,500 moves a second.
 
 That message was 55 KB for one of `day`'s processes, nearly all of it zeros or unchanged parts of the program's data, and it was copied four
 times before compression made 7.5 KB of it. Pages now go as the 64-byte lines in which they differ from what lies beneath them
