@@ -61,7 +61,7 @@ way in which a holder gives up a page unasked, and so it brings three races of i
 
 ## Three designs against the bars
 
-`migrate` must reach 5,000 a second with a p99 of 10 ms, and a lone move must take 1 ms at the median. **The rate is met. The other two are missed.**
+`migrate` must reach 5,000 a second with a p99 of 10 ms, and a lone move must take 1 ms at the median. **The rate is met, with little to spare. The other two are missed.**
 
 | | hops in a row | messages | times that the 64 KiB are logged, on three disks each | commit |
 |---|---|---|---|---|
@@ -82,12 +82,13 @@ All on quiet machines of 32 cores, with the two sides of each pair taking turns.
 | push, ae17d49 with sublets switched off | 5,421, 6,284, 6,153, 5,932 | 28.9, 17.2, 18.4, 18.0 | 132, 110, 112, 114 | 1.95, 1.60, 1.92, 1.64 |
 | sublet, ae17d49 | 8,607, 8,875, 8,724, 8,773 | 21.0, 20.6, 20.5, 20.1 | 76, 75, 74, 74 | 1.39, 1.38, 1.34, 1.38 |
 
-The first run of the last two pairs had no translations on disk.
+The first run of the last two pairs had no translations on disk. Those pairs also came after 80a5830, which stopped compressing full pages. On a shared host
+that cost `migrate` CPU: 32.1, 33.3 and 32.4 s without compression, against 28.3, 28.8 and 28.6 with it.
 
 **Profiles.** Push, at 68668bc, with 64 threads: 25% of the machine idle, 31% in Linux, 43% in Rookery, 1% in the guest. Compressing and expanding
 are 14%, the replicas' steps 21%, writing logs 8%, and polling and reading sockets 16%; nothing else stands out. One instance does twice the work of
 most others, on a shared host: all threads' stacks are in one arena, so every move passes its home. Sublet, at ae17d49 on a shared host: 39% in system calls,
-30% in the replicas' steps, 24% polling and reading sockets, 13% applying messages, and the busiest instance is much nearer the rest.
+30% in the replicas' steps, 24% polling and reading sockets, and 13% applying messages.
 
 **Why push stays.** Sublets gave 1.45 times the rate and met no further bar. Their p99 was no better, and we did not find out why; a move to a page's
 own home, or to a kernel that lacks the mapping, takes five hops there. They also break the rule that ownership passes through the home: every path that

@@ -60,8 +60,8 @@ room there once, and each move is then just the hand-off (`sched/churn.go`).
 
 That was too eager at first. A kernel that had had nothing to move was in arrears, and passed a thread on at its first call. So when few threads were left running
 they got nothing done, and `day`'s flat-out phase fell from about 830,000 changes a second to 580,000, with cores idle. A thread now stays for a quarter of the gap between
-two moves. A process of one thread and more than 4 MiB is passed over: a compiler that was moved 771 times took ten times as long. At 1,000,000 changes a
-second and below, `day` had 5,500 moves a second.
+two moves. A process of one thread and more than 4 MiB is passed over: a compiler that was moved 771 times took ten times as long. At ec15fc1, before these two
+rules, `day` had 5,500 moves a second at 1,000,000 changes a second and below.
 
 That message was 55 KB for one of `day`'s processes, nearly all of it zeros or unchanged parts of the program's data, and it was copied four
 times before compression made 7.5 KB of it. Pages now go as the 64-byte lines in which they differ from what lies beneath them
