@@ -54,3 +54,11 @@ through their home twice. Sending a page straight from owner to owner came next:
 **Forced moves are dear for a thread that leaves its memory behind.** With `--least-moves 400` on 16 kernels, the one busy thread of Go's
 compiler took all of the chip's moves, ran about 10,000 instructions between them, and had not finished in 200 s. With 4 a second it took
 45 s and not 4, on a shared host, and its output was right. The setting is for load tests.
+
+## The third round
+With hand-overs, on a quiet 32-core host, xz took 7.75 s against 44.1 on one kernel (6b21d81): 5.7 times, and the bar is still missed, since one kernel had got faster too.
+On 14 nearly quiet cores of another host, the same code took 3.8 and 4.1 s against 44.6 and 45.3, which is over 11 times. There it used 17 kernels, and on the first 15.
+We do not know why the hosts differ.
+
+Go's compiler was 1.56 times slower on 64 kernels than on one, and 1.28 on the other host. A trace showed the balancer parting its threads after the 10 s, and its heap
+going away and coming back for 5 s. The truce now grows with the process's memory. That gave 1.13 on the other host, in one run.

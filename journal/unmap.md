@@ -51,11 +51,54 @@ The few messages of private regions are the threads' barriers, not the unmaps. W
 commit: every holder pays its own either way, and all that leaves the home in one step shares one. It is also unsafe, since a relayed recall
 can overtake a grant that went straight from the home. The model's variant `RecallOvertakes` fails in five steps.
 
+## The storm: what is around the unmaps
+
+The mix ran at 17,000 a second, and the bar is 100,000. One round of it is 32,000 unmaps, so it may take 320 ms. Counting showed that the recalls were
+the smallest part. In a round each thread made 50 unmaps that ask anybody, but about 450 round trips to *read* others' regions, and 450 more to be told
+that they were gone. Recalls reach a kernel together and share commits; those do not. And there are three barriers.
+
+All figures here are from quiet 32-core hosts, in several sittings, while commits themselves were also being made cheaper. Each pair is from one sitting.
+
+| design | commit | scale | the mix, a second | messages an unmap | host CPU, s |
+|---|---|---|---|---|---|
+| every fault asks | b5725d4 | 0.3 | 23,923 | 6.64 | 69.5 |
+| offers and holes | 6e0f558 | 0.3 | 42,864; 45,707 | 2.7 | 21.0; 20.4 |
+| the same | 0dcf84b | 1 | 42,077 | 2.81 | 70.9 |
+| and loads and atomic operations go to a crowded page's home | as 4b04416 | 1 | 39,523 | 2.93 | 76.5 |
+| only atomic operations go, in batches; readers get copies | as 2e2d0ad | 1 | 84,053 | 2.82 | 67.0 |
+| and two faults of tuning mended | 6b21d81 | 1 | 72,364 with no translations on disk; 97,431 | 2.76 | 77.5; 58.1 |
+
+**The bar is missed, narrowly.** The rest of the check holds at 6b21d81: private regions 2.5 and 3.2 million a second; the median unmap that all 64 touched 6.12 and 5.40 ms,
+which is 4.8 and 4.9 times a four-sharer's, at 2,092 and 2,718 a second (it was 250); `revoke`'s median 3.4 ms wide and 4.1 ms deep, at scale 0.2.
+
+**Offers** (`vm/offer.go`). A kernel that keeps fetching small mappings is sent the next ones with their bytes, and after four arenas asks all the others at once.
+Plain read-ahead would make it a holder of regions that it never touches, and every four-sharer's unmap an unmap for all. So an offer is withdrawn once, and
+only what was touched becomes a grant.
+
+**Holes** (`vm/vacancy.go`). A kernel that has faulted on an unmapped address keeps what is later unmapped under it as a hole, under a grant that the next `mmap` nearby
+recalls. We did not build leases by the clock, which need no recall: they would make a right answer depend on two hosts' clocks.
+
+**Central pages** (`vm/errand.go`). With those, only 9 cores were busy. A timeline of the phases (`experiments/unmap-fanout/timeline.patch`) showed 750 ms a round, and
+we blamed the barrier's own 128 hand-overs in a row. Sending each load and atomic operation to the page's home ends those, and gained *nothing*. The guess was wrong:
+the linker had put the barrier on one page with the seed and the other globals, which every thread reads all the time. Each such read came after a write, was guessed
+to need ownership, and queued behind 63 others. Now the home keeps such a page, readers get copies, and all atomic operations that have come are done after one recall.
+That is the case that [hot-pages-options.md](hot-pages-options.md) had left unmeasured.
+
+**The two faults** came from counting messages by kind in each phase. The search for a hole stopped at a small one inside a large one, so three kernels asked 40 times in a row.
+And a kernel that lagged behind one recall was taken to have no use for holes.
+
+**What is left.** At 84,000 a second a round's 380 ms were about 165 of unmaps, 70 of reading, 80 of faulting and mapping again, and the rest barriers. In a profile on
+a shared host, the kernels themselves take 27% of the CPU (all of package vm's faults 5%); reading sockets takes 30%, and Raft, the log and sending 32%. Two thirds
+of the messages are the recalls themselves. The one way that we know to save those is to take back, at the first unmap, all that a kernel holds of the arena. We did not
+build it: it makes most unmaps local only in a storm, and makes each sharer fetch again whatever it still uses.
+
 ## How we know it is right
 
-- `spec/pages` visits every state of one page and its mapping, three kernels and two migrating threads: 1.2 million states in CI, and
-  11 million with `-larger`. Nine wrong variants fail.
-- `internal/kernel/vm/testdata` tells ten races of pages as stories, and `internal/kernel/testdata` seven of migration, with real threads.
+- `spec/pages` visits every state of one page and its mapping, three kernels and two migrating threads: 2.5 million states in CI, and
+  27 million with `-larger`, which last passed on the model of c611d94. Nineteen wrong variants fail. Errands are not in it.
+- `TestEverythingAtOnce` mixes every protocol, with fork, mremap, truncate, futexes and exit, against a plain model of memory. 80,000 seeds passed at 6b21d81.
+  Of 13 planted bugs it finds 11 within 3,000 seeds; a story and the model catch one each of the others.
+- `internal/kernel/vm/testdata` tells races of pages as stories, and `internal/kernel/testdata` seven of migration, with real threads.
 - `TestEveryLoadSeesTheLastStore` delivers messages in random order, and audits every kernel after every step.
 - `guest/tests/races.c` has 16 users hop between 64 real kernels without pause, while their rights are taken one by one. A race is one right
   taken from one user, which then tries it again. Each case ran as
@@ -71,7 +114,7 @@ can overtake a grant that went straight from the home. The model's variant `Reca
 | | `mprotect` | 340,480 | 0 | 560,489 | 14,131,972 | 372 |
 | | revoke | not finished | 0 | 1,038,663 | 25,952,510 | 1,001 |
 
-The first three make 1,021,440 races. The host was shared, and busier for those. The last run was given 1,000 seconds and used them up, with 91% of
+These runs are older than hand-overs, offers and holes. The first three make 1,021,440 races. The host was shared, and busier for those. The last run was given 1,000 seconds and used them up, with 91% of
 its state changes made. Its hops for each change were fewer than in the runs that finished, so it seems to have been slow and not stuck; it was not
 repeated. A run of 50,176 revoke races on the same fixes passed in 93 seconds.
 
@@ -89,4 +132,8 @@ These were found by reading the protocols as an enemy would, and by counting. No
 - **Polling a file could starve a mapping of it.** A `pread` at the home recalls a range, which waited for nothing. So its recall could follow a
   grant so closely that the thread never made its store. On two real kernels a flag got through only by luck, after a thousand polls. A recall for a
   read or write now waits for that one access, and at most 2 ms (`polling_a_mapped_file.txt`). An unmap still waits for nobody.
+- **A truncate left the copies that private mappings had made.** The file's home cannot know where they are: they may be in a process that is moving. So it recalls only
+  grants of its history of cuts, and a mapping is trimmed to that before its next use (`vm/cut.go`).
+- **`mremap` could not cross arenas.** Taking from one home and then giving to another lets a fork or a thread see the range in neither place, so the space is frozen
+  meanwhile (`vm/relocate.go`). Our first test of it passed without the mend: a process with one thread takes all its arenas along when it moves.
 - **Two records leaked:** a kernel's, of a file whose last page it had lost singly, and an address space's, of each file that it had ever mapped.
