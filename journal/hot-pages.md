@@ -57,7 +57,7 @@ compiler took all of the chip's moves, ran about 10,000 instructions between the
 
 ## The third round
 With hand-overs, on a quiet 32-core host, xz took 7.75 s against 44.1 on one kernel (6b21d81): 5.7 times, and the bar is still missed, since one kernel had got faster too.
-On 14 nearly quiet cores of another host, the same code took 3.8 and 4.1 s against 44.6 and 45.3, which is over 11 times. There it used 17 kernels, and on the first 15.
+On 14 nearly quiet cores of another host, with the same page protocol, it took 3.8 and 4.1 s against 44.6 and 45.3, which is over 11 times. There it used 17 kernels, and on the first 15.
 We do not know why the hosts differ.
 
 Go's compiler was 1.56 times slower on 64 kernels than on one, and 1.28 on the other host. A trace showed the balancer parting its threads after the 10 s, and its heap
