@@ -54,6 +54,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
+- [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 
 [experiments/](experiments) has the small programs and patches behind some of the figures.

@@ -4,6 +4,8 @@ Until now `rookery host` had run only on loopback. These runs were on virtual ma
 apart. Their network goes through tunnels that use the machines' own cores (a tunnel was the busiest process on two of the three
 hosts where we looked), and their processors may differ by a factor of two. So compare figures only within this page.
 
+[trunks.md](trunks.md) tells how the misses below were mended, and has the later runs.
+
 ## Missed, or not run
 - Only run 6, which is short and had no build beside it, came after all the fixes.
 - **`day` with 1,000 kernels on 16 hosts did not finish.** Making the processes took 29 s, and the offered phase had not ended 92 s

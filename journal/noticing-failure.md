@@ -42,6 +42,16 @@ Two more were found in the simulator. When the lease lapsed, the leader stopped 
 800 ms that threw away nearly every window. And the guard against a kernel that crashes each of its leaders counted leaders that were
 lost *while it held them back*, so ten seconds of kills earned an hour's pause.
 
+## A leader that starves while its backups are on time
+When 1,000 kernels resumed on two cores, three resumes in a row had 1, 3 and 2 false take-overs. The logs showed leaders lost 4 to 10 s after they
+had recovered, one of them every time. Timeouts grow with the lateness of the backup's *own* timers, and we think that there was little: Linux
+wakes on time a thread that has been asleep, while one that has had its share waits for all the others. There were up to 1,200 that wanted the two cores.
+
+So a probe now also gets 4 ms for each runnable thread a core beyond 16, which it reads from `/proc/loadavg` once two have gone unanswered
+(e4a059f). Five resumes then had none, though of a chip that had done less. A closed socket is still acted on at once. A pause or a cut is noticed later only on
+a host with more than 16 threads waiting for every core. Asking Linux whether the leader's process is runnable would have been
+exact, but works on one host only, and a busy leader that is cut off would never be replaced.
+
 ## What it costs
 In `bench failover` on 32 kernels (scale 0.4, one run, load average above 200) the longest stall was 0.5 s after a kill in `build`, 3.3 s
 after a pause and 2.7 s after a cut; in `day`, 0.3, 1.5 and 1.5 s. A closed socket is worth over a second. We left that second, because
