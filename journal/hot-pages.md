@@ -61,5 +61,4 @@ On 14 nearly quiet cores of another host, with the same page protocol, it took 3
 We do not know why the hosts differ.
 
 Go's compiler was 1.56 times slower on 64 kernels than on one, and 1.28 on the other host. A trace showed the balancer parting its threads after the 10 s, and its heap
-going away and coming back for 5 s. A truce that grows with the process's memory (4d969fa) gave 1.13 on the other host, in one run.
-It came after the audit had begun, so it was taken out again, and waits for the next.
+going away and coming back for 5 s. The truce now grows with the process's memory. That gave 1.13 on the other host, in one run.

@@ -20,6 +20,10 @@ func (s *Set) Add(id ID) {
 
 // AddAll puts all of other in the set.
 func (s *Set) AddAll(other Set) {
+	if len(*s) == 0 || slices.Equal(*s, other) {
+		*s = append((*s)[:0], other...)
+		return
+	}
 	for _, id := range other {
 		s.Add(id)
 	}

@@ -57,7 +57,7 @@ func (s *Scheduler) Balance() {
 func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	p := t.Process
 	switch {
-	case !free(t) || s.node.Now() < max(p.Settled, t.Truce):
+	case !free(t) || s.node.Now() < max(truceEnd(p), t.Truce):
 		return false
 	case p.Space.Spans() || len(p.Threads()) > 1:
 		return true

@@ -79,7 +79,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
 	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {
 		d.reason, d.wish.patience = forbidden, pinPatience
-	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= t.Process.Settled {
+	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(t.Process) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {
@@ -103,6 +103,8 @@ const (
 	leastColdWaits = 1024
 	// firstTruce is long, since to part threads that still fight costs about a second.
 	firstTruce = 10 * node.Second
+	// It is longer by pageTruce for each page: four times what it costs to draw one away and fetch it back.
+	pageTruce = 200 * node.Microsecond
 	// reviewTicks is how long a thread computes before its waits are forgotten.
 	reviewTicks = 100 << 20
 )
@@ -135,6 +137,14 @@ func (s *Scheduler) settle(t *proc.Thread) {
 		p.Settled = t.Truce
 		p.Gatherings++
 	}
+}
+
+// truceEnd is when the threads of a process that has been gathered may be parted again.
+func truceEnd(p *proc.Process) int64 {
+	if p.Gatherings == 0 {
+		return p.Settled
+	}
+	return p.Settled + int64(p.Space.Resident()/vm.PageSize)*pageTruce
 }
 
 // EndTrial follows a yield. It has a program whose trial is over placed before anything else runs.

@@ -58,6 +58,8 @@ const (
 	mostOffered = 128
 	offerBytes  = 32 << 10
 	mostOpen    = 4 * mostOffered
+	// Every change of the arena looks through the pages that are on offer.
+	mostOnOffer = 1024
 )
 
 // proven reports that the last tour was a long one, so that the next need not begin slowly.
@@ -94,7 +96,7 @@ func (a *arena) offer(to node.ID, addr uint64) offerGrant {
 	o, grant, size := a.pages, offerGrant{Arena: a.pages.id, Since: a.pages.tenures}, 0
 	ahead := a.mappings[a.search(addr):]
 	for _, m := range ahead[:min(len(ahead), mostOffered)] {
-		if size >= offerBytes || !a.canOffer(m) || m.holders.Has(to) {
+		if size >= offerBytes || len(a.offers.pages) >= mostOnOffer || !a.canOffer(m) || m.holders.Has(to) {
 			continue
 		}
 		next := offered{Start: m.Start, Prot: m.Prot}
