@@ -84,13 +84,15 @@ func (l *leader) onAnswer(seat int, m *raftMessage) {
 	b := l.identify(seat, m.from)
 	b.outside = false
 	if m.kind != pb.MsgAppResp {
-		b.steady = b.steady && b.match >= l.g.store.log.last().index
+		b.steady = (b.steady || b.seat == 0) && b.match >= l.g.store.log.last().index
 		return
 	}
 	if b.steady = !m.reject; b.steady {
 		b.match = max(b.match, m.index)
 	} else if m.hint < l.g.store.log.before.index {
 		l.offer(b)
+	} else {
+		l.scheduleChores()
 	}
 }
 
@@ -142,6 +144,7 @@ func (l *leader) down(instance int) {
 	for _, b := range l.backups {
 		if l.g.seats[b.seat] == instance && b.steady {
 			b.steady, b.eager, l.rush = false, false, true
+			l.scheduleChores()
 		}
 	}
 	l.reroute(instance)
@@ -187,7 +190,9 @@ func (l *leader) chores() {
 	log, note := l.g.store.log, l.note(0)
 	retry, behind := l.n.now >= l.retryAt || l.g.commit < l.last.index, false
 	for _, b := range l.backups {
-		stuck := b.match < l.released && b.match == b.lastMatch
+		// A late word of a closed socket, or a late refusal, leaves a backup unsteady with nothing more to be sent.
+		// The kernel's own seat is asked again, or an idle kernel would never be handed back.
+		stuck := b.match < l.released && b.match == b.lastMatch || b.seat == 0 && !b.steady && b.match == note.index
 		lacking := b.checkpoint < log.base.index && l.n.now-b.pulledAt > choresEvery
 		if retry && (stuck || lacking) {
 			l.heartbeat()

@@ -2,3 +2,12 @@ package sim
 
 // Unwatch stops the shadow's objections from ending the run, to see what the chip notices by itself.
 func (c *Chip) Unwatch() { c.history.ignored = true }
+
+// HangUp tells every other instance that its socket to this one has closed, though the process lives.
+func (c *Chip) HangUp(id int) {
+	for _, other := range c.instances {
+		if p := other.process; p != nil && p.id != id {
+			p.hearDown(c.now, id)
+		}
+	}
+}

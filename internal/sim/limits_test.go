@@ -119,3 +119,21 @@ func TestDivergenceInTheLastWindowHalts(t *testing.T) {
 		}))
 	}
 }
+
+// Word of a closed socket comes when the restarted instance has already caught up, and the kernel has nothing
+// more to do. TestChaos found the like, with seed 128580 at b9aa312.
+func TestIdleKernelIsHandedBack(t *testing.T) {
+	for seed := range uint64(8) {
+		s := begin(t, sim.Options{Kernels: 3, Seed: seed})
+		client := s.attach(0, sim.AnyInstance)
+		s.Kill(0)
+		s.call(client, toy.Job{})
+		s.must(client.Close())
+		s.must(s.RunFor(5 * time.Second))
+		s.Restart(0)
+		s.must(s.RunUntil(func() bool { return s.Status(0).State == replica.Up }))
+		s.must(s.RunFor(50 * time.Millisecond))
+		s.HangUp(0)
+		s.must(s.RunUntil(s.Whole))
+	}
+}
