@@ -83,6 +83,9 @@ func (f *fight) end(calls *[4]*nodetest.Call) {
 		}
 	}
 	f.destroyFile()
+	for _, n := range f.Nodes { // or a long run uses up the address space
+		n.Core.Close()
+	}
 }
 
 const fightHome = 1
