@@ -222,11 +222,20 @@ The first `check` on 1,000 kernels ended with no verdict: "waiting for process 1
 and 11,000 threads, and went through the numbers about once a minute, so most likely a new thread had got that pid. That was not seen, and
 a second run before the fix did not fail. The wait now knows a process by its start time too. *How it got past:* no chip of that size had had faults.
 
+### An idle kernel was not handed back (fixed in 65509c9)
+`TestChaos` failed at seed 128580, one of 33,000 new ones, and at 1020315 and 1054674 of 100,000 more, at b9aa312. Every instance was up and every job
+answered, but a stand-in kept a kernel. In the first, it held the kernel's own seat to be unsteady although that had the whole log; a late word of a closed
+socket does that. Only an accepted append made a seat steady again, and an idle kernel appends nothing. The other two end alike, and were not traced. The stand-in now asks again.
+
+The fix changes what all later random choices are, so that the three seeds now pass shows nothing. `TestIdleKernelIsHandedBack` stages it, and fails without the fix.
+100,000 other seeds then passed, where about two would have failed. *How it got past:* it takes some 40,000 seeds, and 20,000 had been run.
+
 ### Not bugs, or not fixed
 - **The checker's own false alarm.** `migrate`, as a load, failed after a pause and a cut of over 8 s in all. It takes a refused move for lost registers, and
   its message does not say which it saw. Promise 3 allows the refusal, and a pause of 10 s brought one on. Loads now compare the registers after a refusal too, and ask again (77d2ce2).
 - **Forced moves ruin a compiler.** With `--least-moves 100` on 16 kernels and no fault, one `gcc -O2` took 81 s for 8, with 771 moves and 397,000 page
-  transfers (at 0dcf84b or just after). Under faults a build had not ended after 21 minutes, and that soak was stopped. So `check` forces no moves when a build is among its loads.
+  transfers (at 0dcf84b or just after). Under faults a build had not ended after 21 minutes, and that soak was stopped. So `check` forces no moves when a build is among its loads. The balancer has since
+  learnt to pass over large processes; that was not measured here.
 - **Where two errors apply,** Rookery's can differ from Linux's, and depend on the kernel: `link` of a folder onto a name that exists gives EEXIST or EPERM.
   A `pread` with nothing to read gives EFAULT for a bad buffer, which Linux never looks at.
 - **What is stored past the end of a file,** through a mapping, reads as zero once the file has grown. Linux's memfd keeps it. `thrice` avoids these three.
@@ -234,3 +243,64 @@ a second run before the fix did not fail. The wait now knows a process by its st
 ## Not covered
 An intruder tells no well-formed lie: instances trust each other, and whoever can open their sockets owns the chip. It did not overhear TLS between
 real hosts, only its own handshakes. gdb's port got no garbage. `grind` has no right answers, so it finds only halts, hangs and divergence.
+
+## Were the fault tests loosened?
+Every changed or deleted line of the tests, the simulator and the checker from c644d46 to 65509c9 was read, and two older changes. The models in `spec`
+changed with the protocol, and only their bounds were reviewed. The simulator's faults, patience and history checks did not change.
+
+| change | as strict as before? | what was done |
+|---|---|---|
+| 5792e41: `check --state` numbers its objects from the clock | Yes. Names change, and no check does. Two checkers that start within seconds on one chip could collide, which would be a false alarm | |
+| cc2afc6: `TestChaos` always runs a seed for each worker | Yes: it runs the same seeds, or more | |
+| `TestChaos -symptom`, which the planted bugs use | Yes for `TestChaos`: any failure fails it. A planted bug must show the same symptom, but may now take 2,000 seeds to, where a first failure of another kind ended the search | Left |
+| the two planted withdrawals that do not wait are sought with `strand`, not `cut` | Yes: the same symptom, from a fault that every `check` now does | |
+| `vm`'s random fight unmaps pages, and let any last call end with EFAULT, ENOMEM or EEXIST | No | Mended: only a call that overlapped the hole may, and even seeds make none |
+| `spec/pages` ran two of its bounds only with `-larger` | No | One is back. `{Asks: 2, Moves: 2, Changes: 2}` still needs `-larger`, so an ordinary run is weaker. It holds at b9aa312, with 9.4 million states, and `spec` is the same since |
+| two stories of `vm` load where they stored | Yes, with the new ones: a store now takes a hand-over, whose races have stories of their own | |
+| `TestHosts` asks again for a move that is refused | It no longer wants a lost host's kernel back within 8 s, which nothing promises. Any other error still fails it | Left |
+| `TestHosts`, `TestHostIsLostAndReplaced` and `TestDiary` name other instances | Yes: the same hosts, in the new layout | |
+| `steps.c`, the copy-back race, the guest cases and the translator's tests | Yes, or stricter | |
+
+Promise 4's limits gained an exception, for a minority that still hears everybody. That narrows the promise, and no test was changed for it.
+The change of 77d2ce2, above, is this audit's own, and nobody else has reviewed it.
+
+# Earlier runs
+
+## The first audit
+With the translator on, `durability = "power"` and the state in memory, on one shared 32-core host (load average 20 to 170). Every kind of fault
+came at least 12 times in each long run, and 4 times in each short one. No run of `check` failed, and none was repeated.
+
+| commit | kernels | seed | seconds | calls (1, 6) | objects (1) | withdrawals / uses refused (2) | own moves (3) | last change behind a cut (4) | faults + steps of storms (5) | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 6aec149 | 5 | 881210533 | 609 | 871,269 | 6,291 | 4,092 / 37,199 | 24,764 | none | 143 + 112 | all kept |
+| 6aec149 | 16 | 323372967 | 604 | 1,024,786 | 8,076 | 5,003 / 45,718 | 30,499 | 1.32 s | 138 + 108 | all kept |
+| 6aec149 | 64 | 428910611 | 608 | 1,492,579 | 11,405 | 5,869 / 53,055 | 36,022 | 1.36 s | 129 + 95 | all kept |
+| 747adae | 5 | 294302171 | 611 | 929,165 | 6,794 | 4,592 / 40,222 | 26,731 | none | 141 + 103 | all kept |
+| 747adae | 16 | 830525670 | 610 | 1,143,955 | 9,159 | 5,822 / 51,382 | 35,096 | 1.36 s | 136 + 103 | all kept |
+| 747adae | 64 | 981029923 | 613 | 1,558,013 | 11,843 | 6,101 / 54,580 | 37,963 | 1.34 s | 135 + 97 | all kept |
+| 9494d05 | 16 | 1052525908 | 204 | 340,614 | 2,733 | 1,592 / 14,445 | 10,143 | 1.36 s | 48 + 31 | all kept |
+| 9494d05 | 64 | 876371624 | 205 | 455,384 | 3,699 | 1,853 / 16,615 | 11,440 | 1.31 s | 44 + 30 | all kept |
+| e1fc2ab | 16 | 2227549246 | 603 | 1,279,608 | 11,921 | 7,565 / 70,706 | 47,195 | 1.31 s | 146 + 98 | all kept |
+| 7457089 | 5 | 4162346737 | 186 | 468,319 | 4,618 | 3,450 / 30,325 | 19,186 | none | 45 + 43 | all kept |
+| 7457089 | 16 | 2941469133 | 185 | 763,710 | 8,101 | 5,466 / 48,686 | 33,444 | 1.22 s | 42 + 37 | all kept |
+
+`TestChaos` passed seeds 1 to 10,000 at 747adae, and 10,001 to 20,000 at 9494d05.
+
+After 6aec149 the kernel changed in d42fedf (balancing) and 963c96e (the clock), which 747adae has. The replicas then changed in e1fc2ab (a witness's
+own roll call), which 9494d05 has, and which does nothing on seven kernels or fewer. Any later change to either needs the audit again.
+
+Not audited then: more than 256 kernels, or a run of an hour. The runs on several hosts are in [many-hosts.md](many-hosts.md).
+They found two ways in which a client that was cut off lost promise 5, which 8a91be2 and e470a32 mend. Those change only paths between hosts.
+The last change to the kernel, da2874a, is to when threads are gathered. 7457089 has all of these.
+
+## Before that
+Commit 5d344ac, with the translator on and `durability = "power"`, on one 32-core host that was shared with other work (load average 170 to
+500). The four ran side by side; the largest had its state in memory, and the others on disk. Every kind of fault came at least 11 times in
+each of the first three, and 4 times in the last.
+
+| kernels | seed | seconds | calls (1, 6) | objects (1) | withdrawals / uses refused (2) | own moves (3) | last change behind a cut (4) | faults + steps of storms (5) | result |
+|---|---|---|---|---|---|---|---|---|---|
+| 5 | 17284655 | 608 | 361,832 | 1,900 | 1,143 / 10,178 | 6,620 | none | 132 + 102 | all kept |
+| 16 | 1606410563 | 612 | 476,497 | 3,554 | 1,892 / 17,485 | 11,550 | 1.26 s | 138 + 88 | all kept |
+| 64 | 1298766564 | 618 | 744,032 | 5,247 | 1,976 / 17,694 | 11,850 | 1.30 s | 115 + 95 | all kept |
+| 256 | 4276454222 | 504 | 391,710 | 2,498 | 699 / 6,518 | 4,477 | 1.18 s | 48 + 36 | all kept |
