@@ -113,8 +113,11 @@ build it: it makes most unmaps local only in a storm, and makes each sharer fetc
 | b832373, after them | `munmap` | 340,480 | 0 | 526,961 | 13,590,339 | 353 |
 | | `mprotect` | 340,480 | 0 | 560,489 | 14,131,972 | 372 |
 | | revoke | not finished | 0 | 1,038,663 | 25,952,510 | 1,001 |
+| 65509c9, with all the short cuts, on 6 cores | `munmap` | 340,480 | 0 | 290,446 | 4,557,433 | 55 |
+| | `mprotect` | 340,480 | 0 | 273,743 | 5,587,759 | 78 |
+| | revoke | 340,480 | 0 | 832,703 | 17,339,105 | 283 |
 
-These runs are older than hand-overs, offers and holes. The first three make 1,021,440 races. The host was shared, and busier for those. The last run was given 1,000 seconds and used them up, with 91% of
+The first three make 1,021,440 races, and so do the last three. The host was shared, and busier for the first. The sixth run was given 1,000 seconds and used them up, with 91% of
 its state changes made. Its hops for each change were fewer than in the runs that finished, so it seems to have been slow and not stuck; it was not
 repeated. A run of 50,176 revoke races on the same fixes passed in 93 seconds.
 
