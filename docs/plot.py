@@ -2,8 +2,8 @@
 from pathlib import Path
 from statistics import median
 
-LEFT, PER_SECOND, ROW = 120, 9, 28
-COLOURS = {"qemu-user": "#bbbbbb", "baseline": "#b5cde6", "now": "#5b9bd5"}
+LEFT, PER_SECOND, ROW = 140, 8, 28
+COLOURS = {"qemu-user": "#bbbbbb", "baseline": "#d3e1f0", "before": "#a5c4e4", "now": "#5b9bd5"}
 
 here = Path(__file__).parent
 table = (here / "performance.md").read_text().split("| `build` | wall time, s")[1].split("\n\n")[0]
