@@ -215,7 +215,7 @@ Starting the fork again, as Linux does for a signal that is pending at its start
 | full terminals | 326 MiB, and no more | one for each MiB, and at most 1,024 |
 
 *How it got past.* Each object had a bound of its own, and the one test of a hog used `malloc`. The other 25 ways were bounded already; the
-largest of all 29 is now 86 MiB. A hog can still use up what its kernel allows, and honest work there is then refused too: jobs have no quotas.
+largest of all 29 was then 86 MiB. A hog can still use up what its kernel allows, and honest work there is then refused too: jobs have no quotas.
 
 ### A kill on 1,000 kernels waited a minute, and failed (34dda07, if the guess is right)
 The first `check` on 1,000 kernels ended with no verdict: "waiting for process 14933 to end". That process had had SIGKILL. The host had 32,768 pids
