@@ -72,7 +72,16 @@ host, moves a large process only after its kernel has been crowded for a while. 
 We kept the second, for chips on several hosts only (9d79fd5). It is the one thing that a kernel knows about hosts. The third was one constant,
 gained nothing, and would lengthen a take-over.
 
+## Faults, and the small machine
+All the faults of hosts were done three times with trunks, and found nothing: [docs/promises.md](../docs/promises.md#on-real-hosts) has the runs.
+The small machine found three things. Resuming caused [false take-overs](noticing-failure.md#a-leader-that-starves-while-its-backups-are-on-time).
+The check of limits read only the second version of control groups, and that machine has the first (0f3f40e). And it counted 8 threads for an
+instance, where 1,000 had over 9,000 (72919f6). Our first measure of idling gave 0, because it matched no process at all. The true figure is
+not 0, and comes in bursts.
+
 ## What is left
+At b9aa312, 16 hosts finish 3.33 times the jobs of 4, and 32 hosts 5.3 times. What follows was seen earlier, at about 9d79fd5.
+
 A call to another kernel takes about 8 ms on an idle chip, and 25 to 60 ms on average during a build, probably since the kernel that answers waits for a
 core behind compilers. A build makes about 50 such calls for each object: gcc's looks at `/tmp`, `getcwd`, `ioctl` on a far log file, and
 the writes of a compiler that was moved. So ten builds took 29 to 38 s, from cold, even on 64 cores, where one host needs 9, and only more builds fill more hosts.
