@@ -32,7 +32,7 @@ Counting system calls showed what the profile did not. For 39,000 commits a seco
 |---|---|---|---|
 | Up to ten turns of a kernel on the loop; a brisk loop sleeps in a raw call; mail by edges | half, overloaded, one run | 515,000; 7.7 switches a commit | 638,000; 4.7 |
 | The same, at 600,000 for a whole chip: median wait of a wide call | half, one run | 22 ms | 4.7 ms |
-| With flat plans in the codec, and large messages compressed (5cc924b) | quiet, offered | 570, 680, 680 thousand | 932, 900, 927 |
+| With flat plans in the codec, and large messages compressed (a6523de, timed before it was rebased) | quiet, offered | 570, 680, 680 thousand | 932, 900, 927 |
 | Objects of the commonest calls are lent; a time slice of 1 ms for loops, not 0.1 | half, flat out | 484, 585 thousand | 572, 607 |
 | A slow backup gets 4 ms more before the other is tried | half, flat out | 694, 658 thousand | 800, 784 |
 | The gap is no longer than four inputs take (three were kept): p99 of a wide call | side by side, near the limit | 578 ms | 259 |
