@@ -86,3 +86,10 @@ func TestAnOpenFileMovesWithItsProcess(t *testing.T) {
 		t.Errorf("1,000 seeks and reads after a move took %d requests", sent)
 	}
 }
+
+// With this seed, the change that was lent a name also made its directory hot, and the recall overtook the loan.
+func TestARecallFollowsItsLoan(t *testing.T) {
+	defer func(before uint64) { *oneSeed = before }(*oneSeed)
+	*oneSeed = 46
+	TestFiles(t)
+}

@@ -17,7 +17,7 @@ import (
 // Invariant: while a loan lasts, only the borrower knows what its names stand for. No grant covers them, and the
 // shard takes the loan back before it looks at either, lists its names, tells its time, is sealed or is spread.
 
-func init() { codec.Register(recallLoan{}, (*borrowed)(nil)) }
+func init() { codec.Register(recallLoan{}, sendRecall{}, (*borrowed)(nil)) }
 
 // A shard lends while its favour is above zero. Each request that a loan saved, or would have, adds one.
 const (
@@ -92,9 +92,21 @@ func (sh *shard) recall(n *node.Node, loans ...*loan) {
 		if !l.recalled {
 			l.recalled = true
 			sh.favourBy(-recallCost)
-			n.Tell(l.borrower, recallLoan{sh.dir.Inode, l.slots[0].name})
+			n.Spawn(sendRecall{l.borrower, recallLoan{sh.dir.Inode, l.slots[0].name}})
 		}
 	}
+}
+
+// sendRecall is a task of its own, because the step that makes a loan may also recall it, as when that change
+// makes the shard hot. The loan leaves when the step ends, and the recall must not overtake it.
+type sendRecall struct {
+	to     node.ID
+	recall recallLoan
+}
+
+func (s sendRecall) Serve(t *node.Task) (any, error) {
+	t.Node.Tell(s.to, s.recall)
+	return nil, nil
 }
 
 func (s *state) hasLent(dir node.Name) bool {
