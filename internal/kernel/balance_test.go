@@ -59,20 +59,14 @@ func TestBusyProcessesSpreadAndStay(t *testing.T) {
 	}
 }
 
-func TestProcessesStayWithTheirBusyFiles(t *testing.T) {
-	chip := sim.New(sim.Options{Kernels: 3, Unsynced: true, Factory: compile(t, "testdata/linkers.c").factory(3, 0)})
-	defer chip.Close()
-	finish, err := start(chip)
-	if err == nil {
-		err = finish()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+func TestProcessesStayWithTheirBusyFiles(t *testing.T) { runOnThreeKernels(t, "testdata/linkers.c") }
 
-func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) {
-	chip := sim.New(sim.Options{Kernels: 3, Unsynced: true, Factory: compile(t, "testdata/newborns.c").factory(3, 0)})
+func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) { runOnThreeKernels(t, "testdata/newborns.c") }
+
+// runOnThreeKernels runs a guest that checks for itself where it is.
+func runOnThreeKernels(t *testing.T, source string) {
+	t.Helper()
+	chip := sim.New(sim.Options{Kernels: 3, Unsynced: true, Factory: compile(t, source).factory(3, 0)})
 	defer chip.Close()
 	finish, err := start(chip)
 	if err == nil {
