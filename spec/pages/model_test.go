@@ -10,14 +10,15 @@ var larger = flag.Bool("larger", false, "also check bounds that take minutes, an
 
 func TestProtocolHolds(t *testing.T) {
 	all := []Bounds{
-		{Asks: 2, Moves: 1, Changes: 1}, {Asks: 3, Moves: 1, Changes: 1}, {Asks: 2, Changes: 2},
+		{Asks: 2, Moves: 1, Changes: 1}, {Asks: 3, Moves: 1, Changes: 1}, {Asks: 2, Moves: 2, Changes: 2}, {Asks: 2, Changes: 2},
 		{Asks: 2, Changes: 1, Offers: 1}, {Asks: 3, Moves: 1, Sleeps: 1},
 	}
 	if testing.Short() {
 		all = all[:1]
 	} else if *larger {
-		all = append(all, Bounds{Asks: 2, Moves: 2, Changes: 2}, Bounds{Asks: 4, Changes: 1},
-			Bounds{Asks: 2, Changes: 2, Offers: 1}, Bounds{Asks: 2, Moves: 1, Changes: 1, Offers: 2}, Bounds{Asks: 3, Changes: 1, Offers: 1, Sleeps: 1})
+		all = append(all, Bounds{Asks: 4, Changes: 1},
+			Bounds{Asks: 2, Changes: 2, Offers: 1}, Bounds{Asks: 2, Moves: 1, Changes: 1, Offers: 2}, Bounds{Asks: 3, Changes: 1, Offers: 1, Sleeps: 1},
+			Bounds{Asks: 4, Moves: 1, Changes: 1}, Bounds{Asks: 3, Moves: 2, Changes: 2})
 	}
 	for _, bounds := range all {
 		name := fmt.Sprintf("%+v", bounds)
