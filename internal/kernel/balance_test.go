@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/proc"
 	"rookery/internal/machine"
 	"rookery/internal/riscv/jit"
+	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
 
@@ -23,7 +24,7 @@ func TestBusyProcessesSpreadAndStay(t *testing.T) {
 		t.Skip("takes 100 billion ticks a seed")
 	}
 	config := node.Config{Image: guest.image, Cores: slices.Repeat([]node.Core{{Type: "test", Hertz: 1e9, Memory: 1 << 30}}, kernels)}
-	for seed := range uint64(3) {
+	for seed := range seeds.Each(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Unsynced: true, Factory: func(id int, send machine.Send) machine.Machine {

@@ -89,7 +89,9 @@ func TestAnOpenFileMovesWithItsProcess(t *testing.T) {
 
 // With this seed, the change that was lent a name also made its directory hot, and the recall overtook the loan.
 func TestARecallFollowsItsLoan(t *testing.T) {
-	defer func(before uint64) { *oneSeed = before }(*oneSeed)
-	*oneSeed = 46
-	TestFiles(t)
+	for _, subject := range []string{"files", "names", "locks"} {
+		if err := casesOf(t, subject, useFiles)(46); err != nil {
+			t.Error(err)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package kernel_test
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,12 +20,8 @@ import (
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/seeds"
 	"rookery/internal/sim"
-)
-
-var (
-	oneSeed = flag.Uint64("seed", 0, "run only this seed")
-	seeds   = flag.Int("seeds", 0, "how many seeds to run; the default depends on the cores")
 )
 
 // program is a guest, as the only file of an image.
@@ -128,16 +123,12 @@ func threadsOf(nodes []*node.Node) (text string) {
 
 // eachSeed runs a scenario on many seeds, side by side, and names those that fail.
 func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
-	next, last := new(atomic.Uint64), uint64(perCore*runtime.NumCPU())
-	switch {
-	case *oneSeed != 0:
-		next.Store(*oneSeed - 1)
-		last = *oneSeed
-	case *seeds != 0:
-		last = uint64(*seeds)
-	case testing.Short():
-		last = uint64(runtime.NumCPU())
+	if testing.Short() {
+		perCore = 1
 	}
+	first, count := seeds.Span(1, perCore*runtime.NumCPU())
+	next, last := new(atomic.Uint64), first+uint64(count)-1
+	next.Store(first - 1)
 	var workers sync.WaitGroup
 	for range runtime.NumCPU() {
 		workers.Go(func() {
@@ -151,24 +142,28 @@ func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 	workers.Wait()
 }
 
-// eachCase runs the cases of a file of guest/tests in turn, one for each seed. round counts the times that
-// the case has come up before.
-func eachCase(t *testing.T, subject string, perCore int, run func(guest *program, name string, seed uint64, round int) error) {
-	t.Run(subject, func(t *testing.T) {
-		path := "../../guest/tests/" + subject + ".c"
-		source, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
+// eachCase runs the cases of a file of guest/tests in turn, one for each seed.
+func eachCase(t *testing.T, subject string, perCore int, run trial) {
+	t.Run(subject, func(t *testing.T) { eachSeed(t, perCore, casesOf(t, subject, run)) })
+}
+
+// A trial runs one case. round counts the times that the case has come up before.
+type trial func(guest *program, name string, seed uint64, round int) error
+
+func casesOf(t *testing.T, subject string, run trial) func(seed uint64) error {
+	path := "../../guest/tests/" + subject + ".c"
+	source, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	guest, cases := compile(t, path), caseName.FindAllStringSubmatch(string(source), -1)
+	return func(seed uint64) error {
+		name := cases[int(seed)%len(cases)][1]
+		if err := run(guest, name, seed, int(seed)/len(cases)); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
 		}
-		guest, cases := compile(t, path), caseName.FindAllStringSubmatch(string(source), -1)
-		eachSeed(t, perCore, func(seed uint64) error {
-			name := cases[int(seed)%len(cases)][1]
-			if err := run(guest, name, seed, int(seed)/len(cases)); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-			return nil
-		})
-	})
+		return nil
+	}
 }
 
 // TestInvariants checks the whole chip after every event, and that nothing is left at the end. The

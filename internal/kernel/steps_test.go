@@ -15,6 +15,7 @@ import (
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
 
@@ -114,9 +115,10 @@ func (s scene) kills(calm take) (kills []kill) {
 func (s scene) play(guest *program, k kill) (got take, err error) {
 	var chip *sim.Chip
 	var handled [sceneKernels]int
+	seed, _ := seeds.Span(1, 1)
 	event, factory := 1, guest.factory(sceneKernels, 0)
 	chip = sim.New(sim.Options{
-		Kernels: sceneKernels, Seed: max(1, *oneSeed),
+		Kernels: sceneKernels, Seed: seed,
 		Factory: func(id int, send machine.Send) machine.Machine {
 			m := factory(id, send).(*kernel.Kernel)
 			m.Node().Stamp = func(args [4]uint64, _ uint64) { got.stamp(m.Node(), args[0], event) }

@@ -2,11 +2,11 @@ package riscv_test
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"testing"
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/seeds"
 )
 
 const codeAt, dataAt = 0x10000, 0x20000
@@ -106,7 +106,7 @@ func (m *fickleMemory) Resolve(addr uint64, access riscv.Access) (riscv.Page, bo
 
 // There are more views than keep their caches, and the pages compete for entries at both ends of the TLB.
 func TestNoRightOutlivesItsFlush(t *testing.T) {
-	core, r := riscv.NewCore(0, nil), rand.New(rand.NewPCG(5, 6))
+	core, r := riscv.NewCore(0, nil), seeds.Rand(5, 6)
 	defer core.Close()
 	memories := make([]fickleMemory, 60)
 	for i := range memories {

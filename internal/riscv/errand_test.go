@@ -2,10 +2,10 @@ package riscv_test
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"testing"
 
 	"rookery/internal/riscv"
+	"rookery/internal/seeds"
 )
 
 // Every instruction that can be an errand gives the same register and the same page as it does on the core.
@@ -15,7 +15,7 @@ func TestErrandIsWhatTheCoreDoes(t *testing.T) {
 	for _, kind := range []uint32{0x00, 0x01, 0x04, 0x08, 0x0c, 0x10, 0x14, 0x18, 0x1c} {
 		words = append(words, kind<<27|11<<20|2<<12|operands|0x2f, kind<<27|11<<20|3<<12|operands|0x2f)
 	}
-	random := rand.New(rand.NewPCG(1, 1))
+	random := seeds.Rand(1, 1)
 	for _, word := range words {
 		s := newSpace(t, 0)
 		s.Load(codeAt, binary.LittleEndian.AppendUint64(nil, ecall<<32|uint64(word)), riscv.Read|riscv.Execute)

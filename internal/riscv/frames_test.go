@@ -2,15 +2,16 @@ package riscv
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/seeds"
 )
 
 func TestFramesAreZeroAndKeepTheirBytes(t *testing.T) {
 	for _, inFile := range []bool{false, true} {
-		c, r := NewCore(0, nil), rand.New(rand.NewPCG(7, 8))
+		c, r := NewCore(0, nil), seeds.Rand(7, 8)
 		c.frames.wantsFile = inFile
 		c.frames.grow()
 		c.frames.touched = extentPages - 3000 // so that it goes on into a second extent

@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/seeds"
 )
 
 // A trial is a record in the data of the program that both sides run. The program loads registers from it,
@@ -99,7 +100,7 @@ func TestAgreesWithQEMU(t *testing.T) {
 	if err != nil {
 		t.Skip("install qemu-user to run this")
 	}
-	r, program := rand.New(rand.NewPCG(3, 4)), make(rt.Program, headersSize)
+	r, program := seeds.Rand(3, 4), make(rt.Program, headersSize)
 	program.Add(rt.U(rt.LUI, cursor, trialsAt))
 	var words []uint32
 	var data []byte

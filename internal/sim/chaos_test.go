@@ -13,13 +13,11 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
 
 var (
-	seeds   = flag.Int("seeds", 6*runtime.NumCPU()+40, "how many seeds TestChaos tries")
-	skipped = flag.Int64("after", 0, "TestChaos begins after this seed, so that several processes can share the work")
-	oneSeed = flag.Int("seed", -1, "the only seed that TestChaos tries, with a log")
 	enough  = flag.Int64("failures", 5, "after how many failures TestChaos stops")
 	symptom = flag.String("symptom", "", "only failures that match this count towards -failures; any fails the test")
 )
@@ -126,15 +124,17 @@ func chaos(seed uint64, logf func(string, ...any)) (frames int, err error) {
 
 // TestChaos is the main test of the survival layer. To look into a failure: go test -run Chaos -seed N -v.
 func TestChaos(t *testing.T) {
-	if *oneSeed >= 0 {
-		if _, err := chaos(uint64(*oneSeed), t.Logf); err != nil {
+	if seed, alone := seeds.Only(); alone {
+		if _, err := chaos(seed, t.Logf); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
+	usual := 6*runtime.NumCPU() + 40
 	if testing.Short() {
-		*seeds = min(*seeds, 13)
+		usual = 13
 	}
+	first, count := seeds.Span(1, usual)
 	var next, failures atomic.Int64
 	counted := regexp.MustCompile(*symptom)
 	fail := func(err error) {
@@ -147,15 +147,15 @@ func TestChaos(t *testing.T) {
 	workers := int64(runtime.GOMAXPROCS(0))
 	for range workers {
 		wg.Go(func() {
-			for n := next.Add(1); n <= int64(*seeds) && (n <= workers || failures.Load() < *enough); n = next.Add(1) {
-				seed := *skipped + n
+			for n := next.Add(1); n <= int64(count) && (n <= workers || failures.Load() < *enough); n = next.Add(1) {
+				seed := first + uint64(n-1)
 				func() {
 					defer func() {
 						if p := recover(); p != nil {
 							fail(fmt.Errorf("seed %d: panic: %v", seed, p))
 						}
 					}()
-					if _, err := chaos(uint64(seed), nil); err != nil {
+					if _, err := chaos(seed, nil); err != nil {
 						fail(err)
 					}
 				}()
@@ -166,7 +166,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestSeedRepeats(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range seeds.Each(4) {
 		first, _ := chaos(seed, nil)
 		if second, _ := chaos(seed, nil); first != second || first == 0 {
 			t.Errorf("seed %d sent %d frames, and then %d", seed, first, second)

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
 	"rookery/internal/replica"
+	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
 
@@ -35,7 +36,7 @@ var strandedSeats = []int{0, 4, 8}
 
 // Pauses in a row cannot be told from overload. Even so, no call that is sent behind the cut is answered.
 func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {
-	for seed := range uint64(48) {
+	for seed := range seeds.Each(48) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		client := s.attach(0, 0)
 		client.Send(forever.Encode())
@@ -53,7 +54,7 @@ func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {
 
 // What is running finishes the window that was committed before the pause, and starts no other.
 func TestMinorityStopsAfterManyPauses(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range seeds.Each(24) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
 		s.must(s.RunFor(time.Second))
@@ -123,7 +124,7 @@ func TestDivergenceInTheLastWindowHalts(t *testing.T) {
 // Word of a closed socket comes when the restarted instance has already caught up, and the kernel has nothing
 // more to do. TestChaos found the like, with seed 128580 at b9aa312.
 func TestIdleKernelIsHandedBack(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range seeds.Each(8) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed})
 		client := s.attach(0, sim.AnyInstance)
 		s.Kill(0)

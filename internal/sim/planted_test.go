@@ -58,7 +58,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			cmd := exec.Command("go", "test", "-vet=off", "-overlay", overlay(t, bug.edits), "-run", "^"+bug.test+"$", ".", "-seeds=2000", "-failures=1", "-symptom="+bug.symptom)
+			cmd := exec.Command("go", "test", "-vet=off", "-overlay", overlay(t, bug.edits), "-run", "^"+bug.test+"$", ".")
+			if bug.test == "TestChaos" {
+				cmd.Args = append(cmd.Args, "-seeds=2000", "-failures=1", "-symptom="+bug.symptom)
+			}
 			cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 			out, err := cmd.CombinedOutput()
 			if err == nil || !regexp.MustCompile("(?s)--- FAIL.*("+bug.symptom+")").Match(out) {

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
 	"rookery/internal/replica"
+	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
 
@@ -114,7 +115,7 @@ func TestTimerOutlivesHungLeader(t *testing.T) {
 
 // On twelve kernels, kernel 0 has seats 0, 4 and 8: so the minority has a quorum of its group.
 func TestMinorityStops(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range seeds.Each(6) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
 		s.attach(1, 1).Send(forever.Encode())
@@ -138,7 +139,7 @@ func TestMinorityStops(t *testing.T) {
 // buy it time in the next cut.
 func TestMinorityStopsAfterPause(t *testing.T) {
 	minority := []int{0, 4, 11, 6, 3}
-	for seed := range uint64(12) {
+	for seed := range seeds.Each(12) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
 		s.Delay(20 * time.Millisecond)
@@ -270,7 +271,7 @@ func TestFullDiskStopsOneReplica(t *testing.T) {
 }
 
 func TestCheckpointRotsUnderRunningInstances(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range seeds.Each(20) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed, MaxLog: 2000})
 		client := s.attach(0, sim.AnyInstance)
 		s.call(client, toy.Job{Hops: 100, Pages: 20})

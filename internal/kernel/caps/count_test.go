@@ -10,6 +10,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/seeds"
 )
 
 func TestMovingSendsNothingAndStaysSmall(t *testing.T) {
@@ -43,7 +44,7 @@ func TestMovingSendsNothingAndStaysSmall(t *testing.T) {
 
 // Processes fork, move and exit, and the reports of their exits arrive in any order.
 func TestFileIsClosedByTheLastExitAndNoSooner(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range seeds.Each(300) {
 		r, file, random := newRig(t, 5), new(testFile), rand.New(rand.NewPCG(seed, 0))
 		r.open(0, file)
 		live := []*Table{r.tables[0]}

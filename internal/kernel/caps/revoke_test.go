@@ -10,6 +10,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/seeds"
 )
 
 func TestStateCanBeSaved(t *testing.T) {
@@ -208,11 +209,11 @@ func (r *race) check() {
 }
 
 func TestNoRightOutlivesItsRevoke(t *testing.T) {
-	seeds := uint64(1000)
+	usual := 1000
 	if testing.Short() {
-		seeds = 100
+		usual = 100
 	}
-	for seed := range seeds {
+	for seed := range seeds.Each(usual) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			file := new(testFile)
 			r := &race{rig: newRig(t, 4), random: rand.New(rand.NewPCG(seed, 0))}

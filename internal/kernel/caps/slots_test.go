@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/seeds"
 )
 
 // span gives the process of kernel 0 a thread on every kernel.
@@ -55,7 +56,7 @@ func TestOpenAndCloseAwayFromHomeAreOneRoundTripEach(t *testing.T) {
 
 // Threads on all kernels fight over four slots.
 func TestEveryUsableCopyOfASlotIsCurrent(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range seeds.Each(300) {
 		r, random := newRig(t, 4), rand.New(rand.NewPCG(seed, 0))
 		r.span()
 		var calls []*nodetest.Call

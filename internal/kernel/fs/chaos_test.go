@@ -20,7 +20,7 @@ import (
 // every kernel, with true link counts; the survey must tell how to make it from the base; and when the
 // job has gone, nothing may be left.
 func TestChaosLeavesATree(t *testing.T) {
-	seeds(t, 300, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
 		c := newChip(t, 5, nil, []string{"a/a/a", "a/b", "a/c.o/a", "b/a/b/c.o", "c.o"})
 		before := c.snapshot(0)
 		var open []caps.Ticket

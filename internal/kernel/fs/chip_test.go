@@ -12,6 +12,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/seeds"
 )
 
 // chip is some bare kernels, and one job that is anchored on the first.
@@ -226,11 +227,11 @@ func (c *chip) stat(on node.ID, path string) abi.Stat {
 
 func (c *chip) directory(path string) Ref { return c.must(0, step(c.path(path).Directory)).(Ref) }
 
-func seeds(t *testing.T, count int, test func(t *testing.T, random *rand.Rand)) {
+func eachSeed(t *testing.T, count int, test func(t *testing.T, random *rand.Rand)) {
 	if testing.Short() {
 		count /= 10
 	}
-	for seed := range uint64(count) {
+	for seed := range seeds.Each(count) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			test(t, rand.New(rand.NewPCG(seed, 0)))

@@ -64,7 +64,7 @@ func (l links) rename(from, to int, flags uint32) (links, any, error) {
 }
 
 func TestNamesAreLinearizable(t *testing.T) {
-	seeds(t, 300, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
 		c := newChip(t, 4, nil, []string{"base/other"})
 		dirs := [][]string{{"/job/base", "/job/a", "/job/b"}, {"/tmp", "/tmp/a", "/root/b"}}[random.IntN(2)]
 		c.must(1, c.path(dirs[1]).mkdir())
@@ -114,7 +114,7 @@ func pickNameCall(random *rand.Rand, path func(int) *Path) (action, func(links) 
 
 // Readers open the file before it is first changed, and so read it straight from the base at first.
 func TestContentIsLinearizable(t *testing.T) {
-	seeds(t, 100, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 100, func(t *testing.T, random *rand.Rand) {
 		c := newChip(t, 4, nil, []string{"f"})
 		if random.IntN(2) == 0 {
 			c.must(2, c.path("f").removing(false))
@@ -162,7 +162,7 @@ func TestImageFileIsNotTakenForAGrantedOne(t *testing.T) {
 }
 
 func TestOnlyAnEmptyDirectoryIsRemoved(t *testing.T) {
-	seeds(t, 200, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 200, func(t *testing.T, random *rand.Rand) {
 		c := newChip(t, 4, nil, nil)
 		c.must(1, c.path("d").mkdir())
 		dir := c.directory("d")

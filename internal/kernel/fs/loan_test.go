@@ -76,7 +76,7 @@ var lendable = []string{"x", "x.new", "x.old"}
 
 // Most calls come from the kernels that are lent the names, and the others take them back.
 func TestLentNamesAreLinearizable(t *testing.T) {
-	seeds(t, 300, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
 		c := newChip(t, 4, nil, nil)
 		c.must(0, c.path("/tmp/d").mkdir())
 		dir, calls, busy := c.directory("/tmp/d"), 0, 1+random.IntN(3)

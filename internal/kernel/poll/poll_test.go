@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/machine"
+	"rookery/internal/seeds"
 )
 
 // A bell is readable once it has been rung.
@@ -67,7 +68,7 @@ func TestWaitAsksEachHomeOnce(t *testing.T) {
 
 // Waiters on all kernels share an edge-triggered epoll, while bells are added and rung.
 func TestEveryEdgeIsDeliveredAndNoneTwice(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range seeds.Each(300) {
 		chip, random := nodetest.New(3), rand.New(rand.NewPCG(seed, 0))
 		all, epoll := bells(chip), NewEpoll(chip.Nodes[0]).Cap
 		apply := func(on node.ID, op caps.Operation) *nodetest.Call {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"rookery/internal/codec"
+	"rookery/internal/seeds"
 )
 
 type record struct {
@@ -94,7 +95,7 @@ func (s *state) changeAtRandom(random *rand.Rand) {
 }
 
 func TestEveryCheckpointHasEveryChange(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range seeds.Each(10) {
 		random, s, d := rand.New(rand.NewPCG(seed, 0)), &state{busy: new(record)}, new(disk)
 		for round := range 100 {
 			for range 1 << random.IntN(12) {

@@ -13,6 +13,7 @@ import (
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
+	"rookery/internal/seeds"
 )
 
 func init() { codec.Register(traveller{}) }
@@ -21,11 +22,11 @@ func init() { codec.Register(traveller{}) }
 // two arenas, while messages arrive in random order. Each answer is checked against model_test.go, and each
 // moment by Audit. In the end every call has returned, no sleeper has missed its wake, and nothing is left.
 func TestEverythingAtOnce(t *testing.T) {
-	first, count := *firstSeed, *fights/2
+	usual := 500
 	if testing.Short() {
-		count = 50
+		usual = 50
 	}
-	for seed := first; seed < first+count; seed++ {
+	for seed := range seeds.Each(usual) {
 		m := newMedley(t, seed)
 		for range 800 {
 			m.step()
@@ -99,7 +100,7 @@ func newMedley(t *testing.T, seed uint64) *medley {
 
 func (m *medley) require(ok bool, format string, args ...any) {
 	if !ok {
-		m.t.Fatalf("repeat with -first %d -seeds 2: %s", m.seed, fmt.Sprintf(format, args...))
+		m.t.Fatalf("repeat with -after %d -seeds 2: %s", max(m.seed, 1)-1, fmt.Sprintf(format, args...))
 	}
 }
 

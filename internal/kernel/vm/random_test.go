@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"flag"
 	"math/rand/v2"
 	"testing"
 
@@ -9,21 +8,17 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/riscv"
-)
-
-var (
-	fights    = flag.Uint64("seeds", 1000, "how many random fights to run")
-	firstSeed = flag.Uint64("first", 0, "the first seed of TestEverythingAtOnce")
+	"rookery/internal/seeds"
 )
 
 // TestEveryLoadSeesTheLastStore has four kernels fight over two private pages and two of a file, and
 // migrate, guess, take offers, map anew, read and truncate, while messages arrive in random order.
 func TestEveryLoadSeesTheLastStore(t *testing.T) {
-	seeds := *fights
+	usual := 1000
 	if testing.Short() {
-		seeds = 50
+		usual = 50
 	}
-	for seed := range seeds {
+	for seed := range seeds.Each(usual) {
 		f := newFight(t, seed)
 		var calls [4]*nodetest.Call
 		for range 400 {

@@ -2,17 +2,17 @@ package jit
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"testing"
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/seeds"
 )
 
 // A window shows a whole block at once, but not if some of its pages have moved or are protected.
 func TestWindowsShowBlocksAsTheyAreMapped(t *testing.T) {
 	const at, pages = 1 << 28, 4 * 512
-	engine, random := newEngine(t, ""), rand.New(rand.NewPCG(3, 4))
+	engine, random := newEngine(t, ""), seeds.Rand(3, 4)
 	s := rt.NewSpace(riscv.NewCore(0, engine))
 	defer s.Core.Close()
 	translateNow(engine, s.MapText(nearCode, rt.Assemble(rt.I(rt.LD, a0, a2, 0), rt.S(rt.SD, a1, a2, 0), rt.ECALL).Pages()), nil)

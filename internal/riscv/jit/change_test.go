@@ -2,7 +2,6 @@ package jit
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/seeds"
 )
 
 const a0, a1, a2 = 10, 11, 12
@@ -162,7 +162,7 @@ func TestAFlushEndsAText(t *testing.T) {
 
 // Small processes take turns in one set of caches. None may run another's code, or store to its pages.
 func TestViewsThatTakeTurns(t *testing.T) {
-	engine, random := newEngine(t, ""), rand.New(rand.NewPCG(1, 2))
+	engine, random := newEngine(t, ""), seeds.Rand(1, 2)
 	core := riscv.NewCore(0, engine)
 	defer core.Close()
 	type process struct {

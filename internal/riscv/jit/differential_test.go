@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/seeds"
 )
 
 // A machine is one side of a comparison.
@@ -139,14 +140,15 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 
 func TestAgreesWithInterpreter(t *testing.T) {
 	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
-		engine, seeds := newEngine(t, ""), int64(200)
+		engine, usual, runs := newEngine(t, ""), 200, int64(0)
 		if testing.Short() {
-			seeds = 30
+			usual = 30
 		}
-		for seed := range seeds {
-			compare(t, engine, uint64(seed), windowed)
+		for seed := range seeds.Each(usual) {
+			compare(t, engine, seed, windowed)
+			runs++
 		}
-		if engine.instructions < seeds*5000 || windowed && engine.faults < seeds*100 || engine.copies < seeds/16 || engine.swapped < seeds*10 {
+		if engine.instructions < runs*5000 || windowed && engine.faults < runs*100 || engine.copies < runs/16 || engine.swapped < runs*10 {
 			t.Errorf("only %d instructions ran as generated code, with %d faults, %d copies and %d exits from zones",
 				engine.instructions, engine.faults, engine.copies, engine.swapped)
 		}

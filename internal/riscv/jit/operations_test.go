@@ -1,18 +1,18 @@
 package jit
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/seeds"
 )
 
 // TestEveryOperation tries each computation alone on many operands, which random programs seldom keep
 // at the edges for long.
 func TestEveryOperation(t *testing.T) {
 	const encodings, trials, stride = 60, 150, 8
-	engine, r := newEngine(t, ""), rand.New(rand.NewPCG(1, 2))
+	engine, r := newEngine(t, ""), seeds.Rand(1, 2)
 	var program rt.Program
 	for op := riscv.ADDI; op <= riscv.CZERONEZ; op++ {
 		for range encodings {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"rookery/internal/seeds"
 )
 
 var randomCases = flag.Int("cases", 20_000, "random operands for each instruction and rounding mode")
@@ -195,7 +197,7 @@ func (in instruction) cases() []operands {
 		}
 		all = longer
 	}
-	r := rand.New(rand.NewPCG(754, 2019))
+	r := seeds.Rand(754, 2019)
 	for range *randomCases {
 		all = append(all, in.in.related(r))
 	}
