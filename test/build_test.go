@@ -1,7 +1,8 @@
 package test
 
 import (
-	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,10 +30,11 @@ func TestWorkloads(t *testing.T) {
 			if err != nil || len(report.Figures) == 0 {
 				t.Fatalf("%d figures, and then: %v", len(report.Figures), err)
 			}
-			for _, f := range report.Figures {
-				if f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value < 8 {
-					t.Errorf("xz ran on only %v of 16 kernels", f.Value)
-				}
+			spread := func(f bench.Figure) bool {
+				return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= 8
+			}
+			if w.Name == "threads" && !slices.ContainsFunc(report.Figures, spread) {
+				t.Errorf("xz did not run on 8 of the 16 kernels: %v", report.Figures)
 			}
 		})
 	}
@@ -43,11 +45,11 @@ func TestBuild(t *testing.T) {
 	t.Parallel()
 	s, _ := debian(t)
 	chip, dir := up(t, 16), t.TempDir()
-	run(t, exec.Command("cp", "-aT", must(rig.Sources(t.Context(), s, "lua5.4"))(t)+"/src", dir))
+	must(0, rig.CopyTree(t.Context(), must(rig.Sources(t.Context(), s, "lua5.4"))(t)+"/src", dir))(t)
 
 	run(t, chip.Command(within(t, 4), rig.Shell(dir, "make -j16 lua")))
 	worked := 0
-	for _, k := range must(chip.Status(t.Context()))(t).Kernels {
+	for _, k := range status(t, chip).Kernels {
 		if k.Instructions > 100e6 { // the smallest compile takes fewer, and make itself far fewer
 			worked++
 		}
@@ -57,5 +59,14 @@ func TestBuild(t *testing.T) {
 	}
 	if got := run(t, chip.Command(within(t, 1), rig.Shell(dir, `make -q lua; ./lua -e 'print(("ab"):rep(2), 2^0.5)'`))); got != "abab\t1.4142135623731\n" {
 		t.Errorf("the Lua that was built printed %q", got)
+	}
+}
+
+func TestDemo(t *testing.T) {
+	out := run(t, rookery(t).Command(within(t, 4), "demo"))
+	for _, words := range []string{"kill -9", "now running on it", "linux/riscv64 with 16 CPUs", "byte for byte"} {
+		if !strings.Contains(out, words) {
+			t.Errorf("the demo does not say %q:\n%s", words, out)
+		}
 	}
 }

@@ -50,12 +50,6 @@ func (b *book) up(t *testing.T, mounts string, flags ...string) *exec.Cmd {
 	return inside
 }
 
-func needMounts(t *testing.T) {
-	if err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "none", t.TempDir()).Run(); err != nil {
-		t.Skipf("this host has no user namespaces to mount in: %v", err)
-	}
-}
-
 // reboot makes the chip's processes see another boot of the host. The host's cache stays whole.
 const reboot = "echo another >boot_id; mount --bind boot_id /proc/sys/kernel/random/boot_id"
 

@@ -11,8 +11,6 @@ import (
 	"testing"
 )
 
-const crossCompiler = "riscv64-linux-gnu-gcc"
-
 // TestGuests runs every case of guest/tests on its reference, on 1 kernel and on 8. To run one:
 //
 //	go test ./test -run Guests/futex/requeue/8
@@ -49,13 +47,6 @@ func TestThreadsOn64Kernels(t *testing.T) {
 	for _, name := range []string{"mutex_total", "atomic_total", "condition_variable_total", "neighbouring_bytes_are_not_lost"} {
 		t.Run(name, func(t *testing.T) { runOnChip(t, 64, program, name) })
 	}
-}
-
-func compile(t *testing.T, compiler, source string) string {
-	t.Helper()
-	program := filepath.Join(t.TempDir(), strings.TrimSuffix(filepath.Base(source), ".c"))
-	run(t, exec.Command(compiler, "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", program, source, "-lm"))
-	return program
 }
 
 func runOnHost(t *testing.T, args ...string) {

@@ -27,18 +27,6 @@ func upSmall(t *testing.T, kernels int, memory string) *rig.Chip {
 	return upWith(t, rookery(t), "--chip", file)
 }
 
-// unharmed fails unless the same processes still run the chip, and all of it runs. One that crashed would have been replaced.
-func unharmed(t *testing.T, chip *rig.Chip, before rig.Status) {
-	t.Helper()
-	awaitWhole(t, chip)
-	after := status(t, chip)
-	for i, in := range after.Instances {
-		if in.PID != before.Instances[i].PID || after.Kernels[i].State == "halted" {
-			t.Errorf("instance %d was process %d, and is %d; its kernel is %s", i, before.Instances[i].PID, in.PID, after.Kernels[i].State)
-		}
-	}
-}
-
 // TestGrind lets wild gangs make random calls. Then every instance is killed, so all that they left is saved, loaded or replayed.
 func TestGrind(t *testing.T) {
 	t.Parallel()
@@ -96,22 +84,4 @@ func residentPeak(pid int) (bytes int64) {
 	_, rest, _ := strings.Cut(string(text), "VmHWM:")
 	_, _ = fmt.Sscan(rest, &bytes)
 	return bytes << 10
-}
-
-// TestCopyBackStaysInItsFolder has a job turn folders into links and links into folders, which a careless
-// copy would follow.
-func TestCopyBackStaysInItsFolder(t *testing.T) {
-	t.Parallel()
-	outside, dir := t.TempDir(), t.TempDir()
-	onHost(t, outside, "echo secret >file; mkdir sub; echo secret >sub/file")
-	onHost(t, dir, fmt.Sprintf("ln -s %s out; ln -s %[1]s/file link; ln -s %[1]s/file other; mkdir -p was/sub; echo a >was/file; echo a >was/sub/file", outside))
-	const describe = "find . -printf '%p %m %T@ %s\n' | sort; cat file sub/file"
-	before := onHost(t, outside, describe)
-	script := fmt.Sprintf(`! cat link out/file
-		rm out link; mkdir -p out/sub; echo mine | tee out/file out/sub/file link >/dev/null; chmod 777 out link
-		rm -r was; ln -s %s was; ln -s %[1]s/sub new; touch -h -d 2001-01-01 other new
-		mkdir -p %[1]s/sub; echo mine | tee was/file new/file new/more other >/dev/null`, outside)
-	expect(t, "what the job read", run(t, runInImage(t, "--dir", dir, "sh", "-ec", script)), "")
-	expect(t, "the files outside", onHost(t, outside, describe), before)
-	expect(t, "the files inside", onHost(t, dir, "cat link out/sub/file; readlink was"), "mine\nmine\n"+outside+"\n")
 }

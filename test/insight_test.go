@@ -27,7 +27,7 @@ func TestStrace(t *testing.T) {
 func TestModelledTime(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	onHost(t, ".", "riscv64-linux-gnu-gcc -O2 -pthread testdata/known.c -o "+dir+"/known")
+	onHost(t, ".", crossCompiler+" -O2 -pthread testdata/known.c -o "+dir+"/known")
 	const big, little = 100e6 / 3e9, 100e6 / 1.5e9
 	hottest := map[string]string{"threads": "hot_counter", "library": "optind (libc.so.6)"}
 	for work, want := range map[string]float64{

@@ -3,15 +3,10 @@ package test
 import (
 	"crypto/rand"
 	"encoding/json"
-	"fmt"
-	"io"
 	"os"
-	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
 func TestStreamsAndStatus(t *testing.T) {
@@ -42,7 +37,7 @@ func TestStreamsAndStatus(t *testing.T) {
 
 func TestAFailedSpliceLeavesItsBytesInStdin(t *testing.T) {
 	t.Parallel()
-	program := compile(t, "riscv64-linux-gnu-gcc", "../guest/tests/socket.c")
+	program := compile(t, crossCompiler, "../guest/tests/socket.c")
 	cmd := rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--", program, "splice_stdin_in_vain")
 	cmd.Stdin = strings.NewReader("abcde")
 	expect(t, "what is left", run(t, cmd), "abcde")
@@ -92,37 +87,6 @@ func TestRefusalsSayWhy(t *testing.T) {
 		expect(t, c.args, begin(t, cmd).ends(c.status, c.words), "")
 	}
 	expect(t, "low limits", onHost(t, dir, "ulimit -n 200; "+rookery(t).Path+" run --kernels 64 ./static 2>&1 | grep -c 'ulimit -n 256'"), "1\n")
-}
-
-// The same script must leave the same folder behind, on the chip and on the host.
-func TestFolderComesBack(t *testing.T) {
-	t.Parallel()
-	const before = `mkdir -p keep gone/deep moved/sub becomes-file; for f in keep/a keep/b keep/c gone/deep/a moved/sub/a becomes-file/a becomes-dir old; do echo $f >$f; done
-		ln -s /etc/passwd out; ln -s a keep/link; find . -exec touch -h -d @1000 {} +`
-	const job = `echo more >>keep/a; chmod 750 keep/b; rm -r gone becomes-file becomes-dir out; mv moved elsewhere; mv old new; echo x >becomes-file; echo x >out
-		mkdir -p becomes-dir/sub; seq 500000 >becomes-dir/sub/big; ln becomes-dir/sub/big same; ln -sf b keep/link; : >empty
-		truncate -s 9M sparse; echo end >>sparse; echo x >"$(printf 'odd\n\377')"; mkdir -m 500 closed
-		find . -newermt @1001 -exec touch -h -d @2000.5 {} +`
-	const list = `find . -type d -printf '%p %m %T@\n' -o -printf '%p %M %n %s %T@ %l\n' | sort; find . -type f -exec cksum {} + | sort`
-	chip, host := t.TempDir(), t.TempDir()
-	onHost(t, chip, "umask 022;"+before)
-	onHost(t, host, "umask 022;"+before+"\n"+job)
-	begin(t, runInImage(t, "--dir", chip, "sh", "-ec", job+"; exit 9")).ends(9)
-	if got, want := onHost(t, chip, list), onHost(t, host, list); got != want {
-		t.Errorf("the chip left\n%s\nand the host\n%s", got, want)
-	}
-}
-
-func TestConflictKeepsBoth(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	onHost(t, dir, "echo old >a; echo old >b")
-	s := begin(t, runInImage(t, "--dir", dir, "sh", "-c", "echo job >a; rm b; echo ready; read x"))
-	s.await("ready")
-	onHost(t, dir, "echo host >a; echo host >b")
-	s.enter("\n")
-	s.ends(0, "a.rookery", "removed "+dir+"/b")
-	expect(t, "the folder", onHost(t, dir, "grep -r . | sort"), "a.rookery:job\na:host\nb:host\n")
 }
 
 func TestJobsAreEnded(t *testing.T) {
@@ -213,64 +177,4 @@ func TestStats(t *testing.T) {
 	if beside := measure(); beside["state_changes"] != alone["state_changes"] || beside["instructions"]/1000 > alone["instructions"]/990 {
 		t.Errorf("alone: %v; beside another job: %v", alone, beside)
 	}
-}
-
-// beginOnTerminal gives a command a terminal, which must be as it was when the test ends.
-func beginOnTerminal(t *testing.T, cmd *exec.Cmd) (s *session, fd int) {
-	master := must(os.OpenFile("/dev/ptmx", os.O_RDWR, 0))(t)
-	fd = int(master.Fd())
-	must(0, unix.IoctlSetPointerInt(fd, unix.TIOCSPTLCK, 0))(t)
-	slave := must(os.OpenFile(fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(fd, unix.TIOCGPTN))(t)), os.O_RDWR|syscall.O_NOCTTY, 0))(t)
-	before := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t)
-	t.Cleanup(func() {
-		if after := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t); after != before {
-			t.Errorf("the terminal was left as %+v, from %+v", after, before)
-		}
-		slave.Close()
-		master.Close()
-	})
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = slave, slave, slave, &syscall.SysProcAttr{Setsid: true, Setctty: true}
-	s = begin(t, cmd)
-	s.stdin = master
-	go io.Copy(&s.stdout, master)
-	return s, fd
-}
-
-func TestTerminal(t *testing.T) {
-	t.Parallel()
-	s, fd := beginOnTerminal(t, runInImage(t, "-e", "PS1=rook> ", "bash", "--norc"))
-	s.await("rook> ")
-	must(0, unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: 33, Col: 99}))(t)
-	s.enter("until stty size | grep -x '33 ..'; do :; done\r")
-	s.await("33 99")
-	s.enter("sh -c 'echo $((6*7)); exec sleep 1000'\r")
-	s.await("42\r\n")
-	s.enter("\x1a")
-	s.await("Stopped")
-	s.enter("kill -9 %1; wait; sh -c 'echo $((7*7)); exec sleep 1000'\r")
-	s.await("49\r\n")
-	s.enter("\x03")
-	s.await("^C")
-	s.enter("echo status $?\r")
-	s.await("status 130")
-	s.enter("seq 30000; exit 3\r")
-	s.ends(3)
-	s.await(strings.ReplaceAll(counted(30000), "\n", "\r\n"))
-}
-
-func TestTerminalIsNeverATrap(t *testing.T) {
-	t.Parallel()
-	chip := up(t, 3)
-	s, _ := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x; exit $x"))
-	s.await("ready")
-	s.enter("\x1a") // with no shell to type fg in
-	s.await("^Z")
-	s.enter("4\r")
-	s.ends(4)
-
-	s, _ = beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x"))
-	s.await("ready")
-	run(t, on(t, chip, "fault", "pause", "0-2"))
-	s.enter("\x03")
-	s.ends(130)
 }

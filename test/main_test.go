@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -85,6 +86,22 @@ func peer(t *testing.T) *rig.Peer {
 	return must(p, err)(t)
 }
 
+func needMounts(t *testing.T) {
+	if err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "none", t.TempDir()).Run(); err != nil {
+		t.Skipf("this host has no user namespaces to mount in: %v", err)
+	}
+}
+
+const crossCompiler = "riscv64-linux-gnu-gcc"
+
+// compile builds a static program from one C file, and returns its path.
+func compile(t *testing.T, compiler, source string) string {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), strings.TrimSuffix(filepath.Base(source), ".c"))
+	run(t, exec.Command(compiler, "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", program, source, "-lm"))
+	return program
+}
+
 // up starts a chip with the image, for the rest of the test.
 func up(t *testing.T, kernels int) *rig.Chip {
 	t.Helper()
@@ -101,6 +118,30 @@ func upWith(t *testing.T, b rig.Binary, flags ...string) *rig.Chip {
 		}
 	})
 	return chip
+}
+
+func status(t *testing.T, chip *rig.Chip) rig.Status {
+	t.Helper()
+	return must(chip.Status(within(t, 1)))(t)
+}
+
+func awaitWhole(t *testing.T, chip *rig.Chip) {
+	t.Helper()
+	if !eventually(func() bool { return status(t, chip).Whole() }) {
+		t.Fatalf("the chip did not become whole:\n%s", run(t, on(t, chip, "status")))
+	}
+}
+
+// unharmed fails unless the same processes still run the chip, and all of it runs. One that crashed would have been replaced.
+func unharmed(t *testing.T, chip *rig.Chip, before rig.Status) {
+	t.Helper()
+	awaitWhole(t, chip)
+	after := status(t, chip)
+	for i, in := range after.Instances {
+		if in.PID != before.Instances[i].PID || after.Kernels[i].State == "halted" {
+			t.Errorf("instance %d was process %d, and is %d; its kernel is %s", i, before.Instances[i].PID, in.PID, after.Kernels[i].State)
+		}
+	}
 }
 
 // within gives a context for so many small programs' worth of work.

@@ -45,7 +45,7 @@ func TestMessagesOfAChange(t *testing.T) {
 // messagesAtRest returns the chip's count of messages, once it has stopped changing.
 func messagesAtRest(t *testing.T, chip *rig.Chip) int {
 	for last, same := -1, 0; ; time.Sleep(50 * time.Millisecond) {
-		now := int(must(chip.Status(within(t, 1)))(t).Counters["messages"])
+		now := int(status(t, chip).Counters["messages"])
 		if same++; now != last {
 			last, same = now, 0
 		} else if same == 3 {

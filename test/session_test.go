@@ -72,6 +72,14 @@ func (s *session) await(text string) {
 	}
 }
 
+// awaitSaid is await for stderr.
+func (s *session) awaitSaid(text string) {
+	s.t.Helper()
+	if !eventually(func() bool { return strings.Contains(s.stderr.String(), text) }) {
+		s.t.Fatalf("waited for %q, and got %q", text, &s.stderr)
+	}
+}
+
 func (s *session) enter(text string) {
 	s.t.Helper()
 	must(io.WriteString(s.stdin, text))(s.t)

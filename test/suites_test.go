@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,19 +14,13 @@ import (
 	"rookery/internal/rig"
 )
 
-func goForGuests(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "go", args...)
-	cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "CGO_ENABLED=0", "GOFLAGS=")
-	return cmd
-}
-
 // TestGoWithoutImage is `go test -exec`, as a user would type it. An example of package sync reads its
 // own source, and a guest sees no host file but those of --dir.
 func TestGoWithoutImage(t *testing.T) {
 	for _, name := range []string{"sync", "sync/atomic", "math", "math/big"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			run(t, goForGuests(within(t, 3), "test", "-short", "-count=1", "-timeout=0", "-exec", rookery(t).Path+" run --kernels 8 --dir .", name))
+			run(t, rig.GoForGuests(within(t, 3), "test", "-short", "-count=1", "-timeout=0", "-exec", rookery(t).Path+" run --kernels 8 --dir .", name))
 		})
 	}
 }
@@ -37,13 +30,12 @@ func TestGoWithoutImage(t *testing.T) {
 // ./compatibility does that.
 func TestGoInImage(t *testing.T) {
 	debian(t)
-	goroot := strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT")))
 	for _, name := range []string{"time", "os", "os/exec", "os/signal", "io/fs", "path/filepath"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			run(t, exec.Command("sh", "-ec", `mkdir "$2/lib"; cp -rL "$1/src" "$2"; cp -rL "$1/lib/time" "$2/lib"; chmod -R u+w "$2"`, "sh", goroot, dir))
-			run(t, goForGuests(t.Context(), "test", "-c", "-o", dir+"/go.test", name))
+			must(0, rig.CopyGoRoot(t.Context(), dir))(t)
+			run(t, rig.GoForGuests(t.Context(), "test", "-c", "-o", dir+"/go.test", name))
 			run(t, up(t, 8).Command(within(t, 3), rig.Job{
 				Dir: dir, Cwd: "src/" + name, Env: []string{"GOROOT=/job"}, Args: []string{"/job/go.test", "-test.short"},
 			}))

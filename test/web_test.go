@@ -54,7 +54,7 @@ func TestPageInChromium(t *testing.T) {
 		t.Skip("needs chromium")
 	}
 	chip, dir := up(t, 4), t.TempDir()
-	onHost(t, ".", "riscv64-linux-gnu-gcc -O2 -pthread testdata/known.c -o '"+dir+"/<img src=x>'")
+	onHost(t, ".", crossCompiler+" -O2 -pthread testdata/known.c -o '"+dir+"/<img src=x>'")
 	begin(t, on(t, chip, "exec", dir+"/<img src=x>", "fight"))
 	server := begin(t, on(t, chip, "web"))
 	server.await("\n")
@@ -66,18 +66,5 @@ func TestPageInChromium(t *testing.T) {
 		return shown.MatchString(page)
 	}) || regexp.MustCompile(`<td[^>]*>[^<]*<img`).MatchString(page) {
 		t.Errorf("the page is\n%s", regexp.MustCompile(`(?s)<style.*</style>|<script.*</script>`).ReplaceAllString(page, ""))
-	}
-}
-
-func TestCountersNeverFall(t *testing.T) {
-	t.Parallel()
-	chip := up(t, 4)
-	run(t, on(t, chip, "exec", "--via", "1", "true"))
-	before := status(t, chip).Counters
-	run(t, on(t, chip, "fault", "pause", "1"))
-	for name, count := range status(t, chip).Counters {
-		if count < before[name] || before["instructions"] == 0 {
-			t.Errorf("%s went from %v to %v", name, before[name], count)
-		}
 	}
 }

@@ -20,10 +20,7 @@ import (
 
 func init() { commands = append(commands, benchCommand) }
 
-const (
-	benchImage = "debian"
-	dayRate    = 2e6
-)
+const benchImage = "debian"
 
 func benchCommand() *cobra.Command {
 	var names []string
@@ -43,7 +40,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	flags.Uint64Var(&o.Seed, "seed", 1, "what the workload's data and choices follow from")
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, and qemu-user only if its outputs are not remembered")
-	flags.Float64Var(&o.Rate, "rate", dayRate, "for day: the state changes a second that it offers")
+	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day: the state changes a second that it offers")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day: how many of the busiest processes have threads on 64 kernels")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day: how long it runs")
 	flags.StringVar(&o.State, "state", "", "use the running chip in `DIR`, which may be on many hosts")

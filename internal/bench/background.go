@@ -45,7 +45,7 @@ func (s *session) buildRounds() (func() (Round, error), error) {
 	return func() (Round, error) {
 		dir, err := s.folder()
 		if err == nil {
-			err = copyTree(s.ctx, b.source, dir)
+			err = rig.CopyTree(s.ctx, b.source, dir)
 		}
 		return Round{Job: rig.Job{Dir: dir, Args: []string{"sh", "build.sh"}}, Judge: func(string) (int, error) {
 			defer os.RemoveAll(dir)

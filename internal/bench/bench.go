@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -135,43 +136,13 @@ func (s *session) scaled(amount int) int { return int(math.Ceil(float64(amount) 
 // folder makes a new empty folder.
 func (s *session) folder() (string, error) { return os.MkdirTemp(s.work, "") }
 
-// cost is what a job took, and what it printed.
-type cost struct {
-	wall, cpu time.Duration
-	kernels   int // that ran any of it
-	output    string
-}
-
-// measure runs a job. On a chip, its CPU is the client's and that of all instances.
-func (s *session) measure(r rig.Runner, job rig.Job) (c cost, err error) {
-	status := func() (rig.Status, error) { return rig.Status{}, nil }
-	if chip, ok := r.(*rig.Chip); ok {
-		status = func() (rig.Status, error) { return chip.Status(s.ctx) }
+// withoutCaches returns the binary with a store that has the user's images and nothing else.
+func (s *session) withoutCaches() (rig.Binary, error) {
+	dir, err := s.folder()
+	for _, kept := range []string{"objects", "images", "tmp"} {
+		err = errors.Join(err, os.Symlink(filepath.Join(string(s.Store), kept), filepath.Join(dir, kept)))
 	}
-	before, err := status()
-	if err != nil {
-		return c, err
-	}
-	cmd, start := r.Command(s.ctx, job), time.Now()
-	if c.output, err = rig.Output(cmd); err != nil {
-		return c, err
-	}
-	c.wall = time.Since(start)
-	after, err := status()
-	c.cpu = after.HostCPU - before.HostCPU + cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-	for i, k := range after.Kernels {
-		if k.Instructions > before.Kernels[i].Instructions {
-			c.kernels++
-		}
-	}
-	return c, err
-}
-
-func (s *session) addCost(phase string, c cost) {
-	s.add(phase, "wall time", c.wall.Seconds(), "s")
-	if !s.manyHosts {
-		s.add(phase, "host CPU", c.cpu.Seconds(), "s")
-	}
+	return s.Binary.With(store.HomeVariable, dir), err
 }
 
 func decimal(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }

@@ -2,15 +2,12 @@ package bench
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
-	"rookery/internal/image/store"
 	"rookery/internal/rig"
 )
 
@@ -94,23 +91,6 @@ func (b *builds) run(r rig.Runner) (cost, outputs, error) {
 	return b.runOnCopy(r, b.source, "sh", "build.sh")
 }
 
-// runOnCopy runs a program in a fresh copy of source, and returns what the copy holds afterwards.
-func (s *session) runOnCopy(r rig.Runner, source string, args ...string) (c cost, made outputs, err error) {
-	dir, err := s.folder()
-	if err != nil {
-		return c, nil, err
-	}
-	defer os.RemoveAll(dir)
-	if err := copyTree(s.ctx, source, dir); err != nil {
-		return c, nil, err
-	}
-	if c, err = s.measure(r, rig.Job{Dir: dir, Args: args}); err != nil {
-		return c, nil, err
-	}
-	made, err = readOutputs(dir)
-	return c, made, err
-}
-
 func (b *builds) runAndCompare(chip *rig.Chip) (cost, error) {
 	c, made, err := b.run(chip)
 	if err == nil {
@@ -125,62 +105,4 @@ func (b *builds) addFigures(phase string, c cost) {
 	if b.peer.wall > 0 {
 		b.add(phase, "against qemu-user", b.peer.wall.Seconds()/c.wall.Seconds(), "times")
 	}
-}
-
-// withoutCaches returns the binary with a store that has the user's images and nothing else.
-func (s *session) withoutCaches() (rig.Binary, error) {
-	dir, err := s.folder()
-	for _, kept := range []string{"objects", "images", "tmp"} {
-		err = errors.Join(err, os.Symlink(filepath.Join(string(s.Store), kept), filepath.Join(dir, kept)))
-	}
-	return s.Binary.With(store.HomeVariable, dir), err
-}
-
-func (s *session) addCounters(phase string, chip *rig.Chip) error {
-	status, err := chip.Status(s.ctx)
-	if err != nil {
-		return err
-	}
-	for _, name := range []string{"instructions", "state_changes", "page_transfers", "migrations", "messages", "commits", "takeovers"} {
-		s.add(phase, name, status.Counters[name], "")
-	}
-	return nil
-}
-
-// spawnScript runs four tiny programs a round, and prints a number that depends on three of them.
-const spawnScript = `n=%d i=0
-while [ $i -lt %d ]; do
-	n=$(expr $n + $i)
-	basename /some/folder/$n.c .c >/tmp/spawn.$$
-	n=$(cat /tmp/spawn.$$)
-	/bin/true
-	i=$((i + 1))
-done
-echo $n`
-
-// spawn runs 2,000 tiny programs one after another.
-func spawn(s *session) error {
-	first, rounds := 1+int(s.Seed%1e6), s.scaled(500)
-	run := func(phase string, r rig.Runner) error {
-		c, err := s.measure(r, rig.Shell("", fmt.Sprintf(spawnScript, first, rounds)))
-		if err != nil {
-			return err
-		}
-		if want := fmt.Sprintln(first + rounds*(rounds-1)/2); c.output != want {
-			return fmt.Errorf("wrong answer from %s: got %q, want %q", phase, c.output, want)
-		}
-		s.add(phase, "processes", float64(4*rounds)/c.wall.Seconds(), "a second")
-		s.addCost(phase, c)
-		return nil
-	}
-	if !s.Quick {
-		peer, err := rig.NewPeer(s.ctx, s.Store, s.image)
-		if err == nil {
-			err = run("qemu-user", peer)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.onChip(s.Binary, s.Chip, func(chip *rig.Chip) error { return run("rookery", chip) })
 }

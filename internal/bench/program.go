@@ -25,24 +25,6 @@ func guestProgram(name string) func(*session) error {
 	return func(s *session) error { return s.runProgram(s.Chip, name) }
 }
 
-func day(s *session) error { return s.runProgram(s.dayChip(), "day", s.dayLoad()...) }
-
-// DayMoves is how many running threads a second the balancer moves during day.
-const DayMoves = 5000
-
-// dayChip forces the balancer's rate, unless the user's own flags, which come later, say otherwise.
-func (s *session) dayChip() []string {
-	return append([]string{"--least-moves", strconv.Itoa(s.scaled(DayMoves))}, s.Chip...)
-}
-
-// DayWide is how many of day's processes must have threads on 64 kernels for a tenth of its changes to be
-// cross-kernel, as its definition asks. For the baseline, whose protocols waited more often, 16 were enough.
-const DayWide = 28
-
-func (s *session) dayLoad() []string {
-	return []string{decimal(s.Rate * s.Scale), decimal(s.Duration.Seconds()), strconv.Itoa(cmp.Or(s.Wide, DayWide))}
-}
-
 func (s *session) runProgram(flags []string, name string, args ...string) error {
 	job, err := s.compile(name, args...)
 	if err != nil {

@@ -1,18 +1,11 @@
 package bench
 
 import (
-	"context"
 	"fmt"
-	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 
-	"rookery/internal/image"
 	"rookery/internal/rig"
 )
 
@@ -45,7 +38,7 @@ func (s *session) seededSource() (string, error) {
 		}
 		for i := range s.scaled(p.copies) {
 			name := fmt.Sprint(p.name, i)
-			if err := copyTree(s.ctx, original, filepath.Join(dir, name)); err != nil {
+			if err := rig.CopyTree(s.ctx, original, filepath.Join(dir, name)); err != nil {
 				return "", err
 			}
 			if err := addFunctions(filepath.Join(dir, name), p.sources, random); err != nil {
@@ -73,63 +66,6 @@ func addFunctions(dir string, patterns []string, random *rand.Rand) error {
 				return err
 			}
 		}
-	}
-	return nil
-}
-
-// copyTree keeps modes and times, on which make depends.
-func copyTree(ctx context.Context, from, to string) error {
-	_, err := rig.Output(exec.CommandContext(ctx, "cp", "-aT", from, to))
-	return err
-}
-
-// outputs describes every file and link in a folder, by path: its mode, and its hash or target.
-// Logs are left out, since they hold dates and the order in which jobs ended.
-type outputs map[string]string
-
-func readOutputs(dir string) (outputs, error) {
-	found := outputs{}
-	err := filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
-		if err != nil || e.IsDir() || strings.HasSuffix(path, ".log") {
-			return err
-		}
-		name := path[len(dir)+1:]
-		if e.Type() == fs.ModeSymlink {
-			found[name], err = os.Readlink(path)
-			return err
-		}
-		info, err := e.Info()
-		if err != nil {
-			return err
-		}
-		data, err := os.ReadFile(path)
-		found[name] = fmt.Sprintf("%d bytes, executable %t, %v", len(data), info.Mode()&0o100 != 0, image.Sum(data))
-		return err
-	})
-	return found, err
-}
-
-// objects counts compile jobs. zlib calls its shared objects .lo.
-func (o outputs) objects() (count int) {
-	for name := range o {
-		if ext := filepath.Ext(name); ext == ".o" || ext == ".lo" {
-			count++
-		}
-	}
-	return count
-}
-
-func (o outputs) mustEqual(want outputs) error {
-	all := maps.Clone(want)
-	maps.Copy(all, o)
-	var wrong []string
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if o[name] != want[name] {
-			wrong = append(wrong, fmt.Sprintf("%s: got %q, want %q", name, o[name], want[name]))
-		}
-	}
-	if len(wrong) > 0 {
-		return fmt.Errorf("wrong answer: %d files differ from qemu-user's:\n%s", len(wrong), strings.Join(wrong[:min(len(wrong), 10)], "\n"))
 	}
 	return nil
 }

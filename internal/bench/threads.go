@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 
@@ -78,8 +77,8 @@ func (s *session) threadInputs() (string, error) {
 		{"build", "-o", "compile", "cmd/compile"},
 		{"tool", "compile", "-p", "sample", "-D", ".", "-trimpath", dir + "=>.", "-o", "native.a", "sample.go"},
 	} {
-		cmd := exec.CommandContext(s.ctx, "go", args...)
-		cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "CGO_ENABLED=0")
+		cmd := rig.GoForGuests(s.ctx, args...)
+		cmd.Dir = dir
 		_, failure := rig.Output(cmd)
 		err = errors.Join(err, failure)
 	}

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	_ "embed"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -51,27 +49,20 @@ func driven(name, group string, args ...string) suite {
 	}}
 }
 
-func forGuests(ctx context.Context, args ...string) (string, error) {
-	cmd := exec.CommandContext(ctx, "go", args...)
-	cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "CGO_ENABLED=0", "GOFLAGS=")
-	return rig.Output(cmd)
-}
-
 // prepareGo makes a GOROOT for the guests, with a test program for each package of the standard library.
 func prepareGo(ctx context.Context, folder string) ([]suite, error) {
-	list, err := forGuests(ctx, "list", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}", "std")
+	list, err := rig.Output(rig.GoForGuests(ctx, "list", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}", "std"))
 	if err != nil {
 		return nil, err
 	}
 	packages, root := strings.Fields(list), filepath.Join(folder, "goroot")
 	program := func(name string) string { return "/tests/" + strings.ReplaceAll(name, "/", "_") + ".test" }
 	err = rig.MakeOnce(root, func(dir string) error {
-		const copyTree = `r=$(go env GOROOT); mkdir "$1/lib"; cp -rL "$r/src" "$1"; cp -rL "$r/lib/time" "$1/lib"; chmod -R u+w "$1"`
-		if _, err := rig.Output(exec.CommandContext(ctx, "sh", "-ec", copyTree, "sh", dir)); err != nil {
+		if err := rig.CopyGoRoot(ctx, dir); err != nil {
 			return err
 		}
 		return parallel.Each(len(packages), runtime.NumCPU()/4+1, func(i int) error {
-			_, err := forGuests(ctx, "test", "-c", "-vet=off", "-o", dir+program(packages[i]), packages[i])
+			_, err := rig.Output(rig.GoForGuests(ctx, "test", "-c", "-vet=off", "-o", dir+program(packages[i]), packages[i]))
 			return err
 		})
 	})

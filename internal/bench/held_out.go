@@ -42,7 +42,7 @@ func single(s *session) error {
 		return err
 	}
 	err = errors.Join(
-		copyTree(s.ctx, lua, filepath.Join(job.Dir, "lua")),
+		rig.CopyTree(s.ctx, lua, filepath.Join(job.Dir, "lua")),
 		os.WriteFile(filepath.Join(job.Dir, "data"), prose(rand.New(rand.NewPCG(s.Seed, 2)), s.scaled(8<<20)), 0o644))
 	if err != nil {
 		return err

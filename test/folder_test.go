@@ -1,0 +1,55 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The same script must leave the same folder behind, on the chip and on the host.
+func TestFolderComesBack(t *testing.T) {
+	t.Parallel()
+	const before = `mkdir -p keep gone/deep moved/sub becomes-file; for f in keep/a keep/b keep/c gone/deep/a moved/sub/a becomes-file/a becomes-dir old; do echo $f >$f; done
+		ln -s /etc/passwd out; ln -s a keep/link; find . -exec touch -h -d @1000 {} +`
+	const job = `echo more >>keep/a; chmod 750 keep/b; rm -r gone becomes-file becomes-dir out; mv moved elsewhere; mv old new; echo x >becomes-file; echo x >out
+		mkdir -p becomes-dir/sub; seq 500000 >becomes-dir/sub/big; ln becomes-dir/sub/big same; ln -sf b keep/link; : >empty
+		truncate -s 9M sparse; echo end >>sparse; echo x >"$(printf 'odd\n\377')"; mkdir -m 500 closed
+		find . -newermt @1001 -exec touch -h -d @2000.5 {} +`
+	const list = `find . -type d -printf '%p %m %T@\n' -o -printf '%p %M %n %s %T@ %l\n' | sort; find . -type f -exec cksum {} + | sort`
+	chip, host := t.TempDir(), t.TempDir()
+	onHost(t, chip, "umask 022;"+before)
+	onHost(t, host, "umask 022;"+before+"\n"+job)
+	begin(t, runInImage(t, "--dir", chip, "sh", "-ec", job+"; exit 9")).ends(9)
+	if got, want := onHost(t, chip, list), onHost(t, host, list); got != want {
+		t.Errorf("the chip left\n%s\nand the host\n%s", got, want)
+	}
+}
+
+func TestConflictKeepsBoth(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "echo old >a; echo old >b")
+	s := begin(t, runInImage(t, "--dir", dir, "sh", "-c", "echo job >a; rm b; echo ready; read x"))
+	s.await("ready")
+	onHost(t, dir, "echo host >a; echo host >b")
+	s.enter("\n")
+	s.ends(0, "a.rookery", "removed "+dir+"/b")
+	expect(t, "the folder", onHost(t, dir, "grep -r . | sort"), "a.rookery:job\na:host\nb:host\n")
+}
+
+// TestCopyBackStaysInItsFolder has a job turn folders into links and links into folders, which a careless
+// copy would follow.
+func TestCopyBackStaysInItsFolder(t *testing.T) {
+	t.Parallel()
+	outside, dir := t.TempDir(), t.TempDir()
+	onHost(t, outside, "echo secret >file; mkdir sub; echo secret >sub/file")
+	onHost(t, dir, fmt.Sprintf("ln -s %s out; ln -s %[1]s/file link; ln -s %[1]s/file other; mkdir -p was/sub; echo a >was/file; echo a >was/sub/file", outside))
+	const describe = "find . -printf '%p %m %T@ %s\n' | sort; cat file sub/file"
+	before := onHost(t, outside, describe)
+	script := fmt.Sprintf(`! cat link out/file
+		rm out link; mkdir -p out/sub; echo mine | tee out/file out/sub/file link >/dev/null; chmod 777 out link
+		rm -r was; ln -s %s was; ln -s %[1]s/sub new; touch -h -d 2001-01-01 other new
+		mkdir -p %[1]s/sub; echo mine | tee was/file new/file new/more other >/dev/null`, outside)
+	expect(t, "what the job read", run(t, runInImage(t, "--dir", dir, "sh", "-ec", script)), "")
+	expect(t, "the files outside", onHost(t, outside, describe), before)
+	expect(t, "the files inside", onHost(t, dir, "cat link out/sub/file; readlink was"), "mine\nmine\n"+outside+"\n")
+}

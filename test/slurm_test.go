@@ -1,0 +1,89 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+// slurmConf is a cluster of three nodes on this machine.
+const slurmConf = `ClusterName=test
+SlurmctldHost=%[2]s(127.0.0.1)
+SlurmctldPort=%[3]s
+SlurmUser=root
+AuthInfo=socket=%[1]s/munge.socket
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
+StateSaveLocation=%[1]s
+SlurmctldPidFile=%[1]s/ctld.pid
+SlurmdSpoolDir=%[1]s/spool.%%n
+SlurmdPidFile=%[1]s/%%n.pid
+NodeName=n1 NodeHostname=%[2]s NodeAddr=127.0.0.1 Port=%[4]s
+NodeName=n2 NodeHostname=%[2]s NodeAddr=127.0.0.1 Port=%[5]s
+NodeName=n3 NodeHostname=%[2]s NodeAddr=127.0.0.1 Port=%[6]s
+PartitionName=all Nodes=ALL Default=YES State=UP
+`
+
+func startSlurm(t *testing.T) (env string) {
+	if _, err := exec.LookPath("slurmd"); err != nil || os.Getuid() != 0 {
+		t.Skip("needs root, and Debian's slurmctld, slurmd, slurm-client and munge")
+	}
+	dir := must(os.MkdirTemp(scratch, "slurm"))(t)
+	machine, _, _ := strings.Cut(must(os.Hostname())(t), ".")
+	values := []any{dir, machine}
+	for range 4 {
+		values = append(values, strings.TrimPrefix(freeAddress(t), "127.0.0.1:"))
+	}
+	must(0, os.WriteFile(dir+"/slurm.conf", fmt.Appendf(nil, slurmConf, values...), 0o644))(t)
+	onHost(t, dir, "umask 077; head -c 128 /dev/urandom >munge.key")
+	env = "SLURM_CONF=" + dir + "/slurm.conf"
+	daemon := func(line string) {
+		cmd := exec.Command("sh", "-c", "exec "+line)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), env)
+		s := begin(t, cmd)
+		t.Cleanup(func() {
+			_ = cmd.Process.Signal(syscall.SIGTERM)
+			if _ = cmd.Wait(); t.Failed() {
+				t.Log(line, ": ", &s.stderr)
+			}
+		})
+	}
+	daemon("munged -Ff --key-file $PWD/munge.key --socket $PWD/munge.socket --pid-file $PWD/munge.pid --seed-file $PWD/munge.seed")
+	eventually(func() bool { _, err := os.Stat(dir + "/munge.socket"); return err == nil })
+	for _, line := range []string{"slurmctld -D", "slurmd -D -N n1", "slurmd -D -N n2", "slurmd -D -N n3"} {
+		daemon(line)
+	}
+	return env
+}
+
+func TestSlurm(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	env, shared := startSlurm(t), t.TempDir()
+	chip := &rig.Chip{Binary: rookery(t), State: shared + "/n2"}
+	for round := range 2 { // the second resumes the chip, on other ports
+		cmd := exec.CommandContext(within(t, 1), "srun", "-N3", chip.Binary.Path, "host", "--state", shared, "--kernels", "9", "--image", imageName)
+		cmd.Env = append(os.Environ(), env)
+		srun := begin(t, cmd)
+		srun.awaitSaid("use it with --state " + chip.State)
+		script := fmt.Sprintf("echo %d >>/tmp/log; taskset -c 8 cat /tmp/log", round+1)
+		expect(t, "the log", run(t, on(t, chip, "exec", "sh", "-c", script)), counted(round+1))
+		run(t, on(t, chip, "down"))
+		srun.ends(0)
+	}
+
+	job := t.TempDir()
+	cmd := exec.CommandContext(within(t, 1), "sbatch", "--wait", "-N3", "--output", shared+"/output", "../deploy/rookery.sbatch",
+		shared, "9", imageName, "--dir", job, "--", "sh", "-c", "cat /tmp/log >log; exit 3")
+	cmd.Env = append(os.Environ(), env, "PATH="+filepath.Dir(chip.Binary.Path)+":"+os.Getenv("PATH"))
+	begin(t, cmd).ends(3)
+	expect(t, "the log, in a batch job", onHost(t, job, "cat log"), counted(2))
+}

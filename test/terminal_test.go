@@ -1,0 +1,73 @@
+package test
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// beginOnTerminal gives a command a terminal, which must be as it was when the test ends.
+func beginOnTerminal(t *testing.T, cmd *exec.Cmd) (s *session, fd int) {
+	master := must(os.OpenFile("/dev/ptmx", os.O_RDWR, 0))(t)
+	fd = int(master.Fd())
+	must(0, unix.IoctlSetPointerInt(fd, unix.TIOCSPTLCK, 0))(t)
+	slave := must(os.OpenFile(fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(fd, unix.TIOCGPTN))(t)), os.O_RDWR|syscall.O_NOCTTY, 0))(t)
+	before := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t)
+	t.Cleanup(func() {
+		if after := *must(unix.IoctlGetTermios(fd, unix.TCGETS))(t); after != before {
+			t.Errorf("the terminal was left as %+v, from %+v", after, before)
+		}
+		slave.Close()
+		master.Close()
+	})
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = slave, slave, slave, &syscall.SysProcAttr{Setsid: true, Setctty: true}
+	s = begin(t, cmd)
+	s.stdin = master
+	go io.Copy(&s.stdout, master)
+	return s, fd
+}
+
+func TestTerminal(t *testing.T) {
+	t.Parallel()
+	s, fd := beginOnTerminal(t, runInImage(t, "-e", "PS1=rook> ", "bash", "--norc"))
+	s.await("rook> ")
+	must(0, unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: 33, Col: 99}))(t)
+	s.enter("until stty size | grep -x '33 ..'; do :; done\r")
+	s.await("33 99")
+	s.enter("sh -c 'echo $((6*7)); exec sleep 1000'\r")
+	s.await("42\r\n")
+	s.enter("\x1a")
+	s.await("Stopped")
+	s.enter("kill -9 %1; wait; sh -c 'echo $((7*7)); exec sleep 1000'\r")
+	s.await("49\r\n")
+	s.enter("\x03")
+	s.await("^C")
+	s.enter("echo status $?\r")
+	s.await("status 130")
+	s.enter("seq 30000; exit 3\r")
+	s.ends(3)
+	s.await(strings.ReplaceAll(counted(30000), "\n", "\r\n"))
+}
+
+func TestTerminalIsNeverATrap(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	s, _ := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x; exit $x"))
+	s.await("ready")
+	s.enter("\x1a") // with no shell to type fg in
+	s.await("^Z")
+	s.enter("4\r")
+	s.ends(4)
+
+	s, _ = beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x"))
+	s.await("ready")
+	run(t, on(t, chip, "fault", "pause", "0-2"))
+	s.enter("\x03")
+	s.ends(130)
+}
