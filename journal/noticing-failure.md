@@ -52,6 +52,22 @@ So a probe now also gets 4 ms for each runnable thread a core beyond 16, which i
 a host with more than 16 threads waiting for every core. Asking Linux whether the leader's process is runnable would have been
 exact, but works on one host only, and a busy leader that is cut off would never be replaced.
 
+## Hearing is not being heard
+A relayed roll call proves that the *sender* is with a majority. A minority whose packets are dropped on the way out, but not on the way in or among
+its own members, kept getting fresh ones with every message and poke, and never stopped. That is what a one-way cut between two hosts looks like.
+We first wrote it down as a limit, since it is safe. It breaks promise 4 all the same: `TestMinorityThatStillHearsStops` ran at full speed five seconds into the cut.
+
+Dropping the relay would be simplest, but then each kernel that wakes waits for a witness, and for 300 ms if that one is paused. So there are two
+times. An instance's own comes from an answer, and only that counts for clients and for vouching. Hearsay bridges the 0.9 s in which it waits for one.
+
+| `TestOverloadPasses` at 300 µs an event, ten seeds | thousands of frames |
+|---|---|
+| before | 39 to 48 |
+| everybody must have an answer of their own | 38 to 61; the test allows 50 |
+| the same, but an overloaded instance believes hearsay, as it did | 37 to 48 |
+
+On a host that keeps up, the burst went from 6,300 frames to 7,000.
+
 ## What it costs
 In `bench failover` on 32 kernels (scale 0.4, one run, load average above 200) the longest stall was 0.5 s after a kill in `build`, 3.3 s
 after a pause and 2.7 s after a cut; in `day`, 0.3, 1.5 and 1.5 s. A closed socket is worth over a second. We left that second, because

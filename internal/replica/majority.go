@@ -3,9 +3,11 @@ package replica
 // A leader proposes windows only while its instance has lately heard from more than half of all
 // instances. On a small chip Raft sees to that. On a large one, if each busy instance pinged all
 // others, the pings would be most of the traffic. So an instance asks a witness, which calls the roll
-// on behalf of all who ask; and every batch between kernels relays the time of the last roll call, so
-// a kernel that is woken by another need not ask at all. Any instance can be a witness, and an idle
-// chip sends nothing.
+// on behalf of all who ask. Any instance can be a witness, and an idle chip sends nothing.
+//
+// Every batch between kernels also relays the time of the last roll call, so that a kernel that is woken
+// by another need not wait for its answer. That is hearsay: it shows that the instance hears, and not that
+// it is heard. So it only bridges the wait for an answer, and counts for neither clients nor askers.
 const (
 	// majorityLease is how long a roll call counts for, from when it was begun. Unlike a timeout it does
 	// not grow with the lag, which one pause can raise: it is a promise.
@@ -30,8 +32,11 @@ func (r *roll) code(c *coder) {
 
 type majority struct {
 	n *Node
-	// stamp is a time after which more than half of all instances were heard from.
+	// stamp is a time after which more than half of all instances answered this one, or its witness.
 	stamp int64
+	// hearsay is the latest stamp of any instance. It is not believed past hearsayEnds, which is set
+	// when the stamp is found too old, and lifted by a timely answer.
+	hearsay, hearsayEnds int64
 	// lateSince is when the first of an unbroken run of late answers came.
 	lateSince, graceEnds int64
 	// testAt is a timer that tests whether the host is as overloaded as it seems, or zero.
@@ -52,7 +57,7 @@ type asker struct {
 }
 
 func (m *majority) init(n *Node) {
-	m.n, m.widenAt, m.lateSince = n, never, never
+	m.n, m.widenAt, m.lateSince, m.hearsayEnds = n, never, never, never
 	m.witnesses.init(n)
 }
 
@@ -62,13 +67,20 @@ func (m *majority) holds() bool {
 	if n.cfg.Layout.Kernels <= maxSeats {
 		return true
 	}
+	if n.now-m.stamp > askAge {
+		m.hearsayEnds = min(m.hearsayEnds, n.now-askAge)
+	}
+	age := n.now - max(m.stamp, min(m.hearsay, m.hearsayEnds))
 	// On an overloaded host the promise does not hold. There no answer could come within the lease, and
-	// every question adds to the load.
-	age, slack := n.now-m.stamp, overloadSlack*n.lag.overload(n.now)
-	if age-slack > askAge {
+	// every question adds to the load. So hearsay will do, even if it is old.
+	excused, overload := age, n.lag.overload(n.now)
+	if overload > 0 {
+		excused = n.now - m.hearsay - overloadSlack*overload
+	}
+	if excused >= askAge {
 		m.witnesses.ask()
 	}
-	return age < majorityLease || n.now < m.graceEnds || age-slack < majorityLease && m.stillOverloaded()
+	return age < majorityLease || n.now < m.graceEnds || excused < majorityLease && m.stillOverloaded()
 }
 
 // stillOverloaded tells overload from pauses in a row, which make timers just as late: a timer that is
@@ -85,23 +97,33 @@ func (m *majority) covers(t int64) bool {
 	return m.n.cfg.Layout.Kernels <= maxSeats || t-m.stamp < majorityLease
 }
 
-// relayed takes a stamp, another instance's or that of this one's own roll call. One from a clock that is
-// ahead is of no use. One that is timely ends a run of late answers, whichever way it came.
+// relayed takes hearsay. A stamp from a clock that is ahead is of no use. One that is timely ends a run
+// of late answers, whichever way it came.
 func (m *majority) relayed(stamp int64) {
-	if stamp > m.stamp && stamp <= m.n.now {
-		m.stamp = stamp
+	if stamp > m.hearsay && stamp <= m.n.now {
+		m.hearsay = stamp
 	}
-	if m.timely() {
+	if m.timely(m.hearsay) {
 		m.lateSince = never
 	}
 }
 
-func (m *majority) timely() bool { return m.n.now-m.stamp <= majorityLease-grace }
+// answered takes the stamp of a witness's roll call, or of this instance's own.
+func (m *majority) answered(stamp int64) {
+	if m.relayed(stamp); stamp > m.stamp && stamp <= m.n.now {
+		m.stamp = stamp
+	}
+	if m.timely(m.stamp) {
+		m.hearsayEnds = never
+	}
+}
+
+func (m *majority) timely(stamp int64) bool { return m.n.now-stamp <= majorityLease-grace }
 
 // excuse grants grace for a late answer, but only if its roll call began after another late answer
 // came. So what waited in a socket during a pause gets none.
 func (m *majority) excuse(stamp int64) {
-	if m.timely() {
+	if m.timely(m.stamp) {
 		return
 	}
 	now := m.n.now
@@ -117,7 +139,7 @@ func (m *majority) receive(from int, kind frameKind, r *roll) {
 		m.onAsk(asker{from, r.echo, n.now})
 	case frameVouch:
 		n.lag.observe(n.now, n.now-r.echo)
-		m.relayed(r.stamp)
+		m.answered(r.stamp)
 		m.excuse(r.stamp)
 		m.witnesses.answered(from)
 	case framePing:
@@ -188,7 +210,7 @@ func (m *majority) onPong(from int, echo int64) {
 		return
 	}
 	m.n.lag.observe(m.n.now, m.n.now-echo)
-	m.relayed(echo)
+	m.answered(echo)
 	if m.proved = echo; echo == m.calledAt {
 		m.widenAt = never
 	}

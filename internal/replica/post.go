@@ -327,7 +327,7 @@ func (l *leader) transmit(c *link, instance int, next batch) {
 		b.peer, b.token = c.peer, c.token
 		l.n.send(instance, frameToClient, l.g.kernel, b)
 	} else {
-		b.peer, b.stamp = machine.Peer(l.g.kernel), l.n.majority.stamp
+		b.peer, b.stamp = machine.Peer(l.g.kernel), l.n.majority.hearsay
 		l.n.send(instance, frameBatch, int(c.peer), b)
 	}
 }

@@ -138,3 +138,31 @@ func TestIdleKernelIsHandedBack(t *testing.T) {
 		s.must(s.RunUntil(s.Whole))
 	}
 }
+
+// The minority hears the others and itself, but is not heard. The others' messages tell it of roll calls all the while.
+func TestMinorityThatStillHearsStops(t *testing.T) {
+	for seed := range uint64(12) {
+		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
+		client, outside := s.attach(0, 0), s.attach(1, 1)
+		client.Send(forever.Encode())
+		s.must(s.RunFor(time.Second + time.Duration(seed)*50*time.Millisecond))
+		s.Mute(strandedSeats...)
+		for at := range 100 {
+			s.After(time.Duration(at)*50*time.Millisecond, func() {
+				for range 5 {
+					outside.Send(toy.Job{Hops: 1}.Encode())
+				}
+			})
+		}
+		s.must(s.RunFor(2 * time.Second))
+		client.Send(toy.Job{}.Encode())
+		if ticks := s.ticksIn(0, 3*time.Second); ticks != 0 {
+			t.Fatalf("seed %d: the minority side ran %d ticks more than two seconds after the cut", seed, ticks)
+		}
+		if _, answered := client.TryRecv(); answered {
+			t.Fatalf("seed %d: a call that was sent 2 s into a cut was answered", seed)
+		}
+		s.Heal()
+		s.answer(client)
+	}
+}
