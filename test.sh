@@ -32,8 +32,8 @@ step() {
 
 install_missing
 mapfile -t units < <(go list ./... | grep -vx rookery/test)
-# Kernel code and the models start no goroutine, so the race detector would only make them ten times slower.
-mapfile -t concurrent < <(printf '%s\n' "${units[@]}" | grep -v '^rookery/\(internal/kernel\|spec\)')
+# Kernel code and the models, but for their search, start no goroutine: the race detector would only make them ten times slower.
+mapfile -t concurrent < <(printf '%s\n' "${units[@]}" | grep -v '^rookery/\(internal/kernel\|spec\)'; echo rookery/spec/search)
 
 step gofmt formatted
 step "go vet" go vet ./...

@@ -16,7 +16,6 @@
 package pages
 
 import (
-	"hash/maphash"
 	"math/bits"
 	"slices"
 
@@ -158,13 +157,8 @@ type message struct {
 // A queue holds messages oldest first.
 type queue [8]message
 
-func (q *queue) push(m message) { q[slices.Index(q[:], message{})] = m }
-
-func (q *queue) take(place int) message {
-	m := q[place]
-	_ = slices.Delete(q[:], place, place+1)
-	return m
-}
+func (q *queue) push(m message)         { search.Push(q[:], m) }
+func (q *queue) take(place int) message { return search.Take(q[:], place) }
 
 type thread struct {
 	on uint8
@@ -221,13 +215,15 @@ type state struct {
 	missed   bool // a wake has come before the sleep that it was meant for
 }
 
-var seed = maphash.MakeSeed()
-
-// Check visits every state of a variant, and reports whether it is safe and makes progress.
-func Check(name string, v Variant, b Bounds) bool {
+// Check visits every state of a variant, to see whether it is safe and makes progress.
+func Check(v Variant, b Bounds) search.Result {
 	start := state{variant: v, left: b, threads: [threads]thread{{on: 1}, {on: 2}}}
 	start.kernels[home] = kernel{mapping: owned, page: owned, latest: true}
-	return search.Run(name, start, func(s *state) uint64 { return maphash.Comparable(seed, *s) | 1 }, next)
+	settle := func(s *state) string {
+		s.drain()
+		return s.violation()
+	}
+	return (&search.Model[state]{Start: start, Next: next, Settle: settle}).Check()
 }
 
 func (s *state) send(from, to uint8, m message) { s.links[from][to].push(m) }
@@ -257,8 +253,8 @@ func (s *state) violation() string {
 		return "a thread sleeps after its wake"
 	}
 	copies, owners := 0, 0
-	for _, k := range s.kernels {
-		switch {
+	for i := range s.kernels {
+		switch k := &s.kernels[i]; {
 		case k.mapping > s.kernels[home].mapping:
 			return "a mapping has outlived the change that took it away"
 		case k.hole && s.kernels[home].mapping != absent && s.change != unmap:
@@ -266,9 +262,10 @@ func (s *state) violation() string {
 		case k.page != absent && !k.latest:
 			return "a kernel may read a copy that is not the latest"
 		case k.page == owned:
-			owners++
+			owners, copies = owners+1, copies+1
+		case k.page == shared:
+			copies++
 		}
-		copies += int(min(k.page, shared))
 	}
 	if owners > 0 && copies > 1 {
 		return "a kernel owns the page, and another has a copy"

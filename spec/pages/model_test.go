@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"testing"
+
+	"rookery/spec/search/searchtest"
 )
 
 var larger = flag.Bool("larger", false, "also check bounds that take minutes, and gigabytes")
@@ -21,12 +23,7 @@ func TestProtocolHolds(t *testing.T) {
 			Bounds{Asks: 4, Moves: 1, Changes: 1}, Bounds{Asks: 3, Moves: 2, Changes: 2})
 	}
 	for _, bounds := range all {
-		name := fmt.Sprintf("%+v", bounds)
-		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); !Check(name, Correct, bounds) {
-				t.Error("the protocol is violated")
-			}
-		})
+		t.Run(fmt.Sprintf("%+v", bounds), func(t *testing.T) { searchtest.Holds(t, Check(Correct, bounds)) })
 	}
 }
 
@@ -51,9 +48,7 @@ func TestWrongVariantsFail(t *testing.T) {
 			if !special {
 				bounds = Bounds{Asks: 2, Moves: 1, Changes: 1}
 			}
-			if Check(name, variant, bounds) {
-				t.Error("the model finds nothing wrong with it")
-			}
+			searchtest.Fails(t, Check(variant, bounds))
 		})
 	}
 }

@@ -2,64 +2,56 @@ package pages
 
 import "rookery/spec/search"
 
-type attempt func(search.Step, func(*state))
+type stepper = search.Stepper[state]
 
-// next emits every state that can follow s.
-func next(s *state, emit search.Emit[state]) {
-	var after state
-	steps := 0
-	try := func(step search.Step, act func(*state)) {
-		after = *s
-		act(&after)
-		after.drain()
-		steps++
-		emit(&after, step, after.violation())
-	}
+// next emits every state that can follow x.From.
+func next(x *stepper) {
+	s := &x.From
 	// These are bound to happen.
 	for i, t := range s.threads {
 		if t.pinning {
-			try(search.Step{Format: "thread %d runs", A: uint8(i)}, func(s *state) { s.threads[i].pinning = false })
+			x.Try(search.Step{Format: "thread %d runs", A: uint8(i)}, func(s *state) { s.threads[i].pinning = false })
 		}
 	}
 	for from := range uint8(kernels) {
 		for to := range uint8(kernels) {
-			s.deliveries(from, to, try)
+			s.deliveries(from, to, x)
 		}
 	}
-	if steps == 0 && s.unfinished() {
-		emit(s, search.Step{Format: "nothing more is bound to happen"}, "a change or a thread waits for ever")
+	if x.Steps == 0 && s.unfinished() {
+		x.Stuck("a change or a thread waits for ever")
 	}
 	// These may.
 	for i, t := range s.threads {
 		if !t.flying && !t.waiting {
-			s.threadSteps(uint8(i), t, try)
+			s.threadSteps(uint8(i), t, x)
 		}
 	}
 	for c := unmap; c <= bringHome && s.change == unchanging && s.left.Changes > 0; c++ {
 		if c == replace || s.kernels[home].mapping != absent {
-			try(search.Step{Format: "the home begins to " + changeNames[c]}, func(s *state) { s.beginChange(home, c) })
+			x.Try(search.Step{Format: "the home begins to %s", Word: changeNames[c]}, func(s *state) { s.beginChange(home, c) })
 		}
 	}
 }
 
-func (s *state) threadSteps(i uint8, t thread, try attempt) {
-	k := s.kernels[t.on]
+func (s *state) threadSteps(i uint8, t thread, x *stepper) {
+	k := &s.kernels[t.on]
 	if k.mapping == owned && k.page == owned {
-		try(search.Step{Format: "thread %d stores on k%d", A: i, B: t.on}, func(s *state) { s.write(t.on) })
+		x.Try(search.Step{Format: "thread %d stores on k%d", A: i, B: t.on}, func(s *state) { s.write(t.on) })
 	}
-	s.futexSteps(i, t, try)
+	s.futexSteps(i, t, x)
 	if t.pinning {
 		return
 	}
 	if t.on != home {
-		s.farSteps(t.on, try)
+		s.farSteps(t.on, x)
 	}
 	for want := shared; want <= owned && s.left.Asks > 0; want++ {
 		if k.mapping == absent && t.on != home && !k.hole && k.offer.kind == none || k.mapping >= want && k.page < want {
-			try(search.Step{Format: "thread %d faults on k%d, to " + levelNames[want], A: i, B: t.on}, func(s *state) { s.fault(i, want) })
+			x.Try(search.Step{Format: "thread %d faults on k%d, to %s", Word: levelNames[want], A: i, B: t.on}, func(s *state) { s.fault(i, want) })
 		}
 		if k.page < want {
-			try(search.Step{Format: "k%d guesses that it will " + levelNames[want], A: t.on}, func(s *state) {
+			x.Try(search.Step{Format: "k%d guesses that it will %s", Word: levelNames[want], A: t.on}, func(s *state) {
 				s.left.Asks--
 				s.ask(message{kind: acquire, from: t.on, who: nobody, level: want})
 			})
@@ -67,40 +59,40 @@ func (s *state) threadSteps(i uint8, t thread, try attempt) {
 	}
 	for to := range uint8(kernels) {
 		if to != t.on && s.left.Moves > 0 {
-			try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) { s.leave(i, to) })
+			x.Try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) { s.leave(i, to) })
 		}
 	}
 }
 
-func (s *state) farSteps(on uint8, try attempt) {
+func (s *state) farSteps(on uint8, x *stepper) {
 	for _, c := range []change{unmap, protect} {
 		if s.left.Changes > 0 {
-			try(search.Step{Format: "k%d begins to " + changeNames[c], A: on}, func(s *state) { s.beginChange(on, c) })
+			x.Try(search.Step{Format: "k%d begins to %s", Word: changeNames[c], A: on}, func(s *state) { s.beginChange(on, c) })
 		}
 	}
 	if s.left.Offers > 0 {
-		try(search.Step{Format: "k%d asks for an offer", A: on}, func(s *state) {
+		x.Try(search.Step{Format: "k%d asks for an offer", A: on}, func(s *state) {
 			s.left.Offers--
 			s.ask(message{kind: askOffer, from: on})
 		})
 	}
-	if k := s.kernels[on]; k.mapping == absent && k.offer.kind != none {
-		try(search.Step{Format: "k%d takes up its offer", A: on}, func(s *state) { s.kernels[on].takeUp() })
+	if k := &s.kernels[on]; k.mapping == absent && k.offer.kind != none {
+		x.Try(search.Step{Format: "k%d takes up its offer", A: on}, func(s *state) { s.kernels[on].takeUp() })
 	}
 }
 
-func (s *state) futexSteps(i uint8, t thread, try attempt) {
-	k := s.kernels[t.on]
+func (s *state) futexSteps(i uint8, t thread, x *stepper) {
+	k := &s.kernels[t.on]
 	if s.left.Sleeps > 0 && t.on != home && k.mapping != absent && k.page != absent {
 		request := message{kind: sleep, from: t.on, level: k.page, tenure: k.tenure}
-		try(search.Step{Format: "thread %d checks the word and asks to sleep", A: i}, func(s *state) {
+		x.Try(search.Step{Format: "thread %d checks the word and asks to sleep", A: i}, func(s *state) {
 			s.left.Sleeps--
 			s.sleeper, s.sleepsOn = checked, t.on
 			s.ask(request)
 		})
 	}
 	if s.sleeper == checked && t.on != s.sleepsOn && k.mapping == owned && k.page == owned {
-		try(search.Step{Format: "thread %d stores and wakes", A: i}, func(s *state) {
+		x.Try(search.Step{Format: "thread %d stores and wakes", A: i}, func(s *state) {
 			s.write(t.on)
 			s.sleeper = changed
 			s.ask(message{kind: wake, from: t.on})
@@ -108,13 +100,13 @@ func (s *state) futexSteps(i uint8, t thread, try attempt) {
 	}
 }
 
-func (s *state) deliveries(from, to uint8, try attempt) {
+func (s *state) deliveries(from, to uint8, x *stepper) {
 	for place, m := range &s.links[from][to] {
 		if m.kind == none {
 			return
 		}
 		if place == 0 || s.variant == RecallOvertakes && m.kind == recallRange {
-			try(search.Step{Format: kindNames[m.kind] + " goes from k%d to k%d", A: from, B: to}, func(s *state) {
+			x.Try(search.Step{Format: "%s goes from k%d to k%d", Word: kindNames[m.kind], A: from, B: to}, func(s *state) {
 				if m := s.links[from][to].take(place); to == home && m.kind != handOff {
 					s.atHome(from, m)
 				} else {

@@ -23,16 +23,12 @@ package main
 
 import (
 	"flag"
-	"fmt"
-	"maps"
-	"os"
 	"slices"
 
 	"rookery/spec/search"
 )
 
 var variants = map[string]string{
-	"design":          "the rule above",
 	"one-pass":        "a seat reports its log in its answer to the fence",
 	"old-reports":     "one-pass, and the collector was not fenced before the reports were made",
 	"two-reports":     "recovery goes on with one seat missing",
@@ -47,13 +43,11 @@ var variants = map[string]string{
 	"two-bad":         "one disk too many is bad: outside the promise",
 }
 
+// These are set by check.
 var (
-	variant   = flag.String("variant", "design", fmt.Sprint("one of ", slices.Sorted(maps.Keys(variants))))
-	maxLog    = flag.Int("log", 2, "entries, at most 4")
-	maxTerm   = flag.Int("terms", 2, "terms in each epoch")
-	maxRounds = flag.Int("rounds", 2, "cold recoveries, finished or not, at most 3")
-	seats     = flag.Int("seats", 3, "seats, at most 5")
-	images    = flag.Bool("images", true, "old disks as well as empty ones")
+	variant                           string
+	maxLog, maxTerm, maxRounds, seats int
+	images                            bool
 )
 
 // entry's round stands for its content. The protocol never looks at it.
@@ -102,7 +96,7 @@ type state struct {
 	global
 }
 
-func is(v string) bool { return *variant == v }
+func is(v string) bool { return variant == v }
 
 // rank orders logs by how advanced they are.
 func (l *log) rank() int {
@@ -150,7 +144,7 @@ func (s *state) quorum(r uint8, answered func(*seat) uint8) bool {
 	for i := range s.s {
 		count += int(answered(&s.s[i]) >> r & 1)
 	}
-	return count == *seats || count == *seats-1 && is("two-reports")
+	return count == seats || count == seats-1 && is("two-reports")
 }
 
 func (s *state) fence(i, r uint8) {
@@ -220,19 +214,22 @@ func (s *state) tidy() {
 	}
 }
 
-func main() {
-	flag.Parse()
-	if variants[*variant] == "" {
-		flag.Usage()
-		os.Exit(2)
-	}
+// check visits every state within the bounds that args give.
+func check(args []string) search.Result {
+	flags := flag.NewFlagSet("recovery", flag.ExitOnError)
+	search.VariantFlag(flags, &variant, variants)
+	flags.IntVar(&maxLog, "log", 2, "entries, at most 4")
+	flags.IntVar(&maxTerm, "terms", 2, "terms in each epoch")
+	flags.IntVar(&maxRounds, "rounds", 2, "cold recoveries, finished or not, at most 3")
+	flags.IntVar(&seats, "seats", 3, "seats, at most 5")
+	flags.BoolVar(&images, "images", true, "old disks as well as empty ones")
+	_ = flags.Parse(args) // which exits on an error
 	var start state
-	for i := range *seats {
+	for i := range seats {
 		start.s[i].voter = true
 	}
-	name := fmt.Sprintf("recovery/%s (seats %d, log %d, terms %d, rounds %d, images %v)", *variant, *seats, *maxLog, *maxTerm, *maxRounds, *images)
-	key := func(s *state) uint64 { return search.Symmetric(s.s[:*seats], s.global) }
-	if search.Run(name, start, key, next) != is("design") {
-		os.Exit(1) // the design failed, or a wrong variant went unnoticed
-	}
+	key := func(s *state) search.Fingerprint { return search.Symmetric(s.s[:seats], &s.global) }
+	return (&search.Model[state]{Start: start, Next: next, Key: key}).Check()
 }
+
+func main() { search.Main(check) }

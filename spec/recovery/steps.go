@@ -7,16 +7,11 @@ import (
 	"rookery/spec/search"
 )
 
-// stepper lists the successors of s. Each step builds one in t.
-type stepper struct {
-	s    *state
-	t    state
-	emit search.Emit[state]
-}
+type stepper struct{ *search.Stepper[state] }
 
-func next(s *state, emit search.Emit[state]) {
-	x := &stepper{s: s, emit: emit}
-	for i := range uint8(*seats) {
+func next(of *search.Stepper[state]) {
+	x := stepper{of}
+	for i := range uint8(seats) {
 		x.elect(i)
 		x.lead(i)
 		x.recover(i)
@@ -25,23 +20,20 @@ func next(s *state, emit search.Emit[state]) {
 }
 
 // begin starts a step, and returns the seats that it may change.
-func (x *stepper) begin() *[5]seat {
-	x.t = *x.s
-	return &x.t.s
-}
+func (x stepper) begin() *[5]seat { return &x.Begin().s }
 
-func (x *stepper) do(format string, a, b, c uint8, fault string) {
-	x.t.tidy()
-	x.emit(&x.t, search.Step{Format: format, A: a, B: b, C: c}, fault)
+func (x stepper) do(format string, a, b, c uint8, fault string) {
+	x.To.tidy()
+	x.Emit(search.Step{Format: format, A: a, B: b, C: c}, fault)
 }
 
 // others is how many seats besides a leader make a quorum.
-func others() int { return *seats / 2 }
+func others() int { return seats / 2 }
 
-func (x *stepper) elect(i uint8) {
-	n := &x.s.s[i]
+func (x stepper) elect(i uint8) {
+	n := &x.From.s[i]
 	var willing uint8
-	for j, p := range x.s.s[:*seats] {
+	for j, p := range x.From.s[:seats] {
 		if j != int(i) && n.voter && p.voter && n.group.round == p.group.round && n.log.rank() >= p.log.rank() {
 			willing |= 1 << j
 		}
@@ -61,8 +53,8 @@ func (x *stepper) elect(i uint8) {
 				t[j].group.term, t[j].leader = term, j == int(i)
 			}
 		}
-		if int(term) <= *maxTerm {
-			x.do("%d is elected by the set %b for term %d", i, voters, term, x.t.checkLeader(&t[i]))
+		if int(term) <= maxTerm {
+			x.do("%d is elected by the set %b for term %d", i, voters, term, x.To.checkLeader(&t[i]))
 		}
 	}
 }
@@ -74,19 +66,19 @@ func (s *state) checkLeader(n *seat) string {
 	return ""
 }
 
-func (x *stepper) lead(i uint8) {
-	n := &x.s.s[i]
+func (x stepper) lead(i uint8) {
+	n := &x.From.s[i]
 	if !n.leader {
 		return
 	}
-	if int(n.log.n) < *maxLog {
+	if int(n.log.n) < maxLog {
 		l := &x.begin()[i].log
 		l.n++
 		l.e[l.n] = n.group
 		x.do("%d proposes entry %d", i, l.n, 0, "")
 	}
-	for j := range uint8(*seats) {
-		switch p := &x.s.s[j]; {
+	for j := range uint8(seats) {
+		switch p := &x.From.s[j]; {
 		case i == j:
 		case p.follows(n):
 			x.replicate(i, j)
@@ -96,8 +88,8 @@ func (x *stepper) lead(i uint8) {
 	}
 }
 
-func (x *stepper) replicate(i, j uint8) {
-	n, p := &x.s.s[i], &x.s.s[j]
+func (x stepper) replicate(i, j uint8) {
+	n, p := &x.From.s[i], &x.From.s[j]
 	k := uint8(1)
 	for k <= n.log.n && p.log.e[k].epoch == n.log.e[k].epoch && p.log.e[k].term == n.log.e[k].term {
 		k++
@@ -107,7 +99,7 @@ func (x *stepper) replicate(i, j uint8) {
 	if k <= n.log.n {
 		tp.log = p.log.prefix(k - 1)
 		tp.log.e[k], tp.log.n = n.log.e[k], k
-		fault = x.t.acknowledge(n, tp, k)
+		fault = x.To.acknowledge(n, tp, k)
 	}
 	x.do("%d brings %d up to entry %d", i, j, min(k, n.log.n), fault)
 }
@@ -127,7 +119,7 @@ func (s *state) acknowledge(n, p *seat, k uint8) string {
 }
 
 func (s *state) count(yes func(*seat) bool) (count int) {
-	for i := range *seats {
+	for i := range seats {
 		if yes(&s.s[i]) {
 			count++
 		}
@@ -136,8 +128,8 @@ func (s *state) count(yes func(*seat) bool) (count int) {
 }
 
 // admit lets leader i bring in seat j, which is no voter.
-func (x *stepper) admit(i, j uint8) {
-	n, p := &x.s.s[i], &x.s.s[j]
+func (x stepper) admit(i, j uint8) {
+	n, p := &x.From.s[i], &x.From.s[j]
 	enter := func() *seat {
 		tp := &x.begin()[j]
 		tp.leave()
@@ -155,7 +147,7 @@ func (x *stepper) admit(i, j uint8) {
 		if named && k > 0 && piece.e[k].epoch == n.group.epoch {
 			tp := enter()
 			tp.log = piece
-			x.do("%d, named by the round, takes %d entries from %d and votes", j, k, i, x.t.acknowledge(n, tp, k))
+			x.do("%d, named by the round, takes %d entries from %d and votes", j, k, i, x.To.acknowledge(n, tp, k))
 		}
 	}
 	if named && is("votes-early") {
@@ -163,57 +155,57 @@ func (x *stepper) admit(i, j uint8) {
 		x.do("%d, named by the round, votes", j, 0, 0, "")
 	}
 	// The leader's last entry stands for the membership change.
-	holders := x.s.count(func(o *seat) bool { return o.voter && o.group == n.group && o.log == n.log })
+	holders := x.From.count(func(o *seat) bool { return o.voter && o.group == n.group && o.log == n.log })
 	if holders > others() && p.log == n.log && n.log.e[n.log.n] == n.group {
 		enter()
-		x.do("%d has caught up, and replaces its old id", j, 0, 0, x.t.commit(n.log))
+		x.do("%d has caught up, and replaces its old id", j, 0, 0, x.To.commit(n.log))
 	}
 }
 
-func (x *stepper) recover(i uint8) {
-	s, n := x.s, &x.s.s[i]
-	for e := n.fence + 1; int(e) <= *maxRounds && int(s.started) < *maxRounds; e++ {
+func (x stepper) recover(i uint8) {
+	s, n := &x.From, &x.From.s[i]
+	for e := n.fence + 1; int(e) <= maxRounds && int(s.started) < maxRounds; e++ {
 		t := x.begin()
-		x.t.started++
-		x.t.rounds[x.t.started].epoch = e
-		x.t.fence(i, x.t.started)
+		x.To.started++
+		x.To.rounds[x.To.started].epoch = e
+		x.To.fence(i, x.To.started)
 		t[i].runs = !is("old-reports")
-		x.do("%d starts round %d, epoch %d, and fences itself", i, x.t.started, e, "")
+		x.do("%d starts round %d, epoch %d, and fences itself", i, x.To.started, e, "")
 	}
 	for r := uint8(1); r <= s.started; r++ {
 		rd := &s.rounds[r]
 		if s.open(r) && rd.epoch > n.fence && n.fenced>>r&1 == 0 {
 			x.begin()
-			x.t.fence(i, r)
+			x.To.fence(i, r)
 			x.do("%d, holding %d entries, is fenced by round %d", i, n.log.n, r, "")
 		}
 		if s.open(r) && n.round == r && n.reported>>r&1 == 0 && s.quorum(r, func(n *seat) uint8 { return n.fenced }) {
 			x.begin()
-			x.t.report(i, r)
+			x.To.report(i, r)
 			x.do("%d reports %d entries to round %d", i, n.log.n, r, "")
 		}
 		if rd.decided && n.round == r && n.best>>r&1 == 1 {
 			tn := &x.begin()[i]
 			tn.leave()
 			tn.voter, tn.leader, tn.bad, tn.group = true, true, false, entry{rd.epoch, 1, r}
-			fault := x.t.checkLeader(tn)
+			fault := x.To.checkLeader(tn)
 			if is("tail-committed") {
-				fault = x.t.commit(tn.log)
+				fault = x.To.commit(tn.log)
 			}
 			x.do("%d leads round %d's epoch with its %d entries", i, r, n.log.n, fault)
 		}
 	}
 }
 
-func (x *stepper) fail(i uint8) {
-	n := &x.s.s[i]
+func (x stepper) fail(i uint8) {
+	n := &x.From.s[i]
 	tn := &x.begin()[i]
 	if tn.leave(); is("fence-in-memory") {
 		tn.fence = n.log.e[n.log.n].epoch
 	}
 	x.do("%d restarts", i, 0, 0, "")
 
-	if bad := x.s.count(func(o *seat) bool { return o.bad && o != n }); bad < others() || bad == others() && is("two-bad") {
+	if bad := x.From.count(func(o *seat) bool { return o.bad && o != n }); bad < others() || bad == others() && is("two-bad") {
 		for k, d := range [2]disk{{}, n.image} {
 			tn := &x.begin()[i]
 			tn.leave()
@@ -223,7 +215,7 @@ func (x *stepper) fail(i uint8) {
 			x.do([2]string{"%d restarts with an empty disk", "%d restarts with its old image"}[k], i, 0, 0, "")
 		}
 	}
-	if *images && !slices.ContainsFunc(x.s.s[:], func(o seat) bool { return o.image != disk{} }) {
+	if images && !slices.ContainsFunc(x.From.s[:], func(o seat) bool { return o.image != disk{} }) {
 		x.begin()[i].image = n.disk
 		x.do("an image is taken of %d's disk", i, 0, 0, "")
 	}

@@ -100,8 +100,12 @@ type state struct {
 	closedB bool
 }
 
-// Check visits every state of a variant, and reports whether it is safe and makes progress.
-func Check(name string, v Variant) bool {
+// Check visits every state of a variant, to see whether it is safe and makes progress.
+func Check(v Variant) search.Result {
 	start := state{threads: [threads]thread{{on: 1}, {on: 2}}}
-	return search.Run(name, start, key, model{v}.next)
+	settle := func(s *state) string {
+		s.finishRevokes(v)
+		return s.violation()
+	}
+	return (&search.Model[state]{Start: start, Next: model{v}.next, Settle: settle}).Check()
 }

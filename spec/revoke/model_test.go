@@ -1,12 +1,12 @@
 package revoke
 
-import "testing"
+import (
+	"testing"
 
-func TestProtocolHolds(t *testing.T) {
-	if !Check("revoke", Correct) {
-		t.Error("the protocol is violated")
-	}
-}
+	"rookery/spec/search/searchtest"
+)
+
+func TestProtocolHolds(t *testing.T) { searchtest.Holds(t, Check(Correct)) }
 
 func TestWrongVariantsFail(t *testing.T) {
 	for name, variant := range map[string]Variant{
@@ -14,10 +14,6 @@ func TestWrongVariantsFail(t *testing.T) {
 		"grant while recalling": GrantWhileRecalling, "return early": ReturnEarly,
 		"recall overtakes": RecallOvertakes, "orphan children": OrphanChildren,
 	} {
-		t.Run(name, func(t *testing.T) {
-			if Check(name, variant) {
-				t.Error("the model finds nothing wrong with it")
-			}
-		})
+		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}
 }

@@ -1,60 +1,48 @@
 package revoke
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"rookery/spec/search"
 )
 
-var seed = maphash.MakeSeed()
-
-func key(s *state) uint64 { return maphash.Comparable(seed, *s) | 1 }
+type stepper = search.Stepper[state]
 
 type model struct{ variant Variant }
 
 func (m model) carries() bool { return m.variant == CarryRight || m.variant == AcknowledgedTransfer }
 
-// next emits every state that can follow s.
-func (m model) next(s *state, emit search.Emit[state]) {
-	stuck := true
-	try := func(step search.Step, act func(*state)) {
-		after := *s
-		act(&after)
-		after.finishRevokes(m.variant)
-		stuck = false
-		emit(&after, step, after.violation())
-	}
+// next emits every state that can follow x.From.
+func (m model) next(x *stepper) {
+	s := &x.From
 	for i, t := range s.threads {
-		m.threadSteps(s, uint8(i), t, try)
+		m.threadSteps(s, uint8(i), t, x)
 	}
 	for i := range uint8(revokes) {
 		if !s.revokes[i].begun && !(below[i] == capC && s.closedB) {
-			try(search.Step{Format: "revoke %d begins", A: i}, func(s *state) { m.beginRevoke(s, i) })
+			x.Try(search.Step{Format: "revoke %d begins", A: i}, func(s *state) { m.beginRevoke(s, i) })
 		}
 	}
 	if !s.closedB {
-		try(search.Step{Format: "B is closed"}, func(s *state) { s.closedB = true })
+		x.Try(search.Step{Format: "B is closed"}, func(s *state) { s.closedB = true })
 	}
 	for from := range uint8(kernels) {
 		for to := range uint8(kernels) {
-			m.deliveries(s, from, to, try)
+			m.deliveries(s, from, to, x)
 		}
 	}
-	if stuck && s.unfinished() {
-		emit(s, search.Step{Format: "nothing more can happen"}, "a revoke or a thread waits for ever")
+	if x.Steps == 0 && s.unfinished() {
+		x.Stuck("a revoke or a thread waits for ever")
 	}
 }
 
-type attempt func(search.Step, func(*state))
-
-func (m model) threadSteps(s *state, i uint8, t thread, try attempt) {
+func (m model) threadSteps(s *state, i uint8, t thread, x *stepper) {
 	if t.flying || t.waiting {
 		return
 	}
 	for _, c := range [...]set{capB, capC} {
 		if (s.usable(t.on)|t.refused|s.closed())&c == 0 && t.on != home {
-			try(search.Step{Format: "thread %d on k%d asks for capability %d", A: i, B: t.on, C: uint8(c)}, func(s *state) {
+			x.Try(search.Step{Format: "thread %d on k%d asks for capability %d", A: i, B: t.on, C: uint8(c)}, func(s *state) {
 				s.threads[i].waiting = true
 				s.send(t.on, home, message{fetch, i, c})
 			})
@@ -62,7 +50,7 @@ func (m model) threadSteps(s *state, i uint8, t thread, try attempt) {
 	}
 	for to := range uint8(kernels) {
 		if to != t.on && s.moved < moves {
-			try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) { m.leave(s, i, to) })
+			x.Try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) { m.leave(s, i, to) })
 		}
 	}
 }
@@ -109,16 +97,15 @@ func (s *state) finishRevokes(v Variant) {
 	}
 }
 
-func (m model) deliveries(s *state, from, to uint8, try attempt) {
+func (m model) deliveries(s *state, from, to uint8, x *stepper) {
 	for place, next := range s.links[from][to] {
 		overtakes := m.variant == RecallOvertakes && next.kind == recall || next.kind == arrived // past a recall that is held back
 		heldBack := next.kind == recall && s.sending[to] > 0
 		if next.kind == none || place > 0 && !overtakes || heldBack {
 			continue
 		}
-		try(search.Step{Format: kindNames[next.kind] + " goes from k%d to k%d", A: from, B: to}, func(s *state) {
-			_ = slices.Delete(s.links[from][to][:], place, place+1)
-			m.deliver(s, from, to, next)
+		x.Try(search.Step{Format: "%s goes from k%d to k%d", Word: kindNames[next.kind], A: from, B: to}, func(s *state) {
+			m.deliver(s, from, to, search.Take(s.links[from][to][:], place))
 		})
 	}
 }
@@ -174,10 +161,7 @@ func (m model) answer(s *state, asker uint8, question message) {
 	s.send(home, asker, message{grant, question.who, question.caps})
 }
 
-func (s *state) send(from, to uint8, m message) {
-	l := &s.links[from][to]
-	l[slices.Index(l[:], message{})] = m
-}
+func (s *state) send(from, to uint8, m message) { search.Push(s.links[from][to][:], m) }
 
 func (s *state) marked() (caps set) {
 	for _, r := range s.revokes {
