@@ -130,6 +130,14 @@ CASE(machine_is_described) {
     CHECK(OK(sysinfo(&info)) == 0 && info.totalram > 0);
 }
 
+/* make -l compares this number with its limit. */
+CASE(reader_counts_as_running) {
+    int running;
+    CHECK_EQ(sscanf(contents("/proc/loadavg"), "%*f %*f %*f %d/", &running), 1);
+    CHECK(running >= 1);
+    CHECK(field(contents("/proc/stat"), "\nprocs_running") >= 1);
+}
+
 CASE(devices) {
     long a[2] = {1, 1}, b[2] = {1, 1};
     CHECK_EQ(write(OK(open("/dev/null", O_WRONLY)), a, 16), 16);

@@ -146,7 +146,7 @@ func fromUsage(f func(n *node.Node, total usage, each []usage) string) reader {
 		if err := q.Round.AskAll(t, t.Node.Everyone(), askUsage{}); err != nil {
 			return "", err
 		}
-		var sum usage
+		sum := usage{Running: 1} // the reader, which is no kernel's load while it waits for the answers
 		each := make([]usage, q.Round.Len())
 		for i := range each {
 			answer, _ := q.Round.Answer(i)
