@@ -28,27 +28,30 @@ func (s *state) pinned(on uint8) bool {
 }
 
 // leave hands a thread off. What it asks for on arrival is no different from a guess.
-func (s *state) leave(i, to uint8) {
+func (s *state) leave(i, to uint8, consigned bool) {
 	from := s.threads[i].on
 	k, parcel := &s.kernels[from], message{kind: handOff, who: i}
-	if from != home && k.page == owned && !s.pinned(from) {
-		if s.variant == CarryPage && to != home {
-			parcel.bytes, parcel.latest = true, k.latest
-			s.send(from, home, message{kind: carried, from: to})
-			k.demote(absent)
-		} else {
-			s.surrender(from, to)
+	switch {
+	case k.page != owned || s.pinned(from):
+	case from == home:
+		if consigned {
+			s.sendOwn(to)
 		}
+	case s.variant == CarryPage && to != home:
+		parcel.bytes, parcel.latest = true, k.latest
+		s.send(from, home, message{kind: carried, from: to})
+		k.demote(absent)
+	default:
+		s.surrender(from, to, consigned)
 	}
-	s.left.Moves--
 	s.threads[i].flying = true
 	s.send(from, to, parcel)
 }
 
 // surrender gives the page up to its home, which may pass it on.
-func (s *state) surrender(from, passTo uint8) {
+func (s *state) surrender(from, passTo uint8, consigned bool) {
 	k := &s.kernels[from]
-	s.send(from, home, message{kind: surrender, from: passTo, tenure: k.tenure, bytes: true, latest: k.latest})
+	s.send(from, home, message{kind: surrender, from: passTo, consigned: consigned, tenure: k.tenure, bytes: true, latest: k.latest})
 	k.demote(absent)
 }
 
@@ -57,7 +60,7 @@ func (s *state) beginChange(on uint8, c change) {
 	k, e := &s.kernels[on], message{kind: edit, from: on, change: c}
 	if s.left.Changes--; on != home && !s.pinned(on) && !s.mustKeep(k, c) {
 		if c == unmap && k.page == owned {
-			s.surrender(on, home)
+			s.surrender(on, home, false)
 		} else if c == unmap {
 			k.demote(absent)
 		}
@@ -121,6 +124,8 @@ func (s *state) atHolder(on uint8, m message) {
 		for i := range k.passing {
 			k.passing[i].urgent = k.passing[i].kind != none && (k.passing[i].urgent || m.change != protect)
 		}
+	case errandDone:
+		s.errandDone(on, m)
 	case offerGrant:
 		k.offer = m
 	case recallOffer:
@@ -133,7 +138,9 @@ func (s *state) atHolder(on uint8, m message) {
 }
 
 func (s *state) wake(who uint8, pinning bool) {
-	if who != nobody {
+	if who == firstErrand {
+		s.serveErrands(true)
+	} else if who != nobody {
 		s.threads[who].waiting, s.threads[who].pinning = false, pinning
 	}
 }

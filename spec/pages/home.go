@@ -29,6 +29,8 @@ func (s *state) atHome(from uint8, m message) {
 		s.offer(m)
 	case takenUp:
 		s.takenUp(from, m)
+	case errand:
+		s.errand(m)
 	case sleep, wake:
 		s.futex(m)
 	}
@@ -39,14 +41,30 @@ func (s *state) surrendered(from uint8, m message) {
 	if m.tenure != s.tenure && s.variant != TrustAnySurrender {
 		return
 	}
-	own := &s.kernels[home]
 	s.holders, s.passers = s.holders&^(1<<from), 0
 	if m.from != home && s.line[0].kind == none && !s.fenced() {
-		s.countGrant(m.from, message{kind: pageGrant, who: nobody, level: owned, tenure: s.newTenure(m.from), bytes: true, latest: own.latest})
-		own.latest = false
-		return
+		s.deliver(m.from, m.consigned)
+	} else {
+		s.exclusive, s.kernels[home].page = false, owned
 	}
-	s.exclusive, own.page = false, owned
+}
+
+// sendOwn sends the home's own page after a thread that leaves, if nobody has asked for it.
+func (s *state) sendOwn(to uint8) {
+	if s.line[0].kind == none && (!s.fenced() || s.variant == ConsignPastFence) {
+		s.deliver(to, true)
+	}
+}
+
+// deliver grants the page to a kernel that has not asked.
+func (s *state) deliver(to uint8, withMapping bool) {
+	own := &s.kernels[home]
+	if withMapping && own.mapping != absent && !s.mappers.has(to) && (!s.busy() || s.variant == ConsignDuringChange) {
+		s.mappers |= 1 << to
+		s.countGrant(to, message{kind: mappingGrant, who: nobody, level: own.mapping})
+	}
+	s.countGrant(to, message{kind: pageGrant, who: nobody, level: owned, tenure: s.newTenure(to), bytes: true, latest: own.latest})
+	own.page, own.latest = absent, false
 }
 
 // busy reports whether some task has its turn on the arena.

@@ -1,18 +1,23 @@
 // Package pages is an exhaustive model of pages and mappings (internal/kernel/vm).
 //
-// Kernel 0 is home to one mapping of one page. Two threads fault on it, guess that they will need it,
-// store to it, take up offers of it, sleep on it as a futex, and migrate among three kernels, surrendering it as
-// they go. Meanwhile the home unmaps it, maps it anew, protects it or brings it home, and the threads unmap
+// Kernel 0 is home to one mapping of one page. Two threads fault on it, guess that they will need it, store to it,
+// send errands to it, take up offers of it, sleep on it as a futex, and migrate among three kernels, surrendering
+// it as they go. Meanwhile the home unmaps it, maps it anew, protects it or brings it home, and the threads unmap
 // and protect it from afar. Messages keep their order on each link, and are otherwise delivered in any
 // order. In place of bytes, each copy knows whether it is the latest.
 //
 // Safety: a page has one owner or only readers, every copy is the latest, no kernel has a mapping that allows
-// more than the last change to have returned, or knows a hole where the last has mapped, and no wake is missed.
+// more than the last change to have returned, or knows a hole where the last has mapped, an errand is done only
+// on the latest copy and where a store is allowed, and no wake is missed.
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
-// home.go and holder.go follow acquire.go, recall.go, handover.go, follow.go, consign.go, reclaim.go, release.go,
-// offer.go, vacancy.go, futex.go and arena.go, under the same names. Not modelled: the time of a hold or a stake,
-// which only delays a recall as a pin does; ranges of several pages; fork.
+// steps.go says what may happen. home.go, holder.go and errand.go say what the kernels then do, under the names
+// that vm has in acquire.go, recall.go, handover.go, follow.go, consign.go, change.go, reclaim.go, release.go,
+// offer.go, vacancy.go, futex.go, arena.go and errand.go. Not modelled:
+//   - the time of a hold or a stake, which only delays a recall as a pin does;
+//   - ranges of several pages, files, and fork;
+//   - forgetting: vm drops an unused line, and the tenure of a page whose range is recalled;
+//   - a wake from another kernel than the one that changed the word, which reads the word first.
 package pages
 
 import (
@@ -65,18 +70,34 @@ const (
 	ChangeWhatIsOffered
 	// KeepHoles maps where a kernel knows a hole.
 	KeepHoles
+	// ErrandOnReadCopy does an errand on the home's copy while others may read theirs.
+	ErrandOnReadCopy
+	// ErrandChecksMappingOnce does not look at the mapping again when the page has come.
+	ErrandChecksMappingOnce
+	// AnswerOneErrand forgets the errands that have waited with another.
+	AnswerOneErrand
+	// ConsignDuringChange sends a mapping after a thread while it is being recalled.
+	ConsignDuringChange
+	// ConsignPastFence sends the home's own page after a thread while its range is being recalled.
+	ConsignPastFence
 )
 
 const (
 	kernels = 3
 	threads = 2
 	home    = 0
-	// nobody is the thread that waits for a guess.
-	nobody = threads
+	// nobody stands for the thread that waits for a guess, and firstErrand for the one that waits for the home's own request.
+	nobody      = threads
+	firstErrand = threads + 1
 )
 
 // Bounds says how many of each there may be in one run.
-type Bounds struct{ Asks, Moves, Changes, Offers, Sleeps uint8 }
+type Bounds struct {
+	Asks, Moves, Changes, Offers, Sleeps, Errands uint8
+	// Consigns are moves too. After those of Moves only the page follows, and never from its home. After
+	// these the mapping does as well, from anywhere.
+	Consigns uint8
+}
 
 // A level is what may be done with a page, or what a mapping allows.
 type level uint8
@@ -87,7 +108,7 @@ const (
 	owned
 )
 
-// A set holds kernels, one bit each.
+// A set holds kernels or threads, one bit each.
 type set uint8
 
 func (s set) has(k uint8) bool { return s>>k&1 != 0 }
@@ -128,6 +149,8 @@ const (
 	takenUp
 	sleep
 	wake
+	errand
+	errandDone
 )
 
 // A message is also how a request is kept while it waits at the home.
@@ -147,8 +170,10 @@ type message struct {
 	tenure, next uint8
 	urgent       bool
 	// keeps says that the asker has a read copy, so that the grant needs no bytes.
-	keeps bool
-	taken bool // an offer
+	keeps     bool
+	taken     bool // an offer
+	wakes     bool // an errand has changed the word of a futex
+	consigned bool // a surrender
 	// A change may be released, by a caller that had received so many grants.
 	released bool
 	received uint8
@@ -164,6 +189,7 @@ type thread struct {
 	on uint8
 	// pinning says that it has been granted the page and has not run since.
 	flying, waiting, pinning bool
+	onErrand                 bool
 }
 
 type kernel struct {
@@ -209,10 +235,15 @@ type state struct {
 	// Those who may have an offer, or know a hole.
 	offered, vacancy set
 	withdrawing      bool
+	// The threads whose errands wait for the page, and whether the next are to be declined.
+	errands   set
+	declining bool
 
 	sleeper  sleeper
 	sleepsOn uint8
 	missed   bool // a wake has come before the sleep that it was meant for
+
+	trespassed bool // an errand has been done where a store could not have been
 }
 
 // Check visits every state of a variant, to see whether it is safe and makes progress.
@@ -251,6 +282,9 @@ func (s *state) write(on uint8) {
 func (s *state) violation() string {
 	if s.sleeper == lost {
 		return "a thread sleeps after its wake"
+	}
+	if s.trespassed {
+		return "an errand has changed a copy that is not the latest, or that its mapping does not allow"
 	}
 	copies, owners := 0, 0
 	for i := range s.kernels {

@@ -3,52 +3,85 @@ package pages
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 
 	"rookery/spec/search/searchtest"
 )
 
-var larger = flag.Bool("larger", false, "also check bounds that take minutes, and gigabytes")
+var larger = flag.Bool("larger", false, "also check bounds that take many minutes, and gigabytes")
+
+var usualBounds = []Bounds{
+	{Asks: 2, Moves: 1, Changes: 1},
+	{Asks: 3, Moves: 1, Changes: 1},
+	{Asks: 2, Moves: 2, Changes: 2},
+	{Asks: 2, Changes: 2},
+	{Asks: 2, Changes: 1, Offers: 1},
+	{Asks: 3, Moves: 1, Sleeps: 1},
+	{Asks: 2, Changes: 1, Errands: 2},
+	{Asks: 2, Moves: 1, Changes: 1, Errands: 1},
+	{Asks: 1, Changes: 1, Offers: 1, Errands: 1},
+	{Asks: 3, Sleeps: 1, Errands: 1},
+	{Asks: 2, Changes: 1, Consigns: 2},
+}
+
+var largerBounds = []Bounds{
+	{Asks: 4, Changes: 1},
+	{Asks: 2, Changes: 2, Offers: 1},
+	{Asks: 2, Moves: 1, Changes: 1, Offers: 2},
+	{Asks: 3, Changes: 1, Offers: 1, Sleeps: 1},
+	{Asks: 4, Moves: 1, Changes: 1},
+	{Asks: 3, Moves: 2, Changes: 2},
+	{Asks: 3, Changes: 1, Errands: 2},
+	{Asks: 2, Changes: 2, Errands: 2},
+	{Asks: 2, Changes: 1, Offers: 1, Sleeps: 1, Errands: 1, Consigns: 1},
+	{Asks: 2, Changes: 2, Consigns: 2},
+}
 
 func TestProtocolHolds(t *testing.T) {
-	all := []Bounds{
-		{Asks: 2, Moves: 1, Changes: 1}, {Asks: 3, Moves: 1, Changes: 1}, {Asks: 2, Moves: 2, Changes: 2}, {Asks: 2, Changes: 2},
-		{Asks: 2, Changes: 1, Offers: 1}, {Asks: 3, Moves: 1, Sleeps: 1},
-	}
+	all := usualBounds
 	if testing.Short() {
 		all = all[:1]
 	} else if *larger {
-		all = append(all, Bounds{Asks: 4, Changes: 1},
-			Bounds{Asks: 2, Changes: 2, Offers: 1}, Bounds{Asks: 2, Moves: 1, Changes: 1, Offers: 2}, Bounds{Asks: 3, Changes: 1, Offers: 1, Sleeps: 1},
-			Bounds{Asks: 4, Moves: 1, Changes: 1}, Bounds{Asks: 3, Moves: 2, Changes: 2})
+		all = slices.Concat(all, largerBounds)
 	}
 	for _, bounds := range all {
 		t.Run(fmt.Sprintf("%+v", bounds), func(t *testing.T) { searchtest.Holds(t, Check(Correct, bounds)) })
 	}
 }
 
-// needs has the bounds for variants that the usual ones do not expose.
-var needs = map[Variant]Bounds{
-	RecallDoesNotWait: {Asks: 3}, TrustAnySleep: {Asks: 2, Sleeps: 1}, StoreToOffered: {Asks: 1, Offers: 1},
-	TrustReadersSleep: {Asks: 3, Sleeps: 1}, ChangeWhatIsOffered: {Changes: 1, Offers: 1}, KeepHoles: {Asks: 1, Changes: 2},
-}
-
 func TestWrongVariantsFail(t *testing.T) {
-	for name, variant := range map[string]Variant{
-		"carry the page": CarryPage, "trust a grant without bytes": TrustHeldGrant, "no fence": NoFence,
-		"map during a change": MapDuringChange, "the mapping waits for the page": MappingWaitsForPage,
-		"recall only the mapping's holders": OnlyMappingHolders, "drop an abandoned page": DropAbandonedPage,
-		"forget abandoned requests": ForgetAbandoned, "a recall overtakes": RecallOvertakes,
-		"a recall does not wait for the page": RecallDoesNotWait, "no promises": NoPromises, "trust any surrender": TrustAnySurrender,
-		"trust any sleep": TrustAnySleep, "trust a reader's sleep": TrustReadersSleep, "trust any release": TrustAnyRelease, "store to what is offered": StoreToOffered,
-		"change what is offered": ChangeWhatIsOffered, "release what is kept": ReleaseWhatIsKept, "keep holes": KeepHoles,
+	usual := Bounds{Asks: 2, Moves: 1, Changes: 1}
+	for _, wrong := range []struct {
+		name    string
+		variant Variant
+		bounds  Bounds
+	}{
+		{"carry the page", CarryPage, usual},
+		{"trust a grant without bytes", TrustHeldGrant, usual},
+		{"no fence", NoFence, usual},
+		{"map during a change", MapDuringChange, usual},
+		{"the mapping waits for the page", MappingWaitsForPage, usual},
+		{"recall only the mapping's holders", OnlyMappingHolders, usual},
+		{"drop an abandoned page", DropAbandonedPage, usual},
+		{"forget abandoned requests", ForgetAbandoned, usual},
+		{"a recall overtakes", RecallOvertakes, usual},
+		{"a recall does not wait for the page", RecallDoesNotWait, Bounds{Asks: 3}},
+		{"no promises", NoPromises, usual},
+		{"trust any surrender", TrustAnySurrender, usual},
+		{"trust any sleep", TrustAnySleep, Bounds{Asks: 2, Sleeps: 1}},
+		{"trust a reader's sleep", TrustReadersSleep, Bounds{Asks: 3, Sleeps: 1}},
+		{"trust any release", TrustAnyRelease, usual},
+		{"release what is kept", ReleaseWhatIsKept, usual},
+		{"store to what is offered", StoreToOffered, Bounds{Asks: 1, Offers: 1}},
+		{"change what is offered", ChangeWhatIsOffered, Bounds{Changes: 1, Offers: 1}},
+		{"keep holes", KeepHoles, Bounds{Asks: 1, Changes: 2}},
+		{"an errand on a read copy", ErrandOnReadCopy, Bounds{Asks: 1, Errands: 1}},
+		{"an errand checks the mapping once", ErrandChecksMappingOnce, Bounds{Asks: 1, Changes: 1, Errands: 1}},
+		{"answer one errand", AnswerOneErrand, Bounds{Asks: 1, Errands: 2}},
+		{"consign during a change", ConsignDuringChange, Bounds{Asks: 1, Changes: 1, Consigns: 1}},
+		{"consign past the fence", ConsignPastFence, Bounds{Asks: 1, Changes: 1, Consigns: 2}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			bounds, special := needs[variant]
-			if !special {
-				bounds = Bounds{Asks: 2, Moves: 1, Changes: 1}
-			}
-			searchtest.Fails(t, Check(variant, bounds))
-		})
+		t.Run(wrong.name, func(t *testing.T) { searchtest.Fails(t, Check(wrong.variant, wrong.bounds)) })
 	}
 }

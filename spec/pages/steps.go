@@ -27,6 +27,7 @@ func next(x *stepper) {
 			s.threadSteps(uint8(i), t, x)
 		}
 	}
+	s.centralSteps(x)
 	for c := unmap; c <= bringHome && s.change == unchanging && s.left.Changes > 0; c++ {
 		if c == replace || s.kernels[home].mapping != absent {
 			x.Try(search.Step{Format: "the home begins to %s", Word: changeNames[c]}, func(s *state) { s.beginChange(home, c) })
@@ -45,6 +46,7 @@ func (s *state) threadSteps(i uint8, t thread, x *stepper) {
 	}
 	if t.on != home {
 		s.farSteps(t.on, x)
+		s.errandSteps(i, t, x)
 	}
 	for want := shared; want <= owned && s.left.Asks > 0; want++ {
 		if k.mapping == absent && t.on != home && !k.hole && k.offer.kind == none || k.mapping >= want && k.page < want {
@@ -59,7 +61,16 @@ func (s *state) threadSteps(i uint8, t thread, x *stepper) {
 	}
 	for to := range uint8(kernels) {
 		if to != t.on && s.left.Moves > 0 {
-			x.Try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) { s.leave(i, to) })
+			x.Try(search.Step{Format: "thread %d leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) {
+				s.left.Moves--
+				s.leave(i, to, false)
+			})
+		}
+		if to != t.on && s.left.Consigns > 0 {
+			x.Try(search.Step{Format: "thread %d consigns the page, and leaves k%d for k%d", A: i, B: t.on, C: to}, func(s *state) {
+				s.left.Consigns--
+				s.leave(i, to, true)
+			})
 		}
 	}
 }
@@ -127,6 +138,7 @@ var (
 		rangeRecalled: "the answer to a recall of the range", surrender: "a surrender", handOff: "a thread",
 		carried: "news of where the page went", handOver: "a hand-over", edit: "a change", askOffer: "a request for an offer",
 		offerGrant: "an offer", recallOffer: "a recall of the offer", takenUp: "what was taken up", sleep: "a request to sleep", wake: "a wake",
+		errand: "an errand", errandDone: "the answer to an errand",
 	}
 )
 

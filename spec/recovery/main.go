@@ -19,6 +19,9 @@
 // Restarts are unbounded. A bad disk is empty, or an image from any earlier moment. At most
 // half of the seats are bad at a time, each until it is a voter again.
 // A membership change is one step, and Raft is trusted to make it so.
+//
+// internal/replica/recovery.go does less than the rule allows: only the kernel's own seat starts a
+// round, after a survey, and it refuses to go on when it can tell that too many disks are bad.
 package main
 
 import (

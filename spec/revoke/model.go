@@ -7,6 +7,9 @@
 //
 // Safety: once a revoke has returned, no thread is on a kernel where it could use a descendant.
 // Progress: when nothing more can happen, every revoke has returned and no thread waits.
+//
+// It follows revoke.go and grant.go. Not modelled: calls and locks that a revoke must end, deriving while it runs,
+// the grant that comes with an mmap, and the TLB, which a recall empties.
 package revoke
 
 import "rookery/spec/search"

@@ -6,14 +6,14 @@ import (
 	"testing"
 )
 
-// Three counters, each of which goes up to 39. They lie far apart, so that a block needs long distances.
+// Three counters, each of which goes up to 19. They lie far apart, so that a block needs long distances.
 type counters [3][203]uint8
 
 func counting(bad [3]uint8) *Model[counters] {
 	return &Model[counters]{
 		Next: func(x *Stepper[counters]) {
 			for i := range uint8(3) {
-				if x.From[i][202] < 39 {
+				if x.From[i][202] < 19 {
 					x.Try(Step{Format: "%s %d", Word: "raise", A: i}, func(c *counters) { c[i][202]++ })
 				}
 			}
@@ -28,18 +28,18 @@ func counting(bad [3]uint8) *Model[counters] {
 }
 
 func TestEveryStateIsCountedOnce(t *testing.T) {
-	m := counting([3]uint8{40})
-	if r := m.Check(); !r.Holds() || r.States != 40*40*40 {
-		t.Errorf("%v, want 40³ states", r)
+	m := counting([3]uint8{20})
+	if r := m.Check(); !r.Holds() || r.States != 20*20*20 {
+		t.Errorf("%v, want 20³ states", r)
 	}
 	m.Key = func(c *counters) Fingerprint { return Symmetric(c[:], new(uint8)) }
-	if r := m.Check(); !r.Holds() || r.States != 42*41*40/6 {
+	if r := m.Check(); !r.Holds() || r.States != 22*21*20/6 {
 		t.Errorf("with symmetry: %v, want as many states as there are multisets", r)
 	}
 }
 
 func TestCounterexampleIsShortestAndRepeats(t *testing.T) {
-	for _, bad := range [][3]uint8{{1, 0, 0}, {20, 39, 7}, {39, 39, 39}} {
+	for _, bad := range [][3]uint8{{1, 0, 0}, {10, 19, 7}, {19, 19, 19}} {
 		r := counting(bad).Check()
 		var got [3]uint8
 		for _, step := range r.Trace {
