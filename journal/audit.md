@@ -224,10 +224,13 @@ a second run before the fix did not fail. The wait now knows a process by its st
 
 ### An idle kernel was not handed back (fixed in 65509c9)
 `TestChaos` failed at seed 128580, one of 33,000 new ones, and at 1020315 and 1054674 of 100,000 more, at b9aa312. Every instance was up and every job
-answered, but a stand-in kept a kernel. In the first, it held the kernel's own seat to be unsteady although that had the whole log; a late word of a closed
-socket does that. Only an accepted append made a seat steady again, and an idle kernel appends nothing. The other two end alike, and were not traced. The stand-in now asks again.
+answered, but a stand-in kept a kernel. It held the kernel's own seat to be unsteady although that had the whole log. Only an accepted
+append made a seat steady again, and an idle kernel appends nothing. The stand-in now asks again.
 
-The fix changes what all later random choices are, so that the three seeds now pass shows nothing. `TestIdleKernelIsHandedBack` stages it, and fails without the fix.
+The fix changes what all later random choices are, so that the three seeds now pass shows nothing. They were traced afterwards, at b9aa312. In all three the
+lossy network delivered the restarted seat's refusal of its first append 70 to 200 ms late, when it had caught up. With the fix switched on just before that frame, so
+that the run is the same until then, each kernel is back within 0.5 s. A late word of a closed socket has the same effect, and was at first taken for the cause:
+`TestIdleKernelIsHandedBack` stages that, and passed without the line that two of the seeds need. `TestIdleKernelIsHandedBackAfterAnEcho` stages the refusal, and does not.
 100,000 other seeds then passed, where about two would have failed. *How it got past:* it takes some 40,000 seeds, and 20,000 had been run.
 
 ### Not bugs, or not fixed

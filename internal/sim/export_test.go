@@ -1,5 +1,7 @@
 package sim
 
+import "time"
+
 // Unwatch stops the shadow's objections from ending the run, to see what the chip notices by itself.
 func (c *Chip) Unwatch() { c.history.ignored = true }
 
@@ -10,4 +12,9 @@ func (c *Chip) HangUp(id int) {
 			p.hearDown(c.now, id)
 		}
 	}
+}
+
+// Echo makes the n-th frame from now arrive twice.
+func (c *Chip) Echo(n int, after time.Duration) {
+	c.net.echo, c.net.echoAfter = c.net.frames+n, after
 }

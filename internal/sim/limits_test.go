@@ -122,7 +122,7 @@ func TestDivergenceInTheLastWindowHalts(t *testing.T) {
 }
 
 // Word of a closed socket comes when the restarted instance has already caught up, and the kernel has nothing
-// more to do. TestChaos found the like, with seed 128580 at b9aa312.
+// more to do.
 func TestIdleKernelIsHandedBack(t *testing.T) {
 	for seed := range seeds.Each(8) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed})
@@ -164,5 +164,25 @@ func TestMinorityThatStillHearsStops(t *testing.T) {
 		}
 		s.Heal()
 		s.answer(client)
+	}
+}
+
+// Each frame of a restart in turn comes again when the instance has caught up. One of them is its refusal of the
+// first append. TestChaos found that, with seeds 128580, 1020315 and 1054674 at b9aa312.
+func TestIdleKernelIsHandedBackAfterAnEcho(t *testing.T) {
+	for idle := range 8 { // where the restart falls among the stand-in's retries
+		for n, frames := 1, 1; n <= frames; n++ {
+			s := begin(t, sim.Options{Kernels: 3})
+			client := s.attach(0, sim.AnyInstance)
+			s.Kill(0)
+			s.call(client, toy.Job{})
+			s.must(client.Close())
+			s.must(s.RunFor(time.Duration(idle) * 50 * time.Millisecond))
+			before := s.Frames()
+			s.Echo(n, 190*time.Millisecond)
+			s.Restart(0)
+			s.must(s.RunUntil(s.Whole))
+			frames = s.Frames() - before
+		}
 	}
 }

@@ -21,6 +21,9 @@ type network struct {
 	clear   map[connection]int64
 	blocked map[[2]int]bool
 	frames  int
+	// echo is the number of a frame that arrives a second time, echoAfter later.
+	echo      int
+	echoAfter time.Duration
 }
 
 // connection is one direction. A client's end is its token, which is too large for an instance.
@@ -47,6 +50,9 @@ func (n *network) arrivals(conn connection) []int64 {
 	}
 	at := max(c.now+int64(took), n.clear[conn])
 	n.clear[conn] = at
+	if n.frames == n.echo {
+		return []int64{at, at + int64(n.echoAfter)}
+	}
 	if !c.opts.Lossy || c.rand.IntN(100) != 0 {
 		return []int64{at}
 	}
