@@ -25,7 +25,7 @@ type Round struct {
 
 // Background prepares one of Backgrounds in the folder work, and returns what makes each of its rounds.
 func Background(ctx context.Context, name string, o Options, work string) (next func() (Round, error), err error) {
-	s := &session{Options: o, ctx: ctx, work: work, patient: 1}
+	s := &session{Options: o, ctx: ctx, work: work}
 	if s.image, err = o.Store.Resolve(o.Image); err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	// Quick leaves out the cold run, and runs the peer only if its outputs are not known yet.
 	// Of failover, it leaves only the kill during build.
 	Quick bool
+	// Patient has programs ask again for a move that a fault has had refused: see guest/base.h.
+	Patient bool
 	// Rate and Duration are what day offers, in changes a second.
 	Rate     float64
 	Duration time.Duration
@@ -77,8 +79,6 @@ type session struct {
 	image  image.Hash
 	work   string // a scratch folder
 	report Report
-	// patient is 1 if programs are to ask again for a move that is refused: see guest/base.h.
-	patient int
 	// manyHosts says that the chip's CPU time and memory cannot be read from here.
 	manyHosts bool
 }

@@ -17,6 +17,7 @@ const (
 	sysReadlinkat, sysFstat, sysSetaffinity, sysKill          = 78, 80, 122, 129
 	sysGetpgid, sysGetpid, sysMunmap, sysMmap, sysMprotect    = 155, 172, 215, 222, 226
 	sysWait4, sysRenameat2, sysMemfd, sysDerive, sysCapRevoke = 260, 276, 279, 4096, 4097
+	sysLinkat, sysGetdents, sysFstatat, sysUmask              = 37, 61, 79, 166
 )
 
 const (

@@ -22,6 +22,8 @@ type History struct {
 	Footprints []Footprint
 	// Trouble is what ended the run early: a job that died, a kernel that halted, a chip that stood still.
 	Trouble []string
+	// ClocksMayJump says that the faults were done by others, who may have set a host's clock.
+	ClocksMayJump bool
 }
 
 // Agent is one guest thread, with a client of its own.
@@ -44,6 +46,7 @@ const (
 	Word       Kind = "file"
 	Log        Kind = "log"
 	Names      Kind = "names"
+	Folder     Kind = "folder"
 	Pipe       Kind = "pipe"
 	Mapping    Kind = "mapping"
 	Capability Kind = "capability"
@@ -76,6 +79,9 @@ const (
 	Put, Take Op = "put", "take"
 	// On names: From is the name, To the second name, and In or Out the target of the link.
 	Symlink, Readlink, Unlink, Rename Op = "symlink", "readlink", "unlink", "rename"
+	// On a folder, besides Unlink and Rename: make a file whose mode is In; tell its mode; give it a second
+	// name, where In tells the callers apart; tell which names there are, as bits.
+	Create, Stat, Link, List Op = "create", "stat", "link", "list"
 	// These set the rights on their object to Rights. Only those that take all rights away may overlap.
 	Map, Protect, Unmap, Share, Revoke, Fork, Reap Op = "mmap", "mprotect", "munmap", "share", "revoke", "fork", "wait4"
 	// These use a right and learn nothing else: a call that is given the mapping as its buffer, a
@@ -90,7 +96,7 @@ const (
 // changesState reports whether a success is a state change, as docs/interface.md defines it.
 func (op Op) changesState() bool {
 	switch op {
-	case Write, Append, Symlink, Unlink, Rename, Map, Protect, Unmap, Share, Revoke, Fork, Reap, Pass, Derive:
+	case Write, Append, Symlink, Create, Link, Unlink, Rename, Map, Protect, Unmap, Share, Revoke, Fork, Reap, Pass, Derive:
 		return true
 	}
 	return false
@@ -138,14 +144,18 @@ type Fault struct {
 func (h *History) describe(c *Call) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s %s  %-22s %-17s %s", seconds(c.Start), seconds(c.End), h.Agents[c.Agent].Name, c.Object, c.Op)
+	names := names
+	if c.Object.Kind == Folder {
+		names = files
+	}
 	switch c.Op {
 	case Store, Add, Write, Append, Put, Move:
 		fmt.Fprintf(&b, " %d", c.In)
-	case Symlink:
+	case Symlink, Create:
 		fmt.Fprintf(&b, " %s to %d", names[c.From], c.In)
-	case Readlink, Unlink:
+	case Readlink, Stat, Unlink:
 		fmt.Fprintf(&b, " %s", names[c.From])
-	case Rename:
+	case Rename, Link:
 		fmt.Fprintf(&b, " %s %s", names[c.From], names[c.To])
 	case Protect:
 		fmt.Fprintf(&b, " %s", [...]string{"--", "r-", "-w", "rw"}[c.Rights])

@@ -12,9 +12,12 @@ import (
 // names are those of one Names object. They are in two directories, which have different homes.
 var names = [...]string{"a/x", "a/y", "b/x", "b/y"}
 
-// state is a word, in [0]; or a log's count and sum; or a pipe's records, or the target of each name,
-// with 0 where there is none.
-type state [len(names)]uint64
+// state is a word, in [0]; or a log's count and sum; or a pipe's records, or the target or mode of each
+// name, with 0 where there is none. After those comes the file that each member of a team is linking.
+type state [len(names) + teamSize]uint64
+
+// find is the first half of a Link.
+const find Op = "find"
 
 // step is the sequential specification of every object: what a call does to it, and what it answers.
 func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
@@ -38,21 +41,35 @@ func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
 			return s, 0, syscall.EAGAIN
 		}
 		out, s = s[0], state{s[1], s[2], s[3]}
-	case Symlink:
+	case List:
+		out = min(s[c.From], 1) << c.From
+	case Symlink, Create:
 		if s[c.From] != 0 {
 			return s, 0, syscall.EEXIST
 		}
 		s[c.From] = c.In
+	case Link:
+		found := &s[len(names)+int(c.In)]
+		switch {
+		case s[c.To] != 0:
+			err = syscall.EEXIST
+		case *found == 0:
+			err = syscall.ENOENT
+		default:
+			s[c.To], *found = *found, 0
+		}
 	default:
 		target := s[c.From]
 		switch {
 		case target == 0:
 			err = syscall.ENOENT
-		case c.Op == Readlink:
+		case c.Op == Readlink || c.Op == Stat:
 			out = target
 		case c.Op == Unlink:
 			s[c.From] = 0
-		case c.Op == Rename:
+		case c.Op == find:
+			s[len(names)+int(c.In)] = target
+		case c.Op == Rename && s[c.To] != target: // between two names of one file it does nothing
 			s[c.From] = 0
 			s[c.To] = target
 		}
@@ -69,14 +86,32 @@ var model = porcupine.Model{
 	},
 }
 
-// ordered reports whether a call belongs in its object's order. A use that was refused does not: it
-// must have had no effect, and verifyRights judges the refusal.
-func ordered(c *Call) bool {
+// parts returns what of a call belongs in its object's order. A use that was refused has nothing there: it
+// must have had no effect, and verifyRights judges the refusal. As on Linux, a listing need not be of one moment, so
+// it has a part for each name; and a link finds its file and then names it, and fails if the file has gone meanwhile.
+func parts(c *Call) (parts []*Call) {
 	switch c.Op {
-	case Load, Store, Add, Read, Write, Inspect, Append, Count, Sum, Put, Take, Symlink, Readlink, Unlink, Rename:
-		return c.Err == 0 || !c.Object.Kind.canBeWithdrawn()
+	case List:
+		for i := range uint8(listed) {
+			part := *c
+			part.From, part.Out = i, c.Out&(1<<i)
+			parts = append(parts, &part)
+		}
+	case Link:
+		if c.Err == 0 {
+			first := *c
+			first.Op = find
+			parts = append(parts, &first)
+		}
+		if c.Err != syscall.ENOENT {
+			parts = append(parts, c)
+		}
+	case Load, Store, Add, Read, Write, Inspect, Append, Count, Sum, Put, Take, Symlink, Readlink, Unlink, Rename, Create, Stat:
+		if c.Err == 0 || !c.Object.Kind.canBeWithdrawn() {
+			parts = append(parts, c)
+		}
 	}
-	return false
+	return parts
 }
 
 // verifyOrder checks that an object's calls are linearizable. One with no answer ends at infinity, so
@@ -84,8 +119,8 @@ func ordered(c *Call) bool {
 func verifyOrder(o Object, calls []*Call, search time.Duration) []Violation {
 	var operations []porcupine.Operation
 	for _, c := range calls {
-		if ordered(c) {
-			operations = append(operations, porcupine.Operation{Input: c, Call: int64(c.Start), Return: int64(c.End)})
+		for _, part := range parts(c) {
+			operations = append(operations, porcupine.Operation{Input: part, Metadata: c, Call: int64(c.Start), Return: int64(c.End)})
 		}
 	}
 	switch porcupine.CheckOperationsTimeout(model, operations, search) {
@@ -112,7 +147,7 @@ func firstUnexplained(operations []porcupine.Operation, search time.Duration) (f
 		explained[i] = true
 	}
 	for i, operation := range operations {
-		if c := operation.Input.(*Call); !explained[i] && (first == nil || c.End < first.End) {
+		if c := operation.Metadata.(*Call); !explained[i] && (first == nil || c.End < first.End) {
 			first = c
 		}
 	}

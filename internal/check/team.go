@@ -62,7 +62,7 @@ func (a *agent) settle() {
 }
 
 func (t *team) play() {
-	rounds := []func(){t.wordRound, t.logRound, t.namesRound, t.pipeRound, t.capabilityRound, t.capabilityRound, t.processRound}
+	rounds := []func(){t.wordRound, t.logRound, t.namesRound, t.folderRound, t.pipeRound, t.capabilityRound, t.capabilityRound, t.processRound}
 	if t.threads {
 		rounds = append(rounds, t.mappingRound, t.mappingRound, t.mappingRound)
 	}

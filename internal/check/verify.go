@@ -23,6 +23,9 @@ const (
 // stopsWithin is how long the minority side of a cut may go on.
 const stopsWithin = 2 * time.Second
 
+// refusedAfter is how long a destination must have been silent before a move to it may be refused.
+const refusedAfter = 8 * time.Second
+
 // Violation is a broken promise, or one that could not be shown to be kept.
 type Violation struct {
 	Promise Promise
@@ -54,7 +57,7 @@ func Verify(h *History, search time.Duration) (found []Violation) {
 		found = append(found, verifyOrder(o, byObject[o], search)...)
 	}
 	for id, calls := range byAgent {
-		found = append(found, verifyThread(h.Agents[id], calls)...)
+		found = append(found, verifyThread(h, h.Agents[id], calls)...)
 	}
 	for _, f := range h.Faults {
 		found = append(found, verifyFault(h, f, byAgent)...)
@@ -79,7 +82,7 @@ func unanswered(calls []*Call) []*Call {
 }
 
 // verifyThread follows one agent, and returns the first thing that went wrong with it.
-func verifyThread(a Agent, calls []*Call) []Violation {
+func verifyThread(h *History, a Agent, calls []*Call) []Violation {
 	place := -1
 	for i, c := range calls {
 		broke := func(p Promise, format string, args ...any) []Violation {
@@ -100,6 +103,8 @@ func verifyThread(a Agent, calls []*Call) []Violation {
 			return broke(OnePlace, "found %d of its registers and words of memory changed", c.Damage)
 		case !a.Roams && place >= 0 && int(c.CPU) != place:
 			return broke(OnePlace, "ran on CPU %d, though it was last moved to CPU %d", c.CPU, place)
+		case c.Op == Move && c.Err == syscall.EAGAIN && c.End-c.Start < refusedAfter && !h.ClocksMayJump:
+			return broke(OnePlace, "was refused a move after only %v", c.End-c.Start)
 		case (c.Op == Move || c.Op == Push) && c.Err == syscall.EAGAIN:
 		case c.Object.Kind == "" && c.Err != 0:
 			return broke(Saved, "could not %s: %v", c.Op, c.Err)

@@ -32,7 +32,6 @@ func newStory() *story {
 
 	add("move", ann, 0, 1, Call{Op: Move, In: 0})
 	add("settle", bob, 0, 1, Call{Op: Move, In: 1})
-	add("refused move", bob, 2, 3, Call{Op: Move, In: 4, Err: syscall.EAGAIN})
 	add("work", eve, 2, 3, Call{Op: Work})
 	add("open", ann, 4, 5, Call{Op: "open"})
 
@@ -79,6 +78,14 @@ func newStory() *story {
 	add("reap", ann, 84, 85, Call{Object: child, Op: Reap, Out: uint64(syscall.SIGKILL)})
 	add("gone", bob, 86, 87, Call{Object: child, Op: Probe, Err: syscall.ESRCH})
 
+	tmp := Object{Folder, 10}
+	add("create", ann, 88, 89, Call{Object: tmp, Op: Create, From: 0, In: 1})
+	add("publish", ann, 90, 93, Call{Object: tmp, Op: Rename, From: 0, To: 1})
+	add("list during the rename", bob, 91, 92, Call{Object: tmp, Op: List, Out: 0b011})
+	add("hard link", bob, 94, 95, Call{Object: tmp, Op: Link, From: 1, To: 2})
+	add("list", eve, 96, 97, Call{Object: tmp, Op: List, Out: 0b110})
+	add("stat", eve, 98, 99, Call{Object: tmp, Op: Stat, From: 2, Out: 1})
+
 	s.Faults = []Fault{{What: "cut [1]", Start: 100 * ms, End: 5000 * ms, Isolated: []int{1}, Spared: []int{ann}}}
 	add("soon after the cut", bob, 1900, 2500, Call{Object: Object{Word, 7}, Op: Write, In: 1})
 	add("local work", bob, 2600, 2601, Call{Op: Work})
@@ -86,6 +93,7 @@ func newStory() *story {
 	add("majority", ann, 3000, 3001, Call{Object: Object{Word, 8}, Op: Write, In: 3})
 	add("last", eve, 6000, 6001, Call{Object: Object{Word, 8}, Op: Write, In: 4})
 	add("after last", ann, 6002, 6003, Call{Object: Object{Word, 8}, Op: Read, Out: 4})
+	add("refused move", bob, 6004, 14004, Call{Op: Move, In: 4, Err: syscall.EAGAIN})
 	return s
 }
 
@@ -112,6 +120,9 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a record is read twice", "take from empty", out(8), Saved},
 		{"two make the same name", "second link", succeed, Saved},
 		{"a rename shows both names", "old name", out(5), Saved},
+		{"a listing has a name that was renamed", "list", out(0b111), Saved},
+		{"a listing lacks a name", "list", out(0b100), Saved},
+		{"a name leads to another file", "stat", out(2), Saved},
 		{"a confirmed file is missing", "open", fail(syscall.ENOENT), Saved},
 		{"a mapping is not yet seen", "store", fail(syscall.EFAULT), Saved},
 		{"a refused write is done", "inspect", out(4000), Saved},
@@ -125,6 +136,7 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a derive follows a revoke", "refused derive", succeed, Withdrawn},
 		{"a move goes elsewhere", "settle", func(c *Call) { c.CPU = 3 }, OnePlace},
 		{"a refused move happens", "refused move", func(c *Call) { c.CPU = 4 }, OnePlace},
+		{"a move is refused too soon", "refused move", func(c *Call) { c.End -= ms }, OnePlace},
 		{"a register changes", "work", func(c *Call) { c.Damage = 1 }, OnePlace},
 		{"a thread goes back in time", "add", func(c *Call) { c.Serial-- }, OnePlace},
 		{"a minority goes on", "delayed", func(c *Call) { c.End = 3001 * ms }, Majority},

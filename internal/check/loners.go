@@ -9,6 +9,8 @@ import (
 	"rookery/internal/check/wire"
 )
 
+// These agents belong to no team.
+
 // witness changes state that no other kernel shares, ten times a second, on one kernel. So nothing but
 // its own kernel's trouble can stop it, and nothing but the majority rule does in some cuts.
 func (a *agent) witness() {
