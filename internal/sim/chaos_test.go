@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -17,10 +16,7 @@ import (
 	"rookery/internal/sim"
 )
 
-var (
-	enough  = flag.Int64("failures", 5, "after how many failures TestChaos stops")
-	symptom = flag.String("symptom", "", "only failures that match this count towards -failures; any fails the test")
-)
+var enough = flag.Int64("failures", 5, "after how many failures TestChaos stops")
 
 // load keeps a few random jobs going on each of its clients, and checks their answers.
 type load struct {
@@ -136,11 +132,9 @@ func TestChaos(t *testing.T) {
 	}
 	first, count := seeds.Span(1, usual)
 	var next, failures atomic.Int64
-	counted := regexp.MustCompile(*symptom)
 	fail := func(err error) {
-		if t.Error(err); counted.MatchString(err.Error()) {
-			failures.Add(1)
-		}
+		failures.Add(1)
+		t.Error(err)
 	}
 	var wg sync.WaitGroup
 	// The first seeds are all run, so that what is reported does not depend on which worker starts first.
