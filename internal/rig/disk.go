@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -53,6 +54,7 @@ func CorruptDisk(dir string, random *rand.Rand) error {
 		if len(data) == 0 || damaged && random.IntN(2) == 0 {
 			continue
 		}
+		whole := bytes.Clone(data)
 		switch at := random.IntN(len(data)); random.IntN(5) {
 		case 0, 1:
 			data[at] ^= 1 << random.IntN(8)
@@ -63,7 +65,8 @@ func CorruptDisk(dir string, random *rand.Rand) error {
 		case 4:
 			data = nil
 		}
-		if err, damaged = os.WriteFile(dir+paths[i], data, 0o600), true; err != nil {
+		damaged = damaged || !bytes.Equal(data, whole) // the block may have been zeros
+		if err := os.WriteFile(dir+paths[i], data, 0o600); err != nil {
 			return err
 		}
 	}
