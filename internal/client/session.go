@@ -240,7 +240,7 @@ func (s *session) leave() error {
 	if !s.timedOut {
 		s.result.Status = 128 + int(s.ending)
 	}
-	s.note("the chip does not answer: the job will be killed when it does, and nothing was copied back")
+	s.note("the chip does not answer: nothing was copied back, and the job will be killed, at the latest two minutes after it does")
 	return errOver
 }
 

@@ -1,0 +1,140 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var expiry = flag.Bool("expiry", false, "wait out the two minutes after which a client that is not heard loses its job")
+
+// rewrite is a job that gives every file in its folder new contents, renames one, and says when it is about to end.
+const rewrite = `for n in $(seq 40); do seq $1 $(($1 + n * 4000)) >file$n; done; mv mark* mark$1; echo ending`
+
+// TestCopyBackUnderFaults aims faults at the copy itself: at the kernel that sends it, at all at once, and at the client.
+// What the client confirms is all there, and no file is ever partly written.
+func TestCopyBackUnderFaults(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	chip, dir, want, random := up(t, kernels), t.TempDir(), t.TempDir(), rand.New(rand.NewPCG(*harriedSeed, 5))
+	fault := func(args ...string) { run(t, on(t, chip, "fault", args...)) }
+	onHost(t, dir, "touch mark")
+	onHost(t, want, "touch mark")
+	for round := range 14 + int(*harriedGuests) {
+		old := contents(t, dir)
+		onHost(t, want, fmt.Sprintf("set %d; %s", round, rewrite))
+		job := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", rewrite, "sh", strconv.Itoa(round)))
+		job.await("ending")
+		time.Sleep(time.Duration(random.IntN(200_000>>random.IntN(6))) * time.Microsecond)
+		switch kind := round % 7; kind {
+		case 0, 1, 2:
+			fault("wipe", strconv.Itoa(kind))
+			fault("restart", strconv.Itoa(kind))
+		case 3:
+			fault("restart", "0-2")
+		case 4:
+			run(t, on(t, chip, "down"))
+			run(t, on(t, chip, "up"))
+		case 5:
+			fault("cut", strconv.Itoa(random.IntN(kernels)))
+			time.Sleep(2 * time.Second)
+			fault("heal")
+		case 6:
+			_ = job.cmd.Process.Kill() // it may have ended
+			_ = job.cmd.Wait()
+			now, due := contents(t, dir), contents(t, want)
+			for n := 1; n <= 40; n++ {
+				if name := fmt.Sprint("file", n); now[name] != old[name] && now[name] != due[name] {
+					t.Fatalf("round %d: %s is neither old nor new", round, name)
+				}
+			}
+			onHost(t, dir, "rm -rf mark* .rookery-incoming-*; touch mark")
+			continue
+		}
+		job.ends(0)
+		expect(t, "what the command said", job.stderr.String(), "")
+		expect(t, fmt.Sprint("round ", round), onHost(t, dir, "cksum *"), onHost(t, want, "cksum *"))
+		expect(t, "what is in the folder", onHost(t, dir, "ls -A"), onHost(t, want, "ls -A"))
+		awaitWhole(t, chip)
+	}
+}
+
+func contents(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	for _, path := range must(filepath.Glob(dir + "/file*"))(t) {
+		files[filepath.Base(path)] = string(must(os.ReadFile(path))(t))
+	}
+	return files
+}
+
+// idle is a job that leaves a file, and can be found by its number.
+func idle(number int) []string {
+	return []string{"sh", "-c", fmt.Sprintf("echo x >partial; sleep %d & echo ready; cat", number)}
+}
+
+// TestTimeoutBehindACut wants the command to leave, and to say what it left undone. With -expiry it waits for the job to go.
+func TestTimeoutBehindACut(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	job := begin(t, on(t, chip, "exec", append([]string{"--via", "1", "--dir", dir, "--timeout", "15s"}, idle(1001)...)...))
+	job.await("ready")
+	run(t, on(t, chip, "fault", "cut", "1"))
+	job.ends(124, "timed out", "nothing was copied back")
+	expect(t, "the folder", onHost(t, dir, "ls -A"), "")
+	run(t, on(t, chip, "fault", "heal"))
+	if *expiry && !eventually(func() bool { return !strings.Contains(run(t, on(t, chip, "ps")), "1001") }) {
+		t.Errorf("the job is left: %s", run(t, on(t, chip, "ps")))
+	}
+}
+
+// TestUnheardClientLosesItsJob holds the limit of promise 5 from both sides: after two minutes, not before, and no other client.
+func TestUnheardClientLosesItsJob(t *testing.T) {
+	if !*expiry {
+		t.Skip("give -expiry")
+	}
+	t.Parallel()
+	chip := up(t, 9)
+	start := func(number int, flags ...string) (*session, string) {
+		dir := t.TempDir()
+		job := begin(t, on(t, chip, "exec", append(append(flags, "--dir", dir), idle(number)...)...))
+		job.await("ready")
+		return job, dir
+	}
+	cut, cutDir := start(1001, "--via", "1")
+	dead, deadDir := start(1002, "--via", "2")
+	stopped, stoppedDir := start(1003)
+	late, lateDir := start(1004)
+	quiet, quietDir := start(1005)
+	run(t, on(t, chip, "fault", "cut", "1"))
+	run(t, on(t, chip, "fault", "kill", "2"))
+	must(0, stopped.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	must(0, late.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	time.Sleep(110 * time.Second)
+	must(0, late.cmd.Process.Signal(syscall.SIGCONT))(t)
+	if !eventually(func() bool {
+		list := run(t, on(t, chip, "ps"))
+		return !strings.Contains(list, "sleep 1001") && !strings.Contains(list, "sleep 1002") && !strings.Contains(list, "sleep 1003")
+	}) {
+		t.Fatalf("jobs are left: %s", run(t, on(t, chip, "ps")))
+	}
+	run(t, on(t, chip, "fault", "heal"))
+	run(t, on(t, chip, "fault", "restart", "2"))
+	must(0, stopped.cmd.Process.Signal(syscall.SIGCONT))(t)
+	for dir, job := range map[string]*session{cutDir: cut, deadDir: dead, stoppedDir: stopped} {
+		job.ends(125, "lost")
+		expect(t, "the folder of a job that was lost", onHost(t, dir, "ls -A"), "")
+	}
+	for dir, job := range map[string]*session{lateDir: late, quietDir: quiet} {
+		job.enter("more\n")
+		job.stdin.Close()
+		expect(t, "the output", job.ends(0), "ready\nmore\n")
+		expect(t, "the file", onHost(t, dir, "cat partial"), "x\n")
+	}
+}
