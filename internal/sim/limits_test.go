@@ -141,11 +141,11 @@ func TestIdleKernelIsHandedBack(t *testing.T) {
 
 // The minority hears the others and itself, but is not heard. The others' messages tell it of roll calls all the while.
 func TestMinorityThatStillHearsStops(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range seeds.Each(12) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		client, outside := s.attach(0, 0), s.attach(1, 1)
 		client.Send(forever.Encode())
-		s.must(s.RunFor(time.Second + time.Duration(seed)*50*time.Millisecond))
+		s.must(s.RunFor(time.Second + time.Duration(seed%12)*50*time.Millisecond))
 		s.Mute(strandedSeats...)
 		for at := range 100 {
 			s.After(time.Duration(at)*50*time.Millisecond, func() {

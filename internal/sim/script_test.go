@@ -119,7 +119,7 @@ func TestMinorityStops(t *testing.T) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
 		s.attach(1, 1).Send(forever.Encode())
-		s.must(s.RunFor(time.Second + time.Duration(seed)*100*time.Millisecond))
+		s.must(s.RunFor(time.Second + time.Duration(seed%6)*100*time.Millisecond))
 		s.Cut(0, 4, 11, 6, 3)
 		s.must(s.RunFor(2 * time.Second))
 		if ticks := s.ticksIn(0, 3*time.Second); ticks != 0 {
@@ -143,7 +143,7 @@ func TestMinorityStopsAfterPause(t *testing.T) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
 		s.Delay(20 * time.Millisecond)
-		s.must(s.RunFor(time.Second + time.Duration(seed)*40*time.Millisecond))
+		s.must(s.RunFor(time.Second + time.Duration(seed%12)*40*time.Millisecond))
 		for _, id := range minority {
 			s.Pause(id)
 		}
