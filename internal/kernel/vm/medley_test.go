@@ -335,6 +335,9 @@ func (m *medley) truncate(p *player) {
 		return
 	}
 	m.alter(p, slots, next, func(t *node.Task, _ *node.Ask) error {
+		for _, past := range m.pasts { // a child loses its copies too, also where its parent has since unmapped the file
+			past.values[0] = past.values[0] || past.ofFile
+		}
 		err := m.file.Truncate(t, 0, nil, nil)
 		if m.truncating = err != nil; err != nil {
 			return err

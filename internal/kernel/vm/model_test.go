@@ -65,12 +65,14 @@ func (s *slot) use(access riscv.Access, found, stored uint32) bool {
 type past struct {
 	values     map[uint32]bool
 	unreadable bool
+	ofFile     bool
 }
 
 func (p *past) note(s *slot) {
 	p.unreadable = p.unreadable || s.mayRefuse(riscv.Read)
 	for _, v := range s.views() {
 		if v.cell != nil {
+			p.ofFile = p.ofFile || v.cell.ofFile
 			for _, value := range v.cell.values {
 				p.values[value] = true
 			}
