@@ -336,6 +336,280 @@ CHIP_CASE(revoke_ends_the_locks_taken_through_a_capability) {
 }
 
 /* The waiter is woken by the unlock and by the revoke at about the same time. */
+CHIP_CASE(a_child_has_its_own_offset) {
+    char byte;
+    int root = new_root(), child = OK(cap_derive(root, ALL));
+    OK(lseek(root, 3, SEEK_SET));
+    CHECK(read(child, &byte, 1) == 1 && byte == 'a');
+    CHECK(read(root, &byte, 1) == 1 && byte == 'd');
+}
+
+CHIP_CASE(revoke_destroys_descendants_and_nothing_else) {
+    struct stat st;
+    int root = new_root(), sibling = OK(cap_derive(root, ALL)), parent = OK(cap_derive(root, ALL));
+    int child = OK(cap_derive(parent, ALL)), twin = OK(dup(child)), grandchild = OK(cap_derive(child, ALL));
+    int nephew = OK(cap_derive(sibling, ALL));
+    EXITS(CHILD(1, OK(cap_revoke(parent))), 0);
+    CHECK(use(root) == 1 && use(parent) == 1 && use(sibling) == 1 && use(nephew) == 1);
+    CHECK_ERR(use(twin), EKEYREVOKED);
+    CHECK_ERR(use(grandchild), EKEYREVOKED);
+    on_cpu(2);
+    CHECK_ERR(write(child, "x", 1), EKEYREVOKED);
+    CHECK_ERR(lseek(child, 0, SEEK_SET), EKEYREVOKED);
+    CHECK_ERR(fstat(child, &st), EKEYREVOKED);
+    CHECK_ERR(dup(child), EKEYREVOKED);
+    CHECK_ERR(fcntl(child, F_GETFD), EKEYREVOKED);
+    CHECK_ERR(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, child, 0), EKEYREVOKED);
+    CHECK_ERR(cap_derive(child, 0), EKEYREVOKED);
+    CHECK_ERR(cap_revoke(child), EKEYREVOKED);
+    CHECK_ERR(cap_rights(child), EKEYREVOKED);
+    OK(close(child));
+    CHECK_EQ(use(OK(cap_derive(parent, ALL))), 1);
+}
+
+CHIP_CASE(closing_hands_children_to_the_parent) {
+    int root = new_root(), middle = OK(cap_derive(root, ALL)), sibling = OK(cap_derive(root, ALL));
+    int leaf = OK(cap_derive(middle, ALL));
+    OK(close(middle));
+    OK(cap_revoke(sibling));
+    CHECK_EQ(use(leaf), 1);
+    OK(cap_revoke(root));
+    CHECK_ERR(use(leaf), EKEYREVOKED);
+}
+
+CHIP_CASE(a_child_keeps_its_object_open_until_it_is_revoked) {
+    char byte;
+    int ends[2];
+    OK(pipe2(ends, O_NONBLOCK));
+    int parent = OK(cap_derive(ends[1], CAP_WRITE | CAP_DERIVE)), child = OK(cap_derive(parent, CAP_WRITE));
+    OK(close(ends[1]));
+    CHECK(write(child, "x", 1) == 1 && read(ends[0], &byte, 1) == 1);
+    OK(cap_revoke(parent));
+    CHECK_ERR(read(ends[0], &byte, 1), EAGAIN);
+    OK(close(parent));
+    CHECK_EQ(read(ends[0], &byte, 1), 0);
+}
+
+CHIP_CASE(revoke_reaches_mappings) {
+    int root = new_root(), child = OK(cap_derive(root, ALL));
+    volatile char *shared = map(child, MAP_SHARED), *private = map(child, MAP_PRIVATE), *own = map(root, MAP_SHARED);
+    OK(close(child));
+    for (int cpu = 0; cpu < 3; cpu++) {
+        on_cpu(cpu);
+        CHECK(*shared == 'a' && *private == 'a');
+    }
+    OK(cap_revoke(root));
+    for (int cpu = 0; cpu < 4; cpu++) {
+        on_cpu(cpu);
+        CHECK(faults(shared) && faults(private) && *own == 'a');
+    }
+    DIES(CHILD(1, signal(SIGSEGV, SIG_DFL); (void)*shared), SIGSEGV);
+    CHECK_ERR(write(root, (char *)shared, 1), EFAULT);
+    OK(munmap((void *)shared, PAGE));
+}
+
+CHIP_CASE(revoke_reaches_a_mapping_of_a_file_that_never_changes) {
+    int root = OK(open(self, O_RDONLY));
+    volatile char *text = map(OK(cap_derive(root, CAP_READ | CAP_MAP)), MAP_PRIVATE);
+    CHECK_EQ(text[1], 'E');
+    EXITS(CHILD(1, OK(cap_revoke(root))), 0);
+    CHECK(faults(text));
+}
+
+CHIP_CASE(revoke_wakes_blocked_calls) {
+    int ends[2];
+    struct epoll_event event = {.events = EPOLLIN};
+    OK(pipe(ends));
+    int child = OK(cap_derive(ends[0], CAP_READ)), epoll = OK(epoll_create1(0));
+    OK(epoll_ctl(epoll, EPOLL_CTL_ADD, child, &event));
+    pid_t waiters[] = {
+        CHILD(0, CHECK_ERR(read(child, &(char){0}, 1), EKEYREVOKED)),
+        CHILD(1, CHECK_ERR(read(child, &(char){0}, 1), EKEYREVOKED)),
+        CHILD(2, CHECK_ERR(poll(&(struct pollfd){child, POLLIN, 0}, 1, -1), EKEYREVOKED)),
+        CHILD(3, CHECK(epoll_wait(epoll, &event, 1, -1) == 1 && event.events & EPOLLERR)),
+    };
+    sleep_ms(50);
+    OK(cap_revoke(ends[0]));
+    CHECK_EQ(write(ends[1], "x", 1), 1);
+    for (int i = 0; i < COUNT(waiters); i++) EXITS(waiters[i], 0);
+    CHECK_EQ(read(ends[0], &(char){0}, 1), 1);
+}
+
+/* pass sends a descriptor over a socket, or with -1 receives one. */
+static int pass(int socket, int fd) {
+    union { struct cmsghdr header; char room[CMSG_SPACE(sizeof fd)]; } control = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}};
+    struct msghdr message = {.msg_iov = &(struct iovec){&(char){0}, 1}, .msg_iovlen = 1,
+                             .msg_control = &control, .msg_controllen = sizeof control};
+    memcpy(CMSG_DATA(&control.header), &fd, sizeof fd);
+    if ((fd < 0 ? recvmsg(socket, &message, 0) : sendmsg(socket, &message, 0)) < 0) return -1;
+    memcpy(&fd, CMSG_DATA(&control.header), sizeof fd);
+    return fd;
+}
+
+CHIP_CASE(revoke_reaches_a_descriptor_queued_in_a_socket) {
+    int sockets[2], root = new_root();
+    on_cpu(1);
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets));
+    EXITS(CHILD(2, int child = OK(cap_derive(root, ALL)); OK(pass(sockets[0], child)); OK(pass(sockets[0], child))), 0);
+    int first = OK(pass(sockets[1], -1));
+    CHECK_EQ(use(first), 1);
+    OK(cap_revoke(root));
+    CHECK_ERR(use(OK(pass(sockets[1], -1))), EKEYREVOKED);
+    CHECK_ERR(pass(sockets[0], first), EKEYREVOKED);
+}
+
+CHIP_CASE(reopening_through_proc_derives) {
+    char path[64];
+    int root = new_root(), child = OK(cap_derive(root, CAP_READ | CAP_DERIVE));
+    snprintf(path, sizeof path, "/proc/self/fd/%d", child);
+    CHECK(open(path, O_RDWR) == -1);
+    int reopened = OK(open(path, O_RDONLY));
+    CHECK_EQ(use(reopened), 1);
+    OK(cap_revoke(child));
+    CHECK_ERR(use(reopened), EKEYREVOKED);
+    OK(cap_revoke(root));
+    CHECK(open(path, O_RDONLY) == -1);
+}
+
+CHIP_CASE(a_chain_across_cpus) {
+    int chain[65] = {new_root()};
+    for (int link = 1; link < COUNT(chain); link++) {
+        on_cpu(link);
+        chain[link] = OK(cap_derive(chain[link - 1], ALL));
+    }
+    OK(cap_revoke(chain[32]));
+    for (int link = 0; link < COUNT(chain); link++) CHECK_EQ(use(chain[link]), link <= 32 ? 1 : -1);
+}
+
+/* Each link is closed, and kept alive by nothing, or by a mapping for every hundredth. */
+CHIP_CASE(a_chain_of_100000) {
+    on_cpu(0);
+    int root = new_root(), last = OK(dup(root));
+    volatile char *mapping = NULL;
+    for (int link = 0; link < 100000; link++) {
+        int next = OK(cap_derive(last, ALL));
+        if (link % 100 == 0) mapping = map(next, MAP_SHARED);
+        OK(close(last));
+        last = next;
+    }
+    CHECK(use(last) == 1 && *mapping == 'a');
+    OK(cap_revoke(root));
+    CHECK_ERR(use(last), EKEYREVOKED);
+    CHECK(faults(mapping));
+}
+
+/* Users hop from CPU to CPU. A use that begins after they have seen "revoked" must fail. */
+enum { USERS = 3, ROUNDS = 30 };
+static struct { int fd; volatile char *mapping; atomic_int revoked; } rounds[ROUNDS];
+static atomic_int current = -1, uses;
+
+static void *hop_and_use(void *first) {
+    for (int hop = (long)first, round; (round = current) < ROUNDS; hop++) {
+        on_cpu(hop);
+        if (round < 0) continue;
+        int revoked = rounds[round].revoked, mapped = !faults(rounds[round].mapping), read = use(rounds[round].fd) == 1;
+        CHECK(!revoked || !(mapped || read));
+        uses++;
+    }
+    return NULL;
+}
+
+static void let_them_use(void) {
+    for (int target = uses + 2 * USERS; uses < target;) sched_yield();
+}
+
+CHIP_CASE(no_use_after_revoke_while_users_migrate) {
+    int root = new_root();
+    pthread_t users[USERS];
+    for (int i = 0; i < USERS; i++) users[i] = start_thread(hop_and_use, i);
+    for (int round = 0; round < ROUNDS; round++) {
+        rounds[round].fd = OK(cap_derive(root, ALL));
+        rounds[round].mapping = map(rounds[round].fd, MAP_SHARED);
+        current = round;
+        let_them_use();
+        OK(cap_revoke(root));
+        rounds[round].revoked = 1;
+        let_them_use();
+    }
+    current = ROUNDS;
+    for (int i = 0; i < USERS; i++) join_thread(users[i]);
+}
+
+CHIP_CASE(a_family_is_the_same_after_its_process_has_moved) {
+    struct stat before, after;
+    char byte;
+    int root = new_root(), child = OK(cap_derive(root, ALL)), grandchild = OK(cap_derive(child, CAP_READ));
+    OK(fstat(root, &before));
+    for (int hop = 0; hop < 6; hop++) {
+        on_cpu(hop);
+        CHECK(read(grandchild, &byte, 1) == 1 && byte == 'a' + hop);
+        OK(fstat(child, &after));
+        CHECK(after.st_ino == before.st_ino && after.st_size == 6 && after.st_mtim.tv_nsec == before.st_mtim.tv_nsec);
+    }
+    OK(cap_revoke(child));
+    on_cpu(7);
+    CHECK_EQ(use(child), 1);
+    CHECK_ERR(use(grandchild), EKEYREVOKED);
+}
+
+/* The child's copy keeps the file behind when the parent moves. It is sent for once the child has gone. */
+CHIP_CASE(a_file_is_the_same_after_it_has_caught_up_with_its_process) {
+    atomic_int *leave = shared_memory(PAGE);
+    on_cpu(0);
+    int root = new_root();
+    pid_t child = CHILD(0, AWAIT(*leave); CHECK_EQ(lseek(root, 0, SEEK_CUR), 40));
+    on_cpu(1);
+    for (int i = 0; i < 200; i++) {
+        if (i == 40) {
+            *leave = 1;
+            EXITS(child, 0);
+        }
+        CHECK_EQ(write(root, &(char){i}, 1), 1);
+    }
+    int leaf = OK(cap_derive(root, CAP_READ));
+    for (int i = 0; i < 200; i++) {
+        unsigned char byte;
+        CHECK(read(leaf, &byte, 1) == 1 && byte == i);
+    }
+}
+
+CHIP_CASE(a_lock_taken_through_a_revoked_capability_ends_with_its_owner) {
+    struct flock whole = {.l_type = F_WRLCK};
+    atomic_int *stage = shared_memory(PAGE);
+    int root = OK(open("f", O_RDWR | O_CREAT, 0644)), child = OK(cap_derive(root, ALL));
+    pid_t owner = CHILD(1, OK(close(root)); OK(fcntl(child, F_SETLK, &whole)); *stage = 1; AWAIT(*stage == 2));
+    AWAIT(*stage == 1);
+    OK(cap_revoke(root));
+    *stage = 2;
+    EXITS(owner, 0);
+    OK(fcntl(root, F_SETLK, &whole));
+}
+
+/* Each kind of lock, taken through a child on another CPU. */
+static int take_lock(int fd, int kind, int wait) {
+    struct flock whole = {.l_type = F_WRLCK};
+    if (kind == 2) return flock(fd, LOCK_EX | (wait ? 0 : LOCK_NB));
+    return fcntl(fd, kind ? (wait ? F_OFD_SETLKW : F_OFD_SETLK) : (wait ? F_SETLKW : F_SETLK), &whole);
+}
+
+CHIP_CASE(revoke_ends_the_locks_taken_through_a_capability) {
+    for (int kind = 0; kind < 3; kind++) {
+        atomic_int *stage = shared_memory(PAGE);
+        on_cpu(kind);
+        int root = OK(open("f", O_RDWR | O_CREAT, 0644)), child = OK(cap_derive(root, ALL)), other = OK(open("f", O_RDWR));
+        pid_t owner = CHILD(1, OK(take_lock(child, kind, 0)); *stage = 1; AWAIT(*stage == 2);
+                            CHECK_ERR(take_lock(child, kind, 0), EKEYREVOKED));
+        AWAIT(*stage == 1);
+        CHECK_ERR(take_lock(other, kind, 0), EAGAIN);
+        OK(cap_revoke(root));
+        OK(take_lock(other, kind, 0));
+        *stage = 2;
+        EXITS(owner, 0);
+        OK(close_range(root, other, 0));
+    }
+}
+
+/* The waiter is woken by the unlock and by the revoke at about the same time. */
 CHIP_CASE(a_wait_for_a_lock_leaves_none_behind_a_revoke) {
     for (int kind = 0; kind < 3; kind++) {
         atomic_int *leave = shared_memory(PAGE);
