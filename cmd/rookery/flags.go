@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -47,7 +48,7 @@ func (f *chipFlags) options() (opts chip.Options, err error) {
 	if opts.Description, err = f.description(); err != nil {
 		return opts, err
 	}
-	if opts.Description.Kernels() < 3 {
+	if !opts.Description.Replicated() {
 		say("with fewer than three kernels there is no fault tolerance")
 	}
 	return opts, nil
@@ -71,6 +72,26 @@ func (f *chipFlags) description() (d chip.Description, err error) {
 		d.LeastMoves = f.leastMoves
 	}
 	return d, err
+}
+
+// agreeWith fails if a flag asks for another chip than the one that exists.
+func (f *chipFlags) agreeWith(c *chip.Chip) error {
+	d, err := f.description()
+	switch {
+	case err != nil:
+		return err
+	case f.cmd.Flags().Changed("kernels") && f.kernels != c.Kernels():
+		return fmt.Errorf("the chip in %s has %d kernels", c.State, c.Kernels())
+	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace):
+		return fmt.Errorf("the chip in %s is not the one that %s describes", c.State, f.file)
+	case f.durability != "" && d.Durability != c.Durability:
+		return fmt.Errorf("the chip in %s has durability %q", c.State, c.Durability)
+	case f.image != "" && f.image != c.ImageName:
+		if h, _ := c.Store.Resolve(f.image); h != c.Image {
+			return fmt.Errorf("the chip in %s has the image %q", c.State, c.ImageName)
+		}
+	}
+	return nil
 }
 
 // stateFlag is the folder of a chip that outlives the command.

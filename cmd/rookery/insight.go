@@ -15,8 +15,6 @@ import (
 	"rookery/internal/kernel/event"
 )
 
-func init() { commands = append(commands, compareCommand) }
-
 // mostEvents is as many as a report or a trace is made from. Each takes some 250 bytes.
 const mostEvents = 10_000_000
 
@@ -103,43 +101,4 @@ func (f *insightFlags) writeModel(c *chip.Chip, args []string, result client.Res
 		write = func(w io.Writer) error { return printJSON(w, report) }
 	}
 	return errors.Join(writeFile(f.trace, model.WriteTimeline), writeFile(f.report, write))
-}
-
-// writeFile does nothing if there is no name.
-func writeFile(name string, write func(io.Writer) error) error {
-	switch name {
-	case "":
-		return nil
-	case "-":
-		return write(os.Stderr)
-	}
-	f, err := os.Create(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(f), f.Close())
-}
-
-func compareCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "compare REPORT REPORT",
-		Short: "Set two reports of jobs side by side",
-		Example: `  rookery run --chip corvid.toml --report a.html --image debian --dir . -- make -B -j200
-  rookery run --chip more-big.toml --report b.html --image debian --dir . -- make -B -j200
-  rookery compare a.html b.html`,
-		Args: cobra.ExactArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error {
-			var reports [2]insight.Report
-			for i, name := range args {
-				text, err := os.ReadFile(name)
-				if err != nil {
-					return err
-				}
-				if reports[i], err = insight.ParseReport(text); err != nil {
-					return fmt.Errorf("%s: %w", name, err)
-				}
-			}
-			return insight.WriteComparison(os.Stdout, &reports[0], &reports[1])
-		},
-	}
 }

@@ -68,12 +68,6 @@ func interruptible(cmd *cobra.Command, more ...os.Signal) (context.Context, cont
 	return signal.NotifyContext(cmd.Context(), append(more, syscall.SIGINT, syscall.SIGTERM)...)
 }
 
-// say prints Rookery's own words, which never go to stdout.
-func say(format string, args ...any) {
-	text := strings.TrimRight(fmt.Sprintf(format, args...), "\n")
-	fmt.Fprintln(os.Stderr, "rookery: "+text)
-}
-
 // group makes a command that only holds others. Unlike cobra's own, it fails on a word that it does
 // not know, so a script cannot take a typing mistake for success.
 func group(use, short string) *cobra.Command {

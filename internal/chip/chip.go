@@ -3,12 +3,14 @@
 // All that there is to know is in the chip's state folder, so any command can act on a chip, and
 // the chip outlives every one of them, its supervisor included:
 //
-//	chip.json          what the chip is. Written once
+//	chip.json          what the chip is
+//	counters           the highest counts that a status has shown
 //	down               is there while the chip is meant to be stopped
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found
 //	processes/N.log    what that process has said
 //	processes/N.held   is there while instance N is meant to stay dead
-//	processes/supervisor.{lock,log}
+//	processes/trouble  why the supervisor cannot keep an instance up
+//	processes/supervisor.{lock,log}, and processes/host.lock for `rookery host`
 //
 // A chip on several hosts has such a folder on each, and commands reach the others through errands.
 //
@@ -140,9 +142,6 @@ func (c *Chip) Instances() instance.Chip {
 	}
 	return chip
 }
-
-// Replicated reports whether the chip survives the loss of an instance.
-func (c *Chip) Replicated() bool { return c.Kernels() >= 3 }
 
 // All lists the instances.
 func (c *Chip) All() []int {

@@ -107,6 +107,9 @@ func (d Description) Kernels() (n int) {
 	return n
 }
 
+// Replicated reports whether the chip survives the loss of an instance.
+func (d Description) Replicated() bool { return d.Kernels() >= 3 }
+
 // MessageLatency is Latency, or its default.
 func (d Description) MessageLatency() time.Duration { return cmp.Or(d.Latency, time.Microsecond) }
 

@@ -3,16 +3,11 @@ package chip
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"rookery/internal/image"
 	"rookery/internal/instance"
@@ -29,13 +24,6 @@ type Share struct {
 	Key []byte
 	// Say is told how things stand.
 	Say func(string)
-}
-
-// office answers the errands of other hosts.
-type office struct {
-	chip    atomic.Pointer[Chip] // is replaced when the chip is founded
-	process string
-	busy    sync.RWMutex // read-locked by an errand that must be answered before the host ends
 }
 
 // Serve runs the share, with its state in a folder of this machine, until ctx is done or the chip is
@@ -168,65 +156,4 @@ func (s Share) watch(ctx context.Context, c *Chip) {
 		}
 	}()
 	_ = until(ctx, func() bool { return c.isDown() || !exists(c.path("chip.json")) }) // both ends are good ones
-}
-
-// Chip implements instance.Office.
-func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
-
-func (o *office) greeting() greeting {
-	c := o.chip.Load()
-	return greeting{o.process, c.Description, c.Founders, c.ImageName, c.Image}
-}
-
-// Answer implements instance.Office.
-func (o *office) Answer(ctx context.Context, conn net.Conn) {
-	var e errand
-	var answer outcome
-	err := json.NewDecoder(conn).Decode(&e)
-	if e.Verb == down {
-		o.busy.RLock()
-		defer o.busy.RUnlock()
-	}
-	switch c := o.chip.Load(); {
-	case err != nil:
-	case e.Verb == greet:
-		answer.Greeting = o.greeting()
-	case e.Verb == send:
-		if err := c.Store.Send(conn, e.Hashes); err != nil {
-			log.Printf("sending files to %s: %v", conn.RemoteAddr(), err)
-		}
-		return
-	case c.owner == nil:
-		err = errors.New("it has not joined the chip yet")
-	default:
-		answer, err = c.carryOut(ctx, e)
-	}
-	if err != nil {
-		answer.Error = err.Error()
-	}
-	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
-}
-
-// LoadKey reads a chip's secret from a file, and makes one if there is none. Hosts that share the file
-// system may all do that at once.
-func LoadKey(path string) ([]byte, error) {
-	if !exists(path) {
-		draft, err := os.CreateTemp(filepath.Dir(path), ".key")
-		if err != nil {
-			return nil, fmt.Errorf("making the chip's key: %w; name a file for it with --key", err)
-		}
-		defer os.Remove(draft.Name())
-		_, err = draft.Write(instance.NewKey())
-		if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
-			err = os.Link(draft.Name(), path)
-		}
-		if err != nil && !errors.Is(err, os.ErrExist) {
-			return nil, fmt.Errorf("making the chip's key: %w", err)
-		}
-	}
-	key, err := os.ReadFile(path)
-	if err == nil && len(key) != len(instance.NewKey()) {
-		err = fmt.Errorf("%s is not a chip's key: copy one from another host, or remove it to have one made", path)
-	}
-	return key, err
 }

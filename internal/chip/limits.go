@@ -44,19 +44,6 @@ func checkLimits(d Description) (err error) {
 	return err
 }
 
-// widenFileTable has this process's children start with room for the sockets of so many instances.
-//
-// A table of descriptors starts with 64 places. To double it, Linux stops a process that has threads for a grace
-// period of RCU, some 25 ms, and an instance would meet that in the middle of its work, at each doubling. But a
-// child's table is made large enough for its parent's highest descriptor, even one that exec closes.
-func widenFileTable(instances int) {
-	const firstSize = 64
-	if sockets := uint64(instances) * uint64(replica.Lanes); sockets > firstSize/2 {
-		highest := min(2*sockets+spareFiles, rlimit(unix.RLIMIT_NOFILE).Cur) - 1
-		_, _ = unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(highest)) // without it they are only slower
-	}
-}
-
 // hostLimits is for one of so many hosts, which has so many instances here.
 func hostLimits(here, hosts uint64) []limit {
 	files := 2*here + spareFiles

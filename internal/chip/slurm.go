@@ -3,7 +3,6 @@ package chip
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"rookery/internal/hostfile"
 )
@@ -86,17 +84,4 @@ func scontrol(ctx context.Context, args ...string) (string, error) {
 		return "", fmt.Errorf("scontrol %s: %w: %s", strings.Join(args, " "), err, out)
 	}
 	return string(out), nil
-}
-
-// Listen opens a host's port. An address that is written as a number is listened on alone. A name may
-// mean something else to the host itself than to the others, and a number may be a router's; then it
-// listens on every address.
-func Listen(address string) (net.Listener, error) {
-	host, port, _ := net.SplitHostPort(address)
-	if net.ParseIP(host) != nil || host == "localhost" {
-		if l, err := net.Listen("tcp", address); !errors.Is(err, syscall.EADDRNOTAVAIL) {
-			return l, err
-		}
-	}
-	return net.Listen("tcp", ":"+port)
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/parallel"
+	"rookery/internal/replica"
 )
 
 // lookAgain tells a supervisor that a hold has been lifted. Its default action is to do nothing, so
@@ -209,4 +210,17 @@ func (s *supervisor) killChildren() {
 		reap(pid)
 	}
 	clear(s.children)
+}
+
+// widenFileTable has this process's children start with room for the sockets of so many instances.
+//
+// A table of descriptors starts with 64 places. To double it, Linux stops a process that has threads for a grace
+// period of RCU, some 25 ms, and an instance would meet that in the middle of its work, at each doubling. But a
+// child's table is made large enough for its parent's highest descriptor, even one that exec closes.
+func widenFileTable(instances int) {
+	const firstSize = 64
+	if sockets := uint64(instances) * uint64(replica.Lanes); sockets > firstSize/2 {
+		highest := min(2*sockets+spareFiles, rlimit(unix.RLIMIT_NOFILE).Cur) - 1
+		_, _ = unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(highest)) // without it they are only slower
+	}
 }

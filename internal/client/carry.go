@@ -57,45 +57,6 @@ func (s *session) underJob(name string) (rest string, ok bool) {
 	return strings.CutPrefix(path.Clean(name), "/job/")
 }
 
-// readProgram looks for a program where it may have come from. It is only for naming addresses, so it may
-// miss one that was started from another working directory, or through a link in the image.
-func (s *session) readProgram(name string) []byte {
-	for _, place := range []struct {
-		tree image.Hash
-		name string
-	}{{s.start.Carried, path.Base(name)}, {s.chip.Image, name}, {s.chip.Image, "usr/" + name}, {s.chip.Image, "usr/bin/" + name}} {
-		if tree, err := s.disk.OpenTree(place.tree); err == nil {
-			if n, ok := findFollowing(tree, place.name); ok && tree.Mode(n).Type() == image.Regular && tree.Size(n) > 0 {
-				data, _ := s.disk.Read(tree.Content(n))
-				return data
-			}
-		}
-	}
-	root, err := os.OpenRoot(s.job.Dir)
-	if err != nil {
-		return nil
-	}
-	defer root.Close()
-	local, _ := s.underJob(name)
-	data, _ := root.ReadFile(local)
-	return data
-}
-
-// findFollowing finds a path, following symbolic links at its end.
-func findFollowing(tree *image.Tree, name string) (image.Node, bool) {
-	const mostLinks = 8
-	n, ok := tree.Find(name)
-	for links := 0; ok && tree.Mode(n).Type() == image.Symlink && links < mostLinks; links++ {
-		if target := tree.Target(n); path.IsAbs(target) {
-			name = target
-		} else {
-			name = path.Join(path.Dir(name), target)
-		}
-		n, ok = tree.Find(name)
-	}
-	return n, ok
-}
-
 // machineOf reads the start of a regular file on the host. It is ok if that looks like an ELF file.
 func machineOf(name string) (machine elf.Machine, ok bool) {
 	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {

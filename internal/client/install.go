@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 
@@ -10,9 +11,6 @@ import (
 
 	"rookery/internal/image"
 )
-
-// conflictSuffix marks the job's version of something that the host has changed too.
-const conflictSuffix = ".rookery"
 
 // installer moves staged changes into the job's folder.
 //
@@ -168,6 +166,20 @@ func (in *installer) bringNear(staged string, dir int) (string, error) {
 		err = copyFile(staged, near, seen.Mode)
 	}
 	return near, errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime))
+}
+
+func copyFile(from, to string, mode image.Mode) error {
+	src, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer src.Close()
+	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(dst, src)
+	return errors.Join(err, unix.Fchmod(int(dst.Fd()), hostPerm(mode)), dst.Sync(), dst.Close())
 }
 
 func parentOf(name string) string {

@@ -1,10 +1,7 @@
 package client
 
 import (
-	"errors"
-	"io"
 	"os"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -50,42 +47,4 @@ func look(dir int, name string, content bool) (image.Entry, error) {
 		}
 	}
 	return s, nil
-}
-
-func copyFile(from, to string, mode image.Mode) error {
-	src, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer src.Close()
-	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(dst, src)
-	return errors.Join(err, unix.Fchmod(int(dst.Fd()), hostPerm(mode)), dst.Sync(), dst.Close())
-}
-
-// renameNew is a rename that fails with EEXIST rather than replace anything.
-func renameNew(fromDir int, from string, dir int, name string) error {
-	err := unix.Renameat2(fromDir, from, dir, name, unix.RENAME_NOREPLACE)
-	if err != unix.EINVAL {
-		return err
-	}
-	if err := unix.Linkat(fromDir, from, dir, name, 0); err != nil { // NFS has no other way
-		return err
-	}
-	return unix.Unlinkat(fromDir, from, 0)
-}
-
-// firstFree calls take with one name after another, beside name, until it does not meet EEXIST.
-func firstFree(name string, take func(string) error) (string, error) {
-	stem := name[:min(len(name), unix.NAME_MAX-20)] + conflictSuffix
-	aside := stem
-	for n := 2; ; n++ {
-		if err := take(aside); err != unix.EEXIST {
-			return aside, err
-		}
-		aside = stem + "-" + strconv.Itoa(n)
-	}
 }

@@ -2,9 +2,6 @@
 // disk: the only thing that kernels share. This package does no I/O; image/store does.
 package image
 
-// Hash names bytes that never change. The zero Hash names nothing.
-type Hash [32]byte
-
 // Disk gives a kernel the immutable files.
 //
 // A kernel's behaviour must not depend on the host, so these never fail: a hash that is in a log
@@ -17,3 +14,6 @@ type Disk interface {
 	// boundary and stay valid for ever; their capacity reaches to the next page boundary, with zeros.
 	Content(Hash) []byte
 }
+
+// PageSize is the alignment of what Disk.Content returns.
+const PageSize = 4096

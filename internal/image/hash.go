@@ -6,6 +6,9 @@ import (
 	"fmt"
 )
 
+// Hash names bytes that never change. The zero Hash names nothing.
+type Hash [32]byte
+
 // Sum names data. No bytes at all are named by the zero Hash.
 func Sum(data []byte) Hash {
 	if len(data) == 0 {

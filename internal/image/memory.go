@@ -5,15 +5,6 @@ import (
 	"unsafe"
 )
 
-// PageSize is the alignment of what Disk.Content returns.
-const PageSize = 4096
-
-// Empty returns a tree with nothing in it. Every Disk gives it for the zero Hash.
-func Empty() *Tree {
-	t, _ := Open(new(Builder).Index())
-	return t
-}
-
 // MemoryDisk is a Disk for tests and simulations. The zero value is an empty one.
 // It is safe for concurrent use once nothing more is put in.
 type MemoryDisk struct {

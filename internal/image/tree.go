@@ -82,6 +82,12 @@ func Open(index []byte) (*Tree, error) {
 	}, nil
 }
 
+// Empty returns a tree with nothing in it. Every Disk gives it for the zero Hash.
+func Empty() *Tree {
+	t, _ := Open(new(Builder).Index())
+	return t
+}
+
 func (t *Tree) record(n Node) *[recordSize]byte {
 	return (*[recordSize]byte)(t.records[int(n)*recordSize:])
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // writeMetrics writes Prometheus's text format. Counters are given for each kernel, and left out while it
-// has no leader: a total would fall during a take-over, which reads as a reset.
+// is being taken over, when the status has only the last that were seen.
 func writeMetrics(w http.ResponseWriter, s chip.Status) {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4")
 	escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -138,6 +139,18 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	}
 	d.store.removeDamaged(h)
 	return nil, errDamaged
+}
+
+// removeDamaged lets the next import put a file in again. Stamps go first, as in Prune. If it fails, the
+// next reader finds the damage too.
+func (s Store) removeDamaged(h image.Hash) {
+	stamps, _ := os.ReadDir(s.path("folders"))
+	for _, e := range stamps {
+		os.Remove(s.path("folders", e.Name()))
+	}
+	if hostfile.SyncDir(s.path("folders")) == nil {
+		os.Remove(s.object(h))
+	}
 }
 
 func (d *Disk) mapLocked(fd, size int) ([]byte, error) {

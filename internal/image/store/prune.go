@@ -79,18 +79,6 @@ func (s Store) Prune() (freed int64, err error) {
 	return freed, nil
 }
 
-// removeDamaged lets the next import put a file in again. Stamps go first, as in Prune. If it fails, the
-// next reader finds the damage too.
-func (s Store) removeDamaged(h image.Hash) {
-	stamps, _ := os.ReadDir(s.path("folders"))
-	for _, e := range stamps {
-		os.Remove(s.path("folders", e.Name()))
-	}
-	if hostfile.SyncDir(s.path("folders")) == nil {
-		os.Remove(s.object(h))
-	}
-}
-
 func (s Store) users() (dirs []string) {
 	links, _ := os.ReadDir(s.path("users"))
 	for _, link := range links {

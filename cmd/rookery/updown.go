@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -45,26 +44,6 @@ If DIR already holds a chip, resume it with the processes that it was running, a
 		return c.Up(ctx)
 	}
 	return cmd
-}
-
-// agreeWith fails if a flag asks for another chip than the one that exists.
-func (f *chipFlags) agreeWith(c *chip.Chip) error {
-	d, err := f.description()
-	switch {
-	case err != nil:
-		return err
-	case f.cmd.Flags().Changed("kernels") && f.kernels != c.Kernels():
-		return fmt.Errorf("the chip in %s has %d kernels", c.State, c.Kernels())
-	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace):
-		return fmt.Errorf("the chip in %s is not the one that %s describes", c.State, f.file)
-	case f.durability != "" && d.Durability != c.Durability:
-		return fmt.Errorf("the chip in %s has durability %q", c.State, c.Durability)
-	case f.image != "" && f.image != c.ImageName:
-		if h, _ := c.Store.Resolve(f.image); h != c.Image {
-			return fmt.Errorf("the chip in %s has the image %q", c.State, c.ImageName)
-		}
-	}
-	return nil
 }
 
 func downCommand() *cobra.Command {

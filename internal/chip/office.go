@@ -1,0 +1,71 @@
+package chip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"rookery/internal/instance"
+)
+
+// office answers the errands of other hosts.
+type office struct {
+	chip    atomic.Pointer[Chip] // is replaced when the chip is founded
+	process string
+	busy    sync.RWMutex // read-locked by an errand that must be answered before the host ends
+}
+
+// Chip implements instance.Office.
+func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
+
+func (o *office) greeting() greeting {
+	c := o.chip.Load()
+	return greeting{o.process, c.Description, c.Founders, c.ImageName, c.Image}
+}
+
+// Answer implements instance.Office.
+func (o *office) Answer(ctx context.Context, conn net.Conn) {
+	var e errand
+	var answer outcome
+	err := json.NewDecoder(conn).Decode(&e)
+	if e.Verb == down {
+		o.busy.RLock()
+		defer o.busy.RUnlock()
+	}
+	switch c := o.chip.Load(); {
+	case err != nil:
+	case e.Verb == greet:
+		answer.Greeting = o.greeting()
+	case e.Verb == send:
+		if err := c.Store.Send(conn, e.Hashes); err != nil {
+			log.Printf("sending files to %s: %v", conn.RemoteAddr(), err)
+		}
+		return
+	case c.owner == nil:
+		err = errors.New("it has not joined the chip yet")
+	default:
+		answer, err = c.carryOut(ctx, e)
+	}
+	if err != nil {
+		answer.Error = err.Error()
+	}
+	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
+}
+
+// Listen opens a host's port. An address that is written as a number is listened on alone. A name may
+// mean something else to the host itself than to the others, and a number may be a router's; then it
+// listens on every address.
+func Listen(address string) (net.Listener, error) {
+	host, port, _ := net.SplitHostPort(address)
+	if net.ParseIP(host) != nil || host == "localhost" {
+		if l, err := net.Listen("tcp", address); !errors.Is(err, syscall.EADDRNOTAVAIL) {
+			return l, err
+		}
+	}
+	return net.Listen("tcp", ":"+port)
+}
