@@ -44,6 +44,10 @@ The unchanged case is a `stat` of each file against a remembered (device, inode,
 within 50 ms of the scan (2 s where the file system keeps whole seconds) is not remembered, since a second write in the same
 tick would look the same.
 
+That took every write to move ctime, which was wrong: stores through a mapping need not ([audit.md](audit.md)). So a file is not remembered
+either if it is open for writing, or on tmpfs. There, 100,000 unchanged files now take 1.0 and 1.1 s, for 0.46 and 0.53 (in turn, load 87). What
+the look for writers adds to a first time was lost in the noise.
+
 ## Coming back
 
 Applying each change as it arrives is simplest, and loses data: if the chip fails between the two halves of a rename, the

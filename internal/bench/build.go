@@ -3,7 +3,6 @@ package bench
 import (
 	"encoding/json"
 	"os"
-	"path/filepath"
 	"time"
 
 	"rookery/internal/hostfile"
@@ -68,7 +67,7 @@ func (s *session) newBuilds() (*builds, error) {
 		return nil, err
 	}
 	key, _ := json.Marshal([]any{s.image, inputs})
-	known := filepath.Join(string(s.Store), "rig", "outputs-"+image.Sum(key).String())
+	known := s.Store.Rig("outputs-" + image.Sum(key).String())
 	if text, err := os.ReadFile(known); err == nil && s.Quick {
 		return b, json.Unmarshal(text, &b.want)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
@@ -16,30 +17,11 @@ import (
 // disposable reports whether what is at a name is as it was taken in, and is not about to be written.
 func disposable(dir int, name string, taken image.Entry) bool {
 	// In this order, or a writer could finish between the two.
-	if taken.Mode.Type() == image.Regular && openForWriting(dir, name) {
+	if taken.Mode.Type() == image.Regular && hostfile.OpenForWriting(dir, name) {
 		return false
 	}
 	now, _ := look(dir, name, true)
 	return now == taken
-}
-
-// openForWriting asks for a lease, which Linux refuses while a file is open or mapped for writing. It
-// cannot tell for another user's file, or on a network's file system, which refuses for other reasons too.
-func openForWriting(dir int, name string) bool {
-	fd, err := unix.Openat(dir, name, openFileFlags, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd) // which ends the lease
-	var system unix.Statfs_t
-	if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK); err != unix.EAGAIN || unix.Fstatfs(fd, &system) != nil {
-		return false
-	}
-	switch uint32(system.Type) {
-	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		return false
-	}
-	return true
 }
 
 // swap puts staged in the place of a disposable file. If it reports false, staged is still there.

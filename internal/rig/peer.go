@@ -26,7 +26,7 @@ func NewPeer(ctx context.Context, s store.Store, h image.Hash) (*Peer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: install qemu-user-static", err)
 	}
-	p := &Peer{qemu, filepath.Join(string(s), "rig", "root-"+h.String())}
+	p := &Peer{qemu, s.Rig("root-" + h.String())}
 	if err := MakeOnce(p.root, func(dir string) error { return unpack(s.Disk(), h, dir) }); err != nil {
 		return nil, err
 	}

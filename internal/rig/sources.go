@@ -15,7 +15,7 @@ import (
 // Sources returns a folder with the upstream source of one of Debian 13's packages, unpatched. It is
 // fetched once, by apt, with lists of its own, so that it needs no root and changes nothing on the host.
 func Sources(ctx context.Context, s store.Store, name string) (string, error) {
-	dir := filepath.Join(string(s), "rig", "source-"+name)
+	dir := s.Rig("source-" + name)
 	err := MakeOnce(dir, func(dir string) error {
 		work, err := os.MkdirTemp("", "rookery-apt-")
 		if err != nil {

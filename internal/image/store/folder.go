@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/parallel"
 )
@@ -23,18 +24,21 @@ type found struct {
 	path  string // from the top of the folder
 	entry image.Entry
 	stamp stamp
+	// unvouched says that it may change and keep its stamp: see stamp.
+	unvouched bool
 }
 
 // scan lists a folder.
 type scan struct {
 	top   string
 	skip  []inode
+	tmpfs map[uint64]bool // by device
 	found []found
 }
 
 // TakeIn keeps a copy of the folder dir, and returns the name of its tree. It follows no link inside
 // dir, and leaves out devices, sockets and FIFOs, the store itself, and the folders in skip. It reads
-// only files that have changed since dir was last taken in.
+// only files that may have changed since dir was last taken in.
 func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
 	h, err := s.takeIn(dir, append(skip[:len(skip):len(skip)], string(s)))
 	if err != nil {
@@ -44,7 +48,7 @@ func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
 }
 
 func (s Store) takeIn(dir string, skip []string) (h image.Hash, err error) {
-	var sc scan
+	sc := scan{tmpfs: map[uint64]bool{}}
 	if sc.top, err = filepath.Abs(dir); err != nil {
 		return h, err
 	}
@@ -90,7 +94,7 @@ func (sc *scan) visit(parent int, name, path string) error {
 	f.entry = image.Entry{Mode: image.Mode(st.Mode), Mtime: f.stamp.mtime}
 	switch f.entry.Mode.Type() {
 	case image.Regular:
-		f.entry.Size = st.Size
+		f.entry.Size, f.unvouched = st.Size, sc.onTmpfs(st.Dev, path)
 		sc.found = append(sc.found, f)
 	case image.Symlink:
 		var buf [unix.PathMax]byte
@@ -107,6 +111,19 @@ func (sc *scan) visit(parent int, name, path string) error {
 		}
 	}
 	return nil
+}
+
+func (sc *scan) onTmpfs(device uint64, path string) bool {
+	is, known := sc.tmpfs[device]
+	if !known {
+		var system unix.Statfs_t
+		if unix.Statfs(sc.top+"/"+path, &system) != nil {
+			return true // which only costs time
+		}
+		is = system.Type == unix.TMPFS_MAGIC
+		sc.tmpfs[device] = is
+	}
+	return is
 }
 
 func (sc *scan) visitChildren(parent int, name, path string) error {
@@ -140,7 +157,10 @@ func unlessGone(err error, path string) error {
 func (s Store) copyAll(top string, files []*found) error {
 	return s.inBatch(func(b *batch) error {
 		return parallel.Each(len(files), copiers, func(i int) error {
-			e, err := b.putFile(top + "/" + files[i].path)
+			path := top + "/" + files[i].path
+			// This comes first, or a writer could finish in between.
+			files[i].unvouched = files[i].unvouched || hostfile.OpenForWriting(unix.AT_FDCWD, path)
+			e, err := b.putFile(path)
 			files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
 			if errors.Is(err, errGone) {
 				files[i].entry.Mode, err = 0, nil

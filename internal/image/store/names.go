@@ -32,9 +32,9 @@ func (s Store) SetName(name string, h image.Hash) error {
 	return s.writeError(hostfile.Write(s.path("images", name), []byte(h.String()+"\n")))
 }
 
-// RemoveName forgets the name of an image. Its files stay.
+// RemoveName forgets the name of an image, even a damaged one. Its files stay.
 func (s Store) RemoveName(name string) error {
-	if _, err := s.Named(name); err != nil {
+	if _, err := s.Named(name); errors.Is(err, ErrNoImage) {
 		return err
 	}
 	return os.Remove(s.path("images", name))

@@ -48,6 +48,10 @@ func (s Store) NeededBy(path string) error {
 	return hostfile.SyncDir(s.path("users"))
 }
 
+// pruned lists the folders that Prune goes through. Stamps go first, and for good: one must never name a file
+// that is not there.
+var pruned = []string{"folders", "objects", "checked", "translations", "rig", "tmp", "users"}
+
 // Prune removes all but the named images, and returns how many bytes that freed.
 func (s Store) Prune() (freed int64, err error) {
 	defer func() { err = errors.Join(err, s.lock(unix.LOCK_SH)) }()
@@ -61,22 +65,36 @@ func (s Store) Prune() (freed int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	// Stamps go first, and for good: one must never name a file that is not there.
-	for _, sub := range []string{"folders", "objects", "checked", "translations", "tmp", "users"} {
+	for _, sub := range pruned {
 		entries, _ := os.ReadDir(s.path(sub))
 		for _, e := range entries {
-			if info, err := e.Info(); err == nil && !(sub == "objects" && keep[e.Name()]) {
-				if err := os.RemoveAll(s.path(sub, e.Name())); err != nil {
-					return freed, err
-				}
-				freed += info.Size()
+			if sub == "objects" && keep[e.Name()] {
+				continue
 			}
+			size := sizeOfFiles(s.path(sub, e.Name()))
+			if err := os.RemoveAll(s.path(sub, e.Name())); err != nil {
+				return freed, err
+			}
+			freed += size
 		}
 		if err := hostfile.SyncDir(s.path(sub)); err != nil {
 			return freed, err
 		}
 	}
 	return freed, nil
+}
+
+// sizeOfFiles adds up the file at path, or all those below it. It is only for telling the user.
+func sizeOfFiles(path string) (size int64) {
+	_ = filepath.WalkDir(path, func(_ string, e fs.DirEntry, err error) error {
+		if err == nil && !e.IsDir() {
+			if info, err := e.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return nil
+	})
+	return size
 }
 
 func (s Store) users() (dirs []string) {

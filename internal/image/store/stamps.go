@@ -13,7 +13,9 @@ import (
 
 type inode struct{ device, number uint64 }
 
-// stamp is what stat says of a file. Every write moves ctime, and no call can set it back.
+// stamp is what stat says of a file. Every write moves ctime, and no call can set it back. But of the
+// stores to a mapped page only the first does, and on tmpfs none need. So a file is not remembered if it is
+// open for writing, or on tmpfs.
 type stamp struct {
 	inode
 	size, mtime, ctime int64
@@ -72,7 +74,7 @@ func (known stamps) fill(files []found) (unknown []*found) {
 func (s Store) writeStamps(dir string, files []found, began time.Time) error {
 	data := make([]byte, 0, len(files)*stampSize)
 	for _, f := range files {
-		if f.entry.Content == (image.Hash{}) || !f.stamp.settled(began) {
+		if f.entry.Content == (image.Hash{}) || f.unvouched || !f.stamp.settled(began) {
 			continue
 		}
 		for _, word := range []uint64{f.stamp.device, f.stamp.number, uint64(f.stamp.size), uint64(f.stamp.mtime), uint64(f.stamp.ctime)} {

@@ -10,6 +10,7 @@
 //	folders/HASH   what stat said of each file of a folder when it was last taken in
 //	checked/HASH   a receipt for the last check of a large file
 //	translations/  the translator's cache
+//	rig/           what tests and benchmarks have unpacked, fetched or remembered
 //	tmp/           files on their way in
 //	users/         a link to each chip that outlives its command
 package store
@@ -52,7 +53,7 @@ func Open(dir string) (Store, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, sub := range []string{"objects", "images", "folders", "checked", "translations", "tmp", "users"} {
+	for _, sub := range append([]string{"images"}, pruned...) {
 		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
 			return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 		}
@@ -69,6 +70,9 @@ func (s Store) object(h image.Hash) string { return string(s) + "/objects/" + h.
 
 // Translations is a folder for the translator's cache.
 func (s Store) Translations() string { return s.path("translations") }
+
+// Rig is a place for something that a test or a benchmark could make again.
+func (s Store) Rig(name string) string { return s.path("rig", name) }
 
 // Has reports whether the store holds the file or index h.
 func (s Store) Has(h image.Hash) bool {

@@ -80,6 +80,43 @@ func TestTakeInSeesEveryWrite(t *testing.T) {
 	}
 }
 
+// Only the first store to a mapped page moves the file's times. Linkers write their output so.
+func TestTakeInSeesStoresToAMapping(t *testing.T) {
+	s, dir := must(Open(t.TempDir())), t.TempDir()
+	f := must(os.OpenFile(dir+"/a", os.O_RDWR|os.O_CREATE, 0o600))
+	check(t, f.Truncate(4))
+	mapped := must(syscall.Mmap(int(f.Fd()), 0, 4, syscall.PROT_WRITE, syscall.MAP_SHARED))
+	check(t, f.Close())
+	copy(mapped, "half")
+	time.Sleep(60 * time.Millisecond) // so that its stamp has settled
+	must(s.TakeIn(dir))
+	copy(mapped, "done")
+	check(t, syscall.Munmap(mapped))
+	if got := describe(s, must(s.TakeIn(dir))); got != "a 100600 done" {
+		t.Errorf("took in %q", got)
+	}
+}
+
+// On tmpfs, no store at all moves the times once the page has been read through the mapping.
+func TestTakeInSeesStoresOnTmpfs(t *testing.T) {
+	dir, err := os.MkdirTemp("/dev/shm", "rookery-test-")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(dir)
+	s := must(Open(t.TempDir()))
+	check(t, os.WriteFile(dir+"/a", []byte("old"), 0o600))
+	time.Sleep(60 * time.Millisecond) // so that its stamp has settled
+	must(s.TakeIn(dir))
+	f := must(os.OpenFile(dir+"/a", os.O_RDWR, 0))
+	mapped := must(syscall.Mmap(int(f.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
+	copy(mapped, bytes.ToUpper(mapped))
+	check(t, errors.Join(syscall.Munmap(mapped), f.Close()))
+	if got := describe(s, must(s.TakeIn(dir))); got != "a 100600 OLD" {
+		t.Errorf("took in %q", got)
+	}
+}
+
 func writeTar(t *testing.T, headers ...tar.Header) string {
 	var buf bytes.Buffer
 	zip := gzip.NewWriter(&buf)
@@ -228,5 +265,27 @@ func TestADamagedFileIsRefusedAndCanBeTakenInAgain(t *testing.T) {
 		if image.Sum(must(s.Disk().Read(h))) != h {
 			t.Errorf("%d bytes are still damaged", size)
 		}
+	}
+}
+
+// Until it is removed, such an image fails every listing and every prune.
+func TestADamagedImageCanBeRemoved(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	h := must(s.Import(writeTar(t, tar.Header{Name: "a", Size: 1})))
+	check(t, s.SetName("x", h))
+	s.removeDamaged(h)
+	check(t, s.RemoveName("x"))
+	must(s.Prune())
+	if err := s.RemoveName("x"); !errors.Is(err, ErrNoImage) {
+		t.Errorf("removing it again gave %v", err)
+	}
+}
+
+func TestPruneFreesWhatWasUnpacked(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	check(t, os.MkdirAll(s.path("rig", "root", "bin"), 0o700))
+	check(t, os.WriteFile(s.path("rig", "root", "bin", "a"), make([]byte, 100_000), 0o600))
+	if freed := must(s.Prune()); freed != 100_000 || len(must(os.ReadDir(s.path("rig")))) != 0 {
+		t.Errorf("freed %d bytes, and left %v", freed, must(os.ReadDir(s.path("rig"))))
 	}
 }
