@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 )
@@ -139,4 +140,20 @@ func TestFullDisk(t *testing.T) {
 			begin(t, cmd).ends(125, "no space left")
 		})
 	}
+}
+
+// A flag that resuming would ignore is refused, so that nobody measures or trusts another chip than they asked for.
+func TestUpRefusesAnotherChip(t *testing.T) {
+	t.Parallel()
+	described := func(keys string) string {
+		file := filepath.Join(t.TempDir(), "chip.toml")
+		must(0, os.WriteFile(file, []byte(keys+"\n[[cores]]\ntype = 'a'\ncount = 3\n"), 0o600))(t)
+		return file
+	}
+	chip := upWith(t, rookery(t), "--chip", described(""))
+	begin(t, on(t, chip, "up", "--chip", described("durability = 'power'"))).ends(125, `has durability "crash"`)
+	begin(t, on(t, chip, "up", "--chip", described("latency = '5us'"))).ends(125, "is not the one")
+	begin(t, on(t, chip, "up", "--least-moves", "100")).ends(125, "has least_moves = 0")
+	begin(t, on(t, chip, "check", "--durability", "power", "--duration", "0")).ends(125, "durability")
+	run(t, on(t, chip, "up", "--chip", described("latency = '1us'"), "--durability", "crash", "--least-moves", "0"))
 }

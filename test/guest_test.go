@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"rookery/internal/rig"
 )
 
 // TestGuests runs every case of guest/tests on its reference, on 1 kernel and on 8. To run one:
@@ -84,4 +86,10 @@ func runOnChip(t *testing.T, kernels int, program, name string) {
 		must(0, os.WriteFile(chip[1], fmt.Appendf(nil, smallChip, kernels), 0o644))(t)
 	}
 	run(t, rookery(t).Command(within(t, 1), slices.Concat([]string{"run"}, chip, []string{"--", program, name})...))
+}
+
+func TestCapabilityCallsFromGo(t *testing.T) {
+	t.Parallel()
+	got := run(t, rig.GoForGuests(within(t, 1), "run", "-exec", rookery(t).Path+" run", "testdata/lend.go"))
+	expect(t, "the rights", got, "15 <nil>\n5 <nil>\n<nil>\n0 key has been revoked\n")
 }

@@ -35,6 +35,21 @@ func TestStreamsAndStatus(t *testing.T) {
 	expect(t, "a reader that leaves", onHost(t, "/", "exec 3>&1; { "+command+" yes || echo $? >&3; } | head -1 >/dev/null"), "141\n")
 }
 
+// A job cannot be told why its input ended early, so its own status would hide that.
+func TestInputThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	count := func(stdin *os.File) *session {
+		defer stdin.Close()
+		cmd := runInImage(t, "--dir", dir, "sh", "-c", "wc -c >>count")
+		cmd.Stdin = stdin
+		return begin(t, cmd)
+	}
+	count(must(os.Open(dir))(t)).ends(125, "reading the job's input", "is a directory")
+	count(must(os.OpenFile(os.DevNull, os.O_WRONLY, 0))(t)).ends(0) // as nohup leaves it
+	expect(t, "what was copied back", onHost(t, dir, "cat count"), "0\n0\n")
+}
+
 func TestAFailedSpliceLeavesItsBytesInStdin(t *testing.T) {
 	t.Parallel()
 	program := compile(t, crossCompiler, "../guest/tests/socket.c")

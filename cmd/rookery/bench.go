@@ -36,17 +36,17 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 		ValidArgs: names,
 	}
 	chipFlags, flags := addChipFlags(cmd), cmd.Flags()
+	kernels := flags.Lookup("kernels")
+	kernels.Usage, kernels.DefValue = kernels.Usage+" (default: the workload's)", "0"
 	var o bench.Options
 	flags.Uint64Var(&o.Seed, "seed", 1, "what the workload's data and choices follow from")
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
-	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, and qemu-user only if its outputs are not remembered")
+	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, qemu-user only for outputs that are not remembered, and of failover only the kill in build")
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day: the state changes a second that it offers")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day: how many of the busiest processes have threads on 64 kernels")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day: how long it runs")
 	flags.StringVar(&o.State, "state", "", "use the running chip in `DIR`, which may be on many hosts")
-	for _, name := range []string{"kernels", "chip", "durability", "least-moves"} {
-		cmd.MarkFlagsMutuallyExclusive("state", name)
-	}
+	chipFlags.exclude("state")
 	asJSON := flags.Bool("json", false, "print JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -54,7 +54,7 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 			return errors.New("--scale, --rate, --wide and --duration must be above 0")
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
-		if o.State != "" && slices.Contains([]string{"start", "threads", "failover", "survive"}, w.Name) {
+		if o.State != "" && w.OwnChips {
 			return fmt.Errorf("%s needs chips of its own: leave out --state", w.Name)
 		}
 		if err := findBinaryAndStore(&o); err != nil {
@@ -90,7 +90,8 @@ func findBinaryAndStore(o *bench.Options) (err error) {
 
 // forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
 func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
-	flags = []string{"--durability", cmp.Or(f.durability, string(instance.Crash))}
+	d, _ := f.description() // what is wrong with it, `rookery up` will say
+	flags = []string{"--durability", string(cmp.Or(d.Durability, instance.Crash))}
 	if f.cmd.Flags().Changed("kernels") {
 		flags = append(flags, "--kernels", strconv.Itoa(f.kernels))
 	} else if f.file == "" {

@@ -49,6 +49,7 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	state := flags.String("state", "", "try the running chip in `DIR`, and do no faults")
 	flags.StringVar(&o.Diary, "diary", "", "with --state, a `FILE` that tells which faults you did, and when")
 	cmd.MarkFlagsMutuallyExclusive("state", "faults")
+	chipFlags.exclude("state")
 	asJSON := flags.Bool("json", false, "print JSON")
 	verbose := flags.BoolP("verbose", "v", false, "tell of each fault, even if stderr is no terminal")
 

@@ -42,6 +42,13 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	return f
 }
 
+// exclude refuses a description of a chip beside the flag that names a running one, where it would be ignored.
+func (f *chipFlags) exclude(flag string) {
+	for _, name := range []string{"kernels", "chip", "durability", "least-moves"} {
+		f.cmd.MarkFlagsMutuallyExclusive(flag, name)
+	}
+}
+
 // options describes the chip that was asked for, and warns if it would not survive a fault.
 func (f *chipFlags) options() (opts chip.Options, err error) {
 	opts.Image = f.image
@@ -82,10 +89,12 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 		return err
 	case f.cmd.Flags().Changed("kernels") && f.kernels != c.Kernels():
 		return fmt.Errorf("the chip in %s has %d kernels", c.State, c.Kernels())
-	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace):
+	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace || d.MessageLatency() != c.MessageLatency()):
 		return fmt.Errorf("the chip in %s is not the one that %s describes", c.State, f.file)
-	case f.durability != "" && d.Durability != c.Durability:
+	case d.Durability != "" && d.Durability != c.Durability:
 		return fmt.Errorf("the chip in %s has durability %q", c.State, c.Durability)
+	case (d.LeastMoves != 0 || f.cmd.Flags().Changed("least-moves")) && d.LeastMoves != c.LeastMoves:
+		return fmt.Errorf("the chip in %s has least_moves = %d", c.State, c.LeastMoves)
 	case f.image != "" && f.image != c.ImageName:
 		if h, _ := c.Store.Resolve(f.image); h != c.Image {
 			return fmt.Errorf("the chip in %s has the image %q", c.State, c.ImageName)

@@ -51,25 +51,27 @@ type Workload struct {
 	Name string
 	// Kernels is the size of chip that it is defined for.
 	Kernels int
-	run     func(*session) error
+	// OwnChips says that it starts or breaks chips, and so cannot use Options.State.
+	OwnChips bool
+	run      func(*session) error
 }
 
 // Workloads lists them all.
 var Workloads = []Workload{
-	{"build", 256, build},
-	{"spawn", 256, spawn},
-	{"day", 256, day},
-	{"unmap", 64, guestProgram("unmap")},
-	{"revoke", 64, guestProgram("revoke")},
-	{"migrate", 64, guestProgram("migrate")},
-	{"hotpage", 64, guestProgram("hotpage")},
-	{"threads", 64, threads},
-	{"failover", 256, failover},
-	{"ninja", 256, ninja},
-	{"configure", 256, configure},
-	{"single", 256, single},
-	{"start", 256, startUp},
-	{"survive", 256, survive},
+	{Name: "build", Kernels: 256, run: build},
+	{Name: "spawn", Kernels: 256, run: spawn},
+	{Name: "day", Kernels: 256, run: day},
+	{Name: "unmap", Kernels: 64, run: guestProgram("unmap")},
+	{Name: "revoke", Kernels: 64, run: guestProgram("revoke")},
+	{Name: "migrate", Kernels: 64, run: guestProgram("migrate")},
+	{Name: "hotpage", Kernels: 64, run: guestProgram("hotpage")},
+	{Name: "threads", Kernels: 64, OwnChips: true, run: threads},
+	{Name: "failover", Kernels: 256, OwnChips: true, run: failover},
+	{Name: "ninja", Kernels: 256, run: ninja},
+	{Name: "configure", Kernels: 256, run: configure},
+	{Name: "single", Kernels: 256, run: single},
+	{Name: "start", Kernels: 256, OwnChips: true, run: startUp},
+	{Name: "survive", Kernels: 256, OwnChips: true, run: survive},
 }
 
 // session is one run of one workload.

@@ -115,7 +115,7 @@ func (d Description) MessageLatency() time.Duration { return cmp.Or(d.Latency, t
 
 // Same reports whether two descriptions are of one chip. The addresses of its hosts may differ.
 func (d Description) Same(other Description) bool {
-	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves &&
+	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
 		slices.Equal(d.Cores, other.Cores) && slices.EqualFunc(d.Hosts, other.Hosts, func(a, b Host) bool { return a.Name == b.Name })
 }
 

@@ -32,7 +32,7 @@ type directory struct {
 	name   string // on the host: another than the job's after a conflict
 	dirty  bool   // may have names that are not on the disk
 	mode   uint32 // to be set in the end, if not zero
-	mtime  int64  // likewise
+	mtime  *int64 // likewise, if not nil
 	theirs image.Mode
 }
 
@@ -150,7 +150,7 @@ func (d *directories) set(c message.Change) error {
 		return err
 	}
 	k := d.known[c.Path]
-	k.mtime = c.Mtime
+	k.mtime = &c.Mtime
 	if node, ok := d.in.base.Find(c.Path); !ok || d.in.base.Mode(node) != c.Mode {
 		k.mode = uint32(c.Mode)
 	}
@@ -201,8 +201,8 @@ func (d *directories) settle() (err error) {
 		if gone != nil {
 			continue
 		}
-		if k.mtime != 0 {
-			_ = setMtime(fd, ".", k.mtime) // only its owner may, and a folder can be shared
+		if k.mtime != nil {
+			_ = setMtime(fd, ".", *k.mtime) // only its owner may, and a folder can be shared
 		}
 		if k.mode != 0 {
 			err = errors.Join(err, unix.Fchmod(fd, hostPerm(image.Mode(k.mode))))

@@ -212,3 +212,16 @@ func TestAFileThatTheHostIsAboutToWriteIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestADirectoryKeepsATimeOfZero(t *testing.T) {
+	dir, disk, base := takeIn(t, ":")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	check(t, st.add(message.Change{Path: "d", Mode: image.Dir | 0o755}))
+	_, err = st.install(base)
+	check(t, err)
+	info, err := os.Stat(dir + "/d")
+	if check(t, err); info.ModTime().UnixNano() != 0 {
+		t.Errorf("its time is %v", info.ModTime())
+	}
+}

@@ -78,7 +78,7 @@ type Result struct {
 }
 
 // Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then the job is
-// killed, and nothing is copied back.
+// killed, and nothing is copied back. Only the failure of a stream lets it run on, and is told afterwards.
 func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	failed := Result{Status: message.Failure}
 	if err := c.CheckUsable(); err != nil {

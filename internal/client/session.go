@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,7 +145,10 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err e
 		}
 	}
 	if s.copied(); err == errOver {
-		return s.flush(ctx)
+		err = s.flush(ctx)
+	}
+	if err == errOver && s.job.Terminal == nil { // a terminal's error is its hang-up
+		return cmp.Or(s.input.failure(), errOver)
 	}
 	return err
 }

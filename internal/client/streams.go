@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -23,10 +24,12 @@ type input struct {
 	granted chan struct{}
 	// interrupted is nudged when Ctrl-C is read.
 	interrupted chan struct{}
+	// failed gets the error that cut the input short, before the job is told of its end.
+	failed chan error
 }
 
 func startInput(ctx context.Context, l link, r io.Reader) *input {
-	in := &input{granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1)}
+	in := &input{granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), failed: make(chan error, 1)}
 	go func() {
 		if r != nil {
 			in.copy(ctx, l, r)
@@ -64,8 +67,21 @@ func (in *input) copy(ctx context.Context, l link, r io.Reader) {
 			}
 		}
 		if err != nil {
+			if err != io.EOF && !errors.Is(err, syscall.EBADF) { // nohup leaves a stdin that is not open for reading
+				in.failed <- err
+			}
 			return
 		}
+	}
+}
+
+// failure is not nil if the job has been given only a part of its input, which it cannot tell from the whole.
+func (in *input) failure() error {
+	select {
+	case err := <-in.failed:
+		return fmt.Errorf("reading the job's input: %w; the job took that for its end, so do not trust what it made", err)
+	default:
+		return nil
 	}
 }
 
