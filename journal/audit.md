@@ -307,3 +307,24 @@ each of the first three, and 4 times in the last.
 | 16 | 1606410563 | 612 | 476,497 | 3,554 | 1,892 / 17,485 | 11,550 | 1.26 s | 138 + 88 | all kept |
 | 64 | 1298766564 | 618 | 744,032 | 5,247 | 1,976 / 17,694 | 11,850 | 1.30 s | 115 + 95 | all kept |
 | 256 | 4276454222 | 504 | 391,710 | 2,498 | 699 / 6,518 | 4,477 | 1.18 s | 48 + 36 | all kept |
+
+# The third audit
+
+### A job was given a file's old bytes (a wrong answer)
+A folder that is taken in again is read only where a file's `stat` has changed. But of the stores to a mapped page only the first moves the
+file's times, and on tmpfs none does once the page has been read. So a job that started while a linker on the host was writing its output
+left the half-written file remembered, and every later job got that. Now a file is not remembered if it is open for writing, or on tmpfs. Linux
+does not tell the first of another user's file, or over NFS. It was found by reading; `TestTakeInSeesEveryWrite` wrote only with `write`.
+The tests are `TestTakeInSeesStoresToAMapping` and `TestTakeInSeesStoresOnTmpfs`.
+
+### An error in reading stdin passed for its end (a wrong answer)
+The job worked on a part of its input, and ended with status 0. Now the command says so and ends with 125, after copying back. Every test's
+stdin had been a pipe or a terminal that could be read. The test is `TestInputThatCannotBeRead`.
+
+### Flags that were ignored without a word
+`bench --chip FILE` measured `"crash"` even if the file said `"power"`. `up` resumed a chip although the file asked for another durability or latency,
+or a flag for another `--least-moves`, and `check --state` ignored all four flags of a chip. The tests had given durability only as a flag.
+They are now `TestBenchMeasuresTheDurabilityThatWasAskedFor` and `TestUpRefusesAnotherChip`.
+
+### A directory's time of zero was not copied back
+Zero stood for "leave it alone", and reproducible archives use just that time. No test had. The test is `TestADirectoryKeepsATimeOfZero`.
