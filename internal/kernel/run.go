@@ -15,7 +15,6 @@ import (
 type turn struct {
 	// watching says that it seems to spin, and is being watched for a store.
 	watching bool
-	spare    []*trap `codec:"-"` // that have finished
 }
 
 var turnPart = node.NewPart(func(*node.Node) *turn { return new(turn) })

@@ -37,6 +37,8 @@ type trap struct {
 	observation *observation // if the thread is observed
 }
 
+var traps = node.NewScratch[trap]()
+
 // enter takes the thread on the core into the kernel.
 func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 	var tr trap
@@ -70,7 +72,7 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 
 // start takes a trap's first step. If that is also its last, the thread keeps the core.
 func (k *Kernel) start(t *proc.Thread, first trap) {
-	tr := k.turn.takeTrap()
+	tr := traps.Take(k.node)
 	*tr = first
 	tr.thread = t
 	k.watch(t, false)
@@ -136,21 +138,10 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	case err == nil && !t.Gone() && table.Current != t:
 		table.Queue.Wake(t)
 	}
-	if turn := turnPart.Of(task.Node); err == nil && len(turn.spare) < mostSpare {
-		turn.spare = append(turn.spare, tr)
+	if err == nil {
+		traps.Give(task.Node, tr)
 	}
 	return nil, err
-}
-
-const mostSpare = 8
-
-func (turn *turn) takeTrap() (tr *trap) {
-	last := len(turn.spare) - 1
-	if last < 0 {
-		return new(trap)
-	}
-	tr, turn.spare = turn.spare[last], turn.spare[:last]
-	return tr
 }
 
 // Awaited implements proc.Waiter.

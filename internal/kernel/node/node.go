@@ -84,7 +84,7 @@ type Node struct {
 	buffer   []byte                   `codec:"-"`
 	squeezed []byte                   `codec:"-"`
 	stepping *Task                    `codec:"-"`
-	stock    []any                    `codec:"-"` // by Scratch
+	stock    [][]any                  `codec:"-"` // by Scratch
 	inUse    []scratchObject          `codec:"-"`
 	causes   map[reflect.Type]*uint64 `codec:"-"` // a cache of totalOf
 }

@@ -19,18 +19,37 @@ func NewScratch[T any]() *Scratch[T] {
 // and so neither may the answer. If t waits instead, the object is not taken back.
 func (s *Scratch[T]) New(t *Task, value T) *T {
 	n := t.Node
-	if n.stock == nil {
-		n.stock = make([]any, scratchCount)
-	}
-	p, _ := n.stock[s.index].(*T)
-	if n.stock[s.index] = nil; p == nil {
-		p = new(T)
-	}
+	p := s.Take(n)
 	if *p = value; len(n.inUse) < mostInUse && t == n.stepping {
 		n.inUse = append(n.inUse, scratchObject{s, p})
 	}
 	return p
 }
+
+// Take is for an object that outlasts a step, and whose owner knows when to Give it back. It holds anything.
+func (s *Scratch[T]) Take(n *Node) *T {
+	if n.stock == nil || len(n.stock[s.index]) == 0 {
+		return new(T)
+	}
+	stock := &n.stock[s.index]
+	last := len(*stock) - 1
+	p := (*stock)[last].(*T)
+	(*stock)[last], *stock = nil, (*stock)[:last]
+	return p
+}
+
+// Give keeps an object for reuse. It stays as it is until the next Take or New.
+func (s *Scratch[T]) Give(n *Node, p *T) {
+	if n.stock == nil {
+		n.stock = make([][]any, scratchCount)
+	}
+	if stock := &n.stock[s.index]; len(*stock) < mostInStock {
+		*stock = append(*stock, p)
+	}
+}
+
+// mostInStock bounds what is kept of each type.
+const mostInStock = 8
 
 // mostInUse bounds what is noted of a step that makes objects in a loop.
 const mostInUse = 16
@@ -42,7 +61,9 @@ type scratchObject struct {
 
 func (s *Scratch[T]) takeBack(n *Node, object any) {
 	var blank T
-	*object.(*T), n.stock[s.index] = blank, object
+	p := object.(*T)
+	*p = blank
+	s.Give(n, p)
 }
 
 // endScratch follows a step, which began when so many objects were in use.

@@ -35,18 +35,9 @@ type Call struct {
 
 // stateOf declares what a handler remembers between steps. Call it only to set a package-level
 // variable. The function that it returns gives a call's T, which starts as the zero value.
+//
+// It comes from a node.Scratch, so nothing may refer to it once the call has returned.
 func stateOf[T any]() func(*Call) *T {
-	codec.Register((*T)(nil))
-	return func(c *Call) *T {
-		if c.state == nil {
-			c.state = new(T)
-		}
-		return c.state.(*T)
-	}
-}
-
-// scratchStateOf is stateOf for the commonest calls, to whose state nothing refers once they have returned.
-func scratchStateOf[T any]() func(*Call) *T {
 	codec.Register((*T)(nil))
 	scratch := node.NewScratch[T]()
 	return func(c *Call) *T {

@@ -15,7 +15,7 @@ func init() {
 	)
 }
 
-var deriveState = scratchStateOf[derivation]()
+var deriveState = stateOf[derivation]()
 
 var revokes = node.NewScratch[caps.Revoke]()
 

@@ -53,7 +53,7 @@ type mmapState struct {
 	ready  bool
 }
 
-var mmapOf = scratchStateOf[mmapState]()
+var mmapOf = stateOf[mmapState]()
 
 func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
@@ -119,7 +119,7 @@ func planMmap(c *Call, change *vm.Change) error {
 	return nil
 }
 
-var changeOf = scratchStateOf[vm.Change]()
+var changeOf = stateOf[vm.Change]()
 
 // changeRange applies an action to the pages that the first two arguments name.
 func changeRange(c *Call, action vm.Action, prot riscv.Access, outside abi.Errno) (uint64, error) {

@@ -45,7 +45,7 @@ type transfer struct {
 	data []byte // of a write: this chunk
 }
 
-var transferState = scratchStateOf[transfer]()
+var transferState = stateOf[transfer]()
 
 var reads = node.NewScratch[caps.Read]()
 
