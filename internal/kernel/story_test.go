@@ -194,7 +194,7 @@ func (s *stage) whereIs(tid proc.PID) string {
 
 // told are the messages that stories of migration show, by their types.
 var told = map[string]string{
-	"sched.seek": "have you room?", "sched.offer": "an offer", "sched.arrival": "a thread", "sched.SetAffinity": "set affinity",
+	"sched.seek": "have you room?", "sched.verdict": "a verdict", "sched.arrival": "a thread", "sched.SetAffinity": "set affinity",
 	"proc.join": "may I run its threads?", "proc.membership": "you may", "proc.moodChanged": "the process is ending",
 	"proc.threadEnded": "a thread has ended", "proc.dismiss": "forget the process", "proc.bury": "the process has ended",
 	"proc.kill": "a signal", "vm.recallRange": "recall the page",
@@ -206,9 +206,9 @@ func describe(body any) string {
 	}
 	what, text := told[strings.TrimPrefix(fmt.Sprintf("%T", body), "*")], fmt.Sprintf("%+v", body)
 	switch {
-	case what == "an offer" && strings.Contains(text, "Reservation:{Home:0 Serial:0}"):
+	case what == "a verdict" && strings.Contains(text, "Reservation:{Home:0 Serial:0}"):
 		return "no room"
-	case what == "an offer":
+	case what == "a verdict":
 		return "room is reserved"
 	case what == "a thread" && !strings.Contains(text, "Whole:<nil>"):
 		return "a thread, with its whole process"

@@ -90,16 +90,16 @@ func (t *Thread) act() error {
 	case stoppers.Has(info.Signal) && attributes.Group == attributes.Session && attributes.Terminal != node.Name{}:
 		// No shell is there to continue the group of a terminal's first process. Linux calls it orphaned.
 	case stoppers.Has(info.Signal):
-		t.errand(stop{p.PID, info.Signal})
+		t.askHome(stop{p.PID, info.Signal})
 	default:
 		t.ExitGroup(abi.StatusKilled(info.Signal))
 	}
 	return nil
 }
 
-// errand begins a request to the home that must be answered before the thread goes on. It borrows the
+// askHome begins a request to the home that must be answered before the thread goes on. It borrows the
 // Ask that takes signals, since its answer is none.
-func (t *Thread) errand(r node.Request) {
+func (t *Thread) askHome(r node.Request) {
 	if t.taking.Do(t.Task, t.Process.Home, r) != node.ErrWait {
 		t.taking = node.Ask{}
 	}

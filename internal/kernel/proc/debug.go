@@ -41,7 +41,7 @@ func (t *Thread) haltsFor(info abi.SigInfo, fault, fatal bool) bool {
 		return false
 	}
 	t.shown = &info
-	t.errand(halt{t.Process.PID, debug.Halted{TID: t.TID, Signal: int(info.Signal)}})
+	t.askHome(halt{t.Process.PID, debug.Halted{TID: t.TID, Signal: int(info.Signal)}})
 	return true
 }
 

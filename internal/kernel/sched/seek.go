@@ -11,7 +11,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register((*seek)(nil), offer{}) }
+func init() { codec.Register((*seek)(nil), verdict{}) }
 
 const (
 	// mostHops is how many kernels one search may visit.
@@ -24,7 +24,7 @@ const (
 )
 
 // seek looks for room for a thread. A kernel that has none passes it on, using what it knows of others.
-// The answer is an offer.
+// The answer is a verdict.
 type seek struct {
 	Process proc.Address
 	// Join says that the thread will come without its process.
@@ -46,13 +46,13 @@ type sighting struct {
 	Load   int
 }
 
-// offer has no Reservation if no room was found.
-type offer struct {
+// A verdict has no Reservation if no room was found.
+type verdict struct {
 	Reservation node.Name
 	Seen        []sighting
 }
 
-func (o offer) Install(n *node.Node) { noteLoads(n, o.Seen) }
+func (v verdict) Install(n *node.Node) { noteLoads(n, v.Seen) }
 
 func noteLoads(n *node.Node, seen []sighting) {
 	for _, s := range seen[1:] {
@@ -69,7 +69,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
 				return nil, t.Forward(next)
 			}
-			return offer{Seen: r.Seen}, nil
+			return verdict{Seen: r.Seen}, nil
 		}
 		r.reservation = s.reserve()
 	}
@@ -78,10 +78,10 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 			return nil, err
 		} else if err != nil {
 			s.unreserve(r.reservation)
-			return offer{Seen: r.Seen}, nil
+			return verdict{Seen: r.Seen}, nil
 		}
 	}
-	return offer{r.reservation, r.Seen}, nil
+	return verdict{r.reservation, r.Seen}, nil
 }
 
 // siblings is 1 if the thread's process has a thread here already and the search can still be choosy. One
@@ -175,14 +175,14 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 			return abi.EAGAIN
 		}
 	}
-	o, err := node.Do[offer](task, &search.ask, first, r)
+	v, err := node.Do[verdict](task, &search.ask, first, r)
 	if err == node.ErrWait && n.Now() < search.deadline {
 		return task.WakeAt(search.deadline)
 	}
 	// An answer that comes too late is dropped, and its reservation lapses.
-	if search.ask = (node.Ask{}); o.Reservation == (node.Name{}) || p.Space.Name() != search.space {
+	if search.ask = (node.Ask{}); v.Reservation == (node.Name{}) || p.Space.Name() != search.space {
 		return abi.EAGAIN
 	}
-	t.Plans.Reservation, t.Plans.Reserved, t.Plans.Joined, t.Attention = o.Reservation, n.Now(), search.join, true
+	t.Plans.Reservation, t.Plans.Reserved, t.Plans.Joined, t.Attention = v.Reservation, n.Now(), search.join, true
 	return nil
 }

@@ -34,9 +34,9 @@ type Change struct {
 
 	done uint64 // bytes
 	ask  node.Ask
-	// For Place: whether the hint has been tried, and the claim of new arenas.
+	// For Place: whether the hint has been tried, and the request for new arenas.
 	hinted bool
-	claim  node.Ask
+	allot  node.Ask
 }
 
 // Step returns the start of the range.
@@ -101,17 +101,17 @@ func (c *Change) place(t *node.Task, s *Space) (uint64, error) {
 			}
 		}
 		// The gap is tried like a hint, because another thread may take it while this one waits its turn.
-		if start := s.Room(size); start != 0 && !c.claim.Begun() {
+		if start := s.Room(size); start != 0 && !c.allot.Begun() {
 			c.Start, c.End, c.hinted = start, start+size, false
 			continue
 		}
 		c.hinted = true
-		claimed, err := node.Do[arenaGrant](t, &c.claim, s.name.Home, claimArenas{s.name, (size + arenaSize - 1) >> arenaShift})
+		allotted, err := node.Do[arenaGrant](t, &c.allot, s.name.Home, allotArenas{s.name, (size + arenaSize - 1) >> arenaShift})
 		if err != nil {
 			return 0, err
 		}
-		if c.claim = (node.Ask{}); claimed.Count > 1 {
-			c.Action, c.Start, c.End = Fill, claimed.First<<arenaShift, claimed.First<<arenaShift+size
+		if c.allot = (node.Ask{}); allotted.Count > 1 {
+			c.Action, c.Start, c.End = Fill, allotted.First<<arenaShift, allotted.First<<arenaShift+size
 			return c.Step(t, s)
 		}
 	}

@@ -63,7 +63,7 @@ func (f *fight) check(calls *[4]*nodetest.Call) {
 // end lets every call finish.
 func (f *fight) end(calls *[4]*nodetest.Call) {
 	f.Observe = func(nodetest.Message) { f.noteHoles() }
-	for range 100 { // no thread runs on, so timed holds must end as on an idle core, and claims by the clock
+	for range 100 { // no thread runs on, so timed holds must end as on an idle core, and stakes by the clock
 		for _, n := range f.Nodes {
 			Of(n).Idle()
 			n.BeginWindow(n.Now()+node.Second, 0)

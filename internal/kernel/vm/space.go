@@ -10,7 +10,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register(findArena{}, claimArenas{}, arenaGrant{}, dropSpace{}) }
+func init() { codec.Register(findArena{}, allotArenas{}, arenaGrant{}, dropSpace{}) }
 
 // A Space is an address space, as one kernel knows it.
 //
@@ -190,15 +190,15 @@ func (s *Space) learnArena(number uint64, home node.ID) *arena {
 	return s.arenas[i]
 }
 
-// reach returns the arena of an address below Top. If it has no home yet, this kernel may claim it;
+// reach returns the arena of an address below Top. If it has no home yet, this kernel becomes that if allot is set;
 // otherwise the error is EFAULT.
-func (s *Space) reach(t *node.Task, addr uint64, claim bool) (*arena, error) {
+func (s *Space) reach(t *node.Task, addr uint64, allot bool) (*arena, error) {
 	switch a := s.arenaAt(addr); {
 	case a != nil:
 		return a, nil
 	case !s.atRoot():
-		return nil, t.Fetch(s.name.Home, findArena{s.name, addr >> arenaShift, claim})
-	case claim:
+		return nil, t.Fetch(s.name.Home, findArena{s.name, addr >> arenaShift, allot})
+	case allot:
 		return s.learnArena(addr>>arenaShift, s.name.Home), nil
 	}
 	return nil, abi.EFAULT
@@ -207,19 +207,19 @@ func (s *Space) reach(t *node.Task, addr uint64, claim bool) (*arena, error) {
 type findArena struct {
 	Space  node.Name
 	Number uint64
-	Claim  bool
+	Allot  bool
 }
 
 func (r findArena) Serve(t *node.Task) (any, error) {
 	s := Of(t.Node).spaces[r.Space]
-	if _, found := s.searchArena(r.Number); !found && !r.Claim {
+	if _, found := s.searchArena(r.Number); !found && !r.Allot {
 		return nil, abi.EFAULT
 	}
 	return arenaGrant{r.Space, r.Number, 1, s.learnArena(r.Number, t.From).home()}, nil
 }
 
-// claimArenas makes the asker the home of so many unused arenas in a row.
-type claimArenas struct {
+// allotArenas makes the asker the home of so many unused arenas in a row.
+type allotArenas struct {
 	Space node.Name
 	Count uint64
 }
@@ -238,7 +238,7 @@ func (s *Space) freeArenas(count uint64) (first uint64, found bool) {
 	return first, first+count <= Top>>arenaShift
 }
 
-func (r claimArenas) Serve(t *node.Task) (any, error) {
+func (r allotArenas) Serve(t *node.Task) (any, error) {
 	first, found := Of(t.Node).spaces[r.Space].freeArenas(r.Count)
 	if !found {
 		return nil, abi.ENOMEM

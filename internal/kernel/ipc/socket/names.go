@@ -11,7 +11,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*claim)(nil), key{}, release{}, (*find)(nil), found{}) }
+func init() { codec.Register((*bindKey)(nil), key{}, unbindKey{}, (*find)(nil), found{}) }
 
 // A key is a name that sockets can be bound to.
 type key struct {
@@ -66,15 +66,15 @@ func (b binding) conflicts(old binding, k key) bool {
 // The ports that are given to a socket that asks for none, as on Linux.
 const firstFreePort, lastFreePort = 32768, 60999
 
-// claim binds a key at its home, or any free port wherever one is left. Its answer is the key.
-type claim struct {
+// bindKey binds a key at its home, or any free port wherever one is left. Its answer is the key.
+type bindKey struct {
 	key     key
 	binding binding
 	anyPort bool
 	tried   int // kernels that had no port left
 }
 
-func (c *claim) Serve(t *node.Task) (any, error) {
+func (c *bindKey) Serve(t *node.Task) (any, error) {
 	n := t.Node
 	names := part.Of(n).names
 	if c.anyPort && !c.choosePort(n) {
@@ -91,7 +91,7 @@ func (c *claim) Serve(t *node.Task) (any, error) {
 }
 
 // choosePort goes round this kernel's ports, so that one that was just given up rests for a while.
-func (c *claim) choosePort(n *node.Node) bool {
+func (c *bindKey) choosePort(n *node.Node) bool {
 	s, step := part.Of(n), n.Kernels()
 	first := firstFreePort + (int(n.ID)+step-firstFreePort%step)%step
 	count := (lastFreePort-first)/step + 1
@@ -104,13 +104,13 @@ func (c *claim) choosePort(n *node.Node) bool {
 	return false
 }
 
-// release undoes a claim.
-type release struct {
+// unbindKey undoes a bindKey.
+type unbindKey struct {
 	key    key
 	socket node.Name
 }
 
-func (r release) Serve(t *node.Task) (any, error) {
+func (r unbindKey) Serve(t *node.Task) (any, error) {
 	names := part.Of(t.Node).names
 	names[r.key] = slices.DeleteFunc(names[r.key], func(b binding) bool { return b.socket == r.socket })
 	if len(names[r.key]) == 0 {
@@ -181,7 +181,7 @@ func (b *binder) bind(t *node.Task, s *socket, a Address, implicit bool) error {
 	}
 	var err error = abi.EINVAL
 	if !s.bound {
-		if err = b.claim(t, s, a, implicit); err == node.ErrWait {
+		if err = b.takeKey(t, s, a, implicit); err == node.ErrWait {
 			return err
 		}
 	}
@@ -190,11 +190,11 @@ func (b *binder) bind(t *node.Task, s *socket, a Address, implicit bool) error {
 	return err
 }
 
-func (b *binder) claim(t *node.Task, s *socket, a Address, implicit bool) error {
+func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) error {
 	if s.unix() && a.Path == "" {
 		a.Path = fmt.Sprintf("\x00%05x", s.stat.Ino)
 	}
-	c := &claim{key: keyOf(a, s.kind), anyPort: !s.unix() && a.port == 0, binding: binding{
+	c := &bindKey{key: keyOf(a, s.kind), anyPort: !s.unix() && a.port == 0, binding: binding{
 		socket: s.name, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
 		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort),
 	}}
@@ -224,7 +224,7 @@ func (s *socket) giveUpPort(t *node.Task, ask *node.Ask) error {
 		return nil
 	}
 	k := keyOf(s.own, s.kind)
-	err := ask.Do(t, k.home(t.Node), release{k, s.name})
+	err := ask.Do(t, k.home(t.Node), unbindKey{k, s.name})
 	if err == nil {
 		s.own.port, s.bound, s.outgoing = 0, false, false
 	}

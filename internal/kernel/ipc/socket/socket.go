@@ -42,7 +42,7 @@ type socket struct {
 	activity     ipc.Activity
 
 	own      Address
-	bound    bool // it has claimed own
+	bound    bool // it is bound to own
 	outgoing bool // and did so in order to connect
 	binding  coherence.Line
 
@@ -202,7 +202,7 @@ func (s *socket) Close(t *node.Task, c *caps.Call) error {
 	var err error
 	if s.bound {
 		k := keyOf(s.own, s.kind)
-		err = c.Ask.Do(t, k.home(n), release{k, s.name})
+		err = c.Ask.Do(t, k.home(n), unbindKey{k, s.name})
 	}
 	if s.closing.Wait(t) != nil {
 		return node.ErrWait
