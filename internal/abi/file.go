@@ -15,14 +15,12 @@ const (
 	O_APPEND    = 0o2000
 	O_NONBLOCK  = 0o4000
 	O_DSYNC     = 0o10000
-	O_ASYNC     = 0o20000
 	O_DIRECT    = 0o40000
 	O_LARGEFILE = 0o100000
 	O_DIRECTORY = 0o200000
 	O_NOFOLLOW  = 0o400000
 	O_NOATIME   = 0o1000000
 	O_CLOEXEC   = 0o2000000
-	O_SYNC      = 0o4010000
 	O_PATH      = 0o10000000
 	O_TMPFILE   = 0o20200000
 )
@@ -101,6 +99,9 @@ const (
 	IOV_MAX      = 1024
 	MAX_RW_COUNT = 0x7ffff000
 )
+
+// PIPE_BUF is the most that can be written to a pipe with no risk of being split.
+const PIPE_BUF = 4096
 
 // Stat is what struct stat says. Times are in Unix nanoseconds.
 type Stat struct {

@@ -9,16 +9,13 @@ const (
 	POLLHUP    = 0x10
 	POLLNVAL   = 0x20
 	POLLRDNORM = 0x40
-	POLLRDBAND = 0x80
 	POLLWRNORM = 0x100
-	POLLWRBAND = 0x200
 	POLLRDHUP  = 0x2000
 )
 
 // Flags of an epoll event.
 const (
 	EPOLLEXCLUSIVE = 1 << 28
-	EPOLLWAKEUP    = 1 << 29
 	EPOLLONESHOT   = 1 << 30
 	EPOLLET        = 1 << 31
 )

@@ -68,7 +68,6 @@ const (
 const (
 	SA_NOCLDSTOP = 0x1
 	SA_NOCLDWAIT = 0x2
-	SA_SIGINFO   = 0x4
 	SA_ONSTACK   = 0x08000000
 	SA_RESTART   = 0x10000000
 	SA_NODEFER   = 0x40000000
@@ -102,7 +101,6 @@ const (
 const (
 	SI_USER     = 0
 	SI_KERNEL   = 0x80
-	SI_QUEUE    = -1
 	SI_TIMER    = -2
 	SI_TKILL    = -6
 	ILL_ILLOPC  = 1

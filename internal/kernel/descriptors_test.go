@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"testing"
 	"time"
 
@@ -23,7 +22,7 @@ func TestDescriptorsInSimulation(t *testing.T) {
 			t.Fatal(err)
 		}
 		guest := compile(t, source)
-		for _, match := range regexp.MustCompile(`(?m)^(?:CHIP_)?CASE\((\w+)\)`).FindAllSubmatch(text, -1) {
+		for _, match := range caseName.FindAllSubmatch(text, -1) {
 			if name := string(match[1]); !tooLong[name] {
 				t.Run(name, func(t *testing.T) {
 					eachSeed(t, 1, func(seed uint64) error { return simulateCase(guest, name, seed) })

@@ -58,14 +58,9 @@ type descriptor struct {
 
 func (r *rig) capOf(d descriptor) Cap { return r.tables[d.on].slots[d.fd].cap }
 
-// finish lets a call run to its end, which must be success.
 func (r *rig) finish(call *nodetest.Call) nodetest.Traffic {
 	r.t.Helper()
-	traffic := r.Settle()
-	if !call.Done || call.Err != nil {
-		r.t.Fatalf("the call ended with %v", call.Err)
-	}
-	return traffic
+	return r.Finish(r.t, call)
 }
 
 func (r *rig) open(on node.ID, file File) descriptor {

@@ -13,9 +13,7 @@ import (
 func init() { codec.Register((*pipeEnd)(nil), PipeSize{}) }
 
 const (
-	pipeDevice = 0xe
-	// atomicWrite is PIPE_BUF: a write of so many bytes is never split.
-	atomicWrite     = 4096
+	pipeDevice      = 0xe
 	defaultPipeSize = 64 << 10
 	// MaxPipeSize is the most that a pipe can be made to hold.
 	MaxPipeSize = 1 << 20
@@ -97,7 +95,7 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if !c.Overfill {
 		count = min(count, p.room())
 	}
-	if count <= 0 || count < len(data) && len(data) <= atomicWrite {
+	if count <= 0 || count < len(data) && len(data) <= abi.PIPE_BUF {
 		return 0, p.activity.Wait(t, c.Nonblocking())
 	}
 	if err := Spare(t.Node); err != nil {
@@ -115,7 +113,7 @@ func (e *pipeEnd) Unread() int { return e.pipe.data.Len() }
 func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 	p := e.pipe
 	reading := If(p.data.Len() > 0, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > e.pastWriters, abi.POLLHUP)
-	writing := If(p.room() >= atomicWrite, abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
+	writing := If(p.room() >= abi.PIPE_BUF, abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
 	return p.activity.Report(t, If(e.reads, reading)|If(e.writes, writing))
 }
 
@@ -149,7 +147,7 @@ func (s PipeSize) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	if !ok {
 		return nil, abi.EBADF
 	}
-	p, size := e.pipe, 1<<bits.Len32(max(s.Size, atomicWrite)-1)
+	p, size := e.pipe, 1<<bits.Len32(max(s.Size, abi.PIPE_BUF)-1)
 	switch {
 	case !s.Set:
 	case size > MaxPipeSize:

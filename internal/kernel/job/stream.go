@@ -14,11 +14,7 @@ import (
 
 func init() { codec.Register((*input)(nil), (*output)(nil)) }
 
-const (
-	streamDevice = 0xf
-	// atomicWrite is PIPE_BUF: a write of so many bytes is never split.
-	atomicWrite = 4096
-)
+const streamDevice = 0xf
 
 // stream is what input and output have in common. To a guest each is one end of a pipe; the other end
 // is the client.
@@ -130,7 +126,7 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, abi.EPIPE
 	case out.orphaned:
 		return len(data), nil
-	case out.credit < min(len(data), atomicWrite):
+	case out.credit < min(len(data), abi.PIPE_BUF):
 		return 0, out.activity.Wait(t, c.Nonblocking())
 	}
 	data = data[:min(len(data), out.credit)]
@@ -140,7 +136,7 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 }
 
 func (out *output) Poll(t *node.Task) caps.Readiness {
-	return out.activity.Report(t, ipc.If(out.credit >= atomicWrite || out.orphaned, abi.POLLOUT)|ipc.If(out.ended, abi.POLLERR))
+	return out.activity.Report(t, ipc.If(out.credit >= abi.PIPE_BUF || out.orphaned, abi.POLLOUT)|ipc.If(out.ended, abi.POLLERR))
 }
 
 func (out *output) Close(*node.Task, *caps.Call) error {

@@ -164,21 +164,13 @@ func (n *Node) Receive(from ID, b []byte) {
 	if kind(b[0]>>1) == kindSqueezed {
 		b = n.unsqueeze(from, b[1:])
 	}
-	h := header{kind: kind(b[0] >> 1), flag: b[0]&1 != 0}
-	if h.kind == kindPiece {
-		n.receivePiece(from, b[1:], h.flag)
+	if kind(b[0]>>1) == kindPiece {
+		n.receivePiece(from, b[1:], b[0]&1 != 0)
 		return
 	}
-	n.learnTime(int64(binary.LittleEndian.Uint64(b[1:])))
-	b = b[9:]
-	next := func() uint64 {
-		v, size := binary.Uvarint(b)
-		b = b[size:]
-		return v
-	}
-	n.NoteLoad(from, int(next()))
-	h.question = Name{ID(next()), next()}
-
+	h, sender, b := parse(b)
+	n.learnTime(sender.Time)
+	n.NoteLoad(from, sender.Load)
 	var body any
 	if len(b) > 0 {
 		var err error
@@ -189,6 +181,30 @@ func (n *Node) Receive(from ID, b []byte) {
 	n.Ticks++
 	n.dispatch(from, h, body)
 	n.Drain()
+}
+
+// parse undoes what send puts before the body.
+func parse(b []byte) (h header, sender Report, body []byte) {
+	h.kind, h.flag = kind(b[0]>>1), b[0]&1 != 0
+	sender.Time, b = int64(binary.LittleEndian.Uint64(b[1:])), b[9:]
+	next := func() uint64 {
+		v, size := binary.Uvarint(b)
+		b = b[size:]
+		return v
+	}
+	sender.Load = int(next())
+	h.question = Name{ID(next()), next()}
+	return h, sender, b
+}
+
+// Inspect is for tests. It returns the encoded body of a message that is in one piece, and whether the
+// message only interrupts an earlier request.
+func Inspect(b []byte) (body []byte, interrupts bool) {
+	if kind(b[0]>>1) == kindSqueezed {
+		b = new(Node).unsqueeze(0, b[1:])
+	}
+	h, _, body := parse(b)
+	return body, h.kind == kindInterrupt
 }
 
 func (n *Node) dispatch(from ID, h header, body any) {

@@ -154,9 +154,6 @@ func (t *Task) Interrupt() {
 // Interrupted reports whether Interrupt was called.
 func (t *Task) Interrupted() bool { return t.interrupted }
 
-// ClearInterrupt undoes Interrupt for the waits to come.
-func (t *Task) ClearInterrupt() { t.interrupted = false }
-
 // A Queue holds the tasks that wait for something to change. Its zero value is ready for use.
 // A task may be on many, and leaves them all when it is stepped.
 type Queue struct{ waiters []waiter }

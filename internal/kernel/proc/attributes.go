@@ -3,6 +3,7 @@ package proc
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
@@ -44,16 +45,13 @@ func (a *Attributes) Action(signal abi.Signal) abi.SigAction {
 	return a.Actions[signal-1]
 }
 
-// MostFiles is the hard limit on descriptors.
-const MostFiles = 1 << 20
-
 func firstLimits() (limits [abi.RLIM_NLIMITS]abi.Rlimit) {
 	for i := range limits {
 		limits[i] = abi.Rlimit{Cur: abi.RLIM_INFINITY, Max: abi.RLIM_INFINITY}
 	}
 	limits[abi.RLIMIT_STACK].Cur = 8 << 20
 	limits[abi.RLIMIT_CORE].Cur = 0
-	limits[abi.RLIMIT_NOFILE] = abi.Rlimit{Cur: 1024, Max: MostFiles}
+	limits[abi.RLIMIT_NOFILE] = abi.Rlimit{Cur: 1024, Max: caps.MaxDescriptors}
 	limits[abi.RLIMIT_SIGPENDING] = abi.Rlimit{Cur: mostQueued, Max: mostQueued}
 	return limits
 }

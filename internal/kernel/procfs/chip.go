@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
@@ -29,7 +30,7 @@ var chipFiles = []fixedFile{
 	{"stat", fromUsage(cpuTimes)},
 	{"uptime", fromUsage(uptime)},
 	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery)")},
-	{"sys/fs/nr_open", constant(strconv.Itoa(proc.MostFiles))},
+	{"sys/fs/nr_open", constant(strconv.Itoa(caps.MaxDescriptors))},
 	{"sys/fs/pipe-max-size", constant(strconv.Itoa(ipc.MaxPipeSize))},
 	{"sys/kernel/hostname", constant(abi.Hostname)},
 	{"sys/kernel/osrelease", constant(abi.KernelRelease)},

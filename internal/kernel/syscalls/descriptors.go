@@ -5,7 +5,6 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
-	"rookery/internal/kernel/node"
 )
 
 func init() {
@@ -22,42 +21,6 @@ func init() {
 // apply has op served for the descriptor in argument 0, with the call's own Ask.
 func apply[Answer any](c *Call, op caps.Operation) (Answer, error) {
 	return caps.Do[Answer](c.Task, &c.Ask, c.Files(), c.Int(0), op)
-}
-
-// Install gives the caller descriptors for tickets: see caps.Table.Install. Of flags, only O_CLOEXEC
-// counts. Keep the tickets in the call's state, and come back with them and the same ask after ErrWait.
-func (c *Call) Install(ask *node.Ask, flags uint32, tickets ...caps.Ticket) ([]int, error) {
-	limit, err := c.descriptorLimit(ask)
-	if err != nil {
-		if err != node.ErrWait {
-			for _, ticket := range tickets {
-				ticket.Drop(c.Node)
-			}
-		}
-		return nil, err
-	}
-	return c.Files().Install(c.Task, ask, limit, flags&abi.O_CLOEXEC != 0, tickets...)
-}
-
-// InstallOne is Install for the call whose result is the one descriptor.
-func (c *Call) InstallOne(ask *node.Ask, flags uint32, ticket caps.Ticket) (uint64, error) {
-	fds, err := c.Install(ask, flags, ticket)
-	if err != nil {
-		return 0, err
-	}
-	return uint64(fds[0]), nil
-}
-
-// descriptorLimit is RLIMIT_NOFILE, for a request that is about to begin.
-func (c *Call) descriptorLimit(ask *node.Ask) (uint64, error) {
-	if ask.Begun() {
-		return caps.MaxDescriptors, nil
-	}
-	attributes, err := c.Attributes()
-	if err != nil {
-		return 0, err
-	}
-	return min(attributes.Limits[abi.RLIMIT_NOFILE].Cur, caps.MaxDescriptors), nil
 }
 
 // usable returns what a descriptor names, unless that has been revoked. It is for calls that do not

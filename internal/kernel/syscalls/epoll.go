@@ -19,20 +19,12 @@ func init() {
 	)
 }
 
-type epollCreation struct{ ticket caps.Ticket }
-
-var epollCreationState = stateOf[epollCreation]()
-
 func sysEpollCreate(c *Call) (uint64, error) {
 	flags := uint32(c.Args[0])
 	if flags&^abi.O_CLOEXEC != 0 {
 		return 0, abi.EINVAL
 	}
-	s := epollCreationState(c)
-	if s.ticket.Cap.Serial == 0 {
-		s.ticket = poll.NewEpoll(c.Node)
-	}
-	return c.InstallOne(&c.Ask, flags, s.ticket)
+	return installNew(c, flags, func() (caps.Ticket, error) { return poll.NewEpoll(c.Node), nil })
 }
 
 type epollControl struct {

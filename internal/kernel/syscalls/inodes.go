@@ -148,28 +148,22 @@ func sysFadvise(c *Call) (uint64, error) {
 	return 0, err
 }
 
-var makingMemoryFile = stateOf[memoryFileState]()
-
-type memoryFileState struct{ ticket caps.Ticket }
-
 func sysMemfdCreate(c *Call) (uint64, error) {
 	const longestName = abi.NAME_MAX - len("memfd:")
-	s, flags := makingMemoryFile(c), uint32(c.Args[1])
+	flags := uint32(c.Args[1])
 	if flags&^(abi.MFD_CLOEXEC|abi.MFD_ALLOW_SEALING) != 0 {
 		return 0, abi.EINVAL
 	}
-	if s.ticket.Cap == (caps.Cap{}) {
+	return installNew(c, flags&abi.MFD_CLOEXEC*abi.O_CLOEXEC, func() (caps.Ticket, error) {
 		name, err := c.Mem.String(c.Args[0], longestName+1)
 		if err == abi.ENAMETOOLONG {
-			return 0, abi.EINVAL
-		} else if err != nil {
-			return 0, err
+			err = abi.EINVAL
 		}
-		if s.ticket, err = fs.NewMemoryFile(c.Node, name, flags&abi.MFD_ALLOW_SEALING != 0); err != nil {
-			return 0, err
+		if err != nil {
+			return caps.Ticket{}, err
 		}
-	}
-	return c.InstallOne(&c.Ask, flags&abi.MFD_CLOEXEC*abi.O_CLOEXEC, s.ticket)
+		return fs.NewMemoryFile(c.Node, name, flags&abi.MFD_ALLOW_SEALING != 0)
+	})
 }
 
 func fcntlAddSeals(c *Call) (uint64, error) {

@@ -17,43 +17,6 @@ func init() {
 	declareFcntl(fcntlPipeSize, abi.F_GETPIPE_SZ, abi.F_SETPIPE_SZ)
 }
 
-// descriptorFlags are the flags that every call which makes a descriptor takes.
-const descriptorFlags = abi.O_CLOEXEC | abi.O_NONBLOCK
-
-var madeTickets = stateOf[[]caps.Ticket]()
-
-// installNew is the end of a call that makes a file. create is called once.
-func installNew(c *Call, flags uint32, create func() (caps.Ticket, error)) (uint64, error) {
-	made := madeTickets(c)
-	if *made == nil {
-		ticket, err := create()
-		if err != nil {
-			return 0, err
-		}
-		*made = []caps.Ticket{ticket}
-	}
-	return c.InstallOne(&c.Ask, flags, (*made)[0])
-}
-
-// installPair is installNew for two files, whose descriptors go to an array at addr.
-func installPair(c *Call, flags uint32, addr uint64, create func() ([]caps.Ticket, error)) (uint64, error) {
-	made := madeTickets(c)
-	if *made == nil {
-		err := c.Mem.Writable(addr, 8)
-		if err == nil {
-			*made, err = create()
-		}
-		if err != nil {
-			return 0, err
-		}
-	}
-	fds, err := c.Install(&c.Ask, flags, *made...)
-	if err == nil {
-		c.Store(addr, []int32{int32(fds[0]), int32(fds[1])})
-	}
-	return 0, err
-}
-
 func sysPipe2(c *Call) (uint64, error) {
 	flags := uint32(c.Args[1])
 	if flags&^descriptorFlags != 0 {

@@ -44,15 +44,11 @@ func (c *Call) maskWhileWaiting(addr, size uint64) error {
 	if addr == 0 {
 		return nil
 	}
-	if size != 8 {
-		return abi.EINVAL
+	mask, err := c.loadSigSet(addr, size)
+	if err == nil {
+		c.WaitMask(mask)
 	}
-	var mask abi.SigSet
-	if err := c.Load(addr, &mask); err != nil {
-		return err
-	}
-	c.WaitMask(mask)
-	return nil
+	return err
 }
 
 // load goes on reading guest memory into raw, until that has so many bytes. addr is where raw begins.

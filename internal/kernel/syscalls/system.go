@@ -2,6 +2,7 @@ package syscalls
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -189,7 +190,7 @@ func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, 
 		}
 		if s.next.Cur > s.next.Max {
 			return 0, abi.EINVAL
-		} else if resource == abi.RLIMIT_NOFILE && s.next.Max > proc.MostFiles {
+		} else if resource == abi.RLIMIT_NOFILE && s.next.Max > caps.MaxDescriptors {
 			return 0, abi.EPERM
 		}
 		r.Limit = new(s.next)

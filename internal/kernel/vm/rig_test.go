@@ -33,14 +33,9 @@ type admit struct{ Space node.Name }
 
 func (a admit) Serve(t *node.Task) (any, error) { return nil, Attach(t.Node, a.Space).Admit(t) }
 
-// finish lets a call run to its end, which must be success.
 func (r *rig) finish(call *nodetest.Call) nodetest.Traffic {
 	r.t.Helper()
-	traffic := r.Settle()
-	if !call.Done || call.Err != nil {
-		r.t.Fatalf("the call ended with %v", call.Err)
-	}
-	return traffic
+	return r.Finish(r.t, call)
 }
 
 // address is the start of the n-th region, far from the others, in an arena that is meant for a kernel.

@@ -3,11 +3,9 @@
 package nodetest
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
-
-	"github.com/klauspost/compress/s2"
+	"testing"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -25,21 +23,17 @@ type Message struct {
 }
 
 // Interrupts reports whether the message only interrupts an earlier request.
-func (m Message) Interrupts() bool { return m.bytes[0]>>1 == 4 }
+func (m Message) Interrupts() bool {
+	_, interrupts := node.Inspect(m.bytes)
+	return interrupts
+}
 
 // Body is a copy of what the message carries: a request, a notice or an answer, which may be nil.
 func (m Message) Body() any { return BodyOf(m.bytes) }
 
 // BodyOf is Body, for a message as it is given to the survival layer.
 func BodyOf(payload []byte) any {
-	if payload[0]>>1 == 6 { // it is squeezed
-		payload, _ = s2.Decode(nil, payload[1:])
-	}
-	b := payload[9:] // the kind and the clock
-	for range 3 {    // the load and the question
-		_, size := binary.Uvarint(b)
-		b = b[size:]
-	}
+	b, _ := node.Inspect(payload)
 	if len(b) == 0 {
 		return nil
 	}
@@ -158,6 +152,16 @@ func (c *Chip) Start(on node.ID, step func(t *node.Task, ask *node.Ask) (any, er
 	call.Task.Run(call)
 	c.Nodes[on].Drain()
 	return call
+}
+
+// Finish lets a call run to its end, which must be success.
+func (c *Chip) Finish(t testing.TB, call *Call) Traffic {
+	t.Helper()
+	traffic := c.Settle()
+	if !call.Done || call.Err != nil {
+		t.Fatalf("the call ended with %v", call.Err)
+	}
+	return traffic
 }
 
 // Serve implements node.Request.
