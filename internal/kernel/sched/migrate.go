@@ -1,13 +1,12 @@
 package sched
 
 import (
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
-func init() { codec.Register((*arrival)(nil), (*SetAffinity)(nil), GetAffinity{}, node.Set(nil)) }
+func init() { codec.Register((*arrival)(nil)) }
 
 // handOff sends a thread where room is reserved for it, and reports whether it went. It stays if things
 // have changed since. The thread must be between calls.
@@ -57,92 +56,4 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 	t.NoteArrival(from)
 	n.Counters.Migrations++
 	t.Process.Account.Counters.Migrations++
-}
-
-// Pin is sched_setaffinity on oneself. It returns ErrWait, nil if the thread will be on an allowed
-// kernel before its next instruction, or EAGAIN with nothing changed.
-func (search *Search) Pin(t *proc.Thread, affinity node.Set) error {
-	n := t.Task.Node
-	if err := checkAffinity(t, affinity); err != nil {
-		return err
-	}
-	if search.ask.Begun() || !(&proc.Context{Affinity: affinity, Needs: t.Needs}).MayRunOn(n, n.ID) {
-		if err := search.step(t.Task, t, wish{affinity: affinity, mostMoved: mostMovedOnDemand, patience: pinPatience}); err != nil {
-			return err
-		}
-	}
-	t.Affinity = affinity
-	return nil
-}
-
-// checkAffinity refuses a set with no core that has what the thread has been seen to need.
-func checkAffinity(t *proc.Thread, affinity node.Set) error {
-	if !Possible(t.Task.Node, proc.Context{Affinity: affinity, Needs: t.Needs}) {
-		t.Needs = 0 // it may be done with those instructions; if not, it gets SIGILL
-	}
-	if affinity != nil && len(affinity) == 0 {
-		return abi.EINVAL
-	}
-	return nil
-}
-
-// Possible reports whether there is a core that a thread may run on.
-func Possible(n *node.Node, c proc.Context) bool {
-	if c.Needs == 0 {
-		return true
-	}
-	for id := range n.Kernels() {
-		if c.MayRunOn(n, node.ID(id)) {
-			return true
-		}
-	}
-	return false
-}
-
-// SetAffinity is sched_setaffinity on another thread, which moves before its next instruction.
-// Serve it on any kernel.
-type SetAffinity struct {
-	TID      proc.PID
-	Affinity node.Set // nil for all
-
-	thread   *proc.Thread
-	deadline int64
-}
-
-// Serve waits, as Linux does, for a thread that wants the core to have left. Otherwise a caller in a loop
-// could change the destination for ever, faster than room can be reserved there.
-func (r *SetAffinity) Serve(task *node.Task) (any, error) {
-	n := task.Node
-	if r.thread == nil {
-		t, err := proc.Of(n).FindThread(task, r.TID)
-		if err == nil {
-			err = checkAffinity(t, r.Affinity)
-		}
-		if err != nil {
-			return nil, err
-		}
-		t.Affinity, t.Attention = r.Affinity, true
-		if t.Task.Busy() && !t.Plans.Evicted {
-			return nil, nil
-		}
-		r.thread, r.deadline = t, n.Now()+placePatience
-		proc.Of(n).Queue.Hurry(t)
-	}
-	if r.thread.Gone() || r.thread.MayRunOn(n, n.ID) || n.Now() >= r.deadline {
-		return nil, nil
-	}
-	r.thread.Left.Wait(task)
-	return nil, task.WakeAt(r.deadline)
-}
-
-// GetAffinity answers with a thread's affinity, which is nil for all kernels. Serve it on any kernel.
-type GetAffinity struct{ TID proc.PID }
-
-// Serve implements node.Request.
-func (r GetAffinity) Serve(task *node.Task) (any, error) {
-	t, err := proc.Of(task.Node).FindThread(task, r.TID)
-	if err != nil {
-		return nil, err
-	}
-	return t.Affinity, nil
 }

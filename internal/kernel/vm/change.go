@@ -2,12 +2,8 @@ package vm
 
 import (
 	"rookery/internal/abi"
-	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
-	"rookery/internal/riscv"
 )
-
-func init() { codec.Register((*edit)(nil)) }
 
 // Action is what a Change does to a range.
 type Action uint8
@@ -127,123 +123,4 @@ func (s *Space) Room(size uint64) uint64 {
 		}
 	}
 	return 0
-}
-
-// edit is a change within one arena, served at its home.
-type edit struct {
-	Arena   ObjectID
-	Action  Action
-	Release release
-	travelling
-}
-
-func (e *edit) Serve(t *node.Task) (any, error) {
-	a := Of(t.Node).arena(e.Arena)
-	if err := a.lockToChange(t); err != nil {
-		return nil, err
-	}
-	err := e.check(a)
-	if err == nil {
-		err = e.recall(t, a)
-	}
-	if err == node.ErrWait {
-		return nil, err
-	}
-	m := e.arrive(t.Node)
-	if err == nil {
-		e.apply(a, m)
-		if len(a.mappings)%64 == 0 {
-			a.pages.space.recount()
-		}
-	} else if e.Ticket != nil {
-		m.release(t.Node)
-	}
-	a.pages.line.Unlock(t)
-	return nil, err
-}
-
-func (e *edit) check(a *arena) error {
-	start, end := e.Mapping.Start, e.Mapping.End
-	if len(a.mappings) >= mostMappings && e.Action != Unmap {
-		return abi.ENOMEM
-	}
-	switch e.Action {
-	case Fill:
-		if len(a.within(start, end)) > 0 {
-			return abi.EEXIST
-		}
-	case Protect, Discard, Probe:
-		if !a.covers(start, end) {
-			return abi.ENOMEM
-		}
-	}
-	if e.Action == Protect {
-		for _, m := range a.within(start, end) {
-			if m.Source != nil && m.Source.denies(m.Shared, e.Mapping.Prot) {
-				return abi.EACCES
-			}
-		}
-	}
-	return nil
-}
-
-// denies reports whether a mapping may not have this protection. A private one can always be written.
-func (s *Source) denies(shared bool, prot riscv.Access) bool {
-	if !shared {
-		prot &^= riscv.Write
-	}
-	return s.Denied&prot != 0
-}
-
-func (e *edit) recall(t *node.Task, a *arena) error {
-	pages, o := spanOf(e.Mapping.Start, e.Mapping.End), a.pages
-	recall := recallRange{Object: e.Arena, Spans: [2]span{pages}, Pages: discardPages, Mappings: true}
-	var occupied span
-	switch e.Action {
-	case Probe:
-		return nil
-	case Discard:
-		recall.Mappings = false
-	case Protect:
-		recall.Pages, recall.Patient = leavePages, true
-	case Fill, Replace:
-		occupied = pages
-	}
-	holders, err := a.prepare(t, recall, occupied)
-	if err != nil {
-		return err
-	}
-	if o.fence == nil && (len(holders) > 0 || e.Release.Made) {
-		recall.Vacate = e.Action == Unmap && a.vacancies.wanted(holders)
-		o.raiseFence(recall, holders)
-		if e.Release.holds(o, t.From) {
-			o.fence.holders.Remove(t.From)
-		}
-		if recall.Vacate {
-			a.vacancies.list(pages, o.fence.holders)
-		}
-	}
-	return o.reclaim(t, recall, holders)
-}
-
-func (e *edit) apply(a *arena, m *Mapping) {
-	switch e.Action {
-	case Probe:
-	case Protect:
-		for _, changed := range a.isolate(m.Start, m.End) {
-			changed.setProt(m.Prot)
-			changed.holders = nil
-		}
-		a.join(m.End)
-		a.join(m.Start)
-	case Discard:
-		a.pages.drop(spanOf(m.Start, m.End))
-	default:
-		a.remove(m.Start, m.End)
-		a.pages.drop(spanOf(m.Start, m.End))
-		if e.Action != Unmap {
-			m.setProt(m.Prot)
-			a.insert(m)
-		}
-	}
 }

@@ -11,13 +11,15 @@
 //   - Records: object.go, table.go and frame.go for pages; space.go, arena.go, mapping.go and source.go for
 //     address spaces; file.go for a file's pages at its home.
 //   - An access: locate.go finds the page, accessor.go waits for it, and copy.go serves system calls.
-//   - A change: change.go, remap.go and relocate.go, heap.go, and cut.go for truncates. Each first takes its range back
-//     from those who hold any of it, with reclaim.go. To follow a munmap, start at Change.Step.
+//   - A change: change.go at the caller and edit.go at the home, remap.go and relocate.go, heap.go, and cut.go for
+//     truncates. Each first takes its range back from those who hold any of it, with reclaim.go.
+//     To follow a munmap, start at Change.Step.
 //   - A whole space: build.go makes one, fork.go copies one, and image.go and parcel.go move one.
 //   - Progress under contention: hold.go and retry.go. Asking ahead: prefetch.go, program.go, ahead.go and follow.go.
-//   - Sleeping on a word: futex.go.
+//   - Sleeping on a word: futex.go. A debugger's access: intrude.go.
 //
 // The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go,
-// consign.go, release.go, offer.go, vacancy.go and errand.go. docs/architecture.md lists them.
+// consign.go, release.go, offer.go, vacancy.go and errand.go. Consignments and releases give pages up through
+// surrender.go. docs/architecture.md lists them all.
 // Audit (audit.go) states what must hold in spite of them all.
 package vm

@@ -1,12 +1,5 @@
 package vm
 
-import (
-	"rookery/internal/codec"
-	"rookery/internal/kernel/node"
-)
-
-func init() { codec.Register(surrender{}) }
-
 // A WorkingSet names the pages that a thread has lately faulted on. It goes with the thread.
 type WorkingSet struct {
 	touches []touch
@@ -75,50 +68,4 @@ func (x *Accessor) Follow(w WorkingSet) {
 func (o *Object) doubt(index uint64) {
 	o.pages.at(index).unproven = true
 	o.flush(span{index, index + 1})
-}
-
-func (o *Object) surrender(index uint64, p *page) {
-	returned := returnedPage{Page: pageKey{o.id, index}}
-	if p.frame != nil {
-		returned.Data = significant(p.frame.Bytes)
-	}
-	o.memory.node.Tell(o.id.home, surrender{returned, p.tenure})
-	o.letGo(index, p)
-}
-
-// letGo drops this kernel's copy of a page that it has sent away unasked.
-func (o *Object) letGo(index uint64, p *page) {
-	o.demote(index, p, absent)
-	p.lost, p.migratory = false, false // not in a fight
-}
-
-// surrender is the one way in which an owner gives a page up unasked. A recall that crosses it finds
-// nothing, and its answer comes after this; a grant that crosses it says that it needs the old copy.
-// If a handOver crosses it, the home keeps the bytes for that, which comes back behind this.
-type surrender struct {
-	returnedPage
-	Tenure uint64
-}
-
-func (s surrender) Deliver(n *node.Node, from node.ID) {
-	o := Of(n).object(s.Page.Object)
-	if o == nil {
-		return
-	}
-	s.Install(n)
-	p := o.pages.at(s.Page.Index)
-	if p.line.tenure != s.Tenure {
-		return
-	}
-	o.strike(p.line, from)
-	if p.line.exclusive, p.mode = false, owned; !o.fenced(s.Page.Index) {
-		o.tidy(p)
-	}
-}
-
-// strike takes an owner that has surrendered a page off its line.
-func (o *Object) strike(line *pageLine, owner node.ID) {
-	line.Remove(owner)
-	line.passers = nil
-	o.former.Add(owner)
 }

@@ -149,6 +149,24 @@ func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena,
 	return a, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access, a.wantsOffer(access)})
 }
 
+// locate does whatever it takes for Resolve to succeed, and returns the page: its bytes, and its frame
+// if the access is a write.
+func (x *Accessor) locate(addr uint64, access riscv.Access) (bytes *[PageSize]byte, f *frame, err error) {
+	if err := x.awaitMapping(addr); err != nil {
+		return nil, nil, err
+	}
+	a, m, err := x.Space.mapping(x.task, addr, access)
+	if err == nil {
+		bytes, f, err = x.locateIn(a, m, addr, access)
+	} else if err == node.ErrWait && a != nil {
+		x.noteRetry(a, RoundDown(addr))
+	}
+	if x.retry.tries > 0 && x.retry.addr == RoundDown(addr) && err != node.ErrWait {
+		x.endRetry(err == nil)
+	}
+	return bytes, f, err
+}
+
 // locateIn is locate, once the mapping is here.
 func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Access) (*[PageSize]byte, *frame, error) {
 	if err := x.Space.permit(x.task, m, access); err != nil {

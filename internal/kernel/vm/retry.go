@@ -2,9 +2,6 @@ package vm
 
 import (
 	"slices"
-
-	"rookery/internal/kernel/node"
-	"rookery/internal/riscv"
 )
 
 // A loop of mprotect can recall a mapping each time before the access that asked for it has had its page
@@ -25,24 +22,6 @@ type stake struct {
 
 // mostTries bounds a stake, at 128 ms.
 const mostTries = 7
-
-// locate does whatever it takes for Resolve to succeed, and returns the page: its bytes, and its frame
-// if the access is a write.
-func (x *Accessor) locate(addr uint64, access riscv.Access) (bytes *[PageSize]byte, f *frame, err error) {
-	if err := x.awaitMapping(addr); err != nil {
-		return nil, nil, err
-	}
-	a, m, err := x.Space.mapping(x.task, addr, access)
-	if err == nil {
-		bytes, f, err = x.locateIn(a, m, addr, access)
-	} else if err == node.ErrWait && a != nil {
-		x.noteRetry(a, RoundDown(addr))
-	}
-	if x.retry.tries > 0 && x.retry.addr == RoundDown(addr) && err != node.ErrWait {
-		x.endRetry(err == nil)
-	}
-	return bytes, f, err
-}
 
 func (x *Accessor) noteRetry(a *arena, addr uint64) {
 	if x.retry.addr != addr {

@@ -1,0 +1,97 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// How a signal finds its process or thread. signal.go has what it does there.
+
+func init() { codec.Register(kill{}, killThread{}, (*killAll)(nil), killHere{}) }
+
+// Kill sends a signal to a process, wherever it is.
+func Kill(t *node.Task, ask *node.Ask, pid PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, kill{pid, info})
+}
+
+type kill struct {
+	PID  PID
+	Info abi.SigInfo
+}
+
+func (r kill) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	if k.zombies[r.PID] != nil {
+		return nil, nil
+	}
+	p, err := k.find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	return nil, p.signal(r.Info)
+}
+
+// KillThread sends a signal to a thread, wherever it is. If pid is not 0, it must be that process's.
+func KillThread(t *node.Task, ask *node.Ask, pid, tid PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, killThread{pid, tid, info})
+}
+
+type killThread struct {
+	PID, TID PID
+	Info     abi.SigInfo
+}
+
+func (r killThread) Serve(t *node.Task) (any, error) {
+	thread, err := Of(t.Node).FindThread(t, r.TID)
+	if err != nil {
+		return nil, err
+	}
+	if r.PID != 0 && r.PID != thread.Process.PID {
+		return nil, abi.ESRCH
+	}
+	return nil, thread.Signal(r.Info)
+}
+
+// KillAll sends a signal to every process on the chip but one.
+// It returns ESRCH if there was none. A process that moves or is born meanwhile may be missed.
+func KillAll(t *node.Task, ask *node.Ask, but PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, &killAll{here: killHere{but, info}})
+}
+
+type killAll struct {
+	here  killHere
+	round node.Round
+}
+
+func (r *killAll) Serve(t *node.Task) (any, error) {
+	if err := r.round.AskAll(t, t.Node.Everyone(), r.here); err != nil {
+		return nil, err
+	}
+	return nil, anySucceeded(&r.round)
+}
+
+func anySucceeded(round *node.Round) error {
+	for i := range round.Len() {
+		if _, err := round.Answer(i); err == nil {
+			return nil
+		}
+	}
+	return abi.ESRCH
+}
+
+type killHere struct {
+	But  PID
+	Info abi.SigInfo
+}
+
+func (r killHere) Serve(t *node.Task) (any, error) {
+	var err error = abi.ESRCH
+	for _, p := range Of(t.Node).Processes() {
+		if p.atHome() && p.PID != r.But {
+			p.signal(r.Info)
+			err = nil
+		}
+	}
+	return nil, err
+}
