@@ -17,6 +17,12 @@ var forbiddenImports = []string{
 	"sync", "math/rand", "crypto/rand", "hash/maphash", "unique", "weak",
 }
 
+// inAnyOrder are the functions that may walk a shelf. Each sorts what it finds, or only mends each record after a load.
+var inAnyOrder = []string{
+	"(*rookery/internal/kernel/fs.slotTable).order", "rookery/internal/kernel/fs.Loaded",
+	"(*rookery/internal/kernel/vm.Memory).objects", "(*rookery/internal/kernel/vm.Loading).Done",
+}
+
 var (
 	multikernel = []string{"rookery/internal/kernel"}
 	survival    = []string{"rookery/internal/replica", "rookery/internal/instance"}
@@ -110,7 +116,19 @@ func breach(info *types.Info, n ast.Node, stack []ast.Node) string {
 			}
 		case "maps.DeleteFunc", "maps.EqualFunc", "(reflect.Value).MapRange", "(reflect.Value).MapKeys":
 			return "walk a map with " + name
+		case "(*rookery/internal/kernel/shelf.Map[K, R]).Unordered":
+			if !slices.Contains(inAnyOrder, enclosingFunction(info, stack)) {
+				return "walk a shelf, whose order depends on when checkpoints were taken, outside the functions of inAnyOrder"
+			}
 		}
+	}
+	return ""
+}
+
+// enclosingFunction names the declaration that a node is in, given the stack of its ancestors.
+func enclosingFunction(info *types.Info, stack []ast.Node) string {
+	if f, ok := stack[1].(*ast.FuncDecl); ok {
+		return info.Defs[f.Name].(*types.Func).FullName()
 	}
 	return ""
 }
@@ -131,7 +149,7 @@ func isMap(t types.Type) bool {
 func functionName(info *types.Info, e ast.Expr) string {
 	if selector, ok := e.(*ast.SelectorExpr); ok {
 		if f, ok := info.Uses[selector.Sel].(*types.Func); ok {
-			return f.FullName()
+			return f.Origin().FullName()
 		}
 	}
 	return ""

@@ -102,7 +102,8 @@ func (m *Map[K, R]) Delete(key K) {
 	e.Record = none
 }
 
-// Unordered visits the records, as Look gives them. Nothing that a kernel does may depend on the order.
+// Unordered visits the records, as Look gives them. Nothing that a kernel does may depend on the order,
+// so test/rules_test.go lists the functions that may call it.
 func (m *Map[K, R]) Unordered() iter.Seq2[K, R] {
 	return func(yield func(K, R) bool) {
 		visit := func(entries []*entry[K, R]) bool {

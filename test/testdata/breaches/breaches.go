@@ -7,6 +7,8 @@ import (
 	"slices"
 	_ "sync/atomic" // breach
 	_ "time"        // breach
+
+	"rookery/internal/kernel/shelf"
 )
 
 type table map[int]int
@@ -21,5 +23,10 @@ func _[M ~map[int]int](t table, m M) {
 	}
 	_ = slices.Collect(maps.Keys(t)) // breach
 	for range slices.Sorted(maps.Keys(t)) {
+	}
+}
+
+func _[R shelf.Record](m *shelf.Map[int, R]) {
+	for range m.Unordered() { // breach
 	}
 }
