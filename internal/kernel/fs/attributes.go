@@ -162,8 +162,8 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	return g
 }
 
-// offerAttributes grants a file's attributes unasked, if it can be done in this step.
-func (s *state) offerAttributes(t *node.Task, r Ref, w want) *grantAttributes {
+// volunteerAttributes grants a file's attributes unasked, if it can be done in this step.
+func (s *state) volunteerAttributes(t *node.Task, r Ref, w want) *grantAttributes {
 	if r.Inode.Home != t.Node.ID {
 		return nil
 	}

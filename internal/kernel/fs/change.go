@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"strings"
 
 	"rookery/internal/abi"
@@ -71,8 +72,8 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 	switch {
 	case p.namesNoEntry():
 		return abi.EEXIST
-	case p.dir.Volume.writable() && (isDir || p.rest == ""):
-		if !p.ask.Begun() && p.knownToExist(t.Node) {
+	case p.dir.Volume.writable() && !p.tooLong() && (isDir || p.rest == ""):
+		if p.knownToExist(t.Node) {
 			return abi.EEXIST
 		}
 		return nil
@@ -89,7 +90,11 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 	return abi.EROFS
 }
 
+// knownToExist saves a request, and so is false once one has been made.
 func (p *Path) knownToExist(n *node.Node) bool {
+	if p.ask.Begun() || p.finder.ask.Begun() {
+		return false
+	}
 	s := part.Of(n)
 	e, how := s.peek(n, p.dir, p.name)
 	return e.exists() || how == asInBase && s.lookupBase(n, p.dir, p.name).exists()
@@ -100,8 +105,8 @@ func (p *Path) knownToExist(n *node.Node) bool {
 func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	n, s, m := t.Node, part.Of(t.Node), p.progress()
 	if !p.ask.Begun() {
-		if err := p.makeFile(n, file); err != nil {
-			return Entry{}, err
+		if p.finder.ask.Begun() || p.makeFile(n, file) != nil {
+			return p.takenOr(t, abi.ENOSPC)
 		}
 		if hold {
 			s.hold(n, m.made)
@@ -111,6 +116,16 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		s.inodes.Delete(m.made.Inode)
 		(&removeShard{Dir: m.made}).end(n)
+	}
+	return old, err
+}
+
+// takenOr is for a name that cannot be made. Linux looks first, so it returns what is there, and the refusal only
+// if nothing is.
+func (p *Path) takenOr(t *node.Task, refusal error) (Entry, error) {
+	old, err := part.Of(t.Node).lookupWritable(t, &p.finder.ask, p.dir, p.name, wantName)
+	if err == nil && !old.exists() {
+		err = refusal
 	}
 	return old, err
 }
@@ -155,7 +170,7 @@ func (p *Path) Remove(t *node.Task, isDir bool) error {
 	if p.namesNoEntry() {
 		return refuseRemoval(p.name, isDir)
 	}
-	if !p.dir.Volume.writable() || p.rest != "" && !isDir {
+	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}
 	m := p.progress()
@@ -247,14 +262,21 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 				return err
 			}
 		}
+		var err error
 		switch {
 		case p.found.Volume != to.dir.Volume:
-			return abi.EXDEV
+			err = abi.EXDEV
 		case p.found.Type == abi.S_IFDIR, p.via.Derived: // a name would outlive the capability's revocation
-			return abi.EPERM
+			err = abi.EPERM
+		default:
+			_, err = edit[any](t, &p.ask, p.found.Ref, addLinks{1})
 		}
-		if _, err := edit[any](t, &p.ask, p.found.Ref, addLinks{1}); !p.stale(err) {
+		if err == nil || err == node.ErrWait {
 			return err
+		}
+		if !p.stale(err) {
+			_, err = to.takenOr(t, err)
+			return cmp.Or[error](err, abi.EEXIST)
 		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 func TestChaosLeavesATree(t *testing.T) {
 	eachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
 		c := newChip(t, 5, nil, []string{"a/a/a", "a/b", "a/c.o/a", "b/a/b/c.o", "c.o"})
-		before := c.snapshot(0)
+		before := c.snapshot(0, "/job")
 		var open []caps.Ticket
 		left := 20 << random.IntN(6)
 		c.race(random, 8, func(int) action {
@@ -45,9 +45,9 @@ func TestChaosLeavesATree(t *testing.T) {
 				t.Errorf("a guest would see: %v", call.Err)
 			}
 		})
-		after := c.snapshot(0)
+		after := c.snapshot(0, "/job")
 		for on := range node.ID(len(c.Nodes)) {
-			if other := c.snapshot(on); !maps.Equal(after, other) {
+			if other := c.snapshot(on, "/job"); !maps.Equal(after, other) {
 				t.Fatalf("kernel 0 sees\n%v\nand kernel %d\n%v", after, on, other)
 			}
 		}
@@ -103,29 +103,30 @@ func describe(mode uint32, mtime int64, content any) string {
 	return fmt.Sprintf("%o %d %v", mode, mtime, content)
 }
 
-// snapshot describes every file in /job, and checks link counts and "..".
-func (c *chip) snapshot(on node.ID) map[string]string {
+// snapshot describes every file under root, and checks link counts and "..".
+func (c *chip) snapshot(on node.ID, root string) map[string]string {
 	files := map[string]string{}
 	links := map[uint64]int{}
 	var visit func(name string) abi.Stat
 	visit = func(name string) abi.Stat {
-		stat := c.stat(on, name)
+		whole := path.Join(root, name)
+		stat := c.stat(on, whole)
 		if stat.Mode&abi.S_IFMT != abi.S_IFDIR {
 			if _, seen := links[stat.Ino]; !seen {
 				links[stat.Ino] = int(stat.Nlink)
 			}
 			links[stat.Ino]--
-			files[name] = describe(stat.Mode, stat.Mtime, c.must(on, c.path(name).reading()))
+			files[name] = describe(stat.Mode, stat.Mtime, c.must(on, c.path(whole).reading()))
 			return stat
 		}
 		files[name] = describe(stat.Mode, stat.Mtime, "")
-		for _, child := range c.list(on, name) {
+		for _, child := range c.list(on, whole) {
 			if visit(path.Join(name, child)).Mode&abi.S_IFMT == abi.S_IFDIR {
 				stat.Nlink--
 			}
 		}
-		dir, namer := c.directory(name), new(Namer)
-		if found := c.must(on, func(t *node.Task, _ *node.Ask) (any, error) { return namer.Step(t, dir) }); found != path.Join("/job", name) || stat.Nlink != 2 {
+		dir, namer := c.directory(whole), new(Namer)
+		if found := c.must(on, func(t *node.Task, _ *node.Ask) (any, error) { return namer.Step(t, dir) }); found != whole || stat.Nlink != 2 {
 			c.t.Fatalf("%s calls itself %s, and has %d links beside its children's", name, found, stat.Nlink)
 		}
 		return stat

@@ -199,8 +199,13 @@ func (p *Path) writing(flags uint32, text string) action {
 }
 
 // listSome returns the next names of an open directory, "." and ".." among them.
-func (c *chip) listSome(on node.ID, dir caps.Ticket, size int) (names []string) {
-	for records, _ := c.must(on, using(dir, &List{Size: size})).([]byte); len(records) > 0; {
+func (c *chip) listSome(on node.ID, dir caps.Ticket, size int) []string {
+	records, _ := c.must(on, using(dir, &List{Size: size})).([]byte)
+	return namesIn(records)
+}
+
+func namesIn(records []byte) (names []string) {
+	for len(records) > 0 {
 		length := binary.LittleEndian.Uint16(records[16:])
 		name, _, _ := strings.Cut(string(records[19:length]), "\x00")
 		names, records = append(names, name), records[length:]

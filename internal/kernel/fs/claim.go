@@ -178,3 +178,14 @@ func (c *claim) release(t *node.Task, err error) error {
 	*c = claim{}
 	return err
 }
+
+// inDoubt are the names that exist and are claimed. Such a name may be gone already as far as anyone can tell:
+// renamed to where it has been seen, or that of a directory which has been found removed.
+func (sh *shard) inDoubt() (names []string) {
+	for _, sl := range sh.claimed {
+		if sl.entry.exists() && sl.name != ".." {
+			names = append(names, sl.name)
+		}
+	}
+	return names
+}

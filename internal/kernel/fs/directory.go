@@ -156,15 +156,10 @@ func (r *removeDirectory) refusal() (refusal error) {
 	return refusal
 }
 
-// seal keeps an empty shard so. A name that is claimed may be gone already as far as anyone can tell,
-// renamed to where it has been seen: if there are only such, it is too early to say.
+// seal keeps an empty shard so. If all its names are in doubt, it is too early to say.
 func (sh *shard) seal() error {
-	inDoubt := 0
-	for _, sl := range sh.claimed {
-		inDoubt += count(sl.entry.exists() && sl.name != "..")
-	}
 	switch {
-	case sh.present > inDoubt:
+	case sh.present > len(sh.inDoubt()):
 		return abi.ENOTEMPTY
 	case sh.present > 0:
 		return errBusy

@@ -197,3 +197,24 @@ func TestOnlyAnEmptyDirectoryIsRemoved(t *testing.T) {
 		})
 	})
 }
+
+func TestANameThatWasSeenToMoveIsNotListed(t *testing.T) {
+	c := newChip(t, 4, nil, nil)
+	c.must(1, c.path("/tmp/from").mkdir())
+	c.must(2, c.path("/tmp/to").mkdir())
+	c.must(1, c.path("/tmp/from/x").creating())
+	from, to := c.directory("/tmp/from"), c.directory("/tmp/to")
+	open := c.must(3, c.path("/tmp/from").opening(abi.O_RDONLY)).(caps.Ticket)
+
+	c.Held[nodetest.Link{From: 2, To: 1}] = true
+	c.Start(0, c.path("x").in(from).renaming(c.path("x").in(to), 0))
+	c.Settle()
+	c.must(3, step(c.path("x").in(to).Stat))
+	listing := c.Start(3, using(open, &List{Size: 4096}))
+	c.Settle()
+	clear(c.Held)
+	c.Settle()
+	if records, _ := listing.Answer.([]byte); len(namesIn(records)) != 2 {
+		t.Errorf("the directory that it left lists as %q", namesIn(records))
+	}
+}

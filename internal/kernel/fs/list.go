@@ -57,17 +57,37 @@ func (p *page) addTree(tree *image.Tree, dir Ref, after uint64, view func(name s
 	}
 }
 
-// listShard asks a shard for a page. It does not wait for names that are being changed.
+// listShard asks a shard for a page.
 type listShard struct {
 	Dir    Ref
 	After  uint64
 	Spread bool // as far as the asker knows
 
-	loans reclaim
+	begun   bool
+	inDoubt []string
+	claim   claim
+	loans   reclaim
+}
+
+// outwait lets the changes end that were under way when the request came. Later ones are not waited for.
+func (r *listShard) outwait(t *node.Task) error {
+	if sh := part.Of(t.Node).shards.Look(r.Dir.Inode); sh != nil && !r.begun {
+		r.inDoubt = sh.inDoubt()
+	}
+	r.begun = true
+	for ; len(r.inDoubt) > 0; r.inDoubt = r.inDoubt[1:] {
+		if err := r.claim.release(t, r.claim.lock(t, place{Dir: r.Dir, Name: r.inDoubt[0]})); err == node.ErrWait {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *listShard) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
+	if err := r.outwait(t); err != nil {
+		return nil, err
+	}
 	sh, err := s.shard(n, r.Dir)
 	if err != nil {
 		return nil, err

@@ -110,7 +110,8 @@ func (s sendRecall) Serve(t *node.Task) (any, error) {
 }
 
 func (s *state) hasLent(dir node.Name) bool {
-	return s.shards.Get(dir) != nil && len(s.shards.Get(dir).loans) > 0
+	sh := s.shards.Look(dir)
+	return sh != nil && len(sh.loans) > 0
 }
 
 // A reclaim takes all of a shard's loans back. No more are made until it has.

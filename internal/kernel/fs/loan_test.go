@@ -162,3 +162,32 @@ func TestALentNameIsListedAndKeepsItsDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLoanThatMakesADirectoryHotComesBack(t *testing.T) {
+	c := newChip(t, 4, nil, nil)
+	c.must(1, c.path("/tmp/d").mkdir())
+	dir := c.directory("/tmp/d")
+	c.favour(dir)
+	part.Of(c.Nodes[1]).shards.Get(dir.Inode).heat = heat{since: c.now, changes: hotChanges - 1, writers: node.Set{0, 1, 2, 3}}
+	c.must(2, c.path("/tmp/d/x").creating())
+	if got := c.list(3, "/tmp/d"); !slices.Equal(got, []string{"x"}) {
+		t.Errorf("the directory lists as %q", got)
+	}
+}
+
+func TestLoansAreBounded(t *testing.T) {
+	c := newChip(t, 2, nil, nil)
+	dirs, most := numbered("/tmp/%d", mostBorrowed+10), 0
+	for _, dir := range dirs {
+		c.favour(c.must(0, c.path(dir).mkdir()).(Ref))
+		c.must(1, c.path(dir+"/x.new").creating())
+		c.must(1, c.path(dir+"/x.new").renaming(c.path(dir+"/x"), 0))
+		most = max(most, len(part.Of(c.Nodes[1]).borrowed))
+	}
+	if most != mostBorrowed {
+		t.Errorf("%d loans were kept at once, want %d", most, mostBorrowed)
+	}
+	for _, dir := range dirs {
+		c.stat(0, dir+"/x")
+	}
+}

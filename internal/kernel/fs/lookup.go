@@ -146,7 +146,7 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 		sh.grant(t, sl, g, r.Follower)
 		pristine := g.Classes&(1<<sl.class) != 0 && sl.inBase && !sl.shadow
 		if r.Want != wantName && !pristine && sl.entry.exists() && !sl.entry.isDir() {
-			g.Attributes = part.Of(t.Node).offerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode}, r.Want)
+			g.Attributes = part.Of(t.Node).volunteerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode}, r.Want)
 		}
 	}
 	return g, r.claim.release(t, nil)

@@ -46,6 +46,12 @@ func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 		return abi.EEXIST
 	case !p.dir.Volume.writable():
 		return abi.EROFS
+	case p.tooLong() || to.tooLong():
+		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
+		if err == nil && old.Type == 0 {
+			return abi.ENOENT
+		}
+		return cmp.Or[error](err, abi.ENAMETOOLONG)
 	}
 	what := move{
 		From: place{Dir: p.dir, Name: p.name}, To: place{Dir: to.dir, Name: to.name},
@@ -148,43 +154,37 @@ func (m *move) compare() int {
 
 func (m *move) changesParent() bool { return m.From.Dir != m.To.Dir }
 
+// mayLeave refuses what it can without knowing what is at the new name.
 func (m *move) mayLeave(moved Entry) error {
 	switch {
 	case !moved.exists():
 		return abi.ENOENT
-	case m.compare() == 0 && m.Flags&abi.RENAME_NOREPLACE != 0:
-		return abi.EEXIST
-	case !moved.isDir() && (m.FromDir || m.ToDir && !m.exchange()):
-		return abi.ENOTDIR
-	case !moved.isDir() || !m.changesParent():
-		return nil
-	case m.AboveTo == nil:
+	case m.compare() == 0:
+		return m.mayArrive(moved, moved)
+	case moved.isDir() && m.changesParent() && m.AboveTo == nil:
 		return errMoves
-	case slices.Contains(m.AboveTo, moved.Inode):
-		return abi.EINVAL
 	}
 	return nil
 }
 
+// mayArrive has the other refusals, in Linux's order.
 func (m *move) mayArrive(moved, old Entry) error {
 	above := old.Inode == m.From.Dir.Inode || slices.Contains(m.AboveFrom, old.Inode)
 	switch {
+	case old.exists() && m.Flags&abi.RENAME_NOREPLACE != 0:
+		return abi.EEXIST
 	case !old.exists() && m.exchange():
 		return abi.ENOENT
-	case !old.exists():
-		return nil
-	case m.Flags&abi.RENAME_NOREPLACE != 0:
-		return abi.EEXIST
-	case !m.exchange() && above:
-		return abi.ENOTEMPTY
-	case !m.exchange():
-		return mayReplace(old, moved.isDir())
-	case !old.isDir() && m.ToDir:
-		return abi.ENOTDIR
-	case above:
+	case slices.Contains(m.AboveTo, moved.Inode), above && m.exchange():
 		return abi.EINVAL
+	case above:
+		return abi.ENOTEMPTY
 	case old.isDir() && m.changesParent() && m.AboveFrom == nil:
-		return errMoves
+		return errMoves // it may be further above
+	case m.FromDir && !moved.isDir(), m.ToDir && !m.exchange() && !moved.isDir(), m.ToDir && m.exchange() && !old.isDir():
+		return abi.ENOTDIR
+	case old.exists() && !m.exchange():
+		return mayReplace(old, moved.isDir())
 	}
 	return nil
 }
@@ -220,8 +220,11 @@ func (r *moveTo) replace(t *node.Task) error {
 		return err
 	}
 	r.old = c.slot.entry
-	if err := m.mayArrive(r.Moved, r.old); err != nil || r.old.Inode == r.Moved.Inode {
-		return err
+	if err := m.mayArrive(r.Moved, r.old); err != nil {
+		return cmp.Or(c.mayAdd(t), err) // that the directory is gone comes first
+	}
+	if r.old.Inode == r.Moved.Inode {
+		return nil
 	}
 	if err := c.prepare(t, true); err != nil {
 		return err

@@ -129,6 +129,9 @@ func (p *Path) atLast() bool { return trimSlashes(p.rest) == "" }
 // namesNoEntry reports whether the last name is one that cannot be made or removed.
 func (p *Path) namesNoEntry() bool { return p.name == "" || p.name == "." || p.name == ".." }
 
+// tooLong reports whether the last name is one that a lookup refuses. No other request may be made of it.
+func (p *Path) tooLong() bool { return len(p.name) > abi.NAME_MAX }
+
 // parent walks until only the last name is left, or a link has led straight to the end.
 func (p *Path) parent(t *node.Task) error {
 	for {
@@ -142,8 +145,6 @@ func (p *Path) parent(t *node.Task) error {
 			if !p.skim(t.Node) {
 				err = p.pass(t, true, wantName)
 			}
-		case p.stage == atName && len(p.name) > abi.NAME_MAX:
-			return abi.ENAMETOOLONG
 		default:
 			return nil
 		}

@@ -1,0 +1,352 @@
+package fs
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/anishathalye/porcupine"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/seeds"
+)
+
+// TestEveryNameCallAtOnce has six threads, which move between kernels, make every call on a few names in a few
+// directories. Meanwhile links stall, directories get hot, grants are forgotten, and kernels are saved and loaded.
+// The answers must be linearizable (model_test.go). Whenever the messages run out, every call must have returned
+// and both ends must agree on every loan. In the end nothing is left, and every race of marks_test.go has been run.
+func TestEveryNameCallAtOnce(t *testing.T) {
+	const usual = 1000
+	first, count := seeds.Span(0, usual)
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	reached := make([]marks, runtime.GOMAXPROCS(0))
+	for i := range reached {
+		reached[i] = marks{}
+		workers.Go(func() {
+			for seed := next.Add(1) - 1; seed < uint64(count) && !t.Failed(); seed = next.Add(1) - 1 {
+				playMedley(seeded{t, first + seed}, reached[i])
+			}
+		})
+	}
+	workers.Wait()
+	for _, mark := range wantedMarks {
+		total := 0
+		for _, some := range reached {
+			total += some[mark]
+		}
+		if t.Logf("%9d %s", total, mark); total == 0 && count >= usual && !t.Failed() {
+			t.Errorf("no seed had this: %s", mark)
+		}
+	}
+}
+
+// seeded turns a failure into a panic, to which playMedley adds the seed.
+type seeded struct {
+	testing.TB
+	seed uint64
+}
+
+func (s seeded) Fatal(args ...any)                 { panic(fmt.Sprint(args...)) }
+func (s seeded) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (s seeded) Errorf(format string, args ...any) { s.Fatalf(format, args...) }
+
+func playMedley(t seeded, reached marks) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			if _, crashed := failure.(runtime.Error); crashed {
+				failure = fmt.Sprintf("%v\n%s", failure, debug.Stack())
+			}
+			t.TB.Errorf("repeat with -seed %d: %v", t.seed, failure)
+		}
+	}()
+	m := newMedley(t, rand.New(rand.NewPCG(t.seed, 2)), reached)
+	for range 2000 {
+		m.step()
+	}
+	m.end()
+}
+
+type medley struct {
+	*chip
+	random  *rand.Rand
+	reached marks
+	// What differs from seed to seed.
+	root     string
+	names    []string
+	verbs    []verb // the likelier, the more often it is there
+	busy     int    // how many of the players take part
+	eagerly  int    // in 100 steps, how many deliver a message
+	generous bool   // shards lend all that they can
+
+	dirs        [3]Ref // the root, and two that were made in it
+	players     [6]player
+	stalled     [2]nodetest.Link
+	checkpoints []checkpoint
+
+	clock   int64
+	history []porcupine.Operation
+	changed map[node.Name]int64 // by directory: when the last change began, of those that have returned
+}
+
+// A player is a thread.
+type player struct {
+	on   node.ID
+	busy bool
+	// began is in the history's clock, and time in the chip's. The call must find no Mtime before earliest.
+	began, time, earliest int64
+	// made is the file that it made last.
+	made place
+}
+
+func newMedley(t testing.TB, random *rand.Rand, reached marks) *medley {
+	m := &medley{
+		chip: newChip(t, 3+random.IntN(3), nil, nil), random: random, reached: reached,
+		root:  []string{"/tmp", "/tmp", "/tmp/root", "/tmp/root", "/job"}[random.IntN(5)],
+		names: []string{"x.new", "x", "x.old", "y1.o", "y1"}[:2+random.IntN(4)],
+		busy:  2 + random.IntN(5), eagerly: 40 + random.IntN(45), generous: random.IntN(4) != 0,
+		changed: map[node.Name]int64{},
+	}
+	for v := range verbs {
+		m.verbs = append(m.verbs, slices.Repeat([]verb{v}, []int{0, 1, 1, 4}[random.IntN(4)])...)
+	}
+	m.verbs = append(m.verbs, create, create, unlink, unlink, rename)
+	m.checkpoints = make([]checkpoint, len(m.Nodes))
+	m.Receive = m.receive
+	if m.root == "/tmp/root" {
+		m.must(m.anyKernel(), m.path(m.root).mkdir())
+	}
+	m.dirs[0] = m.directory(m.root)
+	for i := range m.players {
+		m.players[i].on = m.anyKernel()
+	}
+	for i, name := range directoryNames {
+		m.begin(i, mkdir, place{Dir: m.dirs[0], Name: name}, place{})
+		m.rest()
+	}
+	return m
+}
+
+// directoryNames are where dirs[1] and dirs[2] are made.
+var directoryNames = []string{"d", "e"}
+
+func (m *medley) anyKernel() node.ID { return node.ID(m.random.IntN(len(m.Nodes))) }
+
+func (m *medley) anyLink() nodetest.Link {
+	return nodetest.Link{From: m.anyKernel(), To: m.anyKernel()}
+}
+
+func (m *medley) oneIn(n int) bool { return m.random.IntN(n) == 0 }
+
+func (m *medley) step() {
+	if m.generous {
+		m.favour(m.dirs[m.random.IntN(3)])
+	}
+	switch choice := m.random.IntN(100); {
+	case choice < 3:
+		m.meddle()
+	case choice < m.eagerly:
+		for range 2 * len(m.Nodes) * len(m.Nodes) {
+			if link := m.anyLink(); !slices.Contains(m.stalled[:], link) && m.DeliverNext(link) {
+				break
+			}
+		}
+	default:
+		if i := m.random.IntN(m.busy); !m.players[i].busy {
+			m.play(i)
+		}
+	}
+	m.collect()
+}
+
+// meddle does one of the things that no call asks for.
+func (m *medley) meddle() {
+	switch n := m.Nodes[m.anyKernel()]; m.random.IntN(12) {
+	case 0, 1, 2:
+		m.stalled[m.random.IntN(2)] = m.anyLink()
+	case 3, 4, 5:
+		m.pass(m.random.Int64N([]int64{node.Millisecond, 2 * calmClass, 2 * calmDirectory}[m.random.IntN(3)]))
+	case 6, 7:
+		m.rest()
+	case 8:
+		part.Of(n).views = map[node.Name]*view{}
+	case 9:
+		if dir := m.dirs[m.random.IntN(3)].Inode; m.oneIn(2) {
+			m.warm(part.Of(m.Nodes[dir.Home]).shards.Get(dir))
+		}
+	default:
+		m.noteSaved(n)
+		if m.checkpoints[n.ID].save(n); m.oneIn(2) {
+			m.Nodes[n.ID] = m.checkpoints[n.ID].load(m.t, n.Host)
+		}
+	}
+}
+
+// warm leaves a shard a change or two short of being hot.
+func (m *medley) warm(sh *shard) {
+	if sh != nil {
+		sh.heat = heat{since: m.now + 1000*node.Second, changes: hotChanges - 1 - m.random.IntN(2), writers: node.Set{0, 1, 2, 3}}
+	}
+}
+
+// play begins a call. Often it is the next in the life of a temporary file.
+func (m *medley) play(i int) {
+	p := &m.players[i]
+	if m.oneIn(10) {
+		p.on = m.anyKernel()
+	}
+	what, at, to := m.verbs[m.random.IntN(len(m.verbs))], m.anyPlace(), m.anyPlace()
+	if m.oneIn(2) {
+		to.Dir = at.Dir
+	}
+	switch {
+	case p.made.Name != "" && m.oneIn(2):
+		what, at, to = []verb{rename, unlink}[m.random.IntN(2)], p.made, place{Dir: p.made.Dir, Name: stem(p.made.Name)}
+		if p.made = to; what == unlink {
+			p.made = place{}
+		}
+	case what == create || what == openOrCreate:
+		p.made = at
+	case (what == mkdir || what == rmdir) && !m.oneIn(4), m.oneIn(30):
+		at = place{Dir: m.dirs[0], Name: directoryNames[m.random.IntN(2)]}
+	case what == list && at.Dir == m.dirs[0] && m.oneIn(2), m.oneIn(30):
+		to = place{Dir: m.dirs[0], Name: directoryNames[m.random.IntN(2)]}
+	}
+	m.begin(i, what, at, to)
+}
+
+func (m *medley) anyPlace() place {
+	return place{Dir: m.dirs[[]int{0, 1, 1, 1, 2}[m.random.IntN(5)]], Name: m.names[m.random.IntN(len(m.names))]}
+}
+
+func (m *medley) begin(i int, what verb, at, to place) {
+	p := &m.players[i]
+	m.clock++
+	p.busy, p.began, p.time, p.earliest = true, m.clock, m.now, m.changed[at.Dir.Inode]
+	if what == list || what == statDirectory {
+		at.Name = "."
+	}
+	n := m.Nodes[p.on]
+	e := &nameCall{verb: what, at: at, to: to, path: *m.path(at.Name).in(at.Dir), other: *m.path(to.Name).in(to.Dir)}
+	nameCalls.Of(n)[i] = e
+	n.Spawn(e)
+	n.Drain()
+}
+
+// collect takes the answers of the calls that have returned.
+func (m *medley) collect() {
+	for i := range m.players {
+		p := &m.players[i]
+		e := nameCalls.Of(m.Nodes[p.on])[i]
+		if !p.busy || !e.done {
+			continue
+		}
+		m.clock++
+		p.busy, nameCalls.Of(m.Nodes[p.on])[i] = false, nil
+		for _, f := range e.facts() {
+			m.history = append(m.history, porcupine.Operation{ClientId: i, Input: f, Call: p.began, Return: m.clock})
+		}
+		if e.err == nil {
+			m.succeeded(p, e)
+		}
+	}
+}
+
+func (m *medley) succeeded(p *player, e *nameCall) {
+	switch dir := e.at.Dir.Inode; e.verb {
+	case statDirectory:
+		if e.stat.Mtime != 0 && e.stat.Nlink > 0 && e.stat.Mtime < p.earliest { // else it has been removed
+			m.t.Fatalf("directory %v last changed %d ns before a change to it began", dir, p.earliest-e.stat.Mtime)
+		}
+	case mkdir:
+		if i := slices.Index(directoryNames, e.at.Name); i >= 0 {
+			m.dirs[1+i] = Ref{e.at.Dir.Volume, e.file.Inode}
+		}
+		fallthrough
+	case create, unlink, rmdir:
+		m.changed[dir] = max(m.changed[dir], p.time)
+	}
+}
+
+// rest begins no call until all have returned. A call that only a later one would set free is thus found out.
+func (m *medley) rest() {
+	for round := 0; ; round++ {
+		for m.DeliverAny(m.random) {
+			m.collect()
+		}
+		m.collect()
+		i := slices.IndexFunc(m.players[:], func(p player) bool { return p.busy })
+		if i < 0 {
+			break
+		} else if on := m.players[i].on; round == 100 {
+			m.t.Fatalf("on kernel %d, this never returns: %v", on, nameCalls.Of(m.Nodes[on])[i])
+		}
+		m.pass(node.Millisecond)
+	}
+	m.auditLoans()
+}
+
+// auditLoans checks, with no message under way, that each loan is known at both ends and that nobody waits for it.
+func (m *medley) auditLoans() {
+	lent, borrowed := 0, 0
+	for _, n := range m.Nodes {
+		borrowed += len(part.Of(n).borrowed)
+		for dir, sh := range part.Of(n).shards.Unordered() {
+			changing := 0
+			for _, c := range sh.classes {
+				changing += c.changing
+			}
+			for _, l := range sh.loans {
+				b := part.Of(m.Nodes[l.borrower]).borrowed[lender{dir, n.ID}]
+				if lent++; l.recalled || b == nil || b.First != l.slots[0].name {
+					m.t.Fatalf("kernel %d has lent %s (%+v), and its borrower has %+v", n.ID, l.slots[0].name, l, b)
+				}
+				changing -= len(l.slots)
+			}
+			if changing != 0 || sh.reclaiming != 0 || len(sh.claimed) != 0 {
+				m.t.Fatalf("a shard on kernel %d is not at rest: %+v", n.ID, sh)
+			}
+		}
+	}
+	if lent != borrowed {
+		m.t.Fatalf("%d names are lent, and %d borrowed", lent, borrowed)
+	}
+}
+
+func (m *medley) end() {
+	m.rest()
+	for _, dir := range m.dirs {
+		for _, name := range m.names {
+			m.players[0].on = m.anyKernel()
+			m.begin(0, stat, place{Dir: dir, Name: name}, place{})
+			m.rest()
+		}
+	}
+	if failure := checkHistory(m.dirs[0].Inode, m.history); failure != "" {
+		m.t.Fatal(failure)
+	}
+	m.snapshot(m.anyKernel(), m.root)
+	if m.empty(m.root); m.root == "/tmp/root" {
+		m.must(0, m.path(m.root).removing(true))
+	}
+	m.checkReleased()
+}
+
+func (m *medley) empty(dir string) {
+	for _, name := range m.list(m.anyKernel(), dir) {
+		name = path.Join(dir, name)
+		isDir := m.stat(m.anyKernel(), name).Mode&abi.S_IFMT == abi.S_IFDIR
+		if isDir {
+			m.empty(name)
+		}
+		m.must(m.anyKernel(), m.path(name).removing(isDir))
+	}
+}
