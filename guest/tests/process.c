@@ -218,6 +218,18 @@ CASE(limits_umask_and_name_are_inherited) {
     CHECK_EQ(umask(0), 027);
 }
 
+HELPER(dumpable) { return prctl(PR_GET_DUMPABLE); }
+
+/* timeout(1) turns core dumps off before it dies of its child's signal, and complains if it cannot. */
+CASE(core_dumps_are_off_until_exec) {
+    on_cpu(1);
+    OK(prctl(PR_SET_DUMPABLE, 0));
+    CHECK_ERR(prctl(PR_SET_DUMPABLE, 2), EINVAL);
+    EXITS(CHILD(2, CHECK_EQ(prctl(PR_GET_DUMPABLE), 0); exec_helper("dumpable")), 1);
+    OK(prctl(PR_SET_DUMPABLE, 1));
+    CHECK_EQ(prctl(PR_GET_DUMPABLE), 1);
+}
+
 CASE(time_of_children_is_counted) {
     pid_t pid = CHILD(1, while (clock() < CLOCKS_PER_SEC / 50) {});
     struct rusage usage, total;

@@ -22,6 +22,8 @@ type Attributes struct {
 	Terminal node.Name
 	Limits   [abi.RLIM_NLIMITS]abi.Rlimit
 	Nice     int8
+	// Undumpable is only remembered: no process leaves a core file.
+	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string
 	ExeFile   fs.Node

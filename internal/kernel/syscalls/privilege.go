@@ -8,7 +8,7 @@ import (
 
 func init() {
 	const niceGap = "the value is kept for each process, and the scheduler takes no notice of it"
-	codec.Register(setNice(0))
+	codec.Register(setNice(0), setDumpable(false))
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
 		Syscall{Name: "capset", Run: sysCapset, Gap: "guests have all of Linux's capabilities, and cannot give one up"},
@@ -62,6 +62,14 @@ func sysCapset(c *Call) (uint64, error) {
 		err = abi.EPERM
 	}
 	return 0, err
+}
+
+// setDumpable is the Edit of PR_SET_DUMPABLE.
+type setDumpable bool
+
+func (dumpable setDumpable) Apply(a *proc.Attributes) (uint64, error) {
+	a.Undumpable = !bool(dumpable)
+	return 0, nil
 }
 
 // setNice is the Edit of setpriority.

@@ -15,7 +15,7 @@ func init() {
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory; no loads"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, PR_GET_DUMPABLE, KEEPCAPS and the parent's death signal"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random"},
 		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
@@ -113,7 +113,15 @@ func sysPersonality(c *Call) (uint64, error) {
 func sysPrctl(c *Call) (uint64, error) {
 	switch p := c.Thread.Process; c.Int(0) {
 	case abi.PR_GET_DUMPABLE:
+		a, err := c.Attributes()
+		if err != nil || a.Undumpable {
+			return 0, err
+		}
 		return 1, nil
+	case abi.PR_SET_DUMPABLE:
+		if c.Args[1] <= 1 {
+			return c.Edit(&c.Ask, setDumpable(c.Args[1] == 1))
+		}
 	case abi.PR_SET_KEEPCAPS:
 		if c.Args[1] <= 1 {
 			c.Thread.KeepCapabilities = c.Args[1] == 1
