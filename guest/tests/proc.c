@@ -149,3 +149,17 @@ CASE(devices) {
     CHECK_EQ(getrandom(b, 16, 0), 16);
     CHECK(a[0] != a[1] && a[0] != b[0]);
 }
+
+/* Told that it cannot seek, "tail -c 4096 /dev/zero" reads for ever. */
+CASE(any_seek_of_a_device_gives_zero) {
+    const char *names[] = {"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom"};
+    for (unsigned n = 0; n < COUNT(names); n++) {
+        char b[16];
+        int fd = OK(open(names[n], O_RDONLY));
+        on_cpu(n);
+        OK(read(fd, b, sizeof b));
+        CHECK_EQ(lseek(fd, 0, SEEK_CUR), 0);
+        CHECK_EQ(lseek(fd, -4096, SEEK_END), 0);
+        CHECK_EQ(lseek(fd, 99, SEEK_SET), 0);
+    }
+}

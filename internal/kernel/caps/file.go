@@ -70,6 +70,11 @@ type Sized interface {
 	Size(t *node.Task, c *Call) (int64, error)
 }
 
+// Endless is a Sized file that is the same everywhere, such as /dev/zero. Any lseek of it succeeds, and gives 0.
+type Endless interface {
+	Endless()
+}
+
 // A Mapper is a File whose root has the right to map.
 type Mapper interface {
 	// Map sets the Content or the Object of a Source, or its Path for an empty file, or none of them for

@@ -159,6 +159,7 @@ type Seek struct {
 // Apply implements Operation.
 func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	file, sized := d.File().(Sized)
+	_, endless := file.(Endless)
 	switch {
 	case d.Flags&abi.O_PATH != 0:
 		return nil, abi.EBADF
@@ -166,6 +167,8 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, abi.EINVAL
 	case !sized:
 		return nil, abi.ESPIPE
+	case endless:
+		return int64(0), nil
 	}
 	if err := d.Position.Lock(t); err != nil {
 		return nil, err

@@ -156,6 +156,7 @@ type device struct {
 }
 
 func (d *device) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
+func (d *device) Endless()                                   {}
 
 func (d *device) Read(t *node.Task, _ *caps.Call, size int) ([]byte, error) {
 	if d.number == nullDevice {
