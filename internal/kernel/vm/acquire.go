@@ -96,6 +96,10 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 		if r.Guess {
 			return nil, nil
 		}
+		if r.Keeps {
+			r.Keeps = false // it waits on no page's line, so it would not see a fence come and go
+			return t.Become(r)
+		}
 		return nil, t.Fetch(t.Node.ID, withdrawOffer{r.Page})
 	}
 	if !r.Guess && t.From != t.Node.ID && o.space != nil && (r.Shuns || !p.line.Unused()) && !p.line.Queued(t) {

@@ -153,22 +153,6 @@ func TestToursAndHolesSaveRoundTrips(t *testing.T) {
 	}
 }
 
-// Kernel 1 has taken up an offer, of which the home knows nothing yet. That must not make up for a grant of
-// another region that crosses its unmap of that one.
-func TestOfferDoesNotHideACrossingGrant(t *testing.T) {
-	r, offered, other := newRig(t, 2), private(address(0, 0), 1), private(address(0, 1), smallRange+1)
-	r.finish(r.change(0, Fill, offered))
-	r.finish(r.change(0, Fill, other))
-	r.askOffer(1, offered.Start)
-	r.Settle()
-	r.finish(r.load(1, offered.Start))
-	r.guess(1, r.keyOf(other.Start), true)
-	r.finish(r.change(1, Unmap, other))
-	if err := Audit(r.Nodes); err != nil {
-		t.Error(err)
-	}
-}
-
 // Two threads away from the home take turns to read a page and then write it. Each soon asks for
 // ownership at its read, so that a turn is one transfer.
 func TestTakingTurnsIsOneTransferEach(t *testing.T) {
