@@ -205,6 +205,27 @@ CASE(bad_addresses_lose_nothing) {
     CHECK_STR(text, "abc");
 }
 
+/* Where two errors apply, these are Linux's choices. qemu-user looks at the buffer first. */
+CHIP_CASE(the_file_is_judged_before_the_buffer) {
+    char *bad = private_memory(PAGE), byte;
+    int fd = new_file("f", "abc"), out = OK(open("f", O_WRONLY)), ends[2];
+    OK(munmap(bad, PAGE));
+    OK(pipe(ends));
+    CHECK_ERR(pread(fd, bad, 1, 2), EFAULT);
+    CHECK_EQ(pread(fd, bad, 1, 3), 0);
+    CHECK_ERR(read(fd, bad, 1), EFAULT);
+    CHECK_EQ(lseek(fd, 0, SEEK_END), 3);
+    CHECK_EQ(read(fd, bad, 1), 0);
+    CHECK_ERR(pread(fd, (char *)-PAGE, 1, 3), EFAULT); /* no program could have this address */
+    CHECK_ERR(pread(ends[0], bad, 1, 0), ESPIPE);
+    CHECK_ERR(pwrite(ends[1], bad, 1, 0), ESPIPE);
+    CHECK_ERR(syscall(SYS_preadv, ends[0], bad, 1, 0, 0), ESPIPE);
+    CHECK_ERR(syscall(SYS_pread64, out, &byte, -1L, 0), EBADF);
+    CHECK_ERR(pread(OK(open(".", O_RDONLY)), bad, 1, 0), EISDIR);
+    OK(mkfifo("fifo", 0644));
+    CHECK_ERR(pread(OK(open("fifo", O_PATH)), &byte, 1, 0), EBADF);
+}
+
 CASE(large_transfers) {
     size_t size = (17 << 20) + 123;
     unsigned char *out = pattern(size), *in = private_memory(size + PAGE);

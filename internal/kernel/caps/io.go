@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Read)(nil), Data{}, (*Write)(nil), (*Seek)(nil)) }
+func init() { codec.Register((*Read)(nil), Data{}, (*Write)(nil), (*Refuse)(nil), (*Seek)(nil)) }
 
 // Position says where a Read or Write happens. The zero Position is the description's own offset,
 // which then moves on.
@@ -30,11 +30,8 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 		return nil
 	}
 	_, sized := d.File().(Sized)
-	switch {
-	case at.Explicit && !sized:
-		return abi.ESPIPE
-	case !d.Cap.Rights.Has(need):
-		return abi.EBADF
+	if err := d.admit(need, at, sized); err != nil {
+		return err
 	}
 	if x.holds = sized && !at.Explicit; x.holds {
 		if err := d.Position.Lock(t); err != nil {
@@ -47,6 +44,17 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 		return abi.EINVAL
 	}
 	x.begun, x.call = true, Call{Flags: d.Flags | flags, Offset: at.Offset}
+	return nil
+}
+
+// admit returns the errors of a read or write that Linux finds first, in its order.
+func (d *Description) admit(need Rights, at Position, sized bool) error {
+	switch {
+	case at.Explicit && !sized && d.Flags&abi.O_PATH == 0:
+		return abi.ESPIPE
+	case !d.Cap.Rights.Has(need):
+		return abi.EBADF
+	}
 	return nil
 }
 
@@ -146,6 +154,36 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	return w.written, nil
+}
+
+// Refuse is the Operation that stands in for a Read or Write whose arguments are bad. It moves nothing, and
+// fails with Errno unless Linux would have found something else first.
+type Refuse struct {
+	Need  Rights
+	At    Position
+	Errno abi.Errno
+	// Late says that Linux notices only when it has a byte to store. So at the end of a file there is no error.
+	Late bool
+
+	call Call
+}
+
+// Apply implements Operation.
+func (r *Refuse) Apply(t *node.Task, d *Description) (any, error) {
+	_, sized := d.File().(Sized)
+	if err := d.admit(r.Need, r.At, sized); err != nil {
+		return nil, err
+	}
+	if r.Late && sized {
+		if !r.At.Explicit {
+			r.At = Position{true, d.Offset}
+		}
+		r.call.Flags, r.call.Offset = d.Flags, min(r.At.Offset, math.MaxInt64-1)
+		if b, err := d.File().Read(t, &r.call, 1); err != nil || len(b) == 0 {
+			return nil, err
+		}
+	}
+	return nil, r.Errno
 }
 
 // Seek is the Operation of lseek. Its answer is the new offset, an int64.

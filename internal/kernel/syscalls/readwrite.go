@@ -5,20 +5,21 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
 )
 
 func init() {
 	declare(
-		Syscall{Name: "read", Run: transferCall(readChunk, formPlain)},
-		Syscall{Name: "readv", Run: transferCall(readChunk, formVector)},
-		Syscall{Name: "pread64", Run: transferCall(readChunk, formOffset)},
-		Syscall{Name: "preadv", Run: transferCall(readChunk, formVector|formOffset)},
-		Syscall{Name: "preadv2", Run: transferCall(readChunk, formVector|formOffset|formFlags)},
-		Syscall{Name: "write", Run: transferCall(writeChunk, formPlain), Gap: "only a write of up to 256 KiB is atomic; RLIMIT_FSIZE is not enforced"},
-		Syscall{Name: "writev", Run: transferCall(writeChunk, formVector)},
-		Syscall{Name: "pwrite64", Run: transferCall(writeChunk, formOffset)},
-		Syscall{Name: "pwritev", Run: transferCall(writeChunk, formVector|formOffset)},
-		Syscall{Name: "pwritev2", Run: transferCall(writeChunk, formVector|formOffset|formFlags)},
+		Syscall{Name: "read", Run: transferCall(caps.MayRead, readChunk, formPlain)},
+		Syscall{Name: "readv", Run: transferCall(caps.MayRead, readChunk, formVector)},
+		Syscall{Name: "pread64", Run: transferCall(caps.MayRead, readChunk, formOffset)},
+		Syscall{Name: "preadv", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset)},
+		Syscall{Name: "preadv2", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset|formFlags)},
+		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain), Gap: "only a write of up to 256 KiB is atomic; RLIMIT_FSIZE is not enforced"},
+		Syscall{Name: "writev", Run: transferCall(caps.MayWrite, writeChunk, formVector)},
+		Syscall{Name: "pwrite64", Run: transferCall(caps.MayWrite, writeChunk, formOffset)},
+		Syscall{Name: "pwritev", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset)},
+		Syscall{Name: "pwritev2", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset|formFlags)},
 	)
 }
 
@@ -43,6 +44,8 @@ type transfer struct {
 
 	room int    // of a read: how much of this chunk's memory is known to be writable
 	data []byte // of a write: this chunk
+
+	refusal *caps.Refuse // if the arguments are bad
 }
 
 var transferState = stateOf[transfer]()
@@ -52,18 +55,23 @@ var reads = node.NewScratch[caps.Read]()
 // A chunkMover moves the next chunk, and says how many bytes that was and whether to go on.
 type chunkMover func(c *Call, x *transfer) (count int, more bool, err error)
 
-func transferCall(move chunkMover, form transferForm) handler {
+func transferCall(need caps.Rights, move chunkMover, form transferForm) handler {
 	return func(c *Call) (uint64, error) {
 		x := transferState(c)
 		if x.cap.Serial == 0 {
-			if err := x.begin(c, form); err != nil {
+			if err := x.begin(c, need, form); err != nil {
 				return 0, err
 			}
 		}
-		for {
+		for x.refusal == nil {
 			count, more, err := move(c, x)
 			if err == node.ErrWait {
 				return 0, err
+			}
+			if err == abi.EFAULT && x.done == 0 && !c.Ask.Begun() {
+				late := need == caps.MayRead && x.left[0].addr < vm.Top
+				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Late: late}
+				break
 			}
 			if x.done += count; !more {
 				return partial(x.done, err)
@@ -73,6 +81,8 @@ func transferCall(move chunkMover, form transferForm) handler {
 				return 0, err
 			}
 		}
+		_, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, x.refusal)
+		return 0, err
 	}
 }
 
@@ -93,7 +103,7 @@ func nextChunk(c *Call, done int) error {
 	return nil
 }
 
-func (x *transfer) begin(c *Call, form transferForm) error {
+func (x *transfer) begin(c *Call, need caps.Rights, form transferForm) error {
 	if offset := int64(c.Args[3]); form&formOffset != 0 && (form&formFlags == 0 || offset != -1) {
 		if offset < 0 {
 			return abi.EINVAL
@@ -108,16 +118,27 @@ func (x *transfer) begin(c *Call, form transferForm) error {
 	if err == nil && !named.Rights.Has(caps.MayMap) { // no terminal can be mapped
 		x.caller, err = c.jobControl()
 	}
-	if err == nil && form&formFlags != 0 {
-		x.flags, err = transferFlags(c.Int(5))
+	if err != nil {
+		return err
 	}
-	if err == nil && form&formVector != 0 {
+	if err = x.load(c, form); err == node.ErrWait {
+		return err
+	} else if err != nil {
+		x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: err.(abi.Errno)}
+	}
+	x.cap = named
+	return nil
+}
+
+// load reads the buffers and the flags.
+func (x *transfer) load(c *Call, form transferForm) (err error) {
+	if form&formVector != 0 {
 		x.left, err = c.loadBuffers(c.Args[1], uint64(uint32(c.Args[2])))
-	} else if err == nil {
+	} else {
 		x.left, err = oneBuffer(c.Args[1], c.Args[2])
 	}
-	if err == nil {
-		x.cap = named
+	if err == nil && form&formFlags != 0 {
+		x.flags, err = transferFlags(c.Int(5))
 	}
 	return err
 }
