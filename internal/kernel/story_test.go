@@ -15,6 +15,7 @@ import (
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/riscv"
 )
 
 // TestStories plays the races of migration in testdata on four whole kernels, with real threads and an
@@ -24,6 +25,7 @@ import (
 //	A maps                  A touches          A unmaps            (always the same page)
 //	A exits                 A ends (its process)                   A kills B          A waits
 //	k2 is full              wait 9 (seconds)   where is A
+//	k2 fills 3 (MiB of its 8)                  A fills 3           (of private memory)
 func TestStories(t *testing.T) {
 	puppet := compile(t, "testdata/puppet.S", "-nostdlib")
 	nodetest.TellStories(t, func(t *testing.T) nodetest.Stage {
@@ -133,6 +135,9 @@ func (s *stage) play(words []string) nodetest.Outcome {
 		return nil
 	case words[0] == "where":
 		return func() string { return s.whereIs(s.tids[last]) }
+	case words[1] == "fills":
+		s.fill(words[0], uint64(last[0]-'0')<<20)
+		return nil
 	case last == "full":
 		vm.NewObjectOf(s.Nodes[nodetest.Kernel(words[0])], make([]byte, stageMemory/16*15))
 		return nil
@@ -177,6 +182,18 @@ func (s *stage) orderFor(words []string) *order {
 	}
 	s.t.Fatalf("%q is not a command", words)
 	return nil
+}
+
+// fill gives memory to a file on a kernel, or to a process that has never left k0.
+func (s *stage) fill(who string, size uint64) {
+	if tid, isThread := s.tids[who]; isThread {
+		const addr = 0x5000_0000
+		space := proc.Of(s.Nodes[0]).Process(tid).Space
+		space.Map(vm.Mapping{Start: addr, End: addr + size, Prot: riscv.Read | riscv.Write})
+		space.Fill(addr, make([]byte, size))
+	} else {
+		vm.NewObjectOf(s.Nodes[nodetest.Kernel(who)], make([]byte, size))
+	}
 }
 
 func (s *stage) whereIs(tid proc.PID) string {

@@ -77,7 +77,8 @@ type Thread struct {
 type Plans struct {
 	// Reservation names the room that is kept for it on another kernel, if any.
 	Reservation node.Name
-	Reserved    int64 // when
+	Reserved    int64  // when
+	Room        uint64 // bytes
 	// Joined says that the other kernel is a member of the process.
 	Joined bool
 	// Gathering says that it goes there to stop a fight over pages.

@@ -28,7 +28,7 @@ const (
 	churnGrace = 100 * node.Millisecond
 )
 
-// An invitation is room for whole processes of so many bytes in all. Like a reservation, it lapses.
+// An invitation is a reservation for whole processes of so many bytes in all, as the kernel that asked has it.
 type invitation struct {
 	Name  node.Name
 	Bytes uint64
@@ -38,8 +38,8 @@ type invitation struct {
 type askInvitation struct{}
 
 func (askInvitation) Serve(t *node.Task) (any, error) {
-	n := t.Node
-	return invitation{n.NewName(), vm.Spare(n) / 4, n.Now()}, nil
+	n, s, bytes := t.Node, Of(t.Node), vm.Spare(t.Node)/4
+	return invitation{s.reserve(&s.invitations, bytes), bytes, n.Now()}, nil
 }
 
 func (i invitation) Install(n *node.Node) { Of(n).churn.room = i }
@@ -67,7 +67,8 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 		return
 	default:
 		c.room.Bytes -= size
-		t.Plans.Reservation, t.Plans.Reserved, t.Plans.Joined, t.Attention = c.room.Name, c.room.Given, false, true
+		t.Plans.Reservation, t.Plans.Reserved, t.Plans.Room = c.room.Name, c.room.Given, size
+		t.Plans.Joined, t.Attention = false, true
 	}
 	c.due = max(c.due, now-node.Second) + gap
 }

@@ -15,10 +15,13 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	t.Plans.Reservation, t.Plans.Gathering = node.Name{}, false
 	to := plans.Reservation.Home
 	stale := s.node.Now() > plans.Reserved+reservationTime && t.MayRunOn(s.node, s.node.ID)
-	if stale || !t.MayRunOn(s.node, to) || !plans.Joined && !t.Process.Movable() {
+	if stale || !t.MayRunOn(s.node, to) {
 		return false
 	}
-	s.send(to, &arrival{t.Pack(to, !plans.Joined), plans.Reservation, plans.Gathering})
+	if p := t.Process; !plans.Joined && (!p.Movable() || p.Space.Resident() > plans.Room+mostGrowth(s.node, to)) {
+		return false
+	}
+	s.send(to, &arrival{t.Pack(to, !plans.Joined), plans.Reservation, plans.Room, plans.Gathering})
 	return true
 }
 
@@ -41,6 +44,7 @@ func (s *Scheduler) send(to node.ID, a *arrival) {
 type arrival struct {
 	Parcel      proc.Parcel
 	Reservation node.Name
+	Room        uint64
 	Gathering   bool
 }
 
@@ -50,7 +54,7 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 		s.settle(t)
 	}
 	t.Credit, t.Plans.Came = proc.Slice, n.Now()
-	s.unreserve(a.Reservation)
+	s.unreserve(a.Reservation, a.Room)
 	s.table.Queue.Wake(t)
 	s.UpdateLoad()
 	t.NoteArrival(from)

@@ -3,13 +3,11 @@
 // own load, and on figures that ride on messages.
 //
 // To follow a migration: Departure.Step (depart.go) decides to go, seek.Serve (seek.go) reserves room at
-// the destination, and handOff (migrate.go) sends the thread in one message. churn.go makes moves for their
+// the destination (room.go), and handOff (migrate.go) sends the thread in one message. churn.go makes moves for their
 // own sake, when the chip file asks for them.
 package sched
 
 import (
-	"slices"
-
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -19,7 +17,8 @@ type Scheduler struct {
 	node  *node.Node
 	table *proc.Table
 
-	reservations []reservation
+	// reservations are for one thread each, and count as load. invitations are for many (churn.go), and do not.
+	reservations, invitations []reservation
 	// napping counts the threads that spin and have been put to sleep for it. They wake at the next entry.
 	napping int
 	naps    node.Queue
@@ -38,17 +37,7 @@ var part = node.NewPart(func(n *node.Node) *Scheduler { return &Scheduler{node: 
 // Of returns a kernel's scheduler.
 func Of(n *node.Node) *Scheduler { return part.Of(n) }
 
-// A reservation is room that is kept for a thread on its way. It only counts as load, so nothing goes
-// wrong if the thread comes after it has lapsed, or never.
-type reservation struct {
-	name   node.Name
-	lapses int64
-}
-
-const (
-	reservationTime = node.Second
-	stallTime       = 3 * node.Millisecond
-)
+const stallTime = 3 * node.Millisecond
 
 // UpdateLoad sets the figure that messages carry.
 func (s *Scheduler) UpdateLoad() {
@@ -61,7 +50,7 @@ func (s *Scheduler) UpdateLoad() {
 // BeginWindow is called for each entry, before its messages.
 func (s *Scheduler) BeginWindow() {
 	now := s.node.Now()
-	s.reservations = slices.DeleteFunc(s.reservations, func(r reservation) bool { return r.lapses <= now })
+	s.lapse(now)
 	s.UpdateLoad()
 	s.keepPace(now)
 }
@@ -87,15 +76,4 @@ func (s *Scheduler) demand() int {
 		return 1
 	}
 	return s.node.Load
-}
-
-func (s *Scheduler) reserve() node.Name {
-	r := reservation{s.node.NewName(), s.node.Now() + reservationTime}
-	s.reservations = append(s.reservations, r)
-	s.UpdateLoad()
-	return r.name
-}
-
-func (s *Scheduler) unreserve(name node.Name) {
-	s.reservations = slices.DeleteFunc(s.reservations, func(r reservation) bool { return r.name == name })
 }

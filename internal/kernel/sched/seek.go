@@ -28,7 +28,9 @@ const (
 type seek struct {
 	Process proc.Address
 	// Join says that the thread will come without its process.
-	Join     bool
+	Join bool
+	// Bytes is the memory that will come with it otherwise.
+	Bytes    uint64
 	Affinity node.Set
 	Needs    riscv.Extensions
 	// Load is the load of the kernel that the thread would leave, with it, or 0 if it goes however busy
@@ -64,20 +66,21 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, Of(t.Node)
 	if r.reservation == (node.Name{}) {
 		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
-		if load := max(s.demand(), s.siblings(r)); !r.suits(load) || vm.Full(n) {
+		if load := max(s.demand(), s.siblings(r)); !r.suits(load) || r.Bytes >= vm.Spare(n) {
 			r.Seen = append(r.Seen, sighting{n.ID, load})
 			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
 				return nil, t.Forward(next)
 			}
 			return verdict{Seen: r.Seen}, nil
 		}
-		r.reservation = s.reserve()
+		r.reservation = s.reserve(&s.reservations, r.Bytes)
+		s.UpdateLoad()
 	}
 	if r.Join {
 		if err := s.table.Join(t, &r.joining, r.Process); err == node.ErrWait {
 			return nil, err
 		} else if err != nil {
-			s.unreserve(r.reservation)
+			s.unreserve(r.reservation, 0)
 			return verdict{Seen: r.Seen}, nil
 		}
 	}
@@ -144,6 +147,7 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 type Search struct {
 	ask      node.Ask
 	join     bool
+	bytes    uint64
 	space    node.Name
 	deadline int64
 }
@@ -164,11 +168,13 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 	var r *seek
 	var first node.ID
 	if !search.ask.Begun() {
-		search.join, search.space = !p.Movable() || p.Space.Resident() > w.mostMoved, p.Space.Name()
-		search.deadline = n.Now() + w.patience
+		*search = Search{bytes: p.Space.Resident(), space: p.Space.Name(), deadline: n.Now() + w.patience}
+		if !p.Movable() || search.bytes > w.mostMoved {
+			search.join, search.bytes = true, 0
+		}
 		r = &seek{
-			Process: p.Address(), Join: search.join, Affinity: w.affinity, Needs: t.Needs, Load: w.load,
-			Seen: []sighting{{Kernel: n.ID}},
+			Process: p.Address(), Join: search.join, Bytes: search.bytes, Affinity: w.affinity, Needs: t.Needs,
+			Load: w.load, Seen: []sighting{{Kernel: n.ID}},
 		}
 		var found bool
 		if first, found = Of(n).choose(r); !found {
@@ -183,6 +189,7 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 	if search.ask = (node.Ask{}); v.Reservation == (node.Name{}) || p.Space.Name() != search.space {
 		return abi.EAGAIN
 	}
-	t.Plans.Reservation, t.Plans.Reserved, t.Plans.Joined, t.Attention = v.Reservation, n.Now(), search.join, true
+	t.Plans.Reservation, t.Plans.Reserved, t.Plans.Room = v.Reservation, n.Now(), search.bytes
+	t.Plans.Joined, t.Attention = search.join, true
 	return nil
 }

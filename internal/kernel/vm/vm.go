@@ -26,8 +26,10 @@ type Memory struct {
 	frames  int
 	// records is the bytes of the address spaces' own tables. A guest can make those large with no frames.
 	records uint64
-	holds   holds
-	streams streams
+	// expected is the bytes that are kept for processes on their way here.
+	expected uint64
+	holds    holds
+	streams  streams
 	// halfCome has the consignments of which either the thread or the pages have come.
 	halfCome map[node.Name]*node.Queue
 
@@ -66,8 +68,11 @@ func Full(n *node.Node) bool { return Spare(n) == 0 }
 // Spare is how many more bytes the kernel can take before it is Full.
 func Spare(n *node.Node) uint64 {
 	limit := n.Self().Memory / 8 * 7
-	return limit - min(limit, Of(n).Used())
+	return limit - min(limit, Of(n).Used()+Of(n).expected)
 }
+
+// Expect sets how many bytes are kept for what is on its way here, and so are not Spare.
+func Expect(n *node.Node, bytes uint64) { Of(n).expected = bytes }
 
 // Invalidate makes the core ask again about every page, after the grant of a Right was recalled.
 func Invalidate(n *node.Node) { n.Core.FlushAll() }
