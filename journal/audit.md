@@ -328,3 +328,20 @@ They are now `TestBenchMeasuresTheDurabilityThatWasAskedFor` and `TestUpRefusesA
 
 ### A directory's time of zero was not copied back
 Zero stood for "leave it alone", and reproducible archives use just that time. No test had. The test is `TestADirectoryKeepsATimeOfZero`.
+
+### A move could get its process killed (promise 3)
+A destination only asked whether it was full, and its reservation counted only as load. So a process of 3 MiB was sent to a kernel with 2 MiB free, which then
+killed it. Two processes could be promised the same room, and so could an invitation and a file. Now a search names its bytes, and they are not spare until
+the process has come (`sched/room.go`). One that has outgrown its room stays. It was found by reading. The one story of a refusal had a destination that was already
+full, and processes of a few pages. The tests are the stories `too_large_for_the_room`, `two_want_the_same_room` and `growth_after_the_reservation`, and
+`TestAnInvitationKeepsItsRoomUntilItLapses`. Page faults cannot be refused, so they can still take the room, and so can anything once a hand-off is a second late.
+
+### A munmap could wait for ever (an offer, a release and a hand-over)
+A kernel that asks to write a page can promise to keep its copy, and is then sent no bytes. A recall voids that promise, by waking the requests on the page's line.
+But a request that waits for an offer to be withdrawn is on no such line. If its kernel then got another copy and released it, it ignored the grant, and the next
+hand-over never ended. Such a request now drops its promise. It was found by reading, and needs three threads on one kernel and two changes in a row at the home;
+`TestEverythingAtOnce` has six threads in all, and had not met it. The test is `TestPromiseToKeepDoesNotOutlastARecall`.
+
+### Reads and writes judged the buffer before the file (another errno than Linux's)
+That was known (see above). Now ESPIPE, EBADF, EISDIR and the end of a file come first (`caps.Refuse`). The guest tests take their answers from qemu-user, which also looks at the
+buffer first; `the_file_is_judged_before_the_buffer` was checked on x86-64 Linux instead. A bad buffer still gives EFAULT at once on an empty pipe, where Linux would wait.
