@@ -108,6 +108,8 @@ func (a *agent) must(c Call, q wire.Request) uint64 {
 	return reply.Value
 }
 
+func (a *agent) learnPID() { a.pid = a.must(Call{Op: "getpid"}, request(sysGetpid)) }
+
 func (a *agent) open(path string, flags int) uint64 {
 	return a.must(Call{Op: "open"}, request(sysOpenat, cwd, path, flags, 0o666))
 }

@@ -188,7 +188,7 @@ func (r *run) cast(random *rand.Rand, start func(func(*rand.Rand) func())) (witn
 	for _, a := range workers {
 		start(func(*rand.Rand) func() {
 			defer known.Done()
-			a.pid = a.must(Call{Op: "getpid"}, request(sysGetpid))
+			a.learnPID()
 			return a.work
 		})
 	}

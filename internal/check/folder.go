@@ -34,10 +34,7 @@ type folder struct {
 func (t *team) folderRound() {
 	const alone, contested = 12, 4 // lives of a file
 	o, path := t.newObject(Folder)
-	f, dirs := &folder{Object: o, members: t.members, path: path}, []string{path + "/a", path + "/b", path}
-	for _, i := range []int{2, 0, 1} {
-		t.anyone().mkdir(dirs[i])
-	}
+	f, removeDirs := &folder{Object: o, members: t.members, path: path}, t.makeDirs(path)
 	maker := t.anyone()
 	t.each(func(_ int, a *agent, _ *rand.Rand) { a.must(Call{Op: "umask"}, request(sysUmask, 0)) })
 	for range alone {
@@ -62,9 +59,7 @@ func (t *team) folderRound() {
 			f.do(t.anyone(), Stat, i, 0)
 			f.do(t.anyone(), Unlink, i, 0)
 		}
-		for _, dir := range dirs {
-			t.anyone().remove(dir, removeDir)
-		}
+		removeDirs()
 	})
 }
 

@@ -141,6 +141,15 @@ type Fault struct {
 	Spared []int
 }
 
+// byAgent lists each agent's calls, in the order in which they were sent.
+func (h *History) byAgent() [][]*Call {
+	lists := make([][]*Call, len(h.Agents))
+	for _, c := range h.Calls {
+		lists[c.Agent] = append(lists[c.Agent], c)
+	}
+	return lists
+}
+
 func (h *History) describe(c *Call) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s %s  %-22s %-17s %s", seconds(c.Start), seconds(c.End), h.Agents[c.Agent].Name, c.Object, c.Op)

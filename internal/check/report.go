@@ -68,9 +68,8 @@ func (r *run) judge(ctx context.Context) (Report, error) {
 
 func summarize(h *History) Report {
 	report := Report{Clients: len(h.Agents), Calls: len(h.Calls), Faults: map[string]int{}, Stalls: map[string]float64{}}
-	objects, byAgent := map[Object]bool{}, make([][]*Call, len(h.Agents))
+	objects, byAgent := map[Object]bool{}, h.byAgent()
 	for _, c := range h.Calls {
-		byAgent[c.Agent] = append(byAgent[c.Agent], c)
 		if c.Object.Kind != "" {
 			objects[c.Object] = true
 		}

@@ -92,10 +92,7 @@ func (t *team) pipeRound() {
 // namesRound makes, reads, renames and removes symbolic links: names whose value comes with them.
 func (t *team) namesRound() {
 	o, dir := t.newObject(Names)
-	dirs := []string{dir + "/a", dir + "/b", dir}
-	for _, i := range []int{2, 0, 1} {
-		t.anyone().mkdir(dirs[i])
-	}
+	removeDirs := t.makeDirs(dir)
 	do := func(a *agent, op Op, from, to int) {
 		c := Call{Object: o, Op: op, In: t.run.unique(), From: uint8(from), To: uint8(to)}
 		name := dir + "/" + names[from]
@@ -123,20 +120,35 @@ func (t *team) namesRound() {
 			do(t.anyone(), Readlink, i, 0)
 			do(t.anyone(), Unlink, i, 0)
 		}
-		for _, dir := range dirs {
-			t.anyone().remove(dir, removeDir)
-		}
+		removeDirs()
 	})
 }
 
+// makeDirs makes a directory with the two below it, each by any member and so at any home.
+func (t *team) makeDirs(top string) (remove func()) {
+	for _, below := range []string{"", "/a", "/b"} {
+		t.anyone().mkdir(top + below)
+	}
+	return func() {
+		for _, below := range []string{"/a", "/b", ""} {
+			t.anyone().remove(top+below, removeDir)
+		}
+	}
+}
+
 // mappingRound has threads on several kernels use a page while they protect it, and unmap or remap it.
-func (t *team) mappingRound() {
+func (t *team) mappingRound() { t.contestMapping(false) }
+
+// coverRound is the same, but the page goes because another mapping, with no rights, is put in its place.
+func (t *team) coverRound() { t.contestMapping(true) }
+
+func (t *team) contestMapping(cover bool) {
 	o, _ := t.newObject(Mapping)
 	size := (1 + t.random.IntN(3)) * pageSize
 	flags := syscall.MAP_ANON | pick(t.random, syscall.MAP_PRIVATE, syscall.MAP_PRIVATE, syscall.MAP_SHARED)
 	start := t.anyone().must(Call{Object: o, Op: Map, Rights: MayRead | MayWrite}, request(sysMmap, 0, 2*size, int(MayRead|MayWrite), flags, -1, 0))
 	v := view{address: start + uint64(t.random.IntN(size/wordSize)*wordSize)}
-	elsewhere, remap := start+uint64(size), t.random.IntN(3) == 0
+	elsewhere, remap := start+uint64(size), t.random.IntN(3) == 0 && !cover
 	uses := pick(t.random, []Op{Load, Load, Store, Add, Pass}, []Op{Load, Load, Load, Load, Load, Load, Pass, Store})
 	t.contest(func(_ int, a *agent, random *rand.Rand) { a.access(o, t.choose(random, uses), v) }, func(pause func()) {
 		protect := func(rights Rights) {
@@ -150,9 +162,12 @@ func (t *team) mappingRound() {
 		if t.run.signal.Load() != nil { // an ambush needs holders
 			protect(MayRead)
 		}
-		if !remap {
+		switch {
+		case cover:
+			t.withdraw(nil, Call{Object: o, Op: Unmap}, request(sysMmap, start, size, 0, syscall.MAP_FIXED|syscall.MAP_ANON|syscall.MAP_PRIVATE, -1, 0))
+		case !remap:
 			t.withdraw(nil, Call{Object: o, Op: Unmap}, request(sysMunmap, start, size))
-		} else {
+		default:
 			t.lurk()
 			const toThatAddress = 3 // MREMAP_MAYMOVE | MREMAP_FIXED
 			t.anyone().must(Call{Object: o, Op: Unmap}, request(sysMremap, start, size, size, toThatAddress, elsewhere))
@@ -161,6 +176,9 @@ func (t *team) mappingRound() {
 	if remap {
 		t.anyone().must(Call{Op: "protect again"}, request(sysMprotect, elsewhere, size, int(MayRead)))
 		t.anyone().do(Call{Object: o, Op: Inspect}, instruction(wire.Load, v.address-start+elsewhere), nil)
+	}
+	if cover {
+		t.anyone().must(Call{Op: "unmap the cover"}, request(sysMunmap, start, size))
 	}
 	t.anyone().must(Call{Op: "unmap the rest"}, request(sysMunmap, elsewhere, size))
 }

@@ -25,7 +25,8 @@ func (b *breaker) newCastaways() *castaways {
 		c.island = append(c.island, (home+n/3)%n)
 	}
 	c.caller, c.holder = b.newAgent("strand.caller", (home+n-1)%n, true, false), b.newAgent("strand.holder", home, true, false)
-	c.caller.pid, c.holder.pid = c.caller.must(Call{Op: "getpid"}, request(sysGetpid)), c.holder.must(Call{Op: "getpid"}, request(sysGetpid))
+	c.caller.learnPID()
+	c.holder.learnPID()
 	c.caller.settle()
 	c.caller.adopt(c.holder)
 	c.holder.settle()

@@ -37,7 +37,7 @@ func (r *run) newTeam(number int, random *rand.Rand) *team {
 			role = fmt.Sprintf("team%d.thread%d", number, i)
 		}
 		a := r.newAgent(role, home, random.IntN(3) > 0, false)
-		a.pid = a.must(Call{Op: "getpid"}, request(sysGetpid))
+		a.learnPID()
 		if t.threads && i > 0 {
 			t.members[0].adopt(a)
 		}
@@ -64,7 +64,7 @@ func (a *agent) settle() {
 func (t *team) play() {
 	rounds := []func(){t.wordRound, t.logRound, t.namesRound, t.folderRound, t.pipeRound, t.capabilityRound, t.capabilityRound, t.processRound}
 	if t.threads {
-		rounds = append(rounds, t.mappingRound, t.mappingRound, t.mappingRound)
+		rounds = append(rounds, t.mappingRound, t.mappingRound, t.mappingRound, t.coverRound)
 	}
 	for !t.run.ending.Load() {
 		for _, i := range t.random.Perm(len(rounds)) {

@@ -40,11 +40,10 @@ func (v Violation) String() string { return fmt.Sprintf("promise %s: %s", v.Prom
 // Verify checks a history against every promise. The search for an order of one object's calls may take
 // so long, and it is a violation if that is not enough.
 func Verify(h *History, search time.Duration) (found []Violation) {
-	byAgent := make([][]*Call, len(h.Agents))
+	byAgent := h.byAgent()
 	byObject := map[Object][]*Call{}
 	var objects []Object
 	for _, c := range h.Calls {
-		byAgent[c.Agent] = append(byAgent[c.Agent], c)
 		if c.Object.Kind != "" {
 			if byObject[c.Object] == nil {
 				objects = append(objects, c.Object)
