@@ -122,8 +122,8 @@ func printVerdict(r check.Report) {
 		faults = append(faults, fmt.Sprint(r.Faults[kind], " ", kind))
 	}
 	fmt.Printf("%d kernels, seed %d, %.0f s\n", r.Kernels, r.Seed, r.Seconds)
-	fmt.Printf("%d calls by %d clients on %d objects, with %d moves, and %d withdrawals that refused %d uses\n",
-		r.Calls, r.Clients, r.Objects, r.Moves, r.Withdrawals, r.Refusals)
+	fmt.Printf("%d calls by %d clients on %d objects, with %d moves and %d refused, and %d withdrawals that refused %d uses\n",
+		r.Calls, r.Clients, r.Objects, r.Moves, r.RefusedMoves, r.Withdrawals, r.Refusals)
 	fmt.Printf("faults: %s\n", strings.Join(faults, ", "))
 	for _, load := range slices.Sorted(maps.Keys(r.Rounds)) {
 		fmt.Printf("%s: %d rounds, with %d objects or calls\n", load, r.Rounds[load], r.Done[load])

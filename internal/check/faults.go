@@ -16,6 +16,12 @@ import (
 // wholeUpTo is the size up to which every instance holds every log, so that a majority can do all.
 const wholeUpTo = 7
 
+// A cut outlasts its minority, and a long one also the moves that it holds up, so that they are refused.
+const (
+	shortCut = 2 * stopsWithin
+	longCut  = refusedAfter + shortCut
+)
+
 // breaker does one fault after another, each to a chip that is whole.
 type breaker struct {
 	*run
@@ -27,7 +33,7 @@ type breaker struct {
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm"}
+var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
@@ -36,9 +42,10 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 	}
 	do := map[string]func(){
 		"kill": b.kill, "pause": b.pause, "kill-all": b.killAll, "down": b.down, "storm": b.storm,
-		"cut":       func() { b.cut("cut", b.chip.Cut) },
-		"mute":      func() { b.cut("mute", b.chip.Mute) },
-		"pause-cut": func() { b.cut("pause-cut", b.cutInSleep) },
+		"cut":       func() { b.cut("cut", b.chip.Cut, shortCut) },
+		"long-cut":  func() { b.cut("long-cut", b.chip.Cut, longCut) },
+		"mute":      func() { b.cut("mute", b.chip.Mute, shortCut) },
+		"pause-cut": func() { b.cut("pause-cut", b.cutInSleep, shortCut) },
 		"wipe":      func() { b.spoil("wipe", b.victim(), func(id int) error { return b.chip.Wipe(id) }) },
 		"corrupt": func() {
 			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disks[id], b.random) })
@@ -150,7 +157,7 @@ func (b *breaker) pause() {
 	b.try(b.chip.Resume(id))
 }
 
-func (b *breaker) cut(kind string, cut func(...int) error) {
+func (b *breaker) cut(kind string, cut func(...int) error, least time.Duration) {
 	ids, spring := b.minority(), func() {}
 	if b.random.IntN(2) == 0 {
 		spring = b.ambush()
@@ -161,7 +168,7 @@ func (b *breaker) cut(kind string, cut func(...int) error) {
 	if b.chip.Kernels() <= wholeUpTo || len(ids) == 1 {
 		spared = b.apartFrom(ids...)
 	}
-	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", ids), Isolated: ids}, 2*stopsWithin, spared)
+	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", ids), Isolated: ids}, least, spared)
 	b.try(b.chip.Heal())
 }
 

@@ -28,9 +28,10 @@ type Report struct {
 	// Withdrawals are unmaps, mprotects and revokes, and Refusals the uses that they stopped.
 	Withdrawals int `json:"withdrawals"`
 	Refusals    int `json:"refusals"`
-	// Moves are those that an agent asked for and got.
-	Moves  int            `json:"moves"`
-	Faults map[string]int `json:"faults"`
+	// Moves are those that an agent asked for and got, and RefusedMoves those that it did not.
+	Moves        int            `json:"moves"`
+	RefusedMoves int            `json:"refused_moves"`
+	Faults       map[string]int `json:"faults"`
 	// MinoritySeconds is how long into a cut the last state change on its minority side was sent.
 	MinoritySeconds float64 `json:"minority_seconds"`
 	// Stalls has, for each kind of fault, the longest that one held up a call of an agent that had to carry on.
@@ -76,6 +77,8 @@ func summarize(h *History) Report {
 		switch {
 		case c.Op == Move && c.succeeded():
 			report.Moves++
+		case c.Op == Move && c.answered():
+			report.RefusedMoves++
 		case c.Op == Unmap || c.Op == Protect || c.Op == Revoke:
 			report.Withdrawals++
 		case c.Err != 0 && (c.Object.Kind == Mapping || c.Object.Kind == Capability):

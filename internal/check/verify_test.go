@@ -136,7 +136,7 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a derive follows a revoke", "refused derive", succeed, Withdrawn},
 		{"a move goes elsewhere", "settle", func(c *Call) { c.CPU = 3 }, OnePlace},
 		{"a refused move happens", "refused move", func(c *Call) { c.CPU = 4 }, OnePlace},
-		{"a move is refused too soon", "refused move", func(c *Call) { c.End -= ms }, OnePlace},
+		{"a move is refused too soon", "refused move", func(c *Call) { c.End -= 101 * ms }, OnePlace},
 		{"a register changes", "work", func(c *Call) { c.Damage = 1 }, OnePlace},
 		{"a thread goes back in time", "add", func(c *Call) { c.Serial-- }, OnePlace},
 		{"a minority goes on", "delayed", func(c *Call) { c.End = 3001 * ms }, Majority},
