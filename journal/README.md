@@ -50,6 +50,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
 
 ## Knowing that it works
+- [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.

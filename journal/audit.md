@@ -258,7 +258,7 @@ changed with the protocol, and only their bounds were reviewed. The simulator's 
 | `TestChaos -symptom`, which the planted bugs use | Yes for `TestChaos`: any failure fails it. A planted bug must show the same symptom, but may now take 2,000 seeds to, where a first failure of another kind ended the search | Left |
 | the two planted withdrawals that do not wait are sought with `strand`, not `cut` | Yes: the same symptom, from a fault that every `check` now does | |
 | `vm`'s random fight unmaps pages, and let any last call end with EFAULT, ENOMEM or EEXIST | No | Mended: only a call that overlapped the hole may, and even seeds make none |
-| `spec/pages` ran two of its bounds only with `-larger` | No | Both are back in the ordinary run, which so takes a minute and 12 GB. Two larger bounds that had been dropped from `-larger` are back too, and have not been run on this model. | |
+| `spec/pages` ran two of its bounds only with `-larger` | No | Both are back in the ordinary run. Two larger bounds that had been dropped from `-larger` are back too, and hold ([checking-the-models.md](checking-the-models.md)) |
 | two stories of `vm` load where they stored | Yes, with the new ones: a store now takes a hand-over, whose races have stories of their own | |
 | `TestHosts` asks again for a move that is refused | It no longer wants a lost host's kernel back within 8 s, which nothing promises. Any other error still fails it | Left |
 | `TestHosts`, `TestHostIsLostAndReplaced` and `TestDiary` name other instances | Yes: the same hosts, in the new layout | |
