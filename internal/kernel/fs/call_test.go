@@ -32,7 +32,7 @@ const (
 	rename
 	renameNoReplace
 	exchange
-	stat
+	stat // this and the rest change nothing
 	statDirectory
 	list
 	verbs

@@ -29,6 +29,7 @@ func newChip(t testing.TB, kernels int, inImage, inBase []string) *chip {
 	c := &chip{Chip: nodetest.New(kernels), t: t, disk: new(image.MemoryDisk)}
 	for _, n := range c.Nodes {
 		n.Disk, n.Config.Image = c.disk, c.tree(inImage)
+		n.BeginWindow(0, uint64(n.ID)) // each kernel's log has seeds of its own
 	}
 	c.pass(1e18)
 	c.job = MountJob(c.Nodes[0], c.tree(inBase), image.Hash{})

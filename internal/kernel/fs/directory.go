@@ -41,6 +41,9 @@ type directoryState struct {
 	changing node.Set
 	// stamped is when Mtime was last set. What a shard did before then does not count.
 	stamped int64
+	// subdirs is the sum of what the shards have told. It may be below zero until all have, for a directory that was
+	// counted at one shard may be removed at another. Links must not follow it there: none means removed.
+	subdirs int32
 }
 
 // collect brings the attributes up to date with every change that has returned.
@@ -94,7 +97,8 @@ func (p polled) Install(n *node.Node) {
 		in.Mtime, in.directory.stamped = p.Changed, p.Changed
 	}
 	in.Ctime = max(in.Ctime, p.Changed)
-	in.Links += uint32(p.Subdirs)
+	in.directory.subdirs += p.Subdirs
+	in.Links = 2 + uint32(max(in.directory.subdirs, 0))
 	if !p.Busy {
 		in.directory.changing.Remove(p.Shard)
 	}

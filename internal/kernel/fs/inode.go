@@ -83,7 +83,7 @@ func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
 	case r.inBase() && s.job(n, r.Volume) != nil:
 		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r.node()), kept: true}
 		if in.hidden = in.Mode&abi.S_IFMT != abi.S_IFDIR; !in.hidden {
-			in.directory = new(directoryState)
+			in.directory = &directoryState{subdirs: int32(in.Links - 2)}
 		}
 		job := s.job(n, r.Volume)
 		job.inodes = append(job.inodes, r.Inode)

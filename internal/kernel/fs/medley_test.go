@@ -37,13 +37,15 @@ func TestEveryNameCallAtOnce(t *testing.T) {
 			}
 		})
 	}
-	workers.Wait()
+	if workers.Wait(); t.Failed() {
+		return
+	}
 	for _, mark := range wantedMarks {
 		total := 0
 		for _, some := range reached {
 			total += some[mark]
 		}
-		if t.Logf("%9d %s", total, mark); total == 0 && count >= usual && !t.Failed() {
+		if t.Logf("%9d %s", total, mark); total == 0 && count >= usual {
 			t.Errorf("no seed had this: %s", mark)
 		}
 	}
@@ -80,16 +82,18 @@ type medley struct {
 	random  *rand.Rand
 	reached marks
 	// What differs from seed to seed.
-	root     string
-	names    []string
-	verbs    []verb // the likelier, the more often it is there
-	busy     int    // how many of the players take part
-	eagerly  int    // in 100 steps, how many deliver a message
-	generous bool   // shards lend all that they can
+	root      string
+	names     []string
+	verbs     []verb                      // the likelier, the more often it is there
+	meddlings []func(*medley, *node.Node) // likewise
+	busy      int                         // how many of the players take part
+	eagerly   int                         // in 100 steps, how many deliver a message
+	generous  bool                        // shards lend all that they can
 
 	dirs        [3]Ref // the root, and two that were made in it
 	players     [6]player
 	stalled     [2]nodetest.Link
+	lately      [2]place // that the last change named
 	checkpoints []checkpoint
 
 	clock   int64
@@ -116,8 +120,12 @@ func newMedley(t testing.TB, random *rand.Rand, reached marks) *medley {
 		changed: map[node.Name]int64{},
 	}
 	for v := range verbs {
-		m.verbs = append(m.verbs, slices.Repeat([]verb{v}, []int{0, 1, 1, 4}[random.IntN(4)])...)
+		m.verbs = append(m.verbs, slices.Repeat([]verb{v}, anyWeight(random))...)
 	}
+	for i := range meddlings {
+		m.meddlings = append(m.meddlings, slices.Repeat(meddlings[i:i+1], anyWeight(random))...)
+	}
+	m.meddlings = append(m.meddlings, (*medley).stall, func(m *medley, _ *node.Node) { m.rest() })
 	m.verbs = append(m.verbs, create, create, unlink, unlink, rename)
 	m.checkpoints = make([]checkpoint, len(m.Nodes))
 	m.Receive = m.receive
@@ -135,6 +143,8 @@ func newMedley(t testing.TB, random *rand.Rand, reached marks) *medley {
 	return m
 }
 
+func anyWeight(random *rand.Rand) int { return []int{0, 1, 1, 4}[random.IntN(4)] }
+
 // directoryNames are where dirs[1] and dirs[2] are made.
 var directoryNames = []string{"d", "e"}
 
@@ -151,8 +161,8 @@ func (m *medley) step() {
 		m.favour(m.dirs[m.random.IntN(3)])
 	}
 	switch choice := m.random.IntN(100); {
-	case choice < 3:
-		m.meddle()
+	case choice < 6:
+		m.meddlings[m.random.IntN(len(m.meddlings))](m, m.Nodes[m.anyKernel()])
 	case choice < m.eagerly:
 		for range 2 * len(m.Nodes) * len(m.Nodes) {
 			if link := m.anyLink(); !slices.Contains(m.stalled[:], link) && m.DeliverNext(link) {
@@ -167,37 +177,33 @@ func (m *medley) step() {
 	m.collect()
 }
 
-// meddle does one of the things that no call asks for.
-func (m *medley) meddle() {
-	switch n := m.Nodes[m.anyKernel()]; m.random.IntN(12) {
-	case 0, 1, 2:
-		m.stalled[m.random.IntN(2)] = m.anyLink()
-	case 3, 4, 5:
-		m.pass(m.random.Int64N([]int64{node.Millisecond, 2 * calmClass, 2 * calmDirectory}[m.random.IntN(3)]))
-	case 6, 7:
-		m.rest()
-	case 8:
-		part.Of(n).views = map[node.Name]*view{}
-	case 9:
-		if dir := m.dirs[m.random.IntN(3)].Inode; m.oneIn(2) {
-			m.warm(part.Of(m.Nodes[dir.Home]).shards.Get(dir))
-		}
-	default:
-		m.noteSaved(n)
-		if m.checkpoints[n.ID].save(n); m.oneIn(2) {
-			m.Nodes[n.ID] = m.checkpoints[n.ID].load(m.t, n.Host)
-		}
-	}
+// meddlings are what happens that no call asks for.
+var meddlings = []func(*medley, *node.Node){(*medley).stall, (*medley).idle, (*medley).forget, (*medley).warm, (*medley).restart}
+
+func (m *medley) stall(*node.Node) { m.stalled[m.random.IntN(2)] = m.anyLink() }
+
+func (m *medley) idle(*node.Node) {
+	m.pass(m.random.Int64N([]int64{2 * calmClass, 2 * calmDirectory}[m.random.IntN(2)]))
 }
 
+func (m *medley) forget(n *node.Node) { delete(part.Of(n).views, m.anyPlace().Dir.Inode) }
+
 // warm leaves a shard a change or two short of being hot.
-func (m *medley) warm(sh *shard) {
-	if sh != nil {
+func (m *medley) warm(n *node.Node) {
+	if sh := part.Of(n).shards.Get(m.anyPlace().Dir.Inode); sh != nil && m.oneIn(3) {
 		sh.heat = heat{since: m.now + 1000*node.Second, changes: hotChanges - 1 - m.random.IntN(2), writers: node.Set{0, 1, 2, 3}}
 	}
 }
 
-// play begins a call. Often it is the next in the life of a temporary file.
+// restart saves a kernel, and may go on from what was saved.
+func (m *medley) restart(n *node.Node) {
+	m.noteSaved(n)
+	if m.checkpoints[n.ID].save(n); m.oneIn(2) {
+		m.Nodes[n.ID] = m.checkpoints[n.ID].load(m.t, n.Host)
+	}
+}
+
+// play begins a call. Often it is the next in the life of a temporary file, or a look at what has just changed.
 func (m *medley) play(i int) {
 	p := &m.players[i]
 	if m.oneIn(10) {
@@ -213,12 +219,18 @@ func (m *medley) play(i int) {
 		if p.made = to; what == unlink {
 			p.made = place{}
 		}
+	case m.lately[0].Name != "" && m.oneIn(4):
+		at = m.lately[m.random.IntN(2)]
+		what, to = []verb{stat, stat, list}[m.random.IntN(3)], at
 	case what == create || what == openOrCreate:
 		p.made = at
 	case (what == mkdir || what == rmdir) && !m.oneIn(4), m.oneIn(30):
 		at = place{Dir: m.dirs[0], Name: directoryNames[m.random.IntN(2)]}
 	case what == list && at.Dir == m.dirs[0] && m.oneIn(2), m.oneIn(30):
 		to = place{Dir: m.dirs[0], Name: directoryNames[m.random.IntN(2)]}
+	}
+	if what < stat {
+		m.lately = [2]place{at, to}
 	}
 	m.begin(i, what, at, to)
 }

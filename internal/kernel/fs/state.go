@@ -102,11 +102,13 @@ func (again) Error() string { return "the request must be made again" }
 
 func init() { codec.Register(again(0), Entry{}, Attributes{}) }
 
-// backoff spaces out the attempts that errBusy refused.
-type backoff struct{ until int64 }
+// backoff spaces out the attempts that errBusy refused. Two calls may each give way to the other, and do so again if
+// they wake within a round trip of each other. So the spread grows with each attempt, until it is wider than that.
+type backoff struct{ until, spread int64 }
 
 func (b *backoff) start(n *node.Node) {
-	b.until = n.Now() + 100*node.Microsecond + int64(n.Random()%uint64(node.Millisecond))
+	b.spread += node.Millisecond
+	b.until = n.Now() + 100*node.Microsecond + int64(n.Random()%uint64(b.spread))
 }
 
 func (b *backoff) wait(t *node.Task) error {
