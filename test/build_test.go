@@ -20,7 +20,7 @@ func TestWorkloads(t *testing.T) {
 			switch w.Name {
 			case "ninja", "configure":
 				t.Skip("it cannot be made smaller, and takes minutes under qemu-user")
-			case "build", "failover", "single", "survive":
+			case "build", "failover", "single", "survive", "workday":
 				peer(t)
 			}
 			report, err := w.Run(within(t, 6), bench.Options{

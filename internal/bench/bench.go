@@ -72,6 +72,7 @@ var Workloads = []Workload{
 	{Name: "single", Kernels: 256, run: single},
 	{Name: "start", Kernels: 256, OwnChips: true, run: startUp},
 	{Name: "survive", Kernels: 256, OwnChips: true, run: survive},
+	{Name: "workday", Kernels: 256, run: workday},
 }
 
 // session is one run of one workload.

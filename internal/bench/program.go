@@ -30,16 +30,22 @@ func (s *session) runProgram(flags []string, name string, args ...string) error 
 	if err != nil {
 		return err
 	}
-	stamps, err := s.folder()
+	stamps, err := s.stampFolder()
 	if err != nil {
 		return err
-	}
-	if s.State != "" { // its instances keep stamps only where they were told to
-		stamps = cmp.Or(os.Getenv(stamp.Variable), stamps)
 	}
 	return s.onChip(s.Binary.With(stamp.Variable, stamps), flags, func(chip *rig.Chip) error {
 		return s.converse(chip, job, nil, func(p phase) error { return s.addPhase(p, stamps) })
 	})
+}
+
+// stampFolder is where instances keep their stamps. Those of a running chip keep them only where they were told to.
+func (s *session) stampFolder() (string, error) {
+	stamps, err := s.folder()
+	if s.State != "" {
+		stamps = cmp.Or(os.Getenv(stamp.Variable), stamps)
+	}
+	return stamps, err
 }
 
 // compile has the image's gcc compile a workload, on a small chip of its own, and returns the job that
