@@ -17,6 +17,8 @@ type churn struct {
 	due    int64 // when the next move is
 	period int64 // for which an invitation was last asked
 	room   invitation
+	// lightUntil is how long heavy threads are passed over, since a light one has been seen.
+	lightUntil int64
 }
 
 const (
@@ -26,6 +28,10 @@ const (
 	// here. It is moved only when no other has turned up within churnGrace.
 	afterStall = 1000
 	churnGrace = 100 * node.Millisecond
+	// A process of up to mostLight bytes is light. Moving any other costs it far more than the message, so one is
+	// chosen only on a kernel that has seen no light one for lightMemory.
+	mostLight   = 128 << 10
+	lightMemory = 2 * node.Second
 )
 
 // An invitation is a reservation for whole processes of so many bytes in all, as the kernel that asked has it.
@@ -58,7 +64,13 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 		return
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
-	switch size := p.Space.Resident(); {
+	size := p.Space.Resident()
+	if size <= mostLight {
+		c.lightUntil = now + lightMemory
+	}
+	switch {
+	case p.Solitary() && size > mostLight && now < c.lightUntil:
+		return
 	case p.Solitary() && size > mostMovedOnDemand:
 		return // a compiler, say, which would do little else than fetch its memory
 	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner):
