@@ -149,12 +149,12 @@ func (p *poller) arm(deadline, t int64) {
 	if deadline == p.armed || deadline > p.armed && p.armed > t+far {
 		return
 	}
-	var spec unix.ItimerSpec
+	var after int64
 	if deadline != machine.Never {
-		spec.Value = unix.NsecToTimespec(max(1, deadline-t))
+		after = max(1, deadline-t)
 	}
 	p.armed = deadline
-	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+	rawSetTimer(p.timer, after)
 }
 
 // wake ends the present wait or the next. Any goroutine may call it.

@@ -64,4 +64,10 @@ func rawSendBuffer(fd int, size int32) {
 	unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, uintptr(unsafe.Pointer(&size)), 4, 0)
 }
 
+// rawSetTimer has a timer go off once, after so many nanoseconds. With 0 it stops it.
+func rawSetTimer(timer int, after int64) {
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(after)}
+	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+}
+
 func rawClose(fd int) { unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,7 +41,7 @@ func newRelief(loop func()) (*relief, error) {
 func (f *relief) enter(r *runner, t int64) {
 	if f.alarmAt < t+reliefAfter {
 		f.alarmAt = t + 2*reliefAfter
-		f.set(2 * reliefAfter)
+		rawSetTimer(f.alarm, 2 * reliefAfter)
 	}
 	f.mu.Lock()
 	f.working = r
@@ -68,13 +67,8 @@ func (f *relief) leave(r *runner) {
 func (f *relief) rest() {
 	if f.alarmAt != 0 {
 		f.alarmAt = 0
-		f.set(0)
+		rawSetTimer(f.alarm, 0)
 	}
-}
-
-func (f *relief) set(after int64) {
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(after)}
-	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(f.alarm), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
 func (f *relief) standBy() {
@@ -101,5 +95,5 @@ func (f *relief) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.closed = true
-	f.set(1)
+	rawSetTimer(f.alarm, 1)
 }

@@ -80,9 +80,26 @@ func runOnThreeKernels(t *testing.T, source string) {
 
 // Forced moves must not gather the processes on the fast cores, which would leave the others nothing to move.
 func TestForcedMovesKeepTheirRate(t *testing.T) {
-	const kernels, rate = 8, 160
-	guest := compile(t, "testdata/dozers.c")
-	config := guest.config(kernels, rate)
+	if c := forceMoves(t, "testdata/dozers.c"); c.Migrations < 3*forcedRate || c.Messages > c.Migrations*5/4 {
+		t.Errorf("three seconds had %d moves and %d messages; want %d moves, of about one message each", c.Migrations, c.Messages, 3*forcedRate)
+	}
+}
+
+// A build that shared a chip with forced moves spent most of its time on moving young compilers.
+func TestForcedMovesSpareHeavyProcesses(t *testing.T) {
+	const lightPages = 32
+	if c := forceMoves(t, "testdata/heavy_dozers.c"); c.Migrations < 3*forcedRate || c.PageTransfers > c.Migrations*lightPages {
+		t.Errorf("three seconds had %d moves of %d pages; want %d moves, of small processes", c.Migrations, c.PageTransfers, 3*forcedRate)
+	}
+}
+
+const forcedRate = 160
+
+// forceMoves runs a program on eight kernels, two of them fast, and counts three seconds of it once it has settled.
+func forceMoves(t *testing.T, source string) machine.Counters {
+	const kernels = 8
+	guest := compile(t, source)
+	config := guest.config(kernels, forcedRate)
 	config.Cores[0].Hertz, config.Cores[1].Hertz = 3e9, 3e9
 	chip := sim.New(sim.Options{Kernels: kernels, Unsynced: true, Factory: func(id int, send machine.Send) machine.Machine {
 		return kernel.New(config, id, kernel.Host{Disk: &guest.disk}, send)
@@ -91,18 +108,16 @@ func TestForcedMovesKeepTheirRate(t *testing.T) {
 	if _, err := start(chip); err != nil {
 		t.Fatal(err)
 	}
-	runFor := func(d time.Duration) (moves, messages uint64) {
+	runFor := func(d time.Duration) (moves, messages, pages uint64) {
 		if err := chip.RunFor(d); err != nil {
 			t.Fatal(err)
 		}
 		for _, n := range nodesOf(chip, kernels) {
-			moves, messages = moves+n.Counters.Migrations, messages+n.Counters.Messages
+			moves, messages, pages = moves+n.Counters.Migrations, messages+n.Counters.Messages, pages+n.Counters.PageTransfers
 		}
-		return moves, messages
+		return moves, messages, pages
 	}
-	moves, messages := runFor(2 * time.Second)
-	laterMoves, laterMessages := runFor(3 * time.Second)
-	if moves, messages = laterMoves-moves, laterMessages-messages; moves < 3*rate || messages > moves*5/4 {
-		t.Errorf("three seconds had %d moves and %d messages; want %d moves, of about one message each", moves, messages, 3*rate)
-	}
+	moves, messages, pages := runFor(2 * time.Second)
+	laterMoves, laterMessages, laterPages := runFor(3 * time.Second)
+	return machine.Counters{Migrations: laterMoves - moves, Messages: laterMessages - messages, PageTransfers: laterPages - pages}
 }

@@ -54,7 +54,13 @@ func (i invitation) Install(n *node.Node) { Of(n).churn.room = i }
 // most a second's worth.
 func (s *Scheduler) Churn(t *proc.Thread) {
 	n, c := s.node, &s.churn
-	if n.Config.LeastMoves == 0 || n.Now() < c.due || !free(t) || t.Ticks == t.Plans.Arrived || n.Kernels() == 1 {
+	if n.Config.LeastMoves == 0 {
+		return
+	}
+	if p := t.Process; n.Now() > c.lightUntil-lightMemory/2 && free(t) && p.Solitary() && p.Space.Resident() <= mostLight {
+		c.lightUntil = n.Now() + lightMemory
+	}
+	if n.Now() < c.due || !free(t) || t.Ticks == t.Plans.Arrived || n.Kernels() == 1 {
 		return
 	}
 	// It aims a sixteenth above the rate, since a thread may end before it leaves.
@@ -64,14 +70,8 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 		return
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
-	size := p.Space.Resident()
-	if size <= mostLight {
-		c.lightUntil = now + lightMemory
-	}
-	switch {
-	case p.Solitary() && size > mostLight && now < c.lightUntil:
-		return
-	case p.Solitary() && size > mostMovedOnDemand:
+	switch size := p.Space.Resident(); {
+	case p.Solitary() && (size > mostMovedOnDemand || size > mostLight && now < c.lightUntil):
 		return // a compiler, say, which would do little else than fetch its memory
 	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner):
 		s.propose(t, 0)
