@@ -158,6 +158,26 @@ func (in *intruder) pester(t *testing.T, chip *rig.Chip, dial func(*overheard) (
 	unharmed(t, chip, before)
 }
 
+func socket(chip *rig.Chip, id int) string { return fmt.Sprint(chip.State, "/sockets/", id) }
+
+// overhear listens in on each instance in turn, while another rejoins and two jobs add a line each to /tmp/count.
+func (in *intruder) overhear(t *testing.T, chip *rig.Chip, kernels int) {
+	for id := range kernels {
+		must(0, os.Rename(socket(chip, id), socket(chip, id)+".real"))(t)
+		tap := must(net.ListenUnix("unix", &net.UnixAddr{Name: socket(chip, id)}))(t)
+		tap.SetUnlinkOnClose(false)
+		in.relay(t, tap, "unix", socket(chip, id)+".real")
+		for _, fault := range []string{"wipe", "restart"} {
+			run(t, on(t, chip, "fault", fault, strconv.Itoa((id+1)%kernels)))
+		}
+		awaitWhole(t, chip)
+		for _, via := range []int{(id + 1) % kernels, id} { // so that the restarted one calls first, and then a client
+			run(t, on(t, chip, "exec", "--via", strconv.Itoa(via), "sh", "-c", "for n in 0 1 2; do taskset -c $n cp /bin/ls /tmp; done; echo >>/tmp/count"))
+		}
+		must(0, os.Rename(socket(chip, id)+".real", socket(chip, id)))(t)
+	}
+}
+
 // TestIntruderOnEverySocket sends instances garbage, and what their peers and clients have sent before: whole, cut short,
 // lengthened and out of order. No instance may crash, no promise be broken, and no job be run again.
 func TestIntruderOnEverySocket(t *testing.T) {
@@ -167,24 +187,10 @@ func TestIntruderOnEverySocket(t *testing.T) {
 	if mode := must(os.Stat(chip.State + "/sockets"))(t).Mode(); mode.Perm() != 0o700 {
 		t.Errorf("the sockets are in a folder of mode %v", mode)
 	}
-	socket := func(id int) string { return fmt.Sprint(chip.State, "/sockets/", id) }
-	for id := range kernels {
-		must(0, os.Rename(socket(id), socket(id)+".real"))(t)
-		tap := must(net.ListenUnix("unix", &net.UnixAddr{Name: socket(id)}))(t)
-		tap.SetUnlinkOnClose(false)
-		in.relay(t, tap, "unix", socket(id)+".real")
-		for _, fault := range []string{"wipe", "restart"} {
-			run(t, on(t, chip, "fault", fault, strconv.Itoa((id+1)%kernels)))
-		}
-		awaitWhole(t, chip)
-		for _, via := range []int{(id + 1) % kernels, id} { // so that the restarted one calls first, and then a client
-			run(t, on(t, chip, "exec", "--via", strconv.Itoa(via), "sh", "-c", "for n in 0 1 2; do taskset -c $n cp /bin/ls /tmp; done; echo >>/tmp/count"))
-		}
-		must(0, os.Rename(socket(id)+".real", socket(id)))(t)
-	}
+	in.overhear(t, chip, kernels)
 	in.pester(t, chip, func(call *overheard) (net.Conn, error) {
 		if in.IntN(4) == 0 {
-			return net.Dial("unix", socket(in.IntN(kernels)))
+			return net.Dial("unix", socket(chip, in.IntN(kernels)))
 		}
 		return net.Dial("unix", call.address[:len(call.address)-len(".real")])
 	})

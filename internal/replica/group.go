@@ -209,7 +209,7 @@ func (g *group) sendRaft(m raftMessage) {
 
 func (g *group) receive(seat int, kind frameKind, body []byte) {
 	if kind == frameRaft {
-		if m := &g.decoded; decode(body, m) {
+		if m := &g.decoded; decode(body, m) && m.couldBeFrom(seat) {
 			g.onRaft(seat, m)
 		}
 		return

@@ -27,6 +27,16 @@ func flatten(m *pb.Message) raftMessage {
 	}
 }
 
+// couldBeFrom reports whether a seat ever sends such a message. Its kind and its sender both index tables.
+func (r *raftMessage) couldBeFrom(seat int) bool {
+	switch r.kind {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow,
+		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+		return seatOf(r.from) == seat
+	}
+	return false
+}
+
 // inbound is a message for Raft. Protobuf would allocate each field apart; here the pointers all lead
 // into this one struct. Raft's answers share them, so it may be used again only after the next Ready.
 type inbound struct {
