@@ -94,8 +94,12 @@ func auditMappings(o, home *Object) error {
 	}
 	truth, me := home.arena(), o.memory.node.ID
 	for _, hole := range o.arena().vacancies.holes {
-		if !home.fenced(hole.First) && len(truth.within(hole.First<<pageShift, hole.End<<pageShift)) > 0 {
-			return fmt.Errorf("it knows a hole at page %#x, where something is mapped", hole.First)
+		for _, m := range truth.within(hole.First<<pageShift, hole.End<<pageShift) {
+			// What is being unmapped is a hole already, and may have joined an older one.
+			first, end := max(hole.First, m.Start>>pageShift), min(hole.End, m.End>>pageShift)
+			if !home.fenced(first) || !home.fenced(end-1) {
+				return fmt.Errorf("it knows a hole at page %#x, where something is mapped", first)
+			}
 		}
 	}
 	for _, open := range o.arena().offers.open {
