@@ -33,6 +33,7 @@ func (l *leader) stepHandback() {
 	stopped := h.frozen || h.leaving
 	if stopped && n.reached(max(h.giveUpAt, home.pulledAt+silence)) {
 		*h = handback{failures: h.failures + 1}
+		l.heartbeat() // home may have stood unheard, and then ignores this term until it is asked for its own
 		n.again = true
 		return
 	}
