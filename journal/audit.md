@@ -345,3 +345,22 @@ hand-over never ended. Such a request now drops its promise. It was found by rea
 ### Reads and writes judged the buffer before the file (another errno than Linux's)
 That was known (see above). Now ESPIPE, EBADF, EISDIR and the end of a file come first (`caps.Refuse`). The guest tests take their answers from qemu-user, which also looks at the
 buffer first; `the_file_is_judged_before_the_buffer` was checked on x86-64 Linux instead. A bad buffer still gives EFAULT at once on an empty pipe, where Linux would wait.
+
+### An idle kernel was not handed back, again
+No answer was wrong, but the chip never became whole. The stand-in told the kernel's own seat to stand, and a cut lost its requests for votes. That seat was then a
+term ahead, and ignored every later urging. Any append would have shown the stand-in the later term, but an idle kernel makes none. A hand-back that fails now sends
+a heartbeat. `TestIdleKernelIsHandedBackAfterALostElection` fails without that.
+
+*How it got past.* `TestChaos` keeps its load going until the faults end, so a kernel is seldom idle through a fault and after it: 148,000 seeds had passed.
+It showed when short guest cases were simulated under faults, and the chip was then asked to be whole. `TestIdleChipHeals` is `TestChaos` with no load.
+It failed in 13 of 9,000 seeds before the fix, and in none of 96,000 after it.
+
+### Many seeds for every seeded test
+Most seeded tests could not be told where to begin, and so had only ever seen their first few hundred seeds. All now take `-after`, `-seeds` and `-seed`
+([internal/seeds](../internal/seeds/seeds.go)). New seeds showed three checks to be wrong themselves:
+
+| check | how often | what was wrong |
+|---|---|---|
+| `TestEverythingAtOnce` | 2 of 96,000 seeds | a truncate rightly emptied a forked child's copy of a page, which the model followed only while the parent still mapped it |
+| `a_wait_for_a_lock_leaves_none_behind_a_revoke` | 6 of 960 | it gave a child 20 ms to close its copy of the lock's holder. It now waits for that, and passed 3,000 seeds |
+| `vm.Audit` | at once, with `grind` in the simulator | a hole that is being made may have joined an older one, and only the first page was looked at |
