@@ -6,10 +6,10 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// The grants of attributes, and what keeps an open file alive.
+// The grants of attributes.
 
 func init() {
-	codec.Register((*fetchAttributes)(nil), (*grantAttributes)(nil), recallAttributes{}, stillOpen{}, pin{})
+	codec.Register((*fetchAttributes)(nil), (*grantAttributes)(nil), recallAttributes{})
 }
 
 const (
@@ -70,6 +70,7 @@ func (s *state) attributesOf(t *node.Task, ask *node.Ask, f Node) (Attributes, e
 	return s.acquire(t, ask, f, wantAttributes)
 }
 
+// acquire is attributesOf, for a call that may want the content too.
 func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes, error) {
 	if !ask.Begun() {
 		if a, ok := s.peekAttributes(t.Node, f); ok {
@@ -83,6 +84,7 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 	return g.Attributes, nil
 }
 
+// askGrant always asks, and leaves ask ready for the next request.
 func (s *state) askGrant(t *node.Task, ask *node.Ask, r *fetchAttributes) (*grantAttributes, error) {
 	if !ask.Begun() {
 		s.asking++
@@ -207,94 +209,4 @@ func (r recallAttributes) Serve(t *node.Task) (any, error) {
 		return stillOpen{r.Inode, t.Node.ID}, nil
 	}
 	return nil, nil
-}
-
-// stillOpen is a pin that needs no message of its own, since it answers a recall.
-type stillOpen struct {
-	Inode node.Name
-	User  node.ID
-}
-
-func (o stillOpen) Install(n *node.Node) { pin{o.Inode, true}.Deliver(n, o.User) }
-
-// A use is how often another kernel's file is open here.
-//
-// Invariant: while it is open, this kernel is among the holders of its line or among its users. The pin
-// that makes it a user goes ahead of whatever ends the grant, on the same channel.
-type use struct {
-	opens  int32
-	pinned bool
-}
-
-func (s *state) dropAttributes(n *node.Node, name node.Name) {
-	if s.forgetAttributes(name) {
-		n.Tell(name.Home, pin{name, true})
-	}
-}
-
-// forgetAttributes ends a grant, and reports whether the home must now be sent a pin.
-func (s *state) forgetAttributes(name node.Name) bool {
-	delete(s.attributes, name)
-	s.contentBytes -= len(s.contents[name])
-	delete(s.contents, name)
-	u, open := s.uses[name]
-	if open {
-		s.uses[name] = use{u.opens, true}
-	}
-	return open && !u.pinned
-}
-
-// hold keeps a file alive until letGo. Without a grant it may be too late for that, which the next
-// request to its home will show.
-func (s *state) hold(n *node.Node, r Ref) {
-	switch {
-	case !r.Volume.writable() || r.inBase():
-	case r.Inode.Home == n.ID:
-		if in := s.inodes.Get(r.Inode); in != nil {
-			in.opens++
-		}
-	default:
-		u := s.uses[r.Inode]
-		u.opens++
-		s.uses[r.Inode] = u
-		if _, granted := s.attributes[r.Inode]; !granted {
-			s.dropAttributes(n, r.Inode)
-		}
-	}
-}
-
-func (s *state) letGo(n *node.Node, r Ref) {
-	switch u := s.uses[r.Inode]; {
-	case !r.Volume.writable() || r.inBase():
-	case r.Inode.Home == n.ID:
-		if in := s.inodes.Get(r.Inode); in != nil {
-			in.opens--
-			s.reap(n, r.Inode, in)
-		}
-	case u.opens > 1:
-		s.uses[r.Inode] = use{u.opens - 1, u.pinned}
-	default:
-		delete(s.uses, r.Inode)
-		if u.pinned {
-			n.Tell(r.Inode.Home, pin{r.Inode, false})
-		}
-	}
-}
-
-// pin tells an inode that the sender has become one of its users, or has ceased to be.
-type pin struct {
-	Inode node.Name
-	Open  bool
-}
-
-func (p pin) Deliver(n *node.Node, from node.ID) {
-	s := part.Of(n)
-	switch in := s.inodes.Get(p.Inode); {
-	case in == nil:
-	case p.Open:
-		in.users.Add(from)
-	default:
-		in.users.Remove(from)
-		s.reap(n, p.Inode, in)
-	}
 }

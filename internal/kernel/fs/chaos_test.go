@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path"
 	"strings"
 	"testing"
 
@@ -99,47 +98,6 @@ func (c *chip) anyCall(random *rand.Rand, open []caps.Ticket) action {
 	return step(name().Stat)
 }
 
-func describe(mode uint32, mtime int64, content any) string {
-	return fmt.Sprintf("%o %d %v", mode, mtime, content)
-}
-
-// snapshot describes every file under root, and checks link counts and "..".
-func (c *chip) snapshot(on node.ID, root string) map[string]string {
-	files := map[string]string{}
-	links := map[uint64]int{}
-	var visit func(name string) abi.Stat
-	visit = func(name string) abi.Stat {
-		whole := path.Join(root, name)
-		stat := c.stat(on, whole)
-		if stat.Mode&abi.S_IFMT != abi.S_IFDIR {
-			if _, seen := links[stat.Ino]; !seen {
-				links[stat.Ino] = int(stat.Nlink)
-			}
-			links[stat.Ino]--
-			files[name] = describe(stat.Mode, stat.Mtime, c.must(on, c.path(whole).reading()))
-			return stat
-		}
-		files[name] = describe(stat.Mode, stat.Mtime, "")
-		for _, child := range c.list(on, whole) {
-			if visit(path.Join(name, child)).Mode&abi.S_IFMT == abi.S_IFDIR {
-				stat.Nlink--
-			}
-		}
-		dir, namer := c.directory(whole), new(Namer)
-		if found := c.must(on, func(t *node.Task, _ *node.Ask) (any, error) { return namer.Step(t, dir) }); found != whole || stat.Nlink != 2 {
-			c.t.Fatalf("%s calls itself %s, and has %d links beside its children's", name, found, stat.Nlink)
-		}
-		return stat
-	}
-	visit(".")
-	for inode, extra := range links {
-		if extra != 0 {
-			c.t.Fatalf("inode %#x counts %d links that it has not", inode, extra)
-		}
-	}
-	return files
-}
-
 func (c *chip) applySurvey(files map[string]string) map[string]string {
 	survey, seen := new(Survey), map[string]bool{}
 	changes, _ := c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return survey.Step(t, c.job) }).([]Change)
@@ -159,19 +117,6 @@ func (c *chip) applySurvey(files map[string]string) map[string]string {
 		}
 	}
 	return files
-}
-
-func (c *chip) checkReleased() {
-	ReleaseJob(c.Nodes[0], c.job)
-	for _, n := range c.Nodes {
-		n.Drain()
-	}
-	c.Settle()
-	for _, n := range c.Nodes {
-		if left := Leftovers(n); left != 0 {
-			c.t.Errorf("kernel %d keeps %d things", n.ID, left)
-		}
-	}
 }
 
 func TestAllStateCanBeSaved(t *testing.T) {

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -141,6 +142,8 @@ func (p *Path) making(file NewFile) action {
 	return func(t *node.Task, _ *node.Ask) (any, error) { return p.Make(t, file) }
 }
 
+func (p *Path) creating() action { return p.making(NewFile{Mode: abi.S_IFREG | 0o666}) }
+
 func (p *Path) mkdir() action { return p.making(NewFile{Mode: abi.S_IFDIR | 0o777}) }
 
 func (p *Path) symlink(target string) action {
@@ -243,4 +246,19 @@ func eachSeed(t *testing.T, count int, test func(t *testing.T, random *rand.Rand
 			test(t, rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
+}
+
+// costs checks the messages that a call takes, whether or not it succeeds.
+func (c *chip) costs(messages int, what string, on node.ID, a action) {
+	c.t.Helper()
+	if _, traffic := c.measure(on, a); traffic.Messages != messages {
+		c.t.Errorf("%s took %d messages, want %d", what, traffic.Messages, messages)
+	}
+}
+
+func numbered(format string, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf(format, i))
+	}
+	return names
 }

@@ -71,7 +71,7 @@ func (c *claim) join(t *node.Task, p place) error {
 		return err
 	case sh.phase == moving:
 		return sh.waits.Wait(t)
-	case sh.spread && shardHome(n, p.Dir, shardIndex(n, p.Name)) != n.ID:
+	case !sh.hasShare(n, p.Name):
 		return errSpread
 	}
 	c.shard, c.slot = sh, sh.slot(n, p.Name)

@@ -11,21 +11,6 @@ import (
 	"rookery/internal/kernel/node/nodetest"
 )
 
-// costs checks the messages that a call takes, whether or not it succeeds.
-func (c *chip) costs(messages int, what string, on node.ID, a action) {
-	c.t.Helper()
-	if _, traffic := c.measure(on, a); traffic.Messages != messages {
-		c.t.Errorf("%s took %d messages, want %d", what, traffic.Messages, messages)
-	}
-}
-
-func numbered(format string, count int) (names []string) {
-	for i := range count {
-		names = append(names, fmt.Sprintf(format, i))
-	}
-	return names
-}
-
 func TestACompileAsksOnceForADirectory(t *testing.T) {
 	headers := numbered("%d.h", 30)
 	c := newChip(t, 16, []string{"usr/include/stdio.h"}, append(headers, "a.c"))
@@ -131,32 +116,6 @@ func TestGrantsAreBounded(t *testing.T) {
 	}
 	if s := part.Of(c.Nodes[1]); len(s.views) > viewLimit || len(s.attributes) > attributesLimit {
 		t.Errorf("%d views and %d attributes are kept", len(s.views), len(s.attributes))
-	}
-}
-
-func TestMountsNeedNoImage(t *testing.T) {
-	for _, inImage := range [][]string{nil, {"tmp/hidden", "var/tmp/hidden", "dev"}} {
-		c := newChip(t, 3, inImage, nil)
-		if got, want := c.list(1, "/"), []string{"dev", "job", "root", "tmp", "var"}; !slices.Equal(got, want) {
-			t.Errorf("/ has %q, want %q", got, want)
-		}
-		for _, path := range []string{"/tmp", "/var/tmp", "/dev/shm", "/root", "/job"} {
-			c.must(1, c.path(path+"/d").mkdir())
-			dir, namer := c.directory(path+"/d/../../../.."+path+"/d"), new(Namer)
-			if got := c.must(2, func(t *node.Task, _ *node.Ask) (any, error) { return namer.Step(t, dir) }); got != path+"/d" {
-				t.Errorf("%s/d calls itself %s", path, got)
-			}
-			if got := c.list(2, path); !slices.Equal(got, []string{"d"}) {
-				t.Errorf("%s has %q", path, got)
-			}
-		}
-		for want, a := range map[error]action{
-			abi.EROFS: c.path("/var/x").mkdir(), abi.EXDEV: c.path("/tmp/d").renaming(c.path("/job/e"), 0),
-		} {
-			if _, err := c.try(0, a); err != want {
-				t.Errorf("got %v, want %v", err, want)
-			}
-		}
 	}
 }
 

@@ -26,6 +26,9 @@
 // kernel reads it from the base. An inode lives while it has a link, is open anywhere, or is granted to
 // a kernel, which may therefore open it without a word.
 //
-// To follow a call, start at Path (walk.go). lookup.go has the grants of names, claim.go what every change of a
-// name goes through, and attributes.go and edit.go the same for inodes.
+// # Where to read
+//
+// A call starts at Path (walk.go), and goes on in query.go, open.go, make.go, remove.go, rename.go or update.go.
+// Names are granted in lookup.go and kept in view.go, and every change of one goes through claim.go at its shard
+// (shard.go). For inodes, attributes.go has the grants and update.go the changes.
 package fs

@@ -1,8 +1,6 @@
 package fs
 
 import (
-	"slices"
-
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
@@ -10,8 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register((*update)(nil), SetMode{}, SetOwner{}, SetTimes{}, Resize{}, AddSeals{},
-		addLinks{}, dropAllLinks{}, (*write)(nil), share{})
+	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, AddSeals{}, addLinks{}, dropAllLinks{}, (*write)(nil), share{})
 }
 
 const (
@@ -24,88 +21,6 @@ const (
 type Edit interface {
 	// apply is called at the home when no grant is left. It may wait before it changes anything.
 	apply(t *node.Task, in *inode) (answer any, err error)
-}
-
-// edit has an Edit applied, once for each ask.
-func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, error) {
-	var none Answer
-	if touch := (abi.Timespec{Nsec: abi.UTIME_NOW}); file.Volume.Kind == Dev && e == (SetTimes{touch, touch}) {
-		return none, nil // a device's times are always now
-	} else if !file.Volume.writable() {
-		return none, abi.EROFS
-	}
-	var request node.Request
-	if !ask.Begun() {
-		s := part.Of(t.Node)
-		s.dropAttributes(t.Node, file.Inode)
-		request = &update{File: file, Edit: e, Dropped: s.asking == 0}
-	}
-	return node.Do[Answer](t, ask, file.Inode.Home, request)
-}
-
-// update carries an Edit to the inode's home.
-type update struct {
-	File    Ref
-	Edit    Edit
-	Dropped bool // as in a place
-
-	expose node.Ask
-}
-
-func (r *update) Serve(t *node.Task) (any, error) {
-	n, s := t.Node, part.Of(t.Node)
-	in, err := s.inode(n, r.File)
-	if err != nil {
-		return nil, err
-	}
-	if r.Dropped {
-		in.line.Remove(t.From)
-		r.Dropped = false
-	}
-	if in.hidden || r.expose.Begun() {
-		if r.exposeBaseName(t) == node.ErrWait { // any other error says that the name is gone
-			return nil, node.ErrWait
-		}
-		in.hidden = false
-	}
-	if err := r.recall(t, in); err != nil {
-		return nil, err
-	}
-	answer, err := r.Edit.apply(t, in)
-	if err == node.ErrWait {
-		return nil, err
-	}
-	if err == nil && in.kept {
-		s.noteTouched(n, r.File)
-	}
-	s.endTurn(t, r.File.Inode, in)
-	return answer, err
-}
-
-// recall takes the attributes back. If the edit is sure to cut pages off, that is done now, so that a
-// kernel that holds both is asked once.
-func (r *update) recall(t *node.Task, in *inode) error {
-	if err := in.line.Lock(t); err != nil {
-		return err
-	}
-	recall := recallAttributes{r.File.Inode}
-	if e, ok := r.Edit.(Resize); ok && !e.GrowOnly && e.Size < in.Size && in.object != nil && in.Seals&abi.F_SEAL_SHRINK == 0 {
-		if err := in.object.Truncate(t, e.Size, in.line.Holders(), recall); err != nil {
-			return err
-		}
-		for _, id := range slices.Clone(in.line.Holders()) {
-			in.line.Remove(id)
-		}
-	}
-	return in.line.Change(t, recall)
-}
-
-func (r *update) exposeBaseName(t *node.Task) error {
-	v, at := r.File.Volume, r.File.node()
-	tree := part.Of(t.Node).tree(t.Node, v)
-	_, err := changePlace[any](t, &r.expose, Ref{v, v.baseInode(tree.Parent(at))}, tree.Name(at),
-		func(p place) node.Request { return &exposeName{At: p} })
-	return err
 }
 
 // changed notes a change to the attributes, and written one to the content.

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
-	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
@@ -15,7 +13,7 @@ import (
 // is the position that was last returned. So a name that is there throughout is listed exactly once,
 // whatever else changes, and nobody keeps a snapshot.
 
-func init() { codec.Register((*listing)(nil), (*List)(nil), (*listShard)(nil), page{}) }
+func init() { codec.Register((*listShard)(nil), page{}) }
 
 // Listed is a name in a listing.
 type Listed struct {
@@ -48,8 +46,8 @@ func (p *page) add(position uint64, name string, e Entry) bool {
 
 // addTree adds the children of a directory of an immutable tree, each as it is seen through view.
 func (p *page) addTree(tree *image.Tree, dir Ref, after uint64, view func(name string, e Entry) Entry) {
-	first, children := tree.Children(dir.node())
-	for position := max(after+1, firstChild); position-firstChild < uint64(children); position++ {
+	first, count := tree.Children(dir.node())
+	for position := max(after+1, firstChild); position-firstChild < uint64(count); position++ {
 		at := first + image.Node(position-firstChild)
 		if !p.add(position, tree.Name(at), view(tree.Name(at), baseEntry(dir.Volume, tree, at))) {
 			return
@@ -102,7 +100,7 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	view := func(name string, e Entry) Entry {
 		if sl := sh.slots.byName.Look(name); sl != nil {
 			return sl.entry
-		} else if sh.spread && shardHome(n, r.Dir, shardIndex(n, name)) != n.ID {
+		} else if !sh.hasShare(n, name) {
 			return Entry{}
 		}
 		return e
@@ -158,117 +156,4 @@ func merge(round *node.Round) (merged page, err error) {
 	merged.Names = slices.DeleteFunc(merged.Names, func(l Listed) bool { return l.Position > end })
 	slices.SortFunc(merged.Names, func(a, b Listed) int { return cmp.Compare(a.Position, b.Position) })
 	return merged, nil
-}
-
-// listing is an open directory.
-type listing struct {
-	handle
-	context Context
-	// ahead is what follows the position from, as it was a moment ago.
-	ahead page
-	from  uint64
-}
-
-func (l *listing) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
-
-func (l *listing) Read(*node.Task, *caps.Call, int) ([]byte, error) { return nil, abi.EISDIR }
-
-// List is the Operation of getdents64. Its answer is at most Size bytes of records, a []byte.
-type List struct {
-	Size int
-
-	query   Query
-	waiting bool
-}
-
-// Apply implements caps.Operation.
-func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
-	l, ok := d.File().(*listing)
-	switch {
-	case d.Flags&abi.O_PATH != 0, ok && !d.Cap.Rights.Has(caps.MayRead):
-		return nil, abi.EBADF
-	case !ok:
-		return nil, abi.ENOTDIR
-	}
-	if err := d.Position.Lock(t); err != nil {
-		return nil, err
-	}
-	after := uint64(d.Offset)
-	if after == 0 || after != l.from || len(l.ahead.Names) == 0 && l.ahead.More || op.waiting {
-		ahead, err := op.next(t, l, after)
-		if op.waiting = err == node.ErrWait; op.waiting {
-			return nil, err
-		} else if err != nil {
-			d.Position.Unlock(t)
-			return nil, err
-		}
-		l.ahead, l.from = ahead, after
-	}
-	defer d.Position.Unlock(t)
-	records := l.take(op.Size)
-	if d.Offset = int64(l.from); records == nil && len(l.ahead.Names) > 0 {
-		return nil, abi.EINVAL
-	}
-	return records, nil
-}
-
-// take lays out as many names as fit.
-func (l *listing) take(size int) (records []byte) {
-	for len(l.ahead.Names) > 0 && len(records)+abi.DirentSize(l.ahead.Names[0].Name) <= size {
-		next := l.ahead.Names[0]
-		number := Ref{l.opened.Volume, next.Entry.Inode}.number()
-		records = abi.AppendDirent(records, number, next.Position, next.Entry.Type, next.Name)
-		l.ahead.Names, l.from = l.ahead.Names[1:], next.Position
-	}
-	return records
-}
-
-func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error) {
-	n, s, dir := t.Node, part.Of(t.Node), l.opened.Ref
-	switch {
-	case dir.Volume.writable():
-		p, err = s.listWritable(t, &op.query.Round, dir, after)
-	case dir.Volume.computed():
-		p.Names, err = providers[dir.Volume.Kind].List(t, &op.query, dir.Inode.Serial)
-		for i := range p.Names {
-			p.Names[i].Position = firstChild + uint64(i)
-		}
-		p.Names = p.Names[min(max(after, parentPosition)-parentPosition, uint64(len(p.Names))):]
-	case dir != madeUpVar:
-		p.addTree(s.tree(n, dir.Volume), dir, after, func(name string, e Entry) Entry {
-			if _, hidden := s.mounted(n, &l.context, dir, name); hidden {
-				return Entry{}
-			}
-			return e
-		})
-	}
-	if err != nil {
-		return page{}, err
-	}
-	if !dir.Volume.writable() && !p.More {
-		p.Names = append(p.Names, s.listMounts(n, &l.context, dir, after)...)
-	}
-	p.Names = slices.Insert(p.Names, 0, s.listDots(n, dir, p.Names, after)...)
-	return p, nil
-}
-
-func (s *state) listMounts(n *node.Node, c *Context, dir Ref, after uint64) (names []Listed) {
-	for i, name := range mountNames {
-		if root, ok := s.mounted(n, c, dir, name); ok && firstAdded+uint64(i) > after {
-			names = append(names, Listed{firstAdded + uint64(i), name, Entry{Inode: root.Inode, Type: abi.S_IFDIR}})
-		}
-	}
-	return names
-}
-
-// listDots returns those of "." and ".." that belong before names.
-func (s *state) listDots(n *node.Node, dir Ref, names []Listed, after uint64) (dots []Listed) {
-	if after < dotPosition {
-		dots = append(dots, Listed{dotPosition, ".", Entry{Inode: dir.Inode, Type: abi.S_IFDIR}})
-	}
-	if after < parentPosition && (len(names) == 0 || names[0].Position != parentPosition) {
-		up, _ := s.knownParent(n, dir)
-		dots = append(dots, Listed{parentPosition, "..", Entry{Inode: up.Inode, Type: abi.S_IFDIR}})
-	}
-	return dots
 }

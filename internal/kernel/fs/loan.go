@@ -145,6 +145,7 @@ func (r recallLoan) Deliver(n *node.Node, from node.ID) {
 	}
 }
 
+// borrow takes a loan in, and returns any earlier one of that shard.
 func (s *state) borrow(n *node.Node, home node.ID, b *borrowed) {
 	if len(s.borrowed) >= mostBorrowed {
 		for _, shard := range slices.SortedFunc(maps.Keys(s.borrowed), lender.compare) {
@@ -157,7 +158,7 @@ func (s *state) borrow(n *node.Node, home node.ID, b *borrowed) {
 }
 
 func (a lender) compare(b lender) int {
-	return cmp.Or(cmp.Compare(a.home, b.home), cmp.Compare(a.dir.Home, b.dir.Home), cmp.Compare(a.dir.Serial, b.dir.Serial))
+	return cmp.Or(cmp.Compare(a.home, b.home), compareInodes(a.dir, b.dir))
 }
 
 func (s *state) giveBack(n *node.Node, shard lender) {

@@ -20,8 +20,6 @@ func (c *chip) favour(dir Ref) {
 	}
 }
 
-func (p *Path) creating() action { return p.making(NewFile{Mode: abi.S_IFREG | 0o666}) }
-
 func TestAShortLivedFileCostsOneRoundTrip(t *testing.T) {
 	c := newChip(t, 16, nil, nil)
 	c.must(1, c.path("/tmp/d").mkdir())

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*lookupName)(nil), (*grantNames)(nil), recallName{}, recallDirectory{}) }
+func init() { codec.Register((*lookupName)(nil), (*grantNames)(nil)) }
 
 const (
 	// A class is granted if it has been left alone for calmClass, and has at most largestClass names
@@ -19,73 +19,7 @@ const (
 	// Failing that, a file's name is granted singly once it has been looked up so often. Most
 	// temporary files are removed before then, with nothing to recall.
 	oftenAsked = 4
-	// viewLimit bounds the names and directories that a kernel keeps.
-	viewLimit = 1 << 14
 )
-
-// A view is what this kernel is granted of one directory.
-type view struct {
-	classes uint64
-	// differences has, for a granted class, the names that are not as in the base.
-	differences map[uint8]map[string]Entry
-	names       map[string]Entry // granted singly
-	spread      bool             // a hint, which never becomes wrong
-}
-
-// view finds or makes the view of a directory, to which so much is about to be added.
-func (s *state) view(dir node.Name, weight int) *view {
-	if s.viewWeight += weight; s.viewWeight > viewLimit {
-		s.views, s.viewWeight = map[node.Name]*view{}, weight
-	}
-	v := s.views[dir]
-	if v == nil {
-		v = new(view)
-		s.views[dir] = v
-	}
-	return v
-}
-
-// What a kernel can know of a name without asking.
-type knowledge uint8
-
-const (
-	unknown  knowledge = iota
-	asInBase           // and if it is a file, its attributes and content are the base's too
-	known              // the entry goes with it
-)
-
-// peek looks a name up in what is homed here or granted.
-func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
-	if sh := s.shards.Look(dir.Inode); sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
-		switch sl := sh.slots.byName.Look(name); {
-		case sh.phase != inUse || sl != nil && (sl.line.Busy() || sl.loan != nil):
-			return Entry{}, unknown
-		case sl == nil || sl.inBase && !sl.shadow:
-			return Entry{}, asInBase
-		default:
-			return sl.entry, known
-		}
-	}
-	if b := s.loanOf(n, dir, name); b != nil && b.Name == name {
-		return b.Entry, known
-	} else if b != nil {
-		return Entry{}, known
-	}
-	v := s.views[dir.Inode]
-	if v == nil {
-		return Entry{}, unknown
-	}
-	if class := classOf(name); v.classes&(1<<class) != 0 {
-		if e, differs := v.differences[class][name]; differs {
-			return e, known
-		}
-		return Entry{}, asInBase
-	}
-	if e, granted := v.names[name]; granted {
-		return e, known
-	}
-	return Entry{}, unknown
-}
 
 // lookupWritable finds a name in a writable directory. It leaves ask ready for the next. What else is
 // wanted of the file comes along if it has the same home.
@@ -202,62 +136,4 @@ type grantNames struct {
 	Class       uint8 // the one among them that has Differences
 	Differences map[string]Entry
 	Attributes  *grantAttributes
-}
-
-func (g *grantNames) Install(n *node.Node) {
-	if g.Attributes != nil {
-		g.Attributes.Install(n)
-	}
-	if g.Classes == 0 && g.Name == "" {
-		return
-	}
-	v := part.Of(n).view(g.Dir, 1+len(g.Differences))
-	v.classes |= g.Classes
-	if len(g.Differences) > 0 {
-		if v.differences == nil {
-			v.differences = map[uint8]map[string]Entry{}
-		}
-		v.differences[g.Class] = g.Differences
-	}
-	if g.Name != "" {
-		if v.names == nil {
-			v.names = map[string]Entry{}
-		}
-		v.names[g.Name] = g.Entry
-	}
-}
-
-func (s *state) forgetName(dir node.Name, name string) {
-	if v := s.views[dir]; v != nil {
-		class := classOf(name)
-		v.classes &^= 1 << class
-		delete(v.differences, class)
-		delete(v.names, name)
-	}
-}
-
-// dropName gives up the grants of a name that this kernel is about to change, and reports whether it
-// is sure to hold none when the request arrives.
-func (s *state) dropName(dir Ref, name string) bool {
-	s.forgetName(dir.Inode, name)
-	return s.asking == 0
-}
-
-// recallName takes back a name and its class.
-type recallName struct {
-	Dir  node.Name
-	Name string
-}
-
-func (r recallName) Serve(t *node.Task) (any, error) {
-	part.Of(t.Node).forgetName(r.Dir, r.Name)
-	return nil, nil
-}
-
-// recallDirectory takes back all the names of a directory.
-type recallDirectory struct{ Dir node.Name }
-
-func (r recallDirectory) Serve(t *node.Task) (any, error) {
-	delete(part.Of(t.Node).views, r.Dir)
-	return nil, nil
 }

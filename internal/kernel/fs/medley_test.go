@@ -306,33 +306,6 @@ func (m *medley) rest() {
 	m.auditLoans()
 }
 
-// auditLoans checks, with no message under way, that each loan is known at both ends and that nobody waits for it.
-func (m *medley) auditLoans() {
-	lent, borrowed := 0, 0
-	for _, n := range m.Nodes {
-		borrowed += len(part.Of(n).borrowed)
-		for dir, sh := range part.Of(n).shards.Unordered() {
-			changing := 0
-			for _, c := range sh.classes {
-				changing += c.changing
-			}
-			for _, l := range sh.loans {
-				b := part.Of(m.Nodes[l.borrower]).borrowed[lender{dir, n.ID}]
-				if lent++; l.recalled || b == nil || b.First != l.slots[0].name {
-					m.t.Fatalf("kernel %d has lent %s (%+v), and its borrower has %+v", n.ID, l.slots[0].name, l, b)
-				}
-				changing -= len(l.slots)
-			}
-			if changing != 0 || sh.reclaiming != 0 || len(sh.claimed) != 0 {
-				m.t.Fatalf("a shard on kernel %d is not at rest: %+v", n.ID, sh)
-			}
-		}
-	}
-	if lent != borrowed {
-		m.t.Fatalf("%d names are lent, and %d borrowed", lent, borrowed)
-	}
-}
-
 func (m *medley) end() {
 	m.rest()
 	for _, dir := range m.dirs {

@@ -26,7 +26,7 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			return caps.Ticket{}, err
 		}
 		if created {
-			return p.root(t.Node, p.newRegular(), flags), nil
+			return p.ticket(t.Node, p.newRegular(), flags), nil
 		}
 		if ticket, err := p.openFound(t, flags); !p.stale(err) {
 			return ticket, err
@@ -103,15 +103,15 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	case kind == abi.S_IFREG && !p.found.Volume.computed():
 		return p.openRegular(t, flags)
 	case flags&abi.O_PATH != 0:
-		return p.root(t.Node, &handle{opened: p.opened()}, flags), nil
+		return p.ticket(t.Node, &handle{opened: p.opened()}, flags), nil
 	case kind == abi.S_IFDIR:
-		return p.root(t.Node, &listing{handle: handle{opened: p.opened()}, context: p.caller.Context}, flags), nil
+		return p.ticket(t.Node, &listing{handle: handle{opened: p.opened()}, context: p.caller.Context}, flags), nil
 	case kind == abi.S_IFLNK:
 		return caps.Ticket{}, abi.ELOOP
 	case kind == abi.S_IFREG && writes(flags):
 		return caps.Ticket{}, abi.EACCES
 	case kind == abi.S_IFREG:
-		return p.root(t.Node, &computed{handle: handle{opened: p.opened()}}, flags), nil
+		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}}, flags), nil
 	}
 	return p.openSpecial(t, flags)
 }
@@ -120,7 +120,8 @@ func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: 
 
 func (p *Path) newRegular() *regular { return &regular{handle: handle{opened: p.opened()}} }
 
-func (p *Path) root(n *node.Node, file caps.File, flags uint32) caps.Ticket {
+// ticket makes the capability of a file that has been opened.
+func (p *Path) ticket(n *node.Node, file caps.File, flags uint32) caps.Ticket {
 	return caps.NewRoot(n, file, flags, part.Of(n).knownPath(n, p.dir, p.name))
 }
 
@@ -145,7 +146,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 			return caps.Ticket{}, err
 		}
 	}
-	return p.root(n, p.newRegular(), flags), nil
+	return p.ticket(n, p.newRegular(), flags), nil
 }
 
 // reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.

@@ -1,8 +1,6 @@
 package fs
 
 import (
-	"strings"
-
 	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
@@ -10,24 +8,6 @@ import (
 )
 
 // The calls on a path that change nothing.
-
-// progress is what the longer calls remember, and the short ones need not allocate.
-type progress struct {
-	step    uint8
-	made    Ref
-	removed Entry // under a loan
-	second  node.Ask
-	open    opened
-	namer   Namer
-	backoff backoff
-}
-
-func (p *Path) progress() *progress {
-	if p.more == nil {
-		p.more = new(progress)
-	}
-	return p.more
-}
 
 // Stat describes the file.
 func (p *Path) Stat(t *node.Task) (abi.Stat, error) {
@@ -80,7 +60,7 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 		return p.found.Target, nil
 	}
 	m := p.progress()
-	if m.step == 0 {
+	if !m.followed {
 		link, err := p.link(t)
 		if err != nil || link.Path != "" {
 			return link.Path, err
@@ -90,29 +70,9 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 				return "", err
 			}
 		}
-		m.step++
+		m.followed = true
 	}
 	return m.open.path(t, &m.namer)
-}
-
-// path names an open file. A directory is followed through renames; any other file is said to be under
-// the name by which it was opened.
-func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
-	dir, name := o.Dir, o.Name
-	switch {
-	case o.Type == abi.S_IFDIR:
-		dir, name = o.Ref, ""
-	case name == "":
-		return o.Path, nil
-	}
-	path, err := namer.Step(t, dir)
-	switch {
-	case err == abi.ENOENT && o.Path != "":
-		return o.Path + " (deleted)", nil
-	case err != nil || name == "":
-		return path, err
-	}
-	return strings.TrimSuffix(path, "/") + "/" + name, nil
 }
 
 // Directory returns the directory that the path names, as chdir needs.

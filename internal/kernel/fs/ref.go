@@ -1,6 +1,9 @@
 package fs
 
 import (
+	"cmp"
+	"iter"
+
 	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/node"
@@ -61,6 +64,10 @@ func (v Volume) root() Ref { return Ref{v, v.baseInode(image.Root)} }
 func (r Ref) inBase() bool     { return r.Inode.Serial&baseBit != 0 }
 func (r Ref) isTop() bool      { return r.Volume.Kind == Shared && r.Inode.Serial&topBit != 0 }
 func (r Ref) node() image.Node { return image.Node(r.Inode.Serial) }
+
+func compareInodes(a, b node.Name) int {
+	return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Serial, b.Serial))
+}
 
 // number is st_ino.
 func (r Ref) number() uint64 {
@@ -139,4 +146,13 @@ func lookupTree(tree *image.Tree, dir Ref, name string) Entry {
 		return Entry{}
 	}
 	return baseEntry(dir.Volume, tree, at)
+}
+
+// children yields the names of a directory of an immutable tree, in the order of listing.
+func children(tree *image.Tree, dir image.Node) iter.Seq[image.Node] {
+	return func(yield func(image.Node) bool) {
+		first, count := tree.Children(dir)
+		for i := 0; i < count && yield(first+image.Node(i)); i++ {
+		}
+	}
 }

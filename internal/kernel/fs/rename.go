@@ -6,7 +6,6 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
 )
 
@@ -14,7 +13,7 @@ import (
 // one, which decides. The old name stays claimed, and so unseen, until the answer is back: nobody can
 // see both names, or neither.
 
-func init() { codec.Register((*moveFrom)(nil), (*moveTo)(nil), (*moveDirectory)(nil)) }
+func init() { codec.Register((*moveFrom)(nil), (*moveTo)(nil)) }
 
 // A move is what a rename is to do.
 type move struct {
@@ -68,19 +67,18 @@ func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 }
 
 func (p *Path) move(t *node.Task, what move) (replaced Entry, err error) {
-	const holdingMoves = 1
 	for m := p.progress(); ; p.ask = (node.Ask{}) {
 		if err := m.backoff.wait(t); err != nil {
 			return Entry{}, err
 		}
-		if m.step == holdingMoves {
+		if m.holdsMoves {
 			replaced, err = node.Do[Entry](t, &p.ask, movesHome(t.Node, p.dir.Volume), &moveDirectory{Move: what})
 		} else {
 			replaced, err = what.start(t, &p.ask)
 		}
 		switch err {
 		case errMoves:
-			m.step = holdingMoves
+			m.holdsMoves = true
 		case errBusy:
 			m.backoff.start(t.Node)
 		default:
@@ -148,8 +146,7 @@ func (r *moveFrom) step(t *node.Task) (Entry, error) {
 
 // compare orders the new name against the old.
 func (m *move) compare() int {
-	to, from := m.To.Dir.Inode, m.From.Dir.Inode
-	return cmp.Or(cmp.Compare(to.Home, from.Home), cmp.Compare(to.Serial, from.Serial), cmp.Compare(m.To.Name, m.From.Name))
+	return cmp.Or(compareInodes(m.To.Dir.Inode, m.From.Dir.Inode), cmp.Compare(m.To.Name, m.From.Name))
 }
 
 func (m *move) changesParent() bool { return m.From.Dir != m.To.Dir }
@@ -264,83 +261,4 @@ func reparent(t *node.Task, ask *node.Ask, moved Entry, to place) error {
 		return err
 	}
 	return nil // it can be gone only if its job has ended
-}
-
-func movesHome(n *node.Node, v Volume) node.ID {
-	if v.Kind == Job {
-		return v.Anchor
-	}
-	return top(n, rootHome).Inode.Home
-}
-
-// moveDirectory is a rename that gives a directory another parent. Two of those could make a cycle
-// between them, so in one volume they go one at a time, as on Linux. What is above a directory then
-// stays so.
-type moveDirectory struct {
-	Move move
-
-	line     *coherence.Line
-	from, to climb
-	move     node.Ask
-}
-
-func (r *moveDirectory) Serve(t *node.Task) (any, error) {
-	if s, v := part.Of(t.Node), r.Move.From.Dir.Volume; r.line == nil {
-		if r.line = s.sharedMoves; v.Kind == Job {
-			job := s.job(t.Node, v)
-			if job == nil {
-				return nil, abi.ENOENT
-			}
-			r.line = job.moves
-		}
-	}
-	replaced, err := r.step(t)
-	if err != node.ErrWait {
-		r.line.Unlock(t)
-	}
-	return replaced, err
-}
-
-func (r *moveDirectory) step(t *node.Task) (Entry, error) {
-	m := &r.Move
-	if err := r.line.Lock(t); err != nil {
-		return Entry{}, err
-	}
-	if err := r.from.step(t, m.From.Dir); err != nil {
-		return Entry{}, err
-	}
-	if err := r.to.step(t, m.To.Dir); err != nil {
-		return Entry{}, err
-	}
-	m.AboveFrom, m.AboveTo = r.from.passed, r.to.passed
-	return m.start(t, &r.move)
-}
-
-// deepest keeps a climb within a message.
-const deepest = 1 << 20
-
-// A climb lists a directory and those above it in its volume.
-type climb struct {
-	passed []node.Name
-	ask    node.Ask
-}
-
-func (c *climb) step(t *node.Task, dir Ref) error {
-	if c.passed == nil {
-		c.passed = []node.Name{dir.Inode}
-	}
-	for s := part.Of(t.Node); ; {
-		dir.Inode = c.passed[len(c.passed)-1]
-		if _, isTop := s.mountPoint(t.Node, dir); isTop {
-			return nil
-		}
-		if len(c.passed) > deepest {
-			return abi.ELOOP
-		}
-		up, err := s.lookupWritable(t, &c.ask, dir, "..", wantName)
-		if err != nil {
-			return err
-		}
-		c.passed = append(c.passed, up.Inode)
-	}
 }

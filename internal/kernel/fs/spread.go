@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 )
 
@@ -50,6 +49,11 @@ func stem(name string) string {
 
 func shardHome(n *node.Node, dir Ref, index int) node.ID {
 	return node.ID((int(dir.Inode.Home) + index*n.Kernels()/shardCount(n)) % n.Kernels())
+}
+
+// hasShare reports whether a name of the directory belongs in this shard.
+func (sh *shard) hasShare(n *node.Node, name string) bool {
+	return !sh.spread || shardHome(n, sh.dir, shardIndex(n, name)) == n.ID
 }
 
 // shardHomes are the kernels that hold the names of a directory.
@@ -162,9 +166,8 @@ func (sh *shard) deal(n *node.Node) []*adoptShard {
 	}
 	if sh.dir.inBase() {
 		tree := part.Of(n).tree(n, sh.dir.Volume)
-		first, children := tree.Children(sh.dir.node())
-		for i := range image.Node(children) {
-			shares[shardIndex(n, tree.Name(first+i))].InBase++
+		for child := range children(tree, sh.dir.node()) {
+			shares[shardIndex(n, tree.Name(child))].InBase++
 		}
 	}
 	for sl := range sh.differences {

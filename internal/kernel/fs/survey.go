@@ -145,10 +145,9 @@ func (r *surveyFile) noteMissing(n *node.Node) {
 		return
 	}
 	tree := part.Of(n).tree(n, r.Was.Volume)
-	first, children := tree.Children(r.Was.node())
-	for i := range image.Node(children) {
-		if !r.present[first+i] {
-			r.remove(tree, first+i)
+	for child := range children(tree, r.Was.node()) {
+		if !r.present[child] {
+			r.remove(tree, child)
 		}
 	}
 }
@@ -159,8 +158,7 @@ func (r *surveyFile) remove(tree *image.Tree, at image.Node) {
 }
 
 func (r *surveyFile) removeBeneath(tree *image.Tree, at image.Node) {
-	first, children := tree.Children(at)
-	for i := range image.Node(children) {
-		r.remove(tree, first+i)
+	for child := range children(tree, at) {
+		r.remove(tree, child)
 	}
 }

@@ -50,6 +50,25 @@ type Path struct {
 	more *progress
 }
 
+// progress is what the longer calls remember, and the short ones need not allocate.
+type progress struct {
+	made       Ref
+	removed    Entry // under a loan
+	second     node.Ask
+	open       opened // where a link of /proc leads
+	namer      Namer
+	backoff    backoff
+	followed   bool // open is set
+	holdsMoves bool // the rename has met errMoves
+}
+
+func (p *Path) progress() *progress {
+	if p.more == nil {
+		p.more = new(progress)
+	}
+	return p.more
+}
+
 type stage uint8
 
 const (

@@ -5,43 +5,10 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
-	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
-// The calls on a path that change an inode or one name.
-
-// Edit changes the file's inode.
-func (p *Path) Edit(t *node.Task, e Edit) error {
-	for {
-		if err := p.find(t, wantName); err != nil {
-			return err
-		}
-		if err := p.mayEdit(e); err != nil {
-			return err
-		}
-		var err error
-		if p.via != (caps.Cap{}) {
-			_, err = caps.DoCap[any](t, &p.ask, p.via, &EditOpen{Edit: e, ByPath: true})
-		} else {
-			_, err = edit[any](t, &p.ask, p.found.Ref, e)
-		}
-		if !p.stale(err) {
-			return err
-		}
-	}
-}
-
-func (p *Path) mayEdit(e Edit) error {
-	_, resize := e.(Resize)
-	switch {
-	case resize && p.found.Type == abi.S_IFDIR:
-		return abi.EISDIR
-	case resize && p.found.Type != abi.S_IFREG:
-		return abi.EINVAL
-	}
-	return nil
-}
+// The calls on a path that make a name.
 
 // NewFile describes a file to Make.
 type NewFile struct {
@@ -160,81 +127,6 @@ func (p *Path) makeFile(n *node.Node, file NewFile) error {
 // parentEntry is the ".." of a directory that is called name in dir.
 func parentEntry(dir Ref, name string) Entry {
 	return Entry{dir.Inode, abi.S_IFDIR, strings.Clone(name)}
-}
-
-// Remove removes a name: a directory's, or any other file's.
-func (p *Path) Remove(t *node.Task, isDir bool) error {
-	if err := p.parent(t); err != nil {
-		return err
-	}
-	if p.namesNoEntry() {
-		return refuseRemoval(p.name, isDir)
-	}
-	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
-		return p.refuseUnlink(t, isDir)
-	}
-	m := p.progress()
-	if !isDir && !p.ask.Begun() && !m.removed.exists() {
-		m.removed = part.Of(t.Node).removeBorrowed(t.Node, p.dir, p.name)
-	}
-	if m.removed.exists() {
-		return dropLink(t, &m.second, p.dir.Volume.node(m.removed))
-	}
-	for {
-		if err := m.backoff.wait(t); err != nil {
-			return err
-		}
-		old, err := changePlace[Entry](t, &p.ask, p.dir, p.name,
-			func(at place) node.Request { return &removeName{At: at, IsDir: isDir} })
-		switch err {
-		case nil:
-			return dropLink(t, &m.second, p.dir.Volume.node(old))
-		case errBusy:
-			p.ask = node.Ask{}
-			m.backoff.start(t.Node)
-		default:
-			return err
-		}
-	}
-}
-
-func refuseRemoval(name string, isDir bool) error {
-	switch {
-	case !isDir:
-		return abi.EISDIR
-	case name == ".":
-		return abi.EINVAL
-	case name == "..":
-		return abi.ENOTEMPTY
-	}
-	return abi.EBUSY
-}
-
-// refuseUnlink finds the error for a name that cannot be removed whatever it stands for.
-func (p *Path) refuseUnlink(t *node.Task, isDir bool) error {
-	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
-	switch {
-	case err != nil:
-		return err
-	case found.Type == 0:
-		return abi.ENOENT
-	case found.Type == abi.S_IFDIR && !isDir:
-		return abi.EISDIR
-	case !p.dir.Volume.writable():
-		return abi.EROFS
-	}
-	return abi.ENOTDIR
-}
-
-// dropLink tells a file that it has lost a name. A directory knows already.
-func dropLink(t *node.Task, ask *node.Ask, file Node) error {
-	if file.Type == 0 || file.Type == abi.S_IFDIR {
-		return nil
-	}
-	if _, err := edit[any](t, ask, file.Ref, addLinks{-1}); err == node.ErrWait {
-		return err
-	}
-	return nil
 }
 
 // Link gives the file another name. The link is counted first, so that it is never counted too low.

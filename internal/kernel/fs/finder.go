@@ -1,0 +1,57 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// A finder is what a lookup remembers while it waits.
+type finder struct {
+	ask   node.Ask
+	query *Query
+}
+
+// lookup finds one name in any directory. What is not there is no error, but a Node without a Type.
+func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (Node, error) {
+	n, s := t.Node, part.Of(t.Node)
+	switch {
+	case name == "." || name == "":
+		return directory(dir), nil
+	case len(name) > abi.NAME_MAX:
+		return Node{}, abi.ENAMETOOLONG
+	case name == "..":
+		if up, ok := s.mountPoint(n, dir); ok {
+			return up, nil
+		}
+	case !dir.Volume.writable():
+		if root, ok := s.mounted(n, &c.Context, dir, name); ok {
+			return root, nil
+		}
+	}
+	var e Entry
+	var err error
+	switch v := dir.Volume; {
+	case v.writable():
+		e, err = s.lookupWritable(t, &f.ask, dir, name, w)
+	case v.computed():
+		e, err = providers[v.Kind].Lookup(t, f.begin(c), dir.Inode.Serial, name)
+		f.end(err)
+	case dir.Inode != madeUpVar.Inode:
+		e = lookupTree(s.tree(n, v), dir, name)
+	}
+	return dir.Volume.node(e), err
+}
+
+// begin and end go around each step of a call of a Provider.
+func (f *finder) begin(c *Caller) *Query {
+	if f.query == nil {
+		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files}
+	}
+	return f.query
+}
+
+func (f *finder) end(err error) {
+	if err != node.ErrWait {
+		f.query = nil
+	}
+}

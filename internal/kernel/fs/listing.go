@@ -1,0 +1,125 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*listing)(nil), (*List)(nil)) }
+
+// listing is an open directory.
+type listing struct {
+	handle
+	context Context
+	// ahead is what follows the position from, as it was a moment ago.
+	ahead page
+	from  uint64
+}
+
+func (l *listing) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
+
+func (l *listing) Read(*node.Task, *caps.Call, int) ([]byte, error) { return nil, abi.EISDIR }
+
+// List is the Operation of getdents64. Its answer is at most Size bytes of records, a []byte.
+type List struct {
+	Size int
+
+	query   Query
+	waiting bool
+}
+
+// Apply implements caps.Operation.
+func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
+	l, ok := d.File().(*listing)
+	switch {
+	case d.Flags&abi.O_PATH != 0, ok && !d.Cap.Rights.Has(caps.MayRead):
+		return nil, abi.EBADF
+	case !ok:
+		return nil, abi.ENOTDIR
+	}
+	if err := d.Position.Lock(t); err != nil {
+		return nil, err
+	}
+	after := uint64(d.Offset)
+	if after == 0 || after != l.from || len(l.ahead.Names) == 0 && l.ahead.More || op.waiting {
+		ahead, err := op.next(t, l, after)
+		if op.waiting = err == node.ErrWait; op.waiting {
+			return nil, err
+		} else if err != nil {
+			d.Position.Unlock(t)
+			return nil, err
+		}
+		l.ahead, l.from = ahead, after
+	}
+	defer d.Position.Unlock(t)
+	records := l.take(op.Size)
+	if d.Offset = int64(l.from); records == nil && len(l.ahead.Names) > 0 {
+		return nil, abi.EINVAL
+	}
+	return records, nil
+}
+
+// take lays out as many names as fit.
+func (l *listing) take(size int) (records []byte) {
+	for len(l.ahead.Names) > 0 && len(records)+abi.DirentSize(l.ahead.Names[0].Name) <= size {
+		next := l.ahead.Names[0]
+		number := Ref{l.opened.Volume, next.Entry.Inode}.number()
+		records = abi.AppendDirent(records, number, next.Position, next.Entry.Type, next.Name)
+		l.ahead.Names, l.from = l.ahead.Names[1:], next.Position
+	}
+	return records
+}
+
+func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error) {
+	n, s, dir := t.Node, part.Of(t.Node), l.opened.Ref
+	switch {
+	case dir.Volume.writable():
+		p, err = s.listWritable(t, &op.query.Round, dir, after)
+	case dir.Volume.computed():
+		p.Names, err = providers[dir.Volume.Kind].List(t, &op.query, dir.Inode.Serial)
+		for i := range p.Names {
+			p.Names[i].Position = firstChild + uint64(i)
+		}
+		p.Names = p.Names[min(max(after, parentPosition)-parentPosition, uint64(len(p.Names))):]
+	case dir != madeUpVar:
+		p.addTree(s.tree(n, dir.Volume), dir, after, func(name string, e Entry) Entry {
+			if _, hidden := s.mounted(n, &l.context, dir, name); hidden {
+				return Entry{}
+			}
+			return e
+		})
+	}
+	if err != nil {
+		return page{}, err
+	}
+	if !dir.Volume.writable() && !p.More {
+		p.Names = append(p.Names, s.listMounts(n, &l.context, dir, after)...)
+	}
+	p.Names = slices.Insert(p.Names, 0, s.listDots(n, dir, p.Names, after)...)
+	return p, nil
+}
+
+func (s *state) listMounts(n *node.Node, c *Context, dir Ref, after uint64) (names []Listed) {
+	for i, name := range mountNames {
+		if root, ok := s.mounted(n, c, dir, name); ok && firstAdded+uint64(i) > after {
+			names = append(names, Listed{firstAdded + uint64(i), name, Entry{Inode: root.Inode, Type: abi.S_IFDIR}})
+		}
+	}
+	return names
+}
+
+// listDots returns those of "." and ".." that belong before names.
+func (s *state) listDots(n *node.Node, dir Ref, names []Listed, after uint64) (dots []Listed) {
+	if after < dotPosition {
+		dots = append(dots, Listed{dotPosition, ".", Entry{Inode: dir.Inode, Type: abi.S_IFDIR}})
+	}
+	if after < parentPosition && (len(names) == 0 || names[0].Position != parentPosition) {
+		up, _ := s.knownParent(n, dir)
+		dots = append(dots, Listed{parentPosition, "..", Entry{Inode: up.Inode, Type: abi.S_IFDIR}})
+	}
+	return dots
+}

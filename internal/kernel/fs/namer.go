@@ -1,0 +1,94 @@
+package fs
+
+import (
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// From a directory or an open file back to its path.
+
+// A Namer finds the path of a directory, by following ".." to the root. Its zero value is ready.
+type Namer struct {
+	finder finder
+	begun  bool
+	at     Ref
+	path   string
+}
+
+// Step returns the path. It fails with ENOENT if the directory has been removed.
+func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
+	if !m.begun {
+		m.begun, m.at = true, dir
+	}
+	for m.at != (Ref{}) {
+		up, err := m.finder.lookup(t, new(Caller), m.at, "..", wantName)
+		switch {
+		case err != nil:
+			return "", err
+		case up.Type == 0:
+			return "", abi.ENOENT
+		case len(up.Target)+len(m.path)+1 >= abi.PATH_MAX:
+			return "", abi.ENAMETOOLONG
+		}
+		m.at, m.path = up.Ref, "/"+up.Target+m.path
+	}
+	if m.path == "" {
+		return "/", nil
+	}
+	return m.path, nil
+}
+
+// knownPath is the path of a name, as far up as this kernel knows it without asking.
+func (s *state) knownPath(n *node.Node, dir Ref, name string) string {
+	var names [32]string
+	first := len(names) - 1
+	names[first] = name
+	for dir != (Ref{}) && first > 1 {
+		up, ok := s.knownParent(n, dir)
+		if !ok {
+			break
+		}
+		first--
+		dir, names[first] = up.Ref, up.Target
+	}
+	if first--; dir != (Ref{}) {
+		names[first] = "..."
+	}
+	return strings.Join(names[first:], "/")
+}
+
+func (s *state) knownParent(n *node.Node, dir Ref) (Node, bool) {
+	if up, ok := s.mountPoint(n, dir); ok || dir.Volume.computed() {
+		return up, ok
+	}
+	e, how := Entry{}, asInBase
+	if dir.Volume.writable() {
+		e, how = s.peek(n, dir, "..")
+	}
+	if how == asInBase && (dir.inBase() || dir.Volume.Kind == Image) {
+		e = lookupTree(s.tree(n, dir.Volume), dir, "..")
+	}
+	return dir.Volume.node(e), e.exists()
+}
+
+// path names an open file. A directory is followed through renames; any other file is said to be under
+// the name by which it was opened.
+func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
+	dir, name := o.Dir, o.Name
+	switch {
+	case o.Type == abi.S_IFDIR:
+		dir, name = o.Ref, ""
+	case name == "":
+		return o.Path, nil
+	}
+	path, err := namer.Step(t, dir)
+	switch {
+	case err == abi.ENOENT && o.Path != "":
+		return o.Path + " (deleted)", nil
+	case err != nil || name == "":
+		return path, err
+	}
+	return strings.TrimSuffix(path, "/") + "/" + name, nil
+}

@@ -1,0 +1,82 @@
+package fs
+
+import (
+	"path"
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
+)
+
+// Single races that once went wrong.
+
+func TestANameThatWasSeenToMoveIsNotListed(t *testing.T) {
+	c := newChip(t, 4, nil, nil)
+	c.must(1, c.path("/tmp/from").mkdir())
+	c.must(2, c.path("/tmp/to").mkdir())
+	c.must(1, c.path("/tmp/from/x").creating())
+	from, to := c.directory("/tmp/from"), c.directory("/tmp/to")
+	open := c.must(3, c.path("/tmp/from").opening(abi.O_RDONLY)).(caps.Ticket)
+
+	c.Held[nodetest.Link{From: 2, To: 1}] = true
+	c.Start(0, c.path("x").in(from).renaming(c.path("x").in(to), 0))
+	c.Settle()
+	c.must(3, step(c.path("x").in(to).Stat))
+	listing := c.Start(3, using(open, &List{Size: 4096}))
+	c.Settle()
+	clear(c.Held)
+	c.Settle()
+	if records, _ := listing.Answer.([]byte); len(namesIn(records)) != 2 {
+		t.Errorf("the directory that it left lists as %q", namesIn(records))
+	}
+}
+
+// The rename holds a directory's only name and wants the directory's own, which rmdir holds. Both give way, and on a
+// slow chip both wake in the same window.
+func TestCallsThatGiveWayToEachOtherEnd(t *testing.T) {
+	c := newChip(t, 3, nil, nil)
+	parent := c.must(1, c.path("/tmp/p").mkdir()).(Ref)
+	dir := c.must(2, c.path("/tmp/p/d").mkdir()).(Ref)
+	c.must(2, c.path("/tmp/p/d/x").creating())
+	c.try(1, c.path("d").in(parent).removing(true)) // which leaves no grant to recall
+	renaming := c.Start(2, c.path("x").in(dir).renaming(c.path("d").in(parent), abi.RENAME_NOREPLACE))
+	removing := c.Start(1, c.path("d").in(parent).removing(true))
+	for range 100 {
+		c.Settle()
+		c.pass(5 * node.Millisecond)
+	}
+	if renaming.Err != abi.EEXIST || removing.Err != abi.ENOTEMPTY {
+		t.Errorf("rename: %v; rmdir: %v", renaming.Err, removing.Err)
+	}
+}
+
+// The home counts two subdirectories, and is spread. They are removed at another shard, whose -2 is heard first
+// only if the home's own poll has to wait, as it does for a loan.
+func TestASpreadDirectoryCountsItsLinks(t *testing.T) {
+	c := newChip(t, 3, nil, nil)
+	dir := c.must(0, c.path("/tmp/d").mkdir()).(Ref)
+	var names [3][]string // by shard
+	for _, name := range numbered("/tmp/d/%d", 30) {
+		i := shardIndex(c.Nodes[0], path.Base(name))
+		names[i] = append(names[i], name)
+	}
+	c.must(0, c.path(names[1][0]).mkdir())
+	c.must(0, c.path(names[1][1]).mkdir())
+	c.spread(dir)
+	c.Settle()
+	c.must(0, c.path(names[1][0]).removing(true))
+	c.must(0, c.path(names[1][1]).removing(true))
+	c.favour(dir)
+	c.must(2, c.path(names[0][0]).creating())
+
+	c.Held[nodetest.Link{From: 2, To: 0}] = true
+	c.Start(0, step(c.path("/tmp/d").Stat))
+	c.Settle()
+	clear(c.Held)
+	c.Settle()
+	if links := c.stat(1, "/tmp/d").Nlink; links != 2 {
+		t.Errorf("a directory with no subdirectory has %d links", links)
+	}
+}

@@ -1,0 +1,81 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// Remove removes a name: a directory's, or any other file's.
+func (p *Path) Remove(t *node.Task, isDir bool) error {
+	if err := p.parent(t); err != nil {
+		return err
+	}
+	if p.namesNoEntry() {
+		return refuseRemoval(p.name, isDir)
+	}
+	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
+		return p.refuseUnlink(t, isDir)
+	}
+	m := p.progress()
+	if !isDir && !p.ask.Begun() && !m.removed.exists() {
+		m.removed = part.Of(t.Node).removeBorrowed(t.Node, p.dir, p.name)
+	}
+	if m.removed.exists() {
+		return dropLink(t, &m.second, p.dir.Volume.node(m.removed))
+	}
+	for {
+		if err := m.backoff.wait(t); err != nil {
+			return err
+		}
+		old, err := changePlace[Entry](t, &p.ask, p.dir, p.name,
+			func(at place) node.Request { return &removeName{At: at, IsDir: isDir} })
+		switch err {
+		case nil:
+			return dropLink(t, &m.second, p.dir.Volume.node(old))
+		case errBusy:
+			p.ask = node.Ask{}
+			m.backoff.start(t.Node)
+		default:
+			return err
+		}
+	}
+}
+
+func refuseRemoval(name string, isDir bool) error {
+	switch {
+	case !isDir:
+		return abi.EISDIR
+	case name == ".":
+		return abi.EINVAL
+	case name == "..":
+		return abi.ENOTEMPTY
+	}
+	return abi.EBUSY
+}
+
+// refuseUnlink finds the error for a name that cannot be removed whatever it stands for.
+func (p *Path) refuseUnlink(t *node.Task, isDir bool) error {
+	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
+	switch {
+	case err != nil:
+		return err
+	case found.Type == 0:
+		return abi.ENOENT
+	case found.Type == abi.S_IFDIR && !isDir:
+		return abi.EISDIR
+	case !p.dir.Volume.writable():
+		return abi.EROFS
+	}
+	return abi.ENOTDIR
+}
+
+// dropLink tells a file that it has lost a name. A directory knows already.
+func dropLink(t *node.Task, ask *node.Ask, file Node) error {
+	if file.Type == 0 || file.Type == abi.S_IFDIR {
+		return nil
+	}
+	if _, err := edit[any](t, ask, file.Ref, addLinks{-1}); err == node.ErrWait {
+		return err
+	}
+	return nil
+}

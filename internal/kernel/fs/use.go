@@ -1,0 +1,100 @@
+package fs
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// What keeps an open file alive.
+
+func init() { codec.Register(pin{}, stillOpen{}) }
+
+// A use is how often another kernel's file is open here.
+//
+// Invariant: while it is open, this kernel is among the holders of its line or among its users. The pin
+// that makes it a user goes ahead of whatever ends the grant, on the same channel.
+type use struct {
+	opens  int32
+	pinned bool
+}
+
+func (s *state) dropAttributes(n *node.Node, name node.Name) {
+	if s.forgetAttributes(name) {
+		n.Tell(name.Home, pin{name, true})
+	}
+}
+
+// forgetAttributes ends a grant, and reports whether the home must now be sent a pin.
+func (s *state) forgetAttributes(name node.Name) bool {
+	delete(s.attributes, name)
+	s.contentBytes -= len(s.contents[name])
+	delete(s.contents, name)
+	u, open := s.uses[name]
+	if open {
+		s.uses[name] = use{u.opens, true}
+	}
+	return open && !u.pinned
+}
+
+// hold keeps a file alive until letGo. Without a grant it may be too late for that, which the next
+// request to its home will show.
+func (s *state) hold(n *node.Node, r Ref) {
+	switch {
+	case !r.Volume.writable() || r.inBase():
+	case r.Inode.Home == n.ID:
+		if in := s.inodes.Get(r.Inode); in != nil {
+			in.opens++
+		}
+	default:
+		u := s.uses[r.Inode]
+		u.opens++
+		s.uses[r.Inode] = u
+		if _, granted := s.attributes[r.Inode]; !granted {
+			s.dropAttributes(n, r.Inode)
+		}
+	}
+}
+
+func (s *state) letGo(n *node.Node, r Ref) {
+	switch u := s.uses[r.Inode]; {
+	case !r.Volume.writable() || r.inBase():
+	case r.Inode.Home == n.ID:
+		if in := s.inodes.Get(r.Inode); in != nil {
+			in.opens--
+			s.reap(n, r.Inode, in)
+		}
+	case u.opens > 1:
+		s.uses[r.Inode] = use{u.opens - 1, u.pinned}
+	default:
+		delete(s.uses, r.Inode)
+		if u.pinned {
+			n.Tell(r.Inode.Home, pin{r.Inode, false})
+		}
+	}
+}
+
+// pin tells an inode that the sender has become one of its users, or has ceased to be.
+type pin struct {
+	Inode node.Name
+	Open  bool
+}
+
+func (p pin) Deliver(n *node.Node, from node.ID) {
+	s := part.Of(n)
+	switch in := s.inodes.Get(p.Inode); {
+	case in == nil:
+	case p.Open:
+		in.users.Add(from)
+	default:
+		in.users.Remove(from)
+		s.reap(n, p.Inode, in)
+	}
+}
+
+// stillOpen is a pin that needs no message of its own, since it answers a recall.
+type stillOpen struct {
+	Inode node.Name
+	User  node.ID
+}
+
+func (o stillOpen) Install(n *node.Node) { pin{o.Inode, true}.Deliver(n, o.User) }
