@@ -68,3 +68,22 @@ times before compression made 7.5 KB of it. Pages now go as the 64-byte lines in
 (`vm/parcel.go`): 13 KB, and 4.5 KB compressed. A process that hops between two of three kernels on demand, with its three commits, took
 1,160 µs of CPU a hop before this and 460 µs after, on a shared host; cheaper commits, made at the same time, are part of that. About 170 µs of
 the 460 is kernel code. A forced move has that and one commit, which it shares with whatever else arrives.
+
+## A process that only calls one other kernel
+`head -c 100000 file | while read line; ...` took 1 s under qemu-user, and 40 s or more here. A pipe stays where it was made, the reader is
+placed elsewhere as any child of a pipeline is, and a shell reads a byte at a time: a round trip for each. `ls -l` of 30,000 files that
+were made on another kernel was as bad. Reading ahead would be wrong, since the shell leaves the rest for its children. So the process
+goes to the object (`sched/streak.go`): after 256 calls in close succession to one kernel, and one more for each page that it has, it asks
+that kernel for room. Only an idle kernel gives it, so processes that share a log cannot pile up at its home.
+
+| 16 kernels, on a host shared at a load of 70 or more | bash's loop between two pipes, four runs | migrations |
+|---|---|--:|
+| as it was | 39 to 47 s | 8 |
+| drawn to the callee | 12 to 20 s | 853 |
+| and only if most of its reads and writes go there | 18 to 22 s | 848 |
+| drawn, and left there for a second | 1 s or less | 12 |
+
+The third row was a wrong guess: that it went to and fro between two pipes. Both had one home, and the balancer sent it away each time that it had woken
+`wc`. `ls -l` went from 10 s to 1. `build --quick` on 32 kernels, both versions side by side, took 90.5 s before and 88.9 after, with 969 and 1,001 migrations.
+
+It does nothing for calls that go to many kernels in turn, such as `rm` of files in a directory that has been spread.

@@ -96,3 +96,18 @@ CHIP_CASE(threads_that_fight_come_together) {
     }
     printf("together after %ld ms\n", (now_ns() - start) / 1000000);
 }
+
+/* As a shell does with the lines of a pipe. It fails by never arriving. */
+CHIP_CASE(reader_of_bytes_goes_to_its_pipe) {
+    int ends[2];
+    char byte;
+    on_cpu(0);
+    OK(pipe(ends));
+    int home = sched_getcpu();
+    on_cpu(1);
+    on_any_cpu();
+    for (unsigned char n = 0; sched_getcpu() != home; n++) {
+        CHECK_EQ(write(ends[1], &n, 1), 1);
+        CHECK(read(ends[0], &byte, 1) == 1 && (unsigned char)byte == n);
+    }
+}

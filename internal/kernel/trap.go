@@ -82,7 +82,7 @@ func (k *Kernel) start(t *proc.Thread, first trap) {
 	switch {
 	case t.Task.Busy():
 		if t.Task.Crossed {
-			k.sched.Stalled(t)
+			k.sched.Stalled(t, tr.calling)
 		}
 		k.table.Current = nil
 	case t.Gone():

@@ -88,7 +88,9 @@ func (t *Task) ask(to ID, r Request) *question {
 	q := &question{task: t, to: to, serial: name.Serial}
 	n.asked[q.serial] = q
 	t.open = append(t.open, q)
-	t.Crossed = t.Crossed || to != n.ID
+	if to != n.ID {
+		t.Crossed, t.Asked = true, to
+	}
 	n.pose(to, name, r, t.interrupted)
 	return q
 }

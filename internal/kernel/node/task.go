@@ -26,6 +26,8 @@ type Task struct {
 	From ID
 	// Crossed is set once the task has had to wait for another kernel.
 	Crossed bool
+	// Asked is the other kernel that it last sent a request to.
+	Asked ID
 
 	request     Request // nil when there is nothing to do
 	question    Name    // whom to answer, if anyone

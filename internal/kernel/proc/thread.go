@@ -27,7 +27,7 @@ type Context struct {
 	// Needs are the extensions that it has been seen to use.
 	Needs riscv.Extensions
 	Ticks uint64
-	// Truce is the time until which the balancer leaves it where it went to stop a fight.
+	// Truce is the time until which the balancer leaves it where it went to stop a fight, or a streak of calls.
 	Truce int64
 	// Observer is the client that is told of its events, or 0.
 	Observer machine.Peer
@@ -94,6 +94,9 @@ type Plans struct {
 	Came int64
 	// Stalled is Ticks when it last waited for another kernel.
 	Stalled uint64
+	// Streak counts its calls in close succession that have waited for Callee.
+	Streak uint64
+	Callee node.ID
 	// FileCalls counts its reads and writes since it came here.
 	FileCalls uint64
 	// Yields counts its yields in a row, the last when Ticks was LastYield.

@@ -38,6 +38,7 @@ const (
 	forbidden
 	crowded
 	fighting
+	drawn
 )
 
 // Step returns ErrWait, or nil with the thread either Gone or fit to run here.
@@ -66,6 +67,9 @@ func (d *Departure) Step(t *proc.Thread) error {
 		if err != nil && d.reason == forbidden {
 			d.retry = n.Now() + retryAfter
 		}
+		if err == nil && d.reason == drawn {
+			t.Truce = n.Now() + drawnTruce
+		}
 		t.Plans.Gathering, d.reason = err == nil && d.reason == fighting, staying
 	}
 }
@@ -91,6 +95,9 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 		s.settle(t)
 	} else if found && t.MayRunOn(n, to) {
 		d.reason, d.wish.affinity = fighting, node.Set{to}
+	} else if isDrawn(t) {
+		t.Plans.Streak++ // so that it asks once
+		d.reason, d.wish = drawn, wish{affinity: node.Set{t.Plans.Callee}, load: onlyIfIdle, mostMoved: mostMovedToBalance, patience: placePatience}
 	}
 }
 

@@ -58,8 +58,13 @@ func (s *Scheduler) BeginWindow() {
 // EndWindowInputs is called for each entry, after its messages, which may be what a spinner waits for.
 func (s *Scheduler) EndWindowInputs() { s.naps.WakeAll() }
 
-// Stalled notes that a thread has begun to wait for another kernel.
-func (s *Scheduler) Stalled(t *proc.Thread) { s.stalled, t.Plans.Stalled = s.node.Now(), t.Ticks }
+// Stalled notes that a thread has begun to wait for another kernel, in a call or else in a fault.
+func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
+	if calling {
+		extendStreak(t)
+	}
+	s.stalled, t.Plans.Stalled = s.node.Now(), t.Ticks
+}
 
 // Fetching notes that a thread has begun to wait for a page, or has stopped.
 func (s *Scheduler) Fetching(begun bool) {
