@@ -27,6 +27,8 @@ func (s *state) atHome(from uint8, m message) {
 		s.edit(m)
 	case askOffer:
 		s.offer(m)
+	case withdrawOffer:
+		s.withdrawOffer(m)
 	case takenUp:
 		s.takenUp(from, m)
 	case errand:
@@ -110,9 +112,8 @@ func (s *state) acquire(r message) {
 		s.parked.push(r)
 	case offered && r.who == nobody:
 	case offered:
-		if s.parked.push(r); !s.busy() {
-			s.withdraw()
-		}
+		r.kind, r.keeps = withdrawOffer, r.keeps && s.variant == KeepPastWithdrawal
+		s.withdrawOffer(r)
 	case r.who != nobody || s.line[0].kind == none: // a guess is not worth a place in a queue
 		s.line.push(r)
 	}
@@ -285,6 +286,20 @@ func (s *state) offer(r message) {
 		own.demote(shared)
 		s.offered |= 1 << r.from
 		s.send(home, r.from, message{kind: offerGrant, level: own.mapping, tenure: s.tenure, latest: own.latest})
+	}
+}
+
+// withdrawOffer is a request for the page that first needs a turn on the arena, even if another has by then withdrawn the offer.
+func (s *state) withdrawOffer(r message) {
+	switch {
+	case s.busy():
+		s.parked.push(r)
+	case s.offered != 0:
+		s.parked.push(r)
+		s.withdraw()
+	default:
+		r.kind = acquire
+		s.acquire(r)
 	}
 }
 

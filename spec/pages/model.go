@@ -12,7 +12,7 @@
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
 // steps.go says what may happen. home.go, holder.go and errand.go say what the kernels then do, under the names
-// that vm has in acquire.go, recall.go, handover.go, follow.go, consign.go, change.go, reclaim.go, release.go,
+// that vm has in acquire.go, recall.go, handover.go, surrender.go, consign.go, edit.go, reclaim.go, release.go,
 // offer.go, vacancy.go, futex.go, arena.go and errand.go. Not modelled:
 //   - the time of a hold or a stake, which only delays a recall as a pin does;
 //   - ranges of several pages, files, and fork;
@@ -70,6 +70,8 @@ const (
 	ChangeWhatIsOffered
 	// KeepHoles maps where a kernel knows a hole.
 	KeepHoles
+	// KeepPastWithdrawal trusts a promise to keep a copy, though the request has waited for an offer to be withdrawn.
+	KeepPastWithdrawal
 	// ErrandOnReadCopy does an errand on the home's copy while others may read theirs.
 	ErrandOnReadCopy
 	// ErrandChecksMappingOnce does not look at the mapping again when the page has come.
@@ -97,6 +99,8 @@ type Bounds struct {
 	// Consigns are moves too. After those of Moves only the page follows, and never from its home. After
 	// these the mapping does as well, from anywhere.
 	Consigns uint8
+	// Together starts both threads on one kernel, which saves a move.
+	Together bool
 }
 
 // A level is what may be done with a page, or what a mapping allows.
@@ -145,6 +149,7 @@ const (
 	edit
 	askOffer
 	offerGrant
+	withdrawOffer
 	recallOffer
 	takenUp
 	sleep
@@ -249,6 +254,9 @@ type state struct {
 // Check visits every state of a variant, to see whether it is safe and makes progress.
 func Check(v Variant, b Bounds) search.Result {
 	start := state{variant: v, left: b, threads: [threads]thread{{on: 1}, {on: 2}}}
+	if b.Together {
+		start.threads[1].on = 1
+	}
 	start.kernels[home] = kernel{mapping: owned, page: owned, latest: true}
 	settle := func(s *state) string {
 		s.drain()

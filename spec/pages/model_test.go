@@ -23,6 +23,7 @@ var usualBounds = []Bounds{
 	{Asks: 1, Changes: 1, Offers: 1, Errands: 1},
 	{Asks: 3, Sleeps: 1, Errands: 1},
 	{Asks: 2, Changes: 1, Consigns: 2},
+	{Asks: 2, Changes: 2, Offers: 1, Together: true},
 }
 
 var largerBounds = []Bounds{
@@ -36,6 +37,10 @@ var largerBounds = []Bounds{
 	{Asks: 2, Changes: 2, Errands: 2},
 	{Asks: 2, Changes: 1, Offers: 1, Sleeps: 1, Errands: 1, Consigns: 1},
 	{Asks: 2, Changes: 2, Consigns: 2},
+	{Asks: 2, Moves: 1, Changes: 2, Offers: 1},
+	{Asks: 2, Changes: 3, Offers: 1, Together: true},
+	{Asks: 3, Changes: 2, Offers: 1, Together: true},
+	{Asks: 2, Changes: 2, Offers: 1, Errands: 1, Together: true},
 }
 
 func TestProtocolHolds(t *testing.T) {
@@ -76,6 +81,7 @@ func TestWrongVariantsFail(t *testing.T) {
 		{"store to what is offered", StoreToOffered, Bounds{Asks: 1, Offers: 1}},
 		{"change what is offered", ChangeWhatIsOffered, Bounds{Changes: 1, Offers: 1}},
 		{"keep holes", KeepHoles, Bounds{Asks: 1, Changes: 2}},
+		{"keep past a withdrawal", KeepPastWithdrawal, Bounds{Asks: 2, Changes: 2, Offers: 1, Together: true}},
 		{"an errand on a read copy", ErrandOnReadCopy, Bounds{Asks: 1, Errands: 1}},
 		{"an errand checks the mapping once", ErrandChecksMappingOnce, Bounds{Asks: 1, Changes: 1, Errands: 1}},
 		{"answer one errand", AnswerOneErrand, Bounds{Asks: 1, Errands: 2}},
