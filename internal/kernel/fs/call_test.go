@@ -32,6 +32,7 @@ const (
 	rename
 	renameNoReplace
 	exchange
+	chmod
 	stat // this and the rest change nothing
 	statDirectory
 	list
@@ -40,7 +41,7 @@ const (
 
 func (v verb) String() string {
 	return [...]string{"create", "openOrCreate", "mkdir", "link", "unlink", "rmdir", "rename", "renameNoReplace", "exchange",
-		"stat", "statDirectory", "list"}[v]
+		"chmod", "stat", "statDirectory", "list"}[v]
 }
 
 // nameCalls has the call that each player is making on a kernel.
@@ -96,6 +97,8 @@ func (e *nameCall) step(t *node.Task) (err error) {
 		err = p.Remove(t, e.verb == rmdir)
 	case rename, renameNoReplace, exchange:
 		err = p.Rename(t, &e.other, map[verb]uint32{renameNoReplace: abi.RENAME_NOREPLACE, exchange: abi.RENAME_EXCHANGE}[e.verb])
+	case chmod:
+		err = p.Edit(t, SetMode{0o700})
 	case stat, statDirectory:
 		e.stat, err = p.Stat(t)
 	case list:

@@ -167,7 +167,11 @@ func (e share) apply(t *node.Task, in *inode) (any, error) {
 }
 
 // addLinks counts a name that is about to be made, or one that has been removed.
-type addLinks struct{ Count int32 }
+type addLinks struct {
+	Count int32
+	// Unmade says that the name which is taken off the count never came to be.
+	Unmade bool
+}
 
 func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	switch {
@@ -177,6 +181,7 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 		return nil, abi.EMLINK
 	}
 	in.Links += uint32(e.Count)
+	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
 	in.Ctime = stamp(t.Node)
 	return nil, nil
 }

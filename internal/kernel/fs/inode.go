@@ -69,7 +69,7 @@ type inode struct {
 	kept     bool
 	hidden   bool // of the base, and its name does not yet differ: see exposeName
 	modified bool
-	linkable bool // though it has no link
+	linkable bool // though it has no link, since it has never had a name
 }
 
 // inode finds a file that is homed here. ESTALE says that it has ceased to exist since it was named.

@@ -71,7 +71,7 @@ func discard(n *node.Node, file Node) {
 	case file.Type == abi.S_IFDIR:
 		n.Post(file.Inode.Home, discardDirectory{file.Ref})
 	default:
-		n.Post(file.Inode.Home, &update{File: file.Ref, Edit: addLinks{-1}})
+		n.Post(file.Inode.Home, &update{File: file.Ref, Edit: addLinks{Count: -1}})
 	}
 }
 

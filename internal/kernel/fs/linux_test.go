@@ -163,3 +163,22 @@ func TestATakenNameComesBeforeOtherRefusals(t *testing.T) {
 	part.Of(c.Nodes[0]).inodes.Get(most.found.Inode).Links = 1
 	c.checkReleased()
 }
+
+func TestAnUnnamedFileCanBeGivenOnlyItsFirstName(t *testing.T) {
+	c := newChip(t, 2, nil, []string{"taken"})
+	open := c.must(1, c.path(".").opening(abi.O_TMPFILE|abi.O_RDWR)).(caps.Ticket)
+	file := c.must(1, using(open, identify{})).(opened).Node
+	linking := func(name string) action {
+		p := c.path("")
+		p.found, p.stage = file, atEnd
+		return p.linking(c.path(name))
+	}
+	if _, err := c.try(1, linking("taken")); err != abi.EEXIST {
+		t.Errorf("a link to a name that is taken: %v", err)
+	}
+	c.must(1, linking("first"))
+	c.must(0, c.path("first").removing(false))
+	if _, err := c.try(1, linking("second")); err != abi.ENOENT {
+		t.Errorf("a link after its last name has gone: %v", err)
+	}
+}

@@ -138,8 +138,10 @@ func (p *Path) Link(t *node.Task, to *Path) error {
 	if err == nil && old.exists() {
 		err = abi.EEXIST
 	}
-	if err != nil && err != node.ErrWait && dropLink(t, &p.progress().second, p.found) != nil {
-		return node.ErrWait
+	if err != nil && err != node.ErrWait {
+		if _, err := edit[any](t, &p.progress().second, p.found.Ref, addLinks{Count: -1, Unmade: true}); err == node.ErrWait {
+			return err
+		}
 	}
 	return err
 }
@@ -161,7 +163,7 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 		case p.found.Type == abi.S_IFDIR, p.via.Derived: // a name would outlive the capability's revocation
 			err = abi.EPERM
 		default:
-			_, err = edit[any](t, &p.ask, p.found.Ref, addLinks{1})
+			_, err = edit[any](t, &p.ask, p.found.Ref, addLinks{Count: 1})
 		}
 		if err == nil || err == node.ErrWait {
 			return err

@@ -96,6 +96,7 @@ type medley struct {
 	lately      [2]place // that the last change named
 	checkpoints []checkpoint
 
+	first   model
 	clock   int64
 	history []porcupine.Operation
 	changed map[node.Name]int64 // by directory: when the last change began, of those that have returned
@@ -112,8 +113,9 @@ type player struct {
 }
 
 func newMedley(t testing.TB, random *rand.Rand, reached marks) *medley {
+	base := []string{"x", "d/x.new", "e/x", "e/x.old"}[:random.IntN(5)]
 	m := &medley{
-		chip: newChip(t, 3+random.IntN(3), nil, nil), random: random, reached: reached,
+		chip: newChip(t, 3+random.IntN(3), nil, base), random: random, reached: reached,
 		root:  []string{"/tmp", "/tmp", "/tmp/root", "/tmp/root", "/job"}[random.IntN(5)],
 		names: []string{"x.new", "x", "x.old", "y1.o", "y1"}[:2+random.IntN(4)],
 		busy:  2 + random.IntN(5), eagerly: 40 + random.IntN(45), generous: random.IntN(4) != 0,
@@ -133,14 +135,27 @@ func newMedley(t testing.TB, random *rand.Rand, reached marks) *medley {
 		m.must(m.anyKernel(), m.path(m.root).mkdir())
 	}
 	m.dirs[0] = m.directory(m.root)
+	m.first = model{m.dirs[0].Inode, map[spot]Entry{}}
+	m.noteBase(m.dirs[0])
 	for i := range m.players {
 		m.players[i].on = m.anyKernel()
 	}
 	for i, name := range directoryNames {
 		m.begin(i, mkdir, place{Dir: m.dirs[0], Name: name}, place{})
 		m.rest()
+		m.dirs[1+i] = m.directory(path.Join(m.root, name))
 	}
 	return m
+}
+
+func (m *medley) noteBase(dir Ref) {
+	for _, name := range slices.Concat(directoryNames, []string{"x", "x.new", "x.old"}) {
+		if e := part.Of(m.Nodes[0]).lookupBase(m.Nodes[0], dir, name); e.exists() {
+			if m.first.names[spot{dir.Inode, name}] = e; e.isDir() {
+				m.noteBase(Ref{dir.Volume, e.Inode})
+			}
+		}
+	}
 }
 
 func anyWeight(random *rand.Rand) int { return []int{0, 1, 1, 4}[random.IntN(4)] }
@@ -315,7 +330,7 @@ func (m *medley) end() {
 			m.rest()
 		}
 	}
-	if failure := checkHistory(m.dirs[0].Inode, m.history); failure != "" {
+	if failure := checkHistory(m.first, m.history); failure != "" {
 		m.t.Fatal(failure)
 	}
 	m.snapshot(m.anyKernel(), m.root)

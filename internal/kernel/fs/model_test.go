@@ -45,7 +45,7 @@ func (e *nameCall) facts() (facts []fact) {
 	case e.verb == list:
 		at := spot{e.at.Dir.Inode, e.to.Name}
 		sees(func(m model) bool { return m.names[at].exists() == slices.Contains(e.listed, at.name) })
-	case e.verb == stat, e.verb == link && !e.file.exists():
+	case e.verb == stat, e.verb == chmod, e.verb == link && !e.file.exists():
 		sees(func(m model) bool {
 			return m.names[e.at.spot()] == e.file && e.err == errorUnless(e.file.exists(), abi.ENOENT)
 		})
@@ -180,9 +180,9 @@ func (m model) rename(from, to spot, how verb) (model, error) {
 
 // checkHistory returns "" if the facts can be put in an order, and otherwise the last calls of the shortest part
 // of the history that cannot.
-func checkHistory(root node.Name, history []porcupine.Operation) string {
+func checkHistory(first model, history []porcupine.Operation) string {
 	rules := porcupine.Model{
-		Init:  func() any { return model{root, map[spot]Entry{}} },
+		Init:  func() any { return first },
 		Step:  func(state, input, _ any) (bool, any) { return input.(fact).holds(state.(model)) },
 		Equal: func(a, b any) bool { return maps.Equal(a.(model).names, b.(model).names) },
 	}

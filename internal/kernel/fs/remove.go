@@ -74,7 +74,7 @@ func dropLink(t *node.Task, ask *node.Ask, file Node) error {
 	if file.Type == 0 || file.Type == abi.S_IFDIR {
 		return nil
 	}
-	if _, err := edit[any](t, ask, file.Ref, addLinks{-1}); err == node.ErrWait {
+	if _, err := edit[any](t, ask, file.Ref, addLinks{Count: -1}); err == node.ErrWait {
 		return err
 	}
 	return nil
