@@ -149,6 +149,9 @@ func (c *claim) set(t *node.Task, e Entry) {
 	sh.subdirs += int32(count(e.isDir()) - count(c.slot.entry.isDir()))
 	c.noteChange(t)
 	sh.put(t.Node, c.slot, e)
+	if sh.phase == removed && e.exists() { // the job ended during a rename, and the shard's other files have gone
+		discard(t.Node, sh.dir.Volume.node(e))
+	}
 }
 
 func (c *claim) noteChange(t *node.Task) {

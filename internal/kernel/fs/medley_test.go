@@ -97,6 +97,7 @@ type medley struct {
 	checkpoints []checkpoint
 
 	first   model
+	ended   bool // the job has
 	clock   int64
 	history []porcupine.Operation
 	changed map[node.Name]int64 // by directory: when the last change began, of those that have returned
@@ -281,7 +282,7 @@ func (m *medley) collect() {
 		for _, f := range e.facts() {
 			m.history = append(m.history, porcupine.Operation{ClientId: i, Input: f, Call: p.began, Return: m.clock})
 		}
-		if e.err == nil {
+		if e.err == nil && !m.ended {
 			m.succeeded(p, e)
 		}
 	}
@@ -334,10 +335,24 @@ func (m *medley) end() {
 		m.t.Fatal(failure)
 	}
 	m.snapshot(m.anyKernel(), m.root)
-	if m.empty(m.root); m.root == "/tmp/root" {
+	if m.root == "/job" {
+		m.outliveJob()
+	} else if m.empty(m.root); m.root == "/tmp/root" {
 		m.must(0, m.path(m.root).removing(true))
 	}
 	m.checkReleased()
+}
+
+// outliveJob ends the job while calls are under way in its folder. Whatever they answer, they must return.
+func (m *medley) outliveJob() {
+	for i := range 200 {
+		if m.step(); i == 100 {
+			ReleaseJob(m.Nodes[0], m.job)
+			m.Nodes[0].Drain()
+			m.ended = true
+		}
+	}
+	m.rest()
 }
 
 func (m *medley) empty(dir string) {

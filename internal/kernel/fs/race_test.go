@@ -80,3 +80,32 @@ func TestASpreadDirectoryCountsItsLinks(t *testing.T) {
 		t.Errorf("a directory with no subdirectory has %d links", links)
 	}
 }
+
+func TestAJobEndsWhileAFileOfItsBaseIsFirstChanged(t *testing.T) {
+	c := newChip(t, 2, nil, []string{"f"})
+	c.stat(1, "f")
+	c.Held[nodetest.Link{From: 1, To: 0}] = true
+	changing, looking := c.Start(0, c.path("f").editing(SetMode{0o600})), c.Start(0, step(c.path("f").Stat))
+	ReleaseJob(c.Nodes[0], c.job)
+	c.Nodes[0].Drain()
+	clear(c.Held)
+	if c.Settle(); !changing.Done || !looking.Done {
+		t.Errorf("chmod has returned: %t; stat has: %t", changing.Done, looking.Done)
+	}
+	c.checkReleased()
+}
+
+func TestAJobEndsDuringAnExchange(t *testing.T) {
+	c := newChip(t, 3, nil, nil)
+	dir := c.must(1, c.path("d").mkdir()).(Ref)
+	c.must(2, c.path("a").creating())
+	c.must(2, c.path("d/b").creating())
+	c.Held[nodetest.Link{From: 1, To: 0}] = true
+	c.Start(0, c.path("a").renaming(c.path("b").in(dir), abi.RENAME_EXCHANGE))
+	c.Settle()
+	ReleaseJob(c.Nodes[0], c.job)
+	c.Nodes[0].Drain()
+	c.Settle()
+	clear(c.Held)
+	c.checkReleased()
+}

@@ -73,6 +73,9 @@ type update struct {
 
 func (r *update) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
+	if r.expose.Begun() && r.exposeBaseName(t) == node.ErrWait {
+		return nil, node.ErrWait // it has claimed the name, and must let go of it even if the job has ended
+	}
 	in, err := s.inode(n, r.File)
 	if err != nil {
 		return nil, err
@@ -81,7 +84,7 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		in.line.Remove(t.From)
 		r.Dropped = false
 	}
-	if in.hidden || r.expose.Begun() {
+	if in.hidden {
 		if r.exposeBaseName(t) == node.ErrWait { // any other error says that the name is gone
 			return nil, node.ErrWait
 		}
