@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,11 +10,19 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/replica"
 )
 
 // disk is an instance's folder, which it holds locked.
-type disk struct{ dir *os.File }
+type disk struct {
+	dir *os.File
+	// rooted says that the names which lead to the folder from Chip.State have been synced.
+	rooted bool
+}
+
+// syncDir is a variable so that a test can see it called.
+var syncDir = hostfile.SyncDir
 
 func openDisk(path string) (*disk, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
@@ -26,7 +35,7 @@ func openDisk(path string) (*disk, error) {
 	// A process that was killed holds its lock until Linux has freed its memory.
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(2 * time.Millisecond) {
 		if err = unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-			return &disk{dir}, nil
+			return &disk{dir: dir}, nil
 		}
 		if err != unix.EWOULDBLOCK || time.Now().After(deadline) {
 			dir.Close()
@@ -68,7 +77,18 @@ func (d *disk) Remove(name string) error {
 	return nil
 }
 
-func (d *disk) Sync() error { return d.dir.Sync() }
+// Sync covers the two folders above as well, the first time: openDisk may have made its own and the one
+// around it, and a loss of power could take either with all that was synced inside.
+func (d *disk) Sync() error {
+	if !d.rooted {
+		instances := filepath.Dir(d.dir.Name())
+		if err := errors.Join(syncDir(instances), syncDir(filepath.Dir(instances))); err != nil {
+			return err
+		}
+		d.rooted = true
+	}
+	return d.dir.Sync()
+}
 
 type file struct{ *os.File }
 

@@ -41,7 +41,7 @@ func newRelief(loop func()) (*relief, error) {
 func (f *relief) enter(r *runner, t int64) {
 	if f.alarmAt < t+reliefAfter {
 		f.alarmAt = t + 2*reliefAfter
-		rawSetTimer(f.alarm, 2 * reliefAfter)
+		rawSetTimer(f.alarm, 2*reliefAfter)
 	}
 	f.mu.Lock()
 	f.working = r
