@@ -364,3 +364,21 @@ Most seeded tests could not be told where to begin, and so had only ever seen th
 | `TestEverythingAtOnce` | 2 of 96,000 seeds | a truncate rightly emptied a forked child's copy of a page, which the model followed only while the parent still mapped it |
 | `a_wait_for_a_lock_leaves_none_behind_a_revoke` | 6 of 960 | it gave a child 20 ms to close its copy of the lock's holder. It now waits for that, and passed 3,000 seeds |
 | `vm.Audit` | at once, with `grind` in the simulator | a hole that is being made may have joined an older one, and only the first page was looked at |
+
+### One kill could stop a kernel for good (a hang)
+A backup that was copying a checkpoint ignored any offer of an earlier one in the same chain, taking it for a stale frame. But an heir may have only an
+earlier one. If the backup was too far behind for entries alone, and the dead leader's seat was the third, nothing could commit: so no new chain was begun,
+the restarted seat could not join, and no recovery started, since the group had a leader and a live quorum. Now an offer from another term starts the copy
+afresh. It was found by reading. It takes one backup that is far behind and another that lacks the last checkpoint, at the moment of the kill; in
+`TestChaos` checkpoints are small and arrive at once. The test is `TestBackupTakesAnEarlierCheckpointFromAnHeir`.
+
+### A kernel that was slow to be heard stood still (a hang)
+The change that stops a minority which still hears (353de31) no longer believed hearsay without answers, but still let it end a run of late answers. So an
+instance whose frames took 1.5 s to leave, and which heard the others well, got neither lease nor grace for as long as they talked to it: 0 ticks in ten seconds,
+against 9.9 billion before that change and now. Only hearsay that is believed now ends a run. It was found in reviewing that change. Every delay in
+the tests had been the same both ways. The test is `TestSlowSenderThatHearsWellCarriesOn`.
+
+### An instance's folder was never synced into its parent (promise 1, under `"power"`)
+Logs and their folder were synced, but not `instances/`, which names the folder, nor the state folder after `instances/` was made. POSIX lets a loss of
+power take both. We have not seen that happen: it was found by reading, and the simulated disk is one folder with nothing above it. The first sync of a
+folder now covers both. `TestSyncCoversTheFoldersThatWereMade` sees only that the calls are made.

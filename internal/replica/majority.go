@@ -70,7 +70,7 @@ func (m *majority) holds() bool {
 	if n.now-m.stamp > askAge {
 		m.hearsayEnds = min(m.hearsayEnds, n.now-askAge)
 	}
-	age := n.now - max(m.stamp, min(m.hearsay, m.hearsayEnds))
+	age := n.now - m.believed()
 	// On an overloaded host the promise does not hold. There no answer could come within the lease, and
 	// every question adds to the load. So hearsay will do, even if it is old.
 	excused, overload := age, n.lag.overload(n.now)
@@ -82,6 +82,9 @@ func (m *majority) holds() bool {
 	}
 	return age < majorityLease || n.now < m.graceEnds || excused < majorityLease && m.stillOverloaded()
 }
+
+// believed is the time of the last roll call that counts for windows.
+func (m *majority) believed() int64 { return max(m.stamp, min(m.hearsay, m.hearsayEnds)) }
 
 // stillOverloaded tells overload from pauses in a row, which make timers just as late: a timer that is
 // set afterwards is late as well. If it is not, that ends the overload, and this is not asked again.
@@ -98,24 +101,25 @@ func (m *majority) covers(t int64) bool {
 }
 
 // relayed takes hearsay. A stamp from a clock that is ahead is of no use. One that is timely ends a run
-// of late answers, whichever way it came.
+// of late answers, but only if it is believed: an instance that hears well and is slow to be heard lives on grace.
 func (m *majority) relayed(stamp int64) {
 	if stamp > m.hearsay && stamp <= m.n.now {
 		m.hearsay = stamp
 	}
-	if m.timely(m.hearsay) {
+	if m.timely(m.believed()) {
 		m.lateSince = never
 	}
 }
 
 // answered takes the stamp of a witness's roll call, or of this instance's own.
 func (m *majority) answered(stamp int64) {
-	if m.relayed(stamp); stamp > m.stamp && stamp <= m.n.now {
+	if stamp > m.stamp && stamp <= m.n.now {
 		m.stamp = stamp
 	}
 	if m.timely(m.stamp) {
 		m.hearsayEnds = never
 	}
+	m.relayed(stamp)
 }
 
 func (m *majority) timely(stamp int64) bool { return m.n.now-stamp <= majorityLease-grace }

@@ -121,7 +121,8 @@ func (g *group) onOffer(o *offer) {
 		g.confirm(o)
 		return
 	}
-	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain {
+	// An heir may offer an earlier checkpoint of the chain that its predecessor did, and nobody has the rest.
+	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain || f.offer.term != o.term {
 		g.dropFetch()
 		s.growing, f.file, f.pulledAt = wanted.chain, s.openChain(wanted.chain), g.n.now
 		s.sweep() // of any chain that was given up half way

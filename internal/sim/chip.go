@@ -38,6 +38,8 @@ type Options struct {
 	// EventCost, if set, puts all instances on one core, which takes this long over each frame, timer
 	// or piece of work.
 	EventCost time.Duration
+	// Crowd is how many threads the instances are told want each core of their host. It slows nothing.
+	Crowd int
 	// MaxLog is the bytes of log after which a checkpoint is due. The default is a megabyte.
 	MaxLog int64
 	// MayHalt lets a kernel halt, or be refused, without ending the run.

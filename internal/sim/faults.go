@@ -124,13 +124,16 @@ func (c *Chip) block(ids []int, out, in bool) {
 // Delay adds to the time that every frame takes.
 func (c *Chip) Delay(d time.Duration) { c.net.delay = d }
 
+// DelayFrom adds only to the time that frames take from these instances to the others.
+func (c *Chip) DelayFrom(d time.Duration, ids ...int) { c.net.farDelay, c.net.far = d, ids }
+
 // SlowCheckpoints adds to the time that each chunk of a checkpoint takes to reach these instances.
 func (c *Chip) SlowCheckpoints(d time.Duration, ids ...int) { c.net.bulkDelay, c.net.slowed = d, ids }
 
 // Heal ends all cuts and delays.
 func (c *Chip) Heal() {
 	clear(c.net.blocked)
-	c.net.delay, c.net.slowed = 0, nil
+	c.net.delay, c.net.slowed, c.net.far = 0, nil, nil
 }
 
 // Status is what an instance says of itself. Its State is empty if it is dead.

@@ -186,3 +186,77 @@ func TestIdleKernelIsHandedBackAfterAnEcho(t *testing.T) {
 		}
 	}
 }
+
+// Instance 2 is far behind, and has begun to copy a checkpoint that instance 1 lacks too, when their leader dies.
+// The heir needs it for a quorum, and has only an earlier checkpoint of the same chain to offer.
+func TestBackupTakesAnEarlierCheckpointFromAnHeir(t *testing.T) {
+	for seed := range seeds.Each(8) {
+		s := begin(t, sim.Options{Kernels: 3, Seed: seed, MaxLog: 20_000})
+		client := s.attach(0, sim.AnyInstance)
+		work := func() {
+			for range 20 {
+				s.call(client, toy.Job{Cargo: make([]byte, 20_000)})
+				s.must(s.RunFor(50 * time.Millisecond))
+			}
+		}
+		s.Cut(2)
+		work()
+		s.SlowCheckpoints(time.Hour, 1, 2)
+		work()
+		s.Heal()
+		s.SlowCheckpoints(time.Hour, 1, 2)
+		s.must(s.RunFor(5 * time.Second))
+		s.Kill(0)
+		s.Heal()
+		if count := s.call(client, toy.Job{}); count != 41 {
+			t.Errorf("seed %d: after a take-over the kernel counts %d jobs of 41", seed, count)
+		}
+	}
+}
+
+// On a crowded host a leader may wait seconds for a core, while its backups' timers are all on time.
+func TestCrowdedHostIsGivenLonger(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		crowd     int
+		fault     func(*sim.Chip, int)
+		wait      time.Duration
+		takeovers uint64
+	}{
+		{"held up on a usual host", 16, (*sim.Chip).Pause, 2 * time.Second, 1},
+		{"held up on a crowded host", 100, (*sim.Chip).Pause, 3 * time.Second, 0},
+		{"hung on a crowded host", 100, (*sim.Chip).Pause, 5 * time.Second, 1},
+		{"dead on a crowded host", 100, (*sim.Chip).Kill, 200 * time.Millisecond, 1},
+	} {
+		s := begin(t, sim.Options{Kernels: 3, Crowd: c.crowd})
+		s.attach(0, sim.AnyInstance).Send(forever.Encode())
+		s.must(s.RunFor(time.Second))
+		c.fault(s.Chip, 0)
+		s.must(s.RunFor(c.wait))
+		if n := s.takeovers(); n != c.takeovers {
+			t.Errorf("%s for %v, a leader had %d take-overs, and should have had %d", c.name, c.wait, n, c.takeovers)
+		}
+	}
+}
+
+// All that the seats of kernel 0 send to the others takes longer than a lease, while the others' news of roll calls is fresh.
+func TestSlowSenderThatHearsWellCarriesOn(t *testing.T) {
+	for seed := range seeds.Each(2) {
+		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
+		outside := s.attach(1, 1)
+		s.attach(0, 0).Send(forever.Encode())
+		s.must(s.RunFor(time.Second))
+		s.DelayFrom(1500*time.Millisecond, strandedSeats...)
+		for at := range 400 {
+			s.After(time.Duration(at)*50*time.Millisecond, func() {
+				for range 5 {
+					outside.Send(toy.Job{Hops: 1}.Encode())
+				}
+			})
+		}
+		s.must(s.RunFor(10 * time.Second))
+		if ticks := s.ticksIn(0, 10*time.Second); ticks < 5_000_000_000 {
+			t.Fatalf("seed %d: a kernel ran %d ticks in ten seconds, though a majority answers it", seed, ticks)
+		}
+	}
+}

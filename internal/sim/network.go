@@ -17,6 +17,9 @@ type network struct {
 	// bulkDelay is added on the Bulk lane to the instances in slowed.
 	bulkDelay time.Duration
 	slowed    []int
+	// farDelay is added from the instances in far to all others.
+	farDelay time.Duration
+	far      []int
 	// clear is when each connection has delivered all that it was given.
 	clear   map[connection]int64
 	blocked map[[2]int]bool
@@ -44,6 +47,9 @@ func (n *network) arrivals(conn connection) []int64 {
 	took := c.between(n.usual/8, n.usual) + n.delay
 	if conn.lane == replica.Bulk && slices.Contains(n.slowed, int(conn.to)) {
 		took += n.bulkDelay
+	}
+	if slices.Contains(n.far, int(conn.from)) && !slices.Contains(n.far, int(conn.to)) {
+		took += n.farDelay
 	}
 	if c.rand.IntN(50) == 0 {
 		took += c.between(0, 20*n.usual)

@@ -48,6 +48,7 @@ func (c *Chip) start(in *instance, first bool) {
 		Layout: c.layout(), ID: in.id, First: first, Factory: p.newMachine, Host: p, Disk: in.disk,
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
+		Crowd: func() int { return c.opts.Crowd },
 	}
 	if c.opts.Unsynced {
 		cfg.Boot = fmt.Sprint("boot ", in.boots)
