@@ -382,3 +382,35 @@ the tests had been the same both ways. The test is `TestSlowSenderThatHearsWellC
 Logs and their folder were synced, but not `instances/`, which names the folder, nor the state folder after `instances/` was made. POSIX lets a loss of
 power take both. We have not seen that happen: it was found by reading, and the simulated disk is one folder with nothing above it. The first sync of a
 folder now covers both. `TestSyncCoversTheFoldersThatWereMade` sees only that the calls are made.
+
+### The recall of a lent name overtook its loan (a hang)
+The create that was lent a name could also make its directory hot, which recalls all loans. The recall left at once and the loan at the end of the
+step, so the borrower ignored it, and a listing waited for ever (66d915d). The test of loans never had a directory get hot by itself, and `TestFiles` met
+it only at seed 46, which a host with few cores never tried. `TestTheLoanThatMakesADirectoryHotComesBack` needs no seed. `TestEveryNameCallAtOnce` was
+written because of it, tries the same 1,000 seeds on any host, and found the next four ([lent-names.md](lent-names.md)).
+
+### A directory that was still there lost its inode (a wrong answer, and its mode and times were lost)
+The shards of a spread directory each tell how many subdirectories they have gained. One that was counted at one shard may be removed at another, and if
+that shard was heard first, the link count passed through zero, which means removed. The inode was freed and `stat` failed with `ESTALE`, or the count stayed wrong.
+It takes two such removals and a late answer. `TestChaosLeavesATree` checks link counts, but its 300 seeds had not met that. The test is `TestASpreadDirectoryCountsItsLinks`.
+
+### A listing showed a name that had been seen to move (a wrong answer)
+A rename keeps the old name claimed until the new one is made, and a lookup waits for that, but a listing did not. So a process could find the file under
+its new name and then list the old one, or find a directory removed and then list it. Listings had been checked only at rest, or for names that were there
+throughout. The test is `TestANameThatWasSeenToMoveIsNotListed`.
+
+### A rename and an rmdir gave way to each other for ever
+Each tried again within 1.1 ms, so where time moved in longer steps than that they always met again. The wait now grows. This was seen only in a test,
+whose kernels all drew the same random numbers; that was corrected, and `TestCallsThatGiveWayToEachOtherEnd` fails without the fix even so. The earlier tests moved time
+at random between messages, which parts the two.
+
+### Calls that were under way when their job ended (a hang, and a leak)
+The first change to a file of the base claims its name. If the job's end freed the inode meanwhile, the claim was never given up, and a lookup of that name
+never returned. A rename could also put a file in a shard that had just been emptied, where it was never freed. Every test had ended its job at rest.
+The tests are `TestAJobEndsWhileAFileOfItsBaseIsFirstChanged` and `TestAJobEndsDuringAnExchange`.
+
+### Another error than Linux's, where two apply (wrong answers)
+`link` said `EPERM`, `EXDEV` or `EMLINK` for a name that was taken, unless its kernel happened to hold a grant of it. `rename` put `EINVAL`, `ENOTDIR` and `ENAMETOOLONG` too
+early. A kernel that was full refused `O_CREAT` even of a file that was there, and a file of `O_TMPFILE` could be linked again after its last name had gone.
+The guest's tests tried one reason at a time. `TestRefusalsAreThoseOfLinux` makes 6,615 calls on the host and on a chip, of which 566 differed;
+`TestATakenNameComesBeforeOtherRefusals` and `TestAnUnnamedFileCanBeGivenOnlyItsFirstName` have the rest.

@@ -39,3 +39,21 @@ and its loan and its inode stayed behind.
 A change counts as cross-kernel only if it waited for another kernel, so this takes about two points off that share of `day`.
 
 `TestLentNamesAreLinearizable` races the borrower against others who take the names back, and `TestFilesForOthersAreSeldomLent` holds the score to its purpose.
+
+## What went wrong
+
+**A recall overtook its loan** (66d915d). The loan is an answer, which leaves when its step ends. The recall was a notice, which leaves at once, and the create that
+is lent a name may be the very change that makes the directory hot. The borrower took the recall for one that had crossed a return, and whoever wanted the name
+waited for ever. The test above had missed it for two reasons: it spread directories by hand, and it kept calling, so that the borrower's next request set the waiter free.
+
+`TestEveryNameCallAtOnce` mends both. It races every call on names from threads that move between kernels, with links that stall, directories that get hot,
+and kernels that are saved and loaded in mid-call. It checks the answers against a plain tree. Every so often it begins no more calls until all have returned,
+and then both ends must agree on every loan. It fails unless each of 27 named races has been run, such as a recall that crosses its loan's return.
+
+To see whether it can fail, 18 faults were put in, one at a time, with 1,000 seeds for each. The reverse of 66d915d failed at seed 14, as the test then was. Four got through at first.
+Two of those (a stem lent while its class was granted, and a listing that did not wait for a rename) were caught once the threads were made to look
+at what had just changed. The other two, by reading, change no answer: `rmdir` takes loans back twice at the home, and a shard with loans could be saved by itself.
+
+It found no more faults in loans, and neither did a reading of every path. It did find four beside them, which [audit.md](audit.md) has under "The third audit":
+a spread directory's link count that passed through zero, a listing that showed a name which had moved, two calls that gave way to each other for ever,
+and calls that were under way when their job ended. The first needs a poll that is late, and a loan can make one so.

@@ -26,6 +26,9 @@ import (
 func TestEveryNameCallAtOnce(t *testing.T) {
 	const usual = 1000
 	first, count := seeds.Span(0, usual)
+	if testing.Short() {
+		count = min(count, usual/10)
+	}
 	var next atomic.Uint64
 	var workers sync.WaitGroup
 	reached := make([]marks, runtime.GOMAXPROCS(0))
