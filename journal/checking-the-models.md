@@ -26,5 +26,13 @@ Reading it beside `internal/kernel/vm` showed three things that the code did and
 thread, with its page; and the page that a home sends after a thread of its own. All three hold, so the code did not change. Five new wrong variants fail,
 in 5 to 11 steps. They have bounds of their own, so that the old bounds still count the same states. What is still left out is listed at the top of each model.
 
+## A bug that the model had too (1537def)
+27368b3 mended a request that kept its promise of a read copy while it waited for an offer to be withdrawn. The model did the same, and held
+at every bound. Even with three asks and three changes, 244 million states, it saw nothing: the race needs two threads on one kernel, which cost
+a move, and no bound had a move, an offer and two changes. With both threads starting on one kernel it is found in 18 steps. That is now a bound of
+its own, `Together`, and the old behaviour is the variant `KeepPastWithdrawal`. A bound in another direction was worth more than a deeper one.
+The model follows the mend, and has such a request wait for its turn on the arena, so the bounds with offers count up to 2.4% more states than before.
+
+## A test that could not fail
 The test of `windows` and `recovery` used to build them and run them as commands. Go's cache of test results cannot see through that, so it would have
 gone on passing after a change to either. Each now has its test in its own package.

@@ -94,8 +94,8 @@ build it: it makes most unmaps local only in a storm, and makes each sharer fetc
 
 ## How we know it is right
 
-- `spec/pages` visits every state of one page and its mapping, three kernels and two migrating threads: 15 million states in CI, and
-  262 million more with `-larger` (`spec/README.md`). Twenty-four wrong variants fail.
+- `spec/pages` visits every state of one page and its mapping, three kernels and two migrating threads: 16 million states in CI, and
+  301 million more with `-larger` (`spec/README.md`). Twenty-five wrong variants fail.
 - `TestEverythingAtOnce` mixes every protocol, with fork, mremap, truncate, futexes and exit, against a plain model of memory. 80,000 seeds passed at 6b21d81.
   Of 13 planted bugs it finds 11 within 3,000 seeds; a story and the model catch one each of the others.
 - `internal/kernel/vm/testdata` tells races of pages as stories, and `internal/kernel/testdata` seven of migration, with real threads.
