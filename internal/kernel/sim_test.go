@@ -33,7 +33,7 @@ type program struct {
 func compile(t *testing.T, source string, flags ...string) *program {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "guest")
-	out, err := exec.Command("riscv64-linux-gnu-gcc", append(flags, "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", path, source)...).CombinedOutput()
+	out, err := exec.Command("riscv64-linux-gnu-gcc", append(flags, "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", path, source, "-lm")...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("compiling %s (./test.sh installs the compiler): %v\n%s", source, err, out)
 	}
@@ -225,4 +225,18 @@ func TestEveryTypeCanBeSaved(t *testing.T) {
 	if err := codec.Check(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// A parent that ends lists its children in its group, and some of them have just ended too.
+func TestNoGroupOutlivesItsMembers(t *testing.T) {
+	guest := compile(t, "testdata/orphans.c")
+	eachSeed(t, 4, func(seed uint64) error {
+		chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 0)})
+		defer chip.Close()
+		finish, err := startExpecting(chip, "")
+		if err != nil {
+			return err
+		}
+		return errors.Join(finish(), chip.RunFor(time.Second), leftovers(chip))
+	})
 }

@@ -103,6 +103,7 @@ type threadEnded struct {
 	hangUp   node.Ask
 	released bool
 	leaving  node.Ask
+	heirs    []PID // the children that it listed in its group
 	orphans  node.Round
 }
 
@@ -144,12 +145,16 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	if p.anchors > 0 {
 		return p.changed.Wait(t)
 	}
+	if !r.leaving.Begun() {
+		r.heirs = p.childrenIn(p.attributes.Group)
+	}
 	if err := p.leaveGroup(t, &r.leaving, p.attributes.Group); err != nil {
 		return err
 	}
 	if r.orphans.Len() == 0 {
 		for _, pid := range slices.Sorted(maps.Keys(p.children)) {
-			r.orphans.Ask(t, k.node.ID, orphan{pid, p.attributes.Group})
+			_, listed := slices.BinarySearch(r.heirs, pid)
+			r.orphans.Ask(t, k.node.ID, orphan{pid, p.attributes.Group, listed})
 		}
 	}
 	if err := r.orphans.Wait(); err != nil {
@@ -159,6 +164,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		if p.children[pid].ended {
 			k.node.Post(k.maker(pid), reap{pid})
 		}
+	}
+	if p.listedLate {
+		k.unlist(p.PID, p.attributes.Group)
 	}
 	p.line.Abandon()
 	delete(k.processes, p.PID)
@@ -171,13 +179,20 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 }
 
 // orphan tells a process that its parent has ended, and that its group, if it is that one, lists it now.
-type orphan struct{ PID, Group PID }
+type orphan struct {
+	PID, Group PID
+	Listed     bool // the parent has just listed it, and could not know whether it had left already
+}
 
 func (r orphan) Serve(t *node.Task) (any, error) {
 	p, err := Of(t.Node).find(t, r.PID)
+	if err == abi.ESRCH && r.Listed {
+		Of(t.Node).unlist(r.PID, r.Group)
+	}
 	if err != nil {
 		return nil, err
 	}
+	p.listedLate = p.listedLate || r.Listed && len(p.tids) == 0
 	err = p.edit(t, func(a *Attributes) error {
 		a.Parent, p.rooted = Init, p.rooted || a.Group == r.Group
 		return nil

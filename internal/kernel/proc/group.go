@@ -86,6 +86,9 @@ func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID) error {
 	return nil
 }
 
+// unlist takes a process that has ended off a group's roots.
+func (k *Table) unlist(pid, group PID) { k.node.Post(k.maker(group), enrol{Group: group, Remove: pid}) }
+
 // SignalGroup sends a signal to every member of a process group.
 func SignalGroup(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
 	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Info: info})
