@@ -414,3 +414,10 @@ The tests are `TestAJobEndsWhileAFileOfItsBaseIsFirstChanged` and `TestAJobEndsD
 early. A kernel that was full refused `O_CREAT` even of a file that was there, and a file of `O_TMPFILE` could be linked again after its last name had gone.
 The guest's tests tried one reason at a time. `TestRefusalsAreThoseOfLinux` makes 6,615 calls on the host and on a chip, of which 566 differed;
 `TestATakenNameComesBeforeOtherRefusals` and `TestAnUnnamedFileCanBeGivenOnlyItsFirstName` have the rest.
+
+### A process group outlived its members
+A parent that ends lists its children in its group. One that had just ended, with the news still on its way, stayed listed. So the group's record and its number
+were kept until somebody signalled it, and `setpgid` could join it. The parent's word to its orphans now takes such a child off the list.
+
+*How it got past.* Only `TestInvariants` looked for records of processes that were left, and it did not meet this. It showed in about one of 5,000 simulated runs of
+guest cases, when all of them were asked to leave nothing. `TestNoGroupOutlivesItsMembers` fails without the fix.
