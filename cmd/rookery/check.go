@@ -108,8 +108,7 @@ func prepareForLoads(o *check.Options, f *chipFlags) (err error) {
 	}
 	o.Chip.Image = cmp.Or(f.image, benchImage)
 	o.Bench.Image, o.Bench.Rate, o.Bench.Duration = o.Chip.Image, bench.DayRate, 10*time.Second
-	// Forced moves slow a compiler tenfold, and under faults a build would then hardly end.
-	if slices.Contains(o.Loads, "day") && !slices.Contains(o.Loads, "build") && !f.cmd.Flags().Changed("least-moves") {
+	if slices.Contains(o.Loads, "day") && !f.cmd.Flags().Changed("least-moves") {
 		o.Chip.Description.LeastMoves = int(bench.DayMoves * o.Bench.Scale)
 	}
 	return findBinaryAndStore(&o.Bench)
