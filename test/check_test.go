@@ -78,7 +78,7 @@ var plantedBugs = []struct {
 		edit("kernel/caps/revoke.go", "r.recalls.Wait(); err != nil", "r.recalls.Wait(); err != nil && err != node.ErrWait"),
 	}},
 	{"returning from an unmap before the holders have answered", "--kernels 16 --faults strand", "promise 2.*mapping", []rig.Edit{
-		edit("kernel/vm/change.go", "\tif o.fence == nil && (", "if e.Action == Unmap {\n"+
+		edit("kernel/vm/edit.go", "\tif o.fence == nil && (", "if e.Action == Unmap {\n"+
 			"for _, id := range holders {\nvar b batch\nb.add(id, &recall)\nb.start(t.Node)\n}\nreturn nil\n}\nif o.fence == nil && ("),
 	}},
 	{"carrying a right with a thread", "--kernels 5 --faults=", "promise 2.*capability", []rig.Edit{
