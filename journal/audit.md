@@ -421,3 +421,44 @@ were kept until somebody signalled it, and `setpgid` could join it. The parent's
 
 *How it got past.* Only `TestInvariants` looked for records of processes that were left, and it did not meet this. It showed in about one of 5,000 simulated runs of
 guest cases, when all of them were asked to leave nothing. `TestNoGroupOutlivesItsMembers` fails without the fix.
+
+## From outside, by a third reader
+Somebody else who had written none of the system took the documents and every `--help`, and went for what [promises.md](../docs/promises.md) did not
+claim to check. These runs came before the last changes, on 22 cores at load averages of 25 to 110.
+
+| added | what it asks |
+|---|---|
+| `check`: the folder round | files that live for three calls, raced against `getdents`, `stat`, `link` and `rename`. A coverage build showed that it meets loans, their return and their recall. The old round made symbolic links |
+| `check`: the cover round | promise 2 for a mapping that `MAP_FIXED` replaces |
+| `check`: `long-cut` | a cut of 12 s, so that moves are refused. A refusal must have taken the 8 s |
+| `guest/tests/whole.c` | reads and writes of up to 256 KiB, whose pages and buffers are on other kernels, happen at one moment |
+| `TestCopyBackUnderFaults` | faults during the copy itself, and SIGKILL for its client |
+| `TestTimeoutBehindACut`, `TestUnheardClientLosesItsJob` | `--timeout` and the two minutes. A client that is stopped for 110 s keeps its job |
+| `TestIntruderAsGDB`, `TestIntruderOnTheWeb` | noise, and requests with numbers at the edges |
+| `TestLiar` | overheard frames with one number changed |
+
+### One number in a frame crashed its receiver
+A Raft message's sender and its kind both index tables, and neither was checked. All of the first four runs of `TestLiar` crashed an instance by the
+first, and with that mended the second showed. Such a message is now dropped (`couldBeFrom`). Sixteen runs then had no error of Go's runtime. A false
+count or index is still believed: a kernel then halts with "history is lost", or Raft panics. *How it got past:* the intruder changed only a frame's length,
+which the decoder catches, and the fuzzer stops at the decoder.
+
+### A job that timed out behind a cut outlived what its client had said
+The client said that the job would be killed when the chip answered. A minute after the heal it still ran. Word of a closed socket is sent once, and the
+cut had lost it, so the job waits out the two minutes. The documents allow that, so only the client's words were changed. *How it got past:* the tests of
+`--timeout` behind a fault had jobs that never began.
+
+### Not bugs, or not fixed
+- **`link` is two steps.** The first model took it for one, and objected twice in ten seconds. Linux too finds the file and then names it. Here the
+  second step can also succeed when the file's last name has gone in between, where Linux says ENOENT.
+- **A client that is killed while it copies back** leaves a folder `.rookery-incoming-*`. Later jobs do not see it, and nothing removes it. No document said so.
+
+### The three changes that had been called looser
+| change | as strict as before? | what was done |
+|---|---|---|
+| 77d2ce2: loads ask again after EAGAIN | No. They took any refusal, for ever, and with no fault | A refusal must have taken 8 s, 23 in a row fail, and a run without faults takes none. To take none under faults, as before, would go against promise 3. The agents, which always took any, now have the first rule too |
+| a6aede8: `-symptom` | No. Any number of other failures could come first | The flag is gone. One bug needed it, and showed at the sixth seed: the chip's own guards halt the heir first. They are now switched off with that bug, and seeds 1 and 2 both show it |
+| 978569e: `check/disk.go` became `rig/disk.go` | Yes. One name is exported, and a constant written out | It had always counted zeros over zeros as damage, and no longer does |
+
+Three tests that were themselves wrong were changed by another, and read here: 6cd8884, 070d8eb with bfe966d, and 3596e92. Each is as strict on its usual seeds,
+but for the answer that it had wrongly refused.
