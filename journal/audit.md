@@ -462,3 +462,24 @@ cut had lost it, so the job waits out the two minutes. The documents allow that,
 
 Three tests that were themselves wrong were changed by another, and read here: 6cd8884, 070d8eb with bfe966d, and 3596e92. Each is as strict on its usual seeds,
 but for the answer that it had wrongly refused.
+
+### Signals that meet an exec, or a thread that is away
+A reading of the signal code against Linux's found six wrong answers. Each has a guest case that passes on Linux, and failed or hung here.
+
+| case | what was wrong | now |
+|---|---|---|
+| `stop_during_exec_is_kept` | an exec that waited, for its file or for a close elsewhere, dropped a SIGSTOP, even one that the parent had been told of | exec keeps that part of the mood. It no longer drops the signal for a parent's death either, which has no case |
+| `raised_kill_and_stop_act_before_raise_returns` | away from its home, a thread ran on after `raise(SIGKILL)` or `raise(SIGSTOP)`, until the home's word came | the call waits for the home |
+| `ignored_signal_does_not_cut_a_write_short` | with the first thread away, the home queued an ignored signal such as SIGCHLD, and a blocked write returned a part of its bytes | such a signal interrupts nothing |
+| `continue_cancels_a_stop_that_is_under_way` | a SIGCONT between the taking of SIGTSTP elsewhere and the stop left the process stopped for good | a stop says how many SIGCONTs it had seen |
+| `first_thread_is_preferred_after_a_journey` | a signal for the process went to the thread that had been on the kernel longest, and Python wakes only if the first thread takes it | the first thread is asked first, on its own kernel |
+| `group_lasts_until_its_leader_is_waited_for` | `killpg` gave ESRCH, and `setpgid` EPERM, once the leader was a zombie | the leader stays a root until it is reaped |
+
+A read of no bytes from a directory also gave 0, and now gives EISDIR.
+
+*How they got past.* The cases for signals put sender and receiver on different kernels, but a small process with one thread takes its home with it, so the receiver was
+nearly always at home, where each of these is one step. No case signalled a process in the middle of its exec, or a group between its end and the wait.
+
+Still not as on Linux: a thread on another kernel may take a handled signal before the first thread does, and one that loses that race may have a long write
+cut short; a group of which only zombies other than the leader are left is gone; a parent may hear of a stop just before the threads on other kernels
+have stopped; and a write that has moved some bytes when its last reader leaves returns their number without SIGPIPE, which the next write gets.

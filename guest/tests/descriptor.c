@@ -221,6 +221,7 @@ CHIP_CASE(the_file_is_judged_before_the_buffer) {
     CHECK_ERR(pwrite(ends[1], bad, 1, 0), ESPIPE);
     CHECK_ERR(syscall(SYS_preadv, ends[0], bad, 1, 0, 0), ESPIPE);
     CHECK_ERR(syscall(SYS_pread64, out, &byte, -1L, 0), EBADF);
+    CHECK_ERR(read(OK(open(".", O_RDONLY)), bad, 0), EISDIR);
     CHECK_ERR(pread(OK(open(".", O_RDONLY)), bad, 1, 0), EISDIR);
     OK(mkfifo("fifo", 0644));
     CHECK_ERR(pread(OK(open("fifo", O_PATH)), &byte, 1, 0), EBADF);

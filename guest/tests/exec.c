@@ -195,3 +195,26 @@ CASE(corrupt_elf_harms_only_itself) {
     }
     EXITS(CHILD(1, OK(run(self))), 7);
 }
+
+HELPER(idle) { return pause(); }
+
+/* The exec closes a pipe that is elsewhere, and so takes a while. The signal comes before that, or during it. */
+CASE(stop_during_exec_is_kept) {
+    on_cpu(0);
+    for (int round = 0; round < 8; round++) {
+        int ends[2], status;
+        char byte;
+        OK(pipe2(ends, O_CLOEXEC));
+        pid_t pid = CHILD(1 + round / 2, if (round % 2) CHECK_EQ(write(ends[1], "x", 1), 1); exec_helper("idle"));
+        OK(close(ends[1]));
+        CHECK_EQ(read(ends[0], &byte, 1), round % 2);
+        OK(kill(pid, SIGSTOP));
+        CHECK_EQ(waitpid(pid, &status, WUNTRACED), pid);
+        CHECK(WIFSTOPPED(status));
+        sleep_ms(20);
+        OK(kill(pid, SIGCONT));
+        CHECK_EQ(waitpid(pid, &status, WCONTINUED), pid); /* so it was still stopped */
+        OK(kill(pid, SIGKILL));
+        DIES(pid, SIGKILL);
+    }
+}

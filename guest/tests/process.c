@@ -120,6 +120,19 @@ CASE(group_is_signalled_and_awaited_as_one) {
     DIES(outsider, SIGKILL);
 }
 
+CASE(group_lasts_until_its_leader_is_waited_for) {
+    siginfo_t info;
+    pid_t leader = CHILD(1, OK(setpgid(0, 0)));
+    OK(waitid(P_PID, leader, &info, WEXITED | WNOWAIT));
+    OK(kill(-leader, SIGTERM));
+    pid_t member = CHILD(2, pause());
+    OK(setpgid(member, leader));
+    OK(kill(-leader, SIGKILL));
+    DIES(member, SIGKILL);
+    EXITS(leader, 0);
+    CHECK_ERR(kill(-leader, 0), ESRCH);
+}
+
 static void *dirty_pages_elsewhere(void *cpu) {
     on_cpu((long)cpu);
     for (char *pages = private_memory(64 * PAGE);; sleep_ms(1)) memset(pages, 1, 64 * PAGE);

@@ -249,6 +249,82 @@ CASE(signal_finds_the_thread_that_takes_it) {
     CHECK_EQ(handled_by, receiver_tid);
 }
 
+static void *sleep_for_ever(void *unused) {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, NULL);
+    for (;;) pause();
+    return unused;
+}
+
+/* A second thread holds the process where it is, so that the caller goes to the CPU alone. */
+static void go_alone_to(int cpu) {
+    start_thread(sleep_for_ever, 0);
+    on_cpu(cpu);
+}
+
+CASE(raised_kill_and_stop_act_before_raise_returns) {
+    int status;
+    pid_t pid = CHILD(1, go_alone_to(2); raise(SIGKILL); mkdir("survived", 0700));
+    DIES(pid, SIGKILL);
+    CHECK_ERR(access("survived", F_OK), ENOENT);
+    pid = CHILD(1, go_alone_to(2); raise(SIGSTOP); _exit(7));
+    CHECK_EQ(waitpid(pid, &status, WUNTRACED), pid);
+    CHECK(WIFSTOPPED(status));
+    OK(kill(pid, SIGCONT));
+    EXITS(pid, 7);
+}
+
+static void *take_any_signal(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
+CASE(first_thread_is_preferred_after_a_journey) {
+    handle(SIGUSR1, record, 0);
+    on_cpu(1);
+    start_thread(take_any_signal, 0);
+    on_cpu(2);
+    on_cpu(1);
+    pid_t pid = getpid();
+    EXITS(CHILD(3, sleep_ms(20); OK(kill(pid, SIGUSR1))), 0);
+    AWAIT(handled);
+    CHECK_EQ(handled_by, pid);
+}
+
+CASE(ignored_signal_does_not_cut_a_write_short) {
+    static char bytes[200000];
+    int ends[2];
+    OK(pipe(ends));
+    pid_t pid = CHILD(1, go_alone_to(2); CHECK_EQ(write(ends[1], bytes, sizeof bytes), sizeof bytes));
+    OK(close(ends[1]));
+    OK(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, -1));
+    OK(kill(pid, SIGCHLD));
+    sleep_ms(20);
+    while (OK(read(ends[0], bytes, sizeof bytes))) {}
+    EXITS(pid, 0);
+}
+
+/* The thread that takes the first signal has not yet stopped the process when the second comes. */
+CASE(continue_cancels_a_stop_that_is_under_way) {
+    int asks[2], answers[2];
+    char byte;
+    OK(pipe(asks));
+    OK(pipe(answers));
+    on_cpu(1);
+    pid_t pid = CHILD(1, signal(SIGTSTP, SIG_DFL); OK(setpgid(0, 0)); go_alone_to(2);
+                      while (read(asks[0], &byte, 1) == 1) CHECK_EQ(write(answers[1], &byte, 1), 1));
+    for (int round = 0; round < 40; round++) {
+        CHECK_EQ(write(asks[1], "x", 1), 1);
+        CHECK_EQ(read(answers[0], &byte, 1), 1);
+        OK(kill(pid, SIGTSTP));
+        usleep(round * round * 5);
+        OK(kill(pid, SIGCONT));
+    }
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
 #ifdef __riscv
 static void skip_instruction(int signal, siginfo_t *info, void *context) {
     unsigned long *registers = ((ucontext_t *)context)->uc_mcontext.__gregs;

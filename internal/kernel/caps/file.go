@@ -75,6 +75,11 @@ type Endless interface {
 	Endless()
 }
 
+// Directory is a File that refuses even a read of no bytes, with EISDIR.
+type Directory interface {
+	Directory()
+}
+
 // A Mapper is a File whose root has the right to map.
 type Mapper interface {
 	// Map sets the Content or the Object of a Source, or its Path for an empty file, or none of them for

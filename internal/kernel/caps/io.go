@@ -95,6 +95,11 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
+	if r.Size == 0 {
+		if _, refuses := d.File().(Directory); refuses {
+			err = abi.EISDIR
+		}
+	}
 	x.call.Caller = r.Caller
 	for more := true; more && len(r.gathered) < r.Size; {
 		var b []byte

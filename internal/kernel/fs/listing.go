@@ -22,6 +22,9 @@ type listing struct {
 
 func (l *listing) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 
+// Directory implements caps.Directory.
+func (l *listing) Directory() {}
+
 func (l *listing) Read(*node.Task, *caps.Call, int) ([]byte, error) { return nil, abi.EISDIR }
 
 // List is the Operation of getdents64. Its answer is at most Size bytes of records, a []byte.

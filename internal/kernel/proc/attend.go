@@ -41,6 +41,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		return false, nil
 	}
 	if t.taken, err = t.TakeSignal(^t.Mask); t.taken != nil || err != nil {
+		t.continues = p.mood.Continues
 		return false, err
 	}
 	if p.mood.Dying && p.mood.Survivor != t.TID || t.held() || t.shown != nil {
@@ -90,7 +91,7 @@ func (t *Thread) act() error {
 	case stoppers.Has(info.Signal) && attributes.Group == attributes.Session && attributes.Terminal != node.Name{}:
 		// No shell is there to continue the group of a terminal's first process. Linux calls it orphaned.
 	case stoppers.Has(info.Signal):
-		t.askHome(stop{p.PID, info.Signal})
+		t.askHome(stop{p.PID, info.Signal, t.continues})
 	default:
 		t.ExitGroup(abi.StatusKilled(info.Signal))
 	}

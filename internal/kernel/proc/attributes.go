@@ -157,6 +157,8 @@ func (r SetAction) Serve(t *node.Task) (any, error) {
 	})
 	if err == nil && p.attributes.ignores(r.Signal) {
 		p.discard(r.Signal.Set())
+	} else if err == nil {
+		p.publishPending()
 	}
 	return old, err
 }

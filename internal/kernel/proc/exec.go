@@ -83,7 +83,9 @@ func (e *Exec) endOthers(t *Thread) error {
 			return abi.EAGAIN // nobody sees it
 		}
 		e.alone = true
-		p.setMood(mood{Pending: p.mood.Pending, Dying: true, Survivor: t.TID})
+		m := p.mood
+		m.Dying, m.Survivor, m.tracing = true, t.TID, tracing{}
+		p.setMood(m)
 	}
 	if len(p.tids) > 1 {
 		return p.changed.Wait(t.Task)
@@ -138,8 +140,9 @@ func (e *Exec) commit(t *Thread) {
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
 		t.Plans.Trial = TrialDue
 	}
-	if !p.Dying() {
-		p.setMood(mood{Pending: p.mood.Pending})
+	if m := p.mood; !p.Dying() {
+		m.Dying, m.Survivor, m.tracing = false, 0, tracing{}
+		p.setMood(m)
 	}
 	p.releaseVfork()
 }

@@ -197,7 +197,7 @@ func (r orphan) Serve(t *node.Task) (any, error) {
 		a.Parent, p.rooted = Init, p.rooted || a.Group == r.Group
 		return nil
 	})
-	if err == nil && !p.mood.Dying {
+	if err == nil {
 		p.signal(abi.SigInfo{Signal: p.deathWish})
 	}
 	return nil, err

@@ -73,14 +73,18 @@ func (p *Process) childrenIn(id PID) []PID {
 }
 
 // leaveGroup puts the process's children in its place among a group's roots. It may return ErrWait.
+// A leader that ends stays a root until it is reaped, so that its group can still be signalled and joined.
 func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID) error {
-	var heirs []PID
+	r, stays := enrol{Group: id}, id == p.PID && id == p.attributes.Group
+	if !stays {
+		r.Remove = p.PID
+	}
 	if !ask.Begun() {
-		if heirs = p.childrenIn(id); len(heirs) == 0 && !p.rooted {
+		if r.Add = p.childrenIn(id); len(r.Add) == 0 && (stays || !p.rooted) {
 			return nil
 		}
 	}
-	if err := ask.Do(t, p.table.maker(id), enrol{Group: id, Add: heirs, Remove: p.PID}); err == node.ErrWait {
+	if err := ask.Do(t, p.table.maker(id), r); err == node.ErrWait {
 		return err
 	}
 	return nil
@@ -142,6 +146,9 @@ type walk struct {
 func (w *walk) Serve(t *node.Task) (any, error) {
 	if w.round.Len() > 0 {
 		return nil, w.round.Wait()
+	}
+	if w.PID == w.Group && Of(t.Node).zombies[w.PID] != nil {
+		return nil, nil
 	}
 	p, err := Of(t.Node).find(t, w.PID)
 	if err != nil || p.lastWalk == w.Name {

@@ -8,7 +8,7 @@ import (
 
 // How a signal finds its process or thread. signal.go has what it does there.
 
-func init() { codec.Register(kill{}, killThread{}, (*killAll)(nil), killHere{}) }
+func init() { codec.Register(kill{}, (*killThread)(nil), (*killAll)(nil), killHere{}) }
 
 // Kill sends a signal to a process, wherever it is.
 func Kill(t *node.Task, ask *node.Ask, pid PID, info abi.SigInfo) error {
@@ -34,21 +34,29 @@ func (r kill) Serve(t *node.Task) (any, error) {
 
 // KillThread sends a signal to a thread, wherever it is. If pid is not 0, it must be that process's.
 func KillThread(t *node.Task, ask *node.Ask, pid, tid PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, killThread{pid, tid, info})
+	return ask.Do(t, t.Node.ID, &killThread{PID: pid, TID: tid, Info: info})
 }
 
 type killThread struct {
 	PID, TID PID
 	Info     abi.SigInfo
+	home     node.Ask
 }
 
-func (r killThread) Serve(t *node.Task) (any, error) {
+// Serve waits for a signal that acts at the home, so that a thread which kills or stops itself goes no further.
+func (r *killThread) Serve(t *node.Task) (any, error) {
+	if r.home.Begun() {
+		return nil, r.home.Do(t, 0, nil)
+	}
 	thread, err := Of(t.Node).FindThread(t, r.TID)
 	if err != nil {
 		return nil, err
 	}
 	if r.PID != 0 && r.PID != thread.Process.PID {
 		return nil, abi.ESRCH
+	}
+	if p := thread.Process; r.Info.Signal != 0 && forWholeProcess.Has(r.Info.Signal) {
+		return nil, r.home.Do(t, p.Home, kill{p.PID, r.Info})
 	}
 	return nil, thread.Signal(r.Info)
 }

@@ -80,7 +80,10 @@ type estate struct {
 // mood is what every thread must heed. The home tells the members whenever it changes.
 type mood struct {
 	Pending abi.SigSet // a hint: the signals themselves are at the home
+	Ignored abi.SigSet // those of them that will do nothing when they are taken
 	Stopped bool
+	// Continues counts the SIGCONTs, each of which cancels a stop that is on its way home.
+	Continues uint32
 	// Dying ends every thread but Survivor, which is the one that has called exec, or 0.
 	Dying    bool
 	Survivor PID

@@ -17,6 +17,8 @@ var (
 	stoppers    = abi.SIGSTOP.Set() | abi.SIGTSTP.Set() | abi.SIGTTIN.Set() | abi.SIGTTOU.Set()
 	harmless    = abi.SIGCHLD.Set() | abi.SIGCONT.Set() | abi.SIGURG.Set() | abi.SIGWINCH.Set()
 	synchronous = abi.SIGSEGV.Set() | abi.SIGBUS.Set() | abi.SIGILL.Set() | abi.SIGTRAP.Set() | abi.SIGFPE.Set()
+	// forWholeProcess act at the home, whichever thread they are sent to.
+	forWholeProcess = unblockable | abi.SIGCONT.Set()
 )
 
 // mostQueued bounds the signals that wait for one process or thread.
@@ -74,6 +76,9 @@ func (p *Process) signal(info abi.SigInfo) error {
 		return nil
 	case signal == abi.SIGCONT:
 		p.discard(stoppers)
+		m := p.mood
+		m.Continues++
+		p.setMood(m)
 		p.setStopped(false, abi.StatusContinued)
 	case stoppers.Has(signal):
 		p.discard(abi.SIGCONT.Set())
@@ -98,7 +103,12 @@ func (t *Thread) ignoresNow(signal abi.Signal) bool {
 
 func (p *Process) publishPending() {
 	m := p.mood
-	m.Pending = p.signals.set
+	m.Pending, m.Ignored = p.signals.set, 0
+	for rest := m.Pending; rest != 0; rest &= rest - 1 {
+		if signal := abi.Signal(bits.TrailingZeros64(uint64(rest)) + 1); p.attributes.ignores(signal) {
+			m.Ignored |= signal.Set()
+		}
+	}
 	p.setMood(m)
 }
 
@@ -112,7 +122,7 @@ func (p *Process) discard(set abi.SigSet) {
 }
 
 func (p *Process) setStopped(stopped bool, status abi.WaitStatus) {
-	if m := p.mood; m.Stopped != stopped && !m.Dying {
+	if m := p.mood; m.Stopped != stopped && !p.Dying() {
 		m.Stopped = stopped
 		p.setMood(m)
 		p.table.node.Post(p.table.node.ID, p.report(status))
@@ -121,20 +131,34 @@ func (p *Process) setStopped(stopped bool, status abi.WaitStatus) {
 
 // stop is sent home by a thread that has taken a signal whose default is to stop.
 type stop struct {
-	PID    PID
-	Signal abi.Signal
+	PID       PID
+	Signal    abi.Signal
+	Continues uint32 // the mood's, when the signal was taken
 }
 
 func (s stop) Serve(t *node.Task) (any, error) {
-	Of(t.Node).processes[s.PID].setStopped(true, abi.StatusStopped(s.Signal))
+	if p := Of(t.Node).processes[s.PID]; p.mood.Continues == s.Continues {
+		p.setStopped(true, abi.StatusStopped(s.Signal))
+	}
 	return nil, nil
 }
 
 // pokeTakers finds each of the process's pending signals a thread on this kernel that could take it.
 // Other kernels do the same, and the first to ask the home has it.
+//
+// One that is ignored cuts no call short, since a write would return a part of its bytes with no handler to
+// explain it. Whichever thread next leaves the kernel drops it.
 func (p *Process) pokeTakers() {
-	left := p.mood.Pending
+	left := p.mood.Pending &^ p.mood.Ignored
+	if left != 0 {
+		// As in Linux, the first thread is asked first. Python wakes for no signal that another has taken.
+		if first := p.table.threads[p.PID]; first != nil && left&^first.Mask != 0 && first.exit == nil {
+			first.poke()
+			left &= first.Mask
+		}
+	}
 	for _, t := range p.threads {
+		t.Attention = t.Attention || p.mood.Ignored&^t.Mask != 0
 		if left&^t.Mask != 0 && t.exit == nil {
 			t.poke()
 			left &= t.Mask
@@ -148,7 +172,7 @@ func (t *Thread) Signal(info abi.SigInfo) error {
 	if info.Signal == 0 {
 		return nil
 	}
-	if unblockable.Has(info.Signal) || info.Signal == abi.SIGCONT {
+	if forWholeProcess.Has(info.Signal) {
 		p.table.node.Post(p.Home, kill{p.PID, info})
 		return nil
 	}

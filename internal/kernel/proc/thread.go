@@ -67,6 +67,7 @@ type Thread struct {
 	savedMask   *abi.SigSet // the mask to put back after a call that waits with another
 	taking      node.Ask
 	taken       *abi.SigInfo // a signal that is on its way to a handler
+	continues   uint32       // the mood's, when that was taken
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger
 	framing     bool         // its frame is being written
 	exit        *threadExit

@@ -46,7 +46,7 @@ func (t *Thread) FireTimers() {
 		info := timer.Info
 		timer.lastOverruns = timer.advance(now)
 		if info.UID = int32(timer.lastOverruns); timer.Thread != 0 {
-			n.Post(n.ID, killThread{t.Process.PID, timer.Thread, info})
+			n.Post(n.ID, &killThread{PID: t.Process.PID, TID: timer.Thread, Info: info})
 		} else {
 			n.Post(n.ID, kill{t.Process.PID, info})
 		}

@@ -94,7 +94,7 @@ func (p *Process) fire(timer *Timer, now int64) {
 	case timer.CPU && timer.ID < 0 && p.signalRunning(info):
 	case timer.Thread != 0:
 		info.UID, timer.lastOverruns = int32(missed), missed
-		p.table.node.Post(p.Home, killThread{p.PID, timer.Thread, info})
+		p.table.node.Post(p.Home, &killThread{PID: p.PID, TID: timer.Thread, Info: info})
 	case timer.ID >= 0 && slices.Contains(p.signals.infos, info):
 		timer.overruns += missed + 1
 	default:

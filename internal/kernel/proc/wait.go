@@ -83,6 +83,9 @@ func (r reap) Serve(t *node.Task) (any, error) {
 	delete(Of(t.Node).zombies, r.PID)
 	delete(Of(t.Node).taken, r.PID)
 	Of(t.Node).tellWatchers(r.PID, true)
+	if Of(t.Node).groups[r.PID] != nil {
+		t.Node.Post(t.Node.ID, enrol{Group: r.PID, Remove: r.PID})
+	}
 	return nil, nil
 }
 
