@@ -370,7 +370,8 @@ A backup that was copying a checkpoint ignored any offer of an earlier one in th
 earlier one. If the backup was too far behind for entries alone, and the dead leader's seat was the third, nothing could commit: so no new chain was begun,
 the restarted seat could not join, and no recovery started, since the group had a leader and a live quorum. Now an offer from another term starts the copy
 afresh. It was found by reading. It takes one backup that is far behind and another that lacks the last checkpoint, at the moment of the kill; in
-`TestChaos` checkpoints are small and arrive at once. The test is `TestBackupTakesAnEarlierCheckpointFromAnHeir`.
+`TestChaos` checkpoints are small and arrive at once. The test is `TestBackupTakesAnEarlierCheckpointFromAnHeir`. The new seeded test
+`TestLaggingBackups` looks for more of the kind. Without the fix it fails on seeds 2, 42 and 50.
 
 ### A kernel that was slow to be heard stood still (a hang)
 The change that stops a minority which still hears (353de31) no longer believed hearsay without answers, but still let it end a run of late answers. So an

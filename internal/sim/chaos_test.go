@@ -23,6 +23,7 @@ type load struct {
 	chip    *sim.Chip
 	rand    *rand.Rand
 	clients []*sim.Client
+	via     int               // the instance that the first client talks through
 	pending map[uint64][]byte // the cargo of each job that is not answered
 	next    uint64
 	done    int
@@ -36,6 +37,7 @@ func startLoad(chip *sim.Chip, seed uint64, kernels int) (*load, error) {
 		kernel, via := l.rand.IntN(kernels), sim.AnyInstance
 		if i == 0 {
 			via = l.rand.IntN(kernels)
+			l.via = via
 		}
 		client, err := chip.Attach(kernel, via)
 		if err != nil {
