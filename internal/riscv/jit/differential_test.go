@@ -41,6 +41,12 @@ func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at ui
 	return m
 }
 
+// poke writes to a frame as the kernel does.
+func (m *machine) poke(frame, at int, b byte) {
+	m.Core.Modify(m.frames[frame])
+	m.frames[frame].Bytes[at] = b
+}
+
 // scramble gives the registers fresh values, most of which let the program get somewhere.
 func scramble(r *rand.Rand, to *riscv.Registers, how int, someCode func() uint64) {
 	for i := range to.X {
@@ -110,12 +116,22 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 			got.View.Flush(0, 1<<r.IntN(48))
 		case 3:
 			got.Core.FlushAll()
+		case 4:
+			if r.IntN(20) == 0 {
+				got.Core.Trim()
+			}
+		case 5:
+			if how == selfModifying && r.IntN(4) == 0 {
+				frame, at, b := len(want.frames)-1-r.IntN(codeSize/riscv.PageSize), r.IntN(riscv.PageSize), byte(r.Uint32())
+				want.poke(frame, at, b)
+				got.poke(frame, at, b)
+			}
 		case 1, 2:
 			page, frame, allowed := dataAt+r.Uint64N(3)*riscv.PageSize, r.IntN(4), [...]riscv.Access{0, riscv.Read, rt.All, rt.All}[r.IntN(4)]
 			want.Map(page, want.frames[frame], allowed)
 			got.Map(page, got.frames[frame], allowed)
 		}
-		from, budget := want.registers, 1+r.Uint64N(1<<r.IntN(9))
+		from, budget := want.registers, 1+r.Uint64N(1<<r.IntN(11))
 		got.registers = from
 		wantCount, wantTrap := want.Core.Run(want.View, &want.registers, budget)
 		gotCount, gotTrap := got.Core.Run(got.View, &got.registers, budget)

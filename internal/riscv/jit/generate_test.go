@@ -34,7 +34,7 @@ type generator struct {
 
 func generate(r *rand.Rand) (code []byte, starts []int, loops []sample) {
 	g := generator{Rand: r, Program: make(rt.Program, firstCode)}
-	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.index, g.loop, g.jump}
+	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.index, g.loop, g.jump, g.call}
 	for range 16 { // each program has its own mix
 		kinds = append(kinds, kinds[r.IntN(len(kinds))])
 	}
@@ -143,6 +143,9 @@ func (g *generator) constant() {
 
 func (g *generator) shifts() {
 	x, by := g.result(), 8*g.IntN(8)
+	if by == 0 && g.IntN(2) == 0 {
+		g.Add(rt.I(rt.ANDI, x, g.register(), 0xff))
+	}
 	left, right := uint32(rt.SLLI), [...]uint32{rt.SRLI, rt.SRAI, rt.SRLIW, rt.SRAIW}[g.IntN(4)]
 	if by < 32 && g.IntN(2) == 0 {
 		left = rt.SLLIW
@@ -150,13 +153,36 @@ func (g *generator) shifts() {
 	g.Add(rt.I(left, x, g.register(), by), rt.I(right, x, x, by))
 }
 
-// loop goes round a few times, with a branch over part of its body.
-func (g *generator) loop() {
-	body := func() {
-		for range g.IntN(4) {
+// body writes a few instructions, which are seldom a loop, a call or a way out.
+func (g *generator) body() {
+	for range g.IntN(4) {
+		if g.IntN(12) == 0 {
+			[]func(){g.loop, g.loop, g.call, g.jump, g.constant, g.shifts}[g.IntN(6)]()
+		} else {
 			[]func(){g.arithmetic, g.arithmetic, g.access, g.float, g.index, g.anything}[g.IntN(6)]()
 		}
 	}
+}
+
+// call calls a function that has a frame and returns, which a random jump hardly ever does.
+func (g *generator) call() {
+	switch x := uint8(5 + g.IntN(2)*6); g.IntN(3) {
+	case 0:
+		g.Add(rt.J(riscv.RA, 8))
+	case 1:
+		g.Add(rt.U(rt.AUIPC, riscv.RA, 0), rt.I(rt.JALR, riscv.RA, riscv.RA, 12))
+	default:
+		g.Add(rt.U(rt.AUIPC, x, 0), rt.I(rt.ADDI, x, x, 16), rt.I(rt.JALR, riscv.RA, x, 0))
+	}
+	back := len(g.Program)
+	g.Add(rt.J(0, 0), rt.I(rt.ADDI, riscv.SP, riscv.SP, -128), rt.S(rt.SD, riscv.RA, riscv.SP, 120))
+	g.body()
+	g.Add(rt.I(rt.LD, riscv.RA, riscv.SP, 120), rt.I(rt.ADDI, riscv.SP, riscv.SP, 128), rt.RET)
+	copy(g.Program[back:], rt.Assemble(rt.J(0, len(g.Program)-back)))
+}
+
+// loop goes round a few times, with a branch over part of its body.
+func (g *generator) loop() {
 	count := func(from int) (instructions uint32) {
 		for ; from < len(g.Program); instructions++ {
 			from += riscv.Length(uint32(g.Program[from]))
@@ -164,11 +190,11 @@ func (g *generator) loop() {
 		return instructions
 	}
 	start, counter := len(g.Program), g.result()
-	body()
+	g.body()
 	skip := len(g.Program)
 	g.Add(rt.BEQ)
 	toSkip := count(start)
-	body()
+	g.body()
 	join := len(g.Program)
 	copy(g.Program[skip:], rt.Assemble(rt.B(rt.BEQ, g.register(), 0, join-skip)))
 	g.Add(rt.I(rt.ADDI, counter, counter, 1), rt.I(rt.ANDI, counter, counter, 3))

@@ -312,13 +312,9 @@ func patch(code []byte, end, target int) {
 	binary.LittleEndian.PutUint32(code[end-4:], uint32(target-end))
 }
 
-// skip writes a short jump forward, to where land is called.
+// skip writes a short conditional jump forward, to where land is called.
 func (a *assembler) skip(when condition) int {
-	if when == always {
-		a.code = append(a.code, 0xeb, 0)
-	} else {
-		a.code = append(a.code, 0x70|byte(when), 0)
-	}
+	a.code = append(a.code, 0x70|byte(when), 0)
 	return len(a.code)
 }
 
