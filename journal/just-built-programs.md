@@ -28,4 +28,8 @@ The very first run on the host also waits for the translation, and took 6.2 s ag
 - The interpreter at first fetched from the copy, and so missed a store to its own next instruction. A test that already had that case found it.
 - A sweep's pages are not pinned, so a writer could have kept a thread in sweeps for ever. That was found by reading. Each sweep now doubles the faults that the next needs.
 
-A process keeps at most 1,024 copies or 2 GiB of them, and frees none. After that it goes back to pages.
+## Freeing copies
+At first a process kept 1,024 copies or 2 GiB of them and freed none, so a chip that lived long went back to pages for good. Counting references would have had to
+cover a core that still names a file whose copy it has just ended, and a translation being made in the background. Go's collector knows both, so each copy has a
+*keeper* that every `Text` of it points to, and the mappings of the copy and its translations go when that is unreachable (`jit/keep.go`). The engine itself holds the
+latest half of the limit, for the next process. The limit now bounds only what has not been freed.

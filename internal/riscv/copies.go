@@ -1,19 +1,15 @@
 package riscv
 
-import "rookery/internal/image"
-
 // A program that has just been built is in a file that can change, and so is in frames. Once it has run
 // for a while, and all its pages are here, the core takes a copy of them and treats that as a Text. So it is
 // translated whole, and once for all the host's kernels, since the copy is named by its content.
 
 // A textCopy is what some pages held.
 //
-// Invariant: unless it is stale they still do, and their frames count as translated (see privateCode).
+// Invariant: until it has ended they still do, and their frames count as translated (see privateCode).
 type textCopy struct {
-	name    image.Hash
-	content []byte
-	pages   []*[PageSize]byte
-	stale   bool
+	text  *Text // at address 0, and nil once the copy has ended
+	pages []*[PageSize]byte
 }
 
 // copying is what a space keeps to decide when to make a copy.
@@ -72,11 +68,11 @@ func (c *Core) copyText(pages []Page) *textCopy {
 	for _, page := range pages {
 		t.pages = append(t.pages, page.Bytes)
 	}
-	if t.name, t.content = c.engine.Keep(t.pages); t.content == nil {
+	if t.text = c.engine.Keep(t.pages); t.text == nil {
 		return nil
 	}
 	for _, page := range pages {
-		if f := page.Frame; f != nil {
+		if f := page.Frame; f != nil && f.copy != t {
 			c.forgetCopy(f)
 			f.copy, f.exposed, exposed = t, false, exposed || f.exposed
 		}
@@ -98,7 +94,7 @@ func (s *space) findCopy(page Page) {
 		return
 	}
 	t, r := page.Frame.copy, *page.Program
-	if t == nil || t.stale || uint64(len(t.content)) != r.End-r.Start {
+	if t == nil || t.text == nil || t.text.End != r.End-r.Start {
 		return
 	}
 	pages := s.resolveAll(r)
@@ -113,7 +109,11 @@ func (s *space) findCopy(page Page) {
 }
 
 func (s *space) addCopy(t *textCopy, at Range) {
-	if t != nil && s.addText(&Text{File: t.name, Content: t.content, Start: at.Start, End: at.End}) {
+	if t == nil {
+		return
+	}
+	text := *t.text
+	if text.Start, text.End = at.Start, at.End; s.addText(&text) {
 		s.texts[len(s.texts)-1].copy = t
 		s.fetchedSet = 0
 		s.forgetEntries() // they lead to the translations of single pages
@@ -123,10 +123,10 @@ func (s *space) addCopy(t *textCopy, at Range) {
 // forgetCopy ends the copy that f is in.
 func (c *Core) forgetCopy(f *Frame) {
 	t := f.copy
-	if f.copy = nil; t == nil || t.stale {
+	if f.copy = nil; t == nil || t.text == nil {
 		return
 	}
-	t.stale, t.pages = true, nil
+	*t = textCopy{}
 	for _, s := range c.spaces {
 		s.dropTexts(func(text *mappedText) bool { return text.copy == t })
 	}

@@ -83,6 +83,8 @@ type Text struct {
 	Content    []byte // the whole file
 	Offset     uint64
 	Start, End uint64
+	// Keeper is set by Engine.Keep. Content and its translations last only while it is reachable.
+	Keeper any
 }
 
 // Cause is why Run returned.

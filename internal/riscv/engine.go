@@ -1,7 +1,5 @@
 package riscv
 
-import "rookery/internal/image"
-
 // An Engine translates guest code for the host. It may serve many cores at once.
 //
 // Generated code does only the common case. Wherever it cannot go on (a trap, a rare instruction) it
@@ -11,8 +9,8 @@ type Engine interface {
 	// have different slots, as far as chance allows.
 	// Direct code uses a window, and the rest uses the TLB.
 	File(text *Text, variant int, direct bool) File
-	// Keep returns a copy of some pages that lasts for ever, and its hash. It returns nil if it has too many.
-	Keep(pages []*[PageSize]byte) (image.Hash, []byte)
+	// Keep returns a copy of some pages, as a text at address 0. It returns nil if it has too many.
+	Keep(pages []*[PageSize]byte) *Text
 	// NewWindow returns an empty window that reaches an address, or nil if there is none to be had.
 	NewWindow(highest uint64) Window
 	// NewArena returns room for the private translations of one core.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,13 +18,13 @@ type engine struct {
 	cache      cache
 
 	mutex sync.Mutex
-	files map[fileKey]*file
-	keys  map[disk.Hash]int // how many of files each has
+	files map[disk.Hash]translations // but for those of copies
 
-	copying     sync.Mutex
-	copies      map[disk.Hash][]byte
-	copiedBytes int
+	copies
 }
+
+// translations are those of one file.
+type translations map[fileKey]*file
 
 // maxKeys stops a guest that maps one file in ever new ways from filling the host with translations.
 const maxKeys = 24
@@ -53,7 +54,7 @@ func New(cacheDir string) riscv.Engine {
 	}
 	return &engine{
 		trampoline: trampoline(), cache: cache{cacheDir},
-		files: map[fileKey]*file{}, keys: map[disk.Hash]int{}, copies: map[disk.Hash][]byte{},
+		files: map[disk.Hash]translations{}, copies: copies{weight: new(atomic.Int64)},
 	}
 }
 
@@ -99,19 +100,29 @@ func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	f := e.files[key]
+	known := e.translationsOf(text)
+	f := known[key]
 	if f == nil {
-		if e.keys[text.File] == maxKeys {
+		if len(known) == maxKeys {
 			return refused
 		}
-		e.keys[text.File]++
 		encoded, _ := binary.Append(nil, binary.LittleEndian, key) // cannot fail: the size is fixed
 		slot := riscv.NoSlot
 		if !fixed {
 			slot = (int(binary.LittleEndian.Uint16(text.File[:])) + variant) % riscv.Slots
 		}
 		f = openFile(*text, slot, direct, e.cache.entry(sha256.Sum256(encoded)))
-		e.files[key] = f
+		known[key] = f
 	}
 	return f
+}
+
+func (e *engine) translationsOf(text *riscv.Text) translations {
+	if k, isCopy := text.Keeper.(*keeper); isCopy {
+		return k.translations
+	}
+	if e.files[text.File] == nil {
+		e.files[text.File] = translations{}
+	}
+	return e.files[text.File]
 }

@@ -13,7 +13,7 @@ import (
 
 // A file is the translation of a text. It comes from the cache, or else is made in the background once
 // the text has been interpreted for a while. Later generations are made from samples (profile.go). All
-// are kept for as long as the process lives, since a core may still be running them.
+// are kept for as long as the file is, since a core may still be running them. Only a copy's ever goes (keep.go).
 type file struct {
 	text   riscv.Text
 	slot   int
@@ -43,11 +43,19 @@ func openFile(text riscv.Text, slot int, direct bool, entry cacheEntry) *file {
 func (f *file) loadAfter(number int) bool {
 	for latest := lastGeneration; latest > number; latest-- {
 		if m := f.entry.generation(latest).load(); m != nil {
-			f.publish(m, latest)
+			f.publish(f.own(m), latest)
 			return true
 		}
 	}
 	return false
+}
+
+// own has a new mapping freed with the copy that f translates, if it is one.
+func (f *file) own(m image) image {
+	if k, isCopy := f.text.Keeper.(*keeper); isCopy {
+		runtime.AddCleanup(k, unmap, []byte(m[:cap(m)]))
+	}
+	return m
 }
 
 func (f *file) publish(m image, number int) {
@@ -121,7 +129,7 @@ func (f *file) obtain(number int, gather func() map[sample]int64) {
 	}
 	switch built := build(src, entry); {
 	case built != nil:
-		f.publish(built, number)
+		f.publish(f.own(built), number)
 	case f.Pending():
 		f.publish(untranslated, lastGeneration)
 	default:

@@ -3,7 +3,6 @@ package jit
 import (
 	"testing"
 
-	disk "rookery/internal/image"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
 )
@@ -28,11 +27,13 @@ func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
 }
 
 // Keep also translates the copy at once.
-func (e *countingEngine) Keep(pages []*[riscv.PageSize]byte) (disk.Hash, []byte) {
-	name, content := e.Engine.Keep(pages)
-	e.copies++
-	translateNow(e, &riscv.Text{File: name, Content: content, End: uint64(len(content))}, nil)
-	return name, content
+func (e *countingEngine) Keep(pages []*[riscv.PageSize]byte) *riscv.Text {
+	text := e.Engine.Keep(pages)
+	if text != nil {
+		e.copies++
+		translateNow(e, text, nil)
+	}
+	return text
 }
 
 // wasteTime makes the core eager to copy a program.
