@@ -50,3 +50,27 @@ func TestWindowsShowBlocksAsTheyAreMapped(t *testing.T) {
 		t.Errorf("%d pages took %d faults", pages, engine.faults)
 	}
 }
+
+// A window that took such a page to be writable still would never mend a store's fault there.
+func TestShowingABlockForReadingEndsWritesInIt(t *testing.T) {
+	const at, pages = 1 << 28, 2 * 512
+	const block = at + 512*riscv.PageSize
+	engine := newEngine(t, "")
+	s := rt.NewSpace(riscv.NewCore(0, engine))
+	defer s.Core.Close()
+	translateNow(engine, s.MapText(nearCode, rt.Assemble(rt.S(rt.SD, a1, a2, 0), rt.I(rt.LD, a0, a3, 0), rt.ECALL).Pages()), nil)
+	openWindow(s)
+	for addr := uint64(at); addr < at+pages*riscv.PageSize; addr += riscv.PageSize {
+		f := new(riscv.Frame)
+		s.View.Alloc(f, addr, true)
+		if s.Map(addr, f, rt.All); addr == block {
+			s.Map(addr, f, riscv.Read)
+		}
+	}
+	for range 100 {
+		s.Core.Run(s.View, &riscv.Registers{PC: nearCode, X: [32]uint64{a2: block + riscv.PageSize, a3: block}}, 10)
+	}
+	if engine.faults > 3 {
+		t.Errorf("one store and one load took %d faults", engine.faults)
+	}
+}

@@ -192,6 +192,8 @@ func (w *window) show(addr, size uint64, access riscv.Access, do func() error) {
 		b, pages := w.blocks[first/64], pagesOf(first/64, first, end)
 		if b.readable |= pages; access == riscv.Write {
 			b.writable |= pages
+		} else {
+			b.writable &^= pages
 		}
 		w.blocks[first/64] = b
 	}
