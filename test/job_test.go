@@ -33,6 +33,7 @@ func TestStreamsAndStatus(t *testing.T) {
 	command := chip.Binary.Path + " exec --state " + chip.State
 	expect(t, "input that the job does not want", onHost(t, "/", "echo mine | { "+command+" true; cat; }"), "mine\n")
 	expect(t, "a reader that leaves", onHost(t, "/", "exec 3>&1; { "+command+" yes || echo $? >&3; } | head -1 >/dev/null"), "141\n")
+	expect(t, "both streams in one log", onHost(t, "/", command+` sh -c 'for n in $(seq 2 2 2000); do echo $((n-1)); echo $n >&2; done' 2>&1`), onHost(t, "/", "seq 2000"))
 }
 
 // A job cannot be told why its input ended early, so its own status would hide that.

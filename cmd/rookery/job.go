@@ -114,11 +114,18 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	return f
 }
 
+func sameFile(a, b *os.File) bool {
+	first, errA := a.Stat()
+	second, errB := b.Stat()
+	return errA == nil && errB == nil && os.SameFile(first, second)
+}
+
 // run runs the job with this process's streams and signals.
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.Args, job.Stats = args, f.stats != ""
 	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
+	job.OneOutput = sameFile(os.Stdout, os.Stderr)
 	job.Waiting = showProgress
 	for flag, file := range map[string]string{"stats": f.stats, "report": f.insight.report, "trace": f.insight.trace} {
 		if err := writeFile(file, func(io.Writer) error { return nil }); err != nil { // better now than after the job

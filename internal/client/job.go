@@ -35,6 +35,8 @@ type Job struct {
 	// Nil streams are empty, or dropped. One Write is made at a time to each of Stdout and Stderr.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
+	// OneOutput sends stderr to Stdout too. Only so is the order kept between writes to the two.
+	OneOutput bool
 	// Terminal, if set, makes the streams a terminal.
 	Terminal *Terminal
 	// Signals are passed on to the job.
@@ -94,6 +96,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if job.Prepared != nil {
 		job.Prepared(&s.job)
 	}
+	s.start.OneOutput = s.job.OneOutput
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
 	}

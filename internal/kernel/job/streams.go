@@ -33,27 +33,30 @@ func newStreams(n *node.Node, client machine.Peer) *streams {
 // open returns descriptors 0, 1 and 2, and the terminal if there is one.
 func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Ticket, tty node.Name, err error) {
 	if start.Terminal == nil {
-		return [3]caps.Ticket{
-			caps.NewRoot(n, s.stdin, abi.O_RDONLY, s.stdin.path()),
-			caps.NewRoot(n, s.stdout, abi.O_WRONLY, s.stdout.path()),
-			caps.NewRoot(n, s.stderr, abi.O_WRONLY, s.stderr.path()),
-		}, tty, nil
+		stdin := caps.NewRoot(n, s.stdin, abi.O_RDONLY, s.stdin.path())
+		stdout := caps.NewRoot(n, s.stdout, abi.O_WRONLY, s.stdout.path())
+		return [3]caps.Ticket{stdin, stdout, s.openStderr(n, stdout, !start.OneOutput)}, tty, nil
 	}
 	pair, err := terminal.NewPair(n, winsize(*start.Terminal))
 	if err != nil {
 		return tickets, tty, err
 	}
 	slave, _ := caps.Find(n, pair.Slave.Cap)
-	tickets = [3]caps.Ticket{pair.Slave, slave.Share()}
-	if start.StderrApart {
-		tickets[2] = caps.NewRoot(n, s.stderr, abi.O_WRONLY, s.stderr.path())
-	} else {
-		tickets[2], s.stderr.closed = slave.Share(), true
-	}
+	tickets = [3]caps.Ticket{pair.Slave, slave.Share(), s.openStderr(n, pair.Slave, start.StderrApart)}
 	s.master = &pair.Master
 	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
 	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
 	return tickets, pair.Name, nil
+}
+
+// openStderr returns a stream of its own, or else another reference to stdout.
+func (s *streams) openStderr(n *node.Node, stdout caps.Ticket, apart bool) caps.Ticket {
+	if apart {
+		return caps.NewRoot(n, s.stderr, abi.O_WRONLY, s.stderr.path())
+	}
+	s.stderr.closed = true
+	d, _ := caps.Find(n, stdout.Cap)
+	return d.Share()
 }
 
 func winsize(size message.Size) abi.Winsize {

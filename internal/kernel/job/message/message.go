@@ -44,6 +44,8 @@ type Start struct {
 	// to be kept apart.
 	Terminal    *Size
 	StderrApart bool
+	// OneOutput makes stderr the same pipe as stdout, if there is no Terminal.
+	OneOutput bool
 	// Count asks for the job's counters.
 	Count bool
 	// Observe asks for an event.Batch now and then. All have come before Done, if Count is set too.
