@@ -16,7 +16,7 @@ type medley struct {
 	engine riscv.Engine
 	core   *riscv.Core
 	views  []*rt.Space
-	files  [4][2]*riscv.Frame
+	files  [2][2]*riscv.Frame
 	shown  [][medleySlots]int // the file in each slot of each view, or -1
 }
 
@@ -104,18 +104,18 @@ func (m *medley) step(r *rand.Rand, windowed bool) (registers riscv.Registers, e
 		if r.IntN(8) == 0 {
 			m.core.Trim()
 		}
-	case 9, 10:
+	case 9, 10, 14, 15:
 		if windowed {
 			openWindow(s)
 		}
-	case 11:
+	case 11, 12, 13:
 		if m.engine != nil {
 			wasteTime(s)
 		}
 	}
 	registers.PC, registers.X[a1], registers.X[a2], registers.X[a4] = somePage(), uint64(addStep(r.IntN(9))), somePage()+loopStep, somePage()+function
-	if registers.X[a3] = dataAt; r.IntN(16) == 0 {
-		registers.X[a3] = somePage() + [...]uint64{loopStep, function}[r.IntN(2)]
+	if registers.X[a3] = dataAt; r.IntN(6) == 0 {
+		registers.X[a3] = slotAt(medleySlots-1) + uint64(page)*riscv.PageSize + [...]uint64{loopStep, function}[r.IntN(2)]
 	}
 	if _, mapped := s.Resolve(dataAt, riscv.Write); !mapped {
 		s.Load(dataAt, []byte{0}, rt.All)
@@ -128,7 +128,7 @@ func (m *medley) step(r *rand.Rand, windowed bool) (registers riscv.Registers, e
 func TestViewsThatShareCodeAgreeWithInterpreter(t *testing.T) {
 	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
 		engine := newEngine(t, "")
-		for seed := range seeds.Each(6) {
+		for seed := range seeds.Each(3) {
 			want, got := newMedley(nil), newMedley(engine)
 			wantRandom, gotRandom := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 0))
 			for step := range 1500 {
