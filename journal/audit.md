@@ -484,3 +484,16 @@ nearly always at home, where each of these is one step. No case signalled a proc
 Still not as on Linux: a thread on another kernel may take a handled signal before the first thread does, and one that loses that race may have a long write
 cut short; a group of which only zombies other than the leader are left is gone; a parent may hear of a stop just before the threads on other kernels
 have stopped; and a write that has moved some bytes when its last reader leaves returns their number without SIGPIPE, which the next write gets.
+
+### What other people's builds found
+Fifteen source packages were built on a chip, and most ran their own tests ([docs/compatibility.md](../docs/compatibility.md)). No output was wrong. Four answers were:
+
+| what was wrong | found by | test |
+|---|---|---|
+| `lseek` on `/dev/zero` and its like kept a position, and refused one before the start. So `tail -c 4096 /dev/zero` never ended | coreutils' tests | `any_seek_of_a_device_gives_zero` |
+| `PR_SET_DUMPABLE` was refused, so `timeout` added a warning whenever its child died of a signal | coreutils' tests | `core_dumps_are_off_until_exec` |
+| `/proc/loadavg` did not count its reader as running, so `make -l` started one job too many | GNU make's tests | `reader_counts_as_running` |
+| with `2>&1`, a job's stdout and stderr reached the log out of order | a `diff` of two logs of bash's tests | `TestStreamsAndStatus` |
+
+*How they got past.* stress-ng had shown the first, and we took it for a whim of that stressor. The second was a listed gap that no program had been seen to need. The case for
+`/proc/loadavg` looked only for a slash. And each test of the streams checked them one at a time.
