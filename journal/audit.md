@@ -486,7 +486,7 @@ cut short; a group of which only zombies other than the leader are left is gone;
 have stopped; and a write that has moved some bytes when its last reader leaves returns their number without SIGPIPE, which the next write gets.
 
 ### What other people's builds found
-Fifteen source packages were built on a chip, and most ran their own tests ([docs/compatibility.md](../docs/compatibility.md)). No output was wrong. Four answers were:
+Fourteen source packages were built on a chip, and most ran their own tests ([docs/compatibility.md](../docs/compatibility.md)). No output was wrong. Four answers were:
 
 | what was wrong | found by | test |
 |---|---|---|
