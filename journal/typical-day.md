@@ -54,7 +54,7 @@ processes where it had 16. `--wide 16` is the old program.
 | Pairs of instances that are each other's eager backup, and propose early when they are awake anyway, so that one wake-up serves an answer and an append (ae68b99) | Side by side, flat out: 0.92 and 0.89 of the rate; with no least crowd for a gap, 0.85 and 0.87. We expected a third off a commit, and took it out. **That may have been wrong.** Quiet runs came later: flat out 906, 1,037 and 903 thousand against 760, 999 and 838 without, and offered 1,289, 1,288 and 1,281 against 1,083, 1,290 and 1,249. The first run without had no translations on disk. So it misses the bar too, but may be worth 4 to 8%. |
 | Polling for 300 µs before sleeping, while the host has cores to spare (1b4d04d) | Strict turns through a page rose from 1,900 to 3,200 a second, for 70% more CPU. The mix of `unmap` fell from 38,000 to 29,000 and 33,000, and a lone migration did not change. |
 | Pinning the three seats of a group to one core, to save interrupts | 10% less CPU a change, and a p99 of 760 ms against 122: the busy homes cannot get away (half, one run). |
-| `SCHED_BATCH` for loops | 3 to 5% more, every time. Not kept: a loop would then wait behind every compiler, and a build runs on the same chip. |
+| `SCHED_BATCH` for loops | 3 to 5% more, every time. Not kept: a loop would then wait behind every compiler, and a build runs on the same chip. That was [a wrong guess](workday.md), and it is in now. |
 | Huge pages for the heap | 1.10 and 1.00. |
 | Go's profile-guided optimisation | 0.84, 0.86, 1.01, 0.94. |
 | Two of Go's processors, not four; no collector at all; 32 times fewer checkpoints | Nothing, once collections were rare. |

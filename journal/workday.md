@@ -1,0 +1,51 @@
+# A build on a chip that holds the day
+
+## The problem
+The number that matters most is jobs an hour *on a chip that also holds the typical day*. We had always timed `build` and `day` apart. The first run of
+both together, which is now `rookery bench workday`, took 57 s for a build that takes 6 alone (10 cores, 80 kernels, a shared host).
+
+The runs called *quiet* are the whole workload on 32 AMD cores that ran nothing else, with 500,000 changes a second offered, in three alternating rounds.
+
+## Forced moves went to compilers
+`day` has the balancer force 5,000 moves a second, and it took whichever thread was running when one was due. That was nearly always a compiler or an assembler.
+Those above 4 MiB were already spared, but each is smaller for a while. With forced moves and no `day` at all, a build moved 1,066,000 and 1,202,000 pages
+for 12,000 and 8,000, and took 14.4 and 19.3 s for 6.1 and 6.6 (the shared host).
+
+Size does not tell a build's processes from `day`'s: the shells and drivers have 16 to 160 KB, and `day`'s about 55. But the cost is in the large ones. So a process of more than
+128 KiB is now passed over on a kernel that has lately seen a smaller one (4806d06). Where there is none it is still moved, since the rate was asked for.
+
+## Loops took the core from compilers
+With that mended, generated code had only a fifth of the profile, and the host was never idle. `day` takes most of a host even at a quarter of its
+rate, because at a low rate each message has a commit to itself. Commits are meant to grow when the host is short of cores, and they did not: a loop
+preempted a compiler at once, so its round trips stayed short, and it saw no shortage. Two cures were built.
+
+| quiet | one build, s | `day`'s p99, ms: a local derive | a wide one | commits a second |
+|---|---|---|---|---|
+| at first (74c3ace) | over 45, 44.0, 41.6 | 254, 129, 167 | 4,736, 1,703, 1,770 | 62, 74, 71 thousand |
+| compilers are spared | over 32, 27.6, 28.0 | 131, 91, 92 | 3,288, 1,661, 1,388 | 70, 76, 76 |
+| and the longest gap between windows, on any kernel that is at all crowded | 29.9, 24.5, 29.8 | 83, 79, 77 | 993, 1,184, 879 | 60, 62, 59 |
+| and instead, loops that preempt nobody (`SCHED_BATCH`) | 21.8, 18.8, 16.7 | 111, 96, 77 | 1,590, 793, 822 | 65, 71, 72 |
+
+**We guessed wrong twice.** The gap was the favourite, and it does save a fifth of the commits, but the build got little of that. And `SCHED_BATCH` had been
+[turned down before](typical-day.md#what-lost), unmeasured on a build, because "a loop would then wait behind every compiler". It saves few commits, so its gain must lie
+elsewhere. We think that a compiler that is interrupted thousands of times a second loses its caches, but this machine has no counters to show it.
+The gap is `experiments/workday/longest-gap.patch`.
+
+What the winner costs elsewhere, on a Xeon that ran nothing else, in alternating runs:
+
+| | loops preempt | they do not |
+|---|---|---|
+| `build` alone, 32 cores, s | 7.98, 6.53, 7.84, 6.87 | 7.75, 7.15, 8.12, 6.46 |
+| at scale 0.3, side by side: on 8 cores | 9.81, 8.71, 9.12, 8.76 | 10.3, 8.54, 9.52, 8.62 |
+| on 4; on 2 | 21.3, 19.6; 45.6 | 18.5, 18.5; 40.9 |
+| `day`, 2,000,000 offered for 12 s, millions a second | 1.68, 1.61 | 1.67, 1.68 |
+| `migrate` at scale 0.5, a second | 7,153, 7,014 | 6,684, 7,840 |
+| `unmap` at scale 0.5, the mix, a second | 107,000, 136,000 | 99,000, 116,000: **worse** |
+| `unmap`, touched by all | 2,243, 3,064 | 1,981, 2,439: **worse** |
+| `workday` at 1,000,000: one build, s | 31.9 | 22.5 |
+
+So unmaps across kernels lose 7 to 20%, on a bar that they met only now and then. We took that, since the build is the main job.
+
+## What is left
+The two share the host's cores, and `day` alone wants all of them from about a million changes a second. So beside it a build runs at a fraction of its speed, and the
+day falls behind sooner. [performance.md](../docs/performance.md) has the figures. Only a cheaper hop would change that: see [typical-day.md](typical-day.md#what-is-left).
