@@ -43,9 +43,6 @@ func (l *leader) countCauses(w *Window) {
 
 // gap is the least time from one window to the next.
 func (l *leader) gap() int64 {
-	if l.causes > 1.02 && l.roundTrip > easyTrip {
-		return min(maxGap, int64(enoughInputs*l.spacing/max(l.inputs, 1)))
-	}
 	if l.causes < crowded {
 		return 0
 	}
