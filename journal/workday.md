@@ -29,7 +29,7 @@ preempted a compiler at once, so its round trips stayed short, and it saw no sho
 **We guessed wrong twice.** The gap was the favourite, and it does save a fifth of the commits, but the build got little of that. And `SCHED_BATCH` had been
 [turned down before](typical-day.md#what-lost), unmeasured on a build, because "a loop would then wait behind every compiler". It saves few commits, so its gain must lie
 elsewhere. We think that a compiler that is interrupted thousands of times a second loses its caches, but this machine has no counters to show it.
-The gap is `experiments/workday/longest-gap.patch`.
+The gap is f06710a.
 
 What the winner costs elsewhere, on a Xeon that ran nothing else, in alternating runs:
 

@@ -160,7 +160,7 @@ func ServeHost(ctx context.Context, office Office, listener net.Listener) error 
 	if err != nil {
 		return err
 	}
-	preferWaking() // every commit passes through two exchanges, twice
+	forExchanges.setAll()
 	x, err := startExchange(ctx, office.Chip)
 	if err != nil {
 		return err

@@ -10,27 +10,37 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Every commit waits for the loops of two instances, so on a busy host a loop must get a core ahead
-// of the threads that run guests. Linux lets a waking thread preempt one with a longer time slice, and
-// needs no privilege for either. Where it does not know these settings, nothing is lost but speed.
+// A priority is how a thread competes for a core of a busy host. Of those that wait, Linux picks the one with the
+// shorter time slice first, and needs no privilege for that. Where it does not know these settings, nothing is lost but speed.
+type priority struct {
+	policy uint32 // with SCHED_BATCH, it takes no core from a thread that is running
+	slice  time.Duration
+}
 
-// preferWaking gives a short slice to every thread of the process, and so to those that they start. With a
-// shorter one, loops would preempt each other in the middle of a window.
-func preferWaking() {
+var (
+	// Every commit between hosts passes through two exchanges, twice.
+	forExchanges = priority{unix.SCHED_NORMAL, time.Millisecond}
+	// Every commit waits for two loops, so a loop is next in line. It does not preempt a compiler: beside a busy day,
+	// that cost a build a third of its speed and shortened no wait (journal/workday.md). With a shorter slice, it would
+	// lose the core in the middle of a window.
+	forLoops  = priority{unix.SCHED_BATCH, time.Millisecond}
+	forGuests = priority{unix.SCHED_BATCH, 3 * time.Millisecond}
+)
+
+// setAll gives it to every thread of the process, and so to those that they start.
+func (p priority) setAll() {
 	tasks, _ := os.ReadDir("/proc/self/task")
 	for _, task := range tasks {
 		if tid, err := strconv.Atoi(task.Name()); err == nil {
-			schedule(tid, unix.SCHED_NORMAL, time.Millisecond)
+			p.set(tid)
 		}
 	}
 }
 
-// preferThroughput marks the calling thread as one that preempts nobody.
-func preferThroughput() { schedule(0, unix.SCHED_BATCH, 3*time.Millisecond) }
-
-func schedule(tid int, policy uint32, slice time.Duration) {
+// set gives it to one thread, which with 0 is the caller's.
+func (p priority) set(tid int) {
 	if attr, err := unix.SchedGetAttr(tid, 0); err == nil && (attr.Policy == unix.SCHED_NORMAL || attr.Policy == unix.SCHED_BATCH) {
-		attr.Policy, attr.Runtime = policy, uint64(slice)
+		attr.Policy, attr.Runtime = p.policy, uint64(p.slice)
 		_ = unix.SchedSetAttr(tid, attr, 0)
 	}
 }

@@ -106,7 +106,7 @@ func (r *runner) stop() {
 
 func (r *runner) run() {
 	runtime.LockOSThread() // never undone, so the thread and its priority end with the goroutine
-	preferThroughput()
+	forGuests.set(0)
 	for range r.signal {
 		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
 			if effort = r.engine.Work(replica.Anything); effort == replica.Reported {

@@ -35,7 +35,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		return err
 	}
 	runtime.GOMAXPROCS(threads(cfg.Chip))
-	preferWaking()
+	forLoops.setAll()
 	stopSamplingHeap()
 	defer runtime.KeepAlive(ballast(cfg.Chip))
 	paceCollections(cfg.Chip)
