@@ -8,6 +8,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -421,4 +422,24 @@ CHIP_CASE(revoke_wakes_a_blocked_receiver) {
     CHECK_EQ(write(pair[1], "x", 1), 1);
     EXITS(receiver, 0);
     CHECK_EQ(read(pair[0], buffer, 1), 1);
+}
+
+static void *accept_with_a_full_table(void *server) {
+    on_cpu(1);
+    CHECK_ERR(accept((long)server, NULL, NULL), EMFILE);
+    return NULL;
+}
+
+CASE(accept_with_no_descriptor_leaves_the_connection) {
+    on_cpu(0);
+    int server = listener(SOCK_STREAM | SOCK_NONBLOCK, named("full")), client = OK(dial(SOCK_STREAM, named("full"))), last = -1;
+    CHECK_EQ(write(client, "x", 1), 1);
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){32, 32}));
+    for (int fd; (fd = dup(client)) >= 0;) last = fd;
+    CHECK_ERR(accept(99, NULL, NULL), EBADF);
+    CHECK_ERR(accept(server, NULL, NULL), EMFILE);
+    join_thread(start_thread(accept_with_a_full_table, server));
+    OK(close(last));
+    CHECK_EQ(accept(server, NULL, NULL), last);
+    CHECK_EQ(read(last, buffer, 9), 1);
 }

@@ -9,7 +9,7 @@ import (
 // The methods here that take an Ask work on any kernel, and are called again with it after ErrWait.
 
 func init() {
-	codec.Register((*install)(nil), installed{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
+	codec.Register((*install)(nil), installed{}, vacancy{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
 }
 
 // Install puts tickets in the lowest free slots, and returns their descriptors. If they do not all fit
@@ -47,13 +47,11 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 	least := 0
 	for k := range i.tickets {
 		answer.fds[k] = tb.lowestFree(least)
-		if least = answer.fds[k] + 1; least > i.limit {
+		if err := tb.admit(answer.fds[k], i.limit); err != nil {
 			i.refuse(t.Node)
-			return nil, abi.EMFILE
-		} else if !tb.fits(answer.fds[k]) {
-			i.refuse(t.Node)
-			return nil, abi.ENFILE
+			return nil, err
 		}
+		least = answer.fds[k] + 1
 	}
 	for k, ticket := range i.tickets {
 		ticket.Redeem(t.Node)
@@ -70,6 +68,29 @@ func (i *install) refuse(n *node.Node) {
 	for _, ticket := range i.tickets {
 		ticket.Drop(n)
 	}
+}
+
+// Vacant returns the error that Install would give now for one ticket. It reserves nothing.
+func (tb *Table) Vacant(t *node.Task, ask *node.Ask, limit uint64) error {
+	_, err := atHome[any](t, ask, tb, vacancy{bound(limit)})
+	return err
+}
+
+type vacancy struct{ limit int }
+
+func (v vacancy) apply(_ *node.Task, tb *Table) (any, error) {
+	return nil, tb.admit(tb.lowestFree(0), v.limit)
+}
+
+// admit returns why the table may not have this descriptor, or nil.
+func (tb *Table) admit(fd, limit int) error {
+	switch {
+	case fd >= limit:
+		return abi.EMFILE
+	case !tb.fits(fd):
+		return abi.ENFILE
+	}
+	return nil
 }
 
 // Duplicate makes a second descriptor for what fd names: the lowest that is free from target on, or

@@ -164,21 +164,38 @@ func sysConnect(c *Call) (uint64, error) {
 }
 
 type accepting struct {
-	flags, install node.Ask
-	told           bool // who it is from
+	vacancy, flags, install node.Ask
+	told                    bool // who it is from
 }
 
 var acceptingState = stateOf[accepting]()
+
+// checkRoom fails while the connection is still queued, if there is no descriptor to give it.
+func (a *accepting) checkRoom(c *Call) error {
+	if !a.vacancy.Begun() {
+		if _, err := c.Files().Lookup(c.Task, c.Int(0)); err != nil {
+			return err
+		}
+	}
+	limit, err := c.descriptorLimit(&a.vacancy)
+	if err != nil {
+		return err
+	}
+	return c.Files().Vacant(c.Task, &a.vacancy, limit)
+}
 
 func accept(c *Call, flags uint32) (uint64, error) {
 	if flags&^descriptorFlags != 0 {
 		return 0, abi.EINVAL
 	}
+	a := acceptingState(c)
+	if err := a.checkRoom(c); err != nil {
+		return 0, err
+	}
 	accepted, err := apply[socket.Accepted](c, new(socket.Accept))
 	if err != nil {
 		return 0, err
 	}
-	a := acceptingState(c)
 	if flags&abi.O_NONBLOCK != 0 {
 		_, err = caps.DoCap[any](c.Task, &a.flags, accepted.Socket.Cap, caps.SetFlags{Flags: flags, Mask: abi.O_NONBLOCK})
 	}
