@@ -98,6 +98,23 @@ CASE(pipe_with_no_reader) {
     CHECK(ready(ends[1]) & POLLERR);
 }
 
+CASE(partly_done_write_gets_sigpipe) {
+    for (int handled = 0; handled < 2; handled++) {
+        OK(pipe(ends));
+        CHECK_EQ(write(ends[1], buffer, PAGE), PAGE);
+        int room = OK(fcntl(ends[1], F_GETPIPE_SZ)) - PAGE, unread;
+        pid_t writer = CHILD(1, {
+            close(ends[0]);
+            signal(SIGPIPE, handled ? ignore : SIG_DFL);
+            CHECK_EQ(write(ends[1], private_memory(2 * room), 2 * room), room);
+        });
+        AWAIT(OK(ioctl(ends[0], FIONREAD, &unread)) == 0 && unread == room + PAGE);
+        close(ends[0]);
+        if (handled) EXITS(writer, 0);
+        else DIES(writer, SIGPIPE);
+    }
+}
+
 CASE(interrupted_reader_loses_nothing) {
     OK(pipe(ends));
     sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, NULL);

@@ -9,7 +9,9 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Read)(nil), Data{}, (*Write)(nil), (*Refuse)(nil), (*Seek)(nil)) }
+func init() {
+	codec.Register((*Read)(nil), Data{}, (*Write)(nil), Broken{}, (*Refuse)(nil), (*Seek)(nil))
+}
 
 // Position says where a Read or Write happens. The zero Position is the description's own offset,
 // which then moves on.
@@ -129,10 +131,15 @@ type Write struct {
 	Caller   Caller
 	Once     bool // stop as soon as the File has taken some
 	Overfill bool
+	MayBreak bool // the answer may be Broken
 
 	transfer transfer
 	written  int
 }
+
+// Broken is the answer to a Write whose pipe lost its last reader part of the way. Linux sends SIGPIPE
+// for that, though not if it was a socket.
+type Broken struct{ Written int }
 
 // Apply implements Operation.
 func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
@@ -157,6 +164,11 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 	x.end(t, d, w.written > 0)
 	if err != nil && w.written == 0 {
 		return nil, err
+	}
+	if err == abi.EPIPE && w.MayBreak {
+		if _, socket := d.File().(Framed); !socket {
+			return Broken{w.written}, nil
+		}
 	}
 	return w.written, nil
 }

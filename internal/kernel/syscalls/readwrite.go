@@ -182,7 +182,7 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller})
+	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, MayBreak: true})
 	if err != nil {
 		return 0, false, err
 	}
@@ -191,7 +191,12 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 }
 
 func writeTo(c *Call, ask *node.Ask, to caps.Cap, write *caps.Write) (int, error) {
-	count, err := caps.DoCap[int](c.Task, ask, to, write)
+	answer, err := caps.DoCap[any](c.Task, ask, to, write)
+	count, _ := answer.(int)
+	if broken, ok := answer.(caps.Broken); ok {
+		count = broken.Written
+		c.Raise(abi.SIGPIPE)
+	}
 	wrote(c, to, count, err)
 	return count, err
 }
