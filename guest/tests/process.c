@@ -91,6 +91,27 @@ CASE(vfork_shares_memory_and_holds_the_parent) {
     EXITS(pid, 5);
 }
 
+/* The child outlasts its parent, which only the signal can end. */
+CASE(fatal_signal_ends_a_parent_held_in_vfork) {
+    for (int to_thread = 0; to_thread < 2; to_thread++) {
+        int born[2], release[2];
+        char byte;
+        OK(pipe(born));
+        OK(pipe(release));
+        pid_t parent = CHILD(1, {
+            close(release[1]);
+            if (OK(vfork()) == 0) _exit(write(born[1], "x", 1) + read(release[0], &byte, 1));
+        });
+        CHECK_EQ(read(born[0], &byte, 1), 1);
+        OK(kill(parent, SIGWINCH));
+        OK(to_thread ? tgkill(parent, parent, SIGTERM) : kill(parent, SIGTERM));
+        DIES(parent, SIGTERM);
+        close(release[1]);
+        close(born[1]);
+        CHECK_EQ(read(born[0], &byte, 1), 0);
+    }
+}
+
 HELPER(leave) { return atoi(argv[1]); }
 
 CASE(spawn_reports_success_and_failure) {

@@ -88,8 +88,10 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 		k.Queue.Wake(c.child)
 		c.child = nil
 	}
-	if c.vfork != nil && !c.vfork.over && !t.Process.mood.Dying {
-		return 0, t.AwaitSignal()
+	if c.vfork != nil && !c.vfork.over {
+		if t.heedFatalSignals(); !t.Process.mood.Dying {
+			return 0, t.AwaitSignal()
+		}
 	}
 	if c.vfork != nil {
 		t.Credit = max(t.Credit, afterVfork)

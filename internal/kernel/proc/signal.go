@@ -17,6 +17,7 @@ var (
 	stoppers    = abi.SIGSTOP.Set() | abi.SIGTSTP.Set() | abi.SIGTTIN.Set() | abi.SIGTTOU.Set()
 	harmless    = abi.SIGCHLD.Set() | abi.SIGCONT.Set() | abi.SIGURG.Set() | abi.SIGWINCH.Set()
 	synchronous = abi.SIGSEGV.Set() | abi.SIGBUS.Set() | abi.SIGILL.Set() | abi.SIGTRAP.Set() | abi.SIGFPE.Set()
+	dumping     = synchronous | abi.SIGQUIT.Set() | abi.SIGABRT.Set() | abi.SIGXCPU.Set() | abi.SIGXFSZ.Set() | abi.SIGSYS.Set()
 	// forWholeProcess act at the home, whichever thread they are sent to.
 	forWholeProcess = unblockable | abi.SIGCONT.Set()
 )
@@ -245,6 +246,21 @@ func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) {
 		}
 		if t.taking = (node.Ask{}); info.Signal != 0 {
 			return &info, nil
+		}
+	}
+}
+
+// heedFatalSignals is for a thread that can take no signal, as in vfork. It ends the process if one is pending
+// that would do so. As in Linux, one that would dump core waits to be taken, and so does any that a debugger must see.
+func (t *Thread) heedFatalSignals() {
+	p := t.Process
+	if p.attributes == nil || p.mood.Debugger != 0 {
+		return
+	}
+	for rest := (t.signals.set | p.signals.set) &^ (t.Mask | harmless | stoppers | dumping); rest != 0; rest &= rest - 1 {
+		if signal := abi.Signal(bits.TrailingZeros64(uint64(rest)) + 1); p.attributes.Action(signal).Handler == abi.SIG_DFL {
+			p.Terminate(abi.StatusKilled(signal))
+			return
 		}
 	}
 }
