@@ -482,8 +482,20 @@ A read of no bytes from a directory also gave 0, and now gives EISDIR.
 nearly always at home, where each of these is one step. No case signalled a process in the middle of its exec, or a group between its end and the wait.
 
 Still not as on Linux: a thread on another kernel may take a handled signal before the first thread does, and one that loses that race may have a long write
-cut short; a group of which only zombies other than the leader are left is gone; a parent may hear of a stop just before the threads on other kernels
-have stopped; and a write that has moved some bytes when its last reader leaves returns their number without SIGPIPE, which the next write gets.
+cut short; a group of which only zombies other than the leader are left is gone; and a parent may hear of a stop just before the threads on other kernels
+have stopped. Each needs a change to what kernels tell each other, and was left.
+
+### Three more that reading found
+Each case passes on Linux, and failed or hung here.
+
+| case | what was wrong | now |
+|---|---|---|
+| `accept_with_no_descriptor_leaves_the_connection` | `accept` took the connection and then found no descriptor, so EMFILE lost it | it first asks the table for room, which costs a thread away from its home one more round trip. It reserves nothing, so another thread that fills the table meanwhile can still lose a connection |
+| `partly_done_write_gets_sigpipe` | a write that had moved some bytes when its last reader left returned their number without SIGPIPE | the answer says that the pipe broke |
+| `fatal_signal_ends_a_parent_held_in_vfork` | only SIGKILL ended the wait for the child | so does any signal that would kill without a core dump |
+
+*How they got past.* No case called `accept` with a full table. `pipe_with_no_reader` writes in a loop, so the next write got the signal. And every child of `vfork` had soon
+ended or called exec.
 
 ### What other people's builds found
 Fourteen source packages were built on a chip, and most ran their own tests ([docs/compatibility.md](../docs/compatibility.md)). No output was wrong. Four answers were:
