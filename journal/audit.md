@@ -423,6 +423,20 @@ were kept until somebody signalled it, and `setpgid` could join it. The parent's
 *How it got past.* Only `TestInvariants` looked for records of processes that were left, and it did not meet this. It showed in about one of 5,000 simulated runs of
 guest cases, when all of them were asked to leave nothing. `TestNoGroupOutlivesItsMembers` fails without the fix.
 
+### A rotten checkpoint that a quorum needs
+A reader suspected two stalls, and `internal/sim/damage_test.go` shows both. Neither loses data.
+
+One bad disk could stop a kernel for good. The leader's checkpoint has rotted, one backup is so far behind that it needs it, and the other restarts. The leader
+wanted a new checkpoint, which takes a commit; a commit took the first backup, or the admission of the second, which is a commit too. Recovery stayed out, since
+the leader and one backup looked like a quorum. Now a leader that has no possible quorum, and finds by its own checksum that the file is bad, gives up its log as a restart
+would have, and recovery takes the good copy (`replaceDamaged`). `TestRottenCheckpointThatAQuorumNeeds` fails without that.
+
+*How it got past.* It needs three faults at once on the three seats of one kernel, and that the leader is not restarted afterwards, since a restart checks the file. No seed of `TestChaos` had shown it.
+
+The other is left as it is. A last record that is partly zeros counts as corrupt, so a loss of power that leaves most of a kernel's disks so makes the chip refuse to
+recover it. Calling it torn would also pass two disks on which a confirmed record was damaged. To tell them apart a log would have to say, in a second write, how
+far it had been synced. The simulated loss of power only ever cuts files short, which is why no test had met it.
+
 ## From outside, by a third reader
 Somebody else who had written none of the system took the documents and every `--help`, and went for what [promises.md](../docs/promises.md) did not
 claim to check. These runs came before the last changes, on 22 cores at load averages of 25 to 110.

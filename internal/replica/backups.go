@@ -29,6 +29,7 @@ type backup struct {
 	heldBytes int
 
 	checkpoint uint64 // the index of the one that it has
+	damaged    uint64 // the last chain that it could not copy
 	pulledAt   int64
 	// noted is the index of the last quiet note that it was sent, and lastMatch its match at the
 	// last chores.

@@ -66,7 +66,7 @@ func (l *leader) onPull(seat int, k *chunk) {
 	head := appendFrame(n.buf, frameChunk, l.g.kernel, k)
 	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
 	if n.buf = reuse(frame); readFull(f, frame[len(head):], k.at) != nil {
-		l.saveWanted, l.wholeWanted = true, true
+		l.replaceDamaged(l.backup(seat))
 		return
 	}
 	l.backup(seat).pulledAt = n.now
@@ -81,7 +81,30 @@ func (l *leader) onHeld(seat int, h *held) {
 	b.checkpoint = max(b.checkpoint, h.index)
 	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && l.saving == nil {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
-		l.saveWanted, l.wholeWanted = true, true
+		l.replaceDamaged(b)
+	}
+}
+
+// replaceDamaged asks for a new checkpoint, because b could not copy the present one. Taking it needs a
+// commit. If every quorum needs a backup that is waiting for it, or an id that is gone, there will be none.
+// The seat then does as it would after a restart with this disk, and recovery finds a good copy.
+func (l *leader) replaceDamaged(b *backup) {
+	g, log := l.g, l.g.store.log
+	l.saveWanted, l.wholeWanted, b.damaged = true, true, log.base.chain
+	mayAcknowledge := func(id uint64) bool {
+		if seatOf(id) == g.seat {
+			return id == g.id
+		}
+		other := l.backup(seatOf(id))
+		return other.id == id && (other.damaged != log.base.chain || other.match >= log.before.index)
+	}
+	if l.saving != nil || g.members.quorum(mayAcknowledge) {
+		return
+	}
+	f := g.store.openChain(log.base.chain)
+	err := log.base.verify(f)
+	if f.Close(); err != nil {
+		g.discard(err)
 	}
 }
 

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"strings"
+
+	"time"
+)
 
 // Unwatch stops the shadow's objections from ending the run, to see what the chip notices by itself.
 func (c *Chip) Unwatch() { c.history.ignored = true }
@@ -17,4 +21,14 @@ func (c *Chip) HangUp(id int) {
 // Echo makes the n-th frame from now arrive twice.
 func (c *Chip) Echo(n int, after time.Duration) {
 	c.net.echo, c.net.echoAfter = c.net.frames+n, after
+}
+
+// Damage changes, in place, each file of an instance whose name has this prefix.
+func (c *Chip) Damage(id int, prefix string, change func(data []byte) []byte) {
+	for name, f := range c.instances[id].disk.files {
+		if strings.HasPrefix(name, prefix) {
+			f.data = change(f.data)
+			f.synced = len(f.data)
+		}
+	}
 }

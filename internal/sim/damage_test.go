@@ -1,0 +1,65 @@
+package sim_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/machine/toy"
+	"rookery/internal/seeds"
+	"rookery/internal/sim"
+)
+
+// Instance 2 is far behind, instance 1 is away, and the leader's checkpoint has rotted. The leader cannot take
+// another without a commit, nor commit without sending this one.
+func TestRottenCheckpointThatAQuorumNeeds(t *testing.T) {
+	rots := map[string]func([]byte) []byte{
+		"flipped":   func(data []byte) []byte { data[0] ^= 1; return data },
+		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
+	}
+	absences := map[string]struct{ leave, back func(*sim.Chip) }{
+		"one paused":    {func(c *sim.Chip) { c.Pause(1) }, func(c *sim.Chip) { c.Resume(1) }},
+		"one restarted": {func(c *sim.Chip) { c.Kill(1) }, func(c *sim.Chip) { c.Restart(1) }},
+		"two restarted": {func(c *sim.Chip) { c.Kill(1); c.Kill(2) }, func(c *sim.Chip) { c.Restart(1); c.Restart(2) }},
+	}
+	for how, rot := range rots {
+		for who, absence := range absences {
+			t.Run(how+", "+who, func(t *testing.T) {
+				for seed := range seeds.Each(4) {
+					s := begin(t, sim.Options{Kernels: 3, Seed: seed, MaxLog: 20_000})
+					client := s.attach(0, 0)
+					s.Cut(2)
+					for range 20 {
+						s.call(client, toy.Job{Cargo: make([]byte, 20_000)})
+						s.must(s.RunFor(50 * time.Millisecond))
+					}
+					absence.leave(s.Chip)
+					s.Damage(0, "k0.chain.", rot)
+					s.Heal()
+					client.Send(toy.Job{}.Encode())
+					s.must(s.RunFor(10 * time.Second))
+					absence.back(s.Chip)
+					if count := s.answer(client); count != 21 {
+						t.Errorf("seed %d: the kernel counts %d jobs of 21", seed, count)
+					}
+					s.must(s.RunUntil(s.Whole))
+				}
+			})
+		}
+	}
+}
+
+// A last record that ends in zeros may be a write that the power cut short. Here it is one that was synced and
+// confirmed, on the only two disks that have it. They look the same, so neither may pass as torn.
+func TestZeroedTailsOnTwoDisksAreRefused(t *testing.T) {
+	s := begin(t, sim.Options{Kernels: 3, MayHalt: true})
+	s.Cut(2)
+	s.call(s.attach(0, 0), toy.Job{Cargo: []byte("confirmed")})
+	s.each(s.Kill)
+	for id := range 2 {
+		s.Damage(id, "k0.log.", func(data []byte) []byte { clear(data[len(data)-12:]); return data })
+	}
+	s.Heal()
+	s.each(s.Restart)
+	s.must(s.RunUntil(func() bool { return strings.Contains(s.Status(0).Reason, "2 of its 3 disks are bad") }))
+}
