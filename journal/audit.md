@@ -309,6 +309,13 @@ each of the first three, and 4 times in the last.
 | 256 | 4276454222 | 504 | 391,710 | 2,498 | 699 / 6,518 | 4,477 | 1.18 s | 48 + 36 | all kept |
 
 # The third audit
+It began with a reading of the whole tree, each part by somebody who had not written it, and with thousands of new seeds for every seeded test. Code that had just passed
+an audit from outside still had the bugs below. Reading found more of them than anything else did, and most need two or three things to go wrong at once.
+
+### A minority that still heard the others did not stop (promise 4)
+It took the roll calls that their messages relayed for its own. We had known that from reading, and had narrowed the promise; it is [mended now](noticing-failure.md#hearing-is-not-being-heard),
+and the promise is as it was. *How it got past:* `rookery fault mute` silences each instance, even to the rest of its minority, and the simulator's
+tests of the promise cut both ways. The test is `TestMinorityThatStillHearsStops`.
 
 ### A job was given a file's old bytes (a wrong answer)
 A folder that is taken in again is read only where a file's `stat` has changed. But of the stores to a mapped page only the first moves the
