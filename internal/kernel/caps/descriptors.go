@@ -9,7 +9,7 @@ import (
 // The methods here that take an Ask work on any kernel, and are called again with it after ErrWait.
 
 func init() {
-	codec.Register((*install)(nil), installed{}, vacancy{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
+	codec.Register((*install)(nil), installed{}, wouldFit{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
 }
 
 // Install puts tickets in the lowest free slots, and returns their descriptors. If they do not all fit
@@ -70,15 +70,15 @@ func (i *install) refuse(n *node.Node) {
 	}
 }
 
-// Vacant returns the error that Install would give now for one ticket. It reserves nothing.
-func (tb *Table) Vacant(t *node.Task, ask *node.Ask, limit uint64) error {
-	_, err := atHome[any](t, ask, tb, vacancy{bound(limit)})
+// WouldFit returns the error that Install would give now for one ticket. It reserves nothing.
+func (tb *Table) WouldFit(t *node.Task, ask *node.Ask, limit uint64) error {
+	_, err := atHome[any](t, ask, tb, wouldFit{bound(limit)})
 	return err
 }
 
-type vacancy struct{ limit int }
+type wouldFit struct{ limit int }
 
-func (v vacancy) apply(_ *node.Task, tb *Table) (any, error) {
+func (v wouldFit) apply(_ *node.Task, tb *Table) (any, error) {
 	return nil, tb.admit(tb.lowestFree(0), v.limit)
 }
 

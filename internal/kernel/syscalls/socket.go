@@ -164,24 +164,24 @@ func sysConnect(c *Call) (uint64, error) {
 }
 
 type accepting struct {
-	vacancy, flags, install node.Ask
-	told                    bool // who it is from
+	room, flags, install node.Ask
+	told                 bool // who it is from
 }
 
 var acceptingState = stateOf[accepting]()
 
 // checkRoom fails while the connection is still queued, if there is no descriptor to give it.
 func (a *accepting) checkRoom(c *Call) error {
-	if !a.vacancy.Begun() {
+	if !a.room.Begun() {
 		if _, err := c.Files().Lookup(c.Task, c.Int(0)); err != nil {
 			return err
 		}
 	}
-	limit, err := c.descriptorLimit(&a.vacancy)
+	limit, err := c.descriptorLimit(&a.room)
 	if err != nil {
 		return err
 	}
-	return c.Files().Vacant(c.Task, &a.vacancy, limit)
+	return c.Files().WouldFit(c.Task, &a.room, limit)
 }
 
 func accept(c *Call, flags uint32) (uint64, error) {
