@@ -55,7 +55,8 @@ type lockTable struct {
 
 // set gives a range its type, for one owner. It splits and joins that owner's other ranges.
 func (lt *lockTable) set(l lock) {
-	var kept []lock
+	// The table is filtered in place: a copy for each call made garbage faster than a busy host collects it.
+	kept, tails := lt.locks[:0], []lock(nil)
 	for _, old := range lt.locks {
 		mine := old.Owner == l.Owner && old.Whole == l.Whole
 		switch {
@@ -68,14 +69,14 @@ func (lt *lockTable) set(l lock) {
 			}
 			if after := old; old.Last > l.Last {
 				after.First = l.Last + 1
-				kept = append(kept, after)
+				tails = append(tails, after)
 			}
 		default:
 			kept = append(kept, old)
 		}
 	}
-	if lt.locks = kept; l.Type != abi.F_UNLCK {
-		lt.locks = append(kept, l)
+	if lt.locks = append(kept, tails...); l.Type != abi.F_UNLCK {
+		lt.locks = append(lt.locks, l)
 	}
 }
 
