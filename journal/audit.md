@@ -269,6 +269,131 @@ The change of 77d2ce2, above, is this audit's own, and nobody else has reviewed 
 
 # Earlier runs
 
+## The audit of 278a746
+It was to be the last, and had [one failure](#setting-a-lock-made-garbage-faster-than-it-was-collected): `TestHogs/locks`. So it was made again, at 603ee59. The runs, machines and sizes were as
+[promises.md](../docs/promises.md#the-last-audit) gives them for that commit, but that the one at full size had 15 minutes.
+
+| kernels | seed | seconds | rounds of load | calls | objects | withdrawals / uses refused | own moves / refused | last change behind a cut | faults + steps of storms | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5 | 2510166653 | 944 | 16 `build`, 28 `day`, 1 `thrice` | 558,549 | 2,207 | 1,338 / 11,994 | 7,009 / 0 | none | 173 + 110 | all kept |
+| 9 | 3734303094 | 907 | 52 `build`, 50 `day` | 1,360,577 | 7,864 | 5,849 / 52,119 | 29,701 / 1 | 1.34 s | 172 + 87 | all kept |
+| 16 | 3070452479 | 973 | 26 `day`, 86 `hotpage`, 75 `migrate`, 72 `revoke`, 1 `thrice`, 39 `unmap` | 728,360 | 3,824 | 1,870 / 17,044 | 10,325 / 8 | 1.35 s | 179 + 116 | all kept |
+| 64 | 377731938 | 926 | 6 `build`, 12 `day` | 937,852 | 5,826 | 1,905 / 16,968 | 10,282 / 9 | 1.34 s | 143 + 78 | all kept |
+| 256 | 3187672484 | 921 | 13 `build`, 17 `day` | 1,984,322 | 12,465 | 5,831 / 55,757 | 34,504 / 13 | 1.36 s | 131 + 71 | all kept |
+| 256 | 85403277 | 925 | 24 `day`, 15 `grind` | 2,182,897 | 14,322 | 7,078 / 66,103 | 41,661 / 3 | 1.37 s | 136 + 79 | all kept |
+| 256 | 987936325 | 916 | 16 `build`, 16 `day` | 2,277,302 | 15,688 | 8,121 / 78,939 | 48,613 / 14 | 1.32 s | 119 + 70 | all kept |
+| 1,000 | 3816618118 | 616 | 9 `build`, 4 `day` | 1,045,360 | 7,185 | 3,464 / 32,636 | 20,390 / 9 | 1.10 s | 65 + 45 | all kept |
+| 1,000 | 412704563 | 637 | 5 `day`, 6 `grind` | 941,301 | 6,584 | 2,876 / 26,905 | 17,376 / 8 | 1.20 s | 62 + 41 | all kept |
+
+On real hosts the same 20 faults left all kept (seed 2696766022, 729,632 calls, 26 builds). 100,000 seeds of `TestChaos`, 3,000 of `TestInvariants`, `bench survive`, the 4,592 aimed kills and the other
+hostile tests passed. The soak was stopped after 1,594 s, with no verdict, to begin again on the new commit.
+
+## The second audit
+This is how promises.md told it then.
+
+### Faults that are aimed
+On real processes, at 0dcf84b, with the state in memory, on 14 cores that were shared with other work (load average 150 to 225).
+[The journal](faults-on-real-processes.md) says how they are done.
+
+| command | faults | result | took |
+|---|---|---|---|
+| `rookery bench survive --quick` | on 256 kernels, 12 each of SIGKILL, SIGSTOP, an emptied disk, an old one and a corrupt one. A third hit an instance that ran `make`. 60 take-overs | 6 runs of the ten builds equal qemu-user's, and 1,665,000 lines of stdout are in order | 11 min |
+| `go test ./test -run RealStep -stride 1 -timeout 1h` | 4,592 SIGKILLs on 8 kernels: each party, at 7 stages of 95 messages, restarted at once or left down. Moves of a process (84), of a thread (1,386) and by another (546); a revoke (784); unmaps of a file (896) and of private memory (896) | every step was hit, and no promise broken | 13 min |
+| `go test ./test -run 'ResumeUnderLoad\|RefusalNames\|RefusalAfter\|FullDiskStops'` | all killed, or `down`, with and without a reboot; two bad disks of five, and three; a reboot with nothing synced; one full disk | the job resumes, or `up` names the disks; nothing confirmed is lost | under 1 min |
+| `go test ./test -run Planted -planted` | ten planted bugs | each is found by the first run of `check` | 2 min |
+
+The first also passed at 9b98dae, at b9aa312 and at 65509c9 (11 runs of the builds, 61 take-overs), and the second at ed6bb55, b9aa312 and 65509c9.
+At 65509c9, 1,021,440 races of a use against `munmap`, `mprotect` or a revoke on 64 kernels had no late use ([the journal](unmap.md)).
+A reboot here is a new boot id: the host's cache stays whole.
+
+### At 65509c9
+Commit **65509c9**, with the translator on, `durability = "power"` and the state in memory. All seeds were new. No run failed, and none was repeated.
+
+| promise | what was counted, in the eight runs below | result |
+|---|---|---|
+| 1 | 9,750,751 calls on 82,961 objects; 55 rounds of `build`, whose 4,486 objects equal qemu-user's; 156,646,206 changes of `day` | kept |
+| 2 | 46,027 unmaps, protections and revokes, which refused 438,370 uses | kept |
+| 3 | 294,387 moves that a thread asked for, besides the balancer's and those of the loads | kept |
+| 4 | 184 cuts. The last change on a minority side was sent 1.39 s into one | kept |
+| 5 | 731 faults, and 460 steps of storms | kept |
+| 6 | every one of those calls, by 8,972 clients | kept |
+
+```
+rookery check --kernels 64 --load build,day --scale 0.05 --duration 10m    # the third row
+rookery check --kernels 16 --load build,day,grind --duration 1h            # the soak
+```
+
+| kernels | seed | seconds | rounds of load | calls | objects | withdrawals / uses refused | own moves | last change behind a cut | faults + steps of storms | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5 | 550052531 | 624 | 40 `day`, 37 `grind`, 3 `thrice` | 777,649 | 6,527 | 4,478 / 40,806 | 26,116 | none | 140 + 91 | all kept |
+| 16 | 314128623 | 634 | 295 `hotpage`, 300 `migrate`, 273 `revoke`, 3 `thrice`, 155 `unmap` | 1,283,806 | 10,746 | 6,834 / 63,731 | 42,152 | 1.38 s | 147 + 97 | all kept |
+| 64 | 2119042986 | 616 | 27 `build`, 31 `day` | 2,338,299 | 18,319 | 9,911 / 98,884 | 65,425 | 1.39 s | 128 + 74 | all kept |
+| 256 | 1077663804 | 619 | 25 `build`, 23 `day` | 2,388,796 | 22,338 | 12,445 / 119,632 | 82,142 | 1.35 s | 105 + 61 | all kept |
+| 256 | 1716350693 | 197 | 3 `build`, 3 `day`, at full size | 430,804 | 3,112 | 1,469 / 15,068 | 9,841 | 1.24 s | 25 + 18 | all kept |
+| 1,000 | 697304092 | 335 | 3 `day`, 6 `grind`, 1 `thrice` | 821,670 | 8,116 | 4,360 / 40,337 | 28,021 | 1.12 s | 46 + 21 | all kept |
+| 1,000 | 2136626306 | 620 | none | 1,021,481 | 8,282 | 4,131 / 37,899 | 25,932 | 1.14 s | 73 + 50 | all kept |
+| 1,000 | 3026405104 | 620 | 3 `day`, 5 `grind`, 1 `thrice` | 688,246 | 5,521 | 2,399 / 22,013 | 14,758 | 1.20 s | 67 + 48 | all kept |
+
+The first six shared about 19 cores with each other and with other work. The last two had an 8-core machine each. The loads were at `--scale`
+0.02 on 5 and 16 kernels, 0.05 on 64, 0.1 and 1 on 256, and 0.01 on 1,000. At full size a round is the ten builds, or 40,000 processes
+that are offered 2 million changes a second for 10 s.
+
+**The soak,** on five shared cores, is not in the sums above. Weighed once a minute, the chip took at most 2,677 MiB of memory and 335 MiB of disk in the
+first half hour, and 3,158 and 315 in the second. The medians of each ten minutes were 1,386, 2,209, 2,014, 1,754, 1,888 and 2,248 MiB of memory.
+
+| kernels | seed | seconds | rounds of load | calls | objects | withdrawals / uses refused | own moves | last change behind a cut | faults + steps of storms | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 16 | 744389904 | 3,630 | 119 `build`, 175 `day`, 160 `grind` | 4,794,038 | 30,366 | 17,622 / 176,321 | 110,073 | 1.38 s | 766 + 459 | all kept |
+
+### The rest of what the documents promise
+At the same commit. [The journal](#the-second-audit-real-work-as-load-and-hostile-parties) says what these tests do, and what they found before it.
+
+| promise | what was done | result |
+|---|---|---|
+| 1 to 5, through faults that overlap, lost power and full disks | `TestChaos`, seeds 2,000,001 to 2,100,000; the kernel's `TestInvariants`, 3,000 seeds | pass |
+| 1, for sockets, signals, futexes, `exec`, locks, timers and terminals; 6, for stderr and any exit status; `status` answers during faults | `-run Harried -harried 15`: 994 runs of guest cases, and jobs that fail, through 457 faults | pass |
+| programs see one machine | `thrice`, as a load, and against Linux in `TestStoriesComeOutAsOnLinux` | the same at every step |
+| a guest cannot halt a kernel | `grind`: 3.2 million wild calls, half of them during restarts. 300 fuzzers of any call, 3,000 damaged programs, 3,000 wild clones and signal frames, and random code | no halt, and no hang |
+| a kernel's `memory` is a limit | `TestHogs`: 29 ways to take 32 MiB | the largest instance had 116 MiB |
+| a guest reaches nothing of the host, or of another's memory | wild addresses in translated code; new memory; links in copy-back | pass |
+| frames are checked for shape, and repeats are dropped | 8,920 calls with 9 GiB of noise and of spoilt or replayed frames, beside `check` | all kept; no job ran twice |
+| a host without the key is refused | 11,468 calls without it, beside `check` | refused; all kept |
+| the checker can fail | `-run Planted -planted` | all ten found in the first run |
+
+### Not audited
+- **`day` and `build` at full size for more than three minutes,** or with the balancer's moves forced: with a build among the loads, `check` forces none.
+- **A real disk or a real loss of power, on one host.** Syncs went to memory, so a missing one would pass here. Only the simulator and real hosts try that.
+- **Lies.** An instance, or anybody who can open its socket or has the key, is trusted. Jobs share one user, so one can signal another, open its files or
+  use up its kernel's allowances.
+- **The exceptions to promise 4** that its limits admit: `check` cannot make a cut whose minority still hears everybody.
+- The end of a client that is unheard for two minutes, and `--timeout` behind a cut, were tried once by hand, before the last changes. They did as documented.
+- Figures of speed, Slurm, systemd, gdb and the reports are not part of this audit.
+
+**One fix came after this audit, which has not been repeated in full.** The recall of a lent name could overtake its loan, and a listing then waited for ever
+(promise 5). `TestFiles` found it with seed 46, which only a host of many cores reaches.
+
+### On real hosts
+Five virtual machines with 4 cores each, 2 to 3 ms apart, ran 40 kernels with durability `power`, while they were broken from outside. Four began with an
+empty store. `rookery check --state` ran on a sixth that could reach both sides of every cut ([the journal](many-hosts.md#faults) says
+how), and beside it one build after another of two Luas and a zlib, whose outputs had to equal those of an undisturbed run on a chip.
+
+Each run had all of these: a host cut off, two at once, and one way in each direction; a host paused; a host that lost power and its unsynced writes;
+a host destroyed and replaced by an empty one (in the last two runs, the one that had been given the image); a disk held to 20 operations a second;
+a network with 10 ms of delay each way, 10 ms of jitter, 2% lost, 2% reordered and 1% doubled; one clock an hour ahead and another an hour behind; and all hosts losing power at once.
+
+| commit | seed | seconds | calls | withdrawals / uses refused | faults, of them power on all hosts | last change behind a cut | builds, all right | result |
+|---|---|---|---|---|---|---|---|---|
+| 9d79fd5 | 710501316 | 472 | 609,324 | 2,875 / 25,848 | 12, 2 | 0.72 s | 19 | all kept |
+| b9aa312 | 3372884159 | 673 | 971,647 | 5,026 / 43,534 | 16, 3 | 0.93 s | 31 | all kept |
+| 65509c9 | 2988482798 | 647 | 681,189 | 2,728 / 23,725 | 16, 3 | 0.28 s | 19 | all kept |
+
+A cut is noted a few tenths of a second after it is in force, so the seventh column errs low by that much. Not tried: faults on more than five hosts,
+and durability `crash` with a real reboot.
+
+At 65509c9 the checker also ran on the first host with `--load day,thrice`, through a cut, a one-way cut, two pauses and two losses of power of the others
+(seed 3690612090, 371,888 calls). All was kept, and 17 rounds of `day` and one of `thrice` were right. That one took 813 s, long after the five minutes of faults. From a host
+the checker cannot see behind a cut, so this run says nothing of promise 4.
+
 ## The first audit
 With the translator on, `durability = "power"` and the state in memory, on one shared 32-core host (load average 20 to 170). Every kind of fault
 came at least 12 times in each long run, and 4 times in each short one. No run of `check` failed, and none was repeated.
@@ -530,3 +655,19 @@ Fourteen source packages were built on a chip, and most ran their own tests ([do
 
 *How they got past.* stress-ng had shown the first, and we took it for a whim of that stressor. The second was a listed gap that no program had been seen to need. The case for
 `/proc/loadavg` looked only for a slash. And each test of the streams checked them one at a time.
+
+### Setting a lock made garbage faster than it was collected
+`TestHogs/locks` failed in the audit of 278a746: an instance reached 193 MiB for a kernel of 32 MiB, where the test stops it. The host was overloaded, by `day` and `build` at full
+size. A file has at most 4,096 locks, but each call copied them all, and a collector that gets little of a core falls far behind. Twelve runs at a load average of 135 then took
+67 to 158 MiB, and with the table changed in place 22 to 31 (603ee59). `TestSettingALockMakesNoGarbage` has it.
+
+*How it got past.* Nothing leaks, and on a calmer host it stayed under the bound. Nobody had looked at how near each hog came to it from run to run.
+
+### An idle kernel can still stay at its stand-in (not fixed)
+At 603ee59, `go test ./internal/sim -run Lagging -seed 3006800010` fails: one of 1,920 new seeds. Every instance is up and every job answered, but instance 1 keeps kernel 0.
+Its own seat had caught up when an old refusal of an append arrived, and made it unsteady. The earlier fix asks such a seat again, from the leader's chores. But this refusal's hint lay
+before the start of the log, so `onAnswer` (`replica/backups.go`) offered a checkpoint instead of scheduling the chores, and the offer was empty, since the seat had it. The next entry would end that.
+
+With `scheduleChores` called there too, that seed hands the kernel back. Nothing else was run with that line. It came too late for another soak, so the audited commit was left as it is.
+
+*How it got past.* The refusal must be delayed past a whole catching up from a checkpoint, and the kernel then be idle. `TestIdleKernelIsHandedBackAfterAnEcho` repeats frames of a restart with a short log.
