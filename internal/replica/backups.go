@@ -90,11 +90,12 @@ func (l *leader) onAnswer(seat int, m *raftMessage) {
 	}
 	if b.steady = !m.reject; b.steady {
 		b.match = max(b.match, m.index)
-	} else if m.hint < l.g.store.log.before.index {
-		l.offer(b)
-	} else {
-		l.scheduleChores()
+		return
 	}
+	if m.hint < l.g.store.log.before.index {
+		l.offer(b)
+	}
+	l.scheduleChores() // the refusal may be a late one, which nothing else answers
 }
 
 // replicate sends an append, or holds it back.

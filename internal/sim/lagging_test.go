@@ -25,6 +25,13 @@ func TestLaggingBackups(t *testing.T) {
 	}
 }
 
+// A late refusal asks for a checkpoint that the kernel's own seat has by then, and the kernel is idle.
+func TestIdleKernelIsHandedBackAfterALateRefusal(t *testing.T) {
+	if err := laggingChaos(3006800010, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func laggingChaos(seed uint64, logf func(string, ...any)) error {
 	const stormy = 8 * time.Second
 	kernels, r := []int{3, 3, 3, 5, 9}[seed%5], rand.New(rand.NewPCG(seed, 4))
