@@ -663,11 +663,10 @@ size. A file has at most 4,096 locks, but each call copied them all, and a colle
 
 *How it got past.* Nothing leaks, and on a calmer host it stayed under the bound. Nobody had looked at how near each hog came to it from run to run.
 
-### An idle kernel can still stay at its stand-in (not fixed)
+### An idle kernel stayed at its stand-in once more (fixed in 4d04351)
 At 603ee59, `go test ./internal/sim -run Lagging -seed 3006800010` fails: one of 1,920 new seeds. Every instance is up and every job answered, but instance 1 keeps kernel 0.
 Its own seat had caught up when an old refusal of an append arrived, and made it unsteady. The earlier fix asks such a seat again, from the leader's chores. But this refusal's hint lay
-before the start of the log, so `onAnswer` (`replica/backups.go`) offered a checkpoint instead of scheduling the chores, and the offer was empty, since the seat had it. The next entry would end that.
-
-With `scheduleChores` called there too, that seed hands the kernel back. Nothing else was run with that line. It came too late for another soak, so the audited commit was left as it is.
+before the start of the log, so `onAnswer` (`replica/backups.go`) offered a checkpoint instead of scheduling the chores, and the offer was empty, since the seat had it.
+Now every refusal schedules them. `TestIdleKernelIsHandedBackAfterALateRefusal` is that seed, so a change to the schedule can blunt it. The fix came too late for another whole audit.
 
 *How it got past.* The refusal must be delayed past a whole catching up from a checkpoint, and the kernel then be idle. `TestIdleKernelIsHandedBackAfterAnEcho` repeats frames of a restart with a short log.
