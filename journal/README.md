@@ -58,5 +58,6 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
+- [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 
 [experiments/](experiments) has the small programs and patches behind some of the figures.

@@ -1,0 +1,186 @@
+# Figures of earlier commits
+
+These tables were [performance.md](../docs/performance.md) until the final code was timed. They are kept because they show what the work on `day` gained, and how far
+sittings differ. Nothing here is a claim about the final code.
+
+Unless said, they are from virtual machines with 32 AMD EPYC processors that ran nothing else, with durability `crash`. qemu-user's `build` took from 43.7 to 64.9 s
+on them. Several figures in a cell are separate runs, in order. **Now** is b9aa312, and 65509c9 is four small changes later. **Before** is c644d46, when the work on `day`
+began. **The baseline** is 7aa08df.
+
+## Misses
+| what | bar | measured now |
+|---|---|---|
+| `day`, changes a second when 2,000,000 are offered for 60 s | 2,000,000 | 1,610,000, 1,617,000, 1,658,000 |
+| `day`, the part of those that was cross-kernel | 10% | 7.3, 7.5, 8.1%: the wide processes fall behind most, so the rate above is of an easier mix |
+| `day`, p99 wait of the worst kind of call | 25 ms | 44.7, 43.2, 39.2 s. The bar was met at 200,000 a second, and not at 1,000,000 |
+| `unmap`, the mix, a second | 100,000 | 103,000, 92,900, 103,300. At 65509c9, on a busier host, 88,200, 89,200, 81,200. At 6b21d81, 72,400 from cold and 97,400 |
+| `migrate`, p99 | 10 ms | 16.6, 16.2, 16.3 ms |
+| `migrate`, a lone one, median | 1 ms | 1.73, 1.56, 1.60 ms |
+| `threads`, xz -T16 on 64 kernels against one | 8 times faster | 6.5; at 65509c9, 5.7 and 6.4. See [below](#threads) |
+| `day` with durability `power`, 2,000,000 offered for 10 s | a figure | none: it was stopped at 90 s. Offered for 3 s on another host, 122,000 a second. See [below](#with-durability-power) |
+
+## Bars that were met
+| what | bar | measured now |
+|---|---|---|
+| `build` against qemu-user, warm | 2 times; the aim is 4 | 6.68, 6.47, 6.28; at 65509c9, 6.73 (9.57 s against 64.4) |
+| `build` against qemu-user, cold | 1.5 times | 5.50, 5.09, 4.75; at 65509c9, 5.12 |
+| `ninja` against qemu-user § | 2 times | 2.66, 3.21 (10.8 and 8.95 s against 28.7) |
+| `configure` against qemu-user § † | 2 times | 9.27, 8.26 (17.6 and 19.7 s against 163) |
+| `single` against qemu-user §: xz | 0.7 times | 1.45, 1.39 (8.74 and 9.12 s against 12.7) |
+| `single` §: Lua | 0.7 times | 4.12, 4.92 (2.14 and 1.79 s against 8.80) |
+| `single` §: floating point | 0.7 times | 4.50, 4.11 (0.84 and 0.91 s against 3.76) |
+| `build` at scale 0.3, host CPU on 256 kernels against one § | at most 1.3 times | 1.13 (91.8 s against 81.2 †); 103 s from cold |
+| A kill in `build` on 256 kernels: stall, cost | 5 s, 15% | 0.92 s, 0.8% of 7.54 s |
+| The same on 32 kernels § | 2 s, 15% | 0.44 s, 4.9% of 10.5 s |
+| A kill in `day`, at 1,000,000 a second only: stall; whole again after the restart | 5 s; 30 s | 0.66 s; 0.24 s |
+| `run -- true` on 256 kernels, five runs § | 2 s | 0.29 to 0.34 s |
+| The same on 8 § | 0.3 s | 0.053 to 0.061 s |
+| With an unchanged folder of 100,000 files § | 2 s | 0.71, 0.70, 0.67 s; 8.36 when new |
+| `go run ./cmd/rookery demo` on 2 cores, with only the modules downloaded § † | 300 s | 95 s |
+| `day`, making 40,000 processes | 5 s | 1.27, 1.21, 1.19 s |
+| `day`, migrations a second, with 2,000,000 changes offered | 5,000 | 5,282, 5,266, 5,229 |
+| `day`, host memory at that load | 48 GiB | 22.1, 22.4, 22.7 GiB |
+| `day`, take-overs at that load, with no fault | 0 | 0, 0, 0. There was one in a run at ec15fc1 |
+| `unmap`, private, a second | 1,000,000 | 3,360,000, 3,023,000, 3,139,000; at 65509c9, 2,471,000, 2,828,000, 2,633,000 |
+| `unmap`, median wait when 64 touched it against 4 | at most 6 times | 4.9, 5.2, 4.8; at 65509c9, 3.9, 4.8, 4.6 |
+| `revoke`, median wait, wide | twice that all-64 unmap's: 10.8, 12.0, 11.2 ms | 3.75, 3.37, 2.89 ms, of 10 revokes each |
+| `revoke`, deep | the same | 2.99, 4.20, 3.98 ms, of 4 each |
+| `revoke`, uses after return | 0 | 0 in every run |
+| `migrate`, a second | 5,000 | 6,947, 6,966, 7,093. A slower sitting gave 4,520, 5,118 and 4,917 at c0458c8 |
+| `hotpage`, pinned: transfers a second | at most 200 | 90, 115, 69 |
+| `hotpage`, pinned: adds, against one kernel's | half | 0.89, 0.82, 0.70 |
+| `hotpage`, pinned: the slowest thread's part of an equal share | half | 0.64, 0.71, 0.69 |
+| `hotpage`, turns a second | 1,000 | 1,883, 1,825, 1,772 |
+| `threads`, Go's compiler on 64 kernels against one | at most 1.3 times slower | only at 65509c9: 1.04, 1.26. At b9aa312 it missed, with **1.84** |
+
+§ In a second sitting, at 92f2dda, whose code is the same. † Ran beside two other jobs that used few cores. Three more bars were
+[last timed earlier](#earlier-figures-that-were-not-repeated).
+
+For `ninja`, `configure` and `single`, qemu-user ran once. The first figure is with no translations on disk, and the second is the same job
+again. A stall is that of a guest on the victim's kernel: other processes were not watched. `revoke` ran at scale 0.2, on all 64 kernels.
+
+## The baseline, before, now and qemu-user
+One sitting of three rounds. In each, every workload ran on the newer commit and then on the older.
+
+| `build` | wall time, s | host CPU, s | jobs an hour |
+|---|---|---|---|
+| qemu-user | 57.2, 50.2, 52.8 | 1,714, 1,529, 1,595 | 21,032, 23,946, 22,785 |
+| baseline, new chip | 16.4, 15.5, 15.4 | 382, 368, 389 | 73,268, 77,434, 78,240 |
+| before, new chip | 9.32, 10.1, 9.66 | 235, 256, 241 | 129,065, 118,855, 124,521 |
+| now, new chip | 8.04, 8.60, 8.22 | 217, 221, 220 | 149,506, 139,893, 146,325 |
+| now, cold | 10.4, 9.87, 11.1 | 270, 257, 293 | 115,634, 121,801, 108,232 |
+| now, warm | 8.56, 7.76, 8.40 | 218, 208, 217 | 140,510, 154,934, 143,100 |
+
+"New chip" is `build --quick`, with translations on disk. The runs that made those took 16.6, 10.8 and 10.1 s, for the baseline, before and now.
+
+| | before | now |
+|---|---|---|
+| `day` ‡, changes a second when 2,000,000 are offered | 807,000, 681,000, 782,000 | 1,610,000, 1,617,000, 1,658,000 |
+| `day`, migrations a second | 2,240, 1,976, 2,167 | 5,282, 5,266, 5,229 |
+| `day`, flat out, changes a second | 571,000, 472,000, 545,000 | 1,058,000, 1,047,000, 1,130,000 |
+| `spawn`, a second | 2,294, 2,217, 2,335 | 2,682, 2,645, 2,886 |
+| `migrate`, a second | 4,130, 4,076, 4,102 | 6,947, 6,966, 7,093 |
+| `migrate`, p99, ms | 27.0, 26.5, 26.3 | 16.6, 16.2, 16.3 |
+| `migrate`, a lone one, median, ms | 2.49, 2.74, 2.69 | 1.73, 1.56, 1.60 |
+| `migrate`, a lone one, p99, ms | 30.9, 32.0, 29.4 | 4.06, 3.41, 3.50 |
+| `hotpage`, pinned, millions of adds a second | 623, 619, 603 | 655, 606, 518 |
+| `hotpage`, pinned, transfers a second | 89, 82, 82 | 90, 115, 69 |
+| `hotpage`, pinned, the slowest thread's part | 0.74, 0.75, 0.77 | 0.64, 0.71, 0.69: worse |
+| `hotpage`, unpinned, millions of adds a second | 660, 663, 684 | 598, 658, 589: worse |
+| `hotpage`, unpinned, the slowest thread's part | 0.77, 0.91, 0.55 | 0.69, 0.71, 0.64 |
+| `hotpage`, turns a second | 1,528, 1,660, 1,584 | 1,883, 1,825, 1,772 |
+| `unmap`, private, millions a second | 2.80, 2.46, 2.77 | 3.36, 3.02, 3.14 |
+| `unmap`, touched by 4, a second | 4,501, 4,312, 4,543 | 28,889, 27,393, 25,697 |
+| `unmap`, touched by 4, median, ms | 1.83, 1.86, 1.85 | 1.10, 1.16, 1.17 |
+| `unmap`, touched by all, a second | 281, 271, 286 | 2,733, 2,636, 2,772 |
+| `unmap`, touched by all, median, ms | 7.81, 8.27, 7.88 | 5.41, 6.00, 5.61 |
+| `unmap`, the mix, a second | 16,968, 14,951, 16,537 | 102,992, 92,852, 103,305 |
+| `revoke`, wide, median, ms | 6.76, 8.07, 6.95 | 3.75, 3.37, 2.89 |
+| `revoke`, deep, median, ms | 7.65, 7.88, 8.36 | 2.99, 4.20, 3.98 |
+
+‡ Not quite alike. Before, it was offered for 10 s and had 16 wide processes; now for 60 s, with 28. Flat out, 11.5% and 10.7% were cross-kernel.
+
+## The day, at several rates
+Now, for 60 s each. The Xeon is another virtual machine of 32 processors (Emerald Rapids). In its first run a test ran beside it for some seconds,
+and there was a stall of 11 s whose cause is not known.
+
+| offered, a second | 200,000 | 1,000,000 | 2,000,000 | 2,000,000, on a Xeon |
+|---|---|---|---|---|
+| changes a second | 198,700 | 975,300 | 1,610,000, 1,617,000, 1,658,000 | 1,692,000, 1,876,000 |
+| the part of the offer that was made | all | all | 84, 85, 88% | 88, 97% |
+| cross-kernel | 11.0% | 10.6% | 7.3, 7.5, 8.1% | 8.2, 10.1% |
+| migrations a second | 4,368 | 5,338 | 5,282, 5,266, 5,229 | 5,292, 5,291 |
+| p99 of the best kind of call | 7.1 ms | 28 ms | 7.1, 1.3, 0.27 s | 6.9 s, 29 ms |
+| p99 of the worst kind | 17.4 ms | 3.8 s | 44.7, 43.2, 39.2 s | 38.9, 17.0 s |
+| host CPU, s | 1,143 | 1,889 | 1,957, 1,948, 1,963 | 1,492, 1,915 |
+| host memory, GiB | 15.2 | 20.5 | 22.1, 22.4, 22.7 | 21.9, 22.1 |
+| flat out afterwards, changes a second | 1,011,000 | 1,043,000 | 1,058,000, 1,047,000, 1,130,000 | 1,984,000, 2,101,000 |
+
+No run had a take-over, and none met the bars for waits and for migrations together. Flat out, migrations fall to between 2,400 and 3,000 a second, but for the short run after 200,000.
+
+## Under a fault
+Now, one run, on 256 kernels. `day` was offered 1,000,000 changes a second for 20 s, and made them all. Each fault lasted five seconds.
+
+| | `build`: stall, s | whole again after, s | throughput lost | `day`: stall, s | whole again after, s | throughput lost |
+|---|---|---|---|---|---|---|
+| kill | 0.92 | 0.26 | 0.8% | 0.66 | 0.24 | 2.7% |
+| pause | 2.36 | 0.11 | 11.2% | 1.99 | 0.12 | 5.3% |
+| cut | 2.56 | 0.12 | 4.2% | 2.55 | 0.22 | 4.8% |
+
+## With durability `power`
+One run each, at 92f2dda, with every kernel's log on one virtual disk.
+
+| | |
+|---|---|
+| `build --quick` | 15.5 s, 288 s of host CPU, 77,600 jobs an hour |
+| `day`, 2,000,000 offered for 10 s | not finished in 90 s |
+| `day`, 50,000 offered for 10 s, just after that run was killed | 27,800 a second, 809 migrations a second, p99 from 5.5 to 15.7 s; 17,900 flat out; 9.75 s to make the processes |
+| `unmap` at scale 0.1, a second | private 397,000; touched by 4, 2,092 (median 19.7 ms); by all, 216 (38 ms); the mix 13,000 |
+| `revoke` at scale 0.05, median | wide 26.9 ms, deep 17.3 ms |
+| `migrate` at scale 0.3 | 955 a second, p99 105 ms; a lone one 3.96 ms |
+
+At 65509c9, on 25 cores of the Xeon with other work on the rest, `day` was offered 2,000,000 a second for 3 s. It made 56% of them in 27.7 s, which is 122,000 a second, with
+1,864 migrations a second, a p99 of 21 to 25 s, 9.1 GiB and no take-over. Flat out it made 57,400 a second, and the processes took 5.9 s. The disk allowed about 8,000 commits a second.
+
+## Threads
+A row is one run. 65509c9 leaves a gathered process together for longer, the more memory it has. [The journal](hot-pages.md) has what was tried, and what is left.
+
+| commit | xz -T16 on one kernel, on 64, in s | times faster | Go's compiler on one, on 64, in s | times slower |
+|---|---|---|---|---|
+| 6b21d81 | 44.1, 7.75 | 5.7 | 21.9, 34.1 | 1.56 |
+| now | 46.3, 7.16 | 6.5 | 23.1, 42.6 | 1.84 |
+| 65509c9 | 46.8, 8.22 | 5.7 | 23.9, 24.9 | 1.04 |
+| 65509c9 | 47.6, 7.44 | 6.4 | 30.2, 38.0 | 1.26 |
+
+## A million files, and one directory
+At 788b6be, once each, with the programs of `experiments/hot-directories`.
+
+| 256 kernels, each with one writer | calls a second, all in one directory | each in a directory of its own, on the next kernel |
+|---|---|---|
+| create 400 files each | 88,900 | 120,900 |
+| create, rename and remove 400 each | 225,800 | 310,100 |
+| create and write 4,000 each: 1,024,000 files | 101,100 files a second | |
+
+So sharing one directory costs about a quarter. The million were listed in 0.83 s, and the chip took 11.7 GiB.
+
+One process on a chip of four made a million empty files in 10.0 s and read them in 7.7 s, in 1.4 GiB. Its kernel never stood still for more
+than 0.14 s; before checkpoints of files were incremental that was over 4 s. Files with content are pages like any other: 400,000 made at once on one kernel
+stalled it for 2.8 s at their first checkpoint, on a crowded host ([the journal](records-at-rest.md)).
+
+Again at 92f2dda, on a busier host, the table's rows were 80,500 and 87,600, 194,700 and 276,700, and 76,300; and the longest stall was 0.15 s.
+
+## Earlier figures that were not repeated
+| what | bar | measured | commit |
+|---|---|---|---|
+| `spawn` against qemu-user, beside other jobs | 5 times | 55 (2,045 a second against 37.1) | bade7f9 |
+| Ten unpinned writers come together | 1 s | 0.77, 0.81, 0.71 s; at bade7f9 0.97, **1.02**, 0.89 | 9494d05 |
+| 256 busy processes spread | 2 s | 0.96, 0.84, 0.83 s (the last reported again at 1.83 s, after one more move); at bade7f9 1.07, 1.61, 1.01 | 9494d05 |
+| `spawn`, a second | | 606, 600, 687 | baseline |
+| `migrate`, a second; p99 | | 3,284, 3,232, 3,362; 32.0, 31.8, 30.1 ms | baseline |
+| `hotpage`, turns a second; the slowest pinned thread's part | | 602, 583, 598; 0 each time | baseline |
+| `day` for 10 s, a second; flat out | | 362,000, 514,000, 417,000; 294,000, 293,000, 286,000 | baseline |
+| `unmap`, one round of the mix, a second | | 1,495, stopped at 45 s, 1,594 | baseline |
+| `revoke`, one wide and one deep: their waits; the deep round | | 0.05 to 0.12 ms; 30.3, 17.8 s. Five wide ones were stopped at 45 s | baseline |
+
+The second and third are `guest/tests/balance.c` on 64 kernels, by the guest's clock. For the baseline's `day`, its harness was changed to compile the program
+on a chip of one kernel, as it does now. The holders in its `revoke` map nothing, so those waits cannot be compared with today's.
