@@ -4,7 +4,7 @@
 `day` offers 2 million changes a second to 256 kernels on 32 cores, which leaves 16 µs of CPU for each. At c644d46 one cost 42 µs on a
 quiet host, and the chip made 670,000 a second of what was offered. The profile was flat: no function had more than 7%.
 
-**It is still a miss.** On 32 Xeon cores the final code makes 2.0 to 2.1 million a second flat out, but falls behind when that is offered for a minute, and
+**It is still a miss.** On 32 Xeon cores this work ended at 2.0 to 2.1 million a second flat out, but falls behind when that is offered for a minute, and
 its p99 is seconds. On the AMD cores it is further off. The figures of the final code are in [performance.md](../docs/performance.md). This is what was tried.
 
 Three kinds of run are quoted. *Quiet* is the whole workload on 32 AMD cores that ran nothing else. *Half* is 126 kernels at scale 0.5 on 16
