@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-These tables were [performance.md](../docs/performance.md) until the final code was timed. They are kept because they show what the work on `day` gained, and how far
+These tables were [performance.md](../docs/performance.md) until 603ee59 was timed. They are kept because they show what the work on `day` gained, and how far
 sittings differ. Nothing here is a claim about the final code.
 
 Unless said, they are from virtual machines with 32 AMD EPYC processors that ran nothing else, with durability `crash`. qemu-user's `build` took from 43.7 to 64.9 s
