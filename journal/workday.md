@@ -46,6 +46,18 @@ What the winner costs elsewhere, on a Xeon that ran nothing else, in alternating
 
 So unmaps across kernels lose 7 to 20%, on a bar that they met only now and then. We took that, since the build is the main job.
 
+## What we saw only afterwards
+The list of costs above was too short. The final figures showed two more, and the same switch was then tried on the Xeon:
+
+| | loops preempt | they do not |
+|---|---|---|
+| 256 busy processes spread over 64 kernels, s; the bar is 2 | 0.55, 0.55, 0.43 | **3.85, 1.56** |
+| `xz -T16` on 64 kernels, s | 2.9 | 3.3 |
+
+There twice as many kernels compute as the host has cores, and each search is several hops that now wait for a core. So a bar that was met is missed. On the AMD cores xz
+went from about 7.5 s to 11.5 between 65509c9 and 603ee59, and this is the first suspect. The thing to try is to let a loop preempt unless it wakes
+often: those of `day` do, and those of these two may not.
+
 ## What is left
 The two share the host's cores, and `day` alone wants all of them from about a million changes a second. So beside it a build runs at a fraction of its speed, and the
 day falls behind sooner. [performance.md](../docs/performance.md) has the figures. Only a cheaper hop would change that: see [typical-day.md](typical-day.md#what-is-left).
