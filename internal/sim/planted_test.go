@@ -26,6 +26,9 @@ var plantedBugs = []struct {
 		{"post.go", "range l.staked {", "range l.staked[:0] {"},
 		{"post.go", "c.isDirty = false; c.forked() {", "c.isDirty = false; false {"},
 	}},
+	{"an heir cutting the window that it inherits, with the guards on", "TestChaos", "diverged|history is lost|two histories", []edit{
+		{"leader.go", "Cut: inFull", "Cut: 0"},
+	}},
 	{"running past a proposed cut", "TestChaos", "two histories", []edit{
 		{"engine.go", "e.limit = min(e.limit, e.claimed+ahead)\n\treturn e.limit", "return min(e.limit, e.claimed+ahead)"},
 	}},
