@@ -48,7 +48,7 @@ func settled(dir string) bool {
 }
 
 func TestProcessesShareATranslation(t *testing.T) {
-	dir := t.TempDir()
+	dir := cacheDir(t)
 	runAdder(t, dir, 0)
 	if _, found := runAdder(t, dir, 0); !found {
 		t.Error("the second process did not find it")
@@ -62,7 +62,7 @@ func TestProcessesShareATranslation(t *testing.T) {
 }
 
 func TestSamplesLeadToTheLastGeneration(t *testing.T) {
-	for _, dir := range []string{t.TempDir(), ""} {
+	for _, dir := range []string{cacheDir(t), ""} {
 		runAdder(t, dir, lastGeneration)
 		if dir == "" {
 			continue
@@ -108,7 +108,7 @@ func TestABadCacheOnlyCostsTime(t *testing.T) {
 			return os.WriteFile(dir, nil, 0o600)
 		},
 	} {
-		dir := filepath.Join(t.TempDir(), "cache")
+		dir := filepath.Join(cacheDir(t), "cache")
 		first, _ := runAdder(t, dir, 0)
 		if err := spoil(first.entry.generation(0)); err != nil {
 			t.Fatal(err)
@@ -121,7 +121,7 @@ func TestABadCacheOnlyCostsTime(t *testing.T) {
 
 // The size is that of cc1's translation.
 func BenchmarkLoad(b *testing.B) {
-	entry := cacheEntry(b.TempDir() + "/image")
+	entry := cacheEntry(cacheDir(b) + "/image")
 	unmap(entry.store(make(image, 146<<20)))
 	for name, receipt := range map[string]bool{"first": false, "later": true} {
 		b.Run(name, func(b *testing.B) {

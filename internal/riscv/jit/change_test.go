@@ -127,7 +127,7 @@ func TestAStoreToAnyPageEndsACopy(t *testing.T) {
 
 // The next process finds the copy, but only for the same pages in the same order.
 func TestACopyServesLaterViews(t *testing.T) {
-	engine := newEngine(t, t.TempDir())
+	engine := newEngine(t, cacheDir(t))
 	core := riscv.NewCore(0, engine)
 	defer core.Close()
 	first := rt.NewSpace(core)

@@ -49,7 +49,7 @@ func TestCopiesAreBoundedOnlyWhileInUse(t *testing.T) {
 }
 
 func TestACopyStaysMappedJustWhileACoreHasIt(t *testing.T) {
-	dir := t.TempDir()
+	dir := cacheDir(t)
 	mappings := func() int {
 		maps, _ := os.ReadFile("/proc/self/maps")
 		return strings.Count(string(maps), dir)

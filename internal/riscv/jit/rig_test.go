@@ -1,6 +1,7 @@
 package jit
 
 import (
+	"os"
 	"testing"
 
 	"rookery/internal/riscv"
@@ -50,6 +51,20 @@ func newEngine(t testing.TB, dir string) *countingEngine {
 		t.Skip("this host has no translator")
 	}
 	return &countingEngine{Engine: engine}
+}
+
+// cacheDir is like TempDir, which fails a test whose folder gains a file while it is being removed. An engine
+// syncs and translates in the background, and allows any of its files to be removed at any time.
+func cacheDir(t testing.TB) string {
+	dir, err := os.MkdirTemp("", "translations")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		for tries := 0; os.RemoveAll(dir) != nil && tries < 10; tries++ {
+		}
+	})
+	return dir
 }
 
 // translateNow returns once the engine has both translations of a text, laid out for the samples.
