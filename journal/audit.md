@@ -670,3 +670,9 @@ before the start of the log, so `onAnswer` (`replica/backups.go`) offered a chec
 Now every refusal schedules them. `TestIdleKernelIsHandedBackAfterALateRefusal` is that seed, so a change to the schedule can blunt it. The fix came too late for another whole audit.
 
 *How it got past.* The refusal must be delayed past a whole catching up from a checkpoint, and the kernel then be idle. `TestIdleKernelIsHandedBackAfterAnEcho` repeats frames of a restart with a short log.
+
+## Before the fourth audit
+
+**`check` passed in silence when its very first job failed.** It took a history with no calls for a run without a verdict, and exited with 0 though it had
+found a violation. We met it with a store that had no `tmp` folder. `TestViolationBeforeAnyCallFailsTheCheck`. *How it got past.* Every planted bug needs calls to show.
+No audited run is in doubt: each printed its calls.

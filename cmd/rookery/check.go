@@ -69,20 +69,25 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()
 		report, err := check.Run(ctx, o)
-		if report.Calls == 0 {
-			return err
-		}
-		if *asJSON {
-			err = errors.Join(err, printJSON(os.Stdout, report))
-		} else {
-			printVerdict(report)
-		}
-		if err == nil && len(report.Violations) > 0 {
-			return exitStatus(1)
-		}
-		return err
+		return conclude(report, err, *asJSON)
 	}
 	return cmd
+}
+
+// conclude prints the verdict of a run, if it has one. A promise can be broken before any call is made.
+func conclude(report check.Report, err error, asJSON bool) error {
+	if report.Calls == 0 && len(report.Violations) == 0 {
+		return err
+	}
+	if asJSON {
+		err = errors.Join(err, printJSON(os.Stdout, report))
+	} else {
+		printVerdict(report)
+	}
+	if err == nil && len(report.Violations) > 0 {
+		return exitStatus(1)
+	}
+	return err
 }
 
 // chooseChip opens the running chip in state, or describes a new one.
