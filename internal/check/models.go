@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -18,6 +20,9 @@ type state [len(names) + teamSize]uint64
 
 // find is the first half of a Link.
 const find Op = "find"
+
+// noFile is what a find finds where there is no name. No file has this mode.
+const noFile = math.MaxUint64
 
 // step is the sequential specification of every object: what a call does to it, and what it answers.
 func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
@@ -48,13 +53,17 @@ func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
 			return s, 0, syscall.EEXIST
 		}
 		s[c.From] = c.In
+	case find:
+		s[len(names)+int(c.In)] = cmp.Or(s[c.From], noFile)
 	case Link:
 		found := &s[len(names)+int(c.In)]
 		switch {
+		case c.Err == syscall.ENOENT && *found != 0 && !slices.Contains(s[:len(names)], *found):
+			*found, err = 0, syscall.ENOENT
 		case s[c.To] != 0:
 			err = syscall.EEXIST
-		case *found == 0:
-			err = syscall.ENOENT
+		case *found == 0 || *found == noFile:
+			err = syscall.EINVAL // not its answer, so this is not its place in the order
 		default:
 			s[c.To], *found = *found, 0
 		}
@@ -67,8 +76,6 @@ func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
 			out = target
 		case c.Op == Unlink:
 			s[c.From] = 0
-		case c.Op == find:
-			s[len(names)+int(c.In)] = target
 		case c.Op == Rename && s[c.To] != target: // between two names of one file it does nothing
 			s[c.From] = 0
 			s[c.To] = target
@@ -88,7 +95,7 @@ var model = porcupine.Model{
 
 // parts returns what of a call belongs in its object's order. A use that was refused has nothing there: it
 // must have had no effect, and verifyRights judges the refusal. As on Linux, a listing need not be of one moment, so
-// it has a part for each name; and a link finds its file and then names it, and fails if the file has gone meanwhile.
+// it has a part for each name; and a link finds its file and then names it, and may fail if the file has lost its last name meanwhile.
 func parts(c *Call) (parts []*Call) {
 	switch c.Op {
 	case List:
@@ -98,14 +105,12 @@ func parts(c *Call) (parts []*Call) {
 			parts = append(parts, &part)
 		}
 	case Link:
-		if c.Err == 0 {
+		if c.Err == 0 || c.Err == syscall.ENOENT {
 			first := *c
-			first.Op = find
+			first.Op, first.Err = find, 0
 			parts = append(parts, &first)
 		}
-		if c.Err != syscall.ENOENT {
-			parts = append(parts, c)
-		}
+		parts = append(parts, c)
 	case Load, Store, Add, Read, Write, Inspect, Append, Count, Sum, Put, Take, Symlink, Readlink, Unlink, Rename, Create, Stat:
 		if c.Err == 0 || !c.Object.Kind.canBeWithdrawn() {
 			parts = append(parts, c)

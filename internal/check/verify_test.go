@@ -91,6 +91,15 @@ func newStory() *story {
 	add("local work", bob, 2600, 2601, Call{Op: Work})
 	add("delayed", bob, 3000, 5100, Call{Object: Object{Word, 7}, Op: Write, In: 2})
 	add("majority", ann, 3000, 3001, Call{Object: Object{Word, 8}, Op: Write, In: 3})
+
+	add("third name", bob, 5200, 5201, Call{Object: tmp, Op: Link, From: 2, To: 3})
+	add("link of nothing", bob, 5202, 5203, Call{Object: tmp, Op: Link, From: 0, To: 1, Err: syscall.ENOENT})
+	lone := Object{Folder, 11}
+	add("first file", ann, 5210, 5211, Call{Object: lone, Op: Create, From: 0, In: 1})
+	add("second file", ann, 5212, 5213, Call{Object: lone, Op: Create, From: 1, In: 2})
+	add("link of what goes", bob, 5214, 5217, Call{Object: lone, Op: Link, From: 0, To: 2, Err: syscall.ENOENT})
+	add("replace", ann, 5215, 5216, Call{Object: lone, Op: Rename, From: 1, To: 0})
+
 	add("last", eve, 6000, 6001, Call{Object: Object{Word, 8}, Op: Write, In: 4})
 	add("after last", ann, 6002, 6003, Call{Object: Object{Word, 8}, Op: Read, Out: 4})
 	add("refused move", bob, 6004, 14004, Call{Op: Move, In: 4, Err: syscall.EAGAIN})
@@ -124,6 +133,9 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a listing has a name that was renamed", "list", out(0b111), Saved},
 		{"a listing lacks a name", "list", out(0b100), Saved},
 		{"a name leads to another file", "stat", out(2), Saved},
+		{"a link misses its file", "third name", fail(syscall.ENOENT), Saved},
+		{"a link misses a file that goes only later", "link of what goes", func(c *Call) { c.End = c.Start }, Saved},
+		{"a link names nothing", "link of nothing", func(c *Call) { c.To, c.Err = 0, 0 }, Saved},
 		{"a confirmed file is missing", "open", fail(syscall.ENOENT), Saved},
 		{"a mapping is not yet seen", "store", fail(syscall.EFAULT), Saved},
 		{"a refused write is done", "inspect", out(4000), Saved},
