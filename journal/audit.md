@@ -676,3 +676,12 @@ Now every refusal schedules them. `TestIdleKernelIsHandedBackAfterALateRefusal` 
 **`check` passed in silence when its very first job failed.** It took a history with no calls for a run without a verdict, and exited with 0 though it had
 found a violation. We met it with a store that had no `tmp` folder. `TestViolationBeforeAnyCallFailsTheCheck`. *How it got past.* Every planted bug needs calls to show.
 No audited run is in doubt: each printed its calls.
+# Before the fourth audit
+
+### A job was given a file's old bytes, where a lease tells nothing (a wrong answer)
+The third audit's fix forgot a file that had a writer, but remembered one of which Linux would not say: another user's, or one on NFS or CIFS. Trying other file systems
+showed one more: overlayfs, which containers use, grants a lease on a file that is mapped for writing once its descriptor is closed. Now a file is remembered only if a lease
+was granted, on a file system that is known to keep times, and on overlayfs its pages are written back first. `TestTakeInSeesStoresOfAnotherUser` and
+`TestTakeInSeesStoresOnOtherFileSystems` have it; both need root. No test mounts NFS: ramfs stands for all that are not on the list.
+
+*How it got past.* The first was known, and written down as a limit. Every test ran as root, on ext4 or tmpfs.

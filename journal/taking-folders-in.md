@@ -48,6 +48,10 @@ That took every write to move ctime, which was wrong: stores through a mapping n
 either if it is open for writing, or on tmpfs. There, 100,000 unchanged files now take 1.0 and 1.1 s, for 0.46 and 0.53 (in turn, load 87). What
 the look for writers adds to a first time was lost in the noise.
 
+That still took "cannot tell" for "no writer". Now a file is remembered only if a lease was granted, on a file system of a short list. Writing another user's
+pages back, so that the next store moves ctime, would have spared reading them each time, but it does not cover a long `write` that is under way. On overlayfs
+it is needed as well as the lease, which there overlooks a mapping whose descriptor is closed.
+
 ## Coming back
 
 Applying each change as it arrives is simplest, and loses data: if the chip fails between the two halves of a rename, the
@@ -59,7 +63,7 @@ removed has just been hashed and found equal to what was taken in, so it is stil
 That first version had two holes. A removal had no such guard, so a write between its last `stat` and its `unlink` was lost. And no look
 can see a write that has yet to come through a descriptor that is already open. Now a removal too first renames the file to a hidden name,
 and what came out is hashed again. Linux refuses a read lease on a file that is open or mapped for writing, so asking for one finds the
-writers, and their file is kept as a conflict. Leases tell nothing about another user's file, or on NFS and SMB: there, a program that
+writers, and their file is kept as a conflict. Leases tell nothing about another user's file, on NFS and SMB, or of a mapping on overlayfs: there, a program that
 holds the file open and writes after the copy loses that write, as it would to `rm`.
 
 Files live on the kernels that made them. Time from the job's last instruction until `exec` returned, for 2,000 small files

@@ -32,7 +32,7 @@ type found struct {
 type scan struct {
 	top   string
 	skip  []inode
-	tmpfs map[uint64]bool // by device
+	timed map[uint64]bool // whether each device keeps times
 	found []found
 }
 
@@ -48,7 +48,7 @@ func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
 }
 
 func (s Store) takeIn(dir string, skip []string) (h image.Hash, err error) {
-	sc := scan{tmpfs: map[uint64]bool{}}
+	sc := scan{timed: map[uint64]bool{}}
 	if sc.top, err = filepath.Abs(dir); err != nil {
 		return h, err
 	}
@@ -94,7 +94,7 @@ func (sc *scan) visit(parent int, name, path string) error {
 	f.entry = image.Entry{Mode: image.Mode(st.Mode), Mtime: f.stamp.mtime}
 	switch f.entry.Mode.Type() {
 	case image.Regular:
-		f.entry.Size, f.unvouched = st.Size, sc.onTmpfs(st.Dev, path)
+		f.entry.Size, f.unvouched = st.Size, !sc.keepsTimes(st.Dev, path)
 		sc.found = append(sc.found, f)
 	case image.Symlink:
 		var buf [unix.PathMax]byte
@@ -113,15 +113,15 @@ func (sc *scan) visit(parent int, name, path string) error {
 	return nil
 }
 
-func (sc *scan) onTmpfs(device uint64, path string) bool {
-	is, known := sc.tmpfs[device]
+func (sc *scan) keepsTimes(device uint64, path string) bool {
+	is, known := sc.timed[device]
 	if !known {
 		var system unix.Statfs_t
 		if unix.Statfs(sc.top+"/"+path, &system) != nil {
-			return true // which only costs time
+			return false // which only costs time
 		}
-		is = system.Type == unix.TMPFS_MAGIC
-		sc.tmpfs[device] = is
+		is = hostfile.KeepsTimes(&system)
+		sc.timed[device] = is
 	}
 	return is
 }
@@ -159,7 +159,7 @@ func (s Store) copyAll(top string, files []*found) error {
 		return parallel.Each(len(files), copiers, func(i int) error {
 			path := top + "/" + files[i].path
 			// This comes first, or a writer could finish in between.
-			files[i].unvouched = files[i].unvouched || hostfile.OpenForWriting(unix.AT_FDCWD, path)
+			files[i].unvouched = files[i].unvouched || !hostfile.ChangesWillShow(path)
 			e, err := b.putFile(path)
 			files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
 			if errors.Is(err, errGone) {

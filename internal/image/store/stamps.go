@@ -14,8 +14,8 @@ import (
 type inode struct{ device, number uint64 }
 
 // stamp is what stat says of a file. Every write moves ctime, and no call can set it back. But of the
-// stores to a mapped page only the first does, and on tmpfs none need. So a file is not remembered if it is
-// open for writing, or on tmpfs.
+// stores to a mapped page only the first does, and on tmpfs none need. So a file is remembered only if it is
+// known to have had no writer when it was read, on a file system that is known to keep times.
 type stamp struct {
 	inode
 	size, mtime, ctime int64

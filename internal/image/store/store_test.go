@@ -82,18 +82,75 @@ func TestTakeInSeesEveryWrite(t *testing.T) {
 
 // Only the first store to a mapped page moves the file's times. Linkers write their output so.
 func TestTakeInSeesStoresToAMapping(t *testing.T) {
-	s, dir := must(Open(t.TempDir())), t.TempDir()
+	dir := t.TempDir()
+	seesStores(t, t.TempDir(), dir, halfWritten(t, dir))
+}
+
+// Linux does not tell whether another user's file has a writer.
+func TestTakeInSeesStoresOfAnotherUser(t *testing.T) {
+	const nobody = 65534
+	dir, home := t.TempDir(), t.TempDir()
+	mapped := halfWritten(t, dir)
+	check(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.Chmod(home, 0o777)))
+	if err := syscall.Seteuid(nobody); err != nil {
+		t.Skip("it takes root to be two users: ", err)
+	}
+	defer func() { check(t, syscall.Seteuid(os.Getuid())) }()
+	if _, err := os.Stat(dir); err != nil {
+		t.Skip(err)
+	}
+	seesStores(t, home, dir, mapped)
+}
+
+// A container's files are on overlayfs, where a lease does not show a mapping. ramfs stands for any file system that is not known.
+func TestTakeInSeesStoresOnOtherFileSystems(t *testing.T) {
+	for _, kind := range []string{"overlay", "ramfs"} {
+		t.Run(kind, func(t *testing.T) {
+			dir, options := t.TempDir(), ""
+			if kind == "overlay" {
+				options = fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,volatile", t.TempDir(), t.TempDir(), t.TempDir())
+			}
+			if err := syscall.Mount(kind, dir, kind, 0, options); err != nil {
+				t.Skip("mounting: ", err)
+			}
+			defer func() { check(t, syscall.Unmount(dir, syscall.MNT_DETACH)) }()
+			seesStores(t, t.TempDir(), dir, halfWritten(t, dir))
+		})
+	}
+}
+
+// halfWritten makes a file in dir that is mapped and not open, and whose stamp has settled.
+func halfWritten(t *testing.T, dir string) []byte {
 	f := must(os.OpenFile(dir+"/a", os.O_RDWR|os.O_CREATE, 0o600))
-	check(t, f.Truncate(4))
+	check(t, errors.Join(f.Chmod(0o644), f.Truncate(4)))
 	mapped := must(syscall.Mmap(int(f.Fd()), 0, 4, syscall.PROT_WRITE, syscall.MAP_SHARED))
 	check(t, f.Close())
 	copy(mapped, "half")
-	time.Sleep(60 * time.Millisecond) // so that its stamp has settled
+	time.Sleep(60 * time.Millisecond)
+	return mapped
+}
+
+func seesStores(t *testing.T, home, dir string, mapped []byte) {
+	s := must(Open(home))
 	must(s.TakeIn(dir))
 	copy(mapped, "done")
 	check(t, syscall.Munmap(mapped))
-	if got := describe(s, must(s.TakeIn(dir))); got != "a 100600 done" {
+	if got := describe(s, must(s.TakeIn(dir))); got != "a 100644 done" {
 		t.Errorf("took in %q", got)
+	}
+}
+
+// Being careful must not mean reading everything.
+func TestTakeInRemembersOwnFiles(t *testing.T) {
+	s, dir := must(Open(t.TempDir())), t.TempDir()
+	var system syscall.Statfs_t
+	if check(t, syscall.Statfs(dir, &system)); system.Type != 0xef53 {
+		t.Skip("not on ext4")
+	}
+	check(t, syscall.Munmap(halfWritten(t, dir)))
+	must(s.TakeIn(dir))
+	if known := s.readStamps(dir); len(known) != 1 {
+		t.Errorf("it remembers %d files of 1", len(known))
 	}
 }
 

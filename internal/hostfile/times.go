@@ -1,0 +1,54 @@
+package hostfile
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const zfsMagic = 0x2fc12fc1
+
+// KeepsTimes reports whether a file system is known to move a file's ctime for each write, and for the first
+// store to a mapped page, and to have no writers but this host's. That leaves out tmpfs, FUSE, and those of a network.
+func KeepsTimes(system *unix.Statfs_t) bool {
+	switch uint32(system.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
+		zfsMagic, unix.OVERLAYFS_SUPER_MAGIC, unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1:
+		return true
+	}
+	return false
+}
+
+// ChangesWillShow reports whether it is certain that from now on a file's bytes cannot change unless its ctime
+// does. The file is on a file system that KeepsTimes. It takes a lease to know that there is no writer, and Linux
+// gives none for another user's file.
+func ChangesWillShow(path string) bool {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd) // which ends the lease
+	var system unix.Statfs_t
+	if unix.Fstatfs(fd, &system) != nil {
+		return false
+	}
+	// On overlayfs, a lease overlooks a mapping whose descriptor has been closed.
+	if system.Type == unix.OVERLAYFS_SUPER_MAGIC && !writeBack(fd) {
+		return false
+	}
+	_, err = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
+	return err == nil
+}
+
+// writeBack cleans a file's pages, so that the next store to each is a first one again. It asks for the file's
+// extents, since overlayfs does not pass sync_file_range on, fsync would also wait for the disk's cache, and this
+// fails where the layer is a tmpfs.
+func writeBack(fd int) bool {
+	const fiemap, syncFirst = 0xc020660b, 1 // FS_IOC_FIEMAP, FIEMAP_FLAG_SYNC
+	request := struct {
+		start, length            uint64
+		flags, mapped, wanted, _ uint32
+	}{length: 1, flags: syncFirst}
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), fiemap, uintptr(unsafe.Pointer(&request)))
+	return errno == 0
+}
