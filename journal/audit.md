@@ -685,3 +685,10 @@ was granted, on a file system that is known to keep times, and on overlayfs its 
 `TestTakeInSeesStoresOnOtherFileSystems` have it; both need root. No test mounts NFS: ramfs stands for all that are not on the list.
 
 *How it got past.* The first was known, and written down as a limit. Every test ran as root, on ext4 or tmpfs.
+
+### `accept` lost a connection if the table filled while it waited
+It looked for room before it waited, and closed the connection if that room had gone. Now it puts the connection back at the head of the listener's queue, and fails with `EMFILE`.
+Linux sets a descriptor aside instead, which would need a third state of a slot in `dup2`, `fork`, `close_range` and a table's move. A descriptor beyond the limit would have been simpler
+still, but programs size their arrays by the limit. The test is `accept_keeps_the_connection_if_the_table_fills_meanwhile`.
+
+*How it got past.* It was known, and written down as a limit. The earlier test filled the table before the call.

@@ -443,3 +443,41 @@ CASE(accept_with_no_descriptor_leaves_the_connection) {
     CHECK_EQ(accept(server, NULL, NULL), last);
     CHECK_EQ(read(last, buffer, 9), 1);
 }
+
+static void *accept_or_find_no_descriptor(void *server) {
+    on_cpu(1);
+    long fd = accept4((long)server, NULL, NULL, SOCK_NONBLOCK);
+    CHECK(fd >= 0 || errno == EMFILE);
+    return (void *)fd;
+}
+
+/* Linux sets a descriptor aside before it waits, and a chip puts the connection back. Neither may lose it. */
+CASE(accept_keeps_the_connection_if_the_table_fills_meanwhile) {
+    on_cpu(2);
+    int server = listener(SOCK_STREAM, named("fills")), go[2];
+    on_cpu(0);
+    OK(pipe(go));
+    pid_t clients = CHILD(3, {
+        CHECK_EQ(read(go[0], buffer, 1), 1);
+        CHECK_EQ(write(OK(dial(SOCK_STREAM, named("fills"))), "1", 1), 1);
+        CHECK_EQ(write(OK(dial(SOCK_STREAM, named("fills"))), "2", 1), 1);
+    });
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){32, 32}));
+    int last = OK(dup(go[0]));
+    pthread_t waiter = start_thread(accept_or_find_no_descriptor, server);
+    sleep_ms(100);
+    while (dup(go[0]) >= 0) continue;
+    CHECK_EQ(write(go[1], "x", 1), 1);
+    EXITS(clients, 0);
+    int fd = join_thread(waiter);
+    if (fd < 0) {
+        OK(close(last));
+        fd = OK(accept(server, NULL, NULL));
+        CHECK_EQ(OK(fcntl(fd, F_GETFL)) & O_NONBLOCK, 0);
+    }
+    CHECK_EQ(read(fd, buffer, 9), 1);
+    CHECK_EQ(buffer[0], '1');
+    OK(close(fd));
+    CHECK_EQ(read(OK(accept(server, NULL, NULL)), buffer, 9), 1);
+    CHECK_EQ(buffer[0], '2');
+}

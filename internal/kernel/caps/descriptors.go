@@ -16,8 +16,17 @@ func init() {
 // below limit, none is installed and the error is EMFILE. The first call uses the tickets up, whatever
 // comes of it.
 func (tb *Table) Install(t *node.Task, ask *node.Ask, limit uint64, closeOnExec bool, tickets ...Ticket) ([]int, error) {
-	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{tickets, bound(limit), closeOnExec}))
+	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{tickets, bound(limit), closeOnExec, false}))
 	return answer.fds, err
+}
+
+// Offer is Install for one ticket, which is still the caller's if it fails.
+func (tb *Table) Offer(t *node.Task, ask *node.Ask, limit uint64, closeOnExec bool, ticket Ticket) (int, error) {
+	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{[]Ticket{ticket}, bound(limit), closeOnExec, true}))
+	if err != nil {
+		return 0, err
+	}
+	return answer.fds[0], nil
 }
 
 func bound(limit uint64) int { return int(min(limit, MaxDescriptors)) }
@@ -28,6 +37,7 @@ type install struct {
 	tickets     []Ticket
 	limit       int
 	closeOnExec bool
+	offered     bool
 }
 
 // installed grants the new slots to the kernel that asked, which is about to use them.
@@ -65,6 +75,9 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 }
 
 func (i *install) refuse(n *node.Node) {
+	if i.offered {
+		return
+	}
 	for _, ticket := range i.tickets {
 		ticket.Drop(n)
 	}

@@ -166,6 +166,9 @@ func sysConnect(c *Call) (uint64, error) {
 type accepting struct {
 	room, flags, install node.Ask
 	told                 bool // who it is from
+
+	refusal         error // of a descriptor
+	unflag, putBack node.Ask
 }
 
 var acceptingState = stateOf[accepting]()
@@ -204,12 +207,37 @@ func accept(c *Call, flags uint32) (uint64, error) {
 		a.told = err == nil
 	}
 	if err == nil {
-		return c.InstallOne(&a.install, flags, accepted.Socket)
+		return a.finish(c, flags, accepted)
 	}
 	if err != node.ErrWait {
 		accepted.Socket.Drop(c.Node)
 	}
 	return 0, err
+}
+
+// finish gives the connection a descriptor. Another thread may have taken the last one since checkRoom, and
+// then the connection goes back as it came.
+func (a *accepting) finish(c *Call, flags uint32, accepted socket.Accepted) (uint64, error) {
+	if a.refusal == nil {
+		fd := 0
+		limit, err := c.descriptorLimit(&a.install)
+		if err == nil {
+			fd, err = c.Files().Offer(c.Task, &a.install, limit, flags&abi.O_CLOEXEC != 0, accepted.Socket)
+		}
+		if err == nil || err == node.ErrWait {
+			return uint64(fd), err
+		}
+		a.refusal = err
+	}
+	if flags&abi.O_NONBLOCK != 0 {
+		if _, err := caps.DoCap[any](c.Task, &a.unflag, accepted.Socket.Cap, caps.SetFlags{Mask: abi.O_NONBLOCK}); err == node.ErrWait {
+			return 0, err
+		}
+	}
+	if err := accepted.PutBack(c.Task, &a.putBack); err != nil {
+		return 0, err
+	}
+	return 0, a.refusal
 }
 
 func sysShutdown(c *Call) (uint64, error) {
