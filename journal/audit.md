@@ -692,3 +692,9 @@ Linux sets a descriptor aside instead, which would need a third state of a slot 
 still, but programs size their arrays by the limit. The test is `accept_keeps_the_connection_if_the_table_fills_meanwhile`.
 
 *How it got past.* It was known, and written down as a limit. The earlier test filled the table before the call.
+
+### An empty pipe judged the buffer before it had a byte (another errno than Linux's)
+Now such a read waits, or gives `EAGAIN`, or 0 at the end, and takes nothing. When a byte comes it looks at the buffer again, which another thread may have mapped.
+The tests are `pipe_read_finds_a_bad_buffer_only_when_it_has_a_byte` and `pipe_read_uses_a_buffer_that_was_mended_while_it_waited`. Sockets and terminals still say `EFAULT` at once.
+
+*How it got past.* It was known, and written down as a limit.

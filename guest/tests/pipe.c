@@ -295,3 +295,50 @@ CASE(timerfd_counts_expiries) {
     CHECK_ERR(write(fd, &count, 8), EINVAL);
     CHECK_ERR(timerfd_gettime(OK(eventfd(0, 0)), &was), EINVAL);
 }
+
+static char *bad_buffer(void) {
+    char *bad = private_memory(PAGE);
+    OK(mprotect(bad, PAGE, PROT_NONE));
+    return bad;
+}
+
+CASE(pipe_read_finds_a_bad_buffer_only_when_it_has_a_byte) {
+    char *bad = bad_buffer();
+    OK(pipe2(ends, O_NONBLOCK));
+    CHECK_ERR(read(ends[0], bad, 1), EAGAIN);
+    OK(fcntl(ends[0], F_SETFL, 0));
+    on_cpu(2);
+    pid_t writer = CHILD(1, sleep_ms(30); CHECK_EQ(write(ends[1], "x", 1), 1));
+    CHECK_ERR(read(ends[0], bad, 1), EFAULT);
+    CHECK_EQ(ready(ends[0]), POLLIN);
+    CHECK_EQ(read(ends[0], buffer, 9), 1);
+    EXITS(writer, 0);
+
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL));
+    ualarm(20000, 20000);
+    CHECK_ERR(read(ends[0], bad, 1), EINTR);
+    signal(SIGALRM, SIG_IGN);
+    ualarm(0, 0);
+
+    writer = CHILD(1, sleep_ms(30));
+    OK(close(ends[1]));
+    CHECK_EQ(read(ends[0], bad, 1), 0);
+    EXITS(writer, 0);
+}
+
+static void *mend_and_write(void *bad) {
+    on_cpu(1);
+    sleep_ms(30);
+    OK(mprotect(bad, PAGE, PROT_READ | PROT_WRITE));
+    CHECK_EQ(write(ends[1], "xy", 2), 2);
+    return NULL;
+}
+
+CASE(pipe_read_uses_a_buffer_that_was_mended_while_it_waited) {
+    char *bad = bad_buffer();
+    OK(pipe(ends));
+    pthread_t mender = start_thread(mend_and_write, (long)bad);
+    CHECK_EQ(read(ends[0], bad, 9), 2);
+    CHECK_STR(bad, "xy");
+    join_thread(mender);
+}

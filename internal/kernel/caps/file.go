@@ -12,8 +12,8 @@ import (
 //
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
-// A File may also be Sized, a Mapper, a Poller, Buffered, Framed, a Locker or Portable. For anything
-// else, write an Operation.
+// A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker or Portable. For
+// anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
 	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
@@ -107,6 +107,12 @@ type Readiness struct {
 // Buffered is a File that is not Sized and answers FIONREAD.
 type Buffered interface {
 	Unread() int
+}
+
+// Awaiter is a File that is not Sized, and can wait as Read does without taking anything.
+type Awaiter interface {
+	// Await reports whether Read would have returned a byte.
+	Await(t *node.Task, c *Call) (bool, error)
 }
 
 // Framed is a File that carries messages, and so has a use for a write of no bytes.

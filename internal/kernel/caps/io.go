@@ -179,10 +179,13 @@ type Refuse struct {
 	Need  Rights
 	At    Position
 	Errno abi.Errno
-	// Late says that Linux notices only when it has a byte to store. So at the end of a file there is no error.
+	Flags uint32 // status flags for this call alone
+	// Late says that Linux notices only when it has a byte to store. So at the end of a file there is no error,
+	// and an empty pipe is waited for.
 	Late bool
 
-	call Call
+	begun bool
+	call  Call
 }
 
 // Apply implements Operation.
@@ -197,6 +200,14 @@ func (r *Refuse) Apply(t *node.Task, d *Description) (any, error) {
 		}
 		r.call.Flags, r.call.Offset = d.Flags, min(r.At.Offset, math.MaxInt64-1)
 		if b, err := d.File().Read(t, &r.call, 1); err != nil || len(b) == 0 {
+			return nil, err
+		}
+	}
+	if file, ok := d.File().(Awaiter); ok && r.Late {
+		if !r.begun { // a Read, too, goes by the flags that it began with
+			r.begun, r.call.Flags = true, d.Flags|r.Flags
+		}
+		if some, err := file.Await(t, &r.call); !some {
 			return nil, err
 		}
 	}

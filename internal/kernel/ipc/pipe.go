@@ -65,18 +65,22 @@ func (p *pipe) open(reads, writes bool) *pipeEnd {
 func (p *pipe) room() int { return p.size - p.data.Len() }
 
 func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
-	p := e.pipe
-	if err := p.activity.AwaitSplice(t); err != nil {
+	if some, err := e.Await(t, c); !some {
 		return nil, err
 	}
-	switch {
-	case p.data.Len() > 0:
-		p.activity.Departed()
-		return p.data.Take(t.Node, size), nil
-	case p.writers.open == 0:
-		return nil, nil
+	e.pipe.activity.Departed()
+	return e.pipe.data.Take(t.Node, size), nil
+}
+
+func (e *pipeEnd) Await(t *node.Task, c *caps.Call) (bool, error) {
+	p := e.pipe
+	if err := p.activity.AwaitSplice(t); err != nil {
+		return false, err
 	}
-	return nil, p.activity.Wait(t, c.Nonblocking())
+	if p.data.Len() > 0 || p.writers.open == 0 {
+		return p.data.Len() > 0, nil
+	}
+	return false, p.activity.Wait(t, c.Nonblocking())
 }
 
 func (e *pipeEnd) Activity() *Activity { return &e.pipe.activity }

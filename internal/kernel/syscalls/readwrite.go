@@ -70,7 +70,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			}
 			if err == abi.EFAULT && x.done == 0 && !c.Ask.Begun() {
 				late := need == caps.MayRead && x.left[0].addr < vm.Top
-				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Late: late}
+				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Flags: x.flags, Late: late}
 				break
 			}
 			if x.done += count; !more {
@@ -81,9 +81,22 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				return 0, err
 			}
 		}
-		_, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, x.refusal)
-		return 0, err
+		return 0, x.refuse(c)
 	}
+}
+
+// refuse ends a transfer whose arguments are bad. If it has waited for data, the buffer may have been mapped
+// meanwhile, and then the call starts again.
+func (x *transfer) refuse(c *Call) error {
+	_, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, x.refusal)
+	if err != abi.EFAULT || !x.refusal.Late {
+		return err
+	}
+	if err := x.left.probe(c, &x.room, 1); err != nil {
+		return err
+	}
+	x.refusal, c.Ask = nil, node.Ask{}
+	return c.Task.WakeAt(c.Node.Now() + 1)
 }
 
 // partial is the result of a call that has moved some bytes, and may then have met an error.
