@@ -698,3 +698,8 @@ Now such a read waits, or gives `EAGAIN`, or 0 at the end, and takes nothing. Wh
 The tests are `pipe_read_finds_a_bad_buffer_only_when_it_has_a_byte` and `pipe_read_uses_a_buffer_that_was_mended_while_it_waited`. Sockets and terminals still say `EFAULT` at once.
 
 *How it got past.* It was known, and written down as a limit.
+
+### Not fixed: `link` against the last `unlink`
+Read again, and left. `addLinks` refuses a count of zero as Linux does, and the new link is counted before its name is made, so the file is never freed and nothing is lost. The two results are
+those of "link, then unlink". What differs is that a third call can find neither name in between, which Linux's lock on the inode rules out. To rule it out here, `link` would have to hold
+both names as `rename` does, with its rules for giving way. That was too large a change to make just before an audit.
