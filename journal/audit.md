@@ -671,12 +671,11 @@ Now every refusal schedules them. `TestIdleKernelIsHandedBackAfterALateRefusal` 
 
 *How it got past.* The refusal must be delayed past a whole catching up from a checkpoint, and the kernel then be idle. `TestIdleKernelIsHandedBackAfterAnEcho` repeats frames of a restart with a short log.
 
-## Before the fourth audit
+# Before the fourth audit
 
 **`check` passed in silence when its very first job failed.** It took a history with no calls for a run without a verdict, and exited with 0 though it had
 found a violation. We met it with a store that had no `tmp` folder. `TestViolationBeforeAnyCallFailsTheCheck`. *How it got past.* Every planted bug needs calls to show.
 No audited run is in doubt: each printed its calls.
-# Before the fourth audit
 
 ### A job was given a file's old bytes, where a lease tells nothing (a wrong answer)
 The third audit's fix forgot a file that had a writer, but remembered one of which Linux would not say: another user's, or one on NFS or CIFS. Trying other file systems
