@@ -4,6 +4,8 @@
 #include <fenv.h>
 #include <poll.h>
 #include <setjmp.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
 #include <ucontext.h>
 
 static atomic_int handled, handled_by;
@@ -303,6 +305,103 @@ CASE(ignored_signal_does_not_cut_a_write_short) {
     sleep_ms(20);
     while (OK(read(ends[0], bytes, sizeof bytes))) {}
     EXITS(pid, 0);
+}
+
+static void *pause_on(void *cpu) {
+    on_cpu((long)cpu);
+    receiver_tid = gettid();
+    for (;;) pause();
+    return NULL;
+}
+
+CASE(first_thread_is_preferred_to_one_at_the_home) {
+    handle(SIGUSR1, record, 0);
+    on_cpu(1);
+    start_thread(pause_on, 1);
+    AWAIT(receiver_tid);
+    on_cpu(2);
+    for (int round = 1; round <= 5; round++) {
+        EXITS(CHILD(0, OK(kill(getppid(), SIGUSR1))), 0);
+        AWAIT(handled == round);
+        CHECK_EQ(handled_by, getpid());
+        sleep_ms(5);
+    }
+}
+
+static void hold_until_the_second(int signal, siginfo_t *info, void *context) {
+    static atomic_int begun;
+    if (begun++ % 2 == 0) AWAIT(handled % 2);
+    record(signal, info, context);
+}
+
+/* Both are pending while the first thread would take either. In its handler it blocks the second. */
+CASE(signal_that_the_first_thread_comes_to_block_goes_to_another) {
+    handle(SIGRTMIN, hold_until_the_second, SA_RESTART);
+    on_cpu(1);
+    start_thread(pause_on, 1);
+    AWAIT(receiver_tid);
+    on_cpu(2);
+    for (int round = 1; round <= 5; round++) {
+        EXITS(CHILD(1, OK(kill(getppid(), SIGRTMIN)); OK(kill(getppid(), SIGRTMIN))), 0);
+        AWAIT(handled == 2 * round);
+    }
+}
+
+static int stream[2];
+static unsigned long_message[1 << 18];
+
+enum { BY_WRITE, BY_SEND, BY_SENDFILE, WAYS };
+
+static void *write_long_message(void *way) {
+    int size = sizeof long_message, file = OK(open("message", O_RDONLY));
+    on_cpu(2);
+    switch ((long)way) {
+    case BY_WRITE: CHECK_EQ(write(stream[1], long_message, size), size); break;
+    case BY_SEND: CHECK_EQ(send(stream[1], long_message, size, 0), size); break;
+    case BY_SENDFILE: CHECK_EQ(sendfile(stream[1], file, NULL, size), size);
+    }
+    return NULL;
+}
+
+CASE(signal_that_another_thread_takes_does_not_cut_a_write_short) {
+    static unsigned got[COUNT(long_message)];
+    for (int n = 0; n < COUNT(long_message); n += 100) long_message[n] = n;
+    CHECK_EQ(write(OK(creat("message", 0600)), long_message, sizeof long_message), sizeof long_message);
+    handle(SIGUSR1, record, 0);
+    on_cpu(1);
+    for (int way = 0; way < WAYS; way++) {
+        OK(way == BY_WRITE ? pipe(stream) : socketpair(AF_UNIX, SOCK_STREAM, 0, stream));
+        pthread_t writer = start_thread(write_long_message, way);
+        for (size_t done = 0, signalled = 0; done < sizeof got;) {
+            OK(poll(&(struct pollfd){stream[0], POLLIN, 0}, 1, -1));
+            if (done >= signalled) signalled += 200000, OK(kill(getpid(), SIGUSR1)), sleep_ms(10);
+            done += OK(read(stream[0], (char *)got + done, sizeof got - done));
+        }
+        join_thread(writer);
+        CHECK_EQ(handled_by, getpid());
+        CHECK(!memcmp(got, long_message, sizeof got));
+    }
+}
+
+static void *receive_two_bytes(void *unused) {
+    char got[3] = "";
+    on_cpu(2);
+    CHECK_EQ(recv(stream[0], got, 2, MSG_WAITALL), 2);
+    CHECK_STR(got, "ab");
+    return unused;
+}
+
+CASE(signal_that_another_thread_takes_does_not_cut_a_receive_short) {
+    handle(SIGUSR1, record, 0);
+    on_cpu(1);
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, stream));
+    pthread_t reader = start_thread(receive_two_bytes, 0);
+    CHECK_EQ(write(stream[1], "a", 1), 1);
+    AWAIT(poll(&(struct pollfd){stream[0], POLLIN, 0}, 1, 0) == 0);
+    OK(kill(getpid(), SIGUSR1));
+    sleep_ms(20);
+    CHECK_EQ(write(stream[1], "b", 1), 1);
+    join_thread(reader);
 }
 
 /* The thread that takes the first signal has not yet stopped the process when the second comes. */

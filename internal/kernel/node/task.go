@@ -153,6 +153,9 @@ func (t *Task) Interrupt() {
 	t.Wake()
 }
 
+// Resume takes Interrupt back, so that the task may wait again. It must have no request unanswered.
+func (t *Task) Resume() { t.interrupted = false }
+
 // Interrupted reports whether Interrupt was called.
 func (t *Task) Interrupted() bool { return t.interrupted }
 

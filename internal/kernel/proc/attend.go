@@ -40,8 +40,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		t.resumeSignal()
 		return false, nil
 	}
-	if t.taken, err = t.TakeSignal(^t.Mask); t.taken != nil || err != nil {
-		t.continues = p.mood.Continues
+	if t.taken, err = t.takeDue(^t.Mask); t.taken != nil || err != nil {
 		return false, err
 	}
 	if p.mood.Dying && p.mood.Survivor != t.TID || t.held() || t.shown != nil {

@@ -73,6 +73,7 @@ func (e *threadExit) step(t *Thread) error {
 			return node.ErrWait
 		}
 	}
+	t.passOn(^abi.SigSet(0))
 	t.Record(event.Event{Kind: event.End})
 	t.remove()
 	p.table.forgetAll(traveller{t.TID, true}, t.visited, t.TID != p.PID)

@@ -81,6 +81,7 @@ type estate struct {
 type mood struct {
 	Pending abi.SigSet // a hint: the signals themselves are at the home
 	Ignored abi.SigSet // those of them that will do nothing when they are taken
+	Offers  uint32     // counts the times that the first thread has passed them on: see offer.go
 	Stopped bool
 	// Continues counts the SIGCONTs, each of which cancels a stop that is on its way home.
 	Continues uint32
@@ -107,6 +108,9 @@ func (p *Process) setMood(m mood) {
 		p.table.node.Tell(id, moodChanged{p.PID, m})
 	}
 	p.changed.WakeAll()
+	for _, t := range p.threads {
+		t.deferred = false
+	}
 	if m.Stopped || m.Halted || m.Dying {
 		for _, t := range p.threads {
 			if t.held() || m.Dying && t.TID != m.Survivor {

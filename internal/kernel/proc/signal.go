@@ -145,7 +145,7 @@ func (s stop) Serve(t *node.Task) (any, error) {
 }
 
 // pokeTakers finds each of the process's pending signals a thread on this kernel that could take it.
-// Other kernels do the same, and the first to ask the home has it.
+// Other kernels do the same. Which of them has it is settled in offer.go.
 //
 // One that is ignored cuts no call short, since a write would return a part of its bytes with no handler to
 // explain it. Whichever thread next leaves the kernel drops it.
@@ -194,7 +194,8 @@ func (t *Thread) Force(info abi.SigInfo) {
 
 // SetMask changes the signals that the thread blocks.
 func (t *Thread) SetMask(mask abi.SigSet) {
-	t.Mask = mask &^ unblockable
+	t.Mask, t.deferred = mask&^unblockable, false
+	t.passOn(t.Mask)
 	if t.signals.set&^t.Mask != 0 {
 		t.poke()
 	}

@@ -35,7 +35,8 @@ type Context struct {
 	Calling bool
 
 	signals signalQueue
-	timers  []Timer // on its own CPU clock
+	claimed abi.SigSet // what others have left to it as the first thread, since it last passed signals on
+	timers  []Timer    // on its own CPU clock
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline int64
 	visited  node.Set
@@ -66,6 +67,7 @@ type Thread struct {
 	interrupted abi.Errno
 	savedMask   *abi.SigSet // the mask to put back after a call that waits with another
 	taking      node.Ask
+	deferred    bool         // it has asked for the process's signals since the mood or its mask changed, and got none
 	taken       *abi.SigInfo // a signal that is on its way to a handler
 	continues   uint32       // the mood's, when that was taken
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger

@@ -31,6 +31,7 @@ type Call struct {
 	Ask node.Ask
 
 	state any
+	sofar uint64 // the result, while it is not known whether errCutShort ends the call
 }
 
 // stateOf declares what a handler remembers between steps. Call it only to set a package-level
@@ -57,7 +58,7 @@ func (c *Call) Step() (uint64, error) {
 		return 0, abi.ENOSYS
 	}
 	row := table[c.Number]
-	result, err := row.Run(c)
+	result, err := c.run(row.Run)
 	if err == nil && (row.Changes || c.Changed) {
 		c.Node.Counters.StateChanges++
 		c.Thread.Process.Account.Counters.StateChanges++
@@ -67,6 +68,31 @@ func (c *Call) Step() (uint64, error) {
 		}
 	}
 	return result, err
+}
+
+// errCutShort comes from a handler with a result that is not 0, and is short because the call was interrupted.
+// The handler is called again for the rest, with a new Ask, if the signal turns out to be another thread's.
+var errCutShort = errors.New("the call was interrupted with a part of its work done")
+
+func (c *Call) run(h handler) (uint64, error) {
+	for {
+		if c.sofar != 0 {
+			if disturbed, err := c.Thread.Disturbed(); disturbed || err != nil {
+				return c.sofar, err
+			}
+			c.sofar, c.Ask = 0, node.Ask{}
+		}
+		result, err := h(c)
+		if err != errCutShort {
+			return result, err
+		}
+		c.sofar = result
+	}
+}
+
+// cutShort reports whether a call that has moved so many bytes, and had more to move, stopped for an interruption.
+func (c *Call) cutShort(done int, err error) bool {
+	return done > 0 && c.Task.Interrupted() && (err == nil || err == abi.ERESTARTSYS)
 }
 
 // ErrGoHome is returned by a call that has done nothing yet, and must be made at the process's home.

@@ -170,6 +170,10 @@ func copyBetween(c *Call, a copyArguments, check func(in, out *copyEnd) error) (
 			c.Store(end.pointer, end.at.Offset)
 		}
 	}
+	if len(x.data) > 0 && !x.out.is(abi.S_IFIFO) && c.cutShort(x.done, x.err) {
+		x.stopped = false
+		return uint64(x.done), errCutShort
+	}
 	return partial(x.done, x.err)
 }
 
@@ -216,5 +220,5 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 	x.in.at.Offset += int64(count)
 	x.out.at.Offset += int64(count)
 	x.done, x.data = x.done+count, x.data[count:]
-	return count == caps.MaxTransfer && !write.Once, nil
+	return len(x.data) == 0 && x.done%caps.MaxTransfer == 0 && !write.Once, nil
 }

@@ -73,10 +73,12 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Flags: x.flags, Late: late}
 				break
 			}
-			if x.done += count; !more {
+			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)
+			if len(x.data) > 0 && c.cutShort(x.done, err) {
+				return uint64(x.done), errCutShort
+			} else if !more {
 				return partial(x.done, err)
 			}
-			x.at.Offset += int64(count)
 			if err := nextChunk(c, x.done); err != nil {
 				return 0, err
 			}
@@ -199,9 +201,12 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 	if err != nil {
 		return 0, false, err
 	}
-	x.data = x.data[:0]
+	x.data = unsent(x.data, count)
 	return count, count == caps.MaxTransfer && len(x.left) > 0, nil
 }
+
+// unsent drops the front of a chunk, and keeps its memory for the next.
+func unsent(data []byte, sent int) []byte { return data[:copy(data, data[min(sent, len(data)):])] }
 
 func writeTo(c *Call, ask *node.Ask, to caps.Cap, write *caps.Write) (int, error) {
 	answer, err := caps.DoCap[any](c.Task, ask, to, write)

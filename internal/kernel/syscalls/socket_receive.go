@@ -82,6 +82,11 @@ func (r *receiving) receive(c *Call, flags uint32) error {
 	for !r.finished {
 		if err := r.receiveChunk(c, flags); err == node.ErrWait || err != nil && r.done == 0 {
 			return err
+		} else if err != nil && c.cutShort(r.done, err) {
+			if r.finished, err = c.Thread.Disturbed(); err != nil {
+				return err
+			}
+			c.Ask = node.Ask{}
 		} else if err != nil {
 			r.finished = true
 		}

@@ -104,8 +104,11 @@ func (s *sending) send(c *Call, flags uint32) (uint64, error) {
 	if err == node.ErrWait {
 		return 0, err
 	}
-	for _, unsent := range s.rights {
-		unsent.Drop(c.Node)
+	if len(s.data) > 0 && c.cutShort(s.done, err) {
+		return uint64(s.done), errCutShort
+	}
+	for _, ticket := range s.rights {
+		ticket.Drop(c.Node)
 	}
 	if err == abi.EPIPE && s.done == 0 && flags&abi.MSG_NOSIGNAL == 0 {
 		c.Raise(abi.SIGPIPE)
@@ -178,7 +181,7 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	s.done, s.data, s.rights = s.done+count, s.data[:0], nil
+	s.done, s.data, s.rights = s.done+count, unsent(s.data, count), nil
 	return count == caps.MaxTransfer && len(s.left) > 0, nil
 }
 
@@ -198,10 +201,12 @@ func (b *batch) each(c *Call, move func(addr uint64) (uint64, error)) (uint64, e
 		length, err := move(addr)
 		if err == node.ErrWait {
 			return 0, err
-		} else if err != nil {
+		} else if err != nil && err != errCutShort {
 			return partial(b.done, err)
 		}
-		c.Store(addr+abi.MmsghdrLen, uint32(length))
+		if c.Store(addr+abi.MmsghdrLen, uint32(length)); err != nil {
+			return uint64(b.done + 1), err
+		}
 		*b, c.Ask = batch{done: b.done + 1}, node.Ask{}
 	}
 	return uint64(b.done), nil
