@@ -404,6 +404,34 @@ CASE(signal_that_another_thread_takes_does_not_cut_a_receive_short) {
     join_thread(reader);
 }
 
+static volatile long *steps;
+
+static void *count_steps(void *cpu) {
+    for (on_cpu((long)cpu);; usleep(50)) ++*steps;
+    return NULL;
+}
+
+/* The child's home is the parent's kernel, so the news has a shorter way than the stop has. */
+CASE(no_thread_runs_once_the_parent_has_heard_of_a_stop) {
+    int status;
+    steps = shared_memory(PAGE);
+    on_cpu(1);
+    pid_t pid = CHILD(1, start_thread(count_steps, 2); for (;;) pause());
+    for (int round = 0; round < 20; round++) {
+        for (long was = *steps; *steps == was;) sleep_ms(2);
+        sleep_ms(2);
+        OK(kill(pid, SIGSTOP));
+        CHECK_EQ(waitpid(pid, &status, WUNTRACED), pid);
+        CHECK(WIFSTOPPED(status));
+        long stopped_at = *steps;
+        sleep_ms(5);
+        CHECK_EQ(*steps, stopped_at);
+        OK(kill(pid, SIGCONT));
+    }
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
 /* The thread that takes the first signal has not yet stopped the process when the second comes. */
 CASE(continue_cancels_a_stop_that_is_under_way) {
     int asks[2], answers[2];

@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(takeSignal{}, stop{}, abi.SigInfo{}) }
+func init() { codec.Register(takeSignal{}, abi.SigInfo{}) }
 
 // Sets of signals.
 var (
@@ -120,28 +120,6 @@ func (p *Process) discard(set abi.SigSet) {
 	}
 	p.signals.discard(set)
 	p.publishPending()
-}
-
-func (p *Process) setStopped(stopped bool, status abi.WaitStatus) {
-	if m := p.mood; m.Stopped != stopped && !p.Dying() {
-		m.Stopped = stopped
-		p.setMood(m)
-		p.table.node.Post(p.table.node.ID, p.report(status))
-	}
-}
-
-// stop is sent home by a thread that has taken a signal whose default is to stop.
-type stop struct {
-	PID       PID
-	Signal    abi.Signal
-	Continues uint32 // the mood's, when the signal was taken
-}
-
-func (s stop) Serve(t *node.Task) (any, error) {
-	if p := Of(t.Node).processes[s.PID]; p.mood.Continues == s.Continues {
-		p.setStopped(true, abi.StatusStopped(s.Signal))
-	}
-	return nil, nil
 }
 
 // pokeTakers finds each of the process's pending signals a thread on this kernel that could take it.
