@@ -154,6 +154,37 @@ CASE(group_lasts_until_its_leader_is_waited_for) {
     CHECK_ERR(kill(-leader, 0), ESRCH);
 }
 
+CASE(group_lasts_until_its_last_member_is_waited_for) {
+    siginfo_t info;
+    pid_t leader = CHILD(1, pause()), member = CHILD(2, pause()), late = CHILD(3, pause());
+    OK(setpgid(leader, leader));
+    OK(setpgid(member, leader));
+    OK(kill(-leader, SIGKILL));
+    DIES(leader, SIGKILL);
+    OK(waitid(P_PID, member, &info, WEXITED | WNOWAIT));
+    OK(kill(-leader, SIGTERM));
+    OK(setpgid(late, leader));
+    OK(kill(-leader, SIGKILL));
+    DIES(late, SIGKILL);
+    DIES(member, SIGKILL);
+    CHECK_ERR(setpgid(0, leader), EPERM);
+    CHECK_ERR(kill(-leader, 0), ESRCH);
+}
+
+CASE(group_lasts_for_a_zombie_whose_parent_has_left_it) {
+    EXITS(CHILD(1, {
+        siginfo_t info;
+        pid_t outer = getpgrp(), group = getpid();
+        OK(setpgid(0, 0));
+        pid_t child = CHILD(2, {});
+        OK(waitid(P_PID, child, &info, WEXITED | WNOWAIT));
+        OK(setpgid(0, outer));
+        OK(kill(-group, SIGTERM));
+        EXITS(child, 0);
+        CHECK_ERR(kill(-group, 0), ESRCH);
+    }), 0);
+}
+
 static void *dirty_pages_elsewhere(void *cpu) {
     on_cpu((long)cpu);
     for (char *pages = private_memory(64 * PAGE);; sleep_ms(1)) memset(pages, 1, 64 * PAGE);

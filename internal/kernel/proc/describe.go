@@ -43,6 +43,8 @@ type Description struct {
 	// Pending is for the process. Blocked and Affinity are its first thread's, if that is at the home.
 	Pending, Blocked abi.SigSet
 	Affinity         node.Set
+
+	rooted bool // of a zombie: its group lists it
 }
 
 func (p *Process) describe() Description {

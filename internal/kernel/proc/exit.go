@@ -147,9 +147,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		return p.changed.Wait(t)
 	}
 	if !r.leaving.Begun() {
-		r.heirs = p.childrenIn(p.attributes.Group)
+		r.heirs = p.livingIn(p.attributes.Group)
 	}
-	if err := p.leaveGroup(t, &r.leaving, p.attributes.Group); err != nil {
+	if err := p.leaveGroup(t, &r.leaving, p.attributes.Group, r.heirs); err != nil {
 		return err
 	}
 	if r.orphans.Len() == 0 {
@@ -163,17 +163,15 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	}
 	for _, pid := range p.reports {
 		if p.children[pid].ended {
-			k.node.Post(k.maker(pid), reap{pid})
+			k.node.Post(k.maker(pid), &reap{PID: pid})
 		}
-	}
-	if p.listedLate {
-		k.unlist(p.PID, p.attributes.Group)
 	}
 	p.line.Abandon()
 	delete(k.processes, p.PID)
 	remains := p.describe()
 	remains.State, remains.Attributes.Command, remains.Attributes.Actions = Zombie, nil, nil
-	k.node.Post(k.maker(p.PID), &bury{Report: p.report(p.status), Remains: remains})
+	remains.rooted = p.rooted
+	k.node.Tell(k.maker(p.PID), &bury{Report: p.report(p.status), Remains: remains})
 	p.visited.Remove(k.maker(p.PID))
 	k.forgetAll(traveller{ID: p.PID}, p.visited, false)
 	return nil
@@ -193,7 +191,6 @@ func (r orphan) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.listedLate = p.listedLate || r.Listed && len(p.tids) == 0
 	err = p.edit(t, func(a *Attributes) error {
 		a.Parent, p.rooted = Init, p.rooted || a.Group == r.Group
 		return nil
@@ -205,14 +202,14 @@ func (r orphan) Serve(t *node.Task) (any, error) {
 }
 
 // bury leaves a zombie with the kernel that made its pid, which is most often the parent's, and passes
-// the news on.
+// the news on. It is a notice, so that no search falls between the process and its zombie.
 type bury struct {
 	Report  report
 	Remains Description
 }
 
-func (b *bury) Serve(t *node.Task) (any, error) {
-	k, pid := Of(t.Node), b.Report.Child
+func (b *bury) Deliver(n *node.Node, _ node.ID) {
+	k, pid := Of(n), b.Report.Child
 	delete(k.went, traveller{ID: pid})
 	k.zombies[pid] = &b.Remains
 	k.tellWatchers(pid, false)
@@ -221,5 +218,4 @@ func (b *bury) Serve(t *node.Task) (any, error) {
 		root.end(b.Report.Status)
 	}
 	k.node.Post(k.node.ID, b.Report)
-	return nil, nil
 }

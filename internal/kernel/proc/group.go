@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register(enrol{}, (*signalGroup)(nil), (*walk)(nil), (*SetGroup)(nil), markRooted{}, groupSession{})
+	codec.Register(enrol{}, (*signalGroup)(nil), (*walk)(nil), (*SetGroup)(nil), markRooted{}, markRemains{}, groupSession{})
 }
 
 // A group is a process group, at the kernel that made its number.
@@ -65,24 +65,25 @@ func (k *Table) unlockGroup(t *node.Task, id PID) {
 	}
 }
 
-// childrenIn lists the living children in a group.
+// childrenIn lists the children in a group, zombies too.
 func (p *Process) childrenIn(id PID) []PID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.children)), func(pid PID) bool {
-		return p.children[pid].ended || p.children[pid].group != id
-	})
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.children)), func(pid PID) bool { return p.children[pid].group != id })
 }
 
-// leaveGroup puts the process's children in its place among a group's roots. It may return ErrWait.
-// A leader that ends stays a root until it is reaped, so that its group can still be signalled and joined.
-func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID) error {
-	r, stays := enrol{Group: id}, id == p.PID && id == p.attributes.Group
+// livingIn lists the living children in a group.
+func (p *Process) livingIn(id PID) []PID {
+	return slices.DeleteFunc(p.childrenIn(id), func(pid PID) bool { return p.children[pid].ended })
+}
+
+// leaveGroup lists heirs among a group's roots, in the process's place. It may return ErrWait.
+// A root that ends stays one until it is reaped, so that its group can still be signalled and joined.
+func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID, heirs []PID) error {
+	r, stays := enrol{Group: id, Add: heirs}, id == p.attributes.Group
 	if !stays {
 		r.Remove = p.PID
 	}
-	if !ask.Begun() {
-		if r.Add = p.childrenIn(id); len(r.Add) == 0 && (stays || !p.rooted) {
-			return nil
-		}
+	if !ask.Begun() && len(heirs) == 0 && (stays || !p.rooted) {
+		return nil
 	}
 	if err := ask.Do(t, p.table.maker(id), r); err == node.ErrWait {
 		return err
@@ -147,7 +148,7 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	if w.round.Len() > 0 {
 		return nil, w.round.Wait()
 	}
-	if w.PID == w.Group && Of(t.Node).zombies[w.PID] != nil {
+	if z := Of(t.Node).zombies[w.PID]; z != nil && z.Attributes.Group == w.Group {
 		return nil, nil
 	}
 	p, err := Of(t.Node).find(t, w.PID)
@@ -160,7 +161,7 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 			p.missed = append(p.missed, w.Info)
 		}
 	}
-	for _, pid := range p.childrenIn(w.Group) {
+	for _, pid := range p.livingIn(w.Group) {
 		w.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: w.Group, Name: w.Name, Info: w.Info})
 	}
 	return nil, w.round.Wait()
@@ -188,6 +189,7 @@ type SetGroup struct {
 
 	process               *Process
 	old                   PID
+	heirs                 []PID
 	joining, leaving, tip node.Ask
 	moved                 bool
 }
@@ -250,13 +252,18 @@ func (r *SetGroup) move(t *node.Task, p *Process) error {
 			return err
 		}
 		r.moved = true
-		for _, pid := range p.childrenIn(r.old) {
+		r.heirs = p.childrenIn(r.old)
+		for _, pid := range r.heirs {
 			k.node.Post(k.node.ID, markRooted{pid})
 		}
 	}
-	if err := p.leaveGroup(t, &r.leaving, r.old); err != nil {
+	if err := p.leaveGroup(t, &r.leaving, r.old, r.heirs); err != nil {
 		return err
 	}
+	for _, pid := range r.heirs {
+		k.node.Post(k.maker(pid), markRemains{pid, r.old})
+	}
+	r.heirs = nil
 	if parent := p.attributes.Parent; parent != Init || r.tip.Begun() {
 		if r.tip.Do(t, k.node.ID, regroupChild{parent, p.PID, r.Group}) == node.ErrWait {
 			return node.ErrWait
@@ -271,6 +278,25 @@ type markRooted struct{ PID PID }
 func (r markRooted) Serve(t *node.Task) (any, error) {
 	p, err := Of(t.Node).find(t, r.PID)
 	if err == nil {
+		p.rooted = true
+	}
+	return nil, err
+}
+
+// markRemains follows the listing of a process that may have ended before markRooted could find it. It is
+// served by the kernel that made the pid.
+type markRemains struct{ PID, Group PID }
+
+func (r markRemains) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	if z := k.zombies[r.PID]; z != nil && z.Attributes.Group == r.Group {
+		z.rooted = true
+		return nil, nil
+	}
+	p, err := k.find(t, r.PID)
+	if err == abi.ESRCH {
+		k.unlist(r.PID, r.Group)
+	} else if err == nil && p.attributes.Group == r.Group {
 		p.rooted = true
 	}
 	return nil, err

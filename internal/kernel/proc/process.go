@@ -65,7 +65,6 @@ type estate struct {
 	children   map[PID]*child
 	reports    []PID // children with something to tell
 	rooted     bool  // listed by its group
-	listedLate bool  // and perhaps again, after it had left
 	lastWalk   node.Name
 	timers     []*Timer
 	lastTimer  int

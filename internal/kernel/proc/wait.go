@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(report{}, reap{}, (*Wait)(nil), Waited{}, regroupChild{}) }
+func init() { codec.Register(report{}, (*reap)(nil), (*Wait)(nil), Waited{}, regroupChild{}) }
 
 // child is a parent's record of a child, so that wait needs to ask nobody.
 type child struct {
@@ -44,7 +44,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	}
 	if p == nil || p.children[r.Child] == nil {
 		if ended {
-			k.node.Post(k.maker(r.Child), reap{r.Child})
+			k.node.Post(k.maker(r.Child), &reap{PID: r.Child})
 		}
 		return nil, nil
 	}
@@ -59,7 +59,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	action := p.attributes.Action(abi.SIGCHLD)
 	if ended && (action.Handler == abi.SIG_IGN || action.Flags&abi.SA_NOCLDWAIT != 0) {
 		p.dropChild(r.Child)
-		k.node.Post(k.maker(r.Child), reap{r.Child})
+		k.node.Post(k.maker(r.Child), &reap{PID: r.Child})
 	}
 	p.childChanged.WakeAll()
 	if !ended {
@@ -76,17 +76,32 @@ func (p *Process) dropChild(pid PID) {
 	p.reports = remove(p.reports, pid)
 }
 
-// reap frees a zombie's pid.
-type reap struct{ PID PID }
+// reap frees a zombie's pid, and takes it out of its group.
+type reap struct {
+	PID     PID
+	leaving node.Ask
+}
 
-func (r reap) Serve(t *node.Task) (any, error) {
-	delete(Of(t.Node).zombies, r.PID)
-	delete(Of(t.Node).taken, r.PID)
-	Of(t.Node).tellWatchers(r.PID, true)
-	if Of(t.Node).groups[r.PID] != nil {
-		t.Node.Post(t.Node.ID, enrol{Group: r.PID, Remove: r.PID})
+func (r *reap) Serve(t *node.Task) (any, error) {
+	if r.leaving.Begun() {
+		return nil, r.leave(t, 0)
 	}
-	return nil, nil
+	k := Of(t.Node)
+	z := k.zombies[r.PID]
+	delete(k.zombies, r.PID)
+	delete(k.taken, r.PID)
+	k.tellWatchers(r.PID, true)
+	if z == nil || !z.rooted {
+		return nil, nil
+	}
+	return nil, r.leave(t, z.Attributes.Group)
+}
+
+func (r *reap) leave(t *node.Task, group PID) error {
+	if r.leaving.Do(t, Of(t.Node).maker(group), enrol{Group: group, Remove: r.PID}) == node.ErrWait {
+		return node.ErrWait
+	}
+	return nil
 }
 
 // regroupChild keeps a parent's record up to date.
@@ -130,7 +145,7 @@ func (w *Wait) Serve(t *node.Task) (any, error) {
 	}
 	switch {
 	case w.found.PID != 0:
-		return w.found, w.reaping.Do(t, k.maker(w.found.PID), reap{w.found.PID})
+		return w.found, w.reaping.Do(t, k.maker(w.found.PID), &reap{PID: w.found.PID})
 	case !w.anyChild(p):
 		return nil, abi.ECHILD
 	case w.Options&abi.WNOHANG != 0:
