@@ -1,0 +1,18 @@
+package kernel_test
+
+import "testing"
+
+// TestSignalsThatRace runs the guest cases in which one kernel's news can overtake another's. On a real chip
+// it seldom does.
+func TestSignalsThatRace(t *testing.T) {
+	guest := compile(t, "../../guest/tests/signal.c")
+	for _, name := range []string{
+		"first_thread_is_preferred_to_one_at_the_home",
+		"signal_that_the_first_thread_comes_to_block_goes_to_another",
+		"no_thread_runs_once_the_parent_has_heard_of_a_stop",
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 4, func(seed uint64) error { return communicate(guest, name, seed, int(seed)) })
+		})
+	}
+}
