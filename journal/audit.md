@@ -629,7 +629,7 @@ nearly always at home, where each of these is one step. No case signalled a proc
 
 Still not as on Linux: a thread on another kernel may take a handled signal before the first thread does, and one that loses that race may have a long write
 cut short; a group of which only zombies other than the leader are left is gone; and a parent may hear of a stop just before the threads on other kernels
-have stopped. Each needs a change to what kernels tell each other, and was left.
+have stopped. Each needs a change to what kernels tell each other, and was left until [before the fourth audit](#before-the-fourth-audit).
 
 ### Three more that reading found
 Each case passes on Linux, and failed or hung here.
@@ -702,3 +702,19 @@ The tests are `pipe_read_finds_a_bad_buffer_only_when_it_has_a_byte` and `pipe_r
 Read again, and left. `addLinks` refuses a count of zero as Linux does, and the new link is counted before its name is made, so the file is never freed and nothing is lost. The two results are
 those of "link, then unlink". What differs is that a third call can find neither name in between, which Linux's lock on the inode rules out. To rule it out here, `link` would have to hold
 both names as `rename` does, with its rules for giving way. That was too large a change to make just before an audit.
+
+### Three known wrong answers about signals and groups
+**A signal went to the wrong thread, and cut another's write short.** Each kernel woke one thread for a process's signal, and the first to ask the home had it.
+Now any thread but the first asks by way of the first, which keeps what it does not block and has the home offer it again if it later does (`proc/offer.go`).
+A write, send, `sendfile` or `MSG_WAITALL` that was interrupted asks for the signal before it returns, and goes on if it gets none. We did not have the home choose the thread:
+it would need a message for every change of a mask. `first_thread_is_preferred_to_one_at_the_home` and the two cases `signal_that_another_thread_takes_...` failed on 8 kernels.
+
+**A parent heard of a stop while a thread elsewhere still ran.** The news now waits until each member has answered a request that travels behind the stop.
+`no_thread_runs_once_the_parent_has_heard_of_a_stop` passed on a real chip without that, and failed in 1 of 32 seeds of `TestSignalsThatRace`.
+It does not wait for calls that are under way, as on one kernel it never did.
+
+**A group of zombies was gone.** Any root, and not only the leader, now leaves its group when it is reaped, and a parent that leaves a group lists its zombies there.
+`group_lasts_until_its_last_member_is_waited_for` and `group_lasts_for_a_zombie_whose_parent_has_left_it` failed on 1 kernel and on 8. A zombie is now also recorded in the
+step that drops its process: reading showed that a `kill` between the two could find neither, which has no test.
+
+*How these three got past.* They did not: they were known, and listed as differences from Linux. The earlier cases kept the first thread beside the other takers, and waited only for a leader.
