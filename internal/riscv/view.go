@@ -14,6 +14,7 @@ type View struct {
 	space  *space
 	frames int // that it has been given, up to fewFrames
 	blocks map[uint64]*block
+	ousted bool // it has lost a window because another view needed its space
 }
 
 // NewView returns a view of m.
@@ -51,6 +52,8 @@ const (
 	// maxWear is how many TLB entries may be cleared by hand before the host takes the table
 	// back. Views with different layouts touch different parts, and would in time touch it all.
 	maxWear = 1 << 18
+	// windowGrace is for how many runs of the core a space with a window is taken after those without.
+	windowGrace = 20_000
 )
 
 // A space holds the caches of one view.
@@ -78,6 +81,9 @@ func (c *Core) attach(v *View) *space {
 		s.view.Close()
 	}
 	s.view, v.space, s.stall.resume = v, s, 0
+	if v.ousted {
+		s.failures = 1 // or views that take turns in too few spaces would each fill a window in every turn
+	}
 	s.forgetPages()
 	for i := range s.texts {
 		s.highest = max(s.highest, s.texts[i].End-1)
@@ -91,10 +97,10 @@ func (s *space) isLight() bool {
 	return s.view != nil && s.window == nil && s.state.TLB.count <= fewPages && s.computed < period/8
 }
 
-// idlestSpace returns a spare space, or a new one, or the one that has waited longest, without a view.
+// idlestSpace returns a spare space, or a new one, or the one that has waited longest for its worth, without a view.
 func (c *Core) idlestSpace() (s *space) {
 	for _, other := range c.spaces {
-		if s == nil || other.lastRun < s.lastRun {
+		if s == nil || other.keptUntil() < s.keptUntil() {
 			s = other
 		}
 	}
@@ -105,6 +111,7 @@ func (c *Core) idlestSpace() (s *space) {
 		c.spaces = append(c.spaces, s)
 	}
 	if s.view != nil {
+		s.view.ousted = s.view.ousted || s.window != nil
 		s.view.Close()
 	}
 	if s.wear > maxWear {
@@ -114,6 +121,15 @@ func (c *Core) idlestSpace() (s *space) {
 		s.forgetEntries()
 	}
 	return s
+}
+
+// keptUntil orders the spaces that may be taken. Views run in turn, so the idlest is often the next to run, and
+// a window is dear to fill again.
+func (s *space) keptUntil() uint64 {
+	if s.window != nil {
+		return s.lastRun + windowGrace
+	}
+	return s.lastRun
 }
 
 // forgetPages empties the caches of pages, and leaves what is known of texts.

@@ -76,13 +76,17 @@ func translateNow(engine riscv.Engine, text *riscv.Text, samples map[sample]int6
 	}
 }
 
-// openWindow gives a space a new view, and that a window, by running a text that claims to be huge.
+const hugeAt = 1 << 30
+
+// mapHugeText maps a text that claims to be huge, and so gets a window when it first runs.
+func mapHugeText(s *rt.Space) { s.MapText(hugeAt, rt.Assemble(rt.ECALL).Pages()).End += 64 << 20 }
+
+// openWindow gives a space a new view, and that a window.
 func openWindow(s *rt.Space) {
-	const at = 1 << 30
 	s.View.Close()
 	s.View = s.Core.NewView(s)
-	s.MapText(at, rt.Assemble(rt.ECALL).Pages()).End += 64 << 20
-	s.Core.Run(s.View, &riscv.Registers{PC: at}, 1)
+	mapHugeText(s)
+	s.Core.Run(s.View, &riscv.Registers{PC: hugeAt}, 1)
 }
 
 // withAndWithoutWindow runs a test both ways.
