@@ -1,7 +1,6 @@
 package instance
 
 import (
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -105,8 +104,7 @@ func (r *runner) stop() {
 }
 
 func (r *runner) run() {
-	runtime.LockOSThread() // never undone, so the thread and its priority end with the goroutine
-	forGuests.set(0)
+	defer becomeGuestThread()()
 	for range r.signal {
 		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
 			if effort = r.engine.Work(replica.Anything); effort == replica.Reported {

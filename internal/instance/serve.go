@@ -94,6 +94,7 @@ type server struct {
 	node     *replica.Node
 	runners  []*runner
 	relief   *relief
+	manners  manners
 	stopping atomic.Bool
 	stopped  chan struct{}
 }
@@ -105,6 +106,9 @@ func (s *server) loop() {
 			s.relief.rest()
 		}
 		s.poll(next, s.node.Appetite())
+		if priority, changed := s.manners.slept(s.poller.woke); changed {
+			priority.setAll()
+		}
 	}
 	close(s.stopped)
 }
