@@ -57,6 +57,20 @@ Go's heap, and a thread on another kernel, lie far above 64 GiB, and so went thr
 A process reserves at most 80 TiB for them, which is two for threads on the last of 256 kernels; a view that gets none uses the TLB. Go's compiler, in its third run on two
 cores, took 8.4 s for 12.3 on one kernel, and 9.2 for 18.6 on eight (one run each, with all else that changed that day). Its first run on one kernel took 17.2 s for 14.9.
 
+## More compilers than spaces
+The whole `build` on one kernel had been stopped twice, half done after 390 s, and we did not know why. One profile showed it: 46% was in the host's kernel, mapping and unmapping, and a fifth
+in generated code. A core keeps caches for 48 views, and took the idlest one's. Eighty compilers run in turn, so the idlest is always the next. Each turn lost a window, and got a new one at
+once because its text was huge. The credit that should end a window which does not pay was kept in the space, and so was lost with it.
+
+| side by side, one run each, two cores each of a shared host | thousand million instructions after 127 s, of 404 |
+|---|---|
+| as it was | 68; not done at 400 s |
+| a view that lost a window that way must earn the next | 147 |
+| and spaces without a window are taken first (3c9c115) | 206; done in 241 s |
+
+The first alone ends with nobody in a window. With both, most keep theirs, and the rest share a space and use the TLB. More spaces would only move the cliff: the host has room for 64 windows.
+A chip with a kernel for each compiler never met this, but a small one under a bare `make -j` does.
+
 ## What it costs elsewhere
 Frames in a memory file get no huge pages on a usual host, and are dearer to touch first: 3.0 µs a page against 1.2. Tools count a page in a window twice in a
 process's resident size. A debugger must pass SIGSEGV on.

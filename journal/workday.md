@@ -58,6 +58,22 @@ There twice as many kernels compute as the host has cores, and each search is se
 went from about 7.5 s to 11.5 between 65509c9 and 603ee59, and this is the first suspect. The thing to try is to let a loop preempt unless it wakes
 often: those of `day` do, and those of these two may not.
 
+## Preempting unless restless
+So we tried it. A loop counts its sleeps, and gives up preempting after a period with 400 or more a second, until one with less than 200. All of this was on 10 to 16 cores of a shared Xeon, with two kernels a
+core for the spreading and eight for `workday`. The runs of a row alternated.
+
+| | never preempts (46778de) | unless restless | always preempts |
+|---|---|---|---|
+| **a period of 250 ms:** spreading, s | 1.35, 1.38, 2.46 | 0.85, 1.10, 1.33 | 0.93, 0.48, 0.61 |
+| `workday` at scale 0.5, jobs an hour, one run | 65,100 | 64,900 | 59,200 |
+| **a period of 1 s** (ee57e67): spreading, s | 1.34, 2.76, 1.27, 3.48 | **2.69**, 0.83, 0.54, 0.74 | 0.76, 0.41, 0.76, 0.63 |
+| the same, later | | 0.42, 0.51, 0.68, 0.50, 0.41, 0.45 | 0.49, 0.67, 0.52, 0.39, 0.45, 0.40 |
+| `workday` at scale 0.4, jobs an hour, one run | 64,900 | 63,700 | 53,200 |
+| its p99 of a wide derive, ms | 220 | 291 | 160 |
+
+**The guess was half wrong.** The short period got back only half of the loss, probably because the balancer's loops do wake often while they search. What tells them from `day`'s is that they stop. With a second the
+spreading is as it was at first, but for one run in ten that we cannot explain, and the build keeps its gain. A run of `unmap` is restless too, so it should keep its loss. We did not try xz here.
+
 ## What is left
 The two share the host's cores, and `day` alone wants all of them from about a million changes a second. So beside it a build runs at a fraction of its speed, and the
 day falls behind sooner. [performance.md](../docs/performance.md) has the figures. Only a cheaper hop would change that: see [typical-day.md](typical-day.md#what-is-left).
