@@ -65,7 +65,7 @@ once because its text was huge. The credit that should end a window which does n
 | side by side, one run each, two cores each of a shared host | thousand million instructions after 127 s, of 404 |
 |---|---|
 | as it was | 68; not done at 400 s |
-| a view that lost a window that way must earn the next | 147 |
+| a view that lost a window that way must earn the next | 147; done in 301 s |
 | and spaces without a window are taken first (3c9c115) | 206; done in 241 s |
 
 The first alone ends with nobody in a window. With both, most keep theirs, and the rest share a space and use the TLB. More spaces would only move the cliff: the host has room for 64 windows.
