@@ -13,13 +13,16 @@ import (
 
 // TestIdleChipHeals is TestChaos with no load. An idle group sends nothing, so no later append makes up for a
 // frame that was lost or late.
-func TestIdleChipHeals(t *testing.T) {
+func TestIdleChipHeals(t *testing.T) { eachSeed(t, 300, idleChaos) }
+
+// eachSeed runs a scenario for every seed. One that is asked for alone tells its story.
+func eachSeed(t *testing.T, usual int, run func(seed uint64, logf func(string, ...any)) error) {
 	var logf func(string, ...any)
 	if _, alone := seeds.Only(); alone {
 		logf = t.Logf
 	}
-	for seed := range seeds.Each(300) {
-		if err := idleChaos(seed, logf); err != nil {
+	for seed := range seeds.Each(usual) {
+		if err := run(seed, logf); err != nil {
 			t.Error(err)
 		}
 	}

@@ -7,23 +7,12 @@ import (
 	"time"
 
 	"rookery/internal/machine/toy"
-	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
 
 // TestLaggingBackups adds to TestChaos what leaves backups far behind, each at another place: slow checkpoints,
 // slow senders and long cuts. Half of the seeds then lose one instance for good, and must finish without it.
-func TestLaggingBackups(t *testing.T) {
-	var logf func(string, ...any)
-	if _, alone := seeds.Only(); alone {
-		logf = t.Logf
-	}
-	for seed := range seeds.Each(8) {
-		if err := laggingChaos(seed, logf); err != nil {
-			t.Error(err)
-		}
-	}
-}
+func TestLaggingBackups(t *testing.T) { eachSeed(t, 8, laggingChaos) }
 
 // A late refusal asks for a checkpoint that the kernel's own seat has by then, and the kernel is idle.
 func TestIdleKernelIsHandedBackAfterALateRefusal(t *testing.T) {
