@@ -2,7 +2,7 @@
 from pathlib import Path
 from statistics import median
 
-LEFT, BOTTOM, PER_HOST, PER_THOUSAND = 60, 330, 15, 0.5
+LEFT, BOTTOM, PER_HOST, PER_THOUSAND = 60, 330, 30, 2
 
 here = Path(__file__).parent
 table = (here / "performance.md").read_text().split("| hosts | kernels | objects |")[1].split("\n\n")[0]
@@ -18,17 +18,13 @@ def y(thousands):
 
 
 shapes = ['<text x="10" y="20">build: thousands of jobs an hour. Dots are runs; the dashes are perfect scaling from 4 hosts.</text>']
-for level in range(0, 601, 100):
-    shapes.append(f'<path d="M{LEFT} {y(level)}H{x(34)}" stroke="#e4e4e4"/>')
+for level in range(0, 141, 20):
+    shapes.append(f'<path d="M{LEFT} {y(level)}H{x(18)}" stroke="#e4e4e4"/>')
     shapes.append(f'<text x="{LEFT - 8}" y="{y(level) + 4}" text-anchor="end">{level}</text>')
 
 medians = {}
 for hosts, kernels, _, _, cell in rows:
     hosts, runs = int(hosts), [float(run) for run in cell.split(",")]
-    if hosts in medians:  # the same hosts with more kernels, drawn beside the first
-        shapes += [f'<circle cx="{x(hosts) + 10}" cy="{y(run)}" r="2.5" fill="#d9822b"/>' for run in runs]
-        shapes.append(f'<text x="{x(hosts) + 18}" y="{y(min(runs)) + 10}" fill="#d9822b">{kernels} kernels</text>')
-        continue
     medians[hosts] = median(runs)
     shapes += [f'<circle cx="{x(hosts)}" cy="{y(run)}" r="2.5"/>' for run in runs]
     shapes.append(f'<text x="{x(hosts)}" y="{BOTTOM + 18}" text-anchor="middle">{hosts} hosts</text>')

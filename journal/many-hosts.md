@@ -4,7 +4,7 @@ Until now `rookery host` had run only on loopback. These runs were on virtual ma
 apart. Their network goes through tunnels that use the machines' own cores (a tunnel was the busiest process on two of the three
 hosts where we looked), and their processors may differ by a factor of two. So compare figures only within this page.
 
-[trunks.md](trunks.md) tells how the misses below were mended, and has the later runs.
+[trunks.md](trunks.md) tells how the misses below were mended, and has the later runs. [The last on 32 hosts](#on-32-hosts-at-603ee59) are at the end of this page.
 
 ## Missed, or not run
 - Only run 6, which is short and had no build beside it, came after all the fixes.
@@ -91,3 +91,64 @@ evened that out (62 to 80% everywhere), but was hardly faster. No host that we l
 
 On 32 hosts there were 26,222 migrations in the 41 s, and no take-over. The first host was 68% busy and most others 20 to 30%, so the limit is not
 the processors. We think that it is round trips: 9% of the changes crossed kernels, and the busiest processes wait for each in turn.
+
+## On 32 hosts, at 603ee59
+These figures were in [performance.md](../docs/performance.md#on-many-hosts) until 8f01c16 was timed, on fewer and smaller hosts. They are no claim about the final code.
+
+They are of one sitting, on 32 virtual machines with 4 cores and 16 GiB each, with durability `crash`. Their network goes through
+tunnels that use their own cores, and such machines differ by up to a factor of two, so compare only within this section.
+Each `build` has ten projects for every 16 cores, and its outputs equalled qemu-user's. The time is the client's, with taking the folder in and
+copying it back. No run had a take-over.
+
+| hosts | kernels | objects | median | thousands of jobs an hour, every run |
+|---|---|---|---|---|
+| 4 | 32 | 334 | 66,900 | 51.8, 44.6, 50.7, 50.9, 63.8, 67.1, 65.2, 68.3, 58.2, 58.3, 64.7, 67.1, 62.9, 64.5, 69.4, 72.1, 61.8, 67.7, 73.1, 72.3, 65.2, 63.7, 64.2, 66.7, 67.5, 68.4, 72.7, 75.0, 76.7, 74.6, 71.7, 72.5 |
+| 16 | 128 | 1,336 | 214,000 | 187, 219, 228, 208, 207, 227, 205, 224 |
+| 32 | 256 | 2,672 | 410,000 | 400, 403, 430, 438, 410 |
+| 16 | 1,000 | 1,336 | 237,000 | 247, 226, 238, 236 |
+
+The table leaves out each machine's first build, which had no translations on disk: 38,400, 50,100, 44,300 and 48,500 an hour on 4 hosts, and 164,000 on 16.
+
+**16 hosts finish 3.19 times the jobs of 4; the bar is 3.** There is little slack. Each half of the machines ran as one chip and as four chips,
+one half in each order, and gave 3.05 and 3.35. The slowest single run on 16 is 2.80 times the median on 4. 32 hosts finish 6.1 times the jobs of 4.
+
+Only for the first five to ten seconds of a build are the hosts' cores the limit. At the peak they are 73 to 95% busy, with 54 to 72% in instances and 6 to 8% in
+`rookery host`. Then it is round trips: the steps of zlib's `configure` and tests follow one another, and the cores fall to about half. No host used more than 2.3 GiB.
+
+### The day, alone and beside builds
+**None of these holds the day.** Each is one run. `workday` builds the ten projects of scale 1 again and again while `day` is offered.
+
+| | bar | `day` | `day` | `workday` | `workday` |
+|---|---|---|---|---|---|
+| kernels, hosts | | 256, 32 | 1,000, 16 | 256, 32 | 256, 32 |
+| changes offered, a second | 2,000,000 | 2,000,000 | 2,000,000 | 2,000,000 | 500,000 |
+| offered for, and took | | 60 s, 65.7 s | 10 s, 21.8 s | 60 s, 65.2 s | 60 s, 61.6 s |
+| making 40,000 processes | 5 s | 1.96 s | **13.3 s** | not timed | not timed |
+| changes made, a second | 2,000,000 | **1,607,000** | **484,000** | **1,604,000** | 487,000 |
+| the part of the offer that was made | all | **88%** | **53%** | **87%** | all |
+| of them cross-kernel | 10% | **8.2%** | **8.95%** | **8.0%** | 10.5% |
+| migrations a second | 5,000 | 5,019 | **3,356** | 5,128 | 5,337 |
+| median wait of the worst kind of call | | 8.6 s | 8.9 s | 11.8 s | 43 ms |
+| p99 wait, from the best kind to the worst | 25 ms | **0.59 to 35 s** | **14 to 18 s** | **1.1 to 37 s** | 16 to **387 ms** |
+| builds that ended within the 60 s took | | | | 32.3 s | 23.2, 22.5 s |
+| their jobs an hour | | | | 37,200 | 52,600 |
+| flat out, changes a second | | 523,000 | 116,000 | not timed | not timed |
+| the hosts' cores: busy, in instances, in `rookery host` | | 65%, 18%, 15% | 86%, 30%, 15% | 68%, 21%, 14% | 59%, 17%, 14% |
+| open files of a `rookery host`, at most | | 165 | 283 | 165 | 165 |
+
+The waits are those on the first host's kernels. **Short ones cannot be trusted here.** Some kinds had medians below zero, down to -9 ms, so all may be too short by
+that much or more. The likely cause is that the hosts' clocks differ: a wait begins when the call was due by the guest's clock, and ends by one host's.
+
+On 32 hosts the limit is round trips. Most processes keep up, but the 28 that have threads on 64 kernels wait for each cross-kernel change in turn, and fall
+behind by 38 s. With 1,000 kernels the limit is the cores, and much of them goes on moving 25,000 packets a second from each host.
+
+The flat-out rate is a fixed amount of work over the time of the slowest process. In both runs of `day` the last 25 s or so of that phase had nearly idle hosts, of which a few
+traded about 1,000 packets a second. That looks like a few processes that make one round trip after another. We did not find out which.
+
+To repeat it, start `rookery host --durability crash` on each machine ([hosts.md](../docs/hosts.md)), with `--least-moves 5000` for `day` and `workday`. Then:
+```
+rookery bench build --quick --state DIR --scale 4    # 1 for every 16 cores
+rookery bench day --state DIR
+rookery bench workday --quick --state DIR --rate 500000
+```
+The first run at each scale has qemu-user make the outputs to compare with. At scale 8 that did not fit in 32 GiB, so we had it build a quarter of the projects at a time.
