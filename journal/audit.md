@@ -269,9 +269,38 @@ The change of 77d2ce2, above, is this audit's own, and nobody else has reviewed 
 
 # Earlier runs
 
+## The audit of 603ee59
+No run on real processes failed, but [one seed of `TestLaggingBackups`](#an-idle-kernel-stayed-at-its-stand-in-once-more-fixed-in-4d04351) did, of 1,920. The loads and disks were as
+[promises.md](../docs/promises.md#the-last-audit) gives them for 8f01c16. Each run had an 8-core machine, but the seventh, at full size, which shared 30 cores. The last is the soak.
+
+| kernels | seed | seconds | rounds of load | calls | objects | withdrawals / uses refused | own moves / refused | last change behind a cut | faults + steps of storms | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5 | 3397747931 | 933 | 21 `build`, 32 `day`, 1 `thrice` | 700,884 | 2,611 | 1,525 / 14,754 | 8,436 / 0 | none | 181 + 105 | all kept |
+| 9 | 4082446538 | 914 | 66 `build`, 58 `day` | 1,624,732 | 10,438 | 7,794 / 73,265 | 41,697 / 2 | 1.39 s | 174 + 110 | all kept |
+| 16 | 2367769079 | 962 | 29 `day`, 97 `hotpage`, 86 `migrate`, 82 `revoke`, 1 `thrice`, 46 `unmap` | 796,358 | 4,084 | 2,118 / 19,285 | 11,542 / 6 | 1.34 s | 178 + 110 | all kept |
+| 64 | 3446429675 | 930 | 11 `build`, 21 `day` | 1,357,563 | 8,393 | 3,158 / 28,404 | 17,447 / 14 | 1.35 s | 158 + 87 | all kept |
+| 256 | 773327925 | 920 | 19 `build`, 21 `day` | 2,416,666 | 15,800 | 8,176 / 79,197 | 48,728 / 10 | 1.32 s | 130 + 64 | all kept |
+| 256 | 3159676654 | 933 | 29 `day`, 15 `grind` | 2,777,348 | 17,672 | 9,034 / 86,047 | 54,487 / 16 | 1.35 s | 136 + 79 | all kept |
+| 256 | 1385283837 | 561 | 8 `build`, 10 `day` | 1,192,483 | 8,228 | 3,989 / 38,332 | 24,000 / 4 | 1.34 s | 72 + 44 | all kept |
+| 1,000 | 1490177089 | 632 | 10 `build`, 5 `day` | 1,208,537 | 8,673 | 4,357 / 41,420 | 26,372 / 6 | 1.11 s | 67 + 42 | all kept |
+| 1,000 | 1536941694 | 631 | 6 `day`, 7 `grind` | 1,160,563 | 7,721 | 3,718 / 34,613 | 22,105 / 10 | 1.20 s | 68 + 52 | all kept |
+| 16 | 2952216484 | 3,634 | 70 `build`, 124 `day`, 157 `grind` | 3,162,564 | 16,361 | 8,336 / 75,642 | 45,690 / 37 | 1.38 s | 699 + 381 | all kept |
+
+On five real hosts with 4 cores each and 40 kernels, the 20 faults left all kept (seed 1728955522, 841,562 calls, 30 builds, longest stall 1.95 s). 100,000 seeds of `TestChaos`, 3,000 of `TestInvariants`,
+1.7 million of the other seeded tests, `bench survive`, 4,592 aimed kills and the hostile tests passed.
+
+After the fix, at **4d04351**, only these were repeated, with 100,000 seeds each of `TestChaos` and `TestIdleChipHeals` and 10,000 of `TestLaggingBackups`, which passed.
+
+| kernels | seed | seconds | rounds of load | calls | objects | withdrawals / uses refused | own moves / refused | last change behind a cut | faults + steps of storms | result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5 | 789732283 | 608 | 13 `build`, 20 `day` | 457,776 | 1,572 | 885 / 9,243 | 5,116 / 0 | none | 116 + 72 | all kept |
+| 64 | 1537109682 | 615 | 8 `build`, 14 `day` | 935,875 | 5,770 | 2,236 / 19,643 | 12,230 / 13 | 1.31 s | 108 + 72 | all kept |
+| 256 | 1729976781 | 615 | 12 `build`, 14 `day` | 1,719,457 | 11,329 | 5,449 / 55,458 | 34,898 / 9 | 1.37 s | 87 + 55 | all kept |
+| 1,000 | 710056103 | 648 | 9 `build`, 5 `day` | 1,071,304 | 7,342 | 3,562 / 32,087 | 20,767 / 3 | 1.12 s | 64 + 37 | all kept |
+
 ## The audit of 278a746
-It was to be the last, and had [one failure](#setting-a-lock-made-garbage-faster-than-it-was-collected): `TestHogs/locks`. So it was made again, at 603ee59. The runs, machines and sizes were as
-[promises.md](../docs/promises.md#the-last-audit) gives them for that commit, but that the one at full size had 15 minutes.
+It was to be the last, and had [one failure](#setting-a-lock-made-garbage-faster-than-it-was-collected): `TestHogs/locks`. So it was made again, at 603ee59. The runs, machines and sizes were the
+same, but that the one at full size had 15 minutes.
 
 | kernels | seed | seconds | rounds of load | calls | objects | withdrawals / uses refused | own moves / refused | last change behind a cut | faults + steps of storms | result |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -718,3 +747,31 @@ It does not wait for calls that are under way, as on one kernel it never did.
 step that drops its process: reading showed that a `kill` between the two could find neither, which has no test.
 
 *How these three got past.* They did not: they were known, and listed as differences from Linux. The earlier cases kept the first thread beside the other takers, and waited only for a leader.
+
+# The fourth audit
+The fix of 4d04351 and those above came after the audit of 603ee59, so the audit was made again whole, at 8f01c16, by somebody who had written none of the system.
+[promises.md](../docs/promises.md#the-last-audit) has the counts. No run failed. It had 30 cores for an hour, where the last had a machine for each run. So the runs are shorter, and
+saw fewer calls and faults, on a host whose load average reached 465.
+
+### The checker took any ENOENT from `link` (a gap in the checker; closed in af0d6d1)
+Such a call was left out of its folder's order, so a `link` that missed a file that was there would have passed. Now the name must have been missing, or the file that it found must have
+lost its last name before the call returned. Two doctored histories show it, and no chip has broken the rule. *How it got past.* When `link` was split into its two steps, a failure could belong
+to either, and was given to neither. No doctored history had a link that failed.
+
+### Not bugs, or not looked into
+- **One slow disk stalled a client of another host for 12.2 s,** where the last audit saw 1.8 s. The hosts had 2 cores and not 4, and were about 90% busy. Nothing promises a bound. We do not know the cause.
+- **One round of `thrice` outlasts all the faults of a run,** in both runs here as in the last audit's. So each run checks one round, and not many.
+
+### Were the tests loosened?
+Every changed or deleted line of the tests, the guests, the simulator and the checker was read, in d572bc7 and from there to 8f01c16.
+
+| change | as strict as before? |
+|---|---|
+| d572bc7: the heir's planted bug is also tried with the chip's guards on; a call follows the refused move | Stricter: it only adds. The new case counts a guard's halt as caught, and the old one still wants the shadow's report |
+| 1c67633: `check` fails on a violation that came before any call | Stricter |
+| 8f01c16: `TestIdleChipHeals` and `TestLaggingBackups` share their loop | Yes: the same seeds, and any error fails |
+| c981341: the translator's tests remove their cache with retries | Yes. Only the clean-up changed |
+| 0a57b06: the test of stores to a mapping shares its body with two new ones | Yes |
+| 11bf465: `TestManyHugeProgramsDoNotTakeEachOthersWindows` wants some turns to have a window, where it wanted half, and skips if none has one at first | No. It is a test of speed and no fault test, and was new in 3c9c115. It still wants no refilling, and right answers. Left |
+
+af0d6d1 is this audit's own, and nobody else has reviewed it.
