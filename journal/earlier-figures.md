@@ -1,13 +1,48 @@
 # Figures of earlier commits
 
-These tables were [performance.md](../docs/performance.md) until 603ee59 was timed. They are kept because they show what the work on `day` gained, and how far
-sittings differ. Nothing here is a claim about the final code.
+These were once in [performance.md](../docs/performance.md). They are kept because they show what the work on `day` gained, and how far machines and
+sittings differ. Nothing here is a claim about the final code. Several figures in a cell are separate runs, in order.
 
-Unless said, they are from virtual machines with 32 AMD EPYC processors that ran nothing else, with durability `crash`. qemu-user's `build` took from 43.7 to 64.9 s
-on them. Several figures in a cell are separate runs, in order. **Now** is b9aa312, and 65509c9 is four small changes later. **Before** is c644d46, when the work on `day`
+## At 603ee59
+Two virtual machines of 32 processors, with durability `crash`. The EPYC ran nothing else. The Xeon, which is the machine of the final figures, grew faster during its
+sitting: qemu-user's `build` fell from 44 to 31 s. † ran beside other jobs that used few cores. Misses are in bold. `git show d572bc7:docs/performance.md` has the rest.
+
+| | bar | EPYC | the baseline, on the EPYC | Xeon |
+|---|---|---|---|---|
+| `build`, qemu-user, s | | 54.5, 54.7, 53.3 | 62.2 | 44.2, 31.3 |
+| `build`, warm, s | | 8.62, 8.50, 8.79 | 16.1, 16.4, 15.9 | 6.46, 4.84 |
+| `build` against qemu-user: warm; cold | 2; 1.5 | 6.3, 6.4, 6.1; 5.1, 5.2, 5.1 | | 6.8, 6.5; 4.8, 5.0 |
+| `day` §, thousands of changes a second | 2,000 | **1,398, 1,416, 1,427** | 490, 549, 584 | **1,931, 1,975, 1,979** |
+| `day`, cross-kernel, % | 10 | **8.5, 8.7, 8.8** | 6.3, 6.2, 6.0 | 10.5, 10.6, 10.6 |
+| `day`, migrations a second | 5,000 | **4,639, 4,659, 4,668** | 1,647, 1,832, 1,897 | 5,292, 5,419, 5,427 |
+| `day`, p99 of the worst kind, s | 0.025 | **7.36, 7.36, 7.06** | 15.0, 14.0, 13.5 | **4.5, 1.57, 0.242** |
+| `day`, flat out, thousands a second | | 1,143, 1,167, 1,208 | 330, 246, 364 | 2,069, 2,190, 2,621 |
+| `day` at 1,000,000 a second, p99 of the worst kind, ms | 25 | | | **37.7** |
+| `workday`, jobs an hour | | | | 34,700, 47,500 |
+| `workday`, thousands of changes a second; worst p99, s | 2,000; 0.025 | | | **1,692, 1,765; 56.2, 45.2** |
+| `spawn`, a second | | 2,882, 2,840, 2,747 | 579, 512, 564 | |
+| `migrate`, a second | 5,000 | 7,225, 6,750, 7,461 | 3,243, 3,254, 3,372 | |
+| `migrate`, p99, ms | 10 | **15.9, 17.0, 15.6** | 31.2, 31.4, 30.1 | |
+| `migrate`, a lone one, median, ms | 1 | **1.26, 1.17, 1.23** | 2.18, 2.67, 2.42 | |
+| `unmap`, the mix, thousands a second | 100 | 110, 107, 113 | | |
+| `hotpage`, turns a second | 1,000 | 1,831, 1,868, 4,458 | 577, 569, 870 | |
+| `threads`, xz -T16, times faster on 64 kernels | 8 | **4.2, 3.4, 3.3** | | 13.7, 14.1, 14.0 † |
+| `threads`, Go's compiler, times slower | 1.3 | **1.86**, 0.89, 1.09 | | **1.45**, 1.14, 1.16 † |
+| 256 busy processes spread, s | 2 | | | **3.50**, 1.25, **2.33** |
+
+§ 2,000,000 a second were offered, for 10 s on the EPYC and 60 s on the Xeon. The baseline's `day` has 16 processes that span kernels, not 28.
+
+The whole `build` on one kernel was stopped twice, after 291 s and after about 390 s, the second time half done. With 80 compilers, one kernel was
+several times slower for each instruction than at scale 0.3.
+
+On two cores of another EPYC, 1,000 kernels with durability `power` started in 7.25 s, built Lua in 12.8 s, took at most 4.6 GiB and idled on 2.5% of a core.
+
+## At b9aa312
+Unless said, these are from virtual machines with 32 AMD EPYC processors that ran nothing else, with durability `crash`. qemu-user's `build` took from 43.7 to 64.9 s
+on them. **Now** is b9aa312, and 65509c9 is four small changes later. **Before** is c644d46, when the work on `day`
 began. **The baseline** is 7aa08df.
 
-## Misses
+### Misses
 | what | bar | measured now |
 |---|---|---|
 | `day`, changes a second when 2,000,000 are offered for 60 s | 2,000,000 | 1,610,000, 1,617,000, 1,658,000 |
@@ -19,7 +54,7 @@ began. **The baseline** is 7aa08df.
 | `threads`, xz -T16 on 64 kernels against one | 8 times faster | 6.5; at 65509c9, 5.7 and 6.4. See [below](#threads) |
 | `day` with durability `power`, 2,000,000 offered for 10 s | a figure | none: it was stopped at 90 s. Offered for 3 s on another host, 122,000 a second. See [below](#with-durability-power) |
 
-## Bars that were met
+### Bars that were met
 | what | bar | measured now |
 |---|---|---|
 | `build` against qemu-user, warm | 2 times; the aim is 4 | 6.68, 6.47, 6.28; at 65509c9, 6.73 (9.57 s against 64.4) |
@@ -59,7 +94,7 @@ began. **The baseline** is 7aa08df.
 For `ninja`, `configure` and `single`, qemu-user ran once. The first figure is with no translations on disk, and the second is the same job
 again. A stall is that of a guest on the victim's kernel: other processes were not watched. `revoke` ran at scale 0.2, on all 64 kernels.
 
-## The baseline, before, now and qemu-user
+### The baseline, before, now and qemu-user
 One sitting of three rounds. In each, every workload ran on the newer commit and then on the older.
 
 | `build` | wall time, s | host CPU, s | jobs an hour |
@@ -100,7 +135,7 @@ One sitting of three rounds. In each, every workload ran on the newer commit and
 
 ‡ Not quite alike. Before, it was offered for 10 s and had 16 wide processes; now for 60 s, with 28. Flat out, 11.5% and 10.7% were cross-kernel.
 
-## The day, at several rates
+### The day, at several rates
 Now, for 60 s each. The Xeon is another virtual machine of 32 processors (Emerald Rapids). In its first run a test ran beside it for some seconds,
 and there was a stall of 11 s whose cause is not known.
 
@@ -118,7 +153,7 @@ and there was a stall of 11 s whose cause is not known.
 
 No run had a take-over, and none met the bars for waits and for migrations together. Flat out, migrations fall to between 2,400 and 3,000 a second, but for the short run after 200,000.
 
-## Under a fault
+### Under a fault
 Now, one run, on 256 kernels. `day` was offered 1,000,000 changes a second for 20 s, and made them all. Each fault lasted five seconds.
 
 | | `build`: stall, s | whole again after, s | throughput lost | `day`: stall, s | whole again after, s | throughput lost |
@@ -127,7 +162,7 @@ Now, one run, on 256 kernels. `day` was offered 1,000,000 changes a second for 2
 | pause | 2.36 | 0.11 | 11.2% | 1.99 | 0.12 | 5.3% |
 | cut | 2.56 | 0.12 | 4.2% | 2.55 | 0.22 | 4.8% |
 
-## With durability `power`
+### With durability `power`
 One run each, at 92f2dda, with every kernel's log on one virtual disk.
 
 | | |
@@ -142,7 +177,7 @@ One run each, at 92f2dda, with every kernel's log on one virtual disk.
 At 65509c9, on 25 cores of the Xeon with other work on the rest, `day` was offered 2,000,000 a second for 3 s. It made 56% of them in 27.7 s, which is 122,000 a second, with
 1,864 migrations a second, a p99 of 21 to 25 s, 9.1 GiB and no take-over. Flat out it made 57,400 a second, and the processes took 5.9 s. The disk allowed about 8,000 commits a second.
 
-## Threads
+### Threads
 A row is one run. 65509c9 leaves a gathered process together for longer, the more memory it has. [The journal](hot-pages.md) has what was tried, and what is left.
 
 | commit | xz -T16 on one kernel, on 64, in s | times faster | Go's compiler on one, on 64, in s | times slower |
@@ -152,7 +187,7 @@ A row is one run. 65509c9 leaves a gathered process together for longer, the mor
 | 65509c9 | 46.8, 8.22 | 5.7 | 23.9, 24.9 | 1.04 |
 | 65509c9 | 47.6, 7.44 | 6.4 | 30.2, 38.0 | 1.26 |
 
-## A million files, and one directory
+### A million files, and one directory
 At 788b6be, once each, with the programs of `experiments/hot-directories`.
 
 | 256 kernels, each with one writer | calls a second, all in one directory | each in a directory of its own, on the next kernel |
@@ -169,7 +204,7 @@ stalled it for 2.8 s at their first checkpoint, on a crowded host ([the journal]
 
 Again at 92f2dda, on a busier host, the table's rows were 80,500 and 87,600, 194,700 and 276,700, and 76,300; and the longest stall was 0.15 s.
 
-## Earlier figures that were not repeated
+### Earlier figures that were not repeated
 | what | bar | measured | commit |
 |---|---|---|---|
 | `spawn` against qemu-user, beside other jobs | 5 times | 55 (2,045 a second against 37.1) | bade7f9 |

@@ -20,7 +20,7 @@ gets an eighth of a slice back (`proc/clone.go`).
 | before, on the shared 32-core host at a load of 80 | 366 |
 | after, on a quiet 8-core VM, two runs | 3,567 and 4,437 |
 
-The two machines differ, so this overstates the gain; [docs/performance.md](../docs/performance.md) has both versions on one. The rule itself
+The two machines differ, so this overstates the gain. The rule itself
 works: a whole `build`, with its 334 compiles and four runs of `configure`, made 639 migrations even before it.
 
 ## The last uneven pair
