@@ -2,7 +2,7 @@
 from pathlib import Path
 from statistics import median
 
-LEFT, PER_SECOND, ROW = 140, 7, 28
+LEFT, PER_SECOND, ROW = 140, 10, 28
 COLOURS = {"qemu-user": "#bbbbbb", "baseline": "#a5c4e4", "now": "#5b9bd5"}
 
 here = Path(__file__).parent

@@ -19,6 +19,7 @@ sitting: qemu-user's `build` fell from 44 to 31 s. † ran beside other jobs tha
 | `day`, flat out, thousands a second | | 1,143, 1,167, 1,208 | 330, 246, 364 | 2,069, 2,190, 2,621 |
 | `day` at 1,000,000 a second, p99 of the worst kind, ms | 25 | | | **37.7** |
 | `workday`, jobs an hour | | | | 34,700, 47,500 |
+| `workday` at 1,000,000 a second; at 500,000: jobs an hour | | | | 70,300, 76,300; 99,300, 139,500 |
 | `workday`, thousands of changes a second; worst p99, s | 2,000; 0.025 | | | **1,692, 1,765; 56.2, 45.2** |
 | `spawn`, a second | | 2,882, 2,840, 2,747 | 579, 512, 564 | |
 | `migrate`, a second | 5,000 | 7,225, 6,750, 7,461 | 3,243, 3,254, 3,372 | |
