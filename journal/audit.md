@@ -774,4 +774,4 @@ Every changed or deleted line of the tests, the guests, the simulator and the ch
 | 0a57b06: the test of stores to a mapping shares its body with two new ones | Yes |
 | 11bf465: `TestManyHugeProgramsDoNotTakeEachOthersWindows` wants some turns to have a window, where it wanted half, and skips if none has one at first | No. It is a test of speed and no fault test, and was new in 3c9c115. It still wants no refilling, and right answers. Left |
 
-af0d6d1 is this audit's own, and nobody else has reviewed it.
+af0d6d1 is this audit's own. A second reader, who knows the system, found that it refuses every history that the old rule did.

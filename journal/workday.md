@@ -74,6 +74,18 @@ core for the spreading and eight for `workday`. The runs of a row alternated.
 **The guess was half wrong.** The short period got back only half of the loss, probably because the balancer's loops do wake often while they search. What tells them from `day`'s is that they stop. With a second the
 spreading is as it was at first, but for one run in ten that we cannot explain, and the build keeps its gain. A run of `unmap` is restless too, so it should keep its loss. We did not try xz here.
 
+### Was it a regression?
+The final figures of 8f01c16 were worse than those of 603ee59: 74,000 to 91,000 jobs an hour beside 500,000 changes a second, for 99,000 to 140,000. This change was the suspect.
+So d572bc7, which is 603ee59 with one fix to hand-back, and 8f01c16 ran in turn, with the Xeon to themselves.
+
+| three rounds | d572bc7 | 8f01c16 |
+|---|---|---|
+| `workday` at 500,000 for 30 s, which is one or two builds: jobs an hour | 70,300, 75,900, 74,200 | 85,700, 86,600, 76,200 |
+| its p99 of the worst kind, ms | 1,825, 721, 644 | 876, 760, 614 |
+| `day` at 1,000,000 for 15 s, the same | 217, 254, 197 | 87, 257, 126 |
+
+It was the machine: the old code now gets as little. Figures from two sittings differ by more than most of our changes make. We did not compare them at 2,000,000.
+
 ## What is left
 The two share the host's cores, and `day` alone wants all of them from about a million changes a second. So beside it a build runs at a fraction of its speed, and the
 day falls behind sooner. [performance.md](../docs/performance.md) has the figures. Only a cheaper hop would change that: see [typical-day.md](typical-day.md#what-is-left).
