@@ -774,4 +774,7 @@ Every changed or deleted line of the tests, the guests, the simulator and the ch
 | 0a57b06: the test of stores to a mapping shares its body with two new ones | Yes |
 | 11bf465: `TestManyHugeProgramsDoNotTakeEachOthersWindows` wants some turns to have a window, where it wanted half, and skips if none has one at first | No. It is a test of speed and no fault test, and was new in 3c9c115. It still wants no refilling, and right answers. Left |
 
-af0d6d1 is this audit's own. A second reader, who knows the system, found that it refuses every history that the old rule did.
+**af0d6d1, this audit's own change, did loosen the checker,** and one reader who knows the system missed it. A fresh one, after the audit, tried histories on both rules. The model answered EINVAL
+for "not its place in the order", so a `link` that really failed with EINVAL onto a free name passed. And two links of one client could swap what they had found, if one ended in the nanosecond that the other began.
+Now the model's answer is one that no call gives, and a link uses only its own find. Of 43,980 random doctored histories the rule of 603ee59 refused 23,078, of which af0d6d1 accepted 2,764 and the mended
+rule none. It refused none of as many legal ones. Only the first hole has a doctored story in the tests.

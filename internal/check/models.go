@@ -16,13 +16,22 @@ var names = [...]string{"a/x", "a/y", "b/x", "b/y"}
 
 // state is a word, in [0]; or a log's count and sum; or a pipe's records, or the target or mode of each
 // name, with 0 where there is none. After those comes the file that each member of a team is linking.
-type state [len(names) + teamSize]uint64
+type state [len(names) + 2*teamSize]uint64
 
 // find is the first half of a Link.
 const find Op = "find"
 
 // noFile is what a find finds where there is no name. No file has this mode.
 const noFile = math.MaxUint64
+
+// outOfPlace is what the model answers where a call cannot be in the order. No call fails with it.
+const outOfPlace = ^syscall.Errno(0)
+
+// finding returns what the client of a link has found, and when the link that found it began.
+func (s *state) finding(c *Call) (file, began *uint64) {
+	at := len(names) + 2*int(c.In)
+	return &s[at], &s[at+1]
+}
 
 // step is the sequential specification of every object: what a call does to it, and what it answers.
 func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
@@ -54,18 +63,20 @@ func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
 		}
 		s[c.From] = c.In
 	case find:
-		s[len(names)+int(c.In)] = cmp.Or(s[c.From], noFile)
+		found, began := s.finding(c)
+		*found, *began = cmp.Or(s[c.From], noFile), uint64(c.Start)
 	case Link:
-		found := &s[len(names)+int(c.In)]
+		found, began := s.finding(c)
+		own := *found != 0 && *began == uint64(c.Start)
 		switch {
-		case c.Err == syscall.ENOENT && *found != 0 && !slices.Contains(s[:len(names)], *found):
-			*found, err = 0, syscall.ENOENT
+		case c.Err == syscall.ENOENT && own && !slices.Contains(s[:len(names)], *found):
+			*found, *began, err = 0, 0, syscall.ENOENT
 		case s[c.To] != 0:
 			err = syscall.EEXIST
-		case *found == 0 || *found == noFile:
-			err = syscall.EINVAL // not its answer, so this is not its place in the order
+		case !own || *found == noFile:
+			err = outOfPlace
 		default:
-			s[c.To], *found = *found, 0
+			s[c.To], *found, *began = *found, 0, 0
 		}
 	default:
 		target := s[c.From]

@@ -134,6 +134,7 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a listing lacks a name", "list", out(0b100), Saved},
 		{"a name leads to another file", "stat", out(2), Saved},
 		{"a link misses its file", "third name", fail(syscall.ENOENT), Saved},
+		{"a link is refused as invalid", "third name", fail(syscall.EINVAL), Saved},
 		{"a link misses a file that goes only later", "link of what goes", func(c *Call) { c.End = c.Start }, Saved},
 		{"a link names nothing", "link of nothing", func(c *Call) { c.To, c.Err = 0, 0 }, Saved},
 		{"a confirmed file is missing", "open", fail(syscall.ENOENT), Saved},
