@@ -23,6 +23,18 @@ then, one fault has stopped the group. Removing first lets a five-seat group shr
 change has neither fault. It has a trap that seed 735 found: while the change is under way the new id can be leader, and Raft then sends
 appends to the old id of the leader's own seat.
 
+## A last record that is partly zeros
+A loss of power can zero some sectors of a write that was never synced. Two such disks of three used to refuse recovery, whatever they had held.
+These options were reasoned, not measured:
+- **Trust zeros that start at a sector's edge.** A disk that loses a sector of a confirmed record leaves the same bytes, so that is a guess.
+- **Mark each record once it is synced.** The mark proves something only if it is synced too, before the acknowledgement: two syncs an entry.
+- **Let the other seats decide.** Chosen. Each write starts with a label that says how far the log goes with it. If the best whole log goes that far,
+  the seat would have voted for it, and its disk is as good as whole. What is left bad counts as before, so an entry that is zeroed on a minority and held
+  by nobody else was never committed, and is dropped. It costs some 20 bytes a write, and depends on no order of syncs.
+
+A leader and its first backup write an entry at the same time. If both copies are zeroed, nothing that is left can show that the entry
+was not confirmed, and recovery still refuses.
+
 ## How we know that the simulator can see anything
 Nine bugs are compiled into the layer one at a time, by `go test -overlay`, so that the real code carries no switches for them. Each is
 caught within seconds. Two are often caught first by something other than the shadow: a repeated message by the toy machine, and an heir that cuts

@@ -139,6 +139,7 @@ const (
 	recordWhole recordState = iota
 	recordTorn              // the data ends inside it, as after a crash
 	recordCorrupt
+	recordZeroed // a log's last, with zeros in place of some of it (label.go)
 )
 
 func readRecord(data []byte, v coded) (rest []byte, state recordState) {

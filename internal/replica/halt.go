@@ -70,7 +70,7 @@ func Replay(cfg Config, kernel int) (err error) {
 	defer catchDisk(&err)
 	s := &store{disk: cfg.Disk, prefix: bundlePrefix(kernel)}
 	log := s.readBest("")
-	if s.doubt == doubtEmpty || s.doubt == doubtCorrupt {
+	if s.doubt == doubtEmpty || s.doubt == doubtCorrupt || s.doubt == doubtZeroed {
 		return fmt.Errorf("the bundle %s* is %s", cfg.Disk.Path(s.prefix), s.doubt)
 	}
 	l := &leader{n: &Node{cfg: cfg}, g: &group{kernel: kernel, store: s}}

@@ -29,6 +29,7 @@ type report struct {
 	fencedBy uint64
 	last     position // from passRead on
 	doubt    string
+	reach    position // with doubtZeroed
 }
 
 func (r *report) code(c *coder) {
@@ -44,6 +45,7 @@ func (r *report) code(c *coder) {
 	c.uint(&r.fencedBy)
 	r.last.code(c)
 	c.string(&r.doubt)
+	r.reach.code(c)
 }
 
 // welcome lets the process with id to into the group. The change that named it is committed.

@@ -84,7 +84,7 @@ func (g *group) onOrder(o *order) {
 	}
 	r := g.report()
 	if r.round, r.pass = o.round, o.pass; o.pass == passRead {
-		r.last, r.doubt = g.store.log.last(), g.store.doubt
+		r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
 	}
 	g.send(0, frameReport, r)
 }
@@ -145,15 +145,19 @@ func (g *group) endPass() {
 		if o.refusal != "" {
 			return
 		}
-		if o.refusal = g.refusal(); o.refusal != "" {
+		best := rd.reports[0]
+		for _, r := range rd.reports {
+			if r.last.after(best.last) {
+				best = r
+			}
+		}
+		o.refusal = g.refusal(best.last)
+		if o.refusal != "" {
 			g.startPass(o)
 			return
 		}
-		best := rd.reports[0]
 		for _, r := range rd.reports {
-			if o.ids = append(o.ids, r.id); r.last.after(best.last) {
-				best = r
-			}
+			o.ids = append(o.ids, r.id)
 		}
 		o.winner = best.id
 	}
@@ -189,12 +193,21 @@ func (g *group) needsRecovery() bool {
 	return !electable || g.n.now-rd.leaderless > g.n.stretch(stuckAfter)
 }
 
+// mayLack reports whether the log that ends at best may lack a committed entry that r's seat acknowledged.
+// It cannot if it is at least as far as that seat ever was: this is the test by which Raft grants a vote.
+func (r *report) mayLack(best position) bool {
+	if r.doubt == doubtZeroed {
+		return r.reach.after(best)
+	}
+	return r.doubt != ""
+}
+
 // refusal says why the logs that were read cannot be trusted, if so. Each committed entry was on a
 // majority of the disks, so it is still on a good one unless a majority is bad.
-func (g *group) refusal() string {
+func (g *group) refusal(best position) string {
 	var bad []string
 	for seat, r := range g.round.reports {
-		if r.doubt != "" {
+		if r.mayLack(best) {
 			bad = append(bad, fmt.Sprintf("instance %d's is %s", g.seats[seat], r.doubt))
 		}
 	}

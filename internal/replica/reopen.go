@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -10,6 +9,7 @@ import (
 const (
 	doubtEmpty    = "empty"
 	doubtCorrupt  = "corrupt"
+	doubtZeroed   = "partly zeros in its last record"
 	doubtRebooted = "unsynced across a reboot"
 )
 
@@ -55,14 +55,15 @@ func (s *store) readBest(boot string) *log {
 			continue
 		}
 		s.generation = max(s.generation, generation)
-		l, st := s.readLog(name)
+		l, st, reach := s.readLog(name)
 		if st.boot != "" {
 			if s.boot = st.boot; st.boot != boot {
 				st.doubt = doubtRebooted
 			}
 		}
-		if s.fence = max(s.fence, st.fence); st.doubt != "" {
-			s.doubt = st.doubt
+		s.fence, s.doubt = max(s.fence, st.fence), graver(s.doubt, st.doubt)
+		if reach.after(s.reach) {
+			s.reach = reach
 		}
 		if l != nil && (best == nil || l.last().after(best.last())) {
 			best = l
@@ -76,17 +77,30 @@ func (s *store) readBest(boot string) *log {
 	return best
 }
 
+// graver returns the doubt to keep of two. Only doubtZeroed has a bound, so it gives way to any other.
+func graver(a, b string) string {
+	if b == "" || b == doubtZeroed && a != "" {
+		return a
+	}
+	return b
+}
+
 // readLog returns as much of a log as can be trusted, or nil if it has no head or no checkpoint.
-func (s *store) readLog(name string) (l *log, st standing) {
+// reach is that of its last label.
+func (s *store) readLog(name string) (l *log, st standing, reach position) {
 	data, err := readFile(s.disk, name)
 	if err != nil {
-		return nil, standing{doubt: doubtCorrupt}
+		return nil, standing{doubt: doubtCorrupt}, reach
 	}
-	for len(data) > 0 {
+	for offset := 0; offset < len(data); {
+		var b label
 		var r logRecord
-		rest, state := readRecord(data, &r)
-		// Some file systems leave zeros where a write was lost with the power.
-		if state == recordTorn || !slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
+		next, state := readLabelled(data, offset, &b, &r)
+		if state == recordTorn {
+			break
+		}
+		if state == recordZeroed {
+			st.fence, st.doubt, reach = b.fence, graver(st.doubt, doubtZeroed), b.reach
 			break
 		}
 		if state == recordCorrupt || !r.follows(l) {
@@ -102,7 +116,10 @@ func (s *store) readLog(name string) (l *log, st standing) {
 		if len(r.entries) > 0 {
 			l.add(r.entries)
 		}
-		data = rest
+		if st.doubt == doubtZeroed && !b.bounded {
+			st.doubt = doubtCorrupt
+		}
+		offset, reach = next, b.reach
 	}
 	if l != nil && l.base.chain != 0 {
 		f := s.openChain(l.base.chain)
@@ -111,7 +128,7 @@ func (s *store) readLog(name string) (l *log, st standing) {
 			l, st.doubt = nil, doubtCorrupt
 		}
 	}
-	return l, st
+	return l, st, reach
 }
 
 // follows reports whether r can be the next record of l, which is nil before its head.

@@ -17,7 +17,9 @@ type store struct {
 	disk   Disk
 	prefix string
 	standing
-	log *log
+	// reach bounds what the seat has acknowledged, while its doubt is doubtZeroed. Labels keep it.
+	reach position
+	log   *log
 	// old is the log that this seat had before it joined its group. It is kept until log is ahead.
 	old *log
 	// growing is a chain that no log names yet, but that is being written.
@@ -25,6 +27,8 @@ type store struct {
 	generation uint64
 	buf        []byte    // scratch
 	record     logRecord // scratch
+	labelBuf   []byte    // scratch
+	label      label     // scratch
 }
 
 // standing is what a seat must remember besides its entries.
@@ -82,7 +86,7 @@ func (s *store) openChain(chain uint64) File {
 func (s *store) syncs() bool { return s.boot == "" }
 
 func (s *store) write(l *log, r *logRecord) {
-	s.buf = appendRecord(s.buf[:0], r)
+	s.buf = s.appendLabelled(s.buf[:0], l, r)
 	_, err := l.file.WriteAt(s.buf, l.size)
 	must(err)
 	l.size += int64(len(s.buf))

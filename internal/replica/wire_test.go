@@ -21,6 +21,7 @@ func samples() []coded {
 		&order{1, passLead, 2, "", 3, []uint64{4}}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
 		&logRecord{recordHead, standing{2, doubtCorrupt, "boot"}, k, entries},
+		&label{1, 2, true, position{3, 4}},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
 		&ledger{1, 2, 3, []ledgerLine{{4, 5, 6, 7, [][]byte{{8}}, 9, 10}}},
 	}

@@ -63,3 +63,52 @@ func TestZeroedTailsOnTwoDisksAreRefused(t *testing.T) {
 	s.each(s.Restart)
 	s.must(s.RunUntil(func() bool { return strings.Contains(s.Status(0).Reason, "2 of its 3 disks are bad") }))
 }
+
+// zeroTail zeros the end of kernel 0's log on a disk, as a loss of power may.
+func (s *script) zeroTail(id int) {
+	s.Damage(id, "k0.log.", func(data []byte) []byte { clear(data[len(data)-12:]); return data })
+}
+
+// The leader's last entry reached nobody, so it was never confirmed. The backups' last is whole on the leader's
+// disk. All three end in zeros, and nothing is lost: also if the power fails again before the recovery.
+func TestZeroedTailsThatHideNothingAreRecovered(t *testing.T) {
+	for seed := range seeds.Each(8) {
+		s := begin(t, sim.Options{Kernels: 3, Seed: seed})
+		client := s.attach(0, 0)
+		s.call(client, toy.Job{Cargo: []byte("confirmed")})
+		s.must(s.RunFor(500 * time.Millisecond))
+		s.Kill(1)
+		s.Kill(2)
+		client.Send(toy.Job{Cargo: []byte("not confirmed")}.Encode())
+		s.must(s.RunFor(10 * time.Millisecond))
+		s.Kill(0)
+		s.each(s.zeroTail)
+		for range seed % 2 {
+			s.each(s.Restart)
+			s.each(s.Kill)
+		}
+		s.each(s.Restart)
+		if count := s.answer(client); count != 2 {
+			t.Errorf("seed %d: the kernel counts %d jobs of 2", seed, count)
+		}
+		s.must(s.RunUntil(s.Whole))
+	}
+}
+
+// A restart writes the log out again without its zeroed record, and must not forget what that may have held.
+func TestZeroedTailsStayRefused(t *testing.T) {
+	s := begin(t, sim.Options{Kernels: 3, MayHalt: true})
+	s.Cut(2)
+	s.call(s.attach(0, 0), toy.Job{Cargo: []byte("confirmed")})
+	s.each(s.Kill)
+	s.Heal()
+	for round := range 4 {
+		if round%2 == 0 {
+			s.zeroTail(0)
+			s.zeroTail(1)
+		}
+		s.each(s.Restart)
+		s.must(s.RunUntil(func() bool { return strings.Contains(s.Status(0).Reason, "2 of its 3 disks are bad") }))
+		s.each(s.Kill)
+	}
+}
