@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"rookery/internal/riscv"
 )
 
 type unit struct {
@@ -70,39 +68,4 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 	x, err := parseQuantity(text, byteUnits, "4GiB")
 	*b = Bytes(x)
 	return err
-}
-
-// ISA is what a core has beyond RV64GC, written like "rv64gc_zba_zbb".
-type ISA riscv.Extensions
-
-func (isa ISA) String() string {
-	text := "rv64gc"
-	for bit, name := range riscv.ExtensionNames {
-		if isa&(1<<bit) != 0 {
-			text += "_" + name
-		}
-	}
-	return text
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (isa ISA) MarshalText() ([]byte, error) { return []byte(isa.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (isa *ISA) UnmarshalText(text []byte) error {
-	parts := strings.Split(strings.ToLower(string(text)), "_")
-	if parts[0] != "rv64gc" && parts[0] != "rv64imafdc" {
-		return fmt.Errorf("isa %q must start with rv64gc, which every core has", text)
-	}
-	*isa = 0
-	for _, name := range parts[1:] {
-		bit := slices.Index(riscv.ExtensionNames, name)
-		switch {
-		case bit >= 0:
-			*isa |= 1 << bit
-		case name != "zicsr" && name != "zifencei": // these are part of G
-			return fmt.Errorf("isa %q has the extension %q, and only %s are known", text, name, strings.Join(riscv.ExtensionNames, ", "))
-		}
-	}
-	return nil
 }
