@@ -54,6 +54,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
+- [other-users.md](other-users.md): three ways in for another user of the host, and how each was closed.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.

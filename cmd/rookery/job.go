@@ -5,15 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"rookery/internal/chip"
 	"rookery/internal/client"
+	"rookery/internal/gdb"
 )
 
 func init() { commands = append(commands, runCommand, execCommand) }
@@ -101,7 +102,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
 	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
-	flags.IntVar(&f.gdb, "gdb", -1, "wait for gdb on this loopback `PORT`, or on any that is free for 0")
+	flags.IntVar(&f.gdb, "gdb", -1, "wait for your own gdb on this loopback `PORT`, or on any that is free for 0")
 	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)
 	must(cmd.MarkFlagDirname("dir"))
@@ -136,7 +137,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		return err
 	}
 	if f.gdb >= 0 {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", f.gdb))
+		listener, err := gdb.Listen(f.gdb, sync.OnceFunc(func() { say("--gdb: refused a connection that is not yours, and still waiting") }))
 		if err != nil {
 			return fmt.Errorf("--gdb: %w; give another port, or 0 for any", err)
 		}

@@ -20,6 +20,7 @@ package chip
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -69,14 +70,17 @@ type Chip struct {
 // ErrNoChip says that a folder holds no chip.
 var ErrNoChip = errors.New("there is no chip")
 
-// Open returns the chip in a state folder, whether it is running or not.
+// Open returns the chip in a state folder, whether it is running or not. It refuses a folder that another user could change.
 func Open(state string) (*Chip, error) {
 	state, err := filepath.Abs(state)
 	if err != nil {
 		return nil, err
 	}
 	c := &Chip{State: state}
-	text, err := os.ReadFile(c.path("chip.json"))
+	var text []byte
+	if err = hostfile.CheckPrivate(state, "chip.json", "processes", "sockets"); err == nil {
+		text, err = os.ReadFile(c.path("chip.json"))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s: start one with `rookery up --state %[2]s`", ErrNoChip, state)
 	}
@@ -90,6 +94,14 @@ func Open(state string) (*Chip, error) {
 		return nil, fmt.Errorf("%s is damaged (%w): restore it, or start a new chip in another folder", c.path("chip.json"), err)
 	}
 	return c, nil
+}
+
+// makePrivate makes the state folder if it is missing, and fails if another user could change any of it, or the store.
+func (c *Chip) makePrivate() error {
+	if err := hostfile.MakePrivate(c.State); err != nil {
+		return fmt.Errorf("the state folder: %w", err)
+	}
+	return cmp.Or(hostfile.CheckContents(c.State), c.Store.CheckPrivate())
 }
 
 // plan checks that this host can run a chip, and finds its image. It writes no state.
@@ -154,7 +166,7 @@ func (c *Chip) All() []int {
 
 // CheckUsable fails unless this program can give the chip work.
 func (c *Chip) CheckUsable() error {
-	if err := c.checkBuild(); err != nil {
+	if err := cmp.Or(c.checkBuild(), c.Store.CheckPrivate(), c.Instances().CheckSockets()); err != nil {
 		return err
 	}
 	switch {

@@ -73,6 +73,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	c.Here, c.Key, c.Hosts = s.Here, s.Key, s.Description.Hosts // their addresses may have changed
+	if err := c.makePrivate(); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/instance"
 )
 
@@ -25,6 +26,9 @@ func LoadKey(path string) ([]byte, error) {
 		if err != nil && !errors.Is(err, os.ErrExist) {
 			return nil, fmt.Errorf("making the chip's key: %w", err)
 		}
+	}
+	if err := hostfile.CheckTrusted(path); err != nil {
+		return nil, fmt.Errorf("the chip's key: %w", err)
 	}
 	key, err := os.ReadFile(path)
 	if err == nil && len(key) != len(instance.NewKey()) {

@@ -43,7 +43,7 @@ func (s *Share) FromSlurm(ctx context.Context, shared string) (state string, err
 	// The step is in the name, so that the ports of an earlier one are never taken for these.
 	step := os.Getenv("SLURM_JOB_ID") + "." + os.Getenv("SLURM_STEP_ID") + "." + os.Getenv("SLURM_RESTART_COUNT")
 	board := filepath.Join(shared, "addresses", step)
-	if err := os.MkdirAll(board, 0o700); err != nil {
+	if err := hostfile.MakePrivate(board); err != nil {
 		return "", err
 	}
 	if err := hostfile.Write(filepath.Join(board, name), []byte(net.JoinHostPort(address, strconv.Itoa(port)))); err != nil {

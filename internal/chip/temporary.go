@@ -2,6 +2,7 @@ package chip
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/instance"
 )
 
@@ -21,6 +23,9 @@ func Temporary(opts Options) (*Chip, error) {
 	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, instance.Crash)
 	if err != nil {
 		return nil, err
+	}
+	if err := hostfile.CheckPrivate(c.State); errors.Is(err, hostfile.ErrNotPrivate) {
+		return nil, fmt.Errorf("the chip's state: %w; TMPDIR says where it goes", err)
 	}
 	// The supervisor comes before the folder, so there is no moment at which nobody would remove it.
 	if c.owner, err = newOwner(c.State, temporaryFlag, firstFlag); err != nil {

@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,8 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(c.State, 0o700); err != nil {
-		return nil, fmt.Errorf("making the state folder: %w", err)
+	if err := c.makePrivate(); err != nil {
+		return nil, err
 	}
 	err = c.exclusively(func() error {
 		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) || c.office().pid() != 0 {
@@ -49,7 +50,7 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 
 // Up resumes a chip, lifts every fault, and returns when the chip is ready.
 func (c *Chip) Up(ctx context.Context) error {
-	if err := c.checkBuild(); err != nil {
+	if err := cmp.Or(c.checkBuild(), c.makePrivate()); err != nil {
 		return err
 	}
 	if len(c.Hosts) > 0 { // only `rookery host` starts those

@@ -1,5 +1,5 @@
 // Package hostfile writes files on the host so that a crash leaves the old or the new, shares the
-// work of checking them, and tells whether another program is writing one.
+// work of checking them, and tells whether another program is writing one, or another user could.
 package hostfile
 
 import (

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"rookery/internal/replica"
@@ -89,9 +90,12 @@ func (c Chip) listenAsExchange() (net.Listener, error) {
 	}
 	defer dir.Close()
 	_ = os.Remove(dir.address(theExchange)) // an earlier process's
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: dir.address(theExchange)})
+	private := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _ = syscall.Fchmod(int(fd), socketMode) }) // it cannot fail on a new socket
+	}}
+	listener, err := private.Listen(context.Background(), "unix", dir.address(theExchange))
 	if err == nil {
-		listener.SetUnlinkOnClose(false) // its name lasts only as long as dir
+		listener.(*net.UnixListener).SetUnlinkOnClose(false) // its name lasts only as long as dir
 	}
 	return listener, err
 }

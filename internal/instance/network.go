@@ -86,7 +86,10 @@ func (n *network) bind() (err error) {
 	}
 	final := n.dir.address(n.cfg.ID)
 	first := final + ".new"
-	_ = os.Remove(first) // it is usually not there
+	_ = os.Remove(first)                                        // it is usually not there
+	if err := unix.Fchmod(n.listener, socketMode); err != nil { // which Linux gives to the name
+		return err
+	}
 	if err := unix.Bind(n.listener, &unix.SockaddrUnix{Name: first}); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/machine"
 	"rookery/internal/replica"
 )
@@ -75,9 +76,19 @@ func decodeHello(frame []byte, kernels int) (h hello, ok bool) {
 type socketDir struct{ *os.File }
 
 func (c Chip) openSockets() (socketDir, error) {
+	// A folder that was lost may have been made again by somebody else.
+	if err := hostfile.CheckPrivate(c.socketsPath()); err != nil {
+		return socketDir{}, err
+	}
 	f, err := os.Open(c.socketsPath())
 	return socketDir{f}, err
 }
+
+// CheckSockets fails if another user could be at the other end of one of this host's sockets.
+func (c Chip) CheckSockets() error { return hostfile.CheckContents(c.socketsPath()) }
+
+// socketMode lets only the chip's user connect, whatever the umask.
+const socketMode = 0o600
 
 func (c Chip) socketsPath() string { return filepath.Join(c.State, "sockets") }
 

@@ -17,6 +17,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -47,19 +48,33 @@ func Default() (Store, error) {
 	return Open(dir)
 }
 
-// Open opens the store in dir, and makes it if it is missing.
+// parts are the folders of a store.
+var parts = append([]string{"images"}, pruned...)
+
+// Open opens the store in dir, and makes it if it is missing. It refuses one that another user could change.
 func Open(dir string) (Store, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return "", err
 	}
-	for _, sub := range append([]string{"images"}, pruned...) {
+	if err := hostfile.MakePrivate(dir, parts...); err != nil {
+		return "", fmt.Errorf("the store: %w; %s says where it is", err, HomeVariable)
+	}
+	for _, sub := range parts {
 		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
 			return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 		}
 	}
 	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
+}
+
+// CheckPrivate is Open's check, for a store that was opened by an earlier command. One that has gone passes.
+func (s Store) CheckPrivate() error {
+	if err := hostfile.CheckPrivate(string(s), parts...); errors.Is(err, hostfile.ErrNotPrivate) {
+		return fmt.Errorf("the store: %w", err)
+	}
+	return nil
 }
 
 func (s Store) path(names ...string) string {

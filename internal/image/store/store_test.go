@@ -91,7 +91,7 @@ func TestTakeInSeesStoresOfAnotherUser(t *testing.T) {
 	const nobody = 65534
 	dir, home := t.TempDir(), t.TempDir()
 	mapped := halfWritten(t, dir)
-	check(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.Chmod(home, 0o777)))
+	check(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.Chown(home, nobody, nobody)))
 	if err := syscall.Seteuid(nobody); err != nil {
 		t.Skip("it takes root to be two users: ", err)
 	}

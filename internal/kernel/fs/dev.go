@@ -22,6 +22,8 @@ type Special struct {
 	Path  string
 	Flags uint32
 	PID   int32
+	// Volume is where its name is.
+	Volume Volume
 }
 
 // OpenFIFO and OpenTerminal are set, in init, by the package that knows such files. Each makes the
@@ -133,7 +135,7 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	special := Special{p.found.Inode, a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID}
+	special := Special{p.found.Inode, a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID, p.found.Volume}
 	file := device{handle: handle{opened: p.opened()}, number: a.Device}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:

@@ -45,7 +45,7 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 // begin and end go around each step of a call of a Provider.
 func (f *finder) begin(c *Caller) *Query {
 	if f.query == nil {
-		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files}
+		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files, Job: c.Job}
 	}
 	return f.query
 }

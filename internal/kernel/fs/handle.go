@@ -14,7 +14,8 @@ func init() {
 // opened tells what a capability opens.
 type opened struct {
 	Node
-	// Dir and Name are where it was when it was opened. Name is empty if it was nowhere.
+	// Dir and Name are where it was when it was opened. Name is empty if it was nowhere, and for a FIFO, of
+	// which only the volume is known.
 	Dir  Ref
 	Name string
 	// These are set only by identify.
@@ -49,6 +50,8 @@ func (identify) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	open := opened{Node: Node{Type: foreign}}
 	if h := handleOf(d); h != nil {
 		open = h.opened
+	} else if fifo, ok := d.File().(interface{ Volume() *Volume }); ok && fifo.Volume() != nil {
+		open.Dir.Volume = *fifo.Volume()
 	}
 	open.Cap, open.Path = d.Cap, d.Path()
 	return open, nil

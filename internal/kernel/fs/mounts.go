@@ -72,6 +72,18 @@ func (s *state) mounted(n *node.Node, c *Context, dir Ref, name string) (Node, b
 	return Node{}, false
 }
 
+// admits reports whether a path may lead into a volume. What one job has at /job and /host is not mounted for another,
+// so a walk could only get there from a descriptor, or by a link of /proc. Both ask here.
+func (c *Context) admits(v *Volume) bool {
+	switch v.Kind {
+	case Job:
+		return *v == c.Job
+	case Image:
+		return v.Base == image.Hash{} || v.Base == c.Carried
+	}
+	return true
+}
+
 // mountPoint returns the ".." of a directory that is mounted, and so has none of its own.
 func (s *state) mountPoint(n *node.Node, dir Ref) (Node, bool) {
 	up := directory(Ref{})

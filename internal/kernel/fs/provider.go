@@ -22,9 +22,10 @@ type Provider interface {
 
 // A Query is one call of a Provider.
 type Query struct {
-	// PID, TID and Files say who is looking. Only Lookup and Link are told.
+	// PID, TID, Files and Job say who is looking. Only Lookup and Link are told.
 	PID, TID int32
 	Files    *caps.Table
+	Job      Volume
 	// The rest is the Provider's to use. State holds a registered type.
 	Asks  [2]node.Ask
 	Round node.Round

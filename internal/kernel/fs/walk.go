@@ -110,6 +110,8 @@ func (p *Path) start(t *node.Task) error {
 		p.found, p.stage = from, atEnd
 	case from.Type != abi.S_IFDIR:
 		return abi.ENOTDIR
+	case p.whole[0] != '/' && !p.caller.admits(&from.Volume):
+		return abi.EACCES
 	default:
 		p.dir = from.Ref
 		p.enter(p.whole)
@@ -238,20 +240,31 @@ func (p *Path) follow(t *node.Task) error {
 		return err
 	case link.File.Type != 0:
 		p.dir, p.name = Ref{}, trimSlashes(link.Path)
-		return p.arrive(link.File, false)
+		return p.jump(link.File)
 	case link.Path != "":
 		p.enter(link.Path + p.rest)
 		return nil
 	case link.Cap == caps.Cap{}:
 		p.name = "."
-		return p.arrive(directory(link.Dir), false)
+		return p.jump(directory(link.Dir))
 	}
 	open, err := p.identify(t, link.Cap)
 	if err != nil {
 		return err
 	}
+	if open.Type == foreign && !p.caller.admits(&open.Dir.Volume) {
+		return abi.EACCES
+	}
 	p.via, p.dir, p.name = link.Cap, open.Dir, open.Name
-	return p.arrive(open.Node, false)
+	return p.jump(open.Node)
+}
+
+// jump goes on from where a link of /proc has led.
+func (p *Path) jump(to Node) error {
+	if !p.caller.admits(&to.Volume) {
+		return abi.EACCES
+	}
+	return p.arrive(to, false)
 }
 
 // link tells where the symbolic link that was found leads. If that is to an open file, identify is next.

@@ -48,7 +48,7 @@ func (o *openFIFO) join(n *node.Node) error {
 	fifos, rights := part.Of(n).fifos, caps.AccessRights(o.Flags)
 	p := fifos[keyOf(o.Stat)]
 	if p == nil {
-		p = &pipe{size: defaultPipeSize}
+		p = &pipe{size: defaultPipeSize, volume: new(o.Volume)}
 	}
 	switch {
 	case rights == 0:
@@ -61,6 +61,9 @@ func (o *openFIFO) join(n *node.Node) error {
 	o.past = o.otherSide().ever - o.otherSide().open
 	return nil
 }
+
+// Volume tells package fs where a FIFO has its name. It is nil for a pipe that has none.
+func (e *pipeEnd) Volume() *fs.Volume { return e.pipe.volume }
 
 func (o *openFIFO) otherSide() side {
 	if o.end.reads {

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
@@ -21,6 +22,7 @@ const (
 
 type pipe struct {
 	stat     abi.Stat
+	volume   *fs.Volume // of a FIFO
 	data     Buffer
 	size     int
 	activity Activity

@@ -1,0 +1,229 @@
+package hostfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Whoever can write in a state folder or a store can act as its user: a link there leads a write to any file, a socket
+// takes a job, and a translation is run as it is. So those are used only if they are private: they belong to this
+// user, and nobody else but root can change them, or what their path leads to.
+
+// ErrNotPrivate is in every error that refuses a file for that reason.
+var ErrNotPrivate = errors.New("another user could act as you through it")
+
+// CheckPrivate fails unless what is at a path is private, and so is each of the names in it that exists.
+// If the path leads nowhere, but is safe as far as it goes, the error is fs.ErrNotExist.
+func CheckPrivate(path string, names ...string) error {
+	real, err := resolve(path)
+	if err != nil {
+		return err
+	}
+	if err := checkFile(real, isSelf); err != nil {
+		return err
+	}
+	for _, name := range names {
+		name = filepath.Join(real, name)
+		err := checkFile(name, isSelf)
+		if info, absent := os.Lstat(name); err == nil && absent == nil && info.Mode().Type() == fs.ModeSymlink {
+			err = CheckPrivate(name) // the user has moved a part to another disk
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// MakePrivate is CheckPrivate for a folder that is made if it is missing.
+func MakePrivate(dir string, names ...string) error {
+	if err := CheckPrivate(dir, names...); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return CheckPrivate(dir, names...) // somebody else may have been quicker
+}
+
+// CheckContents fails unless all that is below a private folder is private too. It finds what was planted while
+// the folder was still open to others.
+func CheckContents(dir string) error {
+	dir, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return nil // there is nothing in it
+	}
+	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return nil // it has gone, or is the user's own and closed, like lost+found to anybody but root
+		}
+		err = checkFile(path, isSelfOrRoot)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// CheckTrusted is CheckPrivate for a file that is only read, and so may be root's.
+func CheckTrusted(path string) error {
+	real, err := resolve(path)
+	if err != nil {
+		return err
+	}
+	return checkFile(real, isSelfOrRoot)
+}
+
+// resolve follows a path as Linux would, and fails at the first step that another user could redirect.
+func resolve(path string) (real string, err error) {
+	const maxLinks = 40
+	if !filepath.IsAbs(path) {
+		here, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = here + "/" + path
+	}
+	real = "/"
+	for links := 0; path != ""; {
+		var name string
+		name, path, _ = strings.Cut(path, "/")
+		next := filepath.Join(real, name)
+		if name == "" || name == "." || name == ".." {
+			real = next
+			continue
+		}
+		var dir, st unix.Stat_t
+		if err := lstat(real, &dir); err != nil {
+			return "", err
+		}
+		// In a sticky folder, such as /tmp, others can add names, but not take away those of another owner.
+		if dir.Mode&unix.S_ISVTX == 0 && openToOthers(real, &dir) && reachable(real) {
+			return "", writableError(real)
+		}
+		if err := lstat(next, &st); err != nil {
+			return "", err
+		}
+		if !isSelfOrRoot(st.Uid) && reachable(real) {
+			return "", ownerError(next, st.Uid)
+		}
+		if st.Mode&unix.S_IFMT != unix.S_IFLNK {
+			real = next
+			continue
+		}
+		target, err := os.Readlink(next)
+		if err != nil {
+			return "", err
+		}
+		links++
+		if links > maxLinks {
+			return "", &fs.PathError{Op: "open", Path: next, Err: unix.ELOOP}
+		}
+		if filepath.IsAbs(target) {
+			real = "/"
+		}
+		path = target + "/" + path
+	}
+	return real, nil
+}
+
+// reachable reports whether other users can get into a folder, whose path has no links. Below one that they
+// cannot enter, modes do not matter.
+func reachable(dir string) bool {
+	for ; dir != "/"; dir = filepath.Dir(dir) {
+		var st unix.Stat_t
+		if lstat(dir, &st) == nil && isSelfOrRoot(st.Uid) && st.Mode&0o011 == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func checkFile(path string, mayOwn func(uid uint32) bool) error {
+	var st unix.Stat_t
+	switch err := lstat(path, &st); {
+	case err != nil:
+		return err
+	case !mayOwn(st.Uid):
+		return ownerError(path, st.Uid)
+	case st.Mode&unix.S_IFMT != unix.S_IFLNK && openToOthers(path, &st) && !mountedOutOfReach(path, &st):
+		return writableError(path)
+	}
+	return nil
+}
+
+// mountedOutOfReach reports whether path is the top of a file system that other users cannot get to. A tmpfs is open
+// to all unless it is told otherwise, and was so only since it was mounted there.
+func mountedOutOfReach(path string, st *unix.Stat_t) bool {
+	var parent unix.Stat_t
+	return lstat(filepath.Dir(path), &parent) == nil && parent.Dev != st.Dev && !reachable(filepath.Dir(path))
+}
+
+func lstat(path string, st *unix.Stat_t) error {
+	for {
+		switch err := unix.Lstat(path, st); err {
+		case nil:
+			return nil
+		case unix.EINTR:
+		default:
+			return &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
+func isSelf(uid uint32) bool { return uid == uint32(os.Geteuid()) }
+
+// isSelfOrRoot also counts the owner of "/", which is how root appears from inside a user namespace.
+func isSelfOrRoot(uid uint32) bool {
+	var top unix.Stat_t
+	return isSelf(uid) || uid == 0 || unix.Stat("/", &top) == nil && uid == top.Uid
+}
+
+// openToOthers reports whether a file's mode lets anybody write it but its owner and this user.
+func openToOthers(path string, st *unix.Stat_t) bool {
+	if st.Mode&0o022 != 0o020 {
+		return st.Mode&0o002 != 0
+	}
+	// With an access control list, the group's bits stand for all the users and groups that it names.
+	_, noList := unix.Lgetxattr(path, "system.posix_acl_access", nil)
+	return noList == nil || strconv.Itoa(int(st.Gid)) != ownGroup()
+}
+
+// ownGroup is the id of the group that has only this user in it, or "". Debian and Fedora give each user such a
+// group, with a umask that lets it write.
+var ownGroup = sync.OnceValue(func() string {
+	me, err := user.LookupId(strconv.Itoa(os.Geteuid()))
+	if err != nil {
+		return ""
+	}
+	groups, _ := os.ReadFile("/etc/group") // without it, no group is trusted
+	for line := range strings.Lines(string(groups)) {
+		f := strings.Split(strings.TrimSpace(line), ":") // name, password, id and members
+		if len(f) == 4 && f[0] == me.Username && f[2] == me.Gid && (f[3] == "" || f[3] == me.Username) {
+			return me.Gid
+		}
+	}
+	return ""
+})
+
+func ownerError(path string, uid uint32) error {
+	name := strconv.Itoa(int(uid))
+	if owner, err := user.LookupId(name); err == nil {
+		name = owner.Username
+	}
+	return fmt.Errorf("%s belongs to %s, so %w: use a path of your own, such as one in your home folder, or run rookery as that user",
+		path, name, ErrNotPrivate)
+}
+
+func writableError(path string) error {
+	return fmt.Errorf("%s can be written by others, so %w: run `chmod go-w %[1]s`, or use a path in your home folder", path, ErrNotPrivate)
+}
