@@ -23,12 +23,20 @@ type attachment struct {
 	closing   bool // its detachment is on its way into the log
 }
 
-type attachments struct {
+// sessions issues a kernel's attachments, and expires them.
+type sessions struct {
+	n    *Node
+	post *post
+
 	issued  uint64
 	byToken map[uint64]*link
 	// applicants are the clients whose attachment is on its way into the log.
 	applicants []applicant
 	expireAt   int64
+}
+
+func newSessions(p *post) sessions {
+	return sessions{n: p.n, post: p, byToken: map[uint64]*link{}, expireAt: never}
 }
 
 type applicant struct {
@@ -44,90 +52,91 @@ func clientPeer(kernel int, n uint64) machine.Peer {
 }
 
 // attach issues an attachment. Its entry is committed.
-func (l *leader) attach(token uint64) {
-	if l.byToken[token] != nil {
+func (s *sessions) attach(token uint64) {
+	if s.byToken[token] != nil {
 		return
 	}
-	l.issued++
-	c := l.addLink(clientPeer(l.g.kernel, l.issued))
-	l.anchor(c, token)
-	if i := slices.IndexFunc(l.applicants, func(a applicant) bool { return a.token == token }); i >= 0 {
-		c.route.instance, c.located, c.owed = l.applicants[i].instance, true, flagRewind
-		l.applicants = slices.Delete(l.applicants, i, i+1)
-		l.touch(c)
+	s.issued++
+	c := s.post.addLink(clientPeer(s.post.kernel, s.issued))
+	s.anchor(c, token)
+	if i := slices.IndexFunc(s.applicants, func(a applicant) bool { return a.token == token }); i >= 0 {
+		c.route.instance, c.located, c.owed = s.applicants[i].instance, true, flagRewind
+		s.applicants = slices.Delete(s.applicants, i, i+1)
+		s.post.touch(c)
 	}
 }
 
-func (l *leader) anchor(c *link, token uint64) {
-	c.token, l.byToken[token] = token, c
-	l.setExpiry(c, silenceLimit, false)
+func (s *sessions) anchor(c *link, token uint64) {
+	c.token, s.byToken[token] = token, c
+	s.setExpiry(c, silenceLimit, false)
 }
 
-func (l *leader) setExpiry(c *link, after int64, warned bool) {
-	c.expiresAt, c.warned = l.n.now+after, warned
-	l.expireAt = min(l.expireAt, c.expiresAt)
+func (s *sessions) setExpiry(c *link, after int64, warned bool) {
+	c.expiresAt, c.warned = s.n.now+after, warned
+	s.expireAt = min(s.expireAt, c.expiresAt)
 }
 
 // detach ends an attachment. Its entry is committed.
-func (l *leader) detach(c *link) {
+func (s *sessions) detach(c *link) {
 	if c.located {
-		l.transmit(c, c.route.instance, batch{flags: flagExpired})
+		s.post.transmit(c, c.route.instance, batch{flags: flagExpired})
 	}
-	l.queued -= c.queued
+	s.post.queued -= c.queued
 	c.located = false
-	delete(l.byPeer, c.peer)
-	delete(l.byToken, c.token)
-	l.links = slices.DeleteFunc(l.links, func(other *link) bool { return other == c })
+	delete(s.post.byPeer, c.peer)
+	delete(s.byToken, c.token)
+	s.post.links = slices.DeleteFunc(s.post.links, func(other *link) bool { return other == c })
 }
 
-func (l *leader) close(c *link) {
+func (s *sessions) close(c *link) {
 	if !c.closing {
 		c.closing = true
-		l.arrive(input{kind: inputDetach, from: c.peer})
+		s.post.inbox.arrive(input{kind: inputDetach, from: c.peer})
 	}
 }
 
-func (l *leader) onClientBatch(from int, b *batch) {
-	c := l.byToken[b.token]
+func (s *sessions) onBatch(from int, b *batch) {
+	c := s.byToken[b.token]
 	switch {
 	case b.flags&flagGone != 0:
 		if c != nil && (!c.located || c.route.instance == from) {
-			l.setExpiry(c, l.n.stretch(lastCall), true)
+			s.setExpiry(c, s.n.stretch(lastCall), true)
 		}
 	case c != nil && (b.peer == c.peer || b.peer == 0):
 		c.located = true
-		l.setExpiry(c, silenceLimit, false)
+		s.setExpiry(c, silenceLimit, false)
 		if c.closing {
 			b.messages = nil
 		}
-		if l.absorb(c, from, b); b.flags&flagClose != 0 && c.got+1 == b.first+uint64(len(b.messages)) {
-			l.close(c)
+		s.post.absorb(c, from, b)
+		if b.flags&flagClose != 0 && c.got+1 == b.first+uint64(len(b.messages)) {
+			s.close(c)
 		}
 	case b.peer == 0:
-		if !slices.ContainsFunc(l.applicants, func(a applicant) bool { return a.token == b.token }) {
-			l.applicants = append(l.applicants, applicant{b.token, from})
-			l.inbox = append(l.inbox, input{kind: inputAttach, number: b.token})
+		if !slices.ContainsFunc(s.applicants, func(a applicant) bool { return a.token == b.token }) {
+			s.applicants = append(s.applicants, applicant{b.token, from})
+			s.post.inbox.ready = append(s.post.inbox.ready, input{kind: inputAttach, number: b.token})
 		}
-	case b.peer <= clientPeer(l.g.kernel, l.issued): // a later one may have been issued by a later leader
-		l.n.send(from, frameToClient, l.g.kernel, &batch{peer: b.peer, token: b.token, term: l.term, flags: flagExpired})
+	case b.peer <= clientPeer(s.post.kernel, s.issued): // a later one may have been issued by a later leader
+		s.n.send(from, frameToClient, s.post.kernel, &batch{peer: b.peer, token: b.token, term: s.post.term, flags: flagExpired})
 	}
 }
 
-// stepAttachments expires the clients that have fallen silent. The last call is timed from now, in
+// step expires the clients that have fallen silent. The last call is timed from now, in
 // case it was this instance that was not listening.
-func (l *leader) stepAttachments() {
-	if !l.n.fire(&l.expireAt) {
+func (s *sessions) step() {
+	if !s.n.fire(&s.expireAt) {
 		return
 	}
-	for _, c := range l.links {
+	for _, c := range s.post.links {
 		switch {
 		case !c.peer.IsClient() || c.closing:
-		case l.n.now < c.expiresAt:
-			l.expireAt = min(l.expireAt, c.expiresAt)
-		case c.warned && l.n.now-c.expiresAt < lastCall:
-			l.close(c)
+		case s.n.now < c.expiresAt:
+			s.expireAt = min(s.expireAt, c.expiresAt)
+		case c.warned && s.n.now-c.expiresAt < lastCall:
+			s.close(c)
 		default:
-			l.setExpiry(c, l.n.stretch(lastCall), true)
+			s.setExpiry(c, s.n.stretch(lastCall), true)
 		}
 	}
 }

@@ -2,14 +2,14 @@
 // that never fail. It does no I/O of its own, and knows a kernel only as a machine.Machine.
 //
 // A Node is one instance. It has a seat in a few groups, and each group keeps the Raft log of one
-// kernel. The group's leader turns the messages that reach the kernel into windows (leader.go), and
+// kernel. The group's leader turns the messages that reach the kernel into windows (windows.go), and
 // an Engine executes a window once it is committed (engine.go). What the machine sends leaves on
 // numbered channels (channel.go, post.go, attach.go). The log is cut short behind checkpoints
 // (checkpoint.go, ship.go).
 //
 // When things fail: a backup notices (watch.go) and takes the kernel over, a restarted seat rejoins
 // (join.go) and gets its kernel back (handback.go), a group without a quorum starts a new epoch
-// (recovery.go), the minority side of a cut stops (majority.go, quarantine.go), and a kernel that
+// (recovery.go), the minority side of a cut stops (majority.go, inbox.go), and a kernel that
 // diverges (digest.go) or panics halts (halt.go).
 //
 // docs/design.md states the rules, spec/ checks them, and docs/survival.md follows a take-over

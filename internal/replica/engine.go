@@ -81,6 +81,8 @@ type progress struct {
 	failure       error
 }
 
+func (p *progress) ticksIn(time int64) uint64 { return uint64(p.rate * float64(time)) }
+
 // Allowance says what Work may do.
 type Allowance int
 

@@ -268,7 +268,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if g.lead != nil && m.term == g.lead.term {
-			g.lead.onAnswer(seat, m)
+			g.lead.tracker.onAnswer(seat, m)
 		}
 	}
 	g.stepRaft(m)
@@ -316,7 +316,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 	// A leader's appends promise nothing of its own disk, so they travel while it writes.
 	for _, m := range rd.Messages {
 		if m.GetType() == pb.MsgApp && g.lead != nil {
-			g.lead.replicate(flatten(m))
+			g.lead.tracker.replicate(flatten(m))
 		}
 	}
 	if len(rd.Entries) > 0 {
@@ -351,6 +351,6 @@ func (g *group) changeMembers(e *pb.Entry) {
 	cs := g.raft.ApplyConfChange(&change)
 	g.members = members{e.GetIndex(), cs.Voters, cs.VotersOutgoing, cs.Learners}
 	if g.lead != nil {
-		g.lead.membersChanged()
+		g.lead.tracker.membersChanged()
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"strings"
 )
 
-// halt stops the kernel for the rest of the term, and leaves a bundle from which Replay shows why.
-// The seat stays leader, so that no backup meets the same end.
+// halt does nothing if why is empty. Otherwise it stops the kernel
+// for the rest of the term, and leaves a bundle from which Replay shows why. The seat stays leader, so that no backup meets the same end.
 func (l *leader) halt(why string) {
-	if l.halted != "" {
+	if l.halted != "" || why == "" {
 		return
 	}
 	s := l.g.store
@@ -19,7 +19,7 @@ func (l *leader) halt(why string) {
 	l.halted = fmt.Sprintf("kernel %d has halted: %s; see %s", l.g.kernel, summary, s.disk.Path(bundle.prefix+"txt"))
 	l.n.cfg.Host.Logf("kernel %d has halted: %s", l.g.kernel, why)
 	l.engine.drop()
-	l.inbox, l.quarantine = nil, nil
+	l.inbox.ready, l.inbox.quarantine = nil, nil
 	if err := bundle.fill(s, why); err != nil {
 		l.halted += fmt.Sprintf(" (which could not be written: %v)", err)
 	}
@@ -74,8 +74,9 @@ func Replay(cfg Config, kernel int) (err error) {
 		return fmt.Errorf("the bundle %s* is %s", cfg.Disk.Path(s.prefix), s.doubt)
 	}
 	l := &leader{n: &Node{cfg: cfg}, g: &group{kernel: kernel, store: s}}
-	l.initPost()
-	if s.log = log; l.loadEngine() != nil {
+	l.openChannels()
+	s.log = log
+	if l.loadEngine() != nil {
 		return errDamaged
 	}
 	defer l.engine.release()

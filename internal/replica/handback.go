@@ -12,6 +12,7 @@ const (
 	handbackDebt = 50 * millisecond
 )
 
+// handback is a stand-in's progress in giving its kernel back.
 type handback struct {
 	keptUpSince int64 // or zero
 	failures    int
@@ -22,18 +23,16 @@ type handback struct {
 	urgeAt      int64
 }
 
-func (l *leader) stepHandback() {
-	g, n, h := l.g, l.n, &l.handback
-	if g.seat == 0 || l.halted != "" {
-		return
-	}
-	home, log := l.backup(0), g.store.log
+// step takes it further. proven says that the engine has begun the last window, and that is not the term's first.
+func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
+	g, n := t.g, t.n
+	home, log := t.backup(0), g.store.log
 	keepsUp := home.steady && g.members.votes(home.id) && len(g.members.outgoing) == 0 &&
 		(home.match == log.last().index || n.now-home.heard < n.stretch(silence))
 	stopped := h.frozen || h.leaving
 	if stopped && n.reached(max(h.giveUpAt, home.pulledAt+silence)) {
 		*h = handback{failures: h.failures + 1}
-		l.heartbeat() // home may have stood unheard, and then ignores this term until it is asked for its own
+		t.heartbeat() // home may have stood unheard, and then ignores this term until it is asked for its own
 		n.again = true
 		return
 	}
@@ -44,28 +43,28 @@ func (l *leader) stepHandback() {
 	if h.keptUpSince == 0 {
 		h.keptUpSince = n.now
 	}
-	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !l.caughtUp() || l.unproven {
+	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !proven {
 		return
 	}
-	if l.saveWanted || l.saving != nil || home.checkpoint < log.base.index {
+	if v.wanted || v.saving != nil || home.checkpoint < log.base.index {
 		return
 	}
-	if !h.leaving && l.debt() > handbackDebt && h.saves < 2 {
+	if !h.leaving && v.debt(p) > handbackDebt && h.saves < 2 {
 		h.saves++
-		l.saveWanted, h.frozen, h.giveUpAt = true, h.saves == 2, n.now+n.stretch(2*second)
+		v.wanted, h.frozen, h.giveUpAt = true, h.saves == 2, n.now+n.stretch(2*second)
 		return
 	}
-	l.leave(home)
+	h.leave(t, home)
 }
 
 // leave stops proposing, and has home call an election as soon as it holds the whole log.
-func (l *leader) leave(home *backup) {
-	g, n, h := l.g, l.n, &l.handback
+func (h *handback) leave(t *tracker, home *backup) {
+	g, n := t.g, t.n
 	if !h.leaving {
-		h.leaving, h.giveUpAt, l.rush, n.again = true, n.now+n.stretch(300*millisecond), true, true
+		h.leaving, h.giveUpAt, t.rush, n.again = true, n.now+n.stretch(300*millisecond), true, true
 	}
 	if home.match == g.store.log.last().index && n.reached(h.urgeAt) {
-		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: home.id, from: g.id, term: l.term})
+		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: home.id, from: g.id, term: t.term})
 		h.urgeAt = h.giveUpAt
 	}
 }

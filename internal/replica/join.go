@@ -93,7 +93,7 @@ func (g *group) onReport(seat int, r *report) {
 		return
 	}
 	if g.lead != nil && seat != g.seat {
-		g.lead.onReport(seat, r)
+		g.lead.tracker.onReport(seat, r)
 	} else if g.leaderID != 0 && seatOf(g.leaderID) == seat && r.id != g.leaderID {
 		g.loseLeader()
 	}
@@ -124,56 +124,56 @@ func (g *group) checkCaughtUp() {
 	g.store.merge()
 }
 
-func (l *leader) onReport(seat int, r *report) {
-	if r.fence > epochOf(l.term) {
+func (t *tracker) onReport(seat int, r *report) {
+	if r.fence > epochOf(t.term) {
 		return // only a recovery can take it in
 	}
-	b := l.identify(seat, r.id)
-	if b.outside = r.epoch == 0; b.outside {
-		l.welcome(b)
+	b := t.identify(seat, r.id)
+	b.outside = r.epoch == 0
+	if b.outside {
+		t.welcome(b)
 	} else if !r.settled && r.round == 0 {
-		l.heartbeat()
+		t.heartbeat()
 	}
-	l.admit()
+	t.admit()
 }
 
-func (l *leader) welcome(b *backup) {
-	if g := l.g; b.outside && g.members.has(b.id) {
-		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, l.term, g.members})
+func (t *tracker) welcome(b *backup) {
+	if g := t.g; b.outside && g.members.has(b.id) {
+		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, t.term, g.members})
 	}
 }
 
-func (l *leader) membersChanged() {
-	l.rush = true
-	for _, b := range l.backups {
-		l.welcome(b)
+func (t *tracker) membersChanged() {
+	t.rush = true
+	for _, b := range t.backups {
+		t.welcome(b)
 	}
 }
 
 // admit proposes the next change of members that is called for, if no other is under way.
-func (l *leader) admit() {
-	g := l.g
-	if g.commit < l.changing || len(g.members.outgoing) > 0 {
+func (t *tracker) admit() {
+	g := t.g
+	if g.commit < t.changing || len(g.members.outgoing) > 0 {
 		return
 	}
-	for _, b := range l.backups {
-		if changes := l.changesFor(b); changes != nil {
-			g.drain()
-			if g.lead != l {
+	for _, b := range t.backups {
+		if changes := t.changesFor(b); changes != nil {
+			if !t.stillLeads() {
 				return
 			}
-			l.changing, l.rush, g.stirred = g.store.log.last().index+1, true, true
+			t.changing, t.rush, g.stirred = g.store.log.last().index+1, true, true
 			_ = g.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
 			return
 		}
 	}
 }
 
-func (l *leader) changesFor(b *backup) []*pb.ConfChangeSingle {
+func (t *tracker) changesFor(b *backup) []*pb.ConfChangeSingle {
 	change := func(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
 		return &pb.ConfChangeSingle{Type: &kind, NodeId: &id}
 	}
-	m := &l.g.members
+	m := &t.g.members
 	stale := slices.IndexFunc(m.learners, func(id uint64) bool { return seatOf(id) == b.seat && id != b.id })
 	switch {
 	case stale >= 0 && b.heard != 0:

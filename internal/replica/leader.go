@@ -2,90 +2,75 @@ package replica
 
 import (
 	"errors"
-	"slices"
+
+	"rookery/internal/machine"
 )
 
 const (
-	// windowTime is about how long a window would take in full, on a core of its own. An heir must run
-	// that much blind. A busy kernel gets its next window, and with it a new reading of the clock, half
-	// way through, or after renewEvery if it is kept waiting for a core.
-	windowTime = 100 * millisecond
-	renewEvery = 150 * millisecond
 	// A kernel that has worked for trimWork is trimmed when it has been idle for trimAfter.
 	trimWork  = 10 * millisecond
 	trimAfter = 5 * second
-	minWindow = 200_000
-	// maxWindowBytes bounds the messages of one window, unless there is only one.
-	maxWindowBytes = 1 << 20
 	// maxOutbox is how much a kernel may have unacknowledged before its threads are held up.
 	maxOutbox = 64 << 20
 )
 
 // leader is a seat's state during one term in which it leads. All of it is forgotten with the term.
 //
-// It has one window in flight at a time, and proposes the next only when the engine has begun the
-// last. That batches whatever arrives meanwhile, and means that a cut is always of a window whose
-// progress is known.
+// Its parts know nothing of it. It passes values between them: inputs from the channels into windows,
+// committed windows to the engine, and the engine's messages back to the channels.
 type leader struct {
 	g    *group
 	n    *Node
 	term uint64
 
-	engine   *Engine // nil until the log is known to be committed as far as last
+	engine   *Engine // nil until the log is known to be committed as far as the last window
 	progress progress
 	spare    []output
 	fed      uint64 // the index up to which the engine has been given the log
-	halted   string
-	waiting  bool // for a majority
+	trimmed  int64  // progress.worked at the last Trim
 
-	last        position // of the last window in the log
-	length      uint64   // of that window, if it is this term's
-	inherited   bool     // it is not this term's
-	unproven    bool     // this term's only window is its first
-	proposedAt  int64
-	committedAt int64
-	roundTrip   int64 // of a commit, smoothed
-	holdUntil   int64 // see coolOff
-	trimmed     int64 // progress.worked at the last Trim
+	halted             string
+	waiting            bool  // for a majority
+	holdUntil          int64 // see coolOff
+	commits, takeovers uint64
 
-	pace
-	post
-	attachments
-	quarantine
-	backupSet
-	saver
-	handback
+	inbox    inbox
+	post     post
+	sessions sessions
+	windows  windows
+	tracker  tracker
+	saver    saver
+	handback handback
 }
 
 func newLeader(g *group) *leader {
-	log := g.store.log
-	l := &leader{g: g, n: g.n, term: g.term, last: log.base.position, fed: log.base.index}
-	for _, e := range slices.Backward(log.since(log.base.index)) {
-		if isWindow(e) {
-			l.last = position{e.GetTerm(), e.GetIndex()}
-			break
-		}
+	l := &leader{
+		g: g, n: g.n, term: g.term, fed: g.store.log.base.index, holdUntil: g.coolOff(),
+		windows: newWindows(g.n, g.store.log, g.seat != 0), tracker: newTracker(g), saver: saver{n: g.n, store: g.store},
 	}
-	// A kernel that has never run needs no first window, unless there is a take-over to record.
-	l.inherited, l.holdUntil = l.last.index != 0 || g.seat != 0, g.coolOff()
-	l.initPost()
-	l.initBackups()
-	if l.inherited {
+	l.openChannels()
+	if l.windows.inherited {
 		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
 	}
 	return l
+}
+
+func (l *leader) openChannels() {
+	l.inbox = inbox{n: l.n}
+	l.post = newPost(l.n, l.g.kernel, l.term, &l.inbox)
+	l.sessions = newSessions(&l.post)
 }
 
 func (l *leader) stop() {
 	if l.engine != nil {
 		l.engine.drop()
 	}
-	l.dropChain()
+	l.saver.dropChain()
 }
 
 func (l *leader) step() {
 	g := l.g
-	if l.engine == nil && !l.inherited && g.commit >= l.last.index {
+	if l.engine == nil && !l.windows.inherited && !l.inFlight() {
 		l.startEngine()
 	}
 	if l.engine != nil && g.lead == l {
@@ -95,15 +80,24 @@ func (l *leader) step() {
 	if g.lead != l {
 		return
 	}
-	l.stepAttachments()
-	l.stepQuarantine()
-	l.stepPost()
-	l.stepHandback()
+	l.sessions.step()
+	l.inbox.step()
+	l.halt(l.post.flush(l.windows.pace.isCrowded()))
+	if g.seat != 0 && l.halted == "" {
+		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)
+	}
 	l.maybePropose()
 	l.maybeTrim()
-	l.listen()
-	l.stepBackups()
+	l.windows.listen(l.inFlight())
+	if l.tracker.step(l.progress.idle) {
+		l.tracker.chores(l.note(0), l.inFlight(), l.halted != "")
+	}
 }
+
+// inFlight reports whether the last window has yet to commit.
+func (l *leader) inFlight() bool { return l.g.commit < l.windows.last.index }
+
+func (l *leader) caughtUp() bool { return l.windows.begun(&l.progress) }
 
 func (l *leader) startEngine() {
 	if err := l.loadEngine(); err != nil {
@@ -112,7 +106,7 @@ func (l *leader) startEngine() {
 	}
 	l.n.started = append(l.n.started, l.engine)
 	l.feed()
-	l.announce()
+	l.post.announce()
 }
 
 // loadEngine starts from the checkpoint. The leader reads the ledger, and the engine the rest.
@@ -135,39 +129,63 @@ func (l *leader) loadEngine() error {
 // feed gives the engine the windows that have been committed.
 func (l *leader) feed() {
 	g := l.g
-	for _, e := range g.store.log.since(l.fed)[:g.commit-l.fed] {
+	committed := g.commit
+	for _, e := range g.store.log.since(l.fed)[:committed-l.fed] {
 		if !isWindow(e) {
 			continue
 		}
 		w := windowOf(e)
 		j := job{window: w, inputs: l.take(w)}
-		l.logged += int64(len(e.Data)) + entryOverhead
+		l.saver.logged += int64(len(e.Data)) + entryOverhead
 		mine := w.Term == l.term
 		if mine {
-			l.timeCommit(l.n.now - l.proposedAt)
-			j.save, l.committedAt = l.orderSave(), l.n.now
-			l.committed(w.Index)
+			l.windows.committed()
+			if l.saver.next {
+				j.save = l.saver.order(l.ledgerOfInputs())
+			}
+			l.tracker.committed(w.Index)
 		}
 		l.engine.feed(j, mine)
 	}
-	l.fed = g.commit
+	l.fed = committed
 }
 
-func (l *leader) timeCommit(took int64) {
-	l.roundTrip += (min(took, 20*millisecond) - l.roundTrip) / 8
-	if took < second { // any longer, and it was a fault
-		l.n.lag.observe(l.n.now, took)
+// take records a committed window in the channels, and returns what it has for the machine.
+func (l *leader) take(w *Window) []machine.Input {
+	l.commits++
+	if w.heir && w.standIn {
+		l.takeovers++
 	}
+	inputs := make([]machine.Input, 0, len(w.inputs))
+	for _, in := range w.inputs {
+		switch in.kind {
+		case inputAttach:
+			l.sessions.attach(in.number)
+		case inputDetach:
+			if c := l.post.link(in.from); c != nil {
+				l.sessions.detach(c)
+				inputs = append(inputs, machine.Input{From: in.from, Detached: true})
+			}
+		default:
+			if l.post.take(in) {
+				inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
+			}
+		}
+	}
+	return inputs
 }
 
+// collect takes what the engine has made.
 func (l *leader) collect() {
 	var outputs []output
 	outputs, l.progress = l.engine.collect(l.spare)
 	for _, out := range outputs {
 		if out.saved {
-			l.finishSave()
-		} else {
-			l.enqueue(out.to, out.payload)
+			l.addOutputs(l.saver.saving)
+			l.saver.finish(&l.progress)
+			l.tracker.offerAll()
+		} else if l.post.enqueue(out.to, out.payload) {
+			l.saver.logged += int64(len(out.payload))
 		}
 	}
 	clear(outputs)
@@ -178,84 +196,73 @@ func (l *leader) collect() {
 	case err != nil:
 		l.halt(err.Error())
 	case l.caughtUp():
-		l.testClaims()
+		l.halt(l.post.testClaims())
 	}
 }
 
-// caughtUp reports whether the engine has begun the last window of the log.
-func (l *leader) caughtUp() bool { return l.progress.loaded && l.progress.begun == l.last.index }
-
 func (l *leader) maybePropose() {
+	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.leaving || !l.n.reached(l.holdUntil) || !l.inherited && !(l.caughtUp() && l.wantsWindow()) {
+	if l.halted != "" || l.handback.leaving || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.caughtUp() && l.wantsWindow()) {
 		return
 	}
-	if !l.n.reached(l.proposedAt + l.gap()) {
+	if !l.n.reached(ws.nextAt()) {
 		return
 	}
-	if l.waiting = !l.n.majority.holds(); l.waiting {
-		if !l.inherited && l.n.reached(l.committedAt+renewEvery) {
+	l.waiting = !l.n.majority.holds()
+	if l.waiting {
+		if !ws.inherited && l.n.reached(ws.committedAt+renewEvery) {
 			l.engine.cut(0) // the window is taking longer than it was meant to
 		}
 		return
 	}
-	if l.g.drain(); l.g.lead == l {
+	if l.tracker.stillLeads() {
 		l.propose()
 	}
 }
 
 func (l *leader) maybeTrim() {
-	if p := &l.progress; p.idle && p.worked > l.trimmed+trimWork && l.n.reached(l.proposedAt+trimAfter) {
+	if p := &l.progress; p.idle && p.worked > l.trimmed+trimWork && l.n.reached(l.windows.proposedAt+trimAfter) {
 		l.trimmed = p.worked
 		l.engine.trim()
 	}
 }
 
 func (l *leader) wantsWindow() bool {
-	p := &l.progress
-	if len(l.inbox) > 0 || l.unproven || len(l.claims) > 0 || l.saveDue() || l.n.reached(p.timer) {
-		return true
-	}
-	if p.idle || l.nextLength() == 0 && l.length == 0 {
-		return false
-	}
-	return p.ran >= l.length/2 || l.n.reached(l.proposedAt+renewEvery)
+	return len(l.inbox.ready) > 0 || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.windows.due(&l.progress, l.held())
 }
 
-func (l *leader) nextLength() uint64 {
-	if l.queued > maxOutbox || l.frozen || l.inherited {
-		return 0
-	}
-	return max(minWindow, l.ticksIn(windowTime))
-}
+func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.backups) }
 
-func (l *leader) ticksIn(time int64) uint64 { return uint64(l.progress.rate * float64(time)) }
+// held reports whether the kernel's threads are to stand still. Its messages are applied all the same.
+func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.frozen }
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
-	w := &Window{
-		previous: l.last, Cut: inFull, heir: l.inherited, standIn: g.seat != 0,
-		Now: n.now, Seed: n.cfg.Rand.Uint64(), Length: l.nextLength(),
+	w := &Window{Term: l.term, Index: g.store.log.last().index + 1, standIn: g.seat != 0, Now: n.now, Seed: n.cfg.Rand.Uint64()}
+	if !l.windows.inherited {
+		w.inputs = l.inbox.take()
 	}
-	ahead := l.roundTrip
+	ahead := l.windows.plan(w, &l.progress, l.held())
 	if !w.heir {
-		w.ticks, w.hash = l.progress.ticks, l.progress.hash
-		w.inputs = l.takeInbox()
-		l.countCauses(w)
-		// Cut ahead by what runs during the commit. With nobody waiting, leave room for a slow one.
-		if len(w.inputs) == 0 && n.now < l.progress.timer {
-			ahead = 2*ahead + millisecond
-		}
-		w.Cut = l.engine.cut(max(minSlice, l.ticksIn(ahead)))
-		l.saveNext = l.saveDue()
-		l.stakeClaims()
+		w.Cut = l.engine.cut(max(minSlice, l.progress.ticksIn(ahead)))
+		l.saver.next = l.saveDue()
+		l.post.stakeClaims()
 	}
 	n.buf = encode(n.buf, w)
 	g.propose(n.buf)
 	n.buf = reuse(n.buf)
 	clear(w.inputs)
-	l.last = position{l.term, g.store.log.last().index + 1}
-	l.length, l.proposedAt = w.Length, n.now
-	l.inherited, l.unproven = false, w.heir
-	l.hurryAt = n.now + hedge + 2*ahead
+	l.windows.proposed(w)
+	l.tracker.hurryAt = n.now + hedge + 2*ahead
+}
+
+// note says how long the backups may go without news. A kernel is quiet if nothing would be
+// overlooked were it to hang: no thread can run, and every message has been acknowledged.
+func (l *leader) note(echo int64) *note {
+	m := &note{term: l.term, index: l.g.store.log.last().index, echo: echo}
+	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && l.inbox.empty() && l.halted == "" {
+		m.quiet = max(0, p.timer-l.n.now)
+	}
+	return m
 }

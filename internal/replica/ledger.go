@@ -34,8 +34,8 @@ func (g *ledger) code(c *coder) {
 
 // ledgerOfInputs starts the ledger of the window that has just been committed.
 func (l *leader) ledgerOfInputs() *ledger {
-	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.issued}
-	for _, c := range l.links {
+	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.sessions.issued}
+	for _, c := range l.post.links {
 		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, taken: c.taken, ofTaken: c.ofTaken})
 	}
 	return g
@@ -44,7 +44,7 @@ func (l *leader) ledgerOfInputs() *ledger {
 // addOutputs completes it, when exactly the messages made before the checkpoint have been collected.
 // No other window is proposed in between, so links have only been added.
 func (l *leader) addOutputs(g *ledger) {
-	for i, c := range l.links {
+	for i, c := range l.post.links {
 		if i == len(g.lines) {
 			g.lines = append(g.lines, ledgerLine{peer: c.peer})
 		}
@@ -53,17 +53,18 @@ func (l *leader) addOutputs(g *ledger) {
 }
 
 func (l *leader) restore(g *ledger) {
-	l.commits, l.takeovers, l.issued = g.commits, g.takeovers, g.issued
+	l.commits, l.takeovers, l.sessions.issued = g.commits, g.takeovers, g.issued
 	for _, line := range g.lines {
-		c := l.addLink(line.peer)
+		c := l.post.addLink(line.peer)
 		c.taken, c.got, c.digests = line.taken, line.taken, digests{line.ofTaken, line.made, line.made}
 		c.sent = line.sent - uint64(len(line.queue))
 		c.acked, c.posted = c.sent, c.sent
 		for _, payload := range line.queue {
 			c.push(payload)
 		}
-		if l.queued += c.queued; c.peer.IsClient() {
-			l.anchor(c, line.token)
+		l.post.queued += c.queued
+		if c.peer.IsClient() {
+			l.sessions.anchor(c, line.token)
 		}
 	}
 }

@@ -180,7 +180,8 @@ func (n *Node) down(instance int) {
 	n.majority.witnesses.down(instance)
 	for _, g := range n.groups {
 		if g.lead != nil {
-			g.lead.down(instance)
+			g.lead.tracker.down(instance)
+			g.lead.post.reroute(instance)
 		} else if g.leaderID != 0 && g.seats[seatOf(g.leaderID)] == instance {
 			g.leaderDown()
 		}
@@ -244,7 +245,7 @@ func (n *Node) Appetite() Appetite {
 	a := Appetite{From: never}
 	for _, g := range n.groups {
 		if l := g.lead; l != nil {
-			a = Appetite{min(a.From, l.proposedAt+l.gap()), a.Wakes || !l.deaf}
+			a = Appetite{min(a.From, l.windows.nextAt()), a.Wakes || !l.windows.deaf}
 		}
 	}
 	if a.From == never {

@@ -18,16 +18,18 @@ const (
 	maxDeaf = 20 * millisecond
 )
 
+// pace follows how a kernel's windows come, and sets the gap between them.
 type pace struct {
-	causes float64 // senders and timers in a window, smoothed
+	roundTrip int64   // of a commit, smoothed
+	causes    float64 // senders and timers in a window, smoothed
 	// inputs is how many a window has, and spacing the time from one window to the next, both smoothed.
 	inputs, spacing float64
-	deaf            bool // no message could be proposed now
 }
 
-func (l *leader) countCauses(w *Window) {
+// count takes a window, the time since the one before, and whether a timer is due in it.
+func (p *pace) count(w *Window, since int64, timer bool) {
 	count := 0
-	if w.Now >= l.progress.timer {
+	if timer {
 		count++
 	}
 	for i, in := range w.inputs {
@@ -35,24 +37,20 @@ func (l *leader) countCauses(w *Window) {
 			count++
 		}
 	}
-	l.inputs += (float64(len(w.inputs)) - l.inputs) / 16
-	l.spacing += (float64(min(w.Now-l.proposedAt, maxDeaf)) - l.spacing) / 16
+	p.inputs += (float64(len(w.inputs)) - p.inputs) / 16
+	p.spacing += (float64(min(since, maxDeaf)) - p.spacing) / 16
 	// One burst, such as the answers to a wide recall, does not make a crowd.
-	l.causes += (float64(min(count, 3)) - l.causes) / 16
+	p.causes += (float64(min(count, 3)) - p.causes) / 16
 }
 
 // gap is the least time from one window to the next.
-func (l *leader) gap() int64 {
-	if l.causes < crowded {
+func (p *pace) gap() int64 {
+	if !p.isCrowded() {
 		return 0
 	}
-	return min(gapTrips*max(l.roundTrip-easyTrip, 0), maxGap, int64(enoughInputs*l.spacing/max(l.inputs, 1)))
+	return min(gapTrips*max(p.roundTrip-easyTrip, 0), maxGap, int64(enoughInputs*p.spacing/max(p.inputs, 1)))
 }
 
-func (l *leader) listen() {
-	wait := l.gap()
-	if l.g.commit < l.last.index {
-		wait = maxDeaf
-	}
-	l.deaf = !l.n.reached(l.proposedAt + wait)
-}
+func (p *pace) timeCommit(took int64) { p.roundTrip += (min(took, 20*millisecond) - p.roundTrip) / 8 }
+
+func (p *pace) isCrowded() bool { return p.causes >= crowded }

@@ -18,8 +18,13 @@ const (
 	patientDelay = second
 )
 
-// post is a leader's channels.
+// post is a kernel's ends of its channels, during one term.
 type post struct {
+	n      *Node
+	kernel int
+	term   uint64
+	inbox  *inbox
+
 	links  []*link
 	byPeer map[machine.Peer]*link
 	// byKernel has the links to kernels again, where they are quicker to find.
@@ -27,11 +32,13 @@ type post struct {
 	dirty    []*link // those that may have a batch due
 	scanAt   int64   // when some link may need an acknowledgement or a retry
 	queued   int     // bytes in all queues
-	inbox    []input // received and not yet proposed
 
-	commits, takeovers uint64
 	// claims are to be tested by the next window, and staked by the one in flight.
 	claims, staked []claim
+}
+
+func newPost(n *Node, kernel int, term uint64, in *inbox) post {
+	return post{n: n, kernel: kernel, term: term, inbox: in, byPeer: map[machine.Peer]*link{}, scanAt: never}
 }
 
 // link is a kernel's end of a channel.
@@ -58,276 +65,213 @@ type elsewhere struct{ sender int }
 
 func (e *elsewhere) code(c *coder) { number(c, &e.sender) }
 
-func (l *leader) initPost() {
-	l.byPeer, l.scanAt = map[machine.Peer]*link{}, never
-	l.byToken, l.expireAt = map[uint64]*link{}, never
-}
-
-func (l *leader) addLink(peer machine.Peer) *link {
+func (p *post) addLink(peer machine.Peer) *link {
 	c := &link{channel: channel{peer: peer, retryAt: never}, ackAt: never}
 	if !peer.IsClient() {
-		if l.byKernel == nil {
-			l.byKernel = make([]*link, l.n.cfg.Layout.Kernels)
+		if p.byKernel == nil {
+			p.byKernel = make([]*link, p.n.cfg.Layout.Kernels)
 		}
-		c.route, l.byKernel[peer] = firstRoute(int(peer)), c
+		c.route, p.byKernel[peer] = firstRoute(int(peer)), c
 	}
-	l.links, l.byPeer[peer] = append(l.links, c), c
+	p.links, p.byPeer[peer] = append(p.links, c), c
 	return c
 }
 
 // link returns the channel to a peer, or nil for an attachment that does not exist.
-func (l *leader) link(peer machine.Peer) *link {
-	if peer < machine.Peer(len(l.byKernel)) && l.byKernel[peer] != nil {
-		return l.byKernel[peer]
+func (p *post) link(peer machine.Peer) *link {
+	if peer < machine.Peer(len(p.byKernel)) && p.byKernel[peer] != nil {
+		return p.byKernel[peer]
 	}
-	c := l.byPeer[peer]
+	c := p.byPeer[peer]
 	if c == nil && !peer.IsClient() {
-		c = l.addLink(peer)
+		c = p.addLink(peer)
 	}
 	return c
 }
 
-func (l *leader) touch(c *link) {
+func (p *post) touch(c *link) {
 	if !c.isDirty {
-		c.isDirty, l.dirty = true, append(l.dirty, c)
+		c.isDirty, p.dirty = true, append(p.dirty, c)
 	}
 }
 
-// enqueue takes a message from the machine.
-func (l *leader) enqueue(to machine.Peer, payload []byte) {
-	c := l.link(to)
+// enqueue takes a message from the machine, and reports whether its peer still exists.
+func (p *post) enqueue(to machine.Peer, payload []byte) bool {
+	c := p.link(to)
 	if c == nil {
-		return
+		return false
 	}
-	l.queued -= c.queued
+	p.queued -= c.queued
 	c.push(payload)
-	l.queued += c.queued
-	l.logged += int64(len(payload))
-	l.touch(c)
-	l.n.cfg.Breakpoint.at(Made, machine.Peer(l.g.kernel), to, payload)
-	if o := l.n.cfg.Observer; o != nil {
-		o.Sent(l.g.kernel, to, c.sent, payload)
+	p.queued += c.queued
+	p.touch(c)
+	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), to, payload)
+	if o := p.n.cfg.Observer; o != nil {
+		o.Sent(p.kernel, to, c.sent, payload)
 	}
+	return true
 }
 
-// take records a committed window in the channels, and returns what it has for the machine.
-func (l *leader) take(w *Window) []machine.Input {
-	if l.commits++; w.heir && w.standIn {
-		l.takeovers++
+// take records that a committed window has a message, and reports whether it is the next on its channel.
+func (p *post) take(in input) bool {
+	c := p.link(in.from)
+	if c == nil || in.number != c.taken+1 {
+		return false
 	}
-	inputs := make([]machine.Input, 0, len(w.inputs))
-	for _, in := range w.inputs {
-		if in.kind == inputAttach {
-			l.attach(in.number)
-			continue
-		}
-		switch c := l.link(in.from); {
-		case c == nil:
-		case in.kind == inputDetach:
-			l.detach(c)
-			inputs = append(inputs, machine.Input{From: in.from, Detached: true})
-		case in.number == c.taken+1:
-			c.taken++
-			c.ofTaken.add(in.payload)
-			c.got = max(c.got, c.taken)
-			if c.untold += weight(in.payload); c.untold >= ackBytes {
-				l.touch(c)
-			}
-			l.oweAck(c)
-			inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
-		}
+	c.taken++
+	c.ofTaken.add(in.payload)
+	c.got = max(c.got, c.taken)
+	c.untold += weight(in.payload)
+	if c.untold >= ackBytes {
+		p.touch(c)
 	}
-	return inputs
-}
-
-func (l *leader) takeInbox() []input {
-	count, size := 0, 0
-	for ; count < len(l.inbox) && size < maxWindowBytes; count++ {
-		size += weight(l.inbox[count].payload)
-	}
-	inputs := l.inbox[:count]
-	if l.inbox = l.inbox[count:]; len(l.inbox) == 0 {
-		l.inbox = inputs[:0] // nothing arrives before they are encoded
-	}
-	return inputs
+	p.oweAck(c)
+	return true
 }
 
 // announce tells every known peer where the kernel now is.
-func (l *leader) announce() {
-	for _, c := range l.links {
+func (p *post) announce() {
+	for _, c := range p.links {
 		c.owed |= flagRewind
-		l.touch(c)
+		p.touch(c)
 	}
 }
 
-func (n *Node) onBatch(from, kernel int, b *batch) {
-	g := n.group(kernel)
-	if g != nil {
-		g.drain()
-	}
-	switch {
-	case b.token == 0 && (b.peer >= machine.Peer(n.cfg.Layout.Kernels) || int(b.peer) == kernel):
-	case b.token != 0 && n.obituary(g) != "":
-		n.send(from, frameToClient, kernel, &batch{token: b.token, failure: n.obituary(g)})
-	case g != nil && g.lead != nil:
-		n.majority.relayed(b.stamp)
-		g.lead.onBatch(from, b)
-	case b.flags&flagPoke != 0:
-		if g != nil {
-			g.suspect()
-		}
-	case b.token == 0 && len(b.messages) > 0:
-		n.send(from, frameNotHere, kernel, &elsewhere{int(b.peer)})
-	}
-}
-
-func (l *leader) onBatch(from int, b *batch) {
-	switch {
-	case l.engine == nil || l.halted != "": // the sender will try again
-	case b.token != 0:
-		l.onClientBatch(from, b)
-	default:
-		l.absorb(l.link(b.peer), from, b)
-	}
-}
-
-func (l *leader) absorb(c *link, from int, b *batch) {
+func (p *post) absorb(c *link, from int, b *batch) {
 	if c.answered(b) {
 		c.found()
 	}
-	l.queued -= c.queued
+	p.queued -= c.queued
 	c.hear(from, b)
-	l.queued += c.queued
+	p.queued += c.queued
 	if b.taken > c.sent || b.acked > c.taken {
-		l.claims = slices.DeleteFunc(l.claims, func(k claim) bool { return k.link == c })
-		l.claims = append(l.claims, claim{c, b.taken, b.acked})
+		p.claims = slices.DeleteFunc(p.claims, func(k claim) bool { return k.link == c })
+		p.claims = append(p.claims, claim{c, b.taken, b.acked})
 	}
 	fresh := c.accept(b)
 	for i, payload := range fresh {
 		number := c.got - uint64(len(fresh)-1-i)
-		l.n.cfg.Breakpoint.at(Arrived, c.peer, machine.Peer(l.g.kernel), payload)
-		l.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
+		p.n.cfg.Breakpoint.at(Arrived, c.peer, machine.Peer(p.kernel), payload)
+		p.inbox.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
 	}
 	if len(b.messages) > 0 {
 		c.patient = b.flags&flagPatient != 0
 	}
 	if c.told < c.taken {
-		l.oweAck(c)
+		p.oweAck(c)
 	}
-	l.touch(c)
+	p.touch(c)
 }
 
-func (l *leader) oweAck(c *link) {
-	at := l.n.now + ackDelay
+func (p *post) oweAck(c *link) {
+	at := p.n.now + ackDelay
 	if c.patient {
 		at += patientDelay
 	}
 	c.ackAt = min(c.ackAt, at)
-	l.scanAt = min(l.scanAt, c.ackAt)
+	p.scanAt = min(p.scanAt, c.ackAt)
 }
 
-func (l *leader) stakeClaims() { l.staked, l.claims = l.claims, nil }
+func (p *post) stakeClaims() { p.staked, p.claims = p.claims, nil }
 
-func (l *leader) testClaims() {
-	for _, k := range l.staked {
-		if c := k.link; (k.sent > c.sent || k.taken > c.taken) && l.byPeer[c.peer] == c {
-			l.halt(fmt.Sprintf("history is lost, which takes more than one old disk: peer %d has committed %d messages of this "+
-				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.peer, k.sent, k.taken, c.sent, c.taken))
+// testClaims is called when the window that staked them has begun. It says why the kernel must halt, if so.
+func (p *post) testClaims() (breach string) {
+	for _, k := range p.staked {
+		if c := k.link; breach == "" && (k.sent > c.sent || k.taken > c.taken) && p.byPeer[c.peer] == c {
+			breach = fmt.Sprintf("history is lost, which takes more than one old disk: peer %d has committed %d messages of this "+
+				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.peer, k.sent, k.taken, c.sent, c.taken)
 		}
 	}
-	l.staked = nil
-}
-
-func (n *Node) onNotHere(from, kernel int, e *elsewhere) {
-	if g := n.group(e.sender); g != nil && g.lead != nil {
-		if c := g.lead.byPeer[machine.Peer(kernel)]; c != nil {
-			g.lead.misrouted(c, from)
-		}
-	}
+	p.staked = nil
+	return breach
 }
 
 // reroute looks for the kernels that were last seen on an instance that is down.
-func (l *leader) reroute(instance int) {
-	for _, c := range l.links {
-		l.misrouted(c, instance)
+func (p *post) reroute(instance int) {
+	for _, c := range p.links {
+		p.misrouted(c, instance)
 	}
 }
 
-func (l *leader) misrouted(c *link, instance int) {
+func (p *post) misrouted(c *link, instance int) {
 	if c.route.instance == instance && len(c.queue) > 0 {
-		c.hunt(l.n.now)
-		l.scanAt = min(l.scanAt, c.retryAt)
+		c.hunt(p.n.now)
+		p.scanAt = min(p.scanAt, c.retryAt)
 	}
 }
 
-func (l *leader) stepPost() {
-	if l.n.fire(&l.scanAt) {
-		l.scan()
+// flush sends what is due. patient lets the receivers take longer to acknowledge it. It says why the kernel must halt, if so.
+func (p *post) flush(patient bool) (breach string) {
+	if p.n.fire(&p.scanAt) {
+		p.scan()
 	}
-	for _, c := range l.dirty {
-		if c.isDirty = false; c.forked() {
-			l.halt(fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.acked, c.peer))
+	for _, c := range p.dirty {
+		c.isDirty = false
+		if c.forked() && breach == "" {
+			breach = fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.acked, c.peer)
 		}
 		if !c.reachable() || c.forked() {
 			continue
 		}
 		for c.pending() || c.untold >= ackBytes {
 			b := c.next()
-			if len(b.messages) > 0 && l.causes >= crowded && !c.peer.IsClient() {
+			if len(b.messages) > 0 && patient && !c.peer.IsClient() {
 				b.flags, c.waitsLong = b.flags|flagPatient, true
 			}
-			l.transmit(c, c.route.instance, b)
-			l.n.cfg.Breakpoint.atSent(l.n.cfg.Host, l.g.kernel, c.peer, b.messages)
+			p.transmit(c, c.route.instance, b)
+			p.n.cfg.Breakpoint.atSent(p.n.cfg.Host, p.kernel, c.peer, b.messages)
 		}
 		if len(c.queue) == 0 {
 			c.retryAt, c.waitsLong = never, false
 		} else if c.retryAt == never {
-			if c.retryAt = l.n.now + l.n.stretch(answerTime); c.waitsLong {
+			c.retryAt = p.n.now + p.n.stretch(answerTime)
+			if c.waitsLong {
 				c.retryAt += patientDelay
 			}
 		}
-		l.scanAt = min(l.scanAt, c.retryAt)
+		p.scanAt = min(p.scanAt, c.retryAt)
 	}
-	clear(l.dirty)
-	l.dirty = l.dirty[:0]
-	l.n.reached(l.scanAt)
+	clear(p.dirty)
+	p.dirty = p.dirty[:0]
+	p.n.reached(p.scanAt)
+	return breach
 }
 
 // scan sends the acknowledgements that found no ride, and pokes the peers that owe one.
-func (l *leader) scan() {
-	for _, c := range l.links {
+func (p *post) scan() {
+	for _, c := range p.links {
 		if !c.reachable() {
 			continue
 		}
-		if l.n.now >= c.retryAt {
-			l.poke(c)
-		} else if l.n.now+ackDelay/2 >= c.ackAt {
-			l.transmit(c, c.route.instance, c.header(0))
+		if p.n.now >= c.retryAt {
+			p.poke(c)
+		} else if p.n.now+ackDelay/2 >= c.ackAt {
+			p.transmit(c, c.route.instance, c.header(0))
 		}
-		l.scanAt = min(l.scanAt, c.retryAt, c.ackAt)
+		p.scanAt = min(p.scanAt, c.retryAt, c.ackAt)
 	}
 }
 
-func (l *leader) poke(c *link) {
-	c.searchAgain(l.n.now, l.n.stretch(0))
+func (p *post) poke(c *link) {
+	c.searchAgain(p.n.now, p.n.stretch(0))
 	if c.peer.IsClient() {
-		l.transmit(c, c.route.instance, c.header(flagPoke))
+		p.transmit(c, c.route.instance, c.header(flagPoke))
 		return
 	}
-	for _, instance := range l.n.cfg.Layout.Seats(int(c.peer)) {
-		l.transmit(c, instance, c.header(flagPoke))
+	for _, instance := range p.n.cfg.Layout.Seats(int(c.peer)) {
+		p.transmit(c, instance, c.header(flagPoke))
 	}
 }
 
-func (l *leader) transmit(c *link, instance int, next batch) {
-	b := &l.n.batchOut
+func (p *post) transmit(c *link, instance int, next batch) {
+	b := &p.n.batchOut
 	*b = next
-	b.term, c.untold, c.ackAt = l.term, 0, never
+	b.term, c.untold, c.ackAt = p.term, 0, never
 	if c.peer.IsClient() {
 		b.peer, b.token = c.peer, c.token
-		l.n.send(instance, frameToClient, l.g.kernel, b)
+		p.n.send(instance, frameToClient, p.kernel, b)
 	} else {
-		b.peer, b.stamp = machine.Peer(l.g.kernel), l.n.majority.hearsay
-		l.n.send(instance, frameBatch, int(c.peer), b)
+		b.peer, b.stamp = machine.Peer(p.kernel), p.n.majority.hearsay
+		p.n.send(instance, frameBatch, int(c.peer), b)
 	}
 }

@@ -17,89 +17,85 @@ const (
 	chainSlack = 4 << 20
 )
 
+// saver takes one term's checkpoints.
 type saver struct {
+	n     *Node
+	store *store
+
 	chain *chainWriter // nil until this term's first checkpoint, which starts a chain
-	// saveNext says that the window in flight is to be saved, and saving is the ledger of the one that
+	// next says that the window in flight is to be saved, and saving is the ledger of the one that
 	// the engine is saving.
-	saveNext bool
-	saving   *ledger
-	// saveWanted asks for a checkpoint whatever it costs, and wholeWanted that it start a new chain.
-	saveWanted, wholeWanted bool
+	next   bool
+	saving *ledger
+	// wanted asks for a checkpoint whatever it costs, and wholeWanted that it start a new chain.
+	wanted, wholeWanted bool
 	// before is the engine's progress at the last checkpoint, and logged the bytes logged or sent since.
 	before progress
 	logged int64
-	// The last checkpoint was ordered at saveOrdered, and took saveTook.
-	saveOrdered, saveTook int64
+	// The last checkpoint was ordered at orderedAt, and took took.
+	orderedAt, took int64
 }
 
-func (l *leader) debt() int64 { return l.progress.spent - l.before.spent }
+func (v *saver) debt(p *progress) int64 { return p.spent - v.before.spent }
 
-func (l *leader) saveDue() bool {
-	if l.saving != nil {
+// due reports whether the next window is to be saved.
+func (v *saver) due(p *progress, backups []*backup) bool {
+	if v.saving != nil {
 		return false
 	}
-	cfg, unsaved := &l.n.cfg, l.progress.unsaved
-	work, cost := l.progress.worked-l.before.worked, saveFixedCost+unsaved*saveCostPerByte
+	cfg, unsaved := &v.n.cfg, p.unsaved
+	work, cost := p.worked-v.before.worked, saveFixedCost+unsaved*saveCostPerByte
 	overdue := func(times int64) bool {
-		return l.debt() > times*int64(cfg.MaxReplay) && work > dearRatio*cost || l.logged > times*(cfg.MaxLog+unsaved/2)
+		return v.debt(p) > times*int64(cfg.MaxReplay) && work > dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
-	if !l.saveWanted && work < cheapRatio*cost && !overdue(1) {
+	if !v.wanted && work < cheapRatio*cost && !overdue(1) {
 		return false
 	}
 	// Whatever the estimate says, the kernel does not spend most of its time being saved.
-	if !l.saveWanted && !l.n.reached(l.saveOrdered+min(l.saveTook, 5*second)*dearRatio) {
+	if !v.wanted && !v.n.reached(v.orderedAt+min(v.took, 5*second)*dearRatio) {
 		return false
 	}
 	// A backup that is still copying the last checkpoint would never finish one. It gets some time.
-	for _, b := range l.backups {
-		if b.checkpoint < l.g.store.log.base.index && !overdue(3) && !l.n.reached(b.pulledAt+silence) {
+	for _, b := range backups {
+		if b.checkpoint < v.store.log.base.index && !overdue(3) && !v.n.reached(b.pulledAt+silence) {
 			return false
 		}
 	}
 	return true
 }
 
-// orderSave returns where the engine is to save the window that has just committed, or nil.
-func (l *leader) orderSave() *chainWriter {
-	if !l.saveNext {
-		return nil
-	}
-	if w := l.chain; w == nil || l.wholeWanted || w.tip.size > 2*w.live+chainSlack {
-		l.dropChain()
-		s := l.g.store
-		s.growing = l.n.cfg.Rand.Uint64() | 1
-		l.chain = &chainWriter{
+// order returns where the engine is to save the window that has just committed, whose ledger has been begun.
+func (v *saver) order(begun *ledger) *chainWriter {
+	if w := v.chain; w == nil || v.wholeWanted || w.tip.size > 2*w.live+chainSlack {
+		v.dropChain()
+		s := v.store
+		s.growing = v.n.cfg.Rand.Uint64() | 1
+		v.chain = &chainWriter{
 			file: s.openChain(s.growing), syncs: s.syncs(),
 			tip: checkpoint{chain: s.growing}, blocks: map[uint64]extent{},
 		}
 	}
-	l.saving, l.saveOrdered = l.ledgerOfInputs(), l.n.now
-	l.saveNext, l.saveWanted, l.wholeWanted, l.logged = false, false, false, 0
-	return l.chain
+	v.saving, v.orderedAt = begun, v.n.now
+	v.next, v.wanted, v.wholeWanted, v.logged = false, false, false, 0
+	return v.chain
 }
 
-// finishSave completes the checkpoint that the engine has written, and truncates the log behind it.
-func (l *leader) finishSave() {
-	l.addOutputs(l.saving)
-	l.chain.finish(l.saving)
-	must(l.chain.err)
-	s := l.g.store
-	if s.syncs() && l.chain.tip.chain != s.log.base.chain {
+// finish completes the checkpoint that the engine has written, and truncates the log behind it.
+func (v *saver) finish(p *progress) {
+	v.chain.finish(v.saving)
+	must(v.chain.err)
+	s := v.store
+	if s.syncs() && v.chain.tip.chain != s.log.base.chain {
 		must(s.disk.Sync())
 	}
-	s.replace(s.log.rebased(l.chain.tip))
-	l.saving, l.before, l.saveTook = nil, l.progress, l.n.now-l.saveOrdered
-	for _, b := range l.backups {
-		l.release(b)
-		l.offer(b)
-	}
-	l.scheduleChores()
+	s.replace(s.log.rebased(v.chain.tip))
+	v.saving, v.before, v.took = nil, *p, v.n.now-v.orderedAt
 }
 
 // dropChain closes the chain. If the engine is still writing to it, the writes fail unheeded.
-func (l *leader) dropChain() {
-	if l.chain != nil {
-		l.chain.file.Close()
-		l.chain = nil
+func (v *saver) dropChain() {
+	if v.chain != nil {
+		v.chain.file.Close()
+		v.chain = nil
 	}
 }

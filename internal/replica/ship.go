@@ -47,11 +47,20 @@ func (h *held) code(c *coder) {
 	c.uint(&h.damaged)
 }
 
-func (l *leader) offer(b *backup) {
-	g := l.g
+func (t *tracker) offer(b *backup) {
+	g := t.g
 	if base := g.store.log.base; b.checkpoint < base.index || b.match < base.index {
-		g.send(b.seat, frameOffer, &offer{b.id, g.id, l.term, base, g.members})
+		g.send(b.seat, frameOffer, &offer{b.id, g.id, t.term, base, g.members})
 	}
+}
+
+// offerAll tells every backup of a new checkpoint.
+func (t *tracker) offerAll() {
+	for _, b := range t.backups {
+		t.release(b)
+		t.offer(b)
+	}
+	t.scheduleChores()
 }
 
 func (l *leader) onPull(seat int, k *chunk) {
@@ -66,20 +75,20 @@ func (l *leader) onPull(seat int, k *chunk) {
 	head := appendFrame(n.buf, frameChunk, l.g.kernel, k)
 	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
 	if n.buf = reuse(frame); readFull(f, frame[len(head):], k.at) != nil {
-		l.replaceDamaged(l.backup(seat))
+		l.replaceDamaged(l.tracker.backup(seat))
 		return
 	}
-	l.backup(seat).pulledAt = n.now
+	l.tracker.backup(seat).pulledAt = n.now
 	n.cfg.Host.Send(l.g.seats[seat], Bulk, frame)
 }
 
 func (l *leader) onHeld(seat int, h *held) {
-	b := l.backup(seat)
+	b := l.tracker.backup(seat)
 	if b.id != h.id {
 		return
 	}
 	b.checkpoint = max(b.checkpoint, h.index)
-	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && l.saving == nil {
+	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && l.saver.saving == nil {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
 		l.replaceDamaged(b)
 	}
@@ -90,15 +99,15 @@ func (l *leader) onHeld(seat int, h *held) {
 // The seat then does as it would after a restart with this disk, and recovery finds a good copy.
 func (l *leader) replaceDamaged(b *backup) {
 	g, log := l.g, l.g.store.log
-	l.saveWanted, l.wholeWanted, b.damaged = true, true, log.base.chain
+	l.saver.wanted, l.saver.wholeWanted, b.damaged = true, true, log.base.chain
 	mayAcknowledge := func(id uint64) bool {
 		if seatOf(id) == g.seat {
 			return id == g.id
 		}
-		other := l.backup(seatOf(id))
+		other := l.tracker.backup(seatOf(id))
 		return other.id == id && (other.damaged != log.base.chain || other.match >= log.before.index)
 	}
-	if l.saving != nil || g.members.quorum(mayAcknowledge) {
+	if l.saver.saving != nil || g.members.quorum(mayAcknowledge) {
 		return
 	}
 	f := g.store.openChain(log.base.chain)

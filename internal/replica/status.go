@@ -61,12 +61,12 @@ func (l *leader) status() KernelStatus {
 		ID: l.g.kernel, State: Running, Epoch: epochOf(l.term), Term: uint64(uint32(l.term)),
 		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers,
 	}
-	switch stuck := l.g.commit < l.last.index && l.n.now-l.proposedAt > second; {
+	switch stuck := l.inFlight() && l.n.now-l.windows.proposedAt > second; {
 	case l.halted != "":
 		s.State, s.Reason = Halted, l.halted
-	case l.waiting || stuck || len(l.quarantine) > 0:
+	case l.waiting || stuck || len(l.inbox.quarantine) > 0:
 		s.State = Waiting
-	case l.inherited || l.unproven:
+	case l.windows.inherited || l.windows.unproven:
 		s.State = Replaying
 	}
 	return s

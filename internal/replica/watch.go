@@ -91,7 +91,7 @@ func (g *group) turn() int64 {
 // off, or slow, cannot depose a leader that the others hear.
 func (g *group) defendsLeader() bool {
 	if g.lead != nil {
-		g.lead.heartbeat()
+		g.lead.tracker.heartbeat()
 		return true
 	}
 	g.suspect()
@@ -156,7 +156,7 @@ func (g *group) onProbe(seat int, p *probe) {
 	}
 	g.send(seat, frameNote, g.lead.note(p.echo))
 	if p.term != g.term {
-		g.lead.heartbeat() // it will follow, or tell of a later term
+		g.lead.tracker.heartbeat() // it will follow, or tell of a later term
 	}
 }
 

@@ -17,17 +17,16 @@ var plantedBugs = []struct {
 	edits               []edit
 }{
 	{"running an entry before it commits", "TestChaos", "two histories", []edit{
-		{"leader.go", "since(l.fed)[:g.commit-l.fed]", "since(l.fed)"},
-		{"leader.go", "l.fed = g.commit", "l.fed = g.store.log.last().index"},
+		{"leader.go", "committed := g.commit", "committed := g.store.log.last().index"},
 	}},
 	{"an heir cutting the window that it inherits", "TestChaos", "two histories", []edit{
-		{"leader.go", "Cut: inFull", "Cut: 0"},
+		{"windows.go", "ws.last, inFull,", "ws.last, 0,"},
 		// The chip's own guards would halt it first, and it is the shadow that is on trial.
-		{"post.go", "range l.staked {", "range l.staked[:0] {"},
-		{"post.go", "c.isDirty = false; c.forked() {", "c.isDirty = false; false {"},
+		{"post.go", "range p.staked {", "range p.staked[:0] {"},
+		{"post.go", "if c.forked() && breach", "if false && breach"},
 	}},
 	{"an heir cutting the window that it inherits, with the guards on", "TestChaos", "diverged|history is lost|two histories", []edit{
-		{"leader.go", "Cut: inFull", "Cut: 0"},
+		{"windows.go", "ws.last, inFull,", "ws.last, 0,"},
 	}},
 	{"running past a proposed cut", "TestChaos", "two histories", []edit{
 		{"engine.go", "e.limit = min(e.limit, e.claimed+ahead)\n\treturn e.limit", "return min(e.limit, e.claimed+ahead)"},

@@ -36,7 +36,12 @@ type backup struct {
 	noted, lastMatch uint64
 }
 
-type backupSet struct {
+// tracker is what a leader knows of its backups, and has yet to send them.
+type tracker struct {
+	g    *group
+	n    *Node
+	term uint64
+
 	backups []*backup
 	// changing is the index that must commit before the members may change.
 	changing uint64
@@ -52,182 +57,182 @@ type backupSet struct {
 	beatAt  int64
 }
 
-func (l *leader) initBackups() {
-	g := l.g
+func newTracker(g *group) tracker {
+	t := tracker{g: g, n: g.n, term: g.term}
 	for seat := range g.seats {
 		if seat != g.seat {
-			l.backups = append(l.backups, &backup{seat: seat, id: g.members.voterAt(seat)})
+			t.backups = append(t.backups, &backup{seat: seat, id: g.members.voterAt(seat)})
 		}
 	}
-	l.changing, l.hurryAt, l.choresAt = g.store.log.last().index+1, never, l.n.now+choresEvery
+	t.changing, t.hurryAt, t.choresAt = g.store.log.last().index+1, never, t.n.now+choresEvery
+	return t
 }
 
-func (l *leader) backup(seat int) *backup {
-	if seat > l.g.seat {
+func (t *tracker) backup(seat int) *backup {
+	if seat > t.g.seat {
 		seat--
 	}
-	return l.backups[seat]
+	return t.backups[seat]
 }
 
 // identify notes who speaks for a seat. Of a new id nothing is known.
-func (l *leader) identify(seat int, id uint64) *backup {
-	b := l.backup(seat)
+func (t *tracker) identify(seat int, id uint64) *backup {
+	b := t.backup(seat)
 	if b.id != id {
 		*b = backup{seat: seat, id: id}
-		l.retries, l.retryAt, l.rush = 0, 0, true
-		l.scheduleChores()
+		t.retries, t.retryAt, t.rush = 0, 0, true
+		t.scheduleChores()
 	}
-	b.heard = l.n.now
+	b.heard = t.n.now
 	return b
 }
 
-func (l *leader) onAnswer(seat int, m *raftMessage) {
-	b := l.identify(seat, m.from)
+func (t *tracker) onAnswer(seat int, m *raftMessage) {
+	b := t.identify(seat, m.from)
 	b.outside = false
 	if m.kind != pb.MsgAppResp {
-		b.steady = (b.steady || b.seat == 0) && b.match >= l.g.store.log.last().index
+		b.steady = (b.steady || b.seat == 0) && b.match >= t.g.store.log.last().index
 		return
 	}
-	if b.steady = !m.reject; b.steady {
+	b.steady = !m.reject
+	if b.steady {
 		b.match = max(b.match, m.index)
 		return
 	}
-	if m.hint < l.g.store.log.before.index {
-		l.offer(b)
+	if m.hint < t.g.store.log.before.index {
+		t.offer(b)
 	}
-	l.scheduleChores() // the refusal may be a late one, which nothing else answers
+	t.scheduleChores() // the refusal may be a late one, which nothing else answers
 }
 
 // replicate sends an append, or holds it back.
-func (l *leader) replicate(m raftMessage) {
-	if m.term != l.term || seatOf(m.to) == l.g.seat {
+func (t *tracker) replicate(m raftMessage) {
+	if m.term != t.term || seatOf(m.to) == t.g.seat {
 		return // the latter is for this seat's former id
 	}
-	b := l.backup(seatOf(m.to))
+	b := t.backup(seatOf(m.to))
 	if m.to != b.id && b.heard != 0 {
 		return
 	}
 	if h := &b.held; h.to == m.to && h.index+uint64(len(h.entries)) == m.index {
 		h.entries, h.commit = append(h.entries, m.entries...), m.commit
 	} else {
-		l.release(b)
+		t.release(b)
 		m.entries = append(b.held.entries, m.entries...)
 		b.held = m
 	}
 	for _, e := range m.entries {
 		b.heldBytes += len(e.Data) + entryOverhead
 	}
-	if !b.steady || b.eager && len(m.entries) > 0 || b.heldBytes > maxHeldBytes || !l.g.members.votes(m.to) {
-		l.release(b)
+	if !b.steady || b.eager && len(m.entries) > 0 || b.heldBytes > maxHeldBytes || !t.g.members.votes(m.to) {
+		t.release(b)
 	}
-	l.scheduleChores()
+	t.scheduleChores()
 }
 
-func (l *leader) release(b *backup) {
+func (t *tracker) release(b *backup) {
 	if b.held.to != 0 {
-		l.g.sendRaft(b.held)
+		t.g.sendRaft(b.held)
 		clear(b.held.entries)
 		b.held, b.heldBytes = raftMessage{entries: b.held.entries[:0]}, 0
 	}
 }
 
 // committed makes eager those backups that committed the window at index.
-func (l *leader) committed(index uint64) {
-	l.hurryAt = never
-	wanted := len(l.g.seats) / 2
-	for _, b := range l.backups {
-		if b.eager = wanted > 0 && b.match >= index && l.g.members.votes(b.id); b.eager {
+func (t *tracker) committed(index uint64) {
+	t.hurryAt = never
+	wanted := len(t.g.seats) / 2
+	for _, b := range t.backups {
+		b.eager = wanted > 0 && b.match >= index && t.g.members.votes(b.id)
+		if b.eager {
 			wanted--
 		}
 	}
 }
 
-func (l *leader) down(instance int) {
-	for _, b := range l.backups {
-		if l.g.seats[b.seat] == instance && b.steady {
-			b.steady, b.eager, l.rush = false, false, true
-			l.scheduleChores()
+func (t *tracker) down(instance int) {
+	for _, b := range t.backups {
+		if t.g.seats[b.seat] == instance && b.steady {
+			b.steady, b.eager, t.rush = false, false, true
+			t.scheduleChores()
 		}
 	}
-	l.reroute(instance)
 }
 
 // heartbeat makes Raft find out where each backup is, and send what it lacks.
-func (l *leader) heartbeat() {
-	if l.n.now-l.beatAt >= millisecond {
-		l.beatAt, l.rush, l.g.stirred = l.n.now, true, true
-		l.g.raft.Tick()
+func (t *tracker) heartbeat() {
+	if t.n.now-t.beatAt >= millisecond {
+		t.beatAt, t.rush, t.g.stirred = t.n.now, true, true
+		t.g.raft.Tick()
 	}
 }
 
-func (l *leader) scheduleChores() {
-	l.choresAt = min(l.choresAt, l.n.now+choresEvery+2*l.n.lag.ofHost(l.n.now))
+func (t *tracker) scheduleChores() {
+	t.choresAt = min(t.choresAt, t.n.now+choresEvery+2*t.n.lag.ofHost(t.n.now))
 }
 
-func (l *leader) stepBackups() {
-	g := l.g
-	l.admit()
-	chores := l.n.fire(&l.choresAt)
-	if g.drain(); g.lead != l {
-		return
+// step sends what can be held back no longer, and reports whether the chores are due. idle describes the kernel.
+func (t *tracker) step(idle bool) (chores bool) {
+	g := t.g
+	t.admit()
+	chores = t.n.fire(&t.choresAt)
+	if !t.stillLeads() {
+		return false
 	}
-	urgent := l.n.fire(&l.hurryAt) || l.rush || g.commit < l.changing || len(g.members.outgoing) > 0
+	urgent := t.n.fire(&t.hurryAt) || t.rush || g.commit < t.changing || len(g.members.outgoing) > 0
 	if urgent || chores {
-		l.rush = false
-		for _, b := range l.backups {
+		t.rush = false
+		for _, b := range t.backups {
 			// A busy kernel's next window will carry the notice of a commit.
-			if urgent || !b.eager || l.progress.idle {
-				l.release(b)
+			if urgent || !b.eager || idle {
+				t.release(b)
 			}
 		}
 	}
-	if chores {
-		l.chores()
-	}
+	return chores
+}
+
+// stillLeads lets Raft catch up with what it has been told, which may end the term.
+func (t *tracker) stillLeads() bool {
+	t.g.drain()
+	return t.g.lead != nil && t.g.term == t.term
 }
 
 // chores retries whatever may have been lost, and tells the backups when all is quiet. They stop
 // when there is nothing left to do, so an idle group sends nothing.
-func (l *leader) chores() {
-	log, note := l.g.store.log, l.note(0)
-	retry, behind := l.n.now >= l.retryAt || l.g.commit < l.last.index, false
-	for _, b := range l.backups {
+//
+// inFlight says that a window has yet to commit, and halted that there will be no more.
+func (t *tracker) chores(note *note, inFlight, halted bool) {
+	log := t.g.store.log
+	retry, behind := t.n.now >= t.retryAt || inFlight, false
+	for _, b := range t.backups {
 		// A late word of a closed socket, or a late refusal, leaves a backup unsteady with nothing more to be sent.
 		// The kernel's own seat is asked again, or an idle kernel would never be handed back.
-		stuck := b.match < l.released && b.match == b.lastMatch || b.seat == 0 && !b.steady && b.match == note.index
-		lacking := b.checkpoint < log.base.index && l.n.now-b.pulledAt > choresEvery
+		stuck := b.match < t.released && b.match == b.lastMatch || b.seat == 0 && !b.steady && b.match == note.index
+		lacking := b.checkpoint < log.base.index && t.n.now-b.pulledAt > choresEvery
 		if retry && (stuck || lacking) {
-			l.heartbeat()
-			l.offer(b)
+			t.heartbeat()
+			t.offer(b)
 		}
 		behind = behind || stuck || lacking
 		b.lastMatch = b.match
 		if note.quiet > 0 && b.noted != note.index {
 			b.noted = note.index
-			l.g.send(b.seat, frameNote, note)
+			t.g.send(b.seat, frameNote, note)
 		}
 		moving := b.match < note.index && !stuck || b.checkpoint < log.base.index && !lacking
-		if moving || b.noted != note.index && l.halted == "" {
-			l.scheduleChores()
+		if moving || b.noted != note.index && !halted {
+			t.scheduleChores()
 		}
 	}
-	if l.released = note.index; !behind {
-		l.retries, l.retryAt = 0, 0
+	t.released = note.index
+	if !behind {
+		t.retries, t.retryAt = 0, 0
 		return
 	}
 	if retry {
-		l.retryAt = l.n.now + l.n.stretch(backoff(choresEvery/2, 2*second, l.retries))
-		l.retries++
+		t.retryAt = t.n.now + t.n.stretch(backoff(choresEvery/2, 2*second, t.retries))
+		t.retries++
 	}
-	l.choresAt = min(l.choresAt, l.retryAt)
-}
-
-// note says how long the backups may go without news. A kernel is quiet if nothing would be
-// overlooked were it to hang: no thread can run, and every message has been acknowledged.
-func (l *leader) note(echo int64) *note {
-	m := &note{term: l.term, index: l.g.store.log.last().index, echo: echo}
-	if p := &l.progress; l.caughtUp() && p.idle && l.queued == 0 && len(l.inbox)+len(l.quarantine) == 0 && l.halted == "" {
-		m.quiet = max(0, p.timer-l.n.now)
-	}
-	return m
+	t.choresAt = min(t.choresAt, t.retryAt)
 }

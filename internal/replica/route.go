@@ -1,0 +1,44 @@
+package replica
+
+import "rookery/internal/machine"
+
+// A batch is addressed to a kernel, and reaches an instance that may or may not lead it.
+
+func (n *Node) onBatch(from, kernel int, b *batch) {
+	g := n.group(kernel)
+	if g != nil {
+		g.drain()
+	}
+	switch {
+	case b.token == 0 && (b.peer >= machine.Peer(n.cfg.Layout.Kernels) || int(b.peer) == kernel):
+	case b.token != 0 && n.obituary(g) != "":
+		n.send(from, frameToClient, kernel, &batch{token: b.token, failure: n.obituary(g)})
+	case g != nil && g.lead != nil:
+		n.majority.relayed(b.stamp)
+		g.lead.onBatch(from, b)
+	case b.flags&flagPoke != 0:
+		if g != nil {
+			g.suspect()
+		}
+	case b.token == 0 && len(b.messages) > 0:
+		n.send(from, frameNotHere, kernel, &elsewhere{int(b.peer)})
+	}
+}
+
+func (l *leader) onBatch(from int, b *batch) {
+	switch {
+	case l.engine == nil || l.halted != "": // the sender will try again
+	case b.token != 0:
+		l.sessions.onBatch(from, b)
+	default:
+		l.post.absorb(l.post.link(b.peer), from, b)
+	}
+}
+
+func (n *Node) onNotHere(from, kernel int, e *elsewhere) {
+	if g := n.group(e.sender); g != nil && g.lead != nil {
+		if c := g.lead.post.byPeer[machine.Peer(kernel)]; c != nil {
+			g.lead.post.misrouted(c, from)
+		}
+	}
+}

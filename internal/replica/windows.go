@@ -1,0 +1,111 @@
+package replica
+
+import "slices"
+
+const (
+	// windowTime is about how long a window would take in full, on a core of its own. An heir must run
+	// that much blind. A busy kernel gets its next window, and with it a new reading of the clock, half
+	// way through, or after renewEvery if it is kept waiting for a core.
+	windowTime = 100 * millisecond
+	renewEvery = 150 * millisecond
+	minWindow  = 200_000
+)
+
+// windows decides when a leader's next window is due, and how long it and the one before are.
+//
+// One window is in flight at a time, and the next is proposed only when the engine has begun the
+// last. That batches whatever arrives meanwhile, and means that a cut is always of a window whose
+// progress is known.
+type windows struct {
+	n *Node
+
+	last        position // of the last window in the log
+	length      uint64   // of that window, if it is this term's
+	inherited   bool     // it is not this term's
+	unproven    bool     // this term's only window is its first
+	proposedAt  int64
+	committedAt int64
+
+	pace pace
+	deaf bool // no message could be proposed now
+}
+
+func newWindows(n *Node, log *log, standIn bool) windows {
+	ws := windows{n: n, last: log.base.position}
+	for _, e := range slices.Backward(log.since(log.base.index)) {
+		if isWindow(e) {
+			ws.last = position{e.GetTerm(), e.GetIndex()}
+			break
+		}
+	}
+	// A kernel that has never run needs no first window, unless there is a take-over to record.
+	ws.inherited = ws.last.index != 0 || standIn
+	return ws
+}
+
+// begun reports whether the engine has begun the last window of the log.
+func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.last.index }
+
+// nextAt is the earliest time for the next window.
+func (ws *windows) nextAt() int64 { return ws.proposedAt + ws.pace.gap() }
+
+// nextLength is zero for a kernel whose threads are held up.
+func (ws *windows) nextLength(p *progress, held bool) uint64 {
+	if held || ws.inherited {
+		return 0
+	}
+	return max(minWindow, p.ticksIn(windowTime))
+}
+
+// due reports whether the kernel needs a window even if it has no input.
+func (ws *windows) due(p *progress, held bool) bool {
+	if ws.n.reached(p.timer) {
+		return true
+	}
+	if p.idle || ws.nextLength(p, held) == 0 && ws.length == 0 {
+		return false
+	}
+	return p.ran >= ws.length/2 || ws.n.reached(ws.proposedAt+renewEvery)
+}
+
+// plan completes a window that has its time and its inputs. It returns how long the engine should have work for meanwhile.
+func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
+	w.previous, w.Cut, w.heir, w.Length = ws.last, inFull, ws.inherited, ws.nextLength(p, held)
+	if w.heir {
+		return ws.pace.roundTrip
+	}
+	w.ticks, w.hash = p.ticks, p.hash
+	timer := w.Now >= p.timer
+	ws.pace.count(w, w.Now-ws.proposedAt, timer)
+	// With nobody waiting, leave room for a slow commit.
+	if len(w.inputs) == 0 && !timer {
+		return 2*ws.pace.roundTrip + millisecond
+	}
+	return ws.pace.roundTrip
+}
+
+// proposed notes that w is now the last window.
+func (ws *windows) proposed(w *Window) {
+	ws.last, ws.length, ws.proposedAt = position{w.Term, w.Index}, w.Length, ws.n.now
+	ws.inherited, ws.unproven = false, w.heir
+}
+
+// committed notes that the last window is.
+func (ws *windows) committed() {
+	n := ws.n
+	took := n.now - ws.proposedAt
+	ws.committedAt = n.now
+	ws.pace.timeCommit(took)
+	if took < second { // any longer, and it was a fault
+		n.lag.observe(n.now, took)
+	}
+}
+
+// listen decides whether mail is worth waking for.
+func (ws *windows) listen(inFlight bool) {
+	at := ws.nextAt()
+	if inFlight {
+		at = ws.proposedAt + maxDeaf
+	}
+	ws.deaf = !ws.n.reached(at)
+}
