@@ -45,9 +45,8 @@ type Call struct {
 	Overfill bool
 	// Caller is who reads or writes. It is zero for the kernel itself.
 	Caller Caller
-	// These tell Map that the mapping is MAP_SHARED; that it is so and mprotect could make it writable;
-	// and that it is so and writable from the start.
-	Shared, MayStore, Stores bool
+	// These tell Map that the mapping is MAP_SHARED, and that it is so and is writable or could be made so.
+	Shared, MayStore bool
 
 	// Ask and State are the File's to use. State holds a registered type.
 	Ask   node.Ask

@@ -113,7 +113,7 @@ func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 	case !rights.Has(MayMap):
 		return nil, abi.EACCES
 	}
-	m.call.MayStore, m.call.Stores = m.call.Shared && d.Cap.Rights.Has(MayWrite), m.write
+	m.call.MayStore = m.call.Shared && d.Cap.Rights.Has(MayWrite)
 	source, err := file.Map(t, &m.call)
 	switch {
 	case err != nil:

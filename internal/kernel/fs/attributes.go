@@ -31,7 +31,11 @@ const (
 	wantName want = iota
 	wantAttributes
 	wantContent
+	wantTimes // the attributes, with times that are up to date
 )
+
+// metBy reports whether a call can go by attributes that it has found without asking.
+func (w want) metBy(a *Attributes) bool { return w != wantTimes || !a.Storing }
 
 // peekAttributes returns a file's attributes if that takes no message.
 func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
@@ -65,15 +69,15 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 	return Attributes{}, false
 }
 
-// attributesOf returns a file's attributes, or ESTALE. It leaves ask ready for the next request.
+// attributesOf returns a file's attributes, of which the times may be old, or ESTALE. It leaves ask ready for the next request.
 func (s *state) attributesOf(t *node.Task, ask *node.Ask, f Node) (Attributes, error) {
 	return s.acquire(t, ask, f, wantAttributes)
 }
 
-// acquire is attributesOf, for a call that may want the content too.
+// acquire is attributesOf, for a call that may want more.
 func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes, error) {
 	if !ask.Begun() {
-		if a, ok := s.peekAttributes(t.Node, f); ok {
+		if a, ok := s.peekAttributes(t.Node, f); ok && w.metBy(&a) {
 			return a, nil
 		}
 	}
@@ -99,7 +103,7 @@ func (s *state) askGrant(t *node.Task, ask *node.Ask, r *fetchAttributes) (*gran
 
 // statOf is attributesOf for a file that is open, or is the working directory.
 func (s *state) statOf(t *node.Task, ask *node.Ask, f Node) (abi.Stat, error) {
-	a, err := s.attributesOf(t, ask, f)
+	a, err := s.acquire(t, ask, f, wantTimes)
 	if err == abi.ESTALE && f.Type != abi.S_IFREG {
 		a, err = Attributes{Mode: f.Type | 0o755}, nil // only regular files are kept alive
 	}
@@ -115,6 +119,7 @@ type fetchAttributes struct {
 
 	polls     node.Round
 	collected bool
+	stores    node.Ask
 }
 
 func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
@@ -131,6 +136,11 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	}
 	if err := in.line.Lock(t); err != nil {
 		return nil, err
+	}
+	if r.Want == wantTimes {
+		if err := in.collectStores(t, &r.stores); err != nil {
+			return nil, err
+		}
 	}
 	var data []byte
 	if r.Want != wantContent || !in.isSmall() || t.From == n.ID {

@@ -155,7 +155,7 @@ func (c *claim) set(t *node.Task, e Entry) {
 }
 
 func (c *claim) noteChange(t *node.Task) {
-	c.shard.changed = stamp(t.Node)
+	c.shard.changed = t.Node.ChangeTime()
 	c.shard.heat.note(c.shard.changed, t.From)
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, AddSeals{}, addLinks{}, dropAllLinks{}, (*write)(nil), share{})
+	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, AddSeals{}, addLinks{}, dropAllLinks{}, (*write)(nil))
 }
 
 const (
@@ -24,7 +24,7 @@ type Edit interface {
 }
 
 // changed notes a change to the attributes, and written one to the content.
-func (in *inode) changed(n *node.Node) { in.Ctime, in.modified = stamp(n), true }
+func (in *inode) changed(n *node.Node) { in.Ctime, in.modified = n.ChangeTime(), true }
 
 func (in *inode) written(n *node.Node) {
 	in.changed(n)
@@ -151,21 +151,6 @@ func (e *write) apply(t *node.Task, in *inode) (any, error) {
 	return e.Offset, nil
 }
 
-// share readies a file for a mapping that must see later changes, and answers with its attributes.
-// Stores cannot be noticed one by one, so a file counts as written when it is mapped for writing, and
-// is copied back if it ever could have been.
-type share struct{ MayStore, Stores bool }
-
-func (e share) apply(t *node.Task, in *inode) (any, error) {
-	in.pages(t.Node)
-	if e.MayStore && in.Seals&writeSeals == 0 {
-		if in.Mapped, in.modified = true, true; e.Stores {
-			in.written(t.Node)
-		}
-	}
-	return in.Attributes, nil
-}
-
 // addLinks counts a name that is about to be made, or one that has been removed.
 type addLinks struct {
 	Count int32
@@ -182,7 +167,7 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	}
 	in.Links += uint32(e.Count)
 	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
-	in.Ctime = stamp(t.Node)
+	in.Ctime = t.Node.ChangeTime()
 	return nil, nil
 }
 

@@ -21,7 +21,9 @@ type Attributes struct {
 	Seals   uint8
 	// Mapped says that the bytes may change while the attributes do not, by stores to a shared mapping.
 	Mapped bool
-	Device uint64
+	// Storing says that such stores may have moved the times since they were last collected (stores.go).
+	Storing bool
+	Device  uint64
 	// Endpoint is what was bound to a socket's node.
 	Endpoint node.Name
 	// Number is the st_ino of a file that has moved, and so has a new name. Otherwise it is zero.
@@ -95,7 +97,7 @@ func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
 }
 
 func newInode(n *node.Node, mode uint32) *inode {
-	now := stamp(n)
+	now := n.ChangeTime()
 	in := &inode{Attributes: Attributes{Mode: mode, Links: 1, Atime: now, Mtime: now, Ctime: now, Seals: abi.F_SEAL_SEAL}}
 	if mode&abi.S_IFMT == abi.S_IFDIR {
 		in.Links, in.Size, in.directory = 2, abi.BlockSize, new(directoryState)

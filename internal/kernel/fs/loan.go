@@ -201,7 +201,7 @@ func (s *state) loanOf(n *node.Node, dir Ref, name string) *borrowed {
 
 // change gives the file the other name of the loan, or none.
 func (b *borrowed) change(n *node.Node, name string) {
-	b.Name, b.Changed = name, stamp(n)
+	b.Name, b.Changed = name, n.ChangeTime()
 	b.Changes++
 }
 

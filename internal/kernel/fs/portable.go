@@ -39,6 +39,9 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
 		return nil
 	}
+	if in.Storing {
+		in.noteStores(in.object.TakeStoreTime())
+	}
 	attributes := in.Attributes
 	attributes.Number = attributes.stat(r).Ino
 	packed := &luggage{file: *f, attributes: &attributes}

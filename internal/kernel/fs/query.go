@@ -21,7 +21,7 @@ func (p *Path) Stat(t *node.Task) (abi.Stat, error) {
 	if !p.byName() {
 		return s.statOf(t, &p.ask, p.found)
 	}
-	a, err := s.attributesOf(t, &p.ask, p.found)
+	a, err := s.acquire(t, &p.ask, p.found, wantTimes)
 	if p.stale(err) {
 		return p.Stat(t)
 	}

@@ -106,8 +106,12 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		}
 	}
 	c.State = true
-	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{c.MayStore, c.Stores})
-	return f.source(&a), err
+	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{c.MayStore})
+	source := f.source(&a)
+	if c.MayStore {
+		source.Unprotect = unprotect{f.opened.Ref}
+	}
+	return source, err
 }
 
 func (f *regular) source(a *Attributes) vm.Source {

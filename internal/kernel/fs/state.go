@@ -81,12 +81,3 @@ func Leftovers(n *node.Node) int {
 
 // capacity is how many inodes a kernel will be home to, and how many names.
 func capacity(n *node.Node) int { return int(n.Self().Memory / 2048) }
-
-// stamp is the time of a change. It is later than the stamp of everything that this kernel has heard
-// of, so that make never sees an output as old as its input.
-func stamp(n *node.Node) int64 {
-	for start := n.Now(); n.Now() == start; {
-		n.Ticks += 16
-	}
-	return n.Now()
-}

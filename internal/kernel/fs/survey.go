@@ -61,7 +61,7 @@ type surveyFile struct {
 func (r *surveyFile) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	if r.changes == nil {
-		a, err := s.attributesOf(t, &r.ask, r.File)
+		a, err := s.acquire(t, &r.ask, r.File, wantTimes)
 		if err == abi.ESTALE {
 			return nil, nil // a process that outlives the job has removed it
 		} else if err != nil {

@@ -68,7 +68,7 @@ type update struct {
 	Edit    Edit
 	Dropped bool // as in a place
 
-	expose node.Ask
+	expose, stores node.Ask
 }
 
 func (r *update) Serve(t *node.Task) (any, error) {
@@ -109,6 +109,11 @@ func (r *update) Serve(t *node.Task) (any, error) {
 func (r *update) recall(t *node.Task, in *inode) error {
 	if err := in.line.Lock(t); err != nil {
 		return err
+	}
+	if _, setsTimes := r.Edit.(SetTimes); setsTimes {
+		if err := in.collectStores(t, &r.stores); err != nil {
+			return err
+		}
 	}
 	recall := recallAttributes{r.File.Inode}
 	if e, ok := r.Edit.(Resize); ok && !e.GrowOnly && e.Size < in.Size && in.object != nil && in.Seals&abi.F_SEAL_SHRINK == 0 {

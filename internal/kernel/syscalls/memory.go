@@ -167,7 +167,7 @@ func sysMsync(c *Call) (uint64, error) {
 	if flags&^(abi.MS_ASYNC|abi.MS_INVALIDATE|abi.MS_SYNC) != 0 || flags&abi.MS_ASYNC != 0 && flags&abi.MS_SYNC != 0 {
 		return 0, abi.EINVAL
 	}
-	return changeRange(c, vm.Probe, 0, abi.ENOMEM)
+	return changeRange(c, vm.Sync, 0, abi.ENOMEM)
 }
 
 // mostMincore bounds the answer, at 64 GiB of pages.

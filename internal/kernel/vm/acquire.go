@@ -207,6 +207,7 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	o.demote(r.Page.Index, p, keep)
 	p.line.Add(t.From)
 	o.countGrant(t.From)
+	grant.Protected = r.Write && o.admitStorer(t.From)
 	if r.Write && !owns {
 		grant.Tenure = o.newTenure(p.line, t.From)
 	} else if !owns {
@@ -222,7 +223,7 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 	}
 	o.flush(span{index, index + 1})
 	if p.mode == owned { // losing the read copy that is left of it says nothing new
-		p.migratory, p.guessed = p.frame != nil && !p.guessed, false
+		p.migratory, p.guessed, p.dirty = p.frame != nil && !p.guessed, false, false
 	}
 	if p.frame != nil {
 		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
@@ -243,6 +244,8 @@ type pageGrant struct {
 	// Crowded says that several others wait for the page.
 	Crowded bool
 	Central bool
+	// Protected says that a store to the file must ask first.
+	Protected bool
 }
 
 func (g pageGrant) Install(n *node.Node) {
@@ -271,6 +274,9 @@ func (g pageGrant) Install(n *node.Node) {
 	}
 	p.mode, p.tenure = max(p.mode, g.Mode), max(p.tenure, g.Tenure)
 	p.central = g.Central
+	if g.Mode == owned {
+		o.protected = g.Protected
+	}
 	if o.arrivals.Waiting() {
 		n.Spawn(wakeLater{&o.arrivals})
 	}

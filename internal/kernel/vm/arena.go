@@ -148,6 +148,7 @@ func (a *arena) remove(start, end uint64) {
 func (a *arena) insert(m *Mapping) {
 	a.mappings = slices.Insert(a.mappings, a.search(m.Start), m)
 	a.pages.space.mapsShared = a.pages.space.mapsShared || m.Shared
+	a.pages.memory.cleanFor(m)
 	a.join(m.End)
 	a.join(m.Start)
 }

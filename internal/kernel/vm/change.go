@@ -14,6 +14,7 @@ const (
 	Protect        // ENOMEM if there is a hole
 	Discard        // make private pages empty again; ENOMEM if there is a hole
 	Probe          // change nothing; ENOMEM if there is a hole
+	Sync           // make the next store to each page of a file move its times; ENOMEM if there is a hole
 	Replace        // map, over whatever is there
 	Fill           // map; EEXIST if anything is there
 	Place          // map wherever there is room, at Start if that is free

@@ -38,6 +38,9 @@ type passedPage struct {
 	Page   pageKey
 	Tenure uint64
 	Data   uncopied
+	// For a file: the owner's time of its last store, and whether the next owner's must ask first.
+	StoredAt  int64
+	Protected bool
 }
 
 // Consign gives up the pages of a leaving thread's working set that it has written and this kernel owns. It
@@ -72,7 +75,7 @@ func (x *Accessor) Consign(to node.ID) WorkingSet {
 func (m *Memory) wrap(key pageKey) passedPage {
 	o := m.object(key.Object)
 	p := o.pages.get(key.Index)
-	passed := passedPage{Page: key, Tenure: p.tenure}
+	passed := passedPage{Page: key, Tenure: p.tenure, StoredAt: o.storedAt}
 	if p.frame != nil || key.Index < o.basePages {
 		passed.Data.bytes = significant(o.bytes(key.Index))
 	}
@@ -102,10 +105,11 @@ func (s *shipment) Deliver(n *node.Node, from node.ID) {
 		}
 		if line := o.pages.get(index).line; s.To != n.ID && line.tenure == given.Tenure && !line.Busy() && !o.fenced(index) {
 			o.strike(line, from)
+			o.storedAt = max(o.storedAt, given.StoredAt)
 			d.add(o, given, s.To)
 			continue
 		}
-		surrender{returnedPage{given.Page, given.Data.bytes}, given.Tenure}.Deliver(n, from)
+		surrender{returnedPage{given.Page, given.Data.bytes, given.StoredAt}, given.Tenure}.Deliver(n, from)
 		if s.To == n.ID {
 			o.doubt(index)
 		}
@@ -137,6 +141,7 @@ type delivery struct {
 // add lists the destination as the owner of a page that has no holder, and as a holder of its mapping.
 func (d *delivery) add(o *Object, given passedPage, to node.ID) {
 	given.Tenure = o.newTenure(o.pages.get(given.Page.Index).line, to)
+	given.Protected = o.admitStorer(to)
 	o.countGrant(to)
 	d.Pages = append(d.Pages, given)
 	if o.space == nil || o.line.Busy() {
@@ -155,7 +160,7 @@ func (d *delivery) Deliver(n *node.Node, _ node.ID) {
 		g.Install(n)
 	}
 	for _, p := range d.Pages {
-		pageGrant{Page: p.Page, Mode: owned, Tenure: p.Tenure, Data: p.Data.bytes, Follows: true}.Install(n)
+		pageGrant{Page: p.Page, Mode: owned, Tenure: p.Tenure, Data: p.Data.bytes, Follows: true, Protected: p.Protected}.Install(n)
 	}
 	Of(n).meet(d.Name)
 }

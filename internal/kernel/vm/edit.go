@@ -15,6 +15,8 @@ type edit struct {
 	Action  Action
 	Release release
 	travelling
+
+	cleaning node.Round
 }
 
 // Serve takes its turn, checks, recalls, and only then applies. The turn keeps new grants out meanwhile.
@@ -53,7 +55,7 @@ func (e *edit) check(a *arena) error {
 		if len(a.within(start, end)) > 0 {
 			return abi.EEXIST
 		}
-	case Protect, Discard, Probe:
+	case Protect, Discard, Probe, Sync:
 		if !a.covers(start, end) {
 			return abi.ENOMEM
 		}
@@ -84,6 +86,8 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 	switch e.Action {
 	case Probe:
 		return nil
+	case Sync:
+		return a.sync(t, &e.cleaning, e.Mapping.Start, e.Mapping.End)
 	case Discard:
 		recall.Mappings = false
 	case Protect:
@@ -110,7 +114,7 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 
 func (e *edit) apply(a *arena, m *Mapping) {
 	switch e.Action {
-	case Probe:
+	case Probe, Sync:
 	case Protect:
 		for _, changed := range a.isolate(m.Start, m.End) {
 			changed.setProt(m.Prot)

@@ -73,7 +73,7 @@ func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (ris
 	}
 	p := o.pages.get(key.Index)
 	p.unproven = p.unproven && access != riscv.Execute // the core wants all of a program, even what never runs
-	if !o.ready(p, access == riscv.Write) {
+	if !o.ready(p, access == riscv.Write) || access == riscv.Write && !p.dirty && m.movesTimes() {
 		return riscv.Page{}, false
 	}
 	s.memory.view(s, key.Object)
@@ -207,11 +207,19 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 		return found.Bytes, nil, nil
 	}
 	o := x.Space.memory.files.Get(key.Object)
-	if _, err := x.need(o, key, write, span{m.Offset >> pageShift, m.sourcePage(m.End).Index}); err != nil {
+	if write {
+		if err := x.unprotect(o, key, m.Source); err != nil {
+			return nil, nil, err
+		}
+	}
+	if _, err := x.need(o, key, write, m.sourcePages()); err != nil {
 		return nil, nil, err
 	}
 	if !write {
 		return o.bytes(key.Index), nil, nil
+	}
+	if m.movesTimes() {
+		o.noteStore(key.Index)
 	}
 	f := o.own(key.Index, o.beneath(key.Index))
 	return f.Bytes, f, nil

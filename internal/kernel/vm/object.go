@@ -38,6 +38,9 @@ type Object struct {
 	// passing are the requests to hand pages over that wait here, and arrivals all that wait for a tenure.
 	passing  []*handOver
 	arrivals node.Queue
+	// protected says that a store to a file must ask first, and storedAt is when one last made a page dirty (dirty.go).
+	protected bool
+	storedAt  int64
 
 	// The rest is kept at the home.
 
@@ -51,6 +54,8 @@ type Object struct {
 	former node.Set
 	// copiers are the kernels that have a grant of cuts.
 	copiers node.Set
+	// storers are the other kernels on which a file may not be protected.
+	storers node.Set
 	// A file's size, and the immutable content that shows through its empty pages below basePages.
 	size      int64
 	base      image.Hash

@@ -38,7 +38,7 @@ func (r recallPage) Serve(t *node.Task) (any, error) {
 	}
 	var answer any
 	if p.mode == owned {
-		answer = returnedPage{r.Page, p.frame.data()}
+		answer = returnedPage{r.Page, p.frame.data(), o.storedAt}
 	}
 	keep := absent
 	if r.Keep {
@@ -51,14 +51,16 @@ func (r recallPage) Serve(t *node.Task) (any, error) {
 // returnedPage brings an owner's copy home. The home keeps it at once, so it is not lost if the request
 // that caused the recall has been abandoned.
 type returnedPage struct {
-	Page pageKey
-	Data []byte
+	Page     pageKey
+	Data     []byte
+	StoredAt int64 // the owner's, for a file
 }
 
 func (r returnedPage) Install(n *node.Node) {
 	m := Of(n)
 	if o := m.object(r.Page.Object); o != nil && r.Data != nil {
 		o.setFrame(o.pages.at(r.Page.Index), o.frameOf(r.Page.Index, r.Data))
+		o.storedAt = max(o.storedAt, r.StoredAt)
 	}
 }
 

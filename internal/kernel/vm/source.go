@@ -15,6 +15,9 @@ type Source struct {
 	// Right is the capability that the mapping was made through, and that keeps Object alive.
 	// It is nil if there is nothing to keep alive and nothing that could be revoked.
 	Right Right
+	// Unprotect is set if stores move the times of a file. It is a comparable request for Object's home, which
+	// answers with Object.GrantStores.
+	Unprotect node.Request
 	// Denied is what mprotect may never give a shared mapping.
 	Denied riscv.Access
 	// Path is for /proc/PID/maps.

@@ -147,7 +147,7 @@ func (s *story) describe(body any) string {
 		if b.Held {
 			return fmt.Sprintf("%s your copy of %s", verbs[b.Mode], s.names[b.Page])
 		}
-		return verbs[b.Mode] + " " + s.content(returnedPage{b.Page, b.Data})
+		return verbs[b.Mode] + " " + s.content(returnedPage{Page: b.Page, Data: b.Data})
 	case *handOver:
 		if b.Surrendered {
 			return "you have " + s.names[b.Page] + ", so hand it over"
@@ -197,7 +197,7 @@ func (s *story) content(p returnedPage) string {
 func (s *story) contents(pages []passedPage) string {
 	var all []string
 	for _, p := range pages {
-		all = append(all, s.content(returnedPage{p.Page, p.Data.bytes}))
+		all = append(all, s.content(returnedPage{Page: p.Page, Data: p.Data.bytes}))
 	}
 	return cmp.Or(strings.Join(all, ", "), "nothing")
 }

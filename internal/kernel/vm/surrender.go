@@ -40,7 +40,7 @@ func (o *Object) strike(line *pageLine, owner node.ID) {
 
 // surrender sends home a page that this kernel owns.
 func (o *Object) surrender(index uint64, p *page) {
-	returned := returnedPage{Page: pageKey{o.id, index}}
+	returned := returnedPage{Page: pageKey{o.id, index}, StoredAt: o.storedAt}
 	if p.frame != nil {
 		returned.Data = significant(p.frame.Bytes)
 	}

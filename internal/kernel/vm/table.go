@@ -37,6 +37,8 @@ type page struct {
 	unproven bool
 	// kept marks a page whose read copy must not be released: a request to own it may be on its way.
 	kept bool
+	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
+	dirty bool
 	// central marks a page that its home would rather keep, and run errands on (errand.go).
 	central bool
 	// lost marks a page that this kernel has had to give up at some time.

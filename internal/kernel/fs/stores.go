@@ -1,0 +1,64 @@
+package fs
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// How the stores through a file's shared mappings reach its times. vm/dirty.go has the other half.
+//
+// Invariant: unless a file's attributes say Storing, its pages are write-protected on every kernel. So the times in
+// such a grant are right, and those in any other are never shown.
+
+func init() { codec.Register(share{}, unprotect{}, grantStores{}) }
+
+// share readies a file for a mapping that must see later changes, and answers with its attributes.
+// The file is copied back if it could ever have been stored to.
+type share struct{ MayStore bool }
+
+func (e share) apply(t *node.Task, in *inode) (any, error) {
+	pages := in.pages(t.Node)
+	if e.MayStore && in.Seals&writeSeals == 0 {
+		in.Mapped, in.Storing, in.modified = true, true, true
+		pages.Unprotect()
+	}
+	return in.Attributes, nil
+}
+
+// unprotect is what a store asks of the home of a file that is write-protected.
+type unprotect struct{ File Ref }
+
+func (r unprotect) Serve(t *node.Task) (any, error) {
+	return t.Become(&update{File: r.File, Edit: grantStores{}})
+}
+
+type grantStores struct{}
+
+func (grantStores) apply(t *node.Task, in *inode) (any, error) {
+	in.Storing = true
+	return in.object.GrantStores(t.From), nil
+}
+
+// collectStores brings the times up to date. It is for the task whose turn it is.
+func (in *inode) collectStores(t *node.Task, ask *node.Ask) error {
+	if !in.Storing {
+		return nil
+	}
+	at, err := in.object.Protect(t, ask)
+	if err == nil {
+		in.noteStores(at)
+	}
+	return err
+}
+
+// noteStores takes in the time of the last store, or 0 if there was none. No time has been set since that
+// store, but a write may have followed it.
+func (a *Attributes) noteStores(at int64) {
+	if a.Storing = false; at == 0 {
+		return
+	}
+	if setAhead := a.Mtime > a.Ctime; setAhead || a.Mtime < at {
+		a.Mtime = at
+	}
+	a.Ctime = max(a.Ctime, at)
+}
