@@ -12,16 +12,17 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/sim"
 )
 
-var subjects = flag.String("subjects", "pipe,socket,terminal", "the files of guest/tests to simulate")
+var subjects = flag.String("subjects", "pipe,socket,terminal,sysv", "the files of guest/tests to simulate")
 
 var caseName = regexp.MustCompile(`(?m)^(?:CHIP_)?CASE\((\w+)\)`)
 
-// TestCommunication runs the guest tests of pipes, sockets and terminals with messages delayed at random,
-// threads on the move, and in every third run instances failing. So each kind of blocked call is saved,
+// TestCommunication runs the guest tests of pipes, sockets, terminals and System V IPC with messages delayed
+// at random, threads on the move, and in every third run instances failing. So each kind of blocked call is saved,
 // loaded and replayed, and nothing may be left when its files are closed.
 func TestCommunication(t *testing.T) {
 	for subject := range strings.SplitSeq(*subjects, ",") {
@@ -44,9 +45,9 @@ func communicate(guest *program, name string, seed uint64, round int) error {
 		return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
 	}
 	for _, n := range nodesOf(chip, kernels) {
-		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n)}
+		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n), sysv.Leftovers(n)}
 		if left != [len(left)]int{} {
-			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets and terminals", n.ID, left)
+			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets, terminals and System V objects", n.ID, left)
 		}
 	}
 	return nil

@@ -39,7 +39,7 @@ var debianLinks = []struct{ link, target string }{
 	{"usr/bin/lzma", "xz"}, {"usr/bin/unlzma", "xz"}, {"usr/bin/lzcat", "xz"},
 	{"usr/bin/yacc", "bison.yacc"},
 	{"usr/bin/lua", "lua5.4"}, {"usr/bin/luac", "luac5.4"},
-	{"usr/bin/fakeroot", "fakeroot-tcp"}, // Debian prefers the one that needs System V IPC
+	{"usr/bin/fakeroot", "fakeroot-sysv"}, {"usr/bin/faked", "faked-sysv"},
 	{"usr/bin/automake", "automake-1.17"}, {"usr/bin/aclocal", "aclocal-1.17"},
 	{"etc/localtime", "../usr/share/zoneinfo/Etc/UTC"},
 	{"etc/profile", "../usr/share/base-files/profile"},

@@ -3,6 +3,7 @@ package proc
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -136,6 +137,7 @@ func (c *Clone) space(t *Thread) (_ *vm.Space, missed []abi.SigInfo, err error) 
 		parent.forks++
 	}
 	space, err := c.fork.Step(t.Task, parent.Space)
+	sysv.Attribute(t.Task.Node, parent.PID)
 	if err == node.ErrWait {
 		return nil, nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
@@ -125,6 +126,7 @@ func (e *Exec) commit(t *Thread) {
 	p, k := t.Process, t.Process.table
 	t.Mem.Unpin()
 	p.Space.Release()
+	sysv.Attribute(k.node, p.PID)
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
 	p.Settled, p.Gatherings = 0, 0
 	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 }))

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/event"
+	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -77,7 +78,7 @@ func (e *threadExit) step(t *Thread) error {
 	t.Record(event.Event{Kind: event.End})
 	t.remove()
 	p.table.forgetAll(traveller{t.TID, true}, t.visited, t.TID != p.PID)
-	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, Ticks: t.Ticks})
+	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, Ticks: t.Ticks, UndoAt: t.UndoAt})
 	return nil
 }
 
@@ -98,10 +99,12 @@ type threadEnded struct {
 	PID, TID PID
 	Status   abi.WaitStatus
 	Ticks    uint64
+	UndoAt   node.Set
 
 	counted  bool
 	members  node.Round
 	hangUp   node.Ask
+	undoing  node.Round
 	released bool
 	leaving  node.Ask
 	heirs    []PID // the children that it listed in its group
@@ -112,6 +115,7 @@ func (r *threadEnded) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	if !r.counted {
 		r.counted, p.tids, p.ownTicks = true, remove(p.tids, r.TID), p.ownTicks+r.Ticks
+		p.undoAt.AddAll(r.UndoAt)
 		if r.TID == r.PID && !p.mood.Dying {
 			p.status = r.Status
 		}
@@ -134,12 +138,16 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 			return err
 		}
 	}
+	if err := r.undoing.AskAll(t, p.undoAt, sysv.Undo{PID: p.PID}); err != nil {
+		return err
+	}
 	if !r.released {
 		if err := p.Files.CloseAll(t); err != nil {
 			return err
 		}
 		r.released = true
 		p.Space.Release()
+		sysv.Attribute(k.node, p.PID)
 		p.setTimers(nil)
 		p.releaseVfork()
 	}

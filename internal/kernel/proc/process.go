@@ -74,6 +74,8 @@ type estate struct {
 	// toldTicks is the most that its clock has shown, which must not go back when a thread leaves the home.
 	toldTicks uint64
 	visited   node.Set
+	// undoAt gathers the UndoAt of its threads that have ended.
+	undoAt node.Set
 }
 
 // mood is what every thread must heed. The home tells the members whenever it changes.

@@ -33,6 +33,8 @@ type Context struct {
 	Observer machine.Peer
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
 	Calling bool
+	// UndoAt are the homes of the semaphores on which it has used SEM_UNDO.
+	UndoAt node.Set
 
 	signals signalQueue
 	claimed abi.SigSet // what others have left to it as the first thread, since it last passed signals on

@@ -16,7 +16,7 @@ import (
 )
 
 func init() {
-	fs.Provide(fs.Proc, processes{newFixed(chipFiles)})
+	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, sysvFiles))})
 	fs.Provide(fs.Sys, newFixed(sysFiles))
 }
 

@@ -50,6 +50,16 @@ func (o *Object) Size() int64 { return o.size }
 // Shared reports whether any page is granted to another kernel.
 func (o *Object) Shared() bool { return o.lines > 0 }
 
+// Touched is how many bytes of the file are in pages that some kernel has, at its home.
+func (o *Object) Touched() (bytes uint64) {
+	for _, p := range o.pages.each(everything) {
+		if p.frame != nil || p.line != nil {
+			bytes += PageSize
+		}
+	}
+	return bytes
+}
+
 // beneath is what an empty page of a file holds. Away from the home it is always zeros, because a
 // grant brings the base content with it.
 func (o *Object) beneath(index uint64) *[PageSize]byte {

@@ -1,0 +1,169 @@
+package sysv
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/node"
+)
+
+// A key's home takes the gets of that key one at a time, and remembers which object it last made. Only the
+// object's home knows whether that still has the key, so each get asks there. A removal thus waits for no one.
+//
+// Invariant: at most one object has a key, and it is the one that the key's home remembers.
+
+func init() { codec.Register((*Get)(nil), (*create)(nil), confirm{}, forgetKey{}, ID(0)) }
+
+type key struct {
+	kind  Kind
+	value int32
+}
+
+func (k key) home(n *node.Node) node.ID {
+	return node.ID(xxh3.Hash(binary.LittleEndian.AppendUint32(nil, uint32(k.value))) % uint64(n.Kernels()))
+}
+
+type keyEntry struct {
+	line  coherence.Line
+	id    ID
+	taken bool
+}
+
+// Get is the request of msgget, semget and shmget. Its answer is an ID.
+type Get struct {
+	Kind  Kind
+	Key   int32
+	Size  uint64 // in semaphores, or bytes
+	Flags uint32
+	PID   int32
+
+	confirm, create node.Ask
+}
+
+// Do makes the request, as node.Do would.
+func (g *Get) Do(t *node.Task, ask *node.Ask) (ID, error) {
+	if g.Key == abi.IPC_PRIVATE {
+		return node.Do[ID](t, ask, t.Node.ID, g.creation())
+	}
+	return node.Do[ID](t, ask, key{g.Kind, g.Key}.home(t.Node), g)
+}
+
+// Serve implements node.Request.
+func (g *Get) Serve(t *node.Task) (any, error) {
+	k, keys := key{g.Kind, g.Key}, part.Of(t.Node).keys
+	if keys[k] == nil {
+		keys[k] = new(keyEntry)
+	}
+	entry := keys[k]
+	if err := entry.line.Lock(t); err != nil {
+		return nil, err
+	}
+	id, err := g.open(t, entry)
+	if err != node.ErrWait {
+		entry.line.Unlock(t)
+		dropIfUnused(t.Node, k)
+	}
+	return id, err
+}
+
+func (g *Get) open(t *node.Task, entry *keyEntry) (ID, error) {
+	if entry.taken || g.confirm.Begun() {
+		size, err := node.Do[uint64](t, &g.confirm, entry.id.Home(t.Node), confirm{key{g.Kind, g.Key}, entry.id})
+		switch {
+		case err == abi.ENOENT:
+			entry.taken = false
+		case err != nil:
+			return 0, err
+		case g.Flags&(abi.IPC_CREAT|abi.IPC_EXCL) == abi.IPC_CREAT|abi.IPC_EXCL:
+			return 0, abi.EEXIST
+		case g.Size > size:
+			return 0, abi.EINVAL
+		default:
+			return entry.id, nil
+		}
+	}
+	if g.Flags&abi.IPC_CREAT == 0 {
+		return 0, abi.ENOENT
+	}
+	id, err := node.Do[ID](t, &g.create, t.From, g.creation())
+	entry.id, entry.taken = id, err == nil
+	return id, err
+}
+
+func dropIfUnused(n *node.Node, k key) {
+	if entry := part.Of(n).keys[k]; !entry.taken && entry.line.Unused() {
+		delete(part.Of(n).keys, k)
+	}
+}
+
+// confirm answers with the size of an object that still has its key, and otherwise fails with ENOENT.
+type confirm struct {
+	key key
+	id  ID
+}
+
+func (c confirm) Serve(t *node.Task) (any, error) {
+	o, err := find[object](t.Node, c.key.kind, c.id)
+	if err != nil || o.common().perm.Key != c.key.value {
+		return nil, abi.ENOENT
+	}
+	return o.size(), nil
+}
+
+// giveUpKey makes an object private, as it is removed.
+func (h *header) giveUpKey(n *node.Node, kind Kind) {
+	if k := (key{kind, h.perm.Key}); k.value != abi.IPC_PRIVATE {
+		h.perm.Key = abi.IPC_PRIVATE
+		n.Tell(k.home(n), forgetKey{k, h.id})
+	}
+}
+
+// forgetKey only frees memory.
+type forgetKey confirm
+
+func (f forgetKey) Deliver(n *node.Node, _ node.ID) {
+	if entry := part.Of(n).keys[f.key]; entry != nil && entry.id == f.id {
+		entry.taken = false
+		dropIfUnused(n, f.key)
+	}
+}
+
+// create makes an object on the first kernel that has a free index, starting with the caller's.
+type create struct {
+	kind  Kind
+	key   int32
+	size  uint64
+	flags uint32
+	pid   int32
+	tried int
+}
+
+func (g *Get) creation() *create {
+	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID}
+}
+
+func (c *create) Serve(t *node.Task) (any, error) {
+	n := t.Node
+	if c.kind != Queue && (c.size == 0 || c.size > largestSegment) {
+		return nil, abi.EINVAL
+	}
+	id, free := newID(n, c.kind)
+	if c.tried++; !free && c.tried == n.Kernels() {
+		return nil, abi.ENOSPC
+	} else if !free {
+		return nil, t.Forward(node.ID((int(n.ID) + 1) % n.Kernels()))
+	}
+	o, err := constructors[c.kind](n, c)
+	if err != nil {
+		return nil, err
+	}
+	*o.common() = header{id, abi.IPCPerm{Key: c.key, Mode: c.flags & permissions, Seq: uint16(id >> indexBits)}, seconds(n)}
+	insert(n, c.kind, o)
+	return id, nil
+}
+
+var constructors = [kinds]func(*node.Node, *create) (object, error){Queue: newQueue, Set: newSet, Segment: newSegment}

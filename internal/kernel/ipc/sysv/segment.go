@@ -1,0 +1,75 @@
+package sysv
+
+import (
+	"fmt"
+	"math"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register((*segment)(nil)) }
+
+// largestSegment is the most that still fits the size of a file when it is rounded up to pages.
+const largestSegment = math.MaxInt64 &^ (vm.PageSize - 1)
+
+// A segment is shared memory. It is the File of a capability, to which each mapping holds a reference, and so does the
+// segment itself until it is removed. So its pages are freed after both its removal and its last attachment.
+type segment struct {
+	caps.Inert
+	header
+	cap   caps.Cap
+	pages vm.ObjectID
+	bytes uint64
+	path  string // for /proc/PID/maps
+
+	creator, lastUser int32
+	atime, dtime      int64
+	// attached and detached count all the mappings that there have been, as far as they are reported. The first
+	// settled of the detachments are known to have had their attachments counted (attach.go).
+	attached, detached, settled uint64
+}
+
+func newSegment(n *node.Node, c *create) (object, error) {
+	if c.flags&abi.SHM_HUGETLB != 0 || c.flags&abi.SHM_NORESERVE == 0 && c.size > n.Self().Memory*uint64(n.Kernels()) {
+		return nil, abi.ENOMEM
+	}
+	s := &segment{
+		pages: vm.NewObject(n, image.Hash{}, int64(vm.RoundUp(c.size))).ID(), bytes: c.size,
+		path: fmt.Sprintf("/SYSV%08x (deleted)", uint32(c.key)), creator: c.pid,
+	}
+	ticket := caps.NewRoot(n, s, abi.O_RDWR, s.path)
+	ticket.Redeem(n)
+	s.cap = ticket.Cap
+	return s, nil
+}
+
+func (s *segment) size() uint64 { return s.bytes }
+
+func (s *segment) removed() bool { return s.perm.Mode&abi.SHM_DEST != 0 }
+
+func (s *segment) describe(n *node.Node, into *Status) {
+	into.Resident = vm.File(n, s.pages).Touched()
+	into.Segment = abi.ShmidDS{
+		Perm: s.perm, Segsz: s.bytes, Atime: s.atime, Dtime: s.dtime, Ctime: s.ctime,
+		Cpid: s.creator, Lpid: s.lastUser, Nattch: s.attached - s.settled,
+	}
+}
+
+func (s *segment) remove(n *node.Node) {
+	if !s.removed() {
+		s.perm.Mode |= abi.SHM_DEST
+		s.cap.Release(n)
+	}
+}
+
+// Close implements caps.File.
+func (s *segment) Close(t *node.Task, _ *caps.Call) error {
+	unlist(t.Node, Segment, s)
+	vm.File(t.Node, s.pages).Destroy()
+	return nil
+}

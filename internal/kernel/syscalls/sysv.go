@@ -1,0 +1,174 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/ipc/sysv"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+// What the three kinds of System V IPC have in common: the calls that get an object, and most of those that control it.
+
+func init() {
+	const limitsGap = "the limits are Linux's defaults, and cannot be changed"
+	declare(
+		Syscall{Name: "msgget", Run: func(c *Call) (uint64, error) { return getIPC(c, sysv.Queue, 0, c.Args[1]) }, Changes: true, Gap: limitsGap},
+		Syscall{Name: "semget", Run: sysSemget, Changes: true, Gap: limitsGap},
+		Syscall{Name: "shmget", Run: func(c *Call) (uint64, error) { return getIPC(c, sysv.Segment, c.Args[1], c.Args[2]) }, Changes: true, Gap: limitsGap + "; no huge pages"},
+		Syscall{Name: "msgctl", Run: sysMsgctl},
+		Syscall{Name: "semctl", Run: sysSemctl},
+		Syscall{Name: "shmctl", Run: sysShmctl},
+	)
+}
+
+// ipcID is the first argument, as the identifier of an object.
+func (c *Call) ipcID() sysv.ID { return sysv.ID(c.Int(0)) }
+
+// askIPC has a request served at the home of the object that the first argument names.
+func askIPC[Answer any](c *Call, r node.Request) (Answer, error) {
+	return node.Do[Answer](c.Task, &c.Ask, c.ipcID().Home(c.Node), r)
+}
+
+func getIPC(c *Call, kind sysv.Kind, size, flags uint64) (uint64, error) {
+	get := &sysv.Get{Kind: kind, Key: int32(c.Args[0]), Size: size, Flags: uint32(flags), PID: c.Thread.Process.PID}
+	id, err := get.Do(c.Task, &c.Ask)
+	return uint64(id), err
+}
+
+func sysSemget(c *Call) (uint64, error) {
+	if c.Int(1) < 0 || c.Int(1) > abi.SEMMSL {
+		return 0, abi.EINVAL
+	}
+	return getIPC(c, sysv.Set, uint64(c.Int(1)), c.Args[2])
+}
+
+func sysMsgctl(c *Call) (uint64, error) {
+	switch command, addr := c.Int(1), c.Args[2]; command {
+	case abi.IPC_RMID, abi.IPC_SET, abi.IPC_STAT:
+		return controlIPC(c, &sysv.Control{Kind: sysv.Queue, Command: command}, addr)
+	case abi.MSG_STAT, abi.MSG_STAT_ANY:
+		return controlIPC(c, &sysv.Control{Kind: sysv.Queue, Command: abi.IPC_STAT, ByIndex: true}, addr)
+	case abi.IPC_INFO, abi.MSG_INFO:
+		return summarizeIPC(c, sysv.Queue, addr, command != abi.IPC_INFO, summarizeQueues)
+	}
+	return 0, abi.EINVAL
+}
+
+func sysSemctl(c *Call) (uint64, error) {
+	switch command, addr := c.Int(2), c.Args[3]; command {
+	case abi.IPC_RMID, abi.IPC_SET, abi.IPC_STAT:
+		return controlIPC(c, &sysv.Control{Kind: sysv.Set, Command: command}, addr)
+	case abi.SEM_STAT, abi.SEM_STAT_ANY:
+		return controlIPC(c, &sysv.Control{Kind: sysv.Set, Command: abi.IPC_STAT, ByIndex: true}, addr)
+	case abi.IPC_INFO, abi.SEM_INFO:
+		return summarizeIPC(c, sysv.Set, addr, command != abi.IPC_INFO, summarizeSets)
+	case abi.GETPID, abi.GETVAL, abi.GETALL, abi.GETNCNT, abi.GETZCNT, abi.SETVAL, abi.SETALL:
+		return controlSemaphores(c)
+	}
+	return 0, abi.EINVAL
+}
+
+func sysShmctl(c *Call) (uint64, error) {
+	switch command, addr := c.Int(1), c.Args[2]; command {
+	case abi.IPC_RMID, abi.IPC_SET, abi.IPC_STAT, abi.SHM_LOCK, abi.SHM_UNLOCK:
+		return controlIPC(c, &sysv.Control{Kind: sysv.Segment, Command: command}, addr)
+	case abi.SHM_STAT, abi.SHM_STAT_ANY:
+		return controlIPC(c, &sysv.Control{Kind: sysv.Segment, Command: abi.IPC_STAT, ByIndex: true}, addr)
+	case abi.IPC_INFO, abi.SHM_INFO:
+		return summarizeIPC(c, sysv.Segment, addr, command != abi.IPC_INFO, summarizeSegments)
+	}
+	return 0, abi.EINVAL
+}
+
+// structOf returns the part of a status that a guest reads or writes, and the permissions in that.
+func structOf(kind sysv.Kind, s *sysv.Status) (any, *abi.IPCPerm) {
+	switch kind {
+	case sysv.Queue:
+		return &s.Queue, &s.Queue.Perm
+	case sysv.Set:
+		return &s.Set, &s.Set.Perm
+	}
+	return &s.Segment, &s.Segment.Perm
+}
+
+func controlIPC(c *Call, r *sysv.Control, addr uint64) (uint64, error) {
+	kind, command, byIndex := r.Kind, r.Command, r.ByIndex
+	if r.ID = c.ipcID(); r.ID < 0 {
+		return 0, abi.EINVAL
+	}
+	if command == abi.IPC_SET && !c.Ask.Begun() {
+		var given sysv.Status
+		whole, perm := structOf(kind, &given)
+		if err := c.Load(addr, whole); err != nil {
+			return 0, err
+		}
+		r.Perm, r.Capacity = *perm, given.Queue.Qbytes
+	}
+	status, err := askIPC[sysv.Status](c, r)
+	if c.Changed = command != abi.IPC_STAT; err != nil || c.Changed {
+		return 0, err
+	}
+	whole, _ := structOf(kind, &status)
+	if c.Store(addr, whole); byIndex {
+		return uint64(status.ID), nil
+	}
+	return 0, nil
+}
+
+var ipcListingOf = stateOf[node.Round]()
+
+// summarizeIPC stores a kind's limits, or its usage, and returns the highest index that is in use.
+func summarizeIPC(c *Call, kind sysv.Kind, addr uint64, usage bool, summarize func([]sysv.Status, bool) any) (uint64, error) {
+	if c.ipcID() < 0 {
+		return 0, abi.EINVAL
+	}
+	objects, err := sysv.List(c.Task, ipcListingOf(c), kind)
+	if err != nil {
+		return 0, err
+	}
+	if c.Store(addr, summarize(objects, usage)); len(objects) == 0 {
+		return 0, nil
+	}
+	return uint64(objects[len(objects)-1].ID.Index()), nil
+}
+
+// The fields of struct msginfo and struct seminfo that limit nothing on Linux have the values that they have there.
+
+func summarizeQueues(queues []sysv.Status, usage bool) any {
+	info := abi.Msginfo{
+		Max: abi.MSGMAX, Mnb: abi.MSGMNB, Mni: abi.MSGMNI,
+		Pool: abi.MSGMNI * abi.MSGMNB / 1024, Map: abi.MSGMNB, Tql: abi.MSGMNB, Ssz: 16, Seg: 0xffff,
+	}
+	if usage {
+		info.Pool, info.Map, info.Tql = int32(len(queues)), 0, 0
+		for _, q := range queues {
+			info.Map, info.Tql = info.Map+int32(q.Queue.Qnum), info.Tql+int32(q.Queue.Cbytes)
+		}
+	}
+	return info
+}
+
+func summarizeSets(sets []sysv.Status, usage bool) any {
+	info := abi.Seminfo{
+		Mni: abi.SEMMNI, Mns: abi.SEMMNS, Msl: abi.SEMMSL, Opm: abi.SEMOPM, Vmx: abi.SEMVMX,
+		Map: abi.SEMMNS, Mnu: abi.SEMMNS, Ume: abi.SEMOPM, Usz: 20, Aem: abi.SEMVMX,
+	}
+	if usage {
+		info.Usz, info.Aem = int32(len(sets)), 0
+		for _, s := range sets {
+			info.Aem += int32(s.Set.Nsems)
+		}
+	}
+	return info
+}
+
+func summarizeSegments(segments []sysv.Status, usage bool) any {
+	if !usage {
+		return abi.Shminfo{Max: abi.SHMMAX, Min: 1, Mni: abi.SHMMNI, Seg: abi.SHMMNI, All: abi.SHMALL}
+	}
+	info := abi.ShmUsage{UsedIDs: int32(len(segments))}
+	for _, s := range segments {
+		info.Tot, info.Rss = info.Tot+vm.RoundUp(s.Segment.Segsz)/vm.PageSize, info.Rss+s.Resident/vm.PageSize
+	}
+	return info
+}
