@@ -1,6 +1,7 @@
 /* Clocks, sleeps and timers. They may be late, and must never be early. */
 #include "check.h"
 
+#include <sys/resource.h>
 #include <sys/time.h>
 #include <sys/times.h>
 
@@ -156,4 +157,126 @@ CASE(timer_on_a_threads_clock_counts_only_that_thread) {
     on_cpu(2);
     while (sigtimedwait(&set, NULL, &(struct timespec){0, 0}) != SIGRTMIN)
         for (volatile int i = 0; i < 100000; i++) {}
+}
+
+static int64_t read_clock(clockid_t clock) {
+    struct timespec t;
+    OK(clock_gettime(clock, &t));
+    return t.tv_sec * 1000 * MS + t.tv_nsec;
+}
+
+static atomic_int *fired;
+
+static void note_signal(int signal) { *fired = signal; }
+
+/* The flag is in shared memory, so a kernel may take this loop for a wait on another CPU. */
+static void spin_until(int wanted) {
+    while (*fired != wanted) {}
+    *fired = 0;
+}
+
+static void catch_in_shared_memory(int signal) {
+    if (!fired) fired = shared_memory(PAGE);
+    OK(sigaction(signal, &(struct sigaction){.sa_handler = note_signal}, NULL));
+}
+
+static void arm(clockid_t clock, int signal, long nanoseconds) {
+    timer_t timer;
+    OK(timer_create(clock, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = signal}, &timer));
+    OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, nanoseconds}}, NULL));
+}
+
+CASE(spinning_on_shared_memory_uses_processor_time) {
+    catch_in_shared_memory(SIGVTALRM);
+    on_cpu(1);
+    OK(setitimer(ITIMER_VIRTUAL, &(struct itimerval){.it_value = {0, 200000}}, NULL));
+    spin_until(SIGVTALRM);
+    clockid_t clocks[] = {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID};
+    for (int n = 0; n < COUNT(clocks); n++) {
+        int64_t used = read_clock(clocks[n]), start = now_ns();
+        arm(clocks[n], SIGVTALRM, 100 * MS);
+        spin_until(SIGVTALRM);
+        CHECK(read_clock(clocks[n]) - used >= 100 * MS);
+        CHECK(now_ns() - start >= 95 * MS);
+    }
+}
+
+CASE(processor_time_is_limited) {
+    catch_in_shared_memory(SIGXCPU);
+    atomic_int *warned = fired + 1;
+    struct rlimit limit = {1, 2};
+    pid_t pid = CHILD(1, OK(setrlimit(RLIMIT_CPU, &limit)); on_cpu(2); spin_until(SIGXCPU);
+                      CHECK(clock() >= CLOCKS_PER_SEC / 2); OK(getrlimit(RLIMIT_CPU, &limit)); *warned = limit.rlim_cur; spin_until(-1));
+    DIES(pid, SIGKILL);
+    CHECK_EQ(*warned, 2);
+}
+
+static void *work_elsewhere(void *cpu) {
+    on_cpu((long)cpu);
+    worked = 1;
+    for (volatile long i = 0; !may_end; i++) {}
+    return NULL;
+}
+
+static atomic_int profiled;
+
+static void note_thread(int signal) { (void)signal, profiled = gettid(); }
+
+CASE(processor_timers_count_threads_elsewhere) {
+    sigset_t set = block(SIGRTMIN);
+    on_cpu(0);
+    pthread_t worker = start_thread(work_elsewhere, 1);
+    AWAIT(worked && clock() >= CLOCKS_PER_SEC / 50);
+    sleep_ms(50);
+    int64_t used = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+    arm(CLOCK_PROCESS_CPUTIME_ID, SIGRTMIN, 20 * MS);
+    CHECK_EQ(sigwaitinfo(&set, NULL), SIGRTMIN);
+    CHECK(read_clock(CLOCK_PROCESS_CPUTIME_ID) - used >= 20 * MS);
+
+    signal(SIGPROF, note_thread);
+    OK(setitimer(ITIMER_PROF, &(struct itimerval){{0, 5000}, {0, 5000}}, NULL));
+    AWAIT(profiled && profiled != gettid());
+    may_end = 1;
+    join_thread(worker);
+}
+
+CASE(processor_clocks_of_others) {
+    clockid_t clock;
+    sigset_t set = block(SIGRTMIN);
+    pthread_t worker = start_thread(work_elsewhere, 1);
+    CHECK_EQ(pthread_getcpuclockid(worker, &clock), 0);
+    int64_t used = read_clock(clock);
+    arm(clock, SIGRTMIN, 5 * MS);
+    CHECK_EQ(sigwaitinfo(&set, NULL), SIGRTMIN);
+    CHECK_EQ(clock_nanosleep(CLOCK_PROCESS_CPUTIME_ID, 0, &(struct timespec){0, 10 * MS}, NULL), 0);
+    CHECK(read_clock(clock) - used >= 10 * MS);
+    may_end = 1;
+    join_thread(worker);
+
+    pid_t pid = CHILD(2, for (;;) {});
+    CHECK_EQ(clock_getcpuclockid(pid, &clock), 0);
+    AWAIT(read_clock(clock) >= 5 * MS);
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+    CHECK_EQ(clock_getcpuclockid(pid, &clock), ESRCH);
+}
+
+CASE(timers_need_a_place_for_their_value) {
+    int timer;
+    OK(syscall(SYS_timer_create, CLOCK_REALTIME, NULL, &timer));
+    CHECK_ERR(syscall(SYS_timer_gettime, -1, NULL), EINVAL);
+    CHECK_ERR(syscall(SYS_timer_gettime, timer, NULL), EFAULT);
+    CHECK_ERR(syscall(SYS_getitimer, ITIMER_REAL, NULL), EFAULT);
+}
+
+/* The worker counts in memory, so its registers are the same at the end of every slice. */
+CASE(loop_that_only_changes_memory_shares_its_cpu) {
+    shared_memory(PAGE);
+    on_cpu(1);
+    pthread_t worker = start_thread(work_elsewhere, 1);
+    while (!worked || read_clock(CLOCK_THREAD_CPUTIME_ID) < 50 * MS) {
+        for (volatile int i = 0; i < 100000; i++) {}
+    }
+    may_end = 1;
+    join_thread(worker);
 }

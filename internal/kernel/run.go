@@ -105,7 +105,7 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 }
 
 func (k *Kernel) yield(t *proc.Thread) {
-	t.FireTimers()
+	t.CheckCPUTime()
 	k.leaveCore(t)
 	k.table.Queue.Yield(t)
 	k.sched.EndTrial(t)

@@ -50,6 +50,9 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 		}
 	case riscv.Fault:
 		tr.faulting, tr.fault = true, why
+		if k.turn.watching && why.Access == riscv.Write {
+			t.Plans.Pose = 0 // it does not spin. To watch it again at once would keep it on the core for ever
+		}
 	case riscv.Pause:
 		tr.napping = sched.Spinning(t)
 		tr.call.Yielded = tr.napping
@@ -164,7 +167,7 @@ func (tr *trap) step(t *proc.Thread) error {
 		}
 	}
 	if tr.napping {
-		if err := tr.nap.Step(t.Task); err != nil {
+		if err := tr.nap.Step(t); err != nil {
 			return err
 		}
 		tr.napping, t.Credit = false, watchTicks

@@ -13,6 +13,7 @@ func (t *Thread) Attend() error {
 	if !t.framing && t.exit == nil && t.Mem.Flush() == node.ErrWait {
 		return node.ErrWait
 	}
+	t.CheckCPUTime() // a thread that moves often may never use up a slice
 	for !t.gone {
 		if done, err := t.attendOnce(); done || err != nil {
 			return err

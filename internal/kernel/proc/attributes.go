@@ -180,8 +180,10 @@ func (r SetLimit) Serve(t *node.Task) (any, error) {
 	if r.Limit == nil {
 		return old, nil
 	}
-	return old, p.edit(t, func(a *Attributes) error {
+	err = p.edit(t, func(a *Attributes) error {
 		a.Limits[r.Resource] = *r.Limit
 		return nil
 	})
+	p.publishTimed()
+	return old, err
 }

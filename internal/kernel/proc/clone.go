@@ -168,6 +168,7 @@ func (c *Clone) process(t *Thread) error {
 		c.vfork = &vforkWait{parent: t.Task}
 		p.vfork = c.vfork
 	}
+	p.publishTimed()
 	c.start(t, p)
 	if parent.mood.Dying { // whatever killed it has not seen the child. Linux would have failed the fork
 		p.signal(abi.SigInfo{Signal: abi.SIGKILL})

@@ -51,7 +51,7 @@ func (p *Process) describe() Description {
 	n := p.table.node
 	d := Description{
 		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
-		Threads: slices.Clone(p.tids), Started: p.started, Time: Duration(n, p.Ticks()), ChildTime: Duration(n, p.childTicks),
+		Threads: slices.Clone(p.tids), Started: p.started, Time: Duration(n, p.ticks()), ChildTime: Duration(n, p.childTicks),
 		Size: p.Space.Size(), Resident: p.Space.Resident(), Files: p.Files.Name(), Pending: p.mood.Pending,
 	}
 	for _, t := range p.threads {

@@ -78,7 +78,7 @@ func (e *threadExit) step(t *Thread) error {
 	t.Record(event.Event{Kind: event.End})
 	t.remove()
 	p.table.forgetAll(traveller{t.TID, true}, t.visited, t.TID != p.PID)
-	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, Ticks: t.Ticks, UndoAt: t.UndoAt})
+	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, UndoAt: t.UndoAt})
 	return nil
 }
 
@@ -98,7 +98,6 @@ func wakeOne(t *Thread, ask *node.Ask, addr uint64) error {
 type threadEnded struct {
 	PID, TID PID
 	Status   abi.WaitStatus
-	Ticks    uint64
 	UndoAt   node.Set
 
 	counted  bool
@@ -114,7 +113,7 @@ type threadEnded struct {
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	if !r.counted {
-		r.counted, p.tids, p.ownTicks = true, remove(p.tids, r.TID), p.ownTicks+r.Ticks
+		r.counted, p.tids = true, remove(p.tids, r.TID)
 		p.undoAt.AddAll(r.UndoAt)
 		if r.TID == r.PID && !p.mood.Dying {
 			p.status = r.Status

@@ -8,7 +8,7 @@ import (
 
 // How a signal finds its process or thread. signal.go has what it does there.
 
-func init() { codec.Register(kill{}, (*killThread)(nil), (*killAll)(nil), killHere{}) }
+func init() { codec.Register(kill{}, (*killVia)(nil), (*killThread)(nil), (*killAll)(nil), killHere{}) }
 
 // Kill sends a signal to a process, wherever it is.
 func Kill(t *node.Task, ask *node.Ask, pid PID, info abi.SigInfo) error {
@@ -30,6 +30,29 @@ func (r kill) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	return nil, p.signal(r.Info)
+}
+
+// killVia sends a signal to a process by way of one of its threads, which has it unless it blocks it.
+type killVia struct {
+	PID, TID PID // PID is 0 if it is not known
+	Info     abi.SigInfo
+	home     node.Ask
+}
+
+func (r *killVia) Serve(t *node.Task) (any, error) {
+	if !r.home.Begun() {
+		thread, err := Of(t.Node).FindThread(t, r.TID)
+		switch signal := r.Info.Signal; {
+		case err == abi.ESRCH && r.PID != 0:
+		case err != nil:
+			return nil, err
+		case signal == 0 || thread.exit == nil && !(thread.Mask|forWholeProcess|stoppers).Has(signal):
+			return nil, thread.Signal(r.Info)
+		default:
+			r.PID = thread.Process.PID
+		}
+	}
+	return nil, r.home.Do(t, t.Node.ID, kill{r.PID, r.Info})
 }
 
 // KillThread sends a signal to a thread, wherever it is. If pid is not 0, it must be that process's.

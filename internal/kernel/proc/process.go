@@ -69,11 +69,11 @@ type estate struct {
 	timers     []*Timer
 	lastTimer  int
 	started    int64
-	// Ticks of its threads that have ended, and of the children that it has waited for.
-	ownTicks, childTicks uint64
-	// toldTicks is the most that its clock has shown, which must not go back when a thread leaves the home.
-	toldTicks uint64
-	visited   node.Set
+	// ownTicks is this kernel's count of its CPU time, which a member keeps too: see cputime.go.
+	ownTicks uint64
+	// childTicks is the CPU time of the children that it has waited for.
+	childTicks uint64
+	visited    node.Set
 	// undoAt gathers the UndoAt of its threads that have ended.
 	undoAt node.Set
 }
@@ -83,6 +83,7 @@ type mood struct {
 	Pending abi.SigSet // a hint: the signals themselves are at the home
 	Ignored abi.SigSet // those of them that will do nothing when they are taken
 	Offers  uint32     // counts the times that the first thread has passed them on: see offer.go
+	Timed   bool       // a timer or a limit waits for its CPU clock
 	Stopped bool
 	// Continues counts the SIGCONTs, each of which cancels a stop that is on its way home.
 	Continues uint32
@@ -198,23 +199,10 @@ type dismiss struct{ PID PID }
 
 func (d dismiss) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
-	k.processes[d.PID].Files.Detach()
+	p := k.processes[d.PID]
+	p.Files.Detach()
 	delete(k.processes, d.PID)
-	return nil, nil
-}
-
-// Ticks is how long its threads have run, at the home. Threads that are elsewhere count once they end.
-func (p *Process) Ticks() uint64 {
-	ticks := p.ownTicks
-	for _, t := range p.threads {
-		ticks += t.Ticks
-	}
-	return ticks
-}
-
-// Duration is the CPU time of so many ticks: one a cycle, on the chip's first core.
-func Duration(n *node.Node, ticks uint64) int64 {
-	return int64(float64(ticks) * 1e9 / float64(max(n.Config.Cores[0].Hertz, 1)))
+	return p.handOverCount(0), nil
 }
 
 func remove[T comparable](s []T, v T) []T {

@@ -39,6 +39,7 @@ type Context struct {
 	signals signalQueue
 	claimed abi.SigSet // what others have left to it as the first thread, since it last passed signals on
 	timers  []Timer    // on its own CPU clock
+	napped  uint64     // the ticks that it would have spun for
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline int64
 	visited  node.Set
@@ -74,6 +75,7 @@ type Thread struct {
 	continues   uint32       // the mood's, when that was taken
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger
 	framing     bool         // its frame is being written
+	counted     uint64       // how much of its CPU time its process has been charged
 	exit        *threadExit
 	gone        bool
 }
@@ -123,7 +125,7 @@ const (
 
 func (p *Process) addThread(c Context) *Thread {
 	k := p.table
-	t := &Thread{Context: c, Process: p, Task: k.node.NewTask(), Attention: true}
+	t := &Thread{Context: c, Process: p, Task: k.node.NewTask(), Attention: true, counted: c.cpuTicks()}
 	t.Mem = vm.NewAccessor(p.Space, t.Task)
 	t.Plans.Arrived, t.Plans.Reviewed = c.Ticks, c.Ticks
 	p.threads = append(p.threads, t)
@@ -138,6 +140,7 @@ func (p *Process) addThread(c Context) *Thread {
 func (t *Thread) remove() {
 	p := t.Process
 	t.Mem.Unpin()
+	t.count()
 	t.gone = true
 	t.Left.WakeAll()
 	p.threads = remove(p.threads, t)
@@ -170,9 +173,12 @@ func (t *Thread) inherit(tid PID) Context {
 }
 
 // Deadline turns a timeout into a time, the same for every step of a call.
-func (t *Thread) Deadline(timeout int64) int64 {
+func (t *Thread) Deadline(timeout int64) int64 { return t.DeadlineFrom(t.Task.Node.Now(), timeout) }
+
+// DeadlineFrom is Deadline on a clock that shows now.
+func (t *Thread) DeadlineFrom(now, timeout int64) int64 {
 	if t.deadline == 0 {
-		t.deadline = t.Task.Node.Now() + min(timeout, 1<<62)
+		t.deadline = now + min(timeout, 1<<62)
 	}
 	return t.deadline
 }

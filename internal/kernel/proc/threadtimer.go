@@ -3,7 +3,6 @@ package proc
 import (
 	"slices"
 
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -28,18 +27,19 @@ func (r setThreadTimer) Serve(t *node.Task) (any, error) {
 	if i := slices.IndexFunc(thread.timers, func(old Timer) bool { return old.ID == timer.ID }); i >= 0 {
 		timer, thread.timers = thread.timers[i], slices.Delete(thread.timers, i, i+1)
 	}
-	old := r.Set.apply(&timer, Duration(t.Node, thread.Ticks)+1)
+	old := r.Set.apply(&timer, thread.CPUTime()+1)
 	if timer.due != 0 {
 		thread.timers = append(thread.timers, timer)
+		thread.fireTimers()
 	}
 	return old, nil
 }
 
-// FireTimers sends the signals of the timers on the thread's clock. It is called between time slices.
-func (t *Thread) FireTimers() {
+// fireTimers sends the signals of the timers on the thread's clock.
+func (t *Thread) fireTimers() {
 	n := t.Task.Node
 	for i := range t.timers {
-		timer, now := &t.timers[i], Duration(n, t.Ticks)+1
+		timer, now := &t.timers[i], t.CPUTime()+1
 		if timer.due == 0 || timer.due > now {
 			continue
 		}
@@ -51,10 +51,4 @@ func (t *Thread) FireTimers() {
 			n.Post(n.ID, kill{t.Process.PID, info})
 		}
 	}
-}
-
-// signalRunning gives a profiling signal to the process's thread that is on this core, if one is.
-func (p *Process) signalRunning(info abi.SigInfo) bool {
-	t := p.table.Current
-	return t != nil && t.Process == p && !t.Mask.Has(info.Signal) && t.Signal(info) == nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	codec.Register(alarm{}, CreateTimer{}, (*SetTimer)(nil), DeleteTimer{}, TimerState{}, (*ReadUsage)(nil), readTicks{}, Usage{})
+	codec.Register(alarm{}, CreateTimer{}, (*SetTimer)(nil), DeleteTimer{}, TimerState{})
 }
 
 // A Timer sends a signal when a clock reaches a time. It is kept at the process's home.
@@ -34,15 +34,11 @@ type Timer struct {
 // IntervalTimer is the ID of a timer of setitimer.
 func IntervalTimer(which int) int { return -1 - which }
 
-const (
-	mostTimers = 1024
-	// cpuTimerGap is the least time between looks at a timer of CPU time.
-	cpuTimerGap = 4 * node.Millisecond
-)
+const mostTimers = 1024
 
 func (p *Process) clock(timer *Timer) int64 {
 	if timer.CPU {
-		return Duration(p.table.node, p.Ticks()) + 1
+		return Duration(p.table.node, p.ticks()) + 1
 	}
 	return p.table.node.Now()
 }
@@ -50,6 +46,7 @@ func (p *Process) clock(timer *Timer) int64 {
 // setTimers replaces the timers, and has the task that watches them look again.
 func (p *Process) setTimers(timers []*Timer) {
 	p.timers = timers
+	p.publishTimed()
 	if p.alarm != nil && p.alarm.Busy() {
 		p.alarm.Wake()
 	} else if len(timers) > 0 {
@@ -57,18 +54,19 @@ func (p *Process) setTimers(timers []*Timer) {
 	}
 }
 
+// alarm fires the timers that run on the date. The others are looked at as threads run: see cputime.go.
 type alarm struct{ process *Process }
 
 func (a alarm) Serve(t *node.Task) (any, error) {
-	p, next := a.process, machine.Never
+	p, next, now := a.process, machine.Never, t.Node.Now()
 	for _, timer := range p.timers {
-		now := p.clock(timer)
-		if timer.due != 0 && timer.due <= now {
-			p.fire(timer, now)
+		if timer.CPU {
+			continue
 		}
-		if timer.due != 0 && timer.CPU {
-			next = min(next, t.Node.Now()+max(timer.due-now, cpuTimerGap))
-		} else if timer.due != 0 {
+		if timer.due != 0 && timer.due <= now {
+			p.fire(timer, now, 0)
+		}
+		if timer.due != 0 {
 			next = min(next, timer.due)
 		}
 	}
@@ -89,9 +87,11 @@ func (timer *Timer) advance(now int64) (missed int64) {
 	return missed
 }
 
-func (p *Process) fire(timer *Timer, now int64) {
+// fire sends a timer's signal. running is the thread whose CPU time has made it due, or 0.
+func (p *Process) fire(timer *Timer, now int64, running PID) {
 	switch info, missed := timer.Info, timer.advance(now); {
-	case timer.CPU && timer.ID < 0 && p.signalRunning(info):
+	case timer.ID < 0 && running != 0:
+		p.table.node.Post(p.Home, &killVia{PID: p.PID, TID: running, Info: info})
 	case timer.Thread != 0:
 		info.UID, timer.lastOverruns = int32(missed), missed
 		p.table.node.Post(p.Home, &killThread{PID: p.PID, TID: timer.Thread, Info: info})
@@ -133,7 +133,7 @@ func (r CreateTimer) Serve(t *node.Task) (any, error) {
 	if len(p.timers) >= mostTimers {
 		return nil, abi.EAGAIN
 	}
-	if timer.Thread != 0 && !slices.Contains(p.tids, timer.Thread) {
+	if timer.Thread != 0 && !slices.Contains(p.tids, timer.Thread) || timer.Clock != 0 && !slices.Contains(p.tids, timer.Clock) {
 		return nil, abi.EINVAL
 	}
 	timer.ID, timer.Info.Code, timer.Info.PID = p.lastTimer, abi.SI_TIMER, int32(p.lastTimer)
@@ -156,7 +156,8 @@ type SetTimer struct {
 	// Absolute says that To.Left is a time on the timer's clock.
 	Absolute bool
 
-	ask node.Ask
+	ask    node.Ask
+	census census
 }
 
 // Serve implements node.Request.
@@ -176,9 +177,17 @@ func (r *SetTimer) Serve(t *node.Task) (any, error) {
 		timer = &Timer{ID: r.ID, CPU: which != abi.ITIMER_REAL, Info: abi.SigInfo{Signal: signal, Code: abi.SI_KERNEL}}
 		p.timers = append(p.timers, timer)
 	}
+	if timer.CPU {
+		if _, err := r.census.find(t, r.PID); err != nil {
+			return nil, err
+		}
+	}
 	old := r.apply(timer, p.clock(timer))
 	if r.To != nil {
 		p.setTimers(p.timers)
+	}
+	if r.Absolute && timer.CPU {
+		p.checkCPUTime(0)
 	}
 	return old, nil
 }
@@ -215,46 +224,4 @@ func (r DeleteTimer) Serve(t *node.Task) (any, error) {
 		t.Node.Post(p.Home, setThreadTimer{*timer, SetTimer{To: new(TimerState)}})
 	}
 	return nil, nil
-}
-
-// ReadUsage asks a process's home for its Usage, and the home asks the members. A thread that moves
-// meanwhile may be missed, or counted twice.
-type ReadUsage struct {
-	PID PID
-
-	ticks uint64
-	round node.Round
-}
-
-// readTicks answers with how long a process's threads on this kernel have run.
-type readTicks struct{ PID PID }
-
-func (r readTicks) Serve(t *node.Task) (any, error) {
-	if p := Of(t.Node).processes[r.PID]; p != nil {
-		return p.Ticks(), nil
-	}
-	return uint64(0), nil
-}
-
-// Usage is CPU time in nanoseconds, and memory in bytes.
-type Usage struct {
-	Own, Children int64
-	Resident      uint64
-}
-
-// Serve implements node.Request.
-func (r *ReadUsage) Serve(t *node.Task) (any, error) {
-	p := Of(t.Node).processes[r.PID]
-	if r.round.Len() == 0 {
-		r.ticks = p.Ticks()
-	}
-	if err := r.round.AskAll(t, p.members, readTicks{r.PID}); err != nil {
-		return nil, err
-	}
-	for i := range r.round.Len() {
-		ticks, _ := r.round.Answer(i)
-		r.ticks += ticks.(uint64)
-	}
-	p.toldTicks = max(p.toldTicks, r.ticks)
-	return Usage{Duration(t.Node, p.toldTicks), Duration(t.Node, p.childTicks), p.Space.Resident()}, nil
 }

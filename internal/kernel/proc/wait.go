@@ -28,7 +28,7 @@ type report struct {
 }
 
 func (p *Process) report(status abi.WaitStatus) report {
-	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.Ticks() + p.childTicks}
+	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.ticks() + p.childTicks}
 }
 
 func (r report) Serve(t *node.Task) (any, error) {

@@ -9,6 +9,8 @@ import (
 // can see changes before the next entry, unless another thread here runs, so it naps until then.
 const (
 	napTime = node.Millisecond
+	// mostNapCharged keeps a take-over, in which nothing ran, from counting as CPU time.
+	mostNapCharged = 20 * napTime
 	// A thread naps at every yieldsPerNap-th yield or pause in a row that each came within tightLoop ticks.
 	// Not at the first, so that a spin with a bounded count still ends soon.
 	yieldsPerNap = 128
@@ -26,18 +28,21 @@ func Spinning(t *proc.Thread) bool {
 	return p.Yields%yieldsPerNap == 0
 }
 
-// A Nap lasts until the next entry, and asks for one soon. The thread still counts as load.
-type Nap struct{ begun bool }
+// A Nap lasts until the next entry, and asks for one soon. The thread still counts as load, and its share of
+// the time as CPU time, since for all that the guest knows it has spun.
+type Nap struct{ began int64 }
 
 // Step returns ErrWait once.
-func (nap *Nap) Step(t *node.Task) error {
-	s := Of(t.Node)
-	if nap.begun {
+func (nap *Nap) Step(t *proc.Thread) error {
+	n := t.Task.Node
+	s := Of(n)
+	if nap.began != 0 {
 		s.napping--
+		t.ChargeNap(min(n.Now()-nap.began, mostNapCharged) / int64(max(n.Load, 1)))
 		return nil
 	}
-	nap.begun = true
+	nap.began = n.Now()
 	s.napping++
-	s.naps.Wait(t)
-	return t.WakeAt(t.Node.Now() + napTime)
+	s.naps.Wait(t.Task)
+	return t.Task.WakeAt(nap.began + napTime)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	const limitGap = "only the limits on descriptors and the stack are enforced"
+	const limitGap = "only the limits on CPU time, descriptors and the stack are enforced"
 	declare(
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory; no loads"},

@@ -1,26 +1,27 @@
 package syscalls
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
 func init() {
-	const cpuGap = "a timer of the process's CPU time counts a thread that is away from its home once it ends"
 	declare(
 		Syscall{Name: "clock_gettime", Run: sysClockGettime, Gap: "the monotonic clocks show the date"},
 		Syscall{Name: "clock_getres", Run: sysClockGetres},
 		Syscall{Name: "gettimeofday", Run: sysGettimeofday},
-		Syscall{Name: "nanosleep", Run: func(c *Call) (uint64, error) { return sleep(c, false, c.Args[0], c.Args[1]) }},
-		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep, Gap: "not on CPU clocks"},
+		Syscall{Name: "nanosleep", Run: func(c *Call) (uint64, error) { return sleep(c, clock{kind: dateClock}, false, c.Args[0], c.Args[1]) }},
+		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep},
 		Syscall{Name: "times", Run: sysTimes},
 		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only user time and present memory"},
-		Syscall{Name: "getitimer", Run: func(c *Call) (uint64, error) { return intervalTimer(c, 0, c.Args[1]) }},
-		Syscall{Name: "setitimer", Run: func(c *Call) (uint64, error) { return intervalTimer(c, c.Args[1], c.Args[2]) }, Gap: cpuGap},
-		Syscall{Name: "timer_create", Run: sysTimerCreate, Gap: cpuGap},
+		Syscall{Name: "getitimer", Run: sysGetitimer},
+		Syscall{Name: "setitimer", Run: sysSetitimer},
+		Syscall{Name: "timer_create", Run: sysTimerCreate, Gap: "not on another process's CPU clock"},
 		Syscall{Name: "timer_settime", Run: sysTimerSettime},
-		Syscall{Name: "timer_gettime", Run: func(c *Call) (uint64, error) { return posixTimer(c, 0, c.Args[1]) }},
+		Syscall{Name: "timer_gettime", Run: sysTimerGettime},
 		Syscall{Name: "timer_getoverrun", Run: sysTimerGetoverrun},
 		Syscall{Name: "timer_delete", Run: sysTimerDelete},
 	)
@@ -36,19 +37,51 @@ const (
 	threadClock
 )
 
-// clockOf tells the kind of a clock id. A negative id names the CPU clock of a process or a thread, and
-// only the caller's own can be read.
-func (c *Call) clockOf(id int) clockKind {
-	const perThread, whose = 4, 3
+// A clock is what a clock id names. The owner of a CPU clock is a process or a thread.
+type clock struct {
+	kind  clockKind
+	owner proc.PID
+}
+
+// clockOf decodes a clock id. A negative one has the owner in its high bits, where 0 means the caller.
+func (c *Call) clockOf(id int) clock {
+	const measure, perThread, whose = 3, 4, 3
 	switch owner := proc.PID(^id >> whose); {
-	case id == abi.CLOCK_PROCESS_CPUTIME_ID || id < 0 && id&perThread == 0 && (owner == 0 || owner == c.Thread.Process.PID):
-		return processClock
-	case id == abi.CLOCK_THREAD_CPUTIME_ID || id < 0 && id&perThread != 0 && (owner == 0 || owner == c.Thread.TID):
-		return threadClock
+	case id == abi.CLOCK_PROCESS_CPUTIME_ID:
+		return clock{processClock, c.Thread.Process.PID}
+	case id == abi.CLOCK_THREAD_CPUTIME_ID:
+		return clock{threadClock, c.Thread.TID}
 	case id >= 0 && id <= abi.CLOCK_BOOTTIME || id == abi.CLOCK_TAI:
-		return dateClock
+		return clock{kind: dateClock}
+	case id >= 0 || id&measure == measure:
+		return clock{}
+	case id&perThread != 0:
+		return clock{threadClock, cmp.Or(owner, c.Thread.TID)}
+	default:
+		return clock{processClock, cmp.Or(owner, c.Thread.Process.PID)}
 	}
-	return noClock
+}
+
+// readClock may use the call's Ask. Of threads, only those of the caller's process have clocks that it can read.
+func (c *Call) readClock(which clock) (int64, error) {
+	var r node.Request
+	switch {
+	case which.kind == dateClock:
+		return c.Node.Now(), nil
+	case which == clock{threadClock, c.Thread.TID}:
+		return c.Thread.CPUTime(), nil
+	case which.kind == threadClock:
+		r = proc.ReadThreadTime{PID: c.Thread.Process.PID, TID: which.owner}
+	case which.kind == processClock:
+		r = &proc.ReadUsage{PID: which.owner}
+	default:
+		return 0, abi.EINVAL
+	}
+	usage, err := node.Do[proc.Usage](c.Task, &c.Ask, c.Node.ID, r)
+	if err == abi.ESRCH {
+		err = abi.EINVAL
+	}
+	return usage.Own, err
 }
 
 func (c *Call) usage() (proc.Usage, error) {
@@ -62,26 +95,16 @@ func (c *Call) storeTimespec(addr uint64, ns int64) {
 }
 
 func sysClockGettime(c *Call) (uint64, error) {
-	switch c.clockOf(c.Int(0)) {
-	case dateClock:
-		c.storeTimespec(c.Args[1], c.Node.Now())
-	case threadClock:
-		c.storeTimespec(c.Args[1], proc.Duration(c.Node, c.Thread.Ticks))
-	case processClock:
-		usage, err := c.usage()
-		if err != nil {
-			return 0, err
-		}
-		c.storeTimespec(c.Args[1], usage.Own)
-	default:
-		return 0, abi.EINVAL
+	now, err := c.readClock(c.clockOf(c.Int(0)))
+	if err == nil {
+		c.storeTimespec(c.Args[1], now)
 	}
-	return 0, nil
+	return 0, err
 }
 
 func sysClockGetres(c *Call) (uint64, error) {
-	if c.clockOf(c.Int(0)) == noClock {
-		return 0, abi.EINVAL
+	if _, err := c.readClock(c.clockOf(c.Int(0))); err != nil {
+		return 0, err
 	}
 	if c.Args[1] != 0 {
 		c.storeTimespec(c.Args[1], 1)
@@ -100,40 +123,56 @@ func sysGettimeofday(c *Call) (uint64, error) {
 }
 
 func sysClockNanosleep(c *Call) (uint64, error) {
-	if c.clockOf(c.Int(0)) != dateClock {
+	switch which := c.clockOf(c.Int(0)); {
+	case c.Int(0) == abi.CLOCK_THREAD_CPUTIME_ID:
+		return 0, abi.EOPNOTSUPP
+	case which == clock{threadClock, c.Thread.TID}:
 		return 0, abi.EINVAL
+	default:
+		return sleep(c, which, c.Int(1)&abi.TIMER_ABSTIME != 0, c.Args[2], c.Args[3])
 	}
-	return sleep(c, c.Int(1)&abi.TIMER_ABSTIME != 0, c.Args[2], c.Args[3])
 }
 
 type sleepState struct {
-	deadline int64
-	read     bool
+	time int64
+	read bool
 }
 
 var sleepOf = stateOf[sleepState]()
 
-func sleep(c *Call, absolute bool, request, remainder uint64) (_ uint64, err error) {
+// A sleep on a CPU clock looks at that clock again after a part of what is left, since many threads may move it
+// on at once, but no sooner than after leastCPUSleep.
+const leastCPUSleep = 4 * node.Millisecond
+
+func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ uint64, err error) {
 	s := sleepOf(c)
 	if !s.read {
-		if s.deadline, err = c.Timespec(request); err != nil {
+		if s.time, err = c.Timespec(request); err != nil {
 			return 0, err
 		}
-		if s.read = true; !absolute {
-			s.deadline = c.Deadline(s.deadline)
-		}
+		s.read = true
 	}
-	left := s.deadline - c.Node.Now()
-	if left <= 0 {
+	now, err := c.readClock(which)
+	if err != nil {
+		return 0, err
+	}
+	c.Ask = node.Ask{}
+	left := s.time - now
+	if !absolute {
+		left = c.Thread.DeadlineFrom(now, s.time) - now
+	}
+	switch {
+	case left <= 0:
 		return 0, nil
+	case c.Task.Interrupted():
+		if !absolute && remainder != 0 {
+			c.storeTimespec(remainder, left)
+		}
+		return 0, abi.ERESTARTNOHAND
+	case which.kind == dateClock:
+		return 0, c.Task.WakeAt(now + left)
 	}
-	if !c.Task.Interrupted() {
-		return 0, c.Task.WakeAt(s.deadline)
-	}
-	if !absolute && remainder != 0 {
-		c.storeTimespec(remainder, left)
-	}
-	return 0, abi.ERESTARTNOHAND
+	return 0, c.Task.WakeAt(c.Node.Now() + max(min(left/int64(c.Node.Kernels()), node.Second), leastCPUSleep))
 }
 
 func sysTimes(c *Call) (uint64, error) {
@@ -156,7 +195,7 @@ func sysGetrusage(c *Call) (uint64, error) {
 	case children:
 		usage = proc.Usage{Own: usage.Children}
 	case thread:
-		usage.Own = proc.Duration(c.Node, c.Thread.Ticks)
+		usage.Own = c.Thread.CPUTime()
 	default:
 		return 0, abi.EINVAL
 	}
@@ -175,57 +214,63 @@ func (c *Call) setTimer(id int, times *[2]abi.Timespec, absolute bool) (proc.Tim
 	return node.Do[proc.TimerState](c.Task, &c.Ask, c.Thread.Process.Home, r)
 }
 
-// intervalTimer reads and sets one of setitimer's. Either address may be 0.
-func intervalTimer(c *Call, next, previous uint64) (uint64, error) {
+func sysGetitimer(c *Call) (uint64, error) { return intervalTimer(c, nil, c.Args[1], true) }
+
+// sysSetitimer takes no value to mean zero, as Linux does.
+func sysSetitimer(c *Call) (uint64, error) {
+	var value [2]abi.Timeval
+	if c.Args[1] != 0 && !c.Ask.Begun() {
+		if err := c.Load(c.Args[1], &value); err != nil {
+			return 0, err
+		}
+	}
+	return intervalTimer(c, &[2]abi.Timespec{value[0].Timespec(), value[1].Timespec()}, c.Args[2], c.Args[2] != 0)
+}
+
+// intervalTimer sets one of setitimer's if times is not nil, and stores its old value if that is wanted.
+func intervalTimer(c *Call, times *[2]abi.Timespec, previous uint64, wanted bool) (uint64, error) {
 	if c.Int(0) < abi.ITIMER_REAL || c.Int(0) > abi.ITIMER_PROF {
 		return 0, abi.EINVAL
 	}
-	var times *[2]abi.Timespec
-	if next != 0 && !c.Ask.Begun() {
-		var value [2]abi.Timeval
-		if err := c.Load(next, &value); err != nil {
-			return 0, err
-		}
-		times = &[2]abi.Timespec{value[0].Timespec(), value[1].Timespec()}
-	}
 	old, err := c.setTimer(proc.IntervalTimer(c.Int(0)), times, false)
-	if err == nil && previous != 0 {
+	if err == nil && wanted {
 		c.Store(previous, [2]abi.Timeval{abi.NewTimeval(old.Interval), abi.NewTimeval(old.Left)})
 	}
 	return 0, err
 }
 
 // posixTimer is intervalTimer for those of timer_create.
-func posixTimer(c *Call, next, previous uint64) (uint64, error) {
+func posixTimer(c *Call, times *[2]abi.Timespec, previous uint64, wanted bool) (uint64, error) {
 	if c.Int(0) < 0 {
 		return 0, abi.EINVAL
 	}
-	var times *[2]abi.Timespec
-	if next != 0 && !c.Ask.Begun() {
-		times = new([2]abi.Timespec)
-		if err := c.Load(next, times); err != nil {
-			return 0, err
-		}
-	}
-	old, err := c.setTimer(c.Int(0), times, c.Int(1)&abi.TIMER_ABSTIME != 0)
-	if err == nil && previous != 0 {
+	old, err := c.setTimer(c.Int(0), times, times != nil && c.Int(1)&abi.TIMER_ABSTIME != 0)
+	if err == nil && wanted {
 		c.Store(previous, [2]abi.Timespec{abi.NewTimespec(old.Interval), abi.NewTimespec(old.Left)})
 	}
 	return 0, err
 }
 
+func sysTimerGettime(c *Call) (uint64, error) { return posixTimer(c, nil, c.Args[1], true) }
+
 func sysTimerSettime(c *Call) (uint64, error) {
 	if c.Args[2] == 0 {
 		return 0, abi.EINVAL
 	}
-	return posixTimer(c, c.Args[2], c.Args[3])
+	times := new([2]abi.Timespec)
+	if !c.Ask.Begun() {
+		if err := c.Load(c.Args[2], times); err != nil {
+			return 0, err
+		}
+	}
+	return posixTimer(c, times, c.Args[3], c.Args[3] != 0)
 }
 
 func sysTimerCreate(c *Call) (uint64, error) {
-	clock := c.clockOf(c.Int(0))
-	r := proc.CreateTimer{PID: c.Thread.Process.PID, Timer: proc.Timer{CPU: clock != dateClock}, ValueIsID: c.Args[1] == 0}
-	if clock == threadClock {
-		r.Timer.Clock = c.Thread.TID
+	which := c.clockOf(c.Int(0))
+	r := proc.CreateTimer{PID: c.Thread.Process.PID, Timer: proc.Timer{CPU: which.kind != dateClock}, ValueIsID: c.Args[1] == 0}
+	if which.kind == threadClock {
+		r.Timer.Clock = which.owner
 	}
 	event := struct {
 		Value               uint64
@@ -237,7 +282,7 @@ func sysTimerCreate(c *Call) (uint64, error) {
 		}
 	}
 	switch {
-	case clock == noClock:
+	case which.kind == noClock || which.kind == processClock && which.owner != r.PID:
 		return 0, abi.EINVAL
 	case event.How == abi.SIGEV_NONE:
 		event.Signal = 0

@@ -1,0 +1,219 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A process's CPU time, and what is due when that has grown: its timers and RLIMIT_CPU.
+//
+// Each kernel counts what the process's threads run there. A member hands its count to the home when it is asked
+// or dismissed, and every reportTicks while the process is Timed.
+//
+// Invariant: a tick is in one kernel's count or in one message. So the home's clock never goes back and is
+// never ahead, however threads move, and no timer is early.
+
+func init() {
+	codec.Register(spent{}, askSpent{}, (*ReadUsage)(nil), Usage{}, ReadThreadTime{}, overSoftLimit{})
+}
+
+// reportTicks is how far a member's count may grow before the home must hear of it.
+const reportTicks = 2 * Slice
+
+// Duration is the CPU time of so many ticks: one a cycle, on the chip's first core.
+func Duration(n *node.Node, ticks uint64) int64 {
+	return int64(float64(ticks) * 1e9 / float64(max(n.Config.Cores[0].Hertz, 1)))
+}
+
+// cpuTicks is how long the thread has run, or would have if it had not napped.
+func (c *Context) cpuTicks() uint64 { return c.Ticks + c.napped }
+
+// CPUTime is the thread's CPU clock.
+func (t *Thread) CPUTime() int64 { return Duration(t.Task.Node, t.cpuTicks()) }
+
+// ChargeNap adds to the CPU time of a thread that has been kept off the core for spinning.
+func (t *Thread) ChargeNap(time int64) {
+	t.napped += uint64(float64(time) * float64(t.Task.Node.Config.Cores[0].Hertz) / 1e9)
+	t.CheckCPUTime()
+}
+
+// count adds what the thread has lately run to this kernel's count for its process.
+func (t *Thread) count() {
+	t.Process.ownTicks += t.cpuTicks() - t.counted
+	t.counted = t.cpuTicks()
+}
+
+// ticks is this kernel's count. At the home, that is the process's clock.
+func (p *Process) ticks() uint64 {
+	for _, t := range p.threads {
+		t.count()
+	}
+	return p.ownTicks
+}
+
+// CheckCPUTime sends the signals that the thread's running has made due. It is called between time slices.
+func (t *Thread) CheckCPUTime() {
+	t.fireTimers()
+	p := t.Process
+	if !p.mood.Timed {
+		return
+	}
+	t.count()
+	if p.atHome() {
+		p.checkCPUTime(t.TID)
+	} else if p.ownTicks >= reportTicks {
+		p.table.node.Tell(p.Home, p.handOverCount(t.TID))
+	}
+}
+
+// checkCPUTime runs at the home. As in Linux, the signals go to the thread that has just run, if it can take them.
+func (p *Process) checkCPUTime(running PID) {
+	now := Duration(p.table.node, p.ownTicks)
+	for _, timer := range p.timers {
+		if timer.CPU && timer.due != 0 && timer.due <= now+1 {
+			p.fire(timer, now+1, running)
+		}
+	}
+	switch limit, seconds := p.attributes.Limits[abi.RLIMIT_CPU], uint64(now/node.Second); {
+	case seconds >= limit.Max:
+		p.signal(abi.SigInfo{Signal: abi.SIGKILL})
+	case seconds >= limit.Cur:
+		p.table.node.Post(p.Home, overSoftLimit{p.PID, limit.Cur})
+	}
+	p.publishTimed()
+}
+
+// publishTimed tells the threads whether anything waits for the process's CPU clock. It runs at the home.
+func (p *Process) publishTimed() {
+	m := p.mood
+	m.Timed = p.attributes.Limits[abi.RLIMIT_CPU].Cur != abi.RLIM_INFINITY
+	for _, timer := range p.timers {
+		m.Timed = m.Timed || timer.CPU && timer.due != 0
+	}
+	if !p.Dying() {
+		p.setMood(m)
+	}
+}
+
+// overSoftLimit sends SIGXCPU, and raises the limit by a second as Linux does, so that the next comes then.
+type overSoftLimit struct {
+	PID   PID
+	Limit uint64
+}
+
+func (r overSoftLimit) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	return nil, p.edit(t, func(a *Attributes) error {
+		if limit := &a.Limits[abi.RLIMIT_CPU]; limit.Cur == r.Limit {
+			limit.Cur++
+			p.signal(abi.SigInfo{Signal: abi.SIGXCPU, Code: abi.SI_KERNEL})
+		}
+		return nil
+	})
+}
+
+// spent is a member's count on its way home, as a notice or as an answer.
+type spent struct {
+	PID   PID
+	Ticks uint64
+	// Running is a thread that wants the core there, or 0.
+	Running PID
+}
+
+func (p *Process) handOverCount(running PID) spent {
+	s := spent{p.PID, p.ticks(), running}
+	p.ownTicks = 0
+	return s
+}
+
+func (s spent) Deliver(n *node.Node, _ node.ID) { s.Install(n) }
+
+func (s spent) Install(n *node.Node) {
+	p := Of(n).processes[s.PID]
+	if p.ownTicks += s.Ticks; p.mood.Timed {
+		p.checkCPUTime(s.Running)
+	}
+}
+
+// askSpent is served at a member. It has no answer if that has just been dismissed.
+type askSpent struct{ PID PID }
+
+func (r askSpent) Serve(t *node.Task) (any, error) {
+	if p := Of(t.Node).processes[r.PID]; p != nil {
+		return p.handOverCount(p.running()), nil
+	}
+	return nil, nil
+}
+
+// running returns one of the threads here that is not in the kernel, or 0.
+func (p *Process) running() PID {
+	for _, t := range p.threads {
+		if !t.Task.Busy() || t == p.table.Current {
+			return t.TID
+		}
+	}
+	return 0
+}
+
+// A census brings a home's count up to date.
+type census struct {
+	round node.Round
+	taken bool
+}
+
+// find is Table.find, once all the members' counts have come.
+func (c *census) find(t *node.Task, pid PID) (*Process, error) {
+	if err := c.round.Wait(); err != nil {
+		return nil, err
+	}
+	c.round = node.Round{}
+	p, err := Of(t.Node).find(t, pid)
+	if err != nil || c.taken {
+		return p, err
+	}
+	c.taken = true
+	return p, c.round.AskAll(t, p.members, askSpent{pid})
+}
+
+// ReadUsage answers with a process's Usage. Serve it on any kernel.
+type ReadUsage struct {
+	PID    PID
+	census census
+}
+
+// Usage is CPU time in nanoseconds, and memory in bytes.
+type Usage struct {
+	Own, Children int64
+	Resident      uint64
+}
+
+// Serve implements node.Request.
+func (r *ReadUsage) Serve(t *node.Task) (any, error) {
+	if z := Of(t.Node).zombies[r.PID]; z != nil {
+		return Usage{Own: z.Time, Children: z.ChildTime}, nil
+	}
+	p, err := r.census.find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	return Usage{Duration(t.Node, p.ticks()), Duration(t.Node, p.childTicks), p.Space.Resident()}, nil
+}
+
+// ReadThreadTime answers with the Usage of one of a process's threads. Serve it on any kernel.
+type ReadThreadTime struct{ PID, TID PID }
+
+// Serve implements node.Request.
+func (r ReadThreadTime) Serve(t *node.Task) (any, error) {
+	thread, err := Of(t.Node).FindThread(t, r.TID)
+	if err != nil {
+		return nil, err
+	}
+	if thread.Process.PID != r.PID {
+		return nil, abi.ESRCH
+	}
+	return Usage{Own: thread.CPUTime()}, nil
+}
