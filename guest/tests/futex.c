@@ -24,6 +24,28 @@ CASE(bad_arguments) {
     CHECK_ERR(futex(&word, 99, 0, NULL, NULL, 0), ENOSYS);
 }
 
+CASE(shared_futex_needs_a_page_and_a_private_one_does_not) {
+    int fd = OK(open("file", O_RDWR | O_CREAT, 0600));
+    OK(ftruncate(fd, PAGE));
+    void *unreadable = OK(mmap(NULL, PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    void *cut_off = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0)), *unmapped = private_memory(PAGE);
+    OK(ftruncate(fd, 0));
+    OK(munmap(unmapped, PAGE));
+    atomic_int *bad[] = {unreadable, cut_off, unmapped, (void *)0x3456789000};
+    for (int n = 0; n < 2 * COUNT(bad); n++) {
+        atomic_int *at = bad[n % COUNT(bad)];
+        on_cpu(n / COUNT(bad));
+        CHECK_ERR(futex(at, FUTEX_WAKE, 1, NULL, NULL, 0), EFAULT);
+        CHECK_ERR(futex(at, FUTEX_CMP_REQUEUE, 1, (void *)1, &word, 0), EFAULT);
+        CHECK_ERR(futex(&word, FUTEX_CMP_REQUEUE, 1, (void *)1, at, 0), EFAULT);
+        CHECK_ERR(futex(at, FUTEX_WAKE_OP, 1, (void *)1, &other, FUTEX_OP(FUTEX_OP_SET, 1, FUTEX_OP_CMP_EQ, 0)), EFAULT);
+        CHECK_EQ(other, 0);
+        CHECK_EQ(futex(at, FUTEX_WAKE_PRIVATE, 1, NULL, NULL, 0), 0);
+        CHECK_EQ(futex(&word, FUTEX_CMP_REQUEUE_PRIVATE, 1, (void *)1, at, 0), 0);
+        CHECK_ERR(futex(at, FUTEX_CMP_REQUEUE_PRIVATE, 1, (void *)1, &word, 0), EFAULT);
+    }
+}
+
 CASE(relative_timeout) {
     int64_t start = now_ns();
     CHECK_ERR(futex(&word, FUTEX_WAIT_PRIVATE, 0, (&(struct timespec){0, 20000000}), NULL, 0), ETIMEDOUT);

@@ -2,7 +2,10 @@
 #include "check.h"
 
 #include <dirent.h>
+#include <linux/futex.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/sysinfo.h>
 
 /* Gives a whole file, in a buffer that the next call reuses. */
@@ -101,6 +104,82 @@ CASE(threads_are_listed) {
     AWAIT(tid);
     CHECK(lists("/proc/self/task", tid) && lists("/proc/self/task", getpid()));
     CHECK_EQ(field(contents("/proc/self/status"), "\nThreads:"), 2);
+}
+
+static char state_of(int pid, int thread) {
+    return strrchr(thread ? contents("/proc/%d/task/%d/stat", pid, thread) : contents("/proc/%d/stat", pid), ')')[2];
+}
+
+static atomic_int word;
+
+static void *wake_the_first_thread(void *cpu) {
+    on_cpu((long)cpu);
+    CHECK_EQ(state_of(getpid(), gettid()), 'R');
+    AWAIT(state_of(getpid(), 0) == 'S');
+    CHECK_EQ(syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, 1), 1);
+    return NULL;
+}
+
+CASE(process_has_the_state_of_its_first_thread) {
+    pthread_t waker = start_thread(wake_the_first_thread, 0);
+    OK(syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, NULL));
+    join_thread(waker);
+}
+
+/* The futex is homed on a third CPU, so the wait is on its way there for a while. */
+CASE(sleeper_is_in_its_queue) {
+    on_cpu(0);
+    atomic_int *shared = shared_memory(PAGE);
+    *shared = 0;
+    pid_t pid = CHILD(1, for (int n = 0; n < 20; n++) OK(syscall(SYS_futex, shared, FUTEX_WAIT, 0, NULL)));
+    on_cpu(2);
+    for (int n = 0; n < 20; n++) {
+        while (state_of(pid, 0) != 'S') {}
+        CHECK_EQ(syscall(SYS_futex, shared, FUTEX_WAKE, 1), 1);
+    }
+    EXITS(pid, 0);
+}
+
+static void *spin(void *cpu) {
+    OK(prctl(PR_SET_NAME, "spinner"));
+    on_cpu((long)cpu);
+    for (tid = gettid(); !word;) {}
+    return NULL;
+}
+
+CASE(thread_is_described_where_it_runs) {
+    on_cpu(0);
+    pthread_t spinner = start_thread(spin, 1);
+    AWAIT(tid);
+    for (int n = 0; n < 10; n++, sleep_ms(2)) CHECK_EQ(state_of(getpid(), tid), 'R');
+    CHECK_STR(contents("/proc/self/task/%d/comm", tid), "spinner\n");
+    CHECK_EQ(field(contents("/proc/%d/status", tid), "\nTgid:"), getpid());
+    CHECK_EQ(field(contents("/proc/self/task/%d/status", tid), "\nCpus_allowed_list:"), cpu_ids[1 % cpus]);
+    CHECK(!lists("/proc", tid));
+    word = 1;
+    join_thread(spinner);
+}
+
+CASE(process_one_exists) {
+    cpu_set_t set;
+    on_cpu(1);
+    CHECK(kill(1, 0) == 0 || (errno == EPERM && geteuid() != 0));
+    OK(sched_getscheduler(1));
+    OK(sched_getaffinity(1, sizeof set, &set));
+    OK(getpgid(1));
+    OK(syscall(SYS_getpriority, PRIO_PROCESS, 1));
+    OK(syscall(SYS_pidfd_open, 1, 0));
+    CHECK_EQ(lists("/proc", 1), 1);
+    CHECK_EQ(field(contents("/proc/1/status"), "\nPPid:"), 0);
+    CHECK(state_of(1, 1) != 'Z' && *contents("/proc/1/comm"));
+}
+
+CHIP_CASE(process_one_outlives_a_kill) {
+    CHECK_STR(contents("/proc/1/maps"), ""); /* first, so that on a real machine this goes no further */
+    OK(kill(1, SIGKILL));
+    CHECK_EQ(state_of(1, 0), 'S');
+    CHECK(!lists("/proc/1/fd", 0));
+    CHECK_ERR(setpriority(PRIO_PROCESS, 1, 5), EPERM);
 }
 
 CASE(maps_show_mappings_and_the_stack) {

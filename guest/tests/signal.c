@@ -411,6 +411,34 @@ static void *count_steps(void *cpu) {
     return NULL;
 }
 
+static atomic_int named_thread, taker;
+
+static void note_taker(int signal) { (void)signal, taker = gettid(); }
+
+static void *be_named(void *cpu) {
+    sigset_t second;
+    sigemptyset(&second);
+    sigaddset(&second, SIGUSR2);
+    OK(sigprocmask(SIG_BLOCK, &second, NULL));
+    on_cpu((long)cpu);
+    for (named_thread = gettid();;) pause();
+    return NULL;
+}
+
+CASE(id_of_a_thread_names_its_process) {
+    signal(SIGUSR1, note_taker);
+    signal(SIGUSR2, note_taker);
+    on_cpu(1);
+    start_thread(be_named, 2);
+    AWAIT(named_thread);
+    EXITS(CHILD(3, OK(kill(named_thread, 0)); CHECK_EQ(getpgid(named_thread), getpgrp()); OK(sigqueue(named_thread, SIGUSR1, (union sigval){0}))), 0);
+    AWAIT(taker);
+    CHECK_EQ(taker, named_thread);
+    OK(kill(named_thread, SIGUSR2));
+    AWAIT(taker == getpid());
+    DIES(CHILD(3, named_thread = 0; start_thread(be_named, 4); AWAIT(named_thread); OK(kill(named_thread, SIGKILL)); pause()), SIGKILL);
+}
+
 /* The child's home is the parent's kernel, so the news has a shorter way than the stop has. */
 CASE(no_thread_runs_once_the_parent_has_heard_of_a_stop) {
     int status;

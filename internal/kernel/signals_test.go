@@ -9,10 +9,17 @@ func TestSignalsThatRace(t *testing.T) {
 	for _, name := range []string{
 		"first_thread_is_preferred_to_one_at_the_home",
 		"signal_that_the_first_thread_comes_to_block_goes_to_another",
+		"id_of_a_thread_names_its_process",
 		"no_thread_runs_once_the_parent_has_heard_of_a_stop",
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 4, func(seed uint64) error { return communicate(guest, name, seed, int(seed)) })
 		})
 	}
+}
+
+// TestSleeperIsInItsQueue has the question about a thread's state race that thread's request to sleep.
+func TestSleeperIsInItsQueue(t *testing.T) {
+	guest := compile(t, "../../guest/tests/proc.c")
+	eachSeed(t, 4, func(seed uint64) error { return communicate(guest, "sleeper_is_in_its_queue", seed, int(seed)) })
 }

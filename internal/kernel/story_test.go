@@ -214,7 +214,7 @@ var told = map[string]string{
 	"sched.seek": "have you room?", "sched.verdict": "a verdict", "sched.arrival": "a thread", "sched.SetAffinity": "set affinity",
 	"proc.join": "may I run its threads?", "proc.membership": "you may", "proc.moodChanged": "the process is ending",
 	"proc.threadEnded": "a thread has ended", "proc.dismiss": "forget the process", "proc.bury": "the process has ended",
-	"proc.kill": "a signal", "vm.recallRange": "recall the page",
+	"proc.killByID": "a signal", "vm.recallRange": "recall the page",
 }
 
 func describe(body any) string {

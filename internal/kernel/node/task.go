@@ -34,6 +34,7 @@ type Task struct {
 	turn        uint32  // counts steps, so that a Queue can tell a stale entry
 	woken       bool
 	interrupted bool
+	probing     bool // see Probe
 	alarm       int64
 	timer       int // place in the timer heap, plus one
 

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), SetAction{}, SetLimit{},
+	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), SetAction{}, (*SetLimit)(nil),
 		abi.SigAction{}, abi.Rlimit{})
 }
 
@@ -120,12 +120,13 @@ func Change(t *node.Task, ask *node.Ask, pid PID, edit Edit) (uint64, error) {
 type change struct {
 	PID     PID
 	Edit    Edit
+	lookup  lookup
 	process *Process
 }
 
 func (c *change) Serve(t *node.Task) (answer any, err error) {
 	if c.process == nil {
-		if c.process, err = Of(t.Node).find(t, c.PID); err != nil {
+		if c.process, err = c.lookup.find(t, &c.PID); err != nil {
 			return nil, err
 		}
 	}
@@ -168,11 +169,16 @@ type SetLimit struct {
 	PID      PID
 	Resource int
 	Limit    *abi.Rlimit // nil only asks
+
+	lookup lookup
 }
 
 // Serve finds the process from any kernel.
-func (r SetLimit) Serve(t *node.Task) (any, error) {
-	p, err := Of(t.Node).find(t, r.PID)
+func (r *SetLimit) Serve(t *node.Task) (any, error) {
+	if r.PID == Init && r.Limit == nil {
+		return firstLimits()[r.Resource], nil
+	}
+	p, err := r.lookup.find(t, &r.PID)
 	if err != nil {
 		return nil, err
 	}

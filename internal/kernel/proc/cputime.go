@@ -149,10 +149,10 @@ func (r askSpent) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// running returns one of the threads here that is not in the kernel, or 0.
+// running returns one of the threads here that is not in a system call, or 0.
 func (p *Process) running() PID {
 	for _, t := range p.threads {
-		if !t.Task.Busy() || t == p.table.Current {
+		if !t.inCall() || t == p.table.Current {
 			return t.TID
 		}
 	}
@@ -163,14 +163,29 @@ func (p *Process) running() PID {
 type census struct {
 	round node.Round
 	taken bool
+	// running says that a thread runs on some member.
+	running bool
+}
+
+// wait must come before a request that takes a census is forwarded.
+func (c *census) wait() error {
+	if err := c.round.Wait(); err != nil {
+		return err
+	}
+	for i := range c.round.Len() {
+		answer, _ := c.round.Answer(i)
+		s, _ := answer.(spent)
+		c.running = c.running || s.Running != 0
+	}
+	c.round = node.Round{}
+	return nil
 }
 
 // find is Table.find, once all the members' counts have come.
 func (c *census) find(t *node.Task, pid PID) (*Process, error) {
-	if err := c.round.Wait(); err != nil {
+	if err := c.wait(); err != nil {
 		return nil, err
 	}
-	c.round = node.Round{}
 	p, err := Of(t.Node).find(t, pid)
 	if err != nil || c.taken {
 		return p, err
@@ -193,6 +208,9 @@ type Usage struct {
 
 // Serve implements node.Request.
 func (r *ReadUsage) Serve(t *node.Task) (any, error) {
+	if r.PID == Init {
+		return Usage{}, nil
+	}
 	if z := Of(t.Node).zombies[r.PID]; z != nil {
 		return Usage{Own: z.Time, Children: z.ChildTime}, nil
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register(describe{}, Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), SetName(""), DeathWish{})
+	codec.Register((*describe)(nil), Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), SetName(""), DeathWish{})
 }
 
 // State is what ps shows a process to be doing.
@@ -29,7 +29,8 @@ const (
 type Description struct {
 	PID        PID
 	Attributes Attributes
-	State      State
+	// State is Running if any of its threads is.
+	State State
 	// Kernel is its home, and Kernels the others that its threads have run on.
 	Kernel  node.ID
 	Kernels node.Set
@@ -40,9 +41,7 @@ type Description struct {
 	// Size is the bytes mapped, and Resident those of private memory. Both count only what its home holds.
 	Size, Resident uint64
 	Files          node.Name
-	// Pending is for the process. Blocked and Affinity are its first thread's, if that is at the home.
-	Pending, Blocked abi.SigSet
-	Affinity         node.Set
+	Pending        abi.SigSet
 
 	rooted bool // of a zombie: its group lists it
 }
@@ -54,13 +53,8 @@ func (p *Process) describe() Description {
 		Threads: slices.Clone(p.tids), Started: p.started, Time: Duration(n, p.ticks()), ChildTime: Duration(n, p.childTicks),
 		Size: p.Space.Size(), Resident: p.Space.Resident(), Files: p.Files.Name(), Pending: p.mood.Pending,
 	}
-	for _, t := range p.threads {
-		if !t.Task.Busy() || t == p.table.Current {
-			d.State = Running
-		}
-		if t.TID == p.PID {
-			d.Blocked, d.Affinity = t.Mask, t.Affinity
-		}
+	if p.running() != 0 {
+		d.State = Running
 	}
 	if p.mood.Stopped {
 		d.State = Stopped
@@ -68,26 +62,48 @@ func (p *Process) describe() Description {
 	return d
 }
 
-// Describe returns a process's description, wherever it is. It may return ErrWait.
-func Describe(t *node.Task, ask *node.Ask, pid PID) (Description, error) {
-	return node.Do[Description](t, ask, t.Node.ID, describe{pid})
+// Describe returns the description of a process, or of a thread's process, wherever it is. It asks only the home,
+// so State and Time leave out what threads have done elsewhere. It may return ErrWait.
+func Describe(t *node.Task, ask *node.Ask, id PID) (Description, error) {
+	return node.Do[Description](t, ask, t.Node.ID, &describe{PID: id, census: census{taken: true}})
 }
 
-type describe struct{ PID PID }
+// DescribeFully is Describe, with nothing left out.
+func DescribeFully(t *node.Task, ask *node.Ask, id PID) (Description, error) {
+	return node.Do[Description](t, ask, t.Node.ID, &describe{PID: id})
+}
 
-func (r describe) Serve(t *node.Task) (any, error) {
-	k := Of(t.Node)
-	if zombie := k.zombies[r.PID]; zombie != nil {
+type describe struct {
+	PID    PID
+	lookup lookup
+	census census
+}
+
+func (r *describe) Serve(t *node.Task) (any, error) {
+	if r.PID == Init {
+		return describeInit(), nil
+	}
+	if err := r.census.wait(); err != nil {
+		return nil, err
+	}
+	if zombie := Of(t.Node).zombies[r.PID]; zombie != nil {
 		return *zombie, nil
 	}
-	p, err := k.find(t, r.PID)
+	if _, err := r.lookup.find(t, &r.PID); err != nil {
+		return nil, err
+	}
+	p, err := r.census.find(t, r.PID)
 	if err != nil {
 		return nil, err
 	}
-	return p.describe(), nil
+	d := p.describe()
+	if d.State == Sleeping && r.census.running {
+		d.State = Running
+	}
+	return d, nil
 }
 
-// List describes every process on the chip, in order, without their environments. It may return ErrWait.
+// List describes every process on the chip but Init, in order, without their environments. It may return ErrWait.
 func List(t *node.Task, round *node.Round) ([]Description, error) {
 	if err := round.AskAll(t, t.Node.Everyone(), &describeAll{}); err != nil {
 		return nil, err
@@ -109,7 +125,7 @@ type describeAll struct{ round node.Round }
 func (r *describeAll) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
 		for _, pid := range slices.Sorted(maps.Keys(Of(t.Node).taken)) {
-			r.round.Ask(t, t.Node.ID, describe{pid})
+			r.round.Ask(t, t.Node.ID, &describe{PID: pid, lookup: lookup{resolved: true}})
 		}
 	}
 	if err := r.round.Wait(); err != nil {

@@ -8,11 +8,27 @@ import (
 
 // How a signal finds its process or thread. signal.go has what it does there.
 
-func init() { codec.Register(kill{}, (*killVia)(nil), (*killThread)(nil), (*killAll)(nil), killHere{}) }
+func init() {
+	codec.Register(kill{}, (*killByID)(nil), (*killVia)(nil), (*killThread)(nil), (*killAll)(nil), killHere{})
+}
 
-// Kill sends a signal to a process, wherever it is.
-func Kill(t *node.Task, ask *node.Ask, pid PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, kill{pid, info})
+// Kill sends a signal to a process, wherever it is. As in Linux, the id may be that of any of its threads.
+func Kill(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
+	return ask.Do(t, t.Node.ID, &killByID{kill: kill{id, info}})
+}
+
+type killByID struct {
+	kill
+	thread node.Ask
+}
+
+func (r *killByID) Serve(t *node.Task) (any, error) {
+	if !r.thread.Begun() {
+		if _, err := r.kill.Serve(t); err != abi.ESRCH {
+			return nil, err
+		}
+	}
+	return nil, r.thread.Do(t, t.Node.ID, &killVia{TID: r.PID, Info: r.Info})
 }
 
 type kill struct {
@@ -22,7 +38,7 @@ type kill struct {
 
 func (r kill) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
-	if k.zombies[r.PID] != nil {
+	if k.zombies[r.PID] != nil || r.PID == Init {
 		return nil, nil
 	}
 	p, err := k.find(t, r.PID)
@@ -70,6 +86,9 @@ type killThread struct {
 func (r *killThread) Serve(t *node.Task) (any, error) {
 	if r.home.Begun() {
 		return nil, r.home.Do(t, 0, nil)
+	}
+	if r.TID == Init && r.PID <= Init {
+		return nil, nil
 	}
 	thread, err := Of(t.Node).FindThread(t, r.TID)
 	if err != nil {

@@ -31,7 +31,7 @@ type openPID struct {
 
 func (r openPID) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
-	if !k.taken[r.PID] {
+	if !k.taken[r.PID] && r.PID != Init {
 		return nil, abi.ESRCH
 	}
 	if k.watched[r.PID] == nil {

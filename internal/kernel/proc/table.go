@@ -19,8 +19,6 @@ func init() { codec.Register(forget{}) }
 type PID = int32
 
 const (
-	// Init is the parent of every process that has no other. There is no such process.
-	Init PID = 1
 	// MaxPID is the greatest that fits in a futex.
 	MaxPID   = abi.FUTEX_TID_MASK
 	firstPID = 2
@@ -101,6 +99,29 @@ func (k *Table) find(t *node.Task, pid PID) (*Process, error) {
 		return nil, t.Forward(maker)
 	}
 	return nil, abi.ESRCH
+}
+
+// A lookup finds a process for a guest, which as in Linux may name it by the id of any of its threads.
+type lookup struct{ byThread, resolved bool }
+
+// find is Table.find. It replaces a thread's id by its process's. Init cannot be had, and gives EPERM.
+func (l *lookup) find(t *node.Task, id *PID) (*Process, error) {
+	k := Of(t.Node)
+	if *id == Init {
+		return nil, abi.EPERM
+	}
+	if !l.byThread {
+		if p, err := k.find(t, *id); err != abi.ESRCH || l.resolved {
+			return p, err
+		}
+		l.byThread = true
+	}
+	thread, err := k.FindThread(t, *id)
+	if err != nil {
+		return nil, err
+	}
+	*id, *l = thread.Process.PID, lookup{resolved: true}
+	return k.find(t, *id)
 }
 
 // FindThread returns a thread where it is. Elsewhere the error forwards t's request towards it.

@@ -1,6 +1,7 @@
 package procfs
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -12,13 +13,36 @@ import (
 	"rookery/internal/riscv"
 )
 
-// The texts in /proc/PID. Those in task/TID are the process's, with the thread's number.
+// A processText gives a file in /proc/PID or in /proc/PID/task/TID.
+type processText func(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string, error)
 
-func described(f func(d *proc.Description, tid proc.PID) string) func(*node.Task, *fs.Query, *proc.Description, proc.PID) (string, error) {
-	return func(_ *node.Task, _ *fs.Query, d *proc.Description, tid proc.PID) (string, error) {
-		return f(d, tid), nil
+// described is a text that is the same for all of a process's threads.
+func described(text func(*proc.Description) string) processText {
+	return func(_ *node.Task, _ *fs.Query, d *proc.Description, _ processFile) (string, error) {
+		return text(d), nil
 	}
 }
+
+// withThread is a text about one thread. As in Linux, /proc/PID shows the first, but with the CPU time of all.
+func withThread(text func(*proc.Description, *proc.ThreadDescription) string) processText {
+	return func(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string, error) {
+		thread, err := proc.DescribeThread(t, &q.Asks[1], d, cmp.Or(f.index, f.pid))
+		if err != nil {
+			return "", err
+		}
+		if f.index == 0 {
+			thread.Time = d.Time
+		}
+		if thread.Affinity == nil {
+			thread.Affinity = t.Node.Everyone()
+		}
+		thread.Name = cmp.Or(thread.Name, d.Attributes.Name)
+		return text(d, &thread), nil
+	}
+}
+
+// hasProgram is false of a process with no memory and no descriptors.
+func hasProgram(d *proc.Description) bool { return d.State != proc.Zombie && d.PID != proc.Init }
 
 func command(d *proc.Description) proc.Command {
 	if d.Attributes.Command == nil || d.State == proc.Zombie {
@@ -34,9 +58,10 @@ func terminated(list []string) string {
 	return strings.Join(list, "\x00") + "\x00"
 }
 
-func cmdline(d *proc.Description, _ proc.PID) string { return terminated(command(d).Argv) }
-func environ(d *proc.Description, _ proc.PID) string { return terminated(command(d).Env) }
-func comm(d *proc.Description, _ proc.PID) string    { return d.Attributes.Name + "\n" }
+func cmdline(d *proc.Description) string { return terminated(command(d).Argv) }
+func environ(d *proc.Description) string { return terminated(command(d).Env) }
+
+func comm(_ *proc.Description, thread *proc.ThreadDescription) string { return thread.Name + "\n" }
 
 // dispositions are the signals that the process ignores, and those that it catches.
 func dispositions(d *proc.Description) (ignored, caught abi.SigSet) {
@@ -53,14 +78,14 @@ func dispositions(d *proc.Description) (ignored, caught abi.SigSet) {
 }
 
 // stat has the 52 fields of proc_pid_stat(5). Those that mean nothing here are zero.
-func stat(d *proc.Description, tid proc.PID) string {
+func stat(d *proc.Description, thread *proc.ThreadDescription) string {
 	a := &d.Attributes
 	ignored, caught := dispositions(d)
 	fields := [53]any{
-		1: tid, 2: "(" + a.Name + ")", 3: string(d.State), 4: a.Parent, 5: a.Group, 6: a.Session, 8: -1,
-		14: clockTicks(d.Time), 16: clockTicks(d.ChildTime), 18: 20, 20: max(1, len(d.Threads)), 22: clockTicks(d.Started),
+		1: thread.TID, 2: "(" + thread.Name + ")", 3: string(thread.State), 4: a.Parent, 5: a.Group, 6: a.Session, 8: -1,
+		14: clockTicks(thread.Time), 16: clockTicks(d.ChildTime), 18: 20 + a.Nice, 19: a.Nice, 20: max(1, len(d.Threads)), 22: clockTicks(d.Started),
 		23: d.Size, 24: d.Resident / vm.PageSize, 25: a.Limits[abi.RLIMIT_RSS].Cur,
-		31: uint32(d.Pending), 32: uint32(d.Blocked), 33: uint32(ignored), 34: uint32(caught), 38: int(abi.SIGCHLD), 39: d.Kernel,
+		31: uint32(thread.Pending), 32: uint32(thread.Blocked), 33: uint32(ignored), 34: uint32(caught), 38: int(abi.SIGCHLD), 39: thread.Kernel,
 	}
 	for i := range fields {
 		if fields[i] == nil {
@@ -70,7 +95,7 @@ func stat(d *proc.Description, tid proc.PID) string {
 	return fmt.Sprintln(fields[1:]...)
 }
 
-func statm(d *proc.Description, _ proc.PID) string {
+func statm(d *proc.Description) string {
 	return fmt.Sprintf("%d %d 0 0 0 %[2]d 0\n", d.Size/vm.PageSize, d.Resident/vm.PageSize)
 }
 
@@ -78,25 +103,22 @@ var stateNames = map[proc.State]string{
 	proc.Running: "running", proc.Sleeping: "sleeping", proc.Stopped: "stopped", proc.Zombie: "zombie",
 }
 
-func status(t *node.Task, _ *fs.Query, d *proc.Description, tid proc.PID) (string, error) {
+func status(d *proc.Description, thread *proc.ThreadDescription) string {
 	var b strings.Builder
 	a := &d.Attributes
-	fmt.Fprintf(&b, "Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", a.Name, a.FS.Umask, d.State, stateNames[d.State])
-	fmt.Fprintf(&b, "Tgid:\t%d\nPid:\t%d\nPPid:\t%d\nTracerPid:\t0\n", d.PID, tid, a.Parent)
+	fmt.Fprintf(&b, "Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", thread.Name, a.FS.Umask, thread.State, stateNames[thread.State])
+	fmt.Fprintf(&b, "Tgid:\t%d\nPid:\t%d\nPPid:\t%d\nTracerPid:\t0\n", d.PID, thread.TID, a.Parent)
 	b.WriteString("Uid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nGroups:\t\n")
 	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmRSS:\t%8d kB\nThreads:\t%d\n", d.Size>>10, d.Resident>>10, max(1, len(d.Threads)))
 	ignored, caught := dispositions(d)
-	fmt.Fprintf(&b, "ShdPnd:\t%016x\nSigBlk:\t%016x\nSigIgn:\t%016x\nSigCgt:\t%016x\n", d.Pending, d.Blocked, ignored, caught)
-	allowed := d.Affinity
-	if len(allowed) == 0 {
-		allowed = t.Node.Everyone()
-	}
-	fmt.Fprintf(&b, "Cpus_allowed_list:\t%s\n", cpuList(allowed))
-	return b.String(), nil
+	fmt.Fprintf(&b, "SigPnd:\t%016x\nShdPnd:\t%016x\nSigBlk:\t%016x\n", thread.Pending, d.Pending, thread.Blocked)
+	fmt.Fprintf(&b, "SigIgn:\t%016x\nSigCgt:\t%016x\n", ignored, caught)
+	fmt.Fprintf(&b, "Cpus_allowed_list:\t%s\n", cpuList(thread.Affinity))
+	return b.String()
 }
 
-func maps(t *node.Task, q *fs.Query, d *proc.Description, _ proc.PID) (string, error) {
-	if d.State == proc.Zombie {
+func maps(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (string, error) {
+	if !hasProgram(d) {
 		return "", nil
 	}
 	mappings, err := proc.Maps(t, &q.Asks[1], d.PID)

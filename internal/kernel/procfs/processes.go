@@ -37,18 +37,18 @@ const (
 // kinds has at most 16 rows: see serial.
 var kinds = [...]struct {
 	name string
-	text func(t *node.Task, q *fs.Query, d *proc.Description, tid proc.PID) (string, error)
+	text processText
 }{
 	descriptors: {name: "fd"}, threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
 	firstText: {"cmdline", described(cmdline)},
-	{"comm", described(comm)},
+	{"comm", withThread(comm)},
 	{"environ", described(environ)},
 	{"maps", maps},
-	{"mountinfo", described(func(*proc.Description, proc.PID) string { return mounts(mountinfoLine) + "\n" })},
-	{"mounts", described(func(*proc.Description, proc.PID) string { return mounts(mountsLine) + "\n" })},
-	{"stat", described(stat)},
+	{"mountinfo", described(func(*proc.Description) string { return mounts(mountinfoLine) + "\n" })},
+	{"mounts", described(func(*proc.Description) string { return mounts(mountsLine) + "\n" })},
+	{"stat", withThread(stat)},
 	{"statm", described(statm)},
-	{"status", status},
+	{"status", withThread(status)},
 }
 
 // The two links that depend on who looks have numbers of their own, with no pid.
@@ -163,7 +163,7 @@ func describe(t *node.Task, q *fs.Query, pid proc.PID) (proc.Description, error)
 func descriptorsOf(t *node.Task, q *fs.Query, pid proc.PID) ([]caps.Entry, error) {
 	for {
 		d, err := describe(t, q, pid)
-		if err != nil || d.State == proc.Zombie {
+		if err != nil || !hasProgram(&d) {
 			return nil, err
 		}
 		entries, err := caps.List(t, &q.Asks[1], d.Files)
@@ -204,6 +204,7 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 			return names, nil
 		}
 		names = append(names, fs.Listed{Name: "self", Entry: link(selfLink, "")}, fs.Listed{Name: "thread-self", Entry: link(threadSelfLink, "")})
+		add(strconv.Itoa(int(proc.Init)), processFile{pid: proc.Init})
 		all, err := proc.List(t, &q.Round)
 		for _, d := range all {
 			add(strconv.Itoa(int(d.PID)), processFile{pid: d.PID})
@@ -246,14 +247,11 @@ func (p processes) Read(t *node.Task, q *fs.Query, file uint64) ([]byte, error) 
 	if f.pid == 0 {
 		return p.fixed.Read(t, q, file)
 	}
-	d, err := proc.Describe(t, &q.Asks[0], f.pid)
+	d, err := proc.DescribeFully(t, &q.Asks[0], f.pid)
 	if err != nil {
 		return nil, err
 	}
-	if f.index == 0 {
-		f.index = f.pid
-	}
-	s, err := kinds[f.kind].text(t, q, &d, f.index)
+	s, err := kinds[f.kind].text(t, q, &d, f)
 	return []byte(s), err
 }
 
@@ -267,7 +265,7 @@ func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 	switch {
 	case err != nil:
 		return fs.Link{}, err
-	case d.State == proc.Zombie:
+	case d.State == proc.Zombie || f.kind == exe && !hasProgram(&d):
 		return fs.Link{}, abi.ENOENT
 	case f.kind == cwd:
 		return fs.Link{Dir: d.Attributes.FS.Cwd}, nil

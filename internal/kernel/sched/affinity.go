@@ -63,6 +63,9 @@ type SetAffinity struct {
 // could change the destination for ever, faster than room can be reserved there.
 func (r *SetAffinity) Serve(task *node.Task) (any, error) {
 	n := task.Node
+	if r.TID == proc.Init {
+		return nil, abi.EPERM
+	}
 	if r.thread == nil {
 		t, err := proc.Of(n).FindThread(task, r.TID)
 		if err == nil {
@@ -90,9 +93,5 @@ type GetAffinity struct{ TID proc.PID }
 
 // Serve implements node.Request.
 func (r GetAffinity) Serve(task *node.Task) (any, error) {
-	t, err := proc.Of(task.Node).FindThread(task, r.TID)
-	if err != nil {
-		return nil, err
-	}
-	return t.Affinity, nil
+	return proc.Of(task.Node).Affinity(task, r.TID)
 }

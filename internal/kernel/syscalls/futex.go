@@ -88,9 +88,11 @@ func futexDeadline(c *Call, absolute bool) (int64, error) {
 	return s.deadline, nil
 }
 
+func futexIsPrivate(c *Call) bool { return c.Int(1)&abi.FUTEX_PRIVATE_FLAG != 0 }
+
 func futexWake(c *Call, ask *node.Ask, addr uint64, wake vm.FutexWake) (_ uint64, err error) {
 	if !ask.Begun() {
-		if wake.Key, err = c.Mem.WakeKey(addr); err != nil {
+		if wake.Key, err = c.Mem.WakeKey(addr, futexIsPrivate(c)); err != nil {
 			return 0, err
 		}
 	}
@@ -103,7 +105,7 @@ func futexRequeue(c *Call, compare bool) (_ uint64, err error) {
 		return 0, abi.EINVAL
 	}
 	if !c.Ask.Begun() {
-		if wake.To, err = c.Mem.FutexKey(c.Args[4]); err == nil && compare {
+		if wake.To, err = c.Mem.WakeKey(c.Args[4], futexIsPrivate(c)); err == nil && compare {
 			err = c.Mem.Expect(c.Args[0], uint32(c.Args[5]))
 		}
 		if err != nil {
@@ -125,6 +127,9 @@ func futexWakeOp(c *Call) (uint64, error) {
 	if !s.done {
 		if c.Args[4]%4 != 0 {
 			return 0, abi.EINVAL
+		}
+		if _, err := c.Mem.WakeKey(c.Args[0], futexIsPrivate(c)); err != nil {
+			return 0, err
 		}
 		word, err := c.Mem.Word(c.Args[4])
 		if err != nil {

@@ -23,8 +23,10 @@ func sysPidfdOpen(c *Call) (uint64, error) {
 	if pid <= 0 || c.Int(1) != 0 {
 		return 0, abi.EINVAL
 	}
-	if _, err := proc.Describe(c.Task, &s.describe, pid); err != nil {
+	if d, err := proc.Describe(c.Task, &s.describe, pid); err != nil {
 		return 0, err
+	} else if d.PID != pid {
+		return 0, abi.EINVAL
 	}
 	ticket, err := proc.OpenPID(c.Task, &s.open, pid, 0)
 	if err != nil {
@@ -50,7 +52,7 @@ func sysPidfdSendSignal(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	info, err := c.sigInfo(c.Int(1), abi.SI_USER, c.Args[2])
+	info, err := c.sigInfo(c.Int(1), abi.SI_USER, c.Args[2], pid)
 	if err != nil {
 		return 0, err
 	}

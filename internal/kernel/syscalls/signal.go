@@ -181,8 +181,9 @@ func sysSigaltstack(c *Call) (uint64, error) {
 	return 0, nil
 }
 
-// sigInfo describes a signal that the caller sends, from the siginfo_t at addr if that is not 0.
-func (c *Call) sigInfo(signal int, code int32, addr uint64) (abi.SigInfo, error) {
+// sigInfo describes a signal that the caller sends, from the siginfo_t at addr if that is not 0. Only
+// a thread that is its own target may pretend to be the kernel, or kill.
+func (c *Call) sigInfo(signal int, code int32, addr uint64, target proc.PID) (abi.SigInfo, error) {
 	info := abi.SigInfo{Code: code, PID: c.Thread.Process.PID}
 	if signal < 0 || signal > int(abi.MaxSignal) {
 		return info, abi.EINVAL
@@ -192,7 +193,7 @@ func (c *Call) sigInfo(signal int, code int32, addr uint64) (abi.SigInfo, error)
 		if err := c.Mem.Read(addr, b); err != nil {
 			return info, err
 		}
-		if info = abi.ParseSigInfo(b); (info.Code >= 0 || info.Code == abi.SI_TKILL) && c.pid(0) != c.Thread.Process.PID {
+		if info = abi.ParseSigInfo(b); (info.Code >= 0 || info.Code == abi.SI_TKILL) && target != c.Thread.TID {
 			return info, abi.EPERM
 		}
 	}
@@ -201,7 +202,7 @@ func (c *Call) sigInfo(signal int, code int32, addr uint64) (abi.SigInfo, error)
 }
 
 func sysKill(c *Call) (uint64, error) {
-	info, err := c.sigInfo(c.Int(1), abi.SI_USER, 0)
+	info, err := c.sigInfo(c.Int(1), abi.SI_USER, 0, 0)
 	switch pid := proc.PID(c.Int(0)); {
 	case err != nil:
 		return 0, err
@@ -220,7 +221,7 @@ func sysKill(c *Call) (uint64, error) {
 }
 
 func killThread(c *Call, pid, tid, signal int, infoAddr uint64) (uint64, error) {
-	info, err := c.sigInfo(signal, abi.SI_TKILL, infoAddr)
+	info, err := c.sigInfo(signal, abi.SI_TKILL, infoAddr, proc.PID(tid))
 	if err != nil {
 		return 0, err
 	} else if tid <= 0 {
@@ -240,7 +241,7 @@ func sysSigqueueinfo(c *Call) (uint64, error) {
 	if c.Args[2] == 0 {
 		return 0, abi.EFAULT
 	}
-	info, err := c.sigInfo(c.Int(1), 0, c.Args[2])
+	info, err := c.sigInfo(c.Int(1), 0, c.Args[2], proc.PID(c.Int(0)))
 	if err != nil {
 		return 0, err
 	}

@@ -191,7 +191,7 @@ func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, 
 	if resource < 0 || resource >= abi.RLIM_NLIMITS {
 		return 0, abi.EINVAL
 	}
-	s, r := limitOf(c), proc.SetLimit{PID: pid, Resource: resource}
+	s, r := limitOf(c), &proc.SetLimit{PID: pid, Resource: resource}
 	if next != 0 && !c.Ask.Begun() {
 		if err := c.Load(next, &s.next); err != nil {
 			return 0, err

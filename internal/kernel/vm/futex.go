@@ -42,14 +42,24 @@ func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
 	return FutexKey{a.pages.id, addr}, nil
 }
 
-// WakeKey is FutexKey for a wake. It reads the word, since that may have been changed on another kernel, from
-// where a request to sleep is still on its way. A waker that has just changed it here has the page already.
-func (x *Accessor) WakeKey(addr uint64) (FutexKey, error) {
+// WakeKey is FutexKey for a wake, or for where a requeue leads. As in Linux a shared futex must be in a page that can be
+// read, and a private one is only an address, which need not be mapped.
+//
+// It reads the word if that may have been changed on another kernel, from where a request to sleep is still on its
+// way. A waker that has just changed it here has the page already.
+func (x *Accessor) WakeKey(addr uint64, private bool) (FutexKey, error) {
 	key, err := x.FutexKey(addr)
-	if err != nil || !x.Space.Contested() {
+	if err == ErrUnmapped && private && addr < Top {
+		a, err := x.Space.reach(x.task, addr, true)
+		if err != nil {
+			return key, err
+		}
+		return FutexKey{a.pages.id, addr}, nil
+	}
+	if err != nil || private && !x.Space.Contested() {
 		return key, err
 	}
-	if _, err := x.rest(addr, riscv.Read); err == node.ErrWait {
+	if _, err := x.rest(addr, riscv.Read); err == node.ErrWait || !private {
 		return key, err
 	}
 	return key, nil

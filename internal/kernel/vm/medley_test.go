@@ -423,7 +423,7 @@ func (m *medley) wake(p *player) {
 	p.owesWake = false
 	m.begin(p, func(t *node.Task, ask *node.Ask) (err error) {
 		if !ask.Begun() {
-			if key, err = p.WakeKey(m.common); err != nil {
+			if key, err = p.WakeKey(m.common, true); err != nil {
 				return err
 			}
 		}

@@ -96,7 +96,7 @@ func (s *story) futex(on node.ID, addr uint64, wake bool) *nodetest.Call {
 		if x.task = t; ask.Begun() {
 			return nil, ask.Do(t, 0, nil)
 		}
-		key, err := x.WakeKey(addr)
+		key, err := x.WakeKey(addr, true)
 		if err != nil {
 			return nil, err
 		}
