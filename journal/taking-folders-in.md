@@ -50,7 +50,8 @@ the look for writers adds to a first time was lost in the noise.
 
 That still took "cannot tell" for "no writer". Now a file is remembered only if a lease was granted, on a file system of a short list. Writing another user's
 pages back, so that the next store moves ctime, would have spared reading them each time, but it does not cover a long `write` that is under way. On overlayfs
-it is needed as well as the lease, which there overlooks a mapping whose descriptor is closed.
+it is needed as well as the lease, which there overlooks a mapping whose descriptor is closed. What earlier builds remembered by the laxer rules was still believed,
+so the rules now have a number, which is in the name of each list.
 
 ## Coming back
 
@@ -63,8 +64,12 @@ removed has just been hashed and found equal to what was taken in, so it is stil
 That first version had two holes. A removal had no such guard, so a write between its last `stat` and its `unlink` was lost. And no look
 can see a write that has yet to come through a descriptor that is already open. Now a removal too first renames the file to a hidden name,
 and what came out is hashed again. Linux refuses a read lease on a file that is open or mapped for writing, so asking for one finds the
-writers, and their file is kept as a conflict. Leases tell nothing about another user's file, on NFS and SMB, or of a mapping on overlayfs: there, a program that
-holds the file open and writes after the copy loses that write, as it would to `rm`.
+writers, and their file is kept as a conflict.
+
+Leases tell nothing about another user's file, on NFS and SMB, or of a mapping on overlayfs. That was at first taken for "no writer", and a write
+after the copy was lost. Taking it for a conflict would leave every old output of a build on NFS in its place. So the job's file gets the name, and the old
+one moves to `.rookery-old-N`, where a late write still reaches it. On overlayfs that would leave such a folder after every build in a container, so there the
+old files are looked for in `/proc/*/maps`, once, and those that nobody has mapped are removed.
 
 Files live on the kernels that made them. Time from the job's last instruction until `exec` returned, for 2,000 small files
 on another kernel than the anchor, three runs each, on a heavily loaded host:

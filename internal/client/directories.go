@@ -128,7 +128,7 @@ func (d *directories) make(dir string) (string, error) {
 	name := path.Base(dir)
 	if node, ok := d.in.base.Find(dir); ok && d.in.base.Mode(node).Type() != image.Dir {
 		if taken := d.in.entry(node); disposable(parent, name, taken) {
-			if _, err := d.in.unlink(parent, name, taken); err != nil {
+			if _, err := d.in.unlink(parent, dir, taken); err != nil {
 				return "", err
 			}
 		}

@@ -12,24 +12,36 @@ import (
 
 // The host may write a file at any moment, so looking at it and then destroying it would lose what
 // comes in between. A file is therefore first moved to a name that nobody else knows, and destroyed only
-// if it is unchanged there, and no program has it open for writing. Otherwise it is put back.
+// if it is unchanged there, and no program has it open for writing. Otherwise it is put back. If the host cannot
+// tell about writers, it is kept under another name (retire.go).
 
-// disposable reports whether what is at a name is as it was taken in, and is not about to be written.
+// disposable reports whether what is at a name is as it was taken in, and is not known to be about to be written.
 func disposable(dir int, name string, taken image.Entry) bool {
-	// In this order, or a writer could finish between the two.
-	if taken.Mode.Type() == image.Regular && hostfile.OpenForWriting(dir, name) {
-		return false
-	}
-	now, _ := look(dir, name, true)
-	return now == taken
+	_, is := examine(dir, name, taken)
+	return is
 }
 
-// swap puts staged in the place of a disposable file. If it reports false, staged is still there.
-func (in *installer) swap(staged string, dir int, name string, taken image.Entry) (bool, error) {
+// examine is disposable, and also says how sure it is that there is no writer.
+func examine(dir int, name string, taken image.Entry) (writers hostfile.Writers, disposable bool) {
+	writers = hostfile.NoWriter
+	if taken.Mode.Type() == image.Regular { // first, or a writer could finish between the two looks
+		writers = hostfile.FindWriters(dir, name)
+	}
+	if writers == hostfile.SomeWriter {
+		return writers, false
+	}
+	now, _ := look(dir, name, true)
+	return writers, now == taken
+}
+
+// swap puts staged in the place of a disposable file, given by the job's path and its directory on the host. If it
+// reports false, staged is still there.
+func (in *installer) swap(staged string, dir int, full string, taken image.Entry) (bool, error) {
+	name := path.Base(full)
 	exchange := func() error { return unix.Renameat2(unix.AT_FDCWD, staged, dir, name, unix.RENAME_EXCHANGE) }
 	switch err := exchange(); {
 	case err == unix.EINVAL || err == unix.ENOENT: // the file system cannot swap, or the file has gone
-		if gone, err := in.unlink(dir, name, taken); !gone {
+		if gone, err := in.unlink(dir, full, taken); !gone {
 			return false, err
 		}
 		if err := renameNew(unix.AT_FDCWD, staged, dir, name); err != unix.EEXIST {
@@ -38,8 +50,9 @@ func (in *installer) swap(staged string, dir int, name string, taken image.Entry
 		return false, nil
 	case err != nil:
 		return false, err
-	case disposable(unix.AT_FDCWD, staged, taken):
-		return true, unix.Unlink(staged)
+	}
+	if writers, ok := examine(unix.AT_FDCWD, staged, taken); ok {
+		return true, in.retire(staged, writers, dir, full)
 	}
 	if err := exchange(); err != unix.ENOENT {
 		return false, err
@@ -48,14 +61,15 @@ func (in *installer) swap(staged string, dir int, name string, taken image.Entry
 }
 
 // unlink removes a disposable file, and reports whether the name is now free.
-func (in *installer) unlink(dir int, name string, taken image.Entry) (bool, error) {
+func (in *installer) unlink(dir int, full string, taken image.Entry) (bool, error) {
+	name := path.Base(full)
 	in.unlinked++
 	hidden := fmt.Sprintf("%s-old-%d", path.Base(in.dir), in.unlinked)
 	if err := unix.Renameat(dir, name, dir, hidden); err != nil {
 		return err == unix.ENOENT, unlessAbsent(err)
 	}
-	if disposable(dir, hidden, taken) {
-		return true, unix.Unlinkat(dir, hidden, 0)
+	if writers, ok := examine(dir, hidden, taken); ok {
+		return true, in.retire(fmt.Sprintf("/proc/self/fd/%d/%s", dir, hidden), writers, dir, full)
 	}
 	putBack := func(name string) error { return renameNew(dir, hidden, dir, name) }
 	err := putBack(name)

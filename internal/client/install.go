@@ -23,6 +23,7 @@ type installer struct {
 	notes    []string
 	removed  map[image.Node]bool // or kept with a note
 	unlinked int                 // how many files, for their hidden names
+	old      oldFiles
 }
 
 // install returns what the user has to be told. One failure does not hold up the other files.
@@ -44,10 +45,12 @@ func (st *staging) install(base *image.Tree) (notes []string, err error) {
 			}
 		}
 		if err := errors.Join(append(failures, in.dirs.sync())...); err != nil {
+			in.sortOutOld()
 			return in.notes, errors.Join(err, in.dirs.settle())
 		}
 	}
 	st.discard()
+	in.sortOutOld()
 	return in.notes, in.dirs.settle()
 }
 
@@ -91,7 +94,7 @@ func (in *installer) place(index int) error {
 		return err
 	}
 	if known && disposable(dir, name, in.entry(node)) {
-		if swapped, err := in.swap(staged, dir, name, in.entry(node)); swapped || err != nil {
+		if swapped, err := in.swap(staged, dir, c.Path, in.entry(node)); swapped || err != nil {
 			return err
 		}
 	} else if sameBytes(staged, dir, name) {
@@ -134,7 +137,7 @@ func (in *installer) remove(node image.Node) error {
 			return err
 		}
 	case disposable(dir, name, in.entry(node)):
-		if gone, err := in.unlink(dir, name, in.entry(node)); gone || err != nil {
+		if gone, err := in.unlink(dir, full, in.entry(node)); gone || err != nil {
 			return err
 		}
 	}

@@ -35,11 +35,13 @@ type staging struct {
 // stagingPrefix starts the name of a staging folder.
 const stagingPrefix = ".rookery-incoming-"
 
-// stagingFolders lists those of other jobs in a folder.
+// stagingFolders lists those of other jobs in a folder, and the old files that they have kept.
 func stagingFolders(top string) (paths []string) {
-	names, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*")
-	for _, name := range names {
-		paths = append(paths, filepath.Join(top, name))
+	for _, prefix := range []string{stagingPrefix, oldPrefix} {
+		names, _ := fs.Glob(os.DirFS(top), prefix+"*")
+		for _, name := range names {
+			paths = append(paths, filepath.Join(top, name))
+		}
 	}
 	return paths
 }

@@ -20,24 +20,15 @@ func KeepsTimes(system *unix.Statfs_t) bool {
 }
 
 // ChangesWillShow reports whether it is certain that from now on a file's bytes cannot change unless its ctime
-// does. The file is on a file system that KeepsTimes. It takes a lease to know that there is no writer, and Linux
-// gives none for another user's file.
+// does. The file is on a file system that KeepsTimes.
 func ChangesWillShow(path string) bool {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	fd, err := openToLook(unix.AT_FDCWD, path)
 	if err != nil {
 		return false
 	}
-	defer unix.Close(fd) // which ends the lease
-	var system unix.Statfs_t
-	if unix.Fstatfs(fd, &system) != nil {
-		return false
-	}
-	// On overlayfs, a lease overlooks a mapping whose descriptor has been closed.
-	if system.Type == unix.OVERLAYFS_SUPER_MAGIC && !writeBack(fd) {
-		return false
-	}
-	_, err = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
-	return err == nil
+	defer unix.Close(fd)
+	writers := Lease(fd)
+	return writers == NoWriter || writers == MaybeMapped && writeBack(fd)
 }
 
 // writeBack cleans a file's pages, so that the next store to each is a first one again. It asks for the file's

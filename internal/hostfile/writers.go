@@ -2,21 +2,61 @@ package hostfile
 
 import "golang.org/x/sys/unix"
 
-// OpenForWriting asks for a lease, which Linux refuses while a file is open or mapped for writing. It
-// cannot tell for another user's file, or on a network's file system, which refuses for other reasons too.
-func OpenForWriting(dir int, name string) bool {
-	fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd) // which ends the lease
+// Writers is what Linux says of whether any program has a file open, or mapped, for writing.
+type Writers uint8
+
+const (
+	// CannotTell is the answer for another user's file, and where another machine could be the writer.
+	CannotTell Writers = iota
+	// SomeWriter and NoWriter are certain.
+	SomeWriter
+	NoWriter
+	// MaybeMapped is the best that overlayfs says: it overlooks a mapping whose descriptor has been closed. See Unmapped.
+	MaybeMapped
+)
+
+// Lease asks for a read lease on a file that is open for reading, which Linux refuses while it has a writer. If there
+// is none, the lease lasts until the file is closed. Meanwhile a writer has to wait, and this process gets SIGIO.
+func Lease(fd int) Writers {
 	var system unix.Statfs_t
-	if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK); err != unix.EAGAIN || unix.Fstatfs(fd, &system) != nil {
-		return false
+	if unix.Fstatfs(fd, &system) != nil {
+		return CannotTell
 	}
 	switch uint32(system.Type) {
 	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		return false
+		return CannotTell // they refuse for other reasons too
 	}
-	return true
+	switch _, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK); {
+	case err == unix.EAGAIN:
+		return SomeWriter
+	case err != nil || !isLocal(&system):
+		return CannotTell
+	case system.Type == unix.OVERLAYFS_SUPER_MAGIC:
+		return MaybeMapped
+	}
+	return NoWriter
+}
+
+// isLocal reports whether a file system is known to have no writers but those that this host's Linux sees.
+func isLocal(system *unix.Statfs_t) bool {
+	switch uint32(system.Type) {
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
+		return true
+	}
+	return KeepsTimes(system)
+}
+
+// FindWriters is Lease for one moment, and for a regular file at a name.
+func FindWriters(dir int, name string) Writers {
+	fd, err := openToLook(dir, name)
+	if err != nil {
+		return CannotTell
+	}
+	defer unix.Close(fd)
+	return Lease(fd)
+}
+
+// openToLook neither follows a link nor waits for a FIFO.
+func openToLook(dir int, name string) (int, error) {
+	return unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 }

@@ -7,7 +7,7 @@
 //
 //	objects/HASH   the bytes of a file, or the index of a tree
 //	images/NAME    the hash of a tree
-//	folders/HASH   what stat said of each file of a folder when it was last taken in
+//	folders/HASH-N what stat said of each file of a folder when it was last taken in
 //	checked/HASH   a receipt for the last check of a large file
 //	translations/  the translator's cache
 //	rig/           what tests and benchmarks have unpacked, fetched or remembered

@@ -15,6 +15,8 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/image"
 )
 
@@ -151,6 +153,22 @@ func TestTakeInRemembersOwnFiles(t *testing.T) {
 	must(s.TakeIn(dir))
 	if known := s.readStamps(dir); len(known) != 1 {
 		t.Errorf("it remembers %d files of 1", len(known))
+	}
+}
+
+// Earlier builds remembered files that were still being written, under the hash of the folder's path.
+func TestTakeInForgetsWhatAnOlderBuildRemembered(t *testing.T) {
+	s, dir := must(Open(t.TempDir())), t.TempDir()
+	mapped := halfWritten(t, dir)
+	var st unix.Stat_t
+	check(t, unix.Stat(dir+"/a", &st))
+	half := found{entry: image.Entry{Content: must(s.Put([]byte("half")))}, stamp: stampOf(&st)}
+	check(t, s.writeStamps(dir, []found{half}, time.Now().Add(time.Hour)))
+	check(t, os.Rename(s.stampsPath(dir), s.path("folders", image.Sum([]byte(dir)).String())))
+	copy(mapped, "done")
+	check(t, syscall.Munmap(mapped))
+	if got := describe(s, must(s.TakeIn(dir))); got != "a 100644 done" {
+		t.Errorf("took in %q", got)
 	}
 }
 

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+)
+
+// Of some files the host cannot tell whether a program is about to write them. Treating each as a conflict would leave
+// every old output in its place, and so a stale build. The job's version gets the name instead, and the old file is moved
+// to a folder of its own, where such a write still reaches it.
+
+// oldPrefix starts the name of that folder.
+const oldPrefix = ".rookery-old-"
+
+// oldFiles is what one installer has kept.
+type oldFiles struct {
+	dir         string   // "" until it is needed
+	count       int      // of the files in dir
+	maybeMapped []string // those of them that a look at the host's processes may yet clear
+}
+
+// retire disposes of a displaced file, which is as it was taken in, and is now at the path hidden.
+// It was the job's file at the path name, whose directory on the host is dir.
+func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, name string) error {
+	if writers == hostfile.NoWriter {
+		return unix.Unlink(hidden)
+	}
+	if kept, err := in.old.makePlace(in.top, name); err == nil && renameNew(unix.AT_FDCWD, hidden, unix.AT_FDCWD, kept) == nil {
+		in.old.count++
+		if writers == hostfile.MaybeMapped {
+			in.old.maybeMapped = append(in.old.maybeMapped, kept)
+		}
+		return nil
+	}
+	// The top of the job's folder cannot be written, or is on another mount.
+	if writers == hostfile.MaybeMapped && len(hostfile.Unmapped([]string{hidden})) > 0 {
+		return unix.Unlink(hidden)
+	}
+	aside, err := firstFree(path.Base(name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
+	in.notes = append(in.notes, fmt.Sprintf("the host cannot tell whether a program is still writing the old %s, so it is kept as %s",
+		path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
+	return err
+}
+
+// makePlace returns where the old version of a file is to be kept.
+func (o *oldFiles) makePlace(top, name string) (string, error) {
+	if o.dir == "" {
+		dir, err := os.MkdirTemp(top, oldPrefix)
+		if err != nil {
+			return "", err
+		}
+		o.dir = dir
+	}
+	place := filepath.Join(o.dir, name)
+	return place, os.MkdirAll(filepath.Dir(place), 0o700)
+}
+
+// sortOutOld removes the old files that turn out to have no writer, and tells the user of the rest. It comes after all
+// have left their names, so that one look at the processes will do.
+func (in *installer) sortOutOld() {
+	o := &in.old
+	if o.dir == "" {
+		return
+	}
+	for _, file := range hostfile.Unmapped(o.maybeMapped) {
+		if os.Remove(file) == nil {
+			o.count--
+		}
+	}
+	if o.count == 0 {
+		os.RemoveAll(o.dir)
+		return
+	}
+	in.notes = append(in.notes, fmt.Sprintf("the host cannot rule out that a program is still writing %d of the files that the job replaced or removed, "+
+		"so the old ones are kept in %s: remove it if none was", o.count, o.dir))
+}

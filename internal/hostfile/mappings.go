@@ -1,0 +1,96 @@
+package hostfile
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Unmapped returns those of some files that no process has mapped shared, by going through /proc. It leaves out any
+// that a process which it may not look into could have opened for writing. It overlooks two kinds, since nearly every
+// host has them and no file would ever be cleared: those outside its container, and those of root's that are closed to it.
+func Unmapped(paths []string) (unmapped []string) {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	if len(paths) == 0 || len(processes) == 0 {
+		return nil
+	}
+	shared, hidden := map[mappedFile]bool{}, map[uint32]bool{}
+	for _, process := range processes {
+		err := readMaps(process, func(_, rights string, file mappedFile) {
+			if strings.HasSuffix(rights, "s") { // mprotect can make it writable
+				shared[file] = true
+			}
+		})
+		var st unix.Stat_t
+		if errors.Is(err, fs.ErrPermission) && unix.Stat(process, &st) == nil && st.Uid != 0 {
+			hidden[st.Uid] = true
+		}
+	}
+	for i, file := range asMapped(paths) {
+		var st unix.Stat_t
+		if file == (mappedFile{}) || shared[file] || unix.Lstat(paths[i], &st) != nil {
+			continue
+		}
+		if len(hidden) == 0 || !hidden[st.Uid] && !openToOthers(paths[i], &st) {
+			unmapped = append(unmapped, paths[i])
+		}
+	}
+	return unmapped
+}
+
+// A mappedFile is a device and an inode, as /proc/PID/maps writes them.
+type mappedFile struct{ device, inode string }
+
+// asMapped tells what /proc calls each file, or leaves it zero. On overlayfs that need not be what stat says, so it
+// maps them, some at a time, and looks.
+func asMapped(paths []string) []mappedFile {
+	const atOnce = 4096
+	files := make([]mappedFile, len(paths))
+	for first := 0; first < len(paths); first += atOnce {
+		places := map[string]int{}
+		var pages [][]byte
+		for i := first; i < min(first+atOnce, len(paths)); i++ {
+			fd, err := openToLook(unix.AT_FDCWD, paths[i])
+			if err != nil {
+				continue
+			}
+			page, err := unix.Mmap(fd, 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+			unix.Close(fd)
+			if err == nil {
+				pages, places[fmt.Sprintf("%08x", uintptr(unsafe.Pointer(&page[0])))] = append(pages, page), i
+			}
+		}
+		_ = readMaps("/proc/self", func(start, _ string, file mappedFile) { // a file that is not found stays zero
+			if i, ours := places[start]; ours {
+				files[i] = file
+			}
+		})
+		for _, page := range pages {
+			_ = unix.Munmap(page) // a failure only wastes address space
+		}
+	}
+	return files
+}
+
+func readMaps(process string, each func(start, rights string, file mappedFile)) error {
+	maps, err := os.Open(process + "/maps")
+	if err != nil {
+		return err
+	}
+	defer maps.Close()
+	lines := bufio.NewScanner(maps)
+	for lines.Scan() {
+		if f := strings.SplitN(lines.Text(), " ", 6); len(f) >= 5 { // range, rights, offset, device, inode and path
+			start, _, _ := strings.Cut(f[0], "-")
+			each(start, f[1], mappedFile{f[3], f[4]})
+		}
+	}
+	return lines.Err()
+}
