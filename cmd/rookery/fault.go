@@ -56,6 +56,24 @@ func faultCommand() *cobra.Command {
 		}
 		return c.Delay(d)
 	})
-	add("heal", "End all cuts and any delay", cobra.NoArgs, func(c *chip.Chip, _ []string) error { return c.Heal() })
+	add("skew ahead|behind DURATION [HOST]", "Make a host's clock seem wrong to the chip and its clients", cobra.RangeArgs(2, 3), skew)
+	add("heal", "End all cuts, and any delay or skew", cobra.NoArgs, func(c *chip.Chip, _ []string) error { return c.Heal() })
 	return cmd
+}
+
+func skew(c *chip.Chip, args []string) error {
+	d, err := time.ParseDuration(args[1])
+	if err != nil || d < 0 || args[0] != "ahead" && args[0] != "behind" {
+		return fmt.Errorf("%q is not a skew: write it like `ahead 10m` or `behind 60s`", args[0]+" "+args[1])
+	}
+	if args[0] == "behind" {
+		d = -d
+	}
+	host := max(0, c.Here)
+	if len(args) > 2 {
+		if host, err = c.HostNamed(args[2]); err != nil {
+			return err
+		}
+	}
+	return c.Skew(host, d)
 }

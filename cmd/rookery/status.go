@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,6 +13,7 @@ import (
 
 	"rookery/internal/chip"
 	"rookery/internal/insight"
+	"rookery/internal/instance"
 )
 
 func init() { commands = append(commands, statusCommand) }
@@ -60,12 +63,28 @@ func printStatus(w io.Writer, s chip.Status) error {
 	if s.Faults.Delay > 0 {
 		reasons = append(reasons, fmt.Sprintf("delay: %v", s.Faults.Delay))
 	}
+	reasons = append(reasons, describeClocks(s)...)
 	fmt.Fprintln(table)
 	printCounters(table, s.Counters)
 	if len(reasons) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(reasons, "\n"))
 	}
 	return table.Flush()
+}
+
+func describeClocks(s chip.Status) (lines []string) {
+	for _, host := range slices.Sorted(maps.Keys(s.Faults.Skew)) {
+		lines = append(lines, fmt.Sprintf("skew: %v on host number %d", s.Faults.Skew[host], host))
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Clocks.Hosts)) {
+		lines = append(lines, fmt.Sprintf("host %s: its clock is %s the chip's, which follows the other hosts: set it right",
+			name, instance.AheadOrBehind(s.Clocks.Hosts[name])))
+	}
+	if s.Clocks.Lead > 0 {
+		lines = append(lines, fmt.Sprintf("the guests' clock is %s the host's, which was set back: it runs slow until they meet",
+			instance.AheadOrBehind(s.Clocks.Lead)))
+	}
+	return lines
 }
 
 func orDash(n, none int) string {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"rookery/internal/image"
 	"rookery/internal/instance"
@@ -47,7 +48,8 @@ type outcome struct {
 // sighting is an InstanceStatus with nothing left out.
 type sighting struct {
 	InstanceStatus
-	Leads []instance.KernelStatus
+	Leads      []instance.KernelStatus
+	ClockAhead time.Duration
 }
 
 // unreachableError is the failure of an errand that may not have been done.

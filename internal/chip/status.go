@@ -37,6 +37,7 @@ type Status struct {
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
 	Counters   Counters            `json:"counters"`
 	Faults     instance.Faults     `json:"faults"`
+	Clocks     Clocks              `json:"clocks"`
 	Durability instance.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
 	Supervisor int `json:"supervisor"`
@@ -63,13 +64,15 @@ type InstanceStatus struct {
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 
-	leads []instance.KernelStatus
+	leads      []instance.KernelStatus
+	clockAhead time.Duration
 }
 
 // Status asks every instance at once. It answers during any fault.
 func (c *Chip) Status(ctx context.Context) Status {
 	s := Status{Instances: c.query(ctx, c.All()), Durability: c.Durability, Supervisor: c.supervisor().pid()}
 	s.Faults, _ = instance.CurrentFaults(c.Instances()) // instances cannot apply what cannot be read
+	s.Clocks = clocksOf(s.Instances)
 	newest := make([]instance.KernelStatus, c.Kernels())
 	for id := range c.Kernels() {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
@@ -116,7 +119,7 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 				*s = InstanceStatus{ID: id, State: Unreachable, Reason: err.Error()}
 			} else {
 				*s = o.Instances[i].InstanceStatus
-				s.leads = o.Instances[i].Leads
+				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
 			}
 			if len(c.Hosts) > 0 {
 				s.Host = c.Hosts[host].Name
@@ -150,7 +153,7 @@ func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
 		if err != nil {
 			told = instance.Status{State: Silent}
 		}
-		s.State, s.Reason, s.Leads = told.State, told.Reason, told.Kernels
+		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
 	}
 	return s
 }

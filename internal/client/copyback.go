@@ -38,7 +38,11 @@ func (s *session) finish(m message.Done) error {
 	if s.staging == nil {
 		return errOver
 	}
-	if err := s.staging.sync(); err != nil {
+	outputs, err := s.retime(m.Time)
+	if err == nil {
+		err = s.staging.sync()
+	}
+	if err != nil {
 		return s.copyError(err, "nothing there was changed")
 	}
 	notes, err := s.staging.install(s.folder)
@@ -46,6 +50,7 @@ func (s *session) finish(m message.Done) error {
 	if err != nil {
 		return s.copyError(err, "the job's files that are not in place yet are in "+s.staging.keep())
 	}
+	s.noteOutputs(outputs)
 	return errOver
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rookery/internal/chip"
+	"rookery/internal/image"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 )
@@ -131,18 +132,21 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if job.Dir != "" {
-		if s.start.Folder, err = files.TakeIn(job.Dir, append(stagingFolders(job.Dir), s.chip.State)...); err != nil {
+		date := func() (time.Time, error) { return s.chip.Date(ctx) }
+		folder, err := files.TakeInForJob(job.Dir, date, append(stagingFolders(job.Dir), s.chip.State)...)
+		if err != nil {
 			return err
 		}
+		s.start.Folder, s.start.Taken = folder.Shown, folder.Taken
 	}
 	s.disk = files.Disk()
-	if s.folder, err = s.disk.OpenTree(s.start.Folder); err != nil {
+	if s.folder, err = s.disk.OpenTree(s.start.Taken); err != nil {
 		return err
 	}
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
-	return s.chip.Secure(ctx, s.start.Folder, s.start.Carried)
+	return s.chip.Secure(ctx, append(slices.Compact([]image.Hash{s.start.Folder, s.start.Taken}), s.start.Carried)...)
 }
 
 func environment(pairs []string) ([]string, error) {

@@ -30,6 +30,7 @@ type exchange struct {
 	here   int
 	doors  []*door                 // by instance; nil for those elsewhere
 	trunks [][replica.Lanes]*trunk // by host
+	clocks *clocks
 }
 
 // door is the way to one of this host's instances. Frames wait there for one that is yet to start.
@@ -78,6 +79,7 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 			go x.keep(ctx, t)
 		}
 	}
+	x.keepDate(ctx, c)
 	go acceptAll(ctx, listener, func(conn net.Conn) { x.serveInstance(ctx, conn) })
 	return x, nil
 }
@@ -113,6 +115,9 @@ func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
 	d := x.doors[h.id]
 	d.open.Add(1)
 	d.started.Store(true)
+	if h.lane == replica.Urgent {
+		_, _ = conn.Write(x.clocks.notice()) // an error shows again in reading
+	}
 	go d.lanes[h.lane].drain(ctx, conn)
 	x.readParcels(conn, func(p parcel) {
 		t := x.trunks[x.layout.HostOf(p.to())][h.lane]
@@ -229,6 +234,7 @@ func (x *exchange) reportLoss(t *trunk) {
 
 // A parcel is a frame on its way through exchanges: its length, then the instances that it is from and
 // for in two bytes each, and then the Node's frame. Without one it is a notice that the sender is lost.
+// One from everyone is the date, which only an instance's own exchange can send.
 type parcel []byte
 
 const (

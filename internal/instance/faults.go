@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Faults is the state of the network between instances. The zero value is a healthy network.
+// Faults is the state of the network between instances, and of the hosts' clocks. The zero value is healthy.
 // Clients reach every instance regardless.
 type Faults struct {
 	// Cuts lists sets of instances. Traffic between a member of a set and a non-member is dropped.
@@ -21,6 +21,8 @@ type Faults struct {
 	Mute []int `json:"mute,omitempty"`
 	// Delay is added to every message.
 	Delay time.Duration `json:"delay,omitempty"`
+	// Skew is added to the clock of each host, by its place in Hosts. A chip with no Hosts is on host 0.
+	Skew map[int]time.Duration `json:"skew,omitempty"`
 }
 
 func (c Chip) faultsFile() string { return filepath.Join(c.State, "faults.json") }
@@ -93,7 +95,7 @@ func CurrentFaults(chip Chip) (Faults, error) {
 
 // filter is the faults as one instance applies them, to what it sends and to what it receives.
 type filter struct {
-	Delay           time.Duration
+	Delay, skew     time.Duration
 	cutOff, isMuted []bool // by instance; nil on a healthy network
 }
 
@@ -107,7 +109,7 @@ func (n *network) loadFaults() {
 		log.Printf("cannot read %s, so the faults stay as they were: %v", n.cfg.Chip.faultsFile(), err)
 		return
 	}
-	n.filter = filter{Delay: faults.Delay}
+	n.filter = filter{Delay: faults.Delay, skew: faults.Skew[n.cfg.Chip.Here]}
 	if len(faults.Cuts)+len(faults.Mute) == 0 {
 		return
 	}

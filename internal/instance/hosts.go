@@ -42,6 +42,7 @@ type request struct {
 	Instance int
 	Client   bool // the tunnel is an attachment's
 	Office   bool // the connection is for the host's Office, and there is no tunnel
+	Clock    bool // the connection is for reading the host's clock
 	Trunk    bool // the connection is a trunk, for Lane
 	Lane     replica.Lane
 	Faults   *Faults // if set, they are for the host, and there is no tunnel
@@ -212,6 +213,8 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		return
 	case req.Office:
 		defer office.Answer(ctx, far)
+	case req.Clock:
+		defer c.serveClock(far)
 	case req.Identity != c.Identity && c.Identity == "":
 		err = errNotJoined
 	case req.Identity != c.Identity:

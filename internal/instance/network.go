@@ -46,6 +46,7 @@ type network struct {
 	buf      []byte // what is read goes here first
 	spare    []byte // see recycle
 
+	date    date
 	filter  filter
 	delayed []delayedFrame
 }

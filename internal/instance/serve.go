@@ -55,7 +55,8 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	s.node = replica.NewNode(replica.Config{
 		Layout: cfg.Chip.layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
-		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Breakpoint: breakpoint(),
+		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd,
+		Date: s.readDate, Breakpoint: breakpoint(),
 	})
 	defer context.AfterFunc(ctx, func() {
 		s.stopping.Store(true)
@@ -155,10 +156,10 @@ func (s *server) lostInstance(id int) { s.node.Down(id) }
 func (s *server) lostClient(token uint64, kernel int) { s.node.ClientGone(token, kernel) }
 
 func (s *server) status() []byte {
-	status := s.node.Status()
-	text, err := json.Marshal(Status{
-		ID: s.cfg.ID, PID: os.Getpid(), State: status.State, Reason: status.Reason, Kernels: status.Kernels,
-	})
+	told := s.node.Status()
+	status := Status{ID: s.cfg.ID, PID: os.Getpid(), State: told.State, Reason: told.Reason, Kernels: told.Kernels}
+	s.describeDate(&status)
+	text, err := json.Marshal(status)
 	if err != nil {
 		panic(err)
 	}

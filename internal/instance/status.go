@@ -3,6 +3,7 @@ package instance
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"rookery/internal/replica"
 )
@@ -38,6 +39,9 @@ type Status struct {
 	// Kernels lists those that this instance leads. During a take-over a kernel may be listed by
 	// none, or by two: then the greater (Epoch, Term) is right.
 	Kernels []KernelStatus `json:"kernels"`
+	// Date is in Unix nanoseconds, or zero while it is not known. The host's own clock is ClockAhead of it.
+	Date       int64         `json:"date,omitempty"`
+	ClockAhead time.Duration `json:"clock_ahead,omitempty"`
 }
 
 // KernelStatus describes one kernel.

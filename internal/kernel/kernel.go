@@ -85,8 +85,11 @@ func (k *Kernel) wanted() bool { return k.table.Current != nil || k.table.Queue.
 
 // NextTimer implements machine.Machine.
 func (k *Kernel) NextTimer() int64 {
-	return k.node.ByHostClock(min(k.node.NextTimer(), k.sched.NextTimer()))
+	return k.node.NextWindow(min(k.node.NextTimer(), k.sched.NextTimer()))
 }
+
+// Clock implements machine.Machine.
+func (k *Kernel) Clock() int64 { return k.node.Now() }
 
 // Hash implements machine.Machine.
 func (k *Kernel) Hash() uint64 {

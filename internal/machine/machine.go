@@ -39,7 +39,7 @@ const Never int64 = 1<<63 - 1
 // given to Apply and the ticks at which they were given, and from nothing else.
 // It is used by one goroutine at a time.
 type Machine interface {
-	// Apply starts a window. now is the host's clock in Unix nanoseconds, as logged; it may be
+	// Apply starts a window. now is the date in Unix nanoseconds, as logged; it may be
 	// behind an earlier one. seed is fresh logged randomness. Apply may move Ticks on.
 	Apply(now int64, seed uint64, inputs []Input)
 
@@ -56,6 +56,9 @@ type Machine interface {
 	// NextTimer is the time at which the machine wants an Apply even if no message has come, or
 	// Never. It applies to a busy machine as well.
 	NextTimer() int64
+
+	// Clock is the time as the machine has it, which may be ahead of what Apply was given.
+	Clock() int64
 
 	// Hash is a cheap digest of all that the machine has done so far. It survives Save and Load.
 	Hash() uint64

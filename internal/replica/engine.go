@@ -66,12 +66,12 @@ type output struct {
 
 // progress is what the leader knows of its engine.
 type progress struct {
-	loaded      bool
-	begun       uint64 // the index of the last window applied
-	ticks, hash uint64 // just after that Apply
-	ran         uint64 // ticks since
-	idle        bool
-	timer       int64
+	loaded       bool
+	begun        uint64 // the index of the last window applied
+	ticks, hash  uint64 // just after that Apply
+	ran          uint64 // ticks since
+	idle         bool
+	timer, clock int64
 	// spent is the time in Apply and Run, which is what a replay would take on a host as busy. worked
 	// leaves out what was probably spent waiting for a core.
 	spent, worked int64
@@ -288,7 +288,7 @@ func (e *Engine) account(began int64) int64 {
 func (e *Engine) inspect() {
 	m := e.machine
 	e.now.ran, e.now.idle, e.now.timer = m.Ticks()-e.start, m.Idle(), m.NextTimer()
-	e.now.unsaved, e.now.counters = m.Unsaved(), m.Counters()
+	e.now.unsaved, e.now.counters, e.now.clock = m.Unsaved(), m.Counters(), m.Clock()
 }
 
 func (e *Engine) publish(news bool) Effort {

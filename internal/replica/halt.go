@@ -115,7 +115,7 @@ func (g *group) coolOff() int64 {
 	}
 	wait := backoff(2*second, 600*second, heirs-tolerated)
 	g.logf("its last %d leaders were lost before they had replayed it; the next try comes %d s after the last", heirs, wait/second)
-	return min(last, g.n.now) + wait
+	return min(g.n.byHostClock(last), g.n.now) + wait
 }
 
 // obituary says why a client should not wait for g's kernel, if so. g is nil if this instance has

@@ -64,6 +64,9 @@ func (m *majority) init(n *Node) {
 // holds reports whether windows may be proposed, and keeps that so for as long as it is called.
 func (m *majority) holds() bool {
 	n := m.n
+	if n.date.unknown {
+		return false
+	}
 	if n.cfg.Layout.Kernels <= maxSeats {
 		return true
 	}

@@ -62,6 +62,7 @@ type Node struct {
 	failure  error // of the disk: all groups have stopped
 
 	now               int64
+	date              date
 	next              int64 // when Step is due
 	again             bool  // something has happened that another pass of Step must see
 	lag               lag
@@ -197,6 +198,7 @@ func (n *Node) Step() int64 {
 func (n *Node) step() {
 	defer n.catch()
 	n.now = n.cfg.Host.Now()
+	n.readDate()
 	if n.now >= n.next {
 		n.lag.late(n.now, n.now-n.next)
 	}

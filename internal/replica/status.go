@@ -1,6 +1,10 @@
 package replica
 
-import "rookery/internal/machine"
+import (
+	"time"
+
+	"rookery/internal/machine"
+)
 
 // The states of an instance.
 const (
@@ -35,6 +39,8 @@ type KernelStatus struct {
 	Counters  machine.Counters `json:"counters"`
 	Commits   uint64           `json:"commits"`
 	Takeovers uint64           `json:"takeovers"`
+	// Lead is how far its clock is ahead of the date.
+	Lead time.Duration `json:"lead,omitempty"`
 }
 
 // Status describes the Node as of its last Step.
@@ -59,7 +65,7 @@ func (n *Node) Status() Status {
 func (l *leader) status() KernelStatus {
 	s := KernelStatus{
 		ID: l.g.kernel, State: Running, Epoch: epochOf(l.term), Term: uint64(uint32(l.term)),
-		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers,
+		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers, Lead: l.n.leadOf(l.progress.clock),
 	}
 	switch stuck := l.inFlight() && l.n.now-l.windows.proposedAt > second; {
 	case l.halted != "":

@@ -75,8 +75,8 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 		return ws.pace.roundTrip
 	}
 	w.ticks, w.hash = p.ticks, p.hash
-	timer := w.Now >= p.timer
-	ws.pace.count(w, w.Now-ws.proposedAt, timer)
+	timer := ws.n.now >= p.timer
+	ws.pace.count(w, ws.n.now-ws.proposedAt, timer)
 	// With nobody waiting, leave room for a slow commit.
 	if len(w.inputs) == 0 && !timer {
 		return 2*ws.pace.roundTrip + millisecond

@@ -40,15 +40,20 @@ type scan struct {
 // dir, and leaves out devices, sockets and FIFOs, the store itself, and the folders in skip. It reads
 // only files that may have changed since dir was last taken in.
 func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
-	h, err := s.takeIn(dir, append(skip[:len(skip):len(skip)], string(s)))
+	return s.takeIn(new(scan), dir, skip)
+}
+
+// takeIn leaves in sc what the tree was made from.
+func (s Store) takeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
+	h, err := s.scanAndCopy(sc, dir, append(skip[:len(skip):len(skip)], string(s)))
 	if err != nil {
 		return h, fmt.Errorf("taking in %s: %w", dir, err)
 	}
 	return h, nil
 }
 
-func (s Store) takeIn(dir string, skip []string) (h image.Hash, err error) {
-	sc := scan{timed: map[uint64]bool{}}
+func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, err error) {
+	sc.timed = map[uint64]bool{}
 	if sc.top, err = filepath.Abs(dir); err != nil {
 		return h, err
 	}
@@ -69,19 +74,21 @@ func (s Store) takeIn(dir string, skip []string) (h image.Hash, err error) {
 	if err := s.copyAll(sc.top, unknown); err != nil {
 		return h, err
 	}
-	var b image.Builder
-	for _, f := range sc.found {
-		if f.entry.Mode == 0 {
-			continue // it was removed before it could be read
-		}
-		if err := b.Add(f.path, f.entry); err != nil {
-			return h, err
-		}
-	}
-	if h, err = s.PutTree(&b); err != nil || len(unknown) == 0 {
+	sc.found = slices.DeleteFunc(sc.found, func(f found) bool { return f.entry.Mode == 0 }) // removed before it could be read
+	if h, err = s.putFound(sc.found); err != nil || len(unknown) == 0 {
 		return h, err
 	}
 	return h, s.writeStamps(sc.top, sc.found, began)
+}
+
+func (s Store) putFound(files []found) (image.Hash, error) {
+	var b image.Builder
+	for _, f := range files {
+		if err := b.Add(f.path, f.entry); err != nil {
+			return image.Hash{}, err
+		}
+	}
+	return s.PutTree(&b)
 }
 
 // visit lists the entry name of the open directory parent, and all below it.

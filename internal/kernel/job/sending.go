@@ -48,6 +48,7 @@ func (s *sending) step(t *node.Task, j *job) error {
 		} else if err != nil {
 			j.done.Failure = fmt.Sprintf("listing what the job changed: %v", err)
 		}
+		j.done.Time = t.Node.Now()
 		s.changes, s.surveyed, s.first = changes, true, map[fs.Ref]string{}
 	}
 	for {

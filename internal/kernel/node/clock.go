@@ -33,26 +33,12 @@ func (n *Node) learnTime(time int64) {
 	if time > n.Now() {
 		n.clock = clock{time, n.Ticks}
 	}
-	if lead := n.Now() - n.host.time; lead > toleratedSkew {
-		n.host.lead = lead
-	}
+	n.noteLead()
 }
-
-// hostClock is the last logged time, and what is added to it. The guest's clock follows the fastest host
-// and never goes back. So on a host that is behind, or has been set back, it would stand still until that
-// had caught up, and so would every timer.
-type hostClock struct{ time, lead int64 }
-
-// toleratedSkew is how far the host may be behind before a lead is added. Below it the guest's clock stays
-// tied to the host's, and a timer may be so late.
-const toleratedSkew = Second
 
 // BeginWindow takes in a log entry's time and randomness.
 func (n *Node) BeginWindow(now int64, seed uint64) {
-	if n.host.time = now; n.Now()-now <= toleratedSkew {
-		n.host.lead = 0
-	}
-	n.learnTime(now + n.host.lead)
+	n.learnTime(n.host.advance(now))
 	n.random ^= seed
 }
 
@@ -70,14 +56,6 @@ func (n *Node) NextTimer() int64 {
 		return machine.Never
 	}
 	return n.timers[0].alarm
-}
-
-// ByHostClock returns what the host's clock will show at a time of the guest's.
-func (n *Node) ByHostClock(time int64) int64 {
-	if time == machine.Never {
-		return time
-	}
-	return time - n.host.lead
 }
 
 // WakeAt has the task stepped again at the given time, if nothing wakes it before. Every step must

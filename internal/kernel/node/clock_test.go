@@ -7,28 +7,93 @@ import (
 	"rookery/internal/machine"
 )
 
+const second, hour = node.Second, 3600 * node.Second
+
+// sleep gives a kernel the windows that it asks for until a timer is due, and returns the host's time then.
+func sleep(t *testing.T, n *node.Node, host, length int64) int64 {
+	t.Helper()
+	for due := n.Now() + length; n.Now() < due; {
+		before, next := n.Now(), n.NextWindow(due)
+		if next <= host {
+			t.Fatalf("at %d it wants another window at %d", host, next)
+		}
+		host = next
+		if n.BeginWindow(host, 0); n.Now() < before {
+			t.Fatalf("the guest's clock went back from %d to %d", before, n.Now())
+		}
+	}
+	return host
+}
+
 func TestTimePassesOnAHostThatIsBehind(t *testing.T) {
-	const second, hour = node.Second, 3600 * node.Second
-	n := node.New(0, node.Host{})
-	for _, step := range []struct {
+	steps := []struct {
 		what        string
 		host, guest int64
 	}{
 		{"a host that is an hour ahead", 2 * hour, 2 * hour},
 		{"a take-over by one that is right", hour, 2 * hour},
-		{"a second later", hour + second, 2*hour + second},
+		{"a second later", hour + second, 2*hour + second - second/16},
 		{"a hand-back", 2*hour + 2*second, 2*hour + 2*second},
 		{"a host that is a little behind", 2*hour + 3*second/2, 2*hour + 2*second},
 		{"which has caught up", 2*hour + 3*second, 2*hour + 3*second},
-	} {
-		if n.BeginWindow(step.host, 0); n.Now() != step.guest {
+	}
+	for i, step := range steps {
+		n := node.New(0, node.Host{})
+		for _, earlier := range steps[:i+1] {
+			n.BeginWindow(earlier.host, 0)
+		}
+		if n.Now() != step.guest {
 			t.Fatalf("%s: the guest's clock is %d, want %d", step.what, n.Now(), step.guest)
 		}
-		if wait := n.ByHostClock(n.Now()+second) - step.host; wait < second || wait > 2*second {
-			t.Fatalf("%s: a timer of a second is due in %d ns", step.what, wait)
-		}
-		if n.ByHostClock(machine.Never) != machine.Never {
+		if n.NextWindow(machine.Never) != machine.Never {
 			t.Fatalf("%s: a timer that is not set is due", step.what)
 		}
+		if wait := sleep(t, n, step.host, second) - step.host; wait < second || wait > 2*second {
+			t.Fatalf("%s: a timer of a second is due in %d ns", step.what, wait)
+		}
+	}
+}
+
+func TestTakeOversAddNothingToTheLead(t *testing.T) {
+	for _, behind := range []int64{second / 2, 3 * second / 2, 60 * second} {
+		for _, lead := range []int64{0, hour} {
+			n, right := node.New(0, node.Host{}), 10*hour
+			n.BeginWindow(right+lead, 0)
+			for range 20 {
+				n.BeginWindow(right, 0)
+				right = sleep(t, n, right, second)
+				n.BeginWindow(right-behind, 0)
+				right = sleep(t, n, right-behind, second) + behind
+			}
+			if n.Now() > right+lead {
+				t.Errorf("with a host %d ns behind, a lead of %d ns has grown to %d", behind, lead, n.Now()-right)
+			}
+		}
+	}
+}
+
+func TestALeadDecays(t *testing.T) {
+	const lead = 600 * second
+	for what, pass := range map[string]func(*node.Node) int64{
+		"while timers run": func(n *node.Node) int64 { return sleep(t, n, hour, 16*lead) },
+		"at rest":          func(n *node.Node) int64 { n.BeginWindow(hour+lead, 0); return hour + lead },
+	} {
+		n := node.New(0, node.Host{})
+		n.BeginWindow(hour+lead, 0)
+		n.BeginWindow(hour, 0)
+		if host := pass(n); n.Now() != host {
+			t.Errorf("%s, the guest's clock stays %d ns ahead", what, n.Now()-host)
+		}
+	}
+}
+
+func TestTimersFireWhereEveryWindowIsLate(t *testing.T) {
+	n := node.New(0, node.Host{})
+	n.BeginWindow(2*hour, 0)
+	for window := range int64(10) {
+		n.BeginWindow(hour+window*3*second, 0)
+	}
+	if n.Now() < 2*hour+second {
+		t.Errorf("only %d ns have passed", n.Now()-2*hour)
 	}
 }

@@ -225,6 +225,8 @@ func (m *Machine) Unsaved() int64             { return m.unsaved }
 func (m *Machine) Trim()                      {}
 func (m *Machine) Close()                     { m.pages = nil }
 
+func (m *Machine) Clock() int64 { return m.Now }
+
 func (m *Machine) NextTimer() int64 {
 	next := machine.Never
 	for _, t := range m.Sleeping {

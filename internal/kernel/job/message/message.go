@@ -37,6 +37,8 @@ type Start struct {
 	// Folder is the tree that appears as /job. Its changes are sent back only if CopyBack is set.
 	Folder   image.Hash
 	CopyBack bool
+	// Taken is Folder with the times that its files have on the host. Only clients read it.
+	Taken image.Hash
 	// Carried is a tree that holds one program from the host, or zero. That program runs if Args[0]
 	// has a slash, and otherwise if the PATH has no such name.
 	Carried image.Hash
@@ -154,6 +156,8 @@ type Done struct {
 	Counters machine.Counters
 	// Notes are for the user: things that the kernels did to the job, or could not do for it.
 	Notes []string
+	// Time is by the job's clock, and no earlier than any time that this gave to a Change.
+	Time int64
 	// Failure, if not empty, says why the Changes are not all there.
 	Failure string
 }

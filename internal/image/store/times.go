@@ -1,0 +1,154 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/image"
+)
+
+// make decides by the order of times, and a folder's times come from several clocks: the chip's, the host's,
+// and each of those before and after it was set. So a job is not always shown the host's times. The folder's
+// history (history.go) tells what has changed since the last job, whatever the times say.
+//
+// Invariant: a job sees files that have not changed in the order in which the last job left them, a changed source
+// as newer than all that jobs have written, and all of them as older than its own clock. Where the clocks agree,
+// the host's times do that already, and are shown as they are.
+
+const (
+	// A file whose mtime is within setByClock of its ctime was dated by the clock, and not by a program.
+	setByClock = int64(time.Second)
+	// A time that is further than widestSkew past its ctime is meant to be in the future, and is left there. A nearer
+	// one is taken to have been copied from a machine with a wrong clock, or the wrong time zone.
+	widestSkew = int64(15 * time.Hour)
+)
+
+// Folder names a folder as it was taken in for a job. The two trees differ only in times, and are usually one.
+type Folder struct {
+	// Taken has the host's times, and Shown those that the job is to see.
+	Taken, Shown image.Hash
+}
+
+// TakeInForJob is TakeIn for a job's folder. date returns a time that the job's clock will have reached.
+func (s Store) TakeInForJob(dir string, date func() (time.Time, error), skip ...string) (f Folder, err error) {
+	var sc scan
+	if f.Taken, err = s.takeIn(&sc, dir, skip); err != nil {
+		return f, err
+	}
+	now, err := date()
+	if err != nil {
+		return f, err
+	}
+	retimed := false
+	err = s.changeHistory(sc.top, func(h *history) {
+		records := h.order(sc.found, now.UnixNano())
+		h.tree, h.files = f.Taken, make(map[uint64]record, len(records))
+		for i, r := range records {
+			file := &sc.found[i]
+			h.files[keyOf(file.path)] = r
+			retimed, file.entry.Mtime = retimed || r.shown != r.host, r.shown
+		}
+	})
+	if f.Shown = f.Taken; err == nil && retimed {
+		f.Shown, err = s.putFound(sc.found)
+	}
+	return f, err
+}
+
+// order returns a record for each file, with the time that a job is to see whose clock has reached now.
+func (h *history) order(files []found, now int64) []record {
+	records := make([]record, len(files))
+	var altered []*record
+	newestOutput, oldestEdit := int64(math.MinInt64), int64(math.MaxInt64)
+	for i, f := range files {
+		r := &records[i]
+		*r = record{digest: digestOf(f.entry), host: f.entry.Mtime, shown: f.entry.Mtime}
+		old, known := h.files[keyOf(f.path)]
+		sameBytes := known && (old.digest == r.digest || old.is(unread) && old.host == r.host && old.digest == uint64(sizeOf(f.entry)))
+		if sameBytes && old.host == r.host {
+			if r.shown, r.flags = old.shown, old.flags&^unread; r.is(output) && !r.is(future) {
+				newestOutput = max(newestOutput, r.shown)
+			}
+			continue
+		}
+		if r.host > max(now, f.stamp.ctime+widestSkew) {
+			r.flags = future
+			continue
+		}
+		if f.entry.Mode.Type() == image.Dir {
+			continue
+		}
+		// An old time that a program gave to a new file, or to an output that it put back, says how old that is.
+		byClock := max(r.host-f.stamp.ctime, f.stamp.ctime-r.host) < setByClock
+		if altered = append(altered, r); byClock || known && !sameBytes && !old.is(output) {
+			oldestEdit = min(oldestEdit, r.host)
+		} else if sameBytes && old.is(output) {
+			r.flags, newestOutput = output, max(newestOutput, r.shown)
+			altered = altered[:len(altered)-1]
+		}
+	}
+	// What the host dates after an edit stays after it.
+	var edited, all []*int64
+	for _, r := range altered {
+		if r.host >= oldestEdit {
+			edited = append(edited, &r.shown)
+		}
+	}
+	image.RaiseTimes(edited, newestOutput)
+	for i := range records {
+		if r := &records[i]; !r.is(future) {
+			all = append(all, &r.shown)
+		}
+	}
+	image.LowerTimes(all, now)
+	return records
+}
+
+// Output is a file or link that a job has left in its folder.
+type Output struct {
+	Path string
+	Size int64
+	// Host is the time that it has in the folder, and Shown the one that it had in the job.
+	Host, Shown int64
+	// Future says that the job dated it after its own clock.
+	Future bool
+}
+
+// NoteOutputs adds to the history of dir what a job wrote, which had been given the tree that is named taken.
+func (s Store) NoteOutputs(dir string, taken image.Hash, tree *image.Tree, outputs []Output) error {
+	return s.changeHistory(dir, func(h *history) {
+		if h.tree != taken {
+			h.doubtEditsSince(tree)
+		}
+		for _, o := range outputs {
+			r := record{digest: uint64(o.Size), host: o.Host, shown: o.Shown, flags: output | unread}
+			if o.Future {
+				r.flags |= future
+			}
+			h.files[keyOf(o.Path)] = r
+		}
+	})
+}
+
+// doubtEditsSince is for a job that ends after another has begun. A source that was edited in between has been
+// seen once, but not by this job, so it must count as edited again.
+func (h *history) doubtEditsSince(tree *image.Tree) {
+	for node := range image.Node(tree.Len()) {
+		key := keyOf(tree.Path(node))
+		digest := digestOf(image.Entry{Mode: tree.Mode(node), Content: tree.Content(node), Target: tree.Target(node)})
+		if r, known := h.files[key]; known && !r.is(output) && r.digest != digest {
+			r.digest = 0
+			h.files[key] = r
+		}
+	}
+}
+
+func digestOf(e image.Entry) uint64 {
+	return xxh3.HashStringSeed(e.Target, uint64(e.Mode.Type())) ^ binary.LittleEndian.Uint64(e.Content[:])
+}
+
+// sizeOf is what stat gives for a file or a link.
+func sizeOf(e image.Entry) int64 { return max(e.Size, int64(len(e.Target))) }

@@ -1,0 +1,154 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/rig"
+)
+
+// project is a folder that make builds in two steps, so that the order among outputs matters too.
+type project struct {
+	t     *testing.T
+	dir   string
+	edits int
+}
+
+func newProject(t *testing.T) *project {
+	p := &project{t: t, dir: t.TempDir()}
+	onHost(t, p.dir, `printf 'prog: a.o b.o\n\tcat a.o b.o >prog\n%%.o: %%.c\n\tcat $< >$@\n' >Makefile; echo b >b.c`)
+	return p
+}
+
+// editAndBuild wants an edit to rebuild just what depends on it, and the next job to rebuild nothing. The client's
+// clock is so far ahead, and so is its editor's if the file system is on that machine.
+func (p *project) editAndBuild(when string, chip *rig.Chip, client, editor time.Duration) {
+	t := p.t
+	t.Helper()
+	p.edits++
+	source, text := filepath.Join(p.dir, "a.c"), fmt.Sprintln("edit", p.edits)
+	if must(0, os.WriteFile(source, []byte(text), 0o644))(t); editor != 0 {
+		must(0, os.Chtimes(source, time.Time{}, time.Now().Add(editor)))(t)
+	}
+	build := func() string { return run(t, on(t, chip, "exec", "--dir", p.dir, "sh", "-c", "make 2>&1")) }
+	want := "cat a.c >a.o\ncat a.o b.o >prog\n"
+	if p.edits == 1 {
+		want = strings.Replace(want, "\n", "\ncat b.c >b.o\n", 1)
+	}
+	expect(t, when+", the build", build(), want)
+	expect(t, when+", the program", onHost(t, p.dir, "cat prog"), text+"b\n")
+	times := []time.Time{p.mtime("a.c"), p.mtime("a.o"), p.mtime("prog"), time.Now().Add(client)}
+	if editor > client {
+		times = times[1:]
+	}
+	for i := range times[1:] {
+		if !times[i].Before(times[i+1]) {
+			t.Errorf("%s, these end with the object, the program and the client's present, and are out of order: %v", when, times)
+		}
+	}
+	expect(t, when+", a second build", build(), "make: 'prog' is up to date.\n")
+}
+
+func (p *project) mtime(name string) time.Time {
+	return must(os.Stat(filepath.Join(p.dir, name)))(p.t).ModTime()
+}
+
+// guestLead bounds how far a kernel's clock is ahead of this machine's.
+func guestLead(t *testing.T, chip *rig.Chip, kernel int) (least, most time.Duration) {
+	before := time.Now()
+	text := run(t, on(t, chip, "exec", "--via", strconv.Itoa(kernel), "date", "+%s%N"))
+	date := time.Unix(0, must(strconv.ParseInt(strings.TrimSpace(text), 10, 64))(t))
+	return time.Until(date), date.Sub(before)
+}
+
+func skew(t *testing.T, chip *rig.Chip, by time.Duration) {
+	direction := map[bool]string{true: "behind", false: "ahead"}[by < 0]
+	run(t, on(t, chip, "fault", "skew", direction, by.Abs().String()))
+}
+
+func TestBuildsAreRightWhenTheOneHostsClockIsWrong(t *testing.T) {
+	for _, by := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
+		t.Run(by.String(), func(t *testing.T) {
+			t.Parallel()
+			chip, p := up(t, 3), newProject(t)
+			p.editAndBuild("at first", chip, 0, 0)
+			skew(t, chip, by)
+			p.editAndBuild("with the clock wrong", chip, by, by)
+			p.editAndBuild("with the folder on a server whose clock is right", chip, by, 0)
+			run(t, on(t, chip, "exec", "sleep", "0.3"))
+			if said := run(t, on(t, chip, "status")); strings.Contains(said, "which was set back") != (by < 0) {
+				t.Errorf("status says\n%s", said)
+			}
+			skew(t, chip, 0)
+			p.editAndBuild("with the clock mended", chip, 0, 0)
+			run(t, on(t, chip, "fault", "restart", "0-2"))
+			p.editAndBuild("after a restart", chip, 0, 0)
+			time.Sleep(3 * time.Second)
+			if least, _ := guestLead(t, chip, 0); least > max(time.Second, by-2*time.Second) {
+				t.Errorf("the guests' clock is still %v ahead", least)
+			}
+		})
+	}
+}
+
+func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
+	t.Parallel()
+	const count, wrong = 5, 1
+	debian(t)
+	root, file := t.TempDir(), "[[cores]]\ntype = 'a'\ncount = 5\n"
+	var hosts []*rig.Chip
+	for i := range count {
+		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
+		hosts = append(hosts, &rig.Chip{Binary: rookery(t), State: fmt.Sprint(root, "/", i)})
+	}
+	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	var running []*session
+	for i, host := range hosts {
+		running = append(running, begin(t, on(t, host, "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i),
+			"--image", imageName, "--durability", "crash")))
+	}
+	for _, host := range running {
+		host.awaitSaid("ready")
+	}
+	expectRightClock := func(when string) {
+		t.Helper()
+		if least, most := guestLead(t, hosts[0], wrong); least > time.Second || most < -time.Second {
+			t.Errorf("%s, the guests' clock is between %v and %v ahead", when, least, most)
+		}
+	}
+	awaitStatus := func(words string, said bool) {
+		t.Helper()
+		if !eventually(func() bool { return strings.Contains(run(t, on(t, hosts[0], "status")), words) == said }) {
+			t.Fatalf("status says\n%s", run(t, on(t, hosts[0], "status")))
+		}
+	}
+	near, far := newProject(t), newProject(t)
+	for _, by := range []time.Duration{10 * time.Minute, -time.Minute} {
+		skew(t, hosts[wrong], by)
+		run(t, on(t, hosts[0], "fault", "restart", strconv.Itoa(wrong)))
+		awaitWhole(t, hosts[0])
+		expectRightClock("after a restart")
+		words := map[bool]string{true: "clock is 10m0s ahead of", false: "clock is 1m0s behind"}[by > 0]
+		awaitStatus("host h1: its "+words, true)
+		running[wrong].awaitSaid("this host's " + words)
+		near.editAndBuild("from the host whose clock is wrong", hosts[wrong], by, by)
+		far.editAndBuild("from another", hosts[0], 0, 0)
+		run(t, on(t, hosts[0], "fault", "kill", strconv.Itoa(wrong)))
+		far.editAndBuild("after a take-over", hosts[0], 0, 0)
+		run(t, on(t, hosts[0], "fault", "restart", strconv.Itoa(wrong)))
+		awaitWhole(t, hosts[0])
+		expectRightClock("after a hand-back")
+		skew(t, hosts[wrong], 0)
+		awaitStatus("clock", false)
+		near.editAndBuild("with the clock mended", hosts[wrong], 0, 0)
+	}
+	run(t, on(t, hosts[0], "down"))
+	for _, host := range running {
+		host.ends(0)
+	}
+}
