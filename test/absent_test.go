@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,7 +15,7 @@ import (
 	"time"
 )
 
-var expiry = flag.Bool("expiry", false, "wait out the two minutes after which a client that is not heard loses its job")
+var expiry = flag.Bool("expiry", false, "wait out the two minutes after which the attachment of a client that is not heard expires")
 
 // rewrite is a job that gives every file in its folder new contents, renames one, and says when it is about to end.
 const rewrite = `for n in $(seq 40); do seq $1 $(($1 + n * 4000)) >file$n; done; mv mark* mark$1; echo ending`
@@ -79,62 +81,77 @@ func idle(number int) []string {
 	return []string{"sh", "-c", fmt.Sprintf("echo x >partial; sleep %d & echo ready; cat", number)}
 }
 
-// TestTimeoutBehindACut wants the command to leave, and to say what it left undone. With -expiry it waits for the job to go.
+// TestTimeoutBehindACut wants the command to leave, and to say what it left undone. The chip ends the job by itself,
+// while the cut lasts, and keeps what it made.
 func TestTimeoutBehindACut(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()
 	job := begin(t, on(t, chip, "exec", append([]string{"--via", "1", "--dir", dir, "--timeout", "15s"}, idle(1001)...)...))
 	job.await("ready")
+	id := jobsOf(t, chip)[0].ID.String()
 	run(t, on(t, chip, "fault", "cut", "1"))
-	job.ends(124, "timed out", "nothing was copied back")
+	job.ends(124, "timed out", "nothing was copied back", "rookery attach --state "+chip.State+" "+id)
 	expect(t, "the folder", onHost(t, dir, "ls -A"), "")
-	run(t, on(t, chip, "fault", "heal"))
-	if *expiry && !eventually(func() bool { return !strings.Contains(run(t, on(t, chip, "ps")), "1001") }) {
+	if !eventually(func() bool { return !strings.Contains(run(t, on(t, chip, "ps")), "1001") }) {
 		t.Errorf("the job is left: %s", run(t, on(t, chip, "ps")))
 	}
+	run(t, on(t, chip, "fault", "heal"))
+	expect(t, "the output", begin(t, on(t, chip, "attach", id)).ends(124, "timed out"), "ready\n")
+	expect(t, "the file", onHost(t, dir, "cat partial"), "x\n")
 }
 
-// TestUnheardClientLosesItsJob holds the limit of promise 5 from both sides: after two minutes, not before, and no other client.
-func TestUnheardClientLosesItsJob(t *testing.T) {
+// TestUnheardClientKeepsItsJob has attachments expire: after two minutes, not before, and no other client's. Every job
+// goes on, and every client takes its own up again where it left off.
+func TestUnheardClientKeepsItsJob(t *testing.T) {
 	if !*expiry {
 		t.Skip("give -expiry")
 	}
 	t.Parallel()
-	chip := up(t, 9)
-	start := func(number int, flags ...string) (*session, string) {
+	chip, jobs := up(t, 9), map[string]*session{}
+	start := func(number int, flags ...string) *session {
 		dir := t.TempDir()
-		job := begin(t, on(t, chip, "exec", append(append(flags, "--dir", dir), idle(number)...)...))
-		job.await("ready")
-		return job, dir
+		jobs[dir] = begin(t, on(t, chip, "exec", append(append(flags, "--dir", dir), idle(number)...)...))
+		jobs[dir].await("ready")
+		return jobs[dir]
 	}
-	cut, cutDir := start(1001, "--via", "1")
-	dead, deadDir := start(1002, "--via", "2")
-	stopped, stoppedDir := start(1003)
-	late, lateDir := start(1004)
-	quiet, quietDir := start(1005)
+	start(1001, "--via", "1")
+	start(1002, "--via", "2")
+	stopped, late := start(1003), start(1004)
+	start(1005)
+	unattended := func() (numbers []string) {
+		for _, job := range jobsOf(t, chip) {
+			if !job.Attached {
+				numbers = append(numbers, regexp.MustCompile(`100\d`).FindString(job.Args[2]))
+			}
+		}
+		return slices.Sorted(slices.Values(numbers))
+	}
 	run(t, on(t, chip, "fault", "cut", "1"))
 	run(t, on(t, chip, "fault", "kill", "2"))
 	must(0, stopped.cmd.Process.Signal(syscall.SIGSTOP))(t)
 	must(0, late.cmd.Process.Signal(syscall.SIGSTOP))(t)
 	time.Sleep(110 * time.Second)
+	expect(t, "the jobs with no client, before two minutes", fmt.Sprint(unattended()), "[]")
 	must(0, late.cmd.Process.Signal(syscall.SIGCONT))(t)
-	if !eventually(func() bool {
-		list := run(t, on(t, chip, "ps"))
-		return !strings.Contains(list, "sleep 1001") && !strings.Contains(list, "sleep 1002") && !strings.Contains(list, "sleep 1003")
-	}) {
-		t.Fatalf("jobs are left: %s", run(t, on(t, chip, "ps")))
+	eventually(func() bool { return len(unattended()) >= 3 })
+	expect(t, "the jobs with no client", fmt.Sprint(unattended()), "[1001 1002 1003]")
+	for number := 1001; number <= 1005; number++ {
+		if list := run(t, on(t, chip, "ps")); !strings.Contains(list, fmt.Sprint("sleep ", number)) {
+			t.Fatalf("job %d has gone: %s", number, list)
+		}
+	}
+	for dir, job := range jobs {
+		if job.enter("more\n"); job == stopped {
+			expect(t, "the folder of a job that has not ended", onHost(t, dir, "ls -A"), "")
+		}
 	}
 	run(t, on(t, chip, "fault", "heal"))
 	run(t, on(t, chip, "fault", "restart", "2"))
 	must(0, stopped.cmd.Process.Signal(syscall.SIGCONT))(t)
-	for dir, job := range map[string]*session{cutDir: cut, deadDir: dead, stoppedDir: stopped} {
-		job.ends(125, "lost")
-		expect(t, "the folder of a job that was lost", onHost(t, dir, "ls -A"), "")
-	}
-	for dir, job := range map[string]*session{lateDir: late, quietDir: quiet} {
-		job.enter("more\n")
+	for dir, job := range jobs {
 		job.stdin.Close()
 		expect(t, "the output", job.ends(0), "ready\nmore\n")
 		expect(t, "the file", onHost(t, dir, "cat partial"), "x\n")
 	}
+	awaitNoJobs(t, chip)
 }

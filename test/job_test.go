@@ -125,8 +125,30 @@ func TestJobsAreEnded(t *testing.T) {
 		t.Errorf("ps does not show the job: %s", list)
 	}
 	_ = s.cmd.Process.Kill()
+	id := awaitJob(t, chip, "running")
+	if list := run(t, on(t, chip, "ps")); !strings.Contains(list, "trap") {
+		t.Errorf("the job ended with its client: %s", list)
+	}
+	run(t, on(t, chip, "kill", id))
 	if !eventually(idle) {
-		t.Fatalf("after its client was killed: %s", run(t, on(t, chip, "ps")))
+		t.Fatalf("after `kill`: %s", run(t, on(t, chip, "ps")))
+	}
+	expect(t, "the output of a job that was killed", begin(t, on(t, chip, "attach", id)).ends(128+9), "ready\n")
+
+	id = detach(t, chip, "--timeout", "2s", "sh", "-c", stubborn)
+	awaitJob(t, chip, "finished")
+	if !eventually(idle) {
+		t.Fatalf("after a timeout with no client: %s", run(t, on(t, chip, "ps")))
+	}
+	begin(t, on(t, chip, "attach", id)).ends(124, "timed out")
+
+	id = detach(t, chip, "sh", "-c", stubborn)
+	s = begin(t, on(t, chip, "attach", id))
+	s.await("ready")
+	run(t, on(t, chip, "kill", "--discard", id))
+	s.ends(125, "discarded")
+	if !eventually(idle) || len(jobsOf(t, chip)) > 0 {
+		t.Fatalf("after `kill --discard`: %s%s", run(t, on(t, chip, "ps")), run(t, on(t, chip, "jobs")))
 	}
 
 	for script, status := range map[string]int{"": 130, "trap 'exit 5' INT;": 5} {

@@ -60,8 +60,12 @@ func execCommand() *cobra.Command {
 		Short:   "Run a program on a chip that is up",
 		Example: `  rookery exec --state chip --dir . -- make -j16`,
 	}
-	cmd.Long = cmd.Short + "." + jobHelp
+	cmd.Long = cmd.Short + "." + jobHelp + "\nIf this command is lost the job goes on: see `rookery jobs` and `rookery attach`."
 	state, jobFlags := addStateFlag(cmd), addJobFlags(cmd)
+	cmd.Flags().BoolVar(&jobFlags.job.Detach, "detach", false, "print the job's id and return once it has started")
+	for _, needsClient := range []string{"stats", "gdb", "strace", "strace-file", "report", "trace"} {
+		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
+	}
 	via := cmd.Flags().Int("via", 0, "talk to instance `N` alone, and start the program on its kernel")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := state.open()
@@ -71,18 +75,24 @@ func execCommand() *cobra.Command {
 		if cmd.Flags().Changed("via") {
 			jobFlags.job.Via = via
 		}
-		ctx, abort := context.WithCancelCause(cmd.Context())
-		defer abort(nil)
-		go func() { // the job may never need the part that is in trouble
-			if err := c.Watch(ctx); errors.Is(err, chip.ErrNoChip) {
-				abort(err)
-			} else if err != nil {
-				say("warning: %v", err)
-			}
-		}()
+		ctx, stop := watch(cmd.Context(), c)
+		defer stop()
 		return jobFlags.run(ctx, c, args)
 	}
 	return cmd
+}
+
+// watch tells the user of the chip's troubles, and gives a context that ends if the chip is no more.
+func watch(ctx context.Context, c *chip.Chip) (_ context.Context, stop func()) {
+	ctx, abort := context.WithCancelCause(ctx)
+	go func() { // the job may never need the part that is in trouble
+		if err := c.Watch(ctx); errors.Is(err, chip.ErrNoChip) {
+			abort(err)
+		} else if err != nil {
+			say("warning: %v", err)
+		}
+	}()
+	return ctx, func() { abort(nil) }
 }
 
 // jobFlags are the flags that describe a job.
@@ -121,13 +131,34 @@ func sameFile(a, b *os.File) bool {
 	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
+// lendStreams gives a job this process's streams and signals, and its terminal if that is allowed.
+func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
+	if job.Waiting = showProgress; job.Detach {
+		return func() {}
+	}
+	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
+	job.OneOutput = sameFile(os.Stdout, os.Stderr)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
+	signals := make(chan os.Signal, 8)
+	job.Signals = signals
+	takeBack := func() {}
+	job.Prepared = func(job *client.Job, terminal bool) { // until then there is nothing to lose by just dying
+		for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
+			if sig != syscall.SIGHUP || !signal.Ignored(sig) { // nohup
+				signal.Notify(signals, sig)
+			}
+		}
+		if terminal && allowTerminal {
+			takeBack = lendTerminal(job)
+		}
+	}
+	return func() { takeBack() }
+}
+
 // run runs the job with this process's streams and signals.
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
-	job.Args, job.Stats = args, f.stats != ""
-	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
-	job.OneOutput = sameFile(os.Stdout, os.Stderr)
-	job.Waiting = showProgress
+	job.Args, job.Stats, job.Lasting = args, f.stats != "", true
 	for flag, file := range map[string]string{"stats": f.stats, "report": f.insight.report, "trace": f.insight.trace} {
 		if err := writeFile(file, func(io.Writer) error { return nil }); err != nil { // better now than after the job
 			return fmt.Errorf("--%s: %w", flag, err)
@@ -144,24 +175,14 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		job.Debugger = listener
 		say("waiting for: gdb-multiarch -ex 'target remote %s'", listener.Addr())
 	}
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
-	signals := make(chan os.Signal, 8)
-	job.Signals = signals
-	restore := func() {}
-	job.Prepared = func(job *client.Job) { // until then there is nothing to lose by just dying
-		for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
-			if sig != syscall.SIGHUP || !signal.Ignored(sig) { // nohup
-				signal.Notify(signals, sig)
-			}
-		}
-		if !f.insight.showsCalls() {
-			restore = lendTerminal(job)
-		}
-	}
+	restore := lendStreams(&job, !f.insight.showsCalls())
 	result, err := client.Run(ctx, c, job)
 	restore()
 	for _, note := range result.Notes {
 		say("%s", note)
+	}
+	if job.Detach && result.ID != 0 {
+		fmt.Println(result.ID)
 	}
 	if err != nil && len(c.Bundles()) > 0 {
 		err = fmt.Errorf("%w\nUnless a file was missing or damaged, that is a bug in Rookery. To repeat it: rookery replay --state %s", err, c.State)

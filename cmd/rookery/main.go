@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -46,6 +47,7 @@ func rootCommand() *cobra.Command {
 kernel, in its own process. Unmodified Linux programs see one machine, and survive the loss of a kernel.
 
 Start with "rookery demo".`,
+		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -61,6 +63,15 @@ Start with "rookery demo".`,
 	}
 	adviseOnArguments(root)
 	return root
+}
+
+// version is what the Go toolchain recorded: a module's version, or one made from the commit.
+func version() string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return "unknown"
+	}
+	return fmt.Sprintf("%s, built with %s", info.Main.Version, info.GoVersion)
 }
 
 // interruptible gives a context that ends with Ctrl-C, SIGTERM or one of more, so that the command can clean up.

@@ -137,7 +137,7 @@ func (c *Chip) create() error {
 	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
 		return err
 	}
-	if c.isTemporary() { // nothing will look for it after a reboot
+	if c.IsTemporary() { // nothing will look for it after a reboot
 		return os.WriteFile(c.path("chip.json"), text, 0o600)
 	}
 	return errors.Join(c.Store.Sync(), c.Store.NeededBy(c.path("chip.json")), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/instance"
 )
 
@@ -123,6 +124,15 @@ type impatient struct{ net.Conn }
 func (r impatient) Read(b []byte) (int, error) {
 	_ = r.SetReadDeadline(time.Now().Add(silenceLimit)) // if it fails, so does the read
 	return r.Conn.Read(b)
+}
+
+// Disk returns a new view of the chip's files, which gets from the other hosts those that this one lacks.
+func (c *Chip) Disk() *store.Disk {
+	disk := c.Store.Disk()
+	if len(c.Hosts) > 1 {
+		disk.Fetch = c.fetch
+	}
+	return disk
 }
 
 // fetch brings in a file that a kernel wants now. It waits for as long as a host that may have it

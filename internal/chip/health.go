@@ -94,8 +94,11 @@ func (c *Chip) trouble() error {
 		what, _ := os.ReadFile(c.path("processes/trouble"))
 		return errors.New(string(what))
 	}
-	if !exists(c.path("chip.json")) {
-		return fmt.Errorf("%w in %s any more: its state has been removed", ErrNoChip, c.State)
+	switch {
+	case exists(c.path("chip.json")):
+		return checkDisk(c.State)
+	case len(c.Hosts) > 1:
+		return fmt.Errorf("this host's state in %s has been removed; the chip goes on if the other hosts can carry it", c.State)
 	}
-	return checkDisk(c.State)
+	return fmt.Errorf("%w in %s any more: its state has been removed", ErrNoChip, c.State)
 }

@@ -16,11 +16,7 @@ const EngineVariable = "ROOKERY_ENGINE"
 
 // factory makes the chip's kernels. Those of one process share its disk and its translator.
 func (c *Chip) factory() machine.Factory {
-	disk := c.Store.Disk()
-	if len(c.Hosts) > 1 {
-		disk.Fetch = c.fetch
-	}
-	config, host := c.kernelConfig(), kernel.Host{Disk: disk}
+	config, host := c.kernelConfig(), kernel.Host{Disk: c.Disk()}
 	if os.Getenv(EngineVariable) != "interpreter" {
 		host.Engine = jit.New(c.Store.Translations())
 	}

@@ -66,7 +66,7 @@ func (c *Chip) Close() {
 	o.writer.Close()
 	<-o.gone
 	o.reader.Close()
-	if c.isTemporary() {
+	if c.IsTemporary() {
 		_ = removeState(c.State) // in case the supervisor could not
 	}
 }

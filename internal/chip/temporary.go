@@ -42,7 +42,8 @@ func Temporary(opts Options) (*Chip, error) {
 	return c, nil
 }
 
-func (c *Chip) isTemporary() bool { return c.owner != nil && c.owner.tie == temporaryFlag }
+// IsTemporary reports whether the chip ends with this process.
+func (c *Chip) IsTemporary() bool { return c.owner != nil && c.owner.tie == temporaryFlag }
 
 // removeState removes a temporary chip's folder. If a kernel has halted, which is a bug of Rookery's,
 // it keeps just what `rookery replay` needs.
@@ -65,4 +66,4 @@ func removeState(state string) error {
 
 // IsFresh reports, once, that this process has just started the chip, and that its later instances
 // may still be starting.
-func (c *Chip) IsFresh() bool { return c.isTemporary() && !c.owner.used.Swap(true) }
+func (c *Chip) IsFresh() bool { return c.IsTemporary() && !c.owner.used.Swap(true) }

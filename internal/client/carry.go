@@ -74,7 +74,7 @@ func machineOf(name string) (machine elf.Machine, ok bool) {
 
 // refuse records why the job did not start, with what only the host can know.
 func (s *session) refuse(m message.Refused) {
-	program := s.job.Args[0]
+	program := s.start.Args[0]
 	s.result.Status = m.Status
 	if !m.Absent || s.start.Carried != (image.Hash{}) || s.inFolder(program) {
 		s.note("%s", m.Reason)

@@ -29,13 +29,20 @@ func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error
 	return nil
 }
 
+// dropStaging forgets what has been collected and is not in place.
+func (s *session) dropStaging() {
+	s.copied()
+	s.staging.discard()
+	s.staging, s.copied = nil, func() {}
+}
+
 func (s *session) finish(m message.Done) error {
 	s.result.Counters.Counters = m.Counters
 	s.result.Notes = append(s.result.Notes, m.Notes...)
 	if m.Failure != "" {
 		return s.copyError(errors.New(m.Failure), "nothing there was changed")
 	}
-	if s.staging == nil {
+	if s.installed = s.staging == nil; s.installed {
 		return errOver
 	}
 	outputs, err := s.retime(m.Time)
@@ -51,6 +58,7 @@ func (s *session) finish(m message.Done) error {
 		return s.copyError(err, "the job's files that are not in place yet are in "+s.staging.keep())
 	}
 	s.noteOutputs(outputs)
+	s.installed = true
 	return errOver
 }
 

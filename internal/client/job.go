@@ -3,12 +3,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -44,6 +46,11 @@ type Job struct {
 	Signals <-chan os.Signal
 	// Timeout ends the job, with status 124.
 	Timeout time.Duration
+	// Lasting makes the job outlive its client, and keep its results until one has had them all. Otherwise, and
+	// under a debugger, it is killed when its client is lost.
+	Lasting bool
+	// Detach has Run return as soon as the program has started, with only Result.ID. The job must be Lasting.
+	Detach bool
 	// Stats asks for Result.Counters.
 	Stats bool
 	// Observe, if set, is given the job's events as they come.
@@ -51,8 +58,8 @@ type Job struct {
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
 	Debugger net.Listener
 	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
-	// still set the streams, the terminal and the signals.
-	Prepared func(*Job)
+	// still set the streams and the signals; and the terminal, if the job can have one.
+	Prepared func(job *Job, terminal bool)
 	// Waiting, if set, is called when something begins that may take long, and its result when that ends.
 	Waiting func(what string) (done func())
 }
@@ -67,6 +74,8 @@ type Terminal struct {
 
 // Result tells how a job went.
 type Result struct {
+	// ID is zero if the job did not start.
+	ID message.JobID
 	// Status is the guest's exit status, 128 plus a signal, or one of package message's.
 	Status int
 	// Notes are for the user: why the program could not start, or which files were kept twice.
@@ -80,22 +89,19 @@ type Result struct {
 	ReadProgram func(name string) []byte
 }
 
-// Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then the job is
-// killed, and nothing is copied back. Only the failure of a stream lets it run on, and is told afterwards.
+// Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then nothing is
+// copied back, and a job that is not Lasting is killed. Only the failure of a stream lets it run on, and is told afterwards.
 func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	failed := Result{Status: message.Failure}
-	if err := c.CheckUsable(); err != nil {
-		return failed, err
+	s, err := newSession(c, job)
+	if err == nil {
+		err = s.prepare(ctx)
 	}
-	if job.Waiting == nil {
-		job.Waiting = func(string) func() { return func() {} }
-	}
-	s := &session{chip: c, job: job, copied: func() {}}
-	if err := s.prepare(ctx); err != nil {
+	if err != nil {
 		return failed, err
 	}
 	if job.Prepared != nil {
-		job.Prepared(&s.job)
+		job.Prepared(&s.job, true)
 	}
 	s.start.OneOutput = s.job.OneOutput
 	if t := s.job.Terminal; t != nil {
@@ -106,9 +112,8 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		before = c.Status(ctx)
 	}
 	began := time.Now()
-	if err := s.run(ctx); err != nil {
-		failed.Notes = s.result.Notes
-		return failed, err
+	if result, err := s.conclude(s.run(ctx)); err != nil {
+		return result, err
 	}
 	s.result.Wall, s.result.ReadProgram = time.Since(began), s.readProgram
 	if job.Stats {
@@ -127,11 +132,14 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	}
 	defer job.Waiting("taking the job's files in")()
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
-	s.start.Debug = job.Debugger != nil
+	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
 	if s.start.Env, err = environment(job.Env); err != nil {
 		return err
 	}
 	if job.Dir != "" {
+		if s.start.Dir, err = filepath.Abs(job.Dir); err != nil {
+			return err
+		}
 		date := func() (time.Time, error) { return s.chip.Date(ctx) }
 		folder, err := files.TakeInForJob(job.Dir, date, append(stagingFolders(job.Dir), s.chip.State)...)
 		if err != nil {
@@ -139,7 +147,6 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		}
 		s.start.Folder, s.start.Taken = folder.Shown, folder.Taken
 	}
-	s.disk = files.Disk()
 	if s.folder, err = s.disk.OpenTree(s.start.Taken); err != nil {
 		return err
 	}
@@ -147,6 +154,26 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	return s.chip.Secure(ctx, append(slices.Compact([]image.Hash{s.start.Folder, s.start.Taken}), s.start.Carried)...)
+}
+
+// adopt is prepare for a job that another client has started, perhaps on another host.
+func (s *session) adopt(start message.Start) (err error) {
+	s.start = start
+	if start.CopyBack {
+		s.job.Dir = cmp.Or(s.job.Dir, start.Dir)
+		if _, err := os.Stat(s.job.Dir + "/"); err != nil {
+			return fmt.Errorf("the job's files have nowhere to go (%w): say where its folder is with --dir", err)
+		}
+	} else if s.job.Dir != "" {
+		return errors.New("the job was given no --dir, so it has no files to copy back")
+	}
+	if s.folder, err = s.disk.OpenTree(start.Taken); err != nil {
+		return err
+	}
+	if s.job.Prepared != nil {
+		s.job.Prepared(&s.job, start.Terminal != nil)
+	}
+	return nil
 }
 
 func environment(pairs []string) ([]string, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"rookery/internal/chip"
@@ -16,7 +17,23 @@ import (
 const firstTry = 2 * time.Second
 
 // link is an attachment that carries the values of package message.
-type link struct{ *instance.Attachment }
+type link struct {
+	*instance.Attachment
+	kernel int
+}
+
+// attachTo opens a link to one kernel: through instance via alone, if that is given.
+func attachTo(ctx context.Context, c *chip.Chip, kernel int, via *int) (link, error) {
+	through, how := instance.AnyInstance, ""
+	if via != nil {
+		through, how = *via, " through its instance"
+	}
+	a, err := instance.Attach(ctx, c.Instances(), kernel, through)
+	if err != nil {
+		return link{}, fmt.Errorf("reaching kernel %d%s: %w", kernel, how, err)
+	}
+	return link{a, kernel}, nil
+}
 
 // attach opens a link to kernel via, through that instance alone. With no via it draws one of the
 // fastest cores, so that no kernel anchors every job; and if that one is silent, any other.
@@ -25,27 +42,18 @@ func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, erro
 		if err := c.CheckInstances(*via); err != nil {
 			return link{}, err
 		}
-		a, err := instance.Attach(ctx, c.Instances(), *via, *via)
-		if err != nil {
-			return link{}, fmt.Errorf("reaching kernel %d through its instance: %w", *via, err)
-		}
-		return link{a}, nil
+		return attachTo(ctx, c, *via, via)
 	}
 	choices := c.Fastest()
 	if fresh {
 		choices = choices[:1] // the first to start
 	}
 	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.All() {
-		kernel := choices[rand.IntN(len(choices))]
 		try, cancel := context.WithTimeout(ctx, patience)
-		a, err := instance.Attach(try, c.Instances(), kernel, instance.AnyInstance)
+		l, err := attachTo(try, c, choices[rand.IntN(len(choices))], nil)
 		silent := errors.Is(try.Err(), context.DeadlineExceeded) && ctx.Err() == nil
-		cancel()
-		if err == nil {
-			return link{a}, nil
-		}
-		if !silent {
-			return link{}, fmt.Errorf("reaching kernel %d: %w", kernel, err)
+		if cancel(); err == nil || !silent {
+			return l, err
 		}
 	}
 }
@@ -60,3 +68,8 @@ func (l link) receive(ctx context.Context) (any, error) {
 	}
 	return codec.Decode(b)
 }
+
+// currentLink is a session's link, which is replaced when it expires. What is sent meanwhile is lost: see resume.go.
+type currentLink struct{ atomic.Pointer[link] }
+
+func (c *currentLink) send(ctx context.Context, m any) { c.Load().send(ctx, m) }

@@ -5,19 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"syscall"
 	"time"
 
 	"rookery/internal/chip"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
+	"rookery/internal/instance"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/machine"
 )
 
 // How long the chip may be silent after it was told to end a job, before the client leaves without
-// it. It waits longer when leaving would lose files.
+// it. It waits longer when leaving would lose files, or leave a script without them.
 const (
 	patience          = 3 * time.Second
 	patienceWithFiles = 20 * time.Second
@@ -27,21 +30,36 @@ const (
 type session struct {
 	chip   *chip.Chip
 	job    Job
+	id     message.JobID
 	start  message.Start
 	disk   *store.Disk
 	folder *image.Tree // as it was taken in
 	fresh  bool        // the chip has only just been started
+	// stranger says that another client started the job.
+	stranger bool
 
-	link     link
+	link      currentLink
+	first     machine.Peer // the attachment by which the kernel knows this client
+	arrivals  chan arrival
+	redialled chan dialled
+	heardAt   time.Time
+	greeted   bool // Attached has come at least once
+	resuming  bool // the link has expired, and Attached has not come on another
+
 	input    *input
 	outputs  [message.Streams]*output
+	broken   chan struct{} // is nudged when an output fails, if that ends the session
+	received [message.Streams]int64
 	staging  *staging
 	copied   func() // ends the sign of progress
 	debugger *debugger
 	result   Result
 
-	exited   bool
-	timedOut bool
+	exited       bool
+	overdue      bool // the timeout has passed by this host's clock
+	installed    bool // all the job's files are in place
+	missedEvents bool
+	signals      []message.Signal // all that it has sent
 	// ending is the last signal that should end the job, until the kernel has delivered them all.
 	ending      syscall.Signal
 	undelivered int
@@ -56,39 +74,63 @@ type arrival struct {
 	err     error
 }
 
+func newSession(c *chip.Chip, job Job) (*session, error) {
+	if job.Waiting == nil {
+		job.Waiting = func(string) func() { return func() {} }
+	}
+	return &session{
+		chip: c, job: job, disk: c.Disk(), copied: func() {}, arrivals: make(chan arrival, 16), redialled: make(chan dialled),
+	}, c.CheckUsable()
+}
+
+// conclude turns the end of a conversation into the result.
+func (s *session) conclude(err error) (Result, error) {
+	if err != errOver {
+		s.result.Status = message.Failure
+		return s.result, err
+	}
+	return s.result, nil
+}
+
+// run starts the job, and sees it through.
 func (s *session) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var timeout <-chan time.Time
+	began := time.Now()
 	if s.job.Timeout > 0 {
 		timeout = time.After(s.job.Timeout)
 	}
-	err := s.connect(ctx, timeout)
-	if err == nil {
-		defer s.link.Close()
-		defer func() { s.staging.discard() }()
-		err = s.converse(ctx, timeout)
+	l, err := s.connect(ctx, timeout)
+	if err != nil {
+		return err
 	}
-	if err == errOver {
-		return nil
+	s.link.Store(&l)
+	defer func() { s.link.Load().Close() }()
+	if s.job.Timeout > 0 {
+		s.start.Timeout = int64(max(s.job.Timeout-time.Since(began), time.Nanosecond))
 	}
-	return err
+	s.askForJob(ctx)
+	return s.converse(ctx, timeout, nil)
+}
+
+func (s *session) askForJob(ctx context.Context) {
+	l := s.link.Load()
+	s.first, s.id = l.Peer(), message.JobOf(l.Peer(), l.kernel, s.chip.Kernels())
+	l.send(ctx, s.start)
 }
 
 // connect attaches, unless a signal or the timeout comes first.
-func (s *session) connect(ctx context.Context, timeout <-chan time.Time) error {
+func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.job.Waiting("waiting for the chip")()
-	attached := make(chan error)
+	attached := make(chan dialled)
 	go func() {
-		var err error
-		s.link, err = attach(ctx, s.chip, s.job.Via, s.fresh)
-		attached <- err
+		l, err := attach(ctx, s.chip, s.job.Via, s.fresh)
+		attached <- dialled{l, err}
 	}()
 	select {
-	case err := <-attached:
-		return err
+	case d := <-attached:
+		return d.link, d.err
 	case <-timeout:
 		s.result.Status = message.TimedOut
 		s.note("timed out after %v before the chip took the job", s.job.Timeout)
@@ -96,87 +138,142 @@ func (s *session) connect(ctx context.Context, timeout <-chan time.Time) error {
 		s.result.Status = 128 + int(sig.(syscall.Signal))
 	}
 	cancel()
-	if <-attached == nil {
-		s.link.Close()
+	if d := <-attached; d.err == nil {
+		d.link.Close()
 	}
-	return errOver
+	return link{}, errOver
 }
 
-func (s *session) converse(ctx context.Context, timeout <-chan time.Time) (err error) {
-	s.link.send(ctx, s.start)
-	s.input = startInput(ctx, s.link, s.job.Stdin)
-	s.outputs[message.Stdout] = startOutput(ctx, s.link, message.Stdout, s.job.Stdout)
-	s.outputs[message.Stderr] = startOutput(ctx, s.link, message.Stderr, s.job.Stderr)
+// converse returns errOver if all went well. A stranger has had its greeting already.
+func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeting *message.Attached) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.dropStaging()
+	s.startStreams(ctx)
+	if greeting != nil {
+		s.skip(*greeting)
+		s.goOn(ctx, *greeting)
+	}
 	if s.job.Debugger != nil {
 		s.debugger = s.startDebugger(ctx)
 		defer s.debugger.finish(s.job.Debugger)
 	}
-	arrivals := s.listen(ctx)
+	s.listen(ctx, *s.link.Load())
+	for err == nil {
+		err = s.await(ctx, timeout)
+	}
+	s.copied()
+	s.copied = func() {}
+	return s.close(ctx, err)
+}
+
+// await deals with the next thing that happens.
+func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 	var resized <-chan message.Size
 	var interrupted <-chan struct{}
 	if s.job.Terminal != nil {
 		resized, interrupted = s.job.Terminal.Resized, s.input.interrupted
 	}
-	for err == nil {
-		select {
-		case e := <-arrivals:
-			if err = e.err; err == nil {
-				err = s.handle(ctx, e.message)
-			}
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		case size := <-resized:
-			s.link.send(ctx, size)
-		case <-interrupted:
-			// The job's terminal decides what the key means. But if the job cannot even be reached, the
-			// user must have a way out.
-			s.ending, s.undelivered = syscall.SIGINT, s.undelivered+1
-			s.link.send(ctx, message.Signal{Group: true})
-		case sig := <-s.job.Signals:
-			s.pass(ctx, sig.(syscall.Signal))
-		case <-timeout:
-			if s.timedOut = !s.exited; s.timedOut {
-				s.result.Status = message.TimedOut
-				s.note("timed out after %v; give a longer --timeout if it needs one", s.job.Timeout)
-				s.link.send(ctx, message.Stop{})
-			}
-		case <-s.silence():
-			err = s.leave()
+	select {
+	case e := <-s.arrivals:
+		if e.err == nil {
+			defer func() { s.heardAt = time.Now() }() // the time that handling takes is no silence of the chip's
+			return s.handle(ctx, e.message)
+		} else if !errors.Is(e.err, instance.ErrExpired) || !s.start.Lasting {
+			return fmt.Errorf("the job was lost: %w", errors.Join(context.Cause(ctx), e.err))
 		}
+		s.redial(ctx)
+	case d := <-s.redialled:
+		if d.err != nil {
+			return d.err
+		}
+		s.resume(ctx, d.link)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case size := <-resized:
+		s.job.Terminal.Size = size
+		s.link.send(ctx, size)
+	case <-interrupted:
+		// The job's terminal decides what the key means. But if the job cannot even be reached, the
+		// user must have a way out.
+		s.signal(ctx, message.Signal{Group: true}, syscall.SIGINT)
+	case sig := <-s.job.Signals:
+		s.pass(ctx, sig.(syscall.Signal))
+	case <-timeout:
+		if s.overdue = !s.exited; s.overdue {
+			s.heardAt = time.Now()
+			s.link.send(ctx, message.Stop{})
+		}
+	case <-s.silence():
+		s.leave()
+		return errOver
+	case <-s.broken:
+		return errOver
 	}
-	if s.copied(); err == errOver {
-		err = s.flush(ctx)
+	return nil
+}
+
+// close writes the last of the output, and has the chip forget a job of which this client has had everything.
+func (s *session) close(ctx context.Context, err error) error {
+	if err != errOver {
+		return s.withAdvice(err)
 	}
-	if err == errOver && s.job.Terminal == nil { // a terminal's error is its hang-up
+	switch whole, err := s.flush(ctx); {
+	case err != nil:
+		return s.withAdvice(err)
+	case whole && s.installed:
+		s.collect(ctx)
+	case s.installed && s.kept() != "":
+		s.note("not all of the output was written; %s", s.kept())
+	}
+	if s.missedEvents {
+		return errors.New("the job ran to its end, but this client was out of touch for minutes, so some of its calls were not recorded")
+	}
+	if s.job.Terminal == nil { // a terminal's error is its hang-up
 		return cmp.Or(s.input.failure(), errOver)
+	}
+	return errOver
+}
+
+func (s *session) withAdvice(err error) error {
+	if advice := s.kept(); advice != "" && !errors.Is(err, chip.ErrNoChip) {
+		return fmt.Errorf("%w; %s", err, advice)
 	}
 	return err
 }
 
-func (s *session) listen(ctx context.Context) <-chan arrival {
-	arrivals := make(chan arrival, 16)
+// listen passes on what comes over a link, until that ends.
+func (s *session) listen(ctx context.Context, l link) {
 	go func() {
 		for e := (arrival{}); e.err == nil; {
-			if e.message, e.err = s.link.receive(ctx); e.err != nil {
-				e.err = fmt.Errorf("the job was lost: %w", errors.Join(context.Cause(ctx), e.err))
-			}
+			e.message, e.err = l.receive(ctx)
 			select {
-			case arrivals <- e:
+			case s.arrivals <- e:
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
-	return arrivals
 }
 
 func (s *session) handle(ctx context.Context, m any) error {
 	switch m := m.(type) {
 	case message.Refused:
+		if m.NeverRan && !s.greeted { // the first link expired before the kernel had the request
+			s.askForJob(ctx)
+			return nil
+		}
 		s.refuse(m)
 		return errOver
+	case message.Attached:
+		if s.greeted, s.result.ID = true, s.id; s.job.Detach {
+			return errOver
+		}
+		if s.skip(m); s.resuming {
+			s.goOn(ctx, m)
+		}
 	case message.Credit:
-		s.input.grant(m.Bytes)
+		s.input.grant(ctx, m.Bytes)
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0
@@ -185,7 +282,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.exit(m)
 	case message.Data:
 		if m.Stream != message.Files {
-			s.outputs[m.Stream].add(m.Bytes)
+			s.received[m.Stream] += int64(len(m.Bytes))
+			s.outputs[m.Stream].add(m)
 			return nil
 		}
 		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.write(m) })
@@ -208,64 +306,94 @@ func (s *session) handle(ctx context.Context, m any) error {
 }
 
 func (s *session) exit(m message.Exited) {
-	if s.exited = true; s.debugger != nil {
+	if s.exited {
+		return // it is told again after a resumption
+	}
+	if s.exited, s.result.Status = true, m.Status(); s.debugger != nil {
 		offer(s.debugger.exited, m)
 	}
-	switch {
-	case s.timedOut:
-	case m.Signal != 0:
-		s.result.Status = 128 + m.Signal
-	default:
-		s.result.Status = m.Code
+	if s.overdue = m.TimedOut && !s.stranger; m.TimedOut {
+		s.noteTimeout()
 	}
 }
 
+func (s *session) noteTimeout() {
+	limit := cmp.Or(s.job.Timeout, time.Duration(s.start.Timeout).Round(timeoutPrecision))
+	s.note("timed out after %v; give a longer --timeout if it needs one", limit)
+}
+
+// timeoutPrecision hides the moment that a job's first client spent of its timeout in reaching the chip.
+const timeoutPrecision = 100 * time.Millisecond
+
 // pass sends a signal on as a terminal or kill would have.
 func (s *session) pass(ctx context.Context, sig syscall.Signal) {
+	var ending syscall.Signal
 	if sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGTERM || sig == syscall.SIGHUP {
-		s.ending = sig
+		ending = sig
 	}
-	s.undelivered++
-	s.link.send(ctx, message.Signal{Number: int(sig), Group: sig != syscall.SIGTERM && sig != syscall.SIGUSR1 && sig != syscall.SIGUSR2})
+	s.signal(ctx, message.Signal{Number: int(sig), Group: sig != syscall.SIGTERM && sig != syscall.SIGUSR1 && sig != syscall.SIGUSR2}, ending)
+}
+
+// signal sends a signal, which may be one by which the user wants the job over. Asking again does not put that off.
+func (s *session) signal(ctx context.Context, m message.Signal, ending syscall.Signal) {
+	if s.ending == 0 && !s.overdue {
+		s.heardAt = time.Now()
+	}
+	s.ending = cmp.Or(ending, s.ending)
+	s.signals, s.undelivered = append(s.signals, m), s.undelivered+1
+	if !s.resuming {
+		s.link.send(ctx, m)
+	}
 }
 
 // silence fires when the chip has kept a user waiting who wants the job over.
 func (s *session) silence() <-chan time.Time {
+	wait := patience
 	switch {
-	case !s.timedOut && s.ending == 0:
+	case !s.overdue && s.ending == 0:
 		return nil
-	case s.start.CopyBack:
-		return time.After(patienceWithFiles)
+	case s.start.CopyBack && (s.ending == 0 || s.kept() == ""):
+		wait = patienceWithFiles
 	}
-	return time.After(patience)
+	return time.After(wait - time.Since(s.heardAt))
 }
 
-func (s *session) leave() error {
-	if !s.timedOut {
+// leave gives up on a chip that is silent.
+func (s *session) leave() {
+	switch {
+	case !s.overdue:
 		s.result.Status = 128 + int(s.ending)
+	case !s.exited:
+		s.result.Status = message.TimedOut
+		s.noteTimeout()
 	}
-	s.note("the chip does not answer: nothing was copied back, and the job will be killed, at the latest two minutes after it does")
-	return errOver
+	s.note("the chip does not answer: nothing was copied back, and %s", cmp.Or(s.kept(), "the job ends with this command"))
 }
 
 // flush waits until the job's output has been written, unless the user wants it over.
-func (s *session) flush(ctx context.Context) error {
+func (s *session) flush(ctx context.Context) (whole bool, _ error) {
+	s.heardAt = time.Now()
 	for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
+		out := s.outputs[stream]
 		select {
-		case err := <-s.outputs[stream].finish():
-			if err != nil {
-				return fmt.Errorf("writing the job's output: %w", err)
-			}
+		case <-out.finish():
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return false, context.Cause(ctx)
 		case sig := <-s.job.Signals:
 			s.result.Status = 128 + int(sig.(syscall.Signal))
-			return errOver
+			return false, nil
 		case <-s.silence():
-			return errOver
+			return false, nil
+		}
+		switch left := errors.Is(out.err, syscall.EPIPE) || errors.Is(out.err, io.ErrClosedPipe); {
+		case left && s.stranger: // as after `attach | head`, which should not cost the job anything
+			s.result.Status = 128 + int(syscall.SIGPIPE)
+			return false, nil
+		case !left && out.err != nil: // a reader who has had enough is the job's business
+			return false, fmt.Errorf("writing the job's output: %w", out.err)
 		}
 	}
-	return errOver
+	return true, nil
 }
 
 func (s *session) note(format string, args ...any) {

@@ -138,7 +138,7 @@ func (st *staging) blame(err error) error {
 	}
 	switch path := st.changes[len(st.changes)-1].Path; {
 	case hostfile.IsFull(err):
-		return fmt.Errorf("%s: the disk is full (%w): make room and run the job again", path, err)
+		return fmt.Errorf("%s: the disk is full (%w): make room and try again", path, err)
 	case err != nil:
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -18,36 +18,95 @@ const inputChunk = 256 << 10
 
 const controlC = 3
 
+// startStreams starts the goroutines that carry the job's streams.
+func (s *session) startStreams(ctx context.Context) {
+	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), failed: make(chan error, 1)}
+	if !s.job.Detach { // whose job's input waits for the next client
+		go s.input.run(ctx, s.job.Stdin)
+	}
+	if s.stranger {
+		s.broken = make(chan struct{}, 1)
+	}
+	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, s.job.Stdout)
+	if s.outputs[message.Stderr] = s.outputs[message.Stdout]; !s.inOrder() {
+		s.outputs[message.Stderr] = s.startOutput(ctx, message.Stderr, s.job.Stderr)
+	}
+}
+
+// inOrder reports whether this client must join stdout and stderr. One that starts a job has the kernel do that.
+func (s *session) inOrder() bool { return s.stranger && s.job.OneOutput }
+
 // input sends stdin, as far as the kernel gives credit.
 type input struct {
-	credit  atomic.Int64
+	link    *currentLink
 	granted chan struct{}
 	// interrupted is nudged when Ctrl-C is read.
 	interrupted chan struct{}
 	// failed gets the error that cut the input short, before the job is told of its end.
 	failed chan error
+
+	mu sync.Mutex
+	// recent is what has been read from offset on. It has all that the kernel may not have had, which is at most a window.
+	recent       []byte
+	offset, sent int64
+	credit       int
+	suspended    bool
+	// ended says that there is no more to read, and endSent that the link has been told.
+	ended, endSent bool
 }
 
-func startInput(ctx context.Context, l link, r io.Reader) *input {
-	in := &input{granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), failed: make(chan error, 1)}
-	go func() {
-		if r != nil {
-			in.copy(ctx, l, r)
-		}
-		l.send(ctx, message.End{Stream: message.Stdin})
-	}()
-	return in
+// update makes a change, sends what it allows, and returns how much more there is credit for.
+func (in *input) update(ctx context.Context, change func()) (room int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if change(); in.suspended {
+		return 0
+	}
+	unsent := in.recent[in.sent-in.offset:]
+	if size := min(len(unsent), in.credit); size > 0 {
+		in.link.send(ctx, message.Data{Stream: message.Stdin, Bytes: unsent[:size]})
+		in.sent, in.credit, unsent = in.sent+int64(size), in.credit-size, unsent[size:]
+	}
+	if in.ended && !in.endSent && len(unsent) == 0 {
+		in.link.send(ctx, message.End{Stream: message.Stdin})
+		in.endSent = true
+	}
+	if old := in.sent - in.offset - message.Window; old > 0 {
+		in.recent, in.offset = in.recent[old:], in.offset+old
+	}
+	return in.credit
 }
 
-func (in *input) grant(credit int) {
-	in.credit.Add(int64(credit))
+func (in *input) grant(ctx context.Context, credit int) {
+	in.update(ctx, func() { in.credit += credit })
 	nudge(in.granted)
 }
 
-func (in *input) copy(ctx context.Context, l link, r io.Reader) {
+// suspend holds the input back while there is no link.
+func (in *input) suspend() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.suspended, in.credit = true, 0
+}
+
+// resume goes on after the bytes that the kernel has had.
+func (in *input) resume(ctx context.Context, received int64) {
+	in.update(ctx, func() { in.suspended, in.sent, in.endSent = false, received, false })
+}
+
+func (in *input) run(ctx context.Context, r io.Reader) {
+	if r != nil {
+		in.copy(ctx, r)
+	}
+	if ctx.Err() == nil {
+		in.update(ctx, func() { in.ended = true })
+	}
+}
+
+func (in *input) copy(ctx context.Context, r io.Reader) {
 	var buf []byte
 	for ctx.Err() == nil {
-		room := min(in.credit.Load(), inputChunk)
+		room := min(in.update(ctx, func() {}), inputChunk)
 		if room == 0 {
 			select {
 			case <-in.granted:
@@ -59,12 +118,9 @@ func (in *input) copy(ctx context.Context, l link, r io.Reader) {
 			buf = make([]byte, inputChunk)
 		}
 		n, err := r.Read(buf[:room])
-		if n > 0 {
-			in.credit.Add(int64(-n))
-			l.send(ctx, message.Data{Stream: message.Stdin, Bytes: buf[:n]})
-			if bytes.IndexByte(buf[:n], controlC) >= 0 {
-				nudge(in.interrupted)
-			}
+		in.update(ctx, func() { in.recent = append(in.recent, buf[:n]...) })
+		if bytes.IndexByte(buf[:n], controlC) >= 0 {
+			nudge(in.interrupted)
 		}
 		if err != nil {
 			if err != io.EOF && !errors.Is(err, syscall.EBADF) { // nohup leaves a stdin that is not open for reading
@@ -85,43 +141,57 @@ func (in *input) failure() error {
 	}
 }
 
-// output writes stdout or stderr on a goroutine of its own, so that a reader who stalls holds up
-// only that stream. Credit bounds what is queued.
+// output writes stdout or stderr, or both, on a goroutine of its own, so that a reader who stalls holds up
+// only that. Credit bounds what is queued.
 type output struct {
-	mu       sync.Mutex
-	queued   []byte
+	mu     sync.Mutex
+	queued []byte
+	// ends is where each stream will be when all that is queued has been written.
+	ends     [message.Streams]int64
 	finished bool
 	added    chan struct{}
-	done     chan error
+
+	broken atomic.Bool
+	done   chan struct{}
+	err    error // once done is closed
 }
 
-func startOutput(ctx context.Context, l link, stream message.Stream, w io.Writer) *output {
-	out := &output{added: make(chan struct{}, 1), done: make(chan error, 1)}
+func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.Writer) *output {
+	out := &output{added: make(chan struct{}, 1), done: make(chan struct{})}
 	if w == nil {
 		w = io.Discard
 	}
 	go func() {
-		err := out.copy(ctx, l, stream, w)
-		if err != nil {
-			l.send(ctx, message.End{Stream: stream})
+		defer close(out.done)
+		switch out.err = out.copy(ctx, &s.link, w); {
+		case out.err == nil:
+		case s.stranger:
+			nudge(s.broken)
+		default:
+			out.broken.Store(true)
+			s.link.send(ctx, message.End{Stream: stream})
 		}
-		if errors.Is(err, syscall.EPIPE) || errors.Is(err, io.ErrClosedPipe) {
-			err = nil // the reader has had enough, which is the job's business
-		}
-		out.done <- err
 	}()
 	return out
 }
 
-func (out *output) add(b []byte) {
+func (out *output) add(d message.Data) {
 	out.mu.Lock()
-	out.queued = append(out.queued, b...)
+	out.queued = append(out.queued, d.Bytes...)
+	out.ends[d.Stream] += int64(len(d.Bytes))
 	out.mu.Unlock()
 	nudge(out.added)
 }
 
-// finish says that nothing more will be added. The channel tells when all has been written.
-func (out *output) finish() <-chan error {
+// skip moves a stream on, past bytes that will not come.
+func (out *output) skip(stream message.Stream, size int64) {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	out.ends[stream] += size
+}
+
+// finish says that nothing more will be added. The channel is closed when all has been written, or has failed.
+func (out *output) finish() <-chan struct{} {
 	out.mu.Lock()
 	out.finished = true
 	out.mu.Unlock()
@@ -129,16 +199,17 @@ func (out *output) finish() <-chan error {
 	return out.done
 }
 
-func (out *output) copy(ctx context.Context, l link, stream message.Stream, w io.Writer) error {
+func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error {
 	var batch []byte
-	for owed, last := 0, false; !last; {
+	var written, told [message.Streams]int64
+	for last := false; !last; {
 		select {
 		case <-out.added:
 		case <-ctx.Done():
-			return nil
+			return context.Cause(ctx)
 		}
 		out.mu.Lock()
-		batch, out.queued, last = out.queued, batch[:0], out.finished
+		batch, out.queued, written, last = out.queued, batch[:0], out.ends, out.finished
 		out.mu.Unlock()
 		if len(batch) == 0 {
 			continue
@@ -147,9 +218,11 @@ func (out *output) copy(ctx context.Context, l link, stream message.Stream, w io
 			return err
 		}
 		// Each message costs the kernel a commit, so credit goes back in lumps.
-		if owed += len(batch); owed >= message.Window/4 {
-			l.send(ctx, message.Credit{Stream: stream, Bytes: owed})
-			owed = 0
+		for stream, offset := range written {
+			if owed := offset - told[stream]; owed >= message.Window/4 {
+				l.send(ctx, message.Credit{Stream: message.Stream(stream), Bytes: int(owed), Offset: offset})
+				told[stream] = offset
+			}
 		}
 	}
 	return nil

@@ -68,6 +68,13 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	return a, nil
 }
 
+// Peer is the name by which the kernel knows the attachment.
+func (a *Attachment) Peer() machine.Peer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.client.Peer()
+}
+
 // Send queues a copy of one message. It blocks only while some megabytes are unacknowledged.
 func (a *Attachment) Send(ctx context.Context, payload []byte) error {
 	if len(payload) > machine.MaxPayload {

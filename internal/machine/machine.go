@@ -15,6 +15,9 @@ const FirstClient Peer = 1 << 32
 // IsClient tells an attachment from a kernel.
 func (p Peer) IsClient() bool { return p >= FirstClient }
 
+// Number tells an attachment from all others of its kernel.
+func (p Peer) Number() uint64 { return uint64(p % FirstClient) }
+
 // Input is one message, or the end of an attachment.
 type Input struct {
 	From Peer

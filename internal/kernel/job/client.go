@@ -12,95 +12,151 @@ import (
 	"rookery/internal/machine"
 )
 
-// state is this package's part of a kernel.
-type state struct {
-	jobs  map[machine.Peer]*job
-	named map[node.Name]*job // those that have started
+func init() { codec.Register((*client)(nil)) }
+
+// A client is the Request that gives one attachment all that a job has for it: its output, then its status, then
+// its files. It takes nothing away from the job, so if it is cut short another can start again.
+type client struct {
+	job     *job
+	peer    machine.Peer
+	request message.Attach
+	// stranger says that it did not start the job, and is here for the first time.
+	stranger bool
+
+	greeted, toldExit bool
+	sending           sending
+	// gone says that it has detached, or been displaced.
+	gone bool
 }
 
-var part = node.NewPart(func(*node.Node) *state {
-	return &state{map[machine.Peer]*job{}, map[node.Name]*job{}}
-})
-
-func init() { codec.Register(report{}) }
-
-// Report tells the user of a job, from any kernel, of something that was done to it.
-func Report(n *node.Node, job node.Name, text string) { n.Tell(job.Home, report{job, text}) }
-
-type report struct {
-	Job  node.Name
-	Text string
-}
-
-func (r report) Deliver(n *node.Node, _ node.ID) {
-	if j := part.Of(n).named[r.Job]; j != nil {
-		j.note("%s", r.Text)
+// attach makes an attachment the job's one client.
+func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *client {
+	if old := j.client; old != nil {
+		n.TellClient(old.peer, j.displaced())
+		old.leave(n)
 	}
+	if request.Resumes == 0 {
+		j.owner, j.signals, j.streams.stdin.received = peer, 0, 0
+	}
+	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
+	j.serving++
+	part.Of(n).clients[peer] = j.client
+	n.Spawn(j.client)
+	return j.client
 }
 
-// Receive applies what comes from a client, and steps every task that it wakes.
-func Receive(n *node.Node, in machine.Input) {
-	n.Ticks++
-	defer n.Drain()
-	jobs := part.Of(n).jobs
-	j := jobs[in.From]
-	if in.Detached {
-		if j != nil {
-			j.detach(n)
-		}
+func (j *job) displaced() message.Refused {
+	return message.Refused{Status: message.Failure, Reason: fmt.Sprintf("another client has attached to job %d, and gets its results", j.id)}
+}
+
+// leave parts the client from its job, which goes on.
+func (c *client) leave(n *node.Node) {
+	if c.gone {
 		return
 	}
-	n.Charge(len(in.Payload))
-	m, err := codec.Decode(in.Payload)
-	switch start, starts := m.(message.Start); {
-	case err != nil:
-		n.TellClient(in.From, message.Refused{
-			Status: message.Failure, Reason: fmt.Sprintf("kernel %d cannot read what the client sent: %v", n.ID, err),
-		})
-	case j != nil:
-		j.receive(n, m)
-	case starts:
-		jobs[in.From] = newJob(n, in.From, start)
-		n.Spawn(jobs[in.From])
-	default: // anything but a List is for a job that has just ended
-		if list, lists := m.(message.List); lists {
-			n.Spawn(&listing{client: in.From, wantsSample: list.Sample})
-		}
+	c.gone, c.job.client = true, nil
+	delete(part.Of(n).clients, c.peer)
+	c.job.streams.part()
+	c.job.changed.WakeAll()
+}
+
+// detach is for an attachment that has ended.
+func (c *client) detach(n *node.Node) {
+	if c.leave(n); !c.job.start.Lasting {
+		c.job.discard(n, 0)
 	}
 }
 
-func (j *job) receive(n *node.Node, m any) {
-	switch m := m.(type) {
+// Serve implements node.Request.
+func (c *client) Serve(t *node.Task) (any, error) {
+	j := c.job
+	if err := c.step(t); err != nil {
+		return nil, j.changed.Wait(t)
+	}
+	j.serving--
+	j.changed.WakeAll()
+	return nil, nil
+}
+
+func (c *client) step(t *node.Task) error {
+	n, j := t.Node, c.job
+	switch {
+	case c.gone && !c.toldExit:
+		return nil
+	case j.stage == launching:
+		return node.ErrWait
+	case j.root == nil:
+		n.TellClient(c.peer, *j.refusal)
+		return nil
+	case !c.greeted:
+		if c.greet(n); j.start.Detached && c.peer == j.starter {
+			c.leave(n)
+			return nil
+		}
+	}
+	if !c.toldExit {
+		if tr := j.streams.transcript; j.stage <= draining || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
+			return node.ErrWait
+		}
+		n.TellClient(c.peer, j.exited)
+		c.toldExit = true
+	}
+	if err := c.sending.step(t, c); err != nil || c.gone {
+		return err
+	}
+	if j.stage == counting {
+		return node.ErrWait
+	}
+	sent := &c.sending
+	n.TellClient(c.peer, message.Done{Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Time: sent.time})
+	if !j.start.Lasting {
+		j.discard(n, 0)
+	}
+	return nil
+}
+
+func (c *client) greet(n *node.Node) {
+	j, s := c.job, c.job.streams
+	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals}
+	if c.stranger {
+		answer.Start = &j.start
+	}
+	n.TellClient(c.peer, answer)
+	c.greeted = true
+	s.join(n, c.peer)
+}
+
+func (c *client) receive(n *node.Node, m any) {
+	switch j := c.job; m := m.(type) {
 	case message.Data:
 		j.streams.stdin.arrive(n, m.Bytes)
 	case message.End:
-		j.streams.end(m.Stream)
+		j.streams.end(n, m.Stream)
+		j.changed.WakeAll()
 	case message.Credit:
 		if m.Stream == message.Files {
-			j.sending.credit += m.Bytes
-			j.changed.WakeAll()
-		} else if out := j.streams.output(m.Stream); out != nil {
-			out.grant(m.Bytes)
+			c.sending.credit += m.Bytes
+		} else if c.greeted {
+			j.streams.confirm(n, m)
 		}
+		j.changed.WakeAll()
 	case message.Size:
 		j.streams.resize(n, m)
 	case message.Signal:
-		if m.Number >= 0 && m.Number <= int(abi.MaxSignal) {
-			n.Spawn(&signalling{job: j, Signal: m})
+		if j.signals++; m.Number >= 0 && m.Number <= int(abi.MaxSignal) {
+			n.Spawn(&signalling{job: j, client: c.peer, Signal: m})
 		}
 	case debug.Request:
 		if j.root != nil {
-			n.Spawn(&debugging{client: j.client, request: &proc.Debug{PID: j.root.PID, Request: m}})
+			n.Spawn(&debugging{client: c.peer, request: &proc.Debug{PID: j.root.PID, Request: m}})
 		}
 	case message.Stop:
-		j.stop(n, stopGrace)
+		j.timeOut(n)
+	case message.Collected:
+		if j.stage == finished {
+			j.collected = c.peer == j.starter
+			c.leave(n)
+			j.discard(n, 0)
+		}
 	}
-}
-
-// detach kills a job whose client has left, and lets nothing wait for that client.
-func (j *job) detach(n *node.Node) {
-	j.detached = true
-	j.stop(n, 0)
-	j.streams.orphan(n)
-	j.changed.WakeAll()
 }

@@ -1,10 +1,14 @@
-// Package job is a kernel's end of the conversation in package message. The kernel that a client
+// Package job is a kernel's end of the conversation in package message. The kernel that a client first
 // attaches to anchors its job: it starts the first process, is home to the job's streams and folder,
-// and at the end sends back what changed.
+// and keeps its output, files and status until a client has collected them.
+//
+// A job (job.go) is kernel state like any other, so it survives whatever its kernel does. Clients (client.go)
+// come and go, one at a time.
 package job
 
 import (
 	"fmt"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -22,26 +26,34 @@ func init() { codec.Register((*job)(nil)) }
 const linger = 250 * node.Millisecond
 
 // A job is the Request that sees one job through, one stage after another.
+//
+// Invariant: the results of a lasting job are given up only on a client's word, by Collected or by Kill.
 type job struct {
-	client machine.Peer
-	start  message.Start
-	stage  stage
+	id    message.JobID
+	start message.Start
+	stage stage
 	// changed wakes the job and its helpers when any of the fields below changes.
 	changed node.Queue
+
+	// starter is the attachment that asked for the job, and owner the first of its latest client's.
+	starter, owner machine.Peer
+	client         *client // or nil
+	serving        int     // clients, present or past, that may still read its files
+	signals        int     // from the owner
+	discarded      bool
+	collected      bool // by the starter
 
 	view    fs.Context
 	streams *streams
 	launch  launch
-	root    *proc.Root
+	root    *proc.Root       // or else
+	refusal *message.Refused // why there is none
 
-	status   abi.WaitStatus
-	exitTime int64
-	stopping *stop
-	detached bool
-
-	sending sending
-	tally   proc.Tally
-	done    message.Done
+	startTime, exitTime int64
+	stopping            *stop
+	exited              message.Exited
+	tally               proc.Tally
+	notes               notes
 }
 
 type stage uint8
@@ -50,16 +62,15 @@ const (
 	launching stage = iota
 	running
 	draining
-	copying
 	counting
+	finished
 	over
 )
 
-func newJob(n *node.Node, client machine.Peer, start message.Start) *job {
+func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
 	return &job{
-		client: client, start: start,
-		view: fs.MountJob(n, start.Folder, start.Carried), streams: newStreams(n, client),
-		sending: sending{credit: message.Window},
+		id: message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
+		view: fs.MountJob(n, start.Folder, start.Carried), streams: newStreams(n, start.Lasting),
 	}
 }
 
@@ -68,17 +79,13 @@ func (j *job) Serve(t *node.Task) (any, error) {
 	for j.stage != over {
 		next, err := j.step(t)
 		if err != nil {
+			j.watchClock(t)
 			return nil, j.changed.Wait(t)
 		}
 		j.stage = next
 		j.changed.WakeAll()
 	}
-	j.streams.orphan(t.Node)
-	fs.ReleaseJob(t.Node, j.view)
-	delete(part.Of(t.Node).jobs, j.client)
-	if j.root != nil {
-		delete(part.Of(t.Node).named, j.root.Job)
-	}
+	j.forget(t.Node)
 	return nil, nil
 }
 
@@ -87,27 +94,54 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 	n := t.Node
 	switch j.stage {
 	case launching:
-		var refusal *message.Refused
-		if j.root, refusal, err = j.launch.step(t, j); refusal != nil {
-			n.TellClient(j.client, *refusal)
-			return over, nil
+		if j.root, j.refusal, err = j.launch.step(t, j); j.refusal != nil {
+			j.discarded, j.exitTime = true, n.Now()
+			return finished, nil
 		} else if err == nil {
 			part.Of(n).named[j.root.Job] = j
 		}
 		return running, err
 	case running:
-		j.status, err = j.root.Wait(t)
-		j.exitTime = n.Now()
-		return draining, err
+		return draining, j.wait(t)
 	case draining:
-		return copying, j.drain(t)
-	case copying:
-		return counting, j.sending.step(t, j)
+		return counting, j.drain(t)
+	case counting:
+		return finished, j.count(t)
 	}
-	return over, j.count(t)
+	if !j.discarded || j.serving > 0 {
+		return finished, node.ErrWait
+	}
+	return over, nil
 }
 
-// drain waits for the last of the job's output, and then tells how it exited.
+// watchClock ends the job at its timeout, whether or not a client is there to ask for that.
+func (j *job) watchClock(t *node.Task) {
+	if j.start.Timeout <= 0 || j.stage > running || j.stopping != nil {
+		return
+	}
+	if left := j.start.Timeout - (t.Node.Now() - j.startTime); left > 0 {
+		_ = t.WakeAt(t.Node.Now() + min(left, machine.Never-t.Node.Now()))
+	} else {
+		j.timeOut(t.Node)
+	}
+}
+
+// wait waits for the first process to end.
+func (j *job) wait(t *node.Task) error {
+	status, err := j.root.Wait(t)
+	if err != nil {
+		return err
+	}
+	if code, value := status.Decode(); code == abi.CLD_EXITED {
+		j.exited.Code = int(value)
+	} else {
+		j.exited.Signal = int(value)
+	}
+	j.exitTime = t.Node.Now()
+	return nil
+}
+
+// drain waits for the last of the job's output.
 func (j *job) drain(t *node.Task) error {
 	if j.stopping != nil && !j.stopping.finished {
 		return node.ErrWait
@@ -116,39 +150,55 @@ func (j *job) drain(t *node.Task) error {
 		return err
 	}
 	j.streams.orphan(t.Node)
-	exited := message.Exited{}
-	if code, value := j.status.Decode(); code == abi.CLD_EXITED {
-		exited.Code = int(value)
-	} else {
-		exited.Signal = int(value)
-	}
-	t.Node.TellClient(j.client, exited)
 	return nil
 }
 
-// mostNotes bounds what the user is told.
-const mostNotes = 20
-
-func (j *job) note(format string, args ...any) {
-	if notes := &j.done.Notes; len(*notes) < mostNotes {
-		*notes = append(*notes, fmt.Sprintf(format, args...))
-	} else if len(*notes) == mostNotes {
-		*notes = append(*notes, "and more of the like")
-	}
-}
-
-// count closes the job's accounts. Only a client that wants the counters waits for that, since it
+// count closes the job's accounts. Only a job whose counters are wanted waits for that, since it
 // needs every kernel that the job has been on.
 func (j *job) count(t *node.Task) error {
 	if !j.start.Count {
 		t.Node.Spawn(&proc.Tally{Job: j.root.Job})
-	} else {
-		j.tally.Job = j.root.Job
-		if _, err := j.tally.Serve(t); err != nil {
-			return err
-		}
-		j.done.Counters = j.tally.Counters
+		return nil
 	}
-	t.Node.TellClient(j.client, j.done)
-	return nil
+	j.tally.Job = j.root.Job
+	_, err := j.tally.Serve(t)
+	return err
+}
+
+// discard ends the job if it still runs, and has it forgotten. Nothing waits for a client any more.
+func (j *job) discard(n *node.Node, grace int64) {
+	if s := part.Of(n); !j.collected {
+		s.doubtful = max(s.doubtful, j.id)
+	}
+	j.discarded = true
+	j.stop(n, grace)
+	j.streams.orphan(n)
+	j.changed.WakeAll()
+}
+
+func (j *job) forget(n *node.Node) {
+	s := part.Of(n)
+	if j.client != nil {
+		j.client.leave(n)
+	}
+	j.streams.orphan(n)
+	j.streams.transcript.release(n)
+	fs.ReleaseJob(n, j.view)
+	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
+	if j.root != nil {
+		delete(s.named, j.root.Job)
+	}
+}
+
+// notes are things to tell the user.
+type notes []string
+
+const mostNotes = 20
+
+func (ns *notes) add(format string, args ...any) {
+	if len(*ns) < mostNotes {
+		*ns = append(*ns, fmt.Sprintf(format, args...))
+	} else if len(*ns) == mostNotes {
+		*ns = append(*ns, "and more of the like")
+	}
 }

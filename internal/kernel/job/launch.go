@@ -85,10 +85,10 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	}
 	l.program = proc.Program{Argv: start.Args, Env: start.Env, FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
 	if start.Observe {
-		l.program.Observer = j.client
+		l.program.Observer = j.starter
 	}
 	if start.Debug {
-		l.program.Debugger = j.client
+		l.program.Debugger = j.starter
 	}
 	for _, ticket := range tickets {
 		l.program.Files.Add(ticket, false)

@@ -8,7 +8,7 @@ import (
 	"rookery/internal/machine"
 )
 
-func init() { codec.Register((*listing)(nil)) }
+func init() { codec.Register((*listing)(nil), (*jobListing)(nil), listJobs{}) }
 
 // listing answers a client's List.
 type listing struct {
@@ -42,4 +42,51 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 	}
 	t.Node.TellClient(l.client, answer)
 	return nil, nil
+}
+
+// jobListing passes one kernel's jobs to a client.
+type jobListing struct {
+	client machine.Peer
+	kernel node.ID
+	ask    node.Ask
+}
+
+func (l *jobListing) Serve(t *node.Task) (any, error) {
+	jobs, err := node.Do[message.Jobs](t, &l.ask, l.kernel, listJobs{})
+	if err == nil {
+		t.Node.TellClient(l.client, jobs)
+	}
+	return nil, err
+}
+
+// listJobs answers with message.Jobs.
+type listJobs struct{}
+
+func (listJobs) Serve(t *node.Task) (any, error) {
+	n := t.Node
+	answer, all := message.Jobs{Kernel: int(n.ID)}, part.Of(n).jobs
+	for _, j := range all {
+		if !j.discarded {
+			answer.List = append(answer.List, j.describe(n, machine.MaxPayload/4/len(all)))
+		}
+	}
+	return answer, nil
+}
+
+// describe gives at most so many bytes of the job's arguments.
+func (j *job) describe(n *node.Node, room int) message.Job {
+	tr, until := j.streams.transcript, n.Now()
+	d := message.Job{
+		ID: j.id, State: message.Running, Attached: j.client != nil, Kernel: int(n.ID), Dir: j.start.Dir,
+		Output: tr.logs[message.Stdout].end + tr.logs[message.Stderr].end, Args: proc.Abridge(j.start.Args, room),
+	}
+	switch {
+	case j.stage > running:
+		status := j.exited.Status()
+		d.State, d.Status, until = message.Finished, &status, j.exitTime
+	case j.client == nil && tr.room(n, message.Stdout) < j.streams.leastRoom():
+		d.State = message.Blocked
+	}
+	d.Seconds = float64(until-j.startTime) / float64(node.Second)
+	return d
 }

@@ -9,6 +9,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
 )
 
 // readers is how many pieces of files are fetched at once. The files are homed wherever they were
@@ -18,6 +19,9 @@ const readers = 32
 // sending streams what a job has changed to its client.
 type sending struct {
 	credit    int
+	time      int64 // when the changes were listed
+	notes     notes
+	failure   string // why the changes are not all there
 	survey    fs.Survey
 	surveyed  bool
 	changes   []fs.Change       // not yet cut into pieces
@@ -40,23 +44,24 @@ type piece struct {
 	hasData, failed bool
 }
 
-func (s *sending) step(t *node.Task, j *job) error {
+func (s *sending) step(t *node.Task, c *client) error {
+	j := c.job
 	if !s.surveyed && j.start.CopyBack {
 		changes, err := s.survey.Step(t, j.view)
 		if err == node.ErrWait {
 			return err
 		} else if err != nil {
-			j.done.Failure = fmt.Sprintf("listing what the job changed: %v", err)
+			s.failure = fmt.Sprintf("listing what the job changed: %v", err)
 		}
-		j.done.Time = t.Node.Now()
+		s.time = t.Node.Now()
 		s.changes, s.surveyed, s.first = changes, true, map[fs.Ref]string{}
 	}
 	for {
-		if j.detached {
+		if c.gone {
 			s.changes = nil // the reads that have begun are still seen through
 		}
 		for len(s.pieces) < readers && len(s.changes) > 0 {
-			s.cut(j)
+			s.cut()
 		}
 		if len(s.pieces) == 0 {
 			return nil
@@ -64,20 +69,20 @@ func (s *sending) step(t *node.Task, j *job) error {
 		for _, p := range s.pieces {
 			p.fetch(t)
 		}
-		if p := s.pieces[0]; p.size > 0 || s.credit <= 0 && !j.detached {
+		if p := s.pieces[0]; p.size > 0 || s.credit <= 0 && !c.gone {
 			return node.ErrWait
 		}
-		s.send(t.Node, j, s.pieces[0])
+		s.send(t.Node, c.peer, s.pieces[0])
 		s.pieces = s.pieces[1:]
 	}
 }
 
 // cut makes the next piece.
-func (s *sending) cut(j *job) {
+func (s *sending) cut() {
 	c := s.changes[0]
 	p := &piece{path: c.Path, file: c.File, offset: s.offset}
 	if s.offset == 0 {
-		p.change = s.describe(j, c)
+		p.change = s.describe(c)
 	}
 	if m := p.change; s.offset > 0 || m != nil && m.Mode.Type() == image.Regular && m.Link == "" && m.Content == (image.Hash{}) {
 		p.size = int(min(c.Size-s.offset, caps.MaxTransfer))
@@ -88,10 +93,10 @@ func (s *sending) cut(j *job) {
 	s.pieces = append(s.pieces, p)
 }
 
-func (s *sending) describe(j *job, c fs.Change) *message.Change {
+func (s *sending) describe(c fs.Change) *message.Change {
 	switch {
 	case c.Skipped != "":
-		j.note("%q was not copied back: %s", c.Path, c.Skipped)
+		s.notes.add("%q was not copied back: %s", c.Path, c.Skipped)
 		return nil
 	case c.Removed:
 		return &message.Change{Path: c.Path}
@@ -121,19 +126,19 @@ func (p *piece) fetch(t *node.Task) {
 	t.Node.Charge(len(data))
 }
 
-func (s *sending) send(n *node.Node, j *job, p *piece) {
+func (s *sending) send(n *node.Node, to machine.Peer, p *piece) {
 	if p.change != nil {
 		s.credit -= p.change.Cost()
-		n.TellClient(j.client, *p.change)
+		n.TellClient(to, *p.change)
 	}
 	switch {
 	case p.failed && s.withdrawn != p.path:
 		s.withdrawn = p.path
-		j.note("%q was not copied back: a process that outlived the job changed it meanwhile", p.path)
-		n.TellClient(j.client, message.Withdrawn{})
+		s.notes.add("%q was not copied back: a process that outlived the job changed it meanwhile", p.path)
+		n.TellClient(to, message.Withdrawn{})
 	case p.hasData && s.withdrawn != p.path:
 		data := message.Data{Stream: message.Files, Offset: p.offset, Bytes: p.data}
 		s.credit -= data.Cost()
-		n.TellClient(j.client, data)
+		n.TellClient(to, data)
 	}
 }

@@ -6,9 +6,10 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/machine"
 )
 
-func init() { codec.Register((*signalling)(nil), (*stop)(nil), (*warning)(nil)) }
+func init() { codec.Register((*signalling)(nil), (*stop)(nil), (*warning)(nil), (*killing)(nil)) }
 
 // stopGrace is how long a job has between SIGTERM and SIGKILL.
 const stopGrace = node.Second
@@ -16,8 +17,9 @@ const stopGrace = node.Second
 // signalling delivers a client's signal.
 type signalling struct {
 	message.Signal
-	job *job
-	ask node.Ask
+	job    *job
+	client machine.Peer
+	ask    node.Ask
 }
 
 func (s *signalling) Serve(t *node.Task) (any, error) {
@@ -34,7 +36,7 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
-	t.Node.TellClient(j.client, message.Signalled{})
+	t.Node.TellClient(s.client, message.Signalled{})
 	return nil, nil
 }
 
@@ -55,13 +57,50 @@ func (j *job) stop(n *node.Node, grace int64) {
 	}
 }
 
+// timeOut stops a job that is not ending already.
+func (j *job) timeOut(n *node.Node) {
+	if j.stopping == nil && j.stage <= running {
+		j.exited.TimedOut = true
+		j.stop(n, stopGrace)
+	}
+}
+
+// kill stops a job on the word of a client that need not be its own.
+func (j *job) kill(n *node.Node, from machine.Peer, discard bool) {
+	n.Spawn(&killing{job: j, client: from, already: j.stage > running})
+	if !discard {
+		j.stop(n, stopGrace)
+		return
+	}
+	if c := j.client; c != nil {
+		refuse(n, c.peer, "job %d was discarded by `rookery kill`", j.id)
+		c.leave(n)
+	}
+	j.discard(n, stopGrace)
+}
+
+// killing answers a Kill.
+type killing struct {
+	job     *job
+	client  machine.Peer
+	already bool
+}
+
+func (k *killing) Serve(t *node.Task) (any, error) {
+	if j := k.job; j.stage <= running || j.stopping != nil && !j.stopping.finished {
+		return nil, j.changed.Wait(t)
+	}
+	t.Node.TellClient(k.client, message.Killed{Already: k.already})
+	return nil, nil
+}
+
 func (s *stop) Serve(t *node.Task) (any, error) {
 	j := s.job
 	if j.stage == launching {
 		return nil, j.changed.Wait(t)
 	}
 	if j.root != nil && !s.kill.Kill {
-		if j.stage == running && !j.detached && t.Node.Now() < s.deadline {
+		if j.stage == running && t.Node.Now() < s.deadline {
 			// The warning has a task of its own, so a member that is cut off does not spare the others.
 			if !s.warned {
 				t.Node.Spawn(&warning{Group: j.root.PID})

@@ -17,18 +17,17 @@ func init() { codec.Register((*input)(nil), (*output)(nil)) }
 const streamDevice = 0xf
 
 // stream is what input and output have in common. To a guest each is one end of a pipe; the other end
-// is the client.
+// is the client, when there is one.
 type stream struct {
 	caps.Inert
-	client   machine.Peer
 	stat     abi.Stat
 	activity ipc.Activity
 	// ended says that the client's end has gone, and closed that the guests' has.
 	ended, closed bool
 }
 
-func newStream(n *node.Node, client machine.Peer) stream {
-	return stream{client: client, stat: ipc.NewStat(n, streamDevice, abi.S_IFIFO|0o600)}
+func newStream(n *node.Node) stream {
+	return stream{stat: ipc.NewStat(n, streamDevice, abi.S_IFIFO|0o600)}
 }
 
 func (s *stream) path() string { return "pipe:[" + strconv.FormatUint(s.stat.Ino, 10) + "]" }
@@ -46,14 +45,16 @@ func (s *stream) end() {
 // read that a splice has put back.
 type input struct {
 	stream
-	data   ipc.Buffer
-	credit int // that the client has
+	data     ipc.Buffer
+	client   machine.Peer // or 0, and then readers wait
+	credit   int          // that the client has
+	received int64        // from the job's owner
 }
 
 // want asks for more, once there is room for a good deal. Nothing is asked for before the first read
 // or poll.
 func (in *input) want(n *node.Node) {
-	if room := message.Window - in.data.Len() - in.credit; room >= message.Window/2 && !in.ended {
+	if room := message.Window - in.data.Len() - in.credit; room >= message.Window/2 && !in.ended && in.client != 0 {
 		in.credit += room
 		n.TellClient(in.client, message.Credit{Stream: message.Stdin, Bytes: room})
 	}
@@ -62,6 +63,7 @@ func (in *input) want(n *node.Node) {
 // arrive drops what a client had no credit for.
 func (in *input) arrive(n *node.Node, data []byte) {
 	data = data[:min(len(data), in.credit)]
+	in.received += int64(len(data))
 	if in.credit -= len(data); !in.closed {
 		in.data.Put(n, data)
 		in.activity.Arrived()
@@ -99,25 +101,29 @@ func (in *input) Close(t *node.Task, _ *caps.Call) error {
 	return nil
 }
 
-// output is a job's stdout or stderr. It has no buffer: a write that has returned is in the client's
-// channel, and so ahead of the news that the job has exited.
+// output is a job's stdout or stderr. A write that has returned is in the transcript, and so ahead of the
+// news that the job has exited.
 type output struct {
 	stream
-	which  message.Stream
-	credit int
+	which      message.Stream
+	transcript *transcript
 	// orphaned says that the job is over. What its leftover processes write is dropped, so that a
 	// server that was left running does not die of its log.
 	orphaned bool
 }
 
-func (out *output) grant(bytes int) {
-	out.credit = min(out.credit+max(0, min(bytes, message.Window)), message.Window)
-	out.activity.Departed()
-}
-
 func (out *output) orphan() {
 	out.orphaned = true
 	out.activity.Changed()
+}
+
+// room is how much may be written now. If that is less than wanted, the task is woken when another job leaves more.
+func (out *output) room(t *node.Task, wanted int) int {
+	room := out.transcript.room(t.Node, out.which)
+	if room < wanted && out.transcript.reader == nil {
+		_ = part.Of(t.Node).outputFreed.Wait(t)
+	}
+	return room
 }
 
 func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
@@ -126,17 +132,20 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, abi.EPIPE
 	case out.orphaned:
 		return len(data), nil
-	case out.credit < min(len(data), abi.PIPE_BUF):
+	}
+	whole := min(len(data), abi.PIPE_BUF)
+	room := out.room(t, whole)
+	if room < whole {
 		return 0, out.activity.Wait(t, c.Nonblocking())
 	}
-	data = data[:min(len(data), out.credit)]
-	out.credit -= len(data)
-	t.Node.TellClient(out.client, message.Data{Stream: out.which, Bytes: data})
+	data = data[:min(len(data), room)]
+	out.transcript.write(t.Node, out.which, data)
 	return len(data), nil
 }
 
 func (out *output) Poll(t *node.Task) caps.Readiness {
-	return out.activity.Report(t, ipc.If(out.credit >= abi.PIPE_BUF || out.orphaned, abi.POLLOUT)|ipc.If(out.ended, abi.POLLERR))
+	writable := out.orphaned || out.room(t, abi.PIPE_BUF) >= abi.PIPE_BUF
+	return out.activity.Report(t, ipc.If(writable, abi.POLLOUT)|ipc.If(out.ended, abi.POLLERR))
 }
 
 func (out *output) Close(*node.Task, *caps.Call) error {

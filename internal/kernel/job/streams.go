@@ -17,17 +17,54 @@ func init() { codec.Register((*keyboard)(nil), (*screen)(nil)) }
 type streams struct {
 	stdin          *input
 	stdout, stderr *output
+	transcript     *transcript
 
 	master           *caps.Ticket
 	keyboard, screen *node.Task
 }
 
-func newStreams(n *node.Node, client machine.Peer) *streams {
+func newStreams(n *node.Node, lasting bool) *streams {
+	tr := newTranscript(lasting)
 	return &streams{
-		stdin:  &input{stream: newStream(n, client)},
-		stdout: &output{stream: newStream(n, client), which: message.Stdout, credit: message.Window},
-		stderr: &output{stream: newStream(n, client), which: message.Stderr, credit: message.Window},
+		stdin:      &input{stream: newStream(n)},
+		stdout:     &output{stream: newStream(n), which: message.Stdout, transcript: tr},
+		stderr:     &output{stream: newStream(n), which: message.Stderr, transcript: tr},
+		transcript: tr,
 	}
+}
+
+// join starts the streams flowing to and from a client, for which the transcript has been opened.
+func (s *streams) join(n *node.Node, client machine.Peer) {
+	s.stdin.client = client
+	s.stdin.activity.Changed() // so that those who wait ask it for input
+	s.transcript.send(n)
+	s.wakeWriters()
+}
+
+// part leaves the streams with no client.
+func (s *streams) part() {
+	s.stdin.client, s.stdin.credit, s.transcript.reader = 0, 0, nil
+	s.wakeWriters()
+}
+
+func (s *streams) confirm(n *node.Node, m message.Credit) {
+	if s.output(m.Stream) != nil {
+		s.transcript.confirm(n, m)
+		s.wakeWriters()
+	}
+}
+
+// leastRoom is the room in the transcript below which a writer may have to wait.
+func (s *streams) leastRoom() int {
+	if s.screen != nil {
+		return caps.MaxTransfer
+	}
+	return abi.PIPE_BUF
+}
+
+func (s *streams) wakeWriters() {
+	s.stdout.activity.Departed()
+	s.stderr.activity.Departed()
 }
 
 // open returns descriptors 0, 1 and 2, and the terminal if there is one.
@@ -79,11 +116,16 @@ func (s *streams) output(which message.Stream) *output {
 	return nil
 }
 
-func (s *streams) end(which message.Stream) {
-	if out := s.output(which); out != nil {
-		out.end()
-	} else {
+func (s *streams) end(n *node.Node, which message.Stream) {
+	out := s.output(which)
+	if out == nil {
 		s.stdin.end()
+		return
+	}
+	if out.end(); s.transcript.reader != nil {
+		s.transcript.reader.cursors[which].deaf = true
+		s.transcript.send(n) // the other stream may have waited for this one
+		s.wakeWriters()
 	}
 }
 
@@ -107,7 +149,7 @@ func (s *streams) drain(t *node.Task, deadline int64) error {
 	return nil
 }
 
-// orphan parts the streams from the client, and hangs the terminal up.
+// orphan ends the streams, and hangs the terminal up.
 func (s *streams) orphan(n *node.Node) {
 	s.stdin.end()
 	s.stdin.data.Clear(n)
@@ -155,8 +197,8 @@ type screen struct {
 func (s *screen) Serve(t *node.Task) (any, error) {
 	out := s.stdout
 	for last := false; !last; s.ask = (node.Ask{}) {
-		// One read takes all that a terminal can hold, so it waits for that much credit.
-		if out.credit < caps.MaxTransfer && !out.ended && !out.orphaned {
+		// One read takes all that a terminal can hold, so it waits for that much room.
+		if !s.ask.Begun() && !out.ended && !out.orphaned && out.room(t, caps.MaxTransfer) < caps.MaxTransfer {
 			out.activity.Report(t, 0) // which waits even when interrupted
 			return nil, node.ErrWait
 		}
@@ -164,8 +206,8 @@ func (s *screen) Serve(t *node.Task) (any, error) {
 		if err == node.ErrWait {
 			return nil, err
 		}
-		if last = err != nil || t.Interrupted(); err == nil {
-			_, _ = out.Write(t, new(caps.Call), data.Bytes) // it has the credit, so it fails only if nobody reads
+		if last = err != nil || t.Interrupted(); err == nil && !out.ended && !out.orphaned {
+			out.transcript.write(t.Node, out.which, data.Bytes) // even if the room has gone meanwhile, as when a client comes or goes
 		}
 	}
 	return nil, out.Close(t, nil)

@@ -3,18 +3,20 @@
 // One attachment carries one job, or one question:
 //
 //	client                        kernel
-//	Start                    ->
-//	                         <-   Refused, which is the end; or else
+//	Start, or Attach         ->
+//	                         <-   Refused, which may come at any time and is the end; or else
+//	                         <-   Attached
 //	Data, End, Signal, ...  <->   Data, Credit, Signalled
 //	                         <-   Exited, after the last Data of stdout and stderr
 //	Credit                  <->   Change, each followed by the Data of its file
 //	                         <-   Done
+//	Collected                ->
 //
-//	List                     ->
-//	                         <-   Processes
+//	List, ListJobs or Kill   ->
+//	                         <-   Processes, Jobs or Killed
 //
-// Channels never push back, so bulk data is sent only against credit. A client that detaches before
-// Exited has its job killed.
+// Channels never push back, so bulk data is sent only against credit. If the attachment of a lasting job
+// ends before Collected, another can have all of it again.
 package message
 
 import (
@@ -39,6 +41,14 @@ type Start struct {
 	CopyBack bool
 	// Taken is Folder with the times that its files have on the host. Only clients read it.
 	Taken image.Hash
+	// Dir is where the client took Folder from, for a client that attaches later.
+	Dir string
+	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.
+	Lasting bool
+	// Detached says that the client wants nothing after Attached.
+	Detached bool
+	// Timeout, if positive, is after how many nanoseconds the kernel acts as on Stop.
+	Timeout int64
 	// Carried is a tree that holds one program from the host, or zero. That program runs if Args[0]
 	// has a slash, and otherwise if the PATH has no such name.
 	Carried image.Hash
@@ -89,6 +99,8 @@ type End struct{ Stream Stream }
 type Credit struct {
 	Stream Stream
 	Bytes  int
+	// Offset, for stdout and stderr, is how much of the stream has been written out.
+	Offset int64
 }
 
 // Signal is for the job's first process, or its whole process group. Number 0 does nothing to them.
@@ -100,7 +112,7 @@ type Signal struct {
 // Signalled says that a Signal has been delivered.
 type Signalled struct{}
 
-// Stop ends all processes of the job: by SIGTERM, so that make removes what is half made, and
+// Stop says that the time is up, and ends all processes of the job: by SIGTERM, so that make removes what is half made, and
 // soon afterwards by SIGKILL.
 type Stop struct{}
 
@@ -115,18 +127,32 @@ const (
 	NotFound      = 127
 )
 
-// Refused says that the job did not start.
+// Refused says that the job did not start, or that it is not this client's to have.
 type Refused struct {
 	Status int
 	Reason string
 	// Absent says that the program itself is what is missing.
 	Absent bool
+	// NeverRan tells the client that asked for a job, and has heard nothing, that it may ask again.
+	NeverRan bool
 }
 
 // Exited tells how the job's first process ended.
 type Exited struct {
-	Code   int
-	Signal int
+	Code     int
+	Signal   int
+	TimedOut bool
+}
+
+// Status is the exit status of the command that ran the job.
+func (e Exited) Status() int {
+	switch {
+	case e.TimedOut:
+		return TimedOut
+	case e.Signal != 0:
+		return 128 + e.Signal
+	}
+	return e.Code
 }
 
 // Change says what is now at a path under /job. A directory comes before anything in it, and what is

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/chip"
+	"rookery/internal/client"
+	"rookery/internal/insight"
+	"rookery/internal/kernel/job/message"
+)
+
+func init() { commands = append(commands, jobsCommand, attachCommand, killCommand) }
+
+func jobsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "jobs --state DIR",
+		Short: "List the jobs that run on a chip, or wait to be collected",
+		Args:  cobra.NoArgs,
+	}
+	cmd.Long = cmd.Short + `.
+
+A job is running, finished, or blocked: it has no client, and has written all the output that the chip keeps.
+It is listed until a client has had its output, files and status, or "rookery kill --discard" drops them.`
+	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for every kernel to answer")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := state.open()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), *timeout,
+			fmt.Errorf("no answer within %v: see `rookery status --state %s`", *timeout, state.dir))
+		defer cancel()
+		jobs, err := client.Jobs(ctx, c)
+		switch {
+		case err != nil && len(jobs) == 0:
+			return err
+		case *asJSON:
+			return errors.Join(err, printJSON(os.Stdout, append([]message.Job{}, jobs...)))
+		}
+		return errors.Join(err, printJobs(os.Stdout, jobs))
+	}
+	return cmd
+}
+
+func printJobs(w io.Writer, jobs []message.Job) error {
+	table := newTable(w)
+	fmt.Fprintln(table, "ID\tSTATE\tSTATUS\tCLIENT\tTIME\tOUTPUT\tDIR\tCOMMAND")
+	for _, j := range jobs {
+		status, attached := "-", "none"
+		if j.Status != nil {
+			status = strconv.Itoa(*j.Status)
+		}
+		if j.Attached {
+			attached = "attached"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%.0fs\t%s\t%s\t%s\n", j.ID, j.State, status, attached, j.Seconds,
+			insight.Grouped(uint64(j.Output)), insight.Printable(cmp.Or(j.Dir, "-")), insight.Printable(strings.Join(j.Args, " ")))
+	}
+	return table.Flush()
+}
+
+// onJob makes cmd one that acts on the job whose id is its argument.
+func onJob(cmd *cobra.Command, act func(context.Context, *chip.Chip, message.JobID) error) *cobra.Command {
+	state := addStateFlag(cmd)
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is not the id of a job: see `rookery jobs`", args[0])
+		}
+		c, err := state.open()
+		if err != nil {
+			return err
+		}
+		ctx, stop := watch(cmd.Context(), c)
+		defer stop()
+		return act(ctx, c, message.JobID(id))
+	}
+	return cmd
+}
+
+func attachCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "attach --state DIR ID",
+		Short: "Get a job back: its output from the start, its files and its status",
+	}
+	cmd.Long = cmd.Short + `.
+
+It goes on as "rookery exec" does: it passes stdin and signals to the job, waits for it, copies back what it
+changed, and exits with its status. Then the chip forgets the job. A client that the job had is told to leave.`
+	var job client.Job
+	cmd.Flags().StringVar(&job.Dir, "dir", "", "copy back to `DIR`, if the job's folder is no longer where it was")
+	must(cmd.MarkFlagDirname("dir"))
+	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
+		restore := lendStreams(&job, true)
+		result, err := client.Attach(ctx, c, id, job)
+		restore()
+		for _, note := range result.Notes {
+			say("%s", note)
+		}
+		return cmp.Or(err, error(exitStatus(result.Status)))
+	})
+}
+
+func killCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "kill --state DIR ID",
+		Short: "End a job",
+	}
+	cmd.Long = cmd.Short + `: by SIGTERM, and a second later by SIGKILL for all of its processes.
+
+Its output and what it has made are kept for "rookery attach", unless --discard is given.`
+	discard := cmd.Flags().Bool("discard", false, "drop the job's output and files too, also if it has finished")
+	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
+		already, err := client.Kill(ctx, c, id, *discard)
+		if already && !*discard {
+			say("job %d had finished already: `rookery attach` gets its results, and --discard drops them", id)
+		}
+		return err
+	})
+}

@@ -1,0 +1,140 @@
+package job
+
+import (
+	"fmt"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+// state is this package's part of a kernel.
+type state struct {
+	jobs    []*job // oldest first
+	clients map[machine.Peer]*client
+	named   map[node.Name]*job // those that have started
+	// doubtful is the latest job that was discarded without the word of the attachment that started it.
+	// A later one that is missing, and that its own client still asks for, has never run.
+	doubtful message.JobID
+
+	output      int64 // the size of all transcripts
+	outputFreed node.Queue
+}
+
+var part = node.NewPart(func(*node.Node) *state {
+	return &state{clients: map[machine.Peer]*client{}, named: map[node.Name]*job{}}
+})
+
+func init() { codec.Register(report{}) }
+
+// Report tells the user of a job, from any kernel, of something that was done to it.
+func Report(n *node.Node, job node.Name, text string) { n.Tell(job.Home, report{job, text}) }
+
+type report struct {
+	Job  node.Name
+	Text string
+}
+
+func (r report) Deliver(n *node.Node, _ node.ID) {
+	if j := part.Of(n).named[r.Job]; j != nil {
+		j.notes.add("%s", r.Text)
+	}
+}
+
+// Receive applies what comes from a client, and steps every task that it wakes.
+func Receive(n *node.Node, in machine.Input) {
+	n.Ticks++
+	defer n.Drain()
+	s := part.Of(n)
+	c := s.clients[in.From]
+	if in.Detached {
+		if c != nil {
+			c.detach(n)
+		}
+		return
+	}
+	n.Charge(len(in.Payload))
+	switch m, err := codec.Decode(in.Payload); {
+	case err != nil:
+		refuse(n, in.From, "kernel %d cannot read what the client sent: %v", n.ID, err)
+	case c != nil:
+		c.receive(n, m)
+	default:
+		s.open(n, in.From, m)
+	}
+}
+
+// open takes the first message of a conversation. Any other is from a client that has just lost its job.
+func (s *state) open(n *node.Node, from machine.Peer, m any) {
+	switch m := m.(type) {
+	case message.Start:
+		s.start(n, from, m)
+	case message.Attach:
+		s.attach(n, from, m)
+	case message.Kill:
+		if j := s.find(m.Job); j != nil {
+			j.kill(n, from, m.Discard)
+		} else {
+			n.TellClient(from, unknown(m.Job))
+		}
+	case message.List:
+		n.Spawn(&listing{client: from, wantsSample: m.Sample})
+	case message.ListJobs:
+		for _, id := range n.Everyone() {
+			n.Spawn(&jobListing{client: from, kernel: id})
+		}
+	}
+}
+
+func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
+	uncollected := 0
+	for _, j := range s.jobs {
+		if j.stage == finished && j.client == nil {
+			uncollected++
+		}
+	}
+	if uncollected >= message.MostFinished {
+		refuse(n, from, "kernel %d holds the results of %d finished jobs, and takes no new job until there are fewer: "+
+			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`", n.ID, uncollected)
+		return
+	}
+	j := newJob(n, from, start)
+	s.jobs = append(s.jobs, j)
+	n.Spawn(j)
+	j.attach(n, from, message.Attach{})
+}
+
+func (s *state) attach(n *node.Node, from machine.Peer, m message.Attach) {
+	switch j := s.find(m.Job); {
+	case j == nil:
+		refusal := unknown(m.Job)
+		refusal.NeverRan = m.Job > s.doubtful
+		n.TellClient(from, refusal)
+	case !j.start.Lasting:
+		refuse(n, from, "job %d belongs to the command that started it, and cannot be attached to", j.id)
+	case m.Resumes != 0 && m.Resumes != j.owner:
+		n.TellClient(from, j.displaced())
+	default:
+		j.attach(n, from, m).stranger = m.Resumes == 0
+	}
+}
+
+// find returns nil for a job that is being discarded, too.
+func (s *state) find(id message.JobID) *job {
+	for _, j := range s.jobs {
+		if j.id == id && !j.discarded {
+			return j
+		}
+	}
+	return nil
+}
+
+func unknown(id message.JobID) message.Refused {
+	return message.Refused{Status: message.Failure, Reason: fmt.Sprintf(
+		"there is no job %d: if there was, it has been collected or discarded; see `rookery jobs`", id)}
+}
+
+func refuse(n *node.Node, client machine.Peer, format string, args ...any) {
+	n.TellClient(client, message.Refused{Status: message.Failure, Reason: fmt.Sprintf(format, args...)})
+}

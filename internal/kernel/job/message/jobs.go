@@ -1,0 +1,100 @@
+package message
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register(Attach{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}) }
+
+// What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
+const (
+	// MostOutput is how much of stdout and stderr together is kept for one job.
+	MostOutput = 64 << 20
+	// LeastOutput is how much it may have once the output of all jobs takes an eighth of the kernel's memory.
+	LeastOutput = Window
+	// MostFinished is how many jobs may wait on one kernel to be collected.
+	MostFinished = 256
+)
+
+// A JobID names a job for ever, and says which kernel anchors it.
+type JobID uint64
+
+// JobOf is the job that an attachment starts. So a client knows its job even if it never hears an answer.
+func JobOf(client machine.Peer, kernel, kernels int) JobID {
+	return JobID(client.Number())*JobID(kernels) + JobID(kernel)
+}
+
+// Anchor is the kernel to ask about the job.
+func (id JobID) Anchor(kernels int) int { return int(id % JobID(kernels)) }
+
+// Attach asks to be a job's client, in place of any that it has.
+type Attach struct {
+	Job JobID
+	// Resumes, if not zero, is the first attachment of a client that had the job until its attachment expired.
+	// That is refused if another client has come since.
+	Resumes machine.Peer
+	// Output is how much of each stream the client has already.
+	Output [Streams]int64
+	// InOrder has stdout and stderr sent in the order in which they were written, so each may hold up the other.
+	InOrder bool
+}
+
+// Attached answers Start, once the program has started, and Attach.
+type Attached struct {
+	// Start is how the job was asked for. It is sent only to a client that cannot know.
+	Start *Start
+	// Output is where each stream goes on. What lies between that and what was asked for has been written out
+	// by another client, and is no longer kept.
+	Output [Streams]int64
+	// Input and Signals count the bytes of stdin and the signals that have come from this client.
+	Input   int64
+	Signals int
+}
+
+// Collected says that the job's output has been written and its files are in place, so that it can be forgotten.
+type Collected struct{}
+
+// Kill ends all processes of a job, as Stop does. Its results are kept, unless Discard is set.
+type Kill struct {
+	Job     JobID
+	Discard bool
+}
+
+// Killed answers Kill, when the job has no process left.
+type Killed struct {
+	// Already says that it had ended before.
+	Already bool
+}
+
+// ListJobs asks for the chip's jobs. Each kernel answers with Jobs, so one that is out of reach hides only its own.
+type ListJobs struct{}
+
+// Jobs are those that one kernel anchors.
+type Jobs struct {
+	Kernel int
+	List   []Job
+}
+
+// The states of a Job.
+const (
+	Running = "running"
+	// Blocked is running, with no client and no room for more output.
+	Blocked  = "blocked"
+	Finished = "finished"
+)
+
+// Job is one line of `rookery jobs`.
+type Job struct {
+	ID    JobID  `json:"id"`
+	State string `json:"state"`
+	// Status is what `attach` will exit with, once the job has finished.
+	Status   *int `json:"status"`
+	Attached bool `json:"attached"`
+	Kernel   int  `json:"kernel"`
+	// Seconds is how long it has run.
+	Seconds float64  `json:"seconds"`
+	Output  int64    `json:"output_bytes"`
+	Dir     string   `json:"dir"`
+	Args    []string `json:"args"`
+}

@@ -1,0 +1,205 @@
+package job
+
+import (
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/shelf"
+	"rookery/internal/machine"
+)
+
+const (
+	// chunkSize makes a box of chunks about as large as a checkpoint should write again for one change.
+	chunkSize = 16 << 10
+	// chunkCost is what a chunk counts for besides its bytes.
+	chunkCost = 128
+)
+
+var outputStreams = [...]message.Stream{message.Stdout, message.Stderr}
+
+// A transcript keeps what a job has written to stdout and stderr, and sends it to the job's client.
+//
+// Invariant: a byte is dropped only after a client has said that it has written it out, and only to make room.
+// With a client, credit bounds what it has not confirmed. With none, the writer waits when there is no room.
+// A job that ends with its client needs none of this, and keeps nothing that has been sent.
+type transcript struct {
+	lasting bool
+	logs    [message.Streams]*streamLog
+	size    int64  // of the chunks, with their cost
+	chunks  uint64 // how many have been begun
+	reader  *reader
+}
+
+// A streamLog is one stream's part of a transcript: the chunks from first up to next.
+type streamLog struct {
+	chunks      shelf.Map[uint64, *chunk]
+	first, next uint64
+	// Offsets in the stream: start <= confirmed <= end.
+	start, confirmed, end int64
+}
+
+// A chunk is bytes that were written to one stream with none to the other in between.
+type chunk struct {
+	order  uint64 // among those of both streams
+	offset int64
+	bytes  []byte
+}
+
+func (c *chunk) Settled() bool { return true }
+func (c *chunk) end() int64    { return c.offset + int64(len(c.bytes)) }
+
+// A reader is a client's place in a transcript.
+type reader struct {
+	client  machine.Peer
+	inOrder bool
+	cursors [message.Streams]cursor
+}
+
+type cursor struct {
+	offset int64
+	chunk  uint64 // offset is in this one or a later
+	credit int
+	// deaf says that the client wants no more of the stream.
+	deaf bool
+}
+
+func newTranscript(lasting bool) *transcript {
+	return &transcript{lasting: lasting, logs: [message.Streams]*streamLog{message.Stdout: {}, message.Stderr: {}}}
+}
+
+// open gives the transcript a reader, and returns where that begins. Nothing is sent yet.
+func (tr *transcript) open(c *client) (from [message.Streams]int64) {
+	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder}
+	for _, stream := range outputStreams {
+		log := tr.logs[stream]
+		from[stream] = min(max(c.request.Output[stream], log.start), log.end)
+		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: message.Window}
+	}
+	return from
+}
+
+// room is how many bytes may be written to a stream now. A client that is there sets the pace, as a pipe's reader does.
+func (tr *transcript) room(n *node.Node, stream message.Stream) int {
+	switch {
+	case tr.reader == nil:
+		return int(max(0, tr.limit(n)-tr.size+tr.droppable()))
+	case tr.behind(stream):
+		return 0
+	}
+	return tr.reader.cursors[stream].credit
+}
+
+// limit is the size that the transcript may grow to.
+func (tr *transcript) limit(n *node.Node) int64 {
+	others := part.Of(n).output - tr.size
+	return min(max(int64(n.Self().Memory/8)-others, message.LeastOutput), message.MostOutput)
+}
+
+// droppable is at most what trim can free.
+func (tr *transcript) droppable() (size int64) {
+	for _, stream := range outputStreams {
+		size += max(0, tr.logs[stream].confirmed-tr.logs[stream].start-chunkSize)
+	}
+	return size
+}
+
+// behind reports whether the reader has yet to be sent some of a stream.
+func (tr *transcript) behind(stream message.Stream) bool {
+	at := &tr.reader.cursors[stream]
+	return at.offset < tr.logs[stream].end && !at.deaf
+}
+
+func (tr *transcript) write(n *node.Node, stream message.Stream, data []byte) {
+	log := tr.logs[stream]
+	for len(data) > 0 {
+		last := log.chunks.Get(log.next - 1)
+		if last == nil || last.order != tr.chunks || len(last.bytes) == chunkSize {
+			tr.chunks++
+			last = &chunk{order: tr.chunks, offset: log.end}
+			log.chunks.Set(log.next, last)
+			log.next++
+			tr.grow(n, chunkCost)
+		}
+		size := min(len(data), chunkSize-len(last.bytes))
+		last.bytes, data = append(last.bytes, data[:size]...), data[size:]
+		log.end += int64(size)
+		tr.grow(n, size)
+	}
+	tr.send(n)
+	tr.trim(n, stream)
+}
+
+func (tr *transcript) grow(n *node.Node, size int) {
+	tr.size += int64(size)
+	part.Of(n).output += int64(size)
+}
+
+// send gives the reader all that it has credit for, oldest first.
+func (tr *transcript) send(n *node.Node) {
+	for r := tr.reader; r != nil; {
+		var oldest *chunk
+		var which message.Stream
+		for _, stream := range outputStreams {
+			if at := &r.cursors[stream]; tr.behind(stream) && (at.credit > 0 || r.inOrder) {
+				if c := tr.logs[stream].seek(at); oldest == nil || c.order < oldest.order {
+					oldest, which = c, stream
+				}
+			}
+		}
+		at := &r.cursors[which]
+		if oldest == nil || at.credit == 0 {
+			return
+		}
+		data := oldest.bytes[at.offset-oldest.offset:]
+		data = data[:min(len(data), at.credit)]
+		n.TellClient(r.client, message.Data{Stream: which, Bytes: data})
+		at.offset, at.credit = at.offset+int64(len(data)), at.credit-len(data)
+		if !tr.lasting {
+			tr.logs[which].confirmed = at.offset
+		}
+	}
+}
+
+// seek returns the chunk that has the byte at a cursor.
+func (log *streamLog) seek(at *cursor) *chunk {
+	for at.chunk = max(at.chunk, log.first); ; at.chunk++ {
+		if c := log.chunks.Look(at.chunk); at.offset < c.end() {
+			return c
+		}
+	}
+}
+
+// confirm takes the reader's word that it has written some of a stream out.
+func (tr *transcript) confirm(n *node.Node, m message.Credit) {
+	log, at := tr.logs[m.Stream], &tr.reader.cursors[m.Stream]
+	log.confirmed = max(log.confirmed, min(m.Offset, at.offset))
+	at.credit = min(at.credit+max(0, min(m.Bytes, message.Window)), message.Window)
+	tr.send(n)
+}
+
+// trim drops confirmed chunks while there are too many, first those of the stream that has just grown.
+func (tr *transcript) trim(n *node.Node, grown message.Stream) {
+	for _, stream := range [...]message.Stream{grown, message.Stdout, message.Stderr} {
+		log := tr.logs[stream]
+		needed := log.confirmed
+		if tr.reader != nil {
+			needed = min(needed, tr.reader.cursors[stream].offset)
+		}
+		for log.first < log.next && (!tr.lasting || tr.size > tr.limit(n)) {
+			c := log.chunks.Look(log.first)
+			if c.end() > needed {
+				break
+			}
+			log.chunks.Delete(log.first)
+			log.first, log.start = log.first+1, c.end()
+			tr.grow(n, -len(c.bytes)-chunkCost)
+		}
+	}
+}
+
+// release gives the transcript's room to other jobs.
+func (tr *transcript) release(n *node.Node) {
+	s := part.Of(n)
+	s.output -= tr.size
+	*tr = *newTranscript(false)
+	s.outputFreed.WakeAll()
+}

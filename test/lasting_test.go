@@ -1,0 +1,313 @@
+package test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+// listedJob is what `rookery jobs --json` says of a job.
+type listedJob struct {
+	ID       json.Number
+	State    string
+	Status   *int
+	Attached bool
+	Kernel   int
+	Output   int `json:"output_bytes"`
+	Args     []string
+}
+
+func jobsOf(t *testing.T, chip *rig.Chip) (jobs []listedJob) {
+	t.Helper()
+	must(0, json.Unmarshal([]byte(run(t, on(t, chip, "jobs", "--json"))), &jobs))(t)
+	return jobs
+}
+
+// awaitJob returns the id of the chip's only job, once that is in a state and has no client.
+func awaitJob(t *testing.T, chip *rig.Chip, state string) string {
+	t.Helper()
+	var jobs []listedJob
+	if !eventually(func() bool {
+		jobs = jobsOf(t, chip)
+		return len(jobs) == 1 && jobs[0].State == state && !jobs[0].Attached
+	}) {
+		t.Fatalf("waited for one job that is %s and has no client, and there are %+v", state, jobs)
+	}
+	return jobs[0].ID.String()
+}
+
+func awaitNoJobs(t *testing.T, chip *rig.Chip) {
+	t.Helper()
+	if !eventually(func() bool { return len(jobsOf(t, chip)) == 0 }) {
+		t.Fatalf("jobs are left: %s", run(t, on(t, chip, "jobs")))
+	}
+}
+
+// detach starts a job with no client, and returns its id.
+func detach(t *testing.T, chip *rig.Chip, args ...string) string {
+	t.Helper()
+	return strings.TrimSpace(run(t, on(t, chip, "exec", append([]string{"--detach"}, args...)...)))
+}
+
+// The job's kernel loses its instance and its disk at each stage, and in the end the whole chip is restarted.
+func TestAJobOutlivesItsClient(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	wipe := func() {
+		run(t, on(t, chip, "fault", "wipe", "1"))
+		run(t, on(t, chip, "fault", "restart", "1"))
+		awaitWhole(t, chip)
+		// A new leader has not seen a client's socket close, and would wait two minutes for it.
+		eventually(func() bool { return status(t, chip).Kernels[1].Instance == 1 })
+	}
+	onHost(t, dir, "echo old >moved")
+	first := begin(t, on(t, chip, "exec", "--via", "1", "--dir", dir, "sh", "-c",
+		`seq 100000; echo early >&2; mv moved here; read a; echo "heard $a"; read b; echo $a $b >said
+		until test -e /tmp/go; do sleep 0.05; done; seq 500000; echo late >&2; exit 7`))
+	first.enter("one\n")
+	first.await("heard one")
+	_ = first.cmd.Process.Kill()
+	id := awaitJob(t, chip, "running")
+	wipe()
+
+	second := begin(t, on(t, chip, "attach", id))
+	second.await("heard one")
+	third := begin(t, on(t, chip, "attach", id))
+	second.ends(125, "another client")
+	third.enter("two\n")
+	if !eventually(func() bool { return strings.Contains(run(t, on(t, chip, "ps")), "  sleep 0.05") }) {
+		t.Fatal("the job did not get its input")
+	}
+	_ = third.cmd.Process.Kill()
+	awaitJob(t, chip, "running")
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	awaitJob(t, chip, "finished")
+	wipe()
+	run(t, on(t, chip, "down"))
+	run(t, on(t, chip, "up"))
+	if job := jobsOf(t, chip)[0]; job.Status == nil || *job.Status != 7 || job.Kernel != 1 {
+		t.Errorf("the job is listed as %+v", job)
+	}
+	expect(t, "the folder, before the job is collected", onHost(t, dir, "ls -A"), "moved\n")
+
+	last := begin(t, on(t, chip, "attach", id))
+	expect(t, "stdout", last.ends(7), counted(100000)+"heard one\n"+counted(500000))
+	expect(t, "stderr", last.stderr.String(), "early\nlate\n")
+	expect(t, "the folder", onHost(t, dir, "ls -A; cat *"), "here\nsaid\nold\none two\n")
+	awaitNoJobs(t, chip)
+	begin(t, on(t, chip, "attach", id)).ends(125, "there is no job "+id)
+}
+
+func TestDetach(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 4)
+	attach := chip.Binary.Path + " attach --state " + chip.State + " "
+	begin(t, on(t, chip, "exec", "--detach", "nothing")).ends(127, "not found")
+	begin(t, on(t, chip, "exec", "--detach", "--strace", "true")).ends(125, "detach")
+	begin(t, on(t, chip, "kill", "12345")).ends(125, "no job 12345")
+	awaitNoJobs(t, chip)
+
+	id := detach(t, chip, "wc", "-c")
+	awaitJob(t, chip, "running")
+	expect(t, "input, which waits for a client", onHost(t, "/", "echo abc | "+attach+id), "4\n")
+
+	id = detach(t, chip, "sh", "-c", "for n in $(seq 2 2 2000); do echo $((n-1)); echo $n >&2; done; seq 2001 400000")
+	awaitJob(t, chip, "finished")
+	begin(t, on(t, chip, "kill", id)).ends(0, "finished already")
+	expect(t, "a look, which costs the job nothing", onHost(t, "/", attach+id+" | head -1"), "1\n")
+	expect(t, "both streams in one log", onHost(t, "/", attach+id+" 2>&1"), counted(400000))
+
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir a")
+	id = detach(t, chip, "--dir", dir+"/a", "sh", "-c", "trap 'echo x >made; exit 3' TERM; touch /tmp/ready; sleep 1000 & wait")
+	run(t, on(t, chip, "exec", "sh", "-c", "until test -e /tmp/ready; do sleep 0.01; done"))
+	run(t, on(t, chip, "kill", id))
+	onHost(t, dir, "mv a b")
+	begin(t, on(t, chip, "attach", id)).ends(125, "--dir")
+	begin(t, on(t, chip, "attach", "--dir", dir+"/b", id)).ends(3)
+	expect(t, "the file", onHost(t, dir, "cat b/made"), "x\n")
+
+	s := begin(t, on(t, chip, "attach", detach(t, chip, "sh", "-c", "echo ready; exec sleep 1000")))
+	s.await("ready")
+	_ = s.cmd.Process.Signal(syscall.SIGINT)
+	s.ends(130)
+	awaitNoJobs(t, chip)
+	if version := run(t, chip.Binary.Command(within(t, 1), "--version")); !strings.HasPrefix(version, "rookery version ") {
+		t.Errorf("--version says %q", version)
+	}
+}
+
+// Each kernel here has room for 4 MiB of output.
+func TestKeptOutputIsBounded(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	file := t.TempDir() + "/chip.toml"
+	must(0, os.WriteFile(file, []byte("[[cores]]\ntype = 'a'\ncount = 3\nmemory = '32MiB'\n"), 0o600))(t)
+	chip, all := upWith(t, rookery(t), "--image", imageName, "--chip", file), counted(1500000)
+
+	id := detach(t, chip, "seq", "1500000")
+	awaitJob(t, chip, "blocked")
+	if kept := jobsOf(t, chip)[0].Output; kept < 3<<20 || kept > 4<<20 {
+		t.Errorf("the writer waits after %d bytes", kept)
+	}
+	s := begin(t, on(t, chip, "attach", id))
+	expect(t, "output that was held up", s.ends(0)+s.stderr.String(), all)
+
+	s = begin(t, on(t, chip, "exec", "sh", "-c", "seq 1500000; read x; exit 0"))
+	s.await("\n1500000\n")
+	_ = s.cmd.Process.Kill()
+	s = begin(t, on(t, chip, "attach", awaitJob(t, chip, "running")))
+	s.enter("\n")
+	rest := s.ends(0)
+	if len(rest) < 3<<20 || len(rest) > 5<<20 || !strings.HasSuffix(all, rest) {
+		t.Errorf("got %d bytes, which should be the last 4 MiB", len(rest))
+	}
+	s.awaitSaid(fmt.Sprintf("the first %d bytes of the job's stdout are left out", len(all)-len(rest)))
+}
+
+func TestAFullDiskKeepsTheResults(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip := up(t, 3)
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=4m none $small
+		head -c 3m /dev/zero >$small/filler
+		$rookery exec --state $state --dir $small sh -c 'echo out; seq 400000 >big; exit 3' || echo $?
+		id=$($rookery jobs --state $state | awk '$2 == "finished" { print $1 }')
+		$rookery attach --state $state $id || echo $?
+		rm $small/filler; ls -A $small
+		$rookery attach --state $state $id || echo $?
+		seq 400000 | cmp - $small/big`)
+	cmd.Env = append(os.Environ(), "small="+t.TempDir(), "rookery="+chip.Binary.Path, "state="+chip.State)
+	expect(t, "three tries", begin(t, cmd).ends(0, "no space left", "rookery attach"), "out\n125\nout\n125\nout\n3\n")
+	awaitNoJobs(t, chip)
+}
+
+// A tap stands in for an instance's socket. Breaking it looks to the chip like the death of the client.
+type tap struct {
+	mu     sync.Mutex
+	conns  []net.Conn
+	broken bool
+	// left is how many more bytes may come from the client before the tap breaks by itself.
+	left int
+}
+
+func newTap(t *testing.T, socket string) *tap {
+	must(0, os.Rename(socket, socket+".real"))(t)
+	l, tp := must(net.Listen("unix", socket))(t), new(tap)
+	t.Cleanup(func() {
+		l.Close()
+		_ = os.Rename(socket+".real", socket)
+	})
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			if far, err := net.Dial("unix", socket+".real"); err == nil {
+				tp.join(near, far)
+			}
+		}
+	}()
+	return tp
+}
+
+func (tp *tap) join(near, far net.Conn) {
+	tp.mu.Lock()
+	defer tp.mu.Unlock()
+	if tp.conns = append(tp.conns, near, far); tp.broken {
+		tp.hangUp()
+	}
+	go func() { _, _ = io.Copy(near, far); near.Close() }()
+	go func() { _, _ = io.Copy(io.MultiWriter(tp, far), near); far.Close() }()
+}
+
+func (tp *tap) Write(b []byte) (int, error) {
+	tp.mu.Lock()
+	defer tp.mu.Unlock()
+	if tp.left -= len(b); tp.left <= 0 && !tp.broken {
+		tp.broken = true
+		tp.hangUp()
+	}
+	return len(b), nil
+}
+
+func (tp *tap) hangUp() {
+	for _, conn := range tp.conns {
+		conn.Close()
+	}
+	tp.conns = nil
+}
+
+func (tp *tap) mendFor(bytes int) {
+	tp.mu.Lock()
+	defer tp.mu.Unlock()
+	tp.broken, tp.left = false, bytes
+}
+
+// The client's attachment expires twice, each time with input and output on their way.
+func TestAClientResumesWithNoGapAndNoRepeat(t *testing.T) {
+	t.Parallel()
+	chip, dir, input := up(t, 5), t.TempDir(), make([]byte, 12<<20)
+	rand.Read(input)
+	tap := newTap(t, chip.State+"/sockets/4") // `jobs` talks to the seats of kernel 0
+	tap.mendFor(3 << 20)
+	cmd := on(t, chip, "exec", "--via", "4", "--dir", dir, "tee", "copy")
+	cmd.Stdin = strings.NewReader(string(input))
+	s := begin(t, cmd)
+	awaitJob(t, chip, "running")
+	tap.mendFor(4 << 20)
+	eventually(func() bool { return len(s.stdout.String()) > 3<<20 })
+	awaitJob(t, chip, "running")
+	tap.mendFor(1 << 30)
+	expect(t, "the output", s.ends(0)+s.stderr.String(), string(input))
+	expect(t, "the file", string(must(os.ReadFile(dir+"/copy"))(t)), string(input))
+	awaitNoJobs(t, chip)
+}
+
+// One client lives through the loss of all that its host had. Another's job is collected on a host that never had its folder.
+func TestAClientOutlivesItsHostsFolder(t *testing.T) {
+	t.Parallel()
+	root, dir := t.TempDir(), t.TempDir()
+	file := "[[cores]]\ntype = 'a'\ncount = 3\n"
+	var hosts [3]*rig.Chip
+	for i := range hosts {
+		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
+		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", fmt.Sprint(root, "/", i, "/store")), State: fmt.Sprint(root, "/", i, "/state")}
+	}
+	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	image := smallImage(t)
+	var running [3]*session
+	start := func(i int) {
+		running[i] = begin(t, on(t, hosts[i], "host", "--image", image, "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i)))
+	}
+	for i := range hosts {
+		start(i)
+	}
+	running[0].awaitSaid("ready")
+	onHost(t, dir, "mkdir live detached; echo one >live/a; echo two >detached/a")
+	s := begin(t, on(t, hosts[0], "exec", "--dir", dir+"/live", "sh", "-c", "echo ready; read x; cat a >b; echo done"))
+	s.await("ready")
+	id := detach(t, hosts[0], "--dir", dir+"/detached", "sh", "-c", "read x; cat a >b; echo done")
+
+	_ = running[0].cmd.Process.Kill()
+	eventually(func() bool { return len(processesNaming("\x00_instance\x00"+hosts[0].State)) == 0 })
+	eventually(func() bool { return os.RemoveAll(root+"/0") == nil })
+	s.awaitSaid("has been removed")
+	s.enter("\n")
+	expect(t, "the output", s.ends(0), "ready\ndone\n")
+	other := begin(t, on(t, hosts[1], "attach", id))
+	other.enter("\n")
+	expect(t, "the output on another host", other.ends(0), "done\n")
+	expect(t, "the files", onHost(t, dir, "cat live/b detached/b"), "one\ntwo\n")
+	for _, host := range running[1:] {
+		_ = host.cmd.Process.Signal(syscall.SIGTERM)
+		host.ends(0)
+	}
+}
