@@ -460,6 +460,57 @@ CASE(no_thread_runs_once_the_parent_has_heard_of_a_stop) {
     DIES(pid, SIGKILL);
 }
 
+static int appended;
+
+static void *append(void *cpu) {
+    on_cpu((long)cpu);
+    for (;;) CHECK_EQ(write(appended, "x", 1), 1);
+    return NULL;
+}
+
+static long appended_size(void) {
+    struct stat st;
+    OK(fstat(appended, &st));
+    return st.st_size;
+}
+
+/* The file is homed on a third CPU, so the child is nearly always in the middle of a write. */
+CASE(no_call_takes_effect_once_the_parent_has_heard_of_a_stop) {
+    int status;
+    on_cpu(0);
+    appended = OK(open("file", O_WRONLY | O_CREAT | O_APPEND, 0600));
+    for (int threads = 1; threads <= 2; threads++) {
+        pid_t pid = CHILD(1, if (threads == 2) start_thread(append, 2); append((void *)1));
+        on_cpu(1);
+        for (int round = 0; round < 15; round++) {
+            for (long was = appended_size(); appended_size() < was + 2;) sleep_ms(1);
+            OK(kill(pid, SIGSTOP));
+            CHECK(waitpid(pid, &status, WUNTRACED) == pid && WIFSTOPPED(status));
+            long stopped_at = appended_size();
+            sleep_ms(5);
+            CHECK_EQ(appended_size(), stopped_at);
+            OK(kill(pid, SIGCONT));
+        }
+        OK(kill(pid, SIGKILL));
+        DIES(pid, SIGKILL);
+    }
+}
+
+static void *end_at_once(void *cpu) { return on_cpu((long)cpu), NULL; }
+
+CASE(stop_is_told_while_threads_come_and_go) {
+    int status;
+    pid_t pid = CHILD(1, for (long n = 0;; n++) join_thread(start_thread(end_at_once, n)));
+    for (int round = 0; round < 30; round++) {
+        usleep(round * 50);
+        OK(kill(pid, SIGSTOP));
+        CHECK(waitpid(pid, &status, WUNTRACED) == pid && WIFSTOPPED(status));
+        OK(kill(pid, SIGCONT));
+    }
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
 /* The thread that takes the first signal has not yet stopped the process when the second comes. */
 CASE(continue_cancels_a_stop_that_is_under_way) {
     int asks[2], answers[2];

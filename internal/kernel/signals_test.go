@@ -10,6 +10,8 @@ func TestSignalsThatRace(t *testing.T) {
 		"first_thread_is_preferred_to_one_at_the_home",
 		"signal_that_the_first_thread_comes_to_block_goes_to_another",
 		"id_of_a_thread_names_its_process",
+		"no_call_takes_effect_once_the_parent_has_heard_of_a_stop",
+		"stop_is_told_while_threads_come_and_go",
 		"no_thread_runs_once_the_parent_has_heard_of_a_stop",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -36,7 +36,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		t.exit = new(threadExit)
 		return false, nil
 	case t.held():
-		return false, p.changed.Wait(t.Task)
+		return false, t.park()
 	case t.shown != nil:
 		t.resumeSignal()
 		return false, nil

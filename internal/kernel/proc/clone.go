@@ -121,6 +121,9 @@ func (r addThread) Serve(t *node.Task) (any, error) {
 		return nil, abi.EAGAIN
 	}
 	p.tids = append(p.tids, r.TID)
+	if p.stopping != nil {
+		p.stopping.awaited = append(p.stopping.awaited, r.TID)
+	}
 	return nil, nil
 }
 

@@ -56,7 +56,7 @@ func (p *Process) describe() Description {
 	if p.running() != 0 {
 		d.State = Running
 	}
-	if p.mood.Stopped {
+	if p.mood.Stopped && p.stopping == nil {
 		d.State = Stopped
 	}
 	return d

@@ -135,6 +135,9 @@ func (e *Exec) commit(t *Thread) {
 		delete(k.threads, t.TID)
 		k.forgetAll(traveller{t.TID, true}, t.visited, true)
 		t.TID, t.visited, p.tids[0], k.threads[p.PID] = p.PID, nil, p.PID, t
+		if p.stopping != nil {
+			p.stopping.awaited = []PID{p.PID}
+		}
 	}
 	*t.Mem = *vm.NewAccessor(p.Space, t.Task)
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0

@@ -119,6 +119,7 @@ func (r *threadEnded) Serve(t *node.Task) (any, error) {
 			p.status = r.Status
 		}
 		if p.changed.WakeAll(); len(p.tids) > 0 {
+			p.noteStill(r.TID)
 			return nil, nil
 		}
 		p.terminate(p.status)

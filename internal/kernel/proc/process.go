@@ -40,6 +40,7 @@ type Process struct {
 	childChanged node.Queue
 	alarm        *node.Task
 	vfork        *vforkWait
+	stopping     *groupStop
 	// anchors counts the requests in progress that need the process to stay at this home.
 	anchors int
 	// forks counts the children that are being made, and missed is what the group has been sent since there was none.

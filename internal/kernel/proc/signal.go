@@ -77,15 +77,12 @@ func (p *Process) signal(info abi.SigInfo) error {
 		return nil
 	case signal == abi.SIGCONT:
 		p.discard(stoppers)
-		m := p.mood
-		m.Continues++
-		p.setMood(m)
-		p.setStopped(false, abi.StatusContinued)
+		p.resume()
 	case stoppers.Has(signal):
 		p.discard(abi.SIGCONT.Set())
 	}
 	if signal == abi.SIGSTOP {
-		p.setStopped(true, abi.StatusStopped(signal))
+		p.beginStop(signal)
 		return nil
 	}
 	// As in Linux, the first thread's mask decides whether an ignored signal is kept.

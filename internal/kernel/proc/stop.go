@@ -8,17 +8,75 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(stop{}, (*announceStop)(nil), heardMood{}) }
+// Stopping a process. Each thread parks on its way out of the kernel, and tells the home.
+//
+// Invariant: the parent hears of a stop only when every thread has parked. So by then no instruction is left to
+// run, and no call or atomic operation is on its way to another kernel.
 
-func (p *Process) setStopped(stopped bool, status abi.WaitStatus) {
-	if m := p.mood; m.Stopped != stopped && !p.Dying() {
-		m.Stopped = stopped
+func init() { codec.Register(stop{}, parked{}) }
+
+// A groupStop is a stop that the parent has not yet been told of. The home cannot move meanwhile, since a thread
+// parks before it would leave.
+type groupStop struct {
+	signal abi.Signal
+	// awaited are the threads that have neither parked nor ended.
+	awaited []PID
+}
+
+func (p *Process) beginStop(signal abi.Signal) {
+	if m := p.mood; !m.Stopped && !p.Dying() {
+		m.Stopped, p.stopping = true, &groupStop{signal, slices.Clone(p.tids)}
 		p.setMood(m)
-		if n := p.table.node; stopped && len(p.members) > 0 {
-			n.Post(n.ID, &announceStop{PID: p.PID, Status: status, Continues: m.Continues, Members: slices.Clone(p.members)})
-		} else {
-			n.Post(n.ID, p.report(status))
-		}
+	}
+}
+
+// resume ends a stop, and cancels any that is on its way home.
+func (p *Process) resume() {
+	m, wasStopped := p.mood, p.mood.Stopped
+	m.Stopped, p.stopping = false, nil
+	m.Continues++
+	p.setMood(m)
+	if wasStopped {
+		p.table.node.Post(p.Home, p.report(abi.StatusContinued))
+	}
+}
+
+// noteStill tells the parent of a stop, if this thread was the last to park or end.
+func (p *Process) noteStill(tid PID) {
+	s := p.stopping
+	if s == nil || !p.mood.Stopped {
+		return
+	}
+	if s.awaited = remove(s.awaited, tid); len(s.awaited) == 0 {
+		p.stopping = nil
+		p.table.node.Post(p.Home, p.report(abi.StatusStopped(s.signal)))
+	}
+}
+
+// parked reports whether the thread has told the home of its part in the present stop.
+func (t *Thread) parked() bool {
+	m := &t.Process.mood
+	return m.Stopped && t.parkedUntil == m.Continues+1
+}
+
+// park holds a thread that is between calls, for a stop or for a debugger.
+func (t *Thread) park() error {
+	p := t.Process
+	if p.mood.Stopped && !t.parked() {
+		t.parkedUntil = p.mood.Continues + 1
+		p.table.node.Tell(p.Home, parked{p.PID, t.TID, p.mood.Continues})
+	}
+	return p.changed.Wait(t.Task)
+}
+
+type parked struct {
+	PID, TID  PID
+	Continues uint32 // the mood's, which tells one stop from the next
+}
+
+func (r parked) Deliver(n *node.Node, _ node.ID) {
+	if p := Of(n).processes[r.PID]; p.mood.Continues == r.Continues {
+		p.noteStill(r.TID)
 	}
 }
 
@@ -31,32 +89,7 @@ type stop struct {
 
 func (s stop) Serve(t *node.Task) (any, error) {
 	if p := Of(t.Node).processes[s.PID]; p.mood.Continues == s.Continues {
-		p.setStopped(true, abi.StatusStopped(s.Signal))
+		p.beginStop(s.Signal)
 	}
 	return nil, nil
 }
-
-// announceStop tells the parent of a stop once every member has heard of it, so that no thread runs an
-// instruction after that. A stop that is over by then is not told.
-type announceStop struct {
-	PID       PID
-	Status    abi.WaitStatus
-	Continues uint32 // the mood's, at the stop
-	Members   node.Set
-	round     node.Round
-}
-
-func (r *announceStop) Serve(t *node.Task) (any, error) {
-	if err := r.round.AskAll(t, r.Members, heardMood{}); err != nil {
-		return nil, err
-	}
-	if p := Of(t.Node).processes[r.PID]; p != nil && p.atHome() && p.mood.Stopped && p.mood.Continues == r.Continues {
-		t.Node.Post(t.Node.ID, p.report(r.Status))
-	}
-	return nil, nil
-}
-
-// heardMood travels behind the news of a mood, so its answer says that the news has arrived.
-type heardMood struct{}
-
-func (heardMood) Serve(*node.Task) (any, error) { return nil, nil }

@@ -74,6 +74,7 @@ type Thread struct {
 	taken       *abi.SigInfo // a signal that is on its way to a handler
 	continues   uint32       // the mood's, when that was taken
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger
+	parkedUntil uint32       // the count of SIGCONTs that ends the last stop that it parked for
 	framing     bool         // its frame is being written
 	counted     uint64       // how much of its CPU time its process has been charged
 	exit        *threadExit
@@ -93,6 +94,9 @@ type Plans struct {
 	Trial     Trial
 	// Seeking says that room is being looked for.
 	Seeking bool
+	// TurnedAway says that it has come from a kernel that had no room for its process. If it must go
+	// there, it goes alone.
+	TurnedAway bool
 	// Evicted says that it may not run here, and waits for room elsewhere.
 	Evicted bool
 	// Arrived is Ticks when it came here, and Reviewed when its waits for pages were last reset.

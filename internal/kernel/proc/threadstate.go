@@ -59,7 +59,7 @@ func (r *describeThread) Serve(task *node.Task) (any, error) {
 		}
 		if t.inCall() {
 			calling = t.Task
-		} else if t.Process.mood.Stopped && t.Task.Busy() {
+		} else if t.parked() {
 			r.found.State = Stopped
 		}
 	}

@@ -21,7 +21,7 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	if p := t.Process; !plans.Joined && (!p.Movable() || p.Space.Resident() > plans.Room+mostGrowth(s.node, to)) {
 		return false
 	}
-	s.send(to, &arrival{t.Pack(to, !plans.Joined), plans.Reservation, plans.Room, plans.Gathering})
+	s.send(to, &arrival{Parcel: t.Pack(to, !plans.Joined), Reservation: plans.Reservation, Room: plans.Room, Gathering: plans.Gathering})
 	return true
 }
 
@@ -46,15 +46,20 @@ type arrival struct {
 	Reservation node.Name
 	Room        uint64
 	Gathering   bool
+	// Route is empty unless the process has been turned away. It starts with the source: see turnaway.go.
+	Route []node.ID
 }
 
 func (a *arrival) Deliver(n *node.Node, from node.ID) {
 	s, t := Of(n), a.Parcel.Unpack(n)
+	s.unreserve(a.Reservation, a.Room)
+	if a.Parcel.Whole != nil && s.turnAway(t, from, a.Route) {
+		return
+	}
 	if a.Gathering {
 		s.settle(t)
 	}
-	t.Credit, t.Plans.Came = proc.Slice, n.Now()
-	s.unreserve(a.Reservation, a.Room)
+	t.Credit, t.Plans.Came, t.Plans.TurnedAway = proc.Slice, n.Now(), len(a.Route) > 0
 	s.table.Queue.Wake(t)
 	s.UpdateLoad()
 	t.NoteArrival(from)

@@ -7,11 +7,11 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-// A reservation is room that is kept for what is on its way. A hand-off cannot be refused, and a kernel that is
-// over its limit kills, so the bytes of a process that comes whole are set aside beforehand.
+// A reservation is room that is kept for what is on its way. A kernel that is over its limit
+// kills, so the bytes of a process that comes whole are set aside beforehand.
 //
 // Invariant: reserved bytes were Spare when they were reserved, and are not Spare until the process has come or
-// the reservation has lapsed. A thread that comes later than that is taken in all the same.
+// the reservation has lapsed. A process that comes later than that may be turned away (turnaway.go).
 type reservation struct {
 	name   node.Name
 	bytes  uint64

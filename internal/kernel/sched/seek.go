@@ -30,7 +30,9 @@ type seek struct {
 	// Join says that the thread will come without its process.
 	Join bool
 	// Bytes is the memory that will come with it otherwise.
-	Bytes    uint64
+	Bytes uint64
+	// Insist says that the thread is past being refused, and so will come even to a Full kernel.
+	Insist   bool
 	Affinity node.Set
 	Needs    riscv.Extensions
 	// Load is the load of the kernel that the thread would leave, with it, or 0 if it goes however busy
@@ -66,7 +68,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, Of(t.Node)
 	if r.reservation == (node.Name{}) {
 		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
-		if load := max(s.demand(), s.siblings(r)); !r.suits(load) || r.Bytes >= vm.Spare(n) {
+		if load := max(s.demand(), s.siblings(r)); !r.suits(load) || r.Bytes >= vm.Spare(n) && !r.Insist {
 			r.Seen = append(r.Seen, sighting{n.ID, load})
 			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
 				return nil, t.Forward(next)
@@ -169,11 +171,12 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 	var first node.ID
 	if !search.ask.Begun() {
 		*search = Search{bytes: p.Space.Resident(), space: p.Space.Name(), deadline: n.Now() + w.patience}
-		if !p.Movable() || search.bytes > w.mostMoved {
+		insist := t.Plans.TurnedAway && t.Plans.Evicted
+		if !p.Movable() || search.bytes > w.mostMoved || insist {
 			search.join, search.bytes = true, 0
 		}
 		r = &seek{
-			Process: p.Address(), Join: search.join, Bytes: search.bytes, Affinity: w.affinity, Needs: t.Needs,
+			Process: p.Address(), Join: search.join, Bytes: search.bytes, Insist: insist, Affinity: w.affinity, Needs: t.Needs,
 			Load: w.load, Seen: []sighting{{Kernel: n.ID}},
 		}
 		var found bool
