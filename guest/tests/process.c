@@ -266,6 +266,52 @@ CASE(stop_and_continue) {
     DIES(pid, SIGKILL);
 }
 
+static void stop_by_default(void) {
+    signal(SIGTSTP, SIG_DFL);
+    signal(SIGHUP, SIG_DFL);
+}
+
+CASE(orphaned_group_is_not_stopped_from_the_keyboard) {
+    int status;
+    stop_by_default();
+    pid_t pid = CHILD(1, OK(setsid()); raise(SIGTSTP); EXITS(CHILD(2, raise(SIGTSTP)), 0));
+    CHECK(waitpid(pid, &status, WUNTRACED) == pid && status == 0);
+
+    atomic_int *went_on = shared_memory(PAGE);
+    EXITS(CHILD(1, pid = getpid(); CHILD(2, OK(setpgid(0, 0)); AWAIT(getppid() != pid); raise(SIGTSTP); *went_on = 1)), 0);
+    AWAIT(*went_on);
+}
+
+static atomic_int *hangups;
+
+static void count_hangup(int signal) { (void)signal, ++*hangups; }
+
+/* Forks a child that stops, in a group of its own if it is to lead. It counts SIGHUP, and then SIGCONT. */
+static void leave_a_stopped_child(int leads) {
+    int status;
+    pid_t pid = CHILD(3, if (leads) OK(setpgid(0, 0)); signal(SIGHUP, count_hangup); raise(SIGSTOP); ++*hangups);
+    CHECK(waitpid(pid, &status, WUNTRACED) == pid && WIFSTOPPED(status));
+}
+
+CASE(stopped_group_is_hung_up_when_it_is_orphaned) {
+    hangups = shared_memory(PAGE);
+    EXITS(CHILD(1, OK(setsid()); leave_a_stopped_child(1)), 0);
+    AWAIT(*hangups == 2);
+    EXITS(CHILD(1, OK(setsid()); EXITS(CHILD(2, OK(setpgid(0, 0)); leave_a_stopped_child(0)), 0); AWAIT(*hangups == 4)), 0);
+}
+
+CASE(stopped_group_with_another_tie_is_left_alone) {
+    hangups = shared_memory(PAGE);
+    pid_t tie = CHILD(1, pause());
+    OK(setpgid(tie, tie));
+    EXITS(CHILD(2, OK(setpgid(0, tie)); leave_a_stopped_child(0)), 0);
+    sleep_ms(20);
+    CHECK_EQ(*hangups, 0);
+    OK(kill(tie, SIGKILL));
+    DIES(tie, SIGKILL);
+    AWAIT(*hangups == 2);
+}
+
 CASE(limits_umask_and_name_are_inherited) {
     struct rlimit limit;
     char name[16];

@@ -139,6 +139,19 @@ CASE(background_reader_is_stopped) {
     }), 0);
 }
 
+CASE(orphaned_reader_in_the_background_is_refused) {
+    atomic_int *refused = shared_memory(PAGE);
+    open_terminal();
+    EXITS(CHILD(2, {
+        take_over();
+        EXITS(CHILD(3, {
+            pid_t parent = getpid();
+            CHILD(4, OK(setpgid(0, 0)); AWAIT(getppid() != parent); CHECK_ERR(read(slave, buffer, 1), EIO); *refused = 1);
+        }), 0);
+        AWAIT(*refused);
+    }), 0);
+}
+
 CASE(leader_is_not_stopped_with_nobody_to_continue_it) {
     open_terminal();
     pid_t leader = CHILD(2, take_over(); CHECK_EQ(write(slave, "$", 1), 1); READS("on\n"));

@@ -25,3 +25,16 @@ func TestSleeperIsInItsQueue(t *testing.T) {
 	guest := compile(t, "../../guest/tests/proc.c")
 	eachSeed(t, 4, func(seed uint64) error { return communicate(guest, "sleeper_is_in_its_queue", seed, int(seed)) })
 }
+
+// TestOrphanedGroups has the members of a group, and their parents, on different kernels.
+func TestOrphanedGroups(t *testing.T) {
+	guest := compile(t, "../../guest/tests/process.c")
+	names := []string{
+		"orphaned_group_is_not_stopped_from_the_keyboard",
+		"stopped_group_is_hung_up_when_it_is_orphaned",
+		"stopped_group_with_another_tie_is_left_alone",
+	}
+	eachSeed(t, 6, func(seed uint64) error {
+		return communicate(guest, names[int(seed)%len(names)], seed, int(seed)/len(names))
+	})
+}

@@ -88,10 +88,8 @@ func (t *Thread) act() error {
 	case action.Handler > abi.SIG_IGN:
 		t.enterHandler(info, action)
 	case !forced && attributes.ignores(info.Signal):
-	case stoppers.Has(info.Signal) && attributes.Group == attributes.Session && attributes.Terminal != node.Name{}:
-		// No shell is there to continue the group of a terminal's first process. Linux calls it orphaned.
 	case stoppers.Has(info.Signal):
-		t.askHome(stop{p.PID, info.Signal, t.continues})
+		t.askHome(&stop{PID: p.PID, Signal: info.Signal, Continues: t.continues})
 	default:
 		t.ExitGroup(abi.StatusKilled(info.Signal))
 	}

@@ -108,6 +108,7 @@ type threadEnded struct {
 	leaving  node.Ask
 	heirs    []PID // the children that it listed in its group
 	orphans  node.Round
+	groups   node.Round
 }
 
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
@@ -167,6 +168,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		}
 	}
 	if err := r.orphans.Wait(); err != nil {
+		return err
+	}
+	if err := p.abandonGroups(t, &r.groups); err != nil {
 		return err
 	}
 	for _, pid := range p.reports {

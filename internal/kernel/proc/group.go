@@ -99,6 +99,7 @@ func SignalGroup(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
 	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Info: info})
 }
 
+// signalGroup answers whether any member is stopped.
 type signalGroup struct {
 	Group PID
 	Info  abi.SigInfo
@@ -130,23 +131,24 @@ func (r *signalGroup) Serve(t *node.Task) (any, error) {
 		}
 	}
 	k.unlockGroup(t, r.Group)
-	return nil, anySucceeded(&r.round)
+	return anyTrue(&r.round), anySucceeded(&r.round)
 }
 
 // mostMissed bounds what is kept for children that are being forked.
 const mostMissed = 1024
 
-// walk signals a process, and its descendants in the group.
+// walk signals a process, and its descendants in the group. It answers whether any of them is stopped.
 type walk struct {
 	PID, Group PID
 	Name       node.Name
 	Info       abi.SigInfo
+	stopped    bool
 	round      node.Round
 }
 
 func (w *walk) Serve(t *node.Task) (any, error) {
 	if w.round.Len() > 0 {
-		return nil, w.round.Wait()
+		return w.answer()
 	}
 	if z := Of(t.Node).zombies[w.PID]; z != nil && z.Attributes.Group == w.Group {
 		return nil, nil
@@ -156,6 +158,7 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if p.lastWalk = w.Name; p.attributes.Group == w.Group {
+		w.stopped = p.mood.Stopped
 		p.signal(w.Info)
 		if p.forks > 0 && w.Info.Signal != 0 && len(p.missed) < mostMissed {
 			p.missed = append(p.missed, w.Info)
@@ -164,7 +167,14 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	for _, pid := range p.livingIn(w.Group) {
 		w.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: w.Group, Name: w.Name, Info: w.Info})
 	}
-	return nil, w.round.Wait()
+	return w.answer()
+}
+
+func (w *walk) answer() (any, error) {
+	if err := w.round.Wait(); err != nil {
+		return nil, err
+	}
+	return w.stopped || anyTrue(&w.round), nil
 }
 
 // GroupSession returns the session of a process group, or ESRCH. It may return ErrWait.

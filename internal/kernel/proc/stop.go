@@ -13,7 +13,7 @@ import (
 // Invariant: the parent hears of a stop only when every thread has parked. So by then no instruction is left to
 // run, and no call or atomic operation is on its way to another kernel.
 
-func init() { codec.Register(stop{}, parked{}) }
+func init() { codec.Register((*stop)(nil), parked{}) }
 
 // A groupStop is a stop that the parent has not yet been told of. The home cannot move meanwhile, since a thread
 // parks before it would leave.
@@ -85,11 +85,15 @@ type stop struct {
 	PID       PID
 	Signal    abi.Signal
 	Continues uint32 // the mood's, when the signal was taken
+
+	orphaned node.Ask
 }
 
-func (s stop) Serve(t *node.Task) (any, error) {
-	if p := Of(t.Node).processes[s.PID]; p.mood.Continues == s.Continues {
+func (s *stop) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[s.PID]
+	orphaned, err := Orphaned(t, &s.orphaned, p.attributes.Group)
+	if err == nil && !orphaned && p.mood.Continues == s.Continues {
 		p.beginStop(s.Signal)
 	}
-	return nil, nil
+	return nil, err
 }

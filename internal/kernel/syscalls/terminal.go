@@ -19,6 +19,7 @@ func init() {
 
 	codec.Register((*openTerminal)(nil), setTerminal{})
 	fs.OpenTerminal = func(device fs.Special) node.Request { return &openTerminal{Special: device} }
+	terminal.Orphaned = proc.Orphaned
 	terminal.Kill = func(t *node.Task, ask *node.Ask, target int32, info abi.SigInfo) error {
 		if target < 0 {
 			return proc.SignalGroup(t, ask, -target, info)

@@ -7,11 +7,14 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*signalling)(nil), (*Release)(nil)) }
+func init() { codec.Register((*signalling)(nil), (*suspension)(nil), (*Release)(nil)) }
 
 // Kill sends a signal to a process, or to a group if target is negative. The package above, which
 // knows processes, sets it.
 var Kill func(t *node.Task, ask *node.Ask, target int32, info abi.SigInfo) error
+
+// Orphaned reports whether a process group is. It is set as Kill is.
+var Orphaned func(t *node.Task, ask *node.Ask, group int32) (bool, error)
 
 // send adds to a round the sending of some signals, one after another. A target of zero is nobody.
 func send(t *node.Task, round *node.Round, target int32, signals ...abi.Signal) {
@@ -35,6 +38,23 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+// suspension signals a group in the background. It fails with EIO if the signal would not stop that.
+type suspension struct {
+	group          int32
+	signal         abi.Signal
+	orphaned, kill node.Ask
+}
+
+func (s *suspension) Serve(t *node.Task) (any, error) {
+	switch orphaned, err := Orphaned(t, &s.orphaned, s.group); {
+	case err != nil:
+		return nil, err
+	case orphaned:
+		return nil, abi.EIO
+	}
+	return nil, Kill(t, &s.kill, -s.group, abi.SigInfo{Signal: s.signal, Code: abi.SI_KERNEL})
+}
+
 func (tty *terminal) controls(c caps.Caller) bool {
 	return tty.session != 0 && tty.session == c.Session
 }
@@ -48,12 +68,13 @@ func (tty *terminal) admit(t *node.Task, round *node.Round, c caps.Caller, signa
 		return nil
 	case c.Deaf.Has(signal):
 		return refuseUnless(signal == abi.SIGTTOU, abi.EIO)
-	case c.Group == c.Session: // the signal would not stop it
-		return abi.EIO
 	default:
-		send(t, round, -c.Group, signal)
+		round.Ask(t, t.Node.ID, &suspension{group: c.Group, signal: signal})
 	}
 	if err := round.Wait(); err != nil {
+		return err
+	}
+	if _, err := round.Answer(0); err == abi.EIO {
 		return err
 	}
 	return abi.ERESTARTSYS
