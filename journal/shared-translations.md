@@ -17,7 +17,7 @@ Both losers are still there, because each has another job. The first is what an 
 serves code that can change ([until it is copied](just-built-programs.md)), and the few entries that the sweep for labels misses.
 
 ## Why the whole text, ahead of time
-Sharing only what has run needs a file that grows, and instances may share nothing writable. A whole text can be linked with direct jumps,
+Sharing only what has run needs a file that grows, and instances map nothing that can change. A whole text can be linked with direct jumps,
 written once and never patched. The price is translating the part that never runs: `cc1`'s 34 MB of code takes 1.9 s of one core for a window and
 2.5 s for the TLB, under load. Its pieces are independent, so the instance that takes the lock uses all the host's cores for that moment.
 A text is translated only after it has been interpreted for a while, so a tiny program never waits for its own.
@@ -36,8 +36,26 @@ later was run, and could give a wrong answer.
 Now each ends with a CRC-32C of its name and content. Checking 146 MB takes 27 ms (`BenchmarkLoad`, on a shared machine), so 7 s of CPU if 256
 instances all did. The first leaves a receipt with the boot, the inode, the size, both times and the minute, and a load that finds it
 takes 11 us. A write voids the receipt at once, and the clock voids it within a minute, during which the pages are still in memory.
-A checksum for each piece was not built: pieces jump straight to each other, so nothing sees the first use of one. Still not covered is a file
-that is changed while an instance has it mapped.
+A checksum for each piece was not built: pieces jump straight to each other, so nothing sees the first use of one.
+
+## Damage
+The design said that kernels share no writable file, which this cache contradicts. What can be said instead is tested. `jit/damage_test.go` does each of ten things to each of
+five kinds of file (translation, copy, receipt, lock, samples) while one process uses the cache and before another starts. It also plants stale files, and kills and stops the
+holder of a lock. `TestDamagedTranslationsHarmNoKernel` overwrites, truncates and removes every file, again and again, under three running kernels.
+
+Of the fifty cases, thirteen failed. Ten were files that nobody expects: a FIFO, a link to `/dev/zero` or a terabyte of holes made the process hang or run out of memory.
+Now every file is opened without waiting, must be regular, and is read only so far. Three were the known gap, a translation that changes while it is mapped. On a
+real chip that crashed all three instances and halted a kernel.
+
+A private copy for each instance would close the gap, at 146 MB each for `cc1`. A sealed memfd would need descriptors to be passed, and would not outlive the chip. Catching
+SIGBUS would cover a truncation and no other change. None of these was built. Instead each mapped file is held under a read lease, which costs a descriptor. Linux makes a writer wait and sends SIGIO.
+One holder then copies the bytes to a spare file, each compares that with what it has and moves it to the same address with `mremap`, and the writer goes on. A
+writer that will not wait, such as `truncate`, gets EAGAIN once.
+
+Not covered:
+- A store on a file system that gives no leases, such as NFS, and mappings beyond a process's share of descriptors (`mostLeases`). There a file is still checked when it is mapped, and no later.
+- An instance that is stopped for longer than Linux keeps a writer waiting, 45 s. When it wakes it finds the checksum wrong and ends itself, to be restarted, but may have run the damaged code for a moment.
+- A disk that returns other bytes for a mapped page than it did at the check, and damage that leaves the CRC right, which one in 2^32 does.
 
 ## Position independence
 An executable that is linked to an address is translated for that address. Any other text finds its base in a slot that its hash

@@ -3,6 +3,7 @@ package hostfile
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -20,13 +21,16 @@ var bootID = sync.OnceValue(func() []byte {
 // the file is not written or replaced, and for a minute at most. That soon after it was read, it still
 // comes from memory and not from the disk.
 func Intact(file *unix.Stat_t, path string, check func() bool) bool {
-	receipt := fmt.Appendln(slices.Clip(bootID()), file.Dev, file.Ino, file.Size, file.Mtim, file.Ctim, time.Now().Unix()/60)
-	if found, _ := os.ReadFile(path); slices.Equal(found, receipt) {
+	receipt := fmt.Appendln(slices.Clip(bootID()), filepath.Base(path), file.Dev, file.Ino, file.Size, file.Mtim, file.Ctim, time.Now().Unix()/60)
+	if slices.Equal(ReadUpTo(path, len(receipt)+1), receipt) {
 		return true
 	}
 	if !check() {
 		return false
 	}
-	_ = os.WriteFile(path, receipt, 0o600) // without it, the next process checks too
+	if f, err := OpenRegular(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC); err == nil {
+		_, _ = f.Write(receipt) // without it, the next process checks too
+		f.Close()
+	}
 	return true
 }

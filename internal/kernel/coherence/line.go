@@ -1,4 +1,5 @@
-// Package coherence is the one protocol for shared state (docs/design.md, section 4).
+// Package coherence is the basic protocol for shared state (docs/design.md, section 4). Memory has its own,
+// in package vm, which takes only turns and rounds of recalls from here.
 //
 // Every piece of OS state has one home, and a Line there. Other kernels hold grants: copies that they
 // may use without asking. A change takes its turn on the line, recalls the grants that conflict with

@@ -64,5 +64,11 @@ func mapAnonymous(size, protection int) ([]byte, error) {
 }
 
 func unmap(memory []byte) {
+	if len(memory) == 0 {
+		return
+	}
+	if _, file := unguard(memory); file != nil {
+		file.Close()
+	}
 	_ = unix.Munmap(memory) // a failure only wastes address space
 }

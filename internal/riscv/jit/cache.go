@@ -12,13 +12,16 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
 )
 
-// A cache is a folder of images. Any of its files may be removed at any time.
+// A cache is a folder of images. Any of its files may be removed or damaged at any time.
 //
 // Invariant: only a file that is as this build of the translator wrote it is run. Its name includes the
 // build, and it has a checksum (checksum.go). It is renamed into place once it is written, but under a
-// name that holds only until the host next boots, and gets its lasting name once it has been synced.
+// name that holds only until the host next boots, and gets its lasting name once it has been synced. While it is
+// mapped, a lease holds writers off (lease.go).
 type cache struct{ dir string }
 
 // A cacheEntry is the path of an image's lasting name, or "" if it is not to be shared.
@@ -73,10 +76,21 @@ func (e cacheEntry) load() image {
 	}
 	// In the order of renaming, so that a file is not missed in between.
 	for _, path := range [...]string{e.unsynced(), string(e)} {
-		if file, err := os.Open(path); err == nil {
-			defer file.Close()
-			return e.mapImage(file)
+		file, err := hostfile.OpenRegular(path, os.O_RDONLY)
+		if err != nil {
+			continue
 		}
+		writers := hostfile.Lease(int(file.Fd())) // before the check, or a writer could come in between
+		var m image
+		if writers != hostfile.SomeWriter {
+			m = e.mapImage(file)
+		}
+		if m == nil {
+			file.Close()
+			return nil
+		}
+		guard(m, e, file, writers)
+		return m
 	}
 	return nil
 }
@@ -86,7 +100,7 @@ func (e cacheEntry) mapImage(file *os.File) image {
 	if unix.Fstat(int(file.Fd()), &info) != nil {
 		return nil
 	}
-	if info.Size < 4*headerWords+checksumSize || !e.intact(file, &info) {
+	if info.Size < 4*headerWords+checksumSize || info.Size > cacheLimit || int(info.Uid) != os.Geteuid() || !e.intact(file, &info) {
 		os.Remove(file.Name()) // so that nobody reads it again
 		return nil
 	}
@@ -133,7 +147,7 @@ func (e cacheEntry) remove() {
 
 // sync gives the image its lasting name. If it fails, the image is made again after the next boot.
 func (e cacheEntry) sync() {
-	written, err := os.Open(e.unsynced())
+	written, err := hostfile.OpenRegular(e.unsynced(), os.O_RDONLY)
 	if err != nil {
 		return
 	}

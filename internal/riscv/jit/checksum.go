@@ -25,14 +25,17 @@ func (e cacheEntry) newChecksum() hash.Hash {
 
 // intact reports whether an open file of this entry is as it was written.
 func (e cacheEntry) intact(file *os.File, info *unix.Stat_t) bool {
-	return hostfile.Intact(info, string(e)+".checked", func() bool {
-		sum, written := e.newChecksum(), make([]byte, checksumSize)
-		if _, err := io.CopyN(sum, file, info.Size-checksumSize); err != nil {
-			return false
-		}
-		_, err := io.ReadFull(file, written)
-		return err == nil && slices.Equal(written, sum.Sum(nil))
-	})
+	return hostfile.Intact(info, string(e)+".checked", func() bool { return e.matches(file, info.Size) })
+}
+
+// matches reads a file of this entry, and compares it with its checksum.
+func (e cacheEntry) matches(file *os.File, size int64) bool {
+	sum, written, content := e.newChecksum(), make([]byte, checksumSize), io.NewSectionReader(file, 0, size)
+	if _, err := io.CopyN(sum, content, size-checksumSize); err != nil {
+		return false
+	}
+	_, err := io.ReadFull(content, written)
+	return err == nil && slices.Equal(written, sum.Sum(nil))
 }
 
 // writeChecked fills a new file of this entry, and closes it.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
 )
 
 // One process makes an image while the others wait. The lock only saves work: two that make the same image
@@ -23,7 +25,7 @@ func (e cacheEntry) await(found func() bool) (unlock func(), ours bool) {
 		return func() {}, true
 	}
 	for round := 0; ; round++ {
-		lock, err := os.OpenFile(fmt.Sprintf("%s.lock%d", e, round), os.O_RDONLY|os.O_CREATE, 0o600)
+		lock, err := hostfile.OpenRegular(fmt.Sprintf("%s.lock%d", e, round), os.O_RDONLY|os.O_CREATE)
 		if err != nil {
 			return func() {}, !found()
 		}

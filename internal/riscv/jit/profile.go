@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+
+	"rookery/internal/hostfile"
 )
 
 // While a file has a generation to come, cores sample it. A process writes its samples to the cache in
@@ -84,8 +86,7 @@ func (f *file) handIn(batch []byte) {
 			tally(samples, batch)
 		}
 		for _, path := range shared {
-			batch, _ := os.ReadFile(path) // any part of a batch will do
-			tally(samples, batch)
+			tally(samples, hostfile.ReadUpTo(path, batchSize)) // any part of a batch will do
 		}
 		return samples
 	})
