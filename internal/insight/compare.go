@@ -20,7 +20,7 @@ func WriteComparison(w io.Writer, a, b *Report) error {
 		}
 		t.add(f.name, f.text, second[i].text, ratio)
 	}
-	return writeTables(w, []*table{t})
+	return writeTables(w, []*table{t, a.doubts("the first"), b.doubts("the second")})
 }
 
 func (r *Report) mix() string {

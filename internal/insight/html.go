@@ -20,7 +20,7 @@ const dataStart, dataEnd = `<script type="application/json">`, `</script>`
 func (r *Report) WriteHTML(w io.Writer) error {
 	var page bytes.Buffer
 	fmt.Fprintf(&page, "<!doctype html>\n<html lang=en><meta charset=utf-8><title>Rookery report</title><style>%s</style>\n", style)
-	fmt.Fprintf(&page, "<h1>%v on %d cores</h1><p>%s</p><h2>Load of each core</h2><div class=cores>\n", seconds(r.ModelledSeconds), len(r.Cores), caveat)
+	fmt.Fprintf(&page, "<h1>%v on %d cores</h1><p>%s</p><h2>Load of each core</h2><div class=cores>\n", r.modelledTime(), len(r.Cores), caveat)
 	for id, u := range r.Cores {
 		fmt.Fprintf(&page, `<div title="%s, %s" style="--load:%.1f%%">%d</div>`, html.EscapeString(u.Type), percent(u.Load), 100*u.Load, id)
 	}

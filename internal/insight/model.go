@@ -11,10 +11,13 @@
 //   - A call or a fault that waited for another kernel takes one round trip, and a migration one way.
 //     The kernels' own work takes no time.
 //   - A thread that waits for another goes on no earlier than that one got to what it waited for.
-//   - A sleep takes as long as it did.
+//   - A sleep takes as long as it asked for. A loop of timeouts lasts until what it waited for (sleep.go).
 //
 // Where the kernels put a thread depends on the host's timing. So the script is played twice: with
 // threads where they were, and with those that are free to move where the model puts them.
+//
+// Some of what a job does may follow from the host's timing in ways that its calls do not show. Such
+// steps are marked, and if they decide more than a tenth of the time, it is reported as unsound (doubt.go).
 package insight
 
 import (
@@ -56,6 +59,8 @@ type Model struct {
 	Run
 	// WellPlaced is the job's time with threads where the model puts them.
 	WellPlaced float64
+	// Unsound says why that time may depend on the host, if it may.
+	Unsound []Doubt
 
 	faults []fault
 }
@@ -63,5 +68,7 @@ type Model struct {
 // NewModel plays a job's events. program names its first.
 func NewModel(d chip.Description, program string, events []event.Event) *Model {
 	s := newScript(program, events, float64(d.MessageLatency()))
-	return &Model{Chip: d, Events: events, WellPlaced: play(d, s, byModel).Time, Run: play(d, s, asRun), faults: s.faults}
+	m := &Model{Chip: d, Events: events, WellPlaced: play(d, s, byModel, 0).Time, Run: play(d, s, asRun, 0), faults: s.faults}
+	m.Unsound = unsound(d, s, m.WellPlaced)
+	return m
 }

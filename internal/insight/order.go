@@ -1,6 +1,8 @@
 package insight
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/event"
 )
@@ -10,20 +12,16 @@ import (
 type process struct {
 	threads  []*thread
 	parent   *process
+	children children
 	futexes  map[uint64]mark // the last wake of each
 	signal   mark            // the last that was sent to it, until it takes effect
 	lastExit mark
 	unjoined []mark // the ends of its threads
-
-	// reaped is how many children it has waited for, and buried counts those that have ended.
-	reaped    int32
-	buried    tally
-	lastChild *process // to exit
 }
 
 func (s *script) process(pid int32) *process {
 	if s.processes[pid] == nil {
-		s.processes[pid] = &process{futexes: map[uint64]mark{}, buried: s.newTally()}
+		s.processes[pid] = &process{futexes: map[uint64]mark{}, children: children{buried: s.newTally()}}
 	}
 	return s.processes[pid]
 }
@@ -33,97 +31,165 @@ func (s *script) cause(t *thread, e *event.Event) {
 	if e.Errno != 0 {
 		return
 	}
+	s.noteFiles(e)
 	switch p := s.process(e.PID); nameOf(e) {
 	case "exit", "exit_group": // which wake others before the event of the thread's end
 		t.exits, p.lastExit = true, t.sofar()
 		p.unjoined = append(p.unjoined, p.lastExit)
+		p.children.round.end()
 		if p.parent != nil {
-			p.parent.lastChild = p
+			p.parent.children.last = p
 		}
 	case "clone", "clone3":
-		child := s.newThread(t.layout.fork(), t.offer())
-		child.pinned, s.byTID[int32(e.Result)] = t.pinned, child
+		p.children.fork(t)
+		child := s.newThread(t.layout.fork(), t.sofar())
+		t.awaited = t.sofar().count
+		child.allowed, child.since, s.byTID[int32(e.Result)] = t.allowed, e.Began, child
 		delete(s.processes, int32(e.Result)) // an id may be used again
 		s.process(int32(e.Result)).parent = p
-	case "pipe2", "socketpair":
-		s.peers[e.Files[0]], s.peers[e.Files[1]] = e.Files[1], e.Files[0]
 	case "write", "writev", "sendto", "sendmsg":
-		if peer, paired := s.peers[e.Files[0]]; paired {
-			s.written[peer] = t.offer()
-		} else { // an eventfd, say
-			s.written[e.Files[0]] = t.offer()
+		if c := s.files[e.Files[0]].out; c != nil {
+			c.write(t, e.Result)
 		}
 	case "futex":
-		if !isFutexWait(e) {
-			p.futexes[e.Args[0]] = t.offer()
+		if !e.IsFutexWait() {
+			p.futexes[e.Args[0]] = t.sofar()
 		}
 	case "kill", "tgkill":
-		s.process(int32(e.Args[0])).signal = t.offer()
+		s.process(int32(e.Args[0])).signal = t.sofar()
 	}
-}
-
-func isFutexWait(e *event.Event) bool {
-	op := e.Args[1] & 0x7f
-	return op == abi.FUTEX_WAIT || op == abi.FUTEX_WAIT_BITSET
 }
 
 // effect makes a thread wait, as an event ends, for what it took.
 func (s *script) effect(t *thread, index int32, e *event.Event) {
-	p, succeeded := s.process(e.PID), e.Errno == 0
-	sleep := func(e *event.Event) { t.delay(index, float64(e.Ended-e.Began), true) }
-	if e.Crossed {
-		t.delay(index, 2*s.latency, false)
+	p, name := s.process(e.PID), nameOf(e)
+	t.cross(index, e, s.latency)
+	t.vigil.noteAttempt(e)
+	if e.Kind == event.Call && foundNothing(e) {
+		s.sleep(t, index, e)
+		return
 	}
-	switch name := nameOf(e); {
-	case e.Kind == event.Leave:
-		t.delay(index, s.latency, false)
-	case e.Kind == event.Signal && e.Number == uint64(abi.SIGALRM) && t.last.Errno != 0:
-		sleep(t.last)
-		t.offer()
-	case e.Kind == event.Signal || e.Kind == event.End:
-		t.await(index, p.signal)
-		p.signal = mark{}
-	case name == "futex" && isFutexWait(e):
-		if abi.Errno(e.Errno) == abi.ETIMEDOUT {
-			sleep(e)
-		} else if woken, known := p.futexes[e.Args[0]]; known {
-			t.await(index, woken)
-		} else { // a thread's end wakes those who join it
-			t.await(index, p.unjoined...)
-			p.unjoined = nil
+	s.noteMissedWake(t, index)
+	switch name {
+	case "ppoll", "pselect6", "epoll_pwait", "epoll_pwait2", "rt_sigsuspend":
+		if e.Errno != 0 {
+			p.children.round.end()
 		}
-	case !succeeded:
+		t.polled, t.pollTime = sources(e), e.Ended-e.Began
+	}
+	switch {
+	case e.Kind == event.Signal || e.Kind == event.End || name == "rt_sigtimedwait" && e.Errno == 0:
+		s.takeSignal(t, index, e)
+	case e.Kind == event.Spin:
+		s.guess(t, index)
+	case name == "futex" && e.IsFutexWait() && (e.Errno == 0 || abi.Errno(e.Errno) == abi.EAGAIN):
+		s.wake(t, index, e)
+	case e.Errno != 0:
 	case name == "nanosleep" || name == "clock_nanosleep":
-		sleep(e)
-	case name == "ppoll" || name == "pselect6" || name == "epoll_pwait":
-		if e.Waited && e.Result == 0 { // or else the read that follows waits
-			sleep(e)
-		}
+		p.children.round.end()
+		s.sleep(t, index, e)
 	case name == "read" || name == "readv" || name == "recvfrom" || name == "recvmsg":
-		t.await(index, s.written[e.Files[0]])
-	case name == "wait4" && e.Result != 0:
-		t.await(index, s.reap(p, s.process(int32(e.Result)), int32(e.Args[0]) <= 0))
-	case name == "waitid" && p.lastChild != nil:
-		t.await(index, s.bury(p.lastChild).sofar())
+		s.receive(t, index, e)
+	case name == "wait4":
+		s.reap(t, index, e)
+	case name == "waitid" && p.children.last != nil:
+		s.await(t, index, s.bury(p.children.last).sofar())
+	case name == "accept" || name == "accept4" || e.Waited && waitsUnseen(e):
+		s.guess(t, index)
 	}
 }
 
-// reap returns what a parent waited for. One that takes any child, as make does, would on the chip have
-// taken whichever ended first there: so its nth wait is for the nth end.
-func (s *script) reap(parent, child *process, any bool) mark {
-	end := s.bury(child)
-	end.ends = parent.buried
-	if parent.reaped++; any {
-		return mark{parent.buried, parent.reaped}
+// sources is how many things a poll waited for, as far as its arguments show.
+func sources(e *event.Event) uint64 {
+	switch nameOf(e) {
+	case "ppoll":
+		return e.Args[1]
+	case "epoll_pwait", "epoll_pwait2":
+		return e.Args[2]
 	}
-	return end.sofar()
+	return 1
 }
 
-// bury returns a thread that only waits for all those of a process.
-func (s *script) bury(p *process) *thread {
-	end := s.newThread(nil, mark{})
-	for _, t := range p.threads {
-		end.await(-1, t.sofar())
+// wake is for a wait on a futex that another thread has ended.
+func (s *script) wake(t *thread, index int32, e *event.Event) {
+	p := s.process(e.PID)
+	switch woken, known := p.futexes[e.Args[0]]; {
+	case known:
+		s.await(t, index, woken)
+		t.doubtLast(doubtOrder)
+	case len(p.unjoined) > 0: // a thread's end wakes those who join it
+		for _, end := range p.unjoined {
+			s.await(t, index, end)
+		}
+		p.unjoined = nil
+	case e.Errno == 0: // by another process
+		s.guess(t, index)
 	}
-	return end
+}
+
+func (s *script) receive(t *thread, index int32, e *event.Event) {
+	const ofOneChild = 2 // sources: its stdout and its stderr
+	switch f := s.files[e.Files[0]]; {
+	case f.in != nil:
+		if m := s.read(f.in, e.Result); m.count > 0 {
+			s.await(t, index, m)
+			if t.polled > ofOneChild {
+				t.doubtLast(doubtOrder)
+			}
+		}
+	case f.socket:
+		s.guess(t, index)
+	case f.timer:
+		t.awaitTimer(index, t.pollTime+e.Ended-e.Began)
+	}
+	t.pollTime = 0
+}
+
+func (s *script) takeSignal(t *thread, index int32, e *event.Event) {
+	p := s.process(e.PID)
+	if e.Kind == event.Signal && e.Number == uint64(abi.SIGALRM) && t.last.Errno != 0 {
+		t.awaitTimer(index, t.last.Ended-t.last.Began)
+		t.awaited = t.sofar().count
+		return
+	}
+	if e.Kind == event.End && t.last.Kind == event.Signal && slices.Contains(crashes, abi.Signal(t.last.Number)) {
+		t.exits = true
+	}
+	s.await(t, index, p.signal)
+	p.signal = mark{}
+}
+
+// crashes are the signals that a thread brings on itself.
+var crashes = []abi.Signal{abi.SIGILL, abi.SIGTRAP, abi.SIGABRT, abi.SIGBUS, abi.SIGFPE, abi.SIGSEGV, abi.SIGPIPE}
+
+func waitsUnseen(e *event.Event) bool {
+	switch nameOf(e) {
+	case "flock", "semop", "semtimedop", "msgrcv", "mq_timedreceive", "futex_waitv":
+		return true
+	case "fcntl":
+		return e.Args[1] == abi.F_SETLKW || e.Args[1] == abi.F_OFD_SETLKW
+	}
+	return false
+}
+
+// guess is for a wait whose cause is not known. It can have been for no more than the job's latest event.
+func (s *script) guess(t *thread, index int32) {
+	t.steps = append(t.steps, step{after: s.latest.besides(t), event: index, doubt: doubtUnseen})
+}
+
+// latest has the last event to begin, and the last of any other thread.
+type latest [2]mark
+
+func (l *latest) note(m mark) {
+	if l[0].tally != m.tally {
+		l[1] = l[0]
+	}
+	l[0] = m
+}
+
+func (l *latest) besides(t *thread) mark {
+	if l[0].tally == t.progress {
+		return l[1]
+	}
+	return l[0]
 }

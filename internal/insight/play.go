@@ -26,6 +26,7 @@ type player struct {
 	Run
 	script    *script
 	placement placement
+	omitted   doubts // steps with one of these take no time
 	now       float64
 	agenda    agenda
 	turns     uint64 // orders what happens at one time
@@ -34,7 +35,7 @@ type player struct {
 	waiting map[mark][]*actor
 	cores   []core
 	fastest []int    // the cores, in that order
-	ready   []*actor // for any core
+	ready   []*actor // for more cores than one
 }
 
 type core struct {
@@ -57,8 +58,9 @@ type actor struct {
 	due      float64
 }
 
-func play(d chip.Description, s *script, how placement) Run {
-	p := &player{script: s, placement: how, counts: make([]int32, s.tallies), waiting: map[mark][]*actor{}}
+// play takes the steps that have one of the flipped doubts the other way than usual.
+func play(d chip.Description, s *script, how placement, flipped doubts) Run {
+	p := &player{script: s, placement: how, omitted: flipped ^ doubtUnseen, counts: make([]int32, s.tallies), waiting: map[mark][]*actor{}}
 	p.Spans, p.Instructions, p.Waits = make([][]Span, d.Kernels()), make([]uint64, d.Kernels()), make([]float64, len(s.events))
 	for id := range d.Kernels() {
 		p.cores, p.fastest = append(p.cores, core{cycle: 1e9 / float64(d.Core(id).Clock)}), append(p.fastest, id)
@@ -85,12 +87,14 @@ func (p *player) resumeAt(a *actor, when float64) {
 // advance takes a thread through its steps, until one of them needs time.
 func (p *player) advance(a *actor) {
 	for ; a.next < len(a.steps); a.next, a.delayed, a.done, a.since = a.next+1, false, 0, p.now {
-		switch s := &a.steps[a.next]; {
-		case p.counts[s.after.tally] < s.after.count:
+		s := &a.steps[a.next]
+		switch {
+		case s.doubt&p.omitted != 0:
+		case !p.reached(s.after):
 			p.leaveCore(a)
 			p.waiting[s.after] = append(p.waiting[s.after], a)
 			return
-		case s.delay > 0 && !a.delayed:
+		case s.delay > 0 && !a.delayed && (s.unless == mark{} || !p.reached(s.unless)):
 			p.leaveCore(a)
 			a.delayed = true
 			p.resumeAt(a, p.now+s.delay)
@@ -105,10 +109,15 @@ func (p *player) advance(a *actor) {
 			p.Moves = append(p.Moves, Move{int(e.Kernel), int(e.Number), e.TID, p.now})
 		}
 		p.count(a.progress)
+		if s.counts != 0 {
+			p.count(s.counts)
+		}
 	}
 	p.leaveCore(a)
 	p.count(a.ends)
 }
+
+func (p *player) reached(m mark) bool { return p.counts[m.tally] >= m.count }
 
 func (p *player) count(t tally) {
 	p.counts[t]++
@@ -122,8 +131,8 @@ func (p *player) count(t tally) {
 // seekCore starts a thread's next instructions, or queues it. At the end of a slice it gives way to
 // others, and may change cores.
 func (p *player) seekCore(a *actor, s *step) {
-	only, bound := int(p.script.events[s.event].Kernel), s.pinned || p.placement == asRun
-	if a.core >= 0 && a.credit > 0 && (!bound || a.core == only) {
+	only, bound := int(p.script.events[s.event].Kernel), s.allowed.pinned() || p.placement == asRun
+	if a.core >= 0 && a.credit > 0 && (bound && a.core == only || !bound && s.allowed.has(a.core)) {
 		p.compute(a)
 		return
 	}
@@ -151,7 +160,7 @@ func (p *player) coreFor(a *actor) (best int, found bool) {
 		}
 	}
 	for rank, id := range p.fastest {
-		if p.cores[id].runs == nil {
+		if p.cores[id].runs == nil && a.mayUse(id) {
 			if best, found = id, true; rank >= elders {
 				break
 			}
@@ -159,6 +168,8 @@ func (p *player) coreFor(a *actor) (best int, found bool) {
 	}
 	return best, found
 }
+
+func (a *actor) mayUse(core int) bool { return a.steps[a.next].allowed.has(core) }
 
 func (p *player) leaveCore(a *actor) {
 	if id := a.core; id >= 0 {
@@ -170,14 +181,18 @@ func (p *player) leaveCore(a *actor) {
 // fill gives a core, if it is idle, to the thread that has waited longest for it.
 func (p *player) fill(id int) {
 	c := &p.cores[id]
-	queue := &c.ready
-	if len(p.ready) > 0 && (len(c.ready) == 0 || p.ready[0].turn < c.ready[0].turn) {
-		queue = &p.ready
-	}
-	if c.runs != nil || len(*queue) == 0 {
+	if c.runs != nil {
 		return
 	}
-	a := (*queue)[0]
+	queue, place := &p.ready, slices.IndexFunc(p.ready, func(a *actor) bool { return a.mayUse(id) })
+	if len(c.ready) > 0 && (place < 0 || c.ready[0].turn < p.ready[place].turn) {
+		queue, place = &c.ready, 0
+	}
+	if place < 0 {
+		return
+	}
+	a := (*queue)[place]
+	copy((*queue)[1:], (*queue)[:place])
 	*queue, c.runs, a.core, a.credit = (*queue)[1:], a, id, proc.Slice
 	if p.placement == byModel { // a short life must not be spent on a core that was the best only at its birth
 		a.credit = min(proc.Slice, proc.Slice/64+a.computed/8)

@@ -32,6 +32,22 @@ type figure struct {
 	text  any
 }
 
+func (r *Report) modelledTime() string {
+	if len(r.Unsound) > 0 {
+		return fmt.Sprintf("%v (unsound)", seconds(r.ModelledSeconds))
+	}
+	return seconds(r.ModelledSeconds).String()
+}
+
+func (r *Report) doubts(whose string) *table {
+	t := &table{title: "Why " + whose + " modelled time is unsound: it may depend on the host by more than a tenth"}
+	t.add("taken the other way", "cause")
+	for _, d := range r.Unsound {
+		t.add(seconds(d.Seconds), d.Why)
+	}
+	return t
+}
+
 func (r *Report) figures() []figure {
 	count := func(name string, n uint64) figure { return figure{name, float64(n), Grouped(n)} }
 	c, used := r.Counters, 0
@@ -39,7 +55,7 @@ func (r *Report) figures() []figure {
 		used += u.Used
 	}
 	return []figure{
-		{"modelled time", r.ModelledSeconds, seconds(r.ModelledSeconds)},
+		{"modelled time", r.ModelledSeconds, r.modelledTime()},
 		{"as this run placed threads", r.AsRunSeconds, seconds(r.AsRunSeconds)},
 		{"latency of a message", r.LatencySeconds, seconds(r.LatencySeconds)},
 		count("cores", uint64(len(r.Cores))), count("cores used", uint64(used)),
@@ -79,7 +95,7 @@ func (r *Report) tables() []*table {
 			cores.add(id, u.Type, Grouped(u.Instructions), percent(u.Load))
 		}
 	}
-	return []*table{summary, types, programs, calls, r.causes(), pages, cores}
+	return []*table{summary, r.doubts("the"), types, programs, calls, r.causes(), pages, cores}
 }
 
 func (r *Report) causes() *table {

@@ -26,6 +26,8 @@ type Report struct {
 	LatencySeconds  float64       `json:"latency_seconds"`
 	WallSeconds     float64       `json:"wall_seconds"`
 	Counters        chip.Counters `json:"counters"`
+	// Unsound is empty, unless ModelledSeconds may depend on the host by more than a tenth.
+	Unsound []Doubt `json:"unsound,omitempty"`
 	// Types has a Use for each type of core, and Cores one for each core.
 	Types []Use `json:"core_types"`
 	Cores []Use `json:"cores"`
@@ -76,7 +78,7 @@ type Page struct {
 func (m *Model) Report(read func(path string) []byte) Report {
 	r := Report{
 		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.Time / 1e9, LatencySeconds: float64(m.Chip.MessageLatency()) / 1e9,
-		Calls: m.calls(), Pages: m.pages(read),
+		Unsound: m.Unsound, Calls: m.calls(), Pages: m.pages(read),
 	}
 	programs := map[string]*Program{}
 	for _, t := range m.Chip.Cores {

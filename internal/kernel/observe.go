@@ -36,6 +36,10 @@ func (o *observation) before(t *proc.Thread) error {
 			text, err = excerpt(t, o.Args[i], o.Args[i+1])
 		case event.Channel:
 			o.Files[0], err = fileOf(t, int32(o.Args[i]))
+		case event.Timeout:
+			if o.HasTimeout(i) {
+				o.Timeout, err = timeout(t, o.Args[i])
+			}
 		}
 		if err == node.ErrWait {
 			return err
@@ -73,6 +77,13 @@ func (o *observation) after(t *proc.Thread, result uint64, failure error) error 
 			place++
 		}
 	}
+	if failure == nil && event.Opens(o.Number) {
+		file, err := fileOf(t, int32(result))
+		if err == node.ErrWait {
+			return err
+		}
+		o.Files[0] = file
+	}
 	errno, _ := failure.(abi.Errno)
 	o.Result, o.Errno, o.Crossed = result, uint16(errno), t.Task.Crossed
 	t.Record(o.Event)
@@ -98,6 +109,12 @@ func excerpt(t *proc.Thread, addr, size uint64) (string, error) {
 	b := make([]byte, min(size, event.MostBytes))
 	err := t.Mem.Read(addr, b)
 	return string(b), err
+}
+
+func timeout(t *proc.Thread, addr uint64) (int64, error) {
+	var spec [16]byte
+	err := t.Mem.Read(addr, spec[:])
+	return int64(binary.LittleEndian.Uint64(spec[:]))*node.Second + int64(binary.LittleEndian.Uint64(spec[8:])), err
 }
 
 func words(t *proc.Thread, addr uint64) (string, error) {

@@ -170,6 +170,7 @@ func (tr *trap) step(t *proc.Thread) error {
 		if err := tr.nap.Step(t); err != nil {
 			return err
 		}
+		t.Record(event.Event{Kind: event.Spin})
 		tr.napping, t.Credit = false, watchTicks
 	}
 	if tr.returning && t.Newborn {

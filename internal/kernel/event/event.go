@@ -2,7 +2,12 @@
 // a list of calls, a timeline and a report. A job that is not observed makes no events.
 package event
 
-import "rookery/internal/codec"
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+)
 
 func init() { codec.Register(Batch{}) }
 
@@ -22,6 +27,8 @@ const (
 	Signal
 	// Leave is a migration to kernel Number.
 	Leave
+	// Spin is a nap that the kernel made a thread take, because it only waited for memory to change.
+	Spin
 	// End is the end of a thread.
 	End
 )
@@ -37,8 +44,8 @@ type Event struct {
 	Began, Ended int64
 	// Waited says that it took more than one step, and Crossed that it waited for another kernel.
 	Waited, Crossed bool
-	// Pinned says that from now on the thread may not run on every kernel.
-	Pinned bool
+	// Allowed is where the thread may run from now on.
+	Allowed Kernels
 
 	Number uint64
 	Args   [6]uint64
@@ -47,8 +54,25 @@ type Event struct {
 	// Texts has, in the order of the arguments, what those that are Quoted point at. One that could not
 	// be read is Unreadable.
 	Texts []string
-	// Files names what a Channel argument, or each descriptor of a Pair, is open on.
+	// Files names what a Channel argument, or each descriptor of a Pair, is open on. If the call Opens a
+	// file, it names that.
 	Files [2]File
+	// Timeout is what a Timeout argument held before the call, in nanoseconds.
+	Timeout int64
+}
+
+// Kernels is a set with a bit for each kernel. The empty one stands for all.
+type Kernels string
+
+// Has reports whether a kernel is in the set.
+func (k Kernels) Has(id int) bool { return k == "" || k[id/8]>>(id%8)&1 != 0 }
+
+var futex = uint64(slices.Index(abi.SyscallNames[:], "futex"))
+
+// IsFutexWait reports whether e is a call that waits on a futex.
+func (e *Event) IsFutexWait() bool {
+	op := e.Args[1] & 0x7f
+	return e.Number == futex && (op == abi.FUTEX_WAIT || op == abi.FUTEX_WAIT_BITSET)
 }
 
 // File names an open file, across the chip.
@@ -65,3 +89,8 @@ const (
 	MostBytes = 48
 	MostWords = 32
 )
+
+// HasTimeout reports whether a call's Timeout argument points at one. Most operations on a futex use it otherwise.
+func (e *Event) HasTimeout(arg int) bool {
+	return e.Args[arg] != 0 && (e.Number != futex || e.IsFutexWait())
+}

@@ -17,10 +17,23 @@ const (
 	Out     = 'r' // a buffer whose length is the result
 	Channel = 'f' // a descriptor through which one thread may wake another
 	Pair    = 'p' // where the two descriptors of a pipe go
+	Timeout = 't' // a struct timespec that bounds a wait
 )
 
 // Quoted reports whether an argument has a place in Event.Texts.
 func Quoted(letter byte) bool { return strings.IndexByte("svirp", letter) >= 0 }
+
+// Opens reports whether a call's result is a new descriptor, through which one thread may wake another.
+func Opens(number uint64) bool {
+	if number >= uint64(len(abi.SyscallNames)) {
+		return false
+	}
+	switch abi.SyscallNames[number] {
+	case "openat", "socket", "accept", "accept4", "eventfd2", "timerfd_create":
+		return true
+	}
+	return false
+}
 
 // Signature describes the arguments of a call.
 func Signature(number uint64) string {
@@ -58,15 +71,15 @@ newfstatat:asxx fstat:dx statx:asxxx statfs:sx fstatfs:dx faccessat:aso faccessa
 getcwd:rl chdir:s fchdir:d umask:o mkdirat:aso mknodat:asox unlinkat:asx symlinkat:sas linkat:asasx renameat2:asasx
 truncate:sl ftruncate:dl fallocate:dxll fchmod:do fchmodat:aso fchown:ddd fchownat:asddx utimensat:asxx fsync:d fdatasync:d sync:
 getxattr:ssxl lgetxattr:ssxl fgetxattr:dsxl listxattr:sxl llistxattr:sxl fadvise64:dlld
-ppoll:xdxx pselect6:dxxxxx epoll_create1:x epoll_ctl:dddx epoll_pwait:dxddx eventfd2:dx signalfd4:dxlx
+ppoll:xdtx pselect6:dxxxtx epoll_create1:x epoll_ctl:dddx epoll_pwait:dxddx epoll_pwait2:dxdtx eventfd2:dx signalfd4:dxlx
 timerfd_create:dx timerfd_settime:dxxx
 socket:dxd socketpair:dxdp bind:dxd listen:dd accept:dxx accept4:dxxx connect:dxd shutdown:dd getsockname:dxx getpeername:dxx
 sendto:filxxd recvfrom:frlxxx sendmsg:fxx recvmsg:fxx setsockopt:dddxd getsockopt:dddxx
 brk:x mmap:xlPMdx munmap:xl mprotect:xlP mremap:xllxx madvise:xld msync:xlx riscv_flush_icache:xxx membarrier:dx
 clone:xxxxx clone3:xl execve:svx execveat:asvxx exit:d exit_group:d wait4:dxxx waitid:ddxxx
 getpid: getppid: gettid: getuid: geteuid: getgid: getegid: getpgid:d setpgid:dd getsid:d setsid: set_tid_address:x
-set_robust_list:xl rseq:xlxx futex:xddxxx prlimit64:ddxx getrusage:dx times:x prctl:dxxxx uname:x sysinfo:x getrandom:xlx
+set_robust_list:xl rseq:xlxx futex:xddtxx prlimit64:ddxx getrusage:dx times:x prctl:dxxxx uname:x sysinfo:x getrandom:xlx
 riscv_hwprobe:xllxx sched_yield: sched_getaffinity:dlx sched_setaffinity:dlx getcpu:xx
-kill:dS tkill:dS tgkill:ddS rt_sigaction:Sxx rt_sigprocmask:dxx rt_sigreturn: rt_sigsuspend:x rt_sigtimedwait:xxx sigaltstack:xx
-clock_gettime:dx clock_getres:dx gettimeofday:xx nanosleep:xx clock_nanosleep:dxxx setitimer:dxx
+kill:dS tkill:dS tgkill:ddS rt_sigaction:Sxx rt_sigprocmask:dxx rt_sigreturn: rt_sigsuspend:x rt_sigtimedwait:xxt sigaltstack:xx
+clock_gettime:dx clock_getres:dx gettimeofday:xx nanosleep:tx clock_nanosleep:dxtx setitimer:dxx
 cap_derive:dx cap_revoke:d cap_rights:d`

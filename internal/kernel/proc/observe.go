@@ -34,7 +34,7 @@ func (t *Thread) Record(e event.Event) {
 	n, p := t.Task.Node, t.Process
 	e.Kernel, e.PID, e.TID, e.Instructions = uint16(n.ID), p.PID, t.TID, t.Ticks
 	e.Began, e.Ended = cmp.Or(e.Began, n.Now()), n.Now()
-	e.Pinned = t.Needs != 0 || t.Affinity != nil && len(t.Affinity) < n.Kernels()
+	e.Allowed = t.allowed(n)
 	if p.Account.diary == nil {
 		p.Account.diary = &diary{anchor: p.Job.Home, client: t.Observer}
 	}
@@ -45,6 +45,19 @@ func (t *Thread) Record(e event.Event) {
 		d.due = n.Now() + diaryTime
 		n.Spawn(d)
 	}
+}
+
+func (t *Thread) allowed(n *node.Node) event.Kernels {
+	if t.Needs == 0 && (t.Affinity == nil || len(t.Affinity) == n.Kernels()) {
+		return ""
+	}
+	bits := make([]byte, (n.Kernels()+7)/8)
+	for id := range n.Kernels() {
+		if t.MayRunOn(n, node.ID(id)) {
+			bits[id/8] |= 1 << (id % 8)
+		}
+	}
+	return event.Kernels(bits)
 }
 
 func (d *diary) Serve(t *node.Task) (any, error) {

@@ -1,0 +1,70 @@
+package insight
+
+import "rookery/internal/kernel/event"
+
+// A channel is a pipe, a FIFO, one direction of a socket pair, or an eventfd.
+//
+// A read waits for as many writes as it took to supply its bytes, whoever makes them in the model. It does
+// not wait for the last that the host had made by then, which would hold a reader that lagged on the host
+// back on the chip too, and hand out the tokens of make's jobserver in the host's order.
+type channel struct {
+	writes  tally
+	unread  []write
+	taken   int32 // how many writes have been read from
+	surplus int64 // the bytes of those that are left
+	stream  bool  // or else a read takes all that was written
+}
+
+type write struct {
+	done mark
+	size int64
+}
+
+// An openFile is what the calls have shown of one.
+type openFile struct {
+	in, out *channel
+	socket  bool // whose peer is not known
+	timer   bool
+}
+
+func (s *script) newChannel(stream bool) *channel {
+	return &channel{writes: s.newTally(), stream: stream}
+}
+
+// noteFiles follows the calls that make channels.
+func (s *script) noteFiles(e *event.Event) {
+	switch file := e.Files[0]; nameOf(e) {
+	case "pipe2", "socketpair":
+		there, back := s.newChannel(true), s.newChannel(true)
+		s.files[file], s.files[e.Files[1]] = openFile{in: back, out: there}, openFile{in: there, out: back}
+	case "eventfd2":
+		c := s.newChannel(false)
+		s.files[file] = openFile{in: c, out: c}
+	case "mknodat":
+		s.fifos[e.Texts[0]] = s.newChannel(true)
+	case "openat":
+		if c := s.fifos[e.Texts[0]]; c != nil {
+			s.files[file] = openFile{in: c, out: c}
+		}
+	case "socket", "accept", "accept4":
+		s.files[file] = openFile{socket: true}
+	case "timerfd_create":
+		s.files[file] = openFile{timer: true}
+	}
+}
+
+func (c *channel) write(t *thread, size uint64) {
+	t.steps = append(t.steps, step{event: -1, counts: c.writes})
+	c.unread = append(c.unread, write{t.sofar(), int64(size)})
+}
+
+// read returns what a read of so many bytes had to wait for. The end of a stream follows all its writes.
+func (s *script) read(c *channel, size uint64) mark {
+	c.surplus -= int64(size)
+	for len(c.unread) > 0 && (c.surplus < 0 || size == 0 || !c.stream) {
+		s.noteAwaited(c.unread[0].done)
+		c.taken, c.surplus, c.unread = c.taken+1, c.surplus+c.unread[0].size, c.unread[1:]
+	}
+	c.surplus = max(c.surplus, 0) // the rest came by a call that is not followed, such as splice
+	return mark{c.writes, c.taken}
+}
