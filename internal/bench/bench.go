@@ -59,6 +59,7 @@ type Workload struct {
 // Workloads lists them all.
 var Workloads = []Workload{
 	{Name: "build", Kernels: 256, run: build},
+	{Name: "modelled", Kernels: 256, OwnChips: true, run: modelled},
 	{Name: "spawn", Kernels: 256, run: spawn},
 	{Name: "day", Kernels: 256, run: day},
 	{Name: "unmap", Kernels: 64, run: guestProgram("unmap")},
