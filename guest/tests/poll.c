@@ -5,6 +5,8 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/select.h>
+#include <sys/signalfd.h>
+#include <sys/timerfd.h>
 
 enum { PIPES = 4 };
 static int in[PIPES], out[PIPES];
@@ -254,4 +256,63 @@ CASE(epoll_loses_no_edge_among_threads) {
     pthread_t threads[] = {start_thread(drain_edges, 0), start_thread(drain_edges, 1), start_thread(drain_edges, 5)};
     for (int i = 0; i < BYTES; i++) put(i * 7 % PIPES);
     for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}
+
+static void wait_exclusively(atomic_int *woken) {
+    int epoll = OK(epoll_create1(0));
+    struct epoll_event event = {.events = EPOLLIN | EPOLLEXCLUSIVE | EPOLLONESHOT};
+    CHECK_ERR(epoll_ctl(epoll, EPOLL_CTL_ADD, in[1], &event), EINVAL);
+    event.events = EPOLLIN | EPOLLEXCLUSIVE;
+    OK(epoll_ctl(epoll, EPOLL_CTL_ADD, in[1], &event));
+    OK(close(out[1]));
+    atomic_fetch_add(&woken[1], 1);
+    while (OK(epoll_wait(epoll, &event, 1, -1)) && !(event.events & EPOLLHUP)) {
+        atomic_fetch_add(woken, 1);
+        while (atomic_load(woken)) sleep_ms(1);
+    }
+}
+
+/* A waiter that is not asleep yet may see the event too, so there are several tries, each after a longer pause. */
+CASE(an_event_wakes_one_exclusive_waiter_and_a_hang_up_all) {
+    make_pipes();
+    atomic_int *woken = shared_memory(PAGE);
+    pid_t waiters[4];
+    for (int i = 0; i < COUNT(waiters); i++) waiters[i] = CHILD(i, wait_exclusively(woken));
+    AWAIT(woken[1] == COUNT(waiters));
+    for (int pause = 20, count = 0; count != 1; pause *= 2) {
+        CHECK(pause < 3000);
+        sleep_ms(pause);
+        put(1);
+        AWAIT(*woken);
+        sleep_ms(100);
+        take(1);
+        count = atomic_exchange(woken, 0);
+    }
+    OK(close(out[1]));
+    for (int i = 0; i < COUNT(waiters); i++) {
+        int status;
+        while (!OK(waitpid(waiters[i], &status, WNOHANG))) {
+            *woken = 0; /* for one that was slow to count itself */
+            sleep_ms(1);
+        }
+        CHECK_EQ(status, 0);
+    }
+}
+
+CASE(events_timers_and_signals_are_awaited_before_a_bad_buffer_is_found) {
+    void *bad = private_memory(PAGE);
+    OK(mprotect(bad, PAGE, PROT_NONE));
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, SIGUSR1);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    int fds[] = {OK(eventfd(0, EFD_NONBLOCK)), OK(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK)), OK(signalfd(-1, &set, SFD_NONBLOCK))};
+    on_cpu(1);
+    for (int i = 0; i < COUNT(fds); i++) CHECK_ERR(read(fds[i], bad, 128), EAGAIN);
+    OK(eventfd_write(fds[0], 1) | timerfd_settime(fds[1], 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL) | kill(getpid(), SIGUSR1));
+    for (int i = 0; i < COUNT(fds); i++) {
+        CHECK_EQ(poll(&(struct pollfd){fds[i], POLLIN, 0}, 1, -1), 1);
+        CHECK_ERR(read(fds[i], bad, 128), EFAULT);
+        CHECK_ERR(read(fds[i], bad, 128), EAGAIN);
+    }
 }

@@ -451,7 +451,7 @@ static void *accept_or_find_no_descriptor(void *server) {
     return (void *)fd;
 }
 
-/* Linux sets a descriptor aside before it waits, and a chip puts the connection back. Neither may lose it. */
+/* Whether the waiter has set its descriptor aside in time or not, the connection must not be lost. */
 CASE(accept_keeps_the_connection_if_the_table_fills_meanwhile) {
     on_cpu(2);
     int server = listener(SOCK_STREAM, named("fills")), go[2];
@@ -480,4 +480,135 @@ CASE(accept_keeps_the_connection_if_the_table_fills_meanwhile) {
     OK(close(fd));
     CHECK_EQ(read(OK(accept(server, NULL, NULL)), buffer, 9), 1);
     CHECK_EQ(buffer[0], '2');
+}
+
+CASE(accept_sets_its_descriptor_aside_while_it_waits) {
+    on_cpu(2);
+    int server = listener(SOCK_STREAM, named("aside")), client = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+    on_cpu(0);
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){32, 32}));
+    int lowest = OK(dup(server));
+    OK(close(lowest));
+    pthread_t waiter = start_thread(accept_or_find_no_descriptor, server);
+    /* Looking takes the lowest descriptor too, so the waiter may get the next instead. */
+    int aside = -1;
+    for (int tries = 0; aside < 0; tries++) {
+        CHECK(tries < 2000);
+        sleep_ms(5);
+        for (int fd = lowest; fd <= lowest + 1; fd++) {
+            int given = OK(fcntl(server, F_DUPFD, fd));
+            OK(close(given));
+            if (given != fd) aside = fd;
+        }
+    }
+    CHECK_ERR(dup2(server, aside), EBUSY);
+    CHECK_ERR(close(aside), EBADF);
+    EXITS(CHILD(3, CHECK_EQ(dup2(server, aside), aside)), 0);
+    while (dup(server) >= 0) continue;
+    struct address a = named("aside");
+    OK(connect(client, &a.any, a.size));
+    CHECK_EQ(join_thread(waiter), aside);
+}
+
+CASE(a_failed_accept_frees_its_descriptor) {
+    int server = listener(SOCK_STREAM | SOCK_NONBLOCK, named("idle"));
+    CHECK_ERR(accept(server, NULL, NULL), EAGAIN);
+    CHECK_EQ(dup(server), server + 1);
+}
+
+CASE(udp_gathers_what_is_sent_with_msg_more) {
+    int receiver = bound(SOCK_DGRAM, loopback(AF_INET, 0));
+    struct address to = name_of(receiver);
+    on_cpu(1);
+    int sender = OK(socket(AF_INET, SOCK_DGRAM, 0));
+    CHECK_EQ(sendto(sender, "ab", 2, MSG_MORE, &to.any, to.size), 2);
+    CHECK_EQ(send(sender, "c", 1, MSG_MORE), 1);
+    CHECK_ERR(recv(receiver, buffer, 9, MSG_DONTWAIT), EAGAIN);
+    CHECK_EQ(write(sender, "d", 1), 1);
+    CHECK_EQ(recv(receiver, buffer, 9, 0), 4);
+    CHECK_STR(buffer, "abcd");
+    CHECK_EQ(sendto(sender, buffer, 40000, MSG_MORE, &to.any, to.size), 40000);
+    CHECK_ERR(send(sender, buffer, 40000, 0), EMSGSIZE);
+    CHECK_EQ(sendto(sender, "e", 1, 0, &to.any, to.size), 1);
+    CHECK_EQ(recv(receiver, buffer, 9, 0), 1);
+    CHECK_EQ(sendto(sender, "f", 1, MSG_MORE, &to.any, to.size), 1);
+}
+
+CASE(tcp_holds_back_what_is_corked) {
+    int server = listener(SOCK_STREAM, loopback(AF_INET, 0));
+    on_cpu(1);
+    int sender = OK(dial(SOCK_STREAM, name_of(server))), receiver = OK(accept(server, NULL, NULL));
+    int64_t began = now_ns();
+    CHECK_EQ(send(sender, "a", 1, MSG_MORE), 1);
+    CHECK_EQ(read(receiver, buffer, 9), 1);
+    CHECK(now_ns() - began >= 150000000);
+    CHECK(send(sender, "b", 1, MSG_MORE) == 1 && send(sender, "c", 1, 0) == 1);
+    CHECK_EQ(recv(receiver, buffer, 2, MSG_WAITALL), 2);
+    CHECK_STR(buffer, "bc");
+    OK(setsockopt(sender, IPPROTO_TCP, TCP_CORK, &(int){1}, sizeof(int)));
+    CHECK_EQ(write(sender, "de", 2), 2);
+    OK(close(sender));
+    CHECK_EQ(recv(receiver, buffer, 9, MSG_WAITALL), 2);
+    CHECK_STR(buffer, "de");
+}
+
+CASE(a_bad_buffer_is_found_only_when_there_is_data) {
+    char *bad = private_memory(2 * PAGE) + PAGE;
+    OK(mprotect(bad, PAGE, PROT_NONE));
+    for (int type = SOCK_STREAM; type <= SOCK_DGRAM; type++) {
+        OK(socketpair(AF_UNIX, type, 0, pair));
+        on_cpu(type);
+        CHECK_ERR(recv(pair[0], bad, 1, MSG_DONTWAIT), EAGAIN);
+        pid_t writer = CHILD(3, for (int i = 0; i < 3; i++) {
+            sleep_ms(10);
+            CHECK_EQ(write(pair[1], "xy", 2), 2);
+        });
+        CHECK_ERR(read(pair[0], bad, 1), EFAULT);
+        CHECK_ERR(recv(pair[0], bad, 1, 0), EFAULT);
+        if (type == SOCK_DGRAM) CHECK_ERR(recv(pair[0], bad - 1, 2, 0), EFAULT);
+        EXITS(writer, 0);
+        /* A stream has kept its bytes, and the datagrams are lost. */
+        CHECK_EQ(recv(pair[0], buffer, 9, MSG_DONTWAIT), type == SOCK_STREAM ? 6 : -1);
+        OK(shutdown(pair[0], SHUT_RD));
+        CHECK_EQ(read(pair[0], bad, 1), 0);
+    }
+}
+
+CASE(a_datagram_socket_is_writable_while_its_peer_has_room) {
+    int receiver = bound(SOCK_DGRAM, named("slow"));
+    on_cpu(1);
+    int sender = OK(dial(SOCK_DGRAM | SOCK_NONBLOCK, named("slow")));
+    on_cpu(2);
+    CHECK_EQ(await(sender, POLLOUT, 0), POLLOUT);
+    while (send(sender, buffer, 8000, 0) > 0) continue;
+    CHECK_EQ(await(sender, POLLIN | POLLOUT, 5), 0);
+    pid_t reader = CHILD(3, sleep_ms(20); while (recv(receiver, buffer, 1, MSG_DONTWAIT) > 0) continue);
+    CHECK_EQ(await(sender, POLLIN | POLLOUT, -1), POLLOUT);
+    CHECK_EQ(send(sender, buffer, 1, 0), 1);
+    EXITS(reader, 0);
+}
+
+CASE(peeking_shows_descriptors) {
+    int ends[2];
+    OK(pipe2(ends, O_NONBLOCK));
+    on_cpu(1);
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    send_fd(pair[0], ends[1]);
+    OK(close(ends[1]));
+    on_cpu(2);
+    int peeked = receive_fd(pair[1], MSG_PEEK);
+    OK(close(receive_fd(pair[1], 0)));
+    CHECK_ERR(read(ends[0], buffer, 1), EAGAIN);
+    OK(close(peeked));
+    CHECK_EQ(read(ends[0], buffer, 1), 0);
+}
+
+CASE(recvmmsg_stops_after_its_timeout) {
+    struct iovec into = {buffer, 9};
+    struct mmsghdr messages[2] = {{.msg_hdr = {.msg_iov = &into, .msg_iovlen = 1}}, {.msg_hdr = {.msg_iov = &into, .msg_iovlen = 1}}};
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, pair));
+    for (int i = 0; i < 3; i++) CHECK_EQ(write(pair[1], "x", 1), 1);
+    CHECK_ERR(recvmmsg(pair[0], messages, 2, 0, &(struct timespec){0, -1}), EINVAL);
+    CHECK_EQ(recvmmsg(pair[0], messages, 2, 0, &(struct timespec){0, 0}), 1);
+    CHECK_EQ(recvmmsg(pair[0], messages, 2, 0, &(struct timespec){1000, 0}), 2);
 }

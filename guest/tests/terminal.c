@@ -180,3 +180,15 @@ CASE(closing_the_master_hangs_up) {
     CHECK_EQ(read(slave, buffer, 1), 0);
     CHECK_ERR(write(slave, "x", 1), EIO);
 }
+
+CASE(a_bad_buffer_is_found_only_when_there_is_input) {
+    void *bad = private_memory(PAGE);
+    OK(mprotect(bad, PAGE, PROT_NONE));
+    open_terminal();
+    OK(fcntl(master, F_SETFL, O_NONBLOCK));
+    CHECK_ERR(read(master, bad, 9), EAGAIN);
+    pid_t typist = CHILD(2, sleep_ms(30); type("lost\nkept\n"));
+    CHECK_ERR(read(slave, bad, 9), EFAULT);
+    READS("kept\n");
+    EXITS(typist, 0);
+}

@@ -16,6 +16,7 @@ const (
 // Flags of an epoll event.
 const (
 	EPOLLEXCLUSIVE = 1 << 28
+	EPOLLWAKEUP    = 1 << 29
 	EPOLLONESHOT   = 1 << 30
 	EPOLLET        = 1 << 31
 )

@@ -67,6 +67,12 @@ func (d *Description) Share() Ticket {
 	return Ticket{Cap: d.Cap}
 }
 
+// Copy makes another reference, of the next generation.
+func (t *Ticket) Copy() Ticket {
+	t.unreported.add(t.generation+1, 1)
+	return Ticket{Cap: t.Cap, generation: t.generation + 1}
+}
+
 // Drop gives the reference up, and does not wait for what comes of it.
 func (t Ticket) Drop(n *node.Node) {
 	var c Closing
@@ -120,9 +126,7 @@ func (c Cap) share(n *node.Node) Ticket {
 	if c.Home == n.ID {
 		return s.descriptions[c.Serial].Share()
 	}
-	own := &s.holdings[c].ticket
-	own.unreported.add(own.generation+1, 1)
-	return Ticket{Cap: c, generation: own.generation + 1}
+	return s.holdings[c].ticket.Copy()
 }
 
 // take turns a reference that is held on n into a ticket. The last one takes the holding with it.

@@ -1,6 +1,8 @@
 package caps
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -9,24 +11,15 @@ import (
 // The methods here that take an Ask work on any kernel, and are called again with it after ErrWait.
 
 func init() {
-	codec.Register((*install)(nil), installed{}, wouldFit{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
+	codec.Register((*install)(nil), installed{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
 }
 
 // Install puts tickets in the lowest free slots, and returns their descriptors. If they do not all fit
 // below limit, none is installed and the error is EMFILE. The first call uses the tickets up, whatever
 // comes of it.
 func (tb *Table) Install(t *node.Task, ask *node.Ask, limit uint64, closeOnExec bool, tickets ...Ticket) ([]int, error) {
-	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{tickets, bound(limit), closeOnExec, false}))
+	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{tickets, bound(limit), closeOnExec}))
 	return answer.fds, err
-}
-
-// Offer is Install for one ticket, which is still the caller's if it fails.
-func (tb *Table) Offer(t *node.Task, ask *node.Ask, limit uint64, closeOnExec bool, ticket Ticket) (int, error) {
-	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{[]Ticket{ticket}, bound(limit), closeOnExec, true}))
-	if err != nil {
-		return 0, err
-	}
-	return answer.fds[0], nil
 }
 
 func bound(limit uint64) int { return int(min(limit, MaxDescriptors)) }
@@ -37,7 +30,6 @@ type install struct {
 	tickets     []Ticket
 	limit       int
 	closeOnExec bool
-	offered     bool
 }
 
 // installed grants the new slots to the kernel that asked, which is about to use them.
@@ -64,35 +56,24 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 		least = answer.fds[k] + 1
 	}
 	for k, ticket := range i.tickets {
-		ticket.Redeem(t.Node)
-		tb.set(answer.fds[k], slot{cap: ticket.Cap, closeOnExec: i.closeOnExec})
-		if t.From != t.Node.ID && !tb.lineOf(answer.fds[k]).Busy() {
-			tb.lineOf(answer.fds[k]).Add(t.From)
-			answer.grants = append(answer.grants, slotGrant{tb.name, answer.fds[k], ticket.Cap})
-		}
+		answer.put(t, tb, answer.fds[k], ticket, i.closeOnExec)
 	}
 	return answer, nil
 }
 
-func (i *install) refuse(n *node.Node) {
-	if i.offered {
-		return
+func (i *installed) put(t *node.Task, tb *Table, fd int, ticket Ticket, closeOnExec bool) {
+	ticket.Redeem(t.Node)
+	tb.set(fd, slot{cap: ticket.Cap, closeOnExec: closeOnExec})
+	if t.From != t.Node.ID && !tb.lineOf(fd).Busy() {
+		tb.lineOf(fd).Add(t.From)
+		i.grants = append(i.grants, slotGrant{tb.name, fd, ticket.Cap})
 	}
+}
+
+func (i *install) refuse(n *node.Node) {
 	for _, ticket := range i.tickets {
 		ticket.Drop(n)
 	}
-}
-
-// WouldFit returns the error that Install would give now for one ticket. It reserves nothing.
-func (tb *Table) WouldFit(t *node.Task, ask *node.Ask, limit uint64) error {
-	_, err := atHome[any](t, ask, tb, wouldFit{bound(limit)})
-	return err
-}
-
-type wouldFit struct{ limit int }
-
-func (v wouldFit) apply(_ *node.Task, tb *Table) (any, error) {
-	return nil, tb.admit(tb.lowestFree(0), v.limit)
 }
 
 // admit returns why the table may not have this descriptor, or nil.
@@ -143,6 +124,9 @@ func (d *duplicate) place(t *node.Task, tb *Table) error {
 	}
 	if d.target >= d.limit || !tb.fits(d.target) {
 		return abi.EMFILE
+	}
+	if slices.Contains(tb.aside, d.target) {
+		return abi.EBUSY
 	}
 	c := tb.slots[d.fd].cap
 	c.Retain(t.Node)

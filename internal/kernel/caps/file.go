@@ -94,6 +94,13 @@ type Poller interface {
 	Poll(t *node.Task) Readiness
 }
 
+// A Sender is a Poller whose writes may go to another kernel, which alone knows whether there is room.
+type Sender interface {
+	// Outlet returns that kernel, and a value of a registered type whose Poll there tells POLLOUT and Departures.
+	// It returns nil while the file's own Poll tells all.
+	Outlet(n *node.Node) (node.ID, Poller)
+}
+
 // Readiness is what a Poller tells.
 type Readiness struct {
 	// Events are POLLIN, POLLOUT, POLLHUP and so on. POLLRDNORM and POLLWRNORM are implied.
@@ -108,7 +115,8 @@ type Buffered interface {
 	Unread() int
 }
 
-// Awaiter is a File that is not Sized, and can wait as Read does without taking anything.
+// Awaiter is a File that is not Sized, and keeps its data when a read has a bad buffer. It waits as Read does
+// without taking anything.
 type Awaiter interface {
 	// Await reports whether Read would have returned a byte.
 	Await(t *node.Task, c *Call) (bool, error)

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	codec.Register((*Read)(nil), Data{}, (*Write)(nil), Broken{}, (*Refuse)(nil), (*Seek)(nil))
+	codec.Register((*Read)(nil), Data{}, (*Write)(nil), Broken{}, (*Refuse)(nil), ReadAnyway{}, (*Seek)(nil))
 }
 
 // Position says where a Read or Write happens. The zero Position is the description's own offset,
@@ -188,6 +188,12 @@ type Refuse struct {
 	call  Call
 }
 
+// ReadAnyway is the error of a late Refuse for a file from which Linux takes the data before it looks at the buffer,
+// such as a terminal or an eventfd. The read is to be made, and what it takes is lost.
+type ReadAnyway struct{}
+
+func (ReadAnyway) Error() string { return "the file is read whatever the buffer" }
+
 // Apply implements Operation.
 func (r *Refuse) Apply(t *node.Task, d *Description) (any, error) {
 	_, sized := d.File().(Sized)
@@ -210,6 +216,8 @@ func (r *Refuse) Apply(t *node.Task, d *Description) (any, error) {
 		if some, err := file.Await(t, &r.call); !some {
 			return nil, err
 		}
+	} else if r.Late && !sized {
+		return nil, ReadAnyway{}
 	}
 	return nil, r.Errno
 }

@@ -16,8 +16,9 @@ type Table struct {
 	ended bool
 
 	slots  []slot
-	filled int // no slot below this is free
-	extra  int // slots that are charged to the kernel's allowance
+	filled int   // no slot below this is free
+	extra  int   // slots that are charged to the kernel's allowance
+	aside  []int // see SetAside
 	// lockOwner is the process, if it has ever asked for a record lock.
 	lockOwner int32
 	lines     map[int]*coherence.Line // of the slots that are granted
@@ -96,7 +97,7 @@ func (tb *Table) lowestFree(least int) int {
 		tb.filled++
 	}
 	fd := max(least, tb.filled)
-	for tb.has(fd) {
+	for tb.has(fd) || slices.Contains(tb.aside, fd) {
 		fd++
 	}
 	return fd

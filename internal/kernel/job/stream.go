@@ -71,14 +71,22 @@ func (in *input) arrive(n *node.Node, data []byte) {
 }
 
 func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
-	if err := in.activity.AwaitSplice(t); err != nil {
+	if some, err := in.Await(t, c); !some {
 		return nil, err
 	}
-	data := in.data.Take(t.Node, size)
-	if in.want(t.Node); len(data) > 0 || in.ended {
-		return data, nil
+	defer in.want(t.Node)
+	return in.data.Take(t.Node, size), nil
+}
+
+func (in *input) Await(t *node.Task, c *caps.Call) (bool, error) {
+	if err := in.activity.AwaitSplice(t); err != nil {
+		return false, err
 	}
-	return nil, in.activity.Wait(t, c.Nonblocking())
+	if in.data.Len() > 0 || in.ended {
+		return in.data.Len() > 0, nil
+	}
+	in.want(t.Node)
+	return false, in.activity.Wait(t, c.Nonblocking())
 }
 
 func (in *input) Activity() *ipc.Activity { return &in.activity }

@@ -15,6 +15,7 @@ func init() { codec.Register((*Epoll)(nil), Control{}, (*collect)(nil), []Event(
 // An Epoll is a list of interests that is kept between waits.
 type Epoll struct {
 	caps.Inert
+	name  node.Name
 	items map[itemKey]*item
 	order []*item // those that are removed stay until the next wait
 	paid  int     // for so many items: the most that it has had, as its memory keeps that size
@@ -58,7 +59,7 @@ const EventSize = 16
 
 // NewEpoll makes an epoll that is homed on n.
 func NewEpoll(n *node.Node) caps.Ticket {
-	return caps.NewRoot(n, &Epoll{items: map[itemKey]*item{}}, abi.O_RDWR, "anon_inode:[eventpoll]")
+	return caps.NewRoot(n, &Epoll{name: n.NewName(), items: map[itemKey]*item{}}, abi.O_RDWR, "anon_inode:[eventpoll]")
 }
 
 // epollOf returns what d opens, if that is an epoll on which it has the right.
@@ -91,7 +92,7 @@ func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	key := itemKey{c.FD, c.Target}
 	it := e.items[key]
 	switch {
-	case c.Event.Events&abi.EPOLLEXCLUSIVE != 0 && (c.Command == abi.EPOLL_CTL_MOD || c.IsEpoll),
+	case c.Event.Events&abi.EPOLLEXCLUSIVE != 0 && (c.Command == abi.EPOLL_CTL_MOD || c.IsEpoll || c.Event.Events&^exclusiveEvents != 0),
 		c.Command == abi.EPOLL_CTL_MOD && it != nil && it.event.Events&abi.EPOLLEXCLUSIVE != 0:
 		return nil, abi.EINVAL
 	case c.Command == abi.EPOLL_CTL_ADD && it != nil:
@@ -177,10 +178,11 @@ func (w *watch) list(e *Epoll, wait *Wait) {
 	wait.Interests = make([]Interest, 0, len(e.order))
 	for _, it := range e.order {
 		if !it.spent {
-			wait.Interests = append(wait.Interests, Interest{
-				Key: len(w.items), Cap: it.key.cap, Events: it.wanted(),
-				edge: it.event.Events&abi.EPOLLET != 0, seen: it.seen,
-			})
+			i := Interest{Key: len(w.items), Cap: it.key.cap, Events: it.wanted(), edge: it.event.Events&abi.EPOLLET != 0, seen: it.seen}
+			if it.event.Events&abi.EPOLLEXCLUSIVE != 0 {
+				i.exclusive = e.name
+			}
+			wait.Interests = append(wait.Interests, i)
 			w.items = append(w.items, it)
 		}
 	}

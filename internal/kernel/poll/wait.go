@@ -29,6 +29,9 @@ type Interest struct {
 	// An edge-triggered interest ignores a file that has not changed since it was seen.
 	edge bool
 	seen caps.Readiness
+	// An exclusive one names its epoll, and is asleep once it has been found not to be met (exclusive.go).
+	exclusive node.Name
+	asleep    bool
 }
 
 // Found is an Interest that has ended a wait.
@@ -64,8 +67,9 @@ type Wait struct {
 	depth   int // how many epolls it is inside
 	begun   bool
 	hurried bool       // the questions have been told to answer now
-	round   node.Round // first a question for each nested epoll, then one for each other home
+	round   node.Round // a question for each outlet, then for each nested epoll, then for each other home
 	nested  []Interest
+	relayed []relayed
 }
 
 // Step returns the interests that are met, in the order of their keys. It returns none only at the
@@ -101,7 +105,7 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 	if err := w.round.Wait(); err != nil {
 		return nil, err
 	}
-	found = w.gather(found)
+	found = w.gather(t, found)
 	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, depth: w.depth}
 	return found, nil
 }
@@ -124,7 +128,11 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 		}
 		d.Watch(t)
 		if _, nested := d.File().(*Epoll); !nested {
-			if r := readiness(t, d.File()); i.met(r) {
+			r := readiness(t, d.File())
+			if w.relay(t, i, d.File()) {
+				r.Events &^= writable
+			}
+			if i.wakes(t.Node, r) {
 				found = append(found, Found{Key: i.Key, Readiness: r})
 			}
 		} else if !w.begun && w.depth < maxDepth && i.Events&readable != 0 {
@@ -134,7 +142,7 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 	return found
 }
 
-func readiness(t *node.Task, file caps.File) caps.Readiness {
+func readiness(t *node.Task, file any) caps.Readiness {
 	poller, ok := file.(caps.Poller)
 	if !ok {
 		return caps.Readiness{Events: readable | writable}
@@ -152,6 +160,9 @@ func (w *Wait) askElsewhere(t *node.Task) {
 	deadline := w.Deadline
 	if w.hurried {
 		deadline = 0
+	}
+	for _, r := range w.relayed {
+		w.round.Ask(t, r.home, &awaitRoom{r, deadline})
 	}
 	for _, i := range w.nested {
 		w.round.Ask(t, i.Cap.Home, i.Cap.Request(&peek{key: i.Key, wait: Wait{Deadline: deadline, depth: w.depth + 1}}))
@@ -173,8 +184,15 @@ func (w *Wait) askElsewhere(t *node.Task) {
 	}
 }
 
-func (w *Wait) gather(found []Found) []Found {
-	for i := range w.round.Len() {
+// gather keeps the first of what is found for each key, so the whole of a relayed readiness goes before its part.
+func (w *Wait) gather(t *node.Task, found []Found) []Found {
+	for i := range w.relayed {
+		room, _ := w.round.Answer(i)
+		if whole, met := w.relayed[i].join(t, room.(caps.Readiness)); met {
+			found = slices.Insert(found, 0, whole)
+		}
+	}
+	for i := len(w.relayed); i < w.round.Len(); i++ {
 		// A nested epoll fails only when it is closed or revoked, which lookHere has seen too.
 		answer, _ := w.round.Answer(i)
 		more, _ := answer.([]Found)

@@ -13,7 +13,7 @@ import (
 func init() {
 	declare(
 		Syscall{Name: "epoll_create1", Run: sysEpollCreate, Changes: true},
-		Syscall{Name: "epoll_ctl", Run: sysEpollControl, Gap: "EPOLLEXCLUSIVE wakes all; an epoll within an epoll is level-triggered"},
+		Syscall{Name: "epoll_ctl", Run: sysEpollControl, Gap: "an epoll within an epoll is level-triggered"},
 		Syscall{Name: "epoll_pwait", Run: sysEpollWait},
 		Syscall{Name: "epoll_pwait2", Run: sysEpollWait2},
 	)

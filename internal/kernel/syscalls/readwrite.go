@@ -91,10 +91,11 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 // meanwhile, and then the call starts again.
 func (x *transfer) refuse(c *Call) error {
 	_, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, x.refusal)
-	if err != abi.EFAULT || !x.refusal.Late {
+	if _, anyway := err.(caps.ReadAnyway); anyway {
+		x.room = x.left.size(caps.MaxTransfer)
+	} else if err != abi.EFAULT || !x.refusal.Late {
 		return err
-	}
-	if err := x.left.probe(c, &x.room, 1); err != nil {
+	} else if err := x.left.probe(c, &x.room, 1); err != nil {
 		return err
 	}
 	x.refusal, c.Ask = nil, node.Ask{}

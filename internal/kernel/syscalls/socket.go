@@ -164,80 +164,65 @@ func sysConnect(c *Call) (uint64, error) {
 }
 
 type accepting struct {
-	room, flags, install node.Ask
-	told                 bool // who it is from
-
-	refusal         error // of a descriptor
-	unflag, putBack node.Ask
+	listener           caps.Cap
+	aside, flags, fill node.Ask
+	ended              bool
+	socket             caps.Ticket // zero after a failure
+	failure            error
 }
 
 var acceptingState = stateOf[accepting]()
 
-// checkRoom fails while the connection is still queued, if there is no descriptor to give it.
-func (a *accepting) checkRoom(c *Call) error {
-	if !a.room.Begun() {
-		if _, err := c.Files().Lookup(c.Task, c.Int(0)); err != nil {
-			return err
-		}
-	}
-	limit, err := c.descriptorLimit(&a.room)
-	if err != nil {
-		return err
-	}
-	return c.Files().WouldFit(c.Task, &a.room, limit)
-}
-
-func accept(c *Call, flags uint32) (uint64, error) {
+// accept sets its descriptor aside before it waits, so a connection that it has taken always has one.
+func accept(c *Call, flags uint32) (_ uint64, err error) {
 	if flags&^descriptorFlags != 0 {
 		return 0, abi.EINVAL
 	}
 	a := acceptingState(c)
-	if err := a.checkRoom(c); err != nil {
-		return 0, err
+	if !a.aside.Begun() {
+		if a.listener, err = c.Files().Lookup(c.Task, c.Int(0)); err != nil {
+			return 0, err
+		}
 	}
-	accepted, err := apply[socket.Accepted](c, new(socket.Accept))
+	limit, err := c.descriptorLimit(&a.aside)
 	if err != nil {
 		return 0, err
+	}
+	fd, err := c.Files().SetAside(c.Task, &a.aside, limit)
+	if err != nil {
+		return 0, err
+	}
+	if !a.ended {
+		if a.socket, err = a.take(c, flags); err == node.ErrWait {
+			return 0, err
+		}
+		a.ended, a.failure = true, err
+	}
+	if err := c.Files().Fill(c.Task, &a.fill, fd, flags&abi.O_CLOEXEC != 0, a.socket); err != nil {
+		return 0, err
+	}
+	return uint64(fd), a.failure
+}
+
+// take waits for a connection, and tells the guest who it is from.
+func (a *accepting) take(c *Call, flags uint32) (caps.Ticket, error) {
+	accepted, err := caps.DoCap[socket.Accepted](c.Task, &c.Ask, a.listener, new(socket.Accept))
+	if err != nil {
+		return caps.Ticket{}, err
 	}
 	if flags&abi.O_NONBLOCK != 0 {
 		_, err = caps.DoCap[any](c.Task, &a.flags, accepted.Socket.Cap, caps.SetFlags{Flags: flags, Mask: abi.O_NONBLOCK})
 	}
-	if err == nil && c.Args[1] != 0 && !a.told {
+	if err == nil && c.Args[1] != 0 {
 		err = c.storeAddress(c.Args[1], c.Args[2], accepted.From)
-		a.told = err == nil
 	}
 	if err == nil {
-		return a.finish(c, flags, accepted)
+		return accepted.Socket, nil
 	}
 	if err != node.ErrWait {
 		accepted.Socket.Drop(c.Node)
 	}
-	return 0, err
-}
-
-// finish gives the connection a descriptor. Another thread may have taken the last one since checkRoom, and
-// then the connection goes back as it came.
-func (a *accepting) finish(c *Call, flags uint32, accepted socket.Accepted) (uint64, error) {
-	if a.refusal == nil {
-		fd := 0
-		limit, err := c.descriptorLimit(&a.install)
-		if err == nil {
-			fd, err = c.Files().Offer(c.Task, &a.install, limit, flags&abi.O_CLOEXEC != 0, accepted.Socket)
-		}
-		if err == nil || err == node.ErrWait {
-			return uint64(fd), err
-		}
-		a.refusal = err
-	}
-	if flags&abi.O_NONBLOCK != 0 {
-		if _, err := caps.DoCap[any](c.Task, &a.unflag, accepted.Socket.Cap, caps.SetFlags{Mask: abi.O_NONBLOCK}); err == node.ErrWait {
-			return 0, err
-		}
-	}
-	if err := accepted.PutBack(c.Task, &a.putBack); err != nil {
-		return 0, err
-	}
-	return 0, a.refusal
+	return caps.Ticket{}, err
 }
 
 func sysShutdown(c *Call) (uint64, error) {

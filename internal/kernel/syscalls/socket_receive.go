@@ -7,13 +7,14 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 func init() {
 	declare(
 		Syscall{Name: "recvfrom", Run: sysRecvfrom, Gap: "no out-of-band data"},
-		Syscall{Name: "recvmsg", Run: sysRecvmsg, Gap: "MSG_PEEK shows no descriptors"},
-		Syscall{Name: "recvmmsg", Run: sysRecvmmsg, Gap: "the timeout is ignored"},
+		Syscall{Name: "recvmsg", Run: sysRecvmsg},
+		Syscall{Name: "recvmmsg", Run: sysRecvmmsg},
 	)
 }
 
@@ -47,14 +48,28 @@ func sysRecvmsg(c *Call) (uint64, error) {
 	return receivingState(c).recvmsg(c, c.Args[1], uint32(c.Args[2]))
 }
 
+// sysRecvmmsg looks at its timeout only after each message, as Linux does.
 func sysRecvmmsg(c *Call) (uint64, error) {
-	b := batchState(c)
+	b, timeoutAddr := batchState(c), c.Args[4]
+	if timeoutAddr != 0 && b.deadline == 0 {
+		timeout, err := c.Timespec(timeoutAddr)
+		if err != nil {
+			return 0, err
+		}
+		b.deadline = c.Deadline(timeout)
+	}
 	return b.each(c, func(addr uint64) (uint64, error) {
 		flags := uint32(c.Args[3])
 		if flags&abi.MSG_WAITFORONE != 0 && b.done > 0 {
 			flags |= abi.MSG_DONTWAIT
 		}
-		return b.receiving.recvmsg(c, addr, flags)
+		length, err := b.receiving.recvmsg(c, addr, flags)
+		if err == nil && timeoutAddr != 0 {
+			left := max(b.deadline-c.Node.Now(), 0)
+			c.Store(timeoutAddr, abi.NewTimespec(left))
+			b.expired = left == 0
+		}
+		return length, err
 	})
 }
 
@@ -97,6 +112,12 @@ func (r *receiving) receive(c *Call, flags uint32) error {
 	if len(r.last.Rights) == 0 {
 		return nil
 	}
+	if err := c.Mem.Flush(); err != nil { // a datagram that is lost gives no descriptors
+		if err != node.ErrWait {
+			r.dropRights(c, 0)
+		}
+		return err
+	}
 	var status uint32
 	if flags&abi.MSG_CMSG_CLOEXEC != 0 {
 		status = abi.O_CLOEXEC
@@ -121,13 +142,22 @@ func (r *receiving) receive(c *Call, flags uint32) error {
 // receiveChunk takes no more than the guest has room for, so a bad address loses nothing of a stream.
 func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 	if !c.Ask.Begun() {
-		if err := r.left.probe(c, &r.room, caps.MaxTransfer); err != nil {
+		// Linux finds a bad address only when it has a byte to store, unless that is beyond all memory.
+		if err := r.left.probe(c, &r.room, caps.MaxTransfer); err != nil && (err != abi.EFAULT || r.left[0].addr >= vm.Top) {
 			return err
 		}
 	}
-	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, &socket.Receive{Size: r.room, Flags: flags})
+	size := r.left.size(caps.MaxTransfer)
+	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags})
 	if err != nil {
 		return err
+	}
+	if got.Stream && got.Length == 0 && size > 0 { // the buffer may have been mapped during the wait
+		if err := r.left.probe(c, &r.room, 1); err != nil {
+			return err
+		}
+		c.Ask = node.Ask{}
+		return nil
 	}
 	r.left.scatter(c, got.Bytes)
 	count := len(got.Bytes)
@@ -152,11 +182,15 @@ func (r *receiving) trim(c *Call) {
 	}
 	fit := max(r.controlRoom()-abi.CmsghdrSize, 0) / 4
 	if fit < len(r.last.Rights) {
-		for _, ticket := range r.last.Rights[fit:] {
-			ticket.Drop(c.Node)
-		}
-		r.last.Rights, r.flags = r.last.Rights[:fit], r.flags|abi.MSG_CTRUNC
+		r.dropRights(c, fit)
 	}
+}
+
+func (r *receiving) dropRights(c *Call, keep int) {
+	for _, ticket := range r.last.Rights[keep:] {
+		ticket.Drop(c.Node)
+	}
+	r.last.Rights, r.flags = r.last.Rights[:keep], r.flags|abi.MSG_CTRUNC
 }
 
 func (r *receiving) controlRoom() int {

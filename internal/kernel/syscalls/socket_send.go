@@ -188,6 +188,8 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 // A batch is the messages of sendmmsg or recvmmsg.
 type batch struct {
 	done      int
+	deadline  int64 // or 0
+	expired   bool
 	sending   sending
 	receiving receiving
 }
@@ -196,7 +198,7 @@ var batchState = stateOf[batch]()
 
 // each moves the messages one after another, given the address of each header.
 func (b *batch) each(c *Call, move func(addr uint64) (uint64, error)) (uint64, error) {
-	for b.done < int(min(uint32(c.Args[2]), abi.IOV_MAX)) {
+	for !b.expired && b.done < int(min(uint32(c.Args[2]), abi.IOV_MAX)) {
 		addr := c.Args[1] + uint64(b.done)*abi.MmsghdrSize
 		length, err := move(addr)
 		if err == node.ErrWait {
@@ -207,7 +209,7 @@ func (b *batch) each(c *Call, move func(addr uint64) (uint64, error)) (uint64, e
 		if c.Store(addr+abi.MmsghdrLen, uint32(length)); err != nil {
 			return uint64(b.done + 1), err
 		}
-		*b, c.Ask = batch{done: b.done + 1}, node.Ask{}
+		b.done, b.sending, b.receiving, c.Ask = b.done+1, sending{}, receiving{}, node.Ask{}
 	}
 	return uint64(b.done), nil
 }

@@ -1,8 +1,6 @@
 package socket
 
 import (
-	"slices"
-
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -10,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register((*Bind)(nil), (*Listen)(nil), (*Connect)(nil), (*knock)(nil), (*Accept)(nil), Accepted{}, (*putBack)(nil))
+	codec.Register((*Bind)(nil), (*Listen)(nil), (*Connect)(nil), (*knock)(nil), (*Accept)(nil), Accepted{})
 }
 
 // maxBacklog is SOMAXCONN.
@@ -197,7 +195,7 @@ func (op *Connect) makeServer(n *node.Node, client *socket, listener found) Acce
 	client.join(server)
 	server.join(client)
 	server.peerAddress = client.source(op.To).seenBy(server.family)
-	return Accepted{server.root(n, 0), server.peerAddress, listener.socket}
+	return Accepted{server.root(n, 0), server.peerAddress}
 }
 
 // knock queues a connection at its listener. If it fails, the ticket is still the asker's.
@@ -227,8 +225,6 @@ type Accept struct{ patience patience }
 type Accepted struct {
 	Socket caps.Ticket
 	From   Address
-
-	listener node.Name
 }
 
 // Apply implements caps.Operation.
@@ -249,23 +245,4 @@ func (op *Accept) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s.arrivals = s.arrivals[1:]
 	s.activity.Departed()
 	return first, nil
-}
-
-// PutBack makes a connection the first that waits at its listener again, whatever the backlog. It uses the
-// ticket up, and returns nil or ErrWait.
-func (a Accepted) PutBack(t *node.Task, ask *node.Ask) error {
-	return ask.Do(t, a.listener.Home, &putBack{a})
-}
-
-type putBack struct{ arrival Accepted }
-
-func (p *putBack) Serve(t *node.Task) (any, error) {
-	s := part.Of(t.Node).sockets[p.arrival.listener]
-	if s == nil || !s.listening {
-		p.arrival.Socket.Drop(t.Node)
-		return nil, nil
-	}
-	s.arrivals = slices.Insert(s.arrivals, 0, p.arrival)
-	s.activity.Arrived()
-	return nil, nil
 }

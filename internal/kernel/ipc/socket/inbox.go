@@ -40,14 +40,20 @@ func (s *socket) room() int {
 
 // put adds a message to the socket's inbox.
 func (s *socket) put(n *node.Node, m message, data []byte) error {
-	state, in := part.Of(n), &s.inbox
 	if err := ipc.Spare(n); err != nil {
 		return abi.ENOBUFS
 	}
-	if state.queued+len(m.rights) > maxQueued {
+	if part.Of(n).queued+len(m.rights) > maxQueued {
 		return abi.ETOOMANYREFS
 	}
-	state.queued += len(m.rights)
+	s.enqueue(n, m, data)
+	return nil
+}
+
+// enqueue is put, for what cannot be refused.
+func (s *socket) enqueue(n *node.Node, m message, data []byte) {
+	in := &s.inbox
+	part.Of(n).queued += len(m.rights)
 	in.data.Put(n, data)
 	m.length = len(data)
 	if last := len(in.messages) - 1; s.kind == abi.SOCK_STREAM && last >= 0 && continues(in.messages[last], m) {
@@ -56,7 +62,6 @@ func (s *socket) put(n *node.Node, m message, data []byte) error {
 		in.messages = append(in.messages, m)
 	}
 	s.activity.Arrived()
-	return nil
 }
 
 // Activity implements ipc.Source.
@@ -99,6 +104,18 @@ func (in *inbox) consume(n *node.Node, count int) (rights []caps.Ticket) {
 		}
 	}
 	part.Of(n).queued -= len(rights)
+	return rights
+}
+
+// peekRights returns copies of the descriptors that consume would.
+func (in *inbox) peekRights(count int) (rights []caps.Ticket) {
+	for i := 0; i == 0 || count > 0; i++ {
+		m := &in.messages[i]
+		for k := range m.rights {
+			rights = append(rights, m.rights[k].Copy())
+		}
+		count -= m.length
+	}
 	return rights
 }
 

@@ -23,6 +23,8 @@ var (
 	receiveBuffer   = Option{abi.SOL_SOCKET, abi.SO_RCVBUF}
 	sendTimeout     = Option{abi.SOL_SOCKET, abi.SO_SNDTIMEO}
 	receiveTimeout  = Option{abi.SOL_SOCKET, abi.SO_RCVTIMEO}
+	tcpCork         = Option{abi.IPPROTO_TCP, abi.TCP_CORK}
+	noDelay         = Option{abi.IPPROTO_TCP, abi.TCP_NODELAY}
 	only6           = Option{abi.IPPROTO_IPV6, abi.IPV6_V6ONLY}
 )
 
@@ -34,7 +36,7 @@ const bufferSize = 212992
 var defaults = map[Option][]byte{
 	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0),
 	linger: make([]byte, 8), sendTimeout: make([]byte, 16), receiveTimeout: make([]byte, 16),
-	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize),
+	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0),
 
 	{abi.SOL_SOCKET, abi.SO_DEBUG}:              word(0),
 	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:          word(0),
@@ -44,9 +46,7 @@ var defaults = map[Option][]byte{
 	{abi.SOL_SOCKET, abi.SO_PRIORITY}:           word(0),
 	{abi.IPPROTO_IP, abi.IP_TOS}:                word(0),
 	{abi.IPPROTO_IP, abi.IP_TTL}:                word(64),
-	{abi.IPPROTO_TCP, abi.TCP_NODELAY}:          word(0),
 	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           word(536),
-	{abi.IPPROTO_TCP, abi.TCP_CORK}:             word(0),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         word(7200),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:        word(75),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:          word(9),
@@ -102,7 +102,7 @@ type SetOption struct {
 }
 
 // Apply implements caps.Operation.
-func (op SetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (op SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s, err := of(d, 0)
 	if err == nil {
 		err = s.hasLevel(op.Option.Level)
@@ -129,6 +129,9 @@ func (op SetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
 		s.options = options{}
 	}
 	s.options[op.Option] = value
+	if op.Option == tcpCork && !s.options.on(tcpCork) || op.Option == noDelay && s.options.on(noDelay) {
+		s.uncork(t.Node)
+	}
 	return nil, nil
 }
 

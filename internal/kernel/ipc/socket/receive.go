@@ -11,13 +11,15 @@ func init() { codec.Register((*Receive)(nil), Received{}) }
 
 // Receive is the Operation of recvmsg. Its answer is Received.
 type Receive struct {
-	Size  int
-	Flags uint32
+	// Size is how much the guest asks for, and Unwritable how much at the end of that is at a bad address. A stream keeps
+	// what does not fit before that. A datagram is lost, as on Linux.
+	Size, Unwritable int
+	Flags            uint32
 
 	patience patience
 }
 
-// Received is a datagram, or part of a stream. At the end of the stream it is empty.
+// Received is a datagram, or part of a stream. At the end of the stream it is empty, and Stream is false.
 type Received struct {
 	Bytes []byte
 	// Length is that of Bytes, or of the whole datagram.
@@ -65,7 +67,10 @@ func (op *Receive) take(n *node.Node, s *socket) Received {
 	first, credentials := s.inbox.messages[0], s.unix() && s.options.on(passCredentials)
 	r := Received{Length: first.length, Stream: s.kind == abi.SOCK_STREAM, From: first.from}
 	if r.Stream {
-		r.Length = min(op.Size, s.inbox.stretch(credentials))
+		r.Length = min(op.Size-op.Unwritable, s.inbox.stretch(credentials))
+	}
+	if r.Stream && r.Length == 0 && op.Size > 0 {
+		return r
 	}
 	if credentials {
 		r.Sender = first.pid
@@ -75,6 +80,8 @@ func (op *Receive) take(n *node.Node, s *socket) Received {
 	if op.Flags&abi.MSG_PEEK == 0 {
 		r.Rights = s.inbox.consume(n, r.Length)
 		s.madeRoom(n)
+	} else {
+		r.Rights = s.inbox.peekRights(r.Length)
 	}
 	return r
 }
@@ -98,4 +105,16 @@ func (s *socket) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		ticket.Drop(t.Node)
 	}
 	return r.Bytes, err
+}
+
+// Await implements caps.Awaiter.
+func (s *socket) Await(t *node.Task, c *caps.Call) (bool, error) {
+	if s.kind != abi.SOCK_STREAM {
+		return false, caps.ReadAnyway{}
+	}
+	if c.State == nil {
+		c.State = &Receive{Size: 1, Unwritable: 1}
+	}
+	r, err := c.State.(*Receive).receive(t, s, c.Flags)
+	return r.Stream, err
 }

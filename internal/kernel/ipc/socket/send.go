@@ -27,7 +27,8 @@ type Send struct {
 	sent     int // of a stream
 
 	// Of a datagram:
-	aimed         bool
+	aimed, whole  bool
+	datagram      []byte
 	to            Address
 	receiver      node.Name
 	binder        binder
@@ -103,6 +104,13 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return op.patience.wait(t, s)
 	}
 	data := op.Bytes[op.sent:]
+	if s.holdSegment(t.Node, data, op.Flags) {
+		op.sent = len(op.Bytes)
+		return nil
+	}
+	if other.room() <= 0 && !op.overfill { // the cork has filled it
+		return op.patience.wait(t, s)
+	}
 	if s.kind == abi.SOCK_STREAM && !op.overfill {
 		data = data[:min(len(data), other.room())]
 	}
@@ -129,6 +137,8 @@ func (op *Send) aim(s *socket) (err error) {
 		return s.takeFailure()
 	case s.writeShut:
 		return abi.EPIPE
+	case s.cork != nil:
+		op.to = s.cork.to
 	case op.To != nil:
 		op.to, err = s.destination(*op.To)
 	case s.connected:
@@ -150,6 +160,12 @@ func (op *Send) sendDatagram(t *node.Task, s *socket) error {
 	}
 	if err := op.binder.ensure(t, s); err != nil {
 		return err
+	}
+	if !op.whole {
+		var err error
+		if op.whole, err = op.assemble(t.Node, s); !op.whole {
+			return err
+		}
 	}
 	err := op.route(t, s)
 	if err == abi.ECONNREFUSED && !s.unix() { // UDP hears of it later, and only if it is connected
@@ -174,7 +190,7 @@ func (op *Send) route(t *node.Task, s *socket) error {
 	if !s.unix() {
 		m.from = s.source(op.to)
 	}
-	return op.deliver.Do(t, op.receiver.Home, &deliver{s.name, op.receiver, m, op.Bytes, op.patience})
+	return op.deliver.Do(t, op.receiver.Home, &deliver{s.name, op.receiver, m, op.datagram, op.patience})
 }
 
 // deliver puts a datagram in an inbox, at its home.

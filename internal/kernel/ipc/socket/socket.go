@@ -11,7 +11,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*socket)(nil), Address{}, Name{}, Shutdown{}) }
+func init() { codec.Register((*socket)(nil), Address{}, Name{}, Shutdown{}, outlet{}) }
 
 // state is this package's part of a kernel.
 type state struct {
@@ -58,6 +58,7 @@ type socket struct {
 	arrivals  []Accepted
 
 	inbox               inbox
+	cork                *cork
 	readShut, writeShut bool
 	failure             abi.Errno // to be reported once
 	closing             caps.Closing
@@ -190,11 +191,31 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 		ipc.If(s.failure != 0, abi.POLLERR))
 }
 
+// Outlet implements caps.Sender, for a unix datagram socket whose peer is on another kernel.
+func (s *socket) Outlet(n *node.Node) (node.ID, caps.Poller) {
+	if s.peer == (node.Name{}) || s.peer.Home == n.ID || s.writeShut {
+		return 0, nil
+	}
+	return s.peer.Home, outlet{s.peer}
+}
+
+// An outlet is writable while a socket's inbox has room, or the socket is closed.
+type outlet struct{ receiver node.Name }
+
+func (o outlet) Poll(t *node.Task) caps.Readiness {
+	s := part.Of(t.Node).sockets[o.receiver]
+	if s == nil {
+		return caps.Readiness{Events: abi.POLLOUT}
+	}
+	return caps.Readiness{Events: ipc.If(s.room() > 0, abi.POLLOUT), Departures: s.activity.Report(t, 0).Departures}
+}
+
 // Close waits until the socket's name is free, and what was queued on it has been closed in turn.
 func (s *socket) Close(t *node.Task, c *caps.Call) error {
 	n := t.Node
 	if sockets := part.Of(n).sockets; sockets[s.name] != nil {
 		delete(sockets, s.name)
+		s.uncork(n)
 		s.hangUp(n)
 		s.stopListening(n, &s.closing)
 		s.inbox.discard(n, &s.closing)
@@ -245,6 +266,9 @@ func (op Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, nil
 	case !s.unix() && !s.connected && !s.listening:
 		return nil, abi.ENOTCONN
+	}
+	if write {
+		s.uncork(t.Node)
 	}
 	s.shut(read, write)
 	if other := s.other(t.Node); other != nil && !s.datagram() {
