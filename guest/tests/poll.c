@@ -316,3 +316,50 @@ CASE(events_timers_and_signals_are_awaited_before_a_bad_buffer_is_found) {
         CHECK_ERR(read(fds[i], bad, 128), EAGAIN);
     }
 }
+
+CASE(an_epoll_within_an_epoll_has_edges) {
+    int inner = epoll_of_pipes(0);
+    on_cpu(1);
+    int outer = OK(epoll_create1(0));
+    OK(control(outer, EPOLL_CTL_ADD, inner, EPOLLIN | EPOLLET, 5));
+    put(2);
+    CHECK_EQ(collected(outer, 1, -1), 1 << 5);
+    CHECK_EQ(collected(outer, 1, 5), 0);
+    pid_t writer = CHILD(2, sleep_ms(5); put(3));
+    CHECK_EQ(collected(outer, 1, -1), 1 << 5);
+    EXITS(writer, 0);
+    CHECK_EQ(collected(outer, 1, 0), 0);
+    put(3);
+    CHECK_EQ(poll(&(struct pollfd){inner, POLLIN, 0}, 1, 0), 1);
+    CHECK_EQ(collected(outer, 1, 0), 1 << 5);
+    CHECK_EQ(collected(inner, 4, 0), 0xc);
+}
+
+static int signals_ready(int fd, int timeout) { return OK(poll(&(struct pollfd){fd, POLLIN, 0}, 1, timeout)); }
+
+static void *await_own_signal(void *fd) {
+    on_cpu(2);
+    CHECK_EQ(signals_ready((long)fd, 10000), 1);
+    return NULL;
+}
+
+CASE(a_signalfd_shows_the_signals_of_whoever_polls) {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, SIGUSR1);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    on_cpu(0);
+    int fd = OK(signalfd(-1, &set, 0));
+    pid_t child = CHILD(1, CHECK_EQ(signals_ready(fd, 10000), 1));
+    sleep_ms(5);
+    OK(kill(child, SIGUSR1));
+    EXITS(child, 0);
+    pthread_t thread = start_thread(await_own_signal, fd);
+    sleep_ms(5);
+    CHECK_EQ(pthread_kill(thread, SIGUSR1), 0);
+    CHECK_EQ(signals_ready(fd, 0), 0);
+    join_thread(thread);
+    OK(kill(getpid(), SIGUSR1));
+    EXITS(CHILD(3, CHECK_EQ(signals_ready(fd, 0), 0)), 0);
+    CHECK_EQ(signals_ready(fd, 0), 1);
+}

@@ -612,3 +612,25 @@ CASE(recvmmsg_stops_after_its_timeout) {
     CHECK_EQ(recvmmsg(pair[0], messages, 2, 0, &(struct timespec){0, 0}), 1);
     CHECK_EQ(recvmmsg(pair[0], messages, 2, 0, &(struct timespec){1000, 0}), 2);
 }
+
+CASE(listeners_that_share_a_port_share_the_connections) {
+    struct address at = loopback(AF_INET, 0);
+    int servers[3], taken[2] = {0, 0};
+    for (int i = 0; i < COUNT(servers); i++) {
+        on_cpu(i);
+        servers[i] = OK(socket(AF_INET, SOCK_STREAM, 0));
+        OK(setsockopt(servers[i], SOL_SOCKET, SO_REUSEPORT, &(int){1}, sizeof(int)));
+        OK(bind(servers[i], &at.any, at.size));
+        at = name_of(servers[i]);
+    }
+    OK(listen(servers[0], 8) | listen(servers[1], 8)); /* and the last takes none */
+    for (int i = 0; !taken[0] || !taken[1]; i++) {
+        CHECK(i < 40);
+        int client = OK(dial(SOCK_STREAM, at));
+        struct pollfd ready[] = {{servers[0], POLLIN, 0}, {servers[1], POLLIN, 0}};
+        CHECK_EQ(poll(ready, 2, -1), 1);
+        int which = ready[1].revents != 0;
+        OK(close(OK(accept(servers[which], NULL, NULL))) | close(client));
+        taken[which]++;
+    }
+}

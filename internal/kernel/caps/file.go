@@ -94,11 +94,24 @@ type Poller interface {
 	Poll(t *node.Task) Readiness
 }
 
-// A Sender is a Poller whose writes may go to another kernel, which alone knows whether there is room.
-type Sender interface {
-	// Outlet returns that kernel, and a value of a registered type whose Poll there tells POLLOUT and Departures.
-	// It returns nil while the file's own Poll tells all.
-	Outlet(n *node.Node) (node.ID, Poller)
+// A Relay is a Poller of whose readiness a part may be known only on other kernels.
+type Relay interface {
+	// Parts returns POLLIN or POLLOUT, and the parts that tell it in the file's place. It returns no event while the
+	// file's own Poll tells all.
+	Parts(n *node.Node, w Waiter) (events uint32, parts []Part)
+}
+
+// A Part is polled at its Home. Its Poller is a comparable value of a registered type.
+type Part struct {
+	Home   node.ID
+	Poller Poller
+}
+
+// A Waiter is the thread that polls. Neither it nor its process moves meanwhile.
+type Waiter struct {
+	PID, TID int32
+	// Kernel is where the thread is, and Home is its process's.
+	Kernel, Home node.ID
 }
 
 // Readiness is what a Poller tells.

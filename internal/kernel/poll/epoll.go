@@ -21,6 +21,7 @@ type Epoll struct {
 	paid  int     // for so many items: the most that it has had, as its memory keeps that size
 	// clock counts changes and deliveries. widened is its value when an interest last grew.
 	clock, widened uint64
+	edges          uint64 // see peek
 	waiters        node.Queue
 }
 
@@ -40,6 +41,7 @@ type item struct {
 	event   Event
 	isEpoll bool
 	seen    caps.Readiness // what was last delivered
+	peeked  caps.Readiness // what a peek last found, or an edge last delivered
 	spent   bool           // a one-shot that has fired
 	removed bool
 	// changed is when the interest last changed, which voids what earlier waits find. delivered is
@@ -109,7 +111,8 @@ func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, nil
 	}
 	e.clock++
-	it.event, it.seen, it.spent, it.changed = c.Event, caps.Readiness{}, false, e.clock
+	it.event, it.spent, it.changed = c.Event, false, e.clock
+	it.seen, it.peeked = caps.Readiness{}, caps.Readiness{}
 	e.widened = e.clock
 	e.waiters.WakeAll()
 	return nil, nil
@@ -152,6 +155,8 @@ func (e *Epoll) compact() {
 type watch struct {
 	items []*item // by Interest.Key
 	since uint64  // the epoll's clock when they were listed
+	// unpeeked says that only what has changed since the last peek counts.
+	unpeeked bool
 }
 
 // step returns what is found of the items that are as they were listed. It may return nothing early.
@@ -179,6 +184,9 @@ func (w *watch) list(e *Epoll, wait *Wait) {
 	for _, it := range e.order {
 		if !it.spent {
 			i := Interest{Key: len(w.items), Cap: it.key.cap, Events: it.wanted(), edge: it.event.Events&abi.EPOLLET != 0, seen: it.seen}
+			if w.unpeeked {
+				i.edge, i.seen = true, it.peeked
+			}
 			if it.event.Events&abi.EPOLLEXCLUSIVE != 0 {
 				i.exclusive = e.name
 			}
@@ -192,8 +200,8 @@ func (it *item) wanted() uint32 { return it.event.Events&0xffff | abi.POLLERR | 
 
 // Collect returns the caps.Operation of epoll_wait. Its answer is up to most Events, as a slice, which
 // is empty at the deadline. If it is interrupted first, it fails with ERESTARTNOHAND.
-func Collect(most int, deadline int64) caps.Operation {
-	return &collect{most: most, wait: Wait{Deadline: deadline}}
+func Collect(most int, deadline int64, waiter caps.Waiter) caps.Operation {
+	return &collect{most: most, wait: Wait{Deadline: deadline, Waiter: waiter}}
 }
 
 type collect struct {
@@ -235,7 +243,7 @@ func (c *collect) deliver(e *Epoll, found []Found) []Event {
 			it.spent = it.event.Events&abi.EPOLLET != 0
 		}
 		if it.event.Events&(abi.EPOLLET|abi.EPOLLONESHOT) != 0 {
-			it.seen, it.changed = f.Readiness, e.clock
+			it.seen, it.peeked, it.changed = f.Readiness, f.Readiness, e.clock
 			it.spent = it.spent || it.event.Events&abi.EPOLLONESHOT != 0
 		}
 		events[i] = Event{Events: f.Readiness.Events & it.wanted(), Data: it.event.Data}

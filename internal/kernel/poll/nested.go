@@ -24,9 +24,12 @@ func (e *Epoll) nested() (inner []caps.Cap) {
 	return inner
 }
 
-// peek waits until an epoll has something to deliver, and leaves it there. It knows no edges.
+// peek waits until an epoll has something to deliver, and leaves it there.
+//
+// Nothing tells an epoll of its files, so its own edges are counted when a peek finds a file changed. An outer
+// interest that has seen them all waits for such a change.
 type peek struct {
-	key   int // of the outer interest
+	outer Interest
 	watch watch
 	wait  Wait
 }
@@ -34,12 +37,19 @@ type peek struct {
 func (p *peek) Apply(t *node.Task, d *caps.Description) (any, error) {
 	e := d.File().(*Epoll)
 	for {
+		p.watch.unpeeked = p.outer.edge && p.outer.seen.Arrivals == e.edges
 		found, err := p.watch.step(t, e, &p.wait)
 		if err != nil {
 			return nil, err
 		}
+		for _, f := range found {
+			if it := p.watch.items[f.Key]; it.peeked != f.Readiness {
+				it.peeked = f.Readiness
+				e.edges++
+			}
+		}
 		if len(found) > 0 {
-			return []Found{{Key: p.key, Readiness: caps.Readiness{Events: readable}}}, nil
+			return []Found{{Key: p.outer.Key, Readiness: caps.Readiness{Events: readable, Arrivals: e.edges}}}, nil
 		}
 		if p.wait.over(t) {
 			return nil, nil

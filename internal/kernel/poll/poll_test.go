@@ -85,7 +85,7 @@ func TestEveryEdgeIsDeliveredAndNoneTwice(t *testing.T) {
 							heard[event.Data] = all[event.Data].rings
 						}
 					}
-					waiters[on] = apply(on, Collect(2, machine.Never))
+					waiters[on] = apply(on, Collect(2, machine.Never, caps.Waiter{}))
 				}
 			}
 		}

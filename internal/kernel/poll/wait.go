@@ -63,11 +63,13 @@ type Wait struct {
 	Interests []Interest
 	// Deadline is a time, or machine.Never.
 	Deadline int64
+	Waiter   caps.Waiter
 
 	depth   int // how many epolls it is inside
 	begun   bool
 	hurried bool       // the questions have been told to answer now
-	round   node.Round // a question for each outlet, then for each nested epoll, then for each other home
+	stale   bool       // they are no longer the ones to ask
+	round   node.Round // a question for each part of a relay, then for each nested epoll, then for each other home
 	nested  []Interest
 	relayed []relayed
 }
@@ -90,7 +92,7 @@ func (w *Wait) over(t *node.Task) bool { return t.Interrupted() || t.Node.Now() 
 func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 	found := w.lookHere(t)
 	over := w.over(t)
-	stop = stop || over || len(found) > 0
+	stop = stop || over || w.stale || len(found) > 0
 	if !w.begun {
 		w.begun, w.hurried = true, stop
 		w.askElsewhere(t)
@@ -106,7 +108,7 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 		return nil, err
 	}
 	found = w.gather(t, found)
-	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, depth: w.depth}
+	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, Waiter: w.Waiter, depth: w.depth}
 	return found, nil
 }
 
@@ -129,9 +131,7 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 		d.Watch(t)
 		if _, nested := d.File().(*Epoll); !nested {
 			r := readiness(t, d.File())
-			if w.relay(t, i, d.File()) {
-				r.Events &^= writable
-			}
+			r.Events &^= w.relay(t.Node, i, d.File())
 			if i.wakes(t.Node, r) {
 				found = append(found, Found{Key: i.Key, Readiness: r})
 			}
@@ -148,12 +148,18 @@ func readiness(t *node.Task, file any) caps.Readiness {
 		return caps.Readiness{Events: readable | writable}
 	}
 	r := poller.Poll(t)
+	r.Events = withImplied(r.Events)
+	return r
+}
+
+// withImplied adds POLLRDNORM to POLLIN, and POLLWRNORM to POLLOUT.
+func withImplied(events uint32) uint32 {
 	for _, pair := range [...]uint32{readable, writable} {
-		if r.Events&pair != 0 {
-			r.Events |= pair
+		if events&pair != 0 {
+			events |= pair
 		}
 	}
-	return r
+	return events
 }
 
 func (w *Wait) askElsewhere(t *node.Task) {
@@ -162,10 +168,12 @@ func (w *Wait) askElsewhere(t *node.Task) {
 		deadline = 0
 	}
 	for _, r := range w.relayed {
-		w.round.Ask(t, r.home, &awaitRoom{r, deadline})
+		for _, part := range r.parts {
+			w.round.Ask(t, part.Home, &awaitPart{r.interest, part.Poller, deadline})
+		}
 	}
 	for _, i := range w.nested {
-		w.round.Ask(t, i.Cap.Home, i.Cap.Request(&peek{key: i.Key, wait: Wait{Deadline: deadline, depth: w.depth + 1}}))
+		w.round.Ask(t, i.Cap.Home, i.Cap.Request(&peek{outer: i, wait: Wait{Deadline: deadline, Waiter: w.Waiter, depth: w.depth + 1}}))
 	}
 	var far []Interest
 	for _, i := range w.Interests {
@@ -179,20 +187,21 @@ func (w *Wait) askElsewhere(t *node.Task) {
 		for count < len(far) && far[count].Cap.Home == home {
 			count++
 		}
-		w.round.Ask(t, home, &scan{Wait{Interests: far[:count], Deadline: deadline, depth: w.depth}})
+		w.round.Ask(t, home, &scan{Wait{Interests: far[:count], Deadline: deadline, Waiter: w.Waiter, depth: w.depth}})
 		far = far[count:]
 	}
 }
 
 // gather keeps the first of what is found for each key, so the whole of a relayed readiness goes before its part.
 func (w *Wait) gather(t *node.Task, found []Found) []Found {
-	for i := range w.relayed {
-		room, _ := w.round.Answer(i)
-		if whole, met := w.relayed[i].join(t, room.(caps.Readiness)); met {
+	next := 0
+	for _, r := range w.relayed {
+		if whole, met := r.join(t, &w.round, next); met {
 			found = slices.Insert(found, 0, whole)
 		}
+		next += len(r.parts)
 	}
-	for i := len(w.relayed); i < w.round.Len(); i++ {
+	for i := next; i < w.round.Len(); i++ {
 		// A nested epoll fails only when it is closed or revoked, which lookHere has seen too.
 		answer, _ := w.round.Answer(i)
 		more, _ := answer.([]Found)

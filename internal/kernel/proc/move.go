@@ -37,7 +37,7 @@ func (p *Process) Solitary() bool { return p.atHome() && len(p.tids) == 1 }
 // kernel alone, and nothing is being done to it. So a home never moves during a recall.
 func (p *Process) Movable() bool {
 	return p.Solitary() && len(p.members) == 0 && p.Space.Movable() && p.Files.Movable() &&
-		p.anchors == 0 && p.signalFDs == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
+		p.anchors == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
 }
 
 // Pack takes a thread that is between calls out of this kernel, with its process if whole is set.

@@ -46,8 +46,6 @@ type Process struct {
 	// forks counts the children that are being made, and missed is what the group has been sent since there was none.
 	forks  int
 	missed []abi.SigInfo
-	// signalFDs counts those that it has made and that are open, which keep it here too.
-	signalFDs int
 }
 
 // estate is what moves with a process's home.

@@ -8,43 +8,31 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*signalFD)(nil), OpenSignals{}, WatchSignals{}, SignalsWanted{}) }
+func init() { codec.Register((*signalFD)(nil), pendingSignals{}, WatchSignals{}, SignalsWanted{}) }
 
-// A signalFD lives at the home of the process that made it, which stays there while it is open, so that
-// Poll can see its signals. A read takes those of whichever thread reads.
+// A signalFD is only a set of signals. Those that it shows, to a read or a poll, are of whichever thread makes that.
 type signalFD struct {
 	caps.Inert
-	pid    PID
-	wanted abi.SigSet
+	wanted   abi.SigSet
+	activity ipc.Activity
 }
 
-// OpenSignals makes a signalfd, at the process's home. It answers with a caps.Ticket.
-type OpenSignals struct {
-	PID    PID
-	Wanted abi.SigSet
-	Flags  uint32
-}
-
-// Serve implements node.Request.
-func (r OpenSignals) Serve(t *node.Task) (any, error) {
-	Of(t.Node).processes[r.PID].signalFDs++
-	file := &signalFD{pid: r.PID, wanted: r.Wanted &^ unblockable}
-	return caps.NewRoot(t.Node, file, r.Flags|abi.O_RDWR, "anon_inode:[signalfd]"), nil
+// NewSignalFD makes a signalfd on n.
+func NewSignalFD(n *node.Node, wanted abi.SigSet, flags uint32) caps.Ticket {
+	return caps.NewRoot(n, &signalFD{wanted: wanted &^ unblockable}, flags|abi.O_RDWR, "anon_inode:[signalfd]")
 }
 
 // WatchSignals is the caps.Operation that changes a signalfd's signals.
 type WatchSignals struct{ Wanted abi.SigSet }
 
 // Apply implements caps.Operation.
-func (w WatchSignals) Apply(t *node.Task, d *caps.Description) (any, error) {
+func (w WatchSignals) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	f, ok := d.File().(*signalFD)
 	if !ok || !d.Cap.Rights.Has(caps.MayWrite) {
 		return nil, abi.EINVAL
 	}
 	f.wanted = w.Wanted &^ unblockable
-	if p := f.process(t); p != nil {
-		p.changed.WakeAll()
-	}
+	f.activity.Changed()
 	return nil, nil
 }
 
@@ -56,8 +44,6 @@ type SignalsWanted struct {
 
 func (SignalsWanted) Error() string { return "a signalfd is read by taking signals" }
 
-func (f *signalFD) process(t *node.Task) *Process { return Of(t.Node).processes[f.pid] }
-
 func (f *signalFD) Read(_ *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if size < abi.SigInfoSize {
 		return nil, abi.EINVAL
@@ -65,23 +51,31 @@ func (f *signalFD) Read(_ *node.Task, c *caps.Call, size int) ([]byte, error) {
 	return nil, SignalsWanted{f.wanted, c.Nonblocking()}
 }
 
-func (f *signalFD) Poll(t *node.Task) caps.Readiness {
-	p := f.process(t)
-	if p == nil {
-		return caps.Readiness{}
+func (f *signalFD) Poll(t *node.Task) caps.Readiness { return f.activity.Report(t, 0) }
+
+// Parts implements caps.Relay. A process's signals are at its home, and a thread's are where it is.
+func (f *signalFD) Parts(_ *node.Node, w caps.Waiter) (uint32, []caps.Part) {
+	pending := pendingSignals{w.PID, w.TID, f.wanted}
+	if w.Kernel == w.Home {
+		return abi.POLLIN, []caps.Part{{Home: w.Home, Poller: pending}}
 	}
+	return abi.POLLIN, []caps.Part{{Home: w.Home, Poller: pending}, {Home: w.Kernel, Poller: pending}}
+}
+
+// pendingSignals is readable while its kernel has one of the signals for the thread.
+type pendingSignals struct {
+	pid, tid PID
+	wanted   abi.SigSet
+}
+
+func (s pendingSignals) Poll(t *node.Task) caps.Readiness {
+	k := Of(t.Node)
+	p := k.processes[s.pid]
 	pending := p.signals.set
-	for _, thread := range p.threads {
+	if thread := k.threads[s.tid]; thread != nil {
 		pending |= thread.signals.set
 	}
 	_ = p.changed.Wait(t)
 	// Arrivals are not counted, so every look is an edge.
-	return caps.Readiness{Events: ipc.If(pending&f.wanted != 0, abi.POLLIN), Arrivals: t.Node.Ticks}
-}
-
-func (f *signalFD) Close(t *node.Task, _ *caps.Call) error {
-	if p := f.process(t); p != nil {
-		p.signalFDs--
-	}
-	return nil
+	return caps.Readiness{Events: ipc.If(pending&s.wanted != 0, abi.POLLIN), Arrivals: t.Node.Ticks}
 }

@@ -13,7 +13,7 @@ import (
 func init() {
 	declare(
 		Syscall{Name: "epoll_create1", Run: sysEpollCreate, Changes: true},
-		Syscall{Name: "epoll_ctl", Run: sysEpollControl, Gap: "an epoll within an epoll is level-triggered"},
+		Syscall{Name: "epoll_ctl", Run: sysEpollControl},
 		Syscall{Name: "epoll_pwait", Run: sysEpollWait},
 		Syscall{Name: "epoll_pwait2", Run: sysEpollWait2},
 	)
@@ -103,7 +103,7 @@ func epollWait(c *Call, deadline int64) (uint64, error) {
 			return 0, err
 		}
 	}
-	events, err := apply[[]poll.Event](c, poll.Collect(most, deadline))
+	events, err := apply[[]poll.Event](c, poll.Collect(most, deadline, c.waiter()))
 	if len(events) > 0 {
 		c.Store(c.Args[1], events)
 	}

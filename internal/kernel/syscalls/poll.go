@@ -79,8 +79,14 @@ func (p *polling) lookUp(c *Call, count int, entry func(key int) (fd int, events
 	return nil
 }
 
+func (c *Call) waiter() caps.Waiter {
+	p := c.Thread.Process
+	return caps.Waiter{PID: p.PID, TID: c.Thread.TID, Kernel: c.Node.ID, Home: p.Home}
+}
+
 // await waits, and tells the guest how much of its timeout is left. A revoked capability fails the call.
 func (p *polling) await(c *Call, timeout uint64) ([]poll.Found, error) {
+	p.wait.Waiter = c.waiter()
 	found, err := p.wait.Step(c.Task)
 	if err == node.ErrWait {
 		return nil, err

@@ -5,20 +5,14 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
-	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
-func init() {
-	declare(Syscall{
-		Name: "signalfd4", Run: sysSignalfd, Changes: true,
-		Gap: "poll looks at the process that made it, and misses a signal for one thread that is away from that home",
-	})
-}
+func init() { declare(Syscall{Name: "signalfd4", Run: sysSignalfd, Changes: true}) }
 
 func sysSignalfd(c *Call) (_ uint64, err error) {
 	var wanted abi.SigSet
-	flags, p := uint32(c.Args[3]), c.Thread.Process
+	flags := uint32(c.Args[3])
 	if flags&^descriptorFlags != 0 {
 		return 0, abi.EINVAL
 	}
@@ -31,11 +25,7 @@ func sysSignalfd(c *Call) (_ uint64, err error) {
 		_, err := apply[any](c, proc.WatchSignals{Wanted: wanted})
 		return uint64(c.Int(0)), err
 	}
-	ticket, err := node.Do[caps.Ticket](c.Task, &c.Ask, p.Home, proc.OpenSignals{PID: p.PID, Wanted: wanted, Flags: flags})
-	if err != nil {
-		return 0, err
-	}
-	return c.InstallOne(secondAsk(c), flags, ticket)
+	return installNew(c, flags, func() (caps.Ticket, error) { return proc.NewSignalFD(c.Node, wanted, flags), nil })
 }
 
 // readSignal takes one signal, and returns it as a struct signalfd_siginfo.

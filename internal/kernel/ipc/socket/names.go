@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -123,7 +124,10 @@ func (r unbindKey) Serve(t *node.Task) (any, error) {
 type find struct {
 	key    key
 	ip     ip
-	socket node.Name
+	sender node.Name
+
+	listed     bool
+	candidates []node.Name // that are still to be tried
 }
 
 type found struct {
@@ -137,30 +141,49 @@ type found struct {
 
 func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
 	k := keyOf(to, s.kind)
-	other, err := node.Do[found](t, ask, k.home(t.Node), &find{key: k, ip: to.ip})
+	other, err := node.Do[found](t, ask, k.home(t.Node), &find{key: k, ip: to.ip, sender: s.name})
 	if err == nil && other.kind != s.kind {
 		err = abi.EPROTOTYPE
 	}
 	return other, err
 }
 
+// Serve passes over the sockets that share a port and do not listen on it.
 func (f *find) Serve(t *node.Task) (any, error) {
 	state := part.Of(t.Node)
-	if f.socket == (node.Name{}) {
-		for _, b := range state.names[f.key] {
-			if !b.outgoing && b.covers(f.ip) && (f.socket == node.Name{} || b.ip == f.ip) {
-				f.socket = b.socket
-			}
+	if !f.listed {
+		f.listed, f.candidates = true, f.choose(state.names[f.key])
+	}
+	for ; len(f.candidates) > 0; f.candidates = f.candidates[1:] {
+		name := f.candidates[0]
+		if name.Home != t.Node.ID {
+			return nil, t.Forward(name.Home)
 		}
-		if f.socket != (node.Name{}) && f.socket.Home != t.Node.ID {
-			return nil, t.Forward(f.socket.Home)
+		if s := state.sockets[name]; s != nil && (s.listening || s.datagram() || len(f.candidates) == 1) {
+			return found{s.name, s.kind, s.own, s.listening, s.pid, s.options.clone()}, nil
 		}
 	}
-	s := state.sockets[f.socket]
-	if s == nil {
-		return nil, abi.ECONNREFUSED
+	return nil, abi.ECONNREFUSED
+}
+
+// choose orders the sockets that may be meant: those bound to the very address first, and of those the latest.
+// SO_REUSEPORT shares the senders out among equals, and keeps each sender to one.
+func (f *find) choose(bindings []binding) (sockets []node.Name) {
+	bindings = slices.DeleteFunc(slices.Clone(bindings), func(b binding) bool { return b.outgoing || !b.covers(f.ip) })
+	rank := func(b binding) (rank uint64) {
+		if b.reusePort {
+			rank = xxh3.HashString(fmt.Sprint(f.sender, b.socket)) >> 1
+		}
+		if b.ip == f.ip {
+			rank |= 1 << 63
+		}
+		return rank
 	}
-	return found{s.name, s.kind, s.own, s.listening, s.pid, s.options.clone()}, nil
+	slices.SortStableFunc(bindings, func(a, b binding) int { return cmp.Compare(rank(a), rank(b)) })
+	for _, b := range slices.Backward(bindings) {
+		sockets = append(sockets, b.socket)
+	}
+	return sockets
 }
 
 // A binder gives a socket a name. The socket's line keeps two from doing so at once.

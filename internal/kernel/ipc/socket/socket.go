@@ -191,12 +191,12 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 		ipc.If(s.failure != 0, abi.POLLERR))
 }
 
-// Outlet implements caps.Sender, for a unix datagram socket whose peer is on another kernel.
-func (s *socket) Outlet(n *node.Node) (node.ID, caps.Poller) {
+// Parts implements caps.Relay, for a unix datagram socket whose peer is on another kernel.
+func (s *socket) Parts(n *node.Node, _ caps.Waiter) (uint32, []caps.Part) {
 	if s.peer == (node.Name{}) || s.peer.Home == n.ID || s.writeShut {
 		return 0, nil
 	}
-	return s.peer.Home, outlet{s.peer}
+	return abi.POLLOUT, []caps.Part{{Home: s.peer.Home, Poller: outlet{s.peer}}}
 }
 
 // An outlet is writable while a socket's inbox has room, or the socket is closed.

@@ -1,0 +1,76 @@
+package poll
+
+import (
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// The home of a caps.Relay does not know all of its readiness, so a wait there asks the kernels that know the rest.
+
+func init() { codec.Register((*awaitPart)(nil), caps.Readiness{}) }
+
+// A relayed interest is one in such a file.
+type relayed struct {
+	interest Interest
+	events   uint32 // that the parts tell
+	parts    []caps.Part
+}
+
+// relay returns the events of a file that only other kernels can tell. If those kernels are no longer the ones
+// that were asked, the attempt is stale.
+func (w *Wait) relay(n *node.Node, i *Interest, file caps.File) uint32 {
+	relay, ok := file.(caps.Relay)
+	if !ok {
+		return 0
+	}
+	events, parts := relay.Parts(n, w.Waiter)
+	events = withImplied(events)
+	if i.Events&events == 0 {
+		return 0
+	}
+	if !w.begun {
+		w.relayed = append(w.relayed, relayed{*i, events, parts})
+	} else if !slices.ContainsFunc(w.relayed, func(r relayed) bool { return r.interest.Key == i.Key && slices.Equal(r.parts, parts) }) {
+		w.stale = true
+	}
+	return events
+}
+
+// awaitPart answers with a part's Readiness, once that meets the interest or the wait is over.
+type awaitPart struct {
+	interest Interest
+	poller   caps.Poller
+	deadline int64
+}
+
+func (a *awaitPart) Serve(t *node.Task) (any, error) {
+	r := readiness(t, a.poller)
+	if a.interest.met(r) || t.Interrupted() || t.Node.Now() >= a.deadline {
+		return r, nil
+	}
+	return nil, t.WakeAt(a.deadline)
+}
+
+// join puts a file's readiness together with the answers of its parts, which begin at first.
+func (r *relayed) join(t *node.Task, round *node.Round, first int) (Found, bool) {
+	d, err := caps.Find(t.Node, r.interest.Cap)
+	if err != nil {
+		return Found{}, false // lookHere has seen that
+	}
+	whole := readiness(t, d.File())
+	whole.Events &^= r.events
+	for i := range r.parts {
+		answer, _ := round.Answer(first + i)
+		part := answer.(caps.Readiness)
+		if whole.Events |= part.Events; part.Events&readable != 0 {
+			whole.Arrivals = part.Arrivals
+		}
+		if part.Events&writable != 0 {
+			whole.Departures = part.Departures
+		}
+	}
+	return Found{Key: r.interest.Key, Readiness: whole}, r.interest.met(whole)
+}
