@@ -43,6 +43,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [records-at-rest.md](records-at-rest.md): a checkpoint writes only the records of files that have changed.
 - [ipc.md](ipc.md): pipes, sockets and terminals are served at one home.
 - [readiness.md](readiness.md): readiness for `poll` and `epoll` is asked for, never pushed.
+- [cpu-time-and-stops.md](cpu-time-and-stops.md): CPU time, stops and sleep across kernels, and a hand-off that finds its room gone.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.

@@ -160,6 +160,19 @@ CASE(thread_is_described_where_it_runs) {
     join_thread(spinner);
 }
 
+CASE(folder_of_a_process_takes_signals) {
+    char path[64];
+    pid_t pid = CHILD(1, pause());
+    sprintf(path, "/proc/%d", pid);
+    int fd = OK(open(path, O_DIRECTORY));
+    on_cpu(2);
+    OK(syscall(SYS_pidfd_send_signal, OK(open("/proc/self", O_DIRECTORY)), 0, NULL, 0));
+    CHECK_ERR(syscall(SYS_pidfd_send_signal, OK(open("/proc/self/stat", O_RDONLY)), 0, NULL, 0), EBADF);
+    OK(syscall(SYS_pidfd_send_signal, fd, SIGKILL, NULL, 0));
+    DIES(pid, SIGKILL);
+    CHECK_ERR(syscall(SYS_pidfd_send_signal, fd, 0, NULL, 0), ESRCH);
+}
+
 CASE(process_one_exists) {
     cpu_set_t set;
     on_cpu(1);

@@ -439,6 +439,39 @@ CASE(id_of_a_thread_names_its_process) {
     DIES(CHILD(3, named_thread = 0; start_thread(be_named, 4); AWAIT(named_thread); OK(kill(named_thread, SIGKILL)); pause()), SIGKILL);
 }
 
+static void *hold_a_signal(void *cpu) {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, SIGUSR1);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    on_cpu((long)cpu);
+    raise(SIGUSR1);
+    named_thread = gettid();
+    AWAIT(taker);
+    OK(sigpending(&set));
+    CHECK(!sigismember(&set, SIGUSR1));
+    return NULL;
+}
+
+CASE(ignoring_a_signal_discards_it_in_every_thread) {
+    on_cpu(1);
+    pthread_t holder = start_thread(hold_a_signal, 2);
+    AWAIT(named_thread);
+    signal(SIGUSR1, SIG_IGN);
+    taker = 1;
+    join_thread(holder);
+}
+
+/* Not for the reference, whose other processes should be left in peace. */
+CHIP_CASE(signal_to_all_reaches_processes_on_the_move) {
+    pid_t movers[6];
+    signal(SIGURG, note_taker);
+    for (int i = 0; i < COUNT(movers); i++) movers[i] = CHILD(i, for (int n = i; !taker && n < 100; n++) on_cpu(n); AWAIT(taker));
+    sleep_ms(2);
+    OK(kill(-1, SIGURG));
+    for (int i = 0; i < COUNT(movers); i++) EXITS(movers[i], 0);
+}
+
 /* The child's home is the parent's kernel, so the news has a shorter way than the stop has. */
 CASE(no_thread_runs_once_the_parent_has_heard_of_a_stop) {
     int status;

@@ -280,3 +280,33 @@ CASE(loop_that_only_changes_memory_shares_its_cpu) {
     may_end = 1;
     join_thread(worker);
 }
+
+static void *count_overruns(void *cpu) {
+    sigset_t set = block(SIGRTMIN);
+    timer_t timer;
+    siginfo_t info;
+    on_cpu((long)cpu);
+    clockid_t clocks[] = {CLOCK_MONOTONIC, CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID};
+    for (int n = 0; n < 2 * COUNT(clocks); n++) {
+        struct sigevent event = {.sigev_notify = n % 2 ? SIGEV_SIGNAL : SIGEV_THREAD_ID, .sigev_signo = SIGRTMIN, ._sigev_un._tid = gettid()};
+        clockid_t clock = clocks[n / 2];
+        OK(timer_create(clock, &event, &timer));
+        OK(timer_settime(timer, 0, &(struct itimerspec){{0, MS}, {0, MS}}, NULL));
+        for (int64_t end = read_clock(clock) + 30 * MS; read_clock(clock) < end;)
+            for (volatile int i = 0; i < 100000; i++) {}
+        sleep_ms(20);
+        CHECK_EQ(sigwaitinfo(&set, &info), SIGRTMIN);
+        CHECK_EQ(timer_getoverrun(timer), info.si_overrun);
+        OK(timer_delete(timer));
+        int left = 0;
+        while (sigtimedwait(&set, NULL, &(struct timespec){0, 10 * MS}) == SIGRTMIN) left++;
+        CHECK(info.si_overrun > 0 && left <= info.si_overrun);
+    }
+    return NULL;
+}
+
+CASE(timer_has_one_signal_waiting_and_counts_the_rest) {
+    block(SIGRTMIN);
+    on_cpu(1);
+    join_thread(start_thread(count_overruns, 2));
+}

@@ -12,6 +12,7 @@ func TestSignalsThatRace(t *testing.T) {
 		"id_of_a_thread_names_its_process",
 		"no_call_takes_effect_once_the_parent_has_heard_of_a_stop",
 		"stop_is_told_while_threads_come_and_go",
+		"signal_to_all_reaches_processes_on_the_move",
 		"no_thread_runs_once_the_parent_has_heard_of_a_stop",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), SetAction{}, (*SetLimit)(nil),
+	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), (*SetAction)(nil), (*SetLimit)(nil),
 		abi.SigAction{}, abi.Rlimit{})
 }
 
@@ -142,26 +142,46 @@ type SetAction struct {
 	PID    PID
 	Signal abi.Signal
 	Action abi.SigAction
+
+	old        *abi.SigAction // once it has been replaced
+	discarding node.Round
 }
 
 // Serve runs at the process's home.
-func (r SetAction) Serve(t *node.Task) (any, error) {
-	p := Of(t.Node).processes[r.PID]
-	old := p.attributes.Action(r.Signal)
+func (r *SetAction) Serve(t *node.Task) (any, error) {
+	if r.old == nil {
+		if err := r.replace(t, Of(t.Node).processes[r.PID]); err != nil {
+			return nil, err
+		}
+	}
+	return *r.old, r.discarding.Wait()
+}
+
+// replace discards a signal that it makes ignored, wherever that is pending.
+func (r *SetAction) replace(t *node.Task, p *Process) error {
 	err := p.edit(t, func(a *Attributes) error {
 		actions := new([abi.MaxSignal]abi.SigAction)
 		if a.Actions != nil {
 			*actions = *a.Actions
 		}
+		r.old = new(actions[r.Signal-1])
 		actions[r.Signal-1], a.Actions = r.Action, actions
 		return nil
 	})
-	if err == nil && p.attributes.ignores(r.Signal) {
-		p.discard(r.Signal.Set())
-	} else if err == nil {
-		p.publishPending()
+	if err != nil {
+		return err
 	}
-	return old, err
+	if !p.attributes.ignores(r.Signal) {
+		p.publishPending()
+		return nil
+	}
+	p.discard(r.Signal.Set())
+	for _, tid := range p.tids {
+		if p.table.threads[tid] == nil {
+			r.discarding.Ask(t, p.Home, discardSignal{tid, r.Signal})
+		}
+	}
+	return nil
 }
 
 // SetLimit is prlimit. It answers with the old limit.

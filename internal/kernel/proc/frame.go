@@ -84,7 +84,7 @@ func (t *Thread) enterHandler(info abi.SigInfo, action abi.SigAction) {
 	t.SetMask(t.Mask | action.Mask)
 	if action.Flags&abi.SA_RESETHAND != 0 {
 		action.Handler = abi.SIG_DFL
-		t.askHome(SetAction{t.Process.PID, info.Signal, action})
+		t.askHome(&SetAction{PID: t.Process.PID, Signal: info.Signal, Action: action})
 	}
 }
 

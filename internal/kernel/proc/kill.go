@@ -1,6 +1,9 @@
 package proc
 
 import (
+	"maps"
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -9,7 +12,7 @@ import (
 // How a signal finds its process or thread. signal.go has what it does there.
 
 func init() {
-	codec.Register(kill{}, (*killByID)(nil), (*killVia)(nil), (*killThread)(nil), (*killAll)(nil), killHere{})
+	codec.Register(kill{}, (*killByID)(nil), (*killVia)(nil), (*killThread)(nil), (*killAll)(nil), (*killMade)(nil))
 }
 
 // Kill sends a signal to a process, wherever it is. As in Linux, the id may be that of any of its threads.
@@ -104,18 +107,19 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 }
 
 // KillAll sends a signal to every process on the chip but one.
-// It returns ESRCH if there was none. A process that moves or is born meanwhile may be missed.
+// It returns ESRCH if there was none. A process that is born meanwhile may be missed.
 func KillAll(t *node.Task, ask *node.Ask, but PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, &killAll{here: killHere{but, info}})
+	return ask.Do(t, t.Node.ID, &killAll{But: but, Info: info})
 }
 
 type killAll struct {
-	here  killHere
+	But   PID
+	Info  abi.SigInfo
 	round node.Round
 }
 
 func (r *killAll) Serve(t *node.Task) (any, error) {
-	if err := r.round.AskAll(t, t.Node.Everyone(), r.here); err != nil {
+	if err := r.round.AskAll(t, t.Node.Everyone(), &killMade{But: r.But, Info: r.Info}); err != nil {
 		return nil, err
 	}
 	return nil, anySucceeded(&r.round)
@@ -130,18 +134,19 @@ func anySucceeded(round *node.Round) error {
 	return abi.ESRCH
 }
 
-type killHere struct {
-	But  PID
-	Info abi.SigInfo
-}
+// killMade signals the processes whose pids this kernel made, and so each once however it moves meanwhile.
+type killMade killAll
 
-func (r killHere) Serve(t *node.Task) (any, error) {
-	var err error = abi.ESRCH
-	for _, p := range Of(t.Node).Processes() {
-		if p.atHome() && p.PID != r.But {
-			p.signal(r.Info)
-			err = nil
+func (r *killMade) Serve(t *node.Task) (any, error) {
+	if r.round.Len() == 0 {
+		for _, pid := range slices.Sorted(maps.Keys(Of(t.Node).taken)) {
+			if pid != r.But {
+				r.round.Ask(t, t.Node.ID, kill{pid, r.Info})
+			}
 		}
 	}
-	return nil, err
+	if err := r.round.Wait(); err != nil {
+		return nil, err
+	}
+	return nil, anySucceeded(&r.round)
 }

@@ -32,7 +32,7 @@ func (t *Thread) takeAfterFirst(wanted abi.SigSet) (*abi.SigInfo, error) {
 	for {
 		if !t.taking.Begun() {
 			if t.signals.set&wanted != 0 {
-				return new(t.signals.take(wanted)), nil
+				return t.takeOwn(wanted), nil
 			}
 			if t.deferred || p.mood.Pending&wanted == 0 {
 				return nil, nil

@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(takeSignal{}, abi.SigInfo{}) }
+func init() { codec.Register(takeSignal{}, discardSignal{}, abi.SigInfo{}) }
 
 // Sets of signals.
 var (
@@ -31,6 +31,9 @@ type signalQueue struct {
 }
 
 func (q *signalQueue) put(info abi.SigInfo) error {
+	if info.Code == abi.SI_TIMER && q.overrun(info) {
+		return nil
+	}
 	if q.set.Has(info.Signal) && info.Signal < abi.SIGRTMIN {
 		return nil
 	}
@@ -117,6 +120,20 @@ func (p *Process) discard(set abi.SigSet) {
 	}
 	p.signals.discard(set)
 	p.publishPending()
+}
+
+// discardSignal is discard for a thread that is away from the home.
+type discardSignal struct {
+	TID    PID
+	Signal abi.Signal
+}
+
+func (r discardSignal) Serve(t *node.Task) (any, error) {
+	thread, err := Of(t.Node).FindThread(t, r.TID)
+	if err == nil {
+		thread.signals.discard(r.Signal.Set())
+	}
+	return nil, err
 }
 
 // pokeTakers finds each of the process's pending signals a thread on this kernel that could take it.
@@ -210,8 +227,7 @@ func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) {
 	p := t.Process
 	for {
 		if !t.taking.Begun() && t.signals.set&wanted != 0 {
-			info := t.signals.take(wanted)
-			return &info, nil
+			return t.takeOwn(wanted), nil
 		}
 		if !t.taking.Begun() && p.mood.Pending&wanted == 0 {
 			return nil, nil
@@ -224,6 +240,13 @@ func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) {
 			return &info, nil
 		}
 	}
+}
+
+// takeOwn removes a signal that was sent to this thread alone.
+func (t *Thread) takeOwn(wanted abi.SigSet) *abi.SigInfo {
+	info := t.signals.take(wanted)
+	t.Process.noteTaken(info)
+	return &info
 }
 
 // heedFatalSignals is for a thread that can take no signal, as in vfork. It ends the process if one is pending
@@ -256,5 +279,6 @@ func (r takeSignal) Serve(t *node.Task) (any, error) {
 	}
 	info := p.signals.take(r.Wanted)
 	p.publishPending()
-	return p.noteTaken(info), nil
+	p.noteTaken(info)
+	return info, nil
 }

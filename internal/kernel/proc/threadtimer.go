@@ -12,6 +12,19 @@ func init() { codec.Register(setThreadTimer{}) }
 // A timer on a thread's CPU clock is named at the process's home, like any other. While it is set, a copy
 // travels with the thread, which is the only one that knows that clock.
 
+// serveAtThread is SetTimer.Serve for such a timer, which is nil if it has been deleted meanwhile.
+func (r *SetTimer) serveAtThread(t *node.Task, timer *Timer) (TimerState, error) {
+	var request node.Request
+	if !r.ask.Begun() {
+		request = setThreadTimer{*timer, *r}
+	}
+	old, err := node.Do[TimerState](t, &r.ask, t.Node.ID, request)
+	if timer != nil {
+		old.Overruns = timer.overruns
+	}
+	return old, err
+}
+
 // setThreadTimer is SetTimer for such a timer, served where the thread is.
 type setThreadTimer struct {
 	Timer Timer
@@ -37,18 +50,9 @@ func (r setThreadTimer) Serve(t *node.Task) (any, error) {
 
 // fireTimers sends the signals of the timers on the thread's clock.
 func (t *Thread) fireTimers() {
-	n := t.Task.Node
 	for i := range t.timers {
-		timer, now := &t.timers[i], t.CPUTime()+1
-		if timer.due == 0 || timer.due > now {
-			continue
-		}
-		info := timer.Info
-		timer.lastOverruns = timer.advance(now)
-		if info.UID = int32(timer.lastOverruns); timer.Thread != 0 {
-			n.Post(n.ID, &killThread{PID: t.Process.PID, TID: timer.Thread, Info: info})
-		} else {
-			n.Post(n.ID, kill{t.Process.PID, info})
+		if timer, now := &t.timers[i], t.CPUTime()+1; timer.due != 0 && timer.due <= now {
+			t.Process.fire(timer, now, t.TID)
 		}
 	}
 }

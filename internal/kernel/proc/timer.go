@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"math"
 	"slices"
 
 	"rookery/internal/abi"
@@ -10,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register(alarm{}, CreateTimer{}, (*SetTimer)(nil), DeleteTimer{}, TimerState{})
+	codec.Register(alarm{}, timerTaken{}, CreateTimer{}, (*SetTimer)(nil), DeleteTimer{}, TimerState{})
 }
 
 // A Timer sends a signal when a clock reaches a time. It is kept at the process's home.
@@ -26,9 +27,8 @@ type Timer struct {
 	Thread PID
 
 	due, interval int64 // due is 0 while it is off
-	// overruns counts the times that it came due while its signal was waiting, and lastOverruns is that
-	// count for the signal last taken.
-	overruns, lastOverruns int64
+	// overruns is how often it came due while the signal that was last taken was waiting.
+	overruns int64
 }
 
 // IntervalTimer is the ID of a timer of setitimer.
@@ -76,40 +76,66 @@ func (a alarm) Serve(t *node.Task) (any, error) {
 	return nil, t.WakeAt(next)
 }
 
-// advance sets a timer that is due for its next time, and says how many times it has missed.
-func (timer *Timer) advance(now int64) (missed int64) {
+// A timer has at most one signal waiting, whose PID is the timer's id and whose UID counts its overruns.
+
+// advance sets a timer that is due for its next time, and returns its signal.
+func (timer *Timer) advance(now int64) abi.SigInfo {
+	info := timer.Info
 	if timer.interval == 0 {
 		timer.due = 0
-	} else {
-		missed = (now - timer.due) / timer.interval
-		timer.due += (missed + 1) * timer.interval
+		return info
 	}
-	return missed
-}
-
-// fire sends a timer's signal. running is the thread whose CPU time has made it due, or 0.
-func (p *Process) fire(timer *Timer, now int64, running PID) {
-	switch info, missed := timer.Info, timer.advance(now); {
-	case timer.ID < 0 && running != 0:
-		p.table.node.Post(p.Home, &killVia{PID: p.PID, TID: running, Info: info})
-	case timer.Thread != 0:
-		info.UID, timer.lastOverruns = int32(missed), missed
-		p.table.node.Post(p.Home, &killThread{PID: p.PID, TID: timer.Thread, Info: info})
-	case timer.ID >= 0 && slices.Contains(p.signals.infos, info):
-		timer.overruns += missed + 1
-	default:
-		timer.overruns = missed
-		p.signal(info)
-	}
-}
-
-// noteTaken adds a timer's overruns to its signal.
-func (p *Process) noteTaken(info abi.SigInfo) abi.SigInfo {
-	if timer := p.timer(int(info.PID)); info.Code == abi.SI_TIMER && timer != nil {
-		timer.lastOverruns = min(timer.overruns, 1<<31-1)
-		info.UID = int32(timer.lastOverruns)
+	missed := (now - timer.due) / timer.interval
+	timer.due += (missed + 1) * timer.interval
+	if info.Code == abi.SI_TIMER {
+		info.UID = int32(min(missed, math.MaxInt32))
 	}
 	return info
+}
+
+// overrun counts a timer's signal against the one that is waiting, and reports whether there was one.
+func (q *signalQueue) overrun(info abi.SigInfo) bool {
+	for i := range q.infos {
+		if old := &q.infos[i]; old.Code == abi.SI_TIMER && old.PID == info.PID && old.Signal == info.Signal {
+			old.UID = int32(min(int64(old.UID)+int64(info.UID)+1, math.MaxInt32))
+			return true
+		}
+	}
+	return false
+}
+
+// fire sends a timer's signal, from the home or from the thread on whose clock it runs. running is the thread
+// whose CPU time has made it due, or 0.
+func (p *Process) fire(timer *Timer, now int64, running PID) {
+	switch n, info := p.table.node, timer.advance(now); {
+	case timer.ID < 0 && running != 0:
+		n.Post(n.ID, &killVia{PID: p.PID, TID: running, Info: info})
+	case timer.Thread != 0:
+		n.Post(n.ID, &killThread{PID: p.PID, TID: timer.Thread, Info: info})
+	case p.atHome():
+		p.signal(info)
+	default:
+		n.Post(p.Home, kill{p.PID, info})
+	}
+}
+
+// noteTaken keeps the overruns of a timer's signal, for timer_getoverrun.
+func (p *Process) noteTaken(info abi.SigInfo) {
+	if info.Code == abi.SI_TIMER {
+		p.table.node.Tell(p.Home, timerTaken{p.PID, int(info.PID), int64(info.UID)})
+	}
+}
+
+type timerTaken struct {
+	PID      PID
+	ID       int
+	Overruns int64
+}
+
+func (r timerTaken) Deliver(n *node.Node, _ node.ID) {
+	if timer := Of(n).processes[r.PID].timer(r.ID); timer != nil {
+		timer.overruns = r.Overruns
+	}
 }
 
 func (p *Process) timer(id int) *Timer {
@@ -164,10 +190,8 @@ type SetTimer struct {
 func (r *SetTimer) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	timer := p.timer(r.ID)
-	if r.ask.Begun() {
-		return node.Do[TimerState](t, &r.ask, p.Home, nil)
-	} else if timer != nil && timer.Clock != 0 {
-		return node.Do[TimerState](t, &r.ask, p.Home, setThreadTimer{*timer, *r})
+	if r.ask.Begun() || timer != nil && timer.Clock != 0 {
+		return r.serveAtThread(t, timer)
 	}
 	if timer == nil && r.ID >= 0 {
 		return nil, abi.EINVAL
@@ -193,7 +217,7 @@ func (r *SetTimer) Serve(t *node.Task) (any, error) {
 }
 
 func (r *SetTimer) apply(timer *Timer, now int64) TimerState {
-	old := TimerState{Interval: timer.interval, Overruns: timer.lastOverruns}
+	old := TimerState{Interval: timer.interval, Overruns: timer.overruns}
 	if timer.due != 0 {
 		old.Left = max(timer.due-now, node.Microsecond)
 	}

@@ -1,6 +1,9 @@
 package syscalls
 
 import (
+	"strconv"
+	"strings"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
@@ -14,12 +17,12 @@ func init() {
 	)
 }
 
-type pidfdOpening struct{ describe, open node.Ask }
+type pidfdAsks struct{ describe, open node.Ask }
 
-var pidfdOpeningState = stateOf[pidfdOpening]()
+var pidfdAsksOf = stateOf[pidfdAsks]()
 
 func sysPidfdOpen(c *Call) (uint64, error) {
-	s, pid := pidfdOpeningState(c), proc.PID(c.Int(0))
+	s, pid := pidfdAsksOf(c), proc.PID(c.Int(0))
 	if pid <= 0 || c.Int(1) != 0 {
 		return 0, abi.EINVAL
 	}
@@ -36,19 +39,38 @@ func sysPidfdOpen(c *Call) (uint64, error) {
 }
 
 // namedPID returns the process that a pidfd names, or gone if it has been waited for.
-func namedPID(c *Call, fd int, gone abi.Errno) (proc.PID, error) {
-	pid, err := caps.Do[proc.PID](c.Task, secondAsk(c), c.Files(), fd, proc.NamedPID{})
+func namedPID(c *Call, ask *node.Ask, fd int, gone abi.Errno) (proc.PID, error) {
+	pid, err := caps.Do[proc.PID](c.Task, ask, c.Files(), fd, proc.NamedPID{})
 	if err == nil && pid == 0 {
 		err = gone
 	}
 	return pid, err
 }
 
+// signalledPID is namedPID for pidfd_send_signal, to which an open /proc/PID is a pidfd too.
+func signalledPID(c *Call, fd int) (proc.PID, error) {
+	s := pidfdAsksOf(c)
+	pid, err := namedPID(c, &s.open, fd, abi.ESRCH)
+	if err != abi.EBADF {
+		return pid, err
+	}
+	status, err := caps.Do[caps.Status](c.Task, &s.describe, c.Files(), fd, caps.Describe{})
+	if err != nil {
+		return 0, err
+	}
+	name, inProc := strings.CutPrefix(status.Path, "/proc/")
+	number, err := strconv.ParseInt(name, 10, 32)
+	if !inProc || err != nil || status.Flags&abi.O_PATH != 0 {
+		return 0, abi.EBADF
+	}
+	return proc.PID(number), nil
+}
+
 func sysPidfdSendSignal(c *Call) (uint64, error) {
 	if c.Int(3) != 0 {
 		return 0, abi.EINVAL
 	}
-	pid, err := namedPID(c, c.Int(0), abi.ESRCH)
+	pid, err := signalledPID(c, c.Int(0))
 	if err != nil {
 		return 0, err
 	}

@@ -51,7 +51,7 @@ func sysSigaction(c *Call) (_ uint64, err error) {
 		}
 		old = a.Action(signal)
 	} else {
-		r := proc.SetAction{PID: c.Thread.Process.PID, Signal: signal}
+		r := &proc.SetAction{PID: c.Thread.Process.PID, Signal: signal}
 		if !c.Ask.Begun() {
 			if err := c.Load(c.Args[1], &r.Action); err != nil {
 				return 0, err

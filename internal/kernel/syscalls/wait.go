@@ -67,7 +67,7 @@ func sysWaitid(c *Call) (uint64, error) {
 		group = -1
 	case kind == abi.P_PIDFD:
 		var err error
-		if child, err = namedPID(c, c.Int(1), abi.ECHILD); err != nil {
+		if child, err = namedPID(c, secondAsk(c), c.Int(1), abi.ECHILD); err != nil {
 			return 0, err
 		}
 	case kind != abi.P_ALL:
