@@ -93,7 +93,7 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 		return report, err
 	}
 	defer os.RemoveAll(r.scratch)
-	if r.program, err = buildAgent(ctx, r.scratch); err != nil {
+	if r.program, err = buildGuest(ctx, r.scratch, "agent", "-E main.start"); err != nil {
 		return report, err
 	}
 	if err := r.prepareLoads(ctx); err != nil {

@@ -18,24 +18,24 @@ import (
 	"rookery/internal/client"
 )
 
-//go:embed agent wire
-var agentSource embed.FS
+//go:embed agent maker wire
+var guestSources embed.FS
 
-// buildAgent builds the guest in a folder, and returns its path.
-func buildAgent(ctx context.Context, dir string) (string, error) {
-	if err := os.CopyFS(filepath.Join(dir, "internal/check"), agentSource); err != nil {
+// buildGuest builds a guest in a folder, with more flags for the linker, and returns its path.
+func buildGuest(ctx context.Context, dir, name, linking string) (string, error) {
+	if err := os.CopyFS(filepath.Join(dir, "internal/check"), guestSources); err != nil {
 		return "", err
 	}
 	if err := os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module rookery\ngo 1.26\n"), 0o644); err != nil {
 		return "", err
 	}
-	cmd := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -E main.start", "./internal/check/agent")
+	cmd := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s "+linking, "./internal/check/"+name)
 	cmd.Dir = dir
 	cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "GORISCV64=rva20u64", "CGO_ENABLED=0", "GOFLAGS=", "GOWORK=off")
 	if words, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building the checker's guest, which needs Go: %w\n%s", err, words)
 	}
-	return filepath.Join(dir, "agent"), nil
+	return filepath.Join(dir, name), nil
 }
 
 // inFlight is the most requests that an agent is sent before it has answered.

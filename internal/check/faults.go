@@ -28,12 +28,13 @@ type breaker struct {
 	random    *rand.Rand
 	witnesses []*agent
 	castaways *castaways
+	project   project
 	disks     []string
 	weighAt   time.Duration
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut"}
+var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
@@ -50,7 +51,7 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		"corrupt": func() {
 			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disks[id], b.random) })
 		},
-		"age": b.age, "strand": b.strand,
+		"age": b.age, "strand": b.strand, "skew": b.skew,
 	}
 	for first := true; b.now() < until || first; first = false {
 		for _, i := range b.random.Perm(len(kinds)) {

@@ -19,10 +19,14 @@ import (
 //	1800000010.5 cut b
 //	1800000020.5 end
 
-// endure lets the agents play while others do the faults.
+// endure lets the agents play while others do the faults. Those may set clocks, so it keeps editing and building too.
 func (b *breaker) endure() {
+	const rebuildEvery = time.Second
+	b.rebuild()
 	b.say("the agents have started")
-	b.sleep(b.Duration)
+	for until := b.now() + b.Duration; b.now() < until; b.rebuild() {
+		b.sleep(min(rebuildEvery, until-b.now()))
+	}
 	b.recover()
 	if b.Diary == "" {
 		return

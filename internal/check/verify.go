@@ -103,7 +103,7 @@ func verifyThread(h *History, a Agent, calls []*Call) []Violation {
 			return broke(OnePlace, "found %d of its registers and words of memory changed", c.Damage)
 		case !a.Roams && place >= 0 && int(c.CPU) != place:
 			return broke(OnePlace, "ran on CPU %d, though it was last moved to CPU %d", c.CPU, place)
-		case c.Op == Move && c.Err == syscall.EAGAIN && c.End-c.Start < refusedAfter-clockStep && !h.ClocksMayJump:
+		case c.Op == Move && c.Err == syscall.EAGAIN && c.End-c.Start < refusedAfter-clockStep && !h.clockMayHaveJumped(c):
 			return broke(OnePlace, "was refused a move after only %v", c.End-c.Start)
 		case (c.Op == Move || c.Op == Push) && c.Err == syscall.EAGAIN:
 		case c.Object.Kind == "" && c.Err != 0:

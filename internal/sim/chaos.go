@@ -16,6 +16,9 @@ func (c *Chip) Chaos(d time.Duration) {
 	m := &monkey{Chip: c, until: c.now + int64(d), images: map[int]Image{}}
 	m.gap = 800 * time.Millisecond >> c.rand.IntN(5)
 	c.After(c.between(0, m.gap), m.strike)
+	if c.opts.Skews {
+		m.strikeClocks()
+	}
 	c.After(d, func() {
 		c.logf("the faults end")
 		c.Heal()

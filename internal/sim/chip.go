@@ -35,6 +35,8 @@ type Options struct {
 	Unsynced bool
 	// Lossy makes the network lose, repeat and reorder a few frames.
 	Lossy bool
+	// Skews makes Chaos set the instances' clocks too. Machines must then keep their timers going.
+	Skews bool
 	// EventCost, if set, puts all instances on one core, which takes this long over each frame, timer
 	// or piece of work.
 	EventCost time.Duration
@@ -66,6 +68,8 @@ type Chip struct {
 	net       network
 	// busy is the time that the machines have taken in this event.
 	busy int64
+	// furthestAhead is the greatest skew that there has been.
+	furthestAhead time.Duration
 	// coreFree is when the core of Options.EventCost has done all that is waiting for it.
 	coreFree int64
 }

@@ -30,6 +30,7 @@ type shadow struct {
 
 	windows        map[uint64]mark // by index
 	last           uint64
+	clock          int64
 	start, length  uint64
 	sent, received map[machine.Peer]uint64
 	blocks         map[uint64][]byte // of its last checkpoint
@@ -130,6 +131,7 @@ func (h *history) follow(s *shadow, w *replica.Window, inputs []machine.Input) {
 		}
 	}
 	s.machine.Apply(w.Now, w.Seed, inputs)
+	h.checkClock(s, s.machine)
 	s.last, s.start, s.length = w.Index, s.machine.Ticks(), w.Length
 	h.maybeReload(s)
 	s.windows[w.Index] = mark{w.Term, s.machine.Ticks(), s.machine.Hash()}

@@ -16,6 +16,7 @@ type instance struct {
 	id      int
 	disk    *disk
 	boots   int
+	skew    time.Duration
 	handled int      // events
 	process *process // nil while it is dead
 }
@@ -49,6 +50,7 @@ func (c *Chip) start(in *instance, first bool) {
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
 		Crowd: func() int { return c.opts.Crowd },
+		Date:  func() (int64, bool) { return int64(in.skew), true },
 	}
 	if c.opts.Unsynced {
 		cfg.Boot = fmt.Sprint("boot ", in.boots)

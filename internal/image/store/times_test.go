@@ -1,0 +1,94 @@
+package store
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/image"
+)
+
+// folder stands in for a client and its jobs, whose clock is that of the test.
+type folder struct {
+	*testing.T
+	store Store
+	dir   string
+}
+
+func newFolder(t *testing.T) folder { return folder{t, must(Open(t.TempDir())), t.TempDir()} }
+
+func (f folder) write(name, text string, ahead time.Duration) {
+	check(f, os.WriteFile(f.dir+"/"+name, []byte(text), 0o600))
+	if ahead != 0 {
+		check(f, os.Chtimes(f.dir+"/"+name, time.Time{}, time.Now().Add(ahead)))
+	}
+}
+
+// begin takes the folder in, and wants the job to see its files in this order, with "now" among them.
+func (f folder) begin(order string) Folder {
+	f.Helper()
+	now := time.Now()
+	job := must(f.store.TakeInForJob(f.dir, func() (time.Time, error) { return now, nil }))
+	tree, times, names := must(f.store.Disk().OpenTree(job.Shown)), map[string]int64{"now": now.UnixNano()}, []string{"now"}
+	for node := image.Root + 1; int(node) < tree.Len(); node++ {
+		times[tree.Name(node)], names = tree.Mtime(node), append(names, tree.Name(node))
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(times[a], times[b]) })
+	if got := strings.Join(names, " "); got != order {
+		f.Errorf("the job sees %q, and should see %q", got, order)
+	}
+	return job
+}
+
+func (f folder) end(job Folder, output string) {
+	shown := time.Now().UnixNano()
+	f.write(output, "out", time.Nanosecond)
+	outputs := []Output{{Path: output, Size: 3, Host: must(os.Stat(f.dir + "/" + output)).ModTime().UnixNano(), Shown: shown}}
+	check(f, f.store.NoteOutputs(f.dir, job.Taken, must(f.store.Disk().OpenTree(job.Taken)), outputs))
+}
+
+func TestAChangedSourceIsNewerThanTheOutputs(t *testing.T) {
+	f := newFolder(t)
+	f.write("a.c", "one", -2*time.Hour)
+	job := f.begin("a.c now")
+	if job.Shown != job.Taken {
+		t.Error("times were changed, though all clocks agree")
+	}
+	f.end(job, "a.o")
+	f.begin("a.c a.o now")
+	f.write("a.c", "two", -time.Hour)
+	f.write("new", "", -time.Minute)
+	f.write("old", "", -3*time.Hour)
+	job = f.begin("old a.o a.c new now")
+	f.begin("old a.o a.c new now")
+	f.end(job, "a.o")
+	f.begin("old a.c new a.o now")
+	f.write("a.o", "from a backup", -4*time.Hour)
+	f.begin("a.o old a.c new now")
+}
+
+func TestAnEditDuringAJobIsNewerThanItsOutputs(t *testing.T) {
+	for _, seenMeanwhile := range []bool{false, true} {
+		f := newFolder(t)
+		f.write("a.c", "one", 0)
+		job := f.begin("a.c now")
+		if f.write("a.c", "two", 0); seenMeanwhile {
+			f.begin("a.c now")
+		}
+		f.end(job, "a.o")
+		f.begin("a.o a.c now")
+	}
+}
+
+func TestOnlyAFarFutureIsShownAsTheFuture(t *testing.T) {
+	f := newFolder(t)
+	f.write("far", "", 1000*time.Hour)
+	f.write("later", "", 2*time.Hour)
+	f.write("soon", "", time.Hour)
+	f.end(f.begin("soon later now far"), "out")
+	must(f.store.Prune())
+	f.begin("soon later out now far")
+}
