@@ -36,3 +36,21 @@ func TestWrongClocksLeaveNoMark(t *testing.T) {
 		return nil
 	})
 }
+
+func TestASleepEndsOnTimeWhenTheClockIsSetBack(t *testing.T) {
+	const length = 100 * time.Second
+	guest := compile(t, "testdata/timekeepers.c", fmt.Sprintf("-DNAP=%dL", length))
+	for _, back := range []time.Duration{time.Minute, time.Hour} {
+		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0), Patience: 2 * time.Hour})
+		defer chip.Close()
+		began := chip.Now()
+		chip.After(70*time.Second, func() { chip.Skew(-back, 0, 1, 2) })
+		finish, err := start(chip, "1")
+		if err == nil {
+			err = finish()
+		}
+		if took := chip.Now().Sub(began); err != nil || took < length || took > length+length/16 {
+			t.Errorf("set back by %v, a sleep of %v took %v: %v", back, length, took, err)
+		}
+	}
+}

@@ -21,15 +21,43 @@ func (n *Node) readDate() {
 	}
 }
 
-// today is the date, for a window.
-func (n *Node) today() int64 { return n.now + n.date.ahead }
-
 // byHostClock returns what Host.Now will show at a date.
-func (n *Node) byHostClock(date int64) int64 {
-	if date == never {
+func (n *Node) byHostClock(date int64) int64 { return date - n.date.ahead }
+
+// calendar dates a leader's windows.
+//
+// A machine learns that the date was set back only from a window, and until then its timer would be late by as much.
+// So one that has a timer is given two windows at once: one by the old date, which tells how long it has waited,
+// and one by the new.
+type calendar struct {
+	last    date // by which the last window was dated
+	begun   bool // there has been one
+	bridged bool // the last window was by a date that had been set back
+}
+
+// setBackBy is the least that counts. A machine can wait that long for the date to catch up.
+const setBackBy = second
+
+func (c *calendar) setBack(n *Node) bool { return c.begun && c.last.ahead-n.date.ahead > setBackBy }
+
+// due returns when, by Host.Now, a machine with this timer needs a window.
+func (c *calendar) due(n *Node, timer int64) int64 {
+	switch {
+	case timer == never:
 		return never
+	case c.setBack(n):
+		return n.now
 	}
-	return date - n.date.ahead
+	return n.byHostClock(timer)
+}
+
+// next returns the time of a new window. due is what that method last returned.
+func (c *calendar) next(n *Node, due int64) int64 {
+	c.bridged = due != never && c.setBack(n) && !c.bridged
+	if !c.bridged {
+		c.last, c.begun = n.date, true
+	}
+	return n.now + c.last.ahead
 }
 
 // leadOf is how far a machine's clock is ahead of the date, or zero.

@@ -38,6 +38,7 @@ type leader struct {
 	post     post
 	sessions sessions
 	windows  windows
+	calendar calendar
 	tracker  tracker
 	saver    saver
 	handback handback
@@ -179,7 +180,7 @@ func (l *leader) take(w *Window) []machine.Input {
 func (l *leader) collect() {
 	var outputs []output
 	outputs, l.progress = l.engine.collect(l.spare)
-	l.progress.timer = l.n.byHostClock(l.progress.timer)
+	l.progress.timer = l.calendar.due(l.n, l.progress.timer)
 	for _, out := range outputs {
 		if out.saved {
 			l.addOutputs(l.saver.saving)
@@ -240,7 +241,8 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
-	w := &Window{Term: l.term, Index: g.store.log.last().index + 1, standIn: g.seat != 0, Now: n.today(), Seed: n.cfg.Rand.Uint64()}
+	w := &Window{Term: l.term, Index: g.store.log.last().index + 1, standIn: g.seat != 0, Seed: n.cfg.Rand.Uint64()}
+	w.Now = l.calendar.next(n, l.progress.timer)
 	if !l.windows.inherited {
 		w.inputs = l.inbox.take()
 	}

@@ -11,7 +11,9 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { NAP = 30000000 };
+#ifndef NAP
+#define NAP 30000000
+#endif
 
 static pthread_mutex_t turn = PTHREAD_MUTEX_INITIALIZER;
 static long newest;
@@ -34,7 +36,7 @@ static void *keep(void *cpu) {
 	int fd = open(name, O_WRONLY | O_CREAT, 0600);
 	for (int i = 0; i < rounds; i++) {
 		long before = now();
-		nanosleep(&(struct timespec){0, NAP}, NULL);
+		nanosleep(&(struct timespec){NAP / 1000000000, NAP % 1000000000}, NULL);
 		assert(now() >= before + NAP);
 		pthread_mutex_lock(&turn);
 		struct stat s;
