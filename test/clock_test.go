@@ -132,10 +132,10 @@ func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
 		skew(t, hosts[wrong], by)
 		run(t, on(t, hosts[0], "fault", "restart", strconv.Itoa(wrong)))
 		awaitWhole(t, hosts[0])
-		expectRightClock("after a restart")
 		words := map[bool]string{true: "clock is 10m0s ahead of", false: "clock is 1m0s behind"}[by > 0]
 		awaitStatus("host h1: its "+words, true)
 		running[wrong].awaitSaid("this host's " + words)
+		expectRightClock("after a restart")
 		near.editAndBuild("from the host whose clock is wrong", hosts[wrong], by, by)
 		far.editAndBuild("from another", hosts[0], 0, 0)
 		run(t, on(t, hosts[0], "fault", "kill", strconv.Itoa(wrong)))
@@ -150,5 +150,19 @@ func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
 	run(t, on(t, hosts[0], "down"))
 	for _, host := range running {
 		host.ends(0)
+	}
+}
+
+// The job is shown other times than the host has, and another client brings its files back.
+func TestTimesThatAJobWasShownDoNotComeBack(t *testing.T) {
+	t.Parallel()
+	chip, p := up(t, 3), newProject(t)
+	onHost(t, p.dir, "touch -d +1hour moved changed; touch -d 2200-01-01 far")
+	before := p.mtime("moved")
+	id := detach(t, chip, "--dir", p.dir, "sh", "-ec", "mv moved here; echo x >changed; touch -r far farther; touch new; test new -nt here")
+	run(t, on(t, chip, "attach", id))
+	expect(t, "the folder", onHost(t, p.dir, "LC_ALL=C ls -A | xargs"), "Makefile b.c changed far farther here new\n")
+	if !p.mtime("here").Equal(before) || !p.mtime("farther").Equal(p.mtime("far")) || p.mtime("changed").After(time.Now()) {
+		t.Error(onHost(t, p.dir, "ls -l --full-time"))
 	}
 }
