@@ -1,6 +1,9 @@
 /* Regular files: their bytes, lengths, times and lives, with the two ends on different CPUs. */
 #include "check.h"
 
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <sys/statfs.h>
 #include <sys/xattr.h>
 
@@ -163,6 +166,31 @@ CASE(path_descriptor_only_names) {
     struct statfs fs;
     OK(fstatfs(dir, &fs));
     CHECK_EQ(fs.f_namelen, 255);
+}
+
+CASE(path_descriptor_is_good_for_little_but_naming) {
+    put("f", "text");
+    int fd = OK(open("f", O_PATH)), number;
+    on_cpu(1);
+    CHECK_ERR(ioctl(fd, FIONREAD, &number), EBADF);
+    CHECK_ERR(ioctl(fd, FIOCLEX), EBADF);
+    CHECK_ERR(ioctl(fd, TIOCGPGRP, &number), EBADF);
+    CHECK_ERR(ioctl(fd, 0x12345), EBADF);
+    CHECK_ERR(fcntl(fd, F_GET_SEALS), EBADF);
+    CHECK_ERR(fcntl(fd, 12345), EBADF);
+    CHECK_ERR(fgetxattr(fd, "user.x", NULL, 0), EBADF);
+    CHECK_ERR(listen(fd, 1), EBADF);
+    CHECK_ERR(epoll_ctl(OK(epoll_create1(0)), EPOLL_CTL_ADD, fd, &(struct epoll_event){EPOLLIN}), EBADF);
+    CHECK_ERR(lseek(fd, 0, SEEK_SET), EBADF);
+    CHECK_ERR(fsync(fd), EBADF);
+    CHECK_ERR(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, fd, 0), EBADF);
+    OK(fcntl(OK(dup(fd)), F_SETFD, FD_CLOEXEC));
+    CHECK_EQ(fcntl(fd, F_GETFL), O_PATH);
+    OK(syscall(SYS_fstat, fd, &(struct stat){0}));
+    OK(unlink("f"));
+    int reopened = OK(open(by_number(fd), O_RDWR));
+    CHECK_EQ(write(reopened, "n", 1), 1);
+    CHECK_STR(text_of(reopened), "next");
 }
 
 CASE(memory_file_and_its_seals) {

@@ -90,3 +90,51 @@ CASE(signal_ends_a_wait_and_death_frees_a_lock) {
     OK(TEMP_FAILURE_RETRY(lock(fd, F_SETLKW, F_WRLCK, 0, 0)));
     DIES(holder, SIGKILL);
 }
+
+static struct flock first_blocker(int fd) {
+    struct flock l = {.l_type = F_WRLCK};
+    OK(fcntl(fd, F_GETLK, &l));
+    return l;
+}
+
+/* Owners stand in the order in which they came, and each one's locks in the order of the file. */
+CASE(test_names_the_first_owners_lowest_lock) {
+    int fd = open_file(), other = open_file();
+    OK(lock(fd, F_SETLK, F_WRLCK, 30, 5));
+    OK(lock(other, F_OFD_SETLK, F_WRLCK, 0, 5));
+    OK(lock(fd, F_SETLK, F_RDLCK, 10, 10));
+    EXITS(CHILD(1, CHECK(first_blocker(fd).l_start == 10 && first_blocker(fd).l_len == 10)), 0);
+    OK(lock(fd, F_SETLK, F_WRLCK, 10, 2));
+    EXITS(CHILD(2, CHECK(first_blocker(fd).l_type == F_WRLCK && first_blocker(fd).l_len == 2)), 0);
+    OK(lock(fd, F_SETLK, F_UNLCK, 0, 0));
+    OK(lock(fd, F_SETLK, F_WRLCK, 30, 5));
+    EXITS(CHILD(3, CHECK_EQ(first_blocker(fd).l_start, 0)), 0);
+}
+
+/* Each process locks a file that it has made, and then asks for the next one's. It gives how many were refused. */
+static int refusals_in_a_line(int count, int closed) {
+    atomic_int *ready = shared_memory(PAGE);
+    pid_t processes[count];
+    for (int i = 0; i < count; i++)
+        processes[i] = CHILD(i, {
+            OK(lock(OK(open((char[]){'a' + i, 0}, O_RDWR | O_CREAT, 0644)), F_SETLK, F_WRLCK, 0, 0));
+            ++*ready;
+            AWAIT(*ready == count);
+            if (i == count - 1 && !closed) sleep_ms(200);
+            else if (lock(OK(open((char[]){'a' + (i + 1) % count, 0}, O_RDWR)), F_SETLKW, F_WRLCK, 0, 0)) _exit(errno);
+        });
+    int refused = 0;
+    for (int i = 0; i < count; i++) {
+        int status = wait_status(processes[i]);
+        CHECK(status == 0 || status == EDEADLK << 8);
+        refused += status != 0;
+    }
+    return refused;
+}
+
+CASE(one_wait_of_a_circle_is_refused) {
+    alarm(50);
+    for (int count = 2; count <= 6; count++) CHECK_EQ(refusals_in_a_line(count, 1), 1);
+}
+
+CASE(no_wait_of_a_chain_is_refused) { CHECK_EQ(refusals_in_a_line(5, 0), 0); }

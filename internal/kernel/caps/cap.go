@@ -38,7 +38,9 @@ type Cap struct {
 	Rights Rights
 	// Derived is false for a root, which nothing can revoke.
 	Derived bool
-	Serial  uint64
+	// PathOnly is O_PATH: it names a file, and does not open it.
+	PathOnly bool
+	Serial   uint64
 }
 
 // A Description is a capability at its home: an open file description.
@@ -120,6 +122,7 @@ func NewRoot(n *node.Node, file File, flags uint32, path string) Ticket {
 }
 
 func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
+	c.PathOnly = flags&abi.O_PATH != 0
 	d := &Description{Cap: c, Flags: flags &^ openOnly, object: o}
 	o.open++
 	d.christen(n)

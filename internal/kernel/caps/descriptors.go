@@ -173,7 +173,7 @@ func (r readMark) apply(_ *node.Task, tb *Table) (any, error) {
 // it is called with the same ask.
 func (tb *Table) Share(t *node.Task, ask *node.Ask, fd int) (Ticket, error) {
 	if !ask.Begun() {
-		c, err := tb.Lookup(t, fd)
+		c, err := tb.LookupAny(t, fd)
 		if err == nil {
 			err = c.Check(t.Node, t)
 		}

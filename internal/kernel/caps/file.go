@@ -1,6 +1,8 @@
 package caps
 
 import (
+	"math"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -43,6 +45,8 @@ type Call struct {
 	More bool
 	// Overfill tells a stream to take all of a write, room or not.
 	Overfill bool
+	// Limit bounds a write to a regular file.
+	Limit SizeLimit
 	// Caller is who reads or writes. It is zero for the kernel itself.
 	Caller Caller
 	// These tell Map that the mapping is MAP_SHARED, and that it is so and is writable or could be made so.
@@ -52,6 +56,22 @@ type Call struct {
 	Ask   node.Ask
 	State any
 }
+
+// A SizeLimit is RLIMIT_FSIZE. The zero SizeLimit is none.
+type SizeLimit struct{ plusOne uint64 }
+
+// LimitSize returns the SizeLimit of so many bytes, or of RLIM_INFINITY.
+func LimitSize(bytes uint64) SizeLimit { return SizeLimit{bytes + 1} }
+
+// Bytes is the greatest length that may be given to a file.
+func (l SizeLimit) Bytes() int64 { return int64(min(l.plusOne-1, math.MaxInt64)) }
+
+// ErrOverLimit is EFBIG, of the kind for which the caller gets SIGXFSZ.
+const ErrOverLimit = overLimit(0)
+
+type overLimit uint8
+
+func (overLimit) Error() string { return "the file would be larger than its writer's limit" }
 
 // Caller is what job control needs to know of the process that makes a call.
 type Caller struct {

@@ -104,8 +104,6 @@ type mapping struct {
 func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 	file, ok := d.File().(Mapper)
 	switch rights := d.Cap.Rights; {
-	case d.Flags&abi.O_PATH != 0:
-		return nil, abi.EBADF
 	case !rights.Has(MayRead), m.write && !rights.Has(MayWrite):
 		return nil, abi.EACCES
 	case !ok:

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	codec.Register((*Read)(nil), Data{}, (*Write)(nil), Broken{}, (*Refuse)(nil), ReadAnyway{}, (*Seek)(nil))
+	codec.Register((*Read)(nil), Data{}, (*Write)(nil), Broken{}, (*Refuse)(nil), ReadAnyway{}, (*Seek)(nil), ErrOverLimit)
 }
 
 // Position says where a Read or Write happens. The zero Position is the description's own offset,
@@ -52,7 +52,7 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 // admit returns the errors of a read or write that Linux finds first, in its order.
 func (d *Description) admit(need Rights, at Position, sized bool) error {
 	switch {
-	case at.Explicit && !sized && d.Flags&abi.O_PATH == 0:
+	case at.Explicit && !sized:
 		return abi.ESPIPE
 	case !d.Cap.Rights.Has(need):
 		return abi.EBADF
@@ -62,7 +62,7 @@ func (d *Description) admit(need Rights, at Position, sized bool) error {
 
 func (x *transfer) advance(t *node.Task, count int) {
 	t.Node.Charge(count)
-	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller, Overfill: x.call.Overfill}
+	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller, Overfill: x.call.Overfill, Limit: x.call.Limit}
 }
 
 func (x *transfer) end(t *node.Task, d *Description, moved bool) {
@@ -129,6 +129,7 @@ type Write struct {
 	Bytes    []byte
 	Flags    uint32 // status flags for this call alone
 	Caller   Caller
+	Limit    SizeLimit
 	Once     bool // stop as soon as the File has taken some
 	Overfill bool
 	MayBreak bool // the answer may be Broken
@@ -148,7 +149,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
-	x.call.Caller, x.call.Overfill = w.Caller, w.Overfill
+	x.call.Caller, x.call.Overfill, x.call.Limit = w.Caller, w.Overfill, w.Limit
 	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 {
 		return 0, file.WriteEmpty(t, &x.call)
 	}
@@ -235,8 +236,6 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	file, sized := d.File().(Sized)
 	_, endless := file.(Endless)
 	switch {
-	case d.Flags&abi.O_PATH != 0:
-		return nil, abi.EBADF
 	case s.Whence < abi.SEEK_SET || s.Whence > abi.SEEK_HOLE:
 		return nil, abi.EINVAL
 	case !sized:

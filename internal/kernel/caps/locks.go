@@ -1,7 +1,6 @@
 package caps
 
 import (
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -69,7 +68,7 @@ func (u *unlock) Serve(t *node.Task) (any, error) {
 	if d.object != nil {
 		file, _ = d.File().(Locker)
 	}
-	if file == nil || d.Flags&abi.O_PATH != 0 {
+	if file == nil || d.Cap.PathOnly {
 		return nil, nil
 	}
 	return nil, file.Unlock(t, &u.call, u.owner, node.Name{})

@@ -34,6 +34,19 @@ func Do[Answer any](t *node.Task, ask *node.Ask, table *Table, fd int, op Operat
 	return DoCap[Answer](t, ask, c, op)
 }
 
+// DoAny is Do for the few calls that take a descriptor that O_PATH made.
+func DoAny[Answer any](t *node.Task, ask *node.Ask, table *Table, fd int, op Operation) (Answer, error) {
+	if ask.Begun() {
+		return DoCap[Answer](t, ask, Cap{}, nil)
+	}
+	c, err := table.LookupAny(t, fd)
+	if err != nil {
+		var none Answer
+		return none, err
+	}
+	return DoCap[Answer](t, ask, c, op)
+}
+
 // DoCap is Do for a capability that has been looked up. If it has been closed since, the error is EBADF.
 func DoCap[Answer any](t *node.Task, ask *node.Ask, c Cap, op Operation) (Answer, error) {
 	if ask.Begun() {

@@ -27,7 +27,7 @@ type Status struct {
 // Apply implements Operation.
 func (Describe) Apply(_ *node.Task, d *Description) (any, error) {
 	flags := d.Flags
-	if flags&abi.O_PATH == 0 {
+	if !d.Cap.PathOnly {
 		modes := [...]uint32{abi.O_ACCMODE, abi.O_RDONLY, abi.O_WRONLY, abi.O_RDWR}
 		flags |= modes[d.Cap.Rights&(MayRead|MayWrite)]
 	}
@@ -39,9 +39,6 @@ type SetFlags struct{ Flags, Mask uint32 }
 
 // Apply implements Operation.
 func (s SetFlags) Apply(_ *node.Task, d *Description) (any, error) {
-	if d.Flags&abi.O_PATH != 0 {
-		return nil, abi.EBADF
-	}
 	mask := s.Mask & (abi.O_APPEND | abi.O_NONBLOCK | abi.O_NOATIME | abi.O_DIRECT)
 	d.Flags = d.Flags&^mask | s.Flags&mask
 	return nil, nil

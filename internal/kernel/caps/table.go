@@ -72,8 +72,17 @@ func (tb *Table) Detach() {
 
 func (tb *Table) atHome() bool { return tb.name.Home == tb.node.ID }
 
-// Lookup returns what a descriptor names, or EBADF. It may wait, but needs no Ask.
+// Lookup returns what a descriptor has open, or EBADF. It may wait, but needs no Ask.
 func (tb *Table) Lookup(t *node.Task, fd int) (Cap, error) {
+	c, err := tb.LookupAny(t, fd)
+	if c.PathOnly {
+		return Cap{}, abi.EBADF
+	}
+	return c, err
+}
+
+// LookupAny is Lookup for the few calls that take a descriptor that O_PATH made.
+func (tb *Table) LookupAny(t *node.Task, fd int) (Cap, error) {
 	if tb.atHome() || fd < 0 {
 		if !tb.has(fd) {
 			return Cap{}, abi.EBADF

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
@@ -87,10 +88,13 @@ func chooseTime(given abi.Timespec, old, now int64) int64 {
 type Resize struct {
 	Size     int64
 	GrowOnly bool
+	Limit    caps.SizeLimit
 }
 
 func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 	switch {
+	case e.Size > max(in.Size, e.Limit.Bytes()):
+		return nil, caps.ErrOverLimit
 	case e.Size > MaxSize:
 		return nil, abi.EFBIG
 	case e.GrowOnly && e.Size <= in.Size:
@@ -126,29 +130,38 @@ func (e AddSeals) apply(_ *node.Task, in *inode) (any, error) {
 	return nil, nil
 }
 
-// write answers with the offset at which Data went.
+// write answers with the offset at which Data went. It leaves out what lies beyond Limit.
 type write struct {
 	Offset int64
 	Append bool
 	Data   []byte
+	Limit  caps.SizeLimit
 }
 
 func (e *write) apply(t *node.Task, in *inode) (any, error) {
 	if e.Append {
 		e.Offset = in.Size
 	}
-	switch end := e.Offset + int64(len(e.Data)); {
+	data := e.Data[:allowed(len(e.Data), e.Offset, e.Limit)]
+	switch end := e.Offset + int64(len(data)); {
+	case len(data) == 0:
+		return nil, caps.ErrOverLimit
 	case end > MaxSize:
 		return nil, abi.EFBIG
 	case in.Seals&writeSeals != 0, end > in.Size && in.Seals&abi.F_SEAL_GROW != 0:
 		return nil, abi.EPERM
 	}
-	if err := in.pages(t.Node).WriteAt(t, e.Data, e.Offset); err != nil {
+	if err := in.pages(t.Node).WriteAt(t, data, e.Offset); err != nil {
 		return nil, err
 	}
 	in.Size = in.object.Size()
 	in.written(t.Node)
 	return e.Offset, nil
+}
+
+// allowed is how many bytes of a write lie within a limit.
+func allowed(size int, offset int64, limit caps.SizeLimit) int {
+	return int(max(0, min(int64(size), limit.Bytes()-offset)))
 }
 
 // addLinks counts a name that is about to be made, or one that has been removed.

@@ -68,9 +68,6 @@ type EditOpen struct {
 
 // Apply implements caps.Operation.
 func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
-	if d.Flags&abi.O_PATH != 0 && !e.ByPath {
-		return nil, abi.EBADF
-	}
 	if err := e.refusal(d); err != nil {
 		return nil, err
 	}
@@ -121,10 +118,7 @@ type Sync struct{ Refusal abi.Errno }
 
 // Apply implements caps.Operation.
 func (s Sync) Apply(_ *node.Task, d *caps.Description) (any, error) {
-	switch {
-	case d.Flags&abi.O_PATH != 0:
-		return nil, abi.EBADF
-	case handleOf(d) == nil && s.Refusal != 0:
+	if handleOf(d) == nil && s.Refusal != 0 {
 		return nil, s.Refusal
 	}
 	return nil, nil

@@ -39,7 +39,7 @@ type List struct {
 func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
 	l, ok := d.File().(*listing)
 	switch {
-	case d.Flags&abi.O_PATH != 0, ok && !d.Cap.Rights.Has(caps.MayRead):
+	case ok && !d.Cap.Rights.Has(caps.MayRead):
 		return nil, abi.EBADF
 	case !ok:
 		return nil, abi.ENOTDIR

@@ -12,7 +12,9 @@ import (
 
 // Advisory locks are kept at one kernel for each file, and are never granted.
 
-func init() { codec.Register((*Flock)(nil), (*RecordLock)(nil), setLock{}, unlockAll{}, abi.Flock{}) }
+func init() {
+	codec.Register((*Flock)(nil), (*RecordLock)(nil), (*setLock)(nil), unlockAll{}, abi.Flock{})
+}
 
 // maxLocks bounds the ranges that are locked in one file.
 const maxLocks = 1 << 12
@@ -49,35 +51,47 @@ func (l lock) joins(other lock) bool {
 }
 
 type lockTable struct {
+	// locks are in Linux's order, which decides the one that a test names. Owners stand as they came, and each
+	// one's locks are together, by position.
 	locks   []lock
 	waiters node.Queue
 }
 
 // set gives a range its type, for one owner. It splits and joins that owner's other ranges.
 func (lt *lockTable) set(l lock) {
-	// The table is filtered in place: a copy for each call made garbage faster than a busy host collects it.
-	kept, tails := lt.locks[:0], []lock(nil)
-	for _, old := range lt.locks {
-		mine := old.Owner == l.Owner && old.Whole == l.Whole
-		switch {
-		case mine && old.joins(l) && old.First-1 <= l.Last && l.First-1 <= old.Last:
+	mine := func(old lock) bool { return old.Owner == l.Owner && old.Whole == l.Whole }
+	touches := func(old lock) bool {
+		return old.overlaps(l) || old.joins(l) && old.First-1 <= l.Last && l.First-1 <= old.Last
+	}
+	from := slices.IndexFunc(lt.locks, mine)
+	if from < 0 {
+		from = len(lt.locks)
+	}
+	for from < len(lt.locks) && mine(lt.locks[from]) && lt.locks[from].Last < l.First && !touches(lt.locks[from]) {
+		from++
+	}
+	// The table is changed in place: a copy for each call made garbage faster than a busy host collects it.
+	to, pieces, after := from, make([]lock, 0, 3), lock{Type: abi.F_UNLCK}
+	for ; to < len(lt.locks) && mine(lt.locks[to]) && touches(lt.locks[to]); to++ {
+		old := lt.locks[to]
+		if old.joins(l) {
 			l.First, l.Last = min(l.First, old.First), max(l.Last, old.Last)
-		case mine && old.overlaps(l):
-			if before := old; old.First < l.First {
-				before.Last = l.First - 1
-				kept = append(kept, before)
-			}
-			if after := old; old.Last > l.Last {
-				after.First = l.Last + 1
-				tails = append(tails, after)
-			}
-		default:
-			kept = append(kept, old)
+		}
+		if before := old; old.First < l.First {
+			before.Last = l.First - 1
+			pieces = append(pieces, before)
+		}
+		if old.Last > l.Last {
+			after = old
+			after.First = l.Last + 1
 		}
 	}
-	if lt.locks = append(kept, tails...); l.Type != abi.F_UNLCK {
-		lt.locks = append(lt.locks, l)
+	for _, piece := range [...]lock{l, after} {
+		if piece.Type != abi.F_UNLCK {
+			pieces = append(pieces, piece)
+		}
 	}
+	lt.locks = slices.Replace(lt.locks, from, to, pieces...)
 }
 
 func (s *state) locksChanged(file Ref, lt *lockTable) {
@@ -99,9 +113,19 @@ type setLock struct {
 	File       Ref
 	Lock       lock
 	Test, Wait bool
+
+	wait *lockWait // once a process has had to wait
 }
 
-func (r setLock) Serve(t *node.Task) (any, error) {
+func (r *setLock) Serve(t *node.Task) (any, error) {
+	answer, err := r.step(t)
+	if err != node.ErrWait && r.wait != nil {
+		r.wait.end(t.Node)
+	}
+	return answer, err
+}
+
+func (r *setLock) step(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	lt := s.locks[r.File]
 	if lt == nil {
@@ -109,6 +133,9 @@ func (r setLock) Serve(t *node.Task) (any, error) {
 	}
 	t.Node.Ticks += uint64(len(lt.locks))
 	i := slices.IndexFunc(lt.locks, r.Lock.conflicts)
+	if err := r.watch(t, lt, i); err != nil {
+		return nil, err
+	}
 	switch {
 	case r.Test && i < 0:
 		return abi.Flock{Type: abi.F_UNLCK}, nil
@@ -124,7 +151,28 @@ func (r setLock) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-func (r setLock) refuse(t *node.Task, lt *lockTable) error {
+// watch keeps a process's wait up to date with the lock in its way, which is lt.locks[i] unless i is negative.
+// It returns EDEADLK, or ErrWait while the call cannot end.
+func (r *setLock) watch(t *node.Task, lt *lockTable, i int) error {
+	if r.wait == nil {
+		if i < 0 || !r.Wait || r.Lock.Owner.PID == 0 {
+			return nil
+		}
+		r.wait = &lockWait{pid: r.Lock.Owner.PID}
+	}
+	var blocker int32
+	if i >= 0 {
+		blocker = lt.locks[i].Owner.PID
+	}
+	r.wait.block(t.Node, blocker)
+	err := r.wait.step(t)
+	if err == node.ErrWait {
+		_ = lt.waiters.Wait(t)
+	}
+	return err
+}
+
+func (r *setLock) refuse(t *node.Task, lt *lockTable) error {
 	// As on Linux, flock gives up the old lock first, so two that convert theirs do not deadlock.
 	if i := slices.IndexFunc(lt.locks, func(l lock) bool { return l.Whole && l.Owner == r.Lock.Owner }); i >= 0 && r.Lock.Whole {
 		lt.locks = slices.Delete(lt.locks, i, i+1)
@@ -177,10 +225,7 @@ func newLock(n *node.Node, d *caps.Description, pid int32, kind int16) lock {
 
 func lockable(d *caps.Description) (*handle, error) {
 	h := handleOf(d)
-	switch {
-	case d.Flags&abi.O_PATH != 0:
-		return nil, abi.EBADF
-	case h == nil:
+	if h == nil {
 		return nil, abi.EINVAL
 	}
 	return h, nil
@@ -205,7 +250,7 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	l := newLock(t.Node, d, 0, f.Type)
 	l.Whole = true
-	return nil, f.ask.Do(t, lockHome(t.Node, h.opened.Ref), setLock{File: h.opened.Ref, Lock: l, Wait: f.Wait})
+	return nil, f.ask.Do(t, lockHome(t.Node, h.opened.Ref), &setLock{File: h.opened.Ref, Lock: l, Wait: f.Wait})
 }
 
 // RecordLock is the Operation of fcntl's locks. A test's answer is an abi.Flock.
@@ -224,7 +269,7 @@ func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := setLock{File: h.opened.Ref, Test: r.Test, Wait: r.Wait}
+	request := &setLock{File: h.opened.Ref, Test: r.Test, Wait: r.Wait}
 	if !r.ask.Begun() {
 		if request.Lock, err = r.resolve(t, d, h); err != nil {
 			return nil, err

@@ -98,7 +98,7 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return caps.Ticket{}, abi.ENOTDIR
 	case kind == abi.S_IFDIR && (writes(flags) || flags&(abi.O_CREAT|abi.O_TRUNC) != 0):
 		return caps.Ticket{}, abi.EISDIR
-	case p.via != caps.Cap{}:
+	case p.via != caps.Cap{} && (p.via.Derived || !p.via.PathOnly):
 		return p.reopen(t, flags)
 	case kind == abi.S_IFREG && !p.found.Volume.computed():
 		return p.openRegular(t, flags)
@@ -150,6 +150,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 }
 
 // reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.
+// A root that O_PATH made is only a name for its file, and is opened as one.
 func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 	rights := caps.AccessRights(flags) | caps.MayDerive
 	if !p.via.Rights.Has(rights) {

@@ -95,8 +95,7 @@ func (p *Path) Endpoint(t *node.Task) (node.Name, error) {
 	return a.Endpoint, err
 }
 
-// Statfs describes the file's volume. Files are kept in their homes' memory, and no kernel knows how
-// much of that is free, so a writable volume is said to be as large as the chip's memory, and empty.
+// Statfs describes the file's volume.
 func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 	if err := p.find(t, wantName); err != nil {
 		return abi.Statfs{}, err
@@ -121,11 +120,9 @@ func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 	case v.Kind == Sys:
 		st.Type = abi.SYSFS_MAGIC
 	case v.writable():
-		for _, core := range t.Node.Config.Cores {
-			st.Blocks += core.Memory / abi.BlockSize
+		if err := addUsage(t, &p.progress().round, &st); err != nil {
+			return abi.Statfs{}, err
 		}
-		st.Free, st.Available = st.Blocks, st.Blocks
-		st.Files, st.FreeFiles = st.Blocks, st.Blocks
 	}
 	return st, nil
 }

@@ -13,11 +13,14 @@ func init() { codec.Register(Entry{}, Attributes{}) }
 // state is one kernel's share of the tree.
 type state struct {
 	// What is homed here.
-	shards  shelf.Map[node.Name, *shard] // by directory
-	inodes  shelf.Map[node.Name, *inode]
-	locks   map[Ref]*lockTable
-	jobs    map[uint32]*jobVolume
-	lastJob uint32
+	shards shelf.Map[node.Name, *shard] // by directory
+	inodes shelf.Map[node.Name, *inode]
+	locks  map[Ref]*lockTable
+	// lockWaits are the waits for them that have lasted, and waitsAt a share of the register of all such (deadlock.go).
+	lockWaits map[int32][]*lockWait
+	waitsAt   map[int32][]node.ID
+	jobs      map[uint32]*jobVolume
+	lastJob   uint32
 	// sharedMoves orders the moves of directories in the shared volume.
 	sharedMoves *coherence.Line
 	// names is the weight of the shards here.
@@ -46,8 +49,8 @@ type state struct {
 
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
-		locks: map[Ref]*lockTable{},
-		jobs:  map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
+		locks: map[Ref]*lockTable{}, lockWaits: map[int32][]*lockWait{}, waitsAt: map[int32][]node.ID{},
+		jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
 		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 	}
@@ -72,6 +75,7 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
 	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
+	left += len(s.lockWaits) + len(s.waitsAt)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)

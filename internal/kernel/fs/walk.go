@@ -55,6 +55,7 @@ type progress struct {
 	made       Ref
 	removed    Entry // under a loan
 	second     node.Ask
+	round      node.Round
 	open       opened // where a link of /proc leads
 	namer      Namer
 	backoff    backoff
@@ -96,7 +97,7 @@ func (p *Path) start(t *node.Task) error {
 	case p.caller.Files == nil:
 		return abi.EBADF
 	default:
-		open, err := caps.Do[opened](t, &p.finder.ask, p.caller.Files, p.dirfd, identify{})
+		open, err := caps.DoAny[opened](t, &p.finder.ask, p.caller.Files, p.dirfd, identify{})
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ type Splice struct {
 	At    caps.Position
 	Size  int
 	Flags uint32 // status flags for this call alone
+	Limit caps.SizeLimit
 	// Overfill has it wait for room first, and then write all that it read: so it never waits for a guest
 	// while it holds bytes.
 	Overfill bool
@@ -66,7 +67,7 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 		}
 		source.Activity().splicing = true
 	}
-	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Overfill: s.Overfill, Once: s.Overfill}
+	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Limit: s.Limit, Overfill: s.Overfill, Once: s.Overfill}
 	count, err := caps.DoCap[int](t, &s.write, s.To, write)
 	if err == node.ErrWait {
 		return 0, err

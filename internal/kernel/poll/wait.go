@@ -121,9 +121,6 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 			continue
 		}
 		d, err := caps.Find(t.Node, i.Cap)
-		if err == nil && d.Flags&abi.O_PATH != 0 {
-			err = abi.EBADF
-		}
 		if err != nil {
 			found = append(found, Found{Key: i.Key, Err: err})
 			continue

@@ -206,6 +206,11 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 	if r.Limit == nil {
 		return old, nil
 	}
+	if r.Resource == abi.RLIMIT_FSIZE {
+		if err := p.prepareSizeLimit(t); err != nil {
+			return nil, err
+		}
+	}
 	err = p.edit(t, func(a *Attributes) error {
 		a.Limits[r.Resource] = *r.Limit
 		return nil

@@ -29,6 +29,7 @@ type Process struct {
 	threads    []*Thread   // those that are here
 	attributes *Attributes // nil on a member that has no grant
 	mood       mood
+	sizeLimit  sizeLimit
 	// changed wakes whoever waits for the mood, for a signal or for a thread to end.
 	changed node.Queue
 
@@ -164,20 +165,21 @@ func (j join) Serve(t *node.Task) (any, error) {
 		return nil, abi.ESRCH
 	}
 	p.members.Add(t.From)
-	return membership{j.Address, p.Job, p.Files.Name(), p.mood}, nil
+	return membership{j.Address, p.Job, p.Files.Name(), p.mood, p.sizeLimitOfMember()}, nil
 }
 
 type membership struct {
 	Address
 	Job, Files node.Name
 	Mood       mood
+	SizeLimit  sizeLimit
 }
 
 func (m membership) Install(n *node.Node) {
 	if k := Of(n); k.processes[m.PID] == nil {
 		k.processes[m.PID] = &Process{
 			PID: m.PID, Home: m.Space.Home, Job: m.Job, Account: k.account(m.Job), table: k, mood: m.Mood,
-			Space: vm.Attach(n, m.Space), Files: caps.AttachTable(n, m.Files),
+			Space: vm.Attach(n, m.Space), Files: caps.AttachTable(n, m.Files), sizeLimit: m.SizeLimit,
 		}
 	}
 }

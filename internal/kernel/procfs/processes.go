@@ -183,7 +183,7 @@ func notFound(err error) error {
 
 func descriptor(t *node.Task, q *fs.Query, pid proc.PID, fd int) (caps.Cap, error) {
 	if pid == q.PID && q.Files != nil {
-		c, err := q.Files.Lookup(t, fd)
+		c, err := q.Files.LookupAny(t, fd)
 		return c, notFound(err)
 	}
 	entries, err := descriptorsOf(t, q, pid)

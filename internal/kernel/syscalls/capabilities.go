@@ -32,7 +32,7 @@ func sysCapDerive(c *Call) (uint64, error) {
 	if err := c.summon(); err != nil {
 		return 0, err
 	}
-	ticket, err := apply[caps.Ticket](c, caps.Derive{Rights: caps.Rights(rights)})
+	ticket, err := applyAny[caps.Ticket](c, caps.Derive{Rights: caps.Rights(rights)})
 	if err != nil {
 		return 0, err
 	}
@@ -40,7 +40,7 @@ func sysCapDerive(c *Call) (uint64, error) {
 }
 
 func sysCapRevoke(c *Call) (uint64, error) {
-	_, err := apply[any](c, revokes.New(c.Task, caps.Revoke{}))
+	_, err := applyAny[any](c, revokes.New(c.Task, caps.Revoke{}))
 	return 0, err
 }
 

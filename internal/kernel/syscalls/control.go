@@ -39,7 +39,7 @@ func init() {
 	declareFcntl(func(c *Call) (uint64, error) { return setMark(c, c.Args[2]&abi.FD_CLOEXEC != 0) }, abi.F_SETFD)
 	declareFcntl(fcntlGetFlags, abi.F_GETFL)
 	declareFcntl(func(c *Call) (uint64, error) { return setFlags(c, uint32(c.Args[2]), ^uint32(0)) }, abi.F_SETFL)
-	declareIoctl(func(c *Call) (uint64, error) { return setMark(c, c.Int(1) == abi.FIOCLEX) }, abi.FIOCLEX, abi.FIONCLEX)
+	declareIoctl(ioctlMark, abi.FIOCLEX, abi.FIONCLEX)
 	declareIoctl(ioctlNonblocking, abi.FIONBIO)
 	declareIoctl(ioctlUnread, abi.FIONREAD)
 }
@@ -51,7 +51,7 @@ func control(c *Call, table map[uint32]handler, unknown abi.Errno) (uint64, erro
 	if run := table[uint32(c.Args[1])]; run != nil {
 		return run(c)
 	}
-	if _, err := c.usable(c.Int(0)); err != nil {
+	if err := c.requireOpen(c.Int(0)); err != nil {
 		return 0, err
 	}
 	return 0, unknown
@@ -81,8 +81,15 @@ func setMark(c *Call, closeOnExec bool) (uint64, error) {
 	return 0, c.Files().Mark(c.Task, &c.Ask, fd, fd, closeOnExec)
 }
 
+func ioctlMark(c *Call) (uint64, error) {
+	if err := c.requireOpen(c.Int(0)); err != nil {
+		return 0, err
+	}
+	return setMark(c, c.Int(1) == abi.FIOCLEX)
+}
+
 func fcntlGetFlags(c *Call) (uint64, error) {
-	status, err := apply[caps.Status](c, caps.Describe{})
+	status, err := applyAny[caps.Status](c, caps.Describe{})
 	return uint64(status.Flags), err
 }
 

@@ -24,6 +24,7 @@ func init() {
 type copier struct {
 	in, out copyEnd
 	checked bool
+	limit   caps.SizeLimit
 	done    int
 	data    []byte // read and not yet written
 	stopped bool
@@ -174,7 +175,7 @@ func copyBetween(c *Call, a copyArguments, check func(in, out *copyEnd) error) (
 		x.stopped = false
 		return uint64(x.done), errCutShort
 	}
-	return partial(x.done, x.err)
+	return partial(x.done, c.heedSizeLimit(x.done, x.err))
 }
 
 func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) error) error {
@@ -187,12 +188,17 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 	if err := check(&x.in, &x.out); err != nil {
 		return err
 	}
+	limit, err := c.sizeLimit()
+	if err != nil {
+		return err
+	}
+	x.limit = limit
 	x.checked, x.in.at = true, caps.Position{Explicit: x.in.is(abi.S_IFREG), Offset: x.in.start()}
 	return nil
 }
 
 func (x *copier) splice(c *Call, a copyArguments, size int) error {
-	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Overfill: !x.out.is(abi.S_IFREG)}
+	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Limit: x.limit, Overfill: !x.out.is(abi.S_IFREG)}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, x.in.cap, op)
 	wrote(c, x.out.cap, count, err)
 	x.done, x.out.at.Offset = count, x.out.at.Offset+int64(count)
@@ -212,7 +218,7 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 		x.data, c.Ask = slices.Clone(data.Bytes), node.Ask{}
 	}
 	// As on Linux, a copy into a pipe waits for some room, and not for all of it.
-	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Once: x.out.is(abi.S_IFIFO)}
+	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Limit: x.limit, Once: x.out.is(abi.S_IFIFO)}
 	count, err := writeTo(c, &c.Ask, x.out.cap, write)
 	if err != nil {
 		return false, err

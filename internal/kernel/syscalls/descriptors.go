@@ -23,13 +23,27 @@ func apply[Answer any](c *Call, op caps.Operation) (Answer, error) {
 	return caps.Do[Answer](c.Task, &c.Ask, c.Files(), c.Int(0), op)
 }
 
+// applyAny is apply for the few calls that take a descriptor that O_PATH made.
+func applyAny[Answer any](c *Call, op caps.Operation) (Answer, error) {
+	return caps.DoAny[Answer](c.Task, &c.Ask, c.Files(), c.Int(0), op)
+}
+
+// requireOpen is usable, and refuses a descriptor that O_PATH made.
+func (c *Call) requireOpen(fd int) error {
+	named, err := c.usable(fd)
+	if named.PathOnly {
+		return abi.EBADF
+	}
+	return err
+}
+
 // usable returns what a descriptor names, unless that has been revoked. It is for calls that do not
 // go to the capability's home. Once the call's Ask has begun, it checks nothing.
 func (c *Call) usable(fd int) (caps.Cap, error) {
 	if c.Ask.Begun() {
 		return caps.Cap{}, nil
 	}
-	named, err := c.Files().Lookup(c.Task, fd)
+	named, err := c.Files().LookupAny(c.Task, fd)
 	if err != nil {
 		return named, err
 	}
@@ -96,7 +110,7 @@ func duplicate(c *Call, target int, exact, closeOnExec bool, outOfRange abi.Errn
 }
 
 func sysFstat(c *Call) (uint64, error) {
-	stat, err := apply[abi.Stat](c, new(caps.Stat))
+	stat, err := applyAny[abi.Stat](c, new(caps.Stat))
 	if err == nil {
 		c.Mem.Write(c.Args[1], stat.Bytes())
 	}

@@ -99,22 +99,45 @@ func sysUtimensat(c *Call) (uint64, error) {
 	}
 }
 
+type truncateState struct {
+	path  pathArgument
+	limit caps.SizeLimit
+}
+
+var truncating = stateOf[truncateState]()
+
 func sysTruncate(c *Call) (uint64, error) {
 	if int64(c.Args[1]) < 0 {
 		return 0, abi.EINVAL
 	}
-	p, err := byPath.path(c)
-	if err != nil {
+	s := truncating(c)
+	if !s.path.loaded {
+		var err error
+		if s.limit, err = c.sizeLimit(); err != nil {
+			return 0, err
+		}
+	}
+	if err := s.path.load(c, abi.AT_FDCWD, c.Args[0], 0); err != nil {
 		return 0, err
 	}
-	return 0, p.Edit(c.Task, fs.Resize{Size: int64(c.Args[1])})
+	return 0, c.heedSizeLimit(0, s.path.Edit(c.Task, fs.Resize{Size: int64(c.Args[1]), Limit: s.limit}))
+}
+
+func resizeOpen(c *Call, e fs.Resize) (_ uint64, err error) {
+	if !c.Ask.Begun() {
+		if e.Limit, err = c.sizeLimit(); err != nil {
+			return 0, err
+		}
+	}
+	_, err = editOpen(c, e)
+	return 0, c.heedSizeLimit(0, err)
 }
 
 func sysFtruncate(c *Call) (uint64, error) {
 	if int64(c.Args[1]) < 0 {
 		return 0, abi.EINVAL
 	}
-	return editOpen(c, fs.Resize{Size: int64(c.Args[1])})
+	return resizeOpen(c, fs.Resize{Size: int64(c.Args[1])})
 }
 
 func sysFallocate(c *Call) (uint64, error) {
@@ -127,9 +150,9 @@ func sysFallocate(c *Call) (uint64, error) {
 	case offset > fs.MaxSize-length:
 		return 0, abi.EFBIG
 	case mode != 0:
-		return editOpen(c, fs.Resize{GrowOnly: true})
+		return resizeOpen(c, fs.Resize{GrowOnly: true})
 	}
-	return editOpen(c, fs.Resize{Size: offset + length, GrowOnly: true})
+	return resizeOpen(c, fs.Resize{Size: offset + length, GrowOnly: true})
 }
 
 func checkFile(refusal abi.Errno) handler {

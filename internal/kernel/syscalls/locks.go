@@ -7,8 +7,7 @@ import (
 )
 
 func init() {
-	declare(Syscall{Name: "flock", Run: sysFlock,
-		Gap: "only files of the tree can be locked; fcntl's locks do not detect deadlock, but wait"})
+	declare(Syscall{Name: "flock", Run: sysFlock, Gap: "only files of the tree can be locked"})
 	declareFcntl(fcntlLock, abi.F_GETLK, abi.F_SETLK, abi.F_SETLKW, abi.F_OFD_GETLK, abi.F_OFD_SETLK, abi.F_OFD_SETLKW)
 }
 

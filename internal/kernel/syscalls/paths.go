@@ -32,7 +32,7 @@ func init() {
 	)
 }
 
-const statfsGap = "a writable volume is said to be as large as the chip's memory, and empty"
+const statfsGap = "all writable volumes share the chip's memory, and show the same counts"
 
 // Caller says for whom the call's paths are resolved. It may have to wait.
 func (c *Call) Caller() (fs.Caller, error) {
@@ -258,6 +258,9 @@ func init() {
 }
 
 func (how target) refuseXattr(c *Call) (uint64, error) {
+	if how == byDescriptor {
+		return 0, cmp.Or(c.requireOpen(c.Int(0)), error(abi.EOPNOTSUPP))
+	}
 	p, err := how.path(c)
 	if err == nil {
 		err = p.Access(c.Task, 0)

@@ -15,7 +15,7 @@ func init() {
 		Syscall{Name: "pread64", Run: transferCall(caps.MayRead, readChunk, formOffset)},
 		Syscall{Name: "preadv", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset)},
 		Syscall{Name: "preadv2", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset|formFlags)},
-		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain), Gap: "only a write of up to 256 KiB is atomic; RLIMIT_FSIZE is not enforced"},
+		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain), Gap: "only a write of up to 256 KiB is atomic"},
 		Syscall{Name: "writev", Run: transferCall(caps.MayWrite, writeChunk, formVector)},
 		Syscall{Name: "pwrite64", Run: transferCall(caps.MayWrite, writeChunk, formOffset)},
 		Syscall{Name: "pwritev", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset)},
@@ -40,6 +40,7 @@ type transfer struct {
 	at     caps.Position
 	flags  uint32
 	caller caps.Caller
+	limit  caps.SizeLimit
 	done   int
 
 	room int    // of a read: how much of this chunk's memory is known to be writable
@@ -77,7 +78,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			if len(x.data) > 0 && c.cutShort(x.done, err) {
 				return uint64(x.done), errCutShort
 			} else if !more {
-				return partial(x.done, err)
+				return partial(x.done, c.heedSizeLimit(x.done, err))
 			}
 			if err := nextChunk(c, x.done); err != nil {
 				return 0, err
@@ -110,6 +111,23 @@ func partial(done int, err error) (uint64, error) {
 	return 0, err
 }
 
+// sizeLimit returns RLIMIT_FSIZE. It may have to wait.
+func (c *Call) sizeLimit() (caps.SizeLimit, error) {
+	bytes, err := c.Thread.Process.FileSizeLimit(c.Task)
+	return caps.LimitSize(bytes), err
+}
+
+// heedSizeLimit turns caps.ErrOverLimit into EFBIG, and sends SIGXFSZ for it unless some bytes have been written.
+func (c *Call) heedSizeLimit(done int, err error) error {
+	if err != caps.ErrOverLimit {
+		return err
+	}
+	if done == 0 {
+		c.Raise(abi.SIGXFSZ)
+	}
+	return abi.EFBIG
+}
+
 // nextChunk readies the call's Ask. Now and then it lets the kernel get on with other things first.
 func nextChunk(c *Call, done int) error {
 	c.Ask = node.Ask{}
@@ -133,6 +151,8 @@ func (x *transfer) begin(c *Call, need caps.Rights, form transferForm) error {
 	named, err := c.Files().Lookup(c.Task, c.Int(0))
 	if err == nil && !named.Rights.Has(caps.MayMap) { // no terminal can be mapped
 		x.caller, err = c.jobControl()
+	} else if err == nil && need == caps.MayWrite {
+		x.limit, err = c.sizeLimit()
 	}
 	if err != nil {
 		return err
@@ -198,7 +218,7 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, MayBreak: true})
+	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true})
 	if err != nil {
 		return 0, false, err
 	}

@@ -96,12 +96,16 @@ func (o *Object) modeOf(p page) mode {
 
 // setFrame replaces a page's frame. It takes over the reference to f, which may be nil.
 func (o *Object) setFrame(p *page, f *frame) {
+	before := o.frames
 	if p.frame != nil {
 		o.memory.release(p.frame)
 		o.frames--
 	}
 	if p.frame = f; f != nil {
 		o.frames++
+	}
+	if o.id.isFile() {
+		o.memory.fileFrames += o.frames - before
 	}
 }
 

@@ -24,6 +24,8 @@ type Memory struct {
 	files   shelf.Map[ObjectID, *Object]
 	futexes map[FutexKey][]*sleeper
 	frames  int
+	// fileFrames counts the frames that hold pages of files, copies among them.
+	fileFrames int
 	// records is the bytes of the address spaces' own tables. A guest can make those large with no frames.
 	records uint64
 	// expected is the bytes that are kept for processes on their way here.
@@ -51,6 +53,9 @@ func Of(n *node.Node) *Memory { return part.Of(n) }
 
 // Used is how many bytes count against the kernel's limit.
 func (m *Memory) Used() uint64 { return uint64(m.frames)*PageSize + m.records }
+
+// FileBytes is how much of that holds files.
+func (m *Memory) FileBytes() uint64 { return uint64(m.fileFrames) * PageSize }
 
 // About what the records of a mapping, and of a chunk of pages, take of the host's memory.
 const (

@@ -1,0 +1,183 @@
+package fs
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A circle of processes that wait for each other's record locks may run through any kernels. It is found by chasing
+// edges (Chandy, Misra and Haas, 1983). A wait that lasts is entered in a register, at a kernel that the waiter's pid
+// picks. It is then given a time, and sends a probe along the older waits.
+//
+// Invariant: the youngest wait of a circle finds it, and no other does. For a wait is given its time only once it can
+// be found, and a probe that comes too early for it leaves its kernel's clock ahead of the prober's time.
+//
+// Each wait is checked again as the answer comes back. So one that counts is for a process that is itself stuck.
+
+func init() { codec.Register(enterWait{}, leaveWait{}, (*probeProcess)(nil), (*probeWaits)(nil)) }
+
+const (
+	// deadlockDelay is how long a wait for one owner lasts before it looks for a circle. Most are over by then,
+	// and send nothing.
+	deadlockDelay = 20 * node.Millisecond
+	// longestCircle bounds a probe. Linux's bound is about the same.
+	longestCircle = 12
+)
+
+// A lockWait is a process's wait for a record lock, at the lock's home.
+type lockWait struct {
+	pid int32
+	// blocker is the process that has the lock, or 0 if an open file does. It has been so from began on.
+	blocker int32
+	began   int64
+	// since is its time among the waits. It is 0 until it has sent its probe.
+	since        int64
+	enter, probe node.Ask
+	probed       int64 // the since of the probe that is under way
+}
+
+func registerOf(n *node.Node, pid int32) node.ID { return node.ID(int(pid) % n.Kernels()) }
+
+// block notes whom it waits for now.
+func (w *lockWait) block(n *node.Node, blocker int32) {
+	if w.began == 0 || blocker != w.blocker {
+		w.blocker, w.began, w.since = blocker, n.Now(), 0
+	}
+}
+
+// step looks for a circle when that is due. It returns EDEADLK if the wait closes one, and ErrWait while a
+// request is under way.
+func (w *lockWait) step(t *node.Task) error {
+	n := t.Node
+	if err := w.collect(t); err != nil || w.blocker == 0 || w.since != 0 {
+		return err
+	}
+	if n.Now() < w.began+deadlockDelay {
+		_ = t.WakeAt(w.began + deadlockDelay)
+		return nil
+	}
+	if s := part.Of(n); !w.enter.Begun() {
+		s.lockWaits[w.pid] = append(s.lockWaits[w.pid], w)
+	}
+	if err := w.enter.Do(t, registerOf(n, w.pid), enterWait{w.pid}); err != nil {
+		return err
+	}
+	w.since = n.ChangeTime()
+	w.probed = w.since
+	_ = w.probe.Do(t, registerOf(n, w.blocker), &probeProcess{probe: probe{Origin: w.pid, Since: w.since, PID: w.blocker}})
+	return w.collect(t)
+}
+
+// collect sees the requests through that are under way. A probe's answer counts only if the wait is the same.
+func (w *lockWait) collect(t *node.Task) error {
+	if w.enter.Begun() && w.enter.Do(t, 0, nil) == node.ErrWait {
+		return node.ErrWait
+	}
+	if !w.probe.Begun() {
+		return nil
+	}
+	err := w.probe.Do(t, 0, nil)
+	if err == node.ErrWait {
+		return err
+	}
+	w.probe = node.Ask{}
+	if w.probed != w.since {
+		return nil
+	}
+	return err
+}
+
+func (w *lockWait) end(n *node.Node) {
+	if w.enter.Begun() {
+		removeOne(part.Of(n).lockWaits, w.pid, w)
+		w.since = 0
+		n.Tell(registerOf(n, w.pid), leaveWait{w.pid})
+	}
+}
+
+func removeOne[T comparable](lists map[int32][]T, pid int32, item T) {
+	i := slices.Index(lists[pid], item)
+	if lists[pid] = slices.Delete(lists[pid], i, i+1); len(lists[pid]) == 0 {
+		delete(lists, pid)
+	}
+}
+
+// enterWait and leaveWait keep the register of the kernels at which a process waits.
+type (
+	enterWait struct{ PID int32 }
+	leaveWait struct{ PID int32 }
+)
+
+func (r enterWait) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	s.waitsAt[r.PID] = append(s.waitsAt[r.PID], t.From)
+	return nil, nil
+}
+
+func (r leaveWait) Deliver(n *node.Node, from node.ID) { removeOne(part.Of(n).waitsAt, r.PID, from) }
+
+// A probe asks whether PID waits for Origin, by way of waits that are older than Origin's. If so, the error is EDEADLK.
+type probe struct {
+	Origin, PID int32
+	Since       int64
+	Steps       int
+}
+
+func (p probe) follows(w *lockWait) bool {
+	return w.since != 0 && cmp.Or(cmp.Compare(w.since, p.Since), cmp.Compare(w.pid, p.Origin)) < 0
+}
+
+// probeProcess is a probe at the register.
+type probeProcess struct {
+	probe
+	round node.Round
+}
+
+func (r *probeProcess) Serve(t *node.Task) (any, error) {
+	if r.round.Len() == 0 {
+		for _, home := range slices.Compact(slices.Sorted(slices.Values(part.Of(t.Node).waitsAt[r.PID]))) {
+			r.round.Ask(t, home, &probeWaits{probe: r.probe})
+		}
+	}
+	if err := r.round.Wait(); err != nil {
+		return nil, err
+	}
+	for i := range r.round.Len() {
+		if _, err := r.round.Answer(i); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// probeWaits is a probe at a home of locks. As on Linux, it follows only one wait of a process that has several.
+type probeWaits struct {
+	probe
+	wait  *lockWait
+	since int64 // the wait's, when the probe went on
+	next  node.Ask
+}
+
+func (r *probeWaits) Serve(t *node.Task) (any, error) {
+	if r.wait == nil {
+		waits := part.Of(t.Node).lockWaits[r.PID]
+		i := slices.IndexFunc(waits, r.follows)
+		switch {
+		case i < 0 || r.Steps == longestCircle:
+			return nil, nil
+		case waits[i].blocker == r.Origin:
+			return nil, abi.EDEADLK
+		}
+		r.wait, r.since = waits[i], waits[i].since
+	}
+	onward := probe{Origin: r.Origin, Since: r.Since, PID: r.wait.blocker, Steps: r.Steps + 1}
+	err := r.next.Do(t, registerOf(t.Node, onward.PID), &probeProcess{probe: onward})
+	if err != node.ErrWait && r.wait.since != r.since {
+		return nil, nil
+	}
+	return nil, err
+}
