@@ -73,7 +73,7 @@ func (s state) step(c *Call) (next state, out uint64, err syscall.Errno) {
 			*found, *began, err = 0, 0, syscall.ENOENT
 		case s[c.To] != 0:
 			err = syscall.EEXIST
-		case !own || *found == noFile:
+		case !own || !slices.Contains(s[:len(names)], *found):
 			err = outOfPlace
 		default:
 			s[c.To], *found, *began = *found, 0, 0
@@ -106,7 +106,7 @@ var model = porcupine.Model{
 
 // parts returns what of a call belongs in its object's order. A use that was refused has nothing there: it
 // must have had no effect, and verifyRights judges the refusal. As on Linux, a listing need not be of one moment, so
-// it has a part for each name; and a link finds its file and then names it, and may fail if the file has lost its last name meanwhile.
+// it has a part for each name; and a link finds its file and then names it, and fails if the file has lost its last name meanwhile.
 func parts(c *Call) (parts []*Call) {
 	switch c.Op {
 	case List:

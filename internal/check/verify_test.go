@@ -99,6 +99,11 @@ func newStory() *story {
 	add("second file", ann, 5212, 5213, Call{Object: lone, Op: Create, From: 1, In: 2})
 	add("link of what goes", bob, 5214, 5217, Call{Object: lone, Op: Link, From: 0, To: 2, Err: syscall.ENOENT})
 	add("replace", ann, 5215, 5216, Call{Object: lone, Op: Rename, From: 1, To: 0})
+	raced := Object{Folder, 12}
+	add("only name", ann, 5220, 5221, Call{Object: raced, Op: Create, From: 0, In: 1})
+	add("link that is too late", bob, 5222, 5229, Call{Object: raced, Op: Link, From: 0, To: 1, Err: syscall.ENOENT})
+	add("last unlink", ann, 5223, 5224, Call{Object: raced, Op: Unlink, From: 0})
+	add("no new name yet", ann, 5225, 5226, Call{Object: raced, Op: Stat, From: 1, Err: syscall.ENOENT})
 
 	add("last", eve, 6000, 6001, Call{Object: Object{Word, 8}, Op: Write, In: 4})
 	add("after last", ann, 6002, 6003, Call{Object: Object{Word, 8}, Op: Read, Out: 4})
@@ -136,6 +141,7 @@ func TestDoctoredStoriesFail(t *testing.T) {
 		{"a link misses its file", "third name", fail(syscall.ENOENT), Saved},
 		{"a link is refused as invalid", "third name", fail(syscall.EINVAL), Saved},
 		{"a link misses a file that goes only later", "link of what goes", func(c *Call) { c.End = c.Start }, Saved},
+		{"a link brings back a file with no name", "link that is too late", succeed, Saved},
 		{"a link names nothing", "link of nothing", func(c *Call) { c.To, c.Err = 0, 0 }, Saved},
 		{"a confirmed file is missing", "open", fail(syscall.ENOENT), Saved},
 		{"a mapping is not yet seen", "store", fail(syscall.EFAULT), Saved},

@@ -69,10 +69,11 @@ type Description struct {
 
 // An object is what the capabilities of one family share.
 type object struct {
-	file   File
-	path   string
-	open   int // capabilities that are neither closed nor revoked
-	family family
+	file    File
+	path    string
+	open    int // capabilities that are neither closed nor revoked
+	writers int // those of them that may write
+	family  family
 }
 
 // File is what the capability opens.
@@ -125,6 +126,9 @@ func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
 	c.PathOnly = flags&abi.O_PATH != 0
 	d := &Description{Cap: c, Flags: flags &^ openOnly, object: o}
 	o.open++
+	if c.Rights.Has(MayWrite) {
+		o.writers++
+	}
 	d.christen(n)
 	return d
 }

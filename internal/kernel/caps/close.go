@@ -63,17 +63,22 @@ func (c *Closing) sweep(n *node.Node, d *Description) {
 	for _, holder := range d.grants {
 		n.Tell(holder, forgetGrant{d.Cap})
 	}
-	c.detach(d)
+	c.detach(n, d)
 }
 
 // detach parts a description from its object, which the last one closes.
-func (c *Closing) detach(d *Description) {
+func (c *Closing) detach(n *node.Node, d *Description) {
 	o := d.object
 	c.dropLocks(d)
 	d.object = nil
 	o.family.remove(d)
 	if o.open--; o.open == 0 {
 		c.files = append(c.files, &lastClose{file: o.file})
+	} else if d.Cap.Rights.Has(MayWrite) {
+		o.writers--
+		if file, ok := o.file.(WriteEnder); ok && o.writers == 0 {
+			file.EndWriting(n)
+		}
 	}
 }
 

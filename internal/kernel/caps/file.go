@@ -14,8 +14,8 @@ import (
 //
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
-// A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker or Portable. For
-// anything else, write an Operation.
+// A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker, a WriteEnder or
+// Portable. For anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
 	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
@@ -158,6 +158,11 @@ type Awaiter interface {
 // Framed is a File that carries messages, and so has a use for a write of no bytes.
 type Framed interface {
 	WriteEmpty(t *node.Task, c *Call) error
+}
+
+// A WriteEnder is a File that wants to know when it is still open, but through no capability that may write.
+type WriteEnder interface {
+	EndWriting(n *node.Node)
 }
 
 // Portable is a File, never a Poller, that can move with a process which alone has it open.

@@ -113,7 +113,7 @@ func (r *Revoke) finishOwn(t *node.Task) error {
 	var none Closing // the revoker's own capability keeps the File open
 	for _, victim := range r.victims {
 		victim.locker, _ = victim.File().(Locker)
-		none.detach(victim)
+		none.detach(t.Node, victim)
 	}
 	r.own.finished, r.victims = true, nil
 	r.own.waiters.WakeAll()

@@ -31,11 +31,14 @@ const (
 	wantName want = iota
 	wantAttributes
 	wantContent
-	wantTimes // the attributes, with times that are up to date
+	wantTimes   // the attributes, with times that are up to date
+	wantProgram // the attributes, or ETXTBSY if it is open for writing
 )
 
 // metBy reports whether a call can go by attributes that it has found without asking.
-func (w want) metBy(a *Attributes) bool { return w != wantTimes || !a.Storing }
+func (w want) metBy(a *Attributes) bool {
+	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written)
+}
 
 // peekAttributes returns a file's attributes if that takes no message.
 func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
@@ -76,7 +79,8 @@ func (s *state) attributesOf(t *node.Task, ask *node.Ask, f Node) (Attributes, e
 
 // acquire is attributesOf, for a call that may want more.
 func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes, error) {
-	if !ask.Begun() {
+	// The home has no grant that a writer would recall, so an exec there takes its turn.
+	if !ask.Begun() && !(w == wantProgram && f.Volume.writable() && s.inodes.Look(f.Inode) != nil) {
 		if a, ok := s.peekAttributes(t.Node, f); ok && w.metBy(&a) {
 			return a, nil
 		}
@@ -120,6 +124,7 @@ type fetchAttributes struct {
 	polls     node.Round
 	collected bool
 	stores    node.Ask
+	census    *census
 }
 
 func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
@@ -142,6 +147,11 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
+	if r.Want == wantProgram && (r.census != nil || in.mayBeWritten(n, r.File.Inode)) {
+		if err := in.refuseIfWritten(t, allocate(&r.census), r.File); err != nil {
+			return nil, s.failTurn(t, r.File.Inode, in, err)
+		}
+	}
 	var data []byte
 	if r.Want != wantContent || !in.isSmall() || t.From == n.ID {
 		if data, err = s.readHere(t, &in.Attributes, in, r.Offset, r.Size); err == node.ErrWait {
@@ -160,6 +170,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 // grant answers with the attributes, and lists the asker as their holder unless they will not last.
 func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
+	g.Attributes.Written = in.mayBeWritten(t.Node, r.Inode)
 	d := in.directory
 	if t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Now()-d.stamped >= calmDirectory) {
 		in.line.Add(t.From)

@@ -63,6 +63,16 @@ func (c *claim) lock(t *node.Task, p place) error {
 	return c.shard.waits.Wait(t)
 }
 
+// lockSecond is lock for a call that holds another name. If that sorts after this one it must give way, since
+// whoever has this one may be waiting for it.
+func (c *claim) lockSecond(t *node.Task, p place, givesWay bool) error {
+	err := c.lock(t, p)
+	if err == node.ErrWait && c.slot != nil && givesWay {
+		return errBusy
+	}
+	return err
+}
+
 func (c *claim) join(t *node.Task, p place) error {
 	n := t.Node
 	sh, err := part.Of(n).shard(n, p.Dir)

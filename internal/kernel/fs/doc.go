@@ -16,7 +16,7 @@
 // Where files are short-lived, the kernel that makes one is lent its name, and renames and removes it with
 // no message (loan.go).
 //
-// A task holds at most two names, the two of a rename, and waits for the second only if it sorts
+// A task holds at most two names, the two of a rename or a link, and waits for the second only if it sorts
 // after the first. Where else it would have to wait for a name, it lets go and starts again.
 //
 // # Files
@@ -28,7 +28,8 @@
 //
 // # Where to read
 //
-// A call starts at Path (walk.go), and goes on in query.go, open.go, make.go, remove.go, rename.go or update.go.
+// A call starts at Path (walk.go), and goes on in query.go, open.go, make.go, link.go, remove.go, rename.go or update.go.
 // Names are granted in lookup.go and kept in view.go, and every change of one goes through claim.go at its shard
-// (shard.go). For inodes, attributes.go has the grants and update.go the changes.
+// (shard.go). For inodes, attributes.go has the grants and update.go the changes. stores.go dates the stores
+// through a mapping, and busy.go keeps a file from being run and written at once.
 package fs

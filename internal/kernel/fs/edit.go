@@ -39,7 +39,11 @@ func (e SetMode) apply(t *node.Task, in *inode) (any, error) {
 	if in.Mode&abi.S_IFMT == abi.S_IFLNK {
 		return nil, abi.EOPNOTSUPP
 	}
-	in.Mode = in.Mode&abi.S_IFMT | e.Mode&0o7777
+	was := in.isProgram()
+	in.Mode, in.WasProgram = in.Mode&abi.S_IFMT|e.Mode&0o7777, was
+	if !was && in.isProgram() {
+		in.writers.AddAll(in.users)
+	}
 	in.changed(t.Node)
 	return nil, nil
 }
@@ -88,10 +92,15 @@ func chooseTime(given abi.Timespec, old, now int64) int64 {
 type Resize struct {
 	Size     int64
 	GrowOnly bool
-	Limit    caps.SizeLimit
+	// ByName says that the caller does not have the file open for writing yet, and Opens that it is about to.
+	ByName, Opens bool
+	Limit         caps.SizeLimit
 }
 
 func (e Resize) apply(t *node.Task, in *inode) (any, error) {
+	if e.Opens && t.From != t.Node.ID {
+		in.writers.Add(t.From)
+	}
 	switch {
 	case e.Size > max(in.Size, e.Limit.Bytes()):
 		return nil, caps.ErrOverLimit

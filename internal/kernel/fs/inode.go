@@ -23,7 +23,9 @@ type Attributes struct {
 	Mapped bool
 	// Storing says that such stores may have moved the times since they were last collected (stores.go).
 	Storing bool
-	Device  uint64
+	// WasProgram says that it has had a right to execute. Written, in a grant, says that it may be open for writing (busy.go).
+	WasProgram, Written bool
+	Device              uint64
 	// Endpoint is what was bound to a socket's node.
 	Endpoint node.Name
 	// Number is the st_ino of a file that has moved, and so has a new name. Otherwise it is zero.
@@ -63,8 +65,9 @@ type inode struct {
 	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
 
-	opens int32    // on this kernel
-	users node.Set // other kernels that have it open, and may have no grant
+	opens   int32    // on this kernel
+	users   node.Set // other kernels that have it open, and may have no grant
+	writers node.Set // other kernels that may have it open for writing (busy.go)
 
 	// kept is set on a file of a running job's base. It outlives its links, since it may have been
 	// opened from the base, which nobody is told of.
@@ -127,6 +130,14 @@ func (in *inode) pages(n *node.Node) *vm.Object {
 func (s *state) endTurn(t *node.Task, name node.Name, in *inode) {
 	in.line.Unlock(t)
 	s.reap(t.Node, name, in)
+}
+
+// failTurn ends the turn, unless err is ErrWait. It returns err.
+func (s *state) failTurn(t *node.Task, name node.Name, in *inode, err error) error {
+	if err != node.ErrWait {
+		s.endTurn(t, name, in)
+	}
+	return err
 }
 
 // reap frees an inode that nothing keeps alive. If only grants do, it recalls them, and so learns

@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"cmp"
 	"strings"
 
 	"rookery/internal/abi"
@@ -127,50 +126,4 @@ func (p *Path) makeFile(n *node.Node, file NewFile) error {
 // parentEntry is the ".." of a directory that is called name in dir.
 func parentEntry(dir Ref, name string) Entry {
 	return Entry{dir.Inode, abi.S_IFDIR, strings.Clone(name)}
-}
-
-// Link gives the file another name. The link is counted first, so that it is never counted too low.
-func (p *Path) Link(t *node.Task, to *Path) error {
-	if err := p.countLink(t, to); err != nil {
-		return err
-	}
-	old, err := to.addName(t, &to.ask, Entry{p.found.Inode, p.found.Type, p.found.Target})
-	if err == nil && old.exists() {
-		err = abi.EEXIST
-	}
-	if err != nil && err != node.ErrWait {
-		if _, err := edit[any](t, &p.progress().second, p.found.Ref, addLinks{Count: -1, Unmade: true}); err == node.ErrWait {
-			return err
-		}
-	}
-	return err
-}
-
-func (p *Path) countLink(t *node.Task, to *Path) error {
-	for {
-		if err := p.find(t, wantName); err != nil {
-			return err
-		}
-		if !p.ask.Begun() {
-			if err := to.vacancy(t, false); err != nil {
-				return err
-			}
-		}
-		var err error
-		switch {
-		case p.found.Volume != to.dir.Volume:
-			err = abi.EXDEV
-		case p.found.Type == abi.S_IFDIR, p.via.Derived: // a name would outlive the capability's revocation
-			err = abi.EPERM
-		default:
-			_, err = edit[any](t, &p.ask, p.found.Ref, addLinks{Count: 1})
-		}
-		if err == nil || err == node.ErrWait {
-			return err
-		}
-		if !p.stale(err) {
-			_, err = to.takenOr(t, err)
-			return cmp.Or[error](err, abi.EEXIST)
-		}
-	}
 }

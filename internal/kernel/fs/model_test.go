@@ -127,7 +127,7 @@ func (m model) add(at spot, e Entry) (model, error) {
 	return m.with(at, e), nil
 }
 
-// link may or may not find that the file has lost its last name since it was looked up.
+// link fails if the file has lost its last name since it was looked up.
 func (m model) link(at spot, file Entry, got error) (bool, model) {
 	next, err := m.add(at, file)
 	switch {
@@ -136,7 +136,7 @@ func (m model) link(at spot, file Entry, got error) (bool, model) {
 	case err != abi.EEXIST && got == abi.EPERM: // a grant may outlast its directory while rmdir is under way
 		return file.isDir(), m
 	}
-	return got == err && (err != nil || !file.isDir()), next
+	return got == err && (err != nil || !file.isDir() && m.has(file.Inode)), next
 }
 
 func (m model) mayRemove(old Entry, isDir bool) error {

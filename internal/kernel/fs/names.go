@@ -16,6 +16,8 @@ func init() {
 type addName struct {
 	At    place
 	Entry Entry
+	// GivesWay says that the sender holds a name that sorts after this one.
+	GivesWay bool
 
 	claim claim
 }
@@ -40,7 +42,7 @@ func (a added) Install(n *node.Node) {
 
 func (r *addName) step(t *node.Task) (added, error) {
 	c := &r.claim
-	if err := c.lock(t, r.At); err != nil {
+	if err := c.lockSecond(t, r.At, r.GivesWay); err != nil {
 		return added{}, err
 	}
 	if c.slot.entry.exists() {

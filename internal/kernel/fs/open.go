@@ -26,7 +26,7 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			return caps.Ticket{}, err
 		}
 		if created {
-			return p.ticket(t.Node, p.newRegular(), flags), nil
+			return p.ticket(t.Node, p.newRegular().begin(t.Node, accessOf(flags)), flags), nil
 		}
 		if ticket, err := p.openFound(t, flags); !p.stale(err) {
 			return ticket, err
@@ -35,6 +35,13 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 }
 
 func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }
+
+func accessOf(flags uint32) access {
+	if caps.AccessRights(flags).Has(caps.MayWrite) {
+		return writing
+	}
+	return onlyReads
+}
 
 func wanted(flags uint32) want {
 	switch {
@@ -127,26 +134,33 @@ func (p *Path) ticket(n *node.Node, file caps.File, flags uint32) caps.Ticket {
 
 func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	n, s := t.Node, part.Of(t.Node)
-	switch {
-	case !p.found.Volume.writable() && (writes(flags) || flags&abi.O_TRUNC != 0):
+	kind, truncates := accessOf(flags), flags&abi.O_TRUNC != 0
+	if !p.found.Volume.writable() && (writes(flags) || truncates) {
 		return caps.Ticket{}, abi.EROFS
-	case flags&abi.O_TRUNC == 0:
-		if _, err := s.acquire(t, &p.ask, p.found, wanted(flags)); err != nil {
+	}
+	// Nobody knows who has a file of the base open, so its home hears of each writer in case it becomes a program.
+	atHome := truncates || kind == writing && p.found.inBase() || p.more != nil && p.more.opensAtHome
+	if !atHome {
+		a, err := s.acquire(t, &p.ask, p.found, wanted(flags))
+		if err != nil {
 			return caps.Ticket{}, err
 		}
-		s.hold(n, p.found.Ref)
-	default:
-		if !p.ask.Begun() {
-			s.hold(n, p.found.Ref)
+		if kind == writing && a.isProgram() {
+			atHome, p.progress().opensAtHome = true, true
 		}
-		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{}); err != nil {
+	}
+	if !p.ask.Begun() {
+		s.hold(n, p.found.Ref)
+	}
+	if atHome {
+		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{GrowOnly: !truncates, ByName: true, Opens: kind == writing}); err != nil {
 			if err != node.ErrWait {
 				s.letGo(n, p.found.Ref)
 			}
 			return caps.Ticket{}, err
 		}
 	}
-	return p.ticket(n, p.newRegular(), flags), nil
+	return p.ticket(n, p.newRegular().begin(n, kind), flags), nil
 }
 
 // reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.
@@ -185,7 +199,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 		return caps.Ticket{}, err
 	}
 	in.linkable = flags&abi.O_EXCL == 0
-	return caps.NewRoot(t.Node, file, flags, s.knownPath(t.Node, dir, "# (deleted)")), nil
+	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, dir, "# (deleted)")), nil
 }
 
 func (s *state) makeUnnamed(n *node.Node, v Volume, permissions uint32) (*regular, *inode, error) {

@@ -24,18 +24,22 @@ type luggage struct {
 // no name, so its inode can go along if nothing else has ever been told of it.
 func (f *regular) Pack(n *node.Node) caps.Luggage {
 	s, r := part.Of(n), f.opened.Ref
-	if !r.Volume.writable() || r.inBase() {
+	if !r.Volume.writable() || r.inBase() && f.access == onlyReads {
 		return &luggage{file: *f}
 	}
 	if r.Volume.Kind != Anonymous {
 		packed := &luggage{file: *f}
 		if !f.moved {
 			packed.file.moved, packed.file.holder = true, n.ID
+			if a := s.accesses[r.Inode]; f.access != onlyReads {
+				a.Moved = true
+				s.accesses[r.Inode] = a
+			}
 		}
 		return packed
 	}
 	in := s.inodes.Get(r.Inode)
-	if in == nil || in.opens > 1 || len(in.users) > 0 || !in.line.Unused() ||
+	if in == nil || f.access != onlyReads || in.opens > 1 || len(in.users) > 0 || !in.line.Unused() ||
 		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
 		return nil
 	}
@@ -71,9 +75,21 @@ func (l *luggage) Unpack(n *node.Node) caps.File {
 }
 
 // dropHold tells the kernel where a file was opened that it has been closed elsewhere.
-type dropHold struct{ File Ref }
+type dropHold struct {
+	File   Ref
+	Access access
+	// Stays says that only the access has ended, and the file is still open.
+	Stays bool
+}
 
 func (r dropHold) Serve(t *node.Task) (any, error) {
-	part.Of(t.Node).letGo(t.Node, r.File)
+	r.apply(t.Node)
 	return nil, nil
+}
+
+func (r dropHold) apply(n *node.Node) {
+	s := part.Of(n)
+	if s.countAccess(r.File.Inode, r.Access, -1); !r.Stays {
+		s.letGo(n, r.File)
+	}
 }

@@ -20,6 +20,8 @@ type Program struct {
 type OpenProgram struct {
 	// PID is the process that /proc/self stands for.
 	PID int32
+	// Interpreter says that it is a dynamic linker, which may be written while it runs.
+	Interpreter bool
 
 	path    *Path
 	name    string
@@ -65,7 +67,7 @@ func (o *OpenProgram) open(t *node.Task) error {
 			o.name = "/memfd: (deleted)"
 		}
 	}
-	a, err := s.attributesOf(t, &p.ask, p.found)
+	a, err := s.acquire(t, &p.ask, p.found, wantProgram)
 	if err != nil {
 		return err
 	}
@@ -75,7 +77,11 @@ func (o *OpenProgram) open(t *node.Task) error {
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
 	if a.hasObject() {
 		s.hold(t.Node, p.found.Ref)
-		source = p.newRegular().keep(t.Node, source)
+		file := p.newRegular()
+		if !o.Interpreter {
+			file.begin(t.Node, running)
+		}
+		source = file.keep(t.Node, source)
 	}
 	if o.program = (&Program{Source: source, Size: a.Size}); !p.via.Derived {
 		o.program.File = p.found

@@ -109,3 +109,24 @@ func TestAJobEndsDuringAnExchange(t *testing.T) {
 	clear(c.Held)
 	c.checkReleased()
 }
+
+// The link has found its file and counted the new name, and its request is on the way, when the last old name goes.
+func TestAFileIsNeverLinkedAfterItsLastNameHasGone(t *testing.T) {
+	c := newChip(t, 4, nil, nil)
+	from, to := c.must(1, c.path("/tmp/from").mkdir()).(Ref), c.must(2, c.path("/tmp/to").mkdir()).(Ref)
+	c.must(1, c.path("x").in(from).creating())
+	c.Held[nodetest.Link{From: 0, To: 2}], c.Held[nodetest.Link{From: 1, To: 2}] = true, true
+	linking := c.Start(0, c.path("x").in(from).linking(c.path("y").in(to)))
+	c.Settle()
+	removing := c.Start(3, c.path("x").in(from).removing(false))
+	c.Settle()
+	removed := removing.Done
+	_, missing := c.try(3, step(c.path("y").in(to).Stat))
+	clear(c.Held)
+	if c.Settle(); !linking.Done || !removing.Done {
+		t.Fatalf("link has returned: %t; unlink has: %t", linking.Done, removing.Done)
+	}
+	if removed && missing != nil && linking.Err == nil {
+		t.Error("the file had neither name, and then the link succeeded")
+	}
+}

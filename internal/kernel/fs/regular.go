@@ -21,6 +21,7 @@ type regular struct {
 	// Once it has moved, the hold is still that of the kernel holder, so that it never lapses on the way.
 	moved  bool
 	holder node.ID
+	access access // which is counted where the hold is
 }
 
 func unnamed(file Ref) *regular {
@@ -123,12 +124,16 @@ func (f *regular) source(a *Attributes) vm.Source {
 }
 
 func (f *regular) Close(t *node.Task, _ *caps.Call) error {
-	if f.moved {
-		t.Node.Post(f.holder, dropHold{f.opened.Ref})
-	} else {
-		part.Of(t.Node).letGo(t.Node, f.opened.Ref)
-	}
+	f.release(t.Node, dropHold{File: f.opened.Ref, Access: f.access})
 	return nil
+}
+
+func (f *regular) release(n *node.Node, drop dropHold) {
+	if f.moved {
+		n.Post(f.holder, drop)
+	} else {
+		drop.apply(n)
+	}
 }
 
 // keep gives a Source of the file a Right that keeps it open, with one reference.

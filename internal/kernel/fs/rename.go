@@ -109,11 +109,7 @@ func (r *moveFrom) Serve(t *node.Task) (any, error) {
 
 func (r *moveFrom) step(t *node.Task) (Entry, error) {
 	c, m := &r.claim, &r.Move
-	if m.To.Dropped {
-		part.Of(t.Node).noteDropped(t, m.To)
-		m.To.Dropped = false
-	}
-	if err := c.lock(t, m.From); err != nil {
+	if err := m.claimFrom(t, c); err != nil {
 		return Entry{}, err
 	}
 	moved := c.slot.entry
@@ -142,6 +138,15 @@ func (r *moveFrom) step(t *node.Task) (Entry, error) {
 	}
 	c.set(t, Entry{})
 	return old, nil
+}
+
+// claimFrom locks the old name, at its shard.
+func (m *move) claimFrom(t *node.Task, c *claim) error {
+	if m.To.Dropped {
+		part.Of(t.Node).noteDropped(t, m.To)
+		m.To.Dropped = false
+	}
+	return c.lock(t, m.From)
 }
 
 // compare orders the new name against the old.
@@ -211,9 +216,7 @@ func (r *moveTo) Serve(t *node.Task) (any, error) {
 
 func (r *moveTo) replace(t *node.Task) error {
 	c, m := &r.claim, &r.Move
-	if err := c.lock(t, m.To); err == node.ErrWait && c.slot != nil && m.compare() < 0 {
-		return errBusy // whoever has it may be waiting for the old name
-	} else if err != nil {
+	if err := c.lockSecond(t, m.To, m.compare() < 0); err != nil {
 		return err
 	}
 	r.old = c.slot.entry

@@ -40,6 +40,8 @@ type state struct {
 
 	// uses are the files of other kernels that are open here.
 	uses map[node.Name]use
+	// accesses are the writers and runners of files that were opened here.
+	accesses map[node.Name]accesses
 
 	buffer   []byte      `codec:"-"` // for what is read in one step
 	image    *image.Tree `codec:"-"`
@@ -52,7 +54,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		locks: map[Ref]*lockTable{}, lockWaits: map[int32][]*lockWait{}, waitsAt: map[int32][]node.ID{},
 		jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
 		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
-		uses: map[node.Name]use{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
+		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 	}
 })
 
@@ -75,7 +77,7 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
 	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
-	left += len(s.lockWaits) + len(s.waitsAt)
+	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)

@@ -69,6 +69,7 @@ type update struct {
 	Dropped bool // as in a place
 
 	expose, stores node.Ask
+	census         *census
 }
 
 func (r *update) Serve(t *node.Task) (any, error) {
@@ -91,7 +92,7 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		in.hidden = false
 	}
 	if err := r.recall(t, in); err != nil {
-		return nil, err
+		return nil, s.failTurn(t, r.File.Inode, in, err)
 	}
 	answer, err := r.Edit.apply(t, in)
 	if err == node.ErrWait {
@@ -116,7 +117,13 @@ func (r *update) recall(t *node.Task, in *inode) error {
 		}
 	}
 	recall := recallAttributes{r.File.Inode}
-	if e, ok := r.Edit.(Resize); ok && !e.GrowOnly && e.Size < in.Size && in.object != nil && in.Seals&abi.F_SEAL_SHRINK == 0 {
+	e, resizes := r.Edit.(Resize)
+	if e.ByName && in.isProgram() {
+		if err := r.recallRunners(t, in); err != nil {
+			return err
+		}
+	}
+	if resizes && !e.GrowOnly && e.Size < in.Size && in.object != nil && in.Seals&abi.F_SEAL_SHRINK == 0 {
 		if err := in.object.Truncate(t, e.Size, in.line.Holders(), recall); err != nil {
 			return err
 		}
@@ -125,6 +132,16 @@ func (r *update) recall(t *node.Task, in *inode) error {
 		}
 	}
 	return in.line.Change(t, recall)
+}
+
+// recallRunners returns nil once the file is not running, and no kernel could start it without asking.
+func (r *update) recallRunners(t *node.Task, in *inode) error {
+	if r.census == nil {
+		if err := in.line.Change(t, recallAttributes{r.File.Inode}); err != nil {
+			return err
+		}
+	}
+	return in.refuseIfRun(t, allocate(&r.census), r.File)
 }
 
 func (r *update) exposeBaseName(t *node.Task) error {

@@ -87,6 +87,7 @@ func (p pin) Deliver(n *node.Node, from node.ID) {
 		in.users.Add(from)
 	default:
 		in.users.Remove(from)
+		in.writers.Remove(from)
 		s.reap(n, p.Inode, in)
 	}
 }

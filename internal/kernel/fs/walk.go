@@ -52,15 +52,16 @@ type Path struct {
 
 // progress is what the longer calls remember, and the short ones need not allocate.
 type progress struct {
-	made       Ref
-	removed    Entry // under a loan
-	second     node.Ask
-	round      node.Round
-	open       opened // where a link of /proc leads
-	namer      Namer
-	backoff    backoff
-	followed   bool // open is set
-	holdsMoves bool // the rename has met errMoves
+	made        Ref
+	removed     Entry // under a loan
+	second      node.Ask
+	round       node.Round
+	open        opened // where a link of /proc leads
+	namer       Namer
+	backoff     backoff
+	followed    bool // open is set
+	opensAtHome bool // the file has turned out to be a program
+	holdsMoves  bool // the rename has met errMoves
 }
 
 func (p *Path) progress() *progress {

@@ -74,6 +74,8 @@ func (l *loader) step(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 
 func describeErrno(errno abi.Errno) string {
 	switch errno {
+	case abi.ETXTBSY:
+		return "it is open for writing"
 	case abi.ENOENT:
 		return "no such file"
 	case abi.EACCES:
@@ -93,7 +95,7 @@ func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **exe
 	if *into != nil {
 		return nil
 	}
-	l.opening.PID = l.pid
+	l.opening.PID, l.opening.Interpreter = l.pid, into == &l.helper
 	program, err := l.opening.Step(t, a.FS, files, l.dirfd, l.path, l.flags)
 	if err != nil {
 		return err

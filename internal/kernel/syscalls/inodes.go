@@ -120,7 +120,7 @@ func sysTruncate(c *Call) (uint64, error) {
 	if err := s.path.load(c, abi.AT_FDCWD, c.Args[0], 0); err != nil {
 		return 0, err
 	}
-	return 0, c.heedSizeLimit(0, s.path.Edit(c.Task, fs.Resize{Size: int64(c.Args[1]), Limit: s.limit}))
+	return 0, c.heedSizeLimit(0, s.path.Edit(c.Task, fs.Resize{Size: int64(c.Args[1]), ByName: true, Limit: s.limit}))
 }
 
 func resizeOpen(c *Call, e fs.Resize) (_ uint64, err error) {
