@@ -91,8 +91,11 @@ const (
 	RWF_APPEND
 )
 
-// SPLICE_F_NONBLOCK makes splice treat its pipe as non-blocking.
-const SPLICE_F_NONBLOCK = 2
+// Flags of splice. SPLICE_F_NONBLOCK makes it treat its pipe as non-blocking, and the others are hints.
+const (
+	SPLICE_F_NONBLOCK = 2
+	SPLICE_F_ALL      = 0xf
+)
 
 // Limits of one read or write.
 const (
@@ -139,3 +142,9 @@ func (s *Stat) Bytes() []byte {
 	}
 	return b
 }
+
+// RNDGETENTCNT asks a random device for its entropy, which Linux has long said is always EntropyBits.
+const (
+	RNDGETENTCNT = 0x80045200
+	EntropyBits  = 256
+)

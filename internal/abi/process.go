@@ -7,6 +7,7 @@ const (
 	CLONE_FS             = 0x200
 	CLONE_FILES          = 0x400
 	CLONE_SIGHAND        = 0x800
+	CLONE_PIDFD          = 0x1000
 	CLONE_VFORK          = 0x4000
 	CLONE_THREAD         = 0x10000
 	CLONE_SYSVSEM        = 0x40000
@@ -103,14 +104,49 @@ type Rusage struct {
 
 // Operations of prctl.
 const (
-	PR_SET_PDEATHSIG = 1
-	PR_GET_PDEATHSIG = 2
-	PR_GET_DUMPABLE  = 3
-	PR_SET_DUMPABLE  = 4
-	PR_GET_KEEPCAPS  = 7
-	PR_SET_KEEPCAPS  = 8
-	PR_SET_NAME      = 15
-	PR_GET_NAME      = 16
+	PR_SET_PDEATHSIG    = 1
+	PR_GET_PDEATHSIG    = 2
+	PR_GET_DUMPABLE     = 3
+	PR_SET_DUMPABLE     = 4
+	PR_GET_KEEPCAPS     = 7
+	PR_SET_KEEPCAPS     = 8
+	PR_SET_NAME         = 15
+	PR_GET_NAME         = 16
+	PR_CAPBSET_READ     = 23
+	PR_SET_TIMERSLACK   = 29
+	PR_GET_TIMERSLACK   = 30
+	PR_SET_NO_NEW_PRIVS = 38
+	PR_GET_NO_NEW_PRIVS = 39
+)
+
+// CAP_LAST_CAP is the number of Linux's last capability.
+const CAP_LAST_CAP = 40
+
+// Flags of a personality.
+const (
+	UNAME26           = 0x20000
+	ADDR_NO_RANDOMIZE = 0x40000
+	READ_IMPLIES_EXEC = 0x400000
+	STICKY_TIMEOUTS   = 0x4000000
+)
+
+// Policies of scheduling, and the flag that keeps one from children.
+const (
+	SCHED_OTHER    = 0
+	SCHED_FIFO     = 1
+	SCHED_RR       = 2
+	SCHED_BATCH    = 3
+	SCHED_IDLE     = 5
+	SCHED_DEADLINE = 6
+
+	SCHED_RESET_ON_FORK = 0x40000000
+)
+
+// Whose nice value is meant.
+const (
+	PRIO_PROCESS = iota
+	PRIO_PGRP
+	PRIO_USER
 )
 
 // Entries of the auxiliary vector.
@@ -147,4 +183,8 @@ const (
 const (
 	Hostname      = "rookery"
 	KernelRelease = "6.12.0-rookery"
+	// OldKernelRelease is the same release, as UNAME26 spells it.
+	OldKernelRelease = "2.6.72-rookery"
+	KernelVersion    = "#1 SMP Rookery"
+	DomainName       = "(none)"
 )

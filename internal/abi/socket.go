@@ -15,6 +15,7 @@ const (
 	SOCK_DGRAM     = 2
 	SOCK_RAW       = 3
 	SOCK_SEQPACKET = 5
+	SOCK_MAX       = 11
 	SOCK_TYPE_MASK = 0xf
 )
 
@@ -87,11 +88,20 @@ const (
 	MSG_CMSG_CLOEXEC = 0x40000000
 )
 
-// The ioctls that turn an interface's name into its number and back, and the size of that name.
+// SIOCATMARK asks whether a socket's next byte is out of band.
+const SIOCATMARK = 0x8905
+
+// The ioctls that describe an interface, and the size of its name.
 const (
-	SIOCGIFNAME  = 0x8910
-	SIOCGIFINDEX = 0x8933
-	IFNAMSIZ     = 16
+	SIOCGIFNAME    = 0x8910
+	SIOCGIFCONF    = 0x8912
+	SIOCGIFFLAGS   = 0x8913
+	SIOCGIFADDR    = 0x8915
+	SIOCGIFNETMASK = 0x891b
+	SIOCGIFMTU     = 0x8921
+	SIOCGIFHWADDR  = 0x8927
+	SIOCGIFINDEX   = 0x8933
+	IFNAMSIZ       = 16
 )
 
 // What shutdown ends.

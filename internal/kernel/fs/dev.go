@@ -11,7 +11,7 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-func init() { codec.Register((*device)(nil), (*zeroDevice)(nil)) }
+func init() { codec.Register((*device)(nil), (*zeroDevice)(nil), Entropy{}) }
 
 // A Special is a FIFO or a terminal that is being opened.
 type Special struct {
@@ -160,13 +160,15 @@ type device struct {
 func (d *device) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 func (d *device) Endless()                                   {}
 
+func (d *device) random() bool { return d.number == randomDevice || d.number == urandomDevice }
+
 func (d *device) Read(t *node.Task, _ *caps.Call, size int) ([]byte, error) {
 	if d.number == nullDevice {
 		return nil, nil
 	}
 	s := part.Of(t.Node)
 	s.buffer = slices.Grow(s.buffer[:0], size)[:size]
-	if d.number == randomDevice || d.number == urandomDevice {
+	if d.random() {
 		t.Node.FillRandom(s.buffer)
 	} else {
 		clear(s.buffer)
@@ -179,6 +181,23 @@ func (d *device) Write(_ *node.Task, _ *caps.Call, data []byte) (int, error) {
 		return 0, abi.ENOSPC
 	}
 	return len(data), nil
+}
+
+// Entropy is the Operation of RNDGETENTCNT. Its answer is an int32.
+type Entropy struct{}
+
+// Apply implements caps.Operation.
+func (Entropy) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	if file, ok := d.File().(*device); ok && file.random() {
+		return int32(abi.EntropyBits), nil
+	}
+	return nil, abi.ENOTTY
+}
+
+// Inexhaustible reports whether a device's number is that of one which gives all that is asked, and loses nothing
+// if that is thrown away.
+func Inexhaustible(device uint64) bool {
+	return slices.Contains([]uint64{zerosDevice, fullDevice, randomDevice, urandomDevice}, device)
 }
 
 // zeroDevice is the one device that can be mapped.

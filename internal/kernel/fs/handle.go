@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register((*handle)(nil), (*computed)(nil), (*Query)(nil), identify{}, opened{}, (*EditOpen)(nil), (*GetSeals)(nil), Sync{})
+	codec.Register((*handle)(nil), (*computed)(nil), (*Query)(nil), identify{}, opened{}, (*EditOpen)(nil), (*GetSeals)(nil), Inspect{}, Inspected{})
 }
 
 // opened tells what a capability opens.
@@ -112,16 +112,26 @@ func (g *GetSeals) Apply(t *node.Task, d *caps.Description) (any, error) {
 	return a.Seals, err
 }
 
-// Sync is the Operation of fsync and of advice about caching. It has only to check the file: a write is
-// saved when it returns. Refusal is the error for a pipe or the like.
-type Sync struct{ Refusal abi.Errno }
+// Inspect is the Operation of fsync and of advice about caching, which have only to check the file: a write is
+// saved when it returns. Its answer is Inspected.
+type Inspect struct{}
+
+// Inspected is what is known of an open file with no message to its inode's home.
+type Inspected struct {
+	// Type is 0 for a pipe or the like, which is not of the tree.
+	Type uint32
+	// Stored says that it is a regular file or a directory, and not of /proc or the like.
+	Stored, Readable bool
+}
 
 // Apply implements caps.Operation.
-func (s Sync) Apply(_ *node.Task, d *caps.Description) (any, error) {
-	if handleOf(d) == nil && s.Refusal != 0 {
-		return nil, s.Refusal
+func (Inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	file := Inspected{Readable: d.Cap.Rights.Has(caps.MayRead)}
+	if h := handleOf(d); h != nil {
+		file.Type = h.opened.Type
+		file.Stored = (file.Type == abi.S_IFREG || file.Type == abi.S_IFDIR) && !h.opened.Volume.computed()
 	}
-	return nil, nil
+	return file, nil
 }
 
 // computed is a Provider's regular file. It is made anew whenever it is read from the start.

@@ -28,7 +28,15 @@ type pipe struct {
 	activity Activity
 
 	readers, writers side
+
+	// packets are the stretches of data that were written with O_DIRECT. A read stops at the end of one, and
+	// drops what it has no room for.
+	packets []packet
+	written int64 // bytes, ever
 }
+
+// A packet's bounds count from the first byte that was ever written.
+type packet struct{ start, end int64 }
 
 // side counts the opens of a pipe for reading, or for writing.
 type side struct{ open, ever int }
@@ -48,7 +56,7 @@ type pipeEnd struct {
 func NewPipe(n *node.Node, flags uint32) (read, write caps.Ticket) {
 	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600), size: defaultPipeSize}
 	path := "pipe:[" + strconv.FormatUint(p.stat.Ino, 10) + "]"
-	read = caps.NewRoot(n, p.open(true, false), flags|abi.O_RDONLY, path)
+	read = caps.NewRoot(n, p.open(true, false), flags&^abi.O_DIRECT|abi.O_RDONLY, path)
 	return read, caps.NewRoot(n, p.open(false, true), flags|abi.O_WRONLY, path)
 }
 
@@ -64,14 +72,29 @@ func (p *pipe) open(reads, writes bool) *pipeEnd {
 	return e
 }
 
-func (p *pipe) room() int { return p.size - p.data.Len() }
+// room counts a page for each packet, as Linux does.
+func (p *pipe) room() int { return p.size - max(p.data.Len(), len(p.packets)*abi.PIPE_BUF) }
 
 func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if some, err := e.Await(t, c); !some {
 		return nil, err
 	}
 	e.pipe.activity.Departed()
+	if len(e.pipe.packets) > 0 {
+		return e.pipe.takePacket(t.Node, size, c.Caller.PID != 0), nil
+	}
 	return e.pipe.data.Take(t.Node, size), nil
+}
+
+// takePacket reads no further than the end of the first packet. A splice does not drop the rest of it.
+func (p *pipe) takePacket(n *node.Node, size int, drop bool) []byte {
+	first, front := p.packets[0], p.written-int64(p.data.Len())
+	data := p.data.Take(n, min(size, int(first.end-front)))
+	if reached := front + int64(len(data)); reached == first.end || drop && reached > first.start {
+		p.data.Take(n, int(first.end-reached))
+		p.packets = p.packets[1:]
+	}
+	return data
 }
 
 func (e *pipeEnd) Await(t *node.Task, c *caps.Call) (bool, error) {
@@ -97,6 +120,10 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if p.readers.open == 0 {
 		return 0, abi.EPIPE
 	}
+	isPacket := c.Flags&abi.O_DIRECT != 0 && !c.Overfill
+	if isPacket {
+		data = data[:min(len(data), abi.PIPE_BUF)]
+	}
 	count := len(data)
 	if !c.Overfill {
 		count = min(count, p.room())
@@ -107,7 +134,11 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if err := Spare(t.Node); err != nil {
 		return 0, err
 	}
+	if isPacket {
+		p.packets = append(p.packets, packet{p.written, p.written + int64(count)})
+	}
 	p.data.Put(t.Node, data[:count])
+	p.written += int64(count)
 	p.activity.Arrived()
 	return count, nil
 }
@@ -156,9 +187,11 @@ func (s PipeSize) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	p, size := e.pipe, 1<<bits.Len32(max(s.Size, abi.PIPE_BUF)-1)
 	switch {
 	case !s.Set:
+	case s.Size > 1<<31:
+		return nil, abi.EINVAL
 	case size > MaxPipeSize:
 		return nil, abi.EPERM
-	case size < p.data.Len():
+	case size < p.size-p.room():
 		return nil, abi.EBUSY
 	default:
 		p.size = size

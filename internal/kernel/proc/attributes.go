@@ -21,7 +21,6 @@ type Attributes struct {
 	// Terminal names the controlling terminal, if there is one.
 	Terminal node.Name
 	Limits   [abi.RLIM_NLIMITS]abi.Rlimit
-	Nice     int8
 	// Undumpable is only remembered: no process leaves a core file.
 	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.

@@ -203,7 +203,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
-	k.Queue.Yield(p.addThread(Context{TID: root.PID, Observer: program.Observer, Registers: e.loaded.registers}))
+	k.Queue.Yield(p.addThread(Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers}))
 	p.mood.Debugger = program.Debugger
 	p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
 	return root, nil

@@ -20,8 +20,7 @@ type Context struct {
 	ClearTID, RobustList uint64
 	// Name is set if the thread has named itself.
 	Name string
-	// KeepCapabilities is only remembered: it concerns a change of uid, which cannot happen.
-	KeepCapabilities bool
+	Settings
 	// Affinity is where it may run, or nil for anywhere. It is never changed in place.
 	Affinity node.Set
 	// Needs are the extensions that it has been seen to use.
@@ -170,7 +169,7 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
 		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
-		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, KeepCapabilities: t.KeepCapabilities,
+		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Settings: t.Settings.forChild(),
 	}
 	c.Registers.X[abi.RegA0], c.Registers.Reservation = 0, 0
 	return c

@@ -20,6 +20,7 @@ type ThreadDescription struct {
 	Time             int64
 	Pending, Blocked abi.SigSet
 	Affinity         node.Set
+	Settings         Settings
 }
 
 // DescribeThread returns the description of one of a process's threads, wherever that is. It may return ErrWait.
@@ -55,7 +56,7 @@ func (r *describeThread) Serve(task *node.Task) (any, error) {
 		}
 		r.found = ThreadDescription{
 			TID: t.TID, State: Running, Name: t.Name, Kernel: task.Node.ID, Time: t.CPUTime(),
-			Pending: t.signals.set, Blocked: t.Mask, Affinity: t.Affinity,
+			Pending: t.signals.set, Blocked: t.Mask, Affinity: t.Affinity, Settings: t.Settings,
 		}
 		if t.inCall() {
 			calling = t.Task

@@ -32,11 +32,16 @@ var chipFiles = []fixedFile{
 	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery)")},
 	{"sys/fs/nr_open", constant(strconv.Itoa(caps.MaxDescriptors))},
 	{"sys/fs/pipe-max-size", constant(strconv.Itoa(ipc.MaxPipeSize))},
+	{"sys/kernel/cap_last_cap", constant(strconv.Itoa(abi.CAP_LAST_CAP))},
+	{"sys/kernel/domainname", constant(abi.DomainName)},
 	{"sys/kernel/hostname", constant(abi.Hostname)},
 	{"sys/kernel/osrelease", constant(abi.KernelRelease)},
 	{"sys/kernel/ostype", constant("Linux")},
 	{"sys/kernel/pid_max", constant(strconv.Itoa(proc.MaxPID + 1))},
+	{"sys/kernel/random/entropy_avail", constant(strconv.Itoa(abi.EntropyBits))},
 	{"sys/kernel/random/uuid", text(uuid)},
+	{"sys/kernel/tainted", constant("0")},
+	{"sys/kernel/version", constant(abi.KernelVersion)},
 	{"sys/vm/overcommit_memory", constant("1")},
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 )
 
 // fcntl and ioctl are tables of calls in their own right. Each subject declares its commands, whose
@@ -32,7 +33,7 @@ func declareCommands(table map[uint32]handler, run handler, commands []uint32) {
 func init() {
 	declare(
 		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no leases, notification or signal-driven I/O"},
-		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals"},
+		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals, and those that describe the loopback interface"},
 	)
 	declareFcntl(fcntlDuplicate, abi.F_DUPFD, abi.F_DUPFD_CLOEXEC)
 	declareFcntl(fcntlGetMark, abi.F_GETFD)
@@ -42,6 +43,7 @@ func init() {
 	declareIoctl(ioctlMark, abi.FIOCLEX, abi.FIONCLEX)
 	declareIoctl(ioctlNonblocking, abi.FIONBIO)
 	declareIoctl(ioctlUnread, abi.FIONREAD)
+	declareIoctl(ioctlNumber(fs.Entropy{}), abi.RNDGETENTCNT)
 }
 
 func sysFcntl(c *Call) (uint64, error) { return control(c, fcntls, abi.EINVAL) }
@@ -117,4 +119,15 @@ func ioctlUnread(c *Call) (uint64, error) {
 		c.Store(c.Args[2], int32(count))
 	}
 	return 0, err
+}
+
+// ioctlNumber is a handler that stores the int32 with which op answers.
+func ioctlNumber(op caps.Operation) handler {
+	return func(c *Call) (uint64, error) {
+		number, err := apply[int32](c, op)
+		if err == nil {
+			c.Store(c.Args[2], number)
+		}
+		return 0, err
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
@@ -13,7 +14,7 @@ func init() {
 	declare(
 		Syscall{Name: "sendfile", Run: sysSendfile},
 		Syscall{Name: "copy_file_range", Run: sysCopyFileRange},
-		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a device; between two streams it may overfill the second by 256 KiB"},
+		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a terminal; between two streams it may overfill the second by 256 KiB"},
 	)
 }
 
@@ -47,6 +48,11 @@ func (e *copyEnd) is(kind uint32) bool { return e.stat.Mode&abi.S_IFMT == kind }
 func (e *copyEnd) stream() bool        { return e.is(abi.S_IFIFO) || e.is(abi.S_IFSOCK) }
 func (e *copyEnd) appends() bool       { return e.status.Flags&abi.O_APPEND != 0 }
 
+// rereadable reports whether bytes that were read from it and could not be written are not missed.
+func (e *copyEnd) rereadable() bool {
+	return e.is(abi.S_IFREG) || e.is(abi.S_IFCHR) && fs.Inexhaustible(e.stat.Rdev)
+}
+
 // start is where the copy begins.
 func (e *copyEnd) start() int64 {
 	if e.pointer != 0 {
@@ -55,7 +61,7 @@ func (e *copyEnd) start() int64 {
 	return e.status.Offset
 }
 
-func (e *copyEnd) open(c *Call, fd int, pointer uint64, right caps.Rights) (err error) {
+func (e *copyEnd) open(c *Call, fd int, pointer uint64) (err error) {
 	if !e.offsetLoaded {
 		if e.cap, err = c.Files().Lookup(c.Task, fd); err != nil {
 			return err
@@ -74,14 +80,17 @@ func (e *copyEnd) open(c *Call, fd int, pointer uint64, right caps.Rights) (err 
 		return err
 	}
 	switch {
-	case !e.cap.Rights.Has(right):
-		return abi.EBADF
 	case e.pointer != 0 && e.stream():
 		return abi.ESPIPE
 	case e.at.Offset < 0:
 		return abi.EINVAL
 	}
 	return nil
+}
+
+// permitted reports whether the two descriptors were opened for the copy.
+func permitted(in, out *copyEnd) bool {
+	return in.cap.Rights.Has(caps.MayRead) && out.cap.Rights.Has(caps.MayWrite)
 }
 
 // copyArguments are those of all three calls.
@@ -95,7 +104,10 @@ type copyArguments struct {
 func sysSendfile(c *Call) (uint64, error) {
 	a := copyArguments{in: c.Int(1), out: c.Int(0), inOffset: c.Args[2], size: c.Args[3]}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
-		if !in.is(abi.S_IFREG) || out.appends() {
+		switch {
+		case !permitted(in, out):
+			return abi.EBADF
+		case !in.rereadable() || out.appends():
 			return abi.EINVAL
 		}
 		return nil
@@ -110,11 +122,11 @@ func sysCopyFileRange(c *Call) (uint64, error) {
 		switch {
 		case c.Int(5) != 0:
 			return abi.EINVAL
-		case in.is(abi.S_IFDIR):
+		case in.is(abi.S_IFDIR) || out.is(abi.S_IFDIR):
 			return abi.EISDIR
 		case !in.is(abi.S_IFREG) || !out.is(abi.S_IFREG):
 			return abi.EINVAL
-		case out.appends():
+		case !permitted(in, out) || out.appends():
 			return abi.EBADF
 		case overlap && in.stat.Dev == out.stat.Dev && in.stat.Ino == out.stat.Ino:
 			return abi.EINVAL
@@ -125,12 +137,19 @@ func sysCopyFileRange(c *Call) (uint64, error) {
 
 func sysSplice(c *Call) (uint64, error) {
 	a := copyArguments{in: c.Int(0), inOffset: c.Args[1], out: c.Int(2), outOffset: c.Args[3], size: c.Args[4]}
+	if a.size == 0 {
+		return 0, nil
+	} else if c.Int(5)&^abi.SPLICE_F_ALL != 0 {
+		return 0, abi.EINVAL
+	}
 	if c.Args[5]&abi.SPLICE_F_NONBLOCK != 0 {
 		a.flags = abi.O_NONBLOCK
 	}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
 		switch {
-		case in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends(), in.is(abi.S_IFREG) && out.is(abi.S_IFIFO):
+		case !permitted(in, out):
+			return abi.EBADF
+		case in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends(), in.rereadable() && out.is(abi.S_IFIFO):
 			return nil
 		case in.is(abi.S_IFIFO) && out.is(abi.S_IFCHR):
 			return nil
@@ -179,10 +198,10 @@ func copyBetween(c *Call, a copyArguments, check func(in, out *copyEnd) error) (
 }
 
 func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) error) error {
-	if err := x.in.open(c, a.in, a.inOffset, caps.MayRead); err != nil {
+	if err := x.in.open(c, a.in, a.inOffset); err != nil {
 		return err
 	}
-	if err := x.out.open(c, a.out, a.outOffset, caps.MayWrite); err != nil {
+	if err := x.out.open(c, a.out, a.outOffset); err != nil {
 		return err
 	}
 	if err := check(&x.in, &x.out); err != nil {

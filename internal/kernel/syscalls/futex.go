@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 )
@@ -13,7 +14,7 @@ func init() {
 	declare(
 		Syscall{Name: "futex", Run: sysFutex, Gap: "no priority inheritance"},
 		Syscall{Name: "set_robust_list", Run: sysSetRobustList},
-		Syscall{Name: "get_robust_list", Run: sysGetRobustList, Gap: "only for the calling thread"},
+		Syscall{Name: "get_robust_list", Run: sysGetRobustList},
 	)
 }
 
@@ -175,10 +176,10 @@ func sysSetRobustList(c *Call) (uint64, error) {
 }
 
 func sysGetRobustList(c *Call) (uint64, error) {
-	if c.tid(0) != c.Thread.TID {
-		return 0, abi.EPERM
+	thread, err := node.Do[proc.Tuned](c.Task, &c.Ask, c.Node.ID, proc.Tune{TID: c.tid(0)})
+	if err == nil {
+		c.Store(c.Args[2], uint64(robustHeadSize))
+		c.Store(c.Args[1], thread.RobustList)
 	}
-	c.Store(c.Args[1], c.Thread.RobustList)
-	c.Store(c.Args[2], uint64(robustHeadSize))
-	return 0, nil
+	return 0, err
 }

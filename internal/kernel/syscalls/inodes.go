@@ -1,8 +1,6 @@
 package syscalls
 
 import (
-	"cmp"
-
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
@@ -23,13 +21,13 @@ func init() {
 		Syscall{Name: "truncate", Run: sysTruncate, Changes: true},
 		Syscall{Name: "ftruncate", Run: sysFtruncate, Changes: true},
 		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "sets the length and reserves no memory; no holes, zeroing or shifting"},
-		Syscall{Name: "fsync", Run: checkFile(abi.EINVAL)},
-		Syscall{Name: "fdatasync", Run: checkFile(abi.EINVAL)},
-		Syscall{Name: "sync_file_range", Run: checkFile(abi.ESPIPE)},
-		Syscall{Name: "syncfs", Run: checkFile(0)},
+		Syscall{Name: "fsync", Run: checkFile(canSync)},
+		Syscall{Name: "fdatasync", Run: checkFile(canSync)},
+		Syscall{Name: "sync_file_range", Run: checkFile(canSyncRange)},
+		Syscall{Name: "syncfs", Run: checkFile(func(*Call, fs.Inspected) error { return nil })},
 		Syscall{Name: "sync", Run: func(*Call) (uint64, error) { return 0, nil }},
-		Syscall{Name: "readahead", Run: checkFile(abi.EINVAL), Gap: "advice is ignored"},
-		Syscall{Name: "fadvise64", Run: sysFadvise, Gap: "advice is ignored"},
+		Syscall{Name: "readahead", Run: checkFile(canReadAhead), Gap: "advice is ignored"},
+		Syscall{Name: "fadvise64", Run: checkFile(canAdvise), Gap: "advice is ignored"},
 		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true,
 			Gap: "no huge pages; F_SEAL_WRITE fails with EBUSY once the file has ever been mapped shared"},
 	)
@@ -155,20 +153,53 @@ func sysFallocate(c *Call) (uint64, error) {
 	return resizeOpen(c, fs.Resize{Size: offset + length, GrowOnly: true})
 }
 
-func checkFile(refusal abi.Errno) handler {
+func checkFile(check func(c *Call, file fs.Inspected) error) handler {
 	return func(c *Call) (uint64, error) {
-		_, err := apply[any](c, fs.Sync{Refusal: refusal})
-		return 0, err
+		file, err := apply[fs.Inspected](c, fs.Inspect{})
+		if err != nil {
+			return 0, err
+		}
+		return 0, check(c, file)
 	}
 }
 
-func sysFadvise(c *Call) (uint64, error) {
-	const lastAdvice = 5 // POSIX_FADV_NOREUSE
-	_, err := checkFile(abi.ESPIPE)(c)
-	if int64(c.Args[2]) < 0 || uint32(c.Args[3]) > lastAdvice {
-		err = cmp.Or(err, error(abi.EINVAL))
+func canSync(_ *Call, file fs.Inspected) error {
+	if !file.Stored {
+		return abi.EINVAL
 	}
-	return 0, err
+	return nil
+}
+
+func canSyncRange(c *Call, file fs.Inspected) error {
+	const knownFlags = 7
+	switch offset, length := int64(c.Args[1]), int64(c.Args[2]); {
+	case c.Int(3)&^knownFlags != 0 || offset < 0 || offset+length < offset:
+		return abi.EINVAL
+	case file.Type != abi.S_IFREG && file.Type != abi.S_IFDIR:
+		return abi.ESPIPE
+	}
+	return nil
+}
+
+func canReadAhead(_ *Call, file fs.Inspected) error {
+	switch {
+	case !file.Readable:
+		return abi.EBADF
+	case file.Type != abi.S_IFREG:
+		return abi.EINVAL
+	}
+	return nil
+}
+
+func canAdvise(c *Call, file fs.Inspected) error {
+	const lastAdvice = 5 // POSIX_FADV_NOREUSE
+	switch {
+	case file.Type == 0:
+		return abi.ESPIPE
+	case int64(c.Args[2]) < 0 || uint32(c.Args[3]) > lastAdvice:
+		return abi.EINVAL
+	}
+	return nil
 }
 
 func sysMemfdCreate(c *Call) (uint64, error) {

@@ -17,7 +17,7 @@ func init() {
 // A polling is a call of ppoll or pselect6.
 type polling struct {
 	loaded bool
-	timed  bool   // its timeout is not zero, so what is left of it is written back
+	timed  bool   // what is left of its timeout is written back
 	raw    []byte // the array of struct pollfd, or the three sets
 	next   int    // how many descriptors have been looked up
 	closed []int  // the keys of those that were not open
@@ -34,7 +34,7 @@ func (p *polling) loadTimeout(c *Call, addr uint64) error {
 	}
 	timeout, err := c.Timespec(addr)
 	if err == nil {
-		p.wait.Deadline, p.timed = c.Deadline(timeout), timeout > 0
+		p.wait.Deadline, p.timed = c.Deadline(timeout), timeout > 0 && c.Thread.Personality&abi.STICKY_TIMEOUTS == 0
 	}
 	return err
 }

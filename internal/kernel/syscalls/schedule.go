@@ -3,89 +3,18 @@ package syscalls
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
-	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/sched"
 	"rookery/internal/riscv"
 )
 
 func init() {
-	const onePolicy = "every thread is SCHED_OTHER, and stays so"
 	declare(
 		Syscall{Name: "sched_yield", Run: sysSchedYield},
 		Syscall{Name: "sched_setaffinity", Run: sysSetAffinity},
 		Syscall{Name: "sched_getaffinity", Run: sysGetAffinity},
 		Syscall{Name: "getcpu", Run: sysGetcpu},
 		Syscall{Name: "riscv_hwprobe", Run: sysHwprobe, Gap: "no RISCV_HWPROBE_WHICH_CPUS"},
-		Syscall{Name: "sched_getscheduler", Run: ofThread(succeed), Gap: onePolicy},
-		Syscall{Name: "sched_setscheduler", Run: ofThread(sysSchedSetscheduler), Gap: onePolicy},
-		Syscall{Name: "sched_setparam", Run: ofThread(func(c *Call) (uint64, error) { return checkParam(c, c.Args[1]) }), Gap: onePolicy},
-		Syscall{Name: "sched_rr_get_interval", Run: ofThread(sysSchedInterval)},
-		Syscall{Name: "sched_getparam", Run: ofThread(sysSchedGetparam), Gap: onePolicy},
-		Syscall{Name: "sched_get_priority_max", Run: priorityBound(99)},
-		Syscall{Name: "sched_get_priority_min", Run: priorityBound(1)},
 	)
-}
-
-// onlyZero is a handler for setting something that is always 0: any other value is refused.
-func onlyZero(argument int) handler {
-	return func(c *Call) (uint64, error) {
-		if c.Int(argument) != 0 {
-			return 0, abi.EPERM
-		}
-		return 0, nil
-	}
-}
-
-func priorityBound(realTime uint64) handler {
-	return func(c *Call) (uint64, error) {
-		switch c.Int(0) {
-		case 1, 2: // SCHED_FIFO and SCHED_RR
-			return realTime, nil
-		case 0, 3, 5:
-			return 0, nil
-		}
-		return 0, abi.EINVAL
-	}
-}
-
-// ofThread is a handler for a call whose first argument must name a thread.
-func ofThread(run handler) handler {
-	return func(c *Call) (uint64, error) {
-		if c.Int(0) < 0 {
-			return 0, abi.EINVAL
-		}
-		if err := c.Ask.Do(c.Task, c.Node.ID, sched.GetAffinity{TID: c.tid(0)}); err != nil {
-			return 0, err
-		}
-		return run(c)
-	}
-}
-
-func sysSchedSetscheduler(c *Call) (uint64, error) {
-	if c.Int(1) != 0 {
-		return 0, abi.EPERM
-	}
-	return checkParam(c, c.Args[2])
-}
-
-// checkParam accepts the one struct sched_param that SCHED_OTHER has.
-func checkParam(c *Call, addr uint64) (uint64, error) {
-	var priority int32
-	err := c.Load(addr, &priority)
-	if addr == 0 || priority != 0 {
-		err = abi.EINVAL
-	}
-	return 0, err
-}
-
-func sysSchedInterval(c *Call) (uint64, error) {
-	c.storeTimespec(c.Args[1], proc.Duration(c.Node, proc.Slice))
-	return 0, nil
-}
-
-func sysSchedGetparam(c *Call) (uint64, error) {
-	c.Store(c.Args[1], int32(0))
-	return 0, nil
 }
 
 func sysSchedYield(c *Call) (uint64, error) {

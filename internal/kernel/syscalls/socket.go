@@ -23,10 +23,10 @@ func init() {
 		Syscall{Name: "setsockopt", Run: sysSetsockopt, Gap: "options that tune a network are only remembered; no multicast"},
 		Syscall{Name: "getsockopt", Run: sysGetsockopt},
 	)
-	declareIoctl(ioctlInterface, abi.SIOCGIFNAME, abi.SIOCGIFINDEX)
+	declareIoctl(ioctlNumber(socket.AtMark{}), abi.SIOCATMARK)
 }
 
-func validSocketType(kind uint32) bool { return kind&^(abi.SOCK_TYPE_MASK|descriptorFlags) == 0 }
+func validSocketType(kind uint32) bool { return kind&^descriptorFlags < abi.SOCK_MAX }
 
 func sysSocket(c *Call) (uint64, error) {
 	if !validSocketType(uint32(c.Args[1])) {
@@ -265,27 +265,4 @@ func sysGetsockopt(c *Call) (uint64, error) {
 		c.Store(c.Args[4], int32(min(room, len(value))))
 	}
 	return 0, err
-}
-
-func ioctlInterface(c *Call) (uint64, error) {
-	if _, err := apply[any](c, socket.Name{}); err == abi.ENOTSOCK {
-		return 0, abi.ENOTTY
-	} else if err != nil {
-		return 0, err
-	}
-	var asked, only struct {
-		Name  [abi.IFNAMSIZ]byte
-		Index int32
-	}
-	if err := c.Load(c.Args[2], &asked); err != nil {
-		return 0, err
-	}
-	only.Index = socket.InterfaceIndex
-	length := copy(only.Name[:], socket.InterfaceName+"\x00")
-	if c.Int(1) == abi.SIOCGIFNAME && asked.Index != only.Index ||
-		c.Int(1) == abi.SIOCGIFINDEX && string(asked.Name[:length]) != string(only.Name[:length]) {
-		return 0, abi.ENODEV
-	}
-	c.Store(c.Args[2], &only)
-	return 0, nil
 }

@@ -41,6 +41,9 @@ func (e *envelope) open(c *Call, addr uint64) error {
 	if err != nil {
 		return err
 	}
+	if e.header.Name != 0 && int32(e.header.NameLen) < 0 {
+		return abi.EINVAL
+	}
 	if e.header.IovLen > abi.IOV_MAX {
 		return abi.EMSGSIZE
 	}

@@ -1,6 +1,8 @@
 package syscalls
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
@@ -13,10 +15,10 @@ func init() {
 	const limitGap = "only the limits on CPU time, descriptors and the stack are enforced"
 	declare(
 		Syscall{Name: "uname", Run: sysUname},
-		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory; no loads"},
+		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory, and its load as that is now"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS and the parent's death signal"},
-		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS, NO_NEW_PRIVS, CAPBSET_READ, the timers' slack and the parent's death signal"},
+		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
 		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
 		}},
@@ -28,8 +30,8 @@ func init() {
 		}},
 	)
 	const alwaysRoot = "guests are uid 0 and gid 0, and cannot become anything else"
-	for _, name := range []string{"getuid", "geteuid", "getgid", "getegid", "getgroups"} {
-		declare(Syscall{Name: name, Run: succeed})
+	for _, name := range []string{"getuid", "geteuid", "getgid", "getegid", "setfsuid", "setfsgid"} {
+		declare(Syscall{Name: name, Run: succeed}) // each returns an id, even if it refuses to change it
 	}
 	declare(
 		Syscall{Name: "getresuid", Run: sysGetresid},
@@ -40,8 +42,23 @@ func init() {
 		Syscall{Name: "setregid", Run: stayRoot(2), Gap: alwaysRoot},
 		Syscall{Name: "setresuid", Run: stayRoot(3), Gap: alwaysRoot},
 		Syscall{Name: "setresgid", Run: stayRoot(3), Gap: alwaysRoot},
-		Syscall{Name: "setgroups", Run: onlyZero(0), Gap: alwaysRoot},
+		Syscall{Name: "getgroups", Run: sysGetgroups},
+		Syscall{Name: "setgroups", Run: sysSetgroups, Gap: alwaysRoot},
 	)
+}
+
+func sysGetgroups(c *Call) (uint64, error) {
+	if c.Int(0) < 0 {
+		return 0, abi.EINVAL
+	}
+	return 0, nil
+}
+
+func sysSetgroups(c *Call) (uint64, error) {
+	if c.Int(0) != 0 {
+		return 0, abi.EPERM
+	}
+	return 0, nil
 }
 
 // stayRoot is a handler for setting so many ids, each of which may be 0, or -1 for no change.
@@ -65,17 +82,23 @@ func sysGetresid(c *Call) (uint64, error) {
 
 func sysUname(c *Call) (uint64, error) {
 	var fields [6][65]byte
-	for i, text := range []string{"Linux", abi.Hostname, abi.KernelRelease, "#1 SMP Rookery", "riscv64", "(none)"} {
+	release := abi.KernelRelease
+	if c.Thread.Personality&abi.UNAME26 != 0 {
+		release = abi.OldKernelRelease
+	}
+	for i, text := range []string{"Linux", abi.Hostname, release, abi.KernelVersion, "riscv64", abi.DomainName} {
 		copy(fields[i][:], text)
 	}
 	c.Store(c.Args[0], &fields)
 	return 0, nil
 }
 
+// sysSysinfo asks no other kernel, since every run of a compiler calls it.
 func sysSysinfo(c *Call) (uint64, error) {
+	const loadShift = 16
 	var info struct {
 		Uptime      int64
-		_           [3]uint64
+		Loads       [3]uint64
 		Total, Free uint64
 		_           [4]uint64
 		Processes   uint16
@@ -87,6 +110,9 @@ func sysSysinfo(c *Call) (uint64, error) {
 		info.Total += c.Node.Config.Cores[i].Memory
 	}
 	info.Uptime, info.Free, info.Processes, info.Unit = c.Node.Now()/node.Second, info.Total-min(info.Total, vm.Of(c.Node).Used()), 1, 1
+	for i := range info.Loads {
+		info.Loads[i] = uint64(max(c.Node.Load, 1)) << loadShift
+	}
 	c.Store(c.Args[0], &info)
 	return 0, nil
 }
@@ -103,11 +129,20 @@ func sysGetrandom(c *Call) (uint64, error) {
 }
 
 func sysPersonality(c *Call) (uint64, error) {
-	const query, noRandomize = 0xffffffff, 0x40000
-	if persona := uint32(c.Args[0]); persona != query && persona&^noRandomize != 0 {
-		return 0, abi.EINVAL
+	const query = 0xffffffff
+	old := c.Thread.Personality
+	if uint32(c.Args[0]) != query {
+		c.Thread.Personality = uint32(c.Args[0])
 	}
-	return noRandomize, nil
+	return uint64(old), nil
+}
+
+// truth is a bool as a call returns it.
+func truth(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 func sysPrctl(c *Call) (uint64, error) {
@@ -128,10 +163,25 @@ func sysPrctl(c *Call) (uint64, error) {
 			return 0, nil
 		}
 	case abi.PR_GET_KEEPCAPS:
-		if c.Thread.KeepCapabilities {
+		return truth(c.Thread.KeepCapabilities), nil
+	case abi.PR_SET_NO_NEW_PRIVS:
+		if [4]uint64(c.Args[1:]) == [4]uint64{1} {
+			c.Thread.NoNewPrivileges = true
+			return 0, nil
+		}
+	case abi.PR_GET_NO_NEW_PRIVS:
+		if [4]uint64(c.Args[1:]) == [4]uint64{} {
+			return truth(c.Thread.NoNewPrivileges), nil
+		}
+	case abi.PR_CAPBSET_READ:
+		if c.Args[1] <= abi.CAP_LAST_CAP {
 			return 1, nil
 		}
+	case abi.PR_SET_TIMERSLACK:
+		c.Thread.TimerSlack = cmp.Or(c.Args[1], c.Thread.FirstSlack)
 		return 0, nil
+	case abi.PR_GET_TIMERSLACK:
+		return c.Thread.TimerSlack, nil
 	case abi.PR_SET_NAME:
 		return setName(c)
 	case abi.PR_GET_NAME:

@@ -2,6 +2,7 @@ package syscalls
 
 import (
 	"encoding/binary"
+	"math"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
@@ -38,6 +39,8 @@ func sysWait4(c *Call) (uint64, error) {
 	switch pid := proc.PID(c.Int(0)); {
 	case uint32(c.Args[2])&^(abi.WNOHANG|abi.WSTOPPED|abi.WCONTINUED|abi.WTHREADS) != 0:
 		return 0, abi.EINVAL
+	case pid == math.MinInt32: // it has no negative
+		return 0, abi.ESRCH
 	case pid > 0:
 		child = pid
 	case pid == 0:

@@ -24,7 +24,26 @@ const (
 const (
 	InterfaceName  = "lo"
 	InterfaceIndex = 1
+
+	loopbackType, upLoopbackRunning, loopbackMTU = 772, 0x10049, 65536
 )
+
+// InterfaceFact is what an ioctl tells of the interface.
+func InterfaceFact(command uint32) []byte {
+	switch command {
+	case abi.SIOCGIFFLAGS:
+		return word(upLoopbackRunning)[:2]
+	case abi.SIOCGIFADDR:
+		return Address{Family: abi.AF_INET, ip: loopback4}.Bytes()
+	case abi.SIOCGIFNETMASK:
+		return Address{Family: abi.AF_INET, ip: ip{12: 255}}.Bytes()
+	case abi.SIOCGIFMTU:
+		return word(loopbackMTU)
+	case abi.SIOCGIFHWADDR:
+		return word(loopbackType)
+	}
+	return word(InterfaceIndex)
+}
 
 var le = binary.LittleEndian
 
@@ -38,13 +57,10 @@ func attribute(b []byte, kind uint16, value []byte) []byte {
 
 // loopbackLink is a struct ifinfomsg, and its attributes.
 func loopbackLink() []byte {
-	const (
-		loopbackType, upLoopbackRunning = 772, 0x10049
-		address, name, mtu              = 1, 3, 4
-	)
+	const address, name, mtu = 1, 3, 4
 	b := le.AppendUint16([]byte{abi.AF_UNSPEC, 0}, loopbackType)
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, InterfaceIndex), upLoopbackRunning), 0)
-	return attribute(attribute(attribute(b, name, []byte(InterfaceName+"\x00")), mtu, word(65536)), address, make([]byte, 6))
+	return attribute(attribute(attribute(b, name, []byte(InterfaceName+"\x00")), mtu, word(loopbackMTU)), address, make([]byte, 6))
 }
 
 // loopbackAddress is a struct ifaddrmsg, and its attributes.

@@ -144,6 +144,9 @@ func (op GetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	if err == nil {
 		err = s.hasLevel(op.Option.Level)
 	}
+	if err == abi.ENOPROTOOPT && s.family == abi.AF_INET { // IPv4 has another word for it here than in setsockopt
+		err = abi.EOPNOTSUPP
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Receive)(nil), Received{}) }
+func init() { codec.Register((*Receive)(nil), Received{}, AtMark{}) }
 
 // Receive is the Operation of recvmsg. Its answer is Received.
 type Receive struct {
@@ -46,7 +46,9 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return Received{}, err
 	}
 	switch {
-	case op.Flags&abi.MSG_OOB != 0:
+	case op.Flags&abi.MSG_OOB != 0 && s.kind == abi.SOCK_STREAM: // none can have been sent
+		return Received{}, abi.EINVAL
+	case op.Flags&abi.MSG_OOB != 0 && s.unix():
 		return Received{}, abi.EOPNOTSUPP
 	case op.Flags&abi.MSG_ERRQUEUE != 0:
 		return Received{}, abi.EAGAIN
@@ -56,6 +58,8 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return Received{}, s.takeFailure()
 	case s.readShut, op.Size == 0 && s.kind == abi.SOCK_STREAM && s.connected:
 		return Received{}, nil
+	case s.unix() && s.kind == abi.SOCK_STREAM && !s.connected:
+		return Received{}, abi.EINVAL
 	case !s.datagram() && !s.connected:
 		return Received{}, abi.ENOTCONN
 	}
@@ -117,4 +121,15 @@ func (s *socket) Await(t *node.Task, c *caps.Call) (bool, error) {
 	}
 	r, err := c.State.(*Receive).receive(t, s, c.Flags)
 	return r.Stream, err
+}
+
+// AtMark is the Operation of SIOCATMARK. Its answer, an int32, is always 0, since no byte is ever out of band.
+type AtMark struct{}
+
+// Apply implements caps.Operation.
+func (AtMark) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	if s, err := of(d, 0); err != nil || s.datagram() && !s.unix() {
+		return nil, abi.ENOTTY
+	}
+	return int32(0), nil
 }

@@ -94,6 +94,8 @@ func check(family, kind, protocol int) error {
 	case family == abi.AF_NETLINK && kind == abi.SOCK_DGRAM && protocol == abi.NETLINK_ROUTE:
 	case family != abi.AF_UNIX && family != abi.AF_INET && family != abi.AF_INET6:
 		return abi.EAFNOSUPPORT
+	case kind == abi.SOCK_RAW && family != abi.AF_UNIX && protocol == 0:
+		return abi.EPROTONOSUPPORT
 	case kind != abi.SOCK_STREAM && kind != abi.SOCK_DGRAM && (kind != abi.SOCK_SEQPACKET || family != abi.AF_UNIX):
 		return abi.ESOCKTNOSUPPORT
 	case protocol != 0 && protocol != protocolOf(family, kind):

@@ -1,0 +1,108 @@
+/* What each kind of open file makes of the calls that are meant for another kind, and of their rarer arguments. */
+#include "check.h"
+
+#include <arpa/inet.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <sys/ioctl.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+static char buffer[3 * PAGE];
+static int ends[2];
+
+CASE(only_what_is_stored_can_be_synced) {
+    int file = OK(open("f", O_CREAT | O_WRONLY, 0600)), folder = OK(open(".", O_RDONLY)), null = OK(open("/dev/null", O_RDWR));
+    OK(fsync(file));
+    OK(fsync(folder));
+    CHECK_ERR(fdatasync(null), EINVAL);
+    CHECK_ERR(fsync(OK(open("/proc/self/stat", O_RDONLY))), EINVAL);
+    OK(sync_file_range(file, 0, 1, SYNC_FILE_RANGE_WRITE));
+    CHECK_ERR(sync_file_range(null, 0, 1, 0), ESPIPE);
+    CHECK_ERR(sync_file_range(file, -1, 1, 0), EINVAL);
+    CHECK_ERR(sync_file_range(file, 0, -1, 0), EINVAL);
+    CHECK_ERR(sync_file_range(file, 0, 1, 8), EINVAL);
+}
+
+CASE(only_a_readable_file_can_be_read_ahead) {
+    CHECK_ERR(readahead(OK(open("f", O_CREAT | O_WRONLY, 0600)), 0, 1), EBADF);
+    OK(readahead(OK(open("f", O_RDONLY)), 0, 1));
+    CHECK_ERR(readahead(OK(open(".", O_RDONLY)), 0, 1), EINVAL);
+    CHECK_ERR(readahead(OK(open("/dev/zero", O_RDONLY)), 0, 1), EINVAL);
+}
+
+CASE(copy_into_a_folder_says_that_it_is_one) {
+    int file = OK(open("f", O_CREAT | O_RDONLY, 0600));
+    CHECK_ERR(copy_file_range(file, NULL, OK(open(".", O_RDONLY)), NULL, 1, 0), EISDIR);
+    CHECK_ERR(copy_file_range(file, NULL, OK(open("f", O_RDONLY)), NULL, 1, 0), EBADF);
+}
+
+CASE(zeros_can_be_spliced) {
+    int zero = OK(open("/dev/zero", O_RDONLY));
+    OK(pipe(ends));
+    memset(buffer, 1, sizeof buffer);
+    CHECK_EQ(splice(zero, NULL, ends[1], NULL, 5000, 0), 5000);
+    CHECK_EQ(sendfile(ends[1], zero, NULL, 7), 7);
+    CHECK_EQ(read(ends[0], buffer, sizeof buffer), 5007);
+    CHECK(buffer[0] == 0 && buffer[5006] == 0);
+    CHECK_ERR(splice(zero, NULL, ends[1], NULL, 1, 0x100), EINVAL);
+    CHECK_EQ(splice(-1, NULL, -1, NULL, 0, 0), 0);
+}
+
+CASE(pipe_of_packets_keeps_their_bounds) {
+    OK(pipe2(ends, O_DIRECT));
+    CHECK(!(fcntl(ends[0], F_GETFL) & O_DIRECT) && fcntl(ends[1], F_GETFL) & O_DIRECT);
+    EXITS(CHILD(1, {
+        CHECK_EQ(write(ends[1], "one", 3), 3);
+        CHECK_EQ(write(ends[1], "second", 6), 6);
+        CHECK_EQ(write(ends[1], buffer, PAGE + 1), PAGE + 1);
+    }), 0);
+    CHECK_EQ(read(ends[0], buffer, 100), 3);
+    CHECK_EQ(read(ends[0], buffer, 2), 2);
+    CHECK_EQ(read(ends[0], buffer, sizeof buffer), PAGE);
+    CHECK_EQ(read(ends[0], buffer, sizeof buffer), 1);
+
+    OK(fcntl(ends[1], F_SETFL, O_DIRECT | O_NONBLOCK));
+    int room = OK(fcntl(ends[1], F_GETPIPE_SZ)) / PAGE;
+    for (int i = 0; i < room; i++) CHECK_EQ(write(ends[1], "x", 1), 1);
+    CHECK_ERR(write(ends[1], "x", 1), EAGAIN);
+    CHECK_ERR(fcntl(ends[1], F_SETPIPE_SZ, PAGE), EBUSY);
+    CHECK_ERR(fcntl(ends[1], F_SETPIPE_SZ, 0x80000001), EINVAL);
+}
+
+CASE(sockets_describe_the_loopback_interface) {
+    int s = OK(socket(AF_INET, SOCK_DGRAM, 0));
+    struct ifreq all[64], one = {.ifr_name = "lo"};
+    struct ifconf list = {sizeof all, {.ifcu_req = all}};
+    OK(ioctl(s, SIOCGIFCONF, &list));
+    CHECK(list.ifc_len >= (int)sizeof one);
+    CHECK_STR(all[0].ifr_name, "lo");
+    CHECK_EQ(((struct sockaddr_in *)&all[0].ifr_addr)->sin_addr.s_addr, htonl(INADDR_LOOPBACK));
+    OK(ioctl(s, SIOCGIFFLAGS, &one));
+    CHECK_EQ(one.ifr_flags, IFF_UP | IFF_LOOPBACK | IFF_RUNNING);
+    OK(ioctl(s, SIOCGIFNETMASK, &one));
+    CHECK_EQ(((struct sockaddr_in *)&one.ifr_netmask)->sin_addr.s_addr, htonl(0xff000000));
+    OK(ioctl(s, SIOCGIFHWADDR, &one));
+    CHECK_EQ(one.ifr_hwaddr.sa_family, ARPHRD_LOOPBACK);
+    OK(ioctl(s, SIOCGIFMTU, &one));
+    CHECK_EQ(one.ifr_mtu, 65536);
+    CHECK_ERR(ioctl(s, SIOCGIFMTU, &(struct ifreq){.ifr_name = "nothing"}), ENODEV);
+}
+
+CASE(sockets_refuse_with_linuxs_reason) {
+    int tcp = OK(socket(AF_INET, SOCK_STREAM, 0)), listener = OK(socket(AF_INET, SOCK_STREAM, 0)), value = 1;
+    struct sockaddr_in address;
+    socklen_t size = sizeof address;
+    OK(listen(listener, 1));
+    OK(getsockname(listener, (struct sockaddr *)&address, &size));
+    OK(connect(tcp, (struct sockaddr *)&address, size));
+    CHECK_ERR(recv(tcp, buffer, 1, MSG_OOB), EINVAL);
+    OK(ioctl(tcp, SIOCATMARK, &value));
+    CHECK_EQ(value, 0);
+    CHECK_ERR(getsockopt(tcp, IPPROTO_UDP, 1, &value, &size), EOPNOTSUPP);
+    CHECK_ERR(setsockopt(tcp, IPPROTO_UDP, 1, &value, sizeof value), ENOPROTOOPT);
+    CHECK_ERR(recvmsg(tcp, &(struct msghdr){.msg_name = &address, .msg_namelen = -1}, MSG_DONTWAIT), EINVAL);
+    CHECK_ERR(read(OK(socket(AF_UNIX, SOCK_STREAM, 0)), buffer, 1), EINVAL);
+    CHECK_ERR(socket(AF_INET, SOCK_RAW, 0), EPROTONOSUPPORT);
+    CHECK_ERR(socket(AF_INET, 11, 0), EINVAL);
+}

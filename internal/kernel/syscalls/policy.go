@@ -1,0 +1,190 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// The calls on a thread's policy of scheduling and its nice value.
+
+func init() {
+	const (
+		policyGap = "the scheduler takes no notice of the policy, and refuses the real-time ones: EPERM"
+		niceGap   = "the scheduler takes no notice of the value"
+	)
+	declare(
+		Syscall{Name: "sched_getscheduler", Run: sysSchedGetscheduler},
+		Syscall{Name: "sched_setscheduler", Run: sysSchedSetscheduler, Gap: policyGap},
+		Syscall{Name: "sched_getparam", Run: sysSchedGetparam},
+		Syscall{Name: "sched_setparam", Run: sysSchedSetparam},
+		Syscall{Name: "sched_rr_get_interval", Run: sysSchedInterval},
+		Syscall{Name: "sched_get_priority_max", Run: priorityBound(highestPriority)},
+		Syscall{Name: "sched_get_priority_min", Run: priorityBound(1)},
+		Syscall{Name: "getpriority", Run: func(c *Call) (uint64, error) { return renice(c, nil) }},
+		Syscall{Name: "setpriority", Run: sysSetpriority, Gap: niceGap},
+	)
+}
+
+const (
+	highestPriority     = 99
+	leastNice, mostNice = -20, 19
+)
+
+// tune has r served for the thread that the first argument names.
+func (c *Call) tune(r proc.Tune) (proc.Tuned, error) {
+	if r.TID = c.tid(0); r.TID < 0 {
+		return proc.Tuned{}, abi.EINVAL
+	}
+	return node.Do[proc.Tuned](c.Task, &c.Ask, c.Node.ID, r)
+}
+
+func priorityBound(realTime uint64) handler {
+	return func(c *Call) (uint64, error) {
+		switch c.Int(0) {
+		case abi.SCHED_FIFO, abi.SCHED_RR:
+			return realTime, nil
+		case abi.SCHED_OTHER, abi.SCHED_BATCH, abi.SCHED_IDLE, abi.SCHED_DEADLINE:
+			return 0, nil
+		}
+		return 0, abi.EINVAL
+	}
+}
+
+func sysSchedGetscheduler(c *Call) (uint64, error) {
+	thread, err := c.tune(proc.Tune{})
+	return uint64(thread.Policy), err
+}
+
+func sysSchedSetscheduler(c *Call) (uint64, error) {
+	policy := uint32(c.Args[1])
+	return 0, setPolicy(c, policy&^abi.SCHED_RESET_ON_FORK, c.Args[2], &policy)
+}
+
+// sysSchedSetparam need not know the policy, since all that a thread can have take the same priority.
+func sysSchedSetparam(c *Call) (uint64, error) {
+	return 0, setPolicy(c, abi.SCHED_OTHER, c.Args[1], nil)
+}
+
+var refusalOf = stateOf[abi.Errno]()
+
+// setPolicy checks a policy against the struct sched_param at addr, and sets next if they are good. As in Linux,
+// a thread that does not exist is noticed before a bad policy.
+func setPolicy(c *Call, policy uint32, addr uint64, next *uint32) error {
+	refusal := refusalOf(c)
+	if !c.Ask.Begun() {
+		var priority int32
+		if addr == 0 || int32(policy) < 0 {
+			return abi.EINVAL
+		} else if err := c.Load(addr, &priority); err != nil {
+			return err
+		}
+		if *refusal = checkPolicy(policy, priority); *refusal != 0 {
+			next = nil
+		}
+	}
+	if _, err := c.tune(proc.Tune{Policy: next}); err != nil || *refusal == 0 {
+		return err
+	}
+	return *refusal
+}
+
+func checkPolicy(policy uint32, priority int32) abi.Errno {
+	switch policy {
+	case abi.SCHED_OTHER, abi.SCHED_BATCH, abi.SCHED_IDLE:
+		if priority == 0 {
+			return 0
+		}
+	case abi.SCHED_FIFO, abi.SCHED_RR:
+		if priority >= 1 && priority <= highestPriority {
+			return abi.EPERM
+		}
+	}
+	return abi.EINVAL
+}
+
+func sysSchedGetparam(c *Call) (uint64, error) {
+	if c.Args[1] == 0 {
+		return 0, abi.EINVAL
+	}
+	_, err := c.tune(proc.Tune{})
+	if err == nil {
+		c.Store(c.Args[1], int32(0))
+	}
+	return 0, err
+}
+
+func sysSchedInterval(c *Call) (uint64, error) {
+	_, err := c.tune(proc.Tune{})
+	if err == nil {
+		c.storeTimespec(c.Args[1], proc.Duration(c.Node, proc.Slice))
+	}
+	return 0, err
+}
+
+func sysSetpriority(c *Call) (uint64, error) {
+	_, err := renice(c, new(int8(max(leastNice, min(c.Int(2), mostNice)))))
+	return 0, err
+}
+
+type reniceState struct{ listing, tuning node.Round }
+
+var reniceOf = stateOf[reniceState]()
+
+// renice gives the chosen threads a nice value, unless that is nil. It returns the least of theirs, as
+// getpriority encodes it.
+func renice(c *Call, nice *int8) (uint64, error) {
+	s := reniceOf(c)
+	if s.tuning.Len() == 0 {
+		tids, err := s.choose(c)
+		if err != nil {
+			return 0, err
+		}
+		for _, tid := range tids {
+			s.tuning.Ask(c.Task, c.Node.ID, proc.Tune{TID: tid, Nice: nice})
+		}
+	}
+	if err := s.tuning.Wait(); err != nil {
+		return 0, err
+	}
+	var highest uint64
+	for i := range s.tuning.Len() {
+		if answer, err := s.tuning.Answer(i); err == abi.EPERM {
+			return 0, err
+		} else if err == nil {
+			highest = max(highest, uint64(mostNice+1-answer.(proc.Tuned).Nice))
+		}
+	}
+	if highest == 0 {
+		return 0, abi.ESRCH
+	}
+	return highest, nil
+}
+
+// choose lists the threads that the first two arguments name.
+func (s *reniceState) choose(c *Call) (tids []proc.PID, err error) {
+	which, who := c.Int(0), proc.PID(c.Int(1))
+	switch {
+	case which < abi.PRIO_PROCESS || which > abi.PRIO_USER:
+		return nil, abi.EINVAL
+	case who < 0 || which == abi.PRIO_USER && who != 0:
+		return nil, abi.ESRCH
+	case which == abi.PRIO_PROCESS:
+		return []proc.PID{c.tid(1)}, nil
+	}
+	all, err := proc.List(c.Task, &s.listing)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range all {
+		if who == 0 && d.PID == c.Thread.Process.PID {
+			who = d.Attributes.Group
+		}
+	}
+	for _, d := range all {
+		if which == abi.PRIO_USER || d.Attributes.Group == who {
+			tids = append(tids, d.Threads...)
+		}
+	}
+	return tids, nil
+}
