@@ -17,9 +17,12 @@ const (
 	MAP_TYPE            = 0xf
 	MAP_FIXED           = 0x10
 	MAP_ANONYMOUS       = 0x20
+	MAP_LOCKED          = 0x2000
 	MAP_NORESERVE       = 0x4000
 	MAP_HUGETLB         = 0x40000
 	MAP_FIXED_NOREPLACE = 0x100000
+	// MAP_VALID are the flags that MAP_SHARED_VALIDATE lets through.
+	MAP_VALID = 0x7c07f933
 )
 
 // Flags of mremap.
@@ -30,23 +33,32 @@ const (
 
 // Advice for madvise.
 const (
-	MADV_NORMAL         = 0
-	MADV_RANDOM         = 1
-	MADV_SEQUENTIAL     = 2
-	MADV_WILLNEED       = 3
-	MADV_DONTNEED       = 4
-	MADV_FREE           = 8
-	MADV_DOFORK         = 11
-	MADV_MERGEABLE      = 12
-	MADV_UNMERGEABLE    = 13
-	MADV_HUGEPAGE       = 14
-	MADV_NOHUGEPAGE     = 15
-	MADV_DONTDUMP       = 16
-	MADV_DODUMP         = 17
-	MADV_COLD           = 20
-	MADV_PAGEOUT        = 21
-	MADV_POPULATE_READ  = 22
-	MADV_POPULATE_WRITE = 23
+	MADV_NORMAL          = 0
+	MADV_RANDOM          = 1
+	MADV_SEQUENTIAL      = 2
+	MADV_WILLNEED        = 3
+	MADV_DONTNEED        = 4
+	MADV_FREE            = 8
+	MADV_DONTFORK        = 10
+	MADV_DOFORK          = 11
+	MADV_HUGEPAGE        = 14
+	MADV_NOHUGEPAGE      = 15
+	MADV_DONTDUMP        = 16
+	MADV_DODUMP          = 17
+	MADV_WIPEONFORK      = 18
+	MADV_KEEPONFORK      = 19
+	MADV_COLD            = 20
+	MADV_PAGEOUT         = 21
+	MADV_POPULATE_READ   = 22
+	MADV_POPULATE_WRITE  = 23
+	MADV_DONTNEED_LOCKED = 24
+)
+
+// Flags of mlockall.
+const (
+	MCL_CURRENT = 1
+	MCL_FUTURE  = 2
+	MCL_ONFAULT = 4
 )
 
 // Flags of msync.

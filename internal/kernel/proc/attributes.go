@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 func init() {
@@ -21,6 +22,8 @@ type Attributes struct {
 	// Terminal names the controlling terminal, if there is one.
 	Terminal node.Name
 	Limits   [abi.RLIM_NLIMITS]abi.Rlimit
+	// NewMarks are for each new mapping: mlockall can have them all locked. Neither fork nor exec keeps them.
+	NewMarks vm.Marks
 	// Undumpable is only remembered: no process leaves a core file.
 	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.

@@ -158,7 +158,7 @@ func (c *Clone) process(t *Thread) error {
 		return err
 	}
 	attributes := *parent.attributes
-	if attributes.Parent = parent.PID; c.Flags&abi.CLONE_CLEAR_SIGHAND != 0 {
+	if attributes.Parent, attributes.NewMarks = parent.PID, 0; c.Flags&abi.CLONE_CLEAR_SIGHAND != 0 {
 		attributes.dropHandlers()
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)

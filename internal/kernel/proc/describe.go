@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register((*describe)(nil), Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), SetName(""), DeathWish{})
+	codec.Register((*describe)(nil), Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), (*MeasureMemory)(nil), SetName(""), DeathWish{})
 }
 
 // State is what ps shows a process to be doing.
@@ -178,6 +178,25 @@ func (r *listMaps) Serve(t *node.Task) (any, error) {
 		r.space = p.Space
 	}
 	return r.space.Mappings(t, &r.round)
+}
+
+// MeasureMemory answers with a process's vm.Measured. Serve it on any kernel.
+type MeasureMemory struct {
+	PID   PID
+	space *vm.Space
+	ask   node.Ask
+}
+
+// Serve implements node.Request.
+func (r *MeasureMemory) Serve(t *node.Task) (any, error) {
+	if r.space == nil {
+		p, err := Of(t.Node).find(t, r.PID)
+		if err != nil {
+			return nil, err
+		}
+		r.space = p.Space
+	}
+	return r.space.Measure(t, &r.ask, 0, 0)
 }
 
 // SetName is the Edit that renames a process.

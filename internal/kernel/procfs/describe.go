@@ -105,13 +105,25 @@ var stateNames = map[proc.State]string{
 	proc.Running: "running", proc.Sleeping: "sleeping", proc.Stopped: "stopped", proc.Zombie: "zombie",
 }
 
-func status(d *proc.Description, thread *proc.ThreadDescription) string {
+func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string, error) {
+	if err := q.Round.AskAll(t, node.Set{t.Node.ID}, &proc.MeasureMemory{PID: d.PID}); err != nil {
+		return "", err
+	}
+	answer, _ := q.Round.Answer(0)
+	memory, _ := answer.(vm.Measured) // a zombie has none
+	return withThread(func(d *proc.Description, thread *proc.ThreadDescription) string {
+		return statusText(d, thread, memory.All)
+	})(t, q, d, f)
+}
+
+func statusText(d *proc.Description, thread *proc.ThreadDescription, memory vm.Totals) string {
 	var b strings.Builder
 	a := &d.Attributes
 	fmt.Fprintf(&b, "Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", thread.Name, a.FS.Umask, thread.State, stateNames[thread.State])
 	fmt.Fprintf(&b, "Tgid:\t%d\nPid:\t%d\nPPid:\t%d\nTracerPid:\t0\n", d.PID, thread.TID, a.Parent)
 	b.WriteString("Uid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nGroups:\t\n")
-	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmRSS:\t%8d kB\nThreads:\t%d\n", d.Size>>10, d.Resident>>10, max(1, len(d.Threads)))
+	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmLck:\t%8d kB\nVmRSS:\t%8d kB\n", (memory.Size+memory.Stack)>>10, memory.Locked>>10, d.Resident>>10)
+	fmt.Fprintf(&b, "VmData:\t%8d kB\nVmStk:\t%8d kB\nThreads:\t%d\n", memory.Data>>10, memory.Stack>>10, max(1, len(d.Threads)))
 	ignored, caught := dispositions(d)
 	fmt.Fprintf(&b, "SigPnd:\t%016x\nShdPnd:\t%016x\nSigBlk:\t%016x\n", thread.Pending, d.Pending, thread.Blocked)
 	fmt.Fprintf(&b, "SigIgn:\t%016x\nSigCgt:\t%016x\n", ignored, caught)

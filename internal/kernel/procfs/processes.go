@@ -48,7 +48,7 @@ var kinds = [...]struct {
 	{"mounts", described(func(*proc.Description) string { return mounts(mountsLine) + "\n" })},
 	{"stat", withThread(stat)},
 	{"statm", described(statm)},
-	{"status", withThread(status)},
+	{"status", status},
 }
 
 // The two links that depend on who looks have numbers of their own, with no pid.

@@ -10,20 +10,12 @@ import (
 )
 
 func init() {
-	const pagesStay = "pages never leave memory, so there is nothing to lock"
 	declare(
 		Syscall{Name: "brk", Run: sysBrk},
 		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages; MAP_GROWSDOWN does not grow"},
 		Syscall{Name: "munmap", Run: sysMunmap, Changes: true},
 		Syscall{Name: "mprotect", Run: sysMprotect, Changes: true},
 		Syscall{Name: "mremap", Run: sysMremap, Changes: true, Gap: "no MREMAP_DONTUNMAP"},
-		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored; no MADV_DONTFORK, MADV_WIPEONFORK or MADV_REMOVE"},
-		Syscall{Name: "msync", Run: sysMsync},
-		Syscall{Name: "mincore", Run: sysMincore, Gap: "every mapped page is said to be resident"},
-		Syscall{Name: "mlock", Run: sysMlock, Gap: pagesStay},
-		Syscall{Name: "munlock", Run: sysMlock, Gap: pagesStay},
-		Syscall{Name: "mlockall", Run: succeed, Gap: pagesStay},
-		Syscall{Name: "munlockall", Run: succeed, Gap: pagesStay},
 		// A store to code takes effect at once, on every kernel.
 		Syscall{Name: "riscv_flush_icache", Run: succeed},
 		Syscall{Name: "membarrier", Run: sysMembarrier},
@@ -33,8 +25,14 @@ func init() {
 // succeed is for a call whose effect always holds already.
 func succeed(*Call) (uint64, error) { return 0, nil }
 
+var brkLimits = stateOf[memoryLimits]()
+
 func sysBrk(c *Call) (uint64, error) {
-	end, err := c.Mem.Space.Break(c.Task, &c.Ask, c.Args[0])
+	limits := brkLimits(c)
+	if err := limits.load(c, 0, 0); err != nil {
+		return 0, err
+	}
+	end, err := c.Mem.Space.Break(c.Task, &c.Ask, c.Args[0], limits.room(true), limits.marks)
 	c.Changed = end == c.Args[0]
 	return end, err
 }
@@ -55,6 +53,7 @@ func (c *Call) protection() riscv.Access {
 
 type mmapState struct {
 	change vm.Change
+	limits memoryLimits
 	ready  bool
 }
 
@@ -63,7 +62,7 @@ var mmapOf = stateOf[mmapState]()
 func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
 	if !s.ready {
-		if err := planMmap(c, &s.change); err != nil {
+		if err := planMmap(c, &s.change, &s.limits); err != nil {
 			return 0, err
 		}
 		s.ready = true
@@ -75,7 +74,7 @@ func sysMmap(c *Call) (uint64, error) {
 	return addr, err
 }
 
-func planMmap(c *Call, change *vm.Change) error {
+func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 	addr, size, flags, offset := c.Args[0], c.Args[1], c.Args[3], c.Args[5]
 	kind, fixed := flags&abi.MAP_TYPE, flags&(abi.MAP_FIXED|abi.MAP_FIXED_NOREPLACE) != 0
 	change.Prot, change.Shared, change.Action = c.protection(), kind != abi.MAP_PRIVATE, vm.Replace
@@ -87,9 +86,14 @@ func planMmap(c *Call, change *vm.Change) error {
 		change.Action = vm.Fill
 	}
 	end, fits := pages(addr, size)
+	anonymous := flags&abi.MAP_ANONYMOUS != 0
 	switch {
-	case size == 0 || offset%vm.PageSize != 0 || addr%vm.PageSize != 0 || kind == 0 || kind > abi.MAP_SHARED_VALIDATE:
+	case offset%vm.PageSize != 0 || anonymous && kind == abi.MAP_SHARED_VALIDATE:
 		return abi.EINVAL
+	case size == 0 || addr%vm.PageSize != 0 || kind == 0 || kind > abi.MAP_SHARED_VALIDATE:
+		return refuseMmap(c, abi.EINVAL)
+	case kind == abi.MAP_SHARED_VALIDATE && flags&^(abi.MAP_VALID|abi.MAP_FIXED_NOREPLACE) != 0:
+		return refuseMmap(c, abi.EOPNOTSUPP)
 	case !fits || flags&abi.MAP_HUGETLB != 0:
 		return abi.ENOMEM
 	case fixed && addr < vm.Bottom:
@@ -98,8 +102,14 @@ func planMmap(c *Call, change *vm.Change) error {
 		return abi.ENOMEM
 	}
 	change.Start, change.End = addr, end
+	if err := limits.admit(c, change); err != nil {
+		return err
+	}
+	if flags&abi.MAP_LOCKED != 0 {
+		change.Marks |= vm.Locked
+	}
 	var source vm.Source
-	if flags&abi.MAP_ANONYMOUS == 0 {
+	if !anonymous {
 		if offset >= 1<<63-vm.Top {
 			return abi.EOVERFLOW
 		}
@@ -116,7 +126,9 @@ func planMmap(c *Call, change *vm.Change) error {
 		if fs.Full(c.Node) {
 			return abi.ENOMEM
 		}
+		denied := source.Denied
 		source, change.Offset = fs.NewAnonymous(c.Node, int64(end-addr)), 0
+		source.Denied = denied
 	}
 	if !source.Zeros() || source.Right != nil {
 		change.Source = new(source)
@@ -124,19 +136,42 @@ func planMmap(c *Call, change *vm.Change) error {
 	return nil
 }
 
-var changeOf = stateOf[vm.Change]()
+// refuseMmap returns the refusal, unless the descriptor is bad, which Linux notices first.
+func refuseMmap(c *Call, refusal abi.Errno) error {
+	if c.Args[3]&abi.MAP_ANONYMOUS == 0 {
+		if _, err := c.usable(c.Int(4)); err != nil {
+			return err
+		}
+	}
+	return refusal
+}
 
-// changeRange applies an action to the pages that the first two arguments name.
-func changeRange(c *Call, action vm.Action, prot riscv.Access, outside abi.Errno) (uint64, error) {
+type rangeState struct {
+	change vm.Change
+	limits memoryLimits
+}
+
+var rangeOf = stateOf[rangeState]()
+
+// changeRange makes a change to the pages that the first two arguments name. outside is the error if they cannot exist.
+func changeRange(c *Call, change vm.Change, outside abi.Errno) (uint64, error) {
 	end, fits := pages(c.Args[0], c.Args[1])
 	if c.Args[0]%vm.PageSize != 0 {
 		return 0, abi.EINVAL
 	} else if !fits {
 		return 0, outside
 	}
-	change := changeOf(c)
-	change.Action, change.Start, change.End, change.Prot = action, c.Args[0], end, prot
-	_, err := change.Step(c.Task, c.Mem.Space)
+	s := rangeOf(c)
+	if s.change.End == 0 {
+		change.Start, change.End = c.Args[0], end
+		if change.Action == vm.Protect && change.Prot&riscv.Write != 0 {
+			if err := s.limits.admitWriting(c, change.Start, change.End); err != nil {
+				return 0, err
+			}
+		}
+		s.change = change
+	}
+	_, err := s.change.Step(c.Task, c.Mem.Space)
 	return 0, err
 }
 
@@ -144,60 +179,17 @@ func sysMunmap(c *Call) (uint64, error) {
 	if c.Args[1] == 0 {
 		return 0, abi.EINVAL
 	}
-	return changeRange(c, vm.Unmap, 0, abi.EINVAL)
+	return changeRange(c, vm.Change{Action: vm.Unmap}, abi.EINVAL)
 }
 
 func sysMprotect(c *Call) (uint64, error) {
 	if c.Args[2]&^(abi.PROT_READ|abi.PROT_WRITE|abi.PROT_EXEC|abi.PROT_SEM|abi.PROT_GROWSDOWN) != 0 {
 		return 0, abi.EINVAL
 	}
-	return changeRange(c, vm.Protect, c.protection(), abi.ENOMEM)
+	return changeRange(c, vm.Change{Action: vm.Protect, Mapping: vm.Mapping{Prot: c.protection()}}, abi.ENOMEM)
 }
 
-func sysMadvise(c *Call) (uint64, error) {
-	switch c.Int(2) {
-	case abi.MADV_DONTNEED:
-		return changeRange(c, vm.Discard, 0, abi.ENOMEM)
-	case abi.MADV_NORMAL, abi.MADV_RANDOM, abi.MADV_SEQUENTIAL, abi.MADV_WILLNEED, abi.MADV_FREE, abi.MADV_DOFORK,
-		abi.MADV_MERGEABLE, abi.MADV_UNMERGEABLE, abi.MADV_HUGEPAGE, abi.MADV_NOHUGEPAGE, abi.MADV_DONTDUMP,
-		abi.MADV_DODUMP, abi.MADV_COLD, abi.MADV_PAGEOUT, abi.MADV_POPULATE_READ, abi.MADV_POPULATE_WRITE:
-		return changeRange(c, vm.Probe, 0, abi.ENOMEM)
-	}
-	return 0, abi.EINVAL
-}
-
-// sysMsync has nothing to write: a file and its mappings are the same pages.
-func sysMsync(c *Call) (uint64, error) {
-	flags := c.Int(2)
-	if flags&^(abi.MS_ASYNC|abi.MS_INVALIDATE|abi.MS_SYNC) != 0 || flags&abi.MS_ASYNC != 0 && flags&abi.MS_SYNC != 0 {
-		return 0, abi.EINVAL
-	}
-	return changeRange(c, vm.Sync, 0, abi.ENOMEM)
-}
-
-// mostMincore bounds the answer, at 64 GiB of pages.
-const mostMincore = 16 << 20
-
-func sysMincore(c *Call) (uint64, error) {
-	if _, err := changeRange(c, vm.Probe, 0, abi.ENOMEM); err != nil {
-		return 0, err
-	}
-	count := vm.RoundUp(c.Args[1]) / vm.PageSize
-	if count > mostMincore {
-		return 0, abi.EAGAIN
-	}
-	resident := make([]byte, count)
-	for i := range resident {
-		resident[i] = 1
-	}
-	c.Mem.Write(c.Args[2], resident)
-	return 0, nil
-}
-
-func sysMlock(c *Call) (uint64, error) {
-	c.Args[0], c.Args[1] = vm.RoundDown(c.Args[0]), c.Args[1]+c.Args[0]%vm.PageSize
-	return changeRange(c, vm.Probe, 0, abi.ENOMEM)
-}
+var remapLimits = stateOf[memoryLimits]()
 
 func sysMremap(c *Call) (uint64, error) {
 	start, flags, to := c.Args[0], c.Args[3], c.Args[4]
@@ -212,6 +204,15 @@ func sysMremap(c *Call) (uint64, error) {
 			return 0, abi.EINVAL
 		}
 		r.To = to
+	}
+	if newSize > r.Size {
+		limits := remapLimits(c)
+		if err := limits.load(c, start, end); err != nil {
+			return 0, err
+		}
+		if newSize-r.Size > limits.room(limits.used.Within.Data > 0) {
+			return 0, abi.ENOMEM
+		}
 	}
 	return r.Do(c.Task, &c.Ask, c.Mem.Space)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	const limitGap = "only the limits on CPU time, descriptors and the stack are enforced"
+	const limitGap = "only the limits on CPU time, descriptors, the stack, data and the address space are enforced"
 	declare(
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory, and its load as that is now"},

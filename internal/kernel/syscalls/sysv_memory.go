@@ -32,7 +32,10 @@ func sysShmat(c *Call) (uint64, error) {
 	}
 	s := mmapOf(c)
 	if !s.ready {
-		s.ready, err = true, planShmat(c, &s.change, addr, segment)
+		if err = planShmat(c, &s.change, addr, segment); err == nil {
+			err = s.limits.admit(c, &s.change)
+		}
+		s.ready = err == nil
 	}
 	if err == nil {
 		addr, err = s.change.Step(c.Task, c.Mem.Space)

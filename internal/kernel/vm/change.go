@@ -15,6 +15,7 @@ const (
 	Discard        // make private pages empty again; ENOMEM if there is a hole
 	Probe          // change nothing; ENOMEM if there is a hole
 	Sync           // make the next store to each page of a file move its times; ENOMEM if there is a hole
+	Mark           // change the marks; ENOMEM if there is a hole
 	Replace        // map, over whatever is there
 	Fill           // map; EEXIST if anything is there
 	Place          // map wherever there is room, at Start if that is free
@@ -28,6 +29,7 @@ type Change struct {
 	Action Action
 	// Mapping gives the range, and whatever else the action needs. The caller keeps its reference.
 	Mapping
+	Terms Terms
 
 	done uint64 // bytes
 	ask  node.Ask
@@ -67,7 +69,7 @@ func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) 
 	var e *edit
 	if !c.ask.Begun() {
 		// Only a mapping that is to be inserted outlives the edit, and that one is a copy.
-		e = edits.New(t, edit{Arena: a.pages.id, Action: action})
+		e = edits.New(t, edit{Arena: a.pages.id, Action: action, Terms: c.Terms})
 		e.Mapping = editedRanges.New(t, *c.part(start, end))
 		if action >= Replace {
 			e.travelling = e.Mapping.export(t.Node)

@@ -13,6 +13,7 @@ func init() { codec.Register((*edit)(nil)) }
 type edit struct {
 	Arena   ObjectID
 	Action  Action
+	Terms   Terms
 	Release release
 	travelling
 
@@ -47,7 +48,7 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 
 func (e *edit) check(a *arena) error {
 	start, end := e.Mapping.Start, e.Mapping.End
-	if len(a.mappings) >= mostMappings && e.Action != Unmap {
+	if len(a.mappings) >= mostMappings && e.mayAddMapping(a) {
 		return abi.ENOMEM
 	}
 	switch e.Action {
@@ -55,9 +56,14 @@ func (e *edit) check(a *arena) error {
 		if len(a.within(start, end)) > 0 {
 			return abi.EEXIST
 		}
-	case Protect, Discard, Probe, Sync:
-		if !a.covers(start, end) {
+	case Protect, Discard, Probe, Sync, Mark:
+		if !e.Terms.overHoles && !a.covers(start, end) {
 			return abi.ENOMEM
+		}
+		for _, m := range a.within(start, end) {
+			if err := e.Terms.check(m); err != nil {
+				return err
+			}
 		}
 	}
 	if e.Action == Protect {
@@ -68,6 +74,17 @@ func (e *edit) check(a *arena) error {
 		}
 	}
 	return nil
+}
+
+func (e *edit) mayAddMapping(a *arena) bool {
+	switch e.Action {
+	case Discard, Probe, Sync:
+		return false
+	case Unmap:
+		m := a.find(e.Mapping.Start)
+		return m != nil && m.Start < e.Mapping.Start && e.Mapping.End < m.End
+	}
+	return !e.Terms.overHoles
 }
 
 // denies reports whether a mapping may not have this protection. A private one can always be written.
@@ -84,7 +101,7 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 	recall := recallRange{Object: e.Arena, Spans: [2]span{pages}, Pages: discardPages, Mappings: true}
 	var occupied span
 	switch e.Action {
-	case Probe:
+	case Probe, Mark:
 		return nil
 	case Sync:
 		return a.sync(t, &e.cleaning, e.Mapping.Start, e.Mapping.End)
@@ -115,6 +132,8 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 func (e *edit) apply(a *arena, m *Mapping) {
 	switch e.Action {
 	case Probe, Sync:
+	case Mark:
+		a.mark(m.Start, m.End, m.Marks, e.Terms.Clear)
 	case Protect:
 		for _, changed := range a.isolate(m.Start, m.End) {
 			changed.setProt(m.Prot)

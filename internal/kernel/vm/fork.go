@@ -35,6 +35,7 @@ func (f *Fork) Step(t *node.Task, s *Space) (*Space, error) {
 	if err := s.thawAll(t, &f.thawing); err != nil {
 		return nil, err
 	}
+	f.child.heedMarks()
 	f.child.recount()
 	return f.child, nil
 }
@@ -60,6 +61,7 @@ func (s *Space) forkHere() *Space {
 		n.Ticks += uint64(a.pages.frames)
 	}
 	s.flush(0, Top)
+	child.heedMarks()
 	child.recount()
 	return child
 }

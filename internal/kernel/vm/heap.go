@@ -18,15 +18,17 @@ type heap struct {
 // StartHeap sets the first break of a new space.
 func (s *Space) StartHeap(addr uint64) { s.heap.start, s.heap.end = addr, addr }
 
-// Break moves the break to addr if it can, and returns where it is. It may return ErrWait.
-func (s *Space) Break(t *node.Task, ask *node.Ask, addr uint64) (uint64, error) {
-	return node.Do[uint64](t, ask, s.name.Home, &setBreak{Space: s.name, Addr: addr})
+// Break moves the break to addr if that maps no more than room bytes, and returns where it is. New pages have
+// the marks. It may return ErrWait.
+func (s *Space) Break(t *node.Task, ask *node.Ask, addr, room uint64, marks Marks) (uint64, error) {
+	return node.Do[uint64](t, ask, s.name.Home, &setBreak{Space: s.name, Addr: addr, Room: room, Marks: marks})
 }
 
 type setBreak struct {
-	Space  node.Name
-	Addr   uint64
-	change *Change
+	Space      node.Name
+	Addr, Room uint64
+	Marks      Marks
+	change     *Change
 }
 
 func (r *setBreak) Serve(t *node.Task) (any, error) {
@@ -35,9 +37,9 @@ func (r *setBreak) Serve(t *node.Task) (any, error) {
 	if err := h.line.Lock(t); err != nil {
 		return nil, err
 	}
-	if r.Addr >= h.start && r.Addr < mmapTop {
+	if r.Addr >= h.start && r.Addr < mmapTop && RoundUp(max(r.Addr, h.end))-RoundUp(h.end) <= r.Room {
 		if old, next := RoundUp(h.end), RoundUp(r.Addr); r.change == nil && next >= old {
-			r.change = &Change{Action: Fill, Mapping: Mapping{Start: old, End: next, Prot: riscv.Read | riscv.Write}}
+			r.change = &Change{Action: Fill, Mapping: Mapping{Start: old, End: next, Prot: riscv.Read | riscv.Write, Marks: r.Marks}}
 		} else if r.change == nil {
 			r.change = &Change{Action: Unmap, Mapping: Mapping{Start: next, End: old}}
 		}

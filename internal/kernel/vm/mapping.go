@@ -12,6 +12,7 @@ type Mapping struct {
 	Start, End uint64
 	Prot       riscv.Access
 	Shared     bool
+	Marks      Marks
 	// Source is nil for zeros, and is never changed. At the arena's home, each mapping holds one
 	// reference to its Right. A granted copy holds none.
 	Source *Source
@@ -45,7 +46,7 @@ func (m *Mapping) part(start, end uint64) *Mapping {
 
 // continues reports whether m and the mapping before it could be one.
 func (m *Mapping) continues(before *Mapping) bool {
-	return before.End == m.Start && before.Prot == m.Prot && before.written == m.written &&
+	return before.End == m.Start && before.Prot == m.Prot && before.written == m.written && before.Marks == m.Marks &&
 		before.Source == nil && m.Source == nil && slices.Equal(before.holders, m.holders)
 }
 

@@ -1,0 +1,150 @@
+/* Locks, advice and limits on memory. */
+#include "check.h"
+
+#include <sys/resource.h>
+
+#define MIB (1L << 20)
+#define READ_WRITE (PROT_READ | PROT_WRITE)
+#define PRIVATE (MAP_PRIVATE | MAP_ANONYMOUS)
+
+static long status_kib(const char *name) {
+    char text[4096] = {0};
+    int fd = OK(open("/proc/self/status", O_RDONLY));
+    OK(read(fd, text, sizeof text - 1));
+    OK(close(fd));
+    CHECK(strstr(text, name));
+    return atol(strstr(text, name) + strlen(name));
+}
+
+static int is_locked(void *page) { return msync(page, PAGE, MS_INVALIDATE) == -1 && errno == EBUSY; }
+
+static char *mapped_file(int flags) {
+    int fd = OK(open("f", O_CREAT | O_RDWR, 0600));
+    OK(ftruncate(fd, PAGE));
+    return OK(mmap(NULL, PAGE, READ_WRITE, flags, fd, 0));
+}
+
+static void *map_elsewhere(void *size) {
+    on_cpu(1);
+    char *p = private_memory((long)size);
+    *p = 1;
+    return p;
+}
+
+/* far_memory has its first page written, and on a chip its home is another kernel than the process's. */
+static char *far_memory(long size) { return (char *)join_thread(start_thread(map_elsewhere, size)); }
+
+CASE(locked_pages_are_counted_and_not_discarded) {
+    on_cpu(0);
+    char *p = far_memory(4 * PAGE);
+    OK(mlock(p + 1, PAGE));
+    CHECK_EQ(status_kib("VmLck:"), 8);
+    CHECK(is_locked(p + PAGE) && !is_locked(p + 2 * PAGE));
+    CHECK_ERR(madvise(p, 4 * PAGE, MADV_DONTNEED), EINVAL);
+    CHECK_ERR(madvise(p, PAGE, MADV_PAGEOUT), EINVAL);
+    CHECK_EQ(*p, 1);
+    EXITS(CHILD(2, CHECK(!is_locked(p) && *p == 1)), 0);
+    OK(munlock(p, 4 * PAGE));
+    OK(madvise(p, 4 * PAGE, MADV_DONTNEED));
+    CHECK_EQ(*p, 0);
+    CHECK(is_locked(OK(mmap(NULL, PAGE, READ_WRITE, PRIVATE | MAP_LOCKED, -1, 0))));
+    CHECK_EQ(status_kib("VmLck:"), 4);
+}
+
+CASE(mlockall_locks_what_there_is_or_what_is_to_come) {
+    char *old = mapped_file(MAP_SHARED);
+    CHECK_ERR(mlockall(0), EINVAL);
+    CHECK_ERR(mlockall(MCL_ONFAULT), EINVAL);
+    CHECK_ERR(mlockall(MCL_CURRENT | 64), EINVAL);
+    OK(mlockall(MCL_FUTURE));
+    char *new = private_memory(PAGE);
+    CHECK(is_locked(new) && !is_locked(old));
+    EXITS(CHILD(1, CHECK(!is_locked(private_memory(PAGE)))), 0);
+    OK(mlockall(MCL_CURRENT));
+    CHECK(is_locked(old) && !is_locked(private_memory(PAGE)));
+    OK(munlockall());
+    CHECK_EQ(status_kib("VmLck:"), 0);
+}
+
+static void fork_with_advice(char *p) {
+    memset(p, 7, 4 * PAGE);
+    OK(madvise(p, 2 * PAGE, MADV_WIPEONFORK));
+    OK(madvise(p + PAGE, PAGE, MADV_KEEPONFORK));
+    OK(madvise(p + 2 * PAGE, 2 * PAGE, MADV_DONTFORK));
+    OK(madvise(p + 3 * PAGE, PAGE, MADV_DOFORK));
+    EXITS(CHILD(2, {
+        CHECK(p[0] == 0 && p[PAGE] == 7 && p[3 * PAGE] == 7);
+        CHECK_ERR(msync(p + 2 * PAGE, PAGE, 0), ENOMEM);
+        p[0] = 1;
+        EXITS(CHILD(3, CHECK_EQ(p[0], 0)), 0);
+    }), 0);
+    CHECK(p[0] == 7 && p[2 * PAGE] == 7);
+}
+
+CASE(fork_leaves_out_and_wipes_what_it_was_advised_to) {
+    on_cpu(0);
+    fork_with_advice(private_memory(4 * PAGE));
+    fork_with_advice(far_memory(4 * PAGE));
+}
+
+CASE(some_advice_is_for_private_anonymous_memory_alone) {
+    CHECK_ERR(madvise(mapped_file(MAP_PRIVATE), PAGE, MADV_FREE), EINVAL);
+    CHECK_ERR(madvise(mapped_file(MAP_PRIVATE), PAGE, MADV_WIPEONFORK), EINVAL);
+    CHECK_ERR(madvise(shared_memory(PAGE), PAGE, MADV_WIPEONFORK), EINVAL);
+    OK(madvise(private_memory(PAGE), PAGE, MADV_FREE));
+}
+
+CASE(untouched_pages_are_not_resident) {
+    unsigned char resident[256];
+    on_cpu(0);
+    char *p = far_memory(MIB);
+    OK(mlock(p + 255 * PAGE, PAGE));
+    OK(mincore(p, MIB, resident));
+    CHECK(resident[0] == 1 && resident[200] == 0 && resident[255] == 1);
+}
+
+CASE(bad_mappings_are_refused_with_linuxs_reason) {
+    int zero = OK(open("/dev/zero", O_RDONLY)), file = OK(open(self, O_RDONLY));
+    CHECK_ERR(mprotect(OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, zero, 0)), PAGE, PROT_WRITE), EACCES);
+    CHECK_ERR(mmap(NULL, 0, PROT_READ, MAP_SHARED, 99, 0), EBADF);
+    CHECK_ERR(mmap(NULL, PAGE, PROT_READ, MAP_SHARED_VALIDATE | 1 << 10, file, 0), EOPNOTSUPP);
+    OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED_VALIDATE, file, 0));
+}
+
+/* The host may allow any number of mappings. */
+CHIP_CASE(munmap_splits_no_mapping_past_the_limit) {
+    char *p = (char *)(1L << 32);
+    while (mmap(p, 3 * PAGE, PROT_READ, PRIVATE | MAP_FIXED_NOREPLACE, -1, 0) == p) p += 4 * PAGE;
+    CHECK_EQ(errno, ENOMEM);
+    p -= 4 * PAGE;
+    CHECK_ERR(munmap(p + PAGE, PAGE), ENOMEM);
+    OK(madvise(p, PAGE, MADV_DONTNEED));
+    OK(munmap(p, PAGE));
+}
+
+static void limit(int resource, long bytes) { OK(setrlimit(resource, &(struct rlimit){bytes, RLIM_INFINITY})); }
+
+CASE(address_space_is_limited) {
+    on_cpu(0);
+    char *far = far_memory(1024 * MIB);
+    limit(RLIMIT_AS, status_kib("VmSize:") * 1024 + 100 * MIB);
+    CHECK_ERR(mmap(NULL, 200 * MIB, PROT_NONE, PRIVATE, -1, 0), ENOMEM);
+    CHECK_ERR(sbrk(200 * MIB), ENOMEM);
+    char *p = private_memory(60 * MIB);
+    CHECK_ERR(mremap(p, 60 * MIB, 200 * MIB, MREMAP_MAYMOVE), ENOMEM);
+    OK(mmap(far, 200 * MIB, PROT_NONE, PRIVATE | MAP_FIXED, -1, 0));
+    EXITS(CHILD(2, CHECK(!malloc(200 * MIB))), 0);
+    OK(munmap(far, 200 * MIB));
+    OK(mremap(p, 60 * MIB, 200 * MIB, MREMAP_MAYMOVE));
+}
+
+CASE(data_is_limited_to_what_is_private_and_writable) {
+    limit(RLIMIT_DATA, status_kib("VmData:") * 1024 + 100 * MIB);
+    CHECK_ERR(mmap(NULL, 200 * MIB, READ_WRITE, PRIVATE, -1, 0), ENOMEM);
+    CHECK_ERR(sbrk(200 * MIB), ENOMEM);
+    OK(mremap(shared_memory(200 * MIB), 200 * MIB, 400 * MIB, MREMAP_MAYMOVE));
+    char *p = OK(mmap(NULL, 200 * MIB, PROT_NONE, PRIVATE, -1, 0));
+    CHECK_ERR(mprotect(p, 200 * MIB, READ_WRITE), ENOMEM);
+    OK(mprotect(p, 60 * MIB, READ_WRITE));
+    OK(mprotect(p, 90 * MIB, READ_WRITE));
+}

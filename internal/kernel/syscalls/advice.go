@@ -1,0 +1,144 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+)
+
+// The calls that say or ask how memory is kept, and leave the mappings where they are.
+
+func init() {
+	const lockGap = "a locked page is given memory when it is first touched"
+	codec.Register(setNewMarks(0))
+	declare(
+		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored; no MADV_REMOVE"},
+		Syscall{Name: "msync", Run: sysMsync},
+		Syscall{Name: "mincore", Run: sysMincore},
+		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, 0)), Gap: lockGap},
+		Syscall{Name: "munlock", Run: lockRange(marking(0, vm.Locked))},
+		Syscall{Name: "mlockall", Run: sysMlockall, Gap: lockGap},
+		Syscall{Name: "munlockall", Run: func(c *Call) (uint64, error) { return markAll(c, 0, vm.Locked, 0) }},
+	)
+}
+
+func marking(set, clear vm.Marks) vm.Change {
+	return vm.Change{Action: vm.Mark, Mapping: vm.Mapping{Marks: set}, Terms: vm.Terms{Clear: clear}}
+}
+
+func sysMadvise(c *Call) (uint64, error) {
+	change := vm.Change{Action: vm.Probe}
+	switch c.Int(2) {
+	case abi.MADV_DONTNEED:
+		change.Action, change.Terms.IfLocked = vm.Discard, abi.EINVAL
+	case abi.MADV_DONTNEED_LOCKED:
+		change.Action = vm.Discard
+	case abi.MADV_FREE:
+		change.Terms = vm.Terms{IfLocked: abi.EINVAL, Anonymous: true}
+	case abi.MADV_COLD, abi.MADV_PAGEOUT:
+		change.Terms.IfLocked = abi.EINVAL
+	case abi.MADV_DONTFORK:
+		change = marking(vm.DontFork, 0)
+	case abi.MADV_DOFORK:
+		change = marking(0, vm.DontFork)
+	case abi.MADV_WIPEONFORK:
+		change = marking(vm.WipeOnFork, 0)
+		change.Terms.Anonymous = true
+	case abi.MADV_KEEPONFORK:
+		change = marking(0, vm.WipeOnFork)
+	case abi.MADV_NORMAL, abi.MADV_RANDOM, abi.MADV_SEQUENTIAL, abi.MADV_WILLNEED, abi.MADV_HUGEPAGE, abi.MADV_NOHUGEPAGE,
+		abi.MADV_DONTDUMP, abi.MADV_DODUMP, abi.MADV_POPULATE_READ, abi.MADV_POPULATE_WRITE:
+	default:
+		return 0, abi.EINVAL
+	}
+	return changeRange(c, change, abi.ENOMEM)
+}
+
+// sysMsync has nothing to write: a file and its mappings are the same pages.
+func sysMsync(c *Call) (uint64, error) {
+	flags, change := c.Int(2), vm.Change{Action: vm.Sync}
+	if flags&^(abi.MS_ASYNC|abi.MS_INVALIDATE|abi.MS_SYNC) != 0 || flags&abi.MS_ASYNC != 0 && flags&abi.MS_SYNC != 0 {
+		return 0, abi.EINVAL
+	}
+	if flags&abi.MS_INVALIDATE != 0 {
+		change.Terms.IfLocked = abi.EBUSY
+	}
+	return changeRange(c, change, abi.ENOMEM)
+}
+
+// mostMincore bounds the answer, at 64 GiB of pages.
+const mostMincore = 16 << 20
+
+type mincoreState struct {
+	probe    vm.Change
+	resident []byte
+}
+
+var mincoreOf = stateOf[mincoreState]()
+
+func sysMincore(c *Call) (uint64, error) {
+	s, start := mincoreOf(c), c.Args[0]
+	end, fits := pages(start, c.Args[1])
+	if start%vm.PageSize != 0 {
+		return 0, abi.EINVAL
+	} else if !fits {
+		return 0, abi.ENOMEM
+	}
+	s.probe.Action, s.probe.Start, s.probe.End = vm.Probe, start, end
+	if _, err := s.probe.Step(c.Task, c.Mem.Space); err != nil {
+		return 0, err
+	}
+	count := int((end - start) / vm.PageSize)
+	if count > mostMincore {
+		return 0, abi.EAGAIN
+	}
+	for ; len(s.resident) < count; c.Ask = (node.Ask{}) {
+		more, err := c.Mem.Space.Residency(c.Task, &c.Ask, start+uint64(len(s.resident))*vm.PageSize, end)
+		if err != nil {
+			return 0, err
+		}
+		s.resident = append(s.resident, more...)
+	}
+	c.Mem.Write(c.Args[2], s.resident)
+	return 0, nil
+}
+
+// lockRange is a handler for a range that may start anywhere in a page.
+func lockRange(change vm.Change) handler {
+	return func(c *Call) (uint64, error) {
+		c.Args[0], c.Args[1] = vm.RoundDown(c.Args[0]), c.Args[1]+c.Args[0]%vm.PageSize
+		return changeRange(c, change, abi.ENOMEM)
+	}
+}
+
+func sysMlockall(c *Call) (uint64, error) {
+	const when = abi.MCL_CURRENT | abi.MCL_FUTURE
+	flags := c.Int(0)
+	if flags&when == 0 || flags&^(when|abi.MCL_ONFAULT) != 0 {
+		return 0, abi.EINVAL
+	}
+	lockedIf := func(flag int) vm.Marks { return vm.Marks(truth(flags&flag != 0)) * vm.Locked }
+	return markAll(c, lockedIf(abi.MCL_CURRENT), 0, lockedIf(abi.MCL_FUTURE))
+}
+
+var markingAll = stateOf[node.Round]()
+
+// markAll changes the marks of the mappings that there are, and chooses those of the ones to come.
+func markAll(c *Call, set, clear, future vm.Marks) (uint64, error) {
+	if err := c.needHome(); err != nil {
+		return 0, err
+	}
+	if _, err := c.Edit(&c.Ask, setNewMarks(future)); err != nil {
+		return 0, err
+	}
+	return 0, c.Mem.Space.MarkAll(c.Task, markingAll(c), set, clear)
+}
+
+type setNewMarks vm.Marks
+
+func (marks setNewMarks) Apply(a *proc.Attributes) (uint64, error) {
+	a.NewMarks = vm.Marks(marks)
+	return 0, nil
+}

@@ -1,0 +1,74 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+// memoryLimits holds a call to RLIMIT_AS and RLIMIT_DATA. The space is measured only if one of them is set,
+// and before the change takes its turn: threads that map at the same moment may each be given the last of the room.
+type memoryLimits struct {
+	loaded     bool
+	size, data uint64
+	marks      vm.Marks // for a new mapping
+	used       vm.Measured
+	measuring  node.Ask
+}
+
+// load may be called in every step. [start, end) is the range for used.Within.
+func (l *memoryLimits) load(c *Call, start, end uint64) (err error) {
+	if !l.loaded {
+		a, err := c.Attributes()
+		if err != nil {
+			return err
+		}
+		l.loaded, l.size, l.data, l.marks = true, a.Limits[abi.RLIMIT_AS].Cur, a.Limits[abi.RLIMIT_DATA].Cur, a.NewMarks
+		if l.data == 0 { // Linux takes that to be about brk alone, for Valgrind's sake
+			l.data = a.Limits[abi.RLIMIT_DATA].Max
+		}
+	}
+	if min(l.size, l.data) != abi.RLIM_INFINITY {
+		l.used, err = c.Mem.Space.Measure(c.Task, &l.measuring, start, end)
+	}
+	return err
+}
+
+func (l *memoryLimits) dataRoom() uint64 { return l.data - min(l.data, l.used.All.Data) }
+
+// room is how many more bytes may be mapped. Data is what is private and writable.
+func (l *memoryLimits) room(data bool) uint64 {
+	room := l.size - min(l.size, l.used.All.Size)
+	if data {
+		return min(room, l.dataRoom())
+	}
+	return room
+}
+
+// admit checks a new mapping, and gives it its marks.
+func (l *memoryLimits) admit(c *Call, change *vm.Change) error {
+	var start, end uint64
+	if change.Action == vm.Replace {
+		start, end = change.Start, change.End
+	}
+	if err := l.load(c, start, end); err != nil {
+		return err
+	}
+	if change.End-change.Start-l.used.Within.Size > l.room(!change.Shared && change.Prot&riscv.Write != 0) {
+		return abi.ENOMEM
+	}
+	change.Marks = l.marks
+	return nil
+}
+
+// admitWriting checks that a range may be made writable.
+func (l *memoryLimits) admitWriting(c *Call, start, end uint64) error {
+	if err := l.load(c, start, end); err != nil {
+		return err
+	}
+	if l.used.Within.Private-l.used.Within.Data > l.dataRoom() {
+		return abi.ENOMEM
+	}
+	return nil
+}

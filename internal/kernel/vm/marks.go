@@ -1,0 +1,79 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// Marks are what mlock and madvise have said of a mapping.
+//
+// No access depends on them, and only the arena's home reads them. So they change with no recall, and those of
+// a granted copy mean nothing.
+type Marks uint8
+
+// The marks.
+const (
+	Locked     Marks = 1 << iota // pages never leave memory anyway, but some calls refuse a locked range
+	DontFork                     // a child does not have it
+	WipeOnFork                   // a child has it empty
+)
+
+// Terms are the details of a Change that few calls need.
+type Terms struct {
+	// Clear are the marks that Mark takes off. It puts on those of the Change's Mapping.
+	Clear Marks
+	// IfLocked, if it is not 0, is the error for a range with a locked part.
+	IfLocked abi.Errno
+	// Anonymous makes it EINVAL if a part of the range is shared, or shows a file.
+	Anonymous bool
+
+	overHoles bool // they are no error
+}
+
+func (m *Mapping) anonymous() bool { return m.Source == nil || m.Source.Zeros() }
+
+func (terms Terms) check(m *Mapping) error {
+	switch {
+	case terms.IfLocked != 0 && m.Marks&Locked != 0:
+		return terms.IfLocked
+	case terms.Anonymous && !m.anonymous():
+		return abi.EINVAL
+	}
+	return nil
+}
+
+func (a *arena) mark(start, end uint64, set, clear Marks) {
+	for _, m := range a.isolate(start, end) {
+		m.Marks = m.Marks&^clear | set
+	}
+	a.join(end)
+	a.join(start)
+}
+
+// MarkAll changes the marks of every mapping, at the root. It may return ErrWait.
+func (s *Space) MarkAll(t *node.Task, round *node.Round, set, clear Marks) error {
+	if round.Len() == 0 {
+		for _, a := range s.arenas {
+			all := &Mapping{Start: a.number << arenaShift, End: a.end(), Marks: set}
+			round.Ask(t, a.home(), &edit{Arena: a.pages.id, Action: Mark, Terms: Terms{Clear: clear, overHoles: true}, travelling: travelling{Mapping: all}})
+		}
+	}
+	return round.Wait()
+}
+
+// heedMarks makes a whole copy of a space into what a child has of it.
+func (s *Space) heedMarks() {
+	for _, a := range s.arenas {
+		for i, m := range slices.Backward(a.mappings) {
+			if m.Marks&(DontFork|WipeOnFork) != 0 {
+				a.pages.drop(spanOf(m.Start, m.End))
+			}
+			if m.Marks &^= Locked; m.Marks&DontFork != 0 {
+				m.release(a.node())
+				a.mappings, a.last = slices.Delete(a.mappings, i, i+1), nil
+			}
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package vm
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// How much is mapped, for limits and /proc, and what is resident, for mincore. Only an arena's home knows either.
+
+func init() { codec.Register(measureArena{}, Measured{}, (*measureSpace)(nil), listResident{}) }
+
+// Totals are the sizes of some mappings, in bytes. The first thread's stack is mapped to its limit from the
+// start, where Linux would let it grow. So it is counted apart.
+type Totals struct {
+	Size, Stack, Locked uint64
+	// Private is what is not shared, and Data what of that can be written.
+	Private, Data uint64
+}
+
+func (sum *Totals) add(other Totals) {
+	*sum = Totals{sum.Size + other.Size, sum.Stack + other.Stack, sum.Locked + other.Locked, sum.Private + other.Private, sum.Data + other.Data}
+}
+
+func (a *arena) totals(start, end uint64) (sum Totals) {
+	for _, m := range a.within(start, end) {
+		size := min(m.End, end) - max(m.Start, start)
+		if m.Marks&Locked != 0 {
+			sum.Locked += size
+		}
+		if m.Start >= StackTop-MaxStack && m.End <= StackTop {
+			sum.Stack += size
+			continue
+		}
+		if sum.Size += size; !m.Shared {
+			sum.Private += size
+			if m.Prot&riscv.Write != 0 {
+				sum.Data += size
+			}
+		}
+	}
+	return sum
+}
+
+// Measured has the totals of a space, and of a range in it.
+type Measured struct{ All, Within Totals }
+
+// Measure adds up a space and the range [start, end), from any kernel that knows it. It may return ErrWait.
+func (s *Space) Measure(t *node.Task, ask *node.Ask, start, end uint64) (Measured, error) {
+	return node.Do[Measured](t, ask, s.name.Home, &measureSpace{Space: s.name, Start: start, End: end})
+}
+
+type measureSpace struct {
+	Space      node.Name
+	Start, End uint64
+	round      node.Round
+	sum        Measured
+}
+
+func (r *measureSpace) Serve(t *node.Task) (any, error) {
+	if r.round.Len() == 0 {
+		for _, a := range Of(t.Node).spaces[r.Space].arenas {
+			if request := (measureArena{a.pages.id, r.Start, r.End}); a.pages.atHome() {
+				r.sum.add(request.of(a))
+			} else {
+				r.round.Ask(t, a.home(), request)
+			}
+		}
+	}
+	if err := r.round.Wait(); err != nil {
+		return nil, err
+	}
+	for i := range r.round.Len() {
+		answer, _ := r.round.Answer(i)
+		r.sum.add(answer.(Measured))
+	}
+	return r.sum, nil
+}
+
+func (m *Measured) add(other Measured) {
+	m.All.add(other.All)
+	m.Within.add(other.Within)
+}
+
+type measureArena struct {
+	Arena      ObjectID
+	Start, End uint64
+}
+
+func (r measureArena) of(a *arena) Measured {
+	return Measured{a.totals(0, Top), a.totals(r.Start, r.End)}
+}
+
+func (r measureArena) Serve(t *node.Task) (any, error) {
+	if a := Of(t.Node).arena(r.Arena); a != nil {
+		return r.of(a), nil
+	}
+	return Measured{}, nil
+}
+
+// Residency returns a byte for each page of [start, end) as far as that lies in one arena, which is 1 if
+// the page is in memory. It may return ErrWait.
+func (s *Space) Residency(t *node.Task, ask *node.Ask, start, end uint64) ([]byte, error) {
+	a, err := s.reach(t, start, false)
+	if err != nil {
+		return nil, err
+	}
+	return node.Do[[]byte](t, ask, a.home(), listResident{a.pages.id, start, min(end, a.end())})
+}
+
+type listResident struct {
+	Arena      ObjectID
+	Start, End uint64
+}
+
+// Serve leaves out only anonymous pages that were never touched: files are always in memory.
+func (r listResident) Serve(t *node.Task) (any, error) {
+	a, whole := Of(t.Node).arena(r.Arena), spanOf(r.Start, r.End)
+	resident := make([]byte, whole.End-whole.First)
+	t.Node.Charge(len(resident))
+	for _, m := range a.within(r.Start, r.End) {
+		if m.anonymous() && m.Marks&Locked == 0 {
+			continue
+		}
+		for addr := max(m.Start, r.Start); addr < min(m.End, r.End); addr += PageSize {
+			resident[addr>>pageShift-whole.First] = 1
+		}
+	}
+	for index, p := range a.pages.pages.each(whole) {
+		if p.frame != nil || p.line != nil {
+			resident[index-whole.First] = 1
+		}
+	}
+	return resident, nil
+}
