@@ -8,10 +8,13 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"rookery/internal/rig"
 )
@@ -310,4 +313,42 @@ func TestAClientOutlivesItsHostsFolder(t *testing.T) {
 		_ = host.cmd.Process.Signal(syscall.SIGTERM)
 		host.ends(0)
 	}
+}
+
+func TestAClientIsKilledWhileItCopies(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, "echo old >big")
+	s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "yes | head -c 60000000 >big"))
+	eventually(func() bool { return len(must(filepath.Glob(dir+"/.rookery-incoming-*/[0-9]*"))(t)) > 0 })
+	_ = s.cmd.Process.Kill()
+	_ = s.cmd.Wait()
+	expect(t, "what the client left", onHost(t, dir, "cat big; ls -A | grep -c incoming"), "old\n1\n")
+	begin(t, on(t, chip, "attach", jobsOf(t, chip)[0].ID.String())).ends(0)
+	expect(t, "the folder", onHost(t, dir, "ls -A; yes | head -c 60000000 | cmp - big"), "big\n")
+}
+
+// With no majority a client says why it waits, and Ctrl-C gets the user out, however often it is pressed.
+func TestAHeldUpClientSaysWhyAndCanBeLeft(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "trap '' INT; echo ready; read x; echo $x >said"))
+	s.await("ready")
+	run(t, on(t, chip, "fault", "pause", "1,2"))
+	late := begin(t, on(t, chip, "exec", "true"))
+	for _, client := range []*session{s, late} {
+		client.awaitSaid("instances 1-2 are paused; there is no majority")
+		go func() {
+			for client.cmd.Process.Signal(syscall.SIGINT) == nil {
+				time.Sleep(200 * time.Millisecond)
+			}
+		}()
+	}
+	late.ends(130)
+	s.ends(130, "does not answer", "rookery attach")
+	run(t, on(t, chip, "fault", "resume", "1,2"))
+	again := begin(t, on(t, chip, "attach", regexp.MustCompile(`keeps job (\d+)`).FindStringSubmatch(s.stderr.String())[1]))
+	again.enter("word\n")
+	again.ends(0)
+	expect(t, "the file", onHost(t, dir, "cat said"), "word\n")
 }

@@ -48,7 +48,7 @@ func runCommand() *cobra.Command {
 		defer c.Close()
 		ctx, abort := context.WithCancelCause(cmd.Context())
 		defer abort(nil)
-		go func() { abort(c.Watch(ctx)) }()
+		go func() { abort(c.WatchWith(ctx, lookout(c, nil))) }()
 		return jobFlags.run(ctx, c, args)
 	}
 	return cmd
@@ -75,7 +75,7 @@ func execCommand() *cobra.Command {
 		if cmd.Flags().Changed("via") {
 			jobFlags.job.Via = via
 		}
-		ctx, stop := watch(cmd.Context(), c)
+		ctx, stop := watch(cmd.Context(), c, jobFlags.job.Via)
 		defer stop()
 		return jobFlags.run(ctx, c, args)
 	}
@@ -83,16 +83,23 @@ func execCommand() *cobra.Command {
 }
 
 // watch tells the user of the chip's troubles, and gives a context that ends if the chip is no more.
-func watch(ctx context.Context, c *chip.Chip) (_ context.Context, stop func()) {
+func watch(ctx context.Context, c *chip.Chip, via *int) (_ context.Context, stop func()) {
 	ctx, abort := context.WithCancelCause(ctx)
 	go func() { // the job may never need the part that is in trouble
-		if err := c.Watch(ctx); errors.Is(err, chip.ErrNoChip) {
+		if err := c.WatchWith(ctx, lookout(c, via)); errors.Is(err, chip.ErrNoChip) {
 			abort(err)
 		} else if err != nil {
 			say("warning: %v", err)
 		}
 	}()
 	return ctx, func() { abort(nil) }
+}
+
+// lookout tells the user why a command may be waiting.
+func lookout(c *chip.Chip, via *int) *chip.Lookout {
+	return &chip.Lookout{Via: via, Tell: func(h chip.Holdup) {
+		say("this may have to wait: %v; see `rookery status --state %s`", h, c.State)
+	}}
 }
 
 // jobFlags are the flags that describe a job.

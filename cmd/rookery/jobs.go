@@ -83,7 +83,7 @@ func onJob(cmd *cobra.Command, act func(context.Context, *chip.Chip, message.Job
 		if err != nil {
 			return err
 		}
-		ctx, stop := watch(cmd.Context(), c)
+		ctx, stop := watch(cmd.Context(), c, nil)
 		defer stop()
 		return act(ctx, c, message.JobID(id))
 	}

@@ -42,9 +42,14 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 
 // Watch returns the first trouble that will not mend by itself, such as a halted kernel or a full
 // disk, or nil when ctx is done.
-func (c *Chip) Watch(ctx context.Context) error { return c.watch(ctx, c.All()) }
+func (c *Chip) Watch(ctx context.Context) error { return c.WatchWith(ctx, nil) }
 
-func (c *Chip) watch(ctx context.Context, all []int) error {
+// WatchWith is Watch, and meanwhile tells of troubles that may mend.
+func (c *Chip) WatchWith(ctx context.Context, lookout *Lookout) error {
+	return c.watch(ctx, c.All(), lookout)
+}
+
+func (c *Chip) watch(ctx context.Context, all []int, lookout *Lookout) error {
 	for next := 0; ; {
 		select {
 		case <-ctx.Done():
@@ -53,9 +58,11 @@ func (c *Chip) watch(ctx context.Context, all []int) error {
 		}
 		ids := all[next:min(next+watchedEachSecond, len(all))]
 		next = (next + len(ids)) % len(all)
-		if err := c.diagnose(c.query(ctx, ids)); err != nil {
+		some := c.query(ctx, ids)
+		if err := c.diagnose(some); err != nil {
 			return err
 		}
+		lookout.see(ctx, c, some)
 	}
 }
 

@@ -152,7 +152,7 @@ func (s Share) watch(ctx context.Context, c *Chip) {
 		err := c.Ready(ctx)
 		if err == nil {
 			s.Say("the chip is ready: use it with --state " + c.State)
-			err = c.watch(ctx, ids)
+			err = c.watch(ctx, ids, nil)
 		}
 		if unlessStopped(ctx, err) != nil {
 			s.Say(err.Error())

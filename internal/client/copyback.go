@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,13 @@ import (
 func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error) (err error) {
 	if s.staging == nil {
 		s.copied = s.job.Waiting("copying the job's files back")
-		s.staging, err = newStaging(s.job.Dir, s.disk)
+		job := fmt.Sprintf("%d-%v", s.id, s.start.Taken) // another chip may have a job with the same id
+		if s.stranger {
+			removeAbandoned(s.job.Dir, job)
+		}
+		if s.staging, err = newStaging(s.job.Dir, s.disk); err == nil {
+			err = s.staging.claim(job)
+		}
 	}
 	if err == nil {
 		err = keep(s.staging)
@@ -47,7 +54,7 @@ func (s *session) finish(m message.Done) error {
 	}
 	outputs, err := s.retime(m.Time)
 	if err == nil {
-		err = s.staging.sync()
+		err = cmp.Or(s.staging.sync(), s.staging.unclaim())
 	}
 	if err != nil {
 		return s.copyError(err, "nothing there was changed")

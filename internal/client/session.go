@@ -205,7 +205,7 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 			s.link.send(ctx, message.Stop{})
 		}
 	case <-s.silence():
-		s.leave()
+		s.leave(ctx)
 		return errOver
 	case <-s.broken:
 		return errOver
@@ -358,14 +358,22 @@ func (s *session) silence() <-chan time.Time {
 	return time.After(wait - time.Since(s.heardAt))
 }
 
+// diagnosisWait is how much longer a user who is leaving is kept, to be told why the chip is silent.
+const diagnosisWait = 500 * time.Millisecond
+
 // leave gives up on a chip that is silent.
-func (s *session) leave() {
+func (s *session) leave(ctx context.Context) {
 	switch {
 	case !s.overdue:
 		s.result.Status = 128 + int(s.ending)
 	case !s.exited:
 		s.result.Status = message.TimedOut
 		s.noteTimeout()
+	}
+	ctx, cancel := context.WithTimeout(ctx, diagnosisWait)
+	defer cancel()
+	if h := s.chip.Status(ctx).Holdup(s.job.Via); h.Holds() {
+		s.note("%v", h)
 	}
 	s.note("the chip does not answer: nothing was copied back, and %s", cmp.Or(s.kept(), "the job ends with this command"))
 }

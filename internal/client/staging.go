@@ -30,6 +30,7 @@ type staging struct {
 	open    *os.File         // of the last change, while its Data comes
 	owed    int              // credit
 	kept    bool
+	claimed *os.File // see abandoned.go
 }
 
 // stagingPrefix starts the name of a staging folder.
@@ -204,5 +205,6 @@ func (st *staging) discard() {
 	if st.open != nil {
 		st.open.Close()
 	}
+	_ = st.unclaim() // it goes with the rest
 	os.RemoveAll(st.dir)
 }
