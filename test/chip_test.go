@@ -135,7 +135,7 @@ func TestFullDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", "mount -t tmpfs -o size=4m none $small; "+script)
 			cmd.Dir = t.TempDir()
-			cmd.Env = append(os.Environ(), "small="+t.TempDir(), "rookery="+rookery(t).Path,
+			cmd.Env = append(os.Environ(), "small="+t.TempDir(), "TMPDIR="+t.TempDir(), "rookery="+rookery(t).Path,
 				"run="+rookery(t).Path+" run --kernels 3 --image "+imageName)
 			begin(t, cmd).ends(125, "no space left")
 		})

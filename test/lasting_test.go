@@ -193,6 +193,14 @@ func TestAFullDiskKeepsTheResults(t *testing.T) {
 	cmd.Env = append(os.Environ(), "small="+t.TempDir(), "rookery="+chip.Binary.Path, "state="+chip.State)
 	expect(t, "three tries", begin(t, cmd).ends(0, "no space left", "rookery attach"), "out\n125\nout\n125\nout\n3\n")
 	awaitNoJobs(t, chip)
+
+	// The chip of `run` ends with it, so the files go elsewhere.
+	env := append(cmd.Env, "TMPDIR="+t.TempDir())
+	cmd = exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=1m none $small; mkdir $small/d
+		$rookery run --kernels 3 --image `+imageName+` --dir $small sh -c 'echo out; seq 900000 >d/big' || echo $?
+		ls -A $small/d; seq 900000 | cmp - $TMPDIR/rookery-results-*/d/big`)
+	cmd.Env = env
+	expect(t, "run", begin(t, cmd).ends(0, "no space left", "/rookery-results-"), "out\n125\n")
 }
 
 // A tap stands in for an instance's socket. Breaking it looks to the chip like the death of the client.
@@ -286,6 +294,7 @@ func TestAClientOutlivesItsHostsFolder(t *testing.T) {
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
 	image := smallImage(t)
+	run(t, runInImage(t, "--dir", image, "sh", "-c", "cp /bin/mv bin; cd /lib/riscv64-linux-gnu; cp -L libselinux.so.1 libacl.so.1 libattr.so.1 libpcre2-8.so.0 /job/lib"))
 	var running [3]*session
 	start := func(i int) {
 		running[i] = begin(t, on(t, hosts[i], "host", "--image", image, "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i)))
@@ -295,7 +304,7 @@ func TestAClientOutlivesItsHostsFolder(t *testing.T) {
 	}
 	running[0].awaitSaid("ready")
 	onHost(t, dir, "mkdir live detached; echo one >live/a; echo two >detached/a")
-	s := begin(t, on(t, hosts[0], "exec", "--dir", dir+"/live", "sh", "-c", "echo ready; read x; cat a >b; echo done"))
+	s := begin(t, on(t, hosts[0], "exec", "--dir", dir+"/live", "sh", "-c", "echo ready; read x; mv a b; echo done"))
 	s.await("ready")
 	id := detach(t, hosts[0], "--dir", dir+"/detached", "sh", "-c", "read x; cat a >b; echo done")
 

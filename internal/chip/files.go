@@ -138,6 +138,9 @@ func (c *Chip) Disk() *store.Disk {
 // fetch brings in a file that a kernel wants now. It waits for as long as a host that may have it
 // cannot be reached, since a kernel has no way to do without.
 func (c *Chip) fetch(h image.Hash) error {
+	if _, err := store.Open(string(c.Store)); err != nil { // it may have been removed with the host's folder
+		return err
+	}
 	for {
 		err := c.pullFiles(context.Background(), []image.Hash{h}, c.Here)
 		if _, later := errors.AsType[unreachableError](err); !later {

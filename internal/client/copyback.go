@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -27,7 +30,7 @@ func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error
 		err = keep(s.staging)
 	}
 	if err != nil {
-		return s.copyError(err, "nothing there was changed")
+		return s.cannotStage(ctx, err)
 	}
 	if s.staging.owed += cost; s.staging.owed >= message.Window/4 {
 		s.link.send(ctx, message.Credit{Stream: message.Files, Bytes: s.staging.owed})
@@ -43,9 +46,8 @@ func (s *session) dropStaging() {
 	s.staging, s.copied = nil, func() {}
 }
 
-func (s *session) finish(m message.Done) error {
-	s.result.Counters.Counters = m.Counters
-	s.result.Notes = append(s.result.Notes, m.Notes...)
+func (s *session) finish(ctx context.Context, m message.Done) error {
+	s.result.Counters.Counters, s.lastWords = m.Counters, m.Notes
 	if m.Failure != "" {
 		return s.copyError(errors.New(m.Failure), "nothing there was changed")
 	}
@@ -57,16 +59,37 @@ func (s *session) finish(m message.Done) error {
 		err = cmp.Or(s.staging.sync(), s.staging.unclaim())
 	}
 	if err != nil {
-		return s.copyError(err, "nothing there was changed")
+		return s.cannotStage(ctx, err)
 	}
 	notes, err := s.staging.install(s.folder)
 	s.result.Notes = append(s.result.Notes, notes...)
 	if err != nil {
 		return s.copyError(err, "the job's files that are not in place yet are in "+s.staging.keep())
 	}
-	s.noteOutputs(outputs)
+	if s.diverted == nil {
+		s.noteOutputs(outputs)
+	}
 	s.installed = true
 	return errOver
+}
+
+// cannotStage ends the session, and the chip keeps the files for another try. But a temporary chip is about to end. So if
+// the folder's disk is full, the files are asked for again and put in a new folder elsewhere.
+func (s *session) cannotStage(ctx context.Context, cause error) error {
+	failure := s.copyError(cause, "nothing there was changed")
+	if !s.start.Lasting || !s.chip.IsTemporary() || !hostfile.IsFull(cause) {
+		return failure
+	}
+	if s.dropStaging(); s.diverted != nil {
+		return errors.Join(s.diverted, failure, os.Remove(s.job.Dir))
+	}
+	refuge, err := os.MkdirTemp("", "rookery-results-")
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	s.diverted, s.job.Dir, s.folder = failure, refuge, image.Empty()
+	s.redial(ctx)
+	return nil
 }
 
 func (s *session) copyError(err error, outcome string) error {

@@ -26,7 +26,7 @@ type dialled struct {
 func (s *session) redial(ctx context.Context) {
 	old := s.link.Load()
 	old.Close()
-	s.resuming = true
+	s.resuming, s.arrivals = true, nil
 	s.input.suspend()
 	go func() {
 		l, err := attachTo(ctx, s.chip, old.kernel, s.job.Via)
@@ -47,7 +47,7 @@ func (s *session) resume(ctx context.Context, l link) {
 	s.link.Store(&l)
 	s.listen(ctx, l)
 	s.dropStaging()
-	s.missedEvents = s.start.Observe
+	s.missedEvents = s.missedEvents || s.start.Observe && s.diverted == nil
 }
 
 // goOn sends again whatever the kernel says that it has not had.

@@ -46,14 +46,16 @@ type session struct {
 	greeted   bool // Attached has come at least once
 	resuming  bool // the link has expired, and Attached has not come on another
 
-	input    *input
-	outputs  [message.Streams]*output
-	broken   chan struct{} // is nudged when an output fails, if that ends the session
-	received [message.Streams]int64
-	staging  *staging
-	copied   func() // ends the sign of progress
-	debugger *debugger
-	result   Result
+	input     *input
+	outputs   [message.Streams]*output
+	broken    chan struct{} // is nudged when an output fails, if that ends the session
+	received  [message.Streams]int64
+	staging   *staging
+	diverted  error    // why the files go to another folder than the job's
+	lastWords []string // the notes of Done
+	copied    func()   // ends the sign of progress
+	debugger  *debugger
+	result    Result
 
 	exited       bool
 	overdue      bool // the timeout has passed by this host's clock
@@ -79,7 +81,7 @@ func newSession(c *chip.Chip, job Job) (*session, error) {
 		job.Waiting = func(string) func() { return func() {} }
 	}
 	return &session{
-		chip: c, job: job, disk: c.Disk(), copied: func() {}, arrivals: make(chan arrival, 16), redialled: make(chan dialled),
+		chip: c, job: job, disk: c.Disk(), copied: func() {}, redialled: make(chan dialled),
 	}, c.CheckUsable()
 }
 
@@ -164,6 +166,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	}
 	s.copied()
 	s.copied = func() {}
+	s.result.Notes = append(s.lastWords, s.result.Notes...)
 	return s.close(ctx, err)
 }
 
@@ -226,6 +229,9 @@ func (s *session) close(ctx context.Context, err error) error {
 	case s.installed && s.kept() != "":
 		s.note("not all of the output was written; %s", s.kept())
 	}
+	if s.diverted != nil && s.installed {
+		return fmt.Errorf("%w; the files that the job made or changed are in %s", s.diverted, s.job.Dir)
+	}
 	if s.missedEvents {
 		return errors.New("the job ran to its end, but this client was out of touch for minutes, so some of its calls were not recorded")
 	}
@@ -244,11 +250,13 @@ func (s *session) withAdvice(err error) error {
 
 // listen passes on what comes over a link, until that ends.
 func (s *session) listen(ctx context.Context, l link) {
+	arrivals := make(chan arrival, 16)
+	s.arrivals = arrivals
 	go func() {
 		for e := (arrival{}); e.err == nil; {
 			e.message, e.err = l.receive(ctx)
 			select {
-			case s.arrivals <- e:
+			case arrivals <- e:
 			case <-ctx.Done():
 				return
 			}
@@ -298,7 +306,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case event.Batch:
 		s.job.Observe(m.Events)
 	case message.Done:
-		return s.finish(m)
+		return s.finish(ctx, m)
 	default:
 		return fmt.Errorf("the kernel sent an unexpected %T", m)
 	}
