@@ -55,6 +55,9 @@ One entry for each decision: the problem, what was measured, what lost and what 
 ## Knowing that it works
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
+- [times-of-stores.md](times-of-stores.md): how a store through a mapping moves mtime.
+- [busy-files.md](busy-files.md): `ETXTBSY`, deadlocks of record locks and `df`, with no count at the home.
+- [links.md](links.md): `link` against the last `unlink`.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [other-users.md](other-users.md): three ways in for another user of the host, and how each was closed.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.

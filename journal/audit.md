@@ -730,7 +730,7 @@ The tests are `pipe_read_finds_a_bad_buffer_only_when_it_has_a_byte` and `pipe_r
 ### Not fixed: `link` against the last `unlink`
 Read again, and left. `addLinks` refuses a count of zero as Linux does, and the new link is counted before its name is made, so the file is never freed and nothing is lost. The two results are
 those of "link, then unlink". What differs is that a third call can find neither name in between, which Linux's lock on the inode rules out. To rule it out here, `link` would have to hold
-both names as `rename` does, with its rules for giving way. That was too large a change to make just before an audit.
+both names as `rename` does, with its rules for giving way. That was too large a change to make just before an audit. It was made later: see [links.md](links.md).
 
 ### Three known wrong answers about signals and groups
 **A signal went to the wrong thread, and cut another's write short.** Each kernel woke one thread for a process's signal, and the first to ask the home had it.

@@ -2,6 +2,8 @@ package test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -52,4 +54,12 @@ func TestCopyBackStaysInItsFolder(t *testing.T) {
 	expect(t, "what the job read", run(t, runInImage(t, "--dir", dir, "sh", "-ec", script)), "")
 	expect(t, "the files outside", onHost(t, outside, describe), before)
 	expect(t, "the files inside", onHost(t, dir, "cat link out/sub/file; readlink was"), "mine\nmine\n"+outside+"\n")
+}
+
+// The program comes with the folder, so it runs with no word to its file's home.
+func TestRunningProgramOfTheFolderIsBusy(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "busy"), must(os.ReadFile(compile(t, crossCompiler, "../guest/tests/busy.c")))(t), 0o755))(t)
+	begin(t, runInImage(t, "--dir", dir, "sh", "-c", "./busy this_program_cannot_be_written && : >busy")).ends(0)
 }

@@ -1,4 +1,4 @@
-/* What a store through a shared mapping does to its file's times. */
+/* What a store through a shared mapping does to its file's times and seals. */
 #include "check.h"
 
 /* Linux stamps a file with a clock that moves at each timer tick. */
@@ -128,4 +128,18 @@ CASE(stores_get_on_while_others_poll_the_times) {
     build("done");
     for (int i = 0; i < COUNT(pollers); i++) EXITS(pollers[i], 0);
     CHECK_EQ(p[0], 20);
+}
+
+CASE(file_can_be_sealed_once_no_mapping_could_store_to_it) {
+    int fd = OK(memfd_create("m", MFD_ALLOW_SEALING));
+    OK(ftruncate(fd, PAGE));
+    on_cpu(1);
+    char *p = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0));
+    p[0] = 1;
+    EXITS(CHILD(2, OK(munmap(p, PAGE)); CHECK_ERR(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE), EBUSY)), 0);
+    p[0] = 2;
+    OK(munmap(p, PAGE));
+    EXITS(CHILD(3, OK(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE))), 0);
+    CHECK_ERR(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, fd, 0), EPERM);
+    CHECK_EQ(*(char *)OK(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, fd, 0)), 2);
 }

@@ -458,3 +458,14 @@ CASE(unmap_and_protect_reach_every_sharer) {
     }
     for (int n = 0; n < SHARERS; n++) join_thread(threads[n]);
 }
+
+CASE(mremap_finds_room_for_any_size) {
+    const long size = 100L << 30;
+    char *p = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+    p[0] = 1;
+    on_cpu(1);
+    p = OK(mremap(p, PAGE, size, MREMAP_MAYMOVE));
+    p[size - 1] = 2;
+    CHECK_EQ(p[0] + p[size / 2] + p[size - 1], 3);
+    OK(munmap(p, size));
+}

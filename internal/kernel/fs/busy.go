@@ -105,14 +105,6 @@ type census struct {
 	moved                            bool
 }
 
-// allocate returns a request's census, which few have.
-func allocate(c **census) *census {
-	if *c == nil {
-		*c = new(census)
-	}
-	return *c
-}
-
 // take returns ETXTBSY if the home or one of the suspects has such an access, and otherwise ErrWait or nil.
 func (c *census) take(t *node.Task, file Ref, kind access, suspects node.Set) error {
 	n := t.Node

@@ -128,12 +128,11 @@ const writeSeals = abi.F_SEAL_WRITE | abi.F_SEAL_FUTURE_WRITE
 // AddSeals seals a file that memfd_create made.
 type AddSeals struct{ Seals uint8 }
 
+func (in *inode) sealable() bool { return in.Seals&abi.F_SEAL_SEAL == 0 && !in.kept }
+
 func (e AddSeals) apply(_ *node.Task, in *inode) (any, error) {
-	switch {
-	case in.Seals&abi.F_SEAL_SEAL != 0 || in.kept:
+	if !in.sealable() {
 		return nil, abi.EPERM
-	case e.Seals&abi.F_SEAL_WRITE != 0 && in.Mapped:
-		return nil, abi.EBUSY
 	}
 	in.Seals |= e.Seals
 	return nil, nil

@@ -13,6 +13,9 @@ func (p *Path) Remove(t *node.Task, isDir bool) error {
 	if p.namesNoEntry() {
 		return refuseRemoval(p.name, isDir)
 	}
+	if p.dir.Volume.Kind == Image { // Linux asks a mount for leave to write before it looks for the name
+		return abi.EROFS
+	}
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}

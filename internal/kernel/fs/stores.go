@@ -1,8 +1,10 @@
 package fs
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // How the stores through a file's shared mappings reach its times. vm/dirty.go has the other half.
@@ -10,7 +12,7 @@ import (
 // Invariant: unless a file's attributes say Storing, its pages are write-protected on every kernel. So the times in
 // such a grant are right, and those in any other are never shown.
 
-func init() { codec.Register(share{}, unprotect{}, grantStores{}) }
+func init() { codec.Register(share{}, unprotect{}, grantStores{}, findMapping{}) }
 
 // share readies a file for a mapping that must see later changes, and answers with its attributes.
 // The file is copied back if it could ever have been stored to.
@@ -35,6 +37,9 @@ func (r unprotect) Serve(t *node.Task) (any, error) {
 type grantStores struct{}
 
 func (grantStores) apply(t *node.Task, in *inode) (any, error) {
+	if in.Seals&abi.F_SEAL_WRITE != 0 {
+		return nil, abi.EPERM
+	}
 	in.Storing = true
 	return in.object.GrantStores(t.From), nil
 }
@@ -61,4 +66,30 @@ func (a *Attributes) noteStores(at int64) {
 		a.Mtime = at
 	}
 	a.Ctime = max(a.Ctime, at)
+}
+
+// refuseIfMapped goes before F_SEAL_WRITE, for the task whose turn it is. Mappings are not counted, so every kernel
+// looks for one. One that is on its way between two is missed, but the pages stay write-protected for good.
+func (in *inode) refuseIfMapped(t *node.Task, stores *node.Ask, search *node.Round) error {
+	if err := in.collectStores(t, stores); err != nil {
+		return err
+	}
+	if err := search.AskAll(t, t.Node.Everyone(), findMapping{in.Object}); err != nil {
+		return err
+	}
+	for i := range search.Len() {
+		if _, err := search.Answer(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type findMapping struct{ Object vm.ObjectID }
+
+func (r findMapping) Serve(t *node.Task) (any, error) {
+	if vm.Of(t.Node).MayStoreTo(r.Object) {
+		return nil, abi.EBUSY
+	}
+	return nil, nil
 }

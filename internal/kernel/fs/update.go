@@ -69,6 +69,7 @@ type update struct {
 	Dropped bool // as in a place
 
 	expose, stores node.Ask
+	mappings       *node.Round
 	census         *census
 }
 
@@ -116,6 +117,11 @@ func (r *update) recall(t *node.Task, in *inode) error {
 			return err
 		}
 	}
+	if e, ok := r.Edit.(AddSeals); ok && e.Seals&abi.F_SEAL_WRITE != 0 && in.Mapped && in.sealable() {
+		if err := in.refuseIfMapped(t, &r.stores, allocate(&r.mappings)); err != nil {
+			return err
+		}
+	}
 	recall := recallAttributes{r.File.Inode}
 	e, resizes := r.Edit.(Resize)
 	if e.ByName && in.isProgram() {
@@ -150,4 +156,12 @@ func (r *update) exposeBaseName(t *node.Task) error {
 	_, err := changePlace[any](t, &r.expose, Ref{v, v.baseInode(tree.Parent(at))}, tree.Name(at),
 		func(p place) node.Request { return &exposeName{At: p} })
 	return err
+}
+
+// allocate returns a part of a request that few have, and makes it if need be.
+func allocate[T any](part **T) *T {
+	if *part == nil {
+		*part = new(T)
+	}
+	return *part
 }

@@ -28,8 +28,7 @@ func init() {
 		Syscall{Name: "sync", Run: func(*Call) (uint64, error) { return 0, nil }},
 		Syscall{Name: "readahead", Run: checkFile(canReadAhead), Gap: "advice is ignored"},
 		Syscall{Name: "fadvise64", Run: checkFile(canAdvise), Gap: "advice is ignored"},
-		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true,
-			Gap: "no huge pages; F_SEAL_WRITE fails with EBUSY once the file has ever been mapped shared"},
+		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true, Gap: "no huge pages"},
 	)
 	declareFcntl(fcntlAddSeals, abi.F_ADD_SEALS)
 	declareFcntl(func(c *Call) (uint64, error) {

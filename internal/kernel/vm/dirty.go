@@ -1,10 +1,13 @@
 package vm
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
 )
 
 // A store through a shared mapping moves its file's mtime. As on Linux, the first store to a clean page faults. It
@@ -173,4 +176,21 @@ func (a *arena) sync(t *node.Task, round *node.Round, start, end uint64) error {
 		}
 	}
 	return round.Wait()
+}
+
+// MayStoreTo reports whether this kernel knows of a mapping through which a file could be stored to.
+func (m *Memory) MayStoreTo(file ObjectID) bool {
+	stores := func(mapping *Mapping) bool {
+		return mapping.movesTimes() && mapping.Source.Object == file && mapping.Source.Denied&riscv.Write == 0
+	}
+	byName := func(a, b node.Name) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Serial, b.Serial)) }
+	for _, name := range slices.SortedFunc(maps.Keys(m.spaces), byName) {
+		for _, a := range m.spaces[name].arenas {
+			m.node.Ticks += uint64(len(a.mappings))
+			if a.pages.atHome() && slices.ContainsFunc(a.mappings, stores) {
+				return true
+			}
+		}
+	}
+	return false
 }

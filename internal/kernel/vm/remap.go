@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(remap{}) }
+func init() { codec.Register(remap{}, errNoRoom{}) }
 
 // Remap resizes or moves a range, and returns where it is then.
 type Remap struct {
@@ -22,11 +22,19 @@ func (r Remap) Do(t *node.Task, ask *node.Ask, s *Space) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.Start+r.Size > a.end() || r.To != 0 && (r.To>>arenaShift != a.number || r.To+r.NewSize > a.end()) {
-		return node.Do[uint64](t, ask, s.name.Home, &relocate{Space: s.name, Remap: r})
+	if r.Start+r.Size <= a.end() && (r.To == 0 || r.To>>arenaShift == a.number && r.To+r.NewSize <= a.end()) {
+		if to, err := node.Do[uint64](t, ask, a.home(), remap{a.pages.id, r}); err != (errNoRoom{}) {
+			return to, err
+		}
+		*ask = node.Ask{}
 	}
-	return node.Do[uint64](t, ask, a.home(), remap{a.pages.id, r})
+	return node.Do[uint64](t, ask, s.name.Home, &relocate{Space: s.name, Remap: r})
 }
+
+// errNoRoom is the answer of an arena that the range must leave.
+type errNoRoom struct{}
+
+func (errNoRoom) Error() string { return "the arena has no room for the range" }
 
 // remap is a Remap within one arena, served at its home.
 type remap struct {
@@ -60,11 +68,13 @@ func (r remap) destination(a *arena) (uint64, error) {
 		return r.To, nil
 	case newEnd <= end || newEnd <= a.end() && len(a.within(end, newEnd)) == 0:
 		return r.Start, nil
+	case !r.MayMove:
+		return 0, abi.ENOMEM
 	}
-	if to := a.gap(r.NewSize); r.MayMove && to != 0 {
+	if to := a.gap(r.NewSize); to != 0 {
 		return to, nil
 	}
-	return 0, abi.ENOMEM
+	return 0, errNoRoom{}
 }
 
 func (r remap) move(t *node.Task, a *arena, to uint64) error {
