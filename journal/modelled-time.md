@@ -55,11 +55,45 @@ The last was first 0.144 to 0.152: a child is born while its parent has the big 
 start short. The price of all this is that the figure is for a better scheduler than the kernels have, which never move a thread up to an
 idle big core; hence the second figure. It is not a bound: the Lua build once ran in 3.0 s as placed.
 
+## Where the host's time still came in
+Cargo, building `regex` and `serde_json` on 16 kernels, was modelled at 223 s when a busy host took 238 s. All its instructions take 65 s on one big core.
+The same events now give 14.3 s. These were the leaks; the third column is from `TestModelledTimeIsNotTheHosts`, where each case takes 2 ms by hand and now in the model.
+
+| leak | what the model does now | before |
+|---|---|---|
+| A loop of timeouts, as cargo's wait for its compilers, lasted as long as on the host | When an attempt succeeds and the cause is known, the thread waits for the cause, and the timeouts go | 129 ms on a futex, 49 ms in `poll` |
+| So did a loop of `WNOHANG` and a sleep | A sleep is skipped if the cause has come by then | 60 ms |
+| A sleep included the host's lateness | Events carry the length that was asked for | 6.2 ms |
+| A thread that may use only some cores stayed where the host had it | Events carry the set, and the model chooses within it | 2.5 ms |
+| A read waited for the last write that the host had made | It waits for as many writes as supplied its bytes. FIFOs count too | |
+| A `make` that lagged found several children ended, and replaced none until all had | A fork needs only as many ends as keep it within the pool's size | |
+| A parent that polls its children's pipes took them in the host's order | Its nth wait is for the nth end, as for `make` | |
+
+The guess was that `build` followed the host too. It hardly did: it has no timeouts, and lost only 5% to the lagging `make`.
+
+| `build`, modelled seconds | 256 kernels | 16 kernels | host's seconds, at 256 |
+|---|---|---|---|
+| before, on a busy host: on 32 processors; on 4 | 3.73; 3.74 | | 28; 59 |
+| the same events now | 3.55; 3.55 | | |
+| `rookery bench modelled` on an idle host of 32 cores (3 runs) | 3.55 each time | 13.6 each time | 9.5 to 13.4 |
+| the same, on 8 of its cores | 3.55 each time | | 26.7 to 27.5 |
+
+## Saying when it is unsound
+Some steps cannot be freed from the host. No call tells a mutex, which the chip might have found free, from a hand-over of work that it must wait for.
+Telling them apart by the futex's value would fit one C library, and was not tried. Nor can a thread that polls a flag be told from one that means to sleep.
+A list of suspect calls would mark every job, since all have a few. So such steps are marked in the script, and it is played again without them, and
+again with a guess for each wait whose cause is not known. If those differ by more than a tenth, the report says *unsound*, and names the causes that matter.
+
+`build` is sound by that test. Cargo is not, and rightly: three runs gave 14.0, 14.3 and 18.8 s, of which about 9 s are left without the order of the futexes.
+
 ## What it does not know
-- Caches and pipelines; the kernels' own instructions; how many round trips a call really made (it counts one); that a writer waits for a
-  full pipe; order through TCP or named pipes; and that a spinning thread would have spun for longer or shorter.
-- Locks are handed over in the host's order, and a runtime that schedules its own work does so by the host's clock. Four equal goroutines, 0.23 s
-  by hand, were modelled at 0.37 to 0.51 s (4 runs; the first model gave 0.61 to 0.70).
+- Caches and pipelines; the kernels' own instructions; how many round trips a call really made (it counts one); and that a writer waits for a full pipe.
+- Order through sockets that are not a pair, file locks and memory is only guessed, for the test of soundness.
+- A wait that the host did not need leaves no call. So a consumer that always found its queue filled may run too early in the model, and the report cannot tell.
+  Nor can it see a loop that reads the `time` counter, or that spins without the kernel noticing.
+- A loop that makes a fixed number of attempts, and is not waiting for their success, loses its timeouts if one does succeed.
+- A runtime that schedules its own work does so by the host's clock. Four equal goroutines, 0.23 s by hand, were modelled at 0.37 to 0.51 s before the
+  changes above (4 runs; the first model gave 0.61 to 0.70).
 - Threads that the kernels gathered because they fought over pages made no faults, so the model spreads them at no cost.
 - A `make` rule that needs one particular child may start after another has ended instead.
 

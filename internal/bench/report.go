@@ -38,7 +38,7 @@ func (f Figure) number() string {
 
 // WriteTable prints the report for people.
 func (r Report) WriteTable(w io.Writer) error {
-	fmt.Fprintf(w, "%s on %d kernels, seed %d, scale %g; all times are by the host's clock\n", r.Workload, r.Kernels, r.Seed, r.Scale)
+	fmt.Fprintf(w, "%s on %d kernels, seed %d, scale %g; all times but modelled ones are by the host's clock\n", r.Workload, r.Kernels, r.Seed, r.Scale)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	var last Figure
 	for _, f := range r.Figures {

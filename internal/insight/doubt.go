@@ -80,11 +80,20 @@ func unsound(d chip.Description, s *script, time float64) (list []Doubt) {
 	}
 	// Two causes can hide each other, so one counts if it matters alone, or once the others are gone.
 	matters := func(a, b float64) bool { return math.Abs(a-b) > min(a, b)*tolerance/float64(len(explanations)) }
+	var all []Doubt
 	for bit, e := range explanations {
 		one := doubts(1) << bit
-		if matters(time, otherwise(one)) || matters(otherwise(^doubtUnseen), otherwise(^doubtUnseen&^one)) {
-			list = append(list, Doubt{e.cause, e.why, otherwise(one) / 1e9})
+		if present&one == 0 {
+			continue
 		}
+		doubt := Doubt{e.cause, e.why, otherwise(one) / 1e9}
+		all = append(all, doubt)
+		if matters(time, otherwise(one)) || matters(otherwise(^doubtUnseen), otherwise(^doubtUnseen&^one)) {
+			list = append(list, doubt)
+		}
+	}
+	if list == nil { // they matter only together
+		return all
 	}
 	return list
 }

@@ -44,10 +44,14 @@ func (s *story) reap(options uint64, children ...int32) {
 	}
 }
 
+func (s *story) model() *Model {
+	s.exit(1, 0)
+	return NewModel(chip.Description{Cores: []chip.CoreType{{Count: 8, Clock: 1e9}}}, "make", s.events)
+}
+
 func (s *story) takes(t *testing.T, milliseconds float64) {
 	t.Helper()
-	s.exit(1, 0)
-	m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 8, Clock: 1e9}}}, "make", s.events)
+	m := s.model()
 	if math.Abs(m.WellPlaced/1e6-milliseconds) > 0.01 || len(m.Unsound) > 0 {
 		t.Errorf("it takes %.2f ms, and not %.0f; unsound for %v", m.WellPlaced/1e6, milliseconds, m.Unsound)
 	}
@@ -95,6 +99,19 @@ func TestParentThatPollsItsChildren(t *testing.T) {
 	collect(3, 10, 2)
 	collect(4, 100, 1)
 	s.takes(t, 110)
+}
+
+// On the host the thread had ended by the time that it was joined, if it was, so no call shows the join.
+func TestJoinWithoutACallIsUnsound(t *testing.T) {
+	var s story
+	s.fork(2)
+	s.call(2, 100, "exit", event.Event{})
+	s.events[1].PID = 1
+	s.call(1, 10, "getpid", event.Event{})
+	s.call(1, 100, "getpid", event.Event{})
+	if m := s.model(); len(m.Unsound) != 1 || m.Unsound[0].Cause != "unseen" || math.Abs(m.Unsound[0].Seconds-0.2) > 1e-5 {
+		t.Errorf("%.0f ms is unsound for %v", m.WellPlaced/1e6, m.Unsound)
+	}
 }
 
 // The reader lagged on the host until both bytes were there. It needed only the first to begin.

@@ -36,6 +36,9 @@ func (s *script) cause(t *thread, e *event.Event) {
 	case "exit", "exit_group": // which wake others before the event of the thread's end
 		t.exits, p.lastExit = true, t.sofar()
 		p.unjoined = append(p.unjoined, p.lastExit)
+		if e.TID != e.PID && t.creator != nil {
+			t.creator.unmet = append(t.creator.unmet, p.lastExit)
+		}
 		p.children.round.end()
 		if p.parent != nil {
 			p.parent.children.last = p
@@ -44,7 +47,8 @@ func (s *script) cause(t *thread, e *event.Event) {
 		p.children.fork(t)
 		child := s.newThread(t.layout.fork(), t.sofar())
 		t.awaited = t.sofar().count
-		child.allowed, child.since, s.byTID[int32(e.Result)] = t.allowed, e.Began, child
+		child.creator, child.allowed, child.since = t, t.allowed, e.Began
+		s.byTID[int32(e.Result)] = child
 		delete(s.processes, int32(e.Result)) // an id may be used again
 		s.process(int32(e.Result)).parent = p
 	case "write", "writev", "sendto", "sendmsg":
@@ -64,6 +68,10 @@ func (s *script) cause(t *thread, e *event.Event) {
 func (s *script) effect(t *thread, index int32, e *event.Event) {
 	p, name := s.process(e.PID), nameOf(e)
 	t.cross(index, e, s.latency)
+	for _, end := range t.unmet {
+		t.steps = append(t.steps, step{after: end, event: index, doubt: doubtUnseen})
+	}
+	t.unmet = nil
 	t.vigil.noteAttempt(e)
 	if e.Kind == event.Call && foundNothing(e) {
 		s.sleep(t, index, e)

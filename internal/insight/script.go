@@ -67,6 +67,10 @@ type thread struct {
 	last         *event.Event
 	since        int64 // when that ended, or else when the thread was born
 
+	creator *thread
+	// unmet has the ends, since its last event, of threads that it made. A join that comes late makes no call.
+	unmet []mark
+
 	vigil          vigil
 	clockRead      *event.Event // the last, unless it has slept since
 	looks          int          // calls in a row that only looked
