@@ -25,7 +25,7 @@ done`
 // that runs make. Every build must give what an undisturbed one gave, and so must stdout.
 func TestBuildUnderFaults(t *testing.T) {
 	t.Parallel()
-	const kernels, makesKernel = 8, 1
+	const kernels, makesKernel, keeper = 8, 1, 8
 	s, _ := debian(t)
 	chip, dir, backup := up(t, kernels), t.TempDir(), t.TempDir()
 	run(t, exec.Command("cp", "-aT", must(rig.Sources(t.Context(), s, "lua5.4"))(t)+"/src", dir))
@@ -72,15 +72,15 @@ func TestBuildUnderFaults(t *testing.T) {
 	fault := func(what string, id int) { run(t, on(t, chip, "fault", what, strconv.Itoa(id))) }
 	// Instance n runs kernel n, so the chip is stuck until the kernel has been taken over.
 	awaitTakeOver := func(id int) {
-		if !eventually(func() bool { k := status(t, chip).Kernels[id]; return k.State == "running" && k.Instance != id }) {
+		if id != keeper && !eventually(func() bool { k := status(t, chip).Kernels[id]; return k.State == "running" && k.Instance != id }) {
 			t.Fatalf("nobody took over from instance %d", id)
 		}
 	}
-	for i, id := range []int{makesKernel, 0, 2, 3, 4, 5, 6, 7} {
-		disk := status(t, chip).Instances[id].Dir
+	for i, id := range []int{makesKernel, 0, 2, 3, 4, 5, 6, 7, keeper} {
+		disk := status(t, chip).All()[id].Dir
 		must(0, rig.CopyDisk(disk, backup))(t)
 		kinds := []string{"kill", "pause", "wipe", "age", "corrupt"}
-		if id != makesKernel {
+		if id != makesKernel && id != keeper {
 			kinds = kinds[i%len(kinds):][:1]
 		}
 		for _, kind := range kinds {

@@ -24,7 +24,7 @@ var (
 // wants `status` to answer, and to tell of the fault.
 func harry(t *testing.T, chip *rig.Chip, kernels int) *atomic.Int64 {
 	random, count, over, done := rand.New(rand.NewPCG(*harriedSeed, 2)), new(atomic.Int64), new(atomic.Bool), make(chan struct{})
-	ctx := t.Context()
+	ctx, keepers := t.Context(), len(status(t, chip).Keepers)
 	fault := func(args ...string) {
 		if _, err := chip.Do(ctx, "fault", args...); err != nil && ctx.Err() == nil {
 			t.Error(err)
@@ -33,11 +33,11 @@ func harry(t *testing.T, chip *rig.Chip, kernels int) *atomic.Int64 {
 	go func() {
 		defer close(done)
 		for ; !over.Load(); count.Add(1) {
-			id := random.IntN(kernels)
+			id := random.IntN(kernels + keepers)
 			steps := [][2]string{{"kill", "restart"}, {"wipe", "restart"}, {"pause", "resume"}, {"cut", "heal"}}[random.IntN(4)]
 			fault(steps[0], strconv.Itoa(id))
-			if s, err := chip.Status(ctx); ctx.Err() == nil && (err != nil || steps[0] != "cut" && s.Instances[id].State == "up") {
-				t.Errorf("after %s %d, status gives %+v and %v", steps[0], id, s.Instances, err)
+			if s, err := chip.Status(ctx); ctx.Err() == nil && (err != nil || steps[0] != "cut" && s.All()[id].State == "up") {
+				t.Errorf("after %s %d, status gives %+v and %v", steps[0], id, s.All(), err)
 			}
 			time.Sleep(time.Duration(random.IntN(2000>>random.IntN(6))) * time.Millisecond)
 			if steps[1] == "heal" {

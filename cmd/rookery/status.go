@@ -50,8 +50,13 @@ func printStatus(w io.Writer, s chip.Status) error {
 		if k.Reason != "" {
 			reasons = append(reasons, k.Reason)
 		}
+	}
+	for _, inst := range s.Keepers {
+		fmt.Fprintf(table, "%d\tkeeper\t-\t-\t-\t%s\t%s\n", inst.ID, inst.State, orDash(inst.PID, 0))
+	}
+	for _, inst := range s.All() {
 		if inst.Reason != "" {
-			reasons = append(reasons, fmt.Sprintf("instance %d: %s", id, inst.Reason))
+			reasons = append(reasons, fmt.Sprintf("instance %d: %s", inst.ID, inst.Reason))
 		}
 	}
 	for _, cut := range s.Faults.Cuts {

@@ -161,11 +161,11 @@ func (o *ordeal) findVictim() (v victim) {
 		all = slices.DeleteFunc(all, func(p process) bool {
 			k := status.Kernels[p.Kernel]
 			return !strings.Contains("/"+strings.Join(p.Args, " "), "/"+wanted+" ") || k.State != "running" ||
-				status.Instances[k.Instance].State == "paused"
+				status.All()[k.Instance].State == "paused"
 		})
 		if len(all) > 0 {
 			k := status.Kernels[all[o.random.IntN(len(all))].Kernel]
-			v = victim{k.Instance, status.Instances[k.Instance].Dir}
+			v = victim{k.Instance, status.All()[k.Instance].Dir}
 		}
 		return len(all) > 0
 	})

@@ -13,9 +13,6 @@ import (
 	"rookery/internal/rig"
 )
 
-// wholeUpTo is the size up to which every instance holds every log, so that a majority can do all.
-const wholeUpTo = 7
-
 // A cut outlasts its minority, and a long one also the moves that it holds up, so that they are refused.
 const (
 	shortCut = 2 * stopsWithin
@@ -34,15 +31,15 @@ type breaker struct {
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew"}
+var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
-	for _, in := range b.chip.Status(b.ctx).Instances {
+	for _, in := range b.chip.Status(b.ctx).All() {
 		b.disks = append(b.disks, in.Dir)
 	}
 	do := map[string]func(){
-		"kill": b.kill, "pause": b.pause, "kill-all": b.killAll, "down": b.down, "storm": b.storm,
+		"kill": b.kill, "kill-many": b.killMany, "pause": b.pause, "kill-all": b.killAll, "down": b.down, "storm": b.storm,
 		"cut":       func() { b.cut("cut", b.chip.Cut, shortCut) },
 		"long-cut":  func() { b.cut("long-cut", b.chip.Cut, longCut) },
 		"mute":      func() { b.cut("mute", b.chip.Mute, shortCut) },
@@ -70,9 +67,25 @@ func (b *breaker) rest(leastMilliseconds, most int) {
 	b.sleep(time.Duration(leastMilliseconds+b.random.IntN(most-leastMilliseconds)) * time.Millisecond)
 }
 
-func (b *breaker) victim() int { return b.random.IntN(b.chip.Kernels()) }
+// victim is a keeper one time in three, if there are any.
+func (b *breaker) victim() int {
+	if layout := b.chip.Layout(); layout.Keepers() > 0 && b.random.IntN(3) == 0 {
+		return layout.Kernels + b.random.IntN(layout.Keepers())
+	}
+	return b.random.IntN(b.chip.Kernels())
+}
 
-// some picks so many instances: neighbours, or scattered.
+// withKeepers adds, half of the time, any number of keepers.
+func (b *breaker) withKeepers(ids []int) []int {
+	if layout := b.chip.Layout(); layout.Keepers() > 0 && b.random.IntN(2) == 0 {
+		for _, keeper := range b.random.Perm(layout.Keepers())[:1+b.random.IntN(layout.Keepers())] {
+			ids = append(ids, layout.Kernels+keeper)
+		}
+	}
+	return ids
+}
+
+// some picks so many of the kernels' own instances: neighbours, or scattered.
 func (b *breaker) some(n int) []int {
 	ids := b.random.Perm(b.chip.Kernels())[:n]
 	if b.random.IntN(2) == 0 {
@@ -149,6 +162,15 @@ func (b *breaker) kill() {
 	b.try(b.chip.Restart(id))
 }
 
+// killMany leaves a minority down until all others have got on.
+func (b *breaker) killMany() {
+	ids := b.minority()
+	b.amidWithdrawals()
+	b.try(b.chip.Kill(ids...))
+	b.hold(Fault{Kind: "kill-many", What: fmt.Sprint("kill ", ids)}, 0, b.apartFrom(ids...))
+	b.try(b.chip.Restart(ids...))
+}
+
 // pause outlasts any timeout: it ends only when the instance's kernel has been taken over.
 func (b *breaker) pause() {
 	id := b.victim()
@@ -159,14 +181,14 @@ func (b *breaker) pause() {
 }
 
 func (b *breaker) cut(kind string, cut func(...int) error, least time.Duration) {
-	ids, spring := b.minority(), func() {}
+	ids, spring := b.withKeepers(b.minority()), func() {}
 	if b.random.IntN(2) == 0 {
 		spring = b.ambush()
 	}
 	b.try(cut(ids...))
 	spring()
 	var spared []*agent
-	if b.chip.Kernels() <= wholeUpTo || len(ids) == 1 {
+	if !slices.ContainsFunc(ids, b.chip.Layout().IsKeeper) {
 		spared = b.apartFrom(ids...)
 	}
 	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", ids), Isolated: ids}, least, spared)
@@ -189,7 +211,7 @@ func (b *breaker) spoil(kind string, id int, ruin func(id int) error) {
 	b.try(ruin(id))
 	f, restart := Fault{Kind: kind, What: fmt.Sprint(kind, " the disk of ", id)}, []int{id}
 	if b.random.IntN(2) == 0 {
-		restart = append(restart, b.some(pick(b.random, 1, 2, b.chip.Kernels()))...)
+		restart = append(restart, b.withKeepers(b.some(pick(b.random, 1, 2, b.chip.Kernels())))...)
 		f.What += fmt.Sprint(", and kill ", restart[1:])
 		b.try(b.chip.Kill(restart[1:]...))
 	}
@@ -229,7 +251,7 @@ func (b *breaker) down() {
 func (b *breaker) storm() {
 	var paused, killed []int
 	for range 4 + b.random.IntN(8) {
-		ids := b.some(1 + b.random.IntN(2+b.chip.Kernels()/8))
+		ids := b.withKeepers(b.some(1 + b.random.IntN(2+b.chip.Kernels()/8)))
 		what := pick(b.random, "kill", "restart", "restart", "pause", "cut", "mute", "delay", "heal")
 		switch what {
 		case "kill":

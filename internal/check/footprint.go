@@ -25,7 +25,7 @@ func (b *breaker) weigh() {
 	b.weighAt = b.now() + time.Minute
 	f := Footprint{Seconds: b.now().Round(time.Second).Seconds()}
 	var memory, disk int64
-	for _, in := range b.chip.Status(b.ctx).Instances {
+	for _, in := range b.chip.Status(b.ctx).All() {
 		// What cannot be read has just gone, and weighs nothing.
 		open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", in.PID))
 		memory, f.OpenFiles = memory+rig.Resident(in.PID), f.OpenFiles+len(open)

@@ -19,10 +19,10 @@ type castaways struct {
 }
 
 func (b *breaker) newCastaways() *castaways {
-	n, home := b.chip.Kernels(), b.victim()
+	n, home := b.chip.Kernels(), b.random.IntN(b.chip.Kernels())
 	c := &castaways{island: []int{home}}
-	if n > wholeUpTo {
-		c.island = append(c.island, (home+n/3)%n)
+	if layout := b.chip.Layout(); layout.Keepers() > 0 {
+		c.island = layout.Seats(home)[:2]
 	}
 	c.caller, c.holder = b.newAgent("strand.caller", (home+n-1)%n, true, false), b.newAgent("strand.holder", home, true, false)
 	c.caller.learnPID()

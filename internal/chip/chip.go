@@ -35,6 +35,7 @@ import (
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
+	"rookery/internal/replica"
 )
 
 // Options describes a chip to be made.
@@ -155,9 +156,14 @@ func (c *Chip) Instances() instance.Chip {
 	return chip
 }
 
-// All lists the instances.
+// Layout says which instances there are, and where.
+func (d Description) Layout() replica.Layout {
+	return replica.Layout{Kernels: d.Kernels(), Hosts: len(d.Hosts)}
+}
+
+// All lists the instances, keepers included.
 func (c *Chip) All() []int {
-	ids := make([]int, c.Kernels())
+	ids := make([]int, c.Layout().Instances())
 	for id := range ids {
 		ids[id] = id
 	}

@@ -117,9 +117,9 @@ func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn)
 
 // byHost calls do for each host that has any of the instances, all at once.
 func (c *Chip) byHost(ids []int, do func(host int, ids []int) error) error {
-	shares := make([][]int, max(1, len(c.Hosts)))
+	layout, shares := c.Layout(), make([][]int, max(1, len(c.Hosts)))
 	for _, id := range ids {
-		host := c.hostOf(id)
+		host := layout.HostOf(id)
 		shares[host] = append(shares[host], id)
 	}
 	errs := make([]error, len(shares))
@@ -144,14 +144,11 @@ func (c *Chip) everywhere(ctx context.Context, v verb, ids []int) error {
 	})
 }
 
-func (c *Chip) hostOf(id int) int {
-	return instance.Chip{Kernels: c.Kernels(), Hosts: make([]string, len(c.Hosts))}.HostOf(id)
-}
-
 // local lists the instances of this host.
 func (c *Chip) local() (ids []int) {
-	for id := range c.Kernels() {
-		if c.hostOf(id) == c.Here {
+	layout := c.Layout()
+	for id := range layout.Instances() {
+		if layout.HostOf(id) == c.Here {
 			ids = append(ids, id)
 		}
 	}

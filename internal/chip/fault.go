@@ -43,9 +43,10 @@ func (c *Chip) ParseInstances(lists ...string) (ids []int, err error) {
 
 // CheckInstances fails unless the chip has these instances.
 func (c *Chip) CheckInstances(ids ...int) error {
+	count := c.Layout().Instances()
 	for _, id := range ids {
-		if id < 0 || id >= c.Kernels() {
-			return fmt.Errorf("there is no instance %d: this chip has 0 to %d", id, c.Kernels()-1)
+		if id < 0 || id >= count {
+			return fmt.Errorf("there is no instance %d: this chip has 0 to %d", id, count-1)
 		}
 	}
 	return nil
@@ -138,8 +139,12 @@ func (c *Chip) signal(ids []int, sig syscall.Signal) (pids []int, err error) {
 	return pids, nil
 }
 
-// Cut drops all traffic between these instances and the others, on top of earlier cuts.
+// Cut drops all traffic between these instances and the others, on top of earlier cuts. If no keeper is
+// named, they all stay with the larger side.
 func (c *Chip) Cut(ids ...int) error {
+	if layout := c.Layout(); 2*len(ids) > layout.Kernels && !slices.ContainsFunc(ids, layout.IsKeeper) {
+		ids = slices.Concat(ids, c.All()[layout.Kernels:])
+	}
 	return c.changeNetwork(ids, func(f *instance.Faults) { f.Cuts = append(f.Cuts, ids) })
 }
 

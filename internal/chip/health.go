@@ -31,7 +31,7 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 			return err != nil
 		}
 		s := c.Status(ctx)
-		err = c.diagnose(s.Instances)
+		err = c.diagnose(s.All())
 		return err != nil || s.Ready()
 	})
 	if stopped != nil {

@@ -148,7 +148,7 @@ func (s Share) watch(ctx context.Context, c *Chip) {
 	defer cancel()
 	go func() {
 		ids := c.local()
-		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.Hosts[c.Here].Name, len(ids), c.Kernels()))
+		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.Hosts[c.Here].Name, len(ids), len(c.All())))
 		err := c.Ready(ctx)
 		if err == nil {
 			s.Say("the chip is ready: use it with --state " + c.State)

@@ -35,7 +35,7 @@ type limit struct {
 // checkLimits fails, with the remedies, if this host cannot start its share of a chip.
 func checkLimits(d Description) (err error) {
 	kernels, hosts := uint64(d.Kernels()), uint64(max(1, len(d.Hosts)))
-	for _, l := range hostLimits((kernels+hosts-1)/hosts, hosts) {
+	for _, l := range hostLimits((uint64(d.Layout().Instances())+hosts-1)/hosts, hosts) {
 		if l.have < l.need {
 			err = errors.Join(err, fmt.Errorf("%d kernels need %d %s, and there are only %d: %s, or use fewer kernels",
 				kernels, l.need, l.what, l.have, fmt.Sprintf(l.remedy, l.need)))

@@ -32,8 +32,10 @@ const (
 
 // Status is what `rookery status --json` prints.
 type Status struct {
-	Kernels   []KernelStatus   `json:"kernels"`
+	Kernels []KernelStatus `json:"kernels"`
+	// Instances has each kernel's own instance, and Keepers the rest, which are numbered on from there.
 	Instances []InstanceStatus `json:"instances"`
+	Keepers   []InstanceStatus `json:"keepers"`
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
 	Counters   Counters            `json:"counters"`
 	Faults     instance.Faults     `json:"faults"`
@@ -70,14 +72,15 @@ type InstanceStatus struct {
 
 // Status asks every instance at once. It answers during any fault.
 func (c *Chip) Status(ctx context.Context) Status {
-	s := Status{Instances: c.query(ctx, c.All()), Durability: c.Durability, Supervisor: c.supervisor().pid()}
+	all, own := c.query(ctx, c.All()), c.Kernels()
+	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
 	s.Faults, _ = instance.CurrentFaults(c.Instances()) // instances cannot apply what cannot be read
 	s.Clocks = clocksOf(s.Instances)
 	newest := make([]instance.KernelStatus, c.Kernels())
 	for id := range c.Kernels() {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
 	}
-	for _, inst := range s.Instances {
+	for _, inst := range all {
 		for _, told := range inst.leads {
 			k, rival := &s.Kernels[told.ID], newest[told.ID]
 			if k.Instance >= 0 && cmp.Or(cmp.Compare(told.Epoch, rival.Epoch), cmp.Compare(told.Term, rival.Term)) <= 0 {
@@ -95,14 +98,13 @@ func (c *Chip) Status(ctx context.Context) Status {
 	return s
 }
 
+// All lists the instances by number, keepers included.
+func (s Status) All() []InstanceStatus { return slices.Concat(s.Instances, s.Keepers) }
+
 // Ready reports whether every instance is up and every kernel runs.
 func (s Status) Ready() bool {
-	for id := range s.Instances {
-		if s.Instances[id].State != instance.Up || s.Kernels[id].State != instance.Running {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(s.All(), func(in InstanceStatus) bool { return in.State != instance.Up }) &&
+		!slices.ContainsFunc(s.Kernels, func(k KernelStatus) bool { return k.State != instance.Running })
 }
 
 // query asks some instances, which are given in order.

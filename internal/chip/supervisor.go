@@ -82,7 +82,7 @@ func supervise(state string, flags []string) error {
 	if err := s.chip.supervisor().claim(); err != nil {
 		return err
 	}
-	s.wards = make([]ward, s.chip.Kernels())
+	s.wards = make([]ward, s.chip.Layout().Instances())
 	s.local = s.chip.local()
 	widenFileTable(len(s.local))
 	for _, id := range s.local {

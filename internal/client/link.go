@@ -42,13 +42,16 @@ func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, erro
 		if err := c.CheckInstances(*via); err != nil {
 			return link{}, err
 		}
+		if c.Layout().IsKeeper(*via) {
+			return link{}, fmt.Errorf("instance %d is a keeper, and has no kernel: choose one below %d", *via, c.Kernels())
+		}
 		return attachTo(ctx, c, *via, via)
 	}
 	choices := c.Fastest()
 	if fresh {
 		choices = choices[:1] // the first to start
 	}
-	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.All() {
+	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.All()[:c.Kernels()] {
 		try, cancel := context.WithTimeout(ctx, patience)
 		l, err := attachTo(try, c, choices[rand.IntN(len(choices))], nil)
 		silent := errors.Is(try.Err(), context.DeadlineExceeded) && ctx.Err() == nil

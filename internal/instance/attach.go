@@ -49,8 +49,8 @@ type Attachment struct {
 // until ctx is done, for the kernel to issue the attachment; ctx has no effect after that. If the
 // process dies, the machine soon gets an Input with Detached set.
 func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error) {
-	if kernel < 0 || kernel >= chip.Kernels || via < AnyInstance || via >= chip.Kernels {
-		return nil, fmt.Errorf("the chip has kernels and instances 0 to %d only", chip.Kernels-1)
+	if kernel < 0 || kernel >= chip.Kernels || via < AnyInstance || via >= chip.Size() {
+		return nil, fmt.Errorf("the chip has kernels 0 to %d and instances 0 to %d only", chip.Kernels-1, chip.Size()-1)
 	}
 	var token [8]byte
 	rand.Read(token[:])
@@ -59,7 +59,7 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	a.changed.L = &a.mu
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.client = replica.NewClient(chip.layout(), kernel, via, binary.LittleEndian.Uint64(token[:])|1, a.queue)
+	a.client = replica.NewClient(chip.Layout(), kernel, via, binary.LittleEndian.Uint64(token[:])|1, a.queue)
 	a.timer = time.AfterFunc(0, func() { a.update(func() {}) })
 	if err := a.await(ctx, func() bool { return a.client.Peer() != 0 }); err != nil {
 		a.cancel()

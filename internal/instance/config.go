@@ -28,7 +28,7 @@ type Chip struct {
 	// State is an existing folder, of any length of name. It holds a folder for each instance of
 	// this host, their sockets (under "sockets"), and the faults in force ("faults.json").
 	State string `json:"state"`
-	// Kernels is the number of kernels, and of instances. From three up, logs are replicated.
+	// Kernels is the number of kernels. From three up, logs are replicated.
 	Kernels    int        `json:"kernels"`
 	Durability Durability `json:"durability"`
 
@@ -47,8 +47,11 @@ type Chip struct {
 // Outside is the Here of a client that is on none of the hosts.
 const Outside = -1
 
+// Size counts the instances: one for each kernel, and then the keepers.
+func (c Chip) Size() int { return c.Layout().Instances() }
+
 // HostOf returns the place in Hosts of the host that runs instance id.
-func (c Chip) HostOf(id int) int { return c.layout().HostOf(id) }
+func (c Chip) HostOf(id int) int { return c.Layout().HostOf(id) }
 
 // IsLocal reports whether instance id runs on this machine.
 func (c Chip) IsLocal(id int) bool { return len(c.Hosts) == 0 || c.HostOf(id) == c.Here }
@@ -70,7 +73,7 @@ type Config struct {
 }
 
 func (c Config) check() error {
-	if c.ID < 0 || c.ID >= c.Chip.Kernels {
+	if c.ID < 0 || c.ID >= c.Chip.Size() {
 		return fmt.Errorf("a chip of %d kernels has no such instance", c.Chip.Kernels)
 	}
 	if !c.Chip.IsLocal(c.ID) {
@@ -82,7 +85,8 @@ func (c Config) check() error {
 	return nil
 }
 
-func (c Chip) layout() replica.Layout { return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)} }
+// Layout says where the logs are kept.
+func (c Chip) Layout() replica.Layout { return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)} }
 
 // boot is replica.Config's Boot.
 func (c Chip) boot() (string, error) {

@@ -60,8 +60,8 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 		return nil, fmt.Errorf("cannot listen in %s: %w", c.socketsPath(), err)
 	}
 	x := &exchange{
-		chip: chip, layout: c.layout(), here: c.Here,
-		doors: make([]*door, c.Kernels), trunks: make([][replica.Lanes]*trunk, len(c.Hosts)),
+		chip: chip, layout: c.Layout(), here: c.Here,
+		doors: make([]*door, c.Size()), trunks: make([][replica.Lanes]*trunk, len(c.Hosts)),
 	}
 	for id := range x.doors {
 		if c.IsLocal(id) {
@@ -73,7 +73,7 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 	}
 	for host := range x.trunks {
 		for lane := range replica.Lanes {
-			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, c.Kernels)}
+			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, c.Size())}
 			t.init(4 * maxQueued)
 			x.trunks[host][lane] = t
 			go x.keep(ctx, t)

@@ -65,7 +65,7 @@ func setLocalFaults(chip Chip, f Faults) error {
 		return err
 	}
 	var wg sync.WaitGroup
-	for id := range chip.Kernels {
+	for id := range chip.Size() {
 		if !chip.IsLocal(id) {
 			continue
 		}
@@ -113,7 +113,7 @@ func (n *network) loadFaults() {
 	if len(faults.Cuts)+len(faults.Mute) == 0 {
 		return
 	}
-	for id := range n.cfg.Chip.Kernels {
+	for id := range n.cfg.Chip.Size() {
 		parts := func(set []int) bool { return slices.Contains(set, id) != slices.Contains(set, n.cfg.ID) }
 		n.filter.cutOff = append(n.filter.cutOff, slices.ContainsFunc(faults.Cuts, parts))
 		n.filter.isMuted = append(n.filter.isMuted, slices.Contains(faults.Mute, id))

@@ -68,12 +68,12 @@ type testChip struct {
 	t         testing.TB
 	ctx       context.Context
 	log       *os.File
-	processes []*exec.Cmd
+	processes map[int]*exec.Cmd
 }
 
 func startChip(t testing.TB, kernels int, durability instance.Durability) *testChip {
 	c := newChip(t, kernels, durability)
-	for id := range kernels {
+	for id := range c.Size() {
 		c.spawn(id, true)
 	}
 	return c
@@ -84,7 +84,7 @@ func newChip(t testing.TB, kernels int, durability instance.Durability) *testChi
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	c := &testChip{
 		Chip: instance.Chip{State: state, Kernels: kernels, Durability: durability},
-		t:    t, ctx: ctx, processes: make([]*exec.Cmd, kernels),
+		t:    t, ctx: ctx, processes: map[int]*exec.Cmd{},
 	}
 	c.must(os.Mkdir(state, 0o700))
 	var err error
@@ -159,7 +159,7 @@ func (c *testChip) endAll(sig syscall.Signal) {
 }
 
 func (c *testChip) restartAll() {
-	for id := range c.Kernels {
+	for id := range c.Size() {
 		c.restart(id)
 	}
 }
@@ -186,6 +186,9 @@ func (c *testChip) awaitWhole() (takeovers uint64) {
 		takeovers += c.await(id, func(s instance.Status) bool {
 			return s.State == instance.Up && len(s.Kernels) == 1 && s.Kernels[0].ID == id && s.Kernels[0].State == instance.Running
 		}).Kernels[0].Takeovers
+	}
+	for id := c.Kernels; id < c.Size(); id++ {
+		c.await(id, func(s instance.Status) bool { return s.State == instance.Up })
 	}
 	return takeovers
 }

@@ -224,7 +224,7 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		defer x.serveTrunk(far, req.Lane)
 	case req.Faults != nil:
 		err = setLocalFaults(c, *req.Faults)
-	case id < 0 || id >= c.Kernels || !c.IsLocal(id):
+	case id < 0 || id >= c.Size() || !c.IsLocal(id):
 		_ = writeJSON(far, reply{fmt.Sprintf("it does not run instance %d; use one chip file everywhere", id), true})
 		return
 	default:

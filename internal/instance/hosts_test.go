@@ -30,7 +30,7 @@ func startHosts(t testing.TB, kernels, hosts int) (c *testChip, stops []func()) 
 	for host, listener := range listeners {
 		stops = append(stops, c.serveHost(host, listener))
 	}
-	for id := range kernels {
+	for id := range c.Size() {
 		c.spawn(id, true)
 	}
 	return c, stops
@@ -53,7 +53,7 @@ func TestHostIsLostAndReplaced(t *testing.T) {
 	c.awaitWhole()
 
 	stops[1]()
-	for id := 1; id < 9; id += 3 {
+	for id := 1; id < c.Size(); id += 3 {
 		c.kill(id)
 		c.must(os.RemoveAll(c.onHost(1).Dir(id)))
 	}
@@ -62,12 +62,12 @@ func TestHostIsLostAndReplaced(t *testing.T) {
 	listener, err := net.Listen("tcp", c.Hosts[1])
 	c.must(err)
 	c.serveHost(1, listener)
-	for id := 1; id < 9; id += 3 {
+	for id := 1; id < c.Size(); id += 3 {
 		c.restart(id)
 	}
 	c.awaitWhole()
 
-	c.must(instance.SetFaults(c.Chip, instance.Faults{Cuts: [][]int{{0, 3, 6}}}))
+	c.must(instance.SetFaults(c.Chip, instance.Faults{Cuts: [][]int{{0, 3, 6, 9}}}))
 	c.await(1, func(s instance.Status) bool { return s.State == instance.Up })
 	_, err = call(c.ctx, c.attach(0, instance.AnyInstance), toy.Job{Hops: 100})
 	c.must(errors.Join(err, instance.SetFaults(c.Chip, instance.Faults{})))

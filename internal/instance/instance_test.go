@@ -38,7 +38,12 @@ func TestMessagesOfAnySize(t *testing.T) {
 
 func TestFaultsUnderLoad(t *testing.T) {
 	takenOver := func(c *testChip, id int) {
-		for seat := 0; c.ctx.Err() == nil; seat = (seat + 1) % c.Kernels {
+		if c.Layout().IsKeeper(id) { // it leads nothing, and all must go on without it
+			_, err := call(c.ctx, c.attach(1, instance.AnyInstance), toy.Job{Hops: 100})
+			c.must(err)
+			return
+		}
+		for seat := 0; c.ctx.Err() == nil; seat = (seat + 1) % c.Size() {
 			if seat == id {
 				continue
 			}
@@ -101,6 +106,10 @@ func TestFaultsUnderLoad(t *testing.T) {
 				c.await(id, func(s instance.Status) bool {
 					return len(s.Kernels) == 1 && s.Kernels[0].ID == id && s.Kernels[0].Takeovers > 0
 				})
+				c.awaitWhole()
+			}
+			if c.Size() > c.Kernels {
+				fault(c, c.Kernels)
 				c.awaitWhole()
 			}
 			stop()

@@ -61,7 +61,7 @@ type delayedFrame struct {
 func listen(cfg Config, h handler) (*network, error) {
 	n := &network{
 		cfg: cfg, handler: h, retryAt: machine.Never, buf: make([]byte, 64<<10),
-		peers: make([][replica.Lanes]*conn, cfg.Chip.Kernels), clients: map[uint64]*conn{},
+		peers: make([][replica.Lanes]*conn, cfg.Chip.Size()), clients: map[uint64]*conn{},
 	}
 	var err error
 	_ = os.Mkdir(cfg.Chip.socketsPath(), 0o700) // if it is not there after that, opening it says why
@@ -281,7 +281,7 @@ func (n *network) deliver(c *conn, frame []byte) {
 }
 
 func (n *network) greet(c *conn, frame []byte) {
-	h, ok := decodeHello(frame, n.cfg.Chip.Kernels)
+	h, ok := decodeHello(frame, n.cfg.Chip.Size())
 	if !ok {
 		n.drop(c)
 		return

@@ -15,5 +15,5 @@ func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
 		return err
 	}
 	defer dir.Close()
-	return replica.Replay(replica.Config{Layout: chip.layout(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
+	return replica.Replay(replica.Config{Layout: chip.Layout(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
 }

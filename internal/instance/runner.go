@@ -15,6 +15,8 @@ const (
 	turnTime = int64(100 * time.Microsecond)
 	// mostTurns is how many turns in a row it takes before the kernel goes to its thread.
 	mostTurns = 10
+	// mostOnLoop is how many kernels it runs so. A keeper that stands in for more leaves them all to their threads.
+	mostOnLoop = 7
 )
 
 // runner is the thread on which an engine does its long work, so that the loop stays free for Raft.
@@ -42,7 +44,7 @@ func (s *server) drive() replica.Effort {
 		if !r.engine.Ready() {
 			continue
 		}
-		switch r.takeTurn() {
+		switch r.takeTurn(len(s.runners) > mostOnLoop) {
 		case replica.Reported:
 			return replica.Reported
 		case replica.Spent:
@@ -59,10 +61,12 @@ func (s *server) drive() replica.Effort {
 	return result
 }
 
-func (r *runner) takeTurn() replica.Effort {
+func (r *runner) takeTurn(busy bool) replica.Effort {
 	for {
 		t, allowed := now(), replica.Brief
-		if r.turnEnds == 0 {
+		if busy {
+			allowed, r.turns = replica.Nothing, mostTurns
+		} else if r.turnEnds == 0 {
 			r.turnEnds = t + turnTime
 		} else if t >= r.turnEnds {
 			allowed = replica.Nothing

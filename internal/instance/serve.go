@@ -34,7 +34,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(threads(cfg.Chip))
+	runtime.GOMAXPROCS(leastThreads)
 	forLoops.setAll()
 	stopSamplingHeap()
 	defer runtime.KeepAlive(ballast(cfg.Chip))
@@ -53,7 +53,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	var seed [32]byte
 	crand.Read(seed[:])
 	s.node = replica.NewNode(replica.Config{
-		Layout: cfg.Chip.layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
+		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd,
 		Date: s.readDate, Breakpoint: breakpoint(),
@@ -78,9 +78,8 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 // maxLog is how much a kernel may log or send before it is saved. Three instances keep that in memory.
 func maxLog(kernels int) int64 { return min(4<<20, (1000<<20)/int64(kernels)+1<<20) }
 
-// threads is GOMAXPROCS. The loop must never wait for a place, even if the instance runs every kernel
-// that it has a seat in.
-func threads(chip Chip) int { return max(4, len(chip.layout().Seats(0))+1) }
+// leastThreads is GOMAXPROCS at first. It grows with the kernels that run here: the loop must never wait for a place.
+const leastThreads = 4
 
 // maxReplay is how long a take-over may spend replaying. The promise is 2 s on 32 kernels and 5 s on
 // 256, and noticing, loading and chance need the rest.
@@ -120,6 +119,9 @@ func (s *server) step() int64 {
 		next := s.stepNode()
 		for _, e := range s.node.Started() {
 			s.runners = append(s.runners, &runner{engine: e, poller: s.poller, relief: s.relief})
+			if len(s.runners) >= runtime.GOMAXPROCS(0) {
+				runtime.GOMAXPROCS(2 * len(s.runners))
+			}
 		}
 		switch s.drive() {
 		case replica.Stalled:

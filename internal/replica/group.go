@@ -20,6 +20,7 @@ type group struct {
 	seat   int
 	store  *store
 	id     uint64
+	stepAt int64 // when step next has work, unless the seat leads
 
 	raft               *raft.RawNode // nil while the seat is outside the group
 	stirred            bool          // raft may have a Ready

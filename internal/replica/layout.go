@@ -1,51 +1,69 @@
 package replica
 
-import "slices"
-
 const (
 	// maxSeats is the largest chip on which every instance holds every log.
 	maxSeats = 7
 	// usualSeats is the size of a group on a larger chip.
 	usualSeats = 3
+	// A host has a keeper for so many of its kernels, up to mostKeepers. More would share fewer syncs, and
+	// fewer would each have too many kernels to stand in for.
+	kernelsPerKeeper, mostKeepers = 16, 8
 )
 
 // Layout says where the replicas of a chip sit.
+//
+// Instance n, for n below Kernels, is kernel n's own. A chip of more than maxSeats kernels has keepers too, which
+// are numbered on from there: instances with no kernel of their own, that hold the backups of all. So however many of
+// the kernels' own instances are lost, every log still has a quorum.
 type Layout struct {
 	Kernels int
 	Hosts   int // zero means one
 }
 
-// HostOf deals the instances out in turn, so that each host has its share of every type of core.
-func (l Layout) HostOf(instance int) int { return instance % max(1, l.Hosts) }
+// Keepers counts the keepers. Every host has as many as the next.
+func (l Layout) Keepers() int {
+	if l.Kernels <= maxSeats {
+		return 0
+	}
+	hosts := max(1, l.Hosts)
+	return max(usualSeats-1, hosts*min(max(1, l.Kernels/hosts/kernelsPerKeeper), mostKeepers))
+}
 
-// Seats lists the instances that keep a kernel's log. The first is the kernel's own.
-//
-// On a large chip they are a third of the way round from each other, so that cutting off any run of
-// less than a third of the instances leaves every kernel a quorum.
+// Instances counts the instances, keepers included.
+func (l Layout) Instances() int { return l.Kernels + l.Keepers() }
+
+// IsKeeper tells a keeper from a kernel's own instance.
+func (l Layout) IsKeeper(instance int) bool { return instance >= l.Kernels }
+
+// HostOf deals the instances out in turn, so that each host has its share of every type of core.
+func (l Layout) HostOf(instance int) int {
+	if l.IsKeeper(instance) {
+		instance -= l.Kernels
+	}
+	return instance % max(1, l.Hosts)
+}
+
+// Seats lists the instances that keep a kernel's log. The first is the kernel's own. They are on different hosts if
+// there are enough, and the kernels of one host have their backups on all the others in turn.
 func (l Layout) Seats(kernel int) []int {
-	n := l.Kernels
+	n, keepers, hosts := l.Kernels, l.Keepers(), l.Hosts
 	seats := []int{kernel}
 	switch {
 	case n < usualSeats:
-	case n <= maxSeats:
+	case keepers == 0:
 		for i := 1; i < n; i++ {
 			seats = append(seats, (kernel+i)%n)
 		}
+	case hosts < usualSeats:
+		seats = append(seats, n+kernel%keepers, n+(kernel+1)%keepers)
 	default:
-		for i := 1; i < usualSeats; i++ {
-			seats = append(seats, l.seatFrom((kernel+i*n/usualSeats)%n, seats))
+		turn := kernel / hosts
+		for i := range usualSeats - 1 {
+			host := (l.HostOf(kernel) + 1 + (turn+i)%(hosts-1)) % hosts
+			seats = append(seats, n+host+turn/(hosts-1)*hosts%keepers)
 		}
 	}
 	return seats
-}
-
-// seatFrom finds the first instance from seat whose host has none of the taken seats, if there are
-// enough hosts for that.
-func (l Layout) seatFrom(seat int, taken []int) int {
-	for l.Hosts >= usualSeats && slices.ContainsFunc(taken, func(t int) bool { return l.HostOf(t) == l.HostOf(seat) }) {
-		seat = (seat + 1) % l.Kernels
-	}
-	return seat
 }
 
 // A Raft id is random but for its low bits, which are its seat. A Raft term has the epoch in its

@@ -1,7 +1,7 @@
 package replica
 
-// A leader proposes windows only while its instance has lately heard from more than half of all
-// instances. On a small chip Raft sees to that. On a large one, if each busy instance pinged all
+// A leader proposes windows only while its instance has lately heard from more than half of the
+// kernels' own instances. On a small chip Raft sees to that. On a large one, if each busy instance pinged all
 // others, the pings would be most of the traffic. So an instance asks a witness, which calls the roll
 // on behalf of all who ask. Any instance can be a witness, and an idle chip sends nothing.
 //
@@ -141,6 +141,9 @@ func (m *majority) excuse(stamp int64) {
 
 func (m *majority) receive(from int, kind frameKind, r *roll) {
 	n := m.n
+	if layout := n.cfg.Layout; kind == frameAsk && layout.IsKeeper(n.cfg.ID) || kind == framePong && layout.IsKeeper(from) {
+		return // keepers are no witnesses, and do not count
+	}
 	switch kind {
 	case frameAsk:
 		m.onAsk(asker{from, r.echo, n.now})

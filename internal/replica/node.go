@@ -56,6 +56,7 @@ func splitFrame(frame []byte, kernels int) (kind frameKind, kernel int, body []b
 type Node struct {
 	cfg      Config
 	groups   []*group
+	byKernel []*group // the same, with nil where it has no seat
 	majority majority
 	relays   relays
 	started  []*Engine
@@ -66,6 +67,7 @@ type Node struct {
 	next              int64 // when Step is due
 	again             bool  // something has happened that another pass of Step must see
 	lag               lag
+	suspectedAt       int64 // see suspectAll
 	loopback          [][]byte
 	batchIn, batchOut batch  // scratch
 	buf               []byte // scratch, for a frame
@@ -73,13 +75,14 @@ type Node struct {
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
 func NewNode(cfg Config) (n *Node) {
-	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never}
+	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, byKernel: make([]*group, cfg.Layout.Kernels)}
 	n.majority.init(n)
 	defer n.catch()
 	for kernel := range cfg.Layout.Kernels {
 		seats := cfg.Layout.Seats(kernel)
 		if seat := slices.Index(seats, cfg.ID); seat >= 0 {
-			n.groups = append(n.groups, newGroup(n, kernel, seats, seat))
+			g := newGroup(n, kernel, seats, seat)
+			n.groups, n.byKernel[kernel] = append(n.groups, g), g
 		}
 	}
 	return n
@@ -105,13 +108,14 @@ func (n *Node) catch() {
 	n.groups, n.next = nil, n.now
 }
 
+// group returns nil if this instance has no seat in a kernel's group, or has stopped. The group will be stepped.
 func (n *Node) group(kernel int) *group {
-	for _, g := range n.groups {
-		if g.kernel == kernel {
-			return g
-		}
+	if n.groups == nil || kernel < 0 || kernel >= len(n.byKernel) || n.byKernel[kernel] == nil {
+		return nil
 	}
-	return nil
+	g := n.byKernel[kernel]
+	g.stepAt = 0
+	return g
 }
 
 func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
@@ -184,6 +188,7 @@ func (n *Node) down(instance int) {
 			g.lead.tracker.down(instance)
 			g.lead.post.reroute(instance)
 		} else if g.leaderID != 0 && g.seats[seatOf(g.leaderID)] == instance {
+			g.stepAt = 0
 			g.leaderDown()
 		}
 	}
@@ -210,10 +215,26 @@ func (n *Node) step() {
 			n.receive(n.cfg.ID, frame)
 		}
 		for _, g := range n.groups {
-			g.step()
+			n.stepGroup(g)
 		}
 		n.majority.step()
 	}
+}
+
+// stepGroup skips a backup to which nothing has happened: a keeper has many. A leader also depends on its engine
+// and on the majority, and so is always stepped.
+func (n *Node) stepGroup(g *group) {
+	if g.lead == nil && !n.reached(g.stepAt) {
+		return
+	}
+	next, again := n.next, n.again
+	n.next, n.again = never, false
+	g.step()
+	g.stepAt = n.next
+	if n.again {
+		g.stepAt = 0
+	}
+	n.next, n.again = min(n.next, next), n.again || again
 }
 
 // reached reports whether time t has come, and otherwise asks for a Step then.

@@ -10,6 +10,8 @@ const (
 	probeLimit = 10
 	// probeDoubt is how many must be unanswered before a seat helps another to be elected.
 	probeDoubt = 6
+	// suspectAllGap is the least time from one probing of all a keeper's leaders to the next.
+	suspectAllGap = 3 * second
 )
 
 type watch struct {
@@ -67,6 +69,21 @@ func (g *group) suspect() {
 	}
 }
 
+// suspectAll has a keeper probe all its leaders, since one has stopped answering. What cuts one off often cuts off
+// many, and the idle ones would otherwise be found one after another, each when it is needed.
+func (n *Node) suspectAll() {
+	if !n.cfg.Layout.IsKeeper(n.cfg.ID) || n.now-n.suspectedAt < n.stretch(suspectAllGap) {
+		return
+	}
+	n.suspectedAt, n.again = n.now, true
+	for _, g := range n.groups {
+		if g.raft != nil && !g.watch.unborn {
+			g.stepAt = 0
+			g.suspect()
+		}
+	}
+}
+
 func (g *group) leaderDown() {
 	if g.watch.closing {
 		g.suspect()
@@ -112,7 +129,11 @@ func (g *group) stepWatch() {
 	} else {
 		g.broadcast(frameProbe, p)
 	}
-	if w.misses++; w.misses <= probeLimit {
+	w.misses++
+	if w.misses == probeDoubt && !w.unborn {
+		n.suspectAll()
+	}
+	if w.misses <= probeLimit {
 		w.due = n.now + g.probeInterval()
 		return
 	}

@@ -121,14 +121,20 @@ type Status struct {
 		Instructions uint64
 		Takeovers    uint64
 	}
-	Instances []struct {
-		ID, PID          int
-		Host, Dir, State string
-	}
+	Instances, Keepers []Instance
 	Counters map[string]float64
 	// HostCPU is the processor time that the living instances had used. It is read from the host.
 	HostCPU time.Duration `json:"-"`
 }
+
+// Instance is one process of a chip.
+type Instance struct {
+	ID, PID          int
+	Host, Dir, State string
+}
+
+// All lists the instances by number, keepers included.
+func (s Status) All() []Instance { return slices.Concat(s.Instances, s.Keepers) }
 
 // Status asks the chip how it is.
 func (c *Chip) Status(ctx context.Context) (s Status, err error) {
@@ -142,7 +148,7 @@ func (c *Chip) Status(ctx context.Context) (s Status, err error) {
 
 // Whole reports whether every replica has caught up and votes.
 func (s Status) Whole() bool {
-	for _, instance := range s.Instances {
+	for _, instance := range s.All() {
 		if instance.State != "up" {
 			return false
 		}
@@ -153,7 +159,7 @@ func (s Status) Whole() bool {
 func (s Status) readHostCPU() time.Duration {
 	const userTime, systemTime, tick = 11, 12, 10 * time.Millisecond // fields after the name
 	var total time.Duration
-	for _, instance := range s.Instances {
+	for _, instance := range s.All() {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", instance.PID))
 		if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) > systemTime {
 			user, _ := strconv.Atoi(fields[userTime])
@@ -166,7 +172,7 @@ func (s Status) readHostCPU() time.Duration {
 
 // HostMemory is the bytes that the living instances have resident, with shared pages counted once.
 func (s Status) HostMemory() (total int64) {
-	for _, instance := range s.Instances {
+	for _, instance := range s.All() {
 		total += Resident(instance.PID)
 	}
 	return total

@@ -88,7 +88,7 @@ func New(opts Options) *Chip {
 	c := &Chip{opts: opts, rand: rand.New(rand.NewPCG(opts.Seed, 1)), now: epoch, clients: map[uint64]*Client{}}
 	c.history.init(c)
 	c.net.init(c)
-	for id := range opts.Kernels {
+	for id := range c.Layout().Instances() {
 		c.instances = append(c.instances, &instance{id: id, disk: newDisk()})
 	}
 	for _, in := range c.instances {

@@ -31,7 +31,7 @@ type Client struct {
 // Attach steps until a kernel has issued an attachment, through instance via alone or AnyInstance.
 func (c *Chip) Attach(kernel, via int) (*Client, error) {
 	cl := &Client{chip: c, kernel: kernel, token: c.rand.Uint64() | 1<<63, stepAt: machine.Never}
-	cl.end = replica.NewClient(c.layout(), kernel, via, cl.token, cl.transmit)
+	cl.end = replica.NewClient(c.Layout(), kernel, via, cl.token, cl.transmit)
 	c.clients[cl.token] = cl
 	cl.stepBy(c.now)
 	return cl, cl.await(func() bool { return cl.Peer() != 0 })

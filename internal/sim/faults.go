@@ -151,7 +151,8 @@ func (c *Chip) Handled(id int) int { return c.instances[id].handled }
 func (c *Chip) Whole() bool {
 	for id := range c.instances {
 		s := c.Status(id)
-		if s.State != replica.Up || len(s.Kernels) != 1 || s.Kernels[0].ID != id || s.Kernels[0].State != replica.Running {
+		runsOwn := len(s.Kernels) == 1 && s.Kernels[0].ID == id && s.Kernels[0].State == replica.Running
+		if s.State != replica.Up || !runsOwn && !(c.Layout().IsKeeper(id) && len(s.Kernels) == 0) {
 			return false
 		}
 	}

@@ -32,7 +32,7 @@ func (s *script) stutter(ids []int, pauses int, between time.Duration) {
 }
 
 // All three seats of kernel 0 are in the minority, so nobody takes it over during a pause.
-var strandedSeats = []int{0, 4, 8}
+var strandedSeats = []int{0, 4, 8, 12, 13}
 
 // Pauses in a row cannot be told from overload. Even so, no call that is sent behind the cut is answered.
 func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {

@@ -40,13 +40,14 @@ type engine struct {
 	working bool
 }
 
-func (c *Chip) layout() replica.Layout { return replica.Layout{Kernels: c.opts.Kernels} }
+// Layout says which instances there are, and which logs they keep.
+func (c *Chip) Layout() replica.Layout { return replica.Layout{Kernels: c.opts.Kernels} }
 
 func (c *Chip) start(in *instance, first bool) {
 	p := &process{chip: c, instance: in, stepAt: machine.Never}
 	in.process, in.disk.fuse = p, 0
 	cfg := replica.Config{
-		Layout: c.layout(), ID: in.id, First: first, Factory: p.newMachine, Host: p, Disk: in.disk,
+		Layout: c.Layout(), ID: in.id, First: first, Factory: p.newMachine, Host: p, Disk: in.disk,
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
 		Crowd: func() int { return c.opts.Crowd },

@@ -15,8 +15,7 @@ import (
 // script is a chip whose faults a test picks one by one.
 type script struct {
 	*sim.Chip
-	t       *testing.T
-	kernels int
+	t *testing.T
 }
 
 // forever is a job that never ends.
@@ -27,7 +26,7 @@ func begin(t *testing.T, opts sim.Options) *script {
 		opts.Factory = toy.Factory(opts.Kernels, false)
 	}
 	opts.Logf = t.Logf
-	s := &script{sim.New(opts), t, opts.Kernels}
+	s := &script{sim.New(opts), t}
 	t.Cleanup(s.Close)
 	return s
 }
@@ -63,7 +62,7 @@ func (s *script) answer(client *sim.Client) uint64 {
 }
 
 func (s *script) each(f func(id int)) {
-	for id := range s.kernels {
+	for id := range s.Layout().Instances() {
 		f(id)
 	}
 }
@@ -113,14 +112,14 @@ func TestTimerOutlivesHungLeader(t *testing.T) {
 	s.must(s.RunUntil(func() bool { return s.Machine(0) != nil && s.Machine(0).Counters().Instructions == 5 }))
 }
 
-// On twelve kernels, kernel 0 has seats 0, 4 and 8: so the minority has a quorum of its group.
+// On twelve kernels, kernel 0 has seats 0, 12 and 13: so the minority has a quorum of its group.
 func TestMinorityStops(t *testing.T) {
 	for seed := range seeds.Each(6) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
 		s.attach(1, 1).Send(forever.Encode())
 		s.must(s.RunFor(time.Second + time.Duration(seed%6)*100*time.Millisecond))
-		s.Cut(0, 4, 11, 6, 3)
+		s.Cut(0, 4, 11, 6, 3, 12)
 		s.must(s.RunFor(2 * time.Second))
 		if ticks := s.ticksIn(0, 3*time.Second); ticks != 0 {
 			t.Fatalf("the minority side ran %d ticks more than two seconds after the cut", ticks)
@@ -138,7 +137,7 @@ func TestMinorityStops(t *testing.T) {
 // An instance that is stopped with a question on its way gets the answer seconds late. That must not
 // buy it time in the next cut.
 func TestMinorityStopsAfterPause(t *testing.T) {
-	minority := []int{0, 4, 11, 6, 3}
+	minority := []int{0, 4, 11, 6, 3, 12}
 	for seed := range seeds.Each(12) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
@@ -172,7 +171,9 @@ func TestRollCallsStayFew(t *testing.T) {
 	const kernels = 200
 	s := begin(t, sim.Options{Kernels: kernels})
 	s.must(s.RunFor(time.Second))
-	s.each(func(id int) { s.attach(id, id).Send(toy.Job{Sleep: int64(time.Second), Hops: 1000}.Encode()) })
+	for id := range kernels {
+		s.attach(id, id).Send(toy.Job{Sleep: int64(time.Second), Hops: 1000}.Encode())
+	}
 	s.Delay(3 * time.Second)
 	before := s.Frames()
 	s.must(s.RunFor(10 * time.Second))
@@ -293,10 +294,13 @@ func TestLostHistoryHalts(t *testing.T) {
 	s := begin(t, sim.Options{Kernels: 9, MayHalt: true})
 	client := s.attach(1, sim.AnyInstance)
 	s.must(s.RunFor(time.Second))
-	images := map[int]sim.Image{0: s.Image(0), 3: s.Image(3), 6: s.Image(6)}
+	images := map[int]sim.Image{}
+	for _, id := range s.Layout().Seats(0) {
+		images[id] = s.Image(id)
+	}
 	s.call(client, toy.Job{Hops: 200})
 	s.must(s.RunFor(time.Second))
-	for id := 0; id < 9; id += 3 {
+	for _, id := range s.Layout().Seats(0) {
 		s.Restore(id, images[id])
 		s.Restart(id)
 	}

@@ -32,9 +32,9 @@ func writeMetrics(w http.ResponseWriter, s chip.Status) {
 	counter("commits", "Log entries committed.", func(c chip.Counters) uint64 { return c.Commits })
 	counter("takeovers", "Times that a backup took over.", func(c chip.Counters) uint64 { return c.Takeovers })
 
-	gauge := func(name, help, label string, is func(id int) bool) {
+	gauge := func(name, help, label string, count int, is func(id int) bool) {
 		fmt.Fprintf(w, "# HELP rookery_%s %s\n# TYPE rookery_%[1]s gauge\n", name, help)
-		for id := range s.Kernels {
+		for id := range count {
 			value := 0
 			if is(id) {
 				value = 1
@@ -42,7 +42,8 @@ func writeMetrics(w http.ResponseWriter, s chip.Status) {
 			fmt.Fprintf(w, "rookery_%s{%s=\"%d\"} %d\n", name, label, id, value)
 		}
 	}
-	gauge("kernel_running", "Whether the kernel runs, on any instance.", "kernel", func(id int) bool { return s.Kernels[id].State == instance.Running })
+	gauge("kernel_running", "Whether the kernel runs, on any instance.", "kernel", len(s.Kernels), func(id int) bool { return s.Kernels[id].State == instance.Running })
 	// Prometheus has its own label called instance.
-	gauge("instance_up", "Whether all the instance's replicas vote.", "id", func(id int) bool { return s.Instances[id].State == instance.Up })
+	all := s.All()
+	gauge("instance_up", "Whether all the instance's replicas vote.", "id", len(all), func(id int) bool { return all[id].State == instance.Up })
 }

@@ -113,9 +113,9 @@ function tally(list) {
 
 function draw() {
   if (!latest) return;
-  const { kernels, instances, counters } = latest;
-  $("health").textContent = `kernels: ${tally(kernels)} · instances: ${tally(instances)} · take-overs: ${counters.takeovers}`;
-  $("health").className = kernels.every(k => k.state === "running") && instances.every(i => i.state === "up") ? "" : "trouble";
+  const { kernels, instances, keepers, counters } = latest;
+  $("health").textContent = `kernels: ${tally(kernels)} · instances: ${tally(instances)} ·${keepers.length ? ` keepers: ${tally(keepers)} ·` : ""} take-overs: ${counters.takeovers}`;
+  $("health").className = kernels.every(k => k.state === "running") && [...instances, ...keepers].every(i => i.state === "up") ? "" : "trouble";
   rates.forEach(drawRate);
   drawCores(latest);
   const ids = [...chosen].sort((a, b) => a - b);
