@@ -141,9 +141,6 @@ func (s *sessions) step() {
 	}
 }
 
-// relays are the routes of the kernels that this instance's clients talk to.
-type relays map[int]route
-
 // ReceiveClient takes a frame from a client, and returns the token under which the Host is to send
 // to that client, with the kernel that it talks to. ok is false for a malformed frame.
 func (n *Node) ReceiveClient(frame []byte) (token uint64, kernel int, ok bool) {
@@ -153,7 +150,7 @@ func (n *Node) ReceiveClient(frame []byte) (token uint64, kernel int, ok bool) {
 		return 0, 0, false
 	}
 	b.term, b.stamp = 0, 0
-	switch known, relayed := n.relays[kernel]; {
+	switch known, relayed := n.routes[kernel]; {
 	case b.flags&flagRelay == 0:
 		n.send(n.cfg.ID, frameBatch, kernel, &b)
 	case b.flags&flagPoke != 0 || !relayed:
@@ -176,11 +173,8 @@ func (n *Node) sendToSeats(kernel int, b *batch) {
 }
 
 func (n *Node) relayToClient(from, kernel int, b *batch) {
-	if n.relays == nil {
-		n.relays = relays{}
-	}
-	if b.term != 0 && b.term >= n.relays[kernel].term {
-		n.relays[kernel] = route{from, b.term}
+	if b.term != 0 && b.term >= n.routes[kernel].term {
+		n.routes[kernel] = route{from, b.term}
 	}
 	n.buf = appendFrame(n.buf, frameToClient, kernel, b)
 	n.cfg.Host.SendClient(b.token, n.buf)

@@ -155,6 +155,7 @@ func (g *group) follow(term, leaderID uint64, m members) {
 // leave gives up the Raft state, and with it the id.
 func (g *group) leave() {
 	g.resign()
+	g.store.flush()
 	g.dropFetch()
 	g.raft, g.leaderID, g.mustHold, g.round.fencedBy = nil, 0, 0, 0
 	g.id = g.n.cfg.Rand.Uint64()>>1&^(1<<seatBits-1) | 1<<62 | uint64(g.seat)
@@ -308,6 +309,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 	}
 	if g.lead != nil && (g.leaderID != g.id || g.lead.term != g.term) {
 		g.resign()
+		g.store.flush() // a backup's word is for what is on its disk
 	}
 	elected := g.lead == nil && g.leaderID == g.id
 	if elected {
@@ -321,15 +323,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 		}
 	}
 	if len(rd.Entries) > 0 {
-		if g.lead != nil {
-			g.n.cfg.Host.Flush()
-			g.n.cfg.Breakpoint.atEntries(Proposed, g.kernel, rd.Entries)
-		} else {
-			g.trustLeader(0)
-		}
-		if g.store.append(rd.Entries); g.lead == nil {
-			g.n.cfg.Breakpoint.atEntries(Stored, g.kernel, rd.Entries)
-		}
+		g.storeEntries(rd.Entries)
 		g.checkCaughtUp()
 	}
 	for _, m := range rd.Messages {
@@ -341,6 +335,26 @@ func (g *group) handleReady(rd *raft.Ready) {
 		if e.GetType() == pb.EntryConfChangeV2 && e.GetIndex() > g.members.index {
 			g.changeMembers(e)
 		}
+	}
+}
+
+func (g *group) storeEntries(entries []*pb.Entry) {
+	cfg := &g.n.cfg
+	if g.lead == nil {
+		g.trustLeader(0)
+		g.store.append(entries)
+		if cfg.Breakpoint != nil {
+			g.n.commitJournal()
+			cfg.Breakpoint.atEntries(Stored, g.kernel, entries)
+		}
+		return
+	}
+	cfg.Host.Flush()
+	cfg.Breakpoint.atEntries(Proposed, g.kernel, entries)
+	if len(entries) == 1 && isWindow(entries[0]) && g.lead.tracker.sparesDisk() {
+		g.store.appendLater(entries)
+	} else {
+		g.store.append(entries)
 	}
 }
 

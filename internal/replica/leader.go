@@ -96,7 +96,10 @@ func (l *leader) step() {
 }
 
 // inFlight reports whether the last window has yet to commit.
-func (l *leader) inFlight() bool { return l.g.commit < l.windows.last.index }
+func (l *leader) inFlight() bool { return l.committed() < l.windows.last.index }
+
+// committed is how far the log may be executed.
+func (l *leader) committed() uint64 { return max(l.fed, l.tracker.onDisks()) }
 
 func (l *leader) caughtUp() bool { return l.windows.begun(&l.progress) }
 
@@ -108,6 +111,9 @@ func (l *leader) startEngine() {
 	l.n.started = append(l.n.started, l.engine)
 	l.feed()
 	l.post.announce()
+	if l.n.cfg.Layout.IsKeeper(l.n.cfg.ID) {
+		l.n.announceMove(l.g.kernel, l.term)
+	}
 }
 
 // loadEngine starts from the checkpoint. The leader reads the ledger, and the engine the rest.
@@ -130,7 +136,7 @@ func (l *leader) loadEngine() error {
 // feed gives the engine the windows that have been committed.
 func (l *leader) feed() {
 	g := l.g
-	committed := g.commit
+	committed := l.committed()
 	for _, e := range g.store.log.since(l.fed)[:committed-l.fed] {
 		if !isWindow(e) {
 			continue

@@ -3,7 +3,7 @@ package replica
 // A leader proposes windows only while its instance has lately heard from more than half of the
 // kernels' own instances. On a small chip Raft sees to that. On a large one, if each busy instance pinged all
 // others, the pings would be most of the traffic. So an instance asks a witness, which calls the roll
-// on behalf of all who ask. Any instance can be a witness, and an idle chip sends nothing.
+// on behalf of all who ask. The witnesses are the keepers, and an idle chip sends nothing.
 //
 // Every batch between kernels also relays the time of the last roll call, so that a kernel that is woken
 // by another need not wait for its answer. That is hearsay: it shows that the instance hears, and not that
@@ -141,9 +141,6 @@ func (m *majority) excuse(stamp int64) {
 
 func (m *majority) receive(from int, kind frameKind, r *roll) {
 	n := m.n
-	if layout := n.cfg.Layout; kind == frameAsk && layout.IsKeeper(n.cfg.ID) || kind == framePong && layout.IsKeeper(from) {
-		return // keepers are no witnesses, and do not count
-	}
 	switch kind {
 	case frameAsk:
 		m.onAsk(asker{from, r.echo, n.now})
@@ -165,7 +162,7 @@ func (m *majority) onAsk(a asker) {
 		m.vouch(a)
 		return
 	}
-	if len(m.askers) == n.cfg.Layout.Kernels {
+	if len(m.askers) == n.cfg.Layout.Instances() {
 		m.askers = m.askers[1:]
 	}
 	wait := callAge
@@ -182,12 +179,12 @@ func (m *majority) onAsk(a asker) {
 	// after, unless those answer.
 	wanted := len(m.heard)/2 + 1
 	for i, heard := range m.heard {
-		if heard >= m.calledAt && i != n.cfg.ID && wanted > 0 {
+		if heard >= m.calledAt && wanted > 0 {
 			n.send(i, framePing, 0, &roll{echo: n.now})
 			wanted--
 		}
 	}
-	m.calledAt, m.heard[n.cfg.ID], m.widenAt = n.now, n.now, n.now+n.stretch(m.witnesses.patience/5)
+	m.calledAt, m.widenAt = n.now, n.now+n.stretch(m.witnesses.patience/5)
 }
 
 func (m *majority) step() {
@@ -204,7 +201,7 @@ func (m *majority) step() {
 }
 
 func (m *majority) onPong(from int, echo int64) {
-	if m.heard == nil || echo <= m.heard[from] || echo > m.calledAt {
+	if from >= len(m.heard) || echo <= m.heard[from] || echo > m.calledAt {
 		return
 	}
 	if m.heard[from] = echo; echo <= m.proved {

@@ -30,6 +30,7 @@ const (
 	framePong
 	frameFailed  // nothing: the sender's disk has failed
 	frameClosing // nothing: the sender is stopping cleanly
+	frameMoved   // moved
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
@@ -58,9 +59,14 @@ type Node struct {
 	groups   []*group
 	byKernel []*group // the same, with nil where it has no seat
 	majority majority
-	relays   relays
+	routes   map[int]route // of kernels that have lately spoken to this instance's clients, or moved
 	started  []*Engine
 	failure  error // of the disk: all groups have stopped
+
+	// These are for a keeper.
+	journal  *journal
+	held     []heldFrame
+	tidiedAt int64 // the size of the journal's last segment at the time
 
 	now               int64
 	date              date
@@ -75,9 +81,13 @@ type Node struct {
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
 func NewNode(cfg Config) (n *Node) {
-	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, byKernel: make([]*group, cfg.Layout.Kernels)}
+	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
 	n.majority.init(n)
 	defer n.catch()
+	if cfg.Layout.IsKeeper(cfg.ID) {
+		n.journal = openJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog)
+		n.cfg.Disk = n.journal
+	}
 	for kernel := range cfg.Layout.Kernels {
 		seats := cfg.Layout.Seats(kernel)
 		if seat := slices.Index(seats, cfg.ID); seat >= 0 {
@@ -101,6 +111,7 @@ func (n *Node) catch() {
 	n.failure = fmt.Errorf("instance %d has stopped its replicas because its disk failed: %w; "+
 		"nothing that was confirmed is lost; make room or mend the disk, and restart it", n.cfg.ID, err.error)
 	n.cfg.Host.Logf("%v", n.failure)
+	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
 		g.resign()
 		g.broadcast(frameFailed, nil)
@@ -124,9 +135,9 @@ func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
 	case to == n.cfg.ID:
 		n.loopback, n.again = append(n.loopback, bytes.Clone(n.buf)), true
 	case kind == frameBatch:
-		n.cfg.Host.Send(to, Mail, n.buf)
+		n.transmit(to, Mail, n.buf)
 	default:
-		n.cfg.Host.Send(to, Urgent, n.buf)
+		n.transmit(to, Urgent, n.buf)
 	}
 	n.buf = reuse(n.buf)
 }
@@ -154,6 +165,8 @@ func (n *Node) receive(from int, frame []byte) {
 		handle(body, func(e *elsewhere) { n.onNotHere(from, kernel, e) })
 	case frameAsk, frameVouch, framePing, framePong:
 		handle(body, func(r *roll) { n.majority.receive(from, kind, r) })
+	case frameMoved:
+		handle(body, func(m *moved) { n.onMoved(from, kernel, m) })
 	case frameFailed:
 		n.down(from)
 	default:
@@ -218,6 +231,10 @@ func (n *Node) step() {
 			n.stepGroup(g)
 		}
 		n.majority.step()
+		if !n.again && n.commitJournal() {
+			n.tidyJournal()
+			n.again = true
+		}
 	}
 }
 
@@ -293,10 +310,14 @@ func (n *Node) Close() error {
 				g.broadcast(frameClosing, nil)
 			}
 		}
+		n.commitJournal()
 		n.cfg.Host.Flush()
 		for _, g := range n.groups {
 			g.leave()
 			g.store.close()
+		}
+		if n.commitJournal() {
+			n.journal.close()
 		}
 		n.groups = nil
 	}()

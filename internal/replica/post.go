@@ -72,6 +72,9 @@ func (p *post) addLink(peer machine.Peer) *link {
 			p.byKernel = make([]*link, p.n.cfg.Layout.Kernels)
 		}
 		c.route, p.byKernel[peer] = firstRoute(int(peer)), c
+		if known, ok := p.n.routes[int(peer)]; ok {
+			c.route.instance = known.instance
+		}
 	}
 	p.links, p.byPeer[peer] = append(p.links, c), c
 	return c

@@ -25,6 +25,9 @@ func newStore(disk Disk, kernel int, boot string) *store {
 func reopenStore(disk Disk, kernel int, boot string) *store {
 	s := &store{disk: disk, prefix: storePrefix(kernel)}
 	best := s.readBest(boot)
+	if j, ok := disk.(*journal); ok && j.damaged {
+		s.doubt = doubtCorrupt
+	}
 	modeChanged := s.boot != boot
 	s.boot = boot
 	if modeChanged && best.base.chain != 0 {

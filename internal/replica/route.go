@@ -42,3 +42,31 @@ func (n *Node) onNotHere(from, kernel int, e *elsewhere) {
 		}
 	}
 }
+
+// moved tells every instance that a keeper has taken a kernel over. Those that have no channel to it yet would
+// otherwise each send to the lost instance first, and wait to find that it does not answer.
+type moved struct{ term uint64 }
+
+func (m *moved) code(c *coder) { c.uint(&m.term) }
+
+func (n *Node) announceMove(kernel int, term uint64) {
+	for instance := range n.cfg.Layout.Instances() {
+		n.send(instance, frameMoved, kernel, &moved{term})
+	}
+}
+
+func (n *Node) onMoved(from, kernel int, m *moved) {
+	if m.term <= n.routes[kernel].term {
+		return
+	}
+	n.routes[kernel] = route{from, m.term}
+	for _, g := range n.groups {
+		if g.lead == nil {
+			continue
+		}
+		if c := g.lead.post.byPeer[machine.Peer(kernel)]; c != nil && c.route.term < m.term {
+			g.lead.post.misrouted(c, c.route.instance)
+			c.route.instance = from
+		}
+	}
+}

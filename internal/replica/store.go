@@ -22,6 +22,10 @@ type store struct {
 	log   *log
 	// old is the log that this seat had before it joined its group. It is kept until log is ahead.
 	old *log
+	// unwritten counts the entries at the end of log that a leader has put off writing.
+	unwritten int
+	// On a keeper, the entries after settled are not on the disk until the journal has made more than so many commits.
+	settled, commits uint64
 	// growing is a chain that no log names yet, but that is being written.
 	growing    uint64
 	generation uint64
@@ -106,9 +110,42 @@ func reuse(buf []byte) []byte {
 
 // append returns when the entries may be acknowledged.
 func (s *store) append(entries []*pb.Entry) {
-	s.record = logRecord{kind: recordEntries, entries: entries}
-	s.write(s.log, &s.record)
+	s.appendLater(entries)
+	s.flush()
+}
+
+// appendLater adds entries in memory alone. If it replaces any, none may be unwritten.
+func (s *store) appendLater(entries []*pb.Entry) {
 	s.log.add(entries)
+	s.unwritten += len(entries)
+}
+
+// flush writes what appendLater has not, and reports whether there was any.
+func (s *store) flush() bool {
+	if s.unwritten == 0 {
+		return false
+	}
+	s.record = logRecord{kind: recordEntries, entries: s.log.entries[len(s.log.entries)-s.unwritten:]}
+	s.write(s.log, &s.record)
+	s.wrote()
+	return true
+}
+
+// wrote notes that the whole log has been given to the disk.
+func (s *store) wrote() {
+	if j, ok := s.disk.(*journal); ok {
+		s.settled, s.commits = s.written(), j.commits
+	}
+	s.unwritten = 0
+}
+
+// written is the index up to which the log is on the disk.
+func (s *store) written() uint64 {
+	index := s.log.last().index - uint64(s.unwritten)
+	if j, ok := s.disk.(*journal); ok && j.commits == s.commits {
+		return min(index, s.settled)
+	}
+	return index
 }
 
 func (s *store) writeStanding() {
@@ -133,7 +170,18 @@ func (s *store) create(l *log) *log {
 func (s *store) replace(l *log) {
 	previous := s.log
 	s.log = s.create(l)
+	s.wrote()
 	must(previous.file.Close())
+	s.sweep()
+}
+
+// rewrite gives the logs new files with the same entries, so that a journal can let go of the old ones.
+func (s *store) rewrite() {
+	if s.old != nil {
+		s.create(s.old)
+	}
+	s.create(s.log)
+	s.wrote()
 	s.sweep()
 }
 

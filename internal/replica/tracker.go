@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -13,6 +15,8 @@ const (
 	// for a core, and turning to another would only add to the queue.
 	hedge        = 4 * millisecond
 	maxHeldBytes = 256 << 10
+	// mostBehind is how many entries a keeper may owe an answer for, and still be waited for.
+	mostBehind = 1
 )
 
 // backup is what a leader knows of another seat.
@@ -138,12 +142,36 @@ func (t *tracker) release(b *backup) {
 	}
 }
 
+// sparesDisk reports whether the leader may leave a window off its own disk for now, and have both keepers make the
+// quorum. A keeper syncs once for all its logs, and a sync for each kernel would be most of what the disk does.
+func (t *tracker) sparesDisk() bool {
+	last := t.g.store.log.last().index
+	behind := func(b *backup) bool { return !b.steady || b.match+mostBehind < last }
+	return t.keepersSync() && !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
+}
+
+func (t *tracker) keepersSync() bool {
+	return t.g.seat == 0 && t.g.store.syncs() && t.n.cfg.Layout.Keepers() > 0
+}
+
+// onDisks is Raft's commit index, less what that owes to a write that the leader has put off.
+func (t *tracker) onDisks() uint64 {
+	commit, written := t.g.commit, t.g.store.written()
+	if commit <= written {
+		return commit
+	}
+	for _, b := range t.backups {
+		commit = min(commit, b.match)
+	}
+	return max(commit, written)
+}
+
 // committed makes eager those backups that committed the window at index.
 func (t *tracker) committed(index uint64) {
 	t.hurryAt = never
 	wanted := len(t.g.seats) / 2
 	for _, b := range t.backups {
-		b.eager = wanted > 0 && b.match >= index && t.g.members.votes(b.id)
+		b.eager = t.keepersSync() || wanted > 0 && b.match >= index && t.g.members.votes(b.id)
 		if b.eager {
 			wanted--
 		}
@@ -188,6 +216,9 @@ func (t *tracker) step(idle bool) (chores bool) {
 				t.release(b)
 			}
 		}
+	}
+	if urgent && t.onDisks() < g.store.log.last().index && g.store.flush() {
+		t.n.again = true
 	}
 	return chores
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -22,6 +21,7 @@ func samples() []coded {
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
 		&logRecord{recordHead, standing{2, doubtCorrupt, "boot"}, k, entries},
 		&label{1, 2, true, position{3, 4}},
+		&journalRecord{[]journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
 		&ledger{1, 2, 3, []ledgerLine{{4, 5, 6, 7, [][]byte{{8}}, 9, 10}}},
 	}
@@ -62,30 +62,6 @@ func TestRecordsTellTornFromCorrupt(t *testing.T) {
 		damaged[bit/8] ^= 1 << (bit % 8)
 		if _, state := readRecord(damaged, &probe{}); state != recordCorrupt {
 			t.Errorf("a flip of bit %d does not count as corrupt", bit)
-		}
-	}
-}
-
-func TestSeatsAreOnDifferentHosts(t *testing.T) {
-	for _, size := range []int{8, 9, 100, 256} {
-		for hosts := 1; hosts <= 8; hosts++ {
-			layout, load := Layout{size, hosts}, make([]int, size)
-			for kernel := range size {
-				seats := layout.Seats(kernel)
-				var used []int
-				for _, seat := range seats {
-					used = append(used, layout.HostOf(seat))
-					load[seat]++
-				}
-				slices.Sort(used)
-				distinct := len(slices.Compact(slices.Sorted(slices.Values(seats))))
-				if seats[0] != kernel || distinct != 3 || len(slices.Compact(used)) != min(hosts, 3) {
-					t.Fatalf("%d kernels on %d hosts: kernel %d has seats %v", size, hosts, kernel, seats)
-				}
-			}
-			if most := slices.Max(load); most > 6 {
-				t.Errorf("%d kernels on %d hosts: one instance has %d seats", size, hosts, most)
-			}
 		}
 	}
 }

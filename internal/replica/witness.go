@@ -1,13 +1,12 @@
 package replica
 
-// witnesses picks whom to ask whether a majority can be heard.
+// witnesses picks which keeper to ask whether a majority can be heard. No kernel can run without one of them anyway.
 //
 // A roll call costs a message to half of the chip, so few instances must be witnesses at a time, above
 // all when the host is overloaded and nobody answers in time. So all instances try the same list in
 // the same order, go down it more and more slowly, and work their way back up.
 type witnesses struct {
 	n      *Node
-	stride int
 	// patience is how long a witness has to answer. A roll call takes longer on a larger chip.
 	patience int64
 
@@ -24,24 +23,10 @@ type witnesses struct {
 func (w *witnesses) init(n *Node) {
 	size := n.cfg.Layout.Kernels
 	w.n, w.giveUpAt, w.patience = n, never, 150*millisecond*int64(max(128, size))/128
-	// Steps of about 0.38 of the chip keep the first few far from each other, and on different hosts.
-	for w.stride = size*38/100 + 1; !coprime(w.stride, size); {
-		w.stride++
-	}
 }
 
-func coprime(a, b int) bool {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a == 1
-}
-
-// at gives the list, in which every instance appears.
-func (w *witnesses) at(place int) int {
-	size := w.n.cfg.Layout.Kernels
-	return (size/2 + place*w.stride) % size
-}
+// at gives the list. Neighbours in it are on different hosts.
+func (w *witnesses) at(place int) int { return w.n.cfg.Layout.Kernels + place }
 
 // ask sends a question, unless the last is too recent.
 func (w *witnesses) ask() {
@@ -51,7 +36,7 @@ func (w *witnesses) ask() {
 		return
 	}
 	if n.now >= w.giveUpAt {
-		w.place, w.giveUpAt, w.retryAt = (w.place+1)%n.cfg.Layout.Kernels, never, n.now+retryEvery
+		w.place, w.giveUpAt, w.retryAt = (w.place+1)%n.cfg.Layout.Keepers(), never, n.now+retryEvery
 		w.misses++
 	}
 	wait := backoff(w.patience, 32*w.patience, max(0, w.misses-eager))
@@ -75,6 +60,6 @@ func (w *witnesses) answered(instance int) {
 // down moves on at once from a witness that is dead. It cannot be overloaded, so that is no miss.
 func (w *witnesses) down(instance int) {
 	if w.giveUpAt != never && w.at(w.place) == instance {
-		w.place, w.giveUpAt, w.askAt = (w.place+1)%w.n.cfg.Layout.Kernels, never, 0
+		w.place, w.giveUpAt, w.askAt = (w.place+1)%w.n.cfg.Layout.Keepers(), never, 0
 	}
 }

@@ -31,8 +31,12 @@ func (s *script) stutter(ids []int, pauses int, between time.Duration) {
 	}
 }
 
-// All three seats of kernel 0 are in the minority, so nobody takes it over during a pause.
-var strandedSeats = []int{0, 4, 8, 12, 13}
+var (
+	// All three seats of kernel 0 are in the minority, so nobody takes it over during a pause.
+	strandedSeats = []int{0, 4, 8, 12, 13}
+	// Two are, so it has a quorum there and none outside. The kernels outside have theirs, with keeper 13.
+	strandedQuorum = []int{0, 4, 8, 12}
+)
 
 // Pauses in a row cannot be told from overload. Even so, no call that is sent behind the cut is answered.
 func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {
@@ -146,7 +150,7 @@ func TestMinorityThatStillHearsStops(t *testing.T) {
 		client, outside := s.attach(0, 0), s.attach(1, 1)
 		client.Send(forever.Encode())
 		s.must(s.RunFor(time.Second + time.Duration(seed%12)*50*time.Millisecond))
-		s.Mute(strandedSeats...)
+		s.Mute(strandedQuorum...)
 		for at := range 100 {
 			s.After(time.Duration(at)*50*time.Millisecond, func() {
 				for range 5 {
@@ -246,7 +250,7 @@ func TestSlowSenderThatHearsWellCarriesOn(t *testing.T) {
 		outside := s.attach(1, 1)
 		s.attach(0, 0).Send(forever.Encode())
 		s.must(s.RunFor(time.Second))
-		s.DelayFrom(1500*time.Millisecond, strandedSeats...)
+		s.DelayFrom(1500*time.Millisecond, strandedQuorum...)
 		for at := range 400 {
 			s.After(time.Duration(at)*50*time.Millisecond, func() {
 				for range 5 {

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"bytes"
+	"strings"
+)
+
+// segmentLogs is the size of a segment of the journal, in units of Config.MaxLog.
+const segmentLogs = 4
+
+// heldFrame waits for the journal.
+type heldFrame struct {
+	to    int
+	lane  Lane
+	frame []byte
+}
+
+// transmit sends a frame as soon as all that has been written to a log is on the disk.
+func (n *Node) transmit(to int, lane Lane, frame []byte) {
+	if n.journal != nil && (len(n.held) > 0 || n.journal.dirty()) {
+		n.held = append(n.held, heldFrame{to, lane, bytes.Clone(frame)})
+	} else {
+		n.cfg.Host.Send(to, lane, frame)
+	}
+}
+
+// commitJournal lets go of the frames that are held, and reports whether there was anything to do.
+func (n *Node) commitJournal() bool {
+	j := n.journal
+	if j == nil || !j.dirty() && len(n.held) == 0 {
+		return false
+	}
+	n.cfg.Host.Flush()
+	must(j.commit())
+	for _, h := range n.held {
+		n.cfg.Host.Send(h.to, h.lane, h.frame)
+	}
+	clear(n.held)
+	n.held = n.held[:0]
+	n.cfg.Host.Flush()
+	return true
+}
+
+// tidyJournal is called now and then as the journal grows. It writes at most one log anew, so as not to hold up the others.
+func (n *Node) tidyJournal() {
+	const timesASegment = 16
+	j := n.journal
+	if size := j.last().size; size > 0 && size-n.tidiedAt < j.segmentSize/timesASegment {
+		return
+	}
+	name := j.tidy()
+	n.tidiedAt = j.last().size
+	for _, g := range n.groups {
+		if strings.HasPrefix(name, g.store.prefix) {
+			g.store.rewrite()
+			n.tidiedAt = -j.segmentSize // there may be more
+		}
+	}
+}

@@ -1,0 +1,298 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// journal is the Disk of a keeper. It keeps all the log files in one, so that one write and one sync serve
+// every group that has had an entry meanwhile: group commit. Other files pass through to the real disk.
+//
+// Invariant: no frame leaves the Node while the journal is dirty. So to the outside, a write to a log
+// is on the disk as soon as it returns, and a sync has been made.
+//
+// The journal is a row of files named "journal.N", of which only the last grows. Each commit is one record.
+type journal struct {
+	Disk
+	syncs       bool
+	segmentSize int64
+
+	files    map[string]*journalFile
+	segments []*segment // oldest first
+	// damaged says that earlier processes wrote something that cannot be read. It may have been any group's.
+	damaged bool
+
+	pending    journalRecord
+	data       []byte // of the pending writes
+	syncWanted bool
+	commits    uint64
+	renamed    bool // files of the real disk may have come or gone since its last Sync
+	buf        []byte
+}
+
+type segment struct {
+	number   uint64
+	file     File // nil if an earlier process wrote it
+	size     int64
+	unsynced bool
+}
+
+// journalFile is a log file. It can only be appended to.
+type journalFile struct {
+	journal *journal
+	name    string
+	size    int64
+	first   uint64 // the segment that has its start
+	old     []byte // what earlier processes wrote, which is all that is ever read
+}
+
+type journalRecord struct{ writes []journalWrite }
+
+// journalWrite with no data removes the file.
+type journalWrite struct {
+	name string
+	at   int64
+	data []byte
+}
+
+func (r *journalRecord) code(c *coder) {
+	list(c, &r.writes, func(w *journalWrite) {
+		c.string(&w.name)
+		number(c, &w.at)
+		c.bytes(&w.data)
+	})
+}
+
+const segmentPrefix = "journal."
+
+func (s *segment) name() string { return fmt.Sprint(segmentPrefix, s.number) }
+
+func inJournal(name string) bool {
+	return strings.HasPrefix(name, "k") && strings.Contains(name, ".log.")
+}
+
+func openJournal(disk Disk, syncs bool, segmentSize int64) *journal {
+	j := &journal{Disk: disk, syncs: syncs, segmentSize: segmentSize, files: map[string]*journalFile{}}
+	names, err := disk.List()
+	must(err)
+	var numbers []uint64
+	for _, name := range names {
+		digits, isSegment := strings.CutPrefix(name, segmentPrefix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isSegment && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	// The start of a file that has been removed may be gone with its segment.
+	incomplete := map[string]bool{}
+	for i, number := range numbers {
+		j.segments = append(j.segments, &segment{number: number})
+		if whole := j.replay(j.last(), incomplete); !whole || i > 0 && number != numbers[i-1]+1 {
+			j.damaged = true
+		}
+	}
+	j.damaged = j.damaged || len(incomplete) > 0
+	j.startSegment()
+	return j
+}
+
+// replay reads a segment, and reports whether it is whole but for a torn end.
+func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
+	data, err := readFile(j.Disk, s.name())
+	s.size = int64(len(data))
+	for err == nil && !allZero(data) {
+		var r journalRecord
+		rest, state := readRecord(data, &r)
+		if state != recordWhole {
+			return state == recordTorn
+		}
+		for _, w := range r.writes {
+			switch f := j.file(w.name); {
+			case len(w.data) == 0:
+				delete(j.files, w.name)
+				delete(incomplete, w.name)
+			case w.at == 0: // the name may be used again
+				f.old, f.size, f.first = slices.Clone(w.data), int64(len(w.data)), s.number
+			case w.at == f.size:
+				f.old, f.size = append(f.old, w.data...), f.size+int64(len(w.data))
+			default:
+				incomplete[w.name] = true
+			}
+		}
+		data = rest
+	}
+	return err == nil
+}
+
+func (j *journal) last() *segment { return j.segments[len(j.segments)-1] }
+
+func (j *journal) startSegment() {
+	s := &segment{number: 1}
+	if len(j.segments) > 0 {
+		s.number = j.last().number + 1
+	}
+	var err error
+	s.file, err = j.Disk.Open(s.name())
+	must(err)
+	j.segments, j.renamed = append(j.segments, s), true
+	if j.syncs {
+		must(j.syncNames())
+	}
+}
+
+func (j *journal) file(name string) *journalFile {
+	f := j.files[name]
+	if f == nil {
+		f = &journalFile{journal: j, name: name, first: j.last().number}
+		j.files[name] = f
+	}
+	return f
+}
+
+func (j *journal) dirty() bool { return len(j.pending.writes) > 0 || j.syncWanted }
+
+// commit writes what is pending, and syncs it if any log has asked for that.
+func (j *journal) commit() error {
+	if s := j.last(); len(j.pending.writes) > 0 {
+		j.buf = appendRecord(j.buf[:0], &j.pending)
+		if _, err := s.file.WriteAt(j.buf, s.size); err != nil {
+			return err
+		}
+		s.size, s.unsynced = s.size+int64(len(j.buf)), true
+		clear(j.pending.writes)
+		j.pending.writes, j.data, j.buf = j.pending.writes[:0], reuse(j.data), reuse(j.buf)
+	}
+	for _, s := range j.segments {
+		if j.syncWanted && s.unsynced {
+			if err := s.file.Sync(); err != nil {
+				return err
+			}
+			s.unsynced = false
+		}
+	}
+	j.syncWanted = false
+	j.commits++
+	return nil
+}
+
+// tidy starts a new segment if it is time, and removes those that no file needs. The journal must not be dirty.
+// If there is much garbage, it names a file that holds on to the oldest segment, and should be written anew.
+func (j *journal) tidy() (oldFile string) {
+	if j.last().size >= j.segmentSize {
+		j.startSegment()
+	}
+	if len(j.segments) == 1 {
+		return ""
+	}
+	var live, total int64
+	var oldest *journalFile
+	for _, f := range j.files {
+		live += f.size
+		if oldest == nil || f.first < oldest.first || f.first == oldest.first && f.name < oldest.name {
+			oldest = f
+		}
+	}
+	for len(j.segments) > 1 && j.segments[0].number < oldest.first {
+		j.removeOldest()
+	}
+	for _, s := range j.segments {
+		total += s.size
+	}
+	if total > 2*(live+j.segmentSize) && oldest.first < j.last().number {
+		return oldest.name
+	}
+	return ""
+}
+
+// removeOldest leaves no gap in the row, whenever the power fails.
+func (j *journal) removeOldest() {
+	s := j.segments[0]
+	must(j.Remove(s.name()))
+	if j.syncs {
+		must(j.syncNames())
+	}
+	if s.file != nil {
+		must(s.file.Close())
+	}
+	j.segments = j.segments[1:]
+}
+
+func (j *journal) close() {
+	for _, s := range j.segments {
+		if s.file != nil {
+			must(s.file.Close())
+		}
+	}
+}
+
+func (j *journal) syncNames() error {
+	if !j.renamed {
+		return nil
+	}
+	j.renamed = false
+	return j.Disk.Sync()
+}
+
+// List is part of Disk, as are Open, Remove and Sync.
+func (j *journal) List() ([]string, error) {
+	names, err := j.Disk.List()
+	return append(names, slices.Sorted(maps.Keys(j.files))...), err
+}
+
+func (j *journal) Open(name string) (File, error) {
+	if inJournal(name) {
+		return j.file(name), nil
+	}
+	j.renamed = true
+	return j.Disk.Open(name)
+}
+
+func (j *journal) Remove(name string) error {
+	if inJournal(name) {
+		delete(j.files, name)
+		j.pending.writes = append(j.pending.writes, journalWrite{name: name})
+		return nil
+	}
+	// A log that names the file may have been removed only in what is pending.
+	if err := j.commit(); err != nil {
+		return err
+	}
+	j.renamed = true
+	return j.Disk.Remove(name)
+}
+
+func (j *journal) Sync() error {
+	j.syncWanted = true
+	if err := j.commit(); err != nil {
+		return err
+	}
+	return j.syncNames()
+}
+
+// WriteAt is part of File, as are the methods below.
+func (f *journalFile) WriteAt(data []byte, at int64) (int, error) {
+	j, start := f.journal, len(f.journal.data)
+	j.data = append(j.data, data...)
+	j.pending.writes = append(j.pending.writes, journalWrite{f.name, at, j.data[start:]})
+	f.size = at + int64(len(data))
+	return len(data), nil
+}
+
+func (f *journalFile) ReadAt(data []byte, at int64) (int, error) {
+	if n := copy(data, f.old[min(at, int64(len(f.old))):]); n < len(data) {
+		return n, io.EOF
+	}
+	return len(data), nil
+}
+
+func (f *journalFile) Sync() error {
+	f.journal.syncWanted = true
+	return nil
+}
+
+func (f *journalFile) Size() (int64, error) { return f.size, nil }
+func (f *journalFile) Close() error         { return nil }
