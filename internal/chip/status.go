@@ -75,7 +75,7 @@ func (c *Chip) Status(ctx context.Context) Status {
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
 	s.Faults, _ = instance.CurrentFaults(c.Instances()) // instances cannot apply what cannot be read
-	s.Clocks = clocksOf(s.Instances)
+	s.Clocks = clocksOf(all)
 	newest := make([]instance.KernelStatus, c.Kernels())
 	for id := range c.Kernels() {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
