@@ -170,6 +170,9 @@ func (c *Chip) All() []int {
 	return ids
 }
 
+// KernelIDs lists the kernels.
+func (c *Chip) KernelIDs() []int { return c.All()[:c.Kernels()] }
+
 // CheckUsable fails unless this program can give the chip work.
 func (c *Chip) CheckUsable() error {
 	if err := cmp.Or(c.checkBuild(), c.Store.CheckPrivate(), c.Instances().CheckSockets()); err != nil {

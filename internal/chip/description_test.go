@@ -61,7 +61,7 @@ func TestParseInstances(t *testing.T) {
 	if ids, err := c.ParseInstances("5,0-2", "2", "7"); err != nil || !slices.Equal(ids, []int{0, 1, 2, 5, 7}) {
 		t.Errorf("got %v, %v", ids, err)
 	}
-	for _, text := range []string{"", "8", "0-99999999999", "3-1", "-1", "a", "1,"} {
+	for _, text := range []string{"", "10", "0-99999999999", "3-1", "-1", "a", "1,"} {
 		if ids, err := c.ParseInstances(text); err == nil {
 			t.Errorf("%q gives %v", text, ids)
 		}

@@ -22,7 +22,7 @@ func Jobs(ctx context.Context, c *chip.Chip) (jobs []message.Job, _ error) {
 	}
 	defer l.Close()
 	l.send(ctx, message.ListJobs{})
-	silent := c.All()
+	silent := c.KernelIDs()
 	for len(silent) > 0 && err == nil {
 		var m any
 		m, err = l.receive(ctx)

@@ -51,7 +51,7 @@ func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, erro
 	if fresh {
 		choices = choices[:1] // the first to start
 	}
-	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.All()[:c.Kernels()] {
+	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.KernelIDs() {
 		try, cancel := context.WithTimeout(ctx, patience)
 		l, err := attachTo(try, c, choices[rand.IntN(len(choices))], nil)
 		silent := errors.Is(try.Err(), context.DeadlineExceeded) && ctx.Err() == nil

@@ -95,6 +95,10 @@ func NewNode(cfg Config) (n *Node) {
 			n.groups, n.byKernel[kernel] = append(n.groups, g), g
 		}
 	}
+	if n.journal != nil {
+		n.commitJournal()
+		n.journal.tidy() // every log has been written anew, and old damage must not count a second time
+	}
 	return n
 }
 
@@ -316,7 +320,8 @@ func (n *Node) Close() error {
 			g.leave()
 			g.store.close()
 		}
-		if n.commitJournal() {
+		if n.journal != nil {
+			n.commitJournal()
 			n.journal.close()
 		}
 		n.groups = nil

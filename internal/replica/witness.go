@@ -6,7 +6,7 @@ package replica
 // all when the host is overloaded and nobody answers in time. So all instances try the same list in
 // the same order, go down it more and more slowly, and work their way back up.
 type witnesses struct {
-	n      *Node
+	n *Node
 	// patience is how long a witness has to answer. A roll call takes longer on a larger chip.
 	patience int64
 

@@ -122,7 +122,7 @@ type Status struct {
 		Takeovers    uint64
 	}
 	Instances, Keepers []Instance
-	Counters map[string]float64
+	Counters           map[string]float64
 	// HostCPU is the processor time that the living instances had used. It is read from the host.
 	HostCPU time.Duration `json:"-"`
 }
