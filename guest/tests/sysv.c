@@ -316,6 +316,18 @@ CASE(attachments_are_counted) {
     OK(shmctl(segment, IPC_RMID, NULL));
 }
 
+/* The news of each exit races to the segment's home with the parent's question. */
+CASE(a_child_that_has_been_reaped_is_not_attached) {
+    int segment = OK(shmget(IPC_PRIVATE, 1, 0600));
+    OK(shmat(segment, NULL, 0));
+    OK(shmctl(segment, IPC_RMID, NULL));
+    on_cpu(1);
+    for (int i = 0; i < 100; i++) {
+        EXITS(CHILD(2, ), 0);
+        CHECK_EQ(attachments(segment), 1);
+    }
+}
+
 CASE(an_attachment_counts_while_others_come_and_go) {
     int segment = OK(shmget(IPC_PRIVATE, 1, 0600)), set = OK(semget(IPC_PRIVATE, 1, 0600));
     pid_t mover = CHILD(1, {
