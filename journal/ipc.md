@@ -67,8 +67,23 @@ Ports are dealt out to kernels in turn, so a socket that asks for any port gets 
 ## Descriptors in flight
 
 A descriptor in a socket's queue is a reference and not a right: its home is asked at every use. So a revoke reaches it with no code
-in the socket at all. Sockets that are kept open only by each other's queues are never collected. Linux needs a garbage collector for
-that, and ours would have to span kernels. We bound the leak instead, at 16,384 queued descriptors for each kernel.
+in the socket at all. Sockets that are kept open only by each other's queues need a garbage collector, as on Linux. At first we only
+bounded the leak, but a guest can see it: a pipe whose writing end is caught in such a ring never ends.
+
+The ring may span kernels, and counting by generation does not say who holds a reference. It does say whether some given tickets are
+all that there are. So a kernel with descriptors in its queues follows them after 100 ms, and then ever more rarely, and asks each
+socket's home just that (`socket/garbage.go`). Garbage stays garbage, so nothing is frozen meanwhile: the counts are read between two
+readings of the queues, and a socket from which anything was taken in between counts as alive. Sending and receiving pay no message
+for it. We did not build the alternative, in which each send tells the descriptor's home where it waits.
+
+## A bad buffer, and `accept`
+
+Linux looks at a read's buffer only when it has a byte to store. Pipes and streams then keep the byte, while terminals, datagrams, events,
+timers and signals lose what was taken. So the first kind wait without taking, and the others are simply read, and the store fails.
+
+`accept` used to check that a descriptor was free, and put the connection back if another thread had taken the last one meanwhile.
+That lost nothing, but gave `EMFILE` where Linux succeeds. Now it sets the descriptor aside, which is less code. An `accept` that fails
+away from its process's home pays one more round trip, to free it.
 
 ## Job control without asking
 

@@ -634,3 +634,41 @@ CASE(listeners_that_share_a_port_share_the_connections) {
         taken[which]++;
     }
 }
+
+/* ring makes pairs on three CPUs, and leaves each one's reading end in the inbox of the next. The first also holds a pipe open. */
+static int ring(int pairs[3][2]) {
+    int ends[2];
+    OK(pipe2(ends, O_NONBLOCK));
+    for (int i = 0; i < 3; i++) {
+        on_cpu(i);
+        OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pairs[i]));
+    }
+    for (int i = 0; i < 3; i++) send_fd(pairs[(i + 1) % 3][1], pairs[i][0]);
+    send_fd(pairs[0][1], ends[1]);
+    for (int i = 0; i < 3; i++) OK(close(pairs[i][1]) | (i ? close(pairs[i][0]) : close(ends[1])));
+    return ends[0];
+}
+
+CASE(sockets_that_only_hold_each_other_are_closed) {
+    int pairs[3][2], held_open = ring(pairs);
+    OK(close(pairs[0][0]));
+    /* Linux looks when a unix socket is closed. */
+    for (int tries = 0; await(held_open, POLLIN, 50) != POLLHUP; tries++) {
+        CHECK(tries < 200);
+        OK(close(OK(socket(AF_UNIX, SOCK_STREAM, 0))));
+    }
+}
+
+CASE(sockets_that_can_still_be_reached_keep_their_descriptors) {
+    int pairs[3][2], held_open = ring(pairs), fd = pairs[0][0];
+    /* The one descriptor goes round the ring, by peeking, while collections come and go. */
+    for (int i = 0; i < 30; i++) {
+        int next = receive_fd(fd, MSG_PEEK | MSG_DONTWAIT);
+        OK(close(fd));
+        on_cpu(i);
+        sleep_ms(10);
+        fd = next;
+    }
+    CHECK_EQ(await(held_open, POLLIN, 0), 0);
+    for (int i = 0; i < 3; i++) fd = receive_fd(fd, MSG_DONTWAIT);
+}

@@ -328,6 +328,23 @@ CASE(a_child_that_has_been_reaped_is_not_attached) {
     }
 }
 
+static void *attach_in_own_memory(void *cpu) {
+    on_cpu((long)cpu);
+    return OK(shmat(id, private_memory(PAGE), SHM_REMAP));
+}
+
+/* On a chip, what a thread maps away from its process is homed where the thread is. */
+CASE(a_reaped_child_is_not_attached_through_a_far_thread) {
+    id = OK(shmget(IPC_PRIVATE, 1, 0600));
+    OK(shmat(id, NULL, 0));
+    OK(shmctl(id, IPC_RMID, NULL));
+    on_cpu(0);
+    for (int i = 0; i < 40; i++) {
+        EXITS(CHILD(1, join_thread(start_thread(attach_in_own_memory, 2))), 0);
+        CHECK_EQ(attachments(id), 1);
+    }
+}
+
 CASE(an_attachment_counts_while_others_come_and_go) {
     int segment = OK(shmget(IPC_PRIVATE, 1, 0600)), set = OK(semget(IPC_PRIVATE, 1, 0600));
     pid_t mover = CHILD(1, {

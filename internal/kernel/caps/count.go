@@ -143,3 +143,24 @@ func (c Cap) take(n *node.Node) Ticket {
 	delete(s.holdings, c)
 	return h.ticket
 }
+
+// References is what a capability's home knows of the references to it, at one moment.
+type References struct {
+	// onlyTickets says that nothing at the home uses the file.
+	onlyTickets bool
+	exported    ledger
+}
+
+// References returns a copy.
+func (d *Description) References() References {
+	return References{d.references == 0 && len(d.calls) == 0 && d.object.open == 1, slices.Clone(d.exported)}
+}
+
+// AreAll reports whether the file would be closed if these tickets, which existed at that moment, were given up.
+func (r References) AreAll(tickets []Ticket) bool {
+	left := slices.Clone(r.exported)
+	for _, t := range tickets {
+		left.settle(t)
+	}
+	return r.onlyTickets && len(left) == 0
+}

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -186,7 +187,7 @@ func (m membership) Install(n *node.Node) {
 
 // dismissMembers ends every membership, once no thread is left away from the home.
 func (p *Process) dismissMembers(t *node.Task, round *node.Round) error {
-	if err := round.AskAll(t, p.members, dismiss{p.PID}); err != nil {
+	if err := round.AskAll(t, p.members, dismiss{p.PID, p.Space.Sole()}); err != nil {
 		return err
 	}
 	for _, id := range p.members {
@@ -196,12 +197,18 @@ func (p *Process) dismissMembers(t *node.Task, round *node.Round) error {
 	return nil
 }
 
-type dismiss struct{ PID PID }
+type dismiss struct {
+	PID       PID
+	SpaceEnds bool
+}
 
 func (d dismiss) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	p := k.processes[d.PID]
 	p.Files.Detach()
+	if d.SpaceEnds {
+		sysv.DetachAll(t.Node, p.Space, d.PID)
+	}
 	delete(k.processes, d.PID)
 	return p.handOverCount(0), nil
 }

@@ -13,7 +13,7 @@ import (
 func init() {
 	declare(
 		Syscall{Name: "sendto", Run: sysSendto, Gap: "no out-of-band data"},
-		Syscall{Name: "sendmsg", Run: sysSendmsg, Gap: "a socket that is queued on itself is never collected"},
+		Syscall{Name: "sendmsg", Run: sysSendmsg},
 		Syscall{Name: "sendmmsg", Run: sysSendmmsg},
 	)
 }

@@ -8,9 +8,6 @@ import (
 	"rookery/internal/riscv"
 )
 
-// Both calls are made at the process's home. Only that knows of every mapping, and a mapping that is homed there
-// has gone by the time that a parent hears of the process's end.
-
 func init() {
 	declare(Syscall{Name: "shmat", Run: sysShmat, Changes: true}, Syscall{Name: "shmdt", Run: sysShmdt, Changes: true})
 }
@@ -22,9 +19,6 @@ func sysShmat(c *Call) (uint64, error) {
 	}
 	if addr%vm.PageSize != 0 || addr == 0 && flags&abi.SHM_REMAP != 0 {
 		return 0, abi.EINVAL
-	}
-	if err := c.needHome(); err != nil {
-		return 0, err
 	}
 	segment, err := askIPC[sysv.Attached](c, &sysv.Attach{ID: c.ipcID()})
 	if err != nil {
@@ -82,6 +76,7 @@ type shmdtState struct {
 
 var shmdtOf = stateOf[shmdtState]()
 
+// sysShmdt is made at the process's home, which alone knows of every arena.
 func sysShmdt(c *Call) (uint64, error) {
 	if err := c.needHome(); err != nil {
 		return 0, err

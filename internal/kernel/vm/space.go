@@ -97,6 +97,25 @@ func (s *Space) Resident() (bytes uint64) {
 // Retain adds a user, at the root.
 func (s *Space) Retain() { s.users++ }
 
+// Sole reports, at the root, whether the space has one user.
+func (s *Space) Sole() bool { return s.users == 1 }
+
+// ExchangeRights offers the Right of each mapping that is homed here for another that keeps the same things alive.
+// It is for a space that no thread will use again.
+func (s *Space) ExchangeRights(exchange func(Right) Right) {
+	for _, a := range s.arenas {
+		for _, m := range a.mappings {
+			if m.right() == nil || !a.pages.atHome() {
+				continue
+			}
+			if right := exchange(m.right()); right != m.right() {
+				m.Source = new(*m.Source)
+				m.Source.Right = right
+			}
+		}
+	}
+}
+
 // Release takes a user away, at the root. No thread of that user may be left anywhere.
 func (s *Space) Release() {
 	if s.users--; s.users > 0 {

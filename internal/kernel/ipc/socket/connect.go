@@ -78,6 +78,7 @@ func (s *socket) stopListening(n *node.Node, closing *caps.Closing) {
 		closing.Add(n, a.Socket)
 	}
 	s.listening, s.arrivals = false, nil
+	s.inbox.taken++
 	s.activity.Changed()
 }
 
@@ -243,6 +244,7 @@ func (op *Accept) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	first := s.arrivals[0]
 	s.arrivals = s.arrivals[1:]
+	s.inbox.taken++
 	s.activity.Departed()
 	return first, nil
 }

@@ -12,8 +12,7 @@ import (
 const (
 	// messageCost is charged for each message beside its bytes, so that empty ones fill an inbox too.
 	messageCost = 256
-	// maxQueued bounds the descriptors that wait in one kernel's inboxes. It also bounds what is leaked
-	// by sockets that are kept open only by each other's inboxes, which nothing collects.
+	// maxQueued bounds the descriptors that wait in one kernel's inboxes.
 	maxQueued = 1 << 14
 )
 
@@ -21,6 +20,8 @@ const (
 type inbox struct {
 	data     ipc.Buffer
 	messages []message
+	// taken counts the times that references have left the socket, or been copied (garbage.go).
+	taken uint64
 }
 
 // A message is a datagram, or a stretch of a stream. Descriptors go with its first byte. They are only
@@ -54,6 +55,9 @@ func (s *socket) put(n *node.Node, m message, data []byte) error {
 func (s *socket) enqueue(n *node.Node, m message, data []byte) {
 	in := &s.inbox
 	part.Of(n).queued += len(m.rights)
+	if len(m.rights) > 0 {
+		s.watchCarrier(n)
+	}
 	in.data.Put(n, data)
 	m.length = len(data)
 	if last := len(in.messages) - 1; s.kind == abi.SOCK_STREAM && last >= 0 && continues(in.messages[last], m) {
@@ -104,6 +108,7 @@ func (in *inbox) consume(n *node.Node, count int) (rights []caps.Ticket) {
 		}
 	}
 	part.Of(n).queued -= len(rights)
+	in.taken += uint64(len(rights))
 	return rights
 }
 
@@ -116,6 +121,7 @@ func (in *inbox) peekRights(count int) (rights []caps.Ticket) {
 		}
 		count -= m.length
 	}
+	in.taken += uint64(len(rights))
 	return rights
 }
 

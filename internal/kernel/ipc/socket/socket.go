@@ -15,10 +15,11 @@ func init() { codec.Register((*socket)(nil), Address{}, Name{}, Shutdown{}, outl
 
 // state is this package's part of a kernel.
 type state struct {
-	sockets  map[node.Name]*socket // homed here
-	names    map[key][]binding     // homed here
-	portTurn int
-	queued   int // descriptors in the inboxes of these sockets
+	sockets   map[node.Name]*socket // homed here
+	names     map[key][]binding     // homed here
+	portTurn  int
+	queued    int        // descriptors in the inboxes of these sockets
+	collector *collector // while there may be some
 }
 
 var part = node.NewPart(func(*node.Node) *state {
@@ -35,6 +36,7 @@ const socketDevice = 0x8
 
 type socket struct {
 	name         node.Name
+	cap          caps.Cap // its root
 	stat         abi.Stat
 	family, kind int
 	pid          int32 // who made it, connected it or listens on it
@@ -58,6 +60,7 @@ type socket struct {
 	arrivals  []Accepted
 
 	inbox               inbox
+	carrier             bool // the collector lists it
 	cork                *cork
 	readShut, writeShut bool
 	failure             abi.Errno // to be reported once
@@ -130,7 +133,9 @@ func newSocket(n *node.Node, pid int32, family, kind int) *socket {
 }
 
 func (s *socket) root(n *node.Node, flags uint32) caps.Ticket {
-	return caps.NewRoot(n, s, flags&abi.O_NONBLOCK|abi.O_RDWR, "socket:["+strconv.FormatUint(s.stat.Ino, 10)+"]")
+	ticket := caps.NewRoot(n, s, flags&abi.O_NONBLOCK|abi.O_RDWR, "socket:["+strconv.FormatUint(s.stat.Ino, 10)+"]")
+	s.cap = ticket.Cap
+	return ticket
 }
 
 func (s *socket) join(other *socket) {

@@ -84,6 +84,20 @@ func Detachable(mappings []vm.Mapping, addr uint64) (parts []vm.Mapping) {
 	return parts
 }
 
+// DetachAll stops counting the attachments that are homed here, of a space that is about to end. Its root waits for
+// this, but not for the mappings to be freed.
+func DetachAll(n *node.Node, space *vm.Space, pid int32) {
+	space.ExchangeRights(func(right vm.Right) vm.Right {
+		a, attached := right.(attachment)
+		if !attached {
+			return right
+		}
+		a.count(n, -1)
+		return a.cap
+	})
+	Attribute(n, pid)
+}
+
 // An attachment is the vm.Right of a segment's mapping: a reference to its capability, which is also counted.
 type attachment struct {
 	cap  caps.Cap
