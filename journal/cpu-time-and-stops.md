@@ -14,6 +14,10 @@ Threads away from the home counted only once they had ended. The home could have
 process sleeps. Instead each kernel counts what ran there, and hands the count over while a timer is set (`proc/cputime.go`). Counts are
 moved and never copied, so a thread that migrates is not counted twice, and no timer is early.
 
+Time in the kernel was not counted either, so a loop of long reads hardly ever met its limit. It is now system time: the ticks of a trap's steps. Charging
+only the first missed a read from another kernel, whose bytes are copied in a later one.
+It does not shorten the thread's slice, so that placement and turns stay as they were tuned.
+
 The first version still hung on 8 kernels, and we looked for a lost signal. The cause was older. A loop that counts in memory has the same registers
 at the end of every slice, so it was watched for a spin, stored, and was watched again, without ever giving up the core. It starved every
 other thread of that kernel.

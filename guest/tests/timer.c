@@ -310,3 +310,24 @@ CASE(timer_has_one_signal_waiting_and_counts_the_rest) {
     on_cpu(1);
     join_thread(start_thread(count_overruns, 2));
 }
+
+static long microseconds(struct timeval t) { return t.tv_sec * 1000000 + t.tv_usec; }
+
+static void read_until_the_timer(int zeros, long timeout_us) {
+    static char block[1 << 20];
+    signal(SIGPROF, SIG_DFL);
+    OK(setitimer(ITIMER_PROF, &(struct itimerval){.it_value = {0, timeout_us}}, NULL));
+    for (;;) OK(read(zeros, block, sizeof block));
+}
+
+CASE(long_calls_use_system_time) {
+    struct rusage used;
+    int status, elsewhere = OK(open("/dev/zero", O_RDONLY));
+    pid_t pid = CHILD(1, read_until_the_timer(OK(open("/dev/zero", O_RDONLY)), 100000));
+    OK(wait4(pid, &status, 0, &used));
+    CHECK(WIFSIGNALED(status) && WTERMSIG(status) == SIGPROF);
+    CHECK(microseconds(used.ru_stime) > microseconds(used.ru_utime));
+    OK(getrusage(RUSAGE_CHILDREN, &used));
+    CHECK(microseconds(used.ru_stime) > 0);
+    DIES(CHILD(1, read_until_the_timer(elsewhere, 4000)), SIGPROF);
+}

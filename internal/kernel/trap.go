@@ -15,7 +15,7 @@ import (
 func init() { codec.Register((*trap)(nil)) }
 
 // trapTicks is charged to a thread's slice for each trap, so that one that does little else still
-// gives others their turn.
+// gives others their turn. It is also the least system time of each of the trap's steps.
 const trapTicks = 200
 
 // A trap is a thread's passage through the kernel, carried by the thread's task: first what it came
@@ -134,7 +134,9 @@ func (k *Kernel) needExtension(t *proc.Thread, needs riscv.Extensions) {
 // Serve implements node.Request.
 func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
+	began := task.Node.Ticks
 	err := tr.step(t)
+	t.ChargeKernel(trapTicks + task.Node.Ticks - began)
 	switch {
 	case err != nil && t.Mem.Waiting():
 		t.Attention = true // as in execute

@@ -34,7 +34,7 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 	for i, d := range all {
 		answer.List[i] = message.Process{
 			PID: int(d.PID), Parent: int(d.Attributes.Parent), Kernel: int(d.Kernel), State: string(d.State),
-			Threads: len(d.Threads), CPU: float64(d.Time) / float64(node.Second), Memory: d.Resident, Name: d.Attributes.Name,
+			Threads: len(d.Threads), CPU: float64(d.Time.Total()) / float64(node.Second), Memory: d.Resident, Name: d.Attributes.Name,
 		}
 		if command := d.Attributes.Command; command != nil {
 			answer.List[i].Args = proc.Abridge(command.Argv, machine.MaxPayload/4/len(all))

@@ -26,30 +26,52 @@ func Duration(n *node.Node, ticks uint64) int64 {
 	return int64(float64(ticks) * 1e9 / float64(max(n.Config.Cores[0].Hertz, 1)))
 }
 
-// cpuTicks is how long the thread has run, or would have if it had not napped.
-func (c *Context) cpuTicks() uint64 { return c.Ticks + c.napped }
+// A Cost is CPU time in ticks: that of a program's own instructions, and that of the kernel on its behalf.
+type Cost struct{ User, System uint64 }
 
-// CPUTime is the thread's CPU clock.
-func (t *Thread) CPUTime() int64 { return Duration(t.Task.Node, t.cpuTicks()) }
+func (c Cost) plus(d Cost) Cost  { return Cost{c.User + d.User, c.System + d.System} }
+func (c Cost) minus(d Cost) Cost { return Cost{c.User - d.User, c.System - d.System} }
+
+// Times is a Cost in nanoseconds.
+type Times struct{ User, System int64 }
+
+// Times converts it.
+func (c Cost) Times(n *node.Node) Times { return Times{Duration(n, c.User), Duration(n, c.System)} }
+
+// Total is what a CPU clock shows.
+func (t Times) Total() int64 { return t.User + t.System }
+
+func (c *Context) cost() Cost { return c.charged.plus(Cost{User: c.Ticks}) }
+
+// CPUTime is the thread's own.
+func (t *Thread) CPUTime() Times { return t.cost().Times(t.Task.Node) }
 
 // ChargeNap adds to the CPU time of a thread that has been kept off the core for spinning.
 func (t *Thread) ChargeNap(time int64) {
-	t.napped += uint64(float64(time) * float64(t.Task.Node.Config.Cores[0].Hertz) / 1e9)
+	t.charged.User += uint64(float64(time) * float64(t.Task.Node.Config.Cores[0].Hertz) / 1e9)
 	t.CheckCPUTime()
 }
 
-// count adds what the thread has lately run to this kernel's count for its process.
-func (t *Thread) count() {
-	t.Process.ownTicks += t.cpuTicks() - t.counted
-	t.counted = t.cpuTicks()
+// ChargeKernel adds to the thread's system time. Long calls can make that grow far within one slice.
+func (t *Thread) ChargeKernel(ticks uint64) {
+	t.charged.System += ticks
+	if t.charged.System%Slice < ticks && !t.gone {
+		t.CheckCPUTime()
+	}
 }
 
-// ticks is this kernel's count. At the home, that is the process's clock.
-func (p *Process) ticks() uint64 {
+// count adds what the thread has lately cost to this kernel's count for its process.
+func (t *Thread) count() {
+	p := t.Process
+	p.ownCost, t.counted = p.ownCost.plus(t.cost().minus(t.counted)), t.cost()
+}
+
+// cost is this kernel's count. At the home, that is the process's clock.
+func (p *Process) cost() Cost {
 	for _, t := range p.threads {
 		t.count()
 	}
-	return p.ownTicks
+	return p.ownCost
 }
 
 // CheckCPUTime sends the signals that the thread's running has made due. It is called between time slices.
@@ -62,20 +84,20 @@ func (t *Thread) CheckCPUTime() {
 	t.count()
 	if p.atHome() {
 		p.checkCPUTime(t.TID)
-	} else if p.ownTicks >= reportTicks {
+	} else if p.ownCost.User+p.ownCost.System >= reportTicks {
 		p.table.node.Tell(p.Home, p.handOverCount(t.TID))
 	}
 }
 
 // checkCPUTime runs at the home. As in Linux, the signals go to the thread that has just run, if it can take them.
 func (p *Process) checkCPUTime(running PID) {
-	now := Duration(p.table.node, p.ownTicks)
+	used := p.ownCost.Times(p.table.node)
 	for _, timer := range p.timers {
-		if timer.CPU && timer.due != 0 && timer.due <= now+1 {
-			p.fire(timer, now+1, running)
+		if now := timer.reading(used); timer.CPU && timer.due != 0 && timer.due <= now {
+			p.fire(timer, now, running)
 		}
 	}
-	switch limit, seconds := p.attributes.Limits[abi.RLIMIT_CPU], uint64(now/node.Second); {
+	switch limit, seconds := p.attributes.Limits[abi.RLIMIT_CPU], uint64(used.Total()/node.Second); {
 	case seconds >= limit.Max:
 		p.signal(abi.SigInfo{Signal: abi.SIGKILL})
 	case seconds >= limit.Cur:
@@ -118,15 +140,15 @@ func (r overSoftLimit) Serve(t *node.Task) (any, error) {
 
 // spent is a member's count on its way home, as a notice or as an answer.
 type spent struct {
-	PID   PID
-	Ticks uint64
+	PID  PID
+	Cost Cost
 	// Running is a thread that wants the core there, or 0.
 	Running PID
 }
 
 func (p *Process) handOverCount(running PID) spent {
-	s := spent{p.PID, p.ticks(), running}
-	p.ownTicks = 0
+	s := spent{p.PID, p.cost(), running}
+	p.ownCost = Cost{}
 	return s
 }
 
@@ -134,7 +156,8 @@ func (s spent) Deliver(n *node.Node, _ node.ID) { s.Install(n) }
 
 func (s spent) Install(n *node.Node) {
 	p := Of(n).processes[s.PID]
-	if p.ownTicks += s.Ticks; p.mood.Timed {
+	p.ownCost = p.ownCost.plus(s.Cost)
+	if p.mood.Timed {
 		p.checkCPUTime(s.Running)
 	}
 }
@@ -200,9 +223,9 @@ type ReadUsage struct {
 	census census
 }
 
-// Usage is CPU time in nanoseconds, and memory in bytes.
+// Usage is CPU time, and memory in bytes.
 type Usage struct {
-	Own, Children int64
+	Own, Children Times
 	Resident      uint64
 }
 
@@ -218,7 +241,7 @@ func (r *ReadUsage) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Usage{Duration(t.Node, p.ticks()), Duration(t.Node, p.childTicks), p.Space.Resident()}, nil
+	return Usage{p.cost().Times(t.Node), p.childCost.Times(t.Node), p.Space.Resident()}, nil
 }
 
 // ReadThreadTime answers with the Usage of one of a process's threads. Serve it on any kernel.

@@ -36,8 +36,9 @@ type Description struct {
 	Kernels node.Set
 	Job     node.Name
 	Threads []PID
-	// Started is a date, and the others are CPU times, in nanoseconds.
-	Started, Time, ChildTime int64
+	// Started is a date, in nanoseconds.
+	Started         int64
+	Time, ChildTime Times
 	// Size is the bytes mapped, and Resident those of private memory. Both count only what its home holds.
 	Size, Resident uint64
 	Files          node.Name
@@ -50,7 +51,7 @@ func (p *Process) describe() Description {
 	n := p.table.node
 	d := Description{
 		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
-		Threads: slices.Clone(p.tids), Started: p.started, Time: Duration(n, p.ticks()), ChildTime: Duration(n, p.childTicks),
+		Threads: slices.Clone(p.tids), Started: p.started, Time: p.cost().Times(n), ChildTime: p.childCost.Times(n),
 		Size: p.Space.Size(), Resident: p.Space.Resident(), Files: p.Files.Name(), Pending: p.mood.Pending,
 	}
 	if p.running() != 0 {

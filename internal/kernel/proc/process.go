@@ -70,11 +70,11 @@ type estate struct {
 	timers     []*Timer
 	lastTimer  int
 	started    int64
-	// ownTicks is this kernel's count of its CPU time, which a member keeps too: see cputime.go.
-	ownTicks uint64
-	// childTicks is the CPU time of the children that it has waited for.
-	childTicks uint64
-	visited    node.Set
+	// ownCost is this kernel's count of its CPU time, which a member keeps too: see cputime.go.
+	ownCost Cost
+	// childCost is the CPU time of the children that it has waited for.
+	childCost Cost
+	visited   node.Set
 	// undoAt gathers the UndoAt of its threads that have ended.
 	undoAt node.Set
 }

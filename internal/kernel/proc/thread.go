@@ -38,7 +38,7 @@ type Context struct {
 	signals signalQueue
 	claimed abi.SigSet // what others have left to it as the first thread, since it last passed signals on
 	timers  []Timer    // on its own CPU clock
-	napped  uint64     // the ticks that it would have spun for
+	charged Cost       // its CPU time, beyond Ticks
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline int64
 	visited  node.Set
@@ -75,7 +75,7 @@ type Thread struct {
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger
 	parkedUntil uint32       // the count of SIGCONTs that ends the last stop that it parked for
 	framing     bool         // its frame is being written
-	counted     uint64       // how much of its CPU time its process has been charged
+	counted     Cost         // how much of its CPU time its process has been charged
 	exit        *threadExit
 	gone        bool
 }
@@ -128,7 +128,7 @@ const (
 
 func (p *Process) addThread(c Context) *Thread {
 	k := p.table
-	t := &Thread{Context: c, Process: p, Task: k.node.NewTask(), Attention: true, counted: c.cpuTicks()}
+	t := &Thread{Context: c, Process: p, Task: k.node.NewTask(), Attention: true, counted: c.cost()}
 	t.Mem = vm.NewAccessor(p.Space, t.Task)
 	t.Plans.Arrived, t.Plans.Reviewed = c.Ticks, c.Ticks
 	p.threads = append(p.threads, t)

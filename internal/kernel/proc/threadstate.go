@@ -17,7 +17,7 @@ type ThreadDescription struct {
 	// Name is empty unless the thread has named itself.
 	Name             string
 	Kernel           node.ID
-	Time             int64
+	Time             Times
 	Pending, Blocked abi.SigSet
 	Affinity         node.Set
 	Settings         Settings

@@ -40,7 +40,7 @@ func (r setThreadTimer) Serve(t *node.Task) (any, error) {
 	if i := slices.IndexFunc(thread.timers, func(old Timer) bool { return old.ID == timer.ID }); i >= 0 {
 		timer, thread.timers = thread.timers[i], slices.Delete(thread.timers, i, i+1)
 	}
-	old := r.Set.apply(&timer, thread.CPUTime()+1)
+	old := r.Set.apply(&timer, timer.reading(thread.CPUTime()))
 	if timer.due != 0 {
 		thread.timers = append(thread.timers, timer)
 		thread.fireTimers()
@@ -51,7 +51,8 @@ func (r setThreadTimer) Serve(t *node.Task) (any, error) {
 // fireTimers sends the signals of the timers on the thread's clock.
 func (t *Thread) fireTimers() {
 	for i := range t.timers {
-		if timer, now := &t.timers[i], t.CPUTime()+1; timer.due != 0 && timer.due <= now {
+		timer := &t.timers[i]
+		if now := timer.reading(t.CPUTime()); timer.due != 0 && timer.due <= now {
 			t.Process.fire(timer, now, t.TID)
 		}
 	}

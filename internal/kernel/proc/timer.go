@@ -36,9 +36,17 @@ func IntervalTimer(which int) int { return -1 - which }
 
 const mostTimers = 1024
 
+// reading is what a timer of CPU time sees of it. It is never 0, which as a due time means off.
+func (timer *Timer) reading(used Times) int64 {
+	if timer.ID == IntervalTimer(abi.ITIMER_VIRTUAL) {
+		return used.User + 1
+	}
+	return used.Total() + 1
+}
+
 func (p *Process) clock(timer *Timer) int64 {
 	if timer.CPU {
-		return Duration(p.table.node, p.ticks()) + 1
+		return timer.reading(p.cost().Times(p.table.node))
 	}
 	return p.table.node.Now()
 }

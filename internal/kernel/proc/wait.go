@@ -16,7 +16,7 @@ type child struct {
 	group  PID
 	ended  bool
 	status abi.WaitStatus // if the parent's reports list it
-	ticks  uint64
+	cost   Cost
 }
 
 // report tells a parent that a child has ended, stopped or continued.
@@ -24,11 +24,11 @@ type report struct {
 	Parent, Child PID
 	Status        abi.WaitStatus
 	Signal        abi.Signal
-	Ticks         uint64
+	Cost          Cost
 }
 
 func (p *Process) report(status abi.WaitStatus) report {
-	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.ticks() + p.childTicks}
+	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost)}
 }
 
 func (r report) Serve(t *node.Task) (any, error) {
@@ -52,7 +52,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	if c.ended {
 		return nil, nil // news of a stop that took a longer way
 	}
-	c.ended, c.status, c.ticks = ended, r.Status, r.Ticks
+	c.ended, c.status, c.cost = ended, r.Status, r.Cost
 	if !slices.Contains(p.reports, r.Child) {
 		p.reports = append(p.reports, r.Child)
 	}
@@ -131,7 +131,7 @@ type Wait struct {
 type Waited struct {
 	PID    PID
 	Status abi.WaitStatus
-	Ticks  uint64
+	Cost   Cost
 }
 
 // Serve may be interrupted.
@@ -170,7 +170,7 @@ func (w *Wait) take(p *Process) (reaped bool) {
 		if w.Options&option == 0 || !w.matches(pid, c) {
 			continue
 		}
-		w.found = Waited{pid, c.status, c.ticks}
+		w.found = Waited{pid, c.status, c.cost}
 		switch {
 		case w.Options&abi.WNOWAIT != 0:
 			return false
@@ -178,7 +178,7 @@ func (w *Wait) take(p *Process) (reaped bool) {
 			p.reports = remove(p.reports, pid)
 			return false
 		}
-		p.childTicks += c.ticks
+		p.childCost = p.childCost.plus(c.cost)
 		p.dropChild(pid)
 		return true
 	}

@@ -83,8 +83,8 @@ func stat(d *proc.Description, thread *proc.ThreadDescription) string {
 	ignored, caught := dispositions(d)
 	fields := [53]any{
 		1: thread.TID, 2: "(" + thread.Name + ")", 3: string(thread.State), 4: a.Parent, 5: a.Group, 6: a.Session, 8: -1,
-		14: clockTicks(thread.Time), 16: clockTicks(d.ChildTime), 18: 20 + thread.Settings.Nice, 19: thread.Settings.Nice,
-		20: max(1, len(d.Threads)), 22: clockTicks(d.Started),
+		14: clockTicks(thread.Time.User), 15: clockTicks(thread.Time.System), 16: clockTicks(d.ChildTime.User), 17: clockTicks(d.ChildTime.System),
+		18: 20 + thread.Settings.Nice, 19: thread.Settings.Nice, 20: max(1, len(d.Threads)), 22: clockTicks(d.Started),
 		23: d.Size, 24: d.Resident / vm.PageSize, 25: a.Limits[abi.RLIMIT_RSS].Cur,
 		31: uint32(thread.Pending), 32: uint32(thread.Blocked), 33: uint32(ignored), 34: uint32(caught), 38: int(abi.SIGCHLD), 39: thread.Kernel,
 		41: thread.Settings.Policy &^ abi.SCHED_RESET_ON_FORK,

@@ -16,7 +16,7 @@ func init() {
 		Syscall{Name: "nanosleep", Run: func(c *Call) (uint64, error) { return sleep(c, clock{kind: dateClock}, false, c.Args[0], c.Args[1]) }},
 		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep},
 		Syscall{Name: "times", Run: sysTimes},
-		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only user time and present memory"},
+		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time and present memory"},
 		Syscall{Name: "getitimer", Run: sysGetitimer},
 		Syscall{Name: "setitimer", Run: sysSetitimer},
 		Syscall{Name: "timer_create", Run: sysTimerCreate, Gap: "not on another process's CPU clock"},
@@ -69,7 +69,7 @@ func (c *Call) readClock(which clock) (int64, error) {
 	case which.kind == dateClock:
 		return c.Node.Now(), nil
 	case which == clock{threadClock, c.Thread.TID}:
-		return c.Thread.CPUTime(), nil
+		return c.Thread.CPUTime().Total(), nil
 	case which.kind == threadClock:
 		r = proc.ReadThreadTime{PID: c.Thread.Process.PID, TID: which.owner}
 	case which.kind == processClock:
@@ -81,7 +81,7 @@ func (c *Call) readClock(which clock) (int64, error) {
 	if err == abi.ESRCH {
 		err = abi.EINVAL
 	}
-	return usage.Own, err
+	return usage.Own.Total(), err
 }
 
 func (c *Call) usage() (proc.Usage, error) {
@@ -179,7 +179,8 @@ func sysTimes(c *Call) (uint64, error) {
 	const unit = node.Second / abi.ClockTicks
 	usage, err := c.usage()
 	if err == nil && c.Args[0] != 0 {
-		c.storeWords(c.Args[0], uint64(usage.Own/unit), 0, uint64(usage.Children/unit), 0)
+		own, children := usage.Own, usage.Children
+		c.Store(c.Args[0], [...]int64{own.User / unit, own.System / unit, children.User / unit, children.System / unit})
 	}
 	return uint64(c.Node.Now() / unit), err
 }
@@ -199,8 +200,12 @@ func sysGetrusage(c *Call) (uint64, error) {
 	default:
 		return 0, abi.EINVAL
 	}
-	c.Store(c.Args[1], abi.Rusage{User: abi.NewTimeval(usage.Own), MaxRSS: int64(usage.Resident >> 10)})
+	c.Store(c.Args[1], rusage(usage))
 	return 0, nil
+}
+
+func rusage(u proc.Usage) abi.Rusage {
+	return abi.Rusage{User: abi.NewTimeval(u.Own.User), System: abi.NewTimeval(u.Own.System), MaxRSS: int64(u.Resident >> 10)}
 }
 
 func (c *Call) setTimer(id int, times *[2]abi.Timespec, absolute bool) (proc.TimerState, error) {
