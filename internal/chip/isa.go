@@ -94,7 +94,7 @@ func expand(names []string) (all []string) {
 func isaOf(extensions []string) (isa ISA, err error) {
 	var unknown []string
 	for _, name := range extensions {
-		if bit := slices.Index(riscv.ExtensionNames, name); bit >= 0 {
+		if bit := slices.Index(riscv.ExtensionNames, name); bit >= 0 && name[0] != 'v' && !strings.HasPrefix(name, "zv") {
 			isa |= 1 << bit
 		} else if !slices.Contains(required, name) && !slices.Contains(universal, name) {
 			unknown = append(unknown, name)

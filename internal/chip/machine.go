@@ -34,7 +34,7 @@ func (c *Chip) kernelConfig() node.Config {
 	for id := range config.Cores {
 		core := c.Core(id)
 		config.Cores[id] = node.Core{
-			Type: core.Type, Hertz: uint64(core.Clock), Extensions: riscv.Extensions(core.ISA), Memory: uint64(core.Memory),
+			Type: core.Type, Hertz: uint64(core.Clock), Extensions: riscv.Extensions(core.ISA).Complete(), Memory: uint64(core.Memory),
 		}
 	}
 	return config

@@ -1,6 +1,10 @@
 package riscv
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"rookery/internal/riscv/softfloat"
+)
 
 const pageMask = PageSize - 1
 
@@ -9,6 +13,7 @@ func fault(addr uint64, access Access) Trap { return Trap{Cause: Fault, Access: 
 // locate returns the size bytes at addr, in two parts if they cross into another page. Both pages
 // are found before either is used, so an access happens whole or not at all.
 func (s *space) locate(addr uint64, size int, access Access) (first, second []byte, _ Trap) {
+	addr = s.unmask(addr)
 	page := s.page(addr, access)
 	if page == nil {
 		return nil, nil, fault(addr, access)
@@ -78,7 +83,9 @@ func (s *space) executeLoad(r *Registers, in Inst) Trap {
 	case LW:
 		r.X[in.Rd] = word32(value)
 	case FLW:
-		r.F[in.Rd] = value | nanBox
+		r.F[in.Rd] = value | softfloat.Single.Box()
+	case FLH:
+		r.F[in.Rd] = value | softfloat.Half.Box()
 	case FLD:
 		r.F[in.Rd] = value
 	default:

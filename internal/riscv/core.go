@@ -1,4 +1,4 @@
-// Package riscv is the simulated core: RV64GC with Zba, Zbb, Zbs and Zicond, in user mode.
+// Package riscv is the simulated core: RV64GC, and any of the extensions of RVA23U64, in user mode.
 //
 // Invariant: caches are invisible. What Run returns, and what it does to registers and memory,
 // follows from the registers, the memory and the budget alone, whatever is in the TLB or a window or
@@ -13,25 +13,13 @@ const (
 	PageSize  = 1 << PageShift
 )
 
-// Extensions is a set of optional extensions.
-type Extensions uint8
-
-// The extensions that a core may have beyond RV64GC.
-const (
-	Zba Extensions = 1 << iota
-	Zbb
-	Zbs
-	Zicond
-)
-
-// ExtensionNames are in the order of their bits.
-var ExtensionNames = []string{"zba", "zbb", "zbs", "zicond"}
-
 // Registers is all the state of a thread that the core knows.
 type Registers struct {
 	F    [32]uint64
 	PC   uint64
 	FCSR uint32
+	// IgnoredBits is how many of the top bits of an address its loads and stores ignore: PMLEN, of Supm.
+	IgnoredBits uint8
 	// Reservation is the address reserved by LR, plus one, or 0. The kernel clears it whenever
 	// another thread or kernel may have written memory.
 	Reservation uint64

@@ -42,7 +42,7 @@ func TestWhereRunStops(t *testing.T) {
 		"write to a counter":        {[]uint32{rt.I(rt.CSRRW, 7, 0, riscv.CSRTime)}, 1, 0, 0, riscv.Trap{Cause: riscv.Illegal}},
 		"breakpoint":                {[]uint32{rt.CompressedNoOp, rt.EBREAK}, 1, 1, 2, riscv.Trap{Cause: riscv.Breakpoint}},
 		"zeros":                     {[]uint32{noOp}, 1, 1, 4, riscv.Trap{Cause: riscv.Illegal}},
-		"missing extension":         {[]uint32{zeroIfZero, andNot}, 1, 1, 4, riscv.Trap{Cause: riscv.Missing, Needs: riscv.Zbb}},
+		"missing extension":         {[]uint32{zeroIfZero, andNot}, 1, 1, 4, riscv.Trap{Cause: riscv.Missing, Needs: riscv.ZbbOrZbkb}},
 		"misaligned atomic":         {[]uint32{rt.I(rt.ADDI, 5, 0, 2), rt.R(loadReserved, 0, 5, 0)}, 1, 1, 4, riscv.Trap{Cause: riscv.Misaligned, Access: riscv.Write, Addr: 2}},
 		"null":                      {[]uint32{rt.I(rt.LD, 0, 0, 0)}, 1, 0, 0, faultAt(0, riscv.Read)},
 		"wrapping":                  {[]uint32{rt.I(rt.LD, 0, 0, -4)}, 1, 0, 0, faultAt(1<<64-4, riscv.Read)},

@@ -28,9 +28,10 @@ var (
 	branchOps = [8]Op{0: BEQ, 1: BNE, 4: BLT, 5: BGE, 6: BLTU, 7: BGEU}
 	loadOps   = [8]Op{LB, LH, LW, LD, LBU, LHU, LWU}
 	storeOps  = [8]Op{SB, SH, SW, SD}
-	fpLoads   = [8]Op{2: FLW, 3: FLD}
-	fpStores  = [8]Op{2: FSW, 3: FSD}
+	fpLoads   = [8]Op{1: FLH, 2: FLW, 3: FLD}
+	fpStores  = [8]Op{1: FSH, 2: FSW, 3: FSD}
 	immOps    = [8]Op{0: ADDI, 2: SLTI, 3: SLTIU, 4: XORI, 6: ORI, 7: ANDI}
+	blockOps  = [...]Op{0: CBOFLUSH, 1: CBOFLUSH, 2: CBOFLUSH, 4: CBOZERO} // by the immediate
 	csrOps    = [8]Op{1: CSRRW, 2: CSRRS, 3: CSRRC, 5: CSRRWI, 6: CSRRSI, 7: CSRRCI}
 )
 
@@ -39,7 +40,8 @@ var (
 	registerOps = [128][8]Op{
 		0x00: {ADD, SLL, SLT, SLTU, XOR, SRL, OR, AND},
 		0x01: {MUL, MULH, MULHSU, MULHU, DIV, DIVU, REM, REMU},
-		0x05: {4: MIN, 5: MINU, 6: MAX, 7: MAXU},
+		0x04: {4: PACK, 7: PACKH},
+		0x05: {1: CLMUL, 2: CLMULR, 3: CLMULH, 4: MIN, 5: MINU, 6: MAX, 7: MAXU},
 		0x07: {5: CZEROEQZ, 7: CZERONEZ},
 		0x10: {2: SH1ADD, 4: SH2ADD, 6: SH3ADD},
 		0x14: {1: BSET},
@@ -51,7 +53,7 @@ var (
 	registerWordOps = [128][8]Op{
 		0x00: {0: ADDW, 1: SLLW, 5: SRLW},
 		0x01: {0: MULW, 4: DIVW, 5: DIVUW, 6: REMW, 7: REMUW},
-		0x04: {0: ADDUW},
+		0x04: {0: ADDUW, 4: PACKW},
 		0x10: {2: SH1ADDUW, 4: SH2ADDUW, 6: SH3ADDUW},
 		0x20: {0: SUBW, 5: SRAW},
 		0x30: {1: ROLW, 5: RORW},
@@ -124,7 +126,7 @@ func decodeFull(w uint32) Inst {
 	case 0x33:
 		return Inst{registerOps[funct7][funct3], rd, rs1, rs2, 0}
 	case 0x3b:
-		if op := registerWordOps[funct7][funct3]; op != ILLEGAL {
+		if op := registerWordOps[funct7][funct3]; op != ILLEGAL && (op != PACKW || rs2 != 0) {
 			return Inst{op, rd, rs1, rs2, 0}
 		}
 		return decodeUnary(w)
@@ -139,12 +141,20 @@ func decodeFull(w uint32) Inst {
 		if funct3 <= 1 {
 			return Inst{Op: FENCE}
 		}
+		if funct3 == 2 && rd == 0 && uint32(immI) < uint32(len(blockOps)) {
+			return Inst{Op: blockOps[immI], Rs1: rs1}
+		}
 	case 0x73:
 		switch w {
 		case 0x00000073:
 			return Inst{Op: ECALL}
 		case 0x00100073:
 			return Inst{Op: EBREAK}
+		case 0x00d00073, 0x01d00073:
+			return Inst{Op: WRS}
+		}
+		if w&0xb3c0707f == 0x81c04073 || w&0xb200707f == 0x82004073 {
+			return Inst{Op: MOP, Rd: rd}
 		}
 		return Inst{csrOps[funct3], rd, rs1, 0, int32(w >> 20)}
 	case 0x43, 0x47, 0x4b, 0x4f, 0x53:
@@ -159,7 +169,7 @@ var unaryOps = [...]struct {
 	op   Op
 }{
 	{0x60001013, CLZ}, {0x60101013, CTZ}, {0x60201013, CPOP}, {0x60401013, SEXTB}, {0x60501013, SEXTH},
-	{0x28705013, ORCB}, {0x6b805013, REV8},
+	{0x28705013, ORCB}, {0x6b805013, REV8}, {0x68705013, BREV8},
 	{0x6000101b, CLZW}, {0x6010101b, CTZW}, {0x6020101b, CPOPW}, {0x0800403b, ZEXTH},
 }
 
@@ -175,17 +185,31 @@ func decodeUnary(w uint32) Inst {
 func decodeFloat(w uint32) Inst {
 	funct3, format := w>>12&7, w>>25&3
 	in := Inst{Rd: uint8(w >> 7 & 31), Rs1: uint8(w >> 15 & 31), Rs2: uint8(w >> 20 & 31)}
-	in.Imm = int32(funct3 | format*wideBit)
+	in.Imm = int32(funct3 | format&1*wideBit | format>>1*halfBit)
 	if w&0x7f == 0x53 {
 		in.Op = floatOp(w>>27, funct3, uint32(in.Rs2), format)
 	} else {
 		in.Op = FMADD + Op(w>>2&3)
 		in.Imm |= int32(w>>27) << rs3Shift
 	}
-	if format > 1 || in.Op.Rounds() && (funct3 == 5 || funct3 == 6) {
+	const half, quad = 2, 3
+	if in.Op == ILLEGAL || format == quad || in.Op.Rounds() && (funct3 == 5 || funct3 == 6) {
 		return Inst{}
 	}
+	if format == half || in.Op == FCVTFF && in.Rs2 == half {
+		in.Op, in.Imm = halfOp(in.Op), in.Imm|int32(in.Op)<<innerShift
+	}
 	return in
+}
+
+func halfOp(op Op) Op {
+	switch {
+	case op == FCVTFF || op == FMVXF || op == FMVFX:
+		return HALFMOVE
+	case op >= FLI:
+		return HALFZFA
+	}
+	return HALF
 }
 
 func floatOp(funct5, funct3, rs2, format uint32) Op {
@@ -196,8 +220,18 @@ func floatOp(funct5, funct3, rs2, format uint32) Op {
 		return FSGNJ + Op(funct3)
 	case funct5 == 0x05 && funct3 <= 1:
 		return FMIN + Op(funct3)
-	case funct5 == 0x08 && rs2 == format^1:
+	case funct5 == 0x05 && funct3 <= 3:
+		return FMINM + Op(funct3-2)
+	case funct5 == 0x08 && rs2 <= 2 && rs2 != format:
 		return FCVTFF
+	case funct5 == 0x08 && rs2&^1 == 4:
+		return FROUND + Op(rs2-4)
+	case funct5 == 0x14 && funct3&^1 == 4:
+		return FLEQ + Op(funct3-4)
+	case funct5 == 0x18 && rs2 == 8 && format == 1 && funct3 == 1:
+		return FCVTMOD
+	case funct5 == 0x1e && rs2 == 1 && funct3 == 0:
+		return FLI
 	case funct5 == 0x0b && rs2 == 0:
 		return FSQRT
 	case funct5 == 0x14 && funct3 <= 2:

@@ -33,6 +33,8 @@ func decodeQuadrant0(w uint32) Inst {
 		return Inst{LW, data, base, 0, word}
 	case 3:
 		return Inst{LD, data, base, 0, double}
+	case 4:
+		return decodeNarrowAccess(w, data, base)
 	case 5:
 		return Inst{FSD, 0, base, data, double}
 	case 6:
@@ -43,7 +45,25 @@ func decodeQuadrant0(w uint32) Inst {
 	return Inst{}
 }
 
-var compressedArithmetic = [8]Op{SUB, XOR, OR, AND, SUBW, ADDW}
+func decodeNarrowAccess(w uint32, data, base uint8) Inst {
+	even, bit6 := int32(w>>4&2), int32(w>>6&1)
+	switch kind := w >> 10 & 7; {
+	case kind == 0:
+		return Inst{CLBU, data, base, 0, even | bit6}
+	case kind == 1:
+		return Inst{CLHU + Op(bit6), data, base, 0, even}
+	case kind == 2:
+		return Inst{CSB, 0, base, data, even | bit6}
+	case kind == 3 && bit6 == 0:
+		return Inst{CSH, 0, base, data, even}
+	}
+	return Inst{}
+}
+
+var (
+	compressedArithmetic = [8]Op{SUB, XOR, OR, AND, SUBW, ADDW, CMUL}
+	compressedUnary      = [8]Inst{{Op: CZEXTB, Imm: 0xff}, {Op: CSEXTB}, {Op: CZEXTH}, {Op: CSEXTH}, {Op: CZEXTW}, {Op: CNOT, Imm: -1}}
+)
 
 func decodeQuadrant1(w uint32) Inst {
 	rd, short := uint8(w>>7&31), uint8(8+w>>7&7)
@@ -58,7 +78,9 @@ func decodeQuadrant1(w uint32) Inst {
 	case 2:
 		return Inst{ADDI, rd, 0, 0, imm}
 	case 3:
-		if imm == 0 {
+		if imm == 0 && rd%2 == 1 && rd < 16 {
+			return Inst{Op: CMOP}
+		} else if imm == 0 {
 			break
 		}
 		if rd == SP {
@@ -73,6 +95,10 @@ func decodeQuadrant1(w uint32) Inst {
 			return Inst{SRAI, short, short, 0, imm & 63}
 		case 2:
 			return Inst{ANDI, short, short, 0, imm}
+		}
+		if w&0x1060 == 0x1060 {
+			unary := compressedUnary[w>>2&7]
+			return Inst{unary.Op, short, short, 0, unary.Imm}
 		}
 		return Inst{compressedArithmetic[w>>10&4|w>>5&3], short, short, uint8(8 + w>>2&7), 0}
 	case 5:

@@ -1,173 +1,125 @@
 package riscv
 
-import "rookery/internal/riscv/softfloat"
+import (
+	"math"
 
-const (
-	// nanBox fills the upper half of a floating-point register that holds a single.
-	nanBox           = 0xffffffff << 32
-	canonicalNaN32   = 0x7fc00000
-	lastRoundingMode = 4
+	"rookery/internal/riscv/softfloat"
 )
 
+// executeFloat does all that computes on floating-point registers, in any format.
 func executeFloat(r *Registers, in Inst) Trap {
+	format := softfloat.Single
+	switch {
+	case in.Wide():
+		format = softfloat.Double
+	case in.Imm&halfBit != 0:
+		format = softfloat.Half
+	}
+	if in.Op >= HALFMOVE {
+		in.Op = Op(in.Imm >> innerShift)
+	}
 	var env softfloat.Env
 	if in.Op.Rounds() {
 		if env.Round = in.Rounding(); env.Round == Dynamic {
 			env.Round = uint8(r.FCSR >> roundShift & 7)
 		}
-		if env.Round > lastRoundingMode {
+		if env.Round > softfloat.NearestAway {
 			return Trap{Cause: Illegal}
 		}
 	}
-	compute, box := computeDouble, uint64(0)
-	if !in.Wide() {
-		compute, box = computeSingle, nanBox
-	}
-	result, flags := compute(env, r, in)
-	if in.Op.WritesX() {
+	if result := computeFloat(&env, format, r, in); in.Op.WritesX() {
 		r.X[in.Rd] = result
 	} else {
-		r.F[in.Rd] = result | box
+		r.F[in.Rd] = result | format.Box()
 	}
-	r.FCSR |= uint32(flags)
+	r.FCSR |= uint32(env.Flags)
 	return Trap{}
 }
 
-// unbox returns the single in a register. Anything else counts as a NaN.
-func unbox(v uint64) uint32 {
-	if v&nanBox != nanBox {
-		return canonicalNaN32
-	}
-	return uint32(v)
-}
+// formats is indexed by an instruction's field.
+var formats = [...]softfloat.Format{softfloat.Single, softfloat.Double, softfloat.Half}
 
-// negations returns the sign bits that turn a fused operation into a multiply-add.
-func negations(op Op) (product, addend uint64) {
-	return bit(op == FNMSUB || op == FNMADD), bit(op == FMSUB || op == FNMADD)
-}
-
-func injectSign(op Op, a, b, sign uint64) uint64 {
-	switch op {
-	case FSGNJN:
-		b = ^b
-	case FSGNJX:
-		b ^= a
-	}
-	return a&^sign | b&sign
-}
-
-// integerOperand extends the operand of a conversion from an integer.
-func integerOperand(op Op, x uint64) uint64 {
-	switch op {
+func computeFloat(e *softfloat.Env, f softfloat.Format, r *Registers, in Inst) uint64 {
+	a, b, x, sign := f.Unbox(r.F[in.Rs1]), f.Unbox(r.F[in.Rs2]), r.X[in.Rs1], f.Sign()
+	switch op := in.Op; op {
+	case FMADD, FMSUB, FNMSUB, FNMADD:
+		product, addend := bit(op == FNMSUB || op == FNMADD), bit(op == FMSUB || op == FNMADD)
+		return e.MulAdd(f, a^product*sign, b, f.Unbox(r.F[in.Rs3()])^addend*sign)
+	case FADD:
+		return e.Add(f, a, b)
+	case FSUB:
+		return e.Add(f, a, b^sign)
+	case FMUL:
+		return e.Mul(f, a, b)
+	case FDIV:
+		return e.Div(f, a, b)
+	case FSQRT:
+		return e.Sqrt(f, a)
+	case FCVTFF:
+		from := formats[in.Rs2]
+		return e.Convert(f, from, from.Unbox(r.F[in.Rs1]))
+	case FCVTW, FCVTWU:
+		return word32(e.ToInteger(f, a, 32, op == FCVTW))
+	case FCVTL, FCVTLU:
+		return e.ToInteger(f, a, 64, op == FCVTL)
 	case FCVTFW:
-		return word32(x)
+		return e.FromInteger(f, word32(x), true)
 	case FCVTFWU:
-		return uint64(uint32(x))
+		return e.FromInteger(f, uint64(uint32(x)), false)
+	case FCVTFL, FCVTFLU:
+		return e.FromInteger(f, x, op == FCVTFL)
+	case FSGNJ:
+		return a&^sign | b&sign
+	case FSGNJN:
+		return a&^sign | sign&^b
+	case FSGNJX:
+		return a ^ b&sign
+	case FMIN, FMAX, FMINM, FMAXM:
+		if op >= FMINM && e.Unordered(f, a, b) {
+			return f.NaN()
+		} else if op == FMIN || op == FMINM {
+			return e.Min(f, a, b)
+		}
+		return e.Max(f, a, b)
+	case FLE, FLEQ:
+		return bit((op == FLE || !e.Unordered(f, a, b)) && e.Le(f, a, b))
+	case FLT, FLTQ:
+		return bit((op == FLT || !e.Unordered(f, a, b)) && e.Lt(f, a, b))
+	case FEQ:
+		return bit(e.Eq(f, a, b))
+	case FCLASS:
+		return f.Class(a)
+	case FMVXF:
+		unused := 64 - f.Bits()
+		return uint64(int64(r.F[in.Rs1]<<unused) >> unused)
+	case FMVFX:
+		return x
+	case FLI:
+		return FloatImmediate(f, in.Rs1)
+	case FROUND, FROUNDNX:
+		whole := e.RoundToIntegral(f, a)
+		if op == FROUND {
+			e.Flags &^= softfloat.Inexact
+		}
+		return whole
 	}
-	return x
+	return uint64(e.ToWordModular(a))
 }
 
-func computeDouble(e softfloat.Env, r *Registers, in Inst) (result uint64, flags uint8) {
-	a, b := r.F[in.Rs1], r.F[in.Rs2]
-	switch in.Op {
-	case FMADD, FMSUB, FNMSUB, FNMADD:
-		product, addend := negations(in.Op)
-		result = e.MulAdd64(a^product<<63, b, r.F[in.Rs3()]^addend<<63)
-	case FADD:
-		result = e.Add64(a, b)
-	case FSUB:
-		result = e.Sub64(a, b)
-	case FMUL:
-		result = e.Mul64(a, b)
-	case FDIV:
-		result = e.Div64(a, b)
-	case FSQRT:
-		result = e.Sqrt64(a)
-	case FCVTFF:
-		result = e.F32ToF64(unbox(a))
-	case FCVTW:
-		result = uint64(e.F64ToI32(a))
-	case FCVTWU:
-		result = uint64(int32(e.F64ToU32(a)))
-	case FCVTL:
-		result = uint64(e.F64ToI64(a))
-	case FCVTLU:
-		result = e.F64ToU64(a)
-	case FCVTFW, FCVTFL:
-		result = e.I64ToF64(int64(integerOperand(in.Op, r.X[in.Rs1])))
-	case FCVTFWU, FCVTFLU:
-		result = e.U64ToF64(integerOperand(in.Op, r.X[in.Rs1]))
-	case FSGNJ, FSGNJN, FSGNJX:
-		result = injectSign(in.Op, a, b, 1<<63)
-	case FMIN:
-		result = e.Min64(a, b)
-	case FMAX:
-		result = e.Max64(a, b)
-	case FLE:
-		result = bit(e.Le64(a, b))
-	case FLT:
-		result = bit(e.Lt64(a, b))
-	case FEQ:
-		result = bit(e.Eq64(a, b))
-	case FCLASS:
-		result = softfloat.Class64(a)
-	case FMVXF:
-		result = a
-	case FMVFX:
-		result = r.X[in.Rs1]
-	}
-	return result, e.Flags
+// floatImmediates are the constants of FLI. The second stands for the least normal number of the format.
+var floatImmediates = [32]float64{
+	-1, 0, 0x1p-16, 0x1p-15, 0x1p-8, 0x1p-7, 0.0625, 0.125, 0.25, 0.3125, 0.375, 0.4375, 0.5, 0.625, 0.75, 0.875,
+	1, 1.25, 1.5, 1.75, 2, 2.5, 3, 4, 8, 16, 128, 256, 0x1p15, 0x1p16, math.Inf(1), math.NaN(),
 }
 
-func computeSingle(e softfloat.Env, r *Registers, in Inst) (result uint64, flags uint8) {
-	a, b := unbox(r.F[in.Rs1]), unbox(r.F[in.Rs2])
-	var single uint32
-	switch in.Op {
-	case FMADD, FMSUB, FNMSUB, FNMADD:
-		product, addend := negations(in.Op)
-		single = e.MulAdd32(a^uint32(product)<<31, b, unbox(r.F[in.Rs3()])^uint32(addend)<<31)
-	case FADD:
-		single = e.Add32(a, b)
-	case FSUB:
-		single = e.Sub32(a, b)
-	case FMUL:
-		single = e.Mul32(a, b)
-	case FDIV:
-		single = e.Div32(a, b)
-	case FSQRT:
-		single = e.Sqrt32(a)
-	case FCVTFF:
-		single = e.F64ToF32(r.F[in.Rs1])
-	case FCVTW:
-		result = uint64(e.F32ToI32(a))
-	case FCVTWU:
-		result = uint64(int32(e.F32ToU32(a)))
-	case FCVTL:
-		result = uint64(e.F32ToI64(a))
-	case FCVTLU:
-		result = e.F32ToU64(a)
-	case FCVTFW, FCVTFL:
-		single = e.I64ToF32(int64(integerOperand(in.Op, r.X[in.Rs1])))
-	case FCVTFWU, FCVTFLU:
-		single = e.U64ToF32(integerOperand(in.Op, r.X[in.Rs1]))
-	case FSGNJ, FSGNJN, FSGNJX:
-		result = injectSign(in.Op, uint64(a), uint64(b), 1<<31)
-	case FMIN:
-		single = e.Min32(a, b)
-	case FMAX:
-		single = e.Max32(a, b)
-	case FLE:
-		result = bit(e.Le32(a, b))
-	case FLT:
-		result = bit(e.Lt32(a, b))
-	case FEQ:
-		result = bit(e.Eq32(a, b))
-	case FCLASS:
-		result = softfloat.Class32(a)
-	case FMVXF:
-		result = word32(r.F[in.Rs1])
-	case FMVFX:
-		single = uint32(r.X[in.Rs1])
+// FloatImmediate returns the constant that FLI loads.
+func FloatImmediate(f softfloat.Format, index uint8) uint64 {
+	switch value := floatImmediates[index]; {
+	case value == 0:
+		return 1 << f.FractionBits()
+	case math.IsNaN(value):
+		return f.NaN()
+	default:
+		return new(softfloat.Env).Convert(f, softfloat.Double, math.Float64bits(value))
 	}
-	return result | uint64(single), e.Flags
 }

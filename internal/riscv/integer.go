@@ -22,6 +22,8 @@ func compute(op Op, a, b uint64) uint64 {
 		return bit(a < b)
 	case XOR, XORI:
 		return a ^ b
+	case ANDI:
+		return a & b
 	case ORI:
 		return a | b
 	case SLL:
@@ -88,7 +90,7 @@ func divide(op Op, a, b uint64) uint64 {
 	return a % b
 }
 
-// computeOptional is compute for Zba, Zbb, Zbs and Zicond.
+// computeOptional is compute for the optional extensions.
 func computeOptional(op Op, a, b uint64) uint64 {
 	low := uint64(uint32(a))
 	switch op {
@@ -157,6 +159,23 @@ func computeOptional(op Op, a, b uint64) uint64 {
 		return a * bit(b != 0)
 	case CZERONEZ:
 		return a * bit(b == 0)
+	case CLMUL, CLMULR, CLMULH:
+		var high, low uint64
+		for ; b != 0; b &= b - 1 {
+			shift := bits.TrailingZeros64(b)
+			high, low = high^a>>(64-shift), low^a<<shift
+		}
+		return [...]uint64{low, high<<1 | low>>63, high}[op-CLMUL]
+	case PACK:
+		return low | b<<32
+	case PACKH:
+		return a&0xff | b&0xff<<8
+	case PACKW:
+		return word32(a&0xffff | b<<16)
+	case BREV8:
+		return bits.ReverseBytes64(bits.Reverse64(a))
+	case MOP, CMOP:
+		return 0
 	}
 	panic("riscv: not an optional integer operation")
 }

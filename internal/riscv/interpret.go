@@ -176,10 +176,9 @@ func (c *Core) execute(s *space, r *Registers, in Inst) Trap {
 	case op.Needs()&^c.extensions != 0:
 		return Trap{Cause: Missing, Needs: op.Needs()}
 	case op.Needs() != 0:
-		r.X[in.Rd] = computeOptional(op, r.X[in.Rs1], r.X[in.Rs2]|uint64(in.Imm))
-		return Trap{}
+		return c.executeOptional(s, r, in)
 	case CSRRW <= op && op <= CSRRCI:
-		return executeCSR(r, in)
+		return c.executeCSR(r, in)
 	case op == FENCE:
 		return Trap{}
 	case op == PAUSE:
@@ -192,7 +191,7 @@ func (c *Core) execute(s *space, r *Registers, in Inst) Trap {
 	return Trap{Cause: Illegal}
 }
 
-func executeCSR(r *Registers, in Inst) Trap {
+func (c *Core) executeCSR(r *Registers, in Inst) Trap {
 	op, operand := in.Op, uint32(r.X[in.Rs1])
 	if op >= CSRRWI {
 		op, operand = op-CSRRWI+CSRRW, uint32(in.Rs1)
@@ -209,9 +208,13 @@ func executeCSR(r *Registers, in Inst) Trap {
 		if op != CSRRW && in.Rs1 == 0 {
 			return Trap{Cause: Counter, Rd: in.Rd, CSR: uint16(in.Imm)}
 		}
-		fallthrough
-	default:
 		return Trap{Cause: Illegal}
+	default:
+		if in.Imm < csrFirstEvent || in.Imm > csrLastEvent || op == CSRRW || in.Rs1 != 0 {
+			return Trap{Cause: Illegal}
+		} else if c.extensions&Zihpm == 0 {
+			return Trap{Cause: Missing, Needs: Zihpm}
+		}
 	}
 	old := r.FCSR >> shift & mask
 	switch op {

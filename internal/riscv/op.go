@@ -1,6 +1,6 @@
 package riscv
 
-// Op is an operation. A compressed instruction has the Op of its expansion.
+// Op is an operation. A compressed instruction of RV64GC has the Op of its expansion.
 type Op uint8
 
 // The operations, named as in the RISC-V manual. The atomic and floating-point ones serve both
@@ -177,21 +177,62 @@ const (
 
 	CZEROEQZ
 	CZERONEZ
+
+	CLMUL
+	CLMULR
+	CLMULH
+
+	PACK
+	PACKH
+	PACKW
+	BREV8
+
+	MOP  // sets Rd to 0
+	CMOP // does nothing
+
+	CLBU // Zcb's have operations of their own, since a core may lack them: see Expansion
+	CLHU
+	CLH
+	CSB
+	CSH
+	CZEXTB
+	CNOT
+	CMUL
+	CSEXTB
+	CZEXTH
+	CSEXTH
+	CZEXTW
+
+	WRS
+	CBOFLUSH // also cbo.clean and cbo.inval
+	CBOZERO
+
+	FLI // Rs1 is the constant's index
+	FMINM
+	FMAXM
+	FROUND
+	FROUNDNX
+	FCVTMOD
+	FLEQ
+	FLTQ
+
+	FLH
+	FSH
+	// Each of these three stands for the floating-point operations of one extension on halves. Imm says which.
+	HALFMOVE
+	HALF
+	HALFZFA
+
+	// LastOp is the greatest.
+	LastOp = iota - 1
 )
 
-// Needs returns the optional extension that op belongs to, if any.
-func (op Op) Needs() Extensions {
-	switch {
-	case op < ADDUW:
-		return 0
-	case op < ANDN:
-		return Zba
-	case op < BCLR:
-		return Zbb
-	case op < CZEROEQZ:
-		return Zbs
-	}
-	return Zicond
+// IsZcb reports whether op is one of Zcb's.
+func (op Op) IsZcb() bool { return CLBU <= op && op <= CZEXTW }
+
+// Expansion returns the operation that one of Zcb's is short for.
+func (op Op) Expansion() Op {
+	return [...]Op{LBU, LHU, LH, SB, SH, ANDI, XORI, MUL, SEXTB, ZEXTH, SEXTH, ADDUW}[op-CLBU]
 }
 
 // IsBranch reports whether op is a conditional branch.
@@ -206,23 +247,23 @@ func (op Op) IsStore() bool { return SB <= op && op <= FSD }
 // IsAtomic reports whether op is LR, SC or an atomic memory operation.
 func (op Op) IsAtomic() bool { return LR <= op && op <= AMOMAXU }
 
-// IsFloat reports whether op computes on floating-point registers.
+// IsFloat reports whether op is one of RV64GC that computes on floating-point registers.
 func (op Op) IsFloat() bool { return FMADD <= op && op <= FMVFX }
 
 // Rounds reports whether op has a rounding mode.
-func (op Op) Rounds() bool { return FMADD <= op && op < FSGNJ }
+func (op Op) Rounds() bool { return FMADD <= op && op < FSGNJ || FROUND <= op && op <= FCVTMOD }
 
 // WritesX reports whether Rd is an integer register.
 func (op Op) WritesX() bool {
 	if op.IsFloat() {
 		return FCVTW <= op && op <= FCVTLU || FLE <= op && op <= FMVXF
 	}
-	return op != FLW && op != FLD
+	return op != FLW && op != FLD && op != FLH && (op < FLI || op > FROUNDNX)
 }
 
 var accessSizes = [...]uint8{
 	LB: 1, LH: 2, LW: 4, LD: 8, LBU: 1, LHU: 2, LWU: 4, FLW: 4, FLD: 8,
-	SB: 1, SH: 2, SW: 4, SD: 8, FSW: 4, FSD: 8,
+	SB: 1, SH: 2, SW: 4, SD: 8, FSW: 4, FSD: 8, FLH: 2, FSH: 2,
 }
 
 // Size returns the number of bytes that a load or store moves.
@@ -238,8 +279,10 @@ type Inst struct {
 }
 
 const (
-	wideBit  = 1 << 3
-	rs3Shift = 4
+	wideBit    = 1 << 3
+	rs3Shift   = 4
+	halfBit    = 1 << 9
+	innerShift = 16 // to the operation that HALF and its like stand for
 )
 
 // Dynamic is the rounding mode that stands for the one in FCSR.
@@ -262,4 +305,6 @@ const (
 	CSRCycle   = 0xc00
 	CSRTime    = 0xc01
 	CSRInstret = 0xc02
+	// Zihpm's counters count no event.
+	csrFirstEvent, csrLastEvent = 0xc03, 0xc1f
 )

@@ -21,7 +21,7 @@ type Core struct {
 
 // NewCore returns a core with these extensions. Without an engine it only interprets.
 func NewCore(extensions Extensions, engine Engine) *Core {
-	return &Core{extensions: extensions, engine: engine, frames: framePool{wantsFile: engine != nil}}
+	return &Core{extensions: extensions.Complete(), engine: engine, frames: framePool{wantsFile: engine != nil}}
 }
 
 // Close frees all frames and caches.
@@ -53,7 +53,7 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 		c.memo = new(decodeMemo)
 	}
 	c.runs++
-	s.lastRun = c.runs
+	s.lastRun, s.ignoredBits = c.runs, r.IgnoredBits
 	r.X[0] = 0
 	r.PC &^= 1 // as a return from the kernel does on hardware
 	start := int64(min(budget, math.MaxInt64/2))

@@ -66,6 +66,8 @@ type space struct {
 	memory  []byte
 	state   *State // in memory
 	stall   stall
+	// ignoredBits are those of the thread that is running.
+	ignoredBits uint8
 	codeMap
 	windowing
 }

@@ -85,7 +85,7 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	for i := range data {
 		data[i] = byte(r.Uint32())
 	}
-	extensions := [...]riscv.Extensions{15, riscv.Extensions(r.IntN(16))}[r.IntN(2)]
+	extensions := [...]riscv.Extensions{rt.Everything, rt.Everything &^ riscv.Extensions(r.Uint32()&r.Uint32())}[r.IntN(2)]
 	samples := map[sample]int64{}
 	for range r.IntN(2) * r.IntN(2000) {
 		samples[sample{uint32(starts[r.IntN(len(starts))] + r.IntN(20)/18*r.IntN(20000)), r.Uint32N(40)}] += 1 << r.IntN(12)

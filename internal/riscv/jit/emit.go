@@ -200,6 +200,9 @@ func (e *emitter) countAllBut(pending int32) {
 }
 
 func (e *emitter) emitNode(n *node, index int) {
+	if n.needs != 0 {
+		e.require(n, n.needs)
+	}
 	switch op := n.Op; {
 	case op.IsLoad() || op.IsStore():
 		e.access(n, index)
@@ -227,6 +230,8 @@ func (e *emitter) emitNode(n *node, index int) {
 		e.atomic(n)
 	case op.IsFloat():
 		e.float(n)
+	case op > riscv.CZERONEZ:
+		e.recent(n)
 	case op.Needs() != 0:
 		e.optional(n)
 	default:

@@ -58,6 +58,8 @@ func hostCanRound(in riscv.Inst) bool {
 	switch mode := in.Rounding(); {
 	case in.Op == riscv.FCVTWU || in.Op == riscv.FCVTLU:
 		return mode == softfloat.TowardZero
+	case in.Op == riscv.FROUND || in.Op == riscv.FROUNDNX:
+		return mode != softfloat.NearestAway
 	case mode == riscv.Dynamic || mode == softfloat.NearestEven:
 		return true
 	case in.Op == riscv.FCVTL || riscv.FCVTFW <= in.Op && in.Op <= riscv.FCVTFLU:
@@ -67,12 +69,18 @@ func hostCanRound(in riscv.Inst) bool {
 	}
 }
 
-// float leaves rax alone.
-func (e *emitter) float(n *node) {
-	if n.Op.Rounds() && n.Rounding() == riscv.Dynamic && !e.known.nearest {
+func (e *emitter) requireNearest(n *node) {
+	if !e.known.nearest {
 		e.testByte(fcsrField, roundingMask)
 		e.exit(notEqual, n)
 		e.known.nearest = true
+	}
+}
+
+// float leaves rax alone.
+func (e *emitter) float(n *node) {
+	if n.Op.Rounds() && n.Rounding() == riscv.Dynamic {
+		e.requireNearest(n)
 	}
 	w := widthOf(n.Wide())
 	switch op := n.Op; op {
@@ -287,7 +295,7 @@ func (e *emitter) injectSign(n *node, w width) {
 
 func (e *emitter) minOrMax(n *node, w width) {
 	choose, zeros := floatMin, orVectors
-	if n.Op == riscv.FMAX {
+	if n.Op == riscv.FMAX || n.Op == riscv.FMAXM {
 		choose, zeros = floatMax, andVectors
 	}
 	e.loadFloat(xmm0, w.scalar, e.floatOperand(n, n.Rs1))

@@ -1,15 +1,24 @@
 package jit
 
-import "rookery/internal/riscv"
+import (
+	"math/bits"
 
-// optional does an instruction of Zba, Zbb, Zbs or Zicond. Whether the core has it is tested at run
+	"rookery/internal/riscv"
+)
+
+// require leaves n to the interpreter unless the core has some extensions. That is tested at run
 // time, so that all types of core share one translation.
-func (e *emitter) optional(n *node) {
-	if needs := n.Op.Needs(); e.known.extensions&needs == 0 {
-		e.testByte(extensionsField, byte(needs))
+func (e *emitter) require(n *node, needs riscv.Extensions) {
+	for rest := needs &^ e.known.extensions; rest != 0; rest &= rest - 1 {
+		bit := bits.TrailingZeros64(uint64(rest))
+		e.testByte(extensionsField.plus(int32(bit/8)), 1<<(bit%8))
 		e.exit(equal, n)
-		e.known.extensions |= needs
 	}
+	e.known.extensions |= needs
+}
+
+// optional does an instruction of Zba, Zbb, Zbs or Zicond.
+func (e *emitter) optional(n *node) {
 	switch a := e.guest[n.Rs1]; n.Op {
 	case riscv.CLZ, riscv.CTZ, riscv.CPOP:
 		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZ]|wide, rax, a)

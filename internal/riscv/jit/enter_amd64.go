@@ -8,7 +8,7 @@ import (
 
 // hostIsSupported takes LZCNT for granted: every processor with BMI2 has it.
 func hostIsSupported() bool {
-	return cpu.X86.HasAVX && cpu.X86.HasFMA && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT
+	return cpu.X86.HasAVX && cpu.X86.HasFMA && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ
 }
 
 // enter calls the trampoline.

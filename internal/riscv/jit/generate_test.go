@@ -79,14 +79,14 @@ func (g *generator) float()      { g.Add(g.full(riscv.FMADD, riscv.FMVFX, g.regi
 func (g *generator) anything() {
 	switch g.IntN(4) {
 	case 0:
-		g.Add(g.full(riscv.ADDUW, riscv.CZERONEZ, g.register()))
+		g.Add(g.full(riscv.ADDUW, riscv.CZERONEZ, g.register()), g.full(riscv.CLMUL, riscv.HALFZFA, g.base()))
 	case 1:
 		g.Add(g.full(riscv.CSRRW, riscv.AMOMAXU, g.base()))
 	case 2:
 		base := g.base()
 		g.Add(g.full(riscv.LR, riscv.LR, base), g.full(riscv.SC, riscv.SC, base))
 	default:
-		g.Add(rt.Instruction(g.Rand, rt.Op(g.Rand, riscv.ILLEGAL, riscv.CZERONEZ)))
+		g.Add(rt.Instruction(g.Rand, rt.Op(g.Rand, riscv.ILLEGAL, riscv.LastOp)))
 	}
 }
 

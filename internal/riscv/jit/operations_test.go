@@ -14,15 +14,15 @@ func TestEveryOperation(t *testing.T) {
 	const encodings, trials, stride = 60, 150, 8
 	engine, r := newEngine(t, ""), seeds.Rand(1, 2)
 	var program rt.Program
-	for op := riscv.ADDI; op <= riscv.CZERONEZ; op++ {
+	for op := riscv.ADDI; op <= riscv.HALFZFA; op++ {
 		for range encodings {
 			word := rt.FullInstruction(r, op, uint8(r.IntN(32)), uint8(r.IntN(32)))
 			program.Add(word, rt.I(rt.JALR, 0, 0, 0))
 		}
 	}
 	data := make([]byte, dataSize)
-	want := newMachine(nil, 15, movableText, nearCode, program.Pages(), data, nil)
-	got := newMachine(engine, 15, movableText, nearCode, program.Pages(), data, nil)
+	want := newMachine(nil, rt.Everything, movableText, nearCode, program.Pages(), data, nil)
+	got := newMachine(engine, rt.Everything, movableText, nearCode, program.Pages(), data, nil)
 	defer want.Core.Close()
 	defer got.Core.Close()
 	for at := 0; at < len(program); at += stride {
@@ -30,7 +30,7 @@ func TestEveryOperation(t *testing.T) {
 		for range trials {
 			from := rt.Operands(r, in)
 			from.PC = nearCode + uint64(at)
-			if in.Op.IsAtomic() && in.Rs1 != 0 {
+			if (in.Op.IsAtomic() || in.Op > riscv.CZERONEZ && r.IntN(4) == 0) && in.Rs1 != 0 {
 				from.X[in.Rs1], from.Reservation = dataAt, dataAt+r.Uint64N(2)
 			}
 			want.registers, got.registers = from, from

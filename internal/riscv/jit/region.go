@@ -11,6 +11,7 @@ type node struct {
 	riscv.Inst
 	at, next uint32 // offsets in the unit
 	value    int64
+	needs    riscv.Extensions
 	ticks    uint8 // how many instructions it stands for
 	stops    bool  // a stopping place follows, if it jumps
 	followed bool  // the region goes on at its target, so a branch leaves it by not being taken
@@ -35,7 +36,7 @@ const (
 // leftToInterpreter reports whether generated code never does an instruction.
 func leftToInterpreter(in riscv.Inst) bool {
 	switch in.Op {
-	case riscv.ILLEGAL, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS:
+	case riscv.ILLEGAL, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS, riscv.WRS, riscv.CBOFLUSH, riscv.FCVTMOD, riscv.HALFMOVE, riscv.HALF, riscv.HALFZFA:
 		return true
 	case riscv.CSRRW, riscv.CSRRS, riscv.CSRRC, riscv.CSRRWI, riscv.CSRRSI, riscv.CSRRCI:
 		return in.Imm < riscv.CSRFlags || in.Imm > riscv.CSRFloat
@@ -71,6 +72,9 @@ func (u *unit) decodeRun(nodes []node, at uint32, isLast func(*node) bool) []nod
 func (u *unit) beforeLabel(n *node) bool { return u.labels.has(int64(n.next)) }
 
 func (u *unit) simplify(n *node) {
+	if n.needs = n.Op.Needs(); n.Op.IsZcb() {
+		n.Op = n.Op.Expansion()
+	}
 	switch op := n.Op; {
 	case op == riscv.LUI || op == riscv.ADDI && n.Rs1 == 0:
 		n.Op, n.value = riscv.LUI, int64(n.Imm)
@@ -98,7 +102,7 @@ func isModest(v int64) bool { return -1<<31+1<<16 < v && v < 1<<31-1<<16 }
 // fuse makes first do the work of second as well, if it can. Generated code then does both or, leaving
 // them to the interpreter, neither.
 func (u *unit) fuse(first, second *node) bool {
-	if first.Rd == 0 || second.Rs1 != first.Rd || first.ticks > 1 {
+	if first.Rd == 0 || second.Rs1 != first.Rd || first.ticks > 1 || second.needs != 0 {
 		return false
 	}
 	constant, sum := first.Op == riscv.LUI || first.Op == riscv.AUIPC, first.value+int64(second.Imm)
@@ -158,7 +162,7 @@ func (u *unit) fuseJump(first, second *node, target int64) bool {
 
 // These stand for pairs of shifts. They are not Zba's and Zbb's own operations, which a core may lack.
 const (
-	zeroExtend32 = riscv.CZERONEZ + 1 + iota
+	zeroExtend32 = riscv.Op(riscv.LastOp + 1 + iota)
 	zeroExtend16
 	signExtend16
 	signExtend8

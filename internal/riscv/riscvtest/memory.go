@@ -11,6 +11,9 @@ import (
 // All allows every kind of access.
 const All = riscv.Read | riscv.Write | riscv.Execute
 
+// Everything is all the extensions that have a name.
+const Everything = riscv.ZbbOrZbkb - 1
+
 // A Space is an address space, with a view of it.
 type Space struct {
 	Core  *riscv.Core

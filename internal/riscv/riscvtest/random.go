@@ -9,8 +9,8 @@ import (
 )
 
 // samples holds encodings of every operation: of four bytes, and of two.
-var samples = sync.OnceValue(func() (byOp *[riscv.CZERONEZ + 1][2][]uint32) {
-	byOp = new([riscv.CZERONEZ + 1][2][]uint32)
+var samples = sync.OnceValue(func() (byOp *[riscv.LastOp + 1][2][]uint32) {
+	byOp = new([riscv.LastOp + 1][2][]uint32)
 	add := func(word uint32) {
 		list := &byOp[riscv.Decode(word).Op][2-riscv.Length(word)/2]
 		*list = append(*list, word)
@@ -29,7 +29,7 @@ var samples = sync.OnceValue(func() (byOp *[riscv.CZERONEZ + 1][2][]uint32) {
 // Instruction returns a random encoding of op.
 func Instruction(r *rand.Rand, op riscv.Op) uint32 {
 	lists := &samples()[op]
-	if short := lists[1]; len(short) > 0 && r.IntN(3) == 0 {
+	if short := lists[1]; len(short) > 0 && (r.IntN(3) == 0 || len(lists[0]) == 0) {
 		return short[r.IntN(len(short))]
 	}
 	return FullInstruction(r, op, uint8(r.IntN(32)), uint8(r.IntN(32)))
@@ -38,6 +38,9 @@ func Instruction(r *rand.Rand, op riscv.Op) uint32 {
 // FullInstruction returns a random encoding of op in four bytes, with these two fields if it can have them.
 func FullInstruction(r *rand.Rand, op riscv.Op, rd, rs1 uint8) uint32 {
 	list := samples()[op][0]
+	if len(list) == 0 { // it has only a compressed form, which a no-op fills up
+		return samples()[op][1][r.IntN(len(samples()[op][1]))] | CompressedNoOp<<16
+	}
 	word := list[r.IntN(len(list))]
 	if op.Rounds() && r.IntN(2) == 0 {
 		word |= riscv.Dynamic << 12

@@ -5,19 +5,25 @@ import (
 	"unsafe"
 )
 
-// A float is the bits of a binary32 or a binary64. The compiler makes one copy of a generic
+// A float is the bits of a binary16, a binary32 or a binary64. The compiler makes one copy of a generic
 // function for each, and in that copy the sizes and masks below are constants.
-type float interface{ uint32 | uint64 }
+type float interface{ uint16 | uint32 | uint64 }
 
 func fractionBits[F float]() int {
-	if unsafe.Sizeof(F(0)) == 4 {
+	switch unsafe.Sizeof(F(0)) {
+	case 2:
+		return 10
+	case 4:
 		return 23
 	}
 	return 52
 }
 
 func bias[F float]() int {
-	if unsafe.Sizeof(F(0)) == 4 {
+	switch unsafe.Sizeof(F(0)) {
+	case 2:
+		return 15
+	case 4:
 		return 127
 	}
 	return 1023

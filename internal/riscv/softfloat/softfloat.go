@@ -1,10 +1,10 @@
-// Package softfloat does IEEE 754 binary32 and binary64 arithmetic exactly as RISC-V does:
+// Package softfloat does IEEE 754 binary16, binary32 and binary64 arithmetic exactly as RISC-V does:
 // five rounding modes, accrued flags, tininess detected after rounding, one canonical NaN, and
 // conversions to integers that saturate. Results are the same on every host.
 //
 // Operands and results are raw bits. NaN boxing and the dynamic rounding mode are the caller's business.
 //
-// Each operation is written once, in integers, for both widths. In front of the arithmetic,
+// Each operation is written once, in integers, for all widths. In front of the arithmetic,
 // host.go lets the host's own floating point answer wherever that is provably the same.
 package softfloat
 
