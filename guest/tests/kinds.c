@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
+#include <termio.h>
 
 static char buffer[3 * PAGE];
 static int ends[2];
@@ -105,4 +106,64 @@ CASE(sockets_refuse_with_linuxs_reason) {
     CHECK_ERR(read(OK(socket(AF_UNIX, SOCK_STREAM, 0)), buffer, 1), EINVAL);
     CHECK_ERR(socket(AF_INET, SOCK_RAW, 0), EPROTONOSUPPORT);
     CHECK_ERR(socket(AF_INET, 11, 0), EINVAL);
+}
+
+CASE(terminal_has_the_narrow_modes_too) {
+    int master = OK(posix_openpt(O_RDWR | O_NOCTTY));
+    struct termios before, after;
+    struct termio narrow;
+    OK(tcgetattr(master, &before));
+    OK(ioctl(master, TCGETA, &narrow));
+    CHECK(narrow.c_lflag == (uint16_t)before.c_lflag && narrow.c_cc[VINTR] == before.c_cc[VINTR]);
+    narrow.c_lflag &= ~ECHO;
+    OK(ioctl(master, TCSETAW, &narrow));
+    OK(tcgetattr(master, &after));
+    CHECK(after.c_lflag == (before.c_lflag & ~ECHO) && after.c_cc[VSUSP] == before.c_cc[VSUSP]);
+}
+
+static struct stat made(const char *path, int is_folder) {
+    struct stat st;
+    is_folder ? OK(mkdir(path, 0700)) : OK(close(OK(creat(path, 0600))));
+    OK(stat(path, &st));
+    return st;
+}
+
+CASE(set_group_id_folder_passes_its_group_on) {
+    gid_t group = geteuid() == 0 ? 42 : getegid();
+    made("shared", 1);
+    CHECK_EQ(made("shared/early", 0).st_gid, getegid());
+    OK(close(OK(creat("shared/unseen", 0600))));
+    OK(chown("shared", -1, group));
+    OK(chmod("shared", 02770));
+    EXITS(CHILD(1, {
+        struct stat file = made("shared/file", 0), folder = made("shared/folder", 1);
+        CHECK(file.st_gid == group && !(file.st_mode & S_ISGID));
+        CHECK(folder.st_gid == group && folder.st_mode & S_ISGID);
+    }), 0);
+    CHECK_EQ(made("shared/folder/deeper", 0).st_gid, group);
+    OK(chmod("shared", 0770));
+    EXITS(CHILD(2, CHECK(!(made("shared/late", 1).st_mode & S_ISGID))), 0);
+    CHECK_EQ(made("shared/later", 0).st_gid, getegid());
+}
+
+/* So many makers spread the folder over all kernels. */
+CASE(busy_folder_passes_its_new_group_on_at_once) {
+    gid_t group = geteuid() == 0 ? 42 : getegid();
+    atomic_int *count = shared_memory(PAGE), *changed = count + 100;
+    pid_t makers[6];
+    OK(chown(".", -1, group));
+    for (int i = 0; i < COUNT(makers); i++) makers[i] = CHILD(i + 1, {
+        for (int serial = 0, late = 0; late < 20; serial++) {
+            int after = *changed;
+            sprintf(buffer, "%d.%d", i, serial);
+            gid_t got = made(buffer, 0).st_gid;
+            if (after) CHECK_EQ(got, group);
+            late += after;
+            if (serial == 100) ++*count;
+        }
+    });
+    AWAIT(*count == COUNT(makers));
+    OK(chmod(".", 02700));
+    *changed = 1;
+    for (int i = 0; i < COUNT(makers); i++) EXITS(makers[i], 0);
 }

@@ -155,6 +155,16 @@ CASE(proc_agrees_with_the_calls) {
     CHECK_ERR(ioctl(OK(open("/dev/null", O_RDONLY)), RNDGETENTCNT, &entropy), ENOTTY);
 }
 
+CASE(timer_that_is_to_start_a_thread_sends_its_signal) {
+    int timer;
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_signo = SIGUSR1};
+    DIES(CHILD(1, {
+        OK(syscall(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer));
+        OK(syscall(SYS_timer_settime, timer, 0, &(struct itimerspec){.it_value = {0, 1}}, NULL));
+        pause();
+    }), SIGUSR1);
+}
+
 CHIP_CASE(sysinfo_counts_its_caller_as_load) {
     struct sysinfo info;
     OK(sysinfo(&info));

@@ -146,9 +146,14 @@ const (
 const (
 	// ERESTARTSYS becomes EINTR unless the handler has SA_RESTART.
 	ERESTARTSYS Errno = 512
+	// ERESTARTNOINTR never becomes EINTR.
+	ERESTARTNOINTR Errno = 513
 	// ERESTARTNOHAND becomes EINTR whenever a handler runs.
 	ERESTARTNOHAND Errno = 514
 )
+
+// Restarts reports whether it is one of those three.
+func (e Errno) Restarts() bool { return e >= ERESTARTSYS && e <= ERESTARTNOHAND }
 
 var errnoNames = [...]string{
 	EPERM:           "EPERM",
@@ -283,6 +288,7 @@ var errnoNames = [...]string{
 	ERFKILL:         "ERFKILL",
 	EHWPOISON:       "EHWPOISON",
 	ERESTARTSYS:     "ERESTARTSYS",
+	ERESTARTNOINTR:  "ERESTARTNOINTR",
 	ERESTARTNOHAND:  "ERESTARTNOHAND",
 }
 

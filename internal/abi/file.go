@@ -15,6 +15,7 @@ const (
 	O_APPEND    = 0o2000
 	O_NONBLOCK  = 0o4000
 	O_DSYNC     = 0o10000
+	O_ASYNC     = 0o20000
 	O_DIRECT    = 0o40000
 	O_LARGEFILE = 0o100000
 	O_DIRECTORY = 0o200000
@@ -56,6 +57,12 @@ const (
 	F_GETLK         = 5
 	F_SETLK         = 6
 	F_SETLKW        = 7
+	F_SETOWN        = 8
+	F_GETOWN        = 9
+	F_SETSIG        = 10
+	F_GETSIG        = 11
+	F_SETOWN_EX     = 15
+	F_GETOWN_EX     = 16
 	F_OFD_GETLK     = 36
 	F_OFD_SETLK     = 37
 	F_OFD_SETLKW    = 38
@@ -72,6 +79,7 @@ const (
 const (
 	FIONREAD = 0x541b
 	FIONBIO  = 0x5421
+	FIOASYNC = 0x5452
 	FIONCLEX = 0x5450
 	FIOCLEX  = 0x5451
 )
@@ -147,4 +155,14 @@ func (s *Stat) Bytes() []byte {
 const (
 	RNDGETENTCNT = 0x80045200
 	EntropyBits  = 256
+)
+
+// Owner is struct f_owner_ex: who is signalled when a file becomes ready.
+type Owner struct{ Kind, ID int32 }
+
+// Kinds of Owner.
+const (
+	F_OWNER_TID = iota
+	F_OWNER_PID
+	F_OWNER_PGRP
 )

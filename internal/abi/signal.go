@@ -110,6 +110,9 @@ const (
 	BUS_ADRERR  = 2
 	TRAP_BRKPT  = 1
 
+	POLL_IN  = 1
+	POLL_OUT = 2
+
 	CLD_EXITED    = 1
 	CLD_KILLED    = 2
 	CLD_STOPPED   = 5

@@ -7,6 +7,31 @@ type Termios struct {
 	Keys                          [19]uint8
 }
 
+// Termio is struct termio, an older and narrower Termios.
+type Termio struct {
+	Input, Output, Control, Local uint16
+	Discipline                    uint8
+	Keys                          [8]uint8
+	_                             uint8
+}
+
+// Narrow returns what of t fits in a Termio.
+func (t Termios) Narrow() Termio {
+	return Termio{
+		Input: uint16(t.Input), Output: uint16(t.Output), Control: uint16(t.Control), Local: uint16(t.Local),
+		Discipline: t.Discipline, Keys: [8]uint8(t.Keys[:]),
+	}
+}
+
+// With returns t with all that a Termio has replaced.
+func (t Termios) With(narrow Termio) Termios {
+	merge := func(wide uint32, low uint16) uint32 { return wide&^0xffff | uint32(low) }
+	t.Input, t.Output = merge(t.Input, narrow.Input), merge(t.Output, narrow.Output)
+	t.Control, t.Local, t.Discipline = merge(t.Control, narrow.Control), merge(t.Local, narrow.Local), narrow.Discipline
+	copy(t.Keys[:], narrow.Keys[:])
+	return t
+}
+
 // Winsize is struct winsize.
 type Winsize struct{ Rows, Columns, Width, Height uint16 }
 
@@ -77,6 +102,10 @@ const (
 	TCSETS      = 0x5402
 	TCSETSW     = 0x5403
 	TCSETSF     = 0x5404
+	TCGETA      = 0x5405
+	TCSETA      = 0x5406
+	TCSETAW     = 0x5407
+	TCSETAF     = 0x5408
 	TCSBRK      = 0x5409
 	TCXONC      = 0x540a
 	TCFLSH      = 0x540b

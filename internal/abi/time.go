@@ -61,6 +61,7 @@ const (
 const (
 	SIGEV_SIGNAL    = 0
 	SIGEV_NONE      = 1
+	SIGEV_THREAD    = 2
 	SIGEV_THREAD_ID = 4
 )
 

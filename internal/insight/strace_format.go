@@ -31,7 +31,7 @@ func describe(e *event.Event) string {
 
 func formatResult(e *event.Event) string {
 	switch name, errno := nameOf(e), abi.Errno(e.Errno); {
-	case errno == abi.ERESTARTSYS || errno == abi.ERESTARTNOHAND:
+	case errno.Restarts():
 		return "? (interrupted)"
 	case errno != 0:
 		return "-1 " + errno.Error()

@@ -52,6 +52,8 @@ type Description struct {
 	Position coherence.Line
 	// Flags are the status flags. The access mode is in Cap.Rights.
 	Flags uint32
+	// Async is nil until a guest has said something about signal-driven I/O.
+	Async *Async
 
 	object *object // nil once it is closed or revoked
 
@@ -65,6 +67,17 @@ type Description struct {
 	revoked     *revocation // what destroyed it
 	locker      Locker      // its File, if that is one, for when it is closed after a revoke
 	lockName    node.Name   // zero until a lock is asked for through it
+}
+
+// Async says who is signalled, and how, when a description that has O_ASYNC becomes ready. Package proc does that.
+type Async struct {
+	Owner abi.Owner
+	// Signal is 0 for a SIGIO that tells no more. Any other tells of the descriptor FD.
+	Signal abi.Signal
+	FD     int32
+	// Seen is how the file was when Watcher last looked.
+	Seen    Readiness
+	Watcher *node.Task
 }
 
 // An object is what the capabilities of one family share.

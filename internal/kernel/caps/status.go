@@ -34,12 +34,13 @@ func (Describe) Apply(_ *node.Task, d *Description) (any, error) {
 	return Status{d.Path(), flags, d.Offset}, nil
 }
 
-// SetFlags is the Operation that sets the status flags under Mask, as far as fcntl can.
+// SetFlags is the Operation that sets the status flags under Mask, as far as fcntl can. It can clear O_ASYNC,
+// but setting that takes proc.StartAsync.
 type SetFlags struct{ Flags, Mask uint32 }
 
 // Apply implements Operation.
 func (s SetFlags) Apply(_ *node.Task, d *Description) (any, error) {
-	mask := s.Mask & (abi.O_APPEND | abi.O_NONBLOCK | abi.O_NOATIME | abi.O_DIRECT)
+	mask := s.Mask & (abi.O_APPEND | abi.O_NONBLOCK | abi.O_NOATIME | abi.O_DIRECT | d.Flags&abi.O_ASYNC)
 	d.Flags = d.Flags&^mask | s.Flags&mask
 	return nil, nil
 }

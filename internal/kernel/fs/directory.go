@@ -28,7 +28,7 @@ func (r *reportChange) Serve(t *node.Task) (any, error) {
 	in.directory.changing.Add(t.From)
 	s.noteTouched(t.Node, r.Dir)
 	s.endTurn(t, r.Dir.Inode, in)
-	return nil, nil
+	return tellGroup{r.Dir.Inode, in.groupForChildren()}, nil
 }
 
 // directoryState is what the inode of a directory has that others lack.

@@ -78,7 +78,7 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 			s.hold(n, m.made)
 		}
 	}
-	old, err := p.addName(t, &p.ask, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target})
+	old, err := p.nameNewFile(t, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target})
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		s.inodes.Delete(m.made.Inode)
 		(&removeShard{Dir: m.made}).end(n)
@@ -110,7 +110,7 @@ func (p *Path) makeFile(n *node.Node, file NewFile) error {
 	if err != nil {
 		return err
 	}
-	p.progress().made = made
+	p.progress().made, p.progress().group = made, inheritedGroup{}
 	in.Device, in.Endpoint = file.Device, file.Endpoint
 	if in.directory == nil {
 		in.Size = int64(len(file.Target))

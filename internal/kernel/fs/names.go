@@ -18,6 +18,9 @@ type addName struct {
 	Entry Entry
 	// GivesWay says that the sender holds a name that sorts after this one.
 	GivesWay bool
+	// New says that the file has just been made, with this Group.
+	New   bool
+	Group inheritedGroup
 
 	claim claim
 }
@@ -27,11 +30,12 @@ func (r *addName) Serve(t *node.Task) (any, error) {
 	return answer, r.claim.release(t, err)
 }
 
-// added has what was there already, or else perhaps a loan of the new name.
+// added has what was there already, or the Group with which to ask again, or else perhaps a loan of the new name.
 type added struct {
-	Old  Entry
-	Home node.ID
-	Loan *borrowed
+	Old   Entry
+	Group *inheritedGroup
+	Home  node.ID
+	Loan  *borrowed
 }
 
 func (a added) Install(n *node.Node) {
@@ -56,6 +60,9 @@ func (r *addName) step(t *node.Task) (added, error) {
 	}
 	if err := c.mayAdd(t); err != nil {
 		return added{}, err
+	}
+	if r.New && r.Group != c.shard.group {
+		return added{Group: new(c.shard.group)}, nil
 	}
 	if loan := c.lend(t, r.Entry); loan != nil {
 		return added{Home: t.Node.ID, Loan: loan}, nil

@@ -33,6 +33,7 @@ type shard struct {
 
 	// reported is set while the directory's inode knows that it must ask here for what follows.
 	reported bool
+	group    inheritedGroup
 	changed  int64
 	subdirs  int32 // added since it last asked
 

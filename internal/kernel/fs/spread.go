@@ -154,7 +154,7 @@ func (r *spreadDirectory) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	own := r.own.adopt(n)
-	own.reported, own.changed, own.subdirs = old.reported, old.changed, old.subdirs
+	own.reported, own.group, own.changed, own.subdirs = old.reported, old.group, old.changed, old.subdirs
 	old.end(n)
 	return nil, nil
 }

@@ -71,6 +71,7 @@ type update struct {
 	expose, stores node.Ask
 	mappings       *node.Round
 	census         *census
+	telling        node.Round // the shards of a directory, once its group for children has changed
 }
 
 func (r *update) Serve(t *node.Task) (any, error) {
@@ -78,9 +79,16 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	if r.expose.Begun() && r.exposeBaseName(t) == node.ErrWait {
 		return nil, node.ErrWait // it has claimed the name, and must let go of it even if the job has ended
 	}
+	if err := r.telling.Wait(); err != nil {
+		return nil, err
+	}
 	in, err := s.inode(n, r.File)
 	if err != nil {
 		return nil, err
+	}
+	if r.telling.Len() > 0 {
+		s.endTurn(t, r.File.Inode, in)
+		return nil, nil
 	}
 	if r.Dropped {
 		in.line.Remove(t.From)
@@ -95,12 +103,16 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	if err := r.recall(t, in); err != nil {
 		return nil, s.failTurn(t, r.File.Inode, in, err)
 	}
+	oldGroup := in.groupForChildren()
 	answer, err := r.Edit.apply(t, in)
 	if err == node.ErrWait {
 		return nil, err
 	}
 	if err == nil && in.kept {
 		s.noteTouched(n, r.File)
+	}
+	if group := in.groupForChildren(); group != oldGroup && len(in.directory.changing) > 0 {
+		return nil, r.telling.AskAll(t, in.directory.changing, tellGroup{r.File.Inode, group})
 	}
 	s.endTurn(t, r.File.Inode, in)
 	return answer, err

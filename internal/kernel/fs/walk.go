@@ -53,7 +53,8 @@ type Path struct {
 // progress is what the longer calls remember, and the short ones need not allocate.
 type progress struct {
 	made        Ref
-	removed     Entry // under a loan
+	group       inheritedGroup // that it was given
+	removed     Entry          // under a loan
 	second      node.Ask
 	round       node.Round
 	open        opened // where a link of /proc leads

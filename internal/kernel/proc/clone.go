@@ -57,8 +57,8 @@ func (p *Process) releaseVfork() {
 	}
 }
 
-// Step returns the child's id.
-func (c *Clone) Step(t *Thread) (PID, error) {
+// Make is the first part of Step, after which the child exists and has not yet run.
+func (c *Clone) Make(t *Thread) (PID, error) {
 	k := t.Process.table
 	if c.tid == 0 {
 		n := k.node
@@ -81,12 +81,20 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 		}
 		c.made = true
 	}
+	return c.tid, nil
+}
+
+// Step returns the child's id.
+func (c *Clone) Step(t *Thread) (PID, error) {
+	if _, err := c.Make(t); err != nil {
+		return 0, err
+	}
 	// The child must not run before its id is in the parent's memory.
 	if t.Mem.Flush() == node.ErrWait {
 		return 0, node.ErrWait
 	}
 	if c.child != nil {
-		k.Queue.Wake(c.child)
+		t.Process.table.Queue.Wake(c.child)
 		c.child = nil
 	}
 	if c.vfork != nil && !c.vfork.over {

@@ -55,7 +55,7 @@ func (t *Thread) SetSignalStack(stack abi.SignalStack) error {
 // enterHandler saves the registers on the guest's stack, and points them at the handler.
 func (t *Thread) enterHandler(info abi.SigInfo, action abi.SigAction) {
 	r := &t.Registers
-	if t.interrupted == abi.ERESTARTSYS && action.Flags&abi.SA_RESTART != 0 {
+	if t.interrupted == abi.ERESTARTNOINTR || t.interrupted == abi.ERESTARTSYS && action.Flags&abi.SA_RESTART != 0 {
 		t.restartCall()
 	} else if t.interrupted != 0 {
 		errno := uint64(abi.EINTR)

@@ -48,7 +48,24 @@ func (r kill) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if mustQueue(r.Info) && p.queued() >= p.attributes.Limits[abi.RLIMIT_SIGPENDING].Cur {
+		return nil, abi.EAGAIN
+	}
 	return nil, p.signal(r.Info)
+}
+
+// mustQueue reports whether the sender of a signal is told when RLIMIT_SIGPENDING leaves no room for it.
+func mustQueue(info abi.SigInfo) bool {
+	return info.Signal >= abi.SIGRTMIN && info.Code < 0 && info.Code != abi.SI_TIMER
+}
+
+// queued counts the signals that wait on this kernel for the process and its threads. Linux counts a user's.
+func (p *Process) queued() uint64 {
+	count := len(p.signals.infos)
+	for _, t := range p.threads {
+		count += len(t.signals.infos)
+	}
+	return uint64(count)
 }
 
 // killVia sends a signal to a process by way of one of its threads, which has it unless it blocks it.
@@ -83,12 +100,31 @@ type killThread struct {
 	PID, TID PID
 	Info     abi.SigInfo
 	home     node.Ask
+	limit    node.Ask
+}
+
+// queueLimit is RLIMIT_SIGPENDING. p may be nil once the home has been asked.
+func (r *killThread) queueLimit(t *node.Task, p *Process) (uint64, error) {
+	var request *SetLimit
+	if !r.limit.Begun() {
+		if p.attributes != nil {
+			return p.attributes.Limits[abi.RLIMIT_SIGPENDING].Cur, nil
+		}
+		request = &SetLimit{PID: p.PID, Resource: abi.RLIMIT_SIGPENDING}
+	}
+	limit, err := node.Do[abi.Rlimit](t, &r.limit, t.Node.ID, request)
+	return limit.Cur, err
 }
 
 // Serve waits for a signal that acts at the home, so that a thread which kills or stops itself goes no further.
 func (r *killThread) Serve(t *node.Task) (any, error) {
 	if r.home.Begun() {
 		return nil, r.home.Do(t, 0, nil)
+	}
+	if r.limit.Begun() { // it must be seen through before the search goes on
+		if _, err := r.queueLimit(t, nil); err != nil {
+			return nil, err
+		}
 	}
 	if r.TID == Init && r.PID <= Init {
 		return nil, nil
@@ -102,6 +138,13 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 	}
 	if p := thread.Process; r.Info.Signal != 0 && forWholeProcess.Has(r.Info.Signal) {
 		return nil, r.home.Do(t, p.Home, kill{p.PID, r.Info})
+	}
+	if mustQueue(r.Info) {
+		if limit, err := r.queueLimit(t, thread.Process); err != nil {
+			return nil, err
+		} else if thread.Process.queued() >= limit {
+			return nil, abi.EAGAIN
+		}
 	}
 	return nil, thread.Signal(r.Info)
 }

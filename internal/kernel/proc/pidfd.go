@@ -8,7 +8,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*pidFD)(nil), openPID{}, NamedPID{}) }
+func init() { codec.Register((*pidFD)(nil), openPID{}, NamedPID{}, Named{}) }
 
 // A pidFD is homed on the kernel that made its pid, which hears of the end wherever that happens. All
 // the opens of one process share one.
@@ -55,8 +55,14 @@ func (f *pidFD) Poll(t *node.Task) caps.Readiness {
 	return f.activity.Report(t, ipc.If(f.ended, abi.POLLIN)|ipc.If(f.reaped, abi.POLLHUP))
 }
 
-// NamedPID is the caps.Operation whose answer is the PID that a pidfd names, or 0 once that is free.
+// NamedPID is the caps.Operation whose answer is Named.
 type NamedPID struct{}
+
+// Named is what a pidfd names. PID is 0 once that is free.
+type Named struct {
+	PID         PID
+	Nonblocking bool
+}
 
 // Apply implements caps.Operation.
 func (NamedPID) Apply(_ *node.Task, d *caps.Description) (any, error) {
@@ -65,7 +71,7 @@ func (NamedPID) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	case !ok || !d.Cap.Rights.Has(caps.MayWrite):
 		return nil, abi.EBADF
 	case f.reaped:
-		return PID(0), nil
+		return Named{}, nil
 	}
-	return f.pid, nil
+	return Named{f.pid, d.Flags&abi.O_NONBLOCK != 0}, nil
 }

@@ -190,7 +190,7 @@ func (t *Thread) DeadlineFrom(now, timeout int64) int64 {
 func (t *Thread) Return(result uint64, err error) {
 	errno, _ := err.(abi.Errno)
 	switch {
-	case errno == abi.ERESTARTSYS || errno == abi.ERESTARTNOHAND:
+	case errno.Restarts():
 		t.interrupted, t.Attention = errno, true
 		return
 	case errno != 0:

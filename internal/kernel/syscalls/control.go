@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/proc"
 )
 
 // fcntl and ioctl are tables of calls in their own right. Each subject declares its commands, whose
@@ -32,7 +33,7 @@ func declareCommands(table map[uint32]handler, run handler, commands []uint32) {
 
 func init() {
 	declare(
-		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no leases, notification or signal-driven I/O"},
+		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no leases or notification; with O_ASYNC, a socket signals whenever room is made, even if no write had lacked it"},
 		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals, and those that describe the loopback interface"},
 	)
 	declareFcntl(fcntlDuplicate, abi.F_DUPFD, abi.F_DUPFD_CLOEXEC)
@@ -41,7 +42,8 @@ func init() {
 	declareFcntl(fcntlGetFlags, abi.F_GETFL)
 	declareFcntl(func(c *Call) (uint64, error) { return setFlags(c, uint32(c.Args[2]), ^uint32(0)) }, abi.F_SETFL)
 	declareIoctl(ioctlMark, abi.FIOCLEX, abi.FIONCLEX)
-	declareIoctl(ioctlNonblocking, abi.FIONBIO)
+	declareIoctl(ioctlFlag(abi.O_NONBLOCK), abi.FIONBIO)
+	declareIoctl(ioctlFlag(abi.O_ASYNC), abi.FIOASYNC)
 	declareIoctl(ioctlUnread, abi.FIONREAD)
 	declareIoctl(ioctlNumber(fs.Entropy{}), abi.RNDGETENTCNT)
 }
@@ -95,22 +97,26 @@ func fcntlGetFlags(c *Call) (uint64, error) {
 	return uint64(status.Flags), err
 }
 
-func setFlags(c *Call, flags, mask uint32) (uint64, error) {
-	_, err := apply[any](c, caps.SetFlags{Flags: flags, Mask: mask})
+func setFlags(c *Call, flags, mask uint32) (_ uint64, err error) {
+	if op := (caps.SetFlags{Flags: flags, Mask: mask}); flags&mask&abi.O_ASYNC != 0 {
+		_, err = apply[any](c, proc.StartAsync{SetFlags: op, FD: int32(c.Args[0])})
+	} else {
+		_, err = apply[any](c, op)
+	}
 	return 0, err
 }
 
-func ioctlNonblocking(c *Call) (uint64, error) {
-	var flags uint32
-	if !c.Ask.Begun() {
-		if err := c.Load(c.Args[2], &flags); err != nil {
-			return 0, err
+// ioctlFlag is a handler that sets a status flag, or clears it if its argument points at zero.
+func ioctlFlag(flag uint32) handler {
+	return func(c *Call) (uint64, error) {
+		var on uint32
+		if !c.Ask.Begun() {
+			if err := c.Load(c.Args[2], &on); err != nil {
+				return 0, err
+			}
 		}
+		return setFlags(c, min(on, 1)*flag, flag)
 	}
-	if flags != 0 {
-		flags = abi.O_NONBLOCK
-	}
-	return setFlags(c, flags, abi.O_NONBLOCK)
 }
 
 func ioctlUnread(c *Call) (uint64, error) {

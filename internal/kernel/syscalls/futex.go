@@ -12,7 +12,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "futex", Run: sysFutex, Gap: "no priority inheritance"},
+		Syscall{Name: "futex", Run: sysFutex, Gap: "no FUTEX_WAIT_REQUEUE_PI; an owned futex is not handed to its first waiter"},
 		Syscall{Name: "set_robust_list", Run: sysSetRobustList},
 		Syscall{Name: "get_robust_list", Run: sysGetRobustList},
 	)
@@ -39,6 +39,10 @@ func sysFutex(c *Call) (uint64, error) {
 		return futexRequeue(c, op == abi.FUTEX_CMP_REQUEUE)
 	case abi.FUTEX_WAKE_OP:
 		return futexWakeOp(c)
+	case abi.FUTEX_LOCK_PI, abi.FUTEX_LOCK_PI2, abi.FUTEX_TRYLOCK_PI:
+		return 0, lockingFutex(c).lock(c, op == abi.FUTEX_TRYLOCK_PI)
+	case abi.FUTEX_UNLOCK_PI:
+		return 0, unlockFutex(c)
 	}
 	return 0, abi.ENOSYS
 }

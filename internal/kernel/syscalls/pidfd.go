@@ -12,7 +12,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "pidfd_open", Run: sysPidfdOpen, Changes: true, Gap: "takes no flags"},
+		Syscall{Name: "pidfd_open", Run: sysPidfdOpen, Changes: true, Gap: "not of a thread"},
 		Syscall{Name: "pidfd_send_signal", Run: sysPidfdSendSignal},
 	)
 }
@@ -23,7 +23,7 @@ var pidfdAsksOf = stateOf[pidfdAsks]()
 
 func sysPidfdOpen(c *Call) (uint64, error) {
 	s, pid := pidfdAsksOf(c), proc.PID(c.Int(0))
-	if pid <= 0 || c.Int(1) != 0 {
+	if pid <= 0 || c.Int(1)&^abi.O_NONBLOCK != 0 {
 		return 0, abi.EINVAL
 	}
 	if d, err := proc.Describe(c.Task, &s.describe, pid); err != nil {
@@ -31,7 +31,7 @@ func sysPidfdOpen(c *Call) (uint64, error) {
 	} else if d.PID != pid {
 		return 0, abi.EINVAL
 	}
-	ticket, err := proc.OpenPID(c.Task, &s.open, pid, 0)
+	ticket, err := proc.OpenPID(c.Task, &s.open, pid, uint32(c.Args[1]))
 	if err != nil {
 		return 0, err
 	}
@@ -39,20 +39,20 @@ func sysPidfdOpen(c *Call) (uint64, error) {
 }
 
 // namedPID returns the process that a pidfd names, or gone if it has been waited for.
-func namedPID(c *Call, ask *node.Ask, fd int, gone abi.Errno) (proc.PID, error) {
-	pid, err := caps.Do[proc.PID](c.Task, ask, c.Files(), fd, proc.NamedPID{})
-	if err == nil && pid == 0 {
+func namedPID(c *Call, ask *node.Ask, fd int, gone abi.Errno) (proc.Named, error) {
+	named, err := caps.Do[proc.Named](c.Task, ask, c.Files(), fd, proc.NamedPID{})
+	if err == nil && named.PID == 0 {
 		err = gone
 	}
-	return pid, err
+	return named, err
 }
 
 // signalledPID is namedPID for pidfd_send_signal, to which an open /proc/PID is a pidfd too.
 func signalledPID(c *Call, fd int) (proc.PID, error) {
 	s := pidfdAsksOf(c)
-	pid, err := namedPID(c, &s.open, fd, abi.ESRCH)
+	named, err := namedPID(c, &s.open, fd, abi.ESRCH)
 	if err != abi.EBADF {
-		return pid, err
+		return named.PID, err
 	}
 	status, err := caps.Do[caps.Status](c.Task, &s.describe, c.Files(), fd, caps.Describe{})
 	if err != nil {

@@ -1,17 +1,12 @@
 package syscalls
 
 import (
-	"encoding/binary"
-
 	"rookery/internal/abi"
 	"rookery/internal/kernel/proc"
 )
 
 func init() {
-	const cloneGap = "makes threads, forks and vforks; no namespaces, pidfds or other mixes of sharing"
 	declare(
-		Syscall{Name: "clone", Run: sysClone, Changes: true, Gap: cloneGap},
-		Syscall{Name: "clone3", Run: sysClone3, Changes: true, Gap: cloneGap},
 		Syscall{Name: "exit", Run: sysExit, Changes: true},
 		Syscall{Name: "exit_group", Run: sysExitGroup, Changes: true},
 		Syscall{Name: "set_tid_address", Run: sysSetTIDAddress},
@@ -39,57 +34,6 @@ func (c *Call) tid(i int) proc.PID {
 		return c.Thread.TID
 	}
 	return proc.PID(c.Int(i))
-}
-
-var cloneOf = stateOf[proc.Clone]()
-
-func sysClone(c *Call) (uint64, error) {
-	s := cloneOf(c)
-	s.Flags, s.Stack, s.ParentTIDAddr, s.TLS, s.ChildTIDAddr = uint64(uint32(c.Args[0])), c.Args[1], c.Args[2], c.Args[3], c.Args[4]
-	return clone(c, s)
-}
-
-type clone3State struct {
-	proc.Clone
-	read bool
-}
-
-var clone3Of = stateOf[clone3State]()
-
-func sysClone3(c *Call) (uint64, error) {
-	s := clone3Of(c)
-	if !s.read {
-		var args struct{ Flags, PidFD, ChildTID, ParentTID, Signal, Stack, StackSize, TLS uint64 }
-		if c.Args[1] < uint64(binary.Size(args)) {
-			return 0, abi.EINVAL
-		}
-		if err := c.Load(c.Args[0], &args); err != nil {
-			return 0, err
-		}
-		if args.Flags&abi.CSIGNAL != 0 || args.Signal > abi.CSIGNAL {
-			return 0, abi.EINVAL
-		}
-		s.Flags, s.Stack, s.TLS = args.Flags|args.Signal, args.Stack+args.StackSize, args.TLS
-		s.ParentTIDAddr, s.ChildTIDAddr, s.read = args.ParentTID, args.ChildTID, true
-	}
-	return clone(c, &s.Clone)
-}
-
-func clone(c *Call, s *proc.Clone) (uint64, error) {
-	const (
-		thread = abi.CLONE_THREAD | abi.CLONE_VM | abi.CLONE_FS | abi.CLONE_FILES | abi.CLONE_SIGHAND
-		extras = abi.CSIGNAL | abi.CLONE_SYSVSEM | abi.CLONE_SETTLS | abi.CLONE_PARENT_SETTID | abi.CLONE_CHILD_SETTID |
-			abi.CLONE_CHILD_CLEARTID | abi.CLONE_DETACHED | abi.CLONE_UNTRACED | abi.CLONE_IO
-	)
-	switch kind := s.Flags &^ extras; {
-	case kind == thread:
-	case kind&^(abi.CLONE_VM|abi.CLONE_VFORK|abi.CLONE_CLEAR_SIGHAND) != 0 || s.Flags&abi.CSIGNAL > uint64(abi.MaxSignal):
-		return 0, abi.EINVAL
-	case c.needHome() != nil:
-		return 0, ErrGoHome
-	}
-	tid, err := s.Step(c.Thread)
-	return uint64(tid), err
 }
 
 func sysExit(c *Call) (uint64, error) {

@@ -13,6 +13,7 @@ import (
 func init() {
 	declareIoctl(ioctlTerminal,
 		abi.TCGETS, abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCGETS2, abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2,
+		abi.TCGETA, abi.TCSETA, abi.TCSETAW, abi.TCSETAF,
 		abi.TCSBRK, abi.TCSBRKP, abi.TCXONC, abi.TCFLSH, abi.TIOCOUTQ, abi.TIOCGWINSZ, abi.TIOCSWINSZ,
 		abi.TIOCSCTTY, abi.TIOCNOTTY, abi.TIOCGPGRP, abi.TIOCSPGRP, abi.TIOCGSID, abi.TIOCGPTN, abi.TIOCSPTLCK)
 	declareIoctl(ioctlOpenPeer, abi.TIOCGPTPEER)
@@ -86,6 +87,9 @@ func loadTerminalControl(c *Call, op *terminal.Control) error {
 		fallthrough
 	case abi.TCSETS, abi.TCSETSW, abi.TCSETSF:
 		return c.Load(c.Args[2], &op.Modes)
+	case abi.TCSETA, abi.TCSETAW, abi.TCSETAF:
+		op.Command, op.Narrow = op.Command-(abi.TCSETA-abi.TCSETS), new(abi.Termio)
+		return c.Load(c.Args[2], op.Narrow)
 	case abi.TIOCSWINSZ:
 		return c.Load(c.Args[2], &op.Size)
 	case abi.TIOCSPTLCK:

@@ -295,7 +295,7 @@ func sysTimerCreate(c *Call) (uint64, error) {
 		return 0, abi.EINVAL
 	case event.How == abi.SIGEV_THREAD_ID && event.Thread > 0:
 		r.Timer.Thread = event.Thread
-	case event.How != abi.SIGEV_SIGNAL:
+	case event.How != abi.SIGEV_SIGNAL && event.How != abi.SIGEV_THREAD: // starting the thread is for libc
 		return 0, abi.EINVAL
 	}
 	r.Timer.Info = abi.SigInfo{Signal: abi.Signal(event.Signal), Value: event.Value}

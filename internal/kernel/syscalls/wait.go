@@ -69,14 +69,20 @@ func sysWaitid(c *Call) (uint64, error) {
 	case kind == abi.P_PGID && id == 0:
 		group = -1
 	case kind == abi.P_PIDFD:
-		var err error
-		if child, err = namedPID(c, secondAsk(c), c.Int(1), abi.ECHILD); err != nil {
+		named, err := namedPID(c, secondAsk(c), c.Int(1), abi.ECHILD)
+		if err != nil {
 			return 0, err
+		}
+		if child = named.PID; named.Nonblocking {
+			options |= abi.WNOHANG
 		}
 	case kind != abi.P_ALL:
 		return 0, abi.EINVAL
 	}
 	found, err := wait(c, child, group, options, c.Args[4])
+	if err == nil && found.PID == 0 && c.Args[3]&abi.WNOHANG == 0 {
+		return 0, abi.EAGAIN
+	}
 	if err == nil && c.Args[2] != 0 {
 		var info abi.SigInfo
 		if found.PID != 0 {

@@ -19,6 +19,7 @@ type Control struct {
 	HasTerminal bool
 	// The command takes one of these.
 	Modes  abi.Termios
+	Narrow *abi.Termio
 	Size   abi.Winsize
 	Number int32
 
@@ -81,6 +82,8 @@ func (op *Control) query(tty *terminal, onMaster bool) (any, error) {
 	switch op.Command {
 	case abi.TCGETS:
 		return tty.modes, nil
+	case abi.TCGETA:
+		return tty.modes.Narrow(), nil
 	case abi.TCGETS2:
 		return struct {
 			abi.Termios
@@ -113,6 +116,9 @@ func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
 		tty.flushInput(t.Node)
 		fallthrough
 	case abi.TCSETS, abi.TCSETSW:
+		if op.Narrow != nil {
+			op.Modes = tty.modes.With(*op.Narrow)
+		}
 		tty.setModes(t.Node, op.Modes)
 	case abi.TCSBRK, abi.TCSBRKP: // there is no line to break, and nothing to drain
 	case abi.TCFLSH:

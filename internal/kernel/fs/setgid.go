@@ -1,0 +1,71 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A file that is made in a set-group-id directory has that directory's group, and a directory has the bit too.
+//
+// Its maker does not read the directory's attributes, which would poll every shard. It guesses that there is no such
+// bit, and the shard that is asked for the name refuses a wrong guess. So only those who use the bit pay for it.
+//
+// Invariant: a shard that has reported a change knows the directory's group. The answer to its report tells it, and
+// a chmod or chown tells all that have reported before it returns.
+
+func init() { codec.Register(tellGroup{}) }
+
+// An inheritedGroup is zero for a directory that passes none on.
+type inheritedGroup struct {
+	Set bool
+	GID uint32
+}
+
+func (in *inode) groupForChildren() inheritedGroup {
+	if in.directory == nil || in.Mode&abi.S_ISGID == 0 {
+		return inheritedGroup{}
+	}
+	return inheritedGroup{true, in.GID}
+}
+
+// inherit is for a file that has no name yet.
+func (in *inode) inherit(group inheritedGroup) {
+	if in.GID = group.GID; in.directory == nil {
+		return
+	}
+	if in.Mode &^= abi.S_ISGID; group.Set {
+		in.Mode |= abi.S_ISGID
+	}
+}
+
+// tellGroup goes from a directory's inode to a shard, as an answer or as a request.
+type tellGroup struct {
+	Dir   node.Name
+	Group inheritedGroup
+}
+
+func (r tellGroup) Install(n *node.Node) {
+	if sh := part.Of(n).shards.Get(r.Dir); sh != nil {
+		sh.group = r.Group
+	}
+}
+
+func (r tellGroup) Serve(t *node.Task) (any, error) {
+	r.Install(t.Node)
+	return nil, nil
+}
+
+// nameNewFile asks for the name of the file that has just been made, or returns what is there.
+func (p *Path) nameNewFile(t *node.Task, e Entry) (Entry, error) {
+	for m := p.progress(); ; p.ask = (node.Ask{}) {
+		answer, err := changePlace[added](t, &p.ask, p.dir, p.name, func(at place) node.Request {
+			return &addName{At: at, Entry: e, New: true, Group: m.group}
+		})
+		if err != nil || answer.Group == nil {
+			return answer.Old, err
+		}
+		m.group = *answer.Group
+		part.Of(t.Node).inodes.Get(e.Inode).inherit(m.group)
+	}
+}

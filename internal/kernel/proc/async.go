@@ -1,0 +1,102 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// Signal-driven I/O. While a description has O_ASYNC, a task at its home polls it, and signals its owner at each edge.
+
+func init() { codec.Register(SetAsync{}, Async{}, StartAsync{}, watchAsync{}) }
+
+func asyncOf(d *caps.Description) *caps.Async {
+	if d.Async == nil {
+		d.Async = new(caps.Async)
+	}
+	return d.Async
+}
+
+// SetAsync is the caps.Operation that changes those of its fields that are not nil. Its answer is Async.
+type SetAsync struct {
+	Owner  *abi.Owner
+	Signal *abi.Signal
+}
+
+// Async is what fcntl tells of signal-driven I/O.
+type Async struct {
+	Owner  abi.Owner
+	Signal abi.Signal
+}
+
+// Apply implements caps.Operation.
+func (op SetAsync) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	a := asyncOf(d)
+	if op.Owner != nil {
+		a.Owner = *op.Owner
+	}
+	if op.Signal != nil {
+		a.Signal = *op.Signal
+	}
+	return Async{a.Owner, a.Signal}, nil
+}
+
+// StartAsync is caps.SetFlags for flags that have O_ASYNC, which a file that is always ready does not take.
+type StartAsync struct {
+	caps.SetFlags
+	FD int32
+}
+
+// Apply implements caps.Operation.
+func (op StartAsync) Apply(t *node.Task, d *caps.Description) (any, error) {
+	file, polls := d.File().(caps.Poller)
+	if a := asyncOf(d); polls && (d.Flags&abi.O_ASYNC == 0 || a.Watcher == nil) {
+		d.Flags |= abi.O_ASYNC
+		a.FD, a.Seen = op.FD, file.Poll(t)
+		if a.Watcher == nil {
+			a.Watcher = t.Node.Spawn(watchAsync{d.Cap})
+		}
+	}
+	return op.SetFlags.Apply(t, d)
+}
+
+type watchAsync struct{ cap caps.Cap }
+
+func (w watchAsync) Serve(t *node.Task) (any, error) {
+	d, err := caps.Find(t.Node, w.cap)
+	if err != nil {
+		return nil, nil
+	}
+	a := d.Async
+	if d.Flags&abi.O_ASYNC == 0 {
+		a.Watcher = nil
+		return nil, nil
+	}
+	before := a.Seen
+	a.Seen = d.File().(caps.Poller).Poll(t)
+	switch {
+	case a.Seen.Arrivals != before.Arrivals && w.cap.Rights.Has(caps.MayRead):
+		signalOwner(t.Node, a, abi.POLL_IN, abi.POLLIN|abi.POLLRDNORM)
+	case a.Seen.Departures != before.Departures && w.cap.Rights.Has(caps.MayWrite) && a.Seen.Events&abi.POLLOUT != 0:
+		signalOwner(t.Node, a, abi.POLL_OUT, abi.POLLOUT|abi.POLLWRNORM)
+	}
+	d.Watch(t)
+	return nil, node.ErrWait
+}
+
+func signalOwner(n *node.Node, a *caps.Async, code, band int32) {
+	info := abi.SigInfo{Signal: a.Signal, Code: code, PID: band, Value: uint64(a.FD)}
+	if a.Signal == 0 {
+		info = abi.SigInfo{Signal: abi.SIGIO, Code: abi.SI_KERNEL}
+	}
+	switch id := a.Owner.ID; {
+	case id == 0:
+	case a.Owner.Kind == abi.F_OWNER_TID:
+		n.Post(n.ID, &killThread{TID: id, Info: info})
+	case a.Owner.Kind == abi.F_OWNER_PID:
+		n.Post(n.ID, &killByID{kill: kill{id, info}})
+	default:
+		n.Post(Of(n).maker(id), &signalGroup{Group: id, Info: info})
+	}
+}

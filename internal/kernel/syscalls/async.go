@@ -1,0 +1,82 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// The commands of fcntl that say who is signalled when a file becomes ready, and how.
+
+func init() {
+	declareFcntl(fcntlSetOwner, abi.F_SETOWN, abi.F_SETOWN_EX)
+	declareFcntl(fcntlSetSignal, abi.F_SETSIG)
+	declareFcntl(fcntlGetAsync, abi.F_GETOWN, abi.F_GETOWN_EX, abi.F_GETSIG)
+}
+
+type owning struct {
+	owner  abi.Owner
+	search node.Ask
+}
+
+var owningOf = stateOf[owning]()
+
+func fcntlSetOwner(c *Call) (uint64, error) {
+	s := owningOf(c)
+	if !s.search.Begun() && !c.Ask.Begun() {
+		if err := s.load(c); err != nil {
+			return 0, err
+		}
+	}
+	var err error
+	if id := s.owner.ID; id != 0 && s.owner.Kind == abi.F_OWNER_PGRP {
+		_, err = proc.GroupSession(c.Task, &s.search, id)
+	} else if id != 0 {
+		err = s.search.Do(c.Task, c.Node.ID, proc.Tune{TID: id})
+	}
+	if err == nil {
+		_, err = apply[proc.Async](c, proc.SetAsync{Owner: new(s.owner)})
+	}
+	return 0, err
+}
+
+func (s *owning) load(c *Call) error {
+	if _, err := c.usable(c.Int(0)); err != nil {
+		return err
+	}
+	if id := int32(c.Args[2]); c.Int(1) == abi.F_SETOWN && id < 0 {
+		s.owner = abi.Owner{Kind: abi.F_OWNER_PGRP, ID: -id}
+	} else if c.Int(1) == abi.F_SETOWN {
+		s.owner = abi.Owner{Kind: abi.F_OWNER_PID, ID: id}
+	} else if err := c.Load(c.Args[2], &s.owner); err != nil {
+		return err
+	}
+	if s.owner.Kind < abi.F_OWNER_TID || s.owner.Kind > abi.F_OWNER_PGRP {
+		return abi.EINVAL
+	}
+	return nil
+}
+
+func fcntlSetSignal(c *Call) (uint64, error) {
+	if uint32(c.Args[2]) > uint32(abi.MaxSignal) {
+		return 0, abi.EINVAL
+	}
+	_, err := apply[proc.Async](c, proc.SetAsync{Signal: new(abi.Signal(c.Args[2]))})
+	return 0, err
+}
+
+func fcntlGetAsync(c *Call) (uint64, error) {
+	switch async, err := apply[proc.Async](c, proc.SetAsync{}); {
+	case err != nil:
+		return 0, err
+	case c.Int(1) == abi.F_GETSIG:
+		return uint64(async.Signal), nil
+	case c.Int(1) == abi.F_GETOWN_EX:
+		c.Store(c.Args[2], async.Owner)
+		return 0, nil
+	case async.Owner.Kind == abi.F_OWNER_PGRP:
+		return uint64(-async.Owner.ID), nil
+	default:
+		return uint64(async.Owner.ID), nil
+	}
+}
