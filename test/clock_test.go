@@ -96,18 +96,15 @@ func TestBuildsAreRightWhenTheOneHostsClockIsWrong(t *testing.T) {
 	}
 }
 
-func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
-	t.Parallel()
-	const count, wrong = 5, 1
+// hostsInOneChip starts a chip of five kernels on so many hosts.
+func hostsInOneChip(t *testing.T, count int) (hosts []*rig.Chip, running []*session) {
 	debian(t)
 	root, file := t.TempDir(), "[[cores]]\ntype = 'a'\ncount = 5\n"
-	var hosts []*rig.Chip
 	for i := range count {
 		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
 		hosts = append(hosts, &rig.Chip{Binary: rookery(t), State: fmt.Sprint(root, "/", i)})
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
-	var running []*session
 	for i, host := range hosts {
 		running = append(running, begin(t, on(t, host, "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i),
 			"--image", imageName, "--durability", "crash")))
@@ -115,6 +112,13 @@ func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
 	for _, host := range running {
 		host.awaitSaid("ready")
 	}
+	return hosts, running
+}
+
+func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
+	t.Parallel()
+	const count, wrong = 5, 1
+	hosts, running := hostsInOneChip(t, count)
 	expectRightClock := func(when string) {
 		t.Helper()
 		if least, most := guestLead(t, hosts[0], wrong); least > time.Second || most < -time.Second {
@@ -164,5 +168,79 @@ func TestTimesThatAJobWasShownDoNotComeBack(t *testing.T) {
 	expect(t, "the folder", onHost(t, p.dir, "LC_ALL=C ls -A | xargs"), "Makefile b.c changed far farther here new\n")
 	if !p.mtime("here").Equal(before) || !p.mtime("farther").Equal(p.mtime("far")) || p.mtime("changed").After(time.Now()) {
 		t.Error(onHost(t, p.dir, "ls -l --full-time"))
+	}
+}
+
+func uptimeOf(t *testing.T, chip *rig.Chip, kernel int) time.Duration {
+	text := run(t, on(t, chip, "exec", "--via", strconv.Itoa(kernel), "cut", "-d", " ", "-f1", "/proc/uptime"))
+	return must(time.ParseDuration(strings.TrimSpace(text) + "s"))(t)
+}
+
+// watchUptime returns a check that the monotonic clock of each of the first two kernels has kept pace with this machine's.
+func watchUptime(t *testing.T, chip *rig.Chip) func(when string) {
+	const slack = time.Second
+	before := time.Now()
+	first, after := uptimeOf(t, chip, 0), time.Now()
+	return func(when string) {
+		t.Helper()
+		for kernel := range 2 {
+			least := time.Since(after) - slack
+			if passed := uptimeOf(t, chip, kernel) - first; passed < least || passed > time.Since(before)+slack {
+				t.Errorf("%s, %v have passed on kernel %d, and %v here", when, passed, kernel, time.Since(before))
+			}
+		}
+	}
+}
+
+func TestTheMonotonicClockDoesNotJumpWithTheDate(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	expectSteady := watchUptime(t, chip)
+	skew(t, chip, time.Hour)
+	run(t, on(t, chip, "fault", "restart", "0-2"))
+	if _, most := guestLead(t, chip, 0); most < time.Hour-time.Second {
+		t.Errorf("the date is only %v ahead", most)
+	}
+	expectSteady("with the date set forward, and new instances")
+	skew(t, chip, 0)
+	expectSteady("with the date set back")
+}
+
+func TestTheSlowerOfTwoHostsLeavesNoMark(t *testing.T) {
+	t.Parallel()
+	const by = -10 * time.Minute
+	hosts, running := hostsInOneChip(t, 2)
+	awaitStatus := func(said bool) {
+		t.Helper()
+		for _, host := range hosts {
+			if !eventually(func() bool { return strings.Contains(run(t, on(t, host, "status")), "host h0: its clock") == said }) {
+				t.Fatalf("status says\n%s", run(t, on(t, host, "status")))
+			}
+		}
+	}
+	right, slow, expectSteady := newProject(t), newProject(t), watchUptime(t, hosts[0])
+	buildBoth := func(when string, skew time.Duration) {
+		right.editAndBuild(when, hosts[0], 0, 0)
+		slow.editAndBuild(when, hosts[1], skew, skew)
+		expectSteady(when)
+	}
+	buildBoth("at first", 0)
+	skew(t, hosts[1], by)
+	awaitStatus(true)
+	buildBoth("with one clock slow", by)
+	skew(t, hosts[1], 0)
+	awaitStatus(false)
+	buildBoth("with that mended", 0)
+	for kernel := range 5 {
+		if !eventually(func() bool {
+			least, most := guestLead(t, hosts[0], kernel)
+			return least < time.Second && most > -time.Second
+		}) {
+			t.Errorf("the date of kernel %d stays wrong", kernel)
+		}
+	}
+	run(t, on(t, hosts[0], "down"))
+	for _, host := range running {
+		host.ends(0)
 	}
 }

@@ -145,7 +145,8 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		s.start.Folder, s.start.Taken = folder.Shown, folder.Taken
+		s.start.Folder, s.start.Taken, s.start.Newest = folder.Shown, folder.Taken, folder.Newest
+		s.noteSuspectTimes(folder)
 	}
 	if s.folder, err = s.disk.OpenTree(s.start.Taken); err != nil {
 		return err

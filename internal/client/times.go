@@ -103,3 +103,11 @@ func (s *session) noteOutputs(outputs []store.Output) {
 		s.note("the job's files are in place, but the next job will know them only by their times: %v", err)
 	}
 }
+
+// noteSuspectTimes tells the user of files whose order could not be made sure of.
+func (s *session) noteSuspectTimes(f store.Folder) {
+	if f.Suspects > 0 {
+		s.note("%s is dated in the future (files so dated: %d), as if by a wrong clock, and the job saw an earlier time; "+
+			"if make left something out, build afresh", f.Suspect, f.Suspects)
+	}
+}

@@ -27,11 +27,18 @@ func (d *date) set(ahead int64) {
 }
 
 // readDate is replica.Config's Date.
-func (n *network) readDate() (ahead int64, known bool) {
+func (n *network) readDate() (ahead, set int64, known bool) {
 	if len(n.cfg.Chip.Hosts) < 2 {
 		n.date.set(wallAhead() + int64(n.filter.skew))
+		if !n.steady.known {
+			n.readSteady(time.Now().UnixNano() - uptime())
+		}
 	}
-	return n.date.ahead, n.date.known
+	set = n.date.ahead - n.steady.ahead
+	if max(set, -set) < leastSetting {
+		set = 0
+	}
+	return n.date.ahead, set, n.date.known
 }
 
 // wallAhead is how far the host's clock has been set forward since this process started.
@@ -49,11 +56,14 @@ func uptime() int64 {
 
 // hearDate takes the exchange's word for how far the date is ahead of uptime. A delay between the two readings
 // errs on the early side.
-func (n *network) hearDate(aheadOfUptime int64) { n.date.set(aheadOfUptime + uptime() - now()) }
+func (n *network) hearDate(aheadOfUptime int64) {
+	n.date.set(aheadOfUptime + uptime() - now())
+	n.readSteady(aheadOfUptime)
+}
 
 // describeDate fills in what a status says of clocks.
 func (n *network) describeDate(s *Status) {
-	if ahead, known := n.readDate(); known {
+	if ahead, _, known := n.readDate(); known {
 		s.Date, s.ClockAhead = now()+ahead, time.Duration(wallAhead()-ahead)+n.filter.skew
 	}
 }

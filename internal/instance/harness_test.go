@@ -53,13 +53,13 @@ type dawdler struct{ machine.Machine }
 
 var dawdle = []byte("take your time over this")
 
-func (d dawdler) Apply(now int64, seed uint64, inputs []machine.Input) {
+func (d dawdler) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	for _, in := range inputs {
 		if bytes.Contains(in.Payload, dawdle) {
 			time.Sleep(4 * time.Second)
 		}
 	}
-	d.Machine.Apply(now, seed, inputs)
+	d.Machine.Apply(now, set, seed, inputs)
 }
 
 // testChip is a chip of real processes.

@@ -167,7 +167,7 @@ func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
 }
 
 func (x *exchange) readClock(conn net.Conn, host int) error {
-	var reading [8]byte
+	var reading [16]byte
 	asked := uptime()
 	_ = conn.SetDeadline(time.Now().Add(deadAfter)) // it fails only if the write will
 	_, err := conn.Write(reading[:1])
@@ -175,18 +175,28 @@ func (x *exchange) readClock(conn net.Conn, host int) error {
 		_, err = io.ReadFull(conn, reading[:])
 	}
 	if err == nil {
-		x.clocks.heard(host, int64(binary.LittleEndian.Uint64(reading[:])), asked, uptime())
+		answered := uptime()
+		if steady := int64(binary.LittleEndian.Uint64(reading[8:])); steady != 0 {
+			x.chip().raiseSteady(steady - answered)
+		}
+		x.clocks.heard(host, int64(binary.LittleEndian.Uint64(reading[:])), asked, answered)
 	}
 	return err
 }
 
-// serveClock answers each byte with a reading of this host's clock.
+// serveClock answers each byte with a reading of this host's clock, and one of its monotonic time or zero.
 func (c Chip) serveClock(conn net.Conn) {
-	for buf := make([]byte, 8); ; {
+	for buf := make([]byte, 16); ; {
 		if _, err := conn.Read(buf[:1]); err != nil {
 			return
 		}
-		if _, err := conn.Write(binary.LittleEndian.AppendUint64(buf[:0], uint64(c.Clock().UnixNano()))); err != nil {
+		steady, known := c.steady()
+		if known {
+			steady += uptime()
+		}
+		binary.LittleEndian.PutUint64(buf, uint64(c.Clock().UnixNano()))
+		binary.LittleEndian.PutUint64(buf[8:], uint64(steady))
+		if _, err := conn.Write(buf); err != nil {
 			return
 		}
 	}

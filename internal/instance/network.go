@@ -47,6 +47,7 @@ type network struct {
 	spare    []byte // see recycle
 
 	date    date
+	steady  date // the monotonic time
 	filter  filter
 	delayed []delayedFrame
 }

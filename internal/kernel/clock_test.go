@@ -3,9 +3,12 @@ package kernel_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"rookery/internal/codec"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/sim"
 )
 
@@ -52,5 +55,43 @@ func TestASleepEndsOnTimeWhenTheClockIsSetBack(t *testing.T) {
 		if took := chip.Now().Sub(began); err != nil || took < length || took > length+length/16 {
 			t.Errorf("set back by %v, a sleep of %v took %v: %v", back, length, took, err)
 		}
+	}
+}
+
+// Only a wait for a date ends early, and that at once.
+func TestSettingTheDateForwardMovesOnlyTimersThatAreByTheDate(t *testing.T) {
+	const length, setAfter, slack = 100 * time.Second, 30 * time.Second, 2 * time.Second
+	guest := compile(t, "testdata/sleepers.c")
+	for _, way := range strings.Fields("smr sma sdr sda pmr fmr fma fda dmr dma ddr dda tmr tma tdr tda") {
+		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0), Patience: time.Hour})
+		began, want := chip.Now(), length
+		if strings.HasSuffix(way, "da") {
+			want = setAfter
+		}
+		chip.After(setAfter, func() { chip.Skew(time.Hour, 0, 1, 2) })
+		finish, err := start(chip, way)
+		if err == nil {
+			err = finish()
+		}
+		if took := chip.Now().Sub(began); err != nil || took < want || took > want+slack {
+			t.Errorf("%s: a wait that should take %v took %v: %v", way, want, took, err)
+		}
+		chip.Close()
+	}
+}
+
+func TestAJobBeginsAfterItsFilesThoughTheDateWasSetBack(t *testing.T) {
+	guest := compile(t, "testdata/timekeepers.c")
+	chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0)})
+	defer chip.Close()
+	newest := chip.Now().UnixNano()
+	chip.Skew(-time.Hour, 0, 1, 2)
+	client, err := chip.Attach(0, sim.AnyInstance)
+	if err != nil {
+		t.Fatal(err)
+	}
+	client.Send(codec.Append(nil, message.Start{Args: []string{"/guest", "1"}, Newest: newest}))
+	if _, err := client.Recv(); err != nil || chip.Machine(0).Clock() <= newest {
+		t.Errorf("the job's newest file is %v in its future: %v", time.Duration(newest-chip.Machine(0).Clock()), err)
 	}
 }

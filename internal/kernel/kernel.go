@@ -56,9 +56,10 @@ func (k *Kernel) adopt(n *node.Node) {
 func (k *Kernel) Node() *node.Node { return k.node }
 
 // Apply implements machine.Machine.
-func (k *Kernel) Apply(now int64, seed uint64, inputs []machine.Input) {
+func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	n := k.node
 	n.Ticks++
+	n.NoteDateSet(set)
 	n.BeginWindow(now, seed)
 	k.sched.BeginWindow()
 	for _, in := range inputs {
@@ -89,7 +90,7 @@ func (k *Kernel) NextTimer() int64 {
 }
 
 // Clock implements machine.Machine.
-func (k *Kernel) Clock() int64 { return k.node.Now() }
+func (k *Kernel) Clock() int64 { return k.node.Date() }
 
 // Hash implements machine.Machine.
 func (k *Kernel) Hash() uint64 {

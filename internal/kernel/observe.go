@@ -39,6 +39,9 @@ func (o *observation) before(t *proc.Thread) error {
 		case event.Timeout:
 			if o.HasTimeout(i) {
 				o.Timeout, err = timeout(t, o.Args[i])
+				if n := t.Task.Node; waitsForDate(&o.Event) {
+					o.Timeout -= n.Date() - n.Now() // an event's times are monotonic
+				}
 			}
 		}
 		if err == node.ErrWait {
@@ -138,4 +141,15 @@ func words(t *proc.Thread, addr uint64) (string, error) {
 func fileOf(t *proc.Thread, fd int32) (event.File, error) {
 	c, err := t.Process.Files.Lookup(t.Task, int(fd))
 	return event.File{Home: uint16(c.Home), Serial: c.Serial}, err
+}
+
+// waitsForDate reports whether a call's timeout is a time of CLOCK_REALTIME.
+func waitsForDate(e *event.Event) bool {
+	switch abi.SyscallNames[e.Number] {
+	case "clock_nanosleep":
+		return e.Args[0] == abi.CLOCK_REALTIME && e.Args[1]&abi.TIMER_ABSTIME != 0
+	case "futex":
+		return e.Args[1]&^abi.FUTEX_PRIVATE_FLAG == abi.FUTEX_WAIT_BITSET|abi.FUTEX_CLOCK_REALTIME
+	}
+	return false
 }

@@ -84,7 +84,7 @@ func newStage(t *testing.T, puppet *program) *stage {
 // run gives a kernel an entry, and lets it run until all its threads wait.
 func (s *stage) run(id node.ID, inputs ...machine.Input) {
 	k := s.kernels[id]
-	k.Apply(s.now, 0, inputs)
+	k.Apply(s.now, 0, 0, inputs)
 	k.Run(k.Ticks() + 1<<30)
 }
 

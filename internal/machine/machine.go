@@ -43,8 +43,9 @@ const Never int64 = 1<<63 - 1
 // It is used by one goroutine at a time.
 type Machine interface {
 	// Apply starts a window. now is the date in Unix nanoseconds, as logged; it may be
-	// behind an earlier one. seed is fresh logged randomness. Apply may move Ticks on.
-	Apply(now int64, seed uint64, inputs []Input)
+	// behind an earlier one. set is how far it has been set forward, in all, so now-set does not jump with it.
+	// seed is fresh logged randomness. Apply may move Ticks on.
+	Apply(now, set int64, seed uint64, inputs []Input)
 
 	// Run executes up to the first stopping place at or after the absolute tick target, or until
 	// the machine is idle. Run(a) followed by Run(b), with a <= b, is the same as Run(b).
@@ -60,7 +61,7 @@ type Machine interface {
 	// Never. It applies to a busy machine as well.
 	NextTimer() int64
 
-	// Clock is the time as the machine has it, which may be ahead of what Apply was given.
+	// Clock is the date as the machine has it, which may be ahead of what Apply was given.
 	Clock() int64
 
 	// Hash is a cheap digest of all that the machine has done so far. It survives Save and Load.

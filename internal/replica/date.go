@@ -10,14 +10,16 @@ import "time"
 type date struct {
 	// ahead is how far the date is ahead of Host.Now.
 	ahead int64
+	// set is how far it has been set forward, in all.
+	set int64
 	// unknown holds up all windows: a machine's clock never goes back, so a wrong date would leave its mark.
 	unknown bool
 }
 
 func (n *Node) readDate() {
 	if n.cfg.Date != nil {
-		ahead, known := n.cfg.Date()
-		n.date = date{ahead, !known}
+		ahead, set, known := n.cfg.Date()
+		n.date = date{ahead, set, !known}
 	}
 }
 
@@ -51,13 +53,13 @@ func (c *calendar) due(n *Node, timer int64) int64 {
 	return n.byHostClock(timer)
 }
 
-// next returns the time of a new window. due is what that method last returned.
-func (c *calendar) next(n *Node, due int64) int64 {
+// next returns the date of a new window, and how far that has been set. due is what that method last returned.
+func (c *calendar) next(n *Node, due int64) (now, set int64) {
 	c.bridged = due != never && c.setBack(n) && !c.bridged
 	if !c.bridged {
 		c.last, c.begun = n.date, true
 	}
-	return n.now + c.last.ahead
+	return n.now + c.last.ahead, c.last.set
 }
 
 // leadOf is how far a machine's clock is ahead of the date, or zero.

@@ -226,7 +226,7 @@ func (e *Engine) apply(j job) {
 	}
 	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
-	e.machine.Apply(w.Now, w.Seed, j.inputs)
+	e.machine.Apply(w.Now, w.Set, w.Seed, j.inputs)
 	e.account(began)
 	e.cfg.Breakpoint.atInputs(Applied, e.kernel, j.inputs)
 	e.length = w.Length

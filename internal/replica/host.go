@@ -36,7 +36,8 @@ type Config struct {
 	// Crowd, if set, says how many threads want each of the host's cores now.
 	Crowd func() int
 	// Date, if set, says how far the date is ahead of Host.Now, unless that is not known yet: see date.go.
-	Date func() (ahead int64, known bool)
+	// set is how much of that comes of setting clocks.
+	Date func() (ahead, set int64, known bool)
 	// Observer, if set, is told all that kernels do here.
 	Observer   Observer
 	Breakpoint Breakpoint

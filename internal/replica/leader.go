@@ -248,7 +248,7 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 func (l *leader) propose() {
 	g, n := l.g, l.n
 	w := &Window{Term: l.term, Index: g.store.log.last().index + 1, standIn: g.seat != 0, Seed: n.cfg.Rand.Uint64()}
-	w.Now = l.calendar.next(n, l.progress.timer)
+	w.Now, w.Set = l.calendar.next(n, l.progress.timer)
 	if !l.windows.inherited {
 		w.inputs = l.inbox.take()
 	}

@@ -29,10 +29,10 @@ type Window struct {
 	// ticks and hash are the machine's just after it applied the previous window, unless heir is set.
 	ticks, hash uint64
 
-	Now    int64
-	Seed   uint64
-	Length uint64
-	inputs []input
+	Now, Set int64
+	Seed     uint64
+	Length   uint64
+	inputs   []input
 }
 
 type inputKind uint8
@@ -59,6 +59,7 @@ func (w *Window) code(c *coder) {
 	c.uint(&w.ticks)
 	c.uint(&w.hash)
 	number(c, &w.Now)
+	number(c, &w.Set)
 	c.uint(&w.Seed)
 	c.uint(&w.Length)
 	list(c, &w.inputs, func(in *input) {

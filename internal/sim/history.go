@@ -130,7 +130,7 @@ func (h *history) follow(s *shadow, w *replica.Window, inputs []machine.Input) {
 			h.delivery(in.From, s.id, s.received[in.From], in.Payload)
 		}
 	}
-	s.machine.Apply(w.Now, w.Seed, inputs)
+	s.machine.Apply(w.Now, w.Set, w.Seed, inputs)
 	h.checkClock(s, s.machine)
 	s.last, s.start, s.length = w.Index, s.machine.Ticks(), w.Length
 	h.maybeReload(s)

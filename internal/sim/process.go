@@ -51,7 +51,7 @@ func (c *Chip) start(in *instance, first bool) {
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
 		Crowd: func() int { return c.opts.Crowd },
-		Date:  func() (int64, bool) { return int64(in.skew), true },
+		Date:  func() (int64, int64, bool) { return int64(in.skew), int64(in.skew), true },
 	}
 	if c.opts.Unsynced {
 		cfg.Boot = fmt.Sprint("boot ", in.boots)

@@ -70,7 +70,11 @@ func (s Store) changeHistory(dir string, change func(*history)) error {
 			data = binary.LittleEndian.AppendUint64(data, word)
 		}
 	}
-	return s.writeError(hostfile.Write(path, data))
+	if err := hostfile.Write(path, data); err != nil {
+		return s.writeError(err)
+	}
+	s.moveMarks(name, before.marks(), h.marks())
+	return nil
 }
 
 // lockHistory waits until no other process is changing the history of that name, or any of the few that share its lock.

@@ -50,7 +50,7 @@ func (s Store) NeededBy(path string) error {
 
 // pruned lists the folders that Prune goes through. Stamps go first, and for good: one must never name a file
 // that is not there.
-var pruned = []string{"folders", "histories", "objects", "checked", "translations", "rig", "tmp", "users"}
+var pruned = []string{"folders", "histories", "marks", "objects", "checked", "translations", "rig", "tmp", "users"}
 
 // Prune removes all but the named images and the histories of folders that exist, and returns how many bytes that freed.
 func (s Store) Prune() (freed int64, err error) {
@@ -68,7 +68,7 @@ func (s Store) Prune() (freed int64, err error) {
 	for _, sub := range pruned {
 		entries, _ := os.ReadDir(s.path(sub))
 		for _, e := range entries {
-			if sub == "objects" && keep[e.Name()] || sub == "histories" && s.isLiveHistory(e.Name()) {
+			if sub == "objects" && keep[e.Name()] || sub == "histories" && s.isLiveHistory(e.Name()) || sub == "marks" && s.isLiveMark(e.Name()) {
 				continue
 			}
 			size := sizeOfFiles(s.path(sub, e.Name()))

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -30,6 +33,12 @@ const (
 type Folder struct {
 	// Taken has the host's times, and Shown those that the job is to see.
 	Taken, Shown image.Hash
+	// Newest is the latest time in Shown that is not meant for the future.
+	Newest int64
+	// Suspects counts the files that are in the future and that no job has seen so, and Suspect names one.
+	// Their place in the order is a guess.
+	Suspects int
+	Suspect  string
 }
 
 // TakeInForJob is TakeIn for a job's folder. date returns a time that the job's clock will have reached.
@@ -44,7 +53,11 @@ func (s Store) TakeInForJob(dir string, date func() (time.Time, error), skip ...
 	}
 	retimed := false
 	err = s.changeHistory(sc.top, func(h *history) {
+		if len(h.files) == 0 {
+			s.inherit(h, sc.found)
+		}
 		records := h.order(sc.found, now.UnixNano())
+		f.survey(h, sc.found, records, now.UnixNano())
 		h.tree, h.files = f.Taken, make(map[uint64]record, len(records))
 		for i, r := range records {
 			file := &sc.found[i]
@@ -58,23 +71,46 @@ func (s Store) TakeInForJob(dir string, date func() (time.Time, error), skip ...
 	return f, err
 }
 
+// survey fills in Newest and the suspects. h is the history as the last job left it.
+func (f *Folder) survey(h *history, files []found, records []record, now int64) {
+	for i, r := range records {
+		if r.is(future) {
+			continue
+		}
+		f.Newest = max(f.Newest, r.shown)
+		// A source that was edited since the last job has a sure place, whatever its time.
+		old, known := h.files[keyOf(files[i].path)]
+		sure := known && (old.host == r.host || !old.is(output))
+		if !sure && r.host > now+setByClock && files[i].entry.Mode.Type() != image.Dir {
+			f.Suspects++
+			f.Suspect = cmp.Or(f.Suspect, strings.TrimPrefix(files[i].path, "./"))
+		}
+	}
+}
+
 // order returns a record for each file, with the time that a job is to see whose clock has reached now.
 func (h *history) order(files []found, now int64) []record {
 	records := make([]record, len(files))
 	var altered []*record
-	newestOutput, oldestEdit := int64(math.MinInt64), int64(math.MaxInt64)
+	var copies []copied
+	newestOutput, newestKept := int64(math.MinInt64), int64(math.MinInt64)
+	oldestEdit, oldestWrite := int64(math.MaxInt64), int64(math.MaxInt64)
+	moved := movedDirectories(files)
 	for i, f := range files {
 		r := &records[i]
 		*r = record{digest: digestOf(f.entry), host: f.entry.Mtime, shown: f.entry.Mtime}
 		old, known := h.files[keyOf(f.path)]
 		sameBytes := known && (old.digest == r.digest || old.is(unread) && old.host == r.host && old.digest == uint64(sizeOf(f.entry)))
 		if sameBytes && old.host == r.host {
-			if r.shown, r.flags = old.shown, old.flags&^unread; r.is(output) && !r.is(future) {
-				newestOutput = max(newestOutput, r.shown)
+			r.shown, r.flags = old.shown, old.flags&^unread
+			if !r.is(future) && f.entry.Mode.Type() != image.Dir {
+				newestKept = max(newestKept, r.shown)
 			}
 			continue
 		}
-		if r.host > max(now, f.stamp.ctime+widestSkew) {
+		// A source that has only been given a later time was not copied from a machine with a fast clock.
+		touched := sameBytes && !old.is(output) && f.entry.Mode.Type() != image.Dir
+		if r.host > max(now, f.stamp.ctime+widestSkew) || touched && r.host > max(now, f.stamp.ctime+setByClock) {
 			r.flags = future
 			continue
 		}
@@ -82,22 +118,34 @@ func (h *history) order(files []found, now int64) []record {
 			continue
 		}
 		// An old time that a program gave to a new file, or to an output that it put back, says how old that is.
-		byClock := max(r.host-f.stamp.ctime, f.stamp.ctime-r.host) < setByClock
-		if altered = append(altered, r); byClock || known && !sameBytes && !old.is(output) {
+		source := known && !old.is(output)
+		byClock := r.host == f.stamp.ctime || source && max(r.host-f.stamp.ctime, f.stamp.ctime-r.host) < setByClock
+		byClock = byClock && !moved.brought(f)
+		if !source && r.host != f.stamp.ctime {
+			copies = append(copies, copied{&r.shown, f.stamp.ctime})
+		}
+		switch {
+		case byClock && known:
+			oldestWrite = min(oldestWrite, r.host)
+		case byClock || source && !sameBytes:
 			oldestEdit = min(oldestEdit, r.host)
-		} else if sameBytes && old.is(output) {
-			r.flags, newestOutput = output, max(newestOutput, r.shown)
-			altered = altered[:len(altered)-1]
+		case sameBytes && old.is(output):
+			r.flags = output
+			continue
+		}
+		altered = append(altered, r)
+	}
+	backdate(copies)
+	for i := range records {
+		if r := &records[i]; r.flags == output {
+			newestOutput = max(newestOutput, r.shown)
 		}
 	}
-	// What the host dates after an edit stays after it.
-	var edited, all []*int64
-	for _, r := range altered {
-		if r.host >= oldestEdit {
-			edited = append(edited, &r.shown)
-		}
-	}
-	image.RaiseTimes(edited, newestOutput)
+	// What the host dates after an edit stays after it. One that the clock dated is newer than all that has not
+	// changed, since any of that may be the output of a build that this store never saw.
+	raiseFrom(altered, min(oldestEdit, oldestWrite), newestOutput)
+	raiseFrom(altered, oldestWrite, max(newestOutput, newestKept))
+	var all []*int64
 	for i := range records {
 		if r := &records[i]; !r.is(future) {
 			all = append(all, &r.shown)
@@ -105,6 +153,64 @@ func (h *history) order(files []found, now int64) []record {
 	}
 	image.LowerTimes(all, now)
 	return records
+}
+
+// raiseFrom shows the records that the host dates at or after oldest as newer than floor.
+func raiseFrom(records []*record, oldest, floor int64) {
+	var times []*int64
+	for _, r := range records {
+		if r.host >= oldest {
+			times = append(times, &r.shown)
+		}
+	}
+	image.RaiseTimes(times, floor)
+}
+
+// copied is the time of a file that a program dated, and the ctime at which it did so.
+type copied struct {
+	shown *int64
+	at    int64
+}
+
+// backdate makes files no newer than their copying, and so older than all that has been written since.
+// Among themselves they keep their order. Nothing moves unless one of them came from a clock that was ahead.
+func backdate(files []copied) {
+	if !slices.ContainsFunc(files, func(f copied) bool { return *f.shown > f.at+setByClock }) {
+		return
+	}
+	slices.SortFunc(files, func(a, b copied) int {
+		return cmp.Or(cmp.Compare(*b.shown, *a.shown), cmp.Compare(a.at, b.at))
+	})
+	was, ceiling := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, f := range files {
+		if *f.shown != was {
+			was, ceiling = *f.shown, min(*f.shown, min(ceiling, f.at)-int64(time.Microsecond))
+		}
+		*f.shown = ceiling
+	}
+}
+
+// moves has, by path, the ctime of each directory that has been renamed since it was last written to.
+type moves map[string]int64
+
+func movedDirectories(files []found) moves {
+	m := moves{}
+	for _, f := range files {
+		if f.entry.Mode.Type() == image.Dir && f.path != "." && f.stamp.ctime != f.stamp.mtime {
+			m[f.path] = f.stamp.ctime
+		}
+	}
+	return m
+}
+
+// brought reports whether a file may have come with its directory. Then its ctime does not say that it is new.
+func (m moves) brought(f found) bool {
+	for end := strings.LastIndexByte(f.path, '/'); end > 0; end = strings.LastIndexByte(f.path[:end], '/') {
+		if m[f.path[:end]] > f.stamp.ctime {
+			return true
+		}
+	}
+	return false
 }
 
 // Output is a file or link that a job has left in its folder.

@@ -48,7 +48,7 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 	case f.Volume.computed():
 		a := providers[f.Volume.Kind].Attributes(f.Inode.Serial)
 		a.Links = 1
-		a.Atime, a.Mtime, a.Ctime = n.Now(), n.Now(), n.Now()
+		a.Atime, a.Mtime, a.Ctime = n.Date(), n.Date(), n.Date()
 		return a, true
 	case f.Inode.Home == n.ID:
 		if in := s.inodes.Look(f.Inode); in != nil {
@@ -172,7 +172,7 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
 	g.Attributes.Written = in.mayBeWritten(t.Node, r.Inode)
 	d := in.directory
-	if t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Now()-d.stamped >= calmDirectory) {
+	if t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Date()-d.stamped >= calmDirectory) {
 		in.line.Add(t.From)
 		g.Inode = r.Inode
 		if w == wantContent && in.isSmall() {

@@ -122,6 +122,6 @@ func If(condition bool, events uint32) uint32 {
 
 // NewStat describes a new file that has no name, on a device that stands for its kind.
 func NewStat(n *node.Node, device uint64, mode uint32) abi.Stat {
-	now, inode := n.Now(), n.NewName().Serial*uint64(n.Kernels())+uint64(n.ID)
+	now, inode := n.Date(), n.NewName().Serial*uint64(n.Kernels())+uint64(n.ID)
 	return abi.Stat{Dev: device, Ino: inode, Mode: mode, Nlink: 1, Atime: now, Mtime: now, Ctime: now}
 }

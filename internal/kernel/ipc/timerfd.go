@@ -16,15 +16,17 @@ func init() { codec.Register((*timerFD)(nil), SetTimer{}, Timer{}) }
 // sets their own alarm. So a timer that nobody watches keeps no kernel awake.
 type timerFD struct {
 	caps.Inert
+	// base is the clock that it was made with, and by the one that due is by. A length of time is always monotonic.
+	base, by node.Clock
 	due      int64 // or machine.Never
 	interval int64
 	expiries uint64
 	activity Activity
 }
 
-// NewTimerFD makes a timerfd on n. All the clocks that it can have show the same time.
-func NewTimerFD(n *node.Node, flags uint32) caps.Ticket {
-	timer := &timerFD{due: machine.Never}
+// NewTimerFD makes a timerfd on n.
+func NewTimerFD(n *node.Node, base node.Clock, flags uint32) caps.Ticket {
+	timer := &timerFD{base: base, due: machine.Never}
 	return caps.NewRoot(n, timer, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[timerfd]")
 }
 
@@ -48,11 +50,11 @@ func (f *timerFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if size < countSize {
 		return nil, abi.EINVAL
 	}
-	if f.catchUp(t.Node.Now()); f.expiries == 0 {
+	if f.catchUp(t.Node.Read(f.by)); f.expiries == 0 {
 		if err := f.activity.Wait(t, c.Nonblocking()); err != node.ErrWait {
 			return nil, err
 		}
-		return nil, t.WakeAt(f.due)
+		return nil, t.WakeBy(f.by, f.due)
 	}
 	count := f.expiries
 	f.expiries = 0
@@ -61,8 +63,8 @@ func (f *timerFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 }
 
 func (f *timerFD) Poll(t *node.Task) caps.Readiness {
-	if f.catchUp(t.Node.Now()); f.expiries == 0 {
-		_ = t.WakeAt(f.due)
+	if f.catchUp(t.Node.Read(f.by)); f.expiries == 0 {
+		_ = t.WakeBy(f.by, f.due)
 	}
 	return f.activity.Report(t, If(f.expiries > 0, abi.POLLIN))
 }
@@ -83,7 +85,7 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !ok {
 		return nil, abi.EINVAL
 	}
-	now := t.Node.Now()
+	now := t.Node.Read(f.by)
 	f.catchUp(now)
 	old := Timer{Interval: f.interval}
 	if f.due != machine.Never {
@@ -97,9 +99,9 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case s.New.Value == 0:
 		f.due = machine.Never
 	case s.Absolute:
-		f.due = s.New.Value
+		f.by, f.due = f.base, s.New.Value
 	default:
-		f.due = now + s.New.Value
+		f.by, f.due = node.Monotonic, t.Node.Now()+s.New.Value
 	}
 	f.interval, f.expiries = s.New.Interval, 0
 	f.activity.Departed()

@@ -68,6 +68,7 @@ const (
 )
 
 func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
+	n.LearnDate(start.Newest + 1) // the date may have been set back since the client read it
 	return &job{
 		id: message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
 		view: fs.MountJob(n, start.Folder, start.Carried), streams: newStreams(n, start.Lasting),

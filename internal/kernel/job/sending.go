@@ -53,7 +53,7 @@ func (s *sending) step(t *node.Task, c *client) error {
 		} else if err != nil {
 			s.failure = fmt.Sprintf("listing what the job changed: %v", err)
 		}
-		s.time = t.Node.Now()
+		s.time = t.Node.Date()
 		s.changes, s.surveyed, s.first = changes, true, map[fs.Ref]string{}
 	}
 	for {

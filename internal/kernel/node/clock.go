@@ -23,22 +23,26 @@ type clock struct {
 	ticks uint64
 }
 
-// Now is the guest's clock, in Unix nanoseconds. It never goes back, and is never behind the clock
-// of a message that has been applied.
+// Now is the monotonic clock, in nanoseconds, by which all timers run. It never goes back, is never behind the clock
+// of a message that has been applied, and does not jump when the date is set.
 func (n *Node) Now() int64 {
 	return n.clock.time + int64((n.Ticks-n.clock.ticks)/ticksPerNanosecond)
 }
 
-func (n *Node) learnTime(time int64) {
+func (n *Node) learnTime(time, date int64) {
+	date = max(date, n.Date())
 	if time > n.Now() {
 		n.clock = clock{time, n.Ticks}
 	}
-	n.noteLead()
+	now := n.Now()
+	n.host.noteLead(now)
+	n.calendar.host.noteLead(date)
+	n.setDateAhead(date - now)
 }
 
-// BeginWindow takes in a log entry's time and randomness.
+// BeginWindow takes in a log entry's date and randomness.
 func (n *Node) BeginWindow(now int64, seed uint64) {
-	n.learnTime(n.host.advance(now))
+	n.learnTime(n.host.advance(now-n.calendar.set), n.calendar.host.advance(now))
 	n.random ^= seed
 }
 
@@ -97,6 +101,6 @@ func (h *timerHeap) Push(x any) {
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
 	t := (*h)[last]
-	(*h)[last], *h, t.timer = nil, (*h)[:last], 0
+	(*h)[last], *h, t.timer, t.byDate = nil, (*h)[:last], 0, false
 	return t
 }

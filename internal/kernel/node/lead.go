@@ -2,7 +2,7 @@ package node
 
 import "rookery/internal/machine"
 
-// The guest's clock follows the logged time, and never goes back. So when the logged time is set back, the
+// Each of the guest's clocks follows its logged time, and never goes back. So when the logged time is set back, the
 // guest's is ahead of it by a lead. It cannot just stand still until the lead is gone, or so would every timer.
 // It runs a little slow instead, and stands still only while nothing waits for it.
 //
@@ -47,18 +47,25 @@ func (h *hostClock) advance(now int64) int64 {
 	return max(now, last.time+last.lead+step)
 }
 
-func (n *Node) noteLead() {
-	if n.host.lead = n.Now() - n.host.time; n.host.lead <= toleratedSkew {
-		n.host.lead = 0
+func (h *hostClock) noteLead(guest int64) {
+	h.lead = guest - h.time
+	if h.lead <= toleratedSkew {
+		h.lead = 0
 	}
 }
 
-// NextWindow returns the logged time at which the kernel wants a window, if its next timer is due at a time of
-// the guest's.
+// NextWindow returns the logged date at which the kernel wants a window, if its next timer is due at a time of Now.
 func (n *Node) NextWindow(timer int64) int64 {
-	if n.host.lead == 0 || timer == machine.Never {
+	if timer == machine.Never {
 		return timer
 	}
-	left := max(0, timer-n.host.time-n.host.lead)
-	return n.host.time + min(left+left/(leadDecay-1)+1, leadStep)
+	if n.host.lead != 0 {
+		left := min(max(0, timer-n.host.time-n.host.lead), leadStep)
+		timer = n.host.time + min(left+left/(leadDecay-1)+1, leadStep)
+	}
+	date := shift(timer, n.calendar.set)
+	if host := n.calendar.host; host.lead != 0 {
+		return min(date, host.time+leadStep)
+	}
+	return date
 }

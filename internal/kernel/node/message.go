@@ -129,6 +129,7 @@ func (n *Node) send(to ID, h header, body, about any) {
 	}
 	b := append(n.buffer[:0], first)
 	b = binary.LittleEndian.AppendUint64(b, uint64(n.Now()))
+	b = binary.AppendVarint(b, n.calendar.ahead)
 	b = binary.AppendUvarint(b, uint64(n.Load))
 	b = binary.AppendUvarint(b, uint64(h.question.Home))
 	b = binary.AppendUvarint(b, h.question.Serial)
@@ -168,8 +169,8 @@ func (n *Node) Receive(from ID, b []byte) {
 		n.receivePiece(from, b[1:], b[0]&1 != 0)
 		return
 	}
-	h, sender, b := parse(b)
-	n.learnTime(sender.Time)
+	h, sender, date, b := parse(b)
+	n.learnTime(sender.Time, date)
 	n.NoteLoad(from, sender.Load)
 	var body any
 	if len(b) > 0 {
@@ -184,9 +185,11 @@ func (n *Node) Receive(from ID, b []byte) {
 }
 
 // parse undoes what send puts before the body.
-func parse(b []byte) (h header, sender Report, body []byte) {
+func parse(b []byte) (h header, sender Report, date int64, body []byte) {
 	h.kind, h.flag = kind(b[0]>>1), b[0]&1 != 0
 	sender.Time, b = int64(binary.LittleEndian.Uint64(b[1:])), b[9:]
+	ahead, size := binary.Varint(b)
+	b = b[size:]
 	next := func() uint64 {
 		v, size := binary.Uvarint(b)
 		b = b[size:]
@@ -194,7 +197,7 @@ func parse(b []byte) (h header, sender Report, body []byte) {
 	}
 	sender.Load = int(next())
 	h.question = Name{ID(next()), next()}
-	return h, sender, b
+	return h, sender, sender.Time + ahead, b
 }
 
 // Inspect is for tests. It returns the encoded body of a message that is in one piece, and whether the
@@ -203,7 +206,7 @@ func Inspect(b []byte) (body []byte, interrupts bool) {
 	if kind(b[0]>>1) == kindSqueezed {
 		b = new(Node).unsqueeze(0, b[1:])
 	}
-	h, _, body := parse(b)
+	h, _, _, body := parse(b)
 	return body, h.kind == kindInterrupt
 }
 

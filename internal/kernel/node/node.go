@@ -65,12 +65,13 @@ type Node struct {
 	// Load is how many threads want this core. It rides on every message.
 	Load int
 
-	clock  clock
-	host   hostClock
-	random uint64
-	digest uint64
-	serial uint64
-	parts  []any
+	clock    clock
+	host     hostClock
+	calendar calendar
+	random   uint64
+	digest   uint64
+	serial   uint64
+	parts    []any
 
 	ready   []*Task
 	timers  timerHeap

@@ -35,6 +35,7 @@ type Task struct {
 	woken       bool
 	interrupted bool
 	probing     bool // see Probe
+	byDate      bool // its alarm stands for a date
 	alarm       int64
 	timer       int // place in the timer heap, plus one
 

@@ -7,7 +7,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
-	"rookery/internal/machine"
 )
 
 func init() {
@@ -18,14 +17,17 @@ func init() {
 type Timer struct {
 	// ID is what timer_create returned, or IntervalTimer of one of setitimer's.
 	ID int
-	// CPU says that it runs on the process's CPU time, and not on the date.
-	CPU bool
+	// CPU says that it runs on the process's CPU time, and not on Base.
+	CPU  bool
+	Base node.Clock
 	// Clock, if not 0, is the thread on whose CPU time it runs instead.
 	Clock PID
 	// Info is the signal, which may be 0. It goes to Thread if that is not 0.
 	Info   abi.SigInfo
 	Thread PID
 
+	// by is the clock that due is by, unless CPU is set. A length of time is always monotonic.
+	by            node.Clock
 	due, interval int64 // due is 0 while it is off
 	// overruns is how often it came due while the signal that was last taken was waiting.
 	overruns int64
@@ -48,7 +50,7 @@ func (p *Process) clock(timer *Timer) int64 {
 	if timer.CPU {
 		return timer.reading(p.cost().Times(p.table.node))
 	}
-	return p.table.node.Now()
+	return p.table.node.Read(timer.by)
 }
 
 // setTimers replaces the timers, and has the task that watches them look again.
@@ -62,26 +64,24 @@ func (p *Process) setTimers(timers []*Timer) {
 	}
 }
 
-// alarm fires the timers that run on the date. The others are looked at as threads run: see cputime.go.
+// alarm fires the timers that run on the kernel's clocks. The others are looked at as threads run: see cputime.go.
 type alarm struct{ process *Process }
 
 func (a alarm) Serve(t *node.Task) (any, error) {
-	p, next, now := a.process, machine.Never, t.Node.Now()
+	p := a.process
+	var waiting error
 	for _, timer := range p.timers {
 		if timer.CPU {
 			continue
 		}
-		if timer.due != 0 && timer.due <= now {
+		if now := p.clock(timer); timer.due != 0 && timer.due <= now {
 			p.fire(timer, now, 0)
 		}
 		if timer.due != 0 {
-			next = min(next, timer.due)
+			waiting = t.WakeBy(timer.by, timer.due)
 		}
 	}
-	if next == machine.Never {
-		return nil, nil
-	}
-	return nil, t.WakeAt(next)
+	return nil, waiting
 }
 
 // A timer has at most one signal waiting, whose PID is the timer's id and whose UID counts its overruns.
@@ -215,6 +215,9 @@ func (r *SetTimer) Serve(t *node.Task) (any, error) {
 		}
 	}
 	old := r.apply(timer, p.clock(timer))
+	if r.To != nil && !timer.CPU {
+		r.rebase(t.Node, timer)
+	}
 	if r.To != nil {
 		p.setTimers(p.timers)
 	}
@@ -222,6 +225,18 @@ func (r *SetTimer) Serve(t *node.Task) (any, error) {
 		p.checkCPUTime(0)
 	}
 	return old, nil
+}
+
+// rebase puts a timer that has just been set on the clock that it is to run by.
+func (r *SetTimer) rebase(n *node.Node, timer *Timer) {
+	if r.Absolute {
+		timer.by = timer.Base
+		return
+	}
+	if timer.due != 0 {
+		timer.due += n.Now() - n.Read(timer.by)
+	}
+	timer.by = node.Monotonic
 }
 
 func (r *SetTimer) apply(timer *Timer, now int64) TimerState {

@@ -178,19 +178,19 @@ func meminfo(_ *node.Node, total usage, _ []usage) string {
 	return b.String()
 }
 
-// The chip has no moment of booting that all kernels know, so times since boot count from 1970, as
-// CLOCK_BOOTTIME does.
+// The chip has no moment of booting that all kernels know, so times since boot count from 1970, or from as much later
+// as the date has been set forward, as CLOCK_BOOTTIME does.
 func uptime(n *node.Node, total usage, _ []usage) string {
 	now := clockTicks(n.Now())
 	return fmt.Sprintf("%d.%02d %d.%02d\n", now/100, now%100, total.Idle/100, total.Idle%100)
 }
 
-func cpuTimes(_ *node.Node, total usage, each []usage) string {
+func cpuTimes(n *node.Node, total usage, each []usage) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "cpu  %d 0 0 %d 0 0 0 0 0 0\n", total.Busy, total.Idle)
 	for id, u := range each {
 		fmt.Fprintf(&b, "cpu%d %d 0 0 %d 0 0 0 0 0 0\n", id, u.Busy, u.Idle)
 	}
-	fmt.Fprintf(&b, "btime 0\nprocs_running %d\nprocs_blocked 0\n", total.Running)
+	fmt.Fprintf(&b, "btime %d\nprocs_running %d\nprocs_blocked 0\n", max(0, n.Date()-n.Now())/node.Second, total.Running)
 	return b.String()
 }

@@ -72,7 +72,11 @@ func futexWait(c *Call, bits uint32, absolute bool) error {
 	if err != nil {
 		return err
 	}
-	return c.Ask.Do(c.Task, key.Home(), &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Sight: key.Sight(c.Node)})
+	wait := &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Sight: key.Sight(c.Node)}
+	if absolute && c.Int(1)&abi.FUTEX_CLOCK_REALTIME != 0 {
+		wait.Clock = node.Realtime
+	}
+	return c.Ask.Do(c.Task, key.Home(), wait)
 }
 
 // futexDeadline reads the timeout once, however often the word is checked.

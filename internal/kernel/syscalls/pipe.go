@@ -48,8 +48,9 @@ func sysTimerfdCreate(c *Call) (uint64, error) {
 	if flags&^descriptorFlags != 0 || clock != abi.CLOCK_REALTIME && clock != abi.CLOCK_MONOTONIC && clock != abi.CLOCK_BOOTTIME {
 		return 0, abi.EINVAL
 	}
+	base, _ := c.clockOf(clock).ofNode()
 	return installNew(c, flags, func() (caps.Ticket, error) {
-		return ipc.NewTimerFD(c.Node, flags), nil
+		return ipc.NewTimerFD(c.Node, base, flags), nil
 	})
 }
 

@@ -10,10 +10,12 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "clock_gettime", Run: sysClockGettime, Gap: "the monotonic clocks show the date"},
+		Syscall{Name: "clock_gettime", Run: sysClockGettime},
 		Syscall{Name: "clock_getres", Run: sysClockGetres},
 		Syscall{Name: "gettimeofday", Run: sysGettimeofday},
-		Syscall{Name: "nanosleep", Run: func(c *Call) (uint64, error) { return sleep(c, clock{kind: dateClock}, false, c.Args[0], c.Args[1]) }},
+		Syscall{Name: "nanosleep", Run: func(c *Call) (uint64, error) {
+			return sleep(c, clock{kind: monotonicClock}, false, c.Args[0], c.Args[1])
+		}},
 		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep},
 		Syscall{Name: "times", Run: sysTimes},
 		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time and present memory"},
@@ -33,6 +35,7 @@ type clockKind uint8
 const (
 	noClock clockKind = iota
 	dateClock
+	monotonicClock
 	processClock
 	threadClock
 )
@@ -43,6 +46,14 @@ type clock struct {
 	owner proc.PID
 }
 
+// ofNode returns the kernel's clock that this one is, unless it counts CPU time.
+func (which clock) ofNode() (_ node.Clock, is bool) {
+	if which.kind == dateClock {
+		return node.Realtime, true
+	}
+	return node.Monotonic, which.kind == monotonicClock
+}
+
 // clockOf decodes a clock id. A negative one has the owner in its high bits, where 0 means the caller.
 func (c *Call) clockOf(id int) clock {
 	const measure, perThread, whose = 3, 4, 3
@@ -51,8 +62,10 @@ func (c *Call) clockOf(id int) clock {
 		return clock{processClock, c.Thread.Process.PID}
 	case id == abi.CLOCK_THREAD_CPUTIME_ID:
 		return clock{threadClock, c.Thread.TID}
-	case id >= 0 && id <= abi.CLOCK_BOOTTIME || id == abi.CLOCK_TAI:
+	case id == abi.CLOCK_REALTIME || id == abi.CLOCK_REALTIME_COARSE || id == abi.CLOCK_TAI:
 		return clock{kind: dateClock}
+	case id >= 0 && id <= abi.CLOCK_BOOTTIME:
+		return clock{kind: monotonicClock}
 	case id >= 0 || id&measure == measure:
 		return clock{}
 	case id&perThread != 0:
@@ -67,6 +80,8 @@ func (c *Call) readClock(which clock) (int64, error) {
 	var r node.Request
 	switch {
 	case which.kind == dateClock:
+		return c.Node.Date(), nil
+	case which.kind == monotonicClock:
 		return c.Node.Now(), nil
 	case which == clock{threadClock, c.Thread.TID}:
 		return c.Thread.CPUTime().Total(), nil
@@ -113,7 +128,7 @@ func sysClockGetres(c *Call) (uint64, error) {
 }
 
 func sysGettimeofday(c *Call) (uint64, error) {
-	if now := abi.NewTimeval(c.Node.Now()); c.Args[0] != 0 {
+	if now := abi.NewTimeval(c.Node.Date()); c.Args[0] != 0 {
 		c.storeWords(c.Args[0], uint64(now.Sec), uint64(now.Usec))
 	}
 	if c.Args[1] != 0 {
@@ -134,8 +149,8 @@ func sysClockNanosleep(c *Call) (uint64, error) {
 }
 
 type sleepState struct {
-	time int64
-	read bool
+	time, date int64
+	read       bool
 }
 
 var sleepOf = stateOf[sleepState]()
@@ -152,6 +167,11 @@ func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ ui
 		}
 		s.read = true
 	}
+	// Setting the date does not shorten a length of time. But a date that runs slow must have moved on by as much.
+	alsoByDate := which.kind == dateClock && !absolute
+	if alsoByDate {
+		which.kind = monotonicClock
+	}
 	now, err := c.readClock(which)
 	if err != nil {
 		return 0, err
@@ -161,6 +181,10 @@ func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ ui
 	if !absolute {
 		left = c.Thread.DeadlineFrom(now, s.time) - now
 	}
+	if alsoByDate {
+		s.date = cmp.Or(s.date, c.Node.Date()+left)
+		left = max(left, s.date-c.Node.Date())
+	}
 	switch {
 	case left <= 0:
 		return 0, nil
@@ -169,8 +193,9 @@ func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ ui
 			c.storeTimespec(remainder, left)
 		}
 		return 0, abi.ERESTARTNOHAND
-	case which.kind == dateClock:
-		return 0, c.Task.WakeAt(now + left)
+	}
+	if base, is := which.ofNode(); is {
+		return 0, c.Task.WakeBy(base, now+left)
 	}
 	return 0, c.Task.WakeAt(c.Node.Now() + max(min(left/int64(c.Node.Kernels()), node.Second), leastCPUSleep))
 }
@@ -273,7 +298,8 @@ func sysTimerSettime(c *Call) (uint64, error) {
 
 func sysTimerCreate(c *Call) (uint64, error) {
 	which := c.clockOf(c.Int(0))
-	r := proc.CreateTimer{PID: c.Thread.Process.PID, Timer: proc.Timer{CPU: which.kind != dateClock}, ValueIsID: c.Args[1] == 0}
+	base, ofNode := which.ofNode()
+	r := proc.CreateTimer{PID: c.Thread.Process.PID, Timer: proc.Timer{CPU: !ofNode, Base: base}, ValueIsID: c.Args[1] == 0}
 	if which.kind == threadClock {
 		r.Timer.Clock = which.owner
 	}

@@ -115,6 +115,7 @@ type FutexWait struct {
 	Key      FutexKey
 	Bits     uint32
 	Deadline int64
+	Clock    node.Clock // of the deadline
 	Sight    Sight
 	sleeper  *sleeper
 }
@@ -133,12 +134,12 @@ func (w *FutexWait) Serve(t *node.Task) (any, error) {
 	switch {
 	case w.sleeper.woken:
 		return nil, nil
-	case t.Node.Now() >= w.Deadline:
+	case t.Node.Read(w.Clock) >= w.Deadline:
 		err = abi.ETIMEDOUT
 	case t.Interrupted():
 		err = abi.ERESTARTSYS
 	default:
-		return nil, t.WakeAt(w.Deadline)
+		return nil, t.WakeBy(w.Clock, w.Deadline)
 	}
 	m.takeSleepers(w.sleeper.key, 1, func(s *sleeper) bool { return s == w.sleeper })
 	return nil, err

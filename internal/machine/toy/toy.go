@@ -112,7 +112,7 @@ func (m *Machine) mix(v uint64) uint64 {
 }
 
 // Apply is part of machine.Machine, as are the exported methods below.
-func (m *Machine) Apply(now int64, seed uint64, inputs []machine.Input) {
+func (m *Machine) Apply(now, _ int64, seed uint64, inputs []machine.Input) {
 	m.Now = max(m.Now, now)
 	m.mix(m.state.Ticks ^ seed)
 	for _, in := range inputs {

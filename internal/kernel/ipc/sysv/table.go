@@ -51,7 +51,7 @@ type header struct {
 func (h *header) common() *header { return h }
 
 // seconds is the time as objects record it.
-func seconds(n *node.Node) int64 { return n.Now() / node.Second }
+func seconds(n *node.Node) int64 { return n.Date() / node.Second }
 
 // A table has one kernel's share of the indexes of one kind.
 type table struct {

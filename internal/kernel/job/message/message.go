@@ -41,6 +41,8 @@ type Start struct {
 	CopyBack bool
 	// Taken is Folder with the times that its files have on the host. Only clients read it.
 	Taken image.Hash
+	// Newest is a date that the job is to begin after: that of the newest file in Folder which is not meant for the future.
+	Newest int64
 	// Dir is where the client took Folder from, for a client that attaches later.
 	Dir string
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"slices"
+
+	"rookery/internal/machine"
+)
+
+// A kernel has two clocks, as Linux has. Each window logs the date, and how far that has been set, which gives
+// the monotonic clock. Each clock follows its own logged time (lead.go), and rides on every message.
+//
+// Invariant: neither clock goes back, and both are the same until a host's clock is set.
+
+// calendar is what a kernel keeps of the date.
+type calendar struct {
+	host hostClock
+	// set is how far the logged date is ahead of the logged monotonic time.
+	set int64
+	// ahead is how far Date is ahead of Now, and leastAhead the least that it has been since timers last heard of it.
+	ahead, leastAhead int64
+}
+
+// noticedJump is the least jump of the date for which timers are woken. One that is by the date may be so late.
+const noticedJump = 10 * Millisecond
+
+// A Clock is one of the two.
+type Clock uint8
+
+// The clocks that Now and Date read.
+const (
+	Monotonic Clock = iota
+	Realtime
+)
+
+// Date is CLOCK_REALTIME, in Unix nanoseconds. Like Now, it never goes back and is never behind that of a message.
+func (n *Node) Date() int64 { return n.Now() + n.calendar.ahead }
+
+// Read returns Now or Date.
+func (n *Node) Read(c Clock) int64 {
+	if c == Realtime {
+		return n.Date()
+	}
+	return n.Now()
+}
+
+// NoteDateSet tells how far the date of the next window has been set forward, in all.
+func (n *Node) NoteDateSet(by int64) { n.calendar.set = by }
+
+// LearnDate makes the date no earlier than one that the chip is known to have had.
+func (n *Node) LearnDate(date int64) { n.learnTime(n.Now(), date) }
+
+func (n *Node) setDateAhead(ahead int64) {
+	c := &n.calendar
+	c.ahead, c.leastAhead = ahead, min(c.leastAhead, ahead)
+	if ahead-c.leastAhead < noticedJump {
+		return
+	}
+	c.leastAhead = ahead
+	for _, t := range slices.Clone(n.timers) {
+		if t.byDate {
+			t.Wake()
+		}
+	}
+}
+
+// WakeBy is WakeAt by either clock. The date may run slow, so the task may be stepped before it has come.
+func (t *Task) WakeBy(c Clock, time int64) error {
+	if c == Realtime && time != machine.Never {
+		time = shift(time, -t.Node.calendar.ahead)
+		t.byDate = true
+	}
+	return t.WakeAt(time)
+}
+
+// shift adds to a time, and makes one that is too far off to be told Never.
+func shift(time, by int64) int64 { return min(time, machine.Never-max(by, 0)) + by }
