@@ -64,6 +64,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
 - [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
+- [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.

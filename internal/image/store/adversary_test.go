@@ -109,3 +109,27 @@ func TestASlowCopyFromAFastMachineKeepsItsOrder(t *testing.T) {
 	f.sh("touch -d now ../time; sleep 0.02; cp -p ../time a.o")
 	f.begin("a.o a.c now")
 }
+
+func TestAFolderThatTakesThePlaceOfAnotherKeepsItsOwnHistory(t *testing.T) {
+	f := newFolder(t)
+	other := folder{t, f.store, t.TempDir()}
+	other.write("b.c", "", -time.Hour)
+	other.end(other.begin("b.c now"), "b.o")
+	f.write("a.c", "one", -2*time.Hour)
+	f.end(f.begin("a.c now"), "a.o")
+	f.sh(`rm -r ` + other.dir + `; cp -a "$PWD" ` + other.dir)
+	other.write("a.c", "two", -time.Hour)
+	other.begin("a.o a.c now")
+}
+
+func TestAJobThatIsCollectedThroughAnotherStore(t *testing.T) {
+	f := newFolder(t)
+	f.write("a.c", "one", -2*time.Hour)
+	f.sh("echo >b.c")
+	job := f.begin("a.c b.c now")
+	f.store = must(Open(t.TempDir()))
+	must(f.store.TakeIn(f.dir)) // as the chip hands the tree over
+	f.write("a.c", "two", -time.Hour)
+	f.end(job, "a.o")
+	f.begin("b.c a.o a.c now")
+}

@@ -52,7 +52,14 @@ func (s Store) moveMarks(name string, old, marks []uint64) {
 	}
 }
 
-// inherit gives a folder that has no history that of the one which it was moved or copied from, if there is one.
+func (h *history) hasOutputAmong(files []found) bool {
+	return slices.ContainsFunc(files, func(f found) bool {
+		r := h.files[keyOf(f.path)]
+		return r.is(output) && r.host == f.entry.Mtime
+	})
+}
+
+// inherit gives a folder the history of the one which it was moved or copied from, if there is one.
 func (s Store) inherit(h *history, files []found) {
 	entries, _ := os.ReadDir(s.path("marks"))
 	marks := make(map[uint64]string, len(entries))

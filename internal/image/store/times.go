@@ -53,7 +53,7 @@ func (s Store) TakeInForJob(dir string, date func() (time.Time, error), skip ...
 	}
 	retimed := false
 	err = s.changeHistory(sc.top, func(h *history) {
-		if len(h.files) == 0 {
+		if !h.hasOutputAmong(sc.found) {
 			s.inherit(h, sc.found)
 		}
 		records := h.order(sc.found, now.UnixNano())
@@ -240,12 +240,15 @@ func (s Store) NoteOutputs(dir string, taken image.Hash, tree *image.Tree, outpu
 }
 
 // doubtEditsSince is for a job that ends after another has begun. A source that was edited in between has been
-// seen once, but not by this job, so it must count as edited again.
+// seen once, but not by this job, so it must count as edited again. And where the job was begun through another store,
+// this one learns only now what it saw.
 func (h *history) doubtEditsSince(tree *image.Tree) {
 	for node := range image.Node(tree.Len()) {
 		key := keyOf(tree.Path(node))
 		digest := digestOf(image.Entry{Mode: tree.Mode(node), Content: tree.Content(node), Target: tree.Target(node)})
-		if r, known := h.files[key]; known && !r.is(output) && r.digest != digest {
+		if r, known := h.files[key]; !known {
+			h.files[key] = record{digest: digest, host: tree.Mtime(node), shown: tree.Mtime(node)}
+		} else if !r.is(output) && r.digest != digest {
 			r.digest = 0
 			h.files[key] = r
 		}
