@@ -62,7 +62,7 @@ func TestASleepEndsOnTimeWhenTheClockIsSetBack(t *testing.T) {
 func TestSettingTheDateForwardMovesOnlyTimersThatAreByTheDate(t *testing.T) {
 	const length, setAfter, slack = 100 * time.Second, 30 * time.Second, 2 * time.Second
 	guest := compile(t, "testdata/sleepers.c")
-	for _, way := range strings.Fields("smr sma sdr sda pmr fmr fma fda dmr dma ddr dda tmr tma tdr tda") {
+	for _, way := range strings.Fields("smr sma sdr sda pmr fmr fma fda dmr dma ddr dda tmr tma tdr tda cma cda") {
 		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0), Patience: time.Hour})
 		began, want := chip.Now(), length
 		if strings.HasSuffix(way, "da") {

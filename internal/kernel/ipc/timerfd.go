@@ -22,6 +22,9 @@ type timerFD struct {
 	interval int64
 	expiries uint64
 	activity Activity
+	// cancelOnSet has a read fail once if the date has jumped, which it had done jumps times.
+	cancelOnSet, canceled bool
+	jumps                 uint64
 }
 
 // NewTimerFD makes a timerfd on n.
@@ -46,27 +49,48 @@ func (f *timerFD) catchUp(now int64) {
 	f.due = now + f.interval - late%f.interval
 }
 
+// ready catches up, and reports whether a read would return.
+func (f *timerFD) ready(n *node.Node) bool {
+	if f.cancelOnSet && f.jumps != n.DateJumps() {
+		f.canceled, f.jumps = true, n.DateJumps()
+		f.activity.Arrived()
+	}
+	f.catchUp(n.Read(f.by))
+	return f.expiries > 0 || f.canceled
+}
+
+func (f *timerFD) await(t *node.Task) error {
+	if f.cancelOnSet { // only a task that has an alarm hears of a jump
+		const year = 365 * 24 * 3600 * node.Second
+		return t.WakeBy(node.Realtime, min(f.due, t.Node.Date()+year))
+	}
+	return t.WakeBy(f.by, f.due)
+}
+
 func (f *timerFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if size < countSize {
 		return nil, abi.EINVAL
 	}
-	if f.catchUp(t.Node.Read(f.by)); f.expiries == 0 {
+	if !f.ready(t.Node) {
 		if err := f.activity.Wait(t, c.Nonblocking()); err != node.ErrWait {
 			return nil, err
 		}
-		return nil, t.WakeBy(f.by, f.due)
+		return nil, f.await(t)
 	}
-	count := f.expiries
-	f.expiries = 0
+	count, canceled := f.expiries, f.canceled
+	f.expiries, f.canceled = 0, false
 	f.activity.Departed()
+	if canceled {
+		return nil, abi.ECANCELED
+	}
 	return binary.LittleEndian.AppendUint64(nil, count), nil
 }
 
 func (f *timerFD) Poll(t *node.Task) caps.Readiness {
-	if f.catchUp(t.Node.Read(f.by)); f.expiries == 0 {
-		_ = t.WakeBy(f.by, f.due)
+	if !f.ready(t.Node) {
+		_ = f.await(t)
 	}
-	return f.activity.Report(t, If(f.expiries > 0, abi.POLLIN))
+	return f.activity.Report(t, If(f.expiries > 0 || f.canceled, abi.POLLIN))
 }
 
 // Timer is a struct itimerspec, in nanoseconds. A Value of zero is a timer that is off.
@@ -75,8 +99,8 @@ type Timer struct{ Interval, Value int64 }
 // SetTimer is the Operation of timerfd_settime, and with no New that of timerfd_gettime. Its answer
 // is the Timer as it was.
 type SetTimer struct {
-	New      *Timer
-	Absolute bool
+	New                   *Timer
+	Absolute, CancelOnSet bool
 }
 
 // Apply implements caps.Operation.
@@ -104,6 +128,8 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 		f.by, f.due = node.Monotonic, t.Node.Now()+s.New.Value
 	}
 	f.interval, f.expiries = s.New.Interval, 0
+	f.cancelOnSet = s.CancelOnSet && s.Absolute && f.base == node.Realtime
+	f.canceled, f.jumps = false, t.Node.DateJumps()
 	f.activity.Departed()
 	return old, nil
 }

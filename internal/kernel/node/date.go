@@ -18,6 +18,7 @@ type calendar struct {
 	set int64
 	// ahead is how far Date is ahead of Now, and leastAhead the least that it has been since timers last heard of it.
 	ahead, leastAhead int64
+	jumps             uint64
 }
 
 // noticedJump is the least jump of the date for which timers are woken. One that is by the date may be so late.
@@ -43,6 +44,9 @@ func (n *Node) Read(c Clock) int64 {
 	return n.Now()
 }
 
+// DateJumps counts the times that the date has jumped on this kernel. Each wakes the tasks that wait for a date.
+func (n *Node) DateJumps() uint64 { return n.calendar.jumps }
+
 // NoteDateSet tells how far the date of the next window has been set forward, in all.
 func (n *Node) NoteDateSet(by int64) { n.calendar.set = by }
 
@@ -56,6 +60,7 @@ func (n *Node) setDateAhead(ahead int64) {
 		return
 	}
 	c.leastAhead = ahead
+	c.jumps++
 	for _, t := range slices.Clone(n.timers) {
 		if t.byDate {
 			t.Wake()

@@ -68,7 +68,8 @@ func sysTimerfdSettime(c *Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	return setTimerfd(c, ipc.SetTimer{New: timer, Absolute: flags&abi.TFD_TIMER_ABSTIME != 0}, c.Args[3])
+	op := ipc.SetTimer{New: timer, Absolute: flags&abi.TFD_TIMER_ABSTIME != 0, CancelOnSet: flags&abi.TFD_TIMER_CANCEL_ON_SET != 0}
+	return setTimerfd(c, op, c.Args[3])
 }
 
 func setTimerfd(c *Call, op ipc.SetTimer, oldAddr uint64) (uint64, error) {

@@ -1,5 +1,6 @@
 // Waits for LENGTH seconds, in the way that argv[1] names, while the test sets the date.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <linux/futex.h>
 #include <poll.h>
 #include <sched.h>
@@ -43,6 +44,16 @@ int main(int argc, char **argv) {
 		uint64_t count;
 		int fd = timerfd_create(clock, 0);
 		if (timerfd_settime(fd, absolute, &when, NULL) || read(fd, &count, sizeof count) < 0) return 1;
+		break;
+	}
+	case 'c': {
+		uint64_t count;
+		int fd = timerfd_create(clock, 0);
+		struct itimerspec never = {.it_value = {INT64_MAX}};
+		if (timerfd_settime(fd, TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never, NULL)) return 1;
+		if (poll(&(struct pollfd){fd, POLLIN}, 1, LENGTH * 1000) != (clock == CLOCK_REALTIME)) return 5;
+		if (clock == CLOCK_REALTIME && (read(fd, &count, sizeof count) != -1 || errno != ECANCELED)) return 6;
+		if (poll(&(struct pollfd){fd, POLLIN}, 1, 0)) return 7;
 		break;
 	}
 	case 't': {
