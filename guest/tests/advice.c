@@ -122,6 +122,47 @@ CHIP_CASE(munmap_splits_no_mapping_past_the_limit) {
     OK(munmap(p, PAGE));
 }
 
+CASE(mapping_grows_down_until_it_nears_another) {
+    on_cpu(0);
+    char *bottom = far_memory(4 * MIB), *top = bottom + 4 * MIB;
+    OK(munmap(bottom + PAGE, 4 * MIB - PAGE));
+    volatile char *p = OK(mmap(top - PAGE, PAGE, READ_WRITE, PRIVATE | MAP_FIXED | MAP_GROWSDOWN, -1, 0));
+    for (long depth = 0; depth < 20 * PAGE; depth += PAGE) p[-depth] = 1;
+    CHECK(p[-MIB] == 0 && p[-PAGE] == 1);
+    EXITS(CHILD(2, p[-2 * MIB] = 1), 0);
+    DIES(CHILD(2, bottom[2 * PAGE] = 1), SIGSEGV);
+}
+
+CASE(private_barrier_needs_registering) {
+    enum { private = 8, register_private = 16 };
+    CHECK_ERR(syscall(SYS_membarrier, private, 0, 0), EPERM);
+    OK(syscall(SYS_membarrier, register_private, 0, 0));
+    EXITS(CHILD(1, OK(syscall(SYS_membarrier, private, 0, 0))), 0);
+}
+
+CASE(hole_is_zeros_to_every_kernel) {
+    enum { punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, size = 6 * PAGE - 10 };
+    static char bytes[size];
+    int fd = OK(memfd_create("holes", MFD_ALLOW_SEALING));
+    OK(ftruncate(fd, size));
+    char *p = OK(mmap(NULL, size, READ_WRITE, MAP_SHARED, fd, 0));
+    EXITS(CHILD(1, {
+        memset(p, 1, size);
+        OK(fallocate(fd, punch, 100, 3 * PAGE));
+        OK(fallocate(fd, punch, 5 * PAGE + 1, MIB));
+        CHECK(p[99] == 1 && p[PAGE] == 0);
+    }), 0);
+    CHECK_EQ(pread(fd, bytes, size, 0), size);
+    for (long i = 0; i < size; i++) {
+        int kept = i < 100 || (i >= 3 * PAGE + 100 && i <= 5 * PAGE);
+        CHECK(bytes[i] == kept && p[i] == kept);
+    }
+    CHECK_EQ(lseek(fd, 0, SEEK_END), size);
+    CHECK_ERR(fallocate(fd, FALLOC_FL_PUNCH_HOLE, 0, 1), EOPNOTSUPP);
+    OK(fcntl(fd, F_ADD_SEALS, F_SEAL_FUTURE_WRITE));
+    CHECK_ERR(fallocate(fd, punch, 0, 1), EPERM);
+}
+
 static void limit(int resource, long bytes) { OK(setrlimit(resource, &(struct rlimit){bytes, RLIM_INFINITY})); }
 
 CASE(address_space_is_limited) {

@@ -87,6 +87,7 @@ CASE(sockets_describe_the_loopback_interface) {
     CHECK_EQ(one.ifr_hwaddr.sa_family, ARPHRD_LOOPBACK);
     OK(ioctl(s, SIOCGIFMTU, &one));
     CHECK_EQ(one.ifr_mtu, 65536);
+    CHECK_ERR(ioctl(s, SIOCSIFFLAGS, NULL), EFAULT);
     CHECK_ERR(ioctl(s, SIOCGIFMTU, &(struct ifreq){.ifr_name = "nothing"}), ENODEV);
 }
 

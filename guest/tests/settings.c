@@ -165,6 +165,18 @@ CASE(timer_that_is_to_start_a_thread_sends_its_signal) {
     }), SIGUSR1);
 }
 
+CASE(timer_of_a_threads_time_survives_being_read) {
+    DIES(CHILD(1, {
+        timer_t timer;
+        struct itimerspec left;
+        struct timespec used = {0};
+        OK(timer_create(CLOCK_THREAD_CPUTIME_ID, NULL, &timer));
+        OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, 2000000}}, NULL));
+        OK(timer_gettime(timer, &left));
+        while (used.tv_nsec < 200000000) OK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used));
+    }), SIGALRM);
+}
+
 CHIP_CASE(sysinfo_counts_its_caller_as_load) {
     struct sysinfo info;
     OK(sysinfo(&info));

@@ -17,6 +17,7 @@ const (
 	MAP_TYPE            = 0xf
 	MAP_FIXED           = 0x10
 	MAP_ANONYMOUS       = 0x20
+	MAP_GROWSDOWN       = 0x100
 	MAP_LOCKED          = 0x2000
 	MAP_NORESERVE       = 0x4000
 	MAP_HUGETLB         = 0x40000

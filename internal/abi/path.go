@@ -47,8 +47,11 @@ const (
 	UTIME_OMIT = 1<<30 - 2
 )
 
-// FALLOC_FL_KEEP_SIZE has fallocate leave the length alone.
-const FALLOC_FL_KEEP_SIZE = 1
+// Modes of fallocate: to leave the length alone, and to turn a range into zeros.
+const (
+	FALLOC_FL_KEEP_SIZE  = 1
+	FALLOC_FL_PUNCH_HOLE = 2
+)
 
 // Operations of flock.
 const (

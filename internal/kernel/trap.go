@@ -28,6 +28,8 @@ type trap struct {
 	fault                      riscv.Trap
 	fetching                   bool // the fault waits for another kernel
 	outing                     vm.Outing
+	growth                     *vm.Growth // once the fault has found nothing mapped
+	stackLimit                 uint64
 	nap                        sched.Nap
 	// returning says that the call has its result, and only its writes to memory are left.
 	returning   bool
@@ -239,8 +241,28 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	return nil
 }
 
-// serveFault brings the page to the instruction, or the instruction to the page.
+// serveFault returns nil once the instruction has been done, or is worth trying again.
 func (tr *trap) serveFault(t *proc.Thread) error {
+	if tr.growth == nil {
+		if err := tr.reachPage(t); err != vm.ErrUnmapped {
+			return err
+		}
+		tr.growth = new(vm.Growth)
+	}
+	if tr.stackLimit == 0 {
+		a, err := t.Process.Attributes(t.Task)
+		if err != nil {
+			return err
+		} else if !a.MayGrow {
+			return vm.ErrUnmapped
+		}
+		tr.stackLimit = max(a.Limits[abi.RLIMIT_STACK].Cur, 1)
+	}
+	return tr.growth.Step(t.Task, t.Process.Space, tr.fault.Addr, tr.stackLimit)
+}
+
+// reachPage brings the page to the instruction, or the instruction to the page.
+func (tr *trap) reachPage(t *proc.Thread) error {
 	if tr.observation == nil { // a debugger's step must end at a trap
 		done, err := t.Mem.RunErrand(&tr.outing, &t.Registers, tr.fault)
 		if done {

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, AddSeals{}, addLinks{}, dropAllLinks{}, (*write)(nil))
+	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, PunchHole{}, AddSeals{}, addLinks{}, dropAllLinks{}, (*write)(nil))
 }
 
 const (
@@ -118,6 +118,22 @@ func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 		}
 	}
 	in.Size = e.Size
+	in.written(t.Node)
+	return nil, nil
+}
+
+// PunchHole turns a range of a regular file into zeros, and leaves the length alone.
+type PunchHole struct{ Start, End int64 }
+
+func (e PunchHole) apply(t *node.Task, in *inode) (any, error) {
+	if in.Seals&writeSeals != 0 {
+		return nil, abi.EPERM
+	}
+	if e.Start < in.Size {
+		if err := in.pages(t.Node).Zero(t, uint64(e.Start), uint64(min(e.End, in.Size))); err != nil {
+			return nil, err
+		}
+	}
 	in.written(t.Node)
 	return nil, nil
 }

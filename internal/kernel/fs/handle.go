@@ -86,6 +86,12 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 		} else if !mayWrite || !isRegular {
 			return abi.EINVAL
 		}
+	case PunchHole:
+		if !mayWrite {
+			return abi.EBADF
+		} else if !isRegular {
+			return abi.ENODEV
+		}
 	case AddSeals:
 		if !mayWrite {
 			return abi.EPERM

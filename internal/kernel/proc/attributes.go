@@ -24,6 +24,10 @@ type Attributes struct {
 	Limits   [abi.RLIM_NLIMITS]abi.Rlimit
 	// NewMarks are for each new mapping: mlockall can have them all locked. Neither fork nor exec keeps them.
 	NewMarks vm.Marks
+	// Barriers are the commands of membarrier for which the program has registered.
+	Barriers uint8
+	// MayGrow says that the program has made a mapping that grows down.
+	MayGrow bool
 	// Undumpable is only remembered: no process leaves a core file.
 	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.

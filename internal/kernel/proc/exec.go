@@ -112,7 +112,7 @@ func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
 	a.Exe, a.ExeFile, a.Command = e.loaded.exe, e.loaded.exeFile, new(l.Command)
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
-	a.Undumpable, a.NewMarks = false, 0
+	a.Undumpable, a.NewMarks, a.Barriers, a.MayGrow = false, 0, 0, false
 	a.dropHandlers()
 	return nil
 }

@@ -38,7 +38,8 @@ func (r setThreadTimer) Serve(t *node.Task) (any, error) {
 	}
 	timer := r.Timer
 	if i := slices.IndexFunc(thread.timers, func(old Timer) bool { return old.ID == timer.ID }); i >= 0 {
-		timer, thread.timers = thread.timers[i], slices.Delete(thread.timers, i, i+1)
+		timer = thread.timers[i]
+		thread.timers = slices.Delete(thread.timers, i, i+1)
 	}
 	old := r.Set.apply(&timer, timer.reading(thread.CPUTime()))
 	if timer.due != 0 {

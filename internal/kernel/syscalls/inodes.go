@@ -20,7 +20,7 @@ func init() {
 		Syscall{Name: "utimensat", Run: sysUtimensat, Changes: true, Gap: notOfTree},
 		Syscall{Name: "truncate", Run: sysTruncate, Changes: true},
 		Syscall{Name: "ftruncate", Run: sysFtruncate, Changes: true},
-		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "sets the length and reserves no memory; no holes, zeroing or shifting"},
+		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "sets the length and reserves no memory; no FALLOC_FL_ZERO_RANGE and no shifting, as on tmpfs"},
 		Syscall{Name: "fsync", Run: checkFile(canSync)},
 		Syscall{Name: "fdatasync", Run: checkFile(canSync)},
 		Syscall{Name: "sync_file_range", Run: checkFile(canSyncRange)},
@@ -138,14 +138,17 @@ func sysFtruncate(c *Call) (uint64, error) {
 }
 
 func sysFallocate(c *Call) (uint64, error) {
+	const punch = abi.FALLOC_FL_PUNCH_HOLE | abi.FALLOC_FL_KEEP_SIZE
 	mode, offset, length := c.Int(1), int64(c.Args[2]), int64(c.Args[3])
 	switch {
 	case offset < 0 || length <= 0:
 		return 0, abi.EINVAL
-	case mode&^abi.FALLOC_FL_KEEP_SIZE != 0:
+	case mode&^abi.FALLOC_FL_KEEP_SIZE != 0 && mode != punch:
 		return 0, abi.EOPNOTSUPP
 	case offset > fs.MaxSize-length:
 		return 0, abi.EFBIG
+	case mode == punch:
+		return editOpen(c, fs.PunchHole{Start: offset, End: offset + length})
 	case mode != 0:
 		return resizeOpen(c, fs.Resize{GrowOnly: true})
 	}

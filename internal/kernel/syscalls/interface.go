@@ -13,7 +13,8 @@ import (
 func init() {
 	declareIoctl(ofSocket(ioctlListInterfaces), abi.SIOCGIFCONF)
 	declareIoctl(ofSocket(ioctlInterface),
-		abi.SIOCGIFNAME, abi.SIOCGIFINDEX, abi.SIOCGIFFLAGS, abi.SIOCGIFADDR, abi.SIOCGIFNETMASK, abi.SIOCGIFMTU, abi.SIOCGIFHWADDR)
+		abi.SIOCGIFNAME, abi.SIOCGIFINDEX, abi.SIOCGIFFLAGS, abi.SIOCGIFADDR, abi.SIOCGIFNETMASK, abi.SIOCGIFMTU, abi.SIOCGIFHWADDR,
+		abi.SIOCSIFFLAGS)
 }
 
 func ofSocket(run handler) handler {
@@ -51,6 +52,8 @@ func ioctlInterface(c *Call) (uint64, error) {
 	}
 	if !found {
 		return 0, abi.ENODEV
+	} else if c.Int(1) == abi.SIOCSIFFLAGS { // no guest may change the machine
+		return 0, abi.EPERM
 	}
 	c.Store(c.Args[2], describeInterface(uint32(c.Args[1])))
 	return 0, nil

@@ -2,23 +2,25 @@ package syscalls
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
 )
 
 func init() {
+	codec.Register(allowGrowth{})
 	declare(
 		Syscall{Name: "brk", Run: sysBrk},
-		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages; MAP_GROWSDOWN does not grow"},
+		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages; MAP_GROWSDOWN grows for an instruction, and not for a call or a signal"},
 		Syscall{Name: "munmap", Run: sysMunmap, Changes: true},
 		Syscall{Name: "mprotect", Run: sysMprotect, Changes: true},
 		Syscall{Name: "mremap", Run: sysMremap, Changes: true, Gap: "no MREMAP_DONTUNMAP"},
 		// A store to code takes effect at once, on every kernel.
 		Syscall{Name: "riscv_flush_icache", Run: succeed},
-		Syscall{Name: "membarrier", Run: sysMembarrier},
 	)
 }
 
@@ -54,6 +56,7 @@ func (c *Call) protection() riscv.Access {
 type mmapState struct {
 	change vm.Change
 	limits memoryLimits
+	warn   node.Ask
 	ready  bool
 }
 
@@ -62,6 +65,11 @@ var mmapOf = stateOf[mmapState]()
 func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
 	if !s.ready {
+		if c.Args[3]&abi.MAP_GROWSDOWN != 0 {
+			if _, err := c.Edit(&s.warn, allowGrowth{}); err != nil {
+				return 0, err
+			}
+		}
 		if err := planMmap(c, &s.change, &s.limits); err != nil {
 			return 0, err
 		}
@@ -72,6 +80,14 @@ func sysMmap(c *Call) (uint64, error) {
 		source.Right.Release(c.Node)
 	}
 	return addr, err
+}
+
+// allowGrowth is the Edit that makes it worth asking, at a fault, whether a mapping can grow.
+type allowGrowth struct{}
+
+func (allowGrowth) Apply(a *proc.Attributes) (uint64, error) {
+	a.MayGrow = true
+	return 0, nil
 }
 
 func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
@@ -90,7 +106,8 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 	switch {
 	case offset%vm.PageSize != 0 || anonymous && kind == abi.MAP_SHARED_VALIDATE:
 		return abi.EINVAL
-	case size == 0 || addr%vm.PageSize != 0 || kind == 0 || kind > abi.MAP_SHARED_VALIDATE:
+	case size == 0 || addr%vm.PageSize != 0 || kind == 0 || kind > abi.MAP_SHARED_VALIDATE,
+		flags&abi.MAP_GROWSDOWN != 0 && (change.Shared || !anonymous):
 		return refuseMmap(c, abi.EINVAL)
 	case kind == abi.MAP_SHARED_VALIDATE && flags&^(abi.MAP_VALID|abi.MAP_FIXED_NOREPLACE) != 0:
 		return refuseMmap(c, abi.EOPNOTSUPP)
@@ -107,6 +124,9 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 	}
 	if flags&abi.MAP_LOCKED != 0 {
 		change.Marks |= vm.Locked
+	}
+	if flags&abi.MAP_GROWSDOWN != 0 {
+		change.Marks |= vm.GrowsDown
 	}
 	var source vm.Source
 	if !anonymous {
@@ -215,16 +235,4 @@ func sysMremap(c *Call) (uint64, error) {
 		}
 	}
 	return r.Do(c.Task, &c.Ask, c.Mem.Space)
-}
-
-// sysMembarrier has nothing to do: memory is sequentially consistent.
-func sysMembarrier(c *Call) (uint64, error) {
-	const query, supported = 0, 0x7f
-	switch command := c.Int(0); {
-	case c.Int(1) != 0 || command&^supported != 0 || command&(command-1) != 0:
-		return 0, abi.EINVAL
-	case command == query:
-		return supported, nil
-	}
-	return 0, nil
 }

@@ -111,7 +111,7 @@ func sysSysinfo(c *Call) (uint64, error) {
 	}
 	info.Uptime, info.Free, info.Processes, info.Unit = c.Node.Now()/node.Second, info.Total-min(info.Total, vm.Of(c.Node).Used()), 1, 1
 	for i := range info.Loads {
-		info.Loads[i] = uint64(max(c.Node.Load, 1)) << loadShift
+		info.Loads[i] = uint64(proc.Of(c.Node).Queue.Len()+1) << loadShift
 	}
 	c.Store(c.Args[0], &info)
 	return 0, nil

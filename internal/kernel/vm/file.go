@@ -121,6 +121,27 @@ func (o *Object) put(data []byte, at uint64) {
 	o.size = max(o.size, int64(at))
 }
 
+// Zero clears [start, end), which lies within the file, at the home and all in one step. It may return ErrWait first.
+// Whole pages are freed, but those that have the base beneath them need memory, for want of which it may stop short.
+func (o *Object) Zero(t *node.Task, start, end uint64) error {
+	o.touch()
+	if err := o.gather(t, spanOf(start, end), owned); err != nil {
+		return err
+	}
+	whole := span{max(RoundUp(start)>>pageShift, o.basePages), end >> pageShift}
+	for at := start; at < end; at = RoundDown(at) + PageSize {
+		if whole.has(at >> pageShift) {
+			o.drop(whole)
+			at = (whole.End - 1) << pageShift
+		} else if Full(t.Node) {
+			return abi.ENOSPC
+		} else {
+			clear(o.writable(at >> pageShift)[at%PageSize : min(end-RoundDown(at), PageSize)])
+		}
+	}
+	return nil
+}
+
 // NewObjectOf makes the pages of a file that has moved here, which cannot be refused.
 func NewObjectOf(n *node.Node, data []byte) *Object {
 	o := NewObject(n, image.Hash{}, 0)

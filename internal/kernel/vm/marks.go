@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// Marks are what mlock and madvise have said of a mapping.
+// Marks are what mmap, mlock and madvise have said of a mapping.
 //
 // No access depends on them, and only the arena's home reads them. So they change with no recall, and those of
 // a granted copy mean nothing.
@@ -17,6 +17,7 @@ type Marks uint8
 const (
 	Locked     Marks = 1 << iota // pages never leave memory anyway, but some calls refuse a locked range
 	DontFork                     // a child does not have it
+	GrowsDown                    // a fault just below it makes it longer
 	WipeOnFork                   // a child has it empty
 )
 

@@ -1,0 +1,66 @@
+package vm
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(planGrowth{}, (*Mapping)(nil)) }
+
+// guardGap is how far a mapping that grows down stays from one that can be accessed, as in Linux.
+const guardGap = 256 * PageSize
+
+// A Growth extends a mapping that is marked GrowsDown to an address at which a thread has faulted.
+type Growth struct {
+	plan   node.Ask
+	change Change
+}
+
+// Step returns nil if the access should be tried again, ErrUnmapped if the mapping would be longer than limit or there
+// is none, or ErrWait.
+func (g *Growth) Step(t *node.Task, s *Space, addr, limit uint64) error {
+	if addr < Bottom || addr >= Top {
+		return ErrUnmapped
+	}
+	a, err := s.reach(t, addr, false)
+	if err != nil {
+		return err
+	}
+	added, err := node.Do[*Mapping](t, &g.plan, a.home(), planGrowth{a.pages.id, RoundDown(addr), limit})
+	if err != nil || added == nil {
+		return err
+	}
+	g.change.Action, g.change.Mapping = Fill, *added
+	switch _, err := g.change.Step(t, s); err {
+	case nil, abi.EEXIST: // another thread has been quicker
+		return nil
+	case node.ErrWait:
+		return err
+	}
+	return ErrUnmapped
+}
+
+// planGrowth answers with the Mapping to add, or with none if the address has been mapped meanwhile.
+type planGrowth struct {
+	Arena       ObjectID
+	Addr, Limit uint64
+}
+
+func (r planGrowth) Serve(t *node.Task) (any, error) {
+	a := Of(t.Node).arena(r.Arena)
+	i := a.search(r.Addr)
+	if i == len(a.mappings) {
+		return nil, ErrUnmapped
+	}
+	above := a.mappings[i]
+	switch {
+	case above.Start <= r.Addr:
+		return nil, nil
+	case above.Marks&GrowsDown == 0 || above.End-r.Addr > r.Limit:
+		return nil, ErrUnmapped
+	case i > 0 && a.mappings[i-1].Prot != 0 && a.mappings[i-1].Marks&GrowsDown == 0 && r.Addr-a.mappings[i-1].End < guardGap:
+		return nil, ErrUnmapped
+	}
+	return &Mapping{Start: r.Addr, End: above.Start, Prot: above.Prot, Marks: above.Marks}, nil
+}
