@@ -140,6 +140,8 @@ CASE(set_group_id_folder_passes_its_group_on) {
         struct stat file = made("shared/file", 0), folder = made("shared/folder", 1);
         CHECK(file.st_gid == group && !(file.st_mode & S_ISGID));
         CHECK(folder.st_gid == group && folder.st_mode & S_ISGID);
+        OK(fstat(OK(open("shared", O_TMPFILE | O_RDWR, 0600)), &file));
+        CHECK_EQ(file.st_gid, group);
     }), 0);
     CHECK_EQ(made("shared/folder/deeper", 0).st_gid, group);
     OK(chmod("shared", 0770));
@@ -147,7 +149,7 @@ CASE(set_group_id_folder_passes_its_group_on) {
     CHECK_EQ(made("shared/later", 0).st_gid, getegid());
 }
 
-/* So many makers spread the folder over all kernels. */
+/* The change comes while names are being made and removed on several kernels. */
 CASE(busy_folder_passes_its_new_group_on_at_once) {
     gid_t group = geteuid() == 0 ? 42 : getegid();
     atomic_int *count = shared_memory(PAGE), *changed = count + 100;
@@ -158,9 +160,10 @@ CASE(busy_folder_passes_its_new_group_on_at_once) {
             int after = *changed;
             sprintf(buffer, "%d.%d", i, serial);
             gid_t got = made(buffer, 0).st_gid;
+            OK(unlink(buffer));
             if (after) CHECK_EQ(got, group);
             late += after;
-            if (serial == 100) ++*count;
+            if (serial == 30) ++*count;
         }
     });
     AWAIT(*count == COUNT(makers));

@@ -17,11 +17,11 @@ import (
 	"rookery/internal/sim"
 )
 
-var subjects = flag.String("subjects", "pipe,socket,terminal,sysv,poll", "the files of guest/tests to simulate")
+var subjects = flag.String("subjects", "pipe,socket,terminal,sysv,poll,owners,kinds", "the files of guest/tests to simulate")
 
 var caseName = regexp.MustCompile(`(?m)^(?:CHIP_)?CASE\((\w+)\)`)
 
-// TestCommunication runs the guest tests of pipes, sockets, terminals, System V IPC and polling with messages delayed
+// TestCommunication runs the guest tests of pipes, sockets, terminals, System V IPC, polling and owners with messages delayed
 // at random, threads on the move, and in every third run instances failing. So each kind of blocked call is saved,
 // loaded and replayed, and nothing may be left when its files are closed.
 func TestCommunication(t *testing.T) {

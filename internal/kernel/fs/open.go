@@ -193,11 +193,16 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	if !dir.Volume.writable() {
 		return caps.Ticket{}, abi.EROFS
 	}
+	group, err := node.Do[inheritedGroup](t, &p.progress().second, dir.Inode.Home, askGroup{dir})
+	if err != nil {
+		return caps.Ticket{}, err
+	}
 	s := part.Of(t.Node)
 	file, in, err := s.makeUnnamed(t.Node, dir.Volume, mode&0o7777&^p.caller.Umask)
 	if err != nil {
 		return caps.Ticket{}, err
 	}
+	in.inherit(group)
 	in.linkable = flags&abi.O_EXCL == 0
 	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, dir, "# (deleted)")), nil
 }

@@ -14,7 +14,7 @@ import (
 // Invariant: a shard that has reported a change knows the directory's group. The answer to its report tells it, and
 // a chmod or chown tells all that have reported before it returns.
 
-func init() { codec.Register(tellGroup{}) }
+func init() { codec.Register(tellGroup{}, askGroup{}, inheritedGroup{}) }
 
 // An inheritedGroup is zero for a directory that passes none on.
 type inheritedGroup struct {
@@ -54,6 +54,16 @@ func (r tellGroup) Install(n *node.Node) {
 func (r tellGroup) Serve(t *node.Task) (any, error) {
 	r.Install(t.Node)
 	return nil, nil
+}
+
+// askGroup is for a file that gets no name, and so meets no shard. It answers with an inheritedGroup.
+type askGroup struct{ Dir Ref }
+
+func (r askGroup) Serve(t *node.Task) (any, error) {
+	if in, err := part.Of(t.Node).inode(t.Node, r.Dir); err == nil {
+		return in.groupForChildren(), nil
+	}
+	return inheritedGroup{}, nil
 }
 
 // nameNewFile asks for the name of the file that has just been made, or returns what is there.
