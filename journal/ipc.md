@@ -93,7 +93,8 @@ read and write of a file that cannot be mapped carries its caller's group and se
 ## Splice
 
 Between two streams, a splice holds data that it has read and may not be able to write. We first refused it with EINVAL, which
-programs take as a hint to copy. Now it waits for room, reads, and then overfills the destination if it must.
+programs take as a hint to copy. Now it waits for room, reads, writes what fits, and puts the rest back, for which the source has kept room.
+At first it overfilled the destination instead, so that a pipe of two pages took eight.
 That still lost the chunk if the destination failed meanwhile, as when its reader left while the splice waited for the source. So what
 is not written is put back at the front of the source.
 

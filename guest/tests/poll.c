@@ -363,3 +363,25 @@ CASE(a_signalfd_shows_the_signals_of_whoever_polls) {
     EXITS(CHILD(3, CHECK_EQ(signals_ready(fd, 0), 0)), 0);
     CHECK_EQ(signals_ready(fd, 0), 1);
 }
+
+CASE(an_edge_triggered_signalfd_fires_once_for_each_signal) {
+    sigset_t set;
+    struct epoll_event event = {EPOLLIN | EPOLLET, {0}};
+    sigemptyset(&set), sigaddset(&set, SIGUSR1), sigaddset(&set, SIGUSR2);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    int fd = OK(signalfd(-1, &set, 0)), epoll = OK(epoll_create1(0));
+    OK(epoll_ctl(epoll, EPOLL_CTL_ADD, fd, &event));
+    for (int round = 0; round < 3; round++) {
+        on_cpu(round);
+        OK(kill(getpid(), SIGUSR1));
+        CHECK_EQ(epoll_wait(epoll, &event, 1, -1), 1);
+        CHECK_EQ(epoll_wait(epoll, &event, 1, 5), 0);
+        OK(raise(SIGUSR2));
+        CHECK_EQ(epoll_wait(epoll, &event, 1, -1), 1);
+        CHECK_EQ(epoll_wait(epoll, &event, 1, 5), 0);
+        for (int left = 1; left >= 0; left--) {
+            OK(read(fd, &(struct signalfd_siginfo){0}, sizeof(struct signalfd_siginfo)));
+            CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 0);
+        }
+    }
+}

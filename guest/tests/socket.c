@@ -672,3 +672,47 @@ CASE(sockets_that_can_still_be_reached_keep_their_descriptors) {
     CHECK_EQ(await(held_open, POLLIN, 0), 0);
     for (int i = 0; i < 3; i++) fd = receive_fd(fd, MSG_DONTWAIT);
 }
+
+static int dial_without_waiting(struct address a) {
+    int fd = OK(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+    CHECK_ERR(connect(fd, &a.any, a.size), EINPROGRESS);
+    return fd;
+}
+
+CASE(a_tcp_client_past_the_backlog_goes_on_trying) {
+    int server = bound(SOCK_STREAM, loopback(AF_INET, 0));
+    OK(listen(server, 1));
+    struct address a = name_of(server), peer = {.size = sizeof peer.in};
+    on_cpu(1);
+    OK(dial(SOCK_STREAM, a)), OK(dial(SOCK_STREAM, a));
+    sleep_ms(20);
+    int late = dial_without_waiting(a);
+    CHECK_EQ(await(late, POLLIN | POLLOUT, 20), 0);
+    CHECK_ERR(connect(late, &a.any, a.size), EALREADY);
+    CHECK_ERR(write(late, "x", 1), EAGAIN);
+    CHECK_ERR(read(late, buffer, 1), EAGAIN);
+    CHECK_ERR(getpeername(late, &peer.any, &peer.size), ENOTCONN);
+    OK(close(dial_without_waiting(a)));
+    OK(accept(server, NULL, NULL));
+    CHECK_EQ(await(late, POLLOUT, -1), POLLOUT);
+    OK(connect(late, &a.any, a.size));
+    CHECK_ERR(connect(late, &a.any, a.size), EISCONN);
+    sleep_ms(20);
+    int refused = dial_without_waiting(a);
+    OK(close(server));
+    CHECK(await(refused, POLLOUT, -1) & POLLERR);
+    CHECK_EQ(option(refused, SOL_SOCKET, SO_ERROR), ECONNREFUSED);
+}
+
+CASE(a_splice_takes_only_what_fits) {
+    int from[2], to[2], queued;
+    OK(pipe(from));
+    on_cpu(1);
+    OK(pipe(to));
+    OK(fcntl(to[1], F_SETPIPE_SZ, 2 * PAGE));
+    CHECK_EQ(write(from[1], buffer, 8 * PAGE), 8 * PAGE);
+    CHECK_EQ(splice(from[0], NULL, to[1], NULL, 8 * PAGE, 0), 2 * PAGE);
+    CHECK_ERR(splice(from[0], NULL, to[1], NULL, 8 * PAGE, SPLICE_F_NONBLOCK), EAGAIN);
+    OK(ioctl(from[0], FIONREAD, &queued));
+    CHECK_EQ(queued, 6 * PAGE);
+}

@@ -390,3 +390,50 @@ CASE(where_and_how_a_segment_is_attached) {
     DIES(CHILD(1, *taken = 1), SIGSEGV);
     OK(shmctl(segment, IPC_RMID, NULL));
 }
+
+static char clone_stack[1 << 16] __attribute__((aligned(16)));
+static int borrow_and_end(void *unused) { return (void)unused, syscall(SYS_semop, id, &(struct sembuf){0, -1, SEM_UNDO}, 1); }
+
+CASE(processes_that_share_an_undo_list_undo_it_after_the_last) {
+    id = OK(semget(IPC_PRIVATE, 1, 0600));
+    OK(semctl(id, 0, SETVAL, 5));
+    EXITS(CHILD(1, {
+        EXITS(OK(clone(borrow_and_end, clone_stack + sizeof clone_stack, CLONE_SYSVSEM | SIGCHLD, NULL)), 0);
+        on_cpu(2);
+        EXITS(OK(clone(borrow_and_end, clone_stack + sizeof clone_stack, CLONE_SYSVSEM | SIGCHLD, NULL)), 0);
+        CHECK_EQ(value(id, 0), 3);
+    }), 0);
+    CHECK_EQ(value(id, 0), 5);
+    OK(semctl(id, 0, IPC_RMID));
+}
+
+CASE(a_thread_with_an_undo_list_of_its_own_undoes_it) {
+    id = OK(semget(IPC_PRIVATE, 1, 0600));
+    OK(semctl(id, 0, SETVAL, 5));
+    OK(change(id, 0, -2, SEM_UNDO));
+    int thread = CLONE_THREAD | CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND;
+    pid_t tid = OK(clone(borrow_and_end, clone_stack + sizeof clone_stack, thread, NULL));
+    AWAIT(syscall(SYS_tgkill, getpid(), tid, 0) == -1);
+    for (int tries = 0; tries < 5000 && value(id, 0) != 3; tries++) sleep_ms(1);
+    CHECK_EQ(value(id, 0), 3);
+    OK(semctl(id, 0, IPC_RMID));
+}
+
+/* Linux counts a shmat twice while it is under way. */
+CASE(attachments_that_come_and_go_are_not_added_up) {
+    atomic_int *begun = shared_memory(PAGE);
+    on_cpu(1);
+    id = OK(shmget(IPC_PRIVATE, PAGE, 0600));
+    pid_t child = CHILD(1, for (;; *begun = 1) OK(shmdt(OK(shmat(id, NULL, 0)))));
+    on_cpu(0);
+    AWAIT(*begun);
+    long most = 0;
+    for (int look = 0; look < 5; look++) {
+        long count = attachments(id);
+        most = count > most ? count : most;
+    }
+    OK(kill(child, SIGKILL));
+    DIES(child, SIGKILL);
+    OK(shmctl(id, IPC_RMID, NULL));
+    if (most > 2) FAIL("one process had %ld attachments", most);
+}

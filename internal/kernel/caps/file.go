@@ -43,8 +43,8 @@ type Call struct {
 	// More is for a Read to set when it returns less than it could. It is then called for the rest,
 	// with a fresh Call.
 	More bool
-	// Overfill tells a stream to take all of a write, room or not.
-	Overfill bool
+	// Spliced tells a stream to take what fits of a write, and not to wait for room.
+	Spliced bool
 	// Limit bounds a write to a regular file.
 	Limit SizeLimit
 	// Caller is who reads or writes. It is zero for the kernel itself.
@@ -81,7 +81,7 @@ type Caller struct {
 }
 
 // Nonblocking reports whether the call must return EAGAIN rather than wait for the guest.
-func (c *Call) Nonblocking() bool { return c.Flags&abi.O_NONBLOCK != 0 }
+func (c *Call) Nonblocking() bool { return c.Flags&abi.O_NONBLOCK != 0 || c.Spliced }
 
 // Sized is a File that has positions: a regular file, a directory, /dev/null. On the others, lseek
 // and pread fail with ESPIPE.
@@ -125,6 +125,8 @@ type Relay interface {
 type Part struct {
 	Home   node.ID
 	Poller Poller
+	// Counts are the bits of the file's Arrivals that this part tells.
+	Counts uint64
 }
 
 // A Waiter is the thread that polls. Neither it nor its process moves meanwhile.

@@ -62,7 +62,7 @@ func (d *Description) admit(need Rights, at Position, sized bool) error {
 
 func (x *transfer) advance(t *node.Task, count int) {
 	t.Node.Charge(count)
-	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller, Overfill: x.call.Overfill, Limit: x.call.Limit}
+	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller, Spliced: x.call.Spliced, Limit: x.call.Limit}
 }
 
 func (x *transfer) end(t *node.Task, d *Description, moved bool) {
@@ -131,7 +131,7 @@ type Write struct {
 	Caller   Caller
 	Limit    SizeLimit
 	Once     bool // stop as soon as the File has taken some
-	Overfill bool
+	Spliced  bool
 	MayBreak bool // the answer may be Broken
 
 	transfer transfer
@@ -149,7 +149,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
-	x.call.Caller, x.call.Overfill, x.call.Limit = w.Caller, w.Overfill, w.Limit
+	x.call.Caller, x.call.Spliced, x.call.Limit = w.Caller, w.Spliced, w.Limit
 	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 {
 		return 0, file.WriteEmpty(t, &x.call)
 	}

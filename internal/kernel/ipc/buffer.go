@@ -68,17 +68,20 @@ func (b *Buffer) Clear(n *node.Node) { b.Take(n, b.Len()) }
 type Activity struct {
 	waiters              node.Queue
 	arrivals, departures uint64
-	splicing             bool // a Splice holds bytes that it may put back
+	held                 int // bytes that a Splice may put back
 }
 
 // AwaitSplice waits while a splice holds bytes of the stream. That is not long, so even a call that must not
 // block waits, as it does for a pipe's mutex on Linux.
 func (a *Activity) AwaitSplice(t *node.Task) error {
-	if a.splicing {
+	if a.held > 0 {
 		return a.waiters.WaitInterruptibly(t)
 	}
 	return nil
 }
+
+// Held is how many bytes a splice has taken and may put back. They still take up room.
+func (a *Activity) Held() int { return a.held }
 
 // Arrived says that there is more to read.
 func (a *Activity) Arrived() {

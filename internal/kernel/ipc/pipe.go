@@ -73,7 +73,9 @@ func (p *pipe) open(reads, writes bool) *pipeEnd {
 }
 
 // room counts a page for each packet, as Linux does.
-func (p *pipe) room() int { return p.size - max(p.data.Len(), len(p.packets)*abi.PIPE_BUF) }
+func (p *pipe) room() int {
+	return p.size - max(p.data.Len()+p.activity.Held(), len(p.packets)*abi.PIPE_BUF)
+}
 
 func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if some, err := e.Await(t, c); !some {
@@ -120,14 +122,11 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if p.readers.open == 0 {
 		return 0, abi.EPIPE
 	}
-	isPacket := c.Flags&abi.O_DIRECT != 0 && !c.Overfill
+	isPacket := c.Flags&abi.O_DIRECT != 0 && !c.Spliced
 	if isPacket {
 		data = data[:min(len(data), abi.PIPE_BUF)]
 	}
-	count := len(data)
-	if !c.Overfill {
-		count = min(count, p.room())
-	}
+	count := min(len(data), p.room())
 	if count <= 0 || count < len(data) && len(data) <= abi.PIPE_BUF {
 		return 0, p.activity.Wait(t, c.Nonblocking())
 	}

@@ -12,7 +12,7 @@ func init() { codec.Register((*Splice)(nil), awaitRoom{}, awaitRevoke{}) }
 // A Source is a stream that can be spliced from. Its reads begin with Activity.AwaitSplice.
 type Source interface {
 	Activity() *Activity
-	// Rewind puts bytes back in front, however full the stream is.
+	// Rewind puts bytes back in front. The stream has kept room for them: see Activity.Held.
 	Rewind(n *node.Node, data []byte)
 }
 
@@ -26,14 +26,15 @@ type Splice struct {
 	Size  int
 	Flags uint32 // status flags for this call alone
 	Limit caps.SizeLimit
-	// Overfill has it wait for room first, and then write all that it read: so it never waits for a guest
+	// ToStream has it wait for room first, and then write only what fits: so it never waits for a guest
 	// while it holds bytes.
-	Overfill bool
+	ToStream bool
 
 	room, write node.Ask
 	revoke      node.Round // watches the destination while the source is empty
 	read        caps.Read
 	data        []byte
+	nonblocking bool // towards the destination
 
 	ended bool
 	count int
@@ -65,9 +66,9 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 		if err := s.take(t, d); err != nil || s.data == nil {
 			return 0, err
 		}
-		source.Activity().splicing = true
+		source.Activity().held = len(s.data)
 	}
-	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Limit: s.Limit, Overfill: s.Overfill, Once: s.Overfill}
+	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Limit: s.Limit, Spliced: s.ToStream, Once: s.ToStream}
 	count, err := caps.DoCap[int](t, &s.write, s.To, write)
 	if err == node.ErrWait {
 		return 0, err
@@ -75,15 +76,20 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 	if count < len(s.data) {
 		source.Rewind(t.Node, s.data[count:])
 	}
-	source.Activity().splicing = false
-	source.Activity().waiters.WakeAll()
+	source.Activity().held = 0
+	source.Activity().Departed()
+	if err == abi.EAGAIN && s.ToStream && !s.nonblocking { // another writer has taken the room
+		s.room, s.write, s.read, s.data = node.Ask{}, node.Ask{}, caps.Read{}, nil
+		return s.move(t, d)
+	}
 	return count, err
 }
 
 // take reads the source, and leaves data nil at its end.
 func (s *Splice) take(t *node.Task, d *caps.Description) error {
-	if s.Overfill {
-		if _, err := caps.DoCap[any](t, &s.room, s.To, awaitRoom{s.Flags}); err != nil {
+	if s.ToStream {
+		var err error
+		if s.nonblocking, err = caps.DoCap[bool](t, &s.room, s.To, awaitRoom{s.Flags}); err != nil {
 			return err
 		}
 	}
@@ -113,20 +119,21 @@ func (awaitRevoke) Apply(t *node.Task, _ *caps.Description) (any, error) {
 	return nil, node.ErrWait
 }
 
-// awaitRoom is the Operation that waits until a write to a stream would not.
+// awaitRoom is the Operation that waits until a write to a stream would not. It answers whether the write is nonblocking.
 type awaitRoom struct{ Flags uint32 }
 
 func (a awaitRoom) Apply(t *node.Task, d *caps.Description) (any, error) {
 	file, ok := d.File().(caps.Poller)
 	if !ok {
-		return nil, nil
+		return true, nil
 	}
+	nonblocking := (d.Flags|a.Flags)&abi.O_NONBLOCK != 0
 	switch events := file.Poll(t).Events; {
 	case events&(abi.POLLERR|abi.POLLHUP) != 0:
 		return nil, abi.EPIPE
 	case events&abi.POLLOUT != 0:
-		return nil, nil
-	case (d.Flags|a.Flags)&abi.O_NONBLOCK != 0:
+		return nonblocking, nil
+	case nonblocking:
 		return nil, abi.EAGAIN
 	case t.Interrupted():
 		return nil, abi.ERESTARTSYS

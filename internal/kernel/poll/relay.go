@@ -62,11 +62,15 @@ func (r *relayed) join(t *node.Task, round *node.Round, first int) (Found, bool)
 	}
 	whole := readiness(t, d.File())
 	whole.Events &^= r.events
+	if len(r.parts) > 0 && r.parts[0].Counts != 0 {
+		whole.Arrivals = r.interest.seen.Arrivals // a part that has nothing to read makes no edge
+	}
 	for i := range r.parts {
 		answer, _ := round.Answer(first + i)
 		part := answer.(caps.Readiness)
-		if whole.Events |= part.Events; part.Events&readable != 0 {
-			whole.Arrivals = part.Arrivals
+		whole.Events |= part.Events
+		if part.Events&readable != 0 {
+			whole.Arrivals = whole.Arrivals&^r.parts[i].Counts | part.Arrivals
 		}
 		if part.Events&writable != 0 {
 			whole.Departures = part.Departures

@@ -166,7 +166,9 @@ func (w *Wait) askElsewhere(t *node.Task) {
 	}
 	for _, r := range w.relayed {
 		for _, part := range r.parts {
-			w.round.Ask(t, part.Home, &awaitPart{r.interest, part.Poller, deadline})
+			interest := r.interest
+			interest.seen.Arrivals &= part.Counts
+			w.round.Ask(t, part.Home, &awaitPart{interest, part.Poller, deadline})
 		}
 	}
 	for _, i := range w.nested {

@@ -37,6 +37,8 @@ type Clone struct {
 	child *Thread // until it may run
 	ask   node.Ask
 	fork  vm.Fork
+	// undoList is the child's, if it has a new one.
+	undoList node.Name
 	// forking says that it counts among the parent's forks, and came after so many of the missed signals.
 	forking bool
 	after   int
@@ -110,7 +112,7 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 
 func (c *Clone) thread(t *Thread) error {
 	p := t.Process
-	if err := c.ask.Do(t.Task, p.Home, addThread{p.PID, c.tid}); err == node.ErrWait {
+	if err := c.ask.Do(t.Task, p.Home, addThread{p.PID, c.tid, c.chooseUndoList(t)}); err == node.ErrWait {
 		return err
 	} else if err != nil {
 		delete(p.table.taken, c.tid)
@@ -121,7 +123,10 @@ func (c *Clone) thread(t *Thread) error {
 	return nil
 }
 
-type addThread struct{ PID, TID PID }
+type addThread struct {
+	PID, TID PID
+	UndoList node.Name
+}
 
 func (r addThread) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
@@ -129,6 +134,7 @@ func (r addThread) Serve(t *node.Task) (any, error) {
 		return nil, abi.EAGAIN
 	}
 	p.tids = append(p.tids, r.TID)
+	p.undoList(r.UndoList).threads++
 	if p.stopping != nil {
 		p.stopping.awaited = append(p.stopping.awaited, r.TID)
 	}
@@ -161,8 +167,14 @@ func (c *Clone) space(t *Thread) (_ *vm.Space, missed []abi.SigInfo, err error) 
 
 func (c *Clone) process(t *Thread) error {
 	parent := t.Process
+	if err := c.shareUndoList(t); err != nil {
+		return err
+	}
 	space, missed, err := c.space(t)
 	if err != nil {
+		if err != node.ErrWait {
+			c.unshareUndoList(t)
+		}
 		return err
 	}
 	attributes := *parent.attributes
@@ -179,6 +191,7 @@ func (c *Clone) process(t *Thread) error {
 		c.vfork = &vforkWait{parent: t.Task}
 		p.vfork = c.vfork
 	}
+	p.undoLists = []undoList{{name: c.chooseUndoList(t), threads: 1, shared: c.Flags&abi.CLONE_SYSVSEM != 0}}
 	p.publishTimed()
 	c.start(t, p)
 	if parent.mood.Dying { // whatever killed it has not seen the child. Linux would have failed the fork
@@ -200,6 +213,7 @@ func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Proc
 // start makes the child's thread. It takes half of its parent's slice, so forking gains no time.
 func (c *Clone) start(parent *Thread, p *Process) *Thread {
 	child := p.addThread(parent.inherit(c.tid))
+	child.UndoList = c.chooseUndoList(parent)
 	r, tid := &child.Registers, le.AppendUint32(nil, uint32(c.tid))
 	if c.Stack != 0 {
 		r.X[abi.RegSP] = c.Stack

@@ -203,7 +203,9 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
-	k.Queue.Yield(p.addThread(Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers}))
+	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
+	p.undoList(first.UndoList).threads++
+	k.Queue.Yield(p.addThread(first))
 	p.mood.Debugger = program.Debugger
 	p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
 	return root, nil

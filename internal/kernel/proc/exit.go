@@ -78,7 +78,7 @@ func (e *threadExit) step(t *Thread) error {
 	t.Record(event.Event{Kind: event.End})
 	t.remove()
 	p.table.forgetAll(traveller{t.TID, true}, t.visited, t.TID != p.PID)
-	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, UndoAt: t.UndoAt})
+	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, undo: undoExit{list: t.UndoList, at: t.UndoAt}})
 	return nil
 }
 
@@ -98,12 +98,11 @@ func wakeOne(t *Thread, ask *node.Ask, addr uint64) error {
 type threadEnded struct {
 	PID, TID PID
 	Status   abi.WaitStatus
-	UndoAt   node.Set
 
+	undo     undoExit
 	counted  bool
 	members  node.Round
 	hangUp   node.Ask
-	undoing  node.Round
 	released bool
 	leaving  node.Ask
 	heirs    []PID // the children that it listed in its group
@@ -114,8 +113,10 @@ type threadEnded struct {
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	if !r.counted {
+		if err := r.undo.step(t, p); err != nil {
+			return nil, err
+		}
 		r.counted, p.tids = true, remove(p.tids, r.TID)
-		p.undoAt.AddAll(r.UndoAt)
 		if r.TID == r.PID && !p.mood.Dying {
 			p.status = r.Status
 		}
@@ -138,9 +139,6 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		if err := r.hangUp.Do(t, a.Terminal.Home, &terminal.Release{Terminal: a.Terminal, Session: p.PID}); err != nil {
 			return err
 		}
-	}
-	if err := r.undoing.AskAll(t, p.undoAt, sysv.Undo{PID: p.PID}); err != nil {
-		return err
 	}
 	if !r.released {
 		if err := p.Files.CloseAll(t); err != nil {

@@ -75,8 +75,8 @@ type estate struct {
 	// childCost is the CPU time of the children that it has waited for.
 	childCost Cost
 	visited   node.Set
-	// undoAt gathers the UndoAt of its threads that have ended.
-	undoAt node.Set
+	// undoLists are those that its threads have.
+	undoLists []undoList
 }
 
 // mood is what every thread must heed. The home tells the members whenever it changes.

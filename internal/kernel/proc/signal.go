@@ -26,8 +26,9 @@ var (
 const mostQueued = 4096
 
 type signalQueue struct {
-	set   abi.SigSet
-	infos []abi.SigInfo
+	set      abi.SigSet
+	infos    []abi.SigInfo
+	arrivals uint32
 }
 
 func (q *signalQueue) put(info abi.SigInfo) error {
@@ -41,6 +42,7 @@ func (q *signalQueue) put(info abi.SigInfo) error {
 		return abi.EAGAIN
 	}
 	q.set, q.infos = q.set|info.Signal.Set(), append(q.infos, info)
+	q.arrivals++
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package proc
 
 import (
+	"math"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -14,6 +16,7 @@ func init() { codec.Register((*signalFD)(nil), pendingSignals{}, WatchSignals{},
 type signalFD struct {
 	caps.Inert
 	wanted   abi.SigSet
+	changes  uint32 // of wanted, each of which is an edge
 	activity ipc.Activity
 }
 
@@ -32,6 +35,7 @@ func (w WatchSignals) Apply(_ *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EINVAL
 	}
 	f.wanted = w.Wanted &^ unblockable
+	f.changes++
 	f.activity.Changed()
 	return nil, nil
 }
@@ -54,28 +58,35 @@ func (f *signalFD) Read(_ *node.Task, c *caps.Call, size int) ([]byte, error) {
 func (f *signalFD) Poll(t *node.Task) caps.Readiness { return f.activity.Report(t, 0) }
 
 // Parts implements caps.Relay. A process's signals are at its home, and a thread's are where it is.
+// Each of the two queues counts its arrivals in one half of the file's.
 func (f *signalFD) Parts(_ *node.Node, w caps.Waiter) (uint32, []caps.Part) {
-	pending := pendingSignals{w.PID, w.TID, f.wanted}
-	if w.Kernel == w.Home {
-		return abi.POLLIN, []caps.Part{{Home: w.Home, Poller: pending}}
+	const low = math.MaxUint32
+	return abi.POLLIN, []caps.Part{
+		{Home: w.Home, Poller: pendingSignals{w.PID, 0, f.wanted, f.changes}, Counts: low << 32},
+		{Home: w.Kernel, Poller: pendingSignals{w.PID, w.TID, f.wanted, f.changes}, Counts: low},
 	}
-	return abi.POLLIN, []caps.Part{{Home: w.Home, Poller: pending}, {Home: w.Kernel, Poller: pending}}
 }
 
-// pendingSignals is readable while its kernel has one of the signals for the thread.
+// pendingSignals is readable while one of the signals is queued for a thread, or with no tid for its process.
 type pendingSignals struct {
 	pid, tid PID
 	wanted   abi.SigSet
+	changes  uint32
 }
 
 func (s pendingSignals) Poll(t *node.Task) caps.Readiness {
 	k := Of(t.Node)
 	p := k.processes[s.pid]
-	pending := p.signals.set
-	if thread := k.threads[s.tid]; thread != nil {
-		pending |= thread.signals.set
-	}
 	_ = p.changed.Wait(t)
-	// Arrivals are not counted, so every look is an edge.
-	return caps.Readiness{Events: ipc.If(pending&s.wanted != 0, abi.POLLIN), Arrivals: t.Node.Ticks}
+	queue, owner, shift := &p.signals, s.pid, 32
+	if s.tid != 0 {
+		thread := k.threads[s.tid]
+		if thread == nil {
+			return caps.Readiness{}
+		}
+		queue, owner, shift = &thread.signals, s.tid, 0
+	}
+	const apart = 0x9e3779b1 // so that the counts of two threads that wait in turn are not taken for one
+	arrivals := queue.arrivals + s.changes + uint32(owner)*apart
+	return caps.Readiness{Events: ipc.If(queue.set&s.wanted != 0, abi.POLLIN), Arrivals: uint64(arrivals) << shift}
 }

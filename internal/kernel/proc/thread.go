@@ -32,6 +32,8 @@ type Context struct {
 	Observer machine.Peer
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
 	Calling bool
+	// UndoList names its undo list (undo.go).
+	UndoList node.Name
 	// UndoAt are the homes of the semaphores on which it has used SEM_UNDO.
 	UndoAt node.Set
 

@@ -14,7 +14,7 @@ func init() {
 	declare(
 		Syscall{Name: "sendfile", Run: sysSendfile},
 		Syscall{Name: "copy_file_range", Run: sysCopyFileRange},
-		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a terminal; between two streams it may overfill the second by 256 KiB"},
+		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a terminal"},
 	)
 }
 
@@ -217,7 +217,7 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 }
 
 func (x *copier) splice(c *Call, a copyArguments, size int) error {
-	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Limit: x.limit, Overfill: !x.out.is(abi.S_IFREG)}
+	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Limit: x.limit, ToStream: !x.out.is(abi.S_IFREG)}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, x.in.cap, op)
 	wrote(c, x.out.cap, count, err)
 	x.done, x.out.at.Offset = count, x.out.at.Offset+int64(count)

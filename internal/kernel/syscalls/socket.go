@@ -13,7 +13,7 @@ func init() {
 		Syscall{Name: "socket", Run: sysSocket, Changes: true, Gap: "unix sockets, TCP and UDP on loopback, and enough of netlink to list that; no raw sockets"},
 		Syscall{Name: "socketpair", Run: sysSocketpair, Changes: true},
 		Syscall{Name: "bind", Run: sysBind},
-		Syscall{Name: "listen", Run: sysListen, Gap: "TCP's backlog is always 4096"},
+		Syscall{Name: "listen", Run: sysListen},
 		Syscall{Name: "connect", Run: sysConnect},
 		Syscall{Name: "accept", Run: func(c *Call) (uint64, error) { return accept(c, 0) }, Changes: true},
 		Syscall{Name: "accept4", Run: func(c *Call) (uint64, error) { return accept(c, uint32(c.Args[3])) }, Changes: true},

@@ -8,15 +8,14 @@ import (
 )
 
 func init() {
-	const undoGap = "SEM_UNDO is for each process, whatever CLONE_SYSVSEM said"
 	declare(
-		Syscall{Name: "semop", Run: func(c *Call) (uint64, error) { return semop(c, 0) }, Gap: undoGap},
-		Syscall{Name: "semtimedop", Run: func(c *Call) (uint64, error) { return semop(c, c.Args[3]) }, Gap: undoGap},
+		Syscall{Name: "semop", Run: func(c *Call) (uint64, error) { return semop(c, 0) }},
+		Syscall{Name: "semtimedop", Run: func(c *Call) (uint64, error) { return semop(c, c.Args[3]) }},
 	)
 }
 
 func semop(c *Call, timeoutAddr uint64) (uint64, error) {
-	op := &sysv.Operate{ID: c.ipcID(), PID: c.Thread.Process.PID, Deadline: machine.Never}
+	op := &sysv.Operate{ID: c.ipcID(), PID: c.Thread.Process.PID, List: c.Thread.UndoList, Deadline: machine.Never}
 	if !c.Ask.Begun() {
 		if err := loadSemop(c, op, timeoutAddr); err != nil {
 			return 0, err

@@ -64,11 +64,7 @@ func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !s.bound || s.connected || s.connecting {
 		return nil, abi.EINVAL
 	}
-	s.listening, s.pid, s.backlog = true, op.PID, maxBacklog
-	// Past its backlog, TCP would go on trying in the background. Letting the client in looks the same.
-	if s.unix() {
-		s.backlog = int(min(op.Backlog, maxBacklog))
-	}
+	s.listening, s.pid, s.backlog = true, op.PID, int(min(op.Backlog, maxBacklog))
 	s.activity.Departed()
 	return nil, nil
 }
@@ -94,6 +90,8 @@ type Connect struct {
 	called      bool
 	outcome     error
 	release     node.Ask
+	following   bool // it only waits for the outcome of a connection that is under way
+	patience    patience
 }
 
 // Apply implements caps.Operation.
@@ -106,6 +104,10 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		s.connected, s.peer = false, node.Name{}
 		return nil, nil
 	}
+	nonblocking := d.Flags&abi.O_NONBLOCK != 0
+	if op.following || !op.begun && s.unreported {
+		return nil, op.follow(t, s, nonblocking, abi.EALREADY)
+	}
 	if !op.begun {
 		if err := op.begin(s); err != nil {
 			return nil, err
@@ -114,10 +116,12 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if s.datagram() {
 		return nil, op.aim(t, s)
 	}
-	nonblocking := d.Flags&abi.O_NONBLOCK != 0
 	if !op.called {
 		if err = op.call(t, s, nonblocking); err == node.ErrWait {
 			return nil, err
+		}
+		if s.retrying {
+			return nil, op.follow(t, s, nonblocking, abi.EINPROGRESS)
 		}
 		op.called, op.outcome = true, err
 	}
@@ -127,7 +131,7 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s.connecting = false
 	s.activity.Changed()
 	if err == nil && nonblocking && !s.unix() {
-		err = abi.EINPROGRESS // it has completed, but programs expect to have to ask
+		s.unreported, err = true, abi.EINPROGRESS // it has completed, but programs expect to have to ask
 	}
 	return nil, err
 }
@@ -180,13 +184,22 @@ func (op *Connect) call(t *node.Task, s *socket, nonblocking bool) error {
 	if !op.knock.Begun() {
 		op.server = op.makeServer(t.Node, s, listener)
 	}
+	nonblocking = nonblocking || !s.unix()
 	err = op.knock.Do(t, listener.socket.Home, &knock{listener.socket, op.server, s.patience(nonblocking, sendTimeout)})
-	if err != nil && err != node.ErrWait {
-		s.other(t.Node).peer = node.Name{}
-		s.connected, s.peer = false, node.Name{}
-		op.server.Socket.Drop(t.Node)
+	if err == abi.EAGAIN && !s.unix() {
+		s.retrying, s.unreported = true, true
+		t.Node.Spawn(&retry{client: s, listener: listener.socket, server: op.server})
+	} else if err != nil && err != node.ErrWait {
+		s.dropServer(t.Node, op.server)
 	}
 	return err
+}
+
+// dropServer undoes makeServer.
+func (s *socket) dropServer(n *node.Node, server Accepted) {
+	s.other(n).peer = node.Name{}
+	s.connected, s.peer = false, node.Name{}
+	server.Socket.Drop(n)
 }
 
 func (op *Connect) makeServer(n *node.Node, client *socket, listener found) Accepted {

@@ -36,7 +36,7 @@ type message struct {
 // room is how much more the socket's inbox should take.
 func (s *socket) room() int {
 	size := max(s.options.number(receiveBuffer), bufferSize)
-	return size - s.inbox.data.Len() - messageCost*len(s.inbox.messages)
+	return size - s.inbox.data.Len() - s.activity.Held() - messageCost*len(s.inbox.messages)
 }
 
 // put adds a message to the socket's inbox.

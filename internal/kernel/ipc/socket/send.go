@@ -23,7 +23,6 @@ type Send struct {
 	Rights []caps.Ticket
 
 	patience patience
-	overfill bool
 	sent     int // of a stream
 
 	// Of a datagram:
@@ -47,7 +46,11 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 func (s *socket) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if c.State == nil {
-		c.State = &Send{Bytes: data, PID: c.Caller.PID, overfill: c.Overfill}
+		send := &Send{Bytes: data, PID: c.Caller.PID}
+		if c.Spliced && !s.datagram() { // only the home of a datagram's receiver knows of its room
+			send.Flags = abi.MSG_DONTWAIT
+		}
+		c.State = send
 	}
 	return c.State.(*Send).send(t, s, c.Flags)
 }
@@ -83,6 +86,8 @@ func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
 func (op *Send) sendConnected(t *node.Task, s *socket) error {
 	other := s.other(t.Node)
 	switch {
+	case s.retrying:
+		return op.patience.wait(t, s)
 	case s.unix() && !s.connected:
 		return abi.ENOTCONN
 	case s.unix() && op.To != nil && s.kind == abi.SOCK_STREAM:
@@ -100,7 +105,7 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		op.sent = len(op.Bytes)
 		s.shut(true, true)
 		return nil
-	case other.room() <= 0 && !op.overfill:
+	case other.room() <= 0:
 		return op.patience.wait(t, s)
 	}
 	data := op.Bytes[op.sent:]
@@ -108,10 +113,10 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		op.sent = len(op.Bytes)
 		return nil
 	}
-	if other.room() <= 0 && !op.overfill { // the cork has filled it
+	if other.room() <= 0 { // the cork has filled it
 		return op.patience.wait(t, s)
 	}
-	if s.kind == abi.SOCK_STREAM && !op.overfill {
+	if s.kind == abi.SOCK_STREAM {
 		data = data[:min(len(data), other.room())]
 	}
 	if err := other.put(t.Node, message{from: s.sender(), pid: op.PID, rights: op.Rights}, data); err != nil {

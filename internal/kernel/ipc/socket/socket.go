@@ -49,6 +49,8 @@ type socket struct {
 	binding  coherence.Line
 
 	connecting, connected bool
+	// retrying says that its listener was full (retry.go), and unreported that no connect has told the outcome yet.
+	retrying, unreported bool
 	// peer is the other end of a connection, on this kernel, or whom a unix datagram socket is
 	// connected to, on any. It stays when that socket has been closed.
 	peer        node.Name
@@ -293,7 +295,7 @@ func (op Name) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case op.Peer && !s.connected:
+	case op.Peer && (!s.connected || s.retrying):
 		return nil, abi.ENOTCONN
 	case op.Peer:
 		return s.peerAddress, nil

@@ -8,15 +8,16 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
 )
 
 // As on Linux, each mapping of a segment is an attachment, so fork, exec, exit and munmap change their number.
 // None of them waits for the segment's home. Each kernel reports its changes afterwards, and the rare call that needs
 // the number takes a census: it waits until every report that was made before has arrived.
 //
-// Invariant: the number that a census gives is never too low, so a segment that is in use is never said to be free.
-// It counts a detachment only if all kernels have answered since that was reported, for by then the report of the
-// attachment, which may come from another kernel, has arrived too.
+// Invariant: a census gives the number of one moment. Each report bears the time of its change, and no message is
+// received before the time at which it was sent. So the changes up to some time include the attachment of every
+// detachment among them, whichever kernels made the two, and in whatever order their reports arrive.
 
 func init() {
 	codec.Register((*Attach)(nil), Attached{}, attachment{}, report{}, sendReports{}, barrier{})
@@ -50,7 +51,7 @@ func (a *Attach) Serve(t *node.Task) (any, error) {
 	if err != nil { // its last reference has just gone
 		return nil, abi.EINVAL
 	}
-	s.attached++
+	s.note(1, t.Node.Now())
 	size := vm.RoundUp(s.bytes)
 	return Attached{vm.Source{Object: s.pages, Right: attachment{s.cap, s.id, size}, Path: s.path}, size, d.Share()}, nil
 }
@@ -61,10 +62,11 @@ func (a Attached) Install(n *node.Node) { a.ticket.Redeem(n) }
 // Done ends a shmat, whose mapping, if it was made, counts for itself.
 func (a Attached) Done(n *node.Node, pid int32, mapped bool) {
 	right := a.Source.Right.(attachment)
-	done := report{right: right, change: -1}
+	done := report{right: right, change: -1, made: n.Now()}
 	if mapped {
 		done.pid, done.atime = pid, seconds(n)
 	}
+	sendReports{}.send(n) // the mapping is counted before this hold is not
 	n.Tell(right.cap.Home, done)
 	right.cap.Release(n)
 }
@@ -128,6 +130,7 @@ func (a attachment) Export(n *node.Node) vm.Ticket {
 type report struct {
 	right        attachment
 	change       int
+	made         int64
 	pid          int32
 	atime, dtime int64
 }
@@ -140,7 +143,7 @@ func (a attachment) count(n *node.Node, change int) {
 	}
 	i := slices.IndexFunc(s.unsent, func(r report) bool { return r.right == a && r.pid == 0 })
 	if i < 0 {
-		i, s.unsent = len(s.unsent), append(s.unsent, report{right: a})
+		i, s.unsent = len(s.unsent), append(s.unsent, report{right: a, made: n.Now()})
 	}
 	s.unsent[i].change += change
 }
@@ -158,8 +161,13 @@ func Attribute(n *node.Node, pid int32) {
 // sendReports has its step before the kernel looks at another message, and so before it answers a barrier.
 type sendReports struct{}
 
-func (sendReports) Serve(t *node.Task) (any, error) {
-	n, s := t.Node, part.Of(t.Node)
+func (r sendReports) Serve(t *node.Task) (any, error) {
+	r.send(t.Node)
+	return nil, nil
+}
+
+func (sendReports) send(n *node.Node) {
+	s := part.Of(n)
 	for _, r := range s.unsent {
 		switch {
 		case r.change == 0:
@@ -172,7 +180,6 @@ func (sendReports) Serve(t *node.Task) (any, error) {
 		n.Tell(r.right.cap.Home, r)
 	}
 	s.unsent = nil
-	return nil, nil
 }
 
 func (r report) Deliver(n *node.Node, _ node.ID) {
@@ -180,7 +187,7 @@ func (r report) Deliver(n *node.Node, _ node.ID) {
 	if err != nil || s.cap != r.right.cap {
 		return
 	}
-	s.attached, s.detached = s.attached+uint64(max(r.change, 0)), s.detached+uint64(max(-r.change, 0))
+	s.note(r.change, r.made)
 	s.atime, s.dtime = max(s.atime, r.atime), max(s.dtime, r.dtime)
 	if r.pid != 0 {
 		s.lastUser = r.pid
@@ -188,16 +195,35 @@ func (r report) Deliver(n *node.Node, _ node.ID) {
 }
 
 // A census brings the count of some segments' attachments up to date, and unlists those that are removed and
-// have none. Its first round of barriers brings in the reports of all that has happened before. A second is needed
-// if a detachment came in during the first.
+// have none. Its first round of barriers brings in the reports of all that has happened before. If there were any,
+// it takes the time at which that round ends for its moment, and a second brings in all the rest up to then.
 type census struct {
 	segments []*segment
-	detached []uint64 // of each, when this round began
+	tallies  []*tally // of each
 	round    node.Round
-	rounds   int // that have ended
+	moment   int64 // zero during the first round
+	over     bool
 }
 
-const censusRounds = 2
+// A tally counts a segment's attachments up to a time.
+type tally struct {
+	until, count int64
+	changed      bool // by a report since the census began
+	revived      bool // by an attachment after that time
+}
+
+// note counts a change that was made at a time.
+func (s *segment) note(change int, made int64) {
+	s.reported += int64(change)
+	for _, t := range s.tallies {
+		t.changed = true
+		if made <= t.until {
+			t.count += int64(change)
+		} else if change > 0 {
+			t.revived = true
+		}
+	}
+}
 
 // ifNeeded takes a census of one segment, if its count is wanted or decides whether it still exists.
 func (c *census) ifNeeded(t *node.Task, id ID, wanted bool) error {
@@ -209,38 +235,47 @@ func (c *census) ifNeeded(t *node.Task, id ID, wanted bool) error {
 
 // take returns nil or ErrWait. Only the first call that is given any looks at the segments.
 func (c *census) take(t *node.Task, segments []object) error {
+	n := t.Node
 	if c.segments == nil {
 		for _, o := range segments {
-			c.segments = append(c.segments, o.(*segment))
+			s := o.(*segment)
+			count := &tally{until: machine.Never, count: s.reported}
+			c.segments, c.tallies, s.tallies = append(c.segments, s), append(c.tallies, count), append(s.tallies, count)
 		}
-		c.detached = c.detachments()
 	}
-	for len(c.segments) > 0 && c.rounds < censusRounds {
-		if err := c.round.AskAll(t, t.Node.Everyone(), barrier{}); err != nil {
+	for len(c.segments) > 0 && !c.over {
+		if err := c.round.AskAll(t, n.Everyone(), barrier{c.moment}); err != nil {
 			return err
 		}
-		for i, s := range c.segments {
-			if s.settled = max(s.settled, c.detached[i]); s.removed() && s.attached == s.settled {
-				unlist(t.Node, Segment, s)
-			}
+		if c.moment != 0 || !slices.ContainsFunc(c.tallies, func(t *tally) bool { return t.changed }) {
+			c.finish(n)
+			break
 		}
-		latest := c.detachments()
-		if c.rounds++; slices.Equal(latest, c.detached) {
-			c.rounds = censusRounds
+		c.moment, c.round = n.Now(), node.Round{}
+		for _, count := range c.tallies {
+			count.until = c.moment
 		}
-		c.detached, c.round = latest, node.Round{}
 	}
 	return nil
 }
 
-func (c *census) detachments() (counts []uint64) {
-	for _, s := range c.segments {
-		counts = append(counts, s.detached)
+func (c *census) finish(n *node.Node) {
+	c.over = true
+	for i, s := range c.segments {
+		count := c.tallies[i]
+		s.counted, s.tallies = uint64(count.count), slices.DeleteFunc(s.tallies, func(t *tally) bool { return t == count })
+		if s.removed() && count.count == 0 && !count.revived {
+			unlist(n, Segment, s)
+		}
 	}
-	return counts
 }
 
-// A barrier does nothing. Its answer comes after all that its kernel has sent before.
-type barrier struct{}
+// A barrier's answer comes after the reports of all that its kernel has done, or will do up to a time.
+type barrier struct{ until int64 }
 
-func (barrier) Serve(*node.Task) (any, error) { return nil, nil }
+func (b barrier) Serve(t *node.Task) (any, error) {
+	if t.Node.Now() <= b.until {
+		return nil, t.WakeAt(b.until + 1)
+	}
+	return sendReports{}.Serve(t)
+}

@@ -29,9 +29,10 @@ type segment struct {
 
 	creator, lastUser int32
 	atime, dtime      int64
-	// attached and detached count all the mappings that there have been, as far as they are reported. The first
-	// settled of the detachments are known to have had their attachments counted (attach.go).
-	attached, detached, settled uint64
+	// reported is the sum of the reports of attachments, and counted is what the last census found (attach.go).
+	reported int64
+	counted  uint64
+	tallies  []*tally // of the censuses that are under way
 }
 
 func newSegment(n *node.Node, c *create) (object, error) {
@@ -56,7 +57,7 @@ func (s *segment) describe(n *node.Node, into *Status) {
 	into.Resident = vm.File(n, s.pages).Touched()
 	into.Segment = abi.ShmidDS{
 		Perm: s.perm, Segsz: s.bytes, Atime: s.atime, Dtime: s.dtime, Ctime: s.ctime,
-		Cpid: s.creator, Lpid: s.lastUser, Nattch: s.attached - s.settled,
+		Cpid: s.creator, Lpid: s.lastUser, Nattch: s.counted,
 	}
 }
 

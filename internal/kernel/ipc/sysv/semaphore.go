@@ -23,7 +23,7 @@ type set struct {
 	semaphores []semaphore
 	otime      int64
 	waiting    []*Operate // in the order in which they came
-	// undos has the adjustment of each semaphore, for each process that has used SEM_UNDO (undo.go).
+	// undos has the adjustment of each semaphore, for each undo list that has used SEM_UNDO (undo.go).
 	undos []undo
 }
 
@@ -49,7 +49,7 @@ func (s *set) remove(n *node.Node) {
 	unlist(n, Set, s)
 	caps.Unreserve(n, len(s.semaphores)*semaphoreCost)
 	for len(s.undos) > 0 {
-		s.takeUndo(n, s.undos[0].pid)
+		s.takeUndo(n, s.undos[0].list)
 	}
 	for _, op := range s.waiting {
 		op.finish(abi.EIDRM)
@@ -61,6 +61,8 @@ type Operate struct {
 	ID  ID
 	Ops []abi.Sembuf
 	PID int32
+	// List is the undo list of the caller.
+	List node.Name
 	// Deadline is a time, or machine.Never.
 	Deadline int64
 
@@ -110,7 +112,7 @@ func (op *Operate) begin(n *node.Node, s *set) error {
 	if slices.ContainsFunc(op.Ops, func(b abi.Sembuf) bool { return int(b.Num) >= len(s.semaphores) }) {
 		return abi.EFBIG
 	}
-	if op.Undoes() && !s.ensureUndo(n, op.PID) {
+	if op.Undoes() && !s.ensureUndo(n, op.List) {
 		return abi.ENOMEM
 	}
 	err := s.attempt(n, op)
@@ -128,7 +130,7 @@ func (op *Operate) finish(outcome error) {
 // attempt makes all of a call's operations, or changes nothing and says why. ErrWait means that it must wait.
 func (s *set) attempt(n *node.Node, op *Operate) error {
 	n.Ticks += uint64(len(op.Ops))
-	adjustments := s.adjustments(op.PID)
+	adjustments := s.adjustments(op.List)
 	for i, b := range op.Ops {
 		if err := s.refusal(b, adjustments); err != nil {
 			for _, made := range op.Ops[:i] {

@@ -64,19 +64,20 @@ type table struct {
 type state struct {
 	tables [kinds]table
 	keys   map[key]*keyEntry // homed here
-	// adjusted has the sets here in which each process has something to undo.
-	adjusted map[int32][]ID
+	// adjusted has the sets here in which each undo list has something to undo.
+	adjusted map[node.Name][]ID
+	shared   map[node.Name]*sharedList // named here
 	unsent   []report
 }
 
 var part = node.NewPart(func(*node.Node) *state {
-	return &state{keys: map[key]*keyEntry{}, adjusted: map[int32][]ID{}}
+	return &state{keys: map[key]*keyEntry{}, adjusted: map[node.Name][]ID{}, shared: map[node.Name]*sharedList{}}
 })
 
 // Leftovers is zero on a kernel that is home to no object and no key.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.keys) + len(s.adjusted) + len(s.unsent) + len(all(n, Queue)) + len(all(n, Set)) + len(all(n, Segment))
+	return len(s.keys) + len(s.adjusted) + len(s.shared) + len(s.unsent) + len(all(n, Queue)) + len(all(n, Set)) + len(all(n, Segment))
 }
 
 // newID names a free slot of this kernel, if it has one.

@@ -44,7 +44,7 @@ func (m *master) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 // Write types keys, up to the first that sends a signal.
 func (m *master) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	tty, p := m.tty, progressOf(c)
-	for p.typed < len(data) && p.signals.Len() == 0 && (c.Overfill || !tty.inputFull() || tty.signalOf(data[p.typed]) != 0) {
+	for p.typed < len(data) && p.signals.Len() == 0 && (!tty.inputFull() || tty.signalOf(data[p.typed]) != 0) {
 		if signal := tty.press(t.Node, data[p.typed]); signal != 0 {
 			send(t, &p.signals, -tty.foreground, signal)
 		}
@@ -144,7 +144,6 @@ func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	switch {
 	case tty.hungUp:
 		return 0, abi.EIO
-	case c.Overfill:
 	case !tty.writable():
 		return 0, tty.activity.Wait(t, c.Nonblocking())
 	default:

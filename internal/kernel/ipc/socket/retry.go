@@ -1,0 +1,73 @@
+package socket
+
+import (
+	"cmp"
+	"time"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A TCP listener whose backlog is full does not refuse a client. The client goes on trying in the background, whether or
+// not a call waits for that, and can neither send nor receive meanwhile.
+
+func init() { codec.Register((*retry)(nil)) }
+
+// synTimeout is how long Linux tries, by default.
+const synTimeout = 127 * time.Second
+
+// retry waits at a listener for a place, until the client is closed or shut down.
+type retry struct {
+	client   *socket
+	listener node.Name
+	server   Accepted
+	knock    node.Round
+}
+
+func (r *retry) Serve(t *node.Task) (any, error) {
+	s := r.client
+	if r.knock.Len() == 0 {
+		r.knock.Ask(t, r.listener.Home, &knock{r.listener, r.server, patience{begun: true, timeout: int64(synTimeout)}})
+	}
+	if r.knock.Wait() != nil {
+		if part.Of(t.Node).sockets[s.name] == nil || s.readShut || s.writeShut {
+			r.knock.Interrupt(t)
+			return nil, node.ErrWait
+		}
+		return nil, s.activity.Wait(t, false)
+	}
+	s.retrying, s.connecting = false, false
+	if _, err := r.knock.Answer(0); err != nil {
+		s.dropServer(t.Node, r.server)
+		switch err {
+		case abi.EAGAIN:
+			s.failure = abi.ETIMEDOUT
+		case abi.EINTR:
+			s.failure = abi.ECONNRESET
+		default:
+			s.failure = abi.ECONNREFUSED
+		}
+	}
+	s.activity.Changed()
+	return nil, nil
+}
+
+// follow reports the outcome of a connection that was begun earlier, or returns unfinished if it may not wait for that.
+func (op *Connect) follow(t *node.Task, s *socket, nonblocking bool, unfinished abi.Errno) error {
+	if !op.following {
+		op.following, op.outcome = true, unfinished
+	}
+	if s.retrying {
+		op.patience.begin(s, nonblocking, sendTimeout)
+		if err := op.patience.wait(t, s); err != abi.EAGAIN {
+			return err
+		}
+		return op.outcome
+	}
+	s.unreported = false
+	if s.connected {
+		return nil
+	}
+	return cmp.Or(s.takeFailure(), error(abi.ECONNABORTED))
+}
