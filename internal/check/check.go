@@ -178,6 +178,7 @@ func (r *run) cast(random *rand.Rand, start func(func(*rand.Rand) func())) (witn
 		start(func(random *rand.Rand) func() { return r.newTeam(number, random).play })
 	}
 	start(func(random *rand.Rand) func() { return func() { r.visit(random) } })
+	start(func(random *rand.Rand) func() { return func() { r.desert(random) } })
 	var workers []*agent
 	for number := range min(2+kernels/16, 6) {
 		a := r.newAgent(fmt.Sprint("worker", number), random.IntN(kernels), number%2 == 1, true)
