@@ -361,3 +361,21 @@ func TestAHeldUpClientSaysWhyAndCanBeLeft(t *testing.T) {
 	again.ends(0)
 	expect(t, "the file", onHost(t, dir, "cat said"), "word\n")
 }
+
+func TestAClientIsKilledWhileItPutsFilesInPlace(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, "for i in $(seq 1000 2999); do echo old >$i; done")
+	s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "for i in *; do echo new >$i; done"))
+	for wait := within(t, 1); wait.Err() == nil; time.Sleep(100 * time.Microsecond) {
+		if text, _ := os.ReadFile(dir + "/1000"); string(text) == "new\n" {
+			break
+		}
+	}
+	_ = s.cmd.Process.Kill()
+	_ = s.cmd.Wait()
+	for _, job := range jobsOf(t, chip) { // none, if the client was too quick
+		begin(t, on(t, chip, "attach", job.ID.String())).ends(0)
+	}
+	expect(t, "the folder", onHost(t, dir, "ls -A | wc -l; cat * | uniq"), "2000\nnew\n")
+}

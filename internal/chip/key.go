@@ -27,7 +27,7 @@ func LoadKey(path string) ([]byte, error) {
 			return nil, fmt.Errorf("making the chip's key: %w", err)
 		}
 	}
-	if err := hostfile.CheckTrusted(path); err != nil {
+	if err := hostfile.CheckSecret(path); err != nil {
 		return nil, fmt.Errorf("the chip's key: %w", err)
 	}
 	key, err := os.ReadFile(path)

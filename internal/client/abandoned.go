@@ -1,20 +1,42 @@
 package client
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
 )
 
-// A client that is killed while it copies leaves its staging folder behind. Until it began to put files in place,
-// that holds nothing but what the chip has too, and the job's next client removes it. From then on it may hold a file
-// of the user's (displace.go), and is left alone.
+// A client that is killed while it copies leaves its staging folder behind, and the job's next client removes it.
+// Most of what is there the chip has too. But a file of the user's has a hidden name for a moment, while it is displaced
+// (displace.go). So a client lists each hidden name in its claim before it uses it, and the next goes through that list.
 
-// claimName starts the name of a file that is in a staging folder until then. Its client holds a lock on it.
+// claimName starts the name of a file in a staging folder. Its client holds a lock on it.
 const claimName = "job-"
+
+// A hiddenName is a line of a claim. Of those with one path, the last counts.
+type hiddenName struct {
+	path string // from the job's folder
+	name string // the job's, for the file that may be there
+	own  uint64 // the inode of the job's version; or noInode or anyInode
+}
+
+const (
+	hiddenLine = "%q %q %d\n"
+
+	noInode  = 0              // whatever is there is the user's
+	anyInode = math.MaxUint64 // whatever is there is the job's
+)
 
 // claim marks the folder as one that the named job's next client may remove, if this process dies.
 func (st *staging) claim(job string) (err error) {
@@ -24,24 +46,117 @@ func (st *staging) claim(job string) (err error) {
 	return err
 }
 
-func (st *staging) unclaim() error {
-	if st.claimed == nil {
-		return nil
+func (st *staging) unclaim() {
+	if st.claimed != nil {
+		os.Remove(st.claimed.Name())
+		st.claimed.Close()
+		st.claimed = nil
 	}
-	claim := st.claimed
-	st.claimed = nil
-	return errors.Join(os.Remove(claim.Name()), claim.Close())
 }
 
-// removeAbandoned removes what dead clients of the named job had collected in its folder.
-func removeAbandoned(top, job string) {
-	claims, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*/"+claimName+job)
-	for _, name := range claims {
-		if claim, err := os.OpenFile(filepath.Join(top, name), os.O_RDWR, 0); err == nil {
-			if unix.Flock(int(claim.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
-				os.RemoveAll(filepath.Dir(claim.Name()))
-			}
-			claim.Close()
+// list adds names to the claim. It must be synced before a file of the user's takes a name that would be removed otherwise.
+func (st *staging) list(synced bool, names ...hiddenName) error {
+	if st.claimed == nil || len(names) == 0 {
+		return nil
+	}
+	var lines []byte
+	for _, h := range names {
+		lines = fmt.Appendf(lines, hiddenLine, h.path, h.name, h.own)
+	}
+	if _, err := st.claimed.Write(lines); err != nil || !synced {
+		return err
+	}
+	return st.claimed.Sync()
+}
+
+// listStaged lists the staged files that may change places with one that was taken in.
+func (st *staging) listStaged(base *image.Tree) error {
+	var names []hiddenName
+	for i, c := range st.changes {
+		if _, known := base.Find(c.Path); known && c.Mode != 0 && c.Mode.Type() != image.Dir {
+			names = append(names, hiddenName{filepath.Join(filepath.Base(st.dir), filepath.Base(st.path(i))), c.Path, inodeOf(st.path(i))})
 		}
 	}
+	return st.list(true, names...)
+}
+
+func inodeOf(path string) uint64 {
+	var st unix.Stat_t
+	if unix.Lstat(path, &st) != nil {
+		return noInode
+	}
+	return st.Ino
+}
+
+// removeAbandoned removes what dead clients of the named job have left in its folder, and returns what the user has to be told.
+func removeAbandoned(top, job string, base *image.Tree) (notes []string) {
+	claims, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*/"+claimName+job)
+	for _, name := range claims {
+		claim, err := os.OpenFile(filepath.Join(top, name), os.O_RDWR, 0)
+		if err != nil {
+			continue
+		}
+		if unix.Flock(int(claim.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+			in := &installer{staging: &staging{top: top, dir: filepath.Dir(claim.Name()), claimed: claim}, base: base}
+			if err := in.clearHidden(); err != nil {
+				in.notes = append(in.notes, fmt.Sprintf("a client that was killed has left %s, which may hold a file of yours (%v): look there and remove it", in.dir, err))
+			} else {
+				in.discard()
+			}
+			in.sortOutOld()
+			notes = append(notes, in.notes...)
+		}
+		claim.Close()
+	}
+	return notes
+}
+
+// clearHidden frees the names that a dead client's claim lists.
+func (in *installer) clearHidden() error {
+	var names []hiddenName
+	lines := bufio.NewScanner(in.claimed)
+	for lines.Scan() {
+		var h hiddenName
+		// A line that is cut short was not acted on.
+		if _, err := fmt.Sscanf(lines.Text()+"\n", hiddenLine, &h.path, &h.name, &h.own); err == nil && isLocal(h.path) && isLocal(h.name) {
+			names = append(names, h)
+		}
+	}
+	failure := lines.Err()
+	for _, h := range slices.Backward(names) {
+		if failure == nil {
+			failure = in.clear(h)
+		}
+	}
+	return failure
+}
+
+func (in *installer) clear(h hiddenName) error {
+	hidden := filepath.Join(in.top, h.path)
+	switch info, err := os.Lstat(hidden); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ENOTDIR):
+		return nil
+	case err != nil:
+		return err
+	case h.own == anyInode || h.own == info.Sys().(*syscall.Stat_t).Ino:
+		return os.Remove(hidden)
+	}
+	writers, unchanged := hostfile.CannotTell, false
+	if node, known := in.base.Find(h.name); known {
+		writers, unchanged = examine(unix.AT_FDCWD, hidden, in.entry(node))
+	}
+	if unchanged && writers == hostfile.NoWriter {
+		return os.Remove(hidden)
+	}
+	if unchanged {
+		return in.old.keep(in.top, h.name, hidden, writers)
+	}
+	aside, err := firstFree(filepath.Base(h.name)+".old", func(aside string) error {
+		return renameNew(unix.AT_FDCWD, hidden, unix.AT_FDCWD, filepath.Join(in.top, parentOf(h.name), aside))
+	})
+	if err == nil {
+		in.notes = append(in.notes, fmt.Sprintf("conflict: %s changed on the host while a client that was killed was replacing it, so the host's is kept as %s",
+			filepath.Join(in.top, h.name), filepath.Join(in.top, parentOf(h.name), aside)))
+	}
+	return err
 }

@@ -20,7 +20,7 @@ func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error
 		s.copied = s.job.Waiting("copying the job's files back")
 		job := fmt.Sprintf("%d-%v", s.id, s.start.Taken) // another chip may have a job with the same id
 		if s.stranger {
-			removeAbandoned(s.job.Dir, job)
+			s.result.Notes = append(s.result.Notes, removeAbandoned(s.job.Dir, job, s.folder)...)
 		}
 		if s.staging, err = newStaging(s.job.Dir, s.disk); err == nil {
 			err = s.staging.claim(job)
@@ -56,7 +56,7 @@ func (s *session) finish(ctx context.Context, m message.Done) error {
 	}
 	outputs, err := s.retime(m.Time)
 	if err == nil {
-		err = cmp.Or(s.staging.sync(), s.staging.unclaim())
+		err = cmp.Or(s.staging.sync(), s.staging.listStaged(s.folder))
 	}
 	if err != nil {
 		return s.cannotStage(ctx, err)

@@ -65,6 +65,9 @@ func (in *installer) unlink(dir int, full string, taken image.Entry) (bool, erro
 	name := path.Base(full)
 	in.unlinked++
 	hidden := fmt.Sprintf("%s-old-%d", path.Base(in.dir), in.unlinked)
+	if err := in.list(false, hiddenName{path.Join(parentOf(full), hidden), full, noInode}); err != nil {
+		return false, err
+	}
 	if err := unix.Renameat(dir, name, dir, hidden); err != nil {
 		return err == unix.ENOENT, unlessAbsent(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -106,5 +107,87 @@ func TestAMappedFileOnOverlayfsIsKeptForItsWriter(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// asNobody makes this process that user until the test ends, and returns a folder that root has prepared for it.
+func asNobody(t *testing.T, prepare func(root string)) (root string) {
+	const nobody = 65534
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root to be two users")
+	}
+	root = t.TempDir()
+	shell(t, root, "chown 65534 .; chmod 755 ..")
+	prepare(root)
+	check(t, syscall.Seteuid(nobody))
+	t.Cleanup(func() { check(t, syscall.Seteuid(0)) })
+	if _, err := os.Stat(root); err != nil {
+		t.Skip(err)
+	}
+	return root
+}
+
+// With the top of the job's folder closed to the user, there is nowhere for a folder of old files.
+func TestAnOldFileIsKeptBesideItsPlace(t *testing.T) {
+	for job, want := range map[string]string{"d/a=1": "d/ d/a=1 d/a.old.rookery=2", "-d/a": "d/ d/a.old.rookery=2"} {
+		t.Run(job, func(t *testing.T) {
+			var writer *os.File
+			root := asNobody(t, func(root string) {
+				shell(t, root, "mkdir -p job/d; echo 0 >job/d/a; chown 65534 job/d")
+				var err error
+				writer, err = os.OpenFile(root+"/job/d/a", os.O_WRONLY, 0)
+				check(t, err)
+			})
+			defer writer.Close()
+			got, notes := copyBackUnderAWriter(t, root+"/job", job, func() { writer.WriteString("2") })
+			if got != want || len(notes) != 1 || !strings.Contains(notes[0], "d/a.old.rookery") {
+				t.Errorf("there is %q with notes %q, want %q with one that names the old file", got, notes, want)
+			}
+		})
+	}
+}
+
+// TestMapper is the other process of the next test. It maps a file, says so, and writes to it when its input ends.
+func TestMapper(t *testing.T) {
+	name := os.Getenv("FILE_TO_MAP")
+	if name == "" {
+		t.Skip("it is only a helper")
+	}
+	f, err := os.OpenFile(name, os.O_RDWR, 0)
+	check(t, err)
+	mapped, err := syscall.Mmap(int(f.Fd()), 0, 1, syscall.PROT_WRITE, syscall.MAP_SHARED)
+	check(t, errors.Join(err, f.Close()))
+	fmt.Println()
+	_, _ = os.Stdin.Read(make([]byte, 1))
+	mapped[0] = '2'
+}
+
+// /proc does not show this user the mappings of root's processes.
+func TestAFileOnOverlayfsIsKeptForAWriterThatCannotBeSeen(t *testing.T) {
+	for _, c := range displacements {
+		t.Run(c.job, func(t *testing.T) {
+			mapper := exec.Command(os.Args[0], "-test.run=^TestMapper$")
+			input, err := mapper.StdinPipe()
+			check(t, err)
+			defer input.Close()
+			root := asNobody(t, func(root string) {
+				shell(t, root, "mkdir job lower upper work")
+				options := fmt.Sprintf("lowerdir=%s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work,volatile", root)
+				if err := syscall.Mount("overlay", root+"/job", "overlay", 0, options); err != nil {
+					t.Skip("mounting: ", err)
+				}
+				t.Cleanup(func() { check(t, syscall.Unmount(root+"/job", syscall.MNT_DETACH)) })
+				shell(t, root, "mkdir job/d; echo 0 >job/d/a; chown -R 65534 job")
+				mapper.Env = append(os.Environ(), "FILE_TO_MAP="+root+"/job/d/a")
+				output, err := mapper.StdoutPipe()
+				check(t, errors.Join(err, mapper.Start()))
+				_, err = output.Read(make([]byte, 1))
+				check(t, err)
+			})
+			got, notes := copyBackUnderAWriter(t, root+"/job", c.job, func() { check(t, errors.Join(input.Close(), mapper.Wait())) })
+			if got != c.kept || len(notes) != 1 {
+				t.Errorf("there is %q with notes %q, want %q with one", got, notes, c.kept)
+			}
+		})
 	}
 }

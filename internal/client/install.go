@@ -82,7 +82,7 @@ func (in *installer) place(index int) error {
 		return err
 	}
 	name := path.Base(c.Path)
-	if staged, err = in.bringNear(staged, dir); err != nil {
+	if staged, err = in.bringNear(staged, dir, c.Path); err != nil {
 		return err
 	}
 	if c.Mode.Type() == image.Regular && c.Mode&0o400 == 0 {
@@ -154,11 +154,15 @@ func unlessAbsent(err error) error {
 }
 
 // bringNear returns a name for a staged file on the file system of dir, where a rename can reach.
-func (in *installer) bringNear(staged string, dir int) (string, error) {
+func (in *installer) bringNear(staged string, dir int, full string) (string, error) {
 	if in.dirs.sameMount(dir) {
 		return staged, nil
 	}
-	near := fmt.Sprintf("/proc/self/fd/%d/%s-%s", dir, path.Base(in.dir), path.Base(staged))
+	name := path.Base(in.dir) + "-" + path.Base(staged)
+	near, listed := fmt.Sprintf("/proc/self/fd/%d/%s", dir, name), hiddenName{path.Join(parentOf(full), name), full, anyInode}
+	if err := in.list(false, listed); err != nil {
+		return "", err
+	}
 	seen, err := look(unix.AT_FDCWD, staged, false)
 	if err != nil {
 		return "", err
@@ -168,7 +172,8 @@ func (in *installer) bringNear(staged string, dir int) (string, error) {
 	} else {
 		err = copyFile(staged, near, seen.Mode)
 	}
-	return near, errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime))
+	listed.own = inodeOf(near)
+	return near, errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime), in.list(true, listed))
 }
 
 func copyFile(from, to string, mode image.Mode) error {

@@ -31,21 +31,33 @@ func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, na
 	if writers == hostfile.NoWriter {
 		return unix.Unlink(hidden)
 	}
-	if kept, err := in.old.makePlace(in.top, name); err == nil && renameNew(unix.AT_FDCWD, hidden, unix.AT_FDCWD, kept) == nil {
-		in.old.count++
-		if writers == hostfile.MaybeMapped {
-			in.old.maybeMapped = append(in.old.maybeMapped, kept)
-		}
+	if in.old.keep(in.top, name, hidden, writers) == nil {
 		return nil
 	}
 	// The top of the job's folder cannot be written, or is on another mount.
-	if writers == hostfile.MaybeMapped && len(hostfile.Unmapped([]string{hidden})) > 0 {
+	if writers == hostfile.MaybeMapped && len(hostfile.Unused([]string{hidden})) > 0 {
 		return unix.Unlink(hidden)
 	}
 	aside, err := firstFree(path.Base(name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
 	in.notes = append(in.notes, fmt.Sprintf("the host cannot tell whether a program is still writing the old %s, so it is kept as %s",
 		path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
 	return err
+}
+
+// keep moves the old version of a file from the path hidden to the folder of old files.
+func (o *oldFiles) keep(top, name, hidden string, writers hostfile.Writers) error {
+	kept, err := o.makePlace(top, name)
+	if err != nil {
+		return err
+	}
+	if err := renameNew(unix.AT_FDCWD, hidden, unix.AT_FDCWD, kept); err != nil {
+		return err
+	}
+	o.count++
+	if writers == hostfile.MaybeMapped {
+		o.maybeMapped = append(o.maybeMapped, kept)
+	}
+	return nil
 }
 
 // makePlace returns where the old version of a file is to be kept.
@@ -68,7 +80,7 @@ func (in *installer) sortOutOld() {
 	if o.dir == "" {
 		return
 	}
-	for _, file := range hostfile.Unmapped(o.maybeMapped) {
+	for _, file := range hostfile.Unused(o.maybeMapped) {
 		if os.Remove(file) == nil {
 			o.count--
 		}

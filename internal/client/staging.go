@@ -188,6 +188,7 @@ func (st *staging) sync() error {
 // keep leaves the folder for the user, with a list of what is what, and returns its name.
 func (st *staging) keep() string {
 	st.kept = true
+	st.unclaim()
 	var list []byte
 	for i, c := range st.changes {
 		if _, err := os.Lstat(st.path(i)); err == nil {
@@ -205,6 +206,12 @@ func (st *staging) discard() {
 	if st.open != nil {
 		st.open.Close()
 	}
-	_ = st.unclaim() // it goes with the rest
+	entries, _ := os.ReadDir(st.dir)
+	for _, entry := range entries { // the claim goes last, in case this client is killed first
+		if !strings.HasPrefix(entry.Name(), claimName) {
+			os.RemoveAll(filepath.Join(st.dir, entry.Name()))
+		}
+	}
+	st.unclaim()
 	os.RemoveAll(st.dir)
 }

@@ -13,10 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Unmapped returns those of some files that no process has mapped shared, by going through /proc. It leaves out any
+// unmapped returns those of some files that no process has mapped shared, by going through /proc. It leaves out any
 // that a process which it may not look into could have opened for writing. It overlooks two kinds, since nearly every
 // host has them and no file would ever be cleared: those outside its container, and those of root's that are closed to it.
-func Unmapped(paths []string) (unmapped []string) {
+// Unused finds those.
+func unmapped(paths []string) (cleared []string) {
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	if len(paths) == 0 || len(processes) == 0 {
 		return nil
@@ -39,10 +40,10 @@ func Unmapped(paths []string) (unmapped []string) {
 			continue
 		}
 		if len(hidden) == 0 || !hidden[st.Uid] && !openToOthers(paths[i], &st) {
-			unmapped = append(unmapped, paths[i])
+			cleared = append(cleared, paths[i])
 		}
 	}
-	return unmapped
+	return cleared
 }
 
 // A mappedFile is a device and an inode, as /proc/PID/maps writes them.

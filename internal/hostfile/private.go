@@ -1,6 +1,7 @@
 package hostfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,13 +75,21 @@ func CheckContents(dir string) error {
 	})
 }
 
-// CheckTrusted is CheckPrivate for a file that is only read, and so may be root's.
-func CheckTrusted(path string) error {
+// CheckSecret is CheckPrivate for a file that no other user may read either. It is never written, and so may be root's.
+func CheckSecret(path string) error {
 	real, err := resolve(path)
 	if err != nil {
 		return err
 	}
-	return checkFile(real, isSelfOrRoot)
+	var st unix.Stat_t
+	if err := cmp.Or(checkFile(real, isSelfOrRoot), lstat(real, &st)); err != nil {
+		return err
+	}
+	if grantsOthers(real, &st, unix.S_IROTH) && reachable(filepath.Dir(real)) {
+		return fmt.Errorf("%s can be read by others, so %w: remove it on every host to have a new one made, "+
+			"or run `chmod 600 %[1]s` if you are sure that nobody has read it", path, ErrNotPrivate)
+	}
+	return nil
 }
 
 // resolve follows a path as Linux would, and fails at the first step that another user could redirect.
@@ -189,9 +198,12 @@ func isSelfOrRoot(uid uint32) bool {
 }
 
 // openToOthers reports whether a file's mode lets anybody write it but its owner and this user.
-func openToOthers(path string, st *unix.Stat_t) bool {
-	if st.Mode&0o022 != 0o020 {
-		return st.Mode&0o002 != 0
+func openToOthers(path string, st *unix.Stat_t) bool { return grantsOthers(path, st, unix.S_IWOTH) }
+
+// grantsOthers is openToOthers for any right, given as its bit for others.
+func grantsOthers(path string, st *unix.Stat_t, right uint32) bool {
+	if group := right << 3; st.Mode&(group|right) != group {
+		return st.Mode&right != 0
 	}
 	// With an access control list, the group's bits stand for all the users and groups that it names.
 	_, noList := unix.Lgetxattr(path, "system.posix_acl_access", nil)

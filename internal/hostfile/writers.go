@@ -11,7 +11,7 @@ const (
 	// SomeWriter and NoWriter are certain.
 	SomeWriter
 	NoWriter
-	// MaybeMapped is the best that overlayfs says: it overlooks a mapping whose descriptor has been closed. See Unmapped.
+	// MaybeMapped is the best that overlayfs says: it overlooks a mapping whose descriptor has been closed. See Unused.
 	MaybeMapped
 )
 

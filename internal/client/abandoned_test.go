@@ -1,0 +1,45 @@
+package client
+
+import (
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// The client dies with the job's d/a in place, the old one under the staged name, and d/b under a hidden one.
+func TestWhatAClientLeftHalfInPlaceIsClearedAway(t *testing.T) {
+	for _, c := range []struct {
+		meanwhile, want string
+		notes           int
+	}{
+		{"true", "d/ d/a=1", 0},
+		{"echo 2 >d/a; echo 3 >d/b", "d/ d/a=1 d/a.old.rookery=2 d/b.old.rookery=3", 2},
+	} {
+		root := t.TempDir()
+		dir := root + "/job"
+		shell(t, root, "mkdir -p job/d; echo 0 >job/d/a; echo 0 >job/d/b")
+		disk, base := takeInFolder(t, dir)
+		st, err := newStaging(dir, disk)
+		check(t, err)
+		check(t, st.claim("7"))
+		stageAll(t, st, "d/a=1 new=1 -d/b")
+		check(t, st.sync())
+		check(t, st.listStaged(base))
+		shell(t, dir, c.meanwhile)
+		check(t, unix.Renameat2(unix.AT_FDCWD, st.path(0), unix.AT_FDCWD, dir+"/d/a", unix.RENAME_EXCHANGE))
+		hidden := "d/" + filepath.Base(st.dir) + "-old-1"
+		check(t, st.list(false, hiddenName{hidden, "d/b", noInode}))
+		check(t, unix.Rename(dir+"/d/b", dir+"/"+hidden))
+
+		before := listing(t, dir)
+		if removeAbandoned(dir, "7", base); listing(t, dir) != before {
+			t.Errorf("a client that is alive has lost its files: %s", listing(t, dir))
+		}
+		check(t, st.claimed.Close())
+		notes := removeAbandoned(dir, "7", base)
+		if got := listing(t, dir); got != c.want || len(notes) != c.notes {
+			t.Errorf("there is %q with notes %q, want %q with %d", got, notes, c.want, c.notes)
+		}
+	}
+}
