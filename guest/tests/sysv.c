@@ -424,11 +424,14 @@ CASE(attachments_that_come_and_go_are_not_added_up) {
     atomic_int *begun = shared_memory(PAGE);
     on_cpu(1);
     id = OK(shmget(IPC_PRIVATE, PAGE, 0600));
-    pid_t child = CHILD(1, for (;; *begun = 1) OK(shmdt(OK(shmat(id, NULL, 0)))));
+    pid_t child = CHILD(1, for (;; *begun = 1) {
+        for (int i = 0; i < 8; i++) OK(shmdt(OK(shmat(id, NULL, 0))));
+        usleep(500); /* or a simulated chip would do little else */
+    });
     on_cpu(0);
     AWAIT(*begun);
     long most = 0;
-    for (int look = 0; look < 5; look++) {
+    for (int look = 0; look < 10; look++) {
         long count = attachments(id);
         most = count > most ? count : most;
     }
