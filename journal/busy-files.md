@@ -13,10 +13,11 @@ suspect, and looks again. `TestAProgramThatHasEndedIsNotBusy` holds that link ba
 
 It is not quite free. These are one round trip dearer: opening an existing program for writing, and opening a file of the job's base for writing without `O_TRUNC`. A base file that is open for
 writing and has moved with its process sends one message when it is closed, as other files do. Overwriting an ELF program of the base asks every kernel, since it may be run with no word to anyone.
+A process that is between two kernels is on neither, so each kernel passes the question on to those that have left it (`proc/pursue.go`). The search for a mapping before a write seal does the same.
 
 ## EDEADLK
 One table of waits for the chip would make one kernel a master. So edges are chased (`fs/deadlock.go`). Plain chasing lets two waits that begin together both find the circle, and Linux refuses only one. Each wait therefore
-gets a time once it can be found, and a probe follows only older waits. A wait looks only after 20 ms behind one owner, so a lock that is merely busy costs what it did.
+gets a time once it can be found, and a probe follows only older waits. At first a wait looked only after 20 ms behind one owner. But a wait that a timer restarted more often then never looked, so now it looks at once.
 
 ## statfs
 It asks every kernel. Figures that ride on other messages would be free, but would not show a file that was just written.

@@ -9,4 +9,5 @@ Linux's lock on the inode rules that out. The checker's model and that of `TestE
 - *Count first, and then go the way of `rename`:* claim the old name, check that it still stands for the file, and make the new one meanwhile. If it does not, take the count back and start again.
   Only `link` pays.
 
-**What is left.** A link from a descriptor has no old name to hold.
+**From a descriptor.** Such a link tries the name that the file was opened by. Failing that, every kernel looks for one, and the link holds that. If there is none it takes its count
+back and tries again, until a name turns up or the inode has heard of the last `unlink`. A list of names at the inode would have cost every rename a message.

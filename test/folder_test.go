@@ -63,3 +63,11 @@ func TestRunningProgramOfTheFolderIsBusy(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(dir, "busy"), must(os.ReadFile(compile(t, crossCompiler, "../guest/tests/busy.c")))(t), 0o755))(t)
 	begin(t, runInImage(t, "--dir", dir, "sh", "-c", "./busy this_program_cannot_be_written && : >busy")).ends(0)
 }
+
+func TestProgramOfTheFolderIsBusyWhileItMoves(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	program := compile(t, crossCompiler, "../guest/tests/busy.c")
+	must(0, os.WriteFile(filepath.Join(dir, "roamer"), must(os.ReadFile(program))(t), 0o755))(t)
+	run(t, rookery(t).Command(within(t, 1), "run", "--kernels", "8", "--dir", dir, "--", program, "write_roamer", "./roamer"))
+}

@@ -121,3 +121,21 @@ CASE(files_with_no_name) {
     OK(close(fd));
     CHECK_EQ(run_open(reader), 0);
 }
+
+/* These two are for a copy of this program that came with the job's folder. */
+HELPER(roam) {
+    OK(write(1, "x", 1));
+    for (int cpu = 0;; cpu++) on_cpu(1 + cpu % 3);
+}
+
+HELPER(write_roamer) {
+    int ready[2];
+    OK(pipe(ready));
+    pid_t pid = CHILD(1, on_any_cpu(); OK(dup2(ready[1], 1)); OK(execl(argv[1], argv[1], "roam", NULL)));
+    CHECK_EQ(read(ready[0], &(char){0}, 1), 1);
+    for (int i = 0; i < 200; i++) CHECK_ERR(open(argv[1], O_WRONLY), ETXTBSY);
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+    OK(open(argv[1], O_WRONLY));
+    return 0;
+}

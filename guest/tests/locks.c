@@ -138,3 +138,20 @@ CASE(one_wait_of_a_circle_is_refused) {
 }
 
 CASE(no_wait_of_a_chain_is_refused) { CHECK_EQ(refusals_in_a_line(5, 0), 0); }
+
+CASE(circle_is_found_though_its_waits_are_often_restarted) {
+    alarm(20);
+    atomic_int *ready = shared_memory(PAGE);
+    int fd = open_file();
+    pid_t processes[2];
+    for (int i = 0; i < 2; i++)
+        processes[i] = CHILD(i + 1, {
+            OK(lock(fd, F_SETLK, F_WRLCK, i, 1));
+            OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore, .sa_flags = SA_RESTART}, NULL));
+            ualarm(5000, 5000);
+            ++*ready;
+            AWAIT(*ready == 2);
+            if (lock(fd, F_SETLKW, F_WRLCK, 1 - i, 1)) _exit(errno);
+        });
+    CHECK_EQ(wait_status(processes[0]) + wait_status(processes[1]), EDEADLK << 8);
+}

@@ -143,3 +143,19 @@ CASE(file_can_be_sealed_once_no_mapping_could_store_to_it) {
     CHECK_ERR(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, fd, 0), EPERM);
     CHECK_EQ(*(char *)OK(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, fd, 0)), 2);
 }
+
+CASE(mapping_keeps_the_seal_off_while_its_process_moves) {
+    int fd = OK(memfd_create("m", MFD_ALLOW_SEALING)), ready[2];
+    OK(ftruncate(fd, PAGE));
+    OK(pipe(ready));
+    pid_t pid = CHILD(1, {
+        OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0));
+        OK(write(ready[1], "x", 1));
+        for (int cpu = 0;; cpu++) on_cpu(1 + cpu % 3);
+    });
+    CHECK_EQ(read(ready[0], &(char){0}, 1), 1);
+    for (int i = 0; i < 200; i++) CHECK_ERR(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE), EBUSY);
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+    OK(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE));
+}

@@ -469,3 +469,17 @@ CASE(mremap_finds_room_for_any_size) {
     CHECK_EQ(p[0] + p[size / 2] + p[size - 1], 3);
     OK(munmap(p, size));
 }
+
+CASE(mremap_grows_in_place_across_an_arenas_end) {
+    char *edge = (char *)(3L << 36), *p = edge - 2 * PAGE;
+    OK(mmap(p, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0));
+    p[0] = 1, p[PAGE] = 2;
+    on_cpu(1);
+    OK(mmap(edge + 2 * PAGE, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0));
+    CHECK(mremap(p, 2 * PAGE, 5 * PAGE, 0) == MAP_FAILED && errno == ENOMEM);
+    CHECK(mremap(p, 2 * PAGE, 3 * PAGE, 0) == p);
+    edge[0] = 3;
+    CHECK(mremap(p, 3 * PAGE, 4 * PAGE, 0) == p);
+    edge[PAGE] += 4;
+    CHECK(p[0] == 1 && p[PAGE] == 2 && edge[0] == 3 && edge[PAGE] == 4);
+}

@@ -256,3 +256,38 @@ CHIP_CASE(hostile_paths) {
     nftw("in", remove_entry, 8, FTW_DEPTH | FTW_PHYS);
     CHECK(!exists("in"));
 }
+
+static int64_t ctime_of(int fd) {
+    struct stat st;
+    OK(fstat(fd, &st));
+    return st.st_ctim.tv_sec * 1000000000L + st.st_ctim.tv_nsec;
+}
+
+CASE(rename_moves_the_ctime) {
+    on_cpu(1);
+    OK(mkdir("b", 0755));
+    int file = OK(creat("a", 0644)), folder = OK(open("b", O_RDONLY));
+    for (int cpu = 1; cpu < 3; cpu++) {
+        int64_t before = ctime_of(file);
+        sleep_ms(20);
+        EXITS(CHILD(cpu, OK(rename("a", "c")); OK(rename("c", "a"))), 0);
+        CHECK(ctime_of(file) > before);
+    }
+    int64_t before[] = {ctime_of(file), ctime_of(folder)};
+    sleep_ms(20);
+    EXITS(CHILD(3, OK(renameat2(AT_FDCWD, "a", AT_FDCWD, "b", RENAME_EXCHANGE))), 0);
+    CHECK(ctime_of(file) > before[0] && ctime_of(folder) > before[1]);
+}
+
+CASE(descriptor_is_linked_whatever_name_its_file_has_now) {
+    char path[64];
+    on_cpu(1);
+    sprintf(path, "/proc/self/fd/%d", (int)OK(creat("a", 0644)));
+    EXITS(CHILD(2, OK(mkdir("d", 0755)); OK(rename("a", "d/b"))), 0);
+    OK(linkat(AT_FDCWD, path, AT_FDCWD, "c", AT_SYMLINK_FOLLOW));
+    OK(unlink("d/b"));
+    CHECK_ERR(linkat(AT_FDCWD, path, AT_FDCWD, "c", AT_SYMLINK_FOLLOW), EEXIST);
+    OK(linkat(AT_FDCWD, path, AT_FDCWD, "a", AT_SYMLINK_FOLLOW));
+    OK(unlink("a") | unlink("c"));
+    CHECK_ERR(linkat(AT_FDCWD, path, AT_FDCWD, "e", AT_SYMLINK_FOLLOW), ENOENT);
+}

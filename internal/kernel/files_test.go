@@ -15,7 +15,7 @@ import (
 // TestFiles runs the guest tests of the file tree with messages delayed at random, and in every other
 // run with instances failing. Each case removes what it made, and then nothing may be left of it.
 func TestFiles(t *testing.T) {
-	for _, subject := range []string{"files", "names", "locks"} {
+	for _, subject := range []string{"files", "names", "locks", "long"} {
 		eachCase(t, subject, 2, useFiles)
 	}
 }
@@ -89,7 +89,7 @@ func TestAnOpenFileMovesWithItsProcess(t *testing.T) {
 
 // With this seed, the change that was lent a name also made its directory hot, and the recall overtook the loan.
 func TestARecallFollowsItsLoan(t *testing.T) {
-	for _, subject := range []string{"files", "names", "locks"} {
+	for _, subject := range []string{"files", "names", "locks", "long"} {
 		if err := casesOf(t, subject, useFiles)(46); err != nil {
 			t.Error(err)
 		}

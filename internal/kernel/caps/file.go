@@ -14,7 +14,7 @@ import (
 //
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
-// A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker, a WriteEnder or
+// A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker, an Excluder, a WriteEnder or
 // Portable. For anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
@@ -47,6 +47,8 @@ type Call struct {
 	Spliced bool
 	// Limit bounds a write to a regular file.
 	Limit SizeLimit
+	// Series is for an Excluder.
+	Series Series
 	// Caller is who reads or writes. It is zero for the kernel itself.
 	Caller Caller
 	// These tell Map that the mapping is MAP_SHARED, and that it is so and is writable or could be made so.

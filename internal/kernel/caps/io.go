@@ -132,7 +132,8 @@ type Write struct {
 	Limit    SizeLimit
 	Once     bool // stop as soon as the File has taken some
 	Spliced  bool
-	MayBreak bool // the answer may be Broken
+	Series   Series // if it has a Rest, the answer may be Unfinished
+	MayBreak bool   // the answer may be Broken
 
 	transfer transfer
 	written  int
@@ -149,7 +150,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	var err error
-	x.call.Caller, x.call.Spliced, x.call.Limit = w.Caller, w.Spliced, w.Limit
+	x.call.Caller, x.call.Spliced, x.call.Limit, x.call.Series = w.Caller, w.Spliced, w.Limit, w.Series
 	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 {
 		return 0, file.WriteEmpty(t, &x.call)
 	}
@@ -160,6 +161,15 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 		} else if err == nil {
 			x.advance(t, count)
 			w.written += count
+		}
+	}
+	if w.Series.Rest > 0 && w.written == len(w.Bytes) {
+		if file, ok := d.File().(Excluder); ok {
+			answer := &Unfinished{Offset: x.call.Offset}
+			answer.Home, answer.End = file.EndSeries(w.Series.ID)
+			x.call.Offset += int64(w.Series.Rest)
+			x.end(t, d, true)
+			return answer, nil
 		}
 	}
 	x.end(t, d, w.written > 0)

@@ -171,6 +171,9 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
 	g.Attributes.Written = in.mayBeWritten(t.Node, r.Inode)
+	if r.inBase() && in.hasObject() && in.isProgram() {
+		in.shownTo.Add(t.From)
+	}
 	d := in.directory
 	if t.From != t.Node.ID && (d == nil || len(d.changing) == 0 && t.Node.Date()-d.stamped >= calmDirectory) {
 		in.line.Add(t.From)

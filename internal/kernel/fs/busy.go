@@ -16,7 +16,8 @@ import (
 // so never in a build that does neither.
 //
 // Invariant: a kernel with a runner of a file is its home, a holder of its attributes or one of its users (use.go),
-// unless the file is of a job's base. One with a writer of a program is its home or among its writers, since a program
+// unless the file is of a job's base. Then it is among shownTo, or runs the original.
+// One with a writer of a program is its home or among its writers, since a program
 // is opened for writing only at its home, and a file that becomes one takes its users for writers.
 
 func init() { codec.Register(countAccesses{}, accesses{}, (*flushTo)(nil), ping{}) }
@@ -70,9 +71,6 @@ func (in *inode) mayBeWritten(n *node.Node, name node.Name) bool {
 	return len(in.writers) > 0 || part.Of(n).accesses[name].Count[writing] > 0
 }
 
-// Runs reports whether a process on this kernel was started from a file. Package proc sets it.
-var Runs func(n *node.Node, program Ref) bool
-
 // refuseIfWritten goes before an exec. It is for the task whose turn it is.
 func (in *inode) refuseIfWritten(t *node.Task, c *census, file Ref) error {
 	if in.Mode&0o111 == 0 {
@@ -88,11 +86,23 @@ func (in *inode) refuseIfWritten(t *node.Task, c *census, file Ref) error {
 // refuseIfRun goes before an open for writing. It is for the task whose turn it is, once no grant is left.
 func (in *inode) refuseIfRun(t *node.Task, c *census, file Ref) error {
 	suspects := in.users
-	// A program of the base is run with no word to its home.
-	if file.inBase() && (in.hasObject() || in.Content != (image.Hash{}) && bytes.HasPrefix(t.Node.Disk.Content(in.Content), []byte("\x7fELF"))) {
-		suspects = t.Node.Everyone()
+	if file.inBase() {
+		suspects = in.shownTo
 	}
-	return c.take(t, file, running, suspects)
+	if err := c.take(t, file, running, suspects); err != nil || !in.mayRunUncounted(t.Node, file) {
+		return err
+	}
+	return searchAll(t, &c.search, file, findRunner{file})
+}
+
+// mayRunUncounted reports whether the file is a program of the base, which is run with no word
+// to anyone. A linker that removes its old output first, as GNU ld does, never gets here.
+func (in *inode) mayRunUncounted(n *node.Node, file Ref) bool {
+	if !file.inBase() {
+		return false
+	}
+	content := part.Of(n).tree(n, file.Volume).Content(file.node())
+	return content != (image.Hash{}) && bytes.HasPrefix(n.Disk.Content(content), []byte("\x7fELF"))
 }
 
 // A census finds out whether a file has an access of some kind.
@@ -100,9 +110,9 @@ func (in *inode) refuseIfRun(t *node.Task, c *census, file Ref) error {
 // An exit or an unmap does not wait for the files that it lets go of, and nor does the close of one that has moved.
 // So if an access is found, every kernel first sees its earlier messages delivered, and it is looked for again.
 type census struct {
-	first, everywhere, flush, second node.Round
-	asked, found                     node.Set
-	moved                            bool
+	first, everywhere, flush, second, search node.Round
+	asked, found                             node.Set
+	moved                                    bool
 }
 
 // take returns ETXTBSY if the home or one of the suspects has such an access, and otherwise ErrWait or nil.
@@ -113,7 +123,7 @@ func (c *census) take(t *node.Task, file Ref, kind access, suspects node.Set) er
 			c.asked.Add(n.ID)
 		}
 	}
-	request := countAccesses{file, kind == running && file.inBase()}
+	request := countAccesses{file}
 	if err := c.first.AskAll(t, c.asked, request); err != nil {
 		return err
 	}
@@ -150,18 +160,11 @@ func accessesIn(round *node.Round, i int) accesses {
 	return answer.(accesses)
 }
 
-// countAccesses answers with a kernel's accesses. With Processes it also looks for runners that were not counted.
-type countAccesses struct {
-	File      Ref
-	Processes bool
-}
+// countAccesses answers with a kernel's accesses.
+type countAccesses struct{ File Ref }
 
 func (r countAccesses) Serve(t *node.Task) (any, error) {
-	a := part.Of(t.Node).accesses[r.File.Inode]
-	if r.Processes && Runs != nil && Runs(t.Node, r.File) {
-		a.Count[running]++
-	}
-	return a, nil
+	return part.Of(t.Node).accesses[r.File.Inode], nil
 }
 
 // flushAll returns nil when all that any kernel had sent to these has been delivered.

@@ -73,3 +73,14 @@ func TestNothingIsRemovedFromTheImage(t *testing.T) {
 		}
 	}
 }
+
+func TestRewritingAScriptOfTheBaseAsksNoBystander(t *testing.T) {
+	c := newChip(t, 8, nil, []string{"script"})
+	c.install(1, "script")
+	c.Observe = func(m nodetest.Message) {
+		if m.To > 1 {
+			t.Errorf("kernel %d was asked, and has never seen the file", m.To)
+		}
+	}
+	c.must(1, c.path("script").writing(abi.O_TRUNC, "new"))
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // A circle of processes that wait for each other's record locks may run through any kernels. It is found by chasing
-// edges (Chandy, Misra and Haas, 1983). A wait that lasts is entered in a register, at a kernel that the waiter's pid
+// edges (Chandy, Misra and Haas, 1983). A wait is at once entered in a register, at a kernel that the waiter's pid
 // picks. It is then given a time, and sends a probe along the older waits.
 //
 // Invariant: the youngest wait of a circle finds it, and no other does. For a wait is given its time only once it can
@@ -20,20 +20,14 @@ import (
 
 func init() { codec.Register(enterWait{}, leaveWait{}, (*probeProcess)(nil), (*probeWaits)(nil)) }
 
-const (
-	// deadlockDelay is how long a wait for one owner lasts before it looks for a circle. Most are over by then,
-	// and send nothing.
-	deadlockDelay = 20 * node.Millisecond
-	// longestCircle bounds a probe. Linux's bound is about the same.
-	longestCircle = 12
-)
+// longestCircle bounds a probe. Linux's bound is about the same.
+const longestCircle = 12
 
 // A lockWait is a process's wait for a record lock, at the lock's home.
 type lockWait struct {
 	pid int32
-	// blocker is the process that has the lock, or 0 if an open file does. It has been so from began on.
+	// blocker is the process that has the lock, or 0 if an open file does.
 	blocker int32
-	began   int64
 	// since is its time among the waits. It is 0 until it has sent its probe.
 	since        int64
 	enter, probe node.Ask
@@ -43,22 +37,18 @@ type lockWait struct {
 func registerOf(n *node.Node, pid int32) node.ID { return node.ID(int(pid) % n.Kernels()) }
 
 // block notes whom it waits for now.
-func (w *lockWait) block(n *node.Node, blocker int32) {
-	if w.began == 0 || blocker != w.blocker {
-		w.blocker, w.began, w.since = blocker, n.Now(), 0
+func (w *lockWait) block(blocker int32) {
+	if blocker != w.blocker {
+		w.blocker, w.since = blocker, 0
 	}
 }
 
-// step looks for a circle when that is due. It returns EDEADLK if the wait closes one, and ErrWait while a
+// step looks for a circle once for each blocker. It returns EDEADLK if the wait closes one, and ErrWait while a
 // request is under way.
 func (w *lockWait) step(t *node.Task) error {
 	n := t.Node
 	if err := w.collect(t); err != nil || w.blocker == 0 || w.since != 0 {
 		return err
-	}
-	if n.Now() < w.began+deadlockDelay {
-		_ = t.WakeAt(w.began + deadlockDelay)
-		return nil
 	}
 	if s := part.Of(n); !w.enter.Begun() {
 		s.lockWaits[w.pid] = append(s.lockWaits[w.pid], w)

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, PunchHole{}, AddSeals{}, addLinks{}, dropAllLinks{}, (*write)(nil))
+	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, PunchHole{}, AddSeals{}, addLinks{}, stamp{}, dropAllLinks{}, (*write)(nil))
 }
 
 const (
@@ -160,6 +160,7 @@ type write struct {
 	Append bool
 	Data   []byte
 	Limit  caps.SizeLimit
+	Series caps.Series
 }
 
 func (e *write) apply(t *node.Task, in *inode) (any, error) {
@@ -188,7 +189,7 @@ func allowed(size int, offset int64, limit caps.SizeLimit) int {
 	return int(max(0, min(int64(size), limit.Bytes()-offset)))
 }
 
-// addLinks counts a name that is about to be made, or one that has been removed.
+// addLinks counts a name that is about to be made, or one that has been removed. It answers with the count.
 type addLinks struct {
 	Count int32
 	// Unmade says that the name which is taken off the count never came to be.
@@ -204,6 +205,14 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	}
 	in.Links += uint32(e.Count)
 	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
+	in.Ctime = t.Node.ChangeTime()
+	return in.Links, nil
+}
+
+// stamp moves the ctime of a file that has been renamed.
+type stamp struct{}
+
+func (stamp) apply(t *node.Task, in *inode) (any, error) {
 	in.Ctime = t.Node.ChangeTime()
 	return nil, nil
 }

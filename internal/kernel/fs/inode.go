@@ -67,6 +67,7 @@ type inode struct {
 
 	opens   int32    // on this kernel
 	users   node.Set // other kernels that have it open, and may have no grant
+	shownTo node.Set // of a file of the base, which has no users: the kernels that were told of its object
 	writers node.Set // other kernels that may have it open for writing (busy.go)
 
 	// kept is set on a file of a running job's base. It outlives its links, since it may have been

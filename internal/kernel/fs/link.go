@@ -2,6 +2,8 @@ package fs
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -12,13 +14,19 @@ import (
 // old name, which claims that, and from there to the shard of the new one.
 //
 // Invariant: the old name stands for the file until the new one does. So a file that has been seen without a name
-// is never given one by way of its last.
+// is never given one by way of its last. A link from a descriptor therefore finds a name of the file first: the one that
+// it was opened by, or else any that some kernel knows of.
 
-func init() { codec.Register((*linkFrom)(nil)) }
+func init() { codec.Register((*linkFrom)(nil), findName{}, place{}) }
 
 // Link gives the file another name.
 func (p *Path) Link(t *node.Task, to *Path) error {
 	for {
+		if !p.ask.Begun() && p.more != nil && p.more.linking != nil {
+			if err := p.more.linking.backoff.wait(t); err != nil {
+				return err
+			}
+		}
 		if err := p.countLink(t, to); err != nil {
 			return err
 		}
@@ -32,11 +40,23 @@ func (p *Path) Link(t *node.Task, to *Path) error {
 		if _, err := edit[any](t, &p.progress().second, p.found.Ref, addLinks{Count: -1, Unmade: true}); err == node.ErrWait {
 			return err
 		}
-		if !p.stale(err) {
+		if l := p.more.linking; l != nil && err == abi.ESTALE {
+			// The count is too high until the inode hears of an unlink, and a search can miss a name that moves.
+			*l = linking{backoff: l.backoff}
+			l.backoff.start(t.Node)
+			p.ask, p.more.second = node.Ask{}, node.Ask{}
+		} else if !p.stale(err) {
 			return err
 		}
 		to.ask = node.Ask{}
 	}
+}
+
+// linking is how far a link from a descriptor has got in finding an old name.
+type linking struct {
+	searching bool // the name that it was opened by is of no use
+	search    node.Round
+	backoff   backoff
 }
 
 func (p *Path) countLink(t *node.Task, to *Path) error {
@@ -71,14 +91,66 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 // nameLink makes the new name, or returns what is there. ESTALE says that the old one no longer stands for the file.
 func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 	file := Entry{p.found.Inode, p.found.Type, p.found.Target}
-	if !p.byName() || p.dir.Volume != p.found.Volume { // it was reached through a descriptor, or as a process's program
+	named := p.dir.Volume == p.found.Volume && !p.namesNoEntry()
+	if named && p.byName() {
+		return p.linkFrom(t, place{Dir: p.dir, Name: p.name}, to, file)
+	}
+	l := allocate(&p.progress().linking)
+	if links, _ := edit[uint32](t, &p.ask, p.found.Ref, nil); links == 1 { // O_TMPFILE has made it, and it has had no name
 		return to.addName(t, &to.ask, file)
 	}
+	if named && !l.searching {
+		if old, err := p.linkFrom(t, place{Dir: p.dir, Name: p.name}, to, file); err != abi.ESTALE {
+			return old, err
+		}
+		l.searching, to.ask = true, node.Ask{}
+	}
+	if err := l.search.AskAll(t, t.Node.Everyone(), findName{p.found.Ref}); err != nil {
+		return Entry{}, err
+	}
+	for i := range l.search.Len() {
+		if from, err := l.search.Answer(i); err == nil {
+			return p.linkFrom(t, from.(place), to, file)
+		}
+	}
+	return Entry{}, abi.ESTALE
+}
+
+// findName answers with a place at which this kernel knows a file to be, or ENOENT. It is the least, whatever the order of the shelf.
+type findName struct{ File Ref }
+
+func (r findName) Serve(t *node.Task) (any, error) {
+	n, s, v := t.Node, part.Of(t.Node), r.File.Volume
+	var places []place
+	for _, sh := range s.shards.Unordered() {
+		if sh.dir.Volume != v || sh.phase == removed {
+			continue
+		}
+		n.Ticks += uint64(sh.slots.byName.Len())
+		for sl := range sh.differences {
+			if sl.entry.Inode == r.File.Inode {
+				places = append(places, place{Dir: sh.dir, Name: sl.name})
+			}
+		}
+	}
+	for _, shard := range slices.SortedFunc(maps.Keys(s.borrowed), lender.compare) {
+		if b := s.borrowed[shard]; b.Entry.Inode == r.File.Inode && b.Name != "" {
+			places = append(places, place{Dir: Ref{v, b.Dir}, Name: b.Name})
+		}
+	}
+	if len(places) == 0 {
+		return nil, abi.ENOENT
+	}
+	return slices.MinFunc(places, func(a, b place) int { return (&move{From: b, To: a}).compare() }), nil
+}
+
+// linkFrom makes the new name while it holds an old one.
+func (p *Path) linkFrom(t *node.Task, from place, to *Path, file Entry) (Entry, error) {
 	for m := p.progress(); ; to.ask = (node.Ask{}) {
 		if err := m.backoff.wait(t); err != nil {
 			return Entry{}, err
 		}
-		old, err := changePlace[Entry](t, &to.ask, p.dir, p.name, func(at place) node.Request {
+		old, err := changePlace[Entry](t, &to.ask, from.Dir, from.Name, func(at place) node.Request {
 			return &linkFrom{Names: move{From: at, To: place{to.dir, to.name, part.Of(t.Node).dropName(to.dir, to.name)}}, File: file}
 		})
 		if err != errBusy {
@@ -104,7 +176,9 @@ func (r *linkFrom) Serve(t *node.Task) (any, error) {
 
 func (r *linkFrom) step(t *node.Task) (Entry, error) {
 	m := &r.Names
-	if err := m.claimFrom(t, &r.claim); err != nil {
+	if err := m.claimFrom(t, &r.claim); err == abi.ENOENT { // its directory has gone
+		return Entry{}, abi.ESTALE
+	} else if err != nil {
 		return Entry{}, err
 	}
 	if r.claim.slot.entry.Inode != r.File.Inode {

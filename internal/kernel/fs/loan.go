@@ -215,13 +215,13 @@ func (s *state) removeBorrowed(n *node.Node, dir Ref, name string) Entry {
 	return b.Entry
 }
 
-// moveBorrowed is a rename with no message, if it returns true.
-func (s *state) moveBorrowed(n *node.Node, m *move) bool {
+// moveBorrowed is a rename with no message, if it returns a file.
+func (s *state) moveBorrowed(n *node.Node, m *move) Entry {
 	b := s.loanOf(n, m.From.Dir, m.From.Name)
 	if b == nil || b.Name != m.From.Name || m.changesParent() || m.compare() == 0 || !b.covers(m.To.Name) ||
 		m.exchange() || m.FromDir || m.ToDir {
-		return false
+		return Entry{}
 	}
 	b.change(n, m.To.Name)
-	return true
+	return b.Entry
 }

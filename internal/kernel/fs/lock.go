@@ -164,7 +164,7 @@ func (r *setLock) watch(t *node.Task, lt *lockTable, i int) error {
 	if i >= 0 {
 		blocker = lt.locks[i].Owner.PID
 	}
-	r.wait.block(t.Node, blocker)
+	r.wait.block(blocker)
 	err := r.wait.step(t)
 	if err == node.ErrWait {
 		_ = lt.waiters.Wait(t)

@@ -30,23 +30,23 @@ func (r *moveDirectory) Serve(t *node.Task) (any, error) {
 			r.line = job.moves
 		}
 	}
-	replaced, err := r.step(t)
+	answer, err := r.step(t)
 	if err != node.ErrWait {
 		r.line.Unlock(t)
 	}
-	return replaced, err
+	return answer, err
 }
 
-func (r *moveDirectory) step(t *node.Task) (Entry, error) {
+func (r *moveDirectory) step(t *node.Task) (renamed, error) {
 	m := &r.Move
 	if err := r.line.Lock(t); err != nil {
-		return Entry{}, err
+		return renamed{}, err
 	}
 	if err := r.from.step(t, m.From.Dir); err != nil {
-		return Entry{}, err
+		return renamed{}, err
 	}
 	if err := r.to.step(t, m.To.Dir); err != nil {
-		return Entry{}, err
+		return renamed{}, err
 	}
 	m.AboveFrom, m.AboveTo = r.from.passed, r.to.passed
 	return m.start(t, &r.move)

@@ -130,3 +130,28 @@ func TestAFileIsNeverLinkedAfterItsLastNameHasGone(t *testing.T) {
 		t.Error("the file had neither name, and then the link succeeded")
 	}
 }
+
+// The only name has gone, and the news of that is on its way to the inode.
+func TestAnOpenFileIsNeverLinkedAfterItsLastNameHasGone(t *testing.T) {
+	c := newChip(t, 4, nil, nil)
+	dir := c.must(1, c.path("/tmp/d").mkdir()).(Ref)
+	file := c.must(2, c.path("x").in(dir).opening(abi.O_CREAT|abi.O_RDWR)).(caps.Ticket)
+	open := c.must(2, using(file, identify{})).(opened)
+	c.Held[nodetest.Link{From: 3, To: 2}] = true
+	c.Start(3, c.path("x").in(dir).removing(false))
+	c.Settle()
+	if _, err := c.try(0, step(c.path("x").in(dir).Stat)); err != abi.ENOENT {
+		t.Fatalf("the old name: %v", err)
+	}
+	descriptor := &Path{stage: atEnd, found: open.Node, via: open.Cap, dir: open.Dir, name: open.Name}
+	linking := c.Start(2, descriptor.linking(c.path("y").in(dir)))
+	c.Settle()
+	clear(c.Held)
+	for range 100 {
+		c.Settle()
+		c.pass(5 * node.Millisecond)
+	}
+	if linking.Err != abi.ENOENT {
+		t.Errorf("link has returned: %t, with %v", linking.Done, linking.Err)
+	}
+}

@@ -13,7 +13,7 @@ import (
 // one, which decides. The old name stays claimed, and so unseen, until the answer is back: nobody can
 // see both names, or neither.
 
-func init() { codec.Register((*moveFrom)(nil), (*moveTo)(nil)) }
+func init() { codec.Register((*moveFrom)(nil), (*moveTo)(nil), renamed{}) }
 
 // A move is what a rename is to do.
 type move struct {
@@ -56,25 +56,74 @@ func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 		From: place{Dir: p.dir, Name: p.name}, To: place{Dir: to.dir, Name: to.name},
 		Flags: flags, FromDir: p.rest != "", ToDir: to.rest != "",
 	}
-	if !p.ask.Begun() && part.Of(t.Node).moveBorrowed(t.Node, &what) {
-		return nil
+	if p.more != nil && p.more.renamed != nil {
+		return p.finishRename(t)
 	}
-	replaced, err := p.move(t, what)
+	done, err := p.changeNames(t, what)
 	if err != nil {
 		return err
 	}
-	return dropLink(t, &p.more.second, p.dir.Volume.node(replaced))
+	for i, file := range done.Moved {
+		if part.Of(t.Node).stampHere(t.Node, file) {
+			done.Moved[i] = node.Name{}
+		}
+	}
+	if done == (renamed{}) {
+		return nil
+	}
+	p.progress().renamed = new(done)
+	return p.finishRename(t)
 }
 
-func (p *Path) move(t *node.Task, what move) (replaced Entry, err error) {
+// renamed has the files that a rename has given another name, and the one that it has left with one less.
+type renamed struct {
+	Moved    [2]node.Name
+	Replaced Entry
+}
+
+func (p *Path) changeNames(t *node.Task, what move) (renamed, error) {
+	if !p.ask.Begun() {
+		if file := part.Of(t.Node).moveBorrowed(t.Node, &what); file.exists() {
+			return renamed{Moved: [2]node.Name{file.Inode}}, nil
+		}
+	}
+	return p.move(t, what)
+}
+
+// stampHere moves a file's ctime if that takes no message, as for one that this kernel has just made.
+func (s *state) stampHere(n *node.Node, file node.Name) bool {
+	in := s.inodes.Get(file)
+	if in == nil || in.kept || !in.line.Unused() {
+		return false
+	}
+	in.Ctime = n.ChangeTime()
+	return true
+}
+
+// finishRename tells the inodes, side by side. One that has gone meanwhile need not know.
+func (p *Path) finishRename(t *node.Task) error {
+	m := p.more
+	waiting := dropLink(t, &m.second, p.dir.Volume.node(m.renamed.Replaced))
+	for i, file := range m.renamed.Moved {
+		if file == (node.Name{}) {
+			continue
+		}
+		if _, err := edit[any](t, &m.stamps[i], Ref{p.dir.Volume, file}, stamp{}); err == node.ErrWait {
+			waiting = err
+		}
+	}
+	return waiting
+}
+
+func (p *Path) move(t *node.Task, what move) (answer renamed, err error) {
 	for m := p.progress(); ; p.ask = (node.Ask{}) {
 		if err := m.backoff.wait(t); err != nil {
-			return Entry{}, err
+			return renamed{}, err
 		}
 		if m.holdsMoves {
-			replaced, err = node.Do[Entry](t, &p.ask, movesHome(t.Node, p.dir.Volume), &moveDirectory{Move: what})
+			answer, err = node.Do[renamed](t, &p.ask, movesHome(t.Node, p.dir.Volume), &moveDirectory{Move: what})
 		} else {
-			replaced, err = what.start(t, &p.ask)
+			answer, err = what.start(t, &p.ask)
 		}
 		switch err {
 		case errMoves:
@@ -82,19 +131,19 @@ func (p *Path) move(t *node.Task, what move) (replaced Entry, err error) {
 		case errBusy:
 			m.backoff.start(t.Node)
 		default:
-			return replaced, err
+			return answer, err
 		}
 	}
 }
 
-func (m move) start(t *node.Task, ask *node.Ask) (Entry, error) {
-	return changePlace[Entry](t, ask, m.From.Dir, m.From.Name, func(at place) node.Request {
+func (m move) start(t *node.Task, ask *node.Ask) (renamed, error) {
+	return changePlace[renamed](t, ask, m.From.Dir, m.From.Name, func(at place) node.Request {
 		m.From, m.To.Dropped = at, part.Of(t.Node).dropName(m.To.Dir, m.To.Name)
 		return &moveFrom{Move: m}
 	})
 }
 
-// moveFrom is a rename at the old name. It answers with the file that lost a name, if one did.
+// moveFrom is a rename at the old name. Its answer is a renamed.
 type moveFrom struct {
 	Move move
 
@@ -103,21 +152,21 @@ type moveFrom struct {
 }
 
 func (r *moveFrom) Serve(t *node.Task) (any, error) {
-	replaced, err := r.step(t)
-	return replaced, r.claim.release(t, err)
+	answer, err := r.step(t)
+	return answer, r.claim.release(t, err)
 }
 
-func (r *moveFrom) step(t *node.Task) (Entry, error) {
+func (r *moveFrom) step(t *node.Task) (renamed, error) {
 	c, m := &r.claim, &r.Move
 	if err := m.claimFrom(t, c); err != nil {
-		return Entry{}, err
+		return renamed{}, err
 	}
 	moved := c.slot.entry
 	if err := m.mayLeave(moved); err != nil || m.compare() == 0 {
-		return Entry{}, err
+		return renamed{}, err
 	}
 	if err := c.prepare(t, true); err != nil {
-		return Entry{}, err
+		return renamed{}, err
 	}
 	old, err := changePlace[Entry](t, &r.to, m.To.Dir, m.To.Name, func(at place) node.Request {
 		next := &moveTo{Move: *m, Moved: moved}
@@ -126,18 +175,18 @@ func (r *moveFrom) step(t *node.Task) (Entry, error) {
 	})
 	switch {
 	case err != nil:
-		return Entry{}, err
+		return renamed{}, err
 	case old.Inode == moved.Inode: // two links to one file: POSIX says to do nothing
-		return Entry{}, nil
+		return renamed{}, nil
 	case m.exchange():
 		c.set(t, old)
-		return Entry{}, nil
+		return renamed{Moved: [2]node.Name{moved.Inode, old.Inode}}, nil
 	}
 	if !m.changesParent() && m.To.Name == stem(m.From.Name) {
 		c.shard.noteOwn(t, moved)
 	}
 	c.set(t, Entry{})
-	return old, nil
+	return renamed{Moved: [2]node.Name{moved.Inode}, Replaced: old}, nil
 }
 
 // claimFrom locks the old name, at its shard.

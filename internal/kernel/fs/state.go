@@ -16,13 +16,15 @@ type state struct {
 	shards shelf.Map[node.Name, *shard] // by directory
 	inodes shelf.Map[node.Name, *inode]
 	locks  map[Ref]*lockTable
-	// lockWaits are the waits for them that have lasted, and waitsAt a share of the register of all such (deadlock.go).
+	// lockWaits are the waits of processes for them, and waitsAt a share of the register of all such (deadlock.go).
 	lockWaits map[int32][]*lockWait
 	waitsAt   map[int32][]node.ID
 	jobs      map[uint32]*jobVolume
 	lastJob   uint32
 	// sharedMoves orders the moves of directories in the shared volume.
 	sharedMoves *coherence.Line
+	// longWrites are the files that are between two chunks of a write (long.go).
+	longWrites map[node.Name]*longWrite
 	// names is the weight of the shards here.
 	names int
 
@@ -52,7 +54,7 @@ type state struct {
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		locks: map[Ref]*lockTable{}, lockWaits: map[int32][]*lockWait{}, waitsAt: map[int32][]node.ID{},
-		jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
+		longWrites: map[node.Name]*longWrite{}, jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
 		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 	}
@@ -77,7 +79,7 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
 	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
-	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses)
+	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.longWrites)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)

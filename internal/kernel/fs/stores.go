@@ -69,20 +69,12 @@ func (a *Attributes) noteStores(at int64) {
 }
 
 // refuseIfMapped goes before F_SEAL_WRITE, for the task whose turn it is. Mappings are not counted, so every kernel
-// looks for one. One that is on its way between two is missed, but the pages stay write-protected for good.
+// looks for one.
 func (in *inode) refuseIfMapped(t *node.Task, stores *node.Ask, search *node.Round) error {
 	if err := in.collectStores(t, stores); err != nil {
 		return err
 	}
-	if err := search.AskAll(t, t.Node.Everyone(), findMapping{in.Object}); err != nil {
-		return err
-	}
-	for i := range search.Len() {
-		if _, err := search.Answer(i); err != nil {
-			return err
-		}
-	}
-	return nil
+	return searchAll(t, search, Ref{}, findMapping{in.Object})
 }
 
 type findMapping struct{ Object vm.ObjectID }

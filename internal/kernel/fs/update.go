@@ -100,6 +100,13 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		}
 		in.hidden = false
 	}
+	if err := in.line.Lock(t); err != nil {
+		return nil, err
+	}
+	if long := s.inTheWay(r.File.Inode, r.Edit); long != nil {
+		s.endTurn(t, r.File.Inode, in)
+		return nil, long.waiters.Wait(t)
+	}
 	if err := r.recall(t, in); err != nil {
 		return nil, s.failTurn(t, r.File.Inode, in, err)
 	}
@@ -107,6 +114,9 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	answer, err := r.Edit.apply(t, in)
 	if err == node.ErrWait {
 		return nil, err
+	}
+	if chunk, ok := r.Edit.(*write); ok && chunk.Series != (caps.Series{}) {
+		s.noteChunk(n, r.File.Inode, chunk, err)
 	}
 	if err == nil && in.kept {
 		s.noteTouched(n, r.File)
@@ -121,9 +131,6 @@ func (r *update) Serve(t *node.Task) (any, error) {
 // recall takes the attributes back. If the edit is sure to cut pages off, that is done now, so that a
 // kernel that holds both is asked once.
 func (r *update) recall(t *node.Task, in *inode) error {
-	if err := in.line.Lock(t); err != nil {
-		return err
-	}
 	if _, setsTimes := r.Edit.(SetTimes); setsTimes {
 		if err := in.collectStores(t, &r.stores); err != nil {
 			return err

@@ -55,6 +55,9 @@ type progress struct {
 	made        Ref
 	group       inheritedGroup // that it was given
 	removed     Entry          // under a loan
+	renamed     *renamed       // once the names have changed
+	stamps      [2]node.Ask
+	linking     *linking
 	second      node.Ask
 	round       node.Round
 	open        opened // where a link of /proc leads

@@ -1,7 +1,6 @@
 package proc
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,19 +16,7 @@ import (
 	"rookery/internal/machine"
 )
 
-func init() {
-	codec.Register((*LoadError)(nil))
-	fs.Runs = runs
-}
-
-func runs(n *node.Node, program fs.Ref) bool {
-	processes := Of(n).processes
-	n.Ticks += uint64(len(processes))
-	return slices.ContainsFunc(slices.Sorted(maps.Keys(processes)), func(pid PID) bool {
-		a := processes[pid].attributes
-		return a != nil && a.ExeFile.Ref == program
-	})
-}
+func init() { codec.Register((*LoadError)(nil)) }
 
 // Exec replaces a process's program. It runs at the process's home.
 type Exec struct {

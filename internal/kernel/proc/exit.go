@@ -220,7 +220,7 @@ type bury struct {
 
 func (b *bury) Deliver(n *node.Node, _ node.ID) {
 	k, pid := Of(n), b.Report.Child
-	delete(k.went, traveller{ID: pid})
+	k.forgetTrail(traveller{ID: pid})
 	k.zombies[pid] = &b.Remains
 	k.tellWatchers(pid, false)
 	if root := k.roots[pid]; root != nil {

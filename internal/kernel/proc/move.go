@@ -54,6 +54,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 		return Parcel{PID: p.PID, Context: t.Context, Recent: t.Mem.Consign(to)}
 	}
 	k.went[traveller{ID: p.PID}] = to
+	p.noteBaggage()
 	p.visited.Add(k.node.ID)
 	delete(k.processes, p.PID)
 	estate := p.estate
@@ -72,7 +73,7 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 		p := k.newProcess(parcel.PID, w.Job, w.Attributes)
 		p.Space, p.Files, p.mood, p.estate = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.Mood, w.Estate
 		p.setTimers(p.timers)
-		delete(k.went, traveller{ID: p.PID})
+		k.forgetTrail(traveller{ID: p.PID})
 	}
 	t := k.processes[parcel.PID].addThread(parcel.Context)
 	t.Mem.Follow(parcel.Recent)

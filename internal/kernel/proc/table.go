@@ -38,6 +38,8 @@ type Table struct {
 	// went says where each process or thread went when it last left this kernel. Every pointer leads
 	// forward in time, behind the hand-off itself, so following them always ends where it is now.
 	went map[traveller]node.ID
+	// tookAlong has those of the processes in went that a search for a file's users must follow (pursue.go).
+	tookAlong map[PID]baggage
 
 	// The rest is about the pids that this kernel made.
 
@@ -57,7 +59,8 @@ type traveller struct {
 var part = node.NewPart(func(n *node.Node) *Table {
 	return &Table{
 		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]node.ID{},
-		taken: map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
+		tookAlong: map[PID]baggage{},
+		taken:     map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
 		watched:  map[PID]*pidFD{},
 		accounts: map[node.Name]*Account{},
 	}
@@ -155,7 +158,7 @@ type forget struct {
 }
 
 func (f forget) Deliver(n *node.Node, _ node.ID) {
-	delete(Of(n).went, f.Who)
+	Of(n).forgetTrail(f.Who)
 	if f.Free {
 		delete(Of(n).taken, f.Who.ID)
 	}

@@ -14,7 +14,7 @@ func init() {
 		Syscall{Name: "symlinkat", Run: sysSymlinkat, Changes: true},
 		Syscall{Name: "unlinkat", Run: sysUnlinkat, Changes: true},
 		Syscall{Name: "linkat", Run: sysLinkat, Changes: true},
-		Syscall{Name: "renameat2", Run: sysRenameat2, Changes: true, Gap: "no RENAME_WHITEOUT, and the file's ctime stays"},
+		Syscall{Name: "renameat2", Run: sysRenameat2, Changes: true, Gap: "no RENAME_WHITEOUT"},
 	)
 }
 

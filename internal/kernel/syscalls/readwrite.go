@@ -15,7 +15,7 @@ func init() {
 		Syscall{Name: "pread64", Run: transferCall(caps.MayRead, readChunk, formOffset)},
 		Syscall{Name: "preadv", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset)},
 		Syscall{Name: "preadv2", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset|formFlags)},
-		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain), Gap: "only a write of up to 256 KiB is atomic"},
+		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain)},
 		Syscall{Name: "writev", Run: transferCall(caps.MayWrite, writeChunk, formVector)},
 		Syscall{Name: "pwrite64", Run: transferCall(caps.MayWrite, writeChunk, formOffset)},
 		Syscall{Name: "pwritev", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset)},
@@ -46,6 +46,8 @@ type transfer struct {
 	room int    // of a read: how much of this chunk's memory is known to be writable
 	data []byte // of a write: this chunk
 
+	long *longWrite // if it is to a file, and has several chunks
+
 	refusal *caps.Refuse // if the arguments are bad
 }
 
@@ -65,6 +67,9 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			}
 		}
 		for x.refusal == nil {
+			if x.long != nil && x.long.ended {
+				return x.endLong(c)
+			}
 			count, more, err := move(c, x)
 			if err == node.ErrWait {
 				return 0, err
@@ -75,7 +80,10 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 				break
 			}
 			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)
-			if len(x.data) > 0 && c.cutShort(x.done, err) {
+			if !more && x.long != nil && x.long.unfinished != nil {
+				x.long.end(c, x.at.Offset)
+				continue
+			} else if len(x.data) > 0 && c.cutShort(x.done, err) {
 				return uint64(x.done), errCutShort
 			} else if !more {
 				return partial(x.done, c.heedSizeLimit(x.done, err))
@@ -218,7 +226,21 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	count, err := writeTo(c, &c.Ask, x.cap, &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true})
+	write := &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true}
+	if len(x.data) == caps.MaxTransfer && x.cap.Rights.Has(caps.MayMap) {
+		write.Series.Rest = x.left.size(abi.MAX_RW_COUNT)
+	}
+	if x.long == nil && write.Series.Rest > 0 {
+		x.long = &longWrite{id: c.Node.NewName()}
+	}
+	if x.long != nil {
+		write.Series.ID = x.long.id
+	}
+	answer, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, write)
+	count := countWritten(c, x.cap, answer, err)
+	if err == nil && x.long != nil {
+		x.noteChunk(answer)
+	}
 	if err != nil {
 		return 0, false, err
 	}
@@ -231,13 +253,20 @@ func unsent(data []byte, sent int) []byte { return data[:copy(data, data[min(sen
 
 func writeTo(c *Call, ask *node.Ask, to caps.Cap, write *caps.Write) (int, error) {
 	answer, err := caps.DoCap[any](c.Task, ask, to, write)
+	return countWritten(c, to, answer, err), err
+}
+
+// countWritten takes in the answer to a caps.Write.
+func countWritten(c *Call, to caps.Cap, answer any, err error) int {
 	count, _ := answer.(int)
-	if broken, ok := answer.(caps.Broken); ok {
+	if _, ok := answer.(*caps.Unfinished); ok {
+		count = caps.MaxTransfer
+	} else if broken, ok := answer.(caps.Broken); ok {
 		count = broken.Written
 		c.Raise(abi.SIGPIPE)
 	}
 	wrote(c, to, count, err)
-	return count, err
+	return count
 }
 
 // wrote does what follows for the caller from a write.

@@ -69,9 +69,20 @@ func (r *relocate) makePlan(s *Space, caller node.ID) error {
 		r.To = r.Start
 		return nil
 	}
+	if r.To == 0 && !r.MayMove {
+		if r.Start+r.NewSize > Top {
+			return abi.ENOMEM
+		}
+		// Only the last page is taken up, so that its mapping comes back longer.
+		r.To = r.Start
+		add(vacant, end, r.Start+r.NewSize)
+		add(collect, end-PageSize, end)
+		add(deliver, end-PageSize, r.Start+r.NewSize)
+		return nil
+	}
 	if r.To == 0 {
 		first, found := s.freeArenas((r.NewSize + arenaSize - 1) >> arenaShift)
-		if !found || !r.MayMove {
+		if !found {
 			return abi.ENOMEM
 		}
 		r.To = first << arenaShift
@@ -101,6 +112,7 @@ type exchangeStep uint8
 
 const (
 	verify  exchangeStep = iota // EFAULT if the range has a hole
+	vacant                      // ENOMEM if anything is mapped there
 	collect                     // unmap it, and answer with a parcel of what it held
 	deliver                     // put Load in place of what it holds
 )
@@ -118,10 +130,13 @@ func (x *exchange) Serve(t *node.Task) (answer any, err error) {
 	if err := a.pages.line.Lock(t); err != nil {
 		return nil, err
 	}
-	if x.Step != verify {
+	switch {
+	case x.Step == collect || x.Step == deliver:
 		answer, err = x.replace(t, a)
-	} else if !a.covers(x.Start, x.End) {
+	case x.Step == verify && !a.covers(x.Start, x.End):
 		err = abi.EFAULT
+	case x.Step == vacant && len(a.within(x.Start, x.End)) > 0:
+		err = abi.ENOMEM
 	}
 	if err != node.ErrWait {
 		a.pages.line.Unlock(t)

@@ -31,7 +31,7 @@ func (r Remap) Do(t *node.Task, ask *node.Ask, s *Space) (uint64, error) {
 	return node.Do[uint64](t, ask, s.name.Home, &relocate{Space: s.name, Remap: r})
 }
 
-// errNoRoom is the answer of an arena that the range must leave.
+// errNoRoom is the answer of an arena that the range must leave, or grow beyond.
 type errNoRoom struct{}
 
 func (errNoRoom) Error() string { return "the arena has no room for the range" }
@@ -68,10 +68,10 @@ func (r remap) destination(a *arena) (uint64, error) {
 		return r.To, nil
 	case newEnd <= end || newEnd <= a.end() && len(a.within(end, newEnd)) == 0:
 		return r.Start, nil
-	case !r.MayMove:
+	case !r.MayMove && newEnd <= a.end():
 		return 0, abi.ENOMEM
 	}
-	if to := a.gap(r.NewSize); to != 0 {
+	if to := a.gap(r.NewSize); r.MayMove && to != 0 {
 		return to, nil
 	}
 	return 0, errNoRoom{}
