@@ -67,6 +67,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
 - [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
+- [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 

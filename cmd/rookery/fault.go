@@ -16,10 +16,11 @@ func faultCommand() *cobra.Command {
 	cmd := group("fault", "Kill, pause, wipe or cut off instances of a chip, for real")
 	cmd.Example = `  rookery fault --state chip kill 3
   rookery fault --state chip cut 0,4-7
+  rookery fault --state chip cut-link a b
   rookery fault --state chip heal`
 	state := addStateFlag(cmd)
-	add := func(use, short string, args cobra.PositionalArgs, apply func(*chip.Chip, []string) error) {
-		cmd.AddCommand(&cobra.Command{
+	add := func(use, short string, args cobra.PositionalArgs, apply func(*chip.Chip, []string) error) *cobra.Command {
+		sub := &cobra.Command{
 			Use: use, Short: short, Args: args, ValidArgsFunction: cobra.NoFileCompletions,
 			RunE: func(_ *cobra.Command, args []string) error {
 				c, err := state.open()
@@ -28,7 +29,9 @@ func faultCommand() *cobra.Command {
 				}
 				return apply(c, args)
 			},
-		})
+		}
+		cmd.AddCommand(sub)
+		return sub
 	}
 	onInstances := func(name, short string, apply func(*chip.Chip, ...int) error) {
 		add(name+" N[,N|A-B]...", short, cobra.ArbitraryArgs, func(c *chip.Chip, args []string) error {
@@ -49,6 +52,10 @@ func faultCommand() *cobra.Command {
 	onInstances("resume", "Wake paused instances", (*chip.Chip).Resume)
 	onInstances("cut", "Drop all traffic between these instances and the others", (*chip.Chip).Cut)
 	onInstances("mute", "Drop what these instances send, but let them hear", (*chip.Chip).Mute)
+	var oneWay bool
+	add("cut-link A B", "Break the link between two hosts, or two instances, and no other", cobra.ExactArgs(2), func(c *chip.Chip, args []string) error {
+		return c.CutLink(args[0], args[1], oneWay)
+	}).Flags().BoolVar(&oneWay, "one-way", false, "drop only what A sends to B")
 	add("delay DURATION", "Hold every message between instances for so long", cobra.ExactArgs(1), func(c *chip.Chip, args []string) error {
 		d, err := time.ParseDuration(args[0])
 		if err != nil || d < 0 {

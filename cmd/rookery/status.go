@@ -65,6 +65,15 @@ func printStatus(w io.Writer, s chip.Status) error {
 	if len(s.Faults.Mute) > 0 {
 		reasons = append(reasons, fmt.Sprintf("mute: %v", s.Faults.Mute))
 	}
+	for _, link := range s.Faults.Links {
+		reasons = append(reasons, fmt.Sprintf("cut link: from instance %d to %d", link.From, link.To))
+	}
+	for _, link := range s.Faults.HostLinks {
+		reasons = append(reasons, fmt.Sprintf("cut link: from host number %d to %d", link.From, link.To))
+	}
+	for _, link := range s.BrokenLinks {
+		reasons = append(reasons, link.String())
+	}
 	if s.Faults.Delay > 0 {
 		reasons = append(reasons, fmt.Sprintf("delay: %v", s.Faults.Delay))
 	}

@@ -31,7 +31,7 @@ type breaker struct {
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew"}
+var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
@@ -48,7 +48,7 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		"corrupt": func() {
 			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disks[id], b.random) })
 		},
-		"age": b.age, "strand": b.strand, "skew": b.skew,
+		"cut-link": b.cutLink, "age": b.age, "strand": b.strand, "skew": b.skew,
 	}
 	for first := true; b.now() < until || first; first = false {
 		for _, i := range b.random.Perm(len(kinds)) {
@@ -193,6 +193,35 @@ func (b *breaker) cut(kind string, cut func(...int) error, least time.Duration) 
 	}
 	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", ids), Isolated: ids}, least, spared)
 	b.try(b.chip.Heal())
+}
+
+// cutLink breaks the link between two instances, one way or both. Nobody is cut off, so everybody must get on, and go on doing so.
+func (b *breaker) cutLink() {
+	from, to, oneWay := b.victim(), b.victim(), b.random.IntN(2) == 0
+	for to == from {
+		to = b.victim()
+	}
+	b.amidWithdrawals()
+	b.try(b.chip.CutLink(strconv.Itoa(from), strconv.Itoa(to), oneWay))
+	f := Fault{Kind: "cut-link", What: fmt.Sprintf("cut the link from %d to %d", from, to)}
+	if !oneWay {
+		f.What += ", and back"
+	}
+	b.hold(f, shortCut, b.witnesses)
+	b.awaitCallsBefore(b.now(), "during "+f.What)
+	b.try(b.chip.Heal())
+}
+
+// awaitCallsBefore waits for the answers to all calls that were made before a time.
+func (b *breaker) awaitCallsBefore(t time.Duration, when string) {
+	for waiting := true; waiting; b.sleep(50 * time.Millisecond) {
+		b.record(func(h *History) {
+			waiting = slices.ContainsFunc(h.Calls, func(c *Call) bool { return !c.answered() && c.Start < t })
+		})
+		if waiting && b.now() > t+b.Patience {
+			b.fail("a call was not answered for %v %s", b.Patience, when)
+		}
+	}
 }
 
 // cutInSleep cuts instances off while they are stopped. They wake with old news of a majority.

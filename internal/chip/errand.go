@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/image"
 	"rookery/internal/instance"
+	"rookery/internal/replica"
 )
 
 // An errand is something that has to be done on a particular host. On another host than this, it
@@ -43,6 +44,8 @@ type outcome struct {
 	Error     string
 	Greeting  greeting
 	Instances []sighting
+	// Detours gives the relay by which the host reaches each that it cannot reach directly.
+	Detours map[int]int
 }
 
 // sighting is an InstanceStatus with nothing left out.
@@ -50,6 +53,7 @@ type sighting struct {
 	InstanceStatus
 	Leads      []instance.KernelStatus
 	ClockAhead time.Duration
+	Detours    []replica.Detour
 }
 
 // unreachableError is the failure of an errand that may not have been done.
@@ -63,7 +67,7 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	case pull:
 		return o, c.pullTrees(ctx, e.Hashes, e.From)
 	case look:
-		o.Instances = c.lookHere(ctx, e.IDs)
+		o.Instances, o.Detours = c.lookHere(ctx, e.IDs), c.Instances().Detours(ctx)
 		return o, nil
 	case resume:
 		return o, c.resumeHere(e.IDs)

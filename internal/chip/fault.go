@@ -158,7 +158,7 @@ func (c *Chip) Delay(d time.Duration) error {
 	return c.changeNetwork(nil, func(f *instance.Faults) { f.Delay = d })
 }
 
-// Heal ends all cuts, and any delay or skew.
+// Heal ends all cuts, of links too, and any delay or skew.
 func (c *Chip) Heal() error {
 	return c.changeNetwork(nil, func(f *instance.Faults) { *f = instance.Faults{} })
 }

@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/instance"
 	"rookery/internal/parallel"
+	"rookery/internal/replica"
 )
 
 // The states that are seen from outside. The others are package instance's.
@@ -37,10 +38,11 @@ type Status struct {
 	Instances []InstanceStatus `json:"instances"`
 	Keepers   []InstanceStatus `json:"keepers"`
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
-	Counters   Counters            `json:"counters"`
-	Faults     instance.Faults     `json:"faults"`
-	Clocks     Clocks              `json:"clocks"`
-	Durability instance.Durability `json:"durability"`
+	Counters    Counters            `json:"counters"`
+	Faults      instance.Faults     `json:"faults"`
+	BrokenLinks []BrokenLink        `json:"broken_links"`
+	Clocks      Clocks              `json:"clocks"`
+	Durability  instance.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
 	Supervisor int `json:"supervisor"`
 }
@@ -66,8 +68,10 @@ type InstanceStatus struct {
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 
-	leads      []instance.KernelStatus
-	clockAhead time.Duration
+	leads       []instance.KernelStatus
+	clockAhead  time.Duration
+	detours     []replica.Detour
+	hostDetours map[int]int
 }
 
 // Status asks every instance at once. It answers during any fault.
@@ -75,7 +79,7 @@ func (c *Chip) Status(ctx context.Context) Status {
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
 	s.Faults, _ = instance.CurrentFaults(c.Instances()) // instances cannot apply what cannot be read
-	s.Clocks = clocksOf(all)
+	s.Clocks, s.BrokenLinks = clocksOf(all), c.brokenLinks(all)
 	newest := make([]instance.KernelStatus, c.Kernels())
 	for id := range c.Kernels() {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
@@ -122,6 +126,7 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 			} else {
 				*s = o.Instances[i].InstanceStatus
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
+				s.detours, s.hostDetours = o.Instances[i].Detours, o.Detours
 			}
 			if len(c.Hosts) > 0 {
 				s.Host = c.Hosts[host].Name
@@ -156,6 +161,7 @@ func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
 			told = instance.Status{State: Silent}
 		}
 		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
+		s.Detours = told.Detours
 	}
 	return s
 }

@@ -54,7 +54,9 @@ func (c Chip) Size() int { return c.Layout().Instances() }
 func (c Chip) HostOf(id int) int { return c.Layout().HostOf(id) }
 
 // IsLocal reports whether instance id runs on this machine.
-func (c Chip) IsLocal(id int) bool { return len(c.Hosts) == 0 || c.HostOf(id) == c.Here }
+func (c Chip) IsLocal(id int) bool {
+	return len(c.Hosts) == 0 || id == theExchange || c.HostOf(id) == c.Here
+}
 
 // Dir is the disk of instance id. Serve makes it if it is missing. To wipe a dead instance,
 // remove it.

@@ -25,12 +25,14 @@ import (
 //
 // It never waits for a receiver: what does not fit in a queue is dropped, as by a network.
 type exchange struct {
-	chip   func() Chip
-	layout replica.Layout
-	here   int
-	doors  []*door                 // by instance; nil for those elsewhere
-	trunks [][replica.Lanes]*trunk // by host
-	clocks *clocks
+	chip     func() Chip
+	layout   replica.Layout
+	here     int
+	doors    []*door                 // by instance; nil for those elsewhere
+	trunks   [][replica.Lanes]*trunk // by host
+	links    []*hostLink             // by host
+	clocks   *clocks
+	firewall firewall
 }
 
 // door is the way to one of this host's instances. Frames wait there for one that is yet to start.
@@ -71,6 +73,10 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 			}
 		}
 	}
+	x.firewall.callers = map[net.Conn]int{}
+	for range c.Hosts {
+		x.links = append(x.links, newHostLink(ctx))
+	}
 	for host := range x.trunks {
 		for lane := range replica.Lanes {
 			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, c.Size())}
@@ -102,13 +108,20 @@ func (c Chip) listenAsExchange() (net.Listener, error) {
 	return listener, err
 }
 
-// serveInstance carries one lane of an instance, until that dies.
+// serveInstance carries one lane of an instance, until that dies. Any other caller is told the detours.
 func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	frame, _ := readFrame(conn)
 	h, ok := decodeHello(frame, len(x.doors))
+	if ok && h.role == roleFaults {
+		x.firewall.load(x.chip())
+	}
+	if ok && h.role != roleInstance {
+		_ = writeJSON(conn, x.detours()) // the caller notices
+		return
+	}
 	if !ok || x.doors[h.id] == nil {
 		return
 	}
@@ -188,12 +201,16 @@ var warnRefused sync.Once
 // keep connects a trunk whenever there is something to send and it is not connected.
 func (x *exchange) keep(ctx context.Context, t *trunk) {
 	for t.await(ctx) {
-		conn, err := x.chip().callHost(ctx, t.host, request{Trunk: true, Lane: t.lane})
+		via, lasts := x.links[t.host].way()
+		conn, err := x.chip().callVia(lasts, via, t.host, request{Trunk: true, Lane: t.lane})
 		switch {
 		case err == nil:
-			t.carry(ctx, conn)
+			t.carry(lasts, conn)
 		case errors.Is(err, ErrRefused):
 			warnRefused.Do(func() { log.Print(err) })
+		}
+		if lasts.Err() != nil { // the way has changed, and nobody is lost
+			continue
 		}
 		if !errors.Is(err, errNotJoined) { // or else its instances are yet to start
 			t.discard()

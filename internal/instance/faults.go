@@ -13,16 +13,25 @@ import (
 )
 
 // Faults is the state of the network between instances, and of the hosts' clocks. The zero value is healthy.
-// Clients reach every instance regardless.
+// Clients reach every instance regardless, unless no way is left between their host and its own.
 type Faults struct {
 	// Cuts lists sets of instances. Traffic between a member of a set and a non-member is dropped.
 	Cuts [][]int `json:"cuts,omitempty"`
 	// Mute lists instances that hear the others but are not heard: a one-way cut.
 	Mute []int `json:"mute,omitempty"`
+	// Links are broken between two instances, and HostLinks between two hosts, by their places in Hosts.
+	Links     []Link `json:"links,omitempty"`
+	HostLinks []Link `json:"host_links,omitempty"`
 	// Delay is added to every message.
 	Delay time.Duration `json:"delay,omitempty"`
 	// Skew is added to the clock of each host, by its place in Hosts. A chip with no Hosts is on host 0.
 	Skew map[int]time.Duration `json:"skew,omitempty"`
+}
+
+// Link is one direction between two instances, or two hosts.
+type Link struct {
+	From int `json:"from"`
+	To   int `json:"to"`
 }
 
 func (c Chip) faultsFile() string { return filepath.Join(c.State, "faults.json") }
@@ -65,7 +74,7 @@ func setLocalFaults(chip Chip, f Faults) error {
 		return err
 	}
 	var wg sync.WaitGroup
-	for id := range chip.Size() {
+	for id := theExchange; id < chip.Size(); id++ {
 		if !chip.IsLocal(id) {
 			continue
 		}
@@ -97,10 +106,11 @@ func CurrentFaults(chip Chip) (Faults, error) {
 type filter struct {
 	Delay, skew     time.Duration
 	cutOff, isMuted []bool // by instance; nil on a healthy network
+	broken          []Link
 }
 
 func (f *filter) passes(from, to int) bool {
-	return f.cutOff == nil || !f.isMuted[from] && !f.cutOff[from] && !f.cutOff[to]
+	return f.cutOff == nil || !f.isMuted[from] && !f.cutOff[from] && !f.cutOff[to] && !slices.Contains(f.broken, Link{from, to})
 }
 
 func (n *network) loadFaults() {
@@ -109,8 +119,8 @@ func (n *network) loadFaults() {
 		log.Printf("cannot read %s, so the faults stay as they were: %v", n.cfg.Chip.faultsFile(), err)
 		return
 	}
-	n.filter = filter{Delay: faults.Delay, skew: faults.Skew[n.cfg.Chip.Here]}
-	if len(faults.Cuts)+len(faults.Mute) == 0 {
+	n.filter = filter{Delay: faults.Delay, skew: faults.Skew[n.cfg.Chip.Here], broken: faults.Links}
+	if len(faults.Cuts)+len(faults.Mute)+len(faults.Links) == 0 {
 		return
 	}
 	for id := range n.cfg.Chip.Size() {

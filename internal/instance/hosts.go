@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -31,6 +32,8 @@ const (
 	// deadAfter is how long a connection may go unacknowledged before it is closed and made anew.
 	// Left to itself, TCP would wait for minutes after a long cut.
 	deadAfter = 4 * time.Second
+	// clientPatience takes its place for a client, which then asks again which way to go.
+	clientPatience = 2 * time.Second
 	// benefitOfDoubt outlasts the silence that a kernel allows a client.
 	benefitOfDoubt = 150 * time.Second
 )
@@ -46,6 +49,12 @@ type request struct {
 	Trunk    bool // the connection is a trunk, for Lane
 	Lane     replica.Lane
 	Faults   *Faults // if set, they are for the host, and there is no tunnel
+	// Relay, if set, is a host to whose port the connection is to be joined.
+	Relay *int
+	// From is the host that has dialled the connection: the relay, if there is one.
+	From int
+	// Patience is how long any part of the way may go unacknowledged.
+	Patience time.Duration
 }
 
 type reply struct {
@@ -69,25 +78,31 @@ func readJSON(r io.Reader, v any) error {
 	return json.Unmarshal(frame, v)
 }
 
-func giveUpEarly(_, _ string, conn syscall.RawConn) error {
-	return conn.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadAfter.Milliseconds()))
-	})
+func giveUpAfter(patience time.Duration) func(_, _ string, conn syscall.RawConn) error {
+	return func(_, _ string, conn syscall.RawConn) error {
+		return conn.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
+		})
+	}
 }
 
-func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, error) {
+// callVia connects to a host through a relay, or directly, and has a request granted.
+func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn, error) {
 	config, err := tlsConfig(c.Key)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
-	dialer := tls.Dialer{Config: config, NetDialer: &net.Dialer{Control: giveUpEarly}}
-	conn, err := dialer.DialContext(ctx, "tcp", c.Hosts[host])
+	plain, err := c.dialVia(ctx, via, host, cmp.Or(req.Patience, deadAfter))
 	if err != nil {
 		return nil, fmt.Errorf("the host at %s: %w", c.Hosts[host], err)
 	}
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn := tls.Client(plain, config)
+	if req.From = via; via == direct {
+		req.From = c.Here
+	}
+	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	var answer reply
 	req.Build, req.Identity = c.Build, c.Identity
 	if err = writeJSON(conn, req); err == nil {
@@ -191,7 +206,7 @@ func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn))
 func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, office Office, x *exchange) {
 	if tcp, ok := plain.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = giveUpEarly("", "", raw)
+			_ = giveUpAfter(deadAfter)("", "", raw)
 		}
 	}
 	far := tls.Server(plain, config)
@@ -205,6 +220,14 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		}
 		return
 	}
+	if req.Faults == nil { // or else a link could not be mended
+		release, passes := x.firewall.admit(plain, req.From)
+		defer release()
+		if !passes {
+			pause(ctx, deadAfter)
+			return
+		}
+	}
 	var near net.Conn
 	var err error
 	switch id := req.Instance; {
@@ -213,6 +236,8 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		return
 	case req.Office:
 		defer office.Answer(ctx, far)
+	case req.Relay != nil && *req.Relay >= 0 && *req.Relay < len(c.Hosts):
+		near, err = c.dialVia(ctx, direct, *req.Relay, req.Patience)
 	case req.Clock:
 		defer c.serveClock(far)
 	case req.Identity != c.Identity && c.Identity == "":

@@ -119,6 +119,7 @@ func (x *exchange) keepDate(ctx context.Context, chip Chip) {
 	for host := range chip.Hosts {
 		if host != x.here {
 			go x.sound(ctx, host, max(soundEvery, soundGap*time.Duration(len(chip.Hosts))))
+			go x.goRound(ctx, host)
 		}
 	}
 	go func() {
@@ -148,8 +149,14 @@ func (x *exchange) tellDate() {
 // sound reads another host's clock again and again. The first readings after a connection are told at once.
 func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
 	for again := every; ctx.Err() == nil; pause(ctx, again) {
-		if conn, err := x.chip().callHost(ctx, host, request{Clock: true}); err == nil {
-			for first := true; x.readClock(conn, host) == nil; first = false {
+		var conn net.Conn
+		connect := func() (err error) {
+			conn, err = x.chip().callVia(ctx, direct, host, request{Clock: true})
+			return err
+		}
+		read := func() error { return x.readClock(conn, host, deadAfter) }
+		if x.expect(ctx, host, connect) == nil {
+			for first := true; x.expect(ctx, host, read) == nil; first = false {
 				if first {
 					x.tellDate()
 				}
@@ -159,17 +166,19 @@ func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
 			}
 			conn.Close()
 		}
-		x.clocks.lost(host)
+		if via, _ := x.links[host].way(); via == direct {
+			x.clocks.lost(host)
+		}
 		if again = every; x.clocks.notice() == nil {
 			again = soundAgain
 		}
 	}
 }
 
-func (x *exchange) readClock(conn net.Conn, host int) error {
+func (x *exchange) readClock(conn net.Conn, host int, patience time.Duration) error {
 	var reading [16]byte
 	asked := uptime()
-	_ = conn.SetDeadline(time.Now().Add(deadAfter)) // it fails only if the write will
+	_ = conn.SetDeadline(time.Now().Add(patience)) // it fails only if the write will
 	_, err := conn.Write(reading[:1])
 	if err == nil {
 		_, err = io.ReadFull(conn, reading[:])

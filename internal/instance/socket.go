@@ -115,7 +115,11 @@ func (c Chip) dial(ctx context.Context, id int, r role) (net.Conn, error) {
 
 func (c Chip) connect(ctx context.Context, id int, r role) (net.Conn, error) {
 	if !c.IsLocal(id) {
-		return c.callHost(ctx, c.HostOf(id), request{Instance: id, Client: r == roleClient})
+		req := request{Instance: id, Client: r == roleClient}
+		if req.Client {
+			req.Patience = clientPatience
+		}
+		return c.callHost(ctx, c.HostOf(id), req)
 	}
 	dir, err := c.openSockets()
 	if err != nil {

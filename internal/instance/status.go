@@ -39,6 +39,8 @@ type Status struct {
 	// Kernels lists those that this instance leads. During a take-over a kernel may be listed by
 	// none, or by two: then the greater (Epoch, Term) is right.
 	Kernels []KernelStatus `json:"kernels"`
+	// Detours are the instances that this one reaches only through another.
+	Detours []replica.Detour `json:"detours,omitempty"`
 	// Date is in Unix nanoseconds, or zero while it is not known. The host's own clock is ClockAhead of it.
 	Date       int64         `json:"date,omitempty"`
 	ClockAhead time.Duration `json:"clock_ahead,omitempty"`

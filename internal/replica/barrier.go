@@ -20,7 +20,7 @@ func (n *Node) transmit(to int, lane Lane, frame []byte) {
 	if n.journal != nil && (len(n.held) > 0 || n.journal.dirty()) {
 		n.held = append(n.held, heldFrame{to, lane, bytes.Clone(frame)})
 	} else {
-		n.cfg.Host.Send(to, lane, frame)
+		n.dispatch(to, lane, frame)
 	}
 }
 
@@ -33,7 +33,7 @@ func (n *Node) commitJournal() bool {
 	n.cfg.Host.Flush()
 	must(j.commit())
 	for _, h := range n.held {
-		n.cfg.Host.Send(h.to, h.lane, h.frame)
+		n.dispatch(h.to, h.lane, h.frame)
 	}
 	clear(n.held)
 	n.held = n.held[:0]

@@ -82,6 +82,7 @@ func (g *group) stepJoin() {
 	if n.fire(&j.due) {
 		r := g.report()
 		g.broadcast(frameReport, r)
+		g.n.detours.doubtSeats(g.seats)
 		g.onReport(g.seat, r)
 		j.due = n.now + backoff(10*millisecond, 1500*millisecond, j.tries) + 2*n.lag.ofHost(n.now)
 		j.tries++

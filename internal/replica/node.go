@@ -31,6 +31,10 @@ const (
 	frameFailed  // nothing: the sender's disk has failed
 	frameClosing // nothing: the sender is stopping cleanly
 	frameMoved   // moved
+	frameHail    // hail, as is the next
+	frameHailed
+	frameForward   // a frame for the receiver to pass on
+	frameForwarded // one that the sender passes on
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
@@ -59,6 +63,7 @@ type Node struct {
 	groups   []*group
 	byKernel []*group // the same, with nil where it has no seat
 	majority majority
+	detours  detours
 	routes   map[int]route // of kernels that have lately spoken to this instance's clients, or moved
 	started  []*Engine
 	failure  error // of the disk: all groups have stopped
@@ -83,6 +88,7 @@ type Node struct {
 func NewNode(cfg Config) (n *Node) {
 	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
 	n.majority.init(n)
+	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
 	if cfg.Layout.IsKeeper(cfg.ID) {
 		n.journal = openJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog)
@@ -171,6 +177,8 @@ func (n *Node) receive(from int, frame []byte) {
 		handle(body, func(r *roll) { n.majority.receive(from, kind, r) })
 	case frameMoved:
 		handle(body, func(m *moved) { n.onMoved(from, kernel, m) })
+	case frameHail, frameHailed, frameForward, frameForwarded:
+		n.detours.receive(from, direct, kind, body)
 	case frameFailed:
 		n.down(from)
 	default:
@@ -195,6 +203,7 @@ func handle[T any, P interface {
 // Down says that a connection to an instance has closed or been refused.
 func (n *Node) Down(instance int) {
 	n.now = n.cfg.Host.Now()
+	n.detours.down(instance)
 	n.down(instance)
 }
 
@@ -235,6 +244,7 @@ func (n *Node) step() {
 			n.stepGroup(g)
 		}
 		n.majority.step()
+		n.detours.step()
 		if !n.again && n.commitJournal() {
 			n.tidyJournal()
 			n.again = true

@@ -257,12 +257,18 @@ func (p *post) scan() {
 
 func (p *post) poke(c *link) {
 	c.searchAgain(p.n.now, p.n.stretch(0))
+	if c.retryGap > answerTime { // a hunt's first pokes are too quick to show anything
+		p.n.detours.doubt(c.route.instance)
+	}
 	if c.peer.IsClient() {
 		p.transmit(c, c.route.instance, c.header(flagPoke))
 		return
 	}
 	for _, instance := range p.n.cfg.Layout.Seats(int(c.peer)) {
 		p.transmit(c, instance, c.header(flagPoke))
+		if c.retryGap > 2*answerTime {
+			p.n.detours.doubt(instance)
+		}
 	}
 }
 

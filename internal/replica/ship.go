@@ -79,7 +79,7 @@ func (l *leader) onPull(seat int, k *chunk) {
 		return
 	}
 	l.tracker.backup(seat).pulledAt = n.now
-	n.cfg.Host.Send(l.g.seats[seat], Bulk, frame)
+	n.dispatch(l.g.seats[seat], Bulk, frame)
 }
 
 func (l *leader) onHeld(seat int, h *held) {

@@ -27,6 +27,7 @@ type Status struct {
 	State, Reason string
 	// Kernels lists those that it leads.
 	Kernels []KernelStatus
+	Detours []Detour
 }
 
 // KernelStatus describes one kernel. Its counts are totals over the kernel's life, wherever it ran.
@@ -48,7 +49,7 @@ func (n *Node) Status() Status {
 	if n.failure != nil {
 		return Status{State: Failed, Reason: n.failure.Error()}
 	}
-	s := Status{State: Up}
+	s := Status{State: Up, Detours: n.detours.list()}
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal

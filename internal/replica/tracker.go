@@ -244,6 +244,9 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		if retry && (stuck || lacking) {
 			t.heartbeat()
 			t.offer(b)
+			if t.retries > 0 {
+				t.n.detours.doubt(t.g.seats[b.seat])
+			}
 		}
 		behind = behind || stuck || lacking
 		b.lastMatch = b.match

@@ -128,6 +128,9 @@ func (g *group) stepWatch() {
 		g.send(seatOf(g.leaderID), frameProbe, p)
 	} else {
 		g.broadcast(frameProbe, p)
+		if !w.unborn {
+			n.detours.doubtSeats(g.seats)
+		}
 	}
 	w.misses++
 	if w.misses == probeDoubt && !w.unborn {

@@ -36,6 +36,7 @@ func (w *witnesses) ask() {
 		return
 	}
 	if n.now >= w.giveUpAt {
+		n.detours.doubt(w.at(w.place))
 		w.place, w.giveUpAt, w.retryAt = (w.place+1)%n.cfg.Layout.Keepers(), never, n.now+retryEvery
 		w.misses++
 	}

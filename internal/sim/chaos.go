@@ -19,6 +19,9 @@ func (c *Chip) Chaos(d time.Duration) {
 	if c.opts.Skews {
 		m.strikeClocks()
 	}
+	if c.opts.Links {
+		m.strikeLinks()
+	}
 	c.After(d, func() {
 		c.logf("the faults end")
 		c.Heal()
@@ -117,6 +120,19 @@ func (m *monkey) strikeNetwork() {
 		m.Cut(ids...)
 	}
 	m.later("network", m.Heal)
+}
+
+// strikeLinks breaks one link after another, one way or both. They are mended with the rest of the network.
+func (m *monkey) strikeLinks() {
+	if m.now >= m.until {
+		return
+	}
+	m.After(m.between(0, 2*m.gap), m.strikeLinks)
+	ends, both := m.rand.Perm(len(m.instances)), m.rand.IntN(2) == 0
+	m.logf("fault: cut the link from %d to %d (both ways: %v)", ends[0], ends[1], both)
+	if m.CutLink(ends[0], ends[1]); both {
+		m.CutLink(ends[1], ends[0])
+	}
 }
 
 func (m *monkey) strikeDisk(id int) {

@@ -37,6 +37,8 @@ type Options struct {
 	Lossy bool
 	// Skews makes Chaos set the instances' clocks too. Machines must then keep their timers going.
 	Skews bool
+	// Links makes Chaos break single links too.
+	Links bool
 	// EventCost, if set, puts all instances on one core, which takes this long over each frame, timer
 	// or piece of work.
 	EventCost time.Duration

@@ -121,6 +121,9 @@ func (c *Chip) block(ids []int, out, in bool) {
 	}
 }
 
+// CutLink drops what one instance sends to another, and nothing else.
+func (c *Chip) CutLink(from, to int) { c.net.blocked[[2]int{from, to}] = true }
+
 // Delay adds to the time that every frame takes.
 func (c *Chip) Delay(d time.Duration) { c.net.delay = d }
 

@@ -1,0 +1,76 @@
+package instance
+
+import (
+	"log"
+	"net"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// firewall breaks the links between hosts that the faults name. It has Linux drop every packet that arrives for a
+// connection over such a link, so the caller gets no answer and no acknowledgement, as from a real one.
+type firewall struct {
+	mu      sync.Mutex
+	blocked []int            // hosts
+	callers map[net.Conn]int // the host that each connection comes from
+}
+
+// admit keeps a connection from a host subject to the faults, until release is called. It reports whether it may be answered.
+func (f *firewall) admit(conn net.Conn, from int) (release func(), passes bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.callers[conn] = from
+	if passes = !slices.Contains(f.blocked, from); !passes {
+		dropPackets(conn, true)
+	}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.callers, conn)
+	}, passes
+}
+
+func (f *firewall) load(c Chip) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	faults, _ := CurrentFaults(c) // instances cannot apply what cannot be read
+	before := f.blocked
+	f.blocked = nil
+	for _, link := range faults.HostLinks { // a connection needs both directions
+		if link.From == c.Here {
+			f.blocked = append(f.blocked, link.To)
+		} else if link.To == c.Here {
+			f.blocked = append(f.blocked, link.From)
+		}
+	}
+	for conn, from := range f.callers {
+		if drop := slices.Contains(f.blocked, from); drop != slices.Contains(before, from) {
+			dropPackets(conn, drop)
+		}
+	}
+}
+
+func dropPackets(conn net.Conn, drop bool) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) { // it fails only if the connection has closed
+		if drop {
+			keepNothing := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &keepNothing)
+		} else {
+			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		}
+	})
+	if err != nil {
+		log.Printf("cannot filter a connection from %s, so it is closed: %v", conn.RemoteAddr(), err)
+		conn.Close()
+	}
+}

@@ -1,0 +1,238 @@
+package instance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log"
+	"net"
+	"sync"
+	"time"
+)
+
+// The link between two hosts can break while both still reach a third. Every connection between the two then makes a
+// detour: the third host joins it to one that it dials itself, and the two ends speak TLS through that. So trunks,
+// clients and errands all go round alike.
+//
+// Each exchange reads the other hosts' clocks anyway, and that is what shows a link to be broken.
+//
+// Invariants: a relay dials directly, so no connection goes round in a loop. And a detour is taken only once the far
+// host has answered through it, so a host that is dead or cut off has none.
+
+const (
+	// doubtAfter is how long a host may take to answer before a detour is looked for, and how long each relay is given.
+	doubtAfter = time.Second
+	// relaysAtOnce is how many are tried in that time. A dead host is looked for until it is back.
+	relaysAtOnce = 3
+	// askAgainEvery is how often a caller that has no answer asks its exchange whether the way has changed.
+	askAgainEvery = 250 * time.Millisecond
+	// direct stands for the relay of a connection that has none.
+	direct = -1
+)
+
+// hostLink is what an exchange knows of its way to another host.
+type hostLink struct {
+	doubted chan struct{} // has a token if silent may be set
+
+	mu     sync.Mutex
+	silent bool // the last direct question was not answered in time
+	via    int
+	// lasts ends when the way changes.
+	lasts  context.Context
+	change context.CancelFunc
+}
+
+func newHostLink(ctx context.Context) *hostLink {
+	l := &hostLink{doubted: make(chan struct{}, 1), via: direct}
+	l.lasts, l.change = context.WithCancel(ctx)
+	return l
+}
+
+// way returns the relay to use, and a context that ends when that changes.
+func (l *hostLink) way() (via int, lasts context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.via, l.lasts
+}
+
+func (l *hostLink) isSilent() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.silent
+}
+
+func (l *hostLink) setSilent(silent bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.silent = silent; silent {
+		select {
+		case l.doubted <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// take changes the way to a host, unless that is to a detour and the host has meanwhile answered directly.
+func (x *exchange) take(ctx context.Context, host, via int) {
+	l := x.links[host]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if via == l.via || via != direct && !l.silent {
+		return
+	}
+	if hosts := x.chip().Hosts; via != direct {
+		log.Printf("the link to the host at %s is broken: going round by %s", hosts[host], hosts[via])
+	} else {
+		log.Printf("no longer going round by %s to the host at %s", hosts[l.via], hosts[host])
+	}
+	l.change()
+	l.via = via
+	l.lasts, l.change = context.WithCancel(ctx)
+}
+
+// expect asks another host something directly, and doubts the link if that fails or takes long.
+func (x *exchange) expect(ctx context.Context, host int, ask func() error) error {
+	l := x.links[host]
+	late := time.AfterFunc(doubtAfter, func() { l.setSilent(true) })
+	err := ask()
+	timely := late.Stop() && err == nil
+	if l.setSilent(!timely); timely {
+		x.take(ctx, host, direct)
+	}
+	return err
+}
+
+// goRound keeps a detour to a host, if there is one, for as long as that does not answer directly.
+func (x *exchange) goRound(ctx context.Context, host int) {
+	l, hosts := x.links[host], len(x.links)
+	for next := x.here + host; hosts > 2; { // each link has a first choice of its own
+		select {
+		case <-l.doubted:
+		case <-ctx.Done():
+			return
+		}
+		for l.isSilent() && ctx.Err() == nil {
+			var relays []int
+			for ; len(relays) < min(relaysAtOnce, hosts-2); next++ {
+				if relay := next % hosts; relay != host && relay != x.here {
+					relays = append(relays, relay)
+				}
+			}
+			round, cancel := context.WithTimeout(ctx, doubtAfter)
+			if conn, via, err := x.chip().callByAny(round, host, relays, 0, request{Clock: true}); err == nil {
+				x.useDetour(ctx, conn, host, via)
+			} else {
+				x.take(ctx, host, direct)
+			}
+			<-round.Done()
+			cancel()
+		}
+	}
+}
+
+// useDetour reads a host's clock through a relay, until that fails or is no longer needed.
+func (x *exchange) useDetour(ctx context.Context, conn net.Conn, host, via int) {
+	defer conn.Close()
+	x.take(ctx, host, via)
+	for x.links[host].isSilent() && x.readClock(conn, host, 2*doubtAfter) == nil && pause(ctx, soundEvery) {
+	}
+}
+
+// detours gives the relay for each host that has one.
+func (x *exchange) detours() map[int]int {
+	all := map[int]int{}
+	for host, l := range x.links {
+		if via, _ := l.way(); via != direct {
+			all[host] = via
+		}
+	}
+	return all
+}
+
+// Detours asks this host's exchange which hosts it reaches only through another, and through which. It has none if
+// that does not answer at once.
+func (c Chip) Detours(ctx context.Context) (via map[int]int) {
+	if len(c.Hosts) > 2 && c.Here != Outside {
+		ctx, cancel := context.WithTimeout(ctx, askAgainEvery)
+		defer cancel()
+		if frame, err := c.ask(ctx, theExchange, roleStatus); err == nil {
+			_ = json.Unmarshal(frame, &via) // it is this program that wrote it
+		}
+	}
+	return via
+}
+
+// callHost connects to a host by the way that this host's exchange takes, and begins again if that changes meanwhile.
+func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, error) {
+	way := func(ctx context.Context) int {
+		if via, found := c.Detours(ctx)[host]; found {
+			return via
+		}
+		return direct
+	}
+	for {
+		via := way(ctx)
+		call, cancel := context.WithCancelCause(ctx)
+		go func() {
+			for pause(call, askAgainEvery) {
+				if now := way(call); now != via && now != direct {
+					cancel(errWayChanged)
+				}
+			}
+		}()
+		conn, err := c.callVia(call, via, host, req)
+		if cancel(nil); err == nil || context.Cause(call) != errWayChanged {
+			return conn, err
+		}
+	}
+}
+
+var errWayChanged = errors.New("the way to the host has changed")
+
+// callByAny tries several ways to a host, and returns the first that works. Each is begun a gap after the one before,
+// or when that has failed. The error is the first way's.
+func (c Chip) callByAny(ctx context.Context, host int, ways []int, gap time.Duration, req request) (net.Conn, int, error) {
+	type result struct {
+		conn  net.Conn
+		place int
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	results, errs := make(chan result), make([]error, len(ways))
+	over := make(chan struct{})
+	defer cancel()
+	defer close(over)
+	for begun, failed := 0, 0; failed < len(ways); {
+		var next <-chan time.Time
+		if place := begun; place < len(ways) {
+			begun, next = begun+1, time.After(gap)
+			go func() {
+				conn, err := c.callVia(ctx, ways[place], host, req)
+				select {
+				case results <- result{conn, place, err}:
+				case <-over:
+					if err == nil {
+						conn.Close()
+					}
+				}
+			}()
+		}
+		select {
+		case <-next:
+		case r := <-results:
+			if r.err == nil {
+				return r.conn, ways[r.place], nil
+			}
+			errs[r.place], failed = r.err, failed+1
+		}
+	}
+	return nil, direct, errs[0]
+}
+
+// dialVia returns a connection to a host's port, on which TLS has yet to begin.
+func (c Chip) dialVia(ctx context.Context, via, host int, patience time.Duration) (net.Conn, error) {
+	if via != direct {
+		return c.callVia(ctx, direct, via, request{Relay: &host, Patience: patience})
+	}
+	return (&net.Dialer{Control: giveUpAfter(patience)}).DialContext(ctx, "tcp", c.Hosts[host])
+}

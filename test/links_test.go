@@ -1,0 +1,64 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+// startHosts runs a chip on three hosts, h0 to h2, each with a folder and a store of its own. key is the name of a file.
+func startHosts(t *testing.T) (hosts [3]*rig.Chip, running [3]*session, addresses [3]string, key string) {
+	root, file := t.TempDir(), "[[cores]]\ntype = 'a'\ncount = 9\n"
+	for i := range hosts {
+		addresses[i] = freeAddress(t)
+		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
+		dir := fmt.Sprint(root, "/", i)
+		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"}
+	}
+	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	image := smallImage(t)
+	for i := range hosts {
+		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", image))
+	}
+	for _, host := range running {
+		host.awaitSaid("ready")
+	}
+	return hosts, running, addresses, root + "/chip.toml.key"
+}
+
+// tour has a shell visit kernels on every host, each time from kernel 0.
+const tour = "for k in 1 2 3 4 5; do pinned $k cat a; done >>b; "
+
+func TestTrafficGoesRoundABrokenLink(t *testing.T) {
+	t.Parallel()
+	hosts, _, _, _ := startHosts(t)
+	job := t.TempDir()
+	onHost(t, job, "echo one >a")
+	names := func(link string) bool {
+		return strings.Contains(run(t, on(t, hosts[0], "status")), "the link between "+link)
+	}
+	// This client is on one side of the link, and its kernel on the other.
+	s := begin(t, on(t, hosts[1], "exec", "--via", "0", "--dir", job, "sh", "-c", pinned+"echo ready; while read x; do "+tour+"echo $x; done"))
+	s.await("ready")
+	for _, c := range []struct{ fault, link string }{
+		{"h0 h1", "hosts h0 and h1 is broken: traffic goes round by h2"},
+		{"0 3", "instances 0 and 3 is broken"},
+		{"--one-way 4 0", "instances 0 and 4 is broken"},
+	} {
+		run(t, on(t, hosts[2], "fault", append([]string{"cut-link"}, strings.Fields(c.fault)...)...))
+		s.enter(c.fault + "\n")
+		s.await(c.fault + "\n")
+		if !eventually(func() bool { return names(c.link) }) {
+			t.Errorf("status does not say that the link between %s", c.link)
+		}
+		awaitWhole(t, hosts[0])
+		expect(t, "a new job", run(t, on(t, hosts[0], "exec", "--via", "1", "--dir", job, "cat", "a")), "one\n")
+		run(t, on(t, hosts[0], "fault", "heal"))
+		if !eventually(func() bool { return !names("") }) {
+			t.Errorf("status still names a link after %s was mended", c.fault)
+		}
+	}
+}
