@@ -175,16 +175,16 @@ func (m *majority) onAsk(a asker) {
 	if m.heard == nil {
 		m.heard = make([]int64, n.cfg.Layout.Kernels)
 	}
-	// A bare majority is enough, so call one: those who answered last time. The rest are called soon
-	// after, unless those answer.
+	// A bare majority is enough, so call one: those who answered the last call that had a majority, since on
+	// a slow network nobody has answered the very last. The rest are called soon after, unless those answer.
 	wanted := len(m.heard)/2 + 1
 	for i, heard := range m.heard {
-		if heard >= m.calledAt && wanted > 0 {
+		if heard >= m.proved && wanted > 0 {
 			n.send(i, framePing, 0, &roll{echo: n.now})
 			wanted--
 		}
 	}
-	m.calledAt, m.widenAt = n.now, n.now+n.stretch(m.witnesses.patience/5)
+	m.calledAt, m.widenAt = n.now, min(m.widenAt, n.now+n.stretch(m.witnesses.patience/5))
 }
 
 func (m *majority) step() {
