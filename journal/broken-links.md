@@ -26,6 +26,18 @@ the exchange finds out as it would from a real firewall.
 ## Figures
 In the simulator, over 40 seeds on 3 to 9 kernels, a broken link held a job up for 1.06 s at most.
 
+Then five hosts with 15 kernels ran in five network namespaces of one busy machine, with nftables between two of them for 9 s. A guest moved from kernel
+to kernel and wrote a file on each. Its client was on host 0, and talked through host 1. The figure is the longest gap in its output, from one run each.
+With no fault it was 0.04 s, and there was no take-over.
+
+| the firewall | before | now |
+|---|---|---|
+| drops both ways between 0 and 1 | all 9 s | 2.29 s |
+| drops from 0 to 1 | all 9 s | 0.86 s |
+| drops from 1 to 0 | all 9 s | 0.77 s |
+| answers with resets | all 9 s | 1.60 s |
+| drops both ways between 2 and 3 | 8.94 s | 1.09 s |
+
 ## What went wrong
 - **Hails fed an overload.** With 300 kernels on one slow core, a burst took 30.3 s and 61,108 frames, against 17.9 s and 36,923 before. An instance
   whose timers are late now begins few inquiries: 17.3 s and 36,126.
