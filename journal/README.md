@@ -50,6 +50,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
+- [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
 - [modelled-time.md](modelled-time.md): time on the chip comes from playing a job's events again, and the report says when the host may be left in it.
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
 

@@ -716,3 +716,38 @@ CASE(a_splice_takes_only_what_fits) {
     OK(ioctl(from[0], FIONREAD, &queued));
     CHECK_EQ(queued, 6 * PAGE);
 }
+
+static void carries_its_header(int family, int level, int hops, int want_hops, int hops_message, int class, int want_class) {
+    int receiver = bound(SOCK_DGRAM, loopback(family, 0));
+    OK(setsockopt(receiver, level, want_hops, &(int){1}, sizeof(int)));
+    OK(setsockopt(receiver, level, want_class, &(int){1}, sizeof(int)));
+    on_cpu(1);
+    int sender = OK(dial(SOCK_DGRAM, name_of(receiver)));
+    CHECK_ERR(setsockopt(sender, level, hops, &(int){256}, sizeof(int)), EINVAL);
+    OK(setsockopt(sender, level, hops, &(int){9}, sizeof(int)));
+    OK(setsockopt(sender, level, class, &(int){32}, sizeof(int)));
+    struct { struct { size_t cmsg_len; int cmsg_level, cmsg_type; } header; int value; } control[2] = {{{CMSG_LEN(sizeof(int)), level, hops_message}, 256}};
+    struct msghdr m = {.msg_iov = &(struct iovec){buffer, 1}, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof *control};
+    CHECK_ERR(sendmsg(sender, &m, 0), EINVAL);
+    control[0].value = 5;
+    OK(sendmsg(sender, &m, 0));
+    OK(write(sender, "x", 1));
+    for (int want = 5; want <= 9; want += 4) {
+        m.msg_controllen = sizeof control;
+        OK(recvmsg(receiver, &m, 0));
+        CHECK(m.msg_controllen == sizeof control && control[0].header.cmsg_level == level);
+        CHECK(control[0].header.cmsg_type == hops_message && control[0].value == want);
+        CHECK(control[1].header.cmsg_type == class && (uint8_t)control[1].value == 32);
+        CHECK_EQ(control[1].header.cmsg_len, CMSG_LEN(family == AF_INET ? 1 : sizeof(int)));
+    }
+    OK(write(sender, "x", 1));
+    m.msg_controllen = CMSG_LEN(3);
+    OK(recvmsg(receiver, &m, 0));
+    CHECK(m.msg_flags == MSG_CTRUNC && m.msg_controllen == CMSG_LEN(3) && control[0].header.cmsg_len == CMSG_LEN(3));
+}
+
+CASE(a_datagram_carries_its_hop_limit_and_class) {
+    carries_its_header(AF_INET, IPPROTO_IP, IP_TTL, IP_RECVTTL, IP_TTL, IP_TOS, IP_RECVTOS);
+    on_cpu(0);
+    carries_its_header(AF_INET6, IPPROTO_IPV6, IPV6_UNICAST_HOPS, IPV6_RECVHOPLIMIT, IPV6_HOPLIMIT, IPV6_TCLASS, IPV6_RECVTCLASS);
+}

@@ -59,6 +59,8 @@ const (
 const (
 	IP_TOS              = 1
 	IP_TTL              = 2
+	IP_RECVTTL          = 12
+	IP_RECVTOS          = 13
 	TCP_NODELAY         = 1
 	TCP_MAXSEG          = 2
 	TCP_CORK            = 3
@@ -69,6 +71,9 @@ const (
 	TCP_USER_TIMEOUT    = 18
 	IPV6_UNICAST_HOPS   = 16
 	IPV6_V6ONLY         = 26
+	IPV6_RECVHOPLIMIT   = 51
+	IPV6_HOPLIMIT       = 52
+	IPV6_RECVTCLASS     = 66
 	IPV6_TCLASS         = 67
 	IPV6_MULTICAST_HOPS = 18
 )

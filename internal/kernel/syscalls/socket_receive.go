@@ -135,7 +135,7 @@ func (r *receiving) receive(c *Call, flags uint32) error {
 	for _, fd := range fds {
 		body = binary.LittleEndian.AppendUint32(body, uint32(fd))
 	}
-	r.addControl(abi.SCM_RIGHTS, body)
+	r.addControl(abi.SOL_SOCKET, abi.SCM_RIGHTS, body)
 	return nil
 }
 
@@ -174,11 +174,14 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 	return nil
 }
 
-// trim adds the credentials, and closes the descriptors for which there is then no room.
+// trim adds the credentials and the fields of an IP header, and closes the descriptors for which there is then no room.
 func (r *receiving) trim(c *Call) {
 	r.trimmed = true
 	if r.last.Sender != 0 {
-		r.addControl(abi.SCM_CREDENTIALS, socket.Credentials(r.last.Sender))
+		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, socket.Credentials(r.last.Sender))
+	}
+	for _, control := range r.last.Controls {
+		r.addControl(control.Kind.Level, control.Kind.Name, control.Body)
 	}
 	fit := max(r.controlRoom()-abi.CmsghdrSize, 0) / 4
 	if fit < len(r.last.Rights) {
@@ -197,12 +200,16 @@ func (r *receiving) controlRoom() int {
 	return int(min(r.header.ControlLen, maxControl)) - len(r.control)
 }
 
-func (r *receiving) addControl(kind uint32, body []byte) {
+// addControl cuts a message short if only its header fits whole, as Linux does.
+func (r *receiving) addControl(level, kind int, body []byte) {
 	length, room, le := abi.CmsghdrSize+len(body), r.controlRoom(), binary.LittleEndian
 	if length > room {
 		r.flags |= abi.MSG_CTRUNC
-		return
+		if room < abi.CmsghdrSize {
+			return
+		}
+		length, body = room, body[:room-abi.CmsghdrSize]
 	}
-	r.control = le.AppendUint32(le.AppendUint32(le.AppendUint64(r.control, uint64(length)), abi.SOL_SOCKET), kind)
+	r.control = le.AppendUint32(le.AppendUint32(le.AppendUint64(r.control, uint64(length)), uint32(level)), uint32(kind))
 	r.control = append(append(r.control, body...), make([]byte, min(controlSpace(length), room)-length)...)
 }

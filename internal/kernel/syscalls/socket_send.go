@@ -68,12 +68,13 @@ func (e *envelope) openPlain(c *Call) (err error) {
 // sending is one message on its way out.
 type sending struct {
 	envelope
-	to     addressing
-	pid    int32 // zero until the control data has been read
-	fds    []int // still to be made into rights
-	share  node.Ask
-	rights []caps.Ticket
-	data   []byte
+	to       addressing
+	pid      int32 // zero until the control data has been read
+	fds      []int // still to be made into rights
+	share    node.Ask
+	rights   []caps.Ticket
+	controls []socket.Control
+	data     []byte
 }
 
 var sendingState = stateOf[sending]()
@@ -156,6 +157,7 @@ func (s *sending) loadControl(c *Call) error {
 		}
 		switch level, kind, body := le.Uint32(b[8:]), le.Uint32(b[12:]), b[abi.CmsghdrSize:length]; {
 		case level != abi.SOL_SOCKET:
+			s.controls = append(s.controls, socket.Control{Kind: socket.Option{Level: int(level), Name: int(kind)}, Body: slices.Clone(body)})
 		case kind == abi.SCM_RIGHTS && len(s.fds)+len(body)/4 <= abi.SCM_MAX_FD:
 			for fd := range slices.Chunk(body[:len(body)&^3], 4) {
 				s.fds = append(s.fds, int(int32(le.Uint32(fd))))
@@ -179,7 +181,7 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 			return false, err
 		}
 	}
-	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, PID: s.pid, Rights: s.rights}
+	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, PID: s.pid, Rights: s.rights, Controls: s.controls}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, s.cap, op)
 	if err != nil {
 		return false, err

@@ -30,6 +30,7 @@ type message struct {
 	length int
 	from   Address
 	pid    int32
+	header ipHeader // of UDP
 	rights []caps.Ticket
 }
 

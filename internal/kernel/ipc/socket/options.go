@@ -37,6 +37,8 @@ var defaults = map[Option][]byte{
 	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0),
 	linger: make([]byte, 8), sendTimeout: make([]byte, 16), receiveTimeout: make([]byte, 16),
 	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0),
+	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
+	ipv4.hops: word(64), ipv4.class: word(0), ipv6.hops: word(64), ipv6.class: word(0),
 
 	{abi.SOL_SOCKET, abi.SO_DEBUG}:              word(0),
 	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:          word(0),
@@ -44,17 +46,13 @@ var defaults = map[Option][]byte{
 	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_OOBINLINE}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_PRIORITY}:           word(0),
-	{abi.IPPROTO_IP, abi.IP_TOS}:                word(0),
-	{abi.IPPROTO_IP, abi.IP_TTL}:                word(64),
 	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           word(536),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         word(7200),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:        word(75),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:          word(9),
 	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:         word(1),
 	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:     word(0),
-	{abi.IPPROTO_IPV6, abi.IPV6_UNICAST_HOPS}:   word(64),
 	{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}: word(1),
-	{abi.IPPROTO_IPV6, abi.IPV6_TCLASS}:         word(0),
 }
 
 func word(v int) []byte { return le.AppendUint32(nil, uint32(v)) }
@@ -120,6 +118,13 @@ func (op SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	switch op.Option {
 	case sendBuffer, receiveBuffer:
 		value = word(2 * max(min(int(le.Uint32(value)), bufferSize), 2304))
+	case ipv4.hops, ipv6.hops, ipv6.class:
+		switch number := int32(le.Uint32(value)); {
+		case number == -1:
+			value = defaults[op.Option]
+		case number < 0, number > 255, number == 0 && op.Option == ipv4.hops:
+			return nil, abi.EINVAL
+		}
 	case sendTimeout, receiveTimeout:
 		if !timeval(value).Valid() {
 			return nil, abi.EDOM

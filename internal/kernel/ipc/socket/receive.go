@@ -29,7 +29,8 @@ type Received struct {
 	// Rights are the receiver's to use up.
 	Rights []caps.Ticket
 	// Sender is zero unless the socket has SO_PASSCRED.
-	Sender int32
+	Sender   int32
+	Controls []Control
 }
 
 // Apply implements caps.Operation.
@@ -69,7 +70,7 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 
 func (op *Receive) take(n *node.Node, s *socket) Received {
 	first, credentials := s.inbox.messages[0], s.unix() && s.options.on(passCredentials)
-	r := Received{Length: first.length, Stream: s.kind == abi.SOCK_STREAM, From: first.from}
+	r := Received{Length: first.length, Stream: s.kind == abi.SOCK_STREAM, From: first.from, Controls: s.controlsFor(first)}
 	if r.Stream {
 		r.Length = min(op.Size-op.Unwritable, s.inbox.stretch(credentials))
 	}

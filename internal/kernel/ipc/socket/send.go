@@ -20,7 +20,8 @@ type Send struct {
 	Flags uint32
 	PID   int32
 	// Rights are used up if the answer is not an error.
-	Rights []caps.Ticket
+	Rights   []caps.Ticket
+	Controls []Control
 
 	patience patience
 	sent     int // of a stream
@@ -29,6 +30,7 @@ type Send struct {
 	aimed, whole  bool
 	datagram      []byte
 	to            Address
+	header        ipHeader
 	receiver      node.Name
 	binder        binder
 	find, deliver node.Ask
@@ -153,6 +155,9 @@ func (op *Send) aim(s *socket) (err error) {
 	default:
 		return abi.EDESTADDRREQ
 	}
+	if err == nil && !s.unix() {
+		op.header, err = s.headerFor(op.to, op.Controls)
+	}
 	op.aimed = err == nil
 	return err
 }
@@ -193,7 +198,7 @@ func (op *Send) route(t *node.Task, s *socket) error {
 	}
 	m := message{from: s.sender(), pid: op.PID, rights: op.Rights}
 	if !s.unix() {
-		m.from = s.source(op.to)
+		m.from, m.header = s.source(op.to), op.header
 	}
 	return op.deliver.Do(t, op.receiver.Home, &deliver{s.name, op.receiver, m, op.datagram, op.patience})
 }
