@@ -2,7 +2,6 @@ package socket
 
 import (
 	"cmp"
-	"time"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -15,7 +14,7 @@ import (
 func init() { codec.Register((*retry)(nil)) }
 
 // synTimeout is how long Linux tries, by default.
-const synTimeout = 127 * time.Second
+const synTimeout = 127 * node.Second
 
 // retry waits at a listener for a place, until the client is closed or shut down.
 type retry struct {
@@ -28,7 +27,7 @@ type retry struct {
 func (r *retry) Serve(t *node.Task) (any, error) {
 	s := r.client
 	if r.knock.Len() == 0 {
-		r.knock.Ask(t, r.listener.Home, &knock{r.listener, r.server, patience{begun: true, timeout: int64(synTimeout)}})
+		r.knock.Ask(t, r.listener.Home, &knock{r.listener, r.server, patience{begun: true, timeout: synTimeout}})
 	}
 	if r.knock.Wait() != nil {
 		if part.Of(t.Node).sockets[s.name] == nil || s.readShut || s.writeShut {
