@@ -7,6 +7,7 @@
 #include <setjmp.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 enum { ALL = CAP_READ | CAP_WRITE | CAP_MAP | CAP_DERIVE };
@@ -419,4 +420,99 @@ CHIP_CASE(revoke_of_either_end_wakes_a_splice) {
     OK(cap_revoke(from[0]));
     EXITS(choked, 0);
     CHECK(read(from[0], text, sizeof text) == 5 && !memcmp(text, "abcde", 5));
+}
+
+/* ---- A thread that is away from its process's home is given descriptors in blocks ---- */
+
+static int far_root, far_fds[6];
+
+static void *derive_far_away(void *cpu) {
+    on_cpu((long)cpu);
+    for (int i = 0; i < 8; i++) OK(close(OK(cap_derive(far_root, ALL))));
+    for (int i = 0; i < COUNT(far_fds); i++) far_fds[i] = OK(cap_derive(far_root, ALL));
+    OK(fcntl(far_fds[5], F_SETFD, FD_CLOEXEC));
+    return NULL;
+}
+
+static void have_far_descriptors(void) {
+    on_cpu(0);
+    far_root = new_root();
+    join_thread(start_thread(derive_far_away, 1));
+}
+
+CHIP_CASE(fork_inherits_what_a_far_thread_derived) {
+    have_far_descriptors();
+    EXITS(CHILD(2, for (int i = 0; i < COUNT(far_fds); i++) CHECK_EQ(use(far_fds[i]), 1)), 0);
+}
+
+HELPER(has_only_the_first) { return use(atoi(argv[1])) != 1 || use(atoi(argv[2])) != -1; }
+
+CHIP_CASE(exec_keeps_what_a_far_thread_derived) {
+    char kept[16], marked[16];
+    EXITS(CHILD(0, have_far_descriptors(); sprintf(kept, "%d", far_fds[4]); sprintf(marked, "%d", far_fds[5]);
+                exec_helper("has_only_the_first", kept, marked)), 0);
+}
+
+CHIP_CASE(proc_shows_what_a_far_thread_derived) {
+    char path[64];
+    atomic_int *fd = shared_memory(PAGE);
+    pid_t child = CHILD(0, have_far_descriptors(); *fd = far_fds[5]; AWAIT(!*fd));
+    AWAIT(*fd);
+    sprintf(path, "/proc/%d/fd/%d", child, *fd);
+    CHECK_EQ(use(OK(open(path, O_RDONLY))), 1);
+    *fd = 0;
+    EXITS(child, 0);
+}
+
+CHIP_CASE(revoke_and_close_range_reach_what_a_far_thread_derived) {
+    have_far_descriptors();
+    OK(cap_revoke(far_root));
+    CHECK_ERR(use(far_fds[1]), EKEYREVOKED);
+    OK(close_range(far_root + 1, ~0U, 0));
+    for (int i = 0; i < COUNT(far_fds); i++) CHECK_ERR(use(far_fds[i]), EBADF);
+}
+
+CHIP_CASE(open_gets_every_number_that_a_far_thread_has_not_used) {
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64}));
+    have_far_descriptors();
+    for (int fd = far_root + 1; fd < 64; fd++) {
+        int taken = 0;
+        for (int i = 0; i < COUNT(far_fds); i++) taken |= far_fds[i] == fd;
+        if (!taken) CHECK_EQ(dup(far_root), fd);
+    }
+    CHECK_ERR(dup(far_root), EMFILE);
+}
+
+static void *derive_under_a_lower_limit(void *cpu) {
+    derive_far_away(cpu);
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){32, 32}));
+    for (int fd; (fd = cap_derive(far_root, ALL)) != -1 || errno != EMFILE;) CHECK(fd >= 0 && fd < 32);
+    for (int fd = far_root; fd < 32; fd++) CHECK_EQ(use(fd), 1);
+    return NULL;
+}
+
+CHIP_CASE(a_far_thread_derives_within_the_limit) {
+    on_cpu(0);
+    far_root = new_root();
+    join_thread(start_thread(derive_under_a_lower_limit, 1));
+}
+
+/* The far thread's block is there before the process has any lock. */
+static void *lock_and_close_far_away(void *cpu) {
+    struct flock whole = {.l_type = F_WRLCK};
+    derive_far_away(cpu);
+    for (int i = 0; i < COUNT(far_fds); i++) {
+        OK(fcntl(far_root, F_SETLK, &whole));
+        OK(close(i % 2 ? far_fds[COUNT(far_fds) - i] : OK(cap_derive(far_root, ALL))));
+        struct flock seen = whole;
+        OK(fcntl(far_root, F_OFD_GETLK, &seen));
+        CHECK_EQ(seen.l_type, F_UNLCK);
+    }
+    return NULL;
+}
+
+CHIP_CASE(a_far_close_drops_the_record_locks_of_the_process) {
+    on_cpu(0);
+    far_root = OK(open("f", O_RDWR | O_CREAT, 0644));
+    join_thread(start_thread(lock_and_close_far_away, 1));
 }

@@ -378,3 +378,36 @@ CASE(splice_between_a_file_and_a_pipe) {
     CHECK_ERR(splice(ends[0], NULL, out, NULL, 100, SPLICE_F_NONBLOCK), EAGAIN);
     CHECK_STR(text_of(out), "abcd");
 }
+
+/* The opener is alone in opening, so on a chip it comes to do that without asking the process's home. */
+static pthread_barrier_t turn;
+static int lowest;
+
+static void *open_by_turns(void *cpu) {
+    on_cpu((long)cpu);
+    for (int round = 0; round < 4; round++) {
+        for (int i = 0; i < 40; i++) {
+            int fd = OK(open("/dev/null", O_RDONLY));
+            CHECK_EQ(fd, lowest);
+            OK(close(fd));
+        }
+        pthread_barrier_wait(&turn);
+        pthread_barrier_wait(&turn);
+    }
+    return NULL;
+}
+
+CASE(a_far_thread_opens_the_lowest_descriptor) {
+    on_cpu(0);
+    int below = OK(open("/dev/null", O_RDONLY));
+    lowest = below + 1;
+    pthread_barrier_init(&turn, NULL, 2);
+    pthread_t opener = start_thread(open_by_turns, 1);
+    for (int round = 0; round < 4; round++) {
+        pthread_barrier_wait(&turn);
+        if (round % 2) CHECK_EQ(open("/dev/null", O_RDONLY), lowest++);
+        else OK(close(--lowest));
+        pthread_barrier_wait(&turn);
+    }
+    join_thread(opener);
+}

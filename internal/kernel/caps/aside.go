@@ -19,8 +19,11 @@ func (tb *Table) SetAside(t *node.Task, ask *node.Ask, limit uint64) (int, error
 
 type setAside struct{ limit int }
 
-func (s setAside) apply(_ *node.Task, tb *Table) (any, error) {
-	fd := tb.lowestFree(0)
+func (s setAside) apply(t *node.Task, tb *Table) (any, error) {
+	fd, err := tb.claimLowest(t, 0)
+	if err != nil {
+		return nil, err
+	}
 	if err := tb.admit(fd, s.limit); err != nil {
 		return nil, err
 	}
@@ -42,6 +45,11 @@ type fill struct {
 }
 
 func (f fill) apply(t *node.Task, tb *Table) (any, error) {
+	if f.ticket.Cap == (Cap{}) {
+		if err := tb.reclaimToFree(t, f.fd, f.fd); err != nil {
+			return nil, err
+		}
+	}
 	tb.aside = slices.DeleteFunc(tb.aside, func(fd int) bool { return fd == f.fd })
 	var answer installed
 	if f.ticket.Cap != (Cap{}) {

@@ -18,7 +18,23 @@ func init() {
 // below limit, none is installed and the error is EMFILE. The first call uses the tickets up, whatever
 // comes of it.
 func (tb *Table) Install(t *node.Task, ask *node.Ask, limit uint64, closeOnExec bool, tickets ...Ticket) ([]int, error) {
-	answer, err := atHome[installed](t, ask, tb, installs.New(t, install{tickets, bound(limit), closeOnExec}))
+	return tb.install(t, ask, installs.New(t, install{tickets: tickets, limit: bound(limit), closeOnExec: closeOnExec}))
+}
+
+// InstallAnywhere is Install for a call that may return any free descriptor.
+func (tb *Table) InstallAnywhere(t *node.Task, ask *node.Ask, limit uint64, tickets ...Ticket) ([]int, error) {
+	return tb.install(t, ask, installs.New(t, install{tickets: tickets, limit: bound(limit), anywhere: true}))
+}
+
+func (tb *Table) install(t *node.Task, ask *node.Ask, i *install) ([]int, error) {
+	if len(tb.blocks) > 0 && !ask.Begun() {
+		if fd, ok := tb.freeHere(i); ok {
+			answer, err := here[installed](t, ask, tb, fillsHere.New(t, fillHere{fd, i.tickets[0], i.closeOnExec}))
+			return answer.fds, err
+		}
+		tb.giveUp(func(b *block) bool { return b.lowest }) // which the home would have to recall
+	}
+	answer, err := atHome[installed](t, ask, tb, i)
 	return answer.fds, err
 }
 
@@ -30,25 +46,41 @@ type install struct {
 	tickets     []Ticket
 	limit       int
 	closeOnExec bool
+	anywhere    bool
+	// habitual says that the asker is to have a block, and counted that this has been decided.
+	habitual, counted bool
 }
 
 // installed grants the new slots to the kernel that asked, which is about to use them.
 type installed struct {
 	fds    []int
 	grants []slotGrant
+	block  *blockGrant
 }
 
 func (i installed) Install(n *node.Node) {
 	for _, g := range i.grants {
 		g.Install(n)
 	}
+	if i.block != nil {
+		i.block.Install(n)
+	}
 }
 
 func (i *install) apply(t *node.Task, tb *Table) (any, error) {
+	block, err := tb.delegate(t, i)
+	if err != nil {
+		return nil, err
+	}
+	if block != nil {
+		return installed{fds: []int{block.span.first}, block: block}, nil
+	}
 	answer := installed{fds: make([]int, len(i.tickets))}
 	least := 0
 	for k := range i.tickets {
-		answer.fds[k] = tb.lowestFree(least)
+		if answer.fds[k], err = tb.claimLowest(t, least); err != nil {
+			return nil, err
+		}
 		if err := tb.admit(answer.fds[k], i.limit); err != nil {
 			i.refuse(t.Node)
 			return nil, err
@@ -90,6 +122,9 @@ func (tb *Table) admit(fd, limit int) error {
 // Duplicate makes a second descriptor for what fd names: the lowest that is free from target on, or
 // if exact is set, target itself, which it closes first. target is below limit.
 func (tb *Table) Duplicate(t *node.Task, ask *node.Ask, fd, target int, exact, closeOnExec bool, limit uint64) (int, error) {
+	if !ask.Begun() {
+		tb.giveUp(func(b *block) bool { return b.has(fd) || b.lowest && !exact })
+	}
 	return atHome[int](t, ask, tb, &duplicate{fd: fd, target: target, limit: bound(limit), exact: exact, closeOnExec: closeOnExec})
 }
 
@@ -111,13 +146,23 @@ func (d *duplicate) apply(t *node.Task, tb *Table) (any, error) {
 }
 
 func (d *duplicate) place(t *node.Task, tb *Table) error {
+	if err := tb.reclaim(t, d.fd, d.fd); err != nil {
+		return err
+	}
 	if d.exact {
+		if err := tb.reclaim(t, d.target, d.target); err != nil {
+			return err
+		}
 		if err := tb.lockSlot(t, d.target, false); err != nil {
 			return err
 		}
 		defer tb.unlockSlot(t, d.target)
 	} else {
-		d.target = tb.lowestFree(d.target)
+		target, err := tb.claimLowest(t, d.target)
+		if err != nil {
+			return err
+		}
+		d.target = target
 	}
 	if !tb.has(d.fd) {
 		return abi.EBADF
@@ -139,6 +184,11 @@ func (d *duplicate) place(t *node.Task, tb *Table) error {
 
 // Mark says whether exec is to close the descriptors from first to last. first is not negative.
 func (tb *Table) Mark(t *node.Task, ask *node.Ask, first, last int, closeOnExec bool) error {
+	if b := tb.blockOf(first); b != nil && first == last && !ask.Begun() {
+		b.slot(first).closeOnExec = closeOnExec
+		b.served++
+		return nil
+	}
 	_, err := atHome[any](t, ask, tb, markRange{first, last, closeOnExec})
 	return err
 }
@@ -148,7 +198,10 @@ type markRange struct {
 	closeOnExec bool
 }
 
-func (m markRange) apply(_ *node.Task, tb *Table) (any, error) {
+func (m markRange) apply(t *node.Task, tb *Table) (any, error) {
+	if err := tb.reclaim(t, m.first, m.last); err != nil {
+		return nil, err
+	}
 	for fd := m.first; fd <= min(m.last, len(tb.slots)-1); fd++ {
 		tb.slots[fd].closeOnExec = m.closeOnExec
 	}
@@ -157,14 +210,18 @@ func (m markRange) apply(_ *node.Task, tb *Table) (any, error) {
 
 // Marked reports whether exec would close a descriptor.
 func (tb *Table) Marked(t *node.Task, ask *node.Ask, fd int) (bool, error) {
+	if b := tb.blockOf(fd); b != nil && !b.slot(fd).empty() && !ask.Begun() {
+		b.served++
+		return b.slot(fd).closeOnExec, nil
+	}
 	return atHome[bool](t, ask, tb, readMark{fd})
 }
 
 type readMark struct{ fd int }
 
-func (r readMark) apply(_ *node.Task, tb *Table) (any, error) {
-	if !tb.has(r.fd) {
-		return nil, abi.EBADF
+func (r readMark) apply(t *node.Task, tb *Table) (any, error) {
+	if err := tb.requireFilled(t, r.fd); err != nil {
+		return nil, err
 	}
 	return tb.slots[r.fd].closeOnExec, nil
 }
@@ -187,8 +244,8 @@ func (tb *Table) Share(t *node.Task, ask *node.Ask, fd int) (Ticket, error) {
 type share struct{ fd int }
 
 func (s share) apply(t *node.Task, tb *Table) (any, error) {
-	if !tb.has(s.fd) {
-		return nil, abi.EBADF
+	if err := tb.requireFilled(t, s.fd); err != nil {
+		return nil, err
 	}
 	return tb.slots[s.fd].cap.share(t.Node), nil
 }
@@ -208,7 +265,10 @@ func List(t *node.Task, ask *node.Ask, table node.Name) ([]Entry, error) {
 
 type list struct{}
 
-func (list) apply(_ *node.Task, tb *Table) (any, error) {
+func (list) apply(t *node.Task, tb *Table) (any, error) {
+	if err := tb.reclaimAll(t); err != nil {
+		return nil, err
+	}
 	var entries []Entry
 	for fd, s := range tb.slots {
 		if !s.empty() {

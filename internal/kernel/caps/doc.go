@@ -11,5 +11,6 @@
 //     The home checks it at each use. Only a mapping is used without asking, under a grant.
 //   - A reference keeps a capability open. Table slots, mappings and Tickets are references. They are
 //     counted so that making one never sends a message (count.go).
-//   - A Table maps descriptors to Caps. It has a home too, which grants single slots (slots.go).
+//   - A Table maps descriptors to Caps. It has a home too, which grants single slots (slots.go),
+//     and delegates blocks of free ones (delegate.go).
 package caps

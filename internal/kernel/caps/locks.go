@@ -49,7 +49,12 @@ func (tb *Table) OwnLocks(t *node.Task, ask *node.Ask, owner int32) error {
 
 type ownLocks struct{ owner int32 }
 
-func (o ownLocks) apply(_ *node.Task, tb *Table) (any, error) {
+func (o ownLocks) apply(t *node.Task, tb *Table) (any, error) {
+	if tb.lockOwner != o.owner {
+		if err := tb.reclaimAll(t); err != nil {
+			return nil, err
+		}
+	}
 	tb.lockOwner = o.owner
 	return nil, nil
 }

@@ -116,9 +116,14 @@ func ImportTable(n *node.Node, image *TableImage) *Table {
 		if s.description != nil {
 			tb.set(s.fd, slot{cap: s.description.Cap, closeOnExec: s.closeOnExec})
 		} else {
-			s.ticket.Redeem(n)
-			tb.set(s.fd, slot{cap: s.ticket.Cap, closeOnExec: s.closeOnExec})
+			tb.arrive(s)
 		}
 	}
 	return tb
+}
+
+// arrive fills a slot that has come with a ticket.
+func (tb *Table) arrive(s movingSlot) {
+	s.ticket.Redeem(tb.node)
+	tb.set(s.fd, slot{cap: s.ticket.Cap, closeOnExec: s.closeOnExec})
 }

@@ -14,18 +14,26 @@ func init() { codec.Register((*closeRange)(nil), (*emptied)(nil)) }
 // That kernel does not use the slot from now until the answer, so the home need not recall it. And the
 // answer brings the reference back, so the home need not send it.
 func (tb *Table) Close(t *node.Task, ask *node.Ask, first, last int) (int, error) {
-	var request *closeRange
-	if !ask.Begun() {
-		request = closeRanges.New(t, closeRange{next: first, last: last, excused: first == last && !tb.atHome()})
-		if request.excused {
-			tb.closing[first]++
-		}
-	}
-	e, err := atHome[*emptied](t, ask, tb, request)
+	e, err := tb.empty(t, ask, first, last)
 	if err != nil {
 		return 0, err
 	}
 	return e.count, e.rest.Wait(t)
+}
+
+func (tb *Table) empty(t *node.Task, ask *node.Ask, first, last int) (*emptied, error) {
+	if ask.Begun() {
+		return atHome[*emptied](t, ask, tb, nil)
+	}
+	excused := first == last && !tb.atHome()
+	if excused {
+		if tb.blockOf(first) != nil {
+			return here[*emptied](t, ask, tb, closesHere.New(t, closeHere{fd: first}))
+		}
+		tb.closing[first]++
+	}
+	tb.giveUp(func(b *block) bool { return first < b.end && (b.lowest || b.first <= last) })
+	return atHome[*emptied](t, ask, tb, closeRanges.New(t, closeRange{next: first, last: last, excused: excused}))
 }
 
 var closeRanges = node.NewScratch[closeRange]()
@@ -38,6 +46,11 @@ type closeRange struct {
 }
 
 func (c *closeRange) apply(t *node.Task, tb *Table) (any, error) {
+	if c.next <= c.last {
+		if err := tb.reclaimToFree(t, c.next, c.last); err != nil {
+			return nil, err
+		}
+	}
 	for ; c.next <= min(c.last, len(tb.slots)-1); c.next++ {
 		if err := tb.lockSlot(t, c.next, c.excused); err != nil {
 			return nil, err
@@ -94,11 +107,16 @@ type removal struct {
 func (r *removal) remove(t *node.Task, tb *Table, fd int) {
 	c := tb.slots[fd].cap
 	tb.slots[fd], tb.filled = slot{}, min(tb.filled, fd)
-	if tb.lockOwner == 0 {
+	r.release(t, c, tb.lockOwner)
+}
+
+// release gives up the reference of a slot that has been emptied.
+func (r *removal) release(t *node.Task, c Cap, lockOwner int32) {
+	if lockOwner == 0 {
 		r.closing.release(t.Node, c)
 		return
 	}
-	r.unlocks.Ask(t, c.Home, &unlock{cap: c, owner: tb.lockOwner})
+	r.unlocks.Ask(t, c.Home, &unlock{cap: c, owner: lockOwner})
 	r.locked = append(r.locked, c)
 }
 

@@ -58,6 +58,9 @@ func (f fetchSlot) Serve(t *node.Task) (any, error) {
 	if tb == nil {
 		return nil, abi.EBADF
 	}
+	if err := tb.reclaim(t, f.fd, f.fd); err != nil {
+		return nil, err
+	}
 	defer tb.forgetIdleLine(f.fd)
 	line := tb.lineOf(f.fd)
 	if err := line.Grant(t); err != nil {
@@ -124,9 +127,13 @@ func atHome[Answer any](t *node.Task, ask *node.Ask, tb *Table, c change) (Answe
 	if ask.Begun() {
 		return node.Do[Answer](t, ask, tb.name.Home, nil)
 	}
-	r := tableRequests.New(t, tableRequest{name: tb.name, change: c})
 	if tb.atHome() {
-		r.table = tb
+		return here[Answer](t, ask, tb, c)
 	}
-	return node.Do[Answer](t, ask, tb.name.Home, r)
+	return node.Do[Answer](t, ask, tb.name.Home, tableRequests.New(t, tableRequest{name: tb.name, change: c}))
+}
+
+// here begins a change that this kernel can serve: it is the home, or holds the block.
+func here[Answer any](t *node.Task, ask *node.Ask, tb *Table, c change) (Answer, error) {
+	return node.Do[Answer](t, ask, t.Node.ID, tableRequests.New(t, tableRequest{table: tb, change: c}))
 }

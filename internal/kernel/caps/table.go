@@ -9,7 +9,8 @@ import (
 )
 
 // A Table is a process's descriptors. At its home, each slot is a reference. On another kernel it is
-// attached: it has copies of some slots, which are only names, and changes go home.
+// attached: it has copies of some slots, which are only names, and changes go home. Only
+// the slots that are delegated to a kernel are kept there instead (delegate.go).
 type Table struct {
 	node  *node.Node
 	name  node.Name // its Serial is zero until somebody wants it
@@ -24,8 +25,11 @@ type Table struct {
 	lines     map[int]*coherence.Line // of the slots that are granted
 	leaving   *removal                // of CloseOnExec or CloseAll
 	summoning *node.Ask
+	delegated *delegations
+	pins      int // see Pin
 
 	// If it is attached:
+	blocks  []*block
 	copies  map[int]Cap
 	closing map[int]int // how many closes of each descriptor are on their way home
 	closed  node.Queue
@@ -63,8 +67,9 @@ func AttachTable(n *node.Node, name node.Name) *Table {
 	return tables[name]
 }
 
-// Detach ends what AttachTable began. It sends nothing.
+// Detach ends what AttachTable began. It sends nothing but the blocks that this kernel holds.
 func (tb *Table) Detach() {
+	tb.giveUp(func(*block) bool { return true })
 	delete(part.Of(tb.node).tables, tb.name)
 	tb.ended = true
 	tb.refund()
@@ -84,10 +89,16 @@ func (tb *Table) Lookup(t *node.Task, fd int) (Cap, error) {
 // LookupAny is Lookup for the few calls that take a descriptor that O_PATH made.
 func (tb *Table) LookupAny(t *node.Task, fd int) (Cap, error) {
 	if tb.atHome() || fd < 0 {
-		if !tb.has(fd) {
-			return Cap{}, abi.EBADF
+		if err := tb.requireFilled(t, fd); err != nil {
+			return Cap{}, err
 		}
 		return tb.slots[fd].cap, nil
+	}
+	if b := tb.blockOf(fd); b != nil {
+		if s := b.slot(fd); !s.empty() {
+			return s.cap, nil
+		}
+		return Cap{}, abi.EBADF
 	}
 	if tb.closing[fd] > 0 {
 		return Cap{}, tb.closed.Wait(t)
@@ -100,7 +111,18 @@ func (tb *Table) LookupAny(t *node.Task, fd int) (Cap, error) {
 
 func (tb *Table) has(fd int) bool { return fd >= 0 && fd < len(tb.slots) && !tb.slots[fd].empty() }
 
-// lowestFree is the first free descriptor from least on.
+// requireFilled returns nil if the table has a descriptor at its home, or else EBADF or ErrWait.
+func (tb *Table) requireFilled(t *node.Task, fd int) error {
+	if tb.has(fd) {
+		return nil
+	}
+	if err := tb.reclaim(t, fd, fd); err != nil {
+		return err
+	}
+	return abi.EBADF
+}
+
+// lowestFree is the first descriptor from least on that is free or delegated.
 func (tb *Table) lowestFree(least int) int {
 	for tb.has(tb.filled) {
 		tb.filled++
@@ -129,7 +151,7 @@ func (tb *Table) Add(ticket Ticket, closeOnExec bool) int {
 	return fd
 }
 
-// Fork copies a table that is homed here, and Forkable. It sends nothing.
+// Fork copies a table that is homed here, Forkable and pinned. It sends nothing.
 func (tb *Table) Fork() *Table {
 	child := NewTable(tb.node)
 	child.slots, child.filled = slices.Clone(tb.used()), tb.filled

@@ -39,6 +39,8 @@ type Clone struct {
 	fork  vm.Fork
 	// undoList is the child's, if it has a new one.
 	undoList node.Name
+	// pinned says that the parent's descriptors are all at its home.
+	pinned bool
 	// forking says that it counts among the parent's forks, and came after so many of the missed signals.
 	forking bool
 	after   int
@@ -170,7 +172,16 @@ func (c *Clone) process(t *Thread) error {
 	if err := c.shareUndoList(t); err != nil {
 		return err
 	}
+	if !c.pinned {
+		if err := parent.Files.Pin(t.Task); err != nil {
+			return err
+		}
+		c.pinned = true
+	}
 	space, missed, err := c.space(t)
+	if err != node.ErrWait {
+		defer parent.Files.Unpin()
+	}
 	if err != nil {
 		if err != node.ErrWait {
 			c.unshareUndoList(t)

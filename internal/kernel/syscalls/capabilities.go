@@ -36,7 +36,16 @@ func sysCapDerive(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return c.InstallOne(&deriveState(c).install, 0, ticket)
+	ask := &deriveState(c).install
+	limit, err := c.limitFor(ask, ticket)
+	if err != nil {
+		return 0, err
+	}
+	fds, err := c.Files().InstallAnywhere(c.Task, ask, limit, ticket)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(fds[0]), nil
 }
 
 func sysCapRevoke(c *Call) (uint64, error) {

@@ -11,16 +11,22 @@ import (
 // Install gives the caller descriptors for tickets: see caps.Table.Install. Of flags, only O_CLOEXEC
 // counts. Keep the tickets in the call's state, and come back with them and the same ask after ErrWait.
 func (c *Call) Install(ask *node.Ask, flags uint32, tickets ...caps.Ticket) ([]int, error) {
-	limit, err := c.descriptorLimit(ask)
+	limit, err := c.limitFor(ask, tickets...)
 	if err != nil {
-		if err != node.ErrWait {
-			for _, ticket := range tickets {
-				ticket.Drop(c.Node)
-			}
-		}
 		return nil, err
 	}
 	return c.Files().Install(c.Task, ask, limit, flags&abi.O_CLOEXEC != 0, tickets...)
+}
+
+// limitFor is descriptorLimit, and drops the tickets if it fails.
+func (c *Call) limitFor(ask *node.Ask, tickets ...caps.Ticket) (uint64, error) {
+	limit, err := c.descriptorLimit(ask)
+	if err != nil && err != node.ErrWait {
+		for _, ticket := range tickets {
+			ticket.Drop(c.Node)
+		}
+	}
+	return limit, err
 }
 
 // InstallOne is Install for the call whose result is the one descriptor.

@@ -1,0 +1,225 @@
+package caps
+
+import (
+	"slices"
+	"sort"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A table's home delegates blocks of free descriptors to kernels that keep asking for new ones (block.go).
+//
+// cap_derive may return any free descriptor, so many kernels can each have a block for it, far above those in use.
+// open must return the lowest. So one kernel at a time can have the block that begins there, while nothing below is closed.
+//
+// Invariant: a delegated descriptor has no slot, line or usable copy but its holder's. To the home it looks free, and the home
+// recalls it before it relies on that: for a lookup, a change, a listing or a fork, and before it gives the number out.
+//
+// Nothing is delegated while a recall is out. A task that waits for one is stepped before the next message is read,
+// so it finds all that it has recalled still at home.
+
+func init() { codec.Register(blockReturned{}) }
+
+const (
+	// derivingBlock is small, so that a thread on each of some hundreds of kernels can have one among the ordinarySlots.
+	derivingBlock = 4
+	openingBlock  = 16
+	// worthwhile is how many calls a block must serve to pay for its recall.
+	worthwhile = 4
+	// mostWary is the longest that a habit need last.
+	mostWary = 1 << 10
+)
+
+// delegations is what a home knows of its table's blocks. Most tables never have any.
+type delegations struct {
+	out       []delegation // in order
+	recalling int
+	returned  node.Queue
+
+	deriving, opening habit
+	opener            node.ID // whose opens those were
+}
+
+type delegation struct {
+	span
+	holder   node.ID
+	recalled bool
+}
+
+// A habit counts requests that a block would have saved. The more blocks come back unused, the more it takes.
+type habit struct{ streak, wariness int }
+
+// confirmed counts one more, and reports whether that is enough.
+func (h *habit) confirmed(least int) bool {
+	h.streak++
+	return h.streak >= least+h.wariness
+}
+
+func (h *habit) judge(served int) {
+	if served >= worthwhile {
+		h.wariness /= 2
+	} else {
+		h.streak, h.wariness = 0, min(2*h.wariness+1, mostWary)
+	}
+}
+
+// from returns the blocks that are out, from the first that ends above fd on.
+func (d *delegations) from(fd int) []delegation {
+	return d.out[sort.Search(len(d.out), func(i int) bool { return d.out[i].end > fd }):]
+}
+
+// reclaim returns nil if none of the descriptors from first to last is delegated. If not, it recalls them, and returns ErrWait.
+func (tb *Table) reclaim(t *node.Task, first, last int) error {
+	d := tb.delegated
+	if d == nil {
+		return nil
+	}
+	var err error
+	blocks := d.from(first)
+	for i := 0; i < len(blocks) && blocks[i].first <= last; i++ {
+		if b := &blocks[i]; !b.recalled {
+			b.recalled = true
+			d.recalling++
+			t.Node.Tell(b.holder, recallBlock{tb.name, b.first})
+		}
+		err = node.ErrWait
+	}
+	if err == nil {
+		return nil
+	}
+	t.Crossed = true
+	return d.returned.Wait(t)
+}
+
+func (tb *Table) reclaimAll(t *node.Task) error { return tb.reclaim(t, 0, MaxDescriptors) }
+
+// reclaimToFree is reclaim for descriptors that are about to be free, and so lower than the block that open is served from.
+func (tb *Table) reclaimToFree(t *node.Task, first, last int) error {
+	if d := tb.delegated; d != nil && len(d.out) > 0 && d.out[0].lowest {
+		last = max(last, d.out[0].first)
+	}
+	return tb.reclaim(t, first, last)
+}
+
+// claimLowest is the first free descriptor from least on, once it is sure to be free. It may return ErrWait.
+func (tb *Table) claimLowest(t *node.Task, least int) (int, error) {
+	fd := tb.lowestFree(least)
+	return fd, tb.reclaim(t, fd, fd)
+}
+
+// Pin has all the slots of a table that is homed here brought home, as Fork needs. Once it has returned nil, they stay until Unpin.
+func (tb *Table) Pin(t *node.Task) error {
+	if err := tb.reclaimAll(t); err != nil {
+		return err
+	}
+	tb.pins++
+	return nil
+}
+
+// Unpin ends what Pin began.
+func (tb *Table) Unpin() { tb.pins-- }
+
+// delegate answers an install with a new block, if the asker is likely to use one. If not, it returns nil.
+// It may return ErrWait.
+func (tb *Table) delegate(t *node.Task, i *install) (*blockGrant, error) {
+	afar := t.From != t.Node.ID && len(i.tickets) == 1
+	if tb.delegated == nil {
+		if !afar {
+			return nil, nil
+		}
+		tb.delegated = new(delegations)
+	}
+	d := tb.delegated
+	if !i.counted {
+		i.counted, i.habitual = true, d.count(t.From, i.anywhere) && afar
+	}
+	if !i.habitual || d.recalling > 0 || tb.pins > 0 {
+		return nil, nil
+	}
+	// A block stays among the ordinarySlots, so that the table always has room to take it back.
+	limit := min(i.limit, ordinarySlots)
+	var s span
+	if i.anywhere {
+		s = tb.highSpan(limit)
+	} else {
+		first, err := tb.claimLowest(t, 0)
+		if err != nil {
+			return nil, err
+		}
+		s = span{first, tb.vacantUntil(first, min(first+openingBlock, limit)), true}
+	}
+	if s.end == s.first {
+		return nil, nil
+	}
+	d.out = slices.Insert(d.out, len(d.out)-len(d.from(s.first)), delegation{span: s, holder: t.From})
+	return &blockGrant{tb.name, s, tb.lockOwner, i.tickets[0], i.closeOnExec}, nil
+}
+
+// count notes an install, and reports whether such have become a habit.
+func (d *delegations) count(from node.ID, anywhere bool) bool {
+	const leastDerives, leastOpens = 2, 3
+	if anywhere {
+		return d.deriving.confirmed(leastDerives)
+	}
+	if from != d.opener {
+		d.opener, d.opening.streak = from, 0
+	}
+	return d.opening.confirmed(leastOpens)
+}
+
+// highSpan returns the highest vacant block below limit, or an empty span. It leaves some room for open.
+func (tb *Table) highSpan(limit int) span {
+	floor := tb.lowestFree(0) + openingBlock
+	for first := limit - derivingBlock; first >= floor; first -= derivingBlock {
+		if end := first + derivingBlock; tb.vacantUntil(first, end) == end {
+			return span{first: first, end: end}
+		}
+	}
+	return span{}
+}
+
+// vacantUntil returns the first descriptor from first on that anybody has to do with, or else end.
+func (tb *Table) vacantUntil(first, end int) int {
+	if above := tb.delegated.from(first); len(above) > 0 {
+		end = min(end, above[0].first)
+	}
+	fd := first
+	for fd < end && !tb.has(fd) && tb.lines[fd] == nil && !slices.Contains(tb.aside, fd) {
+		fd++
+	}
+	return fd
+}
+
+// blockReturned ends a delegation. It comes before its sender's answer to being dismissed, so the table is still there.
+type blockReturned struct {
+	table  node.Name
+	first  int
+	served int
+	slots  []movingSlot
+}
+
+func (r blockReturned) Deliver(n *node.Node, _ node.ID) {
+	tb := part.Of(n).tables[r.table]
+	d := tb.delegated
+	i := len(d.out) - len(d.from(r.first))
+	if d.out[i].first != r.first {
+		panic("a block came back that was not delegated")
+	}
+	if d.out[i].recalled {
+		d.recalling--
+	}
+	if d.out[i].lowest {
+		d.opening.judge(r.served)
+	} else {
+		d.deriving.judge(r.served)
+	}
+	d.out = slices.Delete(d.out, i, i+1)
+	for _, s := range r.slots {
+		if tb.has(s.fd) {
+			panic("a descriptor was filled while it was delegated")
+		}
+		tb.arrive(s)
+	}
+	d.returned.WakeAll()
+}

@@ -1,0 +1,239 @@
+package caps
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/seeds"
+)
+
+// add opens a new file on a kernel, at the lowest descriptor or anywhere.
+func (r *rig) add(on node.ID, anywhere bool, limit uint64) (*nodetest.Call, Cap) {
+	ticket := NewRoot(r.Nodes[on], new(testFile), abi.O_RDWR, "")
+	return r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) {
+		if anywhere {
+			return r.tables[on].InstallAnywhere(t, ask, limit, ticket)
+		}
+		return r.tables[on].Install(t, ask, limit, false, ticket)
+	}), ticket.Cap
+}
+
+// cycle adds a descriptor, uses it and closes it, and counts the messages.
+func (r *rig) cycle(on node.ID, anywhere bool) int {
+	call, _ := r.add(on, anywhere, 1024)
+	messages := r.finish(call).Messages
+	fd := call.Answer.([]int)[0]
+	return messages + r.finish(r.lookup(on, fd)).Messages + r.finish(r.close(on, r.tables[on], fd)).Messages
+}
+
+func (r *rig) end() {
+	for _, table := range r.tables[1:] {
+		table.Detach()
+	}
+	r.Settle()
+	r.finish(r.exit(r.tables[0]))
+	r.requireEmpty()
+}
+
+func TestEveryKernelDerivesAndClosesWithNoMessage(t *testing.T) {
+	r := newRig(t, 200)
+	r.span()
+	for round := range 4 {
+		for _, n := range r.Nodes {
+			if messages := r.cycle(n.ID, true); round > 1 && messages > 0 {
+				t.Fatalf("round %d on kernel %d took %d messages", round, n.ID, messages)
+			}
+		}
+	}
+	r.end()
+}
+
+func TestTheOnlyKernelThatOpensSendsNothing(t *testing.T) {
+	r := newRig(t, 2)
+	r.span()
+	for round := range 10 {
+		if messages := r.cycle(1, false); round > 2 && messages > 0 {
+			t.Fatalf("round %d took %d messages", round, messages)
+		}
+	}
+	r.end()
+}
+
+// Without blocks, a round takes five round trips: an install, a lookup, and a close that recalls a copy and gives a reference back.
+func TestBlocksThatAreAlwaysRecalledCostLittle(t *testing.T) {
+	const rounds, without = 1000, 10
+	for _, anywhere := range []bool{false, true} {
+		r, messages := newRig(t, 3), 0
+		r.span()
+		for range rounds {
+			call, _ := r.add(1, anywhere, 1024)
+			messages += r.finish(call).Messages
+			fd := call.Answer.([]int)[0]
+			messages += r.finish(r.lookup(2, fd)).Messages + r.finish(r.close(2, r.tables[2], fd)).Messages
+		}
+		if messages > rounds*without*101/100 {
+			t.Errorf("anywhere %t: %d messages", anywhere, messages)
+		}
+		r.end()
+	}
+}
+
+// A plainTable is the descriptor table of one Linux process.
+type plainTable map[int]Cap
+
+func (p plainTable) lowest(fd int) int {
+	for p[fd] != (Cap{}) {
+		fd++
+	}
+	return fd
+}
+
+// A trial is a random call, and a check of its result that also makes the call on a plainTable.
+type trial struct {
+	call  *nodetest.Call
+	check func(plainTable) error
+}
+
+func expect(got, want any) error {
+	if got != want {
+		return fmt.Errorf("got %v, want %v", got, want)
+	}
+	return nil
+}
+
+func (r *rig) tryAdd(on node.ID, anywhere bool, limit int) trial {
+	call, c := r.add(on, anywhere, uint64(limit))
+	return trial{call, func(p plainTable) error {
+		want := p.lowest(0)
+		if want >= limit || call.Err != nil {
+			return expect(call.Err == abi.EMFILE, want >= limit)
+		}
+		fd := call.Answer.([]int)[0]
+		if anywhere && fd < limit {
+			want = p.lowest(fd)
+		}
+		p[fd] = c
+		return expect(fd, want)
+	}}
+}
+
+func (r *rig) tryClose(on node.ID, first, last int) trial {
+	call := r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) { return r.tables[on].Close(t, ask, first, last) })
+	return trial{call, func(p plainTable) error {
+		before := len(p)
+		maps.DeleteFunc(p, func(fd int, _ Cap) bool { return first <= fd && fd <= last })
+		return expect(call.Answer, before-len(p))
+	}}
+}
+
+func (r *rig) tryDuplicate(on node.ID, fd, target int, exact bool) trial {
+	call := r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) {
+		return r.tables[on].Duplicate(t, ask, fd, target, exact, false, 1024)
+	})
+	return trial{call, func(p plainTable) error {
+		if p[fd] == (Cap{}) {
+			return expect(call.Err, abi.EBADF)
+		}
+		want := target
+		if !exact {
+			want = p.lowest(target)
+		}
+		p[want] = p[fd]
+		return expect(call.Answer, want)
+	}}
+}
+
+func (r *rig) tryList(on node.ID) trial {
+	call := r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) { return List(t, ask, r.tables[0].Name()) })
+	return trial{call, func(p plainTable) error {
+		listed := plainTable{}
+		for _, e := range call.Answer.([]Entry) {
+			listed[e.FD] = e.Cap
+		}
+		return expect(maps.Equal(listed, p), true)
+	}}
+}
+
+// try mostly adds and closes, so that blocks are delegated and then get in the way.
+func (r *rig) try(on node.ID, random *rand.Rand, p plainTable, alone bool) trial {
+	const limit = 40
+	fd := random.IntN(limit)
+	if open := slices.Sorted(maps.Keys(p)); len(open) > 0 && random.IntN(4) > 0 {
+		fd = open[random.IntN(len(open))]
+	}
+	switch pick := random.IntN(40); {
+	case pick < 16:
+		return r.tryAdd(on, pick < 7, limit-random.IntN(2)*random.IntN(limit))
+	case pick < 31 || pick < 32 && !alone:
+		return r.tryClose(on, fd, fd)
+	case pick < 32:
+		return r.tryClose(on, fd, fd+random.IntN(limit))
+	case pick < 35:
+		return r.tryDuplicate(on, fd, random.IntN(limit), pick == 32)
+	case pick < 36:
+		return r.tryList(on)
+	}
+	call := r.lookup(on, fd)
+	return trial{call, func(p plainTable) error { return expect(call.Answer, p[fd]) }}
+}
+
+// explain looks for an order of the trials in which a plainTable gives their results, and returns all that it may then hold.
+func explain(p plainTable, trials []trial) (outcomes []plainTable) {
+	if len(trials) == 0 {
+		return []plainTable{p}
+	}
+	for i, first := range trials {
+		if next := maps.Clone(p); first.check(next) == nil {
+			outcomes = append(outcomes, explain(next, slices.Delete(slices.Clone(trials), i, i+1))...)
+		}
+	}
+	return outcomes
+}
+
+// Up to three kernels make a call at once. A close of many descriptors is not atomic, on Linux either, so it is made alone.
+func TestDelegatedDescriptorsAreLinearizable(t *testing.T) {
+	for seed := range seeds.Each(300) {
+		r, random := newRig(t, 4), rand.New(rand.NewPCG(seed, 0))
+		r.span()
+		possible, on := []plainTable{{}}, node.ID(1)
+		for round := range 200 {
+			if random.IntN(8) == 0 {
+				on = node.ID(random.IntN(4))
+			}
+			if d := r.tables[0].delegated; d != nil {
+				d.deriving.wariness, d.opening.wariness = 0, 0
+			}
+			calls := max(1, random.IntN(8)-4)
+			trials := []trial{r.try(on, random, possible[0], calls == 1)}
+			for len(trials) < calls {
+				for random.IntN(2) == 0 && r.DeliverAny(random) {
+				}
+				trials = append(trials, r.try(node.ID(random.IntN(4)), random, possible[0], false))
+			}
+			for slices.ContainsFunc(trials, func(x trial) bool { return !x.call.Done }) {
+				if !r.DeliverAny(random) {
+					t.Fatalf("seed %d, round %d: a call never ended", seed, round)
+				}
+			}
+			var next []plainTable
+			for _, p := range possible {
+				for _, outcome := range explain(p, trials) {
+					if !slices.ContainsFunc(next, func(q plainTable) bool { return maps.Equal(q, outcome) }) {
+						next = append(next, outcome)
+					}
+				}
+			}
+			if next == nil {
+				t.Fatalf("seed %d, round %d: no order of %d calls explains them; the first: %v", seed, round, len(trials), trials[0].check(possible[0]))
+			}
+			possible = next
+		}
+		r.end()
+	}
+}
