@@ -91,7 +91,7 @@ func findBinaryAndStore(o *bench.Options) (err error) {
 // forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
 func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	d, _ := f.description() // what is wrong with it, `rookery up` will say
-	flags = []string{"--durability", string(cmp.Or(d.Durability, instance.Crash))}
+	flags = []string{"--durability", string(cmp.Or(d.Durability, instance.Instance))}
 	if f.cmd.Flags().Changed("kernels") {
 		flags = append(flags, "--kernels", strconv.Itoa(f.kernels))
 	} else if f.file == "" {

@@ -33,12 +33,12 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	flags.IntVar(&f.kernels, "kernels", kernels, "a chip of `N` cores, a quarter of them big")
 	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
-	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check) or crash (of any process)")
+	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check), crash (of all processes, and a bad disk too), or instance (either of those, but not both at once; the default for run)")
 	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
 	must(cmd.MarkFlagFilename("chip", "toml"))
 	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
 	must(cmd.RegisterFlagCompletionFunc("durability",
-		cobra.FixedCompletions([]string{string(instance.Power), string(instance.Crash)}, cobra.ShellCompDirectiveNoFileComp)))
+		cobra.FixedCompletions([]string{string(instance.Power), string(instance.Crash), string(instance.Instance)}, cobra.ShellCompDirectiveNoFileComp)))
 	return f
 }
 

@@ -145,8 +145,8 @@ func (d Description) Fastest() (ids []int) {
 }
 
 func (d Description) check() error {
-	if d.Durability != "" && d.Durability != instance.Power && d.Durability != instance.Crash {
-		return fmt.Errorf(`durability is %q, and must be "power" or "crash"`, d.Durability)
+	if err := d.Durability.Check(); err != nil && d.Durability != "" {
+		return err
 	}
 	if d.LeastMoves < 0 || d.Latency < 0 {
 		return errors.New("least_moves and latency cannot be negative")

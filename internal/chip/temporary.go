@@ -20,7 +20,7 @@ func Temporary(opts Options) (*Chip, error) {
 	if len(opts.Description.Hosts) > 0 {
 		return nil, errHasHosts
 	}
-	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, instance.Crash)
+	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, instance.Instance)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,18 @@ const (
 	Power Durability = "power"
 	// Crash only writes it: it survives the end of every process, but not a reboot.
 	Crash Durability = "crash"
+	// Instance writes it to one disk, and to sockets that the keepers read later. It survives the end of every process
+	// too, and a bad disk, but not both at once. On a chip with no keepers, or on several hosts, it is Crash.
+	Instance Durability = "instance"
 )
+
+// Check fails for what is no durability.
+func (d Durability) Check() error {
+	if d != Power && d != Crash && d != Instance {
+		return fmt.Errorf("durability is %q, and must be %q, %q or %q", d, Power, Crash, Instance)
+	}
+	return nil
+}
 
 // Chip is what every instance and every client must agree on. It can be kept as JSON.
 type Chip struct {
@@ -81,10 +92,7 @@ func (c Config) check() error {
 	if !c.Chip.IsLocal(c.ID) {
 		return fmt.Errorf("it belongs on the host at %s", c.Chip.Hosts[c.Chip.HostOf(c.ID)])
 	}
-	if d := c.Chip.Durability; d != Power && d != Crash {
-		return fmt.Errorf("durability is %q, and must be %q or %q", d, Power, Crash)
-	}
-	return nil
+	return c.Chip.Durability.Check()
 }
 
 // Layout says where the logs are kept.

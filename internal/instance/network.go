@@ -18,6 +18,7 @@ import (
 type handler interface {
 	fromInstance(id int, frame []byte)
 	fromClient(frame []byte) (token uint64, kernel int, ok bool)
+	acceptQueue(from int, frame []byte, reader replica.QueueReader)
 	lostInstance(id int)
 	lostClient(token uint64, kernel int)
 	status() []byte
@@ -269,6 +270,8 @@ func (n *network) deliver(c *conn, frame []byte) {
 		}
 	case roleExchange:
 		n.fromFar(frame)
+	case roleQueue:
+		n.acceptQueue(c, frame)
 	case roleProfile:
 		n.serveProfile(c, frame)
 	case roleClient:

@@ -52,12 +52,16 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 
 	var seed [32]byte
 	crand.Read(seed[:])
-	s.node = replica.NewNode(replica.Config{
+	config := replica.Config{
 		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd,
 		Date: s.readDate, Breakpoint: breakpoint(),
-	})
+	}
+	if cfg.Chip.Durability == Instance && len(cfg.Chip.Hosts) < 2 {
+		config.OpenQueue = s.openQueue
+	}
+	s.node = replica.NewNode(config)
 	defer context.AfterFunc(ctx, func() {
 		s.stopping.Store(true)
 		s.poller.wake()
@@ -151,6 +155,10 @@ func (s *server) fromInstance(id int, frame []byte) { s.node.Receive(id, frame) 
 
 func (s *server) fromClient(frame []byte) (token uint64, kernel int, ok bool) {
 	return s.node.ReceiveClient(frame)
+}
+
+func (s *server) acceptQueue(from int, frame []byte, reader replica.QueueReader) {
+	s.node.AcceptQueue(from, frame, reader)
 }
 
 func (s *server) lostInstance(id int) { s.node.Down(id) }

@@ -30,7 +30,10 @@ type group struct {
 	// mustHold, unless zero, is the index that a newcomer's log must reach before it votes.
 	mustHold uint64
 
-	lead  *leader // set exactly while Raft says that this seat leads
+	lead *leader // set exactly while Raft says that this seat leads
+	// ahead counts the entries at the end of the log that the leader has posted, and not yet told Raft of.
+	ahead int
+	queue queue
 	watch watch
 	fetch fetch
 	join  join
@@ -93,9 +96,12 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 func (s raftStorage) Entries(lo, hi, size uint64) ([]*pb.Entry, error) {
 	return s.g.store.log.Entries(lo, hi, size)
 }
-func (s raftStorage) Term(i uint64) (uint64, error)   { return s.g.store.log.Term(i) }
-func (s raftStorage) FirstIndex() (uint64, error)     { return s.g.store.log.FirstIndex() }
-func (s raftStorage) LastIndex() (uint64, error)      { return s.g.store.log.LastIndex() }
+func (s raftStorage) Term(i uint64) (uint64, error) { return s.g.store.log.Term(i) }
+func (s raftStorage) FirstIndex() (uint64, error)   { return s.g.store.log.FirstIndex() }
+func (s raftStorage) LastIndex() (uint64, error) {
+	return s.g.store.log.last().index - uint64(s.g.ahead), nil
+}
+
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.log.Snapshot() }
 
 // startRaft makes a Raft node from the group's term, vote and members. Only the checkpoint is taken
@@ -154,10 +160,11 @@ func (g *group) follow(term, leaderID uint64, m members) {
 
 // leave gives up the Raft state, and with it the id.
 func (g *group) leave() {
+	g.shutQueue()
 	g.resign()
 	g.store.flush()
 	g.dropFetch()
-	g.raft, g.leaderID, g.mustHold, g.round.fencedBy = nil, 0, 0, 0
+	g.raft, g.leaderID, g.mustHold, g.round.fencedBy, g.ahead = nil, 0, 0, 0, 0
 	g.id = g.n.cfg.Rand.Uint64()>>1&^(1<<seatBits-1) | 1<<62 | uint64(g.seat)
 	g.store.merge()
 	g.join = join{due: g.n.now}
@@ -179,26 +186,27 @@ func (g *group) settled() bool {
 }
 
 func (g *group) campaign() {
+	g.shutQueue()
 	_ = g.raft.Campaign() // it fails only for a seat that cannot stand
 	g.stirred = true
 }
 
 func (g *group) stepRaft(m *raftMessage) {
-	in := &g.inbound
+	node, in := g.toRaft(), &g.inbound
 	if g.inboundBusy {
 		in = new(inbound)
 	}
 	in.raftMessage = *m
-	_ = g.raft.Step(in.forRaft()) // it fails only for an answer from an id that has been removed
+	_ = node.Step(in.forRaft()) // it fails only for an answer from an id that has been removed
 	g.stirred, g.inboundBusy = true, true
 }
 
 // propose is RawNode.Propose, less its allocations. Raft copies the entry.
 func (g *group) propose(data []byte) {
-	p := &g.proposal
+	node, p := g.toRaft(), &g.proposal
 	p.raftMessage = raftMessage{kind: pb.MsgProp, from: g.id, entries: append(p.entries[:0], &g.proposed)}
 	g.proposed.Data = data
-	if err := g.raft.Step(p.forRaft()); err != nil {
+	if err := node.Step(p.forRaft()); err != nil {
 		panic(err)
 	}
 	g.proposed.Data, g.stirred = nil, true
@@ -210,6 +218,7 @@ func (g *group) sendRaft(m raftMessage) {
 }
 
 func (g *group) receive(seat int, kind frameKind, body []byte) {
+	g.readQueue() // the frame may have been sent after what is there
 	if kind == frameRaft {
 		if m := &g.decoded; decode(body, m) && m.couldBeFrom(seat) {
 			g.onRaft(seat, m)
@@ -222,6 +231,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		handle(body, func(p *probe) { g.onProbe(seat, p) })
 	case frameNote:
 		handle(body, g.onNote)
+	case frameQueue:
+		if g.lead != nil {
+			handle(body, func(h *handshake) { g.lead.tracker.onHandshake(seat, h) })
+		}
 	case frameClosing:
 		g.watch.closing = true
 	case frameReport:
@@ -272,6 +285,9 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		if g.lead != nil && m.term == g.lead.term {
 			g.lead.tracker.onAnswer(seat, m)
 		}
+	}
+	if m.term > g.term || m.kind == pb.MsgTimeoutNow {
+		g.shutQueue()
 	}
 	g.stepRaft(m)
 }
@@ -348,6 +364,9 @@ func (g *group) storeEntries(entries []*pb.Entry) {
 			cfg.Breakpoint.atEntries(Stored, g.kernel, entries)
 		}
 		return
+	}
+	if last := entries[len(entries)-1]; g.store.log.holds(position{last.GetTerm(), last.GetIndex()}) {
+		return // they were posted
 	}
 	cfg.Host.Flush()
 	cfg.Breakpoint.atEntries(Proposed, g.kernel, entries)

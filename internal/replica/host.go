@@ -24,11 +24,14 @@ type Config struct {
 	First bool
 	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log
 	// that was left unsynced in another boot counts as old.
-	Boot    string
-	Factory machine.Factory
-	Host    Host
-	Disk    Disk
-	Rand    *rand.Rand
+	Boot string
+	// OpenQueue, if set, lets a kernel's own instance post its windows: see posting.go. It connects a queue to another
+	// instance, whose Node is given the frame by AcceptQueue. It returns nil if it cannot.
+	OpenQueue func(instance int, frame []byte) QueueWriter
+	Factory   machine.Factory
+	Host      Host
+	Disk      Disk
+	Rand      *rand.Rand
 	// MaxReplay is the execution time, and MaxLog the bytes of log, after which a checkpoint is due
 	// even if it is dear.
 	MaxReplay time.Duration
@@ -69,6 +72,25 @@ type Host interface {
 	Flush()
 	// Logf tells people of something rare.
 	Logf(format string, args ...any)
+}
+
+// A queue is a stream of bytes from one instance to another that wakes nobody. What has been written is the reader's:
+// the writer's death does not take it back, and nor does a cut.
+
+// QueueWriter is the end of a queue at a leader.
+type QueueWriter interface {
+	// Write reports whether all of data is in the queue. If not, the queue is of no more use.
+	Write(data []byte) bool
+	Close()
+}
+
+// QueueReader is the end of a queue at a backup.
+type QueueReader interface {
+	// Read appends all that is in the queue to buf.
+	Read(buf []byte) []byte
+	// Shut makes every Write fail that has not yet succeeded.
+	Shut()
+	Close()
 }
 
 // Disk is one folder of files.

@@ -30,6 +30,7 @@ type report struct {
 	last     position // from passRead on
 	doubt    string
 	reach    position // with doubtZeroed
+	queued   bool
 }
 
 func (r *report) code(c *coder) {
@@ -46,6 +47,7 @@ func (r *report) code(c *coder) {
 	r.last.code(c)
 	c.string(&r.doubt)
 	r.reach.code(c)
+	c.bool(&r.queued)
 }
 
 // welcome lets the process with id to into the group. The change that named it is committed.
@@ -121,7 +123,7 @@ func (g *group) checkCaughtUp() {
 	if g.mustHold == 0 || last.index < g.mustHold || epochOf(last.term) != epochOf(g.term) {
 		return
 	}
-	g.mustHold, g.store.doubt = 0, ""
+	g.mustHold, g.store.doubt, g.store.queued = 0, "", false
 	g.store.merge()
 }
 
@@ -164,7 +166,7 @@ func (t *tracker) admit() {
 				return
 			}
 			t.changing, t.rush, g.stirred = g.store.log.last().index+1, true, true
-			_ = g.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
+			_ = g.toRaft().ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
 			return
 		}
 	}

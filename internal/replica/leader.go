@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/machine"
 )
@@ -67,6 +70,9 @@ func (l *leader) stop() {
 		l.engine.drop()
 	}
 	l.saver.dropChain()
+	for _, b := range l.tracker.backups {
+		b.outlet.close()
+	}
 }
 
 func (l *leader) step() {
@@ -99,7 +105,7 @@ func (l *leader) step() {
 func (l *leader) inFlight() bool { return l.committed() < l.windows.last.index }
 
 // committed is how far the log may be executed.
-func (l *leader) committed() uint64 { return max(l.fed, l.tracker.onDisks()) }
+func (l *leader) committed() uint64 { return max(l.fed, l.tracker.posted, l.tracker.onDisks()) }
 
 func (l *leader) caughtUp() bool { return l.windows.begun(&l.progress) }
 
@@ -190,6 +196,7 @@ func (l *leader) collect() {
 	for _, out := range outputs {
 		if out.saved {
 			l.addOutputs(l.saver.saving)
+			l.g.toRaft() // before the entries go
 			l.saver.finish(&l.progress)
 			l.tracker.offerAll()
 		} else if l.post.enqueue(out.to, out.payload) {
@@ -259,8 +266,11 @@ func (l *leader) propose() {
 		l.post.stakeClaims()
 	}
 	n.buf = encode(n.buf, w)
-	g.propose(n.buf)
+	data := bytes.Clone(n.buf)
 	n.buf = reuse(n.buf)
+	if w.heir || !l.tracker.post(newEntry(w.Term, w.Index, pb.EntryNormal, data)) {
+		g.propose(data)
+	}
 	clear(w.inputs)
 	l.windows.proposed(w)
 	l.tracker.hurryAt = n.now + hedge + 2*ahead
@@ -272,6 +282,7 @@ func (l *leader) note(echo int64) *note {
 	m := &note{term: l.term, index: l.g.store.log.last().index, echo: echo}
 	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && l.inbox.empty() && l.halted == "" {
 		m.quiet = max(0, p.timer-l.n.now)
+		l.tracker.toldQuiet = l.tracker.toldQuiet || m.quiet > silence
 	}
 	return m
 }

@@ -95,7 +95,5 @@ func (l *log) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 
 func (l *log) FirstIndex() (uint64, error) { return l.before.index + 1, nil }
 
-func (l *log) LastIndex() (uint64, error) { return l.before.index + uint64(len(l.entries)), nil }
-
 // Snapshot never gives Raft one: every backup gets every checkpoint anyway (ship.go).
 func (l *log) Snapshot() (*pb.Snapshot, error) { return nil, raft.ErrSnapshotTemporarilyUnavailable }

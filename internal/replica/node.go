@@ -30,6 +30,7 @@ const (
 	framePong
 	frameFailed  // nothing: the sender's disk has failed
 	frameClosing // nothing: the sender is stopping cleanly
+	frameQueue   // handshake: with a new queue from the leader, and in answer
 	frameMoved   // moved
 	frameHail    // hail, as is the next
 	frameHailed
@@ -82,6 +83,7 @@ type Node struct {
 	loopback          [][]byte
 	batchIn, batchOut batch  // scratch
 	buf               []byte // scratch, for a frame
+	queueBuf          []byte // scratch
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
@@ -124,6 +126,7 @@ func (n *Node) catch() {
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
 		g.resign()
+		g.dropQueue()
 		g.broadcast(frameFailed, nil)
 	}
 	n.groups, n.next = nil, n.now
@@ -202,6 +205,7 @@ func handle[T any, P interface {
 
 // Down says that a connection to an instance has closed or been refused.
 func (n *Node) Down(instance int) {
+	defer n.catch()
 	n.now = n.cfg.Host.Now()
 	n.detours.down(instance)
 	n.down(instance)

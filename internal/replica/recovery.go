@@ -77,7 +77,7 @@ func (g *group) onOrder(o *order) {
 		g.round.refusal = o.refusal
 	case o.pass == passLead && o.winner == g.id && g.raft == nil:
 		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.log.last().index)
-		g.store.doubt = ""
+		g.store.doubt, g.store.queued = "", false
 		g.store.writeStanding()
 		g.found(o.epoch, o.ids)
 		g.drain()
@@ -85,6 +85,7 @@ func (g *group) onOrder(o *order) {
 	r := g.report()
 	if r.round, r.pass = o.round, o.pass; o.pass == passRead {
 		r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
+		r.queued = g.store.queued
 	}
 	g.send(0, frameReport, r)
 }
@@ -203,8 +204,13 @@ func (r *report) mayLack(best position) bool {
 }
 
 // refusal says why the logs that were read cannot be trusted, if so. Each committed entry was on a
-// majority of the disks, so it is still on a good one unless a majority is bad.
+// majority of the disks, so it is still on a good one unless a majority is bad. Or it was posted: then it is on
+// the first seat's disk, and with every other seat that has not died with a queue open.
 func (g *group) refusal(best position) string {
+	if reports := g.round.reports; len(reports) > 1 && reports[0].mayLack(best) && !slices.ContainsFunc(reports[1:], func(r *report) bool { return !r.queued }) {
+		return fmt.Sprintf("kernel %d cannot be recovered, because instance %d's disk is %s, and its keepers %v ended before they had written "+
+			"all that it sent them; put the good disk back and restart its instance, or start a new chip", g.kernel, g.seats[0], reports[0].doubt, g.seats[1:])
+	}
 	var bad []string
 	for seat, r := range g.round.reports {
 		if r.mayLack(best) {

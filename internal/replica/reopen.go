@@ -65,6 +65,7 @@ func (s *store) readBest(boot string) *log {
 			}
 		}
 		s.fence, s.doubt = max(s.fence, st.fence), graver(s.doubt, st.doubt)
+		s.queued = s.queued || st.queued
 		if reach.after(s.reach) {
 			s.reach = reach
 		}

@@ -207,6 +207,9 @@ func (g *group) stepFetch() {
 		return
 	}
 	k := o.checkpoint
+	if !s.log.holds(k.position) {
+		g.shutQueue()
+	}
 	continues := s.log.holds(k.position)
 	if continues && g.commit < k.index {
 		return // Raft must first hear that the entries it covers are committed

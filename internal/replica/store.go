@@ -44,6 +44,9 @@ type standing struct {
 	doubt string
 	// boot is Config.Boot, or empty if all has been synced.
 	boot string
+	// queued says that the log may lack entries that were posted to this seat: it has a queue open, or died with one.
+	// It stays until the queue has been read to its end, or the seat has caught up.
+	queued bool
 }
 
 // logRecord is one record of a log file. The first is a head.
@@ -68,6 +71,7 @@ func (r *logRecord) code(c *coder) {
 		c.uint(&r.standing.fence)
 		c.string(&r.standing.doubt)
 		c.string(&r.standing.boot)
+		c.bool(&r.standing.queued)
 	}
 	if r.kind == recordHead {
 		r.base.code(c)

@@ -38,6 +38,8 @@ type backup struct {
 	// noted is the index of the last quiet note that it was sent, and lastMatch its match at the
 	// last chores.
 	noted, lastMatch uint64
+
+	outlet outlet
 }
 
 // tracker is what a leader knows of its backups, and has yet to send them.
@@ -59,6 +61,11 @@ type tracker struct {
 	retries int
 	retryAt int64
 	beatAt  int64
+	// posted is the index up to which entries were committed by being posted, and toldQuiet says that the backups may have stopped watching since.
+	posted     uint64
+	toldQuiet  bool
+	postBuf    []byte // scratch
+	postRecord posted // scratch
 }
 
 func newTracker(g *group) tracker {
@@ -83,6 +90,7 @@ func (t *tracker) backup(seat int) *backup {
 func (t *tracker) identify(seat int, id uint64) *backup {
 	b := t.backup(seat)
 	if b.id != id {
+		b.outlet.close()
 		*b = backup{seat: seat, id: id}
 		t.retries, t.retryAt, t.rush = 0, 0, true
 		t.scheduleChores()
@@ -101,6 +109,7 @@ func (t *tracker) onAnswer(seat int, m *raftMessage) {
 	b.steady = !m.reject
 	if b.steady {
 		b.match = max(b.match, m.index)
+		b.outlet.acknowledged(b.match)
 		return
 	}
 	if m.hint < t.g.store.log.before.index {
@@ -118,10 +127,15 @@ func (t *tracker) replicate(m raftMessage) {
 	if m.to != b.id && b.heard != 0 {
 		return
 	}
+	if end := m.index + uint64(len(m.entries)); len(m.entries) > 0 && end <= b.outlet.index {
+		return // they were posted
+	}
 	if h := &b.held; h.to == m.to && h.index+uint64(len(h.entries)) == m.index {
 		h.entries, h.commit = append(h.entries, m.entries...), m.commit
 	} else {
-		t.release(b)
+		if len(h.entries) > 0 || b.outlet.index == 0 { // else it is a bare notice, and would wake a keeper for nothing
+			t.release(b)
+		}
 		m.entries = append(b.held.entries, m.entries...)
 		b.held = m
 	}
@@ -171,7 +185,7 @@ func (t *tracker) committed(index uint64) {
 	t.hurryAt = never
 	wanted := len(t.g.seats) / 2
 	for _, b := range t.backups {
-		b.eager = t.keepersSync() || wanted > 0 && b.match >= index && t.g.members.votes(b.id)
+		b.eager = t.keepersSync() || b.outlet.accepted || wanted > 0 && b.match >= index && t.g.members.votes(b.id)
 		if b.eager {
 			wanted--
 		}
@@ -180,6 +194,9 @@ func (t *tracker) committed(index uint64) {
 
 func (t *tracker) down(instance int) {
 	for _, b := range t.backups {
+		if t.g.seats[b.seat] == instance {
+			b.outlet.close()
+		}
 		if t.g.seats[b.seat] == instance && b.steady {
 			b.steady, b.eager, t.rush = false, false, true
 			t.scheduleChores()
@@ -191,7 +208,7 @@ func (t *tracker) down(instance int) {
 func (t *tracker) heartbeat() {
 	if t.n.now-t.beatAt >= millisecond {
 		t.beatAt, t.rush, t.g.stirred = t.n.now, true, true
-		t.g.raft.Tick()
+		t.g.toRaft().Tick()
 	}
 }
 
@@ -204,6 +221,9 @@ func (t *tracker) step(idle bool) (chores bool) {
 	g := t.g
 	t.admit()
 	chores = t.n.fire(&t.choresAt)
+	if chores {
+		g.toRaft()
+	}
 	if !t.stillLeads() {
 		return false
 	}
@@ -250,6 +270,9 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		}
 		behind = behind || stuck || lacking
 		b.lastMatch = b.match
+		if b.outlet.unread > 0 {
+			t.nudge(b)
+		}
 		if note.quiet > 0 && b.noted != note.index {
 			b.noted = note.index
 			t.g.send(b.seat, frameNote, note)

@@ -97,13 +97,17 @@ func (l *load) finish() error {
 
 func chaos(seed uint64, logf func(string, ...any)) (frames int, err error) {
 	kernels := []int{3, 3, 3, 4, 5, 5, 7, 8, 9, 9, 12, 1, 2}[seed%13]
-	chip := sim.New(sim.Options{
+	return chaosOn(sim.Options{
 		Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf,
 		Unsynced: seed%2 == 0, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 	})
+}
+
+func chaosOn(opts sim.Options) (frames int, err error) {
+	chip, seed, kernels, logf := sim.New(opts), opts.Seed, opts.Kernels, opts.Logf
 	defer chip.Close()
 	defer func() {
-		for id := 0; err != nil && logf != nil && id < kernels; id++ {
+		for id := 0; err != nil && logf != nil && id < chip.Layout().Instances(); id++ {
 			logf("instance %d: %+v", id, chip.Status(id))
 		}
 	}()
@@ -122,15 +126,34 @@ func chaos(seed uint64, logf func(string, ...any)) (frames int, err error) {
 
 // TestChaos is the main test of the survival layer. To look into a failure: go test -run Chaos -seed N -v.
 func TestChaos(t *testing.T) {
+	usual := 6*runtime.NumCPU() + 40
+	if testing.Short() {
+		usual = 13
+	}
+	inParallel(t, usual, chaos)
+}
+
+// TestChaosWithKeepers is TestChaos on chips that have keepers, at each durability: half of them post their entries.
+func TestChaosWithKeepers(t *testing.T) {
+	usual := 2*runtime.NumCPU() + 12
+	if testing.Short() {
+		usual = 4
+	}
+	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
+		kernels := 8 + int(seed%5)
+		return chaosOn(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf,
+			Unsynced: seed%4 != 0, Posted: seed%2 == 1, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+		})
+	})
+}
+
+func inParallel(t *testing.T, usual int, chaos func(seed uint64, logf func(string, ...any)) (int, error)) {
 	if seed, alone := seeds.Only(); alone {
 		if _, err := chaos(seed, t.Logf); err != nil {
 			t.Fatal(err)
 		}
 		return
-	}
-	usual := 6*runtime.NumCPU() + 40
-	if testing.Short() {
-		usual = 13
 	}
 	first, count := seeds.Span(1, usual)
 	var next, failures atomic.Int64

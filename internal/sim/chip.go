@@ -33,6 +33,8 @@ type Options struct {
 	Patience time.Duration
 	// Unsynced is durability "crash".
 	Unsynced bool
+	// Posted is durability "instance", and needs Unsynced.
+	Posted bool
 	// Lossy makes the network lose, repeat and reorder a few frames.
 	Lossy bool
 	// Skews makes Chaos set the instances' clocks too. Machines must then keep their timers going.

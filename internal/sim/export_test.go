@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 
 	"time"
@@ -31,4 +32,9 @@ func (c *Chip) Damage(id int, prefix string, change func(data []byte) []byte) {
 			f.synced = len(f.data)
 		}
 	}
+}
+
+// Unread reports whether anything has been posted to an instance that it has not read.
+func (c *Chip) Unread(id int) bool {
+	return slices.ContainsFunc(c.instances[id].process.queues, func(q *queue) bool { return len(q.data) > 0 && !q.shut })
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 
 	"rookery/internal/rig"
@@ -48,6 +49,30 @@ var plantedBugs = []struct {
 			"\t\tg.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), " +
 			"members{voters: []uint64{firstID(0), firstID(1), firstID(2)}})\n\t\treturn g"},
 	}},
+	{"a keeper acknowledging before its journal is written", "TestChaosWithKeepers", "two histories|history is lost|cannot be recovered", []edit{
+		{"barrier.go", "if n.journal != nil && (", "if false && ("},
+	}},
+	{"a keeper leaving its journal unsynced", "TestChaosWithKeepers", "two histories|history is lost|cannot be recovered", []edit{
+		{"journal.go", "f.journal.syncWanted = true", ""},
+	}},
+	{"a leader counting an entry that it has not written", "TestSparedDiskIsNotCounted", "two histories|counts", []edit{
+		{"tracker.go", "if commit <= written {", "if true {"},
+	}},
+	{"a backup leaving its term without reading its queue", "TestChaosWithKeepers", "two histories|history is lost", []edit{
+		{"queue.go", "\tg.queue.reader.Shut()\n\tg.takePosts()", "\tg.queue.reader.Shut()"},
+	}},
+	{"a backup leaving its term with its queue open", "TestDeposedLeaderCannotPost", "two histories|history is lost|out of range", []edit{
+		{"queue.go", "\tg.queue.reader.Shut()\n\tg.takePosts()\n\tg.dropQueue()", "\tg.takePosts()\n\tg.queue = queue{}"},
+	}},
+	{"counting a post that failed", "TestChaosWithKeepers", "two histories|history is lost|panic", []edit{
+		{"posting.go", "if !o.writer.Write(t.postBuf) {", "if !o.writer.Write(t.postBuf) && false {"},
+	}},
+	{"running a posted entry that is not on the leader's disk", "TestPostedEntriesSurvive", "two histories|history is lost|counts", []edit{
+		{"posting.go", "g.store.append(", "g.store.appendLater("},
+	}},
+	{"recovering though the keepers died with their queues", "TestLostQueuesAreRefused", "two histories|history is lost|nothing came of waiting", []edit{
+		{"queue.go", "g.store.queued = true", ""},
+	}},
 	{"ignoring the majority rule", "TestMinorityStops", "the minority side ran", []edit{
 		{"majority.go", "return age < majorityLease", "return true || age < majorityLease"},
 	}},
@@ -64,7 +89,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			cmd := exec.Command("go", "test", "-vet=off", "-overlay", overlay(t, bug.edits), "-run", "^"+bug.test+"$", ".")
-			if bug.test == "TestChaos" {
+			if strings.HasPrefix(bug.test, "TestChaos") {
 				cmd.Args = append(cmd.Args, "-seeds=2000", "-failures=1")
 			}
 			cmd.Env = append(os.Environ(), "GOMAXPROCS=2")

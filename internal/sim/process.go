@@ -28,6 +28,7 @@ type process struct {
 	node     *replica.Node
 	engines  []*engine
 	machines []*timedMachine
+	queues   []*queue // that it reads
 
 	dead, paused bool
 	backlog      []func() // what fell due while it was paused
@@ -55,6 +56,9 @@ func (c *Chip) start(in *instance, first bool) {
 	}
 	if c.opts.Unsynced {
 		cfg.Boot = fmt.Sprint("boot ", in.boots)
+	}
+	if c.opts.Posted {
+		cfg.OpenQueue = p.openQueue
 	}
 	p.node = replica.NewNode(cfg)
 	p.stepSoon()
