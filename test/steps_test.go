@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -48,6 +49,7 @@ func TestKillAtEveryRealStep(t *testing.T) {
 			usual, rare := s.discover(t, b, guest)
 			t.Logf("the messages are:\n%s\nand at times:\n%s", strings.Join(usual, "\n"), strings.Join(rare, "\n"))
 			kills := s.kills(slices.Concat(usual, rare))
+			kills = append(kills, s.postedKills(slices.Concat(usual, rare))...)
 			var hits, misses atomic.Int64
 			t.Cleanup(func() {
 				t.Logf("%d messages, %d places for a kill; %d were hit, and %d of a rare message never came", len(usual)+len(rare), len(kills), hits.Load(), misses.Load())
@@ -106,17 +108,33 @@ type kill struct {
 	stage     replica.Stage
 	victim    int
 	staysDown bool
+	// posted is durability instance, and not crash.
+	posted bool
 }
 
 func (k kill) name(s scene) string {
-	return fmt.Sprintf("%s is %s, kill the %s%s", k.message, k.stage, s.parties[k.victim], map[bool]string{true: " for good"}[k.staysDown])
+	return fmt.Sprintf("%s is %s, kill the %s%s%s", k.message, k.stage, cmp.Or(s.parties[k.victim], "keeper"),
+		map[bool]string{true: " for good"}[k.staysDown], map[bool]string{true: " while posting"}[k.posted])
 }
 
 func (s scene) kills(messages []string) (all []kill) {
 	for _, message := range messages {
 		for _, stage := range replica.Stages {
 			for _, victim := range slices.Sorted(maps.Keys(s.parties)) {
-				all = append(all, kill{message, stage, victim, false}, kill{message, stage, victim, true})
+				all = append(all, kill{message, stage, victim, false, false}, kill{message, stage, victim, true, false})
+			}
+		}
+	}
+	return all
+}
+
+// postedKills has a keeper among its victims. A posted entry is stored only later, so that is no step of the operation.
+func (s scene) postedKills(messages []string) (all []kill) {
+	const keeper = 8
+	for _, message := range messages {
+		for _, stage := range slices.DeleteFunc(slices.Clone(replica.Stages), func(s replica.Stage) bool { return s == replica.Stored }) {
+			for _, victim := range append(slices.Sorted(maps.Keys(s.parties)), keeper) {
+				all = append(all, kill{message, stage, victim, len(all)%2 == 1, true})
 			}
 		}
 	}
@@ -126,9 +144,9 @@ func (s scene) kills(messages []string) (all []kill) {
 // play runs the scene on a new chip, which must be whole again afterwards.
 func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire {
 	w := newTripwire(t, k, s.stamps)
-	chip := must(w.attach(b).Up(within(t, 1), "--kernels", "8", "--durability", "crash"))(t)
+	chip := must(w.attach(b).Up(within(t, 1), "--kernels", "8", "--durability", map[bool]string{false: "crash", true: "instance"}[k.posted]))(t)
 	defer func() { must(0, chip.Down())(t) }()
-	pid := status(t, chip).Instances[k.victim].PID
+	pid := status(t, chip).All()[k.victim].PID
 	w.arm(func() error { return k.strike(t, chip, pid) })
 
 	load := begin(t, on(t, chip, "exec", "--via", fmt.Sprint(loadKernel), guest, "load"))
@@ -144,7 +162,10 @@ func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire 
 		if k.staysDown {
 			run(t, on(t, chip, "fault", "restart", fmt.Sprint(k.victim)))
 		}
-		if !eventually(func() bool { st := status(t, chip); return st.Whole() && st.Kernels[k.victim].Takeovers > 0 }) {
+		if !eventually(func() bool {
+			st := status(t, chip)
+			return st.Whole() && (k.victim >= len(st.Kernels) || st.Kernels[k.victim].Takeovers > 0)
+		}) {
 			t.Fatalf("the chip is not whole, or the victim's kernel was not taken over:\n%s", run(t, on(t, chip, "status")))
 		}
 	}

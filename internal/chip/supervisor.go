@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/instance"
 	"rookery/internal/parallel"
 	"rookery/internal/replica"
 )
@@ -33,8 +35,8 @@ const (
 	hopeless     = 5
 )
 
-// supervisor restarts instances that die. It has no other duty and keeps no state of its own, so
-// another can take its place at any time.
+// supervisor restarts instances that die. Its only other duty is to have them take turns at the
+// host's cores. It keeps no state that matters, so another can take its place at any time.
 type supervisor struct {
 	chip     *Chip
 	tied     bool // to an owner
@@ -82,6 +84,10 @@ func supervise(state string, flags []string) error {
 	if err := s.chip.supervisor().claim(); err != nil {
 		return err
 	}
+	go func() {
+		// Without it they are only slower.
+		log.Print(instance.ServeTurns(context.Background(), s.chip.Instances(), runtime.GOMAXPROCS(0)))
+	}()
 	s.wards = make([]ward, s.chip.Layout().Instances())
 	s.local = s.chip.local()
 	widenFileTable(len(s.local))

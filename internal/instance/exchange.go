@@ -9,10 +9,8 @@ import (
 	"io"
 	"log"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"rookery/internal/replica"
@@ -57,7 +55,7 @@ const redialAfter = 50 * time.Millisecond
 // startExchange serves the instances until ctx is done.
 func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 	c := chip()
-	listener, err := c.listenAsExchange()
+	listener, err := c.listenAs(theExchange)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen in %s: %w", c.socketsPath(), err)
 	}
@@ -88,24 +86,6 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 	x.keepDate(ctx, c)
 	go acceptAll(ctx, listener, func(conn net.Conn) { x.serveInstance(ctx, conn) })
 	return x, nil
-}
-
-func (c Chip) listenAsExchange() (net.Listener, error) {
-	_ = os.Mkdir(c.socketsPath(), 0o700) // if it is not there after that, opening it says why
-	dir, err := c.openSockets()
-	if err != nil {
-		return nil, err
-	}
-	defer dir.Close()
-	_ = os.Remove(dir.address(theExchange)) // an earlier process's
-	private := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) { _ = syscall.Fchmod(int(fd), socketMode) }) // it cannot fail on a new socket
-	}}
-	listener, err := private.Listen(context.Background(), "unix", dir.address(theExchange))
-	if err == nil {
-		listener.(*net.UnixListener).SetUnlinkOnClose(false) // its name lasts only as long as dir
-	}
-	return listener, err
 }
 
 // serveInstance carries one lane of an instance, until that dies. Any other caller is told the detours.

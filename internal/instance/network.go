@@ -36,6 +36,7 @@ type network struct {
 	byFD    []*conn
 	peers   [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
 	far     far
+	turn    turn
 	clients map[uint64]*conn
 	dirty   []*conn // with something to write
 	lost    []*conn // closed, and not yet reported
@@ -62,7 +63,7 @@ type delayedFrame struct {
 
 func listen(cfg Config, h handler) (*network, error) {
 	n := &network{
-		cfg: cfg, handler: h, retryAt: machine.Never, buf: make([]byte, 64<<10),
+		cfg: cfg, handler: h, retryAt: machine.Never, turn: turn{fd: -1}, buf: make([]byte, 64<<10),
 		peers: make([][replica.Lanes]*conn, cfg.Chip.Size()), clients: map[uint64]*conn{},
 	}
 	var err error
@@ -234,6 +235,8 @@ func (n *network) poll(deadline int64, mail replica.Appetite) {
 		switch {
 		case int(e.Fd) == n.listener:
 			n.accept()
+		case int(e.Fd) == n.turn.fd:
+			n.hearArbiter()
 		case c == nil:
 		case e.Events == unix.EPOLLOUT:
 			n.markDirty(c)

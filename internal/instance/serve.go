@@ -127,6 +127,7 @@ func (s *server) step() int64 {
 				runtime.GOMAXPROCS(2 * len(s.runners))
 			}
 		}
+		next = min(next, s.awaitTurn())
 		switch s.drive() {
 		case replica.Stalled:
 			return next
@@ -134,6 +135,21 @@ func (s *server) step() int64 {
 			return 0
 		}
 	}
+}
+
+// awaitTurn defers the kernel's long computations while it is not this instance's turn, and returns when that ends at the
+// latest. A stand-in is behind with its work, and does not wait.
+func (s *server) awaitTurn() int64 {
+	wants := false
+	if len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID {
+		computing, idle := s.runners[0].engine.Computing()
+		wants = computing || s.turn.wants && !idle
+	}
+	wait, until := s.askForTurn(wants)
+	for _, r := range s.runners {
+		r.engine.Defer(wait && wants)
+	}
+	return until
 }
 
 func (s *server) stepNode() int64 {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/machine"
@@ -94,11 +95,33 @@ const socketMode = 0o600
 func (c Chip) socketsPath() string { return filepath.Join(c.State, "sockets") }
 
 func (d socketDir) address(id int) string {
-	name := "exchange"
-	if id != theExchange {
-		name = strconv.Itoa(id)
+	name := strconv.Itoa(id)
+	switch id {
+	case theExchange:
+		name = "exchange"
+	case theArbiter:
+		name = "arbiter"
 	}
 	return "/proc/self/fd/" + strconv.Itoa(int(d.Fd())) + "/" + name
+}
+
+// listenAs is for those that are no instance.
+func (c Chip) listenAs(id int) (net.Listener, error) {
+	_ = os.Mkdir(c.socketsPath(), 0o700) // if it is not there after that, opening it says why
+	dir, err := c.openSockets()
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	_ = os.Remove(dir.address(id)) // an earlier process's
+	private := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _ = syscall.Fchmod(int(fd), socketMode) }) // it cannot fail on a new socket
+	}}
+	listener, err := private.Listen(context.Background(), "unix", dir.address(id))
+	if err == nil {
+		listener.(*net.UnixListener).SetUnlinkOnClose(false) // its name lasts only as long as dir
+	}
+	return listener, err
 }
 
 // dial connects to an instance from outside the chip.

@@ -7,6 +7,7 @@ package kernel
 
 import (
 	"fmt"
+	"math"
 
 	"rookery/internal/codec"
 	"rookery/internal/image"
@@ -80,6 +81,13 @@ func (k *Kernel) Ticks() uint64 { return k.node.Ticks }
 
 // Idle implements machine.Machine.
 func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }
+
+// Hints implements machine.Machine.
+func (k *Kernel) Hints() machine.Hints {
+	h := k.sched.Hints()
+	h.Urgent = h.Urgent || k.memory.NextReview() != math.MaxUint64
+	return h
+}
 
 // wanted reports whether any thread wants the core.
 func (k *Kernel) wanted() bool { return k.table.Current != nil || k.table.Queue.Len() > 0 }

@@ -30,8 +30,13 @@ const (
 //
 // Invariant: the target only bounds the core's budget. Every decision is taken at an absolute tick or at
 // a trap, so stopping anywhere else changes nothing.
-func (k *Kernel) Run(target uint64) {
-	for k.node.Ticks < target && !k.Idle() {
+func (k *Kernel) Run(target uint64) { k.run(target, false) }
+
+// RunUrgent implements machine.Machine.
+func (k *Kernel) RunUrgent(target uint64) { k.run(target, true) }
+
+func (k *Kernel) run(target uint64, onlyUrgent bool) {
+	for k.node.Ticks < target && !k.Idle() && (!onlyUrgent || k.Hints().Urgent) {
 		switch t := k.table.Current; {
 		case t == nil:
 			k.node.Ticks++

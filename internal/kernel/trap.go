@@ -143,7 +143,7 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	case err != nil && t.Mem.Waiting():
 		t.Attention = true // as in execute
 	case err == nil && !t.Gone() && table.Current != t:
-		table.Queue.Wake(t)
+		sched.Of(task.Node).Wake(t, task.Crossed)
 	}
 	if err == nil {
 		traps.Give(task.Node, tr)

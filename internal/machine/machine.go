@@ -51,6 +51,12 @@ type Machine interface {
 	// the machine is idle. Run(a) followed by Run(b), with a <= b, is the same as Run(b).
 	Run(target uint64)
 
+	// RunUrgent is Run, but returns as soon as nothing is left that Hints calls urgent.
+	RunUrgent(target uint64)
+
+	// Hints says what can wait. It changes nothing.
+	Hints() Hints
+
 	// Ticks is the machine's position.
 	Ticks() uint64
 
@@ -88,6 +94,14 @@ type Machine interface {
 
 	// Close returns the machine's memory to the host.
 	Close()
+}
+
+// Hints lets a crowded host choose when to run a machine. They may be ignored.
+type Hints struct {
+	// Urgent says that Run has something to do that somebody may be waiting for. Otherwise it has at most a long computation.
+	Urgent bool
+	// Slack is the time that may pass from one Apply to the next, though messages have come or timers are due.
+	Slack int64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

@@ -41,20 +41,21 @@ type Engine struct {
 	mu    sync.Mutex
 	queue []job
 	// open is the one window that may run with no committed entry after it, and limit how far.
-	// Invariant: claimed <= limit. The machine is never told to run past claimed.
+	// Invariant: claimed <= limit. The machine has not run past the first stopping place from claimed on, and is not being told to.
 	open, limit, claimed uint64
 	published            progress
 	mail                 []output
 	stalled              bool // Work has found nothing to do, and nothing has changed since
 	trimWanted, dropped  bool
+	deferred             bool // see Defer
 }
 
-// job is a committed window, or else a call of Trim.
+// job is a committed window, or else a call of Trim, RunUrgent or Run.
 type job struct {
-	trim   bool
-	window *Window
-	inputs []machine.Input
-	save   *chainWriter // if set, a checkpoint is taken just after Apply
+	trim, onlyUrgent bool
+	window           *Window
+	inputs           []machine.Input
+	save             *chainWriter // if set, a checkpoint is taken just after Apply
 }
 
 // output is a message, or the news that the checkpoint that was ordered is written.
@@ -72,6 +73,7 @@ type progress struct {
 	ran          uint64 // ticks since
 	idle         bool
 	timer, clock int64
+	hints        machine.Hints
 	// spent is the time in Apply and Run, which is what a replay would take on a host as busy. worked
 	// leaves out what was probably spent waiting for a core.
 	spent, worked int64
@@ -128,6 +130,23 @@ func (e *Engine) Ready() bool {
 	return !e.stalled
 }
 
+// Computing reports that the kernel has a long computation to do, and Idle that it has nothing. With neither, it has urgent work.
+func (e *Engine) Computing() (computing, idle bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	p := &e.published
+	return p.loaded && !p.idle && !p.hints.Urgent, p.idle || e.dropped || p.failure != nil
+}
+
+// Defer says whether long computations are put off. Windows are applied and urgent work is done all the same.
+func (e *Engine) Defer(deferred bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if deferred != e.deferred {
+		e.deferred, e.stalled = deferred, e.stalled && deferred
+	}
+}
+
 // Work does one piece of work.
 func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	defer func() {
@@ -151,7 +170,7 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	case next.trim:
 		e.machine.Trim()
 	default:
-		return e.publish(e.run(target))
+		return e.publish(e.run(target, next.onlyUrgent))
 	}
 	return e.publish(true)
 }
@@ -176,9 +195,9 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 	case len(e.queue) > 0:
 		end = min(e.queue[0].window.Cut, e.length)
 	case e.open == e.window.index:
-		end = e.limit
+		end, next.onlyUrgent = e.limit, e.deferred
 	}
-	runs := !e.now.idle && e.now.ran < end
+	runs := !e.now.idle && e.now.ran < end && (e.now.hints.Urgent || !next.onlyUrgent)
 	switch {
 	case !runs && len(e.queue) == 0 && e.trimWanted:
 		if allowed != Anything {
@@ -260,10 +279,14 @@ func (e *Engine) begin(window position) {
 }
 
 // run executes one slice, and reports whether the leader must hear of it.
-func (e *Engine) run(target uint64) bool {
+func (e *Engine) run(target uint64, onlyUrgent bool) bool {
 	const memory = 4 * millisecond
 	before, began := e.now, e.cfg.Host.Now()
-	e.machine.Run(e.start + target)
+	if onlyUrgent {
+		e.machine.RunUrgent(e.start + target)
+	} else {
+		e.machine.Run(e.start + target)
+	}
 	took := e.account(began)
 	e.inspect()
 	if e.runTime > float64(memory) {
@@ -274,7 +297,7 @@ func (e *Engine) run(target uint64) bool {
 		e.now.rate = e.runTicks / e.runTime
 	}
 	passedHalf := before.ran < e.length/2 && e.now.ran >= e.length/2
-	return len(e.outputs) > 0 || e.now.idle || e.now.timer != before.timer || passedHalf
+	return len(e.outputs) > 0 || e.now.idle || e.now.timer != before.timer || before.hints.Urgent && !e.now.hints.Urgent || passedHalf
 }
 
 // account charges the time since began, and returns the part of it that counts as work.
@@ -288,11 +311,13 @@ func (e *Engine) account(began int64) int64 {
 func (e *Engine) inspect() {
 	m := e.machine
 	e.now.ran, e.now.idle, e.now.timer = m.Ticks()-e.start, m.Idle(), m.NextTimer()
+	e.now.hints = m.Hints()
 	e.now.unsaved, e.now.counters, e.now.clock = m.Unsaved(), m.Counters(), m.Clock()
 }
 
 func (e *Engine) publish(news bool) Effort {
 	e.mu.Lock()
+	e.claimed = min(e.claimed, e.now.ran+1) // it may have stopped short
 	e.published, e.mail = e.now, append(e.mail, e.outputs...)
 	e.mu.Unlock()
 	clear(e.outputs)
@@ -330,6 +355,9 @@ func (e *Engine) feed(j job, mine bool) {
 func (e *Engine) cut(ahead uint64) uint64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.deferred && !e.published.hints.Urgent {
+		ahead = 0
+	}
 	e.limit = min(e.limit, e.claimed+ahead)
 	return e.limit
 }

@@ -99,7 +99,7 @@ func (s raftStorage) Entries(lo, hi, size uint64) ([]*pb.Entry, error) {
 func (s raftStorage) Term(i uint64) (uint64, error) { return s.g.store.log.Term(i) }
 func (s raftStorage) FirstIndex() (uint64, error)   { return s.g.store.log.FirstIndex() }
 func (s raftStorage) LastIndex() (uint64, error) {
-	return s.g.store.log.last().index - uint64(s.g.ahead), nil
+	return s.g.store.log.lastIndex() - uint64(s.g.ahead), nil
 }
 
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.log.Snapshot() }
@@ -127,7 +127,7 @@ func (g *group) startRaft() {
 func (g *group) found(epoch uint64, ids []uint64) {
 	term := foundingTerm(epoch)
 	g.term, g.vote = term-1, 0
-	g.members = members{index: g.store.log.last().index + 1, voters: ids}
+	g.members = members{index: g.store.log.lastIndex() + 1, voters: ids}
 	g.startRaft()
 	g.campaign()
 	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {

@@ -28,7 +28,7 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	g, n := t.g, t.n
 	home, log := t.backup(0), g.store.log
 	keepsUp := home.steady && g.members.votes(home.id) && len(g.members.outgoing) == 0 &&
-		(home.match == log.last().index || n.now-home.heard < n.stretch(silence))
+		(home.match == log.lastIndex() || n.now-home.heard < n.stretch(silence))
 	stopped := h.frozen || h.leaving
 	if stopped && n.reached(max(h.giveUpAt, home.pulledAt+silence)) {
 		*h = handback{failures: h.failures + 1}
@@ -63,7 +63,7 @@ func (h *handback) leave(t *tracker, home *backup) {
 	if !h.leaving {
 		h.leaving, h.giveUpAt, t.rush, n.again = true, n.now+n.stretch(300*millisecond), true, true
 	}
-	if home.match == g.store.log.last().index && n.reached(h.urgeAt) {
+	if home.match == g.store.log.lastIndex() && n.reached(h.urgeAt) {
 		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: home.id, from: g.id, term: t.term})
 		h.urgeAt = h.giveUpAt
 	}

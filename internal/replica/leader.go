@@ -204,6 +204,7 @@ func (l *leader) collect() {
 		}
 	}
 	clear(outputs)
+	l.windows.slack = l.progress.hints.Slack
 	l.spare = outputs
 	switch err := l.progress.failure; {
 	case errors.Is(err, errDamaged):
@@ -254,7 +255,7 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
-	w := &Window{Term: l.term, Index: g.store.log.last().index + 1, standIn: g.seat != 0, Seed: n.cfg.Rand.Uint64()}
+	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n, l.progress.timer)
 	if !l.windows.inherited {
 		w.inputs = l.inbox.take()
@@ -279,7 +280,7 @@ func (l *leader) propose() {
 // note says how long the backups may go without news. A kernel is quiet if nothing would be
 // overlooked were it to hang: no thread can run, and every message has been acknowledged.
 func (l *leader) note(echo int64) *note {
-	m := &note{term: l.term, index: l.g.store.log.last().index, echo: echo}
+	m := &note{term: l.term, index: l.g.store.log.lastIndex(), echo: echo}
 	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && l.inbox.empty() && l.halted == "" {
 		m.quiet = max(0, p.timer-l.n.now)
 		l.tracker.toldQuiet = l.tracker.toldQuiet || m.quiet > silence

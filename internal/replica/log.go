@@ -32,6 +32,9 @@ func (l *log) last() position {
 	return position{e.GetTerm(), e.GetIndex()}
 }
 
+// lastIndex is last().index, without a look at the entry.
+func (l *log) lastIndex() uint64 { return l.before.index + uint64(len(l.entries)) }
+
 // since returns the entries after index, which must be in memory.
 func (l *log) since(index uint64) []*pb.Entry { return l.entries[index-l.before.index:] }
 
@@ -73,7 +76,7 @@ func (l *log) Term(index uint64) (uint64, error) {
 		return 0, raft.ErrCompacted
 	case index == l.before.index:
 		return l.before.term, nil
-	case index > l.before.index+uint64(len(l.entries)):
+	case index > l.lastIndex():
 		return 0, raft.ErrUnavailable
 	}
 	return l.entries[index-l.before.index-1].GetTerm(), nil

@@ -103,7 +103,7 @@ func (t *tracker) post(e *pb.Entry) bool {
 		return false
 	}
 	// Backups that have been told of a quiet spell do not watch. They must really hear that it is over.
-	possible := !t.toldQuiet && max(g.commit, t.posted) == log.last().index && len(g.members.outgoing) == 0
+	possible := !t.toldQuiet && max(g.commit, t.posted) == log.lastIndex() && len(g.members.outgoing) == 0
 	t.toldQuiet = false
 	for _, b := range t.backups {
 		t.openQueue(b)

@@ -76,7 +76,7 @@ func (g *group) onOrder(o *order) {
 		}
 		g.round.refusal = o.refusal
 	case o.pass == passLead && o.winner == g.id && g.raft == nil:
-		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.log.last().index)
+		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.log.lastIndex())
 		g.store.doubt, g.store.queued = "", false
 		g.store.writeStanding()
 		g.found(o.epoch, o.ids)

@@ -147,7 +147,7 @@ func (r *logRecord) follows(l *log) bool {
 		return l != nil
 	}
 	first := r.entries[0].GetIndex()
-	return first > l.before.index && first <= l.last().index+1
+	return first > l.before.index && first <= l.lastIndex()+1
 }
 
 func readFile(disk Disk, name string) ([]byte, error) {

@@ -145,7 +145,7 @@ func (s *store) wrote() {
 
 // written is the index up to which the log is on the disk.
 func (s *store) written() uint64 {
-	index := s.log.last().index - uint64(s.unwritten)
+	index := s.log.lastIndex() - uint64(s.unwritten)
 	if j, ok := s.disk.(*journal); ok && j.commits == s.commits {
 		return min(index, s.settled)
 	}

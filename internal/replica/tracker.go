@@ -75,7 +75,7 @@ func newTracker(g *group) tracker {
 			t.backups = append(t.backups, &backup{seat: seat, id: g.members.voterAt(seat)})
 		}
 	}
-	t.changing, t.hurryAt, t.choresAt = g.store.log.last().index+1, never, t.n.now+choresEvery
+	t.changing, t.hurryAt, t.choresAt = g.store.log.lastIndex()+1, never, t.n.now+choresEvery
 	return t
 }
 
@@ -103,7 +103,7 @@ func (t *tracker) onAnswer(seat int, m *raftMessage) {
 	b := t.identify(seat, m.from)
 	b.outside = false
 	if m.kind != pb.MsgAppResp {
-		b.steady = (b.steady || b.seat == 0) && b.match >= t.g.store.log.last().index
+		b.steady = (b.steady || b.seat == 0) && b.match >= t.g.store.log.lastIndex()
 		return
 	}
 	b.steady = !m.reject
@@ -159,7 +159,7 @@ func (t *tracker) release(b *backup) {
 // sparesDisk reports whether the leader may leave a window off its own disk for now, and have both keepers make the
 // quorum. A keeper syncs once for all its logs, and a sync for each kernel would be most of what the disk does.
 func (t *tracker) sparesDisk() bool {
-	last := t.g.store.log.last().index
+	last := t.g.store.log.lastIndex()
 	behind := func(b *backup) bool { return !b.steady || b.match+mostBehind < last }
 	return t.keepersSync() && !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
 }
@@ -237,7 +237,7 @@ func (t *tracker) step(idle bool) (chores bool) {
 			}
 		}
 	}
-	if urgent && t.onDisks() < g.store.log.last().index && g.store.flush() {
+	if urgent && t.onDisks() < g.store.log.lastIndex() && g.store.flush() {
 		t.n.again = true
 	}
 	return chores

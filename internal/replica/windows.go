@@ -26,8 +26,9 @@ type windows struct {
 	proposedAt  int64
 	committedAt int64
 
-	pace pace
-	deaf bool // no message could be proposed now
+	pace  pace
+	slack int64 // the machine's
+	deaf  bool  // no message could be proposed now
 }
 
 func newWindows(n *Node, log *log, standIn bool) windows {
@@ -47,7 +48,7 @@ func newWindows(n *Node, log *log, standIn bool) windows {
 func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.last.index }
 
 // nextAt is the earliest time for the next window.
-func (ws *windows) nextAt() int64 { return ws.proposedAt + ws.pace.gap() }
+func (ws *windows) nextAt() int64 { return ws.proposedAt + max(ws.pace.gap(), ws.slack) }
 
 // nextLength is zero for a kernel whose threads are held up.
 func (ws *windows) nextLength(p *progress, held bool) uint64 {

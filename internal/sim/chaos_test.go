@@ -143,7 +143,7 @@ func TestChaosWithKeepers(t *testing.T) {
 		kernels := 8 + int(seed%5)
 		return chaosOn(sim.Options{
 			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf,
-			Unsynced: seed%4 != 0, Posted: seed%2 == 1, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+			Unsynced: seed%4 != 0, Posted: seed%2 == 1, Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 		})
 	})
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Unsynced bool
 	// Posted is durability "instance", and needs Unsynced.
 	Posted bool
+	// Turns makes long computations wait half of the time, as on a crowded host.
+	Turns bool
 	// Lossy makes the network lose, repeat and reorder a few frames.
 	Lossy bool
 	// Skews makes Chaos set the instances' clocks too. Machines must then keep their timers going.

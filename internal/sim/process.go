@@ -130,10 +130,24 @@ func (p *process) step() {
 		p.engines = append(p.engines, &engine{Engine: e})
 	}
 	for _, e := range p.engines {
+		if p.chip.opts.Turns {
+			p.awaitTurn(e)
+		}
 		if !e.working && e.Ready() {
 			e.working = true
 			p.do(p.chip.now+int64(p.chip.between(0, 20*time.Microsecond)), func() { p.work(e) })
 		}
+	}
+}
+
+// awaitTurn defers an engine's long computations in every other stretch of time.
+func (p *process) awaitTurn(e *engine) {
+	const turn = int64(7 * time.Millisecond)
+	now := p.chip.now
+	deferred := (now/turn+int64(p.id))%2 == 0
+	e.Defer(deferred)
+	if _, idle := e.Computing(); deferred && !idle {
+		p.stepBy(now - now%turn + turn)
 	}
 }
 

@@ -49,10 +49,14 @@ func (n *Node) BeginWindow(now int64, seed uint64) {
 // FireTimers steps the tasks whose time has come.
 func (n *Node) FireTimers() {
 	for now := n.Now(); len(n.timers) > 0 && n.timers[0].alarm <= now; {
+		n.Alarms++
 		heap.Pop(&n.timers).(*Task).Wake()
 	}
 	n.Drain()
 }
+
+// Sleepers counts the timers that are set.
+func (n *Node) Sleepers() int { return len(n.timers) }
 
 // NextTimer is when FireTimers next has work.
 func (n *Node) NextTimer() int64 {

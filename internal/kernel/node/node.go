@@ -64,6 +64,8 @@ type Node struct {
 	Counters machine.Counters
 	// Load is how many threads want this core. It rides on every message.
 	Load int
+	// Alarms counts the timers that have gone off.
+	Alarms uint64
 
 	clock    clock
 	host     hostClock

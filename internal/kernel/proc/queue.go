@@ -28,8 +28,23 @@ func (q *RunQueue) Len() int { return q.length }
 // Urgent reports whether a thread is waiting that has just woken.
 func (q *RunQueue) Urgent() bool { return len(q.urgent) > 0 }
 
+// Interactive reports whether a thread has run for less than a slice since it last waited, or has something else than
+// its instructions to attend to.
+func (t *Thread) Interactive() bool {
+	return t.Ticks-t.Plans.Woke < Slice || t.Attention || t.Mem.Pinning()
+}
+
+// Interactive reports whether any such thread is urgent, or among the next few of its job.
+func (q *RunQueue) Interactive() bool {
+	const few = 4
+	return q.Urgent() || slices.ContainsFunc(q.jobs, func(j *jobQueue) bool {
+		return slices.ContainsFunc(j.threads[:min(few, len(j.threads))], (*Thread).Interactive)
+	})
+}
+
 // Wake adds a thread that has not been running.
 func (q *RunQueue) Wake(t *Thread) {
+	t.Plans.Woke = t.Ticks
 	if t.Credit <= 0 && !t.Mem.Pinning() {
 		q.Yield(t)
 		return

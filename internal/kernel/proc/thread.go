@@ -106,6 +106,9 @@ type Plans struct {
 	Came int64
 	// Stalled is Ticks when it last waited for another kernel.
 	Stalled uint64
+	// Woke is Ticks when it last came back from any wait, and Rested the time when it did from one that was not for another kernel.
+	Woke   uint64
+	Rested int64
 	// Streak counts its calls in close succession that have waited for Callee.
 	Streak uint64
 	Callee node.ID

@@ -30,6 +30,7 @@ type Scheduler struct {
 	balancer balancer
 	churn    churn
 	pace     pace
+	hints    hints
 }
 
 var part = node.NewPart(func(n *node.Node) *Scheduler { return &Scheduler{node: n, table: proc.Of(n)} })
@@ -53,6 +54,7 @@ func (s *Scheduler) BeginWindow() {
 	s.lapse(now)
 	s.UpdateLoad()
 	s.keepPace(now)
+	s.hints.beginWindow(s.node, now)
 }
 
 // EndWindowInputs is called for each entry, after its messages, which may be what a spinner waits for.
@@ -64,6 +66,7 @@ func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
 		extendStreak(t)
 	}
 	s.stalled, t.Plans.Stalled = s.node.Now(), t.Ticks
+	s.hints.stalled(t, s.stalled)
 }
 
 // Fetching notes that a thread has begun to wait for a page, or has stopped.

@@ -173,6 +173,18 @@ func (m *Machine) Run(target uint64) {
 	}
 }
 
+func (m *Machine) RunUrgent(target uint64) {
+	for m.state.Ticks < target && m.Hints().Urgent {
+		m.Run(m.state.Ticks + 1)
+	}
+}
+
+// Hints calls a job urgent that is nearly done.
+func (m *Machine) Hints() machine.Hints {
+	const brief = 1_000_000
+	return machine.Hints{Urgent: slices.ContainsFunc(m.Ready, func(t task) bool { return t.Left < brief })}
+}
+
 func (m *Machine) compute(ticks uint64) {
 	if m.burn {
 		x := m.state.Hash | 1

@@ -1,0 +1,26 @@
+package kernel_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"rookery/internal/sim"
+)
+
+// A kernel that waits for its turn stops short of its target, and is cut there. Its shadow, which never does, must agree.
+func TestWaitingForTurnsChangesNothing(t *testing.T) {
+	guest := compile(t, "testdata/turns.c")
+	eachSeed(t, 2, func(seed uint64) error {
+		const kernels = 8
+		chip := sim.New(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0), Turns: true, Unsynced: true, Posted: seed%2 == 0,
+		})
+		defer chip.Close()
+		finish, err := start(chip, fmt.Sprint(seed))
+		if err != nil {
+			return err
+		}
+		return errors.Join(finish(), chip.RunUntil(chip.Whole))
+	})
+}
