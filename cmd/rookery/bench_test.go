@@ -14,7 +14,7 @@ func TestBenchMeasuresTheDurabilityThatWasAskedFor(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "chip.toml")
 	must(os.WriteFile(file, []byte("durability = 'power'\n[[cores]]\ntype = 'a'\ncount = 3\n"), 0o600))
 	for args, want := range map[string]string{
-		"":                                       "crash",
+		"":                                       "instance",
 		"--durability power":                     "power",
 		"--chip " + file:                         "power",
 		"--chip " + file + " --durability crash": "crash",
