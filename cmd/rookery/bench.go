@@ -45,8 +45,9 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day and workday: how long it runs")
-	flags.StringVar(&o.State, "state", "", "use the running chip in `DIR`, which may be on many hosts")
+	state := addStateFlagAs(cmd, "use the running chip in `DIR`, which may be on many hosts")
 	chipFlags.exclude("state")
+	chipFlags.exclude("connect")
 	asJSON := flags.Bool("json", false, "print JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -54,6 +55,13 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 			return errors.New("--scale, --rate, --wide and --duration must be above 0")
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
+		if o.State = state.dir; state.address != "" || state.key != "" {
+			c, err := state.open()
+			if err != nil {
+				return err
+			}
+			o.State, o.Connect = c.State, []string{"--connect", state.address, "--key", state.key}
+		}
 		if o.State != "" && w.OwnChips {
 			return fmt.Errorf("%s needs chips of its own: leave out --state", w.Name)
 		}

@@ -16,7 +16,6 @@ import (
 
 	"rookery/internal/bench"
 	"rookery/internal/check"
-	"rookery/internal/chip"
 )
 
 func init() { commands = append(commands, checkCommand) }
@@ -46,10 +45,12 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	flags.Float64Var(&o.Bench.Scale, "scale", 0.02, "with --load, do this part of each workload's work in a round")
 	flags.DurationVar(&o.Patience, "patience", 3*time.Minute, "when to say that the chip is stuck")
 	flags.StringVar(&o.Evidence, "evidence", "", "the `DIR` for the history of a failure (default: a temporary one)")
-	state := flags.String("state", "", "try the running chip in `DIR`, and do no faults")
+	state := addStateFlagAs(cmd, "try the running chip in `DIR`, and do no faults")
 	flags.StringVar(&o.Diary, "diary", "", "with --state, a `FILE` that tells which faults you did, and when")
 	cmd.MarkFlagsMutuallyExclusive("state", "faults")
+	cmd.MarkFlagsMutuallyExclusive("connect", "faults")
 	chipFlags.exclude("state")
+	chipFlags.exclude("connect")
 	asJSON := flags.Bool("json", false, "print JSON")
 	verbose := flags.BoolP("verbose", "v", false, "tell of each fault, even if stderr is no terminal")
 
@@ -57,7 +58,7 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 		if o.Patience <= 0 {
 			return errors.New("--patience must be above 0")
 		}
-		if err := chooseChip(&o, *state, chipFlags); err != nil {
+		if err := chooseChip(&o, state, chipFlags); err != nil {
 			return err
 		}
 		if !flags.Changed("seed") {
@@ -91,10 +92,10 @@ func conclude(report check.Report, err error, asJSON bool) error {
 }
 
 // chooseChip opens the running chip in state, or describes a new one.
-func chooseChip(o *check.Options, state string, f *chipFlags) (err error) {
+func chooseChip(o *check.Options, state *stateFlag, f *chipFlags) (err error) {
 	switch {
-	case state != "":
-		o.Running, err = chip.Open(state)
+	case state.isSet():
+		o.Running, err = state.open()
 	case o.Diary != "":
 		err = errors.New("--diary is for a running chip: give that with --state")
 	default:

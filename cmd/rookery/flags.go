@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,19 +104,35 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 	return nil
 }
 
-// stateFlag is the folder of a chip that outlives the command.
-type stateFlag struct{ dir string }
+// stateFlag says where a chip that outlives the command is: in a folder, or on hosts of which this machine is none.
+type stateFlag struct{ dir, address, key string }
 
 func addStateFlag(cmd *cobra.Command) *stateFlag {
+	return addStateFlagAs(cmd, "the chip's state folder, `DIR`")
+}
+
+func addStateFlagAs(cmd *cobra.Command, usage string) *stateFlag {
 	f := new(stateFlag)
-	cmd.PersistentFlags().StringVar(&f.dir, "state", "", "the chip's state folder, `DIR`")
+	flags := cmd.PersistentFlags()
+	flags.StringVar(&f.dir, "state", "", usage)
+	flags.StringVar(&f.address, "connect", "", "in place of --state, the `ADDRESS` of any of the chip's hosts, or several with commas")
+	flags.StringVar(&f.key, "key", "", "with --connect, the `FILE` that has the chip's key")
 	must(cmd.MarkPersistentFlagDirname("state"))
 	return f
 }
 
+func (f *stateFlag) isSet() bool { return *f != stateFlag{} }
+
 func (f *stateFlag) open() (*chip.Chip, error) {
-	if f.dir == "" {
-		return nil, errors.New("which chip? Give its folder with --state DIR")
+	switch {
+	case f.dir != "" && f.address != "":
+		return nil, errors.New("give either --state or --connect, and not both")
+	case f.address != "" && f.key == "":
+		return nil, errors.New("--connect needs the chip's key: copy it from a host, and give it with --key FILE")
+	case f.address != "":
+		return chip.Connect(context.Background(), f.address, f.key)
+	case f.dir == "":
+		return nil, errors.New("which chip? Give its folder with --state DIR, or a host with --connect ADDRESS --key FILE")
 	}
 	return chip.Open(f.dir)
 }

@@ -26,7 +26,8 @@ The other commands then work on any host, with that host's --state. See docs/hos
 Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is a folder that they share.`,
 		Args: cobra.NoArgs,
 	}
-	state, flags := addStateFlag(cmd), addChipFlags(cmd)
+	state, flags := cmd.Flags().String("state", "", "this host's state folder, `DIR`"), addChipFlags(cmd)
+	must(cmd.MarkFlagDirname("state"))
 	name := cmd.Flags().String("name", "", "which of the chip file's hosts this is (default: the machine's name)")
 	key := cmd.Flags().String("key", "", "the chip's secret, made if `FILE` is missing (default: the chip file's name with .key added)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -36,7 +37,7 @@ Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is 
 		if share.Options, err = flags.options(); err != nil {
 			return err
 		}
-		dir, keyFile, err := placeShare(ctx, &share, state.dir, flags.file, *name)
+		dir, keyFile, err := placeShare(ctx, &share, *state, flags.file, *name)
 		if err != nil {
 			return err
 		}

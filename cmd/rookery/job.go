@@ -98,7 +98,7 @@ func watch(ctx context.Context, c *chip.Chip, via *int) (_ context.Context, stop
 // lookout tells the user why a command may be waiting.
 func lookout(c *chip.Chip, via *int) *chip.Lookout {
 	return &chip.Lookout{Via: via, Tell: func(h chip.Holdup) {
-		say("this may have to wait: %v; see `rookery status --state %s`", h, c.State)
+		say("this may have to wait: %v; see `rookery status %s`", h, c.Flags())
 	}}
 }
 

@@ -39,7 +39,7 @@ It is listed until a client has had its output, files and status, or "rookery ki
 			return err
 		}
 		ctx, cancel := context.WithTimeoutCause(cmd.Context(), *timeout,
-			fmt.Errorf("no answer within %v: see `rookery status --state %s`", *timeout, state.dir))
+			fmt.Errorf("no answer within %v: see `rookery status %s`", *timeout, c.Flags()))
 		defer cancel()
 		jobs, err := client.Jobs(ctx, c)
 		switch {

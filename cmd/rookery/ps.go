@@ -35,7 +35,7 @@ func psCommand() *cobra.Command {
 		list, err := client.Processes(ctx, c)
 		switch {
 		case err != nil && ctx.Err() != nil:
-			return fmt.Errorf("not every kernel answered within %v: see `rookery status --state %s`", *timeout, state.dir)
+			return fmt.Errorf("not every kernel answered within %v: see `rookery status %s`", *timeout, c.Flags())
 		case err != nil:
 			return err
 		case *asJSON:

@@ -19,10 +19,13 @@ is 1 if a kernel fails again.`,
 		Args: cobra.NoArgs,
 	}
 	state := addStateFlag(cmd)
-	cmd.RunE = func(*cobra.Command, []string) error {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := state.open()
 		if err != nil {
 			return err
+		}
+		if err := c.FetchBundles(cmd.Context()); err != nil {
+			say("warning: %v", err)
 		}
 		if len(c.Bundles()) == 0 {
 			return fmt.Errorf("no kernel of the chip in %s has halted, so there is nothing to replay", c.State)

@@ -43,6 +43,9 @@ func printStatus(w io.Writer, s chip.Status) error {
 	table := newTable(w)
 	fmt.Fprintln(table, "N\tCORE\tKERNEL\tRUNS ON\tINSTRUCTIONS\tINSTANCE\tPID")
 	var reasons []string
+	for _, b := range s.Blocked {
+		reasons = append(reasons, b.Text)
+	}
 	for id, k := range s.Kernels {
 		inst := s.Instances[id]
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", id, k.CoreType, k.State, orDash(k.Instance, -1),

@@ -29,7 +29,9 @@ type Options struct {
 	Chip  []string
 	// State, if set, is the folder of a running chip with that image, to use in place of a new one.
 	State string
-	Seed  uint64
+	// Connect has the flags that reach that chip, if this machine is none of its hosts.
+	Connect []string
+	Seed    uint64
 	// Scale multiplies the amount of work. Only figures at 1 are the workload's.
 	Scale float64
 	// Quick leaves out the cold run, and runs the peer only if its outputs are not known yet.
@@ -105,7 +107,7 @@ func (w Workload) Run(ctx context.Context, o Options) (Report, error) {
 // onChip starts a chip for as long as use runs, unless the user has given one.
 func (s *session) onChip(binary rig.Binary, flags []string, use func(*rig.Chip) error) error {
 	if s.State != "" {
-		return s.useChip(&rig.Chip{Binary: binary, State: s.State}, use)
+		return s.useChip(&rig.Chip{Binary: binary, State: s.State, Connect: s.Connect}, use)
 	}
 	chip, err := binary.Up(s.ctx, slices.Concat([]string{"--image", s.Image}, flags)...)
 	if err != nil {

@@ -65,6 +65,10 @@ type Chip struct {
 	Key      []byte   `json:"key,omitempty"`
 	Founders []string `json:"founders,omitempty"`
 
+	// From outside, entry is the host that was first reached, and flags say how (connect.go).
+	entry int
+	flags string
+
 	owner *owner // in the process with which the chip's instances end, if there is one
 }
 
@@ -146,7 +150,7 @@ func (c *Chip) create() error {
 
 // Instances is what package instance needs to reach the chip.
 func (c *Chip) Instances() instance.Chip {
-	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Key: c.Key, Build: c.Build}
+	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Entry: c.entry, Key: c.Key, Build: c.Build}
 	for _, h := range c.Hosts {
 		chip.Hosts = append(chip.Hosts, h.Address)
 	}
@@ -175,6 +179,9 @@ func (c *Chip) KernelIDs() []int { return c.All()[:c.Kernels()] }
 
 // CheckUsable fails unless this program can give the chip work.
 func (c *Chip) CheckUsable() error {
+	if c.IsOutside() {
+		return c.Store.CheckPrivate()
+	}
 	if err := cmp.Or(c.checkBuild(), c.Store.CheckPrivate(), c.Instances().CheckSockets()); err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (c *Chip) Date(ctx context.Context) (time.Time, error) {
 	defer cancel()
 	date, err := c.Instances().Date(ctx)
 	if err != nil {
-		return date, fmt.Errorf("no host can tell the chip's date (see `rookery status --state %s`): %w", c.State, err)
+		return date, fmt.Errorf("no host can tell the chip's date (see `rookery status %s`): %w", c.Flags(), err)
 	}
 	return date, nil
 }

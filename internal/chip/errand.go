@@ -23,6 +23,8 @@ type errand struct {
 	// Hashes are files to send, or trees to pull from host From.
 	Hashes []image.Hash
 	From   int
+	// Prefix starts the names of the files that are wanted of the disks.
+	Prefix string
 }
 
 type verb string
@@ -31,6 +33,10 @@ const (
 	greet   verb = "greet"
 	send    verb = "send" // is answered with the files, and no outcome
 	pull    verb = "pull"
+	lacks   verb = "lacks"
+	receive verb = "receive" // is followed by the files
+	secure  verb = "secure"
+	disks   verb = "disks" // is answered with an archive, and no outcome
 	look    verb = "look"
 	kill    verb = "kill"
 	wipe    verb = "wipe"
@@ -44,6 +50,8 @@ type outcome struct {
 	Error     string
 	Greeting  greeting
 	Instances []sighting
+	Faults    instance.Faults
+	Lacking   []image.Hash
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
 	Detours map[int]int
 }
@@ -66,7 +74,16 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	switch e.Verb {
 	case pull:
 		return o, c.pullTrees(ctx, e.Hashes, e.From)
+	case lacks:
+		o.Lacking = c.lacking(e.Hashes)
+		return o, nil
+	case secure:
+		if err := c.pullTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
+			return o, err
+		}
+		return o, c.Secure(ctx, e.Hashes...)
 	case look:
+		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs), c.Instances().Detours(ctx)
 		return o, nil
 	case resume:
@@ -96,7 +113,17 @@ func (c *Chip) ask(ctx context.Context, host int, e errand) (o outcome, err erro
 	if host == c.Here {
 		return c.carryOut(ctx, e)
 	}
-	err = c.call(ctx, host, e, func(conn net.Conn) error { return json.NewDecoder(conn).Decode(&o) })
+	return c.askWith(ctx, host, e, func(net.Conn) error { return nil })
+}
+
+// askWith has an errand done on another host, and writes what is to follow it.
+func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.Conn) error) (o outcome, err error) {
+	err = c.call(ctx, host, e, func(conn net.Conn) error {
+		if err := write(conn); err != nil {
+			return err
+		}
+		return json.NewDecoder(conn).Decode(&o)
+	})
 	if err == nil && o.Error != "" {
 		err = fmt.Errorf("host %s: %s", c.Hosts[host].Name, o.Error)
 	}

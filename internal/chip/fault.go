@@ -168,7 +168,7 @@ func (c *Chip) changeNetwork(ids []int, change func(*instance.Faults)) error {
 		return err
 	}
 	return c.exclusively(func() error {
-		f, err := instance.CurrentFaults(c.Instances())
+		f, err := c.faults(context.Background())
 		if err != nil {
 			return err
 		}

@@ -27,6 +27,9 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 	if trees = slices.DeleteFunc(trees, func(h image.Hash) bool { return h == image.Hash{} }); len(trees) == 0 {
 		return nil
 	}
+	if c.IsOutside() {
+		return c.push(ctx, trees)
+	}
 	if c.Durability == instance.Power {
 		if err := c.Store.Sync(); err != nil {
 			return err
@@ -129,7 +132,7 @@ func (r impatient) Read(b []byte) (int, error) {
 // Disk returns a new view of the chip's files, which gets from the other hosts those that this one lacks.
 func (c *Chip) Disk() *store.Disk {
 	disk := c.Store.Disk()
-	if len(c.Hosts) > 1 {
+	if len(c.Hosts) > 1 || c.IsOutside() {
 		disk.Fetch = c.fetch
 	}
 	return disk
@@ -142,7 +145,7 @@ func (c *Chip) fetch(h image.Hash) error {
 		return err
 	}
 	for {
-		err := c.pullFiles(context.Background(), []image.Hash{h}, c.Here)
+		err := c.pullFiles(context.Background(), []image.Hash{h}, max(c.Here, c.entry))
 		if _, later := errors.AsType[unreachableError](err); !later {
 			return err
 		}

@@ -26,6 +26,7 @@ import (
 // greeting is what a host says of itself.
 type greeting struct {
 	Process     string
+	Here        int
 	Description Description
 	// The image is the chip's, or before there are Founders the one that this host was given.
 	Founders  []string

@@ -35,7 +35,7 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 		return err != nil || s.Ready()
 	})
 	if stopped != nil {
-		return fmt.Errorf("the chip is not ready (see `rookery status --state %s`): %w", c.State, stopped)
+		return fmt.Errorf("the chip is not ready (see `rookery status %s`): %w", c.Flags(), stopped)
 	}
 	return err
 }
@@ -97,6 +97,9 @@ func (c *Chip) reportTrouble(what string) {
 func (c *Chip) clearTrouble() error { return remove(c.path("processes/trouble")) }
 
 func (c *Chip) trouble() error {
+	if c.IsOutside() {
+		return nil
+	}
 	if info, err := os.Stat(c.path("processes/trouble")); err == nil && time.Since(info.ModTime()) < troubleLasts {
 		what, _ := os.ReadFile(c.path("processes/trouble"))
 		return errors.New(string(what))

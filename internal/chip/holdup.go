@@ -43,7 +43,6 @@ func (s Status) Holdup(via *int) (h Holdup) {
 			h.Kernels = append(h.Kernels, k.ID)
 		}
 	}
-	var causes []string
 	absent := map[string][]int{}
 	reached := 0
 	for _, inst := range s.Instances {
@@ -58,10 +57,13 @@ func (s Status) Holdup(via *int) (h Holdup) {
 			h.Via = []int{inst.ID}
 		}
 	}
-	for state, ids := range absent {
-		causes = append(causes, fmt.Sprintf("instances %s are %s", spans(ids), state))
+	for _, keeper := range s.Keepers {
+		if !keeper.answers() {
+			absent[keeper.State] = append(absent[keeper.State], keeper.ID)
+		}
 	}
-	if slices.Sort(causes); 2*reached <= len(s.Instances) {
+	causes := describeStates(absent)
+	if 2*reached <= len(s.Instances) {
 		causes = append(causes, fmt.Sprintf("there is no majority, with %d of %d", reached, len(s.Instances)))
 	} else if len(causes) == 0 {
 		causes = append(causes, "every instance answers, so suspect the network between hosts or a slow disk")
@@ -101,7 +103,7 @@ func (l *Lookout) see(ctx context.Context, c *Chip, some []InstanceStatus) {
 	if l == nil || time.Since(l.looked) < holdupPeriod {
 		return
 	}
-	if !l.lasting.Holds() && !slices.ContainsFunc(some, InstanceStatus.isAmiss) && !c.hasCuts() {
+	if !l.lasting.Holds() && !slices.ContainsFunc(some, InstanceStatus.isAmiss) && !c.hasCuts(ctx) {
 		return
 	}
 	now := c.Status(ctx).Holdup(l.Via)
@@ -120,8 +122,8 @@ func (inst InstanceStatus) isAmiss() bool {
 	return inst.State != instance.Up || slices.ContainsFunc(inst.leads, func(k instance.KernelStatus) bool { return k.State == instance.Waiting })
 }
 
-func (c *Chip) hasCuts() bool {
-	faults, _ := instance.CurrentFaults(c.Instances()) // instances cannot apply what cannot be read
+func (c *Chip) hasCuts(ctx context.Context) bool {
+	faults, _ := c.faults(ctx) // instances cannot apply what cannot be read
 	return len(faults.Cuts) > 0 || len(faults.Mute) > 0
 }
 

@@ -27,6 +27,10 @@ func LoadKey(path string) ([]byte, error) {
 			return nil, fmt.Errorf("making the chip's key: %w", err)
 		}
 	}
+	return readKey(path)
+}
+
+func readKey(path string) ([]byte, error) {
 	if err := hostfile.CheckSecret(path); err != nil {
 		return nil, fmt.Errorf("the chip's key: %w", err)
 	}

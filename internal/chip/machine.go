@@ -3,6 +3,7 @@ package chip
 import (
 	"os"
 
+	"rookery/internal/image"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
@@ -15,8 +16,10 @@ import (
 const EngineVariable = "ROOKERY_ENGINE"
 
 // factory makes the chip's kernels. Those of one process share its disk and its translator.
-func (c *Chip) factory() machine.Factory {
-	config, host := c.kernelConfig(), kernel.Host{Disk: c.Disk()}
+func (c *Chip) factory() machine.Factory { return c.factoryOn(c.Disk()) }
+
+func (c *Chip) factoryOn(disk image.Disk) machine.Factory {
+	config, host := c.kernelConfig(), kernel.Host{Disk: disk}
 	if os.Getenv(EngineVariable) != "interpreter" {
 		host.Engine = jit.New(c.Store.Translations())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log"
 	"net"
 	"sync"
@@ -25,14 +26,15 @@ func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
 
 func (o *office) greeting() greeting {
 	c := o.chip.Load()
-	return greeting{o.process, c.Description, c.Founders, c.ImageName, c.Image}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image}
 }
 
 // Answer implements instance.Office.
 func (o *office) Answer(ctx context.Context, conn net.Conn) {
 	var e errand
 	var answer outcome
-	err := json.NewDecoder(conn).Decode(&e)
+	decoder := json.NewDecoder(conn)
+	err := decoder.Decode(&e)
 	if e.Verb == down {
 		o.busy.RLock()
 		defer o.busy.RUnlock()
@@ -44,6 +46,13 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 	case e.Verb == send:
 		if err := c.Store.Send(conn, e.Hashes); err != nil {
 			log.Printf("sending files to %s: %v", conn.RemoteAddr(), err)
+		}
+		return
+	case e.Verb == receive:
+		err = c.receiveFiles(io.MultiReader(decoder.Buffered(), impatient{conn}), e.Hashes)
+	case e.Verb == disks:
+		if err := c.packDisks(conn, e.Prefix); err != nil {
+			log.Printf("sending disks to %s: %v", conn.RemoteAddr(), err)
 		}
 		return
 	case c.owner == nil:

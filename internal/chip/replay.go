@@ -1,6 +1,8 @@
 package chip
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -27,6 +29,16 @@ func bundles(state string) (list []Bundle) {
 
 // Bundles lists what halted kernels have left.
 func (c *Chip) Bundles() []Bundle { return bundles(c.State) }
+
+// FetchBundles brings those of all hosts to a machine that is none.
+func (c *Chip) FetchBundles(ctx context.Context) (err error) {
+	for host := range c.Hosts {
+		if c.IsOutside() {
+			err = errors.Join(err, c.gather(ctx, host, bundlePrefix, c.State))
+		}
+	}
+	return err
+}
 
 // Replay executes a bundle in this process, and returns the panic or divergence that it meets.
 func (c *Chip) Replay(b Bundle) error {

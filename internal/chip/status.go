@@ -40,6 +40,7 @@ type Status struct {
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
 	Counters    Counters            `json:"counters"`
 	Faults      instance.Faults     `json:"faults"`
+	Blocked     []Blocked           `json:"blocked"`
 	BrokenLinks []BrokenLink        `json:"broken_links"`
 	Clocks      Clocks              `json:"clocks"`
 	Durability  instance.Durability `json:"durability"`
@@ -55,6 +56,8 @@ type KernelStatus struct {
 	Instance int    `json:"instance"`
 	State    string `json:"state"`
 	Reason   string `json:"reason,omitempty"`
+	// WaitsFor says what holds it up, or some of its work.
+	WaitsFor string `json:"waits_for,omitempty"`
 	Counters
 }
 
@@ -78,7 +81,7 @@ type InstanceStatus struct {
 func (c *Chip) Status(ctx context.Context) Status {
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
-	s.Faults, _ = instance.CurrentFaults(c.Instances()) // instances cannot apply what cannot be read
+	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks = clocksOf(all), c.brokenLinks(all)
 	newest := make([]instance.KernelStatus, c.Kernels())
 	for id := range c.Kernels() {
@@ -95,6 +98,10 @@ func (c *Chip) Status(ctx context.Context) Status {
 			k.Counters = Counters{told.Counters, told.Commits, told.Takeovers}
 		}
 	}
+	for id, k := range s.Kernels {
+		s.Kernels[id].WaitsFor = c.waitsFor(k, newest[id], all)
+	}
+	s.Blocked = blocked(s.Kernels)
 	c.keepFromFalling(s.Kernels)
 	for _, k := range s.Kernels {
 		s.Counters = s.Counters.Plus(k.Counters)

@@ -102,7 +102,7 @@ func (s *session) kept() string {
 	if !s.start.Lasting || s.chip.IsTemporary() {
 		return ""
 	}
-	return fmt.Sprintf("the chip keeps job %d: get it back with `rookery attach --state %s %[1]d`, or end it with `rookery kill`", s.id, s.chip.State)
+	return fmt.Sprintf("the chip keeps job %d: get it back with `rookery attach %s %[1]d`, or end it with `rookery kill`", s.id, s.chip.Flags())
 }
 
 // Attach becomes the client of a job that is on the chip already, and goes on as Run does. It gives the job's output

@@ -47,6 +47,8 @@ type Chip struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// Here is this machine's place in Hosts, or Outside. Each host has a State of its own.
 	Here int `json:"here,omitempty"`
+	// Entry is a host that a client Outside has been able to reach.
+	Entry int `json:"-"`
 	// Key is a secret from NewKey, and Build names the program. A host refuses whoever has another.
 	Key   []byte `json:"key,omitempty"`
 	Build string `json:"build,omitempty"`

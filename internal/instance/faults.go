@@ -51,7 +51,9 @@ func SetFaults(chip Chip, f Faults) error {
 			})
 		}
 	}
-	errs[len(chip.Hosts)] = setLocalFaults(chip, f)
+	if chip.Here != Outside {
+		errs[len(chip.Hosts)] = setLocalFaults(chip, f)
+	}
 	wg.Wait()
 	return errors.Join(errs...)
 }

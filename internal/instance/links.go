@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -164,6 +165,9 @@ func (c Chip) Detours(ctx context.Context) (via map[int]int) {
 
 // callHost connects to a host by the way that this host's exchange takes, and begins again if that changes meanwhile.
 func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, error) {
+	if c.Here == Outside {
+		return c.callFromOutside(ctx, host, req)
+	}
 	way := func(ctx context.Context) int {
 		if via, found := c.Detours(ctx)[host]; found {
 			return via
@@ -185,6 +189,28 @@ func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, er
 			return conn, err
 		}
 	}
+}
+
+// lastWays has, by the address of each host, the way by which this process last reached it from outside.
+var lastWays sync.Map
+
+// callFromOutside has no exchange to ask. It tries the way that last worked, and then the direct one and a few relays, since
+// a person's machine may be able to reach only some of the hosts.
+func (c Chip) callFromOutside(ctx context.Context, host int, req request) (net.Conn, error) {
+	const nextWayAfter = 500 * time.Millisecond
+	ways := []int{direct}
+	for i := range min(len(c.Hosts), relaysAtOnce) {
+		if relay := (c.Entry + i) % len(c.Hosts); relay != host && c.Identity != "" { // until then these are mere addresses
+			ways = append(ways, relay)
+		}
+	}
+	last, _ := lastWays.Load(c.Hosts[host])
+	if i := slices.IndexFunc(ways, func(way int) bool { return last == way }); i > 0 {
+		ways[0], ways[i] = ways[i], ways[0]
+	}
+	conn, via, err := c.callByAny(ctx, host, ways, nextWayAfter, req)
+	lastWays.Store(c.Hosts[host], via)
+	return conn, err
 }
 
 var errWayChanged = errors.New("the way to the host has changed")

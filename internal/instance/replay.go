@@ -2,6 +2,7 @@ package instance
 
 import (
 	"os"
+	"runtime"
 
 	"rookery/internal/machine"
 	"rookery/internal/replica"
@@ -16,4 +17,18 @@ func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
 	}
 	defer dir.Close()
 	return replica.Replay(replica.Config{Layout: chip.Layout(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
+}
+
+// Salvage brings back what it can of each kernel, from copies of the hosts' State folders. It writes to those.
+func Salvage(chip Chip, states []string, factory machine.Factory) []replica.Remnant {
+	var copies []replica.Copy
+	for _, chip.State = range states {
+		for id := range chip.Size() {
+			if dir, err := os.Open(chip.Dir(id)); err == nil {
+				defer dir.Close()
+				copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}})
+			}
+		}
+	}
+	return replica.Salvage(replica.Config{Layout: chip.Layout(), Factory: factory, Host: &server{}}, copies, runtime.NumCPU())
 }

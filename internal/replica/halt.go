@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 )
@@ -73,23 +74,33 @@ func Replay(cfg Config, kernel int) (err error) {
 	if s.doubt == doubtEmpty || s.doubt == doubtCorrupt || s.doubt == doubtZeroed {
 		return fmt.Errorf("the bundle %s* is %s", cfg.Disk.Path(s.prefix), s.doubt)
 	}
-	l := &leader{n: &Node{cfg: cfg}, g: &group{kernel: kernel, store: s}}
-	l.openChannels()
 	s.log = log
-	if l.loadEngine() != nil {
-		return errDamaged
+	l, err := replayStore(cfg, kernel, s, math.MaxUint64)
+	if l != nil {
+		l.engine.release()
 	}
-	defer l.engine.release()
-	for _, e := range log.since(log.base.index) {
-		if isWindow(e) {
+	return err
+}
+
+// replayStore executes the windows of a log that come before an index. The leader is nil if its checkpoint cannot be read.
+func replayStore(cfg Config, kernel int, s *store, before uint64) (_ *leader, err error) {
+	defer catchDisk(&err)
+	l := &leader{n: &Node{cfg: cfg}, g: &group{kernel: kernel, store: s}}
+	if l.openChannels(); l.loadEngine() != nil {
+		return nil, errDamaged
+	}
+	for _, e := range s.log.since(s.log.base.index) {
+		if isWindow(e) && e.GetIndex() < before {
 			w := windowOf(e)
 			l.engine.feed(job{window: w, inputs: l.take(w)}, true)
 		}
 	}
 	for l.engine.Work(Anything) != Stalled {
-		_, l.progress = l.engine.collect(nil)
+		var outputs []output
+		outputs, l.progress = l.engine.collect(nil)
+		l.enqueueAll(outputs)
 	}
-	return l.progress.failure
+	return l, l.progress.failure
 }
 
 // coolOff returns when a new leader may replay its kernel: at once, unless the last several leaders

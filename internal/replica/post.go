@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -47,6 +48,8 @@ type link struct {
 	isDirty bool
 	untold  int // bytes taken since the last acknowledgement
 	ackAt   int64
+	// stalledAt is when it was first poked since it last acknowledged anything, or zero.
+	stalledAt int64
 	// patient says that the peer sets flagPatient, and waitsLong that this end has.
 	patient, waitsLong bool
 	attachment
@@ -143,6 +146,9 @@ func (p *post) announce() {
 func (p *post) absorb(c *link, from int, b *batch) {
 	if c.answered(b) {
 		c.found()
+	}
+	if b.taken > c.acked {
+		c.stalledAt = 0
 	}
 	p.queued -= c.queued
 	c.hear(from, b)
@@ -256,6 +262,7 @@ func (p *post) scan() {
 }
 
 func (p *post) poke(c *link) {
+	c.stalledAt = cmp.Or(c.stalledAt, p.n.now)
 	c.searchAgain(p.n.now, p.n.stretch(0))
 	if c.retryGap > answerTime { // a hunt's first pokes are too quick to show anything
 		p.n.detours.doubt(c.route.instance)

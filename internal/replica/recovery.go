@@ -221,6 +221,6 @@ func (g *group) refusal(best position) string {
 		return ""
 	}
 	return fmt.Sprintf("kernel %d cannot be recovered, because %d of its %d disks are bad (%s) and work that was "+
-		"confirmed may be missing; put a good disk back and restart its instance, or start a new chip",
+		"confirmed may be missing; put a good disk back and restart its instance, or save what is left with `rookery salvage` and start a new chip",
 		g.kernel, len(bad), len(g.seats), strings.Join(bad, ", "))
 }

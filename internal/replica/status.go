@@ -42,6 +42,7 @@ type KernelStatus struct {
 	Takeovers uint64           `json:"takeovers"`
 	// Lead is how far its clock is ahead of the date.
 	Lead time.Duration `json:"lead,omitempty"`
+	Wait Wait          `json:"wait,omitzero"`
 }
 
 // Status describes the Node as of its last Step.
@@ -68,10 +69,10 @@ func (l *leader) status() KernelStatus {
 		ID: l.g.kernel, State: Running, Epoch: epochOf(l.term), Term: uint64(uint32(l.term)),
 		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers, Lead: l.n.leadOf(l.progress.clock),
 	}
-	switch stuck := l.inFlight() && l.n.now-l.windows.proposedAt > second; {
+	switch s.Wait = l.wait(); {
 	case l.halted != "":
 		s.State, s.Reason = Halted, l.halted
-	case l.waiting || stuck || len(l.inbox.quarantine) > 0:
+	case l.waiting || l.commitOverdue() || len(l.inbox.quarantine) > 0:
 		s.State = Waiting
 	case l.windows.inherited || l.windows.unproven:
 		s.State = Replaying

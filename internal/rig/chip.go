@@ -69,6 +69,16 @@ func (b Binary) With(key, value string) Binary {
 type Chip struct {
 	Binary Binary
 	State  string
+	// Connect, if set, has the flags that take the place of --state.
+	Connect []string
+}
+
+// command is the start of a command line for the chip.
+func (c *Chip) command(name string) []string {
+	if c.Connect != nil {
+		return append([]string{name}, c.Connect...)
+	}
+	return []string{name, "--state", c.State}
 }
 
 // Up starts a chip in a new temporary folder. The flags are those of `rookery up`.
@@ -77,7 +87,7 @@ func (b Binary) Up(ctx context.Context, flags ...string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Chip{b, state}
+	c := &Chip{Binary: b, State: state}
 	if _, err := c.Do(ctx, "up", flags...); err != nil {
 		c.Down()
 		return nil, err
@@ -87,7 +97,7 @@ func (b Binary) Up(ctx context.Context, flags ...string) (*Chip, error) {
 
 // Do runs one of rookery's commands on the chip.
 func (c *Chip) Do(ctx context.Context, command string, args ...string) (string, error) {
-	return Output(c.Binary.Command(ctx, append([]string{command, "--state", c.State}, args...)...))
+	return Output(c.Binary.Command(ctx, append(c.command(command), args...)...))
 }
 
 // Down stops the chip, and removes its state.
@@ -100,7 +110,7 @@ func (c *Chip) Down() error {
 
 // Command prepares `rookery exec`.
 func (c *Chip) Command(ctx context.Context, job Job) *exec.Cmd {
-	args := []string{"exec", "--state", c.State}
+	args := c.command("exec")
 	if job.Dir != "" {
 		args = append(args, "--dir", job.Dir)
 	}

@@ -101,7 +101,7 @@ function drawCores({ kernels, instances, faults }) {
     cell.classList.toggle("cut", cut.has(k.id));
     cell.setAttribute("aria-pressed", chosen.has(k.id));
     cell.title = `kernel ${k.id}: ${k.state}${k.instance >= 0 ? " on instance " + k.instance : ""}\n` +
-      `instance ${k.id}: ${instances[k.id].state}\n${short(Math.round(rate))} ${shown.name} / s\n${k.reason ?? instances[k.id].reason ?? ""}`;
+      `instance ${k.id}: ${instances[k.id].state}\n${short(Math.round(rate))} ${shown.name} / s\n${k.reason ?? (k.waits_for && "waits for " + k.waits_for) ?? instances[k.id].reason ?? ""}`;
   }
 }
 
@@ -116,6 +116,11 @@ function draw() {
   const { kernels, instances, keepers, counters } = latest;
   $("health").textContent = `kernels: ${tally(kernels)} · instances: ${tally(instances)} ·${keepers.length ? ` keepers: ${tally(keepers)} ·` : ""} take-overs: ${counters.takeovers}`;
   $("health").className = kernels.every(k => k.state === "running") && [...instances, ...keepers].every(i => i.state === "up") ? "" : "trouble";
+  $("blocked").replaceChildren();
+  for (const { text } of latest.blocked) add($("blocked"), "li", text);
+  for (const { between, a, b, via } of latest.broken_links) {
+    add($("blocked"), "li", `the link between ${between} ${a} and ${b} is broken: traffic goes round by ${via}`);
+  }
   rates.forEach(drawRate);
   drawCores(latest);
   const ids = [...chosen].sort((a, b) => a - b);

@@ -1,0 +1,131 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+	"rookery/internal/instance"
+)
+
+// A machine that is no host learns what the chip is from one host, and from then on depends on none in particular.
+// Its Here is instance.Outside, so every errand is another host's. Its State is only for the counters.
+
+// Connect returns the chip that has a host at one of some addresses, which are separated by commas.
+func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
+	key, err := readKey(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	c := &Chip{Here: instance.Outside, Key: key, Build: build(), flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
+	for address := range strings.SplitSeq(addresses, ",") {
+		c.Hosts = append(c.Hosts, Host{Name: address, Address: address})
+	}
+	var g greeting
+	err = c.onAnyHost(func(host int) error {
+		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+		defer cancel()
+		o, err := c.ask(ctx, host, errand{Verb: greet})
+		if g = o.Greeting; err == nil && g.Founders == nil {
+			return fmt.Errorf("the host at %s is still waiting for the chip's other hosts", c.Hosts[host].Address)
+		} else if err == nil {
+			g.Description.Hosts[g.Here].Address = c.Hosts[host].Address // it may go by another from here
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("cannot connect to the chip: %w", err)
+	}
+	c.Description, c.Founders, c.ImageName, c.Image, c.entry = g.Description, g.Founders, g.ImageName, g.Image, g.Here
+	if c.Store, err = store.Default(); err != nil {
+		return nil, err
+	}
+	c.State = filepath.Join(string(c.Store), "connected", image.Sum([]byte(c.Founders[0])).String())
+	return c, hostfile.MakePrivate(c.State)
+}
+
+// IsOutside reports whether this machine is none of the chip's hosts.
+func (c *Chip) IsOutside() bool { return c.Here == instance.Outside }
+
+// Flags are those by which another command finds the chip.
+func (c *Chip) Flags() string {
+	if c.IsOutside() {
+		return c.flags
+	}
+	return "--state " + c.State
+}
+
+// onAnyHost tries one other host after another, until one has done something.
+func (c *Chip) onAnyHost(do func(host int) error) (failures error) {
+	for _, host := range c.others(c.entry) {
+		err := do(host)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// faults returns those in force. Every host has them all.
+func (c *Chip) faults(ctx context.Context) (f instance.Faults, err error) {
+	if !c.IsOutside() {
+		return instance.CurrentFaults(c.Instances())
+	}
+	err = c.onAnyHost(func(host int) error {
+		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+		defer cancel()
+		o, err := c.ask(ctx, host, errand{Verb: look})
+		f = o.Faults
+		return err
+	})
+	return f, err
+}
+
+// push is Secure from outside. It sends one host the files that it lacks, and has that one secure them.
+func (c *Chip) push(ctx context.Context, trees []image.Hash) error {
+	files := slices.Clone(trees)
+	for _, tree := range trees {
+		contents, err := c.Store.Contents(tree)
+		if err != nil {
+			return err
+		}
+		files = append(files, contents...)
+	}
+	return c.onAnyHost(func(host int) error {
+		o, err := c.ask(ctx, host, errand{Verb: lacks, Hashes: files})
+		if err == nil && len(o.Lacking) > 0 {
+			_, err = c.askWith(ctx, host, errand{Verb: receive, Hashes: o.Lacking}, func(conn net.Conn) error { return c.Store.Send(conn, o.Lacking) })
+		}
+		if err == nil {
+			_, err = c.ask(ctx, host, errand{Verb: secure, Hashes: trees})
+		}
+		return err
+	})
+}
+
+// lacking lists, each once, those of the files that this host does not hold.
+func (c *Chip) lacking(files []image.Hash) []image.Hash {
+	seen := map[image.Hash]bool{}
+	return slices.DeleteFunc(c.Store.Lacking(files), func(h image.Hash) bool {
+		repeated := seen[h]
+		seen[h] = true
+		return repeated
+	})
+}
+
+// receiveFiles keeps the files that follow an errand, and the end of its line.
+func (c *Chip) receiveFiles(rest io.Reader, files []image.Hash) error {
+	if _, err := io.CopyN(io.Discard, rest, 1); err != nil {
+		return err
+	}
+	return c.Store.Receive(rest, files)
+}

@@ -1,0 +1,94 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+	"rookery/internal/instance"
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/node"
+)
+
+// Remains is what can be brought back of a chip from its disks.
+type Remains struct {
+	// Kernels has nil for those that are lost.
+	Kernels []*node.Node
+	Disk    *store.Disk
+	// Troubles are for the user: hosts that gave nothing, and kernels that are lost or could not be replayed to the end.
+	Troubles []string
+}
+
+// Remains reads the disks of this host, of every other that answers, and of any in other state folders. It changes none
+// of them, and works on copies in the folder scratch.
+func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r Remains, err error) {
+	if err := c.checkBuild(); err != nil {
+		return r, err
+	}
+	var others []*Chip
+	for _, folder := range folders {
+		other, err := Open(folder)
+		if err != nil {
+			return r, err
+		}
+		if len(c.Founders) == 0 || !slices.Equal(other.Founders, c.Founders) {
+			return r, fmt.Errorf("%s is not the state of another host of this chip", folder)
+		}
+		others = append(others, other)
+	}
+	var copies []string
+	next := func() string {
+		copies = append(copies, filepath.Join(scratch, strconv.Itoa(len(copies))))
+		return copies[len(copies)-1]
+	}
+	for host := range max(1, len(c.Hosts)) {
+		from := c
+		if i := slices.IndexFunc(others, func(other *Chip) bool { return other.Here == host }); i >= 0 && host != c.Here {
+			from = others[i]
+		}
+		if err := from.gather(ctx, host, "", next()); err != nil && host == from.Here {
+			return r, err
+		} else if err != nil {
+			r.Troubles = append(r.Troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
+		}
+	}
+	r.Disk = c.Store.Disk()
+	r.Disk.Fetch = func(h image.Hash) error { return c.fetchOnce(ctx, h, others) }
+	var lost []int
+	for id, remnant := range instance.Salvage(c.Instances(), copies, c.factoryOn(r.Disk)) {
+		if r.Kernels = append(r.Kernels, nil); remnant.Machine == nil {
+			lost = append(lost, id)
+			continue
+		}
+		if r.Kernels[id] = remnant.Machine.(*kernel.Kernel).Node(); remnant.Trouble != nil {
+			why, _, _ := strings.Cut(remnant.Trouble.Error(), "\n")
+			r.Troubles = append(r.Troubles, fmt.Sprintf("kernel %d was not replayed to the end of its log: %s", id, why))
+		}
+	}
+	if len(lost) > 0 {
+		r.Troubles = append(r.Troubles, fmt.Sprintf("nothing can be read of kernels %s, nor of any job that was started on them", spans(lost)))
+	}
+	return r, ctx.Err()
+}
+
+// fetchOnce looks for a file in the stores of other state folders and on other hosts, and waits for none.
+func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, others []*Chip) error {
+	files := []image.Hash{h}
+	for _, other := range others {
+		if other.Store != c.Store && other.Store.Has(h) {
+			r, w := io.Pipe()
+			go func() { w.CloseWithError(other.Store.Send(w, files)) }()
+			if errors.Join(c.Store.Receive(r, files), r.Close()) == nil {
+				return nil
+			}
+		}
+	}
+	return c.pullFiles(ctx, files, c.entry)
+}

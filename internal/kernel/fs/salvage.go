@@ -1,0 +1,66 @@
+package fs
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
+
+// Remains reads a job's volume straight from the kernels of a chip that has stopped, with no message and no grant.
+// Those that are lost are nil, but the volume's anchor is not. The others may be behind each other.
+type Remains []*node.Node
+
+// Top is a job's folder.
+func (Remains) Top(ctx Context) Node { return directory(ctx.Job.root()) }
+
+// List returns what is in a directory, and whether all its shards were there.
+func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
+	anchor, entries := r[dir.Volume.Anchor], map[string]Entry{}
+	if dir.inBase() {
+		tree := part.Of(anchor).tree(anchor, dir.Volume)
+		for child := range children(tree, dir.node()) {
+			entries[tree.Name(child)] = baseEntry(dir.Volume, tree, child)
+		}
+	}
+	first := r.shard(dir.Inode.Home, dir.Ref)
+	whole = true
+	for _, home := range shardHomes(anchor, dir.Ref, first != nil && first.spread) {
+		sh := r.shard(home, dir.Ref)
+		if sh == nil {
+			whole = whole && first == nil && dir.inBase() // which has no shard until it is wanted
+			continue
+		}
+		for sl := range sh.differences {
+			entries[sl.name] = sl.entry
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if e := entries[name]; e.exists() && name != ".." {
+			names, files = append(names, name), append(files, dir.Volume.node(e))
+		}
+	}
+	return names, files, whole
+}
+
+func (r Remains) shard(home node.ID, dir Ref) *shard {
+	if r[home] == nil {
+		return nil
+	}
+	return part.Of(r[home]).shards.Look(dir.Inode)
+}
+
+// Attributes returns a file's, unless its home is lost or has never heard of it.
+func (r Remains) Attributes(f Node) (Attributes, bool) {
+	n := r[f.Inode.Home]
+	if n == nil {
+		return Attributes{}, false
+	}
+	if in := part.Of(n).inodes.Look(f.Inode); in != nil {
+		return in.Attributes, true
+	}
+	if f.inBase() {
+		return treeAttributes(part.Of(n).tree(n, f.Volume), f.node()), true
+	}
+	return Attributes{}, false
+}

@@ -1,0 +1,16 @@
+package vm
+
+import "rookery/internal/kernel/node"
+
+// SalvagePage finds a page of a file on whichever of a stopped chip's kernels has it. Those that are lost are nil, and
+// so is a page that was lost with them.
+func SalvagePage(nodes []*node.Node, id ObjectID, index uint64) *[PageSize]byte {
+	for i := range nodes {
+		if n := nodes[(int(id.home)+i)%len(nodes)]; n != nil {
+			if o := Of(n).peek(id); o != nil && o.modeOf(o.pages.get(index)) != absent {
+				return o.bytes(index)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"rookery/internal/machine"
+	"rookery/internal/parallel"
+)
+
+// Salvage brings back what it can of a chip that cannot start, in one process and with no quorum. Nothing is promised of the result:
+// each kernel comes from the furthest log that can be read, which may lack what was confirmed, and they need not agree.
+
+// A Copy is a copy of an instance's disk, which Salvage may write to.
+type Copy struct {
+	Instance int
+	Disk     Disk
+}
+
+// Remnant is what has become of one kernel.
+type Remnant struct {
+	// Machine is nil if nothing is left.
+	Machine machine.Machine
+	// Trouble says why it is lost, or is known to be behind.
+	Trouble error
+}
+
+var errNoLog = errors.New("no copy of its log can be read")
+
+// Salvage uses cfg's Layout, Factory and Host.Now. It replays so many kernels at once.
+func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
+	stores := make([][]*store, cfg.Layout.Kernels)
+	for _, c := range copies {
+		_ = readCopy(cfg.Layout, c, stores) // what cannot be read counts as missing
+	}
+	leaders, remnants := make([]*leader, len(stores)), make([]Remnant, len(stores))
+	_ = parallel.Each(len(stores), atOnce, func(kernel int) error {
+		leaders[kernel], remnants[kernel].Trouble = revive(cfg, kernel, stores[kernel])
+		if l := leaders[kernel]; l != nil {
+			remnants[kernel].Machine = l.engine.machine
+		}
+		return nil
+	})
+	deliverRest(leaders)
+	return remnants
+}
+
+// readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.
+func readCopy(layout Layout, c Copy, stores [][]*store) (err error) {
+	defer catchDisk(&err)
+	if layout.IsKeeper(c.Instance) {
+		c.Disk = openJournal(c.Disk, false, math.MaxInt64)
+	}
+	for kernel := range stores {
+		if slices.Contains(layout.Seats(kernel), c.Instance) {
+			s := &store{disk: c.Disk, prefix: storePrefix(kernel)}
+			if s.log = s.readBest(""); s.log.last().index > 0 || s.doubt == "" || s.doubt == doubtRebooted {
+				stores[kernel] = append(stores[kernel], s)
+			}
+		}
+	}
+	return nil
+}
+
+// revive replays the furthest of a kernel's logs. If a window fails, it does so again up to the one before.
+func revive(cfg Config, kernel int, stores []*store) (*leader, error) {
+	var best *store
+	for _, s := range stores {
+		if best == nil || s.log.last().after(best.log.last()) {
+			best = s
+		}
+	}
+	if best == nil {
+		return nil, errNoLog
+	}
+	l, trouble := replayStore(cfg, kernel, best, math.MaxUint64)
+	if trouble == nil || l == nil {
+		return l, trouble
+	}
+	l.engine.release()
+	l, err := replayStore(cfg, kernel, best, l.progress.begun)
+	if err != nil {
+		return nil, trouble
+	}
+	return l, trouble
+}
+
+// deliverRest applies the messages that were on their way, and those that they cause, since a page or a name may be in one.
+// No thread runs. Two kernels that disagree about what has been sent hear no more from each other.
+func deliverRest(leaders []*leader) {
+	const mostRounds = 64
+	agree := func(from, to *leader) bool {
+		out, in := from.post.link(machine.Peer(to.g.kernel)), to.post.link(machine.Peer(from.g.kernel))
+		return out.acked <= in.taken && in.taken <= out.sent
+	}
+	var pairs [][2]*leader
+	for _, from := range leaders {
+		for _, to := range leaders {
+			if from != nil && to != nil && from != to && agree(from, to) && agree(to, from) {
+				pairs = append(pairs, [2]*leader{from, to})
+			}
+		}
+	}
+	for round, moved := 0, true; moved && round < mostRounds; round++ {
+		moved = false
+		for _, pair := range pairs {
+			moved = pair[1].takeRest(pair[0]) || moved
+		}
+	}
+}
+
+// takeRest applies what another kernel has sent this one, and reports whether there was any.
+func (l *leader) takeRest(from *leader) (moved bool) {
+	peer := machine.Peer(from.g.kernel)
+	out, in := from.post.link(machine.Peer(l.g.kernel)), l.post.link(peer)
+	if in.taken == out.sent || l.halted != "" {
+		return false
+	}
+	defer func() {
+		if recover() != nil { // a third kernel is behind. What this one holds can still be read
+			l.halted = "it cannot follow the others"
+		}
+	}()
+	var inputs []machine.Input
+	for _, payload := range out.queue[in.taken-out.acked:] {
+		inputs = append(inputs, machine.Input{From: peer, Payload: payload})
+	}
+	in.taken = out.sent
+	e := l.engine
+	e.machine.Apply(0, 0, 0, inputs) // no time passes, so no timer fires
+	l.enqueueAll(e.outputs)
+	e.outputs = nil
+	return true
+}
+
+// enqueueAll queues the messages for other kernels.
+func (l *leader) enqueueAll(outputs []output) {
+	for _, out := range outputs {
+		if !out.to.IsClient() {
+			l.post.enqueue(out.to, out.payload)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package replica
+
+import "slices"
+
+// overdue is how long a commit or an acknowledgement must have taken for a status to tell of it.
+const overdue = second
+
+// Wait is what holds a kernel up, as far as its leader can tell.
+type Wait struct {
+	// Date says that the date is not known, and Majority that no majority has lately been heard from.
+	Date     bool `json:"date,omitempty"`
+	Majority bool `json:"majority,omitempty"`
+	// Seats are the instances that have not acknowledged a window whose commit is overdue.
+	Seats []int `json:"seats,omitempty"`
+	// Kernels have been asked again and again to acknowledge its messages. Its other work goes on.
+	Kernels []int `json:"kernels,omitempty"`
+}
+
+func (l *leader) commitOverdue() bool { return l.inFlight() && l.n.now-l.windows.proposedAt > overdue }
+
+func (l *leader) wait() (w Wait) {
+	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
+	for _, b := range l.tracker.backups {
+		if l.commitOverdue() && b.match < l.windows.last.index {
+			w.Seats = append(w.Seats, l.g.seats[b.seat])
+		}
+	}
+	for _, c := range l.post.links {
+		if !c.peer.IsClient() && len(c.queue) > 0 && c.stalledAt != 0 && l.n.now-c.stalledAt > overdue {
+			w.Kernels = append(w.Kernels, int(c.peer))
+		}
+	}
+	slices.Sort(w.Kernels)
+	return w
+}

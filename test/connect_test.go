@@ -1,0 +1,96 @@
+package test
+
+import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+// meter passes connections on to an address, and counts the bytes that go there.
+func meter(t *testing.T, to string) (address string, sent *atomic.Int64) {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { l.Close() })
+	sent = new(atomic.Int64)
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			go func() {
+				defer near.Close()
+				if far, err := net.Dial("tcp", to); err == nil {
+					go func() { _, _ = io.Copy(near, far); near.Close() }()
+					_, _ = io.Copy(far, counting{near, sent})
+					far.Close()
+				}
+			}()
+		}
+	}()
+	return l.Addr().String(), sent
+}
+
+type counting struct {
+	io.Reader
+	count *atomic.Int64
+}
+
+func (c counting) Read(b []byte) (int, error) {
+	n, err := c.Reader.Read(b)
+	c.count.Add(int64(n))
+	return n, err
+}
+
+// The client has a store of its own, and knows its first host by an address that the chip file does not have.
+func TestConnect(t *testing.T) {
+	t.Parallel()
+	hosts, running, addresses, key := startHosts(t)
+	address, sent := meter(t, addresses[1])
+	laptop, job := rookery(t).With("ROOKERY_HOME", t.TempDir()), t.TempDir()
+	with := func(key, command string, args ...string) *exec.Cmd {
+		return laptop.Command(within(t, 1), append([]string{command, "--connect", address, "--key", key}, args...)...)
+	}
+	outside := func(command string, args ...string) *exec.Cmd { return with(key, command, args...) }
+
+	other := t.TempDir() + "/key"
+	begin(t, with(other, "status")).ends(125, "key")
+	must(0, os.WriteFile(other, make([]byte, 32), 0o600))(t)
+	begin(t, with(other, "status")).ends(125, "different keys")
+
+	const large = 4 << 20
+	onHost(t, job, "head -c 4M /dev/urandom >large; echo one >a")
+	run(t, outside("exec", "--dir", job, "sh", "-c", "cat a >b"))
+	first := sent.Swap(0)
+	onHost(t, job, "echo two >a")
+	id := strings.TrimSpace(run(t, outside("exec", "--detach", "--dir", job, "sh", "-c", "cat a >>b; echo done")))
+	if second := sent.Load(); first < large || second > large/8 {
+		t.Errorf("the first job sent %d bytes, and the second %d", first, second)
+	}
+	if list := run(t, outside("jobs")); !strings.Contains(list, "echo done") {
+		t.Errorf("the jobs are:\n%s", list)
+	}
+	// It is collected by another machine, which has none of its files.
+	laptop = laptop.With("ROOKERY_HOME", t.TempDir())
+	expect(t, "attach", run(t, outside("attach", id)), "done\n")
+	expect(t, "the job's file", onHost(t, job, "cat b"), "one\ntwo\n")
+
+	run(t, outside("fault", "mute", "5"))
+	run(t, outside("fault", "cut", "8"))
+	if text := run(t, outside("status")); !strings.Contains(text, "mute: [5]") || !strings.Contains(text, "cut off: [8]") {
+		t.Errorf("status says:\n%s", text)
+	}
+	run(t, outside("fault", "heal"))
+	run(t, outside("ps"))
+	awaitWhole(t, hosts[0])
+
+	onHost(t, job, "echo three >a")
+	s := begin(t, outside("exec", "--dir", job, "sh", "-c", pinned+"echo ready; read x; "+tour))
+	s.await("ready")
+	_ = running[1].cmd.Process.Kill()
+	s.enter("\n")
+	s.ends(0)
+	expect(t, "after the first host was lost", onHost(t, job, "tail -n 1 b"), "three\n")
+	address += "," + addresses[2]
+	run(t, outside("down"))
+	running[0].ends(0)
+}

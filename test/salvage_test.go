@@ -1,0 +1,125 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"rookery/internal/replica"
+)
+
+// scribe makes files on several kernels, removes one that it was given, and waits.
+const scribe = pinned + `pinned 4 sh -c 'echo four >four'; pinned 5 sh -c 'i=0; while test $i -lt 3000; do echo $i; i=$((i+1)); done >long'
+	echo more >>sub/a; echo ready; read x`
+
+func scribesFolder(t *testing.T) string {
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir sub; echo one >sub/a; echo same >same; ln -s same link")
+	return dir
+}
+
+func TestSalvage(t *testing.T) {
+	t.Parallel()
+	chip, job := up(t, 9), scribesFolder(t)
+	script := strings.Replace(scribe, "echo ready", "rm same; pinned 2 mkdir made; pinned 3 cp long made; echo ready", 1)
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", job, "sh", "-c", script))
+	s.await("ready")
+	time.Sleep(time.Second) // a backup that no commit has needed is sent the last entries later, and only such a one may be left
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	salvage := func(status int, said string) (folder, stdout string) {
+		into := t.TempDir()
+		stdout = begin(t, on(t, chip, "salvage", "--into", into)).ends(status, "may be behind", said)
+		return must(filepath.Glob(into + "/*"))(t)[0], stdout
+	}
+	empty := func(ids ...int) {
+		for _, id := range ids {
+			must(0, os.RemoveAll(filepath.Join(chip.State, "instances", fmt.Sprint(id))))(t)
+		}
+	}
+	const look = "find . | LC_ALL=C sort | tr '\\n' ' '; cat sub/a; seq 0 2999 | cmp - long; cmp long made/long; readlink link"
+
+	// One keeper is all that is left of some kernels.
+	empty(0, 3, 4, replica.Layout{Kernels: 9}.Seats(4)[1])
+	begin(t, on(t, chip, "up")).ends(125, "rookery salvage")
+	folder, _ := salvage(0, "")
+	expect(t, "the files", onHost(t, folder, look+"; cat four"), ". ./four ./link ./long ./made ./made/long ./sub ./sub/a one\nmore\nsame\nfour\n")
+	begin(t, on(t, chip, "salvage", "--into", folder)).ends(125, "not an empty folder")
+}
+
+func TestSalvageNamesWhatIsLost(t *testing.T) {
+	t.Parallel()
+	hosts, running, _, _ := startHosts(t)
+	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "--dir", scribesFolder(t), "sh", "-c", scribe))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	salvage := func(status int, others ...string) (files, stdout string) {
+		into := t.TempDir()
+		stdout = begin(t, on(t, hosts[0], "salvage", append([]string{"--into", into}, others...)...)).ends(status, "may be behind")
+		return onHost(t, into, "cd *; ls | tr '\\n' ' '; cat same sub/a"), stdout
+	}
+	const all = "four link long same sub same\none\nmore\n"
+	files, _ := salvage(0)
+	expect(t, "with every host there", files, all)
+
+	// Only kernel 4's own host is left with a log of it, and that host is stopped.
+	for _, host := range running {
+		_ = host.cmd.Process.Signal(syscall.SIGTERM)
+		host.ends(0)
+	}
+	for _, keeper := range (replica.Layout{Kernels: 9, Hosts: 3}).Seats(4)[1:] {
+		must(0, os.RemoveAll(filepath.Join(hosts[keeper%3].State, "instances", fmt.Sprint(keeper))))(t)
+	}
+	files, _ = salvage(0, hosts[1].State, hosts[2].State)
+	expect(t, "with the folders of the others", files, all)
+	files, said := salvage(1, hosts[2].State)
+	expect(t, "without one", files, strings.TrimPrefix(all, "four "))
+	if !strings.Contains(said, "lost: four: it was on kernel 4") {
+		t.Errorf("it says %q", said)
+	}
+}
+
+func TestStatusSaysWhatKernelsWaitFor(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 9)
+	says := func(text string) {
+		t.Helper()
+		if !eventually(func() bool { return strings.Contains(run(t, on(t, chip, "status")), text) }) {
+			t.Fatalf("status does not say %q:\n%s", text, run(t, on(t, chip, "status")))
+		}
+	}
+	if text := run(t, on(t, chip, "status")); strings.Contains(text, "wait") {
+		t.Errorf("a healthy chip says:\n%s", text)
+	}
+	s := begin(t, on(t, chip, "exec", "--via", "0", "sh", "-c", pinned+"echo ready; read x; pinned 4 cat </dev/null; read x"))
+	s.await("ready")
+	run(t, on(t, chip, "fault", "kill", "9"))
+	run(t, on(t, chip, "fault", "pause", "4"))
+	s.enter("\n")
+	says("kernel 4 waits for a leader: instances 4 are paused; instances 9 are down")
+	says("waits for an answer from kernels 4")
+	run(t, on(t, chip, "fault", "pause", "10"))
+	s.enter("\n")
+	// With both keepers gone, kernel 0 waits for a commit or for a roll call, whichever it needs first.
+	var told struct {
+		Kernels []struct {
+			WaitsFor string `json:"waits_for"`
+		}
+	}
+	if !eventually(func() bool {
+		must(0, json.Unmarshal([]byte(run(t, on(t, chip, "status", "--json"))), &told))(t)
+		return strings.HasSuffix(told.Kernels[0].WaitsFor, "10 are paused; instances 9 are down")
+	}) {
+		t.Errorf("kernel 0 waits for %q", told.Kernels[0].WaitsFor)
+	}
+	run(t, on(t, chip, "up"))
+	s.ends(0)
+	if !eventually(func() bool { return !strings.Contains(run(t, on(t, chip, "status")), "wait") }) {
+		t.Error("kernels are still said to wait")
+	}
+}
