@@ -58,6 +58,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
 - [long-writes.md](long-writes.md): keeping a write of many chunks whole, and what the ctime of a rename costs.
+- [linux-test-project.md](linux-test-project.md): what other people's tests found, and where the state for the right answers is kept.
 - [times-of-stores.md](times-of-stores.md): how a store through a mapping moves mtime.
 - [busy-files.md](busy-files.md): `ETXTBSY`, deadlocks of record locks and `df`, with no count at the home.
 - [links.md](links.md): `link` against the last `unlink`.
