@@ -18,7 +18,8 @@ no heartbeats. Three ways to notice were considered, and only the last was built
 - Doubt a peer when a frame has had to be repeated. The replicas know that already, in five places.
 
 A doubt starts an inquiry: a hail, and if that has no answer, hails through two relays at a time. A relay passes on directly and answers for nobody.
-So there is no loop to rule out, and no side that is cut off can be made to seem in touch.
+So there is no loop to rule out, and no side that is cut off can be made to seem in touch. `spec/detour` checks just that, and
+finds the fault in a relay that does either.
 
 `fault cut-link` between hosts is no flag that the exchange could read. It attaches a filter to the sockets, so Linux drops their packets, and
 the exchange finds out as it would from a real firewall.
