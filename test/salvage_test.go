@@ -123,3 +123,19 @@ func TestStatusSaysWhatKernelsWaitFor(t *testing.T) {
 		t.Error("kernels are still said to wait")
 	}
 }
+
+func TestStatusSaysWhichFileAKernelWaitsFor(t *testing.T) {
+	t.Parallel()
+	hosts, running, _, _ := startHosts(t)
+	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "--dir", scribesFolder(t), "sh", "-c", "echo ready; read x; read x <same"))
+	s.await("ready")
+	_ = running[2].cmd.Process.Kill()
+	for _, host := range hosts[:2] {
+		must(0, os.RemoveAll(filepath.Dir(host.State)+"/store/objects"))(t)
+	}
+	s.enter("\n")
+	s.awaitSaid("kernel 0 waits for file")
+	if text := run(t, on(t, hosts[1], "status")); !strings.Contains(text, "kernel 0 waits for file") || !strings.Contains(text, "host h2") {
+		t.Errorf("status says:\n%s", text)
+	}
+}

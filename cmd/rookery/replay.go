@@ -28,7 +28,7 @@ is 1 if a kernel fails again.`,
 			say("warning: %v", err)
 		}
 		if len(c.Bundles()) == 0 {
-			return fmt.Errorf("no kernel of the chip in %s has halted, so there is nothing to replay", c.State)
+			return fmt.Errorf("no kernel of the chip has halted, so there is nothing to replay: see `rookery status %s`", c.Flags())
 		}
 		status := 0
 		for _, b := range c.Bundles() {

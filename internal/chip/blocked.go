@@ -21,6 +21,8 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 	switch w := told.Wait; {
 	case k.State == Leaderless:
 		return "a leader: " + describeSeats(c.Layout().Seats(k.ID), all, "they have yet to elect one, or cannot hear each other")
+	case all[k.Instance].awaited != "": // the kernels of an instance share its view of the store
+		return all[k.Instance].awaited
 	case w.Date:
 		return "the date, for which its host must hear from another"
 	case len(w.Seats) > 0:

@@ -61,6 +61,7 @@ type sighting struct {
 	InstanceStatus
 	Leads      []instance.KernelStatus
 	ClockAhead time.Duration
+	Awaited    string
 	Detours    []replica.Detour
 }
 

@@ -8,6 +8,7 @@ import (
 	"log"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"rookery/internal/image"
@@ -144,12 +145,14 @@ func (c *Chip) fetch(h image.Hash) error {
 	if _, err := store.Open(string(c.Store)); err != nil { // it may have been removed with the host's folder
 		return err
 	}
+	defer instance.Await("")
 	for {
 		err := c.pullFiles(context.Background(), []image.Hash{h}, max(c.Here, c.entry))
 		if _, later := errors.AsType[unreachableError](err); !later {
 			return err
 		}
 		log.Printf("waiting for file %v: %v", h, err)
+		instance.Await(fmt.Sprintf("file %v, which no host that answers has: %s", h, strings.ReplaceAll(err.Error(), "\n", "; ")))
 		time.Sleep(time.Second)
 	}
 }

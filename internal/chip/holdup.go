@@ -68,6 +68,12 @@ func (s Status) Holdup(via *int) (h Holdup) {
 	} else if len(causes) == 0 {
 		causes = append(causes, "every instance answers, so suspect the network between hosts or a slow disk")
 	}
+	for _, k := range s.Kernels {
+		if k.Instance >= 0 && k.State == instance.Waiting && s.All()[k.Instance].awaited != "" {
+			causes = append(causes, fmt.Sprintf("kernel %d waits for %s", k.ID, k.WaitsFor))
+			break // one is enough to tell what is wrong
+		}
+	}
 	h.Cause = strings.Join(causes, "; ")
 	return h
 }
@@ -119,7 +125,7 @@ func (l *Lookout) see(ctx context.Context, c *Chip, some []InstanceStatus) {
 }
 
 func (inst InstanceStatus) isAmiss() bool {
-	return inst.State != instance.Up || slices.ContainsFunc(inst.leads, func(k instance.KernelStatus) bool { return k.State == instance.Waiting })
+	return inst.State != instance.Up || inst.awaited != "" || slices.ContainsFunc(inst.leads, func(k instance.KernelStatus) bool { return k.State == instance.Waiting })
 }
 
 func (c *Chip) hasCuts(ctx context.Context) bool {

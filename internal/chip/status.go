@@ -71,6 +71,7 @@ type InstanceStatus struct {
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 
+	awaited     string
 	leads       []instance.KernelStatus
 	clockAhead  time.Duration
 	detours     []replica.Detour
@@ -95,6 +96,9 @@ func (c *Chip) Status(ctx context.Context) Status {
 			}
 			newest[told.ID] = told
 			k.Instance, k.State, k.Reason = inst.ID, told.State, told.Reason
+			if inst.awaited != "" && k.State == instance.Running {
+				k.State = instance.Waiting
+			}
 			k.Counters = Counters{told.Counters, told.Commits, told.Takeovers}
 		}
 	}
@@ -133,7 +137,7 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 			} else {
 				*s = o.Instances[i].InstanceStatus
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
-				s.detours, s.hostDetours = o.Instances[i].Detours, o.Detours
+				s.detours, s.hostDetours, s.awaited = o.Instances[i].Detours, o.Detours, o.Instances[i].Awaited
 			}
 			if len(c.Hosts) > 0 {
 				s.Host = c.Hosts[host].Name
@@ -168,7 +172,7 @@ func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
 			told = instance.Status{State: Silent}
 		}
 		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
-		s.Detours = told.Detours
+		s.Detours, s.Awaited = told.Detours, told.Awaited
 	}
 	return s
 }

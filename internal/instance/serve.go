@@ -184,6 +184,7 @@ func (s *server) lostClient(token uint64, kernel int) { s.node.ClientGone(token,
 func (s *server) status() []byte {
 	told := s.node.Status()
 	status := Status{ID: s.cfg.ID, PID: os.Getpid(), State: told.State, Reason: told.Reason, Kernels: told.Kernels, Detours: told.Detours}
+	status.Awaited, _ = awaited.Load().(string)
 	s.describeDate(&status)
 	text, err := json.Marshal(status)
 	if err != nil {

@@ -3,6 +3,7 @@ package instance
 import (
 	"context"
 	"encoding/json"
+	"sync/atomic"
 	"time"
 
 	"rookery/internal/replica"
@@ -41,6 +42,8 @@ type Status struct {
 	Kernels []KernelStatus `json:"kernels"`
 	// Detours are the instances that this one reaches only through another.
 	Detours []replica.Detour `json:"detours,omitempty"`
+	// Awaited is what its kernels cannot go on without: see Await.
+	Awaited string `json:"awaited,omitempty"`
 	// Date is in Unix nanoseconds, or zero while it is not known. The host's own clock is ClockAhead of it.
 	Date       int64         `json:"date,omitempty"`
 	ClockAhead time.Duration `json:"clock_ahead,omitempty"`
@@ -59,3 +62,8 @@ func Query(ctx context.Context, chip Chip, id int) (Status, error) {
 	}
 	return status, err
 }
+
+var awaited atomic.Value
+
+// Await has this process's status say what a machine waits for, in the middle of a window. Nothing is awaited if that is empty.
+func Await(what string) { awaited.Store(what) }
