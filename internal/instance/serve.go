@@ -44,7 +44,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		return err
 	}
 	defer disk.close()
-	s := &server{cfg: cfg, stopped: make(chan struct{})}
+	s := &server{cfg: cfg, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
 	if s.network, err = listen(cfg, s); err != nil {
 		return err
 	}
@@ -94,17 +94,22 @@ func maxReplay(kernels int) time.Duration {
 // server is the event loop of an instance, and the Host of its Node.
 type server struct {
 	*network
-	cfg      Config
-	node     *replica.Node
-	runners  []*runner
-	relief   *relief
-	manners  manners
+	cfg     Config
+	node    *replica.Node
+	runners []*runner
+	relief  *relief
+	manners manners
+	// finished has what Background is to call on the loop.
+	finished chan func()
 	stopping atomic.Bool
 	stopped  chan struct{}
 }
 
 func (s *server) loop() {
 	for !s.stopping.Load() {
+		for len(s.finished) > 0 {
+			(<-s.finished)()
+		}
 		next := s.step()
 		if !s.poller.brisk() {
 			s.relief.rest()
@@ -163,6 +168,16 @@ func (s *server) stepNode() int64 {
 
 // Now is part of replica.Host.
 func (s *server) Now() int64 { return now() }
+
+// Background is part of replica.Host.
+func (s *server) Background(work func() error, done func(error)) {
+	s.poller.park()
+	go func() {
+		err := work()
+		s.finished <- func() { done(err) }
+		s.poller.wake()
+	}()
+}
 
 // Logf is part of replica.Host.
 func (s *server) Logf(format string, args ...any) { log.Printf(format, args...) }

@@ -125,8 +125,7 @@ func (k *checkpoint) load(f File, m machine.Machine) (length uint64, err error) 
 // chainWriter appends checkpoints to a chain. It belongs to the engine from the moment that a save
 // is ordered until the engine reports it, and otherwise to the leader, who adds the ledger.
 type chainWriter struct {
-	file  File
-	syncs bool
+	file File
 	// tip is the checkpoint being written. Its size and sum cover what has been flushed.
 	tip    checkpoint
 	blocks map[uint64]extent
@@ -150,9 +149,7 @@ func (w *chainWriter) flush() {
 func (w *chainWriter) finish(v coded) {
 	w.buf = appendRecord(w.buf, v)
 	w.flush()
-	if w.buf = reuse(w.buf); w.syncs && w.err == nil {
-		w.err = w.file.Sync()
-	}
+	w.buf = reuse(w.buf)
 }
 
 func (w *chainWriter) save(m machine.Machine, window *Window) {

@@ -70,6 +70,8 @@ type Host interface {
 	SendClient(token uint64, frame []byte)
 	// Flush says that the Node is about to wait for its disk, so frames should leave now.
 	Flush()
+	// Background does work that waits for the disk, perhaps on another goroutine. Then it calls done on the Node's own, before a Step.
+	Background(work func() error, done func(error))
 	// Logf tells people of something rare.
 	Logf(format string, args ...any)
 }

@@ -196,12 +196,15 @@ func (l *leader) collect() {
 	for _, out := range outputs {
 		if out.saved {
 			l.addOutputs(l.saver.saving)
-			l.g.toRaft() // before the entries go
 			l.saver.finish(&l.progress)
-			l.tracker.offerAll()
 		} else if l.post.enqueue(out.to, out.payload) {
 			l.saver.logged += int64(len(out.payload))
 		}
+	}
+	if l.saver.syncing.isDone() {
+		l.g.toRaft() // before the entries go
+		l.saver.truncate()
+		l.tracker.offerAll()
 	}
 	clear(outputs)
 	l.windows.slack = l.progress.hints.Slack
@@ -219,7 +222,7 @@ func (l *leader) collect() {
 func (l *leader) maybePropose() {
 	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.handback.leaving || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.caughtUp() && l.wantsWindow()) {
+	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.caughtUp() && l.wantsWindow()) {
 		return
 	}
 	if !l.n.reached(ws.nextAt()) {

@@ -7,11 +7,16 @@ const (
 	// A checkpoint costs about this much, on its three seats together.
 	saveFixedCost   = 2 * millisecond
 	saveCostPerByte = 4 // nanoseconds
+	// Its ten or so syncs hold up the syncs of entries, which everybody waits for.
+	syncedSaveCost = 20 * millisecond
 
 	// It is taken when it costs less than 1/cheapRatio of the work since the last or, once the debt has
 	// passed Config.MaxReplay, less than 1/dearRatio.
 	cheapRatio = 60
 	dearRatio  = 4
+
+	// mostLogs is how many times Config.MaxLog a seat takes while it waits for a checkpoint.
+	mostLogs = 8
 
 	// chainSlack is how much garbage a chain may hold beyond its live size.
 	chainSlack = 4 << 20
@@ -27,6 +32,8 @@ type saver struct {
 	// the engine is saving.
 	next   bool
 	saving *ledger
+	// syncing is set once that checkpoint has been written, until the log has been truncated behind it.
+	syncing *chainSync
 	// wanted asks for a checkpoint whatever it costs, and wholeWanted that it start a new chain.
 	wanted, wholeWanted bool
 	// before is the engine's progress at the last checkpoint, and logged the bytes logged or sent since.
@@ -45,6 +52,9 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 	}
 	cfg, unsaved := &v.n.cfg, p.unsaved
 	work, cost := p.worked-v.before.worked, saveFixedCost+unsaved*saveCostPerByte
+	if v.store.syncs() {
+		cost += syncedSaveCost
+	}
 	overdue := func(times int64) bool {
 		return v.debt(p) > times*int64(cfg.MaxReplay) && work > dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
@@ -71,8 +81,8 @@ func (v *saver) order(begun *ledger) *chainWriter {
 		s := v.store
 		s.growing = v.n.cfg.Rand.Uint64() | 1
 		v.chain = &chainWriter{
-			file: s.openChain(s.growing), syncs: s.syncs(),
-			tip: checkpoint{chain: s.growing}, blocks: map[uint64]extent{},
+			file: s.openChain(s.growing),
+			tip:  checkpoint{chain: s.growing}, blocks: map[uint64]extent{},
 		}
 	}
 	v.saving, v.orderedAt = begun, v.n.now
@@ -80,16 +90,21 @@ func (v *saver) order(begun *ledger) *chainWriter {
 	return v.chain
 }
 
-// finish completes the checkpoint that the engine has written, and truncates the log behind it.
+// finish completes the checkpoint that the engine has written. The kernel runs on while that is synced.
 func (v *saver) finish(p *progress) {
 	v.chain.finish(v.saving)
 	must(v.chain.err)
-	s := v.store
-	if s.syncs() && v.chain.tip.chain != s.log.base.chain {
-		must(s.disk.Sync())
-	}
-	s.replace(s.log.rebased(v.chain.tip))
-	v.saving, v.before, v.took = nil, *p, v.n.now-v.orderedAt
+	v.before, v.took = *p, v.n.now-v.orderedAt
+	v.syncing = v.n.syncChain(v.store, v.chain.tip.chain)
+}
+
+// overfull reports that entries come faster than the disk syncs the checkpoints that would let them go.
+func (v *saver) overfull() bool { return v.syncing != nil && v.logged > mostLogs*v.n.cfg.MaxLog }
+
+// truncate puts a checkpoint to use that is on the disk.
+func (v *saver) truncate() {
+	v.store.replace(v.store.log.rebased(v.chain.tip))
+	v.saving, v.syncing = nil, nil
 }
 
 // dropChain closes the chain. If the engine is still writing to it, the writes fail unheeded.

@@ -123,7 +123,7 @@ type fetch struct {
 	file     File
 	size     int64
 	sum      uint32
-	unsynced int64
+	syncing  *chainSync // of all up to size
 	pulledAt int64
 }
 
@@ -131,10 +131,10 @@ type fetch struct {
 // It then takes no more until it has one. That holds nobody up unless a quorum needs it, and then no new
 // checkpoint is made, so it catches up. It never waits for a leader that has stopped sending chunks.
 func (g *group) overfull() bool {
-	const logs, patience = 8, 10 * second
+	const patience = 10 * second
 	f := &g.fetch
-	return f.offer != nil && f.size < f.offer.checkpoint.size && f.offer.term == g.term &&
-		g.store.log.size > logs*g.n.cfg.MaxLog+2*f.offer.checkpoint.size && g.n.now-f.pulledAt < patience
+	return f.offer != nil && !f.syncing.isDone() && f.offer.term == g.term &&
+		g.store.log.size > mostLogs*g.n.cfg.MaxLog+2*f.offer.checkpoint.size && g.n.now-f.pulledAt < patience
 }
 
 func (g *group) dropFetch() {
@@ -152,6 +152,9 @@ func (g *group) onOffer(o *offer) {
 	if wanted.index <= s.log.base.index {
 		g.confirm(o)
 		return
+	}
+	if f.syncing != nil && !f.syncing.done && f.offer.term == o.term {
+		return // or checkpoints that come faster than they are synced would keep it from ever using one
 	}
 	// An heir may offer an earlier checkpoint of the chain that its predecessor did, and nobody has the rest.
 	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain || f.offer.term != o.term {
@@ -178,7 +181,6 @@ func (g *group) pull() {
 }
 
 func (g *group) onChunk(k *chunk) {
-	const syncEvery = 4 << 20 // so that no one sync holds up the instance for long
 	f := &g.fetch
 	if f.offer == nil || k.chain != f.offer.checkpoint.chain || k.at != f.size || k.end > f.offer.checkpoint.size {
 		return
@@ -188,10 +190,7 @@ func (g *group) onChunk(k *chunk) {
 	must(err)
 	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), checksum(f.sum, k.data), g.n.now
 	whole := f.size == o.checkpoint.size
-	if f.unsynced += int64(len(k.data)); g.store.syncs() && (whole || f.unsynced >= syncEvery) {
-		must(f.file.Sync())
-		f.unsynced = 0
-	}
+	f.syncing = nil
 	if whole && f.sum != o.checkpoint.sum {
 		g.send(seatOf(o.from), frameHeld, &held{id: g.id, damaged: k.chain})
 		g.dropFetch()
@@ -207,6 +206,12 @@ func (g *group) stepFetch() {
 		return
 	}
 	k := o.checkpoint
+	if g.fetch.syncing == nil {
+		g.fetch.syncing = g.n.syncChain(s, k.chain)
+	}
+	if !g.fetch.syncing.isDone() {
+		return
+	}
 	if !s.log.holds(k.position) {
 		g.shutQueue()
 	}
@@ -214,9 +219,7 @@ func (g *group) stepFetch() {
 	if continues && g.commit < k.index {
 		return // Raft must first hear that the entries it covers are committed
 	}
-	if g.dropFetch(); s.syncs() && k.chain != s.log.base.chain {
-		must(s.disk.Sync())
-	}
+	g.dropFetch()
 	if continues {
 		s.replace(s.log.rebased(k))
 	} else {

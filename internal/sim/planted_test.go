@@ -55,6 +55,9 @@ var plantedBugs = []struct {
 	{"a keeper leaving its journal unsynced", "TestChaosWithKeepers", "two histories|history is lost|cannot be recovered", []edit{
 		{"journal.go", "f.journal.syncWanted = true", ""},
 	}},
+	{"truncating a log behind a checkpoint that is not synced", "TestChaos", "cannot be recovered", []edit{
+		{"sync.go", "done: !s.syncs()", "done: true"},
+	}},
 	{"a leader counting an entry that it has not written", "TestSparedDiskIsNotCounted", "two histories|counts", []edit{
 		{"tracker.go", "if commit <= written {", "if true {"},
 	}},

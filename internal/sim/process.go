@@ -170,6 +170,14 @@ func (p *process) Now() int64 { return p.chip.now + p.chip.busy }
 
 func (p *process) Flush() {}
 
+// Background is part of replica.Host.
+func (p *process) Background(work func() error, done func(error)) {
+	p.do(p.chip.now+int64(p.chip.between(0, 20*time.Millisecond)), func() {
+		done(work())
+		p.stepSoon()
+	})
+}
+
 func (p *process) Logf(format string, args ...any) {
 	text := fmt.Sprintf(format, args...)
 	p.said += text + "\n"

@@ -1,0 +1,34 @@
+package replica
+
+import "errors"
+
+// chainSync is the syncing of a chain. That may take long, and the Node has entries to see to meanwhile.
+type chainSync struct{ done bool }
+
+func (c *chainSync) isDone() bool { return c != nil && c.done }
+
+// syncChain makes a chain and its name durable, if the store syncs at all.
+func (n *Node) syncChain(s *store, chain uint64) *chainSync {
+	c := &chainSync{done: !s.syncs()}
+	if c.done {
+		return c
+	}
+	file, disk := s.openChain(chain), s.disk
+	if n.journal != nil {
+		disk = n.journal.Disk // which two goroutines may use
+	}
+	n.cfg.Host.Background(func() error { return errors.Join(file.Sync(), file.Close(), disk.Sync()) }, func(err error) {
+		if n.groups == nil {
+			return
+		}
+		defer n.catch()
+		must(err)
+		c.done = true
+		for _, g := range n.groups {
+			if g.store == s {
+				g.stepAt = 0
+			}
+		}
+	})
+	return c
+}
