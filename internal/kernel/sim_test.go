@@ -30,7 +30,7 @@ type program struct {
 	image image.Hash
 }
 
-func compile(t *testing.T, source string, flags ...string) *program {
+func compile(t testing.TB, source string, flags ...string) *program {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "guest")
 	out, err := exec.Command("riscv64-linux-gnu-gcc", append(flags, "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", path, source, "-lm")...).CombinedOutput()
