@@ -12,6 +12,7 @@ type codeMap struct {
 	fetched         [fetchedSize]fetchedPage
 	fetchedSet      uint64 // which of fetched are good
 	texts           []mappedText
+	textsName       uint64   // changes with them
 	translatedPages []uint64 // sorted page numbers
 	copying
 	filledJumps []uint16 // the indices of State.Jumps that are in use
@@ -98,6 +99,7 @@ func (s *space) dropTexts(drop func(*mappedText) bool) {
 	for i := len(s.texts) - 1; i >= 0; i-- {
 		if drop(&s.texts[i]) {
 			s.texts = slices.Delete(s.texts, i, i+1)
+			s.renameTexts()
 			s.fetchedSet = 0 // so that Resolve is asked what has become of the text
 			s.keepEntriesInTexts()
 		}
@@ -129,6 +131,7 @@ func (s *space) addText(text *Text) bool {
 			s.state.Bases[slot] = text.Start
 		}
 		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain})
+		s.renameTexts()
 		s.highest = max(s.highest, text.End-1)
 		s.openWindowForHuge(text)
 		return true

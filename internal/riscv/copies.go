@@ -77,14 +77,7 @@ func (c *Core) copyText(pages []Page) *textCopy {
 			f.copy, f.exposed, exposed = t, false, exposed || f.exposed
 		}
 	}
-	for _, s := range c.spaces {
-		if s.view != nil {
-			s.state.TLB.protectAll()
-			if exposed {
-				s.hideAll()
-			}
-		}
-	}
+	c.protect((*TLB).protectAll, exposed)
 	return t
 }
 

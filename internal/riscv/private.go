@@ -129,15 +129,22 @@ func (c *Core) translate(p *codePage) {
 	if p.frame == nil {
 		return
 	}
+	c.protect(func(t *TLB) { t.protect(p.bytes) }, p.frame.exposed)
+	p.frame.exposed = false
+}
+
+// protect takes rights to write out of every TLB, and out of all that views have kept of one. If a window may
+// have such a right too, it empties them all.
+func (c *Core) protect(inTLB func(*TLB), exposed bool) {
+	c.epoch++
 	for _, s := range c.spaces {
-		if s.view != nil {
-			s.state.TLB.protect(p.bytes)
-			if p.frame.exposed {
-				s.hideAll()
-			}
+		if s.view == nil {
+			continue
+		}
+		if inTLB(&s.state.TLB); exposed {
+			s.hideAll()
 		}
 	}
-	p.frame.exposed = false
 }
 
 func (f *Frame) isTranslated() bool {

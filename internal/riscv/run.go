@@ -14,6 +14,8 @@ type Core struct {
 	light      *space // the last that a view with few pages ran in
 	runs       uint64
 	flushes    uint64 // calls of FlushAll
+	epoch      uint64 // counts those, and the times that the right to write was taken from every space
+	textLists  uint64 // that spaces have had
 	memo       *decodeMemo
 	unsampled  int64 // instructions of generated code since the last burst of samples
 	privateCode

@@ -60,11 +60,15 @@ func addend(addr uint64, bytes *[PageSize]byte) uint64 {
 }
 
 func (t *TLB) fill(addr uint64, bytes *[PageSize]byte, writable bool) {
+	t.set(addr, addend(addr, bytes), writable)
+}
+
+func (t *TLB) set(addr, addend uint64, writable bool) {
 	i := uint32(addr) >> PageShift
 	if t.Read[i] == 0 && i != 0 {
 		t.list(i)
 	}
-	t.Read[i], t.Addend[i] = addr>>PageShift, addend(addr, bytes)
+	t.Read[i], t.Addend[i] = addr>>PageShift, addend
 	if writable {
 		t.Write[i] = addr >> PageShift
 	} else {

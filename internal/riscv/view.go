@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A View is the core's knowledge of one address space. It is tiny: the caches belong to a space,
+// A View is the core's knowledge of one address space. It is small: the caches belong to a space,
 // which it borrows from the core when it runs and keeps until other views need it.
 type View struct {
 	core   *Core
@@ -15,6 +15,7 @@ type View struct {
 	frames int // that it has been given, up to fewFrames
 	blocks map[uint64]*block
 	ousted bool // it has lost a window because another view needed its space
+	left   leftOff
 }
 
 // NewView returns a view of m.
@@ -22,13 +23,19 @@ func (c *Core) NewView(m Memory) *View { return &View{core: c, memory: m} }
 
 // Flush forgets every page that overlaps [start, end).
 func (v *View) Flush(start, end uint64) {
-	if s := v.space; s != nil && start < end {
-		first := start >> PageShift
-		count := (end-1)>>PageShift - first + 1
-		s.state.TLB.flush(first, count)
-		s.flushCode(first, count)
-		s.hide(first, count)
+	if start >= end {
+		return
 	}
+	first := start >> PageShift
+	count := (end-1)>>PageShift - first + 1
+	s := v.space
+	if s == nil {
+		v.left.flush(first, count)
+		return
+	}
+	s.state.TLB.flush(first, count)
+	s.flushCode(first, count)
+	s.hide(first, count)
 }
 
 // Close gives back the view's caches.
@@ -41,7 +48,7 @@ func (v *View) Close() {
 }
 
 // FlushAll forgets every page of every view. Each finds that out when it next runs.
-func (c *Core) FlushAll() { c.flushes++ }
+func (c *Core) FlushAll() { c.flushes, c.epoch = c.flushes+1, c.epoch+1 }
 
 const (
 	// maxSpaces is how many views of a core keep their caches.
@@ -75,11 +82,12 @@ type space struct {
 // attach lends v a space.
 func (c *Core) attach(v *View) *space {
 	s := c.light
-	if s == nil || len(c.spaces) < fewSpaces || !s.isLight() || !s.hasOnlyTextsOf(v.memory) {
+	if s == nil || len(c.spaces) < fewSpaces || !s.isLight() || !v.left.hasTextsOf(s) && !s.hasOnlyTextsOf(v.memory) {
 		s = c.idlestSpace()
 		s.keepTextsOf(v.memory)
 	}
 	if s.view != nil {
+		s.view.left.keep(s)
 		s.view.Close()
 	}
 	s.view, v.space, s.stall.resume = v, s, 0
@@ -87,6 +95,7 @@ func (c *Core) attach(v *View) *space {
 		s.failures = 1 // or views that take turns in too few spaces would each fill a window in every turn
 	}
 	s.forgetPages()
+	v.left.restore(s)
 	for i := range s.texts {
 		s.highest = max(s.highest, s.texts[i].End-1)
 		s.openWindowForHuge(&s.texts[i].Text)
@@ -120,6 +129,7 @@ func (c *Core) idlestSpace() (s *space) {
 		discard(s.memory, unix.MADV_DONTNEED)
 		s.wear, s.state.Extensions, s.state.WindowSize = 0, c.extensions, noWindow
 		s.texts = nil
+		s.renameTexts()
 		s.forgetEntries()
 	}
 	return s

@@ -7,41 +7,70 @@ import (
 	rt "rookery/internal/riscv/riscvtest"
 )
 
-// More compilers than a core has spaces take turns. Some must keep their windows, and the rest do without.
-// How many can is up to the address space, of which the race detector leaves little.
-func TestManyHugeProgramsDoNotTakeEachOthersWindows(t *testing.T) {
-	const programs, rounds, laps = 60, 10, 1000
+// A waiter is a small view that has run, and has then lost its space to others like it. It has kept its entries of the TLB.
+type waiter struct {
+	*rt.Space
+	data    []*riscv.Frame // which its text stores to
+	lookups int
+}
+
+func (w *waiter) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
+	w.lookups++
+	return w.Space.Resolve(addr, access)
+}
+
+func (w *waiter) store(word uint32) riscv.Cause {
+	_, trap := w.Core.Run(w.View, &riscv.Registers{PC: nearCode, X: [32]uint64{a1: uint64(word), a2: dataAt + loopStep}}, 10)
+	return trap.Cause
+}
+
+func newWaiter(t *testing.T) *waiter {
 	engine := newEngine(t, "")
-	core := riscv.NewCore(0, engine)
-	defer core.Close()
-	var spaces []*rt.Space
-	for range programs {
-		s := rt.NewSpace(core)
-		s.Load(dataAt, []byte{0}, rt.All)
-		translateNow(engine, s.MapText(nearCode, adder(1)), nil)
-		mapHugeText(s)
-		spaces = append(spaces, s)
+	core, store := riscv.NewCore(0, engine), rt.Assemble(rt.S(rt.SW, a1, a2, 0), rt.ECALL).Pages()
+	t.Cleanup(core.Close)
+	var views [12]*waiter
+	for i := range views {
+		w := &waiter{Space: rt.NewSpace(core)}
+		w.View = core.NewView(w)
+		translateNow(engine, w.MapText(nearCode, store), nil)
+		w.data = w.Load(dataAt, medleyPage(1), rt.All)
+		w.store(uint32(addStep(1)))
+		views[i], w.lookups = w, 0
 	}
-	windowed := 0
-	for round := range rounds {
-		if round == 1 && windowed == 0 {
-			t.Skip("this process can have no windows")
-		}
-		if round == rounds/2 {
-			engine.faults, windowed = 0, 0
-		}
-		for _, s := range spaces {
-			core.Run(s.View, &riscv.Registers{PC: hugeAt}, 1)
-			r := riscv.Registers{PC: nearCode, X: [32]uint64{a2: dataAt}}
-			if core.Run(s.View, &r, 3*laps); r.X[a0] != laps {
-				t.Fatalf("%d laps came to %d", laps, r.X[a0])
-			}
-			if engine.window != 0 {
-				windowed++
-			}
+	return views[len(views)-2]
+}
+
+func TestViewThatWaitsItsTurnAsksForNoPageAgain(t *testing.T) {
+	if w := newWaiter(t); w.store(0) != riscv.Ecall || w.lookups != 0 {
+		t.Errorf("it asked %d times", w.lookups)
+	}
+	w := newWaiter(t)
+	if w.Core.FlushAll(); w.store(0) != riscv.Ecall || w.lookups < 2 {
+		t.Errorf("after FlushAll it asked only %d times, for its text and its data", w.lookups)
+	}
+}
+
+func TestViewThatWaitsItsTurnLosesWhatIsFlushed(t *testing.T) {
+	for _, addr := range []uint64{dataAt, nearCode} {
+		w := newWaiter(t)
+		if w.Map(addr, w.data[0], riscv.Read); w.store(0) != riscv.Fault {
+			t.Errorf("it still used the page at %#x", addr)
 		}
 	}
-	if engine.faults > 0 || windowed == 0 {
-		t.Errorf("in the later rounds, %d turns had a window, and filling them took %d faults", windowed, engine.faults)
+}
+
+func TestViewThatWaitsItsTurnMayNotStoreToNewCode(t *testing.T) {
+	w := newWaiter(t)
+	other := rt.NewSpace(w.Core)
+	other.Load(dataAt, []byte{0}, rt.All)
+	other.Map(nearCode, w.data[0], rt.All)
+	loop := func(budget uint64) uint64 {
+		r := riscv.Registers{PC: nearCode, X: [32]uint64{a2: dataAt, a3: dataAt, a4: nearCode + function}}
+		w.Core.Run(other.View, &r, budget)
+		return r.X[a0]
+	}
+	loop(riscv.MaxSlice)
+	if w.store(uint32(addStep(7))); loop(1) != 7 {
+		t.Error("the old code has run")
 	}
 }
