@@ -1,10 +1,6 @@
 package node
 
-import (
-	"container/heap"
-
-	"rookery/internal/machine"
-)
+import "rookery/internal/machine"
 
 // Lengths of time, in the clock's nanoseconds.
 const (
@@ -50,7 +46,9 @@ func (n *Node) BeginWindow(now int64, seed uint64) {
 func (n *Node) FireTimers() {
 	for now := n.Now(); len(n.timers) > 0 && n.timers[0].alarm <= now; {
 		n.Alarms++
-		heap.Pop(&n.timers).(*Task).Wake()
+		t := n.timers[0].task
+		n.timers.remove(t)
+		t.Wake()
 	}
 	n.Drain()
 }
@@ -69,42 +67,58 @@ func (n *Node) NextTimer() int64 {
 // WakeAt has the task stepped again at the given time, if nothing wakes it before. Every step must
 // ask anew. It returns ErrWait.
 func (t *Task) WakeAt(time int64) error {
-	switch {
+	switch h := &t.Node.timers; {
 	case time == machine.Never:
 	case t.timer == 0:
-		t.alarm = time
-		heap.Push(&t.Node.timers, t)
-	case time < t.alarm:
-		t.alarm = time
-		heap.Fix(&t.Node.timers, t.timer-1)
+		*h = append(*h, timer{})
+		h.place(len(*h)-1, timer{time, t})
+	case time < (*h)[t.timer-1].alarm:
+		h.place(t.timer-1, timer{time, t})
 	}
 	return ErrWait
 }
 
 func (t *Task) clearAlarm() {
 	if t.timer != 0 {
-		heap.Remove(&t.Node.timers, t.timer-1)
+		t.Node.timers.remove(t)
 	}
 }
 
-type timerHeap []*Task
+// A timerHeap has the earliest first. The times are in the heap and not in the tasks, which is why it is not
+// a container/heap of those: nearly all are asleep, and in none of the processor's caches.
+type timerHeap []timer
 
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].alarm < h[j].alarm }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].timer, h[j].timer = i+1, j+1
+type timer struct {
+	alarm int64
+	task  *Task
 }
 
-func (h *timerHeap) Push(x any) {
-	*h = append(*h, x.(*Task))
-	x.(*Task).timer = len(*h)
-}
-
-func (h *timerHeap) Pop() any {
+func (h *timerHeap) remove(t *Task) {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h, t.timer, t.byDate = nil, (*h)[:last], 0, false
-	return t
+	moved := (*h)[last]
+	(*h)[last], *h = timer{}, (*h)[:last]
+	if moved.task != t {
+		h.place(t.timer-1, moved)
+	}
+	t.timer, t.byDate = 0, false
 }
+
+// place puts a timer in the heap, which has a hole at i.
+func (h timerHeap) place(i int, t timer) {
+	for i > 0 && t.alarm < h[(i-1)/2].alarm {
+		h.set(i, h[(i-1)/2])
+		i = (i - 1) / 2
+	}
+	for child := 2*i + 1; child < len(h); i, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].alarm < h[child].alarm {
+			child++
+		}
+		if h[child].alarm >= t.alarm {
+			break
+		}
+		h.set(i, h[child])
+	}
+	h.set(i, t)
+}
+
+func (h timerHeap) set(i int, t timer) { h[i], t.task.timer = t, i+1 }

@@ -1,10 +1,6 @@
 package node
 
-import (
-	"slices"
-
-	"rookery/internal/machine"
-)
+import "rookery/internal/machine"
 
 // A kernel has two clocks, as Linux has. Each window logs the date, and how far that has been set, which gives
 // the monotonic clock. Each clock follows its own logged time (lead.go), and rides on every message.
@@ -61,9 +57,9 @@ func (n *Node) setDateAhead(ahead int64) {
 	}
 	c.leastAhead = ahead
 	c.jumps++
-	for _, t := range slices.Clone(n.timers) {
-		if t.byDate {
-			t.Wake()
+	for _, t := range n.timers {
+		if t.task.byDate {
+			t.task.Wake()
 		}
 	}
 }

@@ -36,8 +36,7 @@ type Task struct {
 	interrupted bool
 	probing     bool // see Probe
 	byDate      bool // its alarm stands for a date
-	alarm       int64
-	timer       int // place in the timer heap, plus one
+	timer       int  // place in the timer heap, plus one
 
 	open     []*question // asked and not yet answered
 	fetching *question
