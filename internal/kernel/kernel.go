@@ -1,7 +1,7 @@
 // Package kernel is the OS of one core: the machine.Machine that the survival layer keeps alive.
 //
 // This package only drives the others. It feeds them entries (kernel.go), runs threads on the core
-// (run.go), and takes a thread through the kernel when it traps (trap.go). Package node has the rules
+// (run.go), and takes a thread through the kernel when it traps (trap.go, quick.go). Package node has the rules
 // that all kernel code keeps.
 package kernel
 
@@ -27,6 +27,8 @@ type Host struct {
 	Disk image.Disk
 	// Engine runs guest code. With nil, the interpreter does.
 	Engine riscv.Engine
+	// NoQuickPaths sends every trap the general way, so that tests can compare the two.
+	NoQuickPaths bool
 }
 
 // Kernel implements machine.Machine. All its state hangs from its node; the rest are shortcuts.
@@ -36,6 +38,8 @@ type Kernel struct {
 	table  *proc.Table
 	sched  *sched.Scheduler
 	turn   *turn
+
+	noQuickPaths bool
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
 	blocks   int // that it named
@@ -43,7 +47,7 @@ type Kernel struct {
 
 // New returns kernel id in its first state.
 func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
-	k := new(Kernel)
+	k := &Kernel{noQuickPaths: host.NoQuickPaths}
 	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
 	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: send}))
 	return k

@@ -82,7 +82,9 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		k.memory.ReviewHolds()
 	}
 	if trap.Cause != riscv.Budget {
-		k.enter(t, trap)
+		if !k.serveQuickly(t, trap) {
+			k.enter(t, trap)
+		}
 	} else if t.Credit <= 0 && !t.Mem.Pinning() {
 		k.endSlice(t)
 	} else {

@@ -97,13 +97,21 @@ func (k *Kernel) start(t *proc.Thread, first trap) {
 		k.table.Current = nil
 		k.node.Drain()
 		k.table.Queue.Wake(t)
-	case (t.Credit <= 0 || yielded) && !t.Mem.Pinning():
+	default:
+		k.resume(t, yielded)
+		return
+	}
+	k.settle()
+}
+
+// resume follows a trap that has not had to wait. The thread keeps the core for the rest of its slice.
+func (k *Kernel) resume(t *proc.Thread, yielded bool) {
+	if (t.Credit <= 0 || yielded) && !t.Mem.Pinning() {
 		k.yield(t)
 		return
-	default:
-		k.sched.Churn(t)
-		t.Registers.Reservation = 0
 	}
+	k.sched.Churn(t)
+	t.Registers.Reservation = 0
 	k.settle()
 }
 

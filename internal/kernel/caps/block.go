@@ -64,11 +64,11 @@ func (tb *Table) blockOf(fd int) *block {
 func (b *block) slot(fd int) *slot { return &b.slots[fd-b.first] }
 
 // freeHere returns a descriptor of this kernel's blocks that would do for an install, if there is one.
-func (tb *Table) freeHere(i *install) (int, bool) {
+func (tb *Table) freeHere(limit int, anywhere bool) (int, bool) {
 	for _, b := range tb.blocks {
 		free := slices.IndexFunc(b.slots, slot.empty)
-		if free >= 0 && b.first+free < i.limit && (b.lowest || i.anywhere) {
-			return b.first + free, len(i.tickets) == 1
+		if free >= 0 && b.first+free < limit && (b.lowest || anywhere) {
+			return b.first + free, true
 		}
 	}
 	return 0, false

@@ -106,12 +106,14 @@ type state struct {
 	tables       map[node.Name]*Table    // that have a name: homed or attached here
 	extraSlots   int                     // see quota.go
 	reserved     int                     // likewise
+	finished     *revocation             // stands for every revoke that had nothing to wait for
+	spare        *Description            `codec:"-"` // one that has ended, whose memory is still in the processor's caches
 }
 
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		descriptions: map[uint64]*Description{}, holdings: map[Cap]*holding{},
-		granted: map[Cap]bool{}, tables: map[node.Name]*Table{},
+		granted: map[Cap]bool{}, tables: map[node.Name]*Table{}, finished: &revocation{finished: true},
 	}
 })
 
@@ -137,7 +139,12 @@ func NewRoot(n *node.Node, file File, flags uint32, path string) Ticket {
 
 func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
 	c.PathOnly = flags&abi.O_PATH != 0
-	d := &Description{Cap: c, Flags: flags &^ openOnly, object: o}
+	s := part.Of(n)
+	d := s.spare
+	if d == nil {
+		d = new(Description)
+	}
+	*d, s.spare = Description{Cap: c, Flags: flags &^ openOnly, object: o}, nil
 	o.open++
 	if c.Rights.Has(MayWrite) {
 		o.writers++

@@ -50,9 +50,13 @@ func (c *Closing) release(n *node.Node, name Cap) {
 	}
 }
 
+func (d *Description) needed() bool {
+	return d.references > 0 || len(d.exported) > 0 || len(d.calls) > 0
+}
+
 // sweep closes a description if nothing needs it any more.
 func (c *Closing) sweep(n *node.Node, d *Description) {
-	if d.references > 0 || len(d.exported) > 0 || len(d.calls) > 0 {
+	if d.needed() {
 		return
 	}
 	delete(part.Of(n).descriptions, d.Cap.Serial)

@@ -28,7 +28,7 @@ func (tb *Table) InstallAnywhere(t *node.Task, ask *node.Ask, limit uint64, tick
 
 func (tb *Table) install(t *node.Task, ask *node.Ask, i *install) ([]int, error) {
 	if len(tb.blocks) > 0 && !ask.Begun() {
-		if fd, ok := tb.freeHere(i); ok {
+		if fd, ok := tb.freeHere(i.limit, i.anywhere); ok && len(i.tickets) == 1 {
 			answer, err := here[installed](t, ask, tb, fillsHere.New(t, fillHere{fd, i.tickets[0], i.closeOnExec}))
 			return answer.fds, err
 		}

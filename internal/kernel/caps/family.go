@@ -60,12 +60,11 @@ func (f *family) remove(d *Description) {
 	d.first, d.last = 0, 0
 }
 
-// descendants lists those of d.
-func (f *family) descendants(d *Description) []*Description {
+// descendants appends those of d to found.
+func (f *family) descendants(d *Description, found []*Description) []*Description {
 	if d.first == 0 {
-		return nil
+		return found
 	}
-	var found []*Description
 	for p := f.marks[d.first].next; p != d.last; p = f.marks[p].next {
 		if opens := f.marks[p].opens; opens != nil {
 			found = append(found, opens)

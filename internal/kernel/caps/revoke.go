@@ -28,9 +28,14 @@ func (r Derive) Apply(t *node.Task, parent *Description) (any, error) {
 	if r.Reopen {
 		flags = r.Flags
 	}
-	child := newDescription(t.Node, parent.object, Cap{Rights: r.Rights, Derived: true}, flags)
-	parent.object.family.adopt(parent, child)
-	return child.Share(), nil
+	return parent.derive(t.Node, r.Rights, flags).Share(), nil
+}
+
+// derive returns a child, with no reference yet.
+func (d *Description) derive(n *node.Node, rights Rights, flags uint32) *Description {
+	child := newDescription(n, d.object, Cap{Rights: rights, Derived: true}, flags)
+	d.object.family.adopt(d, child)
+	return child
 }
 
 // Revoke is the Operation that destroys a capability's descendants.
@@ -74,7 +79,7 @@ func (r *Revoke) Apply(t *node.Task, d *Description) (any, error) {
 
 func (r *Revoke) mark(t *node.Task, d *Description) {
 	r.own = new(revocation)
-	descendants := d.object.family.descendants(d)
+	descendants := d.object.family.descendants(d, nil)
 	t.Node.Ticks += uint64(len(descendants))
 	r.victims = descendants[:0]
 	for _, victim := range descendants {
@@ -110,12 +115,16 @@ func (r *Revoke) finishOwn(t *node.Task) error {
 	if err := r.recalls.Wait(); err != nil {
 		return err
 	}
-	var none Closing // the revoker's own capability keeps the File open
-	for _, victim := range r.victims {
-		victim.locker, _ = victim.File().(Locker)
-		none.detach(t.Node, victim)
-	}
+	detachVictims(t.Node, r.victims)
 	r.own.finished, r.victims = true, nil
 	r.own.waiters.WakeAll()
 	return nil
+}
+
+func detachVictims(n *node.Node, victims []*Description) {
+	var none Closing // the revoker's own capability keeps the File open
+	for _, victim := range victims {
+		victim.locker, _ = victim.File().(Locker)
+		none.detach(n, victim)
+	}
 }

@@ -38,7 +38,8 @@ type Table struct {
 type slot struct {
 	cap         Cap
 	closeOnExec bool
-	uses        uint32 // from afar: see Summon
+	uses        uint32       // from afar: see Summon
+	found       *Description `codec:"-"` // what local last found
 }
 
 func (s slot) empty() bool { return s.cap.Serial == 0 }

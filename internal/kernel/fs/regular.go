@@ -32,6 +32,18 @@ func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	return part.Of(t.Node).read(t, c, f.opened.Node, size)
 }
 
+// Peek implements caps.Peeker, for a few bytes of a file that is homed here.
+func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
+	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() {
+		return nil, false
+	}
+	in := part.Of(n).inodes.Look(f.opened.Inode)
+	if in == nil || !in.hasObject() || offset >= in.Size {
+		return nil, false
+	}
+	return in.object.Peek(offset, int(min(int64(size), in.Size-offset)))
+}
+
 // read uses the grants that it has, and fetches pages only while it has the attributes. Without those
 // it has the home read, which a busy writer cannot starve.
 func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {

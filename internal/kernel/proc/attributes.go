@@ -72,6 +72,9 @@ func (p *Process) Attributes(t *node.Task) (*Attributes, error) {
 	return p.attributes, nil
 }
 
+// PeekAttributes is Attributes for a caller that cannot wait. It returns nil if this kernel has no grant.
+func (p *Process) PeekAttributes() *Attributes { return p.attributes }
+
 type fetchAttributes struct{ PID PID }
 
 func (r fetchAttributes) Serve(t *node.Task) (any, error) {

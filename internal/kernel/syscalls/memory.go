@@ -44,10 +44,9 @@ func pages(addr, size uint64) (uint64, bool) {
 	return addr + vm.RoundUp(size), addr <= vm.Top && size <= vm.Top-addr
 }
 
-// protection is the third argument.
-func (c *Call) protection() riscv.Access {
-	prot := c.Args[2]
-	if prot&abi.PROT_READ != 0 && c.Thread.Personality&abi.READ_IMPLIES_EXEC != 0 {
+// protection is what a thread means by the third argument of mmap or mprotect.
+func protection(t *proc.Thread, prot uint64) riscv.Access {
+	if prot&abi.PROT_READ != 0 && t.Personality&abi.READ_IMPLIES_EXEC != 0 {
 		prot |= abi.PROT_EXEC
 	}
 	return riscv.Access(prot&abi.PROT_READ)*riscv.Read | riscv.Access(prot>>1&1)*riscv.Write | riscv.Access(prot>>2&1)*riscv.Execute
@@ -93,7 +92,7 @@ func (allowGrowth) Apply(a *proc.Attributes) (uint64, error) {
 func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 	addr, size, flags, offset := c.Args[0], c.Args[1], c.Args[3], c.Args[5]
 	kind, fixed := flags&abi.MAP_TYPE, flags&(abi.MAP_FIXED|abi.MAP_FIXED_NOREPLACE) != 0
-	change.Prot, change.Shared, change.Action = c.protection(), kind != abi.MAP_PRIVATE, vm.Replace
+	change.Prot, change.Shared, change.Action = protection(c.Thread, c.Args[2]), kind != abi.MAP_PRIVATE, vm.Replace
 	if _, fits := pages(addr, size); !fixed {
 		if change.Action, addr = vm.Place, vm.RoundDown(addr); !fits {
 			addr = 0
@@ -206,7 +205,7 @@ func sysMprotect(c *Call) (uint64, error) {
 	if c.Args[2]&^(abi.PROT_READ|abi.PROT_WRITE|abi.PROT_EXEC|abi.PROT_SEM|abi.PROT_GROWSDOWN) != 0 {
 		return 0, abi.EINVAL
 	}
-	return changeRange(c, vm.Change{Action: vm.Protect, Mapping: vm.Mapping{Prot: c.protection()}}, abi.ENOMEM)
+	return changeRange(c, vm.Change{Action: vm.Protect, Mapping: vm.Mapping{Prot: protection(c.Thread, c.Args[2])}}, abi.ENOMEM)
 }
 
 var remapLimits = stateOf[memoryLimits]()

@@ -39,6 +39,7 @@ type arena struct {
 	errands   []*errand // that are pending, at the home
 	vacancies vacancies
 	last      *Mapping `codec:"-"` // what find last found
+	newest    *Mapping `codec:"-"` // what QuickMap last made, to which nothing outside the arena refers
 }
 
 func (a *arena) home() node.ID    { return a.pages.id.home }
@@ -107,11 +108,11 @@ func (a *arena) holders(start, end uint64) (holders node.Set) {
 	return holders
 }
 
-// split makes addr a boundary between mappings.
-func (a *arena) split(addr uint64) {
-	i := a.search(addr)
+// split makes addr a boundary between mappings. It is given the place of the first mapping that ends after addr, and
+// returns that of the first from addr on.
+func (a *arena) split(i int, addr uint64) int {
 	if i == len(a.mappings) || a.mappings[i].Start >= addr {
-		return
+		return i
 	}
 	m := a.mappings[i]
 	upper := m.part(addr, m.End)
@@ -120,47 +121,67 @@ func (a *arena) split(addr uint64) {
 	}
 	m.End = addr
 	a.mappings = slices.Insert(a.mappings, i+1, upper)
+	return i + 1
 }
 
-// isolate returns the mappings of exactly [start, end), about to be changed.
-func (a *arena) isolate(start, end uint64) []*Mapping {
-	a.split(start)
-	a.split(end)
-	a.pages.space.flush(start, end)
-	return a.within(start, end)
+// isolate returns the places of the mappings of exactly [start, end), about to be changed.
+func (a *arena) isolate(start, end uint64) (first, last int) {
+	first = a.split(a.search(start), start)
+	for last = first; last < len(a.mappings) && a.mappings[last].End <= end; {
+		last++
+	}
+	if last = a.split(last, end); first < last {
+		a.pages.space.flush(start, end)
+	}
+	return first, last
 }
 
 // remove takes the mappings out of [start, end), and leaves the pages.
 func (a *arena) remove(start, end uint64) {
-	if first, last := a.overlap(start, end); first == last {
-		return
-	}
-	for _, m := range a.isolate(start, end) {
-		if a.pages.atHome() {
+	first, last := a.isolate(start, end)
+	for _, m := range a.mappings[first:last] {
+		if m.Source != nil && a.pages.atHome() {
 			m.release(a.node())
 		}
 	}
-	first, last := a.overlap(start, end)
 	a.mappings, a.last = slices.Delete(a.mappings, first, last), nil
+}
+
+// protect changes the protection of a range, of which no other kernel has a copy any more.
+func (a *arena) protect(start, end uint64, prot riscv.Access) {
+	first, last := a.isolate(start, end)
+	for _, m := range a.mappings[first:last] {
+		m.setProt(prot)
+		m.holders = nil
+	}
+	a.join(last)
+	a.join(first)
 }
 
 // insert adds a mapping where there is none.
 func (a *arena) insert(m *Mapping) {
-	a.mappings = slices.Insert(a.mappings, a.search(m.Start), m)
+	i := a.search(m.Start)
+	a.mappings = slices.Insert(a.mappings, i, m)
 	a.pages.space.mapsShared = a.pages.space.mapsShared || m.Shared
 	a.pages.memory.cleanFor(m)
-	a.join(m.End)
-	a.join(m.Start)
+	a.join(i + 1)
+	a.join(i)
 }
 
-// join makes one mapping of the two that meet at addr, if they are alike.
-func (a *arena) join(addr uint64) {
-	i := a.search(addr)
-	if i == 0 || i == len(a.mappings) || !a.mappings[i].continues(a.mappings[i-1]) {
+// join makes one mapping of that at a place and the one before, if they meet and are alike.
+func (a *arena) join(i int) {
+	if i == 0 || i >= len(a.mappings) || !a.mappings[i].continues(a.mappings[i-1]) {
 		return
 	}
 	a.mappings[i-1].End = a.mappings[i].End
 	a.mappings, a.last = slices.Delete(a.mappings, i, i+1), nil
+}
+
+// recountAtTimes follows a change of the mappings.
+func (a *arena) recountAtTimes() {
+	if len(a.mappings)%64 == 0 {
+		a.pages.space.recount()
+	}
 }
 
 // gap returns the start of the highest free range of this size, or 0.

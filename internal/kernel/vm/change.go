@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 )
@@ -118,8 +120,15 @@ func (c *Change) place(t *node.Task, s *Space) (uint64, error) {
 
 // Room returns the start of a free range in an arena that this kernel is home to, or 0.
 func (s *Space) Room(size uint64) uint64 {
+	if a := s.firstOwn; a != nil {
+		if start := a.gap(size); start != 0 {
+			s.lastArena = a
+			return start
+		}
+	}
 	for _, a := range s.arenas {
 		if a.pages.atHome() && (a.number == 0 || a.number >= firstFreeArena) {
+			s.firstOwn = cmp.Or(s.firstOwn, a)
 			if start := a.gap(size); start != 0 {
 				return start
 			}

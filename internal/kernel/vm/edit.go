@@ -36,9 +36,7 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	m := e.arrive(t.Node)
 	if err == nil {
 		e.apply(a, m)
-		if len(a.mappings)%64 == 0 {
-			a.pages.space.recount()
-		}
+		a.recountAtTimes()
 	} else if e.Ticket != nil {
 		m.release(t.Node)
 	}
@@ -135,12 +133,7 @@ func (e *edit) apply(a *arena, m *Mapping) {
 	case Mark:
 		a.mark(m.Start, m.End, m.Marks, e.Terms.Clear)
 	case Protect:
-		for _, changed := range a.isolate(m.Start, m.End) {
-			changed.setProt(m.Prot)
-			changed.holders = nil
-		}
-		a.join(m.End)
-		a.join(m.Start)
+		a.protect(m.Start, m.End, m.Prot)
 	case Discard:
 		a.pages.drop(spanOf(m.Start, m.End))
 	default:

@@ -25,11 +25,15 @@ type frame struct {
 // zeros stands in for every page that has never been written.
 var zeros [PageSize]byte
 
+// An arena with fewer than fewFrames takes any free page. One that maps and unmaps a page again and again would
+// otherwise pass for a large one, and get a block of the pool to itself.
+const fewFrames = 48
+
 // newFrame returns a frame for a page of o that holds a copy of content, or zeros if that is nil.
 func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
-	m, f := o.memory, &frame{refs: 1}
+	m, f := o.memory, o.memory.frameRecord()
 	blank := content == nil || content == &zeros
-	if o.space != nil {
+	if o.space != nil && o.frames >= fewFrames {
 		o.space.View().Alloc(&f.Frame, index<<pageShift, blank)
 	} else {
 		m.node.Core.Alloc(&f.Frame, blank)
@@ -39,6 +43,20 @@ func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
 	}
 	m.frames++
 	m.unsaved++
+	return f
+}
+
+// mostSpareFrames is enough for a small process that ends to leave its records to the next.
+const mostSpareFrames = 32
+
+// frameRecord returns a frame with one reference, and no page yet.
+func (m *Memory) frameRecord() *frame {
+	last := len(m.spareFrames) - 1
+	if last < 0 {
+		return &frame{refs: 1}
+	}
+	f := m.spareFrames[last]
+	m.spareFrames, f.refs, f.saved, f.key = m.spareFrames[:last], 1, false, 0
 	return f
 }
 
@@ -84,6 +102,9 @@ func (m *Memory) release(f *frame) {
 	}
 	m.frames--
 	m.node.Core.Free(&f.Frame)
+	if len(m.spareFrames) < mostSpareFrames {
+		m.spareFrames = append(m.spareFrames, f)
+	}
 }
 
 // dirty must be called before anything may write to f.

@@ -155,6 +155,9 @@ func (m *Memory) unpin(key pageKey) {
 // expire ends the time of the holds that over picks, and drops those that are then left with nothing.
 func (h *holds) expire(over func(*hold) bool) {
 	before := len(h.held)
+	if before == 0 {
+		return
+	}
 	h.held = slices.DeleteFunc(h.held, func(held *hold) bool {
 		if !over(held) {
 			return false

@@ -46,11 +46,12 @@ func (terms Terms) check(m *Mapping) error {
 }
 
 func (a *arena) mark(start, end uint64, set, clear Marks) {
-	for _, m := range a.isolate(start, end) {
+	first, last := a.isolate(start, end)
+	for _, m := range a.mappings[first:last] {
 		m.Marks = m.Marks&^clear | set
 	}
-	a.join(end)
-	a.join(start)
+	a.join(last)
+	a.join(first)
 }
 
 // MarkAll changes the marks of every mapping, at the root. It may return ErrWait.

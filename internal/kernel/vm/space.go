@@ -37,6 +37,8 @@ type Space struct {
 	members coherence.Line
 	heap    heap
 
+	lastArena  *arena            `codec:"-"` // what arenaAt last found
+	firstOwn   *arena            `codec:"-"` // the first in which Room looks
 	view       *riscv.View       `codec:"-"`
 	viewed     map[ObjectID]bool `codec:"-"`
 	viewedList []ObjectID        `codec:"-"`
@@ -189,11 +191,12 @@ func (s *Space) searchArena(number uint64) (int, bool) {
 
 // arenaAt returns the arena of an address, or nil if this kernel knows of none.
 func (s *Space) arenaAt(addr uint64) *arena {
-	if len(s.arenas) > 0 && s.arenas[0].number == addr>>arenaShift {
-		return s.arenas[0]
+	if a := s.lastArena; a != nil && a.number == addr>>arenaShift {
+		return a
 	}
 	if i, found := s.searchArena(addr >> arenaShift); found {
-		return s.arenas[i]
+		s.lastArena = s.arenas[i]
+		return s.lastArena
 	}
 	return nil
 }
@@ -205,6 +208,7 @@ func (s *Space) learnArena(number uint64, home node.ID) *arena {
 	if !found {
 		id := ObjectID{s.name, uint16(number + 1), home}
 		s.arenas = slices.Insert(s.arenas, i, &arena{number: number, pages: &Object{memory: s.memory, id: id, space: s}})
+		s.firstOwn = nil
 	}
 	return s.arenas[i]
 }

@@ -39,6 +39,9 @@ type Memory struct {
 	viewers map[ObjectID][]*Space `codec:"-"`
 	unsaved int                   `codec:"-"` // frames changed since the last checkpoint
 	lastKey uint64                `codec:"-"`
+	// The records that were last freed are used again, since fresh ones are never in the processor's caches.
+	spareMapping *Mapping `codec:"-"`
+	spareFrames  []*frame `codec:"-"`
 }
 
 var part = node.NewPart(func(n *node.Node) *Memory {

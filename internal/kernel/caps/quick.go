@@ -1,0 +1,131 @@
+package caps
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// These are the quick paths (see package kernel) of the calls on a descriptor whose slot and capability are both
+// kept here. Each reports false, and has changed nothing, unless the general path would have had nothing to recall
+// or wait for.
+
+// local returns the description that a descriptor names, revoked or not, if it is homed here and this kernel knows so.
+func (tb *Table) local(fd int) *Description {
+	var s *slot
+	if b := tb.blockOf(fd); b != nil {
+		s = b.slot(fd)
+	} else if tb.has(fd) && tb.summoning == nil {
+		s = &tb.slots[fd]
+	} else if c := tb.copies[fd]; tb.closing[fd] == 0 {
+		s = &slot{cap: c}
+	}
+	if s == nil || s.empty() || s.cap.Home != tb.node.ID {
+		return nil
+	}
+	if s.found == nil || s.found.Cap != s.cap {
+		s.found = part.Of(tb.node).descriptions[s.cap.Serial]
+	}
+	return s.found
+}
+
+// QuickDerive is Derive, and then InstallAnywhere.
+func (tb *Table) QuickDerive(fd int, rights Rights, limit uint64) (int, bool) {
+	parent := tb.local(fd)
+	if parent == nil || parent.revoked != nil || !parent.Cap.Rights.Has(rights|MayDerive) {
+		return 0, false
+	}
+	b, free := tb.freeAnywhere(bound(limit))
+	if free < 0 {
+		return 0, false
+	}
+	child := parent.derive(tb.node, rights, parent.Flags)
+	child.references = 1
+	if filled := (slot{cap: child.Cap, found: child}); b != nil {
+		*b.slot(free), b.served = filled, b.served+1
+	} else {
+		tb.set(free, filled)
+	}
+	return free, true
+}
+
+// freeAnywhere returns the descriptor that InstallAnywhere would take at once, with its block if it has one, or else -1.
+func (tb *Table) freeAnywhere(limit int) (*block, int) {
+	if tb.atHome() && tb.delegated == nil {
+		if fd := tb.lowestFree(0); tb.admit(fd, limit) == nil {
+			return nil, fd
+		}
+	} else if fd, ok := tb.freeHere(limit, true); ok {
+		return tb.blockOf(fd), fd
+	}
+	return nil, -1
+}
+
+// QuickRevoke is Revoke.
+func (tb *Table) QuickRevoke(fd int) bool {
+	d := tb.local(fd)
+	if d == nil || d.revoked != nil {
+		return false
+	}
+	var room [4]*Description
+	victims := d.object.family.descendants(d, room[:0])
+	for _, victim := range victims {
+		if victim.revoked != nil || len(victim.calls)+len(victim.grants) > 0 || victim.lockName != (node.Name{}) {
+			return false
+		}
+	}
+	n := tb.node
+	n.Ticks += uint64(len(victims))
+	for _, victim := range victims {
+		victim.revoked = part.Of(n).finished
+		victim.changed.WakeAll()
+	}
+	detachVictims(n, victims)
+	return true
+}
+
+// QuickClose is Close, for a descriptor that is not the last thing to keep a capability open.
+func (tb *Table) QuickClose(fd int) bool {
+	d := tb.local(fd)
+	if d == nil || d.references == 1 && d.revoked == nil {
+		return false
+	}
+	switch b := tb.blockOf(fd); {
+	case b != nil && b.lockOwner == 0:
+		*b.slot(fd), b.served = slot{}, b.served+1
+	case tb.atHome() && tb.delegated == nil && tb.lockOwner == 0 && tb.lines[fd] == nil:
+		tb.slots[fd], tb.filled = slot{}, min(tb.filled, fd)
+	default:
+		return false
+	}
+	if d.references--; !d.needed() {
+		s := part.Of(tb.node)
+		delete(s.descriptions, d.Cap.Serial)
+		if d.object == nil && d.Async == nil {
+			s.spare = d
+		}
+	}
+	return true
+}
+
+// A Peeker is a Sized File that can often be read with no task.
+type Peeker interface {
+	// Peek returns what one Read would, if that is all there is to read and cannot wait. It changes nothing.
+	Peek(n *node.Node, offset int64, size int) ([]byte, bool)
+}
+
+// QuickReadAt is Read at an explicit position. The bytes are good only until the next call, and the caller must use them.
+func (tb *Table) QuickReadAt(fd int, offset int64, size int) ([]byte, abi.Errno, bool) {
+	d := tb.local(fd)
+	if d == nil || d.Cap.PathOnly || !d.Cap.Rights.Has(MayRead) {
+		return nil, 0, false
+	} else if d.revoked != nil {
+		return nil, abi.EKEYREVOKED, true
+	}
+	file, ok := d.File().(Peeker)
+	if !ok {
+		return nil, 0, false
+	}
+	data, ok := file.Peek(tb.node, offset, size)
+	tb.node.Charge(len(data))
+	return data, 0, ok
+}

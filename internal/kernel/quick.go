@@ -1,0 +1,33 @@
+package kernel
+
+import (
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/syscalls"
+	"rookery/internal/riscv"
+)
+
+// An instance that wakes finds none of its code in the processor's caches, so a trap costs about as much as there
+// is code on its way. The commonest traps cannot wait, and have a quick path that needs no task.
+//
+// Invariant: quick paths are invisible. Each either declines and has changed nothing, or leaves the kernel as the
+// trap's first step would have, ticks included. So a log replays with them or without (Host.NoQuickPaths).
+
+// serveQuickly reports whether it has dealt with a trap.
+func (k *Kernel) serveQuickly(t *proc.Thread, why riscv.Trap) bool {
+	if k.noQuickPaths || k.turn.watching || t.Attention || t.Newborn || t.Observer != 0 || t.Process.Space.Frozen() || !t.Mem.AtRest() {
+		return false
+	}
+	began := k.node.Ticks
+	switch {
+	case why.Cause == riscv.Ecall && syscalls.Quick(k.node, t):
+	case why.Cause == riscv.Fault && why.Access == riscv.Write && t.Mem.QuickStore(why.Addr):
+	default:
+		return false
+	}
+	charged := trapTicks + k.node.Ticks - began
+	k.node.Ticks++ // for the step
+	t.Credit -= trapTicks
+	t.ChargeKernel(charged)
+	k.resume(t, false)
+	return true
+}
