@@ -79,7 +79,8 @@ type Text struct {
 type Cause uint8
 
 // The causes. PC is after the instruction for Ecall, Pause and Counter, which count as executed.
-// For all others it is at an instruction that has had no effect and is not counted.
+// For all others it is at an instruction that is not counted, and has had no effect: but a vector
+// access that faults has done the elements before vstart.
 const (
 	Budget     Cause = iota // the budget was used up at a stopping place
 	Ecall                   // a system call
@@ -89,7 +90,7 @@ const (
 	Misaligned              // an atomic access at an unaligned Addr
 	Breakpoint              // ebreak
 	Illegal                 // no core has this instruction
-	Missing                 // the instruction is in extension Needs, which this core lacks
+	Missing                 // the instruction is in extension Needs, which this core lacks, or needs vector registers
 )
 
 // Trap describes the end of a Run.

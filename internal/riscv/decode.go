@@ -101,11 +101,19 @@ func decodeFull(w uint32) Inst {
 		return Inst{branchOps[funct3], 0, rs1, rs2, int32(w)>>31<<12 | int32(w<<4&0x800|w>>20&0x7e0|w>>7&0x1e)}
 	case 0x03:
 		return Inst{loadOps[funct3], rd, rs1, 0, immI}
+	case 0x57:
+		return decodeVector(w)
 	case 0x07:
+		if fpLoads[funct3] == ILLEGAL {
+			return decodeVector(w)
+		}
 		return Inst{fpLoads[funct3], rd, rs1, 0, immI}
 	case 0x23:
 		return Inst{storeOps[funct3], 0, rs1, rs2, immS}
 	case 0x27:
+		if fpStores[funct3] == ILLEGAL {
+			return decodeVector(w)
+		}
 		return Inst{fpStores[funct3], 0, rs1, rs2, immS}
 	case 0x13:
 		if op := immOps[funct3]; op != ILLEGAL {
@@ -155,6 +163,9 @@ func decodeFull(w uint32) Inst {
 		}
 		if w&0xb3c0707f == 0x81c04073 || w&0xb200707f == 0x82004073 {
 			return Inst{Op: MOP, Rd: rd}
+		}
+		if csrOps[funct3] != ILLEGAL && isVectorCSR(int32(w>>20)) {
+			return Inst{VCSR, rd, rs1, 0, int32(w)}
 		}
 		return Inst{csrOps[funct3], rd, rs1, 0, int32(w >> 20)}
 	case 0x43, 0x47, 0x4b, 0x4f, 0x53:

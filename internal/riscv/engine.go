@@ -1,5 +1,7 @@
 package riscv
 
+import "rookery/internal/riscv/vector"
+
 // An Engine translates guest code for the host. It may serve many cores at once.
 //
 // Generated code does only the common case. Wherever it cannot go on (a trap, a rare instruction) it
@@ -109,6 +111,9 @@ type State struct {
 
 	Registers
 	TLB TLB
+
+	// Vector is last, where a view that never uses it never touches its pages.
+	Vector vector.Unit
 }
 
 // A Call is a return that is expected.

@@ -92,6 +92,7 @@ var opNeeds = func() (needs [1 << 8]Extensions) {
 		ADDUW: Zba, ANDN: ZbbOrZbkb, CLZ: Zbb, ZEXTH: ZbbOrZbkb, ORCB: Zbb, REV8: ZbbOrZbkb, BCLR: Zbs, CZEROEQZ: Zicond,
 		CLMUL: Zbc, PACK: Zbkb, MOP: Zimop, CMOP: Zcmop, CLBU: Zcb, CSEXTB: Zcb | Zbb, CZEXTW: Zcb | Zba,
 		WRS: Zawrs, CBOFLUSH: Zicbom, CBOZERO: Zicboz, FLI: Zfa, FLH: Zfhmin, HALF: Zfh, HALFZFA: Zfh | Zfa,
+		VSETVLI: V, VZVKB: V | Zvkb, VZVBB: V | Zvbb,
 	}
 	for op := ADDUW; op <= LastOp; op++ {
 		if needs[op] = firsts[op]; needs[op] == 0 {

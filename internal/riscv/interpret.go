@@ -192,10 +192,6 @@ func (c *Core) execute(s *space, r *Registers, in Inst) Trap {
 }
 
 func (c *Core) executeCSR(r *Registers, in Inst) Trap {
-	op, operand := in.Op, uint32(r.X[in.Rs1])
-	if op >= CSRRWI {
-		op, operand = op-CSRRWI+CSRRW, uint32(in.Rs1)
-	}
 	var shift, mask uint32
 	switch in.Imm {
 	case CSRFlags:
@@ -205,27 +201,36 @@ func (c *Core) executeCSR(r *Registers, in Inst) Trap {
 	case CSRFloat:
 		mask = 0xff
 	case CSRCycle, CSRTime, CSRInstret:
-		if op != CSRRW && in.Rs1 == 0 {
+		if !in.WritesCSR() {
 			return Trap{Cause: Counter, Rd: in.Rd, CSR: uint16(in.Imm)}
 		}
 		return Trap{Cause: Illegal}
 	default:
-		if in.Imm < csrFirstEvent || in.Imm > csrLastEvent || op == CSRRW || in.Rs1 != 0 {
+		if in.Imm < csrFirstEvent || in.Imm > csrLastEvent || in.WritesCSR() {
 			return Trap{Cause: Illegal}
 		} else if c.extensions&Zihpm == 0 {
 			return Trap{Cause: Missing, Needs: Zihpm}
 		}
 	}
 	old := r.FCSR >> shift & mask
-	switch op {
-	case CSRRS:
-		operand |= old
-	case CSRRC:
-		operand = old &^ operand
-	}
-	r.FCSR = r.FCSR&^(mask<<shift) | operand&mask<<shift
+	r.FCSR = r.FCSR&^(mask<<shift) | uint32(updateCSR(r, in, uint64(old)))&mask<<shift
 	r.X[in.Rd] = uint64(old)
 	return Trap{}
+}
+
+// updateCSR returns what an access leaves in a register that held old.
+func updateCSR(r *Registers, in Inst, old uint64) uint64 {
+	op, operand := in.Op, r.X[in.Rs1]
+	if op >= CSRRWI {
+		op, operand = op-CSRRWI+CSRRW, uint64(in.Rs1)
+	}
+	switch op {
+	case CSRRS:
+		return old | operand
+	case CSRRC:
+		return old &^ operand
+	}
+	return operand
 }
 
 // The fields of FCSR.

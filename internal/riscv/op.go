@@ -223,9 +223,23 @@ const (
 	HALF
 	HALFZFA
 
+	VSETVLI
+	VSETIVLI
+	VSETVL
+	// From here on Imm is the whole instruction.
+	VCSR // an access to one of the vector extension's registers
+	VLOAD
+	VSTORE
+	VCOMPUTE
+	VZVKB
+	VZVBB
+
 	// LastOp is the greatest.
 	LastOp = iota - 1
 )
+
+// IsVector reports whether op needs vector registers.
+func (op Op) IsVector() bool { return VSETVLI <= op && op <= VZVBB }
 
 // IsZcb reports whether op is one of Zcb's.
 func (op Op) IsZcb() bool { return CLBU <= op && op <= CZEXTW }
@@ -296,6 +310,9 @@ func (in Inst) Rounding() uint8 { return uint8(in.Imm & 7) }
 
 // Rs3 returns the addend of a fused multiply-add.
 func (in Inst) Rs3() uint8 { return uint8(in.Imm>>rs3Shift) & 31 }
+
+// WritesCSR reports whether an access to a control and status register may change it.
+func (in Inst) WritesCSR() bool { return in.Op == CSRRW || in.Op == CSRRWI || in.Rs1 != 0 }
 
 // The control and status registers that user mode has.
 const (

@@ -3,6 +3,8 @@ package riscv
 // executeOptional does an instruction beyond RV64GC, which the core has.
 func (c *Core) executeOptional(s *space, r *Registers, in Inst) Trap {
 	switch op := in.Op; {
+	case op.IsVector():
+		return c.executeVector(s, r, in)
 	case op <= CMOP:
 		r.X[in.Rd] = computeOptional(op, r.X[in.Rs1], r.X[in.Rs2]|uint64(in.Imm))
 	case op.IsZcb():

@@ -1,0 +1,171 @@
+package riscv
+
+import (
+	"rookery/internal/riscv/softfloat"
+	"rookery/internal/riscv/vector"
+)
+
+// A thread has vector registers only once it has needed them. Until then every vector instruction is Missing, even on a
+// core that has V, and the kernel makes the registers. So no other thread saves, sends or copies any.
+
+// RunWithVectors is Run for a thread that has vector registers, which must be of this core's length.
+func (c *Core) RunWithVectors(v *View, r *Registers, vectors *vector.Registers, budget uint64) (executed uint64, trap Trap) {
+	if v.space == nil {
+		c.attach(v)
+	}
+	s := v.space
+	s.state.Vector.Load(vectors)
+	executed, trap = c.Run(v, r, budget)
+	s.state.Vector.Unload(vectors)
+	return executed, trap
+}
+
+// The vector extension's control and status registers.
+const (
+	CSRVectorStart     = 0x008
+	CSRVectorSaturated = 0x009
+	CSRVectorRound     = 0x00a
+	CSRVectorStatus    = 0x00f
+	CSRVectorLength    = 0xc20
+	CSRVectorType      = 0xc21
+	CSRVectorSize      = 0xc22
+)
+
+func isVectorCSR(number int32) bool {
+	return CSRVectorStart <= number && number <= CSRVectorRound || number == CSRVectorStatus || CSRVectorLength <= number && number <= CSRVectorSize
+}
+
+// decodeVector leaves the whole instruction in Imm, for package vector.
+func decodeVector(w uint32) Inst {
+	in := Inst{Rd: uint8(w >> 7 & 31), Rs1: uint8(w >> 15 & 31), Rs2: uint8(w >> 20 & 31), Imm: int32(w)}
+	if w&0x707f == 0x7000|vector.OpcodeCompute {
+		switch {
+		case w>>31 == 0:
+			return Inst{VSETVLI, in.Rd, in.Rs1, 0, int32(w >> 20)}
+		case w>>30 == 3:
+			return Inst{VSETIVLI, in.Rd, 0, 0, int32(w>>20&0x3ff) | int32(in.Rs1)<<vectorLengthShift}
+		case w>>25 == 0x40:
+			return Inst{VSETVL, in.Rd, in.Rs1, in.Rs2, 0}
+		}
+		return Inst{}
+	}
+	v, ok := vector.Decode(w)
+	switch {
+	case !ok:
+		return Inst{}
+	case v.Op >= vector.UnitStride && v.Has(vector.Stores):
+		in.Op = VSTORE
+	case v.Op >= vector.UnitStride:
+		in.Op = VLOAD
+	case v.Has(vector.InZvbb):
+		in.Op = VZVBB
+	case v.Has(vector.InZvkb):
+		in.Op = VZVKB
+	default:
+		in.Op = VCOMPUTE
+	}
+	in.Rd *= uint8(bit(v.WritesX()))
+	in.Rs1 *= uint8(bit(v.FromX))
+	in.Rs2 *= uint8(bit(v.Op == vector.Strided))
+	return in
+}
+
+const vectorLengthShift = 16
+
+// VectorType returns the type that VSETVLI or VSETIVLI asks for, and the second's length.
+func (in Inst) VectorType() (_ vector.Type, length uint64) {
+	return vector.Type(uint16(in.Imm)), uint64(in.Imm >> vectorLengthShift)
+}
+
+// HalfNeeds returns the extension that an instruction needs because of the width of its operands, if any.
+func HalfNeeds(in *vector.Inst, o vector.Operands) Extensions {
+	switch {
+	case !in.UsesHalves(o):
+		return 0
+	case in.OnlyConvertsFloats():
+		return Zvfhmin
+	}
+	return Zvfh
+}
+
+func (c *Core) executeVector(s *space, r *Registers, in Inst) Trap {
+	u := &s.state.Vector
+	switch {
+	case u.Size == 0:
+		return Trap{Cause: Missing, Needs: in.Op.Needs()}
+	case in.Op == VCSR:
+		return executeVectorCSR(u, r, in)
+	case in.Op <= VSETVL:
+		configure(u, r, in)
+		return Trap{}
+	}
+	v, _ := vector.Decode(uint32(in.Imm))
+	operands, legal := v.Operands(u.Type)
+	env := softfloat.Env{Round: uint8(r.FCSR >> roundShift & 7)}
+	if !legal || v.Has(vector.FromZero) && u.Start != 0 || v.Has(vector.Float) && env.Round > softfloat.NearestAway {
+		return Trap{Cause: Illegal}
+	}
+	if needs := HalfNeeds(&v, operands); needs&^c.extensions != 0 {
+		return Trap{Cause: Missing, Needs: V | needs}
+	}
+	if in.Op == VLOAD || in.Op == VSTORE {
+		return s.accessVector(&v, operands, r.X[in.Rs1], r.X[in.Rs2])
+	}
+	scalar := r.X[in.Rs1]
+	if v.FromF {
+		scalar = r.F[v.Vs1]
+	}
+	if result := u.Execute(&v, operands, scalar, &env); v.WritesX() {
+		r.X[in.Rd] = result
+	} else if v.D == vector.None {
+		r.F[v.Vd] = result
+	}
+	r.FCSR |= uint32(env.Flags)
+	return Trap{}
+}
+
+func configure(u *vector.Unit, r *Registers, in Inst) {
+	t, wanted := in.VectorType()
+	if in.Op == VSETVL {
+		t = vector.Type(r.X[in.Rs2])
+	}
+	switch {
+	case in.Op == VSETIVLI:
+	case in.Rs1 != 0:
+		wanted = r.X[in.Rs1]
+	case in.Rd != 0:
+		wanted = ^uint64(0)
+	default:
+		wanted = u.Length
+	}
+	u.Configure(t, wanted, u.Size)
+	r.X[in.Rd] = u.Length
+}
+
+// VectorCSR returns a VCSR as the access to a register that it stands for.
+func (in Inst) VectorCSR() Inst {
+	return Inst{csrOps[in.Imm>>12&7], in.Rd, in.Rs1, 0, int32(uint32(in.Imm) >> 20)}
+}
+
+func executeVectorCSR(u *vector.Unit, r *Registers, in Inst) Trap {
+	in = in.VectorCSR()
+	register, shift, mask := &u.Status, 0, uint64(7)
+	switch in.Imm {
+	case CSRVectorStart:
+		register, mask = &u.Start, uint64(8*u.Size-1)
+	case CSRVectorSaturated:
+		mask = 1
+	case CSRVectorRound:
+		shift, mask = 1, 3
+	case CSRVectorLength, CSRVectorType, CSRVectorSize:
+		if in.WritesCSR() {
+			return Trap{Cause: Illegal}
+		}
+		r.X[in.Rd] = [...]uint64{u.Length, uint64(u.Type), uint64(u.Size)}[in.Imm-CSRVectorLength]
+		return Trap{}
+	}
+	old := *register >> shift & mask
+	*register = *register&^(mask<<shift) | updateCSR(r, in, old)&mask<<shift
+	r.X[in.Rd] = old
+	return Trap{}
+}
