@@ -29,7 +29,10 @@ func TestGDB(t *testing.T) {
 
 // debug runs a job under gdb, and checks how it ends and what gdb says.
 func debug(t *testing.T, job []string, status int, want string, commands ...string) {
-	cmd := runInImage(t, append([]string{"--gdb", "0"}, job...)...)
+	debugCommand(t, runInImage(t, append([]string{"--gdb", "0"}, job...)...), status, want, commands...)
+}
+
+func debugCommand(t *testing.T, cmd *exec.Cmd, status int, want string, commands ...string) {
 	stderr := bufio.NewReader(must(cmd.StderrPipe())(t))
 	must(0, cmd.Start())(t)
 	address := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(must(stderr.ReadString('\n'))(t))

@@ -117,6 +117,11 @@ const (
 	PR_GET_TIMERSLACK   = 30
 	PR_SET_NO_NEW_PRIVS = 38
 	PR_GET_NO_NEW_PRIVS = 39
+
+	PR_SET_TAGGED_ADDR_CTRL = 55
+	PR_GET_TAGGED_ADDR_CTRL = 56
+	PR_RISCV_V_SET_CONTROL  = 69
+	PR_RISCV_V_GET_CONTROL  = 70
 )
 
 // CAP_LAST_CAP is the number of Linux's last capability.
@@ -168,6 +173,8 @@ const (
 	AT_SECURE = 23
 	AT_RANDOM = 25
 	AT_EXECFN = 31
+
+	AT_MINSIGSTKSZ = 51
 )
 
 // Registers that the ABI gives a meaning.

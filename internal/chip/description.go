@@ -35,11 +35,13 @@ type Description struct {
 
 // CoreType describes a run of equal cores.
 type CoreType struct {
-	Type   string `toml:"type" json:"type"`
-	Count  int    `toml:"count" json:"count"`
-	Clock  Hertz  `toml:"clock" json:"clock"`
-	ISA    ISA    `toml:"isa" json:"isa"`
-	Memory Bytes  `toml:"memory" json:"memory"`
+	Type  string `toml:"type" json:"type"`
+	Count int    `toml:"count" json:"count"`
+	Clock Hertz  `toml:"clock" json:"clock"`
+	ISA   ISA    `toml:"isa" json:"isa"`
+	// VLEN is the bits in a vector register, or 0 if the ISA has none.
+	VLEN   int   `toml:"vlen" json:"vlen,omitempty"`
+	Memory Bytes `toml:"memory" json:"memory"`
 }
 
 // Host is a machine that runs a share of the instances.
@@ -80,6 +82,7 @@ func Parse(text string) (d Description, err error) {
 	for i := range d.Cores {
 		c := &d.Cores[i]
 		c.Clock, c.Memory = cmp.Or(c.Clock, defaultClock), cmp.Or(c.Memory, defaultMemory)
+		c.VLEN = cmp.Or(c.VLEN, c.ISA.leastVLEN())
 	}
 	return d, d.check()
 }
@@ -162,6 +165,9 @@ func (d Description) check() error {
 			return fmt.Errorf("the count of %q cores is %d, and must be from 1 to %d", c.Type, c.Count, MaxKernels)
 		case c.Memory < leastMemory:
 			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, leastMemory)
+		}
+		if err := c.checkVLEN(); err != nil {
+			return err
 		}
 	}
 	if d.Kernels() > MaxKernels {

@@ -21,21 +21,50 @@ var (
 	// universal are the other extensions that every core has.
 	universal = strings.Fields("zicsr zifencei zicntr zihintpause zmmul zaamo zalrsc zca zcd ziccif ziccrse ziccamoa zicclsm za128rs")
 	// implied has what an extension brings with it.
-	implied = map[string]string{"d": "f"}
+	implied = map[string]string{"d": "f", "zfh": "zfhmin", "zvfh": "zvfhmin zfhmin", "zvbb": "zvkb"}
+	// withinV are the parts of V, which mean nothing more where that is named too.
+	withinV = strings.Fields("zve32x zve32f zve64x zve64f zve64d zvl32b zvl64b zvl128b")
+	// longVectors ask for at least so many bits.
+	longVectors = map[string]int{"zvl256b": 256, "zvl512b": 512, "zvl1024b": 1024}
 	// shorthands only stand for other names.
 	shorthands = map[string]string{"g": "i m a f d zicsr zifencei", "b": "zba zbb zbs"}
-	// profiles take the place of "rv64" and the first letters.
-	profiles = map[string]string{"rva20u64": "i m a f d c zicsr zicntr ziccif ziccrse ziccamoa zicclsm za128rs"}
+	// profiles take the place of "rv64" and the first letters. Each has its mandatory extensions.
+	profiles = map[string]string{"rva20u64": rva20, "rva22u64": rva22, "rva23u64": rva23}
+)
+
+const (
+	rva20 = "i m a f d c zicsr zicntr ziccif ziccrse ziccamoa zicclsm za128rs"
+	rva22 = rva20 + " b zihpm za64rs zihintpause zic64b zicbom zicbop zicboz zfhmin zkt"
+	rva23 = rva22 + " v zvfhmin zvbb zvkt zihintntl zicond zimop zcmop zcb zfa zawrs supm"
 )
 
 func (isa ISA) String() string {
-	text := "rv64gc"
-	for bit, name := range riscv.ExtensionNames {
-		if isa&(1<<bit) != 0 {
-			text += "_" + name
-		}
+	has, letters := riscv.Extensions(isa), "rv64gc"
+	names := (has &^ riscv.V).Names()
+	if has&riscv.V != 0 {
+		letters += "v"
 	}
-	return text
+	if has.VLEN() != 0 {
+		names = append(names, fmt.Sprintf("zvl%db", has.VLEN()))
+	}
+	return strings.Join(append([]string{letters}, names...), "_")
+}
+
+// leastVLEN is the shortest vector register that the ISA allows, or 0 if it has none.
+func (isa ISA) leastVLEN() int { return riscv.Extensions(isa).Complete().VLEN() }
+
+func (c CoreType) extensions() riscv.Extensions {
+	return riscv.Extensions(c.ISA).WithVLEN(c.VLEN).Complete()
+}
+
+func (c CoreType) checkVLEN() error {
+	switch least := c.ISA.leastVLEN(); {
+	case least == 0 && c.VLEN != 0:
+		return fmt.Errorf(`%q cores have a vlen, but their isa has no vectors: add "v", or begin it with rva23u64`, c.Type)
+	case c.VLEN < least || c.VLEN > riscv.MaxVLEN || c.VLEN&(c.VLEN-1) != 0:
+		return fmt.Errorf("the vlen of %q cores is %d, and must be a power of two from %d to %d", c.Type, c.VLEN, least, riscv.MaxVLEN)
+	}
+	return nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -93,10 +122,13 @@ func expand(names []string) (all []string) {
 
 func isaOf(extensions []string) (isa ISA, err error) {
 	var unknown []string
+	vlen := 0
 	for _, name := range extensions {
-		if bit := slices.Index(riscv.ExtensionNames, name); bit >= 0 && name[0] != 'v' && !strings.HasPrefix(name, "zv") {
+		if bit := slices.Index(riscv.ExtensionNames, name); bit >= 0 {
 			isa |= 1 << bit
-		} else if !slices.Contains(required, name) && !slices.Contains(universal, name) {
+		} else if longVectors[name] != 0 {
+			vlen = max(vlen, longVectors[name])
+		} else if !slices.Contains(slices.Concat(required, universal, withinV), name) {
 			unknown = append(unknown, name)
 		}
 	}
@@ -107,7 +139,10 @@ func isaOf(extensions []string) (isa ISA, err error) {
 	if len(missing) > 0 {
 		return 0, fmt.Errorf("leaves out %s, and every core has all of rv64gc", named(missing))
 	}
-	return isa, nil
+	if i := slices.IndexFunc(extensions, func(name string) bool { return strings.HasPrefix(name, "zv") }); i >= 0 && isa&ISA(riscv.V) == 0 {
+		return 0, fmt.Errorf(`has %s without "v", and a core has either all of that or no vectors`, named(extensions[i:i+1]))
+	}
+	return ISA(riscv.Extensions(isa).WithVLEN(vlen)), nil
 }
 
 func named(extensions []string) string {

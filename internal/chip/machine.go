@@ -7,7 +7,6 @@ import (
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
-	"rookery/internal/riscv"
 	"rookery/internal/riscv/jit"
 	"rookery/internal/stamp"
 )
@@ -37,7 +36,7 @@ func (c *Chip) kernelConfig() node.Config {
 	for id := range config.Cores {
 		core := c.Core(id)
 		config.Cores[id] = node.Core{
-			Type: core.Type, Hertz: uint64(core.Clock), Extensions: riscv.Extensions(core.ISA).Complete(), Memory: uint64(core.Memory),
+			Type: core.Type, Hertz: uint64(core.Clock), Extensions: core.extensions(), Memory: uint64(core.Memory),
 		}
 	}
 	return config

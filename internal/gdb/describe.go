@@ -5,11 +5,12 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/debug"
 )
 
 // description tells gdb the registers, in the order of debug.ReadRegisters. Naming Linux makes it step by
 // breakpoints of its own, so the core needs no way to stop after one instruction.
-func description() []byte {
+func description(vectorSize int) []byte {
 	var b strings.Builder
 	b.WriteString(`<target><architecture>riscv:rv64</architecture><osabi>GNU/Linux</osabi><feature name="org.gnu.gdb.riscv.cpu">`)
 	for i := range 32 {
@@ -19,8 +20,33 @@ func description() []byte {
 	for i := range 32 {
 		fmt.Fprintf(&b, `<reg name="f%d" bitsize="64" type="ieee_double"/>`, i)
 	}
-	b.WriteString(`<reg name="fcsr" bitsize="64"/></feature></target>`)
-	return []byte(b.String())
+	b.WriteString(`<reg name="fcsr" bitsize="64"/></feature>`)
+	if vectorSize > 0 {
+		describeVectors(&b, vectorSize)
+	}
+	return []byte(b.String() + "</target>")
+}
+
+// describeVectors shows each register as a union of arrays of every type of element.
+func describeVectors(b *strings.Builder, size int) {
+	b.WriteString(`<feature name="org.gnu.gdb.riscv.csr">`)
+	for _, name := range debug.VectorControl {
+		fmt.Fprintf(b, `<reg name="%s" bitsize="64" group="vector"/>`, name)
+	}
+	b.WriteString(`</feature><feature name="org.gnu.gdb.riscv.vector">`)
+	var fields string
+	for _, e := range []struct {
+		name, element string
+		size          int
+	}{{"b", "uint8", 1}, {"s", "uint16", 2}, {"w", "uint32", 4}, {"l", "uint64", 8}, {"f", "ieee_single", 4}, {"d", "ieee_double", 8}} {
+		fmt.Fprintf(b, `<vector id="as_%s" type="%s" count="%d"/>`, e.name, e.element, size/e.size)
+		fields += fmt.Sprintf(`<field name="%s" type="as_%[1]s"/>`, e.name)
+	}
+	b.WriteString(`<union id="elements">` + fields + `</union>`)
+	for i := range 32 {
+		fmt.Fprintf(b, `<reg name="v%d" bitsize="%d" type="elements" group="vector"/>`, i, 8*size)
+	}
+	b.WriteString(`</feature>`)
 }
 
 // signalNumber is gdb's number for one of Linux's signals.

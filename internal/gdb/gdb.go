@@ -182,7 +182,7 @@ func (s *stub) query(packet string) string {
 func (s *stub) object(name string) []byte {
 	switch name {
 	case "features":
-		return description()
+		return description(debug.VectorSize(s.target.Ask(debug.Request{Op: debug.ReadRegisters, TID: s.thread}).Data))
 	case "auxv":
 		return s.target.Ask(debug.Request{Op: debug.ReadAux}).Data
 	case "exec-file":

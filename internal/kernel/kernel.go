@@ -108,7 +108,7 @@ func (k *Kernel) Clock() int64 { return k.node.Date() }
 func (k *Kernel) Hash() uint64 {
 	hash := k.node.Digest() + k.node.Ticks
 	if t := k.table.Current; t != nil {
-		hash ^= pose(&t.Registers)
+		hash ^= pose(t)
 	}
 	return hash
 }

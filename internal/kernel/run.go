@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/zeebo/xxh3"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
@@ -61,7 +63,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		due = n.Ticks + pinTicks - min(t.Mem.PinnedFor, pinTicks) // even if its slice is over
 	}
 	due = min(due, k.memory.NextReview())
-	executed, trap := n.Core.Run(t.Process.Space.View(), &t.Registers, max(min(target, due), n.Ticks+1)-n.Ticks)
+	executed, trap := n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, max(min(target, due), n.Ticks+1)-n.Ticks)
 	n.Ticks += executed
 	n.Counters.Instructions += executed
 	t.Process.Account.Counters.Instructions += executed
@@ -97,7 +99,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 // slice is first watched for a while: if it stores nothing, it spins, and naps.
 func (k *Kernel) endSlice(t *proc.Thread) {
 	was := t.Plans.Pose
-	t.Plans.Pose = pose(&t.Registers)
+	t.Plans.Pose = pose(t)
 	if t.Plans.Pose == was && t.Process.Space.Contested() {
 		if k.turn.watching {
 			k.start(t, trap{napping: true})
@@ -133,9 +135,13 @@ func (k *Kernel) watch(t *proc.Thread, on bool) {
 	}
 }
 
-// pose hashes the registers that an integer loop can change.
-func pose(r *riscv.Registers) uint64 {
+// pose hashes the registers that a loop can change.
+func pose(t *proc.Thread) uint64 {
+	r := &t.Registers
 	hash := r.PC
+	if t.Vectors != nil {
+		hash ^= xxh3.Hash(t.Vectors.Bytes)
+	}
 	for i := range r.X {
 		hash = bits.RotateLeft64(hash^r.X[i], 27)*0x9e3779b97f4a7c15 + r.F[i]
 	}

@@ -138,7 +138,7 @@ func (k *Kernel) needExtension(t *proc.Thread, needs riscv.Extensions) {
 		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, t.Registers.PC))
 		return
 	}
-	t.Needs, t.Attention = t.Needs|needs, true
+	t.Need(needs)
 }
 
 // Serve implements node.Request.

@@ -34,24 +34,32 @@ func Sources(ctx context.Context, s store.Store, name string) (string, error) {
 	return dir, nil
 }
 
-func fetchOriginal(ctx context.Context, work, name string) (tarball string, err error) {
+// aptGet runs apt-get in the folder work, with lists there of Debian 13's packages of one kind: deb or deb-src.
+func aptGet(ctx context.Context, work, kind string, command ...string) error {
 	mirror, err := hostMirror(ctx)
 	if err != nil {
-		return "", err
+		return err
 	}
-	list := "deb-src [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] " + mirror + " trixie main\n"
+	list := kind + " [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] " + mirror + " trixie main\n"
 	if err := errors.Join(os.WriteFile(work+"/sources.list", []byte(list), 0o644), os.MkdirAll(work+"/lists/partial", 0o755)); err != nil {
-		return "", err
+		return err
 	}
-	for _, args := range [][]string{{"update"}, {"source", "--download-only", "--tar-only", "--only-source", name}} {
+	for _, args := range [][]string{{"update"}, command} {
 		apt := exec.CommandContext(ctx, "apt-get", append([]string{
 			"-o", "Dir::Etc::SourceList=" + work + "/sources.list", "-o", "Dir::Etc::SourceParts=-", "-o", "Dir::Cache=" + work,
 			"-o", "Dir::State::Lists=" + work + "/lists", "-o", "Dir::State::Status=/dev/null", "-o", "Acquire::Retries=3",
 		}, args...)...)
 		apt.Dir = work
 		if _, err := Output(apt); err != nil {
-			return "", err
+			return err
 		}
+	}
+	return nil
+}
+
+func fetchOriginal(ctx context.Context, work, name string) (tarball string, err error) {
+	if err := aptGet(ctx, work, "deb-src", "source", "--download-only", "--tar-only", "--only-source", name); err != nil {
+		return "", err
 	}
 	found, _ := filepath.Glob(work + "/*.orig.tar.[gxb]z*")
 	if len(found) == 0 {

@@ -71,6 +71,8 @@ type Text struct {
 	Content    []byte // the whole file
 	Offset     uint64
 	Start, End uint64
+	// VLEN is set by the core, to the length of vectors that a translation is for. 0 stands for the least.
+	VLEN int
 	// Keeper is set by Engine.Keep. Content and its translations last only while it is reachable.
 	Keeper any
 }

@@ -1,7 +1,6 @@
 package riscv_test
 
 import (
-	"debug/elf"
 	"encoding/binary"
 	"math/rand/v2"
 	"os"
@@ -28,7 +27,7 @@ const (
 	floatsAt, fcsrAt, jumpedAt, memoryAt = 32, 64, 72, 80
 
 	programAt, trialsAt = 0x10000, 0x8000000
-	headersSize         = 256
+	headersSize         = rt.HeadersSize
 	cursor, scratch     = 4, 5 // registers that the trials leave alone
 	a0, a1, a2, a7      = 10, 11, 12, 17
 )
@@ -75,24 +74,6 @@ func trialOf(r *rand.Rand, op riscv.Op, program *rt.Program, at uint64) (word ui
 	return word, data
 }
 
-// executable returns an ELF file of the program, which begins with room for the headers, and its data.
-func executable(program, data []byte) []byte {
-	header := elf.Header64{
-		Type: uint16(elf.ET_EXEC), Machine: uint16(elf.EM_RISCV), Version: 1, Entry: programAt + headersSize,
-		Phoff: 64, Ehsize: 64, Phentsize: 56, Phnum: 2,
-	}
-	copy(header.Ident[:], elf.ELFMAG+"\x02\x01\x01")
-	segment := func(flags elf.ProgFlag, offset int, addr uint64, content []byte) elf.Prog64 {
-		size := uint64(len(content))
-		return elf.Prog64{Type: uint32(elf.PT_LOAD), Flags: uint32(flags), Off: uint64(offset), Vaddr: addr, Filesz: size, Memsz: size, Align: riscv.PageSize}
-	}
-	headers, _ := binary.Append(nil, binary.LittleEndian, header)
-	headers, _ = binary.Append(headers, binary.LittleEndian, []elf.Prog64{
-		segment(elf.PF_R|elf.PF_X, 0, programAt, program), segment(elf.PF_R|elf.PF_W, len(program), trialsAt, data),
-	})
-	return append(append(headers, program[len(headers):]...), data...)
-}
-
 // TestAgreesWithQEMU covers all that computes, loads, stores or branches, but for Zicond, which
 // qemu-user 7.2 lacks.
 func TestAgreesWithQEMU(t *testing.T) {
@@ -118,7 +99,7 @@ func TestAgreesWithQEMU(t *testing.T) {
 	program.Add(rt.I(rt.ADDI, a7, 0, write), rt.ECALL, rt.I(rt.ADDI, a0, 0, 0), rt.I(rt.ADDI, a7, 0, exit), rt.ECALL)
 
 	path := filepath.Join(t.TempDir(), "trials")
-	if err := os.WriteFile(path, executable(program.Pages(), data), 0o700); err != nil {
+	if err := os.WriteFile(path, rt.Executable(programAt, program.Pages(), rt.Data{At: trialsAt, Bytes: data}), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	want, err := exec.Command(qemu, "-cpu", "rv64,zba=true,zbb=true,zbs=true", path).Output()

@@ -8,8 +8,11 @@ import (
 // A thread has vector registers only once it has needed them. Until then every vector instruction is Missing, even on a
 // core that has V, and the kernel makes the registers. So no other thread saves, sends or copies any.
 
-// RunWithVectors is Run for a thread that has vector registers, which must be of this core's length.
+// RunWithVectors is Run for a thread that may have vector registers, which must be of this core's length.
 func (c *Core) RunWithVectors(v *View, r *Registers, vectors *vector.Registers, budget uint64) (executed uint64, trap Trap) {
+	if vectors == nil {
+		return c.Run(v, r, budget)
+	}
 	if v.space == nil {
 		c.attach(v)
 	}

@@ -22,8 +22,15 @@ const (
 	WriteMemory       // even if it is code
 )
 
-// RegistersSize is the length of the Data that holds a thread's registers.
+// RegistersSize is the length of the Data that holds a thread's registers. If any core has vectors there follow the words
+// of VectorControl, and v0 to v31, each as long as the chip's longest.
 const RegistersSize = (32 + 1 + 32 + 1) * 8
+
+// VectorControl names the vector extension's control registers.
+var VectorControl = [...]string{"vstart", "vcsr", "vl", "vtype", "vlenb"}
+
+// VectorSize returns the bytes of each vector register in the Data of ReadRegisters.
+func VectorSize(data []byte) int { return max(0, len(data)-RegistersSize-8*len(VectorControl)) / 32 }
 
 // Request is from the client.
 type Request struct {

@@ -44,6 +44,25 @@ type Core struct {
 	Memory     uint64 // a limit, in bytes
 }
 
+// Common returns the extensions that every core of a set has. A nil set is all cores.
+func (c *Config) Common(set Set) riscv.Extensions {
+	common := ^riscv.Extensions(0)
+	for id := range c.Cores {
+		if set == nil || set.Has(ID(id)) {
+			common &= c.Cores[id].Extensions
+		}
+	}
+	return common
+}
+
+// LongestVector is the bytes in the longest vector register of any core, or 0 if none has any.
+func (c *Config) LongestVector() (size int) {
+	for id := range c.Cores {
+		size = max(size, c.Cores[id].Extensions.VLEN()/8)
+	}
+	return size
+}
+
 // Host is what a kernel is given rather than what it saves.
 type Host struct {
 	Config *Config

@@ -143,8 +143,11 @@ func (r registers) Serve(task *node.Task) (any, error) {
 		// The news of the halt has not come yet, and the thread may move before it does.
 		return nil, task.WakeAt(task.Node.Now() + node.Millisecond)
 	}
-	regs := &t.Registers
-	if r.Op == debug.WriteRegisters && len(r.Data) == debug.RegistersSize {
+	regs, vectorSize := &t.Registers, task.Node.Config.LongestVector()
+	if r.Op == debug.WriteRegisters && len(r.Data) >= debug.RegistersSize {
+		if err := t.changeVectors(r.Data[debug.RegistersSize:], vectorSize); err != nil {
+			return nil, err
+		}
 		word := func(i int) uint64 { return le.Uint64(r.Data[8*i:]) }
 		for i := range 32 {
 			regs.X[i], regs.F[i] = word(i), word(33+i)
@@ -158,5 +161,6 @@ func (r registers) Serve(task *node.Task) (any, error) {
 	for _, word := range slices.Concat(regs.X[:], []uint64{regs.PC}, regs.F[:], []uint64{uint64(regs.FCSR)}) {
 		answer.Data = le.AppendUint64(answer.Data, word)
 	}
+	answer.Data = append(answer.Data, t.showVectors(vectorSize)...)
 	return answer, nil
 }

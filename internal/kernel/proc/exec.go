@@ -44,7 +44,7 @@ func NewExec(dirfd int, path string, flags int, command Command) *Exec {
 func (e *Exec) Step(t *Thread) (err error) {
 	p := t.Process
 	if e.loaded == nil {
-		e.loader.pid = p.PID
+		e.loader.pid, e.loader.affinity = p.PID, t.Affinity
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
 		} else if err != nil {
@@ -141,6 +141,7 @@ func (e *Exec) commit(t *Thread) {
 	}
 	*t.Mem = *vm.NewAccessor(p.Space, t.Task)
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
+	t.Vectors = nil
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
 		t.Plans.Trial = TrialDue

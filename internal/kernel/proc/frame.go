@@ -67,8 +67,14 @@ func (t *Thread) enterHandler(info abi.SigInfo, action abi.SigAction) {
 	if action.Flags&abi.SA_ONSTACK != 0 && stack.Flags&(abi.SS_DISABLE|abi.SS_ONSTACK) == 0 {
 		sp = stack.Base + stack.Size
 	}
-	sp = (sp - frameSize) &^ 15
-	t.Mem.Write(sp, t.frame(info, stack))
+	frame := t.frame(info, stack)
+	if v := t.Vectors; v == nil {
+		sp = (sp - frameSize) &^ 15
+	} else {
+		sp = (sp - uint64(frameSize+vectorFrameSize(v.Size()))) &^ 15
+		frame, v.Start = appendVectors(frame, v, sp), 0
+	}
+	t.Mem.Write(sp, frame)
 	t.framing = true
 
 	r.PC, r.Reservation = action.Handler&^1, 0
@@ -124,7 +130,11 @@ func (t *Thread) finishFrame() error {
 func (t *Thread) LeaveHandler() (uint64, error) {
 	r := &t.Registers
 	var b [frameFCSR + 4]byte
-	if err := t.Mem.Read(r.X[abi.RegSP], b[:]); err == node.ErrWait {
+	err := t.Mem.Read(r.X[abi.RegSP], b[:])
+	if err == nil && t.Vectors != nil {
+		err = t.restoreVectors(r.X[abi.RegSP])
+	}
+	if err == node.ErrWait {
 		return 0, err
 	} else if err != nil {
 		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SI_KERNEL, 0))

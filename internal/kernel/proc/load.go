@@ -30,7 +30,8 @@ const (
 // loader opens a program, and the interpreters that it names, and builds an address space for it.
 // It changes nothing else, so an exec that fails does no harm.
 type loader struct {
-	pid PID // whom /proc/self means
+	affinity node.Set // of the thread
+	pid      PID      // whom /proc/self means
 	// The file to open next, and how.
 	dirfd int
 	path  string
@@ -190,13 +191,12 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, st
 	}
 	result.registers.PC &^= 1
 
-	const hardware = 1<<('I'-'A') | 1<<('M'-'A') | 1<<0 | 1<<('F'-'A') | 1<<('D'-'A') | 1<<('C'-'A')
-	stack := l.stack(n, []uint64{
+	stack := l.stack(n, append([]uint64{
 		abi.AT_PHDR, main.headers + bias, abi.AT_PHENT, elfSegmentSize, abi.AT_PHNUM, main.headerCount,
 		abi.AT_PAGESZ, vm.PageSize, abi.AT_BASE, helperBias, abi.AT_FLAGS, 0, abi.AT_ENTRY, main.entry + bias,
 		abi.AT_UID, 0, abi.AT_EUID, 0, abi.AT_GID, 0, abi.AT_EGID, 0, abi.AT_SECURE, 0,
-		abi.AT_HWCAP, hardware, abi.AT_CLKTCK, abi.ClockTicks,
-	})
+		abi.AT_CLKTCK, abi.ClockTicks,
+	}, hardwareAux(n, l.affinity)...))
 	size := max(StackSize(stackLimit), vm.RoundUp(uint64(len(stack)))+leastStack)
 	space.Map(vm.Mapping{Start: vm.StackTop - size, End: vm.StackTop, Prot: riscv.Read | riscv.Write | main.stackProt})
 	space.Map(vm.Mapping{

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
+	"rookery/internal/riscv/vector"
 )
 
 // Context is all that goes with a thread when it moves. It has names, and no rights.
@@ -25,7 +26,9 @@ type Context struct {
 	Affinity node.Set
 	// Needs are the extensions that it has been seen to use.
 	Needs riscv.Extensions
-	Ticks uint64
+	// Vectors is nil until it has needed them.
+	Vectors *vector.Registers
+	Ticks   uint64
 	// Truce is the time until which the balancer leaves it where it went to stop a fight, or a streak of calls.
 	Truce int64
 	// Observer is the client that is told of its events, or 0.
@@ -174,7 +177,7 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
 		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
-		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Settings: t.Settings.forChild(),
+		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Vectors: t.Vectors.Clone(), Settings: t.Settings.forChild(),
 	}
 	c.Registers.X[abi.RegA0], c.Registers.Reservation = 0, 0
 	return c

@@ -81,17 +81,20 @@ func cpuList(set node.Set) string {
 
 func kilohertz(n *node.Node, cpu int) string { return fmt.Sprint(n.Config.Cores[cpu].Hertz / 1000) }
 
+// isaString begins with the extensions of one letter, as Linux's does, and names the subsets of V too.
+func isaString(has riscv.Extensions) string {
+	letters, names := "rv64imafdc", append([]string{"zicsr", "zifencei"}, (has&^riscv.V).Names()...)
+	if has&riscv.V != 0 {
+		letters, names = letters+"v", append(names, "zve32f", "zve32x", "zve64d", "zve64f", "zve64x", fmt.Sprintf("zvl%db", has.VLEN()))
+	}
+	return letters + "_" + strings.Join(names, "_")
+}
+
 func cpuinfo(n *node.Node, _ int) string {
 	var blocks []string
 	for id, core := range n.Config.Cores {
-		isa := "rv64imafdc_zicsr_zifencei"
-		for bit, name := range riscv.ExtensionNames {
-			if core.Extensions&(1<<bit) != 0 {
-				isa += "_" + name
-			}
-		}
 		blocks = append(blocks, fmt.Sprintf("processor\t: %d\nhart\t\t: %[1]d\nisa\t\t: %s\nuarch\t\t: rookery,%s\ncpu MHz\t\t: %d\n",
-			id, isa, core.Type, core.Hertz/1e6))
+			id, isaString(core.Extensions), core.Type, core.Hertz/1e6))
 	}
 	return strings.Join(blocks, "\n")
 }

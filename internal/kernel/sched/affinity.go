@@ -25,13 +25,14 @@ func (search *Search) Pin(t *proc.Thread, affinity node.Set) error {
 	return nil
 }
 
-// checkAffinity refuses a set with no core that has what the thread has been seen to need.
+// checkAffinity refuses a set with no core that can hold the thread's registers.
 func checkAffinity(t *proc.Thread, affinity node.Set) error {
-	if !Possible(t.Task.Node, proc.Context{Affinity: affinity, Needs: t.Needs}) {
-		t.Needs = 0 // it may be done with those instructions; if not, it gets SIGILL
-	}
-	if affinity != nil && len(affinity) == 0 {
+	n := t.Task.Node
+	if affinity != nil && len(affinity) == 0 || !Possible(n, proc.Context{Affinity: affinity, Needs: t.Bound()}) {
 		return abi.EINVAL
+	}
+	if !Possible(n, proc.Context{Affinity: affinity, Needs: t.Needs}) {
+		t.Needs = t.Bound() // it may be done with those instructions; if not, it gets SIGILL
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/sched"
-	"rookery/internal/riscv"
 )
 
 func init() {
@@ -13,7 +12,6 @@ func init() {
 		Syscall{Name: "sched_setaffinity", Run: sysSetAffinity},
 		Syscall{Name: "sched_getaffinity", Run: sysGetAffinity},
 		Syscall{Name: "getcpu", Run: sysGetcpu},
-		Syscall{Name: "riscv_hwprobe", Run: sysHwprobe, Gap: "no RISCV_HWPROBE_WHICH_CPUS"},
 	)
 }
 
@@ -90,56 +88,4 @@ func sysGetcpu(c *Call) (uint64, error) {
 		}
 	}
 	return 0, nil
-}
-
-// mostProbes bounds the keys of one riscv_hwprobe.
-const mostProbes = 256
-
-// sysHwprobe tells what all the chosen cores have.
-func sysHwprobe(c *Call) (_ uint64, err error) {
-	var set node.Set
-	if c.Int(4) != 0 || c.Args[1] > mostProbes {
-		return 0, abi.EINVAL
-	}
-	if c.Args[2] != 0 || c.Args[3] != 0 {
-		if set, err = c.loadCPUSet(c.Args[3], c.Args[2]); err != nil {
-			return 0, err
-		}
-	}
-	if set == nil {
-		set = c.Node.Everyone()
-	}
-	common := ^riscv.Extensions(0)
-	for _, id := range set {
-		common &= c.Node.Config.Cores[id].Extensions
-	}
-	pairs := make([][2]int64, c.Args[1])
-	if err := c.Load(c.Args[0], pairs); err != nil {
-		return 0, err
-	}
-	for i := range pairs {
-		pairs[i] = probe(pairs[i][0], common)
-	}
-	c.Store(c.Args[0], pairs)
-	return 0, nil
-}
-
-func probe(key int64, has riscv.Extensions) [2]int64 {
-	const (
-		vendor, architecture, implementation, base, extensions, performance, misaligned = 0, 1, 2, 3, 4, 5, 9
-
-		ima, floatsAndCompressed, fast = 1, 3, 3
-	)
-	switch key {
-	case vendor, architecture, implementation:
-		return [2]int64{key, 0}
-	case base:
-		return [2]int64{key, ima}
-	case performance, misaligned:
-		return [2]int64{key, fast}
-	case extensions:
-		bit := func(e riscv.Extensions, at int) int64 { return int64(min(has&e, 1)) << at }
-		return [2]int64{key, floatsAndCompressed | bit(riscv.Zba, 3) | bit(riscv.Zbb, 4) | bit(riscv.Zbs, 5) | bit(riscv.Zicond, 35)}
-	}
-	return [2]int64{-1, 0}
 }

@@ -182,6 +182,8 @@ func sysPrctl(c *Call) (uint64, error) {
 		return 0, nil
 	case abi.PR_GET_TIMERSLACK:
 		return c.Thread.TimerSlack, nil
+	case abi.PR_SET_TAGGED_ADDR_CTRL, abi.PR_GET_TAGGED_ADDR_CTRL, abi.PR_RISCV_V_SET_CONTROL, abi.PR_RISCV_V_GET_CONTROL:
+		return controlHardware(c)
 	case abi.PR_SET_NAME:
 		return setName(c)
 	case abi.PR_GET_NAME:

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/riscv/vector"
 	"rookery/internal/seeds"
 )
 
@@ -13,6 +14,7 @@ import (
 type machine struct {
 	*rt.Space
 	registers riscv.Registers
+	vectors   *vector.Registers
 	frames    []*riscv.Frame
 }
 

@@ -24,7 +24,7 @@ func (g Group) overlaps(other Group) bool {
 func (in *Inst) Operands(t Type) (o Operands, ok bool) {
 	if in.Op == WholeRegisters {
 		return Operands{D: Group{First: in.Vd, Count: in.Fields, Width: in.Width}}, true
-	} else if t == Illegal {
+	} else if !t.Valid() {
 		return o, false
 	} else if in.Op == MoveWhole {
 		return Operands{D: Group{First: in.Vd, Count: in.Fields, Width: t.Width()}, A: Group{First: in.Vs2, Count: in.Fields, Width: t.Width()}}, true
@@ -42,7 +42,7 @@ func (in *Inst) Operands(t Type) (o Operands, ok bool) {
 	} else {
 		o.B = group(in.B, in.Vs1, FloatB)
 	}
-	return o, ok && in.allowsOverlaps(o)
+	return o, ok && in.allowsOverlaps(o) && !in.readsTwoWidths(o)
 }
 
 func (in *Inst) group(shape Shape, first uint8, t Type) (_ Group, fits bool) {
@@ -94,6 +94,30 @@ func (in *Inst) allowsOverlaps(o Operands) bool {
 		}
 	}
 	return true
+}
+
+// readsTwoWidths reports whether a register is a source of elements of two widths, which is reserved. Where qemu-user
+// lets that pass, so does this: in a reduction or a comparison, for the carry of a sum, and in the data of a store that is not indexed.
+func (in *Inst) readsTwoWidths(o Operands) bool {
+	if in.Reduces() || in.D == Mask {
+		return false
+	}
+	sources := [...]Group{o.A, o.B, {}, {}}
+	if in.Masked && in.Op != AddCarry && in.Op != SubBorrow {
+		sources[2] = Group{Count: 1, Width: Bit}
+	}
+	if in.Op == MulAccumulate || in.Op == Indexed && in.Has(Stores) {
+		sources[3] = o.D
+		sources[3].Count *= in.Fields
+	}
+	for i, a := range sources {
+		for _, b := range sources[:i] {
+			if a.Width != b.Width && a.overlaps(b) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // UsesHalves reports whether an instruction has floating-point operands of 16 bits.

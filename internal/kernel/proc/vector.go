@@ -1,0 +1,128 @@
+package proc
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+	"rookery/internal/riscv/vector"
+)
+
+// A thread gets vector registers at its first vector instruction, of the length of the core that it is on then. It keeps
+// them until exec, and its children get copies. Compiled code keeps that length in its frames and loop counters.
+//
+// Invariant: a thread with Vectors has their length among its Needs, so it runs on no core of another.
+
+// Need notes that the thread's next instruction is in these extensions. If this core will do, and the instruction needs
+// vector registers, it now has them. If not it moves, and comes here again.
+func (t *Thread) Need(needs riscv.Extensions) {
+	n := t.Task.Node
+	t.Needs, t.Attention = t.Needs|needs, true
+	if has := n.Self().Extensions; needs&riscv.V != 0 && t.Vectors == nil && t.MayRunOn(n, n.ID) {
+		t.Vectors, t.Needs = vector.NewRegisters(has.VLEN()/8), t.Needs.WithVLEN(has.VLEN())
+	}
+}
+
+// Bound returns those of the thread's Needs that its registers depend on, and that it therefore cannot be done with.
+func (c *Context) Bound() riscv.Extensions {
+	bound := c.Needs & riscv.VectorLengths
+	if c.Registers.IgnoredBits != 0 {
+		bound |= riscv.Supm
+	}
+	return bound
+}
+
+// hardwareAux returns the entries of the auxiliary vector that describe the cores. As on Linux, a program is told of what
+// every core that it may run on has.
+func hardwareAux(n *node.Node, affinity node.Set) []uint64 {
+	const always = 1<<('I'-'A') | 1<<('M'-'A') | 1<<0 | 1<<('F'-'A') | 1<<('D'-'A') | 1<<('C'-'A')
+	longest := n.Config.LongestVector()
+	if longest == 0 {
+		return []uint64{abi.AT_HWCAP, always}
+	}
+	letters := uint64(always)
+	if n.Config.Common(affinity)&riscv.V != 0 {
+		letters |= 1 << ('V' - 'A')
+	}
+	return []uint64{abi.AT_HWCAP, letters, abi.AT_MINSIGSTKSZ, uint64(frameSize+vectorFrameSize(longest)+15) &^ 15}
+}
+
+// A vectorFrame is Linux's record of vector state, which begins in the last bytes of a signal frame. The registers come
+// next, and then a header of zeros.
+type vectorFrame struct {
+	Magic, Size                                uint32
+	Start, Length, Type, Status, Bytes, DataAt uint64
+}
+
+const (
+	vectorMagic                      = 0x53465457
+	recordHeaderSize, vectorHeadSize = 8, 56
+	frameRecords                     = frameSize - recordHeaderSize
+)
+
+// vectorFrameSize is how much longer a frame is with registers of size bytes.
+func vectorFrameSize(size int) int { return vectorHeadSize + 32*size }
+
+// appendVectors completes a signal frame that will lie at sp.
+func appendVectors(frame []byte, v *vector.Registers, sp uint64) []byte {
+	frame, _ = binary.Append(frame[:frameRecords], le, vectorFrame{
+		vectorMagic, uint32(vectorFrameSize(v.Size())),
+		v.Start, v.Length, uint64(v.Type), v.Status, uint64(v.Size()), sp + frameRecords + vectorHeadSize,
+	})
+	return append(append(frame, v.Bytes...), make([]byte, recordHeaderSize)...)
+}
+
+// restoreVectors reads the state in the frame at sp, if there is any. It changes nothing if it returns an error.
+func (t *Thread) restoreVectors(sp uint64) error {
+	var head [vectorHeadSize]byte
+	if err := t.Mem.Read(sp+frameRecords, head[:recordHeaderSize]); err != nil || le.Uint64(head[:]) == 0 {
+		return err // it may have had its first vector instruction in the handler
+	}
+	if err := t.Mem.Read(sp+frameRecords, head[:]); err != nil {
+		return err
+	}
+	var f vectorFrame
+	if _, _ = binary.Decode(head[:], le, &f); f.Magic != vectorMagic || int(f.Size) != vectorFrameSize(t.Vectors.Size()) {
+		return abi.EINVAL
+	}
+	data := make([]byte, len(t.Vectors.Bytes))
+	if err := t.Mem.Read(f.DataAt, data); err != nil {
+		return err
+	}
+	t.Vectors.Bytes = data
+	t.Vectors.Restore(vector.Control{Type: vector.Type(f.Type), Length: f.Length, Start: f.Start, Status: f.Status})
+	return nil
+}
+
+// showVectors returns the vector registers as debug.ReadRegisters has them, each padded to size bytes.
+func (t *Thread) showVectors(size int) (data []byte) {
+	v := t.Vectors
+	if size == 0 {
+		return nil
+	} else if v == nil {
+		v = vector.NewRegisters(size)
+	}
+	data, _ = binary.Append(nil, le, []uint64{v.Start, v.Status, v.Length, uint64(v.Type), uint64(v.Size())})
+	for i := range 32 {
+		data = append(append(data, v.Bytes[i*v.Size():][:v.Size()]...), make([]byte, size-v.Size())...)
+	}
+	return data
+}
+
+// changeVectors is the reverse. A debugger cannot give a thread registers that it has not yet needed.
+func (t *Thread) changeVectors(data []byte, size int) error {
+	v := t.Vectors
+	if shown := t.showVectors(size); bytes.Equal(data, shown) {
+		return nil
+	} else if v == nil || len(data) != len(shown) {
+		return abi.EINVAL
+	}
+	word := func(i int) uint64 { return le.Uint64(data[8*i:]) }
+	v.Restore(vector.Control{Start: word(0), Status: word(1), Length: word(2), Type: vector.Type(word(3))})
+	for i := range 32 {
+		copy(v.Bytes[i*v.Size():][:v.Size()], data[len(data)-(32-i)*size:])
+	}
+	return nil
+}
