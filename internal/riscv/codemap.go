@@ -121,6 +121,8 @@ const maxVariants = 4
 func (s *space) addText(text *Text) bool {
 	// A mapping may have grown since a part of it became a text.
 	s.dropTexts(func(t *mappedText) bool { return t.Start < text.End && text.Start < t.End })
+	text = new(*text)
+	text.VLEN = s.core.extensions.VLEN()
 	for variant := range maxVariants {
 		plain := s.core.engine.File(text, variant, false)
 		slot := plain.Slot()

@@ -15,8 +15,8 @@ type Engine interface {
 	Keep(pages []*[PageSize]byte) *Text
 	// NewWindow returns an empty window that reaches an address, or nil if there is none to be had.
 	NewWindow(highest uint64) Window
-	// NewArena returns room for the private translations of one core.
-	NewArena() Arena
+	// NewArena returns room for the private translations of one core, for one length of vectors.
+	NewArena(vlen int) Arena
 	// Enter runs generated code until it exits.
 	Enter(state *State, code uintptr)
 }
@@ -108,12 +108,15 @@ type State struct {
 		Access Access
 	} // for ExitMiss
 	Extensions Extensions
+	Shapes     Shapes
 
 	Registers
 	TLB TLB
 
 	// Vector is last, where a view that never uses it never touches its pages.
 	Vector vector.Unit
+	// Body has a bit for each element below vl, in as many words as the type has elements for.
+	Body [8 * vector.MaxSize / 64]uint64
 }
 
 // A Call is a return that is expected.

@@ -119,7 +119,7 @@ func (f *Frame) holds(p *codePage) bool {
 
 func (c *Core) translate(p *codePage) {
 	if c.arena == nil {
-		c.arena = c.engine.NewArena()
+		c.arena = c.engine.NewArena(c.extensions.VLEN())
 	}
 	code := c.arena.Translate(p.bytes, p.number<<PageShift, &p.entries)
 	if code == nil {

@@ -113,6 +113,14 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 			if left += s.mend(); s.stall.resume != 0 {
 				continue
 			}
+			if s.state.Shapes[SizeShape] != 0 {
+				if was, trap := c.stepVector(s); trap.Cause != noTrap {
+					return left, trap
+				} else if was {
+					left--
+					continue
+				}
+			}
 			left, trap, stopped = c.interpret(s, r, left, left)
 		}
 		if !stopped && c.unsampled >= MaxSlice {

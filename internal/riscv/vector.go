@@ -18,9 +18,59 @@ func (c *Core) RunWithVectors(v *View, r *Registers, vectors *vector.Registers, 
 	}
 	s := v.space
 	s.state.Vector.Load(vectors)
+	s.state.describeVectors()
 	executed, trap = c.Run(v, r, budget)
 	s.state.Vector.Unload(vectors)
+	s.state.Shapes, s.stall.resume = Shapes{}, 0 // the code at a stall may count on the type
 	return executed, trap
+}
+
+// Shapes tell generated code, in one comparison, whether it fits the vector registers. Each says more than the one before.
+// All are 0 if the thread has no registers or vstart is set, and all but the first if vill is.
+type Shapes [3]uint32
+
+// The indices of Shapes.
+const (
+	SizeShape  = iota // the length of a register
+	RatioShape        // and VLMAX
+	WholeShape        // and the width of an element
+)
+
+// ShapesOf returns the shapes of a valid type, with registers of size bytes.
+func ShapesOf(t vector.Type, size int) Shapes {
+	ratio := uint32(size | t.Elements(size)<<8)
+	return Shapes{uint32(size), ratio, ratio | uint32(t.Width())<<24}
+}
+
+// describeVectors brings Shapes and Body up to date.
+func (s *State) describeVectors() {
+	switch u := &s.Vector; {
+	case u.Start != 0:
+		s.Shapes = Shapes{}
+	case u.Type == vector.Illegal:
+		s.Shapes = Shapes{SizeShape: uint32(u.Size)}
+	default:
+		s.Shapes = ShapesOf(u.Type, u.Size)
+		for first := 0; first < u.Type.Elements(u.Size); first += 64 {
+			s.Body[first/64] = 1<<max(int(u.Length)-first, 0) - 1
+		}
+	}
+}
+
+// stepVector does the instruction at which generated code has stopped, if that is a vector instruction, and reports whether
+// it was. Generated code can go on straight after one, and the interpreter is slow with those that usually follow.
+func (c *Core) stepVector(s *space) (was bool, _ Trap) {
+	r := &s.state.Registers
+	word, _, _ := s.fetch(r.PC)
+	in := Decode(word)
+	if !in.Op.IsVector() {
+		return false, Trap{}
+	}
+	trap := c.execute(s, r, in)
+	if r.X[0] = 0; trap.Cause == noTrap {
+		r.PC += 4
+	}
+	return true, trap
 }
 
 // The vector extension's control and status registers.
@@ -93,9 +143,11 @@ func HalfNeeds(in *vector.Inst, o vector.Operands) Extensions {
 
 func (c *Core) executeVector(s *space, r *Registers, in Inst) Trap {
 	u := &s.state.Vector
-	switch {
-	case u.Size == 0:
+	if u.Size == 0 {
 		return Trap{Cause: Missing, Needs: in.Op.Needs()}
+	}
+	defer s.state.describeVectors()
+	switch {
 	case in.Op == VCSR:
 		return executeVectorCSR(u, r, in)
 	case in.Op <= VSETVL:

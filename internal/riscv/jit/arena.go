@@ -12,21 +12,22 @@ const arenaSize = 128 << 20
 // An arena is one core's private code. Only that core runs it, and never while it translates, so part of
 // it can be made writable for a moment.
 type arena struct {
-	memory   []byte
-	used     int
-	room     []byte
-	emitters [1]emitter
+	memory     []byte
+	used       int
+	vectorSize int
+	room       []byte
+	emitters   [1]emitter
 }
 
 // NewArena implements riscv.Engine.
-func (*engine) NewArena() riscv.Arena {
+func (*engine) NewArena(vlen int) riscv.Arena {
 	memory, _ := mapAnonymous(arenaSize, executable) // without it the arena is always full
-	return &arena{memory: memory, room: make([]byte, imageBound(riscv.PageSize))}
+	return &arena{memory: memory, vectorSize: vectorSize(vlen), room: make([]byte, imageBound(riscv.PageSize))}
 }
 
 // Translate implements riscv.Arena.
 func (a *arena) Translate(page *[riscv.PageSize]byte, addr uint64, entries *riscv.Halfwords) riscv.Code {
-	src := &source{text: page[:], slot: riscv.NoSlot, start: addr, sections: []span{{0, riscv.PageSize}}, entries: entries}
+	src := &source{text: page[:], slot: riscv.NoSlot, start: addr, sections: []span{{0, riscv.PageSize}}, entries: entries, vectorSize: a.vectorSize}
 	built, err := translate(src, a.room, a.emitters[:])
 	if err != nil {
 		return untranslated

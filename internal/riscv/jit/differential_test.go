@@ -2,6 +2,7 @@ package jit
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"rookery/internal/riscv"
@@ -38,6 +39,7 @@ func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at ui
 			m.frames = append(m.frames, f)
 		}
 	} else if text := m.MapText(at, code); engine != nil {
+		text.VLEN = extensions.VLEN()
 		translateNow(engine, text, samples)
 	}
 	return m
@@ -75,10 +77,24 @@ func scramble(r *rand.Rand, to *riscv.Registers, how int, someCode func() uint64
 	to.FCSR = [...]uint32{0, 0, r.Uint32N(32), r.Uint32N(256)}[r.IntN(4)]
 }
 
+// scrambleVectors returns fresh vector registers, or seldom none. Many elements are small enough to be indices.
+func scrambleVectors(r *rand.Rand, vlen int) *vector.Registers {
+	if r.IntN(16) == 0 {
+		return nil
+	}
+	v := vector.NewRegisters(vlen / 8)
+	for i, sparse := 0, r.IntN(2); i < len(v.Bytes); i += 1 + 7*sparse {
+		v.Bytes[i] = byte(r.Uint32())
+	}
+	v.Restore(vector.Control{Type: rt.VectorType(r), Length: r.Uint64N(40), Status: r.Uint64()})
+	return v
+}
+
 // compare runs the random program of a seed on the interpreter and on the engine.
 func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	r := rand.New(rand.NewPCG(seed, 0))
-	code, starts, loops := generate(r)
+	vlen := [...]int{0, 0, 128 << r.IntN(4)}[seed%3]
+	code, starts, loops := generate(r, vlen != 0)
 	how, at := r.IntN(mappings), [...]uint64{nearCode, nearCode, wideCode, farCode}[r.IntN(4)]
 	if how == fixedText {
 		copy(code, "\x7fELF............\x02\x00")
@@ -88,6 +104,9 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 		data[i] = byte(r.Uint32())
 	}
 	extensions := [...]riscv.Extensions{rt.Everything, rt.Everything &^ riscv.Extensions(r.Uint32()&r.Uint32())}[r.IntN(2)]
+	if extensions &^= riscv.V; vlen != 0 {
+		extensions = (extensions | riscv.V).WithVLEN(vlen)
+	}
 	samples := map[sample]int64{}
 	for range r.IntN(2) * r.IntN(2000) {
 		samples[sample{uint32(starts[r.IntN(len(starts))] + r.IntN(20)/18*r.IntN(20000)), r.Uint32N(40)}] += 1 << r.IntN(12)
@@ -103,6 +122,9 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	for step := range 6000 {
 		if step == 0 || r.IntN(3) == 0 {
 			scramble(r, &want.registers, how, func() uint64 { return at + uint64(starts[r.IntN(len(starts))]) })
+			if vlen != 0 && (step == 0 || r.IntN(8) == 0) {
+				want.vectors = scrambleVectors(r, vlen)
+			}
 		}
 		if windowed && (step == 0 || engine.window == 0 && r.IntN(16) == 0) {
 			openWindow(want.Space)
@@ -134,12 +156,15 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 			got.Map(page, got.frames[frame], allowed)
 		}
 		from, budget := want.registers, 1+r.Uint64N(1<<r.IntN(11))
-		got.registers = from
-		wantCount, wantTrap := want.Core.Run(want.View, &want.registers, budget)
-		gotCount, gotTrap := got.Core.Run(got.View, &got.registers, budget)
+		got.registers, got.vectors = from, want.vectors.Clone()
+		wantCount, wantTrap := want.Core.RunWithVectors(want.View, &want.registers, want.vectors, budget)
+		gotCount, gotTrap := got.Core.RunWithVectors(got.View, &got.registers, got.vectors, budget)
 		if gotCount != wantCount || gotTrap != wantTrap || got.registers != want.registers {
 			t.Fatalf("seed %d, step %d, budget %d from %x\ninterpreter: %d, %+v, %x\ntranslator:  %d, %+v, %x",
 				seed, step, budget, from, wantCount, wantTrap, want.registers, gotCount, gotTrap, got.registers)
+		}
+		if !reflect.DeepEqual(got.vectors, want.vectors) {
+			t.Fatalf("seed %d, step %d, budget %d from %x\ninterpreter: %x\ntranslator:  %x", seed, step, budget, from, want.vectors, got.vectors)
 		}
 		for i, f := range want.frames {
 			if *f.Bytes != *got.frames[i].Bytes {

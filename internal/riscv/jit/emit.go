@@ -63,6 +63,7 @@ type knowledge struct {
 	pending    int32 // instructions that have been done but not yet counted off leftReg
 	extensions riscv.Extensions
 	nearest    bool // FCSR rounds to nearest
+	vector     vectorKnowledge
 }
 
 func (e *emitter) swap() {
@@ -200,7 +201,7 @@ func (e *emitter) countAllBut(pending int32) {
 }
 
 func (e *emitter) emitNode(n *node, index int) {
-	if n.needs != 0 {
+	if n.needs&^riscv.V != 0 { // for V itself, State.Shapes are tested
 		e.require(n, n.needs)
 	}
 	switch op := n.Op; {
@@ -230,6 +231,8 @@ func (e *emitter) emitNode(n *node, index int) {
 		e.atomic(n)
 	case op.IsFloat():
 		e.float(n)
+	case op.IsVector():
+		e.vector(n)
 	case op > riscv.CZERONEZ:
 		e.recent(n)
 	case op.Needs() != 0:

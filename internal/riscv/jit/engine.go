@@ -43,6 +43,7 @@ type fileKey struct {
 	Start        uint64 // 0 for code that runs at any address
 	Variant      int64
 	Direct       bool
+	VectorSize   int64
 }
 
 // New returns an engine that shares its translations with other processes through files in cacheDir,
@@ -94,6 +95,7 @@ func (e *engine) Enter(state *riscv.State, code uintptr) {
 // File implements riscv.Engine.
 func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
 	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant), Direct: direct}
+	key.VectorSize = int64(vectorSize(text.VLEN))
 	fixed := linkedToAnAddress(text.Content)
 	if fixed {
 		key.Start = text.Start

@@ -11,6 +11,11 @@ func hostIsSupported() bool {
 	return cpu.X86.HasAVX && cpu.X86.HasFMA && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ
 }
 
+// hostHasVectors reports whether vector instructions can be translated. Without AVX-512 they are interpreted.
+func hostHasVectors() bool {
+	return cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+}
+
 // enter calls the trampoline.
 //
 // Generated code runs on a stack that Go does not know, at addresses that Go does not know. A signal is

@@ -22,10 +22,10 @@ func (a *assembler) readHostFlags() {
 	a.testByte(direct(rax), hostFlagsMask)
 	none := a.skip(equal)
 	for i := range hostFlags {
-		const bitTest, addWithCarry = 4, alu(2)
+		const bitTest = 4
 		a.op(0xba|x0F, bitTest, direct(rax))
 		a.byte(byte(hostFlags[len(hostFlags)-1-i]))
-		a.op(addWithCarry.from(), rcx, direct(rcx))
+		a.op(addCarry.from(), rcx, direct(rcx))
 	}
 	a.land(none)
 }

@@ -27,14 +27,18 @@ var pointers = [...]uint8{riscv.SP, 8, 10, 15, 6, 24}
 type generator struct {
 	*rand.Rand
 	rt.Program
-	starts []int    // of the instructions so far
-	loops  []sample // each from the start of a loop to its branch
-	jumps  []func(target int) (at int, words []uint32)
+	vectors bool     // it has vector instructions
+	starts  []int    // of the instructions so far
+	loops   []sample // each from the start of a loop to its branch
+	jumps   []func(target int) (at int, words []uint32)
 }
 
-func generate(r *rand.Rand) (code []byte, starts []int, loops []sample) {
-	g := generator{Rand: r, Program: make(rt.Program, firstCode)}
+func generate(r *rand.Rand, vectors bool) (code []byte, starts []int, loops []sample) {
+	g := generator{Rand: r, vectors: vectors, Program: make(rt.Program, firstCode)}
 	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.index, g.loop, g.jump, g.call}
+	if vectors {
+		kinds = append(kinds, g.vector, g.vector, g.vector)
+	}
 	for range 16 { // each program has its own mix
 		kinds = append(kinds, kinds[r.IntN(len(kinds))])
 	}
@@ -104,6 +108,32 @@ func (g *generator) access() {
 	}
 }
 
+// vector writes a vector instruction, mostly after a vsetvli for it, and sometimes with other code between.
+func (g *generator) vector() {
+	word, t := rt.VectorInstruction(g.Rand, g.IntN(32) != 0)
+	for range 8 * g.IntN(2) { // loads and stores are few among the kinds
+		if op := riscv.Decode(word).Op; op != riscv.VLOAD && op != riscv.VSTORE {
+			word, t = rt.VectorInstruction(g.Rand, true)
+		}
+	}
+	switch g.IntN(8) {
+	case 0:
+	case 1:
+		g.Add(rt.I(rt.VSETVLI, 0, 0, int(t)))
+	case 2:
+		g.Add(rt.I(rt.VSETIVLI, g.result(), g.register(), int(t)))
+	default:
+		g.Add(rt.I(rt.VSETVLI, g.result(), g.register()*uint8(g.IntN(2)), int(t)))
+	}
+	if g.IntN(4) == 0 {
+		[]func(){g.access, g.anything, g.arithmetic}[g.IntN(3)]()
+	}
+	if op := riscv.Decode(word).Op; op == riscv.VLOAD || op == riscv.VSTORE {
+		word = word&^(31<<15) | uint32(g.base())<<15
+	}
+	g.Add(word)
+}
+
 func (g *generator) pointer() { g.Add(rt.I(rt.ADDI, g.base(), g.base(), 8*(g.IntN(16)-8))) }
 
 // index reaches into an array, mostly with a small number.
@@ -156,7 +186,9 @@ func (g *generator) shifts() {
 // body writes a few instructions, which are seldom a loop, a call or a way out.
 func (g *generator) body() {
 	for range g.IntN(4) {
-		if g.IntN(12) == 0 {
+		if g.vectors && g.IntN(3) == 0 {
+			g.vector()
+		} else if g.IntN(12) == 0 {
 			[]func(){g.loop, g.loop, g.call, g.jump, g.constant, g.shifts}[g.IntN(6)]()
 		} else {
 			[]func(){g.arithmetic, g.arithmetic, g.access, g.float, g.index, g.anything}[g.IntN(6)]()

@@ -41,7 +41,7 @@ func leftToInterpreter(in riscv.Inst) bool {
 	case riscv.CSRRW, riscv.CSRRS, riscv.CSRRC, riscv.CSRRWI, riscv.CSRRSI, riscv.CSRRCI:
 		return in.Imm < riscv.CSRFlags || in.Imm > riscv.CSRFloat
 	}
-	return in.Op.IsVector() || in.Op.Rounds() && !hostCanRound(in)
+	return in.Op.Rounds() && !hostCanRound(in)
 }
 
 // ends reports whether generated code never goes from n to the instruction after it.

@@ -42,6 +42,7 @@ type scanner struct {
 	*source
 	labels    offsetSet
 	functions offsetSet // the labels that are called
+	guesses   typeGuesses
 }
 
 func (s *scanner) label(offset int64) bool {
@@ -84,6 +85,8 @@ func (s *scanner) sweep(in span) {
 				s.jumpTarget(inst, (upper[inst.Rs1]+int64(inst.Imm))&^1)
 			}
 			s.label(int64(next))
+		case op.IsVector():
+			s.scanVector(inst, next)
 		case op == riscv.ECALL || op != riscv.ILLEGAL && leftToInterpreter(inst):
 			s.label(int64(next))
 		case op == riscv.ILLEGAL:

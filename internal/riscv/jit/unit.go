@@ -33,7 +33,7 @@ func imageBound(size int) int { return min(64*size+64<<10, 1<<31-1<<12) }
 // translate builds the image of src in room, with an emitter for each worker.
 func translate(src *source, room []byte, emitters []emitter) (image, error) {
 	size := len(src.text)
-	u := &unit{scanner: scanner{src, newOffsetSet(size), newOffsetSet(size)}, traced: newOffsetSet(size), image: room}
+	u := &unit{scanner: scanner{source: src, labels: newOffsetSet(size), functions: newOffsetSet(size)}, traced: newOffsetSet(size), image: room}
 	if src.entries != nil {
 		copy(u.labels, src.entries[:])
 	}

@@ -122,7 +122,7 @@ func (in *Inst) readsTwoWidths(o Operands) bool {
 
 // UsesHalves reports whether an instruction has floating-point operands of 16 bits.
 func (in *Inst) UsesHalves(o Operands) bool {
-	return in.Has(FloatD) && o.D.Width == W16 || in.Has(FloatA) && o.A.Width == W16 || in.FromF && o.B.Width == W16
+	return in.Has(FloatD) && o.D.Width == W16 || in.Has(FloatA) && o.A.Width == W16 || in.Has(FloatB) && o.B.Width == W16
 }
 
 // OnlyConvertsFloats reports whether Zvfhmin has the instruction.
