@@ -167,7 +167,6 @@ func TestFullDiskStopsOneInstance(t *testing.T) {
 	b.goesOn()
 
 	must(0, os.Remove(filler))(t)
-	b.do("fault", "restart", "1")
 	awaitWhole(t, b.chip)
 	b.do("fault", "wipe", "0,2") // every quorum now has the disk that was full
 	b.close()

@@ -41,6 +41,7 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long the faults go on; there is at least one of each kind")
 	flags.Uint64Var(&o.Seed, "seed", 0, "what the faults and calls follow from (default: a new one)")
 	flags.StringSliceVar(&o.Faults, "faults", check.FaultKinds, "the `KINDS` of fault to do")
+	flags.IntVar(&o.Hosts, "hosts", 0, "run the chip as `N` hosts on this machine, and do these faults too: "+strings.Join(check.HostFaultKinds, ", "))
 	flags.StringSliceVar(&o.Loads, "load", nil, "`WORKLOADS` to run meanwhile: "+strings.Join(bench.Backgrounds, ", "))
 	flags.Float64Var(&o.Bench.Scale, "scale", 0.02, "with --load, do this part of each workload's work in a round")
 	flags.DurationVar(&o.Patience, "patience", 3*time.Minute, "when to say that the chip is stuck")
@@ -49,6 +50,8 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	flags.StringVar(&o.Diary, "diary", "", "with --state, a `FILE` that tells which faults you did, and when")
 	cmd.MarkFlagsMutuallyExclusive("state", "faults")
 	cmd.MarkFlagsMutuallyExclusive("connect", "faults")
+	cmd.MarkFlagsMutuallyExclusive("state", "hosts")
+	cmd.MarkFlagsMutuallyExclusive("connect", "hosts")
 	chipFlags.exclude("state")
 	chipFlags.exclude("connect")
 	asJSON := flags.Bool("json", false, "print JSON")
@@ -60,6 +63,10 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 		}
 		if err := chooseChip(&o, state, chipFlags); err != nil {
 			return err
+		}
+		o.Binary = "/proc/self/exe"
+		if o.Hosts > 0 && !flags.Changed("faults") {
+			o.Faults = check.FaultsOnHosts
 		}
 		if !flags.Changed("seed") {
 			o.Seed = uint64(rand.Uint32())

@@ -80,6 +80,11 @@ func printStatus(w io.Writer, s chip.Status) error {
 	if s.Faults.Delay > 0 {
 		reasons = append(reasons, fmt.Sprintf("delay: %v", s.Faults.Delay))
 	}
+	for _, h := range s.Hosts {
+		if h.State != chip.HostUp && h.State != chip.Removed {
+			reasons = append(reasons, fmt.Sprintf("host %s is %s", h.Name, describeHost(h)))
+		}
+	}
 	reasons = append(reasons, describeClocks(s)...)
 	fmt.Fprintln(table)
 	printCounters(table, s.Counters)

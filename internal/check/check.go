@@ -35,11 +35,14 @@ type Options struct {
 	// those that others did from the file Diary, if there is one (outside.go).
 	Running *chip.Chip
 	Diary   string
+	// Hosts, unless zero, is how many a new chip is to have. Each is a process of Binary on this machine (rack.go).
+	Hosts  int
+	Binary string
 	// Duration is how long faults go on. It is stretched until there has been one of each kind.
 	Duration time.Duration
 	// Seed decides the faults and the calls. The host decides how they fall together.
 	Seed uint64
-	// Faults are some of FaultKinds.
+	// Faults are some of FaultKinds or, with Hosts, of FaultsOnHosts.
 	Faults []string
 	// Loads are some of bench.Backgrounds. They run beside the agents, again and again, as Bench says.
 	Loads []string
@@ -58,6 +61,7 @@ type run struct {
 	ctx     context.Context
 	stop    context.CancelCauseFunc
 	chip    *chip.Chip
+	rack    *rack // with Hosts
 	scratch string
 	program string
 	loads   []background
@@ -83,10 +87,8 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 	if o.Chip.Description.Kernels() < 3 {
 		return report, errors.New("nothing is promised of fewer than three kernels; give --kernels 3 or more")
 	}
-	for _, kind := range o.Faults {
-		if !slices.Contains(FaultKinds, kind) {
-			return report, fmt.Errorf("there is no fault %q; choose from %v", kind, FaultKinds)
-		}
+	if err := o.checkFaults(); err != nil {
+		return report, err
 	}
 	r := &run{Options: o}
 	if r.scratch, err = os.MkdirTemp("", "rookery-check-"); err != nil {
@@ -100,7 +102,13 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 		return report, err
 	}
 	o.Chip.Description.Durability = cmp.Or(o.Chip.Description.Durability, instance.Power)
-	if r.chip = o.Running; r.chip == nil {
+	r.chip = o.Running
+	if o.Hosts > 0 {
+		if r.rack, r.chip, err = startRack(ctx, o, r.scratch); err != nil {
+			return report, err
+		}
+		defer r.rack.close()
+	} else if r.chip == nil {
 		if r.chip, err = chip.Temporary(o.Chip); err != nil {
 			return report, err
 		}

@@ -27,7 +27,6 @@ type breaker struct {
 	witnesses []*agent
 	castaways *castaways
 	project   project
-	disks     []string
 	weighAt   time.Duration
 }
 
@@ -36,9 +35,6 @@ var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
-	for _, in := range b.chip.Status(b.ctx).All() {
-		b.disks = append(b.disks, in.Dir)
-	}
 	do := map[string]func(){
 		"kill": b.kill, "kill-many": b.killMany, "pause": b.pause, "kill-all": b.killAll, "down": b.down, "storm": b.storm,
 		"cut":       func() { b.cut("cut", b.chip.Cut, shortCut) },
@@ -47,9 +43,10 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		"pause-cut": func() { b.cut("pause-cut", b.cutInSleep, shortCut) },
 		"wipe":      func() { b.spoil("wipe", b.victim(), func(id int) error { return b.chip.Wipe(id) }) },
 		"corrupt": func() {
-			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disks[id], b.random) })
+			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disk(id), b.random) })
 		},
 		"cut-link": b.cutLink, "age": b.age, "strand": b.strand, "skew": b.skew,
+		"lose-hosts": b.loseHosts, "late-host": b.lateHost, "swap-host": b.swapHost, "slow-host": b.slowHost, "full-host": b.fullHost,
 	}
 	for first := true; b.now() < until || first; first = false {
 		for _, i := range b.random.Perm(len(kinds)) {
@@ -68,19 +65,30 @@ func (b *breaker) rest(leastMilliseconds, most int) {
 	b.sleep(time.Duration(leastMilliseconds+b.random.IntN(most-leastMilliseconds)) * time.Millisecond)
 }
 
+func (b *breaker) keepers() []int { return b.chip.All()[b.chip.Kernels():] }
+
+// disk is the folder of an instance.
+func (b *breaker) disk(id int) string {
+	instances := b.chip.Instances()
+	if b.rack != nil {
+		instances.State = b.rack.state(instances.HostOf(id))
+	}
+	return instances.Dir(id)
+}
+
 // victim is a keeper one time in three, if there are any.
 func (b *breaker) victim() int {
-	if layout := b.chip.Layout(); layout.Keepers() > 0 && b.random.IntN(3) == 0 {
-		return layout.Kernels + b.random.IntN(layout.Keepers())
+	if keepers := b.keepers(); len(keepers) > 0 && b.random.IntN(3) == 0 {
+		return keepers[b.random.IntN(len(keepers))]
 	}
 	return b.random.IntN(b.chip.Kernels())
 }
 
 // withKeepers adds, half of the time, any number of keepers.
 func (b *breaker) withKeepers(ids []int) []int {
-	if layout := b.chip.Layout(); layout.Keepers() > 0 && b.random.IntN(2) == 0 {
-		for _, keeper := range b.random.Perm(layout.Keepers())[:1+b.random.IntN(layout.Keepers())] {
-			ids = append(ids, layout.Kernels+keeper)
+	if keepers := b.keepers(); len(keepers) > 0 && b.random.IntN(2) == 0 {
+		for _, i := range b.random.Perm(len(keepers))[:1+b.random.IntN(len(keepers))] {
+			ids = append(ids, keepers[i])
 		}
 	}
 	return ids
@@ -259,11 +267,11 @@ func (b *breaker) age() {
 	backup := filepath.Join(b.scratch, "disk"+strconv.Itoa(id))
 	if _, err := os.Stat(backup); err != nil || b.random.IntN(2) == 0 {
 		b.try(b.chip.Pause(id))
-		b.try(rig.CopyDisk(b.disks[id], backup))
+		b.try(rig.CopyDisk(b.disk(id), backup))
 		b.try(b.chip.Resume(id))
 		b.rest(500, 2000)
 	}
-	b.spoil("age", id, func(id int) error { return rig.CopyDisk(backup, b.disks[id]) })
+	b.spoil("age", id, func(id int) error { return rig.CopyDisk(backup, b.disk(id)) })
 }
 
 func (b *breaker) killAll() {

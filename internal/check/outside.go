@@ -80,8 +80,8 @@ func readDiary(text string, c *chip.Chip, began time.Time, witnesses []*agent) (
 func instancesOf(c *chip.Chip, hosts []string) (ids []int, err error) {
 	layout := c.Instances()
 	for _, name := range hosts {
-		host := slices.IndexFunc(c.Hosts, func(h chip.Host) bool { return h.Name == name })
-		if host < 0 {
+		host, err := c.HostNamed(name)
+		if err != nil {
 			return nil, fmt.Errorf("the diary names %q, which is no host of the chip", name)
 		}
 		ids = append(ids, slices.DeleteFunc(c.All(), func(id int) bool { return layout.HostOf(id) != host })...)

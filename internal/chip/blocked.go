@@ -21,8 +21,8 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 	switch w := told.Wait; {
 	case k.State == Leaderless:
 		return "a leader: " + describeSeats(c.Layout().Seats(k.ID), all, "they have yet to elect one, or cannot hear each other")
-	case all[k.Instance].awaited != "": // the kernels of an instance share its view of the store
-		return all[k.Instance].awaited
+	case find(all, k.Instance).awaited != "": // the kernels of an instance share its view of the store
+		return find(all, k.Instance).awaited
 	case w.Date:
 		return "the date, for which its host must hear from another"
 	case len(w.Seats) > 0:
@@ -39,7 +39,7 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 func describeSeats(seats []int, all []InstanceStatus, otherwise string) string {
 	byState := map[string][]int{}
 	for _, id := range slices.Sorted(slices.Values(seats)) {
-		if state := all[id].State; state != instance.Up {
+		if state := find(all, id).State; state != instance.Up {
 			byState[state] = append(byState[state], id)
 		}
 	}

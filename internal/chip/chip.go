@@ -12,7 +12,11 @@
 //	processes/trouble  why the supervisor cannot keep an instance up
 //	processes/supervisor.{lock,log}, and processes/host.lock for `rookery host`
 //
-// A chip on several hosts has such a folder on each, and commands reach the others through errands.
+// A chip on several hosts has such a folder on each, and commands reach the others through errands. It also has:
+//
+//	members.json       the decrees by which the hosts have changed
+//	vote.json          this host's vote on the next
+//	trees/             names the images and job folders that this host holds for the chip
 //
 // The rest belongs to package instance. Instances and the supervisor are the calling program
 // itself, so that program must call Main first.
@@ -66,8 +70,9 @@ type Chip struct {
 	Founders []string `json:"founders,omitempty"`
 
 	// From outside, entry is the host that was first reached, and flags say how (connect.go).
-	entry int
-	flags string
+	entry        int
+	entryAddress string
+	flags        string
 
 	owner *owner // in the process with which the chip's instances end, if there is one
 }
@@ -150,26 +155,28 @@ func (c *Chip) create() error {
 
 // Instances is what package instance needs to reach the chip.
 func (c *Chip) Instances() instance.Chip {
-	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Entry: c.entry, Key: c.Key, Build: c.Build}
+	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Entry: c.entry, EntryAddress: c.entryAddress, Key: c.Key, Build: c.Build}
 	for _, h := range c.Hosts {
 		chip.Hosts = append(chip.Hosts, h.Address)
 	}
 	if len(c.Founders) > 0 {
 		chip.Identity = c.Founders[0]
 	}
-	return chip
+	return chip.Current()
 }
 
-// Layout says which instances there are, and where.
+// Layout says which instances a new chip has, and where.
 func (d Description) Layout() replica.Layout {
 	return replica.Layout{Kernels: d.Kernels(), Hosts: len(d.Hosts)}
 }
 
 // All lists the instances, keepers included.
-func (c *Chip) All() []int {
-	ids := make([]int, c.Layout().Instances())
-	for id := range ids {
-		ids[id] = id
+func (c *Chip) All() (ids []int) {
+	layout := c.Layout()
+	for id := range layout.Instances() {
+		if layout.Exists(id) {
+			ids = append(ids, id)
+		}
 	}
 	return ids
 }

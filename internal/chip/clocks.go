@@ -55,13 +55,3 @@ func (c *Chip) Skew(host int, d time.Duration) error {
 		}
 	})
 }
-
-// HostNamed returns a host's place among the hosts.
-func (c *Chip) HostNamed(name string) (int, error) {
-	for i, host := range c.Hosts {
-		if host.Name == name {
-			return i, nil
-		}
-	}
-	return 0, fmt.Errorf("this chip has no host %q", name)
-}

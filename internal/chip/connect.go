@@ -36,9 +36,8 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 		o, err := c.ask(ctx, host, errand{Verb: greet})
 		if g = o.Greeting; err == nil && g.Founders == nil {
 			return fmt.Errorf("the host at %s is still waiting for the chip's other hosts", c.Hosts[host].Address)
-		} else if err == nil {
-			g.Description.Hosts[g.Here].Address = c.Hosts[host].Address // it may go by another from here
 		}
+		c.entryAddress = c.Hosts[host].Address
 		return err
 	})
 	if err != nil {
@@ -49,6 +48,10 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 		return nil, err
 	}
 	c.State = filepath.Join(string(c.Store), "connected", image.Sum([]byte(c.Founders[0])).String())
+	if g.Here < len(c.Hosts) {
+		c.Hosts[g.Here].Address = c.entryAddress
+	}
+	c.Instances().Knowing(g.Decrees)
 	return c, hostfile.MakePrivate(c.State)
 }
 

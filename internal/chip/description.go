@@ -30,7 +30,9 @@ type Description struct {
 	// Latency is how long a message between cores takes in a report's model. Zero is the default.
 	Latency time.Duration `toml:"latency" json:"latency"`
 	Cores   []CoreType    `toml:"cores" json:"cores"`
-	Hosts   []Host        `toml:"hosts" json:"hosts"`
+	// LostAfter is how long a host must be silent before the others remove it. Zero is the default.
+	LostAfter time.Duration `toml:"lost_after" json:"lost_after,omitempty"`
+	Hosts     []Host        `toml:"hosts" json:"hosts"`
 }
 
 // CoreType describes a run of equal cores.
@@ -116,10 +118,24 @@ func (d Description) Replicated() bool { return d.Kernels() >= 3 }
 // MessageLatency is Latency, or its default.
 func (d Description) MessageLatency() time.Duration { return cmp.Or(d.Latency, time.Microsecond) }
 
+// A host that is cut off has stopped well within leastPatience, so its lease has ended before it is removed.
+const defaultPatience, leastPatience = 20 * time.Second, 3 * time.Second
+
+// Patience is LostAfter, or its default.
+func (d Description) Patience() time.Duration { return cmp.Or(d.LostAfter, defaultPatience) }
+
 // Same reports whether two descriptions are of one chip. The addresses of its hosts may differ.
 func (d Description) Same(other Description) bool {
+	return d.sameButForHosts(other) && sameNames(d.Hosts, other.Hosts)
+}
+
+func sameNames(a, b []Host) bool {
+	return slices.EqualFunc(a, b, func(a, b Host) bool { return a.Name == b.Name })
+}
+
+func (d Description) sameButForHosts(other Description) bool {
 	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
-		slices.Equal(d.Cores, other.Cores) && slices.EqualFunc(d.Hosts, other.Hosts, func(a, b Host) bool { return a.Name == b.Name })
+		slices.Equal(d.Cores, other.Cores)
 }
 
 // Core returns the type of core id.
@@ -179,6 +195,9 @@ func (d Description) check() error {
 func (d Description) checkHosts() error {
 	if len(d.Hosts) > d.Kernels() {
 		return fmt.Errorf("there are %d hosts for only %d cores", len(d.Hosts), d.Kernels())
+	}
+	if d.Patience() < leastPatience {
+		return fmt.Errorf("lost_after is %v, and must be at least %v", d.LostAfter, leastPatience)
 	}
 	named := map[string]bool{}
 	for i, h := range d.Hosts {

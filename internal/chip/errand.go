@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/image"
 	"rookery/internal/instance"
+	"rookery/internal/members"
 	"rookery/internal/replica"
 )
 
@@ -25,25 +26,34 @@ type errand struct {
 	From   int
 	// Prefix starts the names of the files that are wanted of the disks.
 	Prefix string
+	// Identity is that of the caller's chip, and Request is for the host's acceptor.
+	Identity string
+	Request  members.Request `json:",omitzero"`
 }
 
 type verb string
 
 const (
-	greet   verb = "greet"
-	send    verb = "send" // is answered with the files, and no outcome
-	pull    verb = "pull"
-	lacks   verb = "lacks"
-	receive verb = "receive" // is followed by the files
-	secure  verb = "secure"
-	disks   verb = "disks" // is answered with an archive, and no outcome
-	look    verb = "look"
-	kill    verb = "kill"
-	wipe    verb = "wipe"
-	restart verb = "restart"
-	pause   verb = "pause"
-	resume  verb = "resume"
-	down    verb = "down"
+	greet     verb = "greet"
+	send      verb = "send" // is answered with the files, and no outcome
+	pull      verb = "pull"
+	lacks     verb = "lacks"
+	receive   verb = "receive" // is followed by the files
+	secure    verb = "secure"
+	disks     verb = "disks" // is answered with an archive, and no outcome
+	look      verb = "look"
+	kill      verb = "kill"
+	wipe      verb = "wipe"
+	restart   verb = "restart"
+	pause     verb = "pause"
+	resume    verb = "resume"
+	down      verb = "down"
+	listTrees verb = "list trees"
+	stock     verb = "stock"
+	// These are for the steward, so even this host's own must go to its office.
+	decide      verb = "decide"
+	feel        verb = "feel"
+	keepFeeling verb = "keep feeling" // is answered with pulses, and no outcome
 )
 
 type outcome struct {
@@ -52,6 +62,9 @@ type outcome struct {
 	Instances []sighting
 	Faults    instance.Faults
 	Lacking   []image.Hash
+	Trees     []image.Hash   `json:",omitempty"`
+	Answer    members.Answer `json:",omitzero"`
+	Pulse     pulse          `json:",omitzero"`
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
 	Detours map[int]int
 }
@@ -59,10 +72,12 @@ type outcome struct {
 // sighting is an InstanceStatus with nothing left out.
 type sighting struct {
 	InstanceStatus
-	Leads      []instance.KernelStatus
-	ClockAhead time.Duration
-	Awaited    string
-	Detours    []replica.Detour
+	Leads        []instance.KernelStatus
+	ClockAhead   time.Duration
+	Seating      replica.Seating
+	WaitsForRoom bool
+	Detours      []replica.Detour
+	Awaited      string
 }
 
 // unreachableError is the failure of an errand that may not have been done.
@@ -83,6 +98,10 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 			return o, err
 		}
 		return o, c.Secure(ctx, e.Hashes...)
+	case listTrees:
+		return outcome{Trees: c.notedTrees()}, nil
+	case stock:
+		return o, c.stock(ctx)
 	case look:
 		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs), c.Instances().Detours(ctx)
@@ -114,6 +133,10 @@ func (c *Chip) ask(ctx context.Context, host int, e errand) (o outcome, err erro
 	if host == c.Here {
 		return c.carryOut(ctx, e)
 	}
+	return c.askOffice(ctx, host, e)
+}
+
+func (c *Chip) askOffice(ctx context.Context, host int, e errand) (o outcome, err error) {
 	return c.askWith(ctx, host, e, func(net.Conn) error { return nil })
 }
 
@@ -126,14 +149,16 @@ func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.C
 		return json.NewDecoder(conn).Decode(&o)
 	})
 	if err == nil && o.Error != "" {
-		err = fmt.Errorf("host %s: %s", c.Hosts[host].Name, o.Error)
+		err = fmt.Errorf("host %s: %s", c.hostName(host), o.Error)
 	}
 	return o, err
 }
 
 // call sends an errand to another host, and has the answer read.
 func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn) error) error {
-	conn, err := instance.CallOffice(ctx, c.Instances(), host)
+	chip := c.Instances()
+	e.Identity = chip.Identity
+	conn, err := instance.CallOffice(ctx, chip, host)
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -142,14 +167,15 @@ func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn)
 		}
 	}
 	if err != nil {
-		return unreachableError{fmt.Errorf("host %s: %w", c.Hosts[host].Name, err)}
+		return unreachableError{fmt.Errorf("host %s: %w", c.hostName(host), err)}
 	}
 	return nil
 }
 
 // byHost calls do for each host that has any of the instances, all at once.
 func (c *Chip) byHost(ids []int, do func(host int, ids []int) error) error {
-	layout, shares := c.Layout(), make([][]int, max(1, len(c.Hosts)))
+	chip := c.Instances()
+	layout, shares := chip.Layout(), make([][]int, max(1, len(chip.Hosts)))
 	for _, id := range ids {
 		host := layout.HostOf(id)
 		shares[host] = append(shares[host], id)
@@ -180,7 +206,7 @@ func (c *Chip) everywhere(ctx context.Context, v verb, ids []int) error {
 func (c *Chip) local() (ids []int) {
 	layout := c.Layout()
 	for id := range layout.Instances() {
-		if layout.HostOf(id) == c.Here {
+		if layout.Exists(id) && layout.HostOf(id) == c.Here {
 			ids = append(ids, id)
 		}
 	}

@@ -43,10 +43,12 @@ func (c *Chip) ParseInstances(lists ...string) (ids []int, err error) {
 
 // CheckInstances fails unless the chip has these instances.
 func (c *Chip) CheckInstances(ids ...int) error {
-	count := c.Layout().Instances()
+	layout := c.Layout()
 	for _, id := range ids {
-		if id < 0 || id >= count {
+		if count := layout.Instances(); id < 0 || id >= count {
 			return fmt.Errorf("there is no instance %d: this chip has 0 to %d", id, count-1)
+		} else if !layout.Exists(id) {
+			return fmt.Errorf("instance %d was a keeper on host %s, which is no member", id, c.hostName(layout.HostOf(id)))
 		}
 	}
 	return nil
@@ -158,7 +160,7 @@ func (c *Chip) Delay(d time.Duration) error {
 	return c.changeNetwork(nil, func(f *instance.Faults) { f.Delay = d })
 }
 
-// Heal ends all cuts, of links too, and any delay or skew.
+// Heal ends all cuts, of links too, and any delay, skew or fault of a disk.
 func (c *Chip) Heal() error {
 	return c.changeNetwork(nil, func(f *instance.Faults) { *f = instance.Faults{} })
 }

@@ -39,6 +39,9 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 	if len(c.Hosts) < 2 {
 		return nil
 	}
+	if err := c.noteTrees(trees); err != nil {
+		return err
+	}
 	// A cut may heal, and until then nothing could be started from here anyway.
 	for began := time.Now(); ; time.Sleep(time.Second) {
 		err := c.spread(ctx, trees)
@@ -50,8 +53,9 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 
 // spread offers trees to all other hosts, and fails if none has taken them.
 func (c *Chip) spread(ctx context.Context, trees []image.Hash) error {
-	results := make(chan error, len(c.Hosts))
-	for _, host := range c.others(0) {
+	others := c.others(c.Here)
+	results := make(chan error, len(others))
+	for _, host := range others {
 		go func() {
 			_, err := c.ask(ctx, host, errand{Verb: pull, Hashes: trees, From: c.Here})
 			results <- err
@@ -61,7 +65,7 @@ func (c *Chip) spread(ctx context.Context, trees []image.Hash) error {
 	var enough <-chan time.Time
 	var failures error
 	began := time.Now()
-	for range len(c.Hosts) - 1 {
+	for range others {
 		select {
 		case <-enough:
 			return nil
@@ -77,10 +81,11 @@ func (c *Chip) spread(ctx context.Context, trees []image.Hash) error {
 	return nil
 }
 
-// others lists the other hosts, from first on and round.
+// others lists the other members from first on and round, and first itself even if it is none.
 func (c *Chip) others(first int) (hosts []int) {
-	for i := range c.Hosts {
-		if host := (first + i) % len(c.Hosts); host != c.Here {
+	r := c.roster()
+	for i := range r.Hosts() {
+		if host := (first + i) % r.Hosts(); host != c.Here && (host == first || r.Layout().IsMember(host)) {
 			hosts = append(hosts, host)
 		}
 	}
@@ -101,7 +106,10 @@ func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) erro
 			return err
 		}
 	}
-	return c.Store.Sync()
+	if err := c.Store.Sync(); err != nil {
+		return err
+	}
+	return c.noteTrees(trees)
 }
 
 // pullFiles asks one host after another, starting at from, for what is still missing.
@@ -119,8 +127,10 @@ func (c *Chip) pullFiles(ctx context.Context, files []image.Hash, from int) (fai
 	if len(files) == 0 {
 		return nil
 	}
-	return cmp.Or(failures, fmt.Errorf("no host has file %v", files[0]))
+	return cmp.Or(failures, fmt.Errorf("%w %v", errNoCopy, files[0]))
 }
+
+var errNoCopy = errors.New("no host has file")
 
 // impatient gives up on a host that has stopped sending.
 type impatient struct{ net.Conn }

@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/image"
 	"rookery/internal/instance"
+	"rookery/internal/members"
 	"rookery/internal/parallel"
 )
 
@@ -32,6 +33,7 @@ type greeting struct {
 	Founders  []string
 	ImageName string
 	Image     image.Hash
+	Decrees   []members.Decree
 }
 
 const greetingTimeout = 3 * time.Second
@@ -47,6 +49,11 @@ func (o *office) found(ctx context.Context, waiting func(string)) (record greeti
 		}
 		if i := slices.IndexFunc(heard, func(g greeting) bool { return g.Founders != nil }); i >= 0 {
 			record = heard[i]
+			for _, g := range heard {
+				if len(g.Decrees) > len(record.Decrees) {
+					record = g
+				}
+			}
 		} else if len(silent) == 0 && c.Here == 0 {
 			record = newRecord(heard)
 		} else if len(silent) > 0 {
@@ -60,7 +67,7 @@ func (o *office) found(ctx context.Context, waiting func(string)) (record greeti
 // newRecord takes the image of the first host that was given one.
 func newRecord(all []greeting) (record greeting) {
 	for _, g := range all {
-		record.Founders = append(record.Founders, g.Process)
+		record.Description, record.Founders = all[0].Description, append(record.Founders, g.Process)
 		if record.ImageName == "" {
 			record.ImageName, record.Image = g.ImageName, g.Image
 		}
@@ -102,7 +109,7 @@ func (c *Chip) quarrel(name string, g greeting, err error) error {
 	case errors.Is(err, instance.ErrRefused):
 		return err
 	case err != nil:
-	case !g.Description.Same(c.Description):
+	case !g.Description.sameButForHosts(c.Description) || g.Founders == nil && !sameNames(g.Description.Hosts, c.Hosts):
 		return fmt.Errorf("host %s describes another chip: give every host the same chip file and flags", name)
 	case g.Founders != nil && c.Founders != nil && !slices.Equal(g.Founders, c.Founders):
 		return fmt.Errorf("%s holds another chip than host %s runs: use an empty folder to join that one", c.State, name)

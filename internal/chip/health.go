@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"time"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/instance"
+	"rookery/internal/replica"
 )
 
 // Watch asks so many instances a second how they are, in turn, so that it costs a large chip little.
@@ -20,7 +22,8 @@ const watchedEachSecond = 32
 func (c *Chip) Ready(ctx context.Context) (err error) {
 	waiting := c.All() // spares those that are up from being asked again and again
 	stopped := until(ctx, func() bool {
-		asked := c.query(ctx, waiting)
+		layout := c.Layout()
+		asked := c.query(ctx, slices.DeleteFunc(waiting, func(id int) bool { return !layout.Exists(id) }))
 		waiting = waiting[:0]
 		for _, inst := range asked {
 			if inst.State != instance.Up {
@@ -46,18 +49,22 @@ func (c *Chip) Watch(ctx context.Context) error { return c.WatchWith(ctx, nil) }
 
 // WatchWith is Watch, and meanwhile tells of troubles that may mend.
 func (c *Chip) WatchWith(ctx context.Context, lookout *Lookout) error {
-	return c.watch(ctx, c.All(), lookout)
+	return c.watch(ctx, c.All, lookout)
 }
 
-func (c *Chip) watch(ctx context.Context, all []int, lookout *Lookout) error {
+func (c *Chip) watch(ctx context.Context, which func() []int, lookout *Lookout) error {
 	for next := 0; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(time.Second):
 		}
+		all := which()
+		if next >= len(all) {
+			next = 0
+		}
 		ids := all[next:min(next+watchedEachSecond, len(all))]
-		next = (next + len(ids)) % len(all)
+		next += len(ids)
 		some := c.query(ctx, ids)
 		if err := c.diagnose(some); err != nil {
 			return err
@@ -73,6 +80,9 @@ func (c *Chip) diagnose(instances []InstanceStatus) error {
 		case instance.Refused:
 			return fmt.Errorf("instance %d refuses to run: %s", inst.ID, inst.Reason)
 		case instance.Failed:
+			if inst.waitsForRoom && len(c.Hosts) >= replica.LeastHosts {
+				continue // the other hosts have disks of their own
+			}
 			return fmt.Errorf("instance %d has failed: %s", inst.ID, inst.Reason)
 		}
 		for _, k := range inst.leads {

@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/image"
 	"rookery/internal/instance"
+	"rookery/internal/replica"
 )
 
 // Share describes one machine's share of a chip whose description names hosts.
@@ -40,12 +41,21 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	// The office stays open while the instances stop, so that they can still reach each other.
 	open, closeOffice := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeOffice()
+	closed := make(chan struct{})
 	go func() {
+		defer close(closed)
 		if err := instance.ServeHost(open, o, s.Listener); err != nil {
 			s.Say(err.Error())
 		}
 	}()
-	if c, err = s.join(ctx, o); err != nil {
+	if c, err = s.join(ctx, open, o); err == errEnrolled {
+		closeOffice()
+		<-closed
+		if s.Listener, err = net.Listen("tcp", s.Listener.Addr().String()); err != nil {
+			return err
+		}
+		return s.Serve(ctx, state)
+	} else if err != nil {
 		return unlessStopped(ctx, err)
 	}
 	defer c.Close()
@@ -65,14 +75,16 @@ func unlessStopped(ctx context.Context, err error) error {
 // open claims the folder, and returns the chip that it holds or that is to be made.
 func (s Share) open(state string) (c *Chip, err error) {
 	if c, err = Open(state); errors.Is(err, ErrNoChip) {
-		c, err = plan(state, s.Options, instance.Power)
+		if c, err = plan(state, s.Options, instance.Power); err == nil {
+			c.Here = s.Here
+		}
 	} else if err == nil {
 		err = errors.Join(c.checkBuild(), s.agreesWith(c), checkLimits(c.Description))
 	}
 	if err != nil {
 		return nil, err
 	}
-	c.Here, c.Key, c.Hosts = s.Here, s.Key, s.Description.Hosts // their addresses may have changed
+	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, s.Description.Hosts), s.Description.LostAfter
 	if err := c.makePrivate(); err != nil {
 		return nil, err
 	}
@@ -82,6 +94,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if err := c.office().claim(); err != nil {
 		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
 	}
+	if c.Founders == nil { // the folder may have waited to join another chip
+		return c, errors.Join(remove(c.path("members.json")), remove(c.voteFile()))
+	}
 	return c, nil
 }
 
@@ -90,14 +105,14 @@ func (s Share) agreesWith(c *Chip) error {
 	if d.Durability == "" {
 		d.Durability = c.Durability
 	}
-	if !d.Same(c.Description) || s.Here != c.Here {
+	if !d.sameButForHosts(c.Description) || d.Hosts[s.Here].Name != c.hostName(c.Here) {
 		return fmt.Errorf("%s holds another chip, or another host's share: give the same chip file and name as before, or an empty folder", c.State)
 	}
 	return nil
 }
 
-// join returns the chip with its instances started.
-func (s Share) join(ctx context.Context, o *office) (_ *Chip, err error) {
+// join returns the chip with its instances started. Its steward works for as long as the office is open.
+func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	c := *o.chip.Load()
 	said := ""
 	waiting := func(what string) {
@@ -110,9 +125,7 @@ func (s Share) join(ctx context.Context, o *office) (_ *Chip, err error) {
 	if c.Founders != nil {
 		_, _, err = o.greetAll(ctx)
 	} else {
-		var record greeting
-		record, err = o.found(ctx, waiting)
-		c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
+		c, err = o.enrol(ctx, waiting)
 		if slices.Contains(c.Founders, o.process) {
 			flags = append(flags, firstFlag)
 		}
@@ -123,12 +136,25 @@ func (s Share) join(ctx context.Context, o *office) (_ *Chip, err error) {
 	if err := errors.Join(c.create(), c.liftHolds(), remove(c.path("faults.json"))); err != nil {
 		return nil, err
 	}
+	if opened := o.chip.Load(); c.Here != opened.Here || !sameNames(c.Hosts, opened.Hosts) {
+		return nil, errEnrolled
+	}
+	var st *steward
+	if len(c.Hosts) >= replica.LeastHosts {
+		if st, err = newSteward(&c, slices.Contains(flags, firstFlag), s.Say); err != nil {
+			return nil, err
+		}
+	}
 	if c.owner, err = newOwner(c.State, tiedFlag, flags...); err != nil {
 		return nil, err
 	}
+	o.steward.Store(st)
 	o.chip.Store(&c)
+	if st != nil {
+		st.run(open)
+	}
 	err = until(ctx, func() bool {
-		err := c.pullTrees(ctx, []image.Hash{c.Image}, 0)
+		err := c.pullTrees(ctx, []image.Hash{c.Image}, c.Layout().Members()[0])
 		if err != nil {
 			waiting(fmt.Sprintf("waiting for the image %q: %v", c.ImageName, err))
 		}
@@ -139,6 +165,9 @@ func (s Share) join(ctx context.Context, o *office) (_ *Chip, err error) {
 		return nil, err
 	}
 	c.owner.proceed()
+	if st != nil {
+		go st.keepStocked(open)
+	}
 	return &c, nil
 }
 
@@ -147,12 +176,11 @@ func (s Share) watch(ctx context.Context, c *Chip) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		ids := c.local()
-		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.Hosts[c.Here].Name, len(ids), len(c.All())))
+		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.hostName(c.Here), len(c.local()), len(c.All())))
 		err := c.Ready(ctx)
 		if err == nil {
 			s.Say("the chip is ready: use it with --state " + c.State)
-			err = c.watch(ctx, ids, nil)
+			err = c.watch(ctx, c.local, nil)
 		}
 		if unlessStopped(ctx, err) != nil {
 			s.Say(err.Error())

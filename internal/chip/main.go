@@ -16,9 +16,10 @@ import (
 // The hidden commands, and their flags. They skip the command line's parser, since a chip starts
 // a thousand of them.
 const (
-	instanceCommand   = "_instance"   // STATE ID [--first]
+	instanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION]
 	supervisorCommand = "_supervisor" // STATE [--first] [--tied|--temporary]
 	firstFlag         = "--first"
+	arrivedFlag       = "--arrived"
 	tiedFlag          = "--tied"
 	temporaryFlag     = "--temporary"
 )
@@ -67,5 +68,11 @@ func serve(state string, args []string) error {
 	if c.process(id).held() || c.isDown() {
 		return nil
 	}
-	return instance.Serve(ctx, instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag)}, c.factory())
+	cfg := instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag)}
+	if i := slices.Index(args[:len(args)-1], arrivedFlag); i >= 0 {
+		if cfg.Arrived, err = strconv.Atoi(args[i+1]); err != nil {
+			return err
+		}
+	}
+	return instance.Serve(ctx, cfg, c.factory())
 }

@@ -16,7 +16,8 @@ import (
 
 // office answers the errands of other hosts.
 type office struct {
-	chip    atomic.Pointer[Chip] // is replaced when the chip is founded
+	chip    atomic.Pointer[Chip]    // is replaced when the chip is founded
+	steward atomic.Pointer[steward] // is set then, on a chip that can change its hosts
 	process string
 	busy    sync.RWMutex // read-locked by an errand that must be answered before the host ends
 }
@@ -26,7 +27,7 @@ func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
 
 func (o *office) greeting() greeting {
 	c := o.chip.Load()
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees()}
 }
 
 // Answer implements instance.Office.
@@ -39,7 +40,7 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		o.busy.RLock()
 		defer o.busy.RUnlock()
 	}
-	switch c := o.chip.Load(); {
+	switch c, s := o.chip.Load(), o.steward.Load(); {
 	case err != nil:
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()
@@ -57,6 +58,16 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		return
 	case c.owner == nil:
 		err = errors.New("it has not joined the chip yet")
+	case e.Identity != c.Instances().Identity:
+		err = errors.New("it belongs to another chip")
+	case e.Verb == feel && s == nil:
+	case e.Verb == feel:
+		answer.Pulse = s.pulse(c.roster().Len())
+	case e.Verb == keepFeeling && s != nil:
+		s.answerPulses(conn)
+		return
+	case e.Verb == decide && s != nil:
+		answer.Answer = s.acceptor.Answer(e.Request)
 	default:
 		answer, err = c.carryOut(ctx, e)
 	}

@@ -48,14 +48,15 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		copies = append(copies, filepath.Join(scratch, strconv.Itoa(len(copies))))
 		return copies[len(copies)-1]
 	}
-	for host := range max(1, len(c.Hosts)) {
+	roster := c.roster()
+	for host := range max(1, roster.Hosts()) {
 		from := c
 		if i := slices.IndexFunc(others, func(other *Chip) bool { return other.Here == host }); i >= 0 && host != c.Here {
 			from = others[i]
 		}
 		if err := from.gather(ctx, host, "", next()); err != nil && host == from.Here {
 			return r, err
-		} else if err != nil {
+		} else if err != nil && roster.Concerns(host) {
 			r.Troubles = append(r.Troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
 		}
 	}

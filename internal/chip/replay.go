@@ -32,7 +32,7 @@ func (c *Chip) Bundles() []Bundle { return bundles(c.State) }
 
 // FetchBundles brings those of all hosts to a machine that is none.
 func (c *Chip) FetchBundles(ctx context.Context) (err error) {
-	for host := range c.Hosts {
+	for _, host := range c.Layout().Members() {
 		if c.IsOutside() {
 			err = errors.Join(err, c.gather(ctx, host, bundlePrefix, c.State))
 		}

@@ -37,6 +37,8 @@ type Status struct {
 	// Instances has each kernel's own instance, and Keepers the rest, which are numbered on from there.
 	Instances []InstanceStatus `json:"instances"`
 	Keepers   []InstanceStatus `json:"keepers"`
+	// Hosts is empty for a chip on one machine.
+	Hosts []HostStatus `json:"hosts,omitempty"`
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
 	Counters    Counters            `json:"counters"`
 	Faults      instance.Faults     `json:"faults"`
@@ -71,19 +73,23 @@ type InstanceStatus struct {
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 
-	awaited     string
-	leads       []instance.KernelStatus
-	clockAhead  time.Duration
-	detours     []replica.Detour
-	hostDetours map[int]int
+	awaited      string
+	leads        []instance.KernelStatus
+	clockAhead   time.Duration
+	detours      []replica.Detour
+	hostDetours  map[int]int
+	seating      replica.Seating
+	waitsForRoom bool
 }
 
 // Status asks every instance at once. It answers during any fault.
 func (c *Chip) Status(ctx context.Context) Status {
+	hosts := make(chan []HostStatus, 1)
+	go func() { hosts <- c.HostList(ctx) }()
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
-	s.Clocks, s.BrokenLinks = clocksOf(all), c.brokenLinks(all)
+	s.Clocks, s.BrokenLinks, s.Hosts = clocksOf(all), c.brokenLinks(all), <-hosts
 	newest := make([]instance.KernelStatus, c.Kernels())
 	for id := range c.Kernels() {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})
@@ -113,7 +119,18 @@ func (c *Chip) Status(ctx context.Context) Status {
 	return s
 }
 
-// All lists the instances by number, keepers included.
+// Instance returns one by its number.
+func (s Status) Instance(id int) InstanceStatus { return find(s.All(), id) }
+
+// find allows for an instance that has come or gone since the list was made.
+func find(all []InstanceStatus, id int) InstanceStatus {
+	if i, found := slices.BinarySearchFunc(all, id, func(inst InstanceStatus, id int) int { return inst.ID - id }); found {
+		return all[i]
+	}
+	return InstanceStatus{ID: id, State: Down}
+}
+
+// All lists the instances in order, keepers included. The numbers of those have gaps where hosts have left.
 func (s Status) All() []InstanceStatus { return slices.Concat(s.Instances, s.Keepers) }
 
 // Ready reports whether every instance is up and every kernel runs.
@@ -124,11 +141,12 @@ func (s Status) Ready() bool {
 
 // query asks some instances, which are given in order.
 func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
-	list := make([]InstanceStatus, len(ids))
+	list, version := make([]InstanceStatus, len(ids)), c.Layout().Version()
 	_ = c.byHost(ids, func(host int, share []int) error {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 		defer cancel()
 		o, err := c.ask(ctx, host, errand{Verb: look, IDs: share})
+		name := c.hostName(host)
 		for i, id := range share {
 			place, _ := slices.BinarySearch(ids, id)
 			s := &list[place]
@@ -138,9 +156,13 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 				*s = o.Instances[i].InstanceStatus
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
 				s.detours, s.hostDetours, s.awaited = o.Instances[i].Detours, o.Detours, o.Instances[i].Awaited
+				s.seating, s.waitsForRoom = o.Instances[i].Seating, o.Instances[i].WaitsForRoom
+			}
+			if s.State == instance.Up && s.seating.Version < version {
+				s.State = instance.CatchingUp
 			}
 			if len(c.Hosts) > 0 {
-				s.Host = c.Hosts[host].Name
+				s.Host = name
 			}
 		}
 		return nil
@@ -173,6 +195,7 @@ func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
 		}
 		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
 		s.Detours, s.Awaited = told.Detours, told.Awaited
+		s.Seating, s.WaitsForRoom = told.Seating, told.WaitsForRoom
 	}
 	return s
 }

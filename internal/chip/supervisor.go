@@ -2,6 +2,7 @@ package chip
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -40,6 +41,7 @@ const (
 type supervisor struct {
 	chip     *Chip
 	tied     bool // to an owner
+	version  int  // of the Layout
 	local    []int
 	wards    []ward      // by instance
 	children map[int]int // instances by pid
@@ -49,6 +51,7 @@ type supervisor struct {
 type ward struct {
 	pid       int // of a child, or 0
 	first     bool
+	arrived   int // instance.Config's, until it has been started
 	started   time.Time
 	failures  int
 	notBefore time.Time
@@ -88,8 +91,8 @@ func supervise(state string, flags []string) error {
 		// Without it they are only slower.
 		log.Print(instance.ServeTurns(context.Background(), s.chip.Instances(), runtime.GOMAXPROCS(0)))
 	}()
-	s.wards = make([]ward, s.chip.Layout().Instances())
-	s.local = s.chip.local()
+	s.version = -1
+	s.follow()
 	widenFileTable(len(s.local))
 	for _, id := range s.local {
 		s.wards[id].first = slices.Contains(flags, firstFlag)
@@ -150,6 +153,7 @@ func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool)
 	if s.chip.isDown() {
 		return wait, len(s.children) == 0 && !s.tied
 	}
+	s.follow()
 	var due []int
 	for _, id := range s.local {
 		switch w, p := s.wards[id], s.chip.process(id); {
@@ -196,6 +200,9 @@ func (s *supervisor) start(id int) {
 	if w.first {
 		l.args = append(l.args, firstFlag)
 	}
+	if w.arrived > 0 {
+		l.args = append(l.args, arrivedFlag, strconv.Itoa(w.arrived))
+	}
 	if s.tied {
 		l.sys.Pdeathsig = syscall.SIGKILL
 	}
@@ -205,7 +212,38 @@ func (s *supervisor) start(id int) {
 		s.noteFailure(id, "could not be started: "+err.Error())
 		return
 	}
-	w.first = false
+	w.first, w.arrived = false, 0
+}
+
+// follow takes on the instances that have come to this host, and kills those that have left it.
+func (s *supervisor) follow() {
+	chip := s.chip.Instances()
+	layout, before := chip.Layout(), s.local
+	if layout.Version() == s.version {
+		return
+	}
+	s.wards, s.local = append(s.wards, make([]ward, layout.Instances()-len(s.wards))...), nil
+	for id := range s.wards {
+		w, here := &s.wards[id], layout.Exists(id) && chip.IsLocal(id)
+		if here {
+			s.local = append(s.local, id)
+			if !slices.Contains(before, id) {
+				w.arrived = s.version + 1
+			}
+			continue
+		}
+		w.first = false
+		if w.pid != 0 {
+			_ = unix.Kill(w.pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
+		}
+		// The disks of a host that is no member are kept: they may be all that is left, if another is lost too.
+		if layout.Version() > 0 && layout.IsMember(chip.Here) {
+			if err := errors.Join(os.RemoveAll(chip.Dir(id)), s.chip.process(id).release()); err != nil {
+				log.Print(err)
+			}
+		}
+	}
+	s.version = layout.Version()
 }
 
 func (s *supervisor) killChildren() {

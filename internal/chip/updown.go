@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -108,6 +109,18 @@ func (c *Chip) readyOrDown(ctx context.Context) error {
 func (c *Chip) Down(ctx context.Context) error {
 	if len(c.Hosts) == 0 {
 		return c.downHere(ctx)
+	}
+	var others sync.WaitGroup
+	defer others.Wait()
+	r := c.roster()
+	for host := range r.Hosts() {
+		if !r.Layout().IsMember(host) {
+			others.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, hostTimeout)
+				defer cancel()
+				_, _ = c.ask(ctx, host, errand{Verb: down}) // it may be gone for good
+			})
+		}
 	}
 	return c.byHost(c.All(), func(host int, _ []int) error {
 		if _, err := c.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough

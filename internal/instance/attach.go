@@ -31,18 +31,24 @@ const maxUnacknowledged = 4 << 20
 // Attachment is a client's channel to one kernel. Messages cross it exactly once and in order,
 // through take-overs and restarts. Its methods may be called from any goroutine.
 type Attachment struct {
-	chip   Chip
 	life   context.Context // ends with Close
 	cancel context.CancelFunc
 
 	mu      sync.Mutex
 	changed sync.Cond
+	chip    Chip
 	client  *replica.Client
 	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
-	lines   map[int]*outlet
-	timer   *time.Timer
-	closing bool
-	refusal error
+	lines     map[int]*line
+	lineBroke bool // since followRoster last looked
+	timer     *time.Timer
+	closing   bool
+	refusal   error
+}
+
+type line struct {
+	outlet
+	hangUp context.CancelFunc
 }
 
 // Attach opens a channel to a kernel, through instance via alone or through AnyInstance. It waits,
@@ -54,13 +60,16 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	}
 	var token [8]byte
 	rand.Read(token[:])
-	a := &Attachment{chip: chip, lines: map[int]*outlet{}}
+	a := &Attachment{chip: chip, lines: map[int]*line{}}
 	a.life, a.cancel = context.WithCancel(context.Background())
 	a.changed.L = &a.mu
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.client = replica.NewClient(chip.Layout(), kernel, via, binary.LittleEndian.Uint64(token[:])|1, a.queue)
 	a.timer = time.AfterFunc(0, func() { a.update(func() {}) })
+	if len(chip.Hosts) >= replica.LeastHosts {
+		go a.followRoster()
+	}
 	if err := a.await(ctx, func() bool { return a.client.Peer() != 0 }); err != nil {
 		a.cancel()
 		return nil, fmt.Errorf("cannot attach to kernel %d: %w", kernel, err)
@@ -166,13 +175,16 @@ func (a *Attachment) step() {
 func (a *Attachment) queue(instance int, frame []byte) {
 	l := a.lines[instance]
 	if l == nil {
-		l = new(outlet)
+		ctx, hangUp := context.WithCancel(a.life)
+		l = &line{hangUp: hangUp}
+		chip := a.chip
 		l.init(maxQueued)
 		a.lines[instance] = l
 		go func() {
-			a.carry(instance, l)
+			a.carry(ctx, chip, instance, l)
 			a.update(func() {
 				delete(a.lines, instance)
+				a.lineBroke = true
 				a.client.Down(instance)
 			})
 		}()
@@ -181,10 +193,9 @@ func (a *Attachment) queue(instance int, frame []byte) {
 }
 
 // carry connects a line, and writes to it until it breaks.
-func (a *Attachment) carry(instance int, l *outlet) {
-	ctx, cancel := context.WithCancel(a.life)
-	defer cancel()
-	conn, err := a.chip.dial(ctx, instance, roleClient)
+func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line) {
+	defer l.hangUp()
+	conn, err := chip.dial(ctx, instance, roleClient)
 	if err != nil {
 		if errors.Is(err, ErrRefused) {
 			a.update(func() { a.refusal = err })
@@ -194,7 +205,7 @@ func (a *Attachment) carry(instance int, l *outlet) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() {
 		a.listen(instance, conn)
-		cancel()
+		l.hangUp()
 	}()
 	l.drain(ctx, conn)
 }

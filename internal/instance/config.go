@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"rookery/internal/members"
 	"rookery/internal/replica"
 )
 
@@ -49,12 +50,16 @@ type Chip struct {
 	Here int `json:"here,omitempty"`
 	// Entry is a host that a client Outside has been able to reach.
 	Entry int `json:"-"`
+	// EntryAddress is the one by which it was reached, which may not be the one that the other hosts use.
+	EntryAddress string `json:"-"`
 	// Key is a secret from NewKey, and Build names the program. A host refuses whoever has another.
 	Key   []byte `json:"key,omitempty"`
 	Build string `json:"build,omitempty"`
 	// Identity tells this chip from an earlier one that had the same key. A host lets nobody with
 	// another reach its instances.
 	Identity string `json:"identity,omitempty"`
+
+	roster *members.Roster // nil while the hosts are those that founded the chip
 }
 
 // Outside is the Here of a client that is on none of the hosts.
@@ -85,10 +90,12 @@ type Config struct {
 	// again: not after a crash, however early, nor after a wipe. Such a process votes at once, which
 	// is safe only if no other has ever spoken in its name.
 	First bool `json:"first"`
+	// Arrived is replica.Config's. Like First, it is given to one process only.
+	Arrived int `json:"arrived,omitempty"`
 }
 
 func (c Config) check() error {
-	if c.ID < 0 || c.ID >= c.Chip.Size() {
+	if !c.Chip.Layout().Exists(c.ID) {
 		return fmt.Errorf("a chip of %d kernels has no such instance", c.Chip.Kernels)
 	}
 	if !c.Chip.IsLocal(c.ID) {
@@ -98,7 +105,12 @@ func (c Config) check() error {
 }
 
 // Layout says where the logs are kept.
-func (c Chip) Layout() replica.Layout { return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)} }
+func (c Chip) Layout() replica.Layout {
+	if c.roster != nil {
+		return c.roster.Layout()
+	}
+	return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)}
+}
 
 // boot is replica.Config's Boot.
 func (c Chip) boot() (string, error) {

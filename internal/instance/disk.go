@@ -87,6 +87,7 @@ func (d *disk) Sync() error {
 		}
 		d.rooted = true
 	}
+	injected.beforeSync()
 	return d.dir.Sync()
 }
 
@@ -100,9 +101,17 @@ func (f *file) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f *file) Sync() error {
+	injected.beforeSync()
+	return f.File.Sync()
+}
+
 // WriteAt writes an entry or a chunk by a raw call, for the reason given at poller. All else, and
 // every error, goes the usual way.
 func (f *file) WriteAt(data []byte, at int64) (int, error) {
+	if err := injected.beforeWrite(f.Name()); err != nil {
+		return 0, err
+	}
 	written := 0
 	if conn, err := f.SyscallConn(); err == nil && len(data) > 0 && len(data) <= 1<<20 {
 		_ = conn.Control(func(fd uintptr) {

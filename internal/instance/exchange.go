@@ -24,13 +24,16 @@ import (
 // It never waits for a receiver: what does not fit in a queue is dropped, as by a network.
 type exchange struct {
 	chip     func() Chip
-	layout   replica.Layout
+	placed   atomic.Pointer[replica.Layout]
 	here     int
-	doors    []*door                 // by instance; nil for those elsewhere
+	doors    []*door                 // by instance, also for those that may yet come here
 	trunks   [][replica.Lanes]*trunk // by host
 	links    []*hostLink             // by host
 	clocks   *clocks
 	firewall firewall
+
+	reloading sync.Mutex
+	sounded   int // hosts whose clocks it has begun to read
 }
 
 // door is the way to one of this host's instances. Frames wait there for one that is yet to start.
@@ -60,24 +63,22 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 		return nil, fmt.Errorf("cannot listen in %s: %w", c.socketsPath(), err)
 	}
 	x := &exchange{
-		chip: chip, layout: c.Layout(), here: c.Here,
-		doors: make([]*door, c.Size()), trunks: make([][replica.Lanes]*trunk, len(c.Hosts)),
+		chip: chip, here: c.Here,
+		doors: make([]*door, c.mostInstances()), trunks: make([][replica.Lanes]*trunk, c.mostHosts()),
 	}
 	for id := range x.doors {
-		if c.IsLocal(id) {
-			x.doors[id] = new(door)
-			for lane := range replica.Lanes {
-				x.doors[id].lanes[lane].init(maxQueued)
-			}
+		x.doors[id] = new(door)
+		for lane := range replica.Lanes {
+			x.doors[id].lanes[lane].init(maxQueued)
 		}
 	}
 	x.firewall.callers = map[net.Conn]int{}
-	for range c.Hosts {
+	for range x.trunks {
 		x.links = append(x.links, newHostLink(ctx))
 	}
 	for host := range x.trunks {
 		for lane := range replica.Lanes {
-			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, c.Size())}
+			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, len(x.doors))}
 			t.init(4 * maxQueued)
 			x.trunks[host][lane] = t
 			go x.keep(ctx, t)
@@ -96,13 +97,13 @@ func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
 	frame, _ := readFrame(conn)
 	h, ok := decodeHello(frame, len(x.doors))
 	if ok && h.role == roleFaults {
-		x.firewall.load(x.chip())
+		x.reload(ctx)
 	}
 	if ok && h.role != roleInstance {
 		_ = writeJSON(conn, x.detours()) // the caller notices
 		return
 	}
-	if !ok || x.doors[h.id] == nil {
+	if !ok {
 		return
 	}
 	d := x.doors[h.id]
@@ -113,16 +114,16 @@ func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
 	}
 	go d.lanes[h.lane].drain(ctx, conn)
 	x.readParcels(conn, func(p parcel) {
-		t := x.trunks[x.layout.HostOf(p.to())][h.lane]
+		t := x.trunks[x.layout().HostOf(p.to())][h.lane]
 		t.used[h.id].Store(true)
 		t.put(p)
 	})
 	d.open.Add(-1)
 	d.lanes[h.lane].discard()
-	if h.lane == replica.Urgent { // so the news comes after its last words
-		for host, trunks := range x.trunks {
+	if layout := x.layout(); h.lane == replica.Urgent && layout.HostOf(h.id) == x.here { // so the news comes after its last words
+		for _, host := range layout.Members() {
 			if host != x.here {
-				trunks[replica.Urgent].put(lossNotice(h.id, everyone))
+				x.trunks[host][replica.Urgent].put(lossNotice(h.id, everyone))
 			}
 		}
 	}
@@ -133,18 +134,18 @@ func (x *exchange) serveTrunk(conn net.Conn, lane replica.Lane) {
 	x.readParcels(conn, func(p parcel) {
 		if p.to() == everyone {
 			for _, d := range x.doors {
-				if d != nil && d.open.Load() > 0 {
+				if d.open.Load() > 0 {
 					d.lanes[lane].put(p)
 				}
 			}
 			return
 		}
 		switch d := x.doors[p.to()]; {
-		case d == nil:
+		case x.layout().HostOf(p.to()) != x.here:
 		case !d.started.Load() || d.open.Load() > 0:
 			d.lanes[lane].put(p)
 		case !p.isNotice():
-			x.trunks[x.layout.HostOf(p.from())][replica.Urgent].put(lossNotice(p.to(), p.from()))
+			x.trunks[x.layout().HostOf(p.from())][replica.Urgent].put(lossNotice(p.to(), p.from()))
 		}
 	})
 }
@@ -217,8 +218,9 @@ func (x *exchange) reportLoss(t *trunk) {
 		return
 	}
 	var notices []byte
+	layout := x.layout()
 	for id := range x.doors {
-		if x.layout.HostOf(id) == t.host {
+		if layout.Exists(id) && layout.HostOf(id) == t.host {
 			notices = append(notices, lossNotice(id, everyone)...)
 		}
 	}

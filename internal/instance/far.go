@@ -24,7 +24,7 @@ func (n *network) joinExchange() {
 		return
 	}
 	if n.far.known == nil {
-		n.far.known = make([]bool, n.cfg.Chip.Size())
+		n.far.known = make([]bool, n.cfg.Chip.mostInstances())
 	}
 	for lane := range replica.Lanes {
 		if c := n.far.lanes[lane]; c == nil || c.closed {

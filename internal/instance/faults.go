@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Faults is the state of the network between instances, and of the hosts' clocks. The zero value is healthy.
+// Faults is the state of the network between instances, and of the hosts' clocks and disks. The zero value is healthy.
 // Clients reach every instance regardless, unless no way is left between their host and its own.
 type Faults struct {
 	// Cuts lists sets of instances. Traffic between a member of a set and a non-member is dropped.
@@ -26,6 +26,9 @@ type Faults struct {
 	Delay time.Duration `json:"delay,omitempty"`
 	// Skew is added to the clock of each host, by its place in Hosts. A chip with no Hosts is on host 0.
 	Skew map[int]time.Duration `json:"skew,omitempty"`
+	// SlowDisks adds to each sync on a host, and FullDisks lists those on which instances find no room.
+	SlowDisks map[int]time.Duration `json:"slow_disks,omitempty"`
+	FullDisks []int                 `json:"full_disks,omitempty"`
 }
 
 // Link is one direction between two instances, or two hosts.
@@ -42,11 +45,13 @@ func SetFaults(chip Chip, f Faults) error {
 	errs := make([]error, len(chip.Hosts)+1)
 	var wg sync.WaitGroup
 	for host := range chip.Hosts {
-		if host != chip.Here {
+		if host != chip.Here && chip.Roster().Concerns(host) {
 			wg.Go(func() {
 				conn, err := chip.callHost(context.Background(), host, request{Faults: &f})
-				if errs[host] = err; err == nil {
+				if err == nil {
 					conn.Close()
+				} else if chip.Layout().IsMember(host) {
+					errs[host] = err
 				}
 			})
 		}
@@ -59,22 +64,36 @@ func SetFaults(chip Chip, f Faults) error {
 }
 
 func setLocalFaults(chip Chip, f Faults) error {
-	text, err := json.Marshal(f)
+	err := replaceJSON(chip.faultsFile(), f)
+	if err == nil {
+		Announce(chip)
+	}
+	return err
+}
+
+// replaceJSON writes a file that need not outlive a boot.
+func replaceJSON(path string, v any) error {
+	text, err := json.Marshal(v)
 	if err != nil {
 		return err
 	}
-	next, err := os.CreateTemp(chip.State, "faults.*")
+	next, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
 	_, err = next.Write(text)
 	if err = errors.Join(err, next.Close()); err == nil {
-		err = os.Rename(next.Name(), chip.faultsFile())
+		err = os.Rename(next.Name(), path)
 	}
 	if err != nil {
 		os.Remove(next.Name())
-		return err
 	}
+	return err
+}
+
+// Announce has this host's instances and its exchange read the faults, the roster and the advice again. It returns when all
+// that answer have.
+func Announce(chip Chip) {
 	var wg sync.WaitGroup
 	for id := theExchange; id < chip.Size(); id++ {
 		if !chip.IsLocal(id) {
@@ -88,7 +107,6 @@ func setLocalFaults(chip Chip, f Faults) error {
 		})
 	}
 	wg.Wait()
-	return nil
 }
 
 // CurrentFaults returns the faults in force.
@@ -116,18 +134,21 @@ func (f *filter) passes(from, to int) bool {
 }
 
 func (n *network) loadFaults() {
+	n.loadRoster()
 	faults, err := CurrentFaults(n.cfg.Chip)
 	if err != nil {
 		log.Printf("cannot read %s, so the faults stay as they were: %v", n.cfg.Chip.faultsFile(), err)
 		return
 	}
 	n.filter = filter{Delay: faults.Delay, skew: faults.Skew[n.cfg.Chip.Here], broken: faults.Links}
-	if len(faults.Cuts)+len(faults.Mute)+len(faults.Links) == 0 {
+	injected.load(faults, n.cfg.Chip.Here)
+	if len(faults.Cuts)+len(faults.Mute)+len(faults.Links)+len(n.advice.Shunned) == 0 {
 		return
 	}
-	for id := range n.cfg.Chip.Size() {
+	for id := range n.cfg.Chip.mostInstances() {
 		parts := func(set []int) bool { return slices.Contains(set, id) != slices.Contains(set, n.cfg.ID) }
-		n.filter.cutOff = append(n.filter.cutOff, slices.ContainsFunc(faults.Cuts, parts))
+		shunned := slices.Contains(n.advice.Shunned, n.cfg.Chip.HostOf(id))
+		n.filter.cutOff = append(n.filter.cutOff, shunned || slices.ContainsFunc(faults.Cuts, parts))
 		n.filter.isMuted = append(n.filter.isMuted, slices.Contains(faults.Mute, id))
 	}
 }

@@ -46,6 +46,7 @@ type request struct {
 	Client   bool // the tunnel is an attachment's
 	Office   bool // the connection is for the host's Office, and there is no tunnel
 	Clock    bool // the connection is for reading the host's clock
+	Roster   bool // the connection is for reading the decrees that the host knows
 	Trunk    bool // the connection is a trunk, for Lane
 	Lane     replica.Lane
 	Faults   *Faults // if set, they are for the host, and there is no tunnel
@@ -88,6 +89,9 @@ func giveUpAfter(patience time.Duration) func(_, _ string, conn syscall.RawConn)
 
 // callVia connects to a host through a relay, or directly, and has a request granted.
 func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn, error) {
+	if max(via, host) >= len(c.Hosts) {
+		return nil, errors.New("this host has not heard of that one yet")
+	}
 	config, err := tlsConfig(c.Key)
 	if err != nil {
 		return nil, err
@@ -158,7 +162,7 @@ func joinClient(ctx context.Context, near, far net.Conn) {
 
 // An Office is the program around a host's instances, which has business of its own with other hosts.
 type Office interface {
-	// Chip is asked for each connection. Only its Identity may change, once, from empty.
+	// Chip is asked for each connection. Only its roster may change, and its Identity, once, from empty.
 	Chip() Chip
 	// Answer is given the far end of a CallOffice, which is closed when it returns.
 	Answer(context.Context, net.Conn)
@@ -247,11 +251,12 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		return
 	case req.Trunk && req.Lane >= 0 && req.Lane < replica.Lanes:
 		defer x.serveTrunk(far, req.Lane)
+	case req.Roster:
+		defer writeJSON(far, c.Roster().Decrees()) // the caller notices
 	case req.Faults != nil:
 		err = setLocalFaults(c, *req.Faults)
-	case id < 0 || id >= c.Size() || !c.IsLocal(id):
-		_ = writeJSON(far, reply{fmt.Sprintf("it does not run instance %d; use one chip file everywhere", id), true})
-		return
+	case id < 0 || id >= c.Size() || !c.IsLocal(id): // one of the two ends has yet to learn of a change
+		err = fmt.Errorf("it does not run instance %d", id)
 	default:
 		near, err = c.connect(ctx, id, roleUnknown)
 	}

@@ -105,19 +105,18 @@ func (x *exchange) expect(ctx context.Context, host int, ask func() error) error
 
 // goRound keeps a detour to a host, if there is one, for as long as that does not answer directly.
 func (x *exchange) goRound(ctx context.Context, host int) {
-	l, hosts := x.links[host], len(x.links)
-	for next := x.here + host; hosts > 2; { // each link has a first choice of its own
+	l := x.links[host]
+	for next := x.here + host; len(x.links) > 2; { // each link has a first choice of its own
 		select {
 		case <-l.doubted:
 		case <-ctx.Done():
 			return
 		}
-		for l.isSilent() && ctx.Err() == nil {
+		for l.isSilent() && x.awaitConcern(ctx, host) {
 			var relays []int
-			for ; len(relays) < min(relaysAtOnce, hosts-2); next++ {
-				if relay := next % hosts; relay != host && relay != x.here {
-					relays = append(relays, relay)
-				}
+			others := slices.DeleteFunc(x.layout().Members(), func(relay int) bool { return relay == host || relay == x.here })
+			for ; len(relays) < min(relaysAtOnce, len(others)); next++ {
+				relays = append(relays, others[next%len(others)])
 			}
 			round, cancel := context.WithTimeout(ctx, doubtAfter)
 			if conn, via, err := x.chip().callByAny(round, host, relays, 0, request{Clock: true}); err == nil {
@@ -199,8 +198,9 @@ var lastWays sync.Map
 func (c Chip) callFromOutside(ctx context.Context, host int, req request) (net.Conn, error) {
 	const nextWayAfter = 500 * time.Millisecond
 	ways := []int{direct}
-	for i := range min(len(c.Hosts), relaysAtOnce) {
-		if relay := (c.Entry + i) % len(c.Hosts); relay != host && c.Identity != "" { // until then these are mere addresses
+	members := c.Layout().Members()
+	for i := range min(len(members), relaysAtOnce) {
+		if relay := members[(max(0, slices.Index(members, c.Entry))+i)%len(members)]; relay != host && c.Identity != "" { // until then these are mere addresses
 			ways = append(ways, relay)
 		}
 	}

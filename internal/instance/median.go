@@ -105,23 +105,19 @@ func AheadOrBehind(d time.Duration) string {
 // keepDate starts what keeps the instances told of the date, until ctx is done.
 func (x *exchange) keepDate(ctx context.Context, chip Chip) {
 	local := 0
-	for _, d := range x.doors {
-		if d != nil {
+	for id := range chip.Size() {
+		if chip.IsLocal(id) {
 			local++
 		}
 	}
-	replicated := len(x.layout.Seats(0)) > 1
+	replicated := len(chip.Layout().Seats(0)) > 1
 	x.clocks = &clocks{here: x.here, ahead: map[int]int64{}, selfSufficient: 2*local > chip.Kernels || !replicated}
 	if len(chip.Hosts) < 2 {
+		x.reload(ctx)
 		return
 	}
 	x.readOwnClock()
-	for host := range chip.Hosts {
-		if host != x.here {
-			go x.sound(ctx, host, max(soundEvery, soundGap*time.Duration(len(chip.Hosts))))
-			go x.goRound(ctx, host)
-		}
-	}
+	x.reload(ctx)
 	go func() {
 		for pause(ctx, soundEvery) {
 			x.readOwnClock()
@@ -140,7 +136,7 @@ func (x *exchange) readOwnClock() {
 func (x *exchange) tellDate() {
 	notice := x.clocks.notice()
 	for _, d := range x.doors {
-		if notice != nil && d != nil && d.open.Load() > 0 {
+		if notice != nil && d.open.Load() > 0 {
 			d.lanes[replica.Urgent].put(notice)
 		}
 	}
@@ -148,7 +144,7 @@ func (x *exchange) tellDate() {
 
 // sound reads another host's clock again and again. The first readings after a connection are told at once.
 func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
-	for again := every; ctx.Err() == nil; pause(ctx, again) {
+	for again := every; x.awaitConcern(ctx, host); pause(ctx, again) {
 		var conn net.Conn
 		connect := func() (err error) {
 			conn, err = x.chip().callVia(ctx, direct, host, request{Clock: true})

@@ -22,6 +22,7 @@ type handler interface {
 	lostInstance(id int)
 	lostClient(token uint64, kernel int)
 	status() []byte
+	rearrange()
 }
 
 // network is an instance's sockets. Connections are made when first needed, and carry both
@@ -51,6 +52,7 @@ type network struct {
 	date    date
 	steady  date // the monotonic time
 	filter  filter
+	advice  Advice
 	delayed []delayedFrame
 }
 
@@ -64,7 +66,7 @@ type delayedFrame struct {
 func listen(cfg Config, h handler) (*network, error) {
 	n := &network{
 		cfg: cfg, handler: h, retryAt: machine.Never, turn: turn{fd: -1}, buf: make([]byte, 64<<10),
-		peers: make([][replica.Lanes]*conn, cfg.Chip.Size()), clients: map[uint64]*conn{},
+		peers: make([][replica.Lanes]*conn, cfg.Chip.mostInstances()), clients: map[uint64]*conn{},
 	}
 	var err error
 	_ = os.Mkdir(cfg.Chip.socketsPath(), 0o700) // if it is not there after that, opening it says why
@@ -288,7 +290,7 @@ func (n *network) deliver(c *conn, frame []byte) {
 }
 
 func (n *network) greet(c *conn, frame []byte) {
-	h, ok := decodeHello(frame, n.cfg.Chip.Size())
+	h, ok := decodeHello(frame, len(n.peers))
 	if !ok {
 		n.drop(c)
 		return
@@ -304,6 +306,7 @@ func (n *network) greet(c *conn, frame []byte) {
 		n.queue(c, n.handler.status())
 	case roleFaults:
 		n.loadFaults()
+		n.handler.rearrange()
 		n.queue(c, nil)
 	}
 }

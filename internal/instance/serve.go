@@ -16,7 +16,8 @@ import (
 	"rookery/internal/replica"
 )
 
-// Serve runs an instance until ctx is done, and then syncs and marks its disk and returns nil.
+// Serve runs an instance until ctx is done, and then syncs and marks its disk and returns nil. It also
+// returns nil, to be started again, when a disk that was full has room.
 // Instances may start in any order. Messages for people go to the standard logger. Serve sets
 // GOMAXPROCS and the priority of its threads, so it wants a process of its own.
 func Serve(ctx context.Context, cfg Config, factory machine.Factory) error {
@@ -53,19 +54,17 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	var seed [32]byte
 	crand.Read(seed[:])
 	config := replica.Config{
-		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Boot: boot,
+		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd,
-		Date: s.readDate, Breakpoint: breakpoint(),
+		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
 	}
 	if cfg.Chip.Durability == Instance && len(cfg.Chip.Hosts) < 2 {
 		config.OpenQueue = s.openQueue
 	}
 	s.node = replica.NewNode(config)
-	defer context.AfterFunc(ctx, func() {
-		s.stopping.Store(true)
-		s.poller.wake()
-	})()
+	s.rearrange()
+	defer context.AfterFunc(ctx, s.stop)()
 	if s.relief, err = newRelief(s.loop); err != nil {
 		return err
 	}
@@ -76,7 +75,15 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	for _, r := range s.runners {
 		r.stop()
 	}
+	if s.waitsForRoom && ctx.Err() == nil {
+		return nil
+	}
 	return err
+}
+
+func (s *server) stop() {
+	s.stopping.Store(true)
+	s.poller.wake()
 }
 
 // maxLog is how much a kernel may log or send before it is saved. Three instances keep that in memory.
@@ -100,9 +107,10 @@ type server struct {
 	relief  *relief
 	manners manners
 	// finished has what Background is to call on the loop.
-	finished chan func()
-	stopping atomic.Bool
-	stopped  chan struct{}
+	finished     chan func()
+	stopping     atomic.Bool
+	stopped      chan struct{}
+	waitsForRoom bool
 }
 
 func (s *server) loop() {
@@ -200,6 +208,7 @@ func (s *server) status() []byte {
 	told := s.node.Status()
 	status := Status{ID: s.cfg.ID, PID: os.Getpid(), State: told.State, Reason: told.Reason, Kernels: told.Kernels, Detours: told.Detours}
 	status.Awaited, _ = awaited.Load().(string)
+	status.Seating, status.WaitsForRoom = told.Seating, s.waitsForRoom
 	s.describeDate(&status)
 	text, err := json.Marshal(status)
 	if err != nil {

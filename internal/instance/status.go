@@ -43,7 +43,10 @@ type Status struct {
 	// Detours are the instances that this one reaches only through another.
 	Detours []replica.Detour `json:"detours,omitempty"`
 	// Awaited is what its kernels cannot go on without: see Await.
-	Awaited string `json:"awaited,omitempty"`
+	Awaited string          `json:"awaited,omitempty"`
+	Seating replica.Seating `json:"seating"`
+	// WaitsForRoom says that it has Failed for a full disk, and will start again by itself.
+	WaitsForRoom bool `json:"waits_for_room,omitempty"`
 	// Date is in Unix nanoseconds, or zero while it is not known. The host's own clock is ClockAhead of it.
 	Date       int64         `json:"date,omitempty"`
 	ClockAhead time.Duration `json:"clock_ahead,omitempty"`

@@ -46,6 +46,13 @@ func NewClient(layout Layout, kernel, via int, token uint64, send func(instance 
 	return c
 }
 
+// SetLayout takes a later version of the Layout.
+func (c *Client) SetLayout(layout Layout) {
+	if c.always&flagRelay == 0 {
+		c.seats = layout.Seats(c.kernel)
+	}
+}
+
 // Peer is the name of the attachment, or zero until the kernel has issued it.
 func (c *Client) Peer() machine.Peer { return c.peer }
 

@@ -80,7 +80,7 @@ func (d *detours) sendVia(via, to int, lane Lane, frame []byte) {
 
 // sendWrapped sends a frame inside another, which names its far end and its lane.
 func (d *detours) sendWrapped(to int, kind frameKind, far int, lane Lane, frame []byte) {
-	d.buf = append(append(binary.AppendUvarint(appendFrame(d.buf, kind, 0, nil), uint64(far)), byte(lane)), frame...)
+	d.buf = append(append(binary.AppendUvarint(appendFrame(d.buf, kind, d.n.address(0), nil), uint64(far)), byte(lane)), frame...)
 	d.n.cfg.Host.Send(to, lane, d.buf)
 	d.buf = reuse(d.buf)
 }
@@ -89,7 +89,7 @@ func (d *detours) sendWrapped(to int, kind frameKind, far int, lane Lane, frame 
 func (d *detours) receive(from, via int, kind frameKind, body []byte) {
 	switch kind {
 	case frameHail:
-		d.sendVia(via, from, Urgent, append(appendFrame(nil, frameHailed, 0, nil), body...))
+		d.sendVia(via, from, Urgent, append(appendFrame(nil, frameHailed, d.n.address(0), nil), body...))
 		if via != direct {
 			d.doubt(from)
 		}
@@ -107,7 +107,7 @@ func (d *detours) unwrap(from int, kind frameKind, body []byte) {
 		return
 	}
 	frame := body[size+1:]
-	switch inner, _, innerBody, _ := splitFrame(frame, n.cfg.Layout.Kernels); {
+	switch inner, _, innerBody, _ := splitFrame(frame, n.address(n.cfg.Layout.Kernels)); {
 	case kind == frameForward:
 		d.sendWrapped(int(far), frameForwarded, from, Lane(body[size]), frame)
 	case inner == frameHail || inner == frameHailed:
@@ -158,7 +158,7 @@ func (d *detours) inquire(q *inquiry) {
 		q.via = direct
 		return
 	}
-	question := appendFrame(nil, frameHail, 0, &hail{q.began})
+	question := appendFrame(nil, frameHail, n.address(0), &hail{q.began})
 	d.sendVia(direct, q.peer, Urgent, question)
 	if q.via != direct {
 		d.sendVia(q.via, q.peer, Urgent, question)
@@ -173,7 +173,7 @@ func (d *detours) inquire(q *inquiry) {
 func (d *detours) nextRelay(q *inquiry) int {
 	for self := d.n.cfg.ID; ; {
 		q.tried++
-		if relay := (self + q.peer + q.tried) % d.n.cfg.Layout.Instances(); relay != self && relay != q.peer {
+		if relay := (self + q.peer + q.tried) % d.n.cfg.Layout.Instances(); relay != self && relay != q.peer && d.n.cfg.Layout.Exists(relay) {
 			return relay
 		}
 	}

@@ -12,6 +12,9 @@
 // (recovery.go), the minority side of a cut stops (majority.go, inbox.go), and a kernel that
 // diverges (digest.go) or panics halts (halt.go).
 //
+// When hosts come and go the Layout changes (placement.go, mover.go) and seats move (reseat.go). A slow host keeps its
+// seats, and leads nothing (ailing.go).
+//
 // docs/design.md states the rules, spec/ checks them, and docs/survival.md follows a take-over
 // through this code.
 package replica

@@ -38,6 +38,9 @@ type group struct {
 	fetch fetch
 	join  join
 	round round
+	// vacant says that the seat is about to move, and takes no part meanwhile.
+	vacant  bool
+	ousting ousting
 
 	// These are scratch, to spare each commit some allocations.
 	decoded, outgoing raftMessage
@@ -46,17 +49,23 @@ type group struct {
 	inboundBusy       bool
 }
 
-func newGroup(n *Node, kernel int, seats []int, seat int) *group {
+// newGroup opens a seat. covered says that it has just moved here, and that the others hold all that it acknowledged.
+func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 	g := &group{n: n, kernel: kernel, seats: seats, seat: seat}
-	if !n.cfg.First {
-		g.store = reopenStore(n.cfg.Disk, kernel, n.cfg.Boot)
+	prefix := n.cfg.Layout.seatPrefix(kernel, seat)
+	if !n.cfg.First || n.cfg.Layout.tenure(kernel, seat).since > 0 {
+		if covered {
+			g.store = newStore(n.cfg.Disk, prefix, n.cfg.Boot)
+		} else {
+			g.store = reopenStore(n.cfg.Disk, prefix, n.cfg.Boot)
+		}
 		if g.store.doubt != "" {
 			g.logf("the log here is %s, and will be replaced", g.store.doubt)
 		}
 		g.leave()
 		return g
 	}
-	g.store, g.id = newStore(n.cfg.Disk, kernel, n.cfg.Boot), firstID(seat)
+	g.store, g.id = newStore(n.cfg.Disk, prefix, n.cfg.Boot), firstID(seat)
 	ids := make([]uint64, len(seats))
 	for i := range ids {
 		ids[i] = firstID(i)
@@ -297,6 +306,7 @@ func (g *group) step() {
 	if g.lead != nil {
 		g.lead.step()
 	} else if g.raft != nil {
+		g.stepOusting()
 		g.stepWatch()
 		g.stepFetch()
 	}

@@ -27,7 +27,7 @@ type handback struct {
 func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	g, n := t.g, t.n
 	home, log := t.backup(0), g.store.log
-	keepsUp := home.steady && g.members.votes(home.id) && len(g.members.outgoing) == 0 &&
+	keepsUp := home.steady && g.members.votes(home.id) && len(g.members.outgoing) == 0 && !n.ails(g.seats[0]) &&
 		(home.match == log.lastIndex() || n.now-home.heard < n.stretch(silence))
 	stopped := h.frozen || h.leaving
 	if stopped && n.reached(max(h.giveUpAt, home.pulledAt+silence)) {

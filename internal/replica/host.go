@@ -22,6 +22,8 @@ type Config struct {
 	ID     int
 	// First says that no process has been this instance before, so that it may vote at once.
 	First bool
+	// Arrived, unless zero, is a version of the Layout since which no other process has been this instance on this host.
+	Arrived int
 	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log
 	// that was left unsynced in another boot counts as old.
 	Boot string
@@ -41,6 +43,8 @@ type Config struct {
 	// Date, if set, says how far the date is ahead of Host.Now, unless that is not known yet: see date.go.
 	// set is how much of that comes of setting clocks.
 	Date func() (ahead, set int64, known bool)
+	// Failed, if set, is told when the disk has failed.
+	Failed func(error)
 	// Observer, if set, is told all that kernels do here.
 	Observer   Observer
 	Breakpoint Breakpoint

@@ -17,16 +17,41 @@ const (
 // the kernels' own instances are lost, every log still has a quorum.
 type Layout struct {
 	Kernels int
-	Hosts   int // zero means one
+	Hosts   int // that it began with; zero means one
+	// placement is nil until the hosts have changed: see placement.go.
+	placement *placement
 }
 
-// Keepers counts the keepers. Every host has as many as the next.
+// Keepers counts the keepers, also those of hosts that are members no more. Every host has as many as the next.
 func (l Layout) Keepers() int {
 	if l.Kernels <= maxSeats {
 		return 0
 	}
-	hosts := max(1, l.Hosts)
-	return max(usualSeats-1, hosts*min(max(1, l.Kernels/hosts/kernelsPerKeeper), mostKeepers))
+	return max(usualSeats-1, l.everHosts()*l.keepersEach())
+}
+
+func (l Layout) keepersEach() int {
+	return min(max(1, l.Kernels/max(1, l.Hosts)/kernelsPerKeeper), mostKeepers)
+}
+
+// keepersOn lists a host's keepers. Those of the first hosts are dealt out in turn, and later hosts' are numbered on.
+func (l Layout) keepersOn(host int) (ids []int) {
+	for i := range l.keepersEach() {
+		if host < l.Hosts {
+			ids = append(ids, l.Kernels+i*l.Hosts+host)
+		} else {
+			ids = append(ids, l.Kernels+host*l.keepersEach()+i)
+		}
+	}
+	return ids
+}
+
+// InstancesWith is what Instances would be if there had ever been so many hosts.
+func (l Layout) InstancesWith(hosts int) int {
+	if l.Keepers() == 0 {
+		return l.Kernels
+	}
+	return max(l.Instances(), l.Kernels+hosts*l.keepersEach())
 }
 
 // Instances counts the instances, keepers included.
@@ -37,15 +62,24 @@ func (l Layout) IsKeeper(instance int) bool { return instance >= l.Kernels }
 
 // HostOf deals the instances out in turn, so that each host has its share of every type of core.
 func (l Layout) HostOf(instance int) int {
-	if l.IsKeeper(instance) {
+	switch {
+	case l.IsKeeper(instance):
 		instance -= l.Kernels
+		if l.Hosts >= LeastHosts && instance >= l.Hosts*l.keepersEach() {
+			return instance / l.keepersEach()
+		}
+	case l.placement != nil:
+		return l.placement.hostOf[instance]
 	}
 	return instance % max(1, l.Hosts)
 }
 
 // Seats lists the instances that keep a kernel's log. The first is the kernel's own. They are on different hosts if
-// there are enough, and the kernels of one host have their backups on all the others in turn.
+// there are enough, and the kernels of one host have their backups on all the others in turn. The list must not be changed.
 func (l Layout) Seats(kernel int) []int {
+	if l.placement != nil {
+		return l.placement.seats[kernel]
+	}
 	n, keepers, hosts := l.Kernels, l.Keepers(), l.Hosts
 	seats := []int{kernel}
 	switch {

@@ -7,7 +7,8 @@ import (
 	"slices"
 )
 
-// frameKind is the first byte of a frame. A kernel's number follows, and then the body.
+// frameKind is the first byte of a frame. A kernel's number follows, and then the body. Between instances the number
+// has the version of the Layout in it too: see address.
 type frameKind uint8
 
 const (
@@ -46,6 +47,10 @@ func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
 	return encode(buf, body)
 }
 
+// address is what stands for a kernel in a frame to another instance. The kernels of each version are numbered on from
+// those of the last, so a frame of another version is for no kernel that its receiver knows.
+func (n *Node) address(kernel int) int { return n.cfg.Layout.Version()*n.cfg.Layout.Kernels + kernel }
+
 func splitFrame(frame []byte, kernels int) (kind frameKind, kernel int, body []byte, ok bool) {
 	if len(frame) == 0 {
 		return 0, 0, nil, false
@@ -67,6 +72,7 @@ type Node struct {
 	detours  detours
 	routes   map[int]route // of kernels that have lately spoken to this instance's clients, or moved
 	started  []*Engine
+	ailing   []int // hosts
 	failure  error // of the disk: all groups have stopped
 
 	// These are for a keeper.
@@ -96,13 +102,7 @@ func NewNode(cfg Config) (n *Node) {
 		n.journal = openJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog)
 		n.cfg.Disk = n.journal
 	}
-	for kernel := range cfg.Layout.Kernels {
-		seats := cfg.Layout.Seats(kernel)
-		if seat := slices.Index(seats, cfg.ID); seat >= 0 {
-			g := newGroup(n, kernel, seats, seat)
-			n.groups, n.byKernel[kernel] = append(n.groups, g), g
-		}
-	}
+	n.openSeats(cfg.Arrived)
 	if n.journal != nil {
 		n.commitJournal()
 		n.journal.tidy() // every log has been written anew, and old damage must not count a second time
@@ -121,7 +121,7 @@ func (n *Node) catch() {
 		panic(p)
 	}
 	n.failure = fmt.Errorf("instance %d has stopped its replicas because its disk failed: %w; "+
-		"nothing that was confirmed is lost; make room or mend the disk, and restart it", n.cfg.ID, err.error)
+		"nothing that was confirmed is lost; make room, or mend the disk and restart it", n.cfg.ID, err.error)
 	n.cfg.Host.Logf("%v", n.failure)
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
@@ -130,11 +130,14 @@ func (n *Node) catch() {
 		g.broadcast(frameFailed, nil)
 	}
 	n.groups, n.next = nil, n.now
+	if n.cfg.Failed != nil {
+		n.cfg.Failed(err.error)
+	}
 }
 
 // group returns nil if this instance has no seat in a kernel's group, or has stopped. The group will be stepped.
 func (n *Node) group(kernel int) *group {
-	if n.groups == nil || kernel < 0 || kernel >= len(n.byKernel) || n.byKernel[kernel] == nil {
+	if n.groups == nil || kernel < 0 || kernel >= len(n.byKernel) || n.byKernel[kernel] == nil || n.byKernel[kernel].vacant {
 		return nil
 	}
 	g := n.byKernel[kernel]
@@ -143,7 +146,7 @@ func (n *Node) group(kernel int) *group {
 }
 
 func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
-	n.buf = appendFrame(n.buf, kind, kernel, body)
+	n.buf = appendFrame(n.buf, kind, n.address(kernel), body)
 	switch {
 	case to == n.cfg.ID:
 		n.loopback, n.again = append(n.loopback, bytes.Clone(n.buf)), true
@@ -163,8 +166,9 @@ func (n *Node) Receive(from int, frame []byte) {
 }
 
 func (n *Node) receive(from int, frame []byte) {
-	kind, kernel, body, ok := splitFrame(frame, n.cfg.Layout.Kernels)
-	if !ok {
+	kind, kernel, body, ok := splitFrame(frame, n.address(n.cfg.Layout.Kernels))
+	kernel -= n.address(0)
+	if !ok || kernel < 0 {
 		return
 	}
 	switch kind {
@@ -259,7 +263,7 @@ func (n *Node) step() {
 // stepGroup skips a backup to which nothing has happened: a keeper has many. A leader also depends on its engine
 // and on the majority, and so is always stepped.
 func (n *Node) stepGroup(g *group) {
-	if g.lead == nil && !n.reached(g.stepAt) {
+	if g.vacant || g.lead == nil && !n.reached(g.stepAt) {
 		return
 	}
 	next, again := n.next, n.again

@@ -13,17 +13,17 @@ const (
 	doubtRebooted = "unsynced across a reboot"
 )
 
-// newStore makes the store of a chip's first start.
-func newStore(disk Disk, kernel int, boot string) *store {
-	s := &store{disk: disk, prefix: storePrefix(kernel), standing: standing{fence: firstEpoch, boot: boot}}
+// newStore makes the store of a seat that can have lost nothing.
+func newStore(disk Disk, prefix, boot string) *store {
+	s := &store{disk: disk, prefix: prefix, standing: standing{fence: firstEpoch, boot: boot}}
 	s.log = s.create(emptyLog(checkpoint{}))
 	return s
 }
 
 // reopenStore takes the best that earlier processes left, and writes it out again without any torn
 // or damaged tail.
-func reopenStore(disk Disk, kernel int, boot string) *store {
-	s := &store{disk: disk, prefix: storePrefix(kernel)}
+func reopenStore(disk Disk, prefix, boot string) *store {
+	s := &store{disk: disk, prefix: prefix}
 	best := s.readBest(boot)
 	if j, ok := disk.(*journal); ok && j.damaged {
 		s.doubt = doubtCorrupt

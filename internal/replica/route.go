@@ -51,7 +51,9 @@ func (m *moved) code(c *coder) { c.uint(&m.term) }
 
 func (n *Node) announceMove(kernel int, term uint64) {
 	for instance := range n.cfg.Layout.Instances() {
-		n.send(instance, frameMoved, kernel, &moved{term})
+		if n.cfg.Layout.Exists(instance) {
+			n.send(instance, frameMoved, kernel, &moved{term})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -52,12 +53,22 @@ func readCopy(layout Layout, c Copy, stores [][]*store) (err error) {
 	if layout.IsKeeper(c.Instance) {
 		c.Disk = openJournal(c.Disk, false, math.MaxInt64)
 	}
-	for kernel := range stores {
-		if slices.Contains(layout.Seats(kernel), c.Instance) {
-			s := &store{disk: c.Disk, prefix: storePrefix(kernel)}
-			if s.log = s.readBest(""); s.log.last().index > 0 || s.doubt == "" || s.doubt == doubtRebooted {
-				stores[kernel] = append(stores[kernel], s)
-			}
+	names, err := c.Disk.List()
+	must(err)
+	var prefixes []string // of any tenure: a host that was removed may have the only copy
+	for _, name := range names {
+		prefixes = append(prefixes, prefixOf(name))
+	}
+	slices.Sort(prefixes)
+	for _, prefix := range slices.Compact(prefixes) {
+		var kernel uint
+		if _, err := fmt.Sscanf(prefix, "k%d", &kernel); err != nil || kernel >= uint(len(stores)) {
+			continue
+		}
+		s := &store{disk: c.Disk, prefix: prefix}
+		s.log = s.readBest("")
+		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && (s.doubt == "" || s.doubt == doubtRebooted) {
+			stores[kernel] = append(stores[kernel], s)
 		}
 	}
 	return nil

@@ -72,7 +72,7 @@ func (l *leader) onPull(seat int, k *chunk) {
 	defer f.Close()
 	// The data is the rest of the frame, so it can be read straight into place.
 	n := l.n
-	head := appendFrame(n.buf, frameChunk, l.g.kernel, k)
+	head := appendFrame(n.buf, frameChunk, n.address(l.g.kernel), k)
 	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
 	if n.buf = reuse(frame); readFull(f, frame[len(head):], k.at) != nil {
 		l.replaceDamaged(l.tracker.backup(seat))

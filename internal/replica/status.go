@@ -28,6 +28,7 @@ type Status struct {
 	// Kernels lists those that it leads.
 	Kernels []KernelStatus
 	Detours []Detour
+	Seating Seating
 }
 
 // KernelStatus describes one kernel. Its counts are totals over the kernel's life, wherever it ran.
@@ -50,7 +51,7 @@ func (n *Node) Status() Status {
 	if n.failure != nil {
 		return Status{State: Failed, Reason: n.failure.Error()}
 	}
-	s := Status{State: Up, Detours: n.detours.list()}
+	s := Status{State: Up, Detours: n.detours.list(), Seating: n.seating()}
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal

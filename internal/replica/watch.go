@@ -113,7 +113,7 @@ func (g *group) defendsLeader() bool {
 		return true
 	}
 	g.suspect()
-	return g.leaderID != 0 && g.watch.misses < probeDoubt
+	return g.leaderID != 0 && g.watch.misses < probeDoubt && !g.leaderAils()
 }
 
 func (g *group) stepWatch() {
@@ -141,7 +141,7 @@ func (g *group) stepWatch() {
 		w.due = n.now + g.probeInterval()
 		return
 	}
-	if g.mayVote() {
+	if g.mayVote() && (!n.ails(n.cfg.ID) || w.misses > probeLimit+ailingElections) {
 		g.campaign()
 	}
 	wait := backoff(20*millisecond, n.stretch(500*millisecond), w.misses-probeLimit-1)

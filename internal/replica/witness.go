@@ -10,9 +10,10 @@ type witnesses struct {
 	// patience is how long a witness has to answer. A roll call takes longer on a larger chip.
 	patience int64
 
-	place  int // in the list
-	misses int // witnesses in a row that did not answer
-	askAt  int64
+	keepers []int // the list
+	place   int   // in the list
+	misses  int   // witnesses in a row that did not answer
+	askAt   int64
 	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
 	giveUpAt int64
 	// retry counts the times that one higher up has been asked, and retryAt is the next.
@@ -23,10 +24,23 @@ type witnesses struct {
 func (w *witnesses) init(n *Node) {
 	size := n.cfg.Layout.Kernels
 	w.n, w.giveUpAt, w.patience = n, never, 150*millisecond*int64(max(128, size))/128
+	w.list()
 }
 
-// at gives the list. Neighbours in it are on different hosts.
-func (w *witnesses) at(place int) int { return w.n.cfg.Layout.Kernels + place }
+// list makes the list. Neighbours in it are mostly on different hosts, and those of ailing hosts come last.
+func (w *witnesses) list() {
+	l := w.n.cfg.Layout
+	w.keepers, w.place = nil, 0
+	for _, ailing := range []bool{false, true} {
+		for id := l.Kernels; id < l.Instances(); id++ {
+			if l.Exists(id) && w.n.ails(id) == ailing {
+				w.keepers = append(w.keepers, id)
+			}
+		}
+	}
+}
+
+func (w *witnesses) at(place int) int { return w.keepers[place] }
 
 // ask sends a question, unless the last is too recent.
 func (w *witnesses) ask() {
@@ -37,7 +51,7 @@ func (w *witnesses) ask() {
 	}
 	if n.now >= w.giveUpAt {
 		n.detours.doubt(w.at(w.place))
-		w.place, w.giveUpAt, w.retryAt = (w.place+1)%n.cfg.Layout.Keepers(), never, n.now+retryEvery
+		w.place, w.giveUpAt, w.retryAt = (w.place+1)%len(w.keepers), never, n.now+retryEvery
 		w.misses++
 	}
 	wait := backoff(w.patience, 32*w.patience, max(0, w.misses-eager))
@@ -61,6 +75,6 @@ func (w *witnesses) answered(instance int) {
 // down moves on at once from a witness that is dead. It cannot be overloaded, so that is no miss.
 func (w *witnesses) down(instance int) {
 	if w.giveUpAt != never && w.at(w.place) == instance {
-		w.place, w.giveUpAt, w.askAt = (w.place+1)%w.n.cfg.Layout.Keepers(), never, 0
+		w.place, w.giveUpAt, w.askAt = (w.place+1)%len(w.keepers), never, 0
 	}
 }

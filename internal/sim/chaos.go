@@ -22,9 +22,16 @@ func (c *Chip) Chaos(d time.Duration) {
 	if c.opts.Links {
 		m.strikeLinks()
 	}
+	if c.opts.Hosts > 0 {
+		m.gap *= 8 // or the chip would never be whole enough for a change
+		m.strikeHosts()
+	}
 	c.After(d, func() {
 		c.logf("the faults end")
 		c.Heal()
+		if c.opts.Hosts > 0 {
+			m.mendHosts()
+		}
 		for id, in := range c.instances {
 			in.disk.fuse = 0
 			m.mend(id)
@@ -146,7 +153,7 @@ func (m *monkey) strikeDisk(id int) {
 		m.images[id] = m.Image(id)
 	}
 	for other := range m.instances {
-		if m.Status(other).State != replica.Up || len(m.instances) < 3 {
+		if m.layout.Exists(other) && m.Status(other).State != replica.Up || len(m.instances) < 3 {
 			return
 		}
 	}
@@ -157,11 +164,14 @@ func (m *monkey) strikeDisk(id int) {
 		}
 		m.spared[keeper] = id
 	}
+	if m.opts.Hosts > 0 && !m.allSound() {
+		return
+	}
 	faults := []fault{
 		{"wipe", m.Wipe}, {"power off", m.LosePower},
 		{"corrupt", func(id int) { m.Kill(id); m.Corrupt(id) }},
 	}
-	if imaged {
+	if imaged && m.opts.Hosts == 0 { // an old disk passes for a good one, and a host may be lost beside it
 		age := fault{"age", func(id int) { m.Restore(id, image) }}
 		faults = append(faults, age, age)
 	}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/replica"
 )
 
 // Options describes a chip. Only Kernels and Factory must be set.
@@ -46,6 +47,8 @@ type Options struct {
 	// EventCost, if set, puts all instances on one core, which takes this long over each frame, timer
 	// or piece of work.
 	EventCost time.Duration
+	// Hosts, if set, is how many the chip begins on. Chaos then changes and breaks those too.
+	Hosts int
 	// Crowd is how many threads the instances are told want each core of their host. It slows nothing.
 	Crowd int
 	// MaxLog is the bytes of log after which a checkpoint is due. The default is a megabyte.
@@ -68,7 +71,10 @@ type Chip struct {
 	serial uint64
 	err    error
 
-	instances []*instance
+	layout    replica.Layout
+	hosts     []*host
+	ailing    []int
+	instances []*instance // each where the latest Layout has it
 	clients   map[uint64]*Client
 	history   history
 	net       network
@@ -94,19 +100,18 @@ func New(opts Options) *Chip {
 	c := &Chip{opts: opts, rand: rand.New(rand.NewPCG(opts.Seed, 1)), now: epoch, clients: map[uint64]*Client{}}
 	c.history.init(c)
 	c.net.init(c)
-	for id := range c.Layout().Instances() {
-		c.instances = append(c.instances, &instance{id: id, disk: newDisk()})
-	}
+	c.layout = replica.Layout{Kernels: opts.Kernels, Hosts: opts.Hosts}
+	c.place()
 	for _, in := range c.instances {
-		c.start(in, true)
+		c.start(in, true, 0)
 	}
 	return c
 }
 
 // Close releases the machines.
 func (c *Chip) Close() {
-	for id := range c.instances {
-		c.Kill(id)
+	for h := range c.hosts {
+		c.eachOn(h, c.kill)
 	}
 	c.history.close()
 }

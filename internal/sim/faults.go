@@ -8,8 +8,10 @@ import (
 )
 
 // Kill ends an instance's process, if it has one. What it wrote stays, synced or not.
-func (c *Chip) Kill(id int) {
-	if p := c.end(id); p != nil {
+func (c *Chip) Kill(id int) { c.kill(c.instances[id]) }
+
+func (c *Chip) kill(in *instance) {
+	if id := in.id; c.end(in) != nil && !c.hosts[in.host].cut {
 		for _, other := range c.instances {
 			if q := other.process; q != nil && !c.net.blocked[[2]int{id, q.id}] {
 				q.hearDown(c.net.clear[connection{from: uint64(id), to: uint64(q.id)}], id)
@@ -18,8 +20,8 @@ func (c *Chip) Kill(id int) {
 	}
 }
 
-func (c *Chip) end(id int) *process {
-	p := c.instances[id].process
+func (c *Chip) end(in *instance) *process {
+	p := in.process
 	if p != nil {
 		p.dead, p.instance.process = true, nil
 		for _, m := range p.machines {
@@ -34,7 +36,7 @@ func (c *Chip) KillWhileWriting(id int) { c.instances[id].disk.fuse = 1 + c.rand
 
 // LosePower ends an instance without closing its sockets, and loses some of what it had not synced.
 func (c *Chip) LosePower(id int) {
-	c.end(id)
+	c.end(c.instances[id])
 	c.instances[id].boots++
 	c.instances[id].disk.losePower(c.rand)
 }
@@ -48,9 +50,11 @@ func (c *Chip) Stop(id int) {
 }
 
 // Restart starts an instance, if it is dead.
-func (c *Chip) Restart(id int) {
-	if in := c.instances[id]; in.process == nil {
-		c.start(in, false)
+func (c *Chip) Restart(id int) { c.restart(c.instances[id]) }
+
+func (c *Chip) restart(in *instance) {
+	if h := c.hosts[in.host]; in.process == nil && !h.off && belongs(h.layout, in) {
+		c.start(in, false, 0)
 	}
 }
 
@@ -153,9 +157,12 @@ func (c *Chip) Handled(id int) int { return c.instances[id].handled }
 // Whole reports whether every instance is up, and runs its own kernel and no other.
 func (c *Chip) Whole() bool {
 	for id := range c.instances {
+		if !c.layout.Exists(id) {
+			continue
+		}
 		s := c.Status(id)
 		runsOwn := len(s.Kernels) == 1 && s.Kernels[0].ID == id && s.Kernels[0].State == replica.Running
-		if s.State != replica.Up || !runsOwn && !(c.Layout().IsKeeper(id) && len(s.Kernels) == 0) {
+		if s.State != replica.Up || s.Seating.Version != c.layout.Version() || !runsOwn && !(c.Layout().IsKeeper(id) && len(s.Kernels) == 0) {
 			return false
 		}
 	}

@@ -69,9 +69,11 @@ func (n *network) arrivals(conn connection) []int64 {
 // Send is part of replica.Host, as is SendClient.
 func (p *process) Send(to int, lane replica.Lane, frame []byte) {
 	c, n := p.chip, &p.chip.net
-	q := c.instances[to].process
-	switch {
+	here := c.hosts[p.host]
+	there := c.instanceOn(here.layout.HostOf(to), to)
+	switch q, far := there.process, c.hosts[there.host]; {
 	case p.disk.blown() || n.blocked[[2]int{p.id, to}]:
+	case far != here && (here.cut || far.cut || far.off):
 	case q == nil:
 		p.hearDown(c.now, to)
 	default:

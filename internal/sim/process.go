@@ -13,12 +13,12 @@ import (
 
 // instance outlives its processes.
 type instance struct {
-	id      int
-	disk    *disk
-	boots   int
-	skew    time.Duration
-	handled int      // events
-	process *process // nil while it is dead
+	id, host int
+	disk     *disk
+	boots    int
+	skew     time.Duration
+	handled  int      // events
+	process  *process // nil while it is dead
 }
 
 // process is one life of an instance, and the Host of its Node.
@@ -41,14 +41,11 @@ type engine struct {
 	working bool
 }
 
-// Layout says which instances there are, and which logs they keep.
-func (c *Chip) Layout() replica.Layout { return replica.Layout{Kernels: c.opts.Kernels} }
-
-func (c *Chip) start(in *instance, first bool) {
+func (c *Chip) start(in *instance, first bool, arrived int) {
 	p := &process{chip: c, instance: in, stepAt: machine.Never}
 	in.process, in.disk.fuse = p, 0
 	cfg := replica.Config{
-		Layout: c.Layout(), ID: in.id, First: first, Factory: p.newMachine, Host: p, Disk: in.disk,
+		Layout: c.hosts[in.host].layout, ID: in.id, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
 		Crowd: func() int { return c.opts.Crowd },
@@ -61,6 +58,7 @@ func (c *Chip) start(in *instance, first bool) {
 		cfg.OpenQueue = p.openQueue
 	}
 	p.node = replica.NewNode(cfg)
+	p.node.SetAiling(c.ailing)
 	p.stepSoon()
 }
 
@@ -93,7 +91,7 @@ func (p *process) review() {
 	c := p.chip
 	if p.disk.blown() {
 		c.logf("instance %d dies in the middle of a write", p.id)
-		c.Kill(p.id)
+		c.kill(p.instance)
 		return
 	}
 	said := p.said

@@ -45,5 +45,5 @@ func writeMetrics(w http.ResponseWriter, s chip.Status) {
 	gauge("kernel_running", "Whether the kernel runs, on any instance.", "kernel", len(s.Kernels), func(id int) bool { return s.Kernels[id].State == instance.Running })
 	// Prometheus has its own label called instance.
 	all := s.All()
-	gauge("instance_up", "Whether all the instance's replicas vote.", "id", len(all), func(id int) bool { return all[id].State == instance.Up })
+	gauge("instance_up", "Whether all the instance's replicas vote.", "id", all[len(all)-1].ID+1, func(id int) bool { return s.Instance(id).State == instance.Up })
 }

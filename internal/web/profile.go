@@ -13,8 +13,8 @@ import (
 // profile answers `go tool pprof` for one instance. Given several addresses, that tool adds them up.
 func (s *Server) profile(w http.ResponseWriter, r *http.Request) {
 	id, err := strconv.Atoi(r.URL.Query().Get("instance"))
-	if err != nil || id < 0 || id >= len(s.chip.All()) {
-		refuseProfile(w, "say which instance, from instance=0 to instance="+strconv.Itoa(len(s.chip.All())-1))
+	if err != nil || s.chip.CheckInstances(id) != nil {
+		refuseProfile(w, "say which instance, from instance=0 to instance="+strconv.Itoa(s.chip.Layout().Instances()-1))
 		return
 	}
 	seconds, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("seconds"), "10"), 10, 16)

@@ -1,0 +1,133 @@
+package chip
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"rookery/internal/instance"
+	"rookery/internal/members"
+	"rookery/internal/replica"
+)
+
+const (
+	// A steward that waits for the chip to be fit for a change looks at it every censusEvery, and at a plan every planEvery.
+	censusEvery = time.Second
+	planEvery   = 50 * time.Millisecond
+	// A plan is soon given up, since the vacant seats leave no room for a fault. Each that is doubles how long the next
+	// may take, and how long it waits: the chip may just be slow.
+	shortestPlan, longestPlan = 2 * time.Second, 32 * time.Second
+	// A host must have been heard for steadyBeats before it is taken in.
+	steadyBeats = 6
+)
+
+// makeChanges proposes what is due, whenever it is this steward's turn.
+func (s *steward) makeChanges(ctx context.Context) {
+	proposer := members.Proposer{Ask: s.chip.askAcceptor}
+	var seen *members.Roster
+	var seenAt, votedAt, planAt time.Time
+	planLasts := shortestPlan
+	for wait := censusEvery; sleep(ctx, wait); {
+		r, vote, _ := s.acceptor.State()
+		if r != seen {
+			seen, seenAt = r, time.Now()
+		}
+		if !vote.Pending() {
+			votedAt = time.Now()
+		}
+		var change replica.Change
+		wait = censusEvery
+		switch {
+		case s.chip.isDown() || !s.presides(r):
+		case r.Layout().Planning():
+			change, wait = s.endOfPlan(ctx, r, time.Since(seenAt) > planLasts), planEvery
+		default:
+			change = s.due(ctx, r, time.Now().After(planAt))
+		}
+		// A vote that is left pending may be all that remains of a decree whose proposer died.
+		if change.Kind == "" && time.Since(votedAt) < members.RoundTime {
+			continue
+		}
+		next, err := proposer.Propose(ctx, r, members.Decree{Change: change})
+		if err != nil {
+			wait = censusEvery
+			continue
+		}
+		s.chip.proclaim(ctx, next)
+		wait, votedAt = planEvery, time.Now()
+		switch change.Kind {
+		case replica.Cancel:
+			planAt, planLasts = time.Now().Add(planLasts), min(2*planLasts, longestPlan)
+		case replica.Finish:
+			planLasts = shortestPlan
+		}
+	}
+}
+
+// presides reports whether this is the first member that is well or, if none is, the first that is heard.
+func (s *steward) presides(r *members.Roster) bool {
+	heard := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return !s.peer(host).isHeard() })
+	first := max(0, slices.IndexFunc(heard, func(host int) bool { return s.peer(host).Ailment == "" }))
+	return len(heard) > 0 && heard[first] == s.chip.Here
+}
+
+// due returns the most urgent change that is called for and safe, or none.
+func (s *steward) due(ctx context.Context, r *members.Roster, mayPlan bool) replica.Change {
+	var losses, plans []replica.Change
+	layout := r.Layout()
+	for host := range r.Hosts() {
+		switch p, wanted := s.peer(host), r.Wish(host).Wanted; {
+		case !layout.IsMember(host):
+			if wanted && p.Stocked && p.steady >= steadyBeats && p.Ailment == "" {
+				plans = slices.Insert(plans, 0, replica.Change{Kind: replica.PlanAdd, Host: host})
+			}
+		case s.Misses(host):
+			losses, mayPlan = append(losses, replica.Change{Kind: replica.Lose, Host: host}), false
+		case !p.isHeard():
+			mayPlan = false
+		case !wanted:
+			plans = append(plans, replica.Change{Kind: replica.PlanRemove, Host: host})
+		}
+	}
+	changes := losses
+	if mayPlan {
+		changes = slices.Insert(plans, 0, replica.Change{Kind: replica.PlanLevel})
+	}
+	changes = slices.DeleteFunc(changes, func(c replica.Change) bool { return !layout.Allows(c) })
+	if len(changes) == 0 {
+		return replica.Change{}
+	}
+	if changes[0].Kind == replica.PlanRemove && s.chip.stockAll(ctx) != nil {
+		return replica.Change{}
+	}
+	census := s.census(ctx, layout)
+	if i := slices.IndexFunc(changes, func(c replica.Change) bool { return census.Permits(layout, c) }); i >= 0 {
+		return changes[i]
+	}
+	return replica.Change{}
+}
+
+// endOfPlan returns Finish or Cancel, or no change if it is too soon for either.
+func (s *steward) endOfPlan(ctx context.Context, r *members.Roster, overdue bool) replica.Change {
+	layout, finish := r.Layout(), replica.Change{Kind: replica.Finish}
+	needed := slices.Concat(layout.Members(), layout.Apply(finish).Members())
+	if overdue || slices.ContainsFunc(needed, func(host int) bool { return !s.peer(host).isHeard() }) {
+		return replica.Change{Kind: replica.Cancel}
+	}
+	if s.census(ctx, layout).Permits(layout, finish) {
+		return finish
+	}
+	return replica.Change{}
+}
+
+// census does not wait for hosts that are not heard.
+func (s *steward) census(ctx context.Context, layout replica.Layout) replica.Census {
+	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool { return !s.peer(layout.HostOf(id)).isHeard() })
+	census := replica.Census{}
+	for _, inst := range s.chip.query(ctx, ids) {
+		if inst.State == instance.Up || inst.State == instance.CatchingUp || inst.State == instance.Refused {
+			census[inst.ID] = replica.Status{State: inst.State, Seating: inst.seating}
+		}
+	}
+	return census
+}

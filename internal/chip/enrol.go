@@ -1,0 +1,57 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rookery/internal/instance"
+)
+
+// A host that joins a running chip has a chip file that names itself and at least one member, in any order. So it
+// learns its place, and the founders', only from their greeting.
+
+// errEnrolled says that the host's state has been written, with another place than its office was opened for.
+var errEnrolled = errors.New("the host has been enrolled")
+
+// readdressed gives hosts the addresses that the chip file has for them, which may have changed.
+func readdressed(hosts, file []Host) []Host {
+	hosts = slices.Clone(hosts)
+	for i, h := range hosts {
+		if place := placeOf(file, h.Name); place >= 0 {
+			hosts[i] = file[place]
+		}
+	}
+	return hosts
+}
+
+// adopt makes c the chip of a record, as its host of this name. It reports false if the record has none.
+func (c *Chip) adopt(record greeting, name string) (bool, error) {
+	c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
+	c.Hosts = readdressed(record.Description.Hosts, c.Hosts)
+	if len(record.Decrees) > c.roster().Len() {
+		if err := instance.SaveRoster(c.Instances(), record.Decrees); err != nil {
+			return false, err
+		}
+	}
+	c.Here = placeOf(c.AllHosts(), name)
+	return c.Here >= 0, nil
+}
+
+// enrol returns the chip that has been founded, as soon as that knows of this host.
+func (o *office) enrol(ctx context.Context, waiting func(string)) (Chip, error) {
+	for {
+		c := *o.chip.Load()
+		self := c.Hosts[c.Here]
+		record, err := o.found(ctx, waiting)
+		if err != nil {
+			return c, err
+		}
+		if known, err := c.adopt(record, self.Name); known || err != nil {
+			return c, err
+		}
+		waiting(fmt.Sprintf("waiting for `rookery hosts add %s %s` on one of the chip's hosts", self.Name, self.Address))
+		sleep(ctx, pulseEvery)
+	}
+}

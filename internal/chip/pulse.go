@@ -1,0 +1,209 @@
+package chip
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/instance"
+	"rookery/internal/members"
+)
+
+const (
+	pulseEvery = 500 * time.Millisecond
+	// pulsePatience is how long a host has to answer before its connection is made anew.
+	pulsePatience = 3 * time.Second
+	// quiet is the silence after which a host is not counted on, though it is far from lost.
+	quiet = 2 * time.Second
+)
+
+// A pulse is what a steward says of its host.
+type pulse struct {
+	// Known counts the decrees that it knows. It lists them for one who asks with fewer.
+	Known   int
+	Decrees []members.Decree `json:",omitempty"`
+	Vitals  members.Vitals
+	Ailment string `json:",omitempty"`
+	// Stocked says that it has the image and the jobs' files, and can start instances.
+	Stocked bool
+}
+
+// peer is what a steward knows of another host.
+type peer struct {
+	pulse
+	// Time is counted in this steward's own beats, so that after a pause of its own it does not miss everybody.
+	missed, steady int
+	// trip is the last round trip, and askedAt the start of one that is under way.
+	trip    time.Duration
+	askedAt time.Time
+}
+
+func (p peer) silence() time.Duration { return time.Duration(p.missed) * pulseEvery }
+
+func (p peer) isHeard() bool { return p.silence() <= quiet }
+
+func (s *steward) peer(host int) (p peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if known := s.peers[host]; known != nil {
+		p = *known
+	}
+	if host == s.chip.Here {
+		p.pulse = s.own
+	}
+	return p
+}
+
+func (s *steward) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+// pulse is for one who knows so many decrees.
+func (s *steward) pulse(known int) pulse {
+	p, r := s.peer(s.chip.Here).pulse, s.chip.roster()
+	p.Known = r.Len()
+	if known < p.Known {
+		p.Decrees = r.Decrees()
+	}
+	return p
+}
+
+// answerPulses answers each number with a pulse.
+func (s *steward) answerPulses(conn net.Conn) {
+	in, out := json.NewDecoder(conn), json.NewEncoder(conn)
+	for known := s.chip.roster().Len(); out.Encode(s.pulse(known)) == nil && in.Decode(&known) == nil; {
+	}
+}
+
+// feelAll beats the time, and has every host felt from when it gets a place.
+func (s *steward) feelAll(ctx context.Context) {
+	for ok := true; ok; ok = sleep(ctx, pulseEvery) {
+		for host := range s.chip.roster().Hosts() {
+			s.update(func() {
+				p := s.peers[host]
+				if p == nil {
+					p = new(peer)
+					s.peers[host] = p
+					if host != s.chip.Here {
+						go s.feel(ctx, host, p)
+					}
+				}
+				if host != s.chip.Here {
+					p.missed++
+				}
+				p.steady++
+				if !p.isHeard() {
+					p.steady = 0
+				}
+			})
+		}
+	}
+}
+
+// feel also calls a host that has been removed, though seldom: if this one is far behind, that may be the only one it knows of.
+func (s *steward) feel(ctx context.Context, host int, p *peer) {
+	const seldom = 10 * time.Second
+	for ctx.Err() == nil {
+		_ = s.chip.call(ctx, host, errand{Verb: keepFeeling}, func(conn net.Conn) error {
+			defer s.update(func() { p.askedAt = time.Time{} })
+			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
+			_ = conn.SetDeadline(time.Now().Add(pulsePatience)) // it fails only if the read will
+			for err := in.Decode(new(pulse)); err == nil; sleep(ctx, pulseEvery) {
+				var told pulse
+				asked := time.Now()
+				s.update(func() { p.askedAt = asked })
+				_ = conn.SetDeadline(asked.Add(pulsePatience))
+				if out.Encode(s.chip.roster().Len()) != nil || in.Decode(&told) != nil {
+					break
+				}
+				s.update(func() {
+					if told.Ailment != p.Ailment {
+						s.announceSoon()
+					}
+					p.pulse, p.missed, p.trip, p.askedAt = told, 0, time.Since(asked), time.Time{}
+				})
+				if told.Decrees != nil {
+					go s.acceptor.Learn(told.Decrees) // if that fails, the next pulse has them too
+				}
+			}
+			return nil
+		})
+		for waited := time.Duration(0); sleep(ctx, pulseEvery) && waited < seldom && !s.chip.roster().Concerns(host); {
+			waited += pulseEvery
+		}
+	}
+}
+
+// A probe times a task again and again. One that is still under way counts for as long as it has taken so far.
+type probe struct {
+	took, began atomic.Int64 // the latter since the start, or zero
+	full        atomic.Bool
+}
+
+var started = time.Now()
+
+func (p *probe) repeat(ctx context.Context, task func() error) {
+	for sleep(ctx, pulseEvery) {
+		began := time.Since(started)
+		p.began.Store(int64(began))
+		p.full.Store(hostfile.IsFull(task()))
+		p.took.Store(int64(time.Since(started) - began))
+		p.began.Store(0)
+	}
+}
+
+func (p *probe) reading() time.Duration {
+	if began := p.began.Load(); began != 0 {
+		return max(time.Duration(p.took.Load()), time.Since(started)-time.Duration(began))
+	}
+	return time.Duration(p.took.Load())
+}
+
+// compute is some milliseconds of work. Less would fit into the turn that Linux gives to any thread that wakes.
+func compute() error {
+	const steps = 50_000
+	var sum [sha256.Size]byte
+	for range steps {
+		sum = sha256.Sum256(sum[:])
+	}
+	return nil
+}
+
+// examine keeps the host's vitals and its verdict on them up to date.
+func (s *steward) examine(ctx context.Context) {
+	var disk, processor probe
+	var health members.Health
+	go disk.repeat(ctx, func() error { return instance.ProbeDisk(s.chip.Instances()) })
+	go processor.repeat(ctx, compute)
+	for sleep(ctx, pulseEvery) {
+		var others []members.Vitals
+		var trips []time.Duration
+		for _, host := range s.chip.Layout().Members() {
+			if p := s.peer(host); host != s.chip.Here && p.isHeard() && p.trip > 0 {
+				others, trips = append(others, p.Vitals), append(trips, p.trip)
+				if !p.askedAt.IsZero() {
+					trips[len(trips)-1] = max(p.trip, time.Since(p.askedAt))
+				}
+			}
+		}
+		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: members.Median(trips), Full: disk.full.Load()}
+		was := health.Ailment
+		health.Judge(time.Now(), own, others)
+		s.update(func() { s.own.Vitals, s.own.Ailment = own, health.Ailment })
+		switch health.Ailment {
+		case was:
+			continue
+		case "":
+			s.say("this host is well again, and takes its kernels back")
+		default:
+			s.say("this host gives up its kernels: " + health.Ailment)
+		}
+		s.announceSoon()
+	}
+}

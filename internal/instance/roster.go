@@ -1,0 +1,194 @@
+package instance
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/members"
+	"rookery/internal/replica"
+)
+
+// A host keeps the decrees that it has learned in a file, which only ever grows. Its instances, its exchange and its
+// clients all read that.
+
+// rosters has the longest that this process has seen of each chip, which saves working the Layout out again.
+var rosters = struct {
+	sync.Mutex
+	byChip map[[2]string]*knownRoster // by state and identity
+}{byChip: map[[2]string]*knownRoster{}}
+
+type knownRoster struct {
+	*members.Roster
+	fileSize int64
+}
+
+func (c Chip) rosterFile() string { return filepath.Join(c.State, "members.json") }
+
+// Roster is the one that c was made with: see Current.
+func (c Chip) Roster() *members.Roster {
+	if c.roster == nil {
+		return members.Found(c.Kernels, len(c.Hosts))
+	}
+	return c.roster
+}
+
+// Current returns the chip as its hosts are now, as far as this host knows.
+func (c Chip) Current() Chip { return c.Knowing(nil) }
+
+// Knowing is Current for a process that has also heard of some decrees, which it then remembers.
+func (c Chip) Knowing(decrees []members.Decree) Chip {
+	if len(c.Hosts) < replica.LeastHosts || c.Identity == "" {
+		return c
+	}
+	rosters.Lock()
+	defer rosters.Unlock()
+	known := rosters.byChip[[2]string{c.State, c.Identity}]
+	if known == nil {
+		known = &knownRoster{Roster: c.Roster()}
+		rosters.byChip[[2]string{c.State, c.Identity}] = known
+	}
+	// What cannot be read leaves the host behind the others, which is as safe as being late.
+	if info, err := os.Stat(c.rosterFile()); err == nil && info.Size() != known.fileSize {
+		var saved []members.Decree
+		if text, err := os.ReadFile(c.rosterFile()); err == nil && json.Unmarshal(text, &saved) == nil {
+			known.Roster, known.fileSize = known.With(saved), int64(len(text))
+		}
+	}
+	known.Roster = known.With(decrees)
+	if known.Len() == 0 {
+		return c
+	}
+	c.roster, c.Hosts = known.Roster, append(slices.Clone(c.Hosts), make([]string, known.Hosts()-len(c.Hosts))...)
+	for host := range c.Hosts {
+		c.Hosts[host] = cmp.Or(known.Wish(host).Address, c.Hosts[host])
+	}
+	if c.Here == Outside && c.Entry < len(c.Hosts) {
+		c.Hosts[c.Entry] = cmp.Or(c.EntryAddress, c.Hosts[c.Entry])
+	}
+	return c
+}
+
+// mostHosts and mostInstances bound what the chip may grow to, so that tables need never be made again.
+func (c Chip) mostHosts() int {
+	founders := c.Layout().Hosts
+	if founders < replica.LeastHosts {
+		return founders
+	}
+	return founders + members.MostInvited
+}
+
+func (c Chip) mostInstances() int { return c.Layout().InstancesWith(c.mostHosts()) }
+
+// SaveRoster returns when the decrees are on the disk. Announce puts them in force.
+func SaveRoster(chip Chip, decrees []members.Decree) error {
+	text, err := json.Marshal(decrees)
+	if err != nil {
+		return err
+	}
+	return hostfile.Write(chip.rosterFile(), text)
+}
+
+// Advice is what a host tells its instances of the hosts, besides the roster.
+type Advice struct {
+	// Ailing hosts should run no kernels.
+	Ailing []int
+	// Shunned are those whose loss this host has voted for. It may have been decided, and a majority of the old members
+	// must not go on meanwhile as if they were the chip.
+	Shunned []int
+}
+
+func (c Chip) adviceFile() string { return filepath.Join(c.State, "advice.json") }
+
+// SaveAdvice replaces the advice. Announce puts it in force.
+func SaveAdvice(chip Chip, a Advice) error { return replaceJSON(chip.adviceFile(), a) }
+
+// loadRoster reads the roster and the advice.
+func (n *network) loadRoster() {
+	n.cfg.Chip, n.advice = n.cfg.Chip.Current(), Advice{}
+	if text, err := os.ReadFile(n.cfg.Chip.adviceFile()); err == nil {
+		_ = json.Unmarshal(text, &n.advice) // a loss of power may have left it empty, and the host writes it again
+	}
+}
+
+// rearrange gives the Node what loadRoster has read. An instance that now belongs elsewhere keeps its version, and
+// so is heard by nobody until it is killed.
+func (s *server) rearrange() {
+	if chip := s.network.cfg.Chip; chip.IsLocal(s.cfg.ID) && chip.Layout().Exists(s.cfg.ID) {
+		s.node.SetLayout(chip.Layout())
+	}
+	s.node.SetAiling(s.advice.Ailing)
+}
+
+// reload reads the faults and the roster, and starts to read the clocks of new hosts.
+func (x *exchange) reload(ctx context.Context) {
+	x.reloading.Lock()
+	defer x.reloading.Unlock()
+	c := x.chip()
+	x.firewall.load(c)
+	x.placed.Store(new(c.Layout()))
+	for ; len(c.Hosts) > 1 && x.sounded < len(c.Hosts); x.sounded++ {
+		if host := x.sounded; host != x.here {
+			go x.sound(ctx, host, max(soundEvery, soundGap*time.Duration(len(c.Hosts))))
+			go x.goRound(ctx, host)
+		}
+	}
+}
+
+func (x *exchange) layout() *replica.Layout { return x.placed.Load() }
+
+// awaitConcern returns when a host is a member or is to become one, and reports false if ctx is done first.
+func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
+	for !x.chip().Roster().Concerns(host) && pause(ctx, soundEvery) {
+	}
+	return ctx.Err() == nil
+}
+
+// followRoster keeps an attachment up with the hosts. Its own host may have been lost or cut off, and then learns
+// nothing more. So whenever a line has broken, it asks one of the others too.
+func (a *Attachment) followRoster() {
+	const every = time.Second
+	for turn := 0; pause(a.life, every); {
+		a.mu.Lock()
+		old, broke := a.chip, a.lineBroke
+		a.lineBroke = false
+		a.mu.Unlock()
+		var decrees []members.Decree
+		if hosts := old.Layout().Members(); broke {
+			turn++
+			decrees = old.askDecrees(a.life, hosts[turn%len(hosts)], every)
+		}
+		if chip := old.Knowing(decrees); chip.Roster().Len() > old.Roster().Len() {
+			a.update(func() {
+				a.chip = chip
+				a.client.SetLayout(chip.Layout())
+				for id, l := range a.lines {
+					if chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
+						l.hangUp()
+					}
+				}
+			})
+		}
+	}
+}
+
+// askDecrees returns none if the host does not answer in time.
+func (c Chip) askDecrees(ctx context.Context, host int, patience time.Duration) (decrees []members.Decree) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	conn, err := c.callHost(ctx, host, request{Roster: true})
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	if conn.SetDeadline(time.Now().Add(patience)) != nil || readJSON(conn, &decrees) != nil {
+		return nil
+	}
+	return decrees
+}

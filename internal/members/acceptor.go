@@ -1,0 +1,177 @@
+package members
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"time"
+
+	"rookery/internal/replica"
+)
+
+// A disk may be empty, or an old copy that looks good. So a host that starts does not vote on the strength of its own.
+// It waits until every round is over that may have counted its earlier process, and then takes over the greatest promise and vote of
+// so many others that one of them was in every majority: see Recall. spec/decrees is the model.
+
+const (
+	// RoundTime bounds a proposer's round, by its own clock.
+	RoundTime = 4 * time.Second
+	// RecallAfter is how long a process must have lived before it begins a Recall.
+	RecallAfter = RoundTime + RoundTime/4
+)
+
+// A Ballot names a round. Its nonce is random, so no two rounds have the same.
+type Ballot struct{ Round, Nonce uint64 }
+
+func (b Ballot) compare(other Ballot) int {
+	return cmp.Or(cmp.Compare(b.Round, other.Round), cmp.Compare(b.Nonce, other.Nonce))
+}
+
+// A Vote is what a host has promised and accepted for the decree that follows the first Number.
+type Vote struct {
+	Number             int
+	Promised, Accepted Ballot
+	Decree             Decree
+}
+
+// Pending reports whether it has accepted a decree.
+func (v Vote) Pending() bool { return v.Accepted != Ballot{} }
+
+// A Request tells a host of decrees, and asks for its Vote. With a Ballot it asks for a promise too, or if Accept is set
+// for a vote. In a request for a promise, the Decree is the one that the proposer has in mind.
+type Request struct {
+	Decrees []Decree
+	Ballot  Ballot
+	Accept  bool
+	Decree  Decree
+}
+
+// An Answer has the host's state after the request.
+type Answer struct {
+	Decrees []Decree
+	Vote    Vote
+	Granted bool
+	// Objects says that the host hears one whose loss is proposed, and Blank that its Vote was lost with its disk.
+	Objects, Blank bool
+}
+
+// Storage is what an Acceptor needs of its host. Both ways of saving return when it is on the disk.
+type Storage interface {
+	SaveRoster(*Roster) error
+	SaveVote(Vote) error
+	// Misses reports whether a host has been silent for long enough to be called lost.
+	Misses(host int) bool
+}
+
+// An Acceptor is one host's part in the decisions. It is safe for concurrent use.
+type Acceptor struct {
+	here    int
+	storage Storage
+
+	mu     sync.Mutex
+	roster *Roster
+	vote   Vote
+	blank  bool
+	// votesBelow bounds the numbers of the decrees for which it knows all that its earlier processes may have done.
+	votesBelow int
+}
+
+// NewAcceptor takes what the host's disk has, with a nil vote if that has none. first says that the host has had no earlier process.
+func NewAcceptor(here int, storage Storage, roster *Roster, vote *Vote, first bool) *Acceptor {
+	a := &Acceptor{here: here, storage: storage, roster: roster, vote: Vote{Number: roster.Len()}, blank: vote == nil && !first}
+	if vote != nil && vote.Number == roster.Len() {
+		a.vote = *vote
+	}
+	if first {
+		a.votesBelow = math.MaxInt
+	}
+	return a
+}
+
+// State returns the roster and the vote, and whether it may vote on the next decree.
+func (a *Acceptor) State() (r *Roster, v Vote, votes bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.roster, a.vote, a.roster.Len() < a.votesBelow
+}
+
+// Learn takes decrees that have been made, counted from the first.
+func (a *Acceptor) Learn(decrees []Decree) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.learn(decrees)
+}
+
+func (a *Acceptor) learn(decrees []Decree) error {
+	next := a.roster.With(decrees)
+	if next == a.roster {
+		return nil
+	}
+	err := a.storage.SaveRoster(next)
+	if err == nil {
+		a.roster, a.vote = next, Vote{Number: next.Len()}
+	}
+	return err
+}
+
+// Answer grants nothing that it cannot save.
+func (a *Acceptor) Answer(req Request) Answer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	granted := a.learn(req.Decrees) == nil && req.Ballot != Ballot{} && len(req.Decrees) == a.roster.Len() &&
+		a.roster.Len() < a.votesBelow && req.Ballot.compare(a.vote.Promised) >= 0
+	if next := a.vote; granted {
+		next.Promised = req.Ballot
+		if req.Accept {
+			next.Accepted, next.Decree = req.Ballot, req.Decree
+		}
+		granted = a.cast(next) == nil
+	}
+	objects := req.Decree.Change.Kind == replica.Lose && !a.storage.Misses(req.Decree.Change.Host)
+	return Answer{a.roster.Decrees(), a.vote, granted, objects, a.blank}
+}
+
+func (a *Acceptor) cast(v Vote) error {
+	err := a.storage.SaveVote(v)
+	if err == nil {
+		a.vote = v
+	}
+	return err
+}
+
+// Recall lets the host vote, if the answers are enough. They are by host, to requests with no Ballot that were sent when
+// this process had lived for RecallAfter.
+func (a *Acceptor) Recall(answers map[int]Answer) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, answer := range answers {
+		if err := a.learn(answer.Decrees); err != nil {
+			return err
+		}
+	}
+	members, v, heard := a.roster.layout.Members(), a.vote, 0
+	for _, host := range members {
+		answer, answered := answers[host]
+		if !answered || host == a.here || answer.Blank || answer.Vote.Number != v.Number {
+			continue
+		}
+		heard++
+		if answer.Vote.Promised.compare(v.Promised) > 0 {
+			v.Promised = answer.Vote.Promised
+		}
+		if answer.Vote.Accepted.compare(v.Accepted) > 0 {
+			v.Accepted, v.Decree = answer.Vote.Accepted, answer.Vote.Decree
+		}
+	}
+	if heard <= len(members)-a.roster.majority() {
+		return nil
+	}
+	if err := a.cast(v); err != nil {
+		return err
+	}
+	a.blank, a.votesBelow = false, math.MaxInt
+	if v.Pending() { // it may have been made, and an earlier process may have voted on the next
+		a.votesBelow = v.Number + 1
+	}
+	return nil
+}

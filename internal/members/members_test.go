@@ -1,0 +1,219 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"rookery/internal/replica"
+)
+
+// machine is a host and its disk.
+type machine struct {
+	mu       sync.Mutex
+	acceptor *Acceptor
+	born     time.Time
+	saved    disk
+	misses   bool
+}
+
+type disk struct {
+	roster *Roster
+	vote   *Vote
+}
+
+// process is the Storage of one Acceptor. The disk is no longer its own once another has started.
+type process struct {
+	*machine
+	acceptor *Acceptor
+}
+
+func (p *process) save(change func()) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.machine.acceptor != p.acceptor {
+		return errors.New("it is dead")
+	}
+	change()
+	return nil
+}
+
+func (p *process) SaveRoster(r *Roster) error { return p.save(func() { p.saved.roster = r }) }
+func (p *process) SaveVote(v Vote) error      { return p.save(func() { p.saved.vote = &v }) }
+func (p *process) Misses(int) bool            { return p.misses }
+
+func (m *machine) start(here int, from *disk, first bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if from != nil {
+		m.saved = *from
+	}
+	p := &process{machine: m}
+	p.acceptor = NewAcceptor(here, p, m.saved.roster, m.saved.vote, first)
+	m.acceptor, m.born = p.acceptor, time.Now()
+}
+
+func (m *machine) look() (*Acceptor, time.Time, disk) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.acceptor, m.born, m.saved
+}
+
+type cluster []*machine
+
+func newCluster(founders, all int) (c cluster, founding *Roster) {
+	founding = Found(16, founders)
+	for host := range all {
+		c = append(c, &machine{misses: true})
+		c[host].start(host, &disk{founding, &Vote{}}, true)
+	}
+	return c, founding
+}
+
+// ask is slow, loses much, and delivers requests after their round has ended.
+func (c cluster) ask(ctx context.Context, host int, req Request) (Answer, error) {
+	answers := make(chan Answer, 1)
+	go func() {
+		time.Sleep(rand.N(2 * time.Second >> rand.IntN(4)))
+		if acceptor, _, _ := c[host].look(); rand.IntN(5) > 0 {
+			answer := acceptor.Answer(req)
+			time.Sleep(rand.N(2 * time.Second >> rand.IntN(4)))
+			answers <- answer
+		}
+	}()
+	select {
+	case answer := <-answers:
+		return answer, nil
+	case <-ctx.Done():
+		return Answer{}, ctx.Err()
+	}
+}
+
+func (c cluster) recall(ctx context.Context, host int) {
+	acceptor, born, _ := c[host].look()
+	r, _, votes := acceptor.State()
+	if votes || time.Since(born) < RecallAfter {
+		return
+	}
+	answers := map[int]Answer{}
+	for _, other := range r.Layout().Members() {
+		ctx, cancel := context.WithTimeout(ctx, RoundTime)
+		if answer, err := c.ask(ctx, other, Request{Decrees: r.Decrees()}); err == nil {
+			answers[other] = answer
+		}
+		cancel()
+	}
+	_ = acceptor.Recall(answers) // it may have died meanwhile
+}
+
+// Proposers duel and hosts come and go, while one disk after another is emptied or put back as it was.
+func TestNoTwoDecreesTakeOnePlace(t *testing.T) {
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			c, founding := newCluster(4, 6)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			var all sync.WaitGroup
+			repeat := func(gap time.Duration, f func()) {
+				all.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(rand.N(gap)) {
+						f()
+					}
+				})
+			}
+			var mu sync.Mutex
+			var made []Decree
+			for host := range c {
+				repeat(time.Second, func() { c.recall(ctx, host) })
+				p, r := Proposer{Ask: c.ask}, founding
+				repeat(20*time.Second, func() {
+					kinds := []replica.ChangeKind{replica.Lose, replica.PlanAdd, replica.Finish}
+					d := Decree{Change: replica.Change{Kind: kinds[rand.IntN(len(kinds))], Host: rand.IntN(len(c))}}
+					if !r.Layout().Allows(d.Change) {
+						d = Decree{Wish: Wish{Name: fmt.Sprint(rand.Int())}}
+					}
+					r, _ = p.Propose(ctx, r, d)
+					mu.Lock()
+					defer mu.Unlock()
+					if common := min(len(made), r.Len()); !slices.Equal(made[:common], r.Decrees()[:common]) {
+						t.Errorf("decrees differ within the first %d", common)
+						cancel()
+					} else if r.Len() > common {
+						made = r.Decrees()
+					}
+				})
+			}
+			repeat(time.Second, func() {
+				host := rand.IntN(len(c))
+				_, _, old := c[host].look()
+				time.Sleep(rand.N(10 * time.Second))
+				c[host].start(host, []*disk{nil, &old, {roster: founding}}[rand.IntN(3)], false)
+				for votes := false; !votes && ctx.Err() == nil; time.Sleep(time.Second) {
+					acceptor, _, _ := c[host].look()
+					_, _, votes = acceptor.State()
+				}
+			})
+			all.Wait()
+			time.Sleep(time.Minute)
+			if len(made) < 10 {
+				t.Errorf("only %d decrees were made", len(made))
+			}
+		})
+	}
+}
+
+func TestAHostIsLostOnlyIfAMajorityMissesIt(t *testing.T) {
+	for missing, wanted := range []int{0, 0, 0, 1, 1} {
+		c, founding := newCluster(5, 5)
+		for _, m := range c[missing:] {
+			m.misses = false
+		}
+		p := Proposer{Ask: func(_ context.Context, host int, req Request) (Answer, error) {
+			return c[host].acceptor.Answer(req), nil
+		}}
+		if r, _ := p.Propose(t.Context(), founding, Decree{Change: replica.Change{Kind: replica.Lose, Host: 4}}); r.Len() != wanted {
+			t.Errorf("missed by %d of 5, %d decrees were made", missing, r.Len())
+		}
+	}
+}
+
+func TestHealth(t *testing.T) {
+	quick, slow := Vitals{Disk: time.Millisecond}, Vitals{Disk: 400 * time.Millisecond}
+	for name, c := range map[string]struct {
+		own         func(second int, ailing bool) Vitals
+		others      Vitals
+		least, most int // times that it falls ill in an hour
+	}{
+		"slow everywhere":         {func(int, bool) Vitals { return slow }, slow, 0, 0},
+		"slow for two seconds":    {func(s int, _ bool) Vitals { return pick(s%5 < 2, slow, quick) }, quick, 0, 0},
+		"slow on and off":         {func(s int, _ bool) Vitals { return pick(s%12 < 6, slow, quick) }, quick, 1, 1},
+		"full for a moment":       {func(s int, _ bool) Vitals { return Vitals{Full: s == 7} }, quick, 1, 1},
+		"slow under its own load": {func(_ int, ailing bool) Vitals { return pick(ailing, quick, slow) }, quick, 2, 12},
+	} {
+		var h Health
+		falls := 0
+		for second := range 3600 {
+			was := h.Ailment != ""
+			h.Judge(time.Unix(int64(second), 0), c.own(second, was), []Vitals{c.others, c.others})
+			if !was && h.Ailment != "" {
+				falls++
+			}
+		}
+		if falls < c.least || falls > c.most {
+			t.Errorf("%s: it falls ill %d times", name, falls)
+		}
+	}
+}
+
+func pick(which bool, a, b Vitals) Vitals {
+	if which {
+		return a
+	}
+	return b
+}

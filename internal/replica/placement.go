@@ -1,0 +1,158 @@
+package replica
+
+import "slices"
+
+// The hosts of a chip change one at a time, and each Change makes the next version of the Layout. Every process that
+// applies the same changes gets the same Layout.
+//
+// Invariants: a change moves a minority of the seats of any group, which on a chip with keepers is one. Seats that were on
+// different hosts stay so. Kernels' own instances keep their numbers wherever they go, and keepers never move.
+
+// LeastHosts is how many hosts a chip must have to change them, and must keep.
+const LeastHosts = usualSeats
+
+// A Change is one step from a version to the next.
+type Change struct {
+	Kind ChangeKind `json:"kind"`
+	Host int        `json:"host"`
+}
+
+// ChangeKind says what a Change does. reseat.go says why a planned one takes two steps.
+type ChangeKind string
+
+const (
+	// Lose moves the seats of a host that has not been heard from.
+	Lose ChangeKind = "lose"
+	// PlanAdd, PlanRemove and PlanLevel vacate the seats that are to move. The next change is Finish or Cancel.
+	// PlanLevel is for no host. It is allowed when the load is so uneven that it must be.
+	PlanAdd    ChangeKind = "plan-add"
+	PlanRemove ChangeKind = "plan-remove"
+	PlanLevel  ChangeKind = "plan-level"
+	Finish     ChangeKind = "finish"
+	Cancel     ChangeKind = "cancel"
+)
+
+// placement is a Layout that has changed. It is never altered once a Layout has it.
+type placement struct {
+	version int
+	members []bool     // by host
+	hostOf  []int      // by kernel, for its own instance
+	seats   [][]int    // by kernel
+	tenures [][]tenure // by kernel and seat
+	planned *placement // what Finish would make it, or nil
+}
+
+// A tenure is the time for which a seat stays with one instance on one host.
+type tenure struct {
+	since int // a version
+	// covered says that the other seats held all that was committed when it began.
+	covered bool
+}
+
+// Version counts the changes that have been made.
+func (l Layout) Version() int {
+	if l.placement == nil {
+		return 0
+	}
+	return l.placement.version
+}
+
+// Planning reports whether seats are vacant, and wait for Finish or Cancel.
+func (l Layout) Planning() bool { return l.placement != nil && l.placement.planned != nil }
+
+// IsMember reports whether a host has instances.
+func (l Layout) IsMember(host int) bool {
+	return host >= 0 && host < l.everHosts() && (l.placement == nil || l.placement.members[host])
+}
+
+// Members lists the hosts that have instances.
+func (l Layout) Members() (hosts []int) {
+	for host := range l.everHosts() {
+		if l.IsMember(host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// Exists is false for the keepers of a host that is no member.
+func (l Layout) Exists(instance int) bool {
+	return instance >= 0 && instance < l.Instances() && l.IsMember(l.HostOf(instance))
+}
+
+func (l Layout) everHosts() int {
+	if l.placement == nil {
+		return max(1, l.Hosts)
+	}
+	return len(l.placement.members)
+}
+
+func (l Layout) tenure(kernel, seat int) tenure {
+	if l.placement == nil {
+		return tenure{}
+	}
+	return l.placement.tenures[kernel][seat]
+}
+
+func (l Layout) vacant(kernel, seat int) bool {
+	return l.Planning() && l.placement.planned.tenures[kernel][seat] != l.tenure(kernel, seat)
+}
+
+// Allows reports whether a change can follow this version at all. Whether it is safe is for a Census to say.
+func (l Layout) Allows(c Change) bool {
+	members := len(l.Members())
+	switch c.Kind {
+	case Finish, Cancel:
+		return l.Planning()
+	case PlanAdd:
+		return !l.Planning() && members >= LeastHosts && members < l.Kernels && c.Host >= 0 && !l.IsMember(c.Host)
+	case PlanLevel:
+		return !l.Planning() && l.lopsided() && newMover(l.successor(), tenure{since: -1}).level()
+	case Lose, PlanRemove:
+		return !l.Planning() && members > LeastHosts && l.IsMember(c.Host)
+	}
+	return false
+}
+
+// Apply returns the next version. The change must be allowed.
+func (l Layout) Apply(c Change) Layout {
+	next := l.successor()
+	switch c.Kind {
+	case Lose:
+		newMover(next, tenure{since: next.Version()}).remove(c.Host)
+	case PlanAdd:
+		next.plan().add(c.Host)
+	case PlanRemove:
+		next.plan().remove(c.Host)
+	case PlanLevel:
+		next.plan().level()
+	case Finish:
+		next.placement = l.placement.planned
+	}
+	return next
+}
+
+// plan begins what Finish is to make of a new Layout.
+func (l Layout) plan() *mover {
+	planned := l.successor()
+	l.placement.planned = planned.placement
+	return newMover(planned, tenure{planned.Version(), true})
+}
+
+// successor is a copy with the next version, and nothing planned.
+func (l Layout) successor() Layout {
+	p := &placement{version: l.Version() + 1}
+	for host := range l.everHosts() {
+		p.members = append(p.members, l.IsMember(host))
+	}
+	for kernel := range l.Kernels {
+		seats := slices.Clone(l.Seats(kernel))
+		tenures := make([]tenure, len(seats))
+		for seat := range seats {
+			tenures[seat] = l.tenure(kernel, seat)
+		}
+		p.hostOf, p.seats, p.tenures = append(p.hostOf, l.HostOf(kernel)), append(p.seats, seats), append(p.tenures, tenures)
+	}
+	l.placement = p
+	return l
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// When the hosts change, seats move. To Raft that is a restart somewhere else, with an empty disk (join.go).
+// spec/seats is the model. The rules are:
+//   - Every frame between instances has its sender's version of the Layout, and counts only for a Node with the same. So
+//     once a seat's new holder has been admitted, the old one has no majority to talk to.
+//   - The files of a seat are named for its tenure. So a seat that comes back to an instance never finds an old disk.
+//   - A lost host's seats begin with a disk that is known to be bad. Census.Permits keeps those a minority.
+//   - A planned move must not use up the one bad disk that a group can bear. So the seat is first vacated, and keeps its
+//     disk. Only when the others are seen to hold all that is committed does it move, and then its empty disk lacks nothing.
+
+// SetLayout takes a later version of the Layout, in which this instance is still on its host.
+func (n *Node) SetLayout(l Layout) {
+	old := n.cfg.Layout
+	if l.Version() <= old.Version() {
+		return
+	}
+	defer n.catch()
+	n.now, n.cfg.Layout.placement = n.cfg.Host.Now(), l.placement // engines read the rest
+	n.majority.witnesses.list()
+	if n.failure != nil {
+		return
+	}
+	for _, g := range slices.Clone(n.groups) {
+		if l.Seats(g.kernel)[g.seat] != n.cfg.ID || l.tenure(g.kernel, g.seat) != old.tenure(g.kernel, g.seat) {
+			g.leave()
+			must(g.store.log.file.Close())
+			n.groups, n.byKernel[g.kernel] = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g }), nil
+		} else {
+			g.reseat(old)
+		}
+	}
+	n.openSeats(old.Version() + 1)
+}
+
+// openSeats opens the groups that the Layout gives this instance, and removes the files of any others. No process has held
+// a seat here whose tenure began with version unheld or later, unless that is zero.
+func (n *Node) openSeats(unheld int) {
+	l := n.cfg.Layout
+	if l.Version() > 0 {
+		n.removeOldTenures()
+	}
+	for kernel := range l.Kernels {
+		seats := l.Seats(kernel)
+		if seat := slices.Index(seats, n.cfg.ID); seat >= 0 && n.byKernel[kernel] == nil {
+			t := l.tenure(kernel, seat)
+			g := newGroup(n, kernel, seats, seat, t.covered && unheld > 0 && t.since >= unheld)
+			n.groups, n.byKernel[kernel] = append(n.groups, g), g
+			g.vacateIfPlanned()
+		}
+	}
+}
+
+// seatPrefix starts the names of the files of a seat's present tenure.
+func (l Layout) seatPrefix(kernel, seat int) string {
+	if since := l.tenure(kernel, seat).since; since > 0 {
+		return fmt.Sprintf("k%d@%d.", kernel, since)
+	}
+	return storePrefix(kernel)
+}
+
+func prefixOf(name string) string { return name[:strings.Index(name, ".")+1] }
+
+// removeOldTenures loses nothing: a seat leaves an instance that lives only once the others hold all that it has.
+func (n *Node) removeOldTenures() {
+	l, present := n.cfg.Layout, map[string]bool{}
+	for kernel := range l.Kernels {
+		if seat := slices.Index(l.Seats(kernel), n.cfg.ID); seat >= 0 {
+			present[l.seatPrefix(kernel, seat)] = true
+		}
+	}
+	names, err := n.cfg.Disk.List()
+	must(err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "k") && !present[prefixOf(name)] {
+			must(n.cfg.Disk.Remove(name))
+		}
+	}
+}
+
+// reseat follows a change in which this seat stays where it is.
+func (g *group) reseat(old Layout) {
+	l := g.n.cfg.Layout
+	g.drain()
+	g.seats, g.stepAt, g.round.order = l.Seats(g.kernel), 0, order{} // a recovery must not count a former holder's report
+	g.join = join{due: g.n.now}
+	g.vacateIfPlanned()
+	for seat := range g.seats {
+		switch gone := l.vacant(g.kernel, seat) || l.tenure(g.kernel, seat) != old.tenure(g.kernel, seat); {
+		case !gone || g.raft == nil:
+		case g.lead != nil:
+			g.lead.tracker.down(g.seats[seat])
+		case g.leaderID == 0 || seatOf(g.leaderID) == seat:
+			g.loseLeader()
+		}
+	}
+	if g.lead != nil && l.Planning() {
+		g.lead.tracker.changing = g.store.log.last().index + 1 // see covers
+		g.propose(nil)
+	}
+}
+
+func (g *group) vacateIfPlanned() {
+	g.vacant = g.n.cfg.Layout.vacant(g.kernel, g.seat)
+	if g.vacant {
+		g.leave()
+	}
+}
+
+// covers reports whether all that is committed, and ever will be in this version, is on every seat but the vacant ones.
+// The entry at t.changing was proposed in this version, in which those acknowledge nothing.
+func (t *tracker) covers() bool {
+	g, l := t.g, t.n.cfg.Layout
+	if !l.Planning() || min(g.commit, g.store.written()) < t.changing || len(g.members.outgoing) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(t.backups, func(b *backup) bool {
+		return !l.vacant(g.kernel, b.seat) && (b.match < t.changing || !g.members.votes(b.id))
+	})
+}
+
+// Seating is what a Node tells of its seats, for those who change the hosts.
+type Seating struct {
+	Version int `json:"version,omitempty"`
+	// Sound lists the kernels for which its disk has all that the seat has acknowledged, and Covered those that it leads
+	// and whose vacant seats may move.
+	Sound   []int `json:"sound,omitempty"`
+	Covered []int `json:"covered,omitempty"`
+}
+
+func (n *Node) seating() Seating {
+	s := Seating{Version: n.cfg.Layout.Version()}
+	for _, g := range n.groups {
+		if g.store.doubt == "" {
+			s.Sound = append(s.Sound, g.kernel)
+		}
+		if g.lead != nil && g.lead.tracker.covers() {
+			s.Covered = append(s.Covered, g.kernel)
+		}
+	}
+	return s
+}
+
+// A Census has the Status of each instance that answered.
+type Census map[int]Status
+
+// Permits reports whether a change is allowed, and safe.
+func (c Census) Permits(l Layout, change Change) bool {
+	if !l.Allows(change) {
+		return false
+	}
+	tells := func(id int) (s Status) {
+		if c[id].Seating.Version == l.Version() {
+			s = c[id]
+		}
+		return s
+	}
+	for kernel := range l.Kernels {
+		seats, bad, lost, up, covered := l.Seats(kernel), 0, 0, 0, false
+		for _, id := range seats {
+			s := tells(id)
+			covered = covered || slices.Contains(s.Seating.Covered, kernel)
+			if s.State == Up {
+				up++
+			}
+			if change.Kind == Lose && l.HostOf(id) == change.Host {
+				lost++
+			} else if !slices.Contains(s.Seating.Sound, kernel) {
+				bad++
+			}
+		}
+		switch change.Kind {
+		case Lose: // otherwise the group's one hope is that the host comes back
+			if lost > 0 && lost+bad > len(seats)/2 {
+				return false
+			}
+		case PlanAdd, PlanRemove, PlanLevel:
+			if up < len(seats) {
+				return false
+			}
+		case Finish:
+			if !covered {
+				return false
+			}
+		}
+	}
+	return true
+}

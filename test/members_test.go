@@ -1,0 +1,108 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"rookery/internal/check"
+	"rookery/internal/rig"
+)
+
+// TestPromisesOnHosts does each fault of a host, to a chip with keepers and to one without.
+func TestPromisesOnHosts(t *testing.T) {
+	for _, kernels := range []string{"5", "9"} {
+		for _, faults := range [][]string{check.HostFaultKinds[:3], check.HostFaultKinds[3:]} {
+			t.Run(kernels+"/"+faults[0], func(t *testing.T) {
+				t.Parallel()
+				report, explained := verdict(t, rookery(t), "--kernels", kernels, "--hosts", "4", "--faults", strings.Join(faults, ","),
+					"--duration", "0", "--seed", kernels, "--patience", patience.String())
+				if len(report.Violations) > 0 {
+					t.Fatal(explained)
+				}
+				if len(report.Faults) != len(faults) {
+					t.Errorf("too little was tried: %+v", report)
+				}
+			})
+		}
+	}
+}
+
+// A job's folder is taken in while only two hosts can have it. In the end neither is there, nor a majority of the founders.
+func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
+	t.Parallel()
+	root, job := t.TempDir(), t.TempDir()
+	var hosts [5]*rig.Chip
+	var running [5]*session
+	var addresses [5]string
+	for i := range hosts {
+		dir := fmt.Sprint(root, "/", i)
+		hosts[i], addresses[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"}, freeAddress(t)
+	}
+	describe := func(named ...int) {
+		file := "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 9\n"
+		for _, i := range named {
+			file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
+		}
+		must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	}
+	start := func(i int, flags ...string) *session {
+		running[i] = begin(t, on(t, hosts[i], "host", append(flags, "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i))...))
+		return running[i]
+	}
+	kill := func(i int) {
+		_ = running[i].cmd.Process.Kill()
+		eventually(func() bool { return len(processesNaming(hosts[i].State)) == 0 })
+	}
+	awaitList := func(from int, pattern string) {
+		t.Helper()
+		var list string
+		if !eventually(func() bool {
+			list = run(t, on(t, hosts[from], "hosts", "list"))
+			return regexp.MustCompile(pattern).MatchString(list)
+		}) {
+			t.Fatalf("the list never matches %q:\n%s", pattern, list)
+		}
+	}
+	describe(0, 1, 2)
+	start(0, "--image", smallImage(t))
+	start(1)
+	start(2).awaitSaid("ready")
+	begin(t, on(t, hosts[0], "hosts", "remove", "h1")).ends(125, "at least 3 hosts")
+
+	onHost(t, job, "echo one >a")
+	kill(2)
+	id := strings.TrimSpace(run(t, on(t, hosts[0], "exec", "--detach", "--dir", job, "sh", "-c", "until test -e /tmp/go; do :; done; cat a")))
+	start(2).awaitSaid("ready")
+
+	// One host is started before it is added, and the other after. Their chip file names few of the founders.
+	describe(4, 3, 1)
+	start(3).awaitSaid("waiting for `rookery hosts add h3")
+	run(t, on(t, hosts[1], "hosts", "add", "h3", addresses[3]))
+	begin(t, on(t, hosts[1], "hosts", "add", "h4", addresses[4])).ends(0, "when it is started")
+	start(4)
+	awaitList(3, `h4 +\S+ +[12] +up`)
+	awaitWhole(t, hosts[3])
+
+	run(t, on(t, hosts[4], "hosts", "remove", "h0"))
+	kill(0)
+	kill(1)
+	for _, gone := range []string{"0", "1"} {
+		must(0, os.RemoveAll(filepath.Join(root, gone)))(t)
+	}
+	awaitList(3, `(?s)h0 +\S+ +0 +removed.*h1 +\S+ +0 +absent`)
+	awaitWhole(t, hosts[3])
+
+	run(t, on(t, hosts[2], "down"))
+	describe(2, 3, 4)
+	for _, i := range []int{2, 3, 4} {
+		running[i].ends(0)
+		start(i)
+	}
+	running[3].awaitSaid("ready")
+	run(t, on(t, hosts[3], "exec", "sh", "-c", "echo >/tmp/go"))
+	expect(t, "the job's file", run(t, on(t, hosts[4], "attach", id)), "one\n")
+}
