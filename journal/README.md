@@ -35,6 +35,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
 - [hand-overs.md](hand-overs.md): a page goes straight from owner to owner, and what that broke.
 - [unmap.md](unmap.md): an unmap asks the holders, all at once.
+- [changing-alone.md](changing-alone.md): blocks of descriptors and loans of small ranges, which a kernel changes with no message.
 - [revoke.md](revoke.md): a whole derivation tree has one home, so a revoke walks no chain.
 - [reference-counts.md](reference-counts.md): references to an open file are counted by generation.
 - [names-and-grants.md](names-and-grants.md): names in a directory are granted by suffix.

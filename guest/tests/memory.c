@@ -483,3 +483,41 @@ CASE(mremap_grows_in_place_across_an_arenas_end) {
     edge[PAGE] += 4;
     CHECK(p[0] == 1 && p[PAGE] == 2 && edge[0] == 3 && edge[PAGE] == 4);
 }
+
+/* A far thread takes a region over from its maker, which on a chip lets it unmap the region without asking. */
+static void *protect_and_unmap(void *region) {
+    on_cpu(1);
+    OK(mprotect(region, 2 * PAGE, PROT_READ));
+    CHECK_EQ(*(volatile char *)region, 7);
+    OK(munmap(region, 2 * PAGE));
+    return NULL;
+}
+
+static long mapped_pages(void) {
+    char text[64] = "";
+    int fd = OK(open("/proc/self/statm", O_RDONLY));
+    OK(read(fd, text, sizeof text - 1));
+    OK(close(fd));
+    return atol(text);
+}
+
+CASE(what_a_far_thread_protects_and_unmaps_is_gone) {
+    on_cpu(0);
+    for (int look = 0; look < 8; look++) {
+        long before = mapped_pages();
+        char *region = private_memory(2 * PAGE);
+        *region = 7;
+        join_thread(start_thread(protect_and_unmap, (long)region));
+        switch (look) { /* the first round also makes the thread's stack */
+        case 1: DIES(CHILD(0, (void)*(volatile char *)region), SIGSEGV); break;
+        case 2: CHECK_ERR(access(region, F_OK), EFAULT); break;
+        case 3: CHECK_ERR(mprotect(region, PAGE, PROT_READ), ENOMEM); break;
+        case 4: CHECK_ERR(mincore(region, PAGE, &(unsigned char){0}), ENOMEM); break;
+        case 5: CHECK_ERR((long)mremap(region, PAGE, 2 * PAGE, MREMAP_MAYMOVE), EFAULT); break;
+        case 6: CHECK_EQ(mapped_pages(), before); break;
+        default:
+            CHECK(mmap(region, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == region);
+            CHECK_EQ(*region, 0);
+        }
+    }
+}

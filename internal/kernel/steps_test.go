@@ -35,7 +35,8 @@ type role struct {
 var (
 	movers  = []role{{"source", 1}, {"destination", 2}}
 	holders = []role{{"caller", 0}, {"home", 1}, {"writing holder", 2}, {"reading holder", 3}}
-	scenes  = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}}
+	lenders = []role{{"home", 0}, {"holder", 1}}
+	scenes  = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders}}
 )
 
 const sceneKernels = 4

@@ -66,7 +66,7 @@ func (p *Process) describe() Description {
 // Describe returns the description of a process, or of a thread's process, wherever it is. It asks only the home,
 // so State and Time leave out what threads have done elsewhere. It may return ErrWait.
 func Describe(t *node.Task, ask *node.Ask, id PID) (Description, error) {
-	return node.Do[Description](t, ask, t.Node.ID, &describe{PID: id, census: census{taken: true}})
+	return node.Do[Description](t, ask, t.Node.ID, &describe{PID: id, homeOnly: true, census: census{taken: true}})
 }
 
 // DescribeFully is Describe, with nothing left out.
@@ -75,9 +75,10 @@ func DescribeFully(t *node.Task, ask *node.Ask, id PID) (Description, error) {
 }
 
 type describe struct {
-	PID    PID
-	lookup lookup
-	census census
+	PID      PID
+	homeOnly bool
+	lookup   lookup
+	census   census
 }
 
 func (r *describe) Serve(t *node.Task) (any, error) {
@@ -94,6 +95,9 @@ func (r *describe) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	p, err := r.census.find(t, r.PID)
+	if err == nil && !r.homeOnly {
+		err = p.Space.CallIn(t)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private [live]
+ * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan [live]
  *
  * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
  * operation, and `steps load` is run beside it. */
@@ -171,6 +171,63 @@ static void withdraw(int by_revoke) {
     CHECK_EQ(written, anonymous ? 0 : writes); /* the dirty page outlives the right to it */
 }
 
+/* ---- Grants that let their holder change things alone ---- */
+
+enum { HOLDER = 1 };
+
+/* The holder sleeps once it has told the home, so that only the recall brings what it has done there. */
+static int told[2];
+
+static void *derive_and_close(void *unused) {
+    on_cpu(HOLDER);
+    int parent = OK(memfd_create("object", 0)), telling = told[1];
+    OK(close(OK(cap_derive(parent, CAP_READ))));
+    begin();
+    int fds[2] = {OK(cap_derive(parent, CAP_READ)), OK(cap_derive(parent, CAP_READ))}; /* the first brings a block */
+    OK(close(fds[1]));
+    CHECK_EQ(write(telling, fds, sizeof fds), sizeof fds);
+    for (;;) pause();
+}
+
+static void recall_a_block(void) {
+    int fds[2];
+    start_thread(derive_and_close, 0);
+    CHECK_EQ(read(told[0], fds, sizeof fds), sizeof fds);
+    CHECK_ERR(cap_rights(fds[1]), EBADF);
+    end();
+    CHECK_EQ(cap_rights(fds[0]), CAP_READ);
+    CHECK(fds[0] > told[1] + 2 && dup(told[1]) == told[1] + 2);
+}
+
+static void *protect_and_unmap(void *region) {
+    on_cpu(HOLDER);
+    int telling = told[1];
+    begin();
+    OK(mprotect(region, 2 * PAGE, PROT_READ));
+    long found = *(volatile long *)region;
+    OK(munmap(region, 2 * PAGE));
+    CHECK_EQ(write(telling, &found, sizeof found), sizeof found);
+    for (;;) pause();
+}
+
+static void recall_a_loan(void) {
+    long found;
+    pages = private_memory(2 * PAGE);
+    pages[0] = 7;
+    start_thread(protect_and_unmap, (long)pages);
+    CHECK_EQ(read(told[0], &found, sizeof found), sizeof found);
+    CHECK(found == 7 && !can_use(READER));
+    end();
+    CHECK(!can_use(WRITER));
+}
+
+static void delegate(void (*scene)(void)) {
+    on_cpu(CALLER);
+    escape_from_faults();
+    OK(pipe(told));
+    scene();
+}
+
 /* ---- Load ---- */
 
 /* A worker maps and unmaps, and has a count sent back through pipes, until it gets 0 in its place. */
@@ -215,6 +272,8 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "load")) load();
     else if (!strcmp(argv[1], "pushed")) push();
     else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
+    else if (!strcmp(argv[1], "block")) delegate(recall_a_block);
+    else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");
 }

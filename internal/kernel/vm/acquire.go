@@ -84,10 +84,14 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	if o == nil || o.beyondEnd(r.Page.Index) {
 		return nil, abi.EFAULT
 	}
-	if o.fenced(r.Page.Index) {
-		if r.Keeps {
+	this := span{r.Page.Index, r.Page.Index + 1}
+	if lent := o.space != nil && o.arena().lends(this); lent || o.fenced(r.Page.Index) {
+		switch {
+		case r.Keeps:
 			r.Keeps = false // that copy is being recalled
 			return t.Become(r)
+		case lent:
+			return nil, o.arena().callIn(t, this)
 		}
 		return nil, o.unfenced.Wait(t)
 	}

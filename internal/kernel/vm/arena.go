@@ -38,6 +38,7 @@ type arena struct {
 	offers    offers
 	errands   []*errand // that are pending, at the home
 	vacancies vacancies
+	loans     *loans
 	last      *Mapping `codec:"-"` // what find last found
 	newest    *Mapping `codec:"-"` // what QuickMap last made, to which nothing outside the arena refers
 }
@@ -220,6 +221,9 @@ func (r fetchMapping) Serve(t *node.Task) (any, error) {
 		return nil, abi.EFAULT
 	}
 	if err := a.pages.line.Pass(t); err != nil {
+		return nil, err
+	}
+	if err := a.callIn(t, spanOf(r.Addr, r.Addr+1)); err != nil {
 		return nil, err
 	}
 	m := a.find(r.Addr)

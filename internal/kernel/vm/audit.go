@@ -14,6 +14,7 @@ import (
 //   - Each page has one owner, or only readers, whose copies are equal.
 //   - Each copy of a page or of a mapping is known to its home.
 //   - No copy of a mapping allows what its home does not, and no known hole is mapped.
+//   - Each loan is known to its home.
 func Audit(nodes []*node.Node) error {
 	for _, n := range nodes {
 		for _, o := range Of(n).objects() {
@@ -105,6 +106,13 @@ func auditMappings(o, home *Object) error {
 	for _, open := range o.arena().offers.open {
 		if line := home.pages.get(open.Start >> pageShift).line; line == nil || !line.offered || !truth.offers.holders.Has(me) {
 			return fmt.Errorf("its offer at %#x has been withdrawn", open.Start)
+		}
+	}
+	if borrowed := o.arena().loans; borrowed != nil {
+		for _, l := range borrowed.open {
+			if !truth.lends(l.Pages) {
+				return fmt.Errorf("the home does not know of its loan of page %#x", l.Pages.First)
+			}
 		}
 	}
 	for _, copied := range o.arena().mappings {

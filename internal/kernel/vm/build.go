@@ -64,6 +64,9 @@ type listMappings struct{ Arena ObjectID }
 func (r listMappings) Serve(t *node.Task) (any, error) {
 	var all []Mapping
 	if a := Of(t.Node).arena(r.Arena); a != nil {
+		if err := a.callIn(t, everything); err != nil {
+			return nil, err
+		}
 		for _, m := range a.mappings {
 			all = append(all, *m.part(m.Start, m.End))
 		}

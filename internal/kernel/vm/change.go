@@ -70,16 +70,17 @@ var edits, editedRanges = node.NewScratch[edit](), node.NewScratch[Mapping]()
 func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) error {
 	var e *edit
 	if !c.ask.Begun() {
+		a.pages.space.tour.end()
+		if action == Unmap && a.unmapBorrowed(spanOf(start, end)) {
+			return nil
+		}
 		// Only a mapping that is to be inserted outlives the edit, and that one is a copy.
 		e = edits.New(t, edit{Arena: a.pages.id, Action: action, Terms: c.Terms})
 		e.Mapping = editedRanges.New(t, *c.part(start, end))
 		if action >= Replace {
 			e.travelling = e.Mapping.export(t.Node)
 		}
-		a.pages.space.tour.end()
-		if e.Release = a.release(action, start, end); action == Protect {
-			a.expectUse(e.Mapping)
-		}
+		e.Ended, e.Release = a.endLoans(spanOf(start, end)), a.release(action, start, end)
 	}
 	err := c.ask.Do(t, a.home(), e)
 	if err != node.ErrWait {

@@ -80,6 +80,21 @@ func (r *rig) shareAndChange(call string, home, caller node.ID, holders node.Set
 	return r.Start(home, func(t *node.Task, _ *node.Ask) (any, error) { return nil, file.Truncate(t, 100, nil, nil) })
 }
 
+// A kernel that reads and writes a region with no mprotect has no loan of it.
+func TestFarUnmapIsOneRoundTrip(t *testing.T) {
+	r, m := newRig(t, 2), private(address(0, 0), 2)
+	for _, write := range []bool{false, true} {
+		r.finish(r.change(0, Fill, m))
+		r.finish(r.store(0, m.Start, 1))
+		if r.finish(r.load(1, m.Start)); write {
+			r.finish(r.store(1, m.Start, 2))
+		}
+		if got := r.finish(r.change(1, Unmap, m)); got.Hops != 2 {
+			t.Errorf("munmap took %+v, want 2 hops", got)
+		}
+	}
+}
+
 // A kernel takes over a small region that another has filled, as from a queue: it protects, reads and unmaps it.
 func TestFarCallerIsNotRecalled(t *testing.T) {
 	r, m := newRig(t, 2), private(address(0, 0), 2)
@@ -96,8 +111,8 @@ func TestFarCallerIsNotRecalled(t *testing.T) {
 		if write {
 			r.finish(r.store(1, m.Start, 2))
 		}
-		if got := r.finish(r.change(1, Unmap, m)); got.Hops != 2 {
-			t.Errorf("munmap took %+v, want 2 hops", got)
+		if got := r.finish(r.change(1, Unmap, m)); got.Messages != 0 {
+			t.Errorf("munmap took %+v, want no message", got)
 		}
 	}
 }

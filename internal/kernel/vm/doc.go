@@ -20,7 +20,7 @@
 //   - Sleeping on a word: futex.go. A debugger's access: intrude.go.
 //
 // The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go,
-// consign.go, release.go, offer.go, vacancy.go and errand.go. Consignments and releases give pages up through
+// consign.go, release.go, loan.go, offer.go, vacancy.go and errand.go. Consignments and releases give pages up through
 // surrender.go. docs/architecture.md lists them all.
 // Audit (audit.go) states what must hold in spite of them all.
 package vm

@@ -15,6 +15,8 @@ type edit struct {
 	Action  Action
 	Terms   Terms
 	Release release
+	// Ended are loans that the caller gives back.
+	Ended []loan
 	travelling
 
 	cleaning node.Round
@@ -23,7 +25,14 @@ type edit struct {
 // Serve takes its turn, checks, recalls, and only then applies. The turn keeps new grants out meanwhile.
 func (e *edit) Serve(t *node.Task) (any, error) {
 	a := Of(t.Node).arena(e.Arena)
+	if e.Ended != nil {
+		a.takeBack(e.Ended)
+		e.Ended = nil
+	}
 	if err := a.lockToChange(t); err != nil {
+		return nil, err
+	}
+	if err := a.callIn(t, spanOf(e.Mapping.Start, e.Mapping.End)); err != nil {
 		return nil, err
 	}
 	err := e.check(a)
@@ -34,14 +43,18 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	m := e.arrive(t.Node)
+	var answer any
 	if err == nil {
 		e.apply(a, m)
+		if e.Action == Protect && t.From != t.Node.ID {
+			answer = a.grantProtected(t, m.Start, m.End)
+		}
 		a.recountAtTimes()
 	} else if e.Ticket != nil {
 		m.release(t.Node)
 	}
 	a.pages.line.Unlock(t)
-	return nil, err
+	return answer, err
 }
 
 func (e *edit) check(a *arena) error {

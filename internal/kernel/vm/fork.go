@@ -190,6 +190,9 @@ func (r describeArena) Serve(t *node.Task) (any, error) {
 	if err := a.pages.line.Pass(t); err != nil {
 		return nil, err
 	}
+	if err := a.callIn(t, everything); err != nil {
+		return nil, err
+	}
 	listing := &arenaListing{Arena: r.Arena}
 	for _, m := range a.mappings {
 		listing.Mappings = append(listing.Mappings, m.export(t.Node))

@@ -49,6 +49,9 @@ type planGrowth struct {
 
 func (r planGrowth) Serve(t *node.Task) (any, error) {
 	a := Of(t.Node).arena(r.Arena)
+	if err := a.callIn(t, everything); err != nil {
+		return nil, err
+	}
 	i := a.search(r.Addr)
 	if i == len(a.mappings) {
 		return nil, ErrUnmapped

@@ -138,6 +138,9 @@ func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena,
 		return nil, nil, err
 	}
 	if m := a.find(addr); m != nil {
+		if m.lent {
+			return nil, nil, a.callIn(t, spanOf(m.Start, m.End))
+		}
 		return a, m, nil
 	}
 	if a.pages.atHome() || a.vacancies.use(addr>>pageShift) {

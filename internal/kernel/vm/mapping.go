@@ -21,6 +21,8 @@ type Mapping struct {
 	// written says that a private mapping has been writable, so its pages may differ from the source.
 	// Until then no kernel needs a grant of them, and code can be translated once for all.
 	written bool
+	// lent says, at the home, that another kernel may have unmapped it (loan.go).
+	lent bool
 	// trimmed counts the truncates of the source that its pages have been cut down to (cut.go).
 	trimmed uint64
 	holders node.Set
@@ -40,14 +42,14 @@ func (m *Mapping) setProt(prot riscv.Access) {
 // part returns a copy of [start, end) of m, which may reach beyond it, with no reference of its own.
 func (m *Mapping) part(start, end uint64) *Mapping {
 	p := *m
-	p.Start, p.End, p.Offset, p.holders = start, end, m.Offset+start-m.Start, nil
+	p.Start, p.End, p.Offset, p.holders, p.lent = start, end, m.Offset+start-m.Start, nil, false
 	return &p
 }
 
 // continues reports whether m and the mapping before it could be one.
 func (m *Mapping) continues(before *Mapping) bool {
 	return before.End == m.Start && before.Prot == m.Prot && before.written == m.written && before.Marks == m.Marks &&
-		before.Source == nil && m.Source == nil && slices.Equal(before.holders, m.holders)
+		before.Source == nil && m.Source == nil && !before.lent && !m.lent && slices.Equal(before.holders, m.holders)
 }
 
 // travelling is a mapping with a reference that can go in a message.

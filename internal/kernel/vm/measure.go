@@ -60,7 +60,7 @@ type measureSpace struct {
 func (r *measureSpace) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
 		for _, a := range Of(t.Node).spaces[r.Space].arenas {
-			if request := (measureArena{a.pages.id, r.Start, r.End}); a.pages.atHome() {
+			if request := (measureArena{a.pages.id, r.Start, r.End}); a.pages.atHome() && !a.lends(everything) {
 				r.sum.add(request.of(a))
 			} else {
 				r.round.Ask(t, a.home(), request)
@@ -93,6 +93,9 @@ func (r measureArena) of(a *arena) Measured {
 
 func (r measureArena) Serve(t *node.Task) (any, error) {
 	if a := Of(t.Node).arena(r.Arena); a != nil {
+		if err := a.callIn(t, everything); err != nil {
+			return nil, err
+		}
 		return r.of(a), nil
 	}
 	return Measured{}, nil
@@ -116,6 +119,9 @@ type listResident struct {
 // Serve leaves out only anonymous pages that were never touched: files are always in memory.
 func (r listResident) Serve(t *node.Task) (any, error) {
 	a, whole := Of(t.Node).arena(r.Arena), spanOf(r.Start, r.End)
+	if err := a.callIn(t, whole); err != nil {
+		return nil, err
+	}
 	resident := make([]byte, whole.End-whole.First)
 	t.Node.Charge(len(resident))
 	for _, m := range a.within(r.Start, r.End) {

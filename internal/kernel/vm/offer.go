@@ -79,12 +79,11 @@ func (a *arena) wantsOffer(access riscv.Access) bool {
 
 // canOffer reports whether a mapping is small and plain, and nobody is writing it from afar or about to.
 func (a *arena) canOffer(m *Mapping) bool {
-	if m.Source != nil || !m.written || m.Prot&riscv.Read == 0 || m.End-m.Start > smallRange*PageSize {
+	if m.Source != nil || !m.written || m.lent || m.Prot&riscv.Read == 0 || m.End-m.Start > smallRange*PageSize {
 		return false
 	}
 	for index := m.Start >> pageShift; index < m.End>>pageShift; index++ {
-		line := a.pages.pages.get(index).line
-		if line != nil && (line.exclusive || line.Busy()) || a.pages.memory.holds.find(pageKey{a.pages.id, index}) != nil {
+		if !a.pages.quiet(index) {
 			return false
 		}
 	}

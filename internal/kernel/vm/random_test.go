@@ -136,6 +136,9 @@ func (f *fight) remake(on node.ID, addr uint64) *nodetest.Call {
 	unmap, fill := &Change{Action: Unmap, Mapping: private(addr, 1)}, &Change{Action: Fill, Mapping: private(addr, 1)}
 	return f.Start(on, func(t *node.Task, _ *node.Ask) (_ any, err error) {
 		if _, err = unmap.Step(t, f.threads[on].Space); err == nil {
+			if f.unmappedByBorrower(addr) { // so the home will never be seen with the hole
+				f.truth[addr] = 0
+			}
 			_, err = fill.Step(t, f.threads[on].Space)
 		}
 		if f.remaking = addr; err != node.ErrWait {

@@ -72,15 +72,20 @@ func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) erro
 	if err := o.line.Recall(t, o.fence.holders, &o.fence.recall); err != nil {
 		return err
 	}
-	o.eachLine(o.fence.recall, func(_ uint64, p *page) {
-		p.line, p.mode = nil, absent
-		o.lines--
-	})
+	o.dropLines(o.fence.recall)
 	if len(o.fence.holders) > 0 {
 		t.Node.Spawn(wakeLater{&o.unfenced})
 	}
 	o.fence = nil
 	return nil
+}
+
+// dropLines makes the home the owner of pages that no other kernel holds any more.
+func (o *Object) dropLines(recall recallRange) {
+	o.eachLine(recall, func(_ uint64, p *page) {
+		p.line, p.mode = nil, absent
+		o.lines--
+	})
 }
 
 func (o *Object) raiseFence(recall recallRange, others node.Set) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"rookery/internal/kernel/node"
-	"rookery/internal/riscv"
 )
 
 // A kernel that changes a range away from its home usually holds some of it. It gives that up before it asks,
@@ -71,14 +70,4 @@ func (o *Object) releasePages(s span) bool {
 // holds reports whether the home may leave the caller out of a recall that it begins now.
 func (r release) holds(o *Object, caller node.ID) bool {
 	return r.Made && o.granted[caller] == r.Received
-}
-
-// expectUse asks for a small range that is being protected from afar, right behind the request.
-func (a *arena) expectUse(m *Mapping) {
-	if a.pages.atHome() || m.Prot == 0 || m.End-m.Start > smallRange*PageSize {
-		return
-	}
-	var b batch
-	b.add(a.home(), fetchMapping{Arena: a.pages.id, Addr: m.Start, Access: riscv.Read})
-	b.start(a.node())
 }

@@ -130,6 +130,9 @@ func (x *exchange) Serve(t *node.Task) (answer any, err error) {
 	if err := a.pages.line.Lock(t); err != nil {
 		return nil, err
 	}
+	if err := a.callIn(t, spanOf(x.Start, x.End)); err != nil {
+		return nil, err
+	}
 	switch {
 	case x.Step == collect || x.Step == deliver:
 		answer, err = x.replace(t, a)

@@ -47,6 +47,9 @@ func (r remap) Serve(t *node.Task) (any, error) {
 	if err := a.lockToChange(t); err != nil {
 		return nil, err
 	}
+	if err := a.callIn(t, everything); err != nil {
+		return nil, err
+	}
 	to, err := r.destination(a)
 	if err == nil {
 		err = r.move(t, a, to)

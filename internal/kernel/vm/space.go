@@ -149,6 +149,9 @@ func (s *Space) free() {
 		a.remove(0, Top)
 		a.pages.eachLine(recallRange{Spans: [2]span{everything}, Pages: discardPages}, func(_ uint64, p *page) { p.line.Abandon() })
 		a.pages.arrivals.WakeAll()
+		if a.loans != nil {
+			a.loans.ended.WakeAll()
+		}
 		a.pages.drop(everything)
 	}
 	delete(s.memory.spaces, s.name)

@@ -1,0 +1,45 @@
+package kernel_test
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+// Each of these is compiled into the kernel, and the named test must then fail as described.
+var plantedBugs = []struct {
+	name, pkg, test, symptom string
+	edit                     rig.Edit
+}{
+	{"closing below the block that open is served from", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of",
+		rig.Edit{File: "caps/delegate.go", Old: "last = max(last, d.out[0].first)", New: ""}},
+	{"giving out a descriptor that is delegated", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of|while it was delegated",
+		rig.Edit{File: "caps/delegate.go", Old: "return fd, tb.reclaim(t, fd, fd)", New: "return fd, nil"}},
+	{"forking without the blocks", ".", "TestDescriptorsInSimulation/fork_inherits_what_a_far", `use\(far_fds`,
+		rig.Edit{File: "proc/clone.go", Old: "if !c.pinned {", New: "if false {"}},
+	{"unmapping a loan whose page has left", "./vm", "TestLoanEndsWhenItsPageLeaves", "still",
+		rig.Edit{File: "vm/loan.go", Old: "p.mode != owned || p.tenure > l.tenure", New: "false && p.mode != owned"}},
+	{"granting a page that is lent", "./vm", "TestLoansAmongEverything", "repeat with|panic",
+		rig.Edit{File: "vm/acquire.go", Old: "o.space != nil && o.arena().lends(this)", New: "false"}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the kernel once for each bug")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			overlay, err := rig.Plant(t.TempDir(), ".", []rig.Edit{bug.edit})
+			if err != nil {
+				t.Fatal(err)
+			}
+			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", bug.test, bug.pkg).CombinedOutput()
+			if err == nil || !regexp.MustCompile("(?s)--- FAIL.*("+bug.symptom+")").Match(out) {
+				t.Errorf("%s does not report %q:\n%s", bug.test, bug.symptom, out)
+			}
+		})
+	}
+}

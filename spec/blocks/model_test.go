@@ -1,0 +1,17 @@
+package blocks
+
+import (
+	"testing"
+
+	"rookery/spec/search/searchtest"
+)
+
+func TestProtocolHolds(t *testing.T) { searchtest.Holds(t, Check(Correct)) }
+
+func TestWrongVariantsFail(t *testing.T) {
+	for name, variant := range map[string]Variant{
+		"skip blocks": SkipBlocks, "close below": CloseBelow, "open anywhere": OpenAnywhere, "recall overtakes": RecallOvertakes,
+	} {
+		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
+	}
+}
