@@ -7,3 +7,8 @@ import _ "embed"
 //
 //go:embed corvid.toml
 var Corvid string
+
+// RVA23 is the text of rva23.toml.
+//
+//go:embed rva23.toml
+var RVA23 string

@@ -11,10 +11,12 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"rookery/internal/chip"
 	"rookery/internal/client"
 	"rookery/internal/gdb"
+	"rookery/internal/kernel/debug"
 )
 
 func init() { commands = append(commands, runCommand, execCommand) }
@@ -145,6 +147,9 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 	}
 	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
 	job.OneOutput = sameFile(os.Stdout, os.Stderr)
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		job.Crashed = func(c debug.Crash) { say("%v\r", c) } // the terminal may be raw
+	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
 	signals := make(chan os.Signal, 8)
 	job.Signals = signals

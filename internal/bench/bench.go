@@ -73,6 +73,8 @@ var Workloads = []Workload{
 	{Name: "ninja", Kernels: 256, run: ninja},
 	{Name: "configure", Kernels: 256, run: configure},
 	{Name: "single", Kernels: 256, run: single},
+	{Name: "vector", Kernels: 256, run: vectors},
+	{Name: "build-rva23", Kernels: 256, run: buildForRVA23},
 	{Name: "start", Kernels: 256, OwnChips: true, run: startUp},
 	{Name: "survive", Kernels: 256, OwnChips: true, run: survive},
 	{Name: "workday", Kernels: 256, run: workday},

@@ -67,6 +67,10 @@ func (s *session) besidePeer(source string, tasks ...task) error {
 	if err != nil {
 		return err
 	}
+	return s.beside(peer, source, tasks...)
+}
+
+func (s *session) beside(peer *rig.Peer, source string, tasks ...task) error {
 	binary, err := s.withoutCaches()
 	if err != nil {
 		return err

@@ -96,6 +96,12 @@ func Corvid(kernels int) Description {
 	if err != nil {
 		panic(err)
 	}
+	return d.Scaled(kernels)
+}
+
+// Scaled returns a chip of two types of core with so many in all, in the same proportions.
+func (d Description) Scaled(kernels int) Description {
+	d.Cores = slices.Clone(d.Cores)
 	big := max(1, kernels*d.Cores[0].Count/d.Kernels())
 	d.Cores[0].Count, d.Cores[1].Count = big, kernels-big
 	if kernels == big {

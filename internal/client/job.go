@@ -17,6 +17,7 @@ import (
 
 	"rookery/internal/chip"
 	"rookery/internal/image"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 )
@@ -55,6 +56,8 @@ type Job struct {
 	Stats bool
 	// Observe, if set, is given the job's events as they come.
 	Observe func([]event.Event)
+	// Crashed, if set, is told of each process that dies of a fault, or of another signal that would dump core.
+	Crashed func(debug.Crash)
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
 	Debugger net.Listener
 	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
@@ -132,6 +135,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	}
 	defer job.Waiting("taking the job's files in")()
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
+	s.start.Crashes = job.Crashed != nil
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
 	if s.start.Env, err = environment(job.Env); err != nil {
 		return err

@@ -303,6 +303,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		offer(s.debugger.answers, m)
 	case debug.Halted:
 		offer(s.debugger.halted, m)
+	case debug.Crash:
+		s.job.Crashed(m)
 	case event.Batch:
 		s.job.Observe(m.Events)
 	case message.Done:

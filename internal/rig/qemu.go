@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"rookery/internal/image"
 	"rookery/internal/image/store"
 )
 
@@ -37,6 +38,15 @@ func NewestQemu(ctx context.Context, s store.Store) (string, error) {
 		return "", fmt.Errorf("fetching Debian 13's qemu-user: %w", err)
 	}
 	return dir + "/qemu-riscv64", nil
+}
+
+// NewestPeer is NewPeer with that version, whose usual core has all of RVA23.
+func NewestPeer(ctx context.Context, s store.Store, h image.Hash) (*Peer, error) {
+	p, err := NewPeer(ctx, s, h)
+	if err == nil {
+		p.qemu, err = NewestQemu(ctx, s)
+	}
+	return p, err
 }
 
 // QemuCPU is qemu-user's name for a core with all that Rookery has, and vector registers of vlen bits.

@@ -87,6 +87,9 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if start.Observe {
 		l.program.Observer = j.starter
 	}
+	if start.Crashes {
+		l.program.ToldOfCrashes = j.starter
+	}
 	if start.Debug {
 		l.program.Debugger = j.starter
 	}

@@ -25,6 +25,8 @@ func (t *Thread) Attend() error {
 func (t *Thread) attendOnce() (done bool, err error) {
 	p := t.Process
 	switch {
+	case t.autopsy != nil:
+		return false, t.autopsy.step(t)
 	case t.framing:
 		return false, t.finishFrame()
 	case t.exit != nil && !t.taking.Begun():
@@ -90,6 +92,8 @@ func (t *Thread) act() error {
 	case !forced && attributes.ignores(info.Signal):
 	case stoppers.Has(info.Signal):
 		t.askHome(&stop{PID: p.PID, Signal: info.Signal, Continues: t.continues})
+	case attributes.ToldOfCrashes != 0 && dumping.Has(info.Signal):
+		t.beginAutopsy(info, attributes)
 	default:
 		t.ExitGroup(abi.StatusKilled(info.Signal))
 	}

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
 )
 
 func init() {
@@ -28,6 +29,8 @@ type Attributes struct {
 	Barriers uint8
 	// MayGrow says that the program has made a mapping that grows down.
 	MayGrow bool
+	// ToldOfCrashes is the client that wants a debug.Crash if it has one, or 0.
+	ToldOfCrashes machine.Peer
 	// Undumpable is only remembered: no process leaves a core file.
 	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.

@@ -166,6 +166,8 @@ type Program struct {
 	Observer machine.Peer
 	// Debugger is the client that debugs it, or 0. If there is one, it starts halted.
 	Debugger machine.Peer
+	// ToldOfCrashes is the client to tell of those of all its descendants too, or 0.
+	ToldOfCrashes machine.Peer
 }
 
 // Spawn starts the first process of a job on this kernel, as the leader of a new session.
@@ -177,7 +179,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 		s.exec = NewExec(abi.AT_FDCWD, program.Path, 0, Command{Argv: program.Argv, Env: program.Env})
 	}
 	e, k := s.exec, Of(t.Node)
-	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, Limits: firstLimits()}
+	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, ToldOfCrashes: program.ToldOfCrashes, Limits: firstLimits()}
 	var err error
 	if e.loaded, err = e.loader.step(t, a, program.Files); err != node.ErrWait {
 		s.exec = nil

@@ -82,6 +82,7 @@ type Thread struct {
 	framing     bool         // its frame is being written
 	counted     Cost         // how much of its CPU time its process has been charged
 	exit        *threadExit
+	autopsy     *autopsy
 	gone        bool
 }
 

@@ -59,6 +59,29 @@ func (s *Source) Read(t *node.Task, buf []byte, offset int64) (int, error) {
 	return copy(buf, s.bytes(t.Node)[offset:]), nil
 }
 
+// Peek is Read for a caller that does not know the size. Beyond the end it gives an error, or zeros.
+func (s *Source) Peek(t *node.Task, buf []byte, offset int64) (int, error) {
+	if s.Object == (ObjectID{}) && offset >= int64(len(s.bytes(t.Node))) {
+		return 0, ErrBeyondEnd
+	}
+	n, err := s.Read(t, buf, offset)
+	if n == 0 && err == nil {
+		err = ErrBeyondEnd
+	}
+	return n, err
+}
+
+// SourceAt returns the file that is mapped at addr, and the offset in it. It may return ErrWait.
+func (x *Accessor) SourceAt(addr uint64) (*Source, uint64, error) {
+	_, m, err := x.Space.mapping(x.task, addr, 0)
+	if err != nil {
+		return nil, 0, err
+	} else if m.Source == nil {
+		return nil, 0, ErrUnmapped
+	}
+	return m.Source, m.Offset + addr - m.Start, x.Space.permit(x.task, m, riscv.Read)
+}
+
 // A Right names a capability. It is a plain comparable value of a registered type, so a copy of it
 // gives nothing: names travel, rights do not.
 type Right interface {

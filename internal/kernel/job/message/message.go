@@ -66,6 +66,8 @@ type Start struct {
 	Observe bool
 	// Debug starts the first process halted, for a debugger: see package debug.
 	Debug bool
+	// Crashes asks for a debug.Crash when any of its processes has one.
+	Crashes bool
 }
 
 // Stream names a flow of bytes.
