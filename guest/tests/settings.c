@@ -177,12 +177,6 @@ CASE(timer_of_a_threads_time_survives_being_read) {
     }), SIGALRM);
 }
 
-CHIP_CASE(sysinfo_counts_its_caller_as_load) {
-    struct sysinfo info;
-    OK(sysinfo(&info));
-    CHECK_EQ(info.loads[0], 1 << SI_LOAD_SHIFT);
-}
-
 CASE(nonsense_is_refused_with_linuxs_reason) {
     CHECK_ERR(waitpid(INT_MIN, NULL, 0), ESRCH);
     CHECK_ERR(syscall(SYS_getgroups, -1, NULL), EINVAL);

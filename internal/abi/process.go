@@ -113,6 +113,8 @@ const (
 	PR_SET_NAME         = 15
 	PR_GET_NAME         = 16
 	PR_CAPBSET_READ     = 23
+	PR_CAPBSET_DROP     = 24
+	PR_SET_SECUREBITS   = 28
 	PR_SET_TIMERSLACK   = 29
 	PR_GET_TIMERSLACK   = 30
 	PR_SET_NO_NEW_PRIVS = 38
@@ -122,6 +124,18 @@ const (
 	PR_GET_TAGGED_ADDR_CTRL = 56
 	PR_RISCV_V_SET_CONTROL  = 69
 	PR_RISCV_V_GET_CONTROL  = 70
+)
+
+// Those of Linux's capabilities that some call asks for.
+const (
+	CAP_CHOWN            = 0
+	CAP_SETPCAP          = 8
+	CAP_NET_BIND_SERVICE = 10
+	CAP_SYS_CHROOT       = 18
+	CAP_SYS_ADMIN        = 21
+	CAP_SYS_NICE         = 23
+	CAP_SYS_RESOURCE     = 24
+	CAP_MKNOD            = 27
 )
 
 // CAP_LAST_CAP is the number of Linux's last capability.

@@ -68,11 +68,15 @@ func start(chip *sim.Chip, args ...string) (func() error, error) {
 }
 
 func startExpecting(chip *sim.Chip, want string, args ...string) (func() error, error) {
+	return startJob(chip, want, message.Start{Args: append([]string{"/guest"}, args...)})
+}
+
+func startJob(chip *sim.Chip, want string, job message.Start) (func() error, error) {
 	client, err := chip.Attach(0, sim.AnyInstance)
 	if err != nil {
 		return nil, err
 	}
-	client.Send(codec.Append(nil, message.Start{Args: append([]string{"/guest"}, args...)}))
+	client.Send(codec.Append(nil, job))
 	return func() error {
 		var output []byte
 		for {

@@ -258,13 +258,11 @@ func (tr *trap) serveFault(t *proc.Thread) error {
 		tr.growth = new(vm.Growth)
 	}
 	if tr.stackLimit == 0 {
-		a, err := t.Process.Attributes(t.Task)
+		limit, err := t.GrowthLimit()
 		if err != nil {
 			return err
-		} else if !a.MayGrow {
-			return vm.ErrUnmapped
 		}
-		tr.stackLimit = max(a.Limits[abi.RLIMIT_STACK].Cur, 1)
+		tr.stackLimit = limit
 	}
 	return tr.growth.Step(t.Task, t.Process.Space, tr.fault.Addr, tr.stackLimit)
 }

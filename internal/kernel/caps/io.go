@@ -163,13 +163,9 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 			w.written += count
 		}
 	}
-	if w.Series.Rest > 0 && w.written == len(w.Bytes) {
-		if file, ok := d.File().(Excluder); ok {
-			answer := &Unfinished{Offset: x.call.Offset}
-			answer.Home, answer.End = file.EndSeries(w.Series.ID)
-			x.call.Offset += int64(w.Series.Rest)
-			x.end(t, d, true)
-			return answer, nil
+	if w.Series.ID.Serial != 0 {
+		if unfinished := w.endInSeries(t, d); unfinished != nil {
+			return unfinished, nil
 		}
 	}
 	x.end(t, d, w.written > 0)

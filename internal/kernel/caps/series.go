@@ -5,12 +5,13 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Unfinished)(nil), Retract{}) }
+func init() { codec.Register((*Unfinished)(nil), ReleaseOffset{}) }
 
 // A Series is the Writes that one call is made of. The zero Series is a call that needs only one.
 //
-// Its first Write moves the description's offset past all of them, and the rest say where they go. So they never
-// wait for the offset, which may be held by a writer who is waiting for the series to end.
+// If its first Write is at the description's offset, the series keeps that to its end, and the other Writes say where they go.
+//
+// Invariant: the offset is never past a byte that has not been written.
 type Series struct {
 	ID node.Name
 	// Rest is how many bytes are to follow this Write.
@@ -24,7 +25,7 @@ type Excluder interface {
 }
 
 // Unfinished is the answer to a Write that has left its file reserved. The caller must see the series through, or
-// send End to Home, which needs no capability and so works after a revoke.
+// send ReleaseOffset, and End to Home, which needs no capability and so works after a revoke.
 type Unfinished struct {
 	// Offset is where the next Write goes.
 	Offset int64
@@ -32,17 +33,43 @@ type Unfinished struct {
 	End    node.Notice
 }
 
-// Retract is the Operation that gives back the offsets that a series did not use, unless the offset has moved since.
-type Retract struct{ From, To int64 }
+// heldOffsets has a task for each series that keeps an offset here. The task does nothing but have the turn.
+type heldOffsets struct{ bySeries map[node.Name]*node.Task }
 
-// Apply implements Operation.
-func (r Retract) Apply(t *node.Task, d *Description) (any, error) {
-	if err := d.Position.Lock(t); err != nil {
-		return nil, err
+var heldPart = node.NewPart(func(*node.Node) *heldOffsets { return &heldOffsets{map[node.Name]*node.Task{}} })
+
+// endInSeries follows a Write that is one of a series. It returns nil unless the series goes on.
+func (w *Write) endInSeries(t *node.Task, d *Description) (answer *Unfinished) {
+	x, held, id := &w.transfer, heldPart.Of(t.Node).bySeries, w.Series.ID
+	if (x.holds || held[id] != nil) && w.written > 0 {
+		d.Offset = x.call.Offset
 	}
-	if d.Offset == r.From {
-		d.Offset = r.To
+	file, excludes := d.File().(Excluder)
+	if !excludes || w.Series.Rest == 0 || w.written < len(w.Bytes) {
+		_, _ = ReleaseOffset{d.Cap, id}.Serve(t)
+		return nil
 	}
-	d.Position.Unlock(t)
+	if x.holds {
+		held[id] = t.Node.NewTask()
+		d.Position.HandOver(held[id])
+	}
+	answer = &Unfinished{Offset: x.call.Offset}
+	answer.Home, answer.End = file.EndSeries(id)
+	return answer
+}
+
+// ReleaseOffset is the request, for the capability's home, that ends a series early. It is no Operation, so it works after a revoke.
+type ReleaseOffset struct {
+	Cap    Cap
+	Series node.Name
+}
+
+// Serve implements node.Request.
+func (r ReleaseOffset) Serve(t *node.Task) (any, error) {
+	held := heldPart.Of(t.Node).bySeries
+	if d := part.Of(t.Node).descriptions[r.Cap.Serial]; d != nil {
+		d.Position.Unlock(held[r.Series])
+	}
+	delete(held, r.Series)
 	return nil, nil
 }

@@ -77,6 +77,9 @@ func (l *Line) Unlock(t *node.Task) {
 	}
 }
 
+// HandOver gives the turn to another task, ahead of those that wait. That task ends it with Unlock.
+func (l *Line) HandOver(to *node.Task) { l.queue[0] = to }
+
 // Pass returns nil after the changes that came first, and keeps no turn. It is for a grant whose holders are
 // listed in more detail than the line could.
 func (l *Line) Pass(t *node.Task) error {

@@ -92,7 +92,7 @@ func (in *inode) refuseIfRun(t *node.Task, c *census, file Ref) error {
 	if err := c.take(t, file, running, suspects); err != nil || !in.mayRunUncounted(t.Node, file) {
 		return err
 	}
-	return searchAll(t, &c.search, file, findRunner{file})
+	return c.search.step(t, file)
 }
 
 // mayRunUncounted reports whether the file is a program of the base, which is run with no word
@@ -110,9 +110,10 @@ func (in *inode) mayRunUncounted(n *node.Node, file Ref) bool {
 // An exit or an unmap does not wait for the files that it lets go of, and nor does the close of one that has moved.
 // So if an access is found, every kernel first sees its earlier messages delivered, and it is looked for again.
 type census struct {
-	first, everywhere, flush, second, search node.Round
-	asked, found                             node.Set
-	moved                                    bool
+	first, everywhere, flush, second node.Round
+	search                           runnerSearch
+	asked, found                     node.Set
+	moved                            bool
 }
 
 // take returns ETXTBSY if the home or one of the suspects has such an access, and otherwise ErrWait or nil.

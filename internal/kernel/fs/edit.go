@@ -49,9 +49,16 @@ func (e SetMode) apply(t *node.Task, in *inode) (any, error) {
 }
 
 // SetOwner sets the owner and the group, each unless it is negative.
-type SetOwner struct{ UID, GID int32 }
+type SetOwner struct {
+	UID, GID int32
+	// Unprivileged says that the caller lacks CAP_CHOWN.
+	Unprivileged bool
+}
 
 func (e SetOwner) apply(t *node.Task, in *inode) (any, error) {
+	if e.Unprivileged && (e.UID != -1 || e.GID != -1) && (in.UID != 0 || e.UID > 0 || e.GID > 0 && uint32(e.GID) != in.GID) {
+		return nil, abi.EPERM
+	}
 	if e.UID != -1 {
 		in.UID = uint32(e.UID)
 	}

@@ -1,16 +1,15 @@
 package fs
 
 import (
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*search)(nil), findRunner{}) }
+func init() { codec.Register((*search)(nil)) }
 
 // Package proc sets these.
 var (
-	// Runs reports whether a process on this kernel was started from a file.
+	// Runs reports whether a process on this kernel was started from a file, or is loading it.
 	Runs func(n *node.Node, program Ref) bool
 	// Pursue adds a question to a round for each process that has left this kernel running a program, to be served
 	// wherever it is now. The zero Ref stands for those that left with a shared mapping.
@@ -50,13 +49,4 @@ func firstError(round *node.Round) error {
 		_, err = round.Answer(i)
 	}
 	return err
-}
-
-type findRunner struct{ Program Ref }
-
-func (r findRunner) Serve(t *node.Task) (any, error) {
-	if Runs != nil && Runs(t.Node, r.Program) {
-		return nil, abi.ETXTBSY
-	}
-	return nil, nil
 }

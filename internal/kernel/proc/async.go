@@ -53,12 +53,24 @@ func (op StartAsync) Apply(t *node.Task, d *caps.Description) (any, error) {
 	file, polls := d.File().(caps.Poller)
 	if a := asyncOf(d); polls && (d.Flags&abi.O_ASYNC == 0 || a.Watcher == nil) {
 		d.Flags |= abi.O_ASYNC
-		a.FD, a.Seen = op.FD, file.Poll(t)
+		a.FD, a.Seen = op.FD, pollEdges(t, file)
 		if a.Watcher == nil {
 			a.Watcher = t.Node.Spawn(watchAsync{d.Cap})
 		}
 	}
 	return op.SetFlags.Apply(t, d)
+}
+
+// Reticent is a caps.Poller that is not signalled at all of the edges that epoll sees.
+type Reticent interface {
+	SignalledEdges(caps.Readiness) caps.Readiness
+}
+
+func pollEdges(t *node.Task, file caps.Poller) caps.Readiness {
+	if reticent, ok := file.(Reticent); ok {
+		return reticent.SignalledEdges(file.Poll(t))
+	}
+	return file.Poll(t)
 }
 
 type watchAsync struct{ cap caps.Cap }
@@ -74,7 +86,7 @@ func (w watchAsync) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	before := a.Seen
-	a.Seen = d.File().(caps.Poller).Poll(t)
+	a.Seen = pollEdges(t, d.File().(caps.Poller))
 	switch {
 	case a.Seen.Arrivals != before.Arrivals && w.cap.Rights.Has(caps.MayRead):
 		signalOwner(t.Node, a, abi.POLL_IN, abi.POLLIN|abi.POLLRDNORM)

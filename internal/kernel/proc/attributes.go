@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), (*SetAction)(nil), (*SetLimit)(nil),
+	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), (*SetAction)(nil), (*SetLimit)(nil), (*Thread)(nil),
 		abi.SigAction{}, abi.Rlimit{})
 }
 
@@ -77,6 +77,17 @@ func (p *Process) Attributes(t *node.Task) (*Attributes, error) {
 
 // PeekAttributes is Attributes for a caller that cannot wait. It returns nil if this kernel has no grant.
 func (p *Process) PeekAttributes() *Attributes { return p.attributes }
+
+// GrowthLimit implements vm.Grower.
+func (t *Thread) GrowthLimit() (uint64, error) {
+	a, err := t.Process.Attributes(t.Task)
+	if err != nil {
+		return 0, err
+	} else if !a.MayGrow {
+		return 0, vm.ErrUnmapped
+	}
+	return max(a.Limits[abi.RLIMIT_STACK].Cur, 1), nil
+}
 
 type fetchAttributes struct{ PID PID }
 
@@ -201,6 +212,8 @@ type SetLimit struct {
 	PID      PID
 	Resource int
 	Limit    *abi.Rlimit // nil only asks
+	// OnlyLower says that the caller lacks CAP_SYS_RESOURCE, and so cannot raise a hard limit.
+	OnlyLower bool
 
 	lookup lookup
 }
@@ -224,6 +237,9 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 		}
 	}
 	err = p.edit(t, func(a *Attributes) error {
+		if r.OnlyLower && r.Limit.Max > a.Limits[r.Resource].Max {
+			return abi.EPERM
+		}
 		a.Limits[r.Resource] = *r.Limit
 		return nil
 	})

@@ -34,6 +34,7 @@ type Clone struct {
 
 	tid   PID
 	made  bool
+	held  bool    // by a signal to all processes
 	child *Thread // until it may run
 	ask   node.Ask
 	fork  vm.Fork
@@ -72,6 +73,11 @@ func (c *Clone) Make(t *Thread) (PID, error) {
 		if k.Queue.crowd(t.Process.Job) >= mostCrowded || uint64(len(k.threads)+len(k.zombies)) >= n.Self().Memory/threadCost {
 			return 0, abi.EAGAIN
 		}
+		if c.Flags&abi.CLONE_THREAD == 0 {
+			if err := k.births.begin(t.Task, &c.held); err != nil {
+				return 0, err
+			}
+		}
 		c.tid = k.newPID()
 		n.Ticks += cloneTicks
 	}
@@ -80,7 +86,11 @@ func (c *Clone) Make(t *Thread) (PID, error) {
 		if c.Flags&abi.CLONE_THREAD != 0 {
 			create = c.thread
 		}
-		if err := create(t); err != nil {
+		err := create(t)
+		if err != node.ErrWait && c.Flags&abi.CLONE_THREAD == 0 {
+			k.births.end()
+		}
+		if err != nil {
 			return 0, err
 		}
 		c.made = true

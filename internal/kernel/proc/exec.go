@@ -41,7 +41,16 @@ func NewExec(dirfd int, path string, flags int, command Command) *Exec {
 }
 
 // Step returns ErrWait, an errno with nothing changed, or nil with the thread at the new entry point.
-func (e *Exec) Step(t *Thread) (err error) {
+func (e *Exec) Step(t *Thread) error {
+	err := e.step(t)
+	t.exec = nil
+	if err == node.ErrWait {
+		t.exec = e
+	}
+	return err
+}
+
+func (e *Exec) step(t *Thread) (err error) {
 	p := t.Process
 	if e.loaded == nil {
 		e.loader.pid, e.loader.affinity = p.PID, t.Affinity
@@ -129,8 +138,9 @@ func (e *Exec) commit(t *Thread) {
 	sysv.Attribute(k.node, p.PID)
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
 	p.Settled, p.Gatherings = 0, 0
-	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 }))
+	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 && timer.Owner == 0 }))
 	t.timers = nil
+	t.regainPrivileges()
 	if t.TID != p.PID {
 		delete(k.threads, t.TID)
 		k.forgetAll(traveller{t.TID, true}, t.visited, true)
@@ -140,6 +150,7 @@ func (e *Exec) commit(t *Thread) {
 		}
 	}
 	*t.Mem = *vm.NewAccessor(p.Space, t.Task)
+	t.Mem.Grower = t
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
 	t.Vectors = nil
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}

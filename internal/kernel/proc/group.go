@@ -160,6 +160,7 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	if p.lastWalk = w.Name; p.attributes.Group == w.Group {
 		w.stopped = p.mood.Stopped
 		p.signal(w.Info)
+		p.awaitMembers(t, &w.round, w.Info.Signal)
 		if p.forks > 0 && w.Info.Signal != 0 && len(p.missed) < mostMissed {
 			p.missed = append(p.missed, w.Info)
 		}

@@ -22,12 +22,19 @@ func Kill(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
 
 type killByID struct {
 	kill
-	thread node.Ask
+	thread  node.Ask
+	members node.Round
 }
 
 func (r *killByID) Serve(t *node.Task) (any, error) {
+	if r.members.Len() > 0 {
+		return nil, r.members.Wait()
+	}
 	if !r.thread.Begun() {
-		if _, err := r.kill.Serve(t); err != abi.ESRCH {
+		if _, err := r.kill.Serve(t); err == nil && Of(t.Node).processes[r.PID] != nil {
+			Of(t.Node).processes[r.PID].awaitMembers(t, &r.members, r.Info.Signal)
+			return nil, r.members.Wait()
+		} else if err != abi.ESRCH {
 			return nil, err
 		}
 	}
@@ -97,10 +104,10 @@ func KillThread(t *node.Task, ask *node.Ask, pid, tid PID, info abi.SigInfo) err
 }
 
 type killThread struct {
-	PID, TID PID
-	Info     abi.SigInfo
-	home     node.Ask
-	limit    node.Ask
+	PID, TID        PID
+	Info            abi.SigInfo
+	home            node.Ask
+	limit, announce node.Ask
 }
 
 // queueLimit is RLIMIT_SIGPENDING. p may be nil once the home has been asked.
@@ -126,6 +133,11 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
+	if r.announce.Begun() {
+		if err := r.announce.Do(t, 0, nil); err != nil {
+			return nil, err
+		}
+	}
 	if r.TID == Init && r.PID <= Init {
 		return nil, nil
 	}
@@ -137,7 +149,14 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 		return nil, abi.ESRCH
 	}
 	if p := thread.Process; r.Info.Signal != 0 && forWholeProcess.Has(r.Info.Signal) {
-		return nil, r.home.Do(t, p.Home, kill{p.PID, r.Info})
+		return nil, r.home.Do(t, p.Home, &killByID{kill: kill{p.PID, r.Info}})
+	}
+	if p := thread.Process; r.Info.Signal != 0 && stoppers.Has(r.Info.Signal) {
+		continues, err := node.Do[uint32](t, &r.announce, p.Home, announceStop{p.PID})
+		if err != nil {
+			return nil, err
+		}
+		return nil, thread.signalStop(r.Info, continues)
 	}
 	if mustQueue(r.Info) {
 		if limit, err := r.queueLimit(t, thread.Process); err != nil {
@@ -150,20 +169,27 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 }
 
 // KillAll sends a signal to every process on the chip but one.
-// It returns ESRCH if there was none. A process that is born meanwhile may be missed.
+// It returns ESRCH if there was none.
 func KillAll(t *node.Task, ask *node.Ask, but PID, info abi.SigInfo) error {
 	return ask.Do(t, t.Node.ID, &killAll{But: but, Info: info})
 }
 
 type killAll struct {
-	But   PID
-	Info  abi.SigInfo
-	round node.Round
+	But            PID
+	Info           abi.SigInfo
+	holding, round node.Round
 }
 
 func (r *killAll) Serve(t *node.Task) (any, error) {
-	if err := r.round.AskAll(t, t.Node.Everyone(), &killMade{But: r.But, Info: r.Info}); err != nil {
+	everyone := t.Node.Everyone()
+	if err := r.holding.AskAll(t, everyone, awaitBirths{}); err != nil {
 		return nil, err
+	}
+	if err := r.round.AskAll(t, everyone, &killMade{But: r.But, Info: r.Info}); err != nil {
+		return nil, err
+	}
+	for _, id := range everyone {
+		t.Node.Tell(id, allowBirths{})
 	}
 	return nil, anySucceeded(&r.round)
 }

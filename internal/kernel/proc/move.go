@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/event"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -74,6 +75,9 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 		p.Space, p.Files, p.mood, p.estate = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.Mood, w.Estate
 		p.setTimers(p.timers)
 		k.forgetTrail(traveller{ID: p.PID})
+		if program := p.attributes.ExeFile.Ref; program.Volume.Kind == fs.Job {
+			fs.NoteRunner(n, program)
+		}
 	}
 	t := k.processes[parcel.PID].addThread(parcel.Context)
 	t.Mem.Follow(parcel.Recent)

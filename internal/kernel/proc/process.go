@@ -113,6 +113,7 @@ func (p *Process) setMood(m mood) {
 	p.changed.WakeAll()
 	for _, t := range p.threads {
 		t.deferred = false
+		t.dropStops(m.Continues)
 	}
 	if m.Stopped || m.Halted || m.Dying {
 		for _, t := range p.threads {

@@ -44,7 +44,15 @@ func (k *Table) forgetTrail(who traveller) {
 func runs(n *node.Node, program fs.Ref) bool {
 	processes := Of(n).Processes()
 	n.Ticks += uint64(len(processes))
-	return slices.ContainsFunc(processes, func(p *Process) bool { return p.atHome() && p.attributes != nil && p.attributes.ExeFile.Ref == program })
+	return slices.ContainsFunc(processes, func(p *Process) bool {
+		loads := func(t *Thread) bool { return t.exec != nil && t.exec.loads(program) }
+		return p.atHome() && (p.attributes.ExeFile.Ref == program || slices.ContainsFunc(p.threads, loads))
+	})
+}
+
+// loads reports whether the exec has opened a file as its program.
+func (e *Exec) loads(program fs.Ref) bool {
+	return e.loaded != nil && e.loaded.exeFile.Ref == program || e.loader.program != nil && e.loader.program.File.Ref == program
 }
 
 func pursue(t *node.Task, round *node.Round, program fs.Ref, question node.Request) {

@@ -18,8 +18,10 @@ type Settings struct {
 	// TimerSlack is how late the thread allows its timers to be, and FirstSlack what that was at its birth.
 	// No timer makes use of it.
 	TimerSlack, FirstSlack uint64
-	// KeepCapabilities and NoNewPrivileges are only remembered: they concern a change of uid, which cannot happen.
+	// KeepCapabilities is only remembered: it concerns a change of uid, which cannot happen.
 	KeepCapabilities, NoNewPrivileges bool
+
+	privileges *Privileges // nil while they are root's, and never changed in place
 }
 
 // usualSlack is Linux's.
@@ -40,6 +42,8 @@ type Tune struct {
 	TID    PID
 	Nice   *int8
 	Policy *uint32
+	// OnlyNicer says that the caller lacks CAP_SYS_NICE.
+	OnlyNicer bool
 }
 
 // Tuned is what another thread may ask of a thread.
@@ -60,6 +64,9 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 	thread, err := k.FindThread(t, r.TID)
 	if err != nil {
 		return nil, err
+	}
+	if r.Nice != nil && r.OnlyNicer && *r.Nice < thread.Nice {
+		return nil, abi.EACCES
 	}
 	if r.Nice != nil {
 		thread.Nice = *r.Nice

@@ -41,6 +41,9 @@ type Table struct {
 	// tookAlong has those of the processes in went that a search for a file's users must follow (pursue.go).
 	tookAlong map[PID]baggage
 
+	load   loadAverages
+	births births
+
 	// The rest is about the pids that this kernel made.
 
 	serial  int

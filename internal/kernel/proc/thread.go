@@ -40,10 +40,11 @@ type Context struct {
 	// UndoAt are the homes of the semaphores on which it has used SEM_UNDO.
 	UndoAt node.Set
 
-	signals signalQueue
-	claimed abi.SigSet // what others have left to it as the first thread, since it last passed signals on
-	timers  []Timer    // on its own CPU clock
-	charged Cost       // its CPU time, beyond Ticks
+	signals    signalQueue
+	stopsAfter uint32     // how many SIGCONTs came before the stop signals in that queue
+	claimed    abi.SigSet // what others have left to it as the first thread, since it last passed signals on
+	timers     []Timer    // on its own CPU clock
+	charged    Cost       // its CPU time, beyond Ticks
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline int64
 	visited  node.Set
@@ -81,6 +82,7 @@ type Thread struct {
 	parkedUntil uint32       // the count of SIGCONTs that ends the last stop that it parked for
 	framing     bool         // its frame is being written
 	counted     Cost         // how much of its CPU time its process has been charged
+	exec        *Exec        // while that waits
 	exit        *threadExit
 	autopsy     *autopsy
 	gone        bool
@@ -120,6 +122,8 @@ type Plans struct {
 	FileCalls uint64
 	// Yields counts its yields in a row, the last when Ticks was LastYield.
 	Yields, LastYield uint64
+	// ClockSpin counts its readings of the clock in a row, and has what it had done by the last.
+	ClockSpin struct{ Readings, Ticks, Work uint64 }
 	// Pose is a hash of its registers at the end of its last slice.
 	Pose uint64
 }
@@ -139,7 +143,9 @@ func (p *Process) addThread(c Context) *Thread {
 	k := p.table
 	t := &Thread{Context: c, Process: p, Task: k.node.NewTask(), Attention: true, counted: c.cost()}
 	t.Mem = vm.NewAccessor(p.Space, t.Task)
+	t.Mem.Grower = t
 	t.Plans.Arrived, t.Plans.Reviewed = c.Ticks, c.Ticks
+	t.dropStops(p.mood.Continues)
 	p.threads = append(p.threads, t)
 	k.threads[t.TID] = t
 	delete(k.went, traveller{t.TID, true})

@@ -12,10 +12,12 @@ func init() { codec.Register(setThreadTimer{}) }
 // A timer on a thread's CPU clock is named at the process's home, like any other. While it is set, a copy
 // travels with the thread, which is the only one that knows that clock.
 
-// serveAtThread is SetTimer.Serve for such a timer, which is nil if it has been deleted meanwhile.
-func (r *SetTimer) serveAtThread(t *node.Task, timer *Timer) (TimerState, error) {
+// serveAtClock is SetTimer.Serve for such a timer, or for one of foreigntimer.go. The timer is nil if it has been deleted meanwhile.
+func (r *SetTimer) serveAtClock(t *node.Task, timer *Timer) (TimerState, error) {
 	var request node.Request
-	if !r.ask.Begun() {
+	if !r.ask.Begun() && timer.Watched != 0 {
+		request = newSetForeignTimer(r.PID, *timer, *r)
+	} else if !r.ask.Begun() {
 		request = setThreadTimer{*timer, *r}
 	}
 	old, err := node.Do[TimerState](t, &r.ask, t.Node.ID, request)

@@ -22,6 +22,8 @@ type Timer struct {
 	Base node.Clock
 	// Clock, if not 0, is the thread on whose CPU time it runs instead.
 	Clock PID
+	// Watched, if not 0, is another process on whose CPU time it runs. Owner is set in the copy that is kept there.
+	Watched, Owner PID
 	// Info is the signal, which may be 0. It goes to Thread if that is not 0.
 	Info   abi.SigInfo
 	Thread PID
@@ -115,7 +117,13 @@ func (q *signalQueue) overrun(info abi.SigInfo) bool {
 // fire sends a timer's signal, from the home or from the thread on whose clock it runs. running is the thread
 // whose CPU time has made it due, or 0.
 func (p *Process) fire(timer *Timer, now int64, running PID) {
-	switch n, info := p.table.node, timer.advance(now); {
+	p.sendTimerSignal(timer, timer.advance(now), running)
+}
+
+func (p *Process) sendTimerSignal(timer *Timer, info abi.SigInfo, running PID) {
+	switch n := p.table.node; {
+	case timer.Owner != 0:
+		n.Post(n.ID, foreignTimerDue{*timer, info})
 	case timer.ID < 0 && running != 0:
 		n.Post(n.ID, &killVia{PID: p.PID, TID: running, Info: info})
 	case timer.Thread != 0:
@@ -147,7 +155,7 @@ func (r timerTaken) Deliver(n *node.Node, _ node.ID) {
 }
 
 func (p *Process) timer(id int) *Timer {
-	if i := slices.IndexFunc(p.timers, func(timer *Timer) bool { return timer.ID == id }); i >= 0 {
+	if i := slices.IndexFunc(p.timers, func(timer *Timer) bool { return timer.ID == id && timer.Owner == 0 }); i >= 0 {
 		return p.timers[i]
 	}
 	return nil
@@ -198,8 +206,8 @@ type SetTimer struct {
 func (r *SetTimer) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	timer := p.timer(r.ID)
-	if r.ask.Begun() || timer != nil && timer.Clock != 0 {
-		return r.serveAtThread(t, timer)
+	if r.ask.Begun() || timer != nil && (timer.Clock != 0 || timer.Watched != 0) {
+		return r.serveAtClock(t, timer)
 	}
 	if timer == nil && r.ID >= 0 {
 		return nil, abi.EINVAL
@@ -269,6 +277,8 @@ func (r DeleteTimer) Serve(t *node.Task) (any, error) {
 	}
 	if p.setTimers(remove(p.timers, timer)); timer.Clock != 0 {
 		t.Node.Post(p.Home, setThreadTimer{*timer, SetTimer{To: new(TimerState)}})
+	} else if timer.Watched != 0 {
+		t.Node.Post(p.Home, newSetForeignTimer(p.PID, *timer, SetTimer{To: new(TimerState)}))
 	}
 	return nil, nil
 }

@@ -13,7 +13,6 @@ import (
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
 )
 
@@ -125,9 +124,10 @@ func mounts(format string) string {
 
 // usage is what one kernel says of itself, or the sum over all.
 type usage struct {
-	Busy, Idle         int64 // in ticks of abi.ClockTicks
-	Memory, Used       uint64
-	Running, Processes int
+	Busy, Idle int64 // in ticks of abi.ClockTicks
+	Memory     uint64
+	Running    int
+	proc.Statistics
 }
 
 type askUsage struct{}
@@ -136,14 +136,9 @@ func (askUsage) Serve(t *node.Task) (any, error) {
 	n := t.Node
 	u := usage{
 		Busy: clockTicks(proc.Duration(n, n.Counters.Instructions)), Memory: n.Self().Memory,
-		Used: min(vm.Of(n).Used(), n.Self().Memory), Running: n.Load,
+		Running: n.Load, Statistics: proc.OwnStatistics(n),
 	}
 	u.Idle = max(0, clockTicks(n.Now())-u.Busy)
-	for _, p := range proc.Of(n).Processes() {
-		if p.Home == n.ID {
-			u.Processes++
-		}
-	}
 	return u, nil
 }
 
@@ -160,16 +155,20 @@ func fromUsage(f func(n *node.Node, total usage, each []usage) string) reader {
 		for i := range each {
 			answer, _ := q.Round.Answer(i)
 			u := answer.(usage)
-			each[i], sum = u, usage{sum.Busy + u.Busy, sum.Idle + u.Idle, sum.Memory + u.Memory, sum.Used + u.Used,
-				sum.Running + u.Running, sum.Processes + u.Processes}
+			each[i], sum = u, usage{sum.Busy + u.Busy, sum.Idle + u.Idle, sum.Memory + u.Memory, sum.Running + u.Running, sum.Statistics}
+			sum.Add(u.Statistics)
 		}
 		return f(t.Node, sum, each), nil
 	}
 }
 
-// loadavg gives the load as it is now, three times: no kernel wakes up to keep an average.
 func loadavg(_ *node.Node, total usage, _ []usage) string {
-	return fmt.Sprintf("%d.00 %[1]d.00 %[1]d.00 %[1]d/%d 0\n", total.Running, total.Processes)
+	var b strings.Builder
+	for _, load := range total.Loads {
+		hundredths := (load*100 + proc.LoadOne/2) / proc.LoadOne
+		fmt.Fprintf(&b, "%d.%02d ", hundredths/100, hundredths%100)
+	}
+	return fmt.Sprintf("%s%d/%d 0\n", &b, total.Running, total.Tasks)
 }
 
 func meminfo(_ *node.Node, total usage, _ []usage) string {

@@ -127,6 +127,8 @@ func statusText(d *proc.Description, thread *proc.ThreadDescription, memory vm.T
 	ignored, caught := dispositions(d)
 	fmt.Fprintf(&b, "SigPnd:\t%016x\nShdPnd:\t%016x\nSigBlk:\t%016x\n", thread.Pending, d.Pending, thread.Blocked)
 	fmt.Fprintf(&b, "SigIgn:\t%016x\nSigCgt:\t%016x\n", ignored, caught)
+	p := thread.Settings.Privileges()
+	fmt.Fprintf(&b, "CapInh:\t%016x\nCapPrm:\t%016x\nCapEff:\t%016x\nCapBnd:\t%016x\n", p.Inheritable, p.Permitted, p.Effective, p.Bounding)
 	fmt.Fprintf(&b, "Cpus_allowed_list:\t%s\n", cpuList(thread.Affinity))
 	return b.String()
 }

@@ -51,6 +51,7 @@ func (s *Scheduler) UpdateLoad() {
 // BeginWindow is called for each entry, before its messages.
 func (s *Scheduler) BeginWindow() {
 	now := s.node.Now()
+	s.table.SampleLoad(s.node.Load - len(s.reservations))
 	s.lapse(now)
 	s.UpdateLoad()
 	s.keepPace(now)

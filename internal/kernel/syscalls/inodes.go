@@ -40,7 +40,7 @@ func init() {
 func newMode(c *Call, i int) fs.Edit { return fs.SetMode{Mode: uint32(c.Args[i])} }
 
 func newOwner(c *Call, i int) fs.Edit {
-	return fs.SetOwner{UID: int32(c.Args[i]), GID: int32(c.Args[i+1])}
+	return fs.SetOwner{UID: int32(c.Args[i]), GID: int32(c.Args[i+1]), Unprivileged: !c.Thread.Capable(abi.CAP_CHOWN)}
 }
 
 func editOpen(c *Call, e fs.Edit) (uint64, error) {

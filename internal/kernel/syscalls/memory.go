@@ -15,7 +15,7 @@ func init() {
 	codec.Register(allowGrowth{})
 	declare(
 		Syscall{Name: "brk", Run: sysBrk},
-		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages; MAP_GROWSDOWN grows for an instruction, and not for a call or a signal"},
+		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages"},
 		Syscall{Name: "munmap", Run: sysMunmap, Changes: true},
 		Syscall{Name: "mprotect", Run: sysMprotect, Changes: true},
 		Syscall{Name: "mremap", Run: sysMremap, Changes: true, Gap: "no MREMAP_DONTUNMAP"},
@@ -36,7 +36,7 @@ func sysBrk(c *Call) (uint64, error) {
 	}
 	end, err := c.Mem.Space.Break(c.Task, &c.Ask, c.Args[0], limits.room(true), limits.marks)
 	c.Changed = end == c.Args[0]
-	return end, err
+	return end, limits.end(c, err)
 }
 
 // pages returns the end of the range of whole pages that starts at addr, or false if it makes no sense.
@@ -70,7 +70,7 @@ func sysMmap(c *Call) (uint64, error) {
 			}
 		}
 		if err := planMmap(c, &s.change, &s.limits); err != nil {
-			return 0, err
+			return 0, s.limits.end(c, err)
 		}
 		s.ready = true
 	}
@@ -78,7 +78,7 @@ func sysMmap(c *Call) (uint64, error) {
 	if source := s.change.Source; err != node.ErrWait && source != nil && source.Right != nil {
 		source.Right.Release(c.Node)
 	}
-	return addr, err
+	return addr, s.limits.end(c, err)
 }
 
 // allowGrowth is the Edit that makes it worth asking, at a fault, whether a mapping can grow.
@@ -185,13 +185,13 @@ func changeRange(c *Call, change vm.Change, outside abi.Errno) (uint64, error) {
 		change.Start, change.End = c.Args[0], end
 		if change.Action == vm.Protect && change.Prot&riscv.Write != 0 {
 			if err := s.limits.admitWriting(c, change.Start, change.End); err != nil {
-				return 0, err
+				return 0, s.limits.end(c, err)
 			}
 		}
 		s.change = change
 	}
 	_, err := s.change.Step(c.Task, c.Mem.Space)
-	return 0, err
+	return 0, s.limits.end(c, err)
 }
 
 func sysMunmap(c *Call) (uint64, error) {
@@ -224,14 +224,15 @@ func sysMremap(c *Call) (uint64, error) {
 		}
 		r.To = to
 	}
+	limits := remapLimits(c)
 	if newSize > r.Size {
-		limits := remapLimits(c)
 		if err := limits.load(c, start, end); err != nil {
 			return 0, err
 		}
 		if newSize-r.Size > limits.room(limits.used.Within.Data > 0) {
-			return 0, abi.ENOMEM
+			return 0, limits.end(c, abi.ENOMEM)
 		}
 	}
-	return r.Do(c.Task, &c.Ask, c.Mem.Space)
+	addr, err := r.Do(c.Task, &c.Ask, c.Mem.Space)
+	return addr, limits.end(c, err)
 }

@@ -7,14 +7,14 @@ import (
 	"rookery/internal/riscv"
 )
 
-// memoryLimits holds a call to RLIMIT_AS and RLIMIT_DATA. The space is measured only if one of them is set,
-// and before the change takes its turn: threads that map at the same moment may each be given the last of the room.
+// memoryLimits holds a call to RLIMIT_AS and RLIMIT_DATA. The space is measured only if one of them is set.
+// The call then has the turn among such calls, until it returns through end.
 type memoryLimits struct {
-	loaded     bool
-	size, data uint64
-	marks      vm.Marks // for a new mapping
-	used       vm.Measured
-	measuring  node.Ask
+	loaded, limited bool
+	size, data      uint64
+	marks           vm.Marks // for a new mapping
+	used            vm.Measured
+	measuring       node.Ask
 }
 
 // load may be called in every step. [start, end) is the range for used.Within.
@@ -30,7 +30,16 @@ func (l *memoryLimits) load(c *Call, start, end uint64) (err error) {
 		}
 	}
 	if min(l.size, l.data) != abi.RLIM_INFINITY {
-		l.used, err = c.Mem.Space.Measure(c.Task, &l.measuring, start, end)
+		l.limited = true
+		l.used, err = c.Mem.Space.MeasureToChange(c.Task, &l.measuring, start, end)
+	}
+	return err
+}
+
+// end returns the call's error, and gives the turn up unless that is ErrWait.
+func (l *memoryLimits) end(c *Call, err error) error {
+	if l.limited && err != node.ErrWait {
+		c.Mem.Space.EndLimitedChange()
 	}
 	return err
 }

@@ -36,6 +36,9 @@ func sysMknodat(c *Call) (uint64, error) {
 	case 0:
 		file.Mode |= abi.S_IFREG
 	case abi.S_IFCHR, abi.S_IFBLK:
+		if !c.Thread.Capable(abi.CAP_MKNOD) {
+			return 0, abi.EPERM
+		}
 		file.Device = uint64(uint32(c.Args[3]))
 	case abi.S_IFREG, abi.S_IFIFO, abi.S_IFSOCK:
 	case abi.S_IFDIR:

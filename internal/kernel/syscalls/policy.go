@@ -141,7 +141,7 @@ func renice(c *Call, nice *int8) (uint64, error) {
 			return 0, err
 		}
 		for _, tid := range tids {
-			s.tuning.Ask(c.Task, c.Node.ID, proc.Tune{TID: tid, Nice: nice})
+			s.tuning.Ask(c.Task, c.Node.ID, proc.Tune{TID: tid, Nice: nice, OnlyNicer: !c.Thread.Capable(abi.CAP_SYS_NICE)})
 		}
 	}
 	if err := s.tuning.Wait(); err != nil {
@@ -149,7 +149,7 @@ func renice(c *Call, nice *int8) (uint64, error) {
 	}
 	var highest uint64
 	for i := range s.tuning.Len() {
-		if answer, err := s.tuning.Answer(i); err == abi.EPERM {
+		if answer, err := s.tuning.Answer(i); err == abi.EPERM || err == abi.EACCES {
 			return 0, err
 		} else if err == nil {
 			highest = max(highest, uint64(mostNice+1-answer.(proc.Tuned).Nice))

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
@@ -12,7 +13,7 @@ func init() {
 	codec.Register(setDumpable(false))
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
-		Syscall{Name: "capset", Run: sysCapset, Gap: "guests have all of Linux's capabilities, and cannot give one up"},
+		Syscall{Name: "capset", Run: sysCapset, Gap: "only chown, chroot, mknod, setpriority, setrlimit and setxattr ask for a capability; a file's mode binds nobody"},
 		Syscall{Name: "chroot", Run: sysChroot, Gap: fixedMachine},
 	)
 	for _, name := range []string{"clock_settime", "settimeofday", "sethostname", "setdomainname", "mount", "umount2", "reboot"} {
@@ -31,10 +32,14 @@ func sysChroot(c *Call) (uint64, error) {
 	return 0, cmp.Or(err, error(abi.EPERM))
 }
 
-// rootCapabilities are the effective, permitted and inheritable sets: first their low words, then the high.
-var rootCapabilities = [...]uint32{0xffffffff, 0xffffffff, 0, 0x1ff, 0x1ff, 0}
+// capabilityData is the effective, permitted and inheritable sets: first their low words, then the high.
+type capabilityData [6]uint32
 
-// capabilityHeader returns how much of rootCapabilities the caller's version of the interface has, and whose are meant.
+func (d *capabilityData) set(i int) uint64 {
+	return (uint64(d[i]) | uint64(d[i+3])<<32) & proc.AllPrivileges
+}
+
+// capabilityHeader returns how much of capabilityData the caller's version of the interface has, and whose are meant.
 func capabilityHeader(c *Call) (words int, tid proc.PID, err error) {
 	const version1, version2, version3 = 0x19980330, 0x20071026, 0x20080522
 	var header struct{ Version, TID int32 }
@@ -42,9 +47,9 @@ func capabilityHeader(c *Call) (words int, tid proc.PID, err error) {
 	case err != nil:
 		return 0, 0, err
 	case header.Version == version1:
-		words = len(rootCapabilities) / 2
+		words = len(capabilityData{}) / 2
 	case header.Version == version2 || header.Version == version3:
-		words = len(rootCapabilities)
+		words = len(capabilityData{})
 	default:
 		c.Store(c.Args[0], int32(version3))
 		return 0, 0, abi.EINVAL
@@ -67,22 +72,54 @@ func sysCapget(c *Call) (_ uint64, err error) {
 			return 0, abi.EINVAL
 		}
 	}
-	if err = c.Ask.Do(c.Task, c.Node.ID, proc.Tune{TID: tid}); err == nil {
-		c.Store(c.Args[1], rootCapabilities[:*words])
+	thread, err := node.Do[proc.Tuned](c.Task, &c.Ask, c.Node.ID, proc.Tune{TID: tid})
+	if err != nil {
+		return 0, err
 	}
-	return 0, err
+	var data capabilityData
+	p := thread.Privileges()
+	for i, set := range []uint64{p.Effective, p.Permitted, p.Inheritable} {
+		data[i], data[i+3] = uint32(set), uint32(set>>32)
+	}
+	c.Store(c.Args[1], data[:*words])
+	return 0, nil
 }
 
 func sysCapset(c *Call) (uint64, error) {
-	wanted := rootCapabilities
 	words, tid, err := capabilityHeader(c)
-	if err == nil && tid == c.Thread.TID {
-		err = c.Load(c.Args[1], wanted[:words])
+	if err != nil {
+		return 0, err
+	} else if tid != c.Thread.TID {
+		return 0, abi.EPERM
 	}
-	if err == nil && (tid != c.Thread.TID || wanted != rootCapabilities) {
-		err = abi.EPERM
+	var data capabilityData
+	if err := c.Load(c.Args[1], data[:words]); err != nil {
+		return 0, err
 	}
-	return 0, err
+	old := c.Thread.Privileges()
+	next := proc.Privileges{Effective: data.set(0), Permitted: data.set(1), Inheritable: data.set(2), Bounding: old.Bounding}
+	inheritable := old.Bounding
+	if !c.Thread.Capable(abi.CAP_SETPCAP) {
+		inheritable &= old.Permitted
+	}
+	if next.Permitted&^old.Permitted|next.Effective&^next.Permitted|next.Inheritable&^(old.Inheritable|inheritable) != 0 {
+		return 0, abi.EPERM
+	}
+	c.Thread.SetPrivileges(next)
+	return 0, nil
+}
+
+// dropBound is PR_CAPBSET_DROP.
+func dropBound(t *proc.Thread, capability uint64) error {
+	if !t.Capable(abi.CAP_SETPCAP) {
+		return abi.EPERM
+	} else if capability > abi.CAP_LAST_CAP {
+		return abi.EINVAL
+	}
+	p := t.Privileges()
+	p.Bounding &^= 1 << capability
+	t.SetPrivileges(p)
+	return nil
 }
 
 // setDumpable is the Edit of PR_SET_DUMPABLE.

@@ -81,7 +81,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			}
 			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)
 			if !more && x.long != nil && x.long.unfinished != nil {
-				x.long.end(c, x.at.Offset)
+				x.long.end(c)
 				continue
 			} else if len(x.data) > 0 && c.cutShort(x.done, err) {
 				return uint64(x.done), errCutShort

@@ -226,7 +226,7 @@ func (a *accepting) take(c *Call, flags uint32) (caps.Ticket, error) {
 }
 
 func sysShutdown(c *Call) (uint64, error) {
-	_, err := apply[any](c, socket.Shutdown{How: c.Int(1)})
+	_, err := apply[any](c, &socket.Shutdown{How: c.Int(1)})
 	return 0, err
 }
 

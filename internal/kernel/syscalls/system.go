@@ -15,9 +15,9 @@ func init() {
 	const limitGap = "only the limits on CPU time, descriptors, the stack, data and the address space are enforced"
 	declare(
 		Syscall{Name: "uname", Run: sysUname},
-		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "counts only the calling kernel's use of memory, and its load as that is now"},
+		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS, NO_NEW_PRIVS, CAPBSET_READ, the timers' slack and the parent's death signal"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS, NO_NEW_PRIVS, the bounding set, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
 		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
@@ -93,9 +93,11 @@ func sysUname(c *Call) (uint64, error) {
 	return 0, nil
 }
 
-// sysSysinfo asks no other kernel, since every run of a compiler calls it.
 func sysSysinfo(c *Call) (uint64, error) {
-	const loadShift = 16
+	chip, err := proc.ChipStatistics(c.Task)
+	if err != nil {
+		return 0, err
+	}
 	var info struct {
 		Uptime      int64
 		Loads       [3]uint64
@@ -109,10 +111,8 @@ func sysSysinfo(c *Call) (uint64, error) {
 	for i := range c.Node.Config.Cores {
 		info.Total += c.Node.Config.Cores[i].Memory
 	}
-	info.Uptime, info.Free, info.Processes, info.Unit = c.Node.Now()/node.Second, info.Total-min(info.Total, vm.Of(c.Node).Used()), 1, 1
-	for i := range info.Loads {
-		info.Loads[i] = uint64(proc.Of(c.Node).Queue.Len()+1) << loadShift
-	}
+	info.Uptime, info.Loads, info.Free = c.Node.Now()/node.Second, chip.Loads, info.Total-chip.Used
+	info.Processes, info.Unit = uint16(chip.Tasks), 1
 	c.Store(c.Args[0], &info)
 	return 0, nil
 }
@@ -175,8 +175,14 @@ func sysPrctl(c *Call) (uint64, error) {
 		}
 	case abi.PR_CAPBSET_READ:
 		if c.Args[1] <= abi.CAP_LAST_CAP {
-			return 1, nil
+			return c.Thread.Privileges().Bounding >> c.Args[1] & 1, nil
 		}
+	case abi.PR_SET_SECUREBITS:
+		if !c.Thread.Capable(abi.CAP_SETPCAP) {
+			return 0, abi.EPERM
+		}
+	case abi.PR_CAPBSET_DROP:
+		return 0, dropBound(c.Thread, c.Args[1])
 	case abi.PR_SET_TIMERSLACK:
 		c.Thread.TimerSlack = cmp.Or(c.Args[1], c.Thread.FirstSlack)
 		return 0, nil
@@ -243,7 +249,7 @@ func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, 
 	if resource < 0 || resource >= abi.RLIM_NLIMITS {
 		return 0, abi.EINVAL
 	}
-	s, r := limitOf(c), &proc.SetLimit{PID: pid, Resource: resource}
+	s, r := limitOf(c), &proc.SetLimit{PID: pid, Resource: resource, OnlyLower: !c.Thread.Capable(abi.CAP_SYS_RESOURCE)}
 	if next != 0 && !c.Ask.Begun() {
 		if err := c.Load(next, &s.next); err != nil {
 			return 0, err

@@ -21,7 +21,7 @@ func init() {
 		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time and present memory"},
 		Syscall{Name: "getitimer", Run: sysGetitimer},
 		Syscall{Name: "setitimer", Run: sysSetitimer},
-		Syscall{Name: "timer_create", Run: sysTimerCreate, Gap: "not on another process's CPU clock"},
+		Syscall{Name: "timer_create", Run: sysTimerCreate},
 		Syscall{Name: "timer_settime", Run: sysTimerSettime},
 		Syscall{Name: "timer_gettime", Run: sysTimerGettime},
 		Syscall{Name: "timer_getoverrun", Run: sysTimerGetoverrun},
@@ -110,7 +110,11 @@ func (c *Call) storeTimespec(addr uint64, ns int64) {
 }
 
 func sysClockGettime(c *Call) (uint64, error) {
-	now, err := c.readClock(c.clockOf(c.Int(0)))
+	which := c.clockOf(c.Int(0))
+	if _, is := which.ofNode(); is && c.awaitFreshTime() != nil {
+		return 0, node.ErrWait
+	}
+	now, err := c.readClock(which)
 	if err == nil {
 		c.storeTimespec(c.Args[1], now)
 	}
@@ -128,6 +132,9 @@ func sysClockGetres(c *Call) (uint64, error) {
 }
 
 func sysGettimeofday(c *Call) (uint64, error) {
+	if err := c.awaitFreshTime(); err != nil {
+		return 0, err
+	}
 	if now := abi.NewTimeval(c.Node.Date()); c.Args[0] != 0 {
 		c.storeWords(c.Args[0], uint64(now.Sec), uint64(now.Usec))
 	}
@@ -296,12 +303,21 @@ func sysTimerSettime(c *Call) (uint64, error) {
 	return posixTimer(c, times, c.Args[3], c.Args[3] != 0)
 }
 
+var clockSearch = stateOf[node.Ask]()
+
 func sysTimerCreate(c *Call) (uint64, error) {
 	which := c.clockOf(c.Int(0))
 	base, ofNode := which.ofNode()
 	r := proc.CreateTimer{PID: c.Thread.Process.PID, Timer: proc.Timer{CPU: !ofNode, Base: base}, ValueIsID: c.Args[1] == 0}
 	if which.kind == threadClock {
 		r.Timer.Clock = which.owner
+	} else if which.kind == processClock && which.owner != r.PID {
+		r.Timer.Watched = which.owner
+		if err := clockSearch(c).Do(c.Task, c.Node.ID, &proc.ReadUsage{PID: which.owner}); err == abi.ESRCH {
+			return 0, abi.EINVAL
+		} else if err != nil {
+			return 0, err
+		}
 	}
 	event := struct {
 		Value               uint64
@@ -313,7 +329,7 @@ func sysTimerCreate(c *Call) (uint64, error) {
 		}
 	}
 	switch {
-	case which.kind == noClock || which.kind == processClock && which.owner != r.PID:
+	case which.kind == noClock:
 		return 0, abi.EINVAL
 	case event.How == abi.SIGEV_NONE:
 		event.Signal = 0

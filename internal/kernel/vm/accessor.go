@@ -18,6 +18,7 @@ type Accessor struct {
 	Space  *Space
 	Recent WorkingSet
 	Waits  Waits
+	Grower Grower // may be nil
 	// PinnedFor is how many ticks the thread has run since the last of its pages was pinned.
 	PinnedFor uint64
 

@@ -15,14 +15,23 @@ import (
 func (x *Accessor) rest(addr uint64, access riscv.Access) ([]byte, error) {
 	page, f, err := x.locate(addr, access)
 	switch {
-	case err == node.ErrWait:
-		return nil, err
 	case err != nil:
-		return nil, abi.EFAULT
+		return nil, x.failure(addr, err)
 	case f != nil:
 		x.Space.memory.modify(f)
 	}
 	return page[addr%PageSize:], nil
+}
+
+// failure turns the error of an access into a call's: ErrWait or EFAULT.
+func (x *Accessor) failure(addr uint64, err error) error {
+	if err == ErrUnmapped {
+		err = x.grow(addr)
+	}
+	if err == node.ErrWait {
+		return err
+	}
+	return abi.EFAULT
 }
 
 // Read fills buf, or returns ErrWait or EFAULT. For more than a few pages, use ReadSome.
@@ -94,10 +103,8 @@ func (x *Accessor) Writable(addr, size uint64) error {
 		if err == nil {
 			err = x.Space.permit(x.task, m, riscv.Write)
 		}
-		if err == node.ErrWait {
-			return err
-		} else if err != nil {
-			return abi.EFAULT
+		if err != nil {
+			return x.failure(addr, err)
 		}
 		addr = m.End
 	}

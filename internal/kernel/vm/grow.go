@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(planGrowth{}, (*Mapping)(nil)) }
+func init() { codec.Register(planGrowth{}, (*Mapping)(nil), fetchGrown{}, (*growing)(nil)) }
 
 // guardGap is how far a mapping that grows down stays from one that can be accessed, as in Linux.
 const guardGap = 256 * PageSize
@@ -66,4 +66,41 @@ func (r planGrowth) Serve(t *node.Task) (any, error) {
 		return nil, ErrUnmapped
 	}
 	return &Mapping{Start: r.Addr, End: above.Start, Prot: above.Prot, Marks: above.Marks}, nil
+}
+
+// A Grower says how long a thread's mappings may grow. It returns ErrUnmapped if none can, and may return ErrWait.
+type Grower interface {
+	GrowthLimit() (uint64, error)
+}
+
+// grow is for an address at which a call or a signal has found nothing mapped. It returns ErrWait, after which the
+// next step finds the mapping, or ErrUnmapped.
+func (x *Accessor) grow(addr uint64) error {
+	a := x.Space.arenaAt(addr)
+	if x.Grower == nil || a == nil {
+		return ErrUnmapped
+	}
+	limit, err := x.Grower.GrowthLimit()
+	if err != nil {
+		return err
+	}
+	return x.task.Fetch(a.home(), fetchGrown{a.pages.id, RoundDown(addr), limit})
+}
+
+// fetchGrown is fetchMapping after a Growth.
+type fetchGrown planGrowth
+
+func (r fetchGrown) Serve(t *node.Task) (any, error) { return t.Become(&growing{fetchGrown: r}) }
+
+type growing struct {
+	fetchGrown
+	growth Growth
+}
+
+func (r *growing) Serve(t *node.Task) (any, error) {
+	space := Of(t.Node).arena(r.Arena).pages.space
+	if err := r.growth.Step(t, space, r.Addr, r.Limit); err != nil || t.From == t.Node.ID {
+		return nil, err
+	}
+	return t.Become(fetchMapping{Arena: r.Arena, Addr: r.Addr})
 }

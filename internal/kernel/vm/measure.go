@@ -8,7 +8,9 @@ import (
 
 // How much is mapped, for limits and /proc, and what is resident, for mincore. Only an arena's home knows either.
 
-func init() { codec.Register(measureArena{}, Measured{}, (*measureSpace)(nil), listResident{}) }
+func init() {
+	codec.Register(measureArena{}, Measured{}, (*measureSpace)(nil), listResident{}, endLimitedChange{})
+}
 
 // Totals are the sizes of some mappings, in bytes. The first thread's stack is mapped to its limit from the
 // start, where Linux would let it grow. So it is counted apart.
@@ -50,7 +52,27 @@ func (s *Space) Measure(t *node.Task, ask *node.Ask, start, end uint64) (Measure
 	return node.Do[Measured](t, ask, s.name.Home, &measureSpace{Space: s.name, Start: start, End: end})
 }
 
+// MeasureToChange is Measure for a change that a limit bounds. Such changes go one at a time, so that each
+// is held to what the last has left. After the answer, the caller must call EndLimitedChange.
+func (s *Space) MeasureToChange(t *node.Task, ask *node.Ask, start, end uint64) (Measured, error) {
+	return node.Do[Measured](t, ask, s.name.Home, &measureSpace{Space: s.name, Start: start, End: end, ToChange: true})
+}
+
+// EndLimitedChange lets the next one begin.
+func (s *Space) EndLimitedChange() { s.memory.node.Tell(s.name.Home, endLimitedChange{s.name}) }
+
+type endLimitedChange struct{ Space node.Name }
+
+func (e endLimitedChange) Deliver(n *node.Node, _ node.ID) {
+	if s := Of(n).spaces[e.Space]; s != nil {
+		waiting := s.limitedChange
+		s.limitedChange = nil
+		waiting.WakeAll()
+	}
+}
+
 type measureSpace struct {
+	ToChange   bool
 	Space      node.Name
 	Start, End uint64
 	round      node.Round
@@ -59,7 +81,13 @@ type measureSpace struct {
 
 func (r *measureSpace) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
-		for _, a := range Of(t.Node).spaces[r.Space].arenas {
+		s := Of(t.Node).spaces[r.Space]
+		if r.ToChange && s.limitedChange != nil {
+			return nil, s.limitedChange.Wait(t)
+		} else if r.ToChange {
+			s.limitedChange = new(node.Queue)
+		}
+		for _, a := range s.arenas {
 			if request := (measureArena{a.pages.id, r.Start, r.End}); a.pages.atHome() && !a.lends(everything) {
 				r.sum.add(request.of(a))
 			} else {

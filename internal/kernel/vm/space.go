@@ -36,6 +36,8 @@ type Space struct {
 	// members has the other kernels that know the space. A fork takes its turn, to keep new ones out.
 	members coherence.Line
 	heap    heap
+	// limitedChange is set during a change that a limit bounds, and has those that wait for it (measure.go).
+	limitedChange *node.Queue
 
 	lastArena  *arena            `codec:"-"` // what arenaAt last found
 	firstOwn   *arena            `codec:"-"` // the first in which Room looks

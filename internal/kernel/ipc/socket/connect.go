@@ -148,6 +148,9 @@ func (op *Connect) begin(s *socket) (err error) {
 	}
 	if op.To, err = s.destination(op.To); err == nil {
 		op.begun, s.connecting = true, !s.datagram()
+		if s.connecting {
+			s.failure = 0
+		}
 	}
 	return err
 }

@@ -66,6 +66,7 @@ func (s *socket) enqueue(n *node.Node, m message, data []byte) {
 	} else {
 		in.messages = append(in.messages, m)
 	}
+	s.async.noteData()
 	s.activity.Arrived()
 }
 

@@ -43,6 +43,7 @@ func (op *Receive) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, error) {
+	s.async.awaitsData = false
 	if err := s.activity.AwaitSplice(t); err != nil {
 		return Received{}, err
 	}
@@ -65,7 +66,9 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return Received{}, abi.ENOTCONN
 	}
 	op.patience.begin(s, status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0, receiveTimeout)
-	return Received{}, op.patience.wait(t, s)
+	err := op.patience.wait(t, s)
+	s.async.awaitsData = err == node.ErrWait && s.kind == abi.SOCK_STREAM
+	return Received{}, err
 }
 
 func (op *Receive) take(n *node.Node, s *socket) Received {
@@ -94,6 +97,9 @@ func (op *Receive) take(n *node.Node, s *socket) Received {
 // madeRoom wakes senders. Those of a connection wait on their own socket, and others on this one.
 func (s *socket) madeRoom(n *node.Node) {
 	if other := s.other(n); other != nil {
+		if s.room() > 0 {
+			other.async.noteRoom()
+		}
 		other.activity.Departed()
 	}
 	if s.datagram() {

@@ -30,13 +30,13 @@ func (r *retry) Serve(t *node.Task) (any, error) {
 		r.knock.Ask(t, r.listener.Home, &knock{r.listener, r.server, patience{begun: true, timeout: synTimeout}})
 	}
 	if r.knock.Wait() != nil {
-		if part.Of(t.Node).sockets[s.name] == nil || s.readShut || s.writeShut {
+		if part.Of(t.Node).sockets[s.name] == nil || s.abandoned {
 			r.knock.Interrupt(t)
 			return nil, node.ErrWait
 		}
 		return nil, s.activity.Wait(t, false)
 	}
-	s.retrying, s.connecting = false, false
+	s.retrying, s.connecting, s.abandoned = false, false, false
 	if _, err := r.knock.Answer(0); err != nil {
 		s.dropServer(t.Node, r.server)
 		switch err {

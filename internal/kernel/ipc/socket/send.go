@@ -76,9 +76,12 @@ func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
 	}
 	op.patience.begin(s, status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0, sendTimeout)
 	if s.datagram() {
-		return len(op.Bytes), op.sendDatagram(t, s)
+		err := op.sendDatagram(t, s)
+		s.async.lacksRoom = s.async.lacksRoom || err == abi.EAGAIN
+		return len(op.Bytes), err
 	}
 	err := op.sendConnected(t, s)
+	s.async.lacksRoom = s.async.lacksRoom || err == abi.EAGAIN || err == node.ErrWait
 	if err != node.ErrWait && op.sent > 0 {
 		err = nil
 	}

@@ -11,7 +11,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*socket)(nil), Address{}, Name{}, Shutdown{}, outlet{}) }
+func init() { codec.Register((*socket)(nil), Address{}, Name{}, (*Shutdown)(nil), outlet{}) }
 
 // state is this package's part of a kernel.
 type state struct {
@@ -42,6 +42,7 @@ type socket struct {
 	pid          int32 // who made it, connected it or listens on it
 	options      options
 	activity     ipc.Activity
+	async        asyncEdges
 
 	own      Address
 	bound    bool // it is bound to own
@@ -51,6 +52,7 @@ type socket struct {
 	connecting, connected bool
 	// retrying says that its listener was full (retry.go), and unreported that no connect has told the outcome yet.
 	retrying, unreported bool
+	abandoned            bool // a shutdown waits for the retry to end
 	// peer is the other end of a connection, on this kernel, or whom a unix datagram socket is
 	// connected to, on any. It stays when that socket has been closed.
 	peer        node.Name
@@ -257,10 +259,14 @@ func (s *socket) hangUp(n *node.Node) {
 }
 
 // Shutdown is the Operation of shutdown.
-type Shutdown struct{ How int }
+type Shutdown struct {
+	How int
+
+	abandons bool
+}
 
 // Apply implements caps.Operation.
-func (op Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
+func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 	read, write := op.How != abi.SHUT_WR, op.How != abi.SHUT_RD
 	s, err := of(d, caps.MayWrite)
 	switch {
@@ -268,6 +274,17 @@ func (op Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	case op.How < abi.SHUT_RD || op.How > abi.SHUT_RDWR:
 		return nil, abi.EINVAL
+	case s.retrying:
+		if !s.abandoned {
+			s.abandoned = true
+			s.activity.Departed()
+		}
+		op.abandons = true
+		s.activity.Report(t, 0)
+		return nil, node.ErrWait
+	case op.abandons && !s.connected: // nothing is shut, and it may connect again
+		s.unreported = false
+		return nil, nil
 	case s.listening && read:
 		closing := new(caps.Closing)
 		s.stopListening(t.Node, closing)
