@@ -89,6 +89,7 @@ func (k *Kernel) start(t *proc.Thread, first trap) {
 		if t.Task.Crossed {
 			k.sched.Stalled(t, tr.calling)
 		}
+		t.NoteWait()
 		k.table.Current = nil
 	case t.Gone():
 		k.table.Current = nil

@@ -2,6 +2,7 @@ package caps
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/footprint"
 	"rookery/internal/kernel/node"
 )
 
@@ -24,6 +25,9 @@ func (tb *Table) local(fd int) *Description {
 	}
 	if s.found == nil || s.found.Cap != s.cap {
 		s.found = part.Of(tb.node).descriptions[s.cap.Serial]
+	}
+	if s.found != nil && !s.cap.Derived {
+		tb.lastUsed = s.found
 	}
 	return s.found
 }
@@ -111,6 +115,8 @@ func (tb *Table) QuickClose(fd int) bool {
 type Peeker interface {
 	// Peek returns what one Read would, if that is all there is to read and cannot wait. It changes nothing.
 	Peek(n *node.Node, offset int64, size int) ([]byte, bool)
+	// Trace lists what Peek needs.
+	Trace(n *node.Node, f *footprint.Footprint)
 }
 
 // QuickReadAt is Read at an explicit position. The bytes are good only until the next call, and the caller must use them.
@@ -128,4 +134,24 @@ func (tb *Table) QuickReadAt(fd int, offset int64, size int) ([]byte, abi.Errno,
 	data, ok := file.Peek(tb.node, offset, size)
 	tb.node.Charge(len(data))
 	return data, 0, ok
+}
+
+// Trace lists the table, and the root that a quick path last used, if that is still open.
+func (tb *Table) Trace(f *footprint.Footprint) {
+	footprint.Add(f, tb)
+	footprint.AddSlice(f, tb.slots)
+	for _, b := range tb.blocks {
+		footprint.Add(f, b)
+		footprint.AddSlice(f, b.slots)
+	}
+	d := tb.lastUsed
+	if d == nil || d.object == nil {
+		return
+	}
+	footprint.Add(f, d)
+	footprint.Add(f, d.object)
+	footprint.AddSlice(f, d.object.family.marks)
+	if file, ok := d.File().(Peeker); ok {
+		file.Trace(tb.node, f)
+	}
 }

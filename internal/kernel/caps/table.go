@@ -28,6 +28,8 @@ type Table struct {
 	delegated *delegations
 	pins      int // see Pin
 
+	lastUsed *Description `codec:"-"` // see Trace
+
 	// If it is attached:
 	blocks  []*block
 	copies  map[int]Cap

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/footprint"
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
@@ -42,6 +43,15 @@ func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
 		return nil, false
 	}
 	return in.object.Peek(offset, int(min(int64(size), in.Size-offset)))
+}
+
+// Trace implements caps.Peeker.
+func (f *regular) Trace(n *node.Node, into *footprint.Footprint) {
+	footprint.Add(into, f)
+	if in := part.Of(n).inodes.Look(f.opened.Inode); in != nil && in.object != nil {
+		footprint.Add(into, in)
+		in.object.Trace(into, 0)
+	}
 }
 
 // read uses the grants that it has, and fetches pages only while it has the attributes. Without those

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/footprint"
 )
 
 // ErrWait ends a step that has arranged to be woken. Pass it up unchanged.
@@ -28,6 +29,8 @@ type Task struct {
 	Crossed bool
 	// Asked is the other kernel that it last sent a request to.
 	Asked ID
+	// Footprint, if it is set, is prefetched when the task is woken.
+	Footprint *footprint.Footprint `codec:"-"`
 
 	request     Request // nil when there is nothing to do
 	question    Name    // whom to answer, if anyone
@@ -69,6 +72,9 @@ func (t *Task) Request() Request { return t.request }
 // Wake has the task stepped again, after the current step.
 func (t *Task) Wake() {
 	if t.request != nil && !t.woken {
+		if t.Footprint != nil {
+			t.Footprint.Prefetch()
+		}
 		t.woken = true
 		t.Node.ready = append(t.Node.ready, t)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/footprint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
@@ -86,6 +87,7 @@ type Thread struct {
 	exit        *threadExit
 	autopsy     *autopsy
 	gone        bool
+	waits       uint32 `codec:"-"` // see NoteWait
 }
 
 // Plans is the scheduler's record of a thread on this kernel.
@@ -215,4 +217,26 @@ func (t *Thread) Return(result uint64, err error) {
 	}
 	t.Registers.X[abi.RegA0], t.deadline = result, 0
 	t.restoreMask()
+}
+
+// NoteWait is for a thread that leaves the core to wait, while its records are still in the processor's caches.
+// Now and then it lists them, to be prefetched when the wait ends.
+func (t *Thread) NoteWait() {
+	const waitsPerTrace = 32
+	if t.waits++; t.waits%waitsPerTrace != 1 {
+		return
+	}
+	if t.Task.Footprint == nil {
+		t.Task.Footprint = new(footprint.Footprint)
+	}
+	f, p := t.Task.Footprint, t.Process
+	f.Clear()
+	footprint.Add(f, t)
+	footprint.Add(f, &p.Space)
+	footprint.Add(f, &p.attributes)
+	if a := p.attributes; a != nil {
+		footprint.Add(f, &a.Limits)
+	}
+	t.Mem.Trace(f, t.Registers.X[abi.RegSP], t.Registers.X[abi.RegTP])
+	p.Files.Trace(f)
 }

@@ -1,0 +1,4 @@
+package footprint
+
+//go:noescape
+func prefetch(runs []uintptr)
