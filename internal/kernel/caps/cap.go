@@ -100,19 +100,19 @@ func (d *Description) Call() Call { return Call{Flags: d.Flags, Offset: d.Offset
 
 // state is this package's part of a kernel.
 type state struct {
-	descriptions map[uint64]*Description // homed here, by serial
-	holdings     map[Cap]*holding        // homed elsewhere, and referred to here
-	granted      map[Cap]bool            // homed elsewhere, and usable here for mappings
-	tables       map[node.Name]*Table    // that have a name: homed or attached here
-	extraSlots   int                     // see quota.go
-	reserved     int                     // likewise
-	finished     *revocation             // stands for every revoke that had nothing to wait for
-	spare        *Description            `codec:"-"` // one that has ended, whose memory is still in the processor's caches
+	descriptions register
+	holdings     map[Cap]*holding     // homed elsewhere, and referred to here
+	granted      map[Cap]bool         // homed elsewhere, and usable here for mappings
+	tables       map[node.Name]*Table // that have a name: homed or attached here
+	extraSlots   int                  // see quota.go
+	reserved     int                  // likewise
+	finished     *revocation          // stands for every revoke that had nothing to wait for
+	spare        *Description         `codec:"-"` // one that has ended, whose memory is still in the processor's caches
 }
 
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
-		descriptions: map[uint64]*Description{}, holdings: map[Cap]*holding{},
+		descriptions: register{older: map[uint64]*Description{}}, holdings: map[Cap]*holding{},
 		granted: map[Cap]bool{}, tables: map[node.Name]*Table{}, finished: &revocation{finished: true},
 	}
 })
@@ -121,7 +121,7 @@ var part = node.NewPart(func(*node.Node) *state {
 // has ended.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.descriptions) + len(s.holdings) + len(s.granted) + len(s.tables) + s.extraSlots + s.reserved
+	return s.descriptions.count() + len(s.holdings) + len(s.granted) + len(s.tables) + s.extraSlots + s.reserved
 }
 
 // openOnly are the flags of open that say nothing about the description.
@@ -156,13 +156,13 @@ func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
 // christen makes n the description's home.
 func (d *Description) christen(n *node.Node) {
 	d.Cap.Home, d.Cap.Serial = n.ID, n.NewName().Serial
-	part.Of(n).descriptions[d.Cap.Serial] = d
+	part.Of(n).descriptions.add(d)
 }
 
 // Find returns the description of a capability that is homed on n, if it can be used. The error is
 // EBADF or EKEYREVOKED.
 func Find(n *node.Node, c Cap) (*Description, error) {
-	d := part.Of(n).descriptions[c.Serial]
+	d := part.Of(n).descriptions.find(c.Serial)
 	switch {
 	case d == nil:
 		return nil, abi.EBADF

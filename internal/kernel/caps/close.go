@@ -31,7 +31,7 @@ func (c *Closing) Add(n *node.Node, t Ticket) {
 		c.tickets = append(c.tickets, t)
 		return
 	}
-	d := part.Of(n).descriptions[t.Cap.Serial]
+	d := part.Of(n).descriptions.find(t.Cap.Serial)
 	d.exported.settle(t)
 	c.sweep(n, d)
 }
@@ -40,7 +40,7 @@ func (c *Closing) Add(n *node.Node, t Ticket) {
 func (c *Closing) release(n *node.Node, name Cap) {
 	s := part.Of(n)
 	if name.Home == n.ID {
-		d := s.descriptions[name.Serial]
+		d := s.descriptions.find(name.Serial)
 		d.references--
 		c.sweep(n, d)
 	} else if h := s.holdings[name]; h.references > 1 {
@@ -59,7 +59,7 @@ func (c *Closing) sweep(n *node.Node, d *Description) {
 	if d.needed() {
 		return
 	}
-	delete(part.Of(n).descriptions, d.Cap.Serial)
+	part.Of(n).descriptions.remove(d)
 	if d.revoked != nil {
 		return // the revoke does the rest
 	}

@@ -84,7 +84,7 @@ func (t Ticket) Drop(n *node.Node) {
 func (t Ticket) Redeem(n *node.Node) {
 	s := part.Of(n)
 	if t.Cap.Home == n.ID {
-		d := s.descriptions[t.Cap.Serial]
+		d := s.descriptions.find(t.Cap.Serial)
 		d.exported.settle(t)
 		d.references++
 		return
@@ -105,7 +105,7 @@ func (t Ticket) Redeem(n *node.Node) {
 // Retain adds a reference on a kernel that has one.
 func (c Cap) Retain(n *node.Node) {
 	if s := part.Of(n); c.Home == n.ID {
-		s.descriptions[c.Serial].references++
+		s.descriptions.find(c.Serial).references++
 	} else {
 		s.holdings[c].references++
 	}
@@ -124,7 +124,7 @@ func (c Cap) Export(n *node.Node) vm.Ticket { return c.share(n) }
 func (c Cap) share(n *node.Node) Ticket {
 	s := part.Of(n)
 	if c.Home == n.ID {
-		return s.descriptions[c.Serial].Share()
+		return s.descriptions.find(c.Serial).Share()
 	}
 	return s.holdings[c].ticket.Copy()
 }
@@ -133,7 +133,7 @@ func (c Cap) share(n *node.Node) Ticket {
 func (c Cap) take(n *node.Node) Ticket {
 	s := part.Of(n)
 	if c.Home == n.ID {
-		s.descriptions[c.Serial].references--
+		s.descriptions.find(c.Serial).references--
 		return c.share(n)
 	}
 	h := s.holdings[c]

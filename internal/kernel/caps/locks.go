@@ -68,7 +68,7 @@ type unlock struct {
 }
 
 func (u *unlock) Serve(t *node.Task) (any, error) {
-	d := part.Of(t.Node).descriptions[u.cap.Serial]
+	d := part.Of(t.Node).descriptions.find(u.cap.Serial)
 	file := d.locker
 	if d.object != nil {
 		file, _ = d.File().(Locker)

@@ -92,7 +92,7 @@ func pack(n *node.Node, o *object, members []*Description) (movingFamily, bool) 
 	}
 	o.file = nil
 	for _, d := range members {
-		delete(part.Of(n).descriptions, d.Cap.Serial)
+		part.Of(n).descriptions.remove(d)
 		d.changed.WakeAll()
 	}
 	return family, true

@@ -24,7 +24,7 @@ func (tb *Table) local(fd int) *Description {
 		return nil
 	}
 	if s.found == nil || s.found.Cap != s.cap {
-		s.found = part.Of(tb.node).descriptions[s.cap.Serial]
+		s.found = part.Of(tb.node).descriptions.find(s.cap.Serial)
 	}
 	if s.found != nil && !s.cap.Derived {
 		tb.lastUsed = s.found
@@ -103,7 +103,7 @@ func (tb *Table) QuickClose(fd int) bool {
 	}
 	if d.references--; !d.needed() {
 		s := part.Of(tb.node)
-		delete(s.descriptions, d.Cap.Serial)
+		s.descriptions.remove(d)
 		if d.object == nil && d.Async == nil {
 			s.spare = d
 		}

@@ -67,7 +67,7 @@ type ReleaseOffset struct {
 // Serve implements node.Request.
 func (r ReleaseOffset) Serve(t *node.Task) (any, error) {
 	held := heldPart.Of(t.Node).bySeries
-	if d := part.Of(t.Node).descriptions[r.Cap.Serial]; d != nil {
+	if d := part.Of(t.Node).descriptions.find(r.Cap.Serial); d != nil {
 		d.Position.Unlock(held[r.Series])
 	}
 	delete(held, r.Series)

@@ -64,7 +64,7 @@ type summoned struct {
 }
 
 func (s summons) Serve(t *node.Task) (any, error) {
-	d := part.Of(t.Node).descriptions[s.ticket.Cap.Serial]
+	d := part.Of(t.Node).descriptions.find(s.ticket.Cap.Serial)
 	d.exported.settle(s.ticket)
 	if d.references == 0 && d.unshared() && d.object.open == 1 {
 		if family, ok := pack(t.Node, d.object, []*Description{d}); ok {

@@ -1,0 +1,39 @@
+package caps
+
+// A register has the descriptions that are homed on a kernel, by serial.
+//
+// Most are closed before the next is made. So the newest is kept out of the map, where each would
+// be in another cache line.
+type register struct {
+	newest *Description
+	older  map[uint64]*Description
+}
+
+func (r *register) find(serial uint64) *Description {
+	if d := r.newest; d != nil && d.Cap.Serial == serial {
+		return d
+	}
+	return r.older[serial]
+}
+
+func (r *register) add(d *Description) {
+	if last := r.newest; last != nil {
+		r.older[last.Cap.Serial] = last
+	}
+	r.newest = d
+}
+
+func (r *register) remove(d *Description) {
+	if d == r.newest {
+		r.newest = nil
+	} else {
+		delete(r.older, d.Cap.Serial)
+	}
+}
+
+func (r *register) count() int {
+	if r.newest == nil {
+		return len(r.older)
+	}
+	return len(r.older) + 1
+}
