@@ -102,7 +102,9 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 	t.Plans.Pose = pose(t)
 	if t.Plans.Pose == was && t.Process.Space.Contested() {
 		if k.turn.watching {
-			k.start(t, trap{napping: true})
+			tr := k.newTrap(t)
+			tr.napping = true
+			k.start(t, tr)
 			return
 		}
 		k.watch(t, true)

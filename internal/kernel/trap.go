@@ -41,15 +41,21 @@ type trap struct {
 
 var traps = node.NewScratch[trap]()
 
+func (k *Kernel) newTrap(t *proc.Thread) *trap {
+	tr := traps.Take(k.node)
+	*tr = trap{}
+	tr.thread = t
+	return tr
+}
+
 // enter takes the thread on the core into the kernel.
 func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
-	var tr trap
+	tr := k.newTrap(t)
 	switch r := &t.Registers; why.Cause {
 	case riscv.Ecall:
 		tr.calling = true
-		tr.call = syscalls.Call{
-			Node: k.node, Task: t.Task, Thread: t, Mem: t.Mem, Number: r.X[abi.RegA7], Args: [6]uint64(r.X[abi.RegA0:]),
-		}
+		c := &tr.call
+		c.Node, c.Task, c.Thread, c.Mem, c.Number, c.Args = k.node, t.Task, t, t.Mem, r.X[abi.RegA7], [6]uint64(r.X[abi.RegA0:])
 	case riscv.Fault:
 		tr.faulting, tr.fault = true, why
 		if k.turn.watching && why.Access == riscv.Write {
@@ -76,10 +82,7 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 }
 
 // start takes a trap's first step. If that is also its last, the thread keeps the core.
-func (k *Kernel) start(t *proc.Thread, first trap) {
-	tr := traps.Take(k.node)
-	*tr = first
-	tr.thread = t
+func (k *Kernel) start(t *proc.Thread, tr *trap) {
 	k.watch(t, false)
 	t.Credit -= trapTicks
 	t.Task.Run(tr)
