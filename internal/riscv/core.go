@@ -41,7 +41,7 @@ const (
 type Memory interface {
 	// Resolve returns the page that holds addr, or false if the access must trap. It changes
 	// nothing that a guest can see, and the core calls it as often or as seldom as it likes. The
-	// answer stands until the kernel calls View.Flush for that page. A page that may be written
+	// answer stands until the kernel calls View.Flush or View.Protect for that page. A page that may be written
 	// may be read.
 	Resolve(addr uint64, access Access) (Page, bool)
 }

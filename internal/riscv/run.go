@@ -11,7 +11,7 @@ type Core struct {
 	engine     Engine
 	frames     framePool
 	spaces     []*space
-	light      *space // the last that a view with few pages ran in
+	light      *space // the last that was lent, and the next if its view has few pages
 	runs       uint64
 	flushes    uint64 // calls of FlushAll
 	epoch      uint64 // counts those, and the times that the right to write was taken from every space
@@ -68,9 +68,6 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 		}
 		left, trap = c.dispatch(s, start)
 		*r = s.state.Registers
-	}
-	if s.isLight() {
-		c.light = s
 	}
 	return uint64(start - left), trap
 }

@@ -38,6 +38,22 @@ func (v *View) Flush(start, end uint64) {
 	s.hide(first, count)
 }
 
+// Protect is Flush for whole pages that have lost only the right to write.
+func (v *View) Protect(start, end uint64) {
+	const mostPages = 16
+	s := v.space
+	if s == nil || s.window != nil || end-start > mostPages*PageSize {
+		v.Flush(start, end)
+		return
+	}
+	s.changes++
+	for addr := start; addr < end; addr += PageSize {
+		if tag := &s.state.TLB.Write[uint32(addr)>>PageShift]; *tag == addr>>PageShift {
+			*tag = noPage
+		}
+	}
+}
+
 // Close gives back the view's caches.
 func (v *View) Close() {
 	if s := v.space; s != nil {
@@ -90,7 +106,7 @@ func (c *Core) attach(v *View) *space {
 		s.view.left.keep(s)
 		s.view.Close()
 	}
-	s.view, v.space, s.stall.resume = v, s, 0
+	s.view, v.space, s.stall.resume, c.light = v, s, 0, s
 	if v.ousted {
 		s.failures = 1 // or views that take turns in too few spaces would each fill a window in every turn
 	}
@@ -111,7 +127,7 @@ func (s *space) isLight() bool {
 // idlestSpace returns a spare space, or a new one, or the one that has waited longest for its worth, without a view.
 func (c *Core) idlestSpace() (s *space) {
 	for _, other := range c.spaces {
-		if s == nil || other.keptUntil() < s.keptUntil() {
+		if s == nil || other.keptUntil() < s.keptUntil() || other == c.light && other.view == nil {
 			s = other
 		}
 	}

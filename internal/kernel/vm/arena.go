@@ -125,21 +125,22 @@ func (a *arena) split(i int, addr uint64) int {
 	return i + 1
 }
 
-// isolate returns the places of the mappings of exactly [start, end), about to be changed.
+// isolate returns the places of the mappings of exactly [start, end). The caller must flush them.
 func (a *arena) isolate(start, end uint64) (first, last int) {
 	first = a.split(a.search(start), start)
 	for last = first; last < len(a.mappings) && a.mappings[last].End <= end; {
 		last++
 	}
-	if last = a.split(last, end); first < last {
-		a.pages.space.flush(start, end)
-	}
-	return first, last
+	return first, a.split(last, end)
 }
 
 // remove takes the mappings out of [start, end), and leaves the pages.
 func (a *arena) remove(start, end uint64) {
 	first, last := a.isolate(start, end)
+	if first == last {
+		return
+	}
+	a.pages.space.flush(start, end)
 	for _, m := range a.mappings[first:last] {
 		if m.Source != nil && a.pages.atHome() {
 			m.release(a.node())
@@ -152,6 +153,11 @@ func (a *arena) remove(start, end uint64) {
 func (a *arena) protect(start, end uint64, prot riscv.Access) {
 	first, last := a.isolate(start, end)
 	for _, m := range a.mappings[first:last] {
+		if s := a.pages.space; m.Source != nil || m.Prot&riscv.Execute != 0 || prot == 0 {
+			s.flush(m.Start, m.End)
+		} else if m.Prot&^prot&riscv.Write != 0 && s.view != nil {
+			s.view.Protect(m.Start, m.End) // plain data stays readable
+		}
 		m.setProt(prot)
 		m.holders = nil
 	}

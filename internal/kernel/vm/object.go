@@ -125,12 +125,17 @@ func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 
 // drop forgets this kernel's copy of some pages. At the home they must have no lines, and become empty.
 func (o *Object) drop(s span) {
+	o.blankOut(s)
+	o.pages.prune(s)
+}
+
+// blankOut is drop, but keeps the chunks.
+func (o *Object) blankOut(s span) {
 	o.flush(s)
 	for _, p := range o.pages.each(s) {
 		o.setFrame(p, nil)
 		*p = page{}
 	}
-	o.pages.prune(s)
 	o.memory.holds.forget(o.id, s)
 }
 

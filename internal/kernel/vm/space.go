@@ -154,7 +154,8 @@ func (s *Space) free() {
 		if a.loans != nil {
 			a.loans.ended.WakeAll()
 		}
-		a.pages.drop(everything)
+		a.pages.blankOut(everything)
+		a.pages.pages.end()
 	}
 	delete(s.memory.spaces, s.name)
 }
@@ -212,7 +213,8 @@ func (s *Space) learnArena(number uint64, home node.ID) *arena {
 	i, found := s.searchArena(number)
 	if !found {
 		id := ObjectID{s.name, uint16(number + 1), home}
-		s.arenas = slices.Insert(s.arenas, i, &arena{number: number, pages: &Object{memory: s.memory, id: id, space: s}})
+		pages := &Object{memory: s.memory, id: id, space: s, pages: table{spares: &s.memory.spareArrays}}
+		s.arenas = slices.Insert(s.arenas, i, &arena{number: number, pages: pages})
 		s.firstOwn = nil
 	}
 	return s.arenas[i]

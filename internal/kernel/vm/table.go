@@ -2,6 +2,7 @@ package vm
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 )
 
@@ -65,11 +66,25 @@ const chunkPages = 64
 type table struct {
 	chunks []chunk // in order
 	last   int     `codec:"-"` // where the last search ended
+	// spares, if it is set, has blank arrays that address spaces have left.
+	spares *[]*[chunkPages]page `codec:"-"`
 }
 
 type chunk struct {
 	number uint64
 	pages  *[chunkPages]page
+	// untouched has a bit for some of the records that at has never given out, and so are blank. A small process
+	// has nearly all, and a fork, a move or an exit need not fetch those into the processor's caches.
+	untouched uint64 `codec:"-"`
+}
+
+func (c *chunk) blank() bool {
+	for rest := ^c.untouched; rest != 0; rest &= rest - 1 {
+		if c.pages[bits.TrailingZeros64(rest)] != (page{}) {
+			return false
+		}
+	}
+	return true
 }
 
 // search returns where the chunk with this number is, or would be.
@@ -101,9 +116,33 @@ func (t *table) get(index uint64) page {
 func (t *table) at(index uint64) *page {
 	i, found := t.search(index / chunkPages)
 	if !found {
-		t.chunks = slices.Insert(t.chunks, i, chunk{index / chunkPages, new([chunkPages]page)})
+		t.chunks = slices.Insert(t.chunks, i, chunk{index / chunkPages, t.blankArray(), ^uint64(0)})
 	}
-	return &t.chunks[i].pages[index%chunkPages]
+	c := &t.chunks[i]
+	c.untouched &^= 1 << (index % chunkPages)
+	return &c.pages[index%chunkPages]
+}
+
+func (t *table) blankArray() (array *[chunkPages]page) {
+	if t.spares == nil || len(*t.spares) == 0 {
+		return new([chunkPages]page)
+	}
+	last := len(*t.spares) - 1
+	array, *t.spares = (*t.spares)[last], (*t.spares)[:last]
+	return array
+}
+
+// mostSpareArrays is what a few small processes have.
+const mostSpareArrays = 16
+
+// end empties a table whose records are all blank, and will never be used again.
+func (t *table) end() {
+	for _, c := range t.chunks {
+		if t.spares != nil && len(*t.spares) < mostSpareArrays {
+			*t.spares = append(*t.spares, c.pages)
+		}
+	}
+	t.chunks = nil
 }
 
 // each visits the records in s that are not blank. The visitor must not add any.
@@ -115,8 +154,10 @@ func (t *table) each(s span) iter.Seq2[uint64, *page] {
 			if base >= s.End {
 				return
 			}
-			for index := max(base, s.First); index < min(base+chunkPages, s.End); index++ {
-				if p := &c.pages[index-base]; *p != (page{}) && !yield(index, p) {
+			wanted := ^c.untouched & (^uint64(0) << (max(base, s.First) - base)) &^ (^uint64(0) << (s.End - base))
+			for ; wanted != 0; wanted &= wanted - 1 {
+				i := uint64(bits.TrailingZeros64(wanted))
+				if p := &c.pages[i]; *p != (page{}) && !yield(base+i, p) {
 					return
 				}
 			}
@@ -131,6 +172,6 @@ func (t *table) prune(s span) {
 	if end-first <= 1 && len(t.chunks) < 64 {
 		return
 	}
-	kept := slices.DeleteFunc(t.chunks[first:end], func(c chunk) bool { return *c.pages == [chunkPages]page{} })
+	kept := slices.DeleteFunc(t.chunks[first:end], func(c chunk) bool { return c.blank() })
 	t.chunks = slices.Delete(t.chunks, first+len(kept), end)
 }

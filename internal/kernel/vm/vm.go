@@ -40,8 +40,9 @@ type Memory struct {
 	unsaved int                   `codec:"-"` // frames changed since the last checkpoint
 	lastKey uint64                `codec:"-"`
 	// The records that were last freed are used again, since fresh ones are never in the processor's caches.
-	spareMapping *Mapping `codec:"-"`
-	spareFrames  []*frame `codec:"-"`
+	spareMapping *Mapping            `codec:"-"`
+	spareArrays  []*[chunkPages]page `codec:"-"`
+	spareFrames  []*frame            `codec:"-"`
 }
 
 var part = node.NewPart(func(n *node.Node) *Memory {
