@@ -7,7 +7,7 @@ import (
 
 // A codeMap is what a space knows of its executable pages.
 //
-// Invariant: State.Jumps, recentJumps and State.Calls lead only into code for texts and translatedPages.
+// Invariant: State.Jumps and State.Calls lead only into code for texts and translatedPages.
 type codeMap struct {
 	fetched         [fetchedSize]fetchedPage
 	fetchedSet      uint64 // which of fetched are good
@@ -16,11 +16,7 @@ type codeMap struct {
 	translatedPages []uint64 // sorted page numbers
 	copying
 	filledJumps []uint16 // the indices of State.Jumps that are in use
-	// recentJumps has some of those again, mostly the places after calls, in a few cache lines and not a page each.
-	recentJumps [1 << recentJumpBits]Jump
 }
-
-const recentJumpBits = 5
 
 const fetchedSize = 64
 
@@ -182,14 +178,9 @@ func (m miss) stretch() int64 {
 
 // entry returns the generated code for pc, or 0 and why not.
 func (s *space) entry(pc uint64) (uintptr, miss) {
-	recent := &s.recentJumps[pc*0x9e3779b97f4a7c15>>(64-recentJumpBits)]
-	if recent.Guest == pc && recent.Host != 0 {
-		return recent.Host, miss{}
-	}
 	index := pc / 2 % JumpCacheSize
 	jump := &s.state.Jumps[index]
 	if jump.Guest == pc {
-		*recent = *jump
 		return jump.Host, miss{}
 	}
 	code, why := s.findEntry(pc)
@@ -279,7 +270,6 @@ func (s *space) forgetEntries() {
 
 func (s *space) forgetCalls() {
 	state := s.state
-	clear(s.recentJumps[:])
 	if state.Jumps[0].Host == 0 {
 		state.Jumps[0].Guest = 2 // an address that belongs elsewhere, as 0 does for the others
 	}
