@@ -11,6 +11,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [commit-first.md](commit-first.md): why a kernel's inputs are committed before it runs, and its calls are not.
 - [cost-of-a-hop.md](cost-of-a-hop.md): what a message between kernels costs.
 - [typical-day.md](typical-day.md): two designs for the loop of an instance, under 2 million changes a second.
+- [local-calls.md](local-calls.md): what a call that sends no message costs when the caches are cold, and the quick paths.
 - [workday.md](workday.md): a build beside that day, and when a loop may preempt a compiler.
 - [windows-and-checkpoints.md](windows-and-checkpoints.md): how long a window is, and how often a checkpoint is taken.
 - [noticing-failure.md](noticing-failure.md): noticing a failure with no heartbeats, and without causing one.

@@ -11,6 +11,8 @@
 
 enum { REGIONS = 6, FIRST_FD = 3, FDS = 8, FILE_SIZE = PAGE + 100 };
 
+static const uint16_t RETURN = 0x8082;
+
 static char *_Atomic regions[REGIONS];
 static uint64_t seed;
 static long rounds;
@@ -35,7 +37,7 @@ static char *any_place(void) { return regions[below(REGIONS)]; }
 
 static void use_memory(void) {
     char *p = any_place();
-    switch (below(9)) {
+    switch (below(10)) {
     case 0: case 1:
         p = (char *)heed(syscall(SYS_mmap, 0, 2 * PAGE - below(2), any_protection(), MAP_PRIVATE | MAP_ANONYMOUS, -1, below(32) == 0));
         if (p != MAP_FAILED) heed(munmap(atomic_exchange(&regions[below(REGIONS)], p), 2 * PAGE));
@@ -43,7 +45,13 @@ static void use_memory(void) {
     case 2: heed(munmap(p + (below(4) == 0), any_size())); break;
     case 3: heed(mprotect(p, any_size(), any_protection())); break;
     case 4: heed(mprotect(p + PAGE, PAGE, any_protection())); break;
-    case 5: case 6: p[below(2 * PAGE)] = state >> 56; break;
+    case 5: case 6: p[sizeof RETURN + below(2 * PAGE - sizeof RETURN)] = state >> 56; break;
+    case 7:
+        if (heed(mprotect(p, 2 * PAGE, PROT_READ | PROT_WRITE | PROT_EXEC)) == 0) *(volatile uint16_t *)p = RETURN, ((void (*)(void))p)();
+        heed(mprotect(p, 2 * PAGE, any_protection()));
+        for (volatile int left = below(200); left; left--) {}
+        ((void (*)(void))p)();
+        break;
     default: heed(*(volatile char *)(p + below(2 * PAGE)));
     }
 }
@@ -99,7 +107,9 @@ int main(int argc, char **argv) {
     CHECK_EQ(argc, 3);
     seed = atol(argv[1]), rounds = atol(argv[2]);
     find_cpus();
-    OK(sigaction(SIGSEGV, &(struct sigaction){.sa_handler = on_fault, .sa_flags = SA_NODEFER}, NULL));
+    struct sigaction action = {.sa_handler = on_fault, .sa_flags = SA_NODEFER};
+    OK(sigaction(SIGSEGV, &action, NULL));
+    OK(sigaction(SIGILL, &action, NULL));
     for (int n = 0; n < REGIONS; n++) regions[n] = private_memory(2 * PAGE);
     long threads = 2 * cpus - seed % 2;
     pthread_barrier_init(&gate, NULL, threads);

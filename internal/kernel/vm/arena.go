@@ -125,8 +125,17 @@ func (a *arena) split(i int, addr uint64) int {
 	return i + 1
 }
 
-// isolate returns the places of the mappings of exactly [start, end). The caller must flush them.
+// isolate is delimit, for mappings that are about to be changed.
 func (a *arena) isolate(start, end uint64) (first, last int) {
+	first, last = a.delimit(start, end)
+	if first < last {
+		a.pages.space.flush(start, end)
+	}
+	return first, last
+}
+
+// delimit returns the places of the mappings of exactly [start, end).
+func (a *arena) delimit(start, end uint64) (first, last int) {
 	first = a.split(a.search(start), start)
 	for last = first; last < len(a.mappings) && a.mappings[last].End <= end; {
 		last++
@@ -137,10 +146,6 @@ func (a *arena) isolate(start, end uint64) (first, last int) {
 // remove takes the mappings out of [start, end), and leaves the pages.
 func (a *arena) remove(start, end uint64) {
 	first, last := a.isolate(start, end)
-	if first == last {
-		return
-	}
-	a.pages.space.flush(start, end)
 	for _, m := range a.mappings[first:last] {
 		if m.Source != nil && a.pages.atHome() {
 			m.release(a.node())
@@ -151,7 +156,7 @@ func (a *arena) remove(start, end uint64) {
 
 // protect changes the protection of a range, of which no other kernel has a copy any more.
 func (a *arena) protect(start, end uint64, prot riscv.Access) {
-	first, last := a.isolate(start, end)
+	first, last := a.delimit(start, end)
 	for _, m := range a.mappings[first:last] {
 		if s := a.pages.space; m.Source != nil || m.Prot&riscv.Execute != 0 || prot == 0 {
 			s.flush(m.Start, m.End)

@@ -16,7 +16,7 @@
 //     To follow a munmap, start at Change.Step.
 //   - A whole space: build.go makes one, fork.go copies one, and image.go and parcel.go move one.
 //   - Progress under contention: hold.go and retry.go. Asking ahead: prefetch.go, program.go, ahead.go and follow.go.
-//   - The quick paths of changes and accesses that concern no other kernel: quick.go.
+//   - The quick paths of changes and accesses that concern no other kernel: quick.go. What they will touch: footprint.go.
 //   - Sleeping on a word: futex.go. A debugger's access: intrude.go.
 //
 // The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go,

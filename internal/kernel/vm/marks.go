@@ -47,7 +47,6 @@ func (terms Terms) check(m *Mapping) error {
 
 func (a *arena) mark(start, end uint64, set, clear Marks) {
 	first, last := a.isolate(start, end)
-	a.pages.space.flush(start, end)
 	for _, m := range a.mappings[first:last] {
 		m.Marks = m.Marks&^clear | set
 	}
