@@ -15,6 +15,7 @@
 //     truncates. Each first takes its range back from those who hold any of it, with reclaim.go.
 //     To follow a munmap, start at Change.Step.
 //   - A whole space: build.go makes one, fork.go copies one, and image.go and parcel.go move one.
+//     Its pages travel as diffs (diff.go), and those that fork shared are shared again (merge.go).
 //   - Progress under contention: hold.go and retry.go. Asking ahead: prefetch.go, program.go, ahead.go and follow.go.
 //   - The quick paths of changes and accesses that concern no other kernel: quick.go. What they will touch: footprint.go.
 //   - Sleeping on a word: futex.go. A debugger's access: intrude.go.

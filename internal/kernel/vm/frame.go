@@ -16,6 +16,8 @@ import (
 type frame struct {
 	riscv.Frame
 	refs int32
+	// merged is set while the frame is in Memory.merged.
+	merged *merging
 
 	// Caches: the frame's block in checkpoints, and whether that block is up to date.
 	saved bool
@@ -94,7 +96,10 @@ func significant(page *[PageSize]byte) []byte {
 }
 
 func (m *Memory) release(f *frame) {
-	if f.refs--; f.refs > 0 {
+	if f.refs--; f.refs == 1 && f.merged != nil {
+		m.unmerge(f)
+	}
+	if f.refs > 0 {
 		return
 	}
 	if !f.saved {
@@ -164,6 +169,7 @@ func (f *frame) Encode(e *codec.Encoder) {
 	f.saved = true
 	e.Uint(uint64(f.refs))
 	e.Uint(f.key)
+	e.Uint(f.mergeKey())
 }
 
 // Decode is the reverse of Encode.
@@ -173,6 +179,9 @@ func (f *frame) Decode(d *codec.Decoder) {
 		d.Fail(errors.New("a frame outside a checkpoint"))
 	}
 	f.refs, f.key, f.saved = int32(d.Uint()), d.Uint(), true
+	if key := d.Uint(); key != 0 {
+		f.merged = &merging{key: key}
+	}
 	block := l.Block(f.key)
 	if len(block) != PageSize {
 		d.Fail(errors.New("the checkpoint lacks a page"))

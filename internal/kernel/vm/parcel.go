@@ -1,8 +1,6 @@
 package vm
 
 import (
-	"math/bits"
-
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
@@ -24,7 +22,7 @@ func (p *parcel) pack(a *arena, start, end uint64) {
 	}
 	for index, page := range a.pages.pages.each(spanOf(start, end)) {
 		if page.frame != nil {
-			p.Pages = append(p.Pages, a.difference(index, page.frame.Bytes))
+			p.Pages = append(p.Pages, a.packPage(index, page.frame))
 		}
 	}
 }
@@ -36,7 +34,7 @@ func (p *parcel) unpack(s *Space) {
 		s.learnArena(m.Mapping.Start>>arenaShift, n.ID).insert(m.arrive(n))
 	}
 	for _, moved := range p.Pages {
-		s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).restore(moved)
+		s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).unpackPage(moved)
 	}
 	s.recount()
 	n.Counters.PageTransfers += uint64(len(p.Pages))
@@ -59,16 +57,14 @@ func (p *parcel) unload(n *node.Node, start, end uint64) (front parcel) {
 	return front
 }
 
-// A movedPage is a private page that goes with its mapping, as its difference from what lies beneath it: zeros, or
-// a file that every kernel can read. Most pages of a small process differ from that in a few lines.
+// A movedPage is a private page that goes with its mapping.
 type movedPage struct {
 	index uint64
-	// lines has a bit for each line of the page that differs, and data has those lines.
-	lines uint64
-	data  []byte
+	// diff is against what lies beneath the page.
+	diff diff
+	// forked says that other processes had the frame too, and so may some at the destination (merge.go).
+	forked bool
 }
-
-const lineSize = PageSize / 64
 
 // beneath is what a private page showed before it was written, if that can never change, and otherwise zeros.
 func (a *arena) beneath(index uint64) *[PageSize]byte {
@@ -81,31 +77,28 @@ func (a *arena) beneath(index uint64) *[PageSize]byte {
 	return &zeros
 }
 
-func (a *arena) difference(index uint64, page *[PageSize]byte) movedPage {
-	moved, base := movedPage{index: index}, a.beneath(index)
-	for at := 0; at < PageSize; at += lineSize {
-		if string(page[at:at+lineSize]) != string(base[at:at+lineSize]) {
-			moved.lines |= 1 << (at / lineSize)
-		}
-	}
-	moved.data = make([]byte, 0, bits.OnesCount64(moved.lines)*lineSize)
-	for at := range moved.offsets {
-		moved.data = append(moved.data, page[at:at+lineSize]...)
-	}
-	return moved
+func (a *arena) packPage(index uint64, f *frame) movedPage {
+	return movedPage{index, f.diffFrom(a.beneath(index)), f.refs > 1}
 }
 
-// restore is the reverse of difference, in an arena that has the page's mapping.
-func (a *arena) restore(moved movedPage) {
-	f, data := a.pages.newFrame(moved.index, a.beneath(moved.index)), moved.data
-	for at := range moved.offsets {
-		data = data[copy(f.Bytes[at:at+lineSize], data):]
+// unpackPage is the reverse of packPage, in an arena that has the page's mapping.
+func (a *arena) unpackPage(moved movedPage) {
+	o, base := a.pages, a.beneath(moved.index)
+	var f *frame
+	if moved.forked && len(moved.diff) <= longestMerged {
+		f = o.mergedFrame(moved, base)
+	} else {
+		f = o.patchedFrame(moved, base)
 	}
-	a.pages.setFrame(a.pages.pages.at(moved.index), f)
+	o.setFrame(o.pages.at(moved.index), f)
 }
 
-// offsets yields where each line that differs begins.
-func (p movedPage) offsets(yield func(int) bool) {
-	for left := p.lines; left != 0 && yield(bits.TrailingZeros64(left)*lineSize); left &= left - 1 {
+// patchedFrame returns a new frame with the bytes of a page that has moved.
+func (o *Object) patchedFrame(moved movedPage, base *[PageSize]byte) *frame {
+	if moved.diff.isWhole() {
+		return o.frameOf(moved.index, moved.diff)
 	}
+	f := o.newFrame(moved.index, base)
+	moved.diff.patch(f.Bytes)
+	return f
 }

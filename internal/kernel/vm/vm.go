@@ -32,6 +32,8 @@ type Memory struct {
 	expected uint64
 	holds    holds
 	streams  streams
+	// merged has the frames that processes may share when they come here, by a hash (merge.go).
+	merged map[uint64]*frame
 	// halfCome has the consignments of which either the thread or the pages have come.
 	halfCome map[node.Name]*node.Queue
 
@@ -48,7 +50,7 @@ type Memory struct {
 var part = node.NewPart(func(n *node.Node) *Memory {
 	return &Memory{
 		node: n, spaces: map[node.Name]*Space{},
-		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{},
+		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{}, merged: map[uint64]*frame{},
 	}
 })
 
