@@ -20,17 +20,19 @@ func isCustom(t reflect.Type) bool {
 	return mayHaveMethods && reflect.PointerTo(t).Implements(reflect.TypeFor[Custom]())
 }
 
-func (c *compiler) custom(t reflect.Type) plan {
+func (c *compiler) custom(t reflect.Type) *plan {
 	if t.Kind() == reflect.Struct && t.NumField() > 1 {
 		for f := range t.Fields() {
 			if f.Anonymous && (isCustom(f.Type) || f.Type.Implements(reflect.TypeFor[Custom]())) {
-				return c.refuse("%v embeds %v, whose Encode would skip the other fields; name that field", t, f.Type)
+				c.refuse("%v embeds %v, whose Encode would skip the other fields; name that field", t, f.Type)
 			}
 		}
 	}
-	at := func(p unsafe.Pointer) Custom { return reflect.NewAt(t, p).Interface().(Custom) }
-	return plan{
-		encode: func(e *Encoder, p unsafe.Pointer) { at(p).Encode(e) },
-		decode: func(d *Decoder, p unsafe.Pointer) { at(p).Decode(d) },
-	}
+	sample := reflect.Zero(reflect.PointerTo(t)).Interface().(Custom)
+	return &plan{methods: (*interfaceWords)(unsafe.Pointer(&sample)).kind}
+}
+
+// customAt returns the value at an address, which is of the plan's Custom type.
+func (pl *plan) customAt(p unsafe.Pointer) Custom {
+	return *(*Custom)(unsafe.Pointer(&interfaceWords{pl.methods, p}))
 }

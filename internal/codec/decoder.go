@@ -24,7 +24,7 @@ type Decoder struct {
 	credit   int // see reserve
 	root     any
 	pointers []object // by number
-	walk     walk[*Decoder]
+	walk     walk
 }
 
 // A failure unwinds from Fail to Decode.
@@ -44,7 +44,7 @@ func Decode(b []byte) (any, error) {
 func (d *Decoder) Decode(b []byte) (v any, err error) {
 	defer d.end(&err)
 	d.buf, d.pos, d.credit = b, 0, len(b)
-	roots.decode(d, unsafe.Pointer(&d.root))
+	d.held(anyType, (*interfaceWords)(unsafe.Pointer(&d.root)))
 	d.walk.finish(d, 0)
 	if d.pos != len(b) {
 		d.Fail(errTrailing)
@@ -84,16 +84,16 @@ func (d *Decoder) Fail(err error) { panic(failure{err}) }
 // Uint reads what Encoder.Uint wrote.
 func (d *Decoder) Uint() uint64 {
 	var x uint64
-	for shift := uint(0); ; shift += 7 {
-		b := d.byte()
-		if shift == 63 && b > 1 {
+	for i, b := range d.buf[d.pos:] {
+		if i == binary.MaxVarintLen64-1 && b > 1 {
 			d.Fail(errRange)
 		}
-		x |= uint64(b&0x7f) << (shift & 63)
-		if b < 0x80 {
+		if x |= uint64(b&0x7f) << (7 * i & 63); b < 0x80 {
+			d.pos += i + 1
 			return x
 		}
 	}
+	panic(failure{errShort})
 }
 
 // Bytes reads what Encoder.Bytes wrote. The result aliases the input: copy what you keep.
@@ -103,7 +103,7 @@ func (d *Decoder) Bytes() []byte { return d.take(d.Uint()) }
 // first time are complete when it returns. Those that appeared earlier may still be unfilled.
 func (d *Decoder) Value(ptr any) {
 	plan, p := pointee(ptr)
-	if !d.walk.nest(d, plan.decode, p) {
+	if !d.walk.nest(d, plan, p) {
 		d.Fail(errNesting)
 	}
 }
@@ -136,4 +136,117 @@ func (d *Decoder) reserve(n uint64, least int) {
 		d.Fail(errShort)
 	}
 	d.credit -= int(n) * least
+}
+
+// run reads n values that lie side by side. It overwrites all that Encoder.run reads.
+func (d *Decoder) run(pl *plan, base unsafe.Pointer, n int) {
+	if pl.entries != nil {
+		pl.entries.decodeEntries(d, base, n)
+		return
+	}
+	for i := range uintptr(n) {
+		for _, o := range pl.ops {
+			switch p := unsafe.Add(base, i*pl.size+uintptr(o.offset)); o.code {
+			case opByte:
+				copy(unsafe.Slice((*byte)(p), o.count), d.take(uint64(o.count)))
+			case opBool:
+				for j, b := range d.take(uint64(o.count)) {
+					if b > 1 {
+						d.Fail(errRange)
+					}
+					*(*byte)(unsafe.Add(p, j)) = b
+				}
+			case opUint16:
+				readUints[uint16](d, p, o.count)
+			case opUint32:
+				readUints[uint32](d, p, o.count)
+			case opUint64:
+				readUints[uint64](d, p, o.count)
+			case opInt16:
+				readInts[int16](d, p, o.count)
+			case opInt32:
+				readInts[int32](d, p, o.count)
+			case opInt64:
+				readInts[int64](d, p, o.count)
+			case opString:
+				*(*string)(p) = string(d.Bytes())
+			case opBytes:
+				b := append([]byte(nil), d.Bytes()...)
+				*(*[]byte)(p) = b[:len(b):len(b)]
+			case opPadding:
+				d.byte()
+			case opSlice, opPointer, opMap, opInterface:
+				if *(*unsafe.Pointer)(p) == nil && d.pos < len(d.buf) && d.buf[d.pos] == 0 {
+					d.pos++
+					continue
+				}
+				fallthrough
+			default:
+				d.compound(o, p)
+			}
+		}
+	}
+}
+
+// compound reads a value that has a plan of its own.
+func (d *Decoder) compound(o op, p unsafe.Pointer) {
+	switch o.code {
+	case opSlice:
+		d.slice(o.inner, (*sliceHeader)(p))
+	case opPointer:
+		d.pointer(o.inner, (*unsafe.Pointer)(p))
+	case opMap:
+		d.mapping(o.inner, (*unsafe.Pointer)(p))
+	case opInterface:
+		d.held(o.inner.typ, (*interfaceWords)(p))
+	case opArray:
+		d.run(o.inner, p, int(o.count))
+	case opCustom:
+		o.inner.customAt(p).Decode(d)
+	}
+}
+
+// sliceHeader is the layout of every slice.
+type sliceHeader struct {
+	data     unsafe.Pointer
+	len, cap int
+}
+
+func (d *Decoder) slice(elem *plan, s *sliceHeader) {
+	*s = sliceHeader{}
+	if n := d.Uint(); n > 0 {
+		d.reserve(n, elem.least)
+		valueOf(elem.slicePointer, unsafe.Pointer(s)).Elem().Grow(int(n)) // unlike MakeSlice, allocates no second header
+		s.len, s.cap = int(n), int(n)
+		d.follow(elem, s.data, s.len)
+	}
+}
+
+func (d *Decoder) follow(pl *plan, p unsafe.Pointer, n int) {
+	if d.walk.enter(pl, p, n) {
+		d.run(pl, p, n)
+		d.walk.leave()
+	}
+}
+
+func readUints[T unsigned](d *Decoder, p unsafe.Pointer, count uint16) {
+	values := unsafe.Slice((*T)(p), count)
+	for i := range values {
+		x := d.Uint()
+		if values[i] = T(x); uint64(T(x)) != x {
+			d.Fail(errRange)
+		}
+	}
+}
+
+// readInts finds the sign in the lowest bit, where it is so that small negative numbers are short too.
+func readInts[T signed](d *Decoder, p unsafe.Pointer, count uint16) {
+	values := unsafe.Slice((*T)(p), count)
+	for i := range values {
+		u := d.Uint()
+		x := int64(u>>1) ^ -int64(u&1)
+		if values[i] = T(x); int64(T(x)) != x {
+			d.Fail(errRange)
+		}
+	}
 }

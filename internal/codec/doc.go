@@ -1,6 +1,6 @@
 // Package codec turns Go values into bytes and back: messages, and the whole state of a kernel.
 //
-// An encoder and a decoder are generated for each type when it is first used, so none can be stale.
+// Each type is compiled into a plan when it is first used, so none can be stale.
 // Equal values give equal bytes.
 //
 //   - All fields are written, exported or not, except those tagged `codec:"-"`: caches and links to

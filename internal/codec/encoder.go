@@ -12,9 +12,8 @@ type Encoder struct {
 	Context any
 
 	buf      []byte
-	root     any // a field, so that taking its address allocates nothing
 	pointers numbering
-	walk     walk[*Encoder]
+	walk     walk
 }
 
 var encoders = sync.Pool{New: func() any { return new(Encoder) }}
@@ -31,8 +30,8 @@ func Append(dst []byte, v any) []byte {
 // Append is the function Append with e's Context. Custom types must not call it: they use Value.
 func (e *Encoder) Append(dst []byte, v any) []byte {
 	defer e.reset()
-	e.buf, e.root = dst, v
-	roots.encode(e, unsafe.Pointer(&e.root))
+	e.buf = dst
+	e.held(anyType, *(*interfaceWords)(unsafe.Pointer(&v)))
 	e.walk.finish(e, 0)
 	return e.buf
 }
@@ -46,18 +45,13 @@ func (e *Encoder) AppendValue(dst []byte, ptr any) []byte {
 }
 
 func (e *Encoder) reset() {
-	e.buf, e.root = nil, nil
+	e.buf = nil
 	e.pointers.reset()
 	e.walk.reset()
 }
 
 // Uint writes x, in fewer bytes the smaller it is.
-func (e *Encoder) Uint(x uint64) {
-	for ; x >= 0x80; x >>= 7 {
-		e.buf = append(e.buf, byte(x)|0x80)
-	}
-	e.buf = append(e.buf, byte(x))
-}
+func (e *Encoder) Uint(x uint64) { e.buf = binary.AppendUvarint(e.buf, x) }
 
 // Bytes writes b and its length.
 func (e *Encoder) Bytes(b []byte) {
@@ -69,9 +63,103 @@ func (e *Encoder) Bytes(b []byte) {
 // Pointers inside it keep their identity; ptr itself has none.
 func (e *Encoder) Value(ptr any) {
 	plan, p := pointee(ptr)
-	if !e.walk.nest(e, plan.encode, p) {
+	if !e.walk.nest(e, plan, p) {
 		panic(errNesting)
 	}
 }
 
-func (e *Encoder) uint32(x uint32) { e.buf = binary.LittleEndian.AppendUint32(e.buf, x) }
+// run writes n values that lie side by side.
+func (e *Encoder) run(pl *plan, base unsafe.Pointer, n int) {
+	if pl.entries != nil {
+		pl.entries.encodeEntries(e, base, n)
+		return
+	}
+	b := e.buf
+	for i := range uintptr(n) {
+		for _, o := range pl.ops {
+			switch p := unsafe.Add(base, i*pl.size+uintptr(o.offset)); o.code {
+			case opByte, opBool:
+				if o.count == 1 {
+					b = append(b, *(*byte)(p))
+				} else {
+					b = append(b, unsafe.Slice((*byte)(p), o.count)...)
+				}
+			case opUint16:
+				b = appendUints[uint16](b, p, o.count)
+			case opUint32:
+				b = appendUints[uint32](b, p, o.count)
+			case opUint64:
+				b = appendUints[uint64](b, p, o.count)
+			case opInt16:
+				b = appendInts[int16](b, p, o.count)
+			case opInt32:
+				b = appendInts[int32](b, p, o.count)
+			case opInt64:
+				b = appendInts[int64](b, p, o.count)
+			case opString, opBytes: // a slice begins as a string does
+				s := *(*string)(p)
+				b = append(binary.AppendUvarint(b, uint64(len(s))), s...)
+			case opPadding:
+				b = append(b, 0)
+			case opSlice, opPointer, opMap, opInterface:
+				if *(*unsafe.Pointer)(p) == nil { // nil is one zero byte, whatever it is the nil of
+					b = append(b, 0)
+					continue
+				}
+				fallthrough
+			default:
+				e.buf = b
+				e.compound(o, p)
+				b = e.buf
+			}
+		}
+	}
+	e.buf = b
+}
+
+// compound writes a value that has a plan of its own.
+func (e *Encoder) compound(o op, p unsafe.Pointer) {
+	switch o.code {
+	case opSlice:
+		s := (*sliceHeader)(p)
+		if e.Uint(uint64(s.len)); s.len > 0 {
+			e.follow(o.inner, s.data, s.len)
+		}
+	case opPointer:
+		e.pointer(o.inner, *(*unsafe.Pointer)(p))
+	case opMap:
+		e.mapping(o.inner, *(*unsafe.Pointer)(p))
+	case opInterface:
+		e.held(o.inner.typ, *(*interfaceWords)(p))
+	case opArray:
+		e.run(o.inner, p, int(o.count))
+	case opCustom:
+		o.inner.customAt(p).Encode(e)
+	}
+}
+
+func (e *Encoder) follow(pl *plan, p unsafe.Pointer, n int) {
+	if e.walk.enter(pl, p, n) {
+		e.run(pl, p, n)
+		e.walk.leave()
+	}
+}
+
+type (
+	unsigned interface{ uint16 | uint32 | uint64 }
+	signed   interface{ int16 | int32 | int64 }
+)
+
+func appendUints[T unsigned](b []byte, p unsafe.Pointer, count uint16) []byte {
+	for _, x := range unsafe.Slice((*T)(p), count) {
+		b = binary.AppendUvarint(b, uint64(x))
+	}
+	return b
+}
+
+func appendInts[T signed](b []byte, p unsafe.Pointer, count uint16) []byte {
+	for _, x := range unsafe.Slice((*T)(p), count) {
+		b = binary.AppendVarint(b, int64(x))
+	}
+	return b
+}

@@ -1,12 +1,13 @@
 package codec
 
 import (
+	"encoding/binary"
 	"fmt"
-	"maps"
 	"reflect"
-	"sync/atomic"
 	"unsafe"
 )
+
+// A value of an interface type is written as a tag, and then the dynamic value.
 
 // interfaceWords is the layout of every interface value. The first word stands for the dynamic
 // type; we only compare and copy it. TestInterfaces fails if the runtime changes this.
@@ -15,121 +16,120 @@ type interfaceWords struct {
 	data unsafe.Pointer
 }
 
-// A holder writes and reads the values of one interface type: a tag, then the dynamic value.
-type holder struct {
-	typ    reflect.Type
-	byKind cache[unsafe.Pointer]
-	byTag  cache[tag]
+// descriptorOf is the runtime's record of a type, of which each type has one. It is the kind of an any.
+func descriptorOf(t reflect.Type) unsafe.Pointer { return (*interfaceWords)(unsafe.Pointer(&t)).data }
+
+// valueOf is for a pointer or a map. Unlike reflect.NewAt, it has nothing to look up.
+func valueOf(descriptor, data unsafe.Pointer) reflect.Value {
+	return reflect.ValueOf(*(*any)(unsafe.Pointer(&interfaceWords{descriptor, data})))
 }
 
-// roots holds the outermost values.
-var roots = holder{typ: reflect.TypeFor[any]()}
+// anyType holds the outermost values.
+var anyType = reflect.TypeFor[any]()
 
 // A held describes one dynamic type of one interface type.
 type held struct {
-	typ   reflect.Type
 	tag   tag
+	shape holding
 	kind  unsafe.Pointer
-	plan  *plan
-	boxed bool // data points at the value; otherwise the value is pointer-shaped, and data is it
-	box   run
-	least int
+	plan  plan // a copy, to be near
 }
 
-func (h *holder) encode(e *Encoder, p unsafe.Pointer) {
-	words := (*interfaceWords)(p)
+// holding is how the second word of an interface stands for the value.
+type holding uint8
+
+const (
+	boxed   holding = iota // it points at the value
+	pointer                // the value is a pointer, and plan is that of its target
+	inPlace                // the value is something else of the shape of a pointer
+)
+
+var (
+	byKind cache[held]
+	byTag  cache[held] // and by the type of the interface
+)
+
+func (e *Encoder) held(in reflect.Type, words interfaceWords) {
 	if words.kind == nil {
-		e.Uint(0)
+		e.buf = append(e.buf, 0)
 		return
 	}
-	v := h.byKind.load()[words.kind]
+	v := byKind.find(words.kind, 0)
 	if v == nil {
-		v = h.learnKind(p)
+		v = learnKind(in, words)
 	}
-	e.uint32(uint32(v.tag))
-	if v.boxed {
-		e.walk.follow(e, v.box.encode, words.data, 1)
-	} else {
-		v.plan.encode(e, unsafe.Pointer(&words.data))
+	switch e.buf = binary.LittleEndian.AppendUint32(e.buf, uint32(v.tag)); v.shape {
+	case boxed:
+		e.follow(&v.plan, words.data, 1)
+	case pointer:
+		e.pointer(&v.plan, words.data)
+	case inPlace:
+		e.run(&v.plan, unsafe.Pointer(new(words.data)), 1)
 	}
 }
 
-func (h *holder) decode(d *Decoder, p unsafe.Pointer) {
-	words := (*interfaceWords)(p)
+func (d *Decoder) held(in reflect.Type, words *interfaceWords) {
 	*words = interfaceWords{}
 	if d.byte() == 0 {
 		return
 	}
 	d.pos-- // that was the first byte of the tag
 	tag := tag(d.uint32())
-	v := h.byTag.load()[tag]
+	v := byTag.find(descriptorOf(in), tag)
 	if v == nil {
-		v = h.learnTag(d, tag)
+		v = d.learnTag(in, tag)
 	}
-	if v.boxed {
-		d.reserve(1, v.least)
-		*words = interfaceWords{v.kind, reflect.New(v.typ).UnsafePointer()}
-		d.walk.follow(d, v.box.decode, words.data, 1)
-	} else {
+	switch v.shape {
+	case boxed:
+		*words = interfaceWords{v.kind, d.allocate(&v.plan)}
+		d.follow(&v.plan, words.data, 1)
+	case pointer:
 		words.kind = v.kind
-		v.plan.decode(d, unsafe.Pointer(&words.data))
+		d.pointer(&v.plan, &words.data)
+	case inPlace:
+		words.kind = v.kind
+		d.run(&v.plan, unsafe.Pointer(&words.data), 1)
 	}
 }
 
-func (h *holder) learnKind(p unsafe.Pointer) *held {
-	t := reflect.NewAt(h.typ, p).Elem().Elem().Type()
+func learnKind(in reflect.Type, words interfaceWords) *held {
+	t := reflect.NewAt(in, unsafe.Pointer(&words)).Elem().Elem().Type()
 	if registered(tagOf(t)) != t {
 		panic(fmt.Sprintf("codec: type %s is not registered; pass it to codec.Register", fullName(t)))
 	}
-	v, err := h.describe(t)
+	v, err := describe(in, t)
 	if err != nil {
 		panic(fmt.Errorf("codec: %w", err))
 	}
-	h.byKind.add((*interfaceWords)(p).kind, v)
-	return v
+	return byKind.add(words.kind, 0, v)
 }
 
-func (h *holder) learnTag(d *Decoder, tag tag) *held {
+func (d *Decoder) learnTag(in reflect.Type, tag tag) *held {
 	t := registered(tag)
-	if t == nil || !t.Implements(h.typ) {
-		d.Fail(fmt.Errorf("tag %#08x names no registered type that fits %v", tag, h.typ))
+	if t == nil || !t.Implements(in) {
+		d.Fail(fmt.Errorf("tag %#08x names no registered type that fits %v", tag, in))
 	}
-	v, err := h.describe(t)
+	v, err := describe(in, t)
 	if err != nil {
 		d.Fail(err)
 	}
-	h.byTag.add(tag, v)
-	return v
+	return byTag.add(descriptorOf(in), tag, v)
 }
 
-// describe learns how the runtime holds a t by looking at a zero one.
-func (h *holder) describe(t reflect.Type) (*held, error) {
-	plan, err := planFor(t)
+// describe learns how an interface holds a t by looking at a zero one.
+func describe(in, t reflect.Type) (held, error) {
+	pl, err := planFor(t)
 	if err != nil {
-		return nil, err
+		return held{}, err
 	}
-	sample := reflect.New(h.typ)
+	sample := reflect.New(in)
 	sample.Elem().Set(reflect.Zero(t))
 	words := (*interfaceWords)(sample.UnsafePointer())
-	return &held{
-		typ: t, tag: tagOf(t), kind: words.kind, plan: plan,
-		boxed: words.data != nil, box: runOf(plan, 0), least: leastBytes(t),
-	}, nil
-}
-
-// A cache is a map that is read without a lock, because adding to it makes a copy.
-// Of two additions that race one may be lost, and is then made again at the next miss.
-type cache[K comparable] struct{ current atomic.Pointer[map[K]*held] }
-
-func (c *cache[K]) load() map[K]*held {
-	if m := c.current.Load(); m != nil {
-		return *m
+	switch {
+	case words.data != nil:
+		return held{tagOf(t), boxed, words.kind, *pl}, nil
+	case t.Kind() == reflect.Pointer:
+		return held{tagOf(t), pointer, words.kind, *pl.ops[0].inner}, nil
 	}
-	return nil
-}
-
-func (c *cache[K]) add(key K, v *held) {
-	m := map[K]*held{key: v}
-	maps.Copy(m, c.load())
-	c.current.Store(&m)
+	return held{tagOf(t), inPlace, words.kind, *pl}, nil
 }

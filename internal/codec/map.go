@@ -26,40 +26,34 @@ type entries struct {
 	order        []int
 }
 
-func (c *compiler) mapping(t reflect.Type) plan {
+func (c *compiler) mapping(t reflect.Type) *plan {
 	m := &mapPlan{typ: t, key: c.plan(t.Key()), value: c.plan(t.Elem()), compare: comparisonOf(t.Key())}
 	if m.compare == nil {
-		return c.refuse("the keys of %v have no order; use integers, strings, or arrays and structs of them", t)
+		c.refuse("the keys of %v have no order; use integers, strings, or arrays and structs of them", t)
 	}
-	least := leastBytes(t.Key()) + leastBytes(t.Elem())
-	encodeEntries, decodeEntries := m.encodeEntries, m.decodeEntries
-	return plan{
-		encode: func(e *Encoder, p unsafe.Pointer) {
-			target := *(*unsafe.Pointer)(p)
-			if target == nil {
-				e.Uint(0)
-				return
-			}
-			n := reflect.NewAt(t, p).Elem().Len()
-			e.Uint(uint64(n) + 1)
-			if n > 0 {
-				e.walk.follow(e, encodeEntries, target, n)
-			}
-		},
-		decode: func(d *Decoder, p unsafe.Pointer) {
-			n := d.Uint()
-			if n == 0 {
-				*(*unsafe.Pointer)(p) = nil
-				return
-			}
-			n--
-			d.reserve(n, least)
-			target := reflect.MakeMapWithSize(t, int(n)).UnsafePointer()
-			*(*unsafe.Pointer)(p) = target
-			if n > 0 {
-				d.walk.follow(d, decodeEntries, target, int(n))
-			}
-		},
+	return &plan{typ: t, least: m.key.least + m.value.least, entries: m}
+}
+
+// mapping is given a map that is not nil.
+func (e *Encoder) mapping(pl *plan, target unsafe.Pointer) {
+	n := valueOf(descriptorOf(pl.typ), target).Len()
+	e.Uint(uint64(n) + 1)
+	if n > 0 {
+		e.follow(pl, target, n)
+	}
+}
+
+func (d *Decoder) mapping(pl *plan, p *unsafe.Pointer) {
+	n := d.Uint()
+	if n == 0 {
+		*p = nil
+		return
+	}
+	n--
+	d.reserve(n, pl.least)
+	*p = reflect.MakeMapWithSize(pl.typ, int(n)).UnsafePointer()
+	if n > 0 {
+		d.follow(pl, *p, int(n))
 	}
 }
 
@@ -77,8 +71,8 @@ func (m *mapPlan) encodeEntries(e *Encoder, target unsafe.Pointer, n int) {
 		return m.compare(unsafe.Add(keys, i*keySize), unsafe.Add(keys, j*keySize))
 	})
 	for _, i := range s.order {
-		m.key.encode(e, unsafe.Add(keys, i*keySize))
-		m.value.encode(e, unsafe.Add(values, i*valueSize))
+		e.run(m.key, unsafe.Add(keys, i*keySize), 1)
+		e.run(m.value, unsafe.Add(values, i*valueSize), 1)
 		s.zero(i)
 	}
 	m.giveBack(s)
@@ -88,8 +82,8 @@ func (m *mapPlan) decodeEntries(d *Decoder, target unsafe.Pointer, n int) {
 	s := m.borrow(target, 1)
 	key, value := s.keys.Index(0), s.values.Index(0)
 	for range n {
-		m.key.decode(d, s.keys.UnsafePointer())
-		m.value.decode(d, s.values.UnsafePointer())
+		d.run(m.key, s.keys.UnsafePointer(), 1)
+		d.run(m.value, s.values.UnsafePointer(), 1)
 		s.m.SetMapIndex(key, value)
 		s.zero(0)
 	}

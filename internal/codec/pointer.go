@@ -20,51 +20,49 @@ var errReference = errors.New("a pointer refers to no earlier object of its type
 // its first field share an address, and since the decoder must never confuse two types.
 type object struct {
 	addr unsafe.Pointer
-	typ  unsafe.Pointer // the runtime's descriptor, of which each type has one
+	typ  unsafe.Pointer // see descriptorOf
 }
 
-func (c *compiler) pointer(t reflect.Type) plan {
-	elem := t.Elem()
-	target, least := runOf(c.plan(elem), 0), leastBytes(elem)
-	typ := reflect.ValueOf(elem).UnsafePointer()
-	hasIdentity := elem.Size() > 0 // whether empty objects share an address is up to the compiler
-	return plan{
-		encode: func(e *Encoder, p unsafe.Pointer) {
-			addr := *(*unsafe.Pointer)(p)
-			if addr == nil {
-				e.Uint(pointerNil)
-				return
-			}
-			if hasIdentity {
-				if n, seen := e.pointers.number(object{addr, typ}); seen {
-					e.Uint(pointerSeen + uint64(n))
-					return
-				}
-			}
-			e.Uint(pointerNew)
-			e.walk.follow(e, target.encode, addr, 1)
-		},
-		decode: func(d *Decoder, p unsafe.Pointer) {
-			switch code := d.Uint(); code {
-			case pointerNil:
-				*(*unsafe.Pointer)(p) = nil
-			case pointerNew:
-				d.reserve(1, least)
-				addr := reflect.New(elem).UnsafePointer()
-				*(*unsafe.Pointer)(p) = addr
-				if hasIdentity {
-					d.pointers = append(d.pointers, object{addr, typ})
-				}
-				d.walk.follow(d, target.decode, addr, 1)
-			default:
-				n := code - pointerSeen
-				if n >= uint64(len(d.pointers)) || d.pointers[n].typ != typ {
-					d.Fail(errReference)
-				}
-				*(*unsafe.Pointer)(p) = d.pointers[n].addr
-			}
-		},
+// hasIdentity is false for empty objects, since whether they share an address is up to the compiler.
+func (pl *plan) hasIdentity() bool { return pl.size > 0 }
+
+func (e *Encoder) pointer(target *plan, addr unsafe.Pointer) {
+	if addr == nil {
+		e.buf = append(e.buf, pointerNil)
+		return
 	}
+	if target.hasIdentity() {
+		if n, seen := e.pointers.number(object{addr, descriptorOf(target.typ)}); seen {
+			e.Uint(pointerSeen + uint64(n))
+			return
+		}
+	}
+	e.buf = append(e.buf, pointerNew)
+	e.follow(target, addr, 1)
+}
+
+func (d *Decoder) pointer(target *plan, p *unsafe.Pointer) {
+	switch code := d.Uint(); code {
+	case pointerNil:
+		*p = nil
+	case pointerNew:
+		*p = d.allocate(target)
+		if target.hasIdentity() {
+			d.pointers = append(d.pointers, object{*p, descriptorOf(target.typ)})
+		}
+		d.follow(target, *p, 1)
+	default:
+		n := code - pointerSeen
+		if n >= uint64(len(d.pointers)) || d.pointers[n].typ != descriptorOf(target.typ) {
+			d.Fail(errReference)
+		}
+		*p = d.pointers[n].addr
+	}
+}
+
+func (d *Decoder) allocate(pl *plan) unsafe.Pointer {
+	d.reserve(1, pl.least)
+	return reflect.New(pl.typ).UnsafePointer()
 }
 
 // A numbering gives objects the numbers 0, 1, 2... as it meets them.
@@ -99,7 +97,7 @@ func (m *numbering) number(o object) (n int, seen bool) {
 
 // slot hashes the address, which is safe because the collector moves nothing that a value points at.
 func (m *numbering) slot(o object) *uint32 {
-	for i := uint64(uintptr(o.addr)) * 0x9e3779b97f4a7c15 >> 32; ; i++ {
+	for i := uint64(uintptr(o.addr)) * goldenRatio >> 32; ; i++ {
 		if slot := &m.slots[i&uint64(len(m.slots)-1)]; *slot == 0 || m.objects[*slot-1] == o {
 			return slot
 		}

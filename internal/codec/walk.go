@@ -13,61 +13,65 @@ const (
 
 var errNesting = fmt.Errorf("custom types nest more than %d deep; link them with plain pointers", maxNesting)
 
-// A step writes or reads n values that lie side by side at p. C is *Encoder or *Decoder.
-type step[C any] func(c C, p unsafe.Pointer, n int)
+// A runner is an Encoder or a Decoder.
+type runner interface {
+	run(pl *plan, p unsafe.Pointer, n int)
+}
 
 // A walk follows references without letting the data decide how deep the stack gets.
 //
-// Invariant: the encoder and the decoder call follow, nest and finish at the same places, so they
-// put off the same steps and resume them in the same order, and the bytes need not say so.
-type walk[C any] struct {
+// Invariant: the encoder and the decoder call enter, nest and finish at the same places, so they
+// put off the same values and resume them in the same order, and the bytes need not say so.
+type walk struct {
 	depth   int
 	nesting int
-	later   []putOff[C]
+	later   []putOff
 }
 
-type putOff[C any] struct {
-	step step[C]
+type putOff struct {
+	plan *plan
 	p    unsafe.Pointer
 	n    int
 }
 
-// follow takes a step now or later. So p must be an allocation of its own, not a temporary.
-func (w *walk[C]) follow(c C, s step[C], p unsafe.Pointer, n int) {
+// enter reports whether the n values at p are to be run now, with a call of leave to follow. Otherwise it puts
+// them off. So p must be an allocation of its own, not a temporary.
+func (w *walk) enter(pl *plan, p unsafe.Pointer, n int) bool {
 	if w.depth >= maxDepth {
-		w.later = append(w.later, putOff[C]{s, p, n})
-		return
+		w.later = append(w.later, putOff{pl, p, n})
+		return false
 	}
 	w.depth++
-	s(c, p, n)
-	w.depth--
+	return true
 }
 
-// finish takes the steps that were put off, until only the oldest keep are left.
-func (w *walk[C]) finish(c C, keep int) {
+func (w *walk) leave() { w.depth-- }
+
+// finish runs what was put off, until only the oldest keep are left.
+func (w *walk) finish(r runner, keep int) {
 	for len(w.later) > keep {
 		last := len(w.later) - 1
 		next := w.later[last]
-		w.later[last] = putOff[C]{}
+		w.later[last] = putOff{}
 		w.later = w.later[:last]
-		next.step(c, next.p, next.n)
+		r.run(next.plan, next.p, next.n)
 	}
 }
 
 // nest visits the value at p and all that it leads to, or reports that there is no room to.
-func (w *walk[C]) nest(c C, visit func(C, unsafe.Pointer), p unsafe.Pointer) bool {
+func (w *walk) nest(r runner, pl *plan, p unsafe.Pointer) bool {
 	if w.nesting >= maxNesting {
 		return false
 	}
 	w.nesting++
 	keep := len(w.later)
-	visit(c, p)
-	w.finish(c, keep)
+	r.run(pl, p, 1)
+	w.finish(r, keep)
 	w.nesting--
 	return true
 }
 
-func (w *walk[C]) reset() {
+func (w *walk) reset() {
 	w.depth, w.nesting = 0, 0
 	w.later = emptied(w.later)
 }
