@@ -24,10 +24,8 @@ func changePlace[Answer any](t *node.Task, ask *node.Ask, dir Ref, name string, 
 		var request node.Request
 		if !ask.Begun() {
 			home = s.route(t.Node, dir, name)
-			if b := s.borrowed[lender{dir.Inode, home}]; b != nil && (b.Name == "" || b.covers(name)) {
-				s.giveBack(t.Node, lender{dir.Inode, home})
-			}
 			request = build(place{dir, name, s.dropName(dir, name)})
+			s.giveBackFor(t.Node, lender{dir.Inode, home}, name, request)
 		}
 		answer, err := node.Do[Answer](t, ask, home, request)
 		if err != errSpread {

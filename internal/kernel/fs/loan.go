@@ -12,7 +12,7 @@ import (
 
 // A temporary file is made, perhaps renamed from "x.new" to "x", and removed, all by one kernel. Where a shard has
 // seen that happen, it lends the kernel that makes a file its name and the name's stem, and the rest needs no
-// message. The loan goes back ahead of that kernel's next request to the shard, or when anyone else wants it.
+// message. The loan goes back with that kernel's next request to the shard, or when anyone else wants it.
 //
 // Invariant: while a loan lasts, only the borrower knows what its names stand for. No grant covers them, and the
 // shard takes the loan back before it looks at either, lists its names, tells its time, is sealed or is spread.
@@ -165,6 +165,21 @@ func (s *state) giveBack(n *node.Node, shard lender) {
 	if b := s.borrowed[shard]; b != nil {
 		delete(s.borrowed, shard)
 		n.Tell(shard.home, b)
+	}
+}
+
+// giveBackFor returns a loan that is spent, or that covers the name of a request which this step sends to the shard.
+// A create, which is what mostly follows, takes it along, and that saves one message in three.
+func (s *state) giveBackFor(n *node.Node, shard lender, name string, request node.Request) {
+	b := s.borrowed[shard]
+	if b == nil || b.Name != "" && !b.covers(name) {
+		return
+	}
+	if add, ok := request.(*addName); ok {
+		delete(s.borrowed, shard)
+		add.Returned = b
+	} else {
+		s.giveBack(n, shard)
 	}
 }
 

@@ -18,6 +18,7 @@ var wantedMarks = []string{
 	"a listing meets a loan", "a poll meets a loan", "rmdir meets a loan at the home", "rmdir meets a loan at another shard",
 	"a listing meets a name that is claimed",
 	"a lender is saved", "a borrower is saved", "a lender is saved while it takes all back",
+	"a loan comes back with a create",
 	"a directory spreads", "errSpread", "errBusy", "errMoves",
 }
 
@@ -71,7 +72,10 @@ func (m *medley) noteAtShard(s *state, from node.ID, body any) {
 		note(l != nil, "a lookup of a lent name")
 		note(l != nil && l.borrower == from, "a lookup by the borrower itself")
 	case *addName:
-		note(s.lent(body.At) != nil, "a create of a lent name")
+		note(s.lent(body.At) != nil && body.Returned == nil, "a create of a lent name")
+		if note(body.Returned != nil, "a loan comes back with a create"); body.Returned != nil {
+			m.noteAtShard(s, from, body.Returned)
+		}
 	case *removeName:
 		note(s.lent(body.At) != nil, "a removal of a lent name")
 	case *moveFrom:

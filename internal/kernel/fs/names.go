@@ -21,11 +21,17 @@ type addName struct {
 	// New says that the file has just been made, with this Group.
 	New   bool
 	Group inheritedGroup
+	// Returned is the sender's last loan from this shard, until the first step ends it.
+	Returned *borrowed
 
 	claim claim
 }
 
 func (r *addName) Serve(t *node.Task) (any, error) {
+	if r.Returned != nil {
+		r.Returned.Deliver(t.Node, t.From)
+		r.Returned = nil
+	}
 	answer, err := r.step(t)
 	return answer, r.claim.release(t, err)
 }
