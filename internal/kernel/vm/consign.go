@@ -38,6 +38,9 @@ type passedPage struct {
 	Page   pageKey
 	Tenure uint64
 	Data   uncopied
+	// Diffed says that Data is a diff against zeros. A page is written to three logs at its home, and to three more
+	// at its destination, and that is most of what a move costs.
+	Diffed bool
 	// For a file: the owner's time of its last store, and whether the next owner's must ask first.
 	StoredAt  int64
 	Protected bool
@@ -77,9 +80,31 @@ func (m *Memory) wrap(key pageKey) passedPage {
 	p := o.pages.get(key.Index)
 	passed := passedPage{Page: key, Tenure: p.tenure, StoredAt: o.storedAt}
 	if p.frame != nil || key.Index < o.basePages {
-		passed.Data.bytes = significant(o.bytes(key.Index))
+		passed.fill(o.bytes(key.Index))
 	}
 	return passed
+}
+
+// leastDiffed is the size from which a page's bytes are worth a second look.
+const leastDiffed = 512
+
+func (p *passedPage) fill(page *[PageSize]byte) {
+	p.Data.bytes = significant(page)
+	if size := len(p.Data.bytes); size > leastDiffed {
+		if d, ok := diffWithin(size*3/4, page, &zeros); ok {
+			p.Data.bytes, p.Diffed = d, true
+		}
+	}
+}
+
+// bytes is the reverse of fill. The result may be in buffer.
+func (p *passedPage) bytes(buffer *[PageSize]byte) []byte {
+	if !p.Diffed {
+		return p.Data.bytes
+	}
+	*buffer = zeros
+	diff(p.Data.bytes).patch(buffer)
+	return buffer[:]
 }
 
 func (m *Memory) letGo(pages []passedPage) {
@@ -97,6 +122,7 @@ type shipment struct {
 }
 
 func (s *shipment) Deliver(n *node.Node, from node.ID) {
+	var buffer [PageSize]byte
 	d := &delivery{Name: s.Name}
 	for _, given := range s.Pages {
 		o, index := Of(n).object(given.Page.Object), given.Page.Index
@@ -109,7 +135,7 @@ func (s *shipment) Deliver(n *node.Node, from node.ID) {
 			d.add(o, given, s.To)
 			continue
 		}
-		surrender{returnedPage{given.Page, given.Data.bytes, given.StoredAt}, given.Tenure}.Deliver(n, from)
+		surrender{returnedPage{given.Page, given.bytes(&buffer), given.StoredAt}, given.Tenure}.Deliver(n, from)
 		if s.To == n.ID {
 			o.doubt(index)
 		}
@@ -159,8 +185,9 @@ func (d *delivery) Deliver(n *node.Node, _ node.ID) {
 	for _, g := range d.Mappings {
 		g.Install(n)
 	}
+	var buffer [PageSize]byte
 	for _, p := range d.Pages {
-		pageGrant{Page: p.Page, Mode: owned, Tenure: p.Tenure, Data: p.Data.bytes, Follows: true, Protected: p.Protected}.Install(n)
+		pageGrant{Page: p.Page, Mode: owned, Tenure: p.Tenure, Data: p.bytes(&buffer), Follows: true, Protected: p.Protected}.Install(n)
 	}
 	Of(n).meet(d.Name)
 }

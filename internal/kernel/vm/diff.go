@@ -33,6 +33,14 @@ func (d diff) isWhole() bool { return len(d) == PageSize }
 
 // diffOf depends on nothing but the bytes of the two pages.
 func diffOf(page, base *[PageSize]byte) diff {
+	if d, ok := diffWithin(longestDiff, page, base); ok {
+		return d
+	}
+	return slices.Clone(page[:])
+}
+
+// diffWithin gives up on a diff that has grown beyond a limit, of at most longestDiff.
+func diffWithin(limit int, page, base *[PageSize]byte) (diff, bool) {
 	var out [PageSize]byte
 	var last uint64
 	size, next := 0, 0
@@ -40,8 +48,8 @@ func diffOf(page, base *[PageSize]byte) diff {
 		if [lineSize]byte(page[line:]) == [lineSize]byte(base[line:]) {
 			continue
 		}
-		if size > longestDiff {
-			return slices.Clone(page[:])
+		if size > limit {
+			return nil, false
 		}
 		for at := line; at < line+lineSize; at += wordSize {
 			word := binary.LittleEndian.Uint64(page[at:])
@@ -64,7 +72,7 @@ func diffOf(page, base *[PageSize]byte) diff {
 			size, next, last = size+1+extra, at+wordSize, word
 		}
 	}
-	return slices.Clone(out[:size])
+	return slices.Clone(out[:size]), true
 }
 
 // patch turns a copy of the base into the page. The diff must not be whole.

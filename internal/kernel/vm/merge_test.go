@@ -67,3 +67,26 @@ func TestForkedPagesAreSharedAfterAMove(t *testing.T) {
 		t.Error("a frame is still listed")
 	}
 }
+
+func TestPassedPageKeepsItsBytes(t *testing.T) {
+	r, diffed := seeds.Rand(3, 4), 0
+	const rounds = 200
+	for round := range rounds {
+		var page, got, buffer [PageSize]byte
+		for at := range r.IntN(PageSize / wordSize) {
+			binary.LittleEndian.PutUint64(page[at*wordSize:], r.Uint64()>>(round%8*8))
+		}
+		var passed passedPage
+		passed.fill(&page)
+		buffer[PageSize-1] = 1 // left by another page
+		if copy(got[:], passed.bytes(&buffer)); got != page {
+			t.Fatalf("round %d: the page has changed", round)
+		}
+		if passed.Diffed {
+			diffed++
+		}
+	}
+	if diffed == 0 || diffed == rounds {
+		t.Errorf("%d pages of %d went as diffs", diffed, rounds)
+	}
+}
