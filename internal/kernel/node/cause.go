@@ -2,6 +2,7 @@ package node
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -9,15 +10,22 @@ import (
 // That is the message itself, or the request that it answers.
 func (n *Node) count(about any) {
 	t := reflect.TypeOf(about)
-	total := n.causes[t]
-	if total == nil {
-		if total = n.totalOf(t); n.causes == nil {
-			n.causes = map[reflect.Type]*uint64{}
-		}
-		n.causes[t] = total
+	i := slices.IndexFunc(n.causes, func(c cause) bool { return c.about == t })
+	if i < 0 {
+		i, n.causes = len(n.causes), append(n.causes, cause{t, n.totalOf(t)})
 	}
-	*total++
+	*n.causes[i].total++
 	n.Counters.Messages++
+	if i > 0 {
+		n.causes[i/2], n.causes[i] = n.causes[i], n.causes[i/2]
+	}
+}
+
+// A cause is a result of totalOf. The commonest drift to the front of a list, which then takes fewer cache lines to
+// search than a map would.
+type cause struct {
+	about reflect.Type
+	total *uint64
 }
 
 func (n *Node) totalOf(t reflect.Type) *uint64 {

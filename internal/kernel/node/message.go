@@ -77,19 +77,26 @@ func (n *Node) TellClient(to machine.Peer, message any) {
 
 func (n *Node) pose(to ID, question Name, r Request, interrupted bool) {
 	if to == n.ID {
-		n.admit(question, to, r, interrupted)
+		n.list(n.admit(question, to, r, interrupted))
 		return
 	}
 	n.send(to, header{kindRequest, interrupted, question}, r, r)
 }
 
 // admit gives a request its task.
-func (n *Node) admit(question Name, from ID, r Request, interrupted bool) {
+func (n *Node) admit(question Name, from ID, r Request, interrupted bool) *Task {
 	t := n.Spawn(r)
 	t.question, t.From, t.interrupted = question, from, interrupted
 	if question != (Name{}) {
 		t.From = question.Home
-		n.serving[question] = t
+	}
+	return t
+}
+
+// list lets an interruption or a probe find the task that serves a question, if it has not answered yet.
+func (n *Node) list(t *Task) {
+	if t.Busy() && t.question != (Name{}) {
+		n.serving[t.question], t.listed = t, true
 	}
 }
 
@@ -215,7 +222,10 @@ func (n *Node) dispatch(from ID, h header, body any) {
 	case kindNotice:
 		body.(Notice).Deliver(n, from)
 	case kindRequest:
-		n.admit(h.question, from, body.(Request), h.flag)
+		// Most are answered at once, and no other message is looked at meanwhile.
+		t := n.admit(h.question, from, body.(Request), h.flag)
+		n.Drain()
+		n.list(t)
 	case kindAnswer:
 		n.settle(h.question.Serial, body, nil, h.flag)
 	case kindRefusal:

@@ -2,7 +2,6 @@ package node
 
 import (
 	"math/bits"
-	"reflect"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -101,14 +100,14 @@ type Node struct {
 	loads   []Report             // by kernel
 	pieces  map[ID][]byte        // of long messages, as far as they have come
 
-	encoder  codec.Encoder            `codec:"-"`
-	decoder  codec.Decoder            `codec:"-"`
-	buffer   []byte                   `codec:"-"`
-	squeezed []byte                   `codec:"-"`
-	stepping *Task                    `codec:"-"`
-	stock    [][]any                  `codec:"-"` // by Scratch
-	inUse    []scratchObject          `codec:"-"`
-	causes   map[reflect.Type]*uint64 `codec:"-"` // a cache of totalOf
+	encoder  codec.Encoder   `codec:"-"`
+	decoder  codec.Decoder   `codec:"-"`
+	buffer   []byte          `codec:"-"`
+	squeezed []byte          `codec:"-"`
+	stepping *Task           `codec:"-"`
+	stock    [][]any         `codec:"-"` // by Scratch
+	inUse    []scratchObject `codec:"-"`
+	causes   []cause         `codec:"-"`
 }
 
 // New returns a kernel's first state.

@@ -37,6 +37,7 @@ type Task struct {
 	turn        uint32  // counts steps, so that a Queue can tell a stale entry
 	woken       bool
 	interrupted bool
+	listed      bool // in Node.serving
 	probing     bool // see Probe
 	byDate      bool // its alarm stands for a date
 	timer       int  // place in the timer heap, plus one
@@ -123,7 +124,9 @@ func (t *Task) finish(answer any, err error) {
 		}
 		return
 	}
-	delete(n.serving, t.question)
+	if t.listed {
+		delete(n.serving, t.question)
+	}
 	if to, ok := err.(forward); ok {
 		n.pose(ID(to), t.question, request, false)
 	} else {
