@@ -85,6 +85,13 @@ func TestForcedMovesKeepTheirRate(t *testing.T) {
 	}
 }
 
+// A child that is moved just before it ends costs several messages more.
+func TestForcedMovesSpareShortLivedChildren(t *testing.T) {
+	if c := forceMoves(t, "testdata/forking_dozers.c"); c.Migrations < 3*forcedRate || c.Messages > c.Migrations*5/4 {
+		t.Errorf("three seconds had %d moves and %d messages; want %d moves, of about one message each", c.Migrations, c.Messages, 3*forcedRate)
+	}
+}
+
 // A build that shared a chip with forced moves spent most of its time on moving young compilers.
 func TestForcedMovesSpareHeavyProcesses(t *testing.T) {
 	const lightPages = 32

@@ -207,7 +207,7 @@ func (c *Clone) process(t *Thread) error {
 	if parent.children == nil {
 		parent.children = map[PID]*child{}
 	}
-	parent.children[p.PID] = &child{group: attributes.Group}
+	parent.children[p.PID], parent.lastFork = &child{group: attributes.Group}, p.started
 	if c.Flags&abi.CLONE_VFORK != 0 {
 		c.vfork = &vforkWait{parent: t.Task}
 		p.vfork = c.vfork

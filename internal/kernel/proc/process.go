@@ -70,6 +70,7 @@ type estate struct {
 	timers     []*Timer
 	lastTimer  int
 	started    int64
+	lastFork   int64
 	// ownCost is this kernel's count of its CPU time, which a member keeps too: see cputime.go.
 	ownCost Cost
 	// childCost is the CPU time of the children that it has waited for.
@@ -98,6 +99,9 @@ func (p *Process) atHome() bool { return p.Home == p.table.node.ID }
 
 // Threads are those of its threads that are on this kernel. The caller must not change the slice.
 func (p *Process) Threads() []*Thread { return p.threads }
+
+// LastFork is when the process was made, or last made another. It is known only at the home.
+func (p *Process) LastFork() int64 { return max(p.started, p.lastFork) }
 
 // Together reports whether all its threads are on this kernel, its home.
 func (p *Process) Together() bool { return len(p.threads) == len(p.tids) }

@@ -24,10 +24,10 @@ type churn struct {
 const (
 	// churnPeriod is short enough for an invitation to outlast it.
 	churnPeriod = reservationTime * 3 / 4
-	// A thread that has waited for another kernel within afterStall ticks is about to use what it got, which stays
-	// here. It is moved only when no other has turned up within churnGrace.
-	afterStall = 1000
+	// A thread that leavesLooseEnds is moved only when no other has turned up within churnGrace.
 	churnGrace = 100 * node.Millisecond
+	afterStall = 1000 // ticks
+	infancy    = 100 * node.Millisecond
 	// A process of up to mostLight bytes is light. Moving any other costs it far more than the message, so one is
 	// chosen only on a kernel that has seen no light one for lightMemory.
 	mostLight   = 128 << 10
@@ -66,7 +66,7 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	// It aims a sixteenth above the rate, since a thread may end before it leaves.
 	gap := node.Second * 15 / 16 * int64(n.Kernels()) / int64(n.Config.LeastMoves)
 	// A thread stays for a while, or the last one that runs would be passed along by kernels in arrears, and get nothing done.
-	if n.Now() < t.Plans.Came+gap/4 || t.Ticks < t.Plans.Stalled+afterStall && n.Now() < c.due+churnGrace {
+	if n.Now() < t.Plans.Came+gap/4 || n.Now() < c.due+churnGrace && leavesLooseEnds(t, n.Now()) {
 		return
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
@@ -83,6 +83,13 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 		t.Plans.Joined, t.Attention = false, true
 	}
 	c.due = max(c.due, now-node.Second) + gap
+}
+
+// leavesLooseEnds reports whether moving a thread now would probably cost more messages later. One that has just waited
+// for another kernel is about to use what it got, which stays here. Most processes end in their infancy, and one that
+// does so far from its parent must report to it, and give up each inherited descriptor at that one's home.
+func leavesLooseEnds(t *proc.Thread, now int64) bool {
+	return t.Ticks < t.Plans.Stalled+afterStall || now < t.Process.LastFork()+infancy
 }
 
 // invite returns this period's partner, whom it asks for room if it has not yet.
