@@ -33,10 +33,11 @@ type role struct {
 }
 
 var (
-	movers  = []role{{"source", 1}, {"destination", 2}}
-	holders = []role{{"caller", 0}, {"home", 1}, {"writing holder", 2}, {"reading holder", 3}}
-	lenders = []role{{"home", 0}, {"holder", 1}}
-	scenes  = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders}}
+	movers   = []role{{"source", 1}, {"destination", 2}}
+	holders  = []role{{"caller", 0}, {"home", 1}, {"writing holder", 2}, {"reading holder", 3}}
+	lenders  = []role{{"home", 0}, {"holder", 1}}
+	partners = []role{{"home", 0}, {"first partner", 1}, {"second partner", 2}}
+	scenes   = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders}, {"pair", partners}}
 )
 
 const sceneKernels = 4

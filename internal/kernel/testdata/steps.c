@@ -1,5 +1,5 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan [live]
+ * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan|pair [live]
  *
  * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
  * operation, and `steps load` is run beside it. */
@@ -221,6 +221,35 @@ static void recall_a_loan(void) {
     CHECK(!can_use(WRITER));
 }
 
+/* Two kernels take turns with a page, and are a pair by the time of the stamp. Then the home wants it. */
+enum { TURNS = 10, TURNS_BEFORE = 8 };
+
+static int batons[2][2];
+
+static void *take_turns(void *which) {
+    long me = (long)which, turn;
+    on_cpu(HOLDER + me);
+    volatile long *count = pages;
+    int mine = batons[me][0], theirs = batons[!me][1], telling = told[1];
+    for (;;) {
+        CHECK_EQ(read(mine, &turn, sizeof turn), sizeof turn);
+        if (turn == TURNS_BEFORE) begin();
+        CHECK_EQ(__atomic_fetch_add(count, 1, __ATOMIC_SEQ_CST), turn++);
+        CHECK_EQ(write(turn < TURNS ? theirs : telling, &turn, sizeof turn), sizeof turn);
+    }
+}
+
+static void recall_from_a_pair(void) {
+    long turn = 0;
+    pages = private_memory(PAGE);
+    for (int me = 0; me < 2; me++) OK(pipe(batons[me]));
+    for (long me = 0; me < 2; me++) start_thread(take_turns, me);
+    CHECK_EQ(write(batons[0][1], &turn, sizeof turn), sizeof turn);
+    CHECK_EQ(read(told[0], &turn, sizeof turn), sizeof turn);
+    CHECK_EQ(pages[0], TURNS);
+    end();
+}
+
 static void delegate(void (*scene)(void)) {
     on_cpu(CALLER);
     escape_from_faults();
@@ -274,6 +303,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
     else if (!strcmp(argv[1], "block")) delegate(recall_a_block);
     else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
+    else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");
 }

@@ -248,6 +248,9 @@ type pageGrant struct {
 	// Crowded says that several others wait for the page.
 	Crowded bool
 	Central bool
+	// Handed says that it comes straight from the last owner, By.
+	Handed bool
+	By     node.ID
 	// Protected says that a store to the file must ask first.
 	Protected bool
 }
@@ -278,6 +281,11 @@ func (g pageGrant) Install(n *node.Node) {
 	}
 	p.mode, p.tenure = max(p.mode, g.Mode), max(p.tenure, g.Tenure)
 	p.central = g.Central
+	if g.Handed {
+		p.noteTurn(g.By)
+	} else {
+		p.turns = 0
+	}
 	if g.Mode == owned {
 		o.protected = g.Protected
 	}

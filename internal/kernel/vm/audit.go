@@ -14,7 +14,7 @@ import (
 //   - Each page has one owner, or only readers, whose copies are equal.
 //   - Each copy of a page or of a mapping is known to its home.
 //   - No copy of a mapping allows what its home does not, and no known hole is mapped.
-//   - Each loan is known to its home.
+//   - Each loan is known to its home, and each guest to its partner.
 func Audit(nodes []*node.Node) error {
 	for _, n := range nodes {
 		for _, o := range Of(n).objects() {
@@ -62,13 +62,24 @@ func (m *Memory) peek(id ObjectID) *Object {
 }
 
 func auditPages(nodes []*node.Node, o, home *Object) error {
-	me := o.memory.node.ID
 	for index, p := range o.pages.each(everything) {
 		if p.mode == absent {
 			continue
 		}
+		me, tenure := o.memory.node.ID, p.tenure
+		if p.stay == guest { // the home knows it as its partner's
+			owner := Of(nodes[p.partner]).peek(o.id)
+			if owner == nil {
+				continue // the space has ended
+			}
+			theirs := owner.pages.get(index)
+			if theirs.stay < away || theirs.partner != me {
+				return fmt.Errorf("the owner of page %#x does not know of this guest", index)
+			}
+			me, tenure = p.partner, theirs.tenure
+		}
 		line := home.pages.get(index).line
-		passing := line != nil && line.passers.Has(me) && p.tenure < line.tenure
+		passing := line != nil && line.passers.Has(me) && tenure < line.tenure
 		taken := line != nil && line.offered && p.mode == shared && home.arena().offers.holders.Has(me)
 		if listed := passing || taken || line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
 			return fmt.Errorf("the home does not know of this copy of page %#x", index)

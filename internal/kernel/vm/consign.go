@@ -53,7 +53,8 @@ func (x *Accessor) Consign(to node.ID) WorkingSet {
 	var shipments []*shipment
 	for i := range w.touches {
 		t := &w.touches[i]
-		if t.passed = t.write && m.has(t.page, owned) && m.holds.find(t.page) == nil; !t.passed {
+		t.passed = t.write && m.has(t.page, owned) && m.holds.find(t.page) == nil && m.object(t.page.Object).pages.get(t.page.Index).stay != guest
+		if !t.passed {
 			continue
 		}
 		home := t.page.Object.home

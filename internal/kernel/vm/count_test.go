@@ -169,15 +169,19 @@ func TestToursAndHolesSaveRoundTrips(t *testing.T) {
 }
 
 // Two threads away from the home take turns to read a page and then write it. Each soon asks for
-// ownership at its read, so that a turn is one transfer.
+// ownership at its read, so that a turn is one transfer, and then they leave the home out.
 func TestTakingTurnsIsOneTransferEach(t *testing.T) {
 	r, addr := newRig(t, 3), address(0, 0)
 	r.finish(r.change(0, Fill, private(addr, 1)))
-	for turn := range 8 {
+	for turn := range 12 {
 		on := node.ID(1 + turn%2)
 		messages := r.finish(r.load(on, addr)).Messages + r.finish(r.store(on, addr, 1)).Messages
-		if Of(r.Nodes[on]).Idle(); turn >= 2 && messages != 3 {
-			t.Errorf("turn %d took %d messages, want 3", turn, messages)
+		want := 3
+		if turn >= 2+leastTurns {
+			want = 2
+		}
+		if Of(r.Nodes[on]).Idle(); turn >= 2 && messages != want {
+			t.Errorf("turn %d took %d messages, want %d", turn, messages, want)
 		}
 	}
 }

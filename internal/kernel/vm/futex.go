@@ -94,9 +94,16 @@ type Sight struct {
 	Tenure uint64
 }
 
-// Sight is for a FutexWait, in the step in which its word is checked.
+// Sight is for a FutexWait, in the step in which its word is checked. It ends the page's pairing, within which no tenure would
+// tell a wake from before the check from one after it. A guest's copy passes for the oldest.
 func (k FutexKey) Sight(n *node.Node) Sight {
 	p := k.page(n)
+	if p.pairing != (pairing{}) {
+		Of(n).object(k.object).unpair(k.offset >> pageShift)
+	}
+	if p.stay == guest {
+		p.tenure = 0
+	}
 	return Sight{k.Home() != n.ID && p.mode != absent, p.tenure}
 }
 

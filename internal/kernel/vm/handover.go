@@ -84,6 +84,9 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 	if err := o.awaitTenure(t, h.Page.Index, h.Tenure); err != nil {
 		return nil, err
 	}
+	if err := o.bringBack(t, h.Page.Index, awayAndWanted); err != nil {
+		return nil, err
+	}
 	p, holds := o.pages.at(h.Page.Index), &o.memory.holds
 	if h.Next != 0 && p.mode == owned && !h.urgent {
 		if err := holds.wait(t, h.Page); err != nil {
@@ -98,7 +101,8 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 		return nil, t.Forward(o.id.home) // behind the page
 	}
 	grant := h.grant(p)
-	grant.Crowded = holds.isHottest(h.Page)
+	grant.Crowded, grant.Handed, grant.By = holds.isHottest(h.Page), true, t.Node.ID
+	p.noteTurn(t.From)
 	o.demote(h.Page.Index, p, absent)
 	return grant, nil
 }

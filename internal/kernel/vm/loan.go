@@ -213,7 +213,7 @@ func (a *arena) unmapBorrowed(pages span) bool {
 	}
 	l := &a.loans.open[i]
 	for index := pages.First; index < pages.End; index++ {
-		if p := a.pages.pages.get(index); p.mode != owned || p.tenure > l.tenure {
+		if p := a.pages.pages.get(index); p.mode != owned || p.tenure > l.tenure || p.stay == guest {
 			return false // it has gone after a thread that moved
 		}
 	}

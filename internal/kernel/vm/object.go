@@ -38,6 +38,8 @@ type Object struct {
 	// passing are the requests to hand pages over that wait here, and arrivals all that wait for a tenure.
 	passing  []*handOver
 	arrivals node.Queue
+	// paired says that a page has been passed to or from here at some time (pair.go).
+	paired bool
 	// protected says that a store to a file must ask first, and storedAt is when one last made a page dirty (dirty.go).
 	protected bool
 	storedAt  int64

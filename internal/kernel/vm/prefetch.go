@@ -58,6 +58,12 @@ func neighbourhood(index uint64, coldFaults int) span {
 // fetch asks for a page that t needs now, and for those within bounds that it will probably need soon:
 // the next ones of a stream, or else those of near that were never taken from this kernel.
 func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span) error {
+	if o := m.object(key.Object); o != nil {
+		p := o.pages.get(key.Index)
+		if request := p.partnerRequest(key, write); request != nil {
+			return t.Fetch(p.partner, request)
+		}
+	}
 	demand := m.request(key, write, false)
 	if o := m.object(key.Object); o != nil && write {
 		demand.Shuns = o.pages.get(key.Index).central

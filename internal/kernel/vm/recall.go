@@ -26,11 +26,16 @@ func (r recallPage) Serve(t *node.Task) (any, error) {
 		r.Promised = false
 		return t.Become(r)
 	}
+	if o != nil && o.pages.get(r.Page.Index).tenure == r.Tenure {
+		if err := o.bringBack(t, r.Page.Index, awayAndWanted); err != nil {
+			return nil, err
+		}
+	}
 	if !m.has(r.Page, shared) {
 		return nil, nil // it was given up, or the whole range was recalled while this waited
 	}
 	p := o.pages.at(r.Page.Index)
-	if p.mode == owned && p.tenure != r.Tenure {
+	if p.mode == owned && p.tenure != r.Tenure || p.stay == guest {
 		return nil, nil // and has since been handed here anew
 	}
 	if err := m.holds.wait(t, r.Page); err != nil {

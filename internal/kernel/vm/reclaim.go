@@ -158,6 +158,9 @@ func (r *recallRange) Serve(t *node.Task) (any, error) {
 		}
 	}
 	if o := m.object(r.Object); o != nil {
+		if err := r.settlePairs(t, o); err != nil {
+			return nil, err
+		}
 		if err := r.clearChains(t, o); err != nil {
 			return nil, err
 		}

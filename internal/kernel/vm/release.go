@@ -52,7 +52,7 @@ func (o *Object) releasePages(s span) bool {
 		if p.mode == owned {
 			count++
 		}
-		if count > smallRange || p.kept && p.mode != owned {
+		if count > smallRange || p.kept && p.mode != owned || p.stay != notPassed {
 			return false
 		}
 	}

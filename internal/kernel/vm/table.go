@@ -32,7 +32,8 @@ type page struct {
 	// tenure dates the last copy that this kernel has had, away from the home (handover.go). For a read copy it
 	// is the last tenure that the home had granted, of any page.
 	tenure uint64
-	mode   mode
+	pairing
+	mode mode
 	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
 	// thread's working set.
 	unproven bool
