@@ -31,7 +31,10 @@ func benchCommand() *cobra.Command {
 		Use:   "bench " + strings.Join(names, "|"),
 		Short: "Run a workload of docs/workloads.md, check its answers, and print its figures",
 		Long: `Runs a workload of docs/workloads.md on real instances, and fails on a wrong answer. Unless told
-otherwise it uses the size of chip that the workload is defined for, and the image named "debian".`,
+otherwise it uses the size of chip that the workload is defined for, and the image named "debian".
+
+toolchains uses an image of its own, which this makes:
+  rookery image debian toolchains --with ` + bench.ToolchainPackages,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: names,
 	}
@@ -45,6 +48,8 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day and workday: how long it runs")
+	flags.StringSliceVar(&o.Parts, "parts", nil, "for toolchains: run only some of "+strings.Join(bench.ToolNames(), ", "))
+	flags.IntSliceVar(&o.Beside, "beside", []int{16, 1}, "for toolchains: the other numbers of kernels to run on, or 0 for none")
 	state := addStateFlagAs(cmd, "use the running chip in `DIR`, which may be on many hosts")
 	chipFlags.exclude("state")
 	chipFlags.exclude("connect")
@@ -69,6 +74,10 @@ otherwise it uses the size of chip that the workload is defined for, and the ima
 			return err
 		}
 		o.Image, o.Chip = chipFlags.forBench(w.Kernels)
+		if w.Image != "" && o.Image == benchImage && !flags.Changed("image") {
+			o.Image = w.Image
+		}
+		o.Beside = slices.DeleteFunc(o.Beside, func(kernels int) bool { return kernels == 0 })
 		if inForeground(os.Stderr) {
 			o.Progress = overProgress{}
 		}

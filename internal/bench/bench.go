@@ -44,6 +44,9 @@ type Options struct {
 	Duration time.Duration
 	// Wide is how many of its processes span kernels, if not DayWide.
 	Wide int
+	// Parts chooses among those of toolchains, and Beside are the other sizes of chip that it runs them on.
+	Parts  []string
+	Beside []int
 	// Progress gets a line for each figure as it comes in. It may be nil.
 	Progress io.Writer
 }
@@ -55,7 +58,9 @@ type Workload struct {
 	Kernels int
 	// OwnChips says that it starts or breaks chips, and so cannot use Options.State.
 	OwnChips bool
-	run      func(*session) error
+	// Image names the image that it needs, if the usual one will not do.
+	Image string
+	run   func(*session) error
 }
 
 // Workloads lists them all.
@@ -77,6 +82,7 @@ var Workloads = []Workload{
 	{Name: "build-rva23", Kernels: 256, run: buildForRVA23},
 	{Name: "start", Kernels: 256, OwnChips: true, run: startUp},
 	{Name: "survive", Kernels: 256, OwnChips: true, run: survive},
+	{Name: "toolchains", Kernels: 256, OwnChips: true, Image: "toolchains", run: toolchains},
 	{Name: "workday", Kernels: 256, run: workday},
 }
 
