@@ -67,6 +67,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	n.Ticks += executed
 	n.Counters.Instructions += executed
 	t.Process.Account.Counters.Instructions += executed
+	t.Process.Score.Ticks += executed
 	t.Ticks += executed
 	t.Credit -= int64(executed)
 	if pinning {
@@ -121,6 +122,7 @@ func (k *Kernel) yield(t *proc.Thread) {
 	k.table.Queue.Yield(t)
 	k.sched.EndTrial(t)
 	k.sched.Churn(t)
+	k.sched.Score(t)
 	k.sched.Balance()
 	k.settle()
 }

@@ -89,6 +89,7 @@ func (k *Kernel) start(t *proc.Thread, tr *trap) {
 	yielded := tr.call.Yielded
 	switch {
 	case t.Task.Busy():
+		k.sched.Blocked(t)
 		if t.Task.Crossed {
 			k.sched.Stalled(t, tr.calling)
 		}
@@ -155,6 +156,9 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	case err != nil && t.Mem.Waiting():
 		t.Attention = true // as in execute
 	case err == nil && !t.Gone() && table.Current != t:
+		if task.Crossed {
+			sched.Of(task.Node).Waited(t, tr.returning)
+		}
 		sched.Of(task.Node).Wake(t, task.Crossed)
 	}
 	if err == nil {

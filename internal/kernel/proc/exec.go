@@ -137,7 +137,8 @@ func (e *Exec) commit(t *Thread) {
 	p.Space.Release()
 	sysv.Attribute(k.node, p.PID)
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
-	p.Settled, p.Gatherings = 0, 0
+	p.Settled, p.Gatherings, p.Score = 0, 0, Score{}
+	p.Gather(false)
 	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 && timer.Owner == 0 }))
 	t.timers = nil
 	t.regainPrivileges()

@@ -25,6 +25,8 @@ type Process struct {
 	Files   *caps.Table
 	// Condemned says that this kernel has killed it for want of memory.
 	Condemned bool
+	// Score belongs to the scheduler.
+	Score Score
 
 	table      *Table
 	threads    []*Thread   // those that are here
@@ -48,6 +50,20 @@ type Process struct {
 	// forks counts the children that are being made, and missed is what the group has been sent since there was none.
 	forks  int
 	missed []abi.SigInfo
+}
+
+// A Score tells whether spreading a process's threads pays (sched/spread.go).
+type Score struct {
+	// Its threads on this kernel have run for Ticks Since then. They have made Waits for other kernels, and Waited so long.
+	Since         int64
+	Ticks         uint64
+	Waits, Waited int64
+
+	// The rest is kept at the home. Ran is the time that members have reported, the last when it was Heard.
+	Ran, Heard int64
+	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
+	Credit int64
+	Trials int
 }
 
 // estate is what moves with a process's home.
@@ -87,6 +103,8 @@ type mood struct {
 	Offers  uint32     // counts the times that the first thread has passed them on: see offer.go
 	Timed   bool       // a timer or a limit waits for its CPU clock
 	Stopped bool
+	// Gathered says that its threads should run at the home, if they may.
+	Gathered bool
 	// Continues counts the SIGCONTs, each of which cancels a stop that is on its way home.
 	Continues uint32
 	// Dying ends every thread but Survivor, which is the one that has called exec, or 0.
@@ -106,6 +124,16 @@ func (p *Process) LastFork() int64 { return max(p.started, p.lastFork) }
 // Together reports whether all its threads are on this kernel, its home.
 func (p *Process) Together() bool { return len(p.threads) == len(p.tids) }
 
+// Gathered reports whether its threads should run at the home, if they may.
+func (p *Process) Gathered() bool { return p.mood.Gathered }
+
+// Gather, at the home, calls its threads there, or lets them go again.
+func (p *Process) Gather(gathered bool) {
+	m := p.mood
+	m.Gathered = gathered
+	p.setMood(m)
+}
+
 func (p *Process) setMood(m mood) {
 	if m == p.mood {
 		return
@@ -116,7 +144,7 @@ func (p *Process) setMood(m mood) {
 	}
 	p.changed.WakeAll()
 	for _, t := range p.threads {
-		t.deferred = false
+		t.deferred, t.Attention = false, t.Attention || m.Gathered && !p.atHome()
 		t.dropStops(m.Continues)
 	}
 	if m.Stopped || m.Halted || m.Dying {

@@ -117,6 +117,8 @@ type Plans struct {
 	// Woke is Ticks when it last came back from any wait, and Rested the time when it did from one that was not for another kernel.
 	Woke   uint64
 	Rested int64
+	// Blocked is when it last began to wait in a trap.
+	Blocked int64
 	// Streak counts its calls in close succession that have waited for Callee.
 	Streak uint64
 	Callee node.ID

@@ -57,16 +57,13 @@ func (s *Scheduler) Balance() {
 func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	p := t.Process
 	switch {
-	case !free(t) || s.node.Now() < max(truceEnd(p), t.Truce):
+	case !free(t) || p.Gathered() || s.node.Now() < max(truceEnd(p), t.Truce):
 		return false
 	case p.Space.Spans() || len(p.Threads()) > 1:
 		return true
 	}
 	size, ran := p.Space.Resident(), t.Ticks-t.Plans.Arrived
-	crowded := s.node.Ticks - s.balancer.alone
-	if s.node.Config.ManyHosts {
-		crowded /= farther
-	}
+	crowded := (s.node.Ticks - s.balancer.alone) / uint64(s.distance())
 	repays := ran >= size*ticksPerByte && crowded >= size*crowdedTicksPerByte && ran >= t.Plans.FileCalls*ticksPerFileCall
 	return p.Movable() && size <= mostMovedToBalance && (repays || size <= 1<<20)
 }

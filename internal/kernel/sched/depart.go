@@ -37,6 +37,7 @@ const (
 	staying reason = iota
 	forbidden
 	crowded
+	gathered
 	fighting
 	drawn
 )
@@ -83,6 +84,10 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
 	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {
 		d.reason, d.wish.patience = forbidden, pinPatience
+	} else if p := t.Process; p.Gathered() {
+		if p.Home != n.ID && t.MayRunOn(n, p.Home) {
+			d.reason, d.wish.affinity = gathered, node.Set{p.Home}
+		}
 	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(t.Process) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
@@ -105,9 +110,8 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 // many short waits, or a few for pages that others hold. The counts keep slow answers on a busy host from
 // looking like a fight.
 const (
-	leastFights    = 256
-	leastHotTime   = 400 * node.Millisecond
-	leastColdWaits = 1024
+	leastFights  = 256
+	leastHotTime = 400 * node.Millisecond
 	// firstTruce is long, since to part threads that still fight costs about a second.
 	firstTruce = 10 * node.Second
 	// It is longer by pageTruce for each page: four times what it costs to draw one away and fetch it back.
@@ -116,23 +120,19 @@ const (
 	reviewTicks = 100 << 20
 )
 
-// meetingPlace returns where a thread should go if it fights over pages. All who fight over the same
-// pages come to the same answer, with no message.
+// meetingPlace returns where a thread should go if it fights with other processes over pages. All who fight over the same
+// pages come to the same answer, with no message. The threads of a process that spans kernels are judged together (spread.go).
 func meetingPlace(t *proc.Thread) (node.ID, bool) {
 	w, now := t.Mem.Waits, t.Task.Node.Now()
 	ran := int64(t.Ticks - t.Plans.Reviewed) // taking a tick as a nanosecond, which is about what it costs
 	// A hold is long in ticks, and ticks in a tight loop are cheap, so there the clock is the measure.
 	mostlyWaits := w.Fights > 0 && 3*w.FightTime > 2*(now-w.Since)
 	fights := w.Fights >= leastFights && w.FightTime > 2*ran ||
-		w.Hot > 0 && w.FightTime > leastHotTime && mostlyWaits ||
-		w.Fights+w.Cold >= leastColdWaits && w.FightTime+w.ColdTime > ran && t.Process.Space.Spans()
+		w.Hot > 0 && w.FightTime > leastHotTime && mostlyWaits
 	if fights || ran > reviewTicks && !mostlyWaits {
 		t.Mem.Waits, t.Plans.Reviewed = vm.Waits{}, t.Ticks
 	}
-	if t.Process.Space.Spans() {
-		return t.Process.Home, fights
-	}
-	return w.Home, fights
+	return w.Home, fights && !t.Process.Space.Spans()
 }
 
 // settle keeps the balancer from moving a thread that has come to stop a fight. If it was the last to be

@@ -30,6 +30,7 @@ type Scheduler struct {
 	balancer balancer
 	churn    churn
 	pace     pace
+	speed    speedometer
 	hints    hints
 }
 
@@ -55,6 +56,7 @@ func (s *Scheduler) BeginWindow() {
 	s.lapse(now)
 	s.UpdateLoad()
 	s.keepPace(now)
+	s.speed.beginWindow(s.node, now, s.table.Current != nil)
 	s.hints.beginWindow(s.node, now)
 }
 

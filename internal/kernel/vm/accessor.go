@@ -39,8 +39,8 @@ type Waits struct {
 	// Fights counts the waits for pages that this kernel had before and lost, and Cold the others.
 	// Hot counts the fights over pages that it had kept writing for as long as it held them. A thread that
 	// only takes a lock now and then may wait as long, but is better off where it is.
-	Fights, Hot, Cold   int
-	FightTime, ColdTime int64
+	Fights, Hot, Cold int
+	FightTime         int64
 	// Since is when the first fight began.
 	Since int64
 	// Home is the home of the page of the last fight.
@@ -106,7 +106,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 				w.Hot++
 			}
 		} else {
-			w.Cold, w.ColdTime = w.Cold+1, w.ColdTime+waited
+			w.Cold++
 		}
 	case !p.unproven:
 		return

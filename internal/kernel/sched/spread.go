@@ -1,0 +1,154 @@
+package sched
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// Threads that share much run slower on many kernels than on one, and nothing tells that beforehand. So a process's
+// threads are let spread on trial, and its home keeps the score: how long they computed, on all kernels together, against
+// how long that took. When the time lost exceeds the process's credit they are gathered at the home, until it
+// has earned another and longer trial.
+//
+// Invariant: beyond its first trial, a process loses only what it has gained by spreading, or one part in
+// earnings of the time that it computes. Threads that may not run at the home take no part.
+
+func init() { codec.Register(progress{}) }
+
+const (
+	// A member reports to the home every reportGap, and the home settles the score every reviewGap.
+	reportGap = 10 * node.Millisecond
+	reviewGap = 3 * reportGap
+	// firstTrial is the credit that a process starts with. Each later trial is twice as long as the last, since threads
+	// that have run for long have more to fetch before they can show a gain.
+	firstTrial    = 50 * node.Millisecond
+	mostDoublings = 6
+	earnings      = 16
+	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long.
+	mostSaved = 500 * node.Millisecond
+	// For aftermath after the last report, the home's waits still count: its threads are fetching their pages back.
+	aftermath = node.Second
+
+	// waitCost is about the host's CPU time for a round trip, which other work could have used.
+	waitCost = 30 * node.Microsecond
+	// A call that has waited for longer than longestCall has been asleep, as it would have been on one kernel.
+	longestCall = node.Millisecond
+)
+
+// speedometer measures how many ticks this kernel runs in a nanosecond, by the windows in which it never stopped.
+type speedometer struct {
+	// The present window began at these.
+	began   int64
+	beganAt uint64
+	// Sums that decay.
+	time  int64
+	ticks uint64
+}
+
+const speedMemory = 100 * node.Millisecond
+
+func (m *speedometer) beginWindow(n *node.Node, now int64, running bool) {
+	if running {
+		m.time, m.ticks = m.time+min(now-m.began, speedMemory), m.ticks+n.Ticks-m.beganAt
+	}
+	if m.time > speedMemory {
+		m.time, m.ticks = m.time/2, m.ticks/2
+	}
+	m.began, m.beganAt = now, n.Ticks
+}
+
+// duration is how long so many ticks take. It is at most a nanosecond each: a kernel that is slower than that
+// is waiting for the host, and then more kernels only take the host's cores from others.
+func (m *speedometer) duration(ticks uint64) int64 {
+	if uint64(m.time) >= m.ticks {
+		return int64(ticks)
+	}
+	return int64(float64(ticks) * float64(m.time) / float64(m.ticks))
+}
+
+// Blocked notes that a thread has begun to wait in a trap.
+func (s *Scheduler) Blocked(t *proc.Thread) {
+	m := &s.speed // the kernel's own clock hardly moves within a window
+	t.Plans.Blocked = m.began + m.duration(s.node.Ticks-m.beganAt)
+}
+
+// Waited notes that a thread's wait has ended, and was for another kernel.
+func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
+	if !t.Process.Space.Spans() {
+		return
+	}
+	waited := max(s.node.Now()-t.Plans.Blocked, waitCost)
+	if inCall {
+		waited = min(waited, longestCall*s.distance())
+	}
+	score := &t.Process.Score
+	score.Waits, score.Waited = score.Waits+1, score.Waited+waited
+	s.Score(t)
+}
+
+// distance is how many times longer a message takes than it does on one host.
+func (s *Scheduler) distance() int64 {
+	if s.node.Config.ManyHosts {
+		return farther
+	}
+	return 1
+}
+
+// Score reports or settles the score of a thread's process, if that is due. It is called between slices.
+func (s *Scheduler) Score(t *proc.Thread) {
+	n, p := s.node, t.Process
+	score := &p.Score
+	switch {
+	case !p.Space.Spans():
+	case p.Home == n.ID:
+		s.review(p)
+	case n.Now() >= score.Since+reportGap:
+		if t.MayRunOn(n, p.Home) {
+			n.Tell(p.Home, progress{p.PID, s.speed.duration(score.Ticks), score.Waited, score.Waits})
+			t.Attention = t.Attention || p.Gathered() // its first try to go home may have been refused
+		}
+		*score = proc.Score{Since: n.Now()}
+	}
+}
+
+// progress is a member's report.
+type progress struct {
+	PID                proc.PID
+	Ran, Waited, Waits int64
+}
+
+func (r progress) Deliver(n *node.Node, _ node.ID) {
+	if p := proc.Of(n).Process(r.PID); p != nil && p.Home == n.ID {
+		score := &p.Score
+		if n.Now() > score.Heard+aftermath {
+			Of(n).review(p) // what came before was none of this trial's doing
+		}
+		score.Ran, score.Waited, score.Waits, score.Heard = score.Ran+r.Ran, score.Waited+r.Waited, score.Waits+r.Waits, n.Now()
+		Of(n).review(p)
+	}
+}
+
+// review settles the score at the home.
+func (s *Scheduler) review(p *proc.Process) {
+	score, now := &p.Score, s.node.Now()
+	elapsed := now - score.Since
+	if elapsed < reviewGap {
+		return
+	}
+	ran := score.Ran + s.speed.duration(score.Ticks)
+	credit := score.Credit + ran/earnings
+	if now <= score.Heard+aftermath {
+		// Spreading must beat one kernel by a quarter. But threads that slept, and did not wait, have lost nothing.
+		credit += max(ran-score.Waits*waitCost-elapsed*5/4, -score.Waited)
+	}
+	trial := firstTrial << min(score.Trials, mostDoublings)
+	*score = proc.Score{Since: now, Heard: score.Heard, Trials: score.Trials, Credit: min(credit, max(trial, mostSaved))}
+	switch left := firstTrial + score.Credit; {
+	case !p.Gathered() && left < 0:
+		score.Trials++
+		p.Gather(true)
+	case p.Gathered() && left >= trial:
+		p.Gather(false)
+	}
+}
