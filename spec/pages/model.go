@@ -312,6 +312,26 @@ func (s *state) violation() string {
 	if owners > 0 && copies > 1 {
 		return "a kernel owns the page, and another has a copy"
 	}
+	return s.misstated()
+}
+
+// misstated checks what vm/directory.go asserts of each state of a line, so that no race can set off those assertions.
+func (s *state) misstated() string {
+	own := s.kernels[home].page
+	switch {
+	case s.fenced():
+		if s.holders != 0 {
+			return "a holder is listed while the page is Fenced"
+		}
+	case s.exclusive:
+		if s.holders == 0 || s.holders&(s.holders-1) != 0 || own != absent || s.offered != 0 {
+			return "a page that is Modified or Forwarding has not one holder and no other copy"
+		}
+	case s.passers != 0:
+		return "a page has passers, and is not Forwarding"
+	case own == absent || own == owned && s.holders != 0:
+		return "a page is neither Local nor Shared"
+	}
 	return ""
 }
 

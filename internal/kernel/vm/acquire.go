@@ -5,7 +5,6 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
 )
 
@@ -22,24 +21,6 @@ func (k pageKey) before(other pageKey) bool {
 	return slices.Compare(
 		[]uint64{uint64(a.name.Home), a.name.Serial, uint64(a.arena), k.Index},
 		[]uint64{uint64(b.name.Home), b.name.Serial, uint64(b.arena), other.Index}) < 0
-}
-
-// pageLine is a page's entry in its home's directory.
-//
-// Invariant: either one holder owns the page and the home's copy is absent, or all holders and the
-// home have equal copies that none may write. An owner says when it gives a page up. A reader
-// need not, so it is sent the bytes again unless it has promised to keep them.
-type pageLine struct {
-	coherence.Line
-	exclusive bool
-	// offered says that kernels that are not listed may have copies to read (offer.go).
-	offered bool
-	throng  throng
-	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
-	tenure  uint64
-	passers node.Set
-	// A request to sleep that was made with a copy older than soundFrom may have missed its wake (futex.go).
-	soundFrom uint64
 }
 
 // has reports whether this kernel holds a page in at least the given mode.
@@ -96,7 +77,7 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 		return nil, o.unfenced.Wait(t)
 	}
 	p := o.lined(r.Page.Index)
-	if p.line.offered && r.Write {
+	if p.line.state == lineOffered && r.Write {
 		if r.Guess {
 			return nil, nil
 		}
@@ -116,7 +97,7 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 		}
 		return nil, err
 	}
-	if h := r.handOver(t, o, p.line); h != nil {
+	if h := r.handOver(t, o, p); h != nil {
 		p.line.Unlock(t)
 		return t.Become(h)
 	}
@@ -132,31 +113,11 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 	return grant, nil
 }
 
-// lined returns a page's record at the home, with a line.
-func (o *Object) lined(index uint64) *page {
-	p := o.pages.at(index)
-	if p.line == nil {
-		p.line, p.mode = &pageLine{soundFrom: o.tenures}, owned
-		if o.lines++; o.lines%256 == 0 && o.space != nil {
-			o.space.recount()
-		}
-	}
-	return p
-}
-
-// tidy drops a page's line if the home has the only copy, and nobody wants one.
-func (o *Object) tidy(p *page) {
-	if p.line.Unused() && !p.line.offered && !p.line.throng.central(o.memory.node) {
-		p.line, p.mode = nil, absent
-		o.lines--
-	}
-}
-
 // recallConflicts leaves no other kernel with a copy that conflicts with the one asked for.
 func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 	line := p.line
 	var others node.Set
-	if r.Write || line.exclusive {
+	if r.Write || line.exclusive() {
 		others = slices.Clone(line.Holders())
 		others.Remove(t.From)
 	}
@@ -165,7 +126,7 @@ func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 		return line.Recall(t, nil, nil)
 	}
 	recall := recallPage{Page: r.Page, Keep: !r.Write}
-	if line.exclusive {
+	if line.exclusive() {
 		recall.Tenure, recall.Promised = line.tenure, len(line.passers) > 0
 	}
 	if err := line.Recall(t, others, recall); err != nil {
@@ -177,10 +138,11 @@ func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 			o.former.Add(id)
 		}
 	}
-	if line.exclusive && t.From == t.Node.ID {
+	if line.exclusive() && t.From == t.Node.ID {
 		t.Node.Counters.PageTransfers++
 	}
-	line.exclusive, line.passers, p.mode = false, nil, max(p.mode, shared)
+	line.passers, p.mode = nil, shared
+	o.enter(r.Page.Index, p, lineShared)
 	return nil
 }
 
@@ -189,7 +151,10 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	grant := pageGrant{Page: r.Page, Mode: modeFor(r.Write), Follows: r.Follows, Crowded: p.line.Waiting() >= crowd}
 	grant.Central = p.line.throng.central(t.Node)
 	if t.From == t.Node.ID {
-		p.mode = max(p.mode, grant.Mode)
+		if r.Write {
+			p.mode = owned
+			o.enter(r.Page.Index, p, lineLocal)
+		}
 		return grant, nil
 	}
 	keep := shared
@@ -202,7 +167,7 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 		}
 	}
 	listed := p.line.Holders().Has(t.From)
-	owns := listed && p.line.exclusive
+	owns := listed && p.line.exclusive()
 	if grant.Held = owns || listed && r.Keeps; !grant.Held {
 		if grant.Data = p.frame.data(); p.frame == nil && r.Page.Index < o.basePages {
 			grant.Data = slices.Clone(significant(o.beneath(r.Page.Index)))
@@ -214,8 +179,10 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	grant.Protected = r.Write && o.admitStorer(t.From)
 	if r.Write && !owns {
 		grant.Tenure = o.newTenure(p.line, t.From)
+		o.enter(r.Page.Index, p, lineModified)
 	} else if !owns {
 		grant.Tenure = o.tenures
+		o.enter(r.Page.Index, p, max(p.line.state, lineShared))
 	}
 	return grant, nil
 }

@@ -80,7 +80,7 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		}
 		line := home.pages.get(index).line
 		passing := line != nil && line.passers.Has(me) && tenure < line.tenure
-		taken := line != nil && line.offered && p.mode == shared && home.arena().offers.holders.Has(me)
+		taken := line != nil && line.state == lineOffered && p.mode == shared && home.arena().offers.holders.Has(me)
 		if listed := passing || taken || line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
 			return fmt.Errorf("the home does not know of this copy of page %#x", index)
 		}
@@ -115,7 +115,7 @@ func auditMappings(o, home *Object) error {
 		}
 	}
 	for _, open := range o.arena().offers.open {
-		if line := home.pages.get(open.Start >> pageShift).line; line == nil || !line.offered || !truth.offers.holders.Has(me) {
+		if line := home.pages.get(open.Start >> pageShift).line; line == nil || line.state != lineOffered || !truth.offers.holders.Has(me) {
 			return fmt.Errorf("its offer at %#x has been withdrawn", open.Start)
 		}
 	}

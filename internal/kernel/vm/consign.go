@@ -134,6 +134,7 @@ func (s *shipment) Deliver(n *node.Node, from node.ID) {
 			o.strike(line, from)
 			o.storedAt = max(o.storedAt, given.StoredAt)
 			d.add(o, given, s.To)
+			o.enter(index, o.pages.at(index), lineModified)
 			continue
 		}
 		surrender{returnedPage{given.Page, given.bytes(&buffer), given.StoredAt}, given.Tenure}.Deliver(n, from)
@@ -156,6 +157,10 @@ func (s *shipment) sendOwn(m *Memory) {
 	}
 	m.node.Tell(s.To, d)
 	m.letGo(d.Pages)
+	for _, sent := range d.Pages {
+		o := m.object(sent.Page.Object)
+		o.enter(sent.Page.Index, o.pages.at(sent.Page.Index), lineModified)
+	}
 }
 
 // A delivery grants pages to be written, and their mappings, to a kernel that has not asked.

@@ -19,18 +19,19 @@ import (
 
 func init() { codec.Register((*handOver)(nil)) }
 
-// newTenure lists a kernel as the page's owner, at the home.
+// newTenure lists a kernel as the page's owner, at the home. The same step must enter Modified or Forwarding.
 func (o *Object) newTenure(line *pageLine, owner node.ID) uint64 {
 	o.tenures++
-	line.tenure, line.exclusive = o.tenures, true
+	line.tenure = o.tenures
 	line.Add(owner)
 	return line.tenure
 }
 
 // handOver returns what a request becomes if the page's owner can answer it, and otherwise nil.
 // t must have its turn.
-func (r acquire) handOver(t *node.Task, o *Object, line *pageLine) *handOver {
-	if !line.exclusive || r.Guess || o.id.isFile() || t.From == t.Node.ID {
+func (r acquire) handOver(t *node.Task, o *Object, p *page) *handOver {
+	line := p.line
+	if !line.exclusive() || r.Guess || o.id.isFile() || t.From == t.Node.ID {
 		return nil
 	}
 	h := &handOver{Page: r.Page, Owner: line.Holders()[0], Tenure: line.tenure, Central: line.throng.central(t.Node)}
@@ -44,6 +45,7 @@ func (r acquire) handOver(t *node.Task, o *Object, line *pageLine) *handOver {
 	line.passers.Add(h.Owner)
 	o.countGrant(t.From)
 	h.Next = o.newTenure(line, t.From)
+	o.enter(r.Page.Index, p, lineForwarding)
 	return h
 }
 

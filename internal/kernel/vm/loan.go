@@ -99,7 +99,7 @@ func (a *arena) grantProtected(t *node.Task, start, end uint64) any {
 // quiet reports whether the home has a page's bytes, and nobody is writing it or about to.
 func (o *Object) quiet(index uint64) bool {
 	line := o.pages.get(index).line
-	return (line == nil || !line.exclusive && !line.Busy()) && o.memory.holds.find(pageKey{o.id, index}) == nil
+	return (line == nil || !line.exclusive() && !line.Busy()) && o.memory.holds.find(pageKey{o.id, index}) == nil
 }
 
 // grantAtOnce grants a quiet page. If that is for writing, no third kernel may have a copy.
@@ -116,7 +116,7 @@ func (a *arena) worthLending(to node.ID, m *Mapping, pages span) bool {
 	filled := false
 	for index := pages.First; index < pages.End; index++ {
 		p := a.pages.pages.get(index)
-		if !a.pages.quiet(index) || p.line != nil && (p.line.offered || !slices.Equal(p.line.Holders(), node.Set{to})) {
+		if !a.pages.quiet(index) || p.line != nil && (p.line.state == lineOffered || !slices.Equal(p.line.Holders(), node.Set{to})) {
 			return false
 		}
 		filled = filled || p.frame != nil

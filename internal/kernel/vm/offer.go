@@ -101,9 +101,10 @@ func (a *arena) offer(to node.ID, addr uint64) offerGrant {
 		next := offered{Start: m.Start, Prot: m.Prot}
 		for index := m.Start >> pageShift; index < m.End>>pageShift; index++ {
 			p := o.lined(index)
-			if !p.line.offered {
-				p.line.offered, a.offers.pages = true, append(a.offers.pages, index)
+			if p.line.state != lineOffered {
+				a.offers.pages = append(a.offers.pages, index)
 				o.demote(index, p, shared)
+				o.enter(index, p, lineOffered)
 			}
 			next.Pages = append(next.Pages, p.frame.data())
 			size += len(next.Pages[len(next.Pages)-1])
@@ -206,7 +207,7 @@ func (a *arena) withdraw(t *node.Task, s span) error {
 	}
 	for _, index := range f.pages {
 		p := o.pages.at(index)
-		p.line.offered = false
+		o.enter(index, p, lineShared)
 		o.tidy(p)
 	}
 	f.holders, f.pages = nil, nil

@@ -26,7 +26,9 @@ func (s surrender) Deliver(n *node.Node, from node.ID) {
 		return
 	}
 	o.strike(p.line, from)
-	if p.line.exclusive, p.mode = false, owned; !o.fenced(s.Page.Index) {
+	p.mode = owned
+	if p.line.state != lineFenced {
+		o.enter(s.Page.Index, p, lineLocal)
 		o.tidy(p)
 	}
 }

@@ -34,13 +34,18 @@ type page struct {
 	tenure uint64
 	pairing
 	mode mode
-	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
-	// thread's working set.
-	unproven bool
 	// kept marks a page whose read copy must not be released: a request to own it may be on its way.
 	kept bool
 	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
 	dirty bool
+	hints
+}
+
+// hints decide only how soon a page is asked for, and in which mode. No answer depends on them.
+type hints struct {
+	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
+	// thread's working set.
+	unproven bool
 	// central marks a page that its home would rather keep, and run errands on (errand.go).
 	central bool
 	// lost marks a page that this kernel has had to give up at some time.
