@@ -29,6 +29,12 @@ var plantedBugs = []struct {
 		rig.Edit{File: "vm/futex.go", Old: "p.pairing != (pairing{})", New: "false"}},
 	{"granting a page that is lent", "./vm", "TestLoansAmongEverything", "repeat with|panic",
 		rig.Edit{File: "vm/acquire.go", Old: "o.space != nil && o.arena().lends(this)", New: "false"}},
+	{"forgetting what a borrower has opened", "./vm", "TestReservesAmongEverything", "repeat with",
+		rig.Edit{File: "vm/loan.go", Old: ", Opened: l.Opened})", New: "})"}},
+	{"sending the mapping of a reserve after a thread", "./vm", "TestReservesAmongEverything", "repeat with",
+		rig.Edit{File: "vm/consign.go", Old: " && !m.lent", New: ""}},
+	{"granting a run to write that others read", "./vm", "TestReservesAmongEverything", "cannot go from",
+		rig.Edit{File: "vm/run.go", Old: " || len(line.Holders()) > 0", New: ""}},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

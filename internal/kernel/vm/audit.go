@@ -131,7 +131,7 @@ func auditMappings(o, home *Object) error {
 			return fmt.Errorf("its mapping at %#x has outlived an unmap", copied.Start)
 		}
 		for _, m := range truth.within(copied.Start, copied.End) {
-			if m.Prot != copied.Prot || m.right() != copied.right() || !m.holders.Has(me) && !truth.offers.holders.Has(me) {
+			if opened := m.lent && m.Prot == 0 && slices.Equal(m.holders, node.Set{me}); m.Prot != copied.Prot && !opened || m.right() != copied.right() || !m.holders.Has(me) && !truth.offers.holders.Has(me) {
 				return fmt.Errorf("its mapping at %#x is not what the home has, or is unknown there", copied.Start)
 			}
 		}

@@ -71,7 +71,8 @@ func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) 
 	var e *edit
 	if !c.ask.Begun() {
 		a.pages.space.tour.end()
-		if action == Unmap && a.unmapBorrowed(spanOf(start, end)) {
+		if pages := spanOf(start, end); action == Unmap && a.unmapBorrowed(pages) ||
+			action == Protect && c.Prot == readWrite && a.openBorrowed(pages) {
 			return nil
 		}
 		// Only a mapping that is to be inserted outlives the edit, and that one is a copy.

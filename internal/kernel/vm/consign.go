@@ -180,7 +180,7 @@ func (d *delivery) add(o *Object, given passedPage, to node.ID) {
 		return
 	}
 	addr := given.Page.Index << pageShift
-	if m := o.space.arenaAt(addr).find(addr); m != nil && !m.holders.Has(to) {
+	if m := o.space.arenaAt(addr).find(addr); m != nil && !m.lent && !m.holders.Has(to) {
 		m.holders.Add(to)
 		o.countGrant(to)
 		d.Mappings = append(d.Mappings, mappingGrant{o.id, m.part(m.Start, m.End)})

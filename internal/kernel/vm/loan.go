@@ -36,6 +36,9 @@ type loan struct {
 	// At the borrower: the tenure of the last page, and whether the range has been unmapped.
 	tenure   uint64
 	Unmapped bool
+	// Reserve marks the other kind of loan (reserve.go), of which the borrower has Opened so many pages.
+	Reserve bool
+	Opened  uint64
 }
 
 const (
@@ -73,6 +76,9 @@ func (a *arena) openLoan(l loan) {
 // grantProtected is for a task that has its turn, and has just protected [start, end) for another kernel.
 func (a *arena) grantProtected(t *node.Task, start, end uint64) any {
 	o, m, pages := a.pages, a.find(start), spanOf(start, end)
+	if grant := a.lendReserve(t, start, end); grant != nil {
+		return grant
+	}
 	if m.Prot == 0 || end-start > smallRange*PageSize {
 		return nil
 	}
@@ -127,13 +133,18 @@ func (a *arena) worthLending(to node.ID, m *Mapping, pages span) bool {
 	case l.skip > 0:
 		l.skip--
 		return false
-	case slices.ContainsFunc(l.open, func(open loan) bool { return open.recalled }):
-		return false // or a task that waits for them all might never see the last
+	case l.beingRecalled():
+		return false
 	case len(l.open) >= mostLoans:
 		a.recallLoan(&l.open[0])
 		return false
 	}
 	return true
+}
+
+// beingRecalled forbids new loans, or a task that waits for them all might never see the last.
+func (l *loans) beingRecalled() bool {
+	return slices.ContainsFunc(l.open, func(open loan) bool { return open.recalled })
 }
 
 // callIn, at the home, returns nil if nothing of a range is lent. If not, it recalls that, and returns ErrWait.
@@ -193,9 +204,9 @@ func (a *arena) endLoans(pages span) (ended []loan) {
 		return nil
 	}
 	a.loans.open = slices.DeleteFunc(a.loans.open, func(l loan) bool {
-		over := l.Unmapped || l.Pages.overlaps(pages)
+		over := l.Unmapped || l.usedUp() || l.Pages.overlaps(pages)
 		if over {
-			ended = append(ended, loan{Pages: l.Pages, Unmapped: l.Unmapped})
+			ended = append(ended, loan{Pages: l.Pages, Unmapped: l.Unmapped, Reserve: l.Reserve, Opened: l.Opened})
 		}
 		return over
 	})
@@ -207,7 +218,7 @@ func (a *arena) unmapBorrowed(pages span) bool {
 	if a.loans == nil || a.pages.atHome() {
 		return false
 	}
-	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Pages == pages })
+	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Pages == pages && !l.Reserve })
 	if i < 0 {
 		return false
 	}
@@ -241,7 +252,9 @@ func (a *arena) takeBack(ended []loan) {
 		i := slices.IndexFunc(l.open, func(open loan) bool { return open.Pages == back.Pages })
 		l.open = slices.Delete(l.open, i, i+1)
 		start, end := back.Pages.First<<pageShift, back.Pages.End<<pageShift
-		if back.Unmapped {
+		if back.Reserve {
+			a.takeBackReserve(back)
+		} else if back.Unmapped {
 			l.wariness /= 2
 			a.pages.dropLines(recallRange{Spans: [2]span{back.Pages}, Pages: discardPages})
 			a.remove(start, end)

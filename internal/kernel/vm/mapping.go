@@ -21,7 +21,7 @@ type Mapping struct {
 	// written says that a private mapping has been writable, so its pages may differ from the source.
 	// Until then no kernel needs a grant of them, and code can be translated once for all.
 	written bool
-	// lent says, at the home, that another kernel may have unmapped it (loan.go).
+	// lent says, at the home, that another kernel may have unmapped or opened it (loan.go).
 	lent bool
 	// trimmed counts the truncates of the source that its pages have been cut down to (cut.go).
 	trimmed uint64

@@ -74,8 +74,6 @@ type napper struct {
 	saw  *uint32
 }
 
-const readWrite = riscv.Read | riscv.Write
-
 func newMedley(t *testing.T, seed uint64) *medley {
 	m := &medley{rig: newRig(t, 4), seed: seed, random: rand.New(rand.NewPCG(seed, 1)), tickets: map[uint64]bool{}}
 	for range medleyActions {

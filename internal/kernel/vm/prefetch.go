@@ -80,12 +80,20 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 		near = span{key.Index, key.Index + 1 + run}
 	}
 	var ahead batch
+	together := acquireRun{Object: key.Object, Write: write}
 	o := m.object(key.Object)
 	for index := max(near.First, bounds.First); index < min(near.End, bounds.End); index++ {
 		next := pageKey{key.Object, index}
-		if next != key && !m.has(next, need) && (run > 0 || o == nil || !o.pages.get(index).lost) {
+		switch {
+		case next == key || m.has(next, need) || run == 0 && o != nil && o.pages.get(index).lost:
+		case key.Object.home == m.node.ID || write && m.has(next, shared):
 			ahead.add(key.Object.home, m.request(next, write, true))
+		default:
+			together.Pages = append(together.Pages, index)
 		}
+	}
+	if len(together.Pages) > 0 {
+		m.node.Spawn(&runFetch{run: together})
 	}
 	ahead.start(m.node)
 	return node.ErrWait
