@@ -20,13 +20,13 @@ type lap struct {
 
 // text has the script stop on each side of the timed part, until the host has read the clock and the counters.
 func (l lap) text() string {
-	return fmt.Sprintf(`rm -rf /tmp/lap; mkdir /tmp/lap; cd /tmp/lap
-{ %s; } >&2 </dev/null
+	return fmt.Sprintf(`lap=${TMPDIR:-/tmp}/lap; rm -rf $lap; mkdir $lap; cd $lap
+{ %s; } >&2 </dev/null || exit
 echo; read go
-{ %s; } >&2 </dev/null
+{ %s; } >&2 </dev/null || exit
 echo; read go
 %s
-cd /; rm -rf /tmp/lap`, cmp.Or(l.before, ":"), l.timed, l.after)
+cd /; rm -rf $lap`, cmp.Or(l.before, ":"), l.timed, l.after)
 }
 
 // timeLap returns the cost of the timed part, and on a chip by how much its counters rose meanwhile.

@@ -64,6 +64,8 @@ func TestProcessesStayWithTheirBusyFiles(t *testing.T) { runOnThreeKernels(t, "t
 
 func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) { runOnThreeKernels(t, "testdata/newborns.c") }
 
+func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) { runOnThreeKernels(t, "testdata/sharers.c") }
+
 // runOnThreeKernels runs a guest that checks for itself where it is.
 func runOnThreeKernels(t *testing.T, source string) {
 	t.Helper()

@@ -58,9 +58,13 @@ type Score struct {
 	Since         int64
 	Ticks         uint64
 	Waits, Waited int64
+	// Passes is how many more of them may leave.
+	Passes int
 
 	// The rest is kept at the home. Ran is the time that members have reported, the last when it was Heard.
 	Ran, Heard int64
+	// Left is when a thread last went without a pass.
+	Left int64
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int

@@ -48,7 +48,7 @@ func (s *Scheduler) Balance() {
 		if examined++; b.seeking >= min(load/2, mostSeeking) || examined > mostExamined {
 			return
 		}
-		if s.worthMoving(t) {
+		if s.worthMoving(t) && s.mayLeave(t.Process) {
 			s.propose(t, load-b.seeking)
 		}
 	}

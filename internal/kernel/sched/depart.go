@@ -88,7 +88,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 		if p.Home != n.ID && t.MayRunOn(n, p.Home) {
 			d.reason, d.wish.affinity = gathered, node.Set{p.Home}
 		}
-	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(t.Process) {
+	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(p) && s.mayLeave(p) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {

@@ -27,6 +27,8 @@ const (
 	earnings      = 16
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long.
 	mostSaved = 500 * node.Millisecond
+	// mostPasses bounds how many threads may leave at once: see mayLeave.
+	mostPasses = 4
 	// For aftermath after the last report, the home's waits still count: its threads are fetching their pages back.
 	aftermath = node.Second
 
@@ -104,11 +106,12 @@ func (s *Scheduler) Score(t *proc.Thread) {
 	case p.Home == n.ID:
 		s.review(p)
 	case n.Now() >= score.Since+reportGap:
+		report := progress{p.PID, s.speed.duration(score.Ticks), score.Waited, score.Waits}
 		if t.MayRunOn(n, p.Home) {
-			n.Tell(p.Home, progress{p.PID, s.speed.duration(score.Ticks), score.Waited, score.Waits})
+			n.Tell(p.Home, report)
 			t.Attention = t.Attention || p.Gathered() // its first try to go home may have been refused
 		}
-		*score = proc.Score{Since: n.Now()}
+		*score = proc.Score{Since: n.Now(), Passes: report.passes(score.Passes)}
 	}
 }
 
@@ -118,6 +121,32 @@ type progress struct {
 	Ran, Waited, Waits int64
 }
 
+// passes returns how many threads may leave a kernel after this report, if so many might before.
+func (r progress) passes(before int) int {
+	if r.Ran <= r.Waited {
+		return 0
+	}
+	return min(before+1, mostPasses)
+}
+
+// mayLeave reports whether a thread of a process that has several may leave this kernel now, and if so counts it.
+//
+// They leave as TCP's slow start sends: the first alone, and one more for each report of a kernel that has computed for longer
+// than it waited. So the home stays busy during a trial, and little is lost if that fails.
+func (s *Scheduler) mayLeave(p *proc.Process) bool {
+	score, now := &p.Score, s.node.Now()
+	switch {
+	case p.Solitary():
+	case score.Passes > 0:
+		score.Passes--
+	case p.Home == s.node.ID && now >= max(score.Heard, score.Left)+reviewGap:
+		score.Left = now
+	default:
+		return false
+	}
+	return true
+}
+
 func (r progress) Deliver(n *node.Node, _ node.ID) {
 	if p := proc.Of(n).Process(r.PID); p != nil && p.Home == n.ID {
 		score := &p.Score
@@ -125,6 +154,7 @@ func (r progress) Deliver(n *node.Node, _ node.ID) {
 			Of(n).review(p) // what came before was none of this trial's doing
 		}
 		score.Ran, score.Waited, score.Waits, score.Heard = score.Ran+r.Ran, score.Waited+r.Waited, score.Waits+r.Waits, n.Now()
+		score.Passes = r.passes(score.Passes)
 		Of(n).review(p)
 	}
 }
@@ -143,7 +173,8 @@ func (s *Scheduler) review(p *proc.Process) {
 		credit += max(ran-score.Waits*waitCost-elapsed*5/4, -score.Waited)
 	}
 	trial := firstTrial << min(score.Trials, mostDoublings)
-	*score = proc.Score{Since: now, Heard: score.Heard, Trials: score.Trials, Credit: min(credit, max(trial, mostSaved))}
+	score.Since, score.Ticks, score.Ran, score.Waits, score.Waited = now, 0, 0, 0, 0
+	score.Credit = min(credit, max(trial, mostSaved))
 	switch left := firstTrial + score.Credit; {
 	case !p.Gathered() && left < 0:
 		score.Trials++

@@ -8,12 +8,12 @@ const (
 	mostAhead    = 32
 )
 
-// growAhead follows a store that faulted at addr. It gives frames only to empty private pages that no other
-// kernel has asked for, so it needs no message.
+// growAhead follows a store that faulted at addr. It gives frames only to empty private pages that this kernel
+// owns, so it needs no message.
 func (x *Accessor) growAhead(addr uint64) {
 	a := x.Space.arenaAt(addr)
 	m := a.find(addr)
-	if !m.written || m.Source != nil || !a.pages.atHome() || a.pages.frames < leastFrames {
+	if !m.written || m.Source != nil || a.pages.frames < leastFrames {
 		return
 	}
 	index, ahead := addr>>pageShift, uint64(0)
@@ -22,7 +22,7 @@ func (x *Accessor) growAhead(addr uint64) {
 	}
 	end := min(index+1+ahead, m.End>>pageShift, index&^(mostAhead-1)+mostAhead)
 	for index++; index < end; index++ {
-		if p := a.pages.pages.get(index); p.frame != nil || p.line != nil {
+		if p := a.pages.pages.get(index); p.frame != nil || p.line != nil || a.pages.modeOf(p) != owned {
 			return
 		}
 		a.pages.own(index, nil)
