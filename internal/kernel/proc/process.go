@@ -68,6 +68,8 @@ type Score struct {
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int
+	// Strewn says that the last has left pages on other kernels.
+	Strewn bool
 }
 
 // estate is what moves with a process's home.

@@ -178,7 +178,11 @@ func (s *Scheduler) review(p *proc.Process) {
 	switch left := firstTrial + score.Credit; {
 	case !p.Gathered() && left < 0:
 		score.Trials++
+		score.Strewn = true
 		p.Gather(true)
+	case score.Strewn: // the threads have had time to come
+		score.Strewn = false
+		p.Space.Regain()
 	case p.Gathered() && left >= trial:
 		p.Gather(false)
 	}

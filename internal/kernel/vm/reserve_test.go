@@ -51,7 +51,7 @@ func TestFillingMemoryFromAfarAsksForRuns(t *testing.T) {
 	}
 }
 
-// TestReservesAmongEverything is TestEverythingAtOnce with a heap that grows, and with runs of guesses at its pages.
+// TestReservesAmongEverything is TestEverythingAtOnce with a heap that grows, runs of guesses at its pages, and homes that regain all.
 func TestReservesAmongEverything(t *testing.T) {
 	usual, opened := 1000, 0
 	if testing.Short() {
@@ -76,6 +76,10 @@ func TestReservesAmongEverything(t *testing.T) {
 				m.Nodes[p.on].Spawn(&runFetch{run: acquireRun{key.Object, []uint64{key.Index, key.Index + 1}, m.random.IntN(2) == 0}})
 				m.Nodes[p.on].Drain()
 			}
+			if m.random.IntN(150) == 0 {
+				p.Space.Regain()
+				m.Nodes[p.on].Drain()
+			}
 			next := slices.IndexFunc(growing, func(s *slot) bool { return s.now.cell != nil && s.now.prot == 0 })
 			if next < 0 || p.on != 1 && m.random.IntN(20) > 0 {
 				continue
@@ -90,6 +94,7 @@ func TestReservesAmongEverything(t *testing.T) {
 				opened++
 			}
 		}
+		m.threads[1].Space.Regain()
 		m.end()
 	}
 	if opened == 0 {

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -41,9 +43,15 @@ type runPage struct {
 
 func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
 	run := runGrant{Object: o.id, Mode: modeFor(write)}
+	// Where the home has had to take a page back, it is at work, and would soon want its other pages too.
+	inUse := o.space != nil && slices.ContainsFunc(pages, func(index uint64) bool {
+		p := o.pages.get(index)
+		return p.lost && o.modeOf(p) == owned
+	})
 	for _, index := range pages {
-		line := o.pages.get(index).line
-		switch {
+		p := o.pages.get(index)
+		switch line := p.line; {
+		case inUse && (p.frame != nil || line != nil):
 		case o.beyondEnd(index) || o.fenced(index) || o.space != nil && o.arena().lends(span{index, index + 1}):
 		case line != nil && line.exclusive() && line.Holders().Has(t.From): // it is on its way there
 		case !o.quiet(index) || write && line != nil && (line.state == lineOffered || len(line.Holders()) > 0):

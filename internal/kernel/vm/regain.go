@@ -1,0 +1,46 @@
+package vm
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(regain{}) }
+
+// Regain begins to bring back all that other kernels hold of the arenas that are homed here. It is for when the
+// threads have come home, which would otherwise wait for each page that they had left behind, or that another kernel had read.
+func (s *Space) Regain() {
+	for _, a := range s.arenas {
+		if a.pages.atHome() {
+			s.memory.node.Spawn(regain{a.pages.id})
+		}
+	}
+}
+
+// regain recalls a whole arena, as mremap does a range, and changes nothing.
+type regain struct{ Arena ObjectID }
+
+func (r regain) Serve(t *node.Task) (any, error) {
+	a := Of(t.Node).arena(r.Arena)
+	if a == nil {
+		return nil, nil
+	}
+	if err := a.lockToChange(t); err != nil {
+		return nil, err
+	}
+	if err := a.callIn(t, everything); err != nil {
+		return nil, err
+	}
+	whole := spanOf(a.number<<arenaShift, a.end())
+	if err := a.reclaim(t, recallRange{Object: r.Arena, Spans: [2]span{whole}, Pages: returnPages, Mappings: true}, span{}); err != nil {
+		return nil, err
+	}
+	for _, m := range a.mappings {
+		m.holders = nil
+	}
+	for _, p := range a.pages.pages.each(whole) {
+		p.hints = hints{}
+	}
+	a.pages.line.Unlock(t)
+	return nil, nil
+}
