@@ -31,8 +31,8 @@ var plantedBugs = []struct {
 		rig.Edit{File: "vm/acquire.go", Old: "o.space != nil && o.arena().lends(this)", New: "false"}},
 	{"forgetting what a borrower has opened", "./vm", "TestReservesAmongEverything", "repeat with",
 		rig.Edit{File: "vm/loan.go", Old: ", Opened: l.Opened})", New: "})"}},
-	{"sending the mapping of a reserve after a thread", "./vm", "TestReservesAmongEverything", "repeat with",
-		rig.Edit{File: "vm/consign.go", Old: " && !m.lent", New: ""}},
+	{"sending the mapping of a reserve after a thread", "./vm", "TestWhatWasOpenedFollowsAThread", "kernel 2",
+		rig.Edit{File: "vm/consign.go", Old: " && m.Prot != 0", New: ""}},
 	{"granting a run to write that others read", "./vm", "TestReservesAmongEverything", "cannot go from",
 		rig.Edit{File: "vm/run.go", Old: " || len(line.Holders()) > 0", New: ""}},
 }

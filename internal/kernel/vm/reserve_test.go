@@ -36,6 +36,23 @@ func TestGrowingAHeapFromAfarSeldomAsks(t *testing.T) {
 	}
 }
 
+func TestWhatWasOpenedFollowsAThread(t *testing.T) {
+	r, heap := newRig(t, 3), address(0, 0)
+	r.reserve(0, heap, 2*leastReserve)
+	r.finish(r.change(1, Protect, private(heap+PageSize, 1)))
+	addr := heap + 2*PageSize
+	if r.finish(r.change(1, Protect, private(addr, 1))).Messages+r.finish(r.store(1, addr, 7)).Messages != 0 {
+		t.Fatal("the reserve was not lent")
+	}
+	r.threads[1].Recent.add(r.keyOf(addr), true)
+	r.migrate(1, 2)
+	r.Settle()
+	load := r.load(2, addr)
+	if r.Settle(); load.Answer != byte(7) {
+		t.Errorf("kernel 2 finds %v, %v", load.Answer, load.Err)
+	}
+}
+
 func TestFillingMemoryFromAfarAsksForRuns(t *testing.T) {
 	const pages = 2048
 	r, m, messages := newRig(t, 2), private(address(0, 0), pages), 0
