@@ -58,6 +58,8 @@ type Score struct {
 	Since         int64
 	Ticks         uint64
 	Waits, Waited int64
+	// Fought is the part of that which was not for the first touch of a page.
+	Fought int64
 	// Passes is how many more of them may leave.
 	Passes int
 

@@ -119,6 +119,8 @@ type Plans struct {
 	Rested int64
 	// Blocked is when it last began to wait in a trap.
 	Blocked int64
+	// Cold is its count of waits for pages new to this kernel, as of then.
+	Cold int
 	// Streak counts its calls in close succession that have waited for Callee.
 	Streak uint64
 	Callee node.ID

@@ -48,7 +48,11 @@ type speedometer struct {
 	ticks uint64
 }
 
-const speedMemory = 100 * node.Millisecond
+const (
+	speedMemory = 500 * node.Millisecond
+	// A kernel that takes longer than slowestTick is waiting for the host. More kernels would only take its cores from others.
+	slowestTick = 2 // nanoseconds
+)
 
 func (m *speedometer) beginWindow(n *node.Node, now int64, running bool) {
 	if running {
@@ -60,19 +64,19 @@ func (m *speedometer) beginWindow(n *node.Node, now int64, running bool) {
 	m.began, m.beganAt = now, n.Ticks
 }
 
-// duration is how long so many ticks take. It is at most a nanosecond each: a kernel that is slower than that
-// is waiting for the host, and then more kernels only take the host's cores from others.
+// duration is how long so many ticks take.
 func (m *speedometer) duration(ticks uint64) int64 {
-	if uint64(m.time) >= m.ticks {
+	if m.ticks == 0 {
 		return int64(ticks)
 	}
-	return int64(float64(ticks) * float64(m.time) / float64(m.ticks))
+	return int64(float64(ticks) * min(float64(m.time)/float64(m.ticks), slowestTick))
 }
 
 // Blocked notes that a thread has begun to wait in a trap.
 func (s *Scheduler) Blocked(t *proc.Thread) {
 	m := &s.speed // the kernel's own clock hardly moves within a window
 	t.Plans.Blocked = m.began + m.duration(s.node.Ticks-m.beganAt)
+	t.Plans.Cold = t.Mem.Waits.Cold
 }
 
 // Waited notes that a thread's wait has ended, and was for another kernel.
@@ -86,6 +90,9 @@ func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
 	}
 	score := &t.Process.Score
 	score.Waits, score.Waited = score.Waits+1, score.Waited+waited
+	if t.Mem.Waits.Cold <= t.Plans.Cold {
+		score.Fought += waited
+	}
 	s.Score(t)
 }
 
@@ -106,7 +113,7 @@ func (s *Scheduler) Score(t *proc.Thread) {
 	case p.Home == n.ID:
 		s.review(p)
 	case n.Now() >= score.Since+reportGap:
-		report := progress{p.PID, s.speed.duration(score.Ticks), score.Waited, score.Waits}
+		report := progress{p.PID, s.speed.duration(score.Ticks), score.Waited, score.Fought, score.Waits}
 		if t.MayRunOn(n, p.Home) {
 			n.Tell(p.Home, report)
 			t.Attention = t.Attention || p.Gathered() // its first try to go home may have been refused
@@ -117,8 +124,8 @@ func (s *Scheduler) Score(t *proc.Thread) {
 
 // progress is a member's report.
 type progress struct {
-	PID                proc.PID
-	Ran, Waited, Waits int64
+	PID                        proc.PID
+	Ran, Waited, Fought, Waits int64
 }
 
 // passes returns how many threads may leave a kernel after this report, if so many might before.
@@ -154,7 +161,7 @@ func (r progress) Deliver(n *node.Node, _ node.ID) {
 			Of(n).review(p) // what came before was none of this trial's doing
 		}
 		score.Ran, score.Waited, score.Waits, score.Heard = score.Ran+r.Ran, score.Waited+r.Waited, score.Waits+r.Waits, n.Now()
-		score.Passes = r.passes(score.Passes)
+		score.Fought, score.Passes = score.Fought+r.Fought, r.passes(score.Passes)
 		Of(n).review(p)
 	}
 }
@@ -169,11 +176,12 @@ func (s *Scheduler) review(p *proc.Process) {
 	ran := score.Ran + s.speed.duration(score.Ticks)
 	credit := score.Credit + ran/earnings
 	if now <= score.Heard+aftermath {
-		// Spreading must beat one kernel by a quarter. But threads that slept, and did not wait, have lost nothing.
-		credit += max(ran-score.Waits*waitCost-elapsed*5/4, -score.Waited)
+		// Threads that fight must beat one kernel by a quarter. First touches get more patience, since they come to an end.
+		// And threads that slept, and did not wait, have lost nothing.
+		credit += max(ran-score.Waits*waitCost-elapsed-min(elapsed/4, score.Fought), -score.Waited)
 	}
 	trial := firstTrial << min(score.Trials, mostDoublings)
-	score.Since, score.Ticks, score.Ran, score.Waits, score.Waited = now, 0, 0, 0, 0
+	score.Since, score.Ticks, score.Ran, score.Waits, score.Waited, score.Fought = now, 0, 0, 0, 0, 0
 	score.Credit = min(credit, max(trial, mostSaved))
 	switch left := firstTrial + score.Credit; {
 	case !p.Gathered() && left < 0:
