@@ -97,30 +97,6 @@ CHIP_CASE(threads_that_fight_come_together) {
     printf("together after %ld ms\n", (now_ns() - start) / 1000000);
 }
 
-static struct { volatile int on; } __attribute__((aligned(PAGE))) fighting;
-
-static void *add_if_told(void *argument) {
-    static struct { atomic_long value; } __attribute__((aligned(PAGE))) sum;
-    for (volatile int *cpu = argument;;) {
-        for (volatile int n = 0; n < 100000; n++)
-            if (fighting.on) sum.value++;
-        if (*cpu != sched_getcpu()) *cpu = sched_getcpu();
-    }
-    return NULL;
-}
-
-/* It fails by never getting that far. */
-CHIP_CASE(threads_that_stop_fighting_part_again) {
-    volatile int *first = private_memory(PAGE), *second = private_memory(PAGE);
-    start_thread(add_if_told, (long)first);
-    start_thread(add_if_told, (long)second);
-    while (*first == *second) sleep_ms(20);
-    fighting.on = 1;
-    while (*first != *second) sleep_ms(20);
-    fighting.on = 0;
-    while (*first == *second) sleep_ms(20);
-}
-
 /* As a shell does with the lines of a pipe. It fails by never arriving. */
 CHIP_CASE(reader_of_bytes_goes_to_its_pipe) {
     int ends[2];

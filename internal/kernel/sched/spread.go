@@ -166,32 +166,38 @@ func (r progress) Deliver(n *node.Node, _ node.ID) {
 	}
 }
 
-// review settles the score at the home.
+// review settles the score at the home, and acts on it.
 func (s *Scheduler) review(p *proc.Process) {
 	score, now := &p.Score, s.node.Now()
-	elapsed := now - score.Since
-	if elapsed < reviewGap {
+	if now < score.Since+reviewGap {
 		return
 	}
-	ran := score.Ran + s.speed.duration(score.Ticks)
-	credit := score.Credit + ran/earnings
+	if score.Strewn { // the threads have had time to come
+		p.Space.Regain()
+	}
+	score.Ran += s.speed.duration(score.Ticks)
+	gathered := settleScore(score, now, p.Gathered())
+	score.Strewn = gathered && !p.Gathered()
+	p.Gather(gathered)
+}
+
+// settleScore turns a period's figures into credit, and reports whether the threads are to be gathered from now on.
+func settleScore(score *proc.Score, now int64, gathered bool) bool {
+	elapsed, credit := now-score.Since, score.Credit+score.Ran/earnings
 	if now <= score.Heard+aftermath {
 		// Threads that fight must beat one kernel by a quarter. First touches get more patience, since they come to an end.
 		// And threads that slept, and did not wait, have lost nothing.
-		credit += max(ran-score.Waits*waitCost-elapsed-min(elapsed/4, score.Fought), -score.Waited)
+		credit += max(score.Ran-score.Waits*waitCost-elapsed-min(elapsed/4, score.Fought), -score.Waited)
 	}
 	trial := firstTrial << min(score.Trials, mostDoublings)
 	score.Since, score.Ticks, score.Ran, score.Waits, score.Waited, score.Fought = now, 0, 0, 0, 0, 0
 	score.Credit = min(credit, max(trial, mostSaved))
-	switch left := firstTrial + score.Credit; {
-	case !p.Gathered() && left < 0:
-		score.Trials++
-		score.Strewn = true
-		p.Gather(true)
-	case score.Strewn: // the threads have had time to come
-		score.Strewn = false
-		p.Space.Regain()
-	case p.Gathered() && left >= trial:
-		p.Gather(false)
+	left := firstTrial + score.Credit
+	if gathered {
+		return left < trial
 	}
+	if left < 0 {
+		score.Trials++
+	}
+	return left < 0
 }
