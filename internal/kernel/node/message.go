@@ -47,6 +47,7 @@ const (
 	kindInterrupt      // no body
 	kindPiece          // no header: see sendInPieces
 	kindSqueezed       // no header: see squeeze
+	kindDelta          // no header: see TellInSeries. flag: the series has ended
 )
 
 // header starts every message between kernels. The sender's clock and load go with it.
@@ -129,7 +130,10 @@ func (n *Node) interrupt(q *question) {
 	}
 }
 
-func (n *Node) send(to ID, h header, body, about any) {
+func (n *Node) send(to ID, h header, body, about any) { n.sendEncoded(to, n.encode(h, body, about)) }
+
+// encode returns a message that is good until the next is encoded, and counts it.
+func (n *Node) encode(h header, body, about any) []byte {
 	first := byte(h.kind) << 1
 	if h.flag {
 		first |= 1
@@ -144,7 +148,12 @@ func (n *Node) send(to ID, h header, body, about any) {
 		b = n.encoder.Append(b, body)
 	}
 	n.count(about)
-	if n.keep(b); len(b) > pieceSize {
+	n.keep(b)
+	return b
+}
+
+func (n *Node) sendEncoded(to ID, b []byte) {
+	if len(b) > pieceSize {
 		n.sendInPieces(to, b)
 	} else {
 		n.transmit(machine.Peer(to), n.squeeze(b))
@@ -172,8 +181,12 @@ func (n *Node) Receive(from ID, b []byte) {
 	if kind(b[0]>>1) == kindSqueezed {
 		b = n.unsqueeze(from, b[1:])
 	}
-	if kind(b[0]>>1) == kindPiece {
+	switch kind(b[0] >> 1) {
+	case kindPiece:
 		n.receivePiece(from, b[1:], b[0]&1 != 0)
+		return
+	case kindDelta:
+		n.receiveDelta(from, b[1:], b[0]&1 != 0)
 		return
 	}
 	h, sender, date, b := parse(b)
@@ -207,11 +220,14 @@ func parse(b []byte) (h header, sender Report, date int64, body []byte) {
 	return h, sender, sender.Time + ahead, b
 }
 
-// Inspect is for tests. It returns the encoded body of a message that is in one piece, and whether the
+// Inspect is for tests. It returns the encoded body of a message that is in one piece and in no series, and whether the
 // message only interrupts an earlier request.
 func Inspect(b []byte) (body []byte, interrupts bool) {
 	if kind(b[0]>>1) == kindSqueezed {
 		b = new(Node).unsqueeze(0, b[1:])
+	}
+	if kind(b[0]>>1) == kindDelta {
+		return nil, false
 	}
 	h, _, _, body := parse(b)
 	return body, h.kind == kindInterrupt

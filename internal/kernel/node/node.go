@@ -99,6 +99,7 @@ type Node struct {
 	serving map[Name]*Task       // requests from elsewhere that wait here, by question
 	loads   []Report             // by kernel
 	pieces  map[ID][]byte        // of long messages, as far as they have come
+	series  series
 
 	encoder  codec.Encoder   `codec:"-"`
 	decoder  codec.Decoder   `codec:"-"`
@@ -115,6 +116,7 @@ func New(id ID, host Host) *Node {
 	return &Node{
 		Host: host, ID: id,
 		asked: map[uint64]*question{}, serving: map[Name]*Task{}, pieces: map[ID][]byte{},
+		series: series{received: map[ID][]byte{}},
 	}
 }
 

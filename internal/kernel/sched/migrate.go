@@ -37,7 +37,11 @@ func (s *Scheduler) send(to node.ID, a *arrival) {
 		s.table.Current = nil
 	}
 	s.UpdateLoad()
-	s.node.Tell(to, a)
+	if a.Reservation != (node.Name{}) && a.Reservation == s.churn.room.Name {
+		s.node.TellInSeries(to, a)
+	} else {
+		s.node.Tell(to, a)
+	}
 }
 
 // arrival is the hand-off. From the moment that it is sent, the thread is the destination's.

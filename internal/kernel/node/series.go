@@ -1,0 +1,130 @@
+package node
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"rookery/internal/machine"
+)
+
+// Processes that one kernel sends to another, one after the other, are mostly alike: they have the same program,
+// arguments and limits, and pages from the same parent. So a notice in a series is sent as a delta against the one
+// before. That needs no protocol, since messages arrive once and in order.
+//
+// Invariant: when a delta arrives, its receiver has the message that it was made against. A kernel has one series
+// at a time, and tells the receiver when it ends, so that no kernel keeps a message for each of the others.
+
+// series is what the ends of the series keep.
+type series struct {
+	to       ID
+	sent     []byte // empty if there is no series
+	received map[ID][]byte
+
+	spare []byte `codec:"-"`
+}
+
+// longestInSeries bounds what is kept, and lets a position fit in 16 bits.
+const longestInSeries = 32 << 10
+
+// TellInSeries is Tell, for one of many like notices to another kernel.
+func (n *Node) TellInSeries(to ID, notice Notice) {
+	s, b := &n.series, n.encode(header{kind: kindNotice}, notice, notice)
+	if len(b) > longestInSeries {
+		n.sendEncoded(to, b)
+		return
+	}
+	if s.to != to && len(s.sent) > 0 {
+		n.count(notice)
+		n.transmit(machine.Peer(s.to), []byte{byte(kindDelta)<<1 | 1})
+		s.sent = s.sent[:0]
+	}
+	s.spare = appendDelta(append(s.spare[:0], byte(kindDelta)<<1), s.sent, b)
+	s.to, s.sent = to, append(s.sent[:0], b...)
+	n.sendEncoded(to, s.spare)
+}
+
+// receiveDelta is given the next of a series, or its end.
+func (n *Node) receiveDelta(from ID, delta []byte, ends bool) {
+	s := &n.series
+	if ends {
+		delete(s.received, from)
+		return
+	}
+	last := s.received[from]
+	b := applyDelta(s.spare[:0], last, delta)
+	s.received[from], s.spare = b, last
+	n.Receive(from, b)
+}
+
+// A delta is a list of steps. Each has a count of literal bytes, those bytes, a count of bytes to copy from the old
+// message, and how far these lie from where the last copy would have gone on to by now. A library's dictionary would
+// do the same, but its tables are ten times the size of these messages, and are never in the processor's caches.
+
+const (
+	// Every deltaStride-th position of the old message is indexed, by the eight bytes there.
+	deltaStride    = 4
+	deltaIndexBits = 11
+)
+
+func deltaHash(b []byte) uint64 {
+	return binary.LittleEndian.Uint64(b) * 0x9e3779b97f4a7c15 >> (64 - deltaIndexBits)
+}
+
+func appendDelta(delta, old, b []byte) []byte {
+	var index [1 << deltaIndexBits]uint16
+	for at := 0; at+8 <= len(old); at += deltaStride {
+		index[deltaHash(old[at:])] = uint16(at)
+	}
+	done, shift := 0, 0 // b[at] is expected at old[at+shift]
+	step := func(at, from, size int) {
+		delta = append(binary.AppendUvarint(delta, uint64(at-done)), b[done:at]...)
+		delta = binary.AppendVarint(binary.AppendUvarint(delta, uint64(size)), int64(from-at-shift))
+		done, shift = at+size, from-at
+	}
+	for at := 0; at+8 <= len(b) && len(old) >= 8; {
+		from := min(at+shift, len(old))
+		size := commonPrefix(b[at:], old[from:])
+		if size < 4 { // a step takes three bytes
+			from = int(index[deltaHash(b[at:])])
+			if size = commonPrefix(b[at:], old[from:]); size < 8 {
+				at++
+				continue
+			}
+			for at > done && from > 0 && b[at-1] == old[from-1] {
+				at, from, size = at-1, from-1, size+1
+			}
+		}
+		step(at, from, size)
+		at = done
+	}
+	step(len(b), 0, 0)
+	return delta
+}
+
+func commonPrefix(a, b []byte) int {
+	size, most := 0, min(len(a), len(b))
+	for ; size+8 <= most; size += 8 {
+		if differ := binary.LittleEndian.Uint64(a[size:]) ^ binary.LittleEndian.Uint64(b[size:]); differ != 0 {
+			return size + bits.TrailingZeros64(differ)/8
+		}
+	}
+	return size // the last few bytes are not worth a look
+}
+
+// applyDelta fills b, which is empty, with the message that a delta stands for.
+func applyDelta(b, old, delta []byte) []byte {
+	count := func() int {
+		v, size := binary.Uvarint(delta)
+		delta = delta[size:]
+		return int(v)
+	}
+	for shift := 0; len(delta) > 0; {
+		literal := count()
+		b, delta = append(b, delta[:literal]...), delta[literal:]
+		copied := count()
+		moved, size := binary.Varint(delta)
+		delta, shift = delta[size:], shift+int(moved)
+		b = append(b, old[len(b)+shift:][:copied]...)
+	}
+	return b
+}
