@@ -1,6 +1,7 @@
 package kernel_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -100,6 +101,24 @@ func TestForcedMovesSpareHeavyProcesses(t *testing.T) {
 	if c := forceMoves(t, "testdata/heavy_dozers.c"); c.Migrations < 3*forcedRate || c.PageTransfers > c.Migrations*lightPages {
 		t.Errorf("three seconds had %d moves of %d pages; want %d moves, of small processes", c.Migrations, c.PageTransfers, 3*forcedRate)
 	}
+}
+
+// Forced moves go as deltas, into frames that siblings share. Both ends must keep what that takes through any fault.
+func TestForcedMovesSurviveFaults(t *testing.T) {
+	guest := compile(t, "testdata/siblings.c")
+	eachSeed(t, 1, func(seed uint64) error {
+		chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 300), Lossy: seed%2 == 0})
+		defer chip.Close()
+		finish, err := start(chip)
+		if err != nil {
+			return err
+		}
+		chip.Chaos(3 * time.Second)
+		if err := errors.Join(finish(), chip.RunUntil(chip.Whole), chip.RunFor(time.Second)); err != nil {
+			return err
+		}
+		return leftovers(chip)
+	})
 }
 
 const forcedRate = 160
