@@ -229,7 +229,23 @@ func (n *network) poll(deadline int64, mail replica.Appetite) {
 	if deadline = min(deadline, n.retryAt); len(n.delayed) > 0 {
 		deadline = min(deadline, n.delayed[0].due)
 	}
-	for _, e := range n.poller.wait(deadline, mail) {
+	n.dispatch(n.poller.wait(deadline, mail))
+	t := now()
+	for ; len(n.delayed) > 0 && n.delayed[0].due <= t; n.delayed = n.delayed[1:] {
+		n.sendNow(n.delayed[0].to, n.delayed[0].lane, n.delayed[0].frame)
+		n.delayed[0].frame = nil
+	}
+	if t >= n.retryAt {
+		n.retryAt = machine.Never
+		n.absent = slices.DeleteFunc(n.absent, func(c *conn) bool { return c.fd >= 0 || c.closed })
+		for _, c := range n.absent {
+			n.connect(c)
+		}
+	}
+}
+
+func (n *network) dispatch(events []unix.EpollEvent) {
+	for _, e := range events {
 		var c *conn
 		if int(e.Fd) < len(n.byFD) {
 			c = n.byFD[e.Fd]
@@ -248,18 +264,6 @@ func (n *network) poll(deadline int64, mail replica.Appetite) {
 			if drained := n.read(c); c.mail && !c.closed && (!drained || e.Events != unix.EPOLLIN) {
 				_ = n.poller.watchMail(unix.EPOLL_CTL_MOD, c.fd) // it fails only for a socket that is not watched
 			}
-		}
-	}
-	t := now()
-	for ; len(n.delayed) > 0 && n.delayed[0].due <= t; n.delayed = n.delayed[1:] {
-		n.sendNow(n.delayed[0].to, n.delayed[0].lane, n.delayed[0].frame)
-		n.delayed[0].frame = nil
-	}
-	if t >= n.retryAt {
-		n.retryAt = machine.Never
-		n.absent = slices.DeleteFunc(n.absent, func(c *conn) bool { return c.fd >= 0 || c.closed })
-		for _, c := range n.absent {
-			n.connect(c)
 		}
 	}
 }

@@ -48,7 +48,7 @@ type poller struct {
 
 const (
 	// A loop that wakes more often than every briskPause sleeps in raw calls, of at most longestRaw.
-	briskPause = int64(2 * time.Millisecond)
+	briskPause = int64(12 * time.Millisecond)
 	longestRaw = int64(20 * time.Millisecond)
 	// monitorPeriod is a little more than the longest that the runtime's monitor sleeps while it is awake.
 	monitorPeriod = int64(12 * time.Millisecond)
@@ -110,9 +110,15 @@ func (p *poller) wait(deadline int64, mail replica.Appetite) []unix.EpollEvent {
 		}
 	}
 	if !p.mailArmed && p.woke >= min(mail.From, p.mailRead+oldestMail) {
-		p.count, p.mailRead = p.count+rawEvents(p.mail, p.events[p.count:], 0), p.woke
+		return p.readMail(p.count)
 	}
 	return p.events[:p.count]
+}
+
+// readMail returns so many of the last wait's events, and then those of the mail.
+func (p *poller) readMail(kept int) []unix.EpollEvent {
+	p.mailRead = p.woke
+	return p.events[:kept+rawEvents(p.mail, p.events[kept:], 0)]
 }
 
 // sleep fills events.

@@ -118,6 +118,7 @@ func (s *server) loop() {
 		for len(s.finished) > 0 {
 			(<-s.finished)()
 		}
+		s.readMailIfHurried()
 		next := s.step()
 		if !s.poller.brisk() {
 			s.relief.rest()
@@ -128,6 +129,13 @@ func (s *server) loop() {
 		}
 	}
 	close(s.stopped)
+}
+
+// readMailIfHurried reads the mail that was left unread, if what has just come makes it wanted after all.
+func (s *server) readMailIfHurried() {
+	if !s.poller.mailArmed && s.poller.mailRead != s.poller.woke && s.node.Appetite().From <= s.poller.woke {
+		s.dispatch(s.poller.readMail(0))
+	}
 }
 
 // step lets the Node and its engines do what is due, and returns when they next have something to do.

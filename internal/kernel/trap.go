@@ -150,7 +150,11 @@ func (k *Kernel) needExtension(t *proc.Thread, needs riscv.Extensions) {
 func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
 	began := task.Node.Ticks
+	napping := tr.napping
 	err := tr.step(t)
+	if err != nil && task.Asking() {
+		sched.Of(task.Node).Awaiting(t)
+	}
 	t.ChargeKernel(trapTicks + task.Node.Ticks - began)
 	switch {
 	case err != nil && t.Mem.Waiting():
@@ -159,7 +163,7 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 		if task.Crossed {
 			sched.Of(task.Node).Waited(t, tr.returning)
 		}
-		sched.Of(task.Node).Wake(t, task.Crossed)
+		sched.Of(task.Node).Wake(t, task.Node.Ringing && !napping)
 	}
 	if err == nil {
 		traps.Give(task.Node, tr)

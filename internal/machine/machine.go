@@ -102,6 +102,10 @@ type Hints struct {
 	Urgent bool
 	// Slack is the time that may pass from one Apply to the next, though messages have come or timers are due.
 	Slack int64
+	// Pressed says that a thread with no time to spare waits for another kernel. Then there should be no slack, here or for
+	// the messages that it waits on. Those are among the ones that were sent since Presses last grew.
+	Pressed bool
+	Presses uint64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

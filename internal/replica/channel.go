@@ -35,6 +35,8 @@ const (
 	flagExpired
 	// flagPatient says that the acknowledgement of these messages may wait for patientDelay longer.
 	flagPatient
+	// flagSlack says that the sender leaves its mail unread for a while, unless it is hurried.
+	flagSlack
 )
 
 // batch is the one frame of a channel, in either direction: some messages, and where its sender stands.

@@ -89,7 +89,9 @@ func (l *leader) step() {
 	}
 	l.sessions.step()
 	l.inbox.step()
-	l.halt(l.post.flush(l.windows.pace.isCrowded()))
+	hurry := l.progress.hints.Presses != l.windows.hints.Presses
+	l.windows.hints = l.progress.hints
+	l.halt(l.post.flush(l.windows.manner(), hurry))
 	if g.seat != 0 && l.halted == "" {
 		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)
 	}
@@ -207,7 +209,6 @@ func (l *leader) collect() {
 		l.tracker.offerAll()
 	}
 	clear(outputs)
-	l.windows.slack = l.progress.hints.Slack
 	l.spare = outputs
 	switch err := l.progress.failure; {
 	case errors.Is(err, errDamaged):

@@ -52,6 +52,7 @@ type link struct {
 	stalledAt int64
 	// patient says that the peer sets flagPatient, and waitsLong that this end has.
 	patient, waitsLong bool
+	slack              bool // the peer sets flagSlack
 	attachment
 }
 
@@ -164,7 +165,7 @@ func (p *post) absorb(c *link, from int, b *batch) {
 		p.inbox.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
 	}
 	if len(b.messages) > 0 {
-		c.patient = b.flags&flagPatient != 0
+		c.patient, c.slack = b.flags&flagPatient != 0, b.flags&flagSlack != 0
 	}
 	if c.told < c.taken {
 		p.oweAck(c)
@@ -209,8 +210,9 @@ func (p *post) misrouted(c *link, instance int) {
 	}
 }
 
-// flush sends what is due. patient lets the receivers take longer to acknowledge it. It says why the kernel must halt, if so.
-func (p *post) flush(patient bool) (breach string) {
+// flush sends what is due, with some of flagPatient and flagSlack, and hurries the receivers if told to. It says why the
+// kernel must halt, if so.
+func (p *post) flush(manner flags, hurry bool) (breach string) {
 	if p.n.fire(&p.scanAt) {
 		p.scan()
 	}
@@ -224,10 +226,13 @@ func (p *post) flush(patient bool) (breach string) {
 		}
 		for c.pending() || c.untold >= ackBytes {
 			b := c.next()
-			if len(b.messages) > 0 && patient && !c.peer.IsClient() {
-				b.flags, c.waitsLong = b.flags|flagPatient, true
+			if len(b.messages) > 0 && !c.peer.IsClient() {
+				b.flags, c.waitsLong = b.flags|manner, c.waitsLong || manner&flagPatient != 0
 			}
 			p.transmit(c, c.route.instance, b)
+			if hurry && c.slack && len(b.messages) > 0 {
+				p.n.send(c.route.instance, frameHurry, int(c.peer), nil)
+			}
 			p.n.cfg.Breakpoint.atSent(p.n.cfg.Host, p.kernel, c.peer, b.messages)
 		}
 		if len(c.queue) == 0 {

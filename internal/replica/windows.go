@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"rookery/internal/machine"
+)
 
 const (
 	// windowTime is about how long a window would take in full, on a core of its own. An heir must run
@@ -9,6 +13,8 @@ const (
 	windowTime = 100 * millisecond
 	renewEvery = 150 * millisecond
 	minWindow  = 200_000
+	// hurryTime is how long after a frameHurry its mail may come, which is on another connection.
+	hurryTime = 2 * millisecond
 )
 
 // windows decides when a leader's next window is due, and how long it and the one before are.
@@ -27,8 +33,10 @@ type windows struct {
 	committedAt int64
 
 	pace  pace
-	slack int64 // the machine's
-	deaf  bool  // no message could be proposed now
+	hints machine.Hints
+	// hurriedUntil is how long the machine's slack is ignored, unless a window with inputs comes first.
+	hurriedUntil int64
+	deaf         bool // no message could be proposed now
 }
 
 func newWindows(n *Node, log *log, standIn bool) windows {
@@ -48,7 +56,23 @@ func newWindows(n *Node, log *log, standIn bool) windows {
 func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.last.index }
 
 // nextAt is the earliest time for the next window.
-func (ws *windows) nextAt() int64 { return ws.proposedAt + max(ws.pace.gap(), ws.slack) }
+func (ws *windows) nextAt() int64 {
+	if ws.hints.Pressed || ws.n.now < ws.hurriedUntil {
+		return ws.proposedAt + ws.pace.gap()
+	}
+	return ws.proposedAt + max(ws.pace.gap(), ws.hints.Slack)
+}
+
+// manner is what the kernel's batches say of its pace.
+func (ws *windows) manner() (f flags) {
+	if ws.pace.isCrowded() {
+		f |= flagPatient
+	}
+	if ws.hints.Slack > 0 {
+		f |= flagSlack
+	}
+	return f
+}
 
 // nextLength is zero for a kernel whose threads are held up.
 func (ws *windows) nextLength(p *progress, held bool) uint64 {
@@ -89,6 +113,9 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 func (ws *windows) proposed(w *Window) {
 	ws.last, ws.length, ws.proposedAt = position{w.Term, w.Index}, w.Length, ws.n.now
 	ws.inherited, ws.unproven = false, w.heir
+	if len(w.inputs) > 0 {
+		ws.hurriedUntil = 0
+	}
 }
 
 // committed notes that the last window is.

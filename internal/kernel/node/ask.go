@@ -137,6 +137,9 @@ func (t *Task) Fetch(home ID, r Request) error {
 	return ErrWait
 }
 
+// Asking reports whether the task waits for the answer to a question.
+func (t *Task) Asking() bool { return len(t.open) > 0 }
+
 // Fetching reports whether this step has called Fetch.
 func (t *Task) Fetching() bool { return t.fetching != nil }
 

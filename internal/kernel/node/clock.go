@@ -44,6 +44,8 @@ func (n *Node) BeginWindow(now int64, seed uint64) {
 
 // FireTimers steps the tasks whose time has come.
 func (n *Node) FireTimers() {
+	n.Drain()
+	n.Ringing = true
 	for now := n.Now(); len(n.timers) > 0 && n.timers[0].alarm <= now; {
 		n.Alarms++
 		t := n.timers[0].task
@@ -51,6 +53,7 @@ func (n *Node) FireTimers() {
 		t.Wake()
 	}
 	n.Drain()
+	n.Ringing = false
 }
 
 // Sleepers counts the timers that are set.

@@ -82,8 +82,9 @@ type Node struct {
 	Counters machine.Counters
 	// Load is how many threads want this core. It rides on every message.
 	Load int
-	// Alarms counts the timers that have gone off.
-	Alarms uint64
+	// Alarms counts the timers that have gone off, and Ringing is set while their tasks are stepped.
+	Alarms  uint64
+	Ringing bool
 
 	clock    clock
 	host     hostClock

@@ -32,6 +32,8 @@ type Context struct {
 	Ticks   uint64
 	// Truce is the time until which the balancer leaves it where it went to stop a fight, or a streak of calls.
 	Truce int64
+	// Rested is when a timer last woke it, or the thread that made it.
+	Rested int64
 	// Observer is the client that is told of its events, or 0.
 	Observer machine.Peer
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
@@ -114,9 +116,8 @@ type Plans struct {
 	Came int64
 	// Stalled is Ticks when it last waited for another kernel.
 	Stalled uint64
-	// Woke is Ticks when it last came back from any wait, and Rested the time when it did from one that was not for another kernel.
-	Woke   uint64
-	Rested int64
+	// Woke is Ticks when it last came back from any wait.
+	Woke uint64
 	// Blocked is when it last began to wait in a trap.
 	Blocked int64
 	// Cold is its count of waits for pages new to this kernel, as of then.
@@ -189,7 +190,8 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 // inherit returns the context of a child of t, as it returns from clone.
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
-		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
+		Rested: t.Rested,
+		TID:    tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
 		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Vectors: t.Vectors.Clone(), Settings: t.Settings.forChild(),
 	}
 	c.Registers.X[abi.RegA0], c.Registers.Reservation = 0, 0

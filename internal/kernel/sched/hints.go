@@ -13,8 +13,8 @@ const (
 	// A kernel coalesces its timers, and the messages between them, by up to timerSlack while it has manySleepers and
 	// manyAlarms of them have gone off in an alarmPeriod.
 	timerSlack = 3 * node.Millisecond
-	// It does not while a thread waits for another kernel that has not slept for pressedAfter: that one has no time to
-	// spare. A wait of more than pressedFor is no round trip, though, but a sleep.
+	// A thread that no timer has woken for pressedAfter has no time to spare: it computes, or is behind. A wait for another kernel
+	// of more than pressedFor is no round trip, though, but a sleep.
 	pressedAfter = 10 * node.Millisecond
 
 	manySleepers, manyAlarms = 16, 8
@@ -31,6 +31,7 @@ type hints struct {
 
 	pressed      *proc.Thread
 	pressedUntil int64
+	presses      uint64
 }
 
 func (h *hints) beginWindow(n *node.Node, now int64) {
@@ -43,16 +44,17 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 	}
 }
 
-func (h *hints) stalled(t *proc.Thread, now int64) {
-	if now-t.Plans.Rested >= pressedAfter {
-		h.pressed, h.pressedUntil = t, now+pressedFor
+// Awaiting notes that a step has left a thread waiting for another kernel.
+func (s *Scheduler) Awaiting(t *proc.Thread) {
+	if h, now := &s.hints, s.node.Now(); now-t.Rested >= pressedAfter {
+		h.pressed, h.pressedUntil, h.presses = t, now+pressedFor, h.presses+1
 	}
 }
 
 // Wake gives the core back to a thread that has waited in a trap.
-func (s *Scheduler) Wake(t *proc.Thread, forKernel bool) {
-	if !forKernel {
-		t.Plans.Rested = s.node.Now()
+func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
+	if slept {
+		t.Rested = s.node.Now()
 	}
 	if s.hints.pressed == t {
 		s.hints.pressed = nil
@@ -68,8 +70,8 @@ func (s *Scheduler) Urgent() bool {
 
 // Hints is part of machine.Machine, but for the pages that other kernels wait for.
 func (s *Scheduler) Hints() machine.Hints {
-	h := machine.Hints{Urgent: s.Urgent()}
-	if s.hints.lively && s.hints.pressed == nil && s.napping == 0 && s.node.Sleepers() >= manySleepers {
+	h := machine.Hints{Urgent: s.Urgent(), Pressed: s.hints.pressed != nil || s.napping > 0, Presses: s.hints.presses}
+	if s.hints.lively && s.node.Sleepers() >= manySleepers {
 		h.Slack = timerSlack
 	}
 	return h

@@ -69,7 +69,6 @@ func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
 		extendStreak(t)
 	}
 	s.stalled, t.Plans.Stalled = s.node.Now(), t.Ticks
-	s.hints.stalled(t, s.stalled)
 }
 
 // Fetching notes that a thread has begun to wait for a page, or has stopped.
