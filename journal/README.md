@@ -10,6 +10,10 @@ One entry for each decision: the problem, what was measured, what lost and what 
 ## Surviving faults
 - [commit-first.md](commit-first.md): why a kernel's inputs are committed before it runs, and its calls are not.
 - [cost-of-a-hop.md](cost-of-a-hop.md): what a message between kernels costs.
+- [keepers.md](keepers.md): why the backups moved to a few processes of their own, with one journal each.
+- [posted-entries.md](posted-entries.md): a write to a socket as an acknowledgement, and why that is a third durability.
+- [sharing-the-host.md](sharing-the-host.md): turns at the cores, slack for timers, and threads that cannot wait.
+- [the-number.md](the-number.md): what a change of the typical day costs, by part, step by step.
 - [typical-day.md](typical-day.md): two designs for the loop of an instance, under 2 million changes a second.
 - [local-calls.md](local-calls.md): what a call that sends no message costs when the caches are cold, and the quick paths.
 - [workday.md](workday.md): a build beside that day, and when a loop may preempt a compiler.
