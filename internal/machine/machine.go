@@ -100,12 +100,12 @@ type Machine interface {
 type Hints struct {
 	// Urgent says that Run has something to do that somebody may be waiting for. Otherwise it has at most a long computation.
 	Urgent bool
-	// Slack is the time that may pass from one Apply to the next, though messages have come or timers are due.
-	Slack int64
-	// Pressed says that a thread with no time to spare waits for another kernel. Then there should be no slack, here or for
-	// the messages that it waits on. Those are among the ones that were sent since Presses last grew.
-	Pressed bool
-	Presses uint64
+	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.
+	Paced bool
+	// Unrested is how long a thread that now waits for another kernel had gone without being woken by a timer, or zero.
+	// Questions grows whenever that thread asks something.
+	Unrested  int64
+	Questions uint64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

@@ -6,6 +6,7 @@ package replica
 type lag struct {
 	worst, at        int64
 	lateness, before int64 // of the last timer, and of the one before
+	usual            int64 // lateness, smoothed
 }
 
 func (l *lag) value(now int64) int64 {
@@ -30,6 +31,7 @@ func (l *lag) late(now, by int64) {
 	}
 	l.raise(now, sample)
 	l.lateness, l.before = by, l.lateness
+	l.usual += (min(by, 4*crowdedLateness) - l.usual) / 32
 }
 
 // ofHost is the part of the lag that is known not to be the network's. Only that is made worse by

@@ -52,6 +52,7 @@ func newLeader(g *group) *leader {
 		g: g, n: g.n, term: g.term, fed: g.store.log.base.index, holdUntil: g.coolOff(),
 		windows: newWindows(g.n, g.store.log, g.seat != 0), tracker: newTracker(g), saver: saver{n: g.n, store: g.store},
 	}
+	l.saver.logged = l.saver.headStart()
 	l.openChannels()
 	if l.windows.inherited {
 		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
@@ -89,8 +90,7 @@ func (l *leader) step() {
 	}
 	l.sessions.step()
 	l.inbox.step()
-	hurry := l.progress.hints.Presses != l.windows.hints.Presses
-	l.windows.hints = l.progress.hints
+	hurry := l.windows.slack.update(l.progress.hints)
 	l.halt(l.post.flush(l.windows.manner(), hurry))
 	if g.seat != 0 && l.halted == "" {
 		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)

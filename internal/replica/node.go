@@ -185,7 +185,7 @@ func (n *Node) receive(from int, frame []byte) {
 		handle(body, func(r *roll) { n.majority.receive(from, kind, r) })
 	case frameHurry:
 		if g := n.group(kernel); g != nil && g.lead != nil {
-			g.lead.windows.hurriedUntil = n.now + hurryTime
+			g.lead.windows.slack.hurry()
 		}
 	case frameMoved:
 		handle(body, func(m *moved) { n.onMoved(from, kernel, m) })

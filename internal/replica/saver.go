@@ -86,7 +86,7 @@ func (v *saver) order(begun *ledger) *chainWriter {
 		}
 	}
 	v.saving, v.orderedAt = begun, v.n.now
-	v.next, v.wanted, v.wholeWanted, v.logged = false, false, false, 0
+	v.next, v.wanted, v.wholeWanted, v.logged = false, false, false, v.headStart()
 	return v.chain
 }
 
@@ -97,6 +97,9 @@ func (v *saver) finish(p *progress) {
 	v.before, v.took = *p, v.n.now-v.orderedAt
 	v.syncing = v.n.syncChain(v.store, v.chain.tip.chain)
 }
+
+// headStart is what logged begins at. Kernels that are alike would otherwise all stand still at once.
+func (v *saver) headStart() int64 { return v.n.cfg.Rand.Int64N(v.n.cfg.MaxLog/2 + 1) }
 
 // overfull reports that entries come faster than the disk syncs the checkpoints that would let them go.
 func (v *saver) overfull() bool { return v.syncing != nil && v.logged > mostLogs*v.n.cfg.MaxLog }

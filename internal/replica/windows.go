@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"slices"
-
-	"rookery/internal/machine"
-)
+import "slices"
 
 const (
 	// windowTime is about how long a window would take in full, on a core of its own. An heir must run
@@ -13,8 +9,6 @@ const (
 	windowTime = 100 * millisecond
 	renewEvery = 150 * millisecond
 	minWindow  = 200_000
-	// hurryTime is how long after a frameHurry its mail may come, which is on another connection.
-	hurryTime = 2 * millisecond
 )
 
 // windows decides when a leader's next window is due, and how long it and the one before are.
@@ -33,14 +27,12 @@ type windows struct {
 	committedAt int64
 
 	pace  pace
-	hints machine.Hints
-	// hurriedUntil is how long the machine's slack is ignored, unless a window with inputs comes first.
-	hurriedUntil int64
-	deaf         bool // no message could be proposed now
+	slack slack
+	deaf  bool // no message could be proposed now
 }
 
 func newWindows(n *Node, log *log, standIn bool) windows {
-	ws := windows{n: n, last: log.base.position}
+	ws := windows{n: n, slack: slack{n: n}, last: log.base.position}
 	for _, e := range slices.Backward(log.since(log.base.index)) {
 		if isWindow(e) {
 			ws.last = position{e.GetTerm(), e.GetIndex()}
@@ -56,19 +48,14 @@ func newWindows(n *Node, log *log, standIn bool) windows {
 func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.last.index }
 
 // nextAt is the earliest time for the next window.
-func (ws *windows) nextAt() int64 {
-	if ws.hints.Pressed || ws.n.now < ws.hurriedUntil {
-		return ws.proposedAt + ws.pace.gap()
-	}
-	return ws.proposedAt + max(ws.pace.gap(), ws.hints.Slack)
-}
+func (ws *windows) nextAt() int64 { return ws.proposedAt + max(ws.pace.gap(), ws.slack.length()) }
 
 // manner is what the kernel's batches say of its pace.
 func (ws *windows) manner() (f flags) {
 	if ws.pace.isCrowded() {
 		f |= flagPatient
 	}
-	if ws.hints.Slack > 0 {
+	if ws.slack.hints.Paced {
 		f |= flagSlack
 	}
 	return f
@@ -114,7 +101,7 @@ func (ws *windows) proposed(w *Window) {
 	ws.last, ws.length, ws.proposedAt = position{w.Term, w.Index}, w.Length, ws.n.now
 	ws.inherited, ws.unproven = false, w.heir
 	if len(w.inputs) > 0 {
-		ws.hurriedUntil = 0
+		ws.slack.hurriedUntil = 0
 	}
 }
 

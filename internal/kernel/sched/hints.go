@@ -10,16 +10,11 @@ import (
 // kernel says which of its work can wait: see machine.Hints. Guests can tell only by the clock.
 
 const (
-	// A kernel coalesces its timers, and the messages between them, by up to timerSlack while it has manySleepers and
-	// manyAlarms of them have gone off in an alarmPeriod.
-	timerSlack = 3 * node.Millisecond
-	// A thread that no timer has woken for pressedAfter has no time to spare: it computes, or is behind. A wait for another kernel
-	// of more than pressedFor is no round trip, though, but a sleep.
-	pressedAfter = 10 * node.Millisecond
-
+	// A kernel is paced by timers while it has manySleepers, and manyAlarms of them have gone off in an alarmPeriod.
 	manySleepers, manyAlarms = 16, 8
 	alarmPeriod              = 250 * node.Millisecond
-	pressedFor               = 20 * node.Millisecond
+	// A wait for another kernel that lasts longer than longestTrip is no round trip, but a sleep.
+	longestTrip = 20 * node.Millisecond
 )
 
 // hints is what the Hints are worked out from.
@@ -29,9 +24,10 @@ type hints struct {
 	periodEnds int64
 	lively     bool
 
-	pressed      *proc.Thread
-	pressedUntil int64
-	presses      uint64
+	// asker is the thread that has gone longest without rest, of those that have lately asked another kernel something.
+	asker     *proc.Thread
+	askedAt   int64
+	questions uint64
 }
 
 func (h *hints) beginWindow(n *node.Node, now int64) {
@@ -39,25 +35,26 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 		h.lively = n.Alarms-h.alarms >= manyAlarms && now < h.periodEnds+alarmPeriod
 		h.alarms, h.periodEnds = n.Alarms, now+alarmPeriod
 	}
-	if now >= h.pressedUntil {
-		h.pressed = nil
+	if now >= h.askedAt+longestTrip {
+		h.asker = nil
 	}
 }
 
 // Awaiting notes that a step has left a thread waiting for another kernel.
 func (s *Scheduler) Awaiting(t *proc.Thread) {
-	if h, now := &s.hints, s.node.Now(); now-t.Rested >= pressedAfter {
-		h.pressed, h.pressedUntil, h.presses = t, now+pressedFor, h.presses+1
+	const alike = 100 * node.Millisecond // those that have been up for this long all count the same
+	if h, now := &s.hints, s.node.Now(); h.asker == nil || t.Rested <= max(h.asker.Rested, now-alike) {
+		h.asker, h.askedAt, h.questions = t, now, h.questions+1
 	}
 }
 
-// Wake gives the core back to a thread that has waited in a trap.
+// Wake gives the core back to a thread that has waited in a trap. slept says that a timer has ended the wait.
 func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
 	if slept {
 		t.Rested = s.node.Now()
 	}
-	if s.hints.pressed == t {
-		s.hints.pressed = nil
+	if s.hints.asker == t {
+		s.hints.asker = nil
 	}
 	s.table.Queue.Wake(t)
 }
@@ -70,9 +67,11 @@ func (s *Scheduler) Urgent() bool {
 
 // Hints is part of machine.Machine, but for the pages that other kernels wait for.
 func (s *Scheduler) Hints() machine.Hints {
-	h := machine.Hints{Urgent: s.Urgent(), Pressed: s.hints.pressed != nil || s.napping > 0, Presses: s.hints.presses}
-	if s.hints.lively && s.node.Sleepers() >= manySleepers {
-		h.Slack = timerSlack
+	h := machine.Hints{
+		Urgent: s.Urgent(), Paced: s.hints.lively && s.napping == 0 && s.node.Sleepers() >= manySleepers, Questions: s.hints.questions,
+	}
+	if t := s.hints.asker; t != nil {
+		h.Unrested = s.hints.askedAt - t.Rested
 	}
 	return h
 }
