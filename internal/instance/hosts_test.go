@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -23,7 +25,8 @@ func startHosts(t testing.TB, kernels, hosts int) (c *testChip, stops []func()) 
 	listeners := make([]net.Listener, hosts)
 	for host := range hosts {
 		var err error
-		listeners[host], err = net.Listen("tcp", "127.0.0.1:0")
+		// At an address of its own, no other program takes the port while the host is down.
+		listeners[host], err = net.Listen("tcp", fmt.Sprintf("127.%d.%d.1:0", 1+rand.IntN(250), rand.IntN(250)))
 		c.must(errors.Join(err, os.Mkdir(filepath.Join(c.State, strconv.Itoa(host)), 0o700)))
 		c.Hosts = append(c.Hosts, listeners[host].Addr().String())
 	}

@@ -30,6 +30,9 @@ var (
 	forGuests        = priority{unix.SCHED_BATCH, 3 * time.Millisecond}
 )
 
+// humbleNice is how much nicer than the loops a humble thread is.
+const humbleNice = 10
+
 // A loop is restless from a second in which it slept restlessSleeps times, until one with less than half as many.
 // Shorter bursts, such as the balancer's searches, are the ones that somebody waits for.
 const restlessSleeps = 400
@@ -60,13 +63,17 @@ var guestThreads = struct {
 }{ids: map[int]bool{}}
 
 // becomeGuestThread gives the caller's thread to guests for the rest of its life, which ends with the goroutine.
-func becomeGuestThread() (end func()) {
+// A humble one gives way to nearly everything. That cannot be undone without privilege, which is why it takes a thread of its own.
+func becomeGuestThread(humble bool) (end func()) {
 	runtime.LockOSThread()
 	tid := unix.Gettid()
 	guestThreads.Lock()
 	defer guestThreads.Unlock()
 	guestThreads.ids[tid] = true
 	forGuests.set(tid)
+	if inverse, err := unix.Getpriority(unix.PRIO_PROCESS, tid); humble && err == nil {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, tid, 20-inverse+humbleNice) // without it, waits are only longer
+	}
 	return func() {
 		guestThreads.Lock()
 		defer guestThreads.Unlock()

@@ -37,7 +37,7 @@ func TestALoopYieldsOnlyWhileItIsRestless(t *testing.T) {
 func TestGuestsKeepTheirPriorityWhenTheLoopsChanges(t *testing.T) {
 	policy := make(chan uint32)
 	go func() {
-		defer becomeGuestThread()()
+		defer becomeGuestThread(false)()
 		forLoops.setAll()
 		attr, err := unix.SchedGetAttr(0, 0)
 		if err != nil {

@@ -24,7 +24,8 @@ type runner struct {
 	engine *replica.Engine
 	poller *poller
 	relief *relief
-	signal chan struct{} // nil until the thread is first needed
+	// signals wake its two threads, by whether they are humble. Each is nil until it is first needed.
+	signals map[bool]chan struct{}
 	// awake says that the engine is the thread's, or that of a loop that has been relieved. Otherwise it is the loop's.
 	awake atomic.Bool
 	// turnEnds is when the loop's present turn with the engine ends, or zero.
@@ -64,7 +65,7 @@ func (s *server) drive() replica.Effort {
 func (r *runner) takeTurn(busy bool) replica.Effort {
 	for {
 		t, allowed := now(), replica.Brief
-		if busy {
+		if busy || r.engine.Humble() {
 			allowed, r.turns = replica.Nothing, mostTurns
 		} else if r.turnEnds == 0 {
 			r.turnEnds = t + turnTime
@@ -92,27 +93,32 @@ func (r *runner) takeTurn(busy bool) replica.Effort {
 }
 
 func (r *runner) wake() {
-	if r.signal == nil {
-		r.signal = make(chan struct{}, 1)
-		go r.run()
+	humble := r.engine.Humble()
+	if r.signals[humble] == nil {
+		r.signals[humble] = make(chan struct{}, 1)
+		go r.run(r.signals[humble], humble)
 	}
 	r.poller.park()
 	r.awake.Store(true)
-	r.signal <- struct{}{}
+	r.signals[humble] <- struct{}{}
 }
 
 func (r *runner) stop() {
-	if r.signal != nil {
-		close(r.signal)
+	for _, signal := range r.signals {
+		close(signal)
 	}
 }
 
-func (r *runner) run() {
-	defer becomeGuestThread()()
-	for range r.signal {
+func (r *runner) run(signal <-chan struct{}, humble bool) {
+	defer becomeGuestThread(humble)()
+	for range signal {
 		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
-			if effort = r.engine.Work(replica.Anything); effort == replica.Reported {
+			effort = r.engine.Work(replica.Anything)
+			if effort == replica.Reported {
 				r.poller.wake()
+			}
+			if r.engine.Humble() != humble {
+				break
 			}
 		}
 		// The loop may have fed the engine since it stalled, and left it to this thread.

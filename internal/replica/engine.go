@@ -138,6 +138,15 @@ func (e *Engine) Computing() (computing, idle bool) {
 	return p.loaded && !p.idle && !p.hints.Urgent, p.idle || e.dropped || p.failure != nil
 }
 
+// Humble reports that the next work is a long computation beside threads that are paced by timers. There are then likely
+// to be such threads on all kernels, and the computation should give way to them.
+func (e *Engine) Humble() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	p := &e.published
+	return p.hints.Paced && !p.hints.Urgent && !p.idle && len(e.queue) == 0 && e.open == p.begun
+}
+
 // Defer says whether long computations are put off. Windows are applied and urgent work is done all the same.
 func (e *Engine) Defer(deferred bool) {
 	e.mu.Lock()
