@@ -110,7 +110,7 @@ func (r *runner) stop() {
 }
 
 func (r *runner) run(signal <-chan struct{}, humble bool) {
-	defer becomeGuestThread(humble)()
+	becomeGuestThread(humble)
 	for range signal {
 		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
 			effort = r.engine.Work(replica.Anything)

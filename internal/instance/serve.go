@@ -105,7 +105,6 @@ type server struct {
 	node    *replica.Node
 	runners []*runner
 	relief  *relief
-	manners manners
 	// finished has what Background is to call on the loop.
 	finished     chan func()
 	stopping     atomic.Bool
@@ -124,9 +123,6 @@ func (s *server) loop() {
 			s.relief.rest()
 		}
 		s.poll(next, s.node.Appetite())
-		if priority, changed := s.manners.slept(s.poller.woke); changed {
-			priority.setAll()
-		}
 	}
 	close(s.stopped)
 }
