@@ -76,6 +76,15 @@ var plantedBugs = []struct {
 	{"recovering though the keepers died with their queues", "TestLostQueuesAreRefused", "two histories|history is lost|nothing came of waiting", []edit{
 		{"queue.go", "g.store.queued = true", ""},
 	}},
+	{"removing a host whatever the other disks are like", "TestASecondLostHostIsWaitedFor", "it was removed", []edit{
+		{"reseat.go", "lost > 0 && lost+bad > len(seats)/2", "false"},
+	}},
+	{"counting a drained host's seats as lost disks", "TestAHostIsLostWhileAnotherIsDrained", "never permitted", []edit{
+		{"reseat.go", "t.covered && unheld > 0", "false && unheld > 0"},
+	}},
+	{"counting a lost host's seats as good disks", "TestASecondLostHostIsWaitedFor", "it was removed", []edit{
+		{"reseat.go", "t.covered && unheld > 0", "unheld > 0"},
+	}},
 	{"ignoring the majority rule", "TestMinorityStops", "the minority side ran", []edit{
 		{"majority.go", "return age < majorityLease", "return true || age < majorityLease"},
 	}},
