@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -112,9 +113,9 @@ func (b *breaker) minority() []int {
 	return b.some(pick(b.random, most, 1+b.random.IntN(most)))
 }
 
-// hold records a fault that is in force, for at least a time, and until the spared have got on.
+// hold records a fault that is in force, for at least a time, and until the spared have got on. It began now, unless f says when.
 func (b *breaker) hold(f Fault, least time.Duration, spared []*agent) {
-	f.Start = b.now()
+	f.Start = cmp.Or(f.Start, b.now())
 	for _, a := range spared {
 		f.Spared = append(f.Spared, a.id)
 	}

@@ -127,7 +127,7 @@ func (b *breaker) lateHost() {
 
 // swapHost drains a host, and adds a new one.
 func (b *breaker) swapHost() {
-	f, old := Fault{Kind: "swap-host", What: "swap a host", Start: b.now()}, b.otherHost()
+	f, old := Fault{Kind: "swap-host", What: "a host has been swapped", Start: b.now()}, b.otherHost()
 	b.patiently("to let a host go", func(ctx context.Context) error { return b.chip.RemoveHost(ctx, hostName(old)) })
 	b.say("drain host %s", hostName(old))
 	b.harass()
@@ -146,8 +146,7 @@ func (b *breaker) swapHost() {
 	b.say("add host %s", h.Name)
 	b.harass()
 	b.awaitMember(began, added, true)
-	f.End = b.now()
-	b.record(func(h *History) { h.Faults = append(h.Faults, f) })
+	b.hold(f, 0, b.witnesses)
 }
 
 // ail makes a host's disk slow or full. It must give up its kernels, keep none while that lasts, and then get its own back.
@@ -165,7 +164,7 @@ func (b *breaker) ail(kind string, spoil func(host int) error) {
 	b.try(spoil(host))
 	b.say("%s %s", kind, hostName(host))
 	b.until(began, "its kernels run elsewhere", elsewhere)
-	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", hostName(host), " goes on")}, lasts, b.apartFrom(ids...))
+	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", hostName(host), " goes on"), Start: began}, lasts, b.apartFrom(ids...))
 	for _, k := range b.chip.Status(b.ctx).Kernels {
 		if slices.Contains(ids, k.Instance) {
 			b.fail("kernel %d is back on host %s, which still ails", k.ID, hostName(host))

@@ -97,10 +97,10 @@ func (s *steward) due(ctx context.Context, r *members.Roster, mayPlan bool) repl
 	if len(changes) == 0 {
 		return replica.Change{}
 	}
-	if changes[0].Kind == replica.PlanRemove && s.chip.stockAll(ctx) != nil {
+	if changes[0].Kind == replica.PlanRemove && s.chip.stockAll(ctx, changes[0].Host) != nil {
 		return replica.Change{}
 	}
-	census := s.census(ctx, layout)
+	census := s.census(ctx, layout, layout.Members())
 	if i := slices.IndexFunc(changes, func(c replica.Change) bool { return census.Permits(layout, c) }); i >= 0 {
 		return changes[i]
 	}
@@ -110,19 +110,22 @@ func (s *steward) due(ctx context.Context, r *members.Roster, mayPlan bool) repl
 // endOfPlan returns Finish or Cancel, or no change if it is too soon for either.
 func (s *steward) endOfPlan(ctx context.Context, r *members.Roster, overdue bool) replica.Change {
 	layout, finish := r.Layout(), replica.Change{Kind: replica.Finish}
-	needed := slices.Concat(layout.Members(), layout.Apply(finish).Members())
+	next := layout.Apply(finish).Members()
+	needed := slices.Concat(layout.Members(), next)
 	if overdue || slices.ContainsFunc(needed, func(host int) bool { return !s.peer(host).isHeard() }) {
 		return replica.Change{Kind: replica.Cancel}
 	}
-	if s.census(ctx, layout).Permits(layout, finish) {
+	if s.census(ctx, layout, next).Permits(layout, finish) {
 		return finish
 	}
 	return replica.Change{}
 }
 
-// census does not wait for hosts that are not heard.
-func (s *steward) census(ctx context.Context, layout replica.Layout) replica.Census {
-	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool { return !s.peer(layout.HostOf(id)).isHeard() })
+// census asks the instances of those of some hosts that are heard.
+func (s *steward) census(ctx context.Context, layout replica.Layout, hosts []int) replica.Census {
+	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
+		return !slices.Contains(hosts, layout.HostOf(id)) || !s.peer(layout.HostOf(id)).isHeard()
+	})
 	census := replica.Census{}
 	for _, inst := range s.chip.query(ctx, ids) {
 		if inst.State == instance.Up || inst.State == instance.CatchingUp || inst.State == instance.Refused {

@@ -54,11 +54,11 @@ func (c *Chip) stock(ctx context.Context) (failures error) {
 	return failures
 }
 
-// stockAll has every member do so, before one leaves. What is fetched in the time allowed is kept for the next try.
-func (c *Chip) stockAll(ctx context.Context) error {
+// stockAll has every other member do so, before one leaves. What is fetched in the time allowed is kept for the next try.
+func (c *Chip) stockAll(ctx context.Context, leaving int) error {
 	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 	defer cancel()
-	hosts := c.Layout().Members()
+	hosts := slices.DeleteFunc(c.Layout().Members(), func(host int) bool { return host == leaving })
 	return parallel.Each(len(hosts), len(hosts), func(i int) error {
 		_, err := c.ask(ctx, hosts[i], errand{Verb: stock})
 		return err

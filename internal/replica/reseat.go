@@ -166,7 +166,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 		for _, id := range seats {
 			s := tells(id)
 			covered = covered || slices.Contains(s.Seating.Covered, kernel)
-			if s.State == Up {
+			if s.State == Up || change.Kind == PlanRemove && l.HostOf(id) == change.Host { // it may be leaving because it has failed
 				up++
 			}
 			if change.Kind == Lose && l.HostOf(id) == change.Host {

@@ -112,6 +112,15 @@ func TestAHostIsLostWhileAnotherIsDrained(t *testing.T) {
 	})
 }
 
+func TestAHostWhoseDiskIsFullCanBeDrained(t *testing.T) {
+	s, l := beginOnHosts(t, onHosts(0))
+	s.each(func(id int) { s.SetFull(id, s.Layout().HostOf(id) == 1) })
+	s.must(s.RunFor(5 * time.Second))
+	s.change(replica.PlanRemove, 1)
+	s.change(replica.Finish, 0)
+	s.must(l.finish())
+}
+
 // The second host's disks are all that some kernels have left, so it must not be written off.
 func TestASecondLostHostIsWaitedFor(t *testing.T) {
 	s, l := beginOnHosts(t, sim.Options{Kernels: 10, Hosts: 5, Factory: toy.Factory(10, false)})

@@ -180,9 +180,9 @@ func (x stepper) change() {
 		if others || is("no-census") {
 			permit("the loss", seat, move(seat, false), true)
 		}
-		if planned := now; others && sound(seat) && is("one-step") {
+		if planned := now; others && is("one-step") {
 			permit("a move", seat, move(seat, false), false)
-		} else if others && sound(seat) {
+		} else if others {
 			planned.vacant = seat
 			permit("a plan", seat, planned, false)
 		}
