@@ -70,8 +70,8 @@ func (v Vitals) complaint(others []Vitals, times time.Duration) string {
 		name string
 		of   func(Vitals) time.Duration
 	}{
+		{"processor", func(v Vitals) time.Duration { return v.Processor }}, // first, since it makes the others slow too
 		{"disk", func(v Vitals) time.Duration { return v.Disk }},
-		{"processor", func(v Vitals) time.Duration { return v.Processor }},
 		{"network", func(v Vitals) time.Duration { return v.Network }},
 	} {
 		all := []time.Duration{part.of(v)}
