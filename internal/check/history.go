@@ -137,6 +137,8 @@ type Fault struct {
 	Start, End time.Duration
 	// Isolated lists the instances that were cut off from a majority.
 	Isolated []int
+	// Slowed lists the instances of a host that ails. Nobody else should wait long for them.
+	Slowed []int
 	// Spared lists the agents that must carry on. The fault is held until they have, or patience ends.
 	Spared []int
 }

@@ -164,7 +164,7 @@ func (b *breaker) ail(kind string, spoil func(host int) error) {
 	b.try(spoil(host))
 	b.say("%s %s", kind, hostName(host))
 	b.until(began, "its kernels run elsewhere", elsewhere)
-	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", hostName(host), " goes on"), Start: began}, lasts, b.apartFrom(ids...))
+	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", hostName(host), " goes on"), Start: began, Slowed: ids}, lasts, b.apartFrom(ids...))
 	for _, k := range b.chip.Status(b.ctx).Kernels {
 		if slices.Contains(ids, k.Instance) {
 			b.fail("kernel %d is back on host %s, which still ails", k.ID, hostName(host))

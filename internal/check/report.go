@@ -93,12 +93,12 @@ func summarize(h *History) Report {
 	}
 	for _, f := range h.Faults {
 		report.Faults[f.Kind]++
-		for _, id := range f.Spared {
-			for _, c := range byAgent[id] {
-				report.Stalls[f.Kind] = max(report.Stalls[f.Kind], (min(c.End, f.End) - max(c.Start, f.Start)).Seconds())
-			}
-		}
 		for id, a := range h.Agents {
+			if slices.Contains(f.Spared, id) || f.Slowed != nil && !slices.Contains(f.Slowed, a.Via) {
+				for _, c := range byAgent[id] {
+					report.Stalls[f.Kind] = max(report.Stalls[f.Kind], (min(c.End, f.End) - max(c.Start, f.Start)).Seconds())
+				}
+			}
 			if slices.Contains(f.Isolated, a.Via) {
 				for _, c := range changesBetween(byAgent[id], f.Start, f.End) {
 					report.MinoritySeconds = max(report.MinoritySeconds, (c.Start - f.Start).Seconds())

@@ -15,6 +15,8 @@ import (
 
 const (
 	pulseEvery = 500 * time.Millisecond
+	// judgeEvery is how often the disk is tried, and the host's health judged. Clients of other hosts wait until that says it ails.
+	judgeEvery = pulseEvery / 2
 	// pulsePatience is how long a host has to answer before its connection is made anew.
 	pulsePatience = 3 * time.Second
 	// quiet is the silence after which a host is not counted on, though it is far from lost.
@@ -148,8 +150,8 @@ type probe struct {
 
 var started = time.Now()
 
-func (p *probe) repeat(ctx context.Context, task func() error) {
-	for sleep(ctx, pulseEvery) {
+func (p *probe) repeat(ctx context.Context, gap time.Duration, task func() error) {
+	for sleep(ctx, gap) {
 		began := time.Since(started)
 		p.began.Store(int64(began))
 		p.full.Store(hostfile.IsFull(task()))
@@ -179,9 +181,9 @@ func compute() error {
 func (s *steward) examine(ctx context.Context) {
 	var disk, processor probe
 	var health members.Health
-	go disk.repeat(ctx, func() error { return instance.ProbeDisk(s.chip.Instances()) })
-	go processor.repeat(ctx, compute)
-	for sleep(ctx, pulseEvery) {
+	go disk.repeat(ctx, judgeEvery, func() error { return instance.ProbeDisk(s.chip.Instances()) })
+	go processor.repeat(ctx, pulseEvery, compute)
+	for sleep(ctx, judgeEvery) {
 		var others []members.Vitals
 		var trips []time.Duration
 		for _, host := range s.chip.Layout().Members() {

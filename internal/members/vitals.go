@@ -20,7 +20,7 @@ const (
 	// noticeable is the least time that counts as slow. Ten times next to nothing is still nothing to wait for.
 	noticeable = 30 * time.Millisecond
 	// slowLasts is how long it must be slow without a break.
-	slowLasts = 2 * time.Second
+	slowLasts = 1500 * time.Millisecond
 	// It must then be well for firstRest, and for twice as long after each relapse, up to longestRest. A host that is slow only
 	// while it has kernels would otherwise have them come and go all the time. Relapses are forgotten after longestRest too.
 	firstRest, longestRest = 10 * time.Second, 10 * time.Minute
