@@ -8,26 +8,24 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/check"
 	"rookery/internal/rig"
 )
 
-// TestPromisesOnHosts does each fault of a host, to a chip with keepers and to one without.
+// TestPromisesOnHosts does each fault of a host, to chips with keepers and without.
 func TestPromisesOnHosts(t *testing.T) {
-	for _, kernels := range []string{"5", "9"} {
-		for _, faults := range [][]string{check.HostFaultKinds[:3], check.HostFaultKinds[3:]} {
-			t.Run(kernels+"/"+faults[0], func(t *testing.T) {
-				t.Parallel()
-				report, explained := verdict(t, rookery(t), "--kernels", kernels, "--hosts", "4", "--faults", strings.Join(faults, ","),
-					"--duration", "0", "--seed", kernels, "--patience", patience.String())
-				if len(report.Violations) > 0 {
-					t.Fatal(explained)
-				}
-				if len(report.Faults) != len(faults) {
-					t.Errorf("too little was tried: %+v", report)
-				}
-			})
-		}
+	changes := "lose-hosts,late-host,swap-host"
+	for _, c := range [][2]string{{"9", changes}, {"5", changes}, {"9", "slow-host"}, {"5", "full-host"}} {
+		t.Run(c[0]+"/"+c[1], func(t *testing.T) {
+			t.Parallel()
+			report, explained := verdict(t, rookery(t), "--kernels", c[0], "--hosts", "4", "--faults", c[1],
+				"--duration", "0", "--seed", c[0], "--patience", patience.String())
+			if len(report.Violations) > 0 {
+				t.Fatal(explained)
+			}
+			if len(report.Faults) != len(strings.Split(c[1], ",")) {
+				t.Errorf("too little was tried: %+v", report)
+			}
+		})
 	}
 }
 

@@ -43,14 +43,15 @@ func (n *Node) SetLayout(l Layout) {
 // a seat here whose tenure began with version unheld or later, unless that is zero.
 func (n *Node) openSeats(unheld int) {
 	l := n.cfg.Layout
+	var hasFiles map[string]bool // which would show that the host has forgotten a version, and cannot tell what is new
 	if l.Version() > 0 {
-		n.removeOldTenures()
+		hasFiles = n.removeOldTenures()
 	}
 	for kernel := range l.Kernels {
 		seats := l.Seats(kernel)
 		if seat := slices.Index(seats, n.cfg.ID); seat >= 0 && n.byKernel[kernel] == nil {
 			t := l.tenure(kernel, seat)
-			g := newGroup(n, kernel, seats, seat, t.covered && unheld > 0 && t.since >= unheld)
+			g := newGroup(n, kernel, seats, seat, t.covered && unheld > 0 && t.since >= unheld && !hasFiles[l.seatPrefix(kernel, seat)])
 			n.groups, n.byKernel[kernel] = append(n.groups, g), g
 			g.vacateIfPlanned()
 		}
@@ -68,8 +69,9 @@ func (l Layout) seatPrefix(kernel, seat int) string {
 func prefixOf(name string) string { return name[:strings.Index(name, ".")+1] }
 
 // removeOldTenures loses nothing: a seat leaves an instance that lives only once the others hold all that it has.
-func (n *Node) removeOldTenures() {
-	l, present := n.cfg.Layout, map[string]bool{}
+// It returns the prefixes of the files that there were.
+func (n *Node) removeOldTenures() (found map[string]bool) {
+	l, present, found := n.cfg.Layout, map[string]bool{}, map[string]bool{}
 	for kernel := range l.Kernels {
 		if seat := slices.Index(l.Seats(kernel), n.cfg.ID); seat >= 0 {
 			present[l.seatPrefix(kernel, seat)] = true
@@ -78,10 +80,12 @@ func (n *Node) removeOldTenures() {
 	names, err := n.cfg.Disk.List()
 	must(err)
 	for _, name := range names {
+		found[prefixOf(name)] = true
 		if strings.HasPrefix(name, "k") && !present[prefixOf(name)] {
 			must(n.cfg.Disk.Remove(name))
 		}
 	}
+	return found
 }
 
 // reseat follows a change in which this seat stays where it is.
