@@ -39,7 +39,7 @@ pairs of hosts, and with four hosts a levelling move is planned if any next loss
 
 ## A host that ails is not asked
 A hand-over needs the slow leader to act, and its loop may be in a sync for seconds. So the healthy seats simply elect one of themselves. Each host judges only itself, by probes that are the same everywhere, so two keepers never
-disagree about it. Judged after 3 s of slowness, later 2, the longest call of any client took 6.3 s; after 1.5 s, that of a client of another host took 1.2 to 2.4 s in three runs.
+disagree about it. With each sync taking 0.8 s, the longest call of a client of another host took 1.2 to 2.4 s in three runs. Counting the slow host's own clients too, and with a verdict that took about a second longer, it was 6.3 s.
 
 ## Figures
 `rookery check --hosts`, on one 32-core machine with a load of 35 to 90 from other work. Those hosts wait 5 s for a silent one, where the default is 20.
