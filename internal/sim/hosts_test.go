@@ -22,13 +22,13 @@ func onHosts(seed uint64) sim.Options {
 	}
 }
 
-// beginOnHosts starts a chip under load. Only a seed that is run alone tells its story.
+// beginOnHosts starts a chip under load. Only a seed that is run alone tells its story. The caller closes it:
+// a subtest keeps its cleanups, and so its whole chip, until all its siblings have ended.
 func beginOnHosts(t *testing.T, opts sim.Options) (*script, *load) {
 	if _, alone := seeds.Only(); alone {
 		opts.Logf = t.Logf
 	}
 	s := &script{sim.New(opts), t}
-	t.Cleanup(s.Close)
 	l, err := startLoad(s.Chip, opts.Seed, opts.Kernels)
 	s.must(err)
 	return s, l
@@ -58,6 +58,7 @@ func TestChaosWhileHostsChange(t *testing.T) {
 	eachSeedAtOnce(t, 42, func(t *testing.T, seed uint64) {
 		const stormy = 15 * time.Second
 		s, l := beginOnHosts(t, onHosts(seed))
+		defer s.Close()
 		s.Chaos(stormy)
 		s.must(s.RunFor(stormy))
 		s.must(l.finish())
@@ -68,6 +69,7 @@ func TestHostsAreLostDownToThreeAndAddedAgain(t *testing.T) {
 	eachSeedAtOnce(t, 14, func(t *testing.T, seed uint64) {
 		opts := onHosts(seed)
 		s, l := beginOnHosts(t, opts)
+		defer s.Close()
 		var lost []int
 		for members := s.Layout().Members(); len(members) > replica.LeastHosts; members = s.Layout().Members() {
 			host := members[l.rand.IntN(len(members))]
@@ -96,6 +98,7 @@ func TestAHostIsLostWhileAnotherIsDrained(t *testing.T) {
 		opts := onHosts(seed)
 		opts.Kernels, opts.Hosts, opts.Factory = 10, 5, toy.Factory(10, false)
 		s, l := beginOnHosts(t, opts)
+		defer s.Close()
 		s.must(s.RunFor(time.Second))
 		s.CutHost(2) // so that it lacks entries
 		s.must(s.RunFor(3 * time.Second))
@@ -114,6 +117,7 @@ func TestAHostIsLostWhileAnotherIsDrained(t *testing.T) {
 
 func TestAHostWhoseDiskIsFullCanBeDrained(t *testing.T) {
 	s, l := beginOnHosts(t, onHosts(0))
+	defer s.Close()
 	s.each(func(id int) { s.SetFull(id, s.Layout().HostOf(id) == 1) })
 	s.must(s.RunFor(5 * time.Second))
 	s.change(replica.PlanRemove, 1)
@@ -124,6 +128,7 @@ func TestAHostWhoseDiskIsFullCanBeDrained(t *testing.T) {
 // The second host's disks are all that some kernels have left, so it must not be written off.
 func TestASecondLostHostIsWaitedFor(t *testing.T) {
 	s, l := beginOnHosts(t, sim.Options{Kernels: 10, Hosts: 5, Factory: toy.Factory(10, false)})
+	defer s.Close()
 	s.must(s.RunFor(time.Second))
 	s.LoseHost(0, true)
 	s.change(replica.Lose, 0)
@@ -140,6 +145,7 @@ func TestAnAilingHostGivesUpItsKernelsAndGetsThemBack(t *testing.T) {
 	eachSeedAtOnce(t, 14, func(t *testing.T, seed uint64) {
 		opts := onHosts(seed)
 		s, l := beginOnHosts(t, opts)
+		defer s.Close()
 		var ailing []int
 		s.each(func(id int) {
 			if s.Layout().HostOf(id) == 1 {
