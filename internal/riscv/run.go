@@ -11,7 +11,7 @@ type Core struct {
 	engine     Engine
 	frames     framePool
 	spaces     []*space
-	light      *space // the last that was lent, and the next if its view has few pages
+	lastLent   *space
 	runs       uint64
 	flushes    uint64 // calls of FlushAll
 	epoch      uint64 // counts those, and the times that the right to write was taken from every space
@@ -129,6 +129,10 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 
 // interpretStall leaves a stall to the interpreter. It lasts if that traps at once.
 func (c *Core) interpretStall(s *space, before int64) (left int64, trap Trap, stopped bool) {
+	if st := &s.stall; st.resume != 0 && st.access == Write && !st.direct && s.ignoredBits == 0 {
+		// The page was refused, since the stall lasts. A store is fused with nothing, so the interpreter would trap at once.
+		return before, fault(st.addr, Write), true
+	}
 	if left, trap, stopped = c.interpret(s, &s.state.Registers, before, before); left != before || trap.Cause != Fault {
 		s.stall.resume = 0
 	}

@@ -97,8 +97,8 @@ type space struct {
 
 // attach lends v a space.
 func (c *Core) attach(v *View) *space {
-	s := c.light
-	if s == nil || len(c.spaces) < fewSpaces || !s.isLight() || !v.left.hasTextsOf(s) && !s.hasOnlyTextsOf(v.memory) {
+	s := c.spaceToShare(v)
+	if s == nil {
 		s = c.idlestSpace()
 		s.keepTextsOf(v.memory)
 	}
@@ -106,7 +106,7 @@ func (c *Core) attach(v *View) *space {
 		s.view.left.keep(s)
 		s.view.Close()
 	}
-	s.view, v.space, s.stall.resume, c.light = v, s, 0, s
+	s.view, v.space, s.stall.resume, c.lastLent = v, s, 0, s
 	if v.ousted {
 		s.failures = 1 // or views that take turns in too few spaces would each fill a window in every turn
 	}
@@ -119,6 +119,25 @@ func (c *Core) attach(v *View) *space {
 	return s
 }
 
+// spaceToShare returns a space that has v's texts and no others, and that nobody will miss, or else nil. It looks beyond the
+// last that was lent, or each program that started among small views would leave one of them behind in a space of its own.
+func (c *Core) spaceToShare(v *View) *space {
+	suits := func(s *space) bool {
+		return (s.isLight() || s.view == nil && s.wear <= maxWear) && (v.left.hasTextsOf(s) || s.hasOnlyTextsOf(v.memory))
+	}
+	if len(c.spaces) < fewSpaces {
+		return nil
+	} else if suits(c.lastLent) {
+		return c.lastLent
+	}
+	for _, s := range c.spaces {
+		if s != c.lastLent && suits(s) {
+			return s
+		}
+	}
+	return nil
+}
+
 // isLight reports whether little is lost if another view takes s.
 func (s *space) isLight() bool {
 	return s.view != nil && s.window == nil && s.state.TLB.count <= fewPages && s.computed < period/8
@@ -127,7 +146,7 @@ func (s *space) isLight() bool {
 // idlestSpace returns a spare space, or a new one, or the one that has waited longest for its worth, without a view.
 func (c *Core) idlestSpace() (s *space) {
 	for _, other := range c.spaces {
-		if s == nil || other.keptUntil() < s.keptUntil() || other == c.light && other.view == nil {
+		if s == nil || other.keptUntil() < s.keptUntil() {
 			s = other
 		}
 	}
@@ -175,7 +194,7 @@ func (c *Core) releaseSpaces() {
 		}
 		release(s.memory)
 	}
-	c.spaces, c.light = nil, nil
+	c.spaces, c.lastLent = nil, nil
 }
 
 // page returns the page that holds addr for a Read or a Write, or nil.

@@ -100,7 +100,7 @@ func (u *unit) simplify(n *node) {
 func isModest(v int64) bool { return -1<<31+1<<16 < v && v < 1<<31-1<<16 }
 
 // fuse makes first do the work of second as well, if it can. Generated code then does both or, leaving
-// them to the interpreter, neither.
+// them to the interpreter, neither. The core counts on a store being fused with nothing.
 func (u *unit) fuse(first, second *node) bool {
 	if first.Rd == 0 || second.Rs1 != first.Rd || first.ticks > 1 || second.needs != 0 {
 		return false
