@@ -46,6 +46,8 @@ toolchains uses an image of its own, which this makes:
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, qemu-user only for outputs that are not remembered, and of failover only the kill in build")
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
+	flags.StringVar(&o.Fault, "fault", "", "for workday: kill, pause or cut the busiest instance, a quarter of the way through")
+	flags.BoolVar(&o.Minority, "minority", false, "with --fault: do it again and again, to the largest minority, drawn at random")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day and workday: how long it runs")
 	flags.StringSliceVar(&o.Parts, "parts", nil, "for toolchains: run only some of "+strings.Join(bench.ToolNames(), ", "))
@@ -56,6 +58,9 @@ toolchains uses an image of its own, which this makes:
 	asJSON := flags.Bool("json", false, "print JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if (o.Fault != "" || o.Minority) && !slices.Contains(bench.Faults(), o.Fault) {
+			return fmt.Errorf("--fault must be one of %v", bench.Faults())
+		}
 		if o.Scale <= 0 || o.Rate <= 0 || o.Wide <= 0 || o.Duration <= 0 {
 			return errors.New("--scale, --rate, --wide and --duration must be above 0")
 		}

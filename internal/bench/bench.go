@@ -44,6 +44,9 @@ type Options struct {
 	Duration time.Duration
 	// Wide is how many of its processes span kernels, if not DayWide.
 	Wide int
+	// Fault, if set, is done during workday: to the busiest instance, or again and again to a Minority.
+	Fault    string
+	Minority bool
 	// Parts chooses among those of toolchains, and Beside are the other sizes of chip that it runs them on.
 	Parts  []string
 	Beside []int

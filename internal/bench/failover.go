@@ -10,8 +10,10 @@ import (
 	"rookery/internal/rig"
 )
 
+type fault struct{ do, undo string }
+
 // faults are done to one instance, and undone after outage.
-var faults = []struct{ do, undo string }{{"kill", "restart"}, {"pause", "resume"}, {"cut", "heal"}}
+var faults = []fault{{"kill", "restart"}, {"pause", "resume"}, {"cut", "heal"}}
 
 const outage = 5 * time.Second
 

@@ -127,6 +127,9 @@ func (s *session) converse(chip *rig.Chip, job rig.Job, begun func(name string),
 func (s *session) addPhase(p phase, stamps string) error {
 	s.add(p.name, "operations", p.perSecond(p.count), "a second")
 	s.addCost(p.name, cost{wall: p.end.Sub(p.start), cpu: p.after.HostCPU - p.before.HostCPU})
+	if s.report.Workload == "day" && p.counted("state_changes") > 0 {
+		s.add(p.name, "CPU a change", (p.after.HostCPU-p.before.HostCPU).Seconds()*1e6/max(p.count, 1), "µs")
+	}
 	if !s.manyHosts {
 		s.add(p.name, "host memory", float64(p.after.HostMemory())/(1<<30), "GiB")
 	}

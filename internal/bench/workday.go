@@ -22,21 +22,27 @@ func workday(s *session) error {
 	if err != nil {
 		return err
 	}
+	var pulse rig.Job
+	if s.Fault != "" {
+		if pulse, err = s.compile("pulse"); err != nil {
+			return err
+		}
+	}
 	return s.onChip(s.Binary.With(stamp.Variable, stamps), s.dayChip(), func(chip *rig.Chip) error {
 		// It makes the translations, unless they are there already.
 		if _, err := b.runAndCompare(chip); err != nil {
 			return err
 		}
-		var finish func() error
+		var finish, finishFault func() error
 		return s.converse(chip, day, func(name string) {
 			if name == "offered" {
-				finish = b.repeat(chip, s.Duration)
+				finish, finishFault = b.repeat(chip, s.Duration), s.strikeWorkday(chip, pulse, stamps)
 			}
 		}, func(p phase) error {
 			if p.name != "offered" {
 				return nil
 			}
-			return errors.Join(finish(), s.addPhase(p, stamps))
+			return errors.Join(finish(), finishFault(), s.addPhase(p, stamps))
 		})
 	})
 }

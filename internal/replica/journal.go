@@ -202,7 +202,8 @@ func (j *journal) tidy() (oldFile string) {
 	for _, s := range j.segments {
 		total += s.size
 	}
-	if total > 2*(live+j.segmentSize) && oldest.first < j.last().number {
+	// Logs that are each begun anew in turn leave as much garbage as they hold, and that goes by itself.
+	if total > 3*live+2*j.segmentSize && oldest.first < j.last().number {
 		return oldest.name
 	}
 	return ""

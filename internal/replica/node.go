@@ -246,6 +246,7 @@ func (n *Node) step() {
 	if n.now >= n.next {
 		n.lag.late(n.now, n.now-n.next)
 	}
+	tidied := false
 	for n.again = true; n.again; {
 		n.again, n.next = false, never
 		frames := n.loopback
@@ -259,8 +260,10 @@ func (n *Node) step() {
 		n.majority.step()
 		n.detours.step()
 		if !n.again && n.commitJournal() {
-			n.tidyJournal()
-			n.again = true
+			if !tidied {
+				n.tidyJournal()
+			}
+			tidied, n.again = true, true
 		}
 	}
 }

@@ -125,16 +125,19 @@ func (c *Chip) Command(ctx context.Context, job Job) *exec.Cmd {
 
 // Status is what `rookery status --json` prints.
 type Status struct {
-	Kernels []struct {
-		ID, Instance int
-		State        string
-		Instructions uint64
-		Takeovers    uint64
-	}
+	Kernels            []Kernel
 	Instances, Keepers []Instance
 	Counters           map[string]float64
 	// HostCPU is the processor time that the living instances had used. It is read from the host.
 	HostCPU time.Duration `json:"-"`
+}
+
+// Kernel is one of a chip's.
+type Kernel struct {
+	ID, Instance int
+	State        string
+	Instructions uint64
+	Takeovers    uint64
 }
 
 // Instance is one process of a chip.
