@@ -113,13 +113,14 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 		k.settle()
 		return
 	}
-	k.yield(t)
+	k.yield(t, false)
 }
 
-func (k *Kernel) yield(t *proc.Thread) {
+// yield ends a slice, which the thread may have given up willingly.
+func (k *Kernel) yield(t *proc.Thread, willingly bool) {
 	t.CheckCPUTime()
 	k.leaveCore(t)
-	k.table.Queue.Yield(t)
+	k.sched.Requeue(t, willingly)
 	k.sched.EndTrial(t)
 	k.sched.Churn(t)
 	k.sched.Score(t)

@@ -112,7 +112,7 @@ func (k *Kernel) start(t *proc.Thread, tr *trap) {
 // resume follows a trap that has not had to wait. The thread keeps the core for the rest of its slice.
 func (k *Kernel) resume(t *proc.Thread, yielded bool) {
 	if (t.Credit <= 0 || yielded) && !t.Mem.Pinning() {
-		k.yield(t)
+		k.yield(t, yielded)
 		return
 	}
 	k.sched.Churn(t)

@@ -122,6 +122,8 @@ type Plans struct {
 	Blocked int64
 	// Cold is its count of waits for pages new to this kernel, as of then.
 	Cold int
+	// Slices counts those that it has had in a row.
+	Slices int
 	// Streak counts its calls in close succession that have waited for Callee.
 	Streak uint64
 	Callee node.ID

@@ -122,6 +122,22 @@ func (s *Scheduler) Score(t *proc.Thread) {
 	}
 }
 
+// gatheredSlices is how many slices in a row a gathered thread gets. The program has made a thread for each kernel, and
+// each that takes the core must fill the host's caches again.
+const gatheredSlices = 8
+
+// Requeue puts a thread back in the run queue at the end of its slice.
+func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
+	t.Plans.Slices++
+	if yielded || !t.Process.Gathered() || t.Plans.Slices >= gatheredSlices {
+		t.Plans.Slices = 0
+		s.table.Queue.Yield(t)
+		return
+	}
+	t.Credit = proc.Slice
+	s.table.Queue.Preempt(t)
+}
+
 // progress is a member's report.
 type progress struct {
 	PID                        proc.PID
