@@ -84,6 +84,9 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 		if a, ok := s.peekAttributes(t.Node, f); ok && w.metBy(&a) {
 			return a, nil
 		}
+		if w == wantTimes && f.Inode.Home != t.Node.ID {
+			s.scan.note(t.Node)
+		}
 	}
 	g, err := s.askGrant(t, ask, &fetchAttributes{File: f.Ref, Want: w})
 	if err != nil {
@@ -190,14 +193,21 @@ func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 
 // volunteerAttributes grants a file's attributes unasked, if it can be done in this step.
 func (s *state) volunteerAttributes(t *node.Task, r Ref, w want) *grantAttributes {
-	if r.Inode.Home != t.Node.ID {
+	if in := s.grantable(t.Node, r); in != nil && !in.line.Holders().Has(t.From) {
+		return in.grant(t, r, w)
+	}
+	return nil
+}
+
+// grantable returns a file's inode if that is here, and nothing is being done to it.
+func (s *state) grantable(n *node.Node, r Ref) *inode {
+	if r.Inode.Home != n.ID {
 		return nil
 	}
-	in, err := s.inode(t.Node, r)
-	if err != nil || in.line.Busy() || in.Links == 0 || in.line.Holders().Has(t.From) {
-		return nil
+	if in, err := s.inode(n, r); err == nil && !in.line.Busy() && in.Links > 0 {
+		return in
 	}
-	return in.grant(t, r, w)
+	return nil
 }
 
 type grantAttributes struct {
@@ -214,6 +224,9 @@ func (g *grantAttributes) Install(n *node.Node) {
 	s := part.Of(n)
 	if len(s.attributes) >= attributesLimit {
 		clear(s.attributes)
+		if s.scan.underWay(n) { // it is lookups that bring them back in bulk
+			s.views, s.viewWeight = map[node.Name]*view{}, 0
+		}
 	}
 	s.attributes[g.Inode] = g.Attributes
 	if g.Content == nil {

@@ -34,8 +34,11 @@ func (s *state) lookupWritable(t *node.Task, ask *node.Ask, dir Ref, name string
 		}
 		s.asking++
 		s.askingIn[dir.Inode]++
+		if w == wantAttributes && s.scan.underWay(n) {
+			s.scan.note(n)
+		}
 	}
-	request := &lookupName{Dir: dir, Name: name, Want: w, Follower: s.askingIn[dir.Inode] > 1}
+	request := &lookupName{Dir: dir, Name: name, Want: w, Follower: s.askingIn[dir.Inode] > 1, Scanning: s.scan.underWay(n)}
 	grant, err := node.Do[*grantNames](t, ask, s.route(n, dir, name), request)
 	if err == node.ErrWait {
 		return Entry{}, err
@@ -63,6 +66,8 @@ type lookupName struct {
 	// Follower says that the kernel has another lookup under way in the directory. A hundred processes that
 	// miss together must not each be sent a long list of names.
 	Follower bool
+	// Scanning asks for the whole directory (scan.go).
+	Scanning bool
 
 	claim claim
 }
@@ -81,6 +86,9 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 		pristine := g.Classes&(1<<sl.class) != 0 && sl.inBase && !sl.shadow
 		if r.Want != wantName && !pristine && sl.entry.exists() && !sl.entry.isDir() {
 			g.Attributes = part.Of(t.Node).volunteerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode}, r.Want)
+		}
+		if r.Scanning && !r.Follower {
+			sh.grantAll(t, r.Dir, g)
 		}
 	}
 	return g, r.claim.release(t, nil)
@@ -136,4 +144,7 @@ type grantNames struct {
 	Class       uint8 // the one among them that has Differences
 	Differences map[string]Entry
 	Attributes  *grantAttributes
+	// These are for a scan.
+	OtherClasses    []grantNames
+	OtherAttributes []*grantAttributes
 }

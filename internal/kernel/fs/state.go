@@ -37,6 +37,7 @@ type state struct {
 	// asking counts the requests under way whose answers may be grants.
 	asking   int
 	askingIn map[node.Name]int // the lookups among them, by directory
+	scan     scan
 
 	borrowed map[lender]*borrowed
 

@@ -78,6 +78,12 @@ func (g *grantNames) Install(n *node.Node) {
 	if g.Attributes != nil {
 		g.Attributes.Install(n)
 	}
+	for _, other := range g.OtherAttributes {
+		other.Install(n)
+	}
+	for i := range g.OtherClasses {
+		g.OtherClasses[i].Install(n)
+	}
 	if g.Classes == 0 && g.Name == "" {
 		return
 	}
