@@ -76,6 +76,7 @@ var Workloads = []Workload{
 	{Name: "revoke", Kernels: 64, run: guestProgram("revoke")},
 	{Name: "migrate", Kernels: 64, run: guestProgram("migrate")},
 	{Name: "hotpage", Kernels: 64, run: guestProgram("hotpage")},
+	{Name: "calls", Kernels: 64, run: guestProgram("calls")},
 	{Name: "threads", Kernels: 64, OwnChips: true, run: threads},
 	{Name: "failover", Kernels: 256, OwnChips: true, run: failover},
 	{Name: "ninja", Kernels: 256, run: ninja},

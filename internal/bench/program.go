@@ -138,6 +138,7 @@ func (s *session) addPhase(p phase, stamps string) error {
 		s.add(p.name, name, p.perSecond(p.counted(name)), "a second")
 	}
 	s.add(p.name, "messages, of all kinds", p.counted("messages")/max(p.count, 1), "an operation")
+	s.add(p.name, "wake-ups, as entries of logs", p.counted("commits")/max(p.count, 1), "an operation")
 	s.add(p.name, "takeovers", p.counted("takeovers"), "")
 	return s.addWaits(p, stamps)
 }
