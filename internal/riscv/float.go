@@ -16,7 +16,7 @@ func executeFloat(r *Registers, in Inst) Trap {
 		format = softfloat.Half
 	}
 	if in.Op >= HALFMOVE {
-		in.Op = Op(in.Imm >> innerShift)
+		in.Op = in.Inner()
 	}
 	var env softfloat.Env
 	if in.Op.Rounds() {

@@ -308,6 +308,9 @@ func (in Inst) Wide() bool { return in.Imm&wideBit != 0 }
 // Rounding returns the rounding mode of an operation that Rounds.
 func (in Inst) Rounding() uint8 { return uint8(in.Imm & 7) }
 
+// Inner returns the operation that HALFMOVE, HALF or HALFZFA stands for.
+func (in Inst) Inner() Op { return Op(in.Imm >> innerShift) }
+
 // Rs3 returns the addend of a fused multiply-add.
 func (in Inst) Rs3() uint8 { return uint8(in.Imm>>rs3Shift) & 31 }
 

@@ -21,6 +21,8 @@ func (e *emitter) recent(n *node) {
 		e.zeroBlock(n)
 	case op == riscv.FLH || op == riscv.FSH:
 		e.accessHalf(n)
+	case op >= riscv.HALFMOVE:
+		e.half(n)
 	default:
 		e.zfa(n)
 	}
@@ -96,8 +98,7 @@ func (e *emitter) accessHalf(n *node) {
 	}
 	e.hostAddress(n, readTags, e.guest[n.Rs1], n.Imm, 2)
 	e.op(movzx16, rcx, at(rax, n.Imm))
-	e.immediate(or, wide, direct(rcx), -1<<16)
-	e.writeFloatBits(n.Rd, true)
+	e.writeHalfBits(n.Rd)
 }
 
 func (e *emitter) zfa(n *node) {

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-// hostIsSupported takes LZCNT for granted: every processor with BMI2 has it.
+// hostIsSupported takes LZCNT and F16C for granted: every processor with BMI2 has them.
 func hostIsSupported() bool {
 	return cpu.X86.HasAVX && cpu.X86.HasFMA && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ
 }

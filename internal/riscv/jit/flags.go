@@ -61,7 +61,7 @@ func (e *emitter) csr(n *node) {
 	case riscv.CSRFlags:
 		mask = 0x1f
 	case riscv.CSRRound:
-		shift, mask = 5, roundingMask
+		shift, mask = roundingShift, roundingMask
 	}
 	if mask != roundingMask {
 		e.jumpToRoutine(call, e.routines.readFlags)

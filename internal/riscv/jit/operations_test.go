@@ -15,7 +15,7 @@ func TestEveryOperation(t *testing.T) {
 	engine, r := newEngine(t, ""), seeds.Rand(1, 2)
 	var program rt.Program
 	for op := riscv.ADDI; op <= riscv.HALFZFA; op++ {
-		for range encodings {
+		for range encodings * [...]int{1, 10}[op/riscv.HALFMOVE] { // those stand for many
 			word := rt.FullInstruction(r, op, uint8(r.IntN(32)), uint8(r.IntN(32)))
 			program.Add(word, rt.I(rt.JALR, 0, 0, 0))
 		}
@@ -29,6 +29,11 @@ func TestEveryOperation(t *testing.T) {
 		in := riscv.Decode(uint32(program[at]) | uint32(program[at+1])<<8 | uint32(program[at+2])<<16 | uint32(program[at+3])<<24)
 		for range trials {
 			from := rt.Operands(r, in)
+			if in.Op >= riscv.HALFMOVE {
+				for _, f := range [...]uint8{in.Rs1, in.Rs2, in.Rs3()} {
+					from.F[f] = [...]uint64{from.F[f], rt.FloatOf(r, 16, r.IntN(2) == 0) | (1<<64 - 1<<16)}[min(r.IntN(6), 1)]
+				}
+			}
 			from.PC = nearCode + uint64(at)
 			if (in.Op.IsAtomic() || in.Op > riscv.CZERONEZ && r.IntN(4) == 0) && in.Rs1 != 0 {
 				from.X[in.Rs1], from.Reservation = dataAt, dataAt+r.Uint64N(2)

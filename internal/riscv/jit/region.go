@@ -36,8 +36,10 @@ const (
 // leftToInterpreter reports whether generated code never does an instruction.
 func leftToInterpreter(in riscv.Inst) bool {
 	switch in.Op {
-	case riscv.ILLEGAL, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS, riscv.WRS, riscv.CBOFLUSH, riscv.FCVTMOD, riscv.HALFMOVE, riscv.HALF, riscv.HALFZFA:
+	case riscv.ILLEGAL, riscv.EBREAK, riscv.PAUSE, riscv.FCLASS, riscv.WRS, riscv.CBOFLUSH, riscv.FCVTMOD, riscv.HALFZFA:
 		return true
+	case riscv.HALFMOVE, riscv.HALF:
+		return !hostHasHalf(in)
 	case riscv.CSRRW, riscv.CSRRS, riscv.CSRRC, riscv.CSRRWI, riscv.CSRRSI, riscv.CSRRCI:
 		return in.Imm < riscv.CSRFlags || in.Imm > riscv.CSRFloat
 	}

@@ -114,7 +114,7 @@ func (e *emitter) tryVector(n *node) bool {
 		t, guessed = e.guesses.types[n.at]
 	}
 	var legal bool
-	if v.groups, legal = v.Operands(t); !legal || v.UsesHalves(v.groups) {
+	if v.groups, legal = v.Operands(t); !legal {
 		return false
 	}
 	switch v.elements = t.Elements(e.vectorSize); {
@@ -130,11 +130,7 @@ func (e *emitter) tryVector(n *node) bool {
 		e.requireShape(n, t, riscv.WholeShape)
 	}
 	if v.Has(vector.Float) {
-		e.requireNearest(n)
-	}
-	if v.FromF && v.groups.B.Width == vector.W32 {
-		e.immediate(cmp, 0, floatReg(v.Vs1).plus(4), -1)
-		e.exit(notEqual, n)
+		v.requireFloats()
 	}
 	switch {
 	case v.Op >= vector.UnitStride:

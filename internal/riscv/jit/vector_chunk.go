@@ -49,6 +49,13 @@ func (c *chunk) loadMask(to reg, all operand) { c.vex(c.maskMove(), to, 0, all.p
 // sizeAt is the bytes of the host vector that holds the chunk's elements at some width.
 func (c *chunk) sizeAt(w vector.Width) int { return max(c.count<<w, leastVector) }
 
+// at returns the same elements at another width.
+func (c *chunk) at(w vector.Width) *chunk {
+	other := *c
+	other.width, other.size = w, c.sizeAt(w)
+	return &other
+}
+
 // do writes "to = x op y".
 func (c *chunk) do(op family, to, x, y reg) { c.evex(op[c.width], c.size, noMask, to, x, direct(y)) }
 
@@ -69,6 +76,10 @@ func (c *chunk) fetch(to reg, g vector.Group, signed, float bool) {
 	case g.Width == c.width && from.memory:
 		c.evex(loadElements[g.Width], c.size, noMask, to, 0, from)
 	case g.Width == c.width:
+	case float && g.Width == vector.W16:
+		if c.evex(fromHalves, c.sizeAt(vector.W32), c.activeOnly(), to, 0, from); c.width == vector.W64 {
+			c.evex(otherWidth, c.size, noMask, to, 0, direct(to))
+		}
 	case float:
 		c.evex(otherWidth, c.size, c.activeOnly(), to, 0, from)
 	case signed:

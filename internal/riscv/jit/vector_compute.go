@@ -38,13 +38,17 @@ func (v *vectorEmitter) integers() bool {
 			c.commitMask()
 			continue
 		}
-		result := c.integer()
-		if to := v.groups.D.Width; to < c.width {
-			c.evex(truncating+resizing(to, c.width), c.size, noMask, result, 0, direct(result))
-		}
-		c.commit(result)
+		c.commit(c.truncate(c.integer()))
 	}
 	return true
+}
+
+// truncate narrows the integers in a register to the destination's width.
+func (c *chunk) truncate(r reg) reg {
+	if to := c.groups.D.Width; to < c.width {
+		c.evex(truncating+resizing(to, c.width), c.size, noMask, r, 0, direct(r))
+	}
+	return r
 }
 
 // integer returns the register that has the result.
@@ -110,7 +114,7 @@ func (c *chunk) integer() reg {
 
 // fetchThird brings the old destination, and says which of that and vecA is multiplied by vecB.
 func (c *chunk) fetchThird() (factor, addend reg) {
-	if c.fetch(vecResult, c.groups.D, false, false); c.Op == vector.MulAdd {
+	if c.fetch(vecResult, c.groups.D, false, c.Has(vector.FloatD)); c.Op == vector.MulAdd {
 		return vecResult, vecA
 	}
 	return vecA, vecResult
@@ -142,119 +146,4 @@ func (c *chunk) clip() reg {
 	c.immediate(or, wide, vectorStatusField, 1)
 	c.land(exact)
 	return vecResult
-}
-
-// floats does floating-point operations. As with scalars, NaNs and conversions that are out of range are left to the
-// interpreter, which goes on from the chunk that has one.
-func (v *vectorEmitter) floats() bool {
-	d, a := v.groups.D.Width, v.groups.A.Width
-	if v.Op == vector.Classify || v.Op > vector.Convert || v.Has(vector.RoundsToOdd) || v.Op == vector.Convert && d < vector.W32 {
-		return false
-	}
-	started := false
-	for c := range v.chunks(max(d, a)) {
-		if c.fetchOperands(); v.D == vector.Mask {
-			c.compareToMask(packed(compareToMask), vecA, vecB, floatPredicates[v.Op-vector.Equal])
-			c.commitMask()
-			continue
-		}
-		result := c.float()
-		if v.Op < vector.SignInject || v.Op == vector.Convert && v.Has(vector.FloatA) {
-			if c.findUnusual(result); c.first > 0 {
-				v.storeConstant(wide, vectorStartField, int32(c.first))
-				started = true
-			}
-			v.vex(testMasks, spareMask, 0, direct(spareMask))
-			v.exit(notEqual, v.n)
-		}
-		c.commit(result)
-	}
-	if started {
-		v.storeConstant(wide, vectorStartField, 0)
-	}
-	return true
-}
-
-// findUnusual sets spareMask for the results that are NaNs, or the host's integer for "out of range".
-func (c *chunk) findUnusual(result reg) {
-	const isUnordered = 3
-	narrow := *c
-	narrow.width, narrow.size = c.groups.D.Width, c.sizeAt(c.groups.D.Width)
-	switch {
-	case c.Has(vector.FloatD):
-		narrow.compareToMask(packed(compareToMask), result, result, isUnordered)
-		return
-	case c.Has(vector.SignedD):
-		narrow.broadcast(vecSpare, -1<<(narrow.width.Bits()-1))
-	default:
-		narrow.broadcast(vecSpare, -1)
-	}
-	narrow.compareToMask(comparisons[0], result, vecSpare, integerPredicates[0])
-}
-
-// float returns the register that has the result.
-func (c *chunk) float() reg {
-	const minOrMax, ownSign = 0x50 | in0F3A, 4
-	do := func(op opcode, to, x, y reg) { c.evex(op, c.size, c.activeOnly(), to, x, direct(y)) }
-	switch c.Op {
-	case vector.ReverseSub:
-		do(packed(floatSubtract)[c.width], vecA, vecB, vecA)
-	case vector.ReverseDiv:
-		do(packed(floatDivide)[c.width], vecA, vecB, vecA)
-	case vector.Sqrt:
-		do(packed(squareRoot)[c.width], vecA, 0, vecA)
-	case vector.Min, vector.Max:
-		do(packed(minOrMax)[c.width], vecA, vecA, vecB)
-		c.byte(ownSign | byte(c.Op-vector.Min))
-	case vector.MulAccumulate, vector.MulAdd:
-		op := fusedFirst - 1 // the packed form
-		if c.Has(vector.NegateAddend) {
-			op += 2
-		}
-		if c.Has(vector.NegateProduct) {
-			op += 4
-		}
-		factor, addend := c.fetchThird()
-		do(packed(op)[c.width], factor, vecB, addend)
-		return factor
-	case vector.SignInject, vector.SignNegate, vector.SignXor:
-		if c.Op != vector.SignXor { // make the top bit say whether the sign changes
-			c.do(xors, vecB, vecB, vecA)
-		}
-		c.broadcast(vecSpare, -1<<(c.width.Bits()-1))
-		c.do([...]family{ands, notAnds, ands}[c.Op-vector.SignInject], vecB, vecB, vecSpare)
-		c.do(xors, vecA, vecA, vecB)
-	case vector.Convert:
-		if op := c.conversion(); op != 0 {
-			do(op, vecA, 0, vecA)
-		}
-	default:
-		op := [...]opcode{vector.Add: floatAdd, vector.Sub: floatSubtract, vector.Mul: floatMultiply, vector.Div: floatDivide}[c.Op]
-		do(packed(op)[c.width], vecA, vecA, vecB)
-	}
-	return vecA
-}
-
-// conversion returns the opcode that finishes a conversion whose operand has been widened, or 0 if nothing is left to do.
-func (c *chunk) conversion() opcode {
-	// The three cases are: of 32 bits, from 64 to 32, and of 64.
-	widths := int(c.width-vector.W32) + int(c.groups.D.Width-vector.W32)
-	var ops [3]opcode
-	switch traits := c.Traits; traits {
-	case vector.Float:
-		return [...]opcode{1: otherWidth | p66 | wide, 2: 0}[widths]
-	case vector.FloatD:
-		ops = [...]opcode{0x7a | pF2, 0x7a | pF2 | wide, 0x7a | pF3 | wide}
-	case vector.FloatD | vector.SignedA:
-		ops = [...]opcode{0x5b, 0x5b | wide, 0xe6 | pF3 | wide}
-	case vector.FloatA:
-		ops = [...]opcode{0x79, 0x79 | wide, 0x79 | p66 | wide}
-	case vector.FloatA | vector.Truncates:
-		ops = [...]opcode{0x78, 0x78 | wide, 0x78 | p66 | wide}
-	case vector.FloatA | vector.SignedD:
-		ops = [...]opcode{0x5b | p66, 0xe6 | pF2 | wide, 0x7b | p66 | wide}
-	default:
-		ops = [...]opcode{0x5b | pF3, 0xe6 | p66 | wide, 0x7a | p66 | wide}
-	}
-	return ops[widths] | x0F
 }

@@ -21,7 +21,7 @@ func (v *vectorEmitter) lacksHostVector() bool {
 func (v *vectorEmitter) oneByOne() bool {
 	d, a := v.groups.D, v.groups.A
 	switch {
-	case v.Op == vector.ReverseBitsOfBytes || v.Op == vector.ReverseBits || v.Reduces() && v.Has(vector.Float) && v.Op != vector.Add:
+	case v.Op == vector.ReverseBitsOfBytes || v.Op == vector.ReverseBits || v.Reduces() && v.Has(vector.Float) && (v.Op != vector.Add || a.Width == vector.W16):
 		return false
 	case v.Op == vector.MoveWhole:
 		v.copyWhole(v.element(d, 0), v.element(a, 0))
@@ -30,7 +30,11 @@ func (v *vectorEmitter) oneByOne() bool {
 		v.write(v.n.Rd, rax)
 	case v.Op == vector.ToScalar:
 		v.move(rcx, v.element(a, 0))
-		v.writeFloatBits(v.Vd, a.Width == vector.W64)
+		if a.Width == vector.W16 {
+			v.writeHalfBits(v.Vd)
+		} else {
+			v.writeFloatBits(v.Vd, a.Width == vector.W64)
+		}
 	case v.Op == vector.FromScalar:
 		v.loadScalar()
 		v.storeFirst()
