@@ -63,3 +63,20 @@ func TestVectors(t *testing.T) {
 		}
 	})
 }
+
+// TestCompiledVectorCode has the image's gcc vectorize the workload, and wants the answers of its scalar build at both lengths.
+func TestCompiledVectorCode(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	dir := t.TempDir()
+	must(0, os.WriteFile(dir+"/chip.toml", []byte(vectorChip), 0o644))(t)
+	run(t, exec.Command("cp", "../guest/workloads/vector.c", dir))
+	run(t, rookery(t).Command(within(t, 2), "run", "--chip", dir+"/chip.toml", "--image", imageName, "--dir", dir, "sh", "-ec", `
+		gcc -O3 -march=rv64gcv_zba_zbb_zbs_zicond_zfa_zcb_zvbb -o vector vector.c
+		gcc -O3 -o scalar vector.c
+		objdump -d vector | grep -q vsetvli
+		for kernel in matrix checksum search pixels; do
+			want=$(./scalar $kernel 1 2)
+			for cpu in 0 4; do test "$(taskset -c $cpu ./vector $kernel 1 2)" = "$want"; done
+		done`))
+}
