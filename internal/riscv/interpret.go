@@ -5,12 +5,28 @@ import "encoding/binary"
 // A decodeMemo remembers decoded instructions by their bits, not by their address. The interpreter
 // therefore fetches every instruction from memory, and changed code needs no invalidation. The zero
 // value is right: a word of zeros is ILLEGAL.
-type decodeMemo [1 << memoBits]struct {
+type decodeMemo [1 << memoBits]decoded
+
+type decoded struct {
 	word uint32
 	in   Inst
 }
 
 const memoBits = 12
+
+// scatter spreads words over the entries of a memo, by its top bits.
+const scatter = 0x9e3779b1
+
+func (m *decodeMemo) entry(word uint32) *decoded { return &m[word*scatter>>(32-memoBits)] }
+
+// decode is for all but the interpreter's own loop, into which the compiler would not inline it.
+func (m *decodeMemo) decode(word uint32) *Inst {
+	known := m.entry(word)
+	if known.word != word {
+		known.word, known.in = word, Decode(word)
+	}
+	return &known.in
+}
 
 // interpret runs from r.PC, and counts the instructions off left. It returns stopped at a trap, or at
 // a stopping place where left is used up. Otherwise it returns after the first taken jump that finds
@@ -40,7 +56,7 @@ func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ 
 		full := word & (word >> 1) & 1
 		word &= 0xffff | -full
 		next := pc + 2 + 2*uint64(full)
-		known := &memo[word*0x9e3779b1>>(32-memoBits)]
+		known := memo.entry(word)
 		if known.word != word {
 			known.word, known.in = word, Decode(word)
 		}

@@ -17,6 +17,7 @@ type Core struct {
 	epoch      uint64 // counts those, and the times that the right to write was taken from every space
 	textLists  uint64 // that spaces have had
 	memo       *decodeMemo
+	vectorMemo *vectorMemo
 	unsampled  int64 // instructions of generated code since the last burst of samples
 	privateCode
 }

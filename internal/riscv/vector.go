@@ -62,11 +62,11 @@ func (s *State) describeVectors() {
 func (c *Core) stepVector(s *space) (was bool, _ Trap) {
 	r := &s.state.Registers
 	word, _, _ := s.fetch(r.PC)
-	in := Decode(word)
-	if !in.Op.IsVector() {
+	in := c.memo.decode(word)
+	if !in.Op.IsVector() || !c.engine.HasVectors() {
 		return false, Trap{}
 	}
-	trap := c.execute(s, r, in)
+	trap := c.execute(s, r, *in)
 	if r.X[0] = 0; trap.Cause == noTrap {
 		r.PC += 4
 	}
@@ -146,31 +146,68 @@ func (c *Core) executeVector(s *space, r *Registers, in Inst) Trap {
 	if u.Size == 0 {
 		return Trap{Cause: Missing, Needs: in.Op.Needs()}
 	}
-	defer s.state.describeVectors()
+	var trap Trap
+	before := u.Control
 	switch {
 	case in.Op == VCSR:
-		return executeVectorCSR(u, r, in)
+		trap = executeVectorCSR(u, r, in)
 	case in.Op <= VSETVL:
 		configure(u, r, in)
-		return Trap{}
+	default:
+		trap = c.executeOnElements(s, r, in)
 	}
-	v, _ := vector.Decode(uint32(in.Imm))
-	operands, legal := v.Operands(u.Type)
+	if u.Control != before {
+		s.state.describeVectors()
+	}
+	return trap
+}
+
+// A vectorMemo remembers instructions by their bits and a type, as decodeMemo does. No word is 0.
+type vectorMemo [1 << vectorMemoBits]preparedVector
+
+const vectorMemoBits = 9
+
+type preparedVector struct {
+	word  uint32
+	vtype vector.Type
+	vector.Inst
+	operands vector.Operands
+	legal    bool
+	needs    Extensions
+}
+
+func (c *Core) prepareVector(word uint32, t vector.Type) *preparedVector {
+	if c.vectorMemo == nil {
+		c.vectorMemo = new(vectorMemo)
+	}
+	p := &c.vectorMemo[(word+uint32(t))*scatter>>(32-vectorMemoBits)]
+	if p.word != word || p.vtype != t {
+		p.word, p.vtype = word, t
+		p.Inst, _ = vector.Decode(word)
+		p.operands, p.legal = p.Operands(t)
+		p.needs = HalfNeeds(&p.Inst, p.operands)
+	}
+	return p
+}
+
+func (c *Core) executeOnElements(s *space, r *Registers, in Inst) Trap {
+	u := &s.state.Vector
+	v := c.prepareVector(uint32(in.Imm), u.Type)
 	env := softfloat.Env{Round: uint8(r.FCSR >> roundShift & 7)}
-	if !legal || v.Has(vector.FromZero) && u.Start != 0 || v.Has(vector.Float) && env.Round > softfloat.NearestAway {
+	if !v.legal || v.Has(vector.FromZero) && u.Start != 0 || v.Has(vector.Float) && env.Round > softfloat.NearestAway {
 		return Trap{Cause: Illegal}
 	}
-	if needs := HalfNeeds(&v, operands); needs&^c.extensions != 0 {
-		return Trap{Cause: Missing, Needs: V | needs}
+	if v.needs&^c.extensions != 0 {
+		return Trap{Cause: Missing, Needs: V | v.needs}
 	}
 	if in.Op == VLOAD || in.Op == VSTORE {
-		return s.accessVector(&v, operands, r.X[in.Rs1], r.X[in.Rs2])
+		return s.accessVector(&v.Inst, &v.operands, r.X[in.Rs1], r.X[in.Rs2])
 	}
 	scalar := r.X[in.Rs1]
 	if v.FromF {
 		scalar = r.F[v.Vs1]
 	}
-	if result := u.Execute(&v, operands, scalar, &env); v.WritesX() {
+	if result := u.Execute(&v.Inst, &v.operands, scalar, &env); v.WritesX() {
 		r.X[in.Rd] = result
 	} else if v.D == vector.None {
 		r.F[v.Vd] = result

@@ -9,7 +9,7 @@ import "rookery/internal/riscv/vector"
 // Invariant: an element, or all the fields of a segment, is moved whole or not at all.
 
 // accessVector does a load or a store.
-func (s *space) accessVector(in *vector.Inst, o vector.Operands, base, stride uint64) Trap {
+func (s *space) accessVector(in *vector.Inst, o *vector.Operands, base, stride uint64) Trap {
 	u, access := &s.state.Vector, Read
 	if in.Has(vector.Stores) {
 		access = Write

@@ -77,6 +77,9 @@ func (s *scanner) scanVector(in riscv.Inst, next uint32) {
 	}
 }
 
+// HasVectors implements riscv.Engine.
+func (*engine) HasVectors() bool { return hostHasVectors() }
+
 // vectorSize is the bytes in a register, or 0 if all vector instructions are left to the interpreter.
 func vectorSize(vlen int) int {
 	if !hostHasVectors() {

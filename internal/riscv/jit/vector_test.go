@@ -26,3 +26,20 @@ func TestStallDoesNotOutliveTheType(t *testing.T) {
 		t.Errorf("v1 is %x", v1)
 	}
 }
+
+// BenchmarkVectorLoop is a loop of five vector instructions on four words. With GODEBUG=cpu.avx512f=off the translator leaves them all.
+func BenchmarkVectorLoop(b *testing.B) {
+	const load, add, multiply, store = 0x02006087, 0x02108157, 0x962121d7, 0x020061a7 // into v1, v2 and v3, and from v3
+	code := rt.Assemble(rt.I(rt.VSETVLI, a1, 0, 0x10), rt.R(load, 0, a2, 0), add, multiply, rt.R(store, 0, a2, 0), rt.J(0, -20)).Pages()
+	for name, engine := range map[string]riscv.Engine{"interpreter": nil, "translator": New("")} {
+		b.Run(name, func(b *testing.B) {
+			m := newMachine(engine, riscv.V, movableText, nearCode, code, make([]byte, dataSize), nil)
+			defer m.Core.Close()
+			m.registers.PC, m.registers.X[a2] = nearCode, dataAt
+			b.ResetTimer()
+			if _, trap := m.Core.RunWithVectors(m.View, &m.registers, vector.NewRegisters(16), uint64(b.N)); trap.Cause != riscv.Budget {
+				b.Fatalf("%+v", trap)
+			}
+		})
+	}
+}

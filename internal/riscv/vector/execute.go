@@ -6,14 +6,14 @@ import "rookery/internal/riscv/softfloat"
 type step struct {
 	*Unit
 	in *Inst
-	Operands
+	*Operands
 	scalar uint64 // operand b, if it is in no vector register
 	env    *softfloat.Env
 }
 
 // Execute does an instruction that uses no memory, from Start on. scalar is the register that Vs1 names, if it names
 // one. It returns the result of an instruction that writes no vector register.
-func (u *Unit) Execute(in *Inst, o Operands, scalar uint64, env *softfloat.Env) (result uint64) {
+func (u *Unit) Execute(in *Inst, o *Operands, scalar uint64, env *softfloat.Env) (result uint64) {
 	s := step{u, in, o, scalar, env}
 	if in.FromImmediate {
 		s.scalar = uint64(in.Immediate)

@@ -32,7 +32,7 @@ const (
 )
 
 // Bits is the size of an element.
-func (w Width) Bits() int { return 1 << (w + 3) }
+func (w Width) Bits() int { return 1 << (uint(w+3) & 7) }
 
 // Width is SEW.
 func (t Type) Width() Width { return Width(t >> 3 & 7) }
@@ -112,7 +112,7 @@ func (u *Unit) Unload(r *Registers) {
 }
 
 // At returns the bytes from element i of a group on.
-func (u *Unit) At(g Group, i int) []byte { return u.File[int(g.First)*u.Size+i<<g.Width:] }
+func (u *Unit) At(g Group, i int) []byte { return u.File[int(g.First)*u.Size+i<<(g.Width&3):] }
 
 // Active reports whether an instruction acts on element i.
 func (u *Unit) Active(in *Inst, i int) bool { return !in.Masked || u.File[i/8]>>(i%8)&1 != 0 }
