@@ -97,9 +97,9 @@ func (in *Inst) allowsOverlaps(o Operands) bool {
 }
 
 // readsTwoWidths reports whether a register is a source of elements of two widths, which is reserved. Where qemu-user
-// lets that pass, so does this: in a reduction or a comparison, for the carry of a sum, and in the data of a store that is not indexed.
+// lets that pass, so does this: in a reduction, a comparison or a compression, for the carry of a sum, and in the data of a store that is not indexed.
 func (in *Inst) readsTwoWidths(o Operands) bool {
-	if in.Reduces() || in.D == Mask {
+	if in.Reduces() || in.D == Mask || in.Op == Compress {
 		return false
 	}
 	sources := [...]Group{o.A, o.B, {}, {}}
