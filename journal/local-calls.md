@@ -38,21 +38,27 @@ profiles were compared. The figures are milliseconds for an instance, in 14 s; 1
 | Prefetching a woken thread's records, from a list made when it slept ([footprint](../internal/footprint/footprint.go)) | all that is local | 268, 266, 264, 247 | 249, 255, 241, 234 | kept |
 | Small views stay in one space. It had wandered among four, whenever one that still had its own ran | the core | 88, 86 | 82, 77 | kept |
 | `mprotect` of plain data leaves the right to read in the TLB (timed with the next) | the core | 94, 94 | 88, 89 | kept |
-| A table of 32 recent entries to generated code, in place of a page of the large one for each | the core | 84, 81 | 86, 81 | lost |
+| A table of 32 recent entries to generated code, in place of a page of the large one for each (7635177) | the core | 84, 81 | 86, 81 | lost |
 
 Prefetching itself takes 14 of the 30 that it saves: the processor has only so many misses under way. Also kept, and not timed apart: the newest description stays
 out of the map, and a fork, an exit or a move skips the records of pages that were never used.
+
+Two more came from a profile of `workday`, and were not timed apart. Each program that started among the day's processes left one of them behind in a space of its
+own, until a core had 48, all touched for the first time; now a view looks for any space that it can share. And a store whose page is refused traps without the interpreter.
+The first version of that took a store to translated code for a refusal, which the tests against the interpreter caught.
 
 **Huge pages for Go's heap lost again**: 25.7 and 25.6 µs a change against 25.9 and 26.3, at 60% of the offer and before any of this, for a fifth more memory.
 That was one call of `madvise`, and was not committed.
 
 ## Where it stands
-| µs a change, from the profile | |
-|---|--:|
-| generated code | 0.5 |
-| entering and leaving it, misses in the TLB, and switching views | 0.7 |
-| the quick paths | 0.6 |
-| timers, prefetching and the kernel's loop | 0.3 |
-| `fork`, `exec`, `exit` and `clock_nanosleep`, by the general path | 0.3 |
+| µs a change, from profiles of two runs of 8521d4d | | |
+|---|--:|--:|
+| generated code | 0.50 | 0.53 |
+| entering and leaving it, misses in the TLB, and switching views | 0.65 | 0.72 |
+| the quick paths | 0.58 | 0.66 |
+| timers, prefetching and the kernel's loop | 0.31 | 0.35 |
+| `fork`, `exec`, `exit` and `clock_nanosleep`, by the general path | 0.23 | 0.30 |
+| **all that is local** | **2.3** | **2.6** |
+| the whole day | 9.9 | 10.5 |
 
-That is 2.4, against an aim of 2. The same code takes 0.7 when it is hot, so the rest goes with the number of bursts in a wake-up, which is still about one.
+The aim was 2, and was missed. The same bursts take 0.7 µs a change when all is hot, and a window still has only one or two of them.
