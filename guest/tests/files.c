@@ -140,7 +140,7 @@ CHIP_CASE(owners_are_kept) {
     put("f", "");
     EXITS(CHILD(1, OK(chown("f", 7, 8)); OK(chown("f", -1, 9))), 0);
     CHECK(stat_of("f").st_uid == 7 && stat_of("f").st_gid == 9);
-    CHECK_ERR(getxattr("f", "user.x", NULL, 0), EOPNOTSUPP);
+    CHECK_ERR(getxattr("f", "user.x", NULL, 0), ENODATA);
     CHECK_ERR(getxattr("missing", "user.x", NULL, 0), ENOENT);
 }
 

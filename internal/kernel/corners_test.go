@@ -8,7 +8,11 @@ import (
 	"rookery/internal/sim"
 )
 
-func TestCorners(t *testing.T) { eachCase(t, "corners", 2, communicate) }
+func TestCorners(t *testing.T) {
+	for _, subject := range []string{"corners", "watch", "queue", "rare"} {
+		eachCase(t, subject, 2, communicate)
+	}
+}
 
 func TestNoRunnerIsMissed(t *testing.T) {
 	guest := compile(t, "testdata/runners.c")

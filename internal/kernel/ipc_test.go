@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/ipc/sysv"
@@ -45,9 +46,9 @@ func communicate(guest *program, name string, seed uint64, round int) error {
 		return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
 	}
 	for _, n := range nodesOf(chip, kernels) {
-		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n), sysv.Leftovers(n)}
+		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n), sysv.Leftovers(n), fs.WatchLeftovers(n)}
 		if left != [len(left)]int{} {
-			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets, terminals and System V objects", n.ID, left)
+			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets, terminals, System V objects and watches", n.ID, left)
 		}
 	}
 	return nil

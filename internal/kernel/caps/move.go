@@ -79,7 +79,9 @@ func (tb *Table) packFamilies() (packed []movingFamily) {
 }
 
 // unshared reports whether nothing has to do with d but references that are held here.
-func (d *Description) unshared() bool { return len(d.exported)+len(d.calls)+len(d.grants) == 0 }
+func (d *Description) unshared() bool {
+	return len(d.exported)+len(d.calls)+len(d.grants) == 0 && d.Async == nil
+}
 
 // pack takes an object and all its capabilities out of n, if the File agrees.
 func pack(n *node.Node, o *object, members []*Description) (movingFamily, bool) {

@@ -75,6 +75,9 @@ ppoll:xdtx pselect6:dxxxtx epoll_create1:x epoll_ctl:dddx epoll_pwait:dxddx epol
 timerfd_create:dx timerfd_settime:dxxx
 socket:dxd socketpair:dxdp bind:dxd listen:dd accept:dxx accept4:dxxx connect:dxd shutdown:dd getsockname:dxx getpeername:dxx
 sendto:filxxd recvfrom:frlxxx sendmsg:fxx recvmsg:fxx setsockopt:dddxd getsockopt:dddxx
+setxattr:ssxlx lsetxattr:ssxlx fsetxattr:dsxlx removexattr:ss lremovexattr:ss fremovexattr:ds flistxattr:dxl chroot:s tee:ddlx vmsplice:dxdx
+inotify_init1:x inotify_add_watch:dsx inotify_rm_watch:dd
+mq_open:sOox mq_unlink:s mq_timedsend:dildt mq_timedreceive:drlxt mq_notify:dx mq_getsetattr:dxx
 msgget:xo msgctl:ddx msgsnd:dxlo msgrcv:dxllo semget:xdo semctl:dddx semop:dxd semtimedop:dxdt shmget:xlo shmctl:ddx shmat:dxo shmdt:x
 brk:x mmap:xlPMdx munmap:xl mprotect:xlP mremap:xllxx madvise:xld msync:xlx riscv_flush_icache:xxx membarrier:dx
 clone:xxxxx clone3:xl execve:svx execveat:asvxx exit:d exit_group:d wait4:dxxx waitid:ddxxx

@@ -20,6 +20,9 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 	case len(name) > abi.NAME_MAX:
 		return Node{}, abi.ENAMETOOLONG
 	case name == "..":
+		if c.Root != nil && dir == *c.Root {
+			return directory(dir), nil
+		}
 		if up, ok := s.mountPoint(n, dir); ok {
 			return up, nil
 		}

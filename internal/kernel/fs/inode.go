@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -25,7 +26,9 @@ type Attributes struct {
 	Storing bool
 	// WasProgram says that it has had a right to execute. Written, in a grant, says that it may be open for writing (busy.go).
 	WasProgram, Written bool
-	Device              uint64
+	// Extended says that it has extended attributes (xattr.go).
+	Extended bool
+	Device   uint64
 	// Endpoint is what was bound to a socket's node.
 	Endpoint node.Name
 	// Number is the st_ino of a file that has moved, and so has a new name. Otherwise it is zero.
@@ -64,6 +67,7 @@ type inode struct {
 	line      coherence.Line
 	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
+	xattrs    *xattrs
 
 	opens   int32    // on this kernel
 	users   node.Set // other kernels that have it open, and may have no grant
@@ -151,6 +155,9 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 	default:
 		if in.object != nil {
 			in.object.Destroy()
+		}
+		if in.Extended {
+			caps.Unreserve(n, in.xattrs.bytes)
 		}
 		s.inodes.Delete(name)
 	}

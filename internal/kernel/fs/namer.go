@@ -11,6 +11,9 @@ import (
 
 // A Namer finds the path of a directory, by following ".." to the root. Its zero value is ready.
 type Namer struct {
+	// Root, if it is not nil, is where paths start.
+	Root *Ref
+
 	finder finder
 	begun  bool
 	at     Ref
@@ -22,7 +25,7 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 	if !m.begun {
 		m.begun, m.at = true, dir
 	}
-	for m.at != (Ref{}) {
+	for m.at != (Ref{}) && (m.Root == nil || m.at != *m.Root) {
 		up, err := m.finder.lookup(t, new(Caller), m.at, "..", wantName)
 		switch {
 		case err != nil:
@@ -39,6 +42,9 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 	}
 	return m.path, nil
 }
+
+// Unreachable reports, after Step, that the directory is not under Root.
+func (m *Namer) Unreachable() bool { return m.Root != nil && m.at != *m.Root }
 
 // knownPath is the path of a name, as far up as this kernel knows it without asking.
 func (s *state) knownPath(n *node.Node, dir Ref, name string) string {

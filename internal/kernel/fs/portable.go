@@ -39,7 +39,7 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 		return packed
 	}
 	in := s.inodes.Get(r.Inode)
-	if in == nil || f.access != onlyReads || in.opens > 1 || len(in.users) > 0 || !in.line.Unused() ||
+	if in == nil || f.access != onlyReads || in.opens > 1 || in.Extended || len(in.users) > 0 || !in.line.Unused() ||
 		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
 		return nil
 	}

@@ -72,6 +72,7 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 		}
 		m.followed = true
 	}
+	m.namer.Root = p.caller.Root
 	return m.open.path(t, &m.namer)
 }
 

@@ -121,7 +121,9 @@ type Context struct {
 	// Carried is an immutable tree that appears at /host, if it is set: what the job brought along.
 	Carried image.Hash
 	Cwd     Ref
-	Umask   uint32
+	// Root is set by chroot, and is never changed in place.
+	Root  *Ref
+	Umask uint32
 }
 
 // baseEntry describes a node of an immutable tree.

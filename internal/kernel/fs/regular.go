@@ -145,7 +145,10 @@ func (f *regular) source(a *Attributes) vm.Source {
 	return source
 }
 
-func (f *regular) Close(t *node.Task, _ *caps.Call) error {
+func (f *regular) Close(t *node.Task, c *caps.Call) error {
+	if t.Node.Watching || c.State != nil {
+		return f.closeWatched(t, c)
+	}
 	f.release(t.Node, dropHold{File: f.opened.Ref, Access: f.access})
 	return nil
 }

@@ -129,6 +129,9 @@ func (p *Path) start(t *node.Task) error {
 func (p *Path) enter(path string) {
 	if path[0] == '/' {
 		p.dir = Ref{}
+		if p.caller.Root != nil {
+			p.dir = *p.caller.Root
+		}
 	}
 	p.rest = path
 	p.next()

@@ -29,6 +29,8 @@ type Splice struct {
 	// ToStream has it wait for room first, and then write only what fits: so it never waits for a guest
 	// while it holds bytes.
 	ToStream bool
+	// Keep puts all the bytes back, as tee wants.
+	Keep bool
 
 	room, write node.Ask
 	revoke      node.Round // watches the destination while the source is empty
@@ -73,7 +75,9 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 	if err == node.ErrWait {
 		return 0, err
 	}
-	if count < len(s.data) {
+	if s.Keep {
+		source.Rewind(t.Node, s.data)
+	} else if count < len(s.data) {
 		source.Rewind(t.Node, s.data[count:])
 	}
 	source.Activity().held = 0

@@ -4,12 +4,16 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
 // Signal-driven I/O. While a description has O_ASYNC, a task at its home polls it, and signals its owner at each edge.
 
-func init() { codec.Register(SetAsync{}, Async{}, StartAsync{}, watchAsync{}) }
+func init() {
+	codec.Register(SetAsync{}, Async{}, StartAsync{}, watchAsync{})
+	fs.SignalOwner = signalMessage
+}
 
 func asyncOf(d *caps.Description) *caps.Async {
 	if d.Async == nil {
@@ -98,17 +102,33 @@ func (w watchAsync) Serve(t *node.Task) (any, error) {
 }
 
 func signalOwner(n *node.Node, a *caps.Async, code, band int32) {
+	if home, request := ownersSignal(n, a, code, band); request != nil {
+		n.Post(home, request)
+	}
+}
+
+// signalMessage is fs.SignalOwner.
+func signalMessage(t *node.Task, round *node.Round, a *caps.Async) {
+	const pollMsg = 0x400
+	if home, request := ownersSignal(t.Node, a, abi.POLL_MSG, abi.POLLIN|abi.POLLRDNORM|pollMsg); request != nil {
+		round.Ask(t, home, request)
+	}
+}
+
+// ownersSignal returns the request that sends it, which is nil if there is no owner.
+func ownersSignal(n *node.Node, a *caps.Async, code, band int32) (node.ID, node.Request) {
 	info := abi.SigInfo{Signal: a.Signal, Code: code, PID: band, Value: uint64(a.FD)}
 	if a.Signal == 0 {
 		info = abi.SigInfo{Signal: abi.SIGIO, Code: abi.SI_KERNEL}
 	}
 	switch id := a.Owner.ID; {
 	case id == 0:
+		return 0, nil
 	case a.Owner.Kind == abi.F_OWNER_TID:
-		n.Post(n.ID, &killThread{TID: id, Info: info})
+		return n.ID, &killThread{TID: id, Info: info}
 	case a.Owner.Kind == abi.F_OWNER_PID:
-		n.Post(n.ID, &killByID{kill: kill{id, info}})
+		return n.ID, &killByID{kill: kill{id, info}}
 	default:
-		n.Post(Of(n).maker(id), &signalGroup{Group: id, Info: info})
+		return Of(n).maker(id), &signalGroup{Group: id, Info: info}
 	}
 }

@@ -17,8 +17,11 @@ func init() {
 
 // Kill sends a signal to a process, wherever it is. As in Linux, the id may be that of any of its threads.
 func Kill(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, &killByID{kill: kill{id, info}})
+	return ask.Do(t, t.Node.ID, KillRequest(id, info))
 }
+
+// KillRequest is Kill as a request, for any kernel.
+func KillRequest(id PID, info abi.SigInfo) node.Request { return &killByID{kill: kill{id, info}} }
 
 type killByID struct {
 	kill

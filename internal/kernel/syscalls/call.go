@@ -30,8 +30,9 @@ type Call struct {
 	// Ask is for the handler that makes one request and needs no other state.
 	Ask node.Ask
 
-	state any
-	sofar uint64 // the result, while it is not known whether errCutShort ends the call
+	state   any
+	watched *watchedCall
+	sofar   uint64 // the result, while it is not known whether errCutShort ends the call
 }
 
 // stateOf declares what a handler remembers between steps. Call it only to set a package-level
@@ -58,7 +59,11 @@ func (c *Call) Step() (uint64, error) {
 		return 0, abi.ENOSYS
 	}
 	row := table[c.Number]
-	result, err := c.run(row.Run)
+	run := row.Run
+	if c.Node.Watching && stories[row.Name] != nil {
+		run = runWatched
+	}
+	result, err := c.run(run)
 	if err == nil && (row.Changes || c.Changed) {
 		c.Node.Counters.StateChanges++
 		c.Thread.Process.Account.Counters.StateChanges++

@@ -33,7 +33,7 @@ func declareCommands(table map[uint32]handler, run handler, commands []uint32) {
 
 func init() {
 	declare(
-		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no leases or notification"},
+		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no write lease on a file that came with the job or the image: EAGAIN"},
 		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals, and those that describe the loopback interface"},
 	)
 	declareFcntl(fcntlDuplicate, abi.F_DUPFD, abi.F_DUPFD_CLOEXEC)

@@ -99,6 +99,7 @@ type copyArguments struct {
 	inOffset, outOffset uint64
 	size                uint64
 	flags               uint32 // status flags for the end that is a pipe
+	keep                bool   // the bytes stay in the stream that they come from
 }
 
 func sysSendfile(c *Call) (uint64, error) {
@@ -139,11 +140,10 @@ func sysSplice(c *Call) (uint64, error) {
 	a := copyArguments{in: c.Int(0), inOffset: c.Args[1], out: c.Int(2), outOffset: c.Args[3], size: c.Args[4]}
 	if a.size == 0 {
 		return 0, nil
-	} else if c.Int(5)&^abi.SPLICE_F_ALL != 0 {
-		return 0, abi.EINVAL
 	}
-	if c.Args[5]&abi.SPLICE_F_NONBLOCK != 0 {
-		a.flags = abi.O_NONBLOCK
+	var err error
+	if a.flags, err = spliceStatus(c.Int(5)); err != nil {
+		return 0, err
 	}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
 		switch {
@@ -217,7 +217,7 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 }
 
 func (x *copier) splice(c *Call, a copyArguments, size int) error {
-	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Limit: x.limit, ToStream: !x.out.is(abi.S_IFREG)}
+	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Limit: x.limit, Keep: a.keep, ToStream: !x.out.is(abi.S_IFREG)}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, x.in.cap, op)
 	wrote(c, x.out.cap, count, err)
 	x.done, x.out.at.Offset = count, x.out.at.Offset+int64(count)

@@ -1,8 +1,6 @@
 package syscalls
 
 import (
-	"cmp"
-
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -86,15 +84,19 @@ const (
 
 func (how target) path(c *Call) (*pathArgument, error) {
 	p := onePath(c)
+	return p, how.load(c, p)
+}
+
+func (how target) load(c *Call, p *pathArgument) error {
 	switch {
 	case how == byPath:
-		return p, p.load(c, abi.AT_FDCWD, c.Args[0], 0)
+		return p.load(c, abi.AT_FDCWD, c.Args[0], 0)
 	case how == byLink:
-		return p, p.load(c, abi.AT_FDCWD, c.Args[0], abi.AT_SYMLINK_NOFOLLOW)
+		return p.load(c, abi.AT_FDCWD, c.Args[0], abi.AT_SYMLINK_NOFOLLOW)
 	case c.Int(0) < 0:
-		return nil, abi.EBADF
+		return abi.EBADF
 	}
-	return p, p.load(c, c.Int(0), 0, abi.AT_EMPTY_PATH)
+	return p.load(c, c.Int(0), 0, abi.AT_EMPTY_PATH)
 }
 
 type openState struct {
@@ -225,9 +227,13 @@ func sysGetcwd(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	path, err := naming(c).Step(c.Task, caller.Cwd)
+	namer := naming(c)
+	namer.Root = caller.Root
+	path, err := namer.Step(c.Task, caller.Cwd)
 	if err != nil {
 		return 0, err
+	} else if namer.Unreachable() {
+		path = "(unreachable)" + path
 	}
 	if uint64(len(path)) >= c.Args[1] {
 		return 0, abi.ERANGE
@@ -246,24 +252,4 @@ func statfs(c *Call, how target) (uint64, error) {
 		c.Store(c.Args[1], &st)
 	}
 	return 0, err
-}
-
-// No volume has extended attributes. The calls find the file, and say so.
-func init() {
-	for how, prefix := range []string{byPath: "", byLink: "l", byDescriptor: "f"} {
-		for _, verb := range []string{"get", "set", "list", "remove"} {
-			declare(Syscall{Name: prefix + verb + "xattr", Run: target(how).refuseXattr, Gap: "no file has extended attributes: EOPNOTSUPP"})
-		}
-	}
-}
-
-func (how target) refuseXattr(c *Call) (uint64, error) {
-	if how == byDescriptor {
-		return 0, cmp.Or(c.requireOpen(c.Int(0)), error(abi.EOPNOTSUPP))
-	}
-	p, err := how.path(c)
-	if err == nil {
-		err = p.Access(c.Task, 0)
-	}
-	return 0, cmp.Or(err, error(abi.EOPNOTSUPP))
 }

@@ -5,16 +5,17 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
 func init() {
-	codec.Register(setDumpable(false))
+	codec.Register(setDumpable(false), setRoot{})
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
 		Syscall{Name: "capset", Run: sysCapset, Gap: "only chown, chroot, mknod, setpriority, setrlimit and setxattr ask for a capability; a file's mode binds nobody"},
-		Syscall{Name: "chroot", Run: sysChroot, Gap: fixedMachine},
+		Syscall{Name: "chroot", Run: sysChroot, Gap: "/dev, /proc and /tmp cannot be mounted in the new root"},
 	)
 	for _, name := range []string{"clock_settime", "settimeofday", "sethostname", "setdomainname", "mount", "umount2", "reboot"} {
 		declare(Syscall{Name: name, Run: func(*Call) (uint64, error) { return 0, abi.EPERM }, Gap: fixedMachine})
@@ -23,13 +24,25 @@ func init() {
 
 const fixedMachine = "no guest may change the machine: EPERM"
 
-// sysChroot looks for the directory first, as Linux does for a caller who will be refused.
 func sysChroot(c *Call) (uint64, error) {
 	p, err := byPath.path(c)
-	if err == nil {
-		_, err = p.Directory(c.Task)
+	if err != nil {
+		return 0, err
 	}
-	return 0, cmp.Or(err, error(abi.EPERM))
+	dir, err := p.Directory(c.Task)
+	if err != nil {
+		return 0, err
+	} else if !c.Thread.Capable(abi.CAP_SYS_CHROOT) {
+		return 0, abi.EPERM
+	}
+	return c.Edit(&c.Ask, setRoot{dir})
+}
+
+type setRoot struct{ dir fs.Ref }
+
+func (e setRoot) Apply(a *proc.Attributes) (uint64, error) {
+	a.FS.Root = new(e.dir)
+	return 0, nil
 }
 
 // capabilityData is the effective, permitted and inheritable sets: first their low words, then the high.

@@ -1,0 +1,291 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// How what a call has done becomes events, and gets to the watchers.
+
+func init() { codec.Register(askGone{}, (*watchedClose)(nil)) }
+
+// A Subject is a file, and the name by which a call came to it. Either may be unknown.
+type Subject struct {
+	file Node
+	at   place
+	// open says that the name is the one by which it was opened, which may have changed since.
+	open bool
+}
+
+// Subject is where the path has led.
+func (p *Path) Subject() Subject {
+	return Subject{p.found, place{Dir: p.dir, Name: p.name}, p.via != caps.Cap{}}
+}
+
+// Created reports whether Open has made the file.
+func (p *Path) Created() bool {
+	return p.more != nil && p.more.made == p.found.Ref && p.found.Volume.writable()
+}
+
+// SubjectOf returns what a capability opens. It may return ErrWait.
+func SubjectOf(t *node.Task, ask *node.Ask, c caps.Cap) (Subject, error) {
+	open, err := caps.DoCap[opened](t, ask, c, identify{})
+	return open.subject(), err
+}
+
+func (o *opened) subject() Subject { return Subject{o.Node, place{Dir: o.Dir, Name: o.Name}, true} }
+
+// IsRegular reports whether it is a regular file.
+func (s Subject) IsRegular() bool { return s.file.Type == abi.S_IFREG }
+
+// A Report collects what one call has done. Its zero value is ready.
+type Report struct {
+	deeds []deed
+	// These are for the first of the deeds.
+	name, links, gone node.Ask
+	searching         bool
+	search            node.Round
+
+	events  []event
+	telling node.Round
+}
+
+// A deed is told to those who watch the file itself, to those who watch its directory, or to both.
+type deed struct {
+	Subject
+	mask, cookie        uint32
+	toFile, toDirectory bool
+}
+
+// Used reports an event that the file and its directory both see.
+func (r *Report) Used(s Subject, mask uint32) {
+	r.deeds = append(r.deeds, deed{s, mask, 0, true, true})
+}
+
+func (r *Report) toFile(s Subject, mask uint32) {
+	r.deeds = append(r.deeds, deed{Subject: s, mask: mask, toFile: true})
+}
+
+func (r *Report) toDirectory(s Subject, mask, cookie uint32) {
+	r.deeds = append(r.deeds, deed{Subject: s, mask: mask, cookie: cookie, toDirectory: true})
+}
+
+// Made reports a new name.
+func (r *Report) Made(s Subject, isDir bool) {
+	s.file = Node{}
+	if isDir {
+		s.file.Type = abi.S_IFDIR
+	}
+	r.toDirectory(s, abi.IN_CREATE, 0)
+}
+
+// Linked reports a new name of an old file.
+func (r *Report) Linked(old, name Subject) {
+	r.toFile(old, abi.IN_ATTRIB)
+	r.Made(name, false)
+}
+
+// Removed reports that a name has gone.
+func (r *Report) Removed(s Subject) {
+	if s.file.Type != abi.S_IFDIR {
+		r.toFile(s, abi.IN_ATTRIB)
+	}
+	r.toFile(s, abi.IN_DELETE_SELF)
+	r.toDirectory(s, abi.IN_DELETE, 0)
+}
+
+// Renamed reports a rename, given what the two names stood for before it.
+func (r *Report) Renamed(n *node.Node, from, to Subject, exchanged bool) {
+	if from.file.Type != 0 && from.file.Ref == to.file.Ref {
+		return
+	}
+	r.moved(n, from, to.at)
+	if !exchanged {
+		r.toFile(to, abi.IN_ATTRIB)
+	}
+	r.toFile(from, abi.IN_MOVE_SELF)
+	if exchanged {
+		r.moved(n, to, from.at)
+		r.toFile(to, abi.IN_MOVE_SELF)
+	} else {
+		r.toFile(to, abi.IN_DELETE_SELF)
+	}
+}
+
+func (r *Report) moved(n *node.Node, s Subject, to place) {
+	cookie := max(uint32(n.NewName().Serial)*uint32(n.Kernels())+uint32(n.ID), 1)
+	if s.at.Dir == to.Dir {
+		r.toDirectory(s, renamedWithin, 0)
+	}
+	r.toDirectory(s, abi.IN_MOVED_FROM, cookie)
+	s.at = to
+	r.toDirectory(s, abi.IN_MOVED_TO, cookie)
+}
+
+// Step returns ErrWait until the watchers have been told. It never calls Fetch.
+func (r *Report) Step(t *node.Task) error {
+	for ; len(r.deeds) > 0; *r = (Report{deeds: r.deeds[1:], events: r.events}) {
+		if err := r.interpret(t, &r.deeds[0]); err != nil {
+			return err
+		}
+	}
+	var tellings []*tellWatcher
+	for _, e := range r.events {
+		for _, i := range watchPart.Of(t.Node).interests[e.File] {
+			if i.mask&e.Mask == 0 {
+				continue
+			}
+			at := slices.IndexFunc(tellings, func(tell *tellWatcher) bool { return tell.Watcher == i.watcher })
+			if at < 0 {
+				at, tellings = len(tellings), append(tellings, &tellWatcher{Watcher: i.watcher})
+			}
+			tellings[at].Events = append(tellings[at].Events, e)
+		}
+	}
+	r.events = nil
+	for _, tell := range tellings {
+		r.telling.Ask(t, tell.Watcher.Home, tell)
+	}
+	return r.telling.Wait()
+}
+
+// interpret turns a deed into events.
+func (r *Report) interpret(t *node.Task, d *deed) error {
+	w, mask := watchPart.Of(t.Node), d.mask
+	known := d.file.Type != 0 && d.file.Type != foreign
+	if mask == abi.IN_DELETE_SELF {
+		if !r.gone.Begun() && !(known && d.file.Volume.writable() && w.wants(d.file.Ref, mask)) {
+			return nil
+		}
+		if gone, err := node.Do[bool](t, &r.gone, d.file.Inode.Home, askGone{d.file.Ref}); !gone {
+			return err
+		}
+	}
+	if d.file.Type == abi.S_IFDIR && mask&(abi.IN_DELETE_SELF|abi.IN_MOVE_SELF) == 0 {
+		mask |= abi.IN_ISDIR
+	}
+	unlinked := false
+	if d.toFile && d.toDirectory && known && (r.name.Begun() || r.searching || w.volumes[d.file.Volume]&mask != 0) {
+		var err error
+		if unlinked, err = r.findName(t, &d.Subject); err != nil {
+			return err
+		}
+	}
+	if d.toDirectory && d.at.Name != "" && d.file.Type != foreign {
+		r.events = append(r.events, event{d.at.Dir, d.at.Name, mask, d.cookie, unlinked})
+	}
+	if d.toFile && known {
+		r.events = append(r.events, event{File: d.file.Ref, Mask: mask, Unlinked: unlinked})
+	}
+	return nil
+}
+
+// findName brings a subject's name up to date. A file that has none keeps its last, as on Linux.
+func (r *Report) findName(t *node.Task, subject *Subject) (unlinked bool, _ error) {
+	s, w, file := part.Of(t.Node), watchPart.Of(t.Node), subject.file
+	switch _, mounted := s.mountPoint(t.Node, file.Ref); {
+	case file.Type == abi.S_IFDIR && (mounted || !file.Volume.writable()):
+		subject.at = place{}
+		return false, nil
+	case file.Type == abi.S_IFDIR:
+		up, err := s.lookupWritable(t, &r.name, file.Ref, "..", wantName)
+		if err == node.ErrWait {
+			return false, err
+		}
+		subject.at = place{Dir: Ref{file.Volume, up.Inode}, Name: up.Target}
+		return false, nil
+	case !subject.open || !file.Volume.writable() || subject.at.Name == "" || subject.at.Dir.Volume != file.Volume:
+		return false, nil
+	}
+	if !r.searching {
+		if at, moved := w.renamed[file.Ref]; moved && !r.name.Begun() {
+			subject.at = at
+		}
+		e, err := s.lookupWritable(t, &r.name, subject.at.Dir, subject.at.Name, wantName)
+		if err == node.ErrWait {
+			return false, err
+		} else if e.Inode == file.Inode {
+			return false, nil
+		}
+		r.searching = true
+	}
+	if r.search.Len() == 0 {
+		if a, err := s.attributesOf(t, &r.links, file); err == node.ErrWait {
+			return false, err
+		} else if a.Links == 0 {
+			return true, nil
+		}
+	}
+	if err := r.search.AskAll(t, t.Node.Everyone(), findName{file.Ref}); err != nil {
+		return false, err
+	}
+	for i := range r.search.Len() {
+		if at, err := r.search.Answer(i); err == nil {
+			subject.at = at.(place)
+			if len(w.renamed) >= attributesLimit {
+				clear(w.renamed)
+			}
+			w.renamed[file.Ref] = subject.at
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// askGone answers whether a file has lost its last name and is open nowhere.
+type askGone struct{ File Ref }
+
+func (r askGone) Serve(t *node.Task) (any, error) {
+	const recallTime = node.Millisecond
+	switch in := part.Of(t.Node).inodes.Look(r.File.Inode); {
+	case in == nil:
+		return !r.File.inBase() && !r.File.isTop(), nil
+	case in.Links > 0 || in.opens > 0 || len(in.users) > 0:
+		return false, nil
+	case in.kept:
+		return true, nil
+	}
+	return nil, t.WakeAt(t.Node.Now() + recallTime) // its grants are being recalled, which shows who has it open
+}
+
+type watchedClose struct {
+	drop   node.Ask
+	report Report
+}
+
+// closeWatched is Close while something is watched. holder is sent drop, unless that is nil.
+func (h *handle) closeWatched(t *node.Task, c *caps.Call, holder node.ID, drop *dropHold) error {
+	if c.State == nil {
+		closing, mask := new(watchedClose), uint32(abi.IN_CLOSE_NOWRITE)
+		if drop != nil && drop.Access == writing {
+			mask = abi.IN_CLOSE_WRITE
+		}
+		closing.report.Used(h.opened.subject(), mask)
+		closing.report.toFile(h.opened.subject(), abi.IN_DELETE_SELF)
+		c.State = closing
+	}
+	closing := c.State.(*watchedClose)
+	if drop != nil && closing.drop.Do(t, holder, *drop) == node.ErrWait {
+		return node.ErrWait
+	}
+	return closing.report.Step(t)
+}
+
+func (f *regular) closeWatched(t *node.Task, c *caps.Call) error {
+	holder := t.Node.ID
+	if f.moved {
+		holder = f.holder
+	}
+	return f.handle.closeWatched(t, c, holder, &dropHold{File: f.opened.Ref, Access: f.access})
+}
+
+func (l *listing) Close(t *node.Task, c *caps.Call) error {
+	if t.Node.Watching || c.State != nil {
+		return l.closeWatched(t, c, 0, nil)
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// Calls that change a watched name take turns at its directory's home, and keep the turn until they have reported. So the
+// watchers hear of the changes in the order in which they were made, and the call knows what the name stood for.
+
+func init() { codec.Register(takeTurn{}, endTurn{}) }
+
+// A NameTurn goes before a call that changes one or two names. Its zero value is ready.
+type NameTurn struct {
+	// before is what the names stood for.
+	before [2]Node
+
+	walked, looked int
+	finder         finder
+	wanted, held   []node.Name // in order
+	ask            node.Ask
+}
+
+// Take returns ErrWait, and then nil. It walks each path up to its last name, and leaves errors for the call to find.
+func (nt *NameTurn) Take(t *node.Task, paths ...*Path) error {
+	for ; nt.walked < len(paths); nt.walked++ {
+		p := paths[nt.walked]
+		if err := p.parent(t); err == node.ErrWait {
+			return err
+		} else if err != nil {
+			*p = NewPath(p.caller, p.dirfd, p.whole, p.flags)
+			return nil
+		} else if p.stage == atEnd || p.namesNoEntry() || !p.dir.Volume.writable() {
+			return nil
+		}
+	}
+	if nt.wanted == nil {
+		if err := nt.look(t, paths); err != nil || !nt.choose(t.Node, paths) {
+			return err
+		}
+		nt.looked = 0
+	}
+	for ; len(nt.held) < len(nt.wanted); nt.ask = (node.Ask{}) {
+		next := nt.wanted[len(nt.held)]
+		if err := nt.ask.Do(t, next.Home, takeTurn{next}); err != nil {
+			return err
+		}
+		nt.held = append(nt.held, next)
+	}
+	return nt.look(t, paths)
+}
+
+func (nt *NameTurn) look(t *node.Task, paths []*Path) (err error) {
+	for ; nt.looked < len(paths); nt.looked++ {
+		p := paths[nt.looked]
+		if !nt.finder.ask.Begun() && watchPart.Of(t.Node).volumes[p.dir.Volume] == 0 {
+			continue
+		}
+		if nt.before[nt.looked], err = nt.finder.lookup(t, &p.caller, p.dir, p.name, wantName); err == node.ErrWait {
+			return err
+		}
+		nt.finder = finder{}
+	}
+	return nil
+}
+
+// choose reports whether anything that the call may change is watched.
+func (nt *NameTurn) choose(n *node.Node, paths []*Path) bool {
+	w, watched := watchPart.Of(n), false
+	var directories []node.Name
+	for i, p := range paths {
+		file := nt.before[i]
+		watched = watched || len(w.interests[p.dir]) > 0 || file.Type != 0 && len(w.interests[file.Ref]) > 0
+		directories = append(directories, p.dir.Inode)
+	}
+	if watched {
+		slices.SortFunc(directories, compareInodes)
+		nt.wanted = slices.Compact(directories)
+	}
+	return watched
+}
+
+// Subject is the last name of path i, with what that stood for.
+func (nt *NameTurn) Subject(i int, p *Path) Subject {
+	return Subject{file: nt.before[i], at: p.Subject().at}
+}
+
+// Taken reports whether the first name was there already.
+func (nt *NameTurn) Taken() bool { return nt.before[0].Type != 0 }
+
+// End gives the turns up. It may be called again.
+func (nt *NameTurn) End(n *node.Node) {
+	for _, dir := range nt.held {
+		n.Tell(dir.Home, endTurn{dir})
+	}
+	nt.held = nil
+}
+
+type takeTurn struct{ Dir node.Name }
+
+func (r takeTurn) Serve(t *node.Task) (any, error) {
+	turns := watchPart.Of(t.Node).turns
+	if waiting := turns[r.Dir]; waiting != nil {
+		return nil, waiting.Wait(t)
+	}
+	turns[r.Dir] = new(node.Queue)
+	return nil, nil
+}
+
+type endTurn takeTurn
+
+func (r endTurn) Deliver(n *node.Node, _ node.ID) {
+	turns := watchPart.Of(n).turns
+	turns[r.Dir].WakeAll()
+	delete(turns, r.Dir)
+}

@@ -1,0 +1,91 @@
+package mqueue
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(Open{}, Unlink{}) }
+
+type state struct{ queues map[string]*queue }
+
+var part = node.NewPart(func(*node.Node) *state { return &state{map[string]*queue{}} })
+
+// Home is where the queue of a name is.
+func Home(n *node.Node, name string) node.ID {
+	return node.ID(xxh3.HashString(name) % uint64(n.Kernels()))
+}
+
+func checkName(name string) error {
+	switch {
+	case name == "":
+		return abi.ENOENT
+	case name == "." || name == ".." || strings.Contains(name, "/"):
+		return abi.EACCES
+	case len(name) > abi.NAME_MAX:
+		return abi.ENAMETOOLONG
+	}
+	return nil
+}
+
+// DefaultAttributes are those of a queue that is made with none.
+var DefaultAttributes = Attributes{MostMessages: 10, MessageSize: 8192}
+
+// Open is the request of mq_open. Its answer is a caps.Ticket.
+type Open struct {
+	Name        string
+	Flags, Mode uint32
+	Attributes  Attributes
+}
+
+// Serve implements node.Request.
+func (r Open) Serve(t *node.Task) (any, error) {
+	const device, statusSize, exclusive = 0xd, 80, abi.O_CREAT | abi.O_EXCL
+	if err := checkName(r.Name); err != nil {
+		return nil, err
+	}
+	n, a := t.Node, r.Attributes
+	q := part.Of(n).queues[r.Name]
+	switch {
+	case q != nil && r.Flags&exclusive == exclusive:
+		return nil, abi.EEXIST
+	case q != nil && r.Flags&abi.O_ACCMODE == abi.O_ACCMODE:
+		return nil, abi.EINVAL
+	case q != nil:
+	case r.Flags&abi.O_CREAT == 0:
+		return nil, abi.ENOENT
+	case a.MostMessages <= 0 || a.MostMessages > mostMessages || a.MessageSize <= 0 || a.MessageSize > LargestMessage:
+		return nil, abi.EINVAL
+	case !caps.Reserve(n, overhead):
+		return nil, abi.ENOSPC
+	default:
+		q = &queue{stat: ipc.NewStat(n, device, abi.S_IFREG|r.Mode), most: int(a.MostMessages), size: int(a.MessageSize), named: true}
+		q.stat.Size = statusSize
+		part.Of(n).queues[r.Name] = q
+	}
+	q.opens++
+	return caps.NewRoot(n, &end{queue: q}, r.Flags&(abi.O_ACCMODE|abi.O_NONBLOCK), "/"+r.Name), nil
+}
+
+// Unlink is the request of mq_unlink.
+type Unlink struct{ Name string }
+
+// Serve implements node.Request.
+func (r Unlink) Serve(t *node.Task) (any, error) {
+	q := part.Of(t.Node).queues[r.Name]
+	if q == nil {
+		return nil, cmp.Or[error](checkName(r.Name), abi.ENOENT)
+	}
+	delete(part.Of(t.Node).queues, r.Name)
+	q.named, q.stat.Nlink = false, 0
+	q.reap(t.Node)
+	return nil, nil
+}
