@@ -60,3 +60,64 @@ CASE(tee_copies_and_vmsplice_moves) {
     CHECK_EQ(read(a[0], got, 7), 5);
     CHECK_STR(got, "abcde");
 }
+
+CASE(subreaper_gets_the_orphans_whether_or_not_they_have_ended) {
+    enum { each = 4 };
+    pid_t me = getpid();
+    int sum = 0, status, go[2];
+    OK(prctl(PR_SET_CHILD_SUBREAPER, 1));
+    OK(pipe(go));
+    pid_t child = CHILD(1, CHILD(2, {
+        CHILD(3, OK(read(go[0], &(char){0}, 1)); AWAIT(getppid() == me); _exit(100));
+        for (int i = 0; i < each; i++) CHILD(i, sleep_ms(i); _exit(1));
+        sleep_ms(2);
+    }); sleep_ms(2));
+    EXITS(child, 0);
+    OK(write(go[1], "", 1));
+    while (wait(&status) > 0) sum += WEXITSTATUS(status);
+    CHECK_EQ(sum, 100 + each);
+}
+
+CASE(clone_parent_makes_a_sibling) {
+    pid_t me = getpid(), *sibling = shared_memory(PAGE);
+    EXITS(CHILD(1, {
+        pid_t pid = OK(syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0));
+        if (pid == 0) _exit(getppid() == me ? 7 : 1);
+        *sibling = pid;
+        CHECK_ERR(waitpid(pid, NULL, 0), ECHILD);
+    }), 0);
+    EXITS(*sibling, 7);
+}
+
+CASE(removed_pages_are_zeros_to_every_cpu) {
+    char *p = shared_memory(3 * PAGE);
+    memset(p, 1, 3 * PAGE);
+    EXITS(CHILD(1, OK(madvise(p + PAGE, PAGE, MADV_REMOVE))), 0);
+    CHECK(p[PAGE - 1] == 1 && p[PAGE] == 0 && p[2 * PAGE - 1] == 0 && p[2 * PAGE] == 1);
+    CHECK_ERR(madvise(private_memory(PAGE), PAGE, MADV_REMOVE), EINVAL);
+    OK(munmap(p + 2 * PAGE, PAGE));
+    CHECK_ERR(madvise(p, 3 * PAGE, MADV_REMOVE), ENOMEM);
+}
+
+CASE(priority_of_io_is_inherited) {
+    enum { process = 1, best_effort = 2 << 13 };
+    OK(syscall(SYS_ioprio_set, process, 0, best_effort | 6));
+    EXITS(CHILD(1, CHECK_EQ(syscall(SYS_ioprio_get, process, 0), best_effort | 6)), 0);
+    CHECK_ERR(syscall(SYS_ioprio_set, process, 0, 7 << 13), EINVAL);
+}
+
+static void *map_low(void *cpu) {
+    on_cpu((long)cpu);
+    for (int i = 0; i < 5; i++) CHECK((uintptr_t)memset(private_memory(PAGE), 1, PAGE) < 1L << 38);
+    return NULL;
+}
+
+/* This is the shadow that AddressSanitizer maps. */
+CHIP_CASE(program_with_a_shadow_gets_the_addresses_of_sv39) {
+    pthread_t threads[4];
+    OK(mmap((void *)0xd55550000, 0x800000000, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0));
+    char *vast = OK(mmap(NULL, (1L << 37) + PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+    CHECK((uintptr_t)vast < 1L << 37);
+    for (int i = 0; i < COUNT(threads); i++) threads[i] = start_thread(map_low, i);
+    for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}

@@ -31,6 +31,8 @@ type Attributes struct {
 	MayGrow bool
 	// ToldOfCrashes is the client that wants a debug.Crash if it has one, or 0.
 	ToldOfCrashes machine.Peer
+	// Subreaper says that it adopts the orphans among its descendants.
+	Subreaper bool
 	// Undumpable is only remembered: no process leaves a core file.
 	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.

@@ -1,6 +1,8 @@
 package proc
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/ipc/sysv"
@@ -46,6 +48,7 @@ type Clone struct {
 	forking bool
 	after   int
 	vfork   *vforkWait
+	sibling *becomeSibling
 }
 
 // vforkWait holds a parent up until its child has called exec or ended. Both happen at the child's home,
@@ -102,6 +105,12 @@ func (c *Clone) Make(t *Thread) (PID, error) {
 func (c *Clone) Step(t *Thread) (PID, error) {
 	if _, err := c.Make(t); err != nil {
 		return 0, err
+	}
+	if c.sibling != nil {
+		if err := c.sibling.step(t.Task, t.Process, c.tid); err != nil {
+			return 0, err
+		}
+		c.sibling = nil
 	}
 	// The child must not run before its id is in the parent's memory.
 	if t.Mem.Flush() == node.ErrWait {
@@ -199,7 +208,8 @@ func (c *Clone) process(t *Thread) error {
 		return err
 	}
 	attributes := *parent.attributes
-	if attributes.Parent, attributes.NewMarks = parent.PID, 0; c.Flags&abi.CLONE_CLEAR_SIGHAND != 0 {
+	attributes.Parent, attributes.NewMarks, attributes.Subreaper = parent.PID, 0, false
+	if c.Flags&abi.CLONE_CLEAR_SIGHAND != 0 {
 		attributes.dropHandlers()
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
@@ -208,6 +218,9 @@ func (c *Clone) process(t *Thread) error {
 		parent.children = map[PID]*child{}
 	}
 	parent.children[p.PID], parent.lastFork = &child{group: attributes.Group}, p.started
+	if c.Flags&abi.CLONE_PARENT != 0 {
+		c.sibling, p.exitSignal = &becomeSibling{group: attributes.Group}, cmp.Or(parent.exitSignal, abi.SIGCHLD)
+	}
 	if c.Flags&abi.CLONE_VFORK != 0 {
 		c.vfork = &vforkWait{parent: t.Task}
 		p.vfork = c.vfork

@@ -44,7 +44,8 @@ type Description struct {
 	Files          node.Name
 	Pending        abi.SigSet
 
-	rooted bool // of a zombie: its group lists it
+	rooted bool    // of a zombie: its group lists it
+	end    *report // of a zombie: what its parent is told
 }
 
 func (p *Process) describe() Description {

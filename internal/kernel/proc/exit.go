@@ -105,8 +105,8 @@ type threadEnded struct {
 	hangUp   node.Ask
 	released bool
 	leaving  node.Ask
-	heirs    []PID // the children that it listed in its group
-	orphans  node.Round
+	heirs    []PID     // the children that it listed in its group
+	orphans  *handOver // if it has children
 	groups   node.Round
 }
 
@@ -159,13 +159,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	if err := p.leaveGroup(t, &r.leaving, p.attributes.Group, r.heirs); err != nil {
 		return err
 	}
-	if r.orphans.Len() == 0 {
-		for _, pid := range slices.Sorted(maps.Keys(p.children)) {
-			_, listed := slices.BinarySearch(r.heirs, pid)
-			r.orphans.Ask(t, k.node.ID, orphan{pid, p.attributes.Group, listed})
-		}
-	}
-	if err := r.orphans.Wait(); err != nil {
+	if err := r.handOverChildren(t, p); err != nil {
 		return err
 	}
 	if err := p.abandonGroups(t, &r.groups); err != nil {
@@ -173,7 +167,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	}
 	for _, pid := range p.reports {
 		if p.children[pid].ended {
-			k.node.Post(k.maker(pid), &reap{PID: pid})
+			k.node.Post(k.maker(pid), &reap{PID: pid, By: p.PID})
 		}
 	}
 	p.line.Abandon()
@@ -187,28 +181,48 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	return nil
 }
 
-// orphan tells a process that its parent has ended, and that its group, if it is that one, lists it now.
+func (r *threadEnded) handOverChildren(t *node.Task, p *Process) error {
+	if r.orphans == nil && len(p.children) == 0 {
+		return nil
+	} else if r.orphans == nil {
+		r.orphans = new(handOver)
+	}
+	return r.orphans.step(t, p, false, func() (all []orphan) {
+		for _, pid := range slices.Sorted(maps.Keys(p.children)) {
+			_, listed := slices.BinarySearch(r.heirs, pid)
+			all = append(all, orphan{PID: pid, Parent: Init, Group: p.attributes.Group, Listed: listed})
+		}
+		return all
+	})
+}
+
+// orphan tells a process of its new Parent, and that its group, if it is that one, lists it now. It answers with its group.
 type orphan struct {
-	PID, Group PID
-	Listed     bool // the parent has just listed it, and could not know whether it had left already
+	PID, Parent, Group PID
+	Listed             bool // the old parent has just listed it, and could not know whether it had left already
+	Sibling            bool // the old parent has not ended: see becomeSibling
 }
 
 func (r orphan) Serve(t *node.Task) (any, error) {
-	p, err := Of(t.Node).find(t, r.PID)
-	if err == abi.ESRCH && r.Listed {
-		Of(t.Node).unlist(r.PID, r.Group)
+	k := Of(t.Node)
+	p, err := k.find(t, r.PID)
+	if err == abi.ESRCH && k.zombies[r.PID] != nil && (r.Parent != Init || r.Sibling) {
+		return r.adoptZombie(k)
+	} else if err == abi.ESRCH && r.Listed {
+		k.unlist(r.PID, r.Group)
 	}
 	if err != nil {
 		return nil, err
 	}
 	err = p.edit(t, func(a *Attributes) error {
-		a.Parent, p.rooted = Init, p.rooted || a.Group == r.Group
+		a.Parent, p.rooted = r.Parent, p.rooted || a.Group == r.Group
 		return nil
 	})
-	if err == nil {
+	if err == nil && !r.Sibling {
+		p.exitSignal = abi.SIGCHLD
 		p.signal(abi.SigInfo{Signal: p.deathWish})
 	}
-	return nil, err
+	return p.attributes.Group, err
 }
 
 // bury leaves a zombie with the kernel that made its pid, which is most often the parent's, and passes
@@ -221,7 +235,7 @@ type bury struct {
 func (b *bury) Deliver(n *node.Node, _ node.ID) {
 	k, pid := Of(n), b.Report.Child
 	k.forgetTrail(traveller{ID: pid})
-	k.zombies[pid] = &b.Remains
+	k.zombies[pid], b.Remains.end = &b.Remains, new(b.Report)
 	k.tellWatchers(pid, false)
 	if root := k.roots[pid]; root != nil {
 		delete(k.roots, pid)

@@ -13,6 +13,8 @@ type Settings struct {
 	// Nice and Policy are only remembered. Policy is never a real-time one, and may have SCHED_RESET_ON_FORK.
 	Nice   int8
 	Policy uint32
+	// IOPriority is only remembered too, since nothing waits for a disk.
+	IOPriority uint16
 	// Personality is as the call of that name has it.
 	Personality uint32
 	// TimerSlack is how late the thread allows its timers to be, and FirstSlack what that was at its birth.
@@ -39,9 +41,10 @@ func (s Settings) forChild() Settings {
 
 // Tune changes those of a thread's settings that are not nil, and answers with Tuned. Serve it on any kernel.
 type Tune struct {
-	TID    PID
-	Nice   *int8
-	Policy *uint32
+	TID        PID
+	Nice       *int8
+	Policy     *uint32
+	IOPriority *uint16
 	// OnlyNicer says that the caller lacks CAP_SYS_NICE.
 	OnlyNicer bool
 }
@@ -55,7 +58,7 @@ type Tuned struct {
 // Serve finds a zombie too, which has the first settings and keeps them.
 func (r Tune) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
-	if r.TID == Init && (r.Nice != nil || r.Policy != nil) {
+	if r.TID == Init && (r.Nice != nil || r.Policy != nil || r.IOPriority != nil) {
 		return nil, abi.EPERM
 	}
 	if k.zombies[r.TID] != nil || r.TID == Init {
@@ -73,6 +76,9 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 	}
 	if r.Policy != nil {
 		thread.Policy = *r.Policy
+	}
+	if r.IOPriority != nil {
+		thread.IOPriority = *r.IOPriority
 	}
 	return Tuned{thread.Settings, thread.RobustList}, nil
 }

@@ -44,7 +44,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	}
 	if p == nil || p.children[r.Child] == nil {
 		if ended {
-			k.node.Post(k.maker(r.Child), &reap{PID: r.Child})
+			k.node.Post(k.maker(r.Child), &reap{PID: r.Child, By: r.Parent})
 		}
 		return nil, nil
 	}
@@ -59,7 +59,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	action := p.attributes.Action(abi.SIGCHLD)
 	if ended && (action.Handler == abi.SIG_IGN || action.Flags&abi.SA_NOCLDWAIT != 0) {
 		p.dropChild(r.Child)
-		k.node.Post(k.maker(r.Child), &reap{PID: r.Child})
+		k.node.Post(k.maker(r.Child), &reap{PID: r.Child, By: r.Parent})
 	}
 	p.childChanged.WakeAll()
 	if !ended {
@@ -78,7 +78,7 @@ func (p *Process) dropChild(pid PID) {
 
 // reap frees a zombie's pid, and takes it out of its group.
 type reap struct {
-	PID     PID
+	PID, By PID
 	leaving node.Ask
 }
 
@@ -88,10 +88,13 @@ func (r *reap) Serve(t *node.Task) (any, error) {
 	}
 	k := Of(t.Node)
 	z := k.zombies[r.PID]
+	if z == nil || z.Attributes.Parent != r.By { // it has been adopted
+		return nil, nil
+	}
 	delete(k.zombies, r.PID)
 	delete(k.taken, r.PID)
 	k.tellWatchers(r.PID, true)
-	if z == nil || !z.rooted {
+	if !z.rooted {
 		return nil, nil
 	}
 	return nil, r.leave(t, z.Attributes.Group)
@@ -145,7 +148,7 @@ func (w *Wait) Serve(t *node.Task) (any, error) {
 	}
 	switch {
 	case w.found.PID != 0:
-		return w.found, w.reaping.Do(t, k.maker(w.found.PID), &reap{PID: w.found.PID})
+		return w.found, w.reaping.Do(t, k.maker(w.found.PID), &reap{PID: w.found.PID, By: w.Parent})
 	case !w.anyChild(p):
 		return nil, abi.ECHILD
 	case w.Options&abi.WNOHANG != 0:

@@ -273,6 +273,8 @@ func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 		return fs.Link{Path: d.Attributes.Exe, File: d.Attributes.ExeFile}, nil
 	case d.Attributes.FS.Job != q.Job: // its root has another /job than the caller's
 		return fs.Link{}, abi.EACCES
+	case d.Attributes.FS.Root != nil:
+		return fs.Link{Dir: *d.Attributes.FS.Root}, nil
 	}
 	return fs.Link{}, nil
 }

@@ -14,7 +14,7 @@ func init() {
 	const lockGap = "a locked page is given memory when it is first touched"
 	codec.Register(setNewMarks(0))
 	declare(
-		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored; no MADV_REMOVE"},
+		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored"},
 		Syscall{Name: "msync", Run: sysMsync},
 		Syscall{Name: "mincore", Run: sysMincore},
 		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, 0)), Gap: lockGap},
@@ -31,6 +31,8 @@ func marking(set, clear vm.Marks) vm.Change {
 func sysMadvise(c *Call) (uint64, error) {
 	change := vm.Change{Action: vm.Probe}
 	switch c.Int(2) {
+	case abi.MADV_REMOVE:
+		return removePages(c)
 	case abi.MADV_DONTNEED:
 		change.Action, change.Terms.IfLocked = vm.Discard, abi.EINVAL
 	case abi.MADV_DONTNEED_LOCKED:

@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	const gap = "makes threads, forks and vforks; no namespaces, chosen ids, CLONE_PARENT or other mixes of sharing"
+	const gap = "makes threads, forks and vforks; no namespaces, chosen ids or other mixes of sharing"
 	declare(
 		Syscall{Name: "clone", Run: sysClone, Changes: true, Gap: gap},
 		Syscall{Name: "clone3", Run: sysClone3, Changes: true, Gap: gap},
@@ -69,7 +69,7 @@ func (s *cloning) load(c *Call) error {
 	case slices.ContainsFunc(b[known:], func(b byte) bool { return b != 0 }):
 		return abi.E2BIG
 	case args.Flags&(abi.CSIGNAL|abi.CLONE_DETACHED) != 0, args.Signal > uint64(abi.MaxSignal), args.IDs|args.IDCount != 0,
-		args.Flags&abi.CLONE_THREAD != 0 && args.Signal != 0, (args.Stack == 0) != (args.StackSize == 0):
+		args.Flags&(abi.CLONE_THREAD|abi.CLONE_PARENT) != 0 && args.Signal != 0, (args.Stack == 0) != (args.StackSize == 0):
 		return abi.EINVAL
 	}
 	s.Flags, s.Stack, s.TLS = args.Flags|args.Signal, args.Stack+args.StackSize, args.TLS
@@ -85,7 +85,7 @@ func (s *cloning) step(c *Call) (uint64, error) {
 		thread  = abi.CLONE_THREAD | abi.CLONE_VM | abi.CLONE_FS | abi.CLONE_FILES | abi.CLONE_SIGHAND
 		process = abi.CLONE_VM | abi.CLONE_VFORK | abi.CLONE_CLEAR_SIGHAND | abi.CLONE_PIDFD
 		extras  = abi.CSIGNAL | abi.CLONE_SYSVSEM | abi.CLONE_SETTLS | abi.CLONE_PARENT_SETTID | abi.CLONE_CHILD_SETTID |
-			abi.CLONE_CHILD_CLEARTID | abi.CLONE_DETACHED | abi.CLONE_UNTRACED | abi.CLONE_IO
+			abi.CLONE_CHILD_CLEARTID | abi.CLONE_DETACHED | abi.CLONE_UNTRACED | abi.CLONE_PARENT | abi.CLONE_IO
 	)
 	switch kind := s.Flags &^ extras; {
 	case kind == thread:

@@ -134,36 +134,44 @@ var reniceOf = stateOf[reniceState]()
 // renice gives the chosen threads a nice value, unless that is nil. It returns the least of theirs, as
 // getpriority encodes it.
 func renice(c *Call, nice *int8) (uint64, error) {
+	threads, err := tuneAll(c, c.Int(0), proc.Tune{Nice: nice, OnlyNicer: !c.Thread.Capable(abi.CAP_SYS_NICE)})
+	var highest uint64
+	for _, thread := range threads {
+		highest = max(highest, uint64(mostNice+1-thread.Nice))
+	}
+	return highest, err
+}
+
+// tuneAll has r served for each of the threads that which and the second argument name.
+func tuneAll(c *Call, which int, r proc.Tune) (threads []proc.Tuned, _ error) {
 	s := reniceOf(c)
 	if s.tuning.Len() == 0 {
-		tids, err := s.choose(c)
+		tids, err := s.choose(c, which)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		for _, tid := range tids {
-			s.tuning.Ask(c.Task, c.Node.ID, proc.Tune{TID: tid, Nice: nice, OnlyNicer: !c.Thread.Capable(abi.CAP_SYS_NICE)})
+		for _, r.TID = range tids {
+			s.tuning.Ask(c.Task, c.Node.ID, r)
 		}
 	}
 	if err := s.tuning.Wait(); err != nil {
-		return 0, err
+		return nil, err
 	}
-	var highest uint64
 	for i := range s.tuning.Len() {
 		if answer, err := s.tuning.Answer(i); err == abi.EPERM || err == abi.EACCES {
-			return 0, err
+			return nil, err
 		} else if err == nil {
-			highest = max(highest, uint64(mostNice+1-answer.(proc.Tuned).Nice))
+			threads = append(threads, answer.(proc.Tuned))
 		}
 	}
-	if highest == 0 {
-		return 0, abi.ESRCH
+	if len(threads) == 0 {
+		return nil, abi.ESRCH
 	}
-	return highest, nil
+	return threads, nil
 }
 
-// choose lists the threads that the first two arguments name.
-func (s *reniceState) choose(c *Call) (tids []proc.PID, err error) {
-	which, who := c.Int(0), proc.PID(c.Int(1))
+func (s *reniceState) choose(c *Call, which int) (tids []proc.PID, err error) {
+	who := proc.PID(c.Int(1))
 	switch {
 	case which < abi.PRIO_PROCESS || which > abi.PRIO_USER:
 		return nil, abi.EINVAL

@@ -17,7 +17,7 @@ func init() {
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS, NO_NEW_PRIVS, the bounding set, the timers' slack and the parent's death signal"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS, NO_NEW_PRIVS, CHILD_SUBREAPER, the bounding set, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
 		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
@@ -157,6 +157,14 @@ func sysPrctl(c *Call) (uint64, error) {
 		if c.Args[1] <= 1 {
 			return c.Edit(&c.Ask, setDumpable(c.Args[1] == 1))
 		}
+	case abi.PR_SET_CHILD_SUBREAPER:
+		return c.Edit(&c.Ask, proc.SetSubreaper(c.Args[1] != 0))
+	case abi.PR_GET_CHILD_SUBREAPER:
+		a, err := c.Attributes()
+		if err == nil {
+			c.Store(c.Args[1], int32(truth(a.Subreaper)))
+		}
+		return 0, err
 	case abi.PR_SET_KEEPCAPS:
 		if c.Args[1] <= 1 {
 			c.Thread.KeepCapabilities = c.Args[1] == 1

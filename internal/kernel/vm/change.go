@@ -109,13 +109,16 @@ func (c *Change) place(t *node.Task, s *Space) (uint64, error) {
 			continue
 		}
 		c.hinted = true
-		allotted, err := node.Do[arenaGrant](t, &c.allot, s.name.Home, allotArenas{s.name, (size + arenaSize - 1) >> arenaShift})
+		allotted, err := node.Do[arenaGrant](t, &c.allot, s.name.Home, allotArenas{s.name, (size + arenaSize - 1) >> arenaShift, size})
 		if err != nil {
 			return 0, err
 		}
 		if c.allot = (node.Ask{}); allotted.Count > 1 {
-			c.Action, c.Start, c.End = Fill, allotted.First<<arenaShift, allotted.First<<arenaShift+size
+			start := cmp.Or(allotted.Instead, allotted.First<<arenaShift)
+			c.Action, c.Start, c.End = Fill, start, start+size
 			return c.Step(t, s)
+		} else if allotted.Instead != 0 {
+			c.Start, c.End, c.hinted = allotted.Instead, allotted.Instead+size, false
 		}
 	}
 }

@@ -245,13 +245,13 @@ func (r findArena) Serve(t *node.Task) (any, error) {
 	if _, found := s.searchArena(r.Number); !found && !r.Allot {
 		return nil, abi.EFAULT
 	}
-	return arenaGrant{r.Space, r.Number, 1, s.learnArena(r.Number, t.From).home()}, nil
+	return arenaGrant{Space: r.Space, First: r.Number, Count: 1, Home: s.learnArena(r.Number, t.From).home()}, nil
 }
 
 // allotArenas makes the asker the home of so many unused arenas in a row.
 type allotArenas struct {
-	Space node.Name
-	Count uint64
+	Space       node.Name
+	Count, Size uint64
 }
 
 // firstFreeArena leaves the low addresses to programs that ask for them by name, as Go's heap does.
@@ -269,11 +269,16 @@ func (s *Space) freeArenas(count uint64) (first uint64, found bool) {
 }
 
 func (r allotArenas) Serve(t *node.Task) (any, error) {
-	first, found := Of(t.Node).spaces[r.Space].freeArenas(r.Count)
+	s := Of(t.Node).spaces[r.Space]
+	if grant, found := s.roomInSv39(r.Size, t.From); found {
+		grant.Install(t.Node)
+		return grant, nil
+	}
+	first, found := s.freeArenas(r.Count)
 	if !found {
 		return nil, abi.ENOMEM
 	}
-	grant := arenaGrant{r.Space, first, r.Count, t.From}
+	grant := arenaGrant{Space: r.Space, First: first, Count: r.Count, Home: t.From}
 	grant.Install(t.Node)
 	return grant, nil
 }
@@ -283,6 +288,8 @@ type arenaGrant struct {
 	Space        node.Name
 	First, Count uint64
 	Home         node.ID
+	// Instead, if it is not 0, is where the asker's mapping is to start (sv39.go).
+	Instead uint64
 }
 
 func (g arenaGrant) Install(n *node.Node) {
