@@ -132,6 +132,14 @@ func (in *inode) pages(n *node.Node) *vm.Object {
 	return in.object
 }
 
+// alone returns an inode that is homed here and may be changed at once, since nobody need be told or waited for.
+func (s *state) alone(name node.Name) *inode {
+	if in := s.inodes.Get(name); in != nil && !in.kept && in.line.Unused() {
+		return in
+	}
+	return nil
+}
+
 func (s *state) endTurn(t *node.Task, name node.Name, in *inode) {
 	in.line.Unlock(t)
 	s.reap(t.Node, name, in)

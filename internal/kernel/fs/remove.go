@@ -19,10 +19,15 @@ func (p *Path) Remove(t *node.Task, isDir bool) error {
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}
-	m := p.progress()
-	if !isDir && !p.ask.Begun() && !m.removed.exists() {
-		m.removed = part.Of(t.Node).removeBorrowed(t.Node, p.dir, p.name)
+	if s := part.Of(t.Node); !isDir && !p.ask.Begun() && (p.more == nil || !p.more.removed.exists()) {
+		if file := s.removeBorrowed(t.Node, p.dir, p.name); file.exists() {
+			if s.dropLinkHere(t, file.Inode) {
+				return nil
+			}
+			p.progress().removed = file
+		}
 	}
+	m := p.progress()
 	if m.removed.exists() {
 		return dropLink(t, &m.second, p.dir.Volume.node(m.removed))
 	}
@@ -70,6 +75,17 @@ func (p *Path) refuseUnlink(t *node.Task, isDir bool) error {
 		return abi.EROFS
 	}
 	return abi.ENOTDIR
+}
+
+// dropLinkHere is dropLink if that takes no turn and no message, as for a file that this kernel has just made.
+func (s *state) dropLinkHere(t *node.Task, file node.Name) bool {
+	in := s.alone(file)
+	if in == nil {
+		return false
+	}
+	_, _ = addLinks{Count: -1}.apply(t, in) // as in dropLink, the name has gone whatever the file says
+	s.reap(t.Node, file, in)
+	return true
 }
 
 // dropLink tells a file that it has lost a name. A directory knows already.

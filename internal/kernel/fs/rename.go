@@ -92,12 +92,11 @@ func (p *Path) changeNames(t *node.Task, what move) (renamed, error) {
 
 // stampHere moves a file's ctime if that takes no message, as for one that this kernel has just made.
 func (s *state) stampHere(n *node.Node, file node.Name) bool {
-	in := s.inodes.Get(file)
-	if in == nil || in.kept || !in.line.Unused() {
-		return false
+	in := s.alone(file)
+	if in != nil {
+		in.Ctime = n.ChangeTime()
 	}
-	in.Ctime = n.ChangeTime()
-	return true
+	return in != nil
 }
 
 // finishRename tells the inodes, side by side. One that has gone meanwhile need not know.
