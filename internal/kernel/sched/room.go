@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/kernel/node"
@@ -43,7 +44,7 @@ func (s *Scheduler) unreserve(name node.Name, bytes uint64) {
 }
 
 func (s *Scheduler) lapse(now int64) {
-	if len(s.reservations)+len(s.invitations) > 0 {
+	if s.firstLapse != 0 && now >= s.firstLapse {
 		over := func(r reservation) bool { return r.lapses <= now }
 		s.reservations, s.invitations = slices.DeleteFunc(s.reservations, over), slices.DeleteFunc(s.invitations, over)
 		s.updateRoom()
@@ -52,9 +53,11 @@ func (s *Scheduler) lapse(now int64) {
 
 func (s *Scheduler) updateRoom() {
 	var bytes uint64
+	s.firstLapse = 0
 	for _, list := range [...][]reservation{s.reservations, s.invitations} {
 		for _, r := range list {
 			bytes += r.bytes
+			s.firstLapse = min(cmp.Or(s.firstLapse, r.lapses), r.lapses)
 		}
 	}
 	vm.Expect(s.node, bytes)

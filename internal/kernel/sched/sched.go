@@ -19,6 +19,8 @@ type Scheduler struct {
 
 	// reservations are for one thread each, and count as load. invitations are for many (churn.go), and do not.
 	reservations, invitations []reservation
+	// firstLapse is when the first of those lapses, or 0. It spares each window a look at them.
+	firstLapse int64
 	// napping counts the threads that spin and have been put to sleep for it. They wake at the next entry.
 	napping int
 	naps    node.Queue

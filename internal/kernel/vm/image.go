@@ -1,6 +1,10 @@
 package vm
 
-import "rookery/internal/kernel/node"
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
 
 // An Image is a whole address space on its way to another kernel.
 type Image struct {
@@ -15,7 +19,9 @@ func (s *Space) Movable() bool { return s.users == 1 && !s.Spans() }
 // Pack ends a Movable space here.
 func (s *Space) Pack() *Image {
 	image := &Image{heapStart: s.heap.start, heapEnd: s.heap.end}
+	image.Pages = make([]movedPage, 0, s.Resident()/PageSize)
 	for _, a := range s.arenas {
+		image.Mappings = slices.Grow(image.Mappings, len(a.mappings))
 		image.pack(a, 0, Top)
 	}
 	s.Release()
