@@ -83,16 +83,17 @@ func runOnThreeKernels(t *testing.T, source string) {
 
 // Forced moves must not gather the processes on the fast cores, which would leave the others nothing to move.
 func TestForcedMovesKeepTheirRate(t *testing.T) {
-	if c := forceMoves(t, "testdata/dozers.c"); c.Migrations < 3*forcedRate || c.Messages > c.Migrations*5/4 {
-		t.Errorf("three seconds had %d moves and %d messages; want %d moves, of about one message each", c.Migrations, c.Messages, 3*forcedRate)
-	}
+	checkOneMessageAMove(t, "testdata/dozers.c")
+}
+
+// A reference to a shared mapping goes with its process, and its home need not hear of that.
+func TestForcedMovesTakeTheirReferencesAlong(t *testing.T) {
+	checkOneMessageAMove(t, "testdata/mapping_dozers.c")
 }
 
 // A child that is moved just before it ends costs several messages more.
 func TestForcedMovesSpareShortLivedChildren(t *testing.T) {
-	if c := forceMoves(t, "testdata/forking_dozers.c"); c.Migrations < 3*forcedRate || c.Messages > c.Migrations*5/4 {
-		t.Errorf("three seconds had %d moves and %d messages; want %d moves, of about one message each", c.Migrations, c.Messages, 3*forcedRate)
-	}
+	checkOneMessageAMove(t, "testdata/forking_dozers.c")
 }
 
 // A build that shared a chip with forced moves spent most of its time on moving young compilers.
@@ -119,6 +120,12 @@ func TestForcedMovesSurviveFaults(t *testing.T) {
 		}
 		return leftovers(chip)
 	})
+}
+
+func checkOneMessageAMove(t *testing.T, source string) {
+	if c := forceMoves(t, source); c.Migrations < 3*forcedRate || c.Messages > c.Migrations*5/4 {
+		t.Errorf("three seconds had %d moves and %d messages; want %d moves, of about one message each", c.Migrations, c.Messages, 3*forcedRate)
+	}
 }
 
 const forcedRate = 160

@@ -121,6 +121,9 @@ func (c Cap) Release(n *node.Node) {
 // Export makes a ticket on a kernel that has a reference.
 func (c Cap) Export(n *node.Node) vm.Ticket { return c.share(n) }
 
+// Move is Export and Release, with no message.
+func (c Cap) Move(n *node.Node) vm.Ticket { return c.take(n) }
+
 func (c Cap) share(n *node.Node) Ticket {
 	s := part.Of(n)
 	if c.Home == n.ID {

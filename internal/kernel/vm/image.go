@@ -22,7 +22,10 @@ func (s *Space) Pack() *Image {
 	image.Pages = make([]movedPage, 0, s.Resident()/PageSize)
 	for _, a := range s.arenas {
 		image.Mappings = slices.Grow(image.Mappings, len(a.mappings))
-		image.pack(a, 0, Top)
+		image.packPages(a, everything)
+		for _, m := range a.mappings {
+			image.Mappings = append(image.Mappings, m.leave(s.memory.node))
+		}
 	}
 	s.Release()
 	return image

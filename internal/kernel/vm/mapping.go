@@ -66,6 +66,17 @@ func (m *Mapping) export(n *node.Node) travelling {
 	return t
 }
 
+// leave is export for a mapping that is about to be removed, and may be left with no source.
+func (m *Mapping) leave(n *node.Node) travelling {
+	right, ok := m.right().(movableRight)
+	if !ok {
+		return m.export(n)
+	}
+	t := travelling{m.part(m.Start, m.End), right.Move(n)}
+	m.Source = nil
+	return t
+}
+
 func (t travelling) arrive(n *node.Node) *Mapping {
 	if t.Ticket != nil {
 		t.Ticket.Redeem(n)

@@ -20,7 +20,11 @@ func (p *parcel) pack(a *arena, start, end uint64) {
 	for _, m := range a.within(start, end) {
 		p.Mappings = append(p.Mappings, m.part(max(m.Start, start), min(m.End, end)).export(a.node()))
 	}
-	for index, page := range a.pages.pages.each(spanOf(start, end)) {
+	p.packPages(a, spanOf(start, end))
+}
+
+func (p *parcel) packPages(a *arena, pages span) {
+	for index, page := range a.pages.pages.each(pages) {
 		if page.frame != nil {
 			p.Pages = append(p.Pages, a.packPage(index, page.frame))
 		}

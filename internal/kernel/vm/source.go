@@ -98,6 +98,11 @@ type Right interface {
 	Export(n *node.Node) Ticket
 }
 
+// A movableRight can do Export and Release as one. If that was the last reference here, its home need not hear of it.
+type movableRight interface {
+	Move(n *node.Node) Ticket
+}
+
 // A Ticket is a reference on its way. It must be redeemed exactly once, on any kernel.
 type Ticket interface {
 	// Redeem makes it a reference held on n.
