@@ -53,4 +53,6 @@ disagree about it. With each sync taking 0.8 s, the longest call of a client of 
 By hand, on five hosts of 15 kernels: a host whose tmpfs was filled had given up its kernels after 1.4 s, and one whose core was shared with 40 spinning processes after 3.7 s. Each had them back 11 to 12 s
 after that ended. With every host killed and one never started again, the chip was whole after 20.1 s.
 
-Not tried: real machines, states of more than a few hundred MiB, which take longer to copy, and a slow network, since that machine's Linux has no `netem`.
+On four hosts joined by proxies, one that was 50 ms further away had given up its kernels after 2.5 s. The same delay between all of them moved nothing in 12 s.
+
+Not tried: real machines, and states of more than a few hundred MiB, which take longer to copy.
