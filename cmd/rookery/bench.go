@@ -46,6 +46,7 @@ toolchains uses an image of its own, which this makes:
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, qemu-user only for outputs that are not remembered, and of failover only the kill in build")
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
+	flags.IntVar(&o.AtOnce, "at-once", 1, "for workday: how many copies of build run side by side, to fill many hosts")
 	flags.StringVar(&o.Fault, "fault", "", "for workday: kill, pause or cut the busiest instance, a quarter of the way through")
 	flags.BoolVar(&o.Minority, "minority", false, "with --fault: do it again and again, to the largest minority, drawn at random")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
@@ -65,12 +66,18 @@ toolchains uses an image of its own, which this makes:
 			return errors.New("--scale, --rate, --wide and --duration must be above 0")
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
-		if o.State = state.dir; state.address != "" || state.key != "" {
+		if connects := state.address != "" || state.key != ""; connects || state.dir != "" {
 			c, err := state.open()
 			if err != nil {
 				return err
 			}
-			o.State, o.Connect = c.State, []string{"--connect", state.address, "--key", state.key}
+			o.State = c.State
+			if connects {
+				o.Connect = []string{"--connect", state.address, "--key", state.key}
+			}
+			if len(c.Hosts) > 0 {
+				o.Waits = c.Waits
+			}
 		}
 		if o.State != "" && w.OwnChips {
 			return fmt.Errorf("%s needs chips of its own: leave out --state", w.Name)

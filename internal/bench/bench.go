@@ -18,6 +18,7 @@ import (
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/rig"
+	"rookery/internal/stamp"
 )
 
 // Options says how to run a workload.
@@ -31,7 +32,9 @@ type Options struct {
 	State string
 	// Connect has the flags that reach that chip, if this machine is none of its hosts.
 	Connect []string
-	Seed    uint64
+	// Waits gathers the timed calls of that chip, if it has hosts.
+	Waits func(context.Context) ([]stamp.Wait, error)
+	Seed  uint64
 	// Scale multiplies the amount of work. Only figures at 1 are the workload's.
 	Scale float64
 	// Quick leaves out the cold run, and runs the peer only if its outputs are not known yet.
@@ -44,6 +47,8 @@ type Options struct {
 	Duration time.Duration
 	// Wide is how many of its processes span kernels, if not DayWide.
 	Wide int
+	// AtOnce is how many copies of build run side by side in workday, if more than one.
+	AtOnce int
 	// Fault, if set, is done during workday: to the busiest instance, or again and again to a Minority.
 	Fault    string
 	Minority bool

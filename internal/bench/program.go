@@ -143,9 +143,16 @@ func (s *session) addPhase(p phase, stamps string) error {
 	return s.addWaits(p, stamps)
 }
 
+func (s *session) readWaits(stamps string) ([]stamp.Wait, error) {
+	if s.Waits != nil {
+		return s.Waits(s.ctx)
+	}
+	return stamp.Read(stamps)
+}
+
 // addWaits reports the waits that ended in a phase, kind by kind.
 func (s *session) addWaits(p phase, stamps string) error {
-	waits, err := stamp.Read(stamps)
+	waits, err := s.readWaits(stamps)
 	lengths, messages := map[string][]float64{}, map[string][]float64{}
 	for _, w := range waits {
 		if w.End.After(p.start) {

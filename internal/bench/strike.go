@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"rookery/internal/rig"
-	"rookery/internal/stamp"
 )
 
 // settling is how long after a fault's end the waits are expected to be as they were before it.
@@ -50,7 +49,7 @@ func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string) (f
 		}
 		s.add(phase, "longest stall on the victim's kernel", stall.Seconds(), "s")
 		s.add(phase, "from "+f.undo+" to full redundancy", repair.Seconds(), "s")
-		waits, err := stamp.Read(stamps)
+		waits, err := s.readWaits(stamps)
 		addWaits := func(name string, q float64, from, to time.Time) {
 			var lengths []float64
 			for _, w := range waits {

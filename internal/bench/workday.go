@@ -2,6 +2,8 @@ package bench
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"rookery/internal/rig"
@@ -50,30 +52,39 @@ func workday(s *session) error {
 // repeat builds until a time is up. Its result waits for the last build, and reports the rate of those that ended in time.
 func (b *builds) repeat(chip *rig.Chip, length time.Duration) (finish func() error) {
 	const phase = "build beside day"
-	end, done := time.Now().Add(length), make(chan error, 1)
-	var inTime []time.Duration
-	go func() {
-		var err error
-		for err == nil && time.Now().Before(end) {
-			var c cost
-			if c, err = b.runAndCompare(chip); time.Now().Before(end) {
-				inTime = append(inTime, c.wall)
+	end, copies := time.Now().Add(length), max(1, b.AtOnce)
+	times, errs := make([][]time.Duration, copies), make([]error, copies)
+	var builders sync.WaitGroup
+	for i := range copies {
+		builders.Go(func() {
+			for errs[i] == nil && time.Now().Before(end) {
+				var c cost
+				c, errs[i] = b.runAndCompare(chip)
+				if time.Now().Before(end) {
+					times[i] = append(times[i], c.wall)
+				}
 			}
-		}
-		done <- err
-	}()
+		})
+	}
 	return func() error {
-		if err := <-done; err != nil {
+		builders.Wait()
+		if err := errors.Join(errs...); err != nil {
 			return err
 		}
-		b.add(phase, "builds that ended in time", float64(len(inTime)), "")
-		var building time.Duration
-		for _, wall := range inTime {
-			b.add(phase, "wall time", wall.Seconds(), "s")
-			building += wall
+		b.add(phase, "builds that ended in time", float64(len(slices.Concat(times...))), "")
+		var rate float64
+		for _, inTime := range times {
+			var building time.Duration
+			for _, wall := range inTime {
+				b.add(phase, "wall time", wall.Seconds(), "s")
+				building += wall
+			}
+			if building > 0 {
+				rate += float64(len(inTime)*b.want.objects()) / building.Hours()
+			}
 		}
-		if building > 0 {
-			b.add(phase, "jobs", float64(len(inTime)*b.want.objects())/building.Hours(), "an hour")
+		if rate > 0 {
+			b.add(phase, "jobs", rate, "an hour")
 		}
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"rookery/internal/instance"
 	"rookery/internal/members"
 	"rookery/internal/replica"
+	"rookery/internal/stamp"
 )
 
 // An errand is something that has to be done on a particular host. On another host than this, it
@@ -50,6 +51,7 @@ const (
 	down      verb = "down"
 	listTrees verb = "list trees"
 	stock     verb = "stock"
+	stamps    verb = "stamps"
 	// These are for the steward, so even this host's own must go to its office.
 	decide      verb = "decide"
 	feel        verb = "feel"
@@ -62,6 +64,7 @@ type outcome struct {
 	Instances []sighting
 	Faults    instance.Faults
 	Lacking   []image.Hash
+	Waits     []stamp.Wait   `json:",omitempty"`
 	Trees     []image.Hash   `json:",omitempty"`
 	Answer    members.Answer `json:",omitzero"`
 	Pulse     pulse          `json:",omitzero"`
@@ -100,6 +103,9 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		return o, c.Secure(ctx, e.Hashes...)
 	case listTrees:
 		return outcome{Trees: c.notedTrees()}, nil
+	case stamps:
+		o.Waits, err = waitsHere()
+		return o, err
 	case stock:
 		return o, c.stock(ctx)
 	case look:

@@ -2,6 +2,7 @@ package instance
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,8 +24,15 @@ type date struct {
 func (d *date) set(ahead int64) {
 	if !d.known || max(ahead-d.ahead, d.ahead-ahead) > dateJitter {
 		*d = date{ahead, true}
+		lastAhead.Store(ahead)
 	}
 }
+
+// lastAhead is that of the one instance in this process, for other goroutines than its loop.
+var lastAhead atomic.Int64
+
+// Date is the date as this process's instance has it, in Unix nanoseconds.
+func Date() int64 { return now() + lastAhead.Load() }
 
 // readDate is replica.Config's Date.
 func (n *network) readDate() (ahead, set int64, known bool) {

@@ -31,8 +31,9 @@ type record struct {
 }
 
 // Recorder returns the function that takes an instance's stamp calls, or nil if none are wanted.
-// Each is written at once, so that a kill loses none.
-func Recorder() func(args [4]uint64, messages uint64) {
+// Each is written at once, so that a kill loses none. date is the clock from which the instance gives its kernels
+// the time, so the length of a wait does not depend on what the host's own clock shows.
+func Recorder(date func() int64) func(args [4]uint64, messages uint64) {
 	dir := os.Getenv(Variable)
 	if dir == "" {
 		return nil
@@ -44,7 +45,7 @@ func Recorder() func(args [4]uint64, messages uint64) {
 	}
 	return func(args [4]uint64, messages uint64) {
 		b := make([]byte, 0, 48)
-		for _, word := range [...]uint64{args[0], args[1], args[2], args[3], messages, uint64(time.Now().UnixNano())} {
+		for _, word := range [...]uint64{args[0], args[1], args[2], args[3], messages, uint64(date())} {
 			b = binary.LittleEndian.AppendUint64(b, word)
 		}
 		// An ordinary call would wake the runtime's monitor, and so add to the waits that it times.
