@@ -49,7 +49,7 @@ func TestBadChipFilesAreExplained(t *testing.T) {
 		"[[cores]]\ncount = 1":                       "no type",
 		"[[cores]]\ntype = 'a'\ncount = 0":           "from 1 to 1024",
 		strings.Repeat(core, 513):                    "1026 cores",
-		"durability = 'always'\n" + core:             `"power" or "crash"`,
+		"durability = 'always'\n" + core:             `"power", "crash" or "instance"`,
 		core + "[[hosts]]\nname = 'h'":               "HOST:PORT",
 		core + "[[hosts]]\naddress = 'h:7400'":       "name",
 	} {
