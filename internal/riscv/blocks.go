@@ -1,5 +1,13 @@
 package riscv
 
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
 // One call of the host's can show only frames that adjoin. So a view with many frames gets a block of
 // the pool for each part of its addresses, and each frame lies where its address says.
 
@@ -14,16 +22,19 @@ const (
 
 // A block is an aligned part of the pool.
 type block struct {
-	first       int // the number of its first frame
-	taken, used pageSet
-	count       int // of taken
+	first  int // the number of its first frame
+	taken  pageSet
+	backed pageSet // by the host. The rest are zero
+	used   pageSet // of those, the ones that may not be zero
+	count  int     // of taken
+	huge   bool    // the host has been asked to make it one page
 
 	// While any page is taken, it is the view's block for these addresses over blockSize.
 	view *View
 	at   uint64
 }
 
-// A pageSet has a bit for each page of a block. Pages that are not in used are zero, and not backed.
+// A pageSet has a bit for each page of a block.
 type pageSet [blockPages / 64]uint64
 
 func (s *pageSet) has(i int) bool { return s[i/64]>>(i%64)&1 != 0 }
@@ -34,6 +45,9 @@ type blockPool struct {
 	blocks            []*block // by the number of the first frame over blockPages, or nil
 	spare             []*block
 	taken, peak, idle int // pages
+
+	collapsing sync.WaitGroup
+	noHuge     atomic.Bool // the host cannot collapse blocks
 }
 
 // Alloc is the core's Alloc, for a frame that v will show at addr.
@@ -55,6 +69,9 @@ func (v *View) block(at uint64) *block {
 			v.blocks = map[uint64]*block{}
 		}
 		b = v.core.frames.spareBlock()
+		if v.fillsBlocks() {
+			v.core.frames.makeHuge(b)
+		}
 		b.view, b.at, v.blocks[at] = v, at, b
 	}
 	return b
@@ -87,25 +104,49 @@ func (p *blockPool) blockOf(f *Frame) *block {
 }
 
 func (p *framePool) takeFrom(b *block, i int) (used bool) {
-	if used = b.used.has(i); used {
-		p.idle--
-	} else {
+	if !b.backed.has(i) {
 		if p.idle > p.peak+idleSlack {
 			p.trimBlocks()
 		}
+		p.back(b, i)
+	}
+	p.idle--
+	if used = b.used.has(i); !used {
 		b.used.flip(i)
 	}
 	b.taken.flip(i)
 	b.count++
+	b.view.inBlocks++
 	p.taken++
 	p.peak = max(p.peak, p.taken)
 	return used
+}
+
+var zeroRun [writeAround]byte
+
+// back counts a free page as backed. If it goes on with a run, the host is made to back it now, with the
+// next few: by a write to the file, which costs a third less than a fault for each.
+func (p *framePool) back(b *block, first int) {
+	end := first + 1
+	if (first == 0 || b.taken.has(first-1)) && b.view.inBlocks >= blockPages/2 && b.first < p.inFile {
+		for end%(writeAround/PageSize) != 0 && !b.backed.has(end) {
+			end++
+		}
+		// It is short, so it is raw. If it fails the pages are still zero.
+		_, _, _ = unix.RawSyscall6(unix.SYS_PWRITE64, uintptr(p.file), uintptr(unsafe.Pointer(&zeroRun)),
+			uintptr((end-first)*PageSize), uintptr((b.first+first)*PageSize), 0, 0)
+	}
+	for i := first; i < end; i++ {
+		b.backed.flip(i)
+	}
+	p.idle += end - first
 }
 
 func (p *blockPool) giveBack(b *block, i int) {
 	b.taken.flip(i)
 	p.taken--
 	p.idle++
+	b.view.inBlocks--
 	if b.count--; b.count == 0 {
 		delete(b.view.blocks, b.at)
 		b.view, p.spare = nil, append(p.spare, b)
@@ -115,7 +156,7 @@ func (p *blockPool) giveBack(b *block, i int) {
 // trimBlocks gives their free pages back to the host.
 func (p *framePool) trimBlocks() {
 	for _, b := range p.blocks {
-		if b == nil || b.used == b.taken {
+		if b == nil || b.backed == b.taken {
 			continue
 		}
 		for i := 0; i < blockPages; i++ {
@@ -127,7 +168,7 @@ func (p *framePool) trimBlocks() {
 				p.discard(b.first+start, i-start)
 			}
 		}
-		b.used = b.taken
+		b.backed, b.used, b.huge = b.taken, b.taken, false
 	}
 	p.idle, p.peak = 0, p.taken
 }

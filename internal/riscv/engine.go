@@ -53,6 +53,8 @@ type File interface {
 	Burst() int64
 	// Sample says that so many instructions ran from a jump to this offset, and the last jumped.
 	Sample(offset uint64, instructions int64)
+	// SampleJump says that the indirect jump or call at one offset went to another.
+	SampleJump(from, to uint64)
 	// Generation grows when Entry begins to lead to better code. The old code stays valid.
 	Generation() int
 }

@@ -88,8 +88,13 @@ func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ 
 			result = a & b
 		case OR:
 			result = a | b
-		case JAL, JALR:
+		case JAL:
 			result, taken = next, true
+		case JALR:
+			result, taken = next, true
+			if in.Rs1 != RA {
+				c.indirect = pc
+			}
 		case BEQ:
 			taken = a == b
 		case BNE:

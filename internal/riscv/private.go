@@ -134,7 +134,7 @@ func (c *Core) translate(p *codePage) {
 }
 
 // protect takes rights to write out of every TLB, and out of all that views have kept of one. If a window may
-// have such a right too, it empties them all.
+// have such a right too, they lose all theirs.
 func (c *Core) protect(inTLB func(*TLB), exposed bool) {
 	c.epoch++
 	for _, s := range c.spaces {
@@ -142,7 +142,7 @@ func (c *Core) protect(inTLB func(*TLB), exposed bool) {
 			continue
 		}
 		if inTLB(&s.state.TLB); exposed {
-			s.hideAll()
+			s.protectWindow()
 		}
 	}
 }

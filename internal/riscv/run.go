@@ -18,7 +18,8 @@ type Core struct {
 	textLists  uint64 // that spaces have had
 	memo       *decodeMemo
 	vectorMemo *vectorMemo
-	unsampled  int64 // instructions of generated code since the last burst of samples
+	indirect   uint64 // the address of the latest JALR that was interpreted, unless it went through RA
+	unsampled  int64  // instructions of generated code since the last burst of samples
 	privateCode
 }
 
@@ -152,8 +153,12 @@ func (c *Core) sample(s *space, left int64) (_ int64, trap Trap, stopped bool) {
 	file, start, size := s.fileFor(text), text.Start, text.End-text.Start
 	for end := left - file.Burst(); left > end && !stopped; {
 		offset, before := r.PC-start, left
+		c.indirect = start + size
 		if left, trap, stopped = c.interpret(s, r, left, left); offset < size && !stopped {
 			file.Sample(offset, before-left)
+			if from, to := c.indirect-start, r.PC-start; from < size && to < size {
+				file.SampleJump(from, to)
+			}
 		}
 		s.state.returned()
 	}
@@ -165,7 +170,7 @@ func (c *Core) enter(s *space, code uintptr, left int64) int64 {
 	if state.depth() > keptCalls {
 		state.Top = state.bottom()
 	}
-	slice := min(left, MaxSlice-c.unsampled%MaxSlice)
+	slice := min(max(left, -MaxSlice), MaxSlice-c.unsampled%MaxSlice)
 	state.Left = slice
 	c.engine.Enter(state, code)
 	c.unsampled += slice - state.Left

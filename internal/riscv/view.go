@@ -9,13 +9,14 @@ import (
 // A View is the core's knowledge of one address space. It is small: the caches belong to a space,
 // which it borrows from the core when it runs and keeps until other views need it.
 type View struct {
-	core   *Core
-	memory Memory
-	space  *space
-	frames int // that it has been given, up to fewFrames
-	blocks map[uint64]*block
-	ousted bool // it has lost a window because another view needed its space
-	left   leftOff
+	core     *Core
+	memory   Memory
+	space    *space
+	frames   int // that it has been given, up to fewFrames
+	blocks   map[uint64]*block
+	inBlocks int  // the frames that it has there
+	ousted   bool // it has lost a window because another view needed its space
+	left     leftOff
 }
 
 // NewView returns a view of m.
@@ -65,6 +66,9 @@ func (v *View) Close() {
 
 // FlushAll forgets every page of every view. Each finds that out when it next runs.
 func (c *Core) FlushAll() { c.flushes, c.epoch = c.flushes+1, c.epoch+1 }
+
+// ProtectAll makes every view ask again before it stores to a page.
+func (c *Core) ProtectAll() { c.protect((*TLB).protectAll, true) }
 
 const (
 	// maxSpaces is how many views of a core keep their caches.

@@ -26,6 +26,8 @@ type Window interface {
 	ShowConstant(addr uint64, pages []byte)
 	// Hide takes away the count pages from first on.
 	Hide(first, count uint64)
+	// Protect takes away every right to write.
+	Protect()
 	// Spent returns about how many nanoseconds all this has cost since the last call.
 	Spent() int64
 	// Close hides everything, and gives the window back.
@@ -119,6 +121,13 @@ func (s *space) hide(first, count uint64) {
 	}
 }
 
+func (s *space) protectWindow() {
+	if s.window != nil {
+		s.window.Protect()
+		s.credit -= s.window.Spent()
+	}
+}
+
 // fillWindow shows the page of a fault, if Memory allows it, and reports whether it is now shown.
 func (s *space) fillWindow(addr uint64, access Access) bool {
 	addr &^= pageMask
@@ -145,6 +154,9 @@ func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
 	}
 	if access == Read && written > 0 || access == Write && written < manyWritten {
 		return false
+	}
+	if !b.huge && written > blockSize/writeAround/2 {
+		return false // to show so much a second time costs more than the faults that are left
 	}
 	for i := range blockPages {
 		if page, ok := s.usable(start+uint64(i)*PageSize, access); !ok || page.Frame == nil || int(page.Frame.number) != b.first+i {

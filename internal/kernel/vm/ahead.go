@@ -6,6 +6,9 @@ const (
 	leastFrames  = 128 // that the arena must have: a small process is better left small
 	aheadPerPage = 4
 	mostAhead    = 32
+	// A hash table fills in no order, and a stack backwards. So once an aligned range of mostAhead pages has
+	// so many that are written, it gets all the rest.
+	leastAround = 6
 )
 
 // growAhead follows a store that faulted at addr. It gives frames only to empty private pages that this kernel
@@ -20,12 +23,26 @@ func (x *Accessor) growAhead(addr uint64) {
 	for behind := index; ahead < mostAhead && behind > m.Start>>pageShift && a.pages.pages.get(behind-1).frame != nil; behind-- {
 		ahead += aheadPerPage
 	}
-	end := min(index+1+ahead, m.End>>pageShift, index&^(mostAhead-1)+mostAhead)
-	for index++; index < end; index++ {
-		if p := a.pages.pages.get(index); p.frame != nil || p.line != nil || a.pages.modeOf(p) != owned {
-			return
-		}
-		a.pages.own(index, nil)
-		x.task.Node.Charge(PageSize)
+	first := index &^ (mostAhead - 1)
+	around := span{max(first, m.Start>>pageShift), min(first+mostAhead, m.End>>pageShift)}
+	if !a.pages.isFilling(around) {
+		around = span{index + 1, min(index+1+ahead, around.End)}
 	}
+	for index = around.First; index < around.End; index++ {
+		if p := a.pages.pages.get(index); p.frame == nil && p.line == nil && a.pages.modeOf(p) == owned {
+			a.pages.own(index, nil)
+			x.task.Node.Charge(PageSize)
+		}
+	}
+}
+
+// isFilling reports whether so many pages of s have been written that the rest probably will be.
+func (o *Object) isFilling(s span) bool {
+	written := 0
+	for _, p := range o.pages.each(s) {
+		if p.frame != nil {
+			written++
+		}
+	}
+	return written >= leastAround
 }

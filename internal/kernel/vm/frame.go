@@ -137,7 +137,7 @@ func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
 func (s *Saving) Done() {
 	s.memory.unsaved, s.memory.lastKey = 0, s.LastKey
-	s.memory.node.Core.FlushAll()
+	s.memory.node.Core.ProtectAll()
 }
 
 // Loading is the codec's context while a kernel is loaded.

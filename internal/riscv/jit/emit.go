@@ -193,7 +193,7 @@ func (e *emitter) count(more uint8) {
 func (e *emitter) countAllBut(pending int32) {
 	if total := e.known.pending - pending; total != 0 {
 		current := e.stored.end == len(e.code)
-		if e.immediate(sub, wide, direct(leftReg), total); current {
+		if e.immediate(sub, 0, direct(leftReg), total); current {
 			e.stored.end = len(e.code)
 		}
 	}
@@ -225,6 +225,8 @@ func (e *emitter) emitNode(n *node, index int) {
 		e.exit(always, n)
 		return
 	case op == riscv.FENCE:
+	case op == conditional:
+		e.conditional(n)
 	case op < riscv.FENCE || op >= zeroExtend32:
 		e.integer(n)
 	case op.IsAtomic():

@@ -190,10 +190,11 @@ func (e *emitter) indirectJump(n *node) {
 	e.link(n.Rd, n)
 	e.count(1)
 	if n.Rd == riscv.RA {
-		e.indirectCall()
+		e.indirectCall(n)
 		return
 	}
 	e.jumpToRoutine(notGreater, e.routines.stop)
+	e.jumpToLikely(n)
 	e.linkLast(toRoutine, e.lookUp(), uint32(e.routines.miss))
 	e.op(indirect, jumpTo, jumpFound)
 }
@@ -211,7 +212,7 @@ func (e *emitter) guestReturn() {
 }
 
 // indirectCall calls the guest address in rax, with the flags of the count.
-func (e *emitter) indirectCall() {
+func (e *emitter) indirectCall(n *node) {
 	e.push(e.target(riscv.RA))
 	if !e.hot || e.slow {
 		e.jumpToRoutine(call, e.routines.stopOrJump)
@@ -219,10 +220,16 @@ func (e *emitter) indirectCall() {
 	}
 	aside := uint32(len(e.other.code))
 	e.jumpTo(notGreater, toSlow, aside)
-	e.linkLast(toSlow, e.lookUp(), aside)
-	e.op(indirect, callTo, jumpFound)
+	if targets := e.targets[n.at]; len(targets) > 0 {
+		e.compareTarget(e.targetOffset(), targets[0])
+		e.jumpTo(notEqual, toSlow, aside)
+		e.jumpTo(call, toLabel, targets[0])
+	} else {
+		e.linkLast(toSlow, e.lookUp(), aside)
+		e.op(indirect, callTo, jumpFound)
+	}
 	e.swap()
-	e.op(test|wide, leftReg, direct(leftReg))
+	e.op(test, leftReg, direct(leftReg))
 	e.jumpToRoutine(call, e.routines.stopOrJump)
 	e.jumpTo(always, toFast, uint32(len(e.other.code)))
 	e.swap()

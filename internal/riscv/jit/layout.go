@@ -11,7 +11,7 @@ import (
 // and the rest hold the guest's most used registers, but for these two.
 const (
 	stateReg = rbp
-	leftReg  = r15 // State.Left, less what the code being run has yet to count
+	leftReg  = rbx // State.Left, less what the code being run has yet to count: in 32 bits, which need no prefix
 )
 
 // resident lists the guest registers that live in host registers: the eleven that a compiler uses most.
@@ -19,7 +19,7 @@ var resident = [...]struct {
 	guest uint8
 	host  reg
 }{
-	{14, rsi}, {10, rdi}, {riscv.SP, rbx}, {8, r8}, {13, r9}, {11, r10},
+	{14, rsi}, {10, rdi}, {riscv.SP, r15}, {8, r8}, {13, r9}, {11, r10},
 	{12, r11}, {9, r14}, {18, r13}, {riscv.RA, r12}, {15, rdx},
 }
 

@@ -79,7 +79,7 @@ func (e *emitter) enterPort(p *port) {
 		e.cross(p.zone, true)
 	}
 	if p.pending != 0 {
-		e.immediate(add, wide, direct(leftReg), p.pending)
+		e.immediate(add, 0, direct(leftReg), p.pending)
 	}
 }
 

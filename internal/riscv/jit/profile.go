@@ -48,9 +48,18 @@ func (f *file) Burst() int64 {
 
 // Sample implements riscv.File.
 func (f *file) Sample(offset uint64, instructions int64) {
+	f.add(sample{uint32(min(offset, maxText)), uint32(instructions)})
+}
+
+// SampleJump implements riscv.File.
+func (f *file) SampleJump(from, to uint64) {
+	f.add(jumpSample(uint32(min(from, maxText)), uint32(min(to, maxText))))
+}
+
+func (f *file) add(s sample) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.batch = binary.LittleEndian.AppendUint64(f.batch, uint64(instructions)<<32|min(offset, maxText))
+	f.batch = binary.LittleEndian.AppendUint64(f.batch, uint64(s.instructions)<<32|uint64(s.offset))
 	if len(f.batch) == batchSize {
 		go f.handIn(f.batch)
 		f.batch = nil
@@ -99,7 +108,7 @@ func (f *file) handIn(batch []byte) {
 
 func tally(samples map[sample]int64, batch []byte) {
 	for ; len(batch) >= sampleSize; batch = batch[sampleSize:] {
-		if s := (sample{binary.LittleEndian.Uint32(batch), binary.LittleEndian.Uint32(batch[4:])}); s.instructions <= maxSample {
+		if s := (sample{binary.LittleEndian.Uint32(batch), binary.LittleEndian.Uint32(batch[4:])}); s.instructions <= maxSample || s.isJump() {
 			samples[s]++
 		}
 	}

@@ -78,7 +78,7 @@ func (a *assembler) routines(src *source) (r routines) {
 	leaveWith(riscv.ExitJump)
 
 	r.jump = len(a.code)
-	a.op(test|wide, leftReg, direct(leftReg)) // bounds what runs in one entry by the size of a unit
+	a.op(test, leftReg, direct(leftReg)) // bounds what runs in one entry by the size of a unit
 	a.jumpBack(notGreater, r.miss)
 
 	r.stopOrJump = len(a.code)
@@ -89,7 +89,7 @@ func (a *assembler) routines(src *source) (r routines) {
 
 	r.ret = a.align(32)
 	a.move(rax, usual[riscv.RA])
-	a.op(test|wide, leftReg, direct(leftReg))
+	a.op(test, leftReg, direct(leftReg))
 	a.jumpBack(notGreater, r.stop)
 	a.immediate(and, wide, direct(rax), -2)
 	a.op(cmp.from()|wide, rax, at(rsp, 8))
@@ -110,7 +110,7 @@ func (a *assembler) goToPlace(src *source) {
 	a.op(load, rax, direct(rcx))
 	a.immediate(and, 0, direct(rcx), 1<<pendingBits-1)
 	a.immediate(sub, wide, direct(rcx), 1)
-	a.op(sub.from()|wide, leftReg, direct(rcx))
+	a.op(sub.from(), leftReg, direct(rcx))
 	a.op(store|wide, rcx, pendingField)
 	a.shift(shr, 0, direct(rax), pendingBits)
 	a.address(rcx, src, 0)
@@ -227,6 +227,7 @@ func (a *assembler) bottomRoutine() {
 func (a *assembler) leave() {
 	a.op(store|wide, rax, pcField)
 	a.op(store, rcx, exitField)
+	a.op(movsxd, leftReg, direct(leftReg))
 	a.op(store|wide, leftReg, leftField)
 	for _, r := range resident {
 		a.op(store|wide, r.host, home(r.guest))

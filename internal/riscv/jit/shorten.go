@@ -14,7 +14,7 @@ func (e *emitter) shorten() {
 	}
 	for range passes {
 		for i, l := range e.links {
-			if to, ok := defined[link{to: l.to, kind: l.kind}]; ok && !short[i] {
+			if to, ok := defined[link{to: l.to, kind: l.kind}]; ok && !short[i] && e.code[l.end-5] != callOpcode {
 				short[i] = fits8(int32(moved(to) - (l.end - saved[i+1])))
 			}
 		}

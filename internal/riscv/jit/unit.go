@@ -10,7 +10,8 @@ import (
 // A unit is a source on its way to being an image.
 type unit struct {
 	scanner
-	traced   offsetSet // the labels that traces define
+	traced   offsetSet           // the labels that traces define
+	targets  map[uint32][]uint32 // of indirect jumps, the likeliest first
 	routines routines
 	image    image
 
@@ -30,10 +31,15 @@ var errTooBig = errors.New("the translation is too big")
 // imageBound is enough room for the image of any but a perverse text of this size.
 func imageBound(size int) int { return min(64*size+64<<10, 1<<31-1<<12) }
 
+func newUnit(src *source, room []byte) *unit {
+	size := len(src.text)
+	return &unit{scanner: scanner{source: src, labels: newOffsetSet(size), functions: newOffsetSet(size)}, traced: newOffsetSet(size), image: room}
+}
+
 // translate builds the image of src in room, with an emitter for each worker.
 func translate(src *source, room []byte, emitters []emitter) (image, error) {
 	size := len(src.text)
-	u := &unit{scanner: scanner{source: src, labels: newOffsetSet(size), functions: newOffsetSet(size)}, traced: newOffsetSet(size), image: room}
+	u := newUnit(src, room)
 	if src.entries != nil {
 		copy(u.labels, src.entries[:])
 	}

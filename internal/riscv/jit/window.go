@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/bits"
 	"os"
 	"slices"
@@ -108,14 +109,15 @@ func takeSpare(least, most uint64) *window {
 const spanAt = guardSize + riscv.PageSize
 
 func reserveWindow(size uint64) *window {
-	total := uintptr(spanAt + size + guardSize)
-	start, err := unix.MmapPtr(-1, 0, nil, total, unix.PROT_NONE, anonymous)
+	total := uintptr(spanAt + size + guardSize + hugePage)
+	reserved, err := unix.MmapPtr(-1, 0, nil, total, unix.PROT_NONE, anonymous)
 	if err != nil {
 		return nil
 	}
+	start := unsafe.Add(reserved, -(uintptr(reserved)+spanAt)%hugePage) // or the host could map no huge page in it
 	span := unsafe.Slice((*byte)(start), riscv.PageSize)
 	if unix.Mprotect(span, writable) != nil {
-		_ = unix.MunmapPtr(start, total) // a failure only wastes address space
+		_ = unix.MunmapPtr(reserved, total) // a failure only wastes address space
 		return nil
 	}
 	binary.LittleEndian.PutUint64(span, size+2*guardSize)
@@ -167,6 +169,13 @@ func (w *window) replace(addr, size uint64, protection, flags, file int, offset 
 	return nil
 }
 
+func (w *window) protect(addr, size uint64, protection int) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_MPROTECT, uintptr(w.at(addr)), uintptr(size), uintptr(protection)); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 // change has the host change one range, and reports whether it did. If not, the window is now empty.
 func (w *window) change(mappings int64, do func() error) bool {
 	defer w.charge(time.Now())
@@ -211,8 +220,47 @@ func (w *window) ShowFile(addr, size uint64, file int, offset int64, access risc
 		protection = writable
 	}
 	w.show(addr, size, access, func() error {
+		if w.showsAll(addr, size) { // the same frames, or they would have been hidden
+			return w.protect(addr, size, protection)
+		}
 		return w.replace(addr, size, protection, unix.MAP_SHARED|unix.MAP_POPULATE, file, offset)
 	})
+}
+
+func (w *window) showsAll(addr, size uint64) bool {
+	for first, end := addr>>riscv.PageShift, (addr+size)>>riscv.PageShift; first < end; first = first&^63 + 64 {
+		if pagesOf(first/64, first, end)&^w.blocks[first/64].readable != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Protect leaves the host's page tables filled, which takes a quarter of the time of emptying and filling them.
+func (w *window) Protect() {
+	if w.mappings > mappingLimit()/maxWindows*4 {
+		w.hideAll() // only that makes the count exact again
+		return
+	}
+	var runs []struct{ first, end uint64 }
+	for _, number := range slices.Sorted(maps.Keys(w.blocks)) {
+		b := w.blocks[number]
+		for rest := b.writable; rest != 0; rest &= rest - 1 {
+			page := number*64 + uint64(bits.TrailingZeros64(rest))
+			if len(runs) == 0 || runs[len(runs)-1].end != page {
+				runs = append(runs, struct{ first, end uint64 }{first: page})
+			}
+			runs[len(runs)-1].end = page + 1
+		}
+		w.blocks[number] = block64{readable: b.readable}
+	}
+	for _, run := range runs {
+		if !w.change(0, func() error {
+			return w.protect(run.first<<riscv.PageShift, (run.end-run.first)<<riscv.PageShift, unix.PROT_READ)
+		}) {
+			return
+		}
+	}
 }
 
 func (w *window) ShowConstant(addr uint64, pages []byte) {

@@ -294,13 +294,15 @@ func (a *assembler) ret()       { a.byte(0xc3) }
 // retAndDrop returns, and drops one more word from the stack.
 func (a *assembler) retAndDrop() { a.code = append(a.code, 0xc2, 8, 0) }
 
+const callOpcode = 0xe8
+
 // jump writes a jump or call, and returns the offset of its end, which patch needs.
 func (a *assembler) jump(when condition) int {
 	switch when {
 	case always:
 		a.code = append(a.code, 0xe9, 0, 0, 0, 0)
 	case call:
-		a.code = append(a.code, 0xe8, 0, 0, 0, 0)
+		a.code = append(a.code, callOpcode, 0, 0, 0, 0)
 	default:
 		a.code = append(a.code, 0x0f, 0x80|byte(when), 0, 0, 0, 0)
 	}
