@@ -1,8 +1,6 @@
 package riscv
 
 import (
-	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,7 +25,6 @@ type block struct {
 	backed pageSet // by the host. The rest are zero
 	used   pageSet // of those, the ones that may not be zero
 	count  int     // of taken
-	huge   bool    // the host has been asked to make it one page
 
 	// While any page is taken, it is the view's block for these addresses over blockSize.
 	view *View
@@ -45,9 +42,6 @@ type blockPool struct {
 	blocks            []*block // by the number of the first frame over blockPages, or nil
 	spare             []*block
 	taken, peak, idle int // pages
-
-	collapsing sync.WaitGroup
-	noHuge     atomic.Bool // the host cannot collapse blocks
 }
 
 // Alloc is the core's Alloc, for a frame that v will show at addr.
@@ -69,9 +63,6 @@ func (v *View) block(at uint64) *block {
 			v.blocks = map[uint64]*block{}
 		}
 		b = v.core.frames.spareBlock()
-		if v.fillsBlocks() {
-			v.core.frames.makeHuge(b)
-		}
 		b.view, b.at, v.blocks[at] = v, at, b
 	}
 	return b
@@ -168,7 +159,7 @@ func (p *framePool) trimBlocks() {
 				p.discard(b.first+start, i-start)
 			}
 		}
-		b.backed, b.used, b.huge = b.taken, b.taken, false
+		b.backed, b.used = b.taken, b.taken
 	}
 	p.idle, p.peak = 0, p.taken
 }

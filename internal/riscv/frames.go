@@ -152,7 +152,6 @@ func (p *framePool) discard(first, count int) {
 }
 
 func (p *framePool) close() {
-	p.collapsing.Wait()
 	for _, extent := range p.extents {
 		release(extent)
 	}

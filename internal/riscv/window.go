@@ -155,7 +155,7 @@ func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
 	if access == Read && written > 0 || access == Write && written < manyWritten {
 		return false
 	}
-	if !b.huge && written > blockSize/writeAround/2 {
+	if written > blockSize/writeAround/2 {
 		return false // to show so much a second time costs more than the faults that are left
 	}
 	for i := range blockPages {

@@ -74,3 +74,47 @@ func TestShowingABlockForReadingEndsWritesInIt(t *testing.T) {
 		t.Errorf("one store and one load took %d faults", engine.faults)
 	}
 }
+
+// A checkpoint learns of stores because the core asks for the page again. Loads need not ask.
+func TestProtectingEndsStoresAndKeepsLoads(t *testing.T) {
+	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
+		const at, pages = 1 << 28, 200
+		engine := newEngine(t, "")
+		s := rt.NewSpace(riscv.NewCore(0, engine))
+		defer s.Core.Close()
+		translateNow(engine, s.MapText(nearCode, rt.Assemble(rt.I(rt.LD, a0, a2, 0), rt.ECALL, rt.S(rt.SD, a1, a2, 0), rt.ECALL).Pages()), nil)
+		frames := s.Load(at, make([]byte, pages*riscv.PageSize), riscv.Read|riscv.Write)
+		memory := &watchedMemory{Memory: s}
+		s.View = s.Core.NewView(memory)
+		if windowed {
+			mapHugeText(s)
+			s.Core.Run(s.View, &riscv.Registers{PC: hugeAt}, 1)
+		}
+		for round := range uint64(3) {
+			memory.asked = map[uint64]riscv.Access{}
+			for page, f := range frames {
+				addr := at + uint64(page)*riscv.PageSize
+				r := riscv.Registers{PC: nearCode, X: [32]uint64{a1: round + 1, a2: addr}}
+				s.Core.Run(s.View, &r, 10)
+				s.Core.Run(s.View, &r, 10)
+				asked := memory.asked[addr]
+				if r.X[a0] != round || f.Bytes[0] != byte(round+1) || asked&riscv.Write == 0 || round > 0 && asked != riscv.Write {
+					t.Fatalf("round %d, page %d: loaded %d, left %d, and asked for %v", round, page, r.X[a0], f.Bytes[0], asked)
+				}
+			}
+			s.Core.ProtectAll()
+		}
+	})
+}
+
+type watchedMemory struct {
+	riscv.Memory
+	asked map[uint64]riscv.Access
+}
+
+func (m *watchedMemory) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
+	if access != riscv.Execute {
+		m.asked[addr] |= access
+	}
+	return m.Memory.Resolve(addr, access)
+}

@@ -11,6 +11,7 @@
 //   - trace.go finds the hot paths, once profile.go has gathered samples.
 //   - zone.go gives hot loops their own choice of registers.
 //   - port.go lets traces go to each other without counting instructions on the way.
+//   - promote.go lets indirect jumps in traces go straight to their likely targets.
 //   - region.go decodes from one label to the next, and fuses pairs of instructions.
 //   - group.go finds the loads and stores of a region that can share one look at the TLB.
 //   - bounds.go finds those that need no test against the window.

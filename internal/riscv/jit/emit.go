@@ -225,8 +225,6 @@ func (e *emitter) emitNode(n *node, index int) {
 		e.exit(always, n)
 		return
 	case op == riscv.FENCE:
-	case op == conditional:
-		e.conditional(n)
 	case op < riscv.FENCE || op >= zeroExtend32:
 		e.integer(n)
 	case op.IsAtomic():

@@ -85,7 +85,7 @@ func (p *planner) plan(nodes []node, guest *places, direct bool) {
 
 // usesScratch reports whether the code for op may change rax or the spare words.
 func usesScratch(op riscv.Op) bool {
-	return riscv.MULH <= op && op <= riscv.AMOMAXU && op != riscv.MULW || op.Needs() != 0 && op < zeroExtend32 || op == conditional
+	return riscv.MULH <= op && op <= riscv.AMOMAXU && op != riscv.MULW || op.Needs() != 0 && op < zeroExtend32
 }
 
 func (p *planner) result(n *node) symbol {

@@ -22,7 +22,6 @@ type block struct {
 	last         node
 	instructions uint32
 	runs, taken  int64 // how often it was seen, and how often it then jumped
-	heat         int64 // how often this copy of it runs
 	stopsBefore  int64 // how often a direct jump to it was a stopping place
 
 	next     *block // in its trace
@@ -56,13 +55,6 @@ func (u *unit) traces(samples map[sample]int64) []*block {
 	}
 	t.addReturns()
 	blocks := slices.SortedFunc(maps.Values(t.blocks), func(a, b *block) int { return int(a.start) - int(b.start) })
-	t.convertHammocks(blocks)
-	blocks = slices.DeleteFunc(blocks, func(b *block) bool {
-		if b.heat = b.runs; b.runs == 0 {
-			delete(t.blocks, b.start)
-		}
-		return b.runs == 0
-	})
 	t.chain(blocks)
 	t.findZones(blocks)
 	for _, b := range blocks {
@@ -74,11 +66,8 @@ func (u *unit) traces(samples map[sample]int64) []*block {
 		}
 	}
 	for _, b := range blocks {
-		b.defines = b.defines || !b.previous || (b.runs-b.entered)*seldom > b.runs
 		t.addLabels(b)
 	}
-	blocks = append(blocks, t.duplicateTails(blocks)...)
-	slices.SortStableFunc(blocks, func(a, b *block) int { return int(a.start) - int(b.start) })
 	return order(blocks)
 }
 
@@ -162,6 +151,7 @@ const seldom = 32
 // addLabels decides whether others enter the trace at b. If few would, they use the untraced code
 // until the next label that is defined, and the trace goes on as one region.
 func (t *tracer) addLabels(b *block) {
+	b.defines = b.defines || !b.previous || (b.runs-b.entered)*seldom > b.runs
 	if b.defines {
 		t.labels.add(b.start)
 		t.traced.add(b.start)
@@ -179,7 +169,7 @@ func order(blocks []*block) (heads []*block) {
 		if !head.previous {
 			heads = append(heads, head)
 			for b := head; b != nil; b = b.next {
-				class[head] = max(class[head], bits.Len64(uint64(b.heat))/classBits)
+				class[head] = max(class[head], bits.Len64(uint64(b.runs))/classBits)
 			}
 		}
 	}
@@ -207,9 +197,6 @@ func (e *emitter) emitTrace(b *block) {
 		e.nodes = e.nodes[:0]
 		for {
 			e.nodes = e.decodeRun(e.nodes, b.start, func(n *node) bool { return n.next >= b.last.next })
-			if b.last.hammock != nil {
-				e.nodes = append(e.nodes[:len(e.nodes)-len(b.last.hammock.skipped)-1], b.last)
-			}
 			last := &e.nodes[len(e.nodes)-1]
 			leaving := b.taken
 			last.followed = b.next != nil && (b.next.start != last.next || last.Op == riscv.JAL && last.Rd == 0)

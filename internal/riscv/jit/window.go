@@ -114,7 +114,7 @@ func reserveWindow(size uint64) *window {
 	if err != nil {
 		return nil
 	}
-	start := unsafe.Add(reserved, -(uintptr(reserved)+spanAt)%hugePage) // or the host could map no huge page in it
+	start := unsafe.Add(reserved, -(uintptr(reserved)+spanAt)%hugePage) // so that a block takes one of the host's page tables
 	span := unsafe.Slice((*byte)(start), riscv.PageSize)
 	if unix.Mprotect(span, writable) != nil {
 		_ = unix.MunmapPtr(reserved, total) // a failure only wastes address space
@@ -238,26 +238,27 @@ func (w *window) showsAll(addr, size uint64) bool {
 
 // Protect leaves the host's page tables filled, which takes a quarter of the time of emptying and filling them.
 func (w *window) Protect() {
-	if w.mappings > mappingLimit()/maxWindows*4 {
-		w.hideAll() // only that makes the count exact again
+	const manyMappings = 4096
+	if w.mappings > manyMappings {
+		w.hideAll() // only that makes their count exact again
 		return
 	}
-	var runs []struct{ first, end uint64 }
+	type run struct{ first, end uint64 }
+	var runs []run
 	for _, number := range slices.Sorted(maps.Keys(w.blocks)) {
 		b := w.blocks[number]
 		for rest := b.writable; rest != 0; rest &= rest - 1 {
 			page := number*64 + uint64(bits.TrailingZeros64(rest))
 			if len(runs) == 0 || runs[len(runs)-1].end != page {
-				runs = append(runs, struct{ first, end uint64 }{first: page})
+				runs = append(runs, run{first: page})
 			}
 			runs[len(runs)-1].end = page + 1
 		}
 		w.blocks[number] = block64{readable: b.readable}
 	}
-	for _, run := range runs {
-		if !w.change(0, func() error {
-			return w.protect(run.first<<riscv.PageShift, (run.end-run.first)<<riscv.PageShift, unix.PROT_READ)
-		}) {
+	for _, r := range runs {
+		addr, size := r.first<<riscv.PageShift, (r.end-r.first)<<riscv.PageShift
+		if !w.change(0, func() error { return w.protect(addr, size, unix.PROT_READ) }) {
 			return
 		}
 	}

@@ -2,7 +2,6 @@ package jit
 
 import (
 	"bytes"
-	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -11,8 +10,8 @@ import (
 	"rookery/internal/seeds"
 )
 
-// Random samples seldom fit their program well enough for a hammock, a duplicated tail or a promoted jump. So these
-// programs are made of such things, and the core samples them itself.
+// Random samples seldom fit their program well enough for a jump to be promoted. So these programs are made of
+// indirect jumps, and the core samples them itself.
 
 // A samplingEngine gathers the samples of a text, which it never translates again.
 type samplingEngine struct {
@@ -44,10 +43,12 @@ func (f sampledFile) SampleJump(from, to uint64) {
 // dice is the register that decides which way those programs go. They write to none above it.
 const dice, linkBase = 30, 29
 
+const xorWord, andWord = rt.ADD | 4<<12, rt.ADD | 7<<12
+
 // throw leaves in x some random bits under a mask.
 func (g *generator) throw(x uint8, mask int) {
 	for i, by := range [...]int{13, 7, 17} {
-		g.Add(rt.I([...]uint32{rt.SLLI, rt.SRLI}[i%2], x, dice, by), rt.R(rt.ADD|4<<12, dice, dice, x)) // XOR
+		g.Add(rt.I([...]uint32{rt.SLLI, rt.SRLI}[i%2], x, dice, by), rt.R(xorWord, dice, dice, x))
 	}
 	g.Add(rt.I(rt.ANDI, x, dice, mask))
 }
@@ -58,30 +59,6 @@ func (g *generator) compute(rd uint8) {
 	g.Add(rt.FullInstruction(g.Rand, rt.Op(g.Rand, riscv.ADDI, riscv.MUL), rd, [...]uint8{rd, g.register()}[g.IntN(2)]))
 }
 
-// hammock branches over a few computations, which mostly have one result.
-func (g *generator) hammock() {
-	x, y, rd := g.free(), g.free(), g.free()
-	g.throw(y, [...]int{1, 3, -1, 63}[g.IntN(4)])
-	g.throw(x, [...]int{1, 3, -1, 63}[g.IntN(4)])
-	rd = [...]uint8{rd, x, y}[g.IntN(3)]
-	at := len(g.Program)
-	g.Add(rt.BEQ)
-	for range 1 + g.IntN(3) {
-		switch g.IntN(8) {
-		case 0, 1:
-			g.Add(rt.I(rt.ADDI, rd, g.register(), 0))
-		case 2:
-			g.Add(rt.U([...]uint32{rt.LUI, rt.AUIPC}[g.IntN(2)], rd, g.IntN(1<<20)), rt.I(rt.ADDI, rd, rd, g.IntN(99)))
-		case 3:
-			g.compute(g.free())
-		default:
-			g.compute(rd)
-		}
-	}
-	op := g.full(riscv.BEQ, riscv.BGEU, 0) & 0x707f
-	copy(g.Program[at:], rt.Assemble(rt.B(op, x, y*uint8(g.IntN(2)), len(g.Program)-at)))
-}
-
 // dispatch jumps to one of several cases, or calls it. Some are much likelier than others, and the address may be odd.
 func (g *generator) dispatch() {
 	const cases, caseSize, prelude = 8, 8, 16
@@ -89,11 +66,12 @@ func (g *generator) dispatch() {
 	g.throw(x, (cases-1)*caseSize|g.IntN(2))
 	for range g.IntN(6) {
 		g.throw(linkBase, -1)
-		g.Add(rt.R(rt.ADD|7<<12, x, x, linkBase)) // AND
+		g.Add(rt.R(andWord, x, x, linkBase))
 	}
 	g.Add(rt.U(rt.AUIPC, linkBase, 0), rt.R(rt.ADD, x, x, linkBase), rt.I(rt.JALR, link, x, prelude), rt.J(0, 4+cases*caseSize))
 	for i := range cases {
-		if g.compute(g.free()); link == 0 {
+		g.compute(g.free())
+		if link == 0 {
 			g.Add(rt.J(0, (cases-i)*caseSize-4))
 		} else {
 			g.Add(rt.RET)
@@ -101,13 +79,13 @@ func (g *generator) dispatch() {
 	}
 }
 
-func TestSampledTracesAgreeWithInterpreter(t *testing.T) {
+func TestPromotedJumpsAgreeWithInterpreter(t *testing.T) {
 	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
 		for seed := range seeds.Each(12) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			g := generator{Rand: r, Program: make(rt.Program, firstCode)}
 			for len(g.Program) < codeSize-riscv.PageSize {
-				[]func(){g.hammock, g.hammock, g.dispatch}[r.IntN(3)]()
+				g.dispatch()
 			}
 			g.Add(rt.J(0, firstCode-len(g.Program)))
 			code, how, at := g.Pages(), r.IntN(2), [...]uint64{nearCode, wideCode}[r.IntN(2)]
@@ -126,7 +104,11 @@ func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64,
 	defer trainee.Core.Close()
 	text := trainee.MapText(at, code)
 	trainee.Core.Run(trainee.View, &registers, 10*riscv.MaxSlice)
-	mustUseAll(t, text, sampler.samples)
+	u := newUnit(textSource(text, riscv.NoSlot, false), nil)
+	u.findTargets(sampler.samples)
+	if len(u.targets) < 4 {
+		t.Fatalf("only %d jumps would be promoted", len(u.targets))
+	}
 
 	engine, data := newEngine(t, ""), bytes.Repeat([]byte{1}, dataSize)
 	want, got := newMachine(nil, 0, how, at, code, data, nil), newMachine(engine, 0, how, at, code, data, sampler.samples)
@@ -149,24 +131,5 @@ func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64,
 	}
 	if engine.instructions < int64(total/2) {
 		t.Errorf("only %d instructions of %d ran as generated code", engine.instructions, total)
-	}
-}
-
-// mustUseAll fails unless the samples lead to all that this file tests.
-func mustUseAll(t *testing.T, text *riscv.Text, samples map[sample]int64) {
-	u, hammocks, tails := newUnit(textSource(text, riscv.NoSlot, false), nil), 0, 0
-	u.sweep(span{0, uint32(len(u.text))})
-	for _, head := range u.traces(maps.Clone(samples)) {
-		for b := head; b != nil; b = b.next {
-			if b.last.hammock != nil {
-				hammocks++
-			}
-			if b.heat < b.runs {
-				tails++
-			}
-		}
-	}
-	if hammocks == 0 || tails == 0 || len(u.targets) == 0 {
-		t.Fatalf("the samples gave %d hammocks, %d duplicated blocks and %d promoted jumps", hammocks, tails, len(u.targets))
 	}
 }
