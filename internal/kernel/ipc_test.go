@@ -18,7 +18,7 @@ import (
 	"rookery/internal/sim"
 )
 
-var subjects = flag.String("subjects", "pipe,socket,terminal,sysv,poll,owners,kinds", "the files of guest/tests to simulate")
+var subjects = flag.String("subjects", "pipe,socket,turns,terminal,sysv,poll,owners,kinds", "the files of guest/tests to simulate")
 
 var caseName = regexp.MustCompile(`(?m)^(?:CHIP_)?CASE\((\w+)\)`)
 

@@ -104,6 +104,8 @@ type state struct {
 	holdings     map[Cap]*holding     // homed elsewhere, and referred to here
 	granted      map[Cap]bool         // homed elsewhere, and usable here for mappings
 	tables       map[node.Name]*Table // that have a name: homed or attached here
+	lenders      map[Cap]Stream       // homed here, with bytes on loan: see readahead.go
+	borrowers    map[Cap]borrower     // homed elsewhere
 	extraSlots   int                  // see quota.go
 	reserved     int                  // likewise
 	finished     *revocation          // stands for every revoke that had nothing to wait for
@@ -114,6 +116,7 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		descriptions: register{older: map[uint64]*Description{}}, holdings: map[Cap]*holding{},
 		granted: map[Cap]bool{}, tables: map[node.Name]*Table{}, finished: &revocation{finished: true},
+		lenders: map[Cap]Stream{}, borrowers: map[Cap]borrower{},
 	}
 })
 
@@ -121,7 +124,7 @@ var part = node.NewPart(func(*node.Node) *state {
 // has ended.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return s.descriptions.count() + len(s.holdings) + len(s.granted) + len(s.tables) + s.extraSlots + s.reserved
+	return s.descriptions.count() + len(s.holdings) + len(s.granted) + len(s.tables) + len(s.lenders) + len(s.borrowers) + s.extraSlots + s.reserved
 }
 
 // openOnly are the flags of open that say nothing about the description.

@@ -8,7 +8,8 @@
 // Three things are kept apart:
 //
 //   - A Cap is a name. It can be copied freely, and gives nothing: names travel, rights do not.
-//     The home checks it at each use. Only a mapping is used without asking, under a grant.
+//     The home checks it at each use. Only a mapping is used without asking, under a grant,
+//     and the bytes that a stream has lent to its reader (readahead.go).
 //   - A reference keeps a capability open. Table slots, mappings and Tickets are references. They are
 //     counted so that making one never sends a message (count.go).
 //   - A Table maps descriptors to Caps. It has a home too, which grants single slots (slots.go),

@@ -14,8 +14,8 @@ import (
 //
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
-// A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker, an Excluder, a WriteEnder or
-// Portable. For anything else, write an Operation.
+// A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker, an Excluder, a WriteEnder,
+// a Stream or Portable. For anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
 	// stay as they are for the rest of the step. size is 1 to MaxTransfer.

@@ -52,6 +52,9 @@ type Unread struct{ call Call }
 func (u *Unread) Apply(t *node.Task, d *Description) (any, error) {
 	switch file := d.File().(type) {
 	case Buffered:
+		if err := d.settle(t); err != nil {
+			return nil, err
+		}
 		return int64(file.Unread()), nil
 	case Sized:
 		size, err := file.Size(t, &u.call)

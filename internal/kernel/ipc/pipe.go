@@ -26,6 +26,7 @@ type pipe struct {
 	data     Buffer
 	size     int
 	activity Activity
+	ahead    caps.ReadAhead
 
 	readers, writers side
 
@@ -104,6 +105,9 @@ func (e *pipeEnd) Await(t *node.Task, c *caps.Call) (bool, error) {
 	if err := p.activity.AwaitSplice(t); err != nil {
 		return false, err
 	}
+	if err := p.ahead.Settle(t); err != nil {
+		return false, err
+	}
 	if p.data.Len() > 0 || p.writers.open == 0 {
 		return p.data.Len() > 0, nil
 	}
@@ -111,6 +115,13 @@ func (e *pipeEnd) Await(t *node.Task, c *caps.Call) (bool, error) {
 }
 
 func (e *pipeEnd) Activity() *Activity { return &e.pipe.activity }
+
+func (e *pipeEnd) ReadAhead() *caps.ReadAhead { return &e.pipe.ahead }
+
+func (e *pipeEnd) Skip(n *node.Node, count int) {
+	e.pipe.data.Take(n, count)
+	e.pipe.activity.Departed()
+}
 
 func (e *pipeEnd) Rewind(n *node.Node, data []byte) {
 	e.pipe.data.PutFirst(n, data)
@@ -121,6 +132,9 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	p := e.pipe
 	if p.readers.open == 0 {
 		return 0, abi.EPIPE
+	}
+	if err := p.ahead.Settle(t); err != nil {
+		return 0, err
 	}
 	isPacket := c.Flags&abi.O_DIRECT != 0 && !c.Spliced
 	if isPacket {
@@ -139,6 +153,11 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	p.data.Put(t.Node, data[:count])
 	p.written += int64(count)
 	p.activity.Arrived()
+	var alone []byte
+	if p.data.Len() == len(data) && count == len(data) && len(p.packets)+p.activity.Held() == 0 && p.room() >= abi.PIPE_BUF {
+		alone = data
+	}
+	p.ahead.Wrote(t.Node, alone)
 	return count, nil
 }
 
@@ -148,7 +167,8 @@ func (e *pipeEnd) Unread() int { return e.pipe.data.Len() }
 
 func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 	p := e.pipe
-	reading := If(p.data.Len() > 0, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > e.pastWriters, abi.POLLHUP)
+	unsettled := e.reads && p.ahead.Poll(t)
+	reading := If(p.data.Len() > 0 && !unsettled, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > e.pastWriters, abi.POLLHUP)
 	writing := If(p.room() >= abi.PIPE_BUF, abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
 	return p.activity.Report(t, If(e.reads, reading)|If(e.writes, writing))
 }
@@ -156,6 +176,9 @@ func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 func (e *pipeEnd) Close(t *node.Task, _ *caps.Call) error {
 	p := e.pipe
 	if e.reads {
+		if err := p.ahead.Settle(t); err != nil {
+			return err
+		}
 		p.readers.open--
 	}
 	if e.writes {
@@ -178,10 +201,13 @@ type PipeSize struct {
 }
 
 // Apply implements caps.Operation.
-func (s PipeSize) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (s PipeSize) Apply(t *node.Task, d *caps.Description) (any, error) {
 	e, ok := d.File().(*pipeEnd)
 	if !ok {
 		return nil, abi.EBADF
+	}
+	if err := e.pipe.ahead.Settle(t); err != nil {
+		return nil, err
 	}
 	p, size := e.pipe, 1<<bits.Len32(max(s.Size, abi.PIPE_BUF)-1)
 	switch {

@@ -1,6 +1,9 @@
 package node
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // question is a request that has left its task, and then the answer.
 type question struct {
@@ -31,6 +34,16 @@ type Ask struct {
 
 // Begun reports whether Do has been called.
 func (a *Ask) Begun() bool { return a.answered || a.local != nil || a.remote != nil }
+
+// Pending reports whether the request has left its task, and has no answer yet.
+func (a *Ask) Pending() bool { return a.remote != nil && !a.remote.answered }
+
+// Preempt answers a Pending request at the asker's kernel. Its home must be sure to end it with ErrPreempted.
+// It may be called on a copy of the Ask.
+func (a *Ask) Preempt(n *Node, answer any) { n.settle(a.remote.serial, answer, nil, true) }
+
+// ErrPreempted ends a request without an answer: see Ask.Preempt.
+var ErrPreempted = errors.New("the request has been answered where it was made")
 
 // Do has r served at home, exactly once. It returns ErrWait until there is an answer, and that
 // answer from then on. Only the first call looks at home and r. Once begun, a request must be

@@ -103,6 +103,7 @@ func (n *Node) list(t *Task) {
 
 func (n *Node) answer(question Name, r Request, answer any, err error, crossed bool) {
 	switch {
+	case err == ErrPreempted:
 	case question.Home == n.ID:
 		// A grant to this kernel must be used before the next request on its line, which has been woken
 		// already, takes it away again.

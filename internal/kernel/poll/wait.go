@@ -90,6 +90,9 @@ func (w *Wait) over(t *node.Task) bool { return t.Interrupted() || t.Node.Now() 
 // attempt asks every home once. It may come back with nothing, since what was ready here can be taken
 // while the other homes answer, and does so promptly if stop is set.
 func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
+	if err := w.settle(t); err != nil {
+		return nil, err
+	}
 	found := w.lookHere(t)
 	over := w.over(t)
 	stop = stop || over || w.stale || len(found) > 0
@@ -110,6 +113,19 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 	found = w.gather(t, found)
 	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, Waiter: w.Waiter, depth: w.depth}
 	return found, nil
+}
+
+// settle waits until the readiness of every file that is homed here is known.
+func (w *Wait) settle(t *node.Task) (err error) {
+	if !caps.Lending(t.Node) {
+		return nil
+	}
+	for _, i := range w.Interests {
+		if i.Cap.Home == t.Node.ID && caps.Settle(t, i.Cap) != nil {
+			err = node.ErrWait
+		}
+	}
+	return err
 }
 
 // lookHere polls the files that are homed here, each of which will wake t.

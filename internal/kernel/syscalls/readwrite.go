@@ -207,7 +207,7 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.cap, reads.New(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller}))
+	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller}))
 	if wanted, ok := err.(proc.SignalsWanted); ok {
 		data.Bytes, err = readSignal(c, wanted)
 	}

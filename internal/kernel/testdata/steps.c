@@ -250,6 +250,29 @@ static void recall_from_a_pair(void) {
     end();
 }
 
+/* A reader takes turns with a pipe's home, and is always late. One loan is read, and the next is recalled by a write. */
+static void recall_from_a_reader(void) {
+    long words[2];
+    int *data = batons[0], *go = batons[1];
+    OK(pipe(data));
+    OK(pipe(go));
+    pid_t reader = CHILD(HOLDER, for (int turn = 0; turn <= TURNS; turn++) {
+        CHECK_EQ(read(go[0], words, 1), 1);
+        long size = OK(read(data[0], words, sizeof words));
+        CHECK_EQ(write(told[1], words, size), size);
+    });
+    for (long turn = 0; turn <= TURNS; turn++) {
+        long writes = turn == TURNS ? 2 : 1;
+        if (turn == TURNS - 1) begin();
+        for (int n = 0; n < writes; n++) CHECK_EQ(write(data[1], &turn, sizeof turn), sizeof turn);
+        CHECK_EQ(write(go[1], "", 1), 1);
+        CHECK_EQ(read(told[0], words, sizeof words), writes * sizeof turn);
+        CHECK(words[0] == turn && words[writes - 1] == turn);
+    }
+    end();
+    EXITS(reader, 0);
+}
+
 static void delegate(void (*scene)(void)) {
     on_cpu(CALLER);
     escape_from_faults();
@@ -304,6 +327,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "block")) delegate(recall_a_block);
     else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
+    else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");
 }

@@ -47,6 +47,9 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	if err := s.activity.AwaitSplice(t); err != nil {
 		return Received{}, err
 	}
+	if err := s.ahead.Settle(t); err != nil {
+		return Received{}, err
+	}
 	switch {
 	case op.Flags&abi.MSG_OOB != 0 && s.kind == abi.SOCK_STREAM: // none can have been sent
 		return Received{}, abi.EINVAL
@@ -116,6 +119,15 @@ func (s *socket) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		ticket.Drop(t.Node)
 	}
 	return r.Bytes, err
+}
+
+// ReadAhead implements caps.Stream. Only the streams of unix sockets lend.
+func (s *socket) ReadAhead() *caps.ReadAhead { return &s.ahead }
+
+// Skip implements caps.Stream.
+func (s *socket) Skip(n *node.Node, count int) {
+	s.inbox.consume(n, count)
+	s.madeRoom(n)
 }
 
 // Await implements caps.Awaiter.

@@ -113,6 +113,9 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 	case other.room() <= 0:
 		return op.patience.wait(t, s)
 	}
+	if err := other.ahead.Settle(t); err != nil {
+		return err
+	}
 	data := op.Bytes[op.sent:]
 	if s.holdSegment(t.Node, data, op.Flags) {
 		op.sent = len(op.Bytes)
@@ -127,6 +130,12 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 	if err := other.put(t.Node, message{from: s.sender(), pid: op.PID, rights: op.Rights}, data); err != nil {
 		return err
 	}
+	var alone []byte
+	if s.unix() && s.kind == abi.SOCK_STREAM && other.inbox.data.Len() == len(op.Bytes) && len(data) == len(op.Bytes) &&
+		len(op.Rights)+other.activity.Held() == 0 {
+		alone = data
+	}
+	other.ahead.Wrote(t.Node, alone)
 	if op.sent, op.Rights = op.sent+len(data), nil; op.sent < len(op.Bytes) {
 		return op.patience.wait(t, s)
 	}

@@ -64,6 +64,7 @@ type socket struct {
 	arrivals  []Accepted
 
 	inbox               inbox
+	ahead               caps.ReadAhead
 	carrier             bool // the collector lists it
 	cork                *cork
 	readShut, writeShut bool
@@ -195,7 +196,8 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 	if other != nil && s.datagram() && other.room() <= 0 {
 		other.activity.Report(t, 0) // it does not know who is connected to it
 	}
-	return s.activity.Report(t, ipc.If(len(s.inbox.messages) > 0, abi.POLLIN)|
+	unsettled := s.ahead.Poll(t)
+	return s.activity.Report(t, ipc.If(len(s.inbox.messages) > 0 && !unsettled, abi.POLLIN)|
 		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|
 		ipc.If(!s.connecting && (other == nil || s.writeShut || other.room() > 0), abi.POLLOUT)|
 		ipc.If(s.readShut && s.writeShut || !s.datagram() && !s.connected && !s.connecting, abi.POLLHUP)|
@@ -224,6 +226,9 @@ func (o outlet) Poll(t *node.Task) caps.Readiness {
 // Close waits until the socket's name is free, and what was queued on it has been closed in turn.
 func (s *socket) Close(t *node.Task, c *caps.Call) error {
 	n := t.Node
+	if err := s.ahead.Settle(t); err != nil {
+		return err
+	}
 	if sockets := part.Of(n).sockets; sockets[s.name] != nil {
 		delete(sockets, s.name)
 		s.uncork(n)

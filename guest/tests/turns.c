@@ -1,0 +1,105 @@
+/* A reader on another CPU that has been taking turns with the writer of a pipe or a socket, and then something else
+ * happens. On a chip, the last data is at the reader's kernel by then, whether or not it has been read. */
+#include "check.h"
+
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+enum { TURNS = 5 };
+
+static int ends[2], orders[2], reports[2];
+static char got[16];
+
+/* Reads as many bytes as it is told to, and reports them. It is told only after the write, so it is always late. */
+static void obey(void) {
+    for (char size; CHECK_EQ(read(orders[0], &size, 1), 1), size;) {
+        memset(got, 0, sizeof got);
+        OK(read(ends[0], got, size));
+        CHECK_EQ(write(reports[1], got, sizeof got), sizeof got);
+    }
+}
+
+static void put(const char *text) { CHECK_EQ(write(ends[1], text, strlen(text)), strlen(text)); }
+
+static const char *read_afar(char size) {
+    CHECK_EQ(write(orders[1], &size, 1), 1);
+    CHECK_EQ(read(reports[0], got, sizeof got), sizeof got);
+    return got;
+}
+
+static const char *read_here(void) {
+    memset(got, 0, sizeof got);
+    OK(read(ends[0], got, sizeof got - 1));
+    return got;
+}
+
+static int readable(void) { return OK(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, 0)); }
+
+static int unread(void) {
+    int count;
+    OK(ioctl(ends[0], FIONREAD, &count));
+    return count;
+}
+
+/* Leaves "abc" unread. Orders and reports go by way of CPU 2, so that they can overtake what the stream's home is told. */
+static pid_t take_turns(int is_socket) {
+    on_cpu(2);
+    OK(pipe(orders));
+    OK(pipe(reports));
+    on_cpu(0);
+    OK(is_socket ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+    pid_t reader = CHILD(1, close(ends[1]); obey());
+    for (int n = 0; n < TURNS; n++) {
+        put("turn");
+        CHECK_STR(read_afar(9), "turn");
+    }
+    put("abc");
+    return reader;
+}
+
+/* Runs statements after turns through a pipe, and again after turns through a socket. */
+#define AFTER_TURNS(...) for (int is_socket = 0; is_socket < 2; is_socket++) { \
+    pid_t reader = take_turns(is_socket); \
+    __VA_ARGS__; \
+    CHECK_EQ(write(orders[1], "", 1), 1); \
+    EXITS(reader, 0); \
+    close(ends[0]), close(ends[1]); }
+
+CASE(two_writes_are_read_as_one) { AFTER_TURNS(put("de"); CHECK_STR(read_afar(9), "abcde")) }
+CASE(short_read_leaves_the_rest) { AFTER_TURNS(CHECK_STR(read_afar(1), "a"); CHECK_STR(read_here(), "bc")) }
+CASE(another_reader_takes_it) { AFTER_TURNS(CHECK_STR(read_here(), "abc"); put("de"); CHECK_STR(read_afar(9), "de")) }
+CASE(poll_sees_what_is_unread) { AFTER_TURNS(CHECK(readable()); CHECK_STR(read_afar(9), "abc")) }
+CASE(count_is_of_what_is_unread) { AFTER_TURNS(CHECK_EQ(unread(), 3); CHECK_STR(read_afar(9), "abc")) }
+CASE(data_comes_before_the_end) { AFTER_TURNS(close(ends[1]); ends[1] = -1; CHECK_STR(read_afar(9), "abc"); CHECK_STR(read_afar(9), "")) }
+CASE(nobody_reads_it) { AFTER_TURNS() }
+
+static void read_and_then(int (*left)(void)) {
+    CHECK_STR(read_afar(9), "abc");
+    CHECK_EQ(left(), 0);
+}
+
+CASE(poll_does_not_see_what_was_read) { AFTER_TURNS(read_and_then(readable)) }
+CASE(count_leaves_out_what_was_read) { AFTER_TURNS(read_and_then(unread)) }
+
+/* The reads cross the data. Two threads share the descriptor, and then each word must be read by exactly one. */
+static void *echo(void *unused) {
+    on_cpu(1);
+    for (long word; OK(read(ends[0], &word, sizeof word));) CHECK_EQ(write(reports[1], &word, sizeof word), sizeof word);
+    return unused;
+}
+
+CASE(quick_turns_lose_and_repeat_nothing) {
+    on_cpu(0);
+    OK(pipe(ends));
+    OK(pipe(reports));
+    pthread_t echoes[2];
+    for (long n = 0, word; n < 60; n++) {
+        if (n % 30 == 0) echoes[n / 30] = start_thread(echo, 0);
+        CHECK_EQ(write(ends[1], &n, sizeof n), sizeof n);
+        CHECK_EQ(read(reports[0], &word, sizeof word), sizeof word);
+        CHECK_EQ(word, n);
+    }
+    OK(close(ends[1]));
+    for (int n = 0; n < 2; n++) join_thread(echoes[n]);
+}

@@ -1,0 +1,208 @@
+package caps
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A reader on another kernel that takes turns with a writer is often a little late: its data is at the home before its
+// read is. The home then lends the data to the reader's kernel unasked, where the next read finds it, or is answered by
+// it if the two cross. journal/the-hop.md has the reasons, and spec/readahead the model.
+//
+// Invariant: a loan is all that the stream holds, and the bytes stay in the stream until the home hears how many were
+// read. Meanwhile whatever could tell the difference recalls the loan and waits: a read, a write, a poll, a close.
+// So the stream stands still, and the borrower's read may take effect at any moment of the loan.
+//
+// Only a root is lent to, so no revoke has a loan to recall.
+
+func init() { codec.Register((*borrowingRead)(nil), streamLoan{}, recallLoan{}, returnLoan{}) }
+
+const (
+	// A stream lends once so many writes running were each read whole, through one capability on one kernel, before the next.
+	// The number doubles with each recall, up to mostDoublings times.
+	leastTurns    = 4
+	mostDoublings = 10
+)
+
+// A Stream is a File whose reads can be served ahead. It calls the methods of its ReadAhead.
+type Stream interface {
+	ReadAhead() *ReadAhead
+	// Skip drops bytes from the front, as a read of them would.
+	Skip(n *node.Node, count int)
+}
+
+// ReadAhead is what the home of a Stream knows of its reader. Its zero value is ready for use.
+type ReadAhead struct {
+	reader Cap
+	kernel node.ID
+	// answered says that the reader has read since the last write.
+	answered         bool
+	turns, doublings int
+
+	lent     int // bytes
+	recalled bool
+	waiters  node.Queue
+}
+
+// Settle returns ErrWait while bytes are lent, and recalls them. Like a wait for a grant, it ends without
+// any guest's help, so even a call that must not block waits.
+func (r *ReadAhead) Settle(t *node.Task) error {
+	if r.lent == 0 {
+		return nil
+	}
+	if !r.recalled {
+		r.recalled = true
+		t.Node.Tell(r.kernel, recallLoan{r.reader})
+	}
+	return r.waiters.Wait(t)
+}
+
+// Lending reports whether any stream of this kernel has bytes on loan.
+func Lending(n *node.Node) bool { return len(part.Of(n).lenders) > 0 }
+
+// Settle is that of the Stream that a capability opens, if it is one. It goes before a Poll that must be exact.
+func Settle(t *node.Task, c Cap) error {
+	d, err := Find(t.Node, c)
+	if err != nil {
+		return nil
+	}
+	return d.settle(t)
+}
+
+func (d *Description) settle(t *node.Task) error {
+	if stream, ok := d.File().(Stream); ok {
+		return stream.ReadAhead().Settle(t)
+	}
+	return nil
+}
+
+// Poll is for a Poller, which cannot wait. It reports whether bytes are lent, and then has t woken when they are no more.
+// A stream that is being polled does not lend.
+func (r *ReadAhead) Poll(t *node.Task) bool {
+	r.turns = 0
+	return r.Settle(t) != nil
+}
+
+// Wrote follows each write. alone is the data if a plain read would return just that, the stream holds nothing
+// else, and it leaves room to write. Otherwise it is nil.
+func (r *ReadAhead) Wrote(n *node.Node, alone []byte) {
+	inTurn := r.answered && len(alone) > 0 && len(alone) <= abi.PIPE_BUF
+	if r.answered = false; !inTurn {
+		r.turns = 0
+		return
+	}
+	if r.turns++; r.turns < leastTurns<<r.doublings {
+		return
+	}
+	// A read that is waiting here is answered as usual.
+	if d, err := Find(n, r.reader); err == nil && len(d.calls) == 0 {
+		r.lent, part.Of(n).lenders[r.reader] = len(alone), d.File().(Stream)
+		n.Tell(r.kernel, streamLoan{r.reader, alone})
+	}
+}
+
+func (r *ReadAhead) noteRead(reader Cap, kernel node.ID) {
+	if r.reader != reader || r.kernel != kernel {
+		r.reader, r.kernel, r.turns = reader, kernel, 0
+	}
+	r.answered = true
+}
+
+// endLoan takes in that a read of up to size bytes was served from a loan.
+func endLoan(n *node.Node, reader Cap, size int) {
+	lenders := part.Of(n).lenders
+	stream := lenders[reader]
+	delete(lenders, reader)
+	r := stream.ReadAhead()
+	if size > 0 {
+		stream.Skip(n, min(size, r.lent))
+	} else {
+		r.turns, r.doublings = 0, min(r.doublings+1, mostDoublings)
+	}
+	r.answered, r.lent, r.recalled = size > 0, 0, false
+	r.waiters.WakeAll()
+}
+
+// A borrower is a kernel's side of this, for one capability. It has either a loan, or a read that is under way.
+type borrower struct {
+	loan []byte
+	read node.Ask
+	size int
+}
+
+// DoRead is DoCap for a Read, which it may serve from a loan. Once it has returned data, ask must be set to zero.
+func DoRead(t *node.Task, ask *node.Ask, c Cap, read *Read) (Data, error) {
+	n := t.Node
+	if c.Home == n.ID || c.Derived || c.Rights&(MayRead|MayMap) != MayRead {
+		return DoCap[Data](t, ask, c, read)
+	}
+	borrowers := part.Of(n).borrowers
+	b := borrowers[c]
+	if ask.Begun() || read.Size == 0 || read.At.Explicit || b.read.Pending() {
+		if b.read.Begun() && !b.read.Pending() {
+			delete(borrowers, c)
+		}
+		return DoCap[Data](t, ask, c, read)
+	}
+	if b.loan != nil {
+		delete(borrowers, c)
+		n.Tell(c.Home, returnLoan{c, read.Size})
+		return Data{Bytes: b.loan[:min(read.Size, len(b.loan))]}, nil
+	}
+	data, err := node.Do[Data](t, ask, c.Home, &borrowingRead{use: use{cap: c, op: read}})
+	borrowers[c] = borrower{read: *ask, size: read.Size}
+	return data, err
+}
+
+// A borrowingRead is a Read that any loan which crosses it will answer. A kernel has at most one under way for a capability.
+type borrowingRead struct{ use use }
+
+func (b *borrowingRead) Serve(t *node.Task) (any, error) {
+	u, n := &b.use, t.Node
+	stream := part.Of(n).lenders[u.cap]
+	// Had the loan arrived before this read left, the read would have been served there.
+	if stream != nil && stream.ReadAhead().kernel == t.From {
+		endLoan(n, u.cap, u.op.(*Read).Size)
+		return nil, node.ErrPreempted
+	}
+	answer, err := u.Serve(t)
+	if d := part.Of(n).descriptions.find(u.cap.Serial); err == nil && d != nil {
+		if stream, ok := d.File().(Stream); ok {
+			stream.ReadAhead().noteRead(u.cap, t.From)
+		}
+	}
+	return answer, err
+}
+
+type streamLoan struct {
+	reader Cap
+	bytes  []byte
+}
+
+func (l streamLoan) Deliver(n *node.Node, _ node.ID) {
+	borrowers := part.Of(n).borrowers
+	if b := borrowers[l.reader]; b.read.Pending() {
+		b.read.Preempt(n, Data{Bytes: l.bytes[:min(b.size, len(l.bytes))]})
+	} else {
+		borrowers[l.reader] = borrower{loan: l.bytes}
+	}
+}
+
+// recallLoan needs no answer if the loan has been read, since word of that is on its way.
+type recallLoan struct{ reader Cap }
+
+func (r recallLoan) Deliver(n *node.Node, home node.ID) {
+	if borrowers := part.Of(n).borrowers; borrowers[r.reader].loan != nil {
+		delete(borrowers, r.reader)
+		n.Tell(home, returnLoan{reader: r.reader})
+	}
+}
+
+// returnLoan gives the size of the read that was served from a loan, or 0.
+type returnLoan struct {
+	reader Cap
+	size   int
+}
+
+func (r returnLoan) Deliver(n *node.Node, _ node.ID) { endLoan(n, r.reader, r.size) }
