@@ -69,14 +69,19 @@ func unlimited(p *proc.Process) *proc.Attributes {
 }
 
 func quickMmap(t *proc.Thread, args *[6]uint64) (uint64, bool) {
-	if args[0] != 0 || !isSmallRange(0, args[1]) || args[3] != abi.MAP_PRIVATE|abi.MAP_ANONYMOUS || args[5] != 0 {
+	const fixed = abi.MAP_FIXED | abi.MAP_FIXED_NOREPLACE
+	if !isSmallRange(args[0], args[1]) || args[3]&^fixed != abi.MAP_PRIVATE|abi.MAP_ANONYMOUS || args[5] != 0 {
 		return 0, false
 	}
 	a := unlimited(t.Process)
 	if a == nil {
 		return 0, false
 	}
-	return t.Mem.Space.QuickMap(vm.RoundUp(args[1]), protection(t, args[2]), a.NewMarks)
+	size, prot := vm.RoundUp(args[1]), protection(t, args[2])
+	if args[0] != 0 || args[3]&fixed != 0 {
+		return args[0], t.Mem.Space.QuickFill(args[0], size, prot, a.NewMarks)
+	}
+	return t.Mem.Space.QuickMap(size, prot, a.NewMarks)
 }
 
 func quickMprotect(t *proc.Thread, args *[6]uint64) bool {

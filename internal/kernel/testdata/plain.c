@@ -37,7 +37,7 @@ static char *any_place(void) { return regions[below(REGIONS)]; }
 
 static void use_memory(void) {
     char *p = any_place();
-    switch (below(10)) {
+    switch (below(11)) {
     case 0: case 1:
         p = (char *)heed(syscall(SYS_mmap, 0, 2 * PAGE - below(2), any_protection(), MAP_PRIVATE | MAP_ANONYMOUS, -1, below(32) == 0));
         if (p != MAP_FAILED) heed(munmap(atomic_exchange(&regions[below(REGIONS)], p), 2 * PAGE));
@@ -51,6 +51,11 @@ static void use_memory(void) {
         heed(mprotect(p, 2 * PAGE, any_protection()));
         for (volatile int left = below(200); left; left--) {}
         ((void (*)(void))p)();
+        break;
+    case 8:
+        static const int ways[] = {0, MAP_FIXED, MAP_FIXED_NOREPLACE};
+        if (below(2)) heed(munmap(p, 2 * PAGE));
+        heed(syscall(SYS_mmap, p, any_size(), any_protection(), MAP_PRIVATE | MAP_ANONYMOUS | ways[below(3)], -1, 0));
         break;
     default: heed(*(volatile char *)(p + below(2 * PAGE)));
     }

@@ -43,9 +43,19 @@ func (s *Space) edited(a *arena) {
 // QuickMap is Place for anonymous private memory, with no hint.
 func (s *Space) QuickMap(size uint64, prot riscv.Access, marks Marks) (uint64, bool) {
 	start := s.Room(size)
+	return start, start != 0 && s.quickInsert(start, size, prot, marks)
+}
+
+// QuickFill is Fill for anonymous private memory. It is also Replace, and Place with a hint, since it takes only a range that is free.
+func (s *Space) QuickFill(start, size uint64, prot riscv.Access, marks Marks) bool {
+	a := s.arenaAt(start)
+	return a != nil && start >= Bottom && len(a.within(start, start+size)) == 0 && s.quickInsert(start, size, prot, marks)
+}
+
+func (s *Space) quickInsert(start, size uint64, prot riscv.Access, marks Marks) bool {
 	a, pages := s.undisputed(start, start+size), spanOf(start, start+size)
-	if start == 0 || a == nil || slices.ContainsFunc(a.vacancies.listed, func(v vacancy) bool { return v.pages.overlaps(pages) }) {
-		return 0, false
+	if a == nil || slices.ContainsFunc(a.vacancies.listed, func(v vacancy) bool { return v.pages.overlaps(pages) }) {
+		return false
 	}
 	m := s.memory.spareMapping
 	if m == nil {
@@ -56,7 +66,7 @@ func (s *Space) QuickMap(size uint64, prot riscv.Access, marks Marks) (uint64, b
 	a.pages.drop(pages)
 	a.insert(m)
 	s.edited(a)
-	return start, true
+	return true
 }
 
 // QuickProtect is Protect.
