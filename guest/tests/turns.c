@@ -34,6 +34,8 @@ static const char *read_here(void) {
     return got;
 }
 
+static void end_it(void) { OK(close(ends[1])), ends[1] = -1; }
+
 static int readable(void) { return OK(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, 0)); }
 
 static int unread(void) {
@@ -68,10 +70,10 @@ static pid_t take_turns(int is_socket) {
 
 CASE(two_writes_are_read_as_one) { AFTER_TURNS(put("de"); CHECK_STR(read_afar(9), "abcde")) }
 CASE(short_read_leaves_the_rest) { AFTER_TURNS(CHECK_STR(read_afar(1), "a"); CHECK_STR(read_here(), "bc")) }
-CASE(another_reader_takes_it) { AFTER_TURNS(CHECK_STR(read_here(), "abc"); put("de"); CHECK_STR(read_afar(9), "de")) }
+CASE(another_reader_takes_it) { AFTER_TURNS(CHECK_STR(read_here(), "abc"); end_it(); CHECK_STR(read_afar(9), "")) }
 CASE(poll_sees_what_is_unread) { AFTER_TURNS(CHECK(readable()); CHECK_STR(read_afar(9), "abc")) }
 CASE(count_is_of_what_is_unread) { AFTER_TURNS(CHECK_EQ(unread(), 3); CHECK_STR(read_afar(9), "abc")) }
-CASE(data_comes_before_the_end) { AFTER_TURNS(close(ends[1]); ends[1] = -1; CHECK_STR(read_afar(9), "abc"); CHECK_STR(read_afar(9), "")) }
+CASE(data_comes_before_the_end) { AFTER_TURNS(end_it(); CHECK_STR(read_afar(9), "abc"); CHECK_STR(read_afar(9), "")) }
 CASE(nobody_reads_it) { AFTER_TURNS() }
 
 static void read_and_then(int (*left)(void)) {

@@ -41,7 +41,7 @@ var plantedBugs = []struct {
 		rig.Edit{File: "vm/run.go", Old: " || len(line.Holders()) > 0", New: ""}},
 	{"writing behind bytes that are lent", ".", "TestCommunication/turns", "want ..abcde",
 		rig.Edit{File: "ipc/socket/send.go", Old: "other.ahead.Settle(t); err != nil", New: "error(nil); err != nil"}},
-	{"reading bytes that are lent", ".", "TestCommunication/turns", "want ..(de|bc)|panic",
+	{"reading bytes that are lent", ".", "TestCommunication/turns", "is ..abc.., want|panic",
 		rig.Edit{File: "ipc/pipe.go", Old: "p.ahead.Settle(t); err != nil {\n\t\treturn false", New: "error(nil); err != nil {\n\t\treturn false"}},
 	{"polling a stream whose bytes are lent", ".", "TestCommunication/turns", `readable\(\) is false`,
 		rig.Edit{File: "poll/wait.go", Old: "!caps.Lending(t.Node)", New: "true"}},
