@@ -1,6 +1,7 @@
 /* Calls that few programs but builds and their tests use. */
 #include "check.h"
 
+#include <linux/capability.h>
 #include <sys/prctl.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
@@ -120,4 +121,49 @@ CHIP_CASE(program_with_a_shadow_gets_the_addresses_of_sv39) {
     CHECK((uintptr_t)vast < 1L << 37);
     for (int i = 0; i < COUNT(threads); i++) threads[i] = start_thread(map_low, i);
     for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}
+
+CASE(modes_bind_whoever_has_no_capability) {
+    struct __user_cap_data_struct none[2] = {0};
+    OK(mkdir("shut", 0755));
+    OK(mkdir("full", 0755));
+    OK(close(OK(creat("shut/f", 0644))));
+    OK(close(OK(creat("full/f", 0400))));
+    OK(symlink("shut/f", "link"));
+    OK(chmod("shut", 0600));
+    OK(chmod("full", 0500));
+    EXITS(CHILD(1, {
+        OK(syscall(SYS_capset, &(struct __user_cap_header_struct){_LINUX_CAPABILITY_VERSION_3}, none));
+        CHECK_ERR(open("link", O_RDONLY), EACCES);
+        CHECK_ERR(chdir("shut"), EACCES);
+        OK(open("full/f", O_RDONLY | O_CREAT, 0644));
+        CHECK_ERR(open("full/f", O_WRONLY), EACCES);
+        CHECK_ERR(access("full/f", W_OK), EACCES);
+        CHECK_ERR(creat("full/new", 0644), EACCES);
+        CHECK_ERR(mkdir("full/f", 0755), EEXIST);
+        CHECK_ERR(unlink("full/f"), EACCES);
+        CHECK_ERR(unlink("full/absent"), ENOENT);
+        CHECK_ERR(rename("link", "full/link"), EACCES);
+        OK(unlink("link"));
+    }), 0);
+    OK(chmod("shut", 0700));
+    OK(chmod("full", 0700));
+}
+
+CASE(descriptor_of_another_process_is_the_same_open_file) {
+    enum { file = 0, memory = 1 };
+    atomic_int *opened = shared_memory(PAGE);
+    int mine = OK(creat("mine", 0644));
+    pid_t me = getpid(), pid = CHILD(1, *opened = OK(creat("theirs", 0644)); pause());
+    AWAIT(*opened);
+    int pidfd = OK(syscall(SYS_pidfd_open, pid, 0)), fd = OK(syscall(SYS_pidfd_getfd, pidfd, *opened, 0));
+    CHECK_ERR(syscall(SYS_pidfd_getfd, pidfd, 99, 0), EBADF);
+    CHECK(fcntl(fd, F_GETFD) == FD_CLOEXEC && write(fd, "x", 1) == 1);
+    if (syscall(SYS_kcmp, me, me, file, fd, fd) == 0 || errno != ENOSYS) { /* a host's Linux may lack it */
+        CHECK_EQ(syscall(SYS_kcmp, me, pid, file, fd, *opened), 0);
+        CHECK_EQ(syscall(SYS_kcmp, me, pid, file, mine, *opened) + syscall(SYS_kcmp, pid, me, file, *opened, mine), 3);
+        CHECK(syscall(SYS_kcmp, me, pid, memory, 0, 0) > 0);
+    }
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
 }

@@ -20,7 +20,9 @@ func (s *Settings) Privileges() Privileges {
 func (s *Settings) SetPrivileges(p Privileges) { s.privileges = &p }
 
 // Capable reports whether a capability is in the effective set.
-func (s *Settings) Capable(capability int) bool { return s.Privileges().Effective>>capability&1 != 0 }
+func (s *Settings) Capable(capability int) bool {
+	return s.privileges == nil || s.privileges.Effective>>capability&1 != 0
+}
 
 // regainPrivileges is for exec, which gives root back all that its bounding and inheritable sets allow.
 func (s *Settings) regainPrivileges() {

@@ -45,6 +45,7 @@ func (c *Call) Caller() (fs.Caller, error) {
 type pathArgument struct {
 	fs.Path
 	loaded bool
+	check  *fs.Permission
 }
 
 func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
@@ -58,6 +59,11 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 	var path string
 	if addr != 0 || flags&abi.AT_EMPTY_PATH == 0 {
 		if path, err = c.Mem.String(addr, abi.PATH_MAX); err != nil {
+			return err
+		}
+	}
+	if !c.Thread.Capable(abi.CAP_DAC_OVERRIDE) {
+		if err := c.permit(&p.check, dirfd, path, addr, flags); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,7 @@ func init() {
 	codec.Register(setDumpable(false), setRoot{})
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
-		Syscall{Name: "capset", Run: sysCapset, Gap: "only chown, chroot, mknod, setpriority, setrlimit and setxattr ask for a capability; a file's mode binds nobody"},
+		Syscall{Name: "capset", Run: sysCapset, Gap: "only DAC_OVERRIDE, DAC_READ_SEARCH, CHOWN, MKNOD, SETPCAP, SYS_ADMIN, SYS_CHROOT, SYS_NICE and SYS_RESOURCE are ever asked for"},
 		Syscall{Name: "chroot", Run: sysChroot, Gap: "/dev, /proc and /tmp cannot be mounted in the new root"},
 	)
 	for _, name := range []string{"clock_settime", "settimeofday", "sethostname", "setdomainname", "mount", "umount2", "reboot"} {
