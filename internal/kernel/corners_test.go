@@ -2,9 +2,10 @@ package kernel_test
 
 import (
 	"testing"
-	"time"
 
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/sim"
 )
 
@@ -14,22 +15,30 @@ func TestCorners(t *testing.T) {
 	}
 }
 
-func TestNoRunnerIsMissed(t *testing.T) {
+func TestAnExecThatIsLoadingIsARunner(t *testing.T) {
 	guest := compile(t, "testdata/runners.c")
-	for _, how := range []string{"forking", "loading"} {
-		t.Run(how, func(t *testing.T) {
-			eachSeed(t, 1, func(seed uint64) error {
-				chip := sim.New(sim.Options{Kernels: 4, Seed: seed, Factory: guest.factory(4, 0)})
-				defer chip.Close()
-				finish, err := startJob(chip, "", message.Start{Args: []string{"/guest", how}, Folder: guest.image})
-				if err != nil {
-					return err
-				}
-				chip.After(time.Second, func() { chip.CutLink(0, 3) })
-				chip.After(2*time.Second, chip.Heal)
-				return finish()
-			})
-		})
+	eachSeed(t, 1, func(seed uint64) error {
+		chip := sim.New(sim.Options{Kernels: 4, Seed: seed, Factory: guest.factory(4, 0)})
+		defer chip.Close()
+		finish, err := startJob(chip, "", message.Start{Args: []string{"/guest", "loading"}, Folder: guest.image})
+		if err != nil {
+			return err
+		}
+		return finish()
+	})
+}
+
+// The search for runners is held up on its way to kernel 3, for a while that takes in the guest's open.
+func TestAChildThatIsForkedBehindTheSearchIsARunner(t *testing.T) {
+	guest := compile(t, "testdata/runners.c")
+	s := stageJob(t, guest, 1<<30, message.Start{Args: []string{"/guest", "forking"}, Folder: guest.image})
+	for ms := range 2000 {
+		s.Held[nodetest.Link{From: 0, To: 3}] = ms > 1000 && ms < 1500
+		s.pass(node.Millisecond)
+		s.Settle()
+	}
+	if s.exited == nil || *s.exited != (message.Exited{}) {
+		t.Fatalf("the guest ended with %+v", s.exited)
 	}
 }
 

@@ -44,6 +44,7 @@ type stage struct {
 	now     int64
 	tids    map[string]proc.PID
 	orders  map[proc.PID]*order
+	exited  *message.Exited
 }
 
 // An order is a system call for a puppet to make.
@@ -58,15 +59,23 @@ type order struct {
 }
 
 func newStage(t *testing.T, puppet *program) *stage {
+	return stageJob(t, puppet, stageMemory, message.Start{Args: []string{"/guest"}})
+}
+
+func stageJob(t *testing.T, puppet *program, memory uint64, job message.Start) *stage {
 	s := &stage{Chip: nodetest.New(0), t: t, now: node.Second, tids: map[string]proc.PID{}, orders: map[proc.PID]*order{}}
 	config := node.Config{Image: puppet.image}
 	for range 4 {
-		config.Cores = append(config.Cores, node.Core{Type: "test", Hertz: 1e9, Memory: stageMemory})
+		config.Cores = append(config.Cores, node.Core{Type: "test", Hertz: 1e9, Memory: memory})
 	}
 	for id := range node.ID(4) {
 		k := kernel.New(config, int(id), kernel.Host{Disk: &puppet.disk}, func(to machine.Peer, payload []byte) {
 			if !to.IsClient() {
 				s.Sender(id)(to, payload)
+			} else if m, _ := codec.Decode(payload); m != nil {
+				if exited, is := m.(message.Exited); is {
+					s.exited = &exited
+				}
 			}
 		})
 		t.Cleanup(k.Close)
@@ -76,7 +85,7 @@ func newStage(t *testing.T, puppet *program) *stage {
 	s.Receive = func(link nodetest.Link, payload []byte) {
 		s.run(link.To, machine.Input{From: machine.Peer(link.From), Payload: payload})
 	}
-	s.run(0, machine.Input{From: machine.FirstClient, Payload: codec.Append(nil, message.Start{Args: []string{"/guest"}})})
+	s.run(0, machine.Input{From: machine.FirstClient, Payload: codec.Append(nil, job)})
 	s.Settle()
 	return s
 }

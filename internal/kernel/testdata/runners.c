@@ -19,6 +19,7 @@ static void *write_long(void *unused) {
 static int hop(void) {
     atomic_int *opening = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, OK(open("/tmp/flag", O_RDWR)), 0));
     on_cpu(3);
+    if (OK(fork())) return 0; /* so that no other kernel has a trail to follow */
     AWAIT(*opening);
     sleep_ms(15);
     on_cpu(2);
