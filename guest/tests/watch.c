@@ -168,3 +168,11 @@ CASE(lease_is_refused_while_another_cpu_has_the_file_open) {
     EXITS(pid, 0);
     OK(fcntl(fd, F_SETLEASE, F_WRLCK));
 }
+
+/* So it is since Linux 6.10. */
+CHIP_CASE(descriptor_that_only_names_a_file_is_not_told_of) {
+    touch("f");
+    watch("f", IN_ALL_EVENTS);
+    OK(close(OK(open("f", O_PATH))));
+    CHECK(!next_event());
+}

@@ -77,7 +77,7 @@ func (c *Closing) detach(n *node.Node, d *Description) {
 	d.object = nil
 	o.family.remove(d)
 	if o.open--; o.open == 0 {
-		c.files = append(c.files, &lastClose{file: o.file})
+		c.files = append(c.files, &lastClose{file: o.file, call: Call{Flags: d.Flags}})
 	} else if d.Cap.Rights.Has(MayWrite) {
 		o.writers--
 		if file, ok := o.file.(WriteEnder); ok && o.writers == 0 {

@@ -264,7 +264,9 @@ func (h *handle) closeWatched(t *node.Task, c *caps.Call, holder node.ID, drop *
 		if drop != nil && drop.Access == writing {
 			mask = abi.IN_CLOSE_WRITE
 		}
-		closing.report.Used(h.opened.subject(), mask)
+		if c.Flags&abi.O_PATH == 0 {
+			closing.report.Used(h.opened.subject(), mask)
+		}
 		closing.report.toFile(h.opened.subject(), abi.IN_DELETE_SELF)
 		c.State = closing
 	}

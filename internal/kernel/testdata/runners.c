@@ -17,10 +17,9 @@ static void *write_long(void *unused) {
 
 /* While kernel 3 cannot be asked, the runner leaves it for one that has been, and only its child stays. */
 static int hop(void) {
-    atomic_int *opening = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, OK(open("/tmp/flag", O_RDWR)), 0));
     on_cpu(3);
     if (OK(fork())) return 0; /* so that no other kernel has a trail to follow */
-    AWAIT(*opening);
+    OK(read(0, &(char){0}, 1));
     sleep_ms(15);
     on_cpu(2);
     return OK(fork()) ? 0 : pause();
@@ -38,14 +37,15 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[0], "hop")) return hop();
     if (!strcmp(argv[0], "stay")) return pause();
     if (!strcmp(argv[1], "forking")) {
-        OK(pipe2(ends, O_CLOEXEC));
         on_cpu(1);
-        int flag = OK(open("/tmp/flag", O_RDWR | O_CREAT, 0644));
-        OK(ftruncate(flag, PAGE));
-        CHILD(1, OK(execl(PROGRAM, "hop", NULL)));
+        OK(pipe2(ends, O_CLOEXEC));
+        int opening[2];
+        OK(pipe(opening));
+        OK(dup2(opening[0], 0));
+        CHILD(1, on_any_cpu(); OK(execl(PROGRAM, "hop", NULL)));
         CHECK(started(ends));
         sleep_ms(1200);
-        OK(write(flag, "1", 1));
+        OK(write(opening[1], "1", 1));
         CHECK_ERR(open(PROGRAM, O_WRONLY), ETXTBSY);
         OK(kill(-1, SIGKILL));
         return 0;

@@ -1,0 +1,42 @@
+# Watches, and other calls that need the whole chip
+
+The Linux Test Project missed 163 tests that qemu-user passes. Most wanted calls that builds' own tests use: POSIX queues, inotify, extended attributes and leases.
+A queue or an attribute has an obvious home. The others do not, and no ordinary `open`, `write` or `close` was to pay for them. Only one design of each was built,
+so the alternatives below were weighed and not measured.
+
+## Who tells a watcher
+| option | why not |
+|---|---|
+| the home of the file, or the shard of the name | an open, a read and a close of a granted file never reach a home, and nor do the changes of a lent name. An inode does not know its directory, whose watchers want its events too |
+| a mark in the granted attributes | every open file would have to hold a grant of its directory, and look at it in each write |
+| **the kernel on which the call is made** | chosen. Every kernel has a copy of who watches what, and one flag says whether that is empty |
+
+With the flag clear, a call tests it and does nothing else. With it set the quick paths are off, and a call on a file is wrapped. The price is that adding a
+watch asks every kernel, and that one job's watch slows the calls of all.
+
+Three races shaped the wrapping.
+- A write that began before the watch may land after it. So the flag is tested at every step of a call, and the events are worked out after the call, from its state.
+- One kernel makes a name and another removes it, and their events race. So changes of a watched name take turns at its directory's home, and keep the turn until they have reported.
+  Two calls that found nothing watched do not, so a watched file that is renamed onto a name just as that is removed may go without its `IN_DELETE_SELF`.
+- An open file may have been renamed. Its name is checked at each event, and searched for on all kernels if it is wrong.
+
+A lease is a watch for opens. It is announced first and the opens are counted after, while an open looks for leases both before and after it is counted. So one of the two sees the other.
+
+## `sysinfo`
+It counted one kernel's memory, because every run of a compiler calls it. Asking all kernels each time would cost 512 messages a call on 256 kernels, and stop a compiler whenever one
+of them is down. Figures that ride on messages would tax every message, and figures that are pushed would wake idle kernels. Now the last kernel surveys the others when it is asked, at
+most every two seconds. Each kernel keeps the answer and renews it in the background, so in a steady build nobody waits.
+
+## `kill(-1)`, and the search for a program's runners
+Both asked each kernel once, and a process that forks, moves and ends can stay ahead of any number of such rounds. `kill(-1)` now holds up births everywhere first, as Linux's lock does.
+The search, which must not stop forks, has every kernel watch for arrivals while it lasts.
+
+The test of the search passed on the old code until a trace showed that its runner never moved: it had inherited an affinity of one CPU.
+
+## A thread that reads the clock over and over
+It saw the clock stand for a whole window and then jump: 200,000 readings spanned 0.17 ms. Now it ends the window at every 256th reading, and they span 180 to 200 ms, on a host with a load of 94 on 32 cores.
+The first twenty steps above 2 ms were then 2 to 7 ms long. `clock_gettime04` allows 5, so it still fails on such a host.
+
+## AddressSanitizer
+It has a shadow only for the first 256 GiB, and each kernel maps in an arena of its own far above that. Our guess was that only threads met this. But Debian 13's sanitizer also reserves 128 GiB
+at its start, which went as high. A program that has claimed the end of the first arena, as a shadow does, now gets all its memory below 256 GiB.
