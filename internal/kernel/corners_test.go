@@ -15,6 +15,15 @@ func TestCorners(t *testing.T) {
 	}
 }
 
+// A watch changes the way of every call on a file, and must change no result.
+func TestFilesWhileWatched(t *testing.T) {
+	for _, subject := range []string{"files", "names"} {
+		t.Run(subject, func(t *testing.T) {
+			eachSeed(t, 1, casesOf(t, subject, communicate, "testdata/watching.c", "-Wl,--wrap=chdir"))
+		})
+	}
+}
+
 func TestAnExecThatIsLoadingIsARunner(t *testing.T) {
 	guest := compile(t, "testdata/runners.c")
 	eachSeed(t, 1, func(seed uint64) error {

@@ -155,13 +155,13 @@ func eachCase(t *testing.T, subject string, perCore int, run trial) {
 // A trial runs one case. round counts the times that the case has come up before.
 type trial func(guest *program, name string, seed uint64, round int) error
 
-func casesOf(t *testing.T, subject string, run trial) func(seed uint64) error {
+func casesOf(t *testing.T, subject string, run trial, flags ...string) func(seed uint64) error {
 	path := "../../guest/tests/" + subject + ".c"
 	source, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	guest, cases := compile(t, path), caseName.FindAllStringSubmatch(string(source), -1)
+	guest, cases := compile(t, path, flags...), caseName.FindAllStringSubmatch(string(source), -1)
 	return func(seed uint64) error {
 		name := cases[int(seed)%len(cases)][1]
 		if err := run(guest, name, seed, int(seed)/len(cases)); err != nil {
