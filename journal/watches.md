@@ -17,7 +17,7 @@ watch asks every kernel, and that one job's watch slows the calls of all.
 Three races shaped the wrapping.
 - A write that began before the watch may land after it. So the flag is tested at every step of a call, and the events are worked out after the call, from its state.
 - One kernel makes a name and another removes it, and their events race. So changes of a watched name take turns at its directory's home, and keep the turn until they have reported.
-  Two calls that found nothing watched do not, so a watched file that is renamed onto a name just as that is removed may go without its `IN_DELETE_SELF`.
+  A call that found nothing watched takes no turn, and may yet remove a watched file that has just been renamed. So which file it was comes from the shard's answer.
 - An open file may have been renamed. Its name is checked at each event, and searched for on all kernels if it is wrong.
 
 A lease is a watch for opens. It is announced first and the opens are counted after, while an open looks for leases both before and after it is counted. So one of the two sees the other.

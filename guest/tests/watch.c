@@ -176,3 +176,14 @@ CHIP_CASE(descriptor_that_only_names_a_file_is_not_told_of) {
     OK(close(OK(open("f", O_PATH))));
     CHECK(!next_event());
 }
+
+CASE(file_that_is_removed_as_it_is_renamed_is_told_of) {
+    for (int round = 0; round < 6; round++) {
+        touch("f");
+        int wd = watch("f", IN_DELETE_SELF);
+        pid_t pid = CHILD(1, while (unlink("g") < 0) {});
+        EXITS(CHILD(2, OK(rename("f", "g"))), 0);
+        EXITS(pid, 0);
+        TOLD(wd, IN_DELETE_SELF, ""), TOLD(wd, IN_IGNORED, "");
+    }
+}

@@ -1,14 +1,16 @@
 package fs
 
 import (
+	"cmp"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
 // Calls that change a watched name take turns at its directory's home, and keep the turn until they have reported. So the
-// watchers hear of the changes in the order in which they were made, and the call knows what the name stood for.
+// watchers hear of the changes in the order in which they were made.
 
 func init() { codec.Register(takeTurn{}, endTurn{}) }
 
@@ -82,9 +84,34 @@ func (nt *NameTurn) choose(n *node.Node, paths []*Path) bool {
 	return watched
 }
 
-// Subject is the last name of path i, with what that stood for.
-func (nt *NameTurn) Subject(i int, p *Path) Subject {
-	return Subject{file: nt.before[i], at: p.Subject().at}
+// Removed is what Path.Remove has removed. The shard's answer counts, if there was one: without a turn, the name may have
+// come to stand for a watched file after it was looked at.
+func (nt *NameTurn) Removed(t *node.Task, p *Path) Subject {
+	s := Subject{file: nt.before[0], at: p.Subject().at}
+	if p.ask.Begun() {
+		old, _ := node.Do[Entry](t, &p.ask, t.Node.ID, nil)
+		s.file = p.dir.Volume.node(old)
+	}
+	return s
+}
+
+// Renamed is Removed for Path.Rename. It returns what the two names stood for.
+func (nt *NameTurn) Renamed(t *node.Task, p, to *Path) (s [2]Subject) {
+	s = [2]Subject{{file: nt.before[0], at: p.Subject().at}, {file: nt.before[1], at: to.Subject().at}}
+	if !p.ask.Begun() {
+		return s
+	}
+	done, _ := node.Do[renamed](t, &p.ask, t.Node.ID, nil)
+	if done == (renamed{}) { // they stood for one file
+		return [2]Subject{}
+	}
+	s[1].file = p.dir.Volume.node(done.Replaced)
+	for i, moved := range done.Moved {
+		if moved != (node.Name{}) {
+			s[i].file = p.dir.Volume.node(Entry{Inode: moved, Type: cmp.Or(nt.before[i].Type, abi.S_IFREG)})
+		}
+	}
+	return s
 }
 
 // Taken reports whether the first name was there already.

@@ -315,9 +315,10 @@ func afterLink(c *Call, w *watchedCall) {
 	w.report.Linked(p.from.Subject(), p.to.Subject())
 }
 
-func afterUnlink(c *Call, w *watchedCall) { w.report.Removed(w.turn.Subject(0, &onePath(c).Path)) }
+func afterUnlink(c *Call, w *watchedCall) { w.report.Removed(w.turn.Removed(c.Task, &onePath(c).Path)) }
 
 func afterRename(c *Call, w *watchedCall) {
 	p := twoPaths(c)
-	w.report.Renamed(c.Node, w.turn.Subject(0, &p.from.Path), w.turn.Subject(1, &p.to.Path), c.Int(4) == abi.RENAME_EXCHANGE)
+	names := w.turn.Renamed(c.Task, &p.from.Path, &p.to.Path)
+	w.report.Renamed(c.Node, names[0], names[1], c.Int(4) == abi.RENAME_EXCHANGE)
 }
