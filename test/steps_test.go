@@ -50,6 +50,7 @@ func TestKillAtEveryRealStep(t *testing.T) {
 			t.Logf("the messages are:\n%s\nand at times:\n%s", strings.Join(usual, "\n"), strings.Join(rare, "\n"))
 			kills := s.kills(slices.Concat(usual, rare))
 			kills = append(kills, s.postedKills(slices.Concat(usual, rare))...)
+			kills = append(kills, keeperKills(slices.Concat(usual, rare))...)
 			var hits, misses atomic.Int64
 			t.Cleanup(func() {
 				t.Logf("%d messages, %d places for a kill; %d were hit, and %d of a rare message never came", len(usual)+len(rare), len(kills), hits.Load(), misses.Load())
@@ -128,12 +129,19 @@ func (s scene) kills(messages []string) (all []kill) {
 	return all
 }
 
+// firstKeeper holds a backup of every party's log.
+const firstKeeper = 8
+
+// keeperKills ends a backup at each step of a commit that waits for its disk.
+func keeperKills(messages []string) []kill {
+	return scene{parties: map[int]string{firstKeeper: "keeper"}}.kills(messages)
+}
+
 // postedKills has a keeper among its victims. A posted entry is stored only later, so that is no step of the operation.
 func (s scene) postedKills(messages []string) (all []kill) {
-	const keeper = 8
 	for _, message := range messages {
 		for _, stage := range slices.DeleteFunc(slices.Clone(replica.Stages), func(s replica.Stage) bool { return s == replica.Stored }) {
-			for _, victim := range append(slices.Sorted(maps.Keys(s.parties)), keeper) {
+			for _, victim := range append(slices.Sorted(maps.Keys(s.parties)), firstKeeper) {
 				all = append(all, kill{message, stage, victim, len(all)%2 == 1, true})
 			}
 		}

@@ -29,6 +29,7 @@ func laggingChaos(seed uint64, logf func(string, ...any)) error {
 		Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 	})
 	defer chip.Close()
+	instances := chip.Layout().Instances() // the backups of a large chip are on its keepers
 	l, err := startLoad(chip, seed, kernels)
 	if err != nil {
 		return err
@@ -39,13 +40,13 @@ func laggingChaos(seed uint64, logf func(string, ...any)) error {
 		chip.Chaos(stormy)
 	}
 	for began := chip.Now(); chip.Now().Sub(began) < stormy; {
-		l.lag(r, kernels)
+		l.lag(r, instances)
 		if err := chip.RunFor(time.Duration(r.Int64N(int64(2 * time.Second)))); err != nil {
 			return err
 		}
 	}
 	if forGood {
-		victim := (l.via + 1 + r.IntN(kernels-1)) % kernels
+		victim := (l.via + 1 + r.IntN(instances-1)) % instances
 		chip.Kill(victim)
 		chip.Heal()
 		l.stopped = true
@@ -59,12 +60,12 @@ func laggingChaos(seed uint64, logf func(string, ...any)) error {
 }
 
 // lag changes the network, and gives each client a job that is larger than what a leader keeps behind a checkpoint.
-func (l *load) lag(r *rand.Rand, kernels int) {
-	some := func() []int { return r.Perm(kernels)[:1+r.IntN(kernels)] }
+func (l *load) lag(r *rand.Rand, instances int) {
+	some := func() []int { return r.Perm(instances)[:1+r.IntN(instances)] }
 	switch r.IntN(4) {
 	case 0:
 		l.chip.Heal()
-		l.chip.Cut(r.IntN(kernels))
+		l.chip.Cut(r.IntN(instances))
 	case 1:
 		l.chip.DelayFrom(time.Duration(r.Int64N(int64(2*time.Second)>>r.IntN(6))), some()...)
 	default:

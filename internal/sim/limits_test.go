@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -31,12 +32,16 @@ func (s *script) stutter(ids []int, pauses int, between time.Duration) {
 	}
 }
 
-var (
-	// All three seats of kernel 0 are in the minority, so nobody takes it over during a pause.
-	strandedSeats = []int{0, 4, 8, 12, 13}
-	// Two are, so it has a quorum there and none outside. The kernels outside have theirs, with keeper 13.
-	strandedQuorum = []int{0, 4, 8, 12}
-)
+// All three seats of kernel 0 are in the minority, so nobody takes it over during a pause.
+var strandedSeats = []int{0, 4, 8, 12, 13}
+
+// forEachStrandedQuorum tries every way in which kernel 0 has a quorum in the minority, and none outside. It matters
+// which keeper is left outside: only with the first witness there is the others' news of roll calls always fresh.
+func forEachStrandedQuorum(t *testing.T, test func(t *testing.T, minority []int)) {
+	for _, minority := range [][]int{{0, 4, 8, 12}, {0, 4, 8, 13}, strandedSeats} {
+		t.Run(fmt.Sprint(minority), func(t *testing.T) { test(t, minority) })
+	}
+}
 
 // Pauses in a row cannot be told from overload. Even so, no call that is sent behind the cut is answered.
 func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {
@@ -145,12 +150,16 @@ func TestIdleKernelIsHandedBack(t *testing.T) {
 
 // The minority hears the others and itself, but is not heard. The others' messages tell it of roll calls all the while.
 func TestMinorityThatStillHearsStops(t *testing.T) {
+	forEachStrandedQuorum(t, minorityThatStillHearsStops)
+}
+
+func minorityThatStillHearsStops(t *testing.T, minority []int) {
 	for seed := range seeds.Each(12) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		client, outside := s.attach(0, 0), s.attach(1, 1)
 		client.Send(forever.Encode())
 		s.must(s.RunFor(time.Second + time.Duration(seed%12)*50*time.Millisecond))
-		s.Mute(strandedQuorum...)
+		s.Mute(minority...)
 		for at := range 100 {
 			s.After(time.Duration(at)*50*time.Millisecond, func() {
 				for range 5 {
@@ -245,12 +254,16 @@ func TestCrowdedHostIsGivenLonger(t *testing.T) {
 
 // All that the seats of kernel 0 send to the others takes longer than a lease, while the others' news of roll calls is fresh.
 func TestSlowSenderThatHearsWellCarriesOn(t *testing.T) {
+	forEachStrandedQuorum(t, slowSenderCarriesOn)
+}
+
+func slowSenderCarriesOn(t *testing.T, minority []int) {
 	for seed := range seeds.Each(2) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		outside := s.attach(1, 1)
 		s.attach(0, 0).Send(forever.Encode())
 		s.must(s.RunFor(time.Second))
-		s.DelayFrom(1500*time.Millisecond, strandedQuorum...)
+		s.DelayFrom(1500*time.Millisecond, minority...)
 		for at := range 400 {
 			s.After(time.Duration(at)*50*time.Millisecond, func() {
 				for range 5 {

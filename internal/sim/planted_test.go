@@ -88,6 +88,12 @@ var plantedBugs = []struct {
 	{"ignoring the majority rule", "TestMinorityStops", "the minority side ran", []edit{
 		{"majority.go", "return age < majorityLease", "return true || age < majorityLease"},
 	}},
+	{"believing hearsay for ever", "TestMinorityThatStillHearsStops", "the minority side ran", []edit{
+		{"majority.go", "min(m.hearsay, m.hearsayEnds)", "m.hearsay"},
+	}},
+	{"denying grace for hearsay that is not believed", "TestSlowSenderThatHearsWellCarriesOn", "though a majority answers it", []edit{
+		{"majority.go", "m.timely(m.believed())", "m.timely(m.hearsay)"},
+	}},
 	{"giving a client's call the slack of an overloaded host", "TestMinorityAnswersNothingAfterManyPauses", "was answered", []edit{
 		{"majority.go", "t-m.stamp < majorityLease", "true"},
 	}},
