@@ -21,3 +21,19 @@ func TestOnlyAHumbleThreadIsNicer(t *testing.T) {
 		t.Errorf("threads have niceness %d, then %d if humble, and then %d", usual, humble, after)
 	}
 }
+
+func TestAGuestsThreadHasNotTheLoopsPolicy(t *testing.T) {
+	policy := make(chan uint32)
+	go func() {
+		defer close(policy)
+		becomeGuestThread(false)
+		if attr, err := unix.SchedGetAttr(0, 0); err == nil {
+			policy <- attr.Policy
+		}
+	}()
+	if got, known := <-policy; !known {
+		t.Skip("this host does not tell a thread's policy")
+	} else if got == forLoops.policy {
+		t.Error("a guest's thread has a loop's policy")
+	}
+}

@@ -3,7 +3,7 @@ package replica
 import "testing"
 
 func TestSeatsAreApartAndSpread(t *testing.T) {
-	for _, kernels := range []int{8, 9, 15, 64, 256, 1000} {
+	for _, kernels := range []int{8, 9, 15, 64, 100, 256, 1000} {
 		for hosts := 0; hosts <= min(kernels, 40); hosts++ {
 			l, held := Layout{Kernels: kernels, Hosts: hosts}, map[int]int{}
 			for kernel := range kernels {
@@ -12,7 +12,7 @@ func TestSeatsAreApartAndSpread(t *testing.T) {
 					onHosts[l.HostOf(seat)] = true
 					held[seat]++
 				}
-				if len(onHosts) != min(max(hosts, 1), usualSeats) || seats[1] == seats[2] || min(seats[1], seats[2]) < kernels || max(seats[1], seats[2]) >= l.Instances() {
+				if seats[0] != kernel || len(onHosts) != min(max(hosts, 1), usualSeats) || seats[1] == seats[2] || min(seats[1], seats[2]) < kernels || max(seats[1], seats[2]) >= l.Instances() {
 					t.Fatalf("%+v: kernel %d has seats %v", l, kernel, seats)
 				}
 			}

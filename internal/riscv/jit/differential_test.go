@@ -183,9 +183,9 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 
 func TestAgreesWithInterpreter(t *testing.T) {
 	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
-		engine, usual, runs := newEngine(t, ""), 200, int64(0)
+		engine, usual, runs := newEngine(t, ""), 300, int64(0)
 		if testing.Short() {
-			usual = 30
+			usual = 45
 		}
 		for seed := range seeds.Each(usual) {
 			compare(t, engine, seed, windowed)
