@@ -1,0 +1,48 @@
+# The number: what a change of the day costs, step by step
+
+## The problem
+At a453335 an empty chip built six times as fast as qemu-user, and one that held the day built no faster than it. The day alone took the whole host. To leave the builds half of
+32 cores, 2 million changes a second may cost 7 or 8 µs each. Linux itself spends about 8.6 on a like mix, with 8,000 real processes.
+
+## What was known before
+Throwaway patches took the parts of the day out one by one. They showed that no one part is enough.
+
+| `day` on 32 cores, three alternating runs | a453335 | wide processes make private changes in place of descriptors' |
+|---|---|---|
+| part of the offer made | 82, 92, 92% | all |
+| µs a change | 21.6, 18.7, 18.6 | 15.8, 15.9, 15.9 |
+| p99 of the worst kind | 16.8, 11.8, 11.4 s | 0.31, 0.39, 0.26 s |
+| `workday`: part made | 76, 81, 83% | 99.6, 98.7, 99.6% |
+| `workday`: p99 | 42, 36, 35 s | 9.5, 15.1, 10.1 s |
+
+With that patch, no backups at all and 4 ms between windows, `workday` made its offer at a p99 of 0.5 to 0.9 s, but finished only 37,000 to 47,000 jobs an hour.
+
+Options that had lost, and were not built again: backups on three keepers that still answer (15.3 and 16.1 µs for 15.7), the same with spinning for the answer (17.0), windows at a fixed tick with
+several in flight (little gain and a worse p99), and pinning instances to cores (4%). [posted-entries.md](posted-entries.md) has their table.
+
+## By part
+| part | µs at a453335 | aim | what was built | what it gave |
+|---|--:|--:|---|---|
+| descriptors of wide processes | 3 to 5, and the tail | 0.3 | [blocks of descriptors](changing-alone.md) | 2.8 µs, half of all messages, and the tail |
+| the commit's round trip | 3.7 to 4.7 | 0.7 | [keepers](keepers.md) and [posted entries](posted-entries.md) | 1 to 3 µs alone; 4.3 more with [slack](sharing-the-host.md) |
+| local calls | 5.0 | 3.0 | [quick paths](local-calls.md) | now 2.3 to 2.6 µs |
+| files in shared folders | 2.1 | 1.0 | [lent names](lent-names.md) | see there |
+| forced migrations | 1.8 | 0.8 | [smaller moves](hand-off.md) | see there |
+| unmaps of another kernel's memory | 1.7 | 1.0 | [loans and pairs](changing-alone.md) | 4 messages for 10, and no CPU that we could measure |
+
+## By step
+A quarter of the workload: 64 kernels on 8 cores. Each is one run, on a virtual machine **whose speed changed by more than two times within the hour,** so compare only neighbours.
+
+| step | µs a change | p99 of the worst kind |
+|---|--:|--:|
+| a453335 | 16.2 to 19.1 | 1.2 to 8.7 s |
+| keepers, posted entries | 14.9 to 16.5 | |
+| and blocks of descriptors | 14.9 | |
+| and slack | 10.6 | |
+| and loans, and the quick paths | 10.3 | |
+| much the same code, when the machine was at its fastest | 3.95 | 36 ms |
+
+**The wrong guess** was that the parts add up. Posted entries should have saved 4 µs and saved about one: a commit that is cheaper is made more often, and each wakes a process whose caches are cold.
+The cost of the day is nearly in proportion to its wake-ups, and only slack, which was not in the plan, brought those down.
+
+The figures at full size are in [performance.md](../docs/performance.md).
