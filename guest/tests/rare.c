@@ -167,3 +167,34 @@ CASE(descriptor_of_another_process_is_the_same_open_file) {
     OK(kill(pid, SIGKILL));
     DIES(pid, SIGKILL);
 }
+
+/* A host's file system may have larger blocks, or know of no holes. */
+CHIP_CASE(holes_are_found_from_every_cpu) {
+    on_cpu(0);
+    int fd = OK(open("f", O_RDWR | O_CREAT, 0644));
+    OK(ftruncate(fd, 1000 * PAGE));
+    CHECK_ERR(lseek(fd, 0, SEEK_DATA), ENXIO);
+    OK(pwrite(fd, "ab", 2, 3 * PAGE - 1));
+    on_cpu(1);
+    char *p = OK(mmap(NULL, 1000 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0));
+    p[900 * PAGE] = 1;
+    EXITS(CHILD(2, {
+        fd = OK(open("f", O_RDONLY));
+        CHECK_EQ(lseek(fd, 5, SEEK_HOLE), 5);
+        CHECK_EQ(lseek(fd, 5, SEEK_DATA), 2 * PAGE);
+        CHECK_EQ(lseek(fd, 2 * PAGE, SEEK_HOLE), 4 * PAGE);
+        CHECK_EQ(lseek(fd, 900 * PAGE, SEEK_DATA), 900 * PAGE);
+        CHECK(lseek(fd, 900 * PAGE, SEEK_HOLE) > 900 * PAGE);
+    }), 0);
+}
+
+CASE(proc_has_the_offset_and_flags_of_a_descriptor) {
+    char path[64];
+    int fd = OK(open("f", O_WRONLY | O_CREAT | O_CLOEXEC, 0644)), offset, flags;
+    OK(write(fd, "abc", 3));
+    snprintf(path, sizeof path, "/proc/%d/fdinfo/%d", getpid(), fd);
+    EXITS(CHILD(1, {
+        CHECK_EQ(fscanf(fopen(path, "r"), "pos: %d flags: %o", &offset, &flags), 2);
+        CHECK(offset == 3 && (flags & (O_ACCMODE | O_CLOEXEC)) == (O_WRONLY | O_CLOEXEC));
+    }), 0);
+}

@@ -91,6 +91,12 @@ type Sized interface {
 	Size(t *node.Task, c *Call) (int64, error)
 }
 
+// Sparse is a Sized file that knows where its holes are.
+type Sparse interface {
+	// SeekHole returns the next offset that is in a hole, or that is not, or ENXIO.
+	SeekHole(t *node.Task, c *Call, offset int64, hole bool) (int64, error)
+}
+
 // Endless is a Sized file that is the same everywhere, such as /dev/zero. Any lseek of it succeeds, and gives 0.
 type Endless interface {
 	Endless()

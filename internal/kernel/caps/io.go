@@ -274,6 +274,9 @@ func (s *Seek) target(t *node.Task, d *Description, file Sized) (int64, error) {
 	case abi.SEEK_CUR:
 		return d.Offset + s.Offset, nil
 	}
+	if sparse, ok := file.(Sparse); ok && s.Whence != abi.SEEK_END {
+		return sparse.SeekHole(t, &s.call, s.Offset, s.Whence == abi.SEEK_HOLE)
+	}
 	size, err := file.Size(t, &s.call)
 	switch {
 	case err != nil:

@@ -3,9 +3,11 @@ package fs
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -13,7 +15,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*inotify)(nil), (*AddWatch)(nil), RemoveWatch{}) }
+func init() { codec.Register((*inotify)(nil), (*AddWatch)(nil), RemoveWatch{}, ListWatches{}) }
 
 // Linux's limits, by default.
 const (
@@ -224,4 +226,19 @@ func (op RemoveWatch) Apply(t *node.Task, d *caps.Description) (any, error) {
 		}
 	}
 	return nil, abi.EINVAL
+}
+
+// ListWatches is the Operation whose answer is the lines of /proc/PID/fdinfo about them, a string.
+type ListWatches struct{}
+
+// Apply implements caps.Operation.
+func (ListWatches) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	var lines strings.Builder
+	if in, ok := d.File().(*inotify); ok {
+		for _, number := range slices.Sorted(maps.Keys(in.files)) {
+			file := in.files[number]
+			fmt.Fprintf(&lines, "inotify wd:%x ino:%x sdev:%x mask:%x ignored_mask:0\n", number, file.number(), file.Volume.device(), in.watches[file].mask)
+		}
+	}
+	return lines.String(), nil
 }

@@ -18,7 +18,7 @@ type processes struct{ fixed }
 type processFile struct {
 	pid  proc.PID
 	kind kind
-	// index is the descriptor plus one in fd/N, and elsewhere the thread in task/TID. Else it is zero.
+	// index is the descriptor plus one in fd/N and fdinfo/N, and elsewhere the thread in task/TID. Else it is zero.
 	index int32
 }
 
@@ -27,6 +27,7 @@ type kind uint8
 const (
 	top kind = iota
 	descriptors
+	descriptorFacts
 	threads
 	cwd
 	exe
@@ -39,7 +40,8 @@ var kinds = [...]struct {
 	name string
 	text processText
 }{
-	descriptors: {name: "fd"}, threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
+	descriptors: {name: "fd"}, descriptorFacts: {"fdinfo", fdinfo},
+	threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
 	firstText: {"cmdline", described(cmdline)},
 	{"comm", withThread(comm)},
 	{"environ", described(environ)},
@@ -65,7 +67,7 @@ func parse(serial uint64) processFile {
 
 func (f processFile) mode() uint32 {
 	switch {
-	case f.kind >= firstText:
+	case f.kind >= firstText || f.kind == descriptorFacts && f.index != 0:
 		return fileMode
 	case f.kind >= cwd || f.kind == descriptors && f.index != 0:
 		return linkMode
@@ -226,7 +228,7 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 	default:
 		entries, err := descriptorsOf(t, q, f.pid)
 		for _, e := range entries {
-			add(strconv.Itoa(e.FD), processFile{f.pid, descriptors, int32(e.FD + 1)})
+			add(strconv.Itoa(e.FD), processFile{f.pid, f.kind, int32(e.FD + 1)})
 		}
 		return names, err
 	}

@@ -14,7 +14,7 @@ func init() {
 		Syscall{Name: "dup", Run: sysDup, Changes: true},
 		Syscall{Name: "dup3", Run: sysDup3, Changes: true},
 		Syscall{Name: "fstat", Run: sysFstat},
-		Syscall{Name: "lseek", Run: sysLseek, Gap: "SEEK_HOLE finds only the end"},
+		Syscall{Name: "lseek", Run: sysLseek},
 	)
 }
 

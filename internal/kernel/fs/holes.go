@@ -1,0 +1,53 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register(seekHole{}) }
+
+// SeekHole implements caps.Sparse. Only the file's home knows its holes.
+func (f *regular) SeekHole(t *node.Task, c *caps.Call, offset int64, hole bool) (int64, error) {
+	r := seekHole{f.opened.Ref, offset, hole}
+	if !r.File.Volume.writable() {
+		a, _ := part.Of(t.Node).peekAttributes(t.Node, f.opened.Node)
+		return r.find(a.Size, nil)
+	}
+	return node.Do[int64](t, &c.Ask, r.File.Inode.Home, r)
+}
+
+type seekHole struct {
+	File   Ref
+	Offset int64
+	Hole   bool
+}
+
+func (r seekHole) Serve(t *node.Task) (any, error) {
+	in, err := part.Of(t.Node).inode(t.Node, r.File)
+	if err != nil {
+		return nil, err
+	}
+	return r.find(in.Size, in.object)
+}
+
+// find takes a file with no object to have no holes.
+func (r seekHole) find(size int64, object *vm.Object) (int64, error) {
+	switch {
+	case r.Offset < 0 || r.Offset >= size:
+	case object == nil && r.Hole:
+		return size, nil
+	case object == nil:
+		return r.Offset, nil
+	case r.Hole:
+		return object.NextHole(r.Offset), nil
+	default:
+		if data := object.NextData(r.Offset); data < size {
+			return data, nil
+		}
+	}
+	return 0, abi.ENXIO
+}
