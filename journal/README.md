@@ -37,6 +37,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [homes-that-move.md](homes-that-move.md): a home moves only when nobody else holds anything of it.
 - [placement.md](placement.md): where a new process goes.
 - [hand-off.md](hand-off.md): a thread's pages follow it eagerly: pulled, pushed or sublet.
+- [cost-of-a-move.md](cost-of-a-move.md): a forced move costs what its bytes do, so it goes as a delta, into frames that siblings share.
 - [hot-pages-options.md](hot-pages-options.md): a hot page can be held, have its threads gathered, or stay at home.
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
 - [hand-overs.md](hand-overs.md): a page goes straight from owner to owner, and what that broke.

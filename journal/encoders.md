@@ -59,3 +59,16 @@ The decoder has one credit, the length of the input, and every allocation spends
 
 **Identity.** The first 16 objects are searched in a list, so a message never touches a hash table. The rest go into a Go map.
 A table of our own might speed up very large graphs; it was not tried.
+
+## Plans as data
+Those figures are for a hot loop. In `day` an instance has just woken, and the codec had 7.6% of the profile, most of it waiting for memory. A plan was a tree of closures,
+five objects for each pointer that it followed, and an interface's type was found in a Go map. Now a plan is one list of operations, with runs of like fields joined,
+and types are found in a table that costs two cache lines. The bytes are the same.
+
+| | closures | operations |
+|---|---|---|
+| the message above, hot, on a crowded host: encode; decode | 71; 315 ns | 54; 291 ns |
+| share of `day`'s profile: encode; decode | 2.5; 5.1% | 1.5; 3.5% |
+
+Each is one run, and the second row includes the [shorter diffs of pages](cost-of-a-move.md). We had hoped for several times less. What is left is mostly the allocation of what is decoded,
+and first touches of what is encoded, which generated source would pay too.

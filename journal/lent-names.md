@@ -14,8 +14,8 @@ and every later call of a burst waits behind those hops. Real programs do the sa
 3. **Lend the name.** The create must still go to the home, which alone knows that the name is free. Its answer lends that name, and the name's
    stem, which is what `x.new` is usually renamed to. The borrower renames and removes with no message (`fs/loan.go`).
 
-A loan has no timer, since that would be a message and a commit for each file. It goes back just ahead of the borrower's next request to that
-shard, in the same commit, or when somebody else wants the name, a listing, the directory's time, or to remove or spread it.
+A loan has no timer, since that would be a message and a commit for each file. It goes back with the borrower's next request to that
+shard, or when somebody else wants the name, a listing, the directory's time, or to remove or spread it.
 
 That recall makes a loan a loss for a file that is made for another kernel to read, as a compiler's output is. So a shard keeps a score: one
 up for each request that a loan saved or would have, sixteen down for a recall, and it lends while the score is positive. A job's own folder
@@ -39,6 +39,15 @@ and its loan and its inode stayed behind.
 A change counts as cross-kernel only if it waited for another kernel, so this takes about two points off that share of `day`.
 
 `TestLentNamesAreLinearizable` races the borrower against others who take the names back, and `TestFilesForOthersAreSeldomLent` holds the score to its purpose.
+
+## Two messages for a file
+The loan used to go back in a message of its own, ahead of the next create. In five seconds of `day` at a quarter of its size that was 24,749 messages beside 27,478 creates.
+It now rides in the create, and 233 are left. The unlink of a lent name takes no turn on the inode if nobody else knows the file.
+
+One round trip for each file remains, and we see no way round it. Two kernels that create one name with `O_EXCL` must not both succeed, so one must hear of the other, unless the
+names were shared out beforehand. `day`'s are random, so a share would be the right one once in as many times as there are kernels.
+
+`build` was counted too. At a quarter of its size it sends 12,262 messages in 90 s of CPU, over half of them for files, so we left those alone.
 
 ## What went wrong
 
