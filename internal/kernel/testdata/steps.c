@@ -1,5 +1,5 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan|pair [live]
+ * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan|reserve|pair [live]
  *
  * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
  * operation, and `steps load` is run beside it. */
@@ -221,6 +221,31 @@ static void recall_a_loan(void) {
     CHECK(!can_use(WRITER));
 }
 
+/* The first step brings a reserve, and the second is made with no message. */
+static void *grow_heap(void *heap) {
+    on_cpu(HOLDER);
+    int telling = told[1];
+    long *second = (long *)((char *)heap + 2 * PAGE);
+    begin();
+    OK(mprotect((char *)heap + PAGE, PAGE, RW));
+    OK(mprotect(second, PAGE, RW));
+    *second = 7;
+    CHECK_EQ(write(telling, &second, sizeof second), sizeof second);
+    for (;;) pause();
+}
+
+static void recall_a_reserve(void) {
+    long *second;
+    char *heap = OK(mmap(NULL, 20 * PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    OK(mprotect(heap, PAGE, RW));
+    start_thread(grow_heap, (long)heap);
+    CHECK_EQ(read(told[0], &second, sizeof second), sizeof second);
+    CHECK_EQ(*second, 7);
+    end();
+    pages = (long *)(heap + 3 * PAGE);
+    CHECK(!can_use(READER));
+}
+
 /* Two kernels take turns with a page, and are a pair by the time of the stamp. Then the home wants it. */
 enum { TURNS = 10, TURNS_BEFORE = 8 };
 
@@ -326,6 +351,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
     else if (!strcmp(argv[1], "block")) delegate(recall_a_block);
     else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
+    else if (!strcmp(argv[1], "reserve")) delegate(recall_a_reserve);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
     else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
     else withdraw(!strcmp(argv[1], "revoke"));
