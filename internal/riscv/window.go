@@ -72,9 +72,20 @@ func (s *space) account(instructions int64) {
 	}
 	if s.computed += instructions; s.computed >= period<<(2*s.failures) {
 		if s.changes*instructionsPerChange < s.computed {
-			s.openWindow(startingCredit)
+			// A large space is dear to show again. It may stake what a window would have saved while it waited.
+			s.openWindow(max(startingCredit, min(s.computed/instructionsPerSaving, maxCredit)))
 		}
 		s.computed, s.changes = 0, 0
+	}
+}
+
+// Calm says that the changes of late were a storm that has passed. A view that has lost its window in that gets another.
+func (v *View) Calm() {
+	if s := v.space; s != nil && s.failures > 0 {
+		s.failures = 0
+		if s.window == nil {
+			s.openWindow(maxCredit)
+		}
 	}
 }
 

@@ -55,16 +55,17 @@ func (s *Scheduler) Balance() {
 }
 
 func (s *Scheduler) worthMoving(t *proc.Thread) bool {
-	p := t.Process
+	p, ran := t.Process, t.Ticks-t.Plans.Arrived
+	fewFileCalls := ran >= t.Plans.FileCalls*ticksPerFileCall
 	switch {
 	case !free(t) || p.Gathered() || s.node.Now() < max(truceEnd(p), t.Truce):
 		return false
 	case p.Space.Spans() || len(p.Threads()) > 1:
-		return true
+		return fewFileCalls || p.Home != s.node.ID
 	}
-	size, ran := p.Space.Resident(), t.Ticks-t.Plans.Arrived
+	size := p.Space.Resident()
 	crowded := (s.node.Ticks - s.balancer.alone) / uint64(s.distance())
-	repays := ran >= size*ticksPerByte && crowded >= size*crowdedTicksPerByte && ran >= t.Plans.FileCalls*ticksPerFileCall
+	repays := ran >= size*ticksPerByte && crowded >= size*crowdedTicksPerByte && fewFileCalls
 	return p.Movable() && size <= mostMovedToBalance && (repays || size <= 1<<20)
 }
 

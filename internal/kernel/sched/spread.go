@@ -24,7 +24,8 @@ const (
 	// that have run for long have more to fetch before they can show a gain.
 	firstTrial    = 50 * node.Millisecond
 	mostDoublings = 6
-	earnings      = 16
+	// A trial costs about twice what the score shows, since the core's caches are emptied as pages come and go.
+	earnings = 32
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long.
 	mostSaved = 500 * node.Millisecond
 	// mostPasses bounds how many threads may leave at once: see mayLeave.
@@ -146,7 +147,7 @@ type progress struct {
 
 // passes returns how many threads may leave a kernel after this report, if so many might before.
 func (r progress) passes(before int) int {
-	if r.Ran <= r.Waited {
+	if r.Ran <= max(r.Waited, reportGap/4) {
 		return 0
 	}
 	return min(before+1, mostPasses)

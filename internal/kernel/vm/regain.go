@@ -41,6 +41,9 @@ func (r regain) Serve(t *node.Task) (any, error) {
 	for _, p := range a.pages.pages.each(whole) {
 		p.hints = hints{}
 	}
+	if view := a.pages.space.view; view != nil {
+		view.Calm()
+	}
 	a.pages.line.Unlock(t)
 	return nil, nil
 }
