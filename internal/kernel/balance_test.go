@@ -67,10 +67,17 @@ func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) { runOnThreeKernels(t, "te
 
 func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) { runOnThreeKernels(t, "testdata/sharers.c") }
 
+func TestWorkersThatShareLittleSpreadWidely(t *testing.T) { runOnKernels(t, 16, "testdata/workers.c") }
+
 // runOnThreeKernels runs a guest that checks for itself where it is.
 func runOnThreeKernels(t *testing.T, source string) {
 	t.Helper()
-	chip := sim.New(sim.Options{Kernels: 3, Unsynced: true, Factory: compile(t, source).factory(3, 0)})
+	runOnKernels(t, 3, source)
+}
+
+func runOnKernels(t *testing.T, kernels int, source string) {
+	t.Helper()
+	chip := sim.New(sim.Options{Kernels: kernels, Unsynced: true, Factory: compile(t, source).factory(kernels, 0)})
 	defer chip.Close()
 	finish, err := start(chip)
 	if err == nil {

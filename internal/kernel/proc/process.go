@@ -65,8 +65,8 @@ type Score struct {
 
 	// The rest is kept at the home. Ran is the time that members have reported, the last when it was Heard.
 	Ran, Heard int64
-	// Left is when a thread last went without a pass.
-	Left int64
+	// Probed is when a thread last went without a pass, or one that has gone was last reported to be busy.
+	Probed int64
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int

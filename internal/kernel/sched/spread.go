@@ -145,9 +145,15 @@ type progress struct {
 	Ran, Waited, Fought, Waits int64
 }
 
+// slight reports whether the threads have mostly slept, which tells nothing of how others would fare.
+func (r progress) slight() bool { return r.Ran+r.Waited < reportGap/4 }
+
 // passes returns how many threads may leave a kernel after this report, if so many might before.
 func (r progress) passes(before int) int {
-	if r.Ran <= max(r.Waited, reportGap/4) {
+	if r.slight() {
+		return before
+	}
+	if r.Ran <= r.Waited {
 		return 0
 	}
 	return min(before+1, mostPasses)
@@ -163,8 +169,8 @@ func (s *Scheduler) mayLeave(p *proc.Process) bool {
 	case p.Solitary():
 	case score.Passes > 0:
 		score.Passes--
-	case p.Home == s.node.ID && now >= max(score.Heard, score.Left)+reviewGap:
-		score.Left = now
+	case p.Home == s.node.ID && now >= score.Probed+reviewGap: // nothing is on trial
+		score.Probed = now
 	default:
 		return false
 	}
@@ -179,6 +185,9 @@ func (r progress) Deliver(n *node.Node, _ node.ID) {
 		}
 		score.Ran, score.Waited, score.Waits, score.Heard = score.Ran+r.Ran, score.Waited+r.Waited, score.Waits+r.Waits, n.Now()
 		score.Fought, score.Passes = score.Fought+r.Fought, r.passes(score.Passes)
+		if !r.slight() {
+			score.Probed = n.Now()
+		}
 		Of(n).review(p)
 	}
 }
