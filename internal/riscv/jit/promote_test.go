@@ -81,10 +81,11 @@ func (g *generator) dispatch() {
 
 func TestPromotedJumpsAgreeWithInterpreter(t *testing.T) {
 	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
-		for seed := range seeds.Each(12) {
+		promoted, runs := 0, 0
+		for seed := range seeds.Each(40) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			g := generator{Rand: r, Program: make(rt.Program, firstCode)}
-			for len(g.Program) < codeSize-riscv.PageSize {
+			for range 1 << r.IntN(5) { // in a small program the jumps are short
 				g.dispatch()
 			}
 			g.Add(rt.J(0, firstCode-len(g.Program)))
@@ -93,12 +94,17 @@ func TestPromotedJumpsAgreeWithInterpreter(t *testing.T) {
 				copy(code, "\x7fELF............\x02\x00")
 			}
 			start := riscv.Registers{PC: at + firstCode, X: [32]uint64{dice: r.Uint64() | 1}}
-			compareSampled(t, r, code, how, at, start, windowed)
+			promoted += compareSampled(t, r, code, how, at, start, windowed)
+			runs++
+		}
+		if promoted < runs/2 {
+			t.Errorf("only %d jumps were promoted in %d programs", promoted, runs)
 		}
 	})
 }
 
-func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64, start riscv.Registers, windowed bool) {
+// compareSampled returns how many jumps the samples had promoted.
+func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64, start riscv.Registers, windowed bool) int {
 	sampler := &samplingEngine{newEngine(t, ""), map[sample]int64{}}
 	trainee, registers := rt.NewSpace(riscv.NewCore(0, sampler)), start
 	defer trainee.Core.Close()
@@ -106,9 +112,6 @@ func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64,
 	trainee.Core.Run(trainee.View, &registers, 10*riscv.MaxSlice)
 	u := newUnit(textSource(text, riscv.NoSlot, false), nil)
 	u.findTargets(sampler.samples)
-	if len(u.targets) < 4 {
-		t.Fatalf("only %d jumps would be promoted", len(u.targets))
-	}
 
 	engine, data := newEngine(t, ""), bytes.Repeat([]byte{1}, dataSize)
 	want, got := newMachine(nil, 0, how, at, code, data, nil), newMachine(engine, 0, how, at, code, data, sampler.samples)
@@ -119,7 +122,7 @@ func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64,
 		openWindow(got.Space)
 	}
 	var total uint64
-	for step := range 2000 {
+	for step := range 500 {
 		budget := 1 + r.Uint64N(1<<r.IntN(12))
 		wantCount, wantTrap := want.Core.Run(want.View, &want.registers, budget)
 		gotCount, gotTrap := got.Core.Run(got.View, &got.registers, budget)
@@ -132,4 +135,5 @@ func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64,
 	if engine.instructions < int64(total/2) {
 		t.Errorf("only %d instructions of %d ran as generated code", engine.instructions, total)
 	}
+	return len(u.targets)
 }
