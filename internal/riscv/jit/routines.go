@@ -191,8 +191,10 @@ func (a *assembler) trampoline() {
 	a.push(rax)
 	a.clearHostFlags()
 	a.pop(rcx)
+	a.op(store|wide, rcx, resumeField)
 	a.move(rax, addrField)
-	a.op(indirect, jumpTo, direct(rcx))
+	a.move(rcx, scratchField.plus(8))
+	a.op(indirect, jumpTo, resumeField)
 }
 
 // enterWindow sets the limit, and GS if there is a window. Go makes no use of GS.
