@@ -98,10 +98,9 @@ type State struct {
 	Window     uintptr // the window's Base, or 0
 	WindowSize uint64  // its Size, or the greatest number
 	// Addr is the host's address for ExitFault, with the low bit set for a store, and the guest's for
-	// ExitMiss. Code that is entered at Resume takes it for the host's, or for the first of Scratch.
+	// ExitMiss. Code that is entered at Resume takes it for the host's.
 	Addr      uintptr
-	Resume    uintptr    // for ExitMiss, where to go on
-	Scratch   [2]uintptr // for ExitFault, the two registers of the host that hold nothing of the guest's for long
+	Resume    uintptr // for ExitMiss, where to go on
 	HostStack uintptr
 	HostFloat uint32 // room for the host's floating-point status
 	Left      int64  // the instructions left to run, which may fall below 0

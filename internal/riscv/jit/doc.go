@@ -16,7 +16,6 @@
 //   - group.go finds the loads and stores of a region that can share one look at the TLB.
 //   - bounds.go finds those that need no test against the window.
 //   - emit*.go write the host's instructions, with the rare paths out of line; x86.go encodes them.
-//   - scratch.go spares them loading again what a scratch register still holds.
 //   - shorten.go gives the near jumps of traces their short form.
 //   - unit.go runs those steps in parallel, and links the pieces.
 //

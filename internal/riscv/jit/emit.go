@@ -201,7 +201,6 @@ func (e *emitter) countAllBut(pending int32) {
 }
 
 func (e *emitter) emitNode(n *node, index int) {
-	e.follow(e.direct && n.needs == 0 && (n.Op <= riscv.MUL || n.Op >= zeroExtend32))
 	if n.needs&^riscv.V != 0 { // for V itself, State.Shapes are tested
 		e.require(n, n.needs)
 	}

@@ -114,11 +114,9 @@ func (e *emitter) aside(when condition, write func()) {
 		patch(e.code, over, e.here())
 	} else {
 		e.jumpTo(when, toSlow, uint32(len(e.other.code)))
-		copies := e.copies
 		e.swap()
 		write()
 		e.swap()
-		e.copies = copies
 	}
 	e.known = known
 }

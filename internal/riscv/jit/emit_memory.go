@@ -48,6 +48,8 @@ type access struct {
 
 // accessWindow does a load or a store in direct code. If the host refuses, nothing has changed.
 func (e *emitter) accessWindow(n *node) {
+	// The code goes on from here after a fault, with nothing in rax or rcx.
+	e.accesses = append(e.accesses, access{uint32(e.here()), placeOf(n.at, e.known.pending)})
 	var memory operand
 	switch n.from {
 	case fromConstant:
@@ -56,14 +58,9 @@ func (e *emitter) accessWindow(n *node) {
 		e.move(rax, e.base())
 		memory = at(rax, int32(n.value))
 	default:
-		memory = at(e.read(n.Rs1, rax), n.Imm)
-	}
-	// The code goes on from here after a fault, with rax and rcx as they were at it. All that it can have done by
-	// then is to put the data of a store in rcx, which does no harm twice.
-	e.stored = stored{}
-	e.accesses = append(e.accesses, access{uint32(len(e.code)), placeOf(n.at, e.known.pending)})
-	if n.unbounded {
-		e.faultUnlessInWindow(memory.base)
+		if memory = at(e.read(n.Rs1, rax), n.Imm); n.unbounded {
+			e.faultUnlessInWindow(memory.base)
+		}
 	}
 	memory.inWindow = true
 	e.transfer(n, memory)
@@ -80,7 +77,6 @@ func (a *assembler) faultUnlessInWindow(r reg) {
 		panic("jit: the limit is not where faultUnlessInWindow needs it")
 	}
 	a.code = append(a.code, boundsTrap>>8&0xff, boundsTrap>>16)
-	a.wrote(len(a.code) - 2)
 }
 
 // addressOf puts the guest address of a load or store in rax.

@@ -11,7 +11,6 @@ import (
 const (
 	windowGuard  = guardSize
 	windowSpanAt = spanAt
-	scratchAt    = int(unsafe.Offsetof(layout.Scratch)) - int(stateBias)
 )
 
 // goHandler is Go's own handler of SIGSEGV, which gets every fault but those in the thread's window.

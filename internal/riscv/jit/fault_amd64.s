@@ -4,7 +4,6 @@
 // Offsets in Linux's siginfo and ucontext.
 #define info_code 8
 #define info_addr 16
-#define context_rbp 120
 #define context_rax 144
 #define context_rcx 152
 #define context_rip 168
@@ -13,7 +12,7 @@
 #define SI_KERNEL 0x80
 
 // The host calls this with the siginfo in SI and the ucontext in DX. Only generated code ever faults in or
-// around the window at GS. Its AX and CX are kept in the State, for when it goes on.
+// around the window at GS, and it keeps nothing in AX or CX across an access.
 TEXT handler<>(SB), NOSPLIT|NOFRAME, $0
 	RDGSBASEQ AX
 	TESTQ     AX, AX
@@ -42,11 +41,6 @@ pageFault:
 	JAE  notOurs
 
 ours:
-	MOVQ context_rbp(DX), R8
-	MOVQ context_rax(DX), AX
-	MOVQ AX, const_scratchAt(R8)
-	MOVQ context_rcx(DX), AX
-	MOVQ AX, (const_scratchAt+8)(R8)
 	MOVQ context_error(DX), AX
 	SHRQ $1, AX                // the bit that says that it was a write
 	ANDQ $1, AX

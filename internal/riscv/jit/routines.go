@@ -191,10 +191,8 @@ func (a *assembler) trampoline() {
 	a.push(rax)
 	a.clearHostFlags()
 	a.pop(rcx)
-	a.op(store|wide, rcx, resumeField)
 	a.move(rax, addrField)
-	a.move(rcx, scratchField.plus(8))
-	a.op(indirect, jumpTo, resumeField)
+	a.op(indirect, jumpTo, direct(rcx))
 }
 
 // enterWindow sets the limit, and GS if there is a window. Go makes no use of GS.

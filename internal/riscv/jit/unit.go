@@ -101,7 +101,6 @@ func inParallel(workers, jobs int, do func(worker, job int)) {
 func (e *emitter) reset(u *unit) *emitter {
 	e.guest, e.ports, e.entrances = &usual, nil, e.entrances[:0]
 	e.unit, e.hot, e.stored, e.other.stored = u, false, stored{}, stored{}
-	e.copies, e.other.copies = scratchCopies{}, scratchCopies{}
 	e.code, e.links, e.other.code, e.other.links = e.code[:0], e.links[:0], e.other.code[:0], e.other.links[:0]
 	e.defined, e.exits, e.accesses = e.defined[:0], e.exits[:0], e.accesses[:0]
 	return e

@@ -92,9 +92,6 @@ const (
 	sarx            = 0xf7 | x0F38 | pF3
 	shrx            = 0xf7 | x0F38 | pF2
 	andn            = 0xf2 | x0F38
-	aluImm8  opcode = 0x83 // with an alu as the digit
-	aluImm32 opcode = 0x81
-	shiftImm opcode = 0xc1
 	movImm   opcode = 0xc7
 	unary    opcode = 0xf7 // with one of the digits below
 	testImm8        = 0xf6 | byteRM
@@ -144,7 +141,6 @@ const (
 type assembler struct {
 	code   []byte
 	stored stored
-	copies scratchCopies
 }
 
 // stored says that, at an offset in the code, a register still holds what was stored from it.
@@ -156,7 +152,7 @@ type stored struct {
 
 // here returns the offset of the next instruction, for something else to go to.
 func (a *assembler) here() int {
-	a.stored, a.copies.of = stored{}, [2]operand{}
+	a.stored = stored{}
 	return len(a.code)
 }
 
@@ -165,7 +161,7 @@ func (a *assembler) latest(o operand) operand {
 	if a.stored.end == len(a.code) && a.stored.to == o && o.memory {
 		return direct(a.stored.from)
 	}
-	return a.copyOf(o)
+	return o
 }
 
 func fits8(v int32) bool  { return v == int32(int8(v)) }
@@ -178,14 +174,6 @@ func (a *assembler) int32(v int32) { a.code = binary.LittleEndian.AppendUint32(a
 func extensions(r reg, rm operand) byte { return byte(r>>3<<2 | rm.index>>3<<1 | rm.base>>3) }
 
 func (a *assembler) op(op opcode, r reg, rm operand) {
-	if a.copies.following {
-		a.followedOp(op, r, rm)
-	} else {
-		a.encode(op, r, rm)
-	}
-}
-
-func (a *assembler) encode(op opcode, r reg, rm operand) {
 	code := a.code
 	if rm.inWindow {
 		code = append(code, 0x65)
@@ -246,23 +234,20 @@ func appendOperands(code []byte, op byte, r reg, rm operand) []byte {
 func (a *assembler) immediate(op alu, size opcode, rm operand, v int32) {
 	switch {
 	case fits8(v):
-		a.op(aluImm8|size, reg(op), rm)
+		a.op(0x83|size, reg(op), rm)
 		a.byte(byte(v))
-		a.wrote(len(a.code) - 1)
 	case rm.is(rax) && size == wide:
 		a.code = append(a.code, 0x48, byte(op)<<3|5)
 		a.int32(v)
 	default:
-		a.op(aluImm32|size, reg(op), rm)
+		a.op(0x81|size, reg(op), rm)
 		a.int32(v)
-		a.wrote(len(a.code) - 4)
 	}
 }
 
 func (a *assembler) shift(op reg, size opcode, rm operand, count int32) {
-	a.op(shiftImm|size, op, rm)
+	a.op(0xc1|size, op, rm)
 	a.byte(byte(count))
-	a.wrote(len(a.code) - 1)
 }
 
 func (a *assembler) testByte(rm operand, mask byte) {
@@ -283,11 +268,8 @@ func (a *assembler) constant(r reg, v int64) {
 	case v == 0:
 		a.op(xor.from(), r, direct(r))
 	case v == int64(uint32(v)):
-		start := len(a.code)
 		a.short(0xb8, r)
 		a.int32(int32(v))
-		a.wrote(start)
-		a.changed(direct(r))
 	case fits32(v):
 		a.op(movImm|wide, 0, direct(r))
 		a.int32(int32(v))
@@ -323,7 +305,6 @@ func (a *assembler) jump(when condition) int {
 		a.code = append(a.code, callOpcode, 0, 0, 0, 0)
 	default:
 		a.code = append(a.code, 0x0f, 0x80|byte(when), 0, 0, 0, 0)
-		a.wrote(len(a.code) - 6)
 	}
 	return len(a.code)
 }
