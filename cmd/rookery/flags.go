@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ type chipFlags struct {
 	image      string
 	durability string
 	leastMoves int
+	hostMemory chip.Bytes
 }
 
 func addChipFlags(cmd *cobra.Command) *chipFlags { return addChipFlagsWith(cmd, defaultKernels) }
@@ -36,6 +38,7 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
 	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check), crash (of all processes, and a bad disk too), or instance (either of those, but not both at once; the default for run)")
 	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
+	flags.Var(size{&f.hostMemory}, "host-memory", "the `SIZE` of memory for the whole chip on this host, such as 16GiB (default: all that the host has, or its control group)")
 	must(cmd.MarkFlagFilename("chip", "toml"))
 	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
 	must(cmd.RegisterFlagCompletionFunc("durability",
@@ -45,14 +48,14 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 
 // exclude refuses a description of a chip beside the flag that names a running one, where it would be ignored.
 func (f *chipFlags) exclude(flag string) {
-	for _, name := range []string{"kernels", "chip", "durability", "least-moves"} {
+	for _, name := range []string{"kernels", "chip", "durability", "least-moves", "host-memory"} {
 		f.cmd.MarkFlagsMutuallyExclusive(flag, name)
 	}
 }
 
 // options describes the chip that was asked for, and warns if it would not survive a fault.
 func (f *chipFlags) options() (opts chip.Options, err error) {
-	opts.Image = f.image
+	opts.Image, opts.HostMemory = f.image, f.hostMemory
 	if opts.Description, err = f.description(); err != nil {
 		return opts, err
 	}
@@ -96,12 +99,35 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 		return fmt.Errorf("the chip in %s has durability %q", c.State, c.Durability)
 	case (d.LeastMoves != 0 || f.cmd.Flags().Changed("least-moves")) && d.LeastMoves != c.LeastMoves:
 		return fmt.Errorf("the chip in %s has least_moves = %d", c.State, c.LeastMoves)
+	case f.hostMemory != 0 && !slices.Contains(c.HostMemory, f.hostMemory):
+		return fmt.Errorf("the chip in %s was made with a --host-memory of %v", c.State, c.HostMemory[0])
 	case f.image != "" && f.image != c.ImageName:
 		if h, _ := c.Store.Resolve(f.image); h != c.Image {
 			return fmt.Errorf("the chip in %s has the image %q", c.State, c.ImageName)
 		}
 	}
 	return nil
+}
+
+// size is a flag for an amount of memory. It also takes the 512m and 4G of docker and systemd, which count in 1024s.
+type size struct{ *chip.Bytes }
+
+func (size) Type() string { return "size" }
+
+func (s size) String() string {
+	if *s.Bytes == 0 {
+		return ""
+	}
+	return s.Bytes.String()
+}
+
+func (s size) Set(text string) error {
+	if strings.LastIndexAny(text, "kKmMgGtT") == len(text)-1 {
+		text = strings.ToUpper(text) + "iB"
+	} else if strings.Trim(text, "0123456789") == "" {
+		text += "B"
+	}
+	return s.UnmarshalText([]byte(text))
 }
 
 // stateFlag says where a chip that outlives the command is: in a folder, or on hosts of which this machine is none.

@@ -121,6 +121,8 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
 	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
+	flags.Var(size{&f.job.Memory}, "memory", "kill the job's largest process when all together hold more than `SIZE`, such as 2GiB")
+	flags.UintVar(&f.job.PIDs, "pids", 0, "let the job have at most `N` processes and threads at once")
 	flags.IntVar(&f.gdb, "gdb", -1, "wait for your own gdb on this loopback `PORT`, or on any that is free for 0")
 	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)

@@ -49,6 +49,8 @@ type Options struct {
 	Image string
 	// Store is empty for the user's own.
 	Store store.Store
+	// HostMemory is for the whole chip on this host. Zero is all that the host has, or its control group.
+	HostMemory Bytes
 }
 
 // Chip is a handle on a chip's state folder. It is safe for concurrent use.
@@ -60,6 +62,8 @@ type Chip struct {
 	ImageName string      `json:"image_name"`
 	Image     image.Hash  `json:"image"`
 	Store     store.Store `json:"store"`
+	// HostMemory is what each host had for the chip when that was made (memory.go). Until then it is only this one's.
+	HostMemory []Bytes `json:"host_memory"`
 	// Build names the program that made the chip. No other could replay its logs.
 	Build string `json:"build"`
 
@@ -127,6 +131,10 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 		return nil, err
 	}
 	if err := checkLimits(c.Description); err != nil {
+		return nil, err
+	}
+	c.HostMemory = []Bytes{cmp.Or(opts.HostMemory, hostMemory())}
+	if err := c.checkHostMemory(c.HostMemory[0]); err != nil {
 		return nil, err
 	}
 	if c.Store == "" {

@@ -29,6 +29,7 @@ func readdressed(hosts, file []Host) []Host {
 // adopt makes c the chip of a record, as its host of this name. It reports false if the record has none.
 func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
+	c.HostMemory = record.HostMemory
 	c.Hosts = readdressed(record.Description.Hosts, c.Hosts)
 	if len(record.Decrees) > c.roster().Len() {
 		if err := instance.SaveRoster(c.Instances(), record.Decrees); err != nil {

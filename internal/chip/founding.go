@@ -34,6 +34,8 @@ type greeting struct {
 	ImageName string
 	Image     image.Hash
 	Decrees   []members.Decree
+	// HostMemory is that of each of the Founders, or before there are any that of this host.
+	HostMemory []Bytes
 }
 
 const greetingTimeout = 3 * time.Second
@@ -68,6 +70,7 @@ func (o *office) found(ctx context.Context, waiting func(string)) (record greeti
 func newRecord(all []greeting) (record greeting) {
 	for _, g := range all {
 		record.Description, record.Founders = all[0].Description, append(record.Founders, g.Process)
+		record.HostMemory = append(record.HostMemory, g.HostMemory...)
 		if record.ImageName == "" {
 			record.ImageName, record.Image = g.ImageName, g.Image
 		}

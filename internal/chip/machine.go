@@ -42,6 +42,9 @@ func (c *Chip) kernelConfig() node.Config {
 			Type: core.Type, Hertz: uint64(core.Clock), Extensions: core.extensions(), Memory: uint64(core.Memory),
 		}
 	}
+	if c.HostMemory != nil {
+		c.shareMemory(config.Cores)
+	}
 	return config
 }
 

@@ -27,7 +27,7 @@ func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
 
 func (o *office) greeting() greeting {
 	c := o.chip.Load()
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees()}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory}
 }
 
 // Answer implements instance.Office.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -47,6 +48,9 @@ type Job struct {
 	Signals <-chan os.Signal
 	// Timeout ends the job, with status 124.
 	Timeout time.Duration
+	// Memory and PIDs, unless they are 0, bound the private memory and the threads of all its processes together.
+	Memory chip.Bytes
+	PIDs   uint
 	// Lasting makes the job outlive its client, and keep its results until one has had them all. Otherwise, and
 	// under a debugger, it is killed when its client is lost.
 	Lasting bool
@@ -135,6 +139,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	}
 	defer job.Waiting("taking the job's files in")()
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
+	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.Crashes = job.Crashed != nil
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
 	if s.start.Env, err = environment(job.Env); err != nil {

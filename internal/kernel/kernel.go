@@ -50,6 +50,9 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 	k := &Kernel{noQuickPaths: host.NoQuickPaths}
 	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
 	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: send}))
+	if k.memory.Pooled() {
+		k.node.Spawn(new(borrower))
+	}
 	return k
 }
 
@@ -77,6 +80,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	k.sched.EndWindowInputs()
 	n.FireTimers()
 	k.settle()
+	k.reviewMemory()
 	k.makeWay(len(inputs) > 0)
 }
 

@@ -1,13 +1,10 @@
 package kernel
 
 import (
-	"fmt"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
-	"rookery/internal/abi"
-	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/riscv"
@@ -173,28 +170,11 @@ func (k *Kernel) makeWay(hadInputs bool) {
 func (k *Kernel) settle() {
 	k.sched.UpdateLoad()
 	k.node.Drain()
-	if k.memory.Exhausted() {
-		k.killLargest()
-		k.node.Drain()
+	if k.memory.AboveMark() {
+		k.reviewMemory()
 	}
 	if !k.wanted() {
 		k.memory.Idle()
 		k.node.Drain()
-	}
-}
-
-// killLargest ends the process that holds most of this kernel's memory.
-func (k *Kernel) killLargest() {
-	var largest *proc.Process
-	for _, p := range k.table.Processes() {
-		if largest == nil || p.Space.Weight() > largest.Space.Weight() {
-			largest = p
-		}
-	}
-	if largest != nil && !largest.Dying() && !largest.Condemned {
-		largest.Condemned = true
-		job.Report(k.node, largest.Job, fmt.Sprintf("kernel %d ran out of its %d MiB of memory and killed process %d, which held %d MiB; "+
-			"a chip file can give it more", k.node.ID, k.node.Self().Memory>>20, largest.PID, largest.Space.Resident()>>20))
-		largest.Terminate(abi.StatusKilled(abi.SIGKILL))
 	}
 }

@@ -306,6 +306,9 @@ func (tr *trap) leave(t *proc.Thread) error {
 	if err := tr.departure.Step(t); err != nil || t.Gone() {
 		return err
 	}
+	if err := vm.AwaitSolvency(t.Task); err != nil {
+		return err
+	}
 	if err := t.Process.Space.Thaw(t.Task); err != nil {
 		return err
 	}

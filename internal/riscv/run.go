@@ -42,6 +42,13 @@ func (c *Core) Trim() {
 	c.frames.trim()
 }
 
+// TrimTo gives free pages back to the host, if the core may have more than so many bytes of pages.
+func (c *Core) TrimTo(bytes uint64) {
+	if uint64(c.frames.touched)*PageSize > bytes {
+		c.frames.trim()
+	}
+}
+
 // Run runs a thread until it traps, or until the first stopping place at which it has executed at
 // least budget instructions. A stopping place follows every indirect jump, and every taken branch or
 // direct jump whose target is not above its own address.

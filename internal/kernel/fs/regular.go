@@ -170,7 +170,7 @@ func (f *regular) keep(n *node.Node, source vm.Source) vm.Source {
 }
 
 // Full reports that the kernel is home to as many files as it will be.
-func Full(n *node.Node) bool { return part.Of(n).inodes.Len() >= capacity(n) }
+func Full(n *node.Node) bool { return part.Of(n).inodes.Len() >= capacity(n) || vm.PoolFull(n) }
 
 // NewAnonymous makes the backing of a shared anonymous mapping. It is freed with the last reference to
 // its Right, of which it comes with one.

@@ -19,7 +19,7 @@ type measure struct{}
 
 func (measure) Serve(t *node.Task) (any, error) {
 	n := t.Node
-	return usage{vm.Of(n).FileBytes(), vm.Spare(n), uint64(part.Of(n).inodes.Len()), uint64(capacity(n))}, nil
+	return usage{vm.Of(n).FileBytes(), vm.Of(n).Unused(), uint64(part.Of(n).inodes.Len()), uint64(capacity(n))}, nil
 }
 
 // addUsage fills in the counts of a writable volume. Any kernel may hold its files, so all are asked.
@@ -27,14 +27,23 @@ func addUsage(t *node.Task, round *node.Round, st *abi.Statfs) error {
 	if err := round.AskAll(t, t.Node.Everyone(), measure{}); err != nil {
 		return err
 	}
+	var used uint64
 	for i, core := range t.Node.Config.Cores {
 		answer, _ := round.Answer(i)
 		u := answer.(usage)
-		st.Blocks += core.Memory / abi.BlockSize
-		st.Free += (core.Memory - min(u.Used, core.Memory)) / abi.BlockSize
+		st.Blocks += core.FirstAllowance() / abi.BlockSize
+		used += (u.Used + abi.BlockSize - 1) / abi.BlockSize
 		st.Available += u.Spare / abi.BlockSize
 		st.Files += u.MostInodes
 		st.FreeFiles += u.MostInodes - min(u.Inodes, u.MostInodes)
 	}
+	st.Free = st.Blocks - min(used, st.Blocks)
+	st.Available = min(st.Available, st.Free)
 	return nil
 }
+
+// inodeOverhead is about what a file with one name takes of the host's memory, beside its pages.
+const inodeOverhead = 1 << 10
+
+// Overhead is about what the files that are homed here take, beside their pages.
+func Overhead(n *node.Node) uint64 { return uint64(part.Of(n).inodes.Len()) * inodeOverhead }

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // state is this package's part of a kernel.
@@ -25,8 +26,14 @@ func Spare(n *node.Node) error {
 	if limit := n.Self().Memory / 4; limit > 0 && part.Of(n).buffered > limit {
 		return abi.ENOMEM
 	}
+	if Buffered(n) > n.Self().Share/32 && vm.PoolFull(n) { // less than that is not to blame, and may be the complaint of what is
+		return abi.ENOMEM
+	}
 	return nil
 }
+
+// Buffered is the bytes in all Buffers.
+func Buffered(n *node.Node) uint64 { return part.Of(n).buffered }
 
 // A Buffer is a queue of bytes. It must be emptied before it is forgotten.
 type Buffer struct{ bytes []byte }

@@ -138,6 +138,9 @@ func (j *job) wait(t *node.Task) error {
 	} else {
 		j.exited.Signal = int(value)
 	}
+	for _, breach := range j.root.Breaches() {
+		j.notes.add("%s", breach)
+	}
 	j.exitTime = t.Node.Now()
 	return nil
 }

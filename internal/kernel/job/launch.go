@@ -84,6 +84,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 		return fmt.Errorf("kernel %d has no terminal left (%w): run the job with its input from a pipe", t.Node.ID, err)
 	}
 	l.program = proc.Program{Argv: start.Args, Env: start.Env, FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
+	l.program.Quota = proc.Quota{Memory: start.Memory, Threads: start.PIDs}
 	if start.Observe {
 		l.program.Observer = j.starter
 	}

@@ -40,7 +40,10 @@ type Core struct {
 	Type       string
 	Hertz      uint64
 	Extensions riscv.Extensions
-	Memory     uint64 // a limit, in bytes
+	Memory     uint64 // bytes
+	// Share, unless it is 0, is what the core puts into the pool of those with the same Pool. It then may use more than Memory.
+	Share uint64
+	Pool  int
 }
 
 // Common returns the extensions that every core of a set has. A nil set is all cores.

@@ -21,7 +21,9 @@ type Account struct {
 	sent     node.Set
 	// doomed kills whatever is born or arrives after the rest of the job was killed.
 	doomed bool
-	diary  *diary // if the job is observed
+	// culledUntil is a while after one of its processes was killed here for want of memory.
+	culledUntil int64
+	diary       *diary // if the job is observed
 }
 
 func (k *Table) account(job node.Name) *Account {

@@ -40,6 +40,8 @@ type Clone struct {
 	child *Thread // until it may run
 	ask   node.Ask
 	fork  vm.Fork
+	// enrolment asks for a place in the job's quota.
+	enrolment node.Ask
 	// undoList is the child's, if it has a new one.
 	undoList node.Name
 	// pinned says that the parent's descriptors are all at its home.
@@ -67,10 +69,23 @@ func (p *Process) releaseVfork() {
 
 // Make is the first part of Step, after which the child exists and has not yet run.
 func (c *Clone) Make(t *Thread) (PID, error) {
+	p := t.Process
+	if err := p.enrolThread(t.Task, &c.enrolment); err != nil {
+		return 0, err
+	}
+	tid, err := c.makeChild(t)
+	if err != nil && err != node.ErrWait && c.enrolment.Begun() {
+		t.Task.Node.Post(p.Job.Home, discharge{p.Job})
+		c.enrolment = node.Ask{}
+	}
+	return tid, err
+}
+
+func (c *Clone) makeChild(t *Thread) (PID, error) {
 	k := t.Process.table
 	if c.tid == 0 {
 		n := k.node
-		if vm.Full(n) || c.Flags&abi.CLONE_THREAD == 0 && !t.Process.Files.Forkable() {
+		if !vm.RoomToFork(n) || t.Process.Account.culled(n) || c.Flags&abi.CLONE_THREAD == 0 && !t.Process.Files.Forkable() {
 			return 0, abi.ENOMEM
 		}
 		if k.Queue.crowd(t.Process.Job) >= mostCrowded || uint64(len(k.threads)+len(k.zombies)) >= n.Self().Memory/threadCost {
@@ -214,6 +229,7 @@ func (c *Clone) process(t *Thread) error {
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
 	p.Space, p.Files, p.exitSignal = space, parent.Files.Fork(), abi.Signal(c.Flags&abi.CSIGNAL)
+	p.setQuota(parent.quota)
 	if parent.children == nil {
 		parent.children = map[PID]*child{}
 	}

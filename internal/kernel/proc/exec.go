@@ -167,6 +167,7 @@ func (e *Exec) commit(t *Thread) {
 
 // Program is what a job starts with.
 type Program struct {
+	Quota     Quota
 	Path      string
 	Argv, Env []string
 	FS        fs.Context
@@ -205,6 +206,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
+	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	p.undoList(first.UndoList).threads++
 	k.Queue.Yield(p.addThread(first))

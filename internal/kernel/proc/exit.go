@@ -100,6 +100,7 @@ type threadEnded struct {
 	Status   abi.WaitStatus
 
 	undo     undoExit
+	quota    node.Ask
 	counted  bool
 	members  node.Round
 	hangUp   node.Ask
@@ -113,6 +114,9 @@ type threadEnded struct {
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	if !r.counted {
+		if err := p.dischargeThread(t, &r.quota); err != nil {
+			return nil, err
+		}
 		if err := r.undo.step(t, p); err != nil {
 			return nil, err
 		}

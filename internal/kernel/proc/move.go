@@ -29,6 +29,7 @@ type wholeProcess struct {
 	Attributes *Attributes
 	Mood       mood
 	Estate     estate
+	Quota      Quota
 }
 
 // Solitary reports whether the process is homed here and has one thread.
@@ -63,7 +64,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.setTimers(nil)
 	p.changed.WakeAll()
 	return Parcel{PID: p.PID, Context: t.Context, Whole: &wholeProcess{
-		p.Job, p.Space.Pack(), p.Files.Export(), p.attributes, p.mood, estate,
+		p.Job, p.Space.Pack(), p.Files.Export(), p.attributes, p.mood, estate, p.quota,
 	}}
 }
 
@@ -74,6 +75,7 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 		p := k.newProcess(parcel.PID, w.Job, w.Attributes)
 		p.Space, p.Files, p.mood, p.estate = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.Mood, w.Estate
 		p.setTimers(p.timers)
+		p.setQuota(w.Quota)
 		k.forgetTrail(traveller{ID: p.PID})
 		if program := p.attributes.ExeFile.Ref; program.Volume.Kind == fs.Job {
 			fs.NoteRunner(n, program)

@@ -33,6 +33,7 @@ type Process struct {
 	attributes *Attributes // nil on a member that has no grant
 	mood       mood
 	sizeLimit  sizeLimit
+	quota      Quota
 	// changed wakes whoever waits for the mood, for a signal or for a thread to end.
 	changed node.Queue
 
@@ -207,7 +208,7 @@ func (j join) Serve(t *node.Task) (any, error) {
 		return nil, abi.ESRCH
 	}
 	p.members.Add(t.From)
-	return membership{j.Address, p.Job, p.Files.Name(), p.mood, p.sizeLimitOfMember()}, nil
+	return membership{j.Address, p.Job, p.Files.Name(), p.mood, p.sizeLimitOfMember(), p.quota}, nil
 }
 
 type membership struct {
@@ -215,6 +216,7 @@ type membership struct {
 	Job, Files node.Name
 	Mood       mood
 	SizeLimit  sizeLimit
+	Quota      Quota
 }
 
 func (m membership) Install(n *node.Node) {
@@ -223,6 +225,7 @@ func (m membership) Install(n *node.Node) {
 			PID: m.PID, Home: m.Space.Home, Job: m.Job, Account: k.account(m.Job), table: k, mood: m.Mood,
 			Space: vm.Attach(n, m.Space), Files: caps.AttachTable(n, m.Files), sizeLimit: m.SizeLimit,
 		}
+		k.processes[m.PID].setQuota(m.Quota)
 	}
 }
 

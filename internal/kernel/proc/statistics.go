@@ -39,7 +39,7 @@ func (s *Statistics) Add(other Statistics) {
 // OwnStatistics are this kernel's.
 func OwnStatistics(n *node.Node) Statistics {
 	k := Of(n)
-	return Statistics{min(vm.Of(n).Used(), n.Self().Memory), len(k.threads) + len(k.zombies), k.load.averages}
+	return Statistics{min(vm.Of(n).Used(), vm.Of(n).Allowance()), len(k.threads) + len(k.zombies), k.load.averages}
 }
 
 type survey struct {

@@ -44,6 +44,12 @@ type Table struct {
 	load   loadAverages
 	births births
 
+	// ledgers are those of the jobs that are anchored here, and tenants the jobs that are measured here (quota.go).
+	ledgers map[node.Name]*ledger
+	tenants []*tenant
+	// freeingUntil is the time until which the last kill for want of memory may still be taking effect.
+	freeingUntil int64
+
 	// The rest is about the pids that this kernel made.
 
 	serial  int
@@ -65,7 +71,7 @@ var part = node.NewPart(func(n *node.Node) *Table {
 		tookAlong: map[PID]baggage{},
 		taken:     map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
 		watched:  map[PID]*pidFD{},
-		accounts: map[node.Name]*Account{},
+		accounts: map[node.Name]*Account{}, ledgers: map[node.Name]*ledger{},
 	}
 })
 

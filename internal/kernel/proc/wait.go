@@ -208,6 +208,7 @@ type Root struct {
 	ended  bool
 	status abi.WaitStatus
 	waits  node.Queue
+	ledger *ledger // if the job has a quota
 }
 
 func (r *Root) end(status abi.WaitStatus) {

@@ -138,7 +138,7 @@ type askUsage struct{}
 func (askUsage) Serve(t *node.Task) (any, error) {
 	n := t.Node
 	u := usage{
-		Busy: clockTicks(proc.Duration(n, n.Counters.Instructions)), Memory: n.Self().Memory,
+		Busy: clockTicks(proc.Duration(n, n.Counters.Instructions)), Memory: n.Self().FirstAllowance(),
 		Running: n.Load, Statistics: proc.OwnStatistics(n),
 	}
 	u.Idle = max(0, clockTicks(n.Now())-u.Busy)
@@ -176,7 +176,8 @@ func loadavg(_ *node.Node, total usage, _ []usage) string {
 
 func meminfo(_ *node.Node, total usage, _ []usage) string {
 	var b strings.Builder
-	sizes := []uint64{total.Memory, total.Memory - total.Used, total.Memory - total.Used, 0, 0, 0, 0}
+	free := total.Memory - min(total.Used, total.Memory)
+	sizes := []uint64{total.Memory, free, free, 0, 0, 0, 0}
 	for i, name := range []string{"MemTotal:", "MemFree:", "MemAvailable:", "Buffers:", "Cached:", "SwapTotal:", "SwapFree:"} {
 		fmt.Fprintf(&b, "%-15s %8d kB\n", name, sizes[i]>>10)
 	}

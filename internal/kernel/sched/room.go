@@ -23,7 +23,7 @@ const reservationTime = node.Second
 
 // mostGrowth is by how much a process may outgrow its room on a kernel, since it runs on while that is looked
 // for. It is a quarter of what a Full kernel keeps for page faults.
-func mostGrowth(n *node.Node, id node.ID) uint64 { return n.Config.Cores[id].Memory / 32 }
+func mostGrowth(n *node.Node, id node.ID) uint64 { return n.Config.Cores[id].FirstAllowance() / 32 }
 
 // reserve adds to s.reservations or to s.invitations.
 func (s *Scheduler) reserve(list *[]reservation, bytes uint64) node.Name {

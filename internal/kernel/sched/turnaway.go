@@ -20,9 +20,10 @@ import (
 func (s *Scheduler) turnAway(t *proc.Thread, from node.ID, route []node.ID) bool {
 	n := s.node
 	// The source takes back whatever fits. Any other kernel also needs room for the process to go on running.
-	fits := vm.Of(n).Used() <= n.Self().Memory-2*mostGrowth(n, n.ID)
+	m := vm.Of(n)
+	fits := m.MayBorrow() || m.Charged()+2*mostGrowth(n, n.ID) <= m.Allowance()
 	if len(route) > 0 && route[0] == n.ID {
-		fits = !vm.Of(n).Exhausted() || slices.Contains(route[1:], n.ID)
+		fits = m.MayBorrow() || !m.Overdrawn() || slices.Contains(route[1:], n.ID)
 	}
 	if fits || !t.Process.Movable() {
 		return false

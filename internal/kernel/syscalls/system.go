@@ -109,9 +109,9 @@ func sysSysinfo(c *Call) (uint64, error) {
 		_           uint32
 	}
 	for i := range c.Node.Config.Cores {
-		info.Total += c.Node.Config.Cores[i].Memory
+		info.Total += c.Node.Config.Cores[i].FirstAllowance()
 	}
-	info.Uptime, info.Loads, info.Free = c.Node.Now()/node.Second, chip.Loads, info.Total-chip.Used
+	info.Uptime, info.Loads, info.Free = c.Node.Now()/node.Second, chip.Loads, info.Total-min(chip.Used, info.Total)
 	info.Processes, info.Unit = uint16(chip.Tasks), 1
 	c.Store(c.Args[0], &info)
 	return 0, nil

@@ -102,8 +102,8 @@ func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
 		return nil
 	}
 	o.touch()
-	if Full(t.Node) {
-		return abi.ENOSPC
+	if err := o.memory.awaitRoom(t, uint64(len(data))); err != nil {
+		return err
 	}
 	at := uint64(offset)
 	if err := o.gather(t, spanOf(at, at+uint64(len(data))), owned); err != nil {

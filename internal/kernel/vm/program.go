@@ -46,7 +46,7 @@ func (x *Accessor) fetchProgram(addr uint64) error {
 	if s.rest.First == s.rest.End && !memory.has(key, shared) {
 		s.faults++
 		enough := max(size>>pageShift/(fileReadAhead*sweepAfter), 1) << s.count
-		if s.faults >= enough && memory.Used()+size < memory.node.Self().Memory/2 {
+		if s.faults >= enough && memory.Used()+size < min(memory.Allowance(), memory.node.Self().Memory)/2 {
 			*s = sweep{rest: spanOf(m.Offset, m.Offset+size), count: min(s.count+1, 16)}
 		}
 	}

@@ -29,9 +29,10 @@ type Memory struct {
 	// records is the bytes of the address spaces' own tables. A guest can make those large with no frames.
 	records uint64
 	// expected is the bytes that are kept for processes on their way here.
-	expected uint64
-	holds    holds
-	streams  streams
+	expected  uint64
+	allowance allowance
+	holds     holds
+	streams   streams
 	// merged has the frames that processes may share when they come here, by a hash (merge.go).
 	merged map[uint64]*frame
 	// halfCome has the consignments of which either the thread or the pages have come.
@@ -49,7 +50,7 @@ type Memory struct {
 
 var part = node.NewPart(func(n *node.Node) *Memory {
 	return &Memory{
-		node: n, spaces: map[node.Name]*Space{},
+		node: n, allowance: firstAllowance(n.Self()), spaces: map[node.Name]*Space{},
 		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{}, merged: map[uint64]*frame{},
 	}
 })
@@ -68,19 +69,6 @@ const (
 	mappingCost = 96
 	chunkCost   = 32 * chunkPages
 )
-
-// Exhausted reports that the kernel is over its limit, and must kill something.
-func (m *Memory) Exhausted() bool { return m.Used() > m.node.Self().Memory }
-
-// Full reports that the kernel should refuse what can be refused. What is left is for page faults,
-// which cannot.
-func Full(n *node.Node) bool { return Spare(n) == 0 }
-
-// Spare is how many more bytes the kernel can take before it is Full.
-func Spare(n *node.Node) uint64 {
-	limit := n.Self().Memory / 8 * 7
-	return limit - min(limit, Of(n).Used()+Of(n).expected)
-}
 
 // Expect sets how many bytes are kept for what is on its way here, and so are not Spare.
 func Expect(n *node.Node, bytes uint64) { Of(n).expected = bytes }

@@ -1,0 +1,58 @@
+package chip
+
+import (
+	"fmt"
+
+	"rookery/internal/kernel/node"
+)
+
+// What guests may use of a host is fixed when the chip is made, and is part of every kernel's configuration. So a
+// replay refuses and kills just what the first run did, whatever the host has free by then.
+
+const (
+	// Guests get guestSixteenths of what the instances leave. The rest is for checkpoints, Go's garbage,
+	// translations, and the kernels of an instance that is being stood in for.
+	guestSixteenths = 10
+	// leastShare is the least that a kernel can start with.
+	leastShare = leastMemory
+)
+
+// hostMemory is all that this host has, or its control group.
+func hostMemory() Bytes {
+	total := min(numberAfter("/proc/meminfo", "MemTotal:"), unlimited>>10) << 10
+	return Bytes(min(total, cgroupLimit("memory", "memory.limit_in_bytes", "memory.max")))
+}
+
+// guestMemory is what guests may use of one of so many hosts, and how many kernels at most share that.
+func (d Description) guestMemory(host Bytes, hosts int) (_ Bytes, kernels int) {
+	instances := (d.Layout().Instances() + hosts - 1) / hosts
+	return (host - min(host, Bytes(instances*memoryEach))) / 16 * guestSixteenths, (d.Kernels() + hosts - 1) / hosts
+}
+
+func (d Description) checkHostMemory(host Bytes) error {
+	if guests, kernels := d.guestMemory(host, max(1, len(d.Hosts))); guests < Bytes(kernels)*leastShare {
+		return fmt.Errorf("%d MiB of the host's memory leave nothing for the guests of %d kernels: raise --host-memory, or use fewer kernels",
+			host>>20, kernels)
+	}
+	return nil
+}
+
+// shareMemory makes a pool of the kernels that start on each host. A core puts in its own memory, or less in
+// proportion if the host has too little.
+func (c *Chip) shareMemory(cores []node.Core) {
+	founded := c.Description
+	founded.Hosts = make([]Host, len(c.HostMemory)) // as they were: the list grows, and shares must not change
+	if len(c.Hosts) == 0 {
+		founded.Hosts = nil
+	}
+	layout, wanted := founded.Layout(), make([]float64, len(c.HostMemory))
+	for id := range cores {
+		cores[id].Pool = layout.HostOf(id)
+		wanted[cores[id].Pool] += float64(cores[id].Memory)
+	}
+	for id := range cores {
+		core := &cores[id]
+		guests, _ := founded.guestMemory(c.HostMemory[core.Pool], len(c.HostMemory))
+		core.Share = max(uint64(float64(core.Memory)*min(1, float64(guests)/wanted[core.Pool])), uint64(leastShare))
+	}
+}

@@ -1,0 +1,198 @@
+package kernel
+
+import (
+	"fmt"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/job"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
+)
+
+// A kernel that is short of memory borrows allowance (vm/allowance.go) from the others of its pool. Nothing is ever paid
+// back: a lender that is short borrows in its turn. When none has any to lend, calls are refused if files are to blame,
+// and otherwise the largest process of the largest job is killed, wherever it is.
+//
+// Invariant: nothing is refused or killed until every kernel of the pool has answered. So a kernel that is paused or cut
+// off costs time, and never a process.
+
+func init() { codec.Register((*borrower)(nil), askLoan{}, loan{}, evict{}) }
+
+const (
+	// lenderPatience is how long a borrower waits for some lenders before it asks more.
+	lenderPatience = 20 * node.Millisecond
+	// retryGap is how long it waits for a killed process to give its memory up, before it asks again.
+	retryGap = 10 * node.Millisecond
+)
+
+// reviewMemory follows each entry, and each step that has taken the kernel's memory above its mark.
+func (k *Kernel) reviewMemory() {
+	n, m := k.node, k.memory
+	if m.Pooled() {
+		m.SetOverhead(k.table.Overhead() + fs.Overhead(n) + ipc.Buffered(n))
+	}
+	m.Review(k.table.ReportUsage())
+	if t := k.table.Current; t != nil && m.Pooled() && m.Overdrawn() {
+		t.Attention = true // so it waits, and takes no quick path
+	}
+	if m.Exhausted() {
+		k.killLargest()
+	}
+	n.Drain()
+}
+
+// killLargest ends the process that holds most of this kernel's memory.
+func (k *Kernel) killLargest() {
+	var largest *proc.Process
+	for _, p := range k.table.Processes() {
+		if largest == nil || p.Space.Weight() > largest.Space.Weight() {
+			largest = p
+		}
+	}
+	if largest != nil && !largest.Dying() && !largest.Condemned {
+		job.Report(k.node, largest.Job, fmt.Sprintf("kernel %d ran out of its %d MiB of memory and killed process %d, which held %d MiB; "+
+			"a chip file can give it more", k.node.ID, k.node.Self().Memory>>20, largest.PID, largest.Space.Resident()>>20))
+		largest.Condemn()
+	}
+}
+
+// borrower is a task that each kernel of a pool has for ever.
+type borrower struct {
+	// unasked are the lenders that this pass has not come to. It asks one, and then each time as many again.
+	unasked  []node.ID
+	round    node.Round
+	deadline int64
+	forFiles bool
+	// killing says that this pass asks everybody what their jobs hold.
+	killing bool
+}
+
+func (b *borrower) Serve(t *node.Task) (any, error) {
+	n, m := t.Node, vm.Of(t.Node)
+	if !m.Short() {
+		*b = borrower{} // a loan that comes later still counts
+	}
+	if b.round.Len() == 0 {
+		if n.Now() < b.deadline {
+			return nil, t.WakeAt(b.deadline)
+		}
+		if err := m.AwaitNeed(t); err != nil {
+			return nil, err
+		}
+		b.begin(n)
+	}
+	if len(b.unasked) > 0 && (b.round.Wait() == nil || n.Now() >= b.deadline) {
+		b.askMore(t)
+	}
+	if err := b.round.Wait(); err != nil && len(b.unasked) > 0 {
+		return nil, t.WakeAt(b.deadline)
+	} else if err != nil {
+		return nil, err
+	}
+	if len(b.unasked) == 0 {
+		b.conclude(n)
+	}
+	t.Wake() // after those whom it has woken
+	return nil, node.ErrWait
+}
+
+func (b *borrower) begin(n *node.Node) {
+	m, pool := vm.Of(n), n.Pool()
+	first := int(n.Random() % uint64(len(pool)))
+	b.unasked = slices.Concat(pool[first:], pool[:first])
+	b.forFiles = !b.killing && !m.Overdrawn() && m.MostlyFiles()
+}
+
+func (b *borrower) askMore(t *node.Task) {
+	count := min(b.round.Len()+1, len(b.unasked))
+	for _, id := range b.unasked[:count] {
+		b.round.Ask(t, id, askLoan{Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Holdings: b.killing})
+	}
+	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+lenderPatience
+}
+
+// conclude ends a pass after which the kernel is still short.
+func (b *borrower) conclude(n *node.Node) {
+	var sum loan
+	for i := range b.round.Len() {
+		answer, _ := b.round.Answer(i)
+		sum.add(answer.(loan))
+	}
+	m, killing := vm.Of(n), b.killing
+	filesToBlame := sum.Refusable > sum.Charged/2
+	*b = borrower{}
+	switch {
+	case sum.Bytes > 0: // there may be more
+	case sum.Allowance < n.PoolSize(): // a loan was on its way between two others
+		b.deadline = n.Now() + retryGap
+	case filesToBlame && !m.Overdrawn():
+		m.Refuse()
+	case !killing:
+		b.killing = true
+	default:
+		if victim, found := sum.Holdings.Victim(); found {
+			n.Tell(victim.Kernel, evict{victim.PID})
+		} else if len(sum.Holdings.Jobs) == 0 && !sum.Holdings.Freeing {
+			m.Refuse()
+		}
+		b.deadline = n.Now() + retryGap
+	}
+}
+
+// askLoan answers with a loan.
+type askLoan struct {
+	Bytes              uint64
+	ForFiles, Holdings bool
+}
+
+// A loan may be of no Bytes. The rest describes the lender, as it was before.
+type loan struct {
+	Bytes                         uint64
+	Allowance, Charged, Refusable uint64
+	Holdings                      proc.Holdings
+}
+
+func (r askLoan) Serve(t *node.Task) (any, error) {
+	m := vm.Of(t.Node)
+	l := loan{Allowance: m.Allowance(), Charged: m.Charged(), Refusable: m.Refusable()}
+	if t.From != t.Node.ID {
+		l.Bytes = m.Lend(r.Bytes, r.ForFiles)
+	}
+	if r.Holdings {
+		l.Holdings = proc.Of(t.Node).Holdings(node.Name{})
+	}
+	return l, nil
+}
+
+func (l loan) Install(n *node.Node) {
+	if l.Bytes > 0 {
+		vm.Of(n).Borrowed(l.Bytes)
+	}
+}
+
+func (l *loan) add(other loan) {
+	l.Bytes, l.Allowance = l.Bytes+other.Bytes, l.Allowance+other.Allowance
+	l.Charged, l.Refusable = l.Charged+other.Charged, l.Refusable+other.Refusable
+	l.Holdings.Add(other.Holdings)
+}
+
+// evict kills a process, unless it has left or is dying already. So borrowers that choose at the same time kill only one.
+type evict struct{ PID proc.PID }
+
+func (e evict) Deliver(n *node.Node, _ node.ID) {
+	p := proc.Of(n).Process(e.PID)
+	if p == nil || p.Dying() || p.Condemned {
+		return
+	}
+	remedy := "a chip file can give its cores more"
+	if n.Self().Share < n.Self().Memory {
+		remedy = "that is what --host-memory leaves for guests"
+	}
+	job.Report(n, p.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory and killed process %d, which held %d MiB; %s",
+		n.PoolSize()>>20, p.PID, p.Space.Resident()>>20, remedy))
+	p.Condemn()
+}

@@ -1,0 +1,68 @@
+package kernel_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
+	"rookery/internal/sim"
+)
+
+// TestBorrowing runs greedy guests on a pool of 4 times 4 MiB, in every other round with instances failing. The simulator
+// replays each kernel, so every refusal and kill must come again.
+func TestBorrowing(t *testing.T) {
+	const kernels, share = 4, 4 << 20
+	guest := compile(t, "testdata/greed.c")
+	cases := []struct {
+		args  string
+		quota message.Start
+	}{
+		{args: "use 10"}, {args: "files 7"}, {args: "too_many_files 6"}, {args: "spread 5"},
+		{"spread 2", message.Start{Memory: 6 << 20}}, {"share 3", message.Start{Memory: 6 << 20}}, {"tasks 6", message.Start{PIDs: 6}},
+	}
+	config := guest.config(kernels, 0)
+	for id := range config.Cores {
+		config.Cores[id].Share = share
+	}
+	eachSeed(t, 1, func(seed uint64) error {
+		c, copies := cases[int(seed)%len(cases)], make([]atomic.Uint32, kernels)
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+			return kernel.New(config, id, kernel.Host{Disk: &guest.disk, NoQuickPaths: copies[id].Add(1)%2 == 0}, send)
+		}})
+		defer chip.Close()
+		c.quota.Args = strings.Fields("/guest " + c.args)
+		finish, err := startJob(chip, "ok\n", c.quota)
+		if err != nil {
+			return err
+		}
+		failing := int(seed)/len(cases)%2 == 1
+		if failing {
+			chip.Chaos(time.Second)
+		}
+		if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
+			return fmt.Errorf("%s: %w\n%s", c.args, err, threadsOf(nodesOf(chip, kernels)))
+		}
+		if failing {
+			return nil // a kernel may still be being replayed
+		}
+		var sum uint64
+		for id := range kernels {
+			if k, running := chip.Machine(id).(*kernel.Kernel); running {
+				sum += vm.Of(k.Node()).Allowance()
+			} else {
+				sum += share // nothing has ever been sent to it
+			}
+		}
+		if sum != kernels*share {
+			return fmt.Errorf("%s: the allowances add up to %d", c.args, sum)
+		}
+		return leftovers(chip)
+	})
+}

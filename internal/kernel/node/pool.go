@@ -1,0 +1,24 @@
+package node
+
+import "cmp"
+
+// FirstAllowance is the memory that a kernel starts with. Over all kernels, it adds up to what guests can use.
+func (c *Core) FirstAllowance() uint64 { return cmp.Or(c.Share, c.Memory) }
+
+// Pool lists the kernels that lend memory to this one, and itself.
+func (n *Node) Pool() (pool Set) {
+	for id := range n.Config.Cores {
+		if n.Config.Cores[id].Pool == n.Self().Pool {
+			pool = append(pool, ID(id))
+		}
+	}
+	return pool
+}
+
+// PoolSize is the sum of their shares.
+func (n *Node) PoolSize() (bytes uint64) {
+	for _, id := range n.Pool() {
+		bytes += n.Config.Cores[id].Share
+	}
+	return bytes
+}

@@ -1,0 +1,98 @@
+package proc
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+// Holdings say what the processes on some kernels hold, so that one can be chosen to be killed for want of memory.
+type Holdings struct {
+	Jobs []Holding
+	// Freeing says that memory is about to come free, so that nothing more should be killed yet.
+	Freeing bool
+}
+
+// A Holding is one job's private memory, and its largest process.
+type Holding struct {
+	Job     node.Name
+	Bytes   uint64
+	Largest Victim
+}
+
+// A Victim is a process, and a kernel on which it holds so many Bytes.
+type Victim struct {
+	Kernel node.ID
+	PID    PID
+	Bytes  uint64
+}
+
+const (
+	// freeingTime is how long after a kill its memory may take to come free on other kernels.
+	freeingTime = 50 * node.Millisecond
+	// cullTime is for how long after one the job may not fork on that kernel, if it is still short.
+	cullTime = node.Second
+	// threadOverhead is about what the records of a thread or a zombie take of the host's memory.
+	threadOverhead = 4 << 10
+)
+
+// Overhead is about what the table takes of the host's memory.
+func (k *Table) Overhead() uint64 { return uint64(len(k.threads)+len(k.zombies)) * threadOverhead }
+
+// Holdings are those of one job on this kernel, or of all for the zero Name.
+func (k *Table) Holdings(job node.Name) Holdings {
+	h, seen := Holdings{Freeing: k.node.Now() < k.freeingUntil}, map[*vm.Space]bool{}
+	for _, p := range k.Processes() {
+		switch {
+		case job != node.Name{} && p.Job != job:
+		case p.Condemned || p.Dying():
+			h.Freeing = h.Freeing || p.Condemned
+		case !seen[p.Space]:
+			seen[p.Space] = true
+			bytes := p.Space.Proportional()
+			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes}})
+		}
+	}
+	return h
+}
+
+// Add adds those of another kernel.
+func (h *Holdings) Add(other Holdings) {
+	h.Freeing = h.Freeing || other.Freeing
+	for _, one := range other.Jobs {
+		h.add(one)
+	}
+}
+
+func (h *Holdings) add(one Holding) {
+	i := slices.IndexFunc(h.Jobs, func(other Holding) bool { return other.Job == one.Job })
+	if i < 0 {
+		h.Jobs = append(h.Jobs, one)
+		return
+	}
+	h.Jobs[i].Bytes += one.Bytes
+	if one.Largest.Bytes > h.Jobs[i].Largest.Bytes {
+		h.Jobs[i].Largest = one.Largest
+	}
+}
+
+// Victim is the largest process of the largest job, unless it is too soon to choose.
+func (h *Holdings) Victim() (_ Victim, found bool) {
+	if h.Freeing || len(h.Jobs) == 0 {
+		return Victim{}, false
+	}
+	return slices.MaxFunc(h.Jobs, func(a, b Holding) int { return cmp.Compare(a.Bytes, b.Bytes) }).Largest, true
+}
+
+// Condemn kills a process for want of memory.
+func (p *Process) Condemn() {
+	p.Condemned, p.table.freeingUntil = true, p.table.node.Now()+freeingTime
+	p.Account.culledUntil = p.table.node.Now() + cullTime
+	p.Terminate(abi.StatusKilled(abi.SIGKILL))
+}
+
+// culled reports that a fork would only take the place of what has just been killed.
+func (a *Account) culled(n *node.Node) bool { return n.Now() < a.culledUntil && vm.Of(n).Short() }

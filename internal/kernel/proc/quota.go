@@ -1,0 +1,221 @@
+package proc
+
+import (
+	"fmt"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A job with a Quota has a ledger at its anchor. A job without one sends nothing, and is measured by nobody.
+//
+// Invariant: a thread is in the ledger before it is made, and is out of it before its process's end can be seen.
+// So the limit on threads is exact. That on memory is not: a job is over it for as long as a few messages take.
+
+func init() {
+	codec.Register(admitThread{}, discharge{}, usageReport{}, (*inspection)(nil), askHoldings{}, Holdings{}, condemn{})
+}
+
+// A Quota bounds a whole job, on all kernels together. Zero is no bound.
+type Quota struct {
+	// Memory is the bytes that its processes may hold privately.
+	Memory uint64
+	// Threads counts the first thread of each process too.
+	Threads int
+}
+
+const (
+	// usageStep is by how much a kernel's memory may grow before it measures the jobs that have a quota.
+	usageStep = 256 << 10
+	// Usage is reported in so many parts of the quota.
+	usageParts = 64
+	// inspectionGap is the time between inspections of a job that seems to be over its quota.
+	inspectionGap = 50 * node.Millisecond
+	// mostBreaches is how many of them the user is told of.
+	mostBreaches = 5
+)
+
+type ledger struct {
+	job     node.Name
+	quota   Quota
+	threads int
+	// usage has each kernel's last report, and bound is their sum. Shared pages are in it many times.
+	usage      map[node.ID]uint64
+	kernels    node.Set
+	bound      uint64
+	inspecting bool
+	refused    bool
+	breaches   []string
+}
+
+// Breaches say what has been done to the job for going over its quota.
+func (r *Root) Breaches() []string {
+	if r.ledger == nil {
+		return nil
+	}
+	return r.ledger.breaches
+}
+
+// openLedger is for a job's first process.
+func (p *Process) openLedger(quota Quota) *ledger {
+	p.setQuota(quota)
+	if quota == (Quota{}) {
+		return nil
+	}
+	l := &ledger{job: p.Job, quota: quota, threads: 1, usage: map[node.ID]uint64{}}
+	p.table.ledgers[p.Job] = l
+	return l
+}
+
+// A tenant is a job with a quota of memory, as a kernel that runs some of it sees it.
+type tenant struct {
+	job       node.Name
+	processes []*Process
+	reported  uint64
+}
+
+// setQuota must be called for each new record of a process.
+func (p *Process) setQuota(quota Quota) {
+	p.quota = quota
+	if quota.Memory == 0 {
+		return
+	}
+	k := p.table
+	i := slices.IndexFunc(k.tenants, func(t *tenant) bool { return t.job == p.Job })
+	if i < 0 {
+		i, k.tenants = len(k.tenants), append(k.tenants, &tenant{job: p.Job})
+	}
+	k.tenants[i].processes = append(k.tenants[i].processes, p)
+}
+
+// ReportUsage tells anchors of what has changed. It returns by how much memory may grow before the next call, or 0 for any amount.
+func (k *Table) ReportUsage() (step uint64) {
+	if len(k.tenants) == 0 {
+		return 0
+	}
+	for _, t := range k.tenants {
+		t.processes = slices.DeleteFunc(t.processes, func(p *Process) bool { return k.processes[p.PID] != p })
+		var bytes, part uint64
+		for _, p := range t.processes {
+			bytes, part = bytes+p.Space.Weight(), p.quota.Memory/usageParts
+		}
+		if bytes > t.reported || bytes+2*part < t.reported {
+			t.reported = bytes + part
+			k.node.Tell(t.job.Home, usageReport{t.job, t.reported})
+		}
+	}
+	k.tenants = slices.DeleteFunc(k.tenants, func(t *tenant) bool { return len(t.processes) == 0 })
+	return usageStep
+}
+
+// usageReport says that a job holds no more than so many Bytes on the sender.
+type usageReport struct {
+	Job   node.Name
+	Bytes uint64
+}
+
+func (r usageReport) Deliver(n *node.Node, from node.ID) {
+	l := Of(n).ledgers[r.Job]
+	if l == nil {
+		return
+	}
+	l.bound, l.usage[from] = l.bound+r.Bytes-l.usage[from], r.Bytes
+	l.kernels.Add(from)
+	if l.bound > l.quota.Memory && !l.inspecting {
+		l.inspecting = true
+		n.Spawn(&inspection{ledger: l})
+	}
+}
+
+// An inspection counts a job's memory exactly, again and again for as long as the reports add up to too much.
+type inspection struct {
+	ledger *ledger
+	round  node.Round
+	next   int64
+}
+
+func (r *inspection) Serve(t *node.Task) (any, error) {
+	n, l := t.Node, r.ledger
+	if r.round.Len() == 0 && (l.bound <= l.quota.Memory || l.threads == 0) {
+		l.inspecting = false
+		return nil, nil
+	}
+	if n.Now() < r.next {
+		return nil, t.WakeAt(r.next)
+	}
+	if err := r.round.AskAll(t, l.kernels, askHoldings{l.job}); err != nil {
+		return nil, err
+	}
+	var all Holdings
+	for i := range r.round.Len() {
+		answer, _ := r.round.Answer(i)
+		all.Add(answer.(Holdings))
+	}
+	r.round, r.next = node.Round{}, n.Now()+inspectionGap
+	if victim, found := all.Victim(); found && all.Jobs[0].Bytes > l.quota.Memory {
+		if len(l.breaches) < mostBreaches {
+			l.breaches = append(l.breaches, fmt.Sprintf("the job went over its --memory of %d MiB, so process %d was killed, which held %d MiB",
+				l.quota.Memory>>20, victim.PID, victim.Bytes>>20))
+		}
+		n.Tell(victim.Kernel, condemn{victim.PID})
+	} else if found && all.Jobs[0].Bytes > l.bound-l.bound/4 {
+		r.next = n.Now() + inspectionGap/10 // little is shared, so it is really close to its quota
+	}
+	return nil, t.WakeAt(r.next)
+}
+
+type askHoldings struct{ Job node.Name }
+
+func (r askHoldings) Serve(t *node.Task) (any, error) { return Of(t.Node).Holdings(r.Job), nil }
+
+type condemn struct{ PID PID }
+
+func (c condemn) Deliver(n *node.Node, _ node.ID) {
+	if p := Of(n).processes[c.PID]; p != nil {
+		p.Condemn()
+	}
+}
+
+// enrolThread returns nil if the process's job may have one more thread, or EAGAIN, or ErrWait.
+func (p *Process) enrolThread(t *node.Task, ask *node.Ask) error {
+	if p.quota == (Quota{}) {
+		return nil
+	}
+	return ask.Do(t, p.Job.Home, admitThread{p.Job})
+}
+
+// dischargeThread undoes enrolThread. It returns nil or ErrWait.
+func (p *Process) dischargeThread(t *node.Task, ask *node.Ask) error {
+	if p.quota == (Quota{}) {
+		return nil
+	}
+	return ask.Do(t, p.Job.Home, discharge{p.Job})
+}
+
+type admitThread struct{ Job node.Name }
+
+func (r admitThread) Serve(t *node.Task) (any, error) {
+	l := Of(t.Node).ledgers[r.Job]
+	if l.quota.Threads == 0 || l.threads < l.quota.Threads {
+		l.threads++
+		return nil, nil
+	}
+	if !l.refused {
+		l.refused = true
+		l.breaches = append(l.breaches, fmt.Sprintf("the job was refused a process or thread beyond its --pids of %d", l.quota.Threads))
+	}
+	return nil, abi.EAGAIN
+}
+
+type discharge struct{ Job node.Name }
+
+func (r discharge) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	k.ledgers[r.Job].threads--
+	if k.ledgers[r.Job].threads == 0 {
+		delete(k.ledgers, r.Job)
+	}
+	return nil, nil
+}

@@ -1,0 +1,121 @@
+/* greed WHAT N: takes memory, processes or processors, for the tests of the limits on them. Sizes are in MiB. */
+#include "../../../guest/base.h"
+
+#define MIB (1L << 20)
+
+static long *fill(long mib) {
+    long *memory = private_memory(mib * MIB);
+    for (long i = 0; i < mib * MIB / 8; i += PAGE / 8) memory[i] = i + 1;
+    return memory;
+}
+
+static void verify(long *memory, long mib) {
+    for (long i = 0; i < mib * MIB / 8; i += PAGE / 8) CHECK_EQ(memory[i], i + 1);
+}
+
+static void tell_and_wait(void) {
+    dprintf(1, "ready\n");
+    getchar();
+}
+
+/* Fills some, waits for a line, and then needs as much again. */
+static void hold(long mib) {
+    long *first = fill(mib);
+    tell_and_wait();
+    verify(fill(mib), mib), verify(first, mib);
+}
+
+static void use(long mib) { verify(fill(mib), mib); }
+
+static void endless(long) {
+    for (;;) fill(1);
+}
+
+/* Each CPU holds so much, and all at once. */
+static void spread(long mib) {
+    for (int cpu = 0; cpu < cpus; cpu++) CHILD(cpu, fill(mib); pause());
+    int status;
+    OK(wait(&status));
+    signal(SIGTERM, SIG_IGN), kill(0, SIGTERM);
+    while (wait(NULL) > 0) {}
+    CHECK(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL);
+}
+
+/* Children that only read their parent's memory take none. */
+static void share(long mib) {
+    long *memory = fill(mib);
+    for (int i = 0; i < 8; i++)
+        if (OK(fork()) == 0) verify(memory, mib), sleep_ms(200), _exit(0);
+    for (int status; wait(&status) > 0;) CHECK_EQ(status, 0);
+}
+
+/* Writes files of 1 MiB, and returns how many there was room for. They are read back and removed, with a fork between. */
+static long write_files(long most) {
+    static long block[MIB / 8];
+    char name[32];
+    long count = 0;
+    for (; count < most; count++) {
+        for (int i = 0; i < COUNT(block); i += PAGE / 8) block[i] = count + i;
+        sprintf(name, "/tmp/%ld", count);
+        int fd = open(name, O_WRONLY | O_CREAT, 0600);
+        long done = 0;
+        for (long n; fd >= 0 && done < MIB && (n = write(fd, (char *)block + done, MIB - done)) > 0;) done += n;
+        if (done < MIB) CHECK_EQ(errno, ENOSPC);
+        close(fd);
+        if (done < MIB) break;
+    }
+    EXITS(CHILD(sched_getcpu(), memset(block, 1, 16 * PAGE)), 0);
+    for (long n = 0; n < count; n++) {
+        sprintf(name, "/tmp/%ld", n);
+        int fd = OK(open(name, O_RDONLY));
+        CHECK_EQ(read(fd, block, MIB), MIB);
+        for (int i = 0; i < COUNT(block); i += PAGE / 8) CHECK_EQ(block[i], n + i);
+        close(fd), OK(unlink(name));
+    }
+    sprintf(name, "/tmp/%ld", count), unlink(name);
+    return count;
+}
+
+static void files(long mib) { on_cpu(0), CHECK_EQ(write_files(mib), mib); }
+
+/* Fills the chip from each of two CPUs in turn, with at least so much. */
+static void too_many_files(long mib) {
+    for (int cpu = 0; cpu < 2; cpu++) on_cpu(cpu), CHECK(write_files(LONG_MAX) >= mib);
+}
+
+/* Exactly so many tasks can be had, on whatever CPUs, and again once they have ended. */
+static void tasks(long limit) {
+    for (int round = 0; round < 3; round++) {
+        pid_t children[limit];
+        for (int i = 1; i < limit; i++) on_cpu(i % cpus), children[i] = CHILD((i + 1) % cpus, pause());
+        CHECK_ERR(fork(), EAGAIN);
+        CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, (void *(*)(void *))(void *)pause, NULL), EAGAIN);
+        for (int i = 1; i < limit; i++) kill(children[i], SIGKILL), DIES(children[i], SIGKILL);
+    }
+}
+
+/* So many processes on each CPU compute for ever. */
+static void spin(long each) {
+    int go[2];
+    OK(pipe(go));
+    for (int i = 0; i < each * cpus; i++) CHILD(i % cpus, close(go[1]); CHECK_EQ(read(go[0], &i, 1), 0); for (volatile long n = 0;; n++) {});
+    close(go[1]);
+    tell_and_wait();
+    kill(0, SIGKILL);
+}
+
+static void compute(long millions) {
+    on_cpu(0);
+    for (volatile long n = 0; n < millions * 1000000; n++) {}
+}
+
+int main(int argc, char **argv) {
+    static const struct { const char *name; void (*take)(long); } ways[] = {
+#define W(name) {#name, name}
+        W(hold), W(use), W(endless), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
+    };
+    find_cpus();
+    for (int i = 0; i < COUNT(ways); i++)
+        if (argc == 3 && !strcmp(argv[1], ways[i].name)) return ways[i].take(atol(argv[2])), puts("ok"), 0;
+    FAIL("usage: greed WHAT N");
+}

@@ -1,0 +1,56 @@
+package test
+
+import (
+	"testing"
+	"time"
+)
+
+const greedSource = "../internal/kernel/testdata/greed.c"
+
+// The greedy job is killed, though a kernel of another job may be the one that runs short, and a replay kills nothing else.
+func TestHostMemory(t *testing.T) {
+	t.Parallel()
+	chip, greed := upWith(t, rookery(t), "--kernels", "4", "--host-memory", "400MiB"), compile(t, crossCompiler, greedSource)
+	before := status(t, chip)
+	expect(t, "more than a kernel's share", run(t, on(t, chip, "exec", greed, "use", "150")), "ok\n")
+
+	modest := begin(t, on(t, chip, "exec", "--via", "1", greed, "hold", "30"))
+	modest.await("ready")
+	begin(t, on(t, chip, "exec", "--via", "2", greed, "endless", "0")).ends(137, "ran out of", "--host-memory")
+	large := begin(t, on(t, chip, "exec", "--via", "2", greed, "hold", "170"))
+	large.await("ready")
+	unharmed(t, chip, before)
+
+	run(t, on(t, chip, "fault", "restart", "0-3"))
+	modest.enter("\n")
+	expect(t, "the modest job", modest.ends(0), "ready\nok\n")
+	large.ends(137, "--host-memory")
+}
+
+func TestLimitsOfAJob(t *testing.T) {
+	t.Parallel()
+	chip, greed := upWith(t, rookery(t), "--kernels", "4"), compile(t, crossCompiler, greedSource)
+	begin(t, on(t, chip, "exec", "--memory", "64m", greed, "use", "50")).ends(0)
+	begin(t, on(t, chip, "exec", "--memory", "64m", greed, "share", "50")).ends(0)
+	begin(t, on(t, chip, "exec", "--memory", "64m", greed, "use", "200")).ends(137, "--memory of 64 MiB")
+	begin(t, on(t, chip, "exec", "--memory", "64MiB", greed, "spread", "20")).ends(0, "--memory of 64 MiB")
+	begin(t, on(t, chip, "exec", "--pids", "10", greed, "tasks", "10")).ends(0, "--pids of 10")
+}
+
+// Jobs share a core equally. If threads did, the second job would take 200 times as long.
+func TestNoJobStarvesAnother(t *testing.T) {
+	chip, greed := upWith(t, rookery(t), "--kernels", "1"), compile(t, crossCompiler, greedSource)
+	compute := func() time.Duration {
+		began := time.Now()
+		run(t, on(t, chip, "exec", greed, "compute", "100"))
+		return time.Since(began)
+	}
+	alone := compute()
+	spinners := begin(t, on(t, chip, "exec", greed, "spin", "200"))
+	spinners.await("ready")
+	if beside := compute(); beside > 20*alone {
+		t.Errorf("a job took %v alone, and %v beside one with 200 processes", alone, beside)
+	}
+	spinners.enter("\n")
+	spinners.ends(137)
+}
