@@ -82,6 +82,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
 - [watches.md](watches.md): inotify and leases that cost nothing while there are none, and other calls that need the whole chip.
+- [one-memory.md](one-memory.md): kernels that lend each other allowance, what happens when there is none, and a job's own limits.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 

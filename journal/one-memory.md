@@ -1,0 +1,46 @@
+# One memory, and no more than the host has
+
+Each kernel had a limit of 4 GiB, whatever the host had. That was wrong both ways. Four greedy guests on a machine of 8 GiB brought 13 kills by Linux,
+since each replay did the same again, and no message named memory. Yet one process could not pass 4 GiB, and the fourth copy of a tree of 1.5 GB got
+ENOSPC on a chip of 256 GiB.
+
+## What was chosen
+The limit became an allowance. The kernels of a host start with shares of one pool, and one that is short asks the others: one, then two, then four, from a
+random place, until it has enough. It asks while it still has a margin, so its threads mostly run on. No kernel is the master, nothing is paid back,
+and a chip that stays within its shares sends nothing. The size of the pool is recorded when the chip is made, and a loan is a message, so a replay refuses and kills the same things.
+
+Only this was built. These were set aside by argument:
+
+| option | why not |
+|---|---|
+| read the host's free memory, and log it as an input | a reading is late, and it cannot say which of hundreds of kernels may have the last gigabyte |
+| divide the host's memory evenly, for good | on 256 kernels and 125 GiB that is about 300 MiB each, less than one C++ compiler can need |
+| one kernel hands out memory | every large process would wait while that kernel is down |
+| place pages on other kernels | see below |
+
+**How it differs from placing pages.** On the real chip a core's memory is its own, and a large process would have to keep pages on other cores and fault
+them back. Here the pages stay in the instance that uses them, and only the right to have them moves. On one host that is the same memory, and each page that was sent
+would also go through three logs. The price: a report shows none of the traffic that the real chip would have for such a process; one process cannot use
+the memory of several hosts; one kernel's checkpoint, and so its take-over, grows with what it has borrowed; and files that nobody uses stay in the host's memory.
+
+## When there is none left
+The kernel that finds the pool dry is often not the one to blame. So the answers say what each kernel holds. If it is mostly files, the write gets ENOSPC, and lenders keep an
+eighth of their shares from files, so that `rm` can still run. Otherwise the largest process of the largest job is killed, on whatever kernel. Nothing is decided while any kernel of the pool
+is silent, or while the allowances do not add up, which means that a loan is on its way.
+
+A first version let a write begin whenever the margin was whole. In the simulator, with shares of 4 MiB, one write is larger than the margin, and would overdraw. A write now asks for its own size.
+
+## A job's own limits
+`--pids` is a count at the job's anchor, asked before each birth. For `--memory`, kernels report a cheap upper bound, in which pages shared after a fork count many times. Only while those add up to too
+much does the anchor have the pages counted. Lending a job's quota about as the pool is lent would have been exact, but would have charged every page fault to a job.
+
+## Figures
+On 32 cores that were busy with other work. The peak is the sum of all the chip's processes' proportional sets, sampled ten times a second.
+
+| chip | guest | outcome | peak |
+|---|---|---|---|
+| 8 kernels | one process touches and checks 16 GiB | done in 24 s | 16,926 MiB |
+| 8 kernels, `--host-memory 2g` | one process grows without end | killed at 1,089 MiB, with the message | 1,156 MiB |
+| the same | files until ENOSPC, from two kernels in turn, read back | all right | 1,211 MiB |
+
+Five eighths for guests is a guess with room to spare, not a measured best: the rest must hold checkpoints as they are loaded, translations, and Go's garbage.
