@@ -17,6 +17,7 @@ func TestHostMemory(t *testing.T) {
 	modest := begin(t, on(t, chip, "exec", "--via", "1", greed, "hold", "30"))
 	modest.await("ready")
 	begin(t, on(t, chip, "exec", "--via", "2", greed, "endless", "0")).ends(137, "ran out of", "--host-memory")
+	begin(t, on(t, chip, "exec", "--via", "3", greed, "endless_shared", "0")).ends(137, "--host-memory")
 	large := begin(t, on(t, chip, "exec", "--via", "2", greed, "hold", "170"))
 	large.await("ready")
 	unharmed(t, chip, before)
@@ -34,6 +35,7 @@ func TestLimitsOfAJob(t *testing.T) {
 	begin(t, on(t, chip, "exec", "--memory", "64m", greed, "share", "50")).ends(0)
 	begin(t, on(t, chip, "exec", "--memory", "64m", greed, "use", "200")).ends(137, "--memory of 64 MiB")
 	begin(t, on(t, chip, "exec", "--memory", "64MiB", greed, "spread", "20")).ends(0, "--memory of 64 MiB")
+	begin(t, on(t, chip, "exec", "--memory", "64m", greed, "endless_shared", "0")).ends(137, "--memory of 64 MiB")
 	begin(t, on(t, chip, "exec", "--pids", "10", greed, "tasks", "10")).ends(0, "--pids of 10")
 }
 

@@ -48,7 +48,7 @@ type Job struct {
 	Signals <-chan os.Signal
 	// Timeout ends the job, with status 124.
 	Timeout time.Duration
-	// Memory and PIDs, unless they are 0, bound the private memory and the threads of all its processes together.
+	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.
 	Memory chip.Bytes
 	PIDs   uint
 	// Lasting makes the job outlive its client, and keep its results until one has had them all. Otherwise, and

@@ -16,7 +16,7 @@ type Holdings struct {
 	Freeing bool
 }
 
-// A Holding is one job's private memory, and its largest process.
+// A Holding is the memory that one job's processes have mapped, and its largest process.
 type Holding struct {
 	Job     node.Name
 	Bytes   uint64
@@ -45,6 +45,7 @@ func (k *Table) Overhead() uint64 { return uint64(len(k.threads)+len(k.zombies))
 // Holdings are those of one job on this kernel, or of all for the zero Name.
 func (k *Table) Holdings(job node.Name) Holdings {
 	h, seen := Holdings{Freeing: k.node.Now() < k.freeingUntil}, map[*vm.Space]bool{}
+	files := map[vm.ObjectID]bool{}
 	for _, p := range k.Processes() {
 		switch {
 		case job != node.Name{} && p.Job != job:
@@ -52,7 +53,7 @@ func (k *Table) Holdings(job node.Name) Holdings {
 			h.Freeing = h.Freeing || p.Condemned
 		case !seen[p.Space]:
 			seen[p.Space] = true
-			bytes := p.Space.Proportional()
+			bytes := p.Space.Proportional() + p.Space.SharedWeight(files)
 			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes}})
 		}
 	}

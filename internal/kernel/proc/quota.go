@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // A job with a Quota has a ledger at its anchor. A job without one sends nothing, and is measured by nobody.
@@ -20,7 +21,7 @@ func init() {
 
 // A Quota bounds a whole job, on all kernels together. Zero is no bound.
 type Quota struct {
-	// Memory is the bytes that its processes may hold privately.
+	// Memory is the bytes that its processes may hold, privately or in shared mappings that they can write.
 	Memory uint64
 	// Threads counts the first thread of each process too.
 	Threads int
@@ -98,8 +99,9 @@ func (k *Table) ReportUsage() (step uint64) {
 	for _, t := range k.tenants {
 		t.processes = slices.DeleteFunc(t.processes, func(p *Process) bool { return k.processes[p.PID] != p })
 		var bytes, part uint64
+		files := map[vm.ObjectID]bool{}
 		for _, p := range t.processes {
-			bytes, part = bytes+p.Space.Weight(), p.quota.Memory/usageParts
+			bytes, part = bytes+p.Space.Weight()+p.Space.SharedWeight(files), p.quota.Memory/usageParts
 		}
 		if bytes > t.reported || bytes+2*part < t.reported {
 			t.reported = bytes + part

@@ -31,6 +31,10 @@ static void endless(long) {
     for (;;) fill(1);
 }
 
+static void endless_shared(long) {
+    for (;;) memset(shared_memory(MIB), 1, MIB);
+}
+
 /* Each CPU holds so much, and all at once. */
 static void spread(long mib) {
     for (int cpu = 0; cpu < cpus; cpu++) CHILD(cpu, fill(mib); pause());
@@ -112,7 +116,7 @@ static void compute(long millions) {
 int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
-        W(hold), W(use), W(endless), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
+        W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

@@ -3,6 +3,7 @@ package vm
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
 )
 
 // A kernel may use as much memory as its allowance. That starts as its share of a pool, and the kernels of a pool lend
@@ -228,6 +229,22 @@ func (s *Space) Proportional() uint64 {
 		for _, p := range a.pages.pages.each(everything) {
 			if p.frame != nil {
 				bytes += PageSize / uint64(p.frame.refs)
+			}
+		}
+	}
+	return bytes
+}
+
+// SharedWeight is what this kernel holds of the files that the space may store to, which includes its shared anonymous
+// memory. Files in counted are left out, and the others are added to it.
+func (s *Space) SharedWeight(counted map[ObjectID]bool) (bytes uint64) {
+	for _, a := range s.arenas {
+		for _, m := range a.mappings {
+			if !m.Shared || m.Prot&riscv.Write == 0 || m.Source == nil || counted[m.Source.Object] {
+				continue
+			}
+			if o := s.memory.files.Look(m.Source.Object); o != nil {
+				counted[o.id], bytes = true, bytes+uint64(o.frames)*PageSize
 			}
 		}
 	}

@@ -51,7 +51,7 @@ type Start struct {
 	Detached bool
 	// Timeout, if positive, is after how many nanoseconds the kernel acts as on Stop.
 	Timeout int64
-	// Memory and PIDs, unless they are 0, bound the private memory and the threads of all its processes together.
+	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.
 	Memory uint64
 	PIDs   int
 	// Carried is a tree that holds one program from the host, or zero. That program runs if Args[0]
