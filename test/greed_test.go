@@ -18,6 +18,7 @@ func TestHostMemory(t *testing.T) {
 	modest.await("ready")
 	begin(t, on(t, chip, "exec", "--via", "2", greed, "endless", "0")).ends(137, "ran out of", "--host-memory")
 	begin(t, on(t, chip, "exec", "--via", "3", greed, "endless_shared", "0")).ends(137, "--host-memory")
+	begin(t, on(t, chip, "exec", greed, "too_many_files", "100")).ends(0, "ENOSPC", "--host-memory")
 	large := begin(t, on(t, chip, "exec", "--via", "2", greed, "hold", "170"))
 	large.await("ready")
 	unharmed(t, chip, before)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
@@ -188,11 +189,25 @@ func (e evict) Deliver(n *node.Node, _ node.ID) {
 	if p == nil || p.Dying() || p.Condemned {
 		return
 	}
-	remedy := "a chip file can give its cores more"
-	if n.Self().Share < n.Self().Memory {
-		remedy = "that is what --host-memory leaves for guests"
-	}
 	job.Report(n, p.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory and killed process %d, which held %d MiB; %s",
-		n.PoolSize()>>20, p.PID, p.Space.Resident()>>20, remedy))
+		n.PoolSize()>>20, p.PID, (p.Space.Resident()+p.Space.SharedWeight(map[vm.ObjectID]bool{}))>>20, remedy(n)))
 	p.Condemn()
+}
+
+// explainFailure tells a job, once on each kernel, that a call has failed because the pool is dry.
+func explainFailure(t *proc.Thread, err error) {
+	n, account := t.Task.Node, t.Process.Account
+	if err != abi.ENOSPC && err != abi.ENOMEM || account.ToldOfDryPool || !vm.Of(n).FoundDry() {
+		return
+	}
+	account.ToldOfDryPool = true
+	job.Report(n, t.Process.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory, which holds files too, so a call of process %d failed with %v; %s",
+		n.PoolSize()>>20, t.Process.PID, err, remedy(n)))
+}
+
+func remedy(n *node.Node) string {
+	if n.Self().Share < n.Self().Memory {
+		return "that is what --host-memory leaves for guests"
+	}
+	return "a chip file can give its cores more"
 }

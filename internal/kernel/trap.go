@@ -231,6 +231,9 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 			return err
 		}
 	}
+	if tr.err != nil {
+		explainFailure(t, tr.err)
+	}
 	t.Return(tr.result, tr.err)
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
 	return nil

@@ -18,7 +18,9 @@ func init() { codec.Register((*Tally)(nil), audit{}, Account{}) }
 type Account struct {
 	// Counters has only what a thread is plainly the cause of: not messages, nor page transfers.
 	Counters machine.Counters
-	sent     node.Set
+	// ToldOfDryPool says that the job has been told why a call failed here for want of memory.
+	ToldOfDryPool bool
+	sent          node.Set
 	// doomed kills whatever is born or arrives after the rest of the job was killed.
 	doomed bool
 	// culledUntil is a while after one of its processes was killed here for want of memory.

@@ -32,7 +32,7 @@ static void endless(long) {
 }
 
 static void endless_shared(long) {
-    for (;;) memset(shared_memory(MIB), 1, MIB);
+    for (;;) memset(shared_memory(1024 * MIB), 1, 1024 * MIB);
 }
 
 /* Each CPU holds so much, and all at once. */

@@ -81,7 +81,10 @@ func Spare(n *node.Node) uint64 {
 func Full(n *node.Node) bool { return Spare(n) == 0 }
 
 // PoolFull reports that the kernel is short, and got nothing when it last asked. It is for calls that cannot wait.
-func PoolFull(n *node.Node) bool { return Of(n).allowance.dryUntil != 0 && Of(n).Short() }
+func PoolFull(n *node.Node) bool { return Of(n).FoundDry() && Of(n).Short() }
+
+// FoundDry reports that the kernel got nothing when it last asked, and has not been seen to have enough since.
+func (m *Memory) FoundDry() bool { return m.allowance.dryUntil != 0 }
 
 // RoomToFork reports whether a process or a thread may be made. A pool that is full of files leaves room for that.
 func RoomToFork(n *node.Node) bool {
