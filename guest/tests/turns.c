@@ -20,9 +20,11 @@ static void obey(void) {
     }
 }
 
+static void (*reader_does)(void) = obey;
+
 static void put(const char *text) { CHECK_EQ(write(ends[1], text, strlen(text)), strlen(text)); }
 
-static const char *read_afar(char size) {
+static const char *read_afar(signed char size) {
     CHECK_EQ(write(orders[1], &size, 1), 1);
     CHECK_EQ(read(reports[0], got, sizeof got), sizeof got);
     return got;
@@ -51,7 +53,7 @@ static pid_t take_turns(int is_socket) {
     OK(pipe(reports));
     on_cpu(0);
     OK(is_socket ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
-    pid_t reader = CHILD(1, close(ends[1]); obey());
+    pid_t reader = CHILD(1, close(ends[1]); reader_does());
     for (int n = 0; n < TURNS; n++) {
         put("turn");
         CHECK_STR(read_afar(9), "turn");
@@ -83,6 +85,22 @@ static void read_and_then(int (*left)(void)) {
 
 CASE(poll_does_not_see_what_was_read) { AFTER_TURNS(read_and_then(readable)) }
 CASE(count_leaves_out_what_was_read) { AFTER_TURNS(read_and_then(unread)) }
+
+/* The reader polls before it reads. Once it only polls, and the data is then there for whoever comes. */
+static void poll_and_obey(void) {
+    for (signed char size; CHECK_EQ(read(orders[0], &size, 1), 1), size;) {
+        memset(got, 0, sizeof got);
+        if (readable() && size > 0) OK(read(ends[0], got, size));
+        CHECK_EQ(write(reports[1], got, sizeof got), sizeof got);
+    }
+}
+
+CASE(poll_takes_nothing) {
+    reader_does = poll_and_obey;
+    AFTER_TURNS(read_afar(-1); put("de"); CHECK_STR(read_afar(9), "abcde"); CHECK_STR(read_afar(9), ""))
+    AFTER_TURNS(read_afar(-1); CHECK_STR(read_here(), "abc"); CHECK_STR(read_afar(9), ""))
+    AFTER_TURNS(read_afar(-1); CHECK_STR(read_afar(2), "ab"); CHECK_STR(read_afar(9), "c"))
+}
 
 /* The reads cross the data. Two threads share the descriptor, and then each word must be read by exactly one. */
 static void *echo(void *unused) {

@@ -1,8 +1,8 @@
 // Package readahead is an exhaustive model of lending a stream's bytes to its reader (internal/kernel/caps/readahead.go).
 //
 // Kernel 0 is home to a stream of numbered bytes, and has a thread that writes one byte at a time, reads and polls. Two other kernels
-// each have two threads that read one byte or all. The home may lend after any write that finds the stream empty and no read
-// of that kernel waiting. Messages keep their order on each link. A read may end with nothing, as when it is interrupted.
+// each have two threads that read one byte or all. The home may lend whenever the stream holds one byte and no read
+// of that kernel is waiting. Messages keep their order on each link. A read may end with nothing, as when it is interrupted.
 //
 // Safety: each byte is read once and in order, a read gets all that was written and that it has room for, and a poll is right.
 // A read takes effect when its data is chosen: one that crosses a loan, as soon as either has arrived.
@@ -30,7 +30,8 @@ const (
 const (
 	borrowers = 2
 	threads   = 2
-	calls     = 7
+	calls     = 6
+	mostLoans = 3
 	all       = calls // as the size of a read
 )
 
@@ -60,9 +61,9 @@ type message struct {
 
 type state struct {
 	// written and taken count bytes, as a stream with no loans would.
-	written, taken, begun uint8
-	wrong                 bool
-	up, down              [borrowers][10]message
+	written, taken, begun, loans uint8
+	wrong                        bool
+	up, down                     [borrowers][10]message
 
 	// At the borrowers: each thread's call, and the number of the byte on loan.
 	calling [borrowers][threads]message
@@ -94,11 +95,9 @@ func (v Variant) next(x *search.Stepper[state]) {
 			x.Try(search.Step{Format: "kernel %d %s", Word: names[call]}, func(s *state) { s.own, s.begun = call, s.begun+1 })
 		}
 	}
-	for to := range uint8(borrowers + 1) {
-		if s := x.Begin(); s.own != none {
-			if v.serveOwn(s, to); *s != *from {
-				x.Emit(search.Step{Format: "the home serves its own thread, and would lend to %d", A: to}, "")
-			}
+	if s := x.Begin(); s.own != none {
+		if v.serveOwn(s); *s != *from {
+			x.Emit(search.Step{Format: "the home serves its own thread"}, "")
 		}
 	}
 	for k := range uint8(borrowers) {
@@ -110,6 +109,12 @@ func (v Variant) next(x *search.Stepper[state]) {
 }
 
 func (v Variant) nextOf(x *search.Stepper[state], k uint8) {
+	if s := &x.From; s.lent == 0 && s.written == s.front+1 && s.loans < mostLoans && (s.serving[k] == [threads]message{} || v == LendToWaiter) {
+		x.Try(search.Step{Format: "the home lends to kernel %d", A: k + 1}, func(s *state) {
+			s.lent, s.loans = k+1, s.loans+1
+			search.Push(s.down[k][:], message{kind: loan, size: s.written})
+		})
+	}
 	for thread := range uint8(threads) {
 		for _, size := range [...]uint8{1, all} {
 			if x.From.calling[k][thread].kind == none && x.From.begun < calls {
@@ -212,8 +217,8 @@ func (v Variant) serveRead(s *state, k, thread uint8) {
 	}
 }
 
-// serveOwn is a step of the home's thread. A write lends to kernel to, unless that is the home.
-func (v Variant) serveOwn(s *state, to uint8) {
+// serveOwn is a step of the home's thread.
+func (v Variant) serveOwn(s *state) {
 	heedless := s.own == write && v == WriteWhileLent || s.own == poll && v == PollWhileLent
 	if !heedless && !s.settled() {
 		return
@@ -225,10 +230,6 @@ func (v Variant) serveOwn(s *state, to uint8) {
 		s.wrong = s.wrong || (s.front < s.written) != (s.taken < s.written)
 	case write:
 		s.written++
-		if to != 0 && s.written == s.front+1 && (s.serving[to-1] == [threads]message{} || v == LendToWaiter) {
-			s.lent = to
-			search.Push(s.down[to-1][:], message{kind: loan, size: s.written})
-		}
 	}
 	s.own = none
 }

@@ -8,7 +8,8 @@ import (
 
 // A reader on another kernel that takes turns with a writer is often a little late: its data is at the home before its
 // read is. The home then lends the data to the reader's kernel unasked, where the next read finds it, or is answered by
-// it if the two cross. journal/the-hop.md has the reasons, and spec/readahead the model.
+// it if the two cross. A reader that polls first is lent the data with the answer to its poll.
+// journal/the-hop.md has the reasons, and spec/readahead the model.
 //
 // Invariant: a loan is all that the stream holds, and the bytes stay in the stream until the home hears how many were
 // read. Meanwhile whatever could tell the difference recalls the loan and waits: a read, a write, a poll, a close.
@@ -28,6 +29,8 @@ const (
 // A Stream is a File whose reads can be served ahead. It calls the methods of its ReadAhead.
 type Stream interface {
 	ReadAhead() *ReadAhead
+	// Lendable returns all that the stream holds, if a read would get just that and it leaves room to write. Otherwise it returns nil.
+	Lendable() []byte
 	// Skip drops bytes from the front, as a read of them would.
 	Skip(n *node.Node, count int)
 }
@@ -36,8 +39,8 @@ type Stream interface {
 type ReadAhead struct {
 	reader Cap
 	kernel node.ID
-	// answered says that the reader has read since the last write.
-	answered         bool
+	// These say that the reader has read since the last write, and that anybody has polled.
+	answered, polled bool
 	turns, doublings int
 
 	lent     int // bytes
@@ -78,27 +81,46 @@ func (d *Description) settle(t *node.Task) error {
 }
 
 // Poll is for a Poller, which cannot wait. It reports whether bytes are lent, and then has t woken when they are no more.
-// A stream that is being polled does not lend.
 func (r *ReadAhead) Poll(t *node.Task) bool {
-	r.turns = 0
+	r.polled = true
 	return r.Settle(t) != nil
 }
 
-// Wrote follows each write. alone is the data if a plain read would return just that, the stream holds nothing
-// else, and it leaves room to write. Otherwise it is nil.
-func (r *ReadAhead) Wrote(n *node.Node, alone []byte) {
-	inTurn := r.answered && len(alone) > 0 && len(alone) <= abi.PIPE_BUF
-	if r.answered = false; !inTurn {
+// Wrote follows each write, and is told whether the stream was empty before.
+func (r *ReadAhead) Wrote(n *node.Node, wasEmpty bool) {
+	if r.turns++; !r.answered || !wasEmpty {
 		r.turns = 0
+	}
+	// A poll would only recall the loan. If it is the reader's, the bytes go with its answer.
+	if !r.polled {
+		r.lend(n)
+	}
+	r.answered, r.polled = false, false
+}
+
+// ReadyFor says that a poll through a capability is about to tell another kernel that there is something to read.
+func ReadyFor(n *node.Node, c Cap, kernel node.ID) {
+	d, err := Find(n, c)
+	if err != nil {
 		return
 	}
-	if r.turns++; r.turns < leastTurns<<r.doublings {
+	if stream, ok := d.File().(Stream); ok && stream.ReadAhead().reader == c && stream.ReadAhead().kernel == kernel {
+		stream.ReadAhead().lend(n)
+	}
+}
+
+func (r *ReadAhead) lend(n *node.Node) {
+	if r.turns < leastTurns<<r.doublings || r.lent > 0 {
 		return
 	}
-	// A read that is waiting here is answered as usual.
-	if d, err := Find(n, r.reader); err == nil && len(d.calls) == 0 {
-		r.lent, part.Of(n).lenders[r.reader] = len(alone), d.File().(Stream)
-		n.Tell(r.kernel, streamLoan{r.reader, alone})
+	d, err := Find(n, r.reader)
+	if err != nil || len(d.calls) > 0 { // a read that is waiting here is answered as usual
+		return
+	}
+	stream := d.File().(Stream)
+	if bytes := stream.Lendable(); len(bytes) > 0 && len(bytes) <= abi.PIPE_BUF {
+		r.lent, part.Of(n).lenders[r.reader] = len(bytes), stream
+		n.Tell(r.kernel, streamLoan{r.reader, bytes})
 	}
 }
 

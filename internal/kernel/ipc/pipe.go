@@ -118,6 +118,13 @@ func (e *pipeEnd) Activity() *Activity { return &e.pipe.activity }
 
 func (e *pipeEnd) ReadAhead() *caps.ReadAhead { return &e.pipe.ahead }
 
+func (e *pipeEnd) Lendable() []byte {
+	if p := e.pipe; len(p.packets) == 0 && p.activity.Held() == 0 && p.room() >= abi.PIPE_BUF {
+		return p.data.Bytes()
+	}
+	return nil
+}
+
 func (e *pipeEnd) Skip(n *node.Node, count int) {
 	e.pipe.data.Take(n, count)
 	e.pipe.activity.Departed()
@@ -153,11 +160,7 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	p.data.Put(t.Node, data[:count])
 	p.written += int64(count)
 	p.activity.Arrived()
-	var alone []byte
-	if p.data.Len() == len(data) && count == len(data) && len(p.packets)+p.activity.Held() == 0 && p.room() >= abi.PIPE_BUF {
-		alone = data
-	}
-	p.ahead.Wrote(t.Node, alone)
+	p.ahead.Wrote(t.Node, p.data.Len() == count)
 	return count, nil
 }
 

@@ -229,4 +229,16 @@ func (w *Wait) gather(t *node.Task, found []Found) []Found {
 // scan is the part of a Wait that one other kernel does.
 type scan struct{ wait Wait }
 
-func (s *scan) Serve(t *node.Task) (any, error) { return s.wait.Step(t) }
+func (s *scan) Serve(t *node.Task) (any, error) {
+	found, err := s.wait.Step(t)
+	next := 0 // the interests are in the order of their keys too
+	for _, i := range s.wait.Interests {
+		if next < len(found) && found[next].Key == i.Key {
+			if found[next].Readiness.Events&i.Events&readable != 0 {
+				caps.ReadyFor(t.Node, i.Cap, t.From)
+			}
+			next++
+		}
+	}
+	return found, err
+}

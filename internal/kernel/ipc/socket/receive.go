@@ -121,8 +121,16 @@ func (s *socket) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	return r.Bytes, err
 }
 
-// ReadAhead implements caps.Stream. Only the streams of unix sockets lend.
+// ReadAhead implements caps.Stream.
 func (s *socket) ReadAhead() *caps.ReadAhead { return &s.ahead }
+
+// Lendable implements caps.Stream. TCP lends nothing, since a cork is pulled by calls that cannot wait for a loan.
+func (s *socket) Lendable() []byte {
+	if in := &s.inbox; s.unix() && s.kind == abi.SOCK_STREAM && len(in.messages) == 1 && len(in.messages[0].rights) == 0 && s.activity.Held() == 0 {
+		return in.data.Bytes()
+	}
+	return nil
+}
 
 // Skip implements caps.Stream.
 func (s *socket) Skip(n *node.Node, count int) {

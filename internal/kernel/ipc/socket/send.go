@@ -130,12 +130,7 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 	if err := other.put(t.Node, message{from: s.sender(), pid: op.PID, rights: op.Rights}, data); err != nil {
 		return err
 	}
-	var alone []byte
-	if s.unix() && s.kind == abi.SOCK_STREAM && other.inbox.data.Len() == len(op.Bytes) && len(data) == len(op.Bytes) &&
-		len(op.Rights)+other.activity.Held() == 0 {
-		alone = data
-	}
-	other.ahead.Wrote(t.Node, alone)
+	other.ahead.Wrote(t.Node, other.inbox.data.Len() == len(data))
 	if op.sent, op.Rights = op.sent+len(data), nil; op.sent < len(op.Bytes) {
 		return op.patience.wait(t, s)
 	}
