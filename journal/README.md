@@ -50,6 +50,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [lent-names.md](lent-names.md): a short-lived file's name is lent to the kernel that makes it.
 - [records-at-rest.md](records-at-rest.md): a checkpoint writes only the records of files that have changed.
 - [ipc.md](ipc.md): pipes, sockets and terminals are served at one home.
+- [the-hop.md](the-hop.md): a stream lends its bytes to a reader that takes turns with the writer.
 - [system-v-ipc.md](system-v-ipc.md): System V objects are homed where they were made, and keys by hash.
 - [readiness.md](readiness.md): readiness for `poll` and `epoll` is asked for, never pushed.
 - [cpu-time-and-stops.md](cpu-time-and-stops.md): CPU time, stops and sleep across kernels, and a hand-off that finds its room gone.

@@ -12,7 +12,7 @@ A pipe stays where it was made, and every read and write is a request served the
 the buffer only in the step that answers a read, so an interruption that gets to the home first has taken nothing, and one that
 gets there second finds a read that has already succeeded. The same code serves a caller at the home, with no message.
 
-We did not build the alternatives, and have no figures for them:
+We did not build the alternatives, and have no figures for them. A narrow form of the first came [later](the-hop.md).
 
 - **Read ahead to the reader's kernel.** A second reader, or the first one's death, needs the bytes recalled in order.
 - **Let a remote write return before it arrives.** A process that writes, and then tells another to look, would find nothing there.
