@@ -59,29 +59,26 @@ func sysGetppid(c *Call) (uint64, error) {
 	return uint64(a.Parent), nil
 }
 
-// attributesOf returns the attributes of the process that the first argument names.
-func attributesOf(c *Call) (*proc.Attributes, error) {
-	if c.pid(0) == c.Thread.Process.PID {
-		return c.Attributes()
+// membershipOf returns that of the process that the first argument names.
+func membershipOf(c *Call) (proc.Membership, error) {
+	if c.pid(0) != c.Thread.Process.PID {
+		return proc.MembershipOf(c.Task, &c.Ask, c.pid(0))
 	}
-	d, err := proc.Describe(c.Task, &c.Ask, c.pid(0))
-	return &d.Attributes, err
+	a, err := c.Attributes()
+	if err != nil {
+		return proc.Membership{}, err
+	}
+	return a.Membership(), nil
 }
 
 func sysGetpgid(c *Call) (uint64, error) {
-	a, err := attributesOf(c)
-	if err != nil {
-		return 0, err
-	}
-	return uint64(a.Group), nil
+	m, err := membershipOf(c)
+	return uint64(m.Group), err
 }
 
 func sysGetsid(c *Call) (uint64, error) {
-	a, err := attributesOf(c)
-	if err != nil {
-		return 0, err
-	}
-	return uint64(a.Session), nil
+	m, err := membershipOf(c)
+	return uint64(m.Session), err
 }
 
 func sysSetpgid(c *Call) (uint64, error) {
