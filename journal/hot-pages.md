@@ -62,3 +62,5 @@ We do not know why the hosts differ.
 
 Go's compiler was 1.56 times slower on 64 kernels than on one, and 1.28 on the other host. A trace showed the balancer parting its threads after the 10 s, and its heap
 going away and coming back for 5 s. The truce now grows with the process's memory. That gave 1.13 on the other host, in one run.
+
+The threads of one process are now judged together, and these truces are left only for processes that share a mapping: [spreading-threads.md](spreading-threads.md).
