@@ -151,8 +151,13 @@ func TestAllEndAtOnce(t *testing.T) {
 func TestRefusesTwoBadDisks(t *testing.T) {
 	c := startChip(t, 3, instance.Power)
 	a := c.attach(0, instance.AnyInstance)
-	_, err := call(c.ctx, a, busyJob)
-	c.must(err)
+	// Damage to a log's last record alone is no reason to refuse, if another log has that record. So
+	// small jobs follow the large one, and the middle of each log is well before its end.
+	jobs := []toy.Job{busyJob, {Hops: 6}, {Hops: 6}}
+	for _, job := range jobs {
+		_, err := call(c.ctx, a, job)
+		c.must(err)
+	}
 	c.awaitWhole()
 	c.endAll(syscall.SIGTERM)
 	aside := c.Dir(1) + ".aside"
@@ -172,8 +177,8 @@ func TestRefusesTwoBadDisks(t *testing.T) {
 	c.restart(1)
 	c.awaitWhole()
 	answer, err := call(c.ctx, c.attach(0, instance.AnyInstance), toy.Job{})
-	if c.must(err); answer.Count != 2 {
-		t.Errorf("with the disk back, the kernel counts %d jobs and not 2", answer.Count)
+	if c.must(err); int(answer.Count) != len(jobs)+1 {
+		t.Errorf("with the disk back, the kernel counts %d jobs and not %d", answer.Count, len(jobs)+1)
 	}
 }
 
