@@ -117,13 +117,13 @@ func TestAKeyOfAnotherUserIsRefused(t *testing.T) {
 	begin(t, on(t, host, "host", "--chip", dir+"/chip.toml", "--name", "h")).ends(125, "belongs to nobody")
 }
 
-// A umask of 0 must not make Rookery refuse what it has made itself.
+// A umask of 0 must not make Rookery refuse what it has made itself. A link has no mode of its own.
 func TestAChipIsPrivateWhateverTheUmask(t *testing.T) {
 	t.Parallel()
 	chip := &rig.Chip{Binary: rookery(t), State: sharedFolder(t) + "/chip"}
 	defer func() { run(t, on(t, chip, "down")) }()
 	onHost(t, ".", fmt.Sprintf("umask 0; for c in 'up --kernels 2' status down up; do %s $c --state %s; done", chip.Binary.Path, chip.State))
-	expect(t, "what others can write", onHost(t, chip.State, "find . -perm /022"), "")
+	expect(t, "what others can write", onHost(t, chip.State, "find . ! -type l -perm /022"), "")
 }
 
 func TestNoJobOpensTheFolderOfAnother(t *testing.T) {
