@@ -25,6 +25,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [emulating-the-core.md](emulating-the-core.md): emulating RISC-V, against running guests natively.
 - [translator.md](translator.md): the translator, bottleneck by bottleneck.
 - [shared-translations.md](shared-translations.md): translations shared by all kernels, against private ones.
+- [translator-third-look.md](translator-third-look.md): why better code gains a compiler little, and what windows still wasted.
 - [windows-on-memory.md](windows-on-memory.md): letting the host's page tables stand in for the TLB.
 - [small-processes-on-the-core.md](small-processes-on-the-core.md): many small processes take turns in one set of the core's caches.
 - [just-built-programs.md](just-built-programs.md): the core copies a program that can change, to translate it whole.
