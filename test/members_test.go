@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"rookery/internal/rig"
 )
@@ -103,4 +105,50 @@ func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
 	running[3].awaitSaid("ready")
 	run(t, on(t, hosts[3], "exec", "sh", "-c", "echo >/tmp/go"))
 	expect(t, "the job's file", run(t, on(t, hosts[4], "attach", id)), "one\n")
+}
+
+// A host that is frozen, or has lost power, closes no connection. So nothing but silence tells a client to look for its kernel elsewhere.
+func TestAClientOutsideFollowsItsKernelFromAFrozenHost(t *testing.T) {
+	t.Parallel()
+	root, file := t.TempDir(), "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 10\n"
+	var hosts [5]*rig.Chip
+	var running [len(hosts)]*session
+	var addresses []string
+	for i := range hosts {
+		addresses = append(addresses, freeAddress(t))
+		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
+	}
+	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	for i := range hosts {
+		dir := fmt.Sprint(root, "/", i)
+		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"}
+		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", smallImage(t)))
+		if i == 0 {
+			eventually(func() bool { _, err := os.Stat(root + "/chip.toml.key"); return err == nil })
+		}
+	}
+	running[1].awaitSaid("ready")
+	laptop := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	var clients []*session
+	for range 6 { // their jobs start on several kernels
+		c := begin(t, laptop.Command(within(t, 1), "exec", "--connect", strings.Join(addresses, ","), "--key", root+"/chip.toml.key", "cat"))
+		c.enter("before\n")
+		c.await("before")
+		clients = append(clients, c)
+	}
+
+	for _, pid := range processesNaming(hosts[0].State) {
+		_ = syscall.Kill(pid, syscall.SIGSTOP)
+		t.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGKILL) })
+	}
+	absent := regexp.MustCompile(`h0 +\S+ +0 +absent`)
+	if !eventually(func() bool { return absent.MatchString(run(t, on(t, hosts[1], "hosts", "list"))) }) {
+		t.Fatal("the frozen host is never given up")
+	}
+	awaitWhole(t, hosts[1])
+	time.Sleep(5 * time.Second) // for the kernels to go back to their own instances, in their new places
+	for _, c := range clients {
+		c.enter("after\n")
+		c.await("after")
+	}
 }

@@ -39,11 +39,13 @@ type Attachment struct {
 	chip    Chip
 	client  *replica.Client
 	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
-	lines     map[int]*line
-	lineBroke bool // since followRoster last looked
-	timer     *time.Timer
-	closing   bool
-	refusal   error
+	lines map[int]*line
+	// Both are since followRoster last looked.
+	lineBroke, heard bool
+
+	timer   *time.Timer
+	closing bool
+	refusal error
 }
 
 type line struct {
@@ -216,6 +218,9 @@ func (a *Attachment) listen(instance int, conn io.Reader) {
 		if err != nil {
 			return
 		}
-		a.update(func() { a.client.Receive(now(), instance, frame) })
+		a.update(func() {
+			a.heard = true
+			a.client.Receive(now(), instance, frame)
+		})
 	}
 }

@@ -151,16 +151,17 @@ func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
 }
 
 // followRoster keeps an attachment up with the hosts. Its own host may have been lost or cut off, and then learns
-// nothing more. So whenever a line has broken, it asks one of the others too.
+// nothing more. So it asks one of the others too, whenever a line has broken or the kernel is silent: a host that is
+// frozen or has lost power breaks no line.
 func (a *Attachment) followRoster() {
 	const every = time.Second
 	for turn := 0; pause(a.life, every); {
 		a.mu.Lock()
-		old, broke := a.chip, a.lineBroke
-		a.lineBroke = false
+		old, broke, silent := a.chip, a.lineBroke, !a.heard
+		a.lineBroke, a.heard = false, false
 		a.mu.Unlock()
 		var decrees []members.Decree
-		if hosts := old.Layout().Members(); broke {
+		if hosts := old.Layout().Members(); broke || silent {
 			turn++
 			decrees = old.askDecrees(a.life, hosts[turn%len(hosts)], every)
 		}
@@ -169,7 +170,8 @@ func (a *Attachment) followRoster() {
 				a.chip = chip
 				a.client.SetLayout(chip.Layout())
 				for id, l := range a.lines {
-					if chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
+					// A silent line may go round by the host that was lost.
+					if silent || chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
 						l.hangUp()
 					}
 				}
