@@ -20,6 +20,15 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [windows-and-checkpoints.md](windows-and-checkpoints.md): how long a window is, and how often a checkpoint is taken.
 - [noticing-failure.md](noticing-failure.md): noticing a failure with no heartbeats, and without causing one.
 - [recovery.md](recovery.md): recovering a lost quorum with Raft's own machinery.
+- [salvage.md](salvage.md): reading the jobs' files from a chip that cannot start.
+
+## Many hosts, and their clocks
+- [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
+- [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
+- [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
+- [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
+- [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
+- [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.
 
 ## The core
 - [emulating-the-core.md](emulating-the-core.md): emulating RISC-V, against running guests natively.
@@ -41,15 +50,22 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [cost-of-a-move.md](cost-of-a-move.md): a forced move costs what its bytes do, so it goes as a delta, into frames that siblings share.
 - [hot-pages-options.md](hot-pages-options.md): a hot page can be held, have its threads gathered, or stay at home.
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
+- [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
 - [hand-overs.md](hand-overs.md): a page goes straight from owner to owner, and what that broke.
 - [unmap.md](unmap.md): an unmap asks the holders, all at once.
 - [changing-alone.md](changing-alone.md): blocks of descriptors and loans of small ranges, which a kernel changes with no message.
+- [one-memory.md](one-memory.md): kernels that lend each other allowance, what happens when there is none, and a job's own limits.
 - [revoke.md](revoke.md): a whole derivation tree has one home, so a revoke walks no chain.
 - [reference-counts.md](reference-counts.md): references to an open file are counted by generation.
 - [names-and-grants.md](names-and-grants.md): names in a directory are granted by suffix.
 - [hot-directories.md](hot-directories.md): a hot directory is spread by the stem of the name.
 - [lent-names.md](lent-names.md): a short-lived file's name is lent to the kernel that makes it.
 - [records-at-rest.md](records-at-rest.md): a checkpoint writes only the records of files that have changed.
+- [long-writes.md](long-writes.md): keeping a write of many chunks whole, and what the ctime of a rename costs.
+- [times-of-stores.md](times-of-stores.md): how a store through a mapping moves mtime.
+- [busy-files.md](busy-files.md): `ETXTBSY`, deadlocks of record locks and `df`, with no count at the home.
+- [links.md](links.md): `link` against the last `unlink`.
+- [watches.md](watches.md): inotify and leases that cost nothing while there are none, and other calls that need the whole chip.
 - [ipc.md](ipc.md): pipes, sockets and terminals are served at one home.
 - [the-hop.md](the-hop.md): a stream lends its bytes to a reader that takes turns with the writer.
 - [system-v-ipc.md](system-v-ipc.md): System V objects are homed where they were made, and keys by hash.
@@ -61,30 +77,16 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
+- [other-users.md](other-users.md): three ways in for another user of the host, and how each was closed.
 - [modelled-time.md](modelled-time.md): time on the chip comes from playing a job's events again, and the report says when the host may be left in it.
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
 
 ## Knowing that it works
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
-- [long-writes.md](long-writes.md): keeping a write of many chunks whole, and what the ctime of a rename costs.
 - [linux-test-project.md](linux-test-project.md): what other people's tests found, and where the state for the right answers is kept.
-- [times-of-stores.md](times-of-stores.md): how a store through a mapping moves mtime.
-- [busy-files.md](busy-files.md): `ETXTBSY`, deadlocks of record locks and `df`, with no count at the home.
-- [links.md](links.md): `link` against the last `unlink`.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
-- [other-users.md](other-users.md): three ways in for another user of the host, and how each was closed.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
-- [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
-- [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
-- [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.
-- [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
-- [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
-- [salvage.md](salvage.md): reading the jobs' files from a chip that cannot start.
-- [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
-- [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
-- [watches.md](watches.md): inotify and leases that cost nothing while there are none, and other calls that need the whole chip.
-- [one-memory.md](one-memory.md): kernels that lend each other allowance, what happens when there is none, and a job's own limits.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 

@@ -35,6 +35,6 @@ Hosts differ more than expected. On the 32-core VM of these runs, shared with li
 - 2 million changes a second cannot each have a timer. A thread wakes for a burst of about 32, all due at the same moment, and each
   wait runs from that moment. That is harsher than spacing them evenly.
 - The busiest process makes 9% of all changes. Its threads share a descriptor table, trade regions between kernels, and use folders
-  that all processes share; that is where most cross-kernel changes come from.
+  that all processes share; that is where most cross-kernel changes came from, before [descriptors were delegated](changing-alone.md).
 - Processes with threads on 64 kernels do not fork. At their share it would be hundreds of 64-kernel snapshots a second, which no real
   program does. The others fork more, so that the mix is kept.

@@ -21,7 +21,7 @@ The obvious cure is fewer, larger windows, and it cannot be had. A thread of a w
 (half, 500,000 offered), commits fell from 58,000 to 30,000 a second, and the median wait of a wide call rose from 8 to 62 ms.
 
 Letting a kernel open and close descriptors without asking would remove half of the hops. But `open` must return the lowest free number,
-which only one place can know; and the workload is defined to have a tenth of its changes wait.
+which only one place can know; and the workload was then defined to have a tenth of its changes wait. It was [built later](changing-alone.md), and that rule [withdrawn](../docs/workloads.md#running-them).
 
 ## The first design: every long window on the kernel's thread (c644d46)
 Counting system calls showed what the profile did not. For 39,000 commits a second (half), there were 280,000 switches of context,
