@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 )
@@ -38,6 +39,23 @@ func TestLimitsOfAJob(t *testing.T) {
 	begin(t, on(t, chip, "exec", "--memory", "64MiB", greed, "spread", "20")).ends(0, "--memory of 64 MiB")
 	begin(t, on(t, chip, "exec", "--memory", "64m", greed, "endless_shared", "0")).ends(137, "--memory of 64 MiB")
 	begin(t, on(t, chip, "exec", "--pids", "10", greed, "tasks", "10")).ends(0, "--pids of 10")
+}
+
+// What a kernel keeps beside pages must fit in the host too. With each kernel's tables bounded by its 4 GiB, these took gigabytes.
+func TestHogsOnASmallHost(t *testing.T) {
+	t.Parallel()
+	const hostMemory = 512 << 20
+	program := compile(t, crossCompiler, "testdata/hogs.c")
+	for _, name := range []string{"symbolic_links", "folders", "open_proc_files", "full_pipes"} {
+		chip := upWith(t, rookery(t), "--kernels", "4", "--host-memory", strconv.Itoa(hostMemory))
+		said, peak := run(t, on(t, chip, "exec", program, name)), int64(0)
+		for _, in := range status(t, chip).Instances {
+			peak += residentPeak(in.PID)
+		}
+		if peak > hostMemory {
+			t.Errorf("%s took %d MiB, and %s", name, peak>>20, said)
+		}
+	}
 }
 
 // Jobs share a core equally. If threads did, the second job would take 200 times as long.

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/job"
@@ -34,7 +35,7 @@ const (
 func (k *Kernel) reviewMemory() {
 	n, m := k.node, k.memory
 	if m.Pooled() {
-		m.SetOverhead(k.table.Overhead() + fs.Overhead(n) + ipc.Buffered(n))
+		m.SetOverhead(k.table.Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n))
 	}
 	m.Review(k.table.ReportUsage())
 	if t := k.table.Current; t != nil && m.Pooled() && m.Overdrawn() {
@@ -206,7 +207,7 @@ func explainFailure(t *proc.Thread, err error) {
 }
 
 func remedy(n *node.Node) string {
-	if n.Self().Share < n.Self().Memory {
+	if n.Self().Rationed {
 		return "that is what --host-memory leaves for guests"
 	}
 	return "a chip file can give its cores more"

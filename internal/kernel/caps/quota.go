@@ -39,10 +39,10 @@ func (tb *Table) refund() {
 }
 
 // Reserve pays for bytes that an open file keeps at a guest's wish, and reports whether there was room. All such
-// files share a quarter of the kernel's memory: each may bound its own, but a guest can open many.
+// files share a part of the kernel's memory: each may bound its own, but a guest can open many.
 func Reserve(n *node.Node, bytes int) bool {
 	s := part.Of(n)
-	if limit := int(n.Self().Memory / 4); limit > 0 && s.reserved+bytes > limit {
+	if limit := int(n.Self().MostBuffered()); limit > 0 && s.reserved+bytes > limit {
 		return false
 	}
 	s.reserved += bytes
@@ -51,3 +51,8 @@ func Reserve(n *node.Node, bytes int) bool {
 
 // Unreserve gives back what Reserve took.
 func Unreserve(n *node.Node, bytes int) { part.Of(n).reserved -= bytes }
+
+// Overhead is about what open files and large descriptor tables take of the host's memory.
+func Overhead(n *node.Node) uint64 {
+	return uint64(part.Of(n).reserved + part.Of(n).extraSlots*memoryPerSlot/4)
+}

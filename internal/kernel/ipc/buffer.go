@@ -6,7 +6,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
-	"rookery/internal/kernel/vm"
 )
 
 // state is this package's part of a kernel.
@@ -20,13 +19,10 @@ var part = node.NewPart(func(*node.Node) *state { return &state{fifos: map[fifoK
 // Leftovers is zero on a kernel that is home to no buffered byte and no open FIFO.
 func Leftovers(n *node.Node) int { return int(part.Of(n).buffered) + len(part.Of(n).fifos) }
 
-// Spare returns ENOMEM when a quarter of the kernel's memory is in Buffers. Each file bounds its own,
+// Spare returns ENOMEM when too much of the kernel's memory is in Buffers. Each file bounds its own,
 // but nothing bounds the number of files.
 func Spare(n *node.Node) error {
-	if limit := n.Self().Memory / 4; limit > 0 && part.Of(n).buffered > limit {
-		return abi.ENOMEM
-	}
-	if Buffered(n) > n.Self().Share/32 && vm.PoolFull(n) { // less than that is not to blame, and may be the complaint of what is
+	if limit := n.Self().MostBuffered(); limit > 0 && part.Of(n).buffered > limit {
 		return abi.ENOMEM
 	}
 	return nil
