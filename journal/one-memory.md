@@ -40,7 +40,23 @@ On 32 cores that were busy with other work. The peak is the sum of all the chip'
 | chip | guest | outcome | peak |
 |---|---|---|---|
 | 8 kernels | one process touches and checks 16 GiB | done in 24 s | 16,926 MiB |
+| 8 kernels | one `cp -r` writes 15,363 MiB, and a copy is compared | done in 42 s | 18,165 MiB |
 | 8 kernels, `--host-memory 2g` | one process grows without end | killed at 1,089 MiB, with the message | 1,156 MiB |
 | the same | files until ENOSPC, from two kernels in turn, read back | all right | 1,211 MiB |
+
+A `cp -r` of 21 GiB was stopped from outside when the chip passed 23 GiB, which was all that the machine could spare for it.
+
+Counting pages was not enough. With `--host-memory 1g`, hogs of other things took more than that, since each kernel's tables were still bounded by its 4 GiB. And a hog of pipes was
+killed rather than refused, with its innocent parent, since no process is seen to hold a pipe's bytes. On a host that is too small those bounds now shrink too.
+
+| hog | peak before | after |
+|---|---|---|
+| symbolic links | over 3,000 MiB | 211 MiB |
+| folders | 2,077 MiB | 187 MiB |
+| open files of `/proc` | 1,926 MiB | 111 MiB |
+| descriptors | 1,164 MiB | 152 MiB |
+
+Processors are shared by job within a kernel, and by kernel on a host. With 32 kernels on 4 cores, a computation of 0.16 s took 2.1 s beside a job that spun on every kernel,
+and a job that did next to nothing took 16 ms. So nobody starves, but a wide job gets more of the host than a narrow one.
 
 Five eighths for guests is a guess with room to spare, not a measured best: the rest must hold checkpoints as they are loaded, translations, and Go's garbage.

@@ -108,6 +108,9 @@ func (s Share) agreesWith(c *Chip) error {
 	if !d.sameButForHosts(c.Description) || d.Hosts[s.Here].Name != c.hostName(c.Here) {
 		return fmt.Errorf("%s holds another chip, or another host's share: give the same chip file and name as before, or an empty folder", c.State)
 	}
+	if s.HostMemory != 0 && c.Here < len(c.HostMemory) && s.HostMemory < c.HostMemory[c.Here] {
+		return fmt.Errorf("the chip in %s was made with a --host-memory of %v for this host, which cannot change", c.State, c.HostMemory[c.Here])
+	}
 	return nil
 }
 

@@ -56,7 +56,7 @@ func (c *Chip) shareMemory(cores []node.Core) {
 		core.Share = max(uint64(float64(core.Memory)*min(1, float64(guests)/wanted[core.Pool])), uint64(leastShare))
 		if core.Share < core.Memory {
 			// Memory still bounds the kernel's tables, and those cost the host a few times what they are counted as.
-			core.Rationed, core.Memory = true, min(core.Memory, max(core.Share, uint64(guests)/4))
+			core.Nominal, core.Memory = core.Memory, min(core.Memory, max(core.Share, uint64(guests)/4))
 		}
 	}
 }

@@ -207,7 +207,7 @@ func explainFailure(t *proc.Thread, err error) {
 }
 
 func remedy(n *node.Node) string {
-	if n.Self().Rationed {
+	if n.Self().Rationed() {
 		return "that is what --host-memory leaves for guests"
 	}
 	return "a chip file can give its cores more"

@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"slices"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
@@ -37,7 +38,7 @@ type report struct {
 }
 
 func (r report) Deliver(n *node.Node, _ node.ID) {
-	if j := part.Of(n).named[r.Job]; j != nil {
+	if j := part.Of(n).named[r.Job]; j != nil && !slices.Contains(j.notes, r.Text) {
 		j.notes.add("%s", r.Text)
 	}
 }

@@ -44,8 +44,8 @@ type Core struct {
 	// Share, unless it is 0, is what the core puts into the pool of those with the same Pool. It then may use more than Memory.
 	Share uint64
 	Pool  int
-	// Rationed says that the host has too little for all that the chip file gives its cores.
-	Rationed bool
+	// Nominal is what the chip file gives the core, if the host has too little for that. Otherwise it is 0.
+	Nominal uint64
 }
 
 // Common returns the extensions that every core of a set has. A nil set is all cores.

@@ -27,8 +27,16 @@ func (n *Node) PoolSize() (bytes uint64) {
 // no process is seen to hold these, and so the wrong one would be killed for them.
 func (c *Core) MostBuffered() uint64 {
 	const enough = 16 << 20 // for a build's pipes, however small the share
-	if c.Rationed {
+	if c.Rationed() {
 		return min(c.Memory/4, max(c.Share/4, enough))
 	}
 	return c.Memory / 4
+}
+
+// Rationed reports that the host's memory is the limit, and not the chip's.
+func (c *Core) Rationed() bool { return c.Nominal != 0 }
+
+// MostMapped is the largest writable mapping that is not refused at once. It is the same on every host.
+func (n *Node) MostMapped() uint64 {
+	return cmp.Or(n.Self().Nominal, n.Self().Memory) * uint64(n.Kernels())
 }

@@ -114,7 +114,7 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 		return abi.ENOMEM
 	case fixed && addr < vm.Bottom:
 		return abi.EPERM
-	case change.Prot&riscv.Write != 0 && flags&abi.MAP_NORESERVE == 0 && size > c.Node.Self().Memory*uint64(c.Node.Kernels()):
+	case change.Prot&riscv.Write != 0 && flags&abi.MAP_NORESERVE == 0 && size > c.Node.MostMapped():
 		return abi.ENOMEM
 	}
 	change.Start, change.End = addr, end

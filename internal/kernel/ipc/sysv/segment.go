@@ -36,7 +36,7 @@ type segment struct {
 }
 
 func newSegment(n *node.Node, c *create) (object, error) {
-	if c.flags&abi.SHM_HUGETLB != 0 || c.flags&abi.SHM_NORESERVE == 0 && c.size > n.Self().Memory*uint64(n.Kernels()) {
+	if c.flags&abi.SHM_HUGETLB != 0 || c.flags&abi.SHM_NORESERVE == 0 && c.size > n.MostMapped() {
 		return nil, abi.ENOMEM
 	}
 	s := &segment{
