@@ -40,6 +40,7 @@ On 32 cores that were busy with other work. The peak is the sum of all the chip'
 | chip | guest | outcome | peak |
 |---|---|---|---|
 | 8 kernels | one process touches and checks 16 GiB | done in 24 s | 16,926 MiB |
+| 8 kernels | one process writes 20 GiB of files, and reads them back | done in 53 s | 21,737 MiB |
 | 8 kernels | one `cp -r` writes 15,363 MiB, and a copy is compared | done in 42 s | 18,165 MiB |
 | 8 kernels, `--host-memory 2g` | one process grows without end | killed at 1,089 MiB, with the message | 1,156 MiB |
 | the same | files until ENOSPC, from two kernels in turn, read back | all right | 1,211 MiB |
