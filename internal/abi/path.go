@@ -33,6 +33,7 @@ const (
 const (
 	S_ISUID = 0o4000
 	S_ISGID = 0o2000
+	S_ISVTX = 0o1000
 )
 
 // Flags of renameat2.

@@ -131,15 +131,18 @@ const (
 
 // Those of Linux's capabilities that some call asks for.
 const (
-	CAP_CHOWN           = 0
-	CAP_DAC_OVERRIDE    = 1
-	CAP_DAC_READ_SEARCH = 2
-	CAP_SETPCAP         = 8
-	CAP_SYS_CHROOT      = 18
-	CAP_SYS_ADMIN       = 21
-	CAP_SYS_NICE        = 23
-	CAP_SYS_RESOURCE    = 24
-	CAP_MKNOD           = 27
+	CAP_CHOWN            = 0
+	CAP_DAC_OVERRIDE     = 1
+	CAP_DAC_READ_SEARCH  = 2
+	CAP_FOWNER           = 3
+	CAP_FSETID           = 4
+	CAP_SETPCAP          = 8
+	CAP_NET_BIND_SERVICE = 10
+	CAP_SYS_CHROOT       = 18
+	CAP_SYS_ADMIN        = 21
+	CAP_SYS_NICE         = 23
+	CAP_SYS_RESOURCE     = 24
+	CAP_MKNOD            = 27
 )
 
 // CAP_LAST_CAP is the number of Linux's last capability.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestCorners(t *testing.T) {
-	for _, subject := range []string{"corners", "watch", "queue", "rare"} {
+	for _, subject := range []string{"corners", "watch", "queue", "rare", "privilege"} {
 		eachCase(t, subject, 2, communicate)
 	}
 }
@@ -41,6 +41,11 @@ func TestAnExecThatIsLoadingIsARunner(t *testing.T) {
 func TestAChildThatIsForkedBehindTheSearchIsARunner(t *testing.T) {
 	guest := compile(t, "testdata/runners.c")
 	s := stageJob(t, guest, 1<<30, message.Start{Args: []string{"/guest", "forking"}, Folder: guest.image})
+	expectSuccessWithKernel3HeldUp(t, s)
+}
+
+func expectSuccessWithKernel3HeldUp(t *testing.T, s *stage) {
+	t.Helper()
 	for ms := range 2000 {
 		s.Held[nodetest.Link{From: 0, To: 3}] = ms > 1000 && ms < 1500
 		s.pass(node.Millisecond)
@@ -49,6 +54,12 @@ func TestAChildThatIsForkedBehindTheSearchIsARunner(t *testing.T) {
 	if s.exited == nil || *s.exited != (message.Exited{}) {
 		t.Fatalf("the guest ended with %+v", s.exited)
 	}
+}
+
+// The search for mappings is held up likewise, for a while that takes in the guest's seal.
+func TestAChildThatIsForkedBehindTheSearchKeepsTheSealOff(t *testing.T) {
+	s := stageJob(t, compile(t, "testdata/sealer.c"), 1<<30, message.Start{Args: []string{"/guest"}})
+	expectSuccessWithKernel3HeldUp(t, s)
 }
 
 func TestLoadIsAnAverage(t *testing.T) {

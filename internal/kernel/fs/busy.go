@@ -92,7 +92,7 @@ func (in *inode) refuseIfRun(t *node.Task, c *census, file Ref) error {
 	if err := c.take(t, file, running, suspects); err != nil || !in.mayRunUncounted(t.Node, file) {
 		return err
 	}
-	return c.search.step(t, file)
+	return c.search.step(t, file, watchRunners{Program: file}, watchRunners{Program: file, End: true})
 }
 
 // mayRunUncounted reports whether the file is a program of the base, which is run with no word
@@ -111,7 +111,7 @@ func (in *inode) mayRunUncounted(n *node.Node, file Ref) bool {
 // So if an access is found, every kernel first sees its earlier messages delivered, and it is looked for again.
 type census struct {
 	first, everywhere, flush, second node.Round
-	search                           runnerSearch
+	search                           search
 	asked, found                     node.Set
 	moved                            bool
 }

@@ -16,7 +16,7 @@ func (c *chip) executing(path string) action {
 
 func (c *chip) install(on node.ID, path string) {
 	c.must(on, c.path(path).writing(abi.O_TRUNC, "a program"))
-	c.must(on, c.path(path).editing(SetMode{0o755}))
+	c.must(on, c.path(path).editing(SetMode{Mode: 0o755}))
 	c.pass(2 * calmClass)
 }
 
@@ -53,7 +53,7 @@ func TestAProgramThatHasEndedIsNotBusy(t *testing.T) {
 func TestAWriterOfTheBaseKeepsItFromRunning(t *testing.T) {
 	c := newChip(t, 4, nil, []string{"p"})
 	file := c.must(1, c.path("p").opening(abi.O_WRONLY)).(caps.Ticket)
-	c.must(2, c.path("p").editing(SetMode{0o755}))
+	c.must(2, c.path("p").editing(SetMode{Mode: 0o755}))
 	if _, err := c.try(3, c.executing("p")); err != abi.ETXTBSY {
 		t.Errorf("running it: %v", err)
 	}

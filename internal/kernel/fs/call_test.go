@@ -98,7 +98,7 @@ func (e *nameCall) step(t *node.Task) (err error) {
 	case rename, renameNoReplace, exchange:
 		err = p.Rename(t, &e.other, map[verb]uint32{renameNoReplace: abi.RENAME_NOREPLACE, exchange: abi.RENAME_EXCHANGE}[e.verb])
 	case chmod:
-		err = p.Edit(t, SetMode{0o700})
+		err = p.Edit(t, SetMode{Mode: 0o700})
 	case stat, statDirectory:
 		e.stat, err = p.Stat(t)
 	case list:

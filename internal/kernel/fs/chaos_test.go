@@ -85,7 +85,7 @@ func (c *chip) anyCall(random *rand.Rand, open []caps.Ticket) action {
 	case 10:
 		return p.linking(name())
 	case 11:
-		return p.editing(SetMode{random.Uint32N(0o1000)})
+		return p.editing(SetMode{Mode: random.Uint32N(0o1000)})
 	case 12:
 		return p.opening(abi.O_RDONLY)
 	case 13:

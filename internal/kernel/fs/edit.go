@@ -33,11 +33,21 @@ func (in *inode) written(n *node.Node) {
 }
 
 // SetMode sets the permissions.
-type SetMode struct{ Mode uint32 }
+type SetMode struct {
+	Mode uint32
+	// OnlyOwn says that the caller lacks CAP_FOWNER, and OnlyOwnGroup that it lacks CAP_FSETID.
+	OnlyOwn, OnlyOwnGroup bool
+}
 
 func (e SetMode) apply(t *node.Task, in *inode) (any, error) {
 	if in.Mode&abi.S_IFMT == abi.S_IFLNK {
 		return nil, abi.EOPNOTSUPP
+	}
+	if e.OnlyOwn && in.UID != 0 {
+		return nil, abi.EPERM
+	}
+	if e.OnlyOwnGroup && in.GID != 0 {
+		e.Mode &^= abi.S_ISGID
 	}
 	was := in.isProgram()
 	in.Mode, in.WasProgram = in.Mode&abi.S_IFMT|e.Mode&0o7777, was
@@ -73,9 +83,25 @@ func (e SetOwner) apply(t *node.Task, in *inode) (any, error) {
 }
 
 // SetTimes sets the times of access and of modification, as utimensat does.
-type SetTimes struct{ Atime, Mtime abi.Timespec }
+type SetTimes struct {
+	Atime, Mtime abi.Timespec
+	// OnlyOwn says that the caller lacks CAP_FOWNER, and OnlyWritable that it lacks CAP_DAC_OVERRIDE.
+	OnlyOwn, OnlyWritable bool
+}
+
+// touches reports whether both times are set to now, which anyone who may write the file may do.
+func (e SetTimes) touches() bool {
+	return e.Atime.Nsec == abi.UTIME_NOW && e.Mtime.Nsec == abi.UTIME_NOW
+}
 
 func (e SetTimes) apply(t *node.Task, in *inode) (any, error) {
+	if e.OnlyOwn && in.UID != 0 {
+		if !e.touches() {
+			return nil, abi.EPERM
+		} else if e.OnlyWritable && in.allowed()&abi.W_OK == 0 {
+			return nil, abi.EACCES
+		}
+	}
 	in.changed(t.Node)
 	in.Atime, in.Mtime = chooseTime(e.Atime, in.Atime, in.Ctime), chooseTime(e.Mtime, in.Mtime, in.Ctime)
 	if in.directory != nil && e.Mtime.Nsec != abi.UTIME_OMIT {

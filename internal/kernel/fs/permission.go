@@ -7,32 +7,34 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// Modes bind only a thread that has given up CAP_DAC_OVERRIDE. Its paths are walked twice: first here, for the permissions, and then
-// by the call. So no other thread pays for them. A name that changes between the two walks is not checked again.
+// Modes bind only a thread that has given up CAP_DAC_OVERRIDE, and the sticky bit one without CAP_FOWNER. Its paths are walked twice: first here, for the permissions,
+// and then by the call. So no other thread pays for them. A name that changes between the two walks is not checked again.
 
 // A Permission is what a call needs of a path, beyond the search of every directory on the way.
 type Permission struct {
 	// OfFile is asked of the file if it is there. If it is not, OfNew is asked of its directory, and if it is, OfOld.
 	OfFile, OfNew, OfOld uint32
-	// MayRead says that the thread has CAP_DAC_READ_SEARCH.
-	MayRead bool
-	Path    Path
+	// MayRead says that the thread has CAP_DAC_READ_SEARCH, MayAll that it has CAP_DAC_OVERRIDE, and OnlyOwn that it lacks CAP_FOWNER.
+	MayRead, MayAll, OnlyOwn bool
+	Path                     Path
 
 	// directory is what the thread may do in the one that has been searched last.
 	directory uint32
-	searched  bool
-	ask       node.Ask
-	done      bool
-	verdict   error
+	// sticky says that it is another user's directory, from which only a file's owner may remove it.
+	sticky   bool
+	searched bool
+	ask      node.Ask
+	done     bool
+	verdict  error
 }
 
-// Step returns ErrWait, and then EACCES or nil. Other errors are left for the call to find.
+// Step returns ErrWait, and then EACCES, EPERM or nil. Other errors are left for the call to find.
 func (c *Permission) Step(t *node.Task) error {
 	if !c.done {
 		err := c.walk(t)
 		if err == node.ErrWait {
 			return err
-		} else if err == abi.EACCES {
+		} else if err == abi.EACCES || err == abi.EPERM {
 			c.verdict = err
 		}
 		c.done = true
@@ -58,18 +60,32 @@ func (c *Permission) walk(t *node.Task) (err error) {
 	case err != nil || p.found.Type == foreign || p.found.Type == abi.S_IFLNK && c.OfOld == 0:
 		return err
 	case c.OfOld != 0 && p.dir.Volume.writable():
-		return require(c.directory, c.OfOld)
+		return c.mayRemove(t)
 	}
-	allowed, err := c.allowed(t, p.found)
-	return cmp.Or(err, require(allowed, c.OfFile))
+	a, err := part.Of(t.Node).attributesOf(t, &c.ask, p.found)
+	return cmp.Or(err, require(c.allowed(&a), c.OfFile))
+}
+
+func (c *Permission) mayRemove(t *node.Task) error {
+	if err := require(c.directory, c.OfOld); err != nil || !c.OnlyOwn || !c.sticky || c.Path.namesNoEntry() {
+		return err
+	}
+	a, err := part.Of(t.Node).attributesOf(t, &c.ask, c.Path.found)
+	if err == nil && a.UID != 0 {
+		return abi.EPERM
+	}
+	return err
 }
 
 func (c *Permission) pass(t *node.Task) (err error) {
 	p := &c.Path
 	if !c.searched {
-		if c.directory, err = c.allowed(t, directory(p.dir)); err != nil {
+		a, err := part.Of(t.Node).attributesOf(t, &c.ask, directory(p.dir))
+		if err != nil {
 			return err
-		} else if p.name != "" && c.directory&abi.X_OK == 0 {
+		}
+		c.directory, c.sticky = c.allowed(&a), a.Mode&abi.S_ISVTX != 0 && a.UID != 0
+		if p.name != "" && c.directory&abi.X_OK == 0 {
 			return abi.EACCES
 		}
 	}
@@ -85,17 +101,26 @@ func require(allowed, needed uint32) error {
 	return nil
 }
 
-// allowed is what user 0 of group 0 may do with a file.
-func (c *Permission) allowed(t *node.Task, file Node) (uint32, error) {
-	a, err := part.Of(t.Node).attributesOf(t, &c.ask, file)
-	allowed := a.Mode
-	if a.UID == 0 {
-		allowed >>= 6
-	} else if a.GID == 0 {
-		allowed >>= 3
+const everyAccess = abi.R_OK | abi.W_OK | abi.X_OK
+
+// allowed is what the thread may do with a file.
+func (c *Permission) allowed(a *Attributes) uint32 {
+	switch {
+	case c.MayAll:
+		return everyAccess
+	case c.MayRead:
+		return a.allowed() | abi.R_OK | abi.X_OK*uint32(count(a.Mode&abi.S_IFMT == abi.S_IFDIR))
 	}
-	if c.MayRead {
-		allowed |= abi.R_OK | abi.X_OK*uint32(count(file.Type == abi.S_IFDIR))
+	return a.allowed()
+}
+
+// allowed is what the mode lets user 0 of group 0 do.
+func (a *Attributes) allowed() uint32 {
+	switch {
+	case a.UID == 0:
+		return a.Mode >> 6 & everyAccess
+	case a.GID == 0:
+		return a.Mode >> 3 & everyAccess
 	}
-	return allowed & (abi.R_OK | abi.W_OK | abi.X_OK), err
+	return a.Mode & everyAccess
 }

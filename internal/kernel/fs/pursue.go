@@ -5,42 +5,54 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*search)(nil)) }
+func init() { codec.Register((*follow)(nil)) }
 
 // Package proc sets these.
 var (
 	// Runs reports whether a process on this kernel was started from a file, or is loading it.
 	Runs func(n *node.Node, program Ref) bool
-	// Pursue adds a question to a round for each process that has left this kernel running a program, to be served
-	// wherever it is now. The zero Ref stands for those that left with a shared mapping.
-	Pursue func(t *node.Task, round *node.Round, program Ref, question node.Request)
+	// Pursue adds a request to a round for each process that has left this kernel running a program, which is answered
+	// once that has arrived or ended. The zero Ref stands for those that left with a shared mapping.
+	Pursue func(t *node.Task, round *node.Round, program Ref)
 )
 
-// A search puts a question to a kernel and to the processes that have left it, and fails as the first of them does.
-type search struct {
+// A search looks for a process that runs or maps a file. Such a one can fork, move and end meanwhile, and so leave a
+// child on a kernel that has been asked already. So every kernel first begins to watch. The search then follows the
+// processes that were on their way, which makes sure that they have arrived, and at last each kernel tells what it saw.
+//
+// Invariant: if such a process is left at the end, some kernel has seen it or an ancestor of it.
+type search struct{ begin, follow, end node.Round }
+
+// step returns ErrWait, and then the first error that end is answered with. The program is as for Pursue.
+func (s *search) step(t *node.Task, program Ref, begin, end node.Request) error {
+	everyone := t.Node.Everyone()
+	if err := s.begin.AskAll(t, everyone, begin); err != nil {
+		return err
+	}
+	for id := s.follow.Len(); id < t.Node.Kernels(); id++ {
+		s.follow.Ask(t, node.ID(id), &follow{Program: program})
+	}
+	if err := s.follow.Wait(); err != nil {
+		return err
+	}
+	if err := s.end.AskAll(t, everyone, end); err != nil {
+		return err
+	}
+	return firstError(&s.end)
+}
+
+// follow is answered once the processes that have left a kernel have arrived.
+type follow struct {
 	Program Ref // as for Pursue
-	// Question never waits, and has no state.
-	Question node.Request
 
 	round node.Round
 }
 
-func (r *search) Serve(t *node.Task) (any, error) {
-	if r.round.Len() == 0 {
-		if _, err := r.Question.Serve(t); err != nil || Pursue == nil {
-			return nil, err
-		}
-		Pursue(t, &r.round, r.Program, r.Question)
+func (r *follow) Serve(t *node.Task) (any, error) {
+	if r.round.Len() == 0 && Pursue != nil {
+		Pursue(t, &r.round, r.Program)
 	}
-	return nil, firstError(&r.round)
-}
-
-// searchAll is a search of every kernel.
-func searchAll(t *node.Task, round *node.Round, program Ref, question node.Request) error {
-	for id := round.Len(); id < t.Node.Kernels(); id++ {
-		round.Ask(t, node.ID(id), &search{Program: program, Question: question})
-	}
-	return firstError(round)
+	return nil, r.round.Wait()
 }
 
 func firstError(round *node.Round) error {

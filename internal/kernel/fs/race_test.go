@@ -85,7 +85,7 @@ func TestAJobEndsWhileAFileOfItsBaseIsFirstChanged(t *testing.T) {
 	c := newChip(t, 2, nil, []string{"f"})
 	c.stat(1, "f")
 	c.Held[nodetest.Link{From: 1, To: 0}] = true
-	changing, looking := c.Start(0, c.path("f").editing(SetMode{0o600})), c.Start(0, step(c.path("f").Stat))
+	changing, looking := c.Start(0, c.path("f").editing(SetMode{Mode: 0o600})), c.Start(0, step(c.path("f").Stat))
 	ReleaseJob(c.Nodes[0], c.job)
 	c.Nodes[0].Drain()
 	clear(c.Held)

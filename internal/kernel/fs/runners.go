@@ -6,11 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// The search for the runners of a program of a job's base, which no exec can start meanwhile. A runner can still fork, move and
-// end, and so leave a child on a kernel that has been asked already. So every kernel first begins to watch for runners. The search
-// then follows those that were on their way, which makes sure that they have arrived, and at last each kernel tells what it saw.
-//
-// Invariant: if a runner is left at the end, some kernel has seen it or an ancestor of it.
+// What each kernel does in the search (pursue.go) for the runners of a program of a job's base, which no exec can start meanwhile.
 
 func init() { codec.Register(watchRunners{}) }
 
@@ -25,23 +21,6 @@ func NoteRunner(n *node.Node, program Ref) {
 	if _, watched := seen[program]; watched {
 		seen[program] = true
 	}
-}
-
-type runnerSearch struct{ begin, follow, end node.Round }
-
-// step returns ETXTBSY, ErrWait or nil. It is for the task that has the program's turn.
-func (s *runnerSearch) step(t *node.Task, program Ref) error {
-	everyone := t.Node.Everyone()
-	if err := s.begin.AskAll(t, everyone, watchRunners{Program: program}); err != nil {
-		return err
-	}
-	if err := searchAll(t, &s.follow, program, ping{}); err == node.ErrWait {
-		return err
-	}
-	if err := s.end.AskAll(t, everyone, watchRunners{Program: program, End: true}); err != nil {
-		return err
-	}
-	return firstError(&s.end)
 }
 
 type watchRunners struct {

@@ -12,7 +12,7 @@ import (
 // Invariant: unless a file's attributes say Storing, its pages are write-protected on every kernel. So the times in
 // such a grant are right, and those in any other are never shown.
 
-func init() { codec.Register(share{}, unprotect{}, grantStores{}, findMapping{}) }
+func init() { codec.Register(share{}, unprotect{}, grantStores{}, watchMappings{}) }
 
 // share readies a file for a mapping that must see later changes, and answers with its attributes.
 // The file is copied back if it could ever have been stored to.
@@ -70,17 +70,22 @@ func (a *Attributes) noteStores(at int64) {
 
 // refuseIfMapped goes before F_SEAL_WRITE, for the task whose turn it is. Mappings are not counted, so every kernel
 // looks for one.
-func (in *inode) refuseIfMapped(t *node.Task, stores *node.Ask, search *node.Round) error {
+func (in *inode) refuseIfMapped(t *node.Task, stores *node.Ask, mappings *search) error {
 	if err := in.collectStores(t, stores); err != nil {
 		return err
 	}
-	return searchAll(t, search, Ref{}, findMapping{in.Object})
+	return mappings.step(t, Ref{}, watchMappings{Object: in.Object}, watchMappings{Object: in.Object, End: true})
 }
 
-type findMapping struct{ Object vm.ObjectID }
+type watchMappings struct {
+	Object vm.ObjectID
+	End    bool
+}
 
-func (r findMapping) Serve(t *node.Task) (any, error) {
-	if vm.Of(t.Node).MayStoreTo(r.Object) {
+func (r watchMappings) Serve(t *node.Task) (any, error) {
+	if memory := vm.Of(t.Node); !r.End {
+		memory.WatchMappings(r.Object)
+	} else if memory.SawMapping(r.Object) {
 		return nil, abi.EBUSY
 	}
 	return nil, nil

@@ -48,7 +48,7 @@ func (p *Path) mayEdit(e Edit) error {
 // edit has an Edit applied, once for each ask.
 func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, error) {
 	var none Answer
-	if touch := (abi.Timespec{Nsec: abi.UTIME_NOW}); file.Volume.Kind == Dev && e == (SetTimes{touch, touch}) {
+	if times, ok := e.(SetTimes); ok && file.Volume.Kind == Dev && times.touches() {
 		return none, nil // a device's times are always now
 	} else if !file.Volume.writable() {
 		return none, abi.EROFS
@@ -69,7 +69,7 @@ type update struct {
 	Dropped bool // as in a place
 
 	expose, stores node.Ask
-	mappings       *node.Round
+	mappings       *search
 	census         *census
 	telling        node.Round // the shards of a directory, once its group for children has changed
 }

@@ -11,9 +11,9 @@ import (
 )
 
 // Nobody counts who runs a program of a job's base, or who maps a file, so fs asks every kernel. A process that is
-// between two kernels is on neither. So each kernel also passes the question on to the processes that have left it.
+// between two kernels is on neither. So each kernel also sends a pursuit after the processes that have left it.
 //
-// Invariant: the question follows a process on the channels that it took, and so cannot overtake it.
+// Invariant: a pursuit follows a process on the channels that it took, and so cannot overtake it.
 
 func init() {
 	codec.Register(pursuit{})
@@ -55,27 +55,22 @@ func (e *Exec) loads(program fs.Ref) bool {
 	return e.loaded != nil && e.loaded.exeFile.Ref == program || e.loader.program != nil && e.loader.program.File.Ref == program
 }
 
-func pursue(t *node.Task, round *node.Round, program fs.Ref, question node.Request) {
+func pursue(t *node.Task, round *node.Round, program fs.Ref) {
 	k := Of(t.Node)
 	t.Node.Ticks += uint64(len(k.tookAlong))
 	for _, pid := range slices.Sorted(maps.Keys(k.tookAlong)) {
 		if b := k.tookAlong[pid]; program == (fs.Ref{}) && b.mapsShared || program != (fs.Ref{}) && b.program == program {
-			round.Ask(t, k.went[traveller{ID: pid}], pursuit{pid, question})
+			round.Ask(t, k.went[traveller{ID: pid}], pursuit{pid})
 		}
 	}
 }
 
-// A pursuit has a question served at a process's home, unless the process has ended.
-type pursuit struct {
-	PID      PID
-	Question node.Request
-}
+// A pursuit is answered at a process's home, or once the process has ended.
+type pursuit struct{ PID PID }
 
 func (r pursuit) Serve(t *node.Task) (any, error) {
-	if _, err := Of(t.Node).find(t, r.PID); err == abi.ESRCH {
-		return nil, nil
-	} else if err != nil {
+	if _, err := Of(t.Node).find(t, r.PID); err != abi.ESRCH {
 		return nil, err
 	}
-	return r.Question.Serve(t)
+	return nil, nil
 }

@@ -49,10 +49,8 @@ func execute(c *Call, dirfd int, path, argv, env uint64, flags int) (_ uint64, e
 		}
 		s.named = true
 	}
-	if !c.Thread.Capable(abi.CAP_DAC_OVERRIDE) {
-		if err := c.permit(&s.check, dirfd, s.path, path, flags); err != nil {
-			return 0, err
-		}
+	if err := c.permit(&s.check, dirfd, s.path, path, flags); err != nil {
+		return 0, err
 	}
 	for ; s.lists < 2; s.lists++ {
 		if err := s.readList(c, [...]uint64{argv, env}[s.lists], [...]*[]string{&s.command.Argv, &s.command.Env}[s.lists]); err != nil {

@@ -37,7 +37,9 @@ func init() {
 	}, abi.F_GET_SEALS)
 }
 
-func newMode(c *Call, i int) fs.Edit { return fs.SetMode{Mode: uint32(c.Args[i])} }
+func newMode(c *Call, i int) fs.Edit {
+	return fs.SetMode{Mode: uint32(c.Args[i]), OnlyOwn: !c.Thread.Capable(abi.CAP_FOWNER), OnlyOwnGroup: !c.Thread.Capable(abi.CAP_FSETID)}
+}
 
 func newOwner(c *Call, i int) fs.Edit {
 	return fs.SetOwner{UID: int32(c.Args[i]), GID: int32(c.Args[i+1]), Unprivileged: !c.Thread.Capable(abi.CAP_CHOWN)}
@@ -84,7 +86,8 @@ func sysUtimensat(c *Call) (uint64, error) {
 			return 0, abi.EINVAL
 		}
 	}
-	switch e := (fs.SetTimes{Atime: s.times[0], Mtime: s.times[1]}); {
+	e := fs.SetTimes{Atime: s.times[0], Mtime: s.times[1], OnlyOwn: !c.Thread.Capable(abi.CAP_FOWNER), OnlyWritable: !c.Thread.Capable(abi.CAP_DAC_OVERRIDE)}
+	switch {
 	case e.Atime.Nsec == abi.UTIME_OMIT && e.Mtime.Nsec == abi.UTIME_OMIT:
 		return 0, nil
 	case c.Args[1] != 0 || c.Int(0) == abi.AT_FDCWD:

@@ -62,10 +62,8 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 			return err
 		}
 	}
-	if !c.Thread.Capable(abi.CAP_DAC_OVERRIDE) {
-		if err := c.permit(&p.check, dirfd, path, addr, flags); err != nil {
-			return err
-		}
+	if err := c.permit(&p.check, dirfd, path, addr, flags); err != nil {
+		return err
 	}
 	p.Path, p.loaded = fs.NewPath(caller, dirfd, path, flags), true
 	return nil

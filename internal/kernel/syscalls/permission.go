@@ -5,8 +5,12 @@ import (
 	"rookery/internal/kernel/fs"
 )
 
-// permit is for a thread that lacks CAP_DAC_OVERRIDE. It checks a path argument, and keeps its progress in check.
+// permit checks a path argument for a thread that lacks CAP_DAC_OVERRIDE or CAP_FOWNER, and keeps its progress in check.
 func (c *Call) permit(check **fs.Permission, dirfd int, path string, addr uint64, flags int) error {
+	mayAll, onlyOwn := c.Thread.Capable(abi.CAP_DAC_OVERRIDE), !c.Thread.Capable(abi.CAP_FOWNER)
+	if mayAll && !onlyOwn {
+		return nil
+	}
 	if *check == nil {
 		caller, err := c.Caller()
 		if err != nil {
@@ -14,6 +18,7 @@ func (c *Call) permit(check **fs.Permission, dirfd int, path string, addr uint64
 		}
 		need, last := c.needs(addr)
 		need.MayRead, need.Path = c.Thread.Capable(abi.CAP_DAC_READ_SEARCH), fs.NewPath(caller, dirfd, path, flags|last)
+		need.MayAll, need.OnlyOwn = mayAll, onlyOwn
 		*check = &need
 	}
 	return (*check).Step(c.Task)
@@ -30,15 +35,18 @@ func (c *Call) needs(addr uint64) (_ fs.Permission, flags int) {
 		return fs.Permission{OfFile: abi.X_OK}, 0
 	case "truncate", "setxattr", "lsetxattr", "fsetxattr", "removexattr", "lremovexattr", "fremovexattr":
 		return fs.Permission{OfFile: abi.W_OK}, 0
+	case "connect", "sendto", "sendmsg", "sendmmsg":
+		return fs.Permission{OfFile: abi.W_OK}, 0
 	case "inotify_add_watch", "getxattr", "lgetxattr", "fgetxattr":
 		return fs.Permission{OfFile: abi.R_OK}, 0
-	case "mkdirat", "mknodat", "symlinkat", "linkat":
+	case "mkdirat", "mknodat", "symlinkat", "linkat", "bind":
 		if name != "linkat" || addr == c.Args[3] {
 			return fs.Permission{OfNew: abi.W_OK}, abi.AT_SYMLINK_NOFOLLOW
 		}
 	case "unlinkat", "renameat2":
 		isTarget := name == "renameat2" && addr == c.Args[3]
-		return fs.Permission{OfOld: abi.W_OK, OfNew: abi.W_OK * uint32(truth(isTarget))}, abi.AT_SYMLINK_NOFOLLOW
+		removes := !isTarget || c.Args[4]&abi.RENAME_NOREPLACE == 0
+		return fs.Permission{OfOld: abi.W_OK * uint32(truth(removes)), OfNew: abi.W_OK * uint32(truth(isTarget))}, abi.AT_SYMLINK_NOFOLLOW
 	}
 	return fs.Permission{}, 0
 }

@@ -51,6 +51,7 @@ type addressing struct {
 	address  *socket.Address
 	checked  node.Ask
 	path     *fs.Path
+	check    *fs.Permission
 	endpoint node.Name // of the node that bind makes
 }
 
@@ -85,16 +86,27 @@ func (a *addressing) load(c *Call, addr uint64, size int) error {
 // resolve loads an address that is to be reached, and looks it up if it is a path.
 func (a *addressing) resolve(c *Call, addr uint64, size int) error {
 	err := a.load(c, addr, size)
-	if err == nil && a.unresolved() {
-		a.address.Endpoint, err = a.path.Endpoint(c.Task)
+	if err != nil || !a.unresolved() {
+		return err
 	}
+	if err := a.permit(c); err != nil {
+		return err
+	}
+	a.address.Endpoint, err = a.path.Endpoint(c.Task)
 	return err
+}
+
+func (a *addressing) permit(c *Call) error {
+	return c.permit(&a.check, abi.AT_FDCWD, a.address.Path, 0, 0)
 }
 
 func (a *addressing) unresolved() bool { return a.path != nil && a.address.Endpoint == node.Name{} }
 
 // makeNode makes the socket node that bind is to leave in the file tree.
 func (a *addressing) makeNode(c *Call) error {
+	if err := a.permit(c); err != nil {
+		return err
+	}
 	if a.endpoint == (node.Name{}) {
 		a.endpoint = c.Node.NewName()
 	}
@@ -145,7 +157,7 @@ func sysBind(c *Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	_, err := apply[any](c, &socket.Bind{Address: *a.address})
+	_, err := apply[any](c, &socket.Bind{Address: *a.address, Unprivileged: !c.Thread.Capable(abi.CAP_NET_BIND_SERVICE)})
 	return 0, err
 }
 

@@ -174,7 +174,10 @@ func (a *arena) protect(start, end uint64, prot riscv.Access) {
 func (a *arena) insert(m *Mapping) {
 	i := a.search(m.Start)
 	a.mappings = slices.Insert(a.mappings, i, m)
-	a.pages.space.mapsShared = a.pages.space.mapsShared || m.Shared
+	if m.Shared {
+		a.pages.space.mapsShared = true
+		a.noteMapping(m)
+	}
 	a.pages.memory.cleanFor(m)
 	a.join(i + 1)
 	a.join(i)

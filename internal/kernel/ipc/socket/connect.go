@@ -12,13 +12,18 @@ func init() {
 }
 
 // maxBacklog is SOMAXCONN.
-const maxBacklog = 4096
+const (
+	maxBacklog            = 4096
+	firstUnprivilegedPort = 1024
+)
 
 // Bind is the Operation of bind. For a path, the caller has made the node.
 type Bind struct {
 	Address Address
 	// Dry only checks that the socket could be bound, which comes before making a node.
 	Dry bool
+	// Unprivileged says that the caller lacks CAP_NET_BIND_SERVICE.
+	Unprivileged bool
 
 	binder binder
 }
@@ -37,6 +42,8 @@ func (op *Bind) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EADDRNOTAVAIL
 	case op.Dry, s.netlink():
 		return nil, nil
+	case op.Unprivileged && a.port != 0 && a.port < firstUnprivilegedPort:
+		return nil, abi.EACCES
 	}
 	return nil, op.binder.bind(t, s, op.Address, false)
 }
