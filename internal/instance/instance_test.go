@@ -130,6 +130,18 @@ func (c *testChip) corrupt(dir string) {
 	}
 }
 
+// addLostWrite ends each log with the zeros of a write that was lost, so that no damaged record is the last.
+// Damage to that one alone is no reason to refuse, and on a seat that has just caught up it is most of the log.
+func (c *testChip) addLostWrite(dir string) {
+	names, err := filepath.Glob(filepath.Join(dir, "*.log.*"))
+	c.must(err)
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		c.must(err)
+		c.must(os.WriteFile(name, append(data, make([]byte, 512)...), 0o600))
+	}
+}
+
 func TestAllEndAtOnce(t *testing.T) {
 	for _, durability := range []instance.Durability{instance.Power, instance.Crash} {
 		for _, kernels := range []int{1, 5, 8} {
@@ -151,18 +163,14 @@ func TestAllEndAtOnce(t *testing.T) {
 func TestRefusesTwoBadDisks(t *testing.T) {
 	c := startChip(t, 3, instance.Power)
 	a := c.attach(0, instance.AnyInstance)
-	// Damage to a log's last record alone is no reason to refuse, if another log has that record. So
-	// small jobs follow the large one, and the middle of each log is well before its end.
-	jobs := []toy.Job{busyJob, {Hops: 6}, {Hops: 6}}
-	for _, job := range jobs {
-		_, err := call(c.ctx, a, job)
-		c.must(err)
-	}
+	_, err := call(c.ctx, a, busyJob)
+	c.must(err)
 	c.awaitWhole()
 	c.endAll(syscall.SIGTERM)
 	aside := c.Dir(1) + ".aside"
 	c.must(os.Rename(c.Dir(1), aside))
 	c.corrupt(c.Dir(2))
+	c.addLostWrite(c.Dir(2))
 	c.restartAll()
 	status := c.await(0, func(s instance.Status) bool { return s.State == instance.Refused })
 	if !strings.Contains(status.Reason, "instance 1's is empty") || !strings.Contains(status.Reason, "instance 2's is corrupt") {
@@ -177,8 +185,8 @@ func TestRefusesTwoBadDisks(t *testing.T) {
 	c.restart(1)
 	c.awaitWhole()
 	answer, err := call(c.ctx, c.attach(0, instance.AnyInstance), toy.Job{})
-	if c.must(err); int(answer.Count) != len(jobs)+1 {
-		t.Errorf("with the disk back, the kernel counts %d jobs and not %d", answer.Count, len(jobs)+1)
+	if c.must(err); answer.Count != 2 {
+		t.Errorf("with the disk back, the kernel counts %d jobs and not 2", answer.Count)
 	}
 }
 
