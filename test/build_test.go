@@ -1,6 +1,7 @@
 package test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -32,15 +33,34 @@ func TestWorkloads(t *testing.T) {
 			if err != nil || len(report.Figures) == 0 {
 				t.Fatalf("%d figures, and then: %v", len(report.Figures), err)
 			}
-			// How far it spreads depends on the host having cores to spare. The simulator tests that, where each kernel has one.
-			spread := func(f bench.Figure) bool {
-				return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= 2
-			}
-			if w.Name == "threads" && !slices.ContainsFunc(report.Figures, spread) {
+			if w.Name == "threads" && !xzSpread(report.Figures, 2) {
 				t.Errorf("none of xz's threads tried another kernel: %v", report.Figures)
 			}
 		})
 	}
+}
+
+// Threads leave their process one by one, and only while that pays. So this xz lives longer than TestWorkloads' does, and
+// has the host to itself.
+func TestThreadsSpreadWhereCoresAreFree(t *testing.T) {
+	if runtime.NumCPU() < 16 {
+		t.Skip("it needs a core for each kernel")
+	}
+	s, _ := debian(t)
+	w := bench.Workloads[slices.IndexFunc(bench.Workloads, func(w bench.Workload) bool { return w.Name == "threads" })]
+	report := must(w.Run(within(t, 6), bench.Options{
+		Binary: rookery(t), Store: s, Image: imageName, Chip: []string{"--kernels", "16", "--durability", "crash"},
+		Seed: 1, Scale: 0.1, Quick: true,
+	}))(t)
+	if !xzSpread(report.Figures, 8) {
+		t.Errorf("xz did not run on 8 of the 16 kernels: %v", report.Figures)
+	}
+}
+
+func xzSpread(figures []bench.Figure, kernels float64) bool {
+	return slices.ContainsFunc(figures, func(f bench.Figure) bool {
+		return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= kernels
+	})
 }
 
 // TestBuild builds Lua on 16 kernels: the work must be spread, and a second make have nothing to do.

@@ -85,7 +85,11 @@ func TestPromotedJumpsAgreeWithInterpreter(t *testing.T) {
 		for seed := range seeds.Each(40) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			g := generator{Rand: r, Program: make(rt.Program, firstCode)}
+			large := runs < 12
 			for range 1 << r.IntN(5) { // in a small program the jumps are short
+				g.dispatch()
+			}
+			for large && len(g.Program) < codeSize-riscv.PageSize {
 				g.dispatch()
 			}
 			g.Add(rt.J(0, firstCode-len(g.Program)))
@@ -94,7 +98,11 @@ func TestPromotedJumpsAgreeWithInterpreter(t *testing.T) {
 				copy(code, "\x7fELF............\x02\x00")
 			}
 			start := riscv.Registers{PC: at + firstCode, X: [32]uint64{dice: r.Uint64() | 1}}
-			promoted += compareSampled(t, r, code, how, at, start, windowed)
+			n := compareSampled(t, r, code, how, at, start, windowed)
+			if large && n < 4 {
+				t.Fatalf("only %d jumps of a large program were promoted", n)
+			}
+			promoted += n
 			runs++
 		}
 		if promoted < runs/2 {
@@ -122,7 +130,7 @@ func compareSampled(t *testing.T, r *rand.Rand, code []byte, how int, at uint64,
 		openWindow(got.Space)
 	}
 	var total uint64
-	for step := range 500 {
+	for step := range 2000 {
 		budget := 1 + r.Uint64N(1<<r.IntN(12))
 		wantCount, wantTrap := want.Core.Run(want.View, &want.registers, budget)
 		gotCount, gotTrap := got.Core.Run(got.View, &got.registers, budget)
