@@ -26,8 +26,8 @@ several in flight (little gain and a worse p99), and pinning instances to cores 
 | descriptors of wide processes | 3 to 5, and the tail | 0.3 | [blocks of descriptors](changing-alone.md) | 2.8 µs, half of all messages, and the tail |
 | the commit's round trip | 3.7 to 4.7 | 0.7 | [keepers](keepers.md) and [posted entries](posted-entries.md) | 1 to 3 µs alone; 4.3 more with [slack](sharing-the-host.md) |
 | local calls | 5.0 | 3.0 | [quick paths](local-calls.md) | now 2.3 to 2.6 µs |
-| files in shared folders | 2.1 | 1.0 | [lent names](lent-names.md) | see there |
-| forced migrations | 1.8 | 0.8 | [smaller moves](hand-off.md) | see there |
+| files in shared folders | 2.1 | 1.0 | [lent names](lent-names.md) | 2 messages a file for 3 |
+| forced migrations | 1.8 | 0.8 | [smaller moves](cost-of-a-move.md) | 335 µs a move for 600; the aim was 250 |
 | unmaps of another kernel's memory | 1.7 | 1.0 | [loans and pairs](changing-alone.md) | 4 messages for 10, and no CPU that we could measure |
 
 ## By step

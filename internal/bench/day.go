@@ -11,8 +11,8 @@ const DayRate = 2e6
 // DayMoves is how many running threads a second the balancer moves during day.
 const DayMoves = 5000
 
-// DayWide is how many of day's processes must have threads on 64 kernels for a tenth of its changes to be
-// cross-kernel, as its definition asks. For the baseline, whose protocols waited more often, 16 were enough.
+// DayWide is how many of day's processes have threads on 64 kernels. It made a tenth of the changes cross-kernel
+// before descriptors were delegated, and stays so that figures can be compared.
 const DayWide = 28
 
 // day runs the customer's typical day: guest/workloads/day.c.

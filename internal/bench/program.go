@@ -127,7 +127,7 @@ func (s *session) converse(chip *rig.Chip, job rig.Job, begun func(name string),
 func (s *session) addPhase(p phase, stamps string) error {
 	s.add(p.name, "operations", p.perSecond(p.count), "a second")
 	s.addCost(p.name, cost{wall: p.end.Sub(p.start), cpu: p.after.HostCPU - p.before.HostCPU})
-	if s.report.Workload == "day" && p.counted("state_changes") > 0 {
+	if s.report.Workload == "day" && !s.manyHosts && p.counted("state_changes") > 0 {
 		s.add(p.name, "CPU a change", (p.after.HostCPU-p.before.HostCPU).Seconds()*1e6/max(p.count, 1), "µs")
 	}
 	if !s.manyHosts {

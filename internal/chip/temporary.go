@@ -15,7 +15,7 @@ import (
 )
 
 // Temporary starts a chip that lasts until Close, or until this process ends. Its durability is
-// "crash" unless opts says otherwise. It takes work at once; Ready tells when all of it is up.
+// "instance" unless opts says otherwise. It takes work at once; Ready tells when all of it is up.
 func Temporary(opts Options) (*Chip, error) {
 	if len(opts.Description.Hosts) > 0 {
 		return nil, errHasHosts

@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	const limitGap = "only the limits on CPU time, descriptors, the stack, data and the address space are enforced"
+	const limitGap = "only the limits on CPU time, descriptors, file size, queued signals, the stack, data and the address space are enforced"
 	declare(
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
