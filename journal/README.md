@@ -89,5 +89,6 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
+- [8f01c16/performance.md](8f01c16/performance.md): every figure of that commit, with its plots.
 
 [experiments/](experiments) has the small programs and patches behind some of the figures.

@@ -93,7 +93,7 @@ On 32 hosts there were 26,222 migrations in the 41 s, and no take-over. The firs
 the processors. We think that it is round trips: 9% of the changes crossed kernels, and the busiest processes wait for each in turn.
 
 ## On 32 hosts, at 603ee59
-These figures were in [performance.md](../docs/performance.md#on-many-hosts) until 8f01c16 was timed, on fewer and smaller hosts. They are no claim about the final code.
+These figures were in [performance.md](8f01c16/performance.md#on-many-hosts) until 8f01c16 was timed, on fewer and smaller hosts. They are no claim about the final code.
 
 They are of one sitting, on 32 virtual machines with 4 cores and 16 GiB each, with durability `crash`. Their network goes through
 tunnels that use their own cores, and such machines differ by up to a factor of two, so compare only within this section.

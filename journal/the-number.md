@@ -45,4 +45,17 @@ A quarter of the workload: 64 kernels on 8 cores. Each is one run, on a virtual 
 **The wrong guess** was that the parts add up. Posted entries should have saved 4 µs and saved about one: a commit that is cheaper is made more often, and each wakes a process whose caches are cold.
 The cost of the day is nearly in proportion to its wake-ups, and only slack, which was not in the plan, brought those down.
 
-The figures at full size are in [performance.md](../docs/performance.md).
+## Where it stands
+At full size a change costs 9.8 µs where it cost 20 to 23, and the whole day is made beside builds with a p99 near 110 ms. But builds finish only 1.5 to 2.1 times qemu-user's jobs, and the bar is 3.
+[performance.md](../docs/performance.md) has every run.
+
+The quarter misled us: the same code takes 3.7 µs on one 8-core machine and 7.6 on another, where a453335 takes 13.6 and 16.4. We think that what is left is mostly misses in caches, on which those machines differ.
+At full size there are four times as many sockets for each kernel, too, and each is colder. The [hub for mail](sharing-the-host.md#not-built) is the next thing to try.
+
+| `workday` at full size, one short run each | p99 of the worst kind | seconds that its cores waited for real ones |
+|---|--:|--:|
+| as built | 3,842 ms; 275 ms | 141; 2 |
+| 22 turns, not 32 | 407 ms | 21 |
+| slack of 16 to 40 ms | 413 ms | 94 |
+
+The machine's noise was larger than either setting's effect, so neither was changed.

@@ -3,7 +3,7 @@
 [The first runs on real hosts](many-hosts.md) left three things: 1,000 kernels ran a host out of descriptors, the big cores were all on a
 quarter of the hosts, and now and then one `ld` held a build up for a minute. These runs were on the same kind of virtual machine: 4 cores
 each, 2 ms apart, with a network that goes through tunnels on the machines' own cores. Machines differ by up to a factor of two, and each
-sitting had new ones, so compare only within a table. Each figure is one run. [docs/performance.md](../docs/performance.md#on-many-hosts) has
+sitting had new ones, so compare only within a table. Each figure is one run. [docs/performance.md](8f01c16/performance.md#on-many-hosts) has
 the final ones.
 
 ## One connection for each pair of hosts
