@@ -130,8 +130,9 @@ func (c *testChip) corrupt(dir string) {
 	}
 }
 
-// addLostWrite ends each log with the zeros of a write that was lost, so that no damaged record is the last.
-// Damage to that one alone is no reason to refuse, and on a seat that has just caught up it is most of the log.
+// addLostWrite ends each log with the zeros of a later write that was lost. The damaged record may still be the log's
+// last, but it no longer ends the file. One that does, and has zeros where a sector may be missing, is taken for the
+// work of a loss of power and not for corruption. TestZeroedTails* in sim have those cases.
 func (c *testChip) addLostWrite(dir string) {
 	names, err := filepath.Glob(filepath.Join(dir, "*.log.*"))
 	c.must(err)

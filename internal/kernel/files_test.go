@@ -86,12 +86,3 @@ func TestAnOpenFileMovesWithItsProcess(t *testing.T) {
 		t.Errorf("1,000 seeks and reads after a move took %d requests", sent)
 	}
 }
-
-// With this seed, the change that was lent a name also made its directory hot, and the recall overtook the loan.
-func TestARecallFollowsItsLoan(t *testing.T) {
-	for _, subject := range []string{"files", "names", "locks", "long"} {
-		if err := casesOf(t, subject, useFiles)(46); err != nil {
-			t.Error(err)
-		}
-	}
-}

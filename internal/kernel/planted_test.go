@@ -21,6 +21,8 @@ var plantedBugs = []struct {
 		rig.Edit{File: "proc/clone.go", Old: "if !c.pinned {", New: "if false {"}},
 	{"sending a delta against what another kernel was sent", "./node", "TestSeriesArriveWhole", "panic|did not arrive",
 		rig.Edit{File: "node/series.go", Old: "s.sent = s.sent[:0]\n", New: "\n"}},
+	{"recalling a name in the step that lends it", "./fs", "TestTheLoanThatMakesADirectoryHotComesBack", "a call never returned",
+		rig.Edit{File: "fs/loan.go", Old: "n.Spawn(sendRecall{l.borrower, recallLoan{sh.dir.Inode, l.slots[0].name}})", New: "n.Tell(l.borrower, recallLoan{sh.dir.Inode, l.slots[0].name})"}},
 	{"writing to a merged frame in place", "./vm", "TestForkedPagesAreShared", "should (see|have)",
 		rig.Edit{File: "vm/merge.go", Old: "\t\tlisted.refs++\n", New: ""}},
 	{"unmapping a loan whose page has left", "./vm", "TestLoanEndsWhenItsPageLeaves", "still",
