@@ -15,7 +15,8 @@ It is not quite free. These are one round trip dearer: opening an existing progr
 writing and has moved with its process sends one message when it is closed, as other files do. Overwriting an ELF program of the base asks every kernel, since it may be run with no word to anyone.
 A process that is between two kernels is on neither, and one that forks can leave a child on a kernel that has been asked already. So every kernel first begins to watch, then follows
 the processes that have left it (`proc/pursue.go`), and at last tells what it saw (`fs/pursue.go`). The search for a mapping before a write seal does the same. It took one round at first, and
-`TestAChildThatIsForkedBehindTheSearchKeepsTheSealOff` got a seal past it.
+`TestAChildThatIsForkedBehindTheSearchKeepsTheSealOff` got a seal past it. A mapping that `mmap` is still making, or that `mremap` is carrying between two arenas, is on no kernel either. So a
+file that can be sealed counts the calls of `mmap` that it has answered, at the price of one more message for each, and the search waits for those and for frozen spaces (`vm/seal.go`).
 
 ## EDEADLK
 One table of waits for the chip would make one kernel a master. So edges are chased (`fs/deadlock.go`). Plain chasing lets two waits that begin together both find the circle, and Linux refuses only one. Each wait therefore

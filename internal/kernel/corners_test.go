@@ -1,6 +1,7 @@
 package kernel_test
 
 import (
+	"fmt"
 	"testing"
 
 	"rookery/internal/kernel/job/message"
@@ -46,8 +47,23 @@ func TestAChildThatIsForkedBehindTheSearchIsARunner(t *testing.T) {
 
 func expectSuccessWithKernel3HeldUp(t *testing.T, s *stage) {
 	t.Helper()
-	for ms := range 2000 {
-		s.Held[nodetest.Link{From: 0, To: 3}] = ms > 1000 && ms < 1500
+	expectSuccessWithLinkHeldUp(t, s, nodetest.Link{From: 0, To: 3}, 0)
+}
+
+// expectSuccessWithLinkHeldUp lets so many messages pass after the first second, and then holds the link until 1.5 s.
+func expectSuccessWithLinkHeldUp(t *testing.T, s *stage, held nodetest.Link, passing int) {
+	t.Helper()
+	ms, receive := 0, s.Receive
+	review := func() { s.Held[held] = ms > 1000 && ms < 1500 && passing <= 0 }
+	s.Receive = func(link nodetest.Link, payload []byte) {
+		if link == held && ms > 1000 {
+			passing--
+			review()
+		}
+		receive(link, payload)
+	}
+	for ms = range 2000 {
+		review()
 		s.pass(node.Millisecond)
 		s.Settle()
 	}
@@ -60,6 +76,18 @@ func expectSuccessWithKernel3HeldUp(t *testing.T, s *stage) {
 func TestAChildThatIsForkedBehindTheSearchKeepsTheSealOff(t *testing.T) {
 	s := stageJob(t, compile(t, "testdata/sealer.c"), 1<<30, message.Start{Args: []string{"/guest"}})
 	expectSuccessWithKernel3HeldUp(t, s)
+}
+
+func TestAMappingThatIsOnItsWayKeepsTheSealOff(t *testing.T) {
+	guest := compile(t, "testdata/midway.c")
+	for _, call := range []string{"mmap", "mremap"} {
+		for passing := range 3 {
+			t.Run(fmt.Sprint(call, passing), func(t *testing.T) {
+				s := stageJob(t, guest, 1<<30, message.Start{Args: []string{"/guest", call}})
+				expectSuccessWithLinkHeldUp(t, s, nodetest.Link{From: 1, To: 2}, passing)
+			})
+		}
+	}
 }
 
 func TestLoadIsAnAverage(t *testing.T) {

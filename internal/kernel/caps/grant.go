@@ -117,6 +117,7 @@ func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 	case err != nil:
 		return nil, err
 	case d.revoked != nil:
+		source.Made(t.Node)
 		return nil, abi.EKEYREVOKED
 	case m.write && source.Denied&riscv.Write != 0:
 		return nil, abi.EPERM

@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 func init() { codec.Register((*follow)(nil)) }
@@ -51,6 +52,9 @@ type follow struct {
 func (r *follow) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 && Pursue != nil {
 		Pursue(t, &r.round, r.Program)
+		if r.Program == (Ref{}) {
+			vm.Of(t.Node).FollowMappings(t, &r.round)
+		}
 	}
 	return nil, r.round.Wait()
 }

@@ -132,7 +132,7 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 	a, err := edit[Attributes](t, &c.Ask, f.opened.Ref, share{c.MayStore})
 	source := f.source(&a)
 	if c.MayStore {
-		source.Unprotect = unprotect{f.opened.Ref}
+		source.Unprotect, source.Expected = unprotect{f.opened.Ref}, err == nil && a.maySealWrites()
 	}
 	return source, err
 }

@@ -24,8 +24,13 @@ func (e share) apply(t *node.Task, in *inode) (any, error) {
 		in.Mapped, in.Storing, in.modified = true, true, true
 		pages.Unprotect()
 	}
+	if e.MayStore && in.maySealWrites() {
+		pages.ExpectMapping()
+	}
 	return in.Attributes, nil
 }
+
+func (a *Attributes) maySealWrites() bool { return a.Seals&(writeSeals|abi.F_SEAL_SEAL) == 0 }
 
 // unprotect is what a store asks of the home of a file that is write-protected.
 type unprotect struct{ File Ref }
@@ -71,6 +76,9 @@ func (a *Attributes) noteStores(at int64) {
 // refuseIfMapped goes before F_SEAL_WRITE, for the task whose turn it is. Mappings are not counted, so every kernel
 // looks for one.
 func (in *inode) refuseIfMapped(t *node.Task, stores *node.Ask, mappings *search) error {
+	if err := vm.Of(t.Node).AwaitMappings(t, in.Object); err != nil {
+		return err
+	}
 	if err := in.collectStores(t, stores); err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ func sysMmap(c *Call) (uint64, error) {
 	}
 	addr, err := s.change.Step(c.Task, c.Mem.Space)
 	if source := s.change.Source; err != node.ErrWait && source != nil && source.Right != nil {
+		source.Made(c.Node)
 		source.Right.Release(c.Node)
 	}
 	return addr, s.limits.end(c, err)

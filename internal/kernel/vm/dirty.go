@@ -1,13 +1,10 @@
 package vm
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
-	"rookery/internal/riscv"
 )
 
 // A store through a shared mapping moves its file's mtime. As on Linux, the first store to a clean page faults. It
@@ -176,39 +173,4 @@ func (a *arena) sync(t *node.Task, round *node.Round, start, end uint64) error {
 		}
 	}
 	return round.Wait()
-}
-
-// mayStore reports whether a file could be stored to through the mapping, if need be after an mprotect.
-func (m *Mapping) mayStore() bool { return m.movesTimes() && m.Source.Denied&riscv.Write == 0 }
-
-// WatchMappings begins to look out for a mapping through which a file could be stored to.
-func (m *Memory) WatchMappings(file ObjectID) { m.sought[file] = m.mayStoreTo(file) }
-
-// SawMapping ends that, and reports whether this kernel has been home to one since.
-func (m *Memory) SawMapping(file ObjectID) bool {
-	defer delete(m.sought, file)
-	return m.sought[file]
-}
-
-// noteMapping is told of each shared mapping that is made, copied by a fork or brought here.
-func (a *arena) noteMapping(m *Mapping) {
-	if sought := a.pages.memory.sought; m.mayStore() && a.pages.atHome() {
-		if _, watched := sought[m.Source.Object]; watched {
-			sought[m.Source.Object] = true
-		}
-	}
-}
-
-func (m *Memory) mayStoreTo(file ObjectID) bool {
-	stores := func(mapping *Mapping) bool { return mapping.mayStore() && mapping.Source.Object == file }
-	byName := func(a, b node.Name) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Serial, b.Serial)) }
-	for _, name := range slices.SortedFunc(maps.Keys(m.spaces), byName) {
-		for _, a := range m.spaces[name].arenas {
-			m.node.Ticks += uint64(len(a.mappings))
-			if a.pages.atHome() && slices.ContainsFunc(a.mappings, stores) {
-				return true
-			}
-		}
-	}
-	return false
 }

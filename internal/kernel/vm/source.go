@@ -20,6 +20,8 @@ type Source struct {
 	Unprotect node.Request
 	// Denied is what mprotect may never give a shared mapping.
 	Denied riscv.Access
+	// Expected says that Object's home waits for Made (seal.go).
+	Expected bool
 	// Path is for /proc/PID/maps.
 	Path string
 

@@ -37,8 +37,9 @@ type Memory struct {
 	merged map[uint64]*frame
 	// halfCome has the consignments of which either the thread or the pages have come.
 	halfCome map[node.Name]*node.Queue
-	// sought has the files that are about to be sealed, and whether a mapping that forbids it has been here (dirty.go).
+	// sought has the files that are about to be sealed, and whether a mapping that forbids it has been here (seal.go).
 	sought map[ObjectID]bool
+	making map[ObjectID]*makings
 
 	// viewers are the spaces whose TLBs may show a file's pages.
 	viewers map[ObjectID][]*Space `codec:"-"`
@@ -54,6 +55,7 @@ var part = node.NewPart(func(n *node.Node) *Memory {
 	return &Memory{
 		node: n, allowance: firstAllowance(n.Self()), spaces: map[node.Name]*Space{}, sought: map[ObjectID]bool{},
 		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{}, merged: map[uint64]*frame{},
+		making: map[ObjectID]*makings{},
 	}
 })
 
