@@ -778,3 +778,11 @@ Every changed or deleted line of the tests, the guests, the simulator and the ch
 for "not its place in the order", so a `link` that really failed with EINVAL onto a free name passed. And two links of one client could swap what they had found, if one ended in the nanosecond that the other began.
 Now the model's answer is one that no call gives, and a link uses only its own find. Of 43,980 random doctored histories the rule of 603ee59 refused 23,078, of which af0d6d1 accepted 2,764 and the mended
 rule none. It refused none of as many legal ones. Only the first hole has a doctored story in the tests.
+
+### No out-of-band data, and a few more orders of errors (wrong answers)
+`MSG_OOB` was refused on TCP and unix streams. It now works, with `SIOCATMARK`, `SO_OOBINLINE`, `POLLPRI` and `SIGURG` (`socket/urgent.go`). 1,200 random stories of nine sends and
+receives gave the same on a chip as on Linux, but for one thing in which we do not follow it: once a read of a unix socket has passed over an urgent byte, Linux's `FIONREAD` stays one too high.
+The tests are `tcp_has_urgent_data` and `unix_streams_have_urgent_data`.
+
+Of 7,038 calls of `link` and `pread` with bad arguments, 553 differed, and now none does. A second path that could not be read was refused before the first was walked,
+a new name in `/proc` gave `EROFS`, and `pread` missed an impossible address with no length, and an offset that overflows with a bad buffer. The test is `the_file_is_judged_before_the_buffer`.

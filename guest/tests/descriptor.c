@@ -217,6 +217,12 @@ CHIP_CASE(the_file_is_judged_before_the_buffer) {
     CHECK_EQ(lseek(fd, 0, SEEK_END), 3);
     CHECK_EQ(read(fd, bad, 1), 0);
     CHECK_ERR(pread(fd, (char *)-PAGE, 1, 3), EFAULT); /* no program could have this address */
+    CHECK_ERR(pread(fd, (char *)-PAGE, 0, 0), EFAULT);
+    CHECK_ERR(pread(fd, bad, 1, INT64_MAX), EINVAL);
+    CHECK_ERR(link("missing", bad), ENOENT);
+    CHECK_ERR(link("f", bad), EFAULT);
+    CHECK_ERR(rename("f/x/y", bad), ENOTDIR);
+    CHECK_ERR(link("f", "/proc/new"), ENOENT);
     CHECK_ERR(pread(ends[0], bad, 1, 0), ESPIPE);
     CHECK_ERR(pwrite(ends[1], bad, 1, 0), ESPIPE);
     CHECK_ERR(syscall(SYS_preadv, ends[0], bad, 1, 0, 0), ESPIPE);

@@ -751,3 +751,54 @@ CASE(a_datagram_carries_its_hop_limit_and_class) {
     on_cpu(0);
     carries_its_header(AF_INET6, IPPROTO_IPV6, IPV6_UNICAST_HOPS, IPV6_RECVHOPLIMIT, IPV6_HOPLIMIT, IPV6_TCLASS, IPV6_RECVTCLASS);
 }
+
+static volatile sig_atomic_t urgent_signals;
+static void count_urgent(int signal) { urgent_signals += signal == SIGURG; }
+
+static void urgent_data(struct address at) {
+    int server = listener(SOCK_STREAM, at), out = OK(dial(SOCK_STREAM, name_of(server))), in = OK(accept(server, NULL, NULL)), before = urgent_signals;
+    struct msghdr m = {.msg_iov = &(struct iovec){buffer, 9}, .msg_iovlen = 1};
+    signal(SIGURG, count_urgent);
+    OK(fcntl(in, F_SETOWN, getpid()));
+    on_cpu(1);
+    CHECK_EQ(send(out, "ab!", 3, MSG_OOB), 3);
+    CHECK_EQ(send(out, "cd", 2, 0), 2);
+    while (urgent_signals == before) usleep(1000);
+    CHECK_EQ(await(in, POLLPRI, -1), POLLPRI);
+    CHECK_EQ(sockatmark(in), 0);
+    CHECK_EQ(recv(in, buffer, 9, MSG_WAITALL), 2);
+    CHECK_EQ(sockatmark(in), 1);
+    CHECK_EQ(recv(in, buffer, 1, MSG_OOB | MSG_PEEK), 1);
+    CHECK_EQ(recvmsg(in, &m, MSG_OOB), 1);
+    CHECK(buffer[0] == '!' && m.msg_flags == MSG_OOB);
+    CHECK_ERR(recv(in, buffer, 1, MSG_OOB), EINVAL);
+    CHECK_EQ(await(in, POLLPRI, 0), 0);
+    CHECK_EQ(recv(in, buffer, 1, MSG_PEEK), 1);
+    CHECK_EQ(buffer[0], 'c');
+    CHECK_EQ(read(in, buffer, 9), 2);
+    CHECK_EQ(sockatmark(in), 0);
+
+    signal(SIGURG, SIG_IGN);
+    OK(setsockopt(in, SOL_SOCKET, SO_OOBINLINE, &(int){1}, sizeof(int)));
+    CHECK_EQ(send(out, "e?", 2, MSG_OOB), 2);
+    CHECK_EQ(await(in, POLLPRI, -1), POLLPRI);
+    CHECK_ERR(recv(in, buffer, 1, MSG_OOB), EINVAL);
+    CHECK_EQ(read(in, buffer, 9), 1);
+    CHECK_EQ(read(in, buffer, 9), 1);
+    CHECK_EQ(buffer[0], '?');
+    on_cpu(0);
+}
+
+CASE(tcp_has_urgent_data) { urgent_data(loopback(AF_INET, 0)); }
+
+/* Linux has this only if it was built with CONFIG_AF_UNIX_OOB. The answers were checked on one that was. */
+CHIP_CASE(unix_streams_have_urgent_data) {
+    urgent_data(named("@urgent"));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    CHECK_EQ(send(pair[0], "a!", 2, MSG_OOB), 2);
+    CHECK_EQ(recv(pair[1], buffer, 1, MSG_OOB), 1);
+    CHECK_EQ(send(pair[0], "b", 1, MSG_OOB), 1);
+    CHECK_EQ(send(pair[0], "c!", 2, MSG_OOB), 2);
+    CHECK_EQ(read(pair[1], buffer, 9), 3);
+    CHECK(!memcmp(buffer, "abc", 3));
+}

@@ -112,6 +112,7 @@ const (
 
 	POLL_IN  = 1
 	POLL_OUT = 2
+	POLL_PRI = 5
 
 	CLD_EXITED    = 1
 	CLD_KILLED    = 2

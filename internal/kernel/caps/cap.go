@@ -80,6 +80,9 @@ type Async struct {
 	Watcher *node.Task
 }
 
+// SignalUrgent tells the owner of a description, which has an Async, of out-of-band data. Package proc sets it.
+var SignalUrgent func(*node.Node, *Description)
+
 // An object is what the capabilities of one family share.
 type object struct {
 	file    File

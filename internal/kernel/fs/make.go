@@ -50,7 +50,7 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 		return err
 	case found.Type != 0:
 		return abi.EEXIST
-	case p.rest != "" && !isDir:
+	case p.rest != "" && !isDir, p.dir.Volume.Kind == Proc:
 		return abi.ENOENT
 	}
 	return abi.EROFS

@@ -43,6 +43,7 @@ type Path struct {
 	via      caps.Cap
 	links    uint8
 	restarts uint16
+	refusal  abi.Errno
 
 	finder finder
 	// What the call remembers once the walk is over.
@@ -93,9 +94,14 @@ func NewPath(caller Caller, dirfd int, path string, flags int) Path {
 	return Path{caller: caller, dirfd: dirfd, whole: path, flags: flags}
 }
 
+// RefusedPath stands for an argument that is no path. The error is reported only when its turn comes to be walked.
+func RefusedPath(refusal abi.Errno) Path { return Path{refusal: refusal} }
+
 func (p *Path) start(t *node.Task) error {
 	from := directory(p.caller.Cwd)
 	switch {
+	case p.refusal != 0:
+		return p.refusal
 	case p.whole == "" && p.flags&abi.AT_EMPTY_PATH == 0:
 		return abi.ENOENT
 	case p.dirfd == abi.AT_FDCWD || strings.HasPrefix(p.whole, "/"):

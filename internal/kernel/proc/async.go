@@ -13,6 +13,7 @@ import (
 func init() {
 	codec.Register(SetAsync{}, Async{}, StartAsync{}, watchAsync{})
 	fs.SignalOwner = signalMessage
+	caps.SignalUrgent = signalUrgent
 }
 
 func asyncOf(d *caps.Description) *caps.Async {
@@ -107,6 +108,16 @@ func signalOwner(n *node.Node, a *caps.Async, code, band int32) {
 	}
 }
 
+// signalUrgent is caps.SignalUrgent. SIGURG needs no O_ASYNC, and takes the place of a plain SIGIO.
+func signalUrgent(n *node.Node, d *caps.Description) {
+	if home, request := signalFor(n, d.Async.Owner, abi.SigInfo{Signal: abi.SIGURG, Code: abi.SI_KERNEL}); request != nil {
+		n.Post(home, request)
+	}
+	if d.Flags&abi.O_ASYNC != 0 && d.Async.Signal != 0 {
+		signalOwner(n, d.Async, abi.POLL_PRI, abi.POLLPRI|abi.POLLRDBAND)
+	}
+}
+
 // signalMessage is fs.SignalOwner.
 func signalMessage(t *node.Task, round *node.Round, a *caps.Async) {
 	const pollMsg = 0x400
@@ -121,12 +132,16 @@ func ownersSignal(n *node.Node, a *caps.Async, code, band int32) (node.ID, node.
 	if a.Signal == 0 {
 		info = abi.SigInfo{Signal: abi.SIGIO, Code: abi.SI_KERNEL}
 	}
-	switch id := a.Owner.ID; {
+	return signalFor(n, a.Owner, info)
+}
+
+func signalFor(n *node.Node, owner abi.Owner, info abi.SigInfo) (node.ID, node.Request) {
+	switch id := owner.ID; {
 	case id == 0:
 		return 0, nil
-	case a.Owner.Kind == abi.F_OWNER_TID:
+	case owner.Kind == abi.F_OWNER_TID:
 		return n.ID, &killThread{TID: id, Info: info}
-	case a.Owner.Kind == abi.F_OWNER_PID:
+	case owner.Kind == abi.F_OWNER_PID:
 		return n.ID, &killByID{kill: kill{id, info}}
 	default:
 		return Of(n).maker(id), &signalGroup{Group: id, Info: info}

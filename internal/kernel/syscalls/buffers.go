@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
 )
 
@@ -19,7 +20,7 @@ type buffers []span
 // oneBuffer is the buffer of read or write.
 func oneBuffer(addr, size uint64) (buffers, error) {
 	switch {
-	case size > math.MaxInt64 || addr+size < addr:
+	case size > math.MaxInt64 || addr+size < addr || size == 0 && addr > vm.Top:
 		return nil, abi.EFAULT
 	case size == 0:
 		return nil, nil

@@ -93,7 +93,11 @@ func pathsAt(c *Call, fromFlags int) (*pathPair, error) {
 	if err := p.from.load(c, c.Int(0), c.Args[1], fromFlags); err != nil {
 		return nil, err
 	}
-	return p, p.to.load(c, c.Int(2), c.Args[3], 0)
+	err := p.to.load(c, c.Int(2), c.Args[3], 0)
+	if err == abi.EFAULT || err == abi.ENAMETOOLONG { // what is wrong with the first path comes before this
+		p.to.Path, p.to.loaded, err = fs.RefusedPath(err.(abi.Errno)), true, nil
+	}
+	return p, err
 }
 
 func sysLinkat(c *Call) (uint64, error) {

@@ -77,6 +77,9 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			if err == abi.EFAULT && x.done == 0 && !c.Ask.Begun() {
 				late := need == caps.MayRead && x.left[0].addr < vm.Top
 				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Flags: x.flags, Late: late}
+				if x.left[0].addr < vm.Top && x.at.Offset+int64(x.left.size(abi.MAX_RW_COUNT)) < 0 {
+					x.refusal.Errno, x.refusal.Late = abi.EINVAL, false
+				}
 				break
 			}
 			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)

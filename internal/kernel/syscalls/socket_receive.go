@@ -12,7 +12,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "recvfrom", Run: sysRecvfrom, Gap: "no out-of-band data"},
+		Syscall{Name: "recvfrom", Run: sysRecvfrom},
 		Syscall{Name: "recvmsg", Run: sysRecvmsg},
 		Syscall{Name: "recvmmsg", Run: sysRecvmmsg},
 	)
@@ -148,7 +148,7 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 		}
 	}
 	size := r.left.size(caps.MaxTransfer)
-	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags})
+	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags, Continued: r.done > 0})
 	if err != nil {
 		return err
 	}
@@ -163,6 +163,9 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 	count := len(got.Bytes)
 	if got.Length > count {
 		r.flags |= abi.MSG_TRUNC
+	}
+	if got.Urgent {
+		r.flags |= abi.MSG_OOB
 	}
 	if flags&abi.MSG_TRUNC != 0 {
 		count = got.Length

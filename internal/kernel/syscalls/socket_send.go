@@ -12,7 +12,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "sendto", Run: sysSendto, Gap: "no out-of-band data"},
+		Syscall{Name: "sendto", Run: sysSendto},
 		Syscall{Name: "sendmsg", Run: sysSendmsg},
 		Syscall{Name: "sendmmsg", Run: sysSendmmsg},
 	)
@@ -180,6 +180,9 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 		if err := s.left.gather(c, &s.data, caps.MaxTransfer); err != nil {
 			return false, err
 		}
+	}
+	if len(s.data) == caps.MaxTransfer && len(s.left) > 0 { // only the very last byte is urgent
+		flags &^= abi.MSG_OOB
 	}
 	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, PID: s.pid, Rights: s.rights, Controls: s.controls}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, s.cap, op)

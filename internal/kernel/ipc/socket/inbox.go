@@ -22,17 +22,22 @@ type inbox struct {
 	messages []message
 	// taken counts the times that references have left the socket, or been copied (garbage.go).
 	taken uint64
+	// urgent says that one of the messages is (urgent.go).
+	urgent bool
 }
 
 // A message is a datagram, or a stretch of a stream. Descriptors go with its first byte. They are only
 // references to capabilities, whose homes are asked at each use, so a revoke reaches them here too.
 type message struct {
-	length int
-	from   Address
-	pid    int32
-	header ipHeader // of UDP
-	rights []caps.Ticket
+	length  int
+	from    Address
+	pid     int32
+	header  ipHeader // of UDP
+	rights  []caps.Ticket
+	urgency urgency
 }
+
+func (m *message) plain() bool { return len(m.rights) == 0 && m.urgency == ordinary }
 
 // room is how much more the socket's inbox should take.
 func (s *socket) room() int {
@@ -42,13 +47,21 @@ func (s *socket) room() int {
 
 // put adds a message to the socket's inbox.
 func (s *socket) put(n *node.Node, m message, data []byte) error {
+	if err := admit(n, m); err != nil {
+		return err
+	}
+	s.enqueue(n, m, data)
+	return nil
+}
+
+// admit refuses a message for which the kernel has no room.
+func admit(n *node.Node, m message) error {
 	if err := ipc.Spare(n); err != nil {
 		return abi.ENOBUFS
 	}
 	if part.Of(n).queued+len(m.rights) > maxQueued {
 		return abi.ETOOMANYREFS
 	}
-	s.enqueue(n, m, data)
 	return nil
 }
 
@@ -80,14 +93,14 @@ func (s *socket) Rewind(n *node.Node, data []byte) {
 	s.activity.Arrived()
 }
 
-func continues(last, m message) bool { return last.pid == m.pid && len(last.rights)+len(m.rights) == 0 }
+func continues(last, m message) bool { return last.pid == m.pid && last.plain() && m.plain() }
 
 // stretch is how much of a stream one read may take: up to the end of the first message that has
-// descriptors, and if senders matter, only what one sent.
-func (in *inbox) stretch(oneSender bool) int {
+// descriptors, or up to a mark, and if senders matter, only what one sent.
+func stretch(messages []message, oneSender bool) int {
 	length := 0
-	for _, m := range in.messages {
-		if oneSender && m.pid != in.messages[0].pid {
+	for i, m := range messages {
+		if oneSender && m.pid != messages[0].pid || i > 0 && m.urgency != ordinary {
 			break
 		}
 		if length += m.length; len(m.rights) > 0 {
@@ -106,7 +119,7 @@ func (in *inbox) consume(n *node.Node, count int) (rights []caps.Ticket) {
 		taken := min(count, m.length)
 		count, m.length = count-taken, m.length-taken
 		if m.length == 0 {
-			in.messages = in.messages[1:]
+			in.messages, in.urgent = in.messages[1:], in.urgent && m.urgency != urgent
 		}
 	}
 	part.Of(n).queued -= len(rights)
@@ -114,9 +127,9 @@ func (in *inbox) consume(n *node.Node, count int) (rights []caps.Ticket) {
 	return rights
 }
 
-// peekRights returns copies of the descriptors that consume would.
-func (in *inbox) peekRights(count int) (rights []caps.Ticket) {
-	for i := 0; i == 0 || count > 0; i++ {
+// peekRights returns copies of the descriptors that consume would, from a message on.
+func (in *inbox) peekRights(from, count int) (rights []caps.Ticket) {
+	for i := from; i == from || count > 0; i++ {
 		m := &in.messages[i]
 		for k := range m.rights {
 			rights = append(rights, m.rights[k].Copy())

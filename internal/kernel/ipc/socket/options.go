@@ -17,6 +17,7 @@ type Option struct{ Level, Name int }
 var (
 	reuseAddress    = Option{abi.SOL_SOCKET, abi.SO_REUSEADDR}
 	reusePort       = Option{abi.SOL_SOCKET, abi.SO_REUSEPORT}
+	urgentInline    = Option{abi.SOL_SOCKET, abi.SO_OOBINLINE}
 	passCredentials = Option{abi.SOL_SOCKET, abi.SO_PASSCRED}
 	linger          = Option{abi.SOL_SOCKET, abi.SO_LINGER}
 	sendBuffer      = Option{abi.SOL_SOCKET, abi.SO_SNDBUF}
@@ -34,7 +35,7 @@ const bufferSize = 212992
 // defaults has every option that can be set. Those with no name above tune a network that is not
 // there, and are only remembered.
 var defaults = map[Option][]byte{
-	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0),
+	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0), urgentInline: word(0),
 	linger: make([]byte, 8), sendTimeout: make([]byte, 16), receiveTimeout: make([]byte, 16),
 	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0),
 	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
@@ -44,7 +45,6 @@ var defaults = map[Option][]byte{
 	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_BROADCAST}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:          word(0),
-	{abi.SOL_SOCKET, abi.SO_OOBINLINE}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_PRIORITY}:           word(0),
 	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           word(536),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         word(7200),

@@ -15,6 +15,8 @@ type Receive struct {
 	// what does not fit before that. A datagram is lost, as on Linux.
 	Size, Unwritable int
 	Flags            uint32
+	// Continued says that the call has some bytes already, and so ends at a mark (urgent.go).
+	Continued bool
 
 	patience patience
 }
@@ -25,6 +27,7 @@ type Received struct {
 	// Length is that of Bytes, or of the whole datagram.
 	Length int
 	Stream bool
+	Urgent bool
 	From   Address
 	// Rights are the receiver's to use up.
 	Rights []caps.Ticket
@@ -51,14 +54,26 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return Received{}, err
 	}
 	switch {
-	case op.Flags&abi.MSG_OOB != 0 && s.kind == abi.SOCK_STREAM: // none can have been sent
-		return Received{}, abi.EINVAL
+	case op.Flags&abi.MSG_OOB != 0 && s.kind == abi.SOCK_STREAM:
+		return op.takeUrgent(s)
 	case op.Flags&abi.MSG_OOB != 0 && s.unix():
 		return Received{}, abi.EOPNOTSUPP
 	case op.Flags&abi.MSG_ERRQUEUE != 0:
 		return Received{}, abi.EAGAIN
-	case len(s.inbox.messages) > 0:
-		return op.take(t.Node, s), nil
+	case op.Continued && s.inbox.atMark():
+		return Received{}, nil
+	}
+	if s.inbox.urgent {
+		s.inbox.dropSpent(t.Node)
+	}
+	hidden := s.hidden()
+	if hidden > 0 && op.Size > 0 && op.Flags&abi.MSG_PEEK == 0 {
+		s.passOver(t.Node, hidden)
+		hidden = 0
+	}
+	switch {
+	case len(s.inbox.messages) > hidden:
+		return op.take(t.Node, s, hidden), nil
 	case s.failure != 0:
 		return Received{}, s.takeFailure()
 	case s.readShut, op.Size == 0 && s.kind == abi.SOCK_STREAM && s.connected:
@@ -74,11 +89,12 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	return Received{}, err
 }
 
-func (op *Receive) take(n *node.Node, s *socket) Received {
-	first, credentials := s.inbox.messages[0], s.unix() && s.options.on(passCredentials)
+// take leaves the inbox as it is if it begins with hidden marks.
+func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
+	first, credentials := s.inbox.messages[hidden], s.unix() && s.options.on(passCredentials)
 	r := Received{Length: first.length, Stream: s.kind == abi.SOCK_STREAM, From: first.from, Controls: s.controlsFor(first)}
 	if r.Stream {
-		r.Length = min(op.Size-op.Unwritable, s.inbox.stretch(credentials))
+		r.Length = min(op.Size-op.Unwritable, stretch(s.inbox.messages[hidden:], credentials))
 	}
 	if r.Stream && r.Length == 0 && op.Size > 0 {
 		return r
@@ -86,13 +102,13 @@ func (op *Receive) take(n *node.Node, s *socket) Received {
 	if credentials {
 		r.Sender = first.pid
 	}
-	r.Bytes = s.inbox.data.Bytes()[:min(op.Size, r.Length)]
+	r.Bytes = s.inbox.data.Bytes()[hidden:][:min(op.Size, r.Length)]
 	n.Charge(len(r.Bytes))
-	if op.Flags&abi.MSG_PEEK == 0 {
+	if op.Flags&abi.MSG_PEEK == 0 && hidden == 0 {
 		r.Rights = s.inbox.consume(n, r.Length)
 		s.madeRoom(n)
 	} else {
-		r.Rights = s.inbox.peekRights(r.Length)
+		r.Rights = s.inbox.peekRights(hidden, r.Length)
 	}
 	return r
 }
@@ -126,7 +142,7 @@ func (s *socket) ReadAhead() *caps.ReadAhead { return &s.ahead }
 
 // Lendable implements caps.Stream. TCP lends nothing, since a cork is pulled by calls that cannot wait for a loan.
 func (s *socket) Lendable() []byte {
-	if in := &s.inbox; s.unix() && s.kind == abi.SOCK_STREAM && len(in.messages) == 1 && len(in.messages[0].rights) == 0 && s.activity.Held() == 0 {
+	if in := &s.inbox; s.unix() && s.kind == abi.SOCK_STREAM && len(in.messages) == 1 && in.messages[0].plain() && s.activity.Held() == 0 {
 		return in.data.Bytes()
 	}
 	return nil
@@ -148,15 +164,4 @@ func (s *socket) Await(t *node.Task, c *caps.Call) (bool, error) {
 	}
 	r, err := c.State.(*Receive).receive(t, s, c.Flags)
 	return r.Stream, err
-}
-
-// AtMark is the Operation of SIOCATMARK. Its answer, an int32, is always 0, since no byte is ever out of band.
-type AtMark struct{}
-
-// Apply implements caps.Operation.
-func (AtMark) Apply(_ *node.Task, d *caps.Description) (any, error) {
-	if s, err := of(d, 0); err != nil || s.datagram() && !s.unix() {
-		return nil, abi.ENOTTY
-	}
-	return int32(0), nil
 }

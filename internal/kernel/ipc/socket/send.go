@@ -64,7 +64,7 @@ func (s *socket) WriteEmpty(t *node.Task, c *caps.Call) error {
 
 func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
 	switch {
-	case op.Flags&abi.MSG_OOB != 0:
+	case op.urgent() && (s.kind != abi.SOCK_STREAM || s.unix() && len(op.Bytes) == 0):
 		return 0, abi.EOPNOTSUPP
 	case len(op.Rights) > 0 && !s.unix():
 		return 0, abi.EINVAL
@@ -117,7 +117,9 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return err
 	}
 	data := op.Bytes[op.sent:]
-	if s.holdSegment(t.Node, data, op.Flags) {
+	if op.urgent() {
+		s.uncork(t.Node)
+	} else if s.holdSegment(t.Node, data, op.Flags) {
 		op.sent = len(op.Bytes)
 		return nil
 	}
@@ -127,13 +129,33 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 	if s.kind == abi.SOCK_STREAM {
 		data = data[:min(len(data), other.room())]
 	}
-	if err := other.put(t.Node, message{from: s.sender(), pid: op.PID, rights: op.Rights}, data); err != nil {
+	if err := op.put(t.Node, s, other, data); err != nil {
 		return err
 	}
 	other.ahead.Wrote(t.Node, other.inbox.data.Len() == len(data))
 	if op.sent, op.Rights = op.sent+len(data), nil; op.sent < len(op.Bytes) {
 		return op.patience.wait(t, s)
 	}
+	return nil
+}
+
+func (op *Send) urgent() bool { return op.Flags&abi.MSG_OOB != 0 }
+
+// put adds the next part of a send to the other end's inbox.
+func (op *Send) put(n *node.Node, s, other *socket, data []byte) error {
+	m := message{from: s.sender(), pid: op.PID, rights: op.Rights}
+	// Where TCP cuts a send short, the last byte that it did take is the urgent one.
+	if last := op.sent+len(data) == len(op.Bytes) || !s.unix() && op.patience.nonblocking; !op.urgent() || !last {
+		return other.put(n, m, data)
+	}
+	if err := admit(n, m); err != nil {
+		return err
+	}
+	if len(data) > 1 {
+		other.enqueue(n, m, data[:len(data)-1])
+		m.rights = nil
+	}
+	other.putUrgent(n, m, data[len(data)-1:])
 	return nil
 }
 

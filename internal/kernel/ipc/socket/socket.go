@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"slices"
 	"strconv"
 
 	"rookery/internal/abi"
@@ -185,7 +186,7 @@ func (s *socket) Unread() int {
 	if s.datagram() && len(s.inbox.messages) > 0 {
 		return s.inbox.messages[0].length
 	}
-	return s.inbox.data.Len()
+	return s.unreadOfStream()
 }
 
 func (s *socket) Poll(t *node.Task) caps.Readiness {
@@ -197,7 +198,9 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 		other.activity.Report(t, 0) // it does not know who is connected to it
 	}
 	unsettled := s.ahead.Poll(t)
-	return s.activity.Report(t, ipc.If(len(s.inbox.messages) > 0 && !unsettled, abi.POLLIN)|
+	readable := len(s.inbox.messages) > 0 && (s.unix() || len(s.inbox.messages) > s.hidden())
+	return s.activity.Report(t, ipc.If(readable && !unsettled, abi.POLLIN)|
+		ipc.If(s.inbox.urgent, abi.POLLPRI)|
 		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|
 		ipc.If(!s.connecting && (other == nil || s.writeShut || other.room() > 0), abi.POLLOUT)|
 		ipc.If(s.readShut && s.writeShut || !s.datagram() && !s.connected && !s.connecting, abi.POLLHUP)|
@@ -255,12 +258,16 @@ func (s *socket) hangUp(n *node.Node) {
 	case other == nil:
 	case s.datagram():
 		other.activity.Departed()
-	case len(s.inbox.messages) > 0 || !s.unix() && s.options.abortive():
+	case s.leavesUnread() || !s.unix() && s.options.abortive():
 		other.failure = abi.ECONNRESET
 		other.shut(true, true)
 	default:
 		other.shut(true, s.unix()) // TCP learns that nobody reads only by sending
 	}
+}
+
+func (s *socket) leavesUnread() bool {
+	return slices.ContainsFunc(s.inbox.messages, func(m message) bool { return m.urgency != spent || !s.unix() })
 }
 
 // Shutdown is the Operation of shutdown.
