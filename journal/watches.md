@@ -22,6 +22,10 @@ Three races shaped the wrapping.
 
 A lease is a watch for opens. It is announced first and the opens are counted after, while an open looks for leases both before and after it is counted. So one of the two sees the other.
 
+Nobody counts the readers of a file of the image or of a job's folder, which is what makes a build's opens free. A count at each kernel would have cost every open a map's entry, and left one behind for each file that moved.
+So a write lease on such a file searches every kernel's open files and processes, and keeps looking as processes arrive (`fs/readers.go`). An exec breaks leases and tells of its open and read by itself, since the loader
+opens files that no call names. A FIFO's capability says that it has a name, so the calls on other pipes still ask nobody.
+
 ## `sysinfo`
 It counted one kernel's memory, because every run of a compiler calls it. Asking all kernels each time would cost 512 messages a call on 256 kernels, and stop a compiler whenever one
 of them is down. Figures that ride on messages would tax every message, and figures that are pushed would wake idle kernels. Now the last kernel surveys the others when it is asked, at

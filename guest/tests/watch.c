@@ -103,6 +103,51 @@ CASE(changes_of_a_name_are_told_in_their_order) {
     for (int i = 0; i < turns; i++) TOLD(wd, IN_CREATE, "f"), TOLD(wd, IN_DELETE, "f");
 }
 
+CASE(fifo_is_told_of_as_a_file_is) {
+    on_cpu(0);
+    OK(mkfifo("p", 0644));
+    int wd = watch(".", IN_ALL_EVENTS), in = OK(open("p", O_RDONLY | O_NONBLOCK));
+    TOLD(wd, IN_OPEN, "p");
+    EXITS(CHILD(1, OK(write(OK(open("p", O_WRONLY)), "ab", 2))), 0);
+    TOLD(wd, IN_OPEN, "p"), TOLD(wd, IN_MODIFY, "p"), TOLD(wd, IN_CLOSE_WRITE, "p");
+    on_cpu(2);
+    CHECK_EQ(read(in, (char[2]){0}, 2), 2);
+    TOLD(wd, IN_ACCESS, "p");
+    int own = watch("p", IN_DELETE_SELF);
+    OK(unlink("p"));
+    TOLD(wd, IN_DELETE, "p");
+    CHECK(!next_event());
+    OK(close(in));
+    TOLD(wd, IN_CLOSE_NOWRITE, "p"), TOLD(own, IN_DELETE_SELF, "");
+}
+
+HELPER(wait_for_input) { return read(0, &(char){0}, 1) != 0; }
+
+static void copy_self(const char *path) {
+    static char bytes[1 << 16];
+    int from = OK(open(self, O_RDONLY)), to = OK(creat(path, 0755));
+    for (long count; (count = OK(read(from, bytes, sizeof bytes))) > 0;) CHECK_EQ(write(to, bytes, count), count);
+    OK(close(from)), OK(close(to));
+}
+
+static void await_event(void) { CHECK_EQ(poll(&(struct pollfd){notify, POLLIN}, 1, 20000), 1); }
+
+CASE(exec_opens_and_reads_its_program_and_exit_closes_it) {
+    int input[2], started[2];
+    copy_self("program");
+    OK(pipe2(input, O_CLOEXEC)), OK(pipe2(started, O_CLOEXEC));
+    int wd = watch(".", IN_ALL_EVENTS);
+    pid_t pid = CHILD(1, OK(dup2(input[0], 0)); OK(execl("./program", "program", "wait_for_input", NULL)));
+    OK(close(started[1]));
+    CHECK_EQ(read(started[0], &(char){0}, 1), 0);
+    TOLD(wd, IN_OPEN, "program"), TOLD(wd, IN_ACCESS, "program");
+    CHECK(!next_event());
+    OK(close(input[1]));
+    EXITS(pid, 0);
+    await_event();
+    TOLD(wd, IN_CLOSE_NOWRITE, "program");
+}
+
 static sigset_t signals;
 
 static void block_signals(void) {

@@ -26,11 +26,19 @@ func TestFilesWhileWatched(t *testing.T) {
 }
 
 func TestAnExecThatIsLoadingIsARunner(t *testing.T) {
-	guest := compile(t, "testdata/runners.c")
-	eachSeed(t, 1, func(seed uint64) error {
+	runFromFolder(t, compile(t, "testdata/runners.c"), 1, "loading")
+}
+
+func TestLeasesAndWatchesOfFilesThatNobodyCounts(t *testing.T) {
+	runFromFolder(t, compile(t, "testdata/leases.c"), 4)
+}
+
+// runFromFolder runs a guest whose job's folder is a copy of its image.
+func runFromFolder(t *testing.T, guest *program, seeds int, args ...string) {
+	eachSeed(t, seeds, func(seed uint64) error {
 		chip := sim.New(sim.Options{Kernels: 4, Seed: seed, Factory: guest.factory(4, 0)})
 		defer chip.Close()
-		finish, err := startJob(chip, "", message.Start{Args: []string{"/guest", "loading"}, Folder: guest.image})
+		finish, err := startJob(chip, "", message.Start{Args: append([]string{"/guest"}, args...), Folder: guest.image})
 		if err != nil {
 			return err
 		}

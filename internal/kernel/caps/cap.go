@@ -40,7 +40,9 @@ type Cap struct {
 	Derived bool
 	// PathOnly is O_PATH: it names a file, and does not open it.
 	PathOnly bool
-	Serial   uint64
+	// Named is set for a stream that has a name in the tree, and so may be watched: a FIFO.
+	Named  bool
+	Serial uint64
 }
 
 // A Description is a capability at its home: an open file description.
@@ -140,7 +142,8 @@ func NewRoot(n *node.Node, file File, flags uint32, path string) Ticket {
 	if _, ok := file.(Mapper); ok && flags&abi.O_PATH == 0 {
 		rights |= MayMap
 	}
-	return newDescription(n, &object{file: file, path: path}, Cap{Rights: rights}, flags).Share()
+	stream, ok := file.(Namer)
+	return newDescription(n, &object{file: file, path: path}, Cap{Rights: rights, Named: ok && stream.Named()}, flags).Share()
 }
 
 func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {

@@ -114,6 +114,9 @@ type Mapper interface {
 	Map(t *node.Task, c *Call) (vm.Source, error)
 }
 
+// A Namer is a stream that may have a name in the tree.
+type Namer interface{ Named() bool }
+
 // A Poller is a File that is not always ready. Its readiness is known at its home, so make the root
 // on the kernel that has the buffer.
 type Poller interface {

@@ -1,5 +1,12 @@
 package caps
 
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
+
 // A register has the descriptions that are homed on a kernel, by serial.
 //
 // Most are closed before the next is made. So the newest is kept out of the map, where each would
@@ -29,6 +36,14 @@ func (r *register) remove(d *Description) {
 	} else {
 		delete(r.older, d.Cap.Serial)
 	}
+}
+
+// Some reports whether a capability that is homed on n, and not revoked, passes a test.
+func Some(n *node.Node, test func(*Description) bool) bool {
+	r := &part.Of(n).descriptions
+	n.Ticks += uint64(r.count())
+	passes := func(d *Description) bool { return d != nil && d.object != nil && test(d) }
+	return passes(r.newest) || slices.ContainsFunc(slices.Sorted(maps.Keys(r.older)), func(serial uint64) bool { return passes(r.older[serial]) })
 }
 
 func (r *register) count() int {

@@ -15,19 +15,16 @@ func init() { codec.Register((*device)(nil), (*zeroDevice)(nil), Entropy{}) }
 
 // A Special is a FIFO or a terminal that is being opened.
 type Special struct {
-	// Inode names a FIFO across the chip.
-	Inode node.Name
 	// Stat is what fstat should say. Its Rdev tells terminals apart.
 	Stat  abi.Stat
 	Path  string
 	Flags uint32
 	PID   int32
-	// Volume is where its name is.
-	Volume Volume
+	Name  FIFOName
 }
 
 // OpenFIFO and OpenTerminal are set, in init, by the package that knows such files. Each makes the
-// request that opens one, whose answer is a caps.Ticket. A FIFO's is served at its Inode's home, and a
+// request that opens one, whose answer is a caps.Ticket. A FIFO's is served at its inode's home, and a
 // terminal's on the caller's kernel.
 var OpenFIFO, OpenTerminal func(Special) node.Request
 
@@ -135,7 +132,7 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	special := Special{p.found.Inode, a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID, p.found.Volume}
+	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID, FIFOName{handle{opened: p.opened()}}}
 	file := device{handle: handle{opened: p.opened()}, number: a.Device}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:

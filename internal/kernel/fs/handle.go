@@ -50,8 +50,8 @@ func (identify) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	open := opened{Node: Node{Type: foreign}}
 	if h := handleOf(d); h != nil {
 		open = h.opened
-	} else if fifo, ok := d.File().(interface{ Volume() *Volume }); ok && fifo.Volume() != nil {
-		open.Dir.Volume = *fifo.Volume()
+	} else if fifo := fifoOf(d); fifo != nil {
+		open.Dir.Volume = fifo.handle.opened.Volume
 	}
 	open.Cap, open.Path = d.Cap, d.Path()
 	return open, nil

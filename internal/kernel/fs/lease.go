@@ -41,11 +41,14 @@ type SetLease struct {
 
 	old              int
 	announce, census node.Round
+	readers          readerSearch
+	file             Ref
+	own              caps.Cap
 }
 
 // Apply implements caps.Operation.
 func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
-	file, isRegular := d.File().(*regular)
+	_, isRegular := d.File().(*regular)
 	w := signallingOf(t.Node, watcherName(d.Cap))
 	switch {
 	case op.announce.Len() > 0:
@@ -57,14 +60,12 @@ func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case op.Kind == abi.F_UNLCK:
 		w.stop(t.Node)
 		return nil, nil
-	case op.Kind == abi.F_WRLCK && (!file.opened.Volume.writable() || file.opened.inBase()): // nobody counts its readers
-		return nil, abi.EAGAIN
 	}
 	w = op.watch(t.Node, d)
 	if w.lease.kind != w.lease.target && op.Kind == abi.F_WRLCK {
 		return nil, abi.EAGAIN
 	}
-	op.old = w.lease.kind
+	op.old, op.file, op.own = w.lease.kind, w.file, d.Cap
 	if op.old != abi.F_WRLCK { // a weaker one holds only once it is confirmed
 		w.lease.set(op.Kind)
 	}
@@ -74,18 +75,14 @@ func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 // confirm takes the lease back if the file is open in a way that conflicts with it. w is nil after a revoke.
 func (op *SetLease) confirm(t *node.Task, w *signalling) error {
-	if err := cmp.Or(op.announce.Wait(), op.census.Wait()); err != nil || w == nil {
-		return cmp.Or[error](err, abi.EINTR)
-	}
-	if err := op.census.AskAll(t, t.Node.Everyone(), countOpens{w.file}); err != nil {
+	if err := op.announce.Wait(); err != nil {
 		return err
 	}
-	var sum opens
-	for i := range op.census.Len() {
-		answer, _ := op.census.Answer(i)
-		sum = opens{sum.All + answer.(opens).All, sum.Writing + answer.(opens).Writing}
+	conflicts, err := op.conflicts(t)
+	if err != nil || w == nil {
+		return cmp.Or[error](err, abi.EINTR)
 	}
-	switch conflicts := op.Kind == abi.F_RDLCK && sum.Writing > 0 || op.Kind == abi.F_WRLCK && sum.All > 1; {
+	switch {
 	case conflicts && op.old == abi.F_UNLCK:
 		w.stop(t.Node)
 	case conflicts && op.old == abi.F_RDLCK && w.lease.kind == abi.F_WRLCK:
@@ -97,6 +94,26 @@ func (op *SetLease) confirm(t *node.Task, w *signalling) error {
 		return nil
 	}
 	return abi.EAGAIN
+}
+
+// conflicts finds out whether the file is open in a way that the lease forbids. It may return ErrWait.
+func (op *SetLease) conflicts(t *node.Task) (bool, error) {
+	if op.Kind == abi.F_WRLCK && !op.file.readersAreCounted() {
+		err := op.readers.step(t, op.file, op.own)
+		if err == abi.EAGAIN {
+			return true, nil
+		}
+		return false, err
+	}
+	if err := op.census.AskAll(t, t.Node.Everyone(), countOpens{op.file}); err != nil {
+		return false, err
+	}
+	var sum opens
+	for i := range op.census.Len() {
+		answer, _ := op.census.Answer(i)
+		sum = opens{sum.All + answer.(opens).All, sum.Writing + answer.(opens).Writing}
+	}
+	return op.Kind == abi.F_RDLCK && sum.Writing > 0 || op.Kind == abi.F_WRLCK && sum.All > 1, nil
 }
 
 type opens struct{ All, Writing int32 }

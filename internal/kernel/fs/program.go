@@ -26,6 +26,13 @@ type OpenProgram struct {
 	path    *Path
 	name    string
 	program *Program
+	watched *watchedExec // nil unless some file was watched when it was opened
+}
+
+// watchedExec does for an exec what package syscalls does for an open and a read.
+type watchedExec struct {
+	leases LeaseBreak
+	report Report
 }
 
 // Step returns the program, with one reference however often it is called. The error is EACCES unless
@@ -42,7 +49,24 @@ func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd i
 			return Program{}, err
 		}
 	}
+	if o.watched != nil {
+		if err := o.tell(t); err != nil {
+			return Program{}, err
+		}
+	}
 	return *o.program, nil
+}
+
+// tell breaks the file's leases, and then tells its watchers. A signal ends the wait for a lease, and the exec.
+func (o *OpenProgram) tell(t *node.Task) error {
+	err := o.watched.leases.Step(t, o.path.Subject(), abi.O_RDONLY)
+	if err == nil {
+		return o.watched.report.Step(t)
+	}
+	if err != node.ErrWait {
+		o.program.Source.Right.Release(t.Node)
+	}
+	return err
 }
 
 func (o *OpenProgram) open(t *node.Task) error {
@@ -75,10 +99,15 @@ func (o *OpenProgram) open(t *node.Task) error {
 		return abi.EACCES
 	}
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
-	if a.hasObject() {
+	if t.Node.Watching {
+		o.watched = new(watchedExec)
+		o.watched.report.Used(p.Subject(), abi.IN_OPEN)
+		o.watched.report.Used(p.Subject(), abi.IN_ACCESS)
+	}
+	if a.hasObject() || o.watched != nil { // immutable content is kept open only so that its close is told
 		s.hold(t.Node, p.found.Ref)
 		file := p.newRegular()
-		if !o.Interpreter {
+		if a.hasObject() && !o.Interpreter {
 			file.begin(t.Node, running)
 		}
 		source = file.keep(t.Node, source)

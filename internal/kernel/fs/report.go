@@ -11,7 +11,7 @@ import (
 
 // How what a call has done becomes events, and gets to the watchers.
 
-func init() { codec.Register(askGone{}, (*watchedClose)(nil)) }
+func init() { codec.Register(askGone{}, askSubject{}, Subject{}, (*watchedClose)(nil)) }
 
 // A Subject is a file, and the name by which a call came to it. Either may be unknown.
 type Subject struct {
@@ -33,8 +33,20 @@ func (p *Path) Created() bool {
 
 // SubjectOf returns what a capability opens. It may return ErrWait.
 func SubjectOf(t *node.Task, ask *node.Ask, c caps.Cap) (Subject, error) {
-	open, err := caps.DoCap[opened](t, ask, c, identify{})
-	return open.subject(), err
+	return caps.DoCap[Subject](t, ask, c, askSubject{})
+}
+
+// askSubject is the Operation whose answer is a Subject.
+type askSubject struct{}
+
+func (askSubject) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	if h := handleOf(d); h != nil {
+		return h.opened.subject(), nil
+	}
+	if fifo := fifoOf(d); fifo != nil {
+		return fifo.handle.opened.subject(), nil
+	}
+	return Subject{}, nil
 }
 
 func (o *opened) subject() Subject { return Subject{o.Node, place{Dir: o.Dir, Name: o.Name}, true} }
@@ -258,12 +270,9 @@ type watchedClose struct {
 }
 
 // closeWatched is Close while something is watched. holder is sent drop, unless that is nil.
-func (h *handle) closeWatched(t *node.Task, c *caps.Call, holder node.ID, drop *dropHold) error {
+func (h *handle) closeWatched(t *node.Task, c *caps.Call, mask uint32, holder node.ID, drop *dropHold) error {
 	if c.State == nil {
-		closing, mask := new(watchedClose), uint32(abi.IN_CLOSE_NOWRITE)
-		if drop != nil && drop.Access == writing {
-			mask = abi.IN_CLOSE_WRITE
-		}
+		closing := new(watchedClose)
 		if c.Flags&abi.O_PATH == 0 {
 			closing.report.Used(h.opened.subject(), mask)
 		}
@@ -278,16 +287,19 @@ func (h *handle) closeWatched(t *node.Task, c *caps.Call, holder node.ID, drop *
 }
 
 func (f *regular) closeWatched(t *node.Task, c *caps.Call) error {
-	holder := t.Node.ID
+	holder, mask := t.Node.ID, uint32(abi.IN_CLOSE_NOWRITE)
 	if f.moved {
 		holder = f.holder
 	}
-	return f.handle.closeWatched(t, c, holder, &dropHold{File: f.opened.Ref, Access: f.access})
+	if f.access == writing {
+		mask = abi.IN_CLOSE_WRITE
+	}
+	return f.handle.closeWatched(t, c, mask, holder, &dropHold{File: f.opened.Ref, Access: f.access})
 }
 
 func (l *listing) Close(t *node.Task, c *caps.Call) error {
 	if t.Node.Watching || c.State != nil {
-		return l.closeWatched(t, c, 0, nil)
+		return l.closeWatched(t, c, abi.IN_CLOSE_NOWRITE, 0, nil)
 	}
 	return nil
 }

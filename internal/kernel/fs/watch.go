@@ -67,7 +67,7 @@ var watchPart = node.NewPart(func(*node.Node) *watches {
 // WatchLeftovers is zero on a kernel once nothing is watched.
 func WatchLeftovers(n *node.Node) int {
 	w := watchPart.Of(n)
-	return len(w.interests) + len(w.watchers) + len(w.turns) + w.calls + count(n.Watching)
+	return len(w.interests) + len(w.watchers) + len(w.turns) + w.calls + count(n.Watching) + len(lookoutsPart.Of(n).all)
 }
 
 // CountWatchedCalls keeps Node.Watching set for so many more calls.

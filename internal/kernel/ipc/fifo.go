@@ -37,10 +37,12 @@ func (o *openFIFO) Serve(t *node.Task) (any, error) {
 	if o.Flags&abi.O_NONBLOCK == 0 && o.otherSide().ever == o.past {
 		err := o.end.pipe.activity.Wait(t, false)
 		if err != node.ErrWait {
-			_ = o.end.Close(t, nil)
+			_ = o.end.leave(t)
 		}
 		return nil, err
 	}
+	o.end.name = new(o.Name)
+	o.end.name.Hold(t.Node)
 	return caps.NewRoot(t.Node, o.end, o.Flags, o.Path), nil
 }
 
@@ -48,7 +50,7 @@ func (o *openFIFO) join(n *node.Node) error {
 	fifos, rights := part.Of(n).fifos, caps.AccessRights(o.Flags)
 	p := fifos[keyOf(o.Stat)]
 	if p == nil {
-		p = &pipe{size: defaultPipeSize, volume: new(o.Volume)}
+		p = &pipe{size: defaultPipeSize}
 	}
 	switch {
 	case rights == 0:
@@ -62,8 +64,11 @@ func (o *openFIFO) join(n *node.Node) error {
 	return nil
 }
 
-// Volume tells package fs where a FIFO has its name. It is nil for a pipe that has none.
-func (e *pipeEnd) Volume() *fs.Volume { return e.pipe.volume }
+// Name tells package fs how a FIFO was opened. It is nil for a pipe that has no name.
+func (e *pipeEnd) Name() *fs.FIFOName { return e.name }
+
+// Named implements caps.Namer.
+func (e *pipeEnd) Named() bool { return e.name != nil }
 
 func (o *openFIFO) otherSide() side {
 	if o.end.reads {

@@ -22,7 +22,6 @@ const (
 
 type pipe struct {
 	stat     abi.Stat
-	volume   *fs.Volume // of a FIFO
 	data     Buffer
 	size     int
 	activity Activity
@@ -50,6 +49,7 @@ type pipeEnd struct {
 	reads, writes bool
 	// pastWriters had come and gone before this open. Only a later one can hang up on it.
 	pastWriters int
+	name        *fs.FIFOName // of a FIFO
 }
 
 // NewPipe makes a pipe on n, and returns its two ends. Kernel code uses an end that it keeps through
@@ -62,7 +62,7 @@ func NewPipe(n *node.Node, flags uint32) (read, write caps.Ticket) {
 }
 
 func (p *pipe) open(reads, writes bool) *pipeEnd {
-	e := &pipeEnd{p, reads, writes, p.writers.ever - p.writers.open}
+	e := &pipeEnd{pipe: p, reads: reads, writes: writes, pastWriters: p.writers.ever - p.writers.open}
 	if reads {
 		p.readers.join()
 	}
@@ -176,7 +176,19 @@ func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 	return p.activity.Report(t, If(e.reads, reading)|If(e.writes, writing))
 }
 
-func (e *pipeEnd) Close(t *node.Task, _ *caps.Call) error {
+func (e *pipeEnd) Close(t *node.Task, c *caps.Call) error {
+	if c.State == nil { // which only the name sets
+		if err := e.leave(t); err != nil {
+			return err
+		}
+	}
+	if e.name == nil {
+		return nil
+	}
+	return e.name.Close(t, c, e.writes)
+}
+
+func (e *pipeEnd) leave(t *node.Task) error {
 	p := e.pipe
 	if e.reads {
 		if err := p.ahead.Settle(t); err != nil {

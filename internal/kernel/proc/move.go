@@ -80,6 +80,7 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 		if program := p.attributes.ExeFile.Ref; program.Volume.Kind == fs.Job {
 			fs.NoteRunner(n, program)
 		}
+		fs.NoteArrival(n)
 	}
 	t := k.processes[parcel.PID].addThread(parcel.Context)
 	t.Mem.Follow(parcel.Recent)

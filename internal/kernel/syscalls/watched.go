@@ -35,7 +35,7 @@ func init() {
 	tell(movesData(abi.IN_ACCESS), "read readv pread64 preadv preadv2")
 	tell(usesOpen(abi.IN_ACCESS), "getdents64")
 	tell(movesData(abi.IN_MODIFY), "write writev pwrite64 pwritev pwritev2")
-	tell(story{opens: copied, after: afterCopy}, "sendfile copy_file_range splice")
+	tell(story{opens: copied, after: afterCopy}, "sendfile copy_file_range splice tee")
 	tell(usesOpen(abi.IN_MODIFY), "ftruncate fallocate")
 	tell(usesOpen(abi.IN_ATTRIB), "fchmod fchown")
 	tell(story{after: func(c *Call, w *watchedCall) { w.report.Used(onePath(c).Subject(), abi.IN_ATTRIB) }}, "fchmodat fchmodat2 fchownat")
@@ -160,9 +160,9 @@ func firstArgument(c *Call) ([]caps.Cap, error) {
 	return []caps.Cap{named}, nil
 }
 
-// ifFile returns no capability for one that is plainly of a pipe, a socket or a terminal, whose home need not be asked.
+// ifFile returns no capability for one that is plainly of a pipe with no name, a socket or a terminal, whose home need not be asked.
 func ifFile(named caps.Cap) caps.Cap {
-	if named.Derived || named.Rights.Has(caps.MayMap) {
+	if named.Derived || named.Named || named.Rights.Has(caps.MayMap) {
 		return named
 	}
 	return caps.Cap{}
