@@ -30,6 +30,14 @@ is silent, or while the allowances do not add up, which means that a loan is on 
 
 A first version let a write begin whenever the margin was whole. In the simulator, with shares of 4 MiB, one write is larger than the margin, and would overdraw. A write now asks for its own size.
 
+Three wrong outcomes were found later, and `TestBlame` has each.
+- Making a file did not wait for a loan. It went by what the kernel had last heard, so it could get ENOSPC just after another kernel had been emptied. It now waits as a write does, and
+  no call is refused on answers that are older than the call.
+- Inodes were counted once a window, and a lender's own files could take the eighth that it had kept. So empty files could overdraw a kernel, and some process died for it.
+- A pipe's bytes counted for nobody. Now the pass that finds the pool dry learns what an open file keeps on average at each home, and the pass that picks the victim charges that for each descriptor.
+
+Files stay when their writer is killed. So a process that outgrows the last eighth of a chip full of files is still the one to die, as on Linux with a full tmpfs.
+
 ## A job's own limits
 `--pids` is a count at the job's anchor, asked before each birth. For `--memory`, kernels report a cheap upper bound, in which pages shared after a fork count many times. Only while those add up to too
 much does the anchor have the pages counted. Lending a job's quota about as the pool is lent would have been exact, but would have charged every page fault to a job.

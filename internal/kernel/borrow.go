@@ -19,8 +19,8 @@ import (
 // back: a lender that is short borrows in its turn. When none has any to lend, calls are refused if files are to blame,
 // and otherwise the largest process of the largest job is killed, wherever it is.
 //
-// Invariant: nothing is refused or killed until every kernel of the pool has answered. So a kernel that is paused or cut
-// off costs time, and never a process.
+// Invariant: nothing is refused or killed until every kernel of the pool has answered, and no call is refused on
+// answers that are older than it. So a kernel that is paused or cut off costs time, and never a process.
 
 func init() { codec.Register((*borrower)(nil), askLoan{}, loan{}, evict{}) }
 
@@ -35,7 +35,7 @@ const (
 func (k *Kernel) reviewMemory() {
 	n, m := k.node, k.memory
 	if m.Pooled() {
-		m.SetOverhead(k.table.Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n))
+		countOverhead(n)
 	}
 	m.Review(k.table.ReportUsage())
 	if t := k.table.Current; t != nil && m.Pooled() && m.Overdrawn() {
@@ -45,6 +45,10 @@ func (k *Kernel) reviewMemory() {
 		k.killLargest()
 	}
 	n.Drain()
+}
+
+func countOverhead(n *node.Node) {
+	vm.Of(n).SetOverhead(proc.Of(n).Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n))
 }
 
 // killLargest ends the process that holds most of this kernel's memory.
@@ -71,10 +75,13 @@ type borrower struct {
 	forFiles bool
 	// killing says that this pass asks everybody what their jobs hold.
 	killing bool
+	// costs are what the pass before it has found.
+	costs caps.Costs
 }
 
 func (b *borrower) Serve(t *node.Task) (any, error) {
 	n, m := t.Node, vm.Of(t.Node)
+	countOverhead(n)
 	if !m.Short() {
 		*b = borrower{} // a loan that comes later still counts
 	}
@@ -104,6 +111,7 @@ func (b *borrower) Serve(t *node.Task) (any, error) {
 
 func (b *borrower) begin(n *node.Node) {
 	m, pool := vm.Of(n), n.Pool()
+	m.BeginAsking()
 	first := int(n.Random() % uint64(len(pool)))
 	b.unasked = slices.Concat(pool[first:], pool[:first])
 	b.forFiles = !b.killing && !m.Overdrawn() && m.MostlyFiles()
@@ -112,7 +120,7 @@ func (b *borrower) begin(n *node.Node) {
 func (b *borrower) askMore(t *node.Task) {
 	count := min(b.round.Len()+1, len(b.unasked))
 	for _, id := range b.unasked[:count] {
-		b.round.Ask(t, id, askLoan{Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Holdings: b.killing})
+		b.round.Ask(t, id, askLoan{Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Holdings: b.killing, Costs: b.costs})
 	}
 	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+lenderPatience
 }
@@ -120,21 +128,25 @@ func (b *borrower) askMore(t *node.Task) {
 // conclude ends a pass after which the kernel is still short.
 func (b *borrower) conclude(n *node.Node) {
 	var sum loan
+	costs := make(caps.Costs, n.Kernels())
 	for i := range b.round.Len() {
 		answer, _ := b.round.Answer(i)
-		sum.add(answer.(loan))
+		l := answer.(loan)
+		sum.add(l)
+		costs[l.Lender] = l.PerOpenFile
 	}
 	m, killing := vm.Of(n), b.killing
 	filesToBlame := sum.Refusable > sum.Charged/2
 	*b = borrower{}
 	switch {
 	case sum.Bytes > 0: // there may be more
-	case sum.Allowance < n.PoolSize(): // a loan was on its way between two others
+	case !m.AskedInTime():
+	case sum.Allowance < n.PoolSize() || sum.Freeing: // a loan was on its way between two others, or will be possible soon
 		b.deadline = n.Now() + retryGap
 	case filesToBlame && !m.Overdrawn():
 		m.Refuse()
 	case !killing:
-		b.killing = true
+		b.killing, b.costs = true, costs
 	default:
 		if victim, found := sum.Holdings.Victim(); found {
 			n.Tell(victim.Kernel, evict{victim.PID})
@@ -149,23 +161,31 @@ func (b *borrower) conclude(n *node.Node) {
 type askLoan struct {
 	Bytes              uint64
 	ForFiles, Holdings bool
+	Costs              caps.Costs
 }
 
 // A loan may be of no Bytes. The rest describes the lender, as it was before.
 type loan struct {
 	Bytes                         uint64
+	Lender                        node.ID
 	Allowance, Charged, Refusable uint64
+	PerOpenFile                   uint64
+	Freeing                       bool
 	Holdings                      proc.Holdings
 }
 
 func (r askLoan) Serve(t *node.Task) (any, error) {
 	m := vm.Of(t.Node)
-	l := loan{Allowance: m.Allowance(), Charged: m.Charged(), Refusable: m.Refusable()}
+	countOverhead(t.Node)
+	l := loan{
+		Lender: t.Node.ID, Allowance: m.Allowance(), Charged: m.Charged(), Refusable: m.Refusable(),
+		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing(),
+	}
 	if t.From != t.Node.ID {
 		l.Bytes = m.Lend(r.Bytes, r.ForFiles)
 	}
 	if r.Holdings {
-		l.Holdings = proc.Of(t.Node).Holdings(node.Name{})
+		l.Holdings = proc.Of(t.Node).Holdings(node.Name{}, r.Costs)
 	}
 	return l, nil
 }
@@ -179,6 +199,7 @@ func (l loan) Install(n *node.Node) {
 func (l *loan) add(other loan) {
 	l.Bytes, l.Allowance = l.Bytes+other.Bytes, l.Allowance+other.Allowance
 	l.Charged, l.Refusable = l.Charged+other.Charged, l.Refusable+other.Refusable
+	l.Freeing = l.Freeing || other.Freeing
 	l.Holdings.Add(other.Holdings)
 }
 

@@ -18,15 +18,25 @@ import (
 // TestBorrowing runs greedy guests on a pool of 4 times 4 MiB, in every other round with instances failing. The simulator
 // replays each kernel, so every refusal and kill must come again.
 func TestBorrowing(t *testing.T) {
-	const kernels, share = 4, 4 << 20
-	guest := compile(t, "testdata/greed.c")
-	cases := []struct {
-		args  string
-		quota message.Start
-	}{
+	onSmallPool(t, []greed{
 		{args: "use 10"}, {args: "files 7"}, {args: "too_many_files 6"}, {args: "spread 5"},
 		{"spread 2", message.Start{Memory: 6 << 20}}, {"share 3", message.Start{Memory: 6 << 20}}, {"tasks 6", message.Start{PIDs: 6}},
-	}
+	})
+}
+
+// On a full chip the right one is refused or killed, and only while it is full.
+func TestBlame(t *testing.T) {
+	onSmallPool(t, []greed{{args: "freed 0"}, {args: "inodes 1"}, {args: "pipes 6"}})
+}
+
+type greed struct {
+	args  string
+	quota message.Start
+}
+
+func onSmallPool(t *testing.T, cases []greed) {
+	const kernels, share = 4, 4 << 20
+	guest := compile(t, "testdata/greed.c")
 	config := guest.config(kernels, 0)
 	for id := range config.Cores {
 		config.Cores[id].Share = share

@@ -54,5 +54,30 @@ func Unreserve(n *node.Node, bytes int) { part.Of(n).reserved -= bytes }
 
 // Overhead is about what open files and large descriptor tables take of the host's memory.
 func Overhead(n *node.Node) uint64 {
-	return uint64(part.Of(n).reserved + part.Of(n).extraSlots*memoryPerSlot/4)
+	return uint64(part.Of(n).reserved + part.Of(n).extraSlots*slotOverhead)
+}
+
+const slotOverhead = memoryPerSlot / 4
+
+// Costs say what an open file keeps on average, by its home. The bytes of a pipe belong to no process, so when one
+// must be killed for memory they are laid to the charge of those who have descriptors there.
+type Costs []uint64
+
+// Cost is this kernel's entry in Costs, if its streams hold so many bytes.
+func Cost(n *node.Node, buffered uint64) uint64 {
+	s := part.Of(n)
+	return (buffered + uint64(s.reserved)) / uint64(max(1, s.descriptions.count()))
+}
+
+// Of is what a table's open files keep, or 0 if there are no Costs.
+func (c Costs) Of(tb *Table) (bytes uint64) {
+	if c == nil || tb == nil {
+		return 0
+	}
+	for _, s := range tb.slots {
+		if !s.empty() {
+			bytes += c[s.cap.Home]
+		}
+	}
+	return bytes + uint64(tb.extra*slotOverhead)
 }

@@ -113,12 +113,13 @@ func newInode(n *node.Node, mode uint32) *inode {
 	return in
 }
 
-// makeInode makes a file that is homed here, with the one link that it is about to be given.
-func (s *state) makeInode(n *node.Node, v Volume, mode uint32) (Ref, *inode, error) {
-	if Full(n) {
-		return Ref{}, nil, abi.ENOSPC
+// makeInode makes a file that is homed here, with the one link that it is about to be given. It may return ErrWait first.
+func (s *state) makeInode(t *node.Task, v Volume, mode uint32) (Ref, *inode, error) {
+	if err := AwaitInode(t); err != nil {
+		return Ref{}, nil, err
 	}
-	r, in := Ref{v, n.NewName()}, newInode(n, mode)
+	vm.Of(t.Node).AddOverhead(inodeOverhead)
+	r, in := Ref{v, t.Node.NewName()}, newInode(t.Node, mode)
 	s.inodes.Set(r.Inode, in)
 	return r, in, nil
 }

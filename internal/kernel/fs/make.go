@@ -71,8 +71,13 @@ func (p *Path) knownToExist(n *node.Node) bool {
 func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	n, s, m := t.Node, part.Of(t.Node), p.progress()
 	if !p.ask.Begun() {
-		if p.finder.ask.Begun() || p.makeFile(n, file) != nil {
+		if p.finder.ask.Begun() {
 			return p.takenOr(t, abi.ENOSPC)
+		}
+		if err := p.makeFile(t, file); err == node.ErrWait {
+			return Entry{}, err
+		} else if err != nil {
+			return p.takenOr(t, err)
 		}
 		if hold {
 			s.hold(n, m.made)
@@ -101,12 +106,12 @@ func (p *Path) addName(t *node.Task, ask *node.Ask, e Entry) (Entry, error) {
 	return answer.Old, err
 }
 
-func (p *Path) makeFile(n *node.Node, file NewFile) error {
-	s := part.Of(n)
+func (p *Path) makeFile(t *node.Task, file NewFile) error {
+	n, s := t.Node, part.Of(t.Node)
 	if file.Mode&abi.S_IFMT != abi.S_IFLNK {
 		file.Mode &^= p.caller.Umask
 	}
-	made, in, err := s.makeInode(n, p.dir.Volume, file.Mode)
+	made, in, err := s.makeInode(t, p.dir.Volume, file.Mode)
 	if err != nil {
 		return err
 	}

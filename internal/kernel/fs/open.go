@@ -198,7 +198,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 		return caps.Ticket{}, err
 	}
 	s := part.Of(t.Node)
-	file, in, err := s.makeUnnamed(t.Node, dir.Volume, mode&0o7777&^p.caller.Umask)
+	file, in, err := s.makeUnnamed(t, dir.Volume, mode&0o7777&^p.caller.Umask)
 	if err != nil {
 		return caps.Ticket{}, err
 	}
@@ -207,8 +207,8 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, dir, "# (deleted)")), nil
 }
 
-func (s *state) makeUnnamed(n *node.Node, v Volume, permissions uint32) (*regular, *inode, error) {
-	made, in, err := s.makeInode(n, v, abi.S_IFREG|permissions)
+func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32) (*regular, *inode, error) {
+	made, in, err := s.makeInode(t, v, abi.S_IFREG|permissions)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -217,13 +217,13 @@ func (s *state) makeUnnamed(n *node.Node, v Volume, permissions uint32) (*regula
 }
 
 // NewMemoryFile is memfd_create.
-func NewMemoryFile(n *node.Node, name string, sealable bool) (caps.Ticket, error) {
-	file, in, err := part.Of(n).makeUnnamed(n, Volume{Kind: Anonymous}, 0o777)
+func NewMemoryFile(t *node.Task, name string, sealable bool) (caps.Ticket, error) {
+	file, in, err := part.Of(t.Node).makeUnnamed(t, Volume{Kind: Anonymous}, 0o777)
 	if err != nil {
 		return caps.Ticket{}, err
 	}
 	if sealable {
 		in.Seals = 0
 	}
-	return caps.NewRoot(n, file, abi.O_RDWR|abi.O_LARGEFILE, "/memfd:"+name+" (deleted)"), nil
+	return caps.NewRoot(t.Node, file, abi.O_RDWR|abi.O_LARGEFILE, "/memfd:"+name+" (deleted)"), nil
 }

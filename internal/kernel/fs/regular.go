@@ -170,7 +170,15 @@ func (f *regular) keep(n *node.Node, source vm.Source) vm.Source {
 }
 
 // Full reports that the kernel is home to as many files as it will be.
-func Full(n *node.Node) bool { return part.Of(n).inodes.Len() >= capacity(n) || vm.PoolFull(n) }
+func Full(n *node.Node) bool { return part.Of(n).inodes.Len() >= capacity(n) }
+
+// AwaitInode returns nil if the kernel can be home to one more file, or ErrWait, or ENOSPC.
+func AwaitInode(t *node.Task) error {
+	if Full(t.Node) {
+		return abi.ENOSPC
+	}
+	return vm.Of(t.Node).AwaitRoom(t, inodeOverhead)
+}
 
 // NewAnonymous makes the backing of a shared anonymous mapping. It is freed with the last reference to
 // its Right, of which it comes with one.

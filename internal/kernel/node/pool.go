@@ -24,7 +24,7 @@ func (n *Node) PoolSize() (bytes uint64) {
 }
 
 // MostBuffered bounds each kind of thing that a kernel keeps for open files. It follows the share and not the allowance, since
-// no process is seen to hold these, and so the wrong one would be killed for them.
+// calls take these without asking the pool.
 func (c *Core) MostBuffered() uint64 {
 	const enough = 16 << 20 // for a build's pipes, however small the share
 	if c.Rationed() {

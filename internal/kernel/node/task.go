@@ -201,6 +201,16 @@ func (q *Queue) WaitInterruptibly(t *Task) error {
 // Waiting reports whether any task may be on the queue.
 func (q *Queue) Waiting() bool { return len(q.waiters) > 0 }
 
+// Tasks lists the waiters.
+func (q *Queue) Tasks() (tasks []*Task) {
+	for _, w := range q.waiters {
+		if !w.stale() {
+			tasks = append(tasks, w.task)
+		}
+	}
+	return tasks
+}
+
 // WakeAll wakes the waiters, in the order in which they came.
 func (q *Queue) WakeAll() {
 	for _, w := range q.waiters {

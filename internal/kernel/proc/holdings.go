@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -42,8 +43,8 @@ const (
 // Overhead is about what the table takes of the host's memory.
 func (k *Table) Overhead() uint64 { return uint64(len(k.threads)+len(k.zombies)) * threadOverhead }
 
-// Holdings are those of one job on this kernel, or of all for the zero Name.
-func (k *Table) Holdings(job node.Name) Holdings {
+// Holdings are those of one job on this kernel, or of all for the zero Name. With costs, open files count too.
+func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 	h, seen := Holdings{Freeing: k.node.Now() < k.freeingUntil}, map[*vm.Space]bool{}
 	files := map[vm.ObjectID]bool{}
 	for _, p := range k.Processes() {
@@ -53,7 +54,7 @@ func (k *Table) Holdings(job node.Name) Holdings {
 			h.Freeing = h.Freeing || p.Condemned
 		case !seen[p.Space]:
 			seen[p.Space] = true
-			bytes := p.Space.Proportional() + p.Space.SharedWeight(files)
+			bytes := p.Space.Proportional() + p.Space.SharedWeight(files) + costs.Of(p.Files)
 			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes}})
 		}
 	}

@@ -170,7 +170,7 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 
 type askHoldings struct{ Job node.Name }
 
-func (r askHoldings) Serve(t *node.Task) (any, error) { return Of(t.Node).Holdings(r.Job), nil }
+func (r askHoldings) Serve(t *node.Task) (any, error) { return Of(t.Node).Holdings(r.Job, nil), nil }
 
 type condemn struct{ PID PID }
 

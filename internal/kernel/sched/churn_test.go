@@ -25,7 +25,7 @@ func TestAnInvitationKeepsItsRoomUntilItLapses(t *testing.T) {
 		t.Errorf("a file took %d bytes of %d, and %d more are invited", used, limit, room)
 	}
 	host.BeginWindow(host.Now()+reservationTime, 0)
-	if Of(host).BeginWindow(); vm.Full(host) {
+	if Of(host).BeginWindow(); vm.Spare(host) == 0 {
 		t.Error("the room is still kept after the invitation has lapsed")
 	}
 }

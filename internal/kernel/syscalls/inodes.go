@@ -221,7 +221,7 @@ func sysMemfdCreate(c *Call) (uint64, error) {
 		if err != nil {
 			return caps.Ticket{}, err
 		}
-		return fs.NewMemoryFile(c.Node, name, flags&abi.MFD_ALLOW_SEALING != 0)
+		return fs.NewMemoryFile(c.Task, name, flags&abi.MFD_ALLOW_SEALING != 0)
 	})
 }
 

@@ -128,6 +128,13 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 	if flags&abi.MAP_GROWSDOWN != 0 {
 		change.Marks |= vm.GrowsDown
 	}
+	if anonymous && change.Shared {
+		if err := fs.AwaitInode(c.Task); err == abi.ENOSPC {
+			return abi.ENOMEM
+		} else if err != nil {
+			return err
+		}
+	}
 	var source vm.Source
 	if !anonymous {
 		if offset >= 1<<63-vm.Top {

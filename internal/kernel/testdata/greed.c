@@ -56,7 +56,7 @@ static void share(long mib) {
 /* Writes files of 1 MiB, and returns how many there was room for. They are read back and removed, with a fork between. */
 static long write_files(long most) {
     static long block[MIB / 8];
-    char name[32];
+    char name[48];
     long count = 0;
     for (; count < most; count++) {
         for (int i = 0; i < COUNT(block); i += PAGE / 8) block[i] = count + i;
@@ -85,6 +85,61 @@ static void files(long mib) { on_cpu(0), CHECK_EQ(write_files(mib), mib); }
 /* Fills the chip from each of two CPUs in turn, with at least so much. */
 static void too_many_files(long mib) {
     for (int cpu = 0; cpu < 2; cpu++) on_cpu(cpu), CHECK(write_files(LONG_MAX) >= mib);
+}
+
+/* Each CPU has a folder of its own, which saves messages. */
+static char *inode_name(long n) {
+    static char name[48];
+    sprintf(name, n < 0 ? "/tmp/cpu%d" : "/tmp/cpu%d/%ld", sched_getcpu(), n);
+    return name;
+}
+
+static long make_inodes(void) {
+    long count = 0;
+    while (mknod(inode_name(count), S_IFREG | 0600, 0) == 0) count++;
+    CHECK_EQ(errno, ENOSPC);
+    return count;
+}
+
+static void remove_inodes(int cpu, long count) {
+    for (on_cpu(cpu); count-- > 0;) OK(unlink(inode_name(count)));
+    OK(rmdir(inode_name(-1)));
+}
+
+/* What one CPU frees of a full chip, another can have at once. */
+static void freed(long) {
+    on_cpu(1), OK(mkdir(inode_name(-1), 0700)), on_cpu(0);
+    int fd = OK(open("/tmp/large", O_WRONLY | O_CREAT, 0600));
+    static char block[16 * PAGE];
+    while (write(fd, memset(block, 1, sizeof block), sizeof block) > 0) {}
+    on_cpu(1);
+    long count = make_inodes();
+    OK(ftruncate(fd, 0));
+    OK(mkdir("/tmp/next", 0700));
+    remove_inodes(1, count), OK(rmdir("/tmp/next")), OK(unlink("/tmp/large"));
+}
+
+/* Empty files on every CPU leave room for a process to grow. */
+static void inodes(long mib) {
+    long counts[cpus];
+    for (int cpu = 0; cpu < cpus; cpu++) on_cpu(cpu), OK(mkdir(inode_name(-1), 0700));
+    for (int cpu = 0; cpu < cpus; cpu++) on_cpu(cpu), counts[cpu] = make_inodes();
+    use(mib);
+    for (int cpu = 0; cpu < cpus; cpu++) remove_inodes(cpu, counts[cpu]);
+}
+
+/* A child has next to no pages, and more in pipes than its parent ever has in pages. It is the one to be killed. */
+static void pipes(long mib) {
+    static char block[16 * PAGE];
+    int ready[2], ends[2];
+    OK(pipe(ready));
+    pid_t hog = OK(fork());
+    for (long n = 0; hog == 0 && n < 2 * mib * MIB / sizeof block; n++)
+        on_cpu(n / 16 % cpus), OK(pipe(ends)), CHECK_EQ(write(ends[1], block, sizeof block), sizeof block);
+    if (hog == 0) OK(write(ready[1], "", 1)), pause();
+    OK(read(ready[0], block, 1));
+    use(mib);
+    DIES(hog, SIGKILL);
 }
 
 /* Exactly so many tasks can be had, on whatever CPUs, and again once they have ended. */
@@ -117,6 +172,7 @@ int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
+        W(freed), W(inodes), W(pipes),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
@@ -22,8 +24,14 @@ type allowance struct {
 	overhead uint64
 	// dryUntil is the time until which the pool is taken to have nothing to lend. It is 0 once the kernel is no longer short.
 	dryUntil int64
-	// refusing is set while those who waited for room learn that there is none.
-	refusing bool
+	// refused are those who waited for room, while they learn that there is none.
+	refused []*node.Task
+	// latecomer says that a call has begun to wait since the pool began to be asked. Memory may have come free between the two.
+	latecomer bool
+	// lentToFiles says what the last loan that this kernel gave was for.
+	lentToFiles bool
+	// destroying counts the files whose pages are about to come free.
+	destroying int
 	// demand is the most bytes that any of the waiters wants.
 	demand   uint64
 	waiters  node.Queue
@@ -77,12 +85,6 @@ func Spare(n *node.Node) uint64 {
 	return m.Unused()
 }
 
-// Full reports that the kernel should refuse what can be refused.
-func Full(n *node.Node) bool { return Spare(n) == 0 }
-
-// PoolFull reports that the kernel is short, and got nothing when it last asked. It is for calls that cannot wait.
-func PoolFull(n *node.Node) bool { return Of(n).FoundDry() && Of(n).Short() }
-
 // FoundDry reports that the kernel got nothing when it last asked, and has not been seen to have enough since.
 func (m *Memory) FoundDry() bool { return m.allowance.dryUntil != 0 }
 
@@ -91,7 +93,7 @@ func RoomToFork(n *node.Node) bool {
 	if m := Of(n); m.Pooled() {
 		return m.records < n.Self().Memory/8*7
 	}
-	return !Full(n)
+	return Spare(n) > 0
 }
 
 // MayBorrow reports that there is a pool, which has not lately been found dry.
@@ -115,17 +117,38 @@ func (m *Memory) Exhausted() bool {
 	return m.Overdrawn()
 }
 
-// awaitRoom returns nil if a file may take so many bytes, or ErrWait, or ENOSPC after every kernel of the pool has been asked.
-func (m *Memory) awaitRoom(t *node.Task, bytes uint64) error {
-	switch {
-	case !m.Pooled() && m.Unused() == 0, m.allowance.refusing && m.lacks(bytes):
+// AwaitRoom returns nil if files may take so many more bytes, or ErrWait, or ENOSPC after every kernel of the pool has
+// been asked since the call began.
+func (m *Memory) AwaitRoom(t *node.Task, bytes uint64) error {
+	if !m.Pooled() && m.Unused() == 0 {
 		return abi.ENOSPC
-	case m.Pooled() && m.lacks(bytes):
-		m.allowance.demand = max(m.allowance.demand, bytes)
-		return m.awaitLoan(t)
 	}
-	return nil
+	// No kill frees files, so where they are many, here or at a borrower, they leave some of the allowance to processes.
+	kept := m.keptFromFiles() + m.allowance.margin
+	if !m.allowance.lentToFiles {
+		kept = min(kept, m.Refusable()/4)
+	}
+	bytes += kept - min(kept, m.Charged()-m.Refusable())
+	switch {
+	case !m.Pooled() || !m.lacks(bytes):
+		return nil
+	case slices.Contains(m.allowance.refused, t):
+		return abi.ENOSPC
+	}
+	m.allowance.demand, m.allowance.latecomer = max(m.allowance.demand, bytes), true
+	return m.awaitLoan(t)
 }
+
+func (m *Memory) keptFromFiles() uint64 { return m.node.Self().Share / 8 }
+
+// BeginAsking says that the borrower begins a pass.
+func (m *Memory) BeginAsking() { m.allowance.latecomer = false }
+
+// AskedInTime reports that the pass began after every call that waits for it.
+func (m *Memory) AskedInTime() bool { return !m.allowance.latecomer }
+
+// Freeing reports that the pages of some file are about to come free.
+func (m *Memory) Freeing() bool { return m.allowance.destroying > 0 }
 
 // AwaitSolvency holds a thread back while its kernel is overdrawn. It returns nil or ErrWait.
 func AwaitSolvency(t *node.Task) error {
@@ -168,13 +191,20 @@ func (m *Memory) setMark() {
 	}
 }
 
-// SetOverhead says how much other packages keep for guests. Review must follow.
+// SetOverhead says how much other packages keep for guests.
 func (m *Memory) SetOverhead(bytes uint64) { m.allowance.overhead = bytes }
+
+// AddOverhead counts some more at once. One window is long enough to take a whole margin.
+func (m *Memory) AddOverhead(bytes uint64) {
+	if m.Pooled() {
+		m.allowance.overhead += bytes
+	}
+}
 
 // AwaitNeed is for the task that borrows. It returns nil when there is a reason to, and until then ErrWait.
 func (m *Memory) AwaitNeed(t *node.Task) error {
 	a := &m.allowance
-	a.refusing = false
+	a.refused = nil
 	if m.Short() && (m.MayBorrow() || a.waiters.Waiting()) {
 		return nil
 	}
@@ -200,13 +230,13 @@ func (m *Memory) Lend(wanted uint64, forFiles bool) uint64 {
 	a := &m.allowance
 	kept := m.Charged() + m.expected + 2*a.margin
 	if forFiles {
-		kept += m.node.Self().Share / 8
+		kept += m.keptFromFiles()
 	}
 	if a.bytes < kept+a.margin/4 {
 		return 0
 	}
 	lent := min(wanted, a.bytes-kept)
-	a.bytes -= lent
+	a.bytes, a.lentToFiles = a.bytes-lent, forFiles
 	m.setMark()
 	m.node.Core.TrimTo(a.bytes) // the host must get back the free pages that this allowance stood for
 	return lent
@@ -219,9 +249,9 @@ func (m *Memory) Borrowed(bytes uint64) {
 	m.allowance.wake()
 }
 
-// Refuse says that the pool is dry. Those who wait in awaitRoom get ENOSPC, until the next AwaitNeed.
+// Refuse says that the pool is dry. Those who wait in AwaitRoom get ENOSPC, until the next AwaitNeed.
 func (m *Memory) Refuse() {
-	m.allowance.refusing, m.allowance.dryUntil = true, m.node.Now()+dryFor
+	m.allowance.refused, m.allowance.dryUntil = m.allowance.waiters.Tasks(), m.node.Now()+dryFor
 	m.allowance.wake()
 }
 

@@ -3,7 +3,6 @@ package vm
 import (
 	"slices"
 
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/kernel/node"
@@ -102,7 +101,7 @@ func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
 		return nil
 	}
 	o.touch()
-	if err := o.memory.awaitRoom(t, uint64(len(data))); err != nil {
+	if err := o.memory.AwaitRoom(t, uint64(len(data))); err != nil {
 		return err
 	}
 	at := uint64(offset)
@@ -122,9 +121,14 @@ func (o *Object) put(data []byte, at uint64) {
 }
 
 // Zero clears [start, end), which lies within the file, at the home and all in one step. It may return ErrWait first.
-// Whole pages are freed, but those that have the base beneath them need memory, for want of which it may stop short.
+// Whole pages are freed, but those that have the base beneath them need memory.
 func (o *Object) Zero(t *node.Task, start, end uint64) error {
 	o.touch()
+	if bytes := o.baseShowing(spanOf(start, end)); bytes > 0 {
+		if err := o.memory.AwaitRoom(t, bytes); err != nil {
+			return err
+		}
+	}
 	if err := o.gather(t, spanOf(start, end), owned); err != nil {
 		return err
 	}
@@ -133,13 +137,21 @@ func (o *Object) Zero(t *node.Task, start, end uint64) error {
 		if whole.has(at >> pageShift) {
 			o.drop(whole)
 			at = (whole.End - 1) << pageShift
-		} else if Full(t.Node) {
-			return abi.ENOSPC
-		} else {
+		} else if o.bytes(at>>pageShift) != &zeros {
 			clear(o.writable(at >> pageShift)[at%PageSize : min(end-RoundDown(at), PageSize)])
 		}
 	}
 	return nil
+}
+
+// baseShowing is how many bytes of s are pages of the base that have no frame here.
+func (o *Object) baseShowing(s span) (bytes uint64) {
+	for index := s.First; index < min(s.End, o.basePages); index++ {
+		if o.pages.get(index).frame == nil {
+			bytes += PageSize
+		}
+	}
+	return bytes
 }
 
 // NewObjectOf makes the pages of a file that has moved here, which cannot be refused.
@@ -234,6 +246,7 @@ func (o *Object) Destroy() {
 		o.free()
 		return
 	}
+	o.memory.allowance.destroying++
 	o.memory.node.Spawn(destroyFile{o.id})
 }
 
@@ -255,6 +268,7 @@ func (r destroyFile) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	m.files.Get(r.Object).free()
+	m.allowance.destroying--
 	return nil, nil
 }
 
