@@ -15,3 +15,9 @@ any process (`hostfile/holders.go`). In the tests a file that is not mapped is s
 
 It cannot tell a reader from a writer, so a file that is only open for reading is kept too. And it says nothing of a mapping that was made
 through a name which the file has since lost. `/proc` is still searched for those.
+
+## A name that is lost
+`/proc` does not show a process outside the container, so a mapping through a lost name still lost its write. No probe was found that reaches the inode under the overlay: leases and
+`ETXTBSY` look at the overlay's own, and `IN_DELETE_SELF` comes with the last link, whoever holds another name. So where `/proc` hides anything, no old file is destroyed. What made
+that affordable was to keep them in the store, which in a container is nearly always on the same mount. The folder stays clean, and the user hears only if one is really written.
+The price is disk until the next `image prune`: at most as much again as the store's own copies of those files.

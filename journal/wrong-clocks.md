@@ -35,3 +35,8 @@ An unchanged folder of 100,000 files, taken in without and with its history, in 
 The difference is lost in the noise.
 
 The 15 hours that part a wrong clock from a date that is meant to be in the future are a judgement, and were not measured: no time zone is further from UTC.
+
+## Another store
+A store that has no history of a folder sees that a file's ctime is later than the outputs, and its mtime earlier. Showing it as new was not built: if it is an old output that was put back, that
+makes a stale build where Linux would make none. So the user is told. By ctimes alone that would be said of every folder into which an archive was unpacked after anything else was written. So a job
+leaves three times on its folder, in an extended attribute, and only what has changed since is named. A file system with no such attributes gets the noisier rule.

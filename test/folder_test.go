@@ -4,7 +4,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image/store"
 )
 
 // The same script must leave the same folder behind, on the chip and on the host.
@@ -70,4 +76,42 @@ func TestProgramOfTheFolderIsBusyWhileItMoves(t *testing.T) {
 	program := compile(t, crossCompiler, "../guest/tests/busy.c")
 	must(0, os.WriteFile(filepath.Join(dir, "roamer"), must(os.ReadFile(program))(t), 0o755))(t)
 	run(t, rookery(t).Command(within(t, 1), "run", "--kernels", "8", "--dir", dir, "--", program, "write_roamer", "./roamer"))
+}
+
+func TestExtendedAttributesGoInAndComeBack(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir d; echo a >a; : >empty")
+	for _, name := range []string{"a", "d", "empty"} {
+		if err := unix.Setxattr(dir+"/"+name, "user.of", []byte(name), 0); err != nil {
+			t.Skip(err)
+		}
+	}
+	program := compile(t, crossCompiler, "testdata/setxattr.c")
+	must(0, os.Rename(program, dir+"/setxattr"))(t)
+	for range 2 { // the second time, the store knows the folder
+		begin(t, runInImage(t, "--dir", dir, "sh", "-ec", "rm -rf copy; mkdir copy; cp -a a d empty copy")).ends(0)
+	}
+	begin(t, runInImage(t, "--dir", dir, "sh", "-ec", "echo more >>a; ./setxattr empty user.of job; ./setxattr d trusted.of job")).ends(0, "trusted.of of "+dir+"/d")
+	for name, want := range map[string]string{"a": "a", "d": "d", "empty": "job", "copy/a": "a", "copy/d": "d", "copy/empty": "empty"} {
+		expect(t, name, hostfile.Xattrs(dir + "/" + name)["user.of"], want)
+	}
+}
+
+// To the second store the edit could as well be an old output that was put back, so all it can do is to say so.
+func TestAnotherStoreTellsOfAnEditWithAnOldTime(t *testing.T) {
+	t.Parallel()
+	dir, program := t.TempDir(), compile(t, crossCompiler, "testdata/setxattr.c")
+	build := func() string {
+		cmd := rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--dir", dir, program, "out", "user.built", "yes")
+		cmd.Env = append(cmd.Environ(), store.HomeVariable+"="+t.TempDir())
+		return string(must(cmd.CombinedOutput())(t))
+	}
+	onHost(t, dir, "echo one >a.c; touch -d '2 hours ago' a.c; echo >out")
+	expect(t, "the first build", build(), "")
+	expect(t, "the second, with no edit", build(), "")
+	onHost(t, dir, "sleep 0.02; echo two >a.c; touch -d '1 hour ago' a.c")
+	if said := build(); !strings.Contains(said, "a.c was changed after a build that this store has not seen") {
+		t.Errorf("the third build said %q", said)
+	}
 }

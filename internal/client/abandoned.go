@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
+	"rookery/internal/image/store"
 )
 
 // A client that is killed while it copies leaves its staging folder behind, and the job's next client removes it.
@@ -38,12 +40,54 @@ const (
 	anyInode = math.MaxUint64 // whatever is there is the job's
 )
 
+// newClaimedStaging starts again if another client takes the new folder for an empty one that was left behind.
+func newClaimedStaging(top string, disk *store.Disk, job string) (*staging, error) {
+	for {
+		st, err := newStaging(top, disk)
+		if err != nil {
+			return nil, err
+		}
+		if err := st.claim(job); !errors.Is(err, fs.ErrNotExist) {
+			return st, err
+		}
+		st.discard()
+	}
+}
+
 // claim marks the folder as one that the named job's next client may remove, if this process dies.
 func (st *staging) claim(job string) (err error) {
-	if st.claimed, err = os.Create(filepath.Join(st.dir, claimName+job)); err == nil {
-		_ = unix.Flock(int(st.claimed.Fd()), unix.LOCK_EX) // where locks fail, so does removeAbandoned
+	if st.claimed, err = os.Create(filepath.Join(st.dir, claimName+job)); err != nil {
+		return err
 	}
+	_ = unix.Flock(int(st.claimed.Fd()), unix.LOCK_EX) // where locks fail, so do removeAbandoned and removeEmpty
+	_, err = os.Lstat(st.claimed.Name())
 	return err
+}
+
+// removeEmpty removes the staging folders in which dead clients have left nothing, whatever their jobs were.
+func removeEmpty(top string) {
+	dirs, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*")
+	for _, dir := range dirs {
+		dir = filepath.Join(top, dir)
+		if entries, _ := os.ReadDir(dir); len(entries) == 1 && strings.HasPrefix(entries[0].Name(), claimName) {
+			removeBlankClaim(filepath.Join(dir, entries[0].Name()))
+		}
+		_ = unix.Rmdir(dir) // which fails if anything is there
+	}
+}
+
+func removeBlankClaim(path string) {
+	claim, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer claim.Close()
+	if unix.Flock(int(claim.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		return
+	}
+	if info, err := claim.Stat(); err == nil && info.Size() == 0 {
+		os.Remove(path)
+	}
 }
 
 func (st *staging) unclaim() {
@@ -90,6 +134,7 @@ func inodeOf(path string) uint64 {
 
 // removeAbandoned removes what dead clients of the named job have left in its folder, and returns what the user has to be told.
 func removeAbandoned(top, job string, base *image.Tree) (notes []string) {
+	removeEmpty(top)
 	claims, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*/"+claimName+job)
 	for _, name := range claims {
 		claim, err := os.OpenFile(filepath.Join(top, name), os.O_RDWR, 0)

@@ -43,3 +43,16 @@ func TestWhatAClientLeftHalfInPlaceIsClearedAway(t *testing.T) {
 		}
 	}
 }
+
+// A client may be killed before it has made its claim, or after it has removed it.
+func TestEmptyStagingFoldersAreClearedAway(t *testing.T) {
+	dir, disk, base := takeIn(t, "for n in 1 2 3; do mkdir .rookery-incoming-$n; done; touch .rookery-incoming-2/job-8; echo 0 >.rookery-incoming-3/0")
+	alive, err := newClaimedStaging(dir, disk, "9")
+	check(t, err)
+	removeAbandoned(dir, "7", base)
+	stageAll(t, alive, "a=1")
+	alive.discard()
+	if got, want := listing(t, dir), ".rookery-incoming-3/ .rookery-incoming-3/0=0"; got != want {
+		t.Errorf("there is %q, want %q", got, want)
+	}
+}

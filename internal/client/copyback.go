@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
@@ -22,8 +23,8 @@ func (s *session) stage(ctx context.Context, cost int, keep func(*staging) error
 		if s.stranger {
 			s.result.Notes = append(s.result.Notes, removeAbandoned(s.job.Dir, job, s.folder)...)
 		}
-		if s.staging, err = newStaging(s.job.Dir, s.disk); err == nil {
-			err = s.staging.claim(job)
+		if s.staging, err = newClaimedStaging(s.job.Dir, s.disk, job); err == nil {
+			s.staging.refuge = func() (string, error) { return s.chip.Store.PlaceForDisplaced(s.job.Dir, s.start.Taken) }
 		}
 	}
 	if err == nil {
@@ -62,7 +63,7 @@ func (s *session) finish(ctx context.Context, m message.Done) error {
 		return s.cannotStage(ctx, err)
 	}
 	notes, err := s.staging.install(s.folder)
-	s.result.Notes = append(s.result.Notes, notes...)
+	s.result.Notes = slices.Concat(s.result.Notes, notes, s.staging.xattrNotes())
 	if err != nil {
 		return s.copyError(err, "the job's files that are not in place yet are in "+s.staging.keep())
 	}

@@ -146,14 +146,21 @@ func (d *directories) make(dir string) (string, error) {
 
 // set makes a directory of the job's, and notes its mode and time for the end.
 func (d *directories) set(c message.Change) error {
-	if _, err := d.open(c.Path, true); err != nil {
+	fd, err := d.open(c.Path, true)
+	if err != nil {
 		return err
 	}
 	k := d.known[c.Path]
 	k.mtime = &c.Mtime
-	if node, ok := d.in.base.Find(c.Path); !ok || d.in.base.Mode(node) != c.Mode {
+	node, known := d.in.base.Find(c.Path)
+	if !known || d.in.base.Mode(node) != c.Mode {
 		k.mode = uint32(c.Mode)
 	}
+	var taken image.Xattrs
+	if known && d.in.base.Mode(node).Type() == image.Dir {
+		taken = d.in.base.Xattrs(node)
+	}
+	d.in.setXattrs(fd, c.Path, taken, c.Xattrs)
 	return nil
 }
 

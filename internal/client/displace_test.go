@@ -31,6 +31,7 @@ func copyBackUnderAWriter(t *testing.T, dir, job string, write func()) (got stri
 	disk, base := takeInFolder(t, dir)
 	st, err := newStaging(dir, disk)
 	check(t, err)
+	st.refuge = func() (string, error) { return os.MkdirTemp(filepath.Dir(dir)+"/store", "") }
 	stageAll(t, st, job)
 	check(t, st.sync())
 	notes, err = st.install(base)
@@ -85,14 +86,14 @@ func TestAMappedFileOnOverlayfsIsKeptForItsWriter(t *testing.T) {
 	for _, c := range displacements {
 		for _, stillMapped := range []bool{true, false} {
 			t.Run(fmt.Sprint(c.job, stillMapped), func(t *testing.T) {
-				dir := filepath.Join(t.TempDir(), "job")
-				check(t, os.Mkdir(dir, 0o700))
+				root := t.TempDir() // which holds the store too
+				dir := root + "/job"
 				options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,volatile", t.TempDir(), t.TempDir(), t.TempDir())
-				if err := syscall.Mount("overlay", dir, "overlay", 0, options); err != nil {
+				if err := syscall.Mount("overlay", root, "overlay", 0, options); err != nil {
 					t.Skip("mounting: ", err)
 				}
-				defer func() { check(t, syscall.Unmount(dir, syscall.MNT_DETACH)) }()
-				shell(t, dir, "mkdir d; echo 0 >d/a")
+				defer func() { check(t, syscall.Unmount(root, syscall.MNT_DETACH)) }()
+				shell(t, root, "mkdir -p job/d; echo 0 >job/d/a")
 				f, err := os.OpenFile(dir+"/d/a", os.O_RDWR, 0)
 				check(t, err)
 				mapped, err := syscall.Mmap(int(f.Fd()), 0, 1, syscall.PROT_WRITE, syscall.MAP_SHARED)
@@ -162,32 +163,78 @@ func TestMapper(t *testing.T) {
 	mapped[0] = '2'
 }
 
+// mappedOutOfSight mounts an overlay at job, in the folder that it returns. There it runs one script, has root map a file,
+// and runs another. Then this process is nobody.
+func mappedOutOfSight(t *testing.T, before, file, after string) (root string, write func()) {
+	mapper := exec.Command(os.Args[0], "-test.run=^TestMapper$")
+	input, err := mapper.StdinPipe()
+	check(t, err)
+	t.Cleanup(func() { input.Close() })
+	root = asNobody(t, func(root string) {
+		shell(t, root, "mkdir job lower upper work")
+		options := fmt.Sprintf("lowerdir=%s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work,volatile", root)
+		if err := syscall.Mount("overlay", root+"/job", "overlay", 0, options); err != nil {
+			t.Skip("mounting: ", err)
+		}
+		t.Cleanup(func() { check(t, syscall.Unmount(root+"/job", syscall.MNT_DETACH)) })
+		shell(t, root+"/job", before+"; chown -R 65534 .")
+		mapper.Env = append(os.Environ(), "FILE_TO_MAP="+root+"/job/"+file)
+		output, err := mapper.StdoutPipe()
+		check(t, errors.Join(err, mapper.Start()))
+		_, err = output.Read(make([]byte, 1))
+		check(t, err)
+		shell(t, root+"/job", after)
+	})
+	return root, func() { check(t, errors.Join(input.Close(), mapper.Wait())) }
+}
+
 // /proc does not show this user the mappings of root's processes.
 func TestAFileOnOverlayfsIsKeptForAWriterThatCannotBeSeen(t *testing.T) {
 	for _, c := range displacements {
 		t.Run(c.job, func(t *testing.T) {
-			mapper := exec.Command(os.Args[0], "-test.run=^TestMapper$")
-			input, err := mapper.StdinPipe()
-			check(t, err)
-			defer input.Close()
-			root := asNobody(t, func(root string) {
-				shell(t, root, "mkdir job lower upper work")
-				options := fmt.Sprintf("lowerdir=%s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work,volatile", root)
-				if err := syscall.Mount("overlay", root+"/job", "overlay", 0, options); err != nil {
-					t.Skip("mounting: ", err)
-				}
-				t.Cleanup(func() { check(t, syscall.Unmount(root+"/job", syscall.MNT_DETACH)) })
-				shell(t, root, "mkdir job/d; echo 0 >job/d/a; chown -R 65534 job")
-				mapper.Env = append(os.Environ(), "FILE_TO_MAP="+root+"/job/d/a")
-				output, err := mapper.StdoutPipe()
-				check(t, errors.Join(err, mapper.Start()))
-				_, err = output.Read(make([]byte, 1))
-				check(t, err)
-			})
-			got, notes := copyBackUnderAWriter(t, root+"/job", c.job, func() { check(t, errors.Join(input.Close(), mapper.Wait())) })
+			root, write := mappedOutOfSight(t, "mkdir d; echo 0 >d/a", "d/a", ":")
+			got, notes := copyBackUnderAWriter(t, root+"/job", c.job, write)
 			if got != c.kept || len(notes) != 1 {
 				t.Errorf("there is %q with notes %q, want %q with one", got, notes, c.kept)
 			}
+		})
+	}
+}
+
+// Nothing at all shows such a mapping. The old file is kept in the store if that is on the same mount, and else in the folder.
+func TestAFileIsKeptForAWriterThatMappedALostName(t *testing.T) {
+	for _, home := range []string{"/job/store", "/store"} {
+		t.Run(home, func(t *testing.T) {
+			root, write := mappedOutOfSight(t, "mkdir src; echo 0 >src/a; echo 0 >src/b; ln src/a lost", "lost", "rm lost")
+			dir := root + "/job/src"
+			s, err := store.Open(root + home)
+			check(t, err)
+			taken, err := s.TakeIn(dir)
+			check(t, err)
+			st, err := newStaging(dir, s.Disk())
+			check(t, err)
+			st.refuge = func() (string, error) { return s.PlaceForDisplaced(dir, taken) }
+			stageAll(t, st, "a=1 b=1")
+			check(t, st.sync())
+			notes, err := st.install(s.Disk().Tree(taken))
+			check(t, err)
+			write()
+			got, late := listing(t, dir), s.WrittenLate(dir)
+			if home == "/store" {
+				if !strings.Contains(got, "/a=2") || len(notes) != 1 {
+					t.Errorf("there is %q with notes %q, want the old file and a note", got, notes)
+				}
+				return
+			}
+			if got != "a=1 b=1" || len(notes) != 0 || len(late) != 1 || listing(t, filepath.Dir(late[0])) != "a=2 b=0" {
+				t.Fatalf("there is %q with notes %q, and written late %q", got, notes, late)
+			}
+			if _, err := s.Prune(); err == nil || !strings.Contains(err.Error(), late[0]) {
+				t.Errorf("pruning gave %v", err)
+			}
+			check(t, os.Remove(late[0]))
+			_, err = s.Prune()
+			check(t, err)
 		})
 	}
 }

@@ -149,6 +149,8 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		if s.start.Dir, err = filepath.Abs(job.Dir); err != nil {
 			return err
 		}
+		removeEmpty(job.Dir)
+		s.start.TakenAt = time.Now().UnixNano()
 		date := func() (time.Time, error) { return s.chip.Date(ctx) }
 		folder, err := files.TakeInForJob(job.Dir, date, append(stagingFolders(job.Dir), s.chip.State)...)
 		if err != nil {
@@ -156,6 +158,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		}
 		s.start.Folder, s.start.Taken, s.start.Newest = folder.Shown, folder.Taken, folder.Newest
 		s.noteSuspectTimes(folder)
+		s.noteLateWrites(job.Dir)
 	}
 	if s.folder, err = s.disk.OpenTree(s.start.Taken); err != nil {
 		return err

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +25,7 @@ type oldFiles struct {
 	dir         string   // "" until it is needed
 	count       int      // of the files in dir
 	maybeMapped []string // those of them that a look at the host's processes may yet clear
+	doubtful    string   // in the store, and likewise "" until it is needed
 }
 
 // retire disposes of a displaced file, which is as it was taken in, and is now at the path hidden.
@@ -35,8 +38,8 @@ func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, na
 		return nil
 	}
 	// The top of the job's folder cannot be written, or is on another mount.
-	if writers == hostfile.MaybeMapped && len(hostfile.Unused([]string{hidden})) > 0 {
-		return unix.Unlink(hidden)
+	if writers == hostfile.MaybeMapped && len(hostfile.Unused([]string{hidden})) > 0 && in.dispose(hidden, name) == nil {
+		return nil
 	}
 	aside, err := firstFree(path.Base(name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
 	in.notes = append(in.notes, fmt.Sprintf("the host cannot tell whether a program is still writing the old %s, so it is kept as %s",
@@ -81,7 +84,7 @@ func (in *installer) sortOutOld() {
 		return
 	}
 	for _, file := range hostfile.Unused(o.maybeMapped) {
-		if os.Remove(file) == nil {
+		if in.dispose(file, strings.TrimPrefix(file, o.dir)) == nil {
 			o.count--
 		}
 	}
@@ -91,4 +94,33 @@ func (in *installer) sortOutOld() {
 	}
 	in.notes = append(in.notes, fmt.Sprintf("the host cannot rule out that a program is still writing %d of the files that the job replaced or removed, "+
 		"so the old ones are kept in %s: remove it if none was", o.count, o.dir))
+}
+
+// dispose gets rid of an old file that no process is known to use, which was the job's file at the path name. If one that
+// cannot be seen may yet be, the file goes to the store.
+func (in *installer) dispose(file, name string) (err error) {
+	if hostfile.SeesAllMappings() {
+		return os.Remove(file)
+	}
+	if in.refuge == nil {
+		return errors.ErrUnsupported
+	}
+	if in.old.doubtful == "" {
+		if in.old.doubtful, err = in.refuge(); err != nil {
+			return err
+		}
+	}
+	place := filepath.Join(in.old.doubtful, name)
+	if err := os.MkdirAll(filepath.Dir(place), 0o700); err != nil {
+		return err
+	}
+	hostfile.CleanPages(file)
+	return renameNew(unix.AT_FDCWD, file, unix.AT_FDCWD, place)
+}
+
+// noteLateWrites tells the user of what has been written to files that an earlier job replaced in dir.
+func (s *session) noteLateWrites(dir string) {
+	for _, path := range s.chip.Store.WrittenLate(dir) {
+		s.note("a program has written to a file of %s after an earlier job replaced or removed it; that version is %s: save or remove it", dir, path)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,15 +23,19 @@ import (
 // is touched until all of it is there and on the disk: so a failure half-way cannot leave the old name
 // of a renamed file removed and the new one missing.
 type staging struct {
-	top     string // the job's folder
-	dir     string
-	disk    *store.Disk
-	changes []message.Change // a file or link waits under its index here
-	indexes map[string]int   // of files, by path
-	open    *os.File         // of the last change, while its Data comes
-	owed    int              // credit
-	kept    bool
-	claimed *os.File // see abandoned.go
+	top        string // the job's folder
+	dir        string
+	disk       *store.Disk
+	changes    []message.Change // a file or link waits under its index here
+	indexes    map[string]int   // of files, by path
+	open       *os.File         // of the last change, while its Data comes
+	owed       int              // credit
+	kept       bool
+	lostXattrs []string
+	claimed    *os.File // see abandoned.go
+	began      time.Time
+	// refuge, if it is set, makes a folder out of the user's way for old files (retire.go).
+	refuge func() (string, error)
 }
 
 // stagingPrefix starts the name of a staging folder.
@@ -56,7 +61,7 @@ func newStaging(top string, disk *store.Disk) (*staging, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &staging{top: top, dir: dir, disk: disk, indexes: map[string]int{}}, nil
+	return &staging{top: top, dir: dir, disk: disk, indexes: map[string]int{}, began: time.Now()}, nil
 }
 
 func (st *staging) path(index int) string { return filepath.Join(st.dir, strconv.Itoa(index)) }
@@ -82,6 +87,9 @@ func (st *staging) add(c message.Change) error {
 	st.changes = append(st.changes, c)
 	switch c.Mode.Type() {
 	case image.Symlink:
+		for key := range c.Xattrs.All() { // a link can have none of a user's
+			st.loseXattr(c.Path, key)
+		}
 		return errors.Join(os.Symlink(c.Target, path), setMtime(unix.AT_FDCWD, path, c.Mtime))
 	case image.Regular:
 		return st.addFile(c, path)
@@ -153,6 +161,7 @@ func (st *staging) closeFile() error {
 	}
 	st.open = nil
 	c := st.changes[len(st.changes)-1]
+	st.setXattrs(int(f.Fd()), c.Path, "", c.Xattrs)
 	// It stays readable for now, to be synced and compared.
 	return st.blame(cmp.Or(f.Truncate(c.Size), unix.Fchmod(int(f.Fd()), hostPerm(c.Mode)|0o400), f.Close(),
 		setMtime(unix.AT_FDCWD, f.Name(), c.Mtime)))

@@ -99,6 +99,9 @@ func (s *session) retime(ended int64) ([]store.Output, error) {
 // noteOutputs lets the next job in the folder tell what has changed since this one.
 func (s *session) noteOutputs(outputs []store.Output) {
 	top := s.staging.top
+	if len(outputs) > 0 {
+		s.chip.Store.Seal(top, time.Unix(0, s.start.TakenAt), s.staging.began)
+	}
 	if err := s.chip.Store.NoteOutputs(top, s.start.Taken, s.folder, inPlace(top, outputs)); err != nil {
 		s.note("the job's files are in place, but the next job will know them only by their times: %v", err)
 	}
@@ -106,6 +109,9 @@ func (s *session) noteOutputs(outputs []store.Output) {
 
 // noteSuspectTimes tells the user of files whose order could not be made sure of.
 func (s *session) noteSuspectTimes(f store.Folder) {
+	if f.Doubt != "" {
+		s.note("%s; if make left something out, build afresh", f.Doubt)
+	}
 	if f.Suspects > 0 {
 		s.note("%s is dated in the future (files so dated: %d), as if by a wrong clock, and the job saw an earlier time; "+
 			"if make left something out, build afresh", f.Suspect, f.Suspects)

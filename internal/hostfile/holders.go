@@ -13,7 +13,7 @@ import (
 // both are removed, and the event comes at once, then no process is using the file by that name: not even one that is
 // root's, or outside this container. A second name keeps the file meanwhile.
 
-// Unused returns those of some files that provably have no writer through a mapping. Only the caller may know their
+// Unused returns those of some files that provably have no writer through a mapping of their name, nor any that /proc shows. Only the caller may know their
 // names, and it may ask only once, since each file is given its name anew.
 func Unused(paths []string) (unused []string) {
 	// The proof says nothing of a name that the file had earlier and has lost, so /proc is asked too.

@@ -16,7 +16,7 @@ import (
 // unmapped returns those of some files that no process has mapped shared, by going through /proc. It leaves out any
 // that a process which it may not look into could have opened for writing. It overlooks two kinds, since nearly every
 // host has them and no file would ever be cleared: those outside its container, and those of root's that are closed to it.
-// Unused finds those.
+// Unused finds those, unless the name that they mapped has gone.
 func unmapped(paths []string) (cleared []string) {
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	if len(paths) == 0 || len(processes) == 0 {
@@ -44,6 +44,20 @@ func unmapped(paths []string) (cleared []string) {
 		}
 	}
 	return cleared
+}
+
+// SeesAllMappings reports whether /proc shows this process the mappings of every other on the host. If not, a file that
+// Unused returns may still be mapped through a name that it has lost.
+func SeesAllMappings() bool {
+	const firstNamespace = "pid:[4026531836]" // PROC_PID_INIT_INO
+	if space, _ := os.Readlink("/proc/self/ns/pid"); space != firstNamespace {
+		return false
+	}
+	maps, err := os.Open("/proc/1/maps") // which takes the privilege to look into any process
+	if err != nil {
+		return false
+	}
+	return maps.Close() == nil
 }
 
 // A mappedFile is a device and an inode, as /proc/PID/maps writes them.

@@ -43,3 +43,11 @@ func writeBack(fd int) bool {
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), fiemap, uintptr(unsafe.Pointer(&request)))
 	return errno == 0
 }
+
+// CleanPages has the next store through any mapping of a file move its times, where that can be done.
+func CleanPages(path string) {
+	if fd, err := openToLook(unix.AT_FDCWD, path); err == nil {
+		writeBack(fd)
+		unix.Close(fd)
+	}
+}

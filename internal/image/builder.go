@@ -15,6 +15,9 @@ type Entry struct {
 	Size    int64  // of a file
 	Content Hash   // of a file that is not empty
 	Target  string // of a symbolic link
+
+	UID, GID uint32
+	Xattrs   Xattrs
 }
 
 // Linux's limits on a name and on the target of a link.
@@ -25,7 +28,11 @@ const (
 
 // Builder makes the index of a Tree. Equal trees give equal bytes, in whatever order they were
 // added. The zero Builder holds an empty root.
-type Builder struct{ root draft }
+type Builder struct {
+	// Env is the KEY=VALUE pairs that the tree gives its programs, if it is an image.
+	Env  []string
+	root draft
+}
 
 type draft struct {
 	Entry
@@ -160,7 +167,9 @@ func (b *Builder) Index() []byte {
 	le.PutUint32(index[8:], uint32(len(nodes)))
 	le.PutUint32(index[12:], uint32(slots))
 	le.PutUint32(index[16:], uint32(len(text)))
-	return append(index, text...)
+	annex := encodeAnnex(nodes, b.Env)
+	le.PutUint32(index[20:], uint32(len(annex)))
+	return append(append(index, text...), annex...)
 }
 
 func (p placed) encode(record, text []byte) []byte {

@@ -34,11 +34,11 @@ func (m Mode) Type() Mode { return m & TypeMask }
 func (m Mode) Perm() Mode { return m & PermMask }
 
 // The index is a header, then one record for each node, then a hash table from (parent, name) to
-// node, then all names and link targets. Nodes are numbered breadth first, so the children of a
+// node, then all names and link targets, then the annex (annex.go). Nodes are numbered breadth first, so the children of a
 // directory are consecutive, and they are sorted by name. Numbers are little-endian.
 const (
 	magic      = "rktree1\n"
-	headerSize = 24 // magic, nodes, slots, bytes of text, 0
+	headerSize = 24 // magic, nodes, slots, bytes of text, bytes of the annex
 
 	atParent   = 0  // uint32
 	atName     = 4  // uint32, offset in the text
@@ -62,6 +62,7 @@ type Tree struct {
 	records []byte
 	slots   []byte // a power of two of uint32; 0 is empty, since Root is nobody's child
 	text    string
+	annex   annex
 }
 
 // Open returns the tree whose index a Builder made. The bytes must never change.
@@ -72,15 +73,21 @@ func Open(index []byte) (*Tree, error) {
 	nodes, slots, text := int(le.Uint32(index[8:])), int(le.Uint32(index[12:])), int(le.Uint32(index[16:]))
 	slotsAt := headerSize + nodes*recordSize
 	textAt := slotsAt + slots*4
-	if nodes == 0 || slots <= nodes || slots&(slots-1) != 0 || textAt+text != len(index) {
-		return nil, errors.New("the index of a file tree is damaged")
+	annexAt := textAt + text
+	if nodes == 0 || slots <= nodes || slots&(slots-1) != 0 || annexAt+int(le.Uint32(index[20:])) != len(index) {
+		return nil, errDamaged
 	}
-	return &Tree{
-		records: index[headerSize:slotsAt],
-		slots:   index[slotsAt:textAt],
-		text:    unsafe.String(unsafe.SliceData(index[textAt:]), text),
-	}, nil
+	annex, ok := openAnnex(index[annexAt:])
+	if !ok {
+		return nil, errDamaged
+	}
+	return &Tree{records: index[headerSize:slotsAt], slots: index[slotsAt:textAt], text: asString(index[textAt:annexAt]), annex: annex}, nil
 }
+
+var errDamaged = errors.New("the index of a file tree is damaged")
+
+// asString is for bytes that never change.
+func asString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // Empty returns a tree with nothing in it. Every Disk gives it for the zero Hash.
 func Empty() *Tree {

@@ -79,11 +79,7 @@ func (s Store) Contents(tree image.Hash) (hashes []image.Hash, err error) {
 	if tree == (image.Hash{}) {
 		return nil, nil
 	}
-	index, err := os.ReadFile(s.object(tree))
-	if err != nil {
-		return nil, err
-	}
-	t, err := image.Open(index)
+	t, err := s.readTree(tree)
 	if err != nil {
 		return nil, err
 	}
@@ -94,4 +90,13 @@ func (s Store) Contents(tree image.Hash) (hashes []image.Hash, err error) {
 		}
 	}
 	return hashes, nil
+}
+
+// readTree is for one use: unlike a Disk, it leaves nothing mapped.
+func (s Store) readTree(h image.Hash) (*image.Tree, error) {
+	index, err := os.ReadFile(s.object(h))
+	if err != nil {
+		return nil, err
+	}
+	return image.Open(index)
 }

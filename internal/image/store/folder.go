@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -102,6 +104,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 	switch f.entry.Mode.Type() {
 	case image.Regular:
 		f.entry.Size, f.unvouched = st.Size, !sc.keepsTimes(st.Dev, path)
+		if st.Size == 0 { // it has no stamp, and is never read
+			f.readXattrs(sc.top)
+		}
 		sc.found = append(sc.found, f)
 	case image.Symlink:
 		var buf [unix.PathMax]byte
@@ -113,6 +118,7 @@ func (sc *scan) visit(parent int, name, path string) error {
 		sc.found = append(sc.found, f)
 	case image.Dir:
 		if path == "." || !slices.Contains(sc.skip, f.stamp.inode) {
+			f.readXattrs(sc.top)
 			sc.found = append(sc.found, f)
 			return sc.visitChildren(parent, name, path)
 		}
@@ -167,6 +173,7 @@ func (s Store) copyAll(top string, files []*found) error {
 			path := top + "/" + files[i].path
 			// This comes first, or a writer could finish in between.
 			files[i].unvouched = files[i].unvouched || !hostfile.ChangesWillShow(path)
+			files[i].readXattrs(top)
 			e, err := b.putFile(path)
 			files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
 			if errors.Is(err, errGone) {
@@ -175,4 +182,18 @@ func (s Store) copyAll(top string, files []*found) error {
 			return err
 		})
 	})
+}
+
+// readXattrs is for every file that has no remembered stamp. One that has any attributes never gets one.
+func (f *found) readXattrs(top string) {
+	f.entry.Xattrs = ownXattrs(hostfile.Xattrs(top + "/" + f.path))
+	f.unvouched = f.unvouched || f.entry.Xattrs != ""
+}
+
+// ownXattrs leaves out what belongs to a host rather than to the file: ACLs, the labels of its security modules, and seals.
+func ownXattrs(values map[string]string) image.Xattrs {
+	maps.DeleteFunc(values, func(name, _ string) bool {
+		return !image.IsXattrName(name) || name == sealName || strings.HasPrefix(name, "security.") && name != "security.capability"
+	})
+	return image.MakeXattrs(values)
 }

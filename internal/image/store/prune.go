@@ -50,7 +50,7 @@ func (s Store) NeededBy(path string) error {
 
 // pruned lists the folders that Prune goes through. Stamps go first, and for good: one must never name a file
 // that is not there.
-var pruned = []string{"folders", "histories", "marks", "objects", "checked", "translations", "rig", "tmp", "users"}
+var pruned = []string{"folders", "histories", "marks", "displaced", "objects", "checked", "translations", "rig", "tmp", "users"}
 
 // Prune removes all but the named images and the histories of folders that exist, and returns how many bytes that freed.
 func (s Store) Prune() (freed int64, err error) {
@@ -60,6 +60,9 @@ func (s Store) Prune() (freed int64, err error) {
 	}
 	if users := s.users(); len(users) > 0 {
 		return 0, fmt.Errorf("these chips may need any file of the store; stop and remove them first: %s", strings.Join(users, ", "))
+	}
+	if err := s.checkDisplaced(); err != nil {
+		return 0, err
 	}
 	keep, err := s.namedFiles()
 	if err != nil {

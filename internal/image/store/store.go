@@ -8,6 +8,7 @@
 //	objects/HASH   the bytes of a file, or the index of a tree
 //	images/NAME    the hash of a tree
 //	folders/HASH-N what stat said of each file of a folder when it was last taken in
+//	displaced/     old files of jobs' folders that may yet be written
 //	checked/HASH   a receipt for the last check of a large file
 //	translations/  the translator's cache
 //	rig/           what tests and benchmarks have unpacked, fetched or remembered

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 
 	"rookery/internal/image"
 )
@@ -96,7 +97,8 @@ func (files *batch) readTar(r io.Reader, b *image.Builder) error {
 		if err != nil {
 			return err
 		}
-		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: header.ModTime.UnixNano()}
+		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: header.ModTime.UnixNano(), Xattrs: xattrsOf(header)}
+		e.UID, e.GID = uint32(header.Uid), uint32(header.Gid)
 		switch header.Typeflag {
 		case tar.TypeDir:
 			e.Mode |= image.Dir
@@ -119,4 +121,14 @@ func (files *batch) readTar(r io.Reader, b *image.Builder) error {
 			return err
 		}
 	}
+}
+
+func xattrsOf(header *tar.Header) image.Xattrs {
+	values := map[string]string{}
+	for key, value := range header.PAXRecords {
+		if name, is := strings.CutPrefix(key, "SCHILY.xattr."); is {
+			values[name] = value
+		}
+	}
+	return ownXattrs(values)
 }

@@ -39,6 +39,8 @@ type Folder struct {
 	// Their place in the order is a guess.
 	Suspects int
 	Suspect  string
+	// Doubt says why an edit may look older than the outputs, if one may (seal.go).
+	Doubt string
 }
 
 // TakeInForJob is TakeIn for a job's folder. date returns a time that the job's clock will have reached.
@@ -53,9 +55,11 @@ func (s Store) TakeInForJob(dir string, date func() (time.Time, error), skip ...
 	}
 	retimed := false
 	err = s.changeHistory(sc.top, func(h *history) {
+		known := len(h.files) > 0
 		if !h.hasOutputAmong(sc.found) {
 			s.inherit(h, sc.found)
 		}
+		f.Doubt = s.doubt(&sc, known, len(h.files) > 0)
 		records := h.order(sc.found, now.UnixNano())
 		f.survey(h, sc.found, records, now.UnixNano())
 		h.tree, h.files = f.Taken, make(map[uint64]record, len(records))

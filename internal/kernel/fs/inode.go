@@ -53,8 +53,9 @@ func treeAttributes(tree *image.Tree, at image.Node) Attributes {
 	time := tree.Mtime(at)
 	a := Attributes{
 		Mode: uint32(tree.Mode(at)), Links: 1, Size: tree.Size(at), Content: tree.Content(at),
-		Atime: time, Mtime: time, Ctime: time,
+		Atime: time, Mtime: time, Ctime: time, Extended: tree.Xattrs(at) != "",
 	}
+	a.UID, a.GID = tree.Owner(at)
 	if tree.Mode(at).Type() == image.Dir {
 		a.Links, a.Size = 2+uint32(tree.Subdirs(at)), abi.BlockSize
 	}
@@ -94,6 +95,9 @@ func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
 		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r.node()), kept: true}
 		if in.hidden = in.Mode&abi.S_IFMT != abi.S_IFDIR; !in.hidden {
 			in.directory = &directoryState{subdirs: int32(in.Links - 2)}
+		}
+		if in.Extended {
+			in.xattrs = &xattrs{list: s.treeXattrs(n, r)}
 		}
 		job := s.job(n, r.Volume)
 		job.inodes = append(job.inodes, r.Inode)
@@ -165,7 +169,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 		if in.object != nil {
 			in.object.Destroy()
 		}
-		if in.Extended {
+		if in.xattrs != nil {
 			caps.Unreserve(n, in.xattrs.bytes)
 		}
 		s.inodes.Delete(name)

@@ -20,10 +20,12 @@ type Change struct {
 	// Skipped says why what is at Path cannot be copied back, if it cannot.
 	Skipped string
 
-	Mode   image.Mode
-	Mtime  int64
-	Size   int64
-	Target string
+	Mode     image.Mode
+	UID, GID uint32
+	Xattrs   image.Xattrs
+	Mtime    int64
+	Size     int64
+	Target   string
 	// A regular file's bytes are the immutable Content, if that is set. Otherwise Read them from File.
 	Content image.Hash
 	File    Ref
@@ -53,6 +55,7 @@ type surveyFile struct {
 	ask      node.Ask
 	after    uint64
 	listed   bool
+	extended bool                // its extended attributes have yet to be read
 	present  map[image.Node]bool // children of Was whose names are still there
 	list     node.Round
 	children node.Round
@@ -69,9 +72,17 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 		}
 		r.changes = []Change{{
 			Path: r.Path, Mode: image.Mode(a.Mode), Mtime: a.Mtime, Size: a.Size, Target: r.File.Target,
-			Content: a.Content, File: r.File.Ref,
+			Content: a.Content, File: r.File.Ref, UID: a.UID, GID: a.GID,
 		}}
 		r.listed, r.present = r.File.Type != abi.S_IFDIR, map[image.Node]bool{}
+		r.extended = a.Extended
+	}
+	if r.extended {
+		list, err := askXattrs(t, &r.ask, readXattrs{File: r.File.Ref, Values: true})
+		if err == node.ErrWait {
+			return nil, err
+		}
+		r.changes[0].Xattrs, r.extended = packXattrs(list), false
 	}
 	for {
 		if err := r.gather(); err != nil {

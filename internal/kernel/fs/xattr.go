@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -31,15 +32,15 @@ type Xattr struct {
 
 type xattrs struct {
 	list  []Xattr
-	bytes int
+	bytes int // reserved for them, which those of the base are not until they change
 }
 
 func (x Xattr) cost() int { return len(x.Name) + len(x.Value) + xattrOverhead }
 
 // checkXattr refuses the names of no namespace that a writable volume has. Those of ACLs are among them.
 func checkXattr(name string) error {
-	switch space, rest, dotted := strings.Cut(name, "."); {
-	case !dotted || space != "user" && space != "trusted" && space != "security":
+	switch _, rest, _ := strings.Cut(name, "."); {
+	case !image.IsXattrName(name):
 		return abi.EOPNOTSUPP
 	case rest == "":
 		return abi.EINVAL
@@ -70,15 +71,20 @@ func (e SetXattr) apply(t *node.Task, in *inode) (any, error) {
 	case i < 0 && e.MustExist:
 		return nil, abi.ENODATA
 	case i >= 0:
-		next = xattrs{slices.Concat(next.list[:i], next.list[i+1:]), next.bytes - next.list[i].cost()}
+		next.list = slices.Concat(next.list[:i], next.list[i+1:])
 	}
 	if !e.Remove {
-		next = xattrs{append(slices.Clip(next.list), e.Xattr), next.bytes + e.cost()}
+		next.list = append(slices.Clip(next.list), e.Xattr)
+	}
+	next.bytes = 0
+	for _, x := range next.list {
+		next.bytes += x.cost()
 	}
 	if next.bytes > mostXattrBytes || !caps.Reserve(t.Node, next.bytes-old) {
 		return nil, abi.ENOSPC
 	}
-	in.xattrs, in.Extended, in.Ctime = &next, len(next.list) > 0, t.Node.ChangeTime()
+	in.xattrs, in.Extended = &next, len(next.list) > 0
+	in.changed(t.Node)
 	return nil, nil
 }
 
@@ -96,7 +102,7 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 	if err := p.find(t, wantAttributes); err != nil {
 		return nil, err
 	}
-	supported := p.found.Type != foreign && p.found.Volume.writable()
+	supported := p.found.Type != foreign && !p.found.Volume.computed()
 	switch {
 	case name == "" && !supported:
 		return nil, nil
@@ -108,7 +114,7 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 		return nil, checkXattr(name)
 	}
 	if a, known := part.Of(t.Node).peekAttributes(t.Node, p.found); p.ask.Begun() || !known || a.Extended {
-		list, err = node.Do[[]Xattr](t, &p.ask, p.found.Inode.Home, readXattrs{p.found.Ref, name})
+		list, err = askXattrs(t, &p.ask, readXattrs{File: p.found.Ref, Name: name})
 	}
 	if err == nil && name != "" && len(list) == 0 {
 		err = abi.ENODATA
@@ -116,9 +122,19 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 	return list, err
 }
 
+// readXattrs asks for one attribute, or with no Name for all the names.
 type readXattrs struct {
 	File Ref
 	Name string
+	// Values asks for those with all the names.
+	Values bool
+}
+
+func askXattrs(t *node.Task, ask *node.Ask, r readXattrs) ([]Xattr, error) {
+	if r.File.Volume.Kind == Image {
+		return r.choose(part.Of(t.Node).treeXattrs(t.Node, r.File)), nil
+	}
+	return node.Do[[]Xattr](t, ask, r.File.Inode.Home, r)
 }
 
 func (r readXattrs) Serve(t *node.Task) (any, error) {
@@ -126,13 +142,32 @@ func (r readXattrs) Serve(t *node.Task) (any, error) {
 	if err != nil || !in.Extended {
 		return nil, err
 	}
-	var list []Xattr
-	for _, x := range in.xattrs.list {
-		if r.Name == "" {
-			list = append(list, Xattr{Name: x.Name})
-		} else if r.Name == x.Name {
+	return r.choose(in.xattrs.list), nil
+}
+
+func (r readXattrs) choose(all []Xattr) (list []Xattr) {
+	for _, x := range all {
+		if r.Values || r.Name == x.Name {
 			list = append(list, x)
+		} else if r.Name == "" {
+			list = append(list, Xattr{Name: x.Name})
 		}
 	}
-	return list, nil
+	return list
+}
+
+// treeXattrs returns those that a file has in the image, or in its volume's base.
+func (s *state) treeXattrs(n *node.Node, r Ref) (list []Xattr) {
+	for name, value := range s.tree(n, r.Volume).Xattrs(r.node()).All() {
+		list = append(list, Xattr{name, []byte(value)})
+	}
+	return list
+}
+
+func packXattrs(list []Xattr) image.Xattrs {
+	values := map[string]string{}
+	for _, x := range list {
+		values[x.Name] = string(x.Value)
+	}
+	return image.MakeXattrs(values)
 }

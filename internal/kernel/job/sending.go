@@ -104,6 +104,7 @@ func (s *sending) describe(c fs.Change) *message.Change {
 		c.Path = ""
 	}
 	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content}
+	m.UID, m.GID, m.Xattrs = c.UID, c.GID, c.Xattrs
 	if c.Mode.Type() == image.Regular {
 		if m.Link = s.first[c.File]; m.Link == "" {
 			s.first[c.File] = c.Path

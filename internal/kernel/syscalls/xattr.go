@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	const gap = "only in the writable volumes; no ACLs, and none is taken in or copied back with a job's folder"
+	const gap = "no ACLs, and only those named user.* are copied back with a job's folder"
 	for i, prefix := range []string{byPath: "", byLink: "l", byDescriptor: "f"} {
 		how := target(i)
 		declare(

@@ -41,6 +41,8 @@ type Start struct {
 	CopyBack bool
 	// Taken is Folder with the times that its files have on the host. Only clients read it.
 	Taken image.Hash
+	// TakenAt is when it was taken in, by the client's clock.
+	TakenAt int64
 	// Newest is a date that the job is to begin after: that of the newest file in Folder which is not meant for the future.
 	Newest int64
 	// Dir is where the client took Folder from, for a client that attaches later.
@@ -170,6 +172,9 @@ type Change struct {
 	Mode  image.Mode
 	Mtime int64
 	Size  int64
+	// UID and GID are kept only in a saved image.
+	UID, GID uint32
+	Xattrs   image.Xattrs
 	// Target is where a symbolic link points.
 	Target string
 	// Content, if not zero, names the bytes of a file, and Link, if not empty, is an earlier Change
@@ -179,7 +184,7 @@ type Change struct {
 }
 
 // Cost is the credit that a Change takes.
-func (c Change) Cost() int { return 64 + len(c.Path) + len(c.Target) + len(c.Link) }
+func (c Change) Cost() int { return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Xattrs) }
 
 // Withdrawn takes back the last Change, whose file could not be read whole.
 type Withdrawn struct{}
