@@ -19,3 +19,12 @@ inside it would have been the user's to trip over. The path and the time of an o
 ## Files in the future
 `touch -d +1hour` and a copy from a machine that is an hour fast leave the same times. If the history shows that a source's bytes have not changed, it was touched, and the job
 sees that. Otherwise the safe guess is a wrong clock, since an output in the future hides every edit until then, and the user is told.
+
+## Timers that were late when the date was set back
+The leader used to give a kernel two windows at such a moment, one by the old date and one by the new, so that its date could move on by the time that had passed. That missed a
+step back of under a second (a wait of 100 s took 100.9 s) and a take-over at that moment (137 s). But the monotonic clock already says how much time has passed. So the date now moves on by
+that, and a timer is converted by the date of the window that set it. The two windows are gone, and so is a window every 250 ms while there is a lead.
+
+## Two hosts that reboot
+They heard each other first, neither had a monotonic time, and both began at the date, which had been set an hour forward. The third then followed them. Either cure alone leaves a case.
+Keeping on disk how far the date has been set misses a date that was set while they were down. Waiting until every host has been tried misses a third that is down too. We do both.

@@ -40,8 +40,10 @@ The test of the search passed on the old code until a trace showed that its runn
 ## A thread that reads the clock over and over
 It saw the clock stand for a whole window and then jump: 200,000 readings spanned 0.17 ms. Now it ends the window at every 256th reading, and they span 180 to 200 ms, on a host with a load of 94 on 32 cores.
 The first twenty steps above 2 ms were then 2 to 7 ms long. `clock_gettime04` allows 5. At a load of about 50 it passed in 0 runs of 20 before, in 3 of 32 with 256 readings, in 1 of 20 with 1,024, in 0 of 20 with 4,096
-and in 6 of 12 with 64. We kept 256, since each fresh time is a commit, and a loop that times short work would pay for it. What is left is nearly always in the first clock that it tries, and we take it for the first
-step, from the time at which the window began. To mend that, every process that reads the clock would have to wait for a commit.
+and in 6 of 12 with 64. We kept 256, since each fresh time is a commit, and a loop that times short work would pay for it. What was left was nearly always the first
+step, from the time at which the window began: a reading late in a window was stale, so a loop of 12 million instructions that took 5 ms timed itself at 1.4 ms.
+Now such a reading waits for a commit too, within a ration for each kernel ([time.md](../docs/time.md#reading-a-clock)). A ration for each thread would have no bound where there are many.
+A loop like that test's, 20 times each in turn at a load of 70, passed 4 times before (16 failed at the first step), 14 times now (1), and 18 times under qemu-user. The rest are waits for a core of the host.
 
 ## AddressSanitizer
 It has a shadow only for the first 256 GiB, and each kernel maps in an arena of its own far above that. Our guess was that only threads met this. But Debian 13's sanitizer also reserves 128 GiB

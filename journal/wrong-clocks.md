@@ -21,7 +21,7 @@ A kernel cannot tell a jump of the logged time from time that has passed, and th
 
 **A wrong guess:** that a kernel would notice the date being set back. It learns only from a window, and its next window was due at its timer, by the new date. `check`
 passed, but stood still for 5 to 7 s after some skews. In the simulator a sleep of 100 s took 160 s when the clock was set back by a minute, and 3,700 s for an hour.
-The leader now proposes one window by the old date and one by the new.
+The cure is in [monotonic-time.md](monotonic-time.md#timers-that-were-late-when-the-date-was-set-back).
 
 ## A folder has a history
 Dating outputs no later than the client's present is not enough: the client's own clock may be the one that was fast, and is then set back. Nor can any clock

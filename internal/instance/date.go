@@ -46,6 +46,9 @@ func (n *network) readDate() (ahead, set int64, known bool) {
 	if max(set, -set) < leastSetting {
 		set = 0
 	}
+	if n.date.known {
+		n.keepSetting(set)
+	}
 	return n.date.ahead, set, n.date.known
 }
 

@@ -110,7 +110,7 @@ func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
 	d.open.Add(1)
 	d.started.Store(true)
 	if h.lane == replica.Urgent {
-		_, _ = conn.Write(x.clocks.notice()) // an error shows again in reading
+		_, _ = conn.Write(x.dateNotice()) // an error shows again in reading
 	}
 	go d.lanes[h.lane].drain(ctx, conn)
 	x.readParcels(conn, func(p parcel) {

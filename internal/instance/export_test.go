@@ -1,6 +1,9 @@
 package instance
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"time"
+)
 
 // Abandon closes an attachment's sockets, as the death of its process would.
 func Abandon(a *Attachment) { a.cancel() }
@@ -11,4 +14,10 @@ func Credulous(key []byte) *tls.Config {
 	config = config.Clone()
 	config.VerifyConnection = nil
 	return config
+}
+
+// MonotonicAhead is how far a host's monotonic time is ahead of this machine's clock.
+func MonotonicAhead(c Chip) time.Duration {
+	ahead, _ := c.steady()
+	return time.Until(time.Unix(0, ahead+uptime()))
 }

@@ -36,10 +36,11 @@ type clocks struct {
 	// selfSufficient says that this host's instances need no others.
 	selfSufficient bool
 
-	mu    sync.Mutex
-	ahead map[int]int64 // by host, for those that answer
-	date  date          // ahead of uptime
-	told  time.Duration // how far ahead people were last told that this host's clock is
+	mu     sync.Mutex
+	ahead  map[int]int64 // by host, for those that answer
+	silent []int         // the hosts that have ever failed to
+	date   date          // ahead of uptime
+	told   time.Duration // how far ahead people were last told that this host's clock is
 }
 
 // heard takes a reading of a host's clock that was made between two uptimes. An estimate that fits it stands,
@@ -62,9 +63,35 @@ func (c *clocks) heard(host int, reading, asked, answered int64) {
 func (c *clocks) lost(host int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !slices.Contains(c.silent, host) {
+		c.silent = append(c.silent, host)
+	}
 	if delete(c.ahead, host); !c.date.known && c.selfSufficient {
 		c.date.set(c.ahead[c.here])
 	}
+}
+
+// census returns the hosts that have been asked for their clocks, and those of them that answer.
+func (c *clocks) census() (tried, heard map[int]bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tried, heard = map[int]bool{}, map[int]bool{}
+	for _, host := range c.silent {
+		tried[host] = true
+	}
+	for host := range c.ahead {
+		tried[host], heard[host] = true, true
+	}
+	return tried, heard
+}
+
+// dateNotice is notice, once the instances may have it.
+func (x *exchange) dateNotice() parcel {
+	notice := x.clocks.notice()
+	if notice == nil || !x.mayTellDate() {
+		return nil
+	}
+	return notice
 }
 
 // notice is the parcel that tells an instance the date, or nil while that is not known.
@@ -134,7 +161,7 @@ func (x *exchange) readOwnClock() {
 }
 
 func (x *exchange) tellDate() {
-	notice := x.clocks.notice()
+	notice := x.dateNotice()
 	for _, d := range x.doors {
 		if notice != nil && d.open.Load() > 0 {
 			d.lanes[replica.Urgent].put(notice)
@@ -163,9 +190,12 @@ func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
 			conn.Close()
 		}
 		if via, _ := x.links[host].way(); via == direct {
-			x.clocks.lost(host)
+			untold := x.dateNotice() == nil
+			if x.clocks.lost(host); untold {
+				x.tellDate()
+			}
 		}
-		if again = every; x.clocks.notice() == nil {
+		if again = every; x.dateNotice() == nil {
 			again = soundAgain
 		}
 	}

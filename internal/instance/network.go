@@ -49,11 +49,13 @@ type network struct {
 	buf      []byte // what is read goes here first
 	spare    []byte // see recycle
 
-	date    date
-	steady  date // the monotonic time
-	filter  filter
-	advice  Advice
-	delayed []delayedFrame
+	date   date
+	steady date // the monotonic time
+	// keptSetting is how far the date has been set, as the state folder has it.
+	keptSetting int64
+	filter      filter
+	advice      Advice
+	delayed     []delayedFrame
 }
 
 type delayedFrame struct {

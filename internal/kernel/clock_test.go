@@ -95,3 +95,47 @@ func TestAJobBeginsAfterItsFilesThoughTheDateWasSetBack(t *testing.T) {
 		t.Errorf("the job's newest file is %v in its future: %v", time.Duration(newest-chip.Machine(0).Clock()), err)
 	}
 }
+
+func TestNoTimerIsLateWhenTheDateIsSetBack(t *testing.T) {
+	const length, setAfter, slack = 100 * time.Second, 30 * time.Second, 200 * time.Millisecond
+	guest := compile(t, "testdata/sleepers.c")
+	for _, way := range strings.Fields("smr sma sdr sda pmr fmr fda dmr dda tmr tda") {
+		for back, takenOver := range map[time.Duration]bool{900 * time.Millisecond: false, time.Minute: false, time.Hour: true} {
+			chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0), Patience: 2 * time.Hour})
+			began := chip.Now()
+			chip.After(setAfter, func() {
+				if chip.Skew(-back, 0, 1, 2); takenOver {
+					chip.Kill(0)
+				}
+			})
+			// The stand-in's first window has begun the lead, and a date that has one runs slow.
+			want := length
+			if takenOver && (strings.HasSuffix(way, "da") || way == "sdr") {
+				want += (length - setAfter) / 15
+			}
+			finish, err := start(chip, way)
+			if err == nil {
+				err = finish()
+			}
+			if took := chip.Now().Sub(began); err != nil || took < length || took > want+slack {
+				t.Errorf("%s, set back by %v: a wait that should take %v took %v: %v", way, back, want, took, err)
+			}
+			chip.Close()
+		}
+	}
+}
+
+func TestTheClockIsFreshWhenItIsRead(t *testing.T) {
+	guest := compile(t, "testdata/stopwatch.c")
+	for _, way := range []string{"spin", "work"} {
+		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0)})
+		finish, err := start(chip, way)
+		if err == nil {
+			err = finish()
+		}
+		if err != nil {
+			t.Errorf("%s: %v", way, err)
+		}
+		chip.Close()
+	}
+}

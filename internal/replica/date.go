@@ -28,37 +28,27 @@ func (n *Node) byHostClock(date int64) int64 { return date - n.date.ahead }
 
 // calendar dates a leader's windows.
 //
-// A machine learns that the date was set back only from a window, and until then its timer would be late by as much.
-// So one that has a timer is given two windows at once: one by the old date, which tells how long it has waited,
-// and one by the new.
+// A machine learns that the date was set only from a window, so its timer is by the date of the last. If the date has been
+// set back since, that is when the timer is due. If forward, a timer that waits for a date may be due sooner.
 type calendar struct {
-	last    date // by which the last window was dated
-	begun   bool // there has been one
-	bridged bool // the last window was by a date that had been set back
+	last  date
+	begun bool // there has been a window
 }
-
-// setBackBy is the least that counts. A machine can wait that long for the date to catch up.
-const setBackBy = second
-
-func (c *calendar) setBack(n *Node) bool { return c.begun && c.last.ahead-n.date.ahead > setBackBy }
 
 // due returns when, by Host.Now, a machine with this timer needs a window.
 func (c *calendar) due(n *Node, timer int64) int64 {
 	switch {
 	case timer == never:
 		return never
-	case c.setBack(n):
-		return n.now
+	case !c.begun:
+		return n.byHostClock(timer)
 	}
-	return n.byHostClock(timer)
+	return min(timer-c.last.ahead, n.byHostClock(timer))
 }
 
-// next returns the date of a new window, and how far that has been set. due is what that method last returned.
-func (c *calendar) next(n *Node, due int64) (now, set int64) {
-	c.bridged = due != never && c.setBack(n) && !c.bridged
-	if !c.bridged {
-		c.last, c.begun = n.date, true
-	}
+// next returns the date of a new window, and how far that has been set.
+func (c *calendar) next(n *Node) (now, set int64) {
+	c.last, c.begun = n.date, true
 	return n.now + c.last.ahead, c.last.set
 }
 

@@ -260,7 +260,7 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 func (l *leader) propose() {
 	g, n := l.g, l.n
 	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, Seed: n.cfg.Rand.Uint64()}
-	w.Now, w.Set = l.calendar.next(n, l.progress.timer)
+	w.Now, w.Set = l.calendar.next(n)
 	if !l.windows.inherited {
 		w.inputs = l.inbox.take()
 	}

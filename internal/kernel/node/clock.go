@@ -25,6 +25,9 @@ func (n *Node) Now() int64 {
 	return n.clock.time + int64((n.Ticks-n.clock.ticks)/ticksPerNanosecond)
 }
 
+// ClockAge is how many ticks have passed since the kernel last learnt the time.
+func (n *Node) ClockAge() uint64 { return n.Ticks - n.clock.ticks }
+
 func (n *Node) learnTime(time, date int64) {
 	date = max(date, n.Date())
 	if time > n.Now() {
@@ -32,13 +35,14 @@ func (n *Node) learnTime(time, date int64) {
 	}
 	now := n.Now()
 	n.host.noteLead(now)
-	n.calendar.host.noteLead(date)
 	n.setDateAhead(date - now)
 }
 
 // BeginWindow takes in a log entry's date and randomness.
 func (n *Node) BeginWindow(now int64, seed uint64) {
-	n.learnTime(n.host.advance(now-n.calendar.set), n.calendar.host.advance(now))
+	time := n.host.advance(now - n.calendar.set)
+	n.learnTime(time, max(now, n.dateAfter(time-n.Now())))
+	n.calendar.leads = n.calendar.ahead > n.calendar.set
 	n.random ^= seed
 }
 

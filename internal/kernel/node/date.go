@@ -3,15 +3,16 @@ package node
 import "rookery/internal/machine"
 
 // A kernel has two clocks, as Linux has. Each window logs the date, and how far that has been set, which gives
-// the monotonic clock. Each clock follows its own logged time (lead.go), and rides on every message.
+// the monotonic clock. Each clock follows its own logged time, and rides on every message.
 //
 // Invariant: neither clock goes back, and both are the same until a host's clock is set.
 
 // calendar is what a kernel keeps of the date.
 type calendar struct {
-	host hostClock
 	// set is how far the logged date is ahead of the logged monotonic time.
 	set int64
+	// leads says that Date was further ahead of Now than that, in the last window.
+	leads bool
 	// ahead is how far Date is ahead of Now, and leastAhead the least that it has been since timers last heard of it.
 	ahead, leastAhead int64
 	jumps             uint64
@@ -48,6 +49,18 @@ func (n *Node) NoteDateSet(by int64) { n.calendar.set = by }
 
 // LearnDate makes the date no earlier than one that the chip is known to have had.
 func (n *Node) LearnDate(date int64) { n.learnTime(n.Now(), date) }
+
+// dateAfter is the least that Date will show once Now has moved on by step. Where the date is set back, it goes on
+// at the full rate until the kernel hears of that. Then it runs slow, and stands still while nothing waits.
+func (n *Node) dateAfter(step int64) int64 {
+	switch {
+	case step <= 0 || step > longestStep && len(n.timers) == 0:
+		step = 0
+	case n.calendar.leads:
+		step -= step / leadDecay
+	}
+	return n.Date() + step
+}
 
 func (n *Node) setDateAhead(ahead int64) {
 	c := &n.calendar

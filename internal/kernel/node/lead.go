@@ -2,9 +2,9 @@ package node
 
 import "rookery/internal/machine"
 
-// Each of the guest's clocks follows its logged time, and never goes back. So when the logged time is set back, the
-// guest's is ahead of it by a lead. It cannot just stand still until the lead is gone, or so would every timer.
-// It runs a little slow instead, and stands still only while nothing waits for it.
+// The guest's monotonic clock follows its logged time, and never goes back. So if the logged time does, which takes a
+// loss of the hosts' folders, the guest's is ahead of it by a lead. It cannot just stand still until the lead is gone,
+// or so would every timer. It runs a little slow instead, and stands still only while nothing waits for it.
 //
 // Invariant: a lead only ever shrinks, unless the logged time goes back or a message brings a later clock. When the
 // logged time jumps forward, as at a take-over by a host that is further ahead, the jump is taken off the lead.
@@ -63,9 +63,5 @@ func (n *Node) NextWindow(timer int64) int64 {
 		left := min(max(0, timer-n.host.time-n.host.lead), leadStep)
 		timer = n.host.time + min(left+left/(leadDecay-1)+1, leadStep)
 	}
-	date := shift(timer, n.calendar.set)
-	if host := n.calendar.host; host.lead != 0 {
-		return min(date, host.time+leadStep)
-	}
-	return date
+	return shift(timer, n.calendar.set)
 }

@@ -132,7 +132,10 @@ type Plans struct {
 	// Yields counts its yields in a row, the last when Ticks was LastYield.
 	Yields, LastYield uint64
 	// ClockSpin counts its readings of the clock in a row, and has what it had done by the last.
-	ClockSpin struct{ Readings, Ticks, Work uint64 }
+	ClockSpin struct {
+		Readings, Ticks, Work uint64
+		Waiting               bool // for a fresh time
+	}
 	// Pose is a hash of its registers at the end of its last slice.
 	Pose uint64
 }

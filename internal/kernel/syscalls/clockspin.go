@@ -1,33 +1,78 @@
 package syscalls
 
-// The clock learns the time only from the log, so a thread that reads it over and over would see it stand for a whole
-// window and then jump. Such a thread is spinning. Now and then it therefore gives up the rest of the window.
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sched"
+)
+
+// The clock learns the time only from the log, so it all but stands for a whole window and then jumps. A thread would
+// see that if it reads the clock over and over, or late in a window. Such a thread gives up the rest of the window first.
 
 const (
 	// Readings are in a row if no more than clockSpinTicks, and no call that does anything, come between them.
 	clockSpinTicks    = 1000
 	clockSpinReadings = 256
+	// The clock is stale after staleTicks. A window costs a commit, so a kernel ends one for that reason only once in
+	// freshEvery, or freshBurst times running.
+	staleTicks = 100_000
+	freshEvery = 100 * node.Millisecond
+	freshBurst = 8
 )
 
-var clockSpinBegan = stateOf[int64]()
+// freshness has the time until which a kernel has spent its fresh readings.
+type freshness struct{ spentUntil int64 }
+
+var freshnessPart = node.NewPart(func(*node.Node) *freshness { return new(freshness) })
+
+// A clockWait is a call's wait for the next window.
+type clockWait struct {
+	began    int64
+	spinning bool
+}
+
+var clockWaitOf = stateOf[clockWait]()
 
 // awaitFreshTime goes before a reading of the kernel's clocks. It may return ErrWait.
 func (c *Call) awaitFreshTime() error {
-	t, now := c.Thread, c.Node.Now()
-	spin := &t.Plans.ClockSpin
-	if spin.Readings == clockSpinReadings {
-		spin.Readings = 0
-		t.ChargeNap(now - *clockSpinBegan(c))
+	now, spin := c.Node.Now(), &c.Thread.Plans.ClockSpin
+	if spin.Waiting {
+		if w := clockWaitOf(c); w.spinning {
+			c.Thread.ChargeNap(now - w.began)
+		}
+		spin.Waiting, spin.Readings = false, 0
 		return nil
 	}
-	work := t.Plans.FileCalls + t.Process.Account.Counters.StateChanges
+	spinning := c.countReading() == clockSpinReadings
+	if !spinning && !c.mayRefreshClock(now) {
+		return nil
+	}
+	spin.Waiting, *clockWaitOf(c) = true, clockWait{now, spinning}
+	return c.Task.WakeAt(now + 1)
+}
+
+// countReading returns how many the thread has made in a row.
+func (c *Call) countReading() uint64 {
+	t := c.Thread
+	spin, work := &t.Plans.ClockSpin, t.Plans.FileCalls+t.Process.Account.Counters.StateChanges
 	if t.Ticks-spin.Ticks > clockSpinTicks || work != spin.Work {
 		spin.Readings = 0
 	}
 	spin.Readings, spin.Ticks, spin.Work = spin.Readings+1, t.Ticks, work
-	if spin.Readings < clockSpinReadings {
-		return nil
+	return spin.Readings
+}
+
+// mayRefreshClock spends a fresh reading if the clock is stale. It spends none where the thread would then wait for
+// long: behind others that want the core, or for a kernel that lets its timers gather.
+func (c *Call) mayRefreshClock(now int64) bool {
+	n := c.Node
+	if n.ClockAge() < staleTicks || proc.Of(n).Queue.Len() > 0 || sched.Of(n).Hints().Paced {
+		return false
 	}
-	*clockSpinBegan(c) = now
-	return c.Task.WakeAt(now + 1)
+	f := freshnessPart.Of(n)
+	if f.spentUntil-now > (freshBurst-1)*freshEvery {
+		return false
+	}
+	f.spentUntil = max(f.spentUntil, now) + freshEvery
+	return true
 }
