@@ -33,7 +33,8 @@ func benchCommand() *cobra.Command {
 		Long: `Runs a workload of docs/workloads.md on real instances, and fails on a wrong answer. Unless told
 otherwise it uses the size of chip that the workload is defined for, and the image named "debian".
 
-toolchains uses an image of its own, which this makes:
+toolchains and tree use images of their own, which these make:
+  rookery image debian tree --with ` + bench.TreePackages + `
   rookery image debian toolchains --with ` + bench.ToolchainPackages,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: names,
@@ -51,7 +52,8 @@ toolchains uses an image of its own, which this makes:
 	flags.BoolVar(&o.Minority, "minority", false, "with --fault: do it again and again, to the largest minority, drawn at random")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day and workday: how long it runs")
-	flags.StringSliceVar(&o.Parts, "parts", nil, "for toolchains: run only some of "+strings.Join(bench.ToolNames(), ", "))
+	flags.StringSliceVar(&o.Parts, "parts", nil, "for toolchains: run only some of "+strings.Join(bench.ToolNames(), ", ")+
+		"; for tree: of "+strings.Join(bench.TreeParts, ", "))
 	flags.IntSliceVar(&o.Beside, "beside", []int{16, 1}, "for toolchains: the other numbers of kernels to run on, or 0 for none")
 	state := addStateFlagAs(cmd, "use the running chip in `DIR`, which may be on many hosts")
 	chipFlags.exclude("state")

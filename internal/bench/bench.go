@@ -52,7 +52,7 @@ type Options struct {
 	// Fault, if set, is done during workday: to the busiest instance, or again and again to a Minority.
 	Fault    string
 	Minority bool
-	// Parts chooses among those of toolchains, and Beside are the other sizes of chip that it runs them on.
+	// Parts chooses among those of toolchains or tree, and Beside are the other sizes of chip that toolchains runs on.
 	Parts  []string
 	Beside []int
 	// Progress gets a line for each figure as it comes in. It may be nil.
@@ -92,6 +92,7 @@ var Workloads = []Workload{
 	{Name: "start", Kernels: 256, OwnChips: true, run: startUp},
 	{Name: "survive", Kernels: 256, OwnChips: true, run: survive},
 	{Name: "toolchains", Kernels: 256, OwnChips: true, Image: "toolchains", run: toolchains},
+	{Name: "tree", Kernels: 256, Image: "tree", run: tree},
 	{Name: "workday", Kernels: 256, run: workday},
 }
 
