@@ -28,6 +28,9 @@ func TestGuests(t *testing.T) {
 				name, kind, _ := strings.Cut(strings.TrimSpace(line), " ")
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
+					if kind == "root" && os.Geteuid() == 0 {
+						kind = "linux"
+					}
 					if kind == "linux" && slices.Contains(onHost, name) {
 						t.Run("linux", func(t *testing.T) { runOnHost(t, native, name) })
 					} else if kind == "linux" {

@@ -119,6 +119,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringVar(&f.job.Dir, "dir", "", "show the host's folder `DIR` as /job, and copy back what changes")
 	flags.StringVar(&f.job.Cwd, "cwd", "", "start in `GUEST_DIR`, which may be relative to /job")
 	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
+	flags.StringVar(&f.job.User, "user", "", "run as `USER`[:GROUP], each a name in the image or a number, and not as root")
 	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
 	flags.Var(size{&f.job.Memory}, "memory", "kill the job's largest process when all together hold more than `SIZE`, such as 2GiB")

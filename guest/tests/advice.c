@@ -179,6 +179,35 @@ CASE(address_space_is_limited) {
     OK(mremap(p, 60 * MIB, 200 * MIB, MREMAP_MAYMOVE));
 }
 
+static int descend(long bytes) {
+    volatile char frame[64 << 10];
+    frame[0] = 1;
+    return bytes > 0 ? descend(bytes - sizeof frame) + frame[0] : 0;
+}
+
+HELPER(descend) {
+    descend(atoi(argv[1]) * MIB);
+    return 0;
+}
+
+CASE(address_space_has_as_much_stack_as_was_used) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    long before = status_kib("VmSize:");
+    CHECK(status_kib("VmStk:") < 1024);
+    DIES(CHILD(1, limit(RLIMIT_AS, before * 1024 + 2 * MIB); descend(4 * MIB)), SIGSEGV);
+    limit(RLIMIT_AS, before * 1024 + 5 * MIB);
+    descend(3 * MIB);
+    CHECK(status_kib("VmSize:") >= before + 2048);
+    CHECK_ERR(mmap(NULL, 3 * MIB, PROT_NONE, PRIVATE, -1, 0), ENOMEM);
+    EXITS(CHILD(2, exec_helper("descend", "3")), 0);
+    DIES(CHILD(2, exec_helper("descend", "7")), SIGSEGV);
+}
+
+CASE(exec_kills_a_program_that_is_over_a_limit) {
+    DIES(CHILD(1, limit(RLIMIT_AS, 300 << 10); exec_helper("descend", "0")), SIGSEGV);
+    DIES(CHILD(1, limit(RLIMIT_DATA, PAGE); exec_helper("descend", "0")), SIGSEGV);
+}
+
 CASE(data_is_limited_to_what_is_private_and_writable) {
     limit(RLIMIT_DATA, status_kib("VmData:") * 1024 + 100 * MIB);
     CHECK_ERR(mmap(NULL, 200 * MIB, READ_WRITE, PRIVATE, -1, 0), ENOMEM);

@@ -3,12 +3,13 @@
  * A file is one subject, and holds named cases:
  *
  *     CASE(pipe_carries_bytes) { ... }     true of Linux, and of Rookery
+ *     ROOT_CASE(setuid_binds) { ... }      the same, for root; the reference is left out for another user
  *     CHIP_CASE(revoke_wakes) { ... }      true of Rookery alone; never run on the reference
  *     HELPER(echo) { ... }                 a program for exec_helper to start; sees argc and argv
  *
  *     ./subject            runs every case, each in a process of its own
  *     ./subject NAME       runs one, in this very process
- *     ./subject --list     prints "NAME linux" or "NAME chip" for each
+ *     ./subject --list     prints "NAME linux", "NAME root" or "NAME chip" for each
  *
  * A case starts in an empty folder of its own, and passes by returning. The reference is the
  * host's Linux, for which the file is compiled too. Put cases that need RISC-V under
@@ -38,6 +39,7 @@ static char self[PATH_MAX]; /* this program's absolute path */
 #define CASE_OF(name, kind) \
     static void case_##name(void); REGISTER(name, kind, case_##name, NULL) static void case_##name(void)
 #define CASE(name) CASE_OF(name, "linux")
+#define ROOT_CASE(name) CASE_OF(name, "root")
 #define CHIP_CASE(name) CASE_OF(name, "chip")
 #define HELPER(name) \
     static int helper_##name(int, char **); REGISTER(name, "helper", NULL, helper_##name) \

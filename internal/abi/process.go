@@ -123,6 +123,9 @@ const (
 	PR_SET_NO_NEW_PRIVS    = 38
 	PR_GET_NO_NEW_PRIVS    = 39
 
+	PR_GET_SECUREBITS = 27
+	PR_CAP_AMBIENT    = 47
+
 	PR_SET_TAGGED_ADDR_CTRL = 55
 	PR_GET_TAGGED_ADDR_CTRL = 56
 	PR_RISCV_V_SET_CONTROL  = 69
@@ -136,17 +139,38 @@ const (
 	CAP_DAC_READ_SEARCH  = 2
 	CAP_FOWNER           = 3
 	CAP_FSETID           = 4
+	CAP_KILL             = 5
+	CAP_SETGID           = 6
+	CAP_SETUID           = 7
 	CAP_SETPCAP          = 8
+	CAP_LINUX_IMMUTABLE  = 9
 	CAP_NET_BIND_SERVICE = 10
+	CAP_NET_ADMIN        = 12
+	CAP_IPC_LOCK         = 14
+	CAP_IPC_OWNER        = 15
 	CAP_SYS_CHROOT       = 18
+	CAP_SYS_PTRACE       = 19
 	CAP_SYS_ADMIN        = 21
 	CAP_SYS_NICE         = 23
 	CAP_SYS_RESOURCE     = 24
 	CAP_MKNOD            = 27
+	CAP_LEASE            = 28
+	CAP_MAC_OVERRIDE     = 32
 )
 
 // CAP_LAST_CAP is the number of Linux's last capability.
 const CAP_LAST_CAP = 40
+
+// A thread's securebits, which say how its capabilities follow its user ids.
+const (
+	SECBIT_NOROOT = 1 << (2 * iota)
+	SECBIT_NO_SETUID_FIXUP
+	SECBIT_KEEP_CAPS
+	SECBIT_NO_CAP_AMBIENT_RAISE
+)
+
+// NGROUPS_MAX is how many supplementary groups a thread can have.
+const NGROUPS_MAX = 65536
 
 // Flags of a personality.
 const (

@@ -102,6 +102,7 @@ const (
 	SI_USER     = 0
 	SI_KERNEL   = 0x80
 	SI_TIMER    = -2
+	SI_MESGQ    = -3
 	SI_TKILL    = -6
 	ILL_ILLOPC  = 1
 	SEGV_MAPERR = 1

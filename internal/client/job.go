@@ -27,6 +27,8 @@ import (
 type Job struct {
 	// Args[0] is a program of the chip, or a riscv64 file of the host, which is carried in.
 	Args []string
+	// User is who it runs as: see message.Start.
+	User string
 	// Env holds KEY=VALUE pairs, which add to or replace PATH and HOME.
 	Env []string
 	// Dir is the host's folder that the job sees as /job. Without it /job starts empty, and is lost.
@@ -140,9 +142,9 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	defer job.Waiting("taking the job's files in")()
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
-	s.start.Crashes = job.Crashed != nil
+	s.start.User, s.start.Crashes = job.User, job.Crashed != nil
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
-	if s.start.Env, err = environment(job.Env); err != nil {
+	if s.start.Env, err = environment(job.Env, job.User == ""); err != nil {
 		return err
 	}
 	if job.Dir != "" {
@@ -189,8 +191,12 @@ func (s *session) adopt(start message.Start) (err error) {
 	return nil
 }
 
-func environment(pairs []string) ([]string, error) {
-	env := []string{"PATH=/usr/bin:/bin", "HOME=/root"}
+// environment leaves the HOME of another user to the chip, which knows it.
+func environment(pairs []string, asRoot bool) ([]string, error) {
+	env := []string{"PATH=/usr/bin:/bin"}
+	if asRoot {
+		env = append(env, "HOME=/root")
+	}
 	for _, pair := range pairs {
 		key, _, ok := strings.Cut(pair, "=")
 		if !ok || key == "" {

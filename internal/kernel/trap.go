@@ -29,7 +29,7 @@ type trap struct {
 	fetching                   bool // the fault waits for another kernel
 	outing                     vm.Outing
 	growth                     *vm.Growth // once the fault has found nothing mapped
-	stackLimit                 uint64
+	stackLimit                 vm.GrowthLimits
 	nap                        sched.Nap
 	// returning says that the call has its result, and only its writes to memory are left.
 	returning   bool
@@ -272,7 +272,7 @@ func (tr *trap) serveFault(t *proc.Thread) error {
 		}
 		tr.growth = new(vm.Growth)
 	}
-	if tr.stackLimit == 0 {
+	if tr.stackLimit.Length == 0 {
 		limit, err := t.GrowthLimit()
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -74,6 +75,8 @@ type Description struct {
 // Async says who is signalled, and how, when a description that has O_ASYNC becomes ready. Package proc does that.
 type Async struct {
 	Owner abi.Owner
+	// By has chosen the Owner, and must be allowed to signal it.
+	By *cred.Credentials
 	// Signal is 0 for a SIGIO that tells no more. Any other tells of the descriptor FD.
 	Signal abi.Signal
 	FD     int32

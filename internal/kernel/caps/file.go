@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -75,11 +76,13 @@ type overLimit uint8
 
 func (overLimit) Error() string { return "the file would be larger than its writer's limit" }
 
-// Caller is what job control needs to know of the process that makes a call.
+// Caller is what a file needs to know of the thread that makes a call.
 type Caller struct {
 	PID, Group, Session int32
 	// Deaf are those of SIGTTIN and SIGTTOU that it blocks or ignores.
 	Deaf abi.SigSet
+	// Credentials are set for every file, and the rest only for one that may be a terminal or a socket.
+	Credentials *cred.Credentials
 }
 
 // Nonblocking reports whether the call must return EAGAIN rather than wait for the guest.

@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -55,7 +56,7 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 			return in.Attributes, in.directory == nil || len(in.directory.changing) == 0
 		}
 		if f.inBase() && s.job(n, f.Volume) != nil {
-			return treeAttributes(s.tree(n, f.Volume), f.node()), true
+			return treeAttributes(s.tree(n, f.Volume), f.Ref), true
 		}
 	default:
 		if a, granted := s.attributes[f.Inode]; granted {
@@ -65,7 +66,7 @@ func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
 			tree := s.tree(n, f.Volume)
 			parent := Ref{f.Volume, f.Volume.baseInode(tree.Parent(f.node()))}
 			if _, how := s.peek(n, parent, tree.Name(f.node())); how == asInBase {
-				return treeAttributes(tree, f.node()), true
+				return treeAttributes(tree, f.Ref), true
 			}
 		}
 	}
@@ -79,6 +80,9 @@ func (s *state) attributesOf(t *node.Task, ask *node.Ask, f Node) (Attributes, e
 
 // acquire is attributesOf, for a call that may want more.
 func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes, error) {
+	if f.Volume.computed() {
+		return s.computedAttributes(t, ask, f)
+	}
 	// The home has no grant that a writer would recall, so an exec there takes its turn.
 	if !ask.Begun() && !(w == wantProgram && f.Volume.writable() && s.inodes.Look(f.Inode) != nil) {
 		if a, ok := s.peekAttributes(t.Node, f); ok && w.metBy(&a) {
@@ -93,6 +97,20 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 		return Attributes{}, err
 	}
 	return g.Attributes, nil
+}
+
+func (s *state) computedAttributes(t *node.Task, ask *node.Ask, f Node) (Attributes, error) {
+	a, _ := s.peekAttributes(t.Node, f)
+	home, request := providers[f.Volume.Kind].Owner(t.Node, f.Inode.Serial)
+	if request == nil {
+		return a, nil
+	}
+	file, err := node.Do[cred.File](t, ask, home, request)
+	if err != node.ErrWait {
+		*ask = node.Ask{}
+	}
+	a.setOwnership(file)
+	return a, err
 }
 
 // askGrant always asks, and leaves ask ready for the next request.

@@ -11,6 +11,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/seeds"
@@ -33,7 +34,7 @@ func newChip(t testing.TB, kernels int, inImage, inBase []string) *chip {
 		n.BeginWindow(0, uint64(n.ID)) // each kernel's log has seeds of its own
 	}
 	c.pass(1e18)
-	c.job = MountJob(c.Nodes[0], c.tree(inBase), image.Hash{})
+	c.job = MountJob(c.Nodes[0], c.tree(inBase), image.Hash{}, cred.Owner{})
 	return c
 }
 

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -16,17 +17,29 @@ func init() { codec.Register((*device)(nil), (*zeroDevice)(nil), Entropy{}) }
 // A Special is a FIFO or a terminal that is being opened.
 type Special struct {
 	// Stat is what fstat should say. Its Rdev tells terminals apart.
-	Stat  abi.Stat
-	Path  string
-	Flags uint32
-	PID   int32
-	Name  FIFOName
+	Stat   abi.Stat
+	Path   string
+	Flags  uint32
+	PID    int32
+	Opener cred.Owner
+	Name   FIFOName
 }
 
 // OpenFIFO and OpenTerminal are set, in init, by the package that knows such files. Each makes the
 // request that opens one, whose answer is a caps.Ticket. A FIFO's is served at its inode's home, and a
 // terminal's on the caller's kernel.
 var OpenFIFO, OpenTerminal func(Special) node.Request
+
+// AskTerminal is set in the same way. Its request applies an Edit to /dev/pts/N, unless that is nil, and answers with its cred.File.
+var AskTerminal func(n *node.Node, number int, e Edit) (node.ID, node.Request)
+
+// askTerminal returns no request for a file of /dev that is no terminal.
+func askTerminal(n *node.Node, file uint64, e Edit) (node.ID, node.Request) {
+	if file < firstTerminal || AskTerminal == nil {
+		return 0, nil
+	}
+	return AskTerminal(n, int(file-firstTerminal), e)
+}
 
 // The devices' numbers, which are Linux's.
 var (
@@ -75,11 +88,12 @@ const (
 	firstTerminal = uint64(len(devFiles))
 )
 
-// TerminalStat is what stat says of /dev/pts/N. ttyname wants fstat to say the same.
-func TerminalStat(number uint32) abi.Stat {
+// TerminalStat is what stat says of a new /dev/pts/N. ttyname wants fstat to say the same.
+func TerminalStat(number uint32, owner uint32) abi.Stat {
+	const ttyGroup = 5
 	file := firstTerminal + uint64(number)
 	a := devices{}.Attributes(file)
-	a.Links = 1
+	a.Links, a.UID, a.GID = 1, owner, ttyGroup
 	return a.stat(Ref{Volume{Kind: Dev}, node.Name{Serial: file}})
 }
 
@@ -119,6 +133,20 @@ func (devices) Attributes(file uint64) Attributes {
 	return Attributes{Mode: f.mode, Device: f.device, Size: int64(len(f.target))}
 }
 
+func (devices) Owner(n *node.Node, file uint64) (node.ID, node.Request) {
+	return askTerminal(n, file, nil)
+}
+
+func (d devices) Permit(t *node.Task, q *Query, file uint64, access uint32) (err error) {
+	owner := cred.File{Mode: d.Attributes(file).Mode}
+	if home, request := d.Owner(t.Node, file); request != nil {
+		if owner, err = node.Do[cred.File](t, &q.Asks[0], home, request); err != nil {
+			return err
+		}
+	}
+	return q.Credentials.Permit(owner, access)
+}
+
 func (devices) Read(*node.Task, *Query, uint64) ([]byte, error) { return nil, abi.EINVAL }
 func (devices) Link(*node.Task, *Query, uint64) (Link, error)   { return Link{}, abi.EINVAL }
 
@@ -132,7 +160,7 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID, FIFOName{handle{opened: p.opened()}}}
+	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}}
 	file := device{handle: handle{opened: p.opened()}, number: a.Device}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:

@@ -5,6 +5,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -27,30 +28,27 @@ type Edit interface {
 // changed notes a change to the attributes, and written one to the content.
 func (in *inode) changed(n *node.Node) { in.Ctime, in.modified = n.ChangeTime(), true }
 
-func (in *inode) written(n *node.Node) {
+func (in *inode) written(n *node.Node, by *cred.Credentials) {
 	in.changed(n)
-	in.Mtime = in.Ctime
+	in.Mtime, in.Mode = in.Ctime, by.ModeAfterWrite(in.ownership())
 }
 
 // SetMode sets the permissions.
 type SetMode struct {
 	Mode uint32
-	// OnlyOwn says that the caller lacks CAP_FOWNER, and OnlyOwnGroup that it lacks CAP_FSETID.
-	OnlyOwn, OnlyOwnGroup bool
+	By   *cred.Credentials
 }
 
 func (e SetMode) apply(t *node.Task, in *inode) (any, error) {
 	if in.Mode&abi.S_IFMT == abi.S_IFLNK {
 		return nil, abi.EOPNOTSUPP
 	}
-	if e.OnlyOwn && in.UID != 0 {
-		return nil, abi.EPERM
-	}
-	if e.OnlyOwnGroup && in.GID != 0 {
-		e.Mode &^= abi.S_ISGID
+	next, err := e.By.Chmod(in.ownership(), e.Mode)
+	if err != nil {
+		return nil, err
 	}
 	was := in.isProgram()
-	in.Mode, in.WasProgram = in.Mode&abi.S_IFMT|e.Mode&0o7777, was
+	in.Mode, in.WasProgram = next.Mode, was
 	if !was && in.isProgram() {
 		in.writers.AddAll(in.users)
 	}
@@ -58,26 +56,18 @@ func (e SetMode) apply(t *node.Task, in *inode) (any, error) {
 	return nil, nil
 }
 
-// SetOwner sets the owner and the group, each unless it is negative.
+// SetOwner sets the owner and the group, each unless it is cred.NoID.
 type SetOwner struct {
-	UID, GID int32
-	// Unprivileged says that the caller lacks CAP_CHOWN.
-	Unprivileged bool
+	cred.Owner
+	By *cred.Credentials
 }
 
 func (e SetOwner) apply(t *node.Task, in *inode) (any, error) {
-	if e.Unprivileged && (e.UID != -1 || e.GID != -1) && (in.UID != 0 || e.UID > 0 || e.GID > 0 && uint32(e.GID) != in.GID) {
-		return nil, abi.EPERM
+	next, err := e.By.Chown(in.ownership(), e.Owner)
+	if err != nil {
+		return nil, err
 	}
-	if e.UID != -1 {
-		in.UID = uint32(e.UID)
-	}
-	if e.GID != -1 {
-		in.GID = uint32(e.GID)
-	}
-	if in.directory == nil {
-		in.Mode &^= abi.S_ISUID | (in.Mode&0o010)<<7 // set-group-id goes only if the group may execute
-	}
+	in.setOwnership(next)
 	in.changed(t.Node)
 	return nil, nil
 }
@@ -85,8 +75,7 @@ func (e SetOwner) apply(t *node.Task, in *inode) (any, error) {
 // SetTimes sets the times of access and of modification, as utimensat does.
 type SetTimes struct {
 	Atime, Mtime abi.Timespec
-	// OnlyOwn says that the caller lacks CAP_FOWNER, and OnlyWritable that it lacks CAP_DAC_OVERRIDE.
-	OnlyOwn, OnlyWritable bool
+	By           *cred.Credentials
 }
 
 // touches reports whether both times are set to now, which anyone who may write the file may do.
@@ -95,11 +84,11 @@ func (e SetTimes) touches() bool {
 }
 
 func (e SetTimes) apply(t *node.Task, in *inode) (any, error) {
-	if e.OnlyOwn && in.UID != 0 {
+	if !e.By.Owns(in.ownership()) {
 		if !e.touches() {
 			return nil, abi.EPERM
-		} else if e.OnlyWritable && in.allowed()&abi.W_OK == 0 {
-			return nil, abi.EACCES
+		} else if err := e.By.Permit(in.ownership(), abi.W_OK); err != nil {
+			return nil, err
 		}
 	}
 	in.changed(t.Node)
@@ -128,6 +117,7 @@ type Resize struct {
 	// ByName says that the caller does not have the file open for writing yet, and Opens that it is about to.
 	ByName, Opens bool
 	Limit         caps.SizeLimit
+	By            *cred.Credentials
 }
 
 func (e Resize) apply(t *node.Task, in *inode) (any, error) {
@@ -151,12 +141,15 @@ func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 		}
 	}
 	in.Size = e.Size
-	in.written(t.Node)
+	in.written(t.Node, e.By)
 	return nil, nil
 }
 
 // PunchHole turns a range of a regular file into zeros, and leaves the length alone.
-type PunchHole struct{ Start, End int64 }
+type PunchHole struct {
+	Start, End int64
+	By         *cred.Credentials
+}
 
 func (e PunchHole) apply(t *node.Task, in *inode) (any, error) {
 	if in.Seals&writeSeals != 0 {
@@ -167,7 +160,7 @@ func (e PunchHole) apply(t *node.Task, in *inode) (any, error) {
 			return nil, err
 		}
 	}
-	in.written(t.Node)
+	in.written(t.Node, e.By)
 	return nil, nil
 }
 
@@ -194,6 +187,7 @@ type write struct {
 	Data   []byte
 	Limit  caps.SizeLimit
 	Series caps.Series
+	By     *cred.Credentials
 }
 
 func (e *write) apply(t *node.Task, in *inode) (any, error) {
@@ -213,7 +207,7 @@ func (e *write) apply(t *node.Task, in *inode) (any, error) {
 		return nil, err
 	}
 	in.Size = in.object.Size()
-	in.written(t.Node)
+	in.written(t.Node, e.By)
 	return e.Offset, nil
 }
 

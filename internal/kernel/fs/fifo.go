@@ -13,6 +13,9 @@ type FIFOName struct{ handle handle }
 // Hold keeps the inode until Close.
 func (f *FIFOName) Hold(n *node.Node) { part.Of(n).hold(n, f.handle.opened.Ref) }
 
+// Stat describes the inode.
+func (f *FIFOName) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) { return f.handle.Stat(t, c) }
+
 // Close undoes Hold, and tells the watchers. It may return ErrWait, and then keeps its progress in c.
 func (f *FIFOName) Close(t *node.Task, c *caps.Call, writes bool) error {
 	drop := dropHold{File: f.handle.opened.Ref}

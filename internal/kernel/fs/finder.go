@@ -48,7 +48,7 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 // begin and end go around each step of a call of a Provider.
 func (f *finder) begin(c *Caller) *Query {
 	if f.query == nil {
-		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files, Job: c.Job}
+		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files, Job: c.Job, Credentials: c.Credentials}
 	}
 	return f.query
 }

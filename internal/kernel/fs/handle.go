@@ -71,7 +71,14 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err := e.refusal(d); err != nil {
 		return nil, err
 	}
-	return edit[any](t, &e.ask, handleOf(d).opened.Ref, e.Edit)
+	if h := handleOf(d); h != nil {
+		return edit[any](t, &e.ask, h.opened.Ref, e.Edit)
+	} else if fifo := fifoOf(d); fifo != nil {
+		return edit[any](t, &e.ask, fifo.handle.opened.Ref, e.Edit)
+	} else if file, ok := d.File().(Unnamed); ok {
+		return nil, EditUnnamed(t, file.Inode(), e.Edit)
+	}
+	return nil, abi.EPERM
 }
 
 func (e *EditOpen) refusal(d *caps.Description) error {
@@ -98,9 +105,6 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 		} else if !isRegular {
 			return abi.EINVAL
 		}
-	}
-	if handleOf(d) == nil {
-		return abi.EPERM
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -49,13 +50,17 @@ func (a *Attributes) stat(r Ref) abi.Stat {
 	}
 }
 
-func treeAttributes(tree *image.Tree, at image.Node) Attributes {
+func treeAttributes(tree *image.Tree, r Ref) Attributes {
+	at := r.node()
 	time := tree.Mtime(at)
 	a := Attributes{
 		Mode: uint32(tree.Mode(at)), Links: 1, Size: tree.Size(at), Content: tree.Content(at),
 		Atime: time, Mtime: time, Ctime: time, Extended: tree.Xattrs(at) != "",
 	}
 	a.UID, a.GID = tree.Owner(at)
+	if owner := r.Volume.Owner; owner != (cred.Owner{}) {
+		a.UID, a.GID = owner.UID, owner.GID
+	}
 	if tree.Mode(at).Type() == image.Dir {
 		a.Links, a.Size = 2+uint32(tree.Subdirs(at)), abi.BlockSize
 	}
@@ -92,7 +97,7 @@ func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
 	case r.isTop():
 		in = newInode(n, abi.S_IFDIR|tops[r.node()].mode)
 	case r.inBase() && s.job(n, r.Volume) != nil:
-		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r.node()), kept: true}
+		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r), kept: true}
 		if in.hidden = in.Mode&abi.S_IFMT != abi.S_IFDIR; !in.hidden {
 			in.directory = &directoryState{subdirs: int32(in.Links - 2)}
 		}
@@ -118,12 +123,13 @@ func newInode(n *node.Node, mode uint32) *inode {
 }
 
 // makeInode makes a file that is homed here, with the one link that it is about to be given. It may return ErrWait first.
-func (s *state) makeInode(t *node.Task, v Volume, mode uint32) (Ref, *inode, error) {
+func (s *state) makeInode(t *node.Task, v Volume, mode uint32, owner cred.Owner) (Ref, *inode, error) {
 	if err := AwaitInode(t); err != nil {
 		return Ref{}, nil, err
 	}
 	vm.Of(t.Node).AddOverhead(inodeOverhead)
 	r, in := Ref{v, t.Node.NewName()}, newInode(t.Node, mode)
+	in.UID, in.GID = owner.UID, owner.GID
 	s.inodes.Set(r.Inode, in)
 	return r, in, nil
 }
@@ -171,6 +177,9 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 		}
 		if in.xattrs != nil {
 			caps.Unreserve(n, in.xattrs.bytes)
+		}
+		if in.directory != nil {
+			in.directory.ownership.Abandon()
 		}
 		s.inodes.Delete(name)
 	}

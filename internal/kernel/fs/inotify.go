@@ -162,7 +162,7 @@ func (p *Path) Watchable(t *node.Task, onlyDirectory bool) (Node, error) {
 	case p.found.Type == foreign:
 		return Node{}, abi.EINVAL
 	}
-	return p.found, nil
+	return p.found, p.require(t, abi.R_OK, wantAttributes)
 }
 
 // AddWatch is the Operation of inotify_add_watch. Its answer is the watch's number, an int32.

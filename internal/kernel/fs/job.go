@@ -6,6 +6,7 @@ import (
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -37,10 +38,10 @@ func (s *state) noteTouched(n *node.Node, r Ref) {
 
 // MountJob makes a job's volume, anchored on n, that starts as an immutable tree, and returns a context
 // whose working directory is its top. It takes the same time however large the tree is.
-func MountJob(n *node.Node, base, carried image.Hash) Context {
+func MountJob(n *node.Node, base, carried image.Hash, owner cred.Owner) Context {
 	s := part.Of(n)
 	s.lastJob = (s.lastJob + 1) % (1 << 30)
-	v := Volume{Kind: Job, Anchor: n.ID, Number: s.lastJob, Base: base}
+	v := Volume{Kind: Job, Anchor: n.ID, Number: s.lastJob, Base: base, Owner: owner}
 	s.jobs[v.Number] = &jobVolume{moves: new(coherence.Line), touched: map[image.Node]bool{}}
 	return Context{Job: v, Carried: carried, Cwd: v.root(), Umask: 0o022}
 }
@@ -103,9 +104,9 @@ func (r discardDirectory) Serve(t *node.Task) (any, error) {
 type Chdir struct{ path *Path }
 
 // Step returns ctx with path as its working directory.
-func (c *Chdir) Step(t *node.Task, ctx Context, path string) (Context, error) {
+func (c *Chdir) Step(t *node.Task, ctx Context, by *cred.Credentials, path string) (Context, error) {
 	if c.path == nil {
-		p := NewPath(Caller{Context: ctx}, abi.AT_FDCWD, path, abi.AT_EMPTY_PATH)
+		p := NewPath(Caller{Context: ctx, Credentials: by}, abi.AT_FDCWD, path, abi.AT_EMPTY_PATH)
 		c.path = &p
 	}
 	dir, err := c.path.Directory(t)

@@ -158,7 +158,11 @@ func (b *LeaseBreak) Before(t *node.Task, p *Path, flags uint32) error {
 		}
 		b.path = new(NewPath(p.caller, p.dirfd, p.whole, abi.AT_SYMLINK_NOFOLLOW*count(flags&abi.O_NOFOLLOW != 0)))
 	}
-	if err := b.path.find(t, wantName); err == node.ErrWait {
+	err := b.path.find(t, wantName)
+	if err == nil {
+		err = b.path.mayOpen(t, flags)
+	}
+	if err == node.ErrWait {
 		return err
 	} else if err != nil {
 		return nil

@@ -69,10 +69,12 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 				return err
 			}
 		}
-		var err error
+		err := to.mayName(t)
 		switch {
+		case err == node.ErrWait:
 		case p.found.Volume != to.dir.Volume:
 			err = abi.EXDEV
+		case err != nil:
 		case p.found.Type == abi.S_IFDIR, p.via.Derived: // a name would outlive the capability's revocation
 			err = abi.EPERM
 		default:

@@ -221,9 +221,9 @@ func (b *borrowed) change(n *node.Node, name string) {
 }
 
 // removeBorrowed is an unlink with no message, if it returns a file.
-func (s *state) removeBorrowed(n *node.Node, dir Ref, name string) Entry {
+func (s *state) removeBorrowed(n *node.Node, dir Ref, name string, only node.Name) Entry {
 	b := s.loanOf(n, dir, name)
-	if b == nil || b.Name != name {
+	if b == nil || b.Name != name || !b.Entry.is(only) {
 		return Entry{}
 	}
 	b.change(n, "")
@@ -234,7 +234,7 @@ func (s *state) removeBorrowed(n *node.Node, dir Ref, name string) Entry {
 func (s *state) moveBorrowed(n *node.Node, m *move) Entry {
 	b := s.loanOf(n, m.From.Dir, m.From.Name)
 	if b == nil || b.Name != m.From.Name || m.changesParent() || m.compare() == 0 || !b.covers(m.To.Name) ||
-		m.exchange() || m.FromDir || m.ToDir {
+		m.exchange() || m.FromDir || m.ToDir || m.Clearance.refusal(b.Entry, Entry{}) != nil {
 		return Entry{}
 	}
 	b.change(n, m.To.Name)

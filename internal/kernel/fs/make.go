@@ -71,6 +71,11 @@ func (p *Path) knownToExist(n *node.Node) bool {
 func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	n, s, m := t.Node, part.Of(t.Node), p.progress()
 	if !p.ask.Begun() {
+		if err := p.mayName(t); err == node.ErrWait {
+			return Entry{}, err
+		} else if err != nil {
+			return p.takenOr(t, err)
+		}
 		if p.finder.ask.Begun() {
 			return p.takenOr(t, abi.ENOSPC)
 		}
@@ -83,7 +88,7 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 			s.hold(n, m.made)
 		}
 	}
-	old, err := p.nameNewFile(t, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target})
+	old, err := p.nameNewFile(t, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target}, file.Mode)
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		s.inodes.Delete(m.made.Inode)
 		(&removeShard{Dir: m.made}).end(n)
@@ -111,7 +116,7 @@ func (p *Path) makeFile(t *node.Task, file NewFile) error {
 	if file.Mode&abi.S_IFMT != abi.S_IFLNK {
 		file.Mode &^= p.caller.Umask
 	}
-	made, in, err := s.makeInode(t, p.dir.Volume, file.Mode)
+	made, in, err := s.makeInode(t, p.dir.Volume, file.Mode, p.caller.Credentials.Owner())
 	if err != nil {
 		return err
 	}

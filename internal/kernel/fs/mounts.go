@@ -67,7 +67,7 @@ func (s *state) mounted(n *node.Node, c *Context, dir Ref, name string) (Node, b
 	case "job":
 		return directory(c.Job.root()), c.Job.Kind == Job
 	case "host":
-		return directory(Ref{Volume: Volume{Base: c.Carried}}), c.Carried != image.Hash{}
+		return directory(Ref{Volume: Volume{Base: c.Carried, Owner: c.Job.Owner}}), c.Carried != image.Hash{}
 	}
 	return Node{}, false
 }
@@ -113,7 +113,7 @@ func (s *state) imageAttributes(n *node.Node, r Ref) Attributes {
 	if r == madeUpVar {
 		return Attributes{Mode: abi.S_IFDIR | 0o755, Links: 3, Size: abi.BlockSize}
 	}
-	a := treeAttributes(s.tree(n, r.Volume), r.node())
+	a := treeAttributes(s.tree(n, r.Volume), r)
 	if r == (Ref{}) {
 		a.Links = 1 // which tells find not to count on it
 	}

@@ -82,6 +82,8 @@ func (r *addName) step(t *node.Task) (added, error) {
 type removeName struct {
 	At    place
 	IsDir bool
+	// Only, if it is set, is the file that the asker may remove. Any other gives ESTALE.
+	Only node.Name
 
 	claim  claim
 	remove node.Ask
@@ -100,6 +102,8 @@ func (r *removeName) step(t *node.Task) (Entry, error) {
 	old := c.slot.entry
 	if !old.exists() {
 		return old, abi.ENOENT
+	} else if !old.is(r.Only) {
+		return old, abi.ESTALE
 	}
 	if err := mayReplace(old, r.IsDir); err != nil {
 		return old, err

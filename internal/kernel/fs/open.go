@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -105,6 +106,11 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return caps.Ticket{}, abi.ENOTDIR
 	case kind == abi.S_IFDIR && (writes(flags) || flags&(abi.O_CREAT|abi.O_TRUNC) != 0):
 		return caps.Ticket{}, abi.EISDIR
+	}
+	if err := p.mayOpen(t, flags); err != nil {
+		return caps.Ticket{}, err
+	}
+	switch kind := p.found.Type; {
 	case p.via != caps.Cap{} && (p.via.Derived || !p.via.PathOnly):
 		return p.reopen(t, flags)
 	case kind == abi.S_IFREG && !p.found.Volume.computed():
@@ -153,7 +159,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 		s.hold(n, p.found.Ref)
 	}
 	if atHome {
-		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{GrowOnly: !truncates, ByName: true, Opens: kind == writing}); err != nil {
+		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{GrowOnly: !truncates, ByName: true, Opens: kind == writing, By: p.caller.Credentials}); err != nil {
 			if err != node.ErrWait {
 				s.letGo(n, p.found.Ref)
 			}
@@ -171,7 +177,7 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return caps.Ticket{}, abi.EACCES
 	}
 	if flags&abi.O_TRUNC != 0 && p.found.Type == abi.S_IFREG {
-		if _, err := caps.DoCap[any](t, &p.progress().second, p.via, &EditOpen{Edit: Resize{}}); err != nil {
+		if _, err := caps.DoCap[any](t, &p.progress().second, p.via, &EditOpen{Edit: Resize{By: p.caller.Credentials}}); err != nil {
 			return caps.Ticket{}, err
 		}
 	}
@@ -186,7 +192,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	if flags&(abi.O_TMPFILE|abi.O_CREAT) != abi.O_TMPFILE || !writes(flags) {
 		return caps.Ticket{}, abi.EINVAL
 	}
-	dir, err := p.Directory(t)
+	dir, err := p.directory(t, abi.W_OK|abi.X_OK)
 	if err != nil {
 		return caps.Ticket{}, err
 	}
@@ -198,17 +204,17 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 		return caps.Ticket{}, err
 	}
 	s := part.Of(t.Node)
-	file, in, err := s.makeUnnamed(t, dir.Volume, mode&0o7777&^p.caller.Umask)
+	file, in, err := s.makeUnnamed(t, dir.Volume, mode&0o7777&^p.caller.Umask, p.caller.Credentials.Owner())
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	in.inherit(group)
+	in.inherit(group, mode, p.caller.Credentials)
 	in.linkable = flags&abi.O_EXCL == 0
 	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, dir, "# (deleted)")), nil
 }
 
-func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32) (*regular, *inode, error) {
-	made, in, err := s.makeInode(t, v, abi.S_IFREG|permissions)
+func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32, owner cred.Owner) (*regular, *inode, error) {
+	made, in, err := s.makeInode(t, v, abi.S_IFREG|permissions, owner)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -217,8 +223,8 @@ func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32) (*regula
 }
 
 // NewMemoryFile is memfd_create.
-func NewMemoryFile(t *node.Task, name string, sealable bool) (caps.Ticket, error) {
-	file, in, err := part.Of(t.Node).makeUnnamed(t, Volume{Kind: Anonymous}, 0o777)
+func NewMemoryFile(t *node.Task, name string, sealable bool, owner cred.Owner) (caps.Ticket, error) {
+	file, in, err := part.Of(t.Node).makeUnnamed(t, Volume{Kind: Anonymous}, 0o777, owner)
 	if err != nil {
 		return caps.Ticket{}, err
 	}

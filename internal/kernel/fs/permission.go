@@ -1,126 +1,254 @@
 package fs
 
 import (
-	"cmp"
-
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
-// Modes bind only a thread that has given up CAP_DAC_OVERRIDE, and the sticky bit one without CAP_FOWNER. Its paths are walked twice: first here, for the permissions,
-// and then by the call. So no other thread pays for them. A name that changes between the two walks is not checked again.
+// What a walk may pass, and what a call may do with what it has found. Package cred has the rules.
+//
+// The caller's kernel checks, from grants, and checks the very file that the walk found. A name may stand for another
+// by the time that it is removed, so where the file mattered, the request says which it was. What is asked of a file's
+// owner is checked at the file's home (edit.go).
+//
+// Each check returns at once for root, and gives its verdict once: a later step may have a request to see through.
 
-// A Permission is what a call needs of a path, beyond the search of every directory on the way.
-type Permission struct {
-	// OfFile is asked of the file if it is there. If it is not, OfNew is asked of its directory, and if it is, OfOld.
-	OfFile, OfNew, OfOld uint32
-	// MayRead says that the thread has CAP_DAC_READ_SEARCH, MayAll that it has CAP_DAC_OVERRIDE, and OnlyOwn that it lacks CAP_FOWNER.
-	MayRead, MayAll, OnlyOwn bool
-	Path                     Path
+// checks are the verdicts on one name of a path.
+type checks struct {
+	file, directory, removal, anyRemoval verdict
+	// removed is what the name stood for, if removal depends on that.
+	removed *Node
+	sticky  bool // the directory's bit binds the caller
 
-	// directory is what the thread may do in the one that has been searched last.
-	directory uint32
-	// sticky says that it is another user's directory, from which only a file's owner may remove it.
-	sticky   bool
-	searched bool
-	ask      node.Ask
-	done     bool
-	verdict  error
+	ask    node.Ask
+	finder finder
 }
 
-// Step returns ErrWait, and then EACCES, EPERM or nil. Other errors are left for the call to find.
-func (c *Permission) Step(t *node.Task) error {
-	if !c.done {
-		err := c.walk(t)
-		if err == node.ErrWait {
+type verdict struct {
+	given   bool
+	refusal error
+}
+
+func (v *verdict) of(check func() error) error {
+	if !v.given {
+		v.refusal = check()
+		v.given = v.refusal != node.ErrWait
+	}
+	return v.refusal
+}
+
+func (p *Path) checks() *checks { return allocate(&p.progress().checks) }
+
+// maySearch goes before a name is looked up.
+func (p *Path) maySearch(t *node.Task) error {
+	if c := p.caller.Credentials; p.name != "" && !c.Capable(abi.CAP_DAC_OVERRIDE) && !c.Capable(abi.CAP_DAC_READ_SEARCH) {
+		if err := p.permit(t, directory(p.dir), abi.X_OK, wantName); err != nil {
 			return err
-		} else if err == abi.EACCES || err == abi.EPERM {
-			c.verdict = err
-		}
-		c.done = true
-	}
-	return c.verdict
-}
-
-func (c *Permission) walk(t *node.Task) (err error) {
-	p := &c.Path
-	for err == nil && p.stage != atEnd {
-		switch p.stage {
-		case atStart:
-			err = p.start(t)
-		case atLink:
-			err = p.follow(t)
-		default:
-			err = c.pass(t)
 		}
 	}
-	switch {
-	case err == abi.ENOENT && p.stage == atName && p.atLast() && p.dir.Volume.writable():
-		return require(c.directory, c.OfNew)
-	case err != nil || p.found.Type == foreign || p.found.Type == abi.S_IFLNK && c.OfOld == 0:
-		return err
-	case c.OfOld != 0 && p.dir.Volume.writable():
-		return c.mayRemove(t)
-	}
-	a, err := part.Of(t.Node).attributesOf(t, &c.ask, p.found)
-	return cmp.Or(err, require(c.allowed(&a), c.OfFile))
+	p.searched = true
+	return nil
 }
 
-func (c *Permission) mayRemove(t *node.Task) error {
-	if err := require(c.directory, c.OfOld); err != nil || !c.OnlyOwn || !c.sticky || c.Path.namesNoEntry() {
-		return err
+// require refuses an access to what was found. w is what else the call is going to want of it.
+func (p *Path) require(t *node.Task, access uint32, w want) error {
+	if p.caller.Credentials == nil {
+		return nil
 	}
-	a, err := part.Of(t.Node).attributesOf(t, &c.ask, c.Path.found)
-	if err == nil && a.UID != 0 {
-		return abi.EPERM
-	}
-	return err
+	return p.checks().file.of(func() error { return p.permit(t, p.found, access, w) })
 }
 
-func (c *Permission) pass(t *node.Task) (err error) {
-	p := &c.Path
-	if !c.searched {
-		a, err := part.Of(t.Node).attributesOf(t, &c.ask, directory(p.dir))
+// mayOpen is require, with the flags of an open.
+func (p *Path) mayOpen(t *node.Task, flags uint32) error {
+	if p.caller.Credentials == nil || flags&abi.O_PATH != 0 || p.found.Type == abi.S_IFLNK {
+		return nil
+	}
+	return p.checks().file.of(func() error {
+		access := cred.OpenAccess(flags)
+		if flags&abi.O_NOATIME == 0 || p.found.Volume.computed() {
+			return p.permit(t, p.found, access, wanted(flags))
+		}
+		file, err := p.ownership(t, p.found, wanted(flags))
+		if err == nil {
+			err = p.caller.Credentials.Permit(file, access)
+		}
+		if err == nil && !p.caller.Credentials.Owns(file) {
+			return abi.EPERM
+		}
+		return err
+	})
+}
+
+// mayName refuses to make or remove a name in the directory that the walk has reached.
+func (p *Path) mayName(t *node.Task) error {
+	if p.caller.Credentials.Capable(abi.CAP_DAC_OVERRIDE) {
+		return nil
+	}
+	return p.checks().directory.of(func() error { return p.permit(t, directory(p.dir), abi.W_OK|abi.X_OK, wantName) })
+}
+
+func (p *Path) permit(t *node.Task, f Node, access uint32, w want) error {
+	switch stored := f.Type == abi.S_IFREG || f.Type == abi.S_IFDIR || f.Type == abi.S_IFLNK; {
+	case f.Volume.computed():
+		finder := &p.checks().finder
+		err := providers[f.Volume.Kind].Permit(t, finder.begin(&p.caller), f.Inode.Serial, access)
+		finder.end(err)
+		return err
+	case access&abi.W_OK != 0 && stored && !f.Volume.writable():
+		return abi.EROFS
+	}
+	file, err := p.ownership(t, f, w)
+	if err != nil {
+		return err
+	}
+	return p.caller.Credentials.Permit(file, access)
+}
+
+// ownership returns the mode and the owner of a file, or ESTALE.
+func (p *Path) ownership(t *node.Task, f Node, w want) (cred.File, error) {
+	switch s := part.Of(t.Node); {
+	case f.Type == foreign:
+		stat, err := caps.DoCap[abi.Stat](t, &p.checks().ask, p.via, new(caps.Stat))
+		return cred.FileOf(&stat), err
+	case f.Volume.Kind == Image:
+		a := s.imageAttributes(t.Node, f.Ref)
+		return a.ownership(), nil
+	case f.Type == abi.S_IFDIR && f.Volume.writable():
+		return s.directoryOwnership(t, f.Ref)
+	default:
+		a, err := s.acquire(t, &p.checks().ask, f, max(w, wantAttributes))
+		return a.ownership(), err
+	}
+}
+
+// unbound reports whether the caller may make and remove any name in any directory.
+func (p *Path) unbound() bool {
+	return p.caller.Credentials.Capable(abi.CAP_DAC_OVERRIDE) && p.caller.Credentials.Capable(abi.CAP_FOWNER)
+}
+
+// mayRemoveAny reports whether the caller may remove the last name whatever it stands for.
+func (p *Path) mayRemoveAny(t *node.Task) (bool, error) {
+	c := p.caller.Credentials
+	err := p.checks().anyRemoval.of(func() error {
+		dir, err := p.ownership(t, directory(p.dir), wantName)
+		if err == nil && (c.Permit(dir, abi.W_OK|abi.X_OK) != nil || c.BoundBySticky(dir)) {
+			return abi.EPERM
+		}
+		return err
+	})
+	if err == abi.EPERM {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// lookAtLast finds what the last name stands for, once.
+func (p *Path) lookAtLast(t *node.Task) (Node, error) {
+	c := p.checks()
+	if c.removed == nil {
+		found, err := c.finder.lookup(t, &p.caller, p.dir, p.name, wantAttributes)
 		if err != nil {
-			return err
+			return Node{}, err
 		}
-		c.directory, c.sticky = c.allowed(&a), a.Mode&abi.S_ISVTX != 0 && a.UID != 0
-		if p.name != "" && c.directory&abi.X_OK == 0 {
-			return abi.EACCES
-		}
+		c.removed = &found
 	}
-	err = p.pass(t, !p.atLast() || p.flags&abi.AT_SYMLINK_NOFOLLOW == 0, wantAttributes)
-	c.searched = err == node.ErrWait
-	return err
+	return *c.removed, nil
 }
 
-func require(allowed, needed uint32) error {
-	if needed&^allowed != 0 {
-		return abi.EACCES
+// mayRemove refuses an unlink or an rmdir. If it returns a file, the name must still stand for that.
+func (p *Path) mayRemove(t *node.Task) (only node.Name, _ error) {
+	if p.unbound() {
+		return only, nil
+	}
+	if free, err := p.mayRemoveAny(t); free || err != nil {
+		return only, err
+	}
+	found, err := p.lookAtLast(t)
+	if err != nil {
+		return only, err
+	} else if found.Type == 0 {
+		return only, abi.ENOENT
+	}
+	return found.Inode, p.mayDisplace(t, found, false)
+}
+
+// mayDisplace refuses to take the last name from a file, or to make it if there is none. A directory that goes
+// to another parent has its ".." written.
+func (p *Path) mayDisplace(t *node.Task, f Node, leavesParent bool) error {
+	if err := p.mayName(t); err != nil || f.Type == 0 {
+		return err
+	}
+	checks, c := p.checks(), p.caller.Credentials
+	return checks.removal.of(func() error {
+		if !checks.ask.Begun() {
+			dir, err := p.ownership(t, directory(p.dir), wantName)
+			if err != nil {
+				return err
+			}
+			checks.sticky = c.BoundBySticky(dir)
+		}
+		rewritten := leavesParent && f.Type == abi.S_IFDIR
+		if !checks.sticky && !rewritten {
+			return nil
+		}
+		switch file, err := p.ownership(t, f, wantAttributes); {
+		case err != nil:
+			return err
+		case checks.sticky && !c.Owns(file):
+			return abi.EPERM
+		case rewritten:
+			return c.Permit(file, abi.W_OK)
+		}
+		return nil
+	})
+}
+
+// A clearance is the verdict on a rename, which holds while its two names stand for these files.
+// The shard of the new name gives a Refusal in its place among the other errors.
+type clearance struct {
+	From, To node.Name
+	Refusal  abi.Errno
+}
+
+// mayRename returns no clearance for a rename that is allowed whatever its names stand for.
+func (p *Path) mayRename(t *node.Task, to *Path, m *move) (*clearance, error) {
+	if p.unbound() {
+		return nil, nil
+	}
+	if free, err := p.mayRemoveAny(t); free && !m.changesParent() || err != nil {
+		return nil, err
+	}
+	moved, err := p.lookAtLast(t)
+	if err != nil {
+		return nil, err
+	}
+	old, err := to.lookAtLast(t)
+	if err != nil {
+		return nil, err
+	}
+	if err = p.mayDisplace(t, moved, m.changesParent()); err == nil {
+		err = to.mayDisplace(t, old, m.changesParent() && m.exchange())
+	}
+	if refusal, _ := err.(abi.Errno); err == nil || refusal == abi.EACCES || refusal == abi.EPERM {
+		return &clearance{moved.Inode, old.Inode, refusal}, nil
+	}
+	return nil, err
+}
+
+// refusal is ESTALE if the clearance is of other files.
+func (c *clearance) refusal(moved, old Entry) error {
+	switch {
+	case c == nil || moved.Inode == old.Inode:
+		return nil
+	case moved.Inode != c.From || old.Inode != c.To:
+		return abi.ESTALE
+	case c.Refusal != 0:
+		return c.Refusal
 	}
 	return nil
 }
 
-const everyAccess = abi.R_OK | abi.W_OK | abi.X_OK
-
-// allowed is what the thread may do with a file.
-func (c *Permission) allowed(a *Attributes) uint32 {
-	switch {
-	case c.MayAll:
-		return everyAccess
-	case c.MayRead:
-		return a.allowed() | abi.R_OK | abi.X_OK*uint32(count(a.Mode&abi.S_IFMT == abi.S_IFDIR))
-	}
-	return a.allowed()
-}
-
-// allowed is what the mode lets user 0 of group 0 do.
-func (a *Attributes) allowed() uint32 {
-	switch {
-	case a.UID == 0:
-		return a.Mode >> 6 & everyAccess
-	case a.GID == 0:
-		return a.Mode >> 3 & everyAccess
-	}
-	return a.Mode & everyAccess
-}
+// is reports whether the entry is of a file, or true if none is given.
+func (e Entry) is(file node.Name) bool { return file == node.Name{} || file == e.Inode }

@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -14,12 +15,15 @@ type Program struct {
 	Size   int64
 	// File is what /proc/PID/exe opens. It is not set if that would get round a capability.
 	File Node
+	// Ownership has the set-id bits only if they count, which they do not by way of a capability that was lent.
+	Ownership cred.File
 }
 
 // OpenProgram opens a file for execve and for the loader. Set it to its zero value for another.
 type OpenProgram struct {
 	// PID is the process that /proc/self stands for.
 	PID int32
+	By  *cred.Credentials
 	// Interpreter says that it is a dynamic linker, which may be written while it runs.
 	Interpreter bool
 
@@ -39,7 +43,7 @@ type watchedExec struct {
 // it is a regular file that may be executed. flags are those of execveat, and table may be nil.
 func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd int, path string, flags int) (Program, error) {
 	if o.path == nil {
-		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID}, dirfd, path, flags)
+		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID, Credentials: o.By}, dirfd, path, flags)
 		o.path = &p
 	}
 	for o.program == nil {
@@ -95,8 +99,8 @@ func (o *OpenProgram) open(t *node.Task) error {
 	if err != nil {
 		return err
 	}
-	if a.Mode&0o111 == 0 {
-		return abi.EACCES
+	if err := o.By.Permit(a.ownership(), abi.X_OK); err != nil {
+		return err
 	}
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
 	if t.Node.Watching {
@@ -112,8 +116,10 @@ func (o *OpenProgram) open(t *node.Task) error {
 		}
 		source = file.keep(t.Node, source)
 	}
-	if o.program = (&Program{Source: source, Size: a.Size}); !p.via.Derived {
-		o.program.File = p.found
+	o.program = &Program{Source: source, Size: a.Size, File: p.found, Ownership: a.ownership()}
+	if p.via.Derived {
+		o.program.File = Node{}
+		o.program.Ownership.Mode &^= abi.S_ISUID | abi.S_ISGID
 	}
 	return nil
 }

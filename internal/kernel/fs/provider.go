@@ -2,6 +2,7 @@ package fs
 
 import (
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -14,6 +15,11 @@ type Provider interface {
 	List(t *node.Task, q *Query, dir uint64) ([]Listed, error)
 	// Attributes gives the Mode, and the Device or the Size if there is one.
 	Attributes(file uint64) Attributes
+	// Owner returns a request whose answer is the file's cred.File, and where to make it. It is nil if the file is root's,
+	// with the Mode of its Attributes.
+	Owner(n *node.Node, file uint64) (node.ID, node.Request)
+	// Permit refuses an access, which is made of R_OK, W_OK and X_OK.
+	Permit(t *node.Task, q *Query, file uint64, access uint32) error
 	// Read returns all of a regular file.
 	Read(t *node.Task, q *Query, file uint64) ([]byte, error)
 	// Link tells where a symbolic link leads now.
@@ -22,10 +28,11 @@ type Provider interface {
 
 // A Query is one call of a Provider.
 type Query struct {
-	// PID, TID, Files and Job say who is looking. Only Lookup and Link are told.
-	PID, TID int32
-	Files    *caps.Table
-	Job      Volume
+	// These say who is looking. Only Lookup, Permit and Link are told.
+	Credentials *cred.Credentials
+	PID, TID    int32
+	Files       *caps.Table
+	Job         Volume
 	// The rest is the Provider's to use. State holds a registered type.
 	Asks  [2]node.Ask
 	Round node.Round

@@ -28,22 +28,20 @@ func (p *Path) Stat(t *node.Task) (abi.Stat, error) {
 	return a.stat(p.found.Ref), err
 }
 
-// Access checks mode, as for root: only execution needs a permission, and writing a writable volume.
-func (p *Path) Access(t *node.Task, mode int) error {
-	if err := p.find(t, [...]want{wantName, abi.X_OK: wantAttributes}[mode&abi.X_OK]); err != nil {
-		return err
+// Access checks mode, which is made of R_OK, W_OK and X_OK.
+func (p *Path) Access(t *node.Task, mode uint32) error {
+	for {
+		if err := p.find(t, [...]want{wantName, abi.X_OK: wantAttributes}[mode&abi.X_OK]); err != nil || mode == 0 {
+			return err
+		}
+		asksMode := p.caller.Credentials != nil || mode&abi.X_OK != 0 && p.found.Type != abi.S_IFDIR
+		if !asksMode && (p.found.Volume.writable() || mode&abi.W_OK == 0) {
+			return nil
+		}
+		if err := p.permit(t, p.found, mode, wantAttributes); !p.stale(err) {
+			return err
+		}
 	}
-	if mode&abi.W_OK != 0 && p.found.Volume.Kind == Image && p.found.Type != foreign {
-		return abi.EROFS
-	}
-	if mode&abi.X_OK == 0 || p.found.Type == abi.S_IFDIR && !p.ask.Begun() {
-		return nil
-	}
-	a, err := p.attributes(t)
-	if err == nil && a.Mode&0o111 == 0 && a.Mode&abi.S_IFMT != abi.S_IFDIR {
-		return abi.EACCES
-	}
-	return err
 }
 
 // Readlink returns what a symbolic link says.
@@ -77,19 +75,24 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 }
 
 // Directory returns the directory that the path names, as chdir needs.
-func (p *Path) Directory(t *node.Task) (Ref, error) {
+func (p *Path) Directory(t *node.Task) (Ref, error) { return p.directory(t, abi.X_OK) }
+
+func (p *Path) directory(t *node.Task, access uint32) (Ref, error) {
 	if err := p.find(t, wantName); err != nil {
 		return Ref{}, err
 	}
 	if p.found.Type != abi.S_IFDIR {
 		return Ref{}, abi.ENOTDIR
 	}
-	return p.found.Ref, nil
+	return p.found.Ref, p.require(t, access, wantName)
 }
 
 // Endpoint returns what was bound to the socket's node that the path names.
 func (p *Path) Endpoint(t *node.Task) (node.Name, error) {
 	a, err := p.attributes(t)
+	if err == nil {
+		err = p.caller.Credentials.Permit(a.ownership(), abi.W_OK)
+	}
 	if err == nil && a.Endpoint == (node.Name{}) {
 		err = abi.ECONNREFUSED
 	}

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/image"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -32,6 +33,8 @@ type Volume struct {
 	Number uint32
 	// Base is the immutable tree of a job's volume, or of an image other than the chip's own.
 	Base image.Hash
+	// Owner, unless it is root, owns all that is in Base.
+	Owner cred.Owner
 }
 
 func (v Volume) writable() bool { return v.Kind == Shared || v.Kind == Job || v.Kind == Anonymous }

@@ -101,7 +101,7 @@ func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, s
 func (f *regular) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	var w *write
 	if !c.Ask.Begun() {
-		w = &write{Offset: c.Offset, Append: c.Flags&abi.O_APPEND != 0, Data: data, Limit: c.Limit, Series: c.Series}
+		w = &write{Offset: c.Offset, Append: c.Flags&abi.O_APPEND != 0, Data: data, Limit: c.Limit, Series: c.Series, By: c.Caller.Credentials}
 	}
 	offset, err := edit[int64](t, &c.Ask, f.opened.Ref, w)
 	if err == node.ErrWait && w != nil && f.opened.Inode.Home == t.Node.ID {

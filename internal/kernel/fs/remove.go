@@ -7,6 +7,14 @@ import (
 
 // Remove removes a name: a directory's, or any other file's.
 func (p *Path) Remove(t *node.Task, isDir bool) error {
+	for {
+		if err := p.remove(t, isDir); !p.stale(err) {
+			return err
+		}
+	}
+}
+
+func (p *Path) remove(t *node.Task, isDir bool) error {
 	if err := p.parent(t); err != nil {
 		return err
 	}
@@ -19,8 +27,12 @@ func (p *Path) Remove(t *node.Task, isDir bool) error {
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}
+	only, err := p.mayRemove(t)
+	if err != nil {
+		return err
+	}
 	if s := part.Of(t.Node); !isDir && !p.ask.Begun() && (p.more == nil || !p.more.removed.exists()) {
-		if file := s.removeBorrowed(t.Node, p.dir, p.name); file.exists() {
+		if file := s.removeBorrowed(t.Node, p.dir, p.name, only); file.exists() {
 			if s.dropLinkHere(t, file.Inode) {
 				return nil
 			}
@@ -36,7 +48,7 @@ func (p *Path) Remove(t *node.Task, isDir bool) error {
 			return err
 		}
 		old, err := changePlace[Entry](t, &p.ask, p.dir, p.name,
-			func(at place) node.Request { return &removeName{At: at, IsDir: isDir} })
+			func(at place) node.Request { return &removeName{At: at, IsDir: isDir, Only: only} })
 		switch err {
 		case nil:
 			return dropLink(t, &m.second, p.dir.Volume.node(old))

@@ -24,12 +24,22 @@ type move struct {
 	// Above are the directories from each of the two up to the top. They are set only while the
 	// volume's moves are held up.
 	AboveFrom, AboveTo []node.Name
+	Clearance          *clearance
 }
 
 func (m *move) exchange() bool { return m.Flags&abi.RENAME_EXCHANGE != 0 }
 
 // Rename moves the file to another name, with the flags of renameat2.
 func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
+	for {
+		if err := p.rename(t, to, flags); !p.stale(err) {
+			return err
+		}
+		*to = NewPath(to.caller, to.dirfd, to.whole, to.flags)
+	}
+}
+
+func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 	if err := p.parent(t); err != nil {
 		return err
 	}
@@ -58,6 +68,9 @@ func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 	}
 	if p.more != nil && p.more.renamed != nil {
 		return p.finishRename(t)
+	}
+	if what.Clearance, err = p.mayRename(t, to, &what); err != nil {
+		return err
 	}
 	done, err := p.changeNames(t, what)
 	if err != nil {
@@ -233,6 +246,8 @@ func (m *move) mayArrive(moved, old Entry) error {
 		return errMoves // it may be further above
 	case m.FromDir && !moved.isDir(), m.ToDir && !m.exchange() && !moved.isDir(), m.ToDir && m.exchange() && !old.isDir():
 		return abi.ENOTDIR
+	case m.Clearance.refusal(moved, old) != nil:
+		return m.Clearance.refusal(moved, old)
 	case old.exists() && !m.exchange():
 		return mayReplace(old, moved.isDir())
 	}

@@ -60,7 +60,7 @@ func (r Remains) Attributes(f Node) (Attributes, bool) {
 		return in.Attributes, true
 	}
 	if f.inBase() {
-		return treeAttributes(part.Of(n).tree(n, f.Volume), f.node()), true
+		return treeAttributes(part.Of(n).tree(n, f.Volume), f.Ref), true
 	}
 	return Attributes{}, false
 }

@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -29,9 +30,15 @@ func (in *inode) groupForChildren() inheritedGroup {
 	return inheritedGroup{true, in.GID}
 }
 
-// inherit is for a file that has no name yet.
-func (in *inode) inherit(group inheritedGroup) {
-	if in.GID = group.GID; in.directory == nil {
+// inherit is for a file that has no name yet. asked is the mode that its maker gave, before the umask.
+func (in *inode) inherit(group inheritedGroup, asked uint32, by *cred.Credentials) {
+	if in.GID = by.Owner().GID; group.Set {
+		in.GID = group.GID
+	}
+	if in.directory == nil {
+		if asked&0o010 != 0 && !by.MaySetGroupBit(in.GID) {
+			in.Mode &^= abi.S_ISGID
+		}
 		return
 	}
 	if in.Mode &^= abi.S_ISGID; group.Set {
@@ -67,7 +74,7 @@ func (r askGroup) Serve(t *node.Task) (any, error) {
 }
 
 // nameNewFile asks for the name of the file that has just been made, or returns what is there.
-func (p *Path) nameNewFile(t *node.Task, e Entry) (Entry, error) {
+func (p *Path) nameNewFile(t *node.Task, e Entry, mode uint32) (Entry, error) {
 	for m := p.progress(); ; p.ask = (node.Ask{}) {
 		answer, err := changePlace[added](t, &p.ask, p.dir, p.name, func(at place) node.Request {
 			return &addName{At: at, Entry: e, New: true, Group: m.group}
@@ -76,6 +83,6 @@ func (p *Path) nameNewFile(t *node.Task, e Entry) (Entry, error) {
 			return answer.Old, err
 		}
 		m.group = *answer.Group
-		part.Of(t.Node).inodes.Get(e.Inode).inherit(m.group)
+		part.Of(t.Node).inodes.Get(e.Inode).inherit(m.group, mode, p.caller.Credentials)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
 )
@@ -32,6 +33,7 @@ type state struct {
 	views        map[node.Name]*view // by directory
 	viewWeight   int
 	attributes   map[node.Name]Attributes
+	ownerships   map[node.Name]cred.File // of directories
 	contents     map[node.Name][]byte
 	contentBytes int
 	// asking counts the requests under way whose answers may be grants.
@@ -56,7 +58,7 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		locks: map[Ref]*lockTable{}, lockWaits: map[int32][]*lockWait{}, waitsAt: map[int32][]node.ID{},
 		longWrites: map[node.Name]*longWrite{}, jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
-		attributes: map[node.Name]Attributes{}, contents: map[node.Name][]byte{},
+		attributes: map[node.Name]Attributes{}, ownerships: map[node.Name]cred.File{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 	}
 })

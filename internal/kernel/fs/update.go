@@ -19,13 +19,10 @@ func (p *Path) Edit(t *node.Task, e Edit) error {
 		if err := p.find(t, wantName); err != nil {
 			return err
 		}
-		if err := p.mayEdit(e); err != nil {
-			return err
-		}
-		var err error
-		if p.via != (caps.Cap{}) {
+		err := p.mayEdit(t, e)
+		if err == nil && p.via != (caps.Cap{}) {
 			_, err = caps.DoCap[any](t, &p.ask, p.via, &EditOpen{Edit: e, ByPath: true})
-		} else {
+		} else if err == nil {
 			_, err = edit[any](t, &p.ask, p.found.Ref, e)
 		}
 		if !p.stale(err) {
@@ -34,13 +31,15 @@ func (p *Path) Edit(t *node.Task, e Edit) error {
 	}
 }
 
-func (p *Path) mayEdit(e Edit) error {
+func (p *Path) mayEdit(t *node.Task, e Edit) error {
 	_, resize := e.(Resize)
 	switch {
 	case resize && p.found.Type == abi.S_IFDIR:
 		return abi.EISDIR
 	case resize && p.found.Type != abi.S_IFREG:
 		return abi.EINVAL
+	case resize:
+		return p.require(t, abi.W_OK, wantAttributes)
 	}
 	return nil
 }
@@ -48,10 +47,8 @@ func (p *Path) mayEdit(e Edit) error {
 // edit has an Edit applied, once for each ask.
 func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, error) {
 	var none Answer
-	if times, ok := e.(SetTimes); ok && file.Volume.Kind == Dev && times.touches() {
-		return none, nil // a device's times are always now
-	} else if !file.Volume.writable() {
-		return none, abi.EROFS
+	if !file.Volume.writable() {
+		return none, editUnwritable(t, ask, file, e)
 	}
 	var request node.Request
 	if !ask.Begun() {
@@ -60,6 +57,19 @@ func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, er
 		request = &update{File: file, Edit: e, Dropped: s.asking == 0}
 	}
 	return node.Do[Answer](t, ask, file.Inode.Home, request)
+}
+
+func editUnwritable(t *node.Task, ask *node.Ask, file Ref, e Edit) error {
+	if file.Volume.Kind != Dev {
+		return abi.EROFS
+	}
+	if home, request := askTerminal(t.Node, file.Inode.Serial, e); request != nil {
+		return ask.Do(t, home, request)
+	}
+	if times, ok := e.(SetTimes); ok && times.touches() {
+		return nil // a device's times are always now
+	}
+	return abi.EROFS
 }
 
 // update carries an Edit to the inode's home.
@@ -156,7 +166,10 @@ func (r *update) recall(t *node.Task, in *inode) error {
 			in.line.Remove(id)
 		}
 	}
-	return in.line.Change(t, recall)
+	if err := in.line.Change(t, recall); err != nil {
+		return err
+	}
+	return in.recallOwnership(t, r.File.Inode, r.Edit)
 }
 
 // recallRunners returns nil once the file is not running, and no kernel could start it without asking.

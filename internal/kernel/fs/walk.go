@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -19,8 +20,9 @@ const (
 // Caller is who a path is resolved for.
 type Caller struct {
 	Context
-	Files    *caps.Table // may be nil
-	PID, TID int32
+	Files       *caps.Table // may be nil
+	PID, TID    int32
+	Credentials *cred.Credentials
 }
 
 // A Path is an argument of one call, and how far the call has got with it. Its exported methods are
@@ -42,6 +44,7 @@ type Path struct {
 	// via is the capability by which found was reached, if that was not by a name.
 	via      caps.Cap
 	links    uint8
+	searched bool // the caller may look name up
 	restarts uint16
 	refusal  abi.Errno
 
@@ -53,6 +56,7 @@ type Path struct {
 
 // progress is what the longer calls remember, and the short ones need not allocate.
 type progress struct {
+	checks      *checks
 	made        Ref
 	group       inheritedGroup // that it was given
 	removed     Entry          // under a loan
@@ -151,6 +155,9 @@ func (p *Path) next() {
 		end = len(path)
 	}
 	p.name, p.rest, p.stage, p.via = path[:end], path[end:], atName, caps.Cap{}
+	if p.searched = p.caller.Credentials == nil; p.more != nil {
+		p.more.checks = nil
+	}
 }
 
 func trimSlashes(path string) string {
@@ -177,6 +184,8 @@ func (p *Path) parent(t *node.Task) error {
 			err = p.start(t)
 		case p.stage == atLink:
 			err = p.follow(t)
+		case p.stage == atName && !p.searched:
+			err = p.maySearch(t)
 		case p.stage == atName && !p.atLast():
 			if !p.skim(t.Node) {
 				err = p.pass(t, true, wantName)
@@ -327,7 +336,7 @@ func (p *Path) attributes(t *node.Task) (Attributes, error) {
 		}
 		if p.found.Type == foreign {
 			stat, err := caps.DoCap[abi.Stat](t, &p.ask, p.via, new(caps.Stat))
-			return Attributes{Mode: stat.Mode}, err
+			return Attributes{Mode: stat.Mode, UID: stat.UID, GID: stat.GID}, err
 		}
 		a, err := part.Of(t.Node).attributesOf(t, &p.ask, p.found)
 		if !p.stale(err) {

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -52,11 +53,29 @@ func checkXattr(name string) error {
 type SetXattr struct {
 	Xattr
 	MustBeNew, MustExist, Remove bool
+	By                           *cred.Credentials
+}
+
+// permit refuses the caller.
+func (e SetXattr) permit(file cred.File) error {
+	switch space, _, _ := strings.Cut(e.Name, "."); {
+	case space == "trusted" || space == "security":
+		if !e.By.Capable(abi.CAP_SYS_ADMIN) {
+			return abi.EPERM
+		}
+		return nil
+	case space == "system":
+		return nil
+	case space != "user", file.Mode&abi.S_IFMT == abi.S_IFREG:
+	case file.Mode&abi.S_IFMT != abi.S_IFDIR, e.By.BoundBySticky(file):
+		return abi.EPERM
+	}
+	return e.By.Permit(file, abi.W_OK)
 }
 
 func (e SetXattr) apply(t *node.Task, in *inode) (any, error) {
-	if kind := in.Mode & abi.S_IFMT; kind != abi.S_IFREG && kind != abi.S_IFDIR && strings.HasPrefix(e.Name, "user.") {
-		return nil, abi.EPERM
+	if err := e.permit(in.ownership()); err != nil {
+		return nil, err
 	} else if err := checkXattr(e.Name); err != nil {
 		return nil, err
 	}
@@ -112,6 +131,11 @@ func (p *Path) xattrs(t *node.Task, name string) (list []Xattr, err error) {
 		return nil, abi.EOPNOTSUPP
 	case name != "" && checkXattr(name) != nil:
 		return nil, checkXattr(name)
+	}
+	if strings.HasPrefix(name, "user.") {
+		if err := p.require(t, abi.R_OK, wantAttributes); err != nil {
+			return nil, err
+		}
 	}
 	if a, known := part.Of(t.Node).peekAttributes(t.Node, p.found); p.ask.Begun() || !known || a.Extended {
 		list, err = askXattrs(t, &p.ask, readXattrs{File: p.found.Ref, Name: name})

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -127,7 +128,7 @@ func If(condition bool, events uint32) uint32 {
 }
 
 // NewStat describes a new file that has no name, on a device that stands for its kind.
-func NewStat(n *node.Node, device uint64, mode uint32) abi.Stat {
+func NewStat(n *node.Node, device uint64, mode uint32, owner cred.Owner) abi.Stat {
 	now, inode := n.Date(), n.NewName().Serial*uint64(n.Kernels())+uint64(n.ID)
-	return abi.Stat{Dev: device, Ino: inode, Mode: mode, Nlink: 1, Atime: now, Mtime: now, Ctime: now}
+	return abi.Stat{Dev: device, Ino: inode, Mode: mode, Nlink: 1, UID: owner.UID, GID: owner.GID, Atime: now, Mtime: now, Ctime: now}
 }

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
@@ -54,8 +55,8 @@ type pipeEnd struct {
 
 // NewPipe makes a pipe on n, and returns its two ends. Kernel code uses an end that it keeps through
 // caps.DoCap, with caps.Read and caps.Write.
-func NewPipe(n *node.Node, flags uint32) (read, write caps.Ticket) {
-	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600), size: defaultPipeSize}
+func NewPipe(n *node.Node, flags uint32, owner cred.Owner) (read, write caps.Ticket) {
+	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600, owner), size: defaultPipeSize}
 	path := "pipe:[" + strconv.FormatUint(p.stat.Ino, 10) + "]"
 	read = caps.NewRoot(n, p.open(true, false), flags&^abi.O_DIRECT|abi.O_RDONLY, path)
 	return read, caps.NewRoot(n, p.open(false, true), flags|abi.O_WRONLY, path)
@@ -164,7 +165,15 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	return count, nil
 }
 
-func (e *pipeEnd) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return e.pipe.stat, nil }
+func (e *pipeEnd) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
+	if e.name != nil {
+		return e.name.Stat(t, c)
+	}
+	return e.pipe.stat, nil
+}
+
+// Inode implements fs.Unnamed.
+func (e *pipeEnd) Inode() *abi.Stat { return &e.pipe.stat }
 
 func (e *pipeEnd) Unread() int { return e.pipe.data.Len() }
 

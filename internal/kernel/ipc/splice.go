@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -26,6 +27,7 @@ type Splice struct {
 	Size  int
 	Flags uint32 // status flags for this call alone
 	Limit caps.SizeLimit
+	By    *cred.Credentials
 	// ToStream has it wait for room first, and then write only what fits: so it never waits for a guest
 	// while it holds bytes.
 	ToStream bool
@@ -70,7 +72,7 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 		}
 		source.Activity().held = len(s.data)
 	}
-	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Limit: s.Limit, Spliced: s.ToStream, Once: s.ToStream}
+	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Limit: s.Limit, Caller: caps.Caller{Credentials: s.By}, Spliced: s.ToStream, Once: s.ToStream}
 	count, err := caps.DoCap[int](t, &s.write, s.To, write)
 	if err == node.ErrWait {
 		return 0, err

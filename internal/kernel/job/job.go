@@ -68,10 +68,12 @@ const (
 )
 
 func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
-	n.LearnDate(start.Newest + 1) // the date may have been set back since the client read it
+	n.LearnDate(start.Newest + 1)          // the date may have been set back since the client read it
+	account, _ := accountOf(n, start.User) // the launch reports an error
+	owner := account.credentials.Owner()
 	return &job{
 		id: message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
-		view: fs.MountJob(n, start.Folder, start.Carried), streams: newStreams(n, start.Lasting),
+		view: fs.MountJob(n, start.Folder, start.Carried, owner), streams: newStreams(n, start.Lasting, owner),
 	}
 }
 

@@ -73,7 +73,11 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if size > proc.MostArguments {
 		return fmt.Errorf("the arguments and environment take %d bytes, and %d is the most", size, proc.MostArguments)
 	}
-	view, err := l.chdir.Step(t, j.view, start.Cwd)
+	account, err := accountOf(t.Node, start.User)
+	if err != nil {
+		return err
+	}
+	view, err := l.chdir.Step(t, j.view, account.credentials, start.Cwd)
 	if err == node.ErrWait {
 		return err
 	} else if err != nil {
@@ -83,7 +87,8 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if err != nil {
 		return fmt.Errorf("kernel %d has no terminal left (%w): run the job with its input from a pipe", t.Node.ID, err)
 	}
-	l.program = proc.Program{Argv: start.Args, Env: start.Env, FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
+	l.program = proc.Program{Argv: start.Args, Env: account.environment(start.Env), FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
+	l.program.Credentials = account.credentials
 	l.program.Quota = proc.Quota{Memory: start.Memory, Threads: start.PIDs}
 	if start.Observe {
 		l.program.Observer = j.starter

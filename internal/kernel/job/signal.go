@@ -32,7 +32,7 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 		if s.Group {
 			send = proc.SignalGroup
 		}
-		if err := send(t, &s.ask, j.root.PID, abi.SigInfo{Signal: abi.Signal(s.Number), Code: abi.SI_KERNEL}); err == node.ErrWait {
+		if err := send(t, &s.ask, j.root.PID, abi.SigInfo{Signal: abi.Signal(s.Number), Code: abi.SI_KERNEL}, nil); err == node.ErrWait {
 			return nil, err
 		}
 	}
@@ -128,5 +128,5 @@ type warning struct {
 }
 
 func (w *warning) Serve(t *node.Task) (any, error) {
-	return nil, proc.SignalGroup(t, &w.ask, w.Group, abi.SigInfo{Signal: abi.SIGTERM, Code: abi.SI_KERNEL})
+	return nil, proc.SignalGroup(t, &w.ask, w.Group, abi.SigInfo{Signal: abi.SIGTERM, Code: abi.SI_KERNEL}, nil)
 }

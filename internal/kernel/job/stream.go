@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -26,13 +27,16 @@ type stream struct {
 	ended, closed bool
 }
 
-func newStream(n *node.Node) stream {
-	return stream{stat: ipc.NewStat(n, streamDevice, abi.S_IFIFO|0o600)}
+func newStream(n *node.Node, owner cred.Owner) stream {
+	return stream{stat: ipc.NewStat(n, streamDevice, abi.S_IFIFO|0o600, owner)}
 }
 
 func (s *stream) path() string { return "pipe:[" + strconv.FormatUint(s.stat.Ino, 10) + "]" }
 
 func (s *stream) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat, nil }
+
+// Inode implements fs.Unnamed.
+func (s *stream) Inode() *abi.Stat { return &s.stat }
 
 func (s *stream) end() {
 	s.ended = true

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -23,12 +24,12 @@ type streams struct {
 	keyboard, screen *node.Task
 }
 
-func newStreams(n *node.Node, lasting bool) *streams {
+func newStreams(n *node.Node, lasting bool, owner cred.Owner) *streams {
 	tr := newTranscript(lasting)
 	return &streams{
-		stdin:      &input{stream: newStream(n)},
-		stdout:     &output{stream: newStream(n), which: message.Stdout, transcript: tr},
-		stderr:     &output{stream: newStream(n), which: message.Stderr, transcript: tr},
+		stdin:      &input{stream: newStream(n, owner)},
+		stdout:     &output{stream: newStream(n, owner), which: message.Stdout, transcript: tr},
+		stderr:     &output{stream: newStream(n, owner), which: message.Stderr, transcript: tr},
 		transcript: tr,
 	}
 }
@@ -74,7 +75,7 @@ func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Tick
 		stdout := caps.NewRoot(n, s.stdout, abi.O_WRONLY, s.stdout.path())
 		return [3]caps.Ticket{stdin, stdout, s.openStderr(n, stdout, !start.OneOutput)}, tty, nil
 	}
-	pair, err := terminal.NewPair(n, winsize(*start.Terminal))
+	pair, err := terminal.NewPair(n, winsize(*start.Terminal), s.stdin.stat.UID)
 	if err != nil {
 		return tickets, tty, err
 	}

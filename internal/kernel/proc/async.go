@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
@@ -27,6 +28,7 @@ func asyncOf(d *caps.Description) *caps.Async {
 type SetAsync struct {
 	Owner  *abi.Owner
 	Signal *abi.Signal
+	By     *cred.Credentials
 }
 
 // Async is what fcntl tells of signal-driven I/O.
@@ -39,7 +41,7 @@ type Async struct {
 func (op SetAsync) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	a := asyncOf(d)
 	if op.Owner != nil {
-		a.Owner = *op.Owner
+		a.Owner, a.By = *op.Owner, op.By
 	}
 	if op.Signal != nil {
 		a.Signal = *op.Signal
@@ -110,7 +112,7 @@ func signalOwner(n *node.Node, a *caps.Async, code, band int32) {
 
 // signalUrgent is caps.SignalUrgent. SIGURG needs no O_ASYNC, and takes the place of a plain SIGIO.
 func signalUrgent(n *node.Node, d *caps.Description) {
-	if home, request := signalFor(n, d.Async.Owner, abi.SigInfo{Signal: abi.SIGURG, Code: abi.SI_KERNEL}); request != nil {
+	if home, request := signalFor(n, d.Async, abi.SigInfo{Signal: abi.SIGURG, Code: abi.SI_KERNEL}); request != nil {
 		n.Post(home, request)
 	}
 	if d.Flags&abi.O_ASYNC != 0 && d.Async.Signal != 0 {
@@ -132,18 +134,22 @@ func ownersSignal(n *node.Node, a *caps.Async, code, band int32) (node.ID, node.
 	if a.Signal == 0 {
 		info = abi.SigInfo{Signal: abi.SIGIO, Code: abi.SI_KERNEL}
 	}
-	return signalFor(n, a.Owner, info)
+	return signalFor(n, a, info)
 }
 
-func signalFor(n *node.Node, owner abi.Owner, info abi.SigInfo) (node.ID, node.Request) {
-	switch id := owner.ID; {
+func signalFor(n *node.Node, a *caps.Async, info abi.SigInfo) (node.ID, node.Request) {
+	var by *Sender
+	if a.By.Acting().UID != 0 {
+		by = &Sender{Credentials: a.By}
+	}
+	switch owner, id := a.Owner, a.Owner.ID; {
 	case id == 0:
 		return 0, nil
 	case owner.Kind == abi.F_OWNER_TID:
-		return n.ID, &killThread{TID: id, Info: info}
+		return n.ID, &killThread{TID: id, Info: info, By: by}
 	case owner.Kind == abi.F_OWNER_PID:
-		return n.ID, &killByID{kill: kill{id, info}}
+		return n.ID, &killByID{kill: kill{id, info, by}}
 	default:
-		return Of(n).maker(id), &signalGroup{Group: id, Info: info}
+		return Of(n).maker(id), &signalGroup{Group: id, Info: info, By: by}
 	}
 }

@@ -1,9 +1,12 @@
 package proc
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -27,13 +30,15 @@ type Attributes struct {
 	NewMarks vm.Marks
 	// Barriers are the commands of membarrier for which the program has registered.
 	Barriers uint8
-	// MayGrow says that the program has made a mapping that grows down.
-	MayGrow bool
+	// MayGrow says that the program has made a mapping that grows down, and StackGrows that its first stack is one.
+	MayGrow, StackGrows bool
 	// ToldOfCrashes is the client that wants a debug.Crash if it has one, or 0.
 	ToldOfCrashes machine.Peer
 	// Subreaper says that it adopts the orphans among its descendants.
 	Subreaper bool
-	// Undumpable is only remembered: no process leaves a core file.
+	// Credentials are those of the first thread.
+	Credentials *cred.Credentials
+	// Undumpable closes it to its own user, in /proc. No process leaves a core file.
 	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string
@@ -58,6 +63,11 @@ func (a *Attributes) Action(signal abi.Signal) abi.SigAction {
 	return a.Actions[signal-1]
 }
 
+// DataLimit is RLIMIT_DATA. Linux takes zero to be about brk alone, for Valgrind's sake.
+func (a *Attributes) DataLimit() uint64 {
+	return cmp.Or(a.Limits[abi.RLIMIT_DATA].Cur, a.Limits[abi.RLIMIT_DATA].Max)
+}
+
 func firstLimits() (limits [abi.RLIM_NLIMITS]abi.Rlimit) {
 	for i := range limits {
 		limits[i] = abi.Rlimit{Cur: abi.RLIM_INFINITY, Max: abi.RLIM_INFINITY}
@@ -65,7 +75,8 @@ func firstLimits() (limits [abi.RLIM_NLIMITS]abi.Rlimit) {
 	limits[abi.RLIMIT_STACK].Cur = 8 << 20
 	limits[abi.RLIMIT_CORE].Cur = 0
 	limits[abi.RLIMIT_NOFILE] = abi.Rlimit{Cur: 1024, Max: caps.MaxDescriptors}
-	limits[abi.RLIMIT_SIGPENDING] = abi.Rlimit{Cur: mostQueued, Max: mostQueued}
+	limits[abi.RLIMIT_MEMLOCK] = abi.Rlimit{Cur: 8 << 20, Max: 8 << 20}
+	limits[abi.RLIMIT_NICE], limits[abi.RLIMIT_RTPRIO] = abi.Rlimit{}, abi.Rlimit{}
 	return limits
 }
 
@@ -81,14 +92,14 @@ func (p *Process) Attributes(t *node.Task) (*Attributes, error) {
 func (p *Process) PeekAttributes() *Attributes { return p.attributes }
 
 // GrowthLimit implements vm.Grower.
-func (t *Thread) GrowthLimit() (uint64, error) {
+func (t *Thread) GrowthLimit() (vm.GrowthLimits, error) {
 	a, err := t.Process.Attributes(t.Task)
 	if err != nil {
-		return 0, err
+		return vm.GrowthLimits{}, err
 	} else if !a.MayGrow {
-		return 0, vm.ErrUnmapped
+		return vm.GrowthLimits{}, vm.ErrUnmapped
 	}
-	return max(a.Limits[abi.RLIMIT_STACK].Cur, 1), nil
+	return vm.GrowthLimits{Length: max(StackSize(a.Limits[abi.RLIMIT_STACK].Cur), 1), Space: a.Limits[abi.RLIMIT_AS].Cur}, nil
 }
 
 type fetchAttributes struct{ PID PID }
@@ -214,20 +225,23 @@ type SetLimit struct {
 	PID      PID
 	Resource int
 	Limit    *abi.Rlimit // nil only asks
-	// OnlyLower says that the caller lacks CAP_SYS_RESOURCE, and so cannot raise a hard limit.
-	OnlyLower bool
+	Caller   PID
+	By       *cred.Credentials
 
 	lookup lookup
 }
 
 // Serve finds the process from any kernel.
 func (r *SetLimit) Serve(t *node.Task) (any, error) {
-	if r.PID == Init && r.Limit == nil {
+	if r.PID == Init && r.Limit == nil && r.By.MayLimit(nil) {
 		return firstLimits()[r.Resource], nil
 	}
 	p, err := r.lookup.find(t, &r.PID)
 	if err != nil {
 		return nil, err
+	}
+	if p.PID != r.Caller && !r.By.MayLimit(p.attributes.Credentials) {
+		return nil, abi.EPERM
 	}
 	old := p.attributes.Limits[r.Resource]
 	if r.Limit == nil {
@@ -239,7 +253,7 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 		}
 	}
 	err = p.edit(t, func(a *Attributes) error {
-		if r.OnlyLower && r.Limit.Max > a.Limits[r.Resource].Max {
+		if !r.By.Capable(abi.CAP_SYS_RESOURCE) && r.Limit.Max > a.Limits[r.Resource].Max {
 			return abi.EPERM
 		}
 		a.Limits[r.Resource] = *r.Limit

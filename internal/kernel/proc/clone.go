@@ -42,6 +42,10 @@ type Clone struct {
 	fork  vm.Fork
 	// enrolment asks for a place in the job's quota.
 	enrolment node.Ask
+	// admitted says that RLIMIT_NPROC, which is mostThreads, allows it.
+	admitted    bool
+	mostThreads uint64
+	count       UserCount
 	// undoList is the child's, if it has a new one.
 	undoList node.Name
 	// pinned says that the parent's descriptors are all at its home.
@@ -68,7 +72,21 @@ func (p *Process) releaseVfork() {
 }
 
 // Make is the first part of Step, after which the child exists and has not yet run.
-func (c *Clone) Make(t *Thread) (PID, error) {
+func (c *Clone) Make(t *Thread) (tid PID, err error) {
+	if !c.admitted {
+		err = c.admitThread(t)
+		c.admitted = err == nil
+	}
+	if err == nil {
+		tid, err = c.makeEnrolled(t)
+	}
+	if err != node.ErrWait {
+		c.count.End(t.Task.Node)
+	}
+	return tid, err
+}
+
+func (c *Clone) makeEnrolled(t *Thread) (PID, error) {
 	p := t.Process
 	if err := p.enrolThread(t.Task, &c.enrolment); err != nil {
 		return 0, err
@@ -223,6 +241,7 @@ func (c *Clone) process(t *Thread) error {
 		return err
 	}
 	attributes := *parent.attributes
+	attributes.Credentials = t.Credentials
 	attributes.Parent, attributes.NewMarks, attributes.Subreaper = parent.PID, 0, false
 	if c.Flags&abi.CLONE_CLEAR_SIGHAND != 0 {
 		attributes.dropHandlers()

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -14,8 +15,10 @@ type Inspect struct {
 	PID PID
 	// FD, unless it is negative, is a descriptor of which a ticket is wanted.
 	FD int
-	// Job is the caller's.
-	Job node.Name
+	// These are the caller's.
+	Job    node.Name
+	Caller PID
+	By     *cred.Credentials
 
 	lookup  lookup
 	process *Process
@@ -36,7 +39,7 @@ func (r *Inspect) Serve(t *node.Task) (_ any, err error) {
 		p, err := r.lookup.find(t, &r.PID)
 		if err != nil {
 			return nil, err
-		} else if p.Job != r.Job {
+		} else if p.Job != r.Job || p.PID != r.Caller && !p.attributes.MayBeInspectedBy(r.By) {
 			return nil, abi.EPERM
 		} else if p.Dying() {
 			return nil, abi.ESRCH

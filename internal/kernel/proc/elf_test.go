@@ -38,7 +38,7 @@ func load(t *testing.T, file []byte) error {
 		return err
 	}
 	result := &loaded{space: vm.NewSpace(n)}
-	if err = l.build(n, result, layout, layout, 8<<20); err == nil {
+	if err = l.build(n, result, layout, layout, &Attributes{Limits: firstLimits()}); err == nil {
 		memory := vm.NewAccessor(result.space, task)
 		for _, s := range layout.segments {
 			for _, addr := range []uint64{s.addr, s.addr + s.fileSize, s.addr + s.size - 1} {

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc/sysv"
@@ -53,7 +54,7 @@ func (e *Exec) Step(t *Thread) error {
 func (e *Exec) step(t *Thread) (err error) {
 	p := t.Process
 	if e.loaded == nil {
-		e.loader.pid, e.loader.affinity = p.PID, t.Affinity
+		e.loader.pid, e.loader.affinity, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Affinity, t.Credentials, t.NoNewPrivileges
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
 		} else if err != nil {
@@ -108,7 +109,8 @@ func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
 	a.Exe, a.ExeFile, a.Command = e.loaded.exe, e.loaded.exeFile, new(l.Command)
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
-	a.Undumpable, a.NewMarks, a.Barriers, a.MayGrow = false, 0, 0, false
+	a.NewMarks, a.Barriers, a.MayGrow, a.StackGrows = 0, 0, e.loaded.stackGrows, e.loaded.stackGrows
+	a.Credentials, a.Undumpable = e.loaded.credentials, e.loaded.secure || e.loaded.unreadable
 	a.dropHandlers()
 	return nil
 }
@@ -141,7 +143,9 @@ func (e *Exec) commit(t *Thread) {
 	p.Gather(false)
 	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 && timer.Owner == 0 }))
 	t.timers = nil
-	t.regainPrivileges()
+	if t.Credentials = e.loaded.credentials; e.loaded.secure {
+		p.deathWish = 0
+	}
 	if t.TID != p.PID {
 		delete(k.threads, t.TID)
 		k.forgetAll(traveller{t.TID, true}, t.visited, true)
@@ -163,14 +167,18 @@ func (e *Exec) commit(t *Thread) {
 		p.setMood(m)
 	}
 	p.releaseVfork()
+	if e.loaded.tooLarge { // Linux finds that out only when the old program has gone
+		p.terminate(abi.StatusKilled(abi.SIGSEGV))
+	}
 }
 
 // Program is what a job starts with.
 type Program struct {
-	Quota     Quota
-	Path      string
-	Argv, Env []string
-	FS        fs.Context
+	Quota       Quota
+	Path        string
+	Argv, Env   []string
+	FS          fs.Context
+	Credentials *cred.Credentials
 	// Files becomes the process's, if it starts.
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
@@ -194,6 +202,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	e, k := s.exec, Of(t.Node)
 	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, ToldOfCrashes: program.ToldOfCrashes, Limits: firstLimits()}
 	var err error
+	e.loader.by = program.Credentials
 	if e.loaded, err = e.loader.step(t, a, program.Files); err != node.ErrWait {
 		s.exec = nil
 	}
@@ -208,6 +217,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
+	first.Credentials = a.Credentials
 	p.undoList(first.UndoList).threads++
 	k.Queue.Yield(p.addThread(first))
 	p.mood.Debugger = program.Debugger

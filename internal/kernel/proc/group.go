@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -95,14 +96,15 @@ func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID, heirs []PID) e
 func (k *Table) unlist(pid, group PID) { k.node.Post(k.maker(group), enrol{Group: group, Remove: pid}) }
 
 // SignalGroup sends a signal to every member of a process group.
-func SignalGroup(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
-	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Info: info})
+func SignalGroup(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo, by *Sender) error {
+	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Info: info, By: by})
 }
 
 // signalGroup answers whether any member is stopped.
 type signalGroup struct {
 	Group PID
 	Info  abi.SigInfo
+	By    *Sender
 	round node.Round
 }
 
@@ -118,7 +120,7 @@ func (r *signalGroup) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
 		name := t.Node.NewName()
 		for _, pid := range g.roots {
-			r.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: r.Group, Name: name, Info: r.Info})
+			r.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: r.Group, Name: name, Info: r.Info, By: r.By})
 		}
 	}
 	if err := r.round.Wait(); err != nil {
@@ -126,24 +128,36 @@ func (r *signalGroup) Serve(t *node.Task) (any, error) {
 	}
 	// A root that ended just as it was listed is dropped here.
 	for i := r.round.Len() - 1; i >= 0; i-- {
-		if _, err := r.round.Answer(i); err != nil {
+		if _, err := r.round.Answer(i); err != nil && err != abi.EPERM {
 			g.roots = slices.Delete(g.roots, i, i+1)
 		}
 	}
 	k.unlockGroup(t, r.Group)
-	return anyTrue(&r.round), anySucceeded(&r.round)
+	return anyTrue(&r.round), cmp.Or(anyFound(&r.round), anyPermitted(&r.round))
+}
+
+// anyPermitted returns EPERM unless some walk has met a process that the sender may signal.
+func anyPermitted(round *node.Round) error {
+	for i := range round.Len() {
+		if _, err := round.Answer(i); err == nil {
+			return nil
+		}
+	}
+	return abi.EPERM
 }
 
 // mostMissed bounds what is kept for children that are being forked.
 const mostMissed = 1024
 
-// walk signals a process, and its descendants in the group. It answers whether any of them is stopped.
+// walk signals a process, and its descendants in the group. It answers whether any of them is stopped,
+// and fails with EPERM if the sender may signal none.
 type walk struct {
-	PID, Group PID
-	Name       node.Name
-	Info       abi.SigInfo
-	stopped    bool
-	round      node.Round
+	PID, Group         PID
+	Name               node.Name
+	Info               abi.SigInfo
+	By                 *Sender
+	stopped, permitted bool
+	round              node.Round
 }
 
 func (w *walk) Serve(t *node.Task) (any, error) {
@@ -151,13 +165,18 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 		return w.answer()
 	}
 	if z := Of(t.Node).zombies[w.PID]; z != nil && z.Attributes.Group == w.Group {
-		return nil, nil
+		return nil, w.By.permitProcess(w.Info.Signal, w.PID, &z.Attributes)
 	}
 	p, err := Of(t.Node).find(t, w.PID)
-	if err != nil || p.lastWalk == w.Name {
+	if err != nil {
 		return nil, err
 	}
-	if p.lastWalk = w.Name; p.attributes.Group == w.Group {
+	refusal := w.By.permitProcess(w.Info.Signal, w.PID, p.attributes)
+	if p.lastWalk == w.Name {
+		return nil, refusal
+	}
+	p.lastWalk, w.permitted = w.Name, refusal == nil
+	if w.permitted && p.attributes.Group == w.Group {
 		w.stopped = p.mood.Stopped
 		p.signal(w.Info)
 		p.awaitMembers(t, &w.round, w.Info.Signal)
@@ -166,7 +185,7 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 		}
 	}
 	for _, pid := range p.livingIn(w.Group) {
-		w.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: w.Group, Name: w.Name, Info: w.Info})
+		w.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: w.Group, Name: w.Name, Info: w.Info, By: w.By})
 	}
 	return w.answer()
 }
@@ -174,6 +193,9 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 func (w *walk) answer() (any, error) {
 	if err := w.round.Wait(); err != nil {
 		return nil, err
+	}
+	if !w.permitted {
+		return false, anyPermitted(&w.round)
 	}
 	return w.stopped || anyTrue(&w.round), nil
 }

@@ -16,12 +16,14 @@ func init() {
 }
 
 // Kill sends a signal to a process, wherever it is. As in Linux, the id may be that of any of its threads.
-func Kill(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, KillRequest(id, info))
+func Kill(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo, by *Sender) error {
+	return ask.Do(t, t.Node.ID, &killByID{kill: kill{id, info, by}})
 }
 
-// KillRequest is Kill as a request, for any kernel.
-func KillRequest(id PID, info abi.SigInfo) node.Request { return &killByID{kill: kill{id, info}} }
+// KillRequest is Kill by the kernel, as a request for any kernel.
+func KillRequest(id PID, info abi.SigInfo) node.Request {
+	return &killByID{kill: kill{PID: id, Info: info}}
+}
 
 type killByID struct {
 	kill
@@ -41,47 +43,40 @@ func (r *killByID) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
-	return nil, r.thread.Do(t, t.Node.ID, &killVia{TID: r.PID, Info: r.Info})
+	return nil, r.thread.Do(t, t.Node.ID, &killVia{TID: r.PID, Info: r.Info, By: r.By})
 }
 
 type kill struct {
 	PID  PID
 	Info abi.SigInfo
+	By   *Sender
 }
 
 func (r kill) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
-	if k.zombies[r.PID] != nil || r.PID == Init {
-		return nil, nil
+	if z := k.zombies[r.PID]; z != nil {
+		return nil, r.By.permitProcess(r.Info.Signal, r.PID, &z.Attributes)
+	} else if r.PID == Init {
+		return nil, r.By.permit(r.Info.Signal, Init, Init, nil)
 	}
 	p, err := k.find(t, r.PID)
+	if err == nil {
+		err = r.By.permitProcess(r.Info.Signal, r.PID, p.attributes)
+	}
+	if err == nil && mustQueue(r.Info) {
+		err = r.By.findRoom(p.attributes.Credentials, p.attributes.Limits[abi.RLIMIT_SIGPENDING].Cur)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if mustQueue(r.Info) && p.queued() >= p.attributes.Limits[abi.RLIMIT_SIGPENDING].Cur {
-		return nil, abi.EAGAIN
-	}
 	return nil, p.signal(r.Info)
-}
-
-// mustQueue reports whether the sender of a signal is told when RLIMIT_SIGPENDING leaves no room for it.
-func mustQueue(info abi.SigInfo) bool {
-	return info.Signal >= abi.SIGRTMIN && info.Code < 0 && info.Code != abi.SI_TIMER
-}
-
-// queued counts the signals that wait on this kernel for the process and its threads. Linux counts a user's.
-func (p *Process) queued() uint64 {
-	count := len(p.signals.infos)
-	for _, t := range p.threads {
-		count += len(t.signals.infos)
-	}
-	return uint64(count)
 }
 
 // killVia sends a signal to a process by way of one of its threads, which has it unless it blocks it.
 type killVia struct {
 	PID, TID PID // PID is 0 if it is not known
 	Info     abi.SigInfo
+	By       *Sender
 	home     node.Ask
 }
 
@@ -93,22 +88,26 @@ func (r *killVia) Serve(t *node.Task) (any, error) {
 		case err != nil:
 			return nil, err
 		case signal == 0 || thread.exit == nil && !(thread.Mask|forWholeProcess|stoppers).Has(signal):
+			if err := r.By.permit(signal, thread.Process.PID, 0, thread.Credentials); err != nil {
+				return nil, err
+			}
 			return nil, thread.Signal(r.Info)
 		default:
 			r.PID = thread.Process.PID
 		}
 	}
-	return nil, r.home.Do(t, t.Node.ID, kill{r.PID, r.Info})
+	return nil, r.home.Do(t, t.Node.ID, kill{r.PID, r.Info, r.By})
 }
 
 // KillThread sends a signal to a thread, wherever it is. If pid is not 0, it must be that process's.
-func KillThread(t *node.Task, ask *node.Ask, pid, tid PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, &killThread{PID: pid, TID: tid, Info: info})
+func KillThread(t *node.Task, ask *node.Ask, pid, tid PID, info abi.SigInfo, by *Sender) error {
+	return ask.Do(t, t.Node.ID, &killThread{PID: pid, TID: tid, Info: info, By: by})
 }
 
 type killThread struct {
 	PID, TID        PID
 	Info            abi.SigInfo
+	By              *Sender
 	home            node.Ask
 	limit, announce node.Ask
 }
@@ -142,7 +141,7 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 		}
 	}
 	if r.TID == Init && r.PID <= Init {
-		return nil, nil
+		return nil, r.By.permit(r.Info.Signal, Init, Init, nil)
 	}
 	thread, err := Of(t.Node).FindThread(t, r.TID)
 	if err != nil {
@@ -152,7 +151,10 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 		return nil, abi.ESRCH
 	}
 	if p := thread.Process; r.Info.Signal != 0 && forWholeProcess.Has(r.Info.Signal) {
-		return nil, r.home.Do(t, p.Home, &killByID{kill: kill{p.PID, r.Info}})
+		return nil, r.home.Do(t, p.Home, &killByID{kill: kill{p.PID, r.Info, r.By}})
+	}
+	if err := r.By.permit(r.Info.Signal, thread.Process.PID, 0, thread.Credentials); err != nil {
+		return nil, err
 	}
 	if p := thread.Process; r.Info.Signal != 0 && stoppers.Has(r.Info.Signal) {
 		continues, err := node.Do[uint32](t, &r.announce, p.Home, announceStop{p.PID})
@@ -164,22 +166,23 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 	if mustQueue(r.Info) {
 		if limit, err := r.queueLimit(t, thread.Process); err != nil {
 			return nil, err
-		} else if thread.Process.queued() >= limit {
-			return nil, abi.EAGAIN
+		} else if err := r.By.findRoom(thread.Credentials, limit); err != nil {
+			return nil, err
 		}
 	}
 	return nil, thread.Signal(r.Info)
 }
 
 // KillAll sends a signal to every process on the chip but one.
-// It returns ESRCH if there was none.
-func KillAll(t *node.Task, ask *node.Ask, but PID, info abi.SigInfo) error {
-	return ask.Do(t, t.Node.ID, &killAll{But: but, Info: info})
+// It returns ESRCH if there was none. As in Linux, a refusal is no error.
+func KillAll(t *node.Task, ask *node.Ask, but PID, info abi.SigInfo, by *Sender) error {
+	return ask.Do(t, t.Node.ID, &killAll{But: but, Info: info, By: by})
 }
 
 type killAll struct {
 	But            PID
 	Info           abi.SigInfo
+	By             *Sender
 	holding, round node.Round
 }
 
@@ -188,18 +191,19 @@ func (r *killAll) Serve(t *node.Task) (any, error) {
 	if err := r.holding.AskAll(t, everyone, awaitBirths{}); err != nil {
 		return nil, err
 	}
-	if err := r.round.AskAll(t, everyone, &killMade{But: r.But, Info: r.Info}); err != nil {
+	if err := r.round.AskAll(t, everyone, &killMade{But: r.But, Info: r.Info, By: r.By}); err != nil {
 		return nil, err
 	}
 	for _, id := range everyone {
 		t.Node.Tell(id, allowBirths{})
 	}
-	return nil, anySucceeded(&r.round)
+	return nil, anyFound(&r.round)
 }
 
-func anySucceeded(round *node.Round) error {
+// anyFound returns ESRCH unless some request has found its process.
+func anyFound(round *node.Round) error {
 	for i := range round.Len() {
-		if _, err := round.Answer(i); err == nil {
+		if _, err := round.Answer(i); err == nil || err == abi.EPERM {
 			return nil
 		}
 	}
@@ -213,12 +217,12 @@ func (r *killMade) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
 		for _, pid := range slices.Sorted(maps.Keys(Of(t.Node).taken)) {
 			if pid != r.But {
-				r.round.Ask(t, t.Node.ID, kill{pid, r.Info})
+				r.round.Ask(t, t.Node.ID, kill{pid, r.Info, r.By})
 			}
 		}
 	}
 	if err := r.round.Wait(); err != nil {
 		return nil, err
 	}
-	return nil, anySucceeded(&r.round)
+	return nil, anyFound(&r.round)
 }

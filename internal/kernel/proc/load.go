@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -30,8 +31,10 @@ const (
 // loader opens a program, and the interpreters that it names, and builds an address space for it.
 // It changes nothing else, so an exec that fails does no harm.
 type loader struct {
-	affinity node.Set // of the thread
-	pid      PID      // whom /proc/self means
+	affinity        node.Set // of the thread
+	pid             PID      // whom /proc/self means
+	by              *cred.Credentials
+	noNewPrivileges bool
 	// The file to open next, and how.
 	dirfd int
 	path  string
@@ -47,11 +50,16 @@ type loader struct {
 
 // loaded is a program that is ready to start.
 type loaded struct {
-	space     *vm.Space
-	registers riscv.Registers
-	dynamic   bool
-	exe       string
-	exeFile   fs.Node
+	space       *vm.Space
+	registers   riscv.Registers
+	dynamic     bool
+	exe         string
+	exeFile     fs.Node
+	credentials *cred.Credentials
+	// secure says that it has other ids than its caller, and unreadable that the caller may only execute it.
+	secure, unreadable bool
+	// These follow from the limits on memory (syscalls/stack.go).
+	stackGrows, tooLarge bool
 }
 
 // step returns the program, ErrWait, or a *LoadError.
@@ -80,7 +88,7 @@ func describeErrno(errno abi.Errno) string {
 	case abi.ENOENT:
 		return "no such file"
 	case abi.EACCES:
-		return "not an executable file"
+		return "not an executable file, or not for this user"
 	}
 	return errno.Error()
 }
@@ -96,7 +104,7 @@ func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **exe
 	if *into != nil {
 		return nil
 	}
-	l.opening.PID, l.opening.Interpreter = l.pid, into == &l.helper
+	l.opening.PID, l.opening.By, l.opening.Interpreter = l.pid, l.by, into == &l.helper
 	program, err := l.opening.Step(t, a.FS, files, l.dirfd, l.path, l.flags)
 	if err != nil {
 		return err
@@ -138,7 +146,9 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 		}
 	}
 	result := &loaded{space: vm.NewSpace(t.Node), dynamic: helper != nil, exe: l.program.Source.Path, exeFile: l.program.File}
-	if err := l.build(t.Node, result, main, helper, a.Limits[abi.RLIMIT_STACK].Cur); err != nil {
+	result.credentials, result.secure = l.by.Exec(l.program.Ownership, l.noNewPrivileges)
+	result.unreadable = l.by.Permit(l.program.Ownership, abi.R_OK) != nil
+	if err := l.build(t.Node, result, main, helper, a); err != nil {
 		result.space.Release()
 		return nil, err
 	}
@@ -169,7 +179,7 @@ func (l *loader) followScript(n *node.Node, head []byte) error {
 	return nil
 }
 
-func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, stackLimit uint64) error {
+func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a *Attributes) error {
 	space := result.space
 	var bias, helperBias uint64
 	if main.movable {
@@ -191,19 +201,30 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, st
 	}
 	result.registers.PC &^= 1
 
+	real, acting, secure := result.credentials.Real(), result.credentials.Acting(), uint64(0)
+	if result.secure {
+		secure = 1
+	}
 	stack := l.stack(n, append([]uint64{
 		abi.AT_PHDR, main.headers + bias, abi.AT_PHENT, elfSegmentSize, abi.AT_PHNUM, main.headerCount,
 		abi.AT_PAGESZ, vm.PageSize, abi.AT_BASE, helperBias, abi.AT_FLAGS, 0, abi.AT_ENTRY, main.entry + bias,
-		abi.AT_UID, 0, abi.AT_EUID, 0, abi.AT_GID, 0, abi.AT_EGID, 0, abi.AT_SECURE, 0,
-		abi.AT_CLKTCK, abi.ClockTicks,
+		abi.AT_UID, uint64(real.UID), abi.AT_EUID, uint64(acting.UID), abi.AT_GID, uint64(real.GID), abi.AT_EGID, uint64(acting.GID),
+		abi.AT_SECURE, secure, abi.AT_CLKTCK, abi.ClockTicks,
 	}, hardwareAux(n, l.affinity)...))
-	size := max(StackSize(stackLimit), vm.RoundUp(uint64(len(stack)))+leastStack)
-	space.Map(vm.Mapping{Start: vm.StackTop - size, End: vm.StackTop, Prot: riscv.Read | riscv.Write | main.stackProt})
+	size, marks := vm.RoundUp(uint64(len(stack)))+leastStack, vm.GrowsDown
+	if result.stackGrows = a.Limits[abi.RLIMIT_AS].Cur != abi.RLIM_INFINITY; !result.stackGrows {
+		size, marks = max(size, StackSize(a.Limits[abi.RLIMIT_STACK].Cur)), 0
+	}
+	space.Map(vm.Mapping{Start: vm.StackTop - size, End: vm.StackTop, Prot: riscv.Read | riscv.Write | main.stackProt, Marks: marks})
 	space.Map(vm.Mapping{
 		Start: sigreturnAddress, End: sigreturnAddress + vm.PageSize, Prot: riscv.Read | riscv.Execute, Source: vm.Sigreturn(),
 	})
 	result.registers.X[abi.RegSP] = vm.StackTop - uint64(len(stack))
 	space.Fill(result.registers.X[abi.RegSP], stack)
+	if most := a.Limits[abi.RLIMIT_AS].Cur; min(most, a.DataLimit()) != abi.RLIM_INFINITY {
+		used := space.Totals()
+		result.tooLarge = used.Size > most || used.Data > a.DataLimit()
+	}
 	return nil
 }
 

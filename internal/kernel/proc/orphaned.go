@@ -128,8 +128,8 @@ func (r *hangUpOrphaned) Serve(t *node.Task) (any, error) {
 	if !due {
 		return nil, err
 	}
-	if err := SignalGroup(t, &r.hangUp, r.Group, abi.SigInfo{Signal: abi.SIGHUP, Code: abi.SI_KERNEL}); err != nil {
+	if err := SignalGroup(t, &r.hangUp, r.Group, abi.SigInfo{Signal: abi.SIGHUP, Code: abi.SI_KERNEL}, nil); err != nil {
 		return nil, err
 	}
-	return nil, SignalGroup(t, &r.resume, r.Group, abi.SigInfo{Signal: abi.SIGCONT, Code: abi.SI_KERNEL})
+	return nil, SignalGroup(t, &r.resume, r.Group, abi.SigInfo{Signal: abi.SIGCONT, Code: abi.SI_KERNEL}, nil)
 }

@@ -3,10 +3,11 @@ package proc
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(Tune{}, Tuned{}) }
+func init() { codec.Register(Tune{}, Tuned{}, (*tuneWithinLimit)(nil)) }
 
 // Settings are what a thread has chosen for itself, keeps across exec, and passes on to its children.
 type Settings struct {
@@ -20,11 +21,13 @@ type Settings struct {
 	// TimerSlack is how late the thread allows its timers to be, and FirstSlack what that was at its birth.
 	// No timer makes use of it.
 	TimerSlack, FirstSlack uint64
-	// KeepCapabilities is only remembered: it concerns a change of uid, which cannot happen.
-	KeepCapabilities, NoNewPrivileges bool
-
-	privileges *Privileges // nil while they are root's, and never changed in place
+	NoNewPrivileges        bool
+	// Credentials are changed by Become.
+	Credentials *cred.Credentials
 }
+
+// Capable reports whether a capability is in the effective set.
+func (s *Settings) Capable(capability int) bool { return s.Credentials.Capable(capability) }
 
 // usualSlack is Linux's.
 const usualSlack = uint64(50 * node.Microsecond)
@@ -45,8 +48,52 @@ type Tune struct {
 	Nice       *int8
 	Policy     *uint32
 	IOPriority *uint16
-	// OnlyNicer says that the caller lacks CAP_SYS_NICE.
-	OnlyNicer bool
+	By         *cred.Credentials
+
+	niceLimit uint64
+}
+
+func (r *Tune) changes() bool { return r.Nice != nil || r.Policy != nil || r.IOPriority != nil }
+
+// Request is r for a caller who may lack CAP_SYS_NICE, and is then bound by the RLIMIT_NICE of the thread.
+func (r Tune) Request() node.Request {
+	if r.By.Capable(abi.CAP_SYS_NICE) || !r.changes() {
+		return r
+	}
+	return &tuneWithinLimit{Tune: r}
+}
+
+type tuneWithinLimit struct {
+	Tune
+	limit, tune node.Ask
+}
+
+func (r *tuneWithinLimit) Serve(t *node.Task) (any, error) {
+	limit, err := node.Do[abi.Rlimit](t, &r.limit, t.Node.ID, &SetLimit{PID: r.TID, Resource: abi.RLIMIT_NICE})
+	if err == node.ErrWait {
+		return nil, err
+	}
+	r.niceLimit = limit.Cur
+	return node.Do[Tuned](t, &r.tune, t.Node.ID, r.Tune)
+}
+
+// permit refuses a change to another user's thread, and one that would give a thread more of the core than it may have.
+func (r *Tune) permit(s *Settings) error {
+	const niceBase = 20
+	if r.By.Capable(abi.CAP_SYS_NICE) || !r.changes() {
+		return nil
+	}
+	beyondLimit := func(nice int8) bool { return uint64(niceBase-int(nice)) > r.niceLimit }
+	switch idle := s.Policy&^abi.SCHED_RESET_ON_FORK == abi.SCHED_IDLE; {
+	case !r.By.MayTune(s.Credentials):
+		return abi.EPERM
+	case r.Nice != nil && *r.Nice < s.Nice && beyondLimit(*r.Nice):
+		return abi.EACCES
+	case r.Policy == nil:
+	case idle && *r.Policy&^abi.SCHED_RESET_ON_FORK != abi.SCHED_IDLE && beyondLimit(s.Nice), s.Policy&^*r.Policy&abi.SCHED_RESET_ON_FORK != 0:
+		return abi.EPERM
+	}
+	return nil
 }
 
 // Tuned is what another thread may ask of a thread.
@@ -58,7 +105,7 @@ type Tuned struct {
 // Serve finds a zombie too, which has the first settings and keeps them.
 func (r Tune) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
-	if r.TID == Init && (r.Nice != nil || r.Policy != nil || r.IOPriority != nil) {
+	if r.TID == Init && r.changes() {
 		return nil, abi.EPERM
 	}
 	if k.zombies[r.TID] != nil || r.TID == Init {
@@ -68,8 +115,8 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Nice != nil && r.OnlyNicer && *r.Nice < thread.Nice {
-		return nil, abi.EACCES
+	if err := r.permit(&thread.Settings); err != nil {
+		return nil, err
 	}
 	if r.Nice != nil {
 		thread.Nice = *r.Nice

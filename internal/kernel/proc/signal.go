@@ -22,7 +22,7 @@ var (
 	forWholeProcess = unblockable | abi.SIGCONT.Set()
 )
 
-// mostQueued bounds the signals that wait for one process or thread.
+// mostQueued bounds the signals that wait for one process or thread, as a want of memory would on Linux.
 const mostQueued = 4096
 
 type signalQueue struct {
@@ -168,7 +168,7 @@ func (t *Thread) Signal(info abi.SigInfo) error {
 		return nil
 	}
 	if forWholeProcess.Has(info.Signal) {
-		p.table.node.Post(p.Home, kill{p.PID, info})
+		p.table.node.Post(p.Home, kill{PID: p.PID, Info: info})
 		return nil
 	}
 	if t.ignoresNow(info.Signal) {

@@ -47,6 +47,8 @@ type Table struct {
 	// ledgers are those of the jobs that are anchored here, and tenants the jobs that are measured here (quota.go).
 	ledgers map[node.Name]*ledger
 	tenants []*tenant
+	// userTurns has those who wait, for each user homed here whose usage is being counted (users.go).
+	userTurns map[uint32]*node.Queue
 	// freeingUntil is the time until which the last kill for want of memory may still be taking effect.
 	freeingUntil int64
 
@@ -71,7 +73,7 @@ var part = node.NewPart(func(n *node.Node) *Table {
 		tookAlong: map[PID]baggage{},
 		taken:     map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
 		watched:  map[PID]*pidFD{},
-		accounts: map[node.Name]*Account{}, ledgers: map[node.Name]*ledger{},
+		accounts: map[node.Name]*Account{}, ledgers: map[node.Name]*ledger{}, userTurns: map[uint32]*node.Queue{},
 	}
 })
 

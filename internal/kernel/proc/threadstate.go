@@ -25,7 +25,7 @@ type ThreadDescription struct {
 
 // DescribeThread returns the description of one of a process's threads, wherever that is. It may return ErrWait.
 func DescribeThread(t *node.Task, ask *node.Ask, d *Description, tid PID) (ThreadDescription, error) {
-	absent := ThreadDescription{TID: tid, State: d.State, Kernel: d.Kernel}
+	absent := ThreadDescription{TID: tid, State: d.State, Kernel: d.Kernel, Settings: Settings{Credentials: d.Attributes.Credentials}}
 	if d.PID == Init || d.State == Zombie {
 		return absent, nil
 	}

@@ -131,7 +131,7 @@ func (p *Process) sendTimerSignal(timer *Timer, info abi.SigInfo, running PID) {
 	case p.atHome():
 		p.signal(info)
 	default:
-		n.Post(p.Home, kill{p.PID, info})
+		n.Post(p.Home, kill{PID: p.PID, Info: info})
 	}
 }
 

@@ -14,6 +14,7 @@ func init() { codec.Register(report{}, (*reap)(nil), (*Wait)(nil), Waited{}, reg
 // child is a parent's record of a child, so that wait needs to ask nobody.
 type child struct {
 	group  PID
+	uid    uint32
 	ended  bool
 	status abi.WaitStatus // if the parent's reports list it
 	cost   Cost
@@ -25,10 +26,11 @@ type report struct {
 	Status        abi.WaitStatus
 	Signal        abi.Signal
 	Cost          Cost
+	UID           uint32
 }
 
 func (p *Process) report(status abi.WaitStatus) report {
-	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost)}
+	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost), p.attributes.Credentials.Real().UID}
 }
 
 func (r report) Serve(t *node.Task) (any, error) {
@@ -52,7 +54,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	if c.ended {
 		return nil, nil // news of a stop that took a longer way
 	}
-	c.ended, c.status, c.cost = ended, r.Status, r.Cost
+	c.ended, c.status, c.cost, c.uid = ended, r.Status, r.Cost, r.UID
 	if !slices.Contains(p.reports, r.Child) {
 		p.reports = append(p.reports, r.Child)
 	}
@@ -66,7 +68,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 		r.Signal = abi.SIGCHLD
 	}
 	if ended || action.Flags&abi.SA_NOCLDSTOP == 0 {
-		p.signal(abi.SigInfo{Signal: r.Signal, Code: code, PID: r.Child, Value: value})
+		p.signal(abi.SigInfo{Signal: r.Signal, Code: code, PID: r.Child, UID: int32(r.UID), Value: value})
 	}
 	return nil, nil
 }
@@ -135,6 +137,7 @@ type Waited struct {
 	PID    PID
 	Status abi.WaitStatus
 	Cost   Cost
+	UID    uint32
 }
 
 // Serve may be interrupted.
@@ -173,7 +176,7 @@ func (w *Wait) take(p *Process) (reaped bool) {
 		if w.Options&option == 0 || !w.matches(pid, c) {
 			continue
 		}
-		w.found = Waited{pid, c.status, c.cost}
+		w.found = Waited{pid, c.status, c.cost, c.uid}
 		switch {
 		case w.Options&abi.WNOWAIT != 0:
 			return false

@@ -1,6 +1,7 @@
 package procfs
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -39,18 +40,20 @@ const (
 var kinds = [...]struct {
 	name string
 	text processText
+	// private says that only a debugger may read it, and ownerOnly that its mode lets in no other user.
+	private, ownerOnly bool
 }{
-	descriptors: {name: "fd"}, descriptorFacts: {"fdinfo", fdinfo},
+	descriptors: {name: "fd", ownerOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true},
 	threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
-	firstText: {"cmdline", described(cmdline)},
-	{"comm", withThread(comm)},
-	{"environ", described(environ)},
-	{"maps", maps},
-	{"mountinfo", described(func(*proc.Description) string { return mounts(mountinfoLine) + "\n" })},
-	{"mounts", described(func(*proc.Description) string { return mounts(mountsLine) + "\n" })},
-	{"stat", withThread(stat)},
-	{"statm", described(statm)},
-	{"status", status},
+	firstText: {name: "cmdline", text: described(cmdline)},
+	{name: "comm", text: withThread(comm)},
+	{name: "environ", text: described(environ), private: true, ownerOnly: true},
+	{name: "maps", text: maps, private: true},
+	{name: "mountinfo", text: described(func(*proc.Description) string { return mounts(mountinfoLine) + "\n" })},
+	{name: "mounts", text: described(func(*proc.Description) string { return mounts(mountsLine) + "\n" })},
+	{name: "stat", text: withThread(stat)},
+	{name: "statm", text: described(statm)},
+	{name: "status", text: status},
 }
 
 // The two links that depend on who looks have numbers of their own, with no pid.
@@ -68,11 +71,18 @@ func parse(serial uint64) processFile {
 func (f processFile) mode() uint32 {
 	switch {
 	case f.kind >= firstText || f.kind == descriptorFacts && f.index != 0:
-		return fileMode
+		return fileMode &^ f.closedToOthers()
 	case f.kind >= cwd || f.kind == descriptors && f.index != 0:
 		return linkMode
 	}
-	return directoryMode
+	return directoryMode &^ f.closedToOthers()
+}
+
+func (f processFile) closedToOthers() uint32 {
+	if kinds[f.kind].ownerOnly {
+		return 0o077
+	}
+	return 0
 }
 
 func (f processFile) entry() fs.Entry {
@@ -259,6 +269,11 @@ func (p processes) Read(t *node.Task, q *fs.Query, file uint64) ([]byte, error) 
 
 func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 	f := parse(file)
+	if f.pid != q.PID && !q.Credentials.Capable(abi.CAP_SYS_PTRACE) {
+		if d, err := describe(t, q, f.pid); err != nil || mayInspect(q, &d) != nil {
+			return fs.Link{}, cmp.Or[error](err, abi.EACCES)
+		}
+	}
 	if f.kind == descriptors {
 		c, err := descriptor(t, q, f.pid, int(f.index-1))
 		return fs.Link{Cap: c}, err

@@ -3,6 +3,7 @@ package sched
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -55,6 +56,7 @@ func Possible(n *node.Node, c proc.Context) bool {
 type SetAffinity struct {
 	TID      proc.PID
 	Affinity node.Set // nil for all
+	By       *cred.Credentials
 
 	thread   *proc.Thread
 	deadline int64
@@ -69,7 +71,9 @@ func (r *SetAffinity) Serve(task *node.Task) (any, error) {
 	}
 	if r.thread == nil {
 		t, err := proc.Of(n).FindThread(task, r.TID)
-		if err == nil {
+		if err == nil && !r.By.MayTune(t.Credentials) {
+			err = abi.EPERM
+		} else if err == nil {
 			err = checkAffinity(t, r.Affinity)
 		}
 		if err != nil {

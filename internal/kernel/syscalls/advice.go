@@ -125,17 +125,30 @@ func sysMlockall(c *Call) (uint64, error) {
 	return markAll(c, lockedIf(abi.MCL_CURRENT), 0, lockedIf(abi.MCL_FUTURE))
 }
 
-var markingAll = stateOf[node.Round]()
+type markAllState struct {
+	limits memoryLimits
+	round  node.Round
+}
+
+var markingAll = stateOf[markAllState]()
 
 // markAll changes the marks of the mappings that there are, and chooses those of the ones to come.
 func markAll(c *Call, set, clear, future vm.Marks) (uint64, error) {
 	if err := c.needHome(); err != nil {
 		return 0, err
 	}
-	if _, err := c.Edit(&c.Ask, setNewMarks(future)); err != nil {
-		return 0, err
+	s := markingAll(c)
+	var err error
+	if set|future != 0 {
+		err = s.limits.admitLocking(c, 0, vm.Top*truth(set != 0), true)
 	}
-	return 0, c.Mem.Space.MarkAll(c.Task, markingAll(c), set, clear)
+	if err == nil {
+		_, err = c.Edit(&c.Ask, setNewMarks(future))
+	}
+	if err == nil {
+		err = c.Mem.Space.MarkAll(c.Task, &s.round, set, clear)
+	}
+	return 0, s.limits.end(c, err)
 }
 
 type setNewMarks vm.Marks

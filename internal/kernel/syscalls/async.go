@@ -35,7 +35,7 @@ func fcntlSetOwner(c *Call) (uint64, error) {
 		err = s.search.Do(c.Task, c.Node.ID, proc.Tune{TID: id})
 	}
 	if err == nil {
-		_, err = apply[proc.Async](c, proc.SetAsync{Owner: new(s.owner)})
+		_, err = apply[proc.Async](c, proc.SetAsync{Owner: new(s.owner), By: c.Thread.Credentials})
 	}
 	return 0, err
 }

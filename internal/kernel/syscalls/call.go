@@ -128,7 +128,7 @@ func (c *Call) Edit(ask *node.Ask, edit proc.Edit) (uint64, error) {
 
 // Raise sends the calling thread a signal from the kernel, such as SIGPIPE.
 func (c *Call) Raise(signal abi.Signal) {
-	c.Thread.Signal(abi.SigInfo{Signal: signal, Code: abi.SI_USER, PID: int32(c.Thread.Process.PID)})
+	c.Thread.Signal(abi.SigInfo{Signal: signal, Code: abi.SI_USER, PID: c.Thread.Process.PID, UID: int32(c.Thread.Credentials.Real().UID)})
 }
 
 // Deadline turns a timeout in nanoseconds into a time. Every step of a call gets the same answer,

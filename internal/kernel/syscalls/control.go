@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
@@ -97,7 +98,27 @@ func fcntlGetFlags(c *Call) (uint64, error) {
 	return uint64(status.Flags), err
 }
 
+var settingFlags = stateOf[[2]node.Ask]()
+
+// maySetNoAtime refuses O_NOATIME to all but the file's owner, unless it is set already.
+func maySetNoAtime(c *Call) error {
+	asks := settingFlags(c)
+	if err := c.requireOwner(&asks[0], abi.CAP_FOWNER); err != abi.EPERM {
+		return err
+	}
+	status, err := caps.Do[caps.Status](c.Task, &asks[1], c.Files(), c.Int(0), caps.Describe{})
+	if err == nil && status.Flags&abi.O_NOATIME == 0 {
+		return abi.EPERM
+	}
+	return err
+}
+
 func setFlags(c *Call, flags, mask uint32) (_ uint64, err error) {
+	if flags&mask&abi.O_NOATIME != 0 {
+		if err := maySetNoAtime(c); err != nil {
+			return 0, err
+		}
+	}
 	if op := (caps.SetFlags{Flags: flags, Mask: mask}); flags&mask&abi.O_ASYNC != 0 {
 		_, err = apply[any](c, proc.StartAsync{SetFlags: op, FD: int32(c.Args[0])})
 	} else {

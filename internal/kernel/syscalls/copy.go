@@ -217,7 +217,7 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 }
 
 func (x *copier) splice(c *Call, a copyArguments, size int) error {
-	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Limit: x.limit, Keep: a.keep, ToStream: !x.out.is(abi.S_IFREG)}
+	op := &ipc.Splice{To: x.out.cap, At: x.out.at, Size: size, Flags: a.flags, Limit: x.limit, By: c.Thread.Credentials, Keep: a.keep, ToStream: !x.out.is(abi.S_IFREG)}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, x.in.cap, op)
 	wrote(c, x.out.cap, count, err)
 	x.done, x.out.at.Offset = count, x.out.at.Offset+int64(count)
@@ -238,6 +238,7 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 	}
 	// As on Linux, a copy into a pipe waits for some room, and not for all of it.
 	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Limit: x.limit, Once: x.out.is(abi.S_IFIFO)}
+	write.Caller.Credentials = c.Thread.Credentials
 	count, err := writeTo(c, &c.Ask, x.out.cap, write)
 	if err != nil {
 		return false, err

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"rookery/internal/abi"
-	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/proc"
 )
 
@@ -18,7 +17,6 @@ func init() {
 type execState struct {
 	path    string
 	named   bool
-	check   *fs.Permission
 	command proc.Command
 	// lists counts the lists that have been read, and size their bytes.
 	lists, size int
@@ -48,9 +46,6 @@ func execute(c *Call, dirfd int, path, argv, env uint64, flags int) (_ uint64, e
 			return 0, err
 		}
 		s.named = true
-	}
-	if err := c.permit(&s.check, dirfd, s.path, path, flags); err != nil {
-		return 0, err
 	}
 	for ; s.lists < 2; s.lists++ {
 		if err := s.readList(c, [...]uint64{argv, env}[s.lists], [...]*[]string{&s.command.Argv, &s.command.Env}[s.lists]); err != nil {

@@ -3,14 +3,16 @@ package syscalls
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
 )
 
 // The calls that change a file's attributes or length, and those that have nothing to do because a
 // write is saved when it returns.
 
 func init() {
-	const notOfTree = "EPERM on a pipe, socket or terminal"
+	const notOfTree = "EPERM on a file of no kind such as an eventfd"
 	declare(
 		Syscall{Name: "fchmod", Run: func(c *Call) (uint64, error) { return editOpen(c, newMode(c, 1)) }, Changes: true, Gap: notOfTree},
 		Syscall{Name: "fchmodat", Run: func(c *Call) (uint64, error) { return editAt(c, 0, newMode(c, 2)) }, Changes: true},
@@ -38,11 +40,23 @@ func init() {
 }
 
 func newMode(c *Call, i int) fs.Edit {
-	return fs.SetMode{Mode: uint32(c.Args[i]), OnlyOwn: !c.Thread.Capable(abi.CAP_FOWNER), OnlyOwnGroup: !c.Thread.Capable(abi.CAP_FSETID)}
+	return fs.SetMode{Mode: uint32(c.Args[i]), By: c.Thread.Credentials}
 }
 
 func newOwner(c *Call, i int) fs.Edit {
-	return fs.SetOwner{UID: int32(c.Args[i]), GID: int32(c.Args[i+1]), Unprivileged: !c.Thread.Capable(abi.CAP_CHOWN)}
+	return fs.SetOwner{Owner: cred.Owner{UID: uint32(c.Args[i]), GID: uint32(c.Args[i+1])}, By: c.Thread.Credentials}
+}
+
+// requireOwner is for what only the owner of the file in argument 0 may do, or a thread with a capability.
+func (c *Call) requireOwner(ask *node.Ask, capability int) error {
+	if c.Thread.Capable(capability) {
+		return nil
+	}
+	stat, err := caps.Do[abi.Stat](c.Task, ask, c.Files(), c.Int(0), new(caps.Stat))
+	if err == nil && stat.UID != c.Thread.Credentials.Owner().UID {
+		return abi.EPERM
+	}
+	return err
 }
 
 func editOpen(c *Call, e fs.Edit) (uint64, error) {
@@ -86,7 +100,7 @@ func sysUtimensat(c *Call) (uint64, error) {
 			return 0, abi.EINVAL
 		}
 	}
-	e := fs.SetTimes{Atime: s.times[0], Mtime: s.times[1], OnlyOwn: !c.Thread.Capable(abi.CAP_FOWNER), OnlyWritable: !c.Thread.Capable(abi.CAP_DAC_OVERRIDE)}
+	e := fs.SetTimes{Atime: s.times[0], Mtime: s.times[1], By: c.Thread.Credentials}
 	switch {
 	case e.Atime.Nsec == abi.UTIME_OMIT && e.Mtime.Nsec == abi.UTIME_OMIT:
 		return 0, nil
@@ -120,7 +134,7 @@ func sysTruncate(c *Call) (uint64, error) {
 	if err := s.path.load(c, abi.AT_FDCWD, c.Args[0], 0); err != nil {
 		return 0, err
 	}
-	return 0, c.heedSizeLimit(0, s.path.Edit(c.Task, fs.Resize{Size: int64(c.Args[1]), ByName: true, Limit: s.limit}))
+	return 0, c.heedSizeLimit(0, s.path.Edit(c.Task, fs.Resize{Size: int64(c.Args[1]), ByName: true, Limit: s.limit, By: c.Thread.Credentials}))
 }
 
 func resizeOpen(c *Call, e fs.Resize) (_ uint64, err error) {
@@ -129,6 +143,7 @@ func resizeOpen(c *Call, e fs.Resize) (_ uint64, err error) {
 			return 0, err
 		}
 	}
+	e.By = c.Thread.Credentials
 	_, err = editOpen(c, e)
 	return 0, c.heedSizeLimit(0, err)
 }
@@ -151,7 +166,7 @@ func sysFallocate(c *Call) (uint64, error) {
 	case offset > fs.MaxSize-length:
 		return 0, abi.EFBIG
 	case mode == punch:
-		return editOpen(c, fs.PunchHole{Start: offset, End: offset + length})
+		return editOpen(c, fs.PunchHole{Start: offset, End: offset + length, By: c.Thread.Credentials})
 	case mode != 0:
 		return resizeOpen(c, fs.Resize{GrowOnly: true})
 	}
@@ -221,7 +236,7 @@ func sysMemfdCreate(c *Call) (uint64, error) {
 		if err != nil {
 			return caps.Ticket{}, err
 		}
-		return fs.NewMemoryFile(c.Task, name, flags&abi.MFD_ALLOW_SEALING != 0)
+		return fs.NewMemoryFile(c.Task, name, flags&abi.MFD_ALLOW_SEALING != 0, c.Thread.Credentials.Owner())
 	})
 }
 

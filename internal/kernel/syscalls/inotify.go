@@ -22,6 +22,11 @@ func init() {
 		return 0, err
 	}, abi.F_NOTIFY)
 	declareFcntl(func(c *Call) (uint64, error) {
+		if err := c.requireOwner(secondAsk(c), abi.CAP_LEASE); err == abi.EPERM {
+			return 0, abi.EACCES
+		} else if err != nil {
+			return 0, err
+		}
 		_, err := apply[any](c, &fs.SetLease{Asker: c.asker(), Kind: c.Int(2)})
 		return 0, err
 	}, abi.F_SETLEASE)

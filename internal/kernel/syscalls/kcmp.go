@@ -21,7 +21,8 @@ func init() {
 var inspecting = stateOf[[2]node.Ask]()
 
 func (c *Call) inspect(ask *node.Ask, pid proc.PID, fd int) (proc.Inspected, error) {
-	return node.Do[proc.Inspected](c.Task, ask, c.Node.ID, &proc.Inspect{PID: pid, FD: fd, Job: c.Thread.Process.Job})
+	r := &proc.Inspect{PID: pid, FD: fd, Job: c.Thread.Process.Job, Caller: c.Thread.Process.PID, By: c.Thread.Credentials}
+	return node.Do[proc.Inspected](c.Task, ask, c.Node.ID, r)
 }
 
 func sysPidfdGetfd(c *Call) (uint64, error) {

@@ -118,7 +118,7 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 	case change.Prot&riscv.Write != 0 && flags&abi.MAP_NORESERVE == 0 && size > c.Node.MostMapped():
 		return abi.ENOMEM
 	}
-	change.Start, change.End = addr, end
+	change.Start, change.End, limits.locks = addr, end, flags&abi.MAP_LOCKED != 0
 	if err := limits.admit(c, change); err != nil {
 		return err
 	}
@@ -191,10 +191,14 @@ func changeRange(c *Call, change vm.Change, outside abi.Errno) (uint64, error) {
 	s := rangeOf(c)
 	if s.change.End == 0 {
 		change.Start, change.End = c.Args[0], end
+		var err error
 		if change.Action == vm.Protect && change.Prot&riscv.Write != 0 {
-			if err := s.limits.admitWriting(c, change.Start, change.End); err != nil {
-				return 0, s.limits.end(c, err)
-			}
+			err = s.limits.admitWriting(c, change.Start, change.End)
+		} else if change.Action == vm.Mark && change.Marks&vm.Locked != 0 {
+			err = s.limits.admitLocking(c, change.Start, change.End, false)
+		}
+		if err != nil {
+			return 0, s.limits.end(c, err)
 		}
 		s.change = change
 	}

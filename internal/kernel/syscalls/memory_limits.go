@@ -7,14 +7,15 @@ import (
 	"rookery/internal/riscv"
 )
 
-// memoryLimits holds a call to RLIMIT_AS and RLIMIT_DATA. The space is measured only if one of them is set.
+// memoryLimits holds a call to RLIMIT_AS, RLIMIT_DATA and RLIMIT_MEMLOCK. The space is measured only if one of them is set.
 // The call then has the turn among such calls, until it returns through end.
 type memoryLimits struct {
-	loaded, limited bool
-	size, data      uint64
-	marks           vm.Marks // for a new mapping
-	used            vm.Measured
-	measuring       node.Ask
+	loaded, limited    bool
+	size, data, locked uint64
+	locks              bool     // the call locks pages, and must say so before load
+	marks              vm.Marks // for a new mapping
+	used               vm.Measured
+	measuring          node.Ask
 }
 
 // load may be called in every step. [start, end) is the range for used.Within.
@@ -24,12 +25,12 @@ func (l *memoryLimits) load(c *Call, start, end uint64) (err error) {
 		if err != nil {
 			return err
 		}
-		l.loaded, l.size, l.data, l.marks = true, a.Limits[abi.RLIMIT_AS].Cur, a.Limits[abi.RLIMIT_DATA].Cur, a.NewMarks
-		if l.data == 0 { // Linux takes that to be about brk alone, for Valgrind's sake
-			l.data = a.Limits[abi.RLIMIT_DATA].Max
+		l.loaded, l.size, l.data, l.marks = true, a.Limits[abi.RLIMIT_AS].Cur, a.DataLimit(), a.NewMarks
+		if l.locked = abi.RLIM_INFINITY; (l.locks || l.marks&vm.Locked != 0) && !c.Thread.Capable(abi.CAP_IPC_LOCK) {
+			l.locked = a.Limits[abi.RLIMIT_MEMLOCK].Cur
 		}
 	}
-	if min(l.size, l.data) != abi.RLIM_INFINITY {
+	if min(l.size, l.data, l.locked) != abi.RLIM_INFINITY {
 		l.limited = true
 		l.used, err = c.Mem.Space.MeasureToChange(c.Task, &l.measuring, start, end)
 	}
@@ -67,7 +68,31 @@ func (l *memoryLimits) admit(c *Call, change *vm.Change) error {
 	if change.End-change.Start-l.used.Within.Size > l.room(!change.Shared && change.Prot&riscv.Write != 0) {
 		return abi.ENOMEM
 	}
+	if l.locked == 0 && l.locks {
+		return abi.EPERM
+	} else if l.used.All.Locked+change.End-change.Start > l.locked {
+		return abi.EAGAIN
+	}
 	change.Marks = l.marks
+	return nil
+}
+
+// admitLocking checks that a range may be locked. With all, only what is mapped of it counts.
+func (l *memoryLimits) admitLocking(c *Call, start, end uint64, all bool) error {
+	l.locks = true
+	if err := l.load(c, start, end); err != nil {
+		return err
+	}
+	size := end - start
+	if all {
+		size = l.used.Within.Size
+	}
+	switch {
+	case l.locked == 0:
+		return abi.EPERM
+	case l.used.All.Locked-l.used.Within.Locked+size > l.locked:
+		return abi.ENOMEM
+	}
 	return nil
 }
 

@@ -23,7 +23,7 @@ func init() {
 var mqOpening = stateOf[node.Ask]()
 
 func sysMqOpen(c *Call) (_ uint64, err error) {
-	ask, r := mqOpening(c), mqueue.Open{Flags: uint32(c.Args[1]), Attributes: mqueue.DefaultAttributes}
+	ask, r := mqOpening(c), mqueue.Open{Flags: uint32(c.Args[1]), Attributes: mqueue.DefaultAttributes, By: c.Thread.Credentials}
 	if !ask.Begun() {
 		a, err := c.Attributes()
 		if err == nil && c.Args[3] != 0 {
@@ -51,7 +51,7 @@ func sysMqUnlink(c *Call) (_ uint64, err error) {
 			return 0, err
 		}
 	}
-	return 0, c.Ask.Do(c.Task, mqueue.Home(c.Node, name), mqueue.Unlink{Name: name})
+	return 0, c.Ask.Do(c.Task, mqueue.Home(c.Node, name), mqueue.Unlink{Name: name, By: c.Thread.Credentials})
 }
 
 // mqDeadline reads the last argument of a send or a receive that has not begun.
@@ -70,7 +70,7 @@ type mqSending struct {
 var mqSendingOf = stateOf[mqSending]()
 
 func sysMqSend(c *Call) (_ uint64, err error) {
-	s, op := mqSendingOf(c), &mqueue.Send{Size: c.Args[2], PID: c.Thread.Process.PID}
+	s, op := mqSendingOf(c), &mqueue.Send{Size: c.Args[2], Sender: socket.Sending(c.Thread.Process.PID, c.Thread.Credentials)}
 	if op.Deadline, err = mqDeadline(c); err != nil {
 		return 0, err
 	} else if uint32(c.Args[3]) > mqueue.MostPriority {

@@ -38,14 +38,15 @@ func (c *Call) Caller() (fs.Caller, error) {
 	if err != nil {
 		return fs.Caller{}, err
 	}
-	return fs.Caller{Context: attributes.FS, Files: c.Files(), PID: int32(c.Thread.Process.PID), TID: int32(c.Thread.TID)}, nil
+	return fs.Caller{Context: attributes.FS, Files: c.Files(), PID: int32(c.Thread.Process.PID), TID: int32(c.Thread.TID), Credentials: c.Thread.Credentials}, nil
 }
 
 // A pathArgument is read from guest memory once, and is then walked from step to step.
 type pathArgument struct {
 	fs.Path
 	loaded bool
-	check  *fs.Permission
+	// real says that it is walked with the real ids, as access does.
+	real bool
 }
 
 func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
@@ -62,8 +63,8 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 			return err
 		}
 	}
-	if err := c.permit(&p.check, dirfd, path, addr, flags); err != nil {
-		return err
+	if p.real {
+		caller.Credentials = caller.Credentials.ForAccess()
 	}
 	p.Path, p.loaded = fs.NewPath(caller, dirfd, path, flags), true
 	return nil
@@ -162,11 +163,12 @@ func access(c *Call, flags int) (uint64, error) {
 	if mode&^(abi.R_OK|abi.W_OK|abi.X_OK) != 0 || flags&^(abi.AT_EACCESS|abi.AT_SYMLINK_NOFOLLOW|abi.AT_EMPTY_PATH) != 0 {
 		return 0, abi.EINVAL
 	}
+	onePath(c).real = flags&abi.AT_EACCESS == 0
 	p, err := pathAt(c, flags)
 	if err != nil {
 		return 0, err
 	}
-	return 0, p.Access(c.Task, mode)
+	return 0, p.Access(c.Task, uint32(mode))
 }
 
 func sysReadlinkat(c *Call) (uint64, error) {

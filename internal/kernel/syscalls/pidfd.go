@@ -49,7 +49,7 @@ func namedPID(c *Call, ask *node.Ask, fd int, gone abi.Errno) (proc.Named, error
 
 // signalledPID is namedPID for pidfd_send_signal, to which an open /proc/PID is a pidfd too.
 func signalledPID(c *Call, fd int) (proc.PID, error) {
-	s := pidfdAsksOf(c)
+	s := &signallingOf(c).pidfd
 	named, err := namedPID(c, &s.open, fd, abi.ESRCH)
 	if err != abi.EBADF {
 		return named.PID, err
@@ -78,5 +78,5 @@ func sysPidfdSendSignal(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return 0, proc.Kill(c.Task, &c.Ask, pid, info)
+	return 0, c.send(pid, 0, info)
 }

@@ -23,7 +23,7 @@ func sysPipe2(c *Call) (uint64, error) {
 		return 0, abi.EINVAL
 	}
 	return installPair(c, flags, c.Args[0], func() ([]caps.Ticket, error) {
-		read, write := ipc.NewPipe(c.Node, flags)
+		read, write := ipc.NewPipe(c.Node, flags, c.Thread.Credentials.Owner())
 		return []caps.Ticket{read, write}, nil
 	})
 }

@@ -1,6 +1,8 @@
 package syscalls
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -36,7 +38,8 @@ func (c *Call) tune(r proc.Tune) (proc.Tuned, error) {
 	if r.TID = c.tid(0); r.TID < 0 {
 		return proc.Tuned{}, abi.EINVAL
 	}
-	return node.Do[proc.Tuned](c.Task, &c.Ask, c.Node.ID, r)
+	r.By = c.Thread.Credentials
+	return node.Do[proc.Tuned](c.Task, &c.Ask, c.Node.ID, r.Request())
 }
 
 func priorityBound(realTime uint64) handler {
@@ -134,7 +137,7 @@ var reniceOf = stateOf[reniceState]()
 // renice gives the chosen threads a nice value, unless that is nil. It returns the least of theirs, as
 // getpriority encodes it.
 func renice(c *Call, nice *int8) (uint64, error) {
-	threads, err := tuneAll(c, c.Int(0), proc.Tune{Nice: nice, OnlyNicer: !c.Thread.Capable(abi.CAP_SYS_NICE)})
+	threads, err := tuneAll(c, c.Int(0), proc.Tune{Nice: nice})
 	var highest uint64
 	for _, thread := range threads {
 		highest = max(highest, uint64(mostNice+1-thread.Nice))
@@ -150,8 +153,9 @@ func tuneAll(c *Call, which int, r proc.Tune) (threads []proc.Tuned, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		r.By = c.Thread.Credentials
 		for _, r.TID = range tids {
-			s.tuning.Ask(c.Task, c.Node.ID, r)
+			s.tuning.Ask(c.Task, c.Node.ID, r.Request())
 		}
 	}
 	if err := s.tuning.Wait(); err != nil {
@@ -175,7 +179,7 @@ func (s *reniceState) choose(c *Call, which int) (tids []proc.PID, err error) {
 	switch {
 	case which < abi.PRIO_PROCESS || which > abi.PRIO_USER:
 		return nil, abi.EINVAL
-	case who < 0 || which == abi.PRIO_USER && who != 0:
+	case who < 0 && which != abi.PRIO_USER:
 		return nil, abi.ESRCH
 	case which == abi.PRIO_PROCESS:
 		return []proc.PID{c.tid(1)}, nil
@@ -184,13 +188,14 @@ func (s *reniceState) choose(c *Call, which int) (tids []proc.PID, err error) {
 	if err != nil {
 		return nil, err
 	}
+	uid := cmp.Or(uint32(who), c.Thread.Credentials.Real().UID)
 	for _, d := range all {
 		if who == 0 && d.PID == c.Thread.Process.PID {
 			who = d.Attributes.Group
 		}
 	}
 	for _, d := range all {
-		if which == abi.PRIO_USER || d.Attributes.Group == who {
+		if which == abi.PRIO_USER && d.Attributes.Credentials.Real().UID == uid || which == abi.PRIO_PGRP && d.Attributes.Group == who {
 			tids = append(tids, d.Threads...)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -14,7 +15,7 @@ func init() {
 	codec.Register(setDumpable(false), setRoot{})
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
-		Syscall{Name: "capset", Run: sysCapset, Gap: "only DAC_OVERRIDE, DAC_READ_SEARCH, CHOWN, MKNOD, SETPCAP, SYS_ADMIN, SYS_CHROOT, SYS_NICE and SYS_RESOURCE are ever asked for"},
+		Syscall{Name: "capset", Run: sysCapset},
 		Syscall{Name: "chroot", Run: sysChroot, Gap: "/dev, /proc and /tmp cannot be mounted in the new root"},
 	)
 	for _, name := range []string{"clock_settime", "settimeofday", "sethostname", "setdomainname", "mount", "umount2", "reboot"} {
@@ -48,8 +49,8 @@ func (e setRoot) Apply(a *proc.Attributes) (uint64, error) {
 // capabilityData is the effective, permitted and inheritable sets: first their low words, then the high.
 type capabilityData [6]uint32
 
-func (d *capabilityData) set(i int) uint64 {
-	return (uint64(d[i]) | uint64(d[i+3])<<32) & proc.AllPrivileges
+func (d *capabilityData) set(i int) cred.Set {
+	return (cred.Set(d[i]) | cred.Set(d[i+3])<<32) & cred.All
 }
 
 // capabilityHeader returns how much of capabilityData the caller's version of the interface has, and whose are meant.
@@ -90,8 +91,8 @@ func sysCapget(c *Call) (_ uint64, err error) {
 		return 0, err
 	}
 	var data capabilityData
-	p := thread.Privileges()
-	for i, set := range []uint64{p.Effective, p.Permitted, p.Inheritable} {
+	p := thread.Credentials.Get()
+	for i, set := range []cred.Set{p.Effective, p.Permitted, p.Inheritable} {
 		data[i], data[i+3] = uint32(set), uint32(set>>32)
 	}
 	c.Store(c.Args[1], data[:*words])
@@ -99,6 +100,10 @@ func sysCapget(c *Call) (_ uint64, err error) {
 }
 
 func sysCapset(c *Call) (uint64, error) {
+	next := newCredentials(c)
+	if c.Ask.Begun() {
+		return c.become(*next, nil)
+	}
 	words, tid, err := capabilityHeader(c)
 	if err != nil {
 		return 0, err
@@ -109,30 +114,49 @@ func sysCapset(c *Call) (uint64, error) {
 	if err := c.Load(c.Args[1], data[:words]); err != nil {
 		return 0, err
 	}
-	old := c.Thread.Privileges()
-	next := proc.Privileges{Effective: data.set(0), Permitted: data.set(1), Inheritable: data.set(2), Bounding: old.Bounding}
-	inheritable := old.Bounding
-	if !c.Thread.Capable(abi.CAP_SETPCAP) {
-		inheritable &= old.Permitted
-	}
-	if next.Permitted&^old.Permitted|next.Effective&^next.Permitted|next.Inheritable&^(old.Inheritable|inheritable) != 0 {
-		return 0, abi.EPERM
-	}
-	c.Thread.SetPrivileges(next)
-	return 0, nil
+	*next, err = c.Thread.Credentials.WithSets(data.set(0), data.set(1), data.set(2))
+	return c.become(*next, err)
 }
 
-// dropBound is PR_CAPBSET_DROP.
-func dropBound(t *proc.Thread, capability uint64) error {
-	if !t.Capable(abi.CAP_SETPCAP) {
-		return abi.EPERM
-	} else if capability > abi.CAP_LAST_CAP {
-		return abi.EINVAL
+// controlCapabilities is prctl, for the options that concern them.
+func controlCapabilities(c *Call) (uint64, error) {
+	switch own, argument := c.Thread.Credentials, c.Args[1]; c.Int(0) {
+	case abi.PR_SET_KEEPCAPS:
+		if argument <= 1 {
+			return c.become(own.WithKeepCaps(argument == 1))
+		}
+	case abi.PR_GET_KEEPCAPS:
+		return truth(own.Get().Securebits&abi.SECBIT_KEEP_CAPS != 0), nil
+	case abi.PR_SET_SECUREBITS:
+		return c.become(own.WithSecurebits(argument))
+	case abi.PR_GET_SECUREBITS:
+		return uint64(own.Get().Securebits), nil
+	case abi.PR_CAPBSET_READ:
+		if argument <= abi.CAP_LAST_CAP {
+			return truth(own.Get().Bounding.Has(int(argument))), nil
+		}
+	case abi.PR_CAPBSET_DROP:
+		return c.become(own.WithoutBound(argument))
+	case abi.PR_CAP_AMBIENT:
+		return controlAmbient(c)
 	}
-	p := t.Privileges()
-	p.Bounding &^= 1 << capability
-	t.SetPrivileges(p)
-	return nil
+	return 0, abi.EINVAL
+}
+
+func controlAmbient(c *Call) (uint64, error) {
+	const isSet, raise, lower, clearAll = 1, 2, 3, 4
+	switch own, capability := c.Thread.Credentials, c.Args[2]; {
+	case capability > abi.CAP_LAST_CAP || c.Args[3]|c.Args[4] != 0:
+	case c.Args[1] == isSet:
+		return truth(own.Get().Ambient.Has(int(capability))), nil
+	case c.Args[1] == raise:
+		return c.become(own.WithAmbient(1<<capability, 0))
+	case c.Args[1] == lower:
+		return c.become(own.WithAmbient(0, 1<<capability))
+	case c.Args[1] == clearAll && capability == 0:
+		return c.become(own.WithAmbient(0, cred.All))
+	}
+	return 0, abi.EINVAL
 }
 
 // setDumpable is the Edit of PR_SET_DUMPABLE.

@@ -60,9 +60,9 @@ func isSmallRange(addr, size uint64) bool {
 }
 
 // unlimited returns the process's attributes, if they are here and set no limit to its memory.
-func unlimited(p *proc.Process) *proc.Attributes {
-	a := p.PeekAttributes()
-	if a == nil || min(a.Limits[abi.RLIMIT_AS].Cur, a.Limits[abi.RLIMIT_DATA].Cur) != abi.RLIM_INFINITY {
+func unlimited(t *proc.Thread) *proc.Attributes {
+	a := t.Process.PeekAttributes()
+	if a == nil || a.NewMarks != 0 && !t.Capable(abi.CAP_IPC_LOCK) || min(a.Limits[abi.RLIMIT_AS].Cur, a.Limits[abi.RLIMIT_DATA].Cur) != abi.RLIM_INFINITY {
 		return nil
 	}
 	return a
@@ -73,7 +73,7 @@ func quickMmap(t *proc.Thread, args *[6]uint64) (uint64, bool) {
 	if !isSmallRange(args[0], args[1]) || args[3]&^fixed != abi.MAP_PRIVATE|abi.MAP_ANONYMOUS || args[5] != 0 {
 		return 0, false
 	}
-	a := unlimited(t.Process)
+	a := unlimited(t)
 	if a == nil {
 		return 0, false
 	}
@@ -87,7 +87,7 @@ func quickMmap(t *proc.Thread, args *[6]uint64) (uint64, bool) {
 func quickMprotect(t *proc.Thread, args *[6]uint64) bool {
 	prot := protection(t, args[2])
 	return isSmallRange(args[0], args[1]) && args[2]&^(abi.PROT_READ|abi.PROT_WRITE|abi.PROT_EXEC) == 0 &&
-		(prot&riscv.Write == 0 || unlimited(t.Process) != nil) &&
+		(prot&riscv.Write == 0 || unlimited(t) != nil) &&
 		t.Mem.Space.QuickProtect(args[0], args[0]+vm.RoundUp(args[1]), prot)
 }
 

@@ -163,6 +163,7 @@ func (x *transfer) begin(c *Call, need caps.Rights, form transferForm) error {
 	if err == nil && !named.Rights.Has(caps.MayMap) { // no terminal can be mapped
 		x.caller, err = c.jobControl()
 	} else if err == nil && need == caps.MayWrite {
+		x.caller.Credentials = c.Thread.Credentials
 		x.limit, err = c.sizeLimit()
 	}
 	if err != nil {

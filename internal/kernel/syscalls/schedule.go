@@ -59,7 +59,7 @@ func sysSetAffinity(c *Call) (_ uint64, err error) {
 	if c.tid(0) == c.Thread.TID {
 		return 0, s.search.Pin(c.Thread, s.set)
 	}
-	return 0, c.Ask.Do(c.Task, c.Node.ID, &sched.SetAffinity{TID: c.tid(0), Affinity: s.set})
+	return 0, c.Ask.Do(c.Task, c.Node.ID, &sched.SetAffinity{TID: c.tid(0), Affinity: s.set, By: c.Thread.Credentials})
 }
 
 func sysGetAffinity(c *Call) (uint64, error) {

@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"rookery/internal/abi"
@@ -184,11 +185,11 @@ func sysSigaltstack(c *Call) (uint64, error) {
 // sigInfo describes a signal that the caller sends, from the siginfo_t at addr if that is not 0. Only
 // a thread that is its own target may pretend to be the kernel, or kill.
 func (c *Call) sigInfo(signal int, code int32, addr uint64, target proc.PID) (abi.SigInfo, error) {
-	info := abi.SigInfo{Code: code, PID: c.Thread.Process.PID}
+	info := abi.SigInfo{Code: code, PID: c.Thread.Process.PID, UID: int32(c.Thread.Credentials.Real().UID)}
 	if signal < 0 || signal > int(abi.MaxSignal) {
 		return info, abi.EINVAL
 	}
-	if addr != 0 && !c.Ask.Begun() {
+	if addr != 0 && !c.Ask.Begun() && !signallingOf(c).count.Begun() {
 		b := make([]byte, abi.SigInfoSize)
 		if err := c.Mem.Read(addr, b); err != nil {
 			return info, err
@@ -201,23 +202,87 @@ func (c *Call) sigInfo(signal int, code int32, addr uint64, target proc.PID) (ab
 	return info, nil
 }
 
+// signalling is what a call that sends a signal remembers.
+type signalling struct {
+	pidfd pidfdAsks
+	// The rest is for a target that has RLIMIT_SIGPENDING.
+	info  abi.SigInfo
+	count proc.UserCount
+}
+
+var signallingOf = stateOf[signalling]()
+
+// sender describes the caller to the target of a signal. It may have to wait.
+func (c *Call) sender() (*proc.Sender, error) {
+	if c.Thread.Capable(abi.CAP_KILL) || c.Ask.Begun() {
+		return nil, nil
+	}
+	a, err := c.Attributes()
+	if err != nil {
+		return nil, err
+	}
+	return &proc.Sender{PID: c.Thread.Process.PID, Session: a.Session, Credentials: c.Thread.Credentials}, nil
+}
+
+// send signals a thread, or a process if tid is 0. If the target wants its user's signals counted, it does that and sends again.
+func (c *Call) send(pid, tid proc.PID, info abi.SigInfo) error {
+	s := signallingOf(c)
+	for {
+		var queued *uint64
+		if s.count.Begun() {
+			usage, err := s.count.Take(c.Task)
+			if err != nil {
+				return err
+			}
+			info, queued = s.info, &usage.Signals
+		}
+		by, err := c.sender()
+		if err != nil {
+			return err
+		} else if queued != nil {
+			by = cmp.Or(by, new(proc.Sender))
+			by.Queued = queued
+		}
+		if !c.Ask.Begun() {
+			s.info = info
+		}
+		if tid == 0 {
+			err = proc.Kill(c.Task, &c.Ask, pid, info, by)
+		} else {
+			err = proc.KillThread(c.Task, &c.Ask, pid, tid, info, by)
+		}
+		if wanted, again := err.(proc.CountWanted); again {
+			c.Ask = node.Ask{}
+			s.count.Begin(wanted.UID)
+			continue
+		} else if err != node.ErrWait {
+			s.count.End(c.Node)
+		}
+		return err
+	}
+}
+
 func sysKill(c *Call) (uint64, error) {
 	info, err := c.sigInfo(c.Int(1), abi.SI_USER, 0, 0)
+	if err != nil {
+		return 0, err
+	}
+	by, err := c.sender()
 	switch pid := proc.PID(c.Int(0)); {
 	case err != nil:
 		return 0, err
 	case pid > 0:
-		return 0, proc.Kill(c.Task, &c.Ask, pid, info)
+		return 0, proc.Kill(c.Task, &c.Ask, pid, info, by)
 	case pid == -1:
-		return 0, proc.KillAll(c.Task, &c.Ask, c.Thread.Process.PID, info)
+		return 0, proc.KillAll(c.Task, &c.Ask, c.Thread.Process.PID, info, by)
 	case pid < 0 || c.Ask.Begun():
-		return 0, proc.SignalGroup(c.Task, &c.Ask, -pid, info)
+		return 0, proc.SignalGroup(c.Task, &c.Ask, -pid, info, by)
 	}
 	a, err := c.Attributes()
 	if err != nil {
 		return 0, err
 	}
-	return 0, proc.SignalGroup(c.Task, &c.Ask, a.Group, info)
+	return 0, proc.SignalGroup(c.Task, &c.Ask, a.Group, info, by)
 }
 
 func killThread(c *Call, pid, tid, signal int, infoAddr uint64) (uint64, error) {
@@ -227,7 +292,7 @@ func killThread(c *Call, pid, tid, signal int, infoAddr uint64) (uint64, error) 
 	} else if tid <= 0 {
 		return 0, abi.EINVAL
 	}
-	return 0, proc.KillThread(c.Task, &c.Ask, proc.PID(pid), proc.PID(tid), info)
+	return 0, c.send(proc.PID(pid), proc.PID(tid), info)
 }
 
 func sysTgkill(c *Call) (uint64, error) {
@@ -245,7 +310,7 @@ func sysSigqueueinfo(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return 0, proc.Kill(c.Task, &c.Ask, proc.PID(c.Int(0)), info)
+	return 0, c.send(proc.PID(c.Int(0)), 0, info)
 }
 
 func sysTgsigqueueinfo(c *Call) (uint64, error) {

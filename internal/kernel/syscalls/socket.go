@@ -33,7 +33,7 @@ func sysSocket(c *Call) (uint64, error) {
 		return 0, abi.EINVAL
 	}
 	return installNew(c, uint32(c.Args[1]), func() (caps.Ticket, error) {
-		return socket.New(c.Node, c.Thread.Process.PID, c.Int(0), c.Int(1), c.Int(2))
+		return socket.New(c.Node, c.Thread.Process.PID, c.Thread.Credentials, c.Int(0), c.Int(1), c.Int(2))
 	})
 }
 
@@ -42,7 +42,7 @@ func sysSocketpair(c *Call) (uint64, error) {
 		return 0, abi.EINVAL
 	}
 	return installPair(c, uint32(c.Args[1]), c.Args[3], func() ([]caps.Ticket, error) {
-		return socket.NewPair(c.Node, c.Thread.Process.PID, c.Int(0), c.Int(1), c.Int(2))
+		return socket.NewPair(c.Node, c.Thread.Process.PID, c.Thread.Credentials, c.Int(0), c.Int(1), c.Int(2))
 	})
 }
 
@@ -51,7 +51,6 @@ type addressing struct {
 	address  *socket.Address
 	checked  node.Ask
 	path     *fs.Path
-	check    *fs.Permission
 	endpoint node.Name // of the node that bind makes
 }
 
@@ -89,24 +88,14 @@ func (a *addressing) resolve(c *Call, addr uint64, size int) error {
 	if err != nil || !a.unresolved() {
 		return err
 	}
-	if err := a.permit(c); err != nil {
-		return err
-	}
 	a.address.Endpoint, err = a.path.Endpoint(c.Task)
 	return err
-}
-
-func (a *addressing) permit(c *Call) error {
-	return c.permit(&a.check, abi.AT_FDCWD, a.address.Path, 0, 0)
 }
 
 func (a *addressing) unresolved() bool { return a.path != nil && a.address.Endpoint == node.Name{} }
 
 // makeNode makes the socket node that bind is to leave in the file tree.
 func (a *addressing) makeNode(c *Call) error {
-	if err := a.permit(c); err != nil {
-		return err
-	}
 	if a.endpoint == (node.Name{}) {
 		a.endpoint = c.Node.NewName()
 	}
@@ -162,7 +151,7 @@ func sysBind(c *Call) (uint64, error) {
 }
 
 func sysListen(c *Call) (uint64, error) {
-	_, err := apply[any](c, &socket.Listen{Backlog: uint32(c.Args[1]), PID: c.Thread.Process.PID})
+	_, err := apply[any](c, &socket.Listen{Backlog: uint32(c.Args[1]), By: socket.Acting(c.Thread.Process.PID, c.Thread.Credentials)})
 	return 0, err
 }
 
@@ -171,7 +160,7 @@ func sysConnect(c *Call) (uint64, error) {
 	if err := a.resolve(c, c.Args[1], c.Int(2)); err != nil {
 		return 0, err
 	}
-	_, err := apply[any](c, &socket.Connect{To: *a.address, PID: c.Thread.Process.PID})
+	_, err := apply[any](c, &socket.Connect{To: *a.address, By: socket.Acting(c.Thread.Process.PID, c.Thread.Credentials)})
 	return 0, err
 }
 

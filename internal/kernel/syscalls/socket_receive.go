@@ -180,8 +180,8 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 // trim adds the credentials and the fields of an IP header, and closes the descriptors for which there is then no room.
 func (r *receiving) trim(c *Call) {
 	r.trimmed = true
-	if r.last.Sender != 0 {
-		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, socket.Credentials(r.last.Sender))
+	if r.last.Sender.PID != 0 {
+		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, r.last.Sender.Bytes())
 	}
 	for _, control := range r.last.Controls {
 		r.addControl(control.Kind.Level, control.Kind.Name, control.Body)

@@ -69,8 +69,8 @@ func (e *envelope) openPlain(c *Call) (err error) {
 type sending struct {
 	envelope
 	to       addressing
-	pid      int32 // zero until the control data has been read
-	fds      []int // still to be made into rights
+	by       socket.Identity // zero until the control data has been read
+	fds      []int           // still to be made into rights
 	share    node.Ask
 	rights   []caps.Ticket
 	controls []socket.Control
@@ -126,7 +126,7 @@ func (s *sending) prepare(c *Call) error {
 			return err
 		}
 	}
-	if s.pid == 0 {
+	if s.by.PID == 0 {
 		if err := s.loadControl(c); err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ func (s *sending) prepare(c *Call) error {
 	return nil
 }
 
-func (s *sending) loadControl(c *Call) error {
+func (s *sending) loadControl(c *Call) (err error) {
 	if s.header.ControlLen > maxControl {
 		return abi.ENOBUFS
 	}
@@ -149,7 +149,7 @@ func (s *sending) loadControl(c *Call) error {
 	if err := c.Mem.Read(s.header.Control, b); err != nil {
 		return err
 	}
-	s.pid = c.Thread.Process.PID
+	s.by = socket.Sending(c.Thread.Process.PID, c.Thread.Credentials)
 	for len(b) >= abi.CmsghdrSize {
 		length := le.Uint64(b)
 		if length < abi.CmsghdrSize || length > uint64(len(b)) {
@@ -162,8 +162,10 @@ func (s *sending) loadControl(c *Call) error {
 			for fd := range slices.Chunk(body[:len(body)&^3], 4) {
 				s.fds = append(s.fds, int(int32(le.Uint32(fd))))
 			}
-		case kind == abi.SCM_CREDENTIALS && len(body) == len(socket.Credentials(0)) && int32(le.Uint32(body)) > 0:
-			s.pid = int32(le.Uint32(body))
+		case kind == abi.SCM_CREDENTIALS:
+			if s.by, err = socket.Claim(body, c.Thread.Process.PID, c.Thread.Credentials); err != nil {
+				return err
+			}
 		default:
 			return abi.EINVAL
 		}
@@ -184,7 +186,7 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 	if len(s.data) == caps.MaxTransfer && len(s.left) > 0 { // only the very last byte is urgent
 		flags &^= abi.MSG_OOB
 	}
-	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, PID: s.pid, Rights: s.rights, Controls: s.controls}
+	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, By: s.by, Rights: s.rights, Controls: s.controls}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, s.cap, op)
 	if err != nil {
 		return false, err

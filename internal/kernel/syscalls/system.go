@@ -7,17 +7,15 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/kernel/vm"
-	"rookery/internal/riscv"
 )
 
 func init() {
-	const limitGap = "only the limits on CPU time, descriptors, file size, queued signals, the stack, data and the address space are enforced"
+	const limitGap = "the limit on message queues is not enforced"
 	declare(
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, KEEPCAPS, NO_NEW_PRIVS, CHILD_SUBREAPER, the bounding set, the timers' slack and the parent's death signal"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
 		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
@@ -29,55 +27,6 @@ func init() {
 			return limit(c, c.Thread.Process.PID, c.Int(0), c.Args[1], 0)
 		}},
 	)
-	const alwaysRoot = "guests are uid 0 and gid 0, and cannot become anything else"
-	for _, name := range []string{"getuid", "geteuid", "getgid", "getegid", "setfsuid", "setfsgid"} {
-		declare(Syscall{Name: name, Run: succeed}) // each returns an id, even if it refuses to change it
-	}
-	declare(
-		Syscall{Name: "getresuid", Run: sysGetresid},
-		Syscall{Name: "getresgid", Run: sysGetresid},
-		Syscall{Name: "setuid", Run: stayRoot(1), Gap: alwaysRoot},
-		Syscall{Name: "setgid", Run: stayRoot(1), Gap: alwaysRoot},
-		Syscall{Name: "setreuid", Run: stayRoot(2), Gap: alwaysRoot},
-		Syscall{Name: "setregid", Run: stayRoot(2), Gap: alwaysRoot},
-		Syscall{Name: "setresuid", Run: stayRoot(3), Gap: alwaysRoot},
-		Syscall{Name: "setresgid", Run: stayRoot(3), Gap: alwaysRoot},
-		Syscall{Name: "getgroups", Run: sysGetgroups},
-		Syscall{Name: "setgroups", Run: sysSetgroups, Gap: alwaysRoot},
-	)
-}
-
-func sysGetgroups(c *Call) (uint64, error) {
-	if c.Int(0) < 0 {
-		return 0, abi.EINVAL
-	}
-	return 0, nil
-}
-
-func sysSetgroups(c *Call) (uint64, error) {
-	if c.Int(0) != 0 {
-		return 0, abi.EPERM
-	}
-	return 0, nil
-}
-
-// stayRoot is a handler for setting so many ids, each of which may be 0, or -1 for no change.
-func stayRoot(ids int) handler {
-	return func(c *Call) (uint64, error) {
-		for i := range ids {
-			if c.Int(i) != 0 && c.Int(i) != -1 {
-				return 0, abi.EPERM
-			}
-		}
-		return 0, nil
-	}
-}
-
-func sysGetresid(c *Call) (uint64, error) {
-	for _, addr := range c.Args[:3] {
-		c.Store(addr, uint32(0))
-	}
-	return 0, nil
 }
 
 func sysUname(c *Call) (uint64, error) {
@@ -165,13 +114,8 @@ func sysPrctl(c *Call) (uint64, error) {
 			c.Store(c.Args[1], int32(truth(a.Subreaper)))
 		}
 		return 0, err
-	case abi.PR_SET_KEEPCAPS:
-		if c.Args[1] <= 1 {
-			c.Thread.KeepCapabilities = c.Args[1] == 1
-			return 0, nil
-		}
-	case abi.PR_GET_KEEPCAPS:
-		return truth(c.Thread.KeepCapabilities), nil
+	case abi.PR_SET_KEEPCAPS, abi.PR_GET_KEEPCAPS, abi.PR_SET_SECUREBITS, abi.PR_GET_SECUREBITS, abi.PR_CAPBSET_READ, abi.PR_CAPBSET_DROP, abi.PR_CAP_AMBIENT:
+		return controlCapabilities(c)
 	case abi.PR_SET_NO_NEW_PRIVS:
 		if [4]uint64(c.Args[1:]) == [4]uint64{1} {
 			c.Thread.NoNewPrivileges = true
@@ -181,16 +125,6 @@ func sysPrctl(c *Call) (uint64, error) {
 		if [4]uint64(c.Args[1:]) == [4]uint64{} {
 			return truth(c.Thread.NoNewPrivileges), nil
 		}
-	case abi.PR_CAPBSET_READ:
-		if c.Args[1] <= abi.CAP_LAST_CAP {
-			return c.Thread.Privileges().Bounding >> c.Args[1] & 1, nil
-		}
-	case abi.PR_SET_SECUREBITS:
-		if !c.Thread.Capable(abi.CAP_SETPCAP) {
-			return 0, abi.EPERM
-		}
-	case abi.PR_CAPBSET_DROP:
-		return 0, dropBound(c.Thread, c.Args[1])
 	case abi.PR_SET_TIMERSLACK:
 		c.Thread.TimerSlack = cmp.Or(c.Args[1], c.Thread.FirstSlack)
 		return 0, nil
@@ -247,7 +181,7 @@ func setName(c *Call) (uint64, error) {
 
 type limitState struct {
 	next  abi.Rlimit
-	stack vm.Change
+	stack stackChange
 }
 
 var limitOf = stateOf[limitState]()
@@ -257,7 +191,7 @@ func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, 
 	if resource < 0 || resource >= abi.RLIM_NLIMITS {
 		return 0, abi.EINVAL
 	}
-	s, r := limitOf(c), &proc.SetLimit{PID: pid, Resource: resource, OnlyLower: !c.Thread.Capable(abi.CAP_SYS_RESOURCE)}
+	s, r := limitOf(c), &proc.SetLimit{PID: pid, Resource: resource, Caller: c.Thread.Process.PID, By: c.Thread.Credentials}
 	if next != 0 && !c.Ask.Begun() {
 		if err := c.Load(next, &s.next); err != nil {
 			return 0, err
@@ -273,10 +207,8 @@ func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, 
 	if err != nil {
 		return 0, err
 	}
-	// The stack is mapped to its limit from the start, so a higher limit maps more. gcc relies on that.
-	if was, now := proc.StackSize(old.Cur), proc.StackSize(s.next.Cur); resource == abi.RLIMIT_STACK && pid == c.Thread.Process.PID && now > was {
-		s.stack.Action, s.stack.Start, s.stack.End, s.stack.Prot = vm.Fill, vm.StackTop-now, vm.StackTop-was, riscv.Read|riscv.Write
-		if _, err := s.stack.Step(c.Task, c.Mem.Space); err == node.ErrWait {
+	if next != 0 && pid == c.Thread.Process.PID && (resource == abi.RLIMIT_STACK || resource == abi.RLIMIT_AS) {
+		if err := s.stack.step(c, resource, old.Cur, s.next.Cur); err != nil {
 			return 0, err
 		}
 	}

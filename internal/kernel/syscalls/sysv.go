@@ -30,7 +30,7 @@ func askIPC[Answer any](c *Call, r node.Request) (Answer, error) {
 }
 
 func getIPC(c *Call, kind sysv.Kind, size, flags uint64) (uint64, error) {
-	get := &sysv.Get{Kind: kind, Key: int32(c.Args[0]), Size: size, Flags: uint32(flags), PID: c.Thread.Process.PID}
+	get := &sysv.Get{Kind: kind, Key: int32(c.Args[0]), Size: size, Flags: uint32(flags), PID: c.Thread.Process.PID, By: c.Thread.Credentials}
 	id, err := get.Do(c.Task, &c.Ask)
 	return uint64(id), err
 }
@@ -47,7 +47,7 @@ func sysMsgctl(c *Call) (uint64, error) {
 	case abi.IPC_RMID, abi.IPC_SET, abi.IPC_STAT:
 		return controlIPC(c, &sysv.Control{Kind: sysv.Queue, Command: command}, addr)
 	case abi.MSG_STAT, abi.MSG_STAT_ANY:
-		return controlIPC(c, &sysv.Control{Kind: sysv.Queue, Command: abi.IPC_STAT, ByIndex: true}, addr)
+		return controlIPC(c, &sysv.Control{Kind: sysv.Queue, Command: abi.IPC_STAT, ByIndex: true, Any: command == abi.MSG_STAT_ANY}, addr)
 	case abi.IPC_INFO, abi.MSG_INFO:
 		return summarizeIPC(c, sysv.Queue, addr, command != abi.IPC_INFO, summarizeQueues)
 	}
@@ -59,7 +59,7 @@ func sysSemctl(c *Call) (uint64, error) {
 	case abi.IPC_RMID, abi.IPC_SET, abi.IPC_STAT:
 		return controlIPC(c, &sysv.Control{Kind: sysv.Set, Command: command}, addr)
 	case abi.SEM_STAT, abi.SEM_STAT_ANY:
-		return controlIPC(c, &sysv.Control{Kind: sysv.Set, Command: abi.IPC_STAT, ByIndex: true}, addr)
+		return controlIPC(c, &sysv.Control{Kind: sysv.Set, Command: abi.IPC_STAT, ByIndex: true, Any: command == abi.SEM_STAT_ANY}, addr)
 	case abi.IPC_INFO, abi.SEM_INFO:
 		return summarizeIPC(c, sysv.Set, addr, command != abi.IPC_INFO, summarizeSets)
 	case abi.GETPID, abi.GETVAL, abi.GETALL, abi.GETNCNT, abi.GETZCNT, abi.SETVAL, abi.SETALL:
@@ -73,7 +73,7 @@ func sysShmctl(c *Call) (uint64, error) {
 	case abi.IPC_RMID, abi.IPC_SET, abi.IPC_STAT, abi.SHM_LOCK, abi.SHM_UNLOCK:
 		return controlIPC(c, &sysv.Control{Kind: sysv.Segment, Command: command}, addr)
 	case abi.SHM_STAT, abi.SHM_STAT_ANY:
-		return controlIPC(c, &sysv.Control{Kind: sysv.Segment, Command: abi.IPC_STAT, ByIndex: true}, addr)
+		return controlIPC(c, &sysv.Control{Kind: sysv.Segment, Command: abi.IPC_STAT, ByIndex: true, Any: command == abi.SHM_STAT_ANY}, addr)
 	case abi.IPC_INFO, abi.SHM_INFO:
 		return summarizeIPC(c, sysv.Segment, addr, command != abi.IPC_INFO, summarizeSegments)
 	}
@@ -95,6 +95,14 @@ func controlIPC(c *Call, r *sysv.Control, addr uint64) (uint64, error) {
 	kind, command, byIndex := r.Kind, r.Command, r.ByIndex
 	if r.ID = c.ipcID(); r.ID < 0 {
 		return 0, abi.EINVAL
+	}
+	r.By = c.Thread.Credentials
+	if command == abi.SHM_LOCK && !c.Ask.Begun() {
+		a, err := c.Attributes()
+		if err != nil {
+			return 0, err
+		}
+		r.MayNotLock = a.Limits[abi.RLIMIT_MEMLOCK].Cur == 0
 	}
 	if command == abi.IPC_SET && !c.Ask.Begun() {
 		var given sysv.Status

@@ -20,7 +20,8 @@ func sysShmat(c *Call) (uint64, error) {
 	if addr%vm.PageSize != 0 || addr == 0 && flags&abi.SHM_REMAP != 0 {
 		return 0, abi.EINVAL
 	}
-	segment, err := askIPC[sysv.Attached](c, &sysv.Attach{ID: c.ipcID()})
+	access := abi.R_OK | abi.W_OK*truth(flags&abi.SHM_RDONLY == 0) | abi.X_OK*truth(flags&abi.SHM_EXEC != 0)
+	segment, err := askIPC[sysv.Attached](c, &sysv.Attach{ID: c.ipcID(), Access: uint32(access), By: c.Thread.Credentials})
 	if err != nil {
 		return 0, err
 	}

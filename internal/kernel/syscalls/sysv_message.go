@@ -15,7 +15,7 @@ func init() {
 const messageTypeSize = 8
 
 func queueCall(c *Call, flags uint64) sysv.QueueCall {
-	return sysv.QueueCall{ID: c.ipcID(), Flags: uint32(flags), PID: c.Thread.Process.PID}
+	return sysv.QueueCall{ID: c.ipcID(), Flags: uint32(flags), PID: c.Thread.Process.PID, By: c.Thread.Credentials}
 }
 
 func sysMsgsnd(c *Call) (uint64, error) {

@@ -15,7 +15,7 @@ func init() {
 }
 
 func semop(c *Call, timeoutAddr uint64) (uint64, error) {
-	op := &sysv.Operate{ID: c.ipcID(), PID: c.Thread.Process.PID, List: c.Thread.UndoList, Deadline: machine.Never}
+	op := &sysv.Operate{ID: c.ipcID(), PID: c.Thread.Process.PID, By: c.Thread.Credentials, List: c.Thread.UndoList, Deadline: machine.Never}
 	if !c.Ask.Begun() {
 		if err := loadSemop(c, op, timeoutAddr); err != nil {
 			return 0, err
@@ -49,7 +49,7 @@ func loadSemop(c *Call, op *sysv.Operate, timeoutAddr uint64) error {
 
 // controlSemaphores is semctl, for the commands that concern the semaphores themselves.
 func controlSemaphores(c *Call) (_ uint64, err error) {
-	r := sysv.Values{ID: c.ipcID(), Number: c.Int(1), Command: c.Int(2), PID: c.Thread.Process.PID}
+	r := sysv.Values{ID: c.ipcID(), Number: c.Int(1), Command: c.Int(2), PID: c.Thread.Process.PID, By: c.Thread.Credentials}
 	if !c.Ask.Begun() {
 		if r.New, err = newSemaphoreValues(c); err != nil {
 			return 0, err

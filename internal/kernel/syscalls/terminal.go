@@ -23,9 +23,9 @@ func init() {
 	terminal.Orphaned = proc.Orphaned
 	terminal.Kill = func(t *node.Task, ask *node.Ask, target int32, info abi.SigInfo) error {
 		if target < 0 {
-			return proc.SignalGroup(t, ask, -target, info)
+			return proc.SignalGroup(t, ask, -target, info, nil)
 		}
-		return proc.Kill(t, ask, target, info)
+		return proc.Kill(t, ask, target, info, nil)
 	}
 }
 
@@ -35,7 +35,7 @@ func (c *Call) jobControl() (caps.Caller, error) {
 	if err != nil {
 		return caps.Caller{}, err
 	}
-	caller := caps.Caller{PID: c.Thread.Process.PID, Group: a.Group, Session: a.Session}
+	caller := caps.Caller{PID: c.Thread.Process.PID, Group: a.Group, Session: a.Session, Credentials: c.Thread.Credentials}
 	for _, signal := range [...]abi.Signal{abi.SIGTTIN, abi.SIGTTOU} {
 		if c.Thread.Mask.Has(signal) || a.Action(signal).Handler == abi.SIG_IGN {
 			caller.Deaf |= signal.Set()
@@ -134,7 +134,7 @@ type openTerminal struct {
 
 func (o *openTerminal) Serve(t *node.Task) (any, error) {
 	if o.Stat.Rdev == fs.PtmxDevice {
-		return terminal.NewMaster(t.Node, o.Flags)
+		return terminal.NewMaster(t.Node, o.Flags, o.Opener.UID)
 	}
 	opener, err := proc.Describe(t, &o.describe, o.PID)
 	if err != nil {

@@ -86,7 +86,7 @@ func sysWaitid(c *Call) (uint64, error) {
 	if err == nil && c.Args[2] != 0 {
 		var info abi.SigInfo
 		if found.PID != 0 {
-			info.Signal, info.PID = abi.SIGCHLD, found.PID
+			info.Signal, info.PID, info.UID = abi.SIGCHLD, found.PID, int32(found.UID)
 			info.Code, info.Value = found.Status.Decode()
 		}
 		c.Mem.Write(c.Args[2], info.Bytes())

@@ -136,8 +136,6 @@ func (how target) removeXattr(c *Call) (uint64, error) {
 }
 
 func (s *xattrState) edit(c *Call, e fs.SetXattr) error {
-	if (strings.HasPrefix(e.Name, "trusted.") || strings.HasPrefix(e.Name, "security.")) && !c.Thread.Capable(abi.CAP_SYS_ADMIN) {
-		return abi.EPERM
-	}
+	e.By = c.Thread.Credentials
 	return s.path.Edit(c.Task, e)
 }

@@ -11,15 +11,18 @@ func init() { codec.Register(planGrowth{}, (*Mapping)(nil), fetchGrown{}, (*grow
 // guardGap is how far a mapping that grows down stays from one that can be accessed, as in Linux.
 const guardGap = 256 * PageSize
 
+// GrowthLimits bound the Length of a mapping that grows, and the size of its Space.
+type GrowthLimits struct{ Length, Space uint64 }
+
 // A Growth extends a mapping that is marked GrowsDown to an address at which a thread has faulted.
 type Growth struct {
-	plan   node.Ask
-	change Change
+	measure, plan node.Ask
+	change        Change
 }
 
-// Step returns nil if the access should be tried again, ErrUnmapped if the mapping would be longer than limit or there
+// Step returns nil if the access should be tried again, ErrUnmapped if the mapping would pass a limit or there
 // is none, or ErrWait.
-func (g *Growth) Step(t *node.Task, s *Space, addr, limit uint64) error {
+func (g *Growth) Step(t *node.Task, s *Space, addr uint64, limit GrowthLimits) error {
 	if addr < Bottom || addr >= Top {
 		return ErrUnmapped
 	}
@@ -30,6 +33,13 @@ func (g *Growth) Step(t *node.Task, s *Space, addr, limit uint64) error {
 	added, err := node.Do[*Mapping](t, &g.plan, a.home(), planGrowth{a.pages.id, RoundDown(addr), limit})
 	if err != nil || added == nil {
 		return err
+	}
+	if limit.Space != abi.RLIM_INFINITY {
+		if used, err := s.Measure(t, &g.measure, 0, 0); err != nil {
+			return err
+		} else if used.All.Size+added.End-added.Start > limit.Space {
+			return ErrUnmapped
+		}
 	}
 	g.change.Action, g.change.Mapping = Fill, *added
 	switch _, err := g.change.Step(t, s); err {
@@ -43,8 +53,9 @@ func (g *Growth) Step(t *node.Task, s *Space, addr, limit uint64) error {
 
 // planGrowth answers with the Mapping to add, or with none if the address has been mapped meanwhile.
 type planGrowth struct {
-	Arena       ObjectID
-	Addr, Limit uint64
+	Arena ObjectID
+	Addr  uint64
+	Limit GrowthLimits
 }
 
 func (r planGrowth) Serve(t *node.Task) (any, error) {
@@ -60,7 +71,7 @@ func (r planGrowth) Serve(t *node.Task) (any, error) {
 	switch {
 	case above.Start <= r.Addr:
 		return nil, nil
-	case above.Marks&GrowsDown == 0 || above.End-r.Addr > r.Limit:
+	case above.Marks&GrowsDown == 0 || above.End-r.Addr > r.Limit.Length:
 		return nil, ErrUnmapped
 	case i > 0 && a.mappings[i-1].Prot != 0 && a.mappings[i-1].Marks&GrowsDown == 0 && r.Addr-a.mappings[i-1].End < guardGap:
 		return nil, ErrUnmapped
@@ -70,7 +81,7 @@ func (r planGrowth) Serve(t *node.Task) (any, error) {
 
 // A Grower says how long a thread's mappings may grow. It returns ErrUnmapped if none can, and may return ErrWait.
 type Grower interface {
-	GrowthLimit() (uint64, error)
+	GrowthLimit() (GrowthLimits, error)
 }
 
 // grow is for an address at which a call or a signal has found nothing mapped. It returns ErrWait, after which the

@@ -13,7 +13,7 @@ func init() {
 }
 
 // Totals are the sizes of some mappings, in bytes. The first thread's stack is mapped to its limit from the
-// start, where Linux would let it grow. So it is counted apart.
+// start, where Linux would let it grow. So it counts only as far down as it has been touched, in Size and in Stack.
 type Totals struct {
 	Size, Stack, Locked uint64
 	// Private is what is not shared, and Data what of that can be written.
@@ -26,20 +26,42 @@ func (sum *Totals) add(other Totals) {
 
 func (a *arena) totals(start, end uint64) (sum Totals) {
 	for _, m := range a.within(start, end) {
-		size := min(m.End, end) - max(m.Start, start)
+		from, to := max(m.Start, start), min(m.End, end)
+		isStack := m.Start >= StackTop-MaxStack && m.End <= StackTop
+		if isStack && m.Marks&GrowsDown == 0 {
+			from = min(max(from, a.stackFloor()), to)
+		}
+		size := to - from
 		if m.Marks&Locked != 0 {
 			sum.Locked += size
 		}
-		if m.Start >= StackTop-MaxStack && m.End <= StackTop {
+		if sum.Size += size; isStack {
 			sum.Stack += size
-			continue
-		}
-		if sum.Size += size; !m.Shared {
+		} else if !m.Shared {
 			sum.Private += size
 			if m.Prot&riscv.Write != 0 {
 				sum.Data += size
 			}
 		}
+	}
+	return sum
+}
+
+// FirstStack is how much stack Linux gives a new program, with short arguments.
+const FirstStack = 132 << 10
+
+// stackFloor is where the first thread's stack would begin on Linux.
+func (a *arena) stackFloor() uint64 {
+	for index := range a.pages.pages.each(spanOf(StackTop-MaxStack, StackTop-FirstStack)) {
+		return index << pageShift
+	}
+	return StackTop - FirstStack
+}
+
+// Totals is Measure for a space that no thread has used yet.
+func (s *Space) Totals() (sum Totals) {
+	for _, a := range s.arenas {
+		sum.add(a.totals(0, Top))
 	}
 	return sum
 }

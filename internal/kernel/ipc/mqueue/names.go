@@ -9,6 +9,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
@@ -36,7 +37,7 @@ func checkName(name string) error {
 	return nil
 }
 
-// DefaultAttributes are those of a queue that is made with none.
+// DefaultAttributes are those of a queue that is made with none, and the most that takes no privilege.
 var DefaultAttributes = Attributes{MostMessages: 10, MessageSize: 8192}
 
 // Open is the request of mq_open. Its answer is a caps.Ticket.
@@ -44,6 +45,7 @@ type Open struct {
 	Name        string
 	Flags, Mode uint32
 	Attributes  Attributes
+	By          *cred.Credentials
 }
 
 // Serve implements node.Request.
@@ -60,14 +62,18 @@ func (r Open) Serve(t *node.Task) (any, error) {
 	case q != nil && r.Flags&abi.O_ACCMODE == abi.O_ACCMODE:
 		return nil, abi.EINVAL
 	case q != nil:
+		if err := r.By.Permit(cred.FileOf(&q.stat), cred.OpenAccess(r.Flags&abi.O_ACCMODE)); err != nil {
+			return nil, err
+		}
 	case r.Flags&abi.O_CREAT == 0:
 		return nil, abi.ENOENT
-	case a.MostMessages <= 0 || a.MostMessages > mostMessages || a.MessageSize <= 0 || a.MessageSize > LargestMessage:
+	case a.MostMessages <= 0 || a.MostMessages > mostMessages || a.MessageSize <= 0 || a.MessageSize > LargestMessage,
+		(a.MostMessages > DefaultAttributes.MostMessages || a.MessageSize > DefaultAttributes.MessageSize) && !r.By.Capable(abi.CAP_SYS_RESOURCE):
 		return nil, abi.EINVAL
 	case !caps.Reserve(n, overhead):
 		return nil, abi.ENOSPC
 	default:
-		q = &queue{stat: ipc.NewStat(n, device, abi.S_IFREG|r.Mode), most: int(a.MostMessages), size: int(a.MessageSize), named: true}
+		q = &queue{stat: ipc.NewStat(n, device, abi.S_IFREG|r.Mode, r.By.Owner()), most: int(a.MostMessages), size: int(a.MessageSize), named: true}
 		q.stat.Size = statusSize
 		part.Of(n).queues[r.Name] = q
 	}
@@ -76,13 +82,18 @@ func (r Open) Serve(t *node.Task) (any, error) {
 }
 
 // Unlink is the request of mq_unlink.
-type Unlink struct{ Name string }
+type Unlink struct {
+	Name string
+	By   *cred.Credentials
+}
 
 // Serve implements node.Request.
 func (r Unlink) Serve(t *node.Task) (any, error) {
 	q := part.Of(t.Node).queues[r.Name]
 	if q == nil {
 		return nil, cmp.Or[error](checkName(r.Name), abi.ENOENT)
+	} else if !r.By.Owns(cred.FileOf(&q.stat)) { // the names are as in a sticky directory
+		return nil, abi.EPERM
 	}
 	delete(part.Of(t.Node).queues, r.Name)
 	q.named, q.stat.Nlink = false, 0

@@ -39,8 +39,7 @@ func (r *Request) sendCookie(outcome byte) node.Request {
 }
 
 // notify uses the request up. The sender waits for the round, so that a signal is pending when its call returns.
-func (q *queue) notify(t *node.Task, round *node.Round, sender int32) {
-	const messageQueueCode = -3 // SI_MESGQ
+func (q *queue) notify(t *node.Task, round *node.Round, sender socket.Identity) {
 	r := q.request
 	q.request = nil
 	switch {
@@ -48,7 +47,7 @@ func (q *queue) notify(t *node.Task, round *node.Round, sender int32) {
 	case r.How == abi.SIGEV_THREAD:
 		round.Ask(t, r.Socket.Home, r.sendCookie(wokenUp))
 	case r.How == abi.SIGEV_SIGNAL:
-		round.Ask(t, t.Node.ID, proc.KillRequest(r.PID, abi.SigInfo{Signal: r.Signal, Code: messageQueueCode, PID: sender, Value: r.Value}))
+		round.Ask(t, t.Node.ID, proc.KillRequest(r.PID, abi.SigInfo{Signal: r.Signal, Code: abi.SI_MESGQ, PID: sender.PID, UID: int32(sender.UID), Value: r.Value}))
 	}
 }
 

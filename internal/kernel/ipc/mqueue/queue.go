@@ -8,6 +8,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
@@ -81,6 +82,9 @@ func (e *end) Close(t *node.Task, _ *caps.Call) error {
 
 func (e *end) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return e.queue.stat, nil }
 
+// Inode implements fs.Unnamed.
+func (e *end) Inode() *abi.Stat { return &e.queue.stat }
+
 func (e *end) Size(*node.Task, *caps.Call) (int64, error) { return e.queue.stat.Size, nil }
 
 // Read gives the line that describes the queue.
@@ -122,7 +126,7 @@ type Send struct {
 	Size       uint64
 	Unreadable bool
 	Deadline   int64
-	PID        int32
+	Sender     socket.Identity
 
 	notice node.Round
 }
@@ -152,7 +156,7 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 	q.messages = slices.Insert(q.messages, at, op.Message)
 	q.activity.Arrived()
 	if len(q.messages) == 1 && q.receivers == 0 {
-		q.notify(t, &op.notice, op.PID)
+		q.notify(t, &op.notice, op.Sender)
 	}
 	return nil, op.notice.Wait()
 }

@@ -51,7 +51,7 @@ func (op *Bind) Apply(t *node.Task, d *caps.Description) (any, error) {
 // Listen is the Operation of listen.
 type Listen struct {
 	Backlog uint32
-	PID     int32
+	By      Identity
 
 	binder binder
 }
@@ -71,7 +71,7 @@ func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !s.bound || s.connected || s.connecting {
 		return nil, abi.EINVAL
 	}
-	s.listening, s.pid, s.backlog = true, op.PID, int(min(op.Backlog, maxBacklog))
+	s.listening, s.identity, s.backlog = true, op.By, int(min(op.Backlog, maxBacklog))
 	s.activity.Departed()
 	return nil, nil
 }
@@ -87,8 +87,8 @@ func (s *socket) stopListening(n *node.Node, closing *caps.Closing) {
 
 // Connect is the Operation of connect.
 type Connect struct {
-	To  Address
-	PID int32
+	To Address
+	By Identity
 
 	begun       bool
 	binder      binder
@@ -213,8 +213,8 @@ func (s *socket) dropServer(n *node.Node, server Accepted) {
 }
 
 func (op *Connect) makeServer(n *node.Node, client *socket, listener found) Accepted {
-	server := newSocket(n, listener.pid, listener.own.Family, client.kind)
-	server.own, server.options, client.pid = listener.own, listener.options, op.PID
+	server := newSocket(n, listener.identity, listener.identity.Owner, listener.own.Family, client.kind)
+	server.own, server.options, client.identity = listener.own, listener.options, op.By
 	server.own.ip = op.To.ip
 	client.join(server)
 	server.join(client)

@@ -31,7 +31,7 @@ type inbox struct {
 type message struct {
 	length  int
 	from    Address
-	pid     int32
+	by      Identity
 	header  ipHeader // of UDP
 	rights  []caps.Ticket
 	urgency urgency
@@ -89,18 +89,18 @@ func (s *socket) Activity() *ipc.Activity { return &s.activity }
 // Rewind implements ipc.Source.
 func (s *socket) Rewind(n *node.Node, data []byte) {
 	s.inbox.data.PutFirst(n, data)
-	s.inbox.messages = slices.Insert(s.inbox.messages, 0, message{length: len(data), from: s.peerAddress, pid: s.peerPID})
+	s.inbox.messages = slices.Insert(s.inbox.messages, 0, message{length: len(data), from: s.peerAddress, by: s.peerIdentity})
 	s.activity.Arrived()
 }
 
-func continues(last, m message) bool { return last.pid == m.pid && last.plain() && m.plain() }
+func continues(last, m message) bool { return last.by == m.by && last.plain() && m.plain() }
 
 // stretch is how much of a stream one read may take: up to the end of the first message that has
 // descriptors, or up to a mark, and if senders matter, only what one sent.
 func stretch(messages []message, oneSender bool) int {
 	length := 0
 	for i, m := range messages {
-		if oneSender && m.pid != messages[0].pid || i > 0 && m.urgency != ordinary {
+		if oneSender && m.by != messages[0].by || i > 0 && m.urgency != ordinary {
 			break
 		}
 		if length += m.length; len(m.rights) > 0 {

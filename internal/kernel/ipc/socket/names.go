@@ -135,7 +135,7 @@ type found struct {
 	kind      int
 	own       Address
 	listening bool
-	pid       int32
+	identity  Identity
 	options   options
 }
 
@@ -160,7 +160,7 @@ func (f *find) Serve(t *node.Task) (any, error) {
 			return nil, t.Forward(name.Home)
 		}
 		if s := state.sockets[name]; s != nil && (s.listening || s.datagram() || len(f.candidates) == 1) {
-			return found{s.name, s.kind, s.own, s.listening, s.pid, s.options.clone()}, nil
+			return found{s.name, s.kind, s.own, s.listening, s.identity, s.options.clone()}, nil
 		}
 	}
 	return nil, abi.ECONNREFUSED

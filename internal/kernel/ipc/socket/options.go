@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -183,13 +184,15 @@ func (s *socket) fact(name int) (any, error) {
 		s.failure = 0
 		return word(int(failure)), nil
 	case abi.SO_PEERCRED:
-		return Credentials(s.peerPID), nil
+		if !s.unix() || !s.connected && !s.listening {
+			return Identity{Owner: cred.Owner{UID: cred.NoID, GID: cred.NoID}}.Bytes(), nil
+		} else if s.listening {
+			return s.identity.Bytes(), nil
+		}
+		return s.peerIdentity.Bytes(), nil
 	}
 	return nil, abi.ENOPROTOOPT
 }
-
-// Credentials is a struct ucred. Every guest is root.
-func Credentials(pid int32) []byte { return append(word(int(pid)), make([]byte, 8)...) }
 
 // patience is how long one call may wait. It can travel with a request.
 type patience struct {

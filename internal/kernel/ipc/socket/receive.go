@@ -32,7 +32,7 @@ type Received struct {
 	// Rights are the receiver's to use up.
 	Rights []caps.Ticket
 	// Sender is zero unless the socket has SO_PASSCRED.
-	Sender   int32
+	Sender   Identity
 	Controls []Control
 }
 
@@ -100,7 +100,7 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 		return r
 	}
 	if credentials {
-		r.Sender = first.pid
+		r.Sender = first.by
 	}
 	r.Bytes = s.inbox.data.Bytes()[hidden:][:min(op.Size, r.Length)]
 	n.Charge(len(r.Bytes))

@@ -18,7 +18,7 @@ type Send struct {
 	Bytes []byte
 	To    *Address
 	Flags uint32
-	PID   int32
+	By    Identity
 	// Rights are used up if the answer is not an error.
 	Rights   []caps.Ticket
 	Controls []Control
@@ -48,7 +48,7 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 func (s *socket) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if c.State == nil {
-		send := &Send{Bytes: data, PID: c.Caller.PID}
+		send := &Send{Bytes: data, By: Sending(c.Caller.PID, c.Caller.Credentials)}
 		if c.Spliced && !s.datagram() { // only the home of a datagram's receiver knows of its room
 			send.Flags = abi.MSG_DONTWAIT
 		}
@@ -143,7 +143,7 @@ func (op *Send) urgent() bool { return op.Flags&abi.MSG_OOB != 0 }
 
 // put adds the next part of a send to the other end's inbox.
 func (op *Send) put(n *node.Node, s, other *socket, data []byte) error {
-	m := message{from: s.sender(), pid: op.PID, rights: op.Rights}
+	m := message{from: s.sender(), by: op.By, rights: op.Rights}
 	// Where TCP cuts a send short, the last byte that it did take is the urgent one.
 	if last := op.sent+len(data) == len(op.Bytes) || !s.unix() && op.patience.nonblocking; !op.urgent() || !last {
 		return other.put(n, m, data)
@@ -225,7 +225,7 @@ func (op *Send) route(t *node.Task, s *socket) error {
 		}
 		op.receiver = other.socket
 	}
-	m := message{from: s.sender(), pid: op.PID, rights: op.Rights}
+	m := message{from: s.sender(), by: op.By, rights: op.Rights}
 	if !s.unix() {
 		m.from, m.header = s.source(op.to), op.header
 	}

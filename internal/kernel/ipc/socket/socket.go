@@ -8,6 +8,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
@@ -40,7 +41,7 @@ type socket struct {
 	cap          caps.Cap // its root
 	stat         abi.Stat
 	family, kind int
-	pid          int32 // who made it, connected it or listens on it
+	identity     Identity // who made it, connected it or listens on it
 	options      options
 	activity     ipc.Activity
 	async        asyncEdges
@@ -56,9 +57,9 @@ type socket struct {
 	abandoned            bool // a shutdown waits for the retry to end
 	// peer is the other end of a connection, on this kernel, or whom a unix datagram socket is
 	// connected to, on any. It stays when that socket has been closed.
-	peer        node.Name
-	peerAddress Address
-	peerPID     int32
+	peer         node.Name
+	peerAddress  Address
+	peerIdentity Identity
 
 	listening bool
 	backlog   int
@@ -74,25 +75,26 @@ type socket struct {
 }
 
 // New makes a socket on n. kind may have O_NONBLOCK added.
-func New(n *node.Node, pid int32, family, kind, protocol int) (caps.Ticket, error) {
+func New(n *node.Node, pid int32, by *cred.Credentials, family, kind, protocol int) (caps.Ticket, error) {
 	if family == abi.AF_NETLINK && kind&abi.SOCK_TYPE_MASK == abi.SOCK_RAW {
 		kind += abi.SOCK_DGRAM - abi.SOCK_RAW
 	}
 	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
 		return caps.Ticket{}, err
 	}
-	return newSocket(n, pid, family, kind&abi.SOCK_TYPE_MASK).root(n, uint32(kind)), nil
+	return newSocket(n, Acting(pid, by), by.Owner(), family, kind&abi.SOCK_TYPE_MASK).root(n, uint32(kind)), nil
 }
 
 // NewPair makes two sockets on n that are connected to each other.
-func NewPair(n *node.Node, pid int32, family, kind, protocol int) ([]caps.Ticket, error) {
+func NewPair(n *node.Node, pid int32, by *cred.Credentials, family, kind, protocol int) ([]caps.Ticket, error) {
 	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
 		return nil, err
 	}
 	if family != abi.AF_UNIX {
 		return nil, abi.EOPNOTSUPP
 	}
-	a, b := newSocket(n, pid, family, kind&abi.SOCK_TYPE_MASK), newSocket(n, pid, family, kind&abi.SOCK_TYPE_MASK)
+	a := newSocket(n, Acting(pid, by), by.Owner(), family, kind&abi.SOCK_TYPE_MASK)
+	b := newSocket(n, a.identity, by.Owner(), family, a.kind)
 	a.join(b)
 	b.join(a)
 	return []caps.Ticket{a.root(n, uint32(kind)), b.root(n, uint32(kind))}, nil
@@ -123,10 +125,10 @@ func protocolOf(family, kind int) int {
 	return abi.IPPROTO_UDP
 }
 
-func newSocket(n *node.Node, pid int32, family, kind int) *socket {
+func newSocket(n *node.Node, identity Identity, owner cred.Owner, family, kind int) *socket {
 	s := &socket{
-		name: n.NewName(), stat: ipc.NewStat(n, socketDevice, abi.S_IFSOCK|0o777),
-		family: family, kind: kind, pid: pid, own: Address{Family: family},
+		name: n.NewName(), stat: ipc.NewStat(n, socketDevice, abi.S_IFSOCK|0o777, owner),
+		family: family, kind: kind, identity: identity, own: Address{Family: family},
 	}
 	switch family {
 	case abi.AF_INET:
@@ -145,7 +147,7 @@ func (s *socket) root(n *node.Node, flags uint32) caps.Ticket {
 }
 
 func (s *socket) join(other *socket) {
-	s.connected, s.peer, s.peerAddress, s.peerPID = true, other.name, other.own.seenBy(s.family), other.pid
+	s.connected, s.peer, s.peerAddress, s.peerIdentity = true, other.name, other.own.seenBy(s.family), other.identity
 }
 
 // of returns the socket that a description opens, if the capability has these rights.
@@ -181,6 +183,9 @@ func (s *socket) shut(read, write bool) {
 }
 
 func (s *socket) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat, nil }
+
+// Inode implements fs.Unnamed.
+func (s *socket) Inode() *abi.Stat { return &s.stat }
 
 func (s *socket) Unread() int {
 	if s.datagram() && len(s.inbox.messages) > 0 {

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
@@ -26,6 +27,9 @@ func init() {
 // Attach is the request of shmat. Its answer is Attached.
 type Attach struct {
 	ID ID
+	// Access is made of R_OK, W_OK and X_OK.
+	Access uint32
+	By     *cred.Credentials
 
 	census census
 }
@@ -44,6 +48,9 @@ func (a *Attach) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	s, err := find[*segment](t.Node, Segment, a.ID)
+	if err == nil {
+		err = s.permit(a.By, a.Access)
+	}
 	if err != nil {
 		return nil, err
 	}

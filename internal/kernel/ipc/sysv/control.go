@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -37,11 +38,14 @@ type Control struct {
 	ID   ID
 	// Command is IPC_STAT, IPC_SET, IPC_RMID, SHM_LOCK or SHM_UNLOCK.
 	Command int
-	// ByIndex says that any object with the index of ID will do.
-	ByIndex bool
+	// ByIndex says that any object with the index of ID will do, and Any that the caller need not be allowed to read it.
+	ByIndex, Any bool
 	// Perm, and for a queue Capacity, are what IPC_SET sets.
 	Perm     abi.IPCPerm
 	Capacity uint64
+	By       *cred.Credentials
+	// MayNotLock says that the caller has an RLIMIT_MEMLOCK of zero.
+	MayNotLock bool
 
 	census census
 }
@@ -58,6 +62,9 @@ func (c *Control) Serve(t *node.Task) (any, error) {
 		}
 	}
 	o, err := find[object](n, c.Kind, c.ID)
+	if err == nil {
+		err = c.permit(o.common())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +84,26 @@ func (c *Control) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+func (c *Control) permit(h *header) error {
+	switch c.Command {
+	case abi.IPC_STAT:
+		if c.Any {
+			return nil
+		}
+		return h.permit(c.By, abi.R_OK)
+	case abi.SHM_LOCK, abi.SHM_UNLOCK:
+		if c.MayNotLock && !c.By.Capable(abi.CAP_IPC_LOCK) {
+			return abi.EPERM
+		}
+		return h.requireOwner(c.By, abi.CAP_IPC_LOCK)
+	}
+	return h.requireOwner(c.By, abi.CAP_SYS_ADMIN)
+}
+
 func (c *Control) set(n *node.Node, o object) error {
-	if c.Perm.UID == math.MaxUint32 || c.Perm.GID == math.MaxUint32 {
+	if c.Capacity > abi.MSGMNB && !c.By.Capable(abi.CAP_SYS_RESOURCE) {
+		return abi.EPERM
+	} else if c.Perm.UID == math.MaxUint32 || c.Perm.GID == math.MaxUint32 {
 		return abi.EINVAL
 	}
 	h := o.common()

@@ -6,5 +6,5 @@
 //
 // A segment's pages are an ordinary vm.Object. What needs care is the count of its attachments (attach.go).
 //
-// Every guest is root, so owners and modes are kept and refuse nothing. journal/system-v-ipc.md has the reasons.
+// Owners and modes are checked at the home (permission.go). journal/system-v-ipc.md has the reasons.
 package sysv

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -16,7 +17,7 @@ import (
 //
 // Invariant: at most one object has a key, and it is the one that the key's home remembers.
 
-func init() { codec.Register((*Get)(nil), (*create)(nil), confirm{}, forgetKey{}, ID(0)) }
+func init() { codec.Register((*Get)(nil), (*create)(nil), confirm{}, confirmed{}, forgetKey{}, ID(0)) }
 
 type key struct {
 	kind  Kind
@@ -40,6 +41,7 @@ type Get struct {
 	Size  uint64 // in semaphores, or bytes
 	Flags uint32
 	PID   int32
+	By    *cred.Credentials
 
 	confirm, create node.Ask
 }
@@ -72,7 +74,7 @@ func (g *Get) Serve(t *node.Task) (any, error) {
 
 func (g *Get) open(t *node.Task, entry *keyEntry) (ID, error) {
 	if entry.taken || g.confirm.Begun() {
-		size, err := node.Do[uint64](t, &g.confirm, entry.id.Home(t.Node), confirm{key{g.Kind, g.Key}, entry.id})
+		found, err := node.Do[confirmed](t, &g.confirm, entry.id.Home(t.Node), confirm{key{g.Kind, g.Key}, entry.id})
 		switch {
 		case err == abi.ENOENT:
 			entry.taken = false
@@ -80,10 +82,10 @@ func (g *Get) open(t *node.Task, entry *keyEntry) (ID, error) {
 			return 0, err
 		case g.Flags&(abi.IPC_CREAT|abi.IPC_EXCL) == abi.IPC_CREAT|abi.IPC_EXCL:
 			return 0, abi.EEXIST
-		case g.Size > size:
+		case g.Size > found.size:
 			return 0, abi.EINVAL
 		default:
-			return entry.id, nil
+			return entry.id, found.permit(g.By, accessOf(g.Flags))
 		}
 	}
 	if g.Flags&abi.IPC_CREAT == 0 {
@@ -100,7 +102,7 @@ func dropIfUnused(n *node.Node, k key) {
 	}
 }
 
-// confirm answers with the size of an object that still has its key, and otherwise fails with ENOENT.
+// confirm answers with a confirmed if the object still has its key, and otherwise fails with ENOENT.
 type confirm struct {
 	key key
 	id  ID
@@ -111,7 +113,12 @@ func (c confirm) Serve(t *node.Task) (any, error) {
 	if err != nil || o.common().perm.Key != c.key.value {
 		return nil, abi.ENOENT
 	}
-	return o.size(), nil
+	return confirmed{*o.common(), o.size()}, nil
+}
+
+type confirmed struct {
+	header
+	size uint64
 }
 
 // giveUpKey makes an object private, as it is removed.
@@ -139,11 +146,12 @@ type create struct {
 	size  uint64
 	flags uint32
 	pid   int32
+	owner cred.Owner
 	tried int
 }
 
 func (g *Get) creation() *create {
-	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID}
+	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID, owner: g.By.Acting()}
 }
 
 func (c *create) Serve(t *node.Task) (any, error) {
@@ -162,6 +170,8 @@ func (c *create) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	*o.common() = header{id, abi.IPCPerm{Key: c.key, Mode: c.flags & permissions, Seq: uint16(id >> indexBits)}, seconds(n)}
+	perm := &o.common().perm
+	perm.UID, perm.GID, perm.CUID, perm.CGID = c.owner.UID, c.owner.GID, c.owner.UID, c.owner.GID
 	insert(n, c.kind, o)
 	return id, nil
 }

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -60,16 +61,19 @@ type QueueCall struct {
 	ID    ID
 	Flags uint32
 	PID   int32
+	By    *cred.Credentials
 
 	waited bool
 }
 
-func (c *QueueCall) queue(n *node.Node) (*queue, error) {
+func (c *QueueCall) queue(n *node.Node, access uint32) (*queue, error) {
 	q, err := find[*queue](n, Queue, c.ID)
 	if err != nil && c.waited {
 		return nil, abi.EIDRM
+	} else if err != nil {
+		return nil, err
 	}
-	return q, err
+	return q, q.permit(c.By, access)
 }
 
 // wait waits for a change, or fails with refusal if the call must not wait. No handler's SA_RESTART restarts it.
@@ -92,7 +96,7 @@ type Send struct {
 
 // Serve implements node.Request.
 func (s *Send) Serve(t *node.Task) (any, error) {
-	q, err := s.queue(t.Node)
+	q, err := s.queue(t.Node, abi.W_OK)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +123,7 @@ type Receive struct {
 
 // Serve implements node.Request.
 func (r *Receive) Serve(t *node.Task) (any, error) {
-	q, err := r.queue(t.Node)
+	q, err := r.queue(t.Node, abi.R_OK)
 	if err != nil {
 		return nil, err
 	}

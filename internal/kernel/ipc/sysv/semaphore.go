@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -61,6 +62,7 @@ type Operate struct {
 	ID  ID
 	Ops []abi.Sembuf
 	PID int32
+	By  *cred.Credentials
 	// List is the undo list of the caller.
 	List node.Name
 	// Deadline is a time, or machine.Never.
@@ -111,6 +113,9 @@ func (op *Operate) Serve(t *node.Task) (any, error) {
 func (op *Operate) begin(n *node.Node, s *set) error {
 	if slices.ContainsFunc(op.Ops, func(b abi.Sembuf) bool { return int(b.Num) >= len(s.semaphores) }) {
 		return abi.EFBIG
+	}
+	if err := s.permit(op.By, readOrWrite(op.alters())); err != nil {
+		return err
 	}
 	if op.Undoes() && !s.ensureUndo(n, op.List) {
 		return abi.ENOMEM
@@ -200,11 +205,15 @@ type Values struct {
 	// New has one value for SETVAL, and all for SETALL.
 	New []uint16
 	PID int32
+	By  *cred.Credentials
 }
 
 // Serve implements node.Request.
 func (v Values) Serve(t *node.Task) (any, error) {
 	s, err := find[*set](t.Node, Set, v.ID)
+	if err == nil {
+		err = s.permit(v.By, readOrWrite(v.New != nil))
+	}
 	switch {
 	case err != nil:
 		return nil, err

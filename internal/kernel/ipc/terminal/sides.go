@@ -156,9 +156,10 @@ func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 
 func (tty *terminal) writable() bool { return !tty.stopped && tty.output.Len() < queueSize }
 
-func (s *slave) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
-	return fs.TerminalStat(uint32(s.tty.number)), nil
-}
+func (s *slave) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.tty.stat, nil }
+
+// Inode implements fs.Unnamed.
+func (s *slave) Inode() *abi.Stat { return &s.tty.stat }
 
 func (s *slave) Unread() int { return s.tty.input.Len() }
 

@@ -11,11 +11,18 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(Open{}, Opened{}) }
+func init() {
+	codec.Register(Open{}, Opened{}, editNode{})
+	fs.AskTerminal = func(n *node.Node, number int, e fs.Edit) (node.ID, node.Request) {
+		return Home(n, number), editNode{number, e}
+	}
+}
 
 // state is this package's part of a kernel: the terminals whose master is open.
 type state struct {
@@ -40,6 +47,7 @@ const (
 type terminal struct {
 	name     node.Name
 	number   int
+	stat     abi.Stat // of the slave
 	modes    abi.Termios
 	size     abi.Winsize
 	activity ipc.Activity
@@ -77,7 +85,7 @@ var defaultModes = abi.Termios{
 // Home is where the terminal with this number lives, if there is one.
 func Home(n *node.Node, number int) node.ID { return node.ID(number % n.Kernels()) }
 
-func newTerminal(n *node.Node) (*terminal, error) {
+func newTerminal(n *node.Node, owner uint32) (*terminal, error) {
 	s := part.Of(n)
 	if len(s.numbered) >= min(maxTerminals, int(n.Self().Memory/memoryPerTerminal)) {
 		return nil, abi.ENOSPC
@@ -86,6 +94,7 @@ func newTerminal(n *node.Node) (*terminal, error) {
 	for s.numbered[tty.number] != nil {
 		tty.number += n.Kernels()
 	}
+	tty.stat = fs.TerminalStat(uint32(tty.number), owner)
 	s.numbered[tty.number], s.named[tty.name] = tty, tty
 	return tty, nil
 }
@@ -100,8 +109,8 @@ func (tty *terminal) openSlave(n *node.Node, flags uint32) caps.Ticket {
 }
 
 // NewMaster opens /dev/ptmx.
-func NewMaster(n *node.Node, flags uint32) (caps.Ticket, error) {
-	tty, err := newTerminal(n)
+func NewMaster(n *node.Node, flags, owner uint32) (caps.Ticket, error) {
+	tty, err := newTerminal(n, owner)
 	if err != nil {
 		return caps.Ticket{}, err
 	}
@@ -117,8 +126,8 @@ type Pair struct {
 
 // NewPair makes a terminal on n. Kernel code uses the master through caps.DoCap, with caps.Read,
 // caps.Write and Control.
-func NewPair(n *node.Node, size abi.Winsize) (Pair, error) {
-	tty, err := newTerminal(n)
+func NewPair(n *node.Node, size abi.Winsize, owner uint32) (Pair, error) {
+	tty, err := newTerminal(n, owner)
 	if err != nil {
 		return Pair{}, err
 	}
@@ -131,6 +140,22 @@ func Assign(n *node.Node, name node.Name, leader int32) {
 	if tty := part.Of(n).named[name]; tty != nil {
 		tty.session, tty.foreground = leader, leader
 	}
+}
+
+// editNode is the request of fs.AskTerminal.
+type editNode struct {
+	Number int
+	Edit   fs.Edit
+}
+
+func (r editNode) Serve(t *node.Task) (_ any, err error) {
+	tty := part.Of(t.Node).numbered[r.Number]
+	if tty == nil {
+		return nil, abi.ENOENT
+	} else if r.Edit != nil {
+		err = fs.EditUnnamed(t, &tty.stat, r.Edit)
+	}
+	return cred.FileOf(&tty.stat), err
 }
 
 // Open is the Request that opens a slave, at its home. Its answer is Opened.

@@ -34,6 +34,8 @@ func init() {
 type Start struct {
 	// Args[0] is looked for along the PATH in Env, unless it has a slash.
 	Args, Env []string
+	// User is USER or USER:GROUP, each a name in the image or a number. It owns Folder. Empty is root.
+	User string
 	// Cwd is absolute, or relative to /job.
 	Cwd string
 	// Folder is the tree that appears as /job. Its changes are sent back only if CopyBack is set.

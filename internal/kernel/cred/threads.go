@@ -1,0 +1,40 @@
+package cred
+
+import "rookery/internal/abi"
+
+// What a thread may do to another.
+
+// MaySignal is the rule of kill(2), but for SIGCONT within a session.
+func (c *Credentials) MaySignal(target *Credentials) bool {
+	if c.Capable(abi.CAP_KILL) {
+		return true
+	}
+	t := target.Get().User
+	return c.User.Real == t.Real || c.User.Real == t.Saved || c.User.Effective == t.Real || c.User.Effective == t.Saved
+}
+
+// MayTune reports whether the thread may change how the target is scheduled.
+func (c *Credentials) MayTune(target *Credentials) bool {
+	if c.Capable(abi.CAP_SYS_NICE) {
+		return true
+	}
+	t := target.Get()
+	return (c.User.Effective == t.User.Real || c.User.Effective == t.User.Effective) && t.Permitted&^c.Permitted == 0
+}
+
+// MayLimit reports whether the thread may read and set the limits of another process.
+func (c *Credentials) MayLimit(target *Credentials) bool {
+	return c.Capable(abi.CAP_SYS_RESOURCE) || target.isOnly(c.Real())
+}
+
+// MayInspect reports whether the thread may look into another process, as a debugger would.
+func (c *Credentials) MayInspect(target *Credentials, dumpable bool) bool {
+	return c.Capable(abi.CAP_SYS_PTRACE) || dumpable && target.isOnly(c.Owner()) && target.Get().Permitted&^c.Effective == 0
+}
+
+// isOnly reports whether the thread cannot become anybody else without privilege.
+func (c *Credentials) isOnly(who Owner) bool {
+	t := c.Get()
+	t.User.FS, t.Group.FS = who.UID, who.GID
+	return t.User == same(who.UID) && t.Group == same(who.GID)
+}

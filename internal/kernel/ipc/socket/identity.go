@@ -1,0 +1,44 @@
+package socket
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
+)
+
+// An Identity is a struct ucred: who is at the other end of a unix socket, or has sent a message.
+type Identity struct {
+	PID int32
+	cred.Owner
+}
+
+// IdentitySize is its length for a guest.
+const IdentitySize = 12
+
+// Acting is what a peer is told of a thread that connects or listens.
+func Acting(pid int32, by *cred.Credentials) Identity { return Identity{pid, by.Acting()} }
+
+// Sending is what goes with a thread's messages, unless it claims something else.
+func Sending(pid int32, by *cred.Credentials) Identity { return Identity{pid, by.Real()} }
+
+// Claim reads the body of SCM_CREDENTIALS, and refuses what the sender is not and could not become.
+func Claim(body []byte, pid int32, by *cred.Credentials) (claim Identity, _ error) {
+	_, _ = binary.Decode(body, binary.LittleEndian, &claim)
+	switch own := by.Get(); {
+	case len(body) != IdentitySize, claim.UID == cred.NoID, claim.GID == cred.NoID:
+		return claim, abi.EINVAL
+	case claim.PID != pid && !by.Capable(abi.CAP_SYS_ADMIN),
+		!own.User.Has(claim.UID) && !by.Capable(abi.CAP_SETUID), !own.Group.Has(claim.GID) && !by.Capable(abi.CAP_SETGID):
+		return claim, abi.EPERM
+	case claim.PID <= 0:
+		return claim, abi.ESRCH
+	}
+	return claim, nil
+}
+
+// Bytes lays it out for a guest.
+func (id Identity) Bytes() []byte {
+	b, _ := binary.Append(nil, binary.LittleEndian, id)
+	return b
+}
