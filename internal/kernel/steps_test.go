@@ -37,7 +37,7 @@ var (
 	holders  = []role{{"caller", 0}, {"home", 1}, {"writing holder", 2}, {"reading holder", 3}}
 	lenders  = []role{{"home", 0}, {"holder", 1}}
 	partners = []role{{"home", 0}, {"first partner", 1}, {"second partner", 2}}
-	scenes   = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders}, {"reserve", lenders}, {"pair", partners}, {"stream", lenders}}
+	scenes   = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders}, {"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}}
 )
 
 const sceneKernels = 4

@@ -33,8 +33,11 @@ type verdict struct {
 
 func (v *verdict) of(check func() error) error {
 	if !v.given {
-		v.refusal = check()
-		v.given = v.refusal != node.ErrWait
+		err := check()
+		if err == node.ErrWait {
+			return err
+		}
+		*v = verdict{true, err}
 	}
 	return v.refusal
 }

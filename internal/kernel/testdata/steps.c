@@ -1,5 +1,5 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan|reserve|pair [live]
+ * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan|reserve|pair|stream|mode [live]
  *
  * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
  * operation, and `steps load` is run beside it. */
@@ -298,6 +298,27 @@ static void recall_from_a_reader(void) {
     EXITS(reader, 0);
 }
 
+/* A user's kernel is granted the mode of a directory, which chmod then recalls. */
+static void recall_a_mode(void) {
+    char byte;
+    OK(pipe(batons[0]));
+    OK(mkdir("/tmp/folder", 0755));
+    pid_t walker = CHILD(HOLDER, {
+        begin();
+        OK(setuid(1));
+        CHECK_ERR(access("/tmp/folder/none", F_OK), ENOENT);
+        CHECK_EQ(write(told[1], "", 1), 1);
+        CHECK_EQ(read(batons[0][0], &byte, 1), 1);
+        CHECK_ERR(access("/tmp/folder/none", F_OK), EACCES);
+        CHECK_EQ(getuid(), 1);
+    });
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    OK(chmod("/tmp/folder", 0700));
+    CHECK_EQ(write(batons[0][1], "", 1), 1);
+    EXITS(walker, 0);
+    end();
+}
+
 static void delegate(void (*scene)(void)) {
     on_cpu(CALLER);
     escape_from_faults();
@@ -354,6 +375,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "reserve")) delegate(recall_a_reserve);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
     else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
+    else if (!strcmp(argv[1], "mode")) delegate(recall_a_mode);
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");
 }

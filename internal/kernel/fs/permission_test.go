@@ -1,0 +1,56 @@
+package fs
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/node/nodetest"
+)
+
+const ann, bob = 1001, 1002
+
+func (p *Path) as(user uint32) *Path {
+	p.caller.Credentials = cred.Login(cred.Owner{UID: user, GID: user}, nil)
+	return p
+}
+
+// A directory's attributes are not granted while names are being made in it. Its mode is.
+func TestAUserPaysOnceForADirectory(t *testing.T) {
+	c := newChip(t, 16, []string{"usr/include/stdio.h"}, nil)
+	c.costs(0, "reading from the image", 5, c.path("/usr/include/stdio.h").as(ann).reading())
+	c.must(1, c.path("/tmp/d").mkdir())
+	c.must(1, c.path("/tmp/d").editing(SetMode{Mode: 0o777}))
+	c.must(5, c.path("/tmp/d/first").as(ann).writing(0, ""))
+	c.costs(2, "creating", 5, c.path("/tmp/d/x").as(ann).writing(abi.O_EXCL, "x"))
+	c.costs(2, "renaming", 5, c.path("/tmp/d/x").as(ann).renaming(c.path("/tmp/d/y").as(ann), 0))
+	c.costs(2, "removing", 5, c.path("/tmp/d/y").as(ann).removing(false))
+	c.costs(2, "shutting the directory", 1, c.path("/tmp/d").editing(SetMode{Mode: 0o700}))
+	if _, err := c.try(5, c.path("/tmp/d/first").as(ann).reading()); err != abi.EACCES {
+		t.Errorf("a kernel that was granted the old mode reads with %v", err)
+	}
+}
+
+// Root renames a file of Bob's over one of Ann's, in a sticky directory, while she gets rid of hers.
+func TestTheStickyBitHoldsWhileANameChangesHands(t *testing.T) {
+	for seed := range uint64(300) {
+		c, random := newChip(t, 4, nil, nil), rand.New(rand.NewPCG(seed, 0))
+		c.must(1, c.path("/tmp/name").as(ann).creating())
+		c.must(2, c.path("/tmp/next").as(bob).creating())
+		remove := c.path("/tmp/name").as(ann).removing(false)
+		if seed%2 == 1 {
+			remove = c.path("/tmp/name").as(ann).renaming(c.path("/tmp/taken").as(ann), 0)
+		}
+		actions := []action{remove, c.path("/tmp/next").renaming(c.path("/tmp/name"), 0)}
+		c.race(random, 4, func(int) (next action) {
+			if len(actions) > 0 {
+				next, actions = actions[0], actions[1:]
+			}
+			return next
+		}, func(int, *nodetest.Call) {})
+		if stat, err := c.try(0, step(c.path("/tmp/name").Stat)); err != nil || stat.(abi.Stat).UID != bob {
+			t.Fatalf("seed %d: Ann has taken Bob's file away: %v", seed, err)
+		}
+	}
+}
