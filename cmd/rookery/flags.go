@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/chip"
+	"rookery/internal/client"
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
 )
@@ -128,6 +129,18 @@ func (s size) Set(text string) error {
 		text += "B"
 	}
 	return s.UnmarshalText([]byte(text))
+}
+
+// mounts is a flag that adds a folder each time that it is given.
+type mounts struct{ list *[]client.Mount }
+
+func (mounts) Type() string   { return "mount" }
+func (mounts) String() string { return "" }
+
+func (f mounts) Set(text string) error {
+	m, err := client.ParseMount(text)
+	*f.list = append(*f.list, m)
+	return err
 }
 
 // stateFlag says where a chip that outlives the command is: in a folder, or on hosts of which this machine is none.

@@ -23,7 +23,8 @@ func init() { commands = append(commands, runCommand, execCommand) }
 
 const jobHelp = `
 
---dir appears to the job as /job, and what the job changes there is copied back when it ends.
+--dir appears to the job as /job, and what the job changes there is copied back when it ends. So it is for each
+--mount that is not read-only. With no --dir, the job starts in your own working folder if a --mount has that.
 A PROGRAM that is a riscv64 file on the host is carried in. The exit status is the guest's, or 128 plus
 its signal; 124 is a timeout, 125 Rookery's own failure, 126 and 127 a program that cannot be run or found.`
 
@@ -32,7 +33,9 @@ func runCommand() *cobra.Command {
 		Use:   "run [flags] [--] PROGRAM [ARG...]",
 		Short: "Start a chip, run a program on it, and stop it",
 		Example: `  rookery run ./a.out
-  rookery run --kernels 16 --image debian --dir . -- make -j16`,
+  rookery run --kernels 16 --image debian --dir . -- make -j16
+  rookery run --image debian --dir . --save-image mine -- apt-get install -y ./x.deb
+  GOARCH=riscv64 go test -exec "rookery run --mount $PWD" ./...`,
 	}
 	cmd.Long = cmd.Short + "." + jobHelp
 	chipFlags, jobFlags := addChipFlags(cmd), addJobFlags(cmd)
@@ -117,6 +120,9 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags := cmd.Flags()
 	flags.SetInterspersed(false)
 	flags.StringVar(&f.job.Dir, "dir", "", "show the host's folder `DIR` as /job, and copy back what changes")
+	flags.Var(mounts{&f.job.Mounts}, "mount", "show another folder, as `HOST[:GUEST][:ro]`; GUEST is HOST's own path unless given. Repeat it for more")
+	flags.BoolVar(&f.job.WritableRoot, "writable-root", false, "give the job a layer of its own over the image, to install packages in")
+	flags.StringVar(&f.job.SaveImage, "save-image", "", "as --writable-root, and keep the result as the image `NAME` if the job exits with 0")
 	flags.StringVar(&f.job.Cwd, "cwd", "", "start in `GUEST_DIR`, which may be relative to /job")
 	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
 	flags.StringVar(&f.job.User, "user", "", "run as `USER`[:GROUP], each a name in the image or a number, and not as root")

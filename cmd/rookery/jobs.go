@@ -101,6 +101,7 @@ It goes on as "rookery exec" does: it passes stdin and signals to the job, waits
 changed, and exits with its status. Then the chip forgets the job. A client that the job had is told to leave.`
 	var job client.Job
 	cmd.Flags().StringVar(&job.Dir, "dir", "", "copy back to `DIR`, if the job's folder is no longer where it was")
+	cmd.Flags().Var(mounts{&job.Mounts}, "mount", "likewise for a folder that it had mounted, as `HOST:GUEST`")
 	must(cmd.MarkFlagDirname("dir"))
 	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
 		restore := lendStreams(&job, true)

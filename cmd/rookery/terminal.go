@@ -41,7 +41,7 @@ func lendTerminal(job *client.Job) (restore func()) {
 			resized <- terminalSize()
 		}
 	}()
-	job.Terminal = &client.Terminal{Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr)}
+	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr)}
 	return func() { _ = term.Restore(int(os.Stdin.Fd()), saved) } // it fails if the terminal has gone
 }
 

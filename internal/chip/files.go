@@ -95,14 +95,7 @@ func (c *Chip) others(first int) (hosts []int) {
 // pullTrees brings trees, with all their files, into this host's store.
 func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) error {
 	for _, tree := range trees {
-		if err := c.pullFiles(ctx, []image.Hash{tree}, from); err != nil {
-			return err
-		}
-		contents, err := c.Store.Contents(tree)
-		if err != nil {
-			return err
-		}
-		if err := c.pullFiles(ctx, contents, from); err != nil {
+		if err := c.pullTree(ctx, tree, from); err != nil {
 			return err
 		}
 	}
@@ -110,6 +103,17 @@ func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) erro
 		return err
 	}
 	return c.noteTrees(trees)
+}
+
+func (c *Chip) pullTree(ctx context.Context, tree image.Hash, from int) error {
+	if err := c.pullFiles(ctx, []image.Hash{tree}, from); err != nil {
+		return err
+	}
+	contents, err := c.Store.Contents(tree)
+	if err != nil {
+		return err
+	}
+	return c.pullFiles(ctx, contents, from)
 }
 
 // pullFiles asks one host after another, starting at from, for what is still missing.
@@ -165,4 +169,9 @@ func (c *Chip) fetch(h image.Hash) error {
 		instance.Await(fmt.Sprintf("file %v, which no host that answers has: %s", h, strings.ReplaceAll(err.Error(), "\n", "; ")))
 		time.Sleep(time.Second)
 	}
+}
+
+// BringImage makes sure that this machine's store has all of the chip's image.
+func (c *Chip) BringImage(ctx context.Context) error {
+	return c.pullTree(ctx, c.Image, max(c.Here, c.entry))
 }

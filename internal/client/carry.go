@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"path/filepath"
 	"strings"
 
@@ -15,10 +14,10 @@ import (
 )
 
 // carry returns a tree that holds the job's program, if that is a riscv64 file of the host.
-// A file of the job's own folder comes first, and so needs no carrying.
+// A file of the job's own folders comes first, and so needs no carrying.
 func (s *session) carry() (image.Hash, error) {
 	program := s.job.Args[0]
-	if strings.Contains(program, "/") && s.inFolder(program) {
+	if strings.Contains(program, "/") && s.wasTakenIn(program) {
 		return image.Hash{}, nil
 	}
 	if machine, ok := machineOf(program); !ok || machine != elf.EM_RISCV {
@@ -40,23 +39,6 @@ func (s *session) carry() (image.Hash, error) {
 	return s.chip.Store.PutTree(&b)
 }
 
-// inFolder reports whether a path of the guest's names something that was taken in with the folder.
-func (s *session) inFolder(name string) bool {
-	rest, under := s.underJob(name)
-	_, found := s.folder.Find(rest)
-	return under && found
-}
-
-// underJob returns a path of the guest's from /job on.
-func (s *session) underJob(name string) (rest string, ok bool) {
-	for _, dir := range []string{s.job.Cwd, "/job"} {
-		if !path.IsAbs(name) {
-			name = path.Join(dir, name)
-		}
-	}
-	return strings.CutPrefix(path.Clean(name), "/job/")
-}
-
 // machineOf reads the start of a regular file on the host. It is ok if that looks like an ELF file.
 func machineOf(name string) (machine elf.Machine, ok bool) {
 	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
@@ -76,7 +58,7 @@ func machineOf(name string) (machine elf.Machine, ok bool) {
 func (s *session) refuse(m message.Refused) {
 	program := s.start.Args[0]
 	s.result.Status = m.Status
-	if !m.Absent || s.start.Carried != (image.Hash{}) || s.inFolder(program) {
+	if !m.Absent || s.start.Carried != (image.Hash{}) || s.wasTakenIn(program) {
 		s.note("%s", m.Reason)
 		return
 	}
@@ -88,7 +70,7 @@ func (s *session) refuse(m message.Refused) {
 		s.note("%s is not on the chip, and the host's file cannot be carried in: %s", program, describeMachine(machine))
 	case missing == nil && strings.Contains(program, "/"):
 		s.note("%s; the host's file is not a riscv64 program, so it was not carried in: give its folder with --dir", m.Reason)
-	case s.chip.Image == image.Hash{}:
+	case s.chip.ImageName == "":
 		s.note("%s; this chip has no image: make one with `rookery image debian NAME`, and give it with --image", m.Reason)
 	default:
 		s.note("%s", m.Reason)

@@ -11,13 +11,13 @@ import (
 	"math"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"rookery/internal/chip"
 	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
@@ -29,11 +29,17 @@ type Job struct {
 	Args []string
 	// User is who it runs as: see message.Start.
 	User string
-	// Env holds KEY=VALUE pairs, which add to or replace PATH and HOME.
+	// Env holds KEY=VALUE pairs, which add to or replace PATH, HOME and those of the image.
 	Env []string
 	// Dir is the host's folder that the job sees as /job. Without it /job starts empty, and is lost.
 	Dir string
-	// Cwd is absolute, or relative to /job.
+	// Mounts are more folders. What the job changes in those that are not read-only is copied back too.
+	Mounts []Mount
+	// WritableRoot gives the job a layer of its own over the image. So does SaveImage, which is the name to keep the
+	// result under if the job's status is 0.
+	WritableRoot bool
+	SaveImage    string
+	// Cwd is absolute, or relative to /job. With neither it nor Dir, it is this process's own if a mount has that.
 	Cwd string
 	// Via is the one instance to talk to, and the kernel to start on.
 	Via *int
@@ -75,6 +81,8 @@ type Job struct {
 
 // Terminal describes the user's terminal.
 type Terminal struct {
+	// Kind is the job's TERM, unless Env has one.
+	Kind    string
 	Size    message.Size
 	Resized <-chan message.Size
 	// StderrApart keeps stderr a pipe.
@@ -115,6 +123,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	s.start.OneOutput = s.job.OneOutput
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
+		if t.Kind != "" && !slices.ContainsFunc(job.Env, hasKey("TERM")) {
+			s.start.Env = append(slices.DeleteFunc(s.start.Env, hasKey("TERM")), "TERM="+t.Kind)
+		}
 	}
 	var before chip.Status
 	if s.fresh = c.IsFresh(); job.Stats && !s.fresh {
@@ -135,7 +146,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 
 // prepare puts all that the job needs of the host in the store, and writes its Start.
 func (s *session) prepare(ctx context.Context) (err error) {
-	job, files := s.job, s.chip.Store
+	job := s.job
 	if len(job.Args) == 0 {
 		return errors.New("there is no program to run")
 	}
@@ -144,31 +155,36 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes = job.User, job.Crashed != nil
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
-	if s.start.Env, err = environment(job.Env, job.User == ""); err != nil {
+	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
+	if job.SaveImage != "" {
+		if err := store.CheckName(job.SaveImage); err != nil {
+			return err
+		}
+	}
+	root, err := s.disk.OpenTree(s.chip.Image)
+	if err != nil {
 		return err
 	}
-	if job.Dir != "" {
-		if s.start.Dir, err = filepath.Abs(job.Dir); err != nil {
-			return err
-		}
-		removeEmpty(job.Dir)
-		s.start.TakenAt = time.Now().UnixNano()
-		date := func() (time.Time, error) { return s.chip.Date(ctx) }
-		folder, err := files.TakeInForJob(job.Dir, date, append(stagingFolders(job.Dir), s.chip.State)...)
-		if err != nil {
-			return err
-		}
-		s.start.Folder, s.start.Taken, s.start.Newest = folder.Shown, folder.Taken, folder.Newest
-		s.noteSuspectTimes(folder)
-		s.noteLateWrites(job.Dir)
+	if s.start.Env, err = environment(&s.start, slices.Concat(root.Env(), job.Env)); err != nil {
+		return err
 	}
-	if s.folder, err = s.disk.OpenTree(s.start.Taken); err != nil {
+	if err := s.mountHome(root); err != nil {
+		return err
+	}
+	if err := s.takeInFolders(ctx); err != nil {
 		return err
 	}
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
-	return s.chip.Secure(ctx, append(slices.Compact([]image.Hash{s.start.Folder, s.start.Taken}), s.start.Carried)...)
+	if err := s.makeRoot(root); err != nil {
+		return err
+	}
+	trees := []image.Hash{s.start.Folder, s.start.Taken, s.start.Carried, s.start.Root}
+	for _, m := range s.start.Mounts {
+		trees = append(trees, m.Folder, m.Taken)
+	}
+	return s.chip.Secure(ctx, slices.Compact(trees)...)
 }
 
 // adopt is prepare for a job that another client has started, perhaps on another host.
@@ -182,7 +198,10 @@ func (s *session) adopt(start message.Start) (err error) {
 	} else if s.job.Dir != "" {
 		return errors.New("the job was given no --dir, so it has no files to copy back")
 	}
-	if s.folder, err = s.disk.OpenTree(start.Taken); err != nil {
+	if err := s.redirectMounts(); err != nil {
+		return err
+	}
+	if err := s.openFolders(); err != nil {
 		return err
 	}
 	if s.job.Prepared != nil {
@@ -191,10 +210,17 @@ func (s *session) adopt(start message.Start) (err error) {
 	return nil
 }
 
-// environment leaves the HOME of another user to the chip, which knows it.
-func environment(pairs []string, asRoot bool) ([]string, error) {
+func hasKey(key string) func(pair string) bool {
+	return func(pair string) bool { return strings.HasPrefix(pair, key+"=") }
+}
+
+// environment lets later pairs replace earlier ones. It leaves the HOME of another user to the chip, which knows it.
+func environment(start *message.Start, pairs []string) ([]string, error) {
 	env := []string{"PATH=/usr/bin:/bin"}
-	if asRoot {
+	if start.WritableRoot { // dpkg needs the administrator's programs
+		env[0] += ":/usr/sbin:/sbin"
+	}
+	if start.User == "" {
 		env = append(env, "HOME=/root")
 	}
 	for _, pair := range pairs {
@@ -202,7 +228,7 @@ func environment(pairs []string, asRoot bool) ([]string, error) {
 		if !ok || key == "" {
 			return nil, fmt.Errorf("%q cannot go in the environment: write KEY=VALUE", pair)
 		}
-		if i := slices.IndexFunc(env, func(old string) bool { return strings.HasPrefix(old, key+"=") }); i >= 0 {
+		if i := slices.IndexFunc(env, hasKey(key)); i >= 0 {
 			env[i] = pair
 		} else {
 			env = append(env, pair)

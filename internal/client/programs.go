@@ -21,12 +21,12 @@ func (s *session) readProgram(name string) []byte {
 			}
 		}
 	}
-	root, err := os.OpenRoot(s.job.Dir)
+	f, local := s.inFolder(name)
+	root, err := os.OpenRoot(f.dir)
 	if err != nil {
 		return nil
 	}
 	defer root.Close()
-	local, _ := s.underJob(name)
 	data, _ := root.ReadFile(local)
 	return data
 }

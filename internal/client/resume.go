@@ -106,7 +106,7 @@ func (s *session) kept() string {
 }
 
 // Attach becomes the client of a job that is on the chip already, and goes on as Run does. It gives the job's output
-// from the start. Of job it uses the streams and the callbacks; and Dir, if set, is where the job's folder is now.
+// from the start. Of job it uses the streams and the callbacks; and Dir and Mounts, if set, are where the job's folders are now.
 func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Result, error) {
 	s, err := newSession(c, job)
 	if err != nil {

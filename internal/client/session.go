@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"rookery/internal/chip"
-	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
 	"rookery/internal/kernel/debug"
@@ -28,13 +27,13 @@ const (
 
 // session is the client's end of one job.
 type session struct {
-	chip   *chip.Chip
-	job    Job
-	id     message.JobID
-	start  message.Start
-	disk   *store.Disk
-	folder *image.Tree // as it was taken in
-	fresh  bool        // the chip has only just been started
+	chip    *chip.Chip
+	job     Job
+	id      message.JobID
+	start   message.Start
+	disk    *store.Disk
+	folders []*folder // by message.Volume
+	fresh   bool      // the chip has only just been started
 	// stranger says that another client started the job.
 	stranger bool
 
@@ -50,8 +49,10 @@ type session struct {
 	outputs   [message.Streams]*output
 	broken    chan struct{} // is nudged when an output fails, if that ends the session
 	received  [message.Streams]int64
-	staging   *staging
+	filling   *folder  // that had the last change
+	owed      int      // credit for changes
 	diverted  error    // why the files go to another folder than the job's
+	refuge    string   // which that is
 	lastWords []string // the notes of Done
 	copied    func()   // ends the sign of progress
 	debugger  *debugger
@@ -230,7 +231,7 @@ func (s *session) close(ctx context.Context, err error) error {
 		s.note("not all of the output was written; %s", s.kept())
 	}
 	if s.diverted != nil && s.installed {
-		return fmt.Errorf("%w; the files that the job made or changed are in %s", s.diverted, s.job.Dir)
+		return fmt.Errorf("%w; the files that the job made or changed are in %s", s.diverted, s.refuge)
 	}
 	if s.missedEvents {
 		return errors.New("the job ran to its end, but this client was out of touch for minutes, so some of its calls were not recorded")
@@ -296,7 +297,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 		}
 		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.write(m) })
 	case message.Change:
-		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.add(m) })
+		return s.stageChange(ctx, m)
 	case message.Withdrawn:
 		return s.stage(ctx, 0, (*staging).withdraw)
 	case debug.Answer:
@@ -362,7 +363,7 @@ func (s *session) silence() <-chan time.Time {
 	switch {
 	case !s.overdue && s.ending == 0:
 		return nil
-	case s.start.CopyBack && (s.ending == 0 || s.kept() == ""):
+	case s.start.HasResults() && (s.ending == 0 || s.kept() == ""):
 		wait = patienceWithFiles
 	}
 	return time.After(wait - time.Since(s.heardAt))

@@ -29,7 +29,6 @@ type staging struct {
 	changes    []message.Change // a file or link waits under its index here
 	indexes    map[string]int   // of files, by path
 	open       *os.File         // of the last change, while its Data comes
-	owed       int              // credit
 	kept       bool
 	lostXattrs []string
 	claimed    *os.File // see abandoned.go

@@ -88,21 +88,20 @@ func inPlace(top string, outputs []store.Output) (kept []store.Output) {
 }
 
 // retime is for a job whose clock had reached ended.
-func (s *session) retime(ended int64) ([]store.Output, error) {
-	shown, err := s.disk.OpenTree(s.start.Folder)
-	if err != nil {
-		return nil, err
+func (s *session) retime(f *folder, ended int64) error {
+	shown, err := s.disk.OpenTree(f.shown)
+	if err == nil {
+		f.outputs, err = f.staging.retime(f.base, shown, ended, s.chip.Instances().Clock().UnixNano())
 	}
-	return s.staging.retime(s.folder, shown, ended, s.chip.Instances().Clock().UnixNano())
+	return err
 }
 
 // noteOutputs lets the next job in the folder tell what has changed since this one.
-func (s *session) noteOutputs(outputs []store.Output) {
-	top := s.staging.top
-	if len(outputs) > 0 {
-		s.chip.Store.Seal(top, time.Unix(0, s.start.TakenAt), s.staging.began)
+func (s *session) noteOutputs(f *folder) {
+	if len(f.outputs) > 0 {
+		s.chip.Store.Seal(f.dir, time.Unix(0, s.start.TakenAt), f.staging.began)
 	}
-	if err := s.chip.Store.NoteOutputs(top, s.start.Taken, s.folder, inPlace(top, outputs)); err != nil {
+	if err := s.chip.Store.NoteOutputs(f.dir, f.taken, f.base, inPlace(f.dir, f.outputs)); err != nil {
 		s.note("the job's files are in place, but the next job will know them only by their times: %v", err)
 	}
 }

@@ -73,18 +73,98 @@ func (b *Builder) Add(path string, e Entry) error {
 	return nil
 }
 
-// Get returns what was added at path. It follows no link.
-func (b *Builder) Get(path string) (Entry, bool) {
-	at := &b.root
-	for name := range strings.SplitSeq(path, "/") {
-		if name == "" || name == "." {
-			continue
-		}
-		if at = at.children[name]; at == nil {
-			return Entry{}, false
+// BuilderOf returns a Builder that holds what a tree has at and below a directory.
+func BuilderOf(t *Tree, dir Node) *Builder {
+	b := &Builder{root: *draftOf(t, dir)}
+	if dir == Root {
+		b.Env = t.Env()
+	}
+	return b
+}
+
+func draftOf(t *Tree, n Node) *draft {
+	d := &draft{Entry: Entry{Mode: t.Mode(n), Mtime: t.Mtime(n), Size: t.Size(n), Content: t.Content(n), Target: t.Target(n), Xattrs: t.Xattrs(n)}}
+	d.UID, d.GID = t.Owner(n)
+	if first, count := t.Children(n); count > 0 {
+		d.children = make(map[string]*draft, count)
+		for child := first; child < first+Node(count); child++ {
+			d.children[t.Name(child)] = draftOf(t, child)
 		}
 	}
+	return d
+}
+
+// Get returns what was added at path. It follows no link.
+func (b *Builder) Get(path string) (Entry, bool) {
+	at := b.find(path)
+	if at == nil {
+		return Entry{}, false
+	}
 	return at.Entry, true
+}
+
+func (b *Builder) find(path string) *draft {
+	at := &b.root
+	for name := range strings.SplitSeq(path, "/") {
+		if at != nil && name != "" && name != "." {
+			at = at.children[name]
+		}
+	}
+	return at
+}
+
+// Names lists what is in the directory at path, in order. It follows no link.
+func (b *Builder) Names(path string) []string {
+	if dir := b.find(path); dir != nil {
+		return slices.Sorted(maps.Keys(dir.children))
+	}
+	return nil
+}
+
+// Remove takes away what is at path, if anything, and all below it. It follows no link.
+func (b *Builder) Remove(path string) {
+	slash := strings.LastIndexByte(path, '/')
+	if dir := b.find(path[:slash+1]); dir != nil {
+		delete(dir.children, path[slash+1:])
+	}
+}
+
+// mostLinks is how many symbolic links Linux follows in one path.
+const mostLinks = 40
+
+// Resolve follows the links in a path as a program would whose root is the tree, and so never leads out of it. Names
+// that are not there stay as they are. It fails if the links make a loop.
+func (b *Builder) Resolve(path string) (string, error) {
+	var passed []string
+	for links, rest := 0, path; rest != ""; {
+		var name string
+		switch name, rest, _ = strings.Cut(rest, "/"); name {
+		case "", ".":
+			continue
+		case "..":
+			passed = passed[:max(0, len(passed)-1)]
+			continue
+		}
+		e, _ := b.Get(strings.Join(append(passed, name), "/"))
+		if e.Mode.Type() != Symlink {
+			passed = append(passed, name)
+			continue
+		}
+		if links++; links > mostLinks {
+			return "", fmt.Errorf("%q leads through a loop of symbolic links", path)
+		}
+		if rest = e.Target + "/" + rest; rest[0] == '/' {
+			passed = nil
+		}
+	}
+	return strings.Join(passed, "/"), nil
+}
+
+// MakeDirectories is mkdir -p. It does nothing if a file is in the way.
+func (b *Builder) MakeDirectories(path string) {
+	if resolved, err := b.Resolve(path); err == nil && b.find(resolved) == nil {
+		_ = b.Add(resolved, impliedDir)
+	}
 }
 
 func (e Entry) check() error {

@@ -76,9 +76,6 @@ func (s Store) Lacking(hashes []image.Hash) []image.Hash {
 
 // Contents lists the files of a tree, each once.
 func (s Store) Contents(tree image.Hash) (hashes []image.Hash, err error) {
-	if tree == (image.Hash{}) {
-		return nil, nil
-	}
 	t, err := s.readTree(tree)
 	if err != nil {
 		return nil, err
@@ -94,6 +91,9 @@ func (s Store) Contents(tree image.Hash) (hashes []image.Hash, err error) {
 
 // readTree is for one use: unlike a Disk, it leaves nothing mapped.
 func (s Store) readTree(h image.Hash) (*image.Tree, error) {
+	if h == (image.Hash{}) {
+		return image.Empty(), nil
+	}
 	index, err := os.ReadFile(s.object(h))
 	if err != nil {
 		return nil, err

@@ -74,10 +74,10 @@ func (s Store) Named(name string) (h image.Hash, err error) {
 }
 
 // Resolve returns the tree that the argument of --image stands for: a named image, or else a folder,
-// which it takes in. The empty string stands for the empty image.
+// which it takes in. The empty string stands for one with no program in it.
 func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 	if nameOrDir == "" {
-		return image.Hash{}, nil
+		return s.bare()
 	}
 	h, err := s.Named(nameOrDir)
 	if errors.Is(err, ErrNoImage) {

@@ -87,6 +87,9 @@ func (s Store) object(h image.Hash) string { return string(s) + "/objects/" + h.
 // Translations is a folder for the translator's cache.
 func (s Store) Translations() string { return s.path("translations") }
 
+// Scratch is a folder for files on their way in.
+func (s Store) Scratch() string { return s.path("tmp") }
+
 // Rig is a place for something that a test or a benchmark could make again.
 func (s Store) Rig(name string) string { return s.path("rig", name) }
 

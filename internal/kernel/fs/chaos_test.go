@@ -100,7 +100,7 @@ func (c *chip) anyCall(random *rand.Rand, open []caps.Ticket) action {
 
 func (c *chip) applySurvey(files map[string]string) map[string]string {
 	survey, seen := new(Survey), map[string]bool{}
-	changes, _ := c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return survey.Step(t, c.job) }).([]Change)
+	changes, _ := c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return survey.Step(t, c.job.Top()) }).([]Change)
 	for _, change := range changes {
 		if seen[change.Path] {
 			c.t.Fatalf("%s is listed twice", change.Path)

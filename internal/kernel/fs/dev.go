@@ -160,7 +160,7 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.dir, p.name), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}}
+	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.caller.Mounts, p.dir, p.name), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}}
 	file := device{handle: handle{opened: p.opened()}, number: a.Device}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:

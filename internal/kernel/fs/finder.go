@@ -23,9 +23,12 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 		if c.Root != nil && dir == *c.Root {
 			return directory(dir), nil
 		}
-		if up, ok := s.mountPoint(n, dir); ok {
+		if up, ok := s.mountPoint(n, c.Mounts, dir); ok {
 			return up, nil
 		}
+	case c.Mounts.covers(dir, name):
+		top, _ := c.Mounts.at(dir, name)
+		return top, nil
 	case !dir.Volume.writable():
 		if root, ok := s.mounted(n, &c.Context, dir, name); ok {
 			return root, nil

@@ -39,17 +39,43 @@ func (s *state) noteTouched(n *node.Node, r Ref) {
 // MountJob makes a job's volume, anchored on n, that starts as an immutable tree, and returns a context
 // whose working directory is its top. It takes the same time however large the tree is.
 func MountJob(n *node.Node, base, carried image.Hash, owner cred.Owner) Context {
-	s := part.Of(n)
-	s.lastJob = (s.lastJob + 1) % (1 << 30)
-	v := Volume{Kind: Job, Anchor: n.ID, Number: s.lastJob, Base: base, Owner: owner}
-	s.jobs[v.Number] = &jobVolume{moves: new(coherence.Line), touched: map[image.Node]bool{}}
+	v := part.Of(n).newVolume(n, Contents{base, true, owner}, 0)
 	return Context{Job: v, Carried: carried, Cwd: v.root(), Umask: 0o022}
 }
 
-// ReleaseJob frees a job's volume, at its anchor, and does not wait for that. A process that outlives
-// the job finds /job removed, and keeps the files that were made there and that it has open.
+// Contents are what one of a job's volumes starts with. Base and Owner are as in a Volume.
+type Contents struct {
+	Base     image.Hash
+	Writable bool
+	Owner    cred.Owner
+}
+
+// newVolume makes one of a job's volumes. role is rootNumber, or 0.
+func (s *state) newVolume(n *node.Node, c Contents, role uint32) Volume {
+	const volumes = 1 << 29
+	s.lastJob = s.lastJob%(volumes-1) + 1
+	v := Volume{Kind: Image, Anchor: n.ID, Number: s.lastJob<<1 | role, Base: c.Base, Owner: c.Owner}
+	if c.Writable {
+		v.Kind = Job
+		s.jobs[v.Number] = &jobVolume{moves: new(coherence.Line), touched: map[image.Node]bool{}}
+	}
+	return v
+}
+
+// ReleaseJob frees a job's volumes, at its anchor, and does not wait for that. A process that outlives
+// the job finds /job and the others removed, and keeps the files that were made there and that it has open.
 func ReleaseJob(n *node.Node, ctx Context) {
-	s, v := part.Of(n), ctx.Job
+	s := part.Of(n)
+	s.release(n, ctx.Job)
+	if ctx.Mounts != nil {
+		s.release(n, ctx.Mounts.Root.Volume)
+	}
+	for _, m := range ctx.Mounts.all() {
+		s.release(n, m.Top.Volume)
+	}
+}
+
+func (s *state) release(n *node.Node, v Volume) {
 	job := s.job(n, v)
 	if job == nil {
 		return

@@ -121,7 +121,7 @@ func (s *state) listDots(n *node.Node, dir Ref, names []Listed, after uint64) (d
 		dots = append(dots, Listed{dotPosition, ".", Entry{Inode: dir.Inode, Type: abi.S_IFDIR}})
 	}
 	if after < parentPosition && (len(names) == 0 || names[0].Position != parentPosition) {
-		up, _ := s.knownParent(n, dir)
+		up, _ := s.knownParent(n, nil, dir)
 		dots = append(dots, Listed{parentPosition, "..", Entry{Inode: up.Inode, Type: abi.S_IFDIR}})
 	}
 	return dots

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// The volumes are mounted at fixed places, whether or not the image has those names.
+// The volumes are mounted at fixed places, whether or not the image has those names. A job that wants others has a table (table.go).
 
 // tops are the top directories of the shared volume. They are spread from the start.
 var tops = [...]struct {
@@ -77,17 +77,22 @@ func (s *state) mounted(n *node.Node, c *Context, dir Ref, name string) (Node, b
 func (c *Context) admits(v *Volume) bool {
 	switch v.Kind {
 	case Job:
-		return *v == c.Job
+		return *v == c.Job || c.Mounts.has(*v)
 	case Image:
-		return v.Base == image.Hash{} || v.Base == c.Carried
+		return v.Base == image.Hash{} || v.Base == c.Carried || v.Number&rootNumber != 0 || c.Mounts.has(*v)
 	}
 	return true
 }
 
 // mountPoint returns the ".." of a directory that is mounted, and so has none of its own.
-func (s *state) mountPoint(n *node.Node, dir Ref) (Node, bool) {
+func (s *state) mountPoint(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
+	if up, is := table.above(dir); is {
+		return up, true
+	}
 	up := directory(Ref{})
 	switch v := dir.Volume; {
+	case dir.isRoot():
+		up.Ref = dir
 	case dir.isTop():
 		switch up.Target = tops[dir.node()].name; dir.node() {
 		case varTmp:

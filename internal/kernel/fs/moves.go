@@ -74,7 +74,7 @@ func (c *climb) step(t *node.Task, dir Ref) error {
 	}
 	for s := part.Of(t.Node); ; {
 		dir.Inode = c.passed[len(c.passed)-1]
-		if _, isTop := s.mountPoint(t.Node, dir); isTop {
+		if _, isTop := s.mountPoint(t.Node, nil, dir); isTop {
 			return nil
 		}
 		if len(c.passed) > deepest {

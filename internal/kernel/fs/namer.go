@@ -13,6 +13,8 @@ import (
 type Namer struct {
 	// Root, if it is not nil, is where paths start.
 	Root *Ref
+	// Mounts are those of the job that asks.
+	Mounts *Mounts
 
 	finder finder
 	begun  bool
@@ -25,8 +27,8 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 	if !m.begun {
 		m.begun, m.at = true, dir
 	}
-	for m.at != (Ref{}) && (m.Root == nil || m.at != *m.Root) {
-		up, err := m.finder.lookup(t, new(Caller), m.at, "..", wantName)
+	for !m.at.isRoot() && (m.Root == nil || m.at != *m.Root) {
+		up, err := m.finder.lookup(t, &Caller{Context: Context{Mounts: m.Mounts}}, m.at, "..", wantName)
 		switch {
 		case err != nil:
 			return "", err
@@ -47,26 +49,26 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 func (m *Namer) Unreachable() bool { return m.Root != nil && m.at != *m.Root }
 
 // knownPath is the path of a name, as far up as this kernel knows it without asking.
-func (s *state) knownPath(n *node.Node, dir Ref, name string) string {
+func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) string {
 	var names [32]string
 	first := len(names) - 1
 	names[first] = name
-	for dir != (Ref{}) && first > 1 {
-		up, ok := s.knownParent(n, dir)
+	for !dir.isRoot() && first > 1 {
+		up, ok := s.knownParent(n, table, dir)
 		if !ok {
 			break
 		}
 		first--
 		dir, names[first] = up.Ref, up.Target
 	}
-	if first--; dir != (Ref{}) {
+	if first--; !dir.isRoot() {
 		names[first] = "..."
 	}
 	return strings.Join(names[first:], "/")
 }
 
-func (s *state) knownParent(n *node.Node, dir Ref) (Node, bool) {
-	if up, ok := s.mountPoint(n, dir); ok || dir.Volume.computed() {
+func (s *state) knownParent(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
+	if up, ok := s.mountPoint(n, table, dir); ok || dir.Volume.computed() {
 		return up, ok
 	}
 	e, how := Entry{}, asInBase

@@ -135,7 +135,7 @@ func (p *Path) newRegular() *regular { return &regular{handle: handle{opened: p.
 
 // ticket makes the capability of a file that has been opened.
 func (p *Path) ticket(n *node.Node, file caps.File, flags uint32) caps.Ticket {
-	return caps.NewRoot(n, file, flags, part.Of(n).knownPath(n, p.dir, p.name))
+	return caps.NewRoot(n, file, flags, part.Of(n).knownPath(n, p.caller.Mounts, p.dir, p.name))
 }
 
 func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
@@ -210,7 +210,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	}
 	in.inherit(group, mode, p.caller.Credentials)
 	in.linkable = flags&abi.O_EXCL == 0
-	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, dir, "# (deleted)")), nil
+	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, p.caller.Mounts, dir, "# (deleted)")), nil
 }
 
 func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32, owner cred.Owner) (*regular, *inode, error) {

@@ -87,7 +87,8 @@ func (o *OpenProgram) open(t *node.Task) error {
 	if o.name == "" {
 		open := p.opened()
 		open.Path = p.whole
-		name, err := open.path(t, &p.progress().namer)
+		p.progress().namer.Mounts = p.caller.Mounts
+		name, err := open.path(t, &p.more.namer)
 		if err == node.ErrWait {
 			return err
 		}

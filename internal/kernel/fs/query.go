@@ -70,7 +70,7 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 		}
 		m.followed = true
 	}
-	m.namer.Root = p.caller.Root
+	m.namer.Root, m.namer.Mounts = p.caller.Root, p.caller.Mounts
 	return m.open.path(t, &m.namer)
 }
 

@@ -17,7 +17,7 @@ type Kind uint8
 const (
 	Image     Kind = iota
 	Shared         // /tmp, /var/tmp, /dev/shm and /root
-	Job            // one job's /job
+	Job            // one job's /job, or another folder or a root that it can write
 	Anonymous      // files that never have a name
 	Dev
 	Proc
@@ -28,13 +28,24 @@ const (
 // A Volume is a file system. No link or rename leads out of one.
 type Volume struct {
 	Kind Kind
-	// Anchor and Number name a job's volume. The anchor is home to all that was in its base.
+	// Anchor and Number name a job's volume, which is an Image if it is read-only. The anchor is home to all that was in its base.
 	Anchor node.ID
 	Number uint32
 	// Base is the immutable tree of a job's volume, or of an image other than the chip's own.
 	Base image.Hash
 	// Owner, unless it is root, owns all that is in Base.
 	Owner cred.Owner
+}
+
+// rootNumber is set in the Number of a volume that is a job's root.
+const rootNumber = 1
+
+// isRoot reports whether r is "/" to some job.
+func (r *Ref) isRoot() bool {
+	if r.Volume.Number&rootNumber != 0 {
+		return *r == r.Volume.root()
+	}
+	return *r == Ref{}
 }
 
 func (v Volume) writable() bool { return v.Kind == Shared || v.Kind == Job || v.Kind == Anonymous }
@@ -86,7 +97,7 @@ func (r Ref) number() uint64 {
 
 // device is st_dev.
 func (v Volume) device() uint64 {
-	if v.Kind == Job {
+	if v.Kind == Job || v.Number != 0 {
 		return abi.Device(1+uint32(v.Anchor), v.Number)
 	}
 	if v.Base != (image.Hash{}) {
@@ -123,11 +134,16 @@ type Context struct {
 	Job Volume
 	// Carried is an immutable tree that appears at /host, if it is set: what the job brought along.
 	Carried image.Hash
-	Cwd     Ref
-	// Root is set by chroot, and is never changed in place.
+	// Mounts is nil unless the job has a root of its own (table.go).
+	Mounts *Mounts
+	Cwd    Ref
+	// Root is set with Mounts, and by chroot, and is never changed in place.
 	Root  *Ref
 	Umask uint32
 }
+
+// Top is the directory that appears as /job.
+func (c *Context) Top() Ref { return c.Job.root() }
 
 // baseEntry describes a node of an immutable tree.
 func baseEntry(v Volume, tree *image.Tree, at image.Node) Entry {

@@ -24,6 +24,9 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	if p.dir.Volume.Kind == Image { // Linux asks a mount for leave to write before it looks for the name
 		return abi.EROFS
 	}
+	if isDir && p.caller.Mounts.covers(p.dir, p.name) {
+		return abi.EBUSY
+	}
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}

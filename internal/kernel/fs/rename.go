@@ -55,6 +55,8 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return abi.EEXIST
 	case !p.dir.Volume.writable():
 		return abi.EROFS
+	case p.caller.Mounts.covers(p.dir, p.name), p.caller.Mounts.covers(to.dir, to.name):
+		return abi.EBUSY
 	case p.tooLong() || to.tooLong():
 		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
 		if err == nil && old.Type == 0 {

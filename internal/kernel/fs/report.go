@@ -199,7 +199,7 @@ func (r *Report) interpret(t *node.Task, d *deed) error {
 // findName brings a subject's name up to date. A file that has none keeps its last, as on Linux.
 func (r *Report) findName(t *node.Task, subject *Subject) (unlinked bool, _ error) {
 	s, w, file := part.Of(t.Node), watchPart.Of(t.Node), subject.file
-	switch _, mounted := s.mountPoint(t.Node, file.Ref); {
+	switch _, mounted := s.mountPoint(t.Node, nil, file.Ref); {
 	case file.Type == abi.S_IFDIR && (mounted || !file.Volume.writable()):
 		subject.at = place{}
 		return false, nil

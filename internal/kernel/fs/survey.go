@@ -13,7 +13,7 @@ func init() { codec.Register((*surveyFile)(nil), []Change(nil)) }
 
 // A Change is one way in which a job's folder differs from the tree that it started as.
 type Change struct {
-	// Path is relative to /job, and "." for /job itself.
+	// Path is relative to the top of its volume, and "." for that itself.
 	Path string
 	// Removed says that what the tree has at Path is gone, and nothing has taken its place.
 	Removed bool
@@ -35,14 +35,33 @@ type Change struct {
 //
 // No path is listed twice. A directory comes before what is in it, and after what was in it if it is
 // gone. The cost is that of the directories that were changed: the rest of the base is never looked at.
-type Survey struct{ ask node.Ask }
+type Survey struct {
+	ask  node.Ask
+	list node.Round
+}
 
-// Step returns the changes.
-func (s *Survey) Step(t *node.Task, ctx Context) ([]Change, error) {
-	if job := part.Of(t.Node).job(t.Node, ctx.Job); !s.ask.Begun() && !job.touched[image.Root] {
+// Step returns the changes below the top of one of the job's volumes, and is then ready for another.
+func (s *Survey) Step(t *node.Task, top Ref) ([]Change, error) {
+	if job := part.Of(t.Node).job(t.Node, top.Volume); !s.ask.Begun() && !job.touched[image.Root] {
 		return nil, nil
 	}
-	return node.Do[[]Change](t, &s.ask, t.Node.ID, &surveyFile{File: directory(ctx.Job.root()), Path: ".", Was: ctx.Job.root()})
+	changes, err := node.Do[[]Change](t, &s.ask, t.Node.ID, &surveyFile{File: directory(top), Path: ".", Was: top})
+	if err != node.ErrWait {
+		s.ask = node.Ask{}
+	}
+	return changes, err
+}
+
+// Names returns the first few in the top of a volume that began empty.
+func (s *Survey) Names(t *node.Task, top Ref) (names []string, _ error) {
+	if job := part.Of(t.Node).job(t.Node, top.Volume); !job.touched[image.Root] {
+		return nil, nil
+	}
+	p, err := part.Of(t.Node).listWritable(t, &s.list, top, parentPosition)
+	for _, l := range p.Names {
+		names = append(names, l.Name)
+	}
+	return names, err
 }
 
 // surveyFile describes one file that may differ from the base, and all that differs beneath it.

@@ -214,7 +214,7 @@ func (p *Path) find(t *node.Task, w want) error {
 // skim is a short cut for pass. It takes the commonest step of all: into a directory of the image, on
 // which nothing can be mounted.
 func (p *Path) skim(n *node.Node) bool {
-	if p.dir.Volume.Kind != Image || p.dir.Inode == madeUpVar.Inode || slices.Contains(mountNames[:], p.name) {
+	if p.dir.Volume.Kind != Image || p.dir.Inode == madeUpVar.Inode || slices.Contains(mountNames[:], p.name) || p.caller.Mounts.covers(p.dir, p.name) {
 		return false
 	}
 	tree := part.Of(n).tree(n, p.dir.Volume)

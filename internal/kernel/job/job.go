@@ -44,6 +44,7 @@ type job struct {
 	collected      bool // by the starter
 
 	view    fs.Context
+	mounted []fs.Ref // the top of each of start.Mounts
 	streams *streams
 	launch  launch
 	root    *proc.Root       // or else
@@ -73,7 +74,7 @@ func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
 	owner := account.credentials.Owner()
 	return &job{
 		id: message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
-		view: fs.MountJob(n, start.Folder, start.Carried, owner), streams: newStreams(n, start.Lasting, owner),
+		view: newView(n, &start, owner), streams: newStreams(n, start.Lasting, owner),
 	}
 }
 

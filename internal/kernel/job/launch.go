@@ -22,11 +22,12 @@ const carriedDir = "/host/"
 
 // launch starts a job's first process.
 type launch struct {
-	chdir   fs.Chdir
-	program proc.Program // has Files once the working directory is found
-	untried []string
-	spawn   proc.Spawn
-	refusal *message.Refused // the best reason so far
+	mounting fs.Mounting
+	chdir    fs.Chdir
+	program  proc.Program // has Files once the working directory is found
+	untried  []string
+	spawn    proc.Spawn
+	refusal  *message.Refused // the best reason so far
 }
 
 // step returns the process, or why there is none, or ErrWait.
@@ -75,6 +76,9 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	}
 	account, err := accountOf(t.Node, start.User)
 	if err != nil {
+		return err
+	}
+	if err := l.mountFolders(t, j, account.credentials.Owner()); err != nil {
 		return err
 	}
 	view, err := l.chdir.Step(t, j.view, account.credentials, start.Cwd)

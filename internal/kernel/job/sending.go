@@ -3,6 +3,7 @@ package job
 import (
 	"bytes"
 	"fmt"
+	"path"
 
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
@@ -22,6 +23,8 @@ type sending struct {
 	time      int64 // when the changes were listed
 	notes     notes
 	failure   string // why the changes are not all there
+	begun     bool
+	left      []result
 	survey    fs.Survey
 	surveyed  bool
 	changes   []fs.Change       // not yet cut into pieces
@@ -46,8 +49,25 @@ type piece struct {
 
 func (s *sending) step(t *node.Task, c *client) error {
 	j := c.job
-	if !s.surveyed && j.start.CopyBack {
-		changes, err := s.survey.Step(t, j.view)
+	if !s.begun {
+		if err := s.noteUnkept(t, j); err != nil {
+			return err
+		}
+		s.begun, s.left = true, j.results()
+	}
+	for len(s.left) > 0 {
+		if err := s.sendVolume(t, c); err != nil {
+			return err
+		}
+		s.left, s.surveyed, s.withdrawn = s.left[1:], false, ""
+	}
+	return nil
+}
+
+// sendVolume sends the changes of the first that is left.
+func (s *sending) sendVolume(t *node.Task, c *client) error {
+	if !s.surveyed {
+		changes, err := s.survey.Step(t, s.left[0].top)
 		if err == node.ErrWait {
 			return err
 		} else if err != nil {
@@ -96,7 +116,7 @@ func (s *sending) cut() {
 func (s *sending) describe(c fs.Change) *message.Change {
 	switch {
 	case c.Skipped != "":
-		s.notes.add("%q was not copied back: %s", c.Path, c.Skipped)
+		s.notes.add("%q was not copied back: %s", path.Join(s.left[0].path, c.Path), c.Skipped)
 		return nil
 	case c.Removed:
 		return &message.Change{Path: c.Path}
@@ -129,13 +149,14 @@ func (p *piece) fetch(t *node.Task) {
 
 func (s *sending) send(n *node.Node, to machine.Peer, p *piece) {
 	if p.change != nil {
+		p.change.Volume = s.left[0].volume
 		s.credit -= p.change.Cost()
 		n.TellClient(to, *p.change)
 	}
 	switch {
 	case p.failed && s.withdrawn != p.path:
 		s.withdrawn = p.path
-		s.notes.add("%q was not copied back: a process that outlived the job changed it meanwhile", p.path)
+		s.notes.add("%q was not copied back: a process that outlived the job changed it meanwhile", path.Join(s.left[0].path, p.path))
 		n.TellClient(to, message.Withdrawn{})
 	case p.hasData && s.withdrawn != p.path:
 		data := message.Data{Stream: message.Files, Offset: p.offset, Bytes: p.data}

@@ -3,6 +3,7 @@ package procfs
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,7 +26,6 @@ var chipFiles = []fixedFile{
 	{"filesystems", constant("\terofs\nnodev\ttmpfs\nnodev\tdevtmpfs\nnodev\tproc\nnodev\tsysfs")},
 	{"loadavg", fromUsage(loadavg)},
 	{"meminfo", fromUsage(meminfo)},
-	{"mounts", constant(mounts(mountsLine))},
 	{"stat", fromUsage(cpuTimes)},
 	{"uptime", fromUsage(uptime)},
 	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery)")},
@@ -112,18 +112,36 @@ const (
 	mountinfoLine = "%[1]d 1 0:%[1]d / %[2]s %[4]s - %[3]s %[3]s %[4]s"
 )
 
-// mounts gives format the number, place, type and options of each.
-func mounts(format string) string {
-	var lines []string
-	for i, m := range [][3]string{
+// mounts gives format the number, place, type and options of each. table is nil for those of a plain job.
+func mounts(format string, table *fs.Mounts) string {
+	describe := func(place string, top fs.Ref) [3]string {
+		if place = mountEscapes.Replace(place); top.Writable() {
+			return [3]string{place, "tmpfs", "rw"}
+		}
+		return [3]string{place, "erofs", "ro"}
+	}
+	list := [][3]string{
 		{"/", "erofs", "ro"}, {"/dev", "devtmpfs", "ro"}, {"/proc", "proc", "ro"}, {"/sys", "sysfs", "ro"},
 		{"/tmp", "tmpfs", "rw"}, {"/var/tmp", "tmpfs", "rw"}, {"/dev/shm", "tmpfs", "rw"}, {"/root", "tmpfs", "rw"},
 		{"/job", "tmpfs", "rw"},
-	} {
+	}
+	if table != nil {
+		list[0] = describe("/", table.Root)
+		list = slices.DeleteFunc(list, func(m [3]string) bool { return m[0] == "/root" && table.Root.Writable() })
+		for _, m := range slices.Backward(table.List) {
+			if m.Path != "" {
+				list = append(list, describe(m.Path, m.Top))
+			}
+		}
+	}
+	var lines []string
+	for i, m := range list {
 		lines = append(lines, fmt.Sprintf(format, i+1, m[0], m[1], m[2]+",noatime"))
 	}
 	return strings.Join(lines, "\n")
 }
+
+var mountEscapes = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
 
 // usage is what one kernel says of itself, or the sum over all.
 type usage struct {

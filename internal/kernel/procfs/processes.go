@@ -49,17 +49,18 @@ var kinds = [...]struct {
 	{name: "comm", text: withThread(comm)},
 	{name: "environ", text: described(environ), private: true, ownerOnly: true},
 	{name: "maps", text: maps, private: true},
-	{name: "mountinfo", text: described(func(*proc.Description) string { return mounts(mountinfoLine) + "\n" })},
-	{name: "mounts", text: described(func(*proc.Description) string { return mounts(mountsLine) + "\n" })},
+	{name: "mountinfo", text: described(func(d *proc.Description) string { return mounts(mountinfoLine, d.Attributes.FS.Mounts) + "\n" })},
+	{name: "mounts", text: described(func(d *proc.Description) string { return mounts(mountsLine, d.Attributes.FS.Mounts) + "\n" })},
 	{name: "stat", text: withThread(stat)},
 	{name: "statm", text: described(statm)},
 	{name: "status", text: status},
 }
 
-// The two links that depend on who looks have numbers of their own, with no pid.
+// The links that depend on who looks have numbers of their own, with no pid.
 const (
 	selfLink = 1<<29 + iota
 	threadSelfLink
+	mountsLink
 )
 
 func (f processFile) serial() uint64 { return uint64(f.pid)<<34 | uint64(f.kind)<<30 | uint64(f.index) }
@@ -130,6 +131,8 @@ func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (f
 		return link(selfLink, self), nil
 	case dir == 0 && name == "thread-self":
 		return link(threadSelfLink, self+"/task/"+strconv.Itoa(int(q.TID))), nil
+	case dir == 0 && name == "mounts":
+		return link(mountsLink, "self/mounts"), nil
 	case dir == 0 && numeric && number > 0:
 		return lookupProcess(t, q, proc.PID(number))
 	case f.pid == 0:
@@ -215,6 +218,7 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 		if names, _ = p.fixed.List(t, q, dir); dir != 0 {
 			return names, nil
 		}
+		names = append(names, fs.Listed{Name: "mounts", Entry: link(mountsLink, "")})
 		names = append(names, fs.Listed{Name: "self", Entry: link(selfLink, "")}, fs.Listed{Name: "thread-self", Entry: link(threadSelfLink, "")})
 		add(strconv.Itoa(int(proc.Init)), processFile{pid: proc.Init})
 		all, err := proc.List(t, &q.Round)

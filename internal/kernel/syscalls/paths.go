@@ -234,7 +234,7 @@ func sysGetcwd(c *Call) (uint64, error) {
 		return 0, err
 	}
 	namer := naming(c)
-	namer.Root = caller.Root
+	namer.Root, namer.Mounts = caller.Root, caller.Mounts
 	path, err := namer.Step(c.Task, caller.Cwd)
 	if err != nil {
 		return 0, err

@@ -20,6 +20,8 @@
 package message
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/machine"
@@ -49,6 +51,14 @@ type Start struct {
 	Newest int64
 	// Dir is where the client took Folder from, for a client that attaches later.
 	Dir string
+	// Root, if it is set, is the image with a directory at every mount point. The next three need it.
+	Root image.Hash
+	// Mounts are more folders, each after any that it is in.
+	Mounts []Mount
+	// WritableRoot gives the job a layer of its own over Root. SaveImage, unless it is empty, has the changes in that
+	// sent back if the job's status is 0, for the client to keep under that name.
+	WritableRoot bool
+	SaveImage    string
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.
 	Lasting bool
 	// Detached says that the client wants nothing after Attached.
@@ -76,6 +86,33 @@ type Start struct {
 	// Crashes asks for a debug.Crash when any of its processes has one.
 	Crashes bool
 }
+
+// A Mount is a folder that appears at Guest, which is clean and absolute. Folder, Taken and Dir are as in Start.
+// With no Dir, it comes from the image and goes nowhere.
+type Mount struct {
+	Guest         string
+	ReadOnly      bool
+	Folder, Taken image.Hash
+	Dir           string
+}
+
+// CopiesBack reports whether the job's changes there go to its client.
+func (m Mount) CopiesBack() bool { return !m.ReadOnly && m.Dir != "" }
+
+// HasResults reports whether the job may have files to send back.
+func (s *Start) HasResults() bool {
+	return s.CopyBack || s.SaveImage != "" || slices.ContainsFunc(s.Mounts, Mount.CopiesBack)
+}
+
+// Volume says which part of a job's tree a Change is in.
+type Volume int
+
+// The volumes. Those of Start.Mounts are numbered on from the first.
+const (
+	JobFolder Volume = iota
+	RootLayer
+	FirstMount
+)
 
 // Stream names a flow of bytes.
 type Stream uint8
@@ -166,10 +203,11 @@ func (e Exited) Status() int {
 	return e.Code
 }
 
-// Change says what is now at a path under /job. A directory comes before anything in it, and what is
+// Change says what is now at a path in a volume. A directory comes before anything in it, and what is
 // not mentioned is as it was taken in. No path is mentioned twice.
 type Change struct {
-	Path string // "" is /job itself
+	Volume Volume
+	Path   string // "" is its top
 	// Mode is zero if the path, and all that was below it, is gone.
 	Mode  image.Mode
 	Mtime int64

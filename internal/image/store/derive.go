@@ -1,0 +1,46 @@
+package store
+
+import (
+	"rookery/internal/image"
+	"rookery/internal/parallel"
+)
+
+// An Edit says what is to be at a path of a tree. With no Mode, it removes what is there.
+type Edit struct {
+	Path string
+	image.Entry
+	// File is where the host has the bytes of a regular file, which give it its Size and Content.
+	File string
+}
+
+// Derive keeps the tree that some edits make of another, and returns its name.
+func (s Store) Derive(base image.Hash, edits []Edit) (h image.Hash, err error) {
+	tree, err := s.readTree(base)
+	if err != nil {
+		return h, err
+	}
+	b := image.BuilderOf(tree, image.Root)
+	err = s.inBatch(func(files *batch) error {
+		err := parallel.Each(len(edits), copiers, func(i int) error {
+			e := &edits[i]
+			if e.Mode.Type() != image.Regular {
+				return nil
+			}
+			kept, err := files.putFile(e.File)
+			e.Size, e.Content = kept.Size, kept.Content
+			return err
+		})
+		for i := 0; i < len(edits) && err == nil; i++ {
+			if e := edits[i]; e.Mode == 0 {
+				b.Remove(e.Path)
+			} else {
+				err = b.Add(e.Path, e.Entry)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return h, err
+	}
+	return s.PutTree(b)
+}

@@ -1,0 +1,138 @@
+package fs
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/image"
+	"rookery/internal/kernel/node"
+)
+
+// A job that asks for more folders, or for a root that it can write, has a table of mounts in the place of the fixed ones
+// (mounts.go). Its root is a volume of its own, whose tree is the image with a directory at each mount point. So listings
+// and mkdir need know nothing of mounts. As on Linux, a mount point moves with the directories above it.
+
+// Mounts is such a table. It is complete before the job's first process starts, and never changes afterwards.
+// All its methods take nil for the table of a plain job, which is empty.
+type Mounts struct {
+	Root Ref
+	List []Mount
+}
+
+// A Mount puts the directory Top at a name in another.
+type Mount struct {
+	Dir  Ref
+	Name string
+	Top  Ref
+	// Path is where the job asked for it, and is empty for one that every job has.
+	Path string
+}
+
+// FixedMountPoints are the directories that the tree of a job's own root must have, beside those of its folders.
+var FixedMountPoints = []string{"dev", "job", "proc", "root", "sys", "tmp", "var", "var/tmp"}
+
+func (m *Mounts) all() []Mount {
+	if m == nil {
+		return nil
+	}
+	return m.List
+}
+
+// at returns what is mounted at a name, if anything.
+func (m *Mounts) at(dir Ref, name string) (Node, bool) {
+	for i := range m.all() {
+		if mount := &m.List[i]; mount.Name == name && mount.Dir == dir {
+			return directory(mount.Top), true
+		}
+	}
+	return Node{}, false
+}
+
+func (m *Mounts) covers(dir Ref, name string) bool {
+	_, is := m.at(dir, name)
+	return is
+}
+
+// above returns the ".." of a directory, if that is mounted.
+func (m *Mounts) above(top Ref) (Node, bool) {
+	for i := range m.all() {
+		if mount := &m.List[i]; mount.Top == top {
+			return Node{Ref: mount.Dir, Type: abi.S_IFDIR, Target: mount.Name}, true
+		}
+	}
+	return Node{}, false
+}
+
+func (m *Mounts) has(v Volume) bool {
+	return m != nil && (m.Root.Volume == v || slices.ContainsFunc(m.List, func(mount Mount) bool { return mount.Top.Volume == v }))
+}
+
+// Writable reports whether the file is in a volume that can be changed.
+func (r Ref) Writable() bool { return r.Volume.writable() }
+
+// MountRoot gives a job a table, and a root that starts as a tree which has the FixedMountPoints. If the root is
+// writable, /root is a part of it.
+func MountRoot(n *node.Node, ctx Context, base image.Hash, writable bool) Context {
+	s := part.Of(n)
+	root := s.newVolume(n, Contents{Base: base, Writable: writable}, rootNumber).root()
+	table := &Mounts{Root: root}
+	for _, name := range mountNames {
+		mount, exists := s.mounted(n, &ctx, Ref{}, name)
+		if exists && name != "var" && (name != "root" || !writable) {
+			table.List = append(table.List, Mount{Dir: root, Name: name, Top: mount.Ref})
+		}
+	}
+	varDir := root.Volume.node(lookupTree(s.tree(n, root.Volume), root, "var"))
+	table.List = append(table.List, Mount{Dir: varDir.Ref, Name: "tmp", Top: top(n, varTmp).Ref})
+	ctx.Mounts, ctx.Root = table, &root
+	return ctx
+}
+
+// A Mounting adds a folder to a job's table. It makes the directories that the mount point lacks, where they can be made.
+// Its zero value is ready, and so it is after each answer.
+type Mounting struct {
+	made int // how much of the path is known to exist
+	path *Path
+}
+
+// Step mounts a new volume at a clean, absolute path, and returns its top.
+func (m *Mounting) Step(t *node.Task, ctx Context, at string, c Contents) (Ref, error) {
+	err := m.reach(t, ctx, at)
+	if err == node.ErrWait {
+		return Ref{}, err
+	}
+	p := m.path
+	if *m = (Mounting{}); err != nil {
+		return Ref{}, err
+	}
+	if p.namesNoEntry() {
+		return Ref{}, abi.EINVAL
+	}
+	mount := Mount{p.dir, p.name, part.Of(t.Node).newVolume(t.Node, c, 0).root(), at}
+	table := ctx.Mounts
+	// The latest of those at one name is found first.
+	table.List = slices.Insert(table.List, 0, mount)
+	return mount.Top, nil
+}
+
+// reach leaves m.path at the mount point.
+func (m *Mounting) reach(t *node.Task, ctx Context, at string) error {
+	for m.made < len(at) {
+		next, _, _ := strings.Cut(at[m.made+1:], "/")
+		prefix := path.Join(at[:m.made+1], next)
+		if m.path == nil {
+			m.path = new(NewPath(Caller{Context: ctx}, abi.AT_FDCWD, prefix, 0))
+		}
+		if _, err := m.path.Make(t, NewFile{Mode: abi.S_IFDIR | 0o755}); err != nil && err != abi.EEXIST {
+			return err
+		}
+		m.made, m.path = len(prefix), nil
+	}
+	if m.path == nil {
+		m.path = new(NewPath(Caller{Context: ctx}, abi.AT_FDCWD, at, 0))
+	}
+	_, err := m.path.Directory(t)
+	return err
+}

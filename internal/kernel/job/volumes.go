@@ -1,0 +1,87 @@
+package job
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/image"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+)
+
+// newView gives a job /job and its root. Its other folders are mounted as it is launched, since that may have to wait.
+func newView(n *node.Node, start *message.Start, owner cred.Owner) fs.Context {
+	view := fs.MountJob(n, start.Folder, start.Carried, owner)
+	if start.Root != (image.Hash{}) {
+		view = fs.MountRoot(n, view, start.Root, start.WritableRoot)
+	}
+	return view
+}
+
+// mountFolders returns nil once all of the job's other folders are in its view.
+func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
+	for len(j.mounted) < len(j.start.Mounts) {
+		m := j.start.Mounts[len(j.mounted)]
+		contents := fs.Contents{Base: m.Folder, Writable: !m.ReadOnly}
+		if m.Dir != "" { // what comes from the image keeps its owners
+			contents.Owner = owner
+		}
+		top, err := l.mounting.Step(t, j.view, m.Guest, contents)
+		switch err {
+		case nil:
+			j.mounted = append(j.mounted, top)
+		case node.ErrWait:
+			return err
+		case abi.EROFS:
+			return fmt.Errorf("--mount: there is no folder %s to mount on, and it is in one that is read-only: make it there first", m.Guest)
+		default:
+			return fmt.Errorf("--mount: nothing can be mounted at %s (%w): give another place", m.Guest, err)
+		}
+	}
+	return nil
+}
+
+// A result is a volume whose changes go to the job's client.
+type result struct {
+	volume message.Volume
+	top    fs.Ref
+	path   string // for the user
+}
+
+// results is for a job that has exited.
+func (j *job) results() (list []result) {
+	if j.start.CopyBack {
+		list = append(list, result{message.JobFolder, j.view.Top(), ""})
+	}
+	for i, m := range j.start.Mounts {
+		if m.CopiesBack() {
+			list = append(list, result{message.FirstMount + message.Volume(i), j.mounted[i], m.Guest})
+		}
+	}
+	if j.start.SaveImage != "" && j.exited.Status() == 0 {
+		list = append(list, result{message.RootLayer, j.view.Mounts.Root, "/"})
+	}
+	return list
+}
+
+// noteUnkept tells the user of files that the job has left in a /job which goes nowhere.
+func (s *sending) noteUnkept(t *node.Task, j *job) error {
+	if j.start.CopyBack || j.start.Folder != (image.Hash{}) {
+		return nil
+	}
+	names, err := s.survey.Names(t, j.view.Top())
+	if err == node.ErrWait {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(j.start.Mounts, func(m message.Mount) bool { return strings.HasPrefix(m.Guest+"/", "/job/"+name+"/") })
+	})
+	if len(names) > 0 {
+		s.notes.add("what the job left in /job, such as %q, is not kept: give it a folder with --dir", names[0])
+	}
+	return nil
+}
