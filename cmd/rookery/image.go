@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rookery/internal/debian"
 	"rookery/internal/image"
+	"rookery/internal/image/oci"
 	"rookery/internal/image/store"
 	"rookery/internal/insight"
 )
@@ -17,15 +19,7 @@ func init() { commands = append(commands, imageCommand) }
 func imageCommand() *cobra.Command {
 	cmd := group("image", "Make and list the root file systems that chips run")
 	cmd.Long = cmd.Short + ".\n\nThey are kept in the user's cache folder, or in $" + store.HomeVariable + "."
-	cmd.AddCommand(imageDebianCommand(), &cobra.Command{
-		Use:   "import NAME DIR|TAR",
-		Short: "Make an image from a folder or a tar archive",
-		Args:  cobra.ExactArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error {
-			defer showProgress("importing " + args[1])()
-			return makeImage(args[0], func(s store.Store) (image.Hash, error) { return s.Import(args[1]) })
-		},
-	}, &cobra.Command{
+	cmd.AddCommand(imageDebianCommand(), imageImportCommand(), imagePullCommand(), &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List the images",
@@ -66,7 +60,7 @@ func imageCommand() *cobra.Command {
 func imageDebianCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "debian NAME",
-		Short:   "Make an image of Debian 13 for riscv64, with gcc, g++ and make (needs mmdebstrap)",
+		Short:   "Make an image of Debian 13 for riscv64, with gcc, g++, make and apt (needs mmdebstrap)",
 		Example: "  rookery image debian debian --with python3,cmake",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -74,17 +68,69 @@ func imageDebianCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()
-		defer showProgress("fetching and unpacking Debian")()
-		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return s.Debian(ctx, *with) })
+		s, err := storeFor(args[0])
+		if err != nil {
+			return err
+		}
+		notes, err := debian.Make(ctx, debian.Options{Store: s, Name: args[0], With: *with, Waiting: showProgress})
+		for _, note := range notes {
+			say("%s", note)
+		}
+		return err
 	}
 	return cmd
 }
 
-func makeImage(name string, fill func(store.Store) (image.Hash, error)) error {
-	if err := store.CheckName(name); err != nil {
-		return err
+func imageImportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import NAME DIR|FILE",
+		Short: "Make an image from a folder, a tar archive, an OCI archive, or what `docker save` wrote",
+		Example: `  rookery image import mine rootfs.tar.gz
+  docker save mine | rookery image import mine /dev/stdin`,
+		Args: cobra.ExactArgs(2),
 	}
-	s, err := store.Default()
+	cmd.Long = cmd.Short + "." + containerHelp
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		defer showProgress("importing " + args[1])()
+		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return oci.Import(ctx, s, args[1]) })
+	}
+	return cmd
+}
+
+const containerHelp = `
+
+Of a container's image, Rookery keeps the files with their owners and modes, and the environment. It must be for linux/riscv64.`
+
+func imagePullCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "pull NAME REFERENCE",
+		Short:   "Make an image from one in an OCI registry, with Docker's own credentials",
+		Example: "  rookery image pull mine registry.example/team/builder:latest",
+		Args:    cobra.ExactArgs(2),
+	}
+	cmd.Long = cmd.Short + "." + containerHelp
+	insecure := cmd.Flags().Bool("insecure", false, "allow plain HTTP, which otherwise only a registry on this machine or at a private address may use")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		defer showProgress("pulling " + args[1])()
+		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return oci.Pull(ctx, s, args[1], *insecure) })
+	}
+	return cmd
+}
+
+// storeFor opens the store, once it is sure that an image can have that name there.
+func storeFor(name string) (store.Store, error) {
+	if err := store.CheckName(name); err != nil {
+		return "", err
+	}
+	return store.Default()
+}
+
+func makeImage(name string, fill func(store.Store) (image.Hash, error)) error {
+	s, err := storeFor(name)
 	if err != nil {
 		return err
 	}

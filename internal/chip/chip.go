@@ -47,6 +47,8 @@ type Options struct {
 	Description Description
 	// Image is the name of an image, or a folder, or empty for none.
 	Image string
+	// Tree, if it is set, is in the place of Image: one of the store that has no name.
+	Tree image.Hash
 	// Store is empty for the user's own.
 	Store store.Store
 	// HostMemory is for the whole chip on this host. Zero is all that the host has, or its control group.
@@ -142,7 +144,9 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 			return nil, err
 		}
 	}
-	c.Image, err = c.Store.Resolve(opts.Image)
+	if c.Image = opts.Tree; c.Image == (image.Hash{}) {
+		c.Image, err = c.Store.Resolve(opts.Image)
+	}
 	return c, err
 }
 

@@ -132,8 +132,8 @@ func (b *Builder) Remove(path string) {
 // mostLinks is how many symbolic links Linux follows in one path.
 const mostLinks = 40
 
-// Resolve follows the links in a path as a program would whose root is the tree, and so never leads out of it. Names
-// that are not there stay as they are. It fails if the links make a loop.
+// Resolve follows the links in a path as a program would whose root is the tree. Names that are not there
+// stay as they are. It fails if the links make a loop, or lead above the root.
 func (b *Builder) Resolve(path string) (string, error) {
 	var passed []string
 	for links, rest := 0, path; rest != ""; {
@@ -142,7 +142,10 @@ func (b *Builder) Resolve(path string) (string, error) {
 		case "", ".":
 			continue
 		case "..":
-			passed = passed[:max(0, len(passed)-1)]
+			if len(passed) == 0 {
+				return "", fmt.Errorf("%q leaves the root", path)
+			}
+			passed = passed[:len(passed)-1]
 			continue
 		}
 		e, _ := b.Get(strings.Join(append(passed, name), "/"))

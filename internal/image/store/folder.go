@@ -36,6 +36,9 @@ type scan struct {
 	skip  []inode
 	timed map[uint64]bool // whether each device keeps times
 	found []found
+	// owners says to note who owns each file. The owner of the top, and its group, stand for root.
+	owners         bool
+	topUID, topGID uint32
 }
 
 // TakeIn keeps a copy of the folder dir, and returns the name of its tree. It follows no link inside
@@ -43,6 +46,11 @@ type scan struct {
 // only files that may have changed since dir was last taken in.
 func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
 	return s.takeIn(new(scan), dir, skip)
+}
+
+// TakeInImage is TakeIn for a root file system, whose files keep their owners.
+func (s Store) TakeInImage(dir string) (image.Hash, error) {
+	return s.takeIn(&scan{owners: true}, dir, nil)
 }
 
 // takeIn leaves in sc what the tree was made from.
@@ -101,6 +109,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 	}
 	f := found{path: path, stamp: stampOf(&st)}
 	f.entry = image.Entry{Mode: image.Mode(st.Mode), Mtime: f.stamp.mtime}
+	if sc.owners {
+		f.entry.UID, f.entry.GID = sc.ownerOf(path, &st)
+	}
 	switch f.entry.Mode.Type() {
 	case image.Regular:
 		f.entry.Size, f.unvouched = st.Size, !sc.keepsTimes(st.Dev, path)
@@ -124,6 +135,19 @@ func (sc *scan) visit(parent int, name, path string) error {
 		}
 	}
 	return nil
+}
+
+func (sc *scan) ownerOf(path string, st *unix.Stat_t) (uid, gid uint32) {
+	if path == "." {
+		sc.topUID, sc.topGID = st.Uid, st.Gid
+	}
+	if st.Uid != sc.topUID {
+		uid = st.Uid
+	}
+	if st.Gid != sc.topGID {
+		gid = st.Gid
+	}
+	return uid, gid
 }
 
 func (sc *scan) keepsTimes(device uint64, path string) bool {

@@ -82,7 +82,7 @@ func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 	h, err := s.Named(nameOrDir)
 	if errors.Is(err, ErrNoImage) {
 		if info, statErr := os.Stat(nameOrDir); statErr == nil && info.IsDir() {
-			return s.TakeIn(nameOrDir)
+			return s.TakeInImage(nameOrDir)
 		}
 	}
 	return h, err

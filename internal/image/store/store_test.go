@@ -207,9 +207,13 @@ func writeTar(t *testing.T, headers ...tar.Header) string {
 	return path
 }
 
+func (s Store) importTar(path string) (image.Hash, error) {
+	return s.Compose(func(d *Draft) error { return Decompress(bytes.NewReader(must(os.ReadFile(path))), d.AddTar) })
+}
+
 func TestImportTar(t *testing.T) {
 	s := must(Open(t.TempDir()))
-	h := must(s.Import(writeTar(t,
+	h := must(s.importTar(writeTar(t,
 		tar.Header{Name: "./usr/a", Mode: 0o4755, Size: 2},
 		tar.Header{Name: "/b", Typeflag: tar.TypeLink, Linkname: "usr/a"},
 		tar.Header{Name: "c", Typeflag: tar.TypeSymlink, Linkname: "../../x"},
@@ -223,22 +227,22 @@ func TestImportTar(t *testing.T) {
 		"through a link": {{Name: "l", Typeflag: tar.TypeSymlink, Linkname: "/etc"}, {Name: "l/a"}},
 		"link outside":   {{Name: "l", Typeflag: tar.TypeLink, Linkname: "/etc/passwd"}},
 	} {
-		if _, err := s.Import(writeTar(t, headers...)); err == nil {
+		if _, err := s.importTar(writeTar(t, headers...)); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}
 	cut := writeTar(t, tar.Header{Name: "a", Size: 9})
 	check(t, os.Truncate(cut, must(os.Stat(cut)).Size()-4))
-	if _, err := s.Import(cut); err == nil {
+	if _, err := s.importTar(cut); err == nil {
 		t.Error("a truncated archive was accepted")
 	}
 }
 
 func TestReplacedImageStaysUsable(t *testing.T) {
 	s := must(Open(t.TempDir()))
-	old := must(s.Import(writeTar(t, tar.Header{Name: "a", Size: 1})))
+	old := must(s.importTar(writeTar(t, tar.Header{Name: "a", Size: 1})))
 	check(t, s.SetName("x", old))
-	check(t, s.SetName("x", must(s.Import(writeTar(t, tar.Header{Name: "b", Size: 2})))))
+	check(t, s.SetName("x", must(s.importTar(writeTar(t, tar.Header{Name: "b", Size: 2})))))
 	if before, after := describe(s, old), describe(s, must(s.Resolve("x"))); before != "a 100000 x" || after != "b 100000 xx" {
 		t.Errorf("before: %q, after: %q", before, after)
 	}
@@ -286,7 +290,7 @@ func BenchmarkTakeInUnchanged(b *testing.B) {
 
 func TestPruneKeepsWhatIsNeeded(t *testing.T) {
 	s, dir, state := must(Open(t.TempDir())), t.TempDir(), t.TempDir()
-	check(t, s.SetName("x", must(s.Import(writeTar(t, tar.Header{Name: "a", Size: 1})))))
+	check(t, s.SetName("x", must(s.importTar(writeTar(t, tar.Header{Name: "a", Size: 1})))))
 	check(t, os.WriteFile(dir+"/b", []byte("job"), 0o600))
 	time.Sleep(60 * time.Millisecond) // so that its stamp is kept
 	job := must(s.TakeIn(dir))
@@ -346,7 +350,7 @@ func TestADamagedFileIsRefusedAndCanBeTakenInAgain(t *testing.T) {
 // Until it is removed, such an image fails every listing and every prune.
 func TestADamagedImageCanBeRemoved(t *testing.T) {
 	s := must(Open(t.TempDir()))
-	h := must(s.Import(writeTar(t, tar.Header{Name: "a", Size: 1})))
+	h := must(s.importTar(writeTar(t, tar.Header{Name: "a", Size: 1})))
 	check(t, s.SetName("x", h))
 	s.removeDamaged(h)
 	check(t, s.RemoveName("x"))

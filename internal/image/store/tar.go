@@ -13,29 +13,13 @@ import (
 	"os/exec"
 	"strings"
 
+	"github.com/klauspost/compress/zstd"
+
 	"rookery/internal/image"
 )
 
-// Import keeps a copy of a folder or a tar archive, which may be compressed, and returns the name
-// of its tree.
-func (s Store) Import(path string) (h image.Hash, err error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return h, err
-	}
-	defer f.Close()
-	if info, err := f.Stat(); err == nil && info.IsDir() {
-		return s.TakeIn(path)
-	}
-	var b image.Builder
-	if err := decompress(f, func(r io.Reader) error { return s.readTar(r, &b) }); err != nil {
-		return h, fmt.Errorf("importing %s as a tar archive: %w; give a folder, or a whole archive", path, err)
-	}
-	return s.PutTree(&b)
-}
-
-// decompress calls read with the plain bytes of r.
-func decompress(r io.Reader, read func(io.Reader) error) error {
+// Decompress calls read with the plain bytes of r.
+func Decompress(r io.Reader, read func(io.Reader) error) error {
 	in := bufio.NewReaderSize(r, 1<<20)
 	start, _ := in.Peek(10)
 	switch {
@@ -50,21 +34,22 @@ func decompress(r io.Reader, read func(io.Reader) error) error {
 	case bytes.HasPrefix(start, []byte("BZh")) && bytes.HasSuffix(start, []byte("1AY&SY")):
 		return read(bzip2.NewReader(in))
 	case bytes.HasPrefix(start, []byte("\xfd7zXZ\x00")):
-		return decompressWith("xz", in, read)
+		cmd := exec.Command("xz", "-dc")
+		cmd.Stdin, cmd.Stderr = in, os.Stderr
+		return ReadOutput(cmd, read)
 	case bytes.HasPrefix(start, []byte("\x28\xb5\x2f\xfd")):
-		return decompressWith("zstd", in, read)
+		plain, err := zstd.NewReader(in)
+		if err != nil {
+			return err
+		}
+		defer plain.Close()
+		return read(plain)
 	}
 	return read(in)
 }
 
-func decompressWith(tool string, in io.Reader, read func(io.Reader) error) error {
-	cmd := exec.Command(tool, "-dc")
-	cmd.Stdin, cmd.Stderr = in, os.Stderr
-	return readOutput(cmd, read)
-}
-
-// readOutput runs cmd and gives its output to read.
-func readOutput(cmd *exec.Cmd, read func(io.Reader) error) error {
+// ReadOutput runs cmd and gives its output to read.
+func ReadOutput(cmd *exec.Cmd, read func(io.Reader) error) error {
 	out, err := cmd.StdoutPipe()
 	if err != nil {
 		return err
@@ -80,13 +65,32 @@ func readOutput(cmd *exec.Cmd, read func(io.Reader) error) error {
 	return err
 }
 
-// readTar adds an archive to b. It writes only under the hash of what it has read, so no name in the
+// AddTar adds an archive to the draft. It writes only under the hash of what it has read, so no name in the
 // archive ever becomes a name on the host.
-func (s Store) readTar(r io.Reader, b *image.Builder) error {
-	return s.inBatch(func(files *batch) error { return files.readTar(r, b) })
+func (d *Draft) AddTar(r io.Reader) error { return d.files.readTar(r, d.addMember) }
+
+// A member is one of an archive, whose bytes have been kept. A hard link or a device has no entry.
+type member struct {
+	*tar.Header
+	entry image.Entry
 }
 
-func (files *batch) readTar(r io.Reader, b *image.Builder) error {
+func (d *Draft) addMember(m member) error {
+	switch {
+	case m.Typeflag == tar.TypeLink:
+		e, ok := d.Get(m.Linkname)
+		if !ok || e.Mode.Type() == image.Dir {
+			return fmt.Errorf("%q is a hard link to %q, which is no earlier file", m.Name, m.Linkname)
+		}
+		return d.Add(m.Name, e)
+	case m.entry.Mode == 0: // the chip makes its own devices
+		d.Remove(m.Name)
+		return nil
+	}
+	return d.Add(m.Name, m.entry)
+}
+
+func (b *batch) readTar(r io.Reader, each func(member) error) error {
 	archive := tar.NewReader(r)
 	for {
 		header, err := archive.Next()
@@ -104,20 +108,15 @@ func (files *batch) readTar(r io.Reader, b *image.Builder) error {
 			e.Mode |= image.Dir
 		case tar.TypeSymlink:
 			e.Mode, e.Target = image.Symlink|0o777, header.Linkname
-		case tar.TypeLink:
-			var ok bool
-			if e, ok = b.Get(header.Linkname); !ok || e.Mode.Type() == image.Dir {
-				return fmt.Errorf("%q is a hard link to %q, which is no earlier file", header.Name, header.Linkname)
-			}
 		case tar.TypeReg, tar.TypeGNUSparse, tar.TypeCont:
 			e.Mode |= image.Regular
-			if e.Content, e.Size, err = files.putReader(archive, header.Size); err != nil {
+			if e.Content, e.Size, err = b.putReader(archive, header.Size); err != nil {
 				return fmt.Errorf("%q: %w", header.Name, err)
 			}
 		default:
-			continue // the chip makes its own devices
+			e = image.Entry{}
 		}
-		if err := b.Add(header.Name, e); err != nil {
+		if err := each(member{header, e}); err != nil {
 			return err
 		}
 	}

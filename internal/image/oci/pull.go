@@ -1,0 +1,83 @@
+package oci
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+)
+
+// Pull makes an image of one in a registry, with the credentials that Docker or Podman would use. Plain HTTP is
+// tried only for a registry on this machine or at a private address, unless insecure is set.
+func Pull(ctx context.Context, s store.Store, reference string, insecure bool) (h image.Hash, err error) {
+	var options []name.Option
+	if insecure {
+		options = append(options, name.Insecure)
+	}
+	ref, err := name.ParseReference(reference, options...)
+	if err != nil {
+		return h, fmt.Errorf("%w; write it as for `docker pull`, such as registry.example/team/image:tag", err)
+	}
+	c, err := locate(ctx, ref)
+	if err == nil {
+		h, err = c.keep(ctx, s)
+	}
+	if refusal, is := errors.AsType[*transport.Error](err); is && (refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden) {
+		err = fmt.Errorf("%w; check the name, or run `docker login %s`", err, ref.Context().RegistryStr())
+	}
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+		return h, fmt.Errorf("pulling %s: %w", reference, err)
+	}
+	return h, nil
+}
+
+func locate(ctx context.Context, ref name.Reference) (c container, _ error) {
+	found, err := remote.Get(ref, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithPlatform(platform))
+	if err != nil {
+		return c, err
+	}
+	if found.MediaType.IsIndex() {
+		if err := checkPlatforms(found); err != nil {
+			return c, err
+		}
+	}
+	img, err := found.Image()
+	if err != nil {
+		return c, err
+	}
+	if c.config, err = img.ConfigFile(); err != nil {
+		return c, err
+	}
+	layers, err := img.Layers()
+	for _, layer := range layers {
+		c.layers = append(c.layers, layer.Compressed)
+	}
+	return c, err
+}
+
+// checkPlatforms says what an index has, if that is not what is wanted.
+func checkPlatforms(found *remote.Descriptor) error {
+	index, err := v1.ParseIndexManifest(bytes.NewReader(found.Manifest))
+	if err != nil {
+		return err
+	}
+	var others []string
+	for _, d := range index.Manifests {
+		if d.Platform == nil || d.Platform.Satisfies(platform) {
+			return nil
+		}
+		others = append(others, d.Platform.String())
+	}
+	return wrongPlatform(others...)
+}
