@@ -6,7 +6,7 @@ cd "$(dirname "$0")"
 
 packages=(slurmctld slurmd slurm-client munge
 	gcc libc6-dev gcc-riscv64-linux-gnu libc6-dev-riscv64-cross gcc-12-source qemu-user qemu-user-static
-	chromium gdb-multiarch mmdebstrap debian-archive-keyring util-linux xz-utils)
+	chromium gdb-multiarch mmdebstrap docker-registry debian-archive-keyring util-linux xz-utils)
 
 install_missing() {
 	local missing=() sudo=()

@@ -22,7 +22,7 @@ import (
 )
 
 // imageName is the Debian image that the tests make in the user's store, once.
-const imageName = "rookery-test"
+const imageName = "rookery-test-dpkg"
 
 // patience is how long one small program may take before it counts as hung. It is no measure of speed.
 var patience = flag.Duration("patience", 5*time.Minute, "when to call a small program hung")

@@ -74,7 +74,7 @@ func (s Store) Named(name string) (h image.Hash, err error) {
 }
 
 // Resolve returns the tree that the argument of --image stands for: a named image, or else a folder,
-// which it takes in. The empty string stands for one with no program in it.
+// which it takes in. The empty string stands for the bare one.
 func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 	if nameOrDir == "" {
 		return s.bare()

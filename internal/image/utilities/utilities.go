@@ -1,0 +1,157 @@
+// Package utilities has the programs of a chip with no image: the few that tests of all kinds start, to see that a process
+// can be started. They take no options. They are assembled here, so that Rookery needs no compiler for riscv64 and carries no binary.
+package utilities
+
+import "rookery/internal/abi"
+
+// All returns each as an ELF file, by its name.
+func All() map[string][]byte {
+	return map[string][]byte{
+		"true":  assemble(func(p *program) { p.exit(0) }),
+		"false": assemble(func(p *program) { p.exit(1) }),
+		"pwd":   assemble(pwd),
+		"echo":  assemble(echo),
+		"cat":   assemble(cat),
+	}
+}
+
+// The numbers of the calls.
+const (
+	sysGetcwd = 17
+	sysOpenat = 56
+	sysClose  = 57
+	sysRead   = 63
+	sysWrite  = 64
+	sysExit   = 94
+)
+
+// The registers that keep their meanings. The buffer is below the arguments, on the stack.
+const (
+	argument = s0 // where the pointer to the current one is
+	buffer   = s1
+	from     = s2 // what write is to write
+	length   = s3
+	file     = s4
+
+	bufferSize = 64 << 10
+)
+
+func begin(p *program) {
+	p.addi(argument, sp, 8)
+	p.set(t0, bufferSize)
+	p.sub(sp, sp, t0)
+	p.addi(buffer, sp, 0)
+}
+
+// end adds what the programs share: "write" is a subroutine, and "done" and "failed" exit.
+func end(p *program, name string) {
+	p.label("done")
+	p.exit(0)
+
+	p.label("write")
+	p.branch(ifEqual, length, zero, "written")
+	p.set(a0, 1)
+	p.addi(a1, from, 0)
+	p.addi(a2, length, 0)
+	p.call(sysWrite)
+	p.branch(ifLess, a0, zero, "failed")
+	p.add(from, from, a0)
+	p.sub(length, length, a0)
+	p.jump(zero, "write")
+	p.label("written")
+	p.ret()
+
+	p.label("failed")
+	complaint := name + " failed. With no image it is a minimal one, which takes no options\n"
+	for i := range len(complaint) {
+		p.set(t0, int32(complaint[i]))
+		p.storeByte(t0, buffer, int32(i))
+	}
+	p.set(a0, 2)
+	p.addi(a1, buffer, 0)
+	p.set(a2, int32(len(complaint)))
+	p.call(sysWrite)
+	p.exit(1)
+}
+
+// nextArgument loads it into a register, which is zero after the last.
+func nextArgument(p *program, into register) {
+	p.addi(argument, argument, 8)
+	p.load(into, argument, 0)
+}
+
+func pwd(p *program) {
+	begin(p)
+	p.addi(a0, buffer, 0)
+	p.set(a1, bufferSize)
+	p.call(sysGetcwd)
+	p.branch(ifLess, a0, zero, "failed")
+	p.add(t1, buffer, a0)
+	p.set(t0, '\n')
+	p.storeByte(t0, t1, -1)
+	p.addi(from, buffer, 0)
+	p.addi(length, a0, 0)
+	p.jump(ra, "write")
+	end(p, "pwd")
+}
+
+// echo writes the arguments where they lie, one after another, with the zero at the end of each replaced.
+func echo(p *program) {
+	begin(p)
+	nextArgument(p, from)
+	p.addi(t1, from, 0)
+	p.branch(ifUnequal, from, zero, "scan")
+	p.addi(from, buffer, 0)
+	p.addi(t1, buffer, 1)
+	p.jump(zero, "last")
+
+	p.label("scan")
+	p.loadByte(t0, t1, 0)
+	p.addi(t1, t1, 1)
+	p.branch(ifUnequal, t0, zero, "scan")
+	p.set(t0, ' ')
+	p.storeByte(t0, t1, -1)
+	nextArgument(p, t0)
+	p.branch(ifUnequal, t0, zero, "scan")
+
+	p.label("last")
+	p.set(t0, '\n')
+	p.storeByte(t0, t1, -1)
+	p.sub(length, t1, from)
+	p.jump(ra, "write")
+	end(p, "echo")
+}
+
+func cat(p *program) {
+	begin(p)
+	p.set(file, 0)
+	p.load(t0, argument, 8)
+	p.branch(ifEqual, t0, zero, "copy")
+
+	p.label("next")
+	nextArgument(p, a1)
+	p.branch(ifEqual, a1, zero, "done")
+	p.set(a0, abi.AT_FDCWD)
+	p.set(a2, abi.O_RDONLY)
+	p.call(sysOpenat)
+	p.branch(ifLess, a0, zero, "failed")
+	p.addi(file, a0, 0)
+
+	p.label("copy")
+	p.addi(a0, file, 0)
+	p.addi(a1, buffer, 0)
+	p.set(a2, bufferSize)
+	p.call(sysRead)
+	p.branch(ifLess, a0, zero, "failed")
+	p.branch(ifEqual, a0, zero, "copied")
+	p.addi(from, buffer, 0)
+	p.addi(length, a0, 0)
+	p.jump(ra, "write")
+	p.jump(zero, "copy")
+
+	p.label("copied")
+	p.addi(a0, file, 0)
+	p.call(sysClose)
+	p.jump(zero, "next")
+	end(p, "cat")
+}
