@@ -9,31 +9,35 @@ import (
 	"testing"
 )
 
+// fails begins a script that has commands which must fail. The shell's -e takes no notice of its own "!".
+const fails = `fails() { if "$@"; then exit 99; fi; }; `
+
 func TestMounts(t *testing.T) {
 	t.Parallel()
 	chip, host := up(t, 4), t.TempDir()
 	onHost(t, host, "mkdir -p job own/sub own/inner fixed/empty inner; echo own >own/a; echo fixed >fixed/a; echo old >inner/old")
 	sh := func(script string, flags ...string) *session {
-		cmd := on(t, chip, "exec", append(flags, "sh", "-ec", pinned+script)...)
+		cmd := on(t, chip, "exec", append(flags, "sh", "-ec", pinned+fails+script)...)
 		cmd.Dir = host + "/own/sub"
 		return begin(t, cmd)
 	}
 	all := []string{"--dir", host + "/job", "--mount", "../../inner:" + host + "/own/inner", "--mount", "..", "--mount", host + "/fixed:/lib/new/fixed:ro",
 		"--mount", host + "/fixed:/job/data:ro"}
 	s := sh(`cd /lib/new/fixed; pinned 1 pwd; cat a ../fixed/a /job/data/a; cd ../../../..; pinned 2 pwd
-		! touch /lib/new/fixed/b; ! touch /lib/new/b; ! rmdir /job/data; ! mv /job/data /job/moved; ! ln /job/data/a /job/link
+		fails touch /lib/new/fixed/b; fails touch /lib/new/b; fails rmdir /job/data; fails mv /job/data /job/moved; fails ln /job/data/a /job/link
 		cd `+host+`/own; pinned 3 cp a inner/copy; pinned 2 mv inner/old sub; cd inner; exec 3<copy; readlink /proc/self/fd/3 /proc/self/root
 		grep -c ' /lib/new/fixed .* ro' /proc/mounts; echo $$; read x`, all...)
 	s.await("\n1\n")
 	eventually(func() bool { return strings.Count(s.stdout.String(), "\n") == 9 })
 	lines := strings.Fields(s.stdout.String())
 	expect(t, "the job", strings.Join(lines[:8], " "), "/usr/lib/new/fixed fixed fixed fixed / "+host+"/own/inner/copy / 1")
-	sh("! ls /lib/new; ! cat "+host+"/own/a; ! cat /proc/"+lines[8]+"/cwd/copy; ! cat /proc/"+lines[8]+"/fd/3").ends(0, "Permission denied")
+	sh("fails ls /lib/new; fails cat "+host+"/own/a; fails cat /proc/"+lines[8]+"/cwd/copy; fails cat /proc/"+lines[8]+"/fd/3").ends(0, "Permission denied")
 	s.enter("\n")
 	s.ends(0, "Read-only file system", "resource busy", "cross-device")
 	expect(t, "the host's folders", onHost(t, host, "grep -r . | sort"), "fixed/a:fixed\ninner/copy:own\nown/a:own\nown/sub/old:old\n")
 
 	expect(t, "where a job with no --dir starts", sh("pwd; cat ../a", "--mount", "..:/src:ro").ends(0), "/src/sub\nown\n")
+	sh("echo user >b; test -O a; fails touch /etc/x", "--user", "nobody", "--writable-root", "--mount", "..:/src", "--cwd", "/src").ends(0, "Permission denied")
 	sh(":", "--mount", "../a").ends(125, "not a folder")
 	sh(":", "--mount", ".:/etc/passwd/x").ends(125, "/etc/passwd/x", "not a directory")
 	sh(":", "--mount", ".:/a:ro", "--mount", ".:/a/b").ends(125, "/a/b", "read-only")
@@ -45,14 +49,14 @@ func TestMounts(t *testing.T) {
 func TestAMountLeavesTheImageLocal(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()
-	messages := func(script string) uint64 {
-		before := status(t, chip).Counters.Messages
+	messages := func(script string) float64 {
+		before := status(t, chip).Counters["messages"]
 		run(t, on(t, chip, "exec", "--via", "0", "--mount", dir, "taskset", "-c", "2", "sh", "-c", script))
-		return status(t, chip).Counters.Messages - before
+		return status(t, chip).Counters["messages"] - before
 	}
 	const slack = 100 // there are over 3,000 files
 	if few, many := messages("find /usr/games -size 0"), messages("find /usr/include /usr/share -size 0 -name none"); many > few+slack {
-		t.Errorf("a few lookups took %d messages, and many %d", few, many)
+		t.Errorf("a few lookups took %v messages, and many %v", few, many)
 	}
 }
 
@@ -105,8 +109,8 @@ func TestAPackageIsBuiltAndInstalled(t *testing.T) {
 		t.Errorf("apt-get said:\n%s", out)
 	}
 	const look = `hi; cat /etc/greeted /root/file; stat -c '%a %U:%G' /usr/bin/hello; dpkg-query -W -f '${Status}\n' hello; dpkg --audit
-		ls -d /usr/toys; ! ls /usr/games; ! ls /usr/share/doc/make; ! ls /debs; ! ls /tmp/file; readlink -f /usr/bin/fakeroot`
-	expect(t, "the saved image", run(t, rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--image", name, "sh", "-ec", look)),
+		ls -d /usr/toys; fails ls /usr/games; fails ls /usr/share/doc/make; fails ls /debs; fails ls /tmp/file; readlink -f /usr/bin/fakeroot`
+	expect(t, "the saved image", run(t, rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--image", name, "sh", "-ec", fails+look)),
 		"1.260\n1.260\nkept\n6755 daemon:mail\ninstall ok installed\n/usr/toys\n/usr/bin/fakeroot-sysv\n")
 }
 
@@ -142,7 +146,9 @@ func TestAChipWithNoImageHasTheLeastThatTestsNeed(t *testing.T) {
 	t.Parallel()
 	chip, dir := upWith(t, rookery(t), "--kernels", "3"), t.TempDir()
 	onHost(t, dir, "seq 30000 >a; echo b >b")
-	in := func(args ...string) *session { return begin(t, on(t, chip, "exec", append([]string{"--dir", dir}, args...)...)) }
+	in := func(args ...string) *session {
+		return begin(t, on(t, chip, "exec", append([]string{"--dir", dir}, args...)...))
+	}
 	in("true").ends(0)
 	in("false").ends(1)
 	expect(t, "echo", in("echo").ends(0)+in("echo", "a", "", "b c").ends(0), "\na  b c\n")

@@ -139,3 +139,15 @@ func TestStatusSaysWhichFileAKernelWaitsFor(t *testing.T) {
 		t.Errorf("status says:\n%s", text)
 	}
 }
+
+func TestSalvageIncludesMountedFolders(t *testing.T) {
+	t.Parallel()
+	chip, outer, inner, into := up(t, 3), scribesFolder(t), t.TempDir(), t.TempDir()
+	s := begin(t, on(t, chip, "exec", "--mount", outer+":/a", "--mount", inner+":/a/b/c", "--mount", outer+":/fixed:ro", "sh", "-c",
+		"echo more >>/a/sub/a; echo new >/a/b/c/d; echo ready; read x"))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
+	expect(t, "the files", onHost(t, into, "cd *.mounts; ls; cat a/sub/a a/b/c/d"), "a\none\nmore\nnew\n")
+}

@@ -55,6 +55,17 @@ func TestTerminal(t *testing.T) {
 	s.await(strings.ReplaceAll(counted(30000), "\n", "\r\n"))
 }
 
+func TestATerminalComesWithItsKind(t *testing.T) {
+	t.Parallel()
+	for want, flags := range map[string][]string{"is vt100.": nil, "is dumb.": {"-e", "TERM=dumb"}} {
+		cmd := runInImage(t, append(flags, "sh", "-c", "echo is $TERM.")...)
+		cmd.Env = append(cmd.Environ(), "TERM=vt100")
+		s, _ := beginOnTerminal(t, cmd)
+		s.await(want)
+		s.ends(0)
+	}
+}
+
 func TestTerminalIsNeverATrap(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)

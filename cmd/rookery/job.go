@@ -179,7 +179,7 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 // run runs the job with this process's streams and signals.
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
-	job.Args, job.Stats, job.Lasting = args, f.stats != "", true
+	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", true, true
 	for flag, file := range map[string]string{"stats": f.stats, "report": f.insight.report, "trace": f.insight.trace} {
 		if err := writeFile(file, func(io.Writer) error { return nil }); err != nil { // better now than after the job
 			return fmt.Errorf("--%s: %w", flag, err)

@@ -33,6 +33,8 @@ type Job struct {
 	Env []string
 	// Dir is the host's folder that the job sees as /job. Without it /job starts empty, and is lost.
 	Dir string
+	// NoteUnkept asks for a note if files are lost so.
+	NoteUnkept bool
 	// Mounts are more folders. What the job changes in those that are not read-only is copied back too.
 	Mounts []Mount
 	// WritableRoot gives the job a layer of its own over the image. So does SaveImage, which is the name to keep the
@@ -153,7 +155,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	defer job.Waiting("taking the job's files in")()
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
-	s.start.User, s.start.Crashes = job.User, job.Crashed != nil
+	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"rookery/internal/abi"
@@ -56,6 +57,9 @@ func Run(ctx context.Context, c *chip.Chip, others []string, into string) (jobs 
 			if err := w.copy(ctx, ".", w.remains.Top(views[i])); err != nil {
 				return jobs, remains.Troubles, err
 			}
+			if err := w.copyMounts(ctx, views[i].Mounts); err != nil {
+				return jobs, remains.Troubles, err
+			}
 			jobs = append(jobs, w.Job)
 		}
 	}
@@ -71,6 +75,36 @@ type writer struct {
 
 func (w *writer) lose(path string, why any) {
 	w.Lost = append(w.Lost, fmt.Sprintf("%s: %v", path, why))
+}
+
+// copyMounts puts the folders that the job could write beside its own, under their paths. One that is inside another
+// comes later, and takes the place of its mount point.
+func (w *writer) copyMounts(ctx context.Context, table *fs.Mounts) error {
+	if table == nil {
+		return nil
+	}
+	for _, m := range slices.Backward(table.List) {
+		if m.Path == "" || !m.Top.Writable() {
+			continue
+		}
+		path := filepath.Join("..", filepath.Base(w.Folder)+".mounts", m.Path)
+		if err := makePlace(filepath.Dir(w.Folder), filepath.Join(filepath.Base(w.Folder)+".mounts", m.Path)); err != nil {
+			w.lose(path, err)
+		} else if err := w.copy(ctx, path, fs.Node{Ref: m.Top, Type: abi.S_IFDIR}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makePlace leaves a name free, in a folder that exists. No link that the job made can lead it out of top.
+func makePlace(top, name string) error {
+	root, err := os.OpenRoot(top)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return errors.Join(root.MkdirAll(filepath.Dir(name), 0o700), root.RemoveAll(name))
 }
 
 // copy fails only if this machine cannot write, or ctx is done.

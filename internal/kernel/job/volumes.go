@@ -38,6 +38,8 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 			return err
 		case abi.EROFS:
 			return fmt.Errorf("--mount: there is no folder %s to mount on, and it is in one that is read-only: make it there first", m.Guest)
+		case abi.ENOTDIR:
+			return fmt.Errorf("--mount: nothing can be mounted at %s, since that or something above it is not a directory", m.Guest)
 		default:
 			return fmt.Errorf("--mount: nothing can be mounted at %s (%w): give another place", m.Guest, err)
 		}
@@ -70,7 +72,7 @@ func (j *job) results() (list []result) {
 
 // noteUnkept tells the user of files that the job has left in a /job which goes nowhere.
 func (s *sending) noteUnkept(t *node.Task, j *job) error {
-	if j.start.CopyBack || j.start.Folder != (image.Hash{}) {
+	if j.start.CopyBack || !j.start.Unkept {
 		return nil
 	}
 	names, err := s.survey.Names(t, j.view.Top())

@@ -77,6 +77,8 @@ type Start struct {
 	StderrApart bool
 	// OneOutput makes stderr the same pipe as stdout, if there is no Terminal.
 	OneOutput bool
+	// Unkept asks for a note if it leaves files in a /job that is not sent back.
+	Unkept bool
 	// Count asks for the job's counters.
 	Count bool
 	// Observe asks for an event.Batch now and then. All have come before Done, if Count is set too.
