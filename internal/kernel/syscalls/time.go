@@ -194,6 +194,9 @@ func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ ui
 	}
 	switch {
 	case left <= 0:
+		if absolute && (which.kind == dateClock || which.kind == monotonicClock) {
+			c.Thread.Rested = max(c.Thread.Rested, c.Node.Now()+left) // it is no more behind than that
+		}
 		return 0, nil
 	case c.Task.Interrupted():
 		if !absolute && remainder != 0 {
