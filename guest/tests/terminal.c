@@ -173,6 +173,7 @@ CASE(session_gets_its_terminal_by_opening_it) {
 
 CASE(closing_the_master_hangs_up) {
     open_terminal();
+    signal(SIGHUP, SIG_DFL); /* the tests may run under nohup */
     pid_t leader = CHILD(2, take_over(); CHECK_EQ(write(slave, "$", 1), 1); for (;;) pause());
     SHOWS("$");
     close(master);
