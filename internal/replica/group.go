@@ -196,8 +196,7 @@ func (g *group) settled() bool {
 
 func (g *group) campaign() {
 	g.shutQueue()
-	_ = g.raft.Campaign() // it fails only for a seat that cannot stand
-	g.stirred = true
+	_ = g.toRaft().Campaign() // it fails only for a seat that cannot stand
 }
 
 func (g *group) stepRaft(m *raftMessage) {
@@ -207,7 +206,7 @@ func (g *group) stepRaft(m *raftMessage) {
 	}
 	in.raftMessage = *m
 	_ = node.Step(in.forRaft()) // it fails only for an answer from an id that has been removed
-	g.stirred, g.inboundBusy = true, true
+	g.inboundBusy = true
 }
 
 // propose is RawNode.Propose, less its allocations. Raft copies the entry.
@@ -218,7 +217,7 @@ func (g *group) propose(data []byte) {
 	if err := node.Step(p.forRaft()); err != nil {
 		panic(err)
 	}
-	g.proposed.Data, g.stirred = nil, true
+	g.proposed.Data = nil
 }
 
 func (g *group) sendRaft(m raftMessage) {

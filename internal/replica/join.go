@@ -165,7 +165,7 @@ func (t *tracker) admit() {
 			if !t.stillLeads() {
 				return
 			}
-			t.changing, t.rush, g.stirred = g.store.log.lastIndex()+1, true, true
+			t.changing, t.rush = g.store.log.lastIndex()+1, true
 			_ = g.toRaft().ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
 			return
 		}

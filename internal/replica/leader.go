@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -154,6 +155,9 @@ func (l *leader) feed() {
 		l.saver.logged += int64(len(e.Data)) + entryOverhead
 		mine := w.Term == l.term
 		if mine {
+			if w.Index != l.windows.last.index {
+				panic(fmt.Sprintf("replica: kernel %d's window %d was proposed as %d", g.kernel, w.Index, l.windows.last.index))
+			}
 			l.windows.committed()
 			if l.saver.next {
 				j.save = l.saver.order(l.ledgerOfInputs())
@@ -204,7 +208,7 @@ func (l *leader) collect() {
 		}
 	}
 	if l.saver.syncing.isDone() {
-		l.g.toRaft() // before the entries go
+		l.g.reportPosts() // before the entries go
 		l.saver.truncate()
 		l.tracker.offerAll()
 	}

@@ -160,10 +160,17 @@ func (t *tracker) nudge(b *backup) {
 	t.g.send(b.seat, frameNote, &note{term: t.term, index: o.index})
 }
 
-// toRaft returns the Raft node, once that knows of all that has been posted. Nothing else may change it.
+// toRaft returns the Raft node for a change, once that knows of all that has been posted. Nothing else may change it.
 func (g *group) toRaft() *raft.RawNode {
+	g.reportPosts()
+	g.stirred = true
+	return g.raft
+}
+
+// reportPosts tells Raft of the entries that have been posted.
+func (g *group) reportPosts() {
 	if g.ahead == 0 {
-		return g.raft
+		return
 	}
 	g.drain()
 	log, t := g.store.log, &g.lead.tracker
@@ -178,5 +185,4 @@ func (g *group) toRaft() *raft.RawNode {
 		}
 	}
 	g.drain()
-	return g.raft
 }

@@ -207,7 +207,7 @@ func (t *tracker) down(instance int) {
 // heartbeat makes Raft find out where each backup is, and send what it lacks.
 func (t *tracker) heartbeat() {
 	if t.n.now-t.beatAt >= millisecond {
-		t.beatAt, t.rush, t.g.stirred = t.n.now, true, true
+		t.beatAt, t.rush = t.n.now, true
 		t.g.toRaft().Tick()
 	}
 }
@@ -222,7 +222,7 @@ func (t *tracker) step(idle bool) (chores bool) {
 	t.admit()
 	chores = t.n.fire(&t.choresAt)
 	if chores {
-		g.toRaft()
+		g.reportPosts()
 	}
 	if !t.stillLeads() {
 		return false

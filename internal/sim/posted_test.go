@@ -60,6 +60,19 @@ func TestPostedEntriesSurvive(t *testing.T) {
 	}
 }
 
+// The keeper is back before its leader has told Raft of the posts, and the next window comes while it is being admitted.
+func TestKeeperRejoinsBehindPosts(t *testing.T) {
+	for seed := range seeds.Each(40) {
+		s, client, count := beginPosting(t, sim.Options{Seed: seed})
+		s.Kill(keeperA)
+		s.Restart(keeperA)
+		s.must(s.RunFor(time.Duration(seed%40) * 250 * time.Microsecond))
+		s.expectCount(client, count+1)
+		s.expectCount(client, count+2)
+		s.must(s.RunUntil(s.Whole))
+	}
+}
+
 // This is what durability "instance" does not survive. It must say so, however often it is started.
 func TestLostQueuesAreRefused(t *testing.T) {
 	s, _, _ := beginPosting(t, sim.Options{MayHalt: true})
