@@ -64,17 +64,8 @@ func faultCommand() *cobra.Command {
 		return c.Delay(d)
 	})
 	add("skew ahead|behind DURATION [HOST]", "Make a host's clock seem wrong to the chip and its clients", cobra.RangeArgs(2, 3), skew)
-	add("slow-disk HOST DURATION", "Make each sync on a host take so much longer", cobra.ExactArgs(2), func(c *chip.Chip, args []string) error {
-		host, err := c.HostNamed(args[0])
-		if err != nil {
-			return err
-		}
-		d, err := time.ParseDuration(args[1])
-		if err != nil || d < 0 {
-			return fmt.Errorf("%q is not a delay: write it like 400ms", args[1])
-		}
-		return c.SlowDisk(host, d)
-	})
+	add("slow-disk HOST DURATION", "Make each sync on a host take so much longer", cobra.ExactArgs(2), slowing((*chip.Chip).SlowDisk))
+	add("slow-network HOST DURATION", "Make each round trip to a host take so much longer", cobra.ExactArgs(2), slowing((*chip.Chip).SlowNetwork))
 	add("fill-disk HOST", "Make the writes of a host's instances fail for want of room", cobra.ExactArgs(1), func(c *chip.Chip, args []string) error {
 		host, err := c.HostNamed(args[0])
 		if err != nil {
@@ -84,6 +75,21 @@ func faultCommand() *cobra.Command {
 	})
 	add("heal", "End all cuts, and any delay, skew or fault of a disk", cobra.NoArgs, func(c *chip.Chip, _ []string) error { return c.Heal() })
 	return cmd
+}
+
+// slowing reads the arguments HOST and DURATION.
+func slowing(slow func(*chip.Chip, int, time.Duration) error) func(*chip.Chip, []string) error {
+	return func(c *chip.Chip, args []string) error {
+		host, err := c.HostNamed(args[0])
+		if err != nil {
+			return err
+		}
+		d, err := time.ParseDuration(args[1])
+		if err != nil || d < 0 {
+			return fmt.Errorf("%q is not a delay: write it like 400ms", args[1])
+		}
+		return slow(c, host, d)
+	}
 }
 
 func skew(c *chip.Chip, args []string) error {

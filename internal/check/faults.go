@@ -47,7 +47,8 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disk(id), b.random) })
 		},
 		"cut-link": b.cutLink, "age": b.age, "strand": b.strand, "skew": b.skew,
-		"lose-hosts": b.loseHosts, "late-host": b.lateHost, "swap-host": b.swapHost, "slow-host": b.slowHost, "full-host": b.fullHost,
+		"lose-hosts": b.loseHosts, "late-host": b.lateHost, "swap-host": b.swapHost, "old-host": b.oldHost, "host-link": b.cutHostLink,
+		"slow-host": b.slowHost, "slow-processor": b.slowProcessor, "slow-network": b.slowNetwork, "full-host": b.fullHost, "slow-everywhere": b.slowEverywhere,
 	}
 	for first := true; b.now() < until || first; first = false {
 		for _, i := range b.random.Perm(len(kinds)) {

@@ -3,17 +3,19 @@ package check
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
 	"rookery/internal/chip"
-	"rookery/internal/instance"
 	"rookery/internal/replica"
+	"rookery/internal/rig"
 )
 
-// HostFaultKinds lists the faults that need Options.Hosts. None hits the first host, on which the clients are.
-var HostFaultKinds = []string{"lose-hosts", "late-host", "swap-host", "slow-host", "full-host"}
+// HostFaultKinds lists the faults that need Options.Hosts. None stops the first host, on which the clients are.
+var HostFaultKinds = []string{"lose-hosts", "late-host", "swap-host", "old-host", "host-link", "slow-host", "slow-processor", "slow-network", "full-host", "slow-everywhere"}
 
 // FaultsOnHosts is those and the others that a chip on several hosts can be put through.
 var FaultsOnHosts = slices.Concat(HostFaultKinds, []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "wipe", "corrupt", "storm"})
@@ -45,16 +47,37 @@ func (b *breaker) awaitMember(since time.Duration, host int, member bool) {
 	b.until(since, "the chip is whole", func() bool { return b.chip.Status(b.ctx).Ready() })
 }
 
+// awaitChange returns at some moment soon after the hosts have left a version.
+func (b *breaker) awaitChange(version int) {
+	for deadline := b.now() + b.Patience; b.chip.Layout().Version() == version && b.now() < deadline; {
+		b.sleep(time.Millisecond)
+	}
+	b.rest(0, 1+400>>b.random.IntN(8))
+}
+
+// processesOn lists a host's own process, and then those of its instances.
+func (b *breaker) processesOn(host int) []int {
+	ids, pids := b.instancesOn(host), []int{b.rack.processes[host].Process.Pid}
+	for _, in := range b.chip.Status(b.ctx).All() {
+		if slices.Contains(ids, in.ID) && in.PID != 0 {
+			pids = append(pids, in.PID)
+		}
+	}
+	return pids
+}
+
+func signalAll(pids []int, sig syscall.Signal) {
+	for _, pid := range slices.Backward(pids) {
+		_ = syscall.Kill(pid, sig) // it may have died
+	}
+}
+
 // harass kills an instance at some moment of a change, half of the time.
 func (b *breaker) harass() {
 	if b.random.IntN(2) == 0 {
 		return
 	}
-	version := b.chip.Layout().Version()
-	for deadline := b.now() + b.Patience; b.chip.Layout().Version() == version && b.now() < deadline; {
-		b.sleep(time.Millisecond)
-	}
-	b.rest(0, 1+400>>b.random.IntN(8))
+	b.awaitChange(b.chip.Layout().Version())
 	id := b.victim()
 	b.say("  restart %d meanwhile", id)
 	_ = b.chip.Restart(id) // it may have just moved, or be on a host that is lost
@@ -95,21 +118,11 @@ func (b *breaker) lateHost() {
 	f := Fault{Kind: "late-host", What: "cut off host " + hostName(host)}
 	var frozen []int
 	if b.random.IntN(2) == 0 {
-		f.What, frozen = "freeze host "+hostName(host), []int{b.rack.processes[host].Process.Pid}
-		for _, in := range b.chip.Status(b.ctx).All() {
-			if slices.Contains(ids, in.ID) && in.PID != 0 {
-				frozen = append(frozen, in.PID)
-			}
-		}
+		f.What, frozen = "freeze host "+hostName(host), b.processesOn(host)
 	}
-	signal := func(sig syscall.Signal) {
-		for _, pid := range slices.Backward(frozen) {
-			_ = syscall.Kill(pid, sig) // it may have died
-		}
-	}
-	defer signal(syscall.SIGCONT)
+	defer func() { signalAll(frozen, syscall.SIGCONT) }()
 	b.amidWithdrawals()
-	signal(syscall.SIGSTOP)
+	signalAll(frozen, syscall.SIGSTOP)
 	for _, other := range b.members() {
 		if frozen == nil && other != host {
 			b.try(b.chip.CutLink(hostName(host), hostName(other), false))
@@ -119,7 +132,7 @@ func (b *breaker) lateHost() {
 	b.hold(f, 0, b.apartFrom(ids...))
 	b.until(began, hostName(host)+" is no member", func() bool { return !b.chip.Layout().IsMember(host) })
 	b.rest(0, 1+3000>>b.random.IntN(8))
-	signal(syscall.SIGCONT)
+	signalAll(frozen, syscall.SIGCONT)
 	frozen = nil
 	b.try(b.chip.Heal())
 	b.awaitMember(b.now(), host, true)
@@ -149,41 +162,73 @@ func (b *breaker) swapHost() {
 	b.hold(f, 0, b.witnesses)
 }
 
-// ail makes a host's disk slow or full. It must give up its kernels, keep none while that lasts, and then get its own back.
-func (b *breaker) ail(kind string, spoil func(host int) error) {
-	const lasts = 4 * time.Second
-	host := b.otherHost()
-	ids := b.instancesOn(host)
-	allRun := func(where func(k chip.KernelStatus) bool) bool {
-		return !slices.ContainsFunc(b.chip.Status(b.ctx).Kernels, func(k chip.KernelStatus) bool { return k.State != instance.Running || !where(k) })
+// oldHost drains a host and adds it again. In the midst of each change some host restarts with an old copy of its folder, or with none.
+func (b *breaker) oldHost() {
+	host, moved := b.otherHost(), b.otherHost()
+	backup := filepath.Join(b.scratch, "old-"+hostName(host))
+	if _, err := os.Stat(backup); err != nil || b.random.IntN(2) == 0 {
+		processes := b.processesOn(host)
+		signalAll(processes, syscall.SIGSTOP)
+		err := rig.CopyDisk(b.rack.state(host), backup)
+		signalAll(processes, syscall.SIGCONT)
+		b.try(err)
+		b.awaitSettled(host)
 	}
-	elsewhere := func() bool {
-		return allRun(func(k chip.KernelStatus) bool { return !slices.Contains(ids, k.Instance) })
-	}
-	began := b.now()
-	b.try(spoil(host))
-	b.say("%s %s", kind, hostName(host))
-	b.until(began, "its kernels run elsewhere", elsewhere)
-	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", hostName(host), " goes on"), Start: began, Slowed: ids}, lasts, b.apartFrom(ids...))
-	for _, k := range b.chip.Status(b.ctx).Kernels {
-		if slices.Contains(ids, k.Instance) {
-			b.fail("kernel %d is back on host %s, which still ails", k.ID, hostName(host))
+	for _, member := range []bool{false, true} {
+		began, version := b.now(), b.chip.Layout().Version()
+		b.patiently("to take a wish", func(ctx context.Context) (err error) {
+			if !member {
+				return b.chip.RemoveHost(ctx, hostName(moved))
+			}
+			_, err = b.chip.AddHost(ctx, b.rack.options.Description.Hosts[moved])
+			return err
+		})
+		b.awaitChange(version)
+		f := Fault{Kind: "old-host", What: fmt.Sprintf("put back the folder of %s while %s moves", hostName(host), hostName(moved))}
+		b.rack.kill(host)
+		if b.random.IntN(3) == 0 {
+			f.What = fmt.Sprintf("empty the folder of %s while %s moves", hostName(host), hostName(moved))
+			b.try(b.rack.wipe(host))
+		} else {
+			b.try(rig.CopyDisk(backup, b.rack.state(host)))
+		}
+		b.try(b.rack.start(host))
+		b.hold(f, 0, nil)
+		b.awaitMember(began, moved, member)
+		if host != moved {
+			b.awaitSettled(host)
 		}
 	}
+}
+
+// awaitSettled is for a host that was away for a moment, and on a busy machine may have been taken for lost.
+func (b *breaker) awaitSettled(host int) {
+	b.until(b.now(), hostName(host)+" is up", func() bool { return b.chip.HostList(b.ctx)[host].State == chip.HostUp })
+	b.recover()
+}
+
+// cutHostLink breaks the link between two hosts, one way or both. Every call must be answered meanwhile, and status must name it.
+func (b *breaker) cutHostLink() {
+	members, oneWay := b.members(), b.random.IntN(2) == 0
+	ends := b.random.Perm(len(members))
+	from, to := hostName(members[ends[0]]), hostName(members[ends[1]])
+	named := func() bool {
+		return slices.ContainsFunc(b.chip.Status(b.ctx).BrokenLinks, func(l chip.BrokenLink) bool {
+			return l.A == from && l.B == to || l.A == to && l.B == from
+		})
+	}
+	b.amidWithdrawals()
+	f := Fault{Kind: "host-link", What: fmt.Sprintf("cut the link from %s to %s", from, to), Start: b.now()}
+	if !oneWay {
+		f.What += ", and back"
+	}
+	b.try(b.chip.CutLink(from, to, oneWay))
+	b.until(f.Start, "status names the broken link", named)
+	b.hold(f, shortCut, b.witnesses)
+	b.awaitCallsBefore(b.now(), "during "+f.What)
 	b.try(b.chip.Heal())
-	b.until(b.now(), "they are back", func() bool {
-		return allRun(func(k chip.KernelStatus) bool { return k.Instance == k.ID })
-	})
+	b.until(b.now(), "status names it no more", func() bool { return !named() })
 }
-
-// slowSync is what a sync takes on a disk that does ten operations a second.
-const slowSync = 800 * time.Millisecond
-
-func (b *breaker) slowHost() {
-	b.ail("slow-host", func(host int) error { return b.chip.SlowDisk(host, slowSync) })
-}
-
-func (b *breaker) fullHost() { b.ail("full-host", b.chip.FillDisk) }
 
 // checkFaults fails unless they can be done on so many hosts.
 func (o Options) checkFaults() error {

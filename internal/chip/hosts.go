@@ -244,15 +244,22 @@ func (c *Chip) proclaim(ctx context.Context, r *members.Roster) {
 
 // SlowDisk adds so much to each sync on a host.
 func (c *Chip) SlowDisk(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) {
-		if f.SlowDisks == nil {
-			f.SlowDisks = map[int]time.Duration{}
-		}
-		f.SlowDisks[host] = d
-		if d == 0 {
-			delete(f.SlowDisks, host)
-		}
-	})
+	return c.changeNetwork(nil, func(f *instance.Faults) { setDelay(&f.SlowDisks, host, d) })
+}
+
+// SlowNetwork adds so much to each round trip between a host and another.
+func (c *Chip) SlowNetwork(host int, d time.Duration) error {
+	return c.changeNetwork(nil, func(f *instance.Faults) { setDelay(&f.SlowNetworks, host, d) })
+}
+
+func setDelay(delays *map[int]time.Duration, host int, d time.Duration) {
+	if *delays == nil {
+		*delays = map[int]time.Duration{}
+	}
+	(*delays)[host] = d
+	if d == 0 {
+		delete(*delays, host)
+	}
 }
 
 // FillDisk has every write of a host's instances fail for want of room.

@@ -72,7 +72,7 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 			x.doors[id].lanes[lane].init(maxQueued)
 		}
 	}
-	x.firewall.callers = map[net.Conn]int{}
+	x.firewall.callers = map[*incoming]int{}
 	for range x.trunks {
 		x.links = append(x.links, newHostLink(ctx))
 	}

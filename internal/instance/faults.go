@@ -29,6 +29,8 @@ type Faults struct {
 	// SlowDisks adds to each sync on a host, and FullDisks lists those on which instances find no room.
 	SlowDisks map[int]time.Duration `json:"slow_disks,omitempty"`
 	FullDisks []int                 `json:"full_disks,omitempty"`
+	// SlowNetworks adds to the round trips between a host and the others.
+	SlowNetworks map[int]time.Duration `json:"slow_networks,omitempty"`
 }
 
 // Link is one direction between two instances, or two hosts.

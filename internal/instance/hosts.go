@@ -213,7 +213,8 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 			_ = giveUpAfter(deadAfter)("", "", raw)
 		}
 	}
-	far := tls.Server(plain, config)
+	caller := &incoming{Conn: plain}
+	far := tls.Server(caller, config)
 	defer far.Close()
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	var req request
@@ -225,7 +226,7 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		return
 	}
 	if req.Faults == nil { // or else a link could not be mended
-		release, passes := x.firewall.admit(plain, req.From)
+		release, passes := x.firewall.admit(caller, req.From)
 		defer release()
 		if !passes {
 			pause(ctx, deadAfter)

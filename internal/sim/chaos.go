@@ -13,7 +13,7 @@ import (
 // It stays within the promises: a disk goes bad only on a chip with replicas, and only while every
 // instance is up. If entries are posted, one of its keepers then lives until it has caught up.
 func (c *Chip) Chaos(d time.Duration) {
-	m := &monkey{Chip: c, until: c.now + int64(d), images: map[int]Image{}, spared: map[int]int{}}
+	m := &monkey{Chip: c, until: c.now + int64(d), images: map[int]Image{}, spared: map[int]int{}, hostImages: map[int][]hostImage{}}
 	m.gap = 800 * time.Millisecond >> c.rand.IntN(5)
 	c.After(c.between(0, m.gap), m.strike)
 	if c.opts.Skews {
@@ -25,6 +25,9 @@ func (c *Chip) Chaos(d time.Duration) {
 	if c.opts.Hosts > 0 {
 		m.gap *= 8 // or the chip would never be whole enough for a change
 		m.strikeHosts()
+	}
+	if c.opts.OldHosts {
+		m.ageHosts()
 	}
 	c.After(d, func() {
 		c.logf("the faults end")
@@ -46,6 +49,9 @@ type monkey struct {
 	images map[int]Image
 	// spared has, for a keeper, the instance with a bad disk for which it must live.
 	spared map[int]int
+	// hostImages has copies of the hosts' folders. aged is the host that has been given one, until every seat has caught up.
+	hostImages map[int][]hostImage
+	aged       *host
 }
 
 func (m *monkey) mend(id int) {
@@ -164,7 +170,7 @@ func (m *monkey) strikeDisk(id int) {
 		}
 		m.spared[keeper] = id
 	}
-	if m.opts.Hosts > 0 && !m.allSound() {
+	if m.opts.Hosts > 0 && !m.bearsABadHost() {
 		return
 	}
 	faults := []fault{

@@ -49,6 +49,8 @@ type Options struct {
 	EventCost time.Duration
 	// Hosts, if set, is how many the chip begins on. Chaos then changes and breaks those too.
 	Hosts int
+	// OldHosts makes it put their folders back to old copies too.
+	OldHosts bool
 	// Crowd is how many threads the instances are told want each core of their host. It slows nothing.
 	Crowd int
 	// MaxLog is the bytes of log after which a checkpoint is due. The default is a megabyte.
@@ -64,6 +66,9 @@ var ErrTimeout = errors.New("nothing came of waiting")
 
 // Chip is a simulated chip.
 type Chip struct {
+	// Aged counts the hosts that Chaos has put back.
+	Aged int
+
 	opts   Options
 	rand   *rand.Rand
 	now    int64

@@ -170,7 +170,7 @@ func (m *monkey) strikeHosts() {
 		m.CutHost(h)
 		m.later("a host's cut", func() { m.MendHost(h) })
 	case 1, 2:
-		forGood := m.allSound()
+		forGood := m.bearsABadHost()
 		m.logf("fault: lose host %d (for good: %v)", h, forGood)
 		m.LoseHost(h, forGood)
 		m.later("a host's loss", func() { m.MendHost(h) })
@@ -179,7 +179,7 @@ func (m *monkey) strikeHosts() {
 	case 4:
 		m.Change(replica.Change{Kind: replica.Cancel})
 	case 5, 6, 7, 8:
-		if host.off || host.cut || m.rand.IntN(4) == 0 {
+		if (host.off || host.cut || m.rand.IntN(4) == 0) && (!m.hidesAnOldDisk() || m.aged == host) {
 			m.Change(replica.Change{Kind: replica.Lose, Host: h})
 		}
 	default:

@@ -65,6 +65,20 @@ func TestChaosWhileHostsChange(t *testing.T) {
 	})
 }
 
+func TestOldHostsWhileHostsChange(t *testing.T) {
+	eachSeedAtOnce(t, 42, func(t *testing.T, seed uint64) {
+		const stormy = 15 * time.Second
+		opts := onHosts(seed)
+		opts.OldHosts = true
+		s, l := beginOnHosts(t, opts)
+		defer s.Close()
+		s.Chaos(stormy)
+		s.must(s.RunFor(stormy))
+		s.must(l.finish())
+		t.Logf("COUNT %d aged, %d versions", s.Aged, s.Layout().Version())
+	})
+}
+
 func TestHostsAreLostDownToThreeAndAddedAgain(t *testing.T) {
 	eachSeedAtOnce(t, 14, func(t *testing.T, seed uint64) {
 		opts := onHosts(seed)
