@@ -16,7 +16,7 @@ import (
 const settling = 15 * time.Second
 
 // strikeWorkday does Options.Fault beside an offer that begins now. Its result waits for that, and reports what came of it.
-func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string) (finish func() error) {
+func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string, built <-chan struct{}) (finish func() error) {
 	i := slices.IndexFunc(faults, func(f fault) bool { return f.do == s.Fault })
 	if i < 0 {
 		return func() error { return nil }
@@ -24,13 +24,13 @@ func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string) (f
 	f, phase, began, done := faults[i], "beside a "+s.Fault, time.Now(), make(chan error, 1)
 	var struck, mended time.Time
 	var stall, repair time.Duration
-	var takeOvers []time.Duration
+	var draws []draw
 	go func() {
 		time.Sleep(s.Duration / 4)
 		var err error
 		struck = time.Now()
 		if s.Minority {
-			takeOvers, err = s.strikeMinorities(chip, f, began.Add(s.Duration))
+			draws, err = s.strikeMinorities(chip, f, began.Add(s.Duration), built)
 		} else {
 			stall, repair, err = s.strike(chip, pulse, f.do, f.undo)
 		}
@@ -41,8 +41,9 @@ func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string) (f
 		if err := <-done; err != nil {
 			return err
 		}
-		for _, took := range takeOvers {
-			s.add(phase, "until every kernel ran again", took.Seconds(), "s")
+		for _, d := range draws {
+			s.add(phase, "until every kernel ran again", d.running.Seconds(), "s")
+			s.add(phase, "until a build had ended", d.built.Seconds(), "s")
 		}
 		if s.Minority {
 			return nil
@@ -68,9 +69,11 @@ func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string) (f
 	}
 }
 
-// strikeMinorities does a fault to the largest minority, drawn anew each time, until a time is up. It returns how long
-// it took each time until every kernel ran on the other instances.
-func (s *session) strikeMinorities(chip *rig.Chip, f fault, end time.Time) (took []time.Duration, err error) {
+// A draw has how long it took from a fault until every kernel ran on the other instances, and until a build had ended there.
+type draw struct{ running, built time.Duration }
+
+// strikeMinorities does a fault to the largest minority, drawn anew each time, until a time is up. Each lasts until a build has ended.
+func (s *session) strikeMinorities(chip *rig.Chip, f fault, end time.Time, built <-chan struct{}) (draws []draw, err error) {
 	random := rand.New(rand.NewPCG(s.Seed, 7))
 	await := func(done func(rig.Status) bool) {
 		for status := (rig.Status{}); err == nil; time.Sleep(100 * time.Millisecond) {
@@ -90,7 +93,10 @@ func (s *session) strikeMinorities(chip *rig.Chip, f fault, end time.Time) (took
 		await(func(status rig.Status) bool {
 			return !slices.ContainsFunc(status.Kernels, func(k rig.Kernel) bool { return k.State != "running" || slices.Contains(ids, k.Instance) })
 		})
-		took = append(took, time.Since(start))
+		running := time.Since(start)
+		if _, more := <-built; more {
+			draws = append(draws, draw{running, time.Since(start)})
+		}
 		if f.undo == "heal" {
 			victims = nil
 		}
@@ -101,9 +107,9 @@ func (s *session) strikeMinorities(chip *rig.Chip, f fault, end time.Time) (took
 		})
 	}
 	if err != nil {
-		err = fmt.Errorf("after %d draws of a minority: %w", len(took), err)
+		err = fmt.Errorf("after %d draws of a minority: %w", len(draws), err)
 	}
-	return took, err
+	return draws, err
 }
 
 // Faults lists what Options.Fault may be.

@@ -38,7 +38,8 @@ func workday(s *session) error {
 		var finish, finishFault func() error
 		return s.converse(chip, day, func(name string) {
 			if name == "offered" {
-				finish, finishFault = b.repeat(chip, s.Duration), s.strikeWorkday(chip, pulse, stamps)
+				built := make(chan struct{})
+				finish, finishFault = b.repeat(chip, s.Duration, built), s.strikeWorkday(chip, pulse, stamps, built)
 			}
 		}, func(p phase) error {
 			if p.name != "offered" {
@@ -50,7 +51,8 @@ func workday(s *session) error {
 }
 
 // repeat builds until a time is up. Its result waits for the last build, and reports the rate of those that ended in time.
-func (b *builds) repeat(chip *rig.Chip, length time.Duration) (finish func() error) {
+// Whoever waits on built is told of the next build that ends, and it is closed after the last.
+func (b *builds) repeat(chip *rig.Chip, length time.Duration, built chan<- struct{}) (finish func() error) {
 	const phase = "build beside day"
 	end, copies := time.Now().Add(length), max(1, b.AtOnce)
 	times, errs := make([][]time.Duration, copies), make([]error, copies)
@@ -63,9 +65,17 @@ func (b *builds) repeat(chip *rig.Chip, length time.Duration) (finish func() err
 				if time.Now().Before(end) {
 					times[i] = append(times[i], c.wall)
 				}
+				select {
+				case built <- struct{}{}:
+				default:
+				}
 			}
 		})
 	}
+	go func() {
+		builders.Wait()
+		close(built)
+	}()
 	return func() error {
 		builders.Wait()
 		if err := errors.Join(errs...); err != nil {

@@ -157,14 +157,19 @@ func (s *server) step() int64 {
 // awaitTurn defers the kernel's long computations while it is not this instance's turn, and returns when that ends at the
 // latest. A stand-in is behind with its work, and does not wait.
 func (s *server) awaitTurn() int64 {
-	wants := false
+	wants := wantsNone
 	if len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID {
-		computing, idle := s.runners[0].engine.Computing()
-		wants = computing || s.turn.wants && !idle
+		e := s.runners[0].engine
+		switch computing, idle := e.Computing(); {
+		case computing:
+			wants = claimFor(e.Party())
+		case !idle:
+			wants = s.turn.wants
+		}
 	}
 	wait, until := s.askForTurn(wants)
 	for _, r := range s.runners {
-		r.engine.Defer(wait && wants)
+		r.engine.Defer(wait && wants != wantsNone)
 	}
 	return until
 }

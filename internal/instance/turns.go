@@ -1,8 +1,11 @@
 package instance
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -18,6 +21,9 @@ import (
 // take turns at long computations, and about as many have one as there are cores. The rest wait between slices, where
 // their loops go on serving messages, timers and threads that have just woken.
 //
+// The turns go to parties (machine.Hints) in equal shares, and within a party to its kernels in order. So a job that computes on
+// every kernel gets no more of a full host than one that wants its share.
+//
 // It is only advice, on which nothing but speed depends. An instance that gets none computes when it likes.
 
 const (
@@ -29,11 +35,20 @@ const (
 	redialGap   = int64(time.Second)
 )
 
-// Each message is one byte.
-const (
-	wantsCore, wantsNone byte = 'r', 's' // from an instance
-	mustWait, mayGo      byte = 'w', 'g' // to it
-)
+// A claim is what an instance sends: the party for which it wants a core, or wantsNone.
+type claim uint64
+
+const wantsNone claim = 0
+
+func claimFor(party uint64) claim { return claim(party | 1) }
+
+func (c claim) bytes() (b [8]byte) {
+	binary.LittleEndian.PutUint64(b[:], uint64(c))
+	return b
+}
+
+// It is told one byte.
+const mustWait, mayGo byte = 'w', 'g'
 
 // theArbiter stands in for an instance, as the other end of a connection.
 const theArbiter = -2
@@ -45,13 +60,17 @@ type arbiter struct {
 
 	mu               sync.Mutex
 	running, waiting []*claimant
+	// contested is when a turn was last wanted by several parties.
+	contested time.Time
 }
 
 type claimant struct {
-	conn  net.Conn
-	told  byte
-	left  time.Duration // of its turn, as of since
-	since time.Time
+	conn   net.Conn
+	wants  claim
+	told   byte
+	toldAt time.Time
+	left   time.Duration // of its turn, as of since
+	since  time.Time
 }
 
 // ServeTurns is the arbiter of a host with so many cores, until ctx is done.
@@ -62,24 +81,26 @@ func ServeTurns(ctx context.Context, chip Chip, cores int) error {
 	}
 	forExchanges.setAll()
 	a := &arbiter{cores: cores}
-	a.timer = time.AfterFunc(turnLength, func() { a.update(nil, false) })
+	a.timer = time.AfterFunc(turnLength, func() { a.update(nil, wantsNone) })
 	return acceptAll(ctx, listener, a.serve)
 }
 
 func (a *arbiter) serve(conn net.Conn) {
 	defer conn.Close()
-	c, buf := &claimant{conn: conn, told: mayGo, left: turnLength}, make([]byte, 64)
+	c, in, buf := &claimant{conn: conn, told: mayGo, left: turnLength}, bufio.NewReaderSize(conn, 512), wantsNone.bytes()
+	defer a.update(c, wantsNone)
 	for {
-		count, err := conn.Read(buf)
-		a.update(c, err == nil && buf[count-1] == wantsCore)
-		if err != nil {
+		if _, err := io.ReadFull(in, buf[:]); err != nil {
 			return
+		}
+		if in.Buffered() < len(buf) { // only the latest counts
+			a.update(c, claim(binary.LittleEndian.Uint64(buf[:])))
 		}
 	}
 }
 
 // update takes in what c wants, unless c is nil, and hands out the turns that are due.
-func (a *arbiter) update(c *claimant, wants bool) {
+func (a *arbiter) update(c *claimant, wants claim) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
@@ -87,8 +108,11 @@ func (a *arbiter) update(c *claimant, wants bool) {
 		r.left, r.since = r.left-now.Sub(r.since), now
 	}
 	is := func(other *claimant) bool { return other == c }
+	if c != nil {
+		c.wants = wants
+	}
 	switch {
-	case !wants:
+	case wants == wantsNone:
 		a.running, a.waiting = slices.DeleteFunc(a.running, is), slices.DeleteFunc(a.waiting, is)
 	case slices.Contains(a.running, c) || slices.Contains(a.waiting, c):
 	case c.left > 0:
@@ -102,32 +126,61 @@ func (a *arbiter) update(c *claimant, wants bool) {
 		}
 		return r.left <= 0
 	})
-	for ; len(a.running) < a.cores && len(a.waiting) > 0; a.waiting = a.waiting[1:] {
-		next := a.waiting[0]
+	for len(a.running) < a.cores && len(a.waiting) > 0 {
+		next := a.takeNext()
 		a.running, next.left, next.since = append(a.running, next), turnLength, now
 	}
 	soonest := turnLength
 	for _, r := range a.running {
-		r.tell(mayGo)
+		r.tell(mayGo, now)
 		soonest = min(soonest, r.left)
 	}
 	for _, w := range a.waiting {
-		w.tell(mustWait)
+		// One that others have passed would soon help itself, and then the widest party would have the host again.
+		if a.contested.After(w.toldAt) && now.Sub(w.toldAt) > time.Duration(longestWait)/2 {
+			w.told = 0
+		}
+		w.tell(mustWait, now)
 	}
 	if len(a.running)+len(a.waiting) > a.cores {
 		a.timer.Reset(max(soonest, time.Millisecond))
 	}
 }
 
+// takeNext removes from the queue the first whose party has fewest cores. The rest of that party go to the back, so that
+// parties take turns where there are more of them than cores.
+func (a *arbiter) takeNext() *claimant {
+	next := a.waiting[0]
+	if !slices.ContainsFunc(a.waiting, func(w *claimant) bool { return w.wants != next.wants }) {
+		a.waiting = a.waiting[1:]
+		return next
+	}
+	cores := map[claim]int{}
+	for _, r := range a.running {
+		cores[r.wants]++
+	}
+	next = slices.MinFunc(a.waiting, func(x, y *claimant) int { return cores[x.wants] - cores[y.wants] })
+	var others, fellows []*claimant
+	for _, w := range a.waiting {
+		if w.wants != next.wants {
+			others = append(others, w)
+		} else if w != next {
+			fellows = append(fellows, w)
+		}
+	}
+	a.waiting, a.contested = append(others, fellows...), time.Now()
+	return next
+}
+
 // tell never waits for an instance that is paused.
-func (c *claimant) tell(word byte) {
+func (c *claimant) tell(word byte, now time.Time) {
 	if c.told == word {
 		return
 	}
 	if conn, err := c.conn.(*net.UnixConn).SyscallConn(); err == nil {
 		_ = conn.Control(func(fd uintptr) { // a connection that has closed is noticed by its reader
 			if _, errno := raw(unix.SYS_SENDTO, int(fd), []byte{word}, unix.MSG_NOSIGNAL); errno == 0 {
-				c.told = word
+				c.told, c.toldAt = word, now
 			}
 		})
 	}
@@ -137,29 +190,29 @@ func (c *claimant) tell(word byte) {
 type turn struct {
 	fd      int // or -1
 	dialAt  int64
-	wants   bool
+	wants   claim
 	waiting bool
 	// giveUpAt is when the instance stops waiting.
 	giveUpAt int64
 }
 
-// askForTurn says whether the instance has a long computation to do. It reports whether that must wait, and until when at most.
-func (n *network) askForTurn(wants bool) (wait bool, until int64) {
+// askForTurn says for whom the instance has a long computation to do. It reports whether that must wait, and until when at most.
+func (n *network) askForTurn(wants claim) (wait bool, until int64) {
 	t := &n.turn
-	if wants && t.fd < 0 && now() >= t.dialAt {
+	if wants != wantsNone && t.fd < 0 && now() >= t.dialAt {
 		n.dialArbiter()
 	}
 	if wants != t.wants && t.fd >= 0 {
-		word := [1]byte{wantsNone}
-		if wants {
-			word[0], t.giveUpAt = wantsCore, now()+longestWait
+		word := wants.bytes()
+		if t.wants == wantsNone {
+			t.giveUpAt = now() + longestWait
 		}
 		if _, errno := raw(unix.SYS_SENDTO, t.fd, word[:], unix.MSG_NOSIGNAL); errno != 0 {
 			n.loseArbiter()
 		}
 		t.wants = wants
 	}
-	if !t.waiting || !t.wants {
+	if !t.waiting || t.wants == wantsNone {
 		return t.waiting, machine.Never
 	}
 	if now() >= t.giveUpAt {

@@ -23,7 +23,8 @@ func TestTurnsGoRound(t *testing.T) {
 			conns[id], _ = chip.connect(ctx, theArbiter, roleUnknown)
 		}
 		defer conns[id].Close()
-		conns[id].Write([]byte{wantsCore})
+		asking := claimFor(0).bytes()
+		conns[id].Write(asking[:])
 		go func() {
 			for b := make([]byte, 1); ; words <- (word{id, b[0]}) {
 				if _, err := conns[id].Read(b); err != nil {
@@ -48,4 +49,27 @@ func TestTurnsGoRound(t *testing.T) {
 	awaitTurns(0, 1, 2)
 	conns[2].Close()
 	awaitTurns(0, 1)
+}
+
+// One party claims with 30 instances and another with few. Each gets half of the turns, or all that it can use.
+func TestPartiesShareTheCores(t *testing.T) {
+	for _, c := range []struct{ cores, narrow, wantPercent int }{{1, 1, 50}, {2, 1, 50}, {8, 1, 12}, {8, 6, 50}} {
+		const wide, turns = 30, 800
+		a, narrow := &arbiter{cores: c.cores}, 0
+		for id := range wide + c.narrow {
+			a.waiting = append(a.waiting, &claimant{wants: claimFor(uint64(id / wide * 2))})
+		}
+		for range turns {
+			if len(a.running) == a.cores {
+				a.running, a.waiting = a.running[1:], append(a.waiting, a.running[0])
+			}
+			next := a.takeNext()
+			if a.running = append(a.running, next); next.wants != claimFor(0) {
+				narrow++
+			}
+		}
+		if got := 100 * narrow / turns; got < c.wantPercent-1 || got > c.wantPercent+1 {
+			t.Errorf("on %d cores, a party of %d got %d%% of the turns, and not %d%%", c.cores, c.narrow, got, c.wantPercent)
+		}
+	}
 }

@@ -106,6 +106,8 @@ type Hints struct {
 	// Questions grows whenever that thread asks something.
 	Unrested  int64
 	Questions uint64
+	// Party is the same for machines whose long computations are for the same users. A host shares its cores among the parties.
+	Party uint64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

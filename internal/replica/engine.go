@@ -138,6 +138,13 @@ func (e *Engine) Computing() (computing, idle bool) {
 	return p.loaded && !p.idle && !p.hints.Urgent, p.idle || e.dropped || p.failure != nil
 }
 
+// Party is that of the kernel's long computation: see machine.Hints.
+func (e *Engine) Party() uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.published.hints.Party
+}
+
 // Humble reports that the next work is a long computation beside threads that are paced by timers. There are then likely
 // to be such threads on all kernels, and the computation should give way to them.
 func (e *Engine) Humble() bool {

@@ -42,6 +42,22 @@ func (q *RunQueue) Interactive() bool {
 	})
 }
 
+// Party stands for the set of jobs that want the core for a long computation. current may be nil.
+func (q *RunQueue) Party(current *Thread) (party uint64) {
+	add := func(job node.Name) {
+		const odd = 0x9e3779b97f4a7c15
+		hash := (job.Serial<<16 + uint64(job.Home) + 1) * odd
+		party += (hash ^ hash>>32) * odd
+	}
+	for _, j := range q.jobs {
+		add(j.job)
+	}
+	if current != nil && q.crowd(current.Process.Job) == 0 {
+		add(current.Process.Job)
+	}
+	return party
+}
+
 // Wake adds a thread that has not been running.
 func (q *RunQueue) Wake(t *Thread) {
 	t.Plans.Woke = t.Ticks

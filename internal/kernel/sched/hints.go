@@ -70,6 +70,9 @@ func (s *Scheduler) Hints() machine.Hints {
 	h := machine.Hints{
 		Urgent: s.Urgent(), Paced: s.hints.lively && s.napping == 0 && s.node.Sleepers() >= manySleepers, Questions: s.hints.questions,
 	}
+	if !h.Urgent {
+		h.Party = s.table.Queue.Party(s.table.Current)
+	}
 	if t := s.hints.asker; t != nil {
 		h.Unrested = s.hints.askedAt - t.Rested
 	}
