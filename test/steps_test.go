@@ -23,17 +23,34 @@ type scene struct {
 	parties map[int]string
 	// stamps is how many the guest makes: one as it begins, and one for each thread that sees it end.
 	stamps int
+	// shows is a kind of message that every run must have, or the short cut was not taken.
+	shows string
 }
+
+// Forced moves go to whichever kernel is the source's partner just then. So of that scene only the deltas are followed, and
+// theReceiver stands for the instance that the message is for.
+const seriesScene, theReceiver = "series", -1
 
 var (
 	holders = map[int]string{0: "caller", 1: "home", 2: "writing holder", 3: "reading holder"}
+	lenders = map[int]string{0: "home", 1: "holder"}
 	scenes  = []scene{
-		{"process", map[int]string{1: "source", 2: "destination"}, 2},
-		{"thread", map[int]string{0: "home", 1: "source", 2: "destination"}, 2},
-		{"pushed", map[int]string{0: "caller", 1: "source", 2: "destination"}, 2},
-		{"revoke", holders, 4},
-		{"unmap", holders, 4},
-		{"private", holders, 4}, // an unmap of memory that has no file
+		{"process", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"},
+		{"thread", map[int]string{0: "home", 1: "source", 2: "destination"}, 2, "sched.arrival"},
+		{"pushed", map[int]string{0: "caller", 1: "source", 2: "destination"}, 2, "sched.arrival"},
+		{"revoke", holders, 4, "caps."},
+		{"unmap", holders, 4, "vm.recallRange"},
+		{"private", holders, 4, "vm.recallRange"}, // an unmap of memory that has no file
+		{"block", lenders, 2, "caps.recallBlock"},
+		{"loan", lenders, 2, "vm.recallLoan"},
+		{"reserve", lenders, 2, "vm.reserveGrant"},
+		{"pair", map[int]string{0: "home", 1: "first partner", 2: "second partner"}, 2, "vm.pagePassed"},
+		{"stream", lenders, 2, "caps.recallLoan"},
+		{"name", lenders, 2, "fs.recallLoan"},
+		{"mode", lenders, 2, "fs.recall"},
+		{"offer", lenders, 2, "vm.recallOffer"},
+		{"vacancy", lenders, 2, "vm.recallHoles"},
+		{seriesScene, map[int]string{1: "source", theReceiver: "destination"}, 2, "delta 3"},
 	}
 )
 
@@ -94,10 +111,16 @@ func (s scene) discover(t *testing.T, b rig.Binary, guest string) (usual, rare [
 			rare = append(rare, message)
 		}
 	}
+	has := func(text string) bool {
+		return slices.ContainsFunc(usual, func(message string) bool { return strings.Contains(message, text) })
+	}
 	for id, party := range s.parties {
-		if !slices.ContainsFunc(usual, func(message string) bool { return strings.Contains(message, fmt.Sprint("k", id)) }) {
+		if id != theReceiver && !has(fmt.Sprint("k", id)) {
 			t.Fatalf("the %s has no part in %q", party, usual)
 		}
+	}
+	if !has(s.shows) {
+		t.Fatalf("there is no %s in %q", s.shows, usual)
 	}
 	return usual, rare
 }
@@ -152,10 +175,19 @@ func (s scene) postedKills(messages []string) (all []kill) {
 // play runs the scene on a new chip, which must be whole again afterwards.
 func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire {
 	w := newTripwire(t, k, s.stamps)
-	chip := must(w.attach(b).Up(within(t, 1), "--kernels", "8", "--durability", map[bool]string{false: "crash", true: "instance"}[k.posted]))(t)
+	flags := []string{"--kernels", "8", "--durability", map[bool]string{false: "crash", true: "instance"}[k.posted]}
+	if w.onlyDeltas = s.name == seriesScene; w.onlyDeltas {
+		flags = append(flags, "--least-moves", "8000")
+	}
+	chip := must(w.attach(b).Up(within(t, 1), flags...))(t)
 	defer func() { must(0, chip.Down())(t) }()
-	pid := status(t, chip).All()[k.victim].PID
-	w.arm(func() error { return k.strike(t, chip, pid) })
+	instances := status(t, chip).All()
+	w.arm(func(step replica.Step) error {
+		if k.victim == theReceiver {
+			k.victim = int(step.To)
+		}
+		return k.strike(t, chip, instances[k.victim].PID)
+	})
 
 	load := begin(t, on(t, chip, "exec", "--via", fmt.Sprint(loadKernel), guest, "load"))
 	load.await("loaded\n")

@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/instance"
 	_ "rookery/internal/kernel" // for the types of its messages
+	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/replica"
 	"rookery/internal/rig"
@@ -27,12 +28,14 @@ type tripwire struct {
 	t         *testing.T
 	dir       string
 	lastStamp int
+	// onlyDeltas has it follow the first few that kernel 1 sends, to whatever kernel, and nothing else.
+	onlyDeltas bool
 
 	mu     sync.Mutex
 	target kill
-	strike func() error      // nil unless it is armed
-	names  map[string]string // by channel and payload
-	counts map[string]int    // by channel and type
+	strike func(replica.Step) error // nil unless it is armed
+	names  map[string]string        // by channel and payload
+	counts map[string]int           // by channel and type
 	passed map[string]map[replica.Stage]bool
 	hit    bool
 }
@@ -63,7 +66,7 @@ func (w *tripwire) attach(b rig.Binary) rig.Binary {
 	return b.With(instance.BreakpointVariable, w.socket()).With(stamp.Variable, w.stamps())
 }
 
-func (w *tripwire) arm(strike func() error) {
+func (w *tripwire) arm(strike func(replica.Step) error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.strike = strike
@@ -78,11 +81,18 @@ func (w *tripwire) serve(conn net.Conn) {
 		if steps.Decode(&step) != nil {
 			return
 		}
-		if step.From < loadKernel && step.To < loadKernel {
+		if w.concerns(step) {
 			w.follow(step)
 		}
 		_, _ = conn.Write([]byte{0}) // it may have been killed
 	}
+}
+
+func (w *tripwire) concerns(step replica.Step) bool {
+	if w.onlyDeltas {
+		return step.From == 1 && !step.To.IsClient() && node.InSeries(step.Payload)
+	}
+	return step.From < loadKernel && step.To < loadKernel
 }
 
 func (w *tripwire) underWay() bool {
@@ -101,7 +111,13 @@ func (w *tripwire) follow(step replica.Step) {
 	key := channel + string(step.Payload)
 	if w.names[key] == "" && step.Stage == replica.Made && w.underWay() {
 		kind := channel + " " + strings.NewReplacer("*", "", "<nil>", "answer").Replace(fmt.Sprintf("%T", nodetest.BodyOf(step.Payload)))
-		w.counts[kind]++
+		const mostDeltas = 3
+		if w.onlyDeltas {
+			kind = "k1 delta"
+		}
+		if w.counts[kind]++; w.onlyDeltas && w.counts[kind] > mostDeltas {
+			return
+		}
 		w.names[key] = fmt.Sprint(kind, " ", w.counts[kind])
 		w.passed[w.names[key]] = map[replica.Stage]bool{}
 	}
@@ -110,7 +126,7 @@ func (w *tripwire) follow(step replica.Step) {
 		return
 	}
 	if w.passed[name][step.Stage] = true; name == w.target.message && step.Stage == w.target.stage {
-		if err := w.strike(); err != nil {
+		if err := w.strike(step); err != nil {
 			w.t.Error(err)
 		}
 		w.hit, w.strike = true, nil

@@ -37,7 +37,12 @@ var (
 	holders  = []role{{"caller", 0}, {"home", 1}, {"writing holder", 2}, {"reading holder", 3}}
 	lenders  = []role{{"home", 0}, {"holder", 1}}
 	partners = []role{{"home", 0}, {"first partner", 1}, {"second partner", 2}}
-	scenes   = []scene{{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders}, {"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}}
+	// A forced move goes wherever the source has been invited.
+	rovers = []role{{"source", 1}, {"first partner", 2}, {"second partner", 3}, {"third partner", 0}}
+	scenes = []scene{
+		{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders},
+		{"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
+	}
 )
 
 const sceneKernels = 4
@@ -118,7 +123,7 @@ func (s scene) play(guest *program, k kill) (got take, err error) {
 	var chip *sim.Chip
 	var handled [sceneKernels]int
 	seed, _ := seeds.Span(1, 1)
-	event, factory := 1, guest.factory(sceneKernels, 0)
+	event, factory := 1, guest.factory(sceneKernels, map[string]int{"series": 4000}[s.name])
 	chip = sim.New(sim.Options{
 		Kernels: sceneKernels, Seed: seed,
 		Factory: func(id int, send machine.Send) machine.Machine {

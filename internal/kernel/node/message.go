@@ -234,6 +234,14 @@ func Inspect(b []byte) (body []byte, interrupts bool) {
 	return body, h.kind == kindInterrupt
 }
 
+// InSeries is for tests too. It reports whether a message is a delta.
+func InSeries(b []byte) bool {
+	if kind(b[0]>>1) == kindSqueezed {
+		b = new(Node).unsqueeze(0, b[1:])
+	}
+	return b[0] == byte(kindDelta)<<1
+}
+
 func (n *Node) dispatch(from ID, h header, body any) {
 	switch h.kind {
 	case kindNotice:

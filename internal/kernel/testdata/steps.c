@@ -1,5 +1,5 @@
 /* One migration, revoke or unmap between two stamps, and a check of all that it promises. The host
- * kills an instance between the stamps. Usage: steps process|thread|pushed|revoke|unmap|private|block|loan|reserve|pair|stream|mode [live]
+ * kills an instance between the stamps. Usage: steps SCENE [live], where main has the scenes.
  *
  * On real instances ("live") the holders use their pages all the while, the stamps take in what trails the
  * operation, and `steps load` is run beside it. */
@@ -89,6 +89,42 @@ static void push(void) {
     sleep_ms(100); /* for a double to show itself */
     OK(read(trail[0], steps + 1, sizeof steps - 2));
     CHECK_STR(steps, "LA");
+}
+
+/* Small processes that are much alike compute until each has been forced away, and so they go in a series. */
+enum { ROVERS = 6 };
+
+static void rove(long me, int go) {
+    volatile long *memory = private_memory(PAGE);
+    double sum = 0;
+    char byte;
+    for (long i = 0; i < 64; i++) memory[i] = me * i;
+    CHECK_EQ(read(go, &byte, 1), 1);
+    on_any_cpu();
+    for (long round = 0, after = 0; after < 2; round++, after += after || sched_getcpu() != SOURCE) {
+        for (long i = 0; i < 64; i++, sum++) CHECK_EQ(memory[i]++, me * i + round);
+        CHECK(sum == (round + 1.0) * 64);
+        sleep_ms(2); /* or the balancer would move it */
+    }
+    CHECK_EQ(write(trail[1], &(char){'0' + me}, 1), 1);
+}
+
+static void force_moves(void) {
+    char steps[2 * ROVERS] = "";
+    int go[2];
+    pid_t rovers[ROVERS];
+    on_cpu(SOURCE);
+    OK(pipe(trail));
+    OK(pipe(go));
+    for (int me = 0; me < ROVERS; me++) rovers[me] = CHILD(SOURCE, rove(me, go[0]));
+    sleep_ms(150); /* past their infancy */
+    begin();
+    CHECK_EQ(write(go[1], steps, ROVERS), ROVERS);
+    for (int me = 0; me < ROVERS; me++) EXITS(rovers[me], 0);
+    end();
+    sleep_ms(100); /* for a double to show itself */
+    CHECK_EQ(read(trail[0], steps, sizeof steps - 1), ROVERS);
+    for (int me = 0; me < ROVERS; me++) CHECK(strchr(steps, '0' + me));
 }
 
 /* ---- Promise 2 ---- */
@@ -319,6 +355,98 @@ static void recall_a_mode(void) {
     end();
 }
 
+/* The first file wins the holder a loan, under which the second is made and renamed. */
+static void *make_and_rename(void *unused) {
+    on_cpu(HOLDER);
+    int telling = told[1];
+    OK(close(OK(creat("first", 0600))));
+    OK(unlink("first"));
+    begin();
+    OK(close(OK(creat("x.new", 0600))));
+    OK(rename("x.new", "x"));
+    CHECK_EQ(write(telling, "", 1), 1);
+    for (;;) pause();
+}
+
+static void recall_a_name(void) {
+    char byte;
+    OK(mkdir("/tmp/lent", 0700));
+    OK(chdir("/tmp/lent"));
+    start_thread(make_and_rename, 0);
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    CHECK_ERR(access("x.new", F_OK), ENOENT);
+    end();
+    OK(unlink("x"));
+    OK(rmdir("/tmp/lent"));
+}
+
+/* In these the holder looks, tells the home, and looks again when the home has changed what it saw. */
+static void await_change(void) {
+    char byte;
+    CHECK_EQ(write(told[1], "", 1), 1);
+    CHECK_EQ(read(batons[0][0], &byte, 1), 1);
+}
+
+static void change_under(void *(*holder)(void *), void (*change)(void)) {
+    char byte;
+    OK(pipe(batons[0]));
+    pthread_t thread = start_thread(holder, 0);
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    change();
+    end();
+    CHECK_EQ(write(batons[0][1], "", 1), 1);
+    join_thread(thread);
+}
+
+static long peek(volatile long *word) {
+    if (sigsetjmp(fault_exit, 0)) return -1;
+    return *word;
+}
+
+/* The holder reads one small mapping after another, and is offered the rest. It takes one of those, and leaves the last. */
+enum { SMALL = 6, TAKEN = SMALL - 2, LEFT = SMALL - 1 };
+
+static volatile long *small(long n) { return pages + 2 * n * PAGE / sizeof(long); }
+
+static void *tour(void *unused) {
+    on_cpu(HOLDER);
+    for (long n = 0; n <= TAKEN; n++) {
+        if (n == 1) begin();
+        CHECK_EQ(*small(n), n + 1);
+    }
+    await_change();
+    CHECK(peek(small(TAKEN)) == -1 && peek(small(LEFT)) == 77);
+    return NULL;
+}
+
+static void change_what_is_offered(void) {
+    OK(munmap((void *)small(TAKEN), PAGE));
+    *small(LEFT) = 77;
+}
+
+static void withdraw_an_offer(void) {
+    pages = private_memory(2 * SMALL * PAGE);
+    for (long n = 0; n < SMALL; n++) *small(n) = n + 1, OK(munmap((char *)small(n) + PAGE, PAGE));
+    change_under(tour, change_what_is_offered);
+}
+
+static void *probe(void *unused) {
+    on_cpu(HOLDER);
+    begin();
+    CHECK(peek(small(1)) == -1 && peek(small(1)) == -1);
+    await_change();
+    CHECK_EQ(peek(small(1)), 77);
+    return NULL;
+}
+
+static void fill_the_hole(void) { *(long *)OK(mmap((void *)small(1), PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)) = 77; }
+
+static void recall_a_vacancy(void) {
+    pages = private_memory(4 * PAGE);
+    OK(munmap((void *)small(1), PAGE));
+    change_under(probe, fill_the_hole);
+}
+
 static void delegate(void (*scene)(void)) {
     on_cpu(CALLER);
     escape_from_faults();
@@ -376,6 +504,10 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
     else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
     else if (!strcmp(argv[1], "mode")) delegate(recall_a_mode);
+    else if (!strcmp(argv[1], "name")) delegate(recall_a_name);
+    else if (!strcmp(argv[1], "offer")) delegate(withdraw_an_offer);
+    else if (!strcmp(argv[1], "vacancy")) delegate(recall_a_vacancy);
+    else if (!strcmp(argv[1], "series")) force_moves();
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");
 }
