@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"rookery/internal/rig"
 )
 
 var expiry = flag.Bool("expiry", false, "wait out the two minutes after which the attachment of a client that is not heard expires")
@@ -154,4 +156,29 @@ func TestUnheardClientKeepsItsJob(t *testing.T) {
 		expect(t, "the file", onHost(t, dir, "cat partial"), "x\n")
 	}
 	awaitNoJobs(t, chip)
+}
+
+// A new chip numbers its jobs as the last one did. A client that has slept through the change must not take one of them for its own.
+func TestAClientOfARemovedChipLeavesTheNextAlone(t *testing.T) {
+	t.Parallel()
+	chip := &rig.Chip{Binary: rookery(t), State: t.TempDir() + "/state"}
+	t.Cleanup(func() { _ = chip.Down() })
+	echo := func() *session {
+		run(t, on(t, chip, "up", "--kernels", "1", "--image", smallImage(t)))
+		s := begin(t, on(t, chip, "exec", "cat"))
+		s.enter("first\n")
+		s.await("first")
+		return s
+	}
+	old := echo()
+	must(0, old.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	run(t, on(t, chip, "down"))
+	must(0, os.RemoveAll(chip.State))(t)
+	next := echo()
+	must(0, old.cmd.Process.Signal(syscall.SIGCONT))(t)
+	old.enter("stray\n")
+	old.stdin.Close()
+	old.ends(125, "another is there now")
+	next.stdin.Close()
+	expect(t, "the new job's output", next.ends(0), "first\n")
 }

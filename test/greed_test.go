@@ -1,9 +1,16 @@
 package test
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	"rookery/internal/rig"
 )
 
 const greedSource = "../internal/kernel/testdata/greed.c"
@@ -74,4 +81,57 @@ func TestNoJobStarvesAnother(t *testing.T) {
 	}
 	spinners.enter("\n")
 	spinners.ends(137)
+}
+
+// Kernels on three hosts have what guests may use of three. A fourth host brings more, and takes it along when it is lost.
+// A job that by then holds more than is left is not killed for that.
+func TestPoolsFollowTheHosts(t *testing.T) {
+	t.Parallel()
+	root, file := t.TempDir(), "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 4\n"
+	var hosts [4]*rig.Chip
+	var running [len(hosts)]*session
+	var addresses [len(hosts)]string
+	start := func(i int, memory string) {
+		hosts[i] = &rig.Chip{Binary: rookery(t), State: fmt.Sprint(root, "/", i)}
+		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--host-memory", memory))
+	}
+	describe := func(count int) {
+		text := file
+		for i := range count {
+			addresses[i] = cmp.Or(addresses[i], freeAddress(t))
+			text += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
+		}
+		must(0, os.WriteFile(root+"/chip.toml", []byte(text), 0o600))(t)
+	}
+	describe(3)
+	start(0, "300MiB")
+	eventually(func() bool { _, err := os.Stat(root + "/chip.toml.key"); return err == nil })
+	start(1, "300MiB")
+	start(2, "300MiB")
+	running[0].awaitSaid("ready")
+	greed := compile(t, crossCompiler, greedSource)
+	total := func() int {
+		return must(strconv.Atoi(strings.Fields(run(t, on(t, hosts[0], "exec", greed, "total", "0")))[0]))(t)
+	}
+	small := total()
+
+	describe(4)
+	start(3, "1500MiB")
+	run(t, on(t, hosts[0], "hosts", "add", "h3", addresses[3]))
+	if !eventually(func() bool { return total() > small+800 }) {
+		t.Fatalf("with the new host, guests have %d MiB for %d", total(), small)
+	}
+	var list []struct{ Kernels []int }
+	must(0, json.Unmarshal([]byte(run(t, on(t, hosts[0], "hosts", "list", "--json"))), &list))(t)
+	moved := strconv.Itoa(list[3].Kernels[0])
+	large := begin(t, on(t, hosts[0], "exec", greed, "keep_on", moved))
+	large.await("ready")
+
+	_ = running[3].cmd.Process.Kill()
+	if !eventually(func() bool { return total() < small+100 }) {
+		t.Fatalf("without the new host, guests have %d MiB for %d", total(), small)
+	}
+	large.enter("\n")
+	expect(t, "the large job", large.ends(0), "ready\nok\n")
+	begin(t, on(t, hosts[0], "exec", greed, "keep_on", moved)).ends(137, "--host-memory")
 }

@@ -16,7 +16,10 @@ import (
 // TestPromisesOnHosts does each fault of a host, to chips with keepers and without.
 func TestPromisesOnHosts(t *testing.T) {
 	changes := "lose-hosts,late-host,swap-host"
-	for _, c := range [][2]string{{"9", changes}, {"5", changes}, {"9", "slow-host"}, {"5", "full-host"}} {
+	for _, c := range [][2]string{
+		{"9", changes}, {"5", changes}, {"9", "slow-host"}, {"5", "full-host"},
+		{"8", "old-host,host-link,slow-everywhere"}, {"5", "slow-network"}, {"4", "slow-processor"},
+	} {
 		t.Run(c[0]+"/"+c[1], func(t *testing.T) {
 			t.Parallel()
 			report, explained := verdict(t, rookery(t), "--kernels", c[0], "--hosts", "4", "--faults", c[1],

@@ -26,7 +26,11 @@ func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string, bu
 	var stall, repair time.Duration
 	var draws []draw
 	go func() {
-		time.Sleep(s.Duration / 4)
+		if s.Minority {
+			time.Sleep(min(s.Duration/4, settling))
+		} else {
+			time.Sleep(s.Duration / 4)
+		}
 		var err error
 		struck = time.Now()
 		if s.Minority {

@@ -25,6 +25,7 @@ package chip
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -68,6 +70,8 @@ type Chip struct {
 	HostMemory []Bytes `json:"host_memory"`
 	// Build names the program that made the chip. No other could replay its logs.
 	Build string `json:"build"`
+	// Birth is random, and tells a chip on one machine from an earlier one in the same folder.
+	Birth string `json:"birth,omitempty"`
 
 	// These are for a chip that has hosts. Here is the place of this one among them, and Founders tells
 	// the chip from any other (founding.go).
@@ -135,6 +139,7 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 	if err := checkLimits(c.Description); err != nil {
 		return nil, err
 	}
+	c.Birth = rand.Text()
 	c.HostMemory = []Bytes{cmp.Or(opts.HostMemory, hostMemory())}
 	if err := c.checkHostMemory(c.HostMemory[0]); err != nil {
 		return nil, err
@@ -211,6 +216,18 @@ func (c *Chip) CheckUsable() error {
 		return fmt.Errorf("the host in %s is down: resume it with `rookery host`, or use the state of another host", c.State)
 	}
 	return fmt.Errorf("the chip in %s is down: resume it with `rookery up --state %[1]s`", c.State)
+}
+
+// CheckSame fails if the folder has been given to another chip since it was opened. That one numbers its jobs in the same way.
+func (c *Chip) CheckSame() error {
+	if c.IsOutside() {
+		return nil
+	}
+	now, err := Open(c.State)
+	if err != nil || slices.Equal(now.Founders, c.Founders) && (c.Founders != nil || now.Birth == c.Birth) {
+		return nil
+	}
+	return fmt.Errorf("the chip in %s has been removed, and another is there now", c.State)
 }
 
 func (c *Chip) checkBuild() error {

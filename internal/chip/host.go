@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -144,7 +145,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	}
 	var st *steward
 	if len(c.Hosts) >= replica.LeastHosts {
-		if st, err = newSteward(&c, slices.Contains(flags, firstFlag), s.Say); err != nil {
+		if st, err = newSteward(&c, slices.Contains(flags, firstFlag), cmp.Or(s.HostMemory, hostMemory()), s.Say); err != nil {
 			return nil, err
 		}
 	}

@@ -40,6 +40,8 @@ type HostStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Kernels are those whose own instances it has.
 	Kernels []int `json:"kernels"`
+	// Vitals are what its health is judged by.
+	Vitals members.Vitals `json:"vitals,omitzero"`
 }
 
 // Layout says which instances there are now, and where.
@@ -96,6 +98,7 @@ func (c *Chip) HostList(ctx context.Context) []HostStatus {
 			return nil
 		}
 		o, err := c.askOffice(ctx, host, errand{Verb: feel})
+		s.Vitals = o.Pulse.Vitals
 		switch {
 		case err != nil && s.Member:
 			s.State = Unreachable

@@ -7,7 +7,8 @@ import (
 )
 
 // What guests may use of a host is fixed when the chip is made, and is part of every kernel's configuration. So a
-// replay refuses and kills just what the first run did, whatever the host has free by then.
+// replay refuses and kills just what the first run did, whatever the host has free by then. Only a change of hosts
+// changes it (pools.go).
 
 const (
 	// Guests get guestSixteenths of what the instances leave. The rest is for checkpoints, Go's garbage,
@@ -26,7 +27,16 @@ func hostMemory() Bytes {
 // guestMemory is what guests may use of one of so many hosts, and how many kernels at most share that.
 func (d Description) guestMemory(host Bytes, hosts int) (_ Bytes, kernels int) {
 	instances := (d.Layout().Instances() + hosts - 1) / hosts
-	return (host - min(host, Bytes(instances*memoryEach))) / 16 * guestSixteenths, (d.Kernels() + hosts - 1) / hosts
+	return forGuests(host, instances), (d.Kernels() + hosts - 1) / hosts
+}
+
+func forGuests(host Bytes, instances int) Bytes {
+	return (host - min(host, Bytes(instances*memoryEach))) / 16 * guestSixteenths
+}
+
+// shareOf is what a core with so much memory puts into a pool, whose cores together have wanted.
+func shareOf(core uint64, guests Bytes, wanted float64) uint64 {
+	return max(uint64(float64(core)*min(1, float64(guests)/wanted)), uint64(leastShare))
 }
 
 func (d Description) checkHostMemory(host Bytes) error {
@@ -53,7 +63,7 @@ func (c *Chip) shareMemory(cores []node.Core) {
 	for id := range cores {
 		core := &cores[id]
 		guests, _ := founded.guestMemory(c.HostMemory[core.Pool], len(c.HostMemory))
-		core.Share = max(uint64(float64(core.Memory)*min(1, float64(guests)/wanted[core.Pool])), uint64(leastShare))
+		core.Share = shareOf(core.Memory, guests, wanted[core.Pool])
 		if core.Share < core.Memory {
 			// Memory still bounds the kernel's tables, and those cost the host a few times what they are counted as.
 			core.Nominal, core.Memory = core.Memory, min(core.Memory, max(core.Share, uint64(guests)/4))

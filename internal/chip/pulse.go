@@ -32,6 +32,8 @@ type pulse struct {
 	Ailment string `json:",omitempty"`
 	// Stocked says that it has the image and the jobs' files, and can start instances.
 	Stocked bool
+	// Memory is what it has for the chip.
+	Memory Bytes
 }
 
 // peer is what a steward knows of another host.

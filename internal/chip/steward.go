@@ -37,9 +37,13 @@ type steward struct {
 
 func (c *Chip) voteFile() string { return c.path("vote.json") }
 
-// newSteward reads the host's vote. first says that the host has had no earlier process.
-func newSteward(c *Chip, first bool, say func(string)) (*steward, error) {
+// newSteward reads the host's vote. first says that the host has had no earlier process. memory counts unless it is a founder.
+func newSteward(c *Chip, first bool, memory Bytes, say func(string)) (*steward, error) {
 	s := &steward{chip: c, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
+	s.own.Memory = memory
+	if c.Here < len(c.HostMemory) {
+		s.own.Memory = c.HostMemory[c.Here]
+	}
 	vote := new(members.Vote)
 	text, err := os.ReadFile(c.voteFile())
 	switch {
@@ -57,7 +61,7 @@ func newSteward(c *Chip, first bool, say func(string)) (*steward, error) {
 // run starts all that a steward does, until ctx is done.
 func (s *steward) run(ctx context.Context) {
 	s.announceSoon()
-	for _, duty := range []func(context.Context){s.announce, s.recall, s.feelAll, s.examine, s.makeChanges} {
+	for _, duty := range []func(context.Context){s.announce, s.recall, s.feelAll, s.examine, s.makeChanges, s.keepPools} {
 		go duty(ctx)
 	}
 }

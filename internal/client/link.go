@@ -32,6 +32,10 @@ func attachTo(ctx context.Context, c *chip.Chip, kernel int, via *int) (link, er
 	if err != nil {
 		return link{}, fmt.Errorf("reaching kernel %d%s: %w", kernel, how, err)
 	}
+	if err := c.CheckSame(); err != nil { // not before: a chip's folder describes it before any kernel answers
+		a.Close()
+		return link{}, err
+	}
 	return link{a, kernel}, nil
 }
 

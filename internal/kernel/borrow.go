@@ -70,6 +70,7 @@ func (k *Kernel) killLargest() {
 type borrower struct {
 	// unasked are the lenders that this pass has not come to. It asks one, and then each time as many again.
 	unasked  []node.ID
+	version  int // of the pools, when it began
 	round    node.Round
 	deadline int64
 	forFiles bool
@@ -112,6 +113,7 @@ func (b *borrower) Serve(t *node.Task) (any, error) {
 func (b *borrower) begin(n *node.Node) {
 	m, pool := vm.Of(n), n.Pool()
 	m.BeginAsking()
+	b.version = n.Pools.Version
 	first := int(n.Random() % uint64(len(pool)))
 	b.unasked = slices.Concat(pool[first:], pool[:first])
 	b.forFiles = !b.killing && !m.Overdrawn() && m.MostlyFiles()
@@ -120,7 +122,7 @@ func (b *borrower) begin(n *node.Node) {
 func (b *borrower) askMore(t *node.Task) {
 	count := min(b.round.Len()+1, len(b.unasked))
 	for _, id := range b.unasked[:count] {
-		b.round.Ask(t, id, askLoan{Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Holdings: b.killing, Costs: b.costs})
+		b.round.Ask(t, id, askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Holdings: b.killing, Costs: b.costs})
 	}
 	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+lenderPatience
 }
@@ -159,6 +161,7 @@ func (b *borrower) conclude(n *node.Node) {
 
 // askLoan answers with a loan.
 type askLoan struct {
+	Version            int // of the pools
 	Bytes              uint64
 	ForFiles, Holdings bool
 	Costs              caps.Costs
@@ -166,6 +169,7 @@ type askLoan struct {
 
 // A loan may be of no Bytes. The rest describes the lender, as it was before.
 type loan struct {
+	Version                       int
 	Bytes                         uint64
 	Lender                        node.ID
 	Allowance, Charged, Refusable uint64
@@ -176,9 +180,12 @@ type loan struct {
 
 func (r askLoan) Serve(t *node.Task) (any, error) {
 	m := vm.Of(t.Node)
+	if r.Version != t.Node.Pools.Version {
+		return loan{Lender: t.Node.ID}, nil // so the allowances do not add up, and the borrower asks again
+	}
 	countOverhead(t.Node)
 	l := loan{
-		Lender: t.Node.ID, Allowance: m.Allowance(), Charged: m.Charged(), Refusable: m.Refusable(),
+		Version: r.Version, Lender: t.Node.ID, Allowance: m.Allowance() - m.Debt(), Charged: m.Charged(), Refusable: m.Refusable(),
 		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing(),
 	}
 	if t.From != t.Node.ID {
@@ -191,7 +198,7 @@ func (r askLoan) Serve(t *node.Task) (any, error) {
 }
 
 func (l loan) Install(n *node.Node) {
-	if l.Bytes > 0 {
+	if l.Bytes > 0 && l.Version == n.Pools.Version {
 		vm.Of(n).Borrowed(l.Bytes)
 	}
 }
@@ -228,7 +235,7 @@ func explainFailure(t *proc.Thread, err error) {
 }
 
 func remedy(n *node.Node) string {
-	if n.Self().Rationed() {
+	if n.Self().Rationed() || n.ShareOf(n.ID) < n.Self().Memory && n.Pools.Version > 0 {
 		return "that is what --host-memory leaves for guests"
 	}
 	return "a chip file can give its cores more"

@@ -9,9 +9,11 @@ import (
 // Vitals are how long a host has lately taken over three small tasks, which are the same on every host.
 type Vitals struct {
 	// Disk is a write and a sync, Processor a fixed sum, and Network the median round trip to the other hosts.
-	Disk, Processor, Network time.Duration
+	Disk      time.Duration `json:"disk"`
+	Processor time.Duration `json:"processor"`
+	Network   time.Duration `json:"network"`
 	// Full says that the write found no room.
-	Full bool
+	Full bool `json:"full,omitempty"`
 }
 
 const (

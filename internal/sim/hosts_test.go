@@ -75,7 +75,7 @@ func TestOldHostsWhileHostsChange(t *testing.T) {
 		s.Chaos(stormy)
 		s.must(s.RunFor(stormy))
 		s.must(l.finish())
-		t.Logf("COUNT %d aged, %d versions", s.Aged, s.Layout().Version())
+		t.Logf("%d hosts were put back, amid %d changes", s.Aged, s.Layout().Version())
 	})
 }
 

@@ -28,10 +28,10 @@ func addUsage(t *node.Task, round *node.Round, st *abi.Statfs) error {
 		return err
 	}
 	var used uint64
-	for i, core := range t.Node.Config.Cores {
+	for i := range t.Node.Kernels() {
 		answer, _ := round.Answer(i)
 		u := answer.(usage)
-		st.Blocks += core.FirstAllowance() / abi.BlockSize
+		st.Blocks += t.Node.ShareOf(node.ID(i)) / abi.BlockSize
 		used += (u.Used + abi.BlockSize - 1) / abi.BlockSize
 		st.Available += u.Spare / abi.BlockSize
 		st.Files += u.MostInodes

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 )
 
@@ -85,7 +86,20 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		for _, id := range n.Everyone() {
 			n.Spawn(&jobListing{client: from, kernel: id})
 		}
+	case message.Regroup:
+		regroup(n, from, node.Pools(m))
 	}
+}
+
+func regroup(n *node.Node, from machine.Peer, pools node.Pools) {
+	if len(pools.Of) != n.Kernels() || len(pools.Shares) != n.Kernels() {
+		refuse(n, from, "the pools are not those of a chip of %d kernels", n.Kernels())
+		return
+	}
+	for _, id := range n.Everyone() {
+		n.Tell(id, vm.Regroup{Pools: pools})
+	}
+	n.TellClient(from, message.Regrouped{})
 }
 
 func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {

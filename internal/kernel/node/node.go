@@ -92,6 +92,8 @@ type Node struct {
 	// Alarms counts the timers that have gone off, and Ringing is set while their tasks are stepped.
 	Alarms  uint64
 	Ringing bool
+	// Pools is zero until the hosts have changed.
+	Pools Pools
 
 	clock    clock
 	host     hostClock

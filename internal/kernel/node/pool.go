@@ -5,10 +5,32 @@ import "cmp"
 // FirstAllowance is the memory that a kernel starts with. Over all kernels, it adds up to what guests can use.
 func (c *Core) FirstAllowance() uint64 { return cmp.Or(c.Share, c.Memory) }
 
+// Pools takes the place of each core's Pool and Share, as of a version of the hosts.
+type Pools struct {
+	Version int
+	Of      []int // by kernel, as are the shares
+	Shares  []uint64
+}
+
+// ShareOf is a kernel's FirstAllowance in the present pools.
+func (n *Node) ShareOf(id ID) uint64 {
+	if n.Pools.Version == 0 {
+		return n.Config.Cores[id].FirstAllowance()
+	}
+	return n.Pools.Shares[id]
+}
+
+func (n *Node) poolOf(id ID) int {
+	if n.Pools.Version == 0 {
+		return n.Config.Cores[id].Pool
+	}
+	return n.Pools.Of[id]
+}
+
 // Pool lists the kernels that lend memory to this one, and itself.
 func (n *Node) Pool() (pool Set) {
 	for id := range n.Config.Cores {
-		if n.Config.Cores[id].Pool == n.Self().Pool {
+		if n.poolOf(ID(id)) == n.poolOf(n.ID) {
 			pool = append(pool, ID(id))
 		}
 	}
@@ -18,7 +40,7 @@ func (n *Node) Pool() (pool Set) {
 // PoolSize is the sum of their shares.
 func (n *Node) PoolSize() (bytes uint64) {
 	for _, id := range n.Pool() {
-		bytes += n.Config.Cores[id].Share
+		bytes += n.ShareOf(id)
 	}
 	return bytes
 }

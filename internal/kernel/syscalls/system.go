@@ -58,7 +58,7 @@ func sysSysinfo(c *Call) (uint64, error) {
 		_           uint32
 	}
 	for i := range c.Node.Config.Cores {
-		info.Total += c.Node.Config.Cores[i].FirstAllowance()
+		info.Total += c.Node.ShareOf(node.ID(i))
 	}
 	info.Uptime, info.Loads, info.Free = c.Node.Now()/node.Second, chip.Loads, info.Total-min(chip.Used, info.Total)
 	info.Processes, info.Unit = uint16(chip.Tasks), 1

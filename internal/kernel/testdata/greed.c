@@ -1,5 +1,6 @@
 /* greed WHAT N: takes memory, processes or processors, for the tests of the limits on them. Sizes are in MiB. */
 #include "../../../guest/base.h"
+#include <sys/sysinfo.h>
 
 #define MIB (1L << 20)
 
@@ -23,6 +24,20 @@ static void hold(long mib) {
     long *first = fill(mib);
     tell_and_wait();
     verify(fill(mib), mib), verify(first, mib);
+}
+
+/* Holds 250 MiB on a CPU until it gets a line. */
+static void keep_on(long cpu) {
+    on_cpu(cpu);
+    long *memory = fill(250);
+    tell_and_wait();
+    verify(memory, 250);
+}
+
+static void total(long) {
+    struct sysinfo info;
+    OK(sysinfo(&info));
+    printf("%lu MiB\n", info.totalram / MIB);
 }
 
 static void use(long mib) { verify(fill(mib), mib); }
@@ -172,7 +187,7 @@ int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
-        W(freed), W(inodes), W(pipes),
+        W(keep_on), W(total), W(freed), W(inodes), W(pipes),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

@@ -16,6 +16,8 @@ import (
 
 type allowance struct {
 	bytes uint64
+	// debt is 0 but after a change of hosts: see regroup.go.
+	debt uint64
 	// margin is what a kernel keeps for page faults, which cannot be refused. It borrows when it has less.
 	margin uint64
 	// mark is the Used above which the kernel must look at its memory, and step how far ahead of Used that may be, or 0.
@@ -175,6 +177,9 @@ func (m *Memory) AboveMark() bool { return m.Used() > m.allowance.mark }
 // Review has a kernel that is short begin to borrow, and sets the next mark at most step bytes ahead, unless that is 0.
 func (m *Memory) Review(step uint64) {
 	m.allowance.step = step
+	if m.allowance.debt > 0 {
+		m.Lend(0, true) // what has come free here goes to the debt, before anything else can take it
+	}
 	if !m.Short() {
 		m.allowance.dryUntil = 0
 	} else if m.MayBorrow() {
@@ -235,6 +240,7 @@ func (m *Memory) Lend(wanted uint64, forFiles bool) uint64 {
 	if a.bytes < kept+a.margin/4 {
 		return 0
 	}
+	a.bytes -= a.repay(a.bytes - kept)
 	lent := min(wanted, a.bytes-kept)
 	a.bytes, a.lentToFiles = a.bytes-lent, forFiles
 	m.setMark()
