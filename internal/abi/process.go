@@ -53,6 +53,9 @@ func StatusExited(code int) WaitStatus { return WaitStatus(code&0xff) << 8 }
 // StatusKilled is the status of a child that a signal ended.
 func StatusKilled(signal Signal) WaitStatus { return WaitStatus(signal) }
 
+// StatusDumped is added to StatusKilled if the child has left a core file.
+const StatusDumped WaitStatus = 0x80
+
 // StatusStopped is the status of a child that a signal stopped.
 func StatusStopped(signal Signal) WaitStatus { return WaitStatus(signal)<<8 | 0x7f }
 
@@ -63,6 +66,8 @@ func (s WaitStatus) Decode() (code int32, value uint64) {
 		return CLD_CONTINUED, uint64(SIGCONT)
 	case s&0x7f == 0x7f:
 		return CLD_STOPPED, uint64(s >> 8)
+	case s&StatusDumped != 0:
+		return CLD_DUMPED, uint64(s & 0x7f)
 	case s&0x7f != 0:
 		return CLD_KILLED, uint64(s & 0x7f)
 	}
@@ -233,6 +238,7 @@ const (
 
 // What uname tells. The release is that of the Linux whose ABI this follows.
 const (
+	HOST_NAME_MAX = 64
 	Hostname      = "rookery"
 	KernelRelease = "6.12.0-rookery"
 	// OldKernelRelease is the same release, as UNAME26 spells it.

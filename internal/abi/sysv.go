@@ -23,6 +23,7 @@ const (
 	MSG_INFO     = 12
 	MSG_STAT_ANY = 13
 
+	IPCMNI = 1 << 15 // the most that the limit on each kind can be raised to
 	MSGMNI = 32000
 	MSGMAX = 8192
 	MSGMNB = 16384

@@ -11,7 +11,7 @@ import (
 )
 
 func TestCorners(t *testing.T) {
-	for _, subject := range []string{"corners", "watch", "queue", "rare", "privilege", "users"} {
+	for _, subject := range []string{"corners", "watch", "queue", "rare", "privilege", "users", "machine"} {
 		eachCase(t, subject, 2, communicate)
 	}
 }

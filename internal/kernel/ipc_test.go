@@ -15,6 +15,7 @@ import (
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/ipc/terminal"
+	"rookery/internal/kernel/sysctl"
 	"rookery/internal/sim"
 )
 
@@ -46,9 +47,9 @@ func communicate(guest *program, name string, seed uint64, round int) error {
 		return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
 	}
 	for _, n := range nodesOf(chip, kernels) {
-		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n), sysv.Leftovers(n), fs.WatchLeftovers(n)}
+		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n), sysv.Leftovers(n), fs.WatchLeftovers(n), sysctl.Leftovers(n)}
 		if left != [len(left)]int{} {
-			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets, terminals, System V objects and watches", n.ID, left)
+			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets, terminals, System V objects, watches and settings", n.ID, left)
 		}
 	}
 	return nil

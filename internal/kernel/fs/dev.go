@@ -148,6 +148,7 @@ func (d devices) Permit(t *node.Task, q *Query, file uint64, access uint32) (err
 }
 
 func (devices) Read(*node.Task, *Query, uint64) ([]byte, error) { return nil, abi.EINVAL }
+func (devices) Write(*node.Task, *Query, uint64, []byte) error  { return abi.EINVAL }
 func (devices) Link(*node.Task, *Query, uint64) (Link, error)   { return Link{}, abi.EINVAL }
 
 // openSpecial opens a device, a FIFO or a socket's node.

@@ -147,6 +147,9 @@ func (Inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
 // computed is a Provider's regular file. It is made anew whenever it is read from the start.
 type computed struct {
 	handle
+	// These say who opened it.
+	pid  int32
+	job  Volume
 	text []byte
 	made bool
 }
@@ -155,10 +158,7 @@ func (f *computed) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 
 func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if c.Offset == 0 || !f.made || c.State != nil {
-		if c.State == nil {
-			c.State = new(Query)
-		}
-		text, err := providers[f.opened.Volume.Kind].Read(t, c.State.(*Query), f.opened.Inode.Serial)
+		text, err := providers[f.opened.Volume.Kind].Read(t, f.query(c), f.opened.Inode.Serial)
 		if err != nil {
 			return nil, err
 		}
@@ -169,6 +169,18 @@ func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		f.text, f.made = text, true
 	}
 	return window(f.text, c.Offset, size), nil
+}
+
+// Write takes a whole text at a time, wherever the offset is.
+func (f *computed) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	return len(data), providers[f.opened.Volume.Kind].Write(t, f.query(c), f.opened.Inode.Serial, data)
+}
+
+func (f *computed) query(c *caps.Call) *Query {
+	if c.State == nil {
+		c.State = &Query{PID: f.pid, Job: f.job}
+	}
+	return c.State.(*Query)
 }
 
 func (f *computed) forget(n *node.Node) {

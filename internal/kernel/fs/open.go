@@ -27,7 +27,9 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			return caps.Ticket{}, err
 		}
 		if created {
-			return p.ticket(t.Node, p.newRegular().begin(t.Node, accessOf(flags)), flags), nil
+			file := p.newRegular()
+			file.created = true
+			return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
 		}
 		if ticket, err := p.openFound(t, flags); !p.stale(err) {
 			return ticket, err
@@ -121,10 +123,10 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return p.ticket(t.Node, &listing{handle: handle{opened: p.opened()}, context: p.caller.Context}, flags), nil
 	case kind == abi.S_IFLNK:
 		return caps.Ticket{}, abi.ELOOP
-	case kind == abi.S_IFREG && writes(flags):
+	case kind == abi.S_IFREG && writes(flags) && providers[p.found.Volume.Kind].Attributes(p.found.Inode.Serial).Mode&0o200 == 0:
 		return caps.Ticket{}, abi.EACCES
 	case kind == abi.S_IFREG:
-		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}}, flags), nil
+		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job}, flags), nil
 	}
 	return p.openSpecial(t, flags)
 }

@@ -22,13 +22,15 @@ type Provider interface {
 	Permit(t *node.Task, q *Query, file uint64, access uint32) error
 	// Read returns all of a regular file.
 	Read(t *node.Task, q *Query, file uint64) ([]byte, error)
+	// Write gives a regular file a new text. It is called only if its Mode lets the owner write.
+	Write(t *node.Task, q *Query, file uint64, text []byte) error
 	// Link tells where a symbolic link leads now.
 	Link(t *node.Task, q *Query, file uint64) (Link, error)
 }
 
 // A Query is one call of a Provider.
 type Query struct {
-	// These say who is looking. Only Lookup, Permit and Link are told.
+	// These say who is looking. List is not told, and Read and Write are told who opened the file, without Files.
 	Credentials *cred.Credentials
 	PID, TID    int32
 	Files       *caps.Table

@@ -37,6 +37,9 @@ type Volume struct {
 	Owner cred.Owner
 }
 
+// Name names the job whose /job this is. Its home is the anchor.
+func (v Volume) Name() node.Name { return node.Name{Home: v.Anchor, Serial: uint64(v.Number)} }
+
 // rootNumber is set in the Number of a volume that is a job's root.
 const rootNumber = 1
 

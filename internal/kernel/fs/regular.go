@@ -13,16 +13,26 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register((*regular)(nil)) }
+func init() { codec.Register((*regular)(nil), WasCreated{}) }
 
 // regular is an open regular file. It is homed where it was opened, so its offset is too, until it moves
 // with its process. It holds its inode.
 type regular struct {
 	handle
 	// Once it has moved, the hold is still that of the kernel holder, so that it never lapses on the way.
-	moved  bool
-	holder node.ID
-	access access // which is counted where the hold is
+	moved   bool
+	holder  node.ID
+	created bool   // by the open
+	access  access // which is counted where the hold is
+}
+
+// WasCreated is the Operation of F_CREATED_QUERY. Its answer is a bool.
+type WasCreated struct{}
+
+// Apply implements caps.Operation.
+func (WasCreated) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	file, ok := d.File().(*regular)
+	return ok && file.created && !d.Cap.Derived, nil
 }
 
 func unnamed(file Ref) *regular {

@@ -55,8 +55,8 @@ type pipeEnd struct {
 
 // NewPipe makes a pipe on n, and returns its two ends. Kernel code uses an end that it keeps through
 // caps.DoCap, with caps.Read and caps.Write.
-func NewPipe(n *node.Node, flags uint32, owner cred.Owner) (read, write caps.Ticket) {
-	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600, owner), size: defaultPipeSize}
+func NewPipe(n *node.Node, flags uint32, owner cred.Owner, most uint64) (read, write caps.Ticket) {
+	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600, owner), size: int(min(defaultPipeSize, most))}
 	path := "pipe:[" + strconv.FormatUint(p.stat.Ino, 10) + "]"
 	read = caps.NewRoot(n, p.open(true, false), flags&^abi.O_DIRECT|abi.O_RDONLY, path)
 	return read, caps.NewRoot(n, p.open(false, true), flags|abi.O_WRONLY, path)
@@ -222,6 +222,8 @@ func (e *pipeEnd) leave(t *node.Task) error {
 type PipeSize struct {
 	Set  bool
 	Size uint32
+	// Most is as far as the caller may make it grow.
+	Most uint64
 }
 
 // Apply implements caps.Operation.
@@ -238,7 +240,7 @@ func (s PipeSize) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case !s.Set:
 	case s.Size > 1<<31:
 		return nil, abi.EINVAL
-	case size > MaxPipeSize:
+	case size > p.size && uint64(size) > s.Most:
 		return nil, abi.EPERM
 	case size < p.size-p.room():
 		return nil, abi.EBUSY

@@ -16,6 +16,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sysctl"
 	"rookery/internal/machine"
 )
 
@@ -72,10 +73,12 @@ func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
 	n.LearnDate(start.Newest + 1)          // the date may have been set back since the client read it
 	account, _ := accountOf(n, start.User) // the launch reports an error
 	owner := account.credentials.Owner()
-	return &job{
+	j := &job{
 		id: message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
 		view: newView(n, &start, owner), streams: newStreams(n, start.Lasting, owner),
 	}
+	sysctl.Begin(n, j.view.Job.Name())
+	return j
 }
 
 // Serve implements node.Request.
@@ -191,6 +194,7 @@ func (j *job) forget(n *node.Node) {
 	j.streams.orphan(n)
 	j.streams.transcript.release(n)
 	fs.ReleaseJob(n, j.view)
+	sysctl.End(n, j.view.Job.Name())
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 	if j.root != nil {
 		delete(s.named, j.root.Job)

@@ -25,6 +25,11 @@ func (t *Thread) Attend() error {
 func (t *Thread) attendOnce() (done bool, err error) {
 	p := t.Process
 	switch {
+	case t.core != nil:
+		if err = t.core.step(t); err == nil {
+			t.core = nil
+		}
+		return false, err
 	case t.autopsy != nil:
 		return false, t.autopsy.step(t)
 	case t.framing:
@@ -92,12 +97,22 @@ func (t *Thread) act() error {
 	case !forced && attributes.ignores(info.Signal):
 	case stoppers.Has(info.Signal):
 		t.askHome(&stop{PID: p.PID, Signal: info.Signal, Continues: t.continues})
-	case attributes.ToldOfCrashes != 0 && dumping.Has(info.Signal):
-		t.beginAutopsy(info, attributes)
 	default:
-		t.ExitGroup(abi.StatusKilled(info.Signal))
+		t.die(info, attributes)
 	}
 	return nil
+}
+
+// die ends the process for a signal. The thread may first write a core file, and tell the user.
+func (t *Thread) die(info abi.SigInfo, a *Attributes) {
+	if dumping.Has(info.Signal) && a.leavesCore() && !t.Process.mood.Dying {
+		t.core = &coreDump{info: info, attributes: a}
+	}
+	if dumping.Has(info.Signal) && a.ToldOfCrashes != 0 {
+		t.beginAutopsy(info, a)
+	} else {
+		t.ExitGroup(abi.StatusKilled(info.Signal))
+	}
 }
 
 // askHome begins a request to the home that must be answered before the thread goes on. It borrows the

@@ -38,7 +38,7 @@ type Attributes struct {
 	Subreaper bool
 	// Credentials are those of the first thread.
 	Credentials *cred.Credentials
-	// Undumpable closes it to its own user, in /proc. No process leaves a core file.
+	// Undumpable closes it to its own user, in /proc, and it leaves no core file.
 	Undumpable bool
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string

@@ -144,10 +144,11 @@ type spent struct {
 	Cost Cost
 	// Running is a thread that wants the core there, or 0.
 	Running PID
+	Peak    uint64
 }
 
 func (p *Process) handOverCount(running PID) spent {
-	s := spent{p.PID, p.cost(), running}
+	s := spent{p.PID, p.cost(), running, p.Space.Peak()}
 	p.ownCost = Cost{}
 	return s
 }
@@ -156,7 +157,7 @@ func (s spent) Deliver(n *node.Node, _ node.ID) { s.Install(n) }
 
 func (s spent) Install(n *node.Node) {
 	p := Of(n).processes[s.PID]
-	p.ownCost = p.ownCost.plus(s.Cost)
+	p.ownCost, p.peak = p.ownCost.plus(s.Cost), max(p.peak, s.Peak)
 	if p.mood.Timed {
 		p.checkCPUTime(s.Running)
 	}
@@ -223,10 +224,12 @@ type ReadUsage struct {
 	census census
 }
 
-// Usage is CPU time, and memory in bytes.
+func (p *Process) peakMemory() uint64 { return max(p.peak, p.Space.Peak()) }
+
+// Usage is CPU time, and the most memory in bytes.
 type Usage struct {
-	Own, Children Times
-	Resident      uint64
+	Own, Children   Times
+	Peak, ChildPeak uint64
 }
 
 // Serve implements node.Request.
@@ -241,7 +244,7 @@ func (r *ReadUsage) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Usage{p.cost().Times(t.Node), p.childCost.Times(t.Node), p.Space.Resident()}, nil
+	return Usage{p.cost().Times(t.Node), p.childCost.Times(t.Node), p.peakMemory(), p.childPeak}, nil
 }
 
 // ReadThreadTime answers with the Usage of one of a process's threads. Serve it on any kernel.

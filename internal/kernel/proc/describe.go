@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register((*describe)(nil), Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), (*MeasureMemory)(nil), SetName(""), DeathWish{})
+	codec.Register((*describe)(nil), Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), (*MeasureMemory)(nil), SetName(""), (*NameThread)(nil), DeathWish{})
 }
 
 // State is what ps shows a process to be doing.
@@ -41,8 +41,10 @@ type Description struct {
 	Time, ChildTime Times
 	// Size is the bytes mapped, and Resident those of private memory. Both count only what its home holds.
 	Size, Resident uint64
-	Files          node.Name
-	Pending        abi.SigSet
+	// Peak is the most private memory that it has had on one kernel.
+	Peak    uint64
+	Files   node.Name
+	Pending abi.SigSet
 
 	rooted bool    // of a zombie: its group lists it
 	end    *report // of a zombie: what its parent is told
@@ -53,7 +55,7 @@ func (p *Process) describe() Description {
 	d := Description{
 		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
 		Threads: slices.Clone(p.tids), Started: p.started, Time: p.cost().Times(n), ChildTime: p.childCost.Times(n),
-		Size: p.Space.Size(), Resident: p.Space.Resident(), Files: p.Files.Name(), Pending: p.mood.Pending,
+		Size: p.Space.Size(), Resident: p.Space.Resident(), Peak: p.peakMemory(), Files: p.Files.Name(), Pending: p.mood.Pending,
 	}
 	if p.running() != 0 {
 		d.State = Running
@@ -165,8 +167,8 @@ func Abridge(words []string, room int) (kept []string) {
 }
 
 // Maps returns a process's mappings, in order. It may return ErrWait.
-func Maps(t *node.Task, ask *node.Ask, pid PID) ([]vm.Mapping, error) {
-	return node.Do[[]vm.Mapping](t, ask, t.Node.ID, &listMaps{PID: pid})
+func Maps(t *node.Task, ask *node.Ask, pid PID) ([]vm.Listed, error) {
+	return node.Do[[]vm.Listed](t, ask, t.Node.ID, &listMaps{PID: pid})
 }
 
 type listMaps struct {
@@ -183,7 +185,7 @@ func (r *listMaps) Serve(t *node.Task) (any, error) {
 		}
 		r.space = p.Space
 	}
-	return r.space.Mappings(t, &r.round)
+	return r.space.List(t, &r.round)
 }
 
 // MeasureMemory answers with a process's vm.Measured. Serve it on any kernel.
@@ -212,6 +214,28 @@ type SetName string
 func (name SetName) Apply(a *Attributes) (uint64, error) {
 	a.Name = string(name)
 	return 0, nil
+}
+
+// NameThread renames a thread, and with the first its process. Serve it on any kernel.
+type NameThread struct {
+	TID  PID
+	Name string
+
+	process node.Ask
+}
+
+// Serve implements node.Request.
+func (r *NameThread) Serve(t *node.Task) (any, error) {
+	if !r.process.Begun() {
+		thread, err := Of(t.Node).FindThread(t, r.TID)
+		if err != nil {
+			return nil, err
+		}
+		if thread.Name = r.Name; r.TID != thread.Process.PID {
+			return nil, nil
+		}
+	}
+	return Change(t, &r.process, r.TID, SetName(r.Name))
 }
 
 // DeathWish answers with the signal that a process gets when its parent ends, and sets it if Set.

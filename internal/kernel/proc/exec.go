@@ -136,6 +136,9 @@ func ShortName(name string) string { return name[:min(len(name), 15)] }
 func (e *Exec) commit(t *Thread) {
 	p, k := t.Process, t.Process.table
 	t.Mem.Unpin()
+	if p.Space.Sole() { // what a child of vfork has borrowed is not its own
+		p.peak = p.peakMemory()
+	}
 	p.Space.Release()
 	sysv.Attribute(k.node, p.PID)
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD

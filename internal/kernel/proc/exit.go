@@ -148,7 +148,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		if err := p.Files.CloseAll(t); err != nil {
 			return err
 		}
-		r.released = true
+		r.released, p.peak = true, p.peakMemory()
 		p.Space.Release()
 		sysv.Attribute(k.node, p.PID)
 		p.setTimers(nil)

@@ -59,6 +59,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.noteBaggage()
 	p.visited.Add(k.node.ID)
 	delete(k.processes, p.PID)
+	p.peak = p.peakMemory()
 	estate := p.estate
 	estate.timers = slices.Clone(p.timers)
 	p.setTimers(nil)

@@ -100,7 +100,9 @@ type estate struct {
 	ownCost Cost
 	// childCost is the CPU time of the children that it has waited for.
 	childCost Cost
-	visited   node.Set
+	// peak is the most memory that it had in earlier programs or on other kernels, and childPeak the most of any such child.
+	peak, childPeak uint64
+	visited         node.Set
 	// undoLists are those that its threads have.
 	undoLists []undoList
 }

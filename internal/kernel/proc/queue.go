@@ -71,7 +71,7 @@ func (q *RunQueue) Wake(t *Thread) {
 
 // Yield adds a thread at the back, with a new slice.
 func (q *RunQueue) Yield(t *Thread) {
-	t.Credit = Slice
+	t.Credit = t.slice()
 	j := q.of(t.Process.Job)
 	j.threads = append(j.threads, t)
 	q.length++

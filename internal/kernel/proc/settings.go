@@ -11,7 +11,7 @@ func init() { codec.Register(Tune{}, Tuned{}, (*tuneWithinLimit)(nil)) }
 
 // Settings are what a thread has chosen for itself, keeps across exec, and passes on to its children.
 type Settings struct {
-	// Nice and Policy are only remembered. Policy is never a real-time one, and may have SCHED_RESET_ON_FORK.
+	// Nice and Policy set the length of its slices. Policy is never a real-time one, and may have SCHED_RESET_ON_FORK.
 	Nice   int8
 	Policy uint32
 	// IOPriority is only remembered too, since nothing waits for a disk.
@@ -28,6 +28,23 @@ type Settings struct {
 
 // Capable reports whether a capability is in the effective set.
 func (s *Settings) Capable(capability int) bool { return s.Credentials.Capable(capability) }
+
+// slice is how long the thread's turn is. As in Linux, each step of the nice value is worth a quarter more of a contested core.
+// Threads of one job take turns, so a turn that is too long would keep the others waiting.
+func (s *Settings) slice() int64 {
+	const shortest, longest = Slice / 64, 16 * Slice
+	if s.Policy&^abi.SCHED_RESET_ON_FORK == abi.SCHED_IDLE {
+		return shortest
+	}
+	slice := int64(Slice)
+	for range s.Nice {
+		slice = slice * 4 / 5
+	}
+	for range -s.Nice {
+		slice = slice * 5 / 4
+	}
+	return max(shortest, min(slice, longest))
+}
 
 // usualSlack is Linux's.
 const usualSlack = uint64(50 * node.Microsecond)
@@ -48,12 +65,16 @@ type Tune struct {
 	Nice       *int8
 	Policy     *uint32
 	IOPriority *uint16
-	By         *cred.Credentials
+	// Checked says that the caller needs the right to change the thread, even if it changes nothing.
+	Checked bool
+	By      *cred.Credentials
 
 	niceLimit uint64
 }
 
-func (r *Tune) changes() bool { return r.Nice != nil || r.Policy != nil || r.IOPriority != nil }
+func (r *Tune) changes() bool {
+	return r.Checked || r.Nice != nil || r.Policy != nil || r.IOPriority != nil
+}
 
 // Request is r for a caller who may lack CAP_SYS_NICE, and is then bound by the RLIMIT_NICE of the thread.
 func (r Tune) Request() node.Request {
@@ -100,6 +121,7 @@ func (r *Tune) permit(s *Settings) error {
 type Tuned struct {
 	Settings
 	RobustList uint64
+	PID        PID
 }
 
 // Serve finds a zombie too, which has the first settings and keeps them.
@@ -127,5 +149,5 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 	if r.IOPriority != nil {
 		thread.IOPriority = *r.IOPriority
 	}
-	return Tuned{thread.Settings, thread.RobustList}, nil
+	return Tuned{thread.Settings, thread.RobustList, thread.Process.PID}, nil
 }

@@ -88,6 +88,7 @@ type Thread struct {
 	exec        *Exec        // while that waits
 	exit        *threadExit
 	autopsy     *autopsy
+	core        *coreDump
 	gone        bool
 	waits       uint32 `codec:"-"` // see NoteWait
 }

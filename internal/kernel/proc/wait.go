@@ -18,6 +18,7 @@ type child struct {
 	ended  bool
 	status abi.WaitStatus // if the parent's reports list it
 	cost   Cost
+	peak   uint64
 }
 
 // report tells a parent that a child has ended, stopped or continued.
@@ -27,16 +28,17 @@ type report struct {
 	Signal        abi.Signal
 	Cost          Cost
 	UID           uint32
+	Peak          uint64
 }
 
 func (p *Process) report(status abi.WaitStatus) report {
-	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost), p.attributes.Credentials.Real().UID}
+	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost), p.attributes.Credentials.Real().UID, max(p.peak, p.childPeak)}
 }
 
 func (r report) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	code, value := r.Status.Decode()
-	ended := code == abi.CLD_EXITED || code == abi.CLD_KILLED
+	ended := code == abi.CLD_EXITED || code == abi.CLD_KILLED || code == abi.CLD_DUMPED
 	var p *Process
 	if r.Parent != Init {
 		var err error
@@ -54,7 +56,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	if c.ended {
 		return nil, nil // news of a stop that took a longer way
 	}
-	c.ended, c.status, c.cost, c.uid = ended, r.Status, r.Cost, r.UID
+	c.ended, c.status, c.cost, c.uid, c.peak = ended, r.Status, r.Cost, r.UID, r.Peak
 	if !slices.Contains(p.reports, r.Child) {
 		p.reports = append(p.reports, r.Child)
 	}
@@ -138,6 +140,7 @@ type Waited struct {
 	Status abi.WaitStatus
 	Cost   Cost
 	UID    uint32
+	Peak   uint64
 }
 
 // Serve may be interrupted.
@@ -176,7 +179,7 @@ func (w *Wait) take(p *Process) (reaped bool) {
 		if w.Options&option == 0 || !w.matches(pid, c) {
 			continue
 		}
-		w.found = Waited{pid, c.status, c.cost, c.uid}
+		w.found = Waited{pid, c.status, c.cost, c.uid, c.peak}
 		switch {
 		case w.Options&abi.WNOWAIT != 0:
 			return false
@@ -184,7 +187,7 @@ func (w *Wait) take(p *Process) (reaped bool) {
 			p.reports = remove(p.reports, pid)
 			return false
 		}
-		p.childCost = p.childCost.plus(c.cost)
+		p.childCost, p.childPeak = p.childCost.plus(c.cost), max(p.childPeak, c.peak)
 		p.dropChild(pid)
 		return true
 	}

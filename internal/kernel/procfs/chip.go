@@ -11,7 +11,6 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
-	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/riscv"
@@ -33,10 +32,10 @@ var chipFiles = []fixedFile{
 	{"sys/fs/inotify/max_user_watches", constant(strconv.Itoa(fs.MostWatches))},
 	{"sys/fs/lease-break-time", constant(fmt.Sprint(fs.LeaseBreakTime / node.Second))},
 	{"sys/fs/nr_open", constant(strconv.Itoa(caps.MaxDescriptors))},
-	{"sys/fs/pipe-max-size", constant(strconv.Itoa(ipc.MaxPipeSize))},
+	{"sys/fs/protected_hardlinks", constant("0")},
+	{"sys/fs/protected_symlinks", constant("0")},
 	{"sys/kernel/cap_last_cap", constant(strconv.Itoa(abi.CAP_LAST_CAP))},
-	{"sys/kernel/domainname", constant(abi.DomainName)},
-	{"sys/kernel/hostname", constant(abi.Hostname)},
+	{"sys/kernel/ngroups_max", constant(strconv.Itoa(abi.NGROUPS_MAX))},
 	{"sys/kernel/osrelease", constant(abi.KernelRelease)},
 	{"sys/kernel/ostype", constant("Linux")},
 	{"sys/kernel/pid_max", constant(strconv.Itoa(proc.MaxPID + 1))},
@@ -121,7 +120,7 @@ func mounts(format string, table *fs.Mounts) string {
 		return [3]string{place, "erofs", "ro"}
 	}
 	list := [][3]string{
-		{"/", "erofs", "ro"}, {"/dev", "devtmpfs", "ro"}, {"/proc", "proc", "ro"}, {"/sys", "sysfs", "ro"},
+		{"/", "erofs", "ro"}, {"/dev", "devtmpfs", "ro"}, {"/proc", "proc", "rw"}, {"/sys", "sysfs", "ro"},
 		{"/tmp", "tmpfs", "rw"}, {"/var/tmp", "tmpfs", "rw"}, {"/dev/shm", "tmpfs", "rw"}, {"/root", "tmpfs", "rw"},
 		{"/job", "tmpfs", "rw"},
 	}

@@ -10,7 +10,6 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
-	"rookery/internal/riscv"
 )
 
 // A processText gives a file in /proc/PID or in /proc/PID/task/TID.
@@ -60,6 +59,8 @@ func terminated(list []string) string {
 
 func cmdline(d *proc.Description) string { return terminated(command(d).Argv) }
 func environ(d *proc.Description) string { return terminated(command(d).Env) }
+
+func auxv(d *proc.Description) string { return string(command(d).Aux) }
 
 func comm(_ *proc.Description, thread *proc.ThreadDescription) string { return thread.Name + "\n" }
 
@@ -125,8 +126,8 @@ func statusText(d *proc.Description, thread *proc.ThreadDescription, memory vm.T
 	fmt.Fprintf(&b, "Uid:\t%d\t%d\t%d\t%d\n", c.User.Real, c.User.Effective, c.User.Saved, c.User.FS)
 	fmt.Fprintf(&b, "Gid:\t%d\t%d\t%d\t%d\n", c.Group.Real, c.Group.Effective, c.Group.Saved, c.Group.FS)
 	fmt.Fprintf(&b, "Groups:\t%s \n", strings.Trim(fmt.Sprint(c.Groups), "[]"))
-	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmLck:\t%8d kB\nVmRSS:\t%8d kB\n", memory.Size>>10, memory.Locked>>10, d.Resident>>10)
-	fmt.Fprintf(&b, "VmData:\t%8d kB\nVmStk:\t%8d kB\nThreads:\t%d\n", memory.Data>>10, memory.Stack>>10, max(1, len(d.Threads)))
+	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmLck:\t%8d kB\nVmHWM:\t%8d kB\nVmRSS:\t%8d kB\n", memory.Size>>10, memory.Locked>>10, d.Peak>>10, d.Resident>>10)
+	fmt.Fprintf(&b, "VmData:\t%8d kB\nVmStk:\t%8d kB\nVmSwap:\t       0 kB\nThreads:\t%d\n", memory.Data>>10, memory.Stack>>10, max(1, len(d.Threads)))
 	ignored, caught := dispositions(d)
 	fmt.Fprintf(&b, "SigPnd:\t%016x\nShdPnd:\t%016x\nSigBlk:\t%016x\n", thread.Pending, d.Pending, thread.Blocked)
 	fmt.Fprintf(&b, "SigIgn:\t%016x\nSigCgt:\t%016x\n", ignored, caught)
@@ -136,27 +137,24 @@ func statusText(d *proc.Description, thread *proc.ThreadDescription, memory vm.T
 	return b.String()
 }
 
-func maps(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (string, error) {
-	if !hasProgram(d) {
-		return "", nil
+// limits is in the order of their numbers.
+func limits(d *proc.Description) string {
+	rows := [abi.RLIM_NLIMITS][2]string{
+		{"cpu time", "seconds"}, {"file size", "bytes"}, {"data size", "bytes"}, {"stack size", "bytes"}, {"core file size", "bytes"},
+		{"resident set", "bytes"}, {"processes", "processes"}, {"open files", "files"}, {"locked memory", "bytes"}, {"address space", "bytes"},
+		{"file locks", "locks"}, {"pending signals", "signals"}, {"msgqueue size", "bytes"}, {"nice priority"}, {"realtime priority"},
+		{"realtime timeout", "us"},
 	}
-	mappings, err := proc.Maps(t, &q.Asks[1], d.PID)
-	var b strings.Builder
-	for _, m := range mappings {
-		rights := []byte("---p")
-		for i, access := range []riscv.Access{riscv.Read, riscv.Write, riscv.Execute} {
-			if m.Prot&access != 0 {
-				rights[i] = "rwx"[i]
-			}
+	show := func(limit uint64) string {
+		if limit == abi.RLIM_INFINITY {
+			return "unlimited"
 		}
-		if m.Shared {
-			rights[3] = 's'
-		}
-		if m.Source == nil || m.Source.Path == "" {
-			fmt.Fprintf(&b, "%08x-%08x %s 00000000 00:00 0 \n", m.Start, m.End, rights)
-		} else {
-			fmt.Fprintf(&b, "%-72s %s\n", fmt.Sprintf("%08x-%08x %s %08x 00:00 0", m.Start, m.End, rights, m.Offset), m.Source.Path)
-		}
+		return fmt.Sprint(limit)
 	}
-	return b.String(), err
+	const line = "%-25s %-20s %-20s %-10s\n"
+	text := fmt.Sprintf(line, "Limit", "Soft Limit", "Hard Limit", "Units")
+	for i, limit := range d.Attributes.Limits {
+		text += fmt.Sprintf(line, "Max "+rows[i][0], show(limit.Cur), show(limit.Max), rows[i][1])
+	}
+	return text
 }

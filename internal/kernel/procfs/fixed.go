@@ -1,7 +1,7 @@
 // Package procfs computes /proc and /sys: the parts that libc, Go, nproc and ps read.
 //
 // Nothing is kept. A file's number says what it is, and its text is made when it is read, by asking the
-// homes of what it describes. Nothing here can be written.
+// homes of what it describes. Only a few settings (settings.go), and a thread's name, can be written.
 package procfs
 
 import (
@@ -16,7 +16,7 @@ import (
 )
 
 func init() {
-	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, sysvFiles))})
+	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, sysvFiles, settingFiles()))})
 	fs.Provide(fs.Sys, newFixed(sysFiles))
 }
 
@@ -120,12 +120,15 @@ func (f fixed) List(t *node.Task, _ *fs.Query, dir uint64) (names []fs.Listed, _
 const (
 	directoryMode = abi.S_IFDIR | 0o555
 	fileMode      = abi.S_IFREG | 0o444
+	ownerWrites   = 0o200
 	linkMode      = abi.S_IFLNK | 0o777
 )
 
 func (f fixed) Attributes(file uint64) fs.Attributes {
 	if found, _ := f.split(file); found.read == nil {
 		return fs.Attributes{Mode: directoryMode}
+	} else if writerOf(found.path) != nil {
+		return fs.Attributes{Mode: fileMode | ownerWrites}
 	}
 	return fs.Attributes{Mode: fileMode}
 }
@@ -134,6 +137,11 @@ func (f fixed) Read(t *node.Task, q *fs.Query, file uint64) ([]byte, error) {
 	found, cpu := f.split(file)
 	s, err := found.read(t, q, cpu)
 	return []byte(s), err
+}
+
+func (f fixed) Write(t *node.Task, q *fs.Query, file uint64, text []byte) error {
+	found, _ := f.split(file)
+	return writerOf(found.path)(t, q, string(text))
 }
 
 func (fixed) Link(*node.Task, *fs.Query, uint64) (fs.Link, error) { return fs.Link{}, abi.EINVAL }

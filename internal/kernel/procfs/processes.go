@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -36,24 +37,30 @@ const (
 	firstText
 )
 
-// kinds has at most 16 rows: see serial.
+// firstOfProcess is the first of the texts that are the same for every thread. A file's number has four bits for its kind,
+// so those share one, and are told apart where the thread would be.
+const firstOfProcess = firstText + 3
+
 var kinds = [...]struct {
 	name string
 	text processText
 	// private says that only a debugger may read it, and ownerOnly that its mode lets in no other user.
-	private, ownerOnly bool
+	private, ownerOnly, writable bool
 }{
 	descriptors: {name: "fd", ownerOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true},
 	threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
-	firstText: {name: "cmdline", text: described(cmdline)},
-	{name: "comm", text: withThread(comm)},
+	firstText: {name: "comm", text: withThread(comm), writable: true},
+	{name: "stat", text: withThread(stat)},
+	{name: "status", text: status},
+	firstOfProcess: {name: "cmdline", text: described(cmdline)},
 	{name: "environ", text: described(environ), private: true, ownerOnly: true},
 	{name: "maps", text: maps, private: true},
 	{name: "mountinfo", text: described(func(d *proc.Description) string { return mounts(mountinfoLine, d.Attributes.FS.Mounts) + "\n" })},
 	{name: "mounts", text: described(func(d *proc.Description) string { return mounts(mountsLine, d.Attributes.FS.Mounts) + "\n" })},
-	{name: "stat", text: withThread(stat)},
 	{name: "statm", text: described(statm)},
-	{name: "status", text: status},
+	{name: "auxv", text: described(auxv), private: true, ownerOnly: true},
+	{name: "limits", text: described(limits)},
+	{name: "smaps", text: smaps, private: true},
 }
 
 // The links that depend on who looks have numbers of their own, with no pid.
@@ -63,14 +70,25 @@ const (
 	mountsLink
 )
 
-func (f processFile) serial() uint64 { return uint64(f.pid)<<34 | uint64(f.kind)<<30 | uint64(f.index) }
+func (f processFile) serial() uint64 {
+	if f.kind >= firstOfProcess {
+		f.kind, f.index = firstOfProcess, int32(f.kind)
+	}
+	return uint64(f.pid)<<34 | uint64(f.kind)<<30 | uint64(f.index)
+}
 
 func parse(serial uint64) processFile {
-	return processFile{proc.PID(serial >> 34), kind(serial >> 30 & 15), int32(serial & (1<<30 - 1))}
+	f := processFile{proc.PID(serial >> 34), kind(serial >> 30 & 15), int32(serial & (1<<30 - 1))}
+	if f.kind == firstOfProcess {
+		f.kind, f.index = kind(f.index), 0
+	}
+	return f
 }
 
 func (f processFile) mode() uint32 {
 	switch {
+	case kinds[f.kind].writable:
+		return fileMode | ownerWrites
 	case f.kind >= firstText || f.kind == descriptorFacts && f.index != 0:
 		return fileMode &^ f.closedToOthers()
 	case f.kind >= cwd || f.kind == descriptors && f.index != 0:
@@ -269,6 +287,18 @@ func (p processes) Read(t *node.Task, q *fs.Query, file uint64) ([]byte, error) 
 	}
 	s, err := kinds[f.kind].text(t, q, &d, f)
 	return []byte(s), err
+}
+
+// Write names a thread, which only its own process may do.
+func (p processes) Write(t *node.Task, q *fs.Query, file uint64, text []byte) error {
+	f := parse(file)
+	if f.pid == 0 {
+		return p.fixed.Write(t, q, file, text)
+	} else if f.pid != q.PID {
+		return abi.EINVAL
+	}
+	name, _, _ := strings.Cut(string(text), "\x00")
+	return q.Asks[0].Do(t, t.Node.ID, &proc.NameThread{TID: cmp.Or(f.index, f.pid), Name: proc.ShortName(name)})
 }
 
 func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {

@@ -19,14 +19,8 @@ var sysvFiles = []fixedFile{
 	{"sysvipc/shm", ipcTable(sysv.Segment, segmentRow,
 		"       key      shmid perms                  size  cpid  lpid nattch   uid   gid  cuid  cgid      atime      dtime      ctime"+
 			"                   rss                  swap")},
-	{"sys/kernel/msgmax", constant(fmt.Sprint(abi.MSGMAX))},
-	{"sys/kernel/msgmnb", constant(fmt.Sprint(abi.MSGMNB))},
-	{"sys/kernel/msgmni", constant(fmt.Sprint(abi.MSGMNI))},
-	{"sys/kernel/sem", constant(fmt.Sprintf("%d\t%d\t%d\t%d", abi.SEMMSL, abi.SEMMNS, abi.SEMOPM, abi.SEMMNI))},
 	{"sys/kernel/shm_rmid_forced", constant("0")},
 	{"sys/kernel/shmall", constant(fmt.Sprint(abi.SHMALL))},
-	{"sys/kernel/shmmax", constant(fmt.Sprint(abi.SHMMAX))},
-	{"sys/kernel/shmmni", constant(fmt.Sprint(abi.SHMMNI))},
 }
 
 func ipcTable(kind sysv.Kind, row func(sysv.Status) string, heading string) reader {

@@ -18,6 +18,7 @@ func init() {
 		Syscall{Name: "msync", Run: sysMsync},
 		Syscall{Name: "mincore", Run: sysMincore},
 		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, 0)), Gap: lockGap},
+		Syscall{Name: "mlock2", Run: sysMlock2, Gap: lockGap},
 		Syscall{Name: "munlock", Run: lockRange(marking(0, vm.Locked))},
 		Syscall{Name: "mlockall", Run: sysMlockall, Gap: lockGap},
 		Syscall{Name: "munlockall", Run: func(c *Call) (uint64, error) { return markAll(c, 0, vm.Locked, 0) }},
@@ -113,6 +114,14 @@ func lockRange(change vm.Change) handler {
 		c.Args[0], c.Args[1] = vm.RoundDown(c.Args[0]), c.Args[1]+c.Args[0]%vm.PageSize
 		return changeRange(c, change, abi.ENOMEM)
 	}
+}
+
+func sysMlock2(c *Call) (uint64, error) {
+	const onFault = 1
+	if c.Int(2)&^onFault != 0 {
+		return 0, abi.EINVAL
+	}
+	return lockRange(marking(vm.Locked, 0))(c)
 }
 
 func sysMlockall(c *Call) (uint64, error) {

@@ -16,6 +16,7 @@ func init() {
 	declare(
 		Syscall{Name: "clone", Run: sysClone, Changes: true, Gap: gap},
 		Syscall{Name: "clone3", Run: sysClone3, Changes: true, Gap: gap},
+		Syscall{Name: "unshare", Run: sysUnshare, Gap: "only in a process with one thread; no namespaces: EPERM"},
 	)
 }
 
@@ -145,4 +146,26 @@ func (p *childsPidfd) give(c *Call, clone *proc.Clone) error {
 		p.stored = true
 	}
 	return p.failure
+}
+
+// requireAlone refuses a thread that would stop sharing what its process's threads must.
+func (c *Call) requireAlone() error {
+	if err := c.needHome(); err != nil || c.Thread.Process.Solitary() {
+		return err
+	}
+	return abi.EINVAL
+}
+
+// sysUnshare has nothing to do, since processes share none of these.
+func sysUnshare(c *Call) (uint64, error) {
+	const namespaces, own = 0x7e020080, abi.CLONE_FS | abi.CLONE_FILES | abi.CLONE_THREAD | abi.CLONE_SIGHAND
+	switch flags := c.Args[0]; {
+	case flags&^(namespaces|own) != 0:
+		return 0, abi.EINVAL
+	case flags&namespaces != 0:
+		return 0, abi.EPERM
+	case flags != 0:
+		return 0, c.requireAlone()
+	}
+	return 0, nil
 }

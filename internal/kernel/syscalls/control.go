@@ -37,6 +37,11 @@ func init() {
 		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no write lease on a file that came with the job or the image: EAGAIN"},
 		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals, and those that describe the loopback interface"},
 	)
+	declareFcntl(fcntlSameFile, abi.F_DUPFD_QUERY)
+	declareFcntl(func(c *Call) (uint64, error) {
+		created, err := applyAny[bool](c, fs.WasCreated{})
+		return truth(created), err
+	}, abi.F_CREATED_QUERY)
 	declareFcntl(fcntlDuplicate, abi.F_DUPFD, abi.F_DUPFD_CLOEXEC)
 	declareFcntl(fcntlGetMark, abi.F_GETFD)
 	declareFcntl(func(c *Call) (uint64, error) { return setMark(c, c.Args[2]&abi.FD_CLOEXEC != 0) }, abi.F_SETFD)
@@ -65,6 +70,15 @@ func control(c *Call, table map[uint32]handler, unknown abi.Errno) (uint64, erro
 func fcntlDuplicate(c *Call) (uint64, error) {
 	c.Changed = true
 	return duplicate(c, c.Int(2), false, c.Int(1) == abi.F_DUPFD_CLOEXEC, abi.EINVAL)
+}
+
+func fcntlSameFile(c *Call) (uint64, error) {
+	first, err := c.usable(c.Int(0))
+	if err != nil {
+		return 0, err
+	}
+	second, err := c.usable(c.Int(2))
+	return truth(first == second), err
 }
 
 func fcntlGetMark(c *Call) (uint64, error) {

@@ -76,14 +76,18 @@ func (e *copyEnd) open(c *Call, fd int, pointer uint64) (err error) {
 	if e.stat, err = caps.DoCap[abi.Stat](c.Task, &e.asks[0], e.cap, new(caps.Stat)); err != nil {
 		return err
 	}
-	if e.status, err = caps.DoCap[caps.Status](c.Task, &e.asks[1], e.cap, caps.Describe{}); err != nil {
-		return err
-	}
-	switch {
-	case e.pointer != 0 && e.stream():
-		return abi.ESPIPE
-	case e.at.Offset < 0:
-		return abi.EINVAL
+	e.status, err = caps.DoCap[caps.Status](c.Task, &e.asks[1], e.cap, caps.Describe{})
+	return err
+}
+
+// checkOffsets refuses one that a stream cannot have, or that is negative.
+func checkOffsets(ends ...*copyEnd) error {
+	for _, e := range ends {
+		if e.pointer != 0 && e.stream() {
+			return abi.ESPIPE
+		} else if e.at.Offset < 0 {
+			return abi.EINVAL
+		}
 	}
 	return nil
 }
@@ -105,7 +109,9 @@ type copyArguments struct {
 func sysSendfile(c *Call) (uint64, error) {
 	a := copyArguments{in: c.Int(1), out: c.Int(0), inOffset: c.Args[2], size: c.Args[3]}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
-		switch {
+		switch err := checkOffsets(in, out); {
+		case err != nil:
+			return err
 		case !permitted(in, out):
 			return abi.EBADF
 		case !in.rereadable() || out.appends():
@@ -129,6 +135,12 @@ func sysCopyFileRange(c *Call) (uint64, error) {
 			return abi.EINVAL
 		case !permitted(in, out) || out.appends():
 			return abi.EBADF
+		case uint64(in.start())+a.size < a.size || uint64(out.start())+a.size < a.size:
+			return abi.EOVERFLOW
+		case in.start() < 0 || out.start() < 0:
+			return abi.EINVAL
+		case out.start() >= fs.MaxSize:
+			return abi.EFBIG
 		case overlap && in.stat.Dev == out.stat.Dev && in.stat.Ino == out.stat.Ino:
 			return abi.EINVAL
 		}
@@ -146,7 +158,9 @@ func sysSplice(c *Call) (uint64, error) {
 		return 0, err
 	}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
-		switch {
+		switch err := checkOffsets(in, out); {
+		case err != nil:
+			return err
 		case !permitted(in, out):
 			return abi.EBADF
 		case in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends(), in.rereadable() && out.is(abi.S_IFIFO):

@@ -10,7 +10,7 @@ import (
 func init() {
 	declare(
 		Syscall{Name: "close", Run: sysClose, Changes: true},
-		Syscall{Name: "close_range", Run: sysCloseRange, Changes: true, Gap: "CLOSE_RANGE_UNSHARE leaves the table shared with the other threads"},
+		Syscall{Name: "close_range", Run: sysCloseRange, Changes: true, Gap: "CLOSE_RANGE_UNSHARE only in a process with one thread: EINVAL"},
 		Syscall{Name: "dup", Run: sysDup, Changes: true},
 		Syscall{Name: "dup3", Run: sysDup3, Changes: true},
 		Syscall{Name: "fstat", Run: sysFstat},
@@ -74,6 +74,11 @@ func sysCloseRange(c *Call) (uint64, error) {
 	first, last, flags := uint32(c.Args[0]), uint32(c.Args[1]), uint32(c.Args[2])
 	if first > last || flags&^(abi.CLOSE_RANGE_UNSHARE|abi.CLOSE_RANGE_CLOEXEC) != 0 {
 		return 0, abi.EINVAL
+	}
+	if flags&abi.CLOSE_RANGE_UNSHARE != 0 && !c.Ask.Begun() {
+		if err := c.requireAlone(); err != nil {
+			return 0, err
+		}
 	}
 	from, to := int(min(first, math.MaxInt32)), int(min(last, math.MaxInt32))
 	if flags&abi.CLOSE_RANGE_CLOEXEC != 0 {

@@ -185,7 +185,9 @@ func sysSetRobustList(c *Call) (uint64, error) {
 
 func sysGetRobustList(c *Call) (uint64, error) {
 	thread, err := node.Do[proc.Tuned](c.Task, &c.Ask, c.Node.ID, proc.Tune{TID: c.tid(0)})
-	if err == nil {
+	if err == nil && thread.PID != c.Thread.Process.PID && !c.Thread.Credentials.MayInspect(thread.Credentials, true) {
+		return 0, abi.EPERM
+	} else if err == nil {
 		c.Store(c.Args[2], uint64(robustHeadSize))
 		c.Store(c.Args[1], thread.RobustList)
 	}

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/ipc/mqueue"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/sysctl"
 	"rookery/internal/machine"
 )
 
@@ -26,7 +27,13 @@ func sysMqOpen(c *Call) (_ uint64, err error) {
 	ask, r := mqOpening(c), mqueue.Open{Flags: uint32(c.Args[1]), Attributes: mqueue.DefaultAttributes, By: c.Thread.Credentials}
 	if !ask.Begun() {
 		a, err := c.Attributes()
-		if err == nil && c.Args[3] != 0 {
+		if err != nil {
+			return 0, err
+		}
+		most := &sysctl.Of(c.Node, a.FS.Job.Name()).Numbers
+		r.Most = mqueue.Attributes{MostMessages: int64(most[sysctl.MqueueMsgMax]), MessageSize: int64(most[sysctl.MqueueMsgsizeMax])}
+		r.Attributes.MostMessages, r.Attributes.MessageSize = min(r.Attributes.MostMessages, r.Most.MostMessages), min(r.Attributes.MessageSize, r.Most.MessageSize)
+		if c.Args[3] != 0 {
 			err = c.Load(c.Args[3], &r.Attributes)
 		}
 		if err == nil {

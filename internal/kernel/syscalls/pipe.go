@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/sysctl"
 )
 
 func init() {
@@ -23,13 +24,33 @@ func sysPipe2(c *Call) (uint64, error) {
 		return 0, abi.EINVAL
 	}
 	return installPair(c, flags, c.Args[0], func() ([]caps.Ticket, error) {
-		read, write := ipc.NewPipe(c.Node, flags, c.Thread.Credentials.Owner())
+		most, err := c.largestPipe()
+		if err != nil {
+			return nil, err
+		}
+		read, write := ipc.NewPipe(c.Node, flags, c.Thread.Credentials.Owner(), most)
 		return []caps.Ticket{read, write}, nil
 	})
 }
 
+// largestPipe is the most that the caller's may hold. It may have to wait.
+func (c *Call) largestPipe() (uint64, error) {
+	if c.Thread.Capable(abi.CAP_SYS_RESOURCE) {
+		return ipc.MaxPipeSize, nil
+	}
+	values, err := c.settings()
+	if err != nil {
+		return 0, err
+	}
+	return values.Numbers[sysctl.PipeMaxSize], nil
+}
+
 func fcntlPipeSize(c *Call) (uint64, error) {
-	size, err := apply[int](c, ipc.PipeSize{Set: c.Int(1) == abi.F_SETPIPE_SZ, Size: uint32(c.Args[2])})
+	most, err := c.largestPipe()
+	if err != nil {
+		return 0, err
+	}
+	size, err := apply[int](c, ipc.PipeSize{Set: c.Int(1) == abi.F_SETPIPE_SZ, Size: uint32(c.Args[2]), Most: most})
 	return uint64(size), err
 }
 

@@ -12,8 +12,8 @@ import (
 
 func init() {
 	const (
-		policyGap = "the scheduler takes no notice of the policy, and refuses the real-time ones: EPERM"
-		niceGap   = "the scheduler takes no notice of the value"
+		policyGap = "SCHED_BATCH is as SCHED_OTHER, and the real-time policies are refused: EPERM"
+		niceGap   = "the value shares out one core, and has no say in where a thread is placed"
 	)
 	declare(
 		Syscall{Name: "sched_getscheduler", Run: sysSchedGetscheduler},
@@ -86,7 +86,7 @@ func setPolicy(c *Call, policy uint32, addr uint64, next *uint32) error {
 			next = nil
 		}
 	}
-	if _, err := c.tune(proc.Tune{Policy: next}); err != nil || *refusal == 0 {
+	if _, err := c.tune(proc.Tune{Policy: next, Checked: *refusal == 0}); err != nil || *refusal == 0 {
 		return err
 	}
 	return *refusal

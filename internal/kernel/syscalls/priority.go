@@ -16,6 +16,7 @@ func init() {
 		Syscall{Name: "ioprio_get", Run: sysIoprioGet},
 		Syscall{Name: "ioprio_set", Run: sysIoprioSet, Gap: "nothing waits for a disk, so the priority is only remembered"},
 		Syscall{Name: "sched_getattr", Run: sysSchedGetattr},
+		Syscall{Name: "sched_setattr", Run: sysSchedSetattr, Gap: "the real-time policies and SCHED_DEADLINE are refused: EPERM"},
 	)
 }
 
@@ -53,16 +54,55 @@ func sysIoprioSet(c *Call) (uint64, error) {
 	return 0, err
 }
 
-func sysSchedGetattr(c *Call) (uint64, error) {
-	const firstSize = 48
-	var attr struct {
-		Size, Policy uint32
-		Flags        uint64
-		Nice         int32
-		_            [36]byte
+// schedAttr is a struct sched_attr, of which the first version was shorter.
+type schedAttr struct {
+	Size, Policy   uint32
+	Flags          uint64
+	Nice, Priority int32
+	_              [32]byte
+}
+
+const firstAttrSize = 48
+
+func sysSchedSetattr(c *Call) (_ uint64, err error) {
+	const resetOnFork = 1
+	var attr schedAttr
+	if !c.Ask.Begun() {
+		b := make([]byte, binary.Size(attr))
+		if c.Args[1] == 0 || c.Int(2) != 0 {
+			return 0, abi.EINVAL
+		} else if err := c.Mem.Read(c.Args[1], b[:firstAttrSize]); err != nil {
+			return 0, err
+		}
+		_, _ = binary.Decode(b, binary.LittleEndian, &attr)
+		switch refusal := refusalOf(c); {
+		case attr.Size != 0 && attr.Size < firstAttrSize || attr.Size > vm.PageSize:
+			return 0, abi.E2BIG
+		case attr.Flags&^resetOnFork != 0:
+			*refusal = abi.EINVAL
+		case attr.Policy == abi.SCHED_DEADLINE:
+			*refusal = abi.EPERM
+		default:
+			*refusal = checkPolicy(attr.Policy, attr.Priority)
+		}
 	}
+	var r proc.Tune
+	if *refusalOf(c) == 0 {
+		r.Policy, r.Nice = new(attr.Policy|abi.SCHED_RESET_ON_FORK*uint32(attr.Flags)), new(int8(max(leastNice, min(attr.Nice, mostNice))))
+	}
+	switch _, err := c.tune(r); {
+	case err == abi.EACCES:
+		return 0, abi.EPERM
+	case err != nil || *refusalOf(c) == 0:
+		return 0, err
+	}
+	return 0, *refusalOf(c)
+}
+
+func sysSchedGetattr(c *Call) (uint64, error) {
+	var attr schedAttr
 	size := uint32(c.Args[2])
-	if c.Args[1] == 0 || size < firstSize || size > vm.PageSize || c.Int(3) != 0 {
+	if c.Args[1] == 0 || size < firstAttrSize || size > vm.PageSize || c.Int(3) != 0 {
 		return 0, abi.EINVAL
 	}
 	thread, err := c.tune(proc.Tune{})

@@ -12,7 +12,7 @@ import (
 
 type removing struct {
 	listing  node.Ask
-	mappings []vm.Mapping
+	mappings []vm.Listed
 	listed   bool
 	next     uint64 // the address up to which holes have been punched
 	missing  bool   // a part of the range is not mapped
@@ -39,7 +39,7 @@ func removePages(c *Call) (_ uint64, err error) {
 		if from >= to {
 			continue
 		}
-		if err := punchBehind(c, m, from, to); err != nil {
+		if err := punchBehind(c, &m.Mapping, from, to); err != nil {
 			return 0, err
 		}
 		s.missing, s.next = s.missing || from > s.next, to
@@ -59,6 +59,6 @@ func punchBehind(c *Call, m *vm.Mapping, from, to uint64) error {
 		return abi.EACCES
 	}
 	offset := int64(m.Offset + from - m.Start)
-	_, err := caps.DoCap[any](c.Task, &c.Ask, file, &fs.EditOpen{Edit: fs.PunchHole{Start: offset, End: offset + int64(to-from)}})
+	_, err := caps.DoCap[any](c.Task, &c.Ask, file, &fs.EditOpen{Edit: fs.PunchHole{Start: offset, End: offset + int64(to-from), By: c.Thread.Credentials}})
 	return err
 }

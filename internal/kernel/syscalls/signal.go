@@ -194,7 +194,9 @@ func (c *Call) sigInfo(signal int, code int32, addr uint64, target proc.PID) (ab
 		if err := c.Mem.Read(addr, b); err != nil {
 			return info, err
 		}
-		if info = abi.ParseSigInfo(b); (info.Code >= 0 || info.Code == abi.SI_TKILL) && target != c.Thread.TID {
+		if info = abi.ParseSigInfo(b); table[c.Number].Name == "pidfd_send_signal" && info.Signal != abi.Signal(signal) {
+			return info, abi.EINVAL
+		} else if (info.Code >= 0 || info.Code == abi.SI_TKILL) && target != c.Thread.TID {
 			return info, abi.EPERM
 		}
 	}

@@ -12,7 +12,6 @@ import (
 func init() {
 	const limitGap = "the limit on message queues is not enforced"
 	declare(
-		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
 		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
@@ -27,19 +26,6 @@ func init() {
 			return limit(c, c.Thread.Process.PID, c.Int(0), c.Args[1], 0)
 		}},
 	)
-}
-
-func sysUname(c *Call) (uint64, error) {
-	var fields [6][65]byte
-	release := abi.KernelRelease
-	if c.Thread.Personality&abi.UNAME26 != 0 {
-		release = abi.OldKernelRelease
-	}
-	for i, text := range []string{"Linux", abi.Hostname, release, abi.KernelVersion, "riscv64", abi.DomainName} {
-		copy(fields[i][:], text)
-	}
-	c.Store(c.Args[0], &fields)
-	return 0, nil
 }
 
 func sysSysinfo(c *Call) (uint64, error) {

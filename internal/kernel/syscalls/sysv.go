@@ -4,13 +4,14 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/sysctl"
 	"rookery/internal/kernel/vm"
 )
 
 // What the three kinds of System V IPC have in common: the calls that get an object, and most of those that control it.
 
 func init() {
-	const limitsGap = "the limits are Linux's defaults, and cannot be changed"
+	const limitsGap = "a limit on the number of objects that the job has lowered counts only those with the lowest indexes"
 	declare(
 		Syscall{Name: "msgget", Run: func(c *Call) (uint64, error) { return getIPC(c, sysv.Queue, 0, c.Args[1]) }, Changes: true, Gap: limitsGap},
 		Syscall{Name: "semget", Run: sysSemget, Changes: true, Gap: limitsGap},
@@ -30,7 +31,16 @@ func askIPC[Answer any](c *Call, r node.Request) (Answer, error) {
 }
 
 func getIPC(c *Call, kind sysv.Kind, size, flags uint64) (uint64, error) {
+	values, err := c.settings()
+	if err != nil {
+		return 0, err
+	}
 	get := &sysv.Get{Kind: kind, Key: int32(c.Args[0]), Size: size, Flags: uint32(flags), PID: c.Thread.Process.PID, By: c.Thread.Credentials}
+	get.Limits = [...]sysv.Limits{
+		sysv.Queue:   {Objects: values.Numbers[sysctl.MsgMni], Bytes: values.Numbers[sysctl.MsgMnb]},
+		sysv.Set:     {Objects: values.Numbers[sysctl.SemMni], Bytes: abi.SEMMSL},
+		sysv.Segment: {Objects: values.Numbers[sysctl.ShmMni], Bytes: values.Numbers[sysctl.ShmMax]},
+	}[kind]
 	id, err := get.Do(c.Task, &c.Ask)
 	return uint64(id), err
 }
@@ -105,12 +115,16 @@ func controlIPC(c *Call, r *sysv.Control, addr uint64) (uint64, error) {
 		r.MayNotLock = a.Limits[abi.RLIMIT_MEMLOCK].Cur == 0
 	}
 	if command == abi.IPC_SET && !c.Ask.Begun() {
+		values, err := c.settings()
+		if err != nil {
+			return 0, err
+		}
 		var given sysv.Status
 		whole, perm := structOf(kind, &given)
 		if err := c.Load(addr, whole); err != nil {
 			return 0, err
 		}
-		r.Perm, r.Capacity = *perm, given.Queue.Qbytes
+		r.Perm, r.Capacity, r.MostCapacity = *perm, given.Queue.Qbytes, values.Numbers[sysctl.MsgMnb]
 	}
 	status, err := askIPC[sysv.Status](c, r)
 	if c.Changed = command != abi.IPC_STAT; err != nil || c.Changed {
@@ -126,7 +140,7 @@ func controlIPC(c *Call, r *sysv.Control, addr uint64) (uint64, error) {
 var ipcListingOf = stateOf[node.Round]()
 
 // summarizeIPC stores a kind's limits, or its usage, and returns the highest index that is in use.
-func summarizeIPC(c *Call, kind sysv.Kind, addr uint64, usage bool, summarize func([]sysv.Status, bool) any) (uint64, error) {
+func summarizeIPC(c *Call, kind sysv.Kind, addr uint64, usage bool, summarize func([]sysv.Status, bool, *sysctl.Values) any) (uint64, error) {
 	if c.ipcID() < 0 {
 		return 0, abi.EINVAL
 	}
@@ -134,7 +148,11 @@ func summarizeIPC(c *Call, kind sysv.Kind, addr uint64, usage bool, summarize fu
 	if err != nil {
 		return 0, err
 	}
-	if c.Store(addr, summarize(objects, usage)); len(objects) == 0 {
+	values, err := c.settings()
+	if err != nil {
+		return 0, err
+	}
+	if c.Store(addr, summarize(objects, usage, values)); len(objects) == 0 {
 		return 0, nil
 	}
 	return uint64(objects[len(objects)-1].ID.Index()), nil
@@ -142,9 +160,9 @@ func summarizeIPC(c *Call, kind sysv.Kind, addr uint64, usage bool, summarize fu
 
 // The fields of struct msginfo and struct seminfo that limit nothing on Linux have the values that they have there.
 
-func summarizeQueues(queues []sysv.Status, usage bool) any {
+func summarizeQueues(queues []sysv.Status, usage bool, v *sysctl.Values) any {
 	info := abi.Msginfo{
-		Max: abi.MSGMAX, Mnb: abi.MSGMNB, Mni: abi.MSGMNI,
+		Max: int32(v.Numbers[sysctl.MsgMax]), Mnb: int32(v.Numbers[sysctl.MsgMnb]), Mni: int32(v.Numbers[sysctl.MsgMni]),
 		Pool: abi.MSGMNI * abi.MSGMNB / 1024, Map: abi.MSGMNB, Tql: abi.MSGMNB, Ssz: 16, Seg: 0xffff,
 	}
 	if usage {
@@ -156,9 +174,9 @@ func summarizeQueues(queues []sysv.Status, usage bool) any {
 	return info
 }
 
-func summarizeSets(sets []sysv.Status, usage bool) any {
+func summarizeSets(sets []sysv.Status, usage bool, v *sysctl.Values) any {
 	info := abi.Seminfo{
-		Mni: abi.SEMMNI, Mns: abi.SEMMNS, Msl: abi.SEMMSL, Opm: abi.SEMOPM, Vmx: abi.SEMVMX,
+		Mni: int32(v.Numbers[sysctl.SemMni]), Mns: abi.SEMMNS, Msl: abi.SEMMSL, Opm: abi.SEMOPM, Vmx: abi.SEMVMX,
 		Map: abi.SEMMNS, Mnu: abi.SEMMNS, Ume: abi.SEMOPM, Usz: 20, Aem: abi.SEMVMX,
 	}
 	if usage {
@@ -170,9 +188,9 @@ func summarizeSets(sets []sysv.Status, usage bool) any {
 	return info
 }
 
-func summarizeSegments(segments []sysv.Status, usage bool) any {
+func summarizeSegments(segments []sysv.Status, usage bool, v *sysctl.Values) any {
 	if !usage {
-		return abi.Shminfo{Max: abi.SHMMAX, Min: 1, Mni: abi.SHMMNI, Seg: abi.SHMMNI, All: abi.SHMALL}
+		return abi.Shminfo{Max: v.Numbers[sysctl.ShmMax], Min: 1, Mni: v.Numbers[sysctl.ShmMni], Seg: v.Numbers[sysctl.ShmMni], All: abi.SHMALL}
 	}
 	info := abi.ShmUsage{UsedIDs: int32(len(segments))}
 	for _, s := range segments {

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/ipc/sysv"
+	"rookery/internal/kernel/sysctl"
 )
 
 func init() {
@@ -21,10 +22,14 @@ func queueCall(c *Call, flags uint64) sysv.QueueCall {
 func sysMsgsnd(c *Call) (uint64, error) {
 	send := &sysv.Send{QueueCall: queueCall(c, c.Args[3])}
 	if m := &send.Message; !c.Ask.Begun() {
-		if err := c.Load(c.Args[1], &m.Type); err != nil {
+		values, err := c.settings()
+		if err == nil {
+			err = c.Load(c.Args[1], &m.Type)
+		}
+		if err != nil {
 			return 0, err
 		}
-		if c.Args[2] > abi.MSGMAX || send.ID < 0 || m.Type < 1 {
+		if c.Args[2] > values.Numbers[sysctl.MsgMax] || send.ID < 0 || m.Type < 1 {
 			return 0, abi.EINVAL
 		}
 		m.Text = make([]byte, c.Args[2])

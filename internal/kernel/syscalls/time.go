@@ -18,7 +18,7 @@ func init() {
 		}},
 		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep},
 		Syscall{Name: "times", Run: sysTimes},
-		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time and present memory"},
+		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time, and the most private memory that the process has had on one kernel"},
 		Syscall{Name: "getitimer", Run: sysGetitimer},
 		Syscall{Name: "setitimer", Run: sysSetitimer},
 		Syscall{Name: "timer_create", Run: sysTimerCreate},
@@ -229,7 +229,7 @@ func sysGetrusage(c *Call) (uint64, error) {
 	switch c.Int(0) {
 	case self:
 	case children:
-		usage = proc.Usage{Own: usage.Children}
+		usage = proc.Usage{Own: usage.Children, Peak: usage.ChildPeak}
 	case thread:
 		usage.Own = c.Thread.CPUTime()
 	default:
@@ -240,7 +240,7 @@ func sysGetrusage(c *Call) (uint64, error) {
 }
 
 func rusage(u proc.Usage) abi.Rusage {
-	return abi.Rusage{User: abi.NewTimeval(u.Own.User), System: abi.NewTimeval(u.Own.System), MaxRSS: int64(u.Resident >> 10)}
+	return abi.Rusage{User: abi.NewTimeval(u.Own.User), System: abi.NewTimeval(u.Own.System), MaxRSS: int64(u.Peak >> 10)}
 }
 
 func (c *Call) setTimer(id int, times *[2]abi.Timespec, absolute bool) (proc.TimerState, error) {

@@ -28,7 +28,7 @@ func wait(c *Call, child, group proc.PID, options uint32, usage uint64) (proc.Wa
 	p := c.Thread.Process
 	found, err := node.Do[proc.Waited](c.Task, &c.Ask, p.Home, &proc.Wait{Parent: p.PID, Child: child, Group: group, Options: options})
 	if found.PID != 0 && err == nil && usage != 0 {
-		c.Store(usage, rusage(proc.Usage{Own: found.Cost.Times(c.Node)}))
+		c.Store(usage, rusage(proc.Usage{Own: found.Cost.Times(c.Node), Peak: found.Peak}))
 	}
 	c.Changed = found.PID != 0 && options&abi.WNOWAIT == 0
 	return found, err

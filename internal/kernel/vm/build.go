@@ -1,11 +1,13 @@
 package vm
 
 import (
+	"strings"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(listMappings{}, []Mapping(nil)) }
+func init() { codec.Register(listMappings{}, []Listed(nil)) }
 
 // Map adds a mapping to a space that no thread has used yet, in place of whatever is there. It takes
 // a reference of its own. The range must lie in one arena.
@@ -40,8 +42,20 @@ func (s *Space) Size() (bytes uint64) {
 	return bytes
 }
 
-// Mappings lists every mapping, at the root, for /proc. It may return ErrWait.
-func (s *Space) Mappings(t *node.Task, round *node.Round) ([]Mapping, error) {
+// A Listed is a mapping as /proc and a core file need it.
+type Listed struct {
+	Mapping
+	// Resident is how many of its bytes are in memory, as mincore has it.
+	Resident uint64
+}
+
+// Own reports whether its bytes may be found in no file.
+func (m *Listed) Own() bool {
+	return m.Source == nil || m.written || m.Shared && strings.HasSuffix(m.Source.Path, " (deleted)")
+}
+
+// List lists every mapping, at the root. It may return ErrWait.
+func (s *Space) List(t *node.Task, round *node.Round) ([]Listed, error) {
 	if round.Len() == 0 {
 		for _, a := range s.arenas {
 			round.Ask(t, a.home(), listMappings{a.pages.id})
@@ -50,26 +64,47 @@ func (s *Space) Mappings(t *node.Task, round *node.Round) ([]Mapping, error) {
 	if err := round.Wait(); err != nil {
 		return nil, err
 	}
-	var all []Mapping
+	var all []Listed
 	for i := range round.Len() {
 		answer, _ := round.Answer(i)
-		some, _ := answer.([]Mapping)
+		some, _ := answer.([]Listed)
 		all = append(all, some...)
 	}
 	return all, nil
 }
 
+// Mappings is List, without the counts.
+func (s *Space) Mappings(t *node.Task, round *node.Round) (all []Mapping, _ error) {
+	listed, err := s.List(t, round)
+	for _, m := range listed {
+		all = append(all, m.Mapping)
+	}
+	return all, err
+}
+
 type listMappings struct{ Arena ObjectID }
 
 func (r listMappings) Serve(t *node.Task) (any, error) {
-	var all []Mapping
+	var all []Listed
 	if a := Of(t.Node).arena(r.Arena); a != nil {
 		if err := a.callIn(t, everything); err != nil {
 			return nil, err
 		}
 		for _, m := range a.mappings {
-			all = append(all, *m.part(m.Start, m.End))
+			all = append(all, Listed{*m.part(m.Start, m.End), a.resident(m)})
 		}
 	}
 	return all, nil
+}
+
+func (a *arena) resident(m *Mapping) (bytes uint64) {
+	if !m.anonymous() || m.Marks&Locked != 0 {
+		return m.End - m.Start
+	}
+	for _, p := range a.pages.pages.each(spanOf(m.Start, m.End)) {
+		if p.frame != nil || p.line != nil {
+			bytes += PageSize
+		}
+	}
+	return bytes
 }

@@ -99,6 +99,9 @@ func (o *Object) modeOf(p page) mode {
 // setFrame replaces a page's frame. It takes over the reference to f, which may be nil.
 func (o *Object) setFrame(p *page, f *frame) {
 	before := o.frames
+	if s := o.space; s != nil && (f != nil || p.frame != nil) {
+		s.noteFrame(f != nil)
+	}
 	if p.frame != nil {
 		o.memory.release(p.frame)
 		o.frames--

@@ -29,6 +29,9 @@ type Space struct {
 	watched    bool
 	frozen     bool
 	thawed     node.Queue
+	// peak is the most that was resident here, unless it has grown since.
+	peak  uint64
+	grown bool
 
 	// The rest is kept at the root.
 
@@ -96,6 +99,17 @@ func (s *Space) Resident() (bytes uint64) {
 		bytes += uint64(a.pages.frames) * PageSize
 	}
 	return bytes
+}
+
+// Peak is the most that Resident has been.
+func (s *Space) Peak() uint64 { return max(s.peak, s.Resident()) }
+
+// noteFrame comes before a page gets a frame, or loses one. The sum is taken only where it turns.
+func (s *Space) noteFrame(gained bool) {
+	if s.grown && !gained {
+		s.peak = s.Peak()
+	}
+	s.grown = gained
 }
 
 // Retain adds a user, at the root.

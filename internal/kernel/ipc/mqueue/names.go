@@ -37,15 +37,16 @@ func checkName(name string) error {
 	return nil
 }
 
-// DefaultAttributes are those of a queue that is made with none, and the most that takes no privilege.
+// DefaultAttributes are those of a queue that is made with none.
 var DefaultAttributes = Attributes{MostMessages: 10, MessageSize: 8192}
 
 // Open is the request of mq_open. Its answer is a caps.Ticket.
 type Open struct {
 	Name        string
 	Flags, Mode uint32
-	Attributes  Attributes
-	By          *cred.Credentials
+	// Most is what takes no privilege.
+	Attributes, Most Attributes
+	By               *cred.Credentials
 }
 
 // Serve implements node.Request.
@@ -67,8 +68,8 @@ func (r Open) Serve(t *node.Task) (any, error) {
 		}
 	case r.Flags&abi.O_CREAT == 0:
 		return nil, abi.ENOENT
-	case a.MostMessages <= 0 || a.MostMessages > mostMessages || a.MessageSize <= 0 || a.MessageSize > LargestMessage,
-		(a.MostMessages > DefaultAttributes.MostMessages || a.MessageSize > DefaultAttributes.MessageSize) && !r.By.Capable(abi.CAP_SYS_RESOURCE):
+	case a.MostMessages <= 0 || a.MostMessages > MostMessages || a.MessageSize <= 0 || a.MessageSize > LargestMessage,
+		(a.MostMessages > r.Most.MostMessages || a.MessageSize > r.Most.MessageSize) && !r.By.Capable(abi.CAP_SYS_RESOURCE):
 		return nil, abi.EINVAL
 	case !caps.Reserve(n, overhead):
 		return nil, abi.ENOSPC

@@ -21,7 +21,7 @@ func init() {
 const (
 	MostPriority   = 32767
 	LargestMessage = 16 << 20
-	mostMessages   = 65536
+	MostMessages   = 65536
 )
 
 // Attributes are a struct mq_attr.

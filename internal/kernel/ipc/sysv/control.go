@@ -43,7 +43,9 @@ type Control struct {
 	// Perm, and for a queue Capacity, are what IPC_SET sets.
 	Perm     abi.IPCPerm
 	Capacity uint64
-	By       *cred.Credentials
+	// MostCapacity is what takes no privilege.
+	MostCapacity uint64
+	By           *cred.Credentials
 	// MayNotLock says that the caller has an RLIMIT_MEMLOCK of zero.
 	MayNotLock bool
 
@@ -101,7 +103,7 @@ func (c *Control) permit(h *header) error {
 }
 
 func (c *Control) set(n *node.Node, o object) error {
-	if c.Capacity > abi.MSGMNB && !c.By.Capable(abi.CAP_SYS_RESOURCE) {
+	if c.Capacity > c.MostCapacity && !c.By.Capable(abi.CAP_SYS_RESOURCE) {
 		return abi.EPERM
 	} else if c.Perm.UID == math.MaxUint32 || c.Perm.GID == math.MaxUint32 {
 		return abi.EINVAL

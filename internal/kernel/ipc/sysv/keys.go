@@ -36,15 +36,19 @@ type keyEntry struct {
 
 // Get is the request of msgget, semget and shmget. Its answer is an ID.
 type Get struct {
-	Kind  Kind
-	Key   int32
-	Size  uint64 // in semaphores, or bytes
-	Flags uint32
-	PID   int32
-	By    *cred.Credentials
+	Kind   Kind
+	Key    int32
+	Size   uint64 // in semaphores, or bytes
+	Flags  uint32
+	PID    int32
+	By     *cred.Credentials
+	Limits Limits
 
 	confirm, create node.Ask
 }
+
+// Limits are those of the caller's job, for one kind of object. Bytes is a new queue's capacity, or the most that a segment can have.
+type Limits struct{ Objects, Bytes uint64 }
 
 // Do makes the request, as node.Do would.
 func (g *Get) Do(t *node.Task, ask *node.Ask) (ID, error) {
@@ -141,25 +145,26 @@ func (f forgetKey) Deliver(n *node.Node, _ node.ID) {
 
 // create makes an object on the first kernel that has a free index, starting with the caller's.
 type create struct {
-	kind  Kind
-	key   int32
-	size  uint64
-	flags uint32
-	pid   int32
-	owner cred.Owner
-	tried int
+	kind   Kind
+	key    int32
+	size   uint64
+	flags  uint32
+	pid    int32
+	owner  cred.Owner
+	limits Limits
+	tried  int
 }
 
 func (g *Get) creation() *create {
-	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID, owner: g.By.Acting()}
+	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID, owner: g.By.Acting(), limits: g.Limits}
 }
 
 func (c *create) Serve(t *node.Task) (any, error) {
 	n := t.Node
-	if c.kind != Queue && (c.size == 0 || c.size > largestSegment) {
+	if c.kind != Queue && (c.size == 0 || c.size > min(largestSegment, c.limits.Bytes)) {
 		return nil, abi.EINVAL
 	}
-	id, free := newID(n, c.kind)
+	id, free := newID(n, c.kind, int(c.limits.Objects))
 	if c.tried++; !free && c.tried == n.Kernels() {
 		return nil, abi.ENOSPC
 	} else if !free {

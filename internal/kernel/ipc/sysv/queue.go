@@ -38,7 +38,7 @@ type stamp struct {
 	time int64
 }
 
-func newQueue(*node.Node, *create) (object, error) { return &queue{capacity: abi.MSGMNB}, nil }
+func newQueue(_ *node.Node, c *create) (object, error) { return &queue{capacity: c.limits.Bytes}, nil }
 
 func (q *queue) size() uint64 { return 0 }
 

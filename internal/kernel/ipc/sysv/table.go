@@ -16,9 +16,6 @@ const (
 	kinds
 )
 
-// mostObjects is how many of each kind the chip can have.
-var mostObjects = [kinds]int{Queue: abi.MSGMNI, Set: abi.SEMMNI, Segment: abi.SHMMNI}
-
 // An ID identifies an object. As on Linux, it is an index with a sequence number above it, so that an
 // identifier is not soon used again. Indexes are dealt out to the kernels in turn.
 type ID int32
@@ -80,14 +77,14 @@ func Leftovers(n *node.Node) int {
 	return len(s.keys) + len(s.adjusted) + len(s.shared) + len(s.unsent) + len(all(n, Queue)) + len(all(n, Set)) + len(all(n, Segment))
 }
 
-// newID names a free slot of this kernel, if it has one.
-func newID(n *node.Node, kind Kind) (ID, bool) {
+// newID names a free slot of this kernel, if it has one among the first so many of the chip.
+func newID(n *node.Node, kind Kind, most int) (ID, bool) {
 	tb := &part.Of(n).tables[kind]
 	for tb.filled < len(tb.slots) && tb.slots[tb.filled] != nil {
 		tb.filled++
 	}
 	index := tb.filled*n.Kernels() + int(n.ID)
-	if index >= mostObjects[kind] {
+	if index >= most {
 		return 0, false
 	}
 	id := ID(tb.sequence)<<indexBits | ID(index)

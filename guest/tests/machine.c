@@ -1,0 +1,187 @@
+/* What root may set about the machine, and what a process can learn of itself or leaves behind. */
+#include "check.h"
+
+#include <elf.h>
+#include <sys/msg.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/utsname.h>
+
+#define MIB (1L << 20)
+
+static const char *text_of(const char *path) {
+    static char text[1 << 16];
+    int fd = OK(open(path, O_RDONLY));
+    text[OK(read(fd, text, sizeof text - 1))] = 0;
+    OK(close(fd));
+    return text;
+}
+
+static int set(const char *path, const char *text) {
+    int fd = open(path, O_WRONLY | O_CREAT | O_TRUNC, 0);
+    return fd < 0 ? fd : write(fd, text, strlen(text));
+}
+
+CHIP_CASE(name_is_the_same_on_every_cpu) {
+    struct utsname names;
+    EXITS(CHILD(1, OK(sethostname("builder", 7)); OK(set("/proc/sys/kernel/domainname", "example\n"))), 0);
+    for (int cpu = 0; cpu < 4; cpu++) {
+        on_cpu(cpu);
+        OK(uname(&names));
+        CHECK_STR(names.nodename, "builder");
+        CHECK_STR(names.domainname, "example");
+        CHECK_STR(text_of("/proc/sys/kernel/hostname"), "builder\n");
+    }
+    CHECK_ERR(sethostname(names.nodename, 65), EINVAL);
+    CHECK_ERR(set("/proc/sys/kernel/osrelease", "1"), EACCES);
+    EXITS(CHILD(2, OK(setuid(1)); CHECK_ERR(sethostname("", 0), EPERM); CHECK_ERR(set("/proc/sys/kernel/hostname", "x"), EACCES)), 0);
+}
+
+CHIP_CASE(limits_of_ipc_can_be_set) {
+    struct { long type; char text[16]; } message = {1};
+    int ends[2];
+    OK(set("/proc/sys/kernel/msgmax", "8"));
+    OK(set("/proc/sys/fs/pipe-max-size", "5000\n"));
+    CHECK_ERR(set("/proc/sys/kernel/msgmni", "many"), EINVAL);
+    CHECK_STR(text_of("/proc/sys/fs/pipe-max-size"), "8192\n");
+    EXITS(CHILD(1, {
+        int queue = OK(msgget(IPC_PRIVATE, 0600));
+        CHECK_ERR(msgsnd(queue, &message, 9, 0), EINVAL);
+        OK(msgsnd(queue, &message, 8, 0));
+        OK(msgctl(queue, IPC_RMID, NULL));
+        OK(set("/proc/sys/kernel/msgmni", "0"));
+        CHECK_ERR(msgget(IPC_PRIVATE, 0600), ENOSPC);
+        OK(setuid(1));
+        OK(pipe(ends));
+        CHECK_EQ(fcntl(ends[0], F_GETPIPE_SZ), 8192);
+        CHECK_ERR(fcntl(ends[0], F_SETPIPE_SZ, 8193), EPERM);
+    }), 0);
+}
+
+static atomic_int stage;
+
+static void *await_name(void *cpu) {
+    char name[16];
+    on_cpu((long)cpu);
+    stage = 1;
+    AWAIT(stage == 2);
+    OK(prctl(PR_GET_NAME, name));
+    CHECK_STR(name, "worker");
+    return NULL;
+}
+
+CASE(thread_is_named_by_another) {
+    on_cpu(0);
+    pthread_t thread = start_thread(await_name, 1);
+    AWAIT(stage);
+    CHECK_EQ(pthread_setname_np(thread, "worker"), 0);
+    stage = 2;
+    join_thread(thread);
+}
+
+static void use_and_free(long size) {
+    char *p = private_memory(size);
+    for (long i = 0; i < size; i += PAGE) p[i] = 1;
+    OK(munmap(p, size));
+}
+
+CASE(usage_has_the_most_memory_that_was_used) {
+    struct rusage usage;
+    pid_t pid = CHILD(1, {
+        EXITS(CHILD(1, use_and_free(6 * MIB)), 0);
+        use_and_free(3 * MIB);
+        on_cpu(2);
+        OK(getrusage(RUSAGE_SELF, &usage));
+        CHECK(usage.ru_maxrss >= 2048 && usage.ru_maxrss < 5120);
+    });
+    int status;
+    OK(wait4(pid, &status, 0, &usage));
+    CHECK(status == 0 && usage.ru_maxrss >= 5120);
+    OK(getrusage(RUSAGE_CHILDREN, &usage));
+    CHECK(usage.ru_maxrss >= 5120);
+}
+
+CASE(proc_has_limits_and_resident_pages) {
+    char line[64];
+    OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){77, 88}));
+    CHECK(strstr(text_of("/proc/self/limits"), "Max open files            77                   88                   files"));
+    char *p = (char *)OK(mmap(NULL, 9 * PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) + PAGE;
+    OK(mprotect(p, 7 * PAGE, PROT_READ | PROT_WRITE));
+    p[0] = p[5 * PAGE] = 1;
+    snprintf(line, sizeof line, "%08lx-", (long)p);
+    FILE *smaps = fopen("/proc/self/smaps", "r");
+    long resident = -1;
+    char text[512];
+    while (fgets(text, sizeof text, smaps) && strncmp(text, line, strlen(line))) {}
+    while (fgets(text, sizeof text, smaps) && sscanf(text, "Rss: %ld", &resident) != 1) {}
+    CHECK_EQ(resident, 8);
+}
+
+static volatile long marks[2 * PAGE];
+
+CHIP_CASE(core_file_has_the_memory_of_every_cpu) {
+    char name[32];
+    siginfo_t info;
+    OK(set("/proc/sys/kernel/core_pattern", "core.%p"));
+    DIES(CHILD(1, abort()), SIGABRT);
+    pid_t pid = CHILD(1, {
+        OK(setrlimit(RLIMIT_CORE, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY}));
+        stage = 0;
+        start_thread(await_name, 2);
+        AWAIT(stage);
+        marks[PAGE] = 12345;
+        on_cpu(3);
+        abort();
+    });
+    OK(waitid(P_PID, pid, &info, WEXITED));
+    CHECK(info.si_code == CLD_DUMPED && info.si_status == SIGABRT);
+    snprintf(name, sizeof name, "core.%d", pid);
+    int fd = OK(open(name, O_RDONLY));
+    Elf64_Ehdr header;
+    Elf64_Phdr segment;
+    long mark = 0, at = (long)&marks[PAGE];
+    CHECK(read(fd, &header, sizeof header) == sizeof header && header.e_type == ET_CORE);
+    for (int i = 0; i < header.e_phnum; i++) {
+        CHECK_EQ(read(fd, &segment, sizeof segment), sizeof segment);
+        if (at - segment.p_vaddr < segment.p_filesz) OK(pread(fd, &mark, sizeof mark, segment.p_offset + at - segment.p_vaddr));
+    }
+    CHECK_EQ(mark, 12345);
+}
+
+CHIP_CASE(nice_thread_gets_less_of_its_core) {
+    atomic_long *counts = shared_memory(PAGE);
+    pid_t pids[2];
+    on_cpu(0);
+    for (int i = 0; i < 2; i++) pids[i] = CHILD(0, {
+        OK(nice(10 * i));
+        AWAIT(counts[2]);
+        while (counts[0] < 3000000) counts[i]++;
+    });
+    counts[2] = 1;
+    for (int i = 0; i < 2; i++) EXITS(pids[i], 0);
+    CHECK(counts[1] < counts[0] / 2);
+}
+
+CASE(copy_file_range_refuses_what_it_cannot_count) {
+    int from = OK(memfd_create("", 0)), to = OK(memfd_create("", 0)), ends[2];
+    OK(pipe(ends));
+    CHECK_EQ(write(from, "text", 4), 4);
+    CHECK_ERR(copy_file_range(from, &(off64_t){0}, ends[1], &(off64_t){0}, 1, 0), EINVAL);
+    CHECK_ERR(copy_file_range(from, &(off64_t){1}, to, NULL, SIZE_MAX, 0), EOVERFLOW);
+}
+
+/* Linux has had these since 6.12. */
+CHIP_CASE(fcntl_tells_what_an_open_did) {
+    enum { DUPFD_QUERY = 1027, CREATED_QUERY };
+    int made = OK(open("file", O_CREAT, 0600)), found = OK(open("file", O_CREAT, 0600));
+    CHECK(fcntl(made, CREATED_QUERY) == 1 && fcntl(found, CREATED_QUERY) == 0);
+    CHECK(fcntl(made, DUPFD_QUERY, OK(dup(made))) == 1 && fcntl(made, DUPFD_QUERY, found) == 0);
+}
+
+CHIP_CASE(only_a_lone_thread_unshares) {
+    OK(unshare(CLONE_FILES | CLONE_FS));
+    CHECK_ERR(unshare(CLONE_NEWNS), EPERM);
+    start_thread(await_name, 1);
+    CHECK_ERR(unshare(CLONE_FILES), EINVAL);
+    CHECK_ERR(close_range(100, 100, CLOSE_RANGE_UNSHARE), EINVAL);
+}

@@ -1,0 +1,108 @@
+package procfs
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"strconv"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/ipc/mqueue"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/sysctl"
+)
+
+// The files of /proc/sys that root may write. Package sysctl has their values, for each job.
+
+// A writer takes all of a file's new text, in steps.
+type writer func(t *node.Task, q *fs.Query, text string) error
+
+type setting struct {
+	path  string
+	read  reader
+	write writer
+}
+
+var settings = []setting{
+	textSetting("sys/kernel/core_pattern", sysctl.CorePattern, 127),
+	textSetting("sys/kernel/domainname", sysctl.Domainname, abi.HOST_NAME_MAX),
+	textSetting("sys/kernel/hostname", sysctl.Hostname, abi.HOST_NAME_MAX),
+	numberSetting("sys/kernel/msgmax", sysctl.MsgMax, 0, mqueue.LargestMessage),
+	numberSetting("sys/kernel/msgmnb", sysctl.MsgMnb, 0, math.MaxInt32),
+	numberSetting("sys/kernel/msgmni", sysctl.MsgMni, 0, abi.IPCMNI),
+	numberSetting("sys/kernel/shmmax", sysctl.ShmMax, 0, math.MaxUint64),
+	numberSetting("sys/kernel/shmmni", sysctl.ShmMni, 0, abi.IPCMNI),
+	numberSetting("sys/fs/mqueue/msg_max", sysctl.MqueueMsgMax, 1, mqueue.MostMessages),
+	numberSetting("sys/fs/mqueue/msgsize_max", sysctl.MqueueMsgsizeMax, 128, mqueue.LargestMessage),
+	numberSetting("sys/fs/pipe-max-size", sysctl.PipeMaxSize, 0, ipc.MaxPipeSize),
+	{"sys/kernel/sem", readSem, writeSem},
+}
+
+func settingFiles() (files []fixedFile) {
+	for _, s := range settings {
+		files = append(files, fixedFile{s.path, s.read})
+	}
+	return files
+}
+
+// writerOf returns nil for a file that cannot be written.
+func writerOf(path string) writer {
+	for _, s := range settings {
+		if s.path == path {
+			return s.write
+		}
+	}
+	return nil
+}
+
+func valuesOf(t *node.Task, q *fs.Query) *sysctl.Values { return sysctl.Of(t.Node, q.Job.Name()) }
+
+func textSetting(path string, which sysctl.Text, longest int) setting {
+	return setting{
+		path,
+		func(t *node.Task, q *fs.Query, _ int) (string, error) { return valuesOf(t, q).Texts[which] + "\n", nil },
+		func(t *node.Task, q *fs.Query, text string) error {
+			text = text[:strings.IndexAny(text+"\n", "\n\x00")]
+			if which == sysctl.CorePattern && strings.HasPrefix(text, "|") { // no program is started for a core
+				return abi.EINVAL
+			}
+			return which.Set(t, &q.Asks[0], q.Job.Name(), text[:min(len(text), longest)])
+		},
+	}
+}
+
+func numberSetting(path string, which sysctl.Number, least, most uint64) setting {
+	return setting{
+		path,
+		func(t *node.Task, q *fs.Query, _ int) (string, error) {
+			return fmt.Sprintln(valuesOf(t, q).Numbers[which]), nil
+		},
+		func(t *node.Task, q *fs.Query, text string) error {
+			value, err := strconv.ParseUint(strings.TrimSpace(text), 0, 64)
+			if err != nil || value < least || value > most {
+				return abi.EINVAL
+			} else if which == sysctl.PipeMaxSize {
+				value = 1 << bits.Len64(max(value, abi.PIPE_BUF)-1)
+			}
+			return which.Set(t, &q.Asks[0], q.Job.Name(), value)
+		},
+	}
+}
+
+// Of the four limits on semaphores, only the last can be changed.
+var fixedSem = fmt.Sprintf("%d\t%d\t%d\t", abi.SEMMSL, abi.SEMMNS, abi.SEMOPM)
+
+func readSem(t *node.Task, q *fs.Query, _ int) (string, error) {
+	return fixedSem + fmt.Sprintln(valuesOf(t, q).Numbers[sysctl.SemMni]), nil
+}
+
+func writeSem(t *node.Task, q *fs.Query, text string) error {
+	sets, same := strings.CutPrefix(strings.Join(strings.Fields(text), "\t"), fixedSem)
+	if !same {
+		return abi.EINVAL
+	}
+	return numberSetting("", sysctl.SemMni, 0, abi.IPCMNI).write(t, q, sets)
+}

@@ -1,0 +1,67 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestUser(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 4), t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "private"), []byte("mine\n"), 0o600))(t)
+	as := func(user, script string) string {
+		return run(t, on(t, chip, "exec", "--user", user, "--dir", dir, "sh", "-c", script))
+	}
+	expect(t, "a listed user", as("nobody", "id -un; id -gn; echo $HOME"), "nobody\nnogroup\n/nonexistent\n")
+	expect(t, "a number", as("1234", "id -u; id -g; echo $HOME"), "1234\n1234\n/tmp\n")
+	expect(t, "a group", as("daemon:users", "id -un; id -Gn"), "daemon\nusers\n")
+	expect(t, "the folder", as("1234", "stat -c %u:%g private; cat private >copy; cat copy >/dev/stdout"), "1234:1234\nmine\n")
+	expect(t, "the copy", string(must(os.ReadFile(filepath.Join(dir, "copy")))(t)), "mine\n")
+
+	run(t, on(t, chip, "exec", "sh", "-c", "echo secret >/tmp/roots; chmod 600 /tmp/roots; cp /bin/cat /tmp/cat; chmod u+s /tmp/cat"))
+	expect(t, "the refusals", as("nobody", "(cat /tmp/roots; rm -f /tmp/roots; ls /root; kill -0 1) 2>&1 | sed -n 's/.*: //p'"),
+		"Permission denied\nOperation not permitted\nPermission denied\nOperation not permitted\n")
+	expect(t, "a set-uid program", as("nobody", "/tmp/cat /tmp/roots"), "secret\n")
+
+	said, _ := on(t, chip, "exec", "--user", "stranger", "true").CombinedOutput()
+	if !strings.Contains(string(said), `/etc/passwd has no "stranger"`) {
+		t.Errorf("for a user that is not listed, the command said %q", said)
+	}
+}
+
+func TestHostnameIsTheJobsOwn(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	job := begin(t, on(t, chip, "exec", "sh", "-c", "echo mine >/proc/sys/kernel/hostname; uname -n; read wait; uname -n"))
+	job.await("mine\n")
+	expect(t, "another job's", run(t, on(t, chip, "exec", "uname", "-n")), "rookery\n")
+	job.stdin.Close()
+	expect(t, "its own", job.ends(0), "mine\nmine\n")
+}
+
+func TestGDBReadsACoreFile(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, ".", crossCompiler+" -g -static -pthread testdata/debuggee.c -o "+dir+"/debuggee")
+	said := run(t, runInImage(t, "--dir", dir, "bash", "-c", "ulimit -c unlimited; (./debuggee crash; true) 2>&1"))
+	expect(t, "the shell's word", regexp.MustCompile(`\(core dumped\)`).FindString(said), "(core dumped)")
+	said = run(t, exec.CommandContext(within(t, 1), "gdb-multiarch", "-nx", "-batch", "-ex", "print argv[1]", dir+"/debuggee", dir+"/core"))
+	if !regexp.MustCompile(`(?s)terminated with signal SIGSEGV.*in main \(argc=2.*"crash"`).MatchString(said) {
+		t.Errorf("gdb said:\n%s", said)
+	}
+}
+
+func TestAddressSanitizerWithThreads(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, ".", "cp testdata/sanitized.c "+dir)
+	said := run(t, runInImage(t, "--dir", dir, "-e", "ASAN_OPTIONS=detect_leaks=0", "sh", "-c",
+		"gcc -g -fsanitize=address -pthread sanitized.c && ./a.out && echo clean && ! ./a.out errs 2>&1"))
+	if !regexp.MustCompile(`(?s)^clean\n.*heap-use-after-free.*WRITE of size 1 .* thread T8.*in churn`).MatchString(said) {
+		t.Errorf("the sanitizer said:\n%s", said)
+	}
+}
