@@ -5,6 +5,7 @@
 #include <sys/msg.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/sysmacros.h>
 #include <sys/utsname.h>
 
 #define MIB (1L << 20)
@@ -49,6 +50,10 @@ CHIP_CASE(limits_of_ipc_can_be_set) {
         CHECK_ERR(msgsnd(queue, &message, 9, 0), EINVAL);
         OK(msgsnd(queue, &message, 8, 0));
         OK(msgctl(queue, IPC_RMID, NULL));
+        OK(set("/proc/sys/kernel/msg_next_id", "98311"));
+        CHECK_EQ(msgget(77, IPC_CREAT | 0600), 98311);
+        CHECK_STR(text_of("/proc/sys/kernel/msg_next_id"), "-1\n");
+        OK(msgctl(98311, IPC_RMID, NULL));
         OK(set("/proc/sys/kernel/msgmni", "0"));
         CHECK_ERR(msgget(IPC_PRIVATE, 0600), ENOSPC);
         OK(setuid(1));
@@ -184,4 +189,26 @@ CHIP_CASE(only_a_lone_thread_unshares) {
     start_thread(await_name, 1);
     CHECK_ERR(unshare(CLONE_FILES), EINVAL);
     CHECK_ERR(close_range(100, 100, CLOSE_RANGE_UNSHARE), EINVAL);
+}
+
+static int mount_of(const char *path, struct file_handle *handle) {
+    int id;
+    handle->handle_bytes = MAX_HANDLE_SZ;
+    OK(name_to_handle_at(AT_FDCWD, path, handle, &id, 0));
+    return id;
+}
+
+CHIP_CASE(handle_tells_files_apart_and_names_their_mount) {
+    struct file_handle *first = calloc(1, 256), *second = calloc(1, 256);
+    struct stat st;
+    char line[64];
+    OK(mknod("file", 0600, 0));
+    OK(link("file", "same"));
+    CHECK_EQ(mount_of("file", first), mount_of("same", second));
+    CHECK(!memcmp(first, second, 256));
+    mount_of(".", second);
+    CHECK(memcmp(first, second, 256));
+    OK(stat("/proc", &st));
+    snprintf(line, sizeof line, "\n%d %d %d:%d / /proc ", mount_of("/proc", first), mount_of("/", first), major(st.st_dev), minor(st.st_dev));
+    CHECK(strstr(text_of("/proc/self/mountinfo"), line));
 }

@@ -511,6 +511,20 @@ ROOT_CASE(processes_are_limited_for_the_user) {
     end(first);
 }
 
+ROOT_CASE(posix_queues_are_limited_for_the_user) {
+    char names[2][32];
+    struct mq_attr size = {.mq_maxmsg = 1, .mq_msgsize = 1000};
+    for (int i = 0; i < 2; i++) snprintf(names[i], sizeof *names, "/limit%d-%d", getpid(), i);
+    AS(300000 + getppid(), 1, {
+        OK(setrlimit(RLIMIT_MSGQUEUE, &(struct rlimit){2000, 2000}));
+        OK(mq_close(OK(mq_open(names[0], O_CREAT, 0600, &size))));
+        CHECK_ERR(mq_open(names[1], O_CREAT, 0600, &size), EMFILE);
+        OK(mq_unlink(names[0]));
+        OK(mq_open(names[1], O_CREAT, 0600, &size));
+        OK(mq_unlink(names[1]));
+    });
+}
+
 ROOT_CASE(locked_memory_is_limited) {
     char *memory = private_memory(4 * PAGE);
     AS(ANN, 1, {

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/node"
@@ -123,4 +125,41 @@ func (s *state) imageAttributes(n *node.Node, r Ref) Attributes {
 		a.Links = 1 // which tells find not to count on it
 	}
 	return a
+}
+
+// A Mounted is a line of /proc/PID/mountinfo.
+type Mounted struct {
+	Path, Type string
+	Device     uint64
+	Writable   bool
+}
+
+// List lists what a process has mounted, each after any that it is in.
+func (c *Context) List() (list []Mounted) {
+	add := func(path string, v Volume) {
+		types := [kinds]string{Image: "erofs", Shared: "tmpfs", Job: "tmpfs", Dev: "devtmpfs", Proc: "proc", Sys: "sysfs"}
+		list = append(list, Mounted{path, types[v.Kind], v.device(), v.writable() || v.Kind == Proc})
+	}
+	var root Volume
+	if c.Mounts != nil {
+		root = c.Mounts.Root.Volume
+	}
+	add("/", root)
+	add("/dev", Volume{Kind: Dev})
+	add("/proc", Volume{Kind: Proc})
+	add("/sys", Volume{Kind: Sys})
+	for _, path := range []string{"/tmp", "/var/tmp", "/dev/shm", "/root"} {
+		if path != "/root" || !root.writable() {
+			add(path, Volume{Kind: Shared})
+		}
+	}
+	if c.Job.Kind == Job {
+		add("/job", c.Job)
+	}
+	for _, m := range slices.Backward(c.Mounts.all()) {
+		if m.Path != "" {
+			add(m.Path, m.Top.Volume)
+		}
+	}
+	return list
 }

@@ -3,6 +3,7 @@ package fs
 import (
 	"cmp"
 	"iter"
+	"math"
 
 	"rookery/internal/abi"
 	"rookery/internal/image"
@@ -107,6 +108,12 @@ func (v Volume) device() uint64 {
 		return abi.Device(0, 15)
 	}
 	return abi.Device(0, 16+uint32(v.Kind))
+}
+
+// MountID is the number that /proc/PID/mountinfo has for the first mount of a device. The next few are for its others.
+func MountID(device uint64) int32 {
+	major, minor := abi.SplitDevice(device)
+	return int32(major<<19|minor&(1<<16-1)<<3) & math.MaxInt32
 }
 
 // An Entry is what a name stands for. It has all that a walk needs, and none of it ever changes in a

@@ -10,7 +10,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// RLIMIT_NPROC and RLIMIT_SIGPENDING bound what a user has on the whole chip. No process starts with either, so no count
+// RLIMIT_NPROC, RLIMIT_SIGPENDING and RLIMIT_MSGQUEUE bound what a user has on the whole chip. No process starts with one, so no count
 // is kept: a call that one of them binds asks every kernel. Such calls take turns at the user's home, so that each is
 // held to what the last has left.
 
@@ -19,7 +19,10 @@ func init() {
 }
 
 // UserUsage is what belongs to a real user id.
-type UserUsage struct{ Threads, Signals uint64 }
+type UserUsage struct{ Threads, Signals, QueueBytes uint64 }
+
+// QueueBytes is what a user is charged for the POSIX queues that are homed on a kernel. Their package sets it, in init.
+var QueueBytes func(n *node.Node, uid uint32) uint64
 
 // A UserCount is one call's.
 type UserCount struct {
@@ -81,7 +84,7 @@ func sumUsage(round *node.Round) (sum UserUsage, _ error) {
 	for i := range round.Len() {
 		answer, _ := round.Answer(i)
 		part, _ := answer.(UserUsage)
-		sum = UserUsage{sum.Threads + part.Threads, sum.Signals + part.Signals}
+		sum = UserUsage{sum.Threads + part.Threads, sum.Signals + part.Signals, sum.QueueBytes + part.QueueBytes}
 	}
 	return sum, nil
 }
@@ -96,7 +99,9 @@ func (r *countMade) Serve(t *node.Task) (any, error) {
 			r.round.Ask(t, t.Node.ID, countProcess{id, r.UID})
 		}
 	}
-	return sumUsage(&r.round)
+	sum, err := sumUsage(&r.round)
+	sum.QueueBytes = QueueBytes(t.Node, r.UID)
+	return sum, err
 }
 
 type countThread struct {
@@ -127,7 +132,7 @@ func (r countProcess) Serve(t *node.Task) (any, error) {
 	if err != nil || p.attributes.Credentials.Real().UID != r.UID {
 		return nil, err
 	}
-	return UserUsage{1, uint64(len(p.signals.infos))}, nil
+	return UserUsage{Threads: 1, Signals: uint64(len(p.signals.infos))}, nil
 }
 
 // CountWanted refuses a signal whose target has a limit. It is to be sent again, with a count of that user's in Sender.Queued.

@@ -3,7 +3,6 @@ package procfs
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -107,37 +106,32 @@ func uuid(n *node.Node, _ int) string {
 }
 
 const (
-	mountsLine    = "%[3]s %[2]s %[3]s %[4]s 0 0"
-	mountinfoLine = "%[1]d 1 0:%[1]d / %[2]s %[4]s - %[3]s %[3]s %[4]s"
+	mountsLine    = "%[4]s %[3]s %[4]s %[5]s 0 0\n"
+	mountinfoLine = "%[1]s %[2]s / %[3]s %[5]s - %[4]s %[4]s %[5]s\n"
 )
 
-// mounts gives format the number, place, type and options of each. table is nil for those of a plain job.
-func mounts(format string, table *fs.Mounts) string {
-	describe := func(place string, top fs.Ref) [3]string {
-		if place = mountEscapes.Replace(place); top.Writable() {
-			return [3]string{place, "tmpfs", "rw"}
-		}
-		return [3]string{place, "erofs", "ro"}
-	}
-	list := [][3]string{
-		{"/", "erofs", "ro"}, {"/dev", "devtmpfs", "ro"}, {"/proc", "proc", "rw"}, {"/sys", "sysfs", "ro"},
-		{"/tmp", "tmpfs", "rw"}, {"/var/tmp", "tmpfs", "rw"}, {"/dev/shm", "tmpfs", "rw"}, {"/root", "tmpfs", "rw"},
-		{"/job", "tmpfs", "rw"},
-	}
-	if table != nil {
-		list[0] = describe("/", table.Root)
-		list = slices.DeleteFunc(list, func(m [3]string) bool { return m[0] == "/root" && table.Root.Writable() })
-		for _, m := range slices.Backward(table.List) {
-			if m.Path != "" {
-				list = append(list, describe(m.Path, m.Top))
+// mounts gives format each one's number with its parent's, and its device, place, type and options.
+func mounts(format string) processText {
+	return described(func(d *proc.Description) (text string) {
+		list := d.Attributes.FS.List()
+		ids := make([]int32, len(list))
+		for i, m := range list {
+			id, parent := fs.MountID(m.Device), 0
+			for j, earlier := range list[:i] {
+				if earlier.Device == m.Device {
+					id++
+				}
+				if strings.HasPrefix(m.Path+"/", earlier.Path+"/") {
+					parent = j
+				}
 			}
+			ids[i] = id
+			major, minor := abi.SplitDevice(m.Device)
+			options := map[bool]string{true: "rw", false: "ro"}[m.Writable] + ",noatime"
+			text += fmt.Sprintf(format, fmt.Sprint(id, ids[parent]), fmt.Sprint(major, ":", minor), mountEscapes.Replace(m.Path), m.Type, options)
 		}
-	}
-	var lines []string
-	for i, m := range list {
-		lines = append(lines, fmt.Sprintf(format, i+1, m[0], m[1], m[2]+",noatime"))
-	}
-	return strings.Join(lines, "\n")
+		return text
+	})
 }
 
 var mountEscapes = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)

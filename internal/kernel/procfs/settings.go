@@ -38,6 +38,9 @@ var settings = []setting{
 	numberSetting("sys/fs/mqueue/msg_max", sysctl.MqueueMsgMax, 1, mqueue.MostMessages),
 	numberSetting("sys/fs/mqueue/msgsize_max", sysctl.MqueueMsgsizeMax, 128, mqueue.LargestMessage),
 	numberSetting("sys/fs/pipe-max-size", sysctl.PipeMaxSize, 0, ipc.MaxPipeSize),
+	nextID("sys/kernel/msg_next_id", sysctl.MsgNextID),
+	nextID("sys/kernel/sem_next_id", sysctl.SemNextID),
+	nextID("sys/kernel/shm_next_id", sysctl.ShmNextID),
 	{"sys/kernel/sem", readSem, writeSem},
 }
 
@@ -90,6 +93,14 @@ func numberSetting(path string, which sysctl.Number, least, most uint64) setting
 			return which.Set(t, &q.Asks[0], q.Job.Name(), value)
 		},
 	}
+}
+
+func nextID(path string, which sysctl.Number) setting {
+	s := numberSetting(path, which, 0, math.MaxInt32)
+	s.read = func(t *node.Task, q *fs.Query, _ int) (string, error) {
+		return fmt.Sprintln(int64(valuesOf(t, q).Numbers[which])), nil
+	}
+	return s
 }
 
 // Of the four limits on semaphores, only the last can be changed.

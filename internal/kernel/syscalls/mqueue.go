@@ -6,13 +6,14 @@ import (
 	"rookery/internal/kernel/ipc/mqueue"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/sysctl"
 	"rookery/internal/machine"
 )
 
 func init() {
 	declare(
-		Syscall{Name: "mq_open", Run: sysMqOpen, Changes: true, Gap: "no /dev/mqueue, and RLIMIT_MSGQUEUE is not enforced"},
+		Syscall{Name: "mq_open", Run: sysMqOpen, Changes: true, Gap: "no /dev/mqueue"},
 		Syscall{Name: "mq_unlink", Run: sysMqUnlink, Changes: true},
 		Syscall{Name: "mq_timedsend", Run: sysMqSend},
 		Syscall{Name: "mq_timedreceive", Run: sysMqReceive},
@@ -21,34 +22,60 @@ func init() {
 	)
 }
 
-var mqOpening = stateOf[node.Ask]()
+type mqOpenState struct {
+	request *mqueue.Open
+	count   proc.UserCount
+	open    node.Ask
+}
+
+var mqOpening = stateOf[mqOpenState]()
 
 func sysMqOpen(c *Call) (_ uint64, err error) {
-	ask, r := mqOpening(c), mqueue.Open{Flags: uint32(c.Args[1]), Attributes: mqueue.DefaultAttributes, By: c.Thread.Credentials}
-	if !ask.Begun() {
-		a, err := c.Attributes()
-		if err != nil {
+	s := mqOpening(c)
+	if s.request == nil {
+		if s.request, err = loadMqOpen(c); err != nil {
 			return 0, err
-		}
-		most := &sysctl.Of(c.Node, a.FS.Job.Name()).Numbers
-		r.Most = mqueue.Attributes{MostMessages: int64(most[sysctl.MqueueMsgMax]), MessageSize: int64(most[sysctl.MqueueMsgsizeMax])}
-		r.Attributes.MostMessages, r.Attributes.MessageSize = min(r.Attributes.MostMessages, r.Most.MostMessages), min(r.Attributes.MessageSize, r.Most.MessageSize)
-		if c.Args[3] != 0 {
-			err = c.Load(c.Args[3], &r.Attributes)
-		}
-		if err == nil {
-			r.Mode = uint32(c.Args[2]) & 0o777 &^ a.FS.Umask
-			r.Name, err = c.Mem.String(c.Args[0], abi.PATH_MAX)
-		}
-		if err != nil {
-			return 0, err
+		} else if s.request.Flags&abi.O_CREAT != 0 && s.request.Room != abi.RLIM_INFINITY {
+			s.count.Begin(c.Thread.Credentials.Real().UID)
 		}
 	}
-	ticket, err := node.Do[caps.Ticket](c.Task, ask, mqueue.Home(c.Node, r.Name), r)
+	r := *s.request
+	if s.count.Begun() {
+		usage, err := s.count.Take(c.Task)
+		if err != nil {
+			return 0, err
+		}
+		r.Room -= min(r.Room, usage.QueueBytes)
+	}
+	ticket, err := node.Do[caps.Ticket](c.Task, &s.open, mqueue.Home(c.Node, r.Name), r)
+	if err != node.ErrWait {
+		s.count.End(c.Node)
+	}
 	if err != nil {
 		return 0, err
 	}
 	return c.InstallOne(&c.Ask, abi.O_CLOEXEC, ticket)
+}
+
+func loadMqOpen(c *Call) (*mqueue.Open, error) {
+	a, err := c.Attributes()
+	if err != nil {
+		return nil, err
+	}
+	r := &mqueue.Open{Flags: uint32(c.Args[1]), Mode: uint32(c.Args[2]) & 0o777 &^ a.FS.Umask, By: c.Thread.Credentials, Room: a.Limits[abi.RLIMIT_MSGQUEUE].Cur}
+	most, usual := &sysctl.Of(c.Node, a.FS.Job.Name()).Numbers, mqueue.DefaultAttributes
+	r.Most = mqueue.Attributes{MostMessages: int64(most[sysctl.MqueueMsgMax]), MessageSize: int64(most[sysctl.MqueueMsgsizeMax])}
+	r.Attributes = mqueue.Attributes{MostMessages: min(usual.MostMessages, r.Most.MostMessages), MessageSize: min(usual.MessageSize, r.Most.MessageSize)}
+	if c.Args[3] != 0 {
+		err = c.Load(c.Args[3], &r.Attributes)
+	}
+	if err == nil {
+		r.Name, err = c.Mem.String(c.Args[0], abi.PATH_MAX)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 func sysMqUnlink(c *Call) (_ uint64, err error) {

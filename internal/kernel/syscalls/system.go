@@ -10,19 +10,18 @@ import (
 )
 
 func init() {
-	const limitGap = "the limit on message queues is not enforced"
 	declare(
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
 		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
-		Syscall{Name: "prlimit64", Gap: limitGap, Run: func(c *Call) (uint64, error) {
+		Syscall{Name: "prlimit64", Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
 		}},
 		Syscall{Name: "getrlimit", Run: func(c *Call) (uint64, error) {
 			return limit(c, c.Thread.Process.PID, c.Int(0), 0, c.Args[1])
 		}},
-		Syscall{Name: "setrlimit", Gap: limitGap, Run: func(c *Call) (uint64, error) {
+		Syscall{Name: "setrlimit", Run: func(c *Call) (uint64, error) {
 			return limit(c, c.Thread.Process.PID, c.Int(0), c.Args[1], 0)
 		}},
 	)

@@ -41,9 +41,24 @@ func getIPC(c *Call, kind sysv.Kind, size, flags uint64) (uint64, error) {
 		sysv.Set:     {Objects: values.Numbers[sysctl.SemMni], Bytes: abi.SEMMSL},
 		sysv.Segment: {Objects: values.Numbers[sysctl.ShmMni], Bytes: values.Numbers[sysctl.ShmMax]},
 	}[kind]
-	id, err := get.Do(c.Task, &c.Ask)
-	return uint64(id), err
+	s, next := gettingIPC(c), sysctl.MsgNextID+sysctl.Number(kind)
+	if get.Next = sysv.ID(values.Numbers[next]); !c.Ask.Begun() && get.Next >= 0 {
+		s.job = c.Thread.Process.PeekAttributes().FS.Job.Name()
+	}
+	got, err := get.Do(c.Task, &c.Ask)
+	if got.New && s.job != (node.Name{}) {
+		err = onlyWaiting(next.Set(c.Task, &s.spend, s.job, sysctl.NoNextID))
+	}
+	return uint64(got.ID), err
 }
+
+// ipcGet is for a job that has chosen the next identifier, which is good for one object.
+type ipcGet struct {
+	job   node.Name
+	spend node.Ask
+}
+
+var gettingIPC = stateOf[ipcGet]()
 
 func sysSemget(c *Call) (uint64, error) {
 	if c.Int(1) < 0 || c.Int(1) > abi.SEMMSL {

@@ -7,6 +7,7 @@ package sysctl
 
 import (
 	"cmp"
+	"math"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -38,11 +39,18 @@ const (
 	SemMni
 	ShmMax
 	ShmMni
+	// These are the identifier for the next new object, or NoNextID.
+	MsgNextID
+	SemNextID
+	ShmNextID
 	MqueueMsgMax
 	MqueueMsgsizeMax
 	PipeMaxSize
 	numbers
 )
+
+// NoNextID is -1.
+const NoNextID = math.MaxUint64
 
 // Values are one job's. They are never changed in place.
 type Values struct {
@@ -54,6 +62,7 @@ var defaults = Values{
 	Texts: [...]string{Hostname: abi.Hostname, Domainname: abi.DomainName, CorePattern: "core"},
 	Numbers: [...]uint64{
 		MsgMax: abi.MSGMAX, MsgMnb: abi.MSGMNB, MsgMni: abi.MSGMNI, SemMni: abi.SEMMNI, ShmMax: abi.SHMMAX, ShmMni: abi.SHMMNI,
+		MsgNextID: NoNextID, SemNextID: NoNextID, ShmNextID: NoNextID,
 		MqueueMsgMax: 10, MqueueMsgsizeMax: 8192, PipeMaxSize: 1 << 20,
 	},
 }

@@ -12,13 +12,21 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 )
 
-func init() { codec.Register(Open{}, Unlink{}) }
+func init() {
+	codec.Register(Open{}, Unlink{})
+	proc.QueueBytes = func(n *node.Node, uid uint32) uint64 { return part.Of(n).charged[uid] }
+}
 
-type state struct{ queues map[string]*queue }
+type state struct {
+	queues map[string]*queue
+	// charged is what counts against the RLIMIT_MSGQUEUE of each user.
+	charged map[uint32]uint64
+}
 
-var part = node.NewPart(func(*node.Node) *state { return &state{map[string]*queue{}} })
+var part = node.NewPart(func(*node.Node) *state { return &state{map[string]*queue{}, map[uint32]uint64{}} })
 
 // Home is where the queue of a name is.
 func Home(n *node.Node, name string) node.ID {
@@ -47,6 +55,8 @@ type Open struct {
 	// Most is what takes no privilege.
 	Attributes, Most Attributes
 	By               *cred.Credentials
+	// Room is what RLIMIT_MSGQUEUE leaves for a new queue.
+	Room uint64
 }
 
 // Serve implements node.Request.
@@ -71,11 +81,14 @@ func (r Open) Serve(t *node.Task) (any, error) {
 	case a.MostMessages <= 0 || a.MostMessages > MostMessages || a.MessageSize <= 0 || a.MessageSize > LargestMessage,
 		(a.MostMessages > r.Most.MostMessages || a.MessageSize > r.Most.MessageSize) && !r.By.Capable(abi.CAP_SYS_RESOURCE):
 		return nil, abi.EINVAL
+	case charge(a.MostMessages, a.MessageSize) > r.Room:
+		return nil, abi.EMFILE
 	case !caps.Reserve(n, overhead):
 		return nil, abi.ENOSPC
 	default:
 		q = &queue{stat: ipc.NewStat(n, device, abi.S_IFREG|r.Mode, r.By.Owner()), most: int(a.MostMessages), size: int(a.MessageSize), named: true}
-		q.stat.Size = statusSize
+		q.stat.Size, q.maker = statusSize, r.By.Real().UID
+		part.Of(n).charged[q.maker] += charge(a.MostMessages, a.MessageSize)
 		part.Of(n).queues[r.Name] = q
 	}
 	q.opens++
@@ -100,4 +113,9 @@ func (r Unlink) Serve(t *node.Task) (any, error) {
 	q.named, q.stat.Nlink = false, 0
 	q.reap(t.Node)
 	return nil, nil
+}
+
+// charge is Linux's sum, which counts what it needs to keep each message.
+func charge(messages, size int64) uint64 {
+	return uint64(messages*(size+48) + min(messages, MostPriority+1)*48)
 }

@@ -43,6 +43,7 @@ type queue struct {
 	stat       abi.Stat
 	most, size int
 	messages   []Message // highest priority first, and then oldest first
+	maker      uint32
 	opens      int
 	named      bool
 	activity   ipc.Activity
@@ -72,6 +73,10 @@ func (q *queue) reap(n *node.Node) {
 		caps.Unreserve(n, len(m.Text)+overhead)
 	}
 	caps.Unreserve(n, overhead)
+	charged := part.Of(n).charged
+	if charged[q.maker] -= charge(int64(q.most), int64(q.size)); charged[q.maker] == 0 {
+		delete(charged, q.maker)
+	}
 }
 
 func (e *end) Close(t *node.Task, _ *caps.Call) error {

@@ -17,7 +17,7 @@ import (
 //
 // Invariant: at most one object has a key, and it is the one that the key's home remembers.
 
-func init() { codec.Register((*Get)(nil), (*create)(nil), confirm{}, confirmed{}, forgetKey{}, ID(0)) }
+func init() { codec.Register((*Get)(nil), (*create)(nil), confirm{}, confirmed{}, forgetKey{}, Got{}) }
 
 type key struct {
 	kind  Kind
@@ -34,7 +34,7 @@ type keyEntry struct {
 	taken bool
 }
 
-// Get is the request of msgget, semget and shmget. Its answer is an ID.
+// Get is the request of msgget, semget and shmget. Its answer is a Got.
 type Get struct {
 	Kind   Kind
 	Key    int32
@@ -43,6 +43,8 @@ type Get struct {
 	PID    int32
 	By     *cred.Credentials
 	Limits Limits
+	// Next, unless it is negative, is the identifier that a new object should have.
+	Next ID
 
 	confirm, create node.Ask
 }
@@ -50,12 +52,18 @@ type Get struct {
 // Limits are those of the caller's job, for one kind of object. Bytes is a new queue's capacity, or the most that a segment can have.
 type Limits struct{ Objects, Bytes uint64 }
 
+// Got is an object, and whether it has just been made.
+type Got struct {
+	ID  ID
+	New bool
+}
+
 // Do makes the request, as node.Do would.
-func (g *Get) Do(t *node.Task, ask *node.Ask) (ID, error) {
+func (g *Get) Do(t *node.Task, ask *node.Ask) (Got, error) {
 	if g.Key == abi.IPC_PRIVATE {
-		return node.Do[ID](t, ask, t.Node.ID, g.creation())
+		return node.Do[Got](t, ask, t.Node.ID, g.creation())
 	}
-	return node.Do[ID](t, ask, key{g.Kind, g.Key}.home(t.Node), g)
+	return node.Do[Got](t, ask, key{g.Kind, g.Key}.home(t.Node), g)
 }
 
 // Serve implements node.Request.
@@ -76,28 +84,28 @@ func (g *Get) Serve(t *node.Task) (any, error) {
 	return id, err
 }
 
-func (g *Get) open(t *node.Task, entry *keyEntry) (ID, error) {
+func (g *Get) open(t *node.Task, entry *keyEntry) (Got, error) {
 	if entry.taken || g.confirm.Begun() {
 		found, err := node.Do[confirmed](t, &g.confirm, entry.id.Home(t.Node), confirm{key{g.Kind, g.Key}, entry.id})
 		switch {
 		case err == abi.ENOENT:
 			entry.taken = false
 		case err != nil:
-			return 0, err
+			return Got{}, err
 		case g.Flags&(abi.IPC_CREAT|abi.IPC_EXCL) == abi.IPC_CREAT|abi.IPC_EXCL:
-			return 0, abi.EEXIST
+			return Got{}, abi.EEXIST
 		case g.Size > found.size:
-			return 0, abi.EINVAL
+			return Got{}, abi.EINVAL
 		default:
-			return entry.id, found.permit(g.By, accessOf(g.Flags))
+			return Got{ID: entry.id}, found.permit(g.By, accessOf(g.Flags))
 		}
 	}
 	if g.Flags&abi.IPC_CREAT == 0 {
-		return 0, abi.ENOENT
+		return Got{}, abi.ENOENT
 	}
-	id, err := node.Do[ID](t, &g.create, t.From, g.creation())
-	entry.id, entry.taken = id, err == nil
-	return id, err
+	got, err := node.Do[Got](t, &g.create, t.From, g.creation())
+	entry.id, entry.taken = got.ID, err == nil
+	return got, err
 }
 
 func dropIfUnused(n *node.Node, k key) {
@@ -152,11 +160,12 @@ type create struct {
 	pid    int32
 	owner  cred.Owner
 	limits Limits
+	next   ID
 	tried  int
 }
 
 func (g *Get) creation() *create {
-	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID, owner: g.By.Acting(), limits: g.Limits}
+	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID, owner: g.By.Acting(), limits: g.Limits, next: g.Next}
 }
 
 func (c *create) Serve(t *node.Task) (any, error) {
@@ -164,7 +173,16 @@ func (c *create) Serve(t *node.Task) (any, error) {
 	if c.kind != Queue && (c.size == 0 || c.size > min(largestSegment, c.limits.Bytes)) {
 		return nil, abi.EINVAL
 	}
-	id, free := newID(n, c.kind, int(c.limits.Objects))
+	if c.next >= 0 && c.next.Home(n) != n.ID {
+		return nil, t.Forward(c.next.Home(n))
+	}
+	id, free := c.next, false
+	if c.next >= 0 {
+		id, free = chosenID(n, c.kind, c.next, int(c.limits.Objects))
+	}
+	if c.next = -1; !free {
+		id, free = newID(n, c.kind, int(c.limits.Objects))
+	}
 	if c.tried++; !free && c.tried == n.Kernels() {
 		return nil, abi.ENOSPC
 	} else if !free {
@@ -178,7 +196,7 @@ func (c *create) Serve(t *node.Task) (any, error) {
 	perm := &o.common().perm
 	perm.UID, perm.GID, perm.CUID, perm.CGID = c.owner.UID, c.owner.GID, c.owner.UID, c.owner.GID
 	insert(n, c.kind, o)
-	return id, nil
+	return Got{id, true}, nil
 }
 
 var constructors = [kinds]func(*node.Node, *create) (object, error){Queue: newQueue, Set: newSet, Segment: newSegment}

@@ -92,13 +92,18 @@ func newID(n *node.Node, kind Kind, most int) (ID, bool) {
 	return id, true
 }
 
-// insert lists an object under the identifier that newID has just given.
-func insert(n *node.Node, kind Kind, o object) {
-	tb := &part.Of(n).tables[kind]
-	if tb.filled == len(tb.slots) {
-		tb.slots = append(tb.slots, nil)
+// chosenID names the first free slot of this kernel from that of an identifier on, with its sequence number.
+func chosenID(n *node.Node, kind Kind, id ID, most int) (ID, bool) {
+	for ; id.Index()+n.Kernels() < most && atIndex(n, kind, id) != nil; id += ID(n.Kernels()) {
 	}
-	tb.slots[tb.filled] = o
+	return id, id.Index() < most && atIndex(n, kind, id) == nil
+}
+
+// insert lists an object under an identifier that is free.
+func insert(n *node.Node, kind Kind, o object) {
+	tb, slot := &part.Of(n).tables[kind], o.common().id.Index()/n.Kernels()
+	tb.slots = append(tb.slots, make([]object, max(0, slot+1-len(tb.slots)))...)
+	tb.slots[slot] = o
 }
 
 // unlist frees an object's index, unless that has been done.
