@@ -11,21 +11,20 @@ import (
 
 	"rookery/internal/chip"
 	"rookery/internal/client"
+	"rookery/internal/image"
 	"rookery/internal/insight"
 	"rookery/internal/kernel/event"
 )
 
-// mostEvents is as many as a report or a trace is made from. Each takes some 250 bytes.
-const mostEvents = 10_000_000
-
 // insightFlags are the flags that look into a job.
 type insightFlags struct {
-	filter, straceFile, trace, report string
+	filter, straceFile, trace, report, profileFile string
 
-	strace     *insight.Strace
-	straceOut  *os.File
-	events     []event.Event
-	overflowed bool
+	strace    *insight.Strace
+	straceOut *os.File
+	model     *insight.Model
+	timeline  *os.File
+	profile   *insight.Profile
 }
 
 func (f *insightFlags) add(cmd *cobra.Command) {
@@ -35,10 +34,11 @@ func (f *insightFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.straceFile, "strace-file", "", "write what --strace shows to `FILE`, and not to stderr")
 	flags.StringVar(&f.trace, "trace", "", "write a timeline for Perfetto to `FILE.json`")
 	flags.StringVar(&f.report, "report", "", "write a report to `FILE`: HTML if it ends in .html, JSON in .json, or else text; - is stderr")
+	flags.StringVar(&f.profileFile, "profile", "", "write the instructions of each function to `FILE`, for go tool pprof")
 }
 
 // begin has the job observed, if any flag asks for that.
-func (f *insightFlags) begin(job *client.Job) (err error) {
+func (f *insightFlags) begin(c *chip.Chip, job *client.Job) (err error) {
 	if f.straceFile != "" && f.filter == "" {
 		f.filter = "all"
 	}
@@ -52,25 +52,43 @@ func (f *insightFlags) begin(job *client.Job) (err error) {
 			return err
 		}
 	}
-	if f.strace != nil || f.modelled() {
-		job.Observe, job.Stats = f.observe, true
+	var timeline io.Writer
+	if f.trace == "-" {
+		timeline = os.Stderr
+	} else if f.trace != "" {
+		if f.timeline, err = os.Create(f.trace); err != nil {
+			return fmt.Errorf("--trace: %w", err)
+		}
+		timeline = f.timeline
+	}
+	if f.trace != "" || f.report != "" {
+		f.model = insight.NewModel(c.Description, job.Args[0], timeline)
+	}
+	if f.profileFile != "" || f.report != "" {
+		disk := c.Disk()
+		f.profile = insight.NewProfile(func(h image.Hash) []byte {
+			content, _ := disk.Read(h) // without it there are only no names
+			return content
+		})
+	}
+	if f.strace != nil || f.model != nil || f.profile != nil {
+		job.Observe, job.Stats, job.Profile = f.observe, true, f.profile != nil
 	}
 	return nil
 }
 
-func (f *insightFlags) modelled() bool { return f.trace != "" || f.report != "" }
-
 // showsCalls reports whether lines go to stderr while the job runs, which a raw terminal would garble.
 func (f *insightFlags) showsCalls() bool { return f.straceOut == os.Stderr }
 
-func (f *insightFlags) observe(events []event.Event) {
+func (f *insightFlags) observe(batch event.Batch) {
 	if f.strace != nil {
-		f.strace.Add(events)
+		f.strace.Add(batch.Events)
 	}
-	if f.overflowed = f.overflowed || len(f.events)+len(events) > mostEvents; f.overflowed {
-		f.events = nil
-	} else if f.modelled() {
-		f.events = append(f.events, events...)
+	if f.model != nil {
+		f.model.Add(batch.Events)
+	}
+	if f.profile != nil {
+		f.profile.Add(batch)
 	}
 }
 
@@ -81,18 +99,24 @@ func (f *insightFlags) endCalls() error {
 	return f.strace.Close()
 }
 
-func (f *insightFlags) writeModel(c *chip.Chip, args []string, result client.Result) error {
-	if f.overflowed {
-		return fmt.Errorf("the job made more than %s calls, which is too many for --report or --trace: try a part of it", insight.Grouped(mostEvents))
-	}
-	if len(f.events) == 0 {
-		return nil
+// write writes all the files that are made from the whole job.
+func (f *insightFlags) write(args []string, result client.Result) error {
+	err := writeFile(f.profileFile, func(w io.Writer) error { return f.profile.Write(w, result.Counters.Instructions) })
+	if f.model == nil {
+		return err
 	}
 	done := showProgress("modelling the job")
-	model := insight.NewModel(c.Description, args[0], f.events)
-	report := model.Report(result.ReadProgram)
+	err = errors.Join(err, f.model.Finish())
 	done()
+	if f.timeline != nil {
+		err = errors.Join(err, f.timeline.Close())
+	}
+	if f.report == "" || result.Counters.Instructions == 0 {
+		return err
+	}
+	report := f.model.Report(result.ReadProgram)
 	report.Command, report.WallSeconds, report.Counters = args, result.Wall.Seconds(), result.Counters
+	f.profile.Describe(&report)
 	write := report.WriteText
 	switch filepath.Ext(f.report) {
 	case ".html":
@@ -100,5 +124,5 @@ func (f *insightFlags) writeModel(c *chip.Chip, args []string, result client.Res
 	case ".json":
 		write = func(w io.Writer) error { return printJSON(w, report) }
 	}
-	return errors.Join(writeFile(f.trace, model.WriteTimeline), writeFile(f.report, write))
+	return errors.Join(err, writeFile(f.report, write))
 }

@@ -68,7 +68,7 @@ func execCommand() *cobra.Command {
 	cmd.Long = cmd.Short + "." + jobHelp + "\nIf this command is lost the job goes on: see `rookery jobs` and `rookery attach`."
 	state, jobFlags := addStateFlag(cmd), addJobFlags(cmd)
 	cmd.Flags().BoolVar(&jobFlags.job.Detach, "detach", false, "print the job's id and return once it has started")
-	for _, needsClient := range []string{"stats", "gdb", "strace", "strace-file", "report", "trace"} {
+	for _, needsClient := range []string{"stats", "gdb", "strace", "strace-file", "report", "trace", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
 	}
 	via := cmd.Flags().Int("via", 0, "talk to instance `N` alone, and start the program on its kernel")
@@ -180,12 +180,12 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", true, true
-	for flag, file := range map[string]string{"stats": f.stats, "report": f.insight.report, "trace": f.insight.trace} {
+	for flag, file := range map[string]string{"stats": f.stats, "report": f.insight.report, "profile": f.insight.profileFile} {
 		if err := writeFile(file, func(io.Writer) error { return nil }); err != nil { // better now than after the job
 			return fmt.Errorf("--%s: %w", flag, err)
 		}
 	}
-	if err := f.insight.begin(&job); err != nil {
+	if err := f.insight.begin(c, &job); err != nil {
 		return err
 	}
 	if f.gdb >= 0 {
@@ -212,7 +212,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		return errors.Join(err, f.insight.endCalls())
 	}
 	stats := func(w io.Writer) error { return printStats(w, result) }
-	if err := errors.Join(f.insight.endCalls(), writeFile(f.stats, stats), f.insight.writeModel(c, args, result)); err != nil {
+	if err := errors.Join(f.insight.endCalls(), writeFile(f.stats, stats), f.insight.write(args, result)); err != nil {
 		return err
 	}
 	return exitStatus(result.Status)

@@ -69,7 +69,9 @@ type Job struct {
 	// Stats asks for Result.Counters.
 	Stats bool
 	// Observe, if set, is given the job's events as they come.
-	Observe func([]event.Event)
+	Observe func(event.Batch)
+	// Profile adds samples of what it executes.
+	Profile bool
 	// Crashed, if set, is told of each process that dies of a fault, or of another signal that would dump core.
 	Crashed func(debug.Crash)
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
@@ -156,6 +158,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
+	s.start.Profile = job.Profile
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {

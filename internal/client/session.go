@@ -307,7 +307,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case debug.Crash:
 		s.job.Crashed(m)
 	case event.Batch:
-		s.job.Observe(m.Events)
+		s.job.Observe(m)
+	case event.Receipt:
+		s.link.send(ctx, m)
 	case message.Done:
 		return s.finish(ctx, m)
 	default:

@@ -10,10 +10,13 @@ import "rookery/internal/kernel/event"
 type channel struct {
 	writes  tally
 	unread  []write
-	taken   int32 // how many writes have been read from
+	taken   int   // how many writes have been read from
 	surplus int64 // the bytes of those that are left
 	stream  bool  // or else a read takes all that was written
 }
+
+// mostUnread is as many writes as a pipe can hold.
+const mostUnread = 1 << 16
 
 type write struct {
 	done mark
@@ -27,44 +30,44 @@ type openFile struct {
 	timer   bool
 }
 
-func (s *script) newChannel(stream bool) *channel {
-	return &channel{writes: s.newTally(), stream: stream}
-}
-
 // noteFiles follows the calls that make channels.
 func (s *script) noteFiles(e *event.Event) {
 	switch file := e.Files[0]; nameOf(e) {
 	case "pipe2", "socketpair":
-		there, back := s.newChannel(true), s.newChannel(true)
-		s.files[file], s.files[e.Files[1]] = openFile{in: back, out: there}, openFile{in: there, out: back}
+		there, back := &channel{stream: true}, &channel{stream: true}
+		s.files.put(file, openFile{in: back, out: there})
+		s.files.put(e.Files[1], openFile{in: there, out: back})
 	case "eventfd2":
-		c := s.newChannel(false)
-		s.files[file] = openFile{in: c, out: c}
+		c := new(channel)
+		s.files.put(file, openFile{in: c, out: c})
 	case "mknodat":
-		s.fifos[e.Texts[0]] = s.newChannel(true)
+		s.fifos.put(e.Texts[0], &channel{stream: true})
 	case "openat":
-		if c := s.fifos[e.Texts[0]]; c != nil {
-			s.files[file] = openFile{in: c, out: c}
+		if c := s.fifos.get(e.Texts[0]); c != nil {
+			s.files.put(file, openFile{in: c, out: c})
 		}
 	case "socket", "accept", "accept4":
-		s.files[file] = openFile{socket: true}
+		s.files.put(file, openFile{socket: true})
 	case "timerfd_create":
-		s.files[file] = openFile{timer: true}
+		s.files.put(file, openFile{timer: true})
 	}
 }
 
 func (c *channel) write(t *thread, size uint64) {
-	t.steps = append(t.steps, step{event: -1, counts: c.writes})
+	t.steps = append(t.steps, step{counts: &c.writes})
+	if len(c.unread) == mostUnread { // they are taken by a call that is not followed
+		c.taken, c.unread = c.taken+1, c.unread[1:]
+	}
 	c.unread = append(c.unread, write{t.sofar(), int64(size)})
 }
 
 // read returns what a read of so many bytes had to wait for. The end of a stream follows all its writes.
-func (s *script) read(c *channel, size uint64) mark {
+func (c *channel) read(size uint64) mark {
 	c.surplus -= int64(size)
 	for len(c.unread) > 0 && (c.surplus < 0 || size == 0 || !c.stream) {
-		s.noteAwaited(c.unread[0].done)
+		c.unread[0].done.noteAwaited()
 		c.taken, c.surplus, c.unread = c.taken+1, c.surplus+c.unread[0].size, c.unread[1:]
 	}
 	c.surplus = max(c.surplus, 0) // the rest came by a call that is not followed, such as splice
-	return mark{c.writes, c.taken}
+	return mark{&c.writes, c.taken}
 }

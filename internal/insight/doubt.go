@@ -1,16 +1,14 @@
 package insight
 
-import (
-	"math"
-
-	"rookery/internal/chip"
-)
+import "math"
 
 // doubts is a set of the ways in which the host's timing can be left in a script. A step has at most one.
 // The script is played again without the doubted steps, and if that changes little, the host did too.
 type doubts uint8
 
 const (
+	// doubtOrder is for a wait that the thread may have ended sooner on the chip, if what came before it on the host
+	// came after it there. Taken the other way, each begins a new turn: see turns in play.go.
 	doubtOrder doubts = 1 << iota
 	doubtSleeps
 	doubtTimer
@@ -19,11 +17,14 @@ const (
 	doubtPlacement
 	// doubtUnseen is the one whose steps are only guesses, and are normally left out.
 	doubtUnseen
+
+	// leastTime are those that give it, when they are taken the other way.
+	leastTime = doubtUnseen - 1
 )
 
 // explanations are in the order of the bits.
 var explanations = []struct{ cause, why string }{
-	{"order", "threads take locks and serve each other in the order that the host gave them"},
+	{"order", "threads serve each other, or hold locks for long, in the order that the host gave them"},
 	{"sleeps", "threads sleep again and again while others work, perhaps for as long as the host took"},
 	{"timer", "threads wait for a timer, which ran by the host's clock while they worked"},
 	{"busy", "threads wait in a busy loop, for as long as the host took"},
@@ -47,35 +48,28 @@ type Doubt struct {
 	Seconds float64 `json:"seconds_otherwise"`
 }
 
-// doubted returns the doubts that the script has.
-func (s *script) doubted() (all doubts) {
-	sleeps := 0
-	for _, t := range s.threads {
-		for i := range t.steps {
-			if step := &t.steps[i]; step.doubt != doubtSleeps {
-				all |= step.doubt
-			} else if step.delay > 0 {
-				sleeps++
-			}
-		}
+func (s *script) noteDoubt(step *step) {
+	if step.doubt != doubtSleeps || step.delay > 0 {
+		s.doubts |= step.doubt
 	}
-	if sleeps > fewSleeps {
-		all |= doubtSleeps
+	if step.doubt == doubtSleeps && step.delay > 0 {
+		s.sleeps++
 	}
-	return all
 }
 
-// unsound says why time, the script's as the model places it, may depend on the host by more than the tolerance.
-func unsound(d chip.Description, s *script, time float64) (list []Doubt) {
-	present, times := s.doubted(), map[doubts]float64{0: time}
-	otherwise := func(flipped doubts) float64 {
-		flipped &= present
-		if _, known := times[flipped]; !known {
-			times[flipped] = play(d, s, byModel, flipped).Time
-		}
-		return times[flipped]
+// doubted returns the doubts that the script has.
+func (s *script) doubted() doubts {
+	if s.sleeps <= fewSleeps {
+		return s.doubts &^ doubtSleeps
 	}
-	if otherwise(doubtUnseen) <= otherwise(^doubtUnseen)*(1+tolerance) {
+	return s.doubts
+}
+
+// unsound says why the script's time may depend on the host by more than the tolerance. timeWith plays it.
+func unsound(present doubts, timeWith func(flipped doubts) float64) (list []Doubt) {
+	time := timeWith(0)
+	otherwise := func(flipped doubts) float64 { return timeWith(flipped & present) }
+	if otherwise(doubtUnseen) <= otherwise(leastTime)*(1+tolerance) {
 		return nil
 	}
 	// Two causes can hide each other, so one counts if it matters alone, or once the others are gone.
@@ -88,7 +82,7 @@ func unsound(d chip.Description, s *script, time float64) (list []Doubt) {
 		}
 		doubt := Doubt{e.cause, e.why, otherwise(one) / 1e9}
 		all = append(all, doubt)
-		if matters(time, otherwise(one)) || matters(otherwise(^doubtUnseen), otherwise(^doubtUnseen&^one)) {
+		if matters(time, otherwise(one)) || matters(otherwise(leastTime), otherwise(leastTime&^one)) {
 			list = append(list, doubt)
 		}
 	}

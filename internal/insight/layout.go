@@ -2,47 +2,67 @@ package insight
 
 import (
 	"maps"
+	"path"
 	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/event"
 )
 
-// A layout is which files a process has mapped, as far as its calls show. Its threads share it.
+// A layout is which files a process has open and mapped, as far as its calls show. Its threads share it.
 type layout struct {
-	program *string
-	opened  map[uint64]string // by descriptor
-	files   []MappedFile      // is only appended to
+	path    string
+	program *Program
+	opened  map[uint64]opened // by descriptor
+	files   []MappedFile      // none is ever overwritten
 }
 
-// A fault is a wait for a page, with the files that were mapped then.
-type fault struct {
-	program string
-	files   []MappedFile
-	addr    uint64
-	kernel  uint16
+type opened struct {
+	path    string
+	created bool
 }
 
-func newLayout(program string) *layout {
-	return &layout{program: &program, opened: map[uint64]string{}, files: []MappedFile{{Path: program}}}
+const mostMapped = 512
+
+func (s *script) newLayout(program string) *layout {
+	return &layout{program, s.usage.program(path.Base(program)), map[uint64]opened{}, []MappedFile{{Path: program}}}
 }
 
 func (l *layout) fork() *layout {
-	return &layout{l.program, maps.Clone(l.opened), slices.Clip(l.files)}
+	return &layout{l.path, l.program, maps.Clone(l.opened), slices.Clip(l.files)}
 }
 
 func (s *script) noteLayout(t *thread, e *event.Event) {
 	switch l, name := t.layout, nameOf(e); {
 	case e.Kind == event.Fault:
-		s.faults = append(s.faults, fault{*l.program, l.files, e.Args[0], e.Kernel})
+		s.usage.countFault(l, e)
 	case e.Errno != 0:
 	case name == "execve" || name == "execveat":
-		*l = *newLayout(e.Texts[0])
+		*l = *s.newLayout(e.Texts[0])
 	case name == "openat":
-		l.opened[e.Result] = e.Texts[0]
+		l.opened[e.Result] = opened{e.Texts[0], e.Args[2]&abi.O_CREAT != 0}
 	case name == "close":
+		if file := l.opened[e.Args[0]]; file.created {
+			s.noteMade(t, file.path)
+		}
 		delete(l.opened, e.Args[0])
-	case name == "mmap" && e.Args[3]&abi.MAP_ANONYMOUS == 0 && e.Args[5] == 0 && l.opened[e.Args[4]] != "":
-		l.files = append(l.files, MappedFile{l.opened[e.Args[4]], e.Result, e.Args[1]})
+	case name == "renameat2" || name == "linkat":
+		s.noteMade(t, e.Texts[1])
+	case name == "mmap" && e.Args[3]&abi.MAP_ANONYMOUS == 0 && e.Args[5] == 0 && l.opened[e.Args[4]].path != "":
+		l.files = append(lastOf(l.files, mostMapped), MappedFile{l.opened[e.Args[4]].path, e.Result, e.Args[1]})
+	}
+}
+
+// noteMade is for a file that is now complete. Whoever reads it has waited for that, by whatever means.
+// Only an absolute path is sure to name the same file for both.
+func (s *script) noteMade(t *thread, name string) {
+	if path.IsAbs(name) {
+		s.made.put(name, t.sofar())
+	}
+}
+
+func (s *script) awaitMade(t *thread, name string) {
+	if m := s.made.get(name); m.tally != &t.progress {
+		s.await(t, m)
 	}
 }

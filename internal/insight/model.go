@@ -1,5 +1,5 @@
 // Package insight makes sense of the events of an observed job: as lines like strace's, and as a model
-// of how the job would have run on the chip, from which come a timeline and a report.
+// of how the job would have run on the chip, from which come a timeline and a report. Its samples give a profile.
 //
 // # The model
 //
@@ -11,6 +11,7 @@
 //   - A call or a fault that waited for another kernel takes one round trip, and a migration one way.
 //     The kernels' own work takes no time.
 //   - A thread that waits for another goes on no earlier than that one got to what it waited for.
+//     A lock that is held only briefly is always free (futex.go).
 //   - A sleep takes as long as it asked for. A loop of timeouts lasts until what it waited for (sleep.go).
 //
 // Where the kernels put a thread depends on the host's timing. So the script is played twice: with
@@ -18,57 +19,94 @@
 //
 // Some of what a job does may follow from the host's timing in ways that its calls do not show. Such
 // steps are marked, and if they decide more than a tenth of the time, it is reported as unsound (doubt.go).
+//
+// A long job is played in parts as its events come (part.go), so that memory does not grow with its length.
 package insight
 
 import (
+	"cmp"
+	"io"
+	"slices"
+
 	"rookery/internal/chip"
 	"rookery/internal/kernel/event"
 )
 
-// A Span is a time for which a core ran a thread. Times are modelled nanoseconds from the job's start.
-type Span struct {
-	Start, End float64
-	PID, TID   int32
-	Program    string
-}
-
-// A Move is a migration.
-type Move struct {
-	From, To int
-	TID      int32
-	Left     float64
-}
-
-// A Run is one playing of a job.
-type Run struct {
-	// Time is when the last thread ended.
-	Time float64
-	// Spans has each core's, in order, and Instructions how many they hold.
-	Spans        [][]Span
-	Instructions []uint64
-	Moves        []Move
-	// Waits has, for each event, how long the thread was held up by it.
-	Waits []float64
-}
+const (
+	// partEvents is how many events are played together. As many again are held back, since those of
+	// different kernels come out of order.
+	partEvents = 1 << 17
+	// mostParts bounds how many are held while a thread's birth has not been told.
+	mostParts = 4
+)
 
 // Model is a job as the chip would have run it.
 type Model struct {
-	Chip   chip.Description
-	Events []event.Event
-	// Run has threads where the kernels put them.
-	Run
-	// WellPlaced is the job's time with threads where the model puts them.
-	WellPlaced float64
-	// Unsound says why that time may depend on the host, if it may.
+	// WellPlaced is the job's time in nanoseconds with threads where the model puts them, and AsRun with threads
+	// where the kernels did. They and Unsound are set by Finish.
+	WellPlaced, AsRun float64
+	// Unsound says why the first may depend on the host, if it may.
 	Unsound []Doubt
 
-	faults []fault
+	chip   chip.Description
+	script *script
+	stage  *stage
+	usage  *usage
+
+	partEvents int
+	held       []half
+	playAt     int // so many halves
 }
 
-// NewModel plays a job's events. program names its first.
-func NewModel(d chip.Description, program string, events []event.Event) *Model {
-	s := newScript(program, events, float64(d.MessageLatency()))
-	m := &Model{Chip: d, Events: events, WellPlaced: play(d, s, byModel, 0).Time, Run: play(d, s, asRun, 0), faults: s.faults}
-	m.Unsound = unsound(d, s, m.WellPlaced)
+// Each event has two halves. A call wakes others when it begins, and is woken before it ends.
+type half struct {
+	time  int64
+	event *event.Event
+	ends  bool
+}
+
+// NewModel begins a job whose first program has that name. It writes a timeline as it goes, unless that is nil.
+func NewModel(d chip.Description, program string, timeline io.Writer) *Model {
+	u := newUsage(d, timeline)
+	m := &Model{chip: d, script: newScript(program, float64(d.MessageLatency()), u), stage: newStage(d, u), usage: u}
+	m.setPart(partEvents)
 	return m
+}
+
+func (m *Model) setPart(events int) { m.partEvents, m.playAt = events, 4*events }
+
+// Add takes events in about the order in which they ended.
+func (m *Model) Add(events []event.Event) {
+	for _, e := range events { // each is copied, so that the few that are remembered do not keep the rest alive
+		m.held = append(m.held, half{e.Began, &e, false}, half{e.Ended, &e, true})
+	}
+	if len(m.held) < m.playAt {
+		return
+	}
+	part := 2 * m.partEvents
+	m.write(len(m.held)-part, len(m.held) < mostParts*part)
+	m.stage.playAll(m.script.takePart(false))
+	m.playAt = len(m.held) + part
+}
+
+// write adds so many of the earliest halves to the script. If it is patient, it stops at a thread that is not yet born.
+func (m *Model) write(count int, patient bool) {
+	slices.SortStableFunc(m.held, func(a, b half) int { return cmp.Compare(a.time, b.time) })
+	for i, h := range m.held[:count] {
+		if patient && m.script.isUnborn(h.event) {
+			count = i
+			break
+		}
+		m.script.add(h.event, h.ends)
+	}
+	m.held = slices.Delete(m.held, 0, count)
+}
+
+// Finish plays what is left. Its error is the timeline's.
+func (m *Model) Finish() error {
+	m.write(len(m.held), false)
+	end := m.stage.playLast(m.script.takePart(true))
+	m.WellPlaced, m.AsRun = end(playing{byModel, 0}), end(playing{asRun, 0})
+	m.Unsound = unsound(m.script.doubted(), func(flipped doubts) float64 { return end(playing{byModel, flipped}) })
+	return m.usage.timeline.close()
 }

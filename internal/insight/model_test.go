@@ -46,7 +46,10 @@ func (s *story) reap(options uint64, children ...int32) {
 
 func (s *story) model() *Model {
 	s.exit(1, 0)
-	return NewModel(chip.Description{Cores: []chip.CoreType{{Count: 8, Clock: 1e9}}}, "make", s.events)
+	m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 8, Clock: 1e9}}}, "make", nil)
+	m.Add(s.events)
+	_ = m.Finish()
+	return m
 }
 
 func (s *story) takes(t *testing.T, milliseconds float64) {

@@ -10,32 +10,42 @@ import (
 // This file knows which calls make one thread wait for another.
 
 type process struct {
-	threads  []*thread
-	parent   *process
-	children children
-	futexes  map[uint64]mark // the last wake of each
-	signal   mark            // the last that was sent to it, until it takes effect
-	lastExit mark
-	unjoined []mark // the ends of its threads
+	// threads lacks some of those that have ended. So many were born, and it was last pruned at that count.
+	threads      []*thread
+	born, pruned int
+	layout       *layout
+	parent       *process
+	children     children
+	signal       mark // the last that was sent to it, until it takes effect
+	lastExit     mark
+	unjoined     []mark // the ends of its threads
 }
 
+// mostEnded is about how many of a process's threads are remembered after their ends.
+const mostEnded = 1024
+
 func (s *script) process(pid int32) *process {
-	if s.processes[pid] == nil {
-		s.processes[pid] = &process{futexes: map[uint64]mark{}, children: children{buried: s.newTally()}}
+	p := s.processes.get(pid)
+	if p == nil {
+		p = new(process)
+		s.processes.put(pid, p)
 	}
-	return s.processes[pid]
+	return p
 }
 
 // cause notes, as an event begins, what others may be waiting for.
 func (s *script) cause(t *thread, e *event.Event) {
+	if nameOf(e) == "futex" {
+		s.beginFutex(t, e)
+	}
 	if e.Errno != 0 {
 		return
 	}
 	s.noteFiles(e)
-	switch p := s.process(e.PID); nameOf(e) {
+	switch p := t.process; nameOf(e) {
 	case "exit", "exit_group": // which wake others before the event of the thread's end
 		t.exits, p.lastExit = true, t.sofar()
-		p.unjoined = append(p.unjoined, p.lastExit)
+		p.unjoined = append(lastOf(p.unjoined, mostEnded), p.lastExit)
 		if e.TID != e.PID && t.creator != nil {
 			t.creator.unmet = append(t.creator.unmet, p.lastExit)
 		}
@@ -44,40 +54,43 @@ func (s *script) cause(t *thread, e *event.Event) {
 			p.parent.children.last = p
 		}
 	case "clone", "clone3":
-		p.children.fork(t)
-		child := s.newThread(t.layout.fork(), t.sofar())
-		t.awaited = t.sofar().count
-		child.creator, child.allowed, child.since = t, t.allowed, e.Began
-		s.byTID[int32(e.Result)] = child
-		delete(s.processes, int32(e.Result)) // an id may be used again
-		s.process(int32(e.Result)).parent = p
+		s.fork(t, e)
 	case "write", "writev", "sendto", "sendmsg":
-		if c := s.files[e.Files[0]].out; c != nil {
+		if c := s.files.get(e.Files[0]).out; c != nil {
 			c.write(t, e.Result)
-		}
-	case "futex":
-		if !e.IsFutexWait() {
-			p.futexes[e.Args[0]] = t.sofar()
 		}
 	case "kill", "tgkill":
 		s.process(int32(e.Args[0])).signal = t.sofar()
 	}
 }
 
+func (s *script) fork(t *thread, e *event.Event) {
+	id := int32(e.Result)
+	t.process.children.fork(t)
+	t.awaited = t.sofar().count
+	if early := s.byTID[id]; early == nil || early.since < e.Began {
+		child := s.newThread(t.layout.fork(), t.sofar())
+		child.creator, child.allowed, child.since = t, t.allowed, e.Began
+		s.byTID[id] = child
+		s.processes.remove(id) // an id may be used again
+	}
+	s.process(id).parent = t.process
+}
+
 // effect makes a thread wait, as an event ends, for what it took.
-func (s *script) effect(t *thread, index int32, e *event.Event) {
-	p, name := s.process(e.PID), nameOf(e)
-	t.cross(index, e, s.latency)
+func (s *script) effect(t *thread, e *event.Event) {
+	p, name := t.process, nameOf(e)
+	t.cross(e, s.latency)
 	for _, end := range t.unmet {
-		t.steps = append(t.steps, step{after: end, event: index, doubt: doubtUnseen})
+		t.wait(step{after: end, doubt: doubtUnseen})
 	}
 	t.unmet = nil
 	t.vigil.noteAttempt(e)
 	if e.Kind == event.Call && foundNothing(e) {
-		s.sleep(t, index, e)
+		s.sleep(t, e)
 		return
 	}
-	s.noteMissedWake(t, index)
+	s.noteMissedWake(t)
 	switch name {
 	case "ppoll", "pselect6", "epoll_pwait", "epoll_pwait2", "rt_sigsuspend":
 		if e.Errno != 0 {
@@ -87,23 +100,25 @@ func (s *script) effect(t *thread, index int32, e *event.Event) {
 	}
 	switch {
 	case e.Kind == event.Signal || e.Kind == event.End || name == "rt_sigtimedwait" && e.Errno == 0:
-		s.takeSignal(t, index, e)
+		s.takeSignal(t, e)
 	case e.Kind == event.Spin:
-		s.guess(t, index)
+		s.guess(t)
 	case name == "futex" && e.IsFutexWait() && (e.Errno == 0 || abi.Errno(e.Errno) == abi.EAGAIN):
-		s.wake(t, index, e)
+		s.wake(t, e)
 	case e.Errno != 0:
 	case name == "nanosleep" || name == "clock_nanosleep":
 		p.children.round.end()
-		s.sleep(t, index, e)
+		s.sleep(t, e)
 	case name == "read" || name == "readv" || name == "recvfrom" || name == "recvmsg":
-		s.receive(t, index, e)
+		s.receive(t, e)
+	case name == "execve" || name == "openat" && e.Args[2]&abi.O_ACCMODE == abi.O_RDONLY:
+		s.awaitMade(t, e.Texts[0])
 	case name == "wait4":
-		s.reap(t, index, e)
+		s.reap(t, e)
 	case name == "waitid" && p.children.last != nil:
-		s.await(t, index, s.bury(p.children.last).sofar())
+		s.await(t, s.bury(p.children.last).sofar())
 	case name == "accept" || name == "accept4" || e.Waited && waitsUnseen(e):
-		s.guess(t, index)
+		s.guess(t)
 	}
 }
 
@@ -118,52 +133,35 @@ func sources(e *event.Event) uint64 {
 	return 1
 }
 
-// wake is for a wait on a futex that another thread has ended.
-func (s *script) wake(t *thread, index int32, e *event.Event) {
-	p := s.process(e.PID)
-	switch woken, known := p.futexes[e.Args[0]]; {
-	case known:
-		s.await(t, index, woken)
-		t.doubtLast(doubtOrder)
-	case len(p.unjoined) > 0: // a thread's end wakes those who join it
-		for _, end := range p.unjoined {
-			s.await(t, index, end)
-		}
-		p.unjoined = nil
-	case e.Errno == 0: // by another process
-		s.guess(t, index)
-	}
-}
-
-func (s *script) receive(t *thread, index int32, e *event.Event) {
+func (s *script) receive(t *thread, e *event.Event) {
 	const ofOneChild = 2 // sources: its stdout and its stderr
-	switch f := s.files[e.Files[0]]; {
+	switch f := s.files.get(e.Files[0]); {
 	case f.in != nil:
-		if m := s.read(f.in, e.Result); m.count > 0 {
-			s.await(t, index, m)
+		if m := f.in.read(e.Result); m.count > 0 {
+			s.await(t, m)
 			if t.polled > ofOneChild {
 				t.doubtLast(doubtOrder)
 			}
 		}
 	case f.socket:
-		s.guess(t, index)
+		s.guess(t)
 	case f.timer:
-		t.awaitTimer(index, t.pollTime+e.Ended-e.Began)
+		t.awaitTimer(t.pollTime + e.Ended - e.Began)
 	}
 	t.pollTime = 0
 }
 
-func (s *script) takeSignal(t *thread, index int32, e *event.Event) {
-	p := s.process(e.PID)
+func (s *script) takeSignal(t *thread, e *event.Event) {
+	p := t.process
 	if e.Kind == event.Signal && e.Number == uint64(abi.SIGALRM) && t.last.Errno != 0 {
-		t.awaitTimer(index, t.last.Ended-t.last.Began)
+		t.awaitTimer(t.last.Ended - t.last.Began)
 		t.awaited = t.sofar().count
 		return
 	}
 	if e.Kind == event.End && t.last.Kind == event.Signal && slices.Contains(crashes, abi.Signal(t.last.Number)) {
 		t.exits = true
 	}
-	s.await(t, index, p.signal)
+	s.await(t, p.signal)
 	p.signal = mark{}
 }
 
@@ -181,8 +179,8 @@ func waitsUnseen(e *event.Event) bool {
 }
 
 // guess is for a wait whose cause is not known. It can have been for no more than the job's latest event.
-func (s *script) guess(t *thread, index int32) {
-	t.steps = append(t.steps, step{after: s.latest.besides(t), event: index, doubt: doubtUnseen})
+func (s *script) guess(t *thread) {
+	t.wait(step{after: s.latest.besides(t), doubt: doubtUnseen})
 }
 
 // latest has the last event to begin, and the last of any other thread.
@@ -196,7 +194,7 @@ func (l *latest) note(m mark) {
 }
 
 func (l *latest) besides(t *thread) mark {
-	if l[0].tally == t.progress {
+	if l[0].tally == &t.progress {
 		return l[1]
 	}
 	return l[0]

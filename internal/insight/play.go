@@ -3,11 +3,8 @@ package insight
 import (
 	"cmp"
 	"container/heap"
-	"path"
 	"slices"
 
-	"rookery/internal/chip"
-	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/proc"
 )
 
@@ -19,23 +16,31 @@ const (
 	byModel placement = true
 )
 
-// A player runs a script on the chip's cores, in the order of modelled time.
+// A player runs a part of a script on the chip's cores, in the order of modelled time.
 //
 // Invariant: no core is idle while a thread that may use it is ready.
 type player struct {
-	Run
-	script    *script
-	placement placement
-	omitted   doubts // steps with one of these take no time
-	now       float64
-	agenda    agenda
-	turns     uint64 // orders what happens at one time
+	ending
+	playing int
+	placement
+	usage   *usage // if it is to be told
+	omitted doubts // steps with one of these take no time
+	now     float64
+	agenda  agenda
+	turns   uint64 // orders what happens at one time
 
-	counts  []int32 // by tally
-	waiting map[mark][]*actor
-	cores   []core
-	fastest []int    // the cores, in that order
-	ready   []*actor // for more cores than one
+	counters []counter // by tally
+	passed   []bool    // by mark
+	waiting  []*actor  // the last to wait for each
+	cores    []core
+	fastest  []int    // the cores, in that order
+	ready    []*actor // for more cores than one
+}
+
+// A counter is how often a tally has been counted in this part, and when last.
+type counter struct {
+	count int
+	at    float64
 }
 
 type core struct {
@@ -44,38 +49,75 @@ type core struct {
 	ready []*actor // for this core only
 }
 
-// An actor is a thread as it is being played.
+// An actor is a stretch of a thread's steps as it is being played.
 type actor struct {
 	*thread
-	next     int    // step
-	delayed  bool   // that step has had its delay
-	done     uint64 // of its instructions
-	computed uint64 // in all
-	credit   uint64 // what is left of its slice
-	core     int    // that it is on, or -1
-	since    float64
-	turn     uint64
-	due      float64
+	after      mark   // which it waits for first
+	next, stop int    // steps
+	delayed    bool   // the next has had its delay
+	done       uint64 // of its instructions
+	computed   uint64 // in all
+	credit     uint64 // what is left of its slice
+	core       int    // that it is on, or -1
+	since      float64
+	turn       uint64
+	due        float64
+	before     *actor // among those that wait for one mark
 }
 
-// play takes the steps that have one of the flipped doubts the other way than usual.
-func play(d chip.Description, s *script, how placement, flipped doubts) Run {
-	p := &player{script: s, placement: how, omitted: flipped ^ doubtUnseen, counts: make([]int32, s.tallies), waiting: map[mark][]*actor{}}
-	p.Spans, p.Instructions, p.Waits = make([][]Span, d.Kernels()), make([]uint64, d.Kernels()), make([]float64, len(s.events))
-	for id := range d.Kernels() {
-		p.cores, p.fastest = append(p.cores, core{cycle: 1e9 / float64(d.Core(id).Clock)}), append(p.fastest, id)
+func (s *stage) play(part *part, playing int) *player {
+	how, before := playings[playing], s.ends[playing]
+	p := &player{
+		playing: playing, placement: how.placement, omitted: (how.flipped ^ doubtUnseen) &^ doubtOrder,
+		counters: make([]counter, len(part.tallies)), passed: make([]bool, part.marks), waiting: make([]*actor, part.marks),
+	}
+	if how.placement == asRun {
+		p.usage = s.usage
+	}
+	p.ending.cores = make([]float64, s.chip.Kernels())
+	for id := range s.chip.Kernels() {
+		p.cores, p.fastest = append(p.cores, core{cycle: 1e9 / float64(s.chip.Core(id).Clock)}), append(p.fastest, id)
 	}
 	slices.SortStableFunc(p.fastest, func(a, b int) int { return cmp.Compare(p.cores[a].cycle, p.cores[b].cycle) })
-	for _, t := range s.threads {
-		p.resumeAt(&actor{thread: t, core: -1}, 0)
+	for id, busyUntil := range before.cores {
+		p.cores[id].runs = &actor{core: id}
+		p.resumeAt(p.cores[id].runs, busyUntil)
+	}
+	for _, t := range part.threads {
+		p.cast(t, how.flipped&doubtOrder != 0)
 	}
 	for len(p.agenda) > 0 {
 		a := heap.Pop(&p.agenda).(*actor)
 		p.now = a.due
 		p.advance(a)
 	}
-	p.Time = p.now
-	return p.Run
+	p.ending.time = max(before.time, p.now)
+	return p
+}
+
+// A turn of fewer than lightTurn instructions is that of a thread which hands work out, and does none.
+const lightTurn = 2_000_000
+
+// cast makes a thread's actors. There is one, unless it may take its turns in any order. A turn is what it does
+// each time that it is woken. It then waits only for what woke it, and for the last turn that did real work.
+func (p *player) cast(t *thread, anyOrder bool) {
+	steps, played := t.inPart(), t.progress.played
+	a := &actor{thread: t, after: mark{&t.progress, played}, computed: t.computed, core: -1}
+	computed, slept := a.computed, false
+	for i := range steps {
+		if anyOrder && steps[i].doubt == doubtOrder && i > 0 {
+			next := &actor{thread: t, after: a.after, next: i, computed: computed, core: -1}
+			if slept || computed-a.computed >= lightTurn || a.next == 0 {
+				next.after.count = played + i
+			}
+			a.stop, slept = i, false
+			p.resumeAt(a, 0)
+			a = next
+		}
+		computed, slept = computed+steps[i].instructions, slept || steps[i].sleeps && steps[i].delay > 0
+	}
+	a.stop = len(steps)
+	p.resumeAt(a, 0)
 }
 
 func (p *player) resumeAt(a *actor, when float64) {
@@ -86,13 +128,17 @@ func (p *player) resumeAt(a *actor, when float64) {
 
 // advance takes a thread through its steps, until one of them needs time.
 func (p *player) advance(a *actor) {
-	for ; a.next < len(a.steps); a.next, a.delayed, a.done, a.since = a.next+1, false, 0, p.now {
+	if a.after != (mark{}) {
+		if p.awaits(a, a.after) {
+			return
+		}
+		a.after, a.since = mark{}, p.now
+	}
+	for ; a.next < a.stop; a.next, a.delayed, a.done, a.since = a.next+1, false, 0, p.now {
 		s := &a.steps[a.next]
 		switch {
 		case s.doubt&p.omitted != 0:
-		case !p.reached(s.after):
-			p.leaveCore(a)
-			p.waiting[s.after] = append(p.waiting[s.after], a)
+		case p.awaits(a, s.after):
 			return
 		case s.delay > 0 && !a.delayed && (s.unless == mark{} || !p.reached(s.unless)):
 			p.leaveCore(a)
@@ -102,36 +148,68 @@ func (p *player) advance(a *actor) {
 		case a.done < s.instructions:
 			p.seekCore(a, s)
 			return
-		case s.event >= 0 && s.program == nil:
-			p.Waits[s.event] += p.now - a.since
-		case s.event >= 0 && p.script.events[s.event].Kind == event.Leave:
-			e := &p.script.events[s.event]
-			p.Moves = append(p.Moves, Move{int(e.Kernel), int(e.Number), e.TID, p.now})
+		case p.usage == nil:
+		case s.call != nil:
+			s.call.Seconds += (p.now - a.since) / 1e9
+		case s.leaves:
+			p.usage.timeline.move(a.thread, int(s.kernel), p.now)
 		}
-		p.count(a.progress)
-		if s.counts != 0 {
-			p.count(s.counts)
+		p.pass(&a.progress, a.next)
+		if s.counts != nil {
+			p.pass(s.counts, p.counters[s.counts.index].count)
 		}
 	}
 	p.leaveCore(a)
-	p.count(a.ends)
 }
 
-func (p *player) reached(m mark) bool { return p.counts[m.tally] >= m.count }
+// locate returns a mark's place in this part, or else -1 and its time in an earlier one. A mark of a later part stands for the
+// last of this.
+func (p *player) locate(m mark) (place int, time float64) {
+	switch t := m.tally; {
+	case t != nil && min(m.count, t.total) > t.played:
+		return t.first + min(m.count, t.total) - t.played - 1, 0
+	case t != nil && t.at != nil:
+		return -1, t.at[p.playing]
+	}
+	return -1, 0
+}
 
-func (p *player) count(t tally) {
-	p.counts[t]++
-	reached := mark{t, p.counts[t]}
-	for _, a := range p.waiting[reached] {
+func (p *player) reached(m mark) bool {
+	place, time := p.locate(m)
+	return place < 0 && time <= p.now || place >= 0 && p.passed[place]
+}
+
+// awaits reports whether a mark is yet to come, and if so has the actor go on then.
+func (p *player) awaits(a *actor, m mark) bool {
+	if p.reached(m) {
+		return false
+	}
+	p.leaveCore(a)
+	if place, time := p.locate(m); place < 0 {
+		p.resumeAt(a, time)
+	} else {
+		a.before, p.waiting[place] = p.waiting[place], a
+	}
+	return true
+}
+
+// pass reaches the nth of a tally's marks in this part.
+func (p *player) pass(t *tally, nth int) {
+	p.counters[t.index] = counter{p.counters[t.index].count + 1, p.now}
+	p.passed[t.first+nth] = true
+	var waiters []*actor
+	for a := p.waiting[t.first+nth]; a != nil; a = a.before {
+		waiters = append(waiters, a)
+	}
+	for _, a := range slices.Backward(waiters) {
 		p.resumeAt(a, p.now)
 	}
-	delete(p.waiting, reached)
 }
 
 // seekCore starts a thread's next instructions, or queues it. At the end of a slice it gives way to
 // others, and may change cores.
 func (p *player) seekCore(a *actor, s *step) {
-	only, bound := int(p.script.events[s.event].Kernel), s.allowed.pinned() || p.placement == asRun
+	only, bound := int(s.kernel), s.allowed.pinned() || p.placement == asRun
 	if a.core >= 0 && a.credit > 0 && (bound && a.core == only || !bound && s.allowed.has(a.core)) {
 		p.compute(a)
 		return
@@ -173,7 +251,7 @@ func (a *actor) mayUse(core int) bool { return a.steps[a.next].allowed.has(core)
 
 func (p *player) leaveCore(a *actor) {
 	if id := a.core; id >= 0 {
-		a.core, p.cores[id].runs = -1, nil
+		a.core, p.cores[id].runs, p.ending.cores[id] = -1, nil, p.now
 		p.fill(id)
 	}
 }
@@ -203,16 +281,12 @@ func (p *player) fill(id int) {
 // compute runs a thread on its core, to the end of its step or of its slice.
 func (p *player) compute(a *actor) {
 	s := &a.steps[a.next]
-	e, count := &p.script.events[s.event], min(s.instructions-a.done, a.credit)
+	count := min(s.instructions-a.done, a.credit)
 	a.done, a.computed, a.credit = a.done+count, a.computed+count, a.credit-count
-	p.Instructions[a.core] += count
-	span := Span{p.now, p.now + float64(count)*p.cores[a.core].cycle, e.PID, e.TID, path.Base(*s.program)}
-	p.resumeAt(a, span.End)
-	spans := p.Spans[a.core]
-	if n := len(spans) - 1; n >= 0 && spans[n].TID == span.TID && spans[n].Program == span.Program && spans[n].End == span.Start {
-		spans[n].End = span.End
-	} else if p.placement == asRun { // of the other playing, only the time is kept
-		p.Spans[a.core] = append(spans, span)
+	end := p.now + float64(count)*p.cores[a.core].cycle
+	p.resumeAt(a, end)
+	if p.usage != nil {
+		p.usage.countSpan(a.core, count, span{p.now, end, a.thread, s.program})
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 
 const caveat = "Times are from a model, not from a chip: one instruction a cycle, a round trip for each wait on another kernel, " +
 	"no caches, and no time for the kernels' own work. For the modelled time, threads that are not pinned take idle cores, " +
-	"and those that have run longest the fastest. Loads and waits are with threads where this run put them, which varies from run to run."
+	"and those that have run longest the fastest. Loads and waits are with threads where this run put them, which varies from run to run. " +
+	"The count of instructions is exact, and their shares are from samples."
 
 // A table is one part of a report, the same in text and in HTML. Its first row is its heading.
 type table struct {
@@ -95,7 +96,32 @@ func (r *Report) tables() []*table {
 			cores.add(id, u.Type, Grouped(u.Instructions), percent(u.Load))
 		}
 	}
-	return []*table{summary, r.doubts("the"), types, programs, calls, r.causes(), pages, cores}
+	return []*table{
+		summary, r.doubts("the"), types, programs, r.shares("Functions", "function", r.Functions),
+		r.shares("Instructions, by class", "class", r.Classes), r.shares("Instructions, by extension", "extension", r.Extensions),
+		calls, r.causes(), pages, cores,
+	}
+}
+
+func (r *Report) shares(title, heading string, list []Share) *table {
+	t := &table{title: title}
+	t.add("share", "instructions", heading)
+	for _, s := range list[:min(len(list), mostRows)] {
+		t.add(percent(float64(s.Instructions)/float64(r.Counters.Instructions)), Grouped(s.Instructions), s.label())
+	}
+	return t
+}
+
+func (s Share) label() string {
+	const longest = 100
+	label := s.Name
+	if len(label) > longest {
+		label = strings.ToValidUTF8(label[:longest], "") + "..."
+	}
+	if s.File != "" {
+		label += " (" + s.File + ")"
+	}
+	return label
 }
 
 func (r *Report) causes() *table {

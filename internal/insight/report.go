@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"rookery/internal/chip"
-	"rookery/internal/image"
-	"rookery/internal/kernel/event"
 )
 
 // mostRows bounds each of a report's lists of the worst.
@@ -35,6 +33,10 @@ type Report struct {
 	Programs []Program `json:"programs"`
 	Calls    []Call    `json:"calls"`
 	Pages    []Page    `json:"pages"`
+	// Classes and Extensions each divide all the instructions, and Functions has those with the most.
+	Classes    []Share `json:"instruction_classes"`
+	Extensions []Share `json:"extensions"`
+	Functions  []Share `json:"functions"`
 }
 
 // Use tells how much of some equal cores the job used. An instruction is a cycle.
@@ -73,79 +75,34 @@ type Page struct {
 	Kernels int    `json:"kernels"`
 }
 
-// Report fills in all but what only the client knows: Command, WallSeconds and Counters. read returns
-// the bytes of a program or library of the job's, or nil.
+// Report fills in all but a Profile's part, and what only the client knows: Command, WallSeconds and Counters.
+// read returns the bytes of a program or library of the job's, or nil.
 func (m *Model) Report(read func(path string) []byte) Report {
+	u := m.usage
 	r := Report{
-		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.Time / 1e9, LatencySeconds: float64(m.Chip.MessageLatency()) / 1e9,
-		Unsound: m.Unsound, Calls: m.calls(), Pages: m.pages(read),
+		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.AsRun / 1e9, LatencySeconds: float64(m.chip.MessageLatency()) / 1e9, Unsound: m.Unsound,
+		Calls:    worst(u.calls, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count) }),
+		Programs: worst(u.programs, func(a, b *Program) int { return cmp.Compare(a.Seconds, b.Seconds) }),
 	}
-	programs := map[string]*Program{}
-	for _, t := range m.Chip.Cores {
+	r.Programs = slices.DeleteFunc(r.Programs, func(p Program) bool { return p.Seconds == 0 })
+	for _, t := range m.chip.Cores {
 		all := Use{Type: t.Type, Clock: t.Clock, Count: t.Count}
 		for range t.Count {
 			core := len(r.Cores)
-			one := Use{Type: t.Type, Clock: t.Clock, Count: 1, Used: min(1, len(m.Spans[core])), Instructions: m.Instructions[core]}
-			for _, s := range m.Spans[core] {
-				one.Load += (s.End - s.Start) / m.Time
-				entry(programs, s.Program, Program{Name: s.Program}).Seconds += (s.End - s.Start) / 1e9
+			one := Use{Type: t.Type, Clock: t.Clock, Count: 1, Instructions: u.instructions[core]}
+			if one.Instructions > 0 {
+				one.Used, one.Load = 1, u.busy[core]/m.AsRun
 			}
 			all.Used, all.Instructions, all.Load = all.Used+one.Used, all.Instructions+one.Instructions, all.Load+one.Load/float64(t.Count)
 			r.Cores = append(r.Cores, one)
 		}
 		r.Types = append(r.Types, all)
 	}
-	r.Programs = worst(programs, func(a, b *Program) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	return r
-}
-
-func (m *Model) calls() []Call {
-	calls := map[string]*Call{}
-	for i := range m.Events {
-		e := &m.Events[i]
-		name := PageFault
-		if e.Kind == event.Call {
-			name = nameOf(e)
-		} else if e.Kind != event.Fault {
-			continue
-		}
-		c := entry(calls, name, Call{Name: name})
-		if c.Count, c.Seconds = c.Count+1, c.Seconds+m.Waits[i]/1e9; e.Crossed {
-			c.Crossed++
-		}
-	}
-	return worst(calls, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count) })
-}
-
-func (m *Model) pages(read func(path string) []byte) (list []Page) {
-	type place struct {
-		program string
-		address uint64
-	}
-	type tally struct {
-		Page
-		kernels   map[uint16]bool
-		addresses map[uint64]int
-		wanted    uint64
-		files     []MappedFile
-	}
-	pages := map[place]*tally{}
-	for _, f := range m.faults {
-		at := place{f.program, f.addr &^ (image.PageSize - 1)}
-		p := entry(pages, at, tally{Page: Page{Program: at.program, Address: at.address}})
-		if p.Waits++; p.kernels == nil {
-			p.kernels, p.addresses = map[uint16]bool{}, map[uint64]int{}
-		}
-		if p.addresses[f.addr]++; p.addresses[f.addr] > p.addresses[p.wanted] {
-			p.wanted, p.files = f.addr, f.files
-		}
-		p.kernels[f.kernel] = true
-	}
-	for _, p := range worst(pages, func(a, b *tally) int { return cmp.Or(a.Waits-b.Waits, cmp.Compare(b.Address, a.Address)) }) {
+	for _, p := range worst(u.pages, lessWanted) {
 		p.Kernels, p.Symbol = len(p.kernels), Describe(p.wanted, p.files, read)
-		list = append(list, p.Page)
+		r.Pages = append(r.Pages, p.Page)
 	}
-	return list
+	return r
 }
 
 func entry[K comparable, V any](m map[K]*V, key K, first V) *V {

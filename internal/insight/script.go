@@ -12,33 +12,43 @@ import (
 //
 // Invariant: a step waits only for what came before it on the host, so playing never ends in a deadlock.
 type script struct {
-	events  []event.Event
+	program string
 	latency float64
-	threads []*thread
-	faults  []fault
-	tallies int // how many there are
+	usage   *usage
+	active  []*thread // that have steps to be played
 
-	// What is known while the script is being written.
-	byTID      map[int32]*thread
-	processes  map[int32]*process
-	byProgress map[tally]*thread
-	files      map[event.File]openFile
-	fifos      map[string]*channel // by path
-	coreSets   map[event.Kernels]*coreSet
-	latest     latest
-	executed   uint64 // instructions, by all threads
-	lulls      []lull // in the order of their ends
+	byTID     map[int32]*thread
+	processes recent[int32, *process]
+	files     recent[event.File, openFile]
+	fifos     recent[string, *channel] // by path
+	made      recent[string, mark]
+	futexes   recent[futexKey, *futex]
+	coreSets  recent[event.Kernels, *coreSet]
+	latest    latest
+	executed  uint64 // instructions, by all threads
+	lulls     []lull // in the order of their ends
+
+	// doubts are those of the steps that have been played, of which so many were doubted sleeps.
+	doubts doubts
+	sleeps int
 }
 
-// A tally counts things that have happened, and a mark is the moment when one reaches a count.
-// The zero mark is the job's start.
-type (
-	tally int32
-	mark  struct {
-		tally tally
-		count int32
-	}
-)
+// A tally counts things that have happened.
+type tally struct {
+	owner *thread // if they are its steps
+	// played is the count at the end of the last part, and total at the end of the one that is being played.
+	played, total int
+	// index is its place among that part's tallies, and first that of its first mark among the part's marks.
+	index, first int
+	// at is when it came to played, in each of the playings.
+	at []float64
+}
+
+// A mark is the moment when a tally reaches a count. The zero mark is the job's start.
+type mark struct {
+	tally *tally
+	count int
+}
 
 // A step waits for a mark, then for a delay, and then computes.
 type step struct {
@@ -46,32 +56,41 @@ type step struct {
 	delay        float64
 	unless       mark // if this is set and has been reached, there is no delay
 	instructions uint64
-	event        int32 // that it leads up to or ends, or -1
-	counts       tally // another that counts it, besides its thread's progress, or 0
-	sleeps       bool  // its delay is a sleep
-	doubt        doubts
+	counts       *tally // another that counts it, besides its thread's progress
 	allowed      *coreSet
-	program      *string
+	program      *Program
+	call         *Call  // that it holds up
+	kernel       uint16 // on which it computed
+	leaves       bool   // that kernel afterwards
+	sleeps       bool   // its delay is a sleep
+	doubt        doubts
 }
 
 type thread struct {
-	steps    []step
-	progress tally // of steps done
-	ends     tally // that counts its end, or 0
+	steps    []step // that have not been played
+	progress tally
+	computed uint64 // the instructions of those that have
+	active   bool
+	trail    trail
 
+	pid, tid     int32
+	process      *process
 	layout       *layout
 	instructions uint64
 	allowed      *coreSet
-	exits        bool  // it ends by its own doing
-	awaited      int32 // how many of its steps others are known to wait for
+	ended        bool
+	exits        bool // it ends by its own doing
+	awaited      int  // how many of its steps others are known to wait for
 	last         *event.Event
 	since        int64 // when that ended, or else when the thread was born
+	call         *Call // of the event that is ending
 
 	creator *thread
 	// unmet has the ends, since its last event, of threads that it made. A join that comes late makes no call.
 	unmet []mark
 
 	vigil          vigil
+	holding        holding
 	clockRead      *event.Event // the last, unless it has slept since
 	looks          int          // calls in a row that only looked
 	executedBefore uint64       // the script's count, when its last event began
@@ -80,71 +99,83 @@ type thread struct {
 	pollTime int64
 }
 
-func newScript(program string, events []event.Event, latency float64) *script {
-	s := &script{
-		events: events, latency: latency, tallies: 1, byTID: map[int32]*thread{}, processes: map[int32]*process{},
-		byProgress: map[tally]*thread{}, files: map[event.File]openFile{}, fifos: map[string]*channel{}, coreSets: map[event.Kernels]*coreSet{},
-	}
-	// Each event has two halves. A call wakes others when it begins, and is woken before it ends.
-	when := func(half int) int64 { return [2]int64{events[half/2].Began, events[half/2].Ended}[half%2] }
-	halves := make([]int, 2*len(events))
-	for i := range halves {
-		halves[i] = i
-	}
-	slices.SortStableFunc(halves, func(a, b int) int { return cmp.Compare(when(a), when(b)) })
-	for _, half := range halves {
-		index, e := int32(half/2), &events[half/2]
-		t := s.threadOf(e, program)
-		if half%2 == 0 {
-			s.compute(t, index, e)
-			s.noteLayout(t, e)
-			s.cause(t, e)
-		} else {
-			s.effect(t, index, e)
-			t.last, t.since, t.allowed = e, e.Ended, s.coreSet(e.Allowed)
-		}
-	}
-	for _, t := range s.threads {
-		t.trimBackground()
-	}
-	return s
+func newScript(program string, latency float64, u *usage) *script {
+	return &script{program: program, latency: latency, usage: u, byTID: map[int32]*thread{}}
 }
 
-func (s *script) newTally() tally {
-	s.tallies++
-	return tally(s.tallies - 1)
+// add takes the halves of events in the order of their times.
+func (s *script) add(e *event.Event, ends bool) {
+	t := s.threadOf(e)
+	s.activate(t)
+	if !ends {
+		s.compute(t, e)
+		s.noteLayout(t, e)
+		s.cause(t, e)
+		return
+	}
+	t.call = s.usage.countCall(e)
+	s.effect(t, e)
+	t.last, t.since, t.allowed, t.call = e, e.Ended, s.coreSet(e.Allowed), nil
+	if e.Kind == event.End {
+		s.end(t)
+	}
+}
+
+func (s *script) activate(t *thread) {
+	if !t.active {
+		t.active, s.active = true, append(s.active, t)
+	}
 }
 
 func (s *script) newThread(l *layout, after mark) *thread {
-	t := &thread{progress: s.newTally(), layout: l, steps: []step{{after: after, event: -1}}}
-	s.threads, s.byProgress[t.progress] = append(s.threads, t), t
+	t := &thread{layout: l, steps: []step{{after: after}}}
+	t.progress.owner = t
+	s.activate(t)
 	return t
 }
 
-func (s *script) threadOf(e *event.Event, program string) *thread {
-	t, p := s.byTID[e.TID], s.process(e.PID)
-	if t == nil { // the first, or one whose birth was not told
-		t = s.newThread(newLayout(program), p.lastExit)
+// isUnborn reports whether an event has overtaken the call that made its thread, which may return much later.
+func (s *script) isUnborn(e *event.Event) bool {
+	return s.byTID[e.TID] == nil && s.executed > 0 && (e.TID != e.PID || s.process(e.PID).born == 0)
+}
+
+func (s *script) threadOf(e *event.Event) *thread {
+	t := s.byTID[e.TID]
+	if t == nil { // the first, one that has taken its process's id at an exec, or one whose birth was not told
+		t = s.newThread(s.newLayout(s.program), cmp.Or(s.process(e.PID).lastExit, s.latest[0]))
 		s.byTID[e.TID], t.since = t, e.Began
 	}
 	if t.last == nil {
-		t.last, p.threads = e, append(p.threads, t)
-		if len(p.threads) > 1 {
-			t.layout = p.threads[0].layout
+		p := s.process(e.PID)
+		t.pid, t.tid, t.process, t.last = e.PID, e.TID, p, e
+		if p.born++; p.born == 1 {
+			p.layout = t.layout
 		}
+		t.layout, p.threads = p.layout, append(p.threads, t)
 	}
 	return t
 }
 
-// compute adds the instructions that came before an event.
-func (s *script) compute(t *thread, index int32, e *event.Event) {
-	count := e.Instructions - min(t.instructions, e.Instructions)
-	t.instructions = e.Instructions
-	s.noteMissedWake(t, index)
-	if e.Kind == event.Call && e.IsFutexWait() && foundNothing(e) {
-		t.vigil.futex, t.vigil.wake = e, s.process(e.PID).futexes[e.Args[0]]
+// end forgets all of a thread that could keep others alive.
+func (s *script) end(t *thread) {
+	t.ended, t.creator, t.vigil, t.holding = true, nil, vigil{}, holding{}
+	delete(s.byTID, t.tid)
+	if t.tid != t.pid {
+		s.processes.remove(t.tid)
 	}
-	t.steps = append(t.steps, step{instructions: count, event: index, allowed: t.allowed, program: t.layout.program})
+	p := t.process
+	s.processes.put(t.pid, p) // it may have been silent for long
+	if len(p.threads) > mostEnded && p.born >= p.pruned+mostEnded {
+		p.pruned, p.threads = p.born, slices.DeleteFunc(p.threads, func(old *thread) bool { return old.ended && !old.active })
+	}
+}
+
+// compute adds the instructions that came before an event.
+func (s *script) compute(t *thread, e *event.Event) {
+	count := e.Instructions - min(t.instructions, e.Instructions)
+	t.instructions += count
+	s.noteMissedWake(t)
+	t.steps = append(t.steps, step{instructions: count, allowed: t.allowed, program: t.layout.program, kernel: e.Kernel, leaves: e.Kind == event.Leave})
 	t.noteLook(e)
 	s.noteWork(t.since, count)
 	t.executedBefore = s.executed
@@ -154,27 +185,31 @@ func (s *script) compute(t *thread, index int32, e *event.Event) {
 }
 
 // await makes a thread wait for what another has done, unless that is nothing.
-func (s *script) await(t *thread, index int32, m mark) {
+func (s *script) await(t *thread, m mark) {
 	if m != (mark{}) {
-		s.noteAwaited(m)
+		m.noteAwaited()
 		t.endVigil(m)
-		t.await(index, m)
+		t.wait(step{after: m})
 	}
 }
 
-func (s *script) noteAwaited(m mark) {
-	if t := s.byProgress[m.tally]; t != nil {
+func (m mark) noteAwaited() {
+	if t := m.tally.owner; t != nil {
 		t.awaited = max(t.awaited, m.count)
 	}
 }
 
-func (t *thread) await(index int32, m mark) { t.steps = append(t.steps, step{after: m, event: index}) }
+// wait adds a step that holds up the thread's present call.
+func (t *thread) wait(s step) {
+	s.call = t.call
+	t.steps = append(t.steps, s)
+}
 
 func (t *thread) doubtLast(d doubts) { t.steps[len(t.steps)-1].doubt = d }
 
 // cross adds the time that an event's messages took.
-func (t *thread) cross(index int32, e *event.Event, latency float64) {
-	s := step{event: index}
+func (t *thread) cross(e *event.Event, latency float64) {
+	var s step
 	if e.Crossed {
 		s.delay = 2 * latency
 	} else if e.Kind == event.Leave {
@@ -185,16 +220,27 @@ func (t *thread) cross(index int32, e *event.Event, latency float64) {
 	if !t.allowed.pinned() {
 		s.doubt = doubtPlacement
 	}
-	t.steps = append(t.steps, s)
+	t.wait(s)
 }
 
 // awaitTimer adds a wait whose length is known only by the host's clock.
-func (t *thread) awaitTimer(index int32, length int64) {
-	t.steps = append(t.steps, step{delay: float64(length), event: index, sleeps: true, doubt: doubtTimer})
+func (t *thread) awaitTimer(length int64) {
+	t.wait(step{delay: float64(length), sleeps: true, doubt: doubtTimer})
 }
 
-// sofar is the moment when the thread has done all that it has by now.
-func (t *thread) sofar() mark { return mark{t.progress, int32(len(t.steps))} }
+// sofar is the moment when the thread has done all that it has by now. Its count is the number of the next step.
+func (t *thread) sofar() mark { return mark{&t.progress, t.progress.played + len(t.steps)} }
+
+// step returns one by its number, or nil if it has been played and can no longer be changed.
+func (t *thread) step(number int) *step {
+	if number < t.progress.played {
+		return nil
+	}
+	return &t.steps[number-t.progress.played]
+}
+
+// inPart returns the steps that are being played.
+func (t *thread) inPart() []step { return t.steps[:t.progress.total-t.progress.played] }
 
 // A coreSet is where a thread may run. Nil is everywhere.
 type coreSet struct {
@@ -206,11 +252,13 @@ func (c *coreSet) has(core int) bool { return c == nil || c.Has(core) }
 func (c *coreSet) pinned() bool      { return c != nil && c.count == 1 }
 
 func (s *script) coreSet(k event.Kernels) *coreSet {
-	if k != "" && s.coreSets[k] == nil {
-		s.coreSets[k] = &coreSet{Kernels: k}
+	set := s.coreSets.get(k)
+	if k != "" && set == nil {
+		set = &coreSet{Kernels: k}
 		for _, b := range []byte(k) {
-			s.coreSets[k].count += bits.OnesCount8(b)
+			set.count += bits.OnesCount8(b)
 		}
+		s.coreSets.put(k, set)
 	}
-	return s.coreSets[k]
+	return set
 }

@@ -86,8 +86,8 @@ func (t *thread) endVigil(cause mark) {
 		return
 	}
 	for _, p := range v.pauses {
-		switch s := &t.steps[p.step]; {
-		case p.step < int(t.awaited): // what it did afterwards may have brought the cause about
+		switch s := t.step(p.step); {
+		case s == nil || p.step < t.awaited: // what it did afterwards may have brought the cause about
 		case p.of == v.answer:
 			s.delay, s.doubt = 0, 0
 		default:
@@ -98,14 +98,14 @@ func (t *thread) endVigil(cause mark) {
 }
 
 // noteMissedWake ends a vigil whose wake came between two waits, so that no call returned it.
-func (s *script) noteMissedWake(t *thread, index int32) {
+func (s *script) noteMissedWake(t *thread) {
 	v := &t.vigil
 	if v.futex == nil || len(v.pauses) == 0 {
 		return
 	}
-	if wake := s.process(v.futex.PID).futexes[v.futex.Args[0]]; wake != v.wake && wake.tally != t.progress {
+	if wake := s.futexOf(v.futex).wake; wake != v.wake && wake != (mark{}) && wake.tally != &t.progress {
 		v.answer, v.answered = attemptOf(v.futex)
-		s.await(t, index, wake)
+		s.await(t, wake)
 		t.doubtLast(doubtOrder)
 	}
 }
@@ -144,19 +144,19 @@ const (
 )
 
 // sleep adds the step for a call that ran out of time.
-func (s *script) sleep(t *thread, index int32, e *event.Event) {
+func (s *script) sleep(t *thread, e *event.Event) {
 	length, doubt := t.asked(e)
 	if length == 0 {
 		return
 	}
-	l := lull{t, len(t.steps), e.Ended}
-	t.steps = append(t.steps, step{delay: float64(length), event: index, sleeps: true, doubt: doubt})
+	l := lull{t, t.sofar().count, e.Ended}
+	t.wait(step{delay: float64(length), sleeps: true, doubt: doubt})
 	if v := &t.vigil; len(v.failed) > 0 {
 		p := pause{step: l.step}
 		if a, is := attemptOf(e); is {
 			p.of = a
 		}
-		v.pauses = append(v.pauses, p)
+		v.pauses = append(lastOf(v.pauses, 2*partEvents), p)
 	}
 	if s.executed-t.executedBefore > uint64((e.Ended-e.Began)/busyPace) {
 		s.overlaps(l)
@@ -176,7 +176,7 @@ func (s *script) noteWork(began int64, instructions uint64) {
 
 // overlaps notes a sleep that may have been a wait for the work that went on during it.
 func (s *script) overlaps(l lull) {
-	if step := &l.thread.steps[l.step]; step.unless == (mark{}) && step.doubt == 0 {
+	if step := l.thread.step(l.step); step.unless == (mark{}) && step.doubt == 0 {
 		step.doubt = doubtSleeps
 	}
 }
@@ -205,7 +205,7 @@ func (t *thread) noteLook(e *event.Event) {
 // trimBackground is for a thread that goes on until it is killed. How far it got depends on the host, so the
 // sleeps that nobody waited for are dropped, and the instructions doubted.
 func (t *thread) trimBackground() {
-	for i := int(t.awaited); i < len(t.steps) && !t.exits; i++ {
+	for i := max(0, t.awaited-t.progress.played); i < len(t.steps) && !t.exits; i++ {
 		if s := &t.steps[i]; s.sleeps {
 			s.delay, s.doubt = 0, 0
 		} else if s.instructions > 0 {

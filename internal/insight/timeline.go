@@ -5,8 +5,38 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"sort"
+
+	"rookery/internal/chip"
 )
+
+// A span is a time for which a core ran a thread. Times are modelled nanoseconds from the job's start.
+type span struct {
+	start, end float64
+	thread     *thread
+	program    *Program
+}
+
+// A timeline is written in a format that Perfetto opens: a track for each kernel that was used, and an arrow for each
+// migration. A nil one writes nothing.
+type timeline struct {
+	chip      chip.Description
+	out       *bufio.Writer
+	separator string
+	open      []span // the last of each core, which may still grow
+	arrows    int
+}
+
+// A footing is a moment within a span, where an arrow can end.
+type footing struct {
+	core int
+	time float64
+}
+
+// A trail is what a timeline keeps of a thread.
+type trail struct {
+	last  footing
+	moved bool // since then
+}
 
 // traceEvent is a record of Chrome's trace format. Times are in microseconds.
 type traceEvent struct {
@@ -22,64 +52,77 @@ type traceEvent struct {
 	Args     map[string]any `json:"args,omitempty"`
 }
 
-// WriteTimeline writes the model in a format that Perfetto opens: a track for each kernel that was used,
-// and an arrow for each migration.
-func (m *Model) WriteTimeline(w io.Writer) error {
-	out := bufio.NewWriter(w)
-	separator := `{"traceEvents":[`
-	add := func(e traceEvent) {
-		e.Process, e.Track, e.Time, e.Duration = 1, e.Track+1, e.Time/1e3, e.Duration/1e3 // track 0 is special
-		text, _ := json.Marshal(e)
-		fmt.Fprintf(out, "%s\n%s", separator, text)
-		separator = ","
+func newTimeline(d chip.Description, w io.Writer) *timeline {
+	if w == nil {
+		return nil
 	}
-	add(traceEvent{Phase: "M", Name: "process_name", Args: map[string]any{"name": "the chip, in modelled time"}})
-	for core, spans := range m.Spans {
-		if len(spans) > 0 {
-			name := fmt.Sprintf("kernel %d (%s)", core, m.Chip.Core(core).Type)
-			add(traceEvent{Phase: "M", Name: "thread_name", Track: core, Args: map[string]any{"name": name}})
-		}
-		for _, s := range spans {
-			add(traceEvent{
-				Phase: "X", Name: s.Program, Track: core, Time: s.Start, Duration: s.End - s.Start,
-				Args: map[string]any{"pid": s.PID, "tid": s.TID},
-			})
-		}
-	}
-	for i, move := range m.Moves {
-		// An arrow's ends must lie inside spans.
-		if from, to := m.around(move); from != nil && to != nil {
-			arrow := traceEvent{Name: "migration", Category: "migration", ID: i + 1}
-			arrow.Phase, arrow.Track, arrow.Time = "s", move.From, max(from.End-1, (from.Start+from.End)/2)
-			add(arrow)
-			arrow.Phase, arrow.Track, arrow.Time, arrow.Binding = "f", move.To, min(to.Start+1, (to.Start+to.End)/2), "e"
-			add(arrow)
-		}
-	}
-	fmt.Fprintln(out, "\n]}")
-	return out.Flush()
+	t := &timeline{chip: d, out: bufio.NewWriter(w), separator: `{"traceEvents":[`, open: make([]span, d.Kernels())}
+	t.write(traceEvent{Phase: "M", Name: "process_name", Args: map[string]any{"name": "the chip, in modelled time"}})
+	return t
 }
 
-// around returns the thread's last span before a move and its first after it, or nil if there is none near.
-// A thread that moves before its first instruction leaves from what ran last there, most often its parent.
-func (m *Model) around(move Move) (from, to *Span) {
-	const near = 256
-	firstAfter := func(spans []Span) int {
-		return sort.Search(len(spans), func(i int) bool { return spans[i].Start >= move.Left })
+func (t *timeline) write(e traceEvent) {
+	e.Process, e.Track, e.Time, e.Duration = 1, e.Track+1, e.Time/1e3, e.Duration/1e3 // track 0 is special
+	text, _ := json.Marshal(e)
+	fmt.Fprintf(t.out, "%s\n%s", t.separator, text)
+	t.separator = ","
+}
+
+func (s span) lastFooting(core int) footing { return footing{core, max(s.end-1, (s.start+s.end)/2)} }
+
+func (t *timeline) add(core int, s span) {
+	if t == nil {
+		return
 	}
-	source, target := m.Spans[move.From], m.Spans[move.To]
-	for i, n := firstAfter(source)-1, 0; i >= 0 && n < near && from == nil; i, n = i-1, n+1 {
-		if source[i].TID == move.TID {
-			from = &source[i]
-		}
+	if trail := s.thread.trail; trail.moved {
+		t.arrows++
+		arrow := traceEvent{Name: "migration", Category: "migration", ID: t.arrows, Phase: "s", Track: trail.last.core, Time: trail.last.time}
+		t.write(arrow)
+		arrow.Phase, arrow.Track, arrow.Time, arrow.Binding = "f", core, min(s.start+1, (s.start+s.end)/2), "e"
+		t.write(arrow)
 	}
-	if i := firstAfter(source) - 1; from == nil && i >= 0 {
-		from = &source[i]
+	s.thread.trail = trail{last: s.lastFooting(core)}
+	switch open := &t.open[core]; {
+	case open.thread == s.thread && open.program == s.program && open.end == s.start:
+		open.end = s.end
+		return
+	case open.thread == nil:
+		name := fmt.Sprintf("kernel %d (%s)", core, t.chip.Core(core).Type)
+		t.write(traceEvent{Phase: "M", Name: "thread_name", Track: core, Args: map[string]any{"name": name}})
 	}
-	for i, n := firstAfter(target), 0; i < len(target) && n < near && to == nil; i, n = i+1, n+1 {
-		if target[i].TID == move.TID {
-			to = &target[i]
-		}
+	t.flush(core)
+	t.open[core] = s
+}
+
+// move notes that a thread leaves a core. One that moves before its first instruction leaves from what ran last there,
+// most often its parent.
+func (t *timeline) move(mover *thread, core int, now float64) {
+	if t == nil {
+		return
 	}
-	return from, to
+	if open := t.open[core]; mover.trail.last.time == 0 && open.start < now {
+		open.end = min(open.end, now)
+		mover.trail.last = open.lastFooting(core)
+	}
+	mover.trail.moved = mover.trail.last.time > 0
+}
+
+func (t *timeline) flush(core int) {
+	if s := t.open[core]; s.thread != nil {
+		t.write(traceEvent{
+			Phase: "X", Name: s.program.Name, Track: core, Time: s.start, Duration: s.end - s.start,
+			Args: map[string]any{"pid": s.thread.pid, "tid": s.thread.tid},
+		})
+	}
+}
+
+func (t *timeline) close() error {
+	if t == nil {
+		return nil
+	}
+	for core := range t.open {
+		t.flush(core)
+	}
+	fmt.Fprintln(t.out, "\n]}")
+	return t.out.Flush()
 }

@@ -60,7 +60,13 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		due = n.Ticks + pinTicks - min(t.Mem.PinnedFor, pinTicks) // even if its slice is over
 	}
 	due = min(due, k.memory.NextReview())
-	executed, trap := n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, max(min(target, due), n.Ticks+1)-n.Ticks)
+	var executed uint64
+	var trap riscv.Trap
+	if budget := max(min(target, due), n.Ticks+1) - n.Ticks; t.Sampler == nil {
+		executed, trap = n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, budget)
+	} else {
+		executed, trap = t.RunSampled(budget)
+	}
 	n.Ticks += executed
 	n.Counters.Instructions += executed
 	t.Process.Account.Counters.Instructions += executed
@@ -69,6 +75,9 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	t.Credit -= int64(executed)
 	if pinning {
 		t.Mem.PinnedFor += executed
+	}
+	if t.Sampler != nil {
+		t.TendSamples()
 	}
 	if trap.Cause == riscv.Budget && n.Ticks < due {
 		return

@@ -18,8 +18,9 @@ type Core struct {
 	textLists  uint64 // that spaces have had
 	memo       *decodeMemo
 	vectorMemo *vectorMemo
-	indirect   uint64 // the address of the latest JALR that was interpreted, unless it went through RA
-	unsampled  int64  // instructions of generated code since the last burst of samples
+	indirect   uint64                             // the address of the latest JALR that was interpreted, unless it went through RA
+	unsampled  int64                              // instructions of generated code since the last burst of samples
+	visit      func(pc uint64, op Op, length int) // during Trace
 	privateCode
 }
 
@@ -69,7 +70,9 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 	r.PC &^= 1 // as a return from the kernel does on hardware
 	start := int64(min(budget, math.MaxInt64/2))
 	var left int64
-	if c.engine == nil {
+	if c.visit != nil {
+		left, trap = c.trace(s, r, start)
+	} else if c.engine == nil {
 		left, trap, _ = c.interpret(s, r, start, math.MinInt64)
 	} else {
 		if s.stall.resume == 0 || s.state.Registers != *r {

@@ -9,10 +9,19 @@ import (
 	"rookery/internal/codec"
 )
 
-func init() { codec.Register(Batch{}) }
+func init() { codec.Register(Batch{}, Receipt{}) }
 
-// Batch is some events of one kernel, in order.
-type Batch struct{ Events []Event }
+// Batch is some events of one kernel, in order. That of a profiled job has samples too.
+type Batch struct {
+	Events  []Event
+	Samples []Sample
+	Places  []Place
+	Mix     Mix
+	Tables  []SymbolTable
+}
+
+// Receipt comes from the anchor, and the client sends it back once it has dealt with all that came before.
+type Receipt struct{}
 
 // Kind tells events apart.
 type Kind uint8

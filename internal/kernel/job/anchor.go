@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 )
@@ -51,6 +53,7 @@ func Receive(n *node.Node, in machine.Input) {
 	s := part.Of(n)
 	c := s.clients[in.From]
 	if in.Detached {
+		proc.ForgoReceipts(n, in.From)
 		if c != nil {
 			c.detach(n)
 		}
@@ -60,6 +63,8 @@ func Receive(n *node.Node, in machine.Input) {
 	switch m, err := codec.Decode(in.Payload); {
 	case err != nil:
 		refuse(n, in.From, "kernel %d cannot read what the client sent: %v", n.ID, err)
+	case m == any(event.Receipt{}):
+		proc.TakeReceipt(n, in.From)
 	case c != nil:
 		c.receive(n, m)
 	default:
@@ -113,6 +118,9 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 		refuse(n, from, "kernel %d holds the results of %d finished jobs, and takes no new job until there are fewer: "+
 			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`", n.ID, uncollected)
 		return
+	}
+	if start.Observe {
+		proc.ExpectReceipts(n, from)
 	}
 	j := newJob(n, from, start)
 	s.jobs = append(s.jobs, j)

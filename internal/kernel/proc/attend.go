@@ -61,7 +61,10 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	if t.interrupted != 0 {
 		t.restartCall()
 	}
-	return true, nil
+	if t.Sampler != nil && t.Sampler.naming != nil {
+		return false, t.Sampler.naming.step(t)
+	}
+	return true, t.awaitObserver()
 }
 
 const ecallSize = 4

@@ -1,15 +1,10 @@
 package proc
 
 import (
-	"bytes"
-	"debug/elf"
-	"encoding/binary"
-
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/node"
-	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
 )
@@ -22,9 +17,9 @@ type autopsy struct {
 	client machine.Peer
 	crash  debug.Crash
 	found  bool // crash is complete
-	// parts are what has been read of the program's file, so that a step that had to wait goes on where it was.
-	parts [3][]byte
-	ask   node.Ask
+	// symbols is what has been read of the program's file.
+	symbols debug.Symbols
+	ask     node.Ask
 }
 
 // beginAutopsy tells the other threads to end at once. This one keeps the address space alive until it has looked.
@@ -57,7 +52,7 @@ func (a *autopsy) step(t *Thread) error {
 // examine fills in as much as it can find.
 func (a *autopsy) examine(t *Thread) error {
 	c := &a.crash
-	if c.Illegal && a.parts[0] == nil {
+	if c.Illegal && a.symbols.Header == nil {
 		var word [4]byte
 		err := t.Mem.Read(c.PC, word[:2])
 		if err == nil && riscv.Length(uint32(word[0])) == len(word) {
@@ -72,63 +67,22 @@ func (a *autopsy) examine(t *Thread) error {
 		return err
 	}
 	c.File, c.Offset = source.Path, offset
-	return a.findFunction(t.Task, source)
+	return a.findFunction(readerOf(t, source))
 }
 
-// longestTable bounds what is read of a hostile file.
-const longestTable = 16 << 20
-
-// read returns size bytes of a file. It keeps them in part, and returns ErrWait until all are there.
-func read(t *node.Task, source *vm.Source, part *[]byte, offset, size uint64) ([]byte, error) {
-	if size > longestTable || offset > 1<<40 {
-		return nil, abi.ENOEXEC
-	}
-	for uint64(len(*part)) < size {
-		var page [vm.PageSize]byte
-		n, err := source.Peek(t, page[:min(vm.PageSize, size-uint64(len(*part)))], int64(offset)+int64(len(*part)))
-		if err != nil {
-			return nil, err
-		}
-		*part = append(*part, page[:n]...)
-	}
-	return (*part)[:size], nil
-}
-
-func (a *autopsy) findFunction(t *node.Task, source *vm.Source) error {
-	const headerSize, sectionSize, symbolSize, longestName = 64, 64, 24, 200
-	raw, err := read(t, source, &a.parts[0], 0, headerSize)
-	var header elf.Header64
-	if _, _ = binary.Decode(raw, le, &header); err != nil || !bytes.HasPrefix(raw, []byte(elfMagic)) {
+func (a *autopsy) findFunction(read debug.Reader) (err error) {
+	const longestName = 200
+	if err := a.symbols.ReadTable(read); err != nil {
 		return err
 	}
-	if raw, err = read(t, source, &a.parts[1], header.Shoff, uint64(header.Shnum)*sectionSize); err != nil {
-		return err
-	}
-	sections := make([]elf.Section64, header.Shnum)
-	_, _ = binary.Decode(raw, le, sections)
-	var table elf.Section64
-	var addr uint64
-	for _, s := range sections {
-		switch kind := elf.SectionType(s.Type); {
-		case kind == elf.SHT_SYMTAB || kind == elf.SHT_DYNSYM && table.Size == 0:
-			table = s
-		case s.Flags&uint64(elf.SHF_EXECINSTR) != 0 && a.crash.Offset-s.Off < s.Size:
-			addr = s.Addr + a.crash.Offset - s.Off
+	for f := range a.symbols.Functions() {
+		if c := &a.crash; c.Offset-f.Offset < f.Size {
+			c.Into = c.Offset - f.Offset
+			c.Function, err = a.symbols.ReadName(read, f, longestName)
+			break
 		}
 	}
-	if raw, err = read(t, source, &a.parts[2], table.Off, table.Size); err != nil || int(table.Link) >= len(sections) {
-		return err
-	}
-	for ; len(raw) >= symbolSize; raw = raw[symbolSize:] {
-		name, kind, start, size := uint64(le.Uint32(raw)), elf.ST_TYPE(raw[4]), le.Uint64(raw[8:]), le.Uint64(raw[16:])
-		if names := sections[table.Link]; kind == elf.STT_FUNC && addr-start < size && name < names.Size {
-			text, err := read(t, source, new([]byte), names.Off+name, min(longestName, names.Size-name))
-			text, _, _ = bytes.Cut(text, []byte{0})
-			a.crash.Function, a.crash.Into = string(text), addr-start
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 type tellOfCrash struct {

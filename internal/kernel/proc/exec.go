@@ -161,6 +161,7 @@ func (e *Exec) commit(t *Thread) {
 	t.Mem.Grower = t
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
 	t.Vectors = nil
+	t.Sampler.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
 		t.Plans.Trial = TrialDue
@@ -188,6 +189,8 @@ type Program struct {
 	Terminal node.Name
 	// Observer is the client to tell of its events, or 0.
 	Observer machine.Peer
+	// Profiled says that the Observer wants samples too.
+	Profiled bool
 	// Debugger is the client that debugs it, or 0. If there is one, it starts halted.
 	Debugger machine.Peer
 	// ToldOfCrashes is the client to tell of those of all its descendants too, or 0.
@@ -221,6 +224,9 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials = a.Credentials
+	if program.Profiled {
+		first.Sampler = &Sampler{program: a.Exe}
+	}
 	p.undoList(first.UndoList).threads++
 	k.Queue.Yield(p.addThread(first))
 	p.mood.Debugger = program.Debugger

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"cmp"
+	"slices"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/event"
@@ -11,10 +12,12 @@ import (
 
 func init() { codec.Register((*diary)(nil), relay{}) }
 
-// A diary holds a job's events until there are diaryLength of them, or for diaryTime.
+// A diary holds a job's events and samples until there are diaryLength of them, or for diaryTime.
 const (
 	diaryLength = 512
 	diaryTime   = 20 * node.Millisecond
+	// mostTables bounds how many tables of symbols it remembers having sent.
+	mostTables = 64
 )
 
 // A diary is the events of one job on one kernel that its client has not been sent. It is also the
@@ -22,8 +25,21 @@ const (
 type diary struct {
 	anchor node.ID
 	client machine.Peer
-	events []event.Event
+	batch  event.Batch
 	due    int64 // zero if no task waits for it
+	tables []uint64
+
+	// unreceipted is how much has been sent since it last asked for a receipt, and owed how many it lacks.
+	unreceipted, owed int
+	heldUp            node.Queue
+}
+
+func (t *Thread) diary() *diary {
+	p := t.Process
+	if p.Account.diary == nil {
+		p.Account.diary = &diary{anchor: p.Job.Home, client: t.Observer}
+	}
+	return p.Account.diary
 }
 
 // Record tells the client of an observed thread of an event that ends now.
@@ -31,20 +47,51 @@ func (t *Thread) Record(e event.Event) {
 	if t.Observer == 0 {
 		return
 	}
-	n, p := t.Task.Node, t.Process
-	e.Kernel, e.PID, e.TID, e.Instructions = uint16(n.ID), p.PID, t.TID, t.Ticks
+	n, d := t.Task.Node, t.diary()
+	e.Kernel, e.PID, e.TID, e.Instructions = uint16(n.ID), t.Process.PID, t.TID, t.Ticks
 	e.Began, e.Ended = cmp.Or(e.Began, n.Now()), n.Now()
 	e.Allowed = t.allowed(n)
-	if p.Account.diary == nil {
-		p.Account.diary = &diary{anchor: p.Job.Home, client: t.Observer}
-	}
-	d := p.Account.diary
-	if d.events = append(d.events, e); len(d.events) == diaryLength {
+	d.batch.Events = append(d.batch.Events, e)
+	t.tendDiary()
+}
+
+// tendDiary sends what the thread has added to the diary, or sees that it will be sent.
+func (t *Thread) tendDiary() {
+	n, d := t.Task.Node, t.diary()
+	if d.length() >= diaryLength {
 		d.send(n)
-	} else if d.due == 0 {
+	} else if d.due == 0 && d.length() > 0 {
 		d.due = n.Now() + diaryTime
 		n.Spawn(d)
 	}
+	t.Attention = t.Attention || d.owed >= mostOwed
+}
+
+func (d *diary) length() int { return len(d.batch.Events) + len(d.batch.Samples) + len(d.batch.Tables) }
+
+func (d *diary) count(in event.Instruction, weight uint64) {
+	if d.batch.Mix == nil {
+		d.batch.Mix = event.Mix{}
+	}
+	d.batch.Mix[in] += weight
+}
+
+func (d *diary) sample(place event.Place, offset, weight uint64) {
+	b := &d.batch
+	index := slices.Index(b.Places, place)
+	if index < 0 {
+		index, b.Places = len(b.Places), append(b.Places, place)
+	}
+	b.Samples = append(b.Samples, event.Sample{Place: index, Offset: offset, Weight: weight})
+}
+
+// sendTable does so at once, since the thread may go on to sample that file on another kernel.
+func (d *diary) sendTable(n *node.Node, table event.SymbolTable) {
+	const bytesOfAnEvent = 128
+	d.tables = append(d.tables[max(0, len(d.tables)+1-mostTables):], table.ID)
+	d.batch.Tables = append(d.batch.Tables, table)
+	d.unreceipted += (len(table.Table) + len(table.Names)) / bytesOfAnEvent
+	d.send(n)
 }
 
 func (t *Thread) allowed(n *node.Node) event.Kernels {
@@ -70,9 +117,15 @@ func (d *diary) Serve(t *node.Task) (any, error) {
 }
 
 func (d *diary) send(n *node.Node) {
-	if d != nil && len(d.events) > 0 {
-		n.Tell(d.anchor, relay{d.client, event.Batch{Events: d.events}})
-		d.events = nil
+	if d == nil || d.length() == 0 {
+		return
+	}
+	n.Tell(d.anchor, relay{d.client, d.batch})
+	d.unreceipted += d.length()
+	d.batch = event.Batch{}
+	if d.unreceipted >= receiptEvery {
+		d.unreceipted, d.owed = 0, d.owed+1
+		n.Spawn(&receipt{diary: d})
 	}
 }
 

@@ -36,6 +36,8 @@ type Context struct {
 	Rested int64
 	// Observer is the client that is told of its events, or 0.
 	Observer machine.Peer
+	// Sampler is nil unless that client wants a profile.
+	Sampler *Sampler
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
 	Calling bool
 	// UndoList names its undo list (undo.go).
@@ -196,8 +198,8 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 // inherit returns the context of a child of t, as it returns from clone.
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
-		Rested: t.Rested,
-		TID:    tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
+		Rested: t.Rested, Sampler: t.Sampler.inherit(),
+		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
 		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Vectors: t.Vectors.Clone(), Settings: t.Settings.forChild(),
 	}
 	c.Registers.X[abi.RegA0], c.Registers.Reservation = 0, 0

@@ -39,6 +39,12 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 	return s.resolveSource(m, addr, access)
 }
 
+// CodeAt returns the file that is mapped at an address which the core has just executed, if any is, and the offset in it.
+func (s *Space) CodeAt(pc uint64) (_ *Source, offset uint64) {
+	m := s.arenaAt(pc).find(pc)
+	return m.Source, m.Offset + pc - m.Start
+}
+
 // Watch makes every store fault, or no longer, to learn whether a loop changes anything.
 func (s *Space) Watch(on bool) {
 	if s.watched = on; on {

@@ -83,6 +83,8 @@ type Start struct {
 	Count bool
 	// Observe asks for an event.Batch now and then. All have come before Done, if Count is set too.
 	Observe bool
+	// Profile asks for samples in those batches.
+	Profile bool
 	// Debug starts the first process halted, for a debugger: see package debug.
 	Debug bool
 	// Crashes asks for a debug.Crash when any of its processes has one.

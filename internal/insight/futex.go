@@ -1,0 +1,93 @@
+package insight
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/event"
+)
+
+// A wait on a futex is either for work that another thread hands over, or for a lock. On the chip the first must be waited
+// for too. But two threads meet at a lock only because the host ran them just so, and a model that kept that meeting would tie
+// them to the host's pace. So a wait is dropped once the word has shown itself to be a lock that is held briefly: all its waiters
+// expect "locked, with waiters", and one that is woken soon wakes the next.
+
+const (
+	// lockedWithWaiters is the value of the usual lock of three states, as in glibc and in Rust.
+	lockedWithWaiters = 2
+	briefHold         = 100_000 // instructions
+)
+
+type futexKey struct {
+	pid     int32
+	address uint64
+}
+
+// A futex is what the calls have shown of one.
+type futex struct {
+	wake mark // the last
+	// ordersWork says that it is no lock, or one that has been held for long.
+	ordersWork bool
+}
+
+// A holding is a thread's waits for what may be a lock, until it lets that go.
+type holding struct {
+	futex *futex
+	waits []int  // steps
+	since uint64 // instructions
+}
+
+func (s *script) futexOf(e *event.Event) *futex {
+	key := futexKey{e.PID, e.Args[0]}
+	f := s.futexes.get(key)
+	if f == nil {
+		f = new(futex)
+		s.futexes.put(key, f)
+	}
+	return f
+}
+
+// beginFutex is for any call on one, as it begins.
+func (s *script) beginFutex(t *thread, e *event.Event) {
+	f := s.futexOf(e)
+	if e.IsFutexWait() {
+		f.ordersWork = f.ordersWork || uint32(e.Args[2]) != lockedWithWaiters
+		if foundNothing(e) {
+			t.vigil.futex, t.vigil.wake = e, f.wake
+		}
+		return
+	}
+	if e.Errno == 0 {
+		f.wake = t.sofar()
+	}
+	if h := t.holding; h.futex == f {
+		t.holding = holding{}
+		f.ordersWork = f.ordersWork || e.Instructions-h.since > briefHold
+		for _, wait := range h.waits {
+			if step := t.step(wait); step != nil && !f.ordersWork {
+				step.after, step.doubt = mark{}, 0
+			}
+		}
+	}
+}
+
+// wake is for a wait on a futex that another thread has ended.
+func (s *script) wake(t *thread, e *event.Event) {
+	const mostTries = 64
+	switch p, f := t.process, s.futexOf(e); {
+	case f.wake != mark{}:
+		if t.holding.futex != f && !f.ordersWork {
+			t.holding = holding{futex: f}
+		}
+		if h := &t.holding; h.futex == f {
+			h.waits, h.since = append(lastOf(h.waits, mostTries), t.sofar().count), e.Instructions
+		}
+		s.await(t, f.wake)
+		t.doubtLast(doubtOrder)
+	case len(p.unjoined) > 0: // a thread's end wakes those who join it
+		for _, end := range p.unjoined {
+			s.await(t, end)
+		}
+		p.unjoined = nil
+	case abi.Errno(e.Errno) == 0: // by another process
+		s.guess(t)
+	}
+}
