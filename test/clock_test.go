@@ -96,8 +96,8 @@ func TestBuildsAreRightWhenTheOneHostsClockIsWrong(t *testing.T) {
 	}
 }
 
-// hostsInOneChip starts a chip of five kernels on so many hosts.
-func hostsInOneChip(t *testing.T, count int) (hosts []*rig.Chip, running []*session) {
+// planHosts describes a chip of five kernels on so many hosts, and returns a way to start each.
+func planHosts(t *testing.T, count int) (hosts []*rig.Chip, start func(host int) *session) {
 	debian(t)
 	root, file := t.TempDir(), "[[cores]]\ntype = 'a'\ncount = 5\n"
 	for i := range count {
@@ -105,9 +105,15 @@ func hostsInOneChip(t *testing.T, count int) (hosts []*rig.Chip, running []*sess
 		hosts = append(hosts, &rig.Chip{Binary: rookery(t), State: fmt.Sprint(root, "/", i)})
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
-	for i, host := range hosts {
-		running = append(running, begin(t, on(t, host, "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i),
-			"--image", imageName, "--durability", "crash")))
+	return hosts, func(i int) *session {
+		return begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", imageName, "--durability", "crash"))
+	}
+}
+
+func hostsInOneChip(t *testing.T, count int) (hosts []*rig.Chip, running []*session) {
+	hosts, start := planHosts(t, count)
+	for i := range hosts {
+		running = append(running, start(i))
 	}
 	for _, host := range running {
 		host.awaitSaid("ready")

@@ -18,6 +18,11 @@ func TestGDB(t *testing.T) {
 			"break visit", "continue", "info threads", "next", "print total", "continue", "info threads", "backtrace 2",
 			"set var total = 100", "continue")
 	})
+	t.Run("watches a variable on other kernels", func(t *testing.T) {
+		debug(t, []string{program}, 14, `(?s)Hardware watchpoint 2: total.*Old value = 0\nNew value = 2\nvisit \(cpu=2\).*Old value = 2\nNew value = 4\n`+
+			`.*Old value = 4\nNew value = 7\nvisit \(cpu=3\).*New value = 14\n.*read watchpoint 3: total\s+Value = 14\n.*main \(argc=1.*exited with code 016`,
+			"break main", "continue", "watch total", "continue", "continue", "continue", "continue", "delete", "rwatch total", "continue", "continue")
+	})
 	t.Run("shows a crash", func(t *testing.T) {
 		debug(t, []string{program, "crash"}, 128+11, `(?s)received signal SIGSEGV.*in main \(argc=2.*terminated with signal SIGSEGV`,
 			"continue", "continue")

@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"rookery/internal/rig"
 )
@@ -96,4 +97,19 @@ func TestHosts(t *testing.T) {
 	if !eventually(func() bool { return len(processesNaming(root)) == 0 }) {
 		t.Errorf("processes are left: %v", processesNaming(root))
 	}
+}
+
+func TestUpWaitsOnAHostThatWaitsForItsPeers(t *testing.T) {
+	t.Parallel()
+	hosts, start := planHosts(t, 2)
+	first := start(0)
+	first.awaitSaid("waiting")
+	up := begin(t, on(t, hosts[0], "up"))
+	time.Sleep(time.Second) // for it to fail, if it will
+	second := start(1)
+	up.ends(0)
+	run(t, on(t, hosts[0], "exec", "true"))
+	run(t, on(t, hosts[0], "down"))
+	first.ends(0)
+	second.ends(0)
 }

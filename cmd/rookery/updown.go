@@ -17,13 +17,21 @@ func upCommand() *cobra.Command {
 		Short: "Start a chip that outlives the command, or resume one",
 		Long: `Start a chip that outlives the command, and return when it is ready.
 
-If DIR already holds a chip, resume it with the processes that it was running, and lift every fault.`,
+If DIR already holds a chip, resume it with the processes that it was running, and lift every fault.
+If "rookery host" runs in DIR, only wait until its chip is ready.`,
 		Args: cobra.NoArgs,
 	}
 	state, flags := addStateFlag(cmd), addChipFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()
+		if state.dir != "" {
+			met := showProgress("waiting for the other hosts")
+			err := chip.AwaitHost(ctx, state.dir)
+			if met(); err != nil {
+				return err
+			}
+		}
 		c, err := state.open()
 		if errors.Is(err, chip.ErrNoChip) {
 			opts, err := flags.options()

@@ -110,6 +110,7 @@ const (
 	BUS_ADRALN  = 1
 	BUS_ADRERR  = 2
 	TRAP_BRKPT  = 1
+	TRAP_HWBKPT = 4
 
 	POLL_IN  = 1
 	POLL_OUT = 2

@@ -49,6 +49,25 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 	return c, c.readyOrDown(ctx)
 }
 
+// AwaitHost returns once a `rookery host` in the folder, if there is one, has met the others and begun its instances.
+func AwaitHost(ctx context.Context, state string) error {
+	office := (&Chip{State: state}).office()
+	if office.pid() == 0 {
+		return nil
+	}
+	begun := func() bool {
+		c, err := Open(state)
+		return err == nil && c.running() || err != nil && !errors.Is(err, ErrNoChip)
+	}
+	if err := until(ctx, func() bool { return office.pid() == 0 || begun() }); err != nil {
+		return fmt.Errorf("the host in %s is still waiting for the others: %w", state, err)
+	}
+	if office.pid() == 0 {
+		return fmt.Errorf("`rookery host` in %s has ended before the chip was ready: see what it said", state)
+	}
+	return nil
+}
+
 // Up resumes a chip, lifts every fault, and returns when the chip is ready.
 func (c *Chip) Up(ctx context.Context) error {
 	if err := cmp.Or(c.checkBuild(), c.makePrivate()); err != nil {

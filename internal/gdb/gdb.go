@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/riscv"
 )
 
 // Target is a process that starts halted.
@@ -26,10 +27,11 @@ type Target struct {
 }
 
 type stub struct {
-	target Target
-	halted debug.Halted
-	thread int32 // whose registers are meant
-	files  [][]byte
+	target      Target
+	halted      debug.Halted
+	thread      int32 // whose registers are meant
+	files       [][]byte
+	watchpoints []riscv.Watchpoint
 }
 
 const failure = "E01"
@@ -76,12 +78,12 @@ func Serve(conn io.ReadWriter, target Target) {
 }
 
 func (s *stub) why() string {
-	return fmt.Sprintf("T%02xthread:%x;", signalNumber(s.halted.Signal), s.halted.TID)
+	return fmt.Sprintf("T%02x%sthread:%x;", signalNumber(s.halted.Signal), s.watched(), s.halted.TID)
 }
 
 // resume reads the actions of a vCont. gdb resumes one thread alone to take it past a breakpoint.
 func (s *stub) resume(packet string) debug.Request {
-	r, actions := debug.Request{Op: debug.Resume}, strings.Split(packet, ";")[1:]
+	r, actions := debug.Request{Op: debug.Resume, Watchpoints: s.watchpoints}, strings.Split(packet, ";")[1:]
 	for _, action := range actions {
 		verb, thread, _ := strings.Cut(action, ":")
 		tid := int32(number(thread))
@@ -124,6 +126,8 @@ func (s *stub) answer(packet string) string {
 	case 'm':
 		addr, size, _ := strings.Cut(rest, ",")
 		return bytesOf(s.target.Ask(debug.Request{Op: debug.ReadMemory, Addr: number(addr), Size: number(size)}))
+	case 'Z', 'z':
+		return s.changeWatchpoint(rest, packet[0] == 'Z')
 	case 'M':
 		return s.writeMemory(rest)
 	}

@@ -20,13 +20,24 @@ func describe(e *event.Event) string {
 	var args []string
 	texts := e.Texts
 	for i, letter := range []byte(event.Signature(e.Number)) {
-		if !event.Quoted(letter) {
+		if event.Quoted(letter) {
+			args, texts = append(args, formatText(e, i, letter, texts[0])), texts[1:]
+		} else if v := vocabularyOf(e, i, args); v != nil {
+			args = append(args, v.format(uint64(uint32(e.Args[i]))))
+		} else {
 			args = append(args, formatNumber(letter, e.Args[i]))
-			continue
 		}
-		args, texts = append(args, formatText(e, i, letter, texts[0])), texts[1:]
 	}
 	return fmt.Sprintf("%s(%s) = %s", nameOf(e), strings.Join(args, ", "), formatResult(e))
+}
+
+// vocabularyOf finds that of an argument, by its call or else by the name of the argument before it.
+func vocabularyOf(e *event.Event, index int, earlier []string) *vocabulary {
+	v := vocabularies()[argument{nameOf(e), index}]
+	if v == nil && index > 0 {
+		v = vocabularies()[argument{earlier[index-1], index}]
+	}
+	return v
 }
 
 func formatResult(e *event.Event) string {
@@ -77,39 +88,10 @@ func formatNumber(letter byte, x uint64) string {
 		return fmt.Sprintf("%#o", uint32(x))
 	case letter == 'S':
 		return signalName(x)
-	case letter == 'O':
-		return formatFlags([]string{[...]string{"O_RDONLY", "O_WRONLY", "O_RDWR", "3"}[x&3]}, uint32(x)&^3, openFlags)
-	case letter == 'P' && uint32(x) == 0:
-		return "PROT_NONE"
-	case letter == 'P':
-		return formatFlags(nil, uint32(x), []string{"PROT_READ", "PROT_WRITE", "PROT_EXEC"})
-	case letter == 'M':
-		return formatFlags(nil, uint32(x), mapFlags)
 	case x == 0:
 		return "0"
 	}
 	return fmt.Sprintf("%#x", x)
-}
-
-// These are by bit.
-var (
-	openFlags = []string{
-		6: "O_CREAT", "O_EXCL", "O_NOCTTY", "O_TRUNC", "O_APPEND", "O_NONBLOCK", "O_DSYNC",
-		15: "O_LARGEFILE", "O_DIRECTORY", "O_NOFOLLOW", "O_NOATIME", "O_CLOEXEC", 21: "O_PATH",
-	}
-	mapFlags = []string{"MAP_SHARED", "MAP_PRIVATE", 4: "MAP_FIXED", "MAP_ANONYMOUS", 11: "MAP_DENYWRITE", 14: "MAP_NORESERVE", 17: "MAP_STACK"}
-)
-
-func formatFlags(words []string, flags uint32, names []string) string {
-	for bit, name := range names {
-		if flags&(1<<bit) != 0 && name != "" {
-			words, flags = append(words, name), flags&^(1<<bit)
-		}
-	}
-	if flags != 0 || len(words) == 0 {
-		words = append(words, fmt.Sprintf("%#x", flags))
-	}
-	return strings.Join(words, "|")
 }
 
 func signalName(number uint64) string {

@@ -60,6 +60,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		due = n.Ticks + pinTicks - min(t.Mem.PinnedFor, pinTicks) // even if its slice is over
 	}
 	due = min(due, k.memory.NextReview())
+	n.Core.SetWatchpoints(t.Process.Watchpoints())
 	var executed uint64
 	var trap riscv.Trap
 	if budget := max(min(target, due), n.Ticks+1) - n.Ticks; t.Sampler == nil {

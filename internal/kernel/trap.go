@@ -72,6 +72,8 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 		t.Force(abi.FaultInfo(abi.SIGBUS, abi.BUS_ADRALN, why.Addr))
 	case riscv.Breakpoint:
 		t.Force(abi.FaultInfo(abi.SIGTRAP, abi.TRAP_BRKPT, r.PC))
+	case riscv.Watched:
+		t.Force(abi.FaultInfo(abi.SIGTRAP, abi.TRAP_HWBKPT, why.Addr))
 	case riscv.Illegal:
 		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, r.PC))
 	}

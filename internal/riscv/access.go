@@ -13,7 +13,13 @@ func fault(addr uint64, access Access) Trap { return Trap{Cause: Fault, Access: 
 // locate returns the size bytes at addr, in two parts if they cross into another page. Both pages
 // are found before either is used, so an access happens whole or not at all.
 func (s *space) locate(addr uint64, size int, access Access) (first, second []byte, _ Trap) {
-	addr = s.unmask(addr)
+	if s.core.watchpoints != nil {
+		return s.locateWatched(s.unmask(addr), size, access)
+	}
+	return s.locatePages(s.unmask(addr), size, access)
+}
+
+func (s *space) locatePages(addr uint64, size int, access Access) (first, second []byte, _ Trap) {
 	page := s.page(addr, access)
 	if page == nil {
 		return nil, nil, fault(addr, access)

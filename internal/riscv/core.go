@@ -93,6 +93,7 @@ const (
 	Breakpoint              // ebreak
 	Illegal                 // no core has this instruction
 	Missing                 // the instruction is in extension Needs, which this core lacks, or needs vector registers
+	Watched                 // an access would touch a Watchpoint, at Addr
 )
 
 // Trap describes the end of a Run.

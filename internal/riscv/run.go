@@ -7,20 +7,21 @@ import (
 
 // A Core runs the threads of one kernel. It is not safe for concurrent use.
 type Core struct {
-	extensions Extensions
-	engine     Engine
-	frames     framePool
-	spaces     []*space
-	lastLent   *space
-	runs       uint64
-	flushes    uint64 // calls of FlushAll
-	epoch      uint64 // counts those, and the times that the right to write was taken from every space
-	textLists  uint64 // that spaces have had
-	memo       *decodeMemo
-	vectorMemo *vectorMemo
-	indirect   uint64                             // the address of the latest JALR that was interpreted, unless it went through RA
-	unsampled  int64                              // instructions of generated code since the last burst of samples
-	visit      func(pc uint64, op Op, length int) // during Trace
+	extensions  Extensions
+	engine      Engine
+	frames      framePool
+	spaces      []*space
+	lastLent    *space
+	runs        uint64
+	flushes     uint64 // calls of FlushAll
+	epoch       uint64 // counts those, and the times that the right to write was taken from every space
+	textLists   uint64 // that spaces have had
+	memo        *decodeMemo
+	vectorMemo  *vectorMemo
+	indirect    uint64                             // the address of the latest JALR that was interpreted, unless it went through RA
+	unsampled   int64                              // instructions of generated code since the last burst of samples
+	visit       func(pc uint64, op Op, length int) // during Trace
+	watchpoints []Watchpoint
 	privateCode
 }
 
@@ -70,10 +71,8 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 	r.PC &^= 1 // as a return from the kernel does on hardware
 	start := int64(min(budget, math.MaxInt64/2))
 	var left int64
-	if c.visit != nil {
-		left, trap = c.trace(s, r, start)
-	} else if c.engine == nil {
-		left, trap, _ = c.interpret(s, r, start, math.MinInt64)
+	if c.engine == nil || c.visit != nil || c.watchpoints != nil {
+		left, trap = c.interpretAll(s, r, start)
 	} else {
 		if s.stall.resume == 0 || s.state.Registers != *r {
 			s.state.Registers, s.stall.resume = *r, 0
@@ -82,6 +81,17 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 		*r = s.state.Registers
 	}
 	return uint64(start - left), trap
+}
+
+// interpretAll is Run without generated code.
+func (c *Core) interpretAll(s *space, r *Registers, left int64) (_ int64, trap Trap) {
+	s.stall.resume = 0
+	s.forgetWatchedPages()
+	if c.visit != nil {
+		return c.trace(s, r, left)
+	}
+	left, trap, _ = c.interpret(s, r, left, math.MinInt64)
+	return left, trap
 }
 
 // coldStretch is how far the interpreter goes before looking again, where nothing is translated.

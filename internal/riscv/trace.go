@@ -21,6 +21,5 @@ func (c *Core) trace(s *space, r *Registers, left int64) (_ int64, trap Trap) {
 			pc += uint64(length)
 		}
 	}
-	s.stall.resume = 0
 	return left, trap
 }

@@ -2,7 +2,10 @@
 // process. The client sends one Request at a time, and gets one Answer to each.
 package debug
 
-import "rookery/internal/codec"
+import (
+	"rookery/internal/codec"
+	"rookery/internal/riscv"
+)
 
 func init() { codec.Register(Request{}, Answer{}, Halted{}) }
 
@@ -41,6 +44,8 @@ type Request struct {
 	// Pass is the thread that is to take the fault that it halted for, on Resume. Any other that halted for
 	// one tries its instruction again.
 	Pass int32
+	// Watchpoints apply from a Resume until the next halt.
+	Watchpoints []riscv.Watchpoint
 }
 
 // Answer is to a Request.
@@ -57,4 +62,6 @@ type Answer struct {
 type Halted struct {
 	TID    int32
 	Signal int
+	// Watched is set if the thread is about to touch that address, which has a watchpoint.
+	Watched *uint64
 }

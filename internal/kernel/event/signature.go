@@ -8,8 +8,7 @@ import (
 )
 
 // The letters of a signature, one for each argument. The others are 'd' for an int, 'l' for a long, 'x' for
-// flags or an address, 'o' for a mode, 'a' for a directory's descriptor, 'O' for open's flags, 'P' for a
-// protection, 'M' for mmap's flags and 'S' for a signal.
+// flags or an address, 'o' for a mode, 'a' for a directory's descriptor and 'S' for a signal.
 const (
 	String  = 's'
 	Words   = 'v' // a list of strings, told with a zero byte after each
@@ -66,7 +65,7 @@ var signatures = func() []string {
 const table = `
 read:frl write:fil readv:fxd writev:fxd pread64:drll pwrite64:dill preadv:dxdl pwritev:dxdl lseek:dld sendfile:ddxl
 copy_file_range:dxdxlx splice:dxdxlx
-openat:asOo close:d close_range:ddx dup:d dup3:ddx fcntl:ddx ioctl:dxx flock:dd pipe2:px memfd_create:sx
+openat:asxo close:d close_range:ddx dup:d dup3:ddx fcntl:ddx ioctl:dxx flock:dd pipe2:px memfd_create:sx
 newfstatat:asxx fstat:dx statx:asxxx statfs:sx fstatfs:dx faccessat:aso faccessat2:asox readlinkat:asrl getdents64:dxl
 getcwd:rl chdir:s fchdir:d umask:o mkdirat:aso mknodat:asox unlinkat:asx symlinkat:sas linkat:asasx renameat2:asasx
 truncate:sl ftruncate:dl fallocate:dxll fchmod:do fchmodat:aso fchown:ddd fchownat:asddx utimensat:asxx fsync:d fdatasync:d sync:
@@ -77,9 +76,9 @@ socket:dxd socketpair:dxdp bind:dxd listen:dd accept:dxx accept4:dxxx connect:dx
 sendto:filxxd recvfrom:frlxxx sendmsg:fxx recvmsg:fxx setsockopt:dddxd getsockopt:dddxx
 setxattr:ssxlx lsetxattr:ssxlx fsetxattr:dsxlx removexattr:ss lremovexattr:ss fremovexattr:ds flistxattr:dxl chroot:s tee:ddlx vmsplice:dxdx
 inotify_init1:x inotify_add_watch:dsx inotify_rm_watch:dd
-mq_open:sOox mq_unlink:s mq_timedsend:dildt mq_timedreceive:drlxt mq_notify:dx mq_getsetattr:dxx
+mq_open:sxox mq_unlink:s mq_timedsend:dildt mq_timedreceive:drlxt mq_notify:dx mq_getsetattr:dxx
 msgget:xo msgctl:ddx msgsnd:dxlo msgrcv:dxllo semget:xdo semctl:dddx semop:dxd semtimedop:dxdt shmget:xlo shmctl:ddx shmat:dxo shmdt:x
-brk:x mmap:xlPMdx munmap:xl mprotect:xlP mremap:xllxx madvise:xld msync:xlx riscv_flush_icache:xxx membarrier:dx
+brk:x mmap:xlxxdx munmap:xl mprotect:xlx mremap:xllxx madvise:xld msync:xlx riscv_flush_icache:xxx membarrier:dx
 clone:xxxxx clone3:xl execve:svx execveat:asvxx exit:d exit_group:d wait4:dxxx waitid:ddxxx
 getpid: getppid: gettid: getuid: geteuid: getgid: getegid: getpgid:d setpgid:dd getsid:d setsid: set_tid_address:x
 set_robust_list:xl rseq:xlxx futex:xddtxx prlimit64:ddxx getrusage:dx times:x prctl:dxxxx uname:x sysinfo:x getrandom:xlx

@@ -77,6 +77,8 @@ func (t *Thread) restartCall() {
 // isFault tells a signal that an instruction caused from one that was sent.
 func isFault(info abi.SigInfo) bool { return synchronous.Has(info.Signal) && info.Code > 0 }
 
+func faultAddress(info abi.SigInfo) uint64 { return uint64(uint32(info.PID)) | uint64(info.UID)<<32 }
+
 // act does what the process wants done about the signal that the thread has taken.
 func (t *Thread) act() error {
 	p, info := t.Process, *t.taken

@@ -26,7 +26,7 @@ type autopsy struct {
 func (t *Thread) beginAutopsy(info abi.SigInfo, a *Attributes) {
 	crash := debug.Crash{PID: int32(t.Process.PID), Program: a.Exe, Signal: info.Signal, PC: t.Registers.PC}
 	if isFault(info) && (info.Signal == abi.SIGSEGV || info.Signal == abi.SIGBUS) && info.Code != abi.SI_KERNEL {
-		crash.Accessed = new(uint64(uint32(info.PID)) | uint64(info.UID)<<32)
+		crash.Accessed = new(faultAddress(info))
 	}
 	t.autopsy = &autopsy{client: a.ToldOfCrashes, crash: crash}
 	if t.autopsy.crash.Illegal = isFault(info) && info.Signal == abi.SIGILL; t.autopsy.crash.Illegal {

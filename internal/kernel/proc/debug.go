@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/riscv"
 )
 
 func init() { codec.Register(halt{}, tellDebugger{}, (*Debug)(nil), registers{}) }
@@ -22,6 +23,16 @@ type tracing struct {
 	Halted bool
 	Only   PID
 	Pass   PID // see debug.Request
+	// Watchpoints is a pointer, so that moods can be compared.
+	Watchpoints *[]riscv.Watchpoint
+}
+
+// Watchpoints are those of the process's debugger, if it has one.
+func (p *Process) Watchpoints() []riscv.Watchpoint {
+	if p.mood.Watchpoints == nil {
+		return nil
+	}
+	return *p.mood.Watchpoints
 }
 
 // held reports that the thread must not run now.
@@ -41,7 +52,11 @@ func (t *Thread) haltsFor(info abi.SigInfo, fault, fatal bool) bool {
 		return false
 	}
 	t.shown = &info
-	t.askHome(halt{t.Process.PID, debug.Halted{TID: t.TID, Signal: int(info.Signal)}})
+	why := debug.Halted{TID: t.TID, Signal: int(info.Signal)}
+	if info.Signal == abi.SIGTRAP && info.Code == abi.TRAP_HWBKPT {
+		why.Watched = new(faultAddress(info))
+	}
+	t.askHome(halt{t.Process.PID, why})
 	return true
 }
 
@@ -111,6 +126,9 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 		p.halt(debug.Halted{TID: cmp.Or(m.Only, p.tids[0]), Signal: int(abi.SIGINT)})
 	case debug.Resume:
 		m.Halted, m.Only, m.Pass = d.TID != 0, d.TID, d.Pass
+		if m.Watchpoints = nil; len(d.Watchpoints) > 0 {
+			m.Watchpoints = new(d.Watchpoints)
+		}
 		p.setMood(m)
 	case debug.Detach:
 		m.tracing = tracing{}
