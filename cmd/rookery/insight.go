@@ -72,7 +72,7 @@ func (f *insightFlags) begin(c *chip.Chip, job *client.Job) (err error) {
 		})
 	}
 	if f.strace != nil || f.model != nil || f.profile != nil {
-		job.Observe, job.Stats, job.Profile = f.observe, true, f.profile != nil
+		job.Observe, job.Stats, job.Profile, job.Lockstep = f.observe, true, f.profile != nil, f.model != nil
 	}
 	return nil
 }

@@ -72,6 +72,8 @@ type Job struct {
 	Observe func(event.Batch)
 	// Profile adds samples of what it executes.
 	Profile bool
+	// Lockstep has the threads of an observed job get on at one pace.
+	Lockstep bool
 	// Crashed, if set, is told of each process that dies of a fault, or of another signal that would dump core.
 	Crashed func(debug.Crash)
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
@@ -158,7 +160,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
-	s.start.Profile = job.Profile
+	s.start.Profile, s.start.Lockstep = job.Profile, job.Lockstep
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting && job.Debugger == nil, job.Detach
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {

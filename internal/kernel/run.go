@@ -46,6 +46,8 @@ func (k *Kernel) run(target uint64, onlyUrgent bool) {
 			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
 		case t.Attention || t.Process.Space.Frozen():
 			k.enter(t, riscv.Trap{Cause: riscv.Budget})
+		case t.Stride != nil && t.JoinRound():
+			k.node.Drain()
 		default:
 			k.execute(t, target)
 		}
@@ -63,10 +65,10 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	n.Core.SetWatchpoints(t.Process.Watchpoints())
 	var executed uint64
 	var trap riscv.Trap
-	if budget := max(min(target, due), n.Ticks+1) - n.Ticks; t.Sampler == nil {
+	if budget := max(min(target, due), n.Ticks+1) - n.Ticks; t.Observer == 0 {
 		executed, trap = n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, budget)
 	} else {
-		executed, trap = t.RunSampled(budget)
+		executed, trap = t.RunObserved(budget)
 	}
 	n.Ticks += executed
 	n.Counters.Instructions += executed
@@ -77,8 +79,8 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	if pinning {
 		t.Mem.PinnedFor += executed
 	}
-	if t.Sampler != nil {
-		t.TendSamples()
+	if t.Observer != 0 {
+		t.RanObserved()
 	}
 	if trap.Cause == riscv.Budget && n.Ticks < due {
 		return

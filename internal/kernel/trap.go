@@ -108,6 +108,9 @@ func (k *Kernel) start(t *proc.Thread, tr *trap) {
 		k.resume(t, yielded)
 		return
 	}
+	if t.Stride != nil {
+		t.LeftCore()
+	}
 	k.settle()
 }
 

@@ -53,7 +53,7 @@ func Receive(n *node.Node, in machine.Input) {
 	s := part.Of(n)
 	c := s.clients[in.From]
 	if in.Detached {
-		proc.ForgoReceipts(n, in.From)
+		proc.RemoveObserver(n, in.From)
 		if c != nil {
 			c.detach(n)
 		}
@@ -120,7 +120,7 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 		return
 	}
 	if start.Observe {
-		proc.ExpectReceipts(n, from)
+		proc.AddObserver(n, from)
 	}
 	j := newJob(n, from, start)
 	s.jobs = append(s.jobs, j)

@@ -95,7 +95,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	l.program.Credentials = account.credentials
 	l.program.Quota = proc.Quota{Memory: start.Memory, Threads: start.PIDs}
 	if start.Observe {
-		l.program.Observer, l.program.Profiled = j.starter, start.Profile
+		l.program.Observer, l.program.Profiled, l.program.Lockstep = j.starter, start.Profile, start.Lockstep
 	}
 	if start.Crashes {
 		l.program.ToldOfCrashes = j.starter

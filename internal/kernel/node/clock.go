@@ -85,6 +85,9 @@ func (t *Task) WakeAt(time int64) error {
 	return ErrWait
 }
 
+// HasAlarm reports whether the task waits for a time, among other things.
+func (t *Task) HasAlarm() bool { return t.timer != 0 }
+
 func (t *Task) clearAlarm() {
 	if t.timer != 0 {
 		t.Node.timers.remove(t)

@@ -26,6 +26,7 @@ type Account struct {
 	// culledUntil is a while after one of its processes was killed here for want of memory.
 	culledUntil int64
 	diary       *diary // if the job is observed
+	pacer       *pacer // and if it is in lockstep
 }
 
 func (k *Table) account(job node.Name) *Account {
@@ -91,6 +92,7 @@ func (r audit) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	a := k.account(r.Job)
 	a.diary.send(t.Node) // ahead of the answer, and so of the job's last word
+	a.leaveLockstep(t.Node)
 	if r.Kill {
 		a.doomed = true
 		for _, p := range k.Processes() {

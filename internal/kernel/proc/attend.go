@@ -64,7 +64,10 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	if t.Sampler != nil && t.Sampler.naming != nil {
 		return false, t.Sampler.naming.step(t)
 	}
-	return true, t.awaitObserver()
+	if err := t.awaitObserver(); err != nil {
+		return true, err
+	}
+	return true, t.awaitRound()
 }
 
 const ecallSize = 4

@@ -189,8 +189,8 @@ type Program struct {
 	Terminal node.Name
 	// Observer is the client to tell of its events, or 0.
 	Observer machine.Peer
-	// Profiled says that the Observer wants samples too.
-	Profiled bool
+	// Profiled says that the Observer wants samples too, and Lockstep that it wants threads to keep pace with each other.
+	Profiled, Lockstep bool
 	// Debugger is the client that debugs it, or 0. If there is one, it starts halted.
 	Debugger machine.Peer
 	// ToldOfCrashes is the client to tell of those of all its descendants too, or 0.
@@ -224,6 +224,9 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials = a.Credentials
+	if program.Lockstep {
+		first.Stride = new(Stride)
+	}
 	if program.Profiled {
 		first.Sampler = &Sampler{program: a.Exe}
 	}

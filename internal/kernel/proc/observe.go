@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
+	"rookery/internal/riscv"
 )
 
 func init() { codec.Register((*diary)(nil), relay{}) }
@@ -53,6 +54,27 @@ func (t *Thread) Record(e event.Event) {
 	e.Allowed = t.allowed(n)
 	d.batch.Events = append(d.batch.Events, e)
 	t.tendDiary()
+}
+
+// RunObserved is Core.RunWithVectors for an observed thread. It may stop before the budget is used up.
+func (t *Thread) RunObserved(budget uint64) (executed uint64, trap riscv.Trap) {
+	if t.Stride != nil {
+		budget = min(budget, max(t.strideLeft(), 1))
+	}
+	return t.runSampled(budget)
+}
+
+// RanObserved follows that, once the clock has moved on. It acts only at the end of a quantum or of a burst, since it may
+// be chance that the core has stopped anywhere else.
+func (t *Thread) RanObserved() {
+	if t.Stride != nil && t.strideLeft() == 0 {
+		t.Attention = true
+	}
+	if s := t.Sampler; s != nil && s.left == 0 && s.weight != 0 {
+		s.weight, t.Attention = 0, t.Attention || s.naming != nil
+		t.tendDiary()
+		t.Task.Node.Drain()
+	}
 }
 
 // tendDiary sends what the thread has added to the diary, or sees that it will be sent.

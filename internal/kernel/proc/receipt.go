@@ -28,11 +28,12 @@ var observersPart = node.NewPart(func(*node.Node) *observers { return &observers
 type observer struct {
 	asked, given uint64
 	waiting      node.Queue
+	rounds       rounds // lockstep.go
 }
 
-// ExpectReceipts is for a client that is about to observe a job.
-func ExpectReceipts(n *node.Node, client machine.Peer) {
-	observersPart.Of(n).byClient[client] = new(observer)
+// AddObserver is for a client that is about to observe a job.
+func AddObserver(n *node.Node, client machine.Peer) {
+	observersPart.Of(n).byClient[client] = &observer{rounds: rounds{round: firstRound}}
 }
 
 // TakeReceipt is for an event.Receipt from a client.
@@ -43,10 +44,14 @@ func TakeReceipt(n *node.Node, client machine.Peer) {
 	}
 }
 
-// ForgoReceipts is for any client that has gone.
-func ForgoReceipts(n *node.Node, client machine.Peer) {
-	TakeReceipt(n, client)
-	delete(observersPart.Of(n).byClient, client)
+// RemoveObserver is for any client that has gone.
+func RemoveObserver(n *node.Node, client machine.Peer) {
+	all := observersPart.Of(n).byClient
+	if o := all[client]; o != nil {
+		delete(all, client)
+		o.waiting.WakeAll()
+		o.rounds.begin(n, round{Number: freeRound})
+	}
 }
 
 // A receipt is a diary's wait for one. Its request follows the batches to the anchor, and from there to the client.

@@ -14,8 +14,8 @@ import (
 )
 
 // Generated code stops only at backward branches and indirect jumps, so where it has stopped is a poor guide to where it
-// spends its time. A sampled thread is therefore interpreted now and then for a burst of instructions. All of those count in
-// the mix, and one from the later half counts in the profile.
+// spends its time. A sampled thread is therefore stopped a little early, and interpreted up to the very instruction that was
+// drawn. That one counts in the profile, and a burst from there on counts in the mix.
 //
 // Invariant: sampling depends on the thread's ticks alone, and takes no decision from the scheduler.
 
@@ -25,6 +25,8 @@ func init() { codec.Register(vm.ObjectID{}) }
 const (
 	gapsInLife        = 64
 	leastGap, mostGap = 4 * event.Burst, 1 << 19
+	// It is stopped as early as it has lately overrun, twice over.
+	leastRunUp, mostRunUp = 32, 8192
 	// mostNamedFiles bounds the written files whose symbols a thread remembers having sent.
 	mostNamedFiles = 16
 )
@@ -32,9 +34,10 @@ const (
 // A Sampler is part of the context of a thread whose job is profiled.
 type Sampler struct {
 	program string
-	// began is Ticks when the last burst did, and due when the next may.
-	began, due uint64
-	// left is how much of a burst is to come, and weight how many instructions it stands for, until it has been tended.
+	// drawn is Ticks at the next sample, last at the one before, and stop where generated code is to give way.
+	drawn, last, stop uint64
+	runUp             uint64
+	// left is how much is still to be interpreted, and weight how many instructions the sample stands for, until it has been tended.
 	left, weight uint64
 	named        []namedFile
 	naming       *naming
@@ -56,46 +59,45 @@ func (s *Sampler) inherit() *Sampler {
 // exec begins a burst at once, so that little of one program counts for the next.
 func (s *Sampler) exec(program string, ticks uint64) {
 	if s != nil {
-		*s = Sampler{program: program, began: ticks, due: ticks}
+		*s = Sampler{program: program, drawn: ticks, last: ticks, stop: ticks}
 	}
 }
 
-// RunSampled is Core.RunWithVectors for a thread that has a Sampler. It may stop before the budget is used up.
-func (t *Thread) RunSampled(budget uint64) (executed uint64, trap riscv.Trap) {
+// runSampled interprets, or runs up to the next burst.
+func (t *Thread) runSampled(budget uint64) (executed uint64, trap riscv.Trap) {
 	s, core, view := t.Sampler, t.Task.Node.Core, t.Process.Space.View()
-	if s.left == 0 && t.Ticks < s.due {
-		return core.RunWithVectors(view, &t.Registers, t.Vectors, min(budget, s.due-t.Ticks))
+	if s == nil {
+		return core.RunWithVectors(view, &t.Registers, t.Vectors, budget)
+	}
+	if s.left == 0 && t.Ticks < s.stop {
+		return core.RunWithVectors(view, &t.Registers, t.Vectors, min(budget, s.stop-t.Ticks))
 	}
 	if s.left == 0 {
-		gap := min(max(t.Ticks/gapsInLife, leastGap), mostGap)
-		s.weight = max(t.Ticks-s.began, 1)
-		s.left, s.began, s.due = event.Burst, t.Ticks, t.Ticks+gap/2+scramble(t.Ticks)%gap
+		s.approach(t.Ticks)
 	}
-	d, chosen := t.diary(), 1+scramble(^s.began)%(event.Burst/2)
+	d := t.diary()
 	return core.Trace(view, &t.Registers, t.Vectors, min(budget, s.left), func(pc uint64, op riscv.Op, length int) {
-		if s.left == 0 {
-			return
-		}
-		d.count(event.Instruction{Op: op, Length: uint8(length)}, s.weight)
-		if s.left == chosen {
+		if s.left == event.Burst {
 			t.sample(pc)
 		}
-		s.left--
+		if 0 < s.left && s.left <= event.Burst {
+			d.count(event.Instruction{Op: op, Length: uint8(length)}, s.weight)
+		}
+		s.left -= min(s.left, 1)
 	})
 }
 
-// TendSamples follows RunSampled, once the clock has moved on. It acts only at the end of a burst, since
-// it may be chance that the core has stopped anywhere else.
-func (t *Thread) TendSamples() {
-	if s := t.Sampler; s.left == 0 && s.weight != 0 {
-		s.weight, t.Attention = 0, t.Attention || s.naming != nil
-		t.tendDiary()
-		t.Task.Node.Drain()
-	}
+// approach begins to interpret towards one sample, and draws the next.
+func (s *Sampler) approach(ticks uint64) {
+	at, gap := max(ticks, s.drawn), min(max(ticks/gapsInLife, leastGap), mostGap)
+	s.left, s.weight = at-ticks+event.Burst, max(at-s.last, 1)
+	s.runUp = min(max(2*(ticks-s.stop), s.runUp-s.runUp/8, leastRunUp), mostRunUp)
+	s.last, s.drawn = at, at+gap/2+scramble(at)%gap
+	s.stop = max(s.drawn-min(s.drawn, s.runUp), at+event.Burst)
 }
 
 // scramble keeps samples out of step with a program's loops.
-func scramble(x uint64) uint64 { return x * 0x9e3779b97f4a7c15 >> 32 }
+func scramble(x uint64) uint64 { return xxh3.Hash(le.AppendUint64(make([]byte, 0, 8), x)) }
 
 // sample only notes: it is called from inside the core.
 func (t *Thread) sample(pc uint64) {

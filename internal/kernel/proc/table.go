@@ -30,6 +30,8 @@ type Table struct {
 	Queue RunQueue
 	// Current is the thread on the core, or nil.
 	Current *Thread
+	// InLockstep is how many would want it, but wait for their job's next round.
+	InLockstep int
 
 	node      *node.Node
 	processes map[PID]*Process

@@ -45,7 +45,7 @@ const stallTime = 3 * node.Millisecond
 
 // UpdateLoad sets the figure that messages carry.
 func (s *Scheduler) UpdateLoad() {
-	s.node.Load = s.table.Queue.Len() + len(s.reservations) + s.napping + s.fetching
+	s.node.Load = s.table.Queue.Len() + len(s.reservations) + s.napping + s.fetching + s.table.InLockstep
 	if s.table.Current != nil {
 		s.node.Load++
 	}

@@ -85,6 +85,8 @@ type Start struct {
 	Observe bool
 	// Profile asks for samples in those batches.
 	Profile bool
+	// Lockstep has all the threads of an observed job get on at one pace, whatever the host gives them.
+	Lockstep bool
 	// Debug starts the first process halted, for a debugger: see package debug.
 	Debug bool
 	// Crashes asks for a debug.Crash when any of its processes has one.

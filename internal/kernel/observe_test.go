@@ -1,0 +1,107 @@
+package kernel_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/event"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/sim"
+)
+
+// An observer is the client of a job that is sampled, and in lockstep.
+type observer struct {
+	*sim.Client
+	withholds        bool // its receipts
+	events           int
+	sampled, counted uint64 // instructions
+	output           string
+	done             bool
+}
+
+func observe(chip *sim.Chip, arg string) (*observer, error) {
+	client, err := chip.Attach(0, sim.AnyInstance)
+	if err == nil {
+		client.Send(codec.Append(nil, message.Start{
+			Args: []string{"/guest", arg}, Lasting: true, Count: true, Observe: true, Profile: true, Lockstep: true,
+		}))
+	}
+	return &observer{Client: client}, err
+}
+
+// read takes what has come, and reports whether the job is done.
+func (o *observer) read() bool {
+	for payload, ok := o.TryRecv(); ok; payload, ok = o.TryRecv() {
+		switch m, _ := codec.Decode(payload); m := m.(type) {
+		case event.Batch:
+			o.events += len(m.Events)
+			for _, sample := range m.Samples {
+				o.sampled += sample.Weight
+			}
+		case event.Receipt:
+			if !o.withholds {
+				o.Send(payload)
+			}
+		case message.Data:
+			o.output += string(m.Bytes)
+		case message.Done:
+			o.done, o.counted = true, m.Counters.Instructions
+		}
+	}
+	return o.done
+}
+
+func hasProcesses(chip *sim.Chip, kernels int) bool {
+	for id := range kernels {
+		if k, running := chip.Machine(id).(*kernel.Kernel); running && (len(proc.Of(k.Node()).Processes()) > 0 || proc.Of(k.Node()).InLockstep != 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// The simulator's replays, in other slices, show that neither samples nor rounds depend on where the core happens to stop.
+func TestAnObservedJobEndsUnderFaults(t *testing.T) {
+	guest := compile(t, "testdata/racers.c")
+	eachSeed(t, 1, func(seed uint64) error {
+		kernels := 3 + int(seed%2)
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, int(seed%3)*500)})
+		defer chip.Close()
+		o, err := observe(chip, fmt.Sprint(seed))
+		if err != nil {
+			return err
+		}
+		if seed%2 == 0 {
+			chip.Chaos(time.Second)
+		}
+		if err := chip.RunUntil(o.read); err != nil {
+			return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
+		}
+		if o.sampled > o.counted || o.sampled < o.counted*95/100 {
+			return fmt.Errorf("the samples stand for %d instructions of %d, and the guest said %q", o.sampled, o.counted, o.output)
+		}
+		return chip.RunUntil(func() bool { return !hasProcesses(chip, kernels) })
+	})
+}
+
+func TestAJobWaitsForItsObserverUntilThatHasGone(t *testing.T) {
+	const kernels, mostEvents = 3, 2 * 6000 // of 40,000
+	guest := compile(t, "testdata/racers.c")
+	chip := sim.New(sim.Options{Kernels: kernels, Factory: guest.factory(kernels, 0)})
+	defer chip.Close()
+	o, err := observe(chip, "chatter")
+	if err == nil {
+		o.withholds, err = true, chip.RunFor(5*time.Second)
+	}
+	if o.read() || err != nil || o.events == 0 || o.events > mostEvents {
+		t.Fatalf("a client that takes nothing was sent %d events: %v", o.events, err)
+	}
+	o.Die()
+	if err := chip.RunUntil(func() bool { return !hasProcesses(chip, kernels) }); err != nil {
+		t.Errorf("%v\n%s", err, threadsOf(nodesOf(chip, kernels)))
+	}
+}
