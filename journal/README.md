@@ -78,6 +78,8 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
 - [other-users.md](other-users.md): three ways in for another user of the host, and how each was closed.
+- [lockstep.md](lockstep.md): a job that is modelled runs in rounds, since no model can undo what the host's pace made it do.
+- [long-reports.md](long-reports.md): a job of any length is modelled in parts; samples give the mix and the profile.
 - [modelled-time.md](modelled-time.md): time on the chip comes from playing a job's events again, and the report says when the host may be left in it.
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
 

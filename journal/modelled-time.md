@@ -84,7 +84,8 @@ Telling them apart by the futex's value would fit one C library, and was not tri
 A list of suspect calls would mark every job, since all have a few. So such steps are marked in the script, and it is played again without them, and
 again with a guess for each wait whose cause is not known. If those differ by more than a tenth, the report says *unsound*, and names the causes that matter.
 
-`build` is sound by that test. Cargo is not, and rightly: three runs gave 14.0, 14.3 and 18.8 s, of which about 9 s are left without the order of the futexes.
+`build` is sound by that test. Cargo was not, and rightly: three runs gave 14.0, 14.3 and 18.8 s, of which about 9 s were left without the order of the futexes.
+[lockstep.md](lockstep.md) has what mended that, and does tell a mutex by its value after all.
 
 ## What it does not know
 - Caches and pipelines; the kernels' own instructions; how many round trips a call really made (it counts one); and that a writer waits for a full pipe.

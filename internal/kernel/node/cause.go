@@ -14,12 +14,19 @@ func (n *Node) count(about any) {
 	if i < 0 {
 		i, n.causes = len(n.causes), append(n.causes, cause{t, n.totalOf(t)})
 	}
-	*n.causes[i].total++
-	n.Counters.Messages++
+	if total := n.causes[i].total; total != nil {
+		*total++
+		n.Counters.Messages++
+	}
 	if i > 0 {
 		n.causes[i/2], n.causes[i] = n.causes[i], n.causes[i/2]
 	}
 }
+
+// Uncounted is for embedding in a message that is sent only because a job is observed, and must not show in its report.
+type Uncounted struct{}
+
+func (Uncounted) uncounted() {}
 
 // A cause is a result of totalOf. The commonest drift to the front of a list, which then takes fewer cache lines to
 // search than a map would.
@@ -32,6 +39,9 @@ func (n *Node) totalOf(t reflect.Type) *uint64 {
 	c := &n.Counters.Causes
 	if t == nil { // an interruption, which a signal makes
 		return &c.Processes
+	}
+	if t.Implements(reflect.TypeFor[interface{ uncounted() }]()) {
+		return nil
 	}
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()

@@ -16,7 +16,7 @@ import (
 // and the next round begins when no kernel has a thread that is still working on its own.
 //
 // Invariant: a kernel that the anchor counts as working has been told so, or has said so in this round. So it will say when it is
-// done. A job whose client has gone runs freely.
+// done. A job whose client has gone runs freely. spec/lockstep checks this.
 
 func init() { codec.Register((*pacer)(nil), roundNews{}, roundBegun{}) }
 
@@ -93,8 +93,12 @@ func (t *Thread) JoinRound() bool {
 		return false
 	}
 	p.work(n)
-	n.Tell(p.job.Home, roundNews{p.job, p.client, p.round.Number, working})
+	p.tell(n)
 	return true
+}
+
+func (p *pacer) tell(n *node.Node) {
+	n.Tell(p.job.Home, roundNews{Job: p.job, Client: p.client, Round: p.round.Number, Standing: p.said})
 }
 
 func (p *pacer) work(n *node.Node) {
@@ -158,7 +162,7 @@ func (p *pacer) Serve(task *node.Task) (any, error) {
 		return nil, task.WakeAt(patience)
 	default:
 		p.task, p.said = nil, now
-		n.Tell(p.job.Home, roundNews{p.job, p.client, p.round.Number, now})
+		p.tell(n)
 		return nil, nil
 	}
 	p.task = nil
@@ -173,6 +177,7 @@ func (k *Table) wantsCore(job node.Name) bool {
 
 // roundBegun is from the anchor, which counts this kernel as working if it says so.
 type roundBegun struct {
+	node.Uncounted
 	Job     node.Name
 	Round   round
 	Working bool
@@ -215,6 +220,7 @@ type rounds struct {
 }
 
 type roundNews struct {
+	node.Uncounted
 	Job      node.Name
 	Client   machine.Peer
 	Round    uint64
@@ -234,7 +240,7 @@ func (m roundNews) Deliver(n *node.Node, from node.ID) {
 	case m.Round < r.round.Number:
 		if !r.working.Has(from) && !r.stopped.Has(from) {
 			r.working.Add(from)
-			n.Tell(from, roundBegun{r.job, r.round, true})
+			n.Tell(from, roundBegun{Job: r.job, Round: r.round, Working: true})
 		}
 		return
 	case m.Standing == working:
@@ -253,6 +259,6 @@ func (r *rounds) begin(n *node.Node, next round) {
 	heard, counted := r.heard, r.stopped
 	r.round, r.heard, r.working, r.stopped = next, slices.Clone(counted), slices.Clone(counted), nil
 	for _, id := range heard {
-		n.Tell(id, roundBegun{r.job, next, counted.Has(id)})
+		n.Tell(id, roundBegun{Job: r.job, Round: next, Working: counted.Has(id)})
 	}
 }

@@ -142,7 +142,7 @@ func (d *diary) send(n *node.Node) {
 	if d == nil || d.length() == 0 {
 		return
 	}
-	n.Tell(d.anchor, relay{d.client, d.batch})
+	n.Tell(d.anchor, relay{Client: d.client, Batch: d.batch})
 	d.unreceipted += d.length()
 	d.batch = event.Batch{}
 	if d.unreceipted >= receiptEvery {
@@ -153,6 +153,7 @@ func (d *diary) send(n *node.Node) {
 
 // relay takes events to the anchor, the only kernel that can reach the client.
 type relay struct {
+	node.Uncounted
 	Client machine.Peer
 	Batch  event.Batch
 }

@@ -71,6 +71,7 @@ func (r *receipt) Serve(t *node.Task) (any, error) {
 }
 
 type awaitReceipt struct {
+	node.Uncounted
 	Client machine.Peer
 	number uint64
 }
