@@ -36,13 +36,7 @@ type holding struct {
 }
 
 func (s *script) futexOf(e *event.Event) *futex {
-	key := futexKey{e.PID, e.Args[0]}
-	f := s.futexes.get(key)
-	if f == nil {
-		f = new(futex)
-		s.futexes.put(key, f)
-	}
-	return f
+	return obtain(&s.futexes, futexKey{e.PID, e.Args[0]})
 }
 
 // beginFutex is for any call on one, as it begins.

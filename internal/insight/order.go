@@ -24,14 +24,7 @@ type process struct {
 // mostEnded is about how many of a process's threads are remembered after their ends.
 const mostEnded = 1024
 
-func (s *script) process(pid int32) *process {
-	p := s.processes.get(pid)
-	if p == nil {
-		p = new(process)
-		s.processes.put(pid, p)
-	}
-	return p
-}
+func (s *script) process(pid int32) *process { return obtain(&s.processes, pid) }
 
 // cause notes, as an event begins, what others may be waiting for.
 func (s *script) cause(t *thread, e *event.Event) {

@@ -28,6 +28,16 @@ func (r *recent[K, V]) remove(key K) {
 	delete(r.old, key)
 }
 
+// obtain returns the record of a key, which is new if there was none.
+func obtain[K comparable, V any](r *recent[K, *V], key K) *V {
+	v := r.get(key)
+	if v == nil {
+		v = new(V)
+		r.put(key, v)
+	}
+	return v
+}
+
 // lastOf drops the earlier half of a list that has grown to its bound.
 func lastOf[T any](list []T, most int) []T {
 	if len(list) < most {
