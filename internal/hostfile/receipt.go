@@ -20,17 +20,43 @@ var bootID = sync.OnceValue(func() []byte {
 // little of. One that has checked it leaves a receipt at a path, which spares the others for as long as
 // the file is not written or replaced, and for a minute at most. That soon after it was read, it still
 // comes from memory and not from the disk.
+//
+// A parallel build starts many compilers at once. So one checks while the others wait for its receipt, but not for long.
 func Intact(file *unix.Stat_t, path string, check func() bool) bool {
 	receipt := fmt.Appendln(slices.Clip(bootID()), filepath.Base(path), file.Dev, file.Ino, file.Size, file.Mtim, file.Ctim, time.Now().Unix()/60)
-	if slices.Equal(ReadUpTo(path, len(receipt)+1), receipt) {
+	vouched := func() bool { return slices.Equal(ReadUpTo(path, len(receipt)+1), receipt) }
+	if vouched() {
+		return true
+	}
+	f, err := OpenRegular(path, os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return check()
+	}
+	defer f.Close()
+	awaitLock(f)
+	if vouched() {
 		return true
 	}
 	if !check() {
 		return false
 	}
-	if f, err := OpenRegular(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC); err == nil {
+	if f.Truncate(0) == nil {
 		_, _ = f.Write(receipt) // without it, the next process checks too
-		f.Close()
 	}
 	return true
+}
+
+const (
+	// checkPatience is how long a process waits for another's check. That one may have been stopped.
+	checkPatience = 300 * time.Millisecond
+	checkPoll     = 2 * time.Millisecond
+)
+
+// awaitLock locks a file until it is closed, or gives up.
+func awaitLock(f *os.File) {
+	for start := time.Now(); time.Since(start) < checkPatience; time.Sleep(checkPoll) {
+		if unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK {
+			return
+		}
+	}
 }

@@ -1,0 +1,42 @@
+package hostfile
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestThoseThatComeTogetherShareOneCheck(t *testing.T) {
+	const callers = 16
+	path := filepath.Join(t.TempDir(), "receipt")
+	var checks atomic.Int32
+	var all sync.WaitGroup
+	for range callers {
+		all.Go(func() {
+			if !Intact(new(unix.Stat_t), path, func() bool { checks.Add(1); time.Sleep(checkPatience / 30); return true }) {
+				t.Error("a good file was refused")
+			}
+		})
+	}
+	if all.Wait(); checks.Load() == callers {
+		t.Error("each checked for itself")
+	}
+}
+
+func TestAStoppedCheckerHoldsNobodyUpAndVouchesForNothing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "receipt")
+	held, err := OpenRegular(path, os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer held.Close()
+	awaitLock(held)
+	if Intact(new(unix.Stat_t), path, func() bool { return false }) {
+		t.Error("a bad file was accepted")
+	}
+}
