@@ -1,6 +1,9 @@
 package riscv
 
 import (
+	"math"
+	"math/bits"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +28,7 @@ type block struct {
 	backed pageSet // by the host. The rest are zero
 	used   pageSet // of those, the ones that may not be zero
 	count  int     // of taken
+	huge   bool    // the host backs it with one page
 
 	// While any page is taken, it is the view's block for these addresses over blockSize.
 	view *View
@@ -37,10 +41,20 @@ type pageSet [blockPages / 64]uint64
 func (s *pageSet) has(i int) bool { return s[i/64]>>(i%64)&1 != 0 }
 func (s *pageSet) flip(i int)     { s[i/64] ^= 1 << (i % 64) }
 
+func (s *pageSet) count() (pages int) {
+	for _, word := range s {
+		pages += bits.OnesCount64(word)
+	}
+	return pages
+}
+
+var allPages = pageSet(slices.Repeat([]uint64{math.MaxUint64}, len(pageSet{})))
+
 // blockPool is the part of a framePool that is in blocks.
 type blockPool struct {
 	blocks            []*block // by the number of the first frame over blockPages, or nil
 	spare             []*block
+	refusals          int // see restAfterRefusal
 	taken, peak, idle int // pages
 }
 
@@ -95,6 +109,9 @@ func (p *blockPool) blockOf(f *Frame) *block {
 }
 
 func (p *framePool) takeFrom(b *block, i int) (used bool) {
+	if b.count == filling && p.affordsHuge(b.view) {
+		p.makeHuge(b)
+	}
 	if !b.backed.has(i) {
 		if p.idle > p.peak+idleSlack {
 			p.trimBlocks()
@@ -123,9 +140,7 @@ func (p *framePool) back(b *block, first int) {
 		for end%(writeAround/PageSize) != 0 && !b.backed.has(end) {
 			end++
 		}
-		// It is short, so it is raw. If it fails the pages are still zero.
-		_, _, _ = unix.RawSyscall6(unix.SYS_PWRITE64, uintptr(p.file), uintptr(unsafe.Pointer(&zeroRun)),
-			uintptr((end-first)*PageSize), uintptr((b.first+first)*PageSize), 0, 0)
+		p.writeZeros(b.first+first, end-first)
 	}
 	for i := first; i < end; i++ {
 		b.backed.flip(i)
@@ -133,7 +148,13 @@ func (p *framePool) back(b *block, first int) {
 	p.idle += end - first
 }
 
-func (p *blockPool) giveBack(b *block, i int) {
+// writeZeros has the host back pages that are zero. It is short, so its call is raw. If that fails they are zero still.
+func (p *framePool) writeZeros(first, count int) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_PWRITE64, uintptr(p.file), uintptr(unsafe.Pointer(&zeroRun)),
+		uintptr(count*PageSize), uintptr(first*PageSize), 0, 0)
+}
+
+func (p *framePool) giveBack(b *block, i int) {
 	b.taken.flip(i)
 	p.taken--
 	p.idle++
@@ -141,6 +162,9 @@ func (p *blockPool) giveBack(b *block, i int) {
 	if b.count--; b.count == 0 {
 		delete(b.view.blocks, b.at)
 		b.view, p.spare = nil, append(p.spare, b)
+		if b.huge {
+			p.dropHuge(b)
+		}
 	}
 }
 
@@ -159,7 +183,7 @@ func (p *framePool) trimBlocks() {
 				p.discard(b.first+start, i-start)
 			}
 		}
-		b.backed, b.used = b.taken, b.taken
+		b.backed, b.used, b.huge = b.taken, b.taken, false
 	}
 	p.idle, p.peak = 0, p.taken
 }

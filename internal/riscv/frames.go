@@ -3,6 +3,7 @@ package riscv
 import (
 	"fmt"
 	"math/bits"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -114,7 +115,7 @@ func (p *framePool) growFile() (extent []byte) {
 	const size = extentPages * PageSize
 	end := int64(p.inFile) * PageSize
 	if unix.Ftruncate(p.file, end+size) == nil {
-		extent, _ = unix.Mmap(p.file, end, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		extent = mapAligned(p.file, end, size)
 	}
 	if extent != nil {
 		p.inFile += extentPages
@@ -122,6 +123,23 @@ func (p *framePool) growFile() (extent []byte) {
 		unix.Close(p.file)
 	}
 	return extent
+}
+
+// mapAligned maps a part of a file where the host can give it huge pages, or returns nil.
+func mapAligned(file int, offset int64, size uintptr) []byte {
+	room, err := unix.MmapPtr(-1, 0, nil, size+blockSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil
+	}
+	before := -uintptr(room) % blockSize
+	start, err := unix.MmapPtr(file, offset, unsafe.Add(room, before), size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
+	if err != nil {
+		_ = unix.MunmapPtr(room, size+blockSize) // a failure only wastes address space
+		return nil
+	}
+	_ = unix.MunmapPtr(room, before) // likewise
+	_ = unix.MunmapPtr(unsafe.Add(start, size), blockSize-before)
+	return unsafe.Slice((*byte)(start), size)
 }
 
 func memoryFile() (int, error) { return unix.MemfdCreate("rookery-frames", unix.MFD_CLOEXEC) }
@@ -193,10 +211,11 @@ func (s *numberSet) takeLeast() int {
 
 // reserve returns zeroed memory that the host backs as it is touched.
 func reserve(size int) []byte {
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	start, err := unix.MmapPtr(-1, 0, nil, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		panic(fmt.Sprintf("riscv: the host refused %d bytes of address space: %v; raise ulimit -v or allow overcommit", size, err))
 	}
+	memory := unsafe.Slice((*byte)(start), size)
 	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // fails only if the host has no huge pages anyway
 	return memory
 }
@@ -209,7 +228,7 @@ func discard(memory []byte, advice int) {
 }
 
 func release(memory []byte) {
-	if err := unix.Munmap(memory); err != nil {
+	if err := unix.MunmapPtr(unsafe.Pointer(&memory[0]), uintptr(len(memory))); err != nil {
 		panic(fmt.Sprintf("riscv: unmapping the core's own memory: %v", err))
 	}
 }

@@ -68,3 +68,38 @@ func TestBlocksKeepFewIdlePages(t *testing.T) {
 		t.Errorf("the host backs %d pages: %v", info.Blocks*512/PageSize, err)
 	}
 }
+
+// The first round's blocks are announced, and the second's become huge with some pages written.
+func TestHugeBlocksKeepTheirBytesAndGoBackToTheHost(t *testing.T) {
+	c := NewCore(0, nil)
+	defer c.Close()
+	c.frames.wantsFile = true
+	for round := range 2 {
+		v, frames := c.NewView(nil), make([]Frame, 8*blockPages)
+		for i := range frames {
+			if round == 0 && i%blockPages == 0 {
+				v.Expect(uint64(i) * PageSize)
+			}
+			if v.Alloc(&frames[i], uint64(i)*PageSize, true); *frames[i].Bytes != [PageSize]byte{} {
+				t.Fatalf("round %d: page %d is not zero", round, i)
+			}
+			binary.LittleEndian.PutUint64(frames[i].Bytes[:], uint64(i+1))
+		}
+		if c.frames.refusals > 0 {
+			t.Skip("the host gives no huge pages")
+		}
+		if !c.frames.blockOf(&frames[len(frames)-1]).huge {
+			t.Errorf("round %d: the last block is not huge", round)
+		}
+		for i := range frames {
+			if got := binary.LittleEndian.Uint64(frames[i].Bytes[:]); got != uint64(i+1) {
+				t.Fatalf("round %d: page %d holds %d", round, i, got)
+			}
+			c.Free(&frames[i])
+		}
+		var info unix.Stat_t
+		if err := unix.Fstat(c.frames.file, &info); err != nil || int(info.Blocks*512/PageSize) > round*(fewFrames+blockPages) {
+			t.Errorf("round %d: the host still backs %d pages: %v", round, info.Blocks*512/PageSize, err)
+		}
+	}
+}

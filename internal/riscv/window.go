@@ -146,6 +146,11 @@ func (s *space) fillWindow(addr uint64, access Access) bool {
 	if !ok {
 		return false
 	}
+	if page.Frame != nil && access == Read {
+		if _, writable := s.usable(addr, Write); writable {
+			access = Write // a store mostly follows, and would fault again
+		}
+	}
 	if page.Frame == nil || !s.showBlock(addr, page.Frame, access) {
 		s.showRun(addr, page, access)
 	}
@@ -163,10 +168,13 @@ func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
 	for at := start; at < start+blockSize; at += writeAround {
 		written += int(s.window.Allows(at) & Write / Write)
 	}
-	if access == Read && written > 0 || access == Write && written < manyWritten {
+	switch {
+	case access == Read && written > 0:
 		return false
-	}
-	if written > blockSize/writeAround/2 {
+	case b.huge:
+	case access == Write && written < manyWritten:
+		return false
+	case written > blockSize/writeAround/2:
 		return false // to show so much a second time costs more than the faults that are left
 	}
 	for i := range blockPages {

@@ -146,6 +146,9 @@ func (x *Accessor) Fault(addr uint64, access riscv.Access) error {
 			return err
 		}
 	}
+	if access == riscv.Write {
+		x.growHuge(addr)
+	}
 	_, f, err := x.locate(addr, access)
 	if f != nil {
 		x.growAhead(addr)

@@ -7,7 +7,7 @@ const (
 	aheadPerPage = 4
 	mostAhead    = 32
 	// A hash table fills in no order, and a stack backwards. So once an aligned range of mostAhead pages has
-	// so many that are written, it gets all the rest.
+	// so many that are written, or lies beside one that is full, it gets all the rest.
 	leastAround = 6
 )
 
@@ -25,7 +25,7 @@ func (x *Accessor) growAhead(addr uint64) {
 	}
 	first := index &^ (mostAhead - 1)
 	around := span{max(first, m.Start>>pageShift), min(first+mostAhead, m.End>>pageShift)}
-	if !a.pages.isFilling(around) {
+	if !a.pages.isFilling(around) && !a.pages.besideUsed(span{first, first + mostAhead}) {
 		around = span{index + 1, min(index+1+ahead, around.End)}
 	}
 	for index = around.First; index < around.End; index++ {

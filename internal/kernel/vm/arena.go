@@ -208,15 +208,23 @@ func (a *arena) gap(size uint64) uint64 {
 	}
 	for i := min(a.search(end), len(a.mappings)-1); i >= 0; i-- {
 		m := a.mappings[i]
-		if m.End <= end && end-m.End >= size {
-			return end - size
+		if start := placeBetween(m.End, end, size); start != 0 {
+			return start
 		}
 		end = min(end, m.Start)
 	}
-	if end >= floor && end-floor >= size {
-		return end - size
+	return placeBetween(floor, end, size)
+}
+
+// placeBetween returns the highest start for a mapping, or 0. One of whole huge pages is aligned to them, as on Linux.
+func placeBetween(floor, end, size uint64) uint64 {
+	if size%riscv.BlockSize == 0 {
+		end &^= riscv.BlockSize - 1
 	}
-	return 0
+	if end < floor || end-floor < size {
+		return 0
+	}
+	return end - size
 }
 
 // fetchMapping asks an arena's home for the mapping that holds an address. EFAULT: there is none.

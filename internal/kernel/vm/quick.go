@@ -117,6 +117,7 @@ func (x *Accessor) QuickStore(addr uint64) bool {
 	if p := a.pages.pages.get(index); p.line != nil || p.unproven || p.central {
 		return false
 	}
+	x.growHuge(addr)
 	a.pages.own(index, nil)
 	x.growAhead(addr)
 	return true

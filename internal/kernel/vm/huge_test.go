@@ -1,0 +1,31 @@
+package vm
+
+import (
+	"testing"
+
+	"rookery/internal/riscv"
+)
+
+func TestOnlyAHeapThatIsFilledGetsWholeHugePages(t *testing.T) {
+	const ranges = 20
+	r := newRig(t, 1)
+	space := r.threads[0].Space
+	start := space.Room(ranges * riscv.BlockSize)
+	if start%riscv.BlockSize != 0 {
+		t.Fatalf("whole huge pages were placed at %#x", start)
+	}
+	r.finish(r.change(0, Fill, private(start, ranges*hugePages)))
+	for page := range uint64(hugePages) {
+		r.finish(r.store(0, start+page*PageSize, 1))
+	}
+	r.finish(r.store(0, start+riscv.BlockSize, 1))
+	if got := space.Resident(); got != 2*riscv.BlockSize {
+		t.Errorf("a store beside a full range left %d pages, not %d", got/PageSize, 2*hugePages)
+	}
+	for i := uint64(2); i < ranges; i++ {
+		r.finish(r.store(0, start+i*riscv.BlockSize, 1))
+	}
+	if got := space.Resident(); got > 2*riscv.BlockSize+ranges*(1+aheadPerPage)*PageSize+mostAhead*PageSize {
+		t.Errorf("a store in each of %d ranges left %d pages", ranges, got/PageSize)
+	}
+}

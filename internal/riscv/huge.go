@@ -1,0 +1,69 @@
+package riscv
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The host spends about 5 µs to back, map, unmap and free a small page of a memory file, and a tenth of that for each
+// page of a huge one. So a block that is going to be filled is made one huge page while it is still nearly empty, when
+// there is nothing to copy, and a window shows it whole.
+
+// BlockSize is the size and alignment of what Expect is told of.
+const BlockSize = blockSize
+
+const (
+	// A view needs so many frames in blocks before any is huge, so that a small process stays small.
+	leastForHuge = blockPages / 2
+	// A block that nobody has announced is taken to be filling once it has so many.
+	filling = writeAround / PageSize
+	// The host backs at most so many free pages for the sake of huge ones, and a quarter of those in use.
+	hugeSlack = 3 * blockPages
+)
+
+// Expect says that all the pages of the block at addr are about to be given frames.
+func (v *View) Expect(addr uint64) {
+	if p := &v.core.frames; p.wantsFile && v.blocks[addr/blockSize] == nil {
+		v.frames = fewFrames
+		p.makeHuge(v.block(addr / blockSize))
+	}
+}
+
+func (p *framePool) affordsHuge(v *View) bool {
+	return v.inBlocks >= leastForHuge && p.idle <= hugeSlack+p.taken/4
+}
+
+// makeHuge leaves b as it is if the host refuses. It asks for one by collapsing, which needs no setting of the host's.
+func (p *framePool) makeHuge(b *block) {
+	if b.huge || b.first >= p.inFile {
+		return
+	}
+	if p.refusals > 0 {
+		p.refusals--
+		return
+	}
+	if !b.backed.has(0) {
+		p.writeZeros(b.first, 1) // the host collapses no range that is empty
+		b.backed.flip(0)
+		p.idle++
+	}
+	// It is raw, as a window's calls are.
+	if _, _, errno := unix.RawSyscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&p.from(b.first)[0])), blockSize, unix.MADV_COLLAPSE); errno != 0 {
+		p.refusals = restAfterRefusal
+		return
+	}
+	p.idle += blockPages - b.backed.count()
+	b.huge, b.backed = true, allPages
+}
+
+// dropHuge gives an empty block back to the host. That zeroes the next one as cheaply as the core could wipe this, and
+// meanwhile other kernels can have the memory.
+func (p *framePool) dropHuge(b *block) {
+	p.discard(b.first, blockPages)
+	p.idle -= blockPages
+	*b = block{first: b.first}
+}
+
+// restAfterRefusal is for how many blocks the host is not asked again. One that has no huge page to spare may search long for one.
+const restAfterRefusal = 64
