@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,8 +42,11 @@ func (e cacheEntry) matches(file *os.File, size int64) bool {
 // writeChecked fills a new file of this entry, and closes it.
 func (e cacheEntry) writeChecked(file *os.File, m image) bool {
 	sum := e.newChecksum()
-	sum.Write(m)
+	var summing sync.WaitGroup
+	summing.Go(func() { sum.Write(m) })
+	backFile(file, len(m))
 	_, err := file.Write(m)
+	summing.Wait()
 	if err == nil {
 		_, err = file.Write(sum.Sum(nil))
 	}

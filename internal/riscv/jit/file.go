@@ -168,5 +168,6 @@ func translateOnAllCores(src *source, room []byte) (image, error) {
 		defer widening.Unlock()
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(workers))
 	}
+	back(room[:min(len(room), src.likelySize())], unix.MADV_POPULATE_WRITE)
 	return translate(src, room, make([]emitter, workers))
 }
