@@ -106,19 +106,29 @@ CASE(changes_of_a_name_are_told_in_their_order) {
 CASE(fifo_is_told_of_as_a_file_is) {
     on_cpu(0);
     OK(mkfifo("p", 0644));
-    int wd = watch(".", IN_ALL_EVENTS), in = OK(open("p", O_RDONLY | O_NONBLOCK));
+    int wd = watch(".", IN_OPEN | IN_CLOSE | IN_DELETE), own = watch("p", IN_ACCESS | IN_MODIFY | IN_DELETE_SELF);
+    int in = OK(open("p", O_RDONLY | O_NONBLOCK));
     TOLD(wd, IN_OPEN, "p");
     EXITS(CHILD(1, OK(write(OK(open("p", O_WRONLY)), "ab", 2))), 0);
-    TOLD(wd, IN_OPEN, "p"), TOLD(wd, IN_MODIFY, "p"), TOLD(wd, IN_CLOSE_WRITE, "p");
+    TOLD(wd, IN_OPEN, "p"), TOLD(own, IN_MODIFY, ""), TOLD(wd, IN_CLOSE_WRITE, "p");
     on_cpu(2);
     CHECK_EQ(read(in, (char[2]){0}, 2), 2);
-    TOLD(wd, IN_ACCESS, "p");
-    int own = watch("p", IN_DELETE_SELF);
+    TOLD(own, IN_ACCESS, "");
     OK(unlink("p"));
     TOLD(wd, IN_DELETE, "p");
     CHECK(!next_event());
     OK(close(in));
     TOLD(wd, IN_CLOSE_NOWRITE, "p"), TOLD(own, IN_DELETE_SELF, "");
+}
+
+/* So it is on recent Linux. */
+CHIP_CASE(directory_is_not_told_of_what_passes_through_a_fifo) {
+    OK(mkfifo("p", 0644));
+    int fd = OK(open("p", O_RDWR));
+    watch(".", IN_ALL_EVENTS);
+    OK(write(fd, "a", 1));
+    OK(read(fd, &(char){0}, 1));
+    CHECK(!next_event());
 }
 
 HELPER(wait_for_input) { return read(0, &(char){0}, 1) != 0; }

@@ -78,6 +78,11 @@ func (r *Report) Used(s Subject, mask uint32) {
 	r.deeds = append(r.deeds, deed{s, mask, 0, true, true})
 }
 
+// Transferred reports a read or a write. As on recent Linux, a directory is not told of those of its FIFOs and devices.
+func (r *Report) Transferred(s Subject, mask uint32) {
+	r.deeds = append(r.deeds, deed{s, mask, 0, true, s.IsRegular()})
+}
+
 func (r *Report) toFile(s Subject, mask uint32) {
 	r.deeds = append(r.deeds, deed{Subject: s, mask: mask, toFile: true})
 }

@@ -181,7 +181,7 @@ func movesData(mask uint32) story {
 		opens: func(c *Call) ([]caps.Cap, error) { return []caps.Cap{ifFile(transferState(c).cap)}, nil },
 		after: func(_ *Call, w *watchedCall) {
 			if w.result > 0 {
-				w.report.Used(w.files[0], mask)
+				w.report.Transferred(w.files[0], mask)
 			}
 		},
 	}
@@ -194,8 +194,8 @@ func copied(c *Call) ([]caps.Cap, error) {
 
 func afterCopy(_ *Call, w *watchedCall) {
 	if w.result > 0 {
-		w.report.Used(w.files[0], abi.IN_ACCESS)
-		w.report.Used(w.files[1], abi.IN_MODIFY)
+		w.report.Transferred(w.files[0], abi.IN_ACCESS)
+		w.report.Transferred(w.files[1], abi.IN_MODIFY)
 	}
 }
 
