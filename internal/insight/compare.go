@@ -39,6 +39,9 @@ func ratio(first, second float64) string {
 	return fmt.Sprintf("%.2f", second/first)
 }
 
+// slightest is the least change that is shown, as a part of the whole. Less is the chance of sampling.
+const slightest = 0.002
+
 // changes lists what has changed most, first.
 func changes(title, heading string, format func(float64) string, first, second map[string]float64) *table {
 	both := maps.Clone(first)
@@ -47,6 +50,11 @@ func changes(title, heading string, format func(float64) string, first, second m
 	names := slices.SortedFunc(maps.Keys(both), func(a, b string) int {
 		return cmp.Or(cmp.Compare(math.Abs(change(b)), math.Abs(change(a))), cmp.Compare(a, b))
 	})
+	whole := 0.0
+	for name := range both {
+		whole += max(first[name], second[name])
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return math.Abs(change(name)) <= whole*slightest })
 	t := &table{title: title}
 	t.add("first", "second", "change", "second / first", heading)
 	for _, name := range names[:min(len(names), mostRows)] {
