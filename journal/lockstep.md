@@ -27,4 +27,14 @@ So the run itself must keep to the order that the chip would have. It is the usu
 
 All threads get the same quantum, so on a chip with fast and slow cores the order is not quite the chip's. But it is not the host's. Threads that wait for a round count in their kernel's load, or it would be sent every new process.
 
+## Since
+| modelled seconds, all sound | whole host | a quarter of it |
+|---|---|---|
+| cargo building all of ripgrep on 16 kernels: 571 billion instructions; 32 processors, and 8 | 32.60 | 32.59 |
+| `build` on 256 kernels; 16 processors, and 4 | 3.68 | 3.68 |
+
+`build` on 16 kernels takes 14.5 s. No host was idle: the load was 55 to 75 on 32 processors. `rookery bench modelled` and `modelled-cargo` repeat these.
+
+The test of soundness still cannot see that a job did something else. That can come in only where lockstep is loose: at a round that gave up on a thread, and along a chain of processes that each end within a quantum.
+
 Not built: a clock for each thread that rides on every pipe, futex and signal. It would order chains of short processes too, which now get on faster than a long one beside them.

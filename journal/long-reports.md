@@ -32,3 +32,17 @@ Counting in generated code would be exact, but needs a second translation of eve
 a sample from the later half of the burst gave the leaf 70% for its 60%. Now the instruction is drawn first, the core is stopped early by twice what it has lately overrun, and the interpreter goes the rest of the way.
 
 The client cannot name the functions of a program that the job has built in `/tmp`, or has built twice. So the kernel sends the symbols of a written file when a sample first falls in it. The line that tells of a crash reads them by the same code.
+
+## What it costs
+Four `dd`s made 32 million calls in 64 s. The client's live heap stayed between 60 and 100 MB, and its resident size below 230 MB.
+
+Lua's objects with `make -j32` on 32 kernels, in turn, on 16 shared processors at a load of 55:
+
+| | wall seconds | CPU seconds |
+|---|---|---|
+| before this change | 6.8, 7.9, 4.8 | 37, 28, 19 |
+| no flag | 4.7, 6.5, 4.6 | 22, 26, 20 |
+| `--profile` | 6.6, 6.9, 5.6 | 27, 35, 24 |
+| `--report`, which is in [lockstep](lockstep.md) | 13.0, 10.6, 13.2 | 38, 34, 38 |
+
+That cannot resolve 2%, but a profile can. Of 61,000 samples of `build` at scale 0.2 with no flag, 177 were anywhere in the functions that test for an observer, a quantum or a watchpoint.

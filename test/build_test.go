@@ -23,7 +23,7 @@ func TestWorkloads(t *testing.T) {
 				t.Skip("it cannot be made smaller, and takes minutes under qemu-user")
 			case "tree":
 				t.Skip("it needs LLVM's source, and minutes to configure it")
-			case "toolchains":
+			case "toolchains", "modelled-cargo":
 				t.Skip("it needs an image of 2 GB; package bench tests how it is timed")
 			case "build", "failover", "single", "survive", "workday":
 				peer(t)

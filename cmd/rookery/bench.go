@@ -33,7 +33,7 @@ func benchCommand() *cobra.Command {
 		Long: `Runs a workload of docs/workloads.md on real instances, and fails on a wrong answer. Unless told
 otherwise it uses the size of chip that the workload is defined for, and the image named "debian".
 
-toolchains and tree use images of their own, which these make:
+toolchains, modelled-cargo and tree use images of their own, which these make:
   rookery image debian tree --with ` + bench.TreePackages + `
   rookery image debian toolchains --with ` + bench.ToolchainPackages,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),

@@ -75,6 +75,7 @@ type Workload struct {
 var Workloads = []Workload{
 	{Name: "build", Kernels: 256, run: build},
 	{Name: "modelled", Kernels: 256, OwnChips: true, run: modelled},
+	{Name: "modelled-cargo", Kernels: 16, OwnChips: true, Image: "toolchains", run: modelledCargo},
 	{Name: "spawn", Kernels: 256, run: spawn},
 	{Name: "day", Kernels: 256, run: day},
 	{Name: "unmap", Kernels: 64, run: guestProgram("unmap")},

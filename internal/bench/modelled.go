@@ -15,24 +15,36 @@ import (
 	"rookery/internal/rig"
 )
 
-// modelled checks that the modelled time of build is the chip's, and not the host's: it must be the same on a
-// quarter of the host's cores, and longer on a smaller chip.
 func modelled(s *session) error {
-	const tolerance, smallChip = 0.1, 16
 	source, err := s.seededSource()
 	if err != nil {
 		return err
 	}
+	return s.model(source, "sh build.sh")
+}
+
+func modelledCargo(s *session) error {
+	r, err := s.withInputs(tools[slices.Index(ToolNames(), "cargo")])
+	if err != nil {
+		return err
+	}
+	return s.model(r.script.dir, "mkdir /tmp/lap; cd /tmp/lap; "+r.script.before+"; "+r.script.timed)
+}
+
+// model checks that the modelled time of a script is the chip's, and not the host's: it must be the same on a
+// quarter of the host's cores. It also shows what a smaller chip would take.
+func (s *session) model(source, script string) error {
+	const tolerance, smallChip = 0.1, 16
 	processors, err := hostProcessors()
 	if err != nil {
 		return err
 	}
-	whole, err := s.modelBuild("whole host", source, processors, s.Chip)
+	whole, err := s.modelBuild("whole host", source, script, processors, s.Chip)
 	if err != nil {
 		return err
 	}
 	s.report.Kernels = len(whole.Cores)
-	quarter, err := s.modelBuild("quarter of the host", source, processors[:(len(processors)+3)/4], s.Chip)
+	quarter, err := s.modelBuild("quarter of the host", source, script, processors[:(len(processors)+3)/4], s.Chip)
 	if err != nil {
 		return err
 	}
@@ -45,7 +57,7 @@ func modelled(s *session) error {
 		return nil
 	}
 	phase := fmt.Sprint(smallChip, " kernels")
-	small, err := s.modelBuild(phase, source, processors, []string{"--kernels", strconv.Itoa(smallChip)})
+	small, err := s.modelBuild(phase, source, script, processors, []string{"--kernels", strconv.Itoa(smallChip)})
 	if err == nil {
 		s.add(phase, "against the whole chip", small.ModelledSeconds/whole.ModelledSeconds, "times")
 	}
@@ -53,7 +65,7 @@ func modelled(s *session) error {
 }
 
 // modelBuild builds a fresh copy of source on some of the host's processors.
-func (s *session) modelBuild(phase, source string, processors, chip []string) (r insight.Report, err error) {
+func (s *session) modelBuild(phase, source, script string, processors, chip []string) (r insight.Report, err error) {
 	dir, err := s.folder()
 	if err != nil {
 		return r, err
@@ -63,7 +75,7 @@ func (s *session) modelBuild(phase, source string, processors, chip []string) (r
 	}
 	file, taskset := filepath.Join(s.work, "report.json"), rig.Binary{Path: "taskset", Env: s.Binary.Env}
 	args := []string{"-c", strings.Join(processors, ","), s.Binary.Path, "run", "--image", s.Image, "--dir", dir, "--report", file}
-	if _, err := rig.Output(taskset.Command(s.ctx, slices.Concat(args, chip, []string{"--", "sh", "build.sh"})...)); err != nil {
+	if _, err := rig.Output(taskset.Command(s.ctx, slices.Concat(args, chip, []string{"--", "sh", "-c", script})...)); err != nil {
 		return r, err
 	}
 	text, err := os.ReadFile(file)

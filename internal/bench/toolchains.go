@@ -61,7 +61,8 @@ type toolRun struct {
 	peer   cost // zero if the peer was not timed in this run
 }
 
-func (s *session) newToolRun(t tool) (*toolRun, error) {
+// withInputs returns a run that has only those.
+func (s *session) withInputs(t tool) (*toolRun, error) {
 	r := &toolRun{tool: t, s: s, script: lap{before: t.before, timed: t.timed, after: t.after}}
 	if s.Scale < 1 && t.small != "" {
 		r.script.timed = t.small
@@ -71,6 +72,14 @@ func (s *session) newToolRun(t tool) (*toolRun, error) {
 		if err := rig.MakeOnce(r.script.dir, r.makeInputs); err != nil {
 			return nil, err
 		}
+	}
+	return r, nil
+}
+
+func (s *session) newToolRun(t tool) (*toolRun, error) {
+	r, err := s.withInputs(t)
+	if err != nil {
+		return nil, err
 	}
 	known := s.Store.Rig("outputs-" + s.digest(t.source, t.prepare, r.script.text()))
 	if text, err := os.ReadFile(known); err == nil && s.Quick {
