@@ -16,6 +16,17 @@ import (
 // It is never touched, but the garbage is, so there is less of it on a chip with many instances.
 func ballast(chip Chip) []byte { return make([]byte, min(10<<20, (2500<<20)/chip.Kernels)) }
 
+// growInHugePages has the heap's next hugeGrowth bytes backed by huge pages, where Linux gives those on request. An instance
+// that wakes misses the TLB on most pages that it touches. What an idle one needs lies before them, and stays small.
+//
+// Go has no way to ask for that. But it never unmaps a range that it has had, so the advice outlasts the slice.
+func growInHugePages() {
+	const hugeGrowth, smallGrowth = 128 << 20, 4 << 20
+	room := make([]byte, smallGrowth+hugeGrowth)
+	_ = unix.Madvise(room[smallGrowth:], unix.MADV_HUGEPAGE) // only advice
+	runtime.GC()
+}
+
 const (
 	usualGarbage, ampleGarbage = 100, 300 // percent of what is live
 	// Collections are frequent if so many in a row come within frequentGap, and no longer once one takes rareGap.

@@ -39,6 +39,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	forLoops.setAll()
 	stopSamplingHeap()
 	defer runtime.KeepAlive(ballast(cfg.Chip))
+	growInHugePages()
 	paceCollections(cfg.Chip)
 	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
 	if err != nil {
@@ -56,7 +57,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	config := replica.Config{
 		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
-		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd,
+		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Busy: new(usage).busy,
 		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
 	}
 	if cfg.Chip.Durability == Instance && len(cfg.Chip.Hosts) < 2 {

@@ -40,6 +40,8 @@ type Config struct {
 	MaxLog    int64
 	// Crowd, if set, says how many threads want each of the host's cores now.
 	Crowd func() int
+	// Busy, if set, says for what part of the time since it was last called the host's cores were in use.
+	Busy func() float64
 	// Date, if set, says how far the date is ahead of Host.Now, unless that is not known yet: see date.go.
 	// set is how much of that comes of setting clocks.
 	Date func() (ahead, set int64, known bool)

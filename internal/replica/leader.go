@@ -99,7 +99,7 @@ func (l *leader) step() {
 	l.maybePropose()
 	l.maybeTrim()
 	l.windows.listen(l.inFlight())
-	if l.tracker.step(l.progress.idle) {
+	if l.tracker.step(l.progress.idle && !l.progress.hints.Paced) {
 		l.tracker.chores(l.note(0), l.inFlight(), l.halted != "")
 	}
 }

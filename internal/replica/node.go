@@ -86,6 +86,7 @@ type Node struct {
 	next              int64 // when Step is due
 	again             bool  // something has happened that another pass of Step must see
 	lag               lag
+	load              hostLoad
 	suspectedAt       int64 // see suspectAll
 	loopback          [][]byte
 	batchIn, batchOut batch  // scratch
@@ -236,7 +237,18 @@ func (n *Node) down(instance int) {
 // Step does all that is due, and returns when it next wants to be called if nothing arrives.
 func (n *Node) Step() int64 {
 	n.step()
+	n.shareWakeUp()
 	return n.next
+}
+
+// shareWakeUp puts off the Node's own timers until the next window, if that is waiting out its slack.
+func (n *Node) shareWakeUp() {
+	if len(n.groups) != 1 || n.groups[0].lead == nil {
+		return
+	}
+	if l := n.groups[0].lead; l.windows.slack.hints.Paced && l.windows.deaf && !l.inFlight() {
+		n.next = max(n.next, l.windows.nextAt())
+	}
 }
 
 func (n *Node) step() {

@@ -4,16 +4,24 @@ import "rookery/internal/machine"
 
 // An instance that wakes finds nothing of its own in the processor's caches, and that is most of what a window costs. Where
 // threads mostly sleep, and do a little when their timers go off, a few milliseconds are nothing to them. So such a kernel
-// lets its timers and its mail gather, as Linux does with its timer slack.
+// lets its timers and its mail gather, as Linux does with its timer slack. The fewer cores are to spare, the longer it lets them.
 //
 // A thread that computes, or has fallen behind, has no such time to spare. While it waits for another kernel its own has no
 // slack, and that other is hurried. So whatever the slack costs a thread, it makes up for later.
+//
+// On a host that cannot keep up, all threads fall behind. To hurry them all would make each dearer, and it would never catch up.
+// So there even a hurried kernel keeps some slack.
 const (
-	// The slack is leastSlack on a host with cores to spare. Where timers are crowdedLateness late, it is mostSlack.
-	leastSlack, mostSlack = 6 * millisecond, 16 * millisecond
+	// The slack grows from leastSlack to mostSlack as the host goes from easyBusy to fullyBusy, or its timers become crowdedLateness late.
+	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
+	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
-	// A thread that has gone without rest for so many slacks has no time to spare.
-	pressedSlacks = 4
+	// With it grows the time that a thread may go without rest before it is pressed.
+	leastPatience, mostPatience = 32 * millisecond, 104 * millisecond
+	// A hurried kernel's slack grows to hurriedSlack as timers go from crowdedLateness to overloadLateness late.
+	hurriedSlack, overloadLateness = 8 * millisecond, 3 * millisecond
+	// busyPeriod is how often Config.Busy is asked.
+	busyPeriod = second
 	// hurryTime is how long after a frameHurry its mail may come, which is on another connection.
 	hurryTime = 2 * millisecond
 )
@@ -22,29 +30,53 @@ const (
 type slack struct {
 	n     *Node
 	hints machine.Hints
-	// hurriedUntil is how long there is none, unless a window with inputs comes first.
+	// hurriedUntil is how long it is hurried, unless a window with inputs comes first.
 	hurriedUntil int64
 }
 
-func (s *slack) usual() int64 {
-	return leastSlack + (mostSlack-leastSlack)*min(s.n.lag.usual, crowdedLateness)/crowdedLateness
+// hostLoad is what Config.Busy last said, and when.
+type hostLoad struct {
+	busy float64
+	at   int64
 }
 
-func (s *slack) pressed() bool { return s.hints.Unrested >= pressedSlacks*s.usual() }
+// between returns how far v is on the way from low to high, as 0 to 1.
+func between[T int64 | float64](v, low, high T) float64 {
+	return float64(min(max(v, low), high)-low) / float64(high-low)
+}
+
+// scaled returns a time from least to most, by how short of cores the host is.
+func (s *slack) scaled(least, most int64) int64 {
+	shortage := max(between(s.n.load.busy, easyBusy, fullyBusy), between(s.n.lag.usual, 0, crowdedLateness))
+	return least + int64(shortage*float64(most-least))
+}
+
+func (s *slack) pressed() bool { return s.hints.Unrested >= s.scaled(leastPatience, mostPatience) }
 
 // update takes the machine's latest hints, and reports whether the messages that it has just made are to be hurried.
 func (s *slack) update(hints machine.Hints) (hurry bool) {
+	if n := s.n; hints.Paced && n.cfg.Busy != nil && n.now >= n.load.at+busyPeriod {
+		n.load = hostLoad{n.cfg.Busy(), n.now}
+	}
 	asked := hints.Questions != s.hints.Questions
 	s.hints = hints
 	return asked && s.pressed()
 }
 
-func (s *slack) hurry() { s.hurriedUntil = s.n.now + hurryTime }
+func (s *slack) hurry() { s.hurriedUntil = s.n.now + s.hurried() + hurryTime }
+
+// hurried is the slack of a kernel that somebody waits for.
+func (s *slack) hurried() int64 {
+	return int64(between(s.n.lag.usual, crowdedLateness, overloadLateness) * float64(hurriedSlack))
+}
 
 // length is the slack now.
 func (s *slack) length() int64 {
-	if !s.hints.Paced || s.pressed() || s.n.now < s.hurriedUntil {
+	switch {
+	case !s.hints.Paced:
 		return 0
+	case s.pressed() || s.n.now < s.hurriedUntil:
+		return s.hurried()
 	}
-	return s.usual()
+	return s.scaled(leastSlack, mostSlack)
 }

@@ -216,7 +216,7 @@ func (t *tracker) scheduleChores() {
 	t.choresAt = min(t.choresAt, t.n.now+choresEvery+2*t.n.lag.ofHost(t.n.now))
 }
 
-// step sends what can be held back no longer, and reports whether the chores are due. idle describes the kernel.
+// step sends what can be held back no longer, and reports whether the chores are due. idle says that the kernel may have no window for long.
 func (t *tracker) step(idle bool) (chores bool) {
 	g := t.g
 	t.admit()

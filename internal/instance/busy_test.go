@@ -1,0 +1,18 @@
+package instance
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyAllowedCoresCountAsBusy(t *testing.T) {
+	var u usage
+	var allowed unix.CPUSet
+	allowed.Set(1)
+	u.update([]byte("cpu  2 0 0 2 0 0 0 0 0 0\ncpu0 1 0 0 1 0 0 0 0 0 0\ncpu1 1 0 0 1 0 0 0 0 0 0\nintr 7\n"), &allowed)
+	later := "cpu  52 0 20 122 5 0 0 5 9 0\ncpu0 1 0 0 101 0 0 0 0 0 0\ncpu1 51 0 20 21 5 0 0 5 9 0\nintr 9\n"
+	if busy := u.update([]byte(later), &allowed); busy != 0.75 {
+		t.Errorf("the core is %v busy, want 0.75", busy)
+	}
+}
