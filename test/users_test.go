@@ -1,10 +1,13 @@
 package test
 
 import (
+	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -30,6 +33,31 @@ func TestUser(t *testing.T) {
 	said, _ := on(t, chip, "exec", "--user", "stranger", "true").CombinedOutput()
 	if !strings.Contains(string(said), `/etc/passwd has no "stranger"`) {
 		t.Errorf("for a user that is not listed, the command said %q", said)
+	}
+}
+
+var permissionSeeds = flag.Int("permission-seeds", 3, "how many series of random calls TestPermissionsAreLinuxs compares")
+
+func TestPermissionsAreLinuxs(t *testing.T) {
+	t.Parallel()
+	const source, calls = "testdata/permissions.c", "1200"
+	rules := run(t, exec.Command("sh", "-c", "cd /proc/sys/fs; cat protected_hardlinks protected_symlinks protected_regular protected_fifos; true"))
+	if os.Geteuid() != 0 || rules != "1\n0\n0\n0\n" {
+		t.Skip("the reference must be root, on a Linux that protects only hard links")
+	}
+	b, native, cross := rookery(t), compile(t, "gcc", source), compile(t, crossCompiler, source)
+	for seed := range *permissionSeeds {
+		reference := exec.Command(native, strconv.Itoa(seed), calls)
+		reference.Dir = must(os.MkdirTemp("/dev/shm", "rookery-test-"))(t)
+		t.Cleanup(func() { os.RemoveAll(reference.Dir) })
+		want := strings.Split(run(t, reference), "\n")
+		got := strings.Split(run(t, b.Command(within(t, 1), "run", "--kernels", "3", "--cwd", "/tmp", cross, strconv.Itoa(seed), calls)), "\n")
+		for i := range want {
+			expect(t, fmt.Sprintf("call %d of seed %d", i, seed), got[i], want[i])
+			if t.Failed() {
+				return
+			}
+		}
 	}
 }
 

@@ -40,6 +40,12 @@ func (c *Credentials) Permit(f File, access uint32) error {
 // Owns reports whether the thread may do what only a file's owner may.
 func (c *Credentials) Owns(f File) bool { return c.Capable(abi.CAP_FOWNER) || c.User.FS == f.UID }
 
+// MayLink is Linux's rule under protected_hardlinks, which every distribution sets.
+func (c *Credentials) MayLink(f File) bool {
+	harmless := f.Mode&(abi.S_IFMT|abi.S_ISUID) == abi.S_IFREG && !f.setsGroup()
+	return c.Owns(f) || harmless && c.Permit(f, abi.R_OK|abi.W_OK) == nil
+}
+
 // BoundBySticky reports whether the thread may remove only its own files from a directory.
 func (c *Credentials) BoundBySticky(dir File) bool { return dir.Mode&abi.S_ISVTX != 0 && !c.Owns(dir) }
 
@@ -65,6 +71,9 @@ func (c *Credentials) Chown(f File, to Owner) (File, error) {
 	next := File{f.Mode, Owner{Choose(to.UID, f.UID), Choose(to.GID, f.GID)}}
 	if !f.isDirectory() {
 		next.Mode = c.withoutSetID(f)
+	}
+	if next.Mode != f.Mode && !c.MaySetGroupBit(next.GID) { // as in a chmod
+		next.Mode &^= abi.S_ISGID
 	}
 	mayKeep := c.Owner().UID == f.UID && next.UID == f.UID && (next.GID == f.GID || c.InGroup(next.GID))
 	if to != (Owner{NoID, NoID}) && !mayKeep && !c.Capable(abi.CAP_CHOWN) || next.Mode != f.Mode && !c.Owns(f) {

@@ -69,11 +69,11 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 				return err
 			}
 		}
-		err := to.mayName(t)
+		var err error = abi.EXDEV
+		if p.found.Volume == to.dir.Volume {
+			err = p.mayLink(t, to)
+		}
 		switch {
-		case err == node.ErrWait:
-		case p.found.Volume != to.dir.Volume:
-			err = abi.EXDEV
 		case err != nil:
 		case p.found.Type == abi.S_IFDIR, p.via.Derived: // a name would outlive the capability's revocation
 			err = abi.EPERM

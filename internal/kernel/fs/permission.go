@@ -17,10 +17,9 @@ import (
 
 // checks are the verdicts on one name of a path.
 type checks struct {
-	file, directory, removal, anyRemoval verdict
+	file, directory, anyRemoval, sticky, removal verdict
 	// removed is what the name stood for, if removal depends on that.
 	removed *Node
-	sticky  bool // the directory's bit binds the caller
 
 	ask    node.Ask
 	finder finder
@@ -90,6 +89,23 @@ func (p *Path) mayName(t *node.Task) error {
 		return nil
 	}
 	return p.checks().directory.of(func() error { return p.permit(t, directory(p.dir), abi.W_OK|abi.X_OK, wantName) })
+}
+
+// mayLink refuses another name for what was found.
+func (p *Path) mayLink(t *node.Task, to *Path) error {
+	if c := p.caller.Credentials; !c.Capable(abi.CAP_FOWNER) {
+		err := p.checks().file.of(func() error {
+			file, err := p.ownership(t, p.found, wantAttributes)
+			if err == nil && !c.MayLink(file) {
+				return abi.EPERM
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return to.mayName(t)
 }
 
 func (p *Path) permit(t *node.Task, f Node, access uint32, w want) error {
@@ -174,38 +190,40 @@ func (p *Path) mayRemove(t *node.Task) (only node.Name, _ error) {
 	} else if found.Type == 0 {
 		return only, abi.ENOENT
 	}
-	return found.Inode, p.mayDisplace(t, found, false)
+	return found.Inode, p.mayDisplace(t, found)
 }
 
-// mayDisplace refuses to take the last name from a file, or to make it if there is none. A directory that goes
-// to another parent has its ".." written.
-func (p *Path) mayDisplace(t *node.Task, f Node, leavesParent bool) error {
+// mayDisplace refuses to take the last name from a file, or to make it if there is none.
+func (p *Path) mayDisplace(t *node.Task, f Node) error {
 	if err := p.mayName(t); err != nil || f.Type == 0 {
 		return err
 	}
-	checks, c := p.checks(), p.caller.Credentials
-	return checks.removal.of(func() error {
-		if !checks.ask.Begun() {
-			dir, err := p.ownership(t, directory(p.dir), wantName)
-			if err != nil {
-				return err
-			}
-			checks.sticky = c.BoundBySticky(dir)
-		}
-		rewritten := leavesParent && f.Type == abi.S_IFDIR
-		if !checks.sticky && !rewritten {
-			return nil
-		}
-		switch file, err := p.ownership(t, f, wantAttributes); {
-		case err != nil:
-			return err
-		case checks.sticky && !c.Owns(file):
+	c := p.caller.Credentials
+	err := p.checks().sticky.of(func() error {
+		dir, err := p.ownership(t, directory(p.dir), wantName)
+		if err == nil && c.BoundBySticky(dir) {
 			return abi.EPERM
-		case rewritten:
-			return c.Permit(file, abi.W_OK)
 		}
-		return nil
+		return err
 	})
+	if err != abi.EPERM {
+		return err
+	}
+	return p.checks().removal.of(func() error {
+		file, err := p.ownership(t, f, wantAttributes)
+		if err == nil && !c.Owns(file) {
+			return abi.EPERM
+		}
+		return err
+	})
+}
+
+// mayReparent refuses to move a directory whose ".." the caller may not write.
+func (p *Path) mayReparent(t *node.Task, f Node) error {
+	if f.Type != abi.S_IFDIR {
+		return nil
+	}
+	return p.checks().file.of(func() error { return p.permit(t, f, abi.W_OK, wantName) })
 }
 
 // A clearance is the verdict on a rename, which holds while its two names stand for these files.
@@ -213,6 +231,8 @@ func (p *Path) mayDisplace(t *node.Task, f Node, leavesParent bool) error {
 type clearance struct {
 	From, To node.Name
 	Refusal  abi.Errno
+	// Late says that it is of a directory that would change its parent, which Linux looks at last.
+	Late bool
 }
 
 // mayRename returns no clearance for a rename that is allowed whatever its names stand for.
@@ -231,11 +251,17 @@ func (p *Path) mayRename(t *node.Task, to *Path, m *move) (*clearance, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = p.mayDisplace(t, moved, m.changesParent()); err == nil {
-		err = to.mayDisplace(t, old, m.changesParent() && m.exchange())
+	if err = p.mayDisplace(t, moved); err == nil {
+		err = to.mayDisplace(t, old)
+	}
+	late := err == nil && m.changesParent()
+	if late {
+		if err = p.mayReparent(t, moved); err == nil && m.exchange() {
+			err = to.mayReparent(t, old)
+		}
 	}
 	if refusal, _ := err.(abi.Errno); err == nil || refusal == abi.EACCES || refusal == abi.EPERM {
-		return &clearance{moved.Inode, old.Inode, refusal}, nil
+		return &clearance{moved.Inode, old.Inode, refusal, late}, nil
 	}
 	return nil, err
 }

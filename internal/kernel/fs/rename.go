@@ -248,12 +248,12 @@ func (m *move) mayArrive(moved, old Entry) error {
 		return errMoves // it may be further above
 	case m.FromDir && !moved.isDir(), m.ToDir && !m.exchange() && !moved.isDir(), m.ToDir && m.exchange() && !old.isDir():
 		return abi.ENOTDIR
-	case m.Clearance.refusal(moved, old) != nil:
-		return m.Clearance.refusal(moved, old)
-	case old.exists() && !m.exchange():
-		return mayReplace(old, moved.isDir())
 	}
-	return nil
+	refusal := m.Clearance.refusal(moved, old)
+	if old.exists() && !m.exchange() && (refusal == nil || refusal == abi.EACCES && m.Clearance.Late) {
+		return cmp.Or(mayReplace(old, moved.isDir()), refusal)
+	}
+	return refusal
 }
 
 // moveTo is a rename at the new name. It answers with what was there.

@@ -31,7 +31,7 @@ var chipFiles = []fixedFile{
 	{"sys/fs/inotify/max_user_watches", constant(strconv.Itoa(fs.MostWatches))},
 	{"sys/fs/lease-break-time", constant(fmt.Sprint(fs.LeaseBreakTime / node.Second))},
 	{"sys/fs/nr_open", constant(strconv.Itoa(caps.MaxDescriptors))},
-	{"sys/fs/protected_hardlinks", constant("0")},
+	{"sys/fs/protected_hardlinks", constant("1")},
 	{"sys/fs/protected_symlinks", constant("0")},
 	{"sys/kernel/cap_last_cap", constant(strconv.Itoa(abi.CAP_LAST_CAP))},
 	{"sys/kernel/ngroups_max", constant(strconv.Itoa(abi.NGROUPS_MAX))},
