@@ -212,3 +212,20 @@ CHIP_CASE(handle_tells_files_apart_and_names_their_mount) {
     snprintf(line, sizeof line, "\n%d %d %d:%d / /proc ", mount_of("/proc", first), mount_of("/", first), major(st.st_dev), minor(st.st_dev));
     CHECK(strstr(text_of("/proc/self/mountinfo"), line));
 }
+
+static long blocks_of(int fd) {
+    struct stat st;
+    OK(fstat(fd, &st));
+    return st.st_blocks / (PAGE / 512);
+}
+
+CASE(holes_take_no_blocks) {
+    int fd = OK(memfd_create("", 0));
+    OK(ftruncate(fd, 100 * PAGE));
+    CHECK_EQ(blocks_of(fd), 0);
+    EXITS(CHILD(1, CHECK_EQ(pwrite(fd, "xx", 2, 200 * PAGE - 1), 2); CHECK_EQ(blocks_of(fd), 2)), 0);
+    OK(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 199 * PAGE, PAGE));
+    CHECK_EQ(blocks_of(fd), 1);
+    *(char *)OK(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, fd, 0)) = 1;
+    CHECK(blocks_of(fd) >= 2);
+}

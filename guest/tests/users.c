@@ -5,6 +5,7 @@
 #include <linux/capability.h>
 #include <linux/securebits.h>
 #include <mqueue.h>
+#include <netinet/in.h>
 #include <sys/auxv.h>
 #include <sys/fsuid.h>
 #include <sys/inotify.h>
@@ -281,7 +282,7 @@ ROOT_CASE(sticky_bit_holds_while_a_name_changes_hands) {
 HELPER(ids) {
     UIDS(atoi(argv[1]), atoi(argv[2]), atoi(argv[2]));
     CHECK_EQ(getauxval(AT_EUID), geteuid());
-    CHECK_EQ(getauxval(AT_SECURE), getuid() != geteuid());
+    CHECK_EQ(getauxval(AT_SECURE), getuid() != geteuid() || argc > 4);
     CHECK_EQ(capabilities().effective >> CAP_KILL & 1, atoi(argv[3]));
     return 0;
 }
@@ -306,6 +307,19 @@ ROOT_CASE(set_uid_program_runs_as_its_owner) {
     AS(ANN, 2, EXEC_IDS("61001", "61002", "0"));
     EXITS(CHILD(2, EXEC_IDS("0", "61002", "0")), 0);
     AS(STAFF + 1, 2, CHECK_ERR(execl("program", "program", NULL), EACCES));
+}
+
+ROOT_CASE(program_has_capabilities_until_it_is_written) {
+    struct vfs_cap_data granted = {VFS_CAP_REVISION_2 | VFS_CAP_FLAGS_EFFECTIVE, {{1 << CAP_KILL}}};
+    on_cpu(0);
+    copy_self("program");
+    CHECK_ERR(setxattr("program", "security.capability", &granted, 5, 0), EINVAL);
+    OK(setxattr("program", "security.capability", &granted, sizeof granted, 0));
+    AS(ANN, 1, EXEC_IDS("61001", "61001", "1", "secure"));
+    EXITS(CHILD(1, OK(prctl(PR_CAPBSET_DROP, CAP_KILL)); become(ANN); CHECK_ERR(execl("program", "program", NULL), EPERM)), 0);
+    int fd = OK(open("program", O_WRONLY | O_APPEND));
+    CHECK(write(fd, "", 1) == 1 && close(fd) == 0);
+    AS(ANN, 1, EXEC_IDS("61001", "61001", "0"));
 }
 
 ROOT_CASE(ambient_capability_outlasts_setuid_and_exec) {
@@ -459,6 +473,19 @@ ROOT_CASE(socket_tells_who_has_sent) {
         CHECK_EQ(recvmsg(ends[1], &message, 0), 1);
         CHECK_EQ(control.who.uid, ANN);
     });
+}
+
+static int share_port(struct sockaddr_in *address) {
+    int fd = OK(socket(AF_INET, SOCK_DGRAM, 0));
+    OK(setsockopt(fd, SOL_SOCKET, SO_REUSEPORT, &(int){1}, sizeof(int)));
+    return bind(fd, (void *)address, sizeof *address) ?: getsockname(fd, (void *)address, &(socklen_t){sizeof *address});
+}
+
+ROOT_CASE(port_is_shared_only_with_the_same_user) {
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    OK(share_port(&address));
+    OK(share_port(&address));
+    AS(ANN, 1, CHECK_ERR(share_port(&address), EADDRINUSE));
 }
 
 CHIP_CASE(terminal_is_its_openers) {

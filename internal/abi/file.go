@@ -124,13 +124,15 @@ type Stat struct {
 	Rdev                uint64
 	Size                int64
 	Atime, Mtime, Ctime int64
+	// Holes is how many whole blocks take no room.
+	Holes int64
 }
 
 // BlockSize is every file's st_blksize.
 const BlockSize = 4096
 
 // Blocks is st_blocks.
-func (s *Stat) Blocks() int64 { return (s.Size + BlockSize - 1) / BlockSize * (BlockSize / 512) }
+func (s *Stat) Blocks() int64 { return ((s.Size+BlockSize-1)/BlockSize - s.Holes) * (BlockSize / 512) }
 
 // Bytes lays it out as struct stat.
 func (s *Stat) Bytes() []byte {

@@ -160,6 +160,7 @@ const (
 	CAP_SYS_RESOURCE     = 24
 	CAP_MKNOD            = 27
 	CAP_LEASE            = 28
+	CAP_SETFCAP          = 31
 	CAP_MAC_OVERRIDE     = 32
 )
 
@@ -174,8 +175,8 @@ const (
 	SECBIT_NO_CAP_AMBIENT_RAISE
 )
 
-// NGROUPS_MAX is how many supplementary groups a thread can have.
-const NGROUPS_MAX = 65536
+// NGROUPS_MAX is how many supplementary groups a thread can have. Linux allows 65,536, but here they go with each of its requests.
+const NGROUPS_MAX = 1024
 
 // Flags of a personality.
 const (

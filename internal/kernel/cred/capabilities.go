@@ -1,6 +1,11 @@
 package cred
 
-import "rookery/internal/abi"
+import (
+	"encoding/binary"
+	"slices"
+
+	"rookery/internal/abi"
+)
 
 // How a thread changes its own capabilities, and what exec makes of them.
 
@@ -75,14 +80,36 @@ func (c *Credentials) withBits(bits uint32) (*Credentials, error) {
 	return next.freeze(), nil
 }
 
+// FileCapabilities is the extended attribute that gives a program capabilities.
+const FileCapabilities = "security.capability"
+
+// Granted is its value. The zero Granted is that of a file which has none.
+type Granted struct {
+	Permitted, Inheritable Set
+	Present, Effective     bool
+}
+
+// ParseGranted reads revision 2 or 3. The latter counts only if it is for the root of the whole machine.
+func ParseGranted(value []byte) (g Granted, valid bool) {
+	const second, third, effective = 2 << 24, 3 << 24, 1
+	var words [6]uint32
+	_, _ = binary.Decode(slices.Concat(value, make([]byte, 24)), binary.LittleEndian, &words)
+	revision := words[0] &^ effective
+	if valid = revision == second && len(value) == 20 || revision == third && len(value) == 24; !valid || words[5] != 0 {
+		return g, valid
+	}
+	set := func(i int) Set { return (Set(words[i]) | Set(words[i+2])<<32) & All }
+	return Granted{set(1), set(2), true, words[0]&effective != 0}, true
+}
+
 // Exec returns those with which a program starts, and whether it must distrust its environment (AT_SECURE).
-// A file has no capabilities of its own, as on a volume whose attribute security.capability means nothing.
-func (c *Credentials) Exec(program File, noNewPrivileges bool) (_ *Credentials, secure bool) {
+// It refuses a program that takes for granted a capability which it would not get.
+func (c *Credentials) Exec(program File, granted Granted, noNewPrivileges bool) (_ *Credentials, secure bool, _ error) {
 	if noNewPrivileges {
 		program.Mode = 0
 	}
 	if c == nil && program.Mode&(abi.S_ISUID|abi.S_ISGID) == 0 {
-		return nil, false
+		return nil, false, nil
 	}
 	old := c.Get()
 	next := old
@@ -92,18 +119,21 @@ func (c *Credentials) Exec(program File, noNewPrivileges bool) (_ *Credentials, 
 	if program.setsGroup() {
 		next.Group.Effective = program.GID
 	}
-	asRoot := old.Securebits&abi.SECBIT_NOROOT == 0
-	next.Permitted = 0
-	if asRoot && (next.User.Effective == 0 || next.User.Real == 0) {
-		next.Permitted = old.Bounding | old.Inheritable
+	next.Permitted = granted.Permitted&old.Bounding | granted.Inheritable&old.Inheritable
+	effective := granted.Effective
+	if effective && granted.Permitted&^next.Permitted != 0 {
+		return c, false, abi.EPERM
 	}
-	secure = next.User.Effective != old.User.Real || next.Group.Effective != old.Group.Real
-	effective := asRoot && next.User.Effective == 0
-	if noNewPrivileges && (secure || next.Permitted&^old.Permitted != 0) {
+	// A program that is both set-uid to root and has capabilities gives other users only those.
+	if old.Securebits&abi.SECBIT_NOROOT == 0 && (old.User.Real == 0 || next.User.Effective == 0 && !granted.Present) {
+		next.Permitted, effective = old.Bounding|old.Inheritable, effective || next.User.Effective == 0
+	}
+	setID := next.User.Effective != old.User.Real || next.Group.Effective != old.Group.Real
+	if noNewPrivileges && (setID || next.Permitted&^old.Permitted != 0) {
 		next.User.Effective, next.Group.Effective = old.User.Real, old.Group.Real
 		next.Permitted &= old.Permitted
 	}
-	if secure {
+	if setID || granted.Present {
 		next.Ambient = 0
 	}
 	next.User, next.Group = next.User.with(NoID, NoID, next.User.Effective), next.Group.with(NoID, NoID, next.Group.Effective)
@@ -113,5 +143,5 @@ func (c *Credentials) Exec(program File, noNewPrivileges bool) (_ *Credentials, 
 		next.Effective = next.Permitted
 	}
 	next.Securebits &^= abi.SECBIT_KEEP_CAPS
-	return next.freeze(), secure
+	return next.freeze(), setID || old.User.Real != 0 && (effective || next.Permitted != next.Ambient), nil
 }

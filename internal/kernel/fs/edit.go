@@ -31,6 +31,8 @@ func (in *inode) changed(n *node.Node) { in.Ctime, in.modified = n.ChangeTime(),
 func (in *inode) written(n *node.Node, by *cred.Credentials) {
 	in.changed(n)
 	in.Mtime, in.Mode = in.Ctime, by.ModeAfterWrite(in.ownership())
+	in.dropCapabilities()
+	in.countHoles()
 }
 
 // SetMode sets the permissions.
@@ -68,6 +70,7 @@ func (e SetOwner) apply(t *node.Task, in *inode) (any, error) {
 		return nil, err
 	}
 	in.setOwnership(next)
+	in.dropCapabilities()
 	in.changed(t.Node)
 	return nil, nil
 }
@@ -141,7 +144,9 @@ func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 		}
 	}
 	in.Size = e.Size
-	in.written(t.Node, e.By)
+	if in.written(t.Node, e.By); e.GrowOnly { // fallocate's pages count as there, until the next change
+		in.Holes = 0
+	}
 	return nil, nil
 }
 

@@ -51,3 +51,11 @@ func (r seekHole) find(size int64, object *vm.Object) (int64, error) {
 	}
 	return 0, abi.ENXIO
 }
+
+// countHoles follows each change of the content. cp and tar take a file with too few blocks to be sparse, and one with none to be
+// empty. So a file that a mapping may fill unseen claims to have no holes.
+func (in *inode) countHoles() {
+	if in.Holes = 0; in.object != nil && !in.Mapped {
+		in.Holes = in.object.Holes()
+	}
+}

@@ -17,6 +17,8 @@ type Attributes struct {
 	Mode, Links, UID, GID uint32
 	Size                  int64
 	Atime, Mtime, Ctime   int64
+	// Holes is at most the number of pages that take no room (holes.go).
+	Holes int64
 	// A regular file's bytes are in Object. Until it needs one, they are the immutable Content.
 	Object  vm.ObjectID
 	Content image.Hash
@@ -46,7 +48,7 @@ func (a *Attributes) isSmall() bool {
 func (a *Attributes) stat(r Ref) abi.Stat {
 	return abi.Stat{
 		Dev: r.Volume.device(), Ino: cmp.Or(a.Number, r.number()), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
-		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime,
+		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime, Holes: a.Holes,
 	}
 }
 

@@ -17,6 +17,7 @@ type Program struct {
 	File Node
 	// Ownership has the set-id bits only if they count, which they do not by way of a capability that was lent.
 	Ownership cred.File
+	Granted   cred.Granted
 }
 
 // OpenProgram opens a file for execve and for the loader. Set it to its zero value for another.
@@ -30,6 +31,9 @@ type OpenProgram struct {
 	path    *Path
 	name    string
 	program *Program
+	// reading asks for the capabilities of a file whose ctime was readAt.
+	reading node.Ask
+	readAt  int64
 	watched *watchedExec // nil unless some file was watched when it was opened
 }
 
@@ -48,7 +52,7 @@ func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd i
 	}
 	for o.program == nil {
 		if err := o.open(t); o.path.stale(err) {
-			o.name = ""
+			o.name, o.reading = "", node.Ask{}
 		} else if err != nil {
 			return Program{}, err
 		}
@@ -96,7 +100,7 @@ func (o *OpenProgram) open(t *node.Task) error {
 			o.name = "/memfd: (deleted)"
 		}
 	}
-	a, err := s.acquire(t, &p.ask, p.found, wantProgram)
+	a, granted, err := o.attributes(t)
 	if err != nil {
 		return err
 	}
@@ -117,10 +121,29 @@ func (o *OpenProgram) open(t *node.Task) error {
 		}
 		source = file.keep(t.Node, source)
 	}
-	o.program = &Program{Source: source, Size: a.Size, File: p.found, Ownership: a.ownership()}
+	o.program = &Program{Source: source, Size: a.Size, File: p.found, Ownership: a.ownership(), Granted: granted}
 	if p.via.Derived {
-		o.program.File = Node{}
+		o.program.File, o.program.Granted = Node{}, cred.Granted{}
 		o.program.Ownership.Mode &^= abi.S_ISUID | abi.S_ISGID
 	}
 	return nil
+}
+
+// attributes are good for this step, and the capabilities are those that the file has with them.
+func (o *OpenProgram) attributes(t *node.Task) (a Attributes, granted cred.Granted, err error) {
+	p := o.path
+	if o.reading.Pending() {
+		return a, granted, node.ErrWait
+	}
+	if a, err = part.Of(t.Node).acquire(t, &p.ask, p.found, wantProgram); err != nil || !a.Extended {
+		return a, granted, err
+	}
+	if o.readAt != a.Ctime {
+		o.reading, o.readAt = node.Ask{}, a.Ctime
+	}
+	list, err := askXattrs(t, &o.reading, readXattrs{File: p.found.Ref, Name: cred.FileCapabilities})
+	if len(list) > 0 {
+		granted, _ = cred.ParseGranted(list[0].Value)
+	}
+	return a, granted, err
 }

@@ -21,7 +21,7 @@ type share struct{ MayStore bool }
 func (e share) apply(t *node.Task, in *inode) (any, error) {
 	pages := in.pages(t.Node)
 	if e.MayStore && in.Seals&writeSeals == 0 {
-		in.Mapped, in.Storing, in.modified = true, true, true
+		in.Mapped, in.Storing, in.modified, in.Holes = true, true, true, 0
 		pages.Unprotect()
 	}
 	if e.MayStore && in.maySealWrites() {

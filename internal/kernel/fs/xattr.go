@@ -59,6 +59,13 @@ type SetXattr struct {
 // permit refuses the caller.
 func (e SetXattr) permit(file cred.File) error {
 	switch space, _, _ := strings.Cut(e.Name, "."); {
+	case e.Name == cred.FileCapabilities:
+		if _, valid := cred.ParseGranted(e.Value); !valid && !e.Remove {
+			return abi.EINVAL
+		} else if !e.By.Capable(abi.CAP_SETFCAP) {
+			return abi.EPERM
+		}
+		return nil
 	case space == "trusted" || space == "security":
 		if !e.By.Capable(abi.CAP_SYS_ADMIN) {
 			return abi.EPERM
@@ -105,6 +112,15 @@ func (e SetXattr) apply(t *node.Task, in *inode) (any, error) {
 	in.xattrs, in.Extended = &next, len(next.list) > 0
 	in.changed(t.Node)
 	return nil, nil
+}
+
+// dropCapabilities is for a file that has been written or given away.
+func (in *inode) dropCapabilities() {
+	if !in.Extended || in.directory != nil {
+		return
+	}
+	list := slices.DeleteFunc(slices.Clone(in.xattrs.list), func(x Xattr) bool { return x.Name == cred.FileCapabilities })
+	in.xattrs, in.Extended = &xattrs{list, in.xattrs.bytes}, len(list) > 0
 }
 
 // Xattrs returns the file's extended attribute of that name, or with no name all of them without their values.

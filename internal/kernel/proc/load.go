@@ -56,7 +56,7 @@ type loaded struct {
 	exe         string
 	exeFile     fs.Node
 	credentials *cred.Credentials
-	// secure says that it has other ids than its caller, and unreadable that the caller may only execute it.
+	// secure says that it has more privilege than its caller, and unreadable that the caller may only execute it.
 	secure, unreadable bool
 	// These follow from the limits on memory (syscalls/stack.go).
 	stackGrows, tooLarge bool
@@ -145,8 +145,12 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 			return nil, err
 		}
 	}
+	credentials, secure, err := l.by.Exec(l.program.Ownership, l.program.Granted, l.noNewPrivileges)
+	if err != nil {
+		return nil, err
+	}
 	result := &loaded{space: vm.NewSpace(t.Node), dynamic: helper != nil, exe: l.program.Source.Path, exeFile: l.program.File}
-	result.credentials, result.secure = l.by.Exec(l.program.Ownership, l.noNewPrivileges)
+	result.credentials, result.secure = credentials, secure
 	result.unreadable = l.by.Permit(l.program.Ownership, abi.R_OK) != nil
 	if err := l.build(t.Node, result, main, helper, a); err != nil {
 		result.space.Release()

@@ -71,8 +71,10 @@ func (q *RunQueue) Wake(t *Thread) {
 
 // Yield adds a thread at the back, with a new slice.
 func (q *RunQueue) Yield(t *Thread) {
-	t.Credit = t.slice()
 	j := q.of(t.Process.Job)
+	if t.Credit = t.slice(); len(q.jobs) > 1 { // no nice value takes from another job
+		t.Credit = min(t.Credit, Slice)
+	}
 	j.threads = append(j.threads, t)
 	q.length++
 }

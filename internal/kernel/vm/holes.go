@@ -26,3 +26,8 @@ func (o *Object) NextHole(offset int64) int64 {
 	}
 	return min(max(int64(next<<pageShift), offset), o.size)
 }
+
+// Holes is at most the number of a file's pages that are neither written nor of its base. All must be at its home.
+func (o *Object) Holes() int64 {
+	return max(0, int64(RoundUp(uint64(o.size))>>pageShift)-int64(o.basePages)-int64(o.frames))
+}

@@ -47,7 +47,8 @@ type binding struct {
 	only6        bool
 	reuseAddress bool
 	reusePort    bool
-	outgoing     bool // it was made by connect, and takes no connections
+	owner        uint32 // only one user's sockets share a port that way
+	outgoing     bool   // it was made by connect, and takes no connections
 }
 
 func (b binding) covers(a ip) bool {
@@ -58,7 +59,7 @@ func (b binding) conflicts(old binding, k key) bool {
 	switch {
 	case k.port == 0:
 		return true
-	case b.reusePort && old.reusePort, b.reuseAddress && (old.outgoing || old.reuseAddress && k.kind == abi.SOCK_DGRAM):
+	case b.reusePort && old.reusePort && b.owner == old.owner, b.reuseAddress && (old.outgoing || old.reuseAddress && k.kind == abi.SOCK_DGRAM):
 		return false
 	}
 	return b.covers(old.ip) || old.covers(b.ip)
@@ -219,7 +220,7 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 	}
 	c := &bindKey{key: keyOf(a, s.kind), anyPort: !s.unix() && a.port == 0, binding: binding{
 		socket: s.name, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
-		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort),
+		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort), owner: s.stat.UID,
 	}}
 	home := t.Node.ID
 	if !c.anyPort {

@@ -87,7 +87,7 @@ func (op *Control) changeSession(t *node.Task, tty *terminal) error {
 		if leader && controls {
 			return nil
 		}
-		if !leader || op.HasTerminal || tty.session != 0 && op.Number != 1 {
+		if !leader || op.HasTerminal || tty.session != 0 && (op.Number != 1 || !op.Caller.Credentials.Capable(abi.CAP_SYS_ADMIN)) {
 			return abi.EPERM
 		}
 		Assign(t.Node, tty.name, op.Caller.PID)
