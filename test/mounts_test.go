@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
 // fails begins a script that has commands which must fail. The shell's -e takes no notice of its own "!".
@@ -151,6 +152,12 @@ func TestAChipWithNoImageHasTheLeastThatTestsNeed(t *testing.T) {
 	}
 	in("true").ends(0)
 	in("false").ends(1)
+	began := time.Now()
+	if in("sleep", "1.25").ends(0); time.Since(began) < 1250*time.Millisecond {
+		t.Errorf("sleep 1.25 took %v", time.Since(began))
+	}
+	in("sleep", "1m").ends(1, "sleep failed")
+	in("--timeout", "300ms", "sleep", "infinity").ends(124)
 	expect(t, "echo", in("echo").ends(0)+in("echo", "a", "", "b c").ends(0), "\na  b c\n")
 	expect(t, "pwd", in("--cwd", "/usr/bin", "pwd").ends(0), "/usr/bin\n")
 	expect(t, "cat", in("cat", "a", "b", "missing").ends(1, "cat failed"), counted(30000)+"b\n")

@@ -25,6 +25,16 @@ func TestGoWithoutImage(t *testing.T) {
 	}
 }
 
+// TestGoWithItsTreeMounted has what else the standard library's tests want of a chip with no image: files beside their own
+// folder, an address for localhost, a few utilities, and a refusal of raw sockets that they know.
+func TestGoWithItsTreeMounted(t *testing.T) {
+	t.Parallel()
+	root := strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT")))
+	run(t, rig.GoForGuests(within(t, 3), "test", "-short", "-count=1", "-timeout=0", "-exec", rookery(t).Path+" run --mount "+root+":ro",
+		"-run", "^(TestWriter|ExampleAfterFunc_connection|TestIPConn.*|TestStartProcess|TestPgid|TestPrlimitOtherProcess)$",
+		"compress/lzw", "context", "net", "os", "syscall"))
+}
+
 // TestGoInImage runs Go's short tests in a copy of GOROOT. It has the machine to itself, since some of
 // them look at the clock. qemu-user is not run beside it, because package os hangs there now and then:
 // ./compatibility does that.

@@ -38,8 +38,10 @@ func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, na
 		return nil
 	}
 	// The top of the job's folder cannot be written, or is on another mount.
-	if writers == hostfile.MaybeMapped && len(hostfile.Unused([]string{hidden})) > 0 && in.dispose(hidden, name) == nil {
-		return nil
+	if writers == hostfile.MaybeMapped {
+		if unused, certain := hostfile.Unused([]string{hidden}); len(unused) > 0 && in.dispose(hidden, name, certain) == nil {
+			return nil
+		}
 	}
 	aside, err := firstFree(path.Base(name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
 	in.notes = append(in.notes, fmt.Sprintf("the host cannot tell whether a program is still writing the old %s, so it is kept as %s",
@@ -83,8 +85,9 @@ func (in *installer) sortOutOld() {
 	if o.dir == "" {
 		return
 	}
-	for _, file := range hostfile.Unused(o.maybeMapped) {
-		if in.dispose(file, strings.TrimPrefix(file, o.dir)) == nil {
+	unused, certain := hostfile.Unused(o.maybeMapped)
+	for _, file := range unused {
+		if in.dispose(file, strings.TrimPrefix(file, o.dir), certain) == nil {
 			o.count--
 		}
 	}
@@ -96,10 +99,10 @@ func (in *installer) sortOutOld() {
 		"so the old ones are kept in %s: remove it if none was", o.count, o.dir))
 }
 
-// dispose gets rid of an old file that no process is known to use, which was the job's file at the path name. If one that
-// cannot be seen may yet be, the file goes to the store.
-func (in *installer) dispose(file, name string) (err error) {
-	if hostfile.SeesAllMappings() {
+// dispose gets rid of an old file that no process is known to use, which was the job's file at the path name. Unless it is
+// certain that none does, the file goes to the store.
+func (in *installer) dispose(file, name string, certain bool) (err error) {
+	if certain {
 		return os.Remove(file)
 	}
 	if in.refuge == nil {

@@ -13,16 +13,16 @@ import (
 // both are removed, and the event comes at once, then no process is using the file by that name: not even one that is
 // root's, or outside this container. A second name keeps the file meanwhile.
 
-// Unused returns those of some files that provably have no writer through a mapping of their name, nor any that /proc shows. Only the caller may know their
-// names, and it may ask only once, since each file is given its name anew.
-func Unused(paths []string) (unused []string) {
-	// The proof says nothing of a name that the file had earlier and has lost, so /proc is asked too.
-	if paths = unmapped(paths); len(paths) == 0 {
-		return nil
+// Unused returns those of some files that provably have no writer through a mapping of their name. That says nothing of a
+// name that a file had earlier and has lost, so /proc is asked too, and certain says that it hid nothing. Only the caller may know
+// their names, and it may ask only once, since each file is given its name anew.
+func Unused(paths []string) (unused []string, certain bool) {
+	if paths, certain = unmapped(paths); len(paths) == 0 {
+		return nil, certain
 	}
 	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
-		return nil
+		return nil, certain
 	}
 	defer unix.Close(events)
 	for _, path := range paths {
@@ -30,7 +30,7 @@ func Unused(paths []string) (unused []string) {
 			unused = append(unused, path)
 		}
 	}
-	return unused
+	return unused, certain
 }
 
 func unheld(events int, path string) bool {

@@ -13,51 +13,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unmapped returns those of some files that no process has mapped shared, by going through /proc. It leaves out any
-// that a process which it may not look into could have opened for writing. It overlooks two kinds, since nearly every
-// host has them and no file would ever be cleared: those outside its container, and those of root's that are closed to it.
-// Unused finds those, unless the name that they mapped has gone.
-func unmapped(paths []string) (cleared []string) {
+// unmapped returns those of some files that no process in /proc has mapped shared, and whether that showed the mappings of
+// every process on the host. It does not show those outside a container, nor another user's.
+func unmapped(paths []string) (cleared []string, sawAll bool) {
+	const firstNamespace = "pid:[4026531836]" // PROC_PID_INIT_INO
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	if len(paths) == 0 || len(processes) == 0 {
-		return nil
+		return nil, false
 	}
-	shared, hidden := map[mappedFile]bool{}, map[uint32]bool{}
+	space, _ := os.Readlink("/proc/self/ns/pid")
+	sawAll = space == firstNamespace && processes[0] == "/proc/1" // which hidepid would leave out
+	shared := map[mappedFile]bool{}
 	for _, process := range processes {
 		err := readMaps(process, func(_, rights string, file mappedFile) {
 			if strings.HasSuffix(rights, "s") { // mprotect can make it writable
 				shared[file] = true
 			}
 		})
-		var st unix.Stat_t
-		if errors.Is(err, fs.ErrPermission) && unix.Stat(process, &st) == nil && st.Uid != 0 {
-			hidden[st.Uid] = true
-		}
+		sawAll = sawAll && !errors.Is(err, fs.ErrPermission)
 	}
 	for i, file := range asMapped(paths) {
-		var st unix.Stat_t
-		if file == (mappedFile{}) || shared[file] || unix.Lstat(paths[i], &st) != nil {
-			continue
-		}
-		if len(hidden) == 0 || !hidden[st.Uid] && !openToOthers(paths[i], &st) {
+		if file != (mappedFile{}) && !shared[file] {
 			cleared = append(cleared, paths[i])
 		}
 	}
-	return cleared
-}
-
-// SeesAllMappings reports whether /proc shows this process the mappings of every other on the host. If not, a file that
-// Unused returns may still be mapped through a name that it has lost.
-func SeesAllMappings() bool {
-	const firstNamespace = "pid:[4026531836]" // PROC_PID_INIT_INO
-	if space, _ := os.Readlink("/proc/self/ns/pid"); space != firstNamespace {
-		return false
-	}
-	maps, err := os.Open("/proc/1/maps") // which takes the privilege to look into any process
-	if err != nil {
-		return false
-	}
-	return maps.Close() == nil
+	return cleared, sawAll
 }
 
 // A mappedFile is a device and an inode, as /proc/PID/maps writes them.

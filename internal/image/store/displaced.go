@@ -14,7 +14,7 @@ import (
 	"rookery/internal/image"
 )
 
-// In a container nothing can prove that a file has no writer (hostfile.SeesAllMappings), and nearly always it has none. So the
+// In a container nothing can prove that a file has no writer (hostfile.Unused), and nearly always it has none. So the
 // files that a job has replaced there are kept in the store, out of the user's way, where a late write still reaches them.
 //
 //	displaced/FOLDER/TIME/tree         a link that has the name of the tree which they were taken in with

@@ -13,14 +13,14 @@ const (
 	a0, a1, a2, a7       register = 10, 11, 12, 17
 )
 
-// The major opcodes of RV64I.
+// The major opcodes of RV64IM.
 const (
 	opLoad, opStore, opImmediate, opRegister = 0x03, 0x23, 0x13, 0x33
 	opLUI, opBranch, opJAL, opJALR, opSystem = 0x37, 0x63, 0x6f, 0x67, 0x73
 )
 
-// The conditions of a branch.
-const ifEqual, ifUnequal, ifLess = 0, 1, 4
+// The conditions of a branch. The last is unsigned.
+const ifEqual, ifUnequal, ifLess, ifNotBelow = 0, 1, 4, 7
 
 type program struct {
 	code   []uint32
@@ -38,21 +38,21 @@ func (p *program) emit(op, function uint32, rd, rs1, rs2 register, rest uint32) 
 func (p *program) addi(rd, rs register, n int32)     { p.emit(opImmediate, 0, rd, rs, 0, uint32(n)<<20) }
 func (p *program) add(rd, rs1, rs2 register)         { p.emit(opRegister, 0, rd, rs1, rs2, 0) }
 func (p *program) sub(rd, rs1, rs2 register)         { p.emit(opRegister, 0, rd, rs1, rs2, 1<<30) }
+func (p *program) mul(rd, rs1, rs2 register)         { p.emit(opRegister, 0, rd, rs1, rs2, 1<<25) }
+func (p *program) div(rd, rs1, rs2 register)         { p.emit(opRegister, 4, rd, rs1, rs2, 1<<25) }
 func (p *program) load(rd, at register, n int32)     { p.emit(opLoad, 3, rd, at, 0, uint32(n)<<20) }
 func (p *program) loadByte(rd, at register, n int32) { p.emit(opLoad, 4, rd, at, 0, uint32(n)<<20) }
 func (p *program) ret()                              { p.emit(opJALR, 0, zero, ra, 0, 0) }
 
-func (p *program) storeByte(rs, at register, n int32) {
-	p.emit(opStore, 0, 0, at, rs, uint32(n)&31<<7|uint32(n)>>5<<25)
-}
+func (p *program) store(rs, at register, n int32)     { p.emit(opStore, 3, 0, at, rs, storeOffset(n)) }
+func (p *program) storeByte(rs, at register, n int32) { p.emit(opStore, 0, 0, at, rs, storeOffset(n)) }
 
-// set takes a number of twelve bits, or a multiple of 4,096.
+func storeOffset(n int32) uint32 { return uint32(n)&31<<7 | uint32(n)>>5<<25 }
+
 func (p *program) set(rd register, n int32) {
-	if n < 2048 {
-		p.addi(rd, zero, n)
-	} else {
-		p.emit(opLUI, 0, rd, 0, 0, uint32(n))
-	}
+	low := n << 20 >> 20
+	p.emit(opLUI, 0, rd, 0, 0, uint32(n-low))
+	p.addi(rd, rd, low)
 }
 
 func (p *program) branch(condition uint32, rs1, rs2 register, to string) {

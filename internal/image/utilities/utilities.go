@@ -12,17 +12,19 @@ func All() map[string][]byte {
 		"pwd":   assemble(pwd),
 		"echo":  assemble(echo),
 		"cat":   assemble(cat),
+		"sleep": assemble(sleep),
 	}
 }
 
 // The numbers of the calls.
 const (
-	sysGetcwd = 17
-	sysOpenat = 56
-	sysClose  = 57
-	sysRead   = 63
-	sysWrite  = 64
-	sysExit   = 94
+	sysGetcwd    = 17
+	sysOpenat    = 56
+	sysClose     = 57
+	sysRead      = 63
+	sysWrite     = 64
+	sysExit      = 94
+	sysNanosleep = 101
 )
 
 // The registers that keep their meanings. The buffer is below the arguments, on the stack.
@@ -154,4 +156,51 @@ func cat(p *program) {
 	p.call(sysClose)
 	p.jump(zero, "next")
 	end(p, "cat")
+}
+
+// sleep takes a decimal number of seconds, or anything that begins with the i of "infinity".
+func sleep(p *program) {
+	const seconds, fraction, worth, ten = a0, a1, a2, s4 // worth is the nanoseconds in the last digit after the point
+	begin(p)
+	nextArgument(p, t1)
+	p.branch(ifEqual, t1, zero, "failed")
+	p.set(ten, 10)
+	p.set(fraction, 0)
+	p.set(seconds, 1<<30)
+	p.loadByte(t0, t1, 0)
+	p.addi(t0, t0, -'i')
+	p.branch(ifEqual, t0, zero, "sleep")
+	p.set(seconds, 0)
+	p.set(worth, 0)
+
+	p.label("next")
+	p.loadByte(t0, t1, 0)
+	p.addi(t1, t1, 1)
+	p.branch(ifEqual, t0, zero, "sleep")
+	p.addi(t0, t0, -'.')
+	p.branch(ifUnequal, t0, zero, "digit")
+	p.set(worth, 1e9)
+	p.jump(zero, "next")
+
+	p.label("digit")
+	p.addi(t0, t0, '.'-'0')
+	p.branch(ifNotBelow, t0, ten, "failed")
+	p.branch(ifUnequal, worth, zero, "after the point")
+	p.mul(seconds, seconds, ten)
+	p.add(seconds, seconds, t0)
+	p.jump(zero, "next")
+
+	p.label("after the point")
+	p.div(worth, worth, ten)
+	p.mul(t0, t0, worth)
+	p.add(fraction, fraction, t0)
+	p.branch(ifUnequal, worth, zero, "next")
+
+	p.label("sleep")
+	p.store(seconds, buffer, 0)
+	p.store(fraction, buffer, 8)
+	p.addi(a0, buffer, 0)
+	p.set(a1, 0)
+	p.call(sysNanosleep)
+	end(p, "sleep")
 }

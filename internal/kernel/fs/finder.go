@@ -27,8 +27,7 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 			return up, nil
 		}
 	case c.Mounts.covers(dir, name):
-		top, _ := c.Mounts.at(dir, name)
-		return top, nil
+		return c.Mounts.at(dir, name), nil
 	case !dir.Volume.writable():
 		if root, ok := s.mounted(n, &c.Context, dir, name); ok {
 			return root, nil

@@ -41,19 +41,17 @@ func (m *Mounts) all() []Mount {
 }
 
 // at returns what is mounted at a name, if anything.
-func (m *Mounts) at(dir Ref, name string) (Node, bool) {
+func (m *Mounts) at(dir Ref, name string) Node {
 	for i := range m.all() {
 		if mount := &m.List[i]; mount.Name == name && mount.Dir == dir {
-			return directory(mount.Top), true
+			return directory(mount.Top)
 		}
 	}
-	return Node{}, false
+	return Node{}
 }
 
-func (m *Mounts) covers(dir Ref, name string) bool {
-	_, is := m.at(dir, name)
-	return is
-}
+// covers is asked at every name of every walk, so for a plain job it is one comparison.
+func (m *Mounts) covers(dir Ref, name string) bool { return m != nil && m.at(dir, name).Type != 0 }
 
 // above returns the ".." of a directory, if that is mounted.
 func (m *Mounts) above(top Ref) (Node, bool) {

@@ -107,6 +107,8 @@ func check(family, kind, protocol int) error {
 		return abi.EAFNOSUPPORT
 	case kind == abi.SOCK_RAW && family != abi.AF_UNIX && protocol == 0:
 		return abi.EPROTONOSUPPORT
+	case kind == abi.SOCK_RAW && family != abi.AF_UNIX: // as in a container, which programs are ready for
+		return abi.EPERM
 	case kind != abi.SOCK_STREAM && kind != abi.SOCK_DGRAM && (kind != abi.SOCK_SEQPACKET || family != abi.AF_UNIX):
 		return abi.ESOCKTNOSUPPORT
 	case protocol != 0 && protocol != protocolOf(family, kind):
