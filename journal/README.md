@@ -77,6 +77,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
+- [own-roots.md](own-roots.md): mounts and a writable root as more volumes of a job, and an image that dpkg installs on a chip.
 - [other-users.md](other-users.md): three ways in for another user of the host, and how each was closed.
 - [lockstep.md](lockstep.md): a job that is modelled runs in rounds, since no model can undo what the host's pace made it do.
 - [long-reports.md](long-reports.md): a job of any length is modelled in parts; samples give the mix and the profile.

@@ -48,3 +48,48 @@ func TestImageFileIsNotTakenForAGrantedOne(t *testing.T) {
 		}
 	}
 }
+
+// withTable gives the job a root of its own, a read-only folder at /opt/fixed, and one that it can write at /job/a/b.
+func withTable(t *testing.T, writable bool) *chip {
+	c := newChip(t, 3, nil, nil)
+	root := []string{"usr/lib/a", "opt/fixed/hidden"}
+	for _, point := range FixedMountPoints {
+		root = append(root, point+"/hidden")
+	}
+	c.job = MountRoot(c.Nodes[0], c.job, c.tree(root), writable)
+	for _, at := range []string{"/opt/fixed", "/job/a/b"} {
+		m, contents := new(Mounting), Contents{Base: c.tree([]string{"d/f"}), Writable: at == "/job/a/b"}
+		c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return m.Step(t, c.job, at, contents) })
+	}
+	return c
+}
+
+func TestATableOfMounts(t *testing.T) {
+	for _, writable := range []bool{false, true} {
+		c := withTable(t, writable)
+		if !writable {
+			c.costs(0, "reading the image", 1, c.path("/usr/lib/a").reading())
+			c.costs(0, "reading a read-only mount", 2, c.path("/opt/fixed/d/f").reading())
+		}
+		for _, want := range []string{"/", "/tmp", "/var/tmp", "/dev/shm", "/root", "/opt/fixed/d", "/job/a/b/d"} {
+			dir, namer := c.directory(want+"/../../../../.."+want), &Namer{Root: c.job.Root, Mounts: c.job.Mounts}
+			if got := c.must(2, func(t *node.Task, _ *node.Ask) (any, error) { return namer.Step(t, dir) }); got != want || namer.Unreachable() {
+				t.Errorf("%s calls itself %s", want, got)
+			}
+		}
+		if _, err := c.try(1, c.path("/tmp/../usr/lib/b").creating()); writable && err != nil || !writable && err != abi.EROFS {
+			t.Errorf("a new file in the root gave %v", err)
+		}
+		for want, a := range map[error]action{
+			abi.EROFS: c.path("/opt/fixed/x").mkdir(), abi.EBUSY: c.path("a/b").removing(true), abi.EEXIST: c.path("a/b").mkdir(),
+			abi.EXDEV: c.path("a/b/d/f").renaming(c.path("f"), 0), abi.ENOENT: c.path("/opt/fixed/hidden").reading(),
+		} {
+			if _, err := c.try(2, a); err != want {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+		c.must(1, c.path("a").renaming(c.path("moved"), 0))
+		c.must(2, c.path("moved/b/d/new").writing(0, "text"))
+		c.checkReleased()
+	}
+}
