@@ -26,13 +26,14 @@ func TestGoWithoutImage(t *testing.T) {
 }
 
 // TestGoWithItsTreeMounted has what else the standard library's tests want of a chip with no image: files beside their own
-// folder, an address for localhost, a few utilities, and a refusal of raw sockets that they know.
+// folder, an address for localhost, a few utilities, a refusal of raw sockets that they know, and a profile
+// that finds a loop which reads the clock.
 func TestGoWithItsTreeMounted(t *testing.T) {
 	t.Parallel()
 	root := strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT")))
 	run(t, rig.GoForGuests(within(t, 3), "test", "-short", "-count=1", "-timeout=0", "-exec", rookery(t).Path+" run --mount "+root+":ro",
-		"-run", "^(TestWriter|ExampleAfterFunc_connection|TestIPConn.*|TestStartProcess|TestPgid|TestPrlimitOtherProcess)$",
-		"compress/lzw", "context", "net", "os", "syscall"))
+		"-run", "^(TestWriter|ExampleAfterFunc_connection|TestIPConn.*|TestStartProcess|TestPgid|TestPrlimitOtherProcess|TestTimeVDSO)$",
+		"compress/lzw", "context", "net", "os", "syscall", "runtime/pprof"))
 }
 
 // TestGoInImage runs Go's short tests in a copy of GOROOT. It has the machine to itself, since some of

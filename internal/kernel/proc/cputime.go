@@ -48,8 +48,22 @@ func (t *Thread) CPUTime() Times { return t.cost().Times(t.Task.Node) }
 
 // ChargeNap adds to the CPU time of a thread that has been kept off the core for spinning.
 func (t *Thread) ChargeNap(time int64) {
-	t.charged.User += uint64(float64(time) * float64(t.Task.Node.Config.Cores[0].Hertz) / 1e9)
+	t.chargeUser(time)
 	t.CheckCPUTime()
+}
+
+// ChargeClockSpin is ChargeNap for a thread that has waited in a call. The time stands for turns of its own loop, and a
+// profiler must find it there. So its timers are not looked at now, but where its slice ends, which is made to be soon.
+func (t *Thread) ChargeClockSpin(time int64) {
+	const mostTicks = 64
+	t.chargeUser(time)
+	if t.Process.mood.Timed || len(t.timers) > 0 {
+		t.Credit = min(t.Credit, 1+int64(t.Task.Node.Random()%mostTicks))
+	}
+}
+
+func (t *Thread) chargeUser(time int64) {
+	t.charged.User += uint64(float64(time) * float64(t.Task.Node.Config.Cores[0].Hertz) / 1e9)
 }
 
 // ChargeKernel adds to the thread's system time. Long calls can make that grow far within one slice.

@@ -38,7 +38,7 @@ func (c *Call) awaitFreshTime() error {
 	now, spin := c.Node.Now(), &c.Thread.Plans.ClockSpin
 	if spin.Waiting {
 		if w := clockWaitOf(c); w.spinning {
-			c.Thread.ChargeNap(now - w.began)
+			c.Thread.ChargeClockSpin(now - w.began)
 		}
 		spin.Waiting, spin.Readings = false, 0
 		return nil
