@@ -261,6 +261,9 @@ func TestAWaitThatOutlastsAPart(t *testing.T) {
 }
 
 func TestMemoryDoesNotGrowWithTheJob(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute under the race detector")
+	}
 	const children, early = 8 * generation, 4 * generation
 	m := NewModel(eightCores, "make", nil)
 	m.setPart(1000)
