@@ -25,7 +25,7 @@ func (b *breaker) members() []int { return b.chip.Layout().Members() }
 func (b *breaker) otherHost() int { return pick(b.random, b.members()[1:]...) }
 
 func (b *breaker) instancesOn(host int) []int {
-	ids, err := instancesOf(b.chip, []string{hostName(host)})
+	ids, err := instancesOf(b.chip, b.chip.Layout(), []string{hostName(host)})
 	b.try(err)
 	return ids
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rookery/internal/chip"
+	"rookery/internal/replica"
 )
 
 // A chip that is already running, on real hosts, is broken by other hands: a switch, a firewall, a plug.
@@ -24,7 +25,9 @@ func (b *breaker) endure() {
 	const rebuildEvery = time.Second
 	b.rebuild()
 	b.say("the agents have started")
+	var layouts []layoutAt
 	for until := b.now() + b.Duration; b.now() < until; b.rebuild() {
+		layouts = append(layouts, layoutAt{b.now(), b.chip.Layout()})
 		b.sleep(min(rebuildEvery, until-b.now()))
 	}
 	b.recover()
@@ -33,14 +36,20 @@ func (b *breaker) endure() {
 	}
 	text, err := os.ReadFile(b.Diary)
 	b.try(err)
-	faults, err := readDiary(string(text), b.chip, b.began, b.witnesses)
+	faults, err := readDiary(string(text), b.chip, layouts, b.began, b.witnesses)
 	b.try(err)
 	b.record(func(h *History) { h.Faults = faults })
 }
 
+// A layoutAt says where the instances were seen at some time. A fault hits those that were then on its hosts.
+type layoutAt struct {
+	time time.Duration
+	replica.Layout
+}
+
 // readDiary returns the faults of a diary. The hosts of a "cut" or "mute" are a minority that must stop.
 // While a fault hits just one host, every witness that does not talk to that host must carry on.
-func readDiary(text string, c *chip.Chip, began time.Time, witnesses []*agent) (faults []Fault, err error) {
+func readDiary(text string, c *chip.Chip, layouts []layoutAt, began time.Time, witnesses []*agent) (faults []Fault, err error) {
 	for line := range strings.Lines(text) {
 		words := strings.Fields(line)
 		if len(words) == 0 {
@@ -55,7 +64,13 @@ func readDiary(text string, c *chip.Chip, began time.Time, witnesses []*agent) (
 			faults[n-1].End = at
 		}
 		f, hosts := Fault{Kind: words[1], What: strings.Join(words[1:], " "), Start: at, End: Never}, words[2:]
-		hit, err := instancesOf(c, hosts)
+		layout := c.Layout()
+		for _, l := range layouts {
+			if l.time <= at {
+				layout = l.Layout
+			}
+		}
+		hit, err := instancesOf(c, layout, hosts)
 		if err != nil {
 			return nil, err
 		}
@@ -77,14 +92,17 @@ func readDiary(text string, c *chip.Chip, began time.Time, witnesses []*agent) (
 	return faults, nil
 }
 
-func instancesOf(c *chip.Chip, hosts []string) (ids []int, err error) {
-	layout := c.Instances()
+func instancesOf(c *chip.Chip, layout replica.Layout, hosts []string) (ids []int, err error) {
 	for _, name := range hosts {
 		host, err := c.HostNamed(name)
 		if err != nil {
 			return nil, fmt.Errorf("the diary names %q, which is no host of the chip", name)
 		}
-		ids = append(ids, slices.DeleteFunc(c.All(), func(id int) bool { return layout.HostOf(id) != host })...)
+		for id := range layout.Instances() {
+			if layout.Exists(id) && layout.HostOf(id) == host {
+				ids = append(ids, id)
+			}
+		}
 	}
 	return ids, nil
 }

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"rookery/internal/chip"
+	"rookery/internal/replica"
 )
 
 func TestDiary(t *testing.T) {
 	c := &chip.Chip{Description: chip.Description{Cores: []chip.CoreType{{Count: 6}}, Hosts: []chip.Host{{Name: "a"}, {Name: "b"}, {Name: "c"}}}}
 	witnesses := []*agent{{id: 0, Agent: Agent{Via: 0}}, {id: 1, Agent: Agent{Via: 4}}, {id: 2, Agent: Agent{Via: Anywhere}}}
-	read := func(text string) ([]Fault, error) { return readDiary(text, c, time.Unix(100, 0), witnesses) }
+	read := func(text string) ([]Fault, error) { return readDiary(text, c, nil, time.Unix(100, 0), witnesses) }
 
 	got, err := read("101 cut b\n103.5 end\n\n104 pause a\n105 lossy\n107 end\n")
 	want := []Fault{
@@ -27,5 +28,14 @@ func TestDiary(t *testing.T) {
 		if _, err := read(text); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("%q: got %v, want a complaint with %q", text, err, complaint)
 		}
+	}
+}
+
+func TestADiaryMeansTheInstancesThatAHostHadThen(t *testing.T) {
+	c := &chip.Chip{Description: chip.Description{Cores: []chip.CoreType{{Count: 4}}, Hosts: []chip.Host{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}}}
+	layouts := []layoutAt{{0, c.Layout()}, {3 * time.Second, c.Layout().Apply(replica.Change{Kind: replica.Lose, Host: 1})}}
+	got, err := readDiary("101 cut b\n102 end\n104 cut b\n105 end\n", c, layouts, time.Unix(100, 0), nil)
+	if err != nil || !reflect.DeepEqual(got[0].Isolated, []int{1}) || got[1].Isolated != nil {
+		t.Errorf("got %#v, %v", got, err)
 	}
 }
