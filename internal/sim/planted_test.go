@@ -85,6 +85,9 @@ var plantedBugs = []struct {
 	{"counting a lost host's seats as good disks", "TestASecondLostHostIsWaitedFor", "it was removed", []edit{
 		{"reseat.go", "t.covered && unheld > 0", "unheld > 0"},
 	}},
+	{"recovering from the log of a host that was put back", "TestOldHostsWhileHostsChange", "two histories|history is lost|panic", []edit{
+		{"recovery.go", "r.last.after(best.last)", "false"},
+	}},
 	{"ignoring the majority rule", "TestMinorityStops", "the minority side ran", []edit{
 		{"majority.go", "return age < majorityLease", "return true || age < majorityLease"},
 	}},
