@@ -29,7 +29,7 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 		return nil
 	}
 	if c.IsOutside() {
-		return c.push(ctx, trees)
+		return outlastCut(ctx, func() error { return c.push(ctx, trees) })
 	}
 	if c.Durability == instance.Power {
 		if err := c.Store.Sync(); err != nil {
@@ -42,9 +42,13 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 	if err := c.noteTrees(trees); err != nil {
 		return err
 	}
-	// A cut may heal, and until then nothing could be started from here anyway.
+	return outlastCut(ctx, func() error { return c.spread(ctx, trees) })
+}
+
+// outlastCut tries again while hosts cannot be reached. They may come back, and until then nothing could be started anyway.
+func outlastCut(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; time.Sleep(time.Second) {
-		err := c.spread(ctx, trees)
+		err := try()
 		if _, later := errors.AsType[unreachableError](err); !later || ctx.Err() != nil || time.Since(began) > cutLimit {
 			return err
 		}

@@ -169,9 +169,9 @@ func (p *probe) reading() time.Duration {
 	return time.Duration(p.took.Load())
 }
 
-// compute is some milliseconds of work. Less would fit into the turn that Linux gives to any thread that wakes.
+// compute is 10 ms of work on a fast processor. A third of it would often fit into the turn that Linux gives to any thread that wakes.
 func compute() error {
-	const steps = 50_000
+	const steps = 150_000
 	var sum [sha256.Size]byte
 	for range steps {
 		sum = sha256.Sum256(sum[:])
