@@ -117,7 +117,8 @@ func TestPoolsFollowTheHosts(t *testing.T) {
 
 	describe(4)
 	start(3, "1500MiB")
-	run(t, on(t, hosts[0], "hosts", "add", "h3", addresses[3]))
+	running[3].awaitSaid("hosts add h3")
+	run(t, rookery(t).Command(within(t, 1), "hosts", "add", "h3", addresses[3], "--connect", addresses[1], "--key", root+"/chip.toml.key"))
 	if !eventually(func() bool { return total() > small+800 }) {
 		t.Fatalf("with the new host, guests have %d MiB for %d", total(), small)
 	}

@@ -78,6 +78,20 @@ func (c *Chip) onAnyHost(do func(host int) error) (failures error) {
 	return failures
 }
 
+// catchUp learns of new decrees, from the first host that answers. A host needs none of that, since it has its steward.
+func (c *Chip) catchUp(ctx context.Context) {
+	if !c.IsOutside() {
+		return
+	}
+	_ = c.onAnyHost(func(host int) error { // the caller asks again
+		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+		defer cancel()
+		o, err := c.ask(ctx, host, errand{Verb: greet})
+		c.Instances().Knowing(o.Greeting.Decrees)
+		return err
+	})
+}
+
 // faults returns those in force. Every host has them all.
 func (c *Chip) faults(ctx context.Context) (f instance.Faults, err error) {
 	if !c.IsOutside() {

@@ -214,6 +214,7 @@ func (c *Chip) AwaitHost(ctx context.Context, name string) error {
 		return err
 	}
 	err = until(ctx, func() bool {
+		c.catchUp(ctx)
 		r := c.roster()
 		return r.Layout().IsMember(host) == r.Wish(host).Wanted
 	})
@@ -230,19 +231,25 @@ func (c *Chip) askAcceptor(ctx context.Context, host int, req members.Request) (
 }
 
 // proclaim tells all hosts of new decrees at once, since two that differ in them do not work together. It waits only for
-// this one. Any that misses them finds them in a pulse.
+// this one or, from outside, for any. One that misses them finds them in a pulse.
 func (c *Chip) proclaim(ctx context.Context, r *members.Roster) {
-	tell := func(host int) {
+	tell := func(host int) error {
 		ctx, cancel := context.WithTimeout(ctx, members.RoundTime)
 		defer cancel()
-		_, _ = c.askAcceptor(ctx, host, members.Request{Decrees: r.Decrees()})
+		_, err := c.askAcceptor(ctx, host, members.Request{Decrees: r.Decrees()})
+		return err
+	}
+	if c.IsOutside() {
+		c.Instances().Knowing(r.Decrees())
+		defer c.onAnyHost(tell)
+	} else {
+		defer tell(c.Here)
 	}
 	for host := range r.Hosts() {
 		if host != c.Here {
 			go tell(host)
 		}
 	}
-	tell(c.Here)
 }
 
 // SlowDisk adds so much to each sync on a host.
