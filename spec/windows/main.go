@@ -12,6 +12,9 @@
 // A checkpoint is taken at the leader's limit, or, as internal/replica does, just after an
 // entry has been applied. One of that kind may be loaded as soon as its own entry is known
 // to be committed.
+//
+// With -ahead a leader applies and runs its own entries before they commit. What it has executed then counts only once it
+// is shown: by the leader when it knows of the commit, or by a keeper that holds the entry.
 package main
 
 import (
@@ -29,13 +32,17 @@ var variants = map[string]string{
 	"any-term":         "an instance cuts a window that it proposed in an earlier term",
 	"forwarded":        "Raft forwards a deposed leader's proposal to the new leader",
 	"checkpoint-final": "a checkpoint taken at a proposed cut is loaded as that window's end",
+	"shown-early":      "a leader shows what it has run ahead before that commits",
+	"ahead-kept":       "a deposed leader keeps what it has run ahead",
+	"heir-ahead":       "a new leader runs ahead through entries that it has inherited",
+	"escort-unheld":    "a keeper passes messages on without holding their entry",
 }
 
 // These are set by check.
 var (
 	variant                string
 	maxLog, maxTerm, width int
-	checkpoints            bool
+	checkpoints, ahead     bool
 )
 
 const slots = 7 // index 0 is unused, and one spare follows the last entry
@@ -67,7 +74,15 @@ type state struct {
 
 func is(v string) bool { return variant == v }
 
-func (n *node) follow(term uint8) { n.term, n.leader, n.acked = term, false, 0 }
+func (n *node) follow(term uint8) {
+	if n.early() && !is("ahead-kept") {
+		n.at = place{}
+	}
+	n.term, n.leader, n.acked = term, false, 0
+}
+
+// early reports that n has applied an entry which it does not know to be committed.
+func (n *node) early() bool { return n.at.index > n.commit }
 
 func (n *node) owns(i uint8) bool { return n.leader && n.log[i].term == n.term }
 
@@ -82,7 +97,7 @@ func (n *node) limit() uint8 {
 	switch {
 	case i == 0:
 		return 0
-	case n.commit > i:
+	case n.commit > i, is("heir-ahead") && n.leader && n.last > i:
 		return n.log[i+1].cut
 	case !n.owns(i) && !(is("heir-runs-early") && n.leader):
 		return 0
@@ -112,6 +127,7 @@ func check(args []string) search.Result {
 	flags.IntVar(&maxTerm, "terms", 4, "terms")
 	flags.IntVar(&width, "window", 2, "instructions in a window")
 	flags.BoolVar(&checkpoints, "checkpoints", false, "let one checkpoint be taken, and loaded by anyone")
+	flags.BoolVar(&ahead, "ahead", false, "let leaders run their entries before they commit")
 	_ = flags.Parse(args) // which exits on an error
 	key := func(s *state) search.Fingerprint { return search.Symmetric(s.n[:], &s.global) }
 	return (&search.Model[state]{Next: next, Key: key}).Check()

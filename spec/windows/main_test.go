@@ -11,6 +11,7 @@ func TestDesignHolds(t *testing.T) {
 	searchtest.Commands(t, check, searchtest.Holds,
 		"-log 2 -terms 3 -window 2",
 		"-log 3 -terms 2 -window 1 -checkpoints",
+		"-log 2 -terms 3 -window 2 -ahead",
 	)
 }
 
@@ -25,5 +26,8 @@ func TestWrongVariantsFail(t *testing.T) {
 		"-variant any-term -window 1",
 		"-variant forwarded",
 		"-variant checkpoint-final",
+		"-ahead -window 1 -variant shown-early",
+		"-ahead -window 1 -variant ahead-kept",
+		"-ahead -window 1 -variant escort-unheld",
 	)
 }

@@ -1,6 +1,10 @@
 package main
 
-import "rookery/spec/search"
+import (
+	"cmp"
+
+	"rookery/spec/search"
+)
 
 type stepper struct{ *search.Stepper[state] }
 
@@ -11,6 +15,7 @@ func next(of *search.Stepper[state]) {
 			if i != j {
 				x.elect(i, j)
 				x.reach(i, j)
+				x.escort(i, j)
 			}
 		}
 		x.lead(i)
@@ -66,23 +71,61 @@ func (x stepper) lead(i uint8) {
 	}
 	for k := n.commit + 1; k <= n.acked; k++ {
 		if n.owns(k) || is("two-hold") {
-			x.Begin().n[i].commit = k
-			x.do("%d learns that entry %d is committed", i, k, 0, "")
+			t := x.Begin()
+			t.n[i].commit = k
+			x.do("%d learns that entry %d is committed", i, k, 0, t.show(n, k))
 		}
 	}
+	if is("shown-early") && n.early() {
+		x.do("%d shows window %d", i, n.at.index, 0, x.Begin().show(n, n.at.index))
+	}
+}
+
+// escort has j pass on what i has made in a window that i does not know to be committed.
+func (x stepper) escort(i, j uint8) {
+	n, p := &x.From.n[i], &x.From.n[j]
+	for k := n.commit + 1; k <= n.at.index; k++ {
+		if n.owns(k) && p.term == n.term && (p.log[k] == n.log[k] || is("escort-unheld")) {
+			x.do("%d passes on what %d has made in window %d", j, i, k, x.Begin().show(n, k))
+		}
+	}
+}
+
+// show makes history of what n has run ahead, up to a window.
+func (s *state) show(n *node, last uint8) string {
+	for w := n.commit + 1; w <= min(last, n.at.index); w++ {
+		if old := s.applied[w]; old.term != 0 && old != n.log[w] {
+			return "two different entries were applied at one index"
+		}
+		count := n.at.count
+		if w < n.at.index {
+			count = n.log[w+1].cut
+		}
+		s.applied[w], s.reached[w] = n.log[w], max(s.reached[w], count)
+		if fault := cmp.Or(s.overrun(w-1), s.overrun(w)); fault != "" {
+			return fault
+		}
+	}
+	return ""
 }
 
 // run moves i's copy of the kernel on, or loses it.
 func (x stepper) run(i uint8) {
 	n := &x.From.n[i]
 	w, count := n.at.index, n.at.count+1
-	if count <= n.limit() {
+	if count <= n.limit() && n.early() {
+		x.Begin().n[i].at.count = count
+		x.do("%d runs window %d ahead to %d", i, w, count, "")
+	} else if count <= n.limit() {
 		t := x.Begin()
 		t.n[i].at.count, t.reached[w] = count, max(t.reached[w], count)
 		x.do("%d runs window %d to %d", i, w, count, t.overrun(w))
 	} else if n.commit > w {
 		t := x.Begin()
 		x.do("%d applies entry %d", i, w+1, 0, t.apply(&t.n[i]))
+	} else if ahead && w < n.last && (n.owns(w+1) && (w == 0 || n.owns(w)) || is("heir-ahead") && n.leader) {
+		x.Begin().n[i].at = place{index: w + 1}
+		x.do("%d applies entry %d ahead", i, w+1, 0, "")
 	}
 	if n.leader || w > 0 {
 		tn := &x.Begin().n[i]
@@ -94,7 +137,7 @@ func (x stepper) run(i uint8) {
 
 func (x stepper) checkpoint(i uint8) {
 	n, c, final := &x.From.n[i], x.From.checkpoint, is("checkpoint-final")
-	if w := n.at.index; c.index == 0 && n.owns(w) && (n.at.count == n.limit() || n.at.count == 0 && !final) {
+	if w := n.at.index; c.index == 0 && n.owns(w) && !n.early() && (n.at.count == n.limit() || n.at.count == 0 && !final) {
 		x.Begin().checkpoint = n.at
 		x.do("%d checkpoints window %d at %d", i, w, n.at.count, "")
 	} else if c.index > w && (n.commit > c.index || n.commit == c.index && c.count == 0 && !final) {
