@@ -32,9 +32,9 @@ type Options struct {
 	State string
 	// Connect has the flags that reach that chip, if this machine is none of its hosts.
 	Connect []string
-	// Waits gathers the timed calls of that chip, if it has hosts.
-	Waits func(context.Context) ([]stamp.Wait, error)
-	Seed  uint64
+	// Stamps has the timed calls of that chip.
+	Stamps Stamps
+	Seed   uint64
 	// Scale multiplies the amount of work. Only figures at 1 are the workload's.
 	Scale float64
 	// Quick leaves out the cold run, and runs the peer only if its outputs are not known yet.
@@ -57,6 +57,12 @@ type Options struct {
 	Beside []int
 	// Progress gets a line for each figure as it comes in. It may be nil.
 	Progress io.Writer
+}
+
+// Stamps are the timed calls of a chip that was running already.
+type Stamps interface {
+	KeepStamps(ctx context.Context, keep bool) error
+	Waits(context.Context) ([]stamp.Wait, error)
 }
 
 // A Workload is a row of docs/workloads.md.
@@ -119,8 +125,22 @@ func (w Workload) Run(ctx context.Context, o Options) (Report, error) {
 		return s.report, err
 	}
 	defer os.RemoveAll(s.work)
+	if o.Stamps != nil {
+		if err := o.Stamps.KeepStamps(ctx, true); err != nil {
+			return s.report, err
+		}
+		defer s.dropStamps()
+	}
 	err = w.run(s)
 	return s.report, err
+}
+
+// dropStamps also follows an interruption. A host that misses it goes on keeping them, until the next benchmark ends.
+func (s *session) dropStamps() {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), patience)
+	defer cancel()
+	_ = s.Stamps.KeepStamps(ctx, false)
 }
 
 // onChip starts a chip for as long as use runs, unless the user has given one.

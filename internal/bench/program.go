@@ -3,7 +3,6 @@ package bench
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,22 +29,13 @@ func (s *session) runProgram(flags []string, name string, args ...string) error 
 	if err != nil {
 		return err
 	}
-	stamps, err := s.stampFolder()
+	stamps, err := s.folder()
 	if err != nil {
 		return err
 	}
 	return s.onChip(s.Binary.With(stamp.Variable, stamps), flags, func(chip *rig.Chip) error {
 		return s.converse(chip, job, nil, func(p phase) error { return s.addPhase(p, stamps) })
 	})
-}
-
-// stampFolder is where instances keep their stamps. Those of a running chip keep them only where they were told to.
-func (s *session) stampFolder() (string, error) {
-	stamps, err := s.folder()
-	if s.State != "" {
-		stamps = cmp.Or(os.Getenv(stamp.Variable), stamps)
-	}
-	return stamps, err
 }
 
 // compile has the image's gcc compile a workload, on a small chip of its own, and returns the job that
@@ -144,8 +134,8 @@ func (s *session) addPhase(p phase, stamps string) error {
 }
 
 func (s *session) readWaits(stamps string) ([]stamp.Wait, error) {
-	if s.Waits != nil {
-		return s.Waits(s.ctx)
+	if s.Stamps != nil {
+		return s.Stamps.Waits(s.ctx)
 	}
 	return stamp.Read(stamps)
 }

@@ -20,7 +20,7 @@ func workday(s *session) error {
 	if err != nil {
 		return err
 	}
-	stamps, err := s.stampFolder()
+	stamps, err := s.folder()
 	if err != nil {
 		return err
 	}
@@ -35,11 +35,16 @@ func workday(s *session) error {
 		if _, err := b.runAndCompare(chip); err != nil {
 			return err
 		}
+		if b.AtOnce > 1 {
+			if err := b.repeat(chip, "build alone", s.Duration, make(chan struct{}))(); err != nil {
+				return err
+			}
+		}
 		var finish, finishFault func() error
 		return s.converse(chip, day, func(name string) {
 			if name == "offered" {
 				built := make(chan struct{})
-				finish, finishFault = b.repeat(chip, s.Duration, built), s.strikeWorkday(chip, pulse, stamps, built)
+				finish, finishFault = b.repeat(chip, "build beside day", s.Duration, built), s.strikeWorkday(chip, pulse, stamps, built)
 			}
 		}, func(p phase) error {
 			if p.name != "offered" {
@@ -52,8 +57,7 @@ func workday(s *session) error {
 
 // repeat builds until a time is up. Its result waits for the last build, and reports the rate of those that ended in time.
 // Whoever waits on built is told of the next build that ends, and it is closed after the last.
-func (b *builds) repeat(chip *rig.Chip, length time.Duration, built chan<- struct{}) (finish func() error) {
-	const phase = "build beside day"
+func (b *builds) repeat(chip *rig.Chip, phase string, length time.Duration, built chan<- struct{}) (finish func() error) {
 	end, copies := time.Now().Add(length), max(1, b.AtOnce)
 	times, errs := make([][]time.Duration, copies), make([]error, copies)
 	var builders sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -35,23 +36,25 @@ type errand struct {
 type verb string
 
 const (
-	greet     verb = "greet"
-	send      verb = "send" // is answered with the files, and no outcome
-	pull      verb = "pull"
-	lacks     verb = "lacks"
-	receive   verb = "receive" // is followed by the files
-	secure    verb = "secure"
-	disks     verb = "disks" // is answered with an archive, and no outcome
-	look      verb = "look"
-	kill      verb = "kill"
-	wipe      verb = "wipe"
-	restart   verb = "restart"
-	pause     verb = "pause"
-	resume    verb = "resume"
-	down      verb = "down"
-	listTrees verb = "list trees"
-	stock     verb = "stock"
-	stamps    verb = "stamps"
+	greet      verb = "greet"
+	send       verb = "send" // is answered with the files, and no outcome
+	pull       verb = "pull"
+	lacks      verb = "lacks"
+	receive    verb = "receive" // is followed by the files
+	secure     verb = "secure"
+	disks      verb = "disks" // is answered with an archive, and no outcome
+	look       verb = "look"
+	kill       verb = "kill"
+	wipe       verb = "wipe"
+	restart    verb = "restart"
+	pause      verb = "pause"
+	resume     verb = "resume"
+	down       verb = "down"
+	listTrees  verb = "list trees"
+	stock      verb = "stock"
+	stamps     verb = "stamps"
+	keepStamps verb = "keep stamps"
+	dropStamps verb = "drop stamps"
 	// These are for the steward, so even this host's own must go to its office.
 	decide      verb = "decide"
 	feel        verb = "feel"
@@ -104,8 +107,12 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	case listTrees:
 		return outcome{Trees: c.notedTrees()}, nil
 	case stamps:
-		o.Waits, err = waitsHere()
+		o.Waits, err = stamp.Read(c.stampsPath())
 		return o, err
+	case keepStamps:
+		return o, os.MkdirAll(c.ownStampsPath(), 0o700)
+	case dropStamps:
+		return o, os.RemoveAll(c.ownStampsPath())
 	case stock:
 		return o, c.stock(ctx)
 	case look:

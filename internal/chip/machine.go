@@ -1,9 +1,7 @@
 package chip
 
 import (
-	"context"
 	"os"
-	"sync"
 
 	"rookery/internal/image"
 	"rookery/internal/instance"
@@ -25,7 +23,7 @@ func (c *Chip) factoryOn(disk image.Disk) machine.Factory {
 	if os.Getenv(EngineVariable) != "interpreter" {
 		host.Engine = jit.New(c.Store.Translations())
 	}
-	recorder := stamp.Recorder(instance.Date)
+	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
 	return func(id int, send machine.Send) machine.Machine {
 		k := kernel.New(config, id, host, send)
 		k.Node().Stamp = recorder
@@ -46,24 +44,4 @@ func (c *Chip) kernelConfig() node.Config {
 		c.shareMemory(config.Cores)
 	}
 	return config
-}
-
-// Waits gathers the timed calls that the hosts have recorded. Each must have been started with stamp.Variable set.
-func (c *Chip) Waits(ctx context.Context) (waits []stamp.Wait, err error) {
-	var mu sync.Mutex
-	err = c.byHost(c.All(), func(host int, _ []int) error {
-		o, err := c.askOffice(ctx, host, errand{Verb: stamps})
-		mu.Lock()
-		defer mu.Unlock()
-		waits = append(waits, o.Waits...)
-		return err
-	})
-	return waits, err
-}
-
-func waitsHere() ([]stamp.Wait, error) {
-	if dir := os.Getenv(stamp.Variable); dir != "" {
-		return stamp.Read(dir)
-	}
-	return nil, nil
 }

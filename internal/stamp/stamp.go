@@ -12,12 +12,14 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
 )
 
-// Variable is the environment variable that names the folder in which instances keep their stamps.
+// Variable is the environment variable that names the folder in which instances keep their stamps,
+// in place of one in the state folder.
 const Variable = "ROOKERY_STAMPS"
 
 // record is one stamp call. A nameless one starts a wait, and a named one ends it.
@@ -30,28 +32,49 @@ type record struct {
 	Time     int64
 }
 
-// Recorder returns the function that takes an instance's stamp calls, or nil if none are wanted.
+// Recorder returns the function that takes an instance's stamp calls. They are kept only while dir exists.
 // Each is written at once, so that a kill loses none. date is the clock from which the instance gives its kernels
 // the time, so the length of a wait does not depend on what the host's own clock shows.
-func Recorder(date func() int64) func(args [4]uint64, messages uint64) {
-	dir := os.Getenv(Variable)
-	if dir == "" {
-		return nil
-	}
-	fd, err := syscall.Open(filepath.Join(dir, strconv.Itoa(os.Getpid())), os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_CLOEXEC, 0o600)
-	if err != nil {
-		log.Printf("keeping no stamps: %v", err)
-		return nil
-	}
+func Recorder(dir string, date func() int64) func(args [4]uint64, messages uint64) {
+	f := &file{path: filepath.Join(dir, strconv.Itoa(os.Getpid())), fd: -1}
 	return func(args [4]uint64, messages uint64) {
 		b := make([]byte, 0, 48)
 		for _, word := range [...]uint64{args[0], args[1], args[2], args[3], messages, uint64(date())} {
 			b = binary.LittleEndian.AppendUint64(b, word)
 		}
-		// An ordinary call would wake the runtime's monitor, and so add to the waits that it times.
-		if _, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b))); errno != 0 {
-			log.Printf("lost a stamp: %v", errno)
+		f.append(b)
+	}
+}
+
+// reopenAfter is how long stamps may go to a file that has been removed.
+const reopenAfter = time.Second
+
+// file is shared by the kernels that an instance runs.
+type file struct {
+	path string
+
+	mu     sync.Mutex
+	fd     int // or -1
+	opened time.Time
+}
+
+func (f *file) append(b []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.fd >= 0 && time.Since(f.opened) > reopenAfter {
+		syscall.Close(f.fd)
+		f.fd = -1
+	}
+	if f.fd < 0 {
+		fd, err := syscall.Open(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_CLOEXEC, 0o600)
+		if err != nil { // nobody wants them
+			return
 		}
+		f.fd, f.opened = fd, time.Now()
+	}
+	// An ordinary call would wake the runtime's monitor, and so add to the waits that it times.
+	if _, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(f.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b))); errno != 0 {
+		log.Printf("lost a stamp: %v", errno)
 	}
 }
 

@@ -7,8 +7,7 @@ import (
 
 func TestWaitsArePairedAndReplaysIgnored(t *testing.T) {
 	dir := t.TempDir()
-	t.Setenv(Variable, dir)
-	stamp := Recorder(func() int64 { return time.Now().UnixNano() })
+	stamp := Recorder(dir, func() int64 { return time.Now().UnixNano() })
 	due := time.Now().Add(-time.Hour)
 	stamp([4]uint64{0, 0, 1, 0}, 10)
 	stamp([4]uint64{'a', 0, 1, 0}, 13)
