@@ -23,7 +23,10 @@ func (tb *Table) fits(fd int) bool { return allows(tb.node, fd+1-ordinarySlots-t
 func (tb *Table) Forkable() bool { return allows(tb.node, len(tb.used())-ordinarySlots) }
 
 // Movable reports whether every kernel has room for the table, so that none need be asked.
-func (tb *Table) Movable() bool { return len(tb.used()) <= ordinarySlots }
+func (tb *Table) Movable() bool { return tb.Span() <= ordinarySlots }
+
+// Span is one more than the highest descriptor, at the table's home.
+func (tb *Table) Span() int { return len(tb.used()) }
 
 // charge has the table's slots paid for. It keeps the most that it has ever had, as their memory does.
 func (tb *Table) charge() {

@@ -32,6 +32,8 @@ const (
 	// chosen only on a kernel that has seen no light one for lightMemory.
 	mostLight   = 128 << 10
 	lightMemory = 2 * node.Second
+	// A process with more than manyDescriptors is taken to be serving others.
+	manyDescriptors = 32
 )
 
 // An invitation is a reservation for whole processes of so many bytes in all, as the kernel that asked has it.
@@ -66,13 +68,15 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	// It aims a sixteenth above the rate, since a thread may end before it leaves.
 	gap := node.Second * 15 / 16 * int64(n.Kernels()) / int64(n.Config.LeastMoves)
 	// A thread stays for a while, or the last one that runs would be passed along by kernels in arrears, and get nothing done.
-	if n.Now() < t.Plans.Came+gap/4 || n.Now() < c.due+churnGrace && leavesLooseEnds(t, n.Now()) {
+	if n.Now() < t.Plans.Came+gap/4 || n.Now() < c.due+churnGrace && (leavesLooseEnds(t, n.Now()) || s.isBehind(t)) {
 		return
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
 	switch size := p.Space.Resident(); {
 	case p.Solitary() && (size > mostMovedOnDemand || size > mostLight && now < c.lightUntil):
 		return // a compiler, say, which would do little else than fetch its memory
+	case n.Config.ManyHosts && p.Solitary() && wouldCrawl(t):
+		return
 	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner):
 		s.propose(t, 0)
 	case now >= c.room.Given+reservationTime || size > c.room.Bytes || !t.MayRunOn(n, c.room.Name.Home):
@@ -90,6 +94,18 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 // does so far from its parent must report to it, and give up each inherited descriptor at that one's home.
 func leavesLooseEnds(t *proc.Thread, now int64) bool {
 	return t.Ticks < t.Plans.Stalled+afterStall || now < t.Process.LastFork()+infancy
+}
+
+// wouldCrawl reports whether a process would probably make many round trips after a move, which between hosts would take it seconds.
+// Its files and pipes stay where they were made.
+func wouldCrawl(t *proc.Thread) bool {
+	size, ran := t.Process.Space.Resident(), t.Ticks-t.Plans.Arrived
+	return t.Process.Files.Span() > manyDescriptors || size > mostLight && (ran < size*ticksPerByte*farther || ran < t.Plans.FileCalls*ticksPerFileCall)
+}
+
+// isBehind reports whether a thread has no time to spare for a move that takes milliseconds, as one between hosts does.
+func (s *Scheduler) isBehind(t *proc.Thread) bool {
+	return s.node.Config.ManyHosts && s.node.Now() > t.Rested+longestTrip
 }
 
 // invite returns this period's partner, whom it asks for room if it has not yet.

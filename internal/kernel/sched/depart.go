@@ -18,7 +18,7 @@ const (
 	retryAfter    = 10 * node.Millisecond
 
 	// trialTicks is how long a new program runs before it is placed. That costs less than a move does, and one
-	// that has ended by then needs none.
+	// that has ended by then needs none. It is longer between hosts, as a move is.
 	trialTicks = 32 << 10
 )
 
@@ -92,7 +92,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {
-			t.Plans.Trial, t.Credit = proc.OnTrial, trialTicks
+			t.Plans.Trial, t.Credit = proc.OnTrial, trialTicks*s.distance()
 			return
 		}
 		d.reason, d.wish.load = crowded, others+1

@@ -35,7 +35,7 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 		h.lively = n.Alarms-h.alarms >= manyAlarms && now < h.periodEnds+alarmPeriod
 		h.alarms, h.periodEnds = n.Alarms, now+alarmPeriod
 	}
-	if now >= h.askedAt+longestTrip {
+	if now >= h.askedAt+longestTrip*min(Of(n).distance(), 4) {
 		h.asker = nil
 	}
 }
