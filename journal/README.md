@@ -24,6 +24,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
+- [running-ahead.md](running-ahead.md): between hosts a leader runs before it commits, keepers pass its messages on, and packets are shared.
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
 - [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.

@@ -1,12 +1,10 @@
 package instance
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log"
 	"net"
 	"sync"
@@ -17,9 +15,9 @@ import (
 )
 
 // An exchange carries the frames between this host's instances and all others. Each instance has one
-// socket to it for each lane, and it has one trunk to each other host for each lane. So a host's
-// descriptors grow with its own instances and with the hosts, and never with pairs of instances, and
-// whatever many instances send while a trunk is being written leaves in one write.
+// socket to it for each lane, and it has two trunks to each other host: one for checkpoints, and one for the rest. So a
+// host's descriptors grow with its own instances and with the hosts, and never with pairs of instances, and what many
+// instances send at about the same time leaves in one packet.
 //
 // It never waits for a receiver: what does not fit in a queue is dropped, as by a network.
 type exchange struct {
@@ -28,7 +26,8 @@ type exchange struct {
 	here     int
 	doors    []*door                 // by instance, also for those that may yet come here
 	trunks   [][replica.Lanes]*trunk // by host
-	links    []*hostLink             // by host
+	board    *switchboard
+	links    []*hostLink // by host
 	clocks   *clocks
 	firewall firewall
 
@@ -43,13 +42,16 @@ type door struct {
 	open    atomic.Int32 // connections. Those of a dead process may outlast the start of the next
 }
 
-// trunk is the way to another host. It is connected when first needed, and carries one direction.
+// trunk is the way to another host. It is connected when first needed. The host with the greater number sends on the
+// connection that the other has made, if there is one, so that TCP's acknowledgements find a ride.
 type trunk struct {
 	outlet
 	host int
-	lane replica.Lane
+	lane replica.Lane // Urgent or Bulk
 	// used says, by instance, who has sent on it since it last failed.
 	used []atomic.Bool
+	// offered has the last connection that the other host has made, until it is taken up.
+	offered chan *jack
 }
 
 // redialAfter keeps a host that refuses from costing a handshake for every frame.
@@ -66,26 +68,31 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 		chip: chip, here: c.Here,
 		doors: make([]*door, c.mostInstances()), trunks: make([][replica.Lanes]*trunk, c.mostHosts()),
 	}
+	if x.board, err = startSwitchboard(ctx); err != nil {
+		listener.Close()
+		return nil, err
+	}
 	for id := range x.doors {
 		x.doors[id] = new(door)
 		for lane := range replica.Lanes {
 			x.doors[id].lanes[lane].init(maxQueued)
 		}
 	}
-	x.firewall.callers = map[*incoming]int{}
+	x.firewall.callers = map[*wire]int{}
 	for range x.trunks {
 		x.links = append(x.links, newHostLink(ctx))
 	}
 	for host := range x.trunks {
-		for lane := range replica.Lanes {
-			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, len(x.doors))}
+		for _, lane := range []replica.Lane{replica.Urgent, replica.Bulk} {
+			t := &trunk{host: host, lane: lane, used: make([]atomic.Bool, len(x.doors)), offered: make(chan *jack, 1)}
 			t.init(4 * maxQueued)
 			x.trunks[host][lane] = t
 			go x.keep(ctx, t)
 		}
+		x.trunks[host][replica.Mail] = x.trunks[host][replica.Urgent]
 	}
 	x.keepDate(ctx, c)
-	go acceptAll(ctx, listener, func(conn net.Conn) { x.serveInstance(ctx, conn) })
+	go acceptAll(ctx, listener, func(conn net.Conn) { x.serveInstance(ctx, &wire{Conn: conn}) })
 	return x, nil
 }
 
@@ -112,12 +119,18 @@ func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
 	if h.lane == replica.Urgent {
 		_, _ = conn.Write(x.dateNotice()) // an error shows again in reading
 	}
-	go d.lanes[h.lane].drain(ctx, conn)
-	x.readParcels(conn, func(p parcel) {
+	j := x.board.connect(&jack{conn: conn, take: func(p parcel) bool {
+		if !x.addressed(p) || p.to() == everyone {
+			return false
+		}
 		t := x.trunks[x.layout().HostOf(p.to())][h.lane]
 		t.used[h.id].Store(true)
-		t.put(p)
-	})
+		t.putAt(p.atLeisure(), p)
+		return true
+	}})
+	d.lanes[h.lane].plug(j)
+	<-j.ended
+	d.lanes[h.lane].unplug(j)
 	d.open.Add(-1)
 	d.lanes[h.lane].discard()
 	if layout := x.layout(); h.lane == replica.Urgent && layout.HostOf(h.id) == x.here { // so the news comes after its last words
@@ -129,52 +142,48 @@ func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
 	}
 }
 
-// serveTrunk hands out what another host sends on one lane.
-func (x *exchange) serveTrunk(conn net.Conn, lane replica.Lane) {
-	x.readParcels(conn, func(p parcel) {
-		if p.to() == everyone {
-			for _, d := range x.doors {
-				if d.open.Load() > 0 {
-					d.lanes[lane].put(p)
-				}
-			}
-			return
-		}
-		switch d := x.doors[p.to()]; {
-		case x.layout().HostOf(p.to()) != x.here:
-		case !d.started.Load() || d.open.Load() > 0:
-			d.lanes[lane].put(p)
-		case !p.isNotice():
-			x.trunks[x.layout().HostOf(p.from())][replica.Urgent].put(lossNotice(p.to(), p.from()))
-		}
-	})
+// addressed reports whether a parcel's header makes sense.
+func (x *exchange) addressed(p parcel) bool {
+	return p.from() < len(x.doors) && (p.to() < len(x.doors) || p.to() == everyone && p.isNotice()) && p.lane() < replica.Lanes
 }
 
-// readParcels returns when the connection fails. A parcel is valid only during the call.
-func (x *exchange) readParcels(conn net.Conn, take func(parcel)) {
-	r := bufio.NewReaderSize(conn, 64<<10)
-	var large []byte
-	for {
-		header, err := r.Peek(frameHeader)
-		size := frameSize(header)
-		if err != nil || size < parcelHeader || size > maxFrame {
-			return
+// connectTrunk has what comes on a connection from a host handed out.
+func (x *exchange) connectTrunk(conn net.Conn, host int) *jack {
+	return x.board.connect(&jack{conn: conn, take: x.handOut, delay: func() time.Duration { return x.firewall.delayOf(host) }})
+}
+
+// serveTrunk returns when the connection ends.
+func (x *exchange) serveTrunk(conn net.Conn, req request) {
+	j := x.connectTrunk(conn, req.From)
+	if req.Direct && req.From >= 0 && req.From < x.here && req.Lane == replica.Urgent {
+		select {
+		case x.trunks[req.From][req.Lane].offered <- j:
+		case <-j.ended:
 		}
-		var p parcel
-		if size <= r.Size() {
-			p, err = r.Peek(size)
-			_, _ = r.Discard(len(p)) // it cannot fail for what has been peeked at
-		} else {
-			p = append(large[:0], make([]byte, size)...)
-			if _, err = io.ReadFull(r, p); size <= keptByOutlet {
-				large = p
+	}
+	<-j.ended
+}
+
+func (x *exchange) handOut(p parcel) bool {
+	if !x.addressed(p) {
+		return false
+	}
+	if p.to() == everyone {
+		for _, d := range x.doors {
+			if d.open.Load() > 0 {
+				d.lanes[p.lane()].put(p)
 			}
 		}
-		if err != nil || p.from() >= len(x.doors) || p.to() >= len(x.doors) && !(p.to() == everyone && p.isNotice()) {
-			return
-		}
-		take(p)
+		return true
 	}
+	switch d := x.doors[p.to()]; {
+	case x.layout().HostOf(p.to()) != x.here:
+	case !d.started.Load() || d.open.Load() > 0:
+		d.lanes[p.lane()].put(p)
+	case !p.isNotice():
+		x.trunks[x.layout().HostOf(p.from())][replica.Urgent].put(lossNotice(p.to(), p.from()))
+	}
+	return true
 }
 
 var warnRefused sync.Once
@@ -183,10 +192,12 @@ var warnRefused sync.Once
 func (x *exchange) keep(ctx context.Context, t *trunk) {
 	for t.await(ctx) {
 		via, lasts := x.links[t.host].way()
-		conn, err := x.chip().callVia(lasts, via, t.host, request{Trunk: true, Lane: t.lane})
+		conn, err := x.chip().callVia(lasts, via, t.host, request{Trunk: true, Lane: t.lane, Direct: via == direct})
 		switch {
 		case err == nil:
-			t.carry(lasts, conn)
+			if shared := t.carry(lasts, x.connectTrunk(conn, t.host), via); shared {
+				continue // the other host may only have changed its way, which a call will show
+			}
 		case errors.Is(err, ErrRefused):
 			warnRefused.Do(func() { log.Print(err) })
 		}
@@ -201,15 +212,30 @@ func (x *exchange) keep(ctx context.Context, t *trunk) {
 	}
 }
 
-func (t *trunk) carry(ctx context.Context, conn net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	go func() {
-		_, _ = conn.Read(make([]byte, 1)) // nothing comes back but the end
-		cancel()
+// carry sends on j, or on what is offered in its place, until that ends or ctx is done. It reports whether that was an offer.
+func (t *trunk) carry(ctx context.Context, j *jack, via int) (shared bool) {
+	offered := t.offered
+	if via != direct {
+		offered = nil
+	}
+	t.plug(j)
+	defer func() {
+		t.unplug(j)
+		j.wire.Close()
 	}()
-	t.drain(ctx, conn)
+	for {
+		select {
+		case next := <-offered:
+			own := j
+			j, shared = next, true
+			t.plug(j)
+			time.AfterFunc(deadAfter, func() { own.wire.Close() }) // it may still have something to send
+		case <-j.ended:
+			return shared
+		case <-ctx.Done():
+			return shared
+		}
+	}
 }
 
 // reportLoss tells those who used a trunk that the instances at its end are lost.
@@ -232,22 +258,26 @@ func (x *exchange) reportLoss(t *trunk) {
 }
 
 // A parcel is a frame on its way through exchanges: its length, then the instances that it is from and
-// for in two bytes each, and then the Node's frame. Without one it is a notice that the sender is lost.
+// for in two bytes each, then its lane, and then the Node's frame. Without one it is a notice that the sender is lost.
 // One from everyone is the date, which only an instance's own exchange can send.
 type parcel []byte
 
 const (
 	parcelHeader = frameHeader + addressSize
-	addressSize  = 4
+	addressSize  = 5
 	everyone     = 1<<16 - 1
 )
 
-func appendAddress(buf []byte, from, to int) []byte {
-	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buf, uint16(from)), uint16(to))
+func appendAddress(buf []byte, from, to int, lane replica.Lane) []byte {
+	return append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buf, uint16(from)), uint16(to)), byte(lane))
 }
 
-func lossNotice(lost, to int) parcel { return appendFrame(nil, appendAddress(nil, lost, to)) }
+func lossNotice(lost, to int) parcel {
+	return appendFrame(nil, appendAddress(nil, lost, to, replica.Urgent))
+}
 
-func (p parcel) from() int      { return int(binary.LittleEndian.Uint16(p[frameHeader:])) }
-func (p parcel) to() int        { return int(binary.LittleEndian.Uint16(p[frameHeader+2:])) }
-func (p parcel) isNotice() bool { return len(p) == parcelHeader }
+func (p parcel) from() int          { return int(binary.LittleEndian.Uint16(p[frameHeader:])) }
+func (p parcel) to() int            { return int(binary.LittleEndian.Uint16(p[frameHeader+2:])) }
+func (p parcel) lane() replica.Lane { return replica.Lane(p[frameHeader+4]) &^ replica.AtLeisure }
+func (p parcel) atLeisure() bool    { return replica.Lane(p[frameHeader+4])&replica.AtLeisure != 0 }
+func (p parcel) isNotice() bool     { return len(p) == parcelHeader }

@@ -39,8 +39,8 @@ func (n *network) joinExchange() {
 func (n *network) sendFar(to int, lane replica.Lane, frame []byte) {
 	f := &n.far
 	f.known[to] = true
-	f.parcel = append(appendAddress(f.parcel[:0], n.cfg.ID, to), frame...)
-	if n.queue(f.lanes[lane], f.parcel); cap(f.parcel) > keptByOutlet {
+	f.parcel = append(appendAddress(f.parcel[:0], n.cfg.ID, to, lane), frame...)
+	if n.queue(f.lanes[lane&^replica.AtLeisure], f.parcel); cap(f.parcel) > keptByOutlet {
 		f.parcel = nil
 	}
 }

@@ -49,6 +49,7 @@ type request struct {
 	Roster   bool // the connection is for reading the decrees that the host knows
 	Trunk    bool // the connection is a trunk, for Lane
 	Lane     replica.Lane
+	Direct   bool    // the trunk passes through no relay
 	Faults   *Faults // if set, they are for the host, and there is no tunnel
 	// Relay, if set, is a host to whose port the connection is to be joined.
 	Relay *int
@@ -83,7 +84,16 @@ func giveUpAfter(patience time.Duration) func(_, _ string, conn syscall.RawConn)
 	return func(_, _ string, conn syscall.RawConn) error {
 		return conn.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
+			avoidPacing(fd)
 		})
+	}
+}
+
+// avoidPacing chooses a congestion control that sends at once. Many hosts have BBR, which spaces packets by the rate that it has
+// lately seen. On a trunk that is seldom full that rate is low, and a commit would wait for milliseconds behind the packet before it.
+func avoidPacing(fd uintptr) {
+	if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // which every Linux allows
 	}
 }
 
@@ -180,12 +190,17 @@ func ServeHost(ctx context.Context, office Office, listener net.Listener) error 
 	if err != nil {
 		return err
 	}
+	if tcp, ok := listener.(*net.TCPListener); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(avoidPacing) // for those that it accepts
+		}
+	}
 	forExchanges.setAll()
 	x, err := startExchange(ctx, office.Chip)
 	if err != nil {
 		return err
 	}
-	return acceptAll(ctx, listener, func(conn net.Conn) { office.Chip().answer(ctx, conn, config, office, x) })
+	return acceptAll(ctx, listener, func(conn net.Conn) { office.Chip().answer(ctx, &wire{Conn: conn}, config, office, x) })
 }
 
 // acceptAll serves each connection in a goroutine. It closes the listener and returns nil when ctx is done.
@@ -207,14 +222,13 @@ func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn))
 	}
 }
 
-func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, office Office, x *exchange) {
-	if tcp, ok := plain.(*net.TCPConn); ok {
+func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, office Office, x *exchange) {
+	if tcp, ok := plain.Conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = giveUpAfter(deadAfter)("", "", raw)
 		}
 	}
-	caller := &incoming{Conn: plain}
-	far := tls.Server(caller, config)
+	far := tls.Server(plain, config)
 	defer far.Close()
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	var req request
@@ -226,7 +240,7 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		return
 	}
 	if req.Faults == nil { // or else a link could not be mended
-		release, passes := x.firewall.admit(caller, req.From)
+		release, passes := x.firewall.admit(plain, req.From)
 		defer release()
 		if !passes {
 			pause(ctx, deadAfter)
@@ -251,7 +265,7 @@ func (c Chip) answer(ctx context.Context, plain net.Conn, config *tls.Config, of
 		_ = writeJSON(far, reply{"it belongs to another chip", true})
 		return
 	case req.Trunk && req.Lane >= 0 && req.Lane < replica.Lanes:
-		defer x.serveTrunk(far, req.Lane)
+		defer x.serveTrunk(far, req)
 	case req.Roster:
 		defer writeJSON(far, c.Roster().Decrees()) // the caller notices
 	case req.Faults != nil:

@@ -260,5 +260,9 @@ func (c Chip) dialVia(ctx context.Context, via, host int, patience time.Duration
 	if via != direct {
 		return c.callVia(ctx, direct, via, request{Relay: &host, Patience: patience})
 	}
-	return (&net.Dialer{Control: giveUpAfter(patience)}).DialContext(ctx, "tcp", c.Hosts[host])
+	conn, err := (&net.Dialer{Control: giveUpAfter(patience)}).DialContext(ctx, "tcp", c.Hosts[host])
+	if err != nil {
+		return nil, err
+	}
+	return &wire{Conn: conn}, nil
 }

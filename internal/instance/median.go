@@ -101,7 +101,7 @@ func (c *clocks) notice() parcel {
 	if !c.date.known {
 		return nil
 	}
-	return appendFrame(nil, binary.LittleEndian.AppendUint64(appendAddress(nil, everyone, everyone), uint64(c.date.ahead)))
+	return appendFrame(nil, binary.LittleEndian.AppendUint64(appendAddress(nil, everyone, everyone, replica.Urgent), uint64(c.date.ahead)))
 }
 
 // warn logs when this host's clock has gone wrong, and when it is right again.

@@ -141,6 +141,7 @@ func (n *network) sendNow(to int, lane replica.Lane, frame []byte) {
 		n.sendFar(to, lane, frame)
 		return
 	}
+	lane &^= replica.AtLeisure
 	c := n.peers[to][lane]
 	if c == nil {
 		c = &conn{fd: -1, hello: hello{roleInstance, lane, to}}

@@ -9,65 +9,114 @@ import (
 // keptByOutlet is the largest buffer that is used again.
 const keptByOutlet = 1 << 20
 
-// An outlet is a queue of whole frames that any goroutine may add to, and that another writes out.
+func emptied(buf []byte) []byte {
+	if cap(buf) > keptByOutlet {
+		return nil
+	}
+	return buf[:0]
+}
+
+// An outlet is a queue of whole frames that any goroutine may add to, and that a switchboard writes out.
 type outlet struct {
 	limit int
-	ready chan struct{} // has a token if out may not be empty
+	ready chan struct{} // has a token if there may be frames and no jack
 
-	mu  sync.Mutex
-	out []byte
+	mu   sync.Mutex
+	out  []byte
+	jack *jack
+	// prompt says that out has a frame which is not at leisure.
+	prompt bool
 }
 
 func (o *outlet) init(limit int) { o.limit, o.ready = limit, make(chan struct{}, 1) }
 
 // put copies frames, or drops them if too much waits already.
-func (o *outlet) put(frames []byte) {
+func (o *outlet) put(frames []byte) { o.putAt(false, frames) }
+
+// putAt is put, for frames that may be at leisure: see replica.AtLeisure.
+func (o *outlet) putAt(leisure bool, frames []byte) {
 	o.mu.Lock()
-	first := len(o.out) == 0
+	defer o.mu.Unlock()
+	o.prompt = o.prompt || !leisure
 	if len(o.out) < o.limit {
 		o.out = append(o.out, frames...)
 	}
-	o.mu.Unlock()
-	if first {
-		o.signal()
+	o.announce()
+}
+
+func (o *outlet) announce() {
+	if o.jack != nil {
+		o.jack.board.flag(o.jack)
+	} else if len(o.out) > 0 {
+		signal(o.ready)
 	}
 }
 
-func (o *outlet) signal() {
+func signal(token chan struct{}) {
 	select {
-	case o.ready <- struct{}{}:
+	case token <- struct{}{}:
 	default:
 	}
 }
 
-// take returns all that waits, in exchange for an empty buffer.
-func (o *outlet) take(empty []byte) (frames []byte) {
+// plug has the frames written to j from now on.
+func (o *outlet) plug(j *jack) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	frames, o.out = o.out, empty
+	j.outlet.Store(o)
+	o.jack = j
+	o.announce()
+}
+
+// unplug undoes plug, unless another jack has taken j's place.
+func (o *outlet) unplug(j *jack) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.jack == j {
+		o.jack = nil
+		o.announce()
+	}
+}
+
+// take returns all that waits for j, in exchange for an empty buffer.
+func (o *outlet) take(j *jack, empty []byte) (frames []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.jack != j {
+		return empty
+	}
+	frames, o.out, o.prompt = o.out, empty, false
 	return frames
 }
 
+// atLeisure reports that there are frames, and that they can all wait.
+func (o *outlet) atLeisure() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.out) > 0 && !o.prompt
+}
+
 func (o *outlet) discard() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.out = nil
 	select {
 	case <-o.ready:
 	default:
 	}
-	o.take(nil)
 }
 
 // await waits until there is something to write, or reports that ctx is done.
 func (o *outlet) await(ctx context.Context) bool {
 	select {
 	case <-o.ready:
-		o.signal()
-		return ctx.Err() == nil
+		signal(o.ready)
 	case <-ctx.Done():
-		return false
 	}
+	return ctx.Err() == nil
 }
 
-// drain writes what comes, until that fails or ctx is done.
+// drain writes what comes without a switchboard, until that fails or ctx is done.
 func (o *outlet) drain(ctx context.Context, w io.Writer) {
 	var frames []byte
 	for {
@@ -76,10 +125,7 @@ func (o *outlet) drain(ctx context.Context, w io.Writer) {
 		case <-ctx.Done():
 			return
 		}
-		if cap(frames) > keptByOutlet {
-			frames = nil
-		}
-		frames = o.take(frames[:0])
+		frames = o.take(nil, emptied(frames))
 		if _, err := w.Write(frames); err != nil {
 			return
 		}

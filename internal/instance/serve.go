@@ -58,7 +58,8 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Busy: new(usage).busy,
-		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
+		RunAhead: len(cfg.Chip.Hosts) > 1,
+		Date:     s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
 	}
 	if cfg.Chip.Durability == Instance && len(cfg.Chip.Hosts) < 2 {
 		config.OpenQueue = s.openQueue
@@ -163,7 +164,9 @@ func (s *server) awaitTurn() int64 {
 		e := s.runners[0].engine
 		switch computing, idle := e.Computing(); {
 		case computing:
-			wants = claimFor(e.Party())
+			if wants = claimFor(e.Party()); e.Paced() {
+				wants |= pacedClaim
+			}
 		case !idle:
 			wants = s.turn.wants
 		}

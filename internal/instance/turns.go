@@ -40,7 +40,10 @@ type claim uint64
 
 const wantsNone claim = 0
 
-func claimFor(party uint64) claim { return claim(party | 1) }
+// pacedClaim is set in that of a kernel whose other threads are paced by timers.
+const pacedClaim claim = 2
+
+func claimFor(party uint64) claim { return claim(party<<2 | 1) }
 
 func (c claim) bytes() (b [8]byte) {
 	binary.LittleEndian.PutUint64(b[:], uint64(c))
@@ -56,7 +59,9 @@ const theArbiter = -2
 // arbiter hands out the turns of one host.
 type arbiter struct {
 	cores int
-	timer *time.Timer
+	// headroom is nil on a chip with one host.
+	headroom *headroom
+	timer    *time.Timer
 
 	mu               sync.Mutex
 	running, waiting []*claimant
@@ -66,7 +71,8 @@ type arbiter struct {
 
 type claimant struct {
 	conn   net.Conn
-	wants  claim
+	wants  claim // less pacedClaim
+	paced  bool
 	told   byte
 	toldAt time.Time
 	left   time.Duration // of its turn, as of since
@@ -81,6 +87,9 @@ func ServeTurns(ctx context.Context, chip Chip, cores int) error {
 	}
 	forExchanges.setAll()
 	a := &arbiter{cores: cores}
+	if len(chip.Hosts) > 1 {
+		a.headroom = new(headroom)
+	}
 	a.timer = time.AfterFunc(turnLength, func() { a.update(nil, wantsNone) })
 	return acceptAll(ctx, listener, a.serve)
 }
@@ -109,7 +118,7 @@ func (a *arbiter) update(c *claimant, wants claim) {
 	}
 	is := func(other *claimant) bool { return other == c }
 	if c != nil {
-		c.wants = wants
+		c.wants, c.paced = wants&^pacedClaim, wants&pacedClaim != 0
 	}
 	switch {
 	case wants == wantsNone:
@@ -126,7 +135,11 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		}
 		return r.left <= 0
 	})
-	for len(a.running) < a.cores && len(a.waiting) > 0 {
+	turns := a.cores
+	if paced := func(c *claimant) bool { return c.paced }; a.headroom != nil {
+		turns = a.headroom.review(now, a.cores, slices.ContainsFunc(a.running, paced) || slices.ContainsFunc(a.waiting, paced))
+	}
+	for len(a.running) < turns && len(a.waiting) > 0 {
 		next := a.takeNext()
 		a.running, next.left, next.since = append(a.running, next), turnLength, now
 	}
@@ -142,7 +155,7 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		}
 		w.tell(mustWait, now)
 	}
-	if len(a.running)+len(a.waiting) > a.cores {
+	if len(a.running)+len(a.waiting) > turns {
 		a.timer.Reset(max(soonest, time.Millisecond))
 	}
 }

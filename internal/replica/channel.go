@@ -18,7 +18,7 @@ const (
 	answerTime = 400 * millisecond
 )
 
-type flags uint8
+type flags uint32
 
 const (
 	// flagPoke asks for an answer. It goes to every seat, and makes the backups check on the leader.
@@ -37,6 +37,8 @@ const (
 	flagPatient
 	// flagSlack says that the sender leaves its mail unread for a while, unless it is hurried.
 	flagSlack
+	// flagPressed says that a thread with no time to spare waits for the answer.
+	flagPressed
 )
 
 // batch is the one frame of a channel, in either direction: some messages, and where its sender stands.
@@ -116,8 +118,9 @@ func (c *channel) push(payload []byte) {
 	}
 }
 
-// hear takes in where the other end stands. from is the instance that spoke for it.
-func (c *channel) hear(from int, b *batch) {
+// hear takes in where the other end stands. from is the instance that spoke for it. It reports whether what
+// was transmitted is to be sent again.
+func (c *channel) hear(from int, b *batch) (rewound bool) {
 	for ; c.acked < b.taken && len(c.queue) > 0; c.acked++ {
 		c.made.add(c.queue[0])
 		w := weight(c.queue[0])
@@ -138,15 +141,16 @@ func (c *channel) hear(from int, b *batch) {
 		c.owed |= flagRewind
 	}
 	if b.term < c.route.term {
-		return // what a deposed leader has merely received counts for nothing
+		return false // what a deposed leader has merely received counts for nothing
 	}
-	moved := c.route != route{from, b.term}
-	if c.route = (route{from, b.term}); moved || b.flags&flagRewind != 0 {
+	rewound = c.route != route{from, b.term} || b.flags&flagRewind != 0
+	if c.route = (route{from, b.term}); rewound {
 		c.posted, c.flying = max(c.acked, min(b.got, c.sent)), 0
 		for _, payload := range c.queue[:c.posted-c.acked] {
 			c.flying += weight(payload)
 		}
 	}
+	return rewound
 }
 
 // answered reports whether b shows that the other end is alive and is not waiting for a lost message.

@@ -64,7 +64,7 @@ type detours struct {
 // dispatch gives a frame to the Host, by whichever way works.
 func (n *Node) dispatch(to int, lane Lane, frame []byte) {
 	if d := &n.detours; len(d.open) > 0 && d.byPeer[to] != nil {
-		d.sendVia(d.byPeer[to].via, to, lane, frame)
+		d.sendVia(d.byPeer[to].via, to, lane&^AtLeisure, frame)
 	} else {
 		n.cfg.Host.Send(to, lane, frame)
 	}

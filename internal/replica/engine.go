@@ -53,16 +53,21 @@ type Engine struct {
 // job is a committed window, or else a call of Trim, RunUrgent or Run.
 type job struct {
 	trim, onlyUrgent bool
+	early            bool // the window has yet to commit
 	window           *Window
 	inputs           []machine.Input
 	save             *chainWriter // if set, a checkpoint is taken just after Apply
 }
 
-// output is a message, or the news that the checkpoint that was ordered is written.
+// output is a message, or the news that the checkpoint that was ordered is written, or a call for the Observer.
 type output struct {
+	window  uint64 // that made it
 	to      machine.Peer
 	payload []byte
 	saved   bool
+	observe func()
+	// The leader sets these: hurry as in slack.update, and waited if it came before its window's commit.
+	hurry, waited bool
 }
 
 // progress is what the leader knows of its engine.
@@ -143,6 +148,13 @@ func (e *Engine) Party() uint64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.published.hints.Party
+}
+
+// Paced is machine.Hints's.
+func (e *Engine) Paced() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.published.hints.Paced
 }
 
 // Humble reports that the next work is a long computation beside threads that are paced by timers. There are then likely
@@ -241,7 +253,7 @@ func (e *Engine) load() {
 		if len(payload) > machine.MaxPayload || !to.IsClient() && (int(to) == e.kernel || int(to) >= e.cfg.Layout.Kernels) {
 			panic(fmt.Sprintf("kernel %d cannot send %d bytes to peer %d", e.kernel, len(payload), to))
 		}
-		e.outputs = append(e.outputs, output{to: to, payload: bytes.Clone(payload)})
+		e.outputs = append(e.outputs, output{window: e.window.index, to: to, payload: bytes.Clone(payload)})
 	})
 	if e.file != nil {
 		e.length, e.now.failure = e.from.load(e.file, e.machine)
@@ -261,17 +273,22 @@ func (e *Engine) apply(j job) {
 	}
 	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
+	e.window = position{w.Term, w.Index} // what Apply sends is this window's
 	e.machine.Apply(w.Now, w.Set, w.Seed, j.inputs)
 	e.account(began)
 	e.cfg.Breakpoint.atInputs(Applied, e.kernel, j.inputs)
 	e.length = w.Length
-	e.begin(position{w.Term, w.Index})
+	e.begin(e.window)
 	if e.cfg.Observer != nil {
-		e.cfg.Observer.Applied(e.kernel, w, j.inputs, e.machine)
+		if committed := e.cfg.Observer.Applied(e.kernel, w, j.inputs, e.machine); j.early {
+			e.outputs = append(e.outputs, output{window: w.Index, observe: committed})
+		} else {
+			committed()
+		}
 	}
 	if j.save != nil {
 		j.save.save(e.machine, w)
-		e.outputs = append(e.outputs, output{saved: true})
+		e.outputs = append(e.outputs, output{window: w.Index, saved: true})
 		e.inspect()
 	}
 }
@@ -355,7 +372,7 @@ func (e *Engine) release() {
 
 // The leader uses the methods below.
 
-// feed queues a committed window. It runs before the next is committed only if mine is set: only
+// feed queues a window that is committed, or early. It runs before the next is committed only if mine is set: only
 // the leader that proposed a window knows that nobody else will cut it.
 func (e *Engine) feed(j job, mine bool) {
 	e.mu.Lock()

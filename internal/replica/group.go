@@ -41,6 +41,8 @@ type group struct {
 	// vacant says that the seat is about to move, and takes no part meanwhile.
 	vacant  bool
 	ousting ousting
+	// leisure says that the kernel's threads mostly sleep, so that its entries and their answers travel AtLeisure.
+	leisure bool
 
 	// These are scratch, to spare each commit some allocations.
 	decoded, outgoing raftMessage
@@ -222,12 +224,19 @@ func (g *group) propose(data []byte) {
 
 func (g *group) sendRaft(m raftMessage) {
 	g.outgoing = m
-	g.send(seatOf(m.to), frameRaft, &g.outgoing)
+	if g.leisure && (m.kind == pb.MsgApp || m.kind == pb.MsgAppResp) {
+		g.n.sendAt(true, g.seats[seatOf(m.to)], frameRaftAtLeisure, g.kernel, &g.outgoing)
+	} else {
+		g.send(seatOf(m.to), frameRaft, &g.outgoing)
+	}
 }
 
 func (g *group) receive(seat int, kind frameKind, body []byte) {
 	g.readQueue() // the frame may have been sent after what is there
-	if kind == frameRaft {
+	if kind == frameRaft || kind == frameRaftAtLeisure {
+		if g.lead == nil {
+			g.leisure = kind == frameRaftAtLeisure
+		}
 		if m := &g.decoded; decode(body, m) && m.couldBeFrom(seat) {
 			g.onRaft(seat, m)
 		}
@@ -237,6 +246,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	switch kind {
 	case frameProbe:
 		handle(body, func(p *probe) { g.onProbe(seat, p) })
+	case frameEscort:
+		if e := &g.n.escortIn; decode(body, e) {
+			g.onEscort(seat, e)
+		}
 	case frameNote:
 		handle(body, g.onNote)
 	case frameQueue:

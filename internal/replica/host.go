@@ -30,10 +30,12 @@ type Config struct {
 	// OpenQueue, if set, lets a kernel's own instance post its windows: see posting.go. It connects a queue to another
 	// instance, whose Node is given the frame by AcceptQueue. It returns nil if it cannot.
 	OpenQueue func(instance int, frame []byte) QueueWriter
-	Factory   machine.Factory
-	Host      Host
-	Disk      Disk
-	Rand      *rand.Rand
+	// RunAhead lets a leader run its windows before they commit: see ahead.go. It excludes OpenQueue.
+	RunAhead bool
+	Factory  machine.Factory
+	Host     Host
+	Disk     Disk
+	Rand     *rand.Rand
 	// MaxReplay is the execution time, and MaxLog the bytes of log, after which a checkpoint is due
 	// even if it is dear.
 	MaxReplay time.Duration
@@ -64,6 +66,10 @@ const (
 	Bulk
 	// Lanes is their number.
 	Lanes
+
+	// AtLeisure is added to the lane of a frame that may wait a few milliseconds for others to the same host, since a packet
+	// costs more than what is in it. A frame without it takes those along. Only a Node that runs ahead uses it.
+	AtLeisure Lane = 4
 )
 
 // Host is the world outside a Node. Frames may be lost, repeated or reordered, but not altered.
@@ -125,10 +131,12 @@ type File interface {
 
 // Observer lets a test check that there is one history. It sees replays too.
 type Observer interface {
-	// Applied is called by an engine, just after it gave m the inputs of w.
-	Applied(kernel int, w *Window, inputs []machine.Input, m machine.Machine)
+	// Applied is called by an engine, just after it gave m the inputs of w. Its result is called once w is known to be committed, if ever.
+	Applied(kernel int, w *Window, inputs []machine.Input, m machine.Machine) (committed func())
 	// Sent gives a kernel's message, and its number on its channel.
 	Sent(kernel int, to machine.Peer, number uint64, payload []byte)
+	// Escorted is Sent at a keeper, which may not have seen the messages before it.
+	Escorted(kernel int, to machine.Peer, number uint64, payload []byte)
 }
 
 // diskError unwinds to the Node's entry point, which stops every replica: after a failed write

@@ -42,6 +42,7 @@ type leader struct {
 	post     post
 	sessions sessions
 	windows  windows
+	ahead    ahead
 	calendar calendar
 	tracker  tracker
 	saver    saver
@@ -91,14 +92,13 @@ func (l *leader) step() {
 	}
 	l.sessions.step()
 	l.inbox.step()
-	hurry := l.windows.slack.update(l.progress.hints)
-	l.halt(l.post.flush(l.windows.manner(), hurry))
+	l.halt(l.post.flush(l.windows.manner()))
 	if g.seat != 0 && l.halted == "" {
 		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)
 	}
 	l.maybePropose()
 	l.maybeTrim()
-	l.windows.listen(l.inFlight())
+	l.windows.listen(l.blocked())
 	if l.tracker.step(l.progress.idle && !l.progress.hints.Paced) {
 		l.tracker.chores(l.note(0), l.inFlight(), l.halted != "")
 	}
@@ -110,7 +110,15 @@ func (l *leader) inFlight() bool { return l.committed() < l.windows.last.index }
 // committed is how far the log may be executed.
 func (l *leader) committed() uint64 { return max(l.fed, l.tracker.posted, l.tracker.onDisks()) }
 
-func (l *leader) caughtUp() bool { return l.windows.begun(&l.progress) }
+// blocked reports whether the next window must wait for a commit.
+func (l *leader) blocked() bool {
+	return l.inFlight() && (l.ahead.last != l.windows.last.index || len(l.windows.flying) >= mostInFlight)
+}
+
+// caughtUp reports whether the last window has committed, and the engine has begun it.
+func (l *leader) caughtUp() bool {
+	return l.windows.begun(&l.progress) && l.fed >= l.windows.last.index
+}
 
 func (l *leader) startEngine() {
 	if err := l.loadEngine(); err != nil {
@@ -155,14 +163,20 @@ func (l *leader) feed() {
 		l.saver.logged += int64(len(e.Data)) + entryOverhead
 		mine := w.Term == l.term
 		if mine {
-			if w.Index != l.windows.last.index {
-				panic(fmt.Sprintf("replica: kernel %d's window %d was proposed as %d", g.kernel, w.Index, l.windows.last.index))
+			if proposed := l.windows.flying[0].index; w.Index != proposed {
+				panic(fmt.Sprintf("replica: kernel %d's window %d was proposed as %d", g.kernel, w.Index, proposed))
 			}
 			l.windows.committed()
-			if l.saver.next {
-				j.save = l.saver.order(l.ledgerOfInputs())
-			}
 			l.tracker.committed(w.Index)
+			if len(l.windows.flying) > 0 {
+				l.tracker.expectCommit(l.windows.flying[0].at, l.windows.pace.roundTrip)
+			}
+		}
+		if w.Index <= l.ahead.last {
+			continue
+		}
+		if mine && l.saver.next {
+			j.save = l.saver.order(l.ledgerOfInputs())
 		}
 		l.engine.feed(j, mine)
 	}
@@ -199,12 +213,15 @@ func (l *leader) collect() {
 	var outputs []output
 	outputs, l.progress = l.engine.collect(l.spare)
 	l.progress.timer = l.calendar.due(l.n, l.progress.timer)
+	l.release()
+	hurry := l.windows.slack.update(l.progress.hints)
+	l.g.leisure = l.n.cfg.RunAhead && l.g.seat == 0 && l.progress.hints.Paced
+	l.post.leisure = l.g.leisure
 	for _, out := range outputs {
-		if out.saved {
-			l.addOutputs(l.saver.saving)
-			l.saver.finish(&l.progress)
-		} else if l.post.enqueue(out.to, out.payload) {
-			l.saver.logged += int64(len(out.payload))
+		if out.hurry = hurry; out.window <= l.fed {
+			l.emit(out)
+		} else {
+			l.withhold(out)
 		}
 	}
 	if l.saver.syncing.isDone() {
@@ -217,6 +234,7 @@ func (l *leader) collect() {
 	switch err := l.progress.failure; {
 	case errors.Is(err, errDamaged):
 		l.g.discard(err)
+	case l.fed < l.ahead.last: // it may have failed in a window that will be no part of history
 	case err != nil:
 		l.halt(err.Error())
 	case l.caughtUp():
@@ -224,10 +242,23 @@ func (l *leader) collect() {
 	}
 }
 
+// emit takes an output of a committed window.
+func (l *leader) emit(out output) {
+	switch {
+	case out.saved:
+		l.addOutputs(l.saver.saving)
+		l.saver.finish(&l.progress)
+	case out.observe != nil:
+		out.observe()
+	case l.post.enqueue(out):
+		l.saver.logged += int64(len(out.payload))
+	}
+}
+
 func (l *leader) maybePropose() {
 	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.caughtUp() && l.wantsWindow()) {
+	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
 		return
 	}
 	if !l.n.reached(ws.nextAt()) {
@@ -252,6 +283,11 @@ func (l *leader) maybeTrim() {
 	}
 }
 
+// ready reports whether the last window can be cut.
+func (l *leader) ready() bool {
+	return l.windows.begun(&l.progress) && !l.blocked() && l.progress.failure == nil
+}
+
 func (l *leader) wantsWindow() bool {
 	return len(l.inbox.ready) > 0 || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.windows.due(&l.progress, l.held())
 }
@@ -269,10 +305,16 @@ func (l *leader) propose() {
 		w.inputs = l.inbox.take()
 	}
 	ahead := l.windows.plan(w, &l.progress, l.held())
+	early := false
 	if !w.heir {
-		w.Cut = l.engine.cut(max(minSlice, l.progress.ticksIn(ahead)))
 		l.saver.next = l.saveDue()
 		l.post.stakeClaims()
+		early = n.cfg.RunAhead && g.seat == 0 && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
+		room := l.progress.ticksIn(ahead)
+		if early {
+			room = 0
+		}
+		w.Cut = l.engine.cut(max(minSlice, room))
 	}
 	n.buf = encode(n.buf, w)
 	data := bytes.Clone(n.buf)
@@ -280,9 +322,12 @@ func (l *leader) propose() {
 	if w.heir || !l.tracker.post(newEntry(w.Term, w.Index, pb.EntryNormal, data)) {
 		g.propose(data)
 	}
+	if early {
+		l.ahead.run(l.engine, windowOf(newEntry(w.Term, w.Index, pb.EntryNormal, data)))
+	}
 	clear(w.inputs)
 	l.windows.proposed(w)
-	l.tracker.hurryAt = n.now + hedge + 2*ahead
+	l.tracker.expectCommit(n.now, ahead)
 }
 
 // note says how long the backups may go without news. A kernel is quiet if nothing would be

@@ -36,8 +36,11 @@ const (
 	frameMoved   // moved
 	frameHail    // hail, as is the next
 	frameHailed
-	frameForward   // a frame for the receiver to pass on
-	frameForwarded // one that the sender passes on
+	frameForward       // a frame for the receiver to pass on
+	frameForwarded     // one that the sender passes on
+	frameEscort        // escort
+	frameRaftAtLeisure // raftMessage, whose answer need not hurry either
+	frameEscorted      // escorted
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
@@ -81,17 +84,18 @@ type Node struct {
 	held     []heldFrame
 	tidiedAt int64 // the size of the journal's last segment at the time
 
-	now               int64
-	date              date
-	next              int64 // when Step is due
-	again             bool  // something has happened that another pass of Step must see
-	lag               lag
-	load              hostLoad
-	suspectedAt       int64 // see suspectAll
-	loopback          [][]byte
-	batchIn, batchOut batch  // scratch
-	buf               []byte // scratch, for a frame
-	queueBuf          []byte // scratch
+	now                 int64
+	date                date
+	next                int64 // when Step is due
+	again               bool  // something has happened that another pass of Step must see
+	lag                 lag
+	load                hostLoad
+	suspectedAt         int64 // see suspectAll
+	loopback            [][]byte
+	batchIn, batchOut   batch  // scratch
+	buf                 []byte // scratch, for a frame
+	queueBuf            []byte // scratch
+	escortIn, escortOut escort // scratch
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
@@ -148,14 +152,23 @@ func (n *Node) group(kernel int) *group {
 }
 
 func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
+	n.sendAt(false, to, kind, kernel, body)
+}
+
+// sendAt is send, at leisure if so.
+func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body coded) {
+	var manner Lane
+	if leisure {
+		manner = AtLeisure
+	}
 	n.buf = appendFrame(n.buf, kind, n.address(kernel), body)
 	switch {
 	case to == n.cfg.ID:
 		n.loopback, n.again = append(n.loopback, bytes.Clone(n.buf)), true
-	case kind == frameBatch:
-		n.transmit(to, Mail, n.buf)
+	case kind == frameBatch || kind == frameEscorted:
+		n.transmit(to, Mail|manner, n.buf)
 	default:
-		n.transmit(to, Urgent, n.buf)
+		n.transmit(to, Urgent|manner, n.buf)
 	}
 	n.buf = reuse(n.buf)
 }
@@ -177,6 +190,10 @@ func (n *Node) receive(from int, frame []byte) {
 	case frameBatch:
 		if decode(body, &n.batchIn) {
 			n.onBatch(from, kernel, &n.batchIn)
+		}
+	case frameEscorted:
+		if e := (escorted{batch: &n.batchIn}); decode(body, &e) && n.cfg.Layout.Exists(e.from) {
+			n.onBatch(e.from, kernel, e.batch)
 		}
 	case frameToClient:
 		handle(body, func(b *batch) { n.relayToClient(from, kernel, b) })

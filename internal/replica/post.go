@@ -17,6 +17,8 @@ const (
 	// that went alone would be a third of all frames. So a crowded sender gives them longer to find a
 	// ride. It is slower to notice a receiver that hangs, but the backups of a busy one watch it anyway.
 	patientDelay = second
+	// A message that follows a question by more than longestAnswer is not taken for its answer.
+	longestAnswer = 20 * millisecond
 )
 
 // post is a kernel's ends of its channels, during one term.
@@ -32,6 +34,7 @@ type post struct {
 	byKernel []*link
 	dirty    []*link // those that may have a batch due
 	scanAt   int64   // when some link may need an acknowledgement or a retry
+	leisure  bool    // see group
 	queued   int     // bytes in all queues
 
 	// claims are to be tested by the next window, and staked by the one in flight.
@@ -52,7 +55,12 @@ type link struct {
 	stalledAt int64
 	// patient says that the peer sets flagPatient, and waitsLong that this end has.
 	patient, waitsLong bool
-	slack              bool // the peer sets flagSlack
+	slack              bool   // the peer sets flagSlack
+	hurried            bool   // the next batch is to hurry the peer
+	foreseen           uint64 // the last of its messages that the engine was given early
+	escorts            escorts
+	pressedUntil       int64 // how long the peer is taken to be waiting for the next message
+	overtakers         []input
 	attachment
 }
 
@@ -103,7 +111,8 @@ func (p *post) touch(c *link) {
 }
 
 // enqueue takes a message from the machine, and reports whether its peer still exists.
-func (p *post) enqueue(to machine.Peer, payload []byte) bool {
+func (p *post) enqueue(out output) bool {
+	to, payload := out.to, out.payload
 	c := p.link(to)
 	if c == nil {
 		return false
@@ -111,6 +120,9 @@ func (p *post) enqueue(to machine.Peer, payload []byte) bool {
 	p.queued -= c.queued
 	c.push(payload)
 	p.queued += c.queued
+	if c.hurried = c.hurried || out.hurry; out.waited {
+		p.settle(out)
+	}
 	p.touch(c)
 	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), to, payload)
 	if o := p.n.cfg.Observer; o != nil {
@@ -152,17 +164,28 @@ func (p *post) absorb(c *link, from int, b *batch) {
 		c.stalledAt = 0
 	}
 	p.queued -= c.queued
-	c.hear(from, b)
+	if c.hear(from, b) {
+		c.escorts.gone = 0
+	}
 	p.queued += c.queued
 	if b.taken > c.sent || b.acked > c.taken {
 		p.claims = slices.DeleteFunc(p.claims, func(k claim) bool { return k.link == c })
 		p.claims = append(p.claims, claim{c, b.taken, b.acked})
+	}
+	if p.n.cfg.RunAhead && !c.peer.IsClient() {
+		c.keepOvertakers(b)
 	}
 	fresh := c.accept(b)
 	for i, payload := range fresh {
 		number := c.got - uint64(len(fresh)-1-i)
 		p.n.cfg.Breakpoint.at(Arrived, c.peer, machine.Peer(p.kernel), payload)
 		p.inbox.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
+	}
+	for in, found := c.nextOvertaker(); found; in, found = c.nextOvertaker() {
+		p.inbox.arrive(in)
+	}
+	if b.flags&flagPressed != 0 {
+		c.pressedUntil = p.n.now + longestAnswer
 	}
 	if len(b.messages) > 0 {
 		c.patient, c.slack = b.flags&flagPatient != 0, b.flags&flagSlack != 0
@@ -210,9 +233,8 @@ func (p *post) misrouted(c *link, instance int) {
 	}
 }
 
-// flush sends what is due, with some of flagPatient and flagSlack, and hurries the receivers if told to. It says why the
-// kernel must halt, if so.
-func (p *post) flush(manner flags, hurry bool) (breach string) {
+// flush sends what is due, with some of flagPatient and flagSlack. It says why the kernel must halt, if so.
+func (p *post) flush(manner flags) (breach string) {
 	if p.n.fire(&p.scanAt) {
 		p.scan()
 	}
@@ -230,13 +252,10 @@ func (p *post) flush(manner flags, hurry bool) (breach string) {
 				b.flags, c.waitsLong = b.flags|manner, c.waitsLong || manner&flagPatient != 0
 			}
 			p.transmit(c, c.route.instance, b)
-			if hurry && c.slack && len(b.messages) > 0 {
-				p.n.send(c.route.instance, frameHurry, int(c.peer), nil)
-			}
 			p.n.cfg.Breakpoint.atSent(p.n.cfg.Host, p.kernel, c.peer, b.messages)
 		}
-		if len(c.queue) == 0 {
-			c.retryAt, c.waitsLong = never, false
+		if c.hurried = false; len(c.queue) == 0 {
+			c.retryAt, c.waitsLong = never, c.waitsLong && c.escorts.gone > 0
 		} else if c.retryAt == never {
 			c.retryAt = p.n.now + p.n.stretch(answerTime)
 			if c.waitsLong {
@@ -267,7 +286,7 @@ func (p *post) scan() {
 }
 
 func (p *post) poke(c *link) {
-	c.stalledAt = cmp.Or(c.stalledAt, p.n.now)
+	c.stalledAt, c.escorts.pausedUntil = cmp.Or(c.stalledAt, p.n.now), p.n.now+escortPause
 	c.searchAgain(p.n.now, p.n.stretch(0))
 	if c.retryGap > answerTime { // a hunt's first pokes are too quick to show anything
 		p.n.detours.doubt(c.route.instance)
@@ -287,12 +306,37 @@ func (p *post) poke(c *link) {
 func (p *post) transmit(c *link, instance int, next batch) {
 	b := &p.n.batchOut
 	*b = next
+	if p.address(c, b); c.peer.IsClient() {
+		p.n.send(instance, frameToClient, p.kernel, b)
+		return
+	}
+	leisure, hurry := p.urge(c, b, c.hurried)
+	if p.n.sendAt(leisure, instance, frameBatch, int(c.peer), b); hurry {
+		p.n.send(instance, frameHurry, int(c.peer), nil)
+	}
+}
+
+// urge reports whether a batch may go at leisure, and whether its receiver is to be hurried. pressed says that a thread with no time
+// to spare waits for the answer. Between hosts the batch is then marked, so that the answer is urged in turn.
+func (p *post) urge(c *link, b *batch, pressed bool) (leisure, hurry bool) {
+	switch {
+	case len(b.messages) == 0:
+		return p.leisure && b.flags&(flagPoke|flagRewind) == 0, false
+	case !p.n.cfg.RunAhead:
+		return false, pressed && c.slack
+	case pressed:
+		b.flags |= flagPressed
+	}
+	pressed, c.pressedUntil = pressed || p.n.now < c.pressedUntil, 0
+	return p.leisure && !pressed, pressed && (c.slack || p.leisure)
+}
+
+// address completes a batch that is about to leave, and counts its acknowledgement as made.
+func (p *post) address(c *link, b *batch) {
 	b.term, c.untold, c.ackAt = p.term, 0, never
 	if c.peer.IsClient() {
 		b.peer, b.token = c.peer, c.token
-		p.n.send(instance, frameToClient, p.kernel, b)
 	} else {
 		b.peer, b.stamp = machine.Peer(p.kernel), p.n.majority.hearsay
-		p.n.send(instance, frameBatch, int(c.peer), b)
 	}
 }

@@ -149,7 +149,7 @@ func (l *leader) takeRest(from *leader) (moved bool) {
 func (l *leader) enqueueAll(outputs []output) {
 	for _, out := range outputs {
 		if !out.to.IsClient() {
-			l.post.enqueue(out.to, out.payload)
+			l.post.enqueue(out)
 		}
 	}
 }

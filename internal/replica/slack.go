@@ -60,6 +60,9 @@ func (s *slack) update(hints machine.Hints) (hurry bool) {
 	}
 	asked := hints.Questions != s.hints.Questions
 	s.hints = hints
+	if s.n.cfg.RunAhead {
+		return asked && hints.Unrested >= farPatience
+	}
 	return asked && s.pressed()
 }
 
@@ -70,10 +73,18 @@ func (s *slack) hurried() int64 {
 	return int64(between(s.n.lag.usual, crowdedLateness, overloadLateness) * float64(hurriedSlack))
 }
 
+// Between hosts a call takes milliseconds whatever the slack, and what hurrying costs is packets. So the slack is fixed at
+// farSlack, and only a thread that has gone without rest for farPatience is pressed. Its answers come with a frameHurry of their own.
+const farSlack, farPatience = 6 * millisecond, 100 * millisecond
+
 // length is the slack now.
 func (s *slack) length() int64 {
 	switch {
 	case !s.hints.Paced:
+		return 0
+	case s.n.cfg.RunAhead && s.n.now >= s.hurriedUntil:
+		return farSlack
+	case s.n.cfg.RunAhead:
 		return 0
 	case s.pressed() || s.n.now < s.hurriedUntil:
 		return s.hurried()

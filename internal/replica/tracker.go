@@ -180,6 +180,11 @@ func (t *tracker) onDisks() uint64 {
 	return max(commit, written)
 }
 
+// expectCommit takes a window in flight, and about how long its commit should take.
+func (t *tracker) expectCommit(proposedAt, trip int64) {
+	t.hurryAt = min(t.hurryAt, proposedAt+hedge+2*trip)
+}
+
 // committed makes eager those backups that committed the window at index.
 func (t *tracker) committed(index uint64) {
 	t.hurryAt = never

@@ -13,9 +13,8 @@ const (
 
 // windows decides when a leader's next window is due, and how long it and the one before are.
 //
-// One window is in flight at a time, and the next is proposed only when the engine has begun the
-// last. That batches whatever arrives meanwhile, and means that a cut is always of a window whose
-// progress is known.
+// The next is proposed only when the engine has begun the last, so a cut is always of a window whose progress is
+// known. Unless the leader runs ahead, that leaves one in flight at a time, and batches whatever arrives meanwhile.
 type windows struct {
 	n *Node
 
@@ -25,10 +24,16 @@ type windows struct {
 	unproven    bool     // this term's only window is its first
 	proposedAt  int64
 	committedAt int64
+	flying      []proposal // this term's windows that have yet to commit
 
 	pace  pace
 	slack slack
 	deaf  bool // no message could be proposed now
+}
+
+type proposal struct {
+	index uint64
+	at    int64
 }
 
 func newWindows(n *Node, log *log, standIn bool) windows {
@@ -48,7 +53,13 @@ func newWindows(n *Node, log *log, standIn bool) windows {
 func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.last.index }
 
 // nextAt is the earliest time for the next window.
-func (ws *windows) nextAt() int64 { return ws.proposedAt + max(ws.pace.gap(), ws.slack.length()) }
+func (ws *windows) nextAt() int64 {
+	gap := ws.pace.gap()
+	if ws.n.cfg.RunAhead {
+		gap = min(gap, ws.pace.roundTrip/mostInFlight)
+	}
+	return ws.proposedAt + max(gap, ws.slack.length())
+}
 
 // manner is what the kernel's batches say of its pace.
 func (ws *windows) manner() (f flags) {
@@ -80,6 +91,9 @@ func (ws *windows) due(p *progress, held bool) bool {
 	return p.ran >= ws.length/2 || ws.n.reached(ws.proposedAt+renewEvery)
 }
 
+// commitIsNear reports whether the last window will probably commit sooner than a keeper could pass a message on.
+func (ws *windows) commitIsNear() bool { return ws.n.now-ws.proposedAt > ws.pace.roundTrip/2 }
+
 // plan completes a window that has its time and its inputs. It returns how long the engine should have work for meanwhile.
 func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 	w.previous, w.Cut, w.heir, w.Length = ws.last, inFull, ws.inherited, ws.nextLength(p, held)
@@ -100,15 +114,17 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 func (ws *windows) proposed(w *Window) {
 	ws.last, ws.length, ws.proposedAt = position{w.Term, w.Index}, w.Length, ws.n.now
 	ws.inherited, ws.unproven = false, w.heir
+	ws.flying = append(ws.flying, proposal{w.Index, ws.n.now})
 	if len(w.inputs) > 0 {
 		ws.slack.hurriedUntil = 0
 	}
 }
 
-// committed notes that the last window is.
+// committed notes that the oldest window in flight is.
 func (ws *windows) committed() {
 	n := ws.n
-	took := n.now - ws.proposedAt
+	took := n.now - ws.flying[0].at
+	ws.flying = slices.Delete(ws.flying, 0, 1)
 	ws.committedAt = n.now
 	ws.pace.timeCommit(took)
 	if took < second { // any longer, and it was a fault
@@ -116,10 +132,10 @@ func (ws *windows) committed() {
 	}
 }
 
-// listen decides whether mail is worth waking for.
-func (ws *windows) listen(inFlight bool) {
+// listen decides whether mail is worth waking for. blocked says that the next window waits for a commit.
+func (ws *windows) listen(blocked bool) {
 	at := ws.nextAt()
-	if inFlight {
+	if blocked {
 		at = ws.proposedAt + maxDeaf
 	}
 	ws.deaf = !ws.n.reached(at)

@@ -148,6 +148,21 @@ func TestChaosWithKeepers(t *testing.T) {
 	})
 }
 
+// TestChaosRunningAhead is TestChaos with leaders that run ahead, most of them with keepers to escort their messages.
+func TestChaosRunningAhead(t *testing.T) {
+	usual := 2*runtime.NumCPU() + 12
+	if testing.Short() {
+		usual = 4
+	}
+	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
+		kernels := []int{8, 9, 3, 10, 8}[seed%5]
+		return chaosOn(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Ahead: true,
+			Unsynced: seed%4 != 0, Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+		})
+	})
+}
+
 func inParallel(t *testing.T, usual int, chaos func(seed uint64, logf func(string, ...any)) (int, error)) {
 	if seed, alone := seeds.Only(); alone {
 		if _, err := chaos(seed, t.Logf); err != nil {

@@ -36,6 +36,8 @@ type Options struct {
 	Unsynced bool
 	// Posted is durability "instance", and needs Unsynced.
 	Posted bool
+	// Ahead has leaders run ahead, as they do on many hosts. It excludes Posted.
+	Ahead bool
 	// Turns makes long computations wait half of the time, as on a crowded host.
 	Turns bool
 	// Lossy makes the network lose, repeat and reorder a few frames.

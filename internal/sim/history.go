@@ -64,8 +64,13 @@ func (h *history) failf(format string, args ...any) {
 	}
 }
 
-// Applied is part of replica.Observer, as is Sent.
-func (h *history) Applied(kernel int, w *replica.Window, inputs []machine.Input, m machine.Machine) {
+// Applied is part of replica.Observer, as are Sent and Escorted.
+func (h *history) Applied(kernel int, w *replica.Window, inputs []machine.Input, m machine.Machine) func() {
+	got := mark{w.Term, m.Ticks(), m.Hash()}
+	return func() { h.committed(kernel, w, inputs, m, got) }
+}
+
+func (h *history) committed(kernel int, w *replica.Window, inputs []machine.Input, m machine.Machine, got mark) {
 	s := h.kernels[kernel]
 	if w.Index > s.last {
 		h.follow(s, w, inputs)
@@ -73,13 +78,19 @@ func (h *history) Applied(kernel int, w *replica.Window, inputs []machine.Input,
 	if w.Index == s.last {
 		s.live = m.(*timedMachine)
 	}
-	if got, want := (mark{w.Term, m.Ticks(), m.Hash()}), s.windows[w.Index]; got != want {
+	if want := s.windows[w.Index]; got != want {
 		h.failf("kernel %d has two histories: window %d left it at %+v, and its shadow at %+v", kernel, w.Index, got, want)
 	}
 }
 
 func (h *history) Sent(kernel int, to machine.Peer, number uint64, payload []byte) {
 	h.message(machine.Peer(kernel), to, number, payload)
+}
+
+func (h *history) Escorted(kernel int, to machine.Peer, number uint64, payload []byte) {
+	if from := machine.Peer(kernel); number <= uint64(len(h.streams[[2]machine.Peer{from, to}]))+1 {
+		h.message(from, to, number, payload)
+	}
 }
 
 func (h *history) message(from, to machine.Peer, number uint64, payload []byte) {

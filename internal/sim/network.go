@@ -78,7 +78,7 @@ func (p *process) Send(to int, lane replica.Lane, frame []byte) {
 		p.hearDown(c.now, to)
 	default:
 		frame := bytes.Clone(frame)
-		for _, at := range n.arrivals(connection{uint64(p.id), uint64(to), lane}) {
+		for _, at := range n.arrivals(connection{uint64(p.id), uint64(to), lane &^ replica.AtLeisure}) {
 			q.do(at, func() {
 				q.node.Receive(p.id, frame)
 				q.stepSoon()

@@ -70,6 +70,13 @@ var plantedBugs = []struct {
 	{"counting a post that failed", "TestChaosWithKeepers", "two histories|history is lost|panic", []edit{
 		{"posting.go", "if !o.writer.Write(t.postBuf) {", "if !o.writer.Write(t.postBuf) && false {"},
 	}},
+	{"sending what was run ahead before it commits", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
+		{"leader.go", "out.window <= l.fed {", "out.window <= l.fed || out.observe == nil && !out.saved {"},
+	}},
+	{"a keeper escorting the messages of a window that it lacks", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
+		{"escort.go", "|| !g.store.log.holds(e.window) ||", "||"},
+		{"escort.go", "b.eager && b.steady && len(b.held.entries) == 0 &&", "!b.eager &&"},
+	}},
 	{"running a posted entry that is not on the leader's disk", "TestPostedEntriesSurvive", "two histories|history is lost|counts", []edit{
 		{"posting.go", "g.store.append(", "g.store.appendLater("},
 	}},

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"slices"
+
+	"rookery/internal/machine"
+)
+
+// Between hosts a commit takes milliseconds. A leader that waited for each would leave mail unread meanwhile, and would
+// have to guess how far its kernel gets by then. So there it runs its own window as soon as it has proposed it, and has
+// a few in flight. spec/windows has the model, and journal/running-ahead.md the reasons.
+//
+// Invariant: nothing that a window has made leaves this seat's charge until the window has committed, and no
+// input is acknowledged before then. The engine is dropped with the term. So from outside it is as if each window had run
+// only once it was committed. escort.go has the one way in which a message can leave sooner than the leader knows.
+
+// mostInFlight bounds the windows that have been proposed and not committed.
+const mostInFlight = 8
+
+// ahead is what a leader has run and not yet committed.
+type ahead struct {
+	// last is the index of the last window that the engine was given before its commit.
+	last uint64
+	// made is what the engine has made and the channels have not been given, in order.
+	made []output
+}
+
+// mayRun reports whether a window with these inputs may run before it commits, and if so counts them as given to the engine.
+// Only a kernel's next message is sure to be taken when the window does commit.
+func (p *post) mayRun(inputs []input) bool {
+	for _, in := range inputs {
+		c := p.link(in.from)
+		if in.from.IsClient() || in.kind != inputMessage || in.number != max(c.taken, c.foreseen)+1 {
+			return false
+		}
+		c.foreseen = in.number
+	}
+	return true
+}
+
+// run gives the engine a window that has just been proposed.
+func (a *ahead) run(e *Engine, w *Window) {
+	inputs := make([]machine.Input, len(w.inputs))
+	for i, in := range w.inputs {
+		inputs[i] = machine.Input{From: in.from, Payload: in.payload}
+	}
+	a.last = w.Index
+	e.feed(job{window: w, inputs: inputs, early: true}, true)
+}
+
+// withhold keeps an output until its window has committed.
+func (l *leader) withhold(out output) {
+	if out.waited = out.observe == nil; out.waited {
+		var by *backup
+		if l.g.leisure || out.window == l.windows.last.index && !l.windows.commitIsNear() {
+			by = l.tracker.escorter(out.window)
+		}
+		l.post.await(out, by, l.windows.manner())
+	}
+	l.ahead.made = append(l.ahead.made, out)
+}
+
+// release emits what was withheld and has now committed.
+func (l *leader) release() {
+	made, count := l.ahead.made, 0
+	for ; count < len(made) && made[count].window <= l.fed; count++ {
+		l.emit(made[count])
+	}
+	l.ahead.made = slices.Delete(made, 0, count)
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"rookery/internal/machine"
+)
+
+// A window that is on the leader's disk is committed as soon as one keeper holds it, which that keeper knows a network's
+// crossing before the leader does. So the leader sends the window's messages after it, and the keeper passes them on: a
+// hop between kernels is two crossings, and not three.
+//
+// Invariant: a keeper passes a message on only if it has written the window that made it, under the id and in the term
+// for which the leader would count its answer. To the channel an escort is one more way of transmitting, and what it loses is repeated.
+
+const (
+	// mostEscorted is the longest message that is worth sending twice.
+	mostEscorted = 16 << 10
+	// A link that has had to be poked goes without escorts for escortPause: the keeper may not reach the other end.
+	escortPause = 10 * second
+)
+
+// escort is a batch on its way to a keeper, with the window that must be committed first.
+type escort struct {
+	window         position
+	keeper         uint64 // its Raft id
+	receiver       int    // a kernel
+	instance       int    // where that is thought to be led
+	hurry, leisure bool
+	batch          batch
+}
+
+func (e *escort) code(c *coder) {
+	e.window.code(c)
+	c.uint(&e.keeper)
+	number(c, &e.receiver)
+	number(c, &e.instance)
+	c.bool(&e.hurry)
+	c.bool(&e.leisure)
+	e.batch.code(c)
+}
+
+// escorted is that batch on its way from the keeper.
+type escorted struct {
+	from  int // the sender's instance
+	batch *batch
+}
+
+func (e *escorted) code(c *coder) {
+	number(c, &e.from)
+	e.batch.code(c)
+}
+
+// escorts is a link's count of its messages that wait for a commit. The first few of them may have gone by a keeper.
+type escorts struct {
+	waiting, gone int
+	by            *backup
+	pausedUntil   int64
+}
+
+// mostOvertakers bounds the messages that a link keeps because they have come out of turn.
+const mostOvertakers = 64
+
+// keepOvertakers keeps a batch that has come before its turn, as one does that leaves directly just after another has left by a keeper.
+func (c *link) keepOvertakers(b *batch) {
+	for i, payload := range b.messages {
+		if number := b.first + uint64(i); b.first > c.got+1 && len(c.overtakers) < mostOvertakers && len(payload) <= mostEscorted {
+			c.overtakers = append(c.overtakers, input{from: c.peer, number: number, payload: bytes.Clone(payload)})
+		}
+	}
+}
+
+// nextOvertaker returns one whose turn has come, and counts it as received.
+func (c *link) nextOvertaker() (in input, found bool) {
+	c.overtakers = slices.DeleteFunc(c.overtakers, func(in input) bool { return in.number <= c.got })
+	i := slices.IndexFunc(c.overtakers, func(in input) bool { return in.number == c.got+1 })
+	if i < 0 {
+		return in, false
+	}
+	c.got++
+	return c.overtakers[i], true
+}
+
+// escorter returns a keeper whose copy of a window would commit it, and that has been sent one.
+func (t *tracker) escorter(window uint64) *backup {
+	g := t.g
+	if g.seat != 0 || t.n.cfg.Layout.Keepers() == 0 || g.store.written() < window || g.commit < t.changing ||
+		len(g.members.voters) != usualSeats || len(g.members.outgoing) > 0 || !g.members.votes(g.id) {
+		return nil
+	}
+	for _, b := range t.backups {
+		if b.eager && b.steady && len(b.held.entries) == 0 && g.members.votes(b.id) {
+			return b
+		}
+	}
+	return nil
+}
+
+// await counts a message that waits for its window's commit, and sends it by a keeper if it is next on its channel. by may be nil.
+func (p *post) await(out output, by *backup, manner flags) {
+	c := p.link(out.to)
+	if c == nil || out.to.IsClient() {
+		return
+	}
+	e := &c.escorts
+	next := e.gone == e.waiting && c.posted == c.sent && c.flying < maxFlying && c.owed == 0 && !c.forked()
+	if e.waiting++; by == nil || !next || e.gone > 0 && e.by != by || len(out.payload) > mostEscorted || p.n.now < e.pausedUntil {
+		return
+	}
+	m := &p.n.escortOut
+	*m = escort{
+		window: position{p.term, out.window}, keeper: by.id, receiver: int(c.peer), instance: c.route.instance,
+		batch: c.header(manner),
+	}
+	m.batch.first, m.batch.messages = c.sent+uint64(e.gone)+1, [][]byte{out.payload}
+	m.leisure, m.hurry = p.urge(c, &m.batch, out.hurry)
+	p.address(c, &m.batch)
+	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&flagPatient != 0
+	p.n.sendAt(m.leisure, p.n.cfg.Layout.Seats(p.kernel)[by.seat], frameEscort, p.kernel, m)
+}
+
+// settle follows the enqueueing of a message that has waited. If its keeper has passed it on, it counts as transmitted.
+func (p *post) settle(out output) {
+	c := p.link(out.to)
+	if c == nil || out.to.IsClient() {
+		return
+	}
+	e := &c.escorts
+	if e.waiting--; e.gone == 0 || e.by.match < out.window {
+		e.gone = 0
+		return
+	}
+	if e.gone--; c.posted == c.sent-1 {
+		c.posted, c.flying = c.sent, c.flying+weight(out.payload)
+	}
+}
+
+func (g *group) onEscort(seat int, e *escort) {
+	n := g.n
+	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.term != g.term || !g.store.log.holds(e.window) ||
+		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.messages) != 1 {
+		return
+	}
+	if o := n.cfg.Observer; o != nil {
+		o.Escorted(g.kernel, machine.Peer(e.receiver), e.batch.first, e.batch.messages[0])
+	}
+	n.sendAt(e.leisure, e.instance, frameEscorted, e.receiver, &escorted{g.seats[0], &e.batch})
+	if e.hurry {
+		n.send(e.instance, frameHurry, e.receiver, nil)
+	}
+}
