@@ -88,6 +88,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 ## Knowing that it works
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
+- [users.md](users.md): credentials go with the thread, a directory's mode is granted by itself, and root pays one comparison.
 - [linux-test-project.md](linux-test-project.md): what other people's tests found, and where the state for the right answers is kept.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.

@@ -203,6 +203,13 @@ CASE(address_space_has_as_much_stack_as_was_used) {
     DIES(CHILD(2, exec_helper("descend", "7")), SIGSEGV);
 }
 
+CASE(limit_of_a_vfork_child_leaves_the_parents_stack) {
+    pid_t pid = vfork();
+    if (pid == 0) _exit(setrlimit(RLIMIT_AS, &(struct rlimit){1024 * MIB, RLIM_INFINITY}));
+    EXITS(pid, 0);
+    descend(2 * MIB);
+}
+
 CASE(exec_kills_a_program_that_is_over_a_limit) {
     DIES(CHILD(1, limit(RLIMIT_AS, 300 << 10); exec_helper("descend", "0")), SIGSEGV);
     DIES(CHILD(1, limit(RLIMIT_DATA, PAGE); exec_helper("descend", "0")), SIGSEGV);

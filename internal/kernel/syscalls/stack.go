@@ -16,9 +16,20 @@ func init() { codec.Register(letStackGrow{}) }
 
 // A stackChange fits the stack to a limit that its process has set for itself.
 type stackChange struct {
-	planned       bool
-	edit, measure node.Ask
-	mark, change  vm.Change
+	planned, trims bool
+	edit, measure  node.Ask
+	mark, change   vm.Change
+}
+
+// prepare goes before the limit is set. The stack is trimmed only by the thread that uses it, and not while another process
+// shares it, as after vfork. That is known at the home.
+func (s *stackChange) prepare(c *Call, resource int, now uint64) error {
+	if resource != abi.RLIMIT_AS || now == abi.RLIM_INFINITY || c.Thread.TID != c.Thread.Process.PID {
+		return nil
+	}
+	err := c.needHome()
+	s.trims = err == nil && c.Mem.Space.Sole()
+	return err
 }
 
 // step returns nil or ErrWait.
@@ -35,7 +46,7 @@ func (s *stackChange) step(c *Call, resource int, was, now uint64) error {
 		s.change.Action, s.change.Start, s.change.End, s.change.Prot = vm.Fill, vm.StackTop-size, vm.StackTop-was, riscv.Read|riscv.Write
 		_, err := s.change.Step(c.Task, c.Mem.Space)
 		return onlyWaiting(err)
-	case resource == abi.RLIMIT_AS && now != abi.RLIM_INFINITY && c.Thread.TID == c.Thread.Process.PID: // or the stack may be in use
+	case s.trims:
 		return s.trim(c)
 	}
 	return nil

@@ -186,6 +186,11 @@ func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, 
 		} else if resource == abi.RLIMIT_NOFILE && s.next.Max > caps.MaxDescriptors {
 			return 0, abi.EPERM
 		}
+		if pid == c.Thread.Process.PID {
+			if err := s.stack.prepare(c, resource, s.next.Cur); err != nil {
+				return 0, err
+			}
+		}
 		r.Limit = new(s.next)
 	}
 	old, err := node.Do[abi.Rlimit](c.Task, &c.Ask, c.Node.ID, r)
