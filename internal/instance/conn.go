@@ -53,7 +53,6 @@ func (n *network) markDirty(c *conn) {
 
 // Flush is part of replica.Host.
 func (n *network) Flush() {
-	n.flushDatagrams()
 	for i, c := range n.dirty {
 		if c.dirty, n.dirty[i] = false, nil; c.fd >= 0 && len(c.out) > 0 {
 			n.write(c)

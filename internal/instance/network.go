@@ -34,14 +34,13 @@ type network struct {
 	dir      socketDir
 	listener int
 
-	byFD      []*conn
-	peers     [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
-	far       far
-	datagrams datagrams
-	turn      turn
-	clients   map[uint64]*conn
-	dirty     []*conn // with something to write
-	lost      []*conn // closed, and not yet reported
+	byFD    []*conn
+	peers   [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
+	far     far
+	turn    turn
+	clients map[uint64]*conn
+	dirty   []*conn // with something to write
+	lost    []*conn // closed, and not yet reported
 	// absent are the connections to instances that have not started yet, to be tried again at retryAt
 	// and with each frame. The gap grows, or those that have started would starve those that have not.
 	absent   []*conn
@@ -77,9 +76,6 @@ func listen(cfg Config, h handler) (*network, error) {
 		return nil, err
 	}
 	if n.poller, err = newPoller(); err == nil {
-		err = n.openDatagrams()
-	}
-	if err == nil {
 		err = n.bind()
 	}
 	if err != nil {
@@ -125,9 +121,6 @@ func (n *network) close() {
 			unix.Close(fd)
 		}
 	}
-	for _, fd := range n.datagrams.boxes {
-		unix.Close(fd)
-	}
 	n.poller.close()
 	n.dir.Close()
 }
@@ -146,12 +139,9 @@ func (n *network) Send(to int, lane replica.Lane, frame []byte) {
 func (n *network) sendNow(to int, lane replica.Lane, frame []byte) {
 	if !n.cfg.Chip.IsLocal(to) {
 		n.sendFar(to, lane, frame)
-	} else if lane &^= replica.AtLeisure; lane != replica.Mail || !n.sendDatagram(to, frame) {
-		n.sendConnected(to, lane, frame)
+		return
 	}
-}
-
-func (n *network) sendConnected(to int, lane replica.Lane, frame []byte) {
+	lane &^= replica.AtLeisure
 	c := n.peers[to][lane]
 	if c == nil {
 		c = &conn{fd: -1, hello: hello{roleInstance, lane, to}}
@@ -258,7 +248,6 @@ func (n *network) poll(deadline int64, mail replica.Appetite) {
 }
 
 func (n *network) dispatch(events []unix.EpollEvent) {
-	n.readDatagrams(events)
 	for _, e := range events {
 		var c *conn
 		if int(e.Fd) < len(n.byFD) {

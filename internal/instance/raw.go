@@ -31,15 +31,6 @@ func rawSendBoth(fd int, first, second []byte) int {
 	return int(n)
 }
 
-// rawMessages sends or receives as many of some messages as it can at once, and returns how many.
-func rawMessages(call uintptr, fd int, messages []message) int {
-	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
-	if errno != 0 {
-		return 0
-	}
-	return int(n)
-}
-
 // rawEvents returns how many events an epoll has. With a timeout of -1 it waits for one, or for a signal.
 func rawEvents(epoll int, events []unix.EpollEvent, timeout int) int {
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeout), 0, 0)
