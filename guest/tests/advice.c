@@ -203,6 +203,25 @@ CASE(address_space_has_as_much_stack_as_was_used) {
     DIES(CHILD(2, exec_helper("descend", "7")), SIGSEGV);
 }
 
+/* limited_descent has a child descend, once its parent has set one of its limits. */
+static pid_t limited_descent(int resource, long bytes, long depth) {
+    atomic_int *go = shared_memory(PAGE);
+    pid_t pid = CHILD(1, AWAIT(*go); descend(depth));
+    OK(prlimit(pid, resource, &(struct rlimit){bytes, RLIM_INFINITY}, NULL));
+    *go = 1;
+    return pid;
+}
+
+CASE(stack_follows_a_limit_that_another_process_sets) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    DIES(limited_descent(RLIMIT_STACK, MIB, 2 * MIB), SIGSEGV);
+    EXITS(limited_descent(RLIMIT_STACK, 16 * MIB, 10 * MIB), 0);
+    DIES(limited_descent(RLIMIT_AS, status_kib("VmSize:") * 1024 + MIB, 3 * MIB), SIGSEGV);
+    limit(RLIMIT_STACK, MIB);
+    limit(RLIMIT_STACK, 4 * MIB);
+    descend(3 * MIB);
+}
+
 CASE(limit_of_a_vfork_child_leaves_the_parents_stack) {
     pid_t pid = vfork();
     if (pid == 0) _exit(setrlimit(RLIMIT_AS, &(struct rlimit){1024 * MIB, RLIM_INFINITY}));

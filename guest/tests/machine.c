@@ -2,6 +2,7 @@
 #include "check.h"
 
 #include <elf.h>
+#include <sys/inotify.h>
 #include <sys/msg.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -129,6 +130,8 @@ CHIP_CASE(core_file_has_the_memory_of_every_cpu) {
     siginfo_t info;
     OK(set("/proc/sys/kernel/core_pattern", "core.%p"));
     DIES(CHILD(1, abort()), SIGABRT);
+    int watcher = OK(inotify_init());
+    OK(inotify_add_watch(watcher, ".", IN_CREATE));
     pid_t pid = CHILD(1, {
         OK(setrlimit(RLIMIT_CORE, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY}));
         stage = 0;
@@ -141,6 +144,9 @@ CHIP_CASE(core_file_has_the_memory_of_every_cpu) {
     OK(waitid(P_PID, pid, &info, WEXITED));
     CHECK(info.si_code == CLD_DUMPED && info.si_status == SIGABRT);
     snprintf(name, sizeof name, "core.%d", pid);
+    struct inotify_event *event = malloc(PAGE);
+    OK(read(watcher, event, PAGE));
+    CHECK_STR(event->name, name);
     int fd = OK(open(name, O_RDONLY));
     Elf64_Ehdr header;
     Elf64_Phdr segment;
@@ -229,3 +235,5 @@ CASE(holes_take_no_blocks) {
     *(char *)OK(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, fd, 0)) = 1;
     CHECK(blocks_of(fd) >= 2);
 }
+
+CHIP_CASE(fallocate_refuses_more_than_the_chip_has) { CHECK_ERR(fallocate(OK(memfd_create("", 0)), 0, 0, 1L << 43), ENOSPC); }

@@ -106,6 +106,9 @@ func (r *Report) Linked(old, name Subject) {
 	r.Made(name, false)
 }
 
+// Unlinked is Removed for a caller that does not know what the name stood for.
+func (r *Report) Unlinked(s Subject) { r.toDirectory(Subject{at: s.at}, abi.IN_DELETE, 0) }
+
 // Removed reports that a name has gone.
 func (r *Report) Removed(s Subject) {
 	if s.file.Type != abi.S_IFDIR {

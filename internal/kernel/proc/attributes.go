@@ -225,14 +225,20 @@ type SetLimit struct {
 	PID      PID
 	Resource int
 	Limit    *abi.Rlimit // nil only asks
-	Caller   PID
-	By       *cred.Credentials
+	// Caller is the process that asks, and Thread the thread.
+	Caller, Thread PID
+	By             *cred.Credentials
 
 	lookup lookup
+	old    abi.Rlimit
+	stack  *stackChange
 }
 
 // Serve finds the process from any kernel.
 func (r *SetLimit) Serve(t *node.Task) (any, error) {
+	if r.stack != nil {
+		return r.old, r.stack.step(t)
+	}
 	if r.PID == Init && r.Limit == nil && r.By.MayLimit(nil) {
 		return firstLimits()[r.Resource], nil
 	}
@@ -257,8 +263,11 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 			return abi.EPERM
 		}
 		a.Limits[r.Resource] = *r.Limit
+		r.old, r.stack = old, p.planStack(a, r.Resource, r.Thread == p.PID)
 		return nil
 	})
-	p.publishTimed()
+	if p.publishTimed(); r.stack != nil {
+		err = r.stack.step(t)
+	}
 	return old, err
 }

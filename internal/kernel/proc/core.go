@@ -37,6 +37,7 @@ type coreDump struct {
 	resident []byte // of the next pages of left[0]
 	ask      node.Ask
 	outcome  *abi.Errno
+	report   fs.Report
 }
 
 func (a *Attributes) leavesCore() bool {
@@ -52,9 +53,18 @@ func (c *coreDump) step(t *Thread) error {
 		}
 		errno, _ := err.(abi.Errno)
 		c.outcome, c.ask = &errno, node.Ask{}
-		if c.file.Cap != (caps.Cap{}) {
-			c.file.Drop(t.Task.Node)
+		if c.file.Cap != (caps.Cap{}) && t.Task.Node.Watching {
+			c.report.Made(c.path.Subject(), false)
+			c.report.Used(c.path.Subject(), abi.IN_OPEN)
+			c.report.Used(c.path.Subject(), abi.IN_MODIFY)
 		}
+	}
+	if c.file.Cap != (caps.Cap{}) {
+		if err := c.report.Step(t.Task); err != nil {
+			return err
+		}
+		c.file.Drop(t.Task.Node)
+		c.file = caps.Ticket{}
 	}
 	if *c.outcome != 0 {
 		return nil
@@ -114,6 +124,8 @@ func (c *coreDump) create(t *Thread) (err error) {
 	if !c.replaced {
 		if err := c.path.Remove(t.Task, false); err == node.ErrWait {
 			return err
+		} else if err == nil && t.Task.Node.Watching {
+			c.report.Unlinked(c.path.Subject())
 		}
 		c.replaced, c.path = true, fs.NewPath(caller, abi.AT_FDCWD, c.name, 0)
 	}

@@ -58,7 +58,7 @@ type loaded struct {
 	credentials *cred.Credentials
 	// secure says that it has more privilege than its caller, and unreadable that the caller may only execute it.
 	secure, unreadable bool
-	// These follow from the limits on memory (syscalls/stack.go).
+	// These follow from the limits on memory (stack.go).
 	stackGrows, tooLarge bool
 }
 

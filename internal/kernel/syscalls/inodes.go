@@ -167,6 +167,8 @@ func sysFallocate(c *Call) (uint64, error) {
 		return 0, abi.EFBIG
 	case mode == punch:
 		return editOpen(c, fs.PunchHole{Start: offset, End: offset + length, By: c.Thread.Credentials})
+	case uint64(length) > c.Node.MostMapped():
+		return 0, abi.ENOSPC
 	case mode != 0:
 		return resizeOpen(c, fs.Resize{GrowOnly: true})
 	}

@@ -164,43 +164,26 @@ func setName(c *Call) (uint64, error) {
 	return c.Edit(&c.Ask, proc.SetName(t.Name))
 }
 
-type limitState struct {
-	next  abi.Rlimit
-	stack stackChange
-}
-
-var limitOf = stateOf[limitState]()
-
 // limit reads and sets a resource's limit. Either address may be 0.
 func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, error) {
 	if resource < 0 || resource >= abi.RLIM_NLIMITS {
 		return 0, abi.EINVAL
 	}
-	s, r := limitOf(c), &proc.SetLimit{PID: pid, Resource: resource, Caller: c.Thread.Process.PID, By: c.Thread.Credentials}
+	r := &proc.SetLimit{PID: pid, Resource: resource, Caller: c.Thread.Process.PID, Thread: c.Thread.TID, By: c.Thread.Credentials}
 	if next != 0 && !c.Ask.Begun() {
-		if err := c.Load(next, &s.next); err != nil {
+		r.Limit = new(abi.Rlimit)
+		if err := c.Load(next, r.Limit); err != nil {
 			return 0, err
 		}
-		if s.next.Cur > s.next.Max {
+		if r.Limit.Cur > r.Limit.Max {
 			return 0, abi.EINVAL
-		} else if resource == abi.RLIMIT_NOFILE && s.next.Max > caps.MaxDescriptors {
+		} else if resource == abi.RLIMIT_NOFILE && r.Limit.Max > caps.MaxDescriptors {
 			return 0, abi.EPERM
 		}
-		if pid == c.Thread.Process.PID {
-			if err := s.stack.prepare(c, resource, s.next.Cur); err != nil {
-				return 0, err
-			}
-		}
-		r.Limit = new(s.next)
 	}
 	old, err := node.Do[abi.Rlimit](c.Task, &c.Ask, c.Node.ID, r)
 	if err != nil {
 		return 0, err
-	}
-	if next != 0 && pid == c.Thread.Process.PID && (resource == abi.RLIMIT_STACK || resource == abi.RLIMIT_AS) {
-		if err := s.stack.step(c, resource, old.Cur, s.next.Cur); err != nil {
-			return 0, err
-		}
 	}
 	if previous != 0 {
 		c.storeWords(previous, old.Cur, old.Max)

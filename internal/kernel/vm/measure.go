@@ -16,12 +16,14 @@ func init() {
 // start, where Linux would let it grow. So it counts only as far down as it has been touched, in Size and in Stack.
 type Totals struct {
 	Size, Stack, Locked uint64
+	StackMapped         uint64
 	// Private is what is not shared, and Data what of that can be written.
 	Private, Data uint64
 }
 
 func (sum *Totals) add(other Totals) {
-	*sum = Totals{sum.Size + other.Size, sum.Stack + other.Stack, sum.Locked + other.Locked, sum.Private + other.Private, sum.Data + other.Data}
+	sum.Size, sum.Stack, sum.StackMapped = sum.Size+other.Size, sum.Stack+other.Stack, sum.StackMapped+other.StackMapped
+	sum.Locked, sum.Private, sum.Data = sum.Locked+other.Locked, sum.Private+other.Private, sum.Data+other.Data
 }
 
 func (a *arena) totals(start, end uint64) (sum Totals) {
@@ -36,7 +38,7 @@ func (a *arena) totals(start, end uint64) (sum Totals) {
 			sum.Locked += size
 		}
 		if sum.Size += size; isStack {
-			sum.Stack += size
+			sum.Stack, sum.StackMapped = sum.Stack+size, sum.StackMapped+to-max(m.Start, start)
 		} else if !m.Shared {
 			sum.Private += size
 			if m.Prot&riscv.Write != 0 {

@@ -1,0 +1,74 @@
+package proc
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+// The first thread's stack is mapped to RLIMIT_STACK from the start, so that it takes no trap to grow, and a new limit
+// moves its lower end. Under RLIMIT_AS each page has to be asked for, so the stack becomes a mapping that grows down,
+// as it always is on Linux.
+
+// A stackChange fits the stack to a limit that has just been set, at the process's home.
+type stackChange struct {
+	space *vm.Space
+	// size is how much is to be mapped, or 0 if the stack is to grow from what it has used.
+	size uint64
+	// sole is false while another process has the stack too, as after vfork. It must not shrink then.
+	sole bool
+
+	measure      node.Ask
+	change, mark *vm.Change
+}
+
+// planStack returns nil if a new limit leaves the stack as it is. It is a part of the edit that sets the limit.
+func (p *Process) planStack(a *Attributes, resource int, byFirstThread bool) *stackChange {
+	s, limit := &stackChange{space: p.Space, sole: p.Space.Sole()}, a.Limits[resource].Cur
+	// A page that is first touched between the measuring and the unmapping would be lost. On one kernel those are one step.
+	still := byFirstThread || !p.Space.Spans()
+	switch {
+	case a.StackGrows || p.mood.Dying:
+		return nil
+	case resource == abi.RLIMIT_STACK:
+		s.size = max(StackSize(limit), vm.PageSize)
+	case resource == abi.RLIMIT_AS && limit != abi.RLIM_INFINITY && s.sole && still:
+		a.MayGrow, a.StackGrows = true, true
+	default:
+		return nil
+	}
+	s.space.Retain()
+	return s
+}
+
+// step returns nil or ErrWait. A stack that the program has rearranged is left as it is.
+func (s *stackChange) step(t *node.Task) error {
+	if s.change == nil {
+		used, err := s.space.Measure(t, &s.measure, 0, 0)
+		if err != nil {
+			return err
+		}
+		s.plan(used.All)
+	}
+	for ; s.change != nil; s.change, s.mark = s.mark, nil {
+		if s.change.Start < s.change.End {
+			if _, err := s.change.Step(t, s.space); err == node.ErrWait {
+				return err
+			}
+		}
+	}
+	s.space.Release()
+	return nil
+}
+
+func (s *stackChange) plan(used vm.Totals) {
+	bottom, wanted := vm.StackTop-used.StackMapped, vm.StackTop-max(s.size, used.Stack)
+	s.change = &vm.Change{Action: vm.Fill, Mapping: vm.Mapping{Start: wanted, End: bottom, Prot: riscv.Read | riscv.Write}}
+	if wanted > bottom && s.sole {
+		s.change = &vm.Change{Action: vm.Unmap, Mapping: vm.Mapping{Start: bottom, End: wanted}}
+	}
+	if s.size == 0 {
+		s.mark = &vm.Change{Action: vm.Mark, Mapping: vm.Mapping{Start: wanted, End: vm.StackTop, Marks: vm.GrowsDown}}
+	}
+}
