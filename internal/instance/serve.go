@@ -164,9 +164,9 @@ func (s *server) awaitTurn() int64 {
 		e := s.runners[0].engine
 		switch computing, idle := e.Computing(); {
 		case computing:
-			if wants = claimFor(e.Party()); e.Paced() {
-				wants |= pacedClaim
-			}
+			hints := e.Hints()
+			wants = claimFor(hints.Party)
+			wants.bulkySince, wants.paced = hints.BulkySince, hints.Paced
 		case !idle:
 			wants = s.turn.wants
 		}

@@ -24,11 +24,17 @@ import (
 // The turns go to parties (machine.Hints) in equal shares, and within a party to its kernels in order. So a job that computes on
 // every kernel gets no more of a full host than one that wants its share.
 //
+// Equal turns would let 256 compilers grow side by side, and each hold its memory eight times as long. So a party's bulky
+// computations (machine.Hints) queue: the oldest, as many as there are cores, have turns like all others, and the rest
+// only those that nobody wants, and one now and then.
+//
 // It is only advice, on which nothing but speed depends. An instance that gets none computes when it likes.
 
 const (
 	// turnLength is how long a kernel computes before it makes way. It may spend that in pieces, and until it has, it never waits.
 	turnLength = 25 * time.Millisecond
+	// queuedWait is how long a bulky computation that is not among the oldest goes without a turn.
+	queuedWait = 2 * time.Second
 	// longestWait is how long an instance waits for a turn before it takes one unasked, and redialGap how long it does
 	// without an arbiter that it could not reach.
 	longestWait = int64(time.Second)
@@ -36,18 +42,28 @@ const (
 )
 
 // A claim is what an instance sends: the party for which it wants a core, or wantsNone.
-type claim uint64
+type claim struct {
+	party      uint64
+	bulkySince int64
+	// paced says that the kernel's other threads are paced by timers.
+	paced bool
+}
 
-const wantsNone claim = 0
+var wantsNone claim
 
-// pacedClaim is set in that of a kernel whose other threads are paced by timers.
-const pacedClaim claim = 2
+func claimFor(party uint64) claim { return claim{party: party | 1} }
 
-func claimFor(party uint64) claim { return claim(party<<2 | 1) }
-
-func (c claim) bytes() (b [8]byte) {
-	binary.LittleEndian.PutUint64(b[:], uint64(c))
+func (c claim) bytes() (b [17]byte) {
+	binary.LittleEndian.PutUint64(b[:], c.party)
+	binary.LittleEndian.PutUint64(b[8:], uint64(c.bulkySince))
+	if c.paced {
+		b[16] = 1
+	}
 	return b
+}
+
+func claimIn(b [17]byte) claim {
+	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), b[16] != 0}
 }
 
 // It is told one byte.
@@ -65,14 +81,14 @@ type arbiter struct {
 
 	mu               sync.Mutex
 	running, waiting []*claimant
-	// contested is when a turn was last wanted by several parties.
-	contested time.Time
+	// now is the time of the last update, and contested when a turn last went out of order.
+	now, contested time.Time
+	ages           []int64 // scratch
 }
 
 type claimant struct {
 	conn   net.Conn
-	wants  claim // less pacedClaim
-	paced  bool
+	wants  claim
 	told   byte
 	toldAt time.Time
 	left   time.Duration // of its turn, as of since
@@ -103,7 +119,7 @@ func (a *arbiter) serve(conn net.Conn) {
 			return
 		}
 		if in.Buffered() < len(buf) { // only the latest counts
-			a.update(c, claim(binary.LittleEndian.Uint64(buf[:])))
+			a.update(c, claimIn(buf))
 		}
 	}
 }
@@ -113,12 +129,13 @@ func (a *arbiter) update(c *claimant, wants claim) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
+	a.now = now
 	for _, r := range a.running {
 		r.left, r.since = r.left-now.Sub(r.since), now
 	}
 	is := func(other *claimant) bool { return other == c }
 	if c != nil {
-		c.wants, c.paced = wants&^pacedClaim, wants&pacedClaim != 0
+		c.wants = wants
 	}
 	switch {
 	case wants == wantsNone:
@@ -136,7 +153,7 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		return r.left <= 0
 	})
 	turns := a.cores
-	if paced := func(c *claimant) bool { return c.paced }; a.headroom != nil {
+	if paced := func(c *claimant) bool { return c.wants.paced }; a.headroom != nil {
 		turns = a.headroom.review(now, a.cores, slices.ContainsFunc(a.running, paced) || slices.ContainsFunc(a.waiting, paced))
 	}
 	for len(a.running) < turns && len(a.waiting) > 0 {
@@ -160,29 +177,69 @@ func (a *arbiter) update(c *claimant, wants claim) {
 	}
 }
 
-// takeNext removes from the queue the first whose party has fewest cores. The rest of that party go to the back, so that
+// takeNext removes from the queue one whose party has fewest cores. The rest of that party go to the back, so that
 // parties take turns where there are more of them than cores.
 func (a *arbiter) takeNext() *claimant {
-	next := a.waiting[0]
-	if !slices.ContainsFunc(a.waiting, func(w *claimant) bool { return w.wants != next.wants }) {
-		a.waiting = a.waiting[1:]
-		return next
+	party := a.waiting[0].wants.party
+	if slices.ContainsFunc(a.waiting, func(w *claimant) bool { return w.wants.party != party }) {
+		party, a.contested = a.nextParty(), a.now
 	}
-	cores := map[claim]int{}
+	i := a.nextOf(party)
+	next := a.waiting[i]
+	if a.waiting = slices.Delete(a.waiting, i, i+1); i > 0 {
+		a.contested = a.now
+	}
+	return next
+}
+
+func (a *arbiter) nextParty() uint64 {
+	cores := map[uint64]int{}
 	for _, r := range a.running {
-		cores[r.wants]++
+		cores[r.wants.party]++
 	}
-	next = slices.MinFunc(a.waiting, func(x, y *claimant) int { return cores[x.wants] - cores[y.wants] })
+	party := slices.MinFunc(a.waiting, func(x, y *claimant) int { return cores[x.wants.party] - cores[y.wants.party] }).wants.party
 	var others, fellows []*claimant
 	for _, w := range a.waiting {
-		if w.wants != next.wants {
+		if w.wants.party != party {
 			others = append(others, w)
-		} else if w != next {
+		} else {
 			fellows = append(fellows, w)
 		}
 	}
-	a.waiting, a.contested = append(others, fellows...), time.Now()
-	return next
+	a.waiting = append(others, fellows...)
+	return party
+}
+
+// nextOf finds the first of a party who waits and need not queue, or else the oldest who must.
+func (a *arbiter) nextOf(party uint64) int {
+	last, oldest := a.lastAdmitted(party), -1
+	for i, w := range a.waiting {
+		switch {
+		case w.wants.party != party:
+		case w.wants.bulkySince <= last || a.now.Sub(w.since) >= queuedWait:
+			return i
+		case oldest < 0 || w.wants.bulkySince < a.waiting[oldest].wants.bulkySince:
+			oldest = i
+		}
+	}
+	return oldest
+}
+
+// lastAdmitted is the latest bulkySince with which one of a party need not queue.
+func (a *arbiter) lastAdmitted(party uint64) int64 {
+	a.ages = a.ages[:0]
+	for _, list := range [...][]*claimant{a.running, a.waiting} {
+		for _, c := range list {
+			if c.wants.party == party && c.wants.bulkySince != 0 {
+				a.ages = append(a.ages, c.wants.bulkySince)
+			}
+		}
+	}
+	if len(a.ages) <= a.cores {
+		return machine.Never
+	}
+	slices.Sort(a.ages)
+	return a.ages[a.cores-1]
 }
 
 // tell never waits for an instance that is paused.

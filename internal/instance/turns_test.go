@@ -2,6 +2,7 @@ package instance
 
 import (
 	"context"
+	"maps"
 	"net"
 	"testing"
 	"time"
@@ -71,5 +72,23 @@ func TestPartiesShareTheCores(t *testing.T) {
 		if got := 100 * narrow / turns; got < c.wantPercent-1 || got > c.wantPercent+1 {
 			t.Errorf("on %d cores, a party of %d got %d%% of the turns, and not %d%%", c.cores, c.narrow, got, c.wantPercent)
 		}
+	}
+}
+
+// On one core, the oldest bulky computation takes turns with the small one. The others get a turn when they have waited long.
+func TestBulkyComputationsQueue(t *testing.T) {
+	a, turns := &arbiter{cores: 1}, map[int64]int{}
+	for _, since := range []int64{30, 20, 10, 0} {
+		a.waiting = append(a.waiting, &claimant{wants: claim{party: 1, bulkySince: since}})
+	}
+	const all = 5 * int(queuedWait/turnLength)
+	for range all {
+		c := a.takeNext()
+		turns[c.wants.bulkySince]++
+		a.now = a.now.Add(turnLength)
+		c.since, a.waiting = a.now, append(a.waiting, c)
+	}
+	if want := map[int64]int{30: 4, 20: 4, 10: all/2 - 4, 0: all/2 - 4}; !maps.Equal(turns, want) {
+		t.Errorf("the turns went %v, and not %v", turns, want)
 	}
 }

@@ -100,6 +100,9 @@ type Machine interface {
 type Hints struct {
 	// Urgent says that Run has something to do that somebody may be waiting for. Otherwise it has at most a long computation.
 	Urgent bool
+	// BulkySince is when the process that is computing began, if it holds much memory that it will give up when it is
+	// done, and no other kernel computes with it. Otherwise it is zero.
+	BulkySince int64
 	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.
 	Paced bool
 	// Unrested is how long a thread that now waits for another kernel had gone without being woken by a timer, or zero.

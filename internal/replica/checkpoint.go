@@ -3,9 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 
 	"rookery/internal/machine"
 )
@@ -36,7 +36,7 @@ func (k *checkpoint) code(c *coder) {
 // A chain is read and sent chunkSize bytes at a time, and written writeSize.
 const (
 	chunkSize = 256 << 10
-	writeSize = 64 << 10
+	writeSize = 256 << 10
 )
 
 var errDamaged = errors.New("the checkpoint is damaged")
@@ -112,7 +112,7 @@ func (k *checkpoint) load(f File, m machine.Machine) (length uint64, err error) 
 		}
 		data, err := readRange(f, e.at, e.at+e.size)
 		if err == nil {
-			data, err = s2.Decode(nil, data)
+			data, err = readBlock(key, data)
 		}
 		if err != nil {
 			readErr = fmt.Errorf("%w: %v", errDamaged, err)
@@ -128,11 +128,18 @@ type chainWriter struct {
 	file File
 	// tip is the checkpoint being written. Its size and sum cover what has been flushed.
 	tip    checkpoint
-	blocks map[uint64]extent
+	blocks map[uint64]written
 	next   manifest
 	live   int64 // bytes that the last checkpoint needs
+	count  int64 // and blocks
 	buf    []byte
 	err    error
+}
+
+// written is the last that was put under a key.
+type written struct {
+	extent
+	digest xxh3.Uint128
 }
 
 func (w *chainWriter) end() int64 { return w.tip.size + int64(len(w.buf)) }
@@ -160,18 +167,23 @@ func (w *chainWriter) save(m machine.Machine, window *Window) {
 	w.finish(&w.next)
 	w.tip.ledger = w.tip.size
 	w.live += w.tip.ledger - w.tip.manifest
-	w.next = manifest{}
+	w.next, w.count = manifest{}, int64(len(w.next.blocks))
 }
 
 // Root is part of machine.Saver, as are Put and Keep.
 func (w *chainWriter) Root(data []byte) { w.next.root = s2.Encode(nil, data) }
 
+// Put writes only a block that differs from the one that the chain has. A machine knows only which pages may have been
+// stored to, and half of a compiler's have not been.
 func (w *chainWriter) Put(key uint64, data []byte) {
-	w.buf = slices.Grow(w.buf, s2.MaxEncodedLen(len(data)))
-	size := len(s2.Encode(w.buf[len(w.buf):cap(w.buf)], data))
-	w.blocks[key] = extent{key, w.end(), int64(size)}
+	digest := xxh3.Hash128Seed(data, w.tip.chain)
+	if old, known := w.blocks[key]; !known || old.digest != digest {
+		at := w.end()
+		w.buf = appendBlock(w.buf, key, data)
+		w.blocks[key] = written{extent{key, at, w.end() - at}, digest}
+	}
 	w.Keep(key)
-	if w.buf = w.buf[:len(w.buf)+size]; len(w.buf) >= writeSize {
+	if len(w.buf) >= writeSize {
 		w.flush()
 	}
 }
@@ -181,6 +193,6 @@ func (w *chainWriter) Keep(key uint64) {
 	if !ok {
 		panic(fmt.Sprintf("the machine keeps block %#x, which it never put", key))
 	}
-	w.next.blocks = append(w.next.blocks, e)
+	w.next.blocks = append(w.next.blocks, e.extent)
 	w.live += e.size
 }

@@ -143,18 +143,11 @@ func (e *Engine) Computing() (computing, idle bool) {
 	return p.loaded && !p.idle && !p.hints.Urgent, p.idle || e.dropped || p.failure != nil
 }
 
-// Party is that of the kernel's long computation: see machine.Hints.
-func (e *Engine) Party() uint64 {
+// Hints are the machine's latest.
+func (e *Engine) Hints() machine.Hints {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.published.hints.Party
-}
-
-// Paced is machine.Hints's.
-func (e *Engine) Paced() bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.published.hints.Paced
+	return e.published.hints
 }
 
 // Humble reports that the next work is a long computation beside threads that are paced by timers. There are then likely

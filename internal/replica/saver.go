@@ -10,10 +10,13 @@ const (
 	// Its ten or so syncs hold up the syncs of entries, which everybody waits for.
 	syncedSaveCost = 20 * millisecond
 
-	// It is taken when it costs less than 1/cheapRatio of the work since the last or, once the debt has
-	// passed Config.MaxReplay, less than 1/dearRatio.
-	cheapRatio = 60
-	dearRatio  = 4
+	// It is taken when it costs less than 1/cheapRatio of the work since the last or, once a load and the debt have
+	// passed Config.MaxReplay, less than 1/dearRatio. Only large heaps come to that, and their bytes cost a third.
+	cheapRatio   = 60
+	dearRatio    = 4
+	heapDiscount = 3
+
+	loadCostPerBlock = 7 * microsecond
 
 	// mostLogs is how many times Config.MaxLog a seat takes while it waits for a checkpoint.
 	mostLogs = 8
@@ -41,9 +44,17 @@ type saver struct {
 	logged int64
 	// The last checkpoint was ordered at orderedAt, and took took.
 	orderedAt, took int64
+	blocks          int64 // that it has
 }
 
 func (v *saver) debt(p *progress) int64 { return p.spent - v.before.spent }
+
+// replayAllowed is what loading the last checkpoint leaves of Config.MaxReplay. More checkpoints cannot shorten a load, so
+// beyond a point it no longer counts.
+func (v *saver) replayAllowed() int64 {
+	most := int64(v.n.cfg.MaxReplay)
+	return most - min(v.blocks*loadCostPerBlock, most/3)
+}
 
 // due reports whether the next window is to be saved.
 func (v *saver) due(p *progress, backups []*backup) bool {
@@ -55,8 +66,9 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 	if v.store.syncs() {
 		cost += syncedSaveCost
 	}
+	dear := cost - unsaved*saveCostPerByte + unsaved*saveCostPerByte/heapDiscount
 	overdue := func(times int64) bool {
-		return v.debt(p) > times*int64(cfg.MaxReplay) && work > dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
+		return v.debt(p) > times*v.replayAllowed() && work > dearRatio*dear || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
 	if !v.wanted && work < cheapRatio*cost && !overdue(1) {
 		return false
@@ -82,7 +94,7 @@ func (v *saver) order(begun *ledger) *chainWriter {
 		s.growing = v.n.cfg.Rand.Uint64() | 1
 		v.chain = &chainWriter{
 			file: s.openChain(s.growing),
-			tip:  checkpoint{chain: s.growing}, blocks: map[uint64]extent{},
+			tip:  checkpoint{chain: s.growing}, blocks: map[uint64]written{},
 		}
 	}
 	v.saving, v.orderedAt = begun, v.n.now
@@ -94,7 +106,7 @@ func (v *saver) order(begun *ledger) *chainWriter {
 func (v *saver) finish(p *progress) {
 	v.chain.finish(v.saving)
 	must(v.chain.err)
-	v.before, v.took = *p, v.n.now-v.orderedAt
+	v.before, v.took, v.blocks = *p, v.n.now-v.orderedAt, v.chain.count
 	v.syncing = v.n.syncChain(v.store, v.chain.tip.chain)
 }
 

@@ -129,6 +129,9 @@ func (p *Process) atHome() bool { return p.Home == p.table.node.ID }
 // Threads are those of its threads that are on this kernel. The caller must not change the slice.
 func (p *Process) Threads() []*Thread { return p.threads }
 
+// Started is when it was forked.
+func (p *Process) Started() int64 { return p.started }
+
 // LastFork is when the process was made, or last made another. It is known only at the home.
 func (p *Process) LastFork() int64 { return max(p.started, p.lastFork) }
 

@@ -15,6 +15,8 @@ const (
 	alarmPeriod              = 250 * node.Millisecond
 	// A wait for another kernel that lasts longer than longestTrip is no round trip, but a sleep.
 	longestTrip = 20 * node.Millisecond
+	// A process is bulky from bulkyBytes on, until it has run for bulkyTicks, which is some minutes. By then it may never end.
+	bulkyBytes, bulkyTicks = 64 << 20, 500e9
 )
 
 // hints is what the Hints are worked out from.
@@ -71,10 +73,32 @@ func (s *Scheduler) Hints() machine.Hints {
 		Urgent: s.Urgent(), Paced: s.hints.lively && s.napping == 0 && s.node.Sleepers() >= manySleepers, Questions: s.hints.questions,
 	}
 	if !h.Urgent {
-		h.Party = s.table.Queue.Party(s.table.Current)
+		h.Party, h.BulkySince = s.table.Queue.Party(s.table.Current), s.bulkySince()
 	}
 	if t := s.hints.asker; t != nil {
 		h.Unrested = s.hints.askedAt - t.Rested
 	}
 	return h
+}
+
+// bulkySince is zero unless all threads that want the core are bulky: the others must not queue with them.
+func (s *Scheduler) bulkySince() int64 {
+	const few = 4
+	current := s.table.Current
+	if current == nil || !isBulky(current) || s.table.Queue.Len() > few {
+		return 0
+	}
+	since := current.Process.Started()
+	for t := range s.table.Queue.Waiting {
+		if !isBulky(t) {
+			return 0
+		}
+		since = min(since, t.Process.Started())
+	}
+	return since
+}
+
+func isBulky(t *proc.Thread) bool {
+	space := t.Process.Space
+	return t.Ticks < bulkyTicks && space.Resident() >= bulkyBytes && !space.Contested()
 }

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// A block is stored as its form, its compressed bytes, and a checksum of those and its key.
+//
+// Most of what checkpoints hold is pages of heaps: words that are zero, small, or point near where another has. A
+// general compressor finds that too, but takes three times as long, and was a third of a checkpoint's cost
+// (journal/large-heaps.md). So a page is tried word by word first, and goes to S2 only if that does badly, as on text and code.
+
+const (
+	formS2 byte = iota
+	formWords
+)
+
+const (
+	pageSize = 4096
+	lineSize = 64 // a line of zeros takes one bit
+	// wordsRoom is more than the words of any page can take. It is a power of two, so that a mask can stand for a test of bounds.
+	wordsRoom = 2 * pageSize
+	// poorSize is where S2 begins to be worth its time.
+	poorSize = pageSize * 5 / 8
+	// nearTag is the least tag of a word that is coded against a recent one. A lower tag is the length of a plain word.
+	nearTag = 9
+)
+
+// appendBlock compresses data onto buf.
+func appendBlock(buf []byte, key uint64, data []byte) []byte {
+	start := len(buf)
+	buf = slices.Grow(buf, 1+max(wordsRoom+8, s2.MaxEncodedLen(len(data)))+4)
+	room := buf[start+1 : cap(buf)]
+	form, size := formWords, poorSize
+	if len(data) == pageSize {
+		size = packWords((*[wordsRoom + 8]byte)(room), (*[pageSize]byte)(data))
+	}
+	if size >= poorSize {
+		form, size = formS2, len(s2.Encode(room, data))
+	}
+	buf = append(buf, form)[:start+1+size]
+	return binary.LittleEndian.AppendUint32(buf, checksum(uint32(key), buf[start:]))
+}
+
+// readBlock is the reverse of appendBlock.
+func readBlock(key uint64, stored []byte) ([]byte, error) {
+	end := len(stored) - 4
+	if end < 1 || binary.LittleEndian.Uint32(stored[end:]) != checksum(uint32(key), stored[:end]) {
+		return nil, errors.New("a block has the wrong checksum")
+	}
+	if stored[0] == formS2 {
+		return s2.Decode(nil, stored[1:end])
+	}
+	var packed [wordsRoom + 8]byte
+	copy(packed[:], stored[1:end])
+	return unpackWords(&packed)[:], nil
+}
+
+// slotOf says where a word is remembered. Words that differ only in their low bytes share a slot.
+func slotOf(word uint64) uint64 { return word >> 16 * 0x9e3779b97f4a7c15 >> 56 }
+
+func bytesIn(word uint64) uint64 { return uint64(bits.Len64(word)+7) / 8 }
+
+// packWords writes a bit for each line that is not zero, and then for each such line eight tags of four bits, and its
+// words. A word is its significant bytes or, if that is shorter, a slot and its difference from the word last put there.
+// The inner loop has no branch, since no processor could predict one.
+func packWords(out *[wordsRoom + 8]byte, page *[pageSize]byte) (size int) {
+	var recent [256]uint64
+	lines, at := uint64(0), uint64(8)
+	for l := range pageSize / lineSize {
+		line := (*[lineSize]byte)(page[l*lineSize:])
+		if *line == [lineSize]byte{} {
+			continue
+		}
+		tagsAt, tags := at, uint64(0)
+		lines, at = lines|1<<l, at+4
+		for i := 0; i < lineSize; i += 8 {
+			word := binary.LittleEndian.Uint64(line[i:])
+			slot := slotOf(word)
+			difference := word ^ recent[slot]
+			recent[slot] = word
+			length, nearLength := bytesIn(word), 1+bytesIn(difference)
+			code, tag, near := word, length, difference<<8|slot
+			if nearLength < length {
+				code, tag, length = near, nearLength+nearTag-1, nearLength
+			}
+			binary.LittleEndian.PutUint64(out[at%wordsRoom:], code)
+			at, tags = at+length, tags>>4|tag<<28
+		}
+		binary.LittleEndian.PutUint32(out[tagsAt%wordsRoom:], uint32(tags))
+	}
+	binary.LittleEndian.PutUint64(out[:], lines)
+	return int(at)
+}
+
+// byTag has, for each tag, the length of its code, a mask of that length, and a mask that is set for a near word.
+var byTag = func() (table [16]struct{ length, code, near uint64 }) {
+	for tag := range table {
+		t := &table[tag]
+		if t.length = uint64(tag); tag >= nearTag {
+			t.length, t.near = uint64(tag-nearTag+1), ^uint64(0)
+		}
+		t.code = 1<<(8*t.length) - 1
+	}
+	return table
+}()
+
+func unpackWords(in *[wordsRoom + 8]byte) *[pageSize]byte {
+	var recent [256]uint64
+	page, at := new([pageSize]byte), uint64(8)
+	for lines := binary.LittleEndian.Uint64(in[:]); lines != 0; lines &= lines - 1 {
+		line := (*[lineSize]byte)(page[bits.TrailingZeros64(lines)*lineSize:])
+		tags := binary.LittleEndian.Uint32(in[at%wordsRoom:])
+		at += 4
+		for i := 0; i < lineSize; i, tags = i+8, tags>>4 {
+			t := &byTag[tags%16]
+			code := binary.LittleEndian.Uint64(in[at%wordsRoom:]) & t.code
+			word := code&^t.near | (recent[byte(code)]^code>>8)&t.near
+			recent[slotOf(word)], at = word, at+t.length
+			binary.LittleEndian.PutUint64(line[i:], word)
+		}
+	}
+	return page
+}
