@@ -43,6 +43,8 @@ type Kernel struct {
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
 	blocks   int // that it named
+	// archive is the last that Shed was given.
+	archive func(key uint64) []byte
 }
 
 // New returns kernel id in its first state.
@@ -137,7 +139,7 @@ const keepCost = 24
 
 // Load implements machine.Machine.
 func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
-	loading := &vm.Loading{Loading: shelf.Loading{Blocks: block}, Core: k.node.Core}
+	loading := &vm.Loading{Loading: shelf.Loading{Blocks: block}, Core: k.node.Core, Archive: k.archive}
 	state, err := (&codec.Decoder{Context: loading}).Decode(root)
 	if err != nil {
 		return fmt.Errorf("loading kernel %d: %w", k.node.ID, err)
@@ -155,7 +157,16 @@ func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
 }
 
 // Trim gives spare memory back to the host. It changes nothing else.
-func (k *Kernel) Trim() { k.node.Core.Trim() }
+func (k *Kernel) Trim() {
+	k.memory.ShedAll()
+	k.node.Core.Trim()
+}
+
+// Shed implements machine.Shedder.
+func (k *Kernel) Shed(archive func(key uint64) []byte) {
+	k.archive = archive
+	k.memory.Shed(archive)
+}
 
 // Close implements machine.Machine.
 func (k *Kernel) Close() { k.node.Core.Close() }

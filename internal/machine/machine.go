@@ -96,6 +96,13 @@ type Machine interface {
 	Close()
 }
 
+// A Shedder is a Machine that can do without its own copy of some blocks.
+type Shedder interface {
+	// Shed may follow a Save, or come before Load. Until the next Shed, archive returns the blocks of that checkpoint, so the
+	// machine may leave them out of the host's memory. It changes nothing else. archive panics if the disk has failed.
+	Shed(archive func(key uint64) []byte)
+}
+
 // Hints lets a crowded host choose when to run a machine. They may be ignored.
 type Hints struct {
 	// Urgent says that Run has something to do that somebody may be waiting for. Otherwise it has at most a long computation.

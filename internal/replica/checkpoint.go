@@ -91,35 +91,59 @@ func (m *manifest) code(c *coder) {
 	})
 }
 
-// load puts m in the state of the checkpoint, and returns the length of its window.
-func (k *checkpoint) load(f File, m machine.Machine) (length uint64, err error) {
+// An archive reads the blocks of a chain's last checkpoint, for as long as its machine may have shed some.
+type archive struct {
+	file   File
+	blocks map[uint64]written
+}
+
+// written is the last that was put under a key. Only its writer knows the digest.
+type written struct {
+	extent
+	digest xxh3.Uint128
+}
+
+// block panics with errDamaged, since a machine may ask for a block anywhere.
+func (a *archive) block(key uint64) []byte {
+	e := a.blocks[key]
+	data, err := readRange(a.file, e.at, e.at+e.size)
+	if err == nil {
+		data, err = readBlock(key, data)
+	}
+	if err != nil {
+		panic(fmt.Errorf("%w: %v", errDamaged, err))
+	}
+	return data
+}
+
+func (a *archive) offerTo(m machine.Machine) {
+	if s, ok := m.(machine.Shedder); ok {
+		s.Shed(a.block)
+	}
+}
+
+func (a *archive) close() {
+	if a != nil {
+		a.file.Close()
+	}
+}
+
+// load puts m in the state of the checkpoint, and returns the length of its window. It fills in the archive, which m goes on using.
+func (k *checkpoint) load(a *archive, m machine.Machine) (length uint64, err error) {
 	var man manifest
-	if err := errors.Join(k.verify(f), readPart(f, k.manifest, k.ledger, &man)); err != nil {
+	if err := errors.Join(k.verify(a.file), readPart(a.file, k.manifest, k.ledger, &man)); err != nil {
 		return 0, err
 	}
-	blocks := make(map[uint64]extent, len(man.blocks))
+	a.blocks = make(map[uint64]written, len(man.blocks))
 	for _, e := range man.blocks {
-		blocks[e.key] = e
+		a.blocks[e.key] = written{extent: e}
 	}
-	root, readErr := s2.Decode(nil, man.root)
-	if readErr != nil {
-		return 0, fmt.Errorf("%w: %v", errDamaged, readErr)
+	root, err := s2.Decode(nil, man.root)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %v", errDamaged, err)
 	}
-	err = m.Load(root, func(key uint64) []byte {
-		e, ok := blocks[key]
-		if !ok {
-			return nil
-		}
-		data, err := readRange(f, e.at, e.at+e.size)
-		if err == nil {
-			data, err = readBlock(key, data)
-		}
-		if err != nil {
-			readErr = fmt.Errorf("%w: %v", errDamaged, err)
-		}
-		return data
-	})
-	return man.length, errors.Join(readErr, err)
+	a.offerTo(m)
+	return man.length, m.Load(root, a.block)
 }
 
 // chainWriter appends checkpoints to a chain. It belongs to the engine from the moment that a save
@@ -127,19 +151,14 @@ func (k *checkpoint) load(f File, m machine.Machine) (length uint64, err error) 
 type chainWriter struct {
 	file File
 	// tip is the checkpoint being written. Its size and sum cover what has been flushed.
-	tip    checkpoint
-	blocks map[uint64]written
-	next   manifest
-	live   int64 // bytes that the last checkpoint needs
-	count  int64 // and blocks
-	buf    []byte
-	err    error
-}
-
-// written is the last that was put under a key.
-type written struct {
-	extent
-	digest xxh3.Uint128
+	tip checkpoint
+	// The archive has the file open a second time, since it is the engine's for good.
+	archive *archive
+	next    manifest
+	live    int64 // bytes that the last checkpoint needs
+	count   int64 // and blocks
+	buf     []byte
+	err     error
 }
 
 func (w *chainWriter) end() int64 { return w.tip.size + int64(len(w.buf)) }
@@ -177,10 +196,10 @@ func (w *chainWriter) Root(data []byte) { w.next.root = s2.Encode(nil, data) }
 // stored to, and half of a compiler's have not been.
 func (w *chainWriter) Put(key uint64, data []byte) {
 	digest := xxh3.Hash128Seed(data, w.tip.chain)
-	if old, known := w.blocks[key]; !known || old.digest != digest {
+	if old, known := w.archive.blocks[key]; !known || old.digest != digest {
 		at := w.end()
 		w.buf = appendBlock(w.buf, key, data)
-		w.blocks[key] = written{extent{key, at, w.end() - at}, digest}
+		w.archive.blocks[key] = written{extent{key, at, w.end() - at}, digest}
 	}
 	w.Keep(key)
 	if len(w.buf) >= writeSize {
@@ -189,7 +208,7 @@ func (w *chainWriter) Put(key uint64, data []byte) {
 }
 
 func (w *chainWriter) Keep(key uint64) {
-	e, ok := w.blocks[key]
+	e, ok := w.archive.blocks[key]
 	if !ok {
 		panic(fmt.Sprintf("the machine keeps block %#x, which it never put", key))
 	}

@@ -28,8 +28,8 @@ type Engine struct {
 	kernel   int
 	cfg      *Config
 	machine  machine.Machine
-	from     checkpoint // to load first, from file
-	file     File
+	from     checkpoint // to load first, from the archive
+	archive  *archive   // of the last checkpoint, or nil
 	window   position
 	start    uint64 // Ticks just after the window's Apply
 	length   uint64
@@ -45,7 +45,8 @@ type Engine struct {
 	open, limit, claimed uint64
 	published            progress
 	mail                 []output
-	stalled              bool // Work has found nothing to do, and nothing has changed since
+	ordered              *archive // of the last checkpoint that was ordered, which the engine is to close
+	stalled              bool     // Work has found nothing to do, and nothing has changed since
 	trimWanted, dropped  bool
 	deferred             bool // see Defer
 }
@@ -119,7 +120,10 @@ const (
 )
 
 func newEngine(cfg *Config, kernel int, from checkpoint, file File) *Engine {
-	e := &Engine{kernel: kernel, cfg: cfg, from: from, file: file}
+	e := &Engine{kernel: kernel, cfg: cfg, from: from}
+	if file != nil {
+		e.archive = &archive{file: file}
+	}
 	e.now = progress{rate: firstRate, timer: never}
 	e.published = e.now
 	return e
@@ -173,6 +177,9 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	defer func() {
 		if p := recover(); p != nil {
 			e.now.failure = fmt.Errorf("panic: %v\n\n%s", p, debug.Stack())
+			if err, ok := p.(error); ok && errors.Is(err, errDamaged) {
+				e.now.failure = err
+			}
 			e.outputs = nil
 			effort = e.publish(true)
 		}
@@ -209,7 +216,7 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 	case e.now.failure != nil:
 		e.stalled = true
 		return next, 0, Stalled
-	case e.machine == nil && e.file != nil && allowed != Anything:
+	case e.machine == nil && e.archive != nil && allowed != Anything:
 		return next, 0, TooLong
 	case e.machine == nil:
 		return next, 0, Worked
@@ -248,10 +255,8 @@ func (e *Engine) load() {
 		}
 		e.outputs = append(e.outputs, output{window: e.window.index, to: to, payload: bytes.Clone(payload)})
 	})
-	if e.file != nil {
-		e.length, e.now.failure = e.from.load(e.file, e.machine)
-		e.now.failure = errors.Join(e.now.failure, e.file.Close())
-		if e.file = nil; e.now.failure != nil {
+	if e.archive != nil {
+		if e.length, e.now.failure = e.from.load(e.archive, e.machine); e.now.failure != nil {
 			return
 		}
 	}
@@ -280,9 +285,20 @@ func (e *Engine) apply(j job) {
 		}
 	}
 	if j.save != nil {
-		j.save.save(e.machine, w)
+		e.save(j.save, w)
 		e.outputs = append(e.outputs, output{window: w.Index, saved: true})
 		e.inspect()
+	}
+}
+
+func (e *Engine) save(chain *chainWriter, w *Window) {
+	if chain.save(e.machine, w); chain.err != nil {
+		return
+	}
+	chain.archive.offerTo(e.machine)
+	if e.archive != chain.archive {
+		e.archive.close()
+		e.archive = chain.archive
 	}
 }
 
@@ -354,10 +370,10 @@ func (e *Engine) publish(news bool) Effort {
 }
 
 func (e *Engine) release() {
-	m, file := e.machine, e.file
-	if e.machine, e.file = nil, nil; file != nil {
-		file.Close()
-	}
+	m := e.machine
+	e.archive.close()
+	e.ordered.close()
+	e.machine, e.archive, e.ordered = nil, nil, nil
 	if m != nil {
 		m.Close()
 	}
@@ -371,6 +387,9 @@ func (e *Engine) feed(j job, mine bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.queue, e.stalled, e.trimWanted = append(e.queue, j), false, false
+	if j.save != nil {
+		e.ordered = j.save.archive
+	}
 	if mine {
 		e.open, e.limit = j.window.Index, j.window.Length
 	}

@@ -94,7 +94,7 @@ func (v *saver) order(begun *ledger) *chainWriter {
 		s.growing = v.n.cfg.Rand.Uint64() | 1
 		v.chain = &chainWriter{
 			file: s.openChain(s.growing),
-			tip:  checkpoint{chain: s.growing}, blocks: map[uint64]written{},
+			tip:  checkpoint{chain: s.growing}, archive: &archive{s.openChain(s.growing), map[uint64]written{}},
 		}
 	}
 	v.saving, v.orderedAt = begun, v.n.now

@@ -173,9 +173,12 @@ func (l *Loading) loading() *Loading { return l }
 
 // Block reads a block.
 func (l *Loading) Block(key uint64) []byte {
-	l.named, l.LastKey = append(l.named, key), max(l.LastKey, key)
+	l.Name(key)
 	return l.Blocks(key)
 }
+
+// Name notes a block that is not read yet.
+func (l *Loading) Name(key uint64) { l.named, l.LastKey = append(l.named, key), max(l.LastKey, key) }
 
 // Later has Finish call f, after it has completed the Maps that have been read so far.
 func Later(d *codec.Decoder, f func()) {

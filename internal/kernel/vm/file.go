@@ -76,7 +76,7 @@ func pageOf(content []byte, index uint64) *[PageSize]byte {
 // bytes returns a file's page that this kernel may read.
 func (o *Object) bytes(index uint64) *[PageSize]byte {
 	if f := o.pages.get(index).frame; f != nil {
-		return f.Bytes
+		return f.page()
 	}
 	return o.beneath(index)
 }
@@ -167,9 +167,10 @@ func (o *Object) writable(index uint64) *[PageSize]byte {
 }
 
 func (m *Memory) modify(f *frame) *[PageSize]byte {
+	bytes := f.page()
 	m.dirty(f)
 	m.node.Core.Modify(&f.Frame)
-	return f.Bytes
+	return bytes
 }
 
 // Truncate sets the size, at the home. When it returns nil, no kernel has a page beyond it. If the file

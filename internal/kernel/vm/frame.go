@@ -15,13 +15,15 @@ import (
 // is written.
 type frame struct {
 	riscv.Frame
-	refs int32
 	// merged is set while the frame is in Memory.merged.
 	merged *merging
+	refs   int32
 
-	// Caches: the frame's block in checkpoints, and whether that block is up to date.
-	saved bool
-	key   uint64
+	// Caches: whether the frame's block in checkpoints is up to date, and its key. The rest is for shed.go.
+	saved          bool
+	recent, listed bool
+	key            uint64
+	file           *Object // that the page belongs to, if one does
 }
 
 // zeros stands in for every page that has never been written.
@@ -42,6 +44,10 @@ func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
 	}
 	if !blank {
 		*f.Bytes = *content
+	}
+	if o.id.isFile() {
+		f.file = o
+		m.list(f)
 	}
 	m.frames++
 	m.unsaved++
@@ -80,7 +86,7 @@ func (f *frame) data() []byte {
 	if f == nil {
 		return nil
 	}
-	return slices.Clone(significant(f.Bytes))
+	return slices.Clone(significant(f.page()))
 }
 
 // significant leaves off the zeros at the end of a page, since every byte of a message goes into three logs.
@@ -106,7 +112,9 @@ func (m *Memory) release(f *frame) {
 		m.unsaved--
 	}
 	m.frames--
-	m.node.Core.Free(&f.Frame)
+	if f.file = nil; f.Bytes != nil {
+		m.node.Core.Free(&f.Frame)
+	}
 	if len(m.spareFrames) < mostSpareFrames {
 		m.spareFrames = append(m.spareFrames, f)
 	}
@@ -144,14 +152,17 @@ func (s *Saving) Done() {
 type Loading struct {
 	shelf.Loading
 	Core *riscv.Core
+	// Archive, if it is set, goes on reading the checkpoint's blocks. The pages of files are then left in it.
+	Archive func(key uint64) []byte
 }
 
 // Done ends the loading of m.
 func (l *Loading) Done(m *Memory) {
 	l.Finish()
-	m.lastKey = l.LastKey
+	m.lastKey, m.archive = l.LastKey, l.Archive
 	for _, o := range m.files.Unordered() {
 		o.memory = m
+		o.adoptFrames()
 	}
 }
 
@@ -161,15 +172,28 @@ func (f *frame) Encode(e *codec.Encoder) {
 	if f.key == 0 {
 		f.key = s.NewKey()
 	}
-	if f.saved && !s.Whole {
+	switch {
+	case f.saved && !s.Whole:
 		s.Keep(f.key)
-	} else {
+	case f.Bytes == nil:
+		s.Put(f.key, s.memory.archive(f.key))
+	default:
 		s.Put(f.key, f.Bytes[:])
 	}
 	f.saved = true
 	e.Uint(uint64(f.refs))
 	e.Uint(f.key)
 	e.Uint(f.mergeKey())
+	e.Uint(f.kind())
+}
+
+const frameOfArena, frameOfFile = 0, 1
+
+func (f *frame) kind() uint64 {
+	if f.file != nil {
+		return frameOfFile
+	}
+	return frameOfArena
 }
 
 // Decode is the reverse of Encode.
@@ -181,6 +205,10 @@ func (f *frame) Decode(d *codec.Decoder) {
 	f.refs, f.key, f.saved = int32(d.Uint()), d.Uint(), true
 	if key := d.Uint(); key != 0 {
 		f.merged = &merging{key: key}
+	}
+	if d.Uint() == frameOfFile && l.Archive != nil {
+		l.Name(f.key)
+		return
 	}
 	block := l.Block(f.key)
 	if len(block) != PageSize {

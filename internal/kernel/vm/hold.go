@@ -196,7 +196,7 @@ func (h *holds) wait(t *node.Task, key pageKey) error {
 
 func (m *Memory) checksum(key pageKey) uint64 {
 	if f := m.object(key.Object).pages.get(key.Index).frame; f != nil {
-		return xxh3.Hash(f.Bytes[:])
+		return xxh3.Hash(f.page()[:])
 	}
 	return 0
 }

@@ -61,7 +61,7 @@ func (m *Memory) show(f *frame, write bool) riscv.Page {
 	if write {
 		m.dirty(f)
 	}
-	return riscv.Page{Bytes: f.Bytes, Frame: &f.Frame}
+	return riscv.Page{Bytes: f.page(), Frame: &f.Frame}
 }
 
 // resolveSource finds the page of a mapping's source.
@@ -231,5 +231,5 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 		o.noteStore(key.Index)
 	}
 	f := o.own(key.Index, o.beneath(key.Index))
-	return f.Bytes, f, nil
+	return f.page(), f, nil
 }

@@ -119,7 +119,7 @@ func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 	p := o.pages.at(index)
 	if p.guessed = false; p.frame == nil || p.frame.refs > 1 {
 		if p.frame != nil {
-			beneath = p.frame.Bytes
+			beneath = p.frame.page()
 		}
 		f := o.newFrame(index, beneath)
 		o.flush(span{index, index + 1})

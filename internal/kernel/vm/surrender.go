@@ -44,7 +44,7 @@ func (o *Object) strike(line *pageLine, owner node.ID) {
 func (o *Object) surrender(index uint64, p *page) {
 	returned := returnedPage{Page: pageKey{o.id, index}, StoredAt: o.storedAt}
 	if p.frame != nil {
-		returned.Data = significant(p.frame.Bytes)
+		returned.Data = significant(p.frame.page())
 	}
 	o.memory.node.Tell(o.id.home, surrender{returned, p.tenure})
 	o.letGo(index, p)

@@ -45,6 +45,9 @@ type Memory struct {
 	viewers map[ObjectID][]*Space `codec:"-"`
 	unsaved int                   `codec:"-"` // frames changed since the last checkpoint
 	lastKey uint64                `codec:"-"`
+	// archive reads the last checkpoint, or is nil. resident has the frames that might be shed, and some that are free (shed.go).
+	archive  func(key uint64) []byte `codec:"-"`
+	resident []*frame                `codec:"-"`
 	// The records that were last freed are used again, since fresh ones are never in the processor's caches.
 	spareMapping *Mapping            `codec:"-"`
 	spareArrays  []*[chunkPages]page `codec:"-"`
