@@ -118,6 +118,8 @@ type Hints struct {
 	Questions uint64
 	// Party is the same for machines whose long computations are for the same users. A host shares its cores among the parties.
 	Party uint64
+	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.
+	Size, Spare int64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

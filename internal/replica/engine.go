@@ -197,6 +197,7 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 		e.apply(next)
 	case next.trim:
 		e.machine.Trim()
+		e.inspect()
 	default:
 		return e.publish(e.run(target, next.onlyUrgent))
 	}

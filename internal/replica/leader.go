@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// A kernel that has worked for trimWork is trimmed when it has been idle for trimAfter.
-	trimWork  = 10 * millisecond
-	trimAfter = 5 * second
 	// maxOutbox is how much a kernel may have unacknowledged before its threads are held up.
 	maxOutbox = 64 << 20
 )
@@ -31,7 +28,6 @@ type leader struct {
 	progress progress
 	spare    []output
 	fed      uint64 // the index up to which the engine has been given the log
-	trimmed  int64  // progress.worked at the last Trim
 
 	halted             string
 	waiting            bool  // for a majority
@@ -46,13 +42,14 @@ type leader struct {
 	calendar calendar
 	tracker  tracker
 	saver    saver
+	trimmer  trimmer
 	handback handback
 }
 
 func newLeader(g *group) *leader {
 	l := &leader{
 		g: g, n: g.n, term: g.term, fed: g.store.log.base.index, holdUntil: g.coolOff(),
-		windows: newWindows(g.n, g.store.log, g.seat != 0), tracker: newTracker(g), saver: saver{n: g.n, store: g.store},
+		windows: newWindows(g.n, g.store.log, g.seat != 0), tracker: newTracker(g), saver: saver{n: g.n, store: g.store, size: g.store.log.base.size},
 	}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
@@ -97,7 +94,9 @@ func (l *leader) step() {
 		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)
 	}
 	l.maybePropose()
-	l.maybeTrim()
+	if l.trimmer.due(l.n, &l.progress, l.windows.proposedAt) {
+		l.engine.trim()
+	}
 	l.windows.listen(l.blocked())
 	if l.tracker.step(l.progress.idle && !l.progress.hints.Paced) {
 		l.tracker.chores(l.note(0), l.inFlight(), l.halted != "")
@@ -176,7 +175,7 @@ func (l *leader) feed() {
 			continue
 		}
 		if mine && l.saver.next {
-			j.save = l.saver.order(l.ledgerOfInputs())
+			j.save = l.saver.order(l.ledgerOfInputs(), &l.progress)
 		}
 		l.engine.feed(j, mine)
 	}
@@ -273,13 +272,6 @@ func (l *leader) maybePropose() {
 	}
 	if l.tracker.stillLeads() {
 		l.propose()
-	}
-}
-
-func (l *leader) maybeTrim() {
-	if p := &l.progress; p.idle && p.worked > l.trimmed+trimWork && l.n.reached(l.windows.proposedAt+trimAfter) {
-		l.trimmed = p.worked
-		l.engine.trim()
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 
 	// chainSlack is how much garbage a chain may hold beyond its live size.
 	chainSlack = 4 << 20
+	// shrinkSlack is the same before compression.
+	shrinkSlack = 4 * chainSlack
 )
 
 // saver takes one term's checkpoints.
@@ -44,7 +46,8 @@ type saver struct {
 	logged int64
 	// The last checkpoint was ordered at orderedAt, and took took.
 	orderedAt, took int64
-	blocks          int64 // that it has
+	// It names so many blocks, and the machine had this size.
+	blocks, size int64
 }
 
 func (v *saver) debt(p *progress) int64 { return p.spent - v.before.spent }
@@ -55,6 +58,10 @@ func (v *saver) replayAllowed() int64 {
 	most := int64(v.n.cfg.MaxReplay)
 	return most - min(v.blocks*loadCostPerBlock, most/3)
 }
+
+// shrunk reports that most of what the chain holds is gone from the machine, as when a compiler has ended. That calls for a
+// new chain, however little work there has been: a kernel that stays idle would keep the old one for ever, on three disks.
+func (v *saver) shrunk(p *progress) bool { return v.size > 2*p.hints.Size+shrinkSlack }
 
 // due reports whether the next window is to be saved.
 func (v *saver) due(p *progress, backups []*backup) bool {
@@ -70,7 +77,7 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 	overdue := func(times int64) bool {
 		return v.debt(p) > times*v.replayAllowed() && work > dearRatio*dear || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
-	if !v.wanted && work < cheapRatio*cost && !overdue(1) {
+	if !v.wanted && work < cheapRatio*cost && !overdue(1) && !v.shrunk(p) {
 		return false
 	}
 	// Whatever the estimate says, the kernel does not spend most of its time being saved.
@@ -87,8 +94,8 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 }
 
 // order returns where the engine is to save the window that has just committed, whose ledger has been begun.
-func (v *saver) order(begun *ledger) *chainWriter {
-	if w := v.chain; w == nil || v.wholeWanted || w.tip.size > 2*w.live+chainSlack {
+func (v *saver) order(begun *ledger, p *progress) *chainWriter {
+	if w := v.chain; w == nil || v.wholeWanted || v.shrunk(p) || w.tip.size > 2*w.live+chainSlack {
 		v.dropChain()
 		s := v.store
 		s.growing = v.n.cfg.Rand.Uint64() | 1
@@ -97,7 +104,7 @@ func (v *saver) order(begun *ledger) *chainWriter {
 			tip:  checkpoint{chain: s.growing}, archive: &archive{s.openChain(s.growing), map[uint64]written{}},
 		}
 	}
-	v.saving, v.orderedAt = begun, v.n.now
+	v.saving, v.orderedAt, v.size = begun, v.n.now, p.hints.Size
 	v.next, v.wanted, v.wholeWanted, v.logged = false, false, false, v.headStart()
 	return v.chain
 }
@@ -106,7 +113,8 @@ func (v *saver) order(begun *ledger) *chainWriter {
 func (v *saver) finish(p *progress) {
 	v.chain.finish(v.saving)
 	must(v.chain.err)
-	v.before, v.took, v.blocks = *p, v.n.now-v.orderedAt, v.chain.count
+	v.before, v.took = *p, v.n.now-v.orderedAt
+	v.blocks, v.size = v.chain.count, max(v.size, p.hints.Size)
 	v.syncing = v.n.syncChain(v.store, v.chain.tip.chain)
 }
 

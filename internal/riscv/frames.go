@@ -183,6 +183,7 @@ func (p *framePool) close() {
 type numberSet struct {
 	words, summary []uint64
 	skip           int // so much of summary is zero
+	count          int
 }
 
 func (s *numberSet) add(n int) {
@@ -191,7 +192,7 @@ func (s *numberSet) add(n int) {
 	}
 	s.words[n/64] |= 1 << (n % 64)
 	s.summary[n/64/64] |= 1 << (n / 64 % 64)
-	s.skip = min(s.skip, n/64/64)
+	s.skip, s.count = min(s.skip, n/64/64), s.count+1
 }
 
 // takeLeast returns -1 if the set is empty.
@@ -203,6 +204,7 @@ func (s *numberSet) takeLeast() int {
 			if s.words[w] &= s.words[w] - 1; s.words[w] == 0 {
 				*summary &= *summary - 1
 			}
+			s.count--
 			return n
 		}
 	}

@@ -44,6 +44,9 @@ func (c *Core) Trim() {
 	c.frames.trim()
 }
 
+// Spare is the bytes of free pages that the host still backs.
+func (c *Core) Spare() int64 { return int64(c.frames.used.count+c.frames.idle) * PageSize }
+
 // TrimTo gives free pages back to the host, if the core may have more than so many bytes of pages.
 func (c *Core) TrimTo(bytes uint64) {
 	if uint64(c.frames.touched)*PageSize > bytes {

@@ -1,0 +1,34 @@
+package replica
+
+// A kernel keeps the pages that its last process freed, since they are dear to get from the host again. But a chip has
+// hundreds of kernels, and if each kept what a compiler needs the host would have none left.
+const (
+	// A kernel that has worked for trimWork is trimmed when it has been idle for trimAfter.
+	trimWork  = 10 * millisecond
+	trimAfter = 5 * second
+	// One that has muchSpare is trimmed if it has worked for less than a quarter of a spareTime: it is idle, or waits for a turn.
+	muchSpare = 64 << 20
+	spareTime = 400 * millisecond
+)
+
+// trimmer decides when a leader's machine is trimmed.
+type trimmer struct {
+	worked int64 // progress.worked at the last Trim
+	// While there is muchSpare, the present spareTime ends at judgeAt, and began with progress.spent at spent.
+	judgeAt, spent int64
+}
+
+func (t *trimmer) due(n *Node, p *progress, lastWindow int64) bool {
+	due := p.idle && p.worked > t.worked+trimWork && n.reached(lastWindow+trimAfter)
+	if p.hints.Spare < muchSpare {
+		t.judgeAt = 0
+	} else if t.judgeAt == 0 || n.reached(t.judgeAt) {
+		due = due || t.judgeAt != 0 && p.spent-t.spent < spareTime/4
+		t.judgeAt, t.spent = n.now+spareTime, p.spent
+		n.reached(t.judgeAt) // so that the Node steps then
+	}
+	if due && p.idle {
+		t.worked = p.worked
+	}
+	return due
+}
