@@ -16,8 +16,8 @@ import (
 )
 
 // A kernel that is short of memory borrows allowance (vm/allowance.go) from the others of its pool. Nothing is ever paid
-// back: a lender that is short borrows in its turn. When none has any to lend, calls are refused if files are to blame,
-// and otherwise the largest process of the largest job is killed, wherever it is.
+// back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of files. If that is
+// not enough, calls are refused if files are to blame, and otherwise the largest process of the largest job is killed.
 //
 // Invariant: nothing is refused or killed until every kernel of the pool has answered, and no call is refused on
 // answers that are older than it. So a kernel that is paused or cut off costs time, and never a process.
@@ -74,6 +74,8 @@ type borrower struct {
 	round    node.Round
 	deadline int64
 	forFiles bool
+	// dropping says that this pass has everybody drop their copies of files first, and so do all that follow it.
+	dropping bool
 	// killing says that this pass asks everybody what their jobs hold.
 	killing bool
 	// costs are what the pass before it has found.
@@ -122,7 +124,7 @@ func (b *borrower) begin(n *node.Node) {
 func (b *borrower) askMore(t *node.Task) {
 	count := min(b.round.Len()+1, len(b.unasked))
 	for _, id := range b.unasked[:count] {
-		b.round.Ask(t, id, askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Holdings: b.killing, Costs: b.costs})
+		b.round.Ask(t, id, askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Drop: b.dropping, Holdings: b.killing, Costs: b.costs})
 	}
 	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+lenderPatience
 }
@@ -137,18 +139,21 @@ func (b *borrower) conclude(n *node.Node) {
 		sum.add(l)
 		costs[l.Lender] = l.PerOpenFile
 	}
-	m, killing := vm.Of(n), b.killing
+	m, dropping, killing := vm.Of(n), b.dropping, b.killing
 	filesToBlame := sum.Refusable > sum.Charged/2
 	*b = borrower{}
 	switch {
 	case sum.Bytes > 0: // there may be more
-	case !m.AskedInTime():
+	case filesToBlame && !m.Overdrawn() && !m.Awaited(): // so nobody is refused, and the copies can stay
+		m.Refuse()
+	case !dropping || !m.AskedInTime():
+		b.dropping = true
 	case sum.Allowance < n.PoolSize() || sum.Freeing: // a loan was on its way between two others, or will be possible soon
 		b.deadline = n.Now() + retryGap
 	case filesToBlame && !m.Overdrawn():
 		m.Refuse()
 	case !killing:
-		b.killing, b.costs = true, costs
+		b.dropping, b.killing, b.costs = true, true, costs
 	default:
 		if victim, found := sum.Holdings.Victim(); found {
 			n.Tell(victim.Kernel, evict{victim.PID})
@@ -161,10 +166,10 @@ func (b *borrower) conclude(n *node.Node) {
 
 // askLoan answers with a loan.
 type askLoan struct {
-	Version            int // of the pools
-	Bytes              uint64
-	ForFiles, Holdings bool
-	Costs              caps.Costs
+	Version                  int // of the pools
+	Bytes                    uint64
+	ForFiles, Drop, Holdings bool
+	Costs                    caps.Costs
 }
 
 // A loan may be of no Bytes. The rest describes the lender, as it was before.
@@ -183,7 +188,9 @@ func (r askLoan) Serve(t *node.Task) (any, error) {
 	if r.Version != t.Node.Pools.Version {
 		return loan{Lender: t.Node.ID}, nil // so the allowances do not add up, and the borrower asks again
 	}
-	countOverhead(t.Node)
+	if countOverhead(t.Node); r.Drop {
+		m.DropCopies()
+	}
 	l := loan{
 		Version: r.Version, Lender: t.Node.ID, Allowance: m.Allowance() - m.Debt(), Charged: m.Charged(), Refusable: m.Refusable(),
 		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing(),

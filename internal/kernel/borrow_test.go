@@ -29,6 +29,9 @@ func TestBlame(t *testing.T) {
 	onSmallPool(t, []greed{{args: "freed 0"}, {args: "inodes 1"}, {args: "pipes 6"}})
 }
 
+// Copies of a file's pages are no reason to refuse or kill.
+func TestCopiesMakeWay(t *testing.T) { onSmallPool(t, []greed{{args: "copies 5"}}) }
+
 type greed struct {
 	args  string
 	quota message.Start

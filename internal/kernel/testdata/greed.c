@@ -143,6 +143,23 @@ static void inodes(long mib) {
     for (int cpu = 0; cpu < cpus; cpu++) remove_inodes(cpu, counts[cpu]);
 }
 
+/* A file that fits the chip once can be read on every CPU, again and again. */
+static void copies(long mib) {
+    static long block[16 * PAGE / 8];
+    int fd = OK(open("/tmp/large", O_RDWR | O_CREAT, 0600));
+    long blocks = mib * MIB / sizeof block;
+    for (long n = 0; n < blocks; n++) {
+        for (int i = 0; i < COUNT(block); i += PAGE / 8) block[i] = n + i + 1;
+        CHECK_EQ(write(fd, block, sizeof block), sizeof block);
+    }
+    for (int turn = 0; turn < 2 * cpus; turn++) {
+        on_cpu(turn % cpus);
+        long *file = OK(mmap(NULL, mib * MIB, PROT_READ, MAP_SHARED, fd, 0));
+        for (long i = 0; i < mib * MIB / 8; i += PAGE / 8) CHECK_EQ(file[i], i / COUNT(block) + i % COUNT(block) + 1);
+    }
+    close(fd), OK(unlink("/tmp/large"));
+}
+
 /* A child has next to no pages, and more in pipes than its parent ever has in pages. It is the one to be killed. */
 static void pipes(long mib) {
     static char block[16 * PAGE];
@@ -187,7 +204,7 @@ int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
-        W(keep_on), W(total), W(freed), W(inodes), W(pipes),
+        W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

@@ -149,6 +149,9 @@ func (m *Memory) BeginAsking() { m.allowance.latecomer = false }
 // AskedInTime reports that the pass began after every call that waits for it.
 func (m *Memory) AskedInTime() bool { return !m.allowance.latecomer }
 
+// Awaited reports that some call or thread waits for a loan.
+func (m *Memory) Awaited() bool { return m.allowance.waiters.Waiting() }
+
 // Freeing reports that the pages of some file are about to come free.
 func (m *Memory) Freeing() bool { return m.allowance.destroying > 0 }
 

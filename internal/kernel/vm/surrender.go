@@ -55,3 +55,19 @@ func (o *Object) letGo(index uint64, p *page) {
 	o.demote(index, p, absent)
 	p.lost, p.migratory = false, false // not in a fight
 }
+
+// DropCopies forgets the pages of other kernels' files that this one may only read, and no access is waiting for.
+// A reader need not tell the home.
+func (m *Memory) DropCopies() {
+	for _, o := range m.objects() {
+		if !o.id.isFile() || o.atHome() || o.frames == 0 {
+			continue
+		}
+		o.touch()
+		for index, p := range o.pages.each(everything) {
+			if p.mode == shared && p.frame != nil && !p.kept && p.stay == notPassed && m.holds.find(pageKey{o.id, index}) == nil {
+				o.letGo(index, p)
+			}
+		}
+	}
+}
