@@ -96,7 +96,7 @@ func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }
 func (k *Kernel) Hints() machine.Hints {
 	h := k.sched.Hints()
 	h.Urgent = h.Urgent || k.memory.NextReview() != math.MaxUint64
-	h.Size, h.Spare = int64(k.memory.Charged()), k.node.Core.Spare()
+	h.Size, h.Spare, h.Lasting = int64(k.memory.Charged()), k.node.Core.Spare(), k.memory.NewInFiles()
 	return h
 }
 

@@ -120,6 +120,8 @@ type Hints struct {
 	Party uint64
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.
 	Size, Spare int64
+	// Lasting is how many of the bytes that are Unsaved will probably stay as they are.
+	Lasting int64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

@@ -66,6 +66,11 @@ func slotOf(word uint64) uint64 { return word >> 16 * 0x9e3779b97f4a7c15 >> 56 }
 
 func bytesIn(word uint64) uint64 { return uint64(bits.Len64(word)+7) / 8 }
 
+func isZero(line *[lineSize]byte) bool {
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(line[8*i:]) }
+	return word(0)|word(1)|word(2)|word(3)|word(4)|word(5)|word(6)|word(7) == 0
+}
+
 // packWords writes a bit for each line that is not zero, and then for each such line eight tags of four bits, and its
 // words. A word is its significant bytes or, if that is shorter, a slot and its difference from the word last put there.
 // The inner loop has no branch, since no processor could predict one.
@@ -74,7 +79,7 @@ func packWords(out *[wordsRoom + 8]byte, page *[pageSize]byte) (size int) {
 	lines, at := uint64(0), uint64(8)
 	for l := range pageSize / lineSize {
 		line := (*[lineSize]byte)(page[l*lineSize:])
-		if *line == [lineSize]byte{} {
+		if isZero(line) {
 			continue
 		}
 		tagsAt, tags := at, uint64(0)

@@ -91,52 +91,14 @@ func (m *manifest) code(c *coder) {
 	})
 }
 
-// An archive reads the blocks of a chain's last checkpoint, for as long as its machine may have shed some.
-type archive struct {
-	file   File
-	blocks map[uint64]written
-}
-
-// written is the last that was put under a key. Only its writer knows the digest.
-type written struct {
-	extent
-	digest xxh3.Uint128
-}
-
-// block panics with errDamaged, since a machine may ask for a block anywhere.
-func (a *archive) block(key uint64) []byte {
-	e := a.blocks[key]
-	data, err := readRange(a.file, e.at, e.at+e.size)
-	if err == nil {
-		data, err = readBlock(key, data)
-	}
-	if err != nil {
-		panic(fmt.Errorf("%w: %v", errDamaged, err))
-	}
-	return data
-}
-
-func (a *archive) offerTo(m machine.Machine) {
-	if s, ok := m.(machine.Shedder); ok {
-		s.Shed(a.block)
-	}
-}
-
-func (a *archive) close() {
-	if a != nil {
-		a.file.Close()
-	}
-}
-
 // load puts m in the state of the checkpoint, and returns the length of its window. It fills in the archive, which m goes on using.
 func (k *checkpoint) load(a *archive, m machine.Machine) (length uint64, err error) {
 	var man manifest
 	if err := errors.Join(k.verify(a.file), readPart(a.file, k.manifest, k.ledger, &man)); err != nil {
 		return 0, err
 	}
-	a.blocks = make(map[uint64]written, len(man.blocks))
 	for _, e := range man.blocks {
-		a.blocks[e.key] = written{extent: e}
+		*a.find(e.key) = written{at: e.at, size: e.size}
 	}
 	root, err := s2.Decode(nil, man.root)
 	if err != nil {
@@ -180,7 +142,7 @@ func (w *chainWriter) finish(v coded) {
 
 func (w *chainWriter) save(m machine.Machine, window *Window) {
 	w.tip.position = position{window.Term, window.Index}
-	w.next, w.live = manifest{length: window.Length}, 0
+	w.next, w.live = manifest{length: window.Length, blocks: make([]extent, 0, w.count+w.count/4)}, 0
 	m.Save(w, w.tip.size == 0)
 	w.tip.manifest = w.end()
 	w.finish(&w.next)
@@ -196,10 +158,10 @@ func (w *chainWriter) Root(data []byte) { w.next.root = s2.Encode(nil, data) }
 // stored to, and half of a compiler's have not been.
 func (w *chainWriter) Put(key uint64, data []byte) {
 	digest := xxh3.Hash128Seed(data, w.tip.chain)
-	if old, known := w.archive.blocks[key]; !known || old.digest != digest {
+	if last := w.archive.find(key); last.size == 0 || last.digest != digest {
 		at := w.end()
 		w.buf = appendBlock(w.buf, key, data)
-		w.archive.blocks[key] = written{extent{key, at, w.end() - at}, digest}
+		*last = written{at, w.end() - at, digest}
 	}
 	w.Keep(key)
 	if len(w.buf) >= writeSize {
@@ -208,10 +170,10 @@ func (w *chainWriter) Put(key uint64, data []byte) {
 }
 
 func (w *chainWriter) Keep(key uint64) {
-	e, ok := w.archive.blocks[key]
-	if !ok {
+	e := w.archive.find(key)
+	if e.size == 0 {
 		panic(fmt.Sprintf("the machine keeps block %#x, which it never put", key))
 	}
-	w.next.blocks = append(w.next.blocks, e.extent)
+	w.next.blocks = append(w.next.blocks, extent{key, e.at, e.size})
 	w.live += e.size
 }

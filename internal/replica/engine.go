@@ -122,7 +122,7 @@ const (
 func newEngine(cfg *Config, kernel int, from checkpoint, file File) *Engine {
 	e := &Engine{kernel: kernel, cfg: cfg, from: from}
 	if file != nil {
-		e.archive = &archive{file: file}
+		e.archive = newArchive(file)
 	}
 	e.now = progress{rate: firstRate, timer: never}
 	e.published = e.now

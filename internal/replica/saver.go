@@ -63,6 +63,19 @@ func (v *saver) replayAllowed() int64 {
 // new chain, however little work there has been: a kernel that stays idle would keep the old one for ever, on three disks.
 func (v *saver) shrunk(p *progress) bool { return v.size > 2*p.hints.Size+shrinkSlack }
 
+// owedAnyway reports that most of a checkpoint would be bytes that some later one must hold, so that waiting saves nothing. A
+// kernel that writes files faster than it can save them would otherwise never be saved. Each checkpoint also names every
+// block, so those bytes must be a fair part of all.
+func owedAnyway(p *progress) bool {
+	const leastPart = 32
+	return p.hints.Lasting > p.unsaved/2 && p.hints.Lasting > p.hints.Size/leastPart
+}
+
+// couldShed reports that an idle machine holds much memory that it could give back, if only it had been saved.
+func (v *saver) couldShed(p *progress) bool {
+	return p.idle && p.hints.Lasting > muchSpare/4 && v.n.reached(v.orderedAt+trimAfter)
+}
+
 // due reports whether the next window is to be saved.
 func (v *saver) due(p *progress, backups []*backup) bool {
 	if v.saving != nil {
@@ -77,11 +90,12 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 	overdue := func(times int64) bool {
 		return v.debt(p) > times*v.replayAllowed() && work > dearRatio*dear || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
-	if !v.wanted && work < cheapRatio*cost && !overdue(1) && !v.shrunk(p) {
+	free := v.wanted || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
+	if !free && work < cheapRatio*cost && !overdue(1) && !v.shrunk(p) {
 		return false
 	}
 	// Whatever the estimate says, the kernel does not spend most of its time being saved.
-	if !v.wanted && !v.n.reached(v.orderedAt+min(v.took, 5*second)*dearRatio) {
+	if !free && !v.n.reached(v.orderedAt+min(v.took, 5*second)*dearRatio) {
 		return false
 	}
 	// A backup that is still copying the last checkpoint would never finish one. It gets some time.
@@ -101,7 +115,7 @@ func (v *saver) order(begun *ledger, p *progress) *chainWriter {
 		s.growing = v.n.cfg.Rand.Uint64() | 1
 		v.chain = &chainWriter{
 			file: s.openChain(s.growing),
-			tip:  checkpoint{chain: s.growing}, archive: &archive{s.openChain(s.growing), map[uint64]written{}},
+			tip:  checkpoint{chain: s.growing}, archive: newArchive(s.openChain(s.growing)),
 		}
 	}
 	v.saving, v.orderedAt, v.size = begun, v.n.now, p.hints.Size

@@ -160,6 +160,31 @@ static void copies(long mib) {
     close(fd), OK(unlink("/tmp/large"));
 }
 
+/* Writes a file and leaves it alone. For each line of input it checks the file, and changes it, by a mapping or by calls. */
+static void leave_alone(long mib) {
+    on_cpu(0);
+    int fd = OK(open("/tmp/alone", O_RDWR | O_CREAT, 0600));
+    for (long round = 0;; round++) {
+        long *file = round % 2 ? OK(mmap(NULL, mib * MIB, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0)) : NULL;
+        for (long at = 0, word; at < mib * MIB; at += PAGE) {
+            if (file) CHECK_EQ(file[at / 8]++, at + round);
+            if (!file && round > 0) CHECK_EQ(pread(fd, &word, 8, at), 8), CHECK_EQ(word, at + round);
+            if (!file) word = at + round + 1, CHECK_EQ(pwrite(fd, &word, 8, at), 8);
+        }
+        if (file) OK(munmap(file, mib * MIB));
+        dprintf(1, "round %ld\n", round);
+        if (getchar() != '\n') return;
+    }
+}
+
+/* Holds memory that does not compress, and computes until it has been saved. */
+static void churn(long mib) {
+    long *memory = private_memory(mib * MIB);
+    unsigned long next = 1;
+    for (long i = 0; i < mib * MIB / 8; i++) memory[i] = next = next * 6364136223846793005 + 1;
+    for (volatile long n = 0;; n++) {}
+}
+
 /* A child has next to no pages, and more in pipes than its parent ever has in pages. It is the one to be killed. */
 static void pipes(long mib) {
     static char block[16 * PAGE];
@@ -204,7 +229,7 @@ int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
-        W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies),
+        W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

@@ -47,6 +47,7 @@ func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
 	}
 	if o.id.isFile() {
 		f.file = o
+		m.newInFiles++
 		m.list(f)
 	}
 	m.frames++
@@ -111,6 +112,9 @@ func (m *Memory) release(f *frame) {
 	if !f.saved {
 		m.unsaved--
 	}
+	if f.file != nil && f.key == 0 {
+		m.newInFiles--
+	}
 	m.frames--
 	if f.file = nil; f.Bytes != nil {
 		m.node.Core.Free(&f.Frame)
@@ -131,6 +135,9 @@ func (m *Memory) dirty(f *frame) {
 // Unsaved is how many bytes of frames have changed since the last checkpoint.
 func (m *Memory) Unsaved() int64 { return int64(m.unsaved) * PageSize }
 
+// NewInFiles is how many of those are pages of files that no checkpoint has had.
+func (m *Memory) NewInFiles() int64 { return int64(m.newInFiles) * PageSize }
+
 // Saving is the codec's context while a kernel is saved. Frames go to its Saver as blocks.
 type Saving struct {
 	shelf.Saving
@@ -144,7 +151,7 @@ func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
 
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
 func (s *Saving) Done() {
-	s.memory.unsaved, s.memory.lastKey = 0, s.LastKey
+	s.memory.unsaved, s.memory.newInFiles, s.memory.lastKey = 0, 0, s.LastKey
 	s.memory.node.Core.ProtectAll()
 }
 

@@ -42,9 +42,10 @@ type Memory struct {
 	making map[ObjectID]*makings
 
 	// viewers are the spaces whose TLBs may show a file's pages.
-	viewers map[ObjectID][]*Space `codec:"-"`
-	unsaved int                   `codec:"-"` // frames changed since the last checkpoint
-	lastKey uint64                `codec:"-"`
+	viewers    map[ObjectID][]*Space `codec:"-"`
+	unsaved    int                   `codec:"-"` // frames changed since the last checkpoint
+	newInFiles int                   `codec:"-"` // those of them that are new, and belong to files
+	lastKey    uint64                `codec:"-"`
 	// archive reads the last checkpoint, or is nil. resident has the frames that might be shed, and some that are free (shed.go).
 	archive  func(key uint64) []byte `codec:"-"`
 	resident []*frame                `codec:"-"`
