@@ -62,6 +62,8 @@ type Table struct {
 	roots   map[PID]*Root
 	groups  map[PID]*group
 	watched map[PID]*pidFD
+	// Vacated are the kernels on which children of processes here have ended long computations, the latest last: see vacated.go.
+	Vacated []node.ID
 }
 
 type traveller struct {

@@ -57,6 +57,9 @@ func (r report) Serve(t *node.Task) (any, error) {
 		return nil, nil // news of a stop that took a longer way
 	}
 	c.ended, c.status, c.cost, c.uid, c.peak = ended, r.Status, r.Cost, r.UID, r.Peak
+	if ended && t.From != k.node.ID {
+		k.noteVacated(t.From, r.Cost)
+	}
 	if !slices.Contains(p.reports, r.Child) {
 		p.reports = append(p.reports, r.Child)
 	}

@@ -107,6 +107,9 @@ func (r *seek) suits(load int) bool {
 // choose returns the most promising kernel that a search has not seen: the least loaded, then the
 // fastest, then one known to be so, which is also likely to have warm caches.
 func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
+	if id, found := s.takeVacated(r); found {
+		return id, true
+	}
 	n, now := s.node, s.node.Now()
 	allowed := proc.Context{Affinity: r.Affinity, Needs: r.Needs}
 	var bestRank [3]int64
@@ -143,6 +146,23 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 		n.NoteLoad(best, int(bestRank[0])+1)
 	}
 	return best, found
+}
+
+// takeVacated is the first choice for a new process that may run anywhere (proc/vacated.go).
+func (s *Scheduler) takeVacated(r *seek) (_ node.ID, found bool) {
+	n, vacated := s.node, &s.table.Vacated
+	if r.Join || r.Affinity != nil || len(r.Seen) != 1 {
+		return 0, false
+	}
+	for len(*vacated) > 0 {
+		id := (*vacated)[len(*vacated)-1]
+		*vacated = (*vacated)[:len(*vacated)-1]
+		if allowed := (proc.Context{Needs: r.Needs}); n.LoadOf(id).Load == 0 && allowed.MayRunOn(n, id) {
+			n.NoteLoad(id, 1)
+			return id, true
+		}
+	}
+	return 0, false
 }
 
 // A Search is one attempt to reserve room for a thread, made by the kernel that has it.

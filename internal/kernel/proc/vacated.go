@@ -1,0 +1,25 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
+
+// A build keeps a fixed number of children going. If each went to any idle kernel, every host would be sent as many as the
+// next, and they would pile up on the slowest until its memory was gone. So a new child goes where the last one ended: a host
+// gets work as fast as it finishes it. On one host it is better to look for the fastest core.
+
+const (
+	longComputation = 1 << 30 // ticks
+	mostVacated     = 256
+)
+
+func (k *Table) noteVacated(id node.ID, cost Cost) {
+	if !k.node.Config.ManyHosts || cost.User < longComputation {
+		return
+	}
+	k.Vacated = slices.DeleteFunc(k.Vacated, func(other node.ID) bool { return other == id })
+	k.Vacated = append(k.Vacated[max(0, len(k.Vacated)+1-mostVacated):], id)
+	k.node.NoteLoad(id, max(k.node.LoadOf(id).Load-1, 0)) // its word still counted the child
+}
