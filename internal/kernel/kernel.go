@@ -44,7 +44,7 @@ type Kernel struct {
 	rootSize int
 	blocks   int // that it named
 	// archive is the last that Shed was given.
-	archive func(key uint64) []byte
+	archive machine.Archive
 }
 
 // New returns kernel id in its first state.
@@ -164,7 +164,7 @@ func (k *Kernel) Trim() {
 }
 
 // Shed implements machine.Shedder.
-func (k *Kernel) Shed(archive func(key uint64) []byte) {
+func (k *Kernel) Shed(archive machine.Archive) {
 	k.archive = archive
 	k.memory.Shed(archive)
 }

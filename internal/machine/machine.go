@@ -98,9 +98,21 @@ type Machine interface {
 
 // A Shedder is a Machine that can do without its own copy of some blocks.
 type Shedder interface {
-	// Shed may follow a Save, or come before Load. Until the next Shed, archive returns the blocks of that checkpoint, so the
-	// machine may leave them out of the host's memory. It changes nothing else. archive panics if the disk has failed.
-	Shed(archive func(key uint64) []byte)
+	// Shed may follow a Save, or come before Load. Until the next Shed, the archive has the blocks of that checkpoint, so the
+	// machine may leave them out of the host's memory. It changes nothing else.
+	Shed(a Archive)
+}
+
+// An Archive reads the blocks of a checkpoint. It panics if the disk has failed.
+type Archive interface {
+	// Read copies each block to a place of just its size. Many are read side by side.
+	Read(places ...Place)
+}
+
+// A Place is where a block is to go.
+type Place struct {
+	Key  uint64
+	Into []byte
 }
 
 // Hints lets a crowded host choose when to run a machine. They may be ignored.

@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/machine"
+	"rookery/internal/parallel"
 )
 
 // An archive reads the blocks of a chain's last checkpoint, for as long as its machine may have shed some.
@@ -39,22 +44,57 @@ func (a *archive) find(key uint64) *written {
 	return &a.lastRun[key%runLength]
 }
 
-// block panics with errDamaged, since a machine may ask for a block anywhere.
+// block and Read panic with errDamaged, since a machine may ask for a block anywhere.
 func (a *archive) block(key uint64) []byte {
-	e := a.find(key)
-	data, err := readRange(a.file, e.at, e.at+e.size)
-	if err == nil {
-		data, err = readBlock(key, data)
+	data, err := a.read(new(blockBuffer), key, a.find(key), nil)
+	mustBeWhole(err)
+	return data
+}
+
+// Read implements machine.Archive. A take-over waits for it, and most of its time goes on getting fresh pages from the host.
+func (a *archive) Read(places ...machine.Place) {
+	const readers, batch = 8, 512
+	found := make([]*written, len(places))
+	for i, p := range places {
+		found[i] = a.find(p.Key)
 	}
+	readBatch := func(number int) error {
+		buf := blockBuffers.Get().(*blockBuffer)
+		defer blockBuffers.Put(buf)
+		for i := number * batch; i < min(len(places), (number+1)*batch); i++ {
+			p := places[i]
+			if data, err := a.read(buf, p.Key, found[i], p.Into); err != nil || len(data) != len(p.Into) {
+				return cmp.Or(err, errors.New("a block has the wrong size"))
+			}
+		}
+		return nil
+	}
+	if len(places) <= batch {
+		mustBeWhole(readBatch(0))
+		return
+	}
+	mustBeWhole(parallel.Each((len(places)+batch-1)/batch, readers, readBatch))
+}
+
+var blockBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
+
+func (a *archive) read(buf *blockBuffer, key uint64, where *written, into []byte) ([]byte, error) {
+	stored := slices.Grow(buf[:0], int(where.size))[:where.size]
+	if err := readFull(a.file, stored, where.at); err != nil {
+		return nil, err
+	}
+	return readBlock(key, stored, into)
+}
+
+func mustBeWhole(err error) {
 	if err != nil {
 		panic(fmt.Errorf("%w: %v", errDamaged, err))
 	}
-	return data
 }
 
 func (a *archive) offerTo(m machine.Machine) {
 	if s, ok := m.(machine.Shedder); ok {
-		s.Shed(a.block)
+		s.Shed(a)
 	}
 }
 

@@ -47,18 +47,23 @@ func appendBlock(buf []byte, key uint64, data []byte) []byte {
 	return binary.LittleEndian.AppendUint32(buf, checksum(uint32(key), buf[start:]))
 }
 
-// readBlock is the reverse of appendBlock.
-func readBlock(key uint64, stored []byte) ([]byte, error) {
+// A blockBuffer has room for any page as it is stored.
+type blockBuffer [1 + wordsRoom + 8]byte
+
+// readBlock is the reverse of appendBlock. It uses into if that is large enough.
+func readBlock(key uint64, stored, into []byte) ([]byte, error) {
 	end := len(stored) - 4
 	if end < 1 || binary.LittleEndian.Uint32(stored[end:]) != checksum(uint32(key), stored[:end]) {
 		return nil, errors.New("a block has the wrong checksum")
 	}
 	if stored[0] == formS2 {
-		return s2.Decode(nil, stored[1:end])
+		return s2.Decode(into, stored[1:end])
 	}
-	var packed [wordsRoom + 8]byte
-	copy(packed[:], stored[1:end])
-	return unpackWords(&packed)[:], nil
+	// What follows the words is read with them, and masked off.
+	words := slices.Grow(stored, max(0, len(blockBuffer{})-len(stored)))[1:len(blockBuffer{})]
+	page := slices.Grow(into[:0], pageSize)[:pageSize]
+	unpackWords((*[pageSize]byte)(page), (*[wordsRoom + 8]byte)(words))
+	return page, nil
 }
 
 // slotOf says where a word is remembered. Words that differ only in their low bytes share a slot.
@@ -115,9 +120,10 @@ var byTag = func() (table [16]struct{ length, code, near uint64 }) {
 	return table
 }()
 
-func unpackWords(in *[wordsRoom + 8]byte) *[pageSize]byte {
+func unpackWords(page *[pageSize]byte, in *[wordsRoom + 8]byte) {
 	var recent [256]uint64
-	page, at := new([pageSize]byte), uint64(8)
+	at := uint64(8)
+	clear(page[:])
 	for lines := binary.LittleEndian.Uint64(in[:]); lines != 0; lines &= lines - 1 {
 		line := (*[lineSize]byte)(page[bits.TrailingZeros64(lines)*lineSize:])
 		tags := binary.LittleEndian.Uint32(in[at%wordsRoom:])
@@ -130,5 +136,4 @@ func unpackWords(in *[wordsRoom + 8]byte) *[pageSize]byte {
 			binary.LittleEndian.PutUint64(line[i:], word)
 		}
 	}
-	return page
 }

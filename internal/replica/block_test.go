@@ -35,14 +35,14 @@ func TestBlocksComeBack(t *testing.T) {
 		}
 		stored := appendBlock([]byte("before"), key, data)[len("before"):]
 		forms[stored[0]]++
-		if got, err := readBlock(key, stored); err != nil || !bytes.Equal(got, data) {
+		if got, err := readBlock(key, stored, nil); err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("block %d, of form %d, has changed: %v", key, stored[0], err)
 		}
-		if _, err := readBlock(key+1, stored); err == nil {
+		if _, err := readBlock(key+1, stored, nil); err == nil {
 			t.Fatalf("block %d passes for another", key)
 		}
 		stored[r.IntN(len(stored))] ^= 1 << r.IntN(8)
-		if _, err := readBlock(key, stored); err == nil {
+		if _, err := readBlock(key, stored, nil); err == nil {
 			t.Fatalf("damage to block %d goes unseen", key)
 		}
 	}

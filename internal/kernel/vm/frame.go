@@ -142,11 +142,12 @@ func (m *Memory) NewInFiles() int64 { return int64(m.newInFiles) * PageSize }
 type Saving struct {
 	shelf.Saving
 	memory *Memory
+	page   [PageSize]byte // scratch
 }
 
 // Save begins a checkpoint.
 func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
-	return &Saving{shelf.Saving{Saver: w, Whole: whole, LastKey: m.lastKey}, m}
+	return &Saving{Saving: shelf.Saving{Saver: w, Whole: whole, LastKey: m.lastKey}, memory: m}
 }
 
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
@@ -159,12 +160,17 @@ func (s *Saving) Done() {
 type Loading struct {
 	shelf.Loading
 	Core *riscv.Core
-	// Archive, if it is set, goes on reading the checkpoint's blocks. The pages of files are then left in it.
-	Archive func(key uint64) []byte
+	// Archive, if it is set, goes on reading the checkpoint's blocks. The pages of files are then left in it, and
+	// the others are read all at once, at the end.
+	Archive machine.Archive
+	unread  []machine.Place
 }
 
 // Done ends the loading of m.
 func (l *Loading) Done(m *Memory) {
+	if l.Archive != nil {
+		l.Archive.Read(l.unread...)
+	}
 	l.Finish()
 	m.lastKey, m.archive = l.LastKey, l.Archive
 	for _, o := range m.files.Unordered() {
@@ -183,7 +189,8 @@ func (f *frame) Encode(e *codec.Encoder) {
 	case f.saved && !s.Whole:
 		s.Keep(f.key)
 	case f.Bytes == nil:
-		s.Put(f.key, s.memory.archive(f.key))
+		s.memory.archive.Read(machine.Place{Key: f.key, Into: s.page[:]})
+		s.Put(f.key, s.page[:])
 	default:
 		s.Put(f.key, f.Bytes[:])
 	}
@@ -213,8 +220,12 @@ func (f *frame) Decode(d *codec.Decoder) {
 	if key := d.Uint(); key != 0 {
 		f.merged = &merging{key: key}
 	}
-	if d.Uint() == frameOfFile && l.Archive != nil {
-		l.Name(f.key)
+	kind := d.Uint()
+	if l.Archive != nil {
+		if l.Name(f.key); kind == frameOfArena {
+			l.Core.Alloc(&f.Frame, false)
+			l.unread = append(l.unread, machine.Place{Key: f.key, Into: f.Bytes[:]})
+		}
 		return
 	}
 	block := l.Block(f.key)

@@ -1,6 +1,10 @@
 package vm
 
-import "slices"
+import (
+	"slices"
+
+	"rookery/internal/machine"
+)
 
 // The last checkpoint has every page of every file that has not changed since. So a page that nobody has used for a
 // while is shed: its frame gives its memory back, and reads the block again when it is next wanted. That is a cache like any
@@ -19,9 +23,8 @@ func (f *frame) page() *[PageSize]byte {
 }
 
 func (m *Memory) bringBack(f *frame) {
-	block := m.archive(f.key)
 	m.node.Core.Alloc(&f.Frame, false)
-	*f.Bytes = [PageSize]byte(block)
+	m.archive.Read(machine.Place{Key: f.key, Into: f.Bytes[:]})
 	m.list(f)
 }
 
@@ -32,7 +35,7 @@ func (m *Memory) list(f *frame) {
 }
 
 // Shed follows a checkpoint, whose blocks archive reads. It sheds the pages that have not been used since the one before.
-func (m *Memory) Shed(archive func(key uint64) []byte) {
+func (m *Memory) Shed(archive machine.Archive) {
 	m.archive = archive
 	m.shedUnused()
 }

@@ -3,6 +3,7 @@ package vm
 import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
+	"rookery/internal/machine"
 	"rookery/internal/riscv"
 )
 
@@ -47,8 +48,8 @@ type Memory struct {
 	newInFiles int                   `codec:"-"` // those of them that are new, and belong to files
 	lastKey    uint64                `codec:"-"`
 	// archive reads the last checkpoint, or is nil. resident has the frames that might be shed, and some that are free (shed.go).
-	archive  func(key uint64) []byte `codec:"-"`
-	resident []*frame                `codec:"-"`
+	archive  machine.Archive `codec:"-"`
+	resident []*frame        `codec:"-"`
 	// The records that were last freed are used again, since fresh ones are never in the processor's caches.
 	spareMapping *Mapping            `codec:"-"`
 	spareArrays  []*[chunkPages]page `codec:"-"`
