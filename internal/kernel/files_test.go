@@ -42,8 +42,11 @@ func useFiles(guest *program, name string, seed uint64, round int) error {
 	return nil
 }
 
-// Every simulation checks that no change to a record escapes the checkpoints.
-func init() { shelf.Doubt() }
+// Every simulation checks that no change to a record escapes the checkpoints, and that shed pages come back.
+func init() {
+	shelf.Doubt()
+	vm.ShedAtOnce()
+}
 
 // sizes is a machine.Saver that counts the bytes of records, and not those of pages.
 type sizes struct{ bytes int }

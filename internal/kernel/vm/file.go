@@ -169,7 +169,7 @@ func (o *Object) writable(index uint64) *[PageSize]byte {
 func (m *Memory) modify(f *frame) *[PageSize]byte {
 	bytes := f.page()
 	m.dirty(f)
-	m.node.Core.Modify(&f.Frame)
+	m.node.Core.Modify(&f.core)
 	return bytes
 }
 

@@ -44,7 +44,9 @@ func (o *Object) Trace(f *footprint.Footprint, offset uint64) {
 	p, at := &o.pages.chunks[i].pages[offset>>pageShift%chunkPages], offset%PageSize
 	if footprint.Add(f, p); p.frame != nil {
 		footprint.Add(f, p.frame)
-		footprint.AddSlice(f, p.frame.Bytes[at-min(at, around):min(at+around, PageSize)])
+		if bytes := p.frame.core.Bytes; bytes != nil {
+			footprint.AddSlice(f, bytes[at-min(at, around):min(at+around, PageSize)])
+		}
 	}
 	if o.space == nil {
 		footprint.Add(f, o)

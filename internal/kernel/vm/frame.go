@@ -14,7 +14,8 @@ import (
 // A frame holds the bytes of a page on this kernel. One with several references is copied before it
 // is written.
 type frame struct {
-	riscv.Frame
+	// core has no Bytes while the frame is shed, so they are read through page.
+	core riscv.Frame
 	// merged is set while the frame is in Memory.merged.
 	merged *merging
 	refs   int32
@@ -38,12 +39,12 @@ func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
 	m, f := o.memory, o.memory.frameRecord()
 	blank := content == nil || content == &zeros
 	if o.space != nil && o.frames >= fewFrames {
-		o.space.View().Alloc(&f.Frame, index<<pageShift, blank)
+		o.space.View().Alloc(&f.core, index<<pageShift, blank)
 	} else {
-		m.node.Core.Alloc(&f.Frame, blank)
+		m.node.Core.Alloc(&f.core, blank)
 	}
 	if !blank {
-		*f.Bytes = *content
+		*f.core.Bytes = *content
 	}
 	if o.id.isFile() {
 		f.file = o
@@ -78,7 +79,7 @@ func (o *Object) frameOf(index uint64, data []byte) *frame {
 		return o.newFrame(index, (*[PageSize]byte)(data))
 	}
 	f := o.newFrame(index, nil)
-	copy(f.Bytes[:], data)
+	copy(f.core.Bytes[:], data)
 	return f
 }
 
@@ -116,8 +117,8 @@ func (m *Memory) release(f *frame) {
 		m.newInFiles--
 	}
 	m.frames--
-	if f.file = nil; f.Bytes != nil {
-		m.node.Core.Free(&f.Frame)
+	if f.file = nil; f.core.Bytes != nil {
+		m.node.Core.Free(&f.core)
 	}
 	if len(m.spareFrames) < mostSpareFrames {
 		m.spareFrames = append(m.spareFrames, f)
@@ -188,11 +189,11 @@ func (f *frame) Encode(e *codec.Encoder) {
 	switch {
 	case f.saved && !s.Whole:
 		s.Keep(f.key)
-	case f.Bytes == nil:
+	case f.core.Bytes == nil:
 		s.memory.archive.Read(machine.Place{Key: f.key, Into: s.page[:]})
 		s.Put(f.key, s.page[:])
 	default:
-		s.Put(f.key, f.Bytes[:])
+		s.Put(f.key, f.core.Bytes[:])
 	}
 	f.saved = true
 	e.Uint(uint64(f.refs))
@@ -223,8 +224,8 @@ func (f *frame) Decode(d *codec.Decoder) {
 	kind := d.Uint()
 	if l.Archive != nil {
 		if l.Name(f.key); kind == frameOfArena {
-			l.Core.Alloc(&f.Frame, false)
-			l.unread = append(l.unread, machine.Place{Key: f.key, Into: f.Bytes[:]})
+			l.Core.Alloc(&f.core, false)
+			l.unread = append(l.unread, machine.Place{Key: f.key, Into: f.core.Bytes[:]})
 		}
 		return
 	}
@@ -232,6 +233,6 @@ func (f *frame) Decode(d *codec.Decoder) {
 	if len(block) != PageSize {
 		d.Fail(errors.New("the checkpoint lacks a page"))
 	}
-	l.Core.Alloc(&f.Frame, false)
-	copy(f.Bytes[:], block)
+	l.Core.Alloc(&f.core, false)
+	copy(f.core.Bytes[:], block)
 }

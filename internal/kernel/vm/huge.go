@@ -46,7 +46,7 @@ func (o *Object) isUsed(s span) bool {
 	const samples, mostBlank = 8, 2
 	blank := 0
 	for index := s.First; index < s.End && blank <= mostBlank; index += (s.End - s.First) / samples {
-		if f := o.pages.get(index).frame; f == nil || *f.Bytes == zeros {
+		if f := o.pages.get(index).frame; f == nil || *f.page() == zeros {
 			blank++
 		}
 	}

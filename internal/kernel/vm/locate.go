@@ -61,7 +61,7 @@ func (m *Memory) show(f *frame, write bool) riscv.Page {
 	if write {
 		m.dirty(f)
 	}
-	return riscv.Page{Bytes: f.page(), Frame: &f.Frame}
+	return riscv.Page{Bytes: f.page(), Frame: &f.core}
 }
 
 // resolveSource finds the page of a mapping's source.
@@ -192,7 +192,7 @@ func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Acce
 	}
 	var bytes *[PageSize]byte
 	if p.frame != nil {
-		bytes = p.frame.Bytes
+		bytes = p.frame.page()
 	} else if bytes, _, err = x.locateSource(m, addr, false); err != nil {
 		return nil, nil, err
 	}
@@ -200,7 +200,7 @@ func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Acce
 		return bytes, nil, nil
 	}
 	f := a.pages.own(index, bytes)
-	return f.Bytes, f, nil
+	return f.page(), f, nil
 }
 
 func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize]byte, *frame, error) {

@@ -35,10 +35,10 @@ func (f *frame) mergeKey() uint64 {
 // diffFrom returns diffOf the frame and base. The caller must not change it.
 func (f *frame) diffFrom(base *[PageSize]byte) diff {
 	if f.merged == nil {
-		return diffOf(f.Bytes, base)
+		return diffOf(f.page(), base)
 	}
 	if f.merged.base != base {
-		f.merged.base, f.merged.diff = base, diffOf(f.Bytes, base)
+		f.merged.base, f.merged.diff = base, diffOf(f.page(), base)
 	}
 	return f.merged.diff
 }

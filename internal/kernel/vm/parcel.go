@@ -103,6 +103,6 @@ func (o *Object) patchedFrame(moved movedPage, base *[PageSize]byte) *frame {
 		return o.frameOf(moved.index, moved.diff)
 	}
 	f := o.newFrame(moved.index, base)
-	moved.diff.patch(f.Bytes)
+	moved.diff.patch(f.page())
 	return f
 }

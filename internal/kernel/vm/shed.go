@@ -12,19 +12,24 @@ import (
 //
 // Invariant: a frame that has no Bytes is saved, belongs to a file, and is in no TLB. Every other frame of a file is in Memory.resident.
 
+var shedsAtOnce bool
+
+// ShedAtOnce is for tests. It has every checkpoint shed all that it can.
+func ShedAtOnce() { shedsAtOnce = true }
+
 // page returns the bytes of a frame that may be a file's.
 func (f *frame) page() *[PageSize]byte {
 	if f.file != nil {
-		if f.recent = true; f.Bytes == nil {
+		if f.recent = true; f.core.Bytes == nil {
 			f.file.memory.bringBack(f)
 		}
 	}
-	return f.Bytes
+	return f.core.Bytes
 }
 
 func (m *Memory) bringBack(f *frame) {
-	m.node.Core.Alloc(&f.Frame, false)
-	m.archive.Read(machine.Place{Key: f.key, Into: f.Bytes[:]})
+	m.node.Core.Alloc(&f.core, false)
+	m.archive.Read(machine.Place{Key: f.key, Into: f.core.Bytes[:]})
 	m.list(f)
 }
 
@@ -37,7 +42,9 @@ func (m *Memory) list(f *frame) {
 // Shed follows a checkpoint, whose blocks archive reads. It sheds the pages that have not been used since the one before.
 func (m *Memory) Shed(archive machine.Archive) {
 	m.archive = archive
-	m.shedUnused()
+	if m.shedUnused(); shedsAtOnce {
+		m.shedUnused()
+	}
 }
 
 // ShedAll is for a kernel that has been idle.
@@ -55,7 +62,7 @@ func (m *Memory) shedUnused() {
 			return false
 		}
 		if f.listed = false; f.file != nil {
-			m.node.Core.Free(&f.Frame)
+			m.node.Core.Free(&f.core)
 		}
 		return true
 	})
@@ -65,7 +72,7 @@ func (m *Memory) shedUnused() {
 func (o *Object) adoptFrames() {
 	for _, p := range o.pages.each(everything) {
 		if f := p.frame; f != nil {
-			if f.file = o; f.Bytes != nil {
+			if f.file = o; f.core.Bytes != nil {
 				o.memory.list(f)
 			}
 		}
