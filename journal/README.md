@@ -18,6 +18,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [local-calls.md](local-calls.md): what a call that sends no message costs when the caches are cold, and the quick paths.
 - [workday.md](workday.md): a build beside that day, and when a loop may preempt a compiler.
 - [windows-and-checkpoints.md](windows-and-checkpoints.md): how long a window is, and how often a checkpoint is taken.
+- [large-heaps.md](large-heaps.md): what checkpoints of C++ compilers cost, 256 of them on 32 cores, files that leave memory, and all of LLVM.
 - [noticing-failure.md](noticing-failure.md): noticing a failure with no heartbeats, and without causing one.
 - [recovery.md](recovery.md): recovering a lost quorum with Raft's own machinery.
 - [salvage.md](salvage.md): reading the jobs' files from a chip that cannot start.

@@ -21,7 +21,7 @@ Only this was built. These were set aside by argument:
 **How it differs from placing pages.** On the real chip a core's memory is its own, and a large process would have to keep pages on other cores and fault
 them back. Here the pages stay in the instance that uses them, and only the right to have them moves. On one host that is the same memory, and each page that was sent
 would also go through three logs. The price: a report shows none of the traffic that the real chip would have for such a process; one process cannot use
-the memory of several hosts; one kernel's checkpoint, and so its take-over, grows with what it has borrowed; and files that nobody uses stay in the host's memory.
+the memory of several hosts; and one kernel's checkpoint, and so its take-over, grows with what it has borrowed. Files that nobody uses [leave the host's memory](large-heaps.md#files-that-nobody-uses).
 
 ## When there is none left
 The kernel that finds the pool dry is often not the one to blame. So the answers say what each kernel holds. If it is mostly files, the write gets ENOSPC, and lenders keep an
@@ -35,6 +35,9 @@ Three wrong outcomes were found later, and `TestBlame` has each.
   no call is refused on answers that are older than the call.
 - Inodes were counted once a window, and a lender's own files could take the eighth that it had kept. So empty files could overdraw a kernel, and some process died for it.
 - A pipe's bytes counted for nobody. Now the pass that finds the pool dry learns what an open file keeps on average at each home, and the pass that picks the victim charges that for each descriptor.
+
+A fourth came from copies. A file of 5 MiB that four kernels had read filled a pool of 16, and its reader was killed. Now a pass that finds nothing is followed by one in which all drop
+their copies of files (`TestCopiesMakeWay`).
 
 Files stay when their writer is killed. So a process that outgrows the last eighth of a chip full of files is still the one to die, as on Linux with a full tmpfs.
 

@@ -137,8 +137,8 @@ type Hints struct {
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint
-// consists of the blocks that were put or kept; all others are dead. Slices are valid only during
-// the call. Keys are private to one chain of checkpoints, which starts with a whole one.
+// consists of the blocks that were put or kept; all others are dead. Slices must stay as they are
+// until Save returns, and no longer. No key comes twice. Keys are private to one chain of checkpoints, which starts with a whole one.
 type Saver interface {
 	Root(data []byte)
 	Put(key uint64, data []byte)

@@ -3,11 +3,13 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/machine"
+	"rookery/internal/parallel"
 )
 
 // checkpoint names the state of a kernel just after it applied the window at position: a committed
@@ -33,11 +35,8 @@ func (k *checkpoint) code(c *coder) {
 	number(c, &k.sum)
 }
 
-// A chain is read and sent chunkSize bytes at a time, and written writeSize.
-const (
-	chunkSize = 256 << 10
-	writeSize = 256 << 10
-)
+// A chain is read and sent chunkSize bytes at a time.
+const chunkSize = 256 << 10
 
 var errDamaged = errors.New("the checkpoint is damaged")
 
@@ -112,39 +111,35 @@ func (k *checkpoint) load(a *archive, m machine.Machine) (length uint64, err err
 // is ordered until the engine reports it, and otherwise to the leader, who adds the ledger.
 type chainWriter struct {
 	file File
-	// tip is the checkpoint being written. Its size and sum cover what has been flushed.
+	// tip is the checkpoint being written. Its size and sum cover what has been written.
 	tip checkpoint
 	// The archive has the file open a second time, since it is the engine's for good.
 	archive *archive
 	next    manifest
 	live    int64 // bytes that the last checkpoint needs
 	count   int64 // and blocks
-	buf     []byte
+	put     []putBlock
+	packed  [packers][]byte
 	err     error
 }
 
-func (w *chainWriter) end() int64 { return w.tip.size + int64(len(w.buf)) }
-
-func (w *chainWriter) flush() {
-	if w.err == nil {
-		_, w.err = w.file.WriteAt(w.buf, w.tip.size)
+func (w *chainWriter) write(data []byte) {
+	if w.err == nil && len(data) > 0 {
+		_, w.err = w.file.WriteAt(data, w.tip.size)
 	}
-	w.tip.size, w.tip.sum = w.end(), checksum(w.tip.sum, w.buf)
-	w.buf = w.buf[:0]
+	w.tip.size, w.tip.sum = w.tip.size+int64(len(data)), checksum(w.tip.sum, data)
 }
 
 // finish writes the record that ends the engine's part or the leader's.
-func (w *chainWriter) finish(v coded) {
-	w.buf = appendRecord(w.buf, v)
-	w.flush()
-	w.buf = reuse(w.buf)
-}
+func (w *chainWriter) finish(v coded) { w.write(appendRecord(nil, v)) }
 
 func (w *chainWriter) save(m machine.Machine, window *Window) {
 	w.tip.position = position{window.Term, window.Index}
 	w.next, w.live = manifest{length: window.Length, blocks: make([]extent, 0, w.count+w.count/4)}, 0
 	m.Save(w, w.tip.size == 0)
-	w.tip.manifest = w.end()
+	w.writePut()
+	w.put, w.packed = nil, [packers][]byte{}
+	w.tip.manifest = w.tip.size
 	w.finish(&w.next)
 	w.tip.ledger = w.tip.size
 	w.live += w.tip.ledger - w.tip.manifest
@@ -154,19 +149,59 @@ func (w *chainWriter) save(m machine.Machine, window *Window) {
 // Root is part of machine.Saver, as are Put and Keep.
 func (w *chainWriter) Root(data []byte) { w.next.root = s2.Encode(nil, data) }
 
-// Put writes only a block that differs from the one that the chain has. A machine knows only which pages may have been
-// stored to, and half of a compiler's have not been.
+// A putBlock has been put, and is yet to be written.
+type putBlock struct {
+	key  uint64
+	data []byte
+	last *written
+	// size is what it has been compressed to, or zero if the chain has it already.
+	size int64
+}
+
+// The kernel stands still while it is saved, so a large checkpoint is compressed in pieces of pieceBlocks, packers at a time.
+const packers, pieceBlocks = 4, 512
+
 func (w *chainWriter) Put(key uint64, data []byte) {
-	digest := xxh3.Hash128Seed(data, w.tip.chain)
-	if last := w.archive.find(key); last.size == 0 || last.digest != digest {
-		at := w.end()
-		w.buf = appendBlock(w.buf, key, data)
-		*last = written{at, w.end() - at, digest}
+	if w.put = append(w.put, putBlock{key: key, data: data, last: w.archive.find(key)}); len(w.put) == packers*pieceBlocks {
+		w.writePut()
 	}
-	w.Keep(key)
-	if len(w.buf) >= writeSize {
-		w.flush()
+}
+
+func (w *chainWriter) writePut() {
+	pieces := slices.Collect(slices.Chunk(w.put, pieceBlocks))
+	pack := func(i int) error {
+		w.packed[i] = w.pack(w.packed[i][:0], pieces[i])
+		return nil
 	}
+	if len(pieces) == 1 {
+		_ = pack(0)
+	} else {
+		_ = parallel.Each(len(pieces), packers, pack) // it cannot fail
+	}
+	for i, piece := range pieces {
+		at := w.tip.size
+		for _, b := range piece {
+			if b.size > 0 {
+				b.last.at, b.last.size, at = at, b.size, at+b.size
+			}
+			w.Keep(b.key)
+		}
+		w.write(w.packed[i])
+	}
+	w.put = w.put[:0]
+}
+
+// pack leaves out the blocks that are as the chain has them. A machine knows only which pages may have been
+// stored to, and half of a compiler's have not been.
+func (w *chainWriter) pack(buf []byte, piece []putBlock) []byte {
+	for i := range piece {
+		b, before := &piece[i], len(buf)
+		if digest := xxh3.Hash128Seed(b.data, w.tip.chain); b.last.size == 0 || b.last.digest != digest {
+			buf = appendBlock(buf, b.key, b.data)
+			b.size, b.last.digest = int64(len(buf)-before), digest
+		}
+	}
+	return buf
 }
 
 func (w *chainWriter) Keep(key uint64) {

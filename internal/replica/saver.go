@@ -16,7 +16,8 @@ const (
 	dearRatio    = 4
 	heapDiscount = 3
 
-	loadCostPerBlock = 7 * microsecond
+	// loadCostPerBlock is what a block adds to a take-over: it may still be on its way, is read, and is faulted in again.
+	loadCostPerBlock = 11 * microsecond
 
 	// mostLogs is how many times Config.MaxLog a seat takes while it waits for a checkpoint.
 	mostLogs = 8
@@ -56,7 +57,7 @@ func (v *saver) debt(p *progress) int64 { return p.spent - v.before.spent }
 // beyond a point it no longer counts.
 func (v *saver) replayAllowed() int64 {
 	most := int64(v.n.cfg.MaxReplay)
-	return most - min(v.blocks*loadCostPerBlock, most/3)
+	return most - min(v.blocks*loadCostPerBlock, most*2/5)
 }
 
 // shrunk reports that most of what the chain holds is gone from the machine, as when a compiler has ended. That calls for a

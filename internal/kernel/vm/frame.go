@@ -143,7 +143,6 @@ func (m *Memory) NewInFiles() int64 { return int64(m.newInFiles) * PageSize }
 type Saving struct {
 	shelf.Saving
 	memory *Memory
-	page   [PageSize]byte // scratch
 }
 
 // Save begins a checkpoint.
@@ -190,8 +189,9 @@ func (f *frame) Encode(e *codec.Encoder) {
 	case f.saved && !s.Whole:
 		s.Keep(f.key)
 	case f.core.Bytes == nil:
-		s.memory.archive.Read(machine.Place{Key: f.key, Into: s.page[:]})
-		s.Put(f.key, s.page[:])
+		page := make([]byte, PageSize)
+		s.memory.archive.Read(machine.Place{Key: f.key, Into: page})
+		s.Put(f.key, page)
 	default:
 		s.Put(f.key, f.core.Bytes[:])
 	}

@@ -39,7 +39,7 @@ func TestForkedPagesAreSharedAfterAMove(t *testing.T) {
 	addr := address(0, 0)
 	parent := NewSpace(from)
 	parent.learnArena(addr>>arenaShift, from.ID).insert(&Mapping{Start: addr, End: addr + PageSize, written: true})
-	store := func(s *Space, value byte) { s.arenaAt(addr).pages.own(addr>>pageShift, nil).Bytes[9] = value }
+	store := func(s *Space, value byte) { s.arenaAt(addr).pages.own(addr>>pageShift, nil).page()[9] = value }
 	move := func(s *Space, n *node.Node) *Space { return s.Pack().Unpack(n) }
 	expect := func(frames int, values []byte, spaces ...*Space) {
 		t.Helper()
@@ -47,7 +47,7 @@ func TestForkedPagesAreSharedAfterAMove(t *testing.T) {
 			t.Fatalf("the destination has %d frames, and should have %d", got, frames)
 		}
 		for i, s := range spaces {
-			if got := s.arenaAt(addr).pages.pages.get(addr >> pageShift).frame.Bytes[9]; got != values[i] {
+			if got := s.arenaAt(addr).pages.pages.get(addr >> pageShift).frame.page()[9]; got != values[i] {
 				t.Fatalf("space %d sees %d, and should see %d", i, got, values[i])
 			}
 		}
