@@ -69,16 +69,19 @@ func (k *Kernel) Node() *node.Node { return k.node }
 func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	n := k.node
 	n.Ticks++
+	n.Urgent = false
 	n.NoteDateSet(set)
 	n.BeginWindow(now, seed)
 	k.sched.BeginWindow()
 	for _, in := range inputs {
 		if in.From.IsClient() {
+			n.Urgent = true
 			job.Receive(n, in)
 		} else {
 			n.Receive(node.ID(in.From), in.Payload)
 		}
 	}
+	n.Urgent = false
 	k.sched.EndWindowInputs()
 	n.FireTimers()
 	k.settle()

@@ -50,6 +50,7 @@ func (k *Kernel) newTrap(t *proc.Thread) *trap {
 
 // enter takes the thread on the core into the kernel.
 func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
+	k.node.Urgent = k.sched.Pressed(t)
 	tr := k.newTrap(t)
 	switch r := &t.Registers; why.Cause {
 	case riscv.Ecall:
@@ -156,10 +157,10 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
 	began := task.Node.Ticks
 	napping := tr.napping
-	err := tr.step(t)
-	if err != nil && task.Asking() {
-		sched.Of(task.Node).Awaiting(t)
+	if n := task.Node; table.Current != t && !n.Ringing {
+		n.Urgent = n.Urgent || sched.Of(n).Pressed(t)
 	}
+	err := tr.step(t)
 	t.ChargeKernel(trapTicks + task.Node.Ticks - began)
 	switch {
 	case err != nil && t.Mem.Waiting():

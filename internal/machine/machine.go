@@ -32,6 +32,13 @@ type Input struct {
 // call. A machine never sends to itself. A payload is at most MaxPayload bytes.
 type Send func(to Peer, payload []byte)
 
+// UrgentBit, in the first byte of a message between kernels, says that somebody who has no time to spare is waiting for it.
+// Like Hints, it may be ignored.
+const UrgentBit = 0x80
+
+// IsUrgent reports whether a message between kernels has the UrgentBit.
+func IsUrgent(payload []byte) bool { return len(payload) > 0 && payload[0]&UrgentBit != 0 }
+
 // MaxPayload bounds one message.
 const MaxPayload = 64 << 20
 
@@ -124,10 +131,6 @@ type Hints struct {
 	BulkySince int64
 	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.
 	Paced bool
-	// Unrested is how long a thread that now waits for another kernel had gone without being woken by a timer, or zero.
-	// Questions grows whenever that thread asks something.
-	Unrested  int64
-	Questions uint64
 	// Party is the same for machines whose long computations are for the same users. A host shares its cores among the parties.
 	Party uint64
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.

@@ -37,8 +37,6 @@ const (
 	flagPatient
 	// flagSlack says that the sender leaves its mail unread for a while, unless it is hurried.
 	flagSlack
-	// flagPressed says that a thread with no time to spare waits for the answer.
-	flagPressed
 )
 
 // batch is the one frame of a channel, in either direction: some messages, and where its sender stands.

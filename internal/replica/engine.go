@@ -67,8 +67,8 @@ type output struct {
 	payload []byte
 	saved   bool
 	observe func()
-	// The leader sets these: hurry as in slack.update, and waited if it came before its window's commit.
-	hurry, waited bool
+	// The leader sets waited if it came before its window's commit.
+	waited bool
 }
 
 // progress is what the leader knows of its engine.

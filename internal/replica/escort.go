@@ -114,7 +114,7 @@ func (p *post) await(out output, by *backup, manner flags) {
 		batch: c.header(manner),
 	}
 	m.batch.first, m.batch.messages = c.sent+uint64(e.gone)+1, [][]byte{out.payload}
-	m.leisure, m.hurry = p.urge(c, &m.batch, out.hurry)
+	m.leisure, m.hurry = p.urge(c, &m.batch, machine.IsUrgent(out.payload))
 	p.address(c, &m.batch)
 	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&flagPatient != 0
 	p.n.sendAt(m.leisure, p.n.cfg.Layout.Seats(p.kernel)[by.seat], frameEscort, p.kernel, m)

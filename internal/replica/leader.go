@@ -213,11 +213,11 @@ func (l *leader) collect() {
 	outputs, l.progress = l.engine.collect(l.spare)
 	l.progress.timer = l.calendar.due(l.n, l.progress.timer)
 	l.release()
-	hurry := l.windows.slack.update(l.progress.hints)
+	l.windows.slack.update(l.progress.hints)
 	l.g.leisure = l.n.cfg.RunAhead && l.g.seat == 0 && l.progress.hints.Paced
 	l.post.leisure = l.g.leisure
 	for _, out := range outputs {
-		if out.hurry = hurry; out.window <= l.fed {
+		if out.window <= l.fed {
 			l.emit(out)
 		} else {
 			l.withhold(out)

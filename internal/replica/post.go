@@ -17,8 +17,6 @@ const (
 	// that went alone would be a third of all frames. So a crowded sender gives them longer to find a
 	// ride. It is slower to notice a receiver that hangs, but the backups of a busy one watch it anyway.
 	patientDelay = second
-	// A message that follows a question by more than longestAnswer is not taken for its answer.
-	longestAnswer = 20 * millisecond
 )
 
 // post is a kernel's ends of its channels, during one term.
@@ -59,7 +57,6 @@ type link struct {
 	hurried            bool   // the next batch is to hurry the peer
 	foreseen           uint64 // the last of its messages that the engine was given early
 	escorts            escorts
-	pressedUntil       int64 // how long the peer is taken to be waiting for the next message
 	overtakers         []input
 	attachment
 }
@@ -120,7 +117,8 @@ func (p *post) enqueue(out output) bool {
 	p.queued -= c.queued
 	c.push(payload)
 	p.queued += c.queued
-	if c.hurried = c.hurried || out.hurry; out.waited {
+	c.hurried = c.hurried || machine.IsUrgent(payload)
+	if out.waited {
 		p.settle(out)
 	}
 	p.touch(c)
@@ -183,9 +181,6 @@ func (p *post) absorb(c *link, from int, b *batch) {
 	}
 	for in, found := c.nextOvertaker(); found; in, found = c.nextOvertaker() {
 		p.inbox.arrive(in)
-	}
-	if b.flags&flagPressed != 0 {
-		c.pressedUntil = p.n.now + longestAnswer
 	}
 	if len(b.messages) > 0 {
 		c.patient, c.slack = b.flags&flagPatient != 0, b.flags&flagSlack != 0
@@ -316,19 +311,12 @@ func (p *post) transmit(c *link, instance int, next batch) {
 	}
 }
 
-// urge reports whether a batch may go at leisure, and whether its receiver is to be hurried. pressed says that a thread with no time
-// to spare waits for the answer. Between hosts the batch is then marked, so that the answer is urged in turn.
-func (p *post) urge(c *link, b *batch, pressed bool) (leisure, hurry bool) {
-	switch {
-	case len(b.messages) == 0:
+// urge reports whether a batch may go at leisure, and whether its receiver is to be hurried.
+func (p *post) urge(c *link, b *batch, urgent bool) (leisure, hurry bool) {
+	if len(b.messages) == 0 {
 		return p.leisure && b.flags&(flagPoke|flagRewind) == 0, false
-	case !p.n.cfg.RunAhead:
-		return false, pressed && c.slack
-	case pressed:
-		b.flags |= flagPressed
 	}
-	pressed, c.pressedUntil = pressed || p.n.now < c.pressedUntil, 0
-	return p.leisure && !pressed, pressed && (c.slack || p.leisure)
+	return p.leisure && !urgent, urgent && (c.slack || p.leisure)
 }
 
 // address completes a batch that is about to leave, and counts its acknowledgement as made.

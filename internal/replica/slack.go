@@ -6,8 +6,8 @@ import "rookery/internal/machine"
 // threads mostly sleep, and do a little when their timers go off, a few milliseconds are nothing to them. So such a kernel
 // lets its timers and its mail gather, as Linux does with its timer slack. The fewer cores are to spare, the longer it lets them.
 //
-// A thread that computes, or has fallen behind, has no such time to spare. While it waits for another kernel its own has no
-// slack, and that other is hurried. So whatever the slack costs a thread, it makes up for later.
+// A thread that computes, or has fallen behind, has no such time to spare. The messages that it causes are urgent, and
+// hurry their receivers. So whatever the slack costs a thread, it makes up for later.
 //
 // On a host that cannot keep up, all threads fall behind. To hurry them all would make each dearer, and it would never catch up.
 // So there even a hurried kernel keeps some slack.
@@ -16,10 +16,10 @@ const (
 	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
 	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
-	// With it grows the time that a thread may go without rest before it is pressed.
-	leastPatience, mostPatience = 32 * millisecond, 104 * millisecond
 	// A hurried kernel's slack grows to hurriedSlack as timers go from crowdedLateness to overloadLateness late.
 	hurriedSlack, overloadLateness = 8 * millisecond, 3 * millisecond
+	// Between hosts a call takes milliseconds whatever the slack, so there it stays at farSlack.
+	farSlack = 6 * millisecond
 	// busyPeriod is how often Config.Busy is asked.
 	busyPeriod = second
 	// hurryTime is how long after a frameHurry its mail may come, which is on another connection.
@@ -45,25 +45,18 @@ func between[T int64 | float64](v, low, high T) float64 {
 	return float64(min(max(v, low), high)-low) / float64(high-low)
 }
 
-// scaled returns a time from least to most, by how short of cores the host is.
-func (s *slack) scaled(least, most int64) int64 {
+// usual is the slack of a kernel that nobody waits for.
+func (s *slack) usual() int64 {
 	shortage := max(between(s.n.load.busy, easyBusy, fullyBusy), between(s.n.lag.usual, 0, crowdedLateness))
-	return least + int64(shortage*float64(most-least))
+	return leastSlack + int64(shortage*float64(mostSlack-leastSlack))
 }
 
-func (s *slack) pressed() bool { return s.hints.Unrested >= s.scaled(leastPatience, mostPatience) }
-
-// update takes the machine's latest hints, and reports whether the messages that it has just made are to be hurried.
-func (s *slack) update(hints machine.Hints) (hurry bool) {
+// update takes the machine's latest hints.
+func (s *slack) update(hints machine.Hints) {
 	if n := s.n; hints.Paced && n.cfg.Busy != nil && n.now >= n.load.at+busyPeriod {
 		n.load = hostLoad{n.cfg.Busy(), n.now}
 	}
-	asked := hints.Questions != s.hints.Questions
 	s.hints = hints
-	if s.n.cfg.RunAhead {
-		return asked && hints.Unrested >= farPatience
-	}
-	return asked && s.pressed()
 }
 
 func (s *slack) hurry() { s.hurriedUntil = s.n.now + s.hurried() + hurryTime }
@@ -73,21 +66,15 @@ func (s *slack) hurried() int64 {
 	return int64(between(s.n.lag.usual, crowdedLateness, overloadLateness) * float64(hurriedSlack))
 }
 
-// Between hosts a call takes milliseconds whatever the slack, and what hurrying costs is packets. So the slack is fixed at
-// farSlack, and only a thread that has gone without rest for farPatience is pressed. Its answers come with a frameHurry of their own.
-const farSlack, farPatience = 6 * millisecond, 100 * millisecond
-
 // length is the slack now.
 func (s *slack) length() int64 {
 	switch {
 	case !s.hints.Paced:
 		return 0
-	case s.n.cfg.RunAhead && s.n.now >= s.hurriedUntil:
-		return farSlack
-	case s.n.cfg.RunAhead:
-		return 0
-	case s.pressed() || s.n.now < s.hurriedUntil:
+	case s.n.now < s.hurriedUntil:
 		return s.hurried()
+	case s.n.cfg.Layout.Hosts > 1:
+		return farSlack
 	}
-	return s.scaled(leastSlack, mostSlack)
+	return s.usual()
 }

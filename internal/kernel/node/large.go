@@ -74,6 +74,6 @@ func (n *Node) receivePiece(from ID, piece []byte, last bool) {
 	if n.pieces[from] = append(n.pieces[from], piece...); last {
 		whole := n.pieces[from]
 		delete(n.pieces, from)
-		n.Receive(from, whole)
+		n.receive(from, whole)
 	}
 }

@@ -50,6 +50,9 @@ const (
 	kindDelta          // no header: see TellInSeries. flag: the series has ended
 )
 
+// kindOf reads a message's first byte, which has a flag below the kind, and machine.UrgentBit above it.
+func kindOf(b []byte) kind { return kind(b[0] &^ machine.UrgentBit >> 1) }
+
 // header starts every message between kernels. The sender's clock and load go with it.
 type header struct {
 	kind     kind
@@ -165,9 +168,14 @@ func (n *Node) sendEncoded(to ID, b []byte) {
 const keptBuffer = 1 << 20
 
 func (n *Node) transmit(to machine.Peer, b []byte) {
+	first := b[0]
+	if n.Urgent && !to.IsClient() {
+		b[0] |= machine.UrgentBit
+	}
 	n.Mix(xxh3.HashSeed(b, uint64(to)))
 	n.Charge(len(b))
 	n.Send(to, b)
+	b[0] = first
 }
 
 func (n *Node) keep(b []byte) {
@@ -179,10 +187,15 @@ func (n *Node) keep(b []byte) {
 // Receive applies a message from another kernel, and steps every task that it wakes. Kernels are
 // all of one build, so a message that makes no sense is a bug, and halts this one.
 func (n *Node) Receive(from ID, b []byte) {
-	if kind(b[0]>>1) == kindSqueezed {
+	n.Urgent = machine.IsUrgent(b)
+	n.receive(from, b)
+}
+
+func (n *Node) receive(from ID, b []byte) {
+	if kindOf(b) == kindSqueezed {
 		b = n.unsqueeze(from, b[1:])
 	}
-	switch kind(b[0] >> 1) {
+	switch kindOf(b) {
 	case kindPiece:
 		n.receivePiece(from, b[1:], b[0]&1 != 0)
 		return
@@ -207,7 +220,7 @@ func (n *Node) Receive(from ID, b []byte) {
 
 // parse undoes what send puts before the body.
 func parse(b []byte) (h header, sender Report, date int64, body []byte) {
-	h.kind, h.flag = kind(b[0]>>1), b[0]&1 != 0
+	h.kind, h.flag = kindOf(b), b[0]&1 != 0
 	sender.Time, b = int64(binary.LittleEndian.Uint64(b[1:])), b[9:]
 	ahead, size := binary.Varint(b)
 	b = b[size:]
@@ -224,10 +237,10 @@ func parse(b []byte) (h header, sender Report, date int64, body []byte) {
 // Inspect is for tests. It returns the encoded body of a message that is in one piece and in no series, and whether the
 // message only interrupts an earlier request.
 func Inspect(b []byte) (body []byte, interrupts bool) {
-	if kind(b[0]>>1) == kindSqueezed {
+	if kindOf(b) == kindSqueezed {
 		b = new(Node).unsqueeze(0, b[1:])
 	}
-	if kind(b[0]>>1) == kindDelta {
+	if kindOf(b) == kindDelta {
 		return nil, false
 	}
 	h, _, _, body := parse(b)
@@ -236,10 +249,10 @@ func Inspect(b []byte) (body []byte, interrupts bool) {
 
 // InSeries is for tests too. It reports whether a message is a delta.
 func InSeries(b []byte) bool {
-	if kind(b[0]>>1) == kindSqueezed {
+	if kindOf(b) == kindSqueezed {
 		b = new(Node).unsqueeze(0, b[1:])
 	}
-	return b[0] == byte(kindDelta)<<1
+	return kindOf(b) == kindDelta && b[0]&1 == 0
 }
 
 func (n *Node) dispatch(from ID, h header, body any) {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"rookery/internal/codec"
@@ -36,5 +37,44 @@ func TestLongMessage(t *testing.T) {
 	chip.Settle()
 	if answer, _ := call.Answer.([]byte); !bytes.Equal(answer, data) {
 		t.Fatalf("%d bytes came back, which are not the %d that were sent (error %v)", len(answer), len(data), call.Err)
+	}
+}
+
+// relay is passed on to each kernel of a route in turn, and the answer comes back the same way.
+type relay struct {
+	route []node.ID
+	ask   node.Ask
+}
+
+func (r *relay) Serve(t *node.Task) (any, error) {
+	if len(r.route) == 0 {
+		return nil, nil
+	}
+	return nil, r.ask.Do(t, r.route[0], &relay{route: r.route[1:]})
+}
+
+// Two chains of requests cross the same kernels at the same time, and only one is urgent.
+func TestUrgencyFollowsItsCause(t *testing.T) {
+	codec.Register((*relay)(nil))
+	chip := nodetest.New(5)
+	urgent := map[nodetest.Link][]bool{}
+	chip.Receive = func(link nodetest.Link, payload []byte) {
+		urgent[link] = append(urgent[link], machine.IsUrgent(payload))
+		chip.Nodes[link.To].Receive(link.From, payload)
+	}
+	for _, first := range []node.ID{0, 1} {
+		chip.Nodes[first].Urgent = first == 0
+		chip.Start(first, func(task *node.Task, ask *node.Ask) (any, error) {
+			return nil, ask.Do(task, 2, &relay{route: []node.ID{3, 4}})
+		})
+	}
+	chip.Settle()
+	both := []bool{true, false}
+	want := map[nodetest.Link][]bool{
+		{From: 0, To: 2}: {true}, {From: 2, To: 0}: {true}, {From: 1, To: 2}: {false}, {From: 2, To: 1}: {false},
+		{From: 2, To: 3}: both, {From: 3, To: 4}: both, {From: 4, To: 3}: both, {From: 3, To: 2}: both,
+	}
+	if !reflect.DeepEqual(urgent, want) {
+		t.Errorf("the urgent messages are %v, want %v", urgent, want)
 	}
 }

@@ -92,6 +92,9 @@ type Node struct {
 	// Alarms counts the timers that have gone off, and Ringing is set while their tasks are stepped.
 	Alarms  uint64
 	Ringing bool
+	// Urgent says that the present step is taken for somebody who has no time to spare. Its messages then say so, and
+	// the steps that they cause elsewhere are urgent in turn. Whoever begins a step sets it.
+	Urgent bool `codec:"-"`
 	// Pools is zero until the hosts have changed.
 	Pools Pools
 

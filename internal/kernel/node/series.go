@@ -53,7 +53,7 @@ func (n *Node) receiveDelta(from ID, delta []byte, ends bool) {
 	last := s.received[from]
 	b := applyDelta(s.spare[:0], last, delta)
 	s.received[from], s.spare = b, last
-	n.Receive(from, b)
+	n.receive(from, b)
 }
 
 // A delta is a list of steps. Each has a count of literal bytes, those bytes, a count of bytes to copy from the old

@@ -105,6 +105,7 @@ func wouldCrawl(t *proc.Thread) bool {
 
 // isBehind reports whether a thread has no time to spare for a move that takes milliseconds, as one between hosts does.
 func (s *Scheduler) isBehind(t *proc.Thread) bool {
+	const longestTrip = 20 * node.Millisecond
 	return s.node.Config.ManyHosts && s.node.Now() > t.Rested+longestTrip
 }
 

@@ -13,8 +13,8 @@ const (
 	// A kernel is paced by timers while it has manySleepers, and manyAlarms of them have gone off in an alarmPeriod.
 	manySleepers, manyAlarms = 16, 8
 	alarmPeriod              = 250 * node.Millisecond
-	// A wait for another kernel that lasts longer than longestTrip is no round trip, but a sleep.
-	longestTrip = 20 * node.Millisecond
+	// A thread that has gone without rest for patience has no time to spare.
+	patience = 100 * node.Millisecond
 	// A process is bulky from bulkyBytes on, until it has run for bulkyTicks, which is some minutes. By then it may never end.
 	bulkyBytes, bulkyTicks = 64 << 20, 500e9
 )
@@ -25,11 +25,6 @@ type hints struct {
 	alarms     uint64
 	periodEnds int64
 	lively     bool
-
-	// asker is the thread that has gone longest without rest, of those that have lately asked another kernel something.
-	asker     *proc.Thread
-	askedAt   int64
-	questions uint64
 }
 
 func (h *hints) beginWindow(n *node.Node, now int64) {
@@ -37,26 +32,15 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 		h.lively = n.Alarms-h.alarms >= manyAlarms && now < h.periodEnds+alarmPeriod
 		h.alarms, h.periodEnds = n.Alarms, now+alarmPeriod
 	}
-	if now >= h.askedAt+longestTrip*min(Of(n).distance(), 4) {
-		h.asker = nil
-	}
 }
 
-// Awaiting notes that a step has left a thread waiting for another kernel.
-func (s *Scheduler) Awaiting(t *proc.Thread) {
-	const alike = 100 * node.Millisecond // those that have been up for this long all count the same
-	if h, now := &s.hints, s.node.Now(); h.asker == nil || t.Rested <= max(h.asker.Rested, now-alike) {
-		h.asker, h.askedAt, h.questions = t, now, h.questions+1
-	}
-}
+// Pressed reports whether a thread has no time to spare: it computes, or has fallen behind its timers.
+func (s *Scheduler) Pressed(t *proc.Thread) bool { return s.node.Now() >= t.Rested+patience }
 
 // Wake gives the core back to a thread that has waited in a trap. slept says that a timer has ended the wait.
 func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
 	if slept {
 		t.Rested = s.node.Now()
-	}
-	if s.hints.asker == t {
-		s.hints.asker = nil
 	}
 	s.table.Queue.Wake(t)
 }
@@ -70,13 +54,10 @@ func (s *Scheduler) Urgent() bool {
 // Hints is part of machine.Machine, but for the pages that other kernels wait for.
 func (s *Scheduler) Hints() machine.Hints {
 	h := machine.Hints{
-		Urgent: s.Urgent(), Paced: s.hints.lively && s.napping == 0 && s.node.Sleepers() >= manySleepers, Questions: s.hints.questions,
+		Urgent: s.Urgent(), Paced: s.hints.lively && s.napping == 0 && s.node.Sleepers() >= manySleepers,
 	}
 	if !h.Urgent {
 		h.Party, h.BulkySince = s.table.Queue.Party(s.table.Current), s.bulkySince()
-	}
-	if t := s.hints.asker; t != nil {
-		h.Unrested = s.hints.askedAt - t.Rested
 	}
 	return h
 }
