@@ -15,7 +15,7 @@ const (
 	// for a core, and turning to another would only add to the queue.
 	hedge        = 4 * millisecond
 	maxHeldBytes = 256 << 10
-	// mostBehind is how many entries a keeper may owe an answer for, and still be waited for.
+	// mostBehind is how many committed entries a keeper may owe an answer for, and still be waited for.
 	mostBehind = 1
 )
 
@@ -159,8 +159,8 @@ func (t *tracker) release(b *backup) {
 // sparesDisk reports whether the leader may leave a window off its own disk for now, and have both keepers make the
 // quorum. A keeper syncs once for all its logs, and a sync for each kernel would be most of what the disk does.
 func (t *tracker) sparesDisk() bool {
-	last := t.g.store.log.lastIndex()
-	behind := func(b *backup) bool { return !b.steady || b.match+mostBehind < last }
+	committed := t.onDisks()
+	behind := func(b *backup) bool { return !b.steady || b.match+mostBehind < committed }
 	return t.keepersSync() && !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
 }
 
