@@ -21,6 +21,8 @@ const mostInFlight = 8
 type ahead struct {
 	// last is the index of the last window that the engine was given before its commit.
 	last uint64
+	// expedited is the last window whose commit has been hastened.
+	expedited uint64
 	// made is what the engine has made and the channels have not been given, in order.
 	made []output
 }
@@ -51,11 +53,10 @@ func (a *ahead) run(e *Engine, w *Window) {
 // withhold keeps an output until its window has committed.
 func (l *leader) withhold(out output) {
 	if out.waited = out.observe == nil; out.waited {
-		var by *backup
-		if l.g.leisure || out.window == l.windows.last.index && !l.windows.commitIsNear() {
-			by = l.tracker.escorter(out.window)
+		if urgent := l.post.await(out, l.tracker.escorter(out.window), l.windows.manner()); urgent && out.window > l.ahead.expedited {
+			l.ahead.expedited = l.ahead.last
+			l.tracker.expedite()
 		}
-		l.post.await(out, by, l.windows.manner())
 	}
 	l.ahead.made = append(l.ahead.made, out)
 }
@@ -67,4 +68,13 @@ func (l *leader) release() {
 		l.emit(made[count])
 	}
 	l.ahead.made = slices.Delete(made, 0, count)
+}
+
+// expedite hastens the commit of windows that have gone at leisure.
+func (t *tracker) expedite() {
+	for _, b := range t.backups {
+		if b.eager {
+			t.g.send(b.seat, frameExpedite, nil)
+		}
+	}
 }

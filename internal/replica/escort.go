@@ -98,15 +98,16 @@ func (t *tracker) escorter(window uint64) *backup {
 }
 
 // await counts a message that waits for its window's commit, and sends it by a keeper if it is next on its channel. by may be nil.
-func (p *post) await(out output, by *backup, manner flags) {
+// It reports whether the message has stayed, and should not be kept long.
+func (p *post) await(out output, by *backup, manner flags) (urgent bool) {
 	c := p.link(out.to)
 	if c == nil || out.to.IsClient() {
-		return
+		return c != nil
 	}
 	e := &c.escorts
 	next := e.gone == e.waiting && c.posted == c.sent && c.flying < maxFlying && c.owed == 0 && !c.forked()
 	if e.waiting++; by == nil || !next || e.gone > 0 && e.by != by || len(out.payload) > mostEscorted || p.n.now < e.pausedUntil {
-		return
+		return !p.leisure || machine.IsUrgent(out.payload)
 	}
 	m := &p.n.escortOut
 	*m = escort{
@@ -118,6 +119,7 @@ func (p *post) await(out output, by *backup, manner flags) {
 	p.address(c, &m.batch)
 	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&flagPatient != 0
 	p.n.sendAt(m.leisure, p.n.cfg.Layout.Seats(p.kernel)[by.seat], frameEscort, p.kernel, m)
+	return false
 }
 
 // settle follows the enqueueing of a message that has waited. If its keeper has passed it on, it counts as transmitted.

@@ -41,7 +41,7 @@ type group struct {
 	// vacant says that the seat is about to move, and takes no part meanwhile.
 	vacant  bool
 	ousting ousting
-	// leisure says that the kernel's threads mostly sleep, so that its entries and their answers travel AtLeisure.
+	// leisure says that the kernel does not wait for its last window's commit, so that its entries and their answers travel AtLeisure.
 	leisure bool
 
 	// These are scratch, to spare each commit some allocations.
@@ -249,6 +249,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameEscort:
 		if e := &g.n.escortIn; decode(body, e) {
 			g.onEscort(seat, e)
+		}
+	case frameExpedite:
+		if g.lead == nil && seat == 0 {
+			g.send(seat, frameExpedite, nil)
 		}
 	case frameNote:
 		handle(body, g.onNote)

@@ -214,8 +214,7 @@ func (l *leader) collect() {
 	l.progress.timer = l.calendar.due(l.n, l.progress.timer)
 	l.release()
 	l.windows.slack.update(l.progress.hints)
-	l.g.leisure = l.n.cfg.RunAhead && l.g.seat == 0 && l.progress.hints.Paced
-	l.post.leisure = l.g.leisure
+	l.post.leisure = l.n.cfg.RunAhead && l.g.seat == 0 && l.progress.hints.Paced
 	for _, out := range outputs {
 		if out.window <= l.fed {
 			l.emit(out)
@@ -308,6 +307,7 @@ func (l *leader) propose() {
 		}
 		w.Cut = l.engine.cut(max(minSlice, room))
 	}
+	g.leisure = early
 	n.buf = encode(n.buf, w)
 	data := bytes.Clone(n.buf)
 	n.buf = reuse(n.buf)

@@ -40,6 +40,7 @@ const (
 	frameForwarded     // one that the sender passes on
 	frameEscort        // escort
 	frameRaftAtLeisure // raftMessage, whose answer need not hurry either
+	frameExpedite      // nothing: it takes along what is at leisure, to a keeper and back
 	frameEscorted      // escorted
 )
 
@@ -152,7 +153,7 @@ func (n *Node) group(kernel int) *group {
 }
 
 func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
-	n.sendAt(false, to, kind, kernel, body)
+	n.sendAt(n.cfg.RunAhead && (kind == framePing || kind == framePong || kind == frameNote), to, kind, kernel, body)
 }
 
 // sendAt is send, at leisure if so.

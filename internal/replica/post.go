@@ -32,7 +32,7 @@ type post struct {
 	byKernel []*link
 	dirty    []*link // those that may have a batch due
 	scanAt   int64   // when some link may need an acknowledgement or a retry
-	leisure  bool    // see group
+	leisure  bool    // the kernel's threads mostly sleep, so its messages go AtLeisure unless they are urged
 	queued   int     // bytes in all queues
 
 	// claims are to be tested by the next window, and staked by the one in flight.
@@ -314,7 +314,7 @@ func (p *post) transmit(c *link, instance int, next batch) {
 // urge reports whether a batch may go at leisure, and whether its receiver is to be hurried.
 func (p *post) urge(c *link, b *batch, urgent bool) (leisure, hurry bool) {
 	if len(b.messages) == 0 {
-		return p.leisure && b.flags&(flagPoke|flagRewind) == 0, false
+		return p.n.cfg.RunAhead && b.flags&(flagPoke|flagRewind) == 0, false
 	}
 	return p.leisure && !urgent, urgent && (c.slack || p.leisure)
 }

@@ -18,7 +18,7 @@ const (
 	crowdedLateness       = millisecond
 	// A hurried kernel's slack grows to hurriedSlack as timers go from crowdedLateness to overloadLateness late.
 	hurriedSlack, overloadLateness = 8 * millisecond, 3 * millisecond
-	// Between hosts a call takes milliseconds whatever the slack, so there it stays at farSlack.
+	// Between hosts a call takes milliseconds whatever the slack, so there it stays at farSlack, and a hurried kernel has none.
 	farSlack = 6 * millisecond
 	// busyPeriod is how often Config.Busy is asked.
 	busyPeriod = second
@@ -63,6 +63,9 @@ func (s *slack) hurry() { s.hurriedUntil = s.n.now + s.hurried() + hurryTime }
 
 // hurried is the slack of a kernel that somebody waits for.
 func (s *slack) hurried() int64 {
+	if s.n.cfg.Layout.Hosts > 1 {
+		return 0
+	}
 	return int64(between(s.n.lag.usual, crowdedLateness, overloadLateness) * float64(hurriedSlack))
 }
 

@@ -91,9 +91,6 @@ func (ws *windows) due(p *progress, held bool) bool {
 	return p.ran >= ws.length/2 || ws.n.reached(ws.proposedAt+renewEvery)
 }
 
-// commitIsNear reports whether the last window will probably commit sooner than a keeper could pass a message on.
-func (ws *windows) commitIsNear() bool { return ws.n.now-ws.proposedAt > ws.pace.roundTrip/2 }
-
 // plan completes a window that has its time and its inputs. It returns how long the engine should have work for meanwhile.
 func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 	w.previous, w.Cut, w.heir, w.Length = ws.last, inFull, ws.inherited, ws.nextLength(p, held)

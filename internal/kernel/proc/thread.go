@@ -116,8 +116,8 @@ type Plans struct {
 	Evicted bool
 	// Arrived is Ticks when it came here, and Reviewed when its waits for pages were last reset.
 	Arrived, Reviewed uint64
-	// Came is when it came here from another kernel.
-	Came int64
+	// Came is when it came here from another kernel, and CameBehind how long it had then gone without rest, unless it has rested since.
+	Came, CameBehind int64
 	// Stalled is Ticks when it last waited for another kernel.
 	Stalled uint64
 	// Woke is Ticks when it last came back from any wait.

@@ -104,9 +104,11 @@ func wouldCrawl(t *proc.Thread) bool {
 }
 
 // isBehind reports whether a thread has no time to spare for a move that takes milliseconds, as one between hosts does.
+// One that only falls further behind here has nothing to lose: this may be a slow host.
 func (s *Scheduler) isBehind(t *proc.Thread) bool {
-	const longestTrip = 20 * node.Millisecond
-	return s.node.Config.ManyHosts && s.node.Now() > t.Rested+longestTrip
+	const longestTrip, hopeless = 20 * node.Millisecond, 200 * node.Millisecond
+	behind := s.node.Now() - t.Rested
+	return s.node.Config.ManyHosts && behind > longestTrip && behind < t.Plans.CameBehind+hopeless
 }
 
 // invite returns this period's partner, whom it asks for room if it has not yet.

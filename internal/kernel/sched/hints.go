@@ -40,7 +40,7 @@ func (s *Scheduler) Pressed(t *proc.Thread) bool { return s.node.Now() >= t.Rest
 // Wake gives the core back to a thread that has waited in a trap. slept says that a timer has ended the wait.
 func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
 	if slept {
-		t.Rested = s.node.Now()
+		t.Rested, t.Plans.CameBehind = s.node.Now(), 0
 	}
 	s.table.Queue.Wake(t)
 }

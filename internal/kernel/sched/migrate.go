@@ -64,6 +64,7 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 		s.settle(t)
 	}
 	t.Credit, t.Plans.Came, t.Plans.TurnedAway = proc.Slice, n.Now(), len(a.Route) > 0
+	t.Plans.CameBehind = n.Now() - t.Rested
 	s.table.Queue.Wake(t)
 	s.UpdateLoad()
 	t.NoteArrival(from)
