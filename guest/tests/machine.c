@@ -237,3 +237,16 @@ CASE(holes_take_no_blocks) {
 }
 
 CHIP_CASE(fallocate_refuses_more_than_the_chip_has) { CHECK_ERR(fallocate(OK(memfd_create("", 0)), 0, 0, 1L << 43), ENOSPC); }
+
+CASE(mincore_leaves_out_what_was_never_touched) {
+    unsigned char resident[4];
+    char *shared = shared_memory(4 * PAGE), *own = private_memory(4 * PAGE);
+    EXITS(CHILD(1, shared[PAGE] = 1), 0);
+    on_cpu(2);
+    OK(mincore(shared, 4 * PAGE, resident));
+    CHECK(resident[1] == 1 && resident[3] == 0);
+    OK(mlock2(own, 4 * PAGE, MLOCK_ONFAULT));
+    OK(mlock(own, PAGE));
+    OK(mincore(own, 4 * PAGE, resident));
+    CHECK(resident[0] == 1 && resident[3] == 0);
+}

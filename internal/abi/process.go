@@ -175,8 +175,8 @@ const (
 	SECBIT_NO_CAP_AMBIENT_RAISE
 )
 
-// NGROUPS_MAX is how many supplementary groups a thread can have. Linux allows 65,536, but here they go with each of its requests.
-const NGROUPS_MAX = 1024
+// NGROUPS_MAX is how many supplementary groups a thread can have.
+const NGROUPS_MAX = 65536
 
 // Flags of a personality.
 const (

@@ -133,10 +133,15 @@ func (c *Credentials) follow(old, next uint32, which Set) {
 	}
 }
 
+// MostGroups is how many there is room for. They go with each of a thread's requests, and count against no allowance.
+const MostGroups = 1024
+
 // WithGroups is setgroups, for a thread that may call it. It keeps the slice.
 func (c *Credentials) WithGroups(groups []uint32) (*Credentials, error) {
 	if slices.Contains(groups, NoID) {
 		return c, abi.EINVAL
+	} else if len(groups) > MostGroups {
+		return c, abi.ENOMEM
 	}
 	slices.Sort(groups)
 	next := c.Get()

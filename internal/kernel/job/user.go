@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
@@ -48,7 +47,7 @@ func findAccount(given, passwd, groups string) (account, error) {
 		}
 		others = nil
 	}
-	return account{cred.Login(owner, others[:min(len(others), abi.NGROUPS_MAX)]), home}, nil
+	return account{cred.Login(owner, others[:min(len(others), cred.MostGroups)]), home}, nil
 }
 
 // findID returns the id that a name or a number stands for, and its row if it has one. Root needs none.

@@ -50,7 +50,7 @@ func mapsLine(_ *proc.Description, m *vm.Listed) string {
 	}
 }
 
-// smaps counts pages as mincore does, for which a file's are always in memory. It does not know which are shared.
+// smaps takes all the pages of a file to be in memory. It does not know which are shared.
 func smaps(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (string, error) {
 	return listMappings(t, q, d, func(d *proc.Description, m *vm.Listed) string {
 		b, locked := bytes.NewBufferString(mapsLine(d, m)), uint64(0)

@@ -17,11 +17,11 @@ func init() {
 		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored"},
 		Syscall{Name: "msync", Run: sysMsync},
 		Syscall{Name: "mincore", Run: sysMincore},
-		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, 0)), Gap: lockGap},
+		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, vm.OnFault)), Gap: lockGap},
 		Syscall{Name: "mlock2", Run: sysMlock2, Gap: lockGap},
-		Syscall{Name: "munlock", Run: lockRange(marking(0, vm.Locked))},
+		Syscall{Name: "munlock", Run: lockRange(marking(0, vm.Locked|vm.OnFault))},
 		Syscall{Name: "mlockall", Run: sysMlockall, Gap: lockGap},
-		Syscall{Name: "munlockall", Run: func(c *Call) (uint64, error) { return markAll(c, 0, vm.Locked, 0) }},
+		Syscall{Name: "munlockall", Run: func(c *Call) (uint64, error) { return markAll(c, 0, vm.Locked|vm.OnFault, 0) }},
 	)
 }
 
@@ -121,7 +121,10 @@ func sysMlock2(c *Call) (uint64, error) {
 	if c.Int(2)&^onFault != 0 {
 		return 0, abi.EINVAL
 	}
-	return lockRange(marking(vm.Locked, 0))(c)
+	if c.Int(2) == onFault {
+		return lockRange(marking(vm.Locked|vm.OnFault, 0))(c)
+	}
+	return lockRange(marking(vm.Locked, vm.OnFault))(c)
 }
 
 func sysMlockall(c *Call) (uint64, error) {
@@ -130,8 +133,9 @@ func sysMlockall(c *Call) (uint64, error) {
 	if flags&when == 0 || flags&^(when|abi.MCL_ONFAULT) != 0 {
 		return 0, abi.EINVAL
 	}
-	lockedIf := func(flag int) vm.Marks { return vm.Marks(truth(flags&flag != 0)) * vm.Locked }
-	return markAll(c, lockedIf(abi.MCL_CURRENT), 0, lockedIf(abi.MCL_FUTURE))
+	locked := vm.Locked | vm.OnFault*vm.Marks(truth(flags&abi.MCL_ONFAULT != 0))
+	lockedIf := func(flag int) vm.Marks { return vm.Marks(truth(flags&flag != 0)) * locked }
+	return markAll(c, lockedIf(abi.MCL_CURRENT), vm.OnFault&^locked*vm.Marks(truth(flags&abi.MCL_CURRENT != 0)), lockedIf(abi.MCL_FUTURE))
 }
 
 type markAllState struct {

@@ -45,14 +45,16 @@ func (s *Space) Size() (bytes uint64) {
 // A Listed is a mapping as /proc and a core file need it.
 type Listed struct {
 	Mapping
-	// Resident is how many of its bytes are in memory, as mincore has it.
+	// Resident is how many of its bytes are in memory, with all of those of a file.
 	Resident uint64
 }
 
 // Own reports whether its bytes may be found in no file.
 func (m *Listed) Own() bool {
-	return m.Source == nil || m.written || m.Shared && strings.HasSuffix(m.Source.Path, " (deleted)")
+	return m.Source == nil || m.written || m.Shared && m.Source.unnamed()
 }
+
+func (s *Source) unnamed() bool { return strings.HasSuffix(s.Path, " (deleted)") }
 
 // List lists every mapping, at the root. It may return ErrWait.
 func (s *Space) List(t *node.Task, round *node.Round) ([]Listed, error) {
@@ -98,7 +100,7 @@ func (r listMappings) Serve(t *node.Task) (any, error) {
 }
 
 func (a *arena) resident(m *Mapping) (bytes uint64) {
-	if !m.anonymous() || m.Marks&Locked != 0 {
+	if !m.anonymous() || m.populated() {
 		return m.End - m.Start
 	}
 	for _, p := range a.pages.pages.each(spanOf(m.Start, m.End)) {

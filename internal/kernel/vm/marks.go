@@ -19,6 +19,7 @@ const (
 	DontFork                     // a child does not have it
 	GrowsDown                    // a fault just below it makes it longer
 	WipeOnFork                   // a child has it empty
+	OnFault                      // it is Locked only as its pages are touched
 )
 
 // Terms are the details of a Change that few calls need.
@@ -34,6 +35,9 @@ type Terms struct {
 }
 
 func (m *Mapping) anonymous() bool { return m.Source == nil || m.Source.Zeros() }
+
+// populated reports whether all of its pages count as being in memory.
+func (m *Mapping) populated() bool { return m.Marks&(Locked|OnFault) == Locked }
 
 func (terms Terms) check(m *Mapping) error {
 	switch {
@@ -72,7 +76,7 @@ func (s *Space) heedMarks() {
 			if m.Marks&(DontFork|WipeOnFork) != 0 {
 				a.pages.drop(spanOf(m.Start, m.End))
 			}
-			if m.Marks &^= Locked; m.Marks&DontFork != 0 {
+			if m.Marks &^= Locked | OnFault; m.Marks&DontFork != 0 {
 				m.release(a.node())
 				a.mappings, a.last = slices.Delete(a.mappings, i, i+1), nil
 			}

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"bytes"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
@@ -9,7 +11,7 @@ import (
 // How much is mapped, for limits and /proc, and what is resident, for mincore. Only an arena's home knows either.
 
 func init() {
-	codec.Register(measureArena{}, Measured{}, (*measureSpace)(nil), listResident{}, endLimitedChange{})
+	codec.Register(measureArena{}, Measured{}, (*measureSpace)(nil), (*listResident)(nil), listFilled{}, endLimitedChange{})
 }
 
 // Totals are the sizes of some mappings, in bytes. The first thread's stack is mapped to its limit from the
@@ -160,34 +162,79 @@ func (s *Space) Residency(t *node.Task, ask *node.Ask, start, end uint64) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	return node.Do[[]byte](t, ask, a.home(), listResident{a.pages.id, start, min(end, a.end())})
+	return node.Do[[]byte](t, ask, a.home(), &listResident{Arena: a.pages.id, Start: start, End: min(end, a.end())})
 }
 
 type listResident struct {
 	Arena      ObjectID
 	Start, End uint64
+
+	resident []byte
+	// files asks the home of each file that is mapped, and places has where in resident each answer goes.
+	files  node.Round
+	places []uint64
 }
 
-// Serve leaves out only anonymous pages that were never touched: files are always in memory.
-func (r listResident) Serve(t *node.Task) (any, error) {
-	a, whole := Of(t.Node).arena(r.Arena), spanOf(r.Start, r.End)
-	if err := a.callIn(t, whole); err != nil {
+// Serve leaves out only the pages that were never touched, of memory that has no name. A file with one is always in memory, holes and all.
+func (r *listResident) Serve(t *node.Task) (any, error) {
+	if r.resident == nil {
+		a := Of(t.Node).arena(r.Arena)
+		if err := a.callIn(t, spanOf(r.Start, r.End)); err != nil {
+			return nil, err
+		}
+		r.survey(t, a)
+	}
+	if err := r.files.Wait(); err != nil {
 		return nil, err
 	}
-	resident := make([]byte, whole.End-whole.First)
-	t.Node.Charge(len(resident))
+	for i, place := range r.places {
+		answer, _ := r.files.Answer(i)
+		filled, _ := answer.([]byte)
+		for page, is := range filled {
+			r.resident[place+uint64(page)] |= is
+		}
+	}
+	return r.resident, nil
+}
+
+func (r *listResident) survey(t *node.Task, a *arena) {
+	whole := spanOf(r.Start, r.End)
+	r.resident = a.pages.filled(t.Node, whole)
 	for _, m := range a.within(r.Start, r.End) {
-		if m.anonymous() && m.Marks&Locked == 0 {
-			continue
-		}
-		for addr := max(m.Start, r.Start); addr < min(m.End, r.End); addr += PageSize {
-			resident[addr>>pageShift-whole.First] = 1
+		from, to := max(m.Start, r.Start), min(m.End, r.End)
+		switch place := from>>pageShift - whole.First; {
+		case m.populated() || !m.anonymous() && (!m.Source.unnamed() || m.Source.Object == ObjectID{}):
+			copy(r.resident[place:], bytes.Repeat([]byte{1}, int((to-from)>>pageShift)))
+		case !m.anonymous():
+			r.places = append(r.places, place)
+			r.files.Ask(t, m.Source.Object.home, listFilled{m.Source.Object, spanOf(m.Offset+from-m.Start, m.Offset+to-m.Start)})
 		}
 	}
-	for index, p := range a.pages.pages.each(whole) {
+}
+
+// filled has a byte for each page, which is 1 if some kernel has it or it shows a file's base.
+func (o *Object) filled(n *node.Node, s span) []byte {
+	filled := make([]byte, s.End-s.First)
+	n.Charge(len(filled))
+	for index := s.First; index < min(s.End, o.basePages); index++ {
+		filled[index-s.First] = 1
+	}
+	for index, p := range o.pages.each(s) {
 		if p.frame != nil || p.line != nil {
-			resident[index-whole.First] = 1
+			filled[index-s.First] = 1
 		}
 	}
-	return resident, nil
+	return filled
+}
+
+type listFilled struct {
+	File  ObjectID
+	Pages span
+}
+
+func (r listFilled) Serve(t *node.Task) (any, error) {
+	if o := File(t.Node, r.File); o != nil {
+		return o.filled(t.Node, r.Pages), nil
+	}
+	return nil, nil
 }
