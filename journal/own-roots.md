@@ -32,3 +32,6 @@ about 20 s of fetching and laying out, then took 49 s; and 131 s with a gigabyte
 ## No image
 Of the tests of Go's standard library that pass under qemu-user, some start the host's `pwd`, `cat` or `sleep`, and about 600 its `go`, which qemu-user lets them. `go` can be built for riscv64 and mounted. For the others
 a few programs are assembled by Go code, since the project needs no cross compiler and keeps no binaries. Raw sockets were refused with `ESOCKTNOSUPPORT`, which no program expects; `EPERM` is what a container says.
+
+`runtime/pprof.TestTimeVDSO` failed five times of five, which had been put down to too few samples. It had 16,000, and none in the loop: a thread that spins on the clock is parked in the call, and its
+timer was looked at when it woke there. A vDSO would have let Go unwind from that place, at a cost to every `exec`. Instead the timers are looked at a few instructions later, and the test passed five times of five.

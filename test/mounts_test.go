@@ -159,6 +159,7 @@ func TestAChipWithNoImageHasTheLeastThatTestsNeed(t *testing.T) {
 	in("sleep", "1m").ends(1, "sleep failed")
 	in("--timeout", "300ms", "sleep", "infinity").ends(124)
 	expect(t, "echo", in("echo").ends(0)+in("echo", "a", "", "b c").ends(0), "\na  b c\n")
+	expect(t, "uname", in("uname").ends(0)+in("uname", "-m").ends(0)+in("uname", "-sm").ends(1), "Linux\nriscv64\n")
 	expect(t, "pwd", in("--cwd", "/usr/bin", "pwd").ends(0), "/usr/bin\n")
 	expect(t, "cat", in("cat", "a", "b", "missing").ends(1, "cat failed"), counted(30000)+"b\n")
 	s := in("cat")

@@ -1,5 +1,5 @@
 // Package utilities has the programs of a chip with no image: the few that tests of all kinds start, to see that a process
-// can be started. They take no options. They are assembled here, so that Rookery needs no compiler for riscv64 and carries no binary.
+// can be started. They take hardly any options. They are assembled here, so that Rookery needs no compiler for riscv64 and carries no binary.
 package utilities
 
 import "rookery/internal/abi"
@@ -13,6 +13,7 @@ func All() map[string][]byte {
 		"echo":  assemble(echo),
 		"cat":   assemble(cat),
 		"sleep": assemble(sleep),
+		"uname": assemble(uname),
 	}
 }
 
@@ -25,6 +26,7 @@ const (
 	sysWrite     = 64
 	sysExit      = 94
 	sysNanosleep = 101
+	sysUname     = 160
 )
 
 // The registers that keep their meanings. The buffer is below the arguments, on the stack.
@@ -64,7 +66,7 @@ func end(p *program, name string) {
 	p.ret()
 
 	p.label("failed")
-	complaint := name + " failed. With no image it is a minimal one, which takes no options\n"
+	complaint := name + " failed. With no image it is a minimal one, which lacks most options\n"
 	for i := range len(complaint) {
 		p.set(t0, int32(complaint[i]))
 		p.storeByte(t0, buffer, int32(i))
@@ -89,11 +91,8 @@ func pwd(p *program) {
 	p.call(sysGetcwd)
 	p.branch(ifLess, a0, zero, "failed")
 	p.add(t1, buffer, a0)
-	p.set(t0, '\n')
-	p.storeByte(t0, t1, -1)
 	p.addi(from, buffer, 0)
-	p.addi(length, a0, 0)
-	p.jump(ra, "write")
+	endLine(p)
 	end(p, "pwd")
 }
 
@@ -117,10 +116,7 @@ func echo(p *program) {
 	p.branch(ifUnequal, t0, zero, "scan")
 
 	p.label("last")
-	p.set(t0, '\n')
-	p.storeByte(t0, t1, -1)
-	p.sub(length, t1, from)
-	p.jump(ra, "write")
+	endLine(p)
 	end(p, "echo")
 }
 
@@ -203,4 +199,52 @@ func sleep(p *program) {
 	p.set(a1, 0)
 	p.call(sysNanosleep)
 	end(p, "sleep")
+}
+
+// uname takes -a, or one of -s, -n, -r, -v and -m, which is the order of the fields.
+func uname(p *program) {
+	const fieldSize, option, source = 65, s4, a1
+	begin(p)
+	p.addi(a0, buffer, 0)
+	p.call(sysUname)
+	p.set(option, 's')
+	nextArgument(p, t1)
+	p.branch(ifEqual, t1, zero, "fields")
+	p.loadByte(option, t1, 1)
+	p.loadByte(t0, t1, 2)
+	nextArgument(p, t1)
+	p.add(t0, t0, t1)
+	p.branch(ifUnequal, t0, zero, "failed") // there is more than one letter
+
+	p.label("fields")
+	p.addi(from, buffer, 6*fieldSize)
+	p.addi(t1, from, 0)
+	for i, letter := range "snrvm" {
+		copying, passed := "copy "+string(letter), "passed "+string(letter)
+		p.addi(source, buffer, int32(i*fieldSize))
+		p.set(t0, 'a')
+		p.branch(ifEqual, t0, option, copying)
+		p.set(t0, letter)
+		p.branch(ifUnequal, t0, option, passed)
+		p.label(copying)
+		p.loadByte(t0, source, 0)
+		p.storeByte(t0, t1, 0)
+		p.addi(source, source, 1)
+		p.addi(t1, t1, 1)
+		p.branch(ifUnequal, t0, zero, copying)
+		p.set(t0, ' ')
+		p.storeByte(t0, t1, -1)
+		p.label(passed)
+	}
+	p.branch(ifEqual, t1, from, "failed")
+	endLine(p)
+	end(p, "uname")
+}
+
+// endLine writes the bytes from "from" up to t1, with a newline in the place of the last.
+func endLine(p *program) {
+	p.set(t0, '\n')
+	p.storeByte(t0, t1, -1)
+	p.sub(length, t1, from)
+	p.jump(ra, "write")
 }
