@@ -135,4 +135,14 @@ func TestPoolsFollowTheHosts(t *testing.T) {
 	large.enter("\n")
 	expect(t, "the large job", large.ends(0), "ready\nok\n")
 	begin(t, on(t, hosts[0], "exec", greed, "keep_on", moved)).ends(137, "--host-memory")
+
+	// One of the last three is never removed. Its kernels must not bring its memory to those who stand in.
+	_ = running[2].cmd.Process.Kill()
+	if !eventually(func() bool { return total() < small*3/4 }) {
+		t.Fatalf("two hosts have %d MiB for guests, and three had %d", total(), small)
+	}
+	start(2, "300MiB")
+	if !eventually(func() bool { return total() > small*3/4 }) {
+		t.Fatalf("with the third host back, guests have %d MiB for %d", total(), small)
+	}
 }

@@ -155,7 +155,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	o.steward.Store(st)
 	o.chip.Store(&c)
 	if st != nil {
-		st.run(open)
+		st.run(open, slices.Contains(flags, firstFlag))
 	}
 	err = until(ctx, func() bool {
 		err := c.pullTrees(ctx, []image.Hash{c.Image}, c.Layout().Members()[0])

@@ -2,65 +2,116 @@ package chip
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"rookery/internal/codec"
 	"rookery/internal/instance"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/kernel/node"
 	"rookery/internal/replica"
 )
 
-// The pools of memory follow the hosts. After each change the presiding steward works them out, and hands them to a kernel
-// as a client would. So they reach every kernel through its log, and a replay has them at the same point.
+// The pools of memory follow the kernels, when the hosts change and while one is out and others stand in for it. The presiding
+// steward works them out, and hands them to kernel 0 as a client would. So they reach every kernel through its log, in one
+// order, and a replay has them at the same point.
 
-// keepPools tries again until a kernel has the latest version. That one tells the rest.
-func (s *steward) keepPools(ctx context.Context) {
-	const patience = 5 * time.Second
-	for told, kernel := 0, 0; sleep(ctx, pulseEvery); kernel = (kernel + 1) % s.chip.Kernels() {
+const (
+	poolsEvery, poolsPatience = time.Second, 5 * time.Second
+	// Pools that are not the first are told again so often, in case a steward that no longer presides has had the last word.
+	poolsAgain = 30 * time.Second
+)
+
+// keepPools is for all of a steward's life. first says that the chip has just been made.
+func (s *steward) keepPools(ctx context.Context, first bool) {
+	var told message.Regroup
+	var toldAt time.Time
+	founded, standingIn := s.chip.firstPools(), !first
+	if first {
+		told = founded
+	}
+	for sleep(ctx, poolsEvery) {
 		r := s.chip.roster()
 		layout := r.Layout()
-		if layout.Version() == told || layout.Planning() || !s.presides(r) {
+		heard := slices.DeleteFunc(layout.Members(), func(host int) bool { return !s.peer(host).isHeard() })
+		if !s.presides(r) || 2*len(heard) <= len(layout.Members()) {
+			told, standingIn = message.Regroup{}, true
 			continue
 		}
-		pools, known := s.chip.poolsOn(layout, func(host int) Bytes { return s.peer(host).Memory })
-		telling, cancel := context.WithTimeout(ctx, patience)
-		if known && s.chip.tellPools(telling, kernel, pools) == nil {
-			told = layout.Version()
+		var away map[int]int
+		if standingIn || len(heard) < len(layout.Members()) || len(s.advice().Ailing) > 0 {
+			away = s.standIns(ctx, layout, heard)
 		}
-		cancel()
+		standingIn = len(away) > 0
+		pools, known := founded, true
+		if standingIn || layout.Version() > 0 {
+			pools, known = s.chip.poolsOn(layout, away, func(host int) Bytes { return s.peer(host).Memory })
+		}
+		if !known || pools.Equal(told) && (told.Equal(founded) || time.Since(toldAt) < poolsAgain) {
+			continue
+		}
+		told = message.Regroup{} // one that seems to have failed may have arrived
+		if s.chip.tellPools(ctx, pools) == nil {
+			told, toldAt = pools, time.Now()
+		}
 	}
 }
 
-// poolsOn reports false if the memory of some member is not known yet.
-func (c *Chip) poolsOn(layout replica.Layout, memoryOf func(host int) Bytes) (_ node.Pools, known bool) {
-	wanted, instances := map[int]float64{}, map[int]int{}
-	for id := range layout.Instances() {
-		instances[layout.HostOf(id)]++
-		if !layout.IsKeeper(id) {
-			wanted[layout.HostOf(id)] += float64(c.Core(id).Memory)
+// standIns returns the host of each kernel that runs elsewhere than its own instance is.
+func (s *steward) standIns(ctx context.Context, layout replica.Layout, hosts []int) map[int]int {
+	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
+		return !slices.Contains(hosts, layout.HostOf(id)) || layout.Keepers() > 0 && !layout.IsKeeper(id)
+	})
+	away := map[int]int{}
+	for _, inst := range s.chip.query(ctx, ids) {
+		for _, k := range inst.leads {
+			if host := layout.HostOf(inst.ID); host != layout.HostOf(k.ID) {
+				away[k.ID] = host
+			}
 		}
 	}
-	pools := node.Pools{Version: layout.Version()}
-	for id := range layout.Kernels {
-		host := layout.HostOf(id)
+	return away
+}
+
+func (c *Chip) firstPools() (pools message.Regroup) {
+	for _, core := range c.kernelConfig().Cores {
+		pools.Of, pools.Shares = append(pools.Of, core.Pool), append(pools.Shares, core.Share)
+	}
+	return pools
+}
+
+// poolsOn reports false if the memory of some host is not known yet.
+func (c *Chip) poolsOn(layout replica.Layout, away map[int]int, memoryOf func(host int) Bytes) (pools message.Regroup, known bool) {
+	wanted, instances := map[int]float64{}, map[int]int{}
+	for id := range layout.Instances() {
+		host, moved := away[id]
+		if !moved {
+			host = layout.HostOf(id)
+		}
+		instances[host]++
+		if !layout.IsKeeper(id) {
+			pools.Of = append(pools.Of, host)
+			wanted[host] += float64(c.Core(id).Memory)
+		}
+	}
+	for id, host := range pools.Of {
 		memory := memoryOf(host)
 		if memory == 0 {
-			return node.Pools{}, false
+			return message.Regroup{}, false
 		}
-		pools.Of = append(pools.Of, host)
 		pools.Shares = append(pools.Shares, shareOf(uint64(c.Core(id).Memory), forGuests(memory, instances[host]), wanted[host]))
 	}
 	return pools, true
 }
 
-func (c *Chip) tellPools(ctx context.Context, kernel int, pools node.Pools) error {
-	a, err := instance.Attach(ctx, c.Instances(), kernel, instance.AnyInstance)
+func (c *Chip) tellPools(ctx context.Context, pools message.Regroup) error {
+	ctx, cancel := context.WithTimeout(ctx, poolsPatience)
+	defer cancel()
+	a, err := instance.Attach(ctx, c.Instances(), 0, instance.AnyInstance)
 	if err != nil {
 		return err
 	}
 	defer a.Close()
-	if err = a.Send(ctx, codec.Append(nil, message.Regroup(pools))); err == nil {
+	if err = a.Send(ctx, codec.Append(nil, pools)); err == nil {
 		_, err = a.Recv(ctx)
 	}
 	return err

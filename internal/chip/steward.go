@@ -59,9 +59,10 @@ func newSteward(c *Chip, first bool, memory Bytes, say func(string)) (*steward, 
 }
 
 // run starts all that a steward does, until ctx is done.
-func (s *steward) run(ctx context.Context) {
+func (s *steward) run(ctx context.Context, first bool) {
 	s.announceSoon()
-	for _, duty := range []func(context.Context){s.announce, s.recall, s.feelAll, s.examine, s.makeChanges, s.keepPools} {
+	go s.keepPools(ctx, first)
+	for _, duty := range []func(context.Context){s.announce, s.recall, s.feelAll, s.examine, s.makeChanges} {
 		go duty(ctx)
 	}
 }

@@ -29,6 +29,7 @@ func TestRegrouping(t *testing.T) {
 		var chip *sim.Chip
 		var steward *sim.Client
 		var pools message.Regroup
+		var versions int
 		due, last := uint64(0), 4<<20+random.Uint64N(3<<20) // by the memory that the guest has
 		chip = sim.New(sim.Options{
 			Kernels: kernels, Seed: seed,
@@ -38,9 +39,10 @@ func TestRegrouping(t *testing.T) {
 			AfterStep: func() error {
 				if k, running := chip.Machine(0).(*kernel.Kernel); running && vm.Of(k.Node()).Used() > due && due < last {
 					// Kernel 0 has the guest, and one of the others has what it needs.
-					pools = message.Regroup{Version: pools.Version + 1, Of: []int{0, 1, 1, 1}, Shares: []uint64{share, share, share, share}}
+					pools = message.Regroup{Of: []int{0, 1, 1, 1}, Shares: []uint64{share, share, share, share}}
 					rich := 1 + random.IntN(kernels-1)
-					pools.Of[rich], pools.Shares[rich] = 0, 8*share
+					versions++
+					pools.Of[rich], pools.Shares[rich] = 0, 8*share+uint64(versions)
 					steward.Send(codec.Append(nil, pools))
 					due += random.Uint64N(1 << 20)
 				}
@@ -65,7 +67,7 @@ func TestRegrouping(t *testing.T) {
 		}
 		var surplus [2]int64
 		for id, n := range nodesOf(chip, kernels) {
-			if n.Pools.Version != pools.Version || due < last || vm.Of(n).Debt() != 0 {
+			if n.Pools.Version != versions || due < last || vm.Of(n).Debt() != 0 {
 				return fmt.Errorf("kernel %d is left in version %d, with a debt of %d", id, n.Pools.Version, vm.Of(n).Debt())
 			}
 			surplus[pools.Of[id]] += int64(vm.Of(n).Allowance() - pools.Shares[id])

@@ -92,17 +92,24 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 			n.Spawn(&jobListing{client: from, kernel: id})
 		}
 	case message.Regroup:
-		regroup(n, from, node.Pools(m))
+		regroup(n, from, m)
 	}
 }
 
-func regroup(n *node.Node, from machine.Peer, pools node.Pools) {
+func regroup(n *node.Node, from machine.Peer, pools message.Regroup) {
 	if len(pools.Of) != n.Kernels() || len(pools.Shares) != n.Kernels() {
 		refuse(n, from, "the pools are not those of a chip of %d kernels", n.Kernels())
 		return
 	}
+	var present message.Regroup
 	for _, id := range n.Everyone() {
-		n.Tell(id, vm.Regroup{Pools: pools})
+		present.Of, present.Shares = append(present.Of, n.PoolOf(id)), append(present.Shares, n.ShareOf(id))
+	}
+	if !pools.Equal(present) {
+		notice := vm.Regroup{Pools: node.Pools{Version: n.Pools.Version + 1, Of: pools.Of, Shares: pools.Shares}}
+		for _, id := range n.Everyone() {
+			n.Tell(id, notice)
+		}
 	}
 	n.TellClient(from, message.Regrouped{})
 }

@@ -5,7 +5,7 @@ import "cmp"
 // FirstAllowance is the memory that a kernel starts with. Over all kernels, it adds up to what guests can use.
 func (c *Core) FirstAllowance() uint64 { return cmp.Or(c.Share, c.Memory) }
 
-// Pools takes the place of each core's Pool and Share, as of a version of the hosts.
+// Pools takes the place of each core's Pool and Share, once kernels have moved between hosts.
 type Pools struct {
 	Version int
 	Of      []int // by kernel, as are the shares
@@ -20,7 +20,8 @@ func (n *Node) ShareOf(id ID) uint64 {
 	return n.Pools.Shares[id]
 }
 
-func (n *Node) poolOf(id ID) int {
+// PoolOf names the pool that a kernel is in.
+func (n *Node) PoolOf(id ID) int {
 	if n.Pools.Version == 0 {
 		return n.Config.Cores[id].Pool
 	}
@@ -30,7 +31,7 @@ func (n *Node) poolOf(id ID) int {
 // Pool lists the kernels that lend memory to this one, and itself.
 func (n *Node) Pool() (pool Set) {
 	for id := range n.Config.Cores {
-		if n.poolOf(ID(id)) == n.poolOf(n.ID) {
+		if n.PoolOf(ID(id)) == n.PoolOf(n.ID) {
 			pool = append(pool, ID(id))
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// When the hosts change, kernels move, and the pools are made anew. Each kernel starts again from its new share, and loans of
+// When kernels move between hosts, the pools are made anew. Each kernel starts again from its new share, and loans of
 // the old pools are void. One that already uses more keeps that, as a debt, and collects it from what the others can spare. So a
 // host that has taken in more than fits kills nothing for it, and has nothing to lend until enough has come free.
 //
@@ -14,13 +14,13 @@ import (
 
 func init() { codec.Register(Regroup{}, (*collector)(nil), askRepayment{}, repayment{}) }
 
-// Regroup tells a kernel of new pools. It may come twice, or after a later one.
+// Regroup tells a kernel of new pools.
 type Regroup struct{ Pools node.Pools }
 
 // Deliver implements node.Notice.
 func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	m := Of(n)
-	if !m.Pooled() || r.Pools.Version <= n.Pools.Version {
+	if !m.Pooled() {
 		return
 	}
 	n.Pools = r.Pools

@@ -1,14 +1,22 @@
 package message
 
-import "rookery/internal/codec"
+import (
+	"slices"
+
+	"rookery/internal/codec"
+)
 
 func init() { codec.Register(Regroup{}, Regrouped{}) }
 
-// Regroup gives the chip new pools of memory. Its fields are those of node.Pools.
+// Regroup gives the chip new pools of memory. All must go to the same kernel, which numbers them.
 type Regroup struct {
-	Version int
-	Of      []int
-	Shares  []uint64
+	Of     []int // by kernel, as are the shares
+	Shares []uint64
+}
+
+// Equal reports whether the pools are the same.
+func (r Regroup) Equal(other Regroup) bool {
+	return slices.Equal(r.Of, other.Of) && slices.Equal(r.Shares, other.Shares)
 }
 
 // Regrouped answers it, when every kernel is bound to learn of them.
