@@ -193,6 +193,9 @@ func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire 
 	load.await("loaded\n")
 	job := begin(t, on(t, chip, "exec", guest, s.name, "live"))
 	expect(t, "the guest's verdict", job.ends(0), "ok\n")
+	if k.staysDown && k.victim == loadKernel { // a forced move may go there, and the load's client has no other way in
+		run(t, on(t, chip, "fault", "restart", fmt.Sprint(k.victim)))
+	}
 	load.stdin.Close()
 	expect(t, "the load's verdict", load.ends(0), "loaded\nok\n")
 	if w.disarm(); t.Failed() {

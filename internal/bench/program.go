@@ -150,6 +150,7 @@ func (s *session) addWaits(p phase, stamps string) error {
 			messages[w.Name] = append(messages[w.Name], float64(w.Messages))
 		}
 	}
+	s.addArrears(p, waits)
 	for _, kind := range slices.Sorted(maps.Keys(lengths)) {
 		s.addFigure(Figure{p.name, kind, "p50", quantile(lengths[kind], 0.5), "ms"})
 		s.addFigure(Figure{p.name, kind, "p99", quantile(lengths[kind], 0.99), "ms"})
@@ -160,6 +161,24 @@ func (s *session) addWaits(p phase, stamps string) error {
 		}
 	}
 	return err
+}
+
+// addArrears tells, of a chip that could not keep up with an offer, how far behind its callers were by the end. Where all
+// are slowed alike these are the same, and one that has been starved is behind by the whole time.
+func (s *session) addArrears(p phase, waits []stamp.Wait) {
+	const last, behind = 2 * time.Second, time.Second
+	var arrears []float64
+	for _, w := range waits {
+		if p.name == "offered" && w.End.After(p.start.Add(s.Duration-last)) && w.End.Before(p.start.Add(s.Duration)) {
+			arrears = append(arrears, w.Length.Seconds())
+		}
+	}
+	if len(arrears) == 0 || quantile(arrears, 0.9) < behind.Seconds() {
+		return
+	}
+	for _, percent := range []int{1, 10, 25, 50, 75, 90, 99, 100} {
+		s.add(p.name, fmt.Sprintf("behind at the end, p%d", percent), quantile(arrears, float64(percent)/100), "s")
+	}
 }
 
 func quantile(values []float64, q float64) float64 {
