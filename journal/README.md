@@ -28,6 +28,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [running-ahead.md](running-ahead.md): between hosts a leader runs before it commits, keepers pass its messages on, and packets are shared.
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
 - [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
+- [carrying-on.md](carrying-on.md): links, lost and slow hosts, minorities and loss of power, under load and on real machines.
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
 - [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
 - [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.

@@ -55,4 +55,4 @@ after that ended. With every host killed and one never started again, the chip w
 
 On four hosts joined by proxies, one that was 50 ms further away had given up its kernels after 2.5 s. The same delay between all of them moved nothing in 12 s.
 
-Not tried: real machines, and states of more than a few hundred MiB, which take longer to copy.
+[carrying-on.md](carrying-on.md) has real machines. Not tried: states of more than a few hundred MiB, which take longer to copy.

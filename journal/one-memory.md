@@ -68,7 +68,38 @@ killed rather than refused, with its innocent parent, since no process is seen t
 | open files of `/proc` | 1,926 MiB | 111 MiB |
 | descriptors | 1,164 MiB | 152 MiB |
 
-Processors are shared by job within a kernel, and by kernel on a host. With 32 kernels on 4 cores, a computation of 0.16 s took 2.1 s beside a job that spun on every kernel,
-and a job that did next to nothing took 16 ms. So nobody starves, but a wide job gets more of the host than a narrow one.
-
 Five eighths for guests is a guess with room to spare, not a measured best: the rest must hold checkpoints as they are loaded, translations, and Go's garbage.
+
+## Pools that follow the kernels
+The pools were those of the founders for good. A host that was added brought no memory, and one that was lost left its whole pool to be spent on the others.
+
+The steward now hands kernel 0 new pools as a client's message, so they are in every log. The question was what a kernel does that has more than its new share.
+
+| option | |
+|---|---|
+| It is overdrawn, and borrows or kills as ever | Not built. The loss of a host would kill guests, and a kernel full of files would kill every process that came. |
+| Allowances stay, and only the pools' members change | Not built. Nothing would ever shrink. |
+| **It keeps the excess as a debt, which it collects from what others can spare** | Built. Nothing dies of a change, and nothing grows on a host that is over its part. |
+
+`TestRegrouping` found that a borrower in the middle of a pass went on asking its old pool, in the name of the new version. A debt was at first paid only by a task that looked twice a second,
+and the next greedy job took the freed memory before it did.
+
+**A wrong guess.** We first followed only changes of members. On real machines one of the last three hosts then failed, which is never removed. Its kernels ran on the two others with their pool, and of four
+greedy guests one had Linux kill a keeper. Pools now follow where kernels run while a host is silent or ails. The same again, on 8 GiB machines: eight greedy guests were killed by the chip, with the message, and nothing by Linux.
+A kernel whose instance alone has died keeps its pool while a keeper stands in.
+
+## Processors
+They were shared by job within a kernel, but by kernel on a host. So a job that spun on every kernel left another one kernel's part of the host.
+
+The arbiter of [turns](sharing-the-host.md) knows no jobs, and a kernel may have several. Naming just one of them in a claim would starve the others, and charging each job for its time would need the arbiter to
+follow every switch. Instead a kernel claims for a *party*, a hash of the set of jobs that compute there, and parties get equal shares. A narrow job beside a wide one is then a party by itself, also on a kernel that they share.
+
+An instance that waits a second takes a turn unasked. With 128 kernels on 4 cores all of the wide job would have, so the arbiter repeats its word while several parties wait.
+
+| a computation of 0.4 to 0.6 s, on 4 cores, beside a job that spins on every kernel | before | now |
+|---|---|---|
+| 32 kernels | 10.0, 9.5, 9.7 s | 1.2, 1.2, 1.1 s |
+| 128 kernels | 45.6, 45.4, 40.2 s | 1.3, 1.4 s |
+
+Half of the time that is left goes to the spinner on its own kernel. Threads that run for less than a slice take no turns, so a job of very many short processes still gets a share for each kernel.
+The third run on 128 kernels was spoilt, and showed a bug: see [carrying-on.md](carrying-on.md#what-it-found).

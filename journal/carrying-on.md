@@ -1,0 +1,48 @@
+# Carrying on, under load
+
+Keepers, detours and changes of hosts had been seen on one machine with little to do. This is what they did beside `build` and `day`, and on real machines.
+[promises.md](../docs/promises.md#carrying-on-under-load) has the counts. All machines were virtual, and differ in speed by up to three times.
+
+## What it found
+| what happened | why | now |
+|---|---|---|
+| With one of three hosts down, Linux killed a keeper | Its stand-ins had brought their host's whole pool of memory | [Pools follow the kernels](one-memory.md#pools-that-follow-the-kernels) |
+| A job took 45 s for 0.5 beside one that spun on every kernel | Turns went to kernels | [They go to jobs](one-memory.md#processors) |
+| A client was displaced from its own new job | The client of an earlier chip in that folder had outlived `down`, `rm` and `up`. Job numbers start again, so it took the job for its own, and would have had its results | A chip has a random name, which a client checks after it attaches |
+| `hosts remove --connect` panicked, after the wish had been decreed | It told "this host" of the decree, and was none. It would then have waited for ever, with no steward to tell it of the change | It asks the hosts |
+| A job from `--connect` failed at once while all hosts had no power | Only a host's own files waited for a cut to heal | Both wait for two minutes |
+| A host with 60 other busy processes was said to have a slow *disk* | The 3 ms of the processor's probe mostly fitted into one of Linux's turns, and read 3 ms | It is 10 ms |
+| `check --diary` would blame the wrong clients once hosts had changed | It took the instances of a host from the last layout | From that of the time |
+| `check --hosts` never broke a link between hosts, nor slowed a processor or a network | | It does |
+| A few kills of a keeper, of 1,320 kills, left a kernel without windows | A keeper came back before Raft had been told of posted entries | Mended by c1b9415. The same kills then passed |
+
+Having the probe yield its turn also told the slow host, 103 to 300 ms against 3. We dropped it by argument: each yield costs a merely busy host a whole round of its own guests.
+
+Old copies of whole hosts found nothing, in the simulator or in `check`. The simulator's test does catch a recovery from the wrong log. In its 42 seeds it does not catch
+files that are not named for their tenure, which only `spec/seats` shows.
+
+## Minorities
+`bench workday --minority` had undone each fault as soon as all kernels ran, and struck again. No build ended in 100 s of that, and none was shown to end while the minority was away.
+Each draw now lasts until one has. The first cut on 256 kernels took 8.9 s, and no other more than 5.7.
+
+## What a take-over costs
+A take-over is about 1.5 s of probes, unless sockets close, and then a replay at the stand-in's speed. Two bars are close or missed for that reason.
+
+**No more than 3 s at the peak of `workday`.** At full size the victim's kernel stood still for 2.08, 2.70 and 2.96 s after a kill, a pause and a cut, and the longest delay of any call was 2.16, 2.84 and 3.17 s.
+On 256 kernels a replay may be let grow to 2.8 s, so worse runs must be expected. We tried a lower bound, at a quarter of the workload on 8 cores, with a cut, in turns:
+
+| a checkpoint is due at a replay of | stall, s | longest delay, s | jobs an hour |
+|---|---|---|---|
+| 2.8 s | 2.43, 2.48, 2.28 | 3.07, 2.85, 2.51 | 9,398, 12,843, 10,278 |
+| 1.0 s | 1.95, 1.83, 1.75 | 2.84, 2.31, 2.10 | 8,750, 11,189, 8,139 |
+
+Half a second for 7 to 21% of the jobs is a bad trade, and the bound stays. A keeper that began its replay while it probes would hide up to a second for nothing. That is not built.
+
+**No more than 5 s beside a slow host.** On hosts of two saturated cores, one whose network was slow had given up its kernels after 3 s. But the last of them, on the busiest of the
+other hosts, was replayed for 8 s, and a guest that visits every kernel waited 6.8 s. A host that is only somewhat slow could hand its kernels over as a stand-in does, with a fresh checkpoint. That is not built
+either: where the host is very slow it would add its own wait to the same replay.
+
+## More than the chip can carry
+We offered a quarter of the day's processes 2 million changes a second for 90 s, on 8 cores that made 1.56 million. There was no take-over, and the machine's memory in use went from 5.6 GB after 25 s to 6.4 GB at the end.
+But processes were not slowed alike. Half of the last calls were at most 30 ms late, a tenth 48 s or more, and the worst 79 s. Threads get equal shares of a core, as on Linux, so those that want little
+get all of it. None was starved, and the slowest made an eighth of its offer. To slow all alike a kernel would have to know what each was offered.
