@@ -129,6 +129,8 @@ func TestPoolsFollowTheHosts(t *testing.T) {
 	large.await("ready")
 
 	_ = running[3].cmd.Process.Kill()
+	running[0].awaitSaid("h3 was not heard from")
+	awaitWhole(t, hosts[0])
 	if !eventually(func() bool { return total() < small+100 }) {
 		t.Fatalf("without the new host, guests have %d MiB for %d", total(), small)
 	}
