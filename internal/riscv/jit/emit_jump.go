@@ -6,19 +6,17 @@ import "rookery/internal/riscv"
 // pushes the guest's return address first, and the return checks that against RA.
 
 // functionEntrySize is the length of what define puts before the label of a function.
-const functionEntrySize = 9
+const functionEntrySize = 6
 
 // define begins the code for a label.
 //
-// A function has an entry for direct calls, which does their common work: it tests the flags from the
-// caller's count, and sets RA from rax.
+// A function has an entry for direct calls, which tests the flags from the caller's count.
 func (e *emitter) define(label uint32, fallsIn bool) {
 	if e.functions.has(int64(label)) {
 		if fallsIn {
 			e.code = append(e.code, 0xeb, functionEntrySize)
 		}
 		e.jumpToRoutine(notGreater, e.routines.exitCall)
-		e.write(riscv.RA, rax)
 	}
 	e.defined = append(e.defined, definition{label, uint32(e.here()), toLabel})
 }
@@ -154,8 +152,8 @@ func (e *emitter) directJump(n *node) {
 	case n.followed:
 		e.stay(n)
 	case n.Rd == riscv.RA && e.functions.has(n.value):
-		e.address(rax, e.source, int64(n.next))
-		e.push(rax)
+		e.link(riscv.RA, n)
+		e.push(e.target(riscv.RA))
 		e.count(n.ticks)
 		e.jumpTo(call, toFunction, uint32(n.value))
 	case n.Rd == riscv.RA:

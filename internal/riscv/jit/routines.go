@@ -5,7 +5,7 @@ import "rookery/internal/riscv"
 // routines holds the offsets of the code that a unit has once, at its start.
 type routines struct {
 	exitAt     int // leaves for the interpreter; ecx is a place
-	exitCall   int // leaves from a function's entry; rax is the return address
+	exitCall   int // leaves from a function's entry
 	stop       int // leaves at a stopping place; rax is the guest's pc
 	ecall      int // leaves after an ECALL; rax is the guest's pc
 	stopOrJump int // stop if the flags say that leftReg is used up, and otherwise jump
@@ -63,6 +63,7 @@ func (a *assembler) routines(src *source) (r routines) {
 	leaveWith(riscv.ExitMiss)
 
 	r.exitCall = len(a.code)
+	a.move(rax, usual[riscv.RA])
 	a.immediate(add, wide, direct(rsp), 16)
 	leaveWith(riscv.ExitCall)
 
