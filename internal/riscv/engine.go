@@ -49,8 +49,8 @@ type File interface {
 	Interpreted(instructions int64)
 	// Demand has the translation made without waiting for that.
 	Demand()
-	// Burst is how many instructions in every MaxSlice the file wants to be told of by Sample.
-	Burst() int64
+	// Burst is asked once in every MaxSlice instructions, with the offset of the next. It returns how many the file wants to be told of by Sample.
+	Burst(offset uint64) int64
 	// Sample says that so many instructions ran from a jump to this offset, and the last jumped.
 	Sample(offset uint64, instructions int64)
 	// SampleJump says that the indirect jump or call at one offset went to another.
@@ -148,7 +148,7 @@ const (
 	// ExitFault means that the host refused an access to the window. PC is the host's.
 	ExitFault
 	// ExitCall means that Left was used up on the way into a call that would return to PC. The call has
-	// been counted but has had no effect. It is a JAL or a JALR of four bytes, and if it is a JALR
+	// been counted but has only set RA, so it can be done again. It is a JAL or a JALR of four bytes, and if it is a JALR
 	// through RA then it includes the AUIPC before.
 	ExitCall
 )

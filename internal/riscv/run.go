@@ -174,7 +174,7 @@ func (c *Core) sample(s *space, left int64) (_ int64, trap Trap, stopped bool) {
 		return left, trap, false
 	}
 	file, start, size := s.fileFor(text), text.Start, text.End-text.Start
-	for end := left - file.Burst(); left > end && !stopped; {
+	for end := left - file.Burst(r.PC-start); left > end && !stopped; {
 		offset, before := r.PC-start, left
 		c.indirect = start + size
 		if left, trap, stopped = c.interpret(s, r, left, left); offset < size && !stopped {

@@ -21,6 +21,7 @@ const (
 	indexWord     = iota // the number of pairs in the index
 	directoryWord        // the word where the directory begins
 	piecesWord           // the number of pieces
+	untracedWord         // the offset at which the traces end
 	headerWords
 )
 
@@ -47,6 +48,12 @@ func (m image) Entry(offset uint64) uintptr {
 		return 0
 	}
 	return uintptr(unsafe.Pointer(&m[m.word(i)]))
+}
+
+// isTraced reports whether the entry for an offset leads into a trace.
+func (m image) isTraced(offset uint64) bool {
+	i := m.labelWord(offset)
+	return i != 0 && m.word(i) < m.word(untracedWord)
 }
 
 // writeIndex returns the offset at which code may begin.

@@ -14,11 +14,18 @@ import (
 // batches, each a file of its own, and the process that finds enough there makes the next generation.
 // So the layout follows what the whole host runs, not the first moments of one program.
 
-// lastGeneration is the one that is no longer sampled. The one before is made soon, from many samples
-// of a short time, and this one from those and twice as many of a long time.
+// An instruction that is sampled costs as much as hundreds that are not. So the first traces are made soon, from few samples
+// of a short time. They are then sampled mostly where they have gaps, which costs little if they fit the work, and soon
+// mends them if they do not.
+
+// lastGeneration is the one that is no longer sampled.
 const lastGeneration = 2
 
-var bursts = [lastGeneration + 1]int64{1024, 192, 0}
+// schedule has a row for each generation that is sampled.
+var schedule = [lastGeneration]struct {
+	burst  int64 // instructions
+	shares int   // of samples that the next needs, with all the earlier ones
+}{{1024, 1}, {384, 5}}
 
 const (
 	sampleSize = 8
@@ -32,19 +39,30 @@ type profile struct {
 	mutex sync.Mutex
 	batch []byte
 
-	enough atomic.Bool // the next generation is being made
+	enough  atomic.Bool   // the next generation is being made
+	chances atomic.Uint32 // of a burst, in traces
 
 	handing  sync.Mutex // held while a batch is handed in, and while a generation is made
 	unshared [][]byte   // the batches that could not be written
 }
 
 // Burst implements riscv.File.
-func (f *file) Burst() int64 {
-	if f.Pending() || f.enough.Load() {
+func (f *file) Burst(offset uint64) int64 {
+	g := f.current.Load()
+	if g == nil || g.number == lastGeneration || f.enough.Load() {
 		return 0
 	}
-	return bursts[f.Generation()]
+	if g.isTraced(offset) && f.chances.Add(1)%f.tracedGap() != 0 {
+		return 0
+	}
+	return schedule[g.number].burst
 }
+
+// tracedGap is how many chances of a burst there are in traces, for each that is taken. A small text needs few samples, and may as well be done with them.
+func (f *file) tracedGap() uint32 { return 2 + uint32(f.weight()>>20) }
+
+// weight is the size of the text, with which both its hot code and the cost of translating it grow. The largest are mostly tables.
+func (f *file) weight() uint64 { return min(f.text.End-f.text.Start, 48<<20) }
 
 // Sample implements riscv.File.
 func (f *file) Sample(offset uint64, instructions int64) {
@@ -66,9 +84,8 @@ func (f *file) add(s sample) {
 	}
 }
 
-// batchesNeeded grows with the text, as do both its hot code and the cost of translating it again.
 func (f *file) batchesNeeded(generation int) int {
-	return (4 + int((f.text.End-f.text.Start)>>17)) * (1 + 2*generation)
+	return (2 + int(f.weight()>>18)) * schedule[generation].shares
 }
 
 func (f *file) handIn(batch []byte) {

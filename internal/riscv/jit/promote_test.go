@@ -30,7 +30,7 @@ func (e *samplingEngine) File(text *riscv.Text, variant int, direct bool) riscv.
 	return sampledFile{f, e}
 }
 
-func (f sampledFile) Burst() int64 { return 1 << 15 }
+func (f sampledFile) Burst(uint64) int64 { return 1 << 15 }
 
 func (f sampledFile) Sample(offset uint64, instructions int64) {
 	f.samples.samples[sample{uint32(offset), uint32(instructions)}]++

@@ -58,6 +58,7 @@ func translate(src *source, room []byte, emitters []emitter) (image, error) {
 		e.emitTraces(hot[i])
 		unlinked[i] = u.place(e, span{})
 	})
+	u.image.setWord(untracedWord, uint32(u.used))
 	inParallel(len(emitters), len(spans), func(worker, i int) {
 		e := emitters[worker].reset(u)
 		e.emitUntraced(spans[i])
