@@ -151,7 +151,9 @@ func (w *window) Spent() int64 {
 // host makes most timings too long, so it goes by the shortest so far.
 func (w *window) charge(start time.Time) {
 	const meanOverShortest = 4 // with the cost of undoing it
-	if took, shortest := int64(time.Since(start)), windows.shortest.Load(); shortest == 0 || took < shortest {
+	// The first may have been preempted. A compiler that lost its window for that would be translated again.
+	const slowestHost = 250 * time.Microsecond
+	if took, shortest := int64(min(time.Since(start), slowestHost)), windows.shortest.Load(); shortest == 0 || took < shortest {
 		windows.shortest.Store(took)
 	}
 	w.spent += meanOverShortest * windows.shortest.Load()
