@@ -62,7 +62,11 @@ func (e *emitter) accessWindow(n *node) {
 			e.faultUnlessInWindow(memory.base)
 		}
 	}
-	memory.inWindow = true
+	if memory.noBase { // r13 holds the window's base
+		memory = at(r13, memory.disp)
+	} else {
+		memory.index = r13
+	}
 	e.transfer(n, memory)
 }
 
