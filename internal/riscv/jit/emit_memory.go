@@ -62,11 +62,7 @@ func (e *emitter) accessWindow(n *node) {
 			e.faultUnlessInWindow(memory.base)
 		}
 	}
-	if memory.noBase { // r13 holds the window's base
-		memory = at(r13, memory.disp)
-	} else {
-		memory.index = r13
-	}
+	memory.inWindow = true
 	e.transfer(n, memory)
 }
 

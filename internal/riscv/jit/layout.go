@@ -20,7 +20,7 @@ var resident = [...]struct {
 	host  reg
 }{
 	{14, rsi}, {10, rdi}, {riscv.SP, r15}, {8, r8}, {13, r9}, {11, r10},
-	{12, r11}, {9, r14}, {riscv.RA, r12}, {15, rdx},
+	{12, r11}, {9, r14}, {18, r13}, {riscv.RA, r12}, {15, rdx},
 }
 
 // places says where each guest register is. X[0] is in memory, and holds 0.

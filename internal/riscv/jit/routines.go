@@ -199,7 +199,6 @@ func (a *assembler) trampoline() {
 // enterWindow sets the limit, and GS if there is a window. Go makes no use of GS.
 func (a *assembler) enterWindow() {
 	a.move(rcx, windowField)
-	a.move(r13, windowField)
 	a.op(test|wide, rcx, direct(rcx))
 	none := a.skip(equal)
 	const setGS = 3
