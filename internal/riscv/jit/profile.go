@@ -19,13 +19,13 @@ import (
 // mends them if they do not.
 
 // lastGeneration is the one that is no longer sampled.
-const lastGeneration = 3
+const lastGeneration = 2
 
 // schedule has a row for each generation that is sampled.
 var schedule = [lastGeneration]struct {
 	burst  int64 // instructions
 	shares int   // of samples that the next needs, with all the earlier ones
-}{{1024, 2}, {1024, 6}, {1024, 8}}
+}{{1024, 1}, {384, 5}}
 
 const (
 	sampleSize = 8
@@ -59,7 +59,7 @@ func (f *file) Burst(offset uint64) int64 {
 }
 
 // tracedGap is how many chances of a burst there are in traces, for each that is taken. A small text needs few samples, and may as well be done with them.
-func (f *file) tracedGap() uint32 { return [...]uint32{1, 8, 24}[min(f.Generation(), 2)] }
+func (f *file) tracedGap() uint32 { return 2 + uint32(f.weight()>>20) }
 
 // weight is the size of the text, with which both its hot code and the cost of translating it grow. The largest are mostly tables.
 func (f *file) weight() uint64 { return min(f.text.End-f.text.Start, 48<<20) }
