@@ -93,8 +93,6 @@ type space struct {
 	memory  []byte
 	state   *State // in memory
 	stall   stall
-	// sinceEntry is the instructions that generated code has run with only stalls in between. Bounding that bounds how far a tested base can drift.
-	sinceEntry int64
 	// ignoredBits are those of the thread that is running.
 	ignoredBits uint8
 	codeMap

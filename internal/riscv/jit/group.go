@@ -30,11 +30,6 @@ const (
 	unitRoot      // the unit's address
 )
 
-// register returns the one that held r at the start of the region, if any did.
-func (r root) register() (x uint8, ok bool) {
-	return uint8(r - unitRoot), unitRoot < r && r < unitRoot+32
-}
-
 // A symbol is what is known of a register: that it is a root plus an offset.
 type symbol struct {
 	root   root
@@ -55,13 +50,12 @@ type planner struct {
 	values   [32]symbol
 	roots    root
 	branches int
-	current  *group      // the one that rax serves
-	reaches  [32]reach   // in direct code
-	bounded  [64]root    // in direct code, some of those that are known to be near the window
-	wanted   registerSet // in direct code, those whose first values have had to be tested
+	current  *group    // the one that rax serves
+	reaches  [32]reach // in direct code
+	bounded  [64]root  // in direct code, some of those that are known to be near the window
 }
 
-func (p *planner) plan(nodes []node, guest *places, direct bool, tested registerSet) {
+func (p *planner) plan(nodes []node, guest *places, direct bool) {
 	if cap(p.groups) < len(nodes) {
 		p.groups = make([]group, 2*len(nodes))
 	}
@@ -71,10 +65,6 @@ func (p *planner) plan(nodes []node, guest *places, direct bool, tested register
 	}
 	p.roots = unitRoot + root(len(p.values))
 	p.bounded, p.reaches = [len(p.bounded)]root{}, [len(p.reaches)]reach{0: 1}
-	p.wanted = 0
-	for x := range tested.all {
-		p.noteTested(p.values[x].root)
-	}
 	for i := range nodes {
 		n := &nodes[i]
 		switch access := n.Op.IsLoad() || n.Op.IsStore(); {
@@ -89,9 +79,6 @@ func (p *planner) plan(nodes []node, guest *places, direct bool, tested register
 		}
 		if n.Rd != 0 && n.Op.WritesX() {
 			p.reaches[n.Rd], p.values[n.Rd] = p.reach(n), p.result(n)
-		}
-		if direct && (n.Op.IsBranch() || n.Op == riscv.JAL || n.Op == riscv.JALR) {
-			n.tested = p.testedRegisters()
 		}
 	}
 }
