@@ -13,7 +13,7 @@ import (
 //
 // Most of what checkpoints hold is pages of heaps: words that are zero, small, or point near where another has. A
 // general compressor finds that too, but takes three times as long, and was a third of a checkpoint's cost
-// (journal/large-heaps.md). So a page is tried word by word first, and goes to S2 only if that does badly, as on text and code.
+// (journal/large-heaps.md). So such a page is tried word by word first, and goes to S2 only if that does badly.
 
 const (
 	formS2 byte = iota
@@ -37,7 +37,7 @@ func appendBlock(buf []byte, key uint64, data []byte) []byte {
 	buf = slices.Grow(buf, 1+max(wordsRoom+8, s2.MaxEncodedLen(len(data)))+4)
 	room := buf[start+1 : cap(buf)]
 	form, size := formWords, poorSize
-	if len(data) == pageSize {
+	if len(data) == pageSize && looksLikeHeap(data) {
 		size = packWords((*[wordsRoom + 8]byte)(room), (*[pageSize]byte)(data))
 	}
 	if size >= poorSize {
@@ -45,6 +45,18 @@ func appendBlock(buf []byte, key uint64, data []byte) []byte {
 	}
 	buf = append(buf, form)[:start+1+size]
 	return binary.LittleEndian.AppendUint32(buf, checksum(uint32(key), buf[start:]))
+}
+
+// looksLikeHeap samples some words for a top byte of zero. Text has none, and though it may pack to half, S2 does far better.
+func looksLikeHeap(page []byte) bool {
+	const step, least = 61 * 8, 3
+	found := 0
+	for at := 7; at < pageSize; at += step {
+		if page[at] == 0 {
+			found++
+		}
+	}
+	return found >= least
 }
 
 // A blockBuffer has room for any page as it is stored.
