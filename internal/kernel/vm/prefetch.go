@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -13,6 +15,9 @@ const (
 	fileReadAhead = 16
 	// Otherwise it asks for more each time that a fault comes just where the last one's pages ended.
 	mostRun = 128
+	// A linker reads an archive in no order, but in the end most of it. So once a kernel has one in densePart of
+	// the pages that it may read of a file, each fault brings an aligned block. That at most multiplies what it has paid.
+	densePart, denseBlock = 16, 256
 )
 
 // streams remembers the last few runs of faults on consecutive pages.
@@ -42,6 +47,16 @@ func (s *streams) advance(key pageKey, least uint64) uint64 {
 	}
 	s.recent[s.oldest], s.oldest = stream{key, least}, (s.oldest+1)%len(s.recent)
 	return least
+}
+
+// begin notes that a block is asked for, and reports whether it is not on its way already.
+func (s *streams) begin(id ObjectID, block span) bool {
+	whole := stream{pageKey{id, block.First}, block.End - block.First - 1}
+	if slices.Contains(s.recent[:], whole) {
+		return false
+	}
+	s.recent[s.oldest], s.oldest = whole, (s.oldest+1)%len(s.recent)
+	return true
 }
 
 // neighbourhood returns the pages to ask for around a fault, for a thread that has made so many on pages
@@ -75,13 +90,17 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	if key.Object.isFile() && !write {
 		least = fileReadAhead
 	}
-	run := m.streams.advance(key, least)
-	if run > 0 {
+	o, run := m.object(key.Object), uint64(0)
+	if least > 0 && o != nil && o.frames > fileReadAhead && uint64(o.frames)*densePart >= bounds.End-bounds.First && !o.pages.get(key.Index).lost {
+		first := key.Index &^ (denseBlock - 1)
+		if near = (span{first, first + denseBlock}); !m.streams.begin(key.Object, near) {
+			near = span{}
+		}
+	} else if run = m.streams.advance(key, least); run > 0 {
 		near = span{key.Index, key.Index + 1 + run}
 	}
 	var ahead batch
 	together := acquireRun{Object: key.Object, Write: write}
-	o := m.object(key.Object)
 	for index := max(near.First, bounds.First); index < min(near.End, bounds.End); index++ {
 		next := pageKey{key.Object, index}
 		switch {
