@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -183,5 +184,25 @@ func TestTakingTurnsIsOneTransferEach(t *testing.T) {
 		if Of(r.Nodes[on]).Idle(); turn >= 2 && messages != want {
 			t.Errorf("turn %d took %d messages, want %d", turn, messages, want)
 		}
+	}
+}
+
+// A kernel that reads all of a file, in no order, soon gets it in blocks. One that reads a little gets little.
+func TestAFileReadInNoOrderComesInBlocks(t *testing.T) {
+	const pages, stride, few = 4096, 1021, 8
+	r, messages := newRig(t, 2), 0
+	start := address(0, 0)
+	file := r.mapFile(0, start, pages)
+	if err := file.WriteAt(r.Nodes[0].NewTask(), bytes.Repeat([]byte{1}, pages*PageSize), 0); err != nil {
+		t.Fatal(err)
+	}
+	for i := range uint64(pages) {
+		messages += r.finish(r.load(1, start+i*stride%pages*PageSize)).Messages
+		if held := Of(r.Nodes[1]).fileFrames; i < few && held > few*(fileReadAhead+1) {
+			t.Fatalf("%d faults brought %d pages", i+1, held)
+		}
+	}
+	if messages > 200 {
+		t.Errorf("reading %d pages took %d messages", pages, messages)
 	}
 }
