@@ -30,11 +30,63 @@ So "the same heap again and again" was mostly pages that nobody had touched. Hal
 
 A load was 14 µs a page, much of it in getting fresh pages from the host. The pages are now read side by side, and the time that a load will take is counted against the replay.
 
-| ten kills of a compiler's kernel: the longest silence of a guest beside it, s | least | median | most |
+That machine's speed changed threefold within the hour, so only neighbouring runs compare. Ten kills of a compiler's kernel each, and the longest silence of a guest beside it:
+
+| s | least | median | most |
 |---|--:|--:|--:|
-| before | 1.3 | 3.3 | 6.7 |
+| *while it was slow:* before | 1.3 | 3.3 | 6.7 |
 | twice the checkpoints | 0.9 | 2.9 | 4.7 |
 | and pages read side by side | 0.8 | 2.6 | 3.1 |
+| *while it was fast:* before | 0.7 | 3.9 | 5.4 |
+| all that, and pages packed side by side | 0.4 | 1.5 | 3.2 |
+| and a large heap's bytes counted as a quarter, not a third | 0.3 | 0.9 | 2.0 |
 
-What is left is still 16% of the CPU, with twice the checkpoints: 2.5 for packing, 0.9 for digests, 3.5 for new pages of the host's file cache, 2.5 for the rest of the writes and the sockets, and
-the rest for naming every page in each checkpoint, and for faults after it. (That profile is from before blocks were found by runs of keys, which took 0.9.)
+| 54 objects at `-j8`, in turn | before | after |
+|---|---|---|
+| CPU, s, while it was slow and a compile took 11 s (the first step only) | 584 | 585, 580 |
+| CPU, s, while it was fast and a compile took 3.5 s | 187, 192, 192 | 199, 201, 199, 200 |
+
+So checkpoints are no cheaper than they were: each costs about half, and there are twice as many. On the fast machine most compilers used never to be saved, and the bound costs 5%.
+A profile of the first step gave them 16% of the CPU: 2.5 for packing, 0.9 for digests, 3.5 for new pages of the host's file cache, and the rest for writes, sockets, naming every page, and faults afterwards.
+
+**The 3 s do not hold for all.** A load takes 1.5 s a gigabyte, and saving gets at most a quarter of a kernel's time. Beside a compiler of 2 GB a kill will still cost several seconds more.
+
+## A disk that never stopped growing
+Half an hour into LLVM, six hosts held 90 GB for 60 compilers. A chain was replaced only at the checkpoint after the one that found it mostly garbage, and a kernel whose compiler had ended took none.
+So every kernel that had ever run one kept it, three times. Now a machine says how large it is, and one that has halved starts a new chain at once. Its free pages go back to the host within a second, unless it computes on.
+
+## `-j256`
+Equal turns let every compiler grow, and hold its memory for eight times as long. Now those above 64 MiB queue, oldest first ([turns.go](../internal/instance/turns.go)).
+It is only an order: a core that is free goes to the next, and each gets a turn every 2 s. Threads that share memory across kernels never queue, since one may hold a lock. Nor does a process that has
+run for minutes, or it could keep its place for ever.
+
+| 54 objects all at once on 8 cores, one run each | wall, s | CPU, s | memory, MiB | disk, MiB |
+|---|--:|--:|--:|--:|
+| equal turns, and the old chains | 116 | 770 | 13,107 | 17,224 |
+| the queue | 115 | 710 | 8,073 | 3,751 |
+
+## Files that nobody uses
+| option | |
+|---|---|
+| Keep files' frames in a file on disk, and let Linux page them | not built: a full disk would be a SIGBUS, and it is a fourth copy |
+| **Read them back from the checkpoint, which has them anyway** ([shed.go](../internal/kernel/vm/shed.go)) | built. A take-over need not load them either |
+
+Shed pages still count against the chip's memory: otherwise a refusal would depend on when checkpoints were taken.
+
+**Wrong guesses.** A `cp` was never saved at all, since it wrote faster than the rule of a quarter allowed; but new pages of files must be saved some time, so waiting for a cheaper moment gains nothing.
+And text packs to half word by word, which passed for good, where S2 makes it a fifth. Two readers of a frame's bytes were missed, so the field is now out of their way, and the simulator sheds at every checkpoint.
+
+On the default chip, on a busy host of 32 cores, one `cp -r` wrote 20,860 MiB in 44,933 files in 29 s, and `diff -r` found them equal in 50 s. The chip's memory peaked at 5,704 MiB, and was 2,734 at rest, which is records.
+Its disk was 11,950 MiB, and 16,015 after the `diff`, since each checkpoint names every page again. Those files are text that compresses to a sixth. Files that do not compress take three times their size.
+A file also costs about 5 KB of memory, however small: a quarter of a million, with 3.8 GB, left 2.8 GB.
+
+## All of LLVM
+[The recipe](../docs/workloads.md#the-whole-of-llvm) was run on virtual machines of 8 cores and 32 GiB, with durability `power`.
+
+- **The first run was killed for memory** after 25 minutes, on six hosts of which four were two thirds empty. Each host was sent as many compilers as the next, so they piled up on the slowest. Now a child goes where
+  the last one ended ([vacated.go](../internal/kernel/proc/vacated.go)).
+- **Links took 100 to 300 s for 10 s of computing.** A linker reads its archives in no order, and fetched fewer than three pages a message. Once a sixteenth of a file has come, a fault now brings a megabyte:
+  4,416 messages for 20,604, in a link of 208 MB.
+- **Two linkers also wrote their output from afar,** in 17,000 round trips each. They must have been moved after opening it. We could not make that happen again, and it is not mended.
+- **A program that was just built is slow to start on a kernel that has not run it:** 5 s for clang, whose pages come from another host. A test of 300 lines, each a new clang, had not ended after eight minutes.
+  As a job of its own the same tests read clang from the folder, which every host has.
