@@ -11,7 +11,7 @@ import (
 // usage follows how busy the cores are that this process may run on.
 type usage struct{ idle, total uint64 }
 
-// busy is replica.Config's Busy. It gives the part of the time since the last call that those cores were not idle.
+// busy gives the part of the time since the last call that those cores were not idle, or zero if Linux does not tell.
 func (u *usage) busy() float64 {
 	var allowed unix.CPUSet
 	text, err := os.ReadFile("/proc/stat")

@@ -1,10 +1,6 @@
 package instance
 
-import (
-	"fmt"
-	"os"
-	"time"
-)
+import "time"
 
 // Between hosts a call wakes some twenty threads one after another, and on a host with no idle core each of them may wait for
 // one. A thread that is paced by timers falls behind for good if its calls take much longer. So while there are such threads, the
@@ -20,17 +16,16 @@ const (
 
 // headroom is how many of a host's cores get no turn.
 type headroom struct {
-	cores       float64
-	idle, total uint64 // Linux's counts, as of readAt
-	readAt      time.Time
+	cores  float64
+	usage  usage // as of readAt
+	readAt time.Time
 }
 
 // review returns how many turns there are on a host with so many cores. paced says that some who want one have paced threads.
 func (h *headroom) review(now time.Time, cores int, paced bool) (turns int) {
 	if now.Sub(h.readAt) >= headroomPeriod {
-		idle, total := processorTimes()
-		h.adjust(float64(idle-h.idle)/float64(max(total-h.total, 1)), cores, paced)
-		h.idle, h.total, h.readAt = idle, total, now
+		h.adjust(1-h.usage.busy(), cores, paced)
+		h.readAt = now
 	}
 	return max(1, cores-int(h.cores+0.5))
 }
@@ -42,14 +37,4 @@ func (h *headroom) adjust(idle float64, cores int, paced bool) {
 		return
 	}
 	h.cores = min(max(h.cores+(spareCores-idle)*float64(cores)/2, 0), float64(cores-cores/leastShare))
-}
-
-// processorTimes counts all as idle if Linux does not tell.
-func processorTimes() (idle, total uint64) {
-	text, _ := os.ReadFile("/proc/stat")
-	var user, nice, system, waiting, hard, soft, stolen uint64
-	if _, err := fmt.Sscanf(string(text), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &hard, &soft, &stolen); err != nil {
-		return uint64(now()), uint64(now())
-	}
-	return idle + waiting, user + nice + system + idle + waiting + hard + soft + stolen
 }

@@ -94,10 +94,10 @@ func maxLog(kernels int) int64 { return min(4<<20, (1000<<20)/int64(kernels)+1<<
 // leastThreads is GOMAXPROCS at first. It grows with the kernels that run here: the loop must never wait for a place.
 const leastThreads = 4
 
-// maxReplay is how long a take-over may spend replaying. The promise is 2 s on 32 kernels and 5 s on
+// maxReplay is how long a take-over may spend replaying. The promise is 2 s on 32 kernels and 3 s on
 // 256, and noticing, loading and chance need the rest.
 func maxReplay(kernels int) time.Duration {
-	return time.Second + time.Duration(min(kernels, 256))*7*time.Millisecond
+	return time.Second + time.Duration(min(kernels, 256))*4*time.Millisecond
 }
 
 // server is the event loop of an instance, and the Host of its Node.

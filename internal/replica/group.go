@@ -32,12 +32,13 @@ type group struct {
 
 	lead *leader // set exactly while Raft says that this seat leads
 	// ahead counts the entries at the end of the log that the leader has posted, and not yet told Raft of.
-	ahead int
-	queue queue
-	watch watch
-	fetch fetch
-	join  join
-	round round
+	ahead   int
+	queue   queue
+	standby standby
+	watch   watch
+	fetch   fetch
+	join    join
+	round   round
 	// vacant says that the seat is about to move, and takes no part meanwhile.
 	vacant  bool
 	ousting ousting
@@ -182,6 +183,7 @@ func (g *group) leave() {
 }
 
 func (g *group) resign() {
+	g.dropStandby()
 	if g.lead != nil {
 		g.lead.stop()
 		g.lead = nil
@@ -325,6 +327,7 @@ func (g *group) step() {
 		g.stepOusting()
 		g.stepWatch()
 		g.stepFetch()
+		g.stepStandby()
 	}
 	g.stepJoin()
 	g.drain()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -25,6 +26,7 @@ type leader struct {
 	term uint64
 
 	engine   *Engine // nil until the log is known to be committed as far as the last window
+	warm     *Engine // until then, the one that it began with as a standby
 	progress progress
 	spare    []output
 	fed      uint64 // the index up to which the engine has been given the log
@@ -46,13 +48,19 @@ type leader struct {
 	handback handback
 }
 
-func newLeader(g *group) *leader {
-	l := &leader{
-		g: g, n: g.n, term: g.term, fed: g.store.log.base.index, holdUntil: g.coolOff(),
-		windows: newWindows(g.n, g.store.log, g.seat != 0), tracker: newTracker(g), saver: saver{n: g.n, store: g.store, size: g.store.log.base.size},
-	}
+// newReplayer returns as much of a leader as it takes to replay the log.
+func newReplayer(g *group) *leader {
+	base := &g.store.log.base
+	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size}}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
+	return l
+}
+
+func newLeader(g *group) *leader {
+	l := g.takeStandby()
+	l.term, l.post.term, l.holdUntil = g.term, g.term, g.coolOff()
+	l.windows, l.tracker = newWindows(g.n, g.store.log, g.seat != 0), newTracker(g)
 	if l.windows.inherited {
 		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
 	}
@@ -66,8 +74,8 @@ func (l *leader) openChannels() {
 }
 
 func (l *leader) stop() {
-	if l.engine != nil {
-		l.engine.drop()
+	if e := cmp.Or(l.engine, l.warm); e != nil {
+		e.drop()
 	}
 	l.saver.dropChain()
 	for _, b := range l.tracker.backups {
@@ -120,11 +128,14 @@ func (l *leader) caughtUp() bool {
 }
 
 func (l *leader) startEngine() {
-	if err := l.loadEngine(); err != nil {
-		l.g.discard(err)
-		return
+	l.engine, l.warm = l.warm, nil
+	if l.engine == nil {
+		if err := l.loadEngine(); err != nil {
+			l.g.discard(err)
+			return
+		}
+		l.n.started = append(l.n.started, l.engine)
 	}
-	l.n.started = append(l.n.started, l.engine)
 	l.feed()
 	l.post.announce()
 	if l.n.cfg.Layout.IsKeeper(l.n.cfg.ID) {
@@ -151,8 +162,12 @@ func (l *leader) loadEngine() error {
 
 // feed gives the engine the windows that have been committed.
 func (l *leader) feed() {
-	g := l.g
 	committed := l.committed()
+	l.feedUpTo(committed)
+}
+
+func (l *leader) feedUpTo(committed uint64) {
+	g := l.g
 	for _, e := range g.store.log.since(l.fed)[:committed-l.fed] {
 		if !isWindow(e) {
 			continue

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
 	"rookery/internal/replica"
 	"rookery/internal/seeds"
@@ -52,6 +53,53 @@ func TestAnyMinorityIsTakenOver(t *testing.T) {
 		s.Heal()
 		s.each(s.Restart)
 		s.must(s.RunUntil(s.Whole))
+		s.Close()
+	}
+}
+
+// copyOfKernel is a machine that tells whether it has been closed.
+type copyOfKernel struct {
+	machine.Machine
+	closed bool
+}
+
+func (c *copyOfKernel) Close() {
+	c.closed = true
+	c.Machine.Close()
+}
+
+// Keepers replay while they probe. Those copies are dropped if the leader answers after all, and otherwise one of them runs on.
+func TestKeepersStandByWarm(t *testing.T) {
+	const kernels = 8
+	for seed := range seeds.Each(10) {
+		var copies []*copyOfKernel
+		s := begin(t, sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+			c := &copyOfKernel{Machine: toy.Factory(kernels, false)(id, send)}
+			if id == 0 {
+				copies = append(copies, c)
+			}
+			return c
+		}})
+		client := s.attach(0, sim.AnyInstance)
+		count := s.call(client, toy.Job{Hops: 20, Pages: 3})
+		for takeovers, then := range []func(){func() { s.Resume(0) }, func() {}} {
+			s.Pause(0)
+			client.Send(toy.Job{}.Encode())
+			copies = nil
+			s.must(s.RunUntil(func() bool { return len(copies) == 2 }))
+			if s.runningApartFrom([]int{0}) == kernels {
+				t.Fatalf("seed %d: the replay began only with the take-over", seed)
+			}
+			standbys := slices.Clone(copies)
+			then()
+			if count++; s.answer(client) != count {
+				t.Fatalf("seed %d: the kernel does not count %d jobs", seed, count)
+			}
+			s.must(s.RunFor(time.Second))
+			if left := slices.DeleteFunc(standbys, func(c *copyOfKernel) bool { return c.closed }); len(left) != takeovers {
+				t.Fatalf("seed %d: %d standbys are left after %d take-overs", seed, len(left), takeovers)
+			}
+		}
 		s.Close()
 	}
 }

@@ -1,0 +1,59 @@
+package replica
+
+// A leader that falls silent is given over a second to answer, and its heir may then need two to replay. So a backup
+// whose probes go unanswered begins that replay at once, as a warm standby, and throws it away if the leader is heard again.
+//
+// Invariant: a standby is given only entries that are known to be committed, and nothing is taken from its engine, or sent,
+// before the seat has been elected and its first window has committed. So it is what a new leader would have made by then.
+
+// standbyMisses is how many probes must have been sent in vain.
+const standbyMisses = 2
+
+// standby is a leader that has no term yet.
+type standby struct {
+	*leader
+	// of is the log that it replays. A checkpoint that arrives replaces that.
+	of *log
+}
+
+func (g *group) stepStandby() {
+	w, n := &g.watch, g.n
+	if w.misses == 0 || g.standby.of != g.store.log {
+		g.dropStandby()
+	}
+	// Where the host is overloaded, silence means little, and replays would add to it.
+	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && n.lag.overload(n.now) == 0
+	if wanted && g.standby.of == nil && g.mayVote() && g.crowding() == 0 {
+		g.standby = standby{newStandby(g), g.store.log}
+	}
+}
+
+// newStandby returns nil if the checkpoint cannot be read. A leader finds that out again, and acts on it.
+func newStandby(g *group) *leader {
+	l := newReplayer(g)
+	if l.loadEngine() != nil {
+		return nil
+	}
+	g.n.started = append(g.n.started, l.engine)
+	l.feedUpTo(max(l.fed, min(g.commit, g.store.log.lastIndex())))
+	l.warm, l.engine = l.engine, nil
+	return l
+}
+
+// takeStandby returns what a new leader starts from.
+func (g *group) takeStandby() *leader {
+	l := g.standby.leader
+	if l == nil || g.standby.of != g.store.log {
+		g.dropStandby()
+		return newReplayer(g)
+	}
+	g.standby = standby{}
+	return l
+}
+
+func (g *group) dropStandby() {
+	if g.standby.leader != nil {
+		g.standby.stop()
+	}
+	g.standby = standby{}
+}
