@@ -13,7 +13,10 @@ const (
 	choresEvery = 200 * millisecond
 	// hedge is how much later than usual an eager backup may be. On a full host one often waits that long
 	// for a core, and turning to another would only add to the queue.
-	hedge        = 4 * millisecond
+	hedge = 4 * millisecond
+	// syncHedge is that for a leader whose way out is to sync its own disk. If all do so whenever the keepers are a little
+	// late, the keepers' syncs queue behind theirs, and stay late for good.
+	syncHedge    = 50 * millisecond
 	maxHeldBytes = 256 << 10
 	// mostBehind is how many committed entries a keeper may owe an answer for, and still be waited for.
 	mostBehind = 1
@@ -160,7 +163,9 @@ func (t *tracker) release(b *backup) {
 // quorum. A keeper syncs once for all its logs, and a sync for each kernel would be most of what the disk does.
 func (t *tracker) sparesDisk() bool {
 	committed := t.onDisks()
-	behind := func(b *backup) bool { return !b.steady || b.match+mostBehind < committed }
+	behind := func(b *backup) bool {
+		return !b.steady || b.match+mostBehind < committed && t.n.now-b.heard > syncHedge
+	}
 	return t.keepersSync() && !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
 }
 
@@ -182,7 +187,11 @@ func (t *tracker) onDisks() uint64 {
 
 // expectCommit takes a window in flight, and about how long its commit should take.
 func (t *tracker) expectCommit(proposedAt, trip int64) {
-	t.hurryAt = min(t.hurryAt, proposedAt+hedge+2*trip)
+	late := hedge
+	if t.keepersSync() {
+		late = syncHedge
+	}
+	t.hurryAt = min(t.hurryAt, proposedAt+late+2*trip)
 }
 
 // committed makes eager those backups that committed the window at index.
