@@ -18,7 +18,7 @@ var plantedBugs = []struct {
 	edits               []edit
 }{
 	{"running an entry before it commits", "TestChaos", "two histories", []edit{
-		{"leader.go", "committed := l.committed()", "committed := g.store.log.lastIndex()"},
+		{"leader.go", "committed := l.committed()", "committed := l.g.store.log.lastIndex()"},
 	}},
 	{"an heir cutting the window that it inherits", "TestChaos", "two histories", []edit{
 		{"windows.go", "ws.last, inFull,", "ws.last, 0,"},
