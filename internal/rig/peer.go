@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/parallel"
@@ -99,6 +101,18 @@ func MakeOnce(dir string, fill func(dir string) error) error {
 	}
 	if err := os.MkdirAll(filepath.Dir(dir), 0o700); err != nil {
 		return err
+	}
+	// Those who want it at once take turns, and all but the first find it made.
+	lock, err := os.OpenFile(dir+".lock", os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	if _, err := os.Stat(dir); err == nil {
+		return nil
 	}
 	draft, err := os.MkdirTemp(filepath.Dir(dir), ".draft-")
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,9 @@ const (
 	chunkSize     = 64 << 20
 )
 
+// processMappings counts those of all the process's Disks.
+var processMappings atomic.Int64
+
 // Disk is a store as kernels see it. It opens nothing until asked, and is safe for concurrent use.
 type Disk struct {
 	// Fetch, if it is set before the first use, is given a chance to put a missing file in the store.
@@ -32,13 +36,13 @@ type Disk struct {
 	mu       sync.RWMutex
 	contents map[image.Hash][]byte
 	trees    map[image.Hash]*image.Tree
-	mappings int
+	mappings *atomic.Int64
 	spare    []byte // the unused end of the newest chunk
 }
 
 // Disk returns a new view of the store. What it maps stays until the process ends.
 func (s Store) Disk() *Disk {
-	return &Disk{store: s, contents: map[image.Hash][]byte{}, trees: map[image.Hash]*image.Tree{}}
+	return &Disk{store: s, mappings: &processMappings, contents: map[image.Hash][]byte{}, trees: map[image.Hash]*image.Tree{}}
 }
 
 // Content implements image.Disk.
@@ -155,12 +159,12 @@ func (s Store) removeDamaged(h image.Hash) {
 
 func (d *Disk) mapLocked(fd, size int) ([]byte, error) {
 	room := (size + image.PageSize - 1) &^ (image.PageSize - 1)
-	if d.mappings < mappingBudget/2 || size > smallFile && d.mappings < mappingBudget {
+	if used := d.mappings.Load(); used < mappingBudget/2 || size > smallFile && used < mappingBudget {
 		data, err := unix.Mmap(fd, 0, room, unix.PROT_READ, unix.MAP_SHARED) // so that the core can map it again
 		if err != nil {
 			return nil, err
 		}
-		d.mappings++
+		d.mappings.Add(1)
 		return data[:size], nil
 	}
 	data, err := d.allocateLocked(room)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -255,7 +256,8 @@ func TestContentWithAndWithoutMappings(t *testing.T) {
 	s := must(Open(t.TempDir()))
 	for _, used := range []int{0, mappingBudget / 2, mappingBudget} {
 		disk := s.Disk()
-		disk.mappings = used
+		disk.mappings = new(atomic.Int64)
+		disk.mappings.Store(int64(used))
 		for _, size := range []int{1, image.PageSize, smallFile + 1} {
 			want := bytes.Repeat([]byte{7}, size)
 			got := disk.Content(must(s.Put(want)))
@@ -265,8 +267,8 @@ func TestContentWithAndWithoutMappings(t *testing.T) {
 				t.Errorf("with %d mappings used, a file of %d bytes came back wrong", used, size)
 			}
 		}
-		if disk.mappings > mappingBudget {
-			t.Errorf("%d mappings", disk.mappings)
+		if disk.mappings.Load() > mappingBudget {
+			t.Errorf("%d mappings", disk.mappings.Load())
 		}
 	}
 }
