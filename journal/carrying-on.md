@@ -7,6 +7,7 @@ Keepers, detours and changes of hosts had been seen on one machine with little t
 | what happened | why | now |
 |---|---|---|
 | With one of three hosts down, Linux killed a keeper | Its stand-ins had brought their host's whole pool of memory | [Pools follow the kernels](one-memory.md#pools-that-follow-the-kernels) |
+| A broken link to a host that had been added was never gone round, and clients waited until their attachments expired | Hosts that were there before began to read its clock with the context of the call that told them of it, which ended at once. So its clock had no part in their date either. `check --hosts` found it, when `host-link` followed `swap-host` | They use their own |
 | A job took 45 s for 0.5 beside one that spun on every kernel | Turns went to kernels | [They go to jobs](one-memory.md#processors) |
 | A client was displaced from its own new job | The client of an earlier chip in that folder had outlived `down`, `rm` and `up`. Job numbers start again, so it took the job for its own, and would have had its results | A chip has a random name, which a client checks after it attaches |
 | `hosts remove --connect` panicked, after the wish had been decreed | It told "this host" of the decree, and was none. It would then have waited for ever, with no steward to tell it of the change | It asks the hosts |

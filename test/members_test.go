@@ -90,6 +90,16 @@ func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
 	awaitList(3, `h4 +\S+ +[12] +up`)
 	awaitWhole(t, hosts[3])
 
+	// A host that was there before goes round a broken link to a new one.
+	run(t, on(t, hosts[1], "fault", "cut-link", "h1", "h4"))
+	if !eventually(func() bool {
+		return strings.Contains(run(t, on(t, hosts[1], "status")), "between hosts h1 and h4 is broken")
+	}) {
+		t.Fatal("the link to the new host is never gone round")
+	}
+	awaitWhole(t, hosts[1])
+	run(t, on(t, hosts[1], "fault", "heal"))
+
 	run(t, on(t, hosts[4], "hosts", "remove", "h0"))
 	kill(0)
 	kill(1)

@@ -97,14 +97,14 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 }
 
 // serveInstance carries one lane of an instance, until that dies. Any other caller is told the detours.
-func (x *exchange) serveInstance(ctx context.Context, conn net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
+func (x *exchange) serveInstance(life context.Context, conn net.Conn) {
+	ctx, cancel := context.WithCancel(life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	frame, _ := readFrame(conn)
 	h, ok := decodeHello(frame, len(x.doors))
 	if ok && h.role == roleFaults {
-		x.reload(ctx)
+		x.reload(life) // what that starts must outlast this call
 	}
 	if ok && h.role != roleInstance {
 		_ = writeJSON(conn, x.detours()) // the caller notices
