@@ -28,6 +28,8 @@ type Window interface {
 	Hide(first, count uint64)
 	// Protect takes away every right to write.
 	Protect()
+	// Shown is how many pages it shows.
+	Shown() int64
 	// Spent returns about how many nanoseconds all this has cost since the last call.
 	Spent() int64
 	// Close hides everything, and gives the window back.
@@ -39,6 +41,9 @@ type windowing struct {
 	window  Window
 	credit  int64  // nanoseconds that the window has saved, less those that it has cost
 	highest uint64 // of the addresses that the view has used
+	// invested is what it has cost to show the pages that are still shown. A view that grows pays that once, and to give
+	// the window up would waste it. So that much debt is allowed.
+	invested int64
 
 	computed int64 // instructions in the current period, without a window
 	changes  int64 // fills and flushes in it
@@ -104,11 +109,12 @@ func (s *space) openWindow(credit int64) {
 
 // keepWindowIfFit must come before every search for an entry: direct code takes SP to be in the window.
 func (s *space) keepWindowIfFit() {
-	if s.window == nil || s.credit >= 0 && max(s.highest, s.state.X[SP]) < s.state.WindowSize {
+	worth := s.credit + s.invested
+	if s.window == nil || worth >= 0 && max(s.highest, s.state.X[SP]) < s.state.WindowSize {
 		return
 	}
-	if s.closeWindow(); s.credit >= 0 {
-		s.openWindow(s.credit) // a bigger one
+	if s.closeWindow(); worth >= 0 {
+		s.openWindow(worth) // a bigger one
 	}
 	if s.window == nil {
 		s.failures = min(s.failures+1, maxFailures)
@@ -118,7 +124,7 @@ func (s *space) keepWindowIfFit() {
 func (s *space) closeWindow() {
 	if s.window != nil {
 		s.window.Close()
-		s.window, s.state.Window, s.state.WindowSize = nil, 0, noWindow
+		s.window, s.invested, s.state.Window, s.state.WindowSize = nil, 0, 0, noWindow
 		s.forgetEntries()
 	}
 }
@@ -127,15 +133,28 @@ func (s *space) hideAll() { s.hide(0, noWindow>>PageShift) }
 
 func (s *space) hide(first, count uint64) {
 	if s.changes++; s.window != nil {
+		shown := s.window.Shown()
 		s.window.Hide(first, count)
-		s.credit -= s.window.Spent()
+		s.pay(shown, 0)
 	}
 }
 
 func (s *space) protectWindow() {
 	if s.window != nil {
+		shown := s.window.Shown()
 		s.window.Protect()
-		s.credit -= s.window.Spent()
+		s.pay(shown, 0)
+	}
+}
+
+// pay follows a change of the window, which showed so many pages before, and for which something has been paid already.
+func (s *space) pay(before, paid int64) {
+	cost, shown := s.window.Spent(), s.window.Shown()
+	s.credit -= cost
+	if shown > before {
+		s.invested += cost + paid
+	} else if shown < before {
+		s.invested -= s.invested / before * (before - shown)
 	}
 }
 
@@ -151,10 +170,11 @@ func (s *space) fillWindow(addr uint64, access Access) bool {
 			access = Write // a store mostly follows, and would fault again
 		}
 	}
+	shown := s.window.Shown()
 	if page.Frame == nil || !s.showBlock(addr, page.Frame, access) {
 		s.showRun(addr, page, access)
 	}
-	s.credit -= s.window.Spent()
+	s.pay(shown, faultCost)
 	return s.window.Allows(addr)&access != 0
 }
 

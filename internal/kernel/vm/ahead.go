@@ -1,9 +1,9 @@
 package vm
 
-// A heap that grows takes a fault for each page, and if the core has a window the host takes one too. So
+// A heap that grows, or a file that is filled through a mapping, takes a fault for each page, and if the core has a window the host takes one too. So
 // a fault that ends a run of written pages brings the next few with it.
 const (
-	leastFrames  = 128 // that the arena must have: a small process is better left small
+	leastFrames  = 128 // that the arena or file must have: a small process is better left small
 	aheadPerPage = 4
 	mostAhead    = 32
 	// A hash table fills in no order, and a stack backwards. So once an aligned range of mostAhead pages has
@@ -11,27 +11,41 @@ const (
 	leastAround = 6
 )
 
-// growAhead follows a store that faulted at addr. It gives frames only to empty private pages that this kernel
+// growAhead follows a store that faulted at addr. It gives frames only to empty pages that this kernel
 // owns, so it needs no message.
 func (x *Accessor) growAhead(addr uint64) {
 	a := x.Space.arenaAt(addr)
-	m := a.find(addr)
-	if !m.written || m.Source != nil || a.pages.frames < leastFrames {
+	switch m := a.find(addr); {
+	case m.written && m.Source == nil:
+		a.pages.growAround(addr>>pageShift, spanOf(m.Start, m.End))
+	case m.Shared:
+		key, bounds := m.sourcePage(addr), m.sourcePages()
+		o := x.Space.memory.files.Get(key.Object)
+		if o.atHome() {
+			bounds = span{max(bounds.First, o.basePages), min(bounds.End, RoundUp(uint64(o.size))>>pageShift)}
+		}
+		o.growAround(key.Index, bounds)
+	}
+}
+
+func (o *Object) growAround(index uint64, bounds span) {
+	if o.frames < leastFrames {
 		return
 	}
-	index, ahead := addr>>pageShift, uint64(0)
-	for behind := index; ahead < mostAhead && behind > m.Start>>pageShift && a.pages.pages.get(behind-1).frame != nil; behind-- {
+	ahead := uint64(0)
+	for behind := index; ahead < mostAhead && behind > bounds.First && o.pages.get(behind-1).frame != nil; behind-- {
 		ahead += aheadPerPage
 	}
-	first := index &^ (mostAhead - 1)
-	around := span{max(first, m.Start>>pageShift), min(first+mostAhead, m.End>>pageShift)}
-	if !a.pages.isFilling(around) && !a.pages.besideUsed(span{first, first + mostAhead}) {
-		around = span{index + 1, min(index+1+ahead, around.End)}
+	first, dirty := index&^(mostAhead-1), o.pages.get(index).dirty
+	around := span{max(first, bounds.First), min(first+mostAhead, bounds.End)}
+	if !o.isFilling(around) && !o.besideUsed(span{first, first + mostAhead}) {
+		around = span{max(index+1, around.First), min(index+1+ahead, around.End)}
 	}
 	for index = around.First; index < around.End; index++ {
-		if p := a.pages.pages.get(index); p.frame == nil && p.line == nil && a.pages.modeOf(p) == owned {
-			a.pages.own(index, nil)
-			x.task.Node.Charge(PageSize)
+		if p := o.pages.get(index); p.frame == nil && p.line == nil && o.modeOf(p) == owned {
+			o.own(index, nil)
+			o.pages.at(index).dirty = dirty // as if it were part of one larger page
+			o.memory.node.Charge(PageSize)
 		}
 	}
 }

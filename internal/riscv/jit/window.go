@@ -37,6 +37,7 @@ type window struct {
 	size     uint64
 	blocks   map[uint64]block64 // by the page's number over 64
 	mappings int64              // at least as many as the host has for it
+	shown    int64              // pages
 	spent    int64
 }
 
@@ -126,6 +127,7 @@ func reserveWindow(size uint64) *window {
 
 func (w *window) Base() uintptr { return uintptr(w.base) }
 func (w *window) Size() uint64  { return w.size }
+func (w *window) Shown() int64  { return w.shown }
 
 func (w *window) Close() {
 	w.hideAll()
@@ -181,12 +183,32 @@ func (w *window) protect(addr, size uint64, protection int) error {
 // change has the host change one range, and reports whether it did. If not, the window is now empty.
 func (w *window) change(mappings int64, do func() error) bool {
 	defer w.charge(time.Now())
+	fits := windows.mappings.Load()+mappings <= mappingLimit() || w.recount()
 	w.mappings += mappings
-	if windows.mappings.Add(mappings) <= mappingLimit() && do() == nil {
+	if windows.mappings.Add(mappings); fits && do() == nil {
 		return true
 	}
 	w.hideAll()
 	return false
+}
+
+// recount asks the host how many mappings the window has, since it joins those that adjoin. It reports whether
+// that has made enough room to be worth asking again later.
+func (w *window) recount() bool {
+	listing, err := os.ReadFile("/proc/self/maps")
+	if err != nil {
+		return false
+	}
+	count := int64(1)
+	for line := range bytes.Lines(listing) {
+		digits, _, _ := bytes.Cut(line, []byte("-"))
+		if start, err := strconv.ParseUint(string(digits), 16, 64); err == nil && start-uint64(w.Base()) < w.size {
+			count++
+		}
+	}
+	total := windows.mappings.Add(count - w.mappings)
+	w.mappings = count
+	return total <= mappingLimit()*3/4
 }
 
 func (w *window) show(addr, size uint64, access riscv.Access, do func() error) {
@@ -201,6 +223,7 @@ func (w *window) show(addr, size uint64, access riscv.Access, do func() error) {
 	w.spent += pageCost * int64(size>>riscv.PageShift)
 	for first, end := addr>>riscv.PageShift, (addr+size)>>riscv.PageShift; first < end; first = first&^63 + 64 {
 		b, pages := w.blocks[first/64], pagesOf(first/64, first, end)
+		w.shown += int64(bits.OnesCount64(pages &^ b.readable))
 		if b.readable |= pages; access == riscv.Write {
 			b.writable |= pages
 		} else {
@@ -240,11 +263,6 @@ func (w *window) showsAll(addr, size uint64) bool {
 
 // Protect leaves the host's page tables filled, which takes a quarter of the time of emptying and filling them.
 func (w *window) Protect() {
-	const manyMappings = 4096
-	if w.mappings > manyMappings {
-		w.hideAll() // only that makes their count exact again
-		return
-	}
 	type run struct{ first, end uint64 }
 	var runs []run
 	for _, number := range slices.Sorted(maps.Keys(w.blocks)) {
@@ -320,6 +338,7 @@ func (w *window) forget(first, end uint64) (found bool) {
 		if b.readable&pages == 0 {
 			return
 		}
+		w.shown -= int64(bits.OnesCount64(b.readable & pages))
 		if found = true; b.readable&^pages == 0 {
 			delete(w.blocks, number)
 		} else {
@@ -346,6 +365,6 @@ func (w *window) hideAll() {
 		panic(fmt.Sprintf("jit: the host refused to empty a window: %v", err))
 	}
 	windows.mappings.Add(-w.mappings)
-	w.mappings = 0
+	w.mappings, w.shown = 0, 0
 	clear(w.blocks)
 }
