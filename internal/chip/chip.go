@@ -33,6 +33,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -68,6 +69,8 @@ type Chip struct {
 	Store     store.Store `json:"store"`
 	// HostMemory is what each host had for the chip when that was made (memory.go). Until then it is only this one's.
 	HostMemory []Bytes `json:"host_memory"`
+	// HostCores is how many cores this host had then.
+	HostCores int `json:"host_cores"`
 	// Build names the program that made the chip. No other could replay its logs.
 	Build string `json:"build"`
 	// Birth is random, and tells a chip on one machine from an earlier one in the same folder.
@@ -140,7 +143,7 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 		return nil, err
 	}
 	c.Birth = rand.Text()
-	c.HostMemory = []Bytes{cmp.Or(opts.HostMemory, hostMemory())}
+	c.HostMemory, c.HostCores = []Bytes{cmp.Or(opts.HostMemory, hostMemory())}, runtime.GOMAXPROCS(0)
 	if err := c.checkHostMemory(c.HostMemory[0]); err != nil {
 		return nil, err
 	}

@@ -31,8 +31,14 @@ func (c *Chip) factoryOn(disk image.Disk) machine.Factory {
 	}
 }
 
+// fewestCores lets threads be seen to spread, even on a small host.
+const fewestCores = 8
+
 func (c *Chip) kernelConfig() node.Config {
 	config := node.Config{Image: c.Image, Pace: c.Pace, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1}
+	if len(c.Hosts) == 0 { // hosts may differ, and come and go
+		config.HostCores = max(c.HostCores, fewestCores)
+	}
 	config.Cores = make([]node.Core, c.Kernels())
 	for id := range config.Cores {
 		core := c.Core(id)

@@ -5,8 +5,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sched"
 	"rookery/internal/riscv"
 )
 
@@ -93,6 +95,9 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	}
 	if n.Ticks >= k.memory.NextReview() {
 		k.memory.ReviewHolds()
+	}
+	if trap.Cause == riscv.Ecall {
+		sched.NoteCall(t, t.Registers.X[abi.RegA7])
 	}
 	if trap.Cause != riscv.Budget {
 		if !k.serveQuickly(t, trap) {

@@ -33,6 +33,8 @@ type Config struct {
 	LeastMoves int
 	// ManyHosts says that kernels are on different machines, where moving memory costs far more.
 	ManyHosts bool
+	// HostCores, unless it is 0, is about how many kernels can compute at once.
+	HostCores int
 }
 
 // Core describes one core.

@@ -55,24 +55,36 @@ type Process struct {
 
 // A Score tells whether spreading a process's threads pays (sched/spread.go).
 type Score struct {
-	// Its threads on this kernel have run for Ticks Since then. They have made Waits for other kernels, and Waited so long.
-	Since         int64
-	Ticks         uint64
-	Waits, Waited int64
-	// Fought is the part of that which was not for the first touch of a page.
-	Fought int64
-	// Passes is how many more of them may leave.
+	// The Effort is of its threads on this kernel, and at the home also of what members have reported. Ticks are not yet in it.
+	Effort
+	Ticks uint64
+	// Passes is how many more of them may leave, and Team, once it is set, for where (sched/team.go).
 	Passes int
+	Team   node.Set
+	// GoodReports sets how often a member reports.
+	GoodReports int
 
-	// The rest is kept at the home. Ran is the time that members have reported, the last when it was Heard.
-	Ran, Heard int64
-	// Probed is when a thread last went without a pass, or one that has gone was last reported to be busy.
+	// The rest is kept at the home. The score was settled at Since, and a member last Heard from.
+	Since, Heard int64
+	// Probed is when a trial last began, or was last reported to go badly.
 	Probed int64
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int
 	// Strewn says that the last has left pages on other kernels.
 	Strewn bool
+}
+
+// An Effort is how long threads Ran, and how long they Waited for other kernels, at what Cost to those.
+type Effort struct {
+	Ran, Waited, Cost int64
+	// Fights counts the waits that were not for the first touch of a page, and Fought is their time.
+	Fights, Fought int64
+}
+
+// Add adds another to e.
+func (e *Effort) Add(other Effort) {
+	*e = Effort{e.Ran + other.Ran, e.Waited + other.Waited, e.Cost + other.Cost, e.Fights + other.Fights, e.Fought + other.Fought}
 }
 
 // estate is what moves with a process's home.
@@ -131,6 +143,9 @@ func (p *Process) Threads() []*Thread { return p.threads }
 
 // Started is when it was forked.
 func (p *Process) Started() int64 { return p.started }
+
+// Members are the other kernels that may run its threads. They are known only at the home.
+func (p *Process) Members() node.Set { return p.members }
 
 // LastFork is when the process was made, or last made another. It is known only at the home.
 func (p *Process) LastFork() int64 { return max(p.started, p.lastFork) }

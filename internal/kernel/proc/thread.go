@@ -128,6 +128,9 @@ type Plans struct {
 	Cold int
 	// Slices counts those that it has had in a row.
 	Slices int
+	// HomeCalls counts the calls in this slice that would be round trips from afar. Quiet says that the last had few.
+	HomeCalls uint64
+	Quiet     bool
 	// Streak counts its calls in close succession that have waited for Callee.
 	Streak uint64
 	Callee node.ID

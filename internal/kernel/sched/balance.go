@@ -48,8 +48,11 @@ func (s *Scheduler) Balance() {
 		if examined++; b.seeking >= min(load/2, mostSeeking) || examined > mostExamined {
 			return
 		}
-		if s.worthMoving(t) && s.mayLeave(t.Process) {
-			s.propose(t, load-b.seeking)
+		if !s.worthMoving(t) {
+			continue
+		}
+		if s.probe(t.Process); s.takePass(t.Process) {
+			s.propose(s.eldest(t), load-b.seeking)
 		}
 	}
 }
@@ -61,7 +64,7 @@ func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	case !free(t) || p.Gathered() || s.node.Now() < max(truceEnd(p), t.Truce):
 		return false
 	case p.Space.Spans() || len(p.Threads()) > 1:
-		return fewFileCalls || p.Home != s.node.ID
+		return t.Plans.Quiet && fewFileCalls || p.Home != s.node.ID
 	}
 	size := p.Space.Resident()
 	crowded := (s.node.Ticks - s.balancer.alone) / uint64(s.distance())
@@ -74,15 +77,16 @@ func free(t *proc.Thread) bool {
 }
 
 func (s *Scheduler) propose(t *proc.Thread, load int) {
+	s.node.Spawn(&proposal{thread: t, load: load, among: s.destinations(t)})
 	t.Plans.Seeking = true
 	s.balancer.seeking++
-	s.node.Spawn(&proposal{thread: t, load: load})
 }
 
 // A proposal looks for room for a thread, which runs on meanwhile.
 type proposal struct {
 	thread *proc.Thread
 	load   int
+	among  node.Set
 	search Search
 }
 
@@ -90,7 +94,7 @@ func (p *proposal) Serve(task *node.Task) (any, error) {
 	s, t := Of(task.Node), p.thread
 	var err error
 	if !t.Gone() {
-		w := wish{affinity: t.Affinity, load: p.load, mostMoved: mostMovedToBalance, patience: reservationTime}
+		w := wish{affinity: p.among, load: p.load, mostMoved: mostMovedToBalance, patience: reservationTime}
 		if err = p.search.step(task, t, w); err == node.ErrWait {
 			return nil, err
 		}

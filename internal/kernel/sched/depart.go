@@ -88,14 +88,14 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 		if p.Home != n.ID && t.MayRunOn(n, p.Home) {
 			d.reason, d.wish.affinity = gathered, node.Set{p.Home}
 		}
-	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(p) && s.mayLeave(p) {
+	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(p) && s.takePass(p) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {
 			t.Plans.Trial, t.Credit = proc.OnTrial, trialTicks*s.distance()
 			return
 		}
-		d.reason, d.wish.load = crowded, others+1
+		d.reason, d.wish.load, d.wish.affinity = crowded, others+1, s.destinations(t)
 	} else if to, found := meetingPlace(t); found && to == n.ID {
 		s.settle(t)
 	} else if found && t.MayRunOn(n, to) {

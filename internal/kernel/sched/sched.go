@@ -4,7 +4,7 @@
 //
 // To follow a migration: Departure.Step (depart.go) decides to go, seek.Serve (seek.go) reserves room at
 // the destination (room.go), and handOff (migrate.go) sends the thread in one message. churn.go makes moves for their
-// own sake, when the chip file asks for them. spread.go decides whether the threads of one process may part.
+// own sake, when the chip file asks for them. team.go lets the threads of one process part, and spread.go judges whether that pays.
 package sched
 
 import (

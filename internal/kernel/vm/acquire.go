@@ -244,7 +244,9 @@ func (g pageGrant) Install(n *node.Node) {
 	}
 	if g.Data != nil && p.mode == absent {
 		o.setFrame(p, o.frameOf(g.Page.Index, g.Data))
-		n.Counters.PageTransfers++
+		if n.Counters.PageTransfers++; o.space != nil {
+			o.space.fetched++
+		}
 	}
 	p.mode, p.tenure = max(p.mode, g.Mode), max(p.tenure, g.Tenure)
 	p.central = g.Central

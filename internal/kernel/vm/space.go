@@ -25,6 +25,7 @@ type Space struct {
 	// mapsShared says that there has been a shared mapping.
 	mapsShared bool
 	records    uint64 // its share of Memory.records
+	fetched    int64  // pages, since TakeFetched
 	tour       tour
 	watched    bool
 	frozen     bool
@@ -110,6 +111,12 @@ func (s *Space) noteFrame(gained bool) {
 		s.peak = s.Peak()
 	}
 	s.grown = gained
+}
+
+// TakeFetched returns how many of its pages have come from other kernels since it was last called.
+func (s *Space) TakeFetched() (pages int64) {
+	pages, s.fetched = s.fetched, 0
+	return pages
 }
 
 // Retain adds a user, at the root.

@@ -1,0 +1,128 @@
+package sched
+
+import (
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// Which threads of a process leave, when, and for where. spread.go judges what comes of it.
+//
+// They leave as TCP's slow start sends: the first few on trial, and more for each good report. So the home stays busy
+// during a trial, and little is lost if that fails. Each kernel that a process takes up must fetch what its threads read, and answer
+// every recall of that, so it takes up no more than the host has cores. Those are its team, within which its threads are balanced.
+
+func init() { codec.Register(teamIsFull{}) }
+
+const (
+	// A trial begins with firstPasses, and no sooner than probeGap after the last report that was not good.
+	firstPasses = 2
+	probeGap    = 30 * node.Millisecond
+	// Each good report lets passesPerReport more threads leave, up to mostPasses.
+	passesPerReport, mostPasses = 2, 8
+)
+
+// NoteCall counts the calls that would be round trips away from the home: those on files, sockets and futexes.
+func NoteCall(t *proc.Thread, number uint64) {
+	const lastFileCall, futex, socket, recvmsg, statx = 88, 98, 198, 212, 291
+	if number <= lastFileCall || number == futex || socket <= number && number <= recvmsg || number == statx {
+		t.Plans.HomeCalls++
+	}
+}
+
+// gatheredSlices is how many slices in a row a gathered thread gets. The program has made a thread for each kernel, and
+// each that takes the core must fill the host's caches again.
+const gatheredSlices = 8
+
+// Requeue puts a thread back in the run queue at the end of its slice.
+func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
+	t.Plans.Quiet = !yielded && t.Plans.HomeCalls*ticksPerFileCall*uint64(s.distance()) <= proc.Slice
+	t.Plans.Slices, t.Plans.HomeCalls = t.Plans.Slices+1, 0
+	if yielded || !t.Process.Gathered() || t.Plans.Slices >= gatheredSlices {
+		t.Plans.Slices = 0
+		s.table.Queue.Yield(t)
+		return
+	}
+	t.Credit = proc.Slice
+	s.table.Queue.Preempt(t)
+}
+
+// earnPasses follows a report, at the member that makes it and at the home.
+func (s *Scheduler) earnPasses(score *proc.Score, report proc.Effort) {
+	switch {
+	case s.isGood(report):
+		score.Passes = min(score.Passes+passesPerReport, mostPasses)
+	case report.Waited > report.Fights*longestCall/2 || report.Fights >= hastyFights: // else they have mostly slept
+		score.Passes, score.Probed = score.Passes/2, s.node.Now()
+	}
+}
+
+// takePass reports whether a thread of a process may leave this kernel now, and if so counts it.
+func (s *Scheduler) takePass(p *proc.Process) bool {
+	if p.Solitary() {
+		return true
+	}
+	has := p.Score.Passes > 0
+	if has {
+		p.Score.Passes--
+	}
+	return has
+}
+
+// probe begins a trial, unless one is in progress. It is for a process that has a thread which is worth moving.
+func (s *Scheduler) probe(p *proc.Process) {
+	if score, now := &p.Score, s.node.Now(); p.Home == s.node.ID && !p.Solitary() && score.Passes == 0 && now >= score.Probed+probeGap {
+		if now > score.Heard+aftermath {
+			s.settleNow(p) // the trial's period begins here
+		}
+		score.Passes, score.Probed = firstPasses, now
+	}
+}
+
+// eldest returns the thread to move in place of one that is worth it. Work that is handed out first is often the longest.
+func (s *Scheduler) eldest(t *proc.Thread) *proc.Thread {
+	threads := t.Process.Threads()
+	for _, other := range threads[:min(len(threads), mostExamined)] {
+		if other == t || !other.Task.Busy() && s.worthMoving(other) {
+			return other
+		}
+	}
+	return t
+}
+
+// destinations returns where a thread may be sent for the sake of balance.
+func (s *Scheduler) destinations(t *proc.Thread) node.Set {
+	p, most := t.Process, s.node.Config.HostCores
+	if team := p.Members(); p.Score.Team == nil && most > 0 && len(team)+s.balancer.seeking >= most-1 && len(team) > 0 {
+		team = slices.Clone(team)
+		if team.Add(p.Home); len(team) < most { // the rest are being sought
+			return within(t.Affinity, team)
+		}
+		for _, id := range team {
+			s.node.Tell(id, teamIsFull{p.PID, team})
+		}
+	}
+	return within(t.Affinity, p.Score.Team)
+}
+
+// within returns the kernels of a team that an affinity allows, or the affinity if that leaves no choice.
+func within(affinity, team node.Set) node.Set {
+	allowed := slices.DeleteFunc(slices.Clone(team), func(id node.ID) bool { return affinity != nil && !affinity.Has(id) })
+	if len(allowed) < 2 {
+		return affinity
+	}
+	return allowed
+}
+
+type teamIsFull struct {
+	PID  proc.PID
+	Team node.Set
+}
+
+func (f teamIsFull) Deliver(n *node.Node, _ node.ID) {
+	if p := proc.Of(n).Process(f.PID); p != nil {
+		p.Score.Team = f.Team
+	}
+}
