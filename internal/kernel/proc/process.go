@@ -71,8 +71,8 @@ type Score struct {
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int
-	// Strewn says that the last has left pages on other kernels.
-	Strewn bool
+	// Strewn is when the last did, while its pages are still on other kernels.
+	Strewn int64
 }
 
 // An Effort is how long threads Ran, and how long they Waited for other kernels, at what Cost to those.

@@ -131,6 +131,13 @@ type Plans struct {
 	// HomeCalls counts the calls in this slice that would be round trips from afar. Quiet says that the last had few.
 	HomeCalls uint64
 	Quiet     bool
+	// Debt is what its round trips have cost beyond what it had computed when Ticks was Counted. Retreating says that it has
+	// given up, and is to go home (sched/retreat.go).
+	Debt       int64
+	Counted    uint64
+	Retreating bool
+	// Refused is when its home last had no room for it.
+	Refused int64
 	// Streak counts its calls in close succession that have waited for Callee.
 	Streak uint64
 	Callee node.ID

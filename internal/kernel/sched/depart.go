@@ -46,7 +46,7 @@ const (
 func (d *Departure) Step(t *proc.Thread) error {
 	n := t.Task.Node
 	s := Of(n)
-	if t.Mem.Pinning() && t.MayRunOn(n, n.ID) {
+	if t.Mem.Pinning() && t.MayRunOn(n, n.ID) && !s.homeward(t) {
 		return nil // it must first use the pages that it waited for, or it might move for ever and never run
 	}
 	for {
@@ -68,6 +68,9 @@ func (d *Departure) Step(t *proc.Thread) error {
 		if err != nil && d.reason == forbidden {
 			d.retry = n.Now() + retryAfter
 		}
+		if err != nil && d.reason == gathered {
+			t.Plans.Retreating, t.Plans.Refused = false, n.Now()
+		}
 		if err == nil && d.reason == drawn {
 			t.Truce = n.Now() + drawnTruce
 		}
@@ -84,10 +87,10 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
 	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {
 		d.reason, d.wish.patience = forbidden, pinPatience
-	} else if p := t.Process; p.Gathered() {
-		if p.Home != n.ID && t.MayRunOn(n, p.Home) {
-			d.reason, d.wish.affinity = gathered, node.Set{p.Home}
-		}
+	} else if p := t.Process; s.homeward(t) {
+		d.reason, d.wish.affinity = gathered, node.Set{p.Home}
+	} else if p.Gathered() {
+		return
 	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(p) && s.takePass(p) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.

@@ -21,7 +21,8 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	if p := t.Process; !plans.Joined && (!p.Movable() || p.Space.Resident() > plans.Room+mostGrowth(s.node, to)) {
 		return false
 	}
-	s.send(to, &arrival{Parcel: t.Pack(to, !plans.Joined), Reservation: plans.Reservation, Room: plans.Room, Gathering: plans.Gathering})
+	deserts := plans.Retreating && to == t.Process.Home && len(t.Process.Threads()) == 1
+	s.send(to, &arrival{Parcel: t.Pack(to, !plans.Joined), Reservation: plans.Reservation, Room: plans.Room, Gathering: plans.Gathering, Deserts: deserts})
 	return true
 }
 
@@ -50,6 +51,8 @@ type arrival struct {
 	Reservation node.Name
 	Room        uint64
 	Gathering   bool
+	// Deserts says that it has retreated from a kernel where its process now has no thread.
+	Deserts bool
 	// Route is empty unless the process has been turned away. It starts with the source: see turnaway.go.
 	Route []node.ID
 }
@@ -62,6 +65,9 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 	}
 	if a.Gathering {
 		s.settle(t)
+	}
+	if a.Deserts && !t.Process.Gathered() {
+		t.Process.Space.RegainFrom(from)
 	}
 	t.Credit, t.Plans.Came, t.Plans.TurnedAway = proc.Slice, n.Now(), len(a.Route) > 0
 	t.Plans.CameBehind = n.Now() - t.Rested

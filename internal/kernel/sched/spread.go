@@ -62,6 +62,7 @@ func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
 	effort.Cost, effort.Waited = effort.Cost+waitCost, effort.Waited+waited
 	if t.Mem.Waits.Cold <= t.Plans.Cold {
 		effort.Fights, effort.Fought = effort.Fights+1, effort.Fought+waited
+		s.noteFight(t)
 	}
 	s.Score(t)
 }
@@ -142,19 +143,20 @@ func (s *Scheduler) review(p *proc.Process) {
 	score, now := s.count(p), s.node.Now()
 	if now >= score.Since+reviewGap || !p.Gathered() && firstTrial+creditAt(score, now) < 0 {
 		s.settleNow(p)
-	} else if score.Strewn && p.Together() {
-		score.Strewn = false
+	}
+	// Pinned threads never come.
+	if score.Strewn != 0 && (p.Together() || now > score.Strewn+aftermath/4) {
+		score.Strewn = 0
 		p.Space.Regain()
 	}
 }
 
 func (s *Scheduler) settleNow(p *proc.Process) {
 	score := s.count(p)
-	if score.Strewn { // the threads have had time to come
-		p.Space.Regain()
-	}
 	gathered := settleScore(score, s.node.Now(), p.Gathered())
-	score.Strewn = gathered && !p.Gathered()
+	if gathered && !p.Gathered() {
+		score.Strewn = s.node.Now()
+	}
 	p.Gather(gathered)
 }
 

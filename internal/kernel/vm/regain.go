@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -15,6 +17,23 @@ func (s *Space) Regain() {
 			s.memory.node.Spawn(regain{a.pages.id})
 		}
 	}
+}
+
+// RegainFrom is Regain for what one kernel alone has, and holds up nobody else. It asks for each page as a guess would.
+func (s *Space) RegainFrom(deserted node.ID) {
+	var b batch
+	for _, a := range s.arenas {
+		if !a.pages.atHome() || a.pages.lines == 0 {
+			continue
+		}
+		for index, p := range a.pages.pages.each(everything) {
+			if p.line != nil && slices.Equal(p.line.Holders(), node.Set{deserted}) {
+				b.add(a.home(), acquire{Page: pageKey{a.pages.id, index}, Write: true, Guess: true})
+				p.hints = hints{}
+			}
+		}
+	}
+	b.start(s.memory.node)
 }
 
 // regain recalls a whole arena, as mremap does a range, and changes nothing.

@@ -1,0 +1,38 @@
+package sched
+
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// The threads of one process differ: one may free what another allocates, while the rest work alone. So a thread that
+// fights goes home by itself, long before its process has lost enough to be gathered.
+
+const (
+	// It does so when its round trips have cost mostDebt more than it has computed, of which it may have saved up to mostAhead.
+	mostDebt  = 8 * node.Millisecond
+	mostAhead = 100 * node.Millisecond
+	// It then stays for as long as it has ever run, and at least for leastRetreat.
+	leastRetreat = 500 * node.Millisecond
+)
+
+// noteFight follows a wait that was not for the first touch of a page. It goes by counts, as isGood does.
+func (s *Scheduler) noteFight(t *proc.Thread) {
+	p, plans := t.Process, &t.Plans
+	if p.Home == s.node.ID || !t.MayRunOn(s.node, p.Home) {
+		return
+	}
+	ran := s.speed.duration(t.Ticks-max(plans.Counted, plans.Arrived)) / s.distance()
+	plans.Debt, plans.Counted = max(plans.Debt-ran, -mostAhead)+tripCost, t.Ticks
+	if plans.Debt > mostDebt {
+		plans.Debt, plans.Retreating, t.Attention = 0, true, true
+		t.Truce = s.node.Now() + max(leastRetreat, s.speed.duration(t.Ticks))
+	}
+}
+
+// homeward reports whether a thread should go to its process's home. It does not stay to use the pages that it has
+// waited for, since one that does little but fault would never go. After a refusal it must, for a while.
+func (s *Scheduler) homeward(t *proc.Thread) bool {
+	p := t.Process
+	return (p.Gathered() || t.Plans.Retreating) && p.Home != s.node.ID && t.MayRunOn(s.node, p.Home) && s.node.Now() >= t.Plans.Refused+retryAfter
+}
