@@ -8,7 +8,7 @@
 // from a wrong belief. Progress: when nothing more can happen, every call has returned.
 //
 // Not modelled: readers, hand-overs and the rest of the protocol of pages, which package pages has. A page is lent only when none of that is under way.
-// Nor is the loan of a reserve (vm/reserve.go), which is lent and recalled by the same messages. TestReservesAmongEverything races that.
+// That also has the loan of a reserve (vm/reserve.go), which is lent and recalled by the same messages.
 package loans
 
 import "rookery/spec/search"

@@ -58,6 +58,7 @@ func (s *state) surrender(from, passTo uint8, consigned bool) {
 // beginChange asks for a change. A kernel that is not the home first releases what it can.
 func (s *state) beginChange(on uint8, c change) {
 	k, e := &s.kernels[on], message{kind: edit, from: on, change: c}
+	e.ended = k.endLoan()
 	if s.left.Changes--; on != home && !s.pinned(on) && !s.mustKeep(k, c) {
 		if c == unmap && k.page == owned {
 			s.surrender(on, home, false)
@@ -65,7 +66,7 @@ func (s *state) beginChange(on uint8, c change) {
 			k.demote(absent)
 		}
 		k.kept = k.kept && c != unmap
-		k.mapping, e.released, e.received = absent, true, k.received
+		k.mapping, k.barred, e.released, e.received = absent, false, true, k.received
 	}
 	s.ask(e)
 }
@@ -96,7 +97,7 @@ func (s *state) atHolder(on uint8, m message) {
 			k.page, k.latest = owned, m.latest
 		}
 	case mappingGrant:
-		k.mapping = m.level
+		k.mapping, k.barred = m.level, m.level == absent
 		k.received++
 		s.wake(m.who, false)
 	case refusal:
@@ -126,6 +127,13 @@ func (s *state) atHolder(on uint8, m message) {
 		}
 	case errandDone:
 		s.errandDone(on, m)
+	case reserveGrant:
+		k.loan = borrowed
+		k.received++
+	case recallLoan:
+		if ended := k.endLoan(); ended != unborrowed {
+			s.send(on, home, message{kind: loanEnded, ended: ended})
+		}
 	case offerGrant:
 		k.offer = m
 	case recallOffer:
@@ -192,7 +200,7 @@ func (s *state) serveRangeRecall(on uint8) {
 		return
 	}
 	if r.change != bringHome {
-		k.mapping = absent
+		k.mapping, k.barred = absent, false
 	} else if k.page == owned {
 		s.send(on, home, message{kind: returnedPage, bytes: true, latest: k.latest})
 	}

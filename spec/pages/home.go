@@ -5,7 +5,14 @@ func (s *state) atHome(from uint8, m message) {
 	if m.bytes && !(m.abandoned && s.variant == DropAbandonedPage) {
 		own.latest = m.latest
 	}
+	if m.ended != unborrowed {
+		s.takeBack(m.ended)
+		m.ended = unborrowed
+		defer s.unpark()
+	}
 	switch m.kind {
+	case stepIntoReserve:
+		s.lendReserve(m)
 	case fetchMapping:
 		s.fetchMapping(m)
 	case acquire:
@@ -61,7 +68,7 @@ func (s *state) sendOwn(to uint8) {
 // deliver grants the page to a kernel that has not asked.
 func (s *state) deliver(to uint8, withMapping bool) {
 	own := &s.kernels[home]
-	if withMapping && own.mapping != absent && !s.mappers.has(to) && (!s.busy() || s.variant == ConsignDuringChange) {
+	if withMapping && (own.mapping != absent || s.reserved && s.variant == ConsignReserve) && !s.mappers.has(to) && (!s.busy() || s.variant == ConsignDuringChange) {
 		s.mappers |= 1 << to
 		s.countGrant(to, message{kind: mappingGrant, who: nobody, level: own.mapping})
 	}
@@ -83,10 +90,10 @@ func (s *state) countGrant(to uint8, grant message) {
 func (s *state) fetchMapping(r message) {
 	mapping := s.kernels[home].mapping
 	switch {
-	case s.busy() && s.variant != MapDuringChange:
+	case s.busy() && s.variant != MapDuringChange, s.variant != MapWhileLent && s.callIn():
 		s.parked.push(r)
 		return
-	case mapping == absent:
+	case mapping == absent && !s.reserved:
 		s.vacancy |= 1 << r.from
 		s.send(home, r.from, message{kind: refusal, who: r.who})
 		return
@@ -107,7 +114,7 @@ func (s *state) fetchMapping(r message) {
 
 func (s *state) acquire(r message) {
 	switch offered := s.offered != 0 && r.level == owned && s.variant != StoreToOffered; {
-	case s.fenced() && s.variant != NoFence:
+	case s.callIn(), s.fenced() && s.variant != NoFence:
 		r.keeps = false
 		s.parked.push(r)
 	case offered && r.who == nobody:
@@ -260,6 +267,10 @@ func (s *state) finishChange() {
 		s.soundFrom = s.tenure
 	}
 	if s.change != bringHome {
+		if s.reserved {
+			own.mapping = shared // if it is protected, that is to be read
+		}
+		s.reserved, s.wasOpened = false, false
 		s.mappers, own.mapping = 0, [...]level{unmap: absent, replace: owned, protect: min(shared, own.mapping)}[s.change]
 	}
 	if s.change == unmap || s.change == replace {

@@ -3,17 +3,17 @@
 // Kernel 0 is home to one mapping of one page. Two threads fault on it, guess that they will need it, store to it,
 // send errands to it, take up offers of it, sleep on it as a futex, and migrate among three kernels, surrendering
 // it as they go. Meanwhile the home unmaps it, maps it anew, protects it or brings it home, and the threads unmap
-// and protect it from afar. Messages keep their order on each link, and are otherwise delivered in any
+// and protect it from afar. It may begin as a heap's reserve, which is lent. Messages keep their order on each link, and are otherwise delivered in any
 // order. In place of bytes, each copy knows whether it is the latest.
 //
 // Safety: a page has one owner or only readers, every copy is the latest, no kernel has a mapping that allows
-// more than the last change to have returned, or knows a hole where the last has mapped, an errand is done only
+// more than the last change to have returned, or knows a hole or a reserve where the last has mapped, an errand is done only
 // on the latest copy and where a store is allowed, and no wake is missed.
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
-// steps.go says what may happen. home.go, holder.go and errand.go say what the kernels then do, under the names
+// steps.go says what may happen. home.go, holder.go, errand.go and reserve.go say what the kernels then do, under the names
 // that vm has in acquire.go, recall.go, handover.go, surrender.go, consign.go, edit.go, reclaim.go, release.go,
-// offer.go, vacancy.go, futex.go, arena.go and errand.go. Not modelled:
+// offer.go, vacancy.go, futex.go, arena.go, errand.go, reserve.go and loan.go. Not modelled:
 //   - the time of a hold or a stake, which only delays a recall as a pin does;
 //   - ranges of several pages, files, and fork;
 //   - forgetting: vm drops an unused line, and the tenure of a page whose range is recalled;
@@ -21,6 +21,7 @@
 package pages
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -82,6 +83,15 @@ const (
 	ConsignDuringChange
 	// ConsignPastFence sends the home's own page after a thread while its range is being recalled.
 	ConsignPastFence
+	// LendWhatOthersKnow lends a reserve although a third kernel has a copy of its mapping.
+	LendWhatOthersKnow
+	// MapWhileLent and ChangeWhileLent do not call a reserve in first.
+	MapWhileLent
+	ChangeWhileLent
+	// ForgetOpened takes a reserve back as it was lent.
+	ForgetOpened
+	// ConsignReserve sends the mapping of a reserve after a thread.
+	ConsignReserve
 )
 
 const (
@@ -99,6 +109,8 @@ type Bounds struct {
 	// Consigns are moves too. After those of Moves only the page follows, and never from its home. After
 	// these the mapping does as well, from anywhere.
 	Consigns uint8
+	// Reserves are steps into the reserve, from afar, that end just before the page.
+	Reserves uint8
 	// Together starts both threads on one kernel, which saves a move.
 	Together bool
 }
@@ -156,6 +168,10 @@ const (
 	wake
 	errand
 	errandDone
+	stepIntoReserve
+	reserveGrant
+	recallLoan
+	loanEnded
 )
 
 // A message is also how a request is kept while it waits at the home.
@@ -182,6 +198,8 @@ type message struct {
 	// A change may be released, by a caller that had received so many grants.
 	released bool
 	received uint8
+	// ended is a loan that goes back with the message.
+	ended loan
 }
 
 // A queue holds messages oldest first.
@@ -203,6 +221,9 @@ type kernel struct {
 	tenure, received  uint8
 	hole, kept, taken bool
 	offer             message
+	// barred is a copy of the mapping of a reserve.
+	barred bool
+	loan   loan
 	// What waits for the page, or for a pin.
 	recall, rangeRecall message
 	passing             queue
@@ -243,6 +264,11 @@ type state struct {
 	// The threads whose errands wait for the page, and whether the next are to be declined.
 	errands   set
 	declining bool
+	// Whether the home takes the mapping for a reserve, who has borrowed that if not the home, and whether it has been called in.
+	reserved, calledIn bool
+	borrower           uint8
+
+	wasOpened bool // by a borrower, since the last change of the mapping
 
 	sleeper  sleeper
 	sleepsOn uint8
@@ -258,6 +284,9 @@ func Check(v Variant, b Bounds) search.Result {
 		start.threads[1].on = 1
 	}
 	start.kernels[home] = kernel{mapping: owned, page: owned, latest: true}
+	if start.reserved = b.Reserves > 0; start.reserved {
+		start.kernels[home].mapping = absent
+	}
 	settle := func(s *state) string {
 		s.drain()
 		return s.violation()
@@ -297,7 +326,7 @@ func (s *state) violation() string {
 	copies, owners := 0, 0
 	for i := range s.kernels {
 		switch k := &s.kernels[i]; {
-		case k.mapping > s.kernels[home].mapping:
+		case k.mapping > s.allowed():
 			return "a mapping has outlived the change that took it away"
 		case k.hole && s.kernels[home].mapping != absent && s.change != unmap:
 			return "a kernel knows a hole where something is mapped"
@@ -312,7 +341,7 @@ func (s *state) violation() string {
 	if owners > 0 && copies > 1 {
 		return "a kernel owns the page, and another has a copy"
 	}
-	return s.misstated()
+	return cmp.Or(s.misbelief(), s.misstated())
 }
 
 // misstated checks what vm/directory.go asserts of each state of a line, so that no race can set off those assertions.

@@ -24,6 +24,8 @@ var usualBounds = []Bounds{
 	{Asks: 3, Sleeps: 1, Errands: 1},
 	{Asks: 2, Changes: 1, Consigns: 2},
 	{Asks: 2, Changes: 2, Offers: 1, Together: true},
+	{Asks: 2, Changes: 1, Reserves: 1},
+	{Asks: 1, Changes: 1, Consigns: 1, Reserves: 2},
 }
 
 var largerBounds = []Bounds{
@@ -41,6 +43,8 @@ var largerBounds = []Bounds{
 	{Asks: 2, Changes: 3, Offers: 1, Together: true},
 	{Asks: 3, Changes: 2, Offers: 1, Together: true},
 	{Asks: 2, Changes: 2, Offers: 1, Errands: 1, Together: true},
+	{Asks: 2, Changes: 1, Consigns: 1, Reserves: 2},
+	{Asks: 2, Changes: 2, Offers: 1, Errands: 1, Reserves: 1},
 }
 
 func TestProtocolHolds(t *testing.T) {
@@ -87,6 +91,11 @@ func TestWrongVariantsFail(t *testing.T) {
 		{"answer one errand", AnswerOneErrand, Bounds{Asks: 1, Errands: 2}},
 		{"consign during a change", ConsignDuringChange, Bounds{Asks: 1, Changes: 1, Consigns: 1}},
 		{"consign past the fence", ConsignPastFence, Bounds{Asks: 1, Changes: 1, Consigns: 2}},
+		{"lend what others know", LendWhatOthersKnow, Bounds{Asks: 1, Reserves: 1}},
+		{"map while lent", MapWhileLent, Bounds{Asks: 1, Reserves: 1}},
+		{"change while lent", ChangeWhileLent, Bounds{Changes: 1, Reserves: 1}},
+		{"forget what was opened", ForgetOpened, Bounds{Reserves: 1}},
+		{"consign a reserve", ConsignReserve, Bounds{Consigns: 1, Reserves: 1}},
 	} {
 		t.Run(wrong.name, func(t *testing.T) { searchtest.Fails(t, Check(wrong.variant, wrong.bounds)) })
 	}

@@ -28,8 +28,9 @@ func next(x *stepper) {
 		}
 	}
 	s.centralSteps(x)
+	s.lenderSteps(x)
 	for c := unmap; c <= bringHome && s.change == unchanging && s.left.Changes > 0; c++ {
-		if c == replace || s.kernels[home].mapping != absent {
+		if c == replace || s.reserved || s.kernels[home].mapping != absent {
 			x.Try(search.Step{Format: "the home begins to %s", Word: changeNames[c]}, func(s *state) { s.beginChange(home, c) })
 		}
 	}
@@ -47,9 +48,10 @@ func (s *state) threadSteps(i uint8, t thread, x *stepper) {
 	if t.on != home {
 		s.farSteps(t.on, x)
 		s.errandSteps(i, t, x)
+		s.reserveSteps(t.on, x)
 	}
 	for want := shared; want <= owned && s.left.Asks > 0; want++ {
-		if k.mapping == absent && t.on != home && !k.hole && k.offer.kind == none || k.mapping >= want && k.page < want {
+		if k.mapping == absent && t.on != home && !k.hole && !k.barred && k.offer.kind == none || k.mapping >= want && k.page < want {
 			x.Try(search.Step{Format: "thread %d faults on k%d, to %s", Word: levelNames[want], A: i, B: t.on}, func(s *state) { s.fault(i, want) })
 		}
 		if k.page < want {
@@ -139,6 +141,7 @@ var (
 		carried: "news of where the page went", handOver: "a hand-over", edit: "a change", askOffer: "a request for an offer",
 		offerGrant: "an offer", recallOffer: "a recall of the offer", takenUp: "what was taken up", sleep: "a request to sleep", wake: "a wake",
 		errand: "an errand", errandDone: "the answer to an errand",
+		stepIntoReserve: "a step into the reserve", reserveGrant: "the reserve", recallLoan: "a recall of the loan", loanEnded: "the end of the loan",
 	}
 )
 
@@ -151,6 +154,9 @@ func (s *state) drain() {
 		s.serveRecall(k)
 	}
 	for s.change != unchanging && !s.withdrawing && s.fence == 0 {
+		if !s.raised && s.variant != ChangeWhileLent && s.callIn() {
+			break
+		}
 		if s.raised {
 			s.finishChange()
 		} else {
