@@ -193,6 +193,7 @@ func (k *Kernel) settle() {
 	}
 	if !k.wanted() {
 		k.memory.Idle()
+		k.sched.Idle()
 		k.node.Drain()
 	}
 }

@@ -157,6 +157,7 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
 	began := task.Node.Ticks
 	napping := tr.napping
+	tr.departure.Resume(t)
 	if n := task.Node; table.Current != t && !n.Ringing {
 		n.Urgent = n.Urgent || sched.Of(n).Pressed(t)
 	}

@@ -30,6 +30,8 @@ const (
 	crowdedTicksPerByte = 16
 	// Between hosts a move takes farther times as long: each byte is sent, and then twice more as log.
 	farther = 16
+	// A thread that has run for youngTicks may have written megabytes.
+	youngTicks = 16 << 20
 	// A file stays where it was made, so after a move each write of it is a round trip.
 	ticksPerFileCall = 100_000
 )
@@ -52,7 +54,7 @@ func (s *Scheduler) Balance() {
 			continue
 		}
 		if s.probe(t.Process); s.takePass(t.Process) {
-			s.propose(s.eldest(t), load-b.seeking)
+			s.propose(s.youngest(t), load-b.seeking)
 		}
 	}
 }
@@ -77,6 +79,9 @@ func free(t *proc.Thread) bool {
 }
 
 func (s *Scheduler) propose(t *proc.Thread, load int) {
+	if t.Process.Space.Spans() && t.Ticks > youngTicks {
+		load = min(load, max(load/3+1, onlyIfIdle)) // its heap must follow it, which a small difference does not repay
+	}
 	s.node.Spawn(&proposal{thread: t, load: load, among: s.destinations(t)})
 	t.Plans.Seeking = true
 	s.balancer.seeking++

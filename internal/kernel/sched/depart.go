@@ -29,6 +29,9 @@ type Departure struct {
 	wish   wish
 	reason reason
 	retry  int64
+	// held says that it is in the nursery.
+	held      bool
+	heldUntil int64
 }
 
 type reason uint8
@@ -54,7 +57,9 @@ func (d *Departure) Step(t *proc.Thread) error {
 			return nil
 		}
 		if d.reason == staying {
-			if d.decide(s, t); d.reason == staying {
+			if d.decide(s, t) {
+				return d.hold(s, t)
+			} else if d.reason == staying {
 				return nil
 			}
 		}
@@ -68,6 +73,9 @@ func (d *Departure) Step(t *proc.Thread) error {
 		if err != nil && d.reason == forbidden {
 			d.retry = n.Now() + retryAfter
 		}
+		if err != nil && d.reason == crowded && !t.Process.Solitary() {
+			s.noteFailure(t.Process)
+		}
 		if err != nil && d.reason == gathered {
 			t.Plans.Retreating, t.Plans.Refused = false, n.Now()
 		}
@@ -78,7 +86,8 @@ func (d *Departure) Step(t *proc.Thread) error {
 	}
 }
 
-func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
+// decide reports whether the thread must wait in the nursery.
+func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 	n, newborn := s.node, t.Newborn || t.Plans.Trial == proc.Tried
 	if t.Plans.Trial == proc.Tried {
 		t.Plans.Trial = proc.NoTrial
@@ -90,15 +99,17 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 	} else if p := t.Process; s.homeward(t) {
 		d.reason, d.wish.affinity = gathered, node.Set{p.Home}
 	} else if p.Gathered() {
-		return
-	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(p) && s.takePass(p) {
+		return false
+	} else if newborn && !p.Solitary() {
+		return d.placeNewborn(s, t)
+	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(p) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {
 			t.Plans.Trial, t.Credit = proc.OnTrial, trialTicks*s.distance()
-			return
+			return false
 		}
-		d.reason, d.wish.load, d.wish.affinity = crowded, others+1, s.destinations(t)
+		d.reason, d.wish.load = crowded, others+1
 	} else if to, found := meetingPlace(t); found && to == n.ID {
 		s.settle(t)
 	} else if found && t.MayRunOn(n, to) {
@@ -107,6 +118,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) {
 		t.Plans.Streak++ // so that it asks once
 		d.reason, d.wish = drawn, wish{affinity: node.Set{t.Plans.Callee}, load: onlyIfIdle, mostMoved: mostMovedToBalance, patience: placePatience}
 	}
+	return false
 }
 
 // A thread fights if it waits for pages more than it computes, for long enough not to be just starting:

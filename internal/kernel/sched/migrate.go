@@ -21,8 +21,10 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	if p := t.Process; !plans.Joined && (!p.Movable() || p.Space.Resident() > plans.Room+mostGrowth(s.node, to)) {
 		return false
 	}
-	deserts := plans.Retreating && to == t.Process.Home && len(t.Process.Threads()) == 1
-	s.send(to, &arrival{Parcel: t.Pack(to, !plans.Joined), Reservation: plans.Reservation, Room: plans.Room, Gathering: plans.Gathering, Deserts: deserts})
+	a := &arrival{Reservation: plans.Reservation, Room: plans.Room, Gathering: plans.Gathering}
+	a.Retreats, a.Deserts = plans.Retreating && to == t.Process.Home, len(t.Process.Threads()) == 1
+	a.Parcel = t.Pack(to, !plans.Joined)
+	s.send(to, a)
 	return true
 }
 
@@ -51,8 +53,8 @@ type arrival struct {
 	Reservation node.Name
 	Room        uint64
 	Gathering   bool
-	// Deserts says that it has retreated from a kernel where its process now has no thread.
-	Deserts bool
+	// Retreats is as in retreat.go. Deserts says that its process has no thread left at the source.
+	Retreats, Deserts bool
 	// Route is empty unless the process has been turned away. It starts with the source: see turnaway.go.
 	Route []node.ID
 }
@@ -66,7 +68,10 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 	if a.Gathering {
 		s.settle(t)
 	}
-	if a.Deserts && !t.Process.Gathered() {
+	if a.Retreats {
+		s.noteFailure(t.Process)
+	}
+	if a.Retreats && a.Deserts && !t.Process.Gathered() {
 		t.Process.Space.RegainFrom(from)
 	}
 	t.Credit, t.Plans.Came, t.Plans.TurnedAway = proc.Slice, n.Now(), len(a.Route) > 0

@@ -30,6 +30,7 @@ type Scheduler struct {
 	stalled int64
 
 	balancer balancer
+	nursery  nursery
 	churn    churn
 	pace     pace
 	speed    speedometer

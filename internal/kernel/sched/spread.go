@@ -24,10 +24,10 @@ const (
 	hastyFights     = 12
 	// The home settles the score every reviewGap, or as soon as the credit is used up.
 	reviewGap = 30 * node.Millisecond
-	// firstTrial is the credit that a process starts with. Each later trial is four times as long as the last, since threads
+	// firstTrial is the credit that a process starts with. Each later trial is twice as long as the last, since threads
 	// that have run for long have more to fetch before they can show a gain.
-	firstTrial = 8 * node.Millisecond
-	mostTrials = 4
+	firstTrial = 40 * node.Millisecond
+	mostTrials = 5
 	// A trial costs about twice what the score shows, since the core's caches are emptied as pages come and go.
 	earnings = 64
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long. It must outlast
@@ -156,6 +156,7 @@ func (s *Scheduler) settleNow(p *proc.Process) {
 	gathered := settleScore(score, s.node.Now(), p.Gathered())
 	if gathered && !p.Gathered() {
 		score.Strewn = s.node.Now()
+		s.noteFailure(p)
 	}
 	p.Gather(gathered)
 }
@@ -173,7 +174,7 @@ func creditAt(score *proc.Score, now int64) int64 {
 
 // settleScore turns a period's figures into credit, and reports whether the threads are to be gathered from now on.
 func settleScore(score *proc.Score, now int64, gathered bool) bool {
-	trial := firstTrial << (2 * min(score.Trials, mostTrials))
+	trial := firstTrial << min(score.Trials, mostTrials)
 	score.Credit = min(creditAt(score, now), max(trial, mostSaved))
 	score.Since, score.Effort = now, proc.Effort{}
 	left := firstTrial + score.Credit
@@ -181,7 +182,7 @@ func settleScore(score *proc.Score, now int64, gathered bool) bool {
 		return left < trial
 	}
 	if left < 0 {
-		score.Trials, score.Passes = score.Trials+1, 0
+		score.Trials++
 	}
 	return left < 0
 }

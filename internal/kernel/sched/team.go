@@ -54,6 +54,7 @@ func (s *Scheduler) earnPasses(score *proc.Score, report proc.Effort) {
 	switch {
 	case s.isGood(report):
 		score.Passes = min(score.Passes+passesPerReport, mostPasses)
+		s.nursery.waiting.WakeAll()
 	case report.Waited > report.Fights*longestCall/2 || report.Fights >= hastyFights: // else they have mostly slept
 		score.Passes, score.Probed = score.Passes/2, s.node.Now()
 	}
@@ -73,7 +74,7 @@ func (s *Scheduler) takePass(p *proc.Process) bool {
 
 // probe begins a trial, unless one is in progress. It is for a process that has a thread which is worth moving.
 func (s *Scheduler) probe(p *proc.Process) {
-	if score, now := &p.Score, s.node.Now(); p.Home == s.node.ID && !p.Solitary() && score.Passes == 0 && now >= score.Probed+probeGap {
+	if score, now := &p.Score, s.node.Now(); p.Home == s.node.ID && !p.Solitary() && score.Passes == 0 && now >= max(score.Probed, score.Failed)+probeGap {
 		if now > score.Heard+aftermath {
 			s.settleNow(p) // the trial's period begins here
 		}
@@ -81,12 +82,12 @@ func (s *Scheduler) probe(p *proc.Process) {
 	}
 }
 
-// eldest returns the thread to move in place of one that is worth it. Work that is handed out first is often the longest.
-func (s *Scheduler) eldest(t *proc.Thread) *proc.Thread {
+// youngest returns the thread to move in place of one that is worth it. That which has run least has least to take along.
+func (s *Scheduler) youngest(t *proc.Thread) *proc.Thread {
 	threads := t.Process.Threads()
-	for _, other := range threads[:min(len(threads), mostExamined)] {
-		if other == t || !other.Task.Busy() && s.worthMoving(other) {
-			return other
+	for _, other := range threads[max(len(threads)-mostExamined, 0):] {
+		if other.Ticks < t.Ticks && !other.Task.Busy() && s.worthMoving(other) {
+			t = other
 		}
 	}
 	return t

@@ -1,0 +1,66 @@
+package sched
+
+import (
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// A thread is cheapest to move before it has run. Afterwards its heap is in an arena of this kernel's for good, and all
+// that it has written must follow it. So while a trial is in progress, a new thread that has no pass waits for one,
+// for as long as the core has other work.
+
+// longestHold is about twice what a large program's thread needs, on a new kernel, to fetch what it reads and make a good report.
+const longestHold = 250 * node.Millisecond
+
+// A nursery has a kernel's threads that wait so.
+type nursery struct {
+	waiting node.Queue
+	count   int
+}
+
+// placeNewborn is decide for a thread that has not run, of a process that has several. It reports whether it must wait.
+func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
+	p, now, others := t.Process, s.node.Now(), s.table.Queue.Len()+s.fetching
+	if current := s.table.Current; current != nil && current != t {
+		others++
+	}
+	if others == 0 || p.Gathered() || now < truceEnd(p) || len(t.Affinity) == 1 {
+		return false
+	}
+	if s.probe(p); s.takePass(p) {
+		d.reason, d.wish.load, d.wish.affinity = crowded, others+s.nursery.count+1, s.destinations(t)
+		return false
+	}
+	if d.heldUntil == 0 {
+		d.heldUntil = now + longestHold
+	}
+	return p.Home == s.node.ID && now < d.heldUntil && now >= p.Score.Failed+probeGap
+}
+
+func (d *Departure) hold(s *Scheduler, t *proc.Thread) error {
+	d.held = true
+	s.nursery.count++
+	s.nursery.waiting.Wait(t.Task)
+	return t.Task.WakeAt(d.heldUntil)
+}
+
+// Resume must begin each step of the trap.
+func (d *Departure) Resume(t *proc.Thread) {
+	if d.held {
+		d.held, t.Newborn = false, true
+		Of(t.Task.Node).nursery.count--
+	}
+}
+
+// Idle is called when no thread wants the core.
+func (s *Scheduler) Idle() {
+	if s.fetching == 0 {
+		s.nursery.waiting.WakeAll()
+	}
+}
+
+// noteFailure follows a thread that has found no room, or has retreated.
+func (s *Scheduler) noteFailure(p *proc.Process) {
+	p.Score.Failed, p.Score.Passes = s.node.Now(), 0
+	s.nursery.waiting.WakeAll()
+}
