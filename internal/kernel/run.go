@@ -72,12 +72,13 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	} else {
 		executed, trap = t.RunObserved(budget)
 	}
-	n.Ticks += executed
-	n.Counters.Instructions += executed
-	t.Process.Account.Counters.Instructions += executed
-	t.Process.Score.Ticks += executed
-	t.Ticks += executed
-	t.Credit -= int64(executed)
+	countInstructions(n, t, executed)
+	if trap.Cause == riscv.Fault && t.Observer == 0 && !k.turn.watching {
+		if elided := t.Mem.Elide(&t.Registers, trap); elided > 0 {
+			countInstructions(n, t, elided)
+			executed, trap = executed+elided, riscv.Trap{Cause: riscv.Budget}
+		}
+	}
 	if pinning {
 		t.Mem.PinnedFor += executed
 	}
@@ -109,6 +110,15 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		t.Registers.Reservation = 0
 		k.settle()
 	}
+}
+
+func countInstructions(n *node.Node, t *proc.Thread, executed uint64) {
+	n.Ticks += executed
+	n.Counters.Instructions += executed
+	t.Process.Account.Counters.Instructions += executed
+	t.Process.Score.Ticks += executed
+	t.Ticks += executed
+	t.Credit -= int64(executed)
 }
 
 // endSlice gives other threads their turn. A thread that has the same registers as at the end of its last

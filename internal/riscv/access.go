@@ -25,12 +25,18 @@ func (s *space) locatePages(addr uint64, size int, access Access) (first, second
 		return nil, nil, fault(addr, access)
 	}
 	first = page[addr&pageMask:]
+	if s.elision != nil && access == Write {
+		s.elision.note(addr, first[:min(size, len(first))])
+	}
 	if len(first) >= size {
 		return first[:size], nil, Trap{}
 	}
 	addr += uint64(len(first))
 	if page = s.page(addr, access); page == nil {
 		return nil, nil, fault(addr, access)
+	}
+	if s.elision != nil && access == Write {
+		s.elision.note(addr, page[:size-len(first)])
 	}
 	return first, page[:size-len(first)], Trap{}
 }

@@ -126,7 +126,7 @@ func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ 
 			}
 			goto other
 		case SD:
-			if p := tlb.find(&tlb.Write, a+imm); p != nil {
+			if p := tlb.find(&tlb.Write, a+imm); p != nil && s.elision == nil {
 				binary.LittleEndian.PutUint64(p[:], b)
 				break
 			}

@@ -58,6 +58,23 @@ func (c *Core) TrimTo(bytes uint64) {
 // least budget instructions. A stopping place follows every indirect jump, and every taken branch or
 // direct jump whose target is not above its own address.
 func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap Trap) {
+	s := c.prepare(v, r)
+	start := int64(min(budget, math.MaxInt64/2))
+	var left int64
+	if c.engine == nil || c.visit != nil || c.watchpoints != nil {
+		left, trap = c.interpretAll(s, r, start)
+	} else {
+		if s.stall.resume == 0 || s.state.Registers != *r {
+			s.state.Registers, s.stall.resume = *r, 0
+		}
+		left, trap = c.dispatch(s, start)
+		*r = s.state.Registers
+	}
+	return uint64(start - left), trap
+}
+
+// prepare returns the space in which a thread is about to run.
+func (c *Core) prepare(v *View, r *Registers) *space {
 	s := v.space
 	if s == nil {
 		s = c.attach(v)
@@ -72,18 +89,7 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 	s.lastRun, s.ignoredBits = c.runs, r.IgnoredBits
 	r.X[0] = 0
 	r.PC &^= 1 // as a return from the kernel does on hardware
-	start := int64(min(budget, math.MaxInt64/2))
-	var left int64
-	if c.engine == nil || c.visit != nil || c.watchpoints != nil {
-		left, trap = c.interpretAll(s, r, start)
-	} else {
-		if s.stall.resume == 0 || s.state.Registers != *r {
-			s.state.Registers, s.stall.resume = *r, 0
-		}
-		left, trap = c.dispatch(s, start)
-		*r = s.state.Registers
-	}
-	return uint64(start - left), trap
+	return s
 }
 
 // interpretAll is Run without generated code.

@@ -93,6 +93,7 @@ type space struct {
 	memory  []byte
 	state   *State // in memory
 	stall   stall
+	elision *elision // during Elide
 	// ignoredBits are those of the thread that is running.
 	ignoredBits uint8
 	codeMap
@@ -210,6 +211,9 @@ func (s *space) page(addr uint64, access Access) *[PageSize]byte {
 	}
 	if bytes := tlb.findPage(in, addr); bytes != nil {
 		return bytes
+	}
+	if e := s.elision; e != nil && addr&^pageMask == e.addr {
+		return &e.draft
 	}
 	page, ok := s.view.memory.Resolve(addr, access)
 	if !ok {

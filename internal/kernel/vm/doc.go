@@ -17,7 +17,7 @@
 //     To follow a munmap, start at Change.Step.
 //   - A whole space: build.go makes one, fork.go copies one, and image.go and parcel.go move one. regain.go brings its pages home.
 //     Its pages travel as diffs (diff.go), and those that fork shared are shared again (merge.go).
-//   - Progress under contention: hold.go and retry.go. Asking ahead: prefetch.go, run.go, program.go, ahead.go and follow.go.
+//   - Progress under contention: hold.go and retry.go. Locks that need not be taken: elide.go. Asking ahead: prefetch.go, run.go, program.go, ahead.go and follow.go.
 //   - The quick paths of changes and accesses that concern no other kernel: quick.go. What they will touch: footprint.go.
 //   - Sleeping on a word: futex.go. A debugger's access: intrude.go.
 //
