@@ -69,6 +69,30 @@ func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) { runOnThreeKernels(t, "t
 
 func TestWorkersThatShareLittleSpreadWidely(t *testing.T) { runOnKernels(t, 16, "testdata/workers.c") }
 
+// Of the guest's 3,600 sections, 18 write. With no elision there are about 800 transfers.
+func TestALockThatIsTakenToReadStaysShared(t *testing.T) {
+	const kernels, mostTransfers = 3, 400
+	guest := compile(t, "testdata/readers.c")
+	var runs, transfers uint64
+	for seed := range seeds.Each(4) {
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Unsynced: true, Factory: guest.factory(kernels, 0)})
+		defer chip.Close()
+		finish, err := start(chip)
+		if err == nil {
+			err = finish()
+		}
+		if runs++; err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, n := range nodesOf(chip, kernels) {
+			transfers += n.Counters.PageTransfers
+		}
+	}
+	if transfers > runs*mostTransfers {
+		t.Errorf("a run transferred %d pages on average", transfers/runs)
+	}
+}
+
 // runOnThreeKernels runs a guest that checks for itself where it is.
 func runOnThreeKernels(t *testing.T, source string) {
 	t.Helper()

@@ -69,6 +69,8 @@ var plantedBugs = []struct {
 		rig.Edit{File: "vm/consign.go", Old: " && m.Prot != 0", New: ""}},
 	{"granting a run to write that others read", "./vm", "TestReservesAmongEverything", "cannot go from",
 		rig.Edit{File: "vm/run.go", Old: " || len(line.Holders()) > 0", New: ""}},
+	{"keeping the stores of a section that was not elided", ".", "TestALockThatIsTakenToRead", "sections is",
+		rig.Edit{File: "../riscv/elide.go", Old: "copy(t.at, t.old)", New: "_ = t"}},
 	{"writing behind bytes that are lent", ".", "TestCommunication/turns", "want ..abcde",
 		rig.Edit{File: "ipc/socket/send.go", Old: "other.ahead.Settle(t); err != nil", New: "error(nil); err != nil"}},
 	{"reading bytes that are lent", ".", "TestCommunication/turns", "is ..abc.., want|panic",

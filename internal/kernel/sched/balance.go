@@ -4,6 +4,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
 )
 
 func init() { codec.Register((*proposal)(nil)) }
@@ -30,8 +31,6 @@ const (
 	crowdedTicksPerByte = 16
 	// Between hosts a move takes farther times as long: each byte is sent, and then twice more as log.
 	farther = 16
-	// A thread that has run for youngTicks may have written megabytes.
-	youngTicks = 16 << 20
 	// A file stays where it was made, so after a move each write of it is a round trip.
 	ticksPerFileCall = 100_000
 )
@@ -62,16 +61,22 @@ func (s *Scheduler) Balance() {
 func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	p, ran := t.Process, t.Ticks-t.Plans.Arrived
 	fewFileCalls := ran >= t.Plans.FileCalls*ticksPerFileCall
+	crowded := (s.node.Ticks - s.balancer.alone) / uint64(s.distance())
 	switch {
 	case !free(t) || p.Gathered() || s.node.Now() < max(truceEnd(p), t.Truce):
 		return false
 	case p.Space.Spans() || len(p.Threads()) > 1:
-		return t.Plans.Quiet && fewFileCalls || p.Home != s.node.ID
+		return (t.Plans.Quiet && fewFileCalls || p.Home != s.node.ID) && crowded >= baggage(t)*crowdedTicksPerByte
 	}
 	size := p.Space.Resident()
-	crowded := (s.node.Ticks - s.balancer.alone) / uint64(s.distance())
 	repays := ran >= size*ticksPerByte && crowded >= size*crowdedTicksPerByte && fewFileCalls
 	return p.Movable() && size <= mostMovedToBalance && (repays || size <= 1<<20)
+}
+
+// baggage is about how many bytes must follow a thread that moves without its process, beyond its working set.
+func baggage(t *proc.Thread) uint64 {
+	const slight = 1 << 20
+	return max(min(t.Mem.Filled*vm.PageSize, t.Process.Space.Resident()), slight) - slight
 }
 
 func free(t *proc.Thread) bool {
@@ -79,7 +84,7 @@ func free(t *proc.Thread) bool {
 }
 
 func (s *Scheduler) propose(t *proc.Thread, load int) {
-	if t.Process.Space.Spans() && t.Ticks > youngTicks {
+	if t.Process.Space.Spans() && baggage(t) > 0 {
 		load = min(load, max(load/3+1, onlyIfIdle)) // its heap must follow it, which a small difference does not repay
 	}
 	s.node.Spawn(&proposal{thread: t, load: load, among: s.destinations(t)})

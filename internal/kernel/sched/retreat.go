@@ -3,6 +3,7 @@ package sched
 import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
 )
 
 // The threads of one process differ: one may free what another allocates, while the rest work alone. So a thread that
@@ -10,8 +11,10 @@ import (
 
 const (
 	// It does so when its round trips have cost mostDebt more than it has computed, of which it may have saved up to mostAhead.
-	mostDebt  = 8 * node.Millisecond
+	mostDebt  = 16 * node.Millisecond
 	mostAhead = 100 * node.Millisecond
+	// To that is added the time to move the pages that it has filled, at pageMove each.
+	pageMove = 40 * node.Microsecond
 	// It then stays for as long as it has ever run, and at least for leastRetreat.
 	leastRetreat = 500 * node.Millisecond
 )
@@ -24,7 +27,7 @@ func (s *Scheduler) noteFight(t *proc.Thread) {
 	}
 	ran := s.speed.duration(t.Ticks-max(plans.Counted, plans.Arrived)) / s.distance()
 	plans.Debt, plans.Counted = max(plans.Debt-ran, -mostAhead)+tripCost, t.Ticks
-	if plans.Debt > mostDebt {
+	if plans.Debt > mostDebt+int64(baggage(t)/vm.PageSize)*pageMove {
 		plans.Debt, plans.Retreating, t.Attention = 0, true, true
 		t.Truce = s.node.Now() + max(leastRetreat, s.speed.duration(t.Ticks))
 	}

@@ -33,6 +33,8 @@ const (
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long. It must outlast
 	// a checkpoint or a translation on a kernel that all the others wait for.
 	mostSaved = 2 * node.Second
+	// A period that loses more than mostLostAtOnce has had a kernel stand still, as it would have by itself.
+	mostLostAtOnce = reviewGap * 5 / 4
 	// For aftermath after the last report, the home's waits still count: its threads are fetching their pages back.
 	aftermath = node.Second
 
@@ -62,7 +64,9 @@ func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
 	effort.Cost, effort.Waited = effort.Cost+waitCost, effort.Waited+waited
 	if t.Mem.Waits.Cold <= t.Plans.Cold {
 		effort.Fights, effort.Fought = effort.Fights+1, effort.Fought+waited
-		s.noteFight(t)
+		if inCall || t.Mem.Waits.ToWrite { // a reader only suffers what others do
+			s.noteFight(t)
+		}
 	}
 	s.Score(t)
 }
@@ -169,7 +173,7 @@ func creditAt(score *proc.Score, now int64) int64 {
 	}
 	// Threads that fight must beat one kernel by a quarter. First touches get more patience, since they come to an end.
 	// And threads that slept, and did not wait, have lost nothing.
-	return credit + max(score.Ran-score.Cost-elapsed-min(elapsed/4, score.Fought), -score.Waited)
+	return credit + max(score.Ran-score.Cost-elapsed-min(elapsed/4, score.Fought), -score.Waited, -mostLostAtOnce)
 }
 
 // settleScore turns a period's figures into credit, and reports whether the threads are to be gathered from now on.

@@ -21,6 +21,8 @@ type Accessor struct {
 	Grower Grower // may be nil
 	// PinnedFor is how many ticks the thread has run since the last of its pages was pinned.
 	PinnedFor uint64
+	// Filled is about how many pages the thread has written first on this kernel, and so would want after a move.
+	Filled uint64
 
 	task        *node.Task
 	pins        []pageKey
@@ -46,6 +48,8 @@ type Waits struct {
 	Since int64
 	// Home is the home of the page of the last fight.
 	Home node.ID
+	// ToWrite says that the last wait of any kind was to own its page.
+	ToWrite bool
 }
 
 // NewAccessor returns one for the thread whose calls t carries.
@@ -81,7 +85,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 	if write {
 		m.holds.want(m.node, key)
 	}
-	x.awaited, x.awaitedFrom = key, m.node.Now()
+	x.awaited, x.awaitedFrom, x.Waits.ToWrite = key, m.node.Now(), write
 	var near span
 	if !p.lost && !key.Object.isFile() {
 		near = neighbourhood(key.Index, x.Waits.Cold)

@@ -194,7 +194,7 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 	}
 	o.flush(span{index, index + 1})
 	if p.mode == owned { // losing the read copy that is left of it says nothing new
-		p.migratory, p.guessed, p.dirty = p.frame != nil && !p.guessed, false, false
+		p.migratory, p.guessed, p.dirty = p.frame != nil && !p.guessed && !p.isAsItCame(), false, false
 	}
 	if p.frame != nil {
 		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
@@ -238,6 +238,9 @@ func (g pageGrant) Install(n *node.Node) {
 	}
 	if g.Crowded && g.Mode == owned {
 		m.holds.record(g.Page).heat = hottest
+	}
+	if g.Mode == owned && p.lost {
+		defer func() { p.came = p.digest() }()
 	}
 	if o.atHome() || g.Held && p.mode == absent {
 		return

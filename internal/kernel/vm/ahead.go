@@ -17,7 +17,9 @@ func (x *Accessor) growAhead(addr uint64) {
 	a := x.Space.arenaAt(addr)
 	switch m := a.find(addr); {
 	case m.written && m.Source == nil:
+		before := a.pages.frames
 		a.pages.growAround(addr>>pageShift, spanOf(m.Start, m.End))
+		x.Filled += uint64(a.pages.frames-before) + 1
 	case m.Shared:
 		key, bounds := m.sourcePage(addr), m.sourcePages()
 		o := x.Space.memory.files.Get(key.Object)

@@ -1,6 +1,10 @@
 package vm
 
-import "rookery/internal/riscv"
+import (
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/riscv"
+)
 
 // A lock that guards what is only read often lies on a page that every thread reads. To take it would recall all their copies, and
 // each would stand still until it had fetched the same bytes again. So a kernel first tries to run the whole critical section on its own
@@ -42,3 +46,15 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64)
 	}
 	return executed
 }
+
+// digest is never 0, unless the page is empty.
+func (p *page) digest() uint8 {
+	if p.frame == nil {
+		return 0
+	}
+	return uint8(xxh3.Hash(p.frame.Bytes[:])) | 1
+}
+
+// isAsItCame reports whether stores have probably only taken a lock and let it go. Had a read asked to own the page, it would
+// never again be shared for long enough to elide that.
+func (p *page) isAsItCame() bool { return p.came != 0 && p.came == p.digest() }

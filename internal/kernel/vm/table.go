@@ -53,6 +53,8 @@ type hints struct {
 	// migratory marks one that this kernel wrote while it last had it. It will probably do so again, as with
 	// a lock, so a read asks for ownership. That is guessed until a store proves it right.
 	migratory, guessed bool
+	// came is a digest of its bytes when it last came back to be written. If it leaves as it came, it is not migratory.
+	came uint8
 	// unelided counts the atomic operations in a row that have had to ask for the page (elide.go).
 	unelided uint8
 }
