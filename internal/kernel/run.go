@@ -74,9 +74,11 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	}
 	countInstructions(n, t, executed)
 	if trap.Cause == riscv.Fault && t.Observer == 0 && !k.turn.watching {
-		if elided := t.Mem.Elide(&t.Registers, trap); elided > 0 {
-			countInstructions(n, t, elided)
+		elided, lacked := t.Mem.Elide(&t.Registers, trap)
+		if countInstructions(n, t, elided); elided > 0 {
 			executed, trap = executed+elided, riscv.Trap{Cause: riscv.Budget}
+		} else if lacked.Foreseen {
+			trap = lacked
 		}
 	}
 	if pinning {

@@ -253,6 +253,9 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 		tr.fetching = waits
 		sched.Of(t.Task.Node).Fetching(waits)
 	}
+	if tr.fault.Foreseen && err != node.ErrWait {
+		err = nil
+	}
 	switch err {
 	case node.ErrWait:
 		return err
@@ -273,6 +276,9 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 
 // serveFault returns nil once the instruction has been done, or is worth trying again.
 func (tr *trap) serveFault(t *proc.Thread) error {
+	if tr.fault.Foreseen {
+		return t.Mem.Fault(tr.fault.Addr, tr.fault.Access)
+	}
 	if tr.growth == nil {
 		if err := tr.reachPage(t); err != vm.ErrUnmapped {
 			return err

@@ -104,4 +104,6 @@ type Trap struct {
 	Rd     uint8
 	CSR    uint16
 	Addr   uint64
+	// Foreseen marks a Fault of an instruction that is still to come. If it cannot be served, nothing comes of it.
+	Foreseen bool
 }

@@ -25,27 +25,26 @@ type touch struct {
 }
 
 // Elide runs a thread whose store to addr has faulted, for about most instructions at most, until the page is again as it was.
-// It returns how many that took. If that does not come about before a trap, it returns 0 and undoes them.
+// It returns how many that took. If that does not come about before a trap, it undoes them, and returns 0 with that trap.
 // The kernel must allow no more than reading the page, and its mapping must allow stores and no execution.
-func (c *Core) Elide(v *View, r *Registers, addr uint64, most int64) (executed uint64) {
+func (c *Core) Elide(v *View, r *Registers, addr uint64, most int64) (executed uint64, trap Trap) {
 	s := c.prepare(v, r)
 	page, ok := v.memory.Resolve(addr, Read)
 	if !ok {
-		return 0
+		return 0, trap
 	}
 	e, before := &elision{addr: addr &^ pageMask, draft: *page.Bytes}, *r
 	s.state.TLB.flush(addr>>PageShift, 1)
 	s.elision = e
 	defer func() { s.elision = nil }()
 	for left := most; left > 0; {
-		var trap Trap
 		left, trap, _ = c.interpret(s, r, left, left)
 		if trap.Cause != noTrap && trap.Cause != Fault {
 			break
 		}
 		// A load that reserves has not written yet, but is about to.
 		if r.Reservation == 0 && left < most && e.isUnchanged(page.Bytes) {
-			return uint64(most - left)
+			return uint64(most - left), Trap{}
 		}
 		if trap.Cause == Fault {
 			break
@@ -54,8 +53,8 @@ func (c *Core) Elide(v *View, r *Registers, addr uint64, most int64) (executed u
 	for _, t := range slices.Backward(e.touched) {
 		copy(t.at, t.old)
 	}
-	*r = before
-	return 0
+	*r, trap.Foreseen = before, trap.Cause == Fault
+	return 0, trap
 }
 
 // note goes before a store to some bytes within the page at addr.

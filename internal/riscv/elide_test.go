@@ -36,7 +36,7 @@ func TestASectionIsKeptOnlyIfItLeavesItsPageAsItWas(t *testing.T) {
 		if c.executed > 0 {
 			want.PC, want.X[found], wantOwned[0] = codeAt+4*c.executed, 1, 1
 		}
-		executed := s.Core.Elide(s.View, &r, lockAt, 100)
+		executed, _ := s.Core.Elide(s.View, &r, lockAt, 100)
 		if executed != c.executed || r != want || *owned.Bytes != wantOwned || *shared.Bytes != [riscv.PageSize]byte{} {
 			t.Errorf("%s: %d instructions to %#x, with %d in its own page and %d in the lock", name, executed, r.PC, owned.Bytes[0], shared.Bytes[0])
 		}

@@ -19,32 +19,33 @@ const (
 	elisionTicks = 16 << 10
 	mostOwed     = 1024 * elisionTicks
 	// After mostUnelided failures in a row, only one store in tryEvery to that page tries.
-	mostUnelided, tryEvery = 4, 16
+	mostUnelided, tryEvery = 8, 16
 )
 
-// Elide returns how many instructions a thread has run past a fault without the page's owner or readers being asked, or 0.
-func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64) {
+// Elide returns how many instructions a thread has run past a fault without the page's owner or readers being asked, or 0. If the
+// section has lacked another page, it also returns that fault. To serve it first spares holding the lock while the page comes.
+func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64, lacked riscv.Trap) {
 	s := x.Space
 	a := s.arenaAt(fault.Addr)
 	if a == nil || fault.Access != riscv.Write {
-		return 0
+		return 0, riscv.Trap{}
 	}
 	n, index := x.task.Node, fault.Addr>>pageShift
 	if p := a.pages.pages.get(index); !p.lost || p.central || a.pages.modeOf(p) != shared || x.elidedUntil > n.Ticks+mostOwed {
-		return 0
+		return 0, riscv.Trap{}
 	}
 	m := a.find(fault.Addr)
 	if m == nil || m.lent || !m.written || m.Prot != readWrite || !riscv.Decode(s.instruction(r.PC)).Op.IsAtomic() {
-		return 0
+		return 0, riscv.Trap{}
 	}
 	p := a.pages.pages.at(index)
 	if p.unelided < mostUnelided || p.unelided%tryEvery == 0 {
-		executed = n.Core.Elide(s.View(), r, fault.Addr, longestSection)
+		executed, lacked = n.Core.Elide(s.View(), r, fault.Addr, longestSection)
 	}
 	if p.unelided++; executed > 0 {
 		p.unelided, p.migratory, x.elidedUntil = 0, false, max(x.elidedUntil, n.Ticks)+elisionTicks
 	}
-	return executed
+	return executed, lacked
 }
 
 // digest is never 0, unless the page is empty.
