@@ -198,6 +198,7 @@ func (tr *trap) step(t *proc.Thread) error {
 		}
 	}
 	if tr.napping {
+		vm.Of(t.Task.Node).GiveUpLeases()
 		if err := tr.nap.Step(t); err != nil {
 			return err
 		}

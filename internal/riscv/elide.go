@@ -26,7 +26,7 @@ type touch struct {
 
 // Elide runs a thread whose store to addr has faulted, for about most instructions at most, until the page is again as it was.
 // It returns how many that took. If that does not come about before a trap, it undoes them, and returns 0 with that trap.
-// The kernel must allow no more than reading the page, and its mapping must allow stores and no execution.
+// The page must not be writable for the core, but its mapping must allow stores and no execution.
 func (c *Core) Elide(v *View, r *Registers, addr uint64, most int64) (executed uint64, trap Trap) {
 	s := c.prepare(v, r)
 	page, ok := v.memory.Resolve(addr, Read)

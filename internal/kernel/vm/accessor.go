@@ -154,9 +154,12 @@ func (x *Accessor) Fault(addr uint64, access riscv.Access) error {
 	if access == riscv.Write {
 		x.growHuge(addr)
 	}
-	_, f, err := x.locate(addr, access)
+	awaited := x.awaited
+	bytes, f, err := x.locate(addr, access)
 	if f != nil {
 		x.growAhead(addr)
+	} else if err == nil && access == riscv.Read && !awaited.Object.isFile() && awaited.Index == addr>>pageShift {
+		x.Space.memory.noteReread(awaited, addr, bytes)
 	}
 	return err
 }

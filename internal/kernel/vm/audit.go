@@ -14,6 +14,7 @@ import (
 //   - Each page has one owner, or only readers, whose copies are equal.
 //   - Each copy of a page or of a mapping is known to its home.
 //   - No copy of a mapping allows what its home does not, and no known hole is mapped.
+//   - A page is written only in later epochs than its leases are for.
 //   - Each loan is known to its home, and each guest to its partner.
 func Audit(nodes []*node.Node) error {
 	for _, n := range nodes {
@@ -66,6 +67,12 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		if p.mode == absent {
 			continue
 		}
+		if p.leased {
+			if err := auditLease(o, home, index); err != nil {
+				return err
+			}
+			continue
+		}
 		me, tenure := o.memory.node.ID, p.tenure
 		if p.stay == guest { // the home knows it as its partner's
 			owner := Of(nodes[p.partner]).peek(o.id)
@@ -86,7 +93,7 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		}
 		for _, n := range nodes {
 			other := Of(n).peek(o.id)
-			if other == nil || other == o || other.modeOf(other.pages.get(index)) == absent {
+			if other == nil || other == o || other.modeOf(other.pages.get(index)) == absent || other.pages.get(index).leased {
 				continue
 			}
 			if p.mode == owned {
@@ -96,6 +103,19 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 				return fmt.Errorf("its copy of page %#x differs from kernel %d's", index, n.ID)
 			}
 		}
+	}
+	return nil
+}
+
+func auditLease(o, home *Object, index uint64) error {
+	n, p := o.memory.node, home.pages.get(index)
+	switch {
+	case p.line == nil || !p.line.lessees.Has(n.ID):
+		return fmt.Errorf("the home does not know of this lease of page %#x", index)
+	case n.Epoch() >= p.line.ends:
+		return fmt.Errorf("its lease of page %#x has outlived its epoch", index)
+	case home.memory.node.Epoch() <= n.Epoch() && (p.mode != shared || *o.bytes(index) != *home.bytes(index)):
+		return fmt.Errorf("page %#x may have been written in the epoch of its lease", index)
 	}
 	return nil
 }

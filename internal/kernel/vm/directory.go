@@ -11,13 +11,14 @@ import (
 //
 // Invariant: either one holder owns the page and the home's copy is absent, or all holders and the
 // home have equal copies that none may write. An owner says when it gives a page up. A reader
-// need not, so it is sent the bytes again unless it has promised to keep them.
+// need not, so it is sent the bytes again unless it has promised to keep them. Lessees are no holders.
 type pageLine struct {
 	// Line lists the holders, and has the queue of requests. While the first of those waits for a recall,
 	// the state stays what it was.
 	coherence.Line
 	state  lineState
 	throng throng
+	leasing
 	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
 	tenure  uint64
 	passers node.Set
@@ -97,7 +98,7 @@ func (o *Object) lined(index uint64) *page {
 
 // tidy drops a page's line if the home has the only copy, and nobody wants one.
 func (o *Object) tidy(p *page) {
-	if p.line.Unused() && p.line.state != lineOffered && !p.line.throng.central(o.memory.node) {
+	if p.line.Unused() && p.line.state != lineOffered && len(p.line.lessees) == 0 && !p.line.throng.central(o.memory.node) {
 		p.line, p.mode = nil, absent
 		o.lines--
 	}

@@ -1,10 +1,6 @@
 package vm
 
-import (
-	"github.com/zeebo/xxh3"
-
-	"rookery/internal/riscv"
-)
+import "rookery/internal/riscv"
 
 // A lock that guards what is only read often lies on a page that every thread reads. To take it would recall all their copies, and
 // each would stand still until it had fetched the same bytes again. So a kernel first tries to run the whole critical section on its own
@@ -31,7 +27,7 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64,
 		return 0, riscv.Trap{}
 	}
 	n, index := x.task.Node, fault.Addr>>pageShift
-	if p := a.pages.pages.get(index); !p.lost || p.central || a.pages.modeOf(p) != shared || x.elidedUntil > n.Ticks+mostOwed {
+	if p := a.pages.pages.get(index); !p.lost || p.central || p.mode == absent && !p.elided || x.elidedUntil > n.Ticks+mostOwed {
 		return 0, riscv.Trap{}
 	}
 	m := a.find(fault.Addr)
@@ -39,23 +35,17 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64,
 		return 0, riscv.Trap{}
 	}
 	p := a.pages.pages.at(index)
-	if p.unelided < mostUnelided || p.unelided%tryEvery == 0 {
+	switch {
+	case a.pages.modeOf(*p) == owned && !p.guessed: // a guess that is left unproven lets the page be shared again
+		return 0, riscv.Trap{}
+	case p.unelided >= mostUnelided && p.unelided%tryEvery != 0:
+	case p.mode == absent: // or one lock that is really taken would have everybody take theirs
+		p.migratory, lacked = false, riscv.Trap{Cause: riscv.Fault, Access: riscv.Read, Addr: fault.Addr, Foreseen: true}
+	default:
 		executed, lacked = n.Core.Elide(s.View(), r, fault.Addr, longestSection)
 	}
 	if p.unelided++; executed > 0 {
-		p.unelided, p.migratory, x.elidedUntil = 0, false, max(x.elidedUntil, n.Ticks)+elisionTicks
+		p.elided, p.unelided, p.migratory, x.elidedUntil = true, 0, false, max(x.elidedUntil, n.Ticks)+elisionTicks
 	}
 	return executed, lacked
 }
-
-// digest is never 0, unless the page is empty.
-func (p *page) digest() uint8 {
-	if p.frame == nil {
-		return 0
-	}
-	return uint8(xxh3.Hash(p.frame.Bytes[:])) | 1
-}
-
-// isAsItCame reports whether stores have probably only taken a lock and let it go. Had a read asked to own the page, it would
-// never again be shared for long enough to elide that.
-func (p *page) isAsItCame() bool { return p.came != 0 && p.came == p.digest() }

@@ -38,6 +38,8 @@ type page struct {
 	kept bool
 	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
 	dirty bool
+	// leased marks a read copy that no store recalls (lease.go).
+	leased bool
 	hints
 }
 
@@ -53,10 +55,10 @@ type hints struct {
 	// migratory marks one that this kernel wrote while it last had it. It will probably do so again, as with
 	// a lock, so a read asks for ownership. That is guessed until a store proves it right.
 	migratory, guessed bool
-	// came is a digest of its bytes when it last came back to be written. If it leaves as it came, it is not migratory.
-	came uint8
 	// unelided counts the atomic operations in a row that have had to ask for the page (elide.go).
 	unelided uint8
+	// elided marks a page on which one has not had to.
+	elided bool
 }
 
 // span is a range of page numbers.
