@@ -32,7 +32,7 @@ type Accessor struct {
 	awaitedFrom int64
 	retry       retry
 	errands     errands
-	elidedUntil uint64 // the tick by which its elisions are paid for
+	elisions    elisions
 	writes      []pendingWrite
 	failed      bool
 }

@@ -68,7 +68,7 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 			continue
 		}
 		if p.leased {
-			if err := auditLease(o, home, index); err != nil {
+			if err := auditLease(nodes, o, home, index); err != nil {
 				return err
 			}
 			continue
@@ -107,15 +107,19 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 	return nil
 }
 
-func auditLease(o, home *Object, index uint64) error {
-	n, p := o.memory.node, home.pages.get(index)
-	switch {
-	case p.line == nil || !p.line.lessees.Has(n.ID):
+func auditLease(nodes []*node.Node, o, home *Object, index uint64) error {
+	me := o.memory.node
+	if line := home.pages.get(index).line; line == nil || !line.lessees.Has(me.ID) {
 		return fmt.Errorf("the home does not know of this lease of page %#x", index)
-	case n.Epoch() >= p.line.ends:
-		return fmt.Errorf("its lease of page %#x has outlived its epoch", index)
-	case home.memory.node.Epoch() <= n.Epoch() && (p.mode != shared || *o.bytes(index) != *home.bytes(index)):
-		return fmt.Errorf("page %#x may have been written in the epoch of its lease", index)
+	}
+	for _, n := range nodes {
+		other := Of(n).peek(o.id)
+		if other == nil || n.Epoch() > me.Epoch() || other.pages.get(index).leased {
+			continue
+		}
+		if held := other.modeOf(other.pages.get(index)); held == owned || held == shared && *o.bytes(index) != *other.bytes(index) {
+			return fmt.Errorf("its lease of page %#x has outlived a store on kernel %d", index, n.ID)
+		}
 	}
 	return nil
 }

@@ -14,38 +14,63 @@ const (
 	// An elision takes about as long as elisionTicks do. A thread that has spent mostOwed more on them than it has run asks for the page.
 	elisionTicks = 16 << 10
 	mostOwed     = 1024 * elisionTicks
-	// After mostUnelided failures in a row, only one store in tryEvery to that page tries.
-	mostUnelided, tryEvery = 8, 16
+	// After mostUnelided failures in a row, only one atomic operation in tryEvery on that page tries. If one has ever succeeded
+	// there, that takes mostRelapses: a lock that is really taken makes its release fail too.
+	mostUnelided, mostRelapses, tryEvery = 4, 64, 16
+	// A thread fetches at most so many pages for one section, or it might never get on.
+	mostForeseen = 4
 )
 
+// elisions is what a thread keeps of this.
+type elisions struct {
+	paidBy   uint64 // the tick
+	foreseen int
+}
+
 // Elide returns how many instructions a thread has run past a fault without the page's owner or readers being asked, or 0. If the
-// section has lacked another page, it also returns that fault. To serve it first spares holding the lock while the page comes.
+// section lacks a page, it returns that fault, which is Foreseen. To serve it first spares holding the lock while the page comes.
 func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64, lacked riscv.Trap) {
-	s := x.Space
-	a := s.arenaAt(fault.Addr)
-	if a == nil || fault.Access != riscv.Write {
-		return 0, riscv.Trap{}
+	p := x.lockAt(r, fault)
+	if p == nil {
+		return 0, lacked
 	}
-	n, index := x.task.Node, fault.Addr>>pageShift
-	if p := a.pages.pages.get(index); !p.lost || p.central || p.mode == absent && !p.elided || x.elidedUntil > n.Ticks+mostOwed {
-		return 0, riscv.Trap{}
-	}
-	m := a.find(fault.Addr)
-	if m == nil || m.lent || !m.written || m.Prot != readWrite || !riscv.Decode(s.instruction(r.PC)).Op.IsAtomic() {
-		return 0, riscv.Trap{}
-	}
-	p := a.pages.pages.at(index)
+	n, e := x.task.Node, &x.elisions
 	switch {
-	case a.pages.modeOf(*p) == owned && !p.guessed: // a guess that is left unproven lets the page be shared again
-		return 0, riscv.Trap{}
-	case p.unelided >= mostUnelided && p.unelided%tryEvery != 0:
 	case p.mode == absent: // or one lock that is really taken would have everybody take theirs
 		p.migratory, lacked = false, riscv.Trap{Cause: riscv.Fault, Access: riscv.Read, Addr: fault.Addr, Foreseen: true}
-	default:
-		executed, lacked = n.Core.Elide(s.View(), r, fault.Addr, longestSection)
+	case p.elided || p.unelided < mostUnelided || p.unelided%tryEvery == 0:
+		executed, lacked = n.Core.Elide(x.Space.View(), r, fault.Addr, longestSection)
 	}
-	if p.unelided++; executed > 0 {
-		p.elided, p.unelided, p.migratory, x.elidedUntil = true, 0, false, max(x.elidedUntil, n.Ticks)+elisionTicks
+	switch {
+	case executed > 0:
+		p.elided, p.unelided, p.migratory = true, 0, false
+		*e = elisions{paidBy: max(e.paidBy, n.Ticks) + elisionTicks}
+	case lacked.Foreseen && e.foreseen < mostForeseen:
+		e.foreseen++
+	default:
+		p.unelided++
+		p.elided, e.foreseen, lacked = p.elided && p.unelided < mostRelapses, 0, riscv.Trap{}
 	}
 	return executed, lacked
+}
+
+// lockAt returns the record of a fault's page, if that may be for a lock which is worth eliding, and otherwise nil.
+func (x *Accessor) lockAt(r *riscv.Registers, fault riscv.Trap) *page {
+	a, index := x.Space.arenaAt(fault.Addr), fault.Addr>>pageShift
+	if a == nil || fault.Access != riscv.Write {
+		return nil
+	}
+	switch p := a.pages.pages.get(index); {
+	case !p.lost || p.central || x.elisions.paidBy > x.task.Node.Ticks+mostOwed:
+		return nil
+	case a.pages.modeOf(p) == absent && !p.elided:
+		return nil
+	case a.pages.modeOf(p) == owned && (!p.guessed || p.mode != owned): // a guess that is left unproven lets the page be shared again
+		return nil
+	}
+	m := a.find(fault.Addr)
+	if m == nil || m.lent || !m.written || m.Prot != readWrite || !riscv.Decode(x.Space.instruction(r.PC)).Op.IsAtomic() {
+		return nil
+	}
+	return a.pages.pages.at(index)
 }
