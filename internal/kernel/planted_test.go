@@ -75,6 +75,8 @@ var plantedBugs = []struct {
 		rig.Edit{File: "vm/lease.go", Old: "m.node.Epoch() >= g.LeaseEnds", New: "false"}},
 	{"recalling a range from all but its lessees", "./vm", "TestLeasesAmongEverything", "know of this lease",
 		rig.Edit{File: "vm/reclaim.go", Old: "o.fence.holders.AddAll(p.line.lessees)", New: ""}},
+	{"leaving the epoch out of messages", ".", "TestKillAtEveryStep/lease", `words\[1\] is`,
+		rig.Edit{File: "node/message.go", Old: "n.RaiseEpoch(epoch)", New: "_ = epoch"}},
 	{"keeping the stores of a section that was not elided", ".", "TestALockThatIsTakenToRead", "sections is",
 		rig.Edit{File: "../riscv/elide.go", Old: "copy(t.at, t.old)", New: "_ = t"}},
 	{"writing behind bytes that are lent", ".", "TestCommunication/turns", "want ..abcde",

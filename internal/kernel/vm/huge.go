@@ -9,7 +9,7 @@ const hugePages = riscv.BlockSize / PageSize
 // the guest has filled the one beside, all of it gets frames. The core can then have the host back and show it as one page.
 func (x *Accessor) growHuge(addr uint64) {
 	a, start := x.Space.arenaAt(addr), addr&^(riscv.BlockSize-1)
-	if a == nil || a.pages.frames < hugePages || x.Space.Spans() {
+	if a == nil || a.pages.frames < hugePages {
 		return
 	}
 	if m := a.soleMapping(start, start+riscv.BlockSize); m == nil || !m.written || m.Prot&riscv.Write == 0 {
@@ -23,6 +23,7 @@ func (x *Accessor) growHuge(addr uint64) {
 	for index := here.First; index < here.End; index++ {
 		a.pages.own(index, nil)
 	}
+	x.Filled += hugePages
 	x.task.Node.Charge(riscv.BlockSize)
 }
 

@@ -33,6 +33,7 @@ func TestAStoreRecallsNobodyWhoOnlyReadsBesideIt(t *testing.T) {
 	// Kernel 2 hears of what came after a store, and kernel 3 does not.
 	r.finish(r.store(1, addr+8, 99))
 	r.finish(r.store(1, addr+PageSize, 1))
+	Of(r.Nodes[1]).Idle()
 	r.finish(r.load(2, addr+PageSize))
 	for on, want := range []byte{2: 99, 3: rounds - 1}[2:] {
 		call := r.load(node.ID(2+on), addr+8)
