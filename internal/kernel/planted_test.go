@@ -71,7 +71,7 @@ var plantedBugs = []struct {
 		rig.Edit{File: "vm/run.go", Old: " || len(line.Holders()) > 0", New: ""}},
 	{"writing a page in the epoch of its leases", "./vm", "TestLeasesAmongEverything", "outlived a store",
 		rig.Edit{File: "vm/lease.go", Old: "n.RaiseEpoch(l.ends)", New: ""}},
-	{"taking a lease that has ended on its way", "./vm", "TestLeasesAmongEverything", "outlived a store",
+	{"taking a lease that has ended on its way", "./vm", "TestALeaseThatIsOvertaken", "seen the flag",
 		rig.Edit{File: "vm/lease.go", Old: "m.node.Epoch() >= g.LeaseEnds", New: "false"}},
 	{"recalling a range from all but its lessees", "./vm", "TestLeasesAmongEverything", "know of this lease",
 		rig.Edit{File: "vm/reclaim.go", Old: "o.fence.holders.AddAll(p.line.lessees)", New: ""}},

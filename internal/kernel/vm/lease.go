@@ -24,7 +24,7 @@ const (
 	leaseTime  = 25 * node.Millisecond
 	leaseTicks = 48 << 20
 	// A home leases only a page that has been granted to write within lately, since a lease must be renewed.
-	lately = 200 * node.Millisecond
+	lately = 20 * node.Millisecond
 	// A kernel asks for one after leastRereads in a row. It keeps count for mostRereads pages.
 	leastRereads, mostRereads = 3, 16
 )

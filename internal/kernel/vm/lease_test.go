@@ -43,6 +43,34 @@ func TestAStoreRecallsNobodyWhoOnlyReadsBesideIt(t *testing.T) {
 	}
 }
 
+func TestALeaseThatIsOvertakenIsNotUsed(t *testing.T) {
+	r, addr, flag := newRig(t, 4), address(0, 0), address(1, 0)
+	r.finish(r.change(0, Fill, private(addr, 1)))
+	r.finish(r.change(1, Fill, private(flag, 2)))
+	r.finish(r.load(2, flag+PageSize))
+	for round := range byte(leastRereads + 3) {
+		r.share(addr, round)
+	}
+	late, m := nodetest.Link{From: 0, To: 2}, Of(r.Nodes[2])
+	m.endLeases(func(lease) bool { return true })
+	r.Held[late] = true
+	var b batch
+	b.add(0, acquire{Page: r.keyOf(addr), Lease: true})
+	b.start(m.node)
+	m.node.Drain()
+	r.Settle()
+	r.finish(r.store(1, addr+8, 99))
+	r.finish(r.store(1, flag, 1))
+	r.finish(r.load(2, flag))
+	r.Held[late] = false
+	Of(r.Nodes[1]).Idle()
+	r.Settle()
+	call := r.load(2, addr+8)
+	if r.finish(call); call.Answer != byte(99) {
+		t.Errorf("kernel 2 has seen the flag, and then reads %v", call.Answer)
+	}
+}
+
 // TestLeasesAmongEverything is TestEveryLoadSeesTheLastStore with kernels that ask for leases at random. A load from one of those
 // may see an older store, and Audit checks that it is the last of its epoch.
 func TestLeasesAmongEverything(t *testing.T) {
