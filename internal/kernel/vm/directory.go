@@ -81,6 +81,9 @@ func (o *Object) enter(index uint64, p *page, next lineState) {
 		panic(fmt.Sprintf("page %#x of %v cannot go from %v to %v: holders %v, passers %v, the home's mode %d",
 			index, o.id, line.state, next, line.Holders(), line.passers, p.mode))
 	}
+	if next == lineShared && line.state != lineShared {
+		line.sharedAt = o.memory.node.Now()
+	}
 	line.state = next
 }
 

@@ -23,7 +23,7 @@ const (
 	// A lease ends after so long in any case, so that a store is seen in the end.
 	leaseTime  = 25 * node.Millisecond
 	leaseTicks = 48 << 20
-	// A home leases only a page that has been granted to write within lately, since a lease must be renewed.
+	// A home leases only a page that has had an owner within lately, since a lease must be renewed.
 	lately = 20 * node.Millisecond
 	// A kernel asks for one after leastRereads in a row. It keeps count for mostRereads pages.
 	leastRereads, mostRereads = 3, 16
@@ -32,9 +32,10 @@ const (
 // leasing is what a page's home keeps of this.
 type leasing struct {
 	// lessees may have had a lease since the page's range was last recalled. The latest were for the epoch before ends.
-	lessees   node.Set
-	ends      uint64
-	writtenAt int64
+	lessees node.Set
+	ends    uint64
+	// sharedAt is when it last ceased to have an owner.
+	sharedAt int64
 }
 
 // A lease is good while the kernel's epoch is before ends.
@@ -54,7 +55,7 @@ type reread struct {
 
 // lease reports whether a request is to be answered with one, and if so lists the asker.
 func (l *pageLine) lease(t *node.Task, r acquire) bool {
-	if !r.Lease || l.Holders().Has(t.From) || l.state == lineOffered || t.Node.Now() > l.writtenAt+lately {
+	if !r.Lease || l.Holders().Has(t.From) || l.state == lineOffered || l.state == lineShared && t.Node.Now() > l.sharedAt+lately {
 		return false
 	}
 	l.lessees.Add(t.From)
@@ -63,10 +64,7 @@ func (l *pageLine) lease(t *node.Task, r acquire) bool {
 }
 
 // outdateLeases goes before each grant to write a page that has been shared.
-func (l *leasing) outdateLeases(n *node.Node) {
-	l.writtenAt = n.Now()
-	n.RaiseEpoch(l.ends)
-}
+func (l *leasing) outdateLeases(n *node.Node) { n.RaiseEpoch(l.ends) }
 
 // admitLease reports whether a leased copy that has just come is still good, and if so notes when it ends.
 func (o *Object) admitLease(g pageGrant, p *page) bool {
