@@ -71,6 +71,8 @@ type Score struct {
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int
+	// Grace is how far it may overdraw that, for the threads that have left.
+	Grace int64
 	// Strewn is when the last did, while its pages are still on other kernels.
 	Strewn int64
 }

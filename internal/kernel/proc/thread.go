@@ -124,8 +124,8 @@ type Plans struct {
 	Woke uint64
 	// Blocked is when it last began to wait in a trap.
 	Blocked int64
-	// Cold is its count of waits for pages new to this kernel, as of then.
-	Cold int
+	// Cold is its count of waits for pages new to this kernel, and Hot of those for pages that others held, as of then.
+	Cold, Hot int
 	// Slices counts those that it has had in a row.
 	Slices int
 	// HomeCalls counts the calls in this slice that would be round trips from afar. Quiet says that the last had few.

@@ -23,6 +23,9 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	}
 	a := &arrival{Reservation: plans.Reservation, Room: plans.Room, Gathering: plans.Gathering}
 	a.Retreats, a.Deserts = plans.Retreating && to == t.Process.Home, len(t.Process.Threads()) == 1
+	if score := &t.Process.Score; plans.Joined && t.Process.Home == s.node.ID && t.MayRunOn(s.node, s.node.ID) {
+		score.Grace = min(score.Grace+grace, mostGrace)
+	}
 	a.Parcel = t.Pack(to, !plans.Joined)
 	s.send(to, a)
 	return true
@@ -69,6 +72,7 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 		s.settle(t)
 	}
 	if a.Retreats {
+		t.Process.Score.Grace = max(t.Process.Score.Grace-grace, 0)
 		s.noteFailure(t.Process)
 	}
 	if a.Retreats && a.Deserts && !t.Process.Gathered() {

@@ -34,7 +34,7 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 	if d.heldUntil == 0 {
 		d.heldUntil = now + longestHold
 	}
-	return p.Home == s.node.ID && now < d.heldUntil && now >= p.Score.Failed+probeGap
+	return p.Home == s.node.ID && now < d.heldUntil && now >= p.Score.Failed+probeGap && (p.Score.Grace > 0 || now < p.Score.Probed+probeGap)
 }
 
 func (d *Departure) hold(s *Scheduler, t *proc.Thread) error {

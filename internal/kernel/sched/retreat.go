@@ -19,14 +19,14 @@ const (
 	leastRetreat = 500 * node.Millisecond
 )
 
-// noteFight follows a wait that was not for the first touch of a page. It goes by counts, as isGood does.
-func (s *Scheduler) noteFight(t *proc.Thread) {
+// noteFight follows a wait that was not for the first touch of a page. Its cost goes by counts, as isGood does, unless the page was being held.
+func (s *Scheduler) noteFight(t *proc.Thread, cost int64) {
 	p, plans := t.Process, &t.Plans
 	if p.Home == s.node.ID || !t.MayRunOn(s.node, p.Home) {
 		return
 	}
 	ran := s.speed.duration(t.Ticks-max(plans.Counted, plans.Arrived)) / s.distance()
-	plans.Debt, plans.Counted = max(plans.Debt-ran, -mostAhead)+tripCost, t.Ticks
+	plans.Debt, plans.Counted = max(plans.Debt-ran, -mostAhead)+cost, t.Ticks
 	if plans.Debt > mostDebt+int64(baggage(t)/vm.PageSize)*pageMove {
 		plans.Debt, plans.Retreating, t.Attention = 0, true, true
 		t.Truce = s.node.Now() + max(leastRetreat, s.speed.duration(t.Ticks))

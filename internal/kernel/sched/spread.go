@@ -27,9 +27,12 @@ const (
 	// firstTrial is the credit that a process starts with. Each later trial is twice as long as the last, since threads
 	// that have run for long have more to fetch before they can show a gain.
 	firstTrial = 40 * node.Millisecond
-	mostTrials = 5
+	mostTrials = 3
+	// A thread that has left must first fetch what it reads, and fights a little as it starts. So each that has not retreated
+	// lets its process run up a debt of grace, up to mostGrace.
+	grace, mostGrace = 60 * node.Millisecond, 600 * node.Millisecond
 	// A trial costs about twice what the score shows, since the core's caches are emptied as pages come and go.
-	earnings = 64
+	earnings = 32
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long. It must outlast
 	// a checkpoint or a translation on a kernel that all the others wait for.
 	mostSaved = 2 * node.Second
@@ -48,7 +51,7 @@ const (
 func (s *Scheduler) Blocked(t *proc.Thread) {
 	m := &s.speed // the kernel's own clock hardly moves within a window
 	t.Plans.Blocked = m.began + m.duration(s.node.Ticks-m.beganAt)
-	t.Plans.Cold = t.Mem.Waits.Cold
+	t.Plans.Cold, t.Plans.Hot = t.Mem.Waits.Cold, t.Mem.Waits.Hot
 }
 
 // Waited notes that a thread's wait has ended, and was for another kernel.
@@ -64,8 +67,10 @@ func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
 	effort.Cost, effort.Waited = effort.Cost+waitCost, effort.Waited+waited
 	if t.Mem.Waits.Cold <= t.Plans.Cold {
 		effort.Fights, effort.Fought = effort.Fights+1, effort.Fought+waited
-		if inCall || t.Mem.Waits.ToWrite { // a reader only suffers what others do
-			s.noteFight(t)
+		if t.Mem.Waits.Hot > t.Plans.Hot {
+			s.noteFight(t, waited)
+		} else if inCall || t.Mem.Waits.ToWrite { // a reader only suffers what others do
+			s.noteFight(t, tripCost)
 		}
 	}
 	s.Score(t)
@@ -145,7 +150,7 @@ func (r progress) Deliver(n *node.Node, _ node.ID) {
 // review settles the score at the home, if that is due, and acts on it.
 func (s *Scheduler) review(p *proc.Process) {
 	score, now := s.count(p), s.node.Now()
-	if now >= score.Since+reviewGap || !p.Gathered() && firstTrial+creditAt(score, now) < 0 {
+	if now >= score.Since+reviewGap || !p.Gathered() && firstTrial+score.Grace+creditAt(score, now) < 0 {
 		s.settleNow(p)
 	}
 	// Pinned threads never come.
@@ -185,8 +190,9 @@ func settleScore(score *proc.Score, now int64, gathered bool) bool {
 	if gathered {
 		return left < trial
 	}
-	if left < 0 {
-		score.Trials++
+	if left+score.Grace >= 0 {
+		return false
 	}
-	return left < 0
+	score.Trials, score.Grace = score.Trials+1, 0
+	return true
 }

@@ -78,7 +78,9 @@ func (s *Scheduler) probe(p *proc.Process) {
 		if now > score.Heard+aftermath {
 			s.settleNow(p) // the trial's period begins here
 		}
-		score.Passes, score.Probed = firstPasses, now
+		if score.Credit > -firstTrial/2 {
+			score.Passes, score.Probed = firstPasses, now
+		}
 	}
 }
 
