@@ -35,7 +35,7 @@ const (
 	earnings = 32
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long. It must outlast
 	// a checkpoint or a translation on a kernel that all the others wait for.
-	mostSaved = 2 * node.Second
+	mostSaved = 2500 * node.Millisecond
 	// A period that loses more than mostLostAtOnce has had a kernel stand still, as it would have by itself.
 	mostLostAtOnce = reviewGap * 5 / 4
 	// For aftermath after the last report, the home's waits still count: its threads are fetching their pages back.
@@ -176,9 +176,13 @@ func creditAt(score *proc.Score, now int64) int64 {
 	if now > score.Heard+aftermath {
 		return credit
 	}
-	// Threads that fight must beat one kernel by a quarter. First touches get more patience, since they come to an end.
-	// And threads that slept, and did not wait, have lost nothing.
-	return credit + max(score.Ran-score.Cost-elapsed-min(elapsed/4, score.Fought), -score.Waited, -mostLostAtOnce)
+	gain := score.Ran - elapsed
+	if score.Credit < mostSaved/2 {
+		// Until they have shown a large gain, threads that fight must beat one kernel by a quarter. First touches get more
+		// patience, since they come to an end. Afterwards it is enough to keep up: to gather them would cost seconds.
+		gain -= score.Cost + min(elapsed/4, score.Fought)
+	}
+	return credit + max(gain, -score.Waited, -mostLostAtOnce) // threads that slept, and did not wait, have lost nothing
 }
 
 // settleScore turns a period's figures into credit, and reports whether the threads are to be gathered from now on.
