@@ -74,3 +74,18 @@ A chip with a kernel for each compiler never met this, but a small one under a b
 ## What it costs elsewhere
 Frames in a memory file get no huge pages on a usual host, and are dearer to touch first: 3.0 µs a page against 1.2. Tools count a page in a window twice in a
 process's resident size. A debugger must pass SIGSEGV on.
+
+## A window that is still being filled
+lld lost its window twice in a link, on one kernel too, and then needed a second translation of LLVM for the TLB. Its credit was capped at 100 ms, and to fill 700 MB costs more than that in one go.
+But that is paid once, and to give the window up wastes it. So a window may now be in debt by what the pages that it still shows have cost. Churn hides pages again, which writes that off.
+
+Counting the calls showed two more causes. The output file was filled through a mapping, one fault for each page, so files now get frames ahead as heaps do. And the count of the host's mappings was
+only a bound, which never fell when the host joined two. At the limit the window was emptied; now it first asks `/proc/self/maps`.
+
+| one link, on one kernel | lld: before | after | mold: before | after |
+|---|--:|--:|--:|--:|
+| calls that show frames | 97,300 | 50,200 | 40,500 | 9,000 |
+| those of a single page | 77,900 | 30,400 | 36,200 | 2,600 |
+| windows lost | 2 | 0 | 0 | 0 |
+
+"Before" already has the debt, which alone did not keep lld's window. What is left of single pages is heaps that grow by one `mprotect` for each.

@@ -35,15 +35,14 @@ func TestWorkloads(t *testing.T) {
 			if err != nil || len(report.Figures) == 0 {
 				t.Fatalf("%d figures, and then: %v", len(report.Figures), err)
 			}
-			if w.Name == "threads" && !xzSpread(report.Figures, 2) {
-				t.Errorf("none of xz's threads tried another kernel: %v", report.Figures)
+			if w.Name == "threads" && !xzSpread(report.Figures, 8) {
+				t.Errorf("xz did not run on 8 of the 16 kernels: %v", report.Figures)
 			}
 		})
 	}
 }
 
-// Threads leave their process one by one, and only while that pays. So this xz lives longer than TestWorkloads' does, and
-// has the host to itself.
+// This xz lives longer than TestWorkloads' does, and has the host to itself.
 func TestThreadsSpreadWhereCoresAreFree(t *testing.T) {
 	if runtime.NumCPU() < 16 {
 		t.Skip("it needs a core for each kernel")
