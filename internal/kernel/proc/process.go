@@ -71,6 +71,10 @@ type Score struct {
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int
+	// Quietness is above 0 if its threads have lately made few calls. Scouting says that a new one was kept, at Scouted, to find that out.
+	Quietness int
+	Scouting  bool
+	Scouted   int64
 	// Grace is how far it may overdraw that, for the threads that have left.
 	Grace int64
 	// Strewn is when the last did, while its pages are still on other kernels.

@@ -9,8 +9,12 @@ import (
 // that it has written must follow it. So while a trial is in progress, a new thread that has no pass waits for one,
 // for as long as the core has other work.
 
-// longestHold is about twice what a large program's thread needs, on a new kernel, to fetch what it reads and make a good report.
-const longestHold = 250 * node.Millisecond
+const (
+	// longestHold is about twice what a large program's thread needs, on a new kernel, to fetch what it reads and make a good report.
+	longestHold = 250 * node.Millisecond
+	// The first of a batch stays as a scout, whose first slice shows whether a trial is worth beginning. That holds for scoutGap.
+	scoutGap = 100 * node.Millisecond
+)
 
 // A nursery has a kernel's threads that wait so.
 type nursery struct {
@@ -27,6 +31,11 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 	if others == 0 || p.Gathered() || now < truceEnd(p) || len(t.Affinity) == 1 {
 		return false
 	}
+	score := &p.Score
+	if p.Home == s.node.ID && score.Quietness <= 0 && score.Passes == 0 && now >= score.Scouted+scoutGap {
+		score.Quietness, score.Scouting, score.Scouted = 0, true, now
+		return false
+	}
 	if s.probe(p); s.takePass(p) {
 		d.reason, d.wish.load, d.wish.affinity = crowded, others+s.nursery.count+1, s.destinations(t)
 		return false
@@ -34,14 +43,15 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 	if d.heldUntil == 0 {
 		d.heldUntil = now + longestHold
 	}
-	return p.Home == s.node.ID && now < d.heldUntil && now >= p.Score.Failed+probeGap && (p.Score.Grace > 0 || now < p.Score.Probed+probeGap)
+	onTrial := score.Grace > 0 || now < score.Probed+probeGap || score.Scouting && now < score.Scouted+probeGap
+	return p.Home == s.node.ID && onTrial && now < d.heldUntil && now >= score.Failed+probeGap
 }
 
 func (d *Departure) hold(s *Scheduler, t *proc.Thread) error {
 	d.held = true
 	s.nursery.count++
 	s.nursery.waiting.Wait(t.Task)
-	return t.Task.WakeAt(d.heldUntil)
+	return t.Task.WakeAt(min(d.heldUntil, s.node.Now()+probeGap))
 }
 
 // Resume must begin each step of the trap.

@@ -30,7 +30,7 @@ const (
 	mostTrials = 3
 	// A thread that has left must first fetch what it reads, and fights a little as it starts. So each that has not retreated
 	// lets its process run up a debt of grace, up to mostGrace.
-	grace, mostGrace = 60 * node.Millisecond, 600 * node.Millisecond
+	grace, mostGrace = 40 * node.Millisecond, 600 * node.Millisecond
 	// A trial costs about twice what the score shows, since the core's caches are emptied as pages come and go.
 	earnings = 32
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long. It must outlast

@@ -20,6 +20,8 @@ const (
 	// A trial begins with firstPasses, and no sooner than probeGap after the last report that was not good.
 	firstPasses = 2
 	probeGap    = 30 * node.Millisecond
+	// It begins only while the threads' slices have been quiet, at least busySlice times as often as not.
+	busySlice, mostQuietness = 3, 12
 	// Each good report lets passesPerReport more threads leave, up to mostPasses.
 	passesPerReport, mostPasses = 2, 8
 )
@@ -39,6 +41,7 @@ const gatheredSlices = 8
 // Requeue puts a thread back in the run queue at the end of its slice.
 func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 	t.Plans.Quiet = !yielded && t.Plans.HomeCalls*ticksPerFileCall*uint64(s.distance()) <= proc.Slice
+	s.noteSlice(t)
 	t.Plans.Slices, t.Plans.HomeCalls = t.Plans.Slices+1, 0
 	if yielded || !t.Process.Gathered() || t.Plans.Slices >= gatheredSlices {
 		t.Plans.Slices = 0
@@ -47,6 +50,23 @@ func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 	}
 	t.Credit = proc.Slice
 	s.table.Queue.Preempt(t)
+}
+
+// noteSlice weighs a slice that has just ended. The first thread does not count, since it often only feeds the others.
+func (s *Scheduler) noteSlice(t *proc.Thread) {
+	score := &t.Process.Score
+	switch {
+	case t.TID == t.Process.PID:
+		return
+	case t.Plans.Quiet:
+		score.Quietness = min(score.Quietness+1, mostQuietness)
+	default:
+		score.Quietness = max(score.Quietness-busySlice, -mostQuietness)
+	}
+	if score.Scouting {
+		score.Scouting = false
+		s.nursery.waiting.WakeAll()
+	}
 }
 
 // earnPasses follows a report, at the member that makes it and at the home.
@@ -74,7 +94,7 @@ func (s *Scheduler) takePass(p *proc.Process) bool {
 
 // probe begins a trial, unless one is in progress. It is for a process that has a thread which is worth moving.
 func (s *Scheduler) probe(p *proc.Process) {
-	if score, now := &p.Score, s.node.Now(); p.Home == s.node.ID && !p.Solitary() && score.Passes == 0 && now >= max(score.Probed, score.Failed)+probeGap {
+	if score, now := &p.Score, s.node.Now(); p.Home == s.node.ID && score.Quietness > 0 && score.Passes == 0 && now >= max(score.Probed, score.Failed)+probeGap {
 		if now > score.Heard+aftermath {
 			s.settleNow(p) // the trial's period begins here
 		}
