@@ -78,7 +78,7 @@ func (x *Accessor) lockAt(r *riscv.Registers, fault riscv.Trap) *page {
 		return nil
 	}
 	switch p := a.pages.pages.get(index); {
-	case !p.lost || p.central || x.elisions.paidBy > x.task.Node.Ticks+mostOwed:
+	case !p.lost || x.elisions.paidBy > x.task.Node.Ticks+mostOwed:
 		return nil
 	case a.pages.modeOf(p) == absent && !p.elided:
 		return nil
