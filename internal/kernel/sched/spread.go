@@ -31,6 +31,9 @@ const (
 	// A thread that has left must first fetch what it reads, and fights a little as it starts. So each that has not retreated
 	// lets its process run up a debt of grace, up to mostGrace.
 	grace, mostGrace = 40 * node.Millisecond, 600 * node.Millisecond
+	// Threads that have long done well elsewhere have their heaps there, and are dear to gather. One part in settledShare of
+	// their time is grace too, up to mostSettled. That outlasts a convoy at a lock, as when all come to a first use together.
+	settledShare, mostSettled = 6, 8 * node.Second
 	// A trial costs about twice what the score shows, since the core's caches are emptied as pages come and go.
 	earnings = 32
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long. It must outlast
@@ -140,7 +143,9 @@ func (r progress) Deliver(n *node.Node, _ node.ID) {
 	if n.Now() > score.Heard+aftermath {
 		s.review(p) // what came before was none of this trial's doing
 	}
-	score.Add(r.Effort)
+	if score.Add(r.Effort); s.isGood(r.Effort) && !p.Gathered() {
+		score.Grace = min(score.Grace+r.Ran/settledShare, mostSettled)
+	}
 	if score.Heard = n.Now(); r.Ran+r.Fought >= r.Waited/4 {
 		s.earnPasses(score, r.Effort)
 	}
