@@ -79,10 +79,6 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 			executed, trap = executed+elided, riscv.Trap{Cause: riscv.Budget}
 		} else if lacked.Foreseen {
 			trap = lacked
-		} else if lacked.Cause == riscv.Pause {
-			t.Mem.Unpin()
-			k.nap(t)
-			return
 		}
 	}
 	if pinning {
@@ -134,7 +130,9 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 	t.Plans.Pose = pose(t)
 	if t.Plans.Pose == was && t.Process.Space.Contested() {
 		if k.turn.watching {
-			k.nap(t)
+			tr := k.newTrap(t)
+			tr.napping = true
+			k.start(t, tr)
 			return
 		}
 		k.watch(t, true)
@@ -143,12 +141,6 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 		return
 	}
 	k.yield(t, false)
-}
-
-func (k *Kernel) nap(t *proc.Thread) {
-	tr := k.newTrap(t)
-	tr.napping = true
-	k.start(t, tr)
 }
 
 // yield ends a slice, which the thread may have given up willingly.

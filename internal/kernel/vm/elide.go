@@ -19,35 +19,22 @@ const (
 	mostUnelided, mostRelapses, tryEvery = 4, 64, 16
 	// A thread fetches at most so many pages for one section, or it might never get on.
 	mostForeseen = 4
-	// While a writer holds a lock, every reader that took it in earnest would have to own the page twice, one after another. So a thread
-	// whose section usually is elided naps and tries again, mostNaps times. If it would not have slept, it gives up one time in giveUpEvery:
-	// somebody may have to change the lock before the others can pass.
-	mostNaps, giveUpEvery = 16, 8
-	// Each section that is elided earns one nap, up to mostEarned.
-	mostEarned = 256
 )
-
-// An elidable is the instruction at which a space last had a section elided, on this kernel, and the naps that it has earned.
-type elidable struct {
-	pc     uint64
-	earned int
-}
 
 // elisions is what a thread keeps of this.
 type elisions struct {
-	paidBy         uint64 // the tick
-	foreseen, naps int
+	paidBy   uint64 // the tick
+	foreseen int
 }
 
 // Elide returns how many instructions a thread has run past a fault without the page's owner or readers being asked, or 0. If the
 // section lacks a page, it returns that fault, which is Foreseen. To serve it first spares holding the lock while the page comes.
-// If it returns a Pause, the thread should nap and try again.
 func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64, lacked riscv.Trap) {
 	p := x.lockAt(r, fault)
 	if p == nil {
 		return 0, lacked
 	}
-	n, e, known, pc := x.task.Node, &x.elisions, &x.Space.elidable, r.PC
+	n, e := x.task.Node, &x.elisions
 	switch {
 	case p.mode == absent: // or one lock that is really taken would have everybody take theirs
 		p.migratory, lacked = false, riscv.Trap{Cause: riscv.Fault, Access: riscv.Read, Addr: fault.Addr, Foreseen: true}
@@ -57,16 +44,12 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64,
 	switch {
 	case executed > 0:
 		p.elided, p.unelided, p.migratory = true, 0, false
-		*known = elidable{pc, min(known.earned+1, mostEarned)}
 		*e = elisions{paidBy: max(e.paidBy, n.Ticks) + elisionTicks}
 	case lacked.Foreseen && e.foreseen < mostForeseen:
 		e.foreseen++
-	case p.elided && known.pc == pc && known.earned > 0 && e.naps < mostNaps && (lacked.Cause != riscv.Budget || n.Random()%giveUpEvery != 0):
-		known.earned--
-		e.foreseen, e.naps, lacked = 0, e.naps+1, riscv.Trap{Cause: riscv.Pause}
 	default:
 		p.unelided++
-		p.elided, e.foreseen, e.naps, lacked = p.elided && p.unelided < mostRelapses, 0, 0, riscv.Trap{}
+		p.elided, e.foreseen, lacked = p.elided && p.unelided < mostRelapses, 0, riscv.Trap{}
 	}
 	return executed, lacked
 }

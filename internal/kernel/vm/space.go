@@ -26,7 +26,6 @@ type Space struct {
 	mapsShared bool
 	records    uint64 // its share of Memory.records
 	fetched    int64  // pages, since TakeFetched
-	elidable   elidable
 	tour       tour
 	watched    bool
 	frozen     bool
