@@ -73,7 +73,6 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	n.NoteDateSet(set)
 	n.BeginWindow(now, seed)
 	k.sched.BeginWindow()
-	k.memory.ExpireLeases()
 	for _, in := range inputs {
 		if in.From.IsClient() {
 			n.Urgent = true

@@ -147,7 +147,6 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 func (k *Kernel) yield(t *proc.Thread, willingly bool) {
 	t.CheckCPUTime()
 	k.leaveCore(t)
-	k.memory.ExpireLeases()
 	k.sched.Requeue(t, willingly)
 	k.sched.EndTrial(t)
 	k.sched.Churn(t)

@@ -41,7 +41,7 @@ var (
 	rovers = []role{{"source", 1}, {"first partner", 2}, {"second partner", 3}, {"third partner", 0}}
 	scenes = []scene{
 		{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders},
-		{"reserve", lenders}, {"pair", partners}, {"lease", lenders}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
+		{"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
 	}
 )
 

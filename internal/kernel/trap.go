@@ -198,7 +198,6 @@ func (tr *trap) step(t *proc.Thread) error {
 		}
 	}
 	if tr.napping {
-		vm.Of(t.Task.Node).GiveUpLeases()
 		if err := tr.nap.Step(t); err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ const (
 // kindOf reads a message's first byte, which has a flag below the kind, and machine.UrgentBit above it.
 func kindOf(b []byte) kind { return kind(b[0] &^ machine.UrgentBit >> 1) }
 
-// header starts every message between kernels. The sender's clock, epoch and load go with it.
+// header starts every message between kernels. The sender's clock and load go with it.
 type header struct {
 	kind     kind
 	flag     bool
@@ -146,7 +146,6 @@ func (n *Node) encode(h header, body, about any) []byte {
 	b = binary.LittleEndian.AppendUint64(b, uint64(n.Now()))
 	b = binary.AppendVarint(b, n.calendar.ahead)
 	b = binary.AppendUvarint(b, uint64(n.Load))
-	b = binary.AppendUvarint(b, n.epoch)
 	b = binary.AppendUvarint(b, uint64(h.question.Home))
 	b = binary.AppendUvarint(b, h.question.Serial)
 	if body != nil {
@@ -204,8 +203,7 @@ func (n *Node) receive(from ID, b []byte) {
 		n.receiveDelta(from, b[1:], b[0]&1 != 0)
 		return
 	}
-	h, sender, date, epoch, b := parse(b)
-	n.RaiseEpoch(epoch)
+	h, sender, date, b := parse(b)
 	n.learnTime(sender.Time, date)
 	n.NoteLoad(from, sender.Load)
 	var body any
@@ -221,7 +219,7 @@ func (n *Node) receive(from ID, b []byte) {
 }
 
 // parse undoes what send puts before the body.
-func parse(b []byte) (h header, sender Report, date int64, epoch uint64, body []byte) {
+func parse(b []byte) (h header, sender Report, date int64, body []byte) {
 	h.kind, h.flag = kindOf(b), b[0]&1 != 0
 	sender.Time, b = int64(binary.LittleEndian.Uint64(b[1:])), b[9:]
 	ahead, size := binary.Varint(b)
@@ -231,9 +229,9 @@ func parse(b []byte) (h header, sender Report, date int64, epoch uint64, body []
 		b = b[size:]
 		return v
 	}
-	sender.Load, epoch = int(next()), next()
+	sender.Load = int(next())
 	h.question = Name{ID(next()), next()}
-	return h, sender, sender.Time + ahead, epoch, b
+	return h, sender, sender.Time + ahead, b
 }
 
 // Inspect is for tests. It returns the encoded body of a message that is in one piece and in no series, and whether the
@@ -245,7 +243,7 @@ func Inspect(b []byte) (body []byte, interrupts bool) {
 	if kindOf(b) == kindDelta {
 		return nil, false
 	}
-	h, _, _, _, body := parse(b)
+	h, _, _, body := parse(b)
 	return body, h.kind == kindInterrupt
 }
 

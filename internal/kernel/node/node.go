@@ -88,8 +88,7 @@ type Node struct {
 	Ticks    uint64
 	Counters machine.Counters
 	// Load is how many threads want this core. It rides on every message.
-	Load  int
-	epoch uint64
+	Load int
 	// Watching says that some file of the chip is watched or leased, so that calls must tell what they do (fs/watch.go).
 	Watching bool
 	// Alarms counts the timers that have gone off, and Ringing is set while their tasks are stepped.

@@ -311,33 +311,6 @@ static void recall_from_a_pair(void) {
     end();
 }
 
-/* The home keeps storing beside a word that a holder reads, which has the page on lease by the time of the stamp. */
-static void *read_beside(void *unused) {
-    long turn;
-    on_cpu(HOLDER);
-    volatile long *words = pages;
-    for (int mine = batons[0][0], telling = told[1];;) {
-        CHECK_EQ(read(mine, &turn, sizeof turn), sizeof turn);
-        CHECK_EQ(words[0], 0);
-        CHECK_EQ(words[1], turn);
-        CHECK_EQ(write(telling, &turn, sizeof turn), sizeof turn);
-    }
-}
-
-static void outdate_a_lease(void) {
-    pages = private_memory(PAGE);
-    OK(pipe(batons[0]));
-    start_thread(read_beside, 0);
-    for (long turn = 1, echo; turn <= TURNS; turn++) {
-        if (turn == TURNS) begin();
-        pages[1] = turn;
-        CHECK_EQ(write(batons[0][1], &turn, sizeof turn), sizeof turn);
-        CHECK_EQ(read(told[0], &echo, sizeof echo), sizeof echo);
-    }
-    OK(munmap((void *)pages, PAGE));
-    end();
-}
-
 /* A reader takes turns with a pipe's home, and is always late. One loan is read, and the next is recalled by a write. */
 static void recall_from_a_reader(void) {
     long words[2];
@@ -529,7 +502,6 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
     else if (!strcmp(argv[1], "reserve")) delegate(recall_a_reserve);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
-    else if (!strcmp(argv[1], "lease")) delegate(outdate_a_lease);
     else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
     else if (!strcmp(argv[1], "mode")) delegate(recall_a_mode);
     else if (!strcmp(argv[1], "name")) delegate(recall_a_name);

@@ -154,12 +154,9 @@ func (x *Accessor) Fault(addr uint64, access riscv.Access) error {
 	if access == riscv.Write {
 		x.growHuge(addr)
 	}
-	awaited := x.awaited
-	bytes, f, err := x.locate(addr, access)
+	_, f, err := x.locate(addr, access)
 	if f != nil {
 		x.growAhead(addr)
-	} else if err == nil && access == riscv.Read && !awaited.Object.isFile() && awaited.Index == addr>>pageShift {
-		x.Space.memory.noteReread(awaited, addr, bytes)
 	}
 	return err
 }

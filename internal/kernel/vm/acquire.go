@@ -46,8 +46,6 @@ type acquire struct {
 	Keeps bool
 	// Shuns says that the asker knew the page to be central, and needs it all the same.
 	Shuns bool
-	// Lease says that a leased copy will do, and is better.
-	Lease bool
 }
 
 // request returns an acquire for a page. One for ownership need not bring bytes that are here already.
@@ -56,7 +54,7 @@ func (m *Memory) request(key pageKey, write, guess bool) acquire {
 	if !write || key.Object.home == m.node.ID {
 		return r
 	}
-	if o := m.object(key.Object); o != nil && o.pages.get(key.Index).mode == shared && !o.pages.get(key.Index).leased {
+	if o := m.object(key.Object); o != nil && o.pages.get(key.Index).mode == shared {
 		r.Keeps, o.pages.at(key.Index).kept = true, true
 	}
 	return r
@@ -154,7 +152,6 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	grant.Central = p.line.throng.central(t.Node)
 	if t.From == t.Node.ID {
 		if r.Write {
-			p.line.outdateLeases(t.Node)
 			p.mode = owned
 			o.enter(r.Page.Index, p, lineLocal)
 		}
@@ -177,15 +174,10 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 		}
 	}
 	o.demote(r.Page.Index, p, keep)
-	if p.line.lease(t, r) {
-		grant.LeaseEnds = p.line.ends
-	} else {
-		p.line.Add(t.From)
-	}
+	p.line.Add(t.From)
 	o.countGrant(t.From)
 	grant.Protected = r.Write && o.admitStorer(t.From)
 	if r.Write && !owns {
-		p.line.outdateLeases(t.Node)
 		grant.Tenure = o.newTenure(p.line, t.From)
 		o.enter(r.Page.Index, p, lineModified)
 	} else if !owns {
@@ -208,7 +200,6 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
 	}
 	if p.mode, p.lost = keep, p.lost || p.frame != nil; keep == absent {
-		p.leased = false
 		o.setFrame(p, nil)
 	}
 }
@@ -229,8 +220,6 @@ type pageGrant struct {
 	By     node.ID
 	// Protected says that a store to the file must ask first.
 	Protected bool
-	// LeaseEnds, unless it is 0, makes it a lease that ends at that epoch.
-	LeaseEnds uint64
 }
 
 func (g pageGrant) Install(n *node.Node) {
@@ -250,10 +239,9 @@ func (g pageGrant) Install(n *node.Node) {
 	if g.Crowded && g.Mode == owned {
 		m.holds.record(g.Page).heat = hottest
 	}
-	if o.atHome() || g.Held && p.mode == absent || g.LeaseEnds != 0 && !o.admitLease(g, p) {
+	if o.atHome() || g.Held && p.mode == absent {
 		return
 	}
-	p.leased = g.LeaseEnds != 0 // a leased copy that is still here is the latest, or this grant would have ended it
 	if g.Data != nil && p.mode == absent {
 		o.setFrame(p, o.frameOf(g.Page.Index, g.Data))
 		if n.Counters.PageTransfers++; o.space != nil {

@@ -14,7 +14,6 @@ import (
 //   - Each page has one owner, or only readers, whose copies are equal.
 //   - Each copy of a page or of a mapping is known to its home.
 //   - No copy of a mapping allows what its home does not, and no known hole is mapped.
-//   - A page is written only in later epochs than its leases are for.
 //   - Each loan is known to its home, and each guest to its partner.
 func Audit(nodes []*node.Node) error {
 	for _, n := range nodes {
@@ -67,12 +66,6 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		if p.mode == absent {
 			continue
 		}
-		if p.leased {
-			if err := auditLease(nodes, o, home, index); err != nil {
-				return err
-			}
-			continue
-		}
 		me, tenure := o.memory.node.ID, p.tenure
 		if p.stay == guest { // the home knows it as its partner's
 			owner := Of(nodes[p.partner]).peek(o.id)
@@ -93,7 +86,7 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		}
 		for _, n := range nodes {
 			other := Of(n).peek(o.id)
-			if other == nil || other == o || other.modeOf(other.pages.get(index)) == absent || other.pages.get(index).leased {
+			if other == nil || other == o || other.modeOf(other.pages.get(index)) == absent {
 				continue
 			}
 			if p.mode == owned {
@@ -102,23 +95,6 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 			if *o.bytes(index) != *other.bytes(index) {
 				return fmt.Errorf("its copy of page %#x differs from kernel %d's", index, n.ID)
 			}
-		}
-	}
-	return nil
-}
-
-func auditLease(nodes []*node.Node, o, home *Object, index uint64) error {
-	me := o.memory.node
-	if line := home.pages.get(index).line; line == nil || !line.lessees.Has(me.ID) {
-		return fmt.Errorf("the home does not know of this lease of page %#x", index)
-	}
-	for _, n := range nodes {
-		other := Of(n).peek(o.id)
-		if other == nil || n.Epoch() > me.Epoch() || other.pages.get(index).leased {
-			continue
-		}
-		if held := other.modeOf(other.pages.get(index)); held == owned || held == shared && *o.bytes(index) != *other.bytes(index) {
-			return fmt.Errorf("its lease of page %#x has outlived a store on kernel %d", index, n.ID)
 		}
 	}
 	return nil

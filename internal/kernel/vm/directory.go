@@ -11,14 +11,13 @@ import (
 //
 // Invariant: either one holder owns the page and the home's copy is absent, or all holders and the
 // home have equal copies that none may write. An owner says when it gives a page up. A reader
-// need not, so it is sent the bytes again unless it has promised to keep them. Lessees are no holders.
+// need not, so it is sent the bytes again unless it has promised to keep them.
 type pageLine struct {
 	// Line lists the holders, and has the queue of requests. While the first of those waits for a recall,
 	// the state stays what it was.
 	coherence.Line
 	state  lineState
 	throng throng
-	leasing
 	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
 	tenure  uint64
 	passers node.Set
@@ -81,9 +80,6 @@ func (o *Object) enter(index uint64, p *page, next lineState) {
 		panic(fmt.Sprintf("page %#x of %v cannot go from %v to %v: holders %v, passers %v, the home's mode %d",
 			index, o.id, line.state, next, line.Holders(), line.passers, p.mode))
 	}
-	if next == lineShared && line.state != lineShared {
-		line.sharedAt = o.memory.node.Now()
-	}
 	line.state = next
 }
 
@@ -101,7 +97,7 @@ func (o *Object) lined(index uint64) *page {
 
 // tidy drops a page's line if the home has the only copy, and nobody wants one.
 func (o *Object) tidy(p *page) {
-	if p.line.Unused() && p.line.state != lineOffered && len(p.line.lessees) == 0 && !p.line.throng.central(o.memory.node) {
+	if p.line.Unused() && p.line.state != lineOffered && !p.line.throng.central(o.memory.node) {
 		p.line, p.mode = nil, absent
 		o.lines--
 	}

@@ -71,9 +71,6 @@ func (x *Accessor) Expect(addr uint64, value uint32) error {
 	if addr%4 != 0 {
 		return abi.EINVAL
 	}
-	if a := x.Space.arenaAt(addr); a != nil {
-		x.Space.memory.giveUpLease(pageKey{a.pages.id, addr >> pageShift}) // a waker must have to recall what is seen here
-	}
 	word, err := x.rest(addr, riscv.Read)
 	if err == nil && binary.LittleEndian.Uint32(word) != value {
 		return abi.EAGAIN

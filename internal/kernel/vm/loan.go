@@ -122,7 +122,7 @@ func (a *arena) worthLending(to node.ID, m *Mapping, pages span) bool {
 	filled := false
 	for index := pages.First; index < pages.End; index++ {
 		p := a.pages.pages.get(index)
-		if !a.pages.quiet(index) || p.line != nil && (p.line.state == lineOffered || len(p.line.lessees) > 0 || !slices.Equal(p.line.Holders(), node.Set{to})) {
+		if !a.pages.quiet(index) || p.line != nil && (p.line.state == lineOffered || !slices.Equal(p.line.Holders(), node.Set{to})) {
 			return false
 		}
 		filled = filled || p.frame != nil

@@ -83,7 +83,6 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	if o := m.object(key.Object); o != nil && write {
 		demand.Shuns = o.pages.get(key.Index).central
 	}
-	demand.Lease = !write && m.wantsLease(key)
 	if err := t.Fetch(key.Object.home, demand); err != node.ErrWait {
 		return err
 	}

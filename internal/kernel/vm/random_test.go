@@ -109,12 +109,7 @@ func (f *fight) begin(on node.ID) *nodetest.Call {
 	f.targets[on] = addr
 	switch choice := f.random.IntN(10); {
 	case choice < 2:
-		return f.access(on, addr, riscv.Read, func(b *byte) any {
-			if key := f.keyOf(addr); addr >= filePages || !Of(f.Nodes[on]).object(key.Object).pages.get(key.Index).leased {
-				f.see(addr, *b)
-			}
-			return nil
-		})
+		return f.access(on, addr, riscv.Read, func(b *byte) any { f.see(addr, *b); return nil })
 	case choice < 5:
 		return f.access(on, addr, riscv.Write, func(b *byte) any { f.see(addr, *b); *b++; f.truth[addr] = *b; return nil })
 	case choice < 6 && on != fightHome && f.random.IntN(2) == 0:

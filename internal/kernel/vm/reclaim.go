@@ -96,7 +96,6 @@ func (o *Object) raiseFence(recall recallRange, others node.Set) {
 			o.fence.recall.Promises = append(o.fence.recall.Promises, promise{line.Holders()[0], index, line.tenure})
 		}
 		o.fence.holders.AddAll(p.line.Abandon())
-		o.fence.holders.AddAll(p.line.lessees)
 		o.enter(index, p, lineFenced)
 	})
 }

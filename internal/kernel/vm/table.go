@@ -38,8 +38,6 @@ type page struct {
 	kept bool
 	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
 	dirty bool
-	// leased marks a read copy that no store recalls (lease.go).
-	leased bool
 	hints
 }
 
