@@ -81,6 +81,7 @@ func (r *SetAffinity) Serve(task *node.Task) (any, error) {
 		}
 		t.Affinity, t.Attention = r.Affinity, true
 		if t.Task.Busy() && !t.Plans.Evicted {
+			Of(n).nursery.waiting.WakeAll() // it may be there
 			return nil, nil
 		}
 		r.thread, r.deadline = t, n.Now()+placePatience

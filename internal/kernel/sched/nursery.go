@@ -1,13 +1,15 @@
 package sched
 
 import (
+	"slices"
+
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
 // A thread is cheapest to move before it has run. Afterwards its heap is in an arena of this kernel's for good, and all
 // that it has written must follow it. So while a trial is in progress, a new thread that has no pass waits for one,
-// for as long as the core has other work.
+// for as long as a sibling has work for the core.
 
 const (
 	// longestHold is about twice what a large program's thread needs, on a new kernel, to fetch what it reads and make a good report.
@@ -44,7 +46,13 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 		d.heldUntil = now + longestHold
 	}
 	onTrial := score.Grace > 0 || now < score.Probed+probeGap || score.Scouting && now < score.Scouted+probeGap
-	return p.Home == s.node.ID && onTrial && now < d.heldUntil && now >= score.Failed+probeGap
+	return p.Home == s.node.ID && onTrial && now < d.heldUntil && now >= score.Failed+probeGap && (s.fetching > 0 || hasRunningSibling(t))
+}
+
+func hasRunningSibling(t *proc.Thread) bool {
+	return slices.ContainsFunc(t.Process.Threads(), func(other *proc.Thread) bool {
+		return other != t && !other.Newborn && !other.Task.Busy()
+	})
 }
 
 func (d *Departure) hold(s *Scheduler, t *proc.Thread) error {
