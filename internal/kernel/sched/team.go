@@ -41,6 +41,9 @@ const gatheredSlices = 8
 // Requeue puts a thread back in the run queue at the end of its slice.
 func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 	t.Plans.Quiet = !yielded && t.Plans.HomeCalls*ticksPerFileCall*uint64(s.distance()) <= proc.Slice
+	if score := &t.Process.Score; yielded { // it has probably been spinning, which is no progress
+		score.Ticks -= min(score.Ticks, uint64(max(proc.Slice-t.Credit, 0)))
+	}
 	s.noteSlice(t)
 	t.Plans.Slices, t.Plans.HomeCalls = t.Plans.Slices+1, 0
 	if yielded || !t.Process.Gathered() || t.Plans.Slices >= gatheredSlices {
