@@ -54,6 +54,8 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [hot-pages-options.md](hot-pages-options.md): a hot page can be held, have its threads gathered, or stay at home.
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
 - [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
+- [teams.md](teams.md): threads leave before they have run, for as many kernels as the host has cores, and go home one by one.
+- [false-sharing.md](false-sharing.md): eliding locks, against leases in logical time, for the few pages that all threads read.
 - [hand-overs.md](hand-overs.md): a page goes straight from owner to owner, and what that broke.
 - [unmap.md](unmap.md): an unmap asks the holders, all at once.
 - [changing-alone.md](changing-alone.md): blocks of descriptors and loans of small ranges, which a kernel changes with no message.

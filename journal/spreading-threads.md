@@ -1,5 +1,7 @@
 # Threads leave their process on trial
 
+[teams.md](teams.md) and [false-sharing.md](false-sharing.md) have the next attempt, which replaced the policy that is described here.
+
 ## The problem
 Threaded tools were slower on many kernels than on one. `rookery bench toolchains` shows it. Every new thread left at once if its kernel had other work, and each
 came back by itself when it had fought for long enough. By then the damage was done, and it lasted: a thread's heap stays in the arena of the kernel where it
