@@ -85,6 +85,8 @@ A file also costs about 5 KB of memory, however small: a quarter of a million, w
 
 - **The first run was killed for memory** after 25 minutes, on six hosts of which four were two thirds empty. Each host was sent as many compilers as the next, so they piled up on the slowest. Now a child goes where
   the last one ended ([vacated.go](../internal/kernel/proc/vacated.go)).
+- **A host was lost** in the last run, not on purpose, and two of its kernels replayed for over two minutes. Their keeper had never finished copying a checkpoint: the network carried less than eight compilers a host
+  made, and a leader waited only 5 s before it began the next. It now waits for as long as the copy takes at about 5 MB/s. That was not tried on real hosts. On such a network a stall beside a large compiler is tens of seconds at best.
 - **Links took 100 to 300 s for 10 s of computing.** A linker reads its archives in no order, and fetched fewer than three pages a message. Once a sixteenth of a file has come, a fault now brings a megabyte:
   4,416 messages for 20,604, in a link of 208 MB.
 - **Two linkers also wrote their output from afar,** in 17,000 round trips each. They must have been moved after opening it. We could not make that happen again, and it is not mended.

@@ -88,20 +88,21 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 		cost += syncedSaveCost
 	}
 	dear := cost - unsaved*saveCostPerByte + unsaved*saveCostPerByte/heapDiscount
-	overdue := func(times int64) bool {
-		return v.debt(p) > times*v.replayAllowed() && work > dearRatio*dear || v.logged > times*(cfg.MaxLog+unsaved/2)
+	overdue := func(times, cost int64) bool {
+		return v.debt(p) > times*v.replayAllowed() && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
 	free := v.wanted || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
-	if !free && work < cheapRatio*cost && !overdue(1) && !v.shrunk(p) {
+	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) {
 		return false
 	}
 	// Whatever the estimate says, the kernel does not spend most of its time being saved.
 	if !free && !v.n.reached(v.orderedAt+min(v.took, 5*second)*dearRatio) {
 		return false
 	}
-	// A backup that is still copying the last checkpoint would never finish one. It gets some time.
+	// A backup that is still copying the last checkpoint would never finish one, and if it took over it would replay all since its
+	// own last. It gets some time, and more for a large one.
 	for _, b := range backups {
-		if b.checkpoint < v.store.log.base.index && !overdue(3) && !v.n.reached(b.pulledAt+silence) {
+		if b.checkpoint < v.store.log.base.index && !overdue(3, cost) && !v.n.reached(b.pulledAt+silence) {
 			return false
 		}
 	}
