@@ -22,6 +22,11 @@ Having the probe yield its turn also told the slow host, 103 to 300 ms against 3
 Old copies of whole hosts found nothing, in the simulator or in `check`. The simulator's test does catch a recovery from the wrong log. In its 42 seeds it does not catch
 files that are not named for their tenure, which only `spec/seats` shows.
 
+## A client that knew too few hosts
+A client with `--connect` asked for new decrees only when a line broke or its kernel was silent. A check from outside showed that this is too seldom. A host that joins takes seats from other keepers,
+which breaks no line. If the client's leader is then cut off it still answers, and the kernel goes to a keeper that the client has never heard of. Such clients waited for as long as the cut
+lasted, and blamed instances that were up. A client now asks one member every 3 s whatever it hears, for one TLS handshake. Leaders could send their version with each answer, but the one that answers is the one that may be behind.
+
 ## Minorities
 `bench workday --minority` had undone each fault as soon as all kernels ran, and struck again. No build ended in 100 s of that, and none was shown to end while the minority was away.
 Each draw now lasts until one has. The first cut on 256 kernels took 8.9 s, and no other more than 5.7.

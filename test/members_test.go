@@ -120,35 +120,45 @@ func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
 	expect(t, "the job's file", run(t, on(t, hosts[4], "attach", id)), "one\n")
 }
 
-// A host that is frozen, or has lost power, closes no connection. So nothing but silence tells a client to look for its kernel elsewhere.
-func TestAClientOutsideFollowsItsKernelFromAFrozenHost(t *testing.T) {
-	t.Parallel()
-	root, file := t.TempDir(), "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 10\n"
-	var hosts [5]*rig.Chip
-	var running [len(hosts)]*session
-	var addresses []string
-	for i := range hosts {
+// startMembers runs a chip on so many hosts, which are named from h0 on. file is the chip file but for them.
+func startMembers(t *testing.T, count int, file string) (hosts []*rig.Chip, addresses []string, key string) {
+	root := t.TempDir()
+	key = root + "/chip.toml.key"
+	for i := range count {
 		addresses = append(addresses, freeAddress(t))
 		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
-	for i := range hosts {
+	var running []*session
+	for i := range count {
 		dir := fmt.Sprint(root, "/", i)
-		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"}
-		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", smallImage(t)))
+		hosts = append(hosts, &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"})
+		running = append(running, begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", smallImage(t))))
 		if i == 0 {
-			eventually(func() bool { _, err := os.Stat(root + "/chip.toml.key"); return err == nil })
+			eventually(func() bool { _, err := os.Stat(key); return err == nil })
 		}
 	}
 	running[1].awaitSaid("ready")
+	return hosts, addresses, key
+}
+
+// catsOutside starts so many clients on a machine that is no host, and sees each answer. Their jobs start on several kernels.
+func catsOutside(t *testing.T, count int, addresses []string, key string) (clients []*session) {
 	laptop := rookery(t).With("ROOKERY_HOME", t.TempDir())
-	var clients []*session
-	for range 6 { // their jobs start on several kernels
-		c := begin(t, laptop.Command(within(t, 1), "exec", "--connect", strings.Join(addresses, ","), "--key", root+"/chip.toml.key", "cat"))
+	for range count {
+		c := begin(t, laptop.Command(within(t, 1), "exec", "--connect", strings.Join(addresses, ","), "--key", key, "cat"))
 		c.enter("before\n")
 		c.await("before")
 		clients = append(clients, c)
 	}
+	return clients
+}
+
+// A host that is frozen, or has lost power, closes no connection. So nothing but silence tells a client to look for its kernel elsewhere.
+func TestAClientOutsideFollowsItsKernelFromAFrozenHost(t *testing.T) {
+	t.Parallel()
+	hosts, addresses, key := startMembers(t, 5, "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 10\n")
+	clients := catsOutside(t, 6, addresses, key)
 
 	for _, pid := range processesNaming(hosts[0].State) {
 		_ = syscall.Kill(pid, syscall.SIGSTOP)
@@ -163,5 +173,34 @@ func TestAClientOutsideFollowsItsKernelFromAFrozenHost(t *testing.T) {
 	for _, c := range clients {
 		c.enter("after\n")
 		c.await("after")
+	}
+}
+
+// A leader that is cut off still answers its clients, and a keeper that has lost its seat hangs up on nobody. So nothing tells a
+// client that its kernel has gone to a host which joined after it came.
+func TestAClientOutsideFollowsItsKernelToAHostThatJoinedLater(t *testing.T) {
+	t.Parallel()
+	hosts, addresses, key := startMembers(t, 4, "[[cores]]\ntype = 'a'\ncount = 12\n")
+	run(t, on(t, hosts[0], "hosts", "remove", "h3"))
+	awaitWhole(t, hosts[0])
+	clients := catsOutside(t, 16, addresses[:1], key)
+	run(t, on(t, hosts[0], "hosts", "add", "h3", addresses[3]))
+
+	for _, host := range []string{"h0", "h1", "h2"} {
+		awaitWhole(t, hosts[0])
+		var own []string
+		for _, inst := range status(t, hosts[0]).Instances {
+			if inst.Host == host {
+				own = append(own, fmt.Sprint(inst.ID))
+			}
+		}
+		run(t, on(t, hosts[0], "fault", "cut", strings.Join(own, ",")))
+		for _, c := range clients {
+			c.enter("without " + host + "\n")
+		}
+		for _, c := range clients {
+			c.await("without " + host)
+		}
+		run(t, on(t, hosts[0], "fault", "heal"))
 	}
 }

@@ -41,7 +41,8 @@ type Attachment struct {
 	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
 	lines map[int]*line
 	// Both are since followRoster last looked.
-	lineBroke, heard bool
+	lineBroke bool
+	heard     map[int]bool // by instance
 
 	timer   *time.Timer
 	closing bool
@@ -62,7 +63,7 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	}
 	var token [8]byte
 	rand.Read(token[:])
-	a := &Attachment{chip: chip, lines: map[int]*line{}}
+	a := &Attachment{chip: chip, lines: map[int]*line{}, heard: map[int]bool{}}
 	a.life, a.cancel = context.WithCancel(context.Background())
 	a.changed.L = &a.mu
 	a.mu.Lock()
@@ -219,7 +220,7 @@ func (a *Attachment) listen(instance int, conn io.Reader) {
 			return
 		}
 		a.update(func() {
-			a.heard = true
+			a.heard[instance] = true
 			a.client.Receive(now(), instance, frame)
 		})
 	}

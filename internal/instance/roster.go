@@ -150,20 +150,24 @@ func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
 	return ctx.Err() == nil
 }
 
-// followRoster keeps an attachment up with the hosts. Its own host may have been lost or cut off, and then learns
-// nothing more. So it asks one of the others too, whenever a line has broken or the kernel is silent: a host that is
-// frozen or has lost power breaks no line.
+// followRoster keeps an attachment up with the hosts. Its own host, if it has one, may have been lost or cut off, and then
+// learns nothing more. So it asks the members in turn, and does so even while all seems well: a seat moves without
+// breaking a line, and a leader that is cut off still answers. It asks sooner if a line has broken or the kernel is silent.
 func (a *Attachment) followRoster() {
-	const every = time.Second
-	for turn := 0; pause(a.life, every); {
+	const (
+		lookEvery = time.Second
+		askEvery  = 3 * time.Second
+	)
+	for turn, asked := 0, time.Now(); pause(a.life, lookEvery); {
 		a.mu.Lock()
-		old, broke, silent := a.chip, a.lineBroke, !a.heard
-		a.lineBroke, a.heard = false, false
+		old, broke, heard := a.chip, a.lineBroke, a.heard
+		a.lineBroke, a.heard = false, map[int]bool{}
 		a.mu.Unlock()
 		var decrees []members.Decree
-		if hosts := old.Layout().Members(); broke || silent {
-			turn++
-			decrees = old.askDecrees(a.life, hosts[turn%len(hosts)], every)
+		if broke || len(heard) == 0 || time.Since(asked) >= askEvery {
+			hosts := old.Layout().Members()
+			turn, asked = turn+1, time.Now()
+			decrees = old.askDecrees(a.life, hosts[turn%len(hosts)], lookEvery)
 		}
 		if chip := old.Knowing(decrees); chip.Roster().Len() > old.Roster().Len() {
 			a.update(func() {
@@ -171,7 +175,7 @@ func (a *Attachment) followRoster() {
 				a.client.SetLayout(chip.Layout())
 				for id, l := range a.lines {
 					// A silent line may go round by the host that was lost.
-					if silent || chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
+					if !heard[id] || chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
 						l.hangUp()
 					}
 				}
