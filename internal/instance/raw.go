@@ -70,10 +70,4 @@ func rawSetTimer(timer int, after int64) {
 	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
-// rawSleep may end early.
-func rawSleep(nanoseconds int64) {
-	spec := unix.NsecToTimespec(nanoseconds)
-	unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0)
-}
-
 func rawClose(fd int) { unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }

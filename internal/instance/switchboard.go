@@ -57,9 +57,7 @@ type jack struct {
 
 const (
 	// Frames at leisure wait until leisureGap after the last write, and then for a leisureTick that others share.
-	leisureGap, leisureTick = int64(2500 * time.Microsecond), int64(time.Millisecond)
-	// leastTurn is the least time from one waking to the next. Without it a busy exchange wakes for nearly every frame.
-	leastTurn = int64(100 * time.Microsecond)
+	leisureGap, leisureTick = int64(5 * time.Millisecond), int64(time.Millisecond)
 	// mostReads bounds how long one connection keeps the loop to itself.
 	mostReads = 16
 )
@@ -124,9 +122,6 @@ func (b *switchboard) loop(ctx context.Context) {
 			}
 			clear(flagged)
 			continue
-		}
-		if left := b.poller.woke + leastTurn - now(); left > 0 {
-			rawSleep(left)
 		}
 		events := b.poller.wait(deadline, replica.Appetite{From: machine.Never})
 		b.asleep.Store(false)

@@ -19,7 +19,7 @@ const (
 	// A hurried kernel's slack grows to hurriedSlack as timers go from crowdedLateness to overloadLateness late.
 	hurriedSlack, overloadLateness = 8 * millisecond, 3 * millisecond
 	// Between hosts a call takes milliseconds whatever the slack, so there it stays at farSlack, and a hurried kernel has none.
-	farSlack = 6 * millisecond
+	farSlack = 3 * millisecond
 	// busyPeriod is how often Config.Busy is asked.
 	busyPeriod = second
 	// hurryTime is how long after a frameHurry its mail may come, which is on another connection.

@@ -15,6 +15,8 @@ const (
 	alarmPeriod              = 250 * node.Millisecond
 	// A thread that has gone without rest for patience has no time to spare.
 	patience = 100 * node.Millisecond
+	// Between hosts a few calls in a row take that long, and to hurry costs packets, which slow all others.
+	farPatience = 2 * patience
 	// A process is bulky from bulkyBytes on, until it has run for bulkyTicks, which is some minutes. By then it may never end.
 	bulkyBytes, bulkyTicks = 64 << 20, 500e9
 )
@@ -35,7 +37,12 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 }
 
 // Pressed reports whether a thread has no time to spare: it computes, or has fallen behind its timers.
-func (s *Scheduler) Pressed(t *proc.Thread) bool { return s.node.Now() >= t.Rested+patience }
+func (s *Scheduler) Pressed(t *proc.Thread) bool {
+	if s.node.Config.ManyHosts {
+		return s.node.Now() >= t.Rested+farPatience
+	}
+	return s.node.Now() >= t.Rested+patience
+}
 
 // Wake gives the core back to a thread that has waited in a trap. slept says that a timer has ended the wait.
 func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
