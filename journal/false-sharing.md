@@ -1,7 +1,7 @@
 # Pages that all threads read and some write
 
 ## The problem
-In a ThinLTO link, three pages had over three quarters of all the time that threads waited for pages they had had before. Each is read all the time: the C library's settings at every `malloc`, and LLVM's flags.
+In a ThinLTO link, three pages had three quarters of all the time that threads waited for pages they had had before. Each is read all the time: the C library's settings at every `malloc`, and LLVM's flags.
 Other words of them are written a few thousand times: a reader-writer lock, and the main arena. Each such store recalls every copy, and every thread stands still until it has the page again.
 
 Grants smaller than a page cannot help these readers. A page that is partly here cannot be in a [window](windows-on-memory.md), so each `malloc` would take a fault of the host's. Sending each store to all

@@ -17,7 +17,7 @@ million instructions, and took 52 and 55 s on one kernel. "Short xz" is `-T8` on
 | **New threads wait, unstarted, for a pass;** only a thread's own writes and calls count against it; moves are weighed against the pages that it has filled | The link: 23.4 s and 122 moves, with [elision](false-sharing.md). Short xz: about 1 s, but one run in five was gathered in its first 100 ms |
 | Grace for each thread that is away (a5acae9) | Short xz was never gathered in 8 runs. But `git status` took 0.29 s for 0.21, and `git grep` 1.9 for 1.0: their trials now lasted |
 | **The first thread of a batch stays, as a scout** | `git status` sends no thread away. It is the first design's evidence, at the second's price |
-| A process that has gained much need only keep up, and has grace for what its threads have computed elsewhere (9262b6e) | On 32 cores the link had reached 18 times one kernel's speed, fell to 1 for four seconds, was gathered, and took 42.7 s. This was built for that, and has not been run there |
+| A process that has gained much need only keep up, and has grace for what its threads have computed elsewhere (9262b6e) | On 32 cores the link had kept 18 kernels busy, fell to 1 for four seconds, was gathered, and took 42.7 s. This was built for that, and has not been run there |
 
 **A team as large as the host.** With gathering switched off, the link took 30 s on 11 kernels and 86 s on 64. Each kernel must fetch LLVM's data, and answer every recall of a page that all read.
 So a chip of one host records its cores when it is made, and a process's threads are balanced among about that many kernels. The price is that placement depends on the host in one more way.

@@ -69,6 +69,35 @@ func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) { runOnThreeKernels(t, "t
 
 func TestWorkersThatShareLittleSpreadWidely(t *testing.T) { runOnKernels(t, 16, "testdata/workers.c") }
 
+func TestThreadsThatOnlyMakeCallsStayAtHome(t *testing.T) { runOnThreeKernels(t, "testdata/callers.c") }
+
+// The guest would end if its twelve workers came to use eight kernels.
+func TestThreadsKeepToAsManyKernelsAsTheHostHasCores(t *testing.T) {
+	const kernels, cores = 16, 3
+	guest, engine := compile(t, "testdata/workers.c"), jit.New("")
+	config := guest.config(kernels, 0)
+	config.HostCores = cores
+	chip := sim.New(sim.Options{Kernels: kernels, Unsynced: true, Factory: func(id int, send machine.Send) machine.Machine {
+		return kernel.New(config, id, kernel.Host{Disk: &guest.disk, Engine: engine}, send)
+	}})
+	defer chip.Close()
+	if _, err := start(chip); err != nil {
+		t.Fatal(err)
+	}
+	if err := chip.RunFor(200 * time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	used := 0
+	for id := range kernels {
+		if k, hasRun := chip.Machine(id).(*kernel.Kernel); hasRun {
+			used += len(proc.Of(k.Node()).Processes())
+		}
+	}
+	if used < cores || used > 2*cores {
+		t.Errorf("the process is on %d kernels", used)
+	}
+}
+
 // Of the guest's 3,600 sections, 18 write. With no elision there are about 800 transfers.
 func TestALockThatIsTakenToReadStaysShared(t *testing.T) {
 	const kernels, mostTransfers = 3, 400

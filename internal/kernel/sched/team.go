@@ -12,7 +12,7 @@ import (
 //
 // They leave as TCP's slow start sends: the first few on trial, and more for each good report. So the home stays busy
 // during a trial, and little is lost if that fails. Each kernel that a process takes up must fetch what its threads read, and answer
-// every recall of that, so it takes up no more than the host has cores. Those are its team, within which its threads are balanced.
+// every recall of that, so it takes up about as many as the host has cores. Those are its team, within which its threads are balanced.
 
 func init() { codec.Register(teamIsFull{}) }
 
