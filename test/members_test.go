@@ -204,3 +204,31 @@ func TestAClientOutsideFollowsItsKernelToAHostThatJoinedLater(t *testing.T) {
 		run(t, on(t, hosts[0], "fault", "heal"))
 	}
 }
+
+// The chip goes on without a host, and so must a benchmark. Its waits then leave that host's out, which it must say.
+func TestABenchmarkGoesOnWithoutAHost(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	root, file := t.TempDir(), "[[cores]]\ntype = 'a'\ncount = 9\n"
+	var hosts [3]*rig.Chip
+	var running [len(hosts)]*session
+	for i := range hosts {
+		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
+		hosts[i] = &rig.Chip{Binary: rookery(t), State: fmt.Sprint(root, "/", i)}
+	}
+	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	must(0, os.WriteFile(root+"/chip.toml.key", make([]byte, 32), 0o600))(t)
+	for i := range hosts {
+		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", imageName))
+	}
+	for _, host := range running {
+		host.awaitSaid("ready")
+	}
+	_ = running[2].cmd.Process.Kill()
+	eventually(func() bool { return len(processesNaming(hosts[2].State)) == 0 })
+
+	table := run(t, on(t, hosts[0], "bench", "revoke", "--image", imageName, "--scale", "0.001"))
+	if !regexp.MustCompile(`waits are missing from +1 hosts`).MatchString(table) || !strings.Contains(table, "wait for") {
+		t.Errorf("the report is:\n%s", table)
+	}
+}

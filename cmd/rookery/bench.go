@@ -77,7 +77,7 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 			if connects {
 				o.Connect = []string{"--connect", state.address, "--key", state.key}
 			}
-			o.Stamps = c
+			o.Stamps = c.Stamps()
 		}
 		if o.State != "" && w.OwnChips {
 			return fmt.Errorf("%s needs chips of its own: leave out --state", w.Name)

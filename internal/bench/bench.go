@@ -61,8 +61,9 @@ type Options struct {
 
 // Stamps are the timed calls of a chip that was running already.
 type Stamps interface {
-	KeepStamps(ctx context.Context, keep bool) error
-	Waits(context.Context) ([]stamp.Wait, error)
+	Keep(ctx context.Context, keep bool)
+	// Waits also counts the hosts whose calls are missing.
+	Waits(context.Context) (waits []stamp.Wait, missing int, err error)
 }
 
 // A Workload is a row of docs/workloads.md.
@@ -126,21 +127,19 @@ func (w Workload) Run(ctx context.Context, o Options) (Report, error) {
 	}
 	defer os.RemoveAll(s.work)
 	if o.Stamps != nil {
-		if err := o.Stamps.KeepStamps(ctx, true); err != nil {
-			return s.report, err
-		}
+		o.Stamps.Keep(ctx, true)
 		defer s.dropStamps()
 	}
 	err = w.run(s)
 	return s.report, err
 }
 
-// dropStamps also follows an interruption. A host that misses it goes on keeping them, until the next benchmark ends.
+// dropStamps also follows an interruption.
 func (s *session) dropStamps() {
 	const patience = 5 * time.Second
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), patience)
 	defer cancel()
-	_ = s.Stamps.KeepStamps(ctx, false)
+	s.Stamps.Keep(ctx, false)
 }
 
 // onChip starts a chip for as long as use runs, unless the user has given one.

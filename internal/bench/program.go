@@ -133,16 +133,21 @@ func (s *session) addPhase(p phase, stamps string) error {
 	return s.addWaits(p, stamps)
 }
 
-func (s *session) readWaits(stamps string) ([]stamp.Wait, error) {
-	if s.Stamps != nil {
-		return s.Stamps.Waits(s.ctx)
+// readWaits says so in the phase's figures if it has not got them all.
+func (s *session) readWaits(phase, stamps string) ([]stamp.Wait, error) {
+	if s.Stamps == nil {
+		return stamp.Read(stamps)
 	}
-	return stamp.Read(stamps)
+	waits, missing, err := s.Stamps.Waits(s.ctx)
+	if missing > 0 {
+		s.add(phase, "waits are missing from", float64(missing), "hosts")
+	}
+	return waits, err
 }
 
 // addWaits reports the waits that ended in a phase, kind by kind.
 func (s *session) addWaits(p phase, stamps string) error {
-	waits, err := s.readWaits(stamps)
+	waits, err := s.readWaits(p.name, stamps)
 	lengths, messages := map[string][]float64{}, map[string][]float64{}
 	for _, w := range waits {
 		if w.End.After(p.start) {

@@ -54,7 +54,7 @@ func (s *session) strikeWorkday(chip *rig.Chip, pulse rig.Job, stamps string, bu
 		}
 		s.add(phase, "longest stall on the victim's kernel", stall.Seconds(), "s")
 		s.add(phase, "from "+f.undo+" to full redundancy", repair.Seconds(), "s")
-		waits, err := s.readWaits(stamps)
+		waits, err := s.readWaits(phase, stamps)
 		addWaits := func(name string, q float64, from, to time.Time) {
 			var lengths []float64
 			for _, w := range waits {

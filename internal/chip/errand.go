@@ -107,7 +107,7 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	case listTrees:
 		return outcome{Trees: c.notedTrees()}, nil
 	case stamps:
-		o.Waits, err = stamp.Read(c.stampsPath())
+		o.Waits, err = c.readStamps()
 		return o, err
 	case keepStamps:
 		return o, os.MkdirAll(c.ownStampsPath(), 0o700)
