@@ -52,7 +52,7 @@ func (s *Stamps) Waits(ctx context.Context) (waits []stamp.Wait, missing int, er
 			waits = append(waits, w)
 		}
 	})
-	return waits, missing, context.Cause(ctx)
+	return stamp.Earliest(waits), missing, context.Cause(ctx)
 }
 
 // askAll gives take one outcome at a time, and counts the hosts that failed.

@@ -7,10 +7,12 @@ package stamp
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -80,8 +82,9 @@ func (f *file) append(b []byte) {
 
 // Wait is one timed call.
 type Wait struct {
-	Name string
-	End  time.Time
+	Ticket uint64
+	Name   string
+	End    time.Time
 	// Length runs from when the call was due, or else from when it was made.
 	Length time.Duration
 	// Messages is how many the caller's kernel sent meanwhile. It means something only for a call that
@@ -124,12 +127,18 @@ func Read(dir string) ([]Wait, error) {
 		}
 		if ok {
 			waits = append(waits, Wait{
-				Name: string(bytes.TrimRight(end.Name[:], "\x00")), End: time.Unix(0, end.Time),
+				Ticket: ticket, Name: string(bytes.TrimRight(end.Name[:], "\x00")), End: time.Unix(0, end.Time),
 				Length: time.Duration(end.Time - start.Time), Messages: int64(end.Messages - start.Messages),
 			})
 		}
 	}
 	return waits, nil
+}
+
+// Earliest drops the waits that are only replays of others. Read does so for one host, and a backup replays on another.
+func Earliest(waits []Wait) []Wait {
+	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Or(cmp.Compare(a.Ticket, b.Ticket), a.End.Compare(b.End)) })
+	return slices.CompactFunc(waits, func(a, b Wait) bool { return a.Ticket == b.Ticket })
 }
 
 // Count returns how many stamp calls the instances have recorded in dir so far, replays included.

@@ -26,3 +26,19 @@ func TestWaitsArePairedAndReplaysIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayOnAnotherHostIsIgnored(t *testing.T) {
+	var waits []Wait
+	for _, ended := range []int64{500, 30} {
+		host := t.TempDir()
+		Recorder(host, func() int64 { return ended })([4]uint64{'a', 0, 1, 10}, 0)
+		some, err := Read(host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		waits = append(waits, some...)
+	}
+	if waits = Earliest(waits); len(waits) != 1 || waits[0].Length != 20 {
+		t.Errorf("got %v, want one wait of 20 ns", waits)
+	}
+}
