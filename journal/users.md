@@ -24,8 +24,9 @@ The sticky bit depends on the file that a name stands for, which can change befo
 and the call starts again if the shard has another. A rename's refusal travels with it, since Linux gives `EINVAL` and `EEXIST` first, and only the
 shard knows those. What is asked of an owner, as by `chmod`, is checked at the inode.
 
-A create that was checked just before a `chmod` of its directory can still land just after it. Linux holds the directory's lock for both. The two calls overlap, so
-only a third party that lists the directory between them can tell.
+A create that was checked just before a `chmod` of its directory could at first land just after it. Linux holds the directory's lock for both. The two calls overlap, but
+whoever made the `chmod` could then look twice, and find the name only the second time (`TestNoNameChangesAfterTheChmodThatForbidsIt`). Now the recall of the mode waits for
+the calls that rely on it, which costs no message. Having the shard compare modes was the other way. It does not cover a rename that has left one directory and not yet reached the other.
 
 ## What it costs
 The host had no counters and a load of 60, so these are instructions under valgrind, before (4702047) and after (fcd7b8a), for root.

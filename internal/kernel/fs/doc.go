@@ -31,5 +31,5 @@
 // A call starts at Path (walk.go), and goes on in query.go, open.go, make.go, link.go, remove.go, rename.go or update.go.
 // Names are granted in lookup.go and kept in view.go, and every change of one goes through claim.go at its shard
 // (shard.go). For inodes, attributes.go has the grants and update.go the changes, and scan.go grants them in bulk. stores.go dates the stores
-// through a mapping, permission.go says who may do what, and busy.go keeps a file from being run and written at once. long.go keeps a write of many chunks whole.
+// through a mapping, permission.go and reliance.go say who may do what, and busy.go keeps a file from being run and written at once. long.go keeps a write of many chunks whole.
 package fs

@@ -20,7 +20,9 @@ import (
 func init() { codec.Register((*linkFrom)(nil), findName{}, place{}) }
 
 // Link gives the file another name.
-func (p *Path) Link(t *node.Task, to *Path) error {
+func (p *Path) Link(t *node.Task, to *Path) error { return p.stopRelying(t.Node, p.addLink(t, to)) }
+
+func (p *Path) addLink(t *node.Task, to *Path) error {
 	for {
 		if !p.ask.Begun() && p.more != nil && p.more.linking != nil {
 			if err := p.more.linking.backoff.wait(t); err != nil {
@@ -45,7 +47,7 @@ func (p *Path) Link(t *node.Task, to *Path) error {
 			*l = linking{backoff: l.backoff}
 			l.backoff.start(t.Node)
 			p.ask, p.more.second = node.Ask{}, node.Ask{}
-		} else if !p.stale(err) {
+		} else if !p.stale(p.stopRelying(t.Node, err)) {
 			return err
 		}
 		to.ask = node.Ask{}
@@ -70,8 +72,10 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 			}
 		}
 		var err error = abi.EXDEV
-		if p.found.Volume == to.dir.Volume {
-			err = p.mayLink(t, to)
+		if p.progress().refused != nil {
+			err = p.more.refused
+		} else if p.found.Volume == to.dir.Volume {
+			err = p.rely(t, to, func() error { return p.mayLink(t, to) })
 		}
 		switch {
 		case err != nil:
@@ -83,7 +87,8 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 		if err == nil || err == node.ErrWait {
 			return err
 		}
-		if !p.stale(err) {
+		if !p.stale(p.stopRelying(t.Node, err)) {
+			p.more.refused = err
 			_, err = to.takenOr(t, err)
 			return cmp.Or[error](err, abi.EEXIST)
 		}

@@ -69,9 +69,14 @@ func (p *Path) knownToExist(n *node.Node) bool {
 // add makes a file and asks for the name, in that order, so that it takes one round trip. If the name
 // is taken it undoes the file, and returns what is there. With hold, the file is open from the start.
 func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
+	old, err := p.makeAndName(t, file, hold)
+	return old, p.stopRelying(t.Node, err)
+}
+
+func (p *Path) makeAndName(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	n, s, m := t.Node, part.Of(t.Node), p.progress()
 	if !p.ask.Begun() {
-		if err := p.mayName(t); err == node.ErrWait {
+		if err := p.rely(t, nil, func() error { return p.mayName(t) }); err == node.ErrWait {
 			return Entry{}, err
 		} else if err != nil {
 			return p.takenOr(t, err)

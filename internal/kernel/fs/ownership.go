@@ -28,7 +28,9 @@ func (a *Attributes) setOwnership(f cred.File) { a.Mode, a.UID, a.GID = f.Mode, 
 // directoryOwnership is for a writable directory. It may return ErrWait.
 func (s *state) directoryOwnership(t *node.Task, dir Ref) (cred.File, error) {
 	if dir.Inode.Home == t.Node.ID {
-		if a, _ := s.peekAttributes(t.Node, directory(dir)); a.Mode != 0 {
+		if in := s.inodes.Look(dir.Inode); in != nil && in.directory.ownership.Busy() {
+			return cred.File{}, t.Fetch(dir.Inode.Home, fetchOwnership{dir})
+		} else if a, _ := s.peekAttributes(t.Node, directory(dir)); a.Mode != 0 {
 			return a.ownership(), nil
 		} else if in, err := s.inode(t.Node, dir); err == nil {
 			return in.ownership(), nil
@@ -61,6 +63,9 @@ type grantOwnership struct {
 }
 
 func (g grantOwnership) Install(n *node.Node) {
+	if g.Dir.Home == n.ID {
+		return // it has only waited for a change
+	}
 	s := part.Of(n)
 	if len(s.ownerships) >= ownershipLimit {
 		clear(s.ownerships)
@@ -71,23 +76,35 @@ func (g grantOwnership) Install(n *node.Node) {
 type recallOwnership struct{ Dir node.Name }
 
 func (r recallOwnership) Serve(t *node.Task) (any, error) {
-	delete(part.Of(t.Node).ownerships, r.Dir)
-	return nil, nil
+	s := part.Of(t.Node)
+	delete(s.ownerships, r.Dir)
+	return nil, s.awaitReliant(t, r.Dir)
 }
 
-// recallOwnership is for the task whose turn it is at the inode. If it returns nil, the edit must be applied in this step.
-func (in *inode) recallOwnership(t *node.Task, name node.Name, e Edit) error {
+// recallOwnership comes before the inode's turn, which the calls that it waits for may need. The inode is held open
+// until endOwnershipTurn.
+func (r *update) recallOwnership(t *node.Task, in *inode) error {
 	if in.directory == nil {
 		return nil
 	}
-	switch e.(type) {
+	switch r.Edit.(type) {
 	case SetMode, SetOwner:
-		if err := in.directory.ownership.Change(t, recallOwnership{name}); err != nil {
+		if !in.directory.ownership.Queued(t) {
+			in.opens++
+		}
+		if err := in.directory.ownership.Change(t, recallOwnership{r.File.Inode}); err != nil {
 			return err
 		}
-		in.directory.ownership.Unlock(t)
+		return part.Of(t.Node).awaitReliant(t, r.File.Inode)
 	}
 	return nil
+}
+
+func (in *inode) endOwnershipTurn(t *node.Task) {
+	if in.directory != nil && in.directory.ownership.Queued(t) {
+		in.directory.ownership.Unlock(t)
+		in.opens--
+	}
 }
 
 // An Unnamed is an open file that is not of the tree, such as a pipe, but has a mode, an owner and times that can be set.

@@ -20,6 +20,8 @@ type checks struct {
 	file, directory, anyRemoval, sticky, removal verdict
 	// removed is what the name stood for, if removal depends on that.
 	removed *Node
+	// premises are the directories that the verdicts on a change went by (reliance.go).
+	premises []premise
 
 	ask    node.Ask
 	finder finder
@@ -88,7 +90,19 @@ func (p *Path) mayName(t *node.Task) error {
 	if p.caller.Credentials.Capable(abi.CAP_DAC_OVERRIDE) {
 		return nil
 	}
-	return p.checks().directory.of(func() error { return p.permit(t, directory(p.dir), abi.W_OK|abi.X_OK, wantName) })
+	return p.checks().directory.of(func() error { return p.permitChange(t, p.dir, abi.W_OK|abi.X_OK) })
+}
+
+// permitChange is permit for a directory in which a name is to change.
+func (p *Path) permitChange(t *node.Task, dir Ref, access uint32) error {
+	if !dir.Volume.writable() {
+		return p.permit(t, directory(dir), access, wantName)
+	}
+	file, err := p.premise(t, dir)
+	if err != nil {
+		return err
+	}
+	return p.caller.Credentials.Permit(file, access)
 }
 
 // mayLink refuses another name for what was found.
@@ -151,7 +165,7 @@ func (p *Path) unbound() bool {
 func (p *Path) mayRemoveAny(t *node.Task) (bool, error) {
 	c := p.caller.Credentials
 	err := p.checks().anyRemoval.of(func() error {
-		dir, err := p.ownership(t, directory(p.dir), wantName)
+		dir, err := p.premise(t, p.dir)
 		if err == nil && (c.Permit(dir, abi.W_OK|abi.X_OK) != nil || c.BoundBySticky(dir)) {
 			return abi.EPERM
 		}
@@ -200,7 +214,7 @@ func (p *Path) mayDisplace(t *node.Task, f Node) error {
 	}
 	c := p.caller.Credentials
 	err := p.checks().sticky.of(func() error {
-		dir, err := p.ownership(t, directory(p.dir), wantName)
+		dir, err := p.premise(t, p.dir)
 		if err == nil && c.BoundBySticky(dir) {
 			return abi.EPERM
 		}
@@ -223,7 +237,7 @@ func (p *Path) mayReparent(t *node.Task, f Node) error {
 	if f.Type != abi.S_IFDIR {
 		return nil
 	}
-	return p.checks().file.of(func() error { return p.permit(t, f, abi.W_OK, wantName) })
+	return p.checks().file.of(func() error { return p.permitChange(t, f.Ref, abi.W_OK) })
 }
 
 // A clearance is the verdict on a rename, which holds while its two names stand for these files.

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 )
 
@@ -51,6 +52,54 @@ func TestTheStickyBitHoldsWhileANameChangesHands(t *testing.T) {
 		}, func(int, *nodetest.Call) {})
 		if stat, err := c.try(0, step(c.path("/tmp/name").Stat)); err != nil || stat.(abi.Stat).UID != bob {
 			t.Fatalf("seed %d: Ann has taken Bob's file away: %v", seed, err)
+		}
+	}
+}
+
+// Linux checks a directory's mode under the lock that chmod takes. So once Ann is shut out, her names stand still.
+func TestNoNameChangesAfterTheChmodThatForbidsIt(t *testing.T) {
+	for seed := range uint64(1000) {
+		c, random := newChip(t, 5, nil, nil), rand.New(rand.NewPCG(seed, 0))
+		for i, dir := range []string{"/tmp/d", "/tmp/e"} {
+			c.must(node.ID(seed/5+uint64(i))%5, c.path(dir).mkdir())
+			c.must(1, c.path(dir).editing(SetMode{Mode: 0o777}))
+			c.must(2, c.path(dir+"/old").as(ann).creating())
+		}
+		if seed%2 == 0 {
+			c.spread(c.directory("/tmp/d"))
+			c.Settle()
+		}
+		hers := func(path string) *Path { return c.path("/tmp/" + path).as(ann) }
+		race := []struct {
+			change  action
+			watched string
+		}{
+			{hers("d/new").creating(), "d/new"},
+			{hers("d/old").removing(false), "d/old"},
+			{hers("e/old").linking(hers("d/new")), "d/new"},
+			{hers("e/old").renaming(hers("d/new"), 0), "d/new"},
+			{hers("d/old").renaming(hers("e/new"), 0), "e/new"},
+		}[seed%5]
+		shut, look := c.path("/tmp/d").editing(SetMode{Mode: 0o755}), step(hers(race.watched).Stat)
+		isShut, seen := false, error(nil)
+		actions := []action{race.change, func(t *node.Task, ask *node.Ask) (_ any, err error) {
+			if !isShut {
+				if _, err := shut(t, ask); err != nil {
+					return nil, err
+				}
+				isShut = true
+			}
+			_, seen = look(t, ask)
+			return nil, seen
+		}}
+		c.race(random, 5, func(int) (next action) {
+			if len(actions) > 0 {
+				next, actions = actions[0], actions[1:]
+			}
+			return next
+		}, func(int, *nodetest.Call) {})
+		if _, last := c.try(0, step(hers(race.watched).Stat)); !isShut || last != seen {
+			t.Errorf("seed %d: %s was %v after the chmod, and then %v", seed, race.watched, seen, last)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 // Remove removes a name: a directory's, or any other file's.
 func (p *Path) Remove(t *node.Task, isDir bool) error {
 	for {
-		if err := p.remove(t, isDir); !p.stale(err) {
+		if err := p.stopRelying(t.Node, p.remove(t, isDir)); !p.stale(err) {
 			return err
 		}
 	}
@@ -30,7 +30,11 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}
-	only, err := p.mayRemove(t)
+	var only node.Name
+	err := p.rely(t, nil, func() (err error) {
+		only, err = p.mayRemove(t)
+		return err
+	})
 	if err != nil {
 		return err
 	}

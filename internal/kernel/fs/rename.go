@@ -32,7 +32,7 @@ func (m *move) exchange() bool { return m.Flags&abi.RENAME_EXCHANGE != 0 }
 // Rename moves the file to another name, with the flags of renameat2.
 func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 	for {
-		if err := p.rename(t, to, flags); !p.stale(err) {
+		if err := p.stopRelying(t.Node, p.rename(t, to, flags)); !p.stale(err) {
 			return err
 		}
 		*to = NewPath(to.caller, to.dirfd, to.whole, to.flags)
@@ -71,7 +71,11 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 	if p.more != nil && p.more.renamed != nil {
 		return p.finishRename(t)
 	}
-	if what.Clearance, err = p.mayRename(t, to, &what); err != nil {
+	err = p.rely(t, to, func() (err error) {
+		what.Clearance, err = p.mayRename(t, to, &what)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	done, err := p.changeNames(t, what)

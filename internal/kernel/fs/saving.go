@@ -12,7 +12,9 @@ import (
 
 // Inodes, shards and slots are on shelves, so that a checkpoint writes only those that have changed.
 
-func (in *inode) Settled() bool { return !in.line.Busy() }
+func (in *inode) Settled() bool {
+	return !in.line.Busy() && (in.directory == nil || !in.directory.ownership.Busy())
+}
 
 func (sl *slot) Settled() bool { return sl.claims == 0 && sl.loan == nil && !sl.line.Busy() }
 

@@ -41,7 +41,8 @@ type state struct {
 	askingIn map[node.Name]int // the lookups among them, by directory
 	scan     scan
 
-	borrowed map[lender]*borrowed
+	borrowed  map[lender]*borrowed
+	reliances map[node.Name]*reliance // by directory
 
 	// uses are the files of other kernels that are open here.
 	uses map[node.Name]use
@@ -60,6 +61,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		longWrites: map[node.Name]*longWrite{}, jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
 		attributes: map[node.Name]Attributes{}, ownerships: map[node.Name]cred.File{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
+		reliances: map[node.Name]*reliance{},
 	}
 })
 
@@ -82,7 +84,7 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
 	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
-	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.longWrites)
+	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.longWrites) + len(s.reliances)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)

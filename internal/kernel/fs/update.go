@@ -110,6 +110,9 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		}
 		in.hidden = false
 	}
+	if err := r.recallOwnership(t, in); err != nil {
+		return nil, err
+	}
 	if err := in.line.Lock(t); err != nil {
 		return nil, err
 	}
@@ -125,6 +128,7 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	if err == node.ErrWait {
 		return nil, err
 	}
+	in.endOwnershipTurn(t)
 	if chunk, ok := r.Edit.(*write); ok && chunk.Series != (caps.Series{}) {
 		s.noteChunk(n, r.File.Inode, chunk, err)
 	}
@@ -166,10 +170,7 @@ func (r *update) recall(t *node.Task, in *inode) error {
 			in.line.Remove(id)
 		}
 	}
-	if err := in.line.Change(t, recall); err != nil {
-		return err
-	}
-	return in.recallOwnership(t, r.File.Inode, r.Edit)
+	return in.line.Change(t, recall)
 }
 
 // recallRunners returns nil once the file is not running, and no kernel could start it without asking.

@@ -57,12 +57,14 @@ type Path struct {
 // progress is what the longer calls remember, and the short ones need not allocate.
 type progress struct {
 	checks      *checks
+	reliesOn    []premise
 	made        Ref
 	group       inheritedGroup // that it was given
 	removed     Entry          // under a loan
 	renamed     *renamed       // once the names have changed
 	stamps      [2]node.Ask
 	linking     *linking
+	refused     error // a link, which only looks at the new name now
 	second      node.Ask
 	round       node.Round
 	open        opened // where a link of /proc leads
