@@ -222,6 +222,36 @@ CASE(stack_follows_a_limit_that_another_process_sets) {
     descend(3 * MIB);
 }
 
+static void *limit_elsewhere(void *bytes) {
+    on_cpu(2);
+    limit(RLIMIT_AS, status_kib("VmSize:") * 1024 + (long)bytes);
+    return NULL;
+}
+
+CASE(stack_follows_a_limit_that_another_thread_sets) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    DIES(CHILD(1, join_thread(start_thread(limit_elsewhere, MIB)); descend(4 * MIB)), SIGSEGV);
+    EXITS(CHILD(1, join_thread(start_thread(limit_elsewhere, 5 * MIB)); descend(3 * MIB)), 0);
+}
+
+static void descend_and_check(long pages) {
+    volatile long frame[PAGE / sizeof(long)];
+    frame[0] = pages;
+    if (pages > 0) descend_and_check(pages - 1);
+    CHECK_EQ(frame[0], pages);
+}
+
+CASE(stack_loses_nothing_to_a_limit_that_is_set_as_it_grows) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    for (int round = 0; round < 4; round++)
+        EXITS(CHILD(1, {
+            pthread_t thread = start_thread(limit_elsewhere, 256 * MIB);
+            on_cpu(3);
+            descend_and_check(1500);
+            join_thread(thread);
+        }), 0);
+}
+
 CASE(limit_of_a_vfork_child_leaves_the_parents_stack) {
     pid_t pid = vfork();
     if (pid == 0) _exit(setrlimit(RLIMIT_AS, &(struct rlimit){1024 * MIB, RLIM_INFINITY}));

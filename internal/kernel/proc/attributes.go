@@ -225,9 +225,9 @@ type SetLimit struct {
 	PID      PID
 	Resource int
 	Limit    *abi.Rlimit // nil only asks
-	// Caller is the process that asks, and Thread the thread.
-	Caller, Thread PID
-	By             *cred.Credentials
+	// Caller is the process that asks.
+	Caller PID
+	By     *cred.Credentials
 
 	lookup lookup
 	old    abi.Rlimit
@@ -263,7 +263,7 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 			return abi.EPERM
 		}
 		a.Limits[r.Resource] = *r.Limit
-		r.old, r.stack = old, p.planStack(a, r.Resource, r.Thread == p.PID)
+		r.old, r.stack = old, p.planStack(a, r.Resource)
 		return nil
 	})
 	if p.publishTimed(); r.stack != nil {

@@ -24,16 +24,14 @@ type stackChange struct {
 }
 
 // planStack returns nil if a new limit leaves the stack as it is. It is a part of the edit that sets the limit.
-func (p *Process) planStack(a *Attributes, resource int, byFirstThread bool) *stackChange {
+func (p *Process) planStack(a *Attributes, resource int) *stackChange {
 	s, limit := &stackChange{space: p.Space, sole: p.Space.Sole()}, a.Limits[resource].Cur
-	// A page that is first touched between the measuring and the unmapping would be lost. On one kernel those are one step.
-	still := byFirstThread || !p.Space.Spans()
 	switch {
 	case a.StackGrows || p.mood.Dying:
 		return nil
 	case resource == abi.RLIMIT_STACK:
 		s.size = max(StackSize(limit), vm.PageSize)
-	case resource == abi.RLIMIT_AS && limit != abi.RLIM_INFINITY && s.sole && still:
+	case resource == abi.RLIMIT_AS && limit != abi.RLIM_INFINITY && s.sole:
 		a.MayGrow, a.StackGrows = true, true
 	default:
 		return nil
@@ -68,7 +66,9 @@ func (s *stackChange) plan(used vm.Totals) {
 	if wanted > bottom && s.sole {
 		s.change = &vm.Change{Action: vm.Unmap, Mapping: vm.Mapping{Start: bottom, End: wanted}}
 	}
-	if s.size == 0 {
+	if s.size == 0 && wanted > bottom {
+		s.change.Action = vm.Shorten
+	} else if s.size == 0 {
 		s.mark = &vm.Change{Action: vm.Mark, Mapping: vm.Mapping{Start: wanted, End: vm.StackTop, Marks: vm.GrowsDown}}
 	}
 }

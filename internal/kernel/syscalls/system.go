@@ -169,7 +169,7 @@ func limit(c *Call, pid proc.PID, resource int, next, previous uint64) (uint64, 
 	if resource < 0 || resource >= abi.RLIM_NLIMITS {
 		return 0, abi.EINVAL
 	}
-	r := &proc.SetLimit{PID: pid, Resource: resource, Caller: c.Thread.Process.PID, Thread: c.Thread.TID, By: c.Thread.Credentials}
+	r := &proc.SetLimit{PID: pid, Resource: resource, Caller: c.Thread.Process.PID, By: c.Thread.Credentials}
 	if next != 0 && !c.Ask.Begun() {
 		r.Limit = new(abi.Rlimit)
 		if err := c.Load(next, r.Limit); err != nil {

@@ -18,6 +18,7 @@ const (
 	Probe          // change nothing; ENOMEM if there is a hole
 	Sync           // make the next store to each page of a file move its times; ENOMEM if there is a hole
 	Mark           // change the marks; ENOMEM if there is a hole
+	Shorten        // unmap what the first thread has not touched of its stack, and let the rest grow down
 	Replace        // map, over whatever is there
 	Fill           // map; EEXIST if anything is there
 	Place          // map wherever there is room, at Start if that is free

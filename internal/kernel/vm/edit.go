@@ -118,6 +118,8 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 		return a.sync(t, &e.cleaning, e.Mapping.Start, e.Mapping.End)
 	case Discard:
 		recall.Mappings = false
+	case Shorten:
+		recall.Pages = returnPages
 	case Protect:
 		recall.Pages, recall.Patient = leavePages, true
 	case Fill, Replace:
@@ -149,6 +151,13 @@ func (e *edit) apply(a *arena, m *Mapping) {
 		a.protect(m.Start, m.End, m.Prot)
 	case Discard:
 		a.pages.drop(spanOf(m.Start, m.End))
+	case Shorten: // the floor is found in this step, since a thread may have gone deeper meanwhile
+		floor := max(m.Start, min(a.stackFloor(), m.End))
+		if floor > m.Start {
+			a.remove(m.Start, floor)
+			a.pages.drop(spanOf(m.Start, floor))
+		}
+		a.mark(floor, StackTop, GrowsDown, 0)
 	default:
 		a.remove(m.Start, m.End)
 		a.pages.drop(spanOf(m.Start, m.End))
