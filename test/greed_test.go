@@ -37,6 +37,12 @@ func TestHostMemory(t *testing.T) {
 	large.ends(137, "--host-memory")
 }
 
+func TestFallocateReserves(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "4", "--host-memory", "400MiB")
+	begin(t, on(t, chip, "exec", compile(t, crossCompiler, greedSource), "reserved", "40")).ends(0, "ENOSPC")
+}
+
 func TestLimitsOfAJob(t *testing.T) {
 	t.Parallel()
 	chip, greed := upWith(t, rookery(t), "--kernels", "4"), compile(t, crossCompiler, greedSource)

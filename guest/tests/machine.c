@@ -236,6 +236,35 @@ CASE(holes_take_no_blocks) {
     CHECK(blocks_of(fd) >= 2);
 }
 
+CASE(holes_of_a_mapped_file_take_no_blocks) {
+    int fd = OK(memfd_create("", 0));
+    OK(ftruncate(fd, 1000 * PAGE));
+    char *p = (char *)OK(mmap(NULL, 1000 * PAGE, PROT_WRITE, MAP_SHARED, fd, 0));
+    CHECK_EQ(blocks_of(fd), 0);
+    p[0] = 1;
+    CHECK_EQ(blocks_of(fd), 1);
+    EXITS(CHILD(1, p[300 * PAGE] = 1; CHECK_EQ(blocks_of(fd), 2); p[600 * PAGE] = 1), 0);
+    CHECK_EQ(blocks_of(fd), 3);
+    CHECK_EQ(pwrite(fd, "x", 1, 900 * PAGE), 1);
+    CHECK_EQ(blocks_of(fd), 4);
+}
+
+CASE(fallocate_takes_blocks) {
+    int fd = OK(memfd_create("", 0));
+    OK(ftruncate(fd, 100 * PAGE));
+    CHECK_EQ(pwrite(fd, "x", 1, 10 * PAGE), 1);
+    EXITS(CHILD(1, OK(fallocate(fd, 0, 10 * PAGE, 5 * PAGE))), 0);
+    CHECK_EQ(blocks_of(fd), 5);
+    OK(fallocate(fd, FALLOC_FL_KEEP_SIZE, 100 * PAGE, 20 * MIB));
+    CHECK_EQ(blocks_of(fd), 5 + 20 * MIB / PAGE);
+    volatile char *p = (char *)OK(mmap(NULL, 200 * PAGE, PROT_READ, MAP_SHARED, fd, 0));
+    for (int cpu = 0; cpu < 3; cpu++) DIES(CHILD(cpu, CHECK(p[10 * PAGE] == 'x' && p[14 * PAGE] == 0); p[100 * PAGE]), SIGBUS);
+    OK(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 101 * PAGE, 30 * MIB));
+    CHECK_EQ(blocks_of(fd), 6);
+    OK(ftruncate(fd, 100 * PAGE));
+    CHECK_EQ(blocks_of(fd), 5);
+}
+
 CHIP_CASE(fallocate_refuses_more_than_the_chip_has) { CHECK_ERR(fallocate(OK(memfd_create("", 0)), 0, 0, 1L << 43), ENOSPC); }
 
 CASE(mincore_leaves_out_what_was_never_touched) {

@@ -7,10 +7,11 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 func init() {
-	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, PunchHole{}, AddSeals{}, addLinks{}, stamp{}, dropAllLinks{}, (*write)(nil))
+	codec.Register(SetMode{}, SetOwner{}, SetTimes{}, Resize{}, (*Allocate)(nil), PunchHole{}, AddSeals{}, addLinks{}, stamp{}, dropAllLinks{}, (*write)(nil))
 }
 
 const (
@@ -143,11 +144,39 @@ func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 			return nil, err
 		}
 	}
-	in.Size = e.Size
-	if in.written(t.Node, e.By); e.GrowOnly { // fallocate's pages count as there, until the next change
-		in.Holes = 0
+	if e.Size == in.Size && in.object != nil {
+		in.object.FreeBeyondEnd(0, MaxSize)
 	}
+	in.Size = e.Size
+	in.written(t.Node, e.By)
 	return nil, nil
+}
+
+// Allocate reserves memory for a range of a regular file, and makes the file that long unless KeepSize is set.
+type Allocate struct {
+	Start, End int64
+	KeepSize   bool
+	Limit      caps.SizeLimit
+	By         *cred.Credentials
+
+	progress vm.Allocation
+}
+
+func (e *Allocate) apply(t *node.Task, in *inode) (any, error) {
+	switch {
+	case !e.KeepSize && e.End > max(in.Size, e.Limit.Bytes()):
+		return nil, caps.ErrOverLimit
+	case e.End > in.Size && in.Seals&abi.F_SEAL_GROW != 0:
+		return nil, abi.EPERM
+	}
+	if err := e.progress.Step(t, in.pages(t.Node), uint64(e.Start), uint64(e.End)); err != nil {
+		return nil, err
+	}
+	if e.KeepSize || e.End <= in.Size {
+		in.written(t.Node, e.By)
+		return nil, nil
+	}
+	return Resize{Size: e.End, Limit: e.Limit, By: e.By}.apply(t, in)
 }
 
 // PunchHole turns a range of a regular file into zeros, and leaves the length alone.
@@ -164,6 +193,9 @@ func (e PunchHole) apply(t *node.Task, in *inode) (any, error) {
 		if err := in.pages(t.Node).Zero(t, uint64(e.Start), uint64(min(e.End, in.Size))); err != nil {
 			return nil, err
 		}
+	}
+	if in.object != nil {
+		in.object.FreeBeyondEnd(uint64(e.Start), uint64(e.End))
 	}
 	in.written(t.Node, e.By)
 	return nil, nil

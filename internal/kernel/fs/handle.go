@@ -84,16 +84,12 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 func (e *EditOpen) refusal(d *caps.Description) error {
 	_, isRegular := d.File().(*regular)
 	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && !d.Cap.Derived
-	switch edit := e.Edit.(type) {
+	switch e.Edit.(type) {
 	case Resize:
-		if edit.GrowOnly && !mayWrite {
-			return abi.EBADF
-		} else if edit.GrowOnly && !isRegular {
-			return abi.ENODEV
-		} else if !mayWrite || !isRegular {
+		if !mayWrite || !isRegular {
 			return abi.EINVAL
 		}
-	case PunchHole:
+	case *Allocate, PunchHole:
 		if !mayWrite {
 			return abi.EBADF
 		} else if !isRegular {

@@ -53,9 +53,13 @@ func (r seekHole) find(size int64, object *vm.Object) (int64, error) {
 }
 
 // countHoles follows each change of the content. cp and tar take a file with too few blocks to be sparse, and one with none to be
-// empty. So a file that a mapping may fill unseen claims to have no holes.
+// empty. So a file claims to have no holes while a mapping may fill them unseen, and the next stat collects the stores and
+// counts. That is also how a count that is not cheap is put off.
 func (in *inode) countHoles() {
-	if in.Holes = 0; in.object != nil && !in.Mapped {
-		in.Holes = in.object.Holes()
+	if in.Holes = 0; in.object == nil {
+		return
+	}
+	if in.Storing = in.Storing || in.Mapped && in.object.Shared(); !in.Storing {
+		in.Holes = in.object.Holes(false)
 	}
 }

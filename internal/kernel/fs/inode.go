@@ -17,7 +17,7 @@ type Attributes struct {
 	Mode, Links, UID, GID uint32
 	Size                  int64
 	Atime, Mtime, Ctime   int64
-	// Holes is at most the number of pages that take no room (holes.go).
+	// Holes is at most the number of pages that take no room, less those that do beyond the end (holes.go).
 	Holes int64
 	// A regular file's bytes are in Object. Until it needs one, they are the immutable Content.
 	Object  vm.ObjectID

@@ -26,7 +26,7 @@ func (s *state) inTheWay(file node.Name, e Edit) *longWrite {
 		if long != nil && long.series != e.Series.ID {
 			return long
 		}
-	case Resize, PunchHole, AddSeals:
+	case Resize, *Allocate, PunchHole, AddSeals:
 		return long
 	}
 	return nil

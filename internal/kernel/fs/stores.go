@@ -45,7 +45,7 @@ func (grantStores) apply(t *node.Task, in *inode) (any, error) {
 	if in.Seals&abi.F_SEAL_WRITE != 0 {
 		return nil, abi.EPERM
 	}
-	in.Storing = true
+	in.Storing, in.Holes = true, 0
 	return in.object.GrantStores(t.From), nil
 }
 
@@ -57,6 +57,7 @@ func (in *inode) collectStores(t *node.Task, ask *node.Ask) error {
 	at, err := in.object.Protect(t, ask)
 	if err == nil {
 		in.noteStores(at)
+		in.Holes = in.object.Holes(true)
 	}
 	return err
 }

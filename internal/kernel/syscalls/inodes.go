@@ -22,7 +22,7 @@ func init() {
 		Syscall{Name: "utimensat", Run: sysUtimensat, Changes: true, Gap: notOfTree},
 		Syscall{Name: "truncate", Run: sysTruncate, Changes: true},
 		Syscall{Name: "ftruncate", Run: sysFtruncate, Changes: true},
-		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "sets the length and reserves no memory; no FALLOC_FL_ZERO_RANGE and no shifting, as on tmpfs"},
+		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "no FALLOC_FL_ZERO_RANGE and no shifting, as on tmpfs"},
 		Syscall{Name: "fsync", Run: checkFile(canSync)},
 		Syscall{Name: "fdatasync", Run: checkFile(canSync)},
 		Syscall{Name: "sync_file_range", Run: checkFile(canSyncRange)},
@@ -137,14 +137,14 @@ func sysTruncate(c *Call) (uint64, error) {
 	return 0, c.heedSizeLimit(0, s.path.Edit(c.Task, fs.Resize{Size: int64(c.Args[1]), ByName: true, Limit: s.limit, By: c.Thread.Credentials}))
 }
 
-func resizeOpen(c *Call, e fs.Resize) (_ uint64, err error) {
+func resizeOpen(c *Call, within func(caps.SizeLimit) fs.Edit) (_ uint64, err error) {
+	var limit caps.SizeLimit
 	if !c.Ask.Begun() {
-		if e.Limit, err = c.sizeLimit(); err != nil {
+		if limit, err = c.sizeLimit(); err != nil {
 			return 0, err
 		}
 	}
-	e.By = c.Thread.Credentials
-	_, err = editOpen(c, e)
+	_, err = editOpen(c, within(limit))
 	return 0, c.heedSizeLimit(0, err)
 }
 
@@ -152,7 +152,9 @@ func sysFtruncate(c *Call) (uint64, error) {
 	if int64(c.Args[1]) < 0 {
 		return 0, abi.EINVAL
 	}
-	return resizeOpen(c, fs.Resize{Size: int64(c.Args[1])})
+	return resizeOpen(c, func(limit caps.SizeLimit) fs.Edit {
+		return fs.Resize{Size: int64(c.Args[1]), Limit: limit, By: c.Thread.Credentials}
+	})
 }
 
 func sysFallocate(c *Call) (uint64, error) {
@@ -167,12 +169,12 @@ func sysFallocate(c *Call) (uint64, error) {
 		return 0, abi.EFBIG
 	case mode == punch:
 		return editOpen(c, fs.PunchHole{Start: offset, End: offset + length, By: c.Thread.Credentials})
-	case uint64(length) > c.Node.MostMapped():
-		return 0, abi.ENOSPC
-	case mode != 0:
-		return resizeOpen(c, fs.Resize{GrowOnly: true})
 	}
-	return resizeOpen(c, fs.Resize{Size: offset + length, GrowOnly: true})
+	e := &fs.Allocate{Start: offset, End: offset + length, KeepSize: mode != 0, By: c.Thread.Credentials}
+	return resizeOpen(c, func(limit caps.SizeLimit) fs.Edit {
+		e.Limit = limit
+		return e
+	})
 }
 
 func checkFile(check func(c *Call, file fs.Inspected) error) handler {

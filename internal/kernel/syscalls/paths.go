@@ -15,7 +15,7 @@ func init() {
 	codec.Register(setCwd{}, setUmask(0))
 	declare(
 		Syscall{Name: "openat", Run: sysOpenat, Changes: true, Gap: "few files of /proc, and none of /sys, can be written; /proc/PID/fd/N gives no more rights than N has"},
-		Syscall{Name: "newfstatat", Run: sysNewfstatat, Gap: "reading a file does not change its time of access; st_blocks counts the holes of a file that has been mapped for writing"},
+		Syscall{Name: "newfstatat", Run: sysNewfstatat, Gap: "reading a file does not change its time of access"},
 		Syscall{Name: "statx", Run: sysStatx, Gap: "only the basic fields"},
 		Syscall{Name: "faccessat", Run: func(c *Call) (uint64, error) { return access(c, 0) }},
 		Syscall{Name: "faccessat2", Run: func(c *Call) (uint64, error) { return access(c, c.Int(3)) }},

@@ -1,5 +1,6 @@
 /* greed WHAT N: takes memory, processes or processors, for the tests of the limits on them. Sizes are in MiB. */
 #include "../../../guest/base.h"
+#include <sys/statfs.h>
 #include <sys/sysinfo.h>
 
 #define MIB (1L << 20)
@@ -100,6 +101,25 @@ static void files(long mib) { on_cpu(0), CHECK_EQ(write_files(mib), mib); }
 /* Fills the chip from each of two CPUs in turn, with at least so much. */
 static void too_many_files(long mib) {
     for (int cpu = 0; cpu < 2; cpu++) on_cpu(cpu), CHECK(write_files(LONG_MAX) >= mib);
+}
+
+/* What fallocate has reserved can be written on a full chip, and one that fails keeps nothing. */
+static void reserved(long mib) {
+    static char block[16 * PAGE];
+    struct stat st;
+    on_cpu(1);
+    int kept = OK(open("/tmp/kept", O_WRONLY | O_CREAT, 0600)), rest = OK(open("/tmp/rest", O_WRONLY | O_CREAT, 0600));
+    OK(fallocate(kept, 0, 0, mib / 2 * MIB)), OK(fallocate(kept, FALLOC_FL_KEEP_SIZE, 0, mib * MIB));
+    struct statfs volume;
+    OK(fstatfs(rest, &volume));
+    CHECK_ERR(fallocate(rest, 0, 0, volume.f_blocks * PAGE - mib / 2 * MIB), ENOSPC);
+    OK(fstat(rest, &st));
+    CHECK(st.st_size == 0 && st.st_blocks == 0);
+    while (write(rest, block, sizeof block) > 0) {}
+    CHECK(errno == ENOSPC && lseek(rest, 0, SEEK_CUR) >= mib * MIB);
+    on_cpu(2);
+    for (long at = 0; at < mib * MIB; at += sizeof block) CHECK_EQ(write(kept, memset(block, 1, sizeof block), sizeof block), sizeof block);
+    OK(unlink("/tmp/kept")), OK(unlink("/tmp/rest"));
 }
 
 /* Each CPU has a folder of its own, which saves messages. */
@@ -229,7 +249,7 @@ int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
-        W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn),
+        W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

@@ -101,11 +101,8 @@ func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
 		return nil
 	}
 	o.touch()
-	if err := o.memory.AwaitRoom(t, uint64(len(data))); err != nil {
-		return err
-	}
 	at := uint64(offset)
-	if err := o.gather(t, spanOf(at, at+uint64(len(data))), owned); err != nil {
+	if err := o.gatherWithRoom(t, spanOf(at, at+uint64(len(data)))); err != nil {
 		return err
 	}
 	o.put(data, at)

@@ -27,7 +27,24 @@ func (o *Object) NextHole(offset int64) int64 {
 	return min(max(int64(next<<pageShift), offset), o.size)
 }
 
-// Holes is at most the number of a file's pages that are neither written nor of its base. All must be at its home.
-func (o *Object) Holes() int64 {
-	return max(0, int64(RoundUp(uint64(o.size))>>pageShift)-int64(o.basePages)-int64(o.frames))
+// filled reports, at the home, that a page has a frame, or an owner elsewhere that may have given it one.
+func (p *page) filled() bool { return p.frame != nil || p.line != nil && p.mode == absent }
+
+// Holes is at most the number of a file's pages that are neither filled nor of its base, less those that are filled beyond
+// its end. It is for the home, and takes time for every page if the file is mapped for writing and Shared.
+func (o *Object) Holes(mapped bool) int64 {
+	filled := o.frames
+	if mapped && o.Shared() {
+		filled = 0
+		for _, p := range o.pages.each(everything) {
+			if p.filled() {
+				filled++
+			}
+		}
+	}
+	holes := int64(RoundUp(uint64(o.size))>>pageShift) - int64(o.basePages) - int64(filled)
+	if o.basePages > 0 { // which may have been counted twice
+		return max(0, holes)
+	}
+	return holes
 }
