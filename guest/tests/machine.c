@@ -107,6 +107,38 @@ CASE(usage_has_the_most_memory_that_was_used) {
     CHECK(usage.ru_maxrss >= 5120);
 }
 
+static pthread_barrier_t all_hold;
+
+static void *hold_4_mib_on(void *cpu) {
+    on_cpu((long)cpu);
+    char *p = private_memory(4 * MIB);
+    for (long i = 0; i < 4 * MIB; i += PAGE) p[i] = 1;
+    pthread_barrier_wait(&all_hold);
+    OK(munmap(p, 4 * MIB));
+    return NULL;
+}
+
+/* hold_on_4_cpus has so many threads hold their memory at a time. */
+static void hold_on_4_cpus(int at_once) {
+    pthread_t threads[4];
+    pthread_barrier_init(&all_hold, NULL, at_once);
+    for (int first = 0; first < 4; first += at_once) {
+        for (int i = first; i < first + at_once; i++) threads[i] = start_thread(hold_4_mib_on, i);
+        for (int i = first; i < first + at_once; i++) join_thread(threads[i]);
+        sleep_ms(100);
+    }
+}
+
+CASE(usage_adds_up_what_threads_hold_at_once) {
+    for (int at_once = 1; at_once <= 4; at_once *= 2) {
+        struct rusage usage;
+        int status;
+        OK(wait4(CHILD(1, hold_on_4_cpus(at_once)), &status, 0, &usage));
+        CHECK_EQ(status, 0);
+        CHECK_EQ((usage.ru_maxrss + 1536) / 4096, at_once);
+    }
+}
+
 CASE(proc_has_limits_and_resident_pages) {
     char line[64];
     OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){77, 88}));

@@ -25,6 +25,9 @@ func (n *Node) Now() int64 {
 	return n.clock.time + int64((n.Ticks-n.clock.ticks)/ticksPerNanosecond)
 }
 
+// LearntTime is Now as it was when the kernel last learnt the time. So it does not depend on when in a step the ticks are counted.
+func (n *Node) LearntTime() int64 { return n.clock.time }
+
 // ClockAge is how many ticks have passed since the kernel last learnt the time.
 func (n *Node) ClockAge() uint64 { return n.Ticks - n.clock.ticks }
 

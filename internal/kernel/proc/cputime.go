@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // A process's CPU time, and what is due when that has grown: its timers and RLIMIT_CPU.
@@ -159,11 +160,20 @@ type spent struct {
 	// Running is a thread that wants the core there, or 0.
 	Running PID
 	Peak    uint64
+	// Memory is sent only when the home asks.
+	Memory *vm.History
+	Member node.ID
 }
 
 func (p *Process) handOverCount(running PID) spent {
-	s := spent{p.PID, p.cost(), running, p.Space.Peak()}
+	s := spent{PID: p.PID, Cost: p.cost(), Running: running, Peak: p.Space.Peak()}
 	p.ownCost = Cost{}
+	return s
+}
+
+func (p *Process) answerCount(running PID) spent {
+	s := p.handOverCount(running)
+	s.Memory, s.Member = new(p.Space.History()), p.table.node.ID
 	return s
 }
 
@@ -172,6 +182,9 @@ func (s spent) Deliver(n *node.Node, _ node.ID) { s.Install(n) }
 func (s spent) Install(n *node.Node) {
 	p := Of(n).processes[s.PID]
 	p.ownCost, p.peak = p.ownCost.plus(s.Cost), max(p.peak, s.Peak)
+	if s.Memory != nil {
+		p.Space.Hear(s.Member, *s.Memory)
+	}
 	if p.mood.Timed {
 		p.checkCPUTime(s.Running)
 	}
@@ -182,7 +195,7 @@ type askSpent struct{ PID PID }
 
 func (r askSpent) Serve(t *node.Task) (any, error) {
 	if p := Of(t.Node).processes[r.PID]; p != nil {
-		return p.handOverCount(p.running()), nil
+		return p.answerCount(p.running()), nil
 	}
 	return nil, nil
 }

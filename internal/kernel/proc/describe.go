@@ -41,7 +41,7 @@ type Description struct {
 	Time, ChildTime Times
 	// Size is the bytes mapped, and Resident those of private memory. Both count only what its home holds.
 	Size, Resident uint64
-	// Peak is the most private memory that it has had on one kernel.
+	// Peak is the most private memory that it has had, as far as its home has heard.
 	Peak    uint64
 	Files   node.Name
 	Pending abi.SigSet

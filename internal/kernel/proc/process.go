@@ -280,7 +280,7 @@ func (d dismiss) Serve(t *node.Task) (any, error) {
 		sysv.DetachAll(t.Node, p.Space, d.PID)
 	}
 	delete(k.processes, d.PID)
-	return p.handOverCount(0), nil
+	return p.answerCount(0), nil
 }
 
 func remove[T comparable](s []T, v T) []T {

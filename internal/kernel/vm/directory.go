@@ -80,7 +80,11 @@ func (o *Object) enter(index uint64, p *page, next lineState) {
 		panic(fmt.Sprintf("page %#x of %v cannot go from %v to %v: holders %v, passers %v, the home's mode %d",
 			index, o.id, line.state, next, line.Holders(), line.passers, p.mode))
 	}
+	wasAway := line.exclusive()
 	line.state = next
+	if line.exclusive() != wasAway {
+		o.noteAway(!wasAway)
+	}
 }
 
 // lined returns a page's record at the home, with a line.

@@ -47,6 +47,7 @@ type Object struct {
 	// The rest is kept at the home.
 
 	lines   int // pages that have one
+	away    int // those of them that another kernel owns
 	tenures uint64
 	// line orders the operations on ranges. For an arena that includes grants of mappings.
 	line     coherence.Line
@@ -100,7 +101,7 @@ func (o *Object) modeOf(p page) mode {
 func (o *Object) setFrame(p *page, f *frame) {
 	before := o.frames
 	if s := o.space; s != nil && (f != nil || p.frame != nil) {
-		s.noteFrame(f != nil)
+		s.noteFrame(o, p.frame != nil, f != nil)
 	}
 	if p.frame != nil {
 		o.memory.release(p.frame)

@@ -33,6 +33,9 @@ type Space struct {
 	// peak is the most that was resident here, unless it has grown since.
 	peak  uint64
 	grown bool
+	// history is this kernel's, and heard has those of the others at the root (peak.go).
+	history *History
+	heard   map[node.ID]History
 
 	// The rest is kept at the root.
 
@@ -100,17 +103,6 @@ func (s *Space) Resident() (bytes uint64) {
 		bytes += uint64(a.pages.frames) * PageSize
 	}
 	return bytes
-}
-
-// Peak is the most that Resident has been.
-func (s *Space) Peak() uint64 { return max(s.peak, s.Resident()) }
-
-// noteFrame comes before a page gets a frame, or loses one. The sum is taken only where it turns.
-func (s *Space) noteFrame(gained bool) {
-	if s.grown && !gained {
-		s.peak = s.Peak()
-	}
-	s.grown = gained
 }
 
 // TakeFetched returns how many of its pages have come from other kernels since it was last called.
