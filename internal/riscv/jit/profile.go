@@ -15,8 +15,8 @@ import (
 // So the layout follows what the whole host runs, not the first moments of one program.
 
 // An instruction that is sampled costs as much as hundreds that are not. So the first traces are made soon, from few samples
-// of a short time. They are then sampled mostly where they have gaps, which costs little if they fit the work, and soon
-// mends them if they do not.
+// of a short time. They are then sampled more where they have gaps, so the worse they fit the work, the sooner they are
+// replaced. To spread the same samples over a longer time would cost as much, and keep the worse traces longer.
 
 // lastGeneration is the one that is no longer sampled.
 const lastGeneration = 2
@@ -26,6 +26,9 @@ var schedule = [lastGeneration]struct {
 	burst  int64 // instructions
 	shares int   // of samples that the next needs, with all the earlier ones
 }{{1024, 1}, {384, 5}}
+
+// tracedGap is how many chances of a burst there are in traces, for each that is taken.
+const tracedGap = 2
 
 const (
 	sampleSize = 8
@@ -52,17 +55,11 @@ func (f *file) Burst(offset uint64) int64 {
 	if g == nil || g.number == lastGeneration || f.enough.Load() {
 		return 0
 	}
-	if g.isTraced(offset) && f.chances.Add(1)%f.tracedGap() != 0 {
+	if g.isTraced(offset) && f.chances.Add(1)%tracedGap != 0 {
 		return 0
 	}
 	return schedule[g.number].burst
 }
-
-// tracedGap is how many chances of a burst there are in traces, for each that is taken. A small text needs few samples, and may as well be done with them.
-func (f *file) tracedGap() uint32 { return 2 + uint32(f.weight()>>20) }
-
-// weight is the size of the text, with which both its hot code and the cost of translating it grow. The largest are mostly tables.
-func (f *file) weight() uint64 { return min(f.text.End-f.text.Start, 48<<20) }
 
 // Sample implements riscv.File.
 func (f *file) Sample(offset uint64, instructions int64) {
@@ -84,8 +81,10 @@ func (f *file) add(s sample) {
 	}
 }
 
+// batchesNeeded grows with the text, as do both its hot code and the cost of translating it again. The largest are mostly tables.
 func (f *file) batchesNeeded(generation int) int {
-	return (2 + int(f.weight()>>18)) * schedule[generation].shares
+	const largest = 48 << 20
+	return (2 + int(min(f.text.End-f.text.Start, largest)>>18)) * schedule[generation].shares
 }
 
 func (f *file) handIn(batch []byte) {
