@@ -13,6 +13,8 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [keepers.md](keepers.md): why the backups moved to a few processes of their own, with one journal each.
 - [posted-entries.md](posted-entries.md): a write to a socket as an acknowledgement, and why that is a third durability.
 - [sharing-the-host.md](sharing-the-host.md): turns at the cores, slack for timers, and threads that cannot wait.
+- [hurrying.md](hurrying.md): what a window costs, urgency that travels with each message, and mail as datagrams, which lost.
+- [warm-standby.md](warm-standby.md): backups replay while they probe a silent leader.
 - [the-number.md](the-number.md): what a change of the typical day costs, by part, step by step.
 - [typical-day.md](typical-day.md): two designs for the loop of an instance, under 2 million changes a second.
 - [local-calls.md](local-calls.md): what a call that sends no message costs when the caches are cold, and the quick paths.

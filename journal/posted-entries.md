@@ -37,5 +37,7 @@ about five times a second.
 - Raft ignores all of an append that begins before its commit index, even if it ends beyond its log. A post may repeat what has meanwhile come the usual way, so the keeper trims it first.
 - Reading a queue counted as word from the leader. A keeper that shut its queue to stand for election so forgot its doubts, and then crashed on a negative count. The simulator found it in 6 of 600 seeds.
 - A backup that has been told that a kernel is quiet stops watching, and a post would not wake it. So the first window after that goes the usual way.
+- A keeper that came back before Raft had been told of the posts was admitted by an entry that nothing drained. The next window was given that entry's index, and the kernel never had another. One real kill of a keeper
+  hung so in a run of the tests, and four more when we repeated such kills for a few minutes. The simulator's random faults had not found it, since the keeper must be back within 200 ms with no window in between. `TestKeeperRejoinsBehindPosts` does, and a leader now asserts each window's index.
 
 The figures are in [the-number.md](the-number.md).

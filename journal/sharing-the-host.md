@@ -62,6 +62,4 @@ The p99 is about the sum of the two times, since threads that span kernels use u
 
 All kernels of the day reached their bound on the log within five seconds of each other, and the p99 of that second was 308 ms for 57. Each now starts at a random part of the bound.
 
-## Not built
-A hub for mail. On 256 kernels each of 65,000 sockets is used twice a second, so every use is cold. Through one process, a kernel would make one write and one read for each window. From the profile we put the gain at
-3 to 5% of the host, for a process whose pause would stall everybody.
+The rules for slack and hurrying have changed since: see [hurrying.md](hurrying.md).

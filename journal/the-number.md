@@ -50,7 +50,7 @@ At full size a change costs 9.8 µs where it cost 20 to 23, and the whole day is
 [performance.md](../docs/performance.md) has every run.
 
 The quarter misled us: the same code takes 3.7 µs on one 8-core machine and 7.6 on another, where a453335 takes 13.6 and 16.4. We think that what is left is mostly misses in caches, on which those machines differ.
-At full size there are four times as many sockets for each kernel, too, and each is colder. The [hub for mail](sharing-the-host.md#not-built) is the next thing to try.
+At full size there are four times as many sockets for each kernel, too, and each is colder. 
 
 | `workday` at full size, one short run each | p99 of the worst kind | seconds that its cores waited for real ones |
 |---|--:|--:|
