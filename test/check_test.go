@@ -56,7 +56,7 @@ var plantedBugs = []struct {
 	edits                []rig.Edit
 }{
 	{"running an entry before it commits", "--kernels 5 --faults cut", "promise [136]|out of step|halted", []rig.Edit{
-		edit("replica/leader.go", "committed := l.committed()", "committed := g.store.log.lastIndex()"),
+		edit("replica/leader.go", "committed := l.committed()", "committed := l.g.store.log.lastIndex()"),
 	}},
 	{"voting from an old disk", "--kernels 3 --faults age", "promise [136]|out of step|halted|panic", []rig.Edit{
 		edit("replica/group.go", "\t\tg.leave()\n\t\treturn g", "\t\tg.id = firstID(seat)\n"+

@@ -38,6 +38,7 @@ type network struct {
 	peers   [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
 	far     far
 	turn    turn
+	binding binding
 	clients map[uint64]*conn
 	dirty   []*conn // with something to write
 	lost    []*conn // closed, and not yet reported

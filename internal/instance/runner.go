@@ -21,9 +21,10 @@ const (
 
 // runner is the thread on which an engine does its long work, so that the loop stays free for Raft.
 type runner struct {
-	engine *replica.Engine
-	poller *poller
-	relief *relief
+	engine  *replica.Engine
+	poller  *poller
+	relief  *relief
+	binding *binding
 	// signals wake its two threads, by whether they are humble. Each is nil until it is first needed.
 	signals map[bool]chan struct{}
 	// awake says that the engine is the thread's, or that of a loop that has been relieved. Otherwise it is the loop's.
@@ -111,8 +112,10 @@ func (r *runner) stop() {
 
 func (r *runner) run(signal <-chan struct{}, humble bool) {
 	becomeGuestThread(humble)
+	core := anyCore
 	for range signal {
 		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
+			core = r.binding.follow(core)
 			effort = r.engine.Work(replica.Anything)
 			if effort == replica.Reported {
 				r.poller.wake()

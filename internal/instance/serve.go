@@ -141,7 +141,7 @@ func (s *server) step() int64 {
 	for {
 		next := s.stepNode()
 		for _, e := range s.node.Started() {
-			s.runners = append(s.runners, &runner{engine: e, poller: s.poller, relief: s.relief, signals: map[bool]chan struct{}{}})
+			s.runners = append(s.runners, &runner{engine: e, poller: s.poller, relief: s.relief, binding: &s.binding, signals: map[bool]chan struct{}{}})
 			if len(s.runners) >= runtime.GOMAXPROCS(0) {
 				runtime.GOMAXPROCS(2 * len(s.runners))
 			}

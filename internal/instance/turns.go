@@ -33,6 +33,9 @@ import (
 const (
 	// turnLength is how long a kernel computes before it makes way. It may spend that in pieces, and until it has, it never waits.
 	turnLength = 25 * time.Millisecond
+	// Each change of turns leaves a core idle for a moment, and its caches cold. So a turn is up to longestTurn, if all who
+	// wait then still have one within a round.
+	longestTurn, round = 100 * time.Millisecond, 400 * time.Millisecond
 	// queuedWait is how long a bulky computation that is not among the oldest goes without a turn.
 	queuedWait = 2 * time.Second
 	// longestWait is how long an instance waits for a turn before it takes one unasked, and redialGap how long it does
@@ -66,7 +69,7 @@ func claimIn(b [17]byte) claim {
 	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), b[16] != 0}
 }
 
-// It is told one byte.
+// It is told one byte: one of these, or a core (binding.go).
 const mustWait, mayGo byte = 'w', 'g'
 
 // theArbiter stands in for an instance, as the other end of a connection.
@@ -83,7 +86,8 @@ type arbiter struct {
 	running, waiting []*claimant
 	// now is the time of the last update, and contested when a turn last went out of order.
 	now, contested time.Time
-	ages           []int64 // scratch
+	ages           []int64     // scratch
+	holders        []*claimant // scratch, by core
 }
 
 type claimant struct {
@@ -93,6 +97,7 @@ type claimant struct {
 	toldAt time.Time
 	left   time.Duration // of its turn, as of since
 	since  time.Time
+	core   int // see binding
 }
 
 // ServeTurns is the arbiter of a host with so many cores, until ctx is done.
@@ -156,13 +161,15 @@ func (a *arbiter) update(c *claimant, wants claim) {
 	if paced := func(c *claimant) bool { return c.wants.paced }; a.headroom != nil {
 		turns = a.headroom.review(now, a.cores, slices.ContainsFunc(a.running, paced) || slices.ContainsFunc(a.waiting, paced))
 	}
+	length := min(max(round*time.Duration(turns)/time.Duration(len(a.waiting)+1), turnLength), longestTurn)
 	for len(a.running) < turns && len(a.waiting) > 0 {
 		next := a.takeNext()
-		a.running, next.left, next.since = append(a.running, next), turnLength, now
+		a.running, next.left, next.since = append(a.running, next), length, now
 	}
-	soonest := turnLength
+	a.bind(turns == a.cores && len(a.waiting) > 0)
+	soonest := longestTurn
 	for _, r := range a.running {
-		r.tell(mayGo, now)
+		r.tell(r.word(), now)
 		soonest = min(soonest, r.left)
 	}
 	for _, w := range a.waiting {
@@ -304,6 +311,7 @@ func (n *network) dialArbiter() {
 
 func (n *network) loseArbiter() {
 	rawClose(n.turn.fd)
+	n.binding.hear(mayGo)
 	n.turn = turn{fd: -1, dialAt: now() + redialGap}
 }
 
@@ -314,5 +322,6 @@ func (n *network) hearArbiter() {
 		n.loseArbiter()
 	default:
 		n.turn.waiting, n.turn.giveUpAt = n.buf[count-1] == mustWait, now()+longestWait
+		n.binding.hear(n.buf[count-1])
 	}
 }

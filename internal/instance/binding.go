@@ -1,0 +1,76 @@
+package instance
+
+import (
+	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// With as many turns as cores, Linux still leaves a tenth of the cores idle while two computations share another: it is slow
+// to move a thread, and slowest for a nice one. So while some must wait, each turn is bound to a core of its own. The cores are
+// numbered from 1, among those that the process may use.
+
+const (
+	anyCore = 0
+	// An instance is told onCore plus its core, in place of mayGo. A host with more cores than fit in that byte binds none.
+	onCore, mostBound = 128, 127
+)
+
+// bind gives each turn a core if all cores are wanted, and otherwise frees them all. A turn keeps the core that it has.
+func (a *arbiter) bind(wanted bool) {
+	// With fewer turns than the cores that we may use, we cannot know which are best.
+	wanted = wanted && a.cores == runtime.NumCPU() && a.cores <= mostBound
+	a.holders = slices.Grow(a.holders[:0], a.cores+1)[:a.cores+1]
+	clear(a.holders)
+	for _, r := range a.running {
+		if wanted && r.core != anyCore && a.holders[r.core] == nil {
+			a.holders[r.core] = r
+		} else {
+			r.core = anyCore
+		}
+	}
+	for _, r := range a.running {
+		if wanted && r.core == anyCore {
+			r.core = slices.Index(a.holders[1:], nil) + 1 // or anyCore, if none is free
+			a.holders[r.core] = r
+		}
+	}
+}
+
+// word is what one who has a turn is told.
+func (c *claimant) word() byte {
+	if c.core == anyCore {
+		return mayGo
+	}
+	return byte(onCore + c.core)
+}
+
+// binding is the core of an instance's turn. Its loop sets it, and its guests' threads follow.
+type binding struct{ core atomic.Int32 }
+
+func (b *binding) hear(word byte) { b.core.Store(max(int32(word)-onCore, anyCore)) }
+
+// follow takes the core that the calling thread is bound to, and returns the one that it is bound to afterwards.
+func (b *binding) follow(bound int) int {
+	core := int(b.core.Load())
+	var allowed unix.CPUSet
+	// The first thread is never bound, since it stands for what the process may use.
+	if core == bound || unix.Gettid() == os.Getpid() || unix.SchedGetaffinity(os.Getpid(), &allowed) != nil {
+		return core
+	}
+	if core != anyCore && core <= allowed.Count() {
+		cpu := -1
+		for left := core; left > 0; {
+			if cpu++; allowed.IsSet(cpu) {
+				left--
+			}
+		}
+		allowed.Zero()
+		allowed.Set(cpu)
+	}
+	_ = unix.SchedSetaffinity(0, &allowed) // without it, the host is only a little slower
+	return core
+}
