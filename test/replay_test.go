@@ -18,7 +18,7 @@ func TestReplay(t *testing.T) {
 	dir := t.TempDir()
 	const uname = "func sysUname(c *Call) (uint64, error) {"
 	overlay := must(rig.Plant(dir, "../internal", []rig.Edit{
-		{File: "kernel/syscalls/system.go", Old: uname, New: uname + `if c.Node.ID == 2 { panic("planted in uname") };`},
+		{File: "kernel/syscalls/hostname.go", Old: uname, New: uname + `if c.Node.ID == 2 { panic("planted in uname") };`},
 	}))(t)
 	buggy := rig.Binary{Path: filepath.Join(dir, "rookery")}.With("TMPDIR", dir)
 	run(t, exec.Command("go", "build", "-overlay", overlay, "-o", buggy.Path, "rookery/cmd/rookery"))
