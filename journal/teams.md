@@ -28,8 +28,10 @@ So a chip of one host records its cores when it is made, and a process's threads
 - That the hot page was what held the link back. It was the gathering which that page's worst seconds set off.
 - That a gathered thread came home. One that did nothing but fault always had a page pinned, and so stayed for 400 ms, and took back what its home had just regained.
 - That time is the measure of a fight. A checkpoint on one kernel makes everybody wait for up to a second, and says nothing of how much they share. Passes and retreats now go by counts, and one period can lose only so much.
+- That a gathered process earns slowly. Its home seemed to gain whenever its speed was misjudged, and `git grep` had a second trial of 150 ms within a second. Only what other kernels compute can now be a gain.
 
 ## What is left
+- **`git grep` still pays for one trial,** of about 150 ms, since a scout's first slice is quiet there. And with 256 CPUs it starts 128 threads, where on one kernel it starts none.
 - **rustc's first phase of LLVM does not spread.** Each worker gets a module that the main thread has built, and frees it into that thread's arena. For `regex-syntax` the front end took 12 s, that phase 14 and the phase of ThinLTO,
   which does spread, 8. Sharing of that kind needs something other than placement.
 - mold's threads are quiet at times and share everything, so it still pays for trials. One run, on cold translations, moved 78 threads and took 10 s for 4. Time before a yield has counted for nothing since.

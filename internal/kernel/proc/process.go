@@ -66,6 +66,8 @@ type Score struct {
 
 	// The rest is kept at the home. The score was settled at Since, and a member last Heard from.
 	Since, Heard int64
+	// RanHere is its own part of Ran.
+	RanHere int64
 	// Probed is when a trial last began, or was last reported to go badly. Failed is when a thread last found no room, or retreated.
 	Probed, Failed int64
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.

@@ -117,7 +117,8 @@ func (s *Scheduler) Score(t *proc.Thread) {
 // count brings the effort up to date with what the process has done on this kernel.
 func (s *Scheduler) count(p *proc.Process) *proc.Score {
 	score := &p.Score
-	score.Ran, score.Ticks = score.Ran+s.speed.duration(score.Ticks), 0
+	ran := s.speed.duration(score.Ticks)
+	score.Ran, score.RanHere, score.Ticks = score.Ran+ran, score.RanHere+ran, 0
 	score.Cost += p.Space.TakeFetched() * pageCost
 	return score
 }
@@ -181,7 +182,7 @@ func creditAt(score *proc.Score, now int64) int64 {
 	if now > score.Heard+aftermath {
 		return credit
 	}
-	gain := score.Ran - elapsed
+	gain := min(score.Ran-elapsed, score.Ran-score.RanHere) // the home alone seems to gain whenever its speed is misjudged
 	if score.Credit < mostSaved/2 {
 		// Until they have shown a large gain, threads that fight must beat one kernel by a quarter. First touches get more
 		// patience, since they come to an end. Afterwards it is enough to keep up: to gather them would cost seconds.
@@ -194,7 +195,7 @@ func creditAt(score *proc.Score, now int64) int64 {
 func settleScore(score *proc.Score, now int64, gathered bool) bool {
 	trial := firstTrial << min(score.Trials, mostTrials)
 	score.Credit = min(creditAt(score, now), max(trial, mostSaved))
-	score.Since, score.Effort = now, proc.Effort{}
+	score.Since, score.Effort, score.RanHere = now, proc.Effort{}, 0
 	left := firstTrial + score.Credit
 	if gathered {
 		return left < trial
