@@ -27,6 +27,11 @@ A client with `--connect` asked for new decrees only when a line broke or its ke
 which breaks no line. If the client's leader is then cut off it still answers, and the kernel goes to a keeper that the client has never heard of. Such clients waited for as long as the cut
 lasted, and blamed instances that were up. A client now asks one member every 3 s whatever it hears, for one TLS handshake. Leaders could send their version with each answer, but the one that answers is the one that may be behind.
 
+## A client behind a frozen relay
+The same check killed all instances, and later froze a host. Most clients then waited until it thawed, though their instances were up elsewhere. There were two faults. A host's answer that an instance is down
+counted as a broken way, so clients tried relays, and kept whichever was first to find the instance back. And a frozen relay closes nothing, while its Linux acknowledges all. Now a host's own answer ends the search, and
+a client calls the relay of a silent line once a second (`relayed.go`). Hanging up on every silent line would be simpler, but an instance takes that for the client's death, and it may only be busy.
+
 ## Minorities
 `bench workday --minority` had undone each fault as soon as all kernels ran, and struck again. No build ended in 100 s of that, and none was shown to end while the minority was away.
 Each draw now lasts until one has. The first cut on 256 kernels took 8.9 s, and no other more than 5.7.

@@ -21,3 +21,5 @@ func MonotonicAhead(c Chip) time.Duration {
 	ahead, _ := c.steady()
 	return time.Until(time.Unix(0, ahead+uptime()))
 }
+
+const NextWayAfter = nextWayAfter

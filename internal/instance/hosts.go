@@ -27,6 +27,14 @@ var ErrRefused = errors.New("refused")
 
 var errNotJoined = errors.New("it has not joined the chip yet")
 
+// hostError is the answer of a host that was reached, and could not do what was asked.
+type hostError struct {
+	host int
+	text string
+}
+
+func (e hostError) Error() string { return e.text }
+
 const (
 	callTime = 10 * time.Second
 	// deadAfter is how long a connection may go unacknowledged before it is closed and made anew.
@@ -112,6 +120,9 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	if err != nil {
 		return nil, fmt.Errorf("the host at %s: %w", c.Hosts[host], err)
 	}
+	if via != direct && req.Client { // trunks have useDetour
+		plain = c.watchRelay(plain, via, req.Patience)
+	}
 	conn := tls.Client(plain, config)
 	if req.From = via; via == direct {
 		req.From = c.Here
@@ -128,7 +139,7 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	case answer.Error == errNotJoined.Error():
 		err = errNotJoined
 	case answer.Error != "":
-		err = errors.New(answer.Error)
+		err = hostError{host, answer.Error}
 	}
 	if err != nil {
 		conn.Close()

@@ -21,6 +21,10 @@ import (
 // startHosts starts a chip whose hosts have a folder and a port each. The test is outside them all.
 func startHosts(t testing.TB, kernels, hosts int) (c *testChip, stops []func()) {
 	c = newChip(t, kernels, instance.Crash)
+	return c, c.serveHosts(hosts)
+}
+
+func (c *testChip) serveHosts(hosts int) (stops []func()) {
 	c.Key, c.Build, c.Here = instance.NewKey(), "this", instance.Outside
 	listeners := make([]net.Listener, hosts)
 	for host := range hosts {
@@ -36,7 +40,7 @@ func startHosts(t testing.TB, kernels, hosts int) (c *testChip, stops []func()) 
 	for id := range c.Size() {
 		c.spawn(id, true)
 	}
-	return c, stops
+	return stops
 }
 
 type emptyOffice struct{ chip instance.Chip }

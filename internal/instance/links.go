@@ -27,6 +27,8 @@ const (
 	relaysAtOnce = 3
 	// askAgainEvery is how often a caller that has no answer asks its exchange whether the way has changed.
 	askAgainEvery = 250 * time.Millisecond
+	// nextWayAfter is how long a caller from outside waits for one way before it also tries the next.
+	nextWayAfter = 500 * time.Millisecond
 	// direct stands for the relay of a connection that has none.
 	direct = -1
 )
@@ -196,7 +198,6 @@ var lastWays sync.Map
 // callFromOutside has no exchange to ask. It tries the way that last worked, and then the direct one and a few relays, since
 // a person's machine may be able to reach only some of the hosts.
 func (c Chip) callFromOutside(ctx context.Context, host int, req request) (net.Conn, error) {
-	const nextWayAfter = 500 * time.Millisecond
 	ways := []int{direct}
 	members := c.Layout().Members()
 	for i := range min(len(members), relaysAtOnce) {
@@ -216,7 +217,7 @@ func (c Chip) callFromOutside(ctx context.Context, host int, req request) (net.C
 var errWayChanged = errors.New("the way to the host has changed")
 
 // callByAny tries several ways to a host, and returns the first that works. Each is begun a gap after the one before,
-// or when that has failed. The error is the first way's.
+// or when that has failed. The error is the first way's, unless the host itself has given one: no other way would do better.
 func (c Chip) callByAny(ctx context.Context, host int, ways []int, gap time.Duration, req request) (net.Conn, int, error) {
 	type result struct {
 		conn  net.Conn
@@ -248,6 +249,10 @@ func (c Chip) callByAny(ctx context.Context, host int, ways []int, gap time.Dura
 		case r := <-results:
 			if r.err == nil {
 				return r.conn, ways[r.place], nil
+			}
+			var answer hostError
+			if errors.As(r.err, &answer) && answer.host == host {
+				return nil, ways[r.place], r.err
 			}
 			errs[r.place], failed = r.err, failed+1
 		}
