@@ -52,6 +52,16 @@ What is still interpreted is about ten times as slow as under qemu-user: NaNs, a
 crosses a page, and everything on a host without AVX-512. In `BenchmarkVectorLoop` an instruction takes 3 ns translated and 106 ns interpreted, which was 221 ns before decoded
 instructions were remembered.
 
+### Without AVX-512
+`GODEBUG=cpu.avx512f=off rookery bench vector --scale 0.05`, one run on a loaded host. Every answer was right. Code for RV64GC is as fast as ever there.
+
+| kernel | qemu-user 10 | RVA23 | times qemu-user | RV64GC |
+|---|---|---|---|---|
+| matrix | 0.89 s | 5.3 s | 0.17 | 0.17 s |
+| checksum | 0.80 s | 6.5 s | 0.12 | 0.07 s |
+| search | 1.65 s | 16.3 s | 0.10 | 0.17 s |
+| pixels | 0.85 s | 10.2 s | 0.08 | 0.10 s |
+
 ## The comparison
 `TestAgreesWithQemu10` gives each seed 2,000 random instructions, of which three in four are vector ones, with random types, and runs each on 30 sets of operands. It compares all vector
 registers, the flags and memory, and the ticks of interpreter and translator. 2,000 seeds are 120 million instructions, at 128, 256, 512 and 1,024 bits.

@@ -45,7 +45,7 @@ and takes 0.86 of the CPU (0.83 to 0.87, 4 paired runs).
 With frames sure to adjoin, the eager rule above pays after all. A fault brings four pages for each written one behind it, up to 32. A small compile takes 878 faults of the
 host's for 1,382, and 0.97 of the time (0.96 to 0.99, 8 paired runs).
 
-**Huge pages lost.** A full block can be collapsed into one, even where the host gives memory files none by itself. But on this virtual machine that took 1 to 6 ms.
+**Huge pages lost** here, and came back [another way](translator-fourth-look.md#huge-pages-from-the-start). A full block can be collapsed into one, even where the host gives memory files none by itself. But on this virtual machine that took 1 to 6 ms.
 
 | time against no huge pages, 4 paired runs each | xz | a C++ compile |
 |---|---|---|
@@ -72,7 +72,7 @@ The first alone ends with nobody in a window. With both, most keep theirs, and t
 A chip with a kernel for each compiler never met this, but a small one under a bare `make -j` does.
 
 ## What it costs elsewhere
-Frames in a memory file get no huge pages on a usual host, and are dearer to touch first: 3.0 µs a page against 1.2. Tools count a page in a window twice in a
+Frames in a memory file get no huge pages unasked on a usual host, and are dearer to touch first: 3.0 µs a page against 1.2. Tools count a page in a window twice in a
 process's resident size. A debugger must pass SIGSEGV on.
 
 ## A window that is still being filled
