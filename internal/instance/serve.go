@@ -166,7 +166,7 @@ func (s *server) awaitTurn() int64 {
 		case computing:
 			hints := e.Hints()
 			wants = claimFor(hints.Party)
-			wants.bulkySince, wants.paced = hints.BulkySince, hints.Paced
+			wants.bulkySince = hints.BulkySince
 		case !idle:
 			wants = s.turn.wants
 		}

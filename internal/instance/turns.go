@@ -48,25 +48,20 @@ const (
 type claim struct {
 	party      uint64
 	bulkySince int64
-	// paced says that the kernel's other threads are paced by timers.
-	paced bool
 }
 
 var wantsNone claim
 
 func claimFor(party uint64) claim { return claim{party: party | 1} }
 
-func (c claim) bytes() (b [17]byte) {
+func (c claim) bytes() (b [16]byte) {
 	binary.LittleEndian.PutUint64(b[:], c.party)
 	binary.LittleEndian.PutUint64(b[8:], uint64(c.bulkySince))
-	if c.paced {
-		b[16] = 1
-	}
 	return b
 }
 
-func claimIn(b [17]byte) claim {
-	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), b[16] != 0}
+func claimIn(b [16]byte) claim {
+	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:]))}
 }
 
 // It is told one byte: one of these, or a core (binding.go).
@@ -78,9 +73,7 @@ const theArbiter = -2
 // arbiter hands out the turns of one host.
 type arbiter struct {
 	cores int
-	// headroom is nil on a chip with one host.
-	headroom *headroom
-	timer    *time.Timer
+	timer *time.Timer
 
 	mu               sync.Mutex
 	running, waiting []*claimant
@@ -108,9 +101,6 @@ func ServeTurns(ctx context.Context, chip Chip, cores int) error {
 	}
 	forExchanges.setAll()
 	a := &arbiter{cores: cores}
-	if len(chip.Hosts) > 1 {
-		a.headroom = new(headroom)
-	}
 	a.timer = time.AfterFunc(turnLength, func() { a.update(nil, wantsNone) })
 	return acceptAll(ctx, listener, a.serve)
 }
@@ -157,16 +147,12 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		}
 		return r.left <= 0
 	})
-	turns := a.cores
-	if paced := func(c *claimant) bool { return c.wants.paced }; a.headroom != nil {
-		turns = a.headroom.review(now, a.cores, slices.ContainsFunc(a.running, paced) || slices.ContainsFunc(a.waiting, paced))
-	}
-	length := min(max(round*time.Duration(turns)/time.Duration(len(a.waiting)+1), turnLength), longestTurn)
-	for len(a.running) < turns && len(a.waiting) > 0 {
+	length := min(max(round*time.Duration(a.cores)/time.Duration(len(a.waiting)+1), turnLength), longestTurn)
+	for len(a.running) < a.cores && len(a.waiting) > 0 {
 		next := a.takeNext()
 		a.running, next.left, next.since = append(a.running, next), length, now
 	}
-	a.bind(turns == a.cores && len(a.waiting) > 0)
+	a.bind(len(a.waiting) > 0)
 	soonest := longestTurn
 	for _, r := range a.running {
 		r.tell(r.word(), now)
@@ -179,7 +165,7 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		}
 		w.tell(mustWait, now)
 	}
-	if len(a.running)+len(a.waiting) > turns {
+	if len(a.running)+len(a.waiting) > a.cores {
 		a.timer.Reset(max(soonest, time.Millisecond))
 	}
 }
