@@ -40,9 +40,18 @@ A packet costs these hosts about 50 µs in the tunnel, and 16 hosts batch far le
 | one loop, one trunk for commits and mail, used both ways, and 300 µs between its packets | 17,000 | 60 |
 | frames at leisure | 9,000 | 57 |
 
-Most calls of the day have half a second to spare. So a kernel whose threads mostly sleep sends *at leisure*: its frames wait up to 3.5 ms for others to the same host. A thread that
-has gone without rest for 100 ms is pressed. Its question goes at once, and is marked so that the answer does too. Taking the slack from a pressed thread's whole kernel, as on one host,
+Most calls of the day have half a second to spare. So a kernel whose threads mostly sleep sends *at leisure*: its frames wait for others to the same host. So does any entry that has been run ahead. A thread that
+has gone without rest for long is pressed, and the messages that it causes go at once. Taking the slack from a pressed thread's whole kernel, as on one host,
 made 74,000 commits a second for 52,000, and the wide processes' p99 was 930 ms for 340.
+
+| 16 hosts, four of them slow, 35 s; pressed after 200 ms | packets sent, a second | p99 |
+|---|--:|--:|
+| slack of 6 ms, 2.5 ms between packets, and the exchange wakes at most every 100 µs | 8,900 | 4.9 s |
+| 3 ms and 5 ms | 7,100 | 1.3 s |
+| the same, and the exchange wakes when it likes (kept) | 7,500 | 0.84 s |
+| 2 ms and 8 ms | 7,400 | 1.6 s |
+
+A third of the checkpoints gave builds alone about a tenth more in their first 40 s. We left that, since it triples the replay of a take-over.
 
 The trunks do not use BBR. That was a guess at its pacing, and the one run that tried it was spoilt by a busy machine, so it is not known to help.
 
@@ -57,14 +66,24 @@ A call wakes some twenty threads in turn. And a compiler's thread that has lost 
 | four turns | 3.7 | 18 |
 | four turns, hardly any checkpoints, `SCHED_IDLE` | 3.1 | 12 |
 
-Half the turns cost the builds almost nothing, since eight left a core idle too. A fixed half would waste a host under a light day, so the arbiter now watches Linux's idle time,
-and keeps a quarter of the cores idle while there are paced threads (`headroom.go`).
+So we had the arbiter watch Linux's idle time, and keep a quarter of the cores idle while there were paced threads (`headroom.go` in b9dcbac). **That lost, and is gone.** It was judged before the causes below were found.
+
+| on 16 hosts | a quarter kept idle | none |
+|---|---|---|
+| four of them slow, 35 s: p99; assemblers started on one host, thousands an hour | 0.84 s; 13 to 18 | 4.3 s; 26 to 33 |
+| all calm, 100 s: p99; jobs an hour | 694 ms, with replays counted; 247,000 | 379 ms; 297,000, and one take-over |
+
+On slow hosts it halves the builds, and the p99 still misses 500 ms. On calm ones it cost a sixth of them, for no gain that one run could show. A second run without it, of later code, had a p99 of 970 ms and
+two take-overs with no fault, so the choice is for jobs, and the tail is not settled.
 
 ## What the busiest processes really waited for
 With calls at 14 ms, the p99 was still 3 to 8 s. We had looked only at calls that cross kernels. Counting every wait of a process that was behind showed two more things.
 - **A quarter of its time went on `wait`.** A compiler is always runnable, so each child whose trial ran out was sent away, after a search of 60 ms. A trial is now 16 times as long between hosts, as a move is.
 - **The program that gives the orders was moved by force.** It was the only one awake. It then wrote to 256 pipes from afar, and the whole day began seconds late. That is also what had stopped the builds
-  when the day was light. Between hosts a forced move now passes over a process with many descriptors, and a large one that has not run for long enough to repay it. It prefers one that has time to spare.
+  when the day was light. Between hosts a forced move now passes over a process with many descriptors, and a large one that has not run for long enough to repay it. It prefers one that has time to spare,
+  unless that only falls further behind where it is.
+
+One run showed waits of 21 s and no stall. We take them for replays by backups, whose stamps were on another host than the first, and so counted again. They now count once.
 
 **A wrong guess** was that placement should know hosts. A hop on one host is two crossings too, to the keeper and back, so a near kernel is no nearer.
 
