@@ -32,6 +32,10 @@ The same check killed all instances, and later froze a host. Most clients then w
 counted as a broken way, so clients tried relays, and kept whichever was first to find the instance back. And a frozen relay closes nothing, while its Linux acknowledges all. Now a host's own answer ends the search, and
 a client calls the relay of a silent line once a second (`relayed.go`). Hanging up on every silent line would be simpler, but an instance takes that for the client's death, and it may only be busy.
 
+## A first host that is cut off
+A new job with `--connect a,b` did not start while `a` was cut off from the others. The client gave its files to `a`, which tried for two minutes to find a second host for them. A host now tries once, and the
+client goes on to the next and does the waiting. `status` and `hosts list` also believed `a`, which knew nothing of its removal. They ask every host anyway, and now take decrees from the answers.
+
 ## Minorities
 `bench workday --minority` had undone each fault as soon as all kernels ran, and struck again. No build ended in 100 s of that, and none was shown to end while the minority was away.
 Each draw now lasts until one has. The first cut on 256 kernels took 8.9 s, and no other more than 5.7.

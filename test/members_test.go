@@ -232,3 +232,27 @@ func TestABenchmarkGoesOnWithoutAHost(t *testing.T) {
 		t.Errorf("the report is:\n%s", table)
 	}
 }
+
+// A host that is cut off from the others never hears that they have removed it. A client that reaches them all may still ask it first.
+func TestAClientOutsideIsNotHeldUpByAHostThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	hosts, addresses, key := startMembers(t, 4, "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 8\n")
+	awaitWhole(t, hosts[1])
+	for _, other := range []string{"h1", "h2", "h3"} {
+		run(t, on(t, hosts[1], "fault", "cut-link", "h0", other))
+	}
+	gone := regexp.MustCompile(`h0 +\S+ +0 +(absent|joining)`)
+	if !eventually(func() bool { return gone.MatchString(run(t, on(t, hosts[1], "hosts", "list"))) }) {
+		t.Fatal("the host is never given up")
+	}
+	awaitWhole(t, hosts[1])
+	laptop, job := rookery(t).With("ROOKERY_HOME", t.TempDir()), t.TempDir()
+	outside := func(command string, args ...string) string {
+		return run(t, laptop.Command(within(t, 1), append([]string{command, "--connect", addresses[0], "--key", key}, args...)...))
+	}
+	if list := outside("hosts", "list"); !gone.MatchString(list) {
+		t.Errorf("the hosts are:\n%s", list)
+	}
+	onHost(t, job, "echo one >a")
+	expect(t, "the job's output", outside("exec", "--dir", job, "cat", "a"), "one\n")
+}

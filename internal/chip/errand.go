@@ -28,6 +28,8 @@ type errand struct {
 	From   int
 	// Prefix starts the names of the files that are wanted of the disks.
 	Prefix string
+	// Known counts the decrees that one who feels the host's pulse knows.
+	Known int
 	// Identity is that of the caller's chip, and Request is for the host's acceptor.
 	Identity string
 	Request  members.Request `json:",omitzero"`
@@ -62,15 +64,17 @@ const (
 )
 
 type outcome struct {
-	Error     string
-	Greeting  greeting
-	Instances []sighting
-	Faults    instance.Faults
-	Lacking   []image.Hash
-	Waits     []stamp.Wait   `json:",omitempty"`
-	Trees     []image.Hash   `json:",omitempty"`
-	Answer    members.Answer `json:",omitzero"`
-	Pulse     pulse          `json:",omitzero"`
+	Error string
+	// Unreachable says that the Error is that of another host, which this one needed and could not reach.
+	Unreachable bool
+	Greeting    greeting
+	Instances   []sighting
+	Faults      instance.Faults
+	Lacking     []image.Hash
+	Waits       []stamp.Wait   `json:",omitempty"`
+	Trees       []image.Hash   `json:",omitempty"`
+	Answer      members.Answer `json:",omitzero"`
+	Pulse       pulse          `json:",omitzero"`
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
 	Detours map[int]int
 }
@@ -91,6 +95,8 @@ type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() error { return e.error }
 
+func isUnreachable(err error) bool { return errors.As(err, new(unreachableError)) }
+
 // carryOut does an errand on this host.
 func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	switch e.Verb {
@@ -103,7 +109,7 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		if err := c.pullTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
 			return o, err
 		}
-		return o, c.Secure(ctx, e.Hashes...)
+		return o, c.secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask
 	case listTrees:
 		return outcome{Trees: c.notedTrees()}, nil
 	case stamps:
@@ -163,6 +169,9 @@ func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.C
 	})
 	if err == nil && o.Error != "" {
 		err = fmt.Errorf("host %s: %s", c.hostName(host), o.Error)
+		if o.Unreachable {
+			err = unreachableError{err}
+		}
 	}
 	return o, err
 }

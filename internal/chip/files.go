@@ -31,6 +31,11 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 	if c.IsOutside() {
 		return outlastCut(ctx, func() error { return c.push(ctx, trees) })
 	}
+	return outlastCut(ctx, func() error { return c.secureHere(ctx, trees) })
+}
+
+// secureHere is one try at Secure, on a host.
+func (c *Chip) secureHere(ctx context.Context, trees []image.Hash) error {
 	if c.Durability == instance.Power {
 		if err := c.Store.Sync(); err != nil {
 			return err
@@ -42,14 +47,14 @@ func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 	if err := c.noteTrees(trees); err != nil {
 		return err
 	}
-	return outlastCut(ctx, func() error { return c.spread(ctx, trees) })
+	return c.spread(ctx, trees)
 }
 
 // outlastCut tries again while hosts cannot be reached. They may come back, and until then nothing could be started anyway.
 func outlastCut(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; time.Sleep(time.Second) {
 		err := try()
-		if _, later := errors.AsType[unreachableError](err); !later || ctx.Err() != nil || time.Since(began) > cutLimit {
+		if !isUnreachable(err) || ctx.Err() != nil || time.Since(began) > cutLimit {
 			return err
 		}
 	}
@@ -166,7 +171,7 @@ func (c *Chip) fetch(h image.Hash) error {
 	defer instance.Await("")
 	for {
 		err := c.pullFiles(context.Background(), []image.Hash{h}, max(c.Here, c.entry))
-		if _, later := errors.AsType[unreachableError](err); !later {
+		if !isUnreachable(err) {
 			return err
 		}
 		log.Printf("waiting for file %v: %v", h, err)

@@ -80,7 +80,20 @@ func placeOf(hosts []Host, name string) int {
 }
 
 // HostList asks every host at once how it is.
-func (c *Chip) HostList(ctx context.Context) []HostStatus {
+func (c *Chip) HostList(ctx context.Context) []HostStatus { return askAfresh(ctx, c, c.feelHosts) }
+
+// askAfresh asks a second time if the first has brought decrees. A machine outside has its own from one host, which may be
+// cut off and know nothing of its removal.
+func askAfresh[T any](ctx context.Context, c *Chip, ask func(context.Context) T) T {
+	known := c.roster().Len()
+	answer := ask(ctx)
+	if c.IsOutside() && c.roster().Len() > known && ctx.Err() == nil {
+		return ask(ctx)
+	}
+	return answer
+}
+
+func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	r := c.roster()
@@ -97,7 +110,10 @@ func (c *Chip) HostList(ctx context.Context) []HostStatus {
 		if !r.Concerns(host) {
 			return nil
 		}
-		o, err := c.askOffice(ctx, host, errand{Verb: feel})
+		o, err := c.askOffice(ctx, host, errand{Verb: feel, Known: r.Len()})
+		if c.IsOutside() {
+			c.Instances().Knowing(o.Pulse.Decrees)
+		}
 		s.Vitals = o.Pulse.Vitals
 		switch {
 		case err != nil && s.Member:

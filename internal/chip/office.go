@@ -62,7 +62,7 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		err = errors.New("it belongs to another chip")
 	case e.Verb == feel && s == nil:
 	case e.Verb == feel:
-		answer.Pulse = s.pulse(c.roster().Len())
+		answer.Pulse = s.pulse(e.Known)
 	case e.Verb == keepFeeling && s != nil:
 		s.answerPulses(conn)
 		return
@@ -72,7 +72,7 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		answer, err = c.carryOut(ctx, e)
 	}
 	if err != nil {
-		answer.Error = err.Error()
+		answer.Error, answer.Unreachable = err.Error(), isUnreachable(err)
 	}
 	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
 }

@@ -83,9 +83,11 @@ type InstanceStatus struct {
 }
 
 // Status asks every instance at once. It answers during any fault.
-func (c *Chip) Status(ctx context.Context) Status {
+func (c *Chip) Status(ctx context.Context) Status { return askAfresh(ctx, c, c.status) }
+
+func (c *Chip) status(ctx context.Context) Status {
 	hosts := make(chan []HostStatus, 1)
-	go func() { hosts <- c.HostList(ctx) }()
+	go func() { hosts <- c.feelHosts(ctx) }()
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
