@@ -40,8 +40,9 @@ var llvmObject = regexp.MustCompile(`(?m)^build (lib/(?:Analysis|CodeGen|DebugIn
 type treeRun struct {
 	*session
 	peer *rig.Peer
-	// idle is the host's memory before the chip was started.
-	idle int64
+	// idle is the host's memory before the chip that builds was started.
+	idle  int64
+	cores int // of all hosts
 	// prepared is a folder with the source and the headers, and objects are those to compile there.
 	prepared string
 	objects  []string
@@ -54,39 +55,46 @@ func tree(s *session) (err error) {
 			return fmt.Errorf("no part is named %q: there are %s", name, strings.Join(TreeParts, ", "))
 		}
 	}
-	r := &treeRun{session: s, idle: hostMemoryInUse(), prepared: s.Store.Rig("inputs-" + s.digest(llvmSource, configureLLVM, llvmHeaders))}
+	r := &treeRun{session: s, prepared: s.Store.Rig("inputs-" + s.digest(llvmSource, configureLLVM, llvmHeaders))}
 	if r.peer, err = rig.NewPeer(s.ctx, s.Store, s.image); err != nil {
 		return err
 	}
-	return s.onChip(s.Binary, s.Chip, r.run)
-}
-
-func (r *treeRun) has(part string) bool { return len(r.Parts) == 0 || slices.Contains(r.Parts, part) }
-
-func (r *treeRun) run(chip *rig.Chip) error {
-	cores, err := r.hostCores(chip)
-	if err == nil && r.has("configure") {
-		err = r.compareConfiguring(chip, cores)
-	}
-	if err != nil || !r.has("cores") && !r.has("wide") {
+	// The chip that prepares the tree is gone before qemu-user's memory is read.
+	if err := s.onChip(s.Binary, s.Chip, r.prepare); err != nil || !r.has("cores") && !r.has("wide") {
 		return err
 	}
-	err = rig.MakeOnce(r.prepared, func(dir string) error {
-		_, err := r.configure("", chip, dir, cores)
-		return err
-	})
-	if err = errors.Join(err, r.chooseObjects()); err != nil {
+	if err := r.chooseObjects(); err != nil {
 		return err
 	}
 	want, peerRate, err := r.askPeer()
 	if err != nil {
 		return err
 	}
+	r.idle = hostMemoryInUse()
+	return s.onChip(s.Binary, s.Chip, func(chip *rig.Chip) error { return r.build(chip, want, peerRate) })
+}
+
+func (r *treeRun) has(part string) bool { return len(r.Parts) == 0 || slices.Contains(r.Parts, part) }
+
+func (r *treeRun) prepare(chip *rig.Chip) (err error) {
+	if r.cores, err = r.hostCores(chip); err == nil && r.has("configure") {
+		err = r.compareConfiguring(chip, r.cores)
+	}
+	if err != nil || !r.has("cores") && !r.has("wide") {
+		return err
+	}
+	return rig.MakeOnce(r.prepared, func(dir string) error {
+		_, err := r.configure("", chip, dir, r.cores)
+		return err
+	})
+}
+
+func (r *treeRun) build(chip *rig.Chip, want string, peerRate float64) error {
 	for _, part := range []string{"cores", "wide"} {
 		if !r.has(part) {
 			continue
 		}
-		jobs := map[string]int{"cores": cores, "wide": wideJobs}[part]
+		jobs := map[string]int{"cores": r.cores, "wide": wideJobs}[part]
 		phase := fmt.Sprintf("-j%d", jobs)
 		sums, rate, err := r.compile(phase, chip, r.objects, jobs)
 		if err != nil {
@@ -218,7 +226,7 @@ func (r *treeRun) compile(phase string, on rig.Runner, objects []string, jobs in
 	if chip, ok := on.(*rig.Chip); ok {
 		state = chip.State
 	} else {
-		idle = hostMemoryInUse() // the chip is there, and is not the peer's
+		idle = hostMemoryInUse()
 	}
 	stop := watchUse(idle, state)
 	c, _, err := r.timeLap(on, build)
