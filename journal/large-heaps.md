@@ -65,6 +65,17 @@ run for minutes, or it could keep its place for ever.
 | equal turns, and the old chains | 116 | 770 | 13,107 | 17,224 |
 | the queue | 115 | 710 | 8,073 | 3,751 |
 
+`tree` itself was run only on 8 cores, and on samples. qemu-user is 7.2.
+
+| | objects | an hour | against qemu-user | memory, MiB | disk in each half, MiB |
+|---|--:|--:|--:|--:|--:|
+| `-j8`, before all this, on another machine | 54 | 2,636 | 4.68 | 7,301 | 4,722, 5,720 |
+| `-j8` | 87 | 3,010; 2,914 | 3.72 | 6,220; 7,744 | 4,412, 4,479; 4,555, 4,399 |
+| `-j256` | 87 | 2,562; 2,580 | 3.17 | 12,097; 12,336 | 4,306, 6,256; 3,877, 5,185 |
+| `-j8` | 17 | 1,684 | 3.87 | 5,718, and qemu-user 3,120 | 2,828, 1,702 |
+
+So `-j256` keeps 85 to 89% of the rate, and **4 times qemu-user is missed** where it was last measured. Checkpoints are more than the gap. qemu-user's memory was read wrongly in all but the last row, beside a chip that was shrinking.
+
 ## Files that nobody uses
 | option | |
 |---|---|
@@ -77,18 +88,26 @@ Shed pages still count against the chip's memory: otherwise a refusal would depe
 And text packs to half word by word, which passed for good, where S2 makes it a fifth. Two readers of a frame's bytes were missed, so the field is now out of their way, and the simulator sheds at every checkpoint.
 
 On the default chip, on a busy host of 32 cores, one `cp -r` wrote 20,860 MiB in 44,933 files in 29 s, and `diff -r` found them equal in 50 s. The chip's memory peaked at 5,704 MiB, and was 2,734 at rest, which is records.
-Its disk was 11,950 MiB, and 16,015 after the `diff`, since each checkpoint names every page again. Those files are text that compresses to a sixth. Files that do not compress take three times their size.
+Its disk was 11,950 MiB, and 16,015 after the `diff`, since each checkpoint names every page again. Those files are text that compresses to a fifth. Files that do not compress take three times their size.
 A file also costs about 5 KB of memory, however small: a quarter of a million, with 3.8 GB, left 2.8 GB.
 
 ## All of LLVM
-[The recipe](../docs/workloads.md#the-whole-of-llvm) was run on virtual machines of 8 cores and 32 GiB, with durability `power`.
+[The recipe](../docs/workloads.md#the-whole-of-llvm) was run on virtual machines of 8 cores and 32 GiB, with durability `power` and an instance killed every minute. **It has not yet been seen to end in one job.**
+
+| run | hosts | how far | |
+|---|---|---|---|
+| first | 6, `-j60` | 2,600 of 3,965 steps in 26 minutes | killed for memory: see below |
+| the same folder again, on a later build | 6, `-j60` | the other 1,366 steps in 26 minutes | That clang and lld compiled and linked a C++ program, which ran. In a job of its own on one host, `clang/test/Preprocessor` had 327 passes, 8 unsupported, and no failure. The build folder is 3.7 GB |
+| from nothing | 9, of which two were lost, `-j108` | 3,958 steps in 31 minutes after 2 of cmake, with 29 kills and no failure | We stopped it in the last links, since our time on the machines was up. The hosts' peaks were 9 to 13 GiB of memory and 8 to 11 GiB of disk |
+
+One more run ended after seven minutes, when its client's disk was filled by two chips at once.
 
 - **The first run was killed for memory** after 25 minutes, on six hosts of which four were two thirds empty. Each host was sent as many compilers as the next, so they piled up on the slowest. Now a child goes where
   the last one ended ([vacated.go](../internal/kernel/proc/vacated.go)).
-- **A host was lost** in the last run, not on purpose, and two of its kernels replayed for over two minutes. Their keeper had never finished copying a checkpoint: the network carried less than eight compilers a host
+- **A host was lost** in the last run, not on purpose, and two of its kernels replayed for over two minutes. After the second loss one took over seven. Their keeper had never finished copying a checkpoint: the network carried less than eight compilers a host
   made, and a leader waited only 5 s before it began the next. It now waits for as long as the copy takes at about 5 MB/s. That was not tried on real hosts. On such a network a stall beside a large compiler is tens of seconds at best.
 - **Links took 100 to 300 s for 10 s of computing.** A linker reads its archives in no order, and fetched fewer than three pages a message. Once a sixteenth of a file has come, a fault now brings a megabyte:
   4,416 messages for 20,604, in a link of 208 MB.
 - **Two linkers also wrote their output from afar,** in 17,000 round trips each. They must have been moved after opening it. We could not make that happen again, and it is not mended.
-- **A program that was just built is slow to start on a kernel that has not run it:** 5 s for clang, whose pages come from another host. A test of 300 lines, each a new clang, had not ended after eight minutes.
-  As a job of its own the same tests read clang from the folder, which every host has.
+- **A program that was just built is slow to start on a kernel that has not run it:** 5 s for clang, whose pages come from another host. One test that starts clang hundreds of times had not ended after eight minutes.
+  As a job of its own, which reads clang from the folder, the whole directory took 19 s on one host.
