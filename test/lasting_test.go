@@ -379,3 +379,22 @@ func TestAClientIsKilledWhileItPutsFilesInPlace(t *testing.T) {
 	}
 	expect(t, "the folder", onHost(t, dir, "ls -A | wc -l; cat * | uniq"), "2000\nnew\n")
 }
+
+// The disk that holds a build's log fills up. That is the client's trouble, and the job must not get SIGPIPE for it.
+func TestAJobOutlivesItsFullOutput(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	cmd := on(t, chip, "exec", "sh", "-c", `until test -e /tmp/go; do echo waiting; sleep 0.05; done; echo done`)
+	full := must(os.OpenFile("/dev/full", os.O_WRONLY, 0))(t)
+	defer full.Close()
+	var said strings.Builder
+	cmd.Stdout, cmd.Stderr = full, &said
+	if _ = cmd.Run(); cmd.ProcessState.ExitCode() != 125 || !strings.Contains(said.String(), "no space left") {
+		t.Fatalf("the client ended with %v, and said %q", cmd.ProcessState, &said)
+	}
+	id := awaitJob(t, chip, "running")
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	if out := begin(t, on(t, chip, "attach", id)).ends(0); !strings.HasPrefix(out, "waiting\n") || !strings.HasSuffix(out, "done\n") {
+		t.Errorf("the job's output is %q", out)
+	}
+}

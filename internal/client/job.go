@@ -113,7 +113,7 @@ type Result struct {
 }
 
 // Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then nothing is
-// copied back, and a job that is not Lasting is killed. Only the failure of a stream lets it run on, and is told afterwards.
+// copied back, and a job that is not Lasting is killed. Only the failure of a stream lets such a job run on, and is told afterwards.
 func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	failed := Result{Status: message.Failure}
 	s, err := newSession(c, job)

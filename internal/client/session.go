@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"syscall"
 	"time"
 
@@ -406,7 +405,7 @@ func (s *session) flush(ctx context.Context) (whole bool, _ error) {
 		case <-s.silence():
 			return false, nil
 		}
-		switch left := errors.Is(out.err, syscall.EPIPE) || errors.Is(out.err, io.ErrClosedPipe); {
+		switch left := readerLeft(out.err); {
 		case left && s.stranger: // as after `attach | head`, which should not cost the job anything
 			s.result.Status = 128 + int(syscall.SIGPIPE)
 			return false, nil

@@ -24,9 +24,7 @@ func (s *session) startStreams(ctx context.Context) {
 	if !s.job.Detach { // whose job's input waits for the next client
 		go s.input.run(ctx, s.job.Stdin)
 	}
-	if s.stranger {
-		s.broken = make(chan struct{}, 1)
-	}
+	s.broken = make(chan struct{}, 1)
 	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, s.job.Stdout)
 	if s.outputs[message.Stderr] = s.outputs[message.Stdout]; !s.inOrder() {
 		s.outputs[message.Stderr] = s.startOutput(ctx, message.Stderr, s.job.Stderr)
@@ -165,7 +163,7 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 		defer close(out.done)
 		switch out.err = out.copy(ctx, &s.link, w); {
 		case out.err == nil:
-		case s.stranger:
+		case s.stranger, s.start.Lasting && !readerLeft(out.err): // a full disk here must not cost the job its life
 			nudge(s.broken)
 		default:
 			out.broken.Store(true)
@@ -173,6 +171,11 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 		}
 	}()
 	return out
+}
+
+// readerLeft tells a reader who has had enough from an output that has failed.
+func readerLeft(err error) bool {
+	return errors.Is(err, syscall.EPIPE) || errors.Is(err, io.ErrClosedPipe)
 }
 
 func (out *output) add(d message.Data) {
