@@ -281,6 +281,22 @@ CASE(holes_of_a_mapped_file_take_no_blocks) {
     CHECK_EQ(blocks_of(fd), 4);
 }
 
+static void store_to_pages(volatile char *p, int first, int end) {
+    for (int i = first; i < end; i++) p[i * PAGE] = 1;
+}
+
+CASE(holes_after_a_run_of_stores_take_no_blocks) {
+    int fd = OK(memfd_create("", 0));
+    OK(ftruncate(fd, 1000 * PAGE));
+    char *p = (char *)OK(mmap(NULL, 1000 * PAGE, PROT_WRITE, MAP_SHARED, fd, 0));
+    EXITS(CHILD(1, store_to_pages(p, 0, 20); CHECK_EQ(blocks_of(fd), 20); store_to_pages(p, 20, 22)), 0);
+    CHECK_EQ(blocks_of(fd), 22);
+    EXITS(CHILD(2, store_to_pages(p, 500, 510)), 0);
+    CHECK_EQ(blocks_of(fd), 32);
+    CHECK_EQ(pwrite(fd, "x", 1, 900 * PAGE), 1);
+    CHECK_EQ(blocks_of(fd), 33);
+}
+
 CASE(fallocate_takes_blocks) {
     int fd = OK(memfd_create("", 0));
     OK(ftruncate(fd, 100 * PAGE));

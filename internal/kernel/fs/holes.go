@@ -60,6 +60,6 @@ func (in *inode) countHoles() {
 		return
 	}
 	if in.Storing = in.Storing || in.Mapped && in.object.Shared(); !in.Storing {
-		in.Holes = in.object.Holes(false)
+		in.Holes = in.object.Holes()
 	}
 }

@@ -54,10 +54,10 @@ func (in *inode) collectStores(t *node.Task, ask *node.Ask) error {
 	if !in.Storing {
 		return nil
 	}
-	at, err := in.object.Protect(t, ask)
+	stores, err := in.object.Protect(t, ask)
 	if err == nil {
-		in.noteStores(at)
-		in.Holes = in.object.Holes(true)
+		in.noteStores(stores.Last)
+		in.Holes = stores.Holes
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 // Invariant: a kernel that has a time of a store is the home or one of its storers. A page that leaves its owner
 // takes the time along, so that a kernel may forget a file of which it has no page.
 
-func init() { codec.Register((*cleanPages)(nil), storeGrant{}) }
+func init() { codec.Register((*cleanPages)(nil), storeGrant{}, Stores{}) }
 
 // noteStore goes before a store to a file's page that this kernel owns.
 func (o *Object) noteStore(index uint64) {
@@ -67,10 +67,16 @@ func (g storeGrant) Install(n *node.Node) {
 	}
 }
 
-// Protect stops the stores to a file on every kernel, and returns the time of the last one since it was last called,
-// or 0. It is called at the home, and neither Unprotect nor GrantStores may be until it has returned that.
-func (o *Object) Protect(t *node.Task, ask *node.Ask) (int64, error) {
-	return node.Do[int64](t, ask, o.id.home, &cleanPages{Object: o.id, Pages: everything, Protect: true})
+// Stores are what the stores to a file have left.
+type Stores struct {
+	Last  int64 // the time of the last one since Protect was last called, or 0
+	Holes int64 // as Object.Holes, with the empty pages that other kernels own
+}
+
+// Protect stops the stores to a file on every kernel.
+// It is called at the home, and neither Unprotect nor GrantStores may be until it has returned that.
+func (o *Object) Protect(t *node.Task, ask *node.Ask) (Stores, error) {
+	return node.Do[Stores](t, ask, o.id.home, &cleanPages{Object: o.id, Pages: everything, Protect: true})
 }
 
 // TakeStoreTime is Protect for a file that is not Shared and is mapped nowhere.
@@ -82,7 +88,7 @@ func (o *Object) TakeStoreTime() int64 {
 }
 
 // cleanPages makes the next store to each of some pages fault. It is served at a file's home, which passes it on to
-// the storers. With Protect it answers with the time of the last store.
+// the storers. With Protect it answers with Stores, of which only the home counts the holes.
 type cleanPages struct {
 	Object  ObjectID
 	Pages   span
@@ -92,6 +98,7 @@ type cleanPages struct {
 	cleaned  bool
 	storers  node.Set
 	round    node.Round
+	count    holeCount
 }
 
 func (r *cleanPages) Serve(t *node.Task) (any, error) {
@@ -113,13 +120,21 @@ func (r *cleanPages) Serve(t *node.Task) (any, error) {
 	if err := r.round.Wait(); err != nil || o == nil || !r.Protect {
 		return nil, err
 	}
-	last := o.TakeStoreTime()
+	var stores Stores
+	if o.atHome() {
+		holes, err := r.count.step(t, o)
+		if err != nil {
+			return nil, err
+		}
+		stores.Holes = holes
+	}
+	stores.Last = o.TakeStoreTime()
 	for i := range r.round.Len() {
 		answer, _ := r.round.Answer(i)
-		at, _ := answer.(int64)
-		last = max(last, at)
+		theirs, _ := answer.(Stores)
+		stores.Last = max(stores.Last, theirs.Last)
 	}
-	return last, nil
+	return stores, nil
 }
 
 // awaitPins lets a store that has just been allowed happen first. Otherwise a loop of stat could starve it.
