@@ -28,6 +28,10 @@ A create that was checked just before a `chmod` of its directory could at first 
 whoever made the `chmod` could then look twice, and find the name only the second time (`TestNoNameChangesAfterTheChmodThatForbidsIt`). Now the recall of the mode waits for
 the calls that rely on it, which costs no message. Having the shard compare modes was the other way. It does not cover a rename that has left one directory and not yet reached the other.
 
+A `chown` of a file in a sticky directory raced with its removal in the same way (`TestNoNameGoesAfterTheChownThatForbidsIt`). As we read Linux, it checks the owner before it locks the file, so
+a `stat` can see this there too, but a listing cannot. The file's owner is now granted and relied on as a directory's is. That can cost a user one more round trip, for a file that was made on another kernel.
+Having the recall of all the attributes wait would have cost none, but the removal needs the inode's turn to drop its link, and that recall holds it.
+
 ## What it costs
 The host had no counters and a load of 60, so these are instructions under valgrind, before (4702047) and after (fcd7b8a), for root.
 

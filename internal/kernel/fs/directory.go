@@ -2,7 +2,6 @@ package fs
 
 import (
 	"rookery/internal/codec"
-	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
 )
 
@@ -41,8 +40,6 @@ type directoryState struct {
 	// subdirs is the sum of what the shards have told. It may be below zero until all have, for a directory that was
 	// counted at one shard may be removed at another. Links must not follow it there: none means removed.
 	subdirs int32
-	// ownership lists those who have been granted the mode and the owner alone (ownership.go).
-	ownership coherence.Line
 }
 
 // collect brings the attributes up to date with every change that has returned.

@@ -76,6 +76,8 @@ type inode struct {
 	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
 	xattrs    *xattrs
+	// owners lists those who have been granted the ownership alone (ownership.go). It is nil while it is unused.
+	owners *coherence.Line
 
 	opens   int32    // on this kernel
 	users   node.Set // other kernels that have it open, and may have no grant
@@ -170,7 +172,7 @@ func (s *state) failTurn(t *node.Task, name node.Name, in *inode, err error) err
 // whether their holders have it open.
 func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 	switch {
-	case in.Links > 0 || in.kept || in.opens > 0 || len(in.users) > 0 || in.line.Busy():
+	case in.Links > 0 || in.kept || in.opens > 0 || len(in.users) > 0 || in.line.Busy() || in.ownershipBusy():
 	case len(in.line.Holders()) > 0:
 		n.Spawn(&update{File: Ref{Inode: name}, Edit: dropAllLinks{}})
 	default:
@@ -179,9 +181,6 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 		}
 		if in.xattrs != nil {
 			caps.Unreserve(n, in.xattrs.bytes)
-		}
-		if in.directory != nil {
-			in.directory.ownership.Abandon()
 		}
 		s.inodes.Delete(name)
 	}

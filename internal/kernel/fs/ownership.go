@@ -9,7 +9,8 @@ import (
 
 // A walk for any user but root needs the mode and the owner of each directory on its way. They are among its attributes,
 // but those change with every name that is made, and to read them polls every shard. So these are granted by themselves,
-// on a line of their own, and only a chmod or a chown recalls them.
+// on a line of their own, and only a chmod or a chown recalls them. The owner of any other file is granted so to whoever
+// would take its name from a sticky directory.
 
 func init() { codec.Register(fetchOwnership{}, grantOwnership{}, recallOwnership{}, cred.File{}) }
 
@@ -25,74 +26,87 @@ func (a *Attributes) ownership() cred.File {
 
 func (a *Attributes) setOwnership(f cred.File) { a.Mode, a.UID, a.GID = f.Mode, f.UID, f.GID }
 
-// directoryOwnership is for a writable directory. It may return ErrWait.
-func (s *state) directoryOwnership(t *node.Task, dir Ref) (cred.File, error) {
-	if dir.Inode.Home == t.Node.ID {
-		if in := s.inodes.Look(dir.Inode); in != nil && in.directory.ownership.Busy() {
-			return cred.File{}, t.Fetch(dir.Inode.Home, fetchOwnership{dir})
-		} else if a, _ := s.peekAttributes(t.Node, directory(dir)); a.Mode != 0 {
-			return a.ownership(), nil
-		} else if in, err := s.inode(t.Node, dir); err == nil {
-			return in.ownership(), nil
+// grantedOwnership leaves out, for any file but a directory, all that a sticky directory does not look at.
+func (a *Attributes) grantedOwnership() cred.File {
+	if a.Mode&abi.S_IFMT == abi.S_IFDIR {
+		return a.ownership()
+	}
+	return cred.File{Owner: cred.Owner{UID: a.UID}}
+}
+
+// ownershipOf is for a file of a writable volume. It may return ErrWait.
+func (s *state) ownershipOf(t *node.Task, file Ref) (cred.File, error) {
+	if file.Inode.Home == t.Node.ID {
+		if in := s.inodes.Look(file.Inode); in != nil && in.ownershipBusy() {
+			return cred.File{}, t.Fetch(file.Inode.Home, fetchOwnership{file})
+		} else if a, _ := s.peekAttributes(t.Node, Node{Ref: file}); a.Mode != 0 {
+			return a.grantedOwnership(), nil
+		} else if in, err := s.inode(t.Node, file); err == nil {
+			return in.grantedOwnership(), nil
 		}
 		return removedDirectory, nil
 	}
-	if file, granted := s.ownerships[dir.Inode]; granted {
-		return file, nil
+	if ownership, granted := s.ownerships[file.Inode]; granted {
+		return ownership, nil
 	}
-	return cred.File{}, t.Fetch(dir.Inode.Home, fetchOwnership{dir})
+	return cred.File{}, t.Fetch(file.Inode.Home, fetchOwnership{file})
 }
 
-type fetchOwnership struct{ Dir Ref }
+func (in *inode) ownershipBusy() bool { return in.owners != nil && in.owners.Busy() }
 
-// Serve grants a removed directory for good, since its name is never used again.
+type fetchOwnership struct{ File Ref }
+
+// Serve grants a removed file for good, since its name is never used again.
 func (r fetchOwnership) Serve(t *node.Task) (any, error) {
-	in, err := part.Of(t.Node).inode(t.Node, r.Dir)
+	s := part.Of(t.Node)
+	in, err := s.inode(t.Node, r.File)
 	if err != nil {
-		return grantOwnership{r.Dir.Inode, removedDirectory}, nil
+		return grantOwnership{r.File.Inode, removedDirectory}, nil
 	}
-	if err := in.directory.ownership.Grant(t); err != nil {
+	waited := in.ownershipBusy()
+	if err := allocate(&in.owners).Grant(t); err != nil {
 		return nil, err
 	}
-	return grantOwnership{r.Dir.Inode, in.ownership()}, nil
+	grant := grantOwnership{r.File.Inode, in.grantedOwnership()}
+	if in.endOwnershipTurn(t); waited {
+		s.reap(t.Node, r.File.Inode, in)
+	}
+	return grant, nil
 }
 
 type grantOwnership struct {
-	Dir  node.Name
-	File cred.File
+	Inode node.Name
+	File  cred.File
 }
 
 func (g grantOwnership) Install(n *node.Node) {
-	if g.Dir.Home == n.ID {
+	if g.Inode.Home == n.ID {
 		return // it has only waited for a change
 	}
 	s := part.Of(n)
 	if len(s.ownerships) >= ownershipLimit {
 		clear(s.ownerships)
 	}
-	s.ownerships[g.Dir] = g.File
+	s.ownerships[g.Inode] = g.File
 }
 
-type recallOwnership struct{ Dir node.Name }
+type recallOwnership struct{ Inode node.Name }
 
 func (r recallOwnership) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
-	delete(s.ownerships, r.Dir)
-	return nil, s.awaitReliant(t, r.Dir)
+	delete(s.ownerships, r.Inode)
+	return nil, s.awaitReliant(t, r.Inode)
 }
 
-// recallOwnership comes before the inode's turn, which the calls that it waits for may need. The inode is held open
+// recallOwnership comes before the inode's turn, which the calls that it waits for may need. The inode is not reaped
 // until endOwnershipTurn.
 func (r *update) recallOwnership(t *node.Task, in *inode) error {
-	if in.directory == nil {
-		return nil
-	}
 	switch r.Edit.(type) {
 	case SetMode, SetOwner:
-		if !in.directory.ownership.Queued(t) {
-			in.opens++
+		if _, chmod := r.Edit.(SetMode); chmod && in.directory == nil {
+			return nil
 		}
-		if err := in.directory.ownership.Change(t, recallOwnership{r.File.Inode}); err != nil {
+		if err := allocate(&in.owners).Change(t, recallOwnership{r.File.Inode}); err != nil {
 			return err
 		}
 		return part.Of(t.Node).awaitReliant(t, r.File.Inode)
@@ -101,9 +115,11 @@ func (r *update) recallOwnership(t *node.Task, in *inode) error {
 }
 
 func (in *inode) endOwnershipTurn(t *node.Task) {
-	if in.directory != nil && in.directory.ownership.Queued(t) {
-		in.directory.ownership.Unlock(t)
-		in.opens--
+	if in.owners == nil {
+		return
+	}
+	if in.owners.Unlock(t); in.owners.Unused() {
+		in.owners = nil
 	}
 }
 

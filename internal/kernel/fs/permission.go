@@ -20,7 +20,7 @@ type checks struct {
 	file, directory, anyRemoval, sticky, removal verdict
 	// removed is what the name stood for, if removal depends on that.
 	removed *Node
-	// premises are the directories that the verdicts on a change went by (reliance.go).
+	// premises are the files that the verdicts on a change went by (reliance.go).
 	premises []premise
 
 	ask    node.Ask
@@ -98,7 +98,7 @@ func (p *Path) permitChange(t *node.Task, dir Ref, access uint32) error {
 	if !dir.Volume.writable() {
 		return p.permit(t, directory(dir), access, wantName)
 	}
-	file, err := p.premise(t, dir)
+	file, err := p.premise(t, directory(dir))
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (p *Path) ownership(t *node.Task, f Node, w want) (cred.File, error) {
 		a := s.imageAttributes(t.Node, f.Ref)
 		return a.ownership(), nil
 	case f.Type == abi.S_IFDIR && f.Volume.writable():
-		return s.directoryOwnership(t, f.Ref)
+		return s.ownershipOf(t, f.Ref)
 	default:
 		a, err := s.acquire(t, &p.checks().ask, f, max(w, wantAttributes))
 		return a.ownership(), err
@@ -165,7 +165,7 @@ func (p *Path) unbound() bool {
 func (p *Path) mayRemoveAny(t *node.Task) (bool, error) {
 	c := p.caller.Credentials
 	err := p.checks().anyRemoval.of(func() error {
-		dir, err := p.premise(t, p.dir)
+		dir, err := p.premise(t, directory(p.dir))
 		if err == nil && (c.Permit(dir, abi.W_OK|abi.X_OK) != nil || c.BoundBySticky(dir)) {
 			return abi.EPERM
 		}
@@ -214,7 +214,7 @@ func (p *Path) mayDisplace(t *node.Task, f Node) error {
 	}
 	c := p.caller.Credentials
 	err := p.checks().sticky.of(func() error {
-		dir, err := p.premise(t, p.dir)
+		dir, err := p.premise(t, directory(p.dir))
 		if err == nil && c.BoundBySticky(dir) {
 			return abi.EPERM
 		}
@@ -224,7 +224,7 @@ func (p *Path) mayDisplace(t *node.Task, f Node) error {
 		return err
 	}
 	return p.checks().removal.of(func() error {
-		file, err := p.ownership(t, f, wantAttributes)
+		file, err := p.premise(t, f)
 		if err == nil && !c.Owns(file) {
 			return abi.EPERM
 		}

@@ -103,3 +103,48 @@ func TestNoNameChangesAfterTheChmodThatForbidsIt(t *testing.T) {
 		}
 	}
 }
+
+// Once a file in a sticky directory is Bob's, Ann's removal of it has happened or never will. Linux lets a stat slip in
+// between, but not a listing, which takes the directory's lock.
+func TestNoNameGoesAfterTheChownThatForbidsIt(t *testing.T) {
+	for seed := range uint64(1000) {
+		c, random := newChip(t, 5, nil, nil), rand.New(rand.NewPCG(seed, 0))
+		hers := func(name string) *Path { return c.path("/tmp/" + name).as(ann) }
+		c.must(node.ID(seed/5%5), hers("file").creating())
+		c.must(node.ID(seed/5%5), hers("dir").mkdir())
+		c.must(2, hers("other").creating())
+		race := []struct {
+			change  action
+			watched string
+		}{
+			{hers("file").removing(false), "/tmp/file"},
+			{hers("file").renaming(hers("new"), 0), "/tmp/file"},
+			{hers("other").renaming(hers("file"), 0), "/tmp/file"},
+			{hers("dir").removing(true), "/tmp/dir"},
+			{hers("dir").renaming(hers("new"), 0), "/tmp/dir"},
+		}[seed%5]
+		give := c.path(race.watched).editing(SetOwner{Owner: cred.Owner{UID: bob, GID: bob}})
+		look, given, seen := step(c.path(race.watched).Stat), false, false
+		isBobs := func(stat any, err error) bool { return err == nil && stat.(abi.Stat).UID == bob }
+		actions := []action{race.change, func(t *node.Task, ask *node.Ask) (any, error) {
+			if !given {
+				if _, err := give(t, ask); err != nil {
+					return nil, err
+				}
+				given = true
+			}
+			stat, err := look(t, ask)
+			seen = isBobs(stat, err)
+			return nil, err
+		}}
+		c.race(random, 5, func(int) (next action) {
+			if len(actions) > 0 {
+				next, actions = actions[0], actions[1:]
+			}
+			return next
+		}, func(int, *nodetest.Call) {})
+		if seen && !isBobs(c.try(0, step(c.path(race.watched).Stat))) {
+			t.Errorf("seed %d: %s was Bob's after the chown, and then Ann took it", seed, race.watched)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package fs
 import (
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
@@ -11,27 +12,36 @@ import (
 // checks and the shard changes. So the call relies on its grants (ownership.go) until it has its answer, and their recall waits for that.
 //
 // Invariant: a directory's mode and owner do not change between the last check of a call and its change of a name.
-// A call that relies on anything asks for no such grant, and a chmod holds nothing else while it waits. So neither waits for ever.
+// Nor does the owner of a file whose name it takes from a sticky directory.
+// A call that relies on anything asks for no such grant, and a chmod or a chown holds nothing else while it waits. So neither waits for ever.
 
-// A premise is what a directory was like when a verdict was given.
+// A premise is what a directory, or a file in a sticky one, was like when a verdict was given.
 type premise struct {
-	dir  Ref
+	ref  Ref
 	file cred.File
 }
 
-// reliance counts the calls on this kernel that rely on a directory, and has the recalls that wait for them.
+// reliance counts the calls on this kernel that rely on a file, and has the recalls that wait for them.
 type reliance struct {
 	calls   int
 	recalls node.Queue
 }
 
 // premise is ownership, for a verdict on a change of a name.
-func (p *Path) premise(t *node.Task, dir Ref) (cred.File, error) {
-	file, err := p.ownership(t, directory(dir), wantName)
-	if c, seen := p.checks(), (premise{dir, file}); err == nil && dir.Volume.writable() && !slices.Contains(c.premises, seen) {
+func (p *Path) premise(t *node.Task, f Node) (cred.File, error) {
+	if !f.Volume.writable() {
+		return p.ownership(t, f, wantName)
+	}
+	file, err := part.Of(t.Node).ownershipOf(t, f.Ref)
+	if err != nil {
+		return file, err
+	} else if file == removedDirectory && f.Type != abi.S_IFDIR {
+		return file, abi.ESTALE
+	}
+	if c, seen := p.checks(), (premise{f.Ref, file}); !slices.Contains(c.premises, seen) {
 		c.premises = append(c.premises, seen)
 	}
-	return file, err
+	return file, nil
 }
 
 // rely has check give its verdicts on the paths, and again if their premises have changed meanwhile. Once it has
@@ -50,10 +60,10 @@ func (p *Path) rely(t *node.Task, to *Path, check func() error) error {
 			return err
 		case hold:
 			for _, on := range premises {
-				if s.reliances[on.dir.Inode] == nil {
-					s.reliances[on.dir.Inode] = new(reliance)
+				if s.reliances[on.ref.Inode] == nil {
+					s.reliances[on.ref.Inode] = new(reliance)
 				}
-				s.reliances[on.dir.Inode].calls++
+				s.reliances[on.ref.Inode].calls++
 			}
 			p.more.reliesOn = premises
 			return nil
@@ -66,7 +76,7 @@ func (p *Path) rely(t *node.Task, to *Path, check func() error) error {
 
 func (s *state) stillHold(t *node.Task, premises []premise) (bool, error) {
 	for _, on := range premises {
-		if file, err := s.directoryOwnership(t, on.dir); err != nil || file != on.file {
+		if file, err := s.ownershipOf(t, on.ref); err != nil || file != on.file {
 			return false, err
 		}
 	}
@@ -80,9 +90,9 @@ func (p *Path) stopRelying(n *node.Node, err error) error {
 	}
 	s := part.Of(n)
 	for _, on := range p.more.reliesOn {
-		r := s.reliances[on.dir.Inode]
+		r := s.reliances[on.ref.Inode]
 		if r.calls--; r.calls == 0 {
-			delete(s.reliances, on.dir.Inode)
+			delete(s.reliances, on.ref.Inode)
 			r.recalls.WakeAll()
 		}
 	}
@@ -90,9 +100,9 @@ func (p *Path) stopRelying(n *node.Node, err error) error {
 	return err
 }
 
-// awaitReliant returns nil once no call on this kernel relies on a directory.
-func (s *state) awaitReliant(t *node.Task, dir node.Name) error {
-	if r := s.reliances[dir]; r != nil {
+// awaitReliant returns nil once no call on this kernel relies on a file.
+func (s *state) awaitReliant(t *node.Task, file node.Name) error {
+	if r := s.reliances[file]; r != nil {
 		return r.recalls.Wait(t)
 	}
 	return nil

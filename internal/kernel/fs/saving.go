@@ -13,7 +13,7 @@ import (
 // Inodes, shards and slots are on shelves, so that a checkpoint writes only those that have changed.
 
 func (in *inode) Settled() bool {
-	return !in.line.Busy() && (in.directory == nil || !in.directory.ownership.Busy())
+	return !in.line.Busy() && !in.ownershipBusy()
 }
 
 func (sl *slot) Settled() bool { return sl.claims == 0 && sl.loan == nil && !sl.line.Busy() }

@@ -33,7 +33,7 @@ type state struct {
 	views        map[node.Name]*view // by directory
 	viewWeight   int
 	attributes   map[node.Name]Attributes
-	ownerships   map[node.Name]cred.File // of directories
+	ownerships   map[node.Name]cred.File // see ownership.go
 	contents     map[node.Name][]byte
 	contentBytes int
 	// asking counts the requests under way whose answers may be grants.
@@ -42,7 +42,7 @@ type state struct {
 	scan     scan
 
 	borrowed  map[lender]*borrowed
-	reliances map[node.Name]*reliance // by directory
+	reliances map[node.Name]*reliance // by what is relied on
 
 	// uses are the files of other kernels that are open here.
 	uses map[node.Name]use
