@@ -86,6 +86,8 @@ Shed pages still count against the chip's memory: otherwise a refusal would depe
 
 **Wrong guesses.** A `cp` was never saved at all, since it wrote faster than the rule of a quarter allowed; but new pages of files must be saved some time, so waiting for a cheaper moment gains nothing.
 And text packs to half word by word, which passed for good, where S2 makes it a fifth. Two readers of a frame's bytes were missed, so the field is now out of their way, and the simulator sheds at every checkpoint.
+Sweeping at every checkpoint and trim shed what had been read a second ago: `bench toolchains --parts git-grep,git-status --kernels 1` brought back 435,000 pages. Now a sweep waits for 10 s or 512 MiB more, and all goes only after 15 s of idleness.
+That run brought back none up to its last sweep, and fewer than 20,000 in all (293,000 with a bound of 128 MiB), but held up to 1.1 GiB of files. The `cp` below was measured before this, and will peak higher.
 
 On the default chip, on a busy host of 32 cores, one `cp -r` wrote 20,860 MiB in 44,933 files in 29 s, and `diff -r` found them equal in 50 s. The chip's memory peaked at 5,704 MiB, and was 2,734 at rest, which is records.
 Its disk was 11,950 MiB, and 16,015 after the `diff`, since each checkpoint names every page again. Those files are text that compresses to a fifth. Files that do not compress take three times their size.

@@ -162,7 +162,7 @@ func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
 
 // Trim gives spare memory back to the host. It changes nothing else.
 func (k *Kernel) Trim() {
-	k.memory.ShedAll()
+	k.memory.ShedUnused()
 	k.node.Core.Trim()
 }
 
@@ -171,6 +171,9 @@ func (k *Kernel) Shed(archive machine.Archive) {
 	k.archive = archive
 	k.memory.Shed(archive)
 }
+
+// ShedAll implements machine.Shedder.
+func (k *Kernel) ShedAll() { k.memory.ShedAll() }
 
 // Close implements machine.Machine.
 func (k *Kernel) Close() { k.node.Core.Close() }

@@ -108,6 +108,8 @@ type Shedder interface {
 	// Shed may follow a Save, or come before Load. Until the next Shed, the archive has the blocks of that checkpoint, so the
 	// machine may leave them out of the host's memory. It changes nothing else.
 	Shed(a Archive)
+	// ShedAll leaves out all that it can, even what was used last. It comes before Trim, when the machine has long been idle.
+	ShedAll()
 }
 
 // An Archive reads the blocks of a checkpoint. It panics if the disk has failed.

@@ -48,12 +48,14 @@ type Engine struct {
 	ordered              *archive // of the last checkpoint that was ordered, which the engine is to close
 	stalled              bool     // Work has found nothing to do, and nothing has changed since
 	trimWanted, dropped  bool
+	shedWanted           bool // with that trim
 	deferred             bool // see Defer
 }
 
 // job is a committed window, or else a call of Trim, RunUrgent or Run.
 type job struct {
 	trim, onlyUrgent bool
+	shed             bool // ShedAll comes before Trim
 	early            bool // the window has yet to commit
 	window           *Window
 	inputs           []machine.Input
@@ -196,6 +198,9 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	case next.window != nil:
 		e.apply(next)
 	case next.trim:
+		if s, ok := e.machine.(machine.Shedder); ok && next.shed {
+			s.ShedAll()
+		}
 		e.machine.Trim()
 		e.inspect()
 	default:
@@ -233,7 +238,7 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 			return next, 0, TooLong
 		}
 		e.trimWanted = false
-		return job{trim: true}, 0, Worked
+		return job{trim: true, shed: e.shedWanted}, 0, Worked
 	case !runs && len(e.queue) == 0:
 		e.stalled = true
 		return next, 0, Stalled
@@ -418,9 +423,10 @@ func (e *Engine) collect(spare []output) ([]output, progress) {
 	return mail, e.published
 }
 
-func (e *Engine) trim() {
+func (e *Engine) trim(shed bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.shedWanted = shed || e.shedWanted && e.trimWanted
 	e.trimWanted, e.stalled = true, false
 }
 

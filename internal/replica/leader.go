@@ -102,8 +102,9 @@ func (l *leader) step() {
 		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)
 	}
 	l.maybePropose()
-	if l.trimmer.due(l.n, &l.progress, l.windows.proposedAt) {
-		l.engine.trim()
+	shed := l.trimmer.shedDue(l.n, &l.progress, l.windows.proposedAt)
+	if l.trimmer.due(l.n, &l.progress, l.windows.proposedAt) || shed {
+		l.engine.trim(shed)
 	}
 	l.windows.listen(l.blocked())
 	if l.tracker.step(l.progress.idle && !l.progress.hints.Paced) {

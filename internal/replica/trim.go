@@ -6,6 +6,8 @@ const (
 	// A kernel that has worked for trimWork is trimmed when it has been idle for trimAfter.
 	trimWork  = 10 * millisecond
 	trimAfter = 5 * second
+	// It keeps the files that it used last until it has been idle for shedAfter, since they are dearer still to get back.
+	shedAfter = 15 * second
 	// One that has muchSpare is trimmed if it has worked for less than a quarter of a spareTime: it is idle, or waits for a turn.
 	muchSpare = 64 << 20
 	spareTime = 400 * millisecond
@@ -13,9 +15,18 @@ const (
 
 // trimmer decides when a leader's machine is trimmed.
 type trimmer struct {
-	worked int64 // progress.worked at the last Trim
+	worked       int64 // progress.worked at the last Trim
+	workedAtShed int64 // and at the last ShedAll
 	// While there is muchSpare, the present spareTime ends at judgeAt, and began with progress.spent at spent.
 	judgeAt, spent int64
+}
+
+func (t *trimmer) shedDue(n *Node, p *progress, lastWindow int64) bool {
+	due := p.idle && p.worked > t.workedAtShed+trimWork && n.reached(lastWindow+shedAfter)
+	if due {
+		t.workedAtShed = p.worked
+	}
+	return due
 }
 
 func (t *trimmer) due(n *Node, p *progress, lastWindow int64) bool {

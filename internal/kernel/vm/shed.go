@@ -2,6 +2,7 @@ package vm
 
 import (
 	"slices"
+	"time"
 
 	"rookery/internal/machine"
 )
@@ -11,6 +12,13 @@ import (
 // other. A shed page still counts against the allowance, since when checkpoints are taken must decide nothing.
 //
 // Invariant: a frame that has no Bytes is saved, belongs to a file, and is in no TLB. Every other frame of a file is in Memory.resident.
+
+// A sweep sheds the pages that have not been used since the one before. Checkpoints may be milliseconds apart, so it waits
+// until sweepEvery has passed, or until sweepGrowth pages have been added, as when a large tree is copied.
+const (
+	sweepEvery  = int64(10 * time.Second)
+	sweepGrowth = 512 << 20 / PageSize
+)
 
 var shedsAtOnce bool
 
@@ -39,23 +47,31 @@ func (m *Memory) list(f *frame) {
 	}
 }
 
-// Shed follows a checkpoint, whose blocks archive reads. It sheds the pages that have not been used since the one before.
+// Shed follows a checkpoint, whose blocks archive reads.
 func (m *Memory) Shed(archive machine.Archive) {
 	m.archive = archive
-	if m.shedUnused(); shedsAtOnce {
-		m.shedUnused()
+	m.ShedUnused()
+}
+
+// ShedUnused sweeps, if that is due.
+func (m *Memory) ShedUnused() {
+	due := m.node.Now() >= m.sweptAt+sweepEvery || len(m.resident) >= m.leftBySweep+sweepGrowth
+	if shedsAtOnce {
+		m.ShedAll()
+	} else if due && m.archive != nil {
+		m.sweep()
 	}
 }
 
-// ShedAll is for a kernel that has been idle.
+// ShedAll is for a kernel that has long been idle, so that its clock stands still.
 func (m *Memory) ShedAll() {
 	if m.archive != nil {
-		m.shedUnused()
-		m.shedUnused()
+		m.sweep()
+		m.sweep()
 	}
 }
 
-func (m *Memory) shedUnused() {
+func (m *Memory) sweep() {
 	m.resident = slices.DeleteFunc(m.resident, func(f *frame) bool {
 		if f.file != nil && (f.recent || !f.saved || f.refs > 1 || len(m.viewers[f.file.id]) > 0) {
 			f.recent = false
@@ -66,6 +82,7 @@ func (m *Memory) shedUnused() {
 		}
 		return true
 	})
+	m.sweptAt, m.leftBySweep = m.node.Now(), len(m.resident)
 }
 
 // adoptFrames completes a file that has been loaded.

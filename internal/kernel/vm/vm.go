@@ -50,6 +50,9 @@ type Memory struct {
 	// archive reads the last checkpoint, or is nil. resident has the frames that might be shed, and some that are free (shed.go).
 	archive  machine.Archive `codec:"-"`
 	resident []*frame        `codec:"-"`
+	// The last sweep was at sweptAt, and left so many in resident.
+	sweptAt     int64 `codec:"-"`
+	leftBySweep int   `codec:"-"`
 	// The records that were last freed are used again, since fresh ones are never in the processor's caches.
 	spareMapping *Mapping            `codec:"-"`
 	spareArrays  []*[chunkPages]page `codec:"-"`
