@@ -259,6 +259,41 @@ CASE(limit_of_a_vfork_child_leaves_the_parents_stack) {
     descend(2 * MIB);
 }
 
+static pid_t vfork_and_descend(long room, long depth) {
+    long most = status_kib("VmSize:") * 1024 + room;
+    pid_t pid = vfork();
+    if (pid == 0) {
+        limit(RLIMIT_AS, most);
+        descend(depth);
+        _exit(0);
+    }
+    return pid;
+}
+
+static void *wait_elsewhere(void *arrived) {
+    on_cpu(2);
+    limit(RLIMIT_CORE, 0);
+    *(atomic_int *)arrived = 1;
+    pause();
+    return NULL;
+}
+
+CASE(stack_follows_the_limit_of_a_vfork_child) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    for (int threads = 1; threads <= 2; threads++)
+        EXITS(CHILD(1, {
+            atomic_int arrived = threads == 1;
+            if (!arrived) start_thread(wait_elsewhere, (long)&arrived);
+            AWAIT(arrived);
+            DIES(vfork_and_descend(MIB, 3 * MIB), SIGSEGV);
+            EXITS(vfork_and_descend(3 * MIB, 2 * MIB), 0);
+            descend(6 * MIB);
+            DIES(CHILD(2, descend(9 * MIB)), SIGSEGV);
+            limit(RLIMIT_STACK, 16 * MIB);
+            descend(10 * MIB);
+        }), 0);
+}
+
 CASE(exec_kills_a_program_that_is_over_a_limit) {
     DIES(CHILD(1, limit(RLIMIT_AS, 300 << 10); exec_helper("descend", "0")), SIGSEGV);
     DIES(CHILD(1, limit(RLIMIT_DATA, PAGE); exec_helper("descend", "0")), SIGSEGV);

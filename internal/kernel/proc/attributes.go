@@ -229,9 +229,10 @@ type SetLimit struct {
 	Caller PID
 	By     *cred.Credentials
 
-	lookup lookup
-	old    abi.Rlimit
-	stack  *stackChange
+	lookup  lookup
+	old     abi.Rlimit
+	stack   *stackChange
+	sharers node.Round
 }
 
 // Serve finds the process from any kernel.
@@ -255,6 +256,11 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 	}
 	if r.Resource == abi.RLIMIT_FSIZE {
 		if err := p.prepareSizeLimit(t); err != nil {
+			return nil, err
+		}
+	}
+	if r.Resource == abi.RLIMIT_AS && r.Limit.Cur != abi.RLIM_INFINITY {
+		if err := p.allowSharersGrowth(t, &r.sharers); err != nil {
 			return nil, err
 		}
 	}

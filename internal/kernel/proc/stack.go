@@ -2,6 +2,7 @@ package proc
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
@@ -11,12 +12,43 @@ import (
 // moves its lower end. Under RLIMIT_AS each page has to be asked for, so the stack becomes a mapping that grows down,
 // as it always is on Linux.
 
+func init() { codec.Register(AllowGrowth{}) }
+
+// AllowGrowth is the Edit that makes it worth asking, at a fault, whether a mapping can grow.
+type AllowGrowth struct{}
+
+// Apply implements Edit.
+func (AllowGrowth) Apply(a *Attributes) (uint64, error) {
+	a.MayGrow = true
+	return 0, nil
+}
+
+// allowSharersGrowth comes before RLIMIT_AS shortens the stack. The others that have it, as after vfork, must be able to
+// grow it again under their own limits. It returns ErrWait until all can, including any that they have made meanwhile.
+func (p *Process) allowSharersGrowth(t *node.Task, round *node.Round) error {
+	for round.Wait() == nil {
+		*round = node.Round{}
+		if p.Space.Sole() {
+			return nil
+		}
+		for _, other := range p.table.Processes() {
+			if other != p && other.Space == p.Space && !other.mood.Dying && !other.attributes.MayGrow {
+				round.Ask(t, t.Node.ID, &change{PID: other.PID, Edit: AllowGrowth{}})
+			}
+		}
+		if round.Len() == 0 {
+			return nil
+		}
+	}
+	return node.ErrWait
+}
+
 // A stackChange fits the stack to a limit that has just been set, at the process's home.
 type stackChange struct {
 	space *vm.Space
 	// size is how much is to be mapped, or 0 if the stack is to grow from what it has used.
 	size uint64
-	// sole is false while another process has the stack too, as after vfork. It must not shrink then.
+	// sole is false while another process has the stack too, as after vfork. RLIMIT_STACK must not shrink it then.
 	sole bool
 
 	measure      node.Ask
@@ -31,7 +63,7 @@ func (p *Process) planStack(a *Attributes, resource int) *stackChange {
 		return nil
 	case resource == abi.RLIMIT_STACK:
 		s.size = max(StackSize(limit), vm.PageSize)
-	case resource == abi.RLIMIT_AS && limit != abi.RLIM_INFINITY && s.sole:
+	case resource == abi.RLIMIT_AS && limit != abi.RLIM_INFINITY:
 		a.MayGrow, a.StackGrows = true, true
 	default:
 		return nil
@@ -63,7 +95,7 @@ func (s *stackChange) step(t *node.Task) error {
 func (s *stackChange) plan(used vm.Totals) {
 	bottom, wanted := vm.StackTop-used.StackMapped, vm.StackTop-max(s.size, used.Stack)
 	s.change = &vm.Change{Action: vm.Fill, Mapping: vm.Mapping{Start: wanted, End: bottom, Prot: riscv.Read | riscv.Write}}
-	if wanted > bottom && s.sole {
+	if wanted > bottom && (s.sole || s.size == 0) {
 		s.change = &vm.Change{Action: vm.Unmap, Mapping: vm.Mapping{Start: bottom, End: wanted}}
 	}
 	if s.size == 0 && wanted > bottom {

@@ -2,7 +2,6 @@ package syscalls
 
 import (
 	"rookery/internal/abi"
-	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
@@ -12,7 +11,6 @@ import (
 )
 
 func init() {
-	codec.Register(allowGrowth{})
 	declare(
 		Syscall{Name: "brk", Run: sysBrk},
 		Syscall{Name: "mmap", Run: sysMmap, Changes: true, Gap: "no huge pages"},
@@ -65,7 +63,7 @@ func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
 	if !s.ready {
 		if c.Args[3]&abi.MAP_GROWSDOWN != 0 {
-			if _, err := c.Edit(&s.warn, allowGrowth{}); err != nil {
+			if _, err := c.Edit(&s.warn, proc.AllowGrowth{}); err != nil {
 				return 0, err
 			}
 		}
@@ -80,14 +78,6 @@ func sysMmap(c *Call) (uint64, error) {
 		source.Right.Release(c.Node)
 	}
 	return addr, s.limits.end(c, err)
-}
-
-// allowGrowth is the Edit that makes it worth asking, at a fault, whether a mapping can grow.
-type allowGrowth struct{}
-
-func (allowGrowth) Apply(a *proc.Attributes) (uint64, error) {
-	a.MayGrow = true
-	return 0, nil
 }
 
 func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
