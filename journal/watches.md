@@ -26,6 +26,9 @@ Nobody counts the readers of a file of the image or of a job's folder, which is 
 So a write lease on such a file searches every kernel's open files and processes, and keeps looking as processes arrive (`fs/readers.go`). An exec breaks leases and tells of its open and read by itself, since the loader
 opens files that no call names. A FIFO's capability says that it has a name, so the calls on other pipes still ask nobody.
 
+A mapping of such a file holds no reference to it, or every fork and exit of a compiler would have to count its libraries. It only notes which open file it came from, and the search looks at those notes too.
+One that is made while something is watched does hold a reference, so its close is told at the unmapping.
+
 ## `sysinfo`
 It counted one kernel's memory, because every run of a compiler calls it. Asking all kernels each time would cost 512 messages a call on 256 kernels, and stop a compiler whenever one
 of them is down. Figures that ride on messages would tax every message, and figures that are pushed would wake idle kernels. Now the last kernel surveys the others when it is asked, at

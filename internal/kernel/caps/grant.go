@@ -122,18 +122,19 @@ func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 	case m.write && source.Denied&riscv.Write != 0:
 		return nil, abi.EPERM
 	}
-	return d.mapThrough(t.From, source), nil
+	return d.mapThrough(t.From, source, t.Node.Watching), nil
 }
 
 // mapThrough completes a Source for the kernel that asked, which is given a grant at once.
-func (d *Description) mapThrough(holder node.ID, source vm.Source) mapped {
+// Immutable content keeps its file open only while something is watched, so that the close is told when it is unmapped.
+func (d *Description) mapThrough(holder node.ID, source vm.Source, watching bool) mapped {
 	if !source.Zeros() {
 		source.Path = d.Path()
 	}
 	if !d.Cap.Rights.Has(MayWrite) {
 		source.Denied |= riscv.Write
 	}
-	if !d.Cap.Derived && source.Object == (vm.ObjectID{}) {
+	if !d.Cap.Derived && source.Object == (vm.ObjectID{}) && (!watching || source.Origin == nil) {
 		return mapped{source: source} // nothing to keep alive, and nothing to revoke
 	}
 	if d.Cap.Derived {

@@ -44,11 +44,12 @@ type SetLease struct {
 	readers          readerSearch
 	file             Ref
 	own              caps.Cap
+	open             node.Name
 }
 
 // Apply implements caps.Operation.
 func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
-	_, isRegular := d.File().(*regular)
+	file, isRegular := d.File().(*regular)
 	w := signallingOf(t.Node, watcherName(d.Cap))
 	switch {
 	case op.announce.Len() > 0:
@@ -65,7 +66,7 @@ func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if w.lease.kind != w.lease.target && op.Kind == abi.F_WRLCK {
 		return nil, abi.EAGAIN
 	}
-	op.old, op.file, op.own = w.lease.kind, w.file, d.Cap
+	op.old, op.file, op.own, op.open = w.lease.kind, w.file, d.Cap, file.named(t.Node)
 	if op.old != abi.F_WRLCK { // a weaker one holds only once it is confirmed
 		w.lease.set(op.Kind)
 	}
@@ -99,7 +100,7 @@ func (op *SetLease) confirm(t *node.Task, w *signalling) error {
 // conflicts finds out whether the file is open in a way that the lease forbids. It may return ErrWait.
 func (op *SetLease) conflicts(t *node.Task) (bool, error) {
 	if op.Kind == abi.F_WRLCK && !op.file.readersAreCounted() {
-		err := op.readers.step(t, op.file, op.own)
+		err := op.readers.step(t, origin{op.file, op.open}, op.own)
 		if err == abi.EAGAIN {
 			return true, nil
 		}

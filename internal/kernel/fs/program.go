@@ -108,6 +108,9 @@ func (o *OpenProgram) open(t *node.Task) error {
 		return err
 	}
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
+	if o.Interpreter && !a.hasObject() {
+		source.Origin = origin{File: p.found.Ref}
+	}
 	if t.Node.Watching {
 		o.watched = new(watchedExec)
 		o.watched.report.Used(p.Subject(), abi.IN_OPEN)

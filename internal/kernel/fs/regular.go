@@ -22,8 +22,9 @@ type regular struct {
 	// Once it has moved, the hold is still that of the kernel holder, so that it never lapses on the way.
 	moved   bool
 	holder  node.ID
-	created bool   // by the open
-	access  access // which is counted where the hold is
+	created bool       // by the open
+	access  access     // which is counted where the hold is
+	name    *node.Name // nil until it is mapped or leased (readers.go)
 }
 
 // WasCreated is the Operation of F_CREATED_QUERY. Its answer is a bool.
@@ -135,7 +136,11 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 	if c.State == nil && !c.MayStore {
 		a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
 		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && a.Content != (image.Hash{}) {
-			return f.source(&a), err
+			source := f.source(&a)
+			if !a.hasObject() && !f.opened.readersAreCounted() {
+				source.Origin = origin{f.opened.Ref, f.named(t.Node)}
+			}
+			return source, err
 		}
 	}
 	c.State = true

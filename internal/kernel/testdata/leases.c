@@ -40,6 +40,17 @@ int main(int argc, char **argv) {
     for (int i = 0; i < 20; i++) CHECK_ERR(fcntl(fd, F_SETLEASE, F_WRLCK), EAGAIN);
     end(reader);
 
+    /* A mapping keeps its open file, which conflicts unless it is the lease's own. */
+    int other = OK(open(PROGRAM, O_RDONLY));
+    void *mapped = OK(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, other, 0));
+    OK(close(other));
+    CHECK_ERR(fcntl(fd, F_SETLEASE, F_WRLCK), EAGAIN);
+    reader = CHILD(1, OK(close(fd)); for (int i = 0;; i++) on_cpu(1 + i % 3));
+    OK(munmap(mapped, PAGE));
+    for (int i = 0; i < 20; i++) CHECK_ERR(fcntl(fd, F_SETLEASE, F_WRLCK), EAGAIN);
+    end(reader);
+    OK(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, fd, 0));
+
     OK(fcntl(fd, F_SETLEASE, F_WRLCK));
     int notify = OK(inotify_init1(IN_CLOEXEC));
     OK(inotify_add_watch(notify, PROGRAM, IN_ALL_EVENTS));
@@ -51,6 +62,14 @@ int main(int argc, char **argv) {
     EXITS(runner, 0);
     CHECK_EQ(next_event(notify), IN_OPEN);
     CHECK_EQ(next_event(notify), IN_ACCESS);
+    CHECK_EQ(next_event(notify), IN_CLOSE_NOWRITE);
+
+    other = OK(open(PROGRAM, O_RDONLY));
+    mapped = OK(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, other, 0));
+    OK(close(other));
+    CHECK_EQ(next_event(notify), IN_OPEN);
+    CHECK_EQ(poll(&(struct pollfd){notify, POLLIN}, 1, 50), 0);
+    OK(munmap(mapped, PAGE));
     CHECK_EQ(next_event(notify), IN_CLOSE_NOWRITE);
 
     CHECK_ERR(fcntl(OK(open("/guest", O_RDONLY)), F_SETLEASE, F_WRLCK), EAGAIN); /* this process runs it */

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
@@ -24,6 +26,8 @@ type Source struct {
 	Expected bool
 	// Path is for /proc/PID/maps.
 	Path string
+	// Origin, if it is set, tells the file system which open file Content was mapped from. Its type is registered.
+	Origin any
 
 	// builtin is a page that the kernel itself provides, in place of Content.
 	builtin bool
@@ -82,6 +86,19 @@ func (x *Accessor) SourceAt(addr uint64) (*Source, uint64, error) {
 		return nil, 0, ErrUnmapped
 	}
 	return m.Source, m.Offset + addr - m.Start, x.Space.permit(x.task, m, riscv.Read)
+}
+
+// MapsFrom reports whether the Origin of some mapping that is homed on n passes a test.
+func MapsFrom(n *node.Node, test func(origin any) bool) (found bool) {
+	m := Of(n)
+	for _, name := range m.spaceNames() {
+		for _, a := range m.spaces[name].arenas {
+			n.Ticks += uint64(len(a.mappings))
+			passes := func(m *Mapping) bool { return m.Source != nil && test(m.Source.Origin) }
+			found = found || a.pages.atHome() && slices.ContainsFunc(a.mappings, passes)
+		}
+	}
+	return found
 }
 
 // A Right names a capability. It is a plain comparable value of a registered type, so a copy of it
