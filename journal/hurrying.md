@@ -30,6 +30,34 @@ From about 14 ms on they cannot keep up, so they are always pressed, and each of
   It replaced two guesses in the survival layer at which message was an answer.
 - **Go's heap grows in huge pages.** That had lost twice, at 1 to 2%. With the other costs down, a random half of the instances of one run used 4.7% less CPU than the rest, and 6.5% in another.
 
+## Cores that stood idle
+With all that, builds beside the day reached 2.6 times qemu-user, and three or four cores were idle throughout, though 80 compilers wanted one. So were they on an empty chip. There are as many [turns](sharing-the-host.md)
+as cores, but Linux leaves two of them on one core for a while. These are builds in a row on one chip, in this order. **They got faster as they went,** so only neighbours can be compared.
+
+| turns, and their length | idle cores | seconds beside the day | on an empty chip |
+|---|--:|--:|--:|
+| 32 of 25 ms | 3 to 4 | 27.9, 25.3 | 9.7, 8.3 |
+| 32 of 100 ms, each bound to a core | 1 | 21.7 | 7.4 |
+| 22 of 100 ms | 4 | 24.1 | |
+| 48 of 100 ms (40 on the empty chip) | 1 to 2 | 18.6 | 8.3 |
+| 32 of 100 ms | 2 to 3 | 19.9 | 8.2 |
+| 32 of 100 ms, bound, again | 1 | 16.8 | |
+
+More turns fill the cores too, but gave the empty chip nothing. So turns are bound, and only while some must wait. Pinning whole instances had gained 4%, and been dropped.
+
+## With `power`
+A keeper's sync takes 1.3 ms, but a commit 5 to 7, and the busiest threads then cannot keep up.
+
+| `day` for 12 s with `power` | part made | p99 | `build` against `crash` |
+|---|--:|--:|--:|
+| one window in flight | 97.5% | 5.6 s | 69% |
+| [running ahead](running-ahead.md), as between hosts | 61% | 12.7 s | 82% |
+| *on another machine, with leaders that wait 50 ms before they sync for themselves:* one in flight | 100% | 2.8 s | |
+| running ahead | 97% | 5.3 s | |
+
+The second row was a storm: keepers were 4 ms late, so leaders made 14,000 syncs a second of their own, and the keepers' then took 20 ms. Running ahead makes more windows, and stays off on one host.
+Using it only for kernels that are not paced would probably give builds that 82%. We have not built the recovery to a consistent cut that would let `power` run on posted entries.
+
 ## What lost
 | | result |
 |---|---|

@@ -49,32 +49,5 @@ Tests that want a block device were run with `mount` made to do nothing. That fo
 A reservation with no frames would save the host that memory until it is written, but would have to follow pages to the kernels that map them. We did not build it.
 
 **Wrong guesses.**
-- `sigwait` 6-1 hangs, which looked like a lost signal. Its threads do `n++` with no lock. It hung in ten runs of ten, and passed in ten with an atomic counter. Linux has the same
-  race, but here the store most likely waits for the page after the load has been done.
-- `timer_settime01` looked like one more late timer of CPU time, and still hung when those were mended. Reading a timer on a thread's clock switched it off:
-  in `a, s = s[i], slices.Delete(s, i, i+1)`, Go may make the call before it indexes, and does.
-- Eight tests of how late a sleep ends failed on a new build, and two on the old one just after. Run side by side three times, the old build missed ten and the new one six. It was the host's load.
-
-## With users, and the whole suite
-| system calls | pass under qemu-user | of those, pass here | pass only here |
-|---|--:|--:|--:|
-| a453335 | 764 | 571 | |
-| f5e2159 | 764 | 733 | |
-| with [users](users.md), in another build of the tests | 773 | 738 | 169 |
-| eb30ed6 | 773 | 754 | 184 |
-
-| state | kept | and not |
-|---|---|---|
-| the host name, and `/proc/sys` | for each job, on every kernel, once it is changed | at the anchor alone, which every `uname` would have to ask; nor for the chip, which would let one job rename another's machine |
-| the most memory of a process | as a sum that is taken when a space first loses a page after gaining some | at each fault. `wait4` had given zero, and `getrusage` the present size |
-| a core file | by the dying thread, as an ordinary writer of its job's files | by the client, which a job need not have |
-| a file's holes | as a count in its attributes, which is zero while a mapping may store to it, until `stat` collects the stores | exactly: `tar -S` takes a file with no blocks to be empty, so the count may err only one way |
-
-Tests that want a block device were run with `mount` made to do nothing. That found four wrong errors of `copy_file_range`, and that `st_blocks` counted holes.
-
-**What is left.** `fallocate` reserves nothing. To give it frames would have a linker's output sent and saved as zeros before it is written, and a reservation with no frames
-would have to follow pages to the kernels that map them. We built neither. It refuses only what the whole chip could not hold.
-
-**Wrong guesses.**
 - Giving `mincore` the holes of every file mended `mlock201` and broke `mincore04`, where another process locks them. Only memory with no name shows its holes.
 - `fallocate05` and `06` fill their volume. On a chip with no `--host-memory`, its checkpoints filled the host's disk first.

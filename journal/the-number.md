@@ -45,9 +45,15 @@ A quarter of the workload: 64 kernels on 8 cores. Each is one run, on a virtual 
 **The wrong guess** was that the parts add up. Posted entries should have saved 4 µs and saved about one: a commit that is cheaper is made more often, and each wakes a process whose caches are cold.
 The cost of the day is nearly in proportion to its wake-ups, and only slack, which was not in the plan, brought those down.
 
-## Where it stands
-At full size a change costs 9.8 µs where it cost 20 to 23, and the whole day is made beside builds with a p99 near 110 ms. But builds finish only 1.5 to 2.1 times qemu-user's jobs, and the bar is 3.
-[performance.md](../docs/performance.md) has every run.
+## At full size
+| step, on 32 cores | µs a change | `workday` against qemu-user |
+|---|--:|--:|
+| a453335 | 20 to 23 | under 1 |
+| all of the above | 9.8 | 1.5, 2.1, 2.1 |
+| [slack by how busy the host is](hurrying.md), and huge pages | 8.2; 6.9 with the slack of a full host | 2.6, in one run |
+| and urgent messages, and turns bound to cores | 7.7, 8.0, 7.8 | 3.4, 3.5, 3.8; and 2.4 on another machine |
+
+[performance.md](../docs/performance.md) has every run. What follows was written at the second row.
 
 The quarter misled us: the same code takes 3.7 µs on one 8-core machine and 7.6 on another, where a453335 takes 13.6 and 16.4. We think that what is left is mostly misses in caches, on which those machines differ.
 At full size there are four times as many sockets for each kernel, too, and each is colder. 

@@ -14,3 +14,5 @@ another kernel's for 3.2. A kill is noticed at once, so its stall is all replay.
 
 A standby is a leader with no term. It gets only committed entries, and nothing leaves it before its seat has been elected, so the rules of commitment and their models are unchanged. Both keepers
 stand by, since either may win, and one copy is thrown away. None is begun on an overloaded host, where silence means little and each replay would cause more of it.
+
+Afterwards, in one run each at full size, the longest delay of any call was 1.2 s for a kill, 1.6 for a pause and 2.3 for a cut. Checkpoints had become quicker to load meanwhile, so not all of that is this change's.

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 )
@@ -85,28 +86,47 @@ func TestAFileOfAnotherUserIsKeptForItsWriter(t *testing.T) {
 func TestAMappedFileOnOverlayfsIsKeptForItsWriter(t *testing.T) {
 	for _, c := range displacements {
 		for _, stillMapped := range []bool{true, false} {
-			t.Run(fmt.Sprint(c.job, stillMapped), func(t *testing.T) {
-				root := t.TempDir() // which holds the store too
-				dir := root + "/job"
-				options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,volatile", t.TempDir(), t.TempDir(), t.TempDir())
-				if err := syscall.Mount("overlay", root, "overlay", 0, options); err != nil {
-					t.Skip("mounting: ", err)
-				}
-				defer func() { check(t, syscall.Unmount(root, syscall.MNT_DETACH)) }()
-				shell(t, root, "mkdir -p job/d; echo 0 >job/d/a")
-				f, err := os.OpenFile(dir+"/d/a", os.O_RDWR, 0)
-				check(t, err)
-				mapped, err := syscall.Mmap(int(f.Fd()), 0, 1, syscall.PROT_WRITE, syscall.MAP_SHARED)
-				check(t, errors.Join(err, f.Close()))
-				write, want, wantNotes := func() { mapped[0] = '2'; check(t, syscall.Munmap(mapped)) }, c.kept, 1
-				if !stillMapped {
-					check(t, syscall.Munmap(mapped))
-					write, want, wantNotes = func() {}, c.gone, 0
-				}
-				if got, notes := copyBackUnderAWriter(t, dir, c.job, write); got != want || len(notes) != wantNotes {
-					t.Errorf("there is %q with notes %q, want %q with %d", got, notes, want, wantNotes)
-				}
-			})
+			for _, storeToo := range []bool{true, false} {
+				t.Run(fmt.Sprint(c.job, stillMapped, storeToo), func(t *testing.T) {
+					root := t.TempDir()
+					dir, overlay := root+"/job", root
+					if !storeToo {
+						overlay = dir
+						check(t, os.Mkdir(dir, 0o700))
+					}
+					options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,volatile", t.TempDir(), t.TempDir(), t.TempDir())
+					if err := syscall.Mount("overlay", overlay, "overlay", 0, options); err != nil {
+						t.Skip("mounting: ", err)
+					}
+					defer func() { check(t, syscall.Unmount(overlay, syscall.MNT_DETACH)) }()
+					shell(t, root, "mkdir -p job/d; echo 0 >job/d/a; echo >job/probe")
+					_, seesAll := hostfile.Unused([]string{dir + "/probe"})
+					shell(t, dir, "rm -f probe")
+					f, err := os.OpenFile(dir+"/d/a", os.O_RDWR, 0)
+					check(t, err)
+					mapped, err := syscall.Mmap(int(f.Fd()), 0, 1, syscall.PROT_WRITE, syscall.MAP_SHARED)
+					check(t, errors.Join(err, f.Close()))
+					write, want, wantNotes, wantStored := func() { mapped[0] = '2'; check(t, syscall.Munmap(mapped)) }, c.kept, 1, 0
+					if !stillMapped {
+						check(t, syscall.Munmap(mapped))
+						write = func() {}
+						// Where /proc hides a process, the old file must be kept somewhere.
+						switch {
+						case seesAll:
+							want, wantNotes = c.gone, 0
+						case storeToo:
+							want, wantNotes, wantStored = c.gone, 0, 1
+						default:
+							want = strings.ReplaceAll(c.kept, "=2", "=0")
+						}
+					}
+					got, notes := copyBackUnderAWriter(t, dir, c.job, write)
+					stored, _ := filepath.Glob(root + "/store/[0-9]*/d/a")
+					if got != want || len(notes) != wantNotes || len(stored) != wantStored {
+						t.Errorf("there is %q with notes %q and %q in the store, want %q with %d and %d", got, notes, stored, want, wantNotes, wantStored)
+					}
+				})
+			}
 		}
 	}
 }

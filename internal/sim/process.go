@@ -207,3 +207,17 @@ func (m *timedMachine) Close() {
 		m.Machine.Close()
 	}
 }
+
+var _ machine.Shedder = (*timedMachine)(nil)
+
+func (m *timedMachine) Shed(a machine.Archive) {
+	if s, ok := m.Machine.(machine.Shedder); ok {
+		s.Shed(a)
+	}
+}
+
+func (m *timedMachine) ShedAll() {
+	if s, ok := m.Machine.(machine.Shedder); ok {
+		s.ShedAll()
+	}
+}
