@@ -51,7 +51,7 @@ The cost of the day is nearly in proportion to its wake-ups, and only slack, whi
 | a453335 | 20 to 23 | under 1 |
 | all of the above | 9.8 | 1.5, 2.1, 2.1 |
 | [slack by how busy the host is](hurrying.md), and huge pages | 8.2; 6.9 with the slack of a full host | 2.6, in one run |
-| and urgent messages, and turns bound to cores | 7.7, 8.0, 7.8 | 3.4, 3.5, 3.8; and 2.4 on another machine |
+| and urgent messages, and turns bound to cores | 7.7, 8.0, 7.8 | 3.4, 3.5, 3.8; and 2.4 and 1.4 on two busier machines |
 
 [performance.md](../docs/performance.md) has every run. What follows was written at the second row.
 
