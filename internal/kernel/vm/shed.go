@@ -2,8 +2,8 @@ package vm
 
 import (
 	"slices"
-	"time"
 
+	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
 
@@ -16,7 +16,7 @@ import (
 // A sweep sheds the pages that have not been used since the one before. Checkpoints may be milliseconds apart, so it waits
 // until sweepEvery has passed, or until sweepGrowth pages have been added, as when a large tree is copied.
 const (
-	sweepEvery  = int64(10 * time.Second)
+	sweepEvery  = 10 * node.Second
 	sweepGrowth = 512 << 20 / PageSize
 )
 
