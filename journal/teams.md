@@ -22,7 +22,7 @@ million instructions, and took 52 and 55 s on one kernel. "Short xz" is `-T8` on
 **A team as large as the host.** With gathering switched off, the link took 30 s on 11 kernels and 86 s on 64. Each kernel must fetch LLVM's data, and answer every recall of a page that all read.
 So a chip of one host records its cores when it is made, and a process's threads are balanced among about that many kernels. The price is that placement depends on the host in one more way.
 
-**Empty pages are granted to be written,** even to a reader, when they come in a run. A hash table is read before it is written, and each page used to be asked for twice.
+**Empty pages were granted to be written,** even to a reader, when they came in a run (d102e5d), since a hash table is read before it is written. That is undone: such a page kept its range from being lent, which a test of kills during a loan showed. The figures here were taken with it.
 
 ## Wrong guesses
 - That the hot page was what held the link back. It was the gathering which that page's worst seconds set off.

@@ -5,7 +5,6 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
-	"rookery/internal/riscv"
 )
 
 // The pages that a fault asks for beyond its own go in one request, and those that the home can grant at once come in
@@ -40,8 +39,6 @@ type runGrant struct {
 type runPage struct {
 	Index, Tenure uint64
 	Data          []byte
-	// Fresh says that it is granted to be written, whatever was asked for.
-	Fresh bool
 }
 
 func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
@@ -60,26 +57,16 @@ func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
 		case !o.quiet(index) || write && line != nil && (line.state == lineOffered || len(line.Holders()) > 0):
 			run.Disputed = append(run.Disputed, index)
 		default:
-			fresh := p.frame == nil && line == nil && o.mayBeFilled(index)
-			grant := o.grantAtOnce(t, index, write || fresh)
-			run.Pages, run.Protected = append(run.Pages, runPage{index, grant.Tenure, grant.Data, fresh}), grant.Protected
+			grant := o.grantAtOnce(t, index, write)
+			run.Pages, run.Protected = append(run.Pages, runPage{index, grant.Tenure, grant.Data}), grant.Protected
 		}
 	}
 	return run
 }
 
-// mayBeFilled reports whether an empty page is anonymous memory that can be written. Who reads such a page is about to write it.
-func (o *Object) mayBeFilled(index uint64) bool {
-	if o.space == nil {
-		return false
-	}
-	m := o.arena().find(index << pageShift)
-	return m != nil && m.Source == nil && m.Prot&riscv.Write != 0
-}
-
 func (g runGrant) Install(n *node.Node) {
 	for _, p := range g.Pages {
-		pageGrant{Page: pageKey{g.Object, p.Index}, Mode: max(g.Mode, modeFor(p.Fresh)), Tenure: p.Tenure, Data: p.Data, Protected: g.Protected}.Install(n)
+		pageGrant{Page: pageKey{g.Object, p.Index}, Mode: g.Mode, Tenure: p.Tenure, Data: p.Data, Protected: g.Protected}.Install(n)
 	}
 }
 
