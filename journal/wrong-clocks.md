@@ -37,6 +37,19 @@ The difference is lost in the noise.
 The 15 hours that part a wrong clock from a date that is meant to be in the future are a judgement, and were not measured: no time zone is further from UTC.
 
 ## Another store
-A store that has no history of a folder sees that a file's ctime is later than the outputs, and its mtime earlier. Showing it as new was not built: if it is an old output that was put back, that
-makes a stale build where Linux would make none. So the user is told. By ctimes alone that would be said of every folder into which an archive was unpacked after anything else was written. So a job
-leaves three times on its folder, in an extended attribute, and only what has changed since is named. A file system with no such attributes gets the noisier rule.
+A store that has no history of a folder sees that a file's ctime is later than the outputs, and its mtime earlier. That is an edited source, or an old output that was put back.
+At first the user was only told, and the build was stale. The ways to mend that:
+
+| | |
+|---|---|
+| show the file as new | If it is an old output, that makes a stale build where Linux would make none |
+| keep the history in a file in the folder | The folder would no longer be what the same commands leave on Linux |
+| keep it in an extended attribute | ext4 has one block for those: about 90 files |
+| keep it for each user, or let the attribute name the store that has it | Neither reaches a new container with the folder mounted in it, which is the usual other store |
+| **show all outputs as old** | Right whichever the file is, and for a folder of any size. It costs one whole build |
+
+Only the last was built. It needs to know the outputs, and those come in a few stretches of time with no source among them, so the attribute lists the stretches.
+By ctimes alone there would be a doubt about every folder into which an archive was unpacked after anything else was written. So the attribute also says when the job ran, and has a sum of its sources.
+
+A copy that has lost the attribute cannot be helped. A build of "two", and a build of "one" followed by an edit to "two" with the same old time, differ only in their outputs' bytes, and the first must rebuild
+nothing. The job sees the host's times, and `make` does what it does on the host (`TestACopyWithNoSealIsTakenAsLinuxTakesIt`). A file system with no such attributes gets a note by the noisier rule.

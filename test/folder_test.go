@@ -98,7 +98,7 @@ func TestExtendedAttributesGoInAndComeBack(t *testing.T) {
 	}
 }
 
-// To the second store the edit could as well be an old output that was put back, so all it can do is to say so.
+// To another store the edit could as well be an old output that was put back, so it has everything built again, and says so.
 func TestAnotherStoreTellsOfAnEditWithAnOldTime(t *testing.T) {
 	t.Parallel()
 	dir, program := t.TempDir(), compile(t, crossCompiler, "testdata/setxattr.c")

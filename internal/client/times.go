@@ -98,18 +98,18 @@ func (s *session) retime(f *folder, ended int64) error {
 
 // noteOutputs lets the next job in the folder tell what has changed since this one.
 func (s *session) noteOutputs(f *folder) {
-	if len(f.outputs) > 0 {
-		s.chip.Store.Seal(f.dir, time.Unix(0, s.start.TakenAt), f.staging.began)
-	}
 	if err := s.chip.Store.NoteOutputs(f.dir, f.taken, f.base, inPlace(f.dir, f.outputs)); err != nil {
 		s.note("the job's files are in place, but the next job will know them only by their times: %v", err)
+	}
+	if len(f.outputs) > 0 {
+		s.chip.Store.Seal(f.dir, time.Unix(0, s.start.TakenAt), f.staging.began)
 	}
 }
 
 // noteSuspectTimes tells the user of files whose order could not be made sure of.
 func (s *session) noteSuspectTimes(f store.Folder) {
 	if f.Doubt != "" {
-		s.note("%s; if make left something out, build afresh", f.Doubt)
+		s.note("%s", f.Doubt)
 	}
 	if f.Suspects > 0 {
 		s.note("%s is dated in the future (files so dated: %d), as if by a wrong clock, and the job saw an earlier time; "+

@@ -112,7 +112,7 @@ func TestASlowCopyFromAFastMachineKeepsItsOrder(t *testing.T) {
 
 func TestAFolderThatTakesThePlaceOfAnotherKeepsItsOwnHistory(t *testing.T) {
 	f := newFolder(t)
-	other := folder{t, f.store, t.TempDir()}
+	other := folder{t, f.store, t.TempDir(), f.taken}
 	other.write("b.c", "", -time.Hour)
 	other.end(other.begin("b.c now"), "b.o")
 	f.write("a.c", "one", -2*time.Hour)

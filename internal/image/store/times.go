@@ -39,7 +39,7 @@ type Folder struct {
 	// Their place in the order is a guess.
 	Suspects int
 	Suspect  string
-	// Doubt says why an edit may look older than the outputs, if one may (seal.go).
+	// Doubt says why an edit may look older than the outputs, if one may, and what was done about it (seal.go).
 	Doubt string
 }
 
@@ -59,8 +59,8 @@ func (s Store) TakeInForJob(dir string, date func() (time.Time, error), skip ...
 		if !h.hasOutputAmong(sc.found) {
 			s.inherit(h, sc.found)
 		}
-		f.Doubt = s.doubt(&sc, known, len(h.files) > 0)
 		records := h.order(sc.found, now.UnixNano())
+		f.Doubt = s.heedSeal(&sc, records, known, h.hasOutputAmong(sc.found))
 		f.survey(h, sc.found, records, now.UnixNano())
 		h.tree, h.files = f.Taken, make(map[uint64]record, len(records))
 		for i, r := range records {

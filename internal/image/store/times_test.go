@@ -16,9 +16,12 @@ type folder struct {
 	*testing.T
 	store Store
 	dir   string
+	taken *time.Time // when the last job began
 }
 
-func newFolder(t *testing.T) folder { return folder{t, must(Open(t.TempDir())), t.TempDir()} }
+func newFolder(t *testing.T) folder {
+	return folder{t, must(Open(t.TempDir())), t.TempDir(), new(time.Time)}
+}
 
 func (f folder) write(name, text string, ahead time.Duration) {
 	check(f, os.WriteFile(f.dir+"/"+name, []byte(text), 0o600))
@@ -31,6 +34,7 @@ func (f folder) write(name, text string, ahead time.Duration) {
 func (f folder) begin(order string) Folder {
 	f.Helper()
 	now := time.Now()
+	*f.taken = now
 	job := must(f.store.TakeInForJob(f.dir, func() (time.Time, error) { return now, nil }))
 	tree, times, names := must(f.store.Disk().OpenTree(job.Shown)), map[string]int64{"now": now.UnixNano()}, []string{"now"}
 	for node := image.Root + 1; int(node) < tree.Len(); node++ {
@@ -44,10 +48,12 @@ func (f folder) begin(order string) Folder {
 }
 
 func (f folder) end(job Folder, output string) {
+	began := time.Now()
 	shown := time.Now().UnixNano()
 	f.write(output, "out", time.Nanosecond)
 	outputs := []Output{{Path: output, Size: 3, Host: must(os.Stat(f.dir + "/" + output)).ModTime().UnixNano(), Shown: shown}}
 	check(f, f.store.NoteOutputs(f.dir, job.Taken, must(f.store.Disk().OpenTree(job.Taken)), outputs))
+	f.store.Seal(f.dir, *f.taken, began)
 }
 
 func TestAChangedSourceIsNewerThanTheOutputs(t *testing.T) {
