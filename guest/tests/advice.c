@@ -186,7 +186,7 @@ static int descend(long bytes) {
 }
 
 HELPER(descend) {
-    descend(atoi(argv[1]) * MIB);
+    descend(atof(argv[1]) * MIB);
     return 0;
 }
 
@@ -292,6 +292,35 @@ CASE(stack_follows_the_limit_of_a_vfork_child) {
             limit(RLIMIT_STACK, 16 * MIB);
             descend(10 * MIB);
         }), 0);
+}
+
+/* vfork_with_stack has a child of vfork set its limit, and descend so many MiB: in a new program, or else on its parent's stack. */
+static pid_t vfork_with_stack(long most, const char *depth, int exec) {
+    pid_t pid = vfork();
+    if (pid == 0) {
+        limit(RLIMIT_STACK, most);
+        if (exec) exec_helper("descend", depth);
+        descend(atoi(depth) * MIB);
+        _exit(0);
+    }
+    return pid;
+}
+
+CASE(program_has_the_stack_that_a_vfork_child_has_set) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    DIES(vfork_with_stack(MIB, "2", 1), SIGSEGV);
+    DIES(vfork_with_stack(64 << 10, "0.1", 1), SIGSEGV);
+    EXITS(vfork_with_stack(3 * MIB, "2", 1), 0);
+    EXITS(vfork_with_stack(16 * MIB, "10", 1), 0);
+    descend(6 * MIB);
+}
+
+CASE(stack_limit_of_a_vfork_child_is_its_own) {
+    limit(RLIMIT_STACK, 8 * MIB);
+    DIES(vfork_with_stack(MIB, "2", 0), SIGSEGV);
+    EXITS(vfork_with_stack(16 * MIB, "3", 0), 0);
+    DIES(CHILD(1, descend(10 * MIB)), SIGSEGV);
+    descend(6 * MIB);
 }
 
 CASE(exec_kills_a_program_that_is_over_a_limit) {

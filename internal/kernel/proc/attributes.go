@@ -259,7 +259,7 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
-	if r.Resource == abi.RLIMIT_AS && r.Limit.Cur != abi.RLIM_INFINITY {
+	if boundsStack(r.Resource, r.Limit.Cur) {
 		if err := p.allowSharersGrowth(t, &r.sharers); err != nil {
 			return nil, err
 		}

@@ -215,9 +215,10 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 		abi.AT_UID, uint64(real.UID), abi.AT_EUID, uint64(acting.UID), abi.AT_GID, uint64(real.GID), abi.AT_EGID, uint64(acting.GID),
 		abi.AT_SECURE, secure, abi.AT_CLKTCK, abi.ClockTicks,
 	}, hardwareAux(n, l.affinity)...))
-	size, marks := vm.RoundUp(uint64(len(stack)))+leastStack, vm.GrowsDown
+	filled, allowed := vm.RoundUp(uint64(len(stack))), StackSize(a.Limits[abi.RLIMIT_STACK].Cur)
+	size, marks := max(filled, min(filled+leastStack, allowed)), vm.GrowsDown
 	if result.stackGrows = a.Limits[abi.RLIMIT_AS].Cur != abi.RLIM_INFINITY; !result.stackGrows {
-		size, marks = max(size, StackSize(a.Limits[abi.RLIMIT_STACK].Cur)), 0
+		size, marks = max(size, allowed), 0
 	}
 	space.Map(vm.Mapping{Start: vm.StackTop - size, End: vm.StackTop, Prot: riscv.Read | riscv.Write | main.stackProt, Marks: marks})
 	space.Map(vm.Mapping{

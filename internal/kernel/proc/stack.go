@@ -9,8 +9,8 @@ import (
 )
 
 // The first thread's stack is mapped to RLIMIT_STACK from the start, so that it takes no trap to grow, and a new limit
-// moves its lower end. Under RLIMIT_AS each page has to be asked for, so the stack becomes a mapping that grows down,
-// as it always is on Linux.
+// moves its lower end. Under RLIMIT_AS each page has to be asked for, and processes that share a stack each have a limit of
+// their own. Then it becomes a mapping that grows down, as it always is on Linux.
 
 func init() { codec.Register(AllowGrowth{}) }
 
@@ -23,7 +23,7 @@ func (AllowGrowth) Apply(a *Attributes) (uint64, error) {
 	return 0, nil
 }
 
-// allowSharersGrowth comes before RLIMIT_AS shortens the stack. The others that have it, as after vfork, must be able to
+// allowSharersGrowth comes before a limit shortens the stack. The others that have it, as after vfork, must be able to
 // grow it again under their own limits. It returns ErrWait until all can, including any that they have made meanwhile.
 func (p *Process) allowSharersGrowth(t *node.Task, round *node.Round) error {
 	for round.Wait() == nil {
@@ -48,25 +48,25 @@ type stackChange struct {
 	space *vm.Space
 	// size is how much is to be mapped, or 0 if the stack is to grow from what it has used.
 	size uint64
-	// sole is false while another process has the stack too, as after vfork. RLIMIT_STACK must not shrink it then.
-	sole bool
 
 	measure      node.Ask
 	change, mark *vm.Change
 }
 
+func boundsStack(resource int, limit uint64) bool {
+	return resource == abi.RLIMIT_STACK || resource == abi.RLIMIT_AS && limit != abi.RLIM_INFINITY
+}
+
 // planStack returns nil if a new limit leaves the stack as it is. It is a part of the edit that sets the limit.
 func (p *Process) planStack(a *Attributes, resource int) *stackChange {
-	s, limit := &stackChange{space: p.Space, sole: p.Space.Sole()}, a.Limits[resource].Cur
+	s, limit := &stackChange{space: p.Space}, a.Limits[resource].Cur
 	switch {
-	case a.StackGrows || p.mood.Dying:
+	case a.StackGrows || p.mood.Dying || !boundsStack(resource, limit):
 		return nil
-	case resource == abi.RLIMIT_STACK:
+	case resource == abi.RLIMIT_STACK && p.Space.Sole():
 		s.size = max(StackSize(limit), vm.PageSize)
-	case resource == abi.RLIMIT_AS && limit != abi.RLIM_INFINITY:
-		a.MayGrow, a.StackGrows = true, true
 	default:
-		return nil
+		a.MayGrow, a.StackGrows = true, true
 	}
 	s.space.Retain()
 	return s
@@ -95,7 +95,7 @@ func (s *stackChange) step(t *node.Task) error {
 func (s *stackChange) plan(used vm.Totals) {
 	bottom, wanted := vm.StackTop-used.StackMapped, vm.StackTop-max(s.size, used.Stack)
 	s.change = &vm.Change{Action: vm.Fill, Mapping: vm.Mapping{Start: wanted, End: bottom, Prot: riscv.Read | riscv.Write}}
-	if wanted > bottom && (s.sole || s.size == 0) {
+	if wanted > bottom {
 		s.change = &vm.Change{Action: vm.Unmap, Mapping: vm.Mapping{Start: bottom, End: wanted}}
 	}
 	if s.size == 0 && wanted > bottom {
