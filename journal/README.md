@@ -71,6 +71,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [records-at-rest.md](records-at-rest.md): a checkpoint writes only the records of files that have changed.
 - [long-writes.md](long-writes.md): keeping a write of many chunks whole, and what the ctime of a rename costs.
 - [times-of-stores.md](times-of-stores.md): how a store through a mapping moves mtime.
+- [resident-pages.md](resident-pages.md): counting the pages of files in `ru_maxrss`, and the blocks of a mapped file.
 - [busy-files.md](busy-files.md): `ETXTBSY`, deadlocks of record locks and `df`, with no count at the home.
 - [links.md](links.md): `link` against the last `unlink`.
 - [watches.md](watches.md): inotify and leases that cost nothing while there are none, and other calls that need the whole chip.

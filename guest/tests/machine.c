@@ -139,6 +139,77 @@ CASE(usage_adds_up_what_threads_hold_at_once) {
     }
 }
 
+/* PEAK_OF is how many MiB more a child has at its peak than one that does nothing. */
+#define PEAK_OF(...) ((peak_of(CHILD(1, __VA_ARGS__)) - peak_of(CHILD(1, )) + 512) / 1024)
+
+static long peak_of(pid_t child) {
+    struct rusage usage;
+    int status;
+    OK(wait4(child, &status, 0, &usage));
+    CHECK_EQ(status, 0);
+    return usage.ru_maxrss;
+}
+
+static void *load_16_mib(void *from) {
+    for (long i = 0; i < 16 * MIB; i += PAGE) ((volatile char *)from)[i];
+    return NULL;
+}
+
+static void *load_16_mib_afar(void *from) {
+    on_cpu(2);
+    return load_16_mib(from);
+}
+
+static void store_to_16_mib(char *to) {
+    for (long i = 0; i < 16 * MIB; i += PAGE) to[i] = 1;
+}
+
+/* Linux's count is out by a few MiB, since each CPU keeps a part of it. */
+#define CHECK_ABOUT(mib, want) CHECK_EQ(((mib) + 8) / 16 * 16, want)
+
+CASE(usage_has_the_pages_of_files_that_were_touched) {
+    int fd = OK(open("file", O_RDWR | O_CREAT, 0600));
+    OK(ftruncate(fd, 256 * MIB));
+    char *p = (char *)OK(mmap(NULL, 256 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0));
+    CHECK_ABOUT(PEAK_OF(CHECK_EQ(p[0], 0); p[100 * MIB] = 1), 0);
+    CHECK_ABOUT(PEAK_OF(load_16_mib(p); OK(munmap(p, 256 * MIB)); use_and_free(8 * MIB)), 16);
+    CHECK_ABOUT(PEAK_OF(load_16_mib(p); on_cpu(2); store_to_16_mib(private_memory(16 * MIB))), 32);
+    CHECK_ABOUT(PEAK_OF(load_16_mib(p); store_to_16_mib(p)), 16);
+    CHECK_ABOUT(PEAK_OF(join_thread(start_thread(load_16_mib_afar, (long)p))), 16);
+    CHECK_ABOUT(PEAK_OF(join_thread(start_thread(load_16_mib_afar, (long)p)); load_16_mib(p)), 16);
+}
+
+CASE(usage_has_the_shared_memory_that_was_touched) {
+    CHECK_ABOUT(PEAK_OF(store_to_16_mib(shared_memory(256 * MIB))), 16);
+}
+
+static void fill_and_move(void) {
+    char *p = private_memory(16 * MIB);
+    store_to_16_mib(p);
+    OK(mremap(p, 16 * MIB, 32 * MIB, MREMAP_MAYMOVE | MREMAP_FIXED, private_memory(32 * MIB)));
+}
+
+CASE(usage_counts_what_was_remapped_once) { CHECK_ABOUT(PEAK_OF(fill_and_move()), 16); }
+
+static void *take_turns_with_4_mib(void *cpu) {
+    on_cpu((long)cpu);
+    for (int turn = 0; turn < 160; turn++) {
+        if (turn % 4 == (long)cpu) use_and_free(turn < 4 ? 4 * MIB : 256 << 10);
+        pthread_barrier_wait(&all_hold);
+    }
+    for (int nap = 0; nap < 80; nap++) sleep_ms(5), use_and_free(256 << 10);
+    return NULL;
+}
+
+static void take_turns_on_4_cpus(void) {
+    pthread_t threads[4];
+    pthread_barrier_init(&all_hold, NULL, 4);
+    for (int i = 0; i < 4; i++) threads[i] = start_thread(take_turns_with_4_mib, i);
+    for (int i = 0; i < 4; i++) join_thread(threads[i]);
+}
+
+CASE(usage_does_not_add_up_what_threads_hold_in_turn) { CHECK(PEAK_OF(take_turns_on_4_cpus()) <= 6); }
+
 CASE(proc_has_limits_and_resident_pages) {
     char line[64];
     OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){77, 88}));
@@ -295,6 +366,33 @@ CASE(holes_after_a_run_of_stores_take_no_blocks) {
     CHECK_EQ(blocks_of(fd), 32);
     CHECK_EQ(pwrite(fd, "x", 1, 900 * PAGE), 1);
     CHECK_EQ(blocks_of(fd), 33);
+}
+
+CASE(holes_after_a_long_run_of_stores_take_no_blocks) {
+    int fd = OK(memfd_create("", 0));
+    OK(ftruncate(fd, 2000 * PAGE));
+    char *p = (char *)OK(mmap(NULL, 2000 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0));
+    store_to_pages(p, 0, 200);
+    CHECK_EQ(blocks_of(fd), 200);
+    EXITS(CHILD(1, store_to_pages(p, 500, 700); CHECK_EQ(blocks_of(fd), 400); store_to_pages(p, 700, 710)), 0);
+    CHECK_EQ(pread(fd, private_memory(100 * PAGE), 100 * PAGE, 700 * PAGE), 100 * PAGE);
+    CHECK_EQ(blocks_of(fd), 410);
+    memset(p + 1000 * PAGE, 0, 300 * PAGE);
+    CHECK_EQ(blocks_of(fd), 710);
+}
+
+/* A run of stores makes its kernel the owner of the holes after it, which a read takes away again. */
+CASE(holes_that_are_being_read_take_no_blocks) {
+    int fd = OK(memfd_create("", 0));
+    OK(ftruncate(fd, 10000 * PAGE));
+    char *p = (char *)OK(mmap(NULL, 10000 * PAGE, PROT_WRITE, MAP_SHARED, fd, 0)), byte;
+    for (int round = 0; round < 20; round++) {
+        EXITS(CHILD(1, store_to_pages(p, 500 * round, 500 * round + 5)), 0);
+        pid_t reader = CHILD(0, for (int i = 5; i < 15; i++) CHECK_EQ(pread(fd, &byte, 1, (500 * round + i) * PAGE), 1));
+        sched_yield();
+        CHECK_EQ(blocks_of(fd), 5 * (round + 1));
+        EXITS(reader, 0);
+    }
 }
 
 CASE(fallocate_takes_blocks) {

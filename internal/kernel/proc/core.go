@@ -93,7 +93,7 @@ func (c *coreDump) write(t *Thread) error {
 		if err != nil {
 			return err
 		}
-		c.left = slices.DeleteFunc(mappings, func(m vm.Listed) bool { return m.Prot&riscv.Read == 0 || m.Resident == 0 || !m.Own() })
+		c.left = slices.DeleteFunc(mappings, func(m vm.Listed) bool { return m.Prot&riscv.Read == 0 || m.Blank() || !m.Own() })
 		c.left = c.left[:min(len(c.left), mostDumped)]
 		c.data = c.header(t)
 	}

@@ -162,7 +162,6 @@ type spent struct {
 	Peak    uint64
 	// Memory is sent only when the home asks.
 	Memory *vm.History
-	Member node.ID
 }
 
 func (p *Process) handOverCount(running PID) spent {
@@ -173,7 +172,7 @@ func (p *Process) handOverCount(running PID) spent {
 
 func (p *Process) answerCount(running PID) spent {
 	s := p.handOverCount(running)
-	s.Memory, s.Member = new(p.Space.History()), p.table.node.ID
+	s.Memory = new(p.Space.TakeHistory())
 	return s
 }
 
@@ -183,7 +182,7 @@ func (s spent) Install(n *node.Node) {
 	p := Of(n).processes[s.PID]
 	p.ownCost, p.peak = p.ownCost.plus(s.Cost), max(p.peak, s.Peak)
 	if s.Memory != nil {
-		p.Space.Hear(s.Member, *s.Memory)
+		s.Memory.Install(n)
 	}
 	if p.mood.Timed {
 		p.checkCPUTime(s.Running)

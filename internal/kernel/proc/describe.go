@@ -39,9 +39,9 @@ type Description struct {
 	// Started is a date, in nanoseconds.
 	Started         int64
 	Time, ChildTime Times
-	// Size is the bytes mapped, and Resident those of private memory. Both count only what its home holds.
-	Size, Resident uint64
-	// Peak is the most private memory that it has had, as far as its home has heard.
+	// Size is the bytes mapped, Resident those of private memory, and Shared those of files that are resident. All count only what its home holds.
+	Size, Resident, Shared uint64
+	// Peak is the most memory that it has had, as far as its home has heard.
 	Peak    uint64
 	Files   node.Name
 	Pending abi.SigSet
@@ -55,7 +55,7 @@ func (p *Process) describe() Description {
 	d := Description{
 		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
 		Threads: slices.Clone(p.tids), Started: p.started, Time: p.cost().Times(n), ChildTime: p.childCost.Times(n),
-		Size: p.Space.Size(), Resident: p.Space.Resident(), Peak: p.peakMemory(), Files: p.Files.Name(), Pending: p.mood.Pending,
+		Size: p.Space.Size(), Resident: p.Space.Resident(), Shared: p.Space.FilePages(), Peak: p.peakMemory(), Files: p.Files.Name(), Pending: p.mood.Pending,
 	}
 	if p.running() != 0 {
 		d.State = Running

@@ -86,7 +86,7 @@ func stat(d *proc.Description, thread *proc.ThreadDescription) string {
 		1: thread.TID, 2: "(" + thread.Name + ")", 3: string(thread.State), 4: a.Parent, 5: a.Group, 6: a.Session, 8: -1,
 		14: clockTicks(thread.Time.User), 15: clockTicks(thread.Time.System), 16: clockTicks(d.ChildTime.User), 17: clockTicks(d.ChildTime.System),
 		18: 20 + thread.Settings.Nice, 19: thread.Settings.Nice, 20: max(1, len(d.Threads)), 22: clockTicks(d.Started),
-		23: d.Size, 24: d.Resident / vm.PageSize, 25: a.Limits[abi.RLIMIT_RSS].Cur,
+		23: d.Size, 24: (d.Resident + d.Shared) / vm.PageSize, 25: a.Limits[abi.RLIMIT_RSS].Cur,
 		31: uint32(thread.Pending), 32: uint32(thread.Blocked), 33: uint32(ignored), 34: uint32(caught), 38: int(abi.SIGCHLD), 39: thread.Kernel,
 		41: thread.Settings.Policy &^ abi.SCHED_RESET_ON_FORK,
 	}
@@ -99,7 +99,7 @@ func stat(d *proc.Description, thread *proc.ThreadDescription) string {
 }
 
 func statm(d *proc.Description) string {
-	return fmt.Sprintf("%d %d 0 0 0 %[2]d 0\n", d.Size/vm.PageSize, d.Resident/vm.PageSize)
+	return fmt.Sprintf("%d %d %d 0 0 %d 0\n", d.Size/vm.PageSize, (d.Resident+d.Shared)/vm.PageSize, d.Shared/vm.PageSize, d.Resident/vm.PageSize)
 }
 
 var stateNames = map[proc.State]string{
@@ -126,7 +126,7 @@ func statusText(d *proc.Description, thread *proc.ThreadDescription, memory vm.T
 	fmt.Fprintf(&b, "Uid:\t%d\t%d\t%d\t%d\n", c.User.Real, c.User.Effective, c.User.Saved, c.User.FS)
 	fmt.Fprintf(&b, "Gid:\t%d\t%d\t%d\t%d\n", c.Group.Real, c.Group.Effective, c.Group.Saved, c.Group.FS)
 	fmt.Fprintf(&b, "Groups:\t%s \n", strings.Trim(fmt.Sprint(c.Groups), "[]"))
-	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmLck:\t%8d kB\nVmHWM:\t%8d kB\nVmRSS:\t%8d kB\n", memory.Size>>10, memory.Locked>>10, d.Peak>>10, d.Resident>>10)
+	fmt.Fprintf(&b, "VmSize:\t%8d kB\nVmLck:\t%8d kB\nVmHWM:\t%8d kB\nVmRSS:\t%8d kB\n", memory.Size>>10, memory.Locked>>10, max(d.Peak, d.Resident+d.Shared)>>10, (d.Resident+d.Shared)>>10)
 	fmt.Fprintf(&b, "VmData:\t%8d kB\nVmStk:\t%8d kB\nVmSwap:\t       0 kB\nThreads:\t%d\n", memory.Data>>10, memory.Stack>>10, max(1, len(d.Threads)))
 	ignored, caught := dispositions(d)
 	fmt.Fprintf(&b, "SigPnd:\t%016x\nShdPnd:\t%016x\nSigBlk:\t%016x\n", thread.Pending, d.Pending, thread.Blocked)

@@ -26,13 +26,36 @@ func (x *Accessor) growAhead(addr uint64) {
 		if o.atHome() {
 			bounds = span{max(bounds.First, o.basePages), min(bounds.End, RoundUp(uint64(o.size))>>pageShift)}
 		}
-		o.growAround(key.Index, bounds)
+		if o.frames < leastFrames || !o.followsData(key.Index) {
+			return
+		}
+		a.touchRuns(o.growAround(key.Index, bounds).moved(m.Offset, m.Start))
 	}
 }
 
-func (o *Object) growAround(index uint64, bounds span) {
+// followsData reports whether a page beside this one holds anything but zeros. A file that is being filled with zeros gets nothing ahead,
+// since those pages could not be told from holes.
+func (o *Object) followsData(index uint64) bool {
+	return o.pages.get(index-1).holdsData() || o.pages.get(index+1).holdsData()
+}
+
+func (p page) holdsData() bool { return p.frame != nil && *p.frame.page() != zeros }
+
+// settleAhead makes a page of a file a hole again, if it was given a frame ahead and nothing has been put there. It comes
+// before a count of the holes, and before the page leaves its owner.
+func (o *Object) settleAhead(index uint64, p *page) {
+	if p.ahead && !p.holdsData() {
+		o.flush(span{index, index + 1})
+		o.setFrame(p, nil)
+		p.dirty = false
+	}
+	p.ahead = false
+}
+
+// growAround returns the pages that it has looked at.
+func (o *Object) growAround(index uint64, bounds span) (grown span) {
 	if o.frames < leastFrames {
-		return
+		return span{}
 	}
 	ahead := uint64(0)
 	for behind := index; ahead < mostAhead && behind > bounds.First && o.pages.get(behind-1).frame != nil; behind-- {
@@ -46,10 +69,12 @@ func (o *Object) growAround(index uint64, bounds span) {
 	for index = around.First; index < around.End; index++ {
 		if p := o.pages.get(index); p.frame == nil && p.line == nil && o.modeOf(p) == owned {
 			o.own(index, nil)
-			o.pages.at(index).dirty = dirty // as if it were part of one larger page
+			p := o.pages.at(index)
+			p.dirty, p.ahead = dirty, o.id.isFile() // as dirty as if it were part of one larger page
 			o.memory.node.Charge(PageSize)
 		}
 	}
+	return around.within(bounds)
 }
 
 // isFilling reports whether so many pages of s have been written that the rest probably will be.

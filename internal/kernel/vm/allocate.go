@@ -55,6 +55,7 @@ func (a *Allocation) fill(t *node.Task, o *Object, piece span) error {
 	}
 	for index := piece.First; index < piece.End; index++ {
 		if o.pages.get(index).frame != nil {
+			o.pages.at(index).ahead = false
 			continue
 		}
 		o.own(index, o.beneath(index))
@@ -62,14 +63,6 @@ func (a *Allocation) fill(t *node.Task, o *Object, piece span) error {
 		a.added = appendPage(a.added, index)
 	}
 	return nil
-}
-
-func appendPage(runs []span, index uint64) []span {
-	if last := len(runs) - 1; last >= 0 && runs[last].End == index {
-		runs[last].End++
-		return runs
-	}
-	return append(runs, span{index, index + 1})
 }
 
 // gatherWithRoom returns nil if the home owns all of s, and may give frames to the pages that have none.

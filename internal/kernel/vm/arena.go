@@ -39,8 +39,12 @@ type arena struct {
 	errands   []*errand // that are pending, at the home
 	vacancies vacancies
 	loans     *loans
-	last      *Mapping `codec:"-"` // what find last found
-	newest    *Mapping `codec:"-"` // what QuickMap last made, to which nothing outside the arena refers
+	// touched has the pages of sources that are resident, apart from codePages. The home has yet to hear of the unreported (touched.go).
+	touched, unreported pageSet
+	codePages           int
+
+	last   *Mapping `codec:"-"` // what find last found
+	newest *Mapping `codec:"-"` // what QuickMap last made, to which nothing outside the arena refers
 }
 
 func (a *arena) home() node.ID    { return a.pages.id.home }
@@ -147,10 +151,12 @@ func (a *arena) delimit(start, end uint64) (first, last int) {
 func (a *arena) remove(start, end uint64) {
 	first, last := a.isolate(start, end)
 	for _, m := range a.mappings[first:last] {
+		a.countCode(m, -1)
 		if m.Source != nil && a.pages.atHome() {
 			m.release(a.node())
 		}
 	}
+	a.untouch(spanOf(start, end))
 	a.mappings, a.last = slices.Delete(a.mappings, first, last), nil
 }
 
@@ -163,7 +169,9 @@ func (a *arena) protect(start, end uint64, prot riscv.Access) {
 		} else if m.Prot&^prot&riscv.Write != 0 && s.view != nil {
 			s.view.Protect(m.Start, m.End) // plain data stays readable
 		}
+		a.countCode(m, -1)
 		m.setProt(prot)
+		a.countCode(m, 1)
 		m.holders = nil
 	}
 	a.join(last)
@@ -174,6 +182,7 @@ func (a *arena) protect(start, end uint64, prot riscv.Access) {
 func (a *arena) insert(m *Mapping) {
 	i := a.search(m.Start)
 	a.mappings = slices.Insert(a.mappings, i, m)
+	a.countCode(m, 1)
 	if m.Shared {
 		a.pages.space.mapsShared = true
 		a.noteMapping(m)
@@ -254,6 +263,9 @@ func (r fetchMapping) Serve(t *node.Task) (any, error) {
 			a.grantHoles(t.From, r.Addr)
 		}
 		return nil, abi.EFAULT
+	}
+	if r.Access != 0 && m.isCode() {
+		a.enter(m)
 	}
 	m.holders.Add(t.From)
 	if r.Touring && a.canOffer(m) {

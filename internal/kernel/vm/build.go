@@ -45,9 +45,12 @@ func (s *Space) Size() (bytes uint64) {
 // A Listed is a mapping as /proc and a core file need it.
 type Listed struct {
 	Mapping
-	// Resident is how many of its bytes are in memory, with all of those of a file.
+	// Resident is how many of its bytes are in memory, with those of a file that have been touched.
 	Resident uint64
 }
+
+// Blank reports that it is known to hold only zeros.
+func (m *Listed) Blank() bool { return m.anonymous() && m.Resident == 0 }
 
 // Own reports whether its bytes may be found in no file.
 func (m *Listed) Own() bool {
@@ -100,11 +103,12 @@ func (r listMappings) Serve(t *node.Task) (any, error) {
 }
 
 func (a *arena) resident(m *Mapping) (bytes uint64) {
-	if !m.anonymous() || m.populated() {
+	if m.entered && m.isCode() || m.populated() {
 		return m.End - m.Start
 	}
+	bytes = uint64(a.touched.countIn(spanOf(m.Start, m.End))) * PageSize
 	for _, p := range a.pages.pages.each(spanOf(m.Start, m.End)) {
-		if p.frame != nil || p.line != nil {
+		if p.filled() {
 			bytes += PageSize
 		}
 	}

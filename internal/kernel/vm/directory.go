@@ -83,7 +83,7 @@ func (o *Object) enter(index uint64, p *page, next lineState) {
 	wasAway := line.exclusive()
 	line.state = next
 	if line.exclusive() != wasAway {
-		o.noteAway(!wasAway)
+		o.noteAway(index, !wasAway)
 	}
 }
 

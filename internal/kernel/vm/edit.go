@@ -150,6 +150,7 @@ func (e *edit) apply(a *arena, m *Mapping) {
 	case Protect:
 		a.protect(m.Start, m.End, m.Prot)
 	case Discard:
+		a.untouch(spanOf(m.Start, m.End))
 		a.pages.drop(spanOf(m.Start, m.End))
 	case Shorten: // the floor is found in this step, since a thread may have gone deeper meanwhile
 		floor := max(m.Start, min(a.stackFloor(), m.End))

@@ -8,7 +8,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(countEmpty{}) }
+func init() { codec.Register(countEmpty{}, emptyPages{}) }
 
 // NextData returns the first offset, from this one on, that is in a page which some kernel has or which shows the base. It
 // is for a file at its home, and returns the size if there is none.
@@ -53,40 +53,63 @@ func (o *Object) holesBeside(filled int64) int64 {
 }
 
 // A holeCount is Holes for a file that is protected on every kernel, so that an empty page stays empty. The owners of
-// pages are asked, since they fetch some ahead that they never write. A page that is between two owners counts as filled.
+// pages are asked, since they fetch some ahead that they never write. A page that has left its owner meanwhile is looked for again.
 type holeCount struct {
-	filled int64 // when they were asked, with all that they owned
+	begun  bool
+	filled int64 // with those that are being asked about, or are unsure
+	unsure []span
 	round  node.Round
 }
 
 func (c *holeCount) step(t *node.Task, o *Object) (int64, error) {
-	if c.round.Len() == 0 {
-		c.begin(t, o)
+	if !c.begun {
+		c.begin(o)
 	}
-	if err := c.round.Wait(); err != nil {
-		return 0, err
+	for {
+		if err := c.round.Wait(); err != nil {
+			return 0, err
+		}
+		for i := range c.round.Len() {
+			answer, _ := c.round.Answer(i)
+			theirs := answer.(emptyPages)
+			c.filled, c.unsure = c.filled-theirs.Count, append(c.unsure, theirs.Gone...)
+		}
+		if c.round = (node.Round{}); len(c.unsure) == 0 {
+			return o.holesBeside(c.filled), nil
+		}
+		if c.ask(t, o); c.round.Len() == 0 && len(c.unsure) > 0 {
+			return 0, o.unfenced.Wait(t)
+		}
 	}
-	filled := c.filled
-	for i := range c.round.Len() {
-		answer, _ := c.round.Answer(i)
-		empty, _ := answer.(int64)
-		filled -= empty
-	}
-	return o.holesBeside(filled), nil
 }
 
-func (c *holeCount) begin(t *node.Task, o *Object) {
-	if c.filled = int64(o.frames); !o.Shared() {
+func (c *holeCount) begin(o *Object) {
+	if c.begun, c.filled = true, int64(o.frames); !o.Shared() {
 		return
 	}
-	away := map[node.ID][]span{}
 	for index, p := range o.pages.each(everything) {
-		if p.frame != nil || !p.filled() {
-			continue
+		if p.frame == nil && p.filled() {
+			c.filled, c.unsure = c.filled+1, appendPage(c.unsure, index)
 		}
-		if c.filled++; p.line.exclusive() {
-			owner := p.line.Holders()[0]
-			away[owner] = appendPage(away[owner], index)
+	}
+}
+
+// ask leaves only those pages unsure that are on their way home behind a fence.
+func (c *holeCount) ask(t *node.Task, o *Object) {
+	away, runs := map[node.ID][]span{}, c.unsure
+	c.unsure = nil
+	for _, run := range runs {
+		for index := run.First; index < run.End; index++ {
+			switch p := o.pages.get(index); {
+			case p.frame != nil:
+			case !p.filled():
+				c.filled--
+			case p.line.exclusive():
+				owner := p.line.Holders()[0]
+				away[owner] = appendPage(away[owner], index)
+			default:
+				c.unsure = appendPage(c.unsure, index)
+			}
 		}
 	}
 	for _, owner := range slices.Sorted(maps.Keys(away)) {
@@ -94,23 +117,32 @@ func (c *holeCount) begin(t *node.Task, o *Object) {
 	}
 }
 
-// countEmpty asks a kernel how many of some pages it holds with no frame.
+// countEmpty asks a kernel about some pages that it is listed as owning.
 type countEmpty struct {
 	Object ObjectID
 	Pages  []span
 }
 
+// emptyPages says how many of them it holds with no frame, and which it does not hold.
+type emptyPages struct {
+	Count int64
+	Gone  []span
+}
+
 func (r countEmpty) Serve(t *node.Task) (any, error) {
-	o, empty := Of(t.Node).files.Get(r.Object), int64(0)
+	o := Of(t.Node).files.Get(r.Object)
 	if o == nil {
-		return empty, nil
+		return emptyPages{Gone: r.Pages}, nil
 	}
+	var answer emptyPages
 	for _, run := range r.Pages {
-		for _, p := range o.pages.each(run) {
-			if p.mode != absent && p.frame == nil {
-				empty++
+		for index := run.First; index < run.End; index++ {
+			if p := o.pages.get(index); p.mode == absent {
+				answer.Gone = appendPage(answer.Gone, index)
+			} else if p.frame == nil {
+				answer.Count++
 			}
 		}
 	}
-	return empty, nil
+	return answer, nil
 }

@@ -36,6 +36,12 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 			return s.memory.show(p.frame, write), true
 		}
 	}
+	if m.anonymous() {
+		return riscv.Page{Bytes: &zeros}, true
+	}
+	if !a.hasTouched(m, addr>>pageShift) {
+		return riscv.Page{}, false
+	}
 	return s.resolveSource(m, addr, access)
 }
 
@@ -66,9 +72,6 @@ func (m *Memory) show(f *frame, write bool) riscv.Page {
 
 // resolveSource finds the page of a mapping's source.
 func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (riscv.Page, bool) {
-	if m.Source == nil || m.Source.Zeros() {
-		return riscv.Page{Bytes: &zeros}, true
-	}
 	key := m.sourcePage(addr)
 	if key.Object == (ObjectID{}) {
 		return s.resolveImmutable(m, key.Index, access)
@@ -183,7 +186,7 @@ func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Acce
 	}
 	write := access == riscv.Write
 	if !m.written {
-		return x.locateSource(m, addr, write)
+		return x.touchSource(a, m, addr, write)
 	}
 	index := addr >> pageShift
 	p, err := x.need(a.pages, pageKey{a.pages.id, index}, write, spanOf(m.Start, m.End))
@@ -193,14 +196,36 @@ func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Acce
 	var bytes *[PageSize]byte
 	if p.frame != nil {
 		bytes = p.frame.page()
+	} else if !write {
+		return x.touchSource(a, m, addr, false)
 	} else if bytes, _, err = x.locateSource(m, addr, false); err != nil {
 		return nil, nil, err
+	} else if m.Source != nil {
+		a.untouch(span{index, index + 1})
 	}
 	if !write {
 		return bytes, nil, nil
 	}
 	f := a.pages.own(index, bytes)
 	return f.page(), f, nil
+}
+
+// touchSource is locateSource for a page that the core is to use where it is.
+func (x *Accessor) touchSource(a *arena, m *Mapping, addr uint64, write bool) (*[PageSize]byte, *frame, error) {
+	if m.anonymous() {
+		return &zeros, nil, nil
+	}
+	filled := x.Space.memory.fileFrames
+	bytes, f, err := x.locateSource(m, addr, write)
+	if err != nil {
+		return nil, nil, err
+	}
+	around := uint64(faultAround)
+	if wasHole := x.Space.memory.fileFrames > filled; wasHole {
+		around = 1
+	}
+	a.touchAround(m, addr>>pageShift, around)
+	return bytes, f, nil
 }
 
 func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize]byte, *frame, error) {

@@ -23,6 +23,8 @@ type Mapping struct {
 	written bool
 	// lent says, at the home, that another kernel may have unmapped or opened it (loan.go).
 	lent bool
+	// entered says that a mapping of code has been touched (touched.go).
+	entered bool
 	// trimmed counts the truncates of the source that its pages have been cut down to (cut.go).
 	trimmed uint64
 	holders node.Set

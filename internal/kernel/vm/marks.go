@@ -77,6 +77,7 @@ func (s *Space) heedMarks() {
 				a.pages.drop(spanOf(m.Start, m.End))
 			}
 			if m.Marks &^= Locked | OnFault; m.Marks&DontFork != 0 {
+				a.countCode(m, -1)
 				m.release(a.node())
 				a.mappings, a.last = slices.Delete(a.mappings, i, i+1), nil
 			}

@@ -100,8 +100,12 @@ func (o *Object) modeOf(p page) mode {
 // setFrame replaces a page's frame. It takes over the reference to f, which may be nil.
 func (o *Object) setFrame(p *page, f *frame) {
 	before := o.frames
-	if s := o.space; s != nil && (f != nil || p.frame != nil) {
-		s.noteFrame(o, p.frame != nil, f != nil)
+	if s := o.space; s != nil && (f == nil) != (p.frame == nil) && o.atHome() {
+		if f == nil {
+			s.note(-1)
+		} else {
+			s.note(1)
+		}
 	}
 	if p.frame != nil {
 		o.memory.release(p.frame)
@@ -118,7 +122,7 @@ func (o *Object) setFrame(p *page, f *frame) {
 // own returns the frame of an owned page, ready to be written. An empty page starts as beneath.
 func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 	p := o.pages.at(index)
-	if p.guessed = false; p.frame == nil || p.frame.refs > 1 {
+	if p.guessed, p.ahead = false, false; p.frame == nil || p.frame.refs > 1 {
 		if p.frame != nil {
 			beneath = p.frame.page()
 		}

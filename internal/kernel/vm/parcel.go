@@ -13,6 +13,7 @@ func init() { codec.Register((*parcel)(nil)) }
 type parcel struct {
 	Mappings []travelling
 	Pages    []movedPage
+	Touched  []span
 }
 
 // pack adds a copy of a range of which this kernel has every page.
@@ -24,6 +25,7 @@ func (p *parcel) pack(a *arena, start, end uint64) {
 }
 
 func (p *parcel) packPages(a *arena, pages span) {
+	p.Touched = a.touched.appendRuns(p.Touched, pages)
 	for index, page := range a.pages.pages.each(pages) {
 		if page.frame != nil {
 			p.Pages = append(p.Pages, a.packPage(index, page.frame))
@@ -39,6 +41,11 @@ func (p *parcel) unpack(s *Space) {
 	}
 	for _, moved := range p.Pages {
 		s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).unpackPage(moved)
+	}
+	for _, run := range p.Touched {
+		for ; run.First < run.End; run.First = arenaEnd(run.First<<pageShift) >> pageShift {
+			s.arenaAt(run.First << pageShift).touchRuns(run)
+		}
 	}
 	s.recount()
 	n.Counters.PageTransfers += uint64(len(p.Pages))
@@ -57,6 +64,11 @@ func (p *parcel) unload(n *node.Node, start, end uint64) (front parcel) {
 	}
 	for len(p.Pages) > 0 && p.Pages[0].index < end>>pageShift {
 		front.Pages, p.Pages = append(front.Pages, p.Pages[0]), p.Pages[1:]
+	}
+	for _, run := range p.Touched {
+		if run = run.within(spanOf(start, end)); run.First < run.End {
+			front.Touched = append(front.Touched, run)
+		}
 	}
 	return front
 }

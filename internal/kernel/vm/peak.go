@@ -1,153 +1,233 @@
 package vm
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
-// The most private memory that a space has had, for ru_maxrss. Each page counts at its arena's home, whichever kernels have it.
-// While a space spans kernels, each keeps a short history of its count, and the root adds those up when it is asked. So no fault
-// sends anything. Kernels whose counts peak in the same period are taken to have peaked at once.
+// The most memory that a space has had, for ru_maxrss: its private pages, and those of files that it has touched (touched.go).
+// Each counts at its arena's home, whichever kernels have it. While a space spans kernels, each notes when its count has moved by
+// mostDrift, and the root adds those histories up when it is asked. So a fault sends nothing, and the sum is out by less than mostDrift for
+// each kernel, as Linux's is for each CPU.
+
+func init() { codec.Register((*gatherHistories)(nil), takeHistory{}, History{}) }
 
 const (
-	firstPeriodShift = 20 // about a millisecond
-	mostPeriods      = 64 // beyond which they are made twice as long
+	mostDrift   = 32   // pages
+	mostSamples = 1024 // beyond which the root gathers every history, so that it can forget their past
 )
 
-// A History is one kernel's count of a space's pages over time.
+// A History is a part of one kernel's count of a space's pages over time.
 type History struct {
-	Shift   uint8
-	Periods []period // in which it changed
-	Pages   int      // since the last of them
+	Space   node.Name
+	Kernel  node.ID
+	Samples []sample
+	Through int64 // the time up to which it is complete
 }
 
-type period struct {
-	Number      int64
-	First, Most int
+type sample struct {
+	Time  int64
+	Pages int
 }
 
-// Peak is the most private memory that the space has had, in bytes, as far as this kernel has heard.
+// usage is what a space keeps to know its peak.
+type usage struct {
+	// peak is the most pages that are known to have been in use, unless the count has grown since.
+	peak  int
+	grown bool
+	// drift is how far the count has moved since the last sample, and rising which way it had moved before.
+	drift   int
+	rising  bool
+	samples []sample
+	// gathering says that the root has been asked to gather.
+	gathering bool
+	// heard has the histories of the other kernels, at the root.
+	heard map[node.ID]History
+}
+
+// Peak is the most memory that the space has had, in bytes, as far as this kernel has heard.
 func (s *Space) Peak() uint64 {
-	peak := max(s.peak, s.Resident())
-	if len(s.heard) == 0 {
-		return peak
+	peak := max(s.usage.peak, s.pagesHomed())
+	if len(s.usage.heard) > 0 {
+		histories := []History{s.history()}
+		for _, id := range slices.Sorted(maps.Keys(s.usage.heard)) {
+			histories = append(histories, s.usage.heard[id])
+		}
+		peak = max(peak, mostAtOnce(histories))
 	}
-	histories := []History{s.History()}
-	for _, id := range slices.Sorted(maps.Keys(s.heard)) {
-		histories = append(histories, s.heard[id])
-	}
-	return max(peak, uint64(mostAtOnce(histories))*PageSize)
+	return uint64(peak) * PageSize
 }
 
-// History is for the root's Hear.
-func (s *Space) History() History {
-	h := History{Pages: s.pagesHomed()}
-	if s.history != nil {
-		h.Shift, h.Periods = s.history.Shift, slices.Clone(s.history.Periods)
+// mostAtOnce is the greatest sum at any time. A kernel counts for nothing once its history has ended.
+func mostAtOnce(histories []History) (most int) {
+	var changes []sample
+	for _, h := range histories {
+		level := 0
+		for _, next := range h.Samples {
+			changes, level = append(changes, sample{next.Time, next.Pages - level}), next.Pages
+		}
+		changes = append(changes, sample{h.Through + 1, -level})
 	}
+	slices.SortStableFunc(changes, func(a, b sample) int { return cmp.Compare(a.Time, b.Time) })
+	sum := 0
+	for _, change := range changes {
+		sum += change.Pages
+		most = max(most, sum)
+	}
+	return most
+}
+
+func (s *Space) history() History {
+	n := s.memory.node
+	return History{s.name, n.ID, append(slices.Clip(s.usage.samples), sample{n.LearntTime(), s.pagesHomed()}), n.Now()}
+}
+
+// TakeHistory returns what the root has not yet heard from this kernel.
+func (s *Space) TakeHistory() History {
+	h := s.history()
+	s.usage.samples, s.usage.drift, s.usage.gathering = nil, 0, false
 	return h
 }
 
-// Hear takes in another kernel's History.
-func (s *Space) Hear(from node.ID, h History) {
-	if s.heard == nil {
-		s.heard = map[node.ID]History{}
+// Install adds a history to what the root has heard.
+func (h History) Install(n *node.Node) {
+	s := Of(n).spaces[h.Space]
+	if s == nil {
+		return
 	}
-	s.heard[from] = h
+	if s.usage.heard == nil {
+		s.usage.heard = map[node.ID]History{}
+	}
+	earlier := s.usage.heard[h.Kernel]
+	h.Samples = slices.Concat(earlier.Samples, h.Samples)
+	for i := len(earlier.Samples); i < len(h.Samples); i++ { // a sample is dated by the start of its window
+		h.Samples[i].Time = max(h.Samples[i].Time, earlier.Through)
+	}
+	before := s.heardThrough()
+	s.usage.heard[h.Kernel] = h
+	if through := s.heardThrough(); through > before {
+		s.forgetBefore(through)
+	} else if len(h.Samples) > 2*mostSamples {
+		s.askToGather()
+	}
+}
+
+// heardThrough is the time up to which the root has every history.
+func (s *Space) heardThrough() int64 {
+	through := s.memory.node.LearntTime()
+	for _, id := range s.members.Holders() {
+		through = min(through, s.usage.heard[id].Through)
+	}
+	return through
+}
+
+func (s *Space) forgetBefore(time int64) {
+	s.usage.peak = int(s.Peak() / PageSize)
+	s.usage.samples = samplesFrom(s.usage.samples, time)
+	for _, id := range slices.Sorted(maps.Keys(s.usage.heard)) {
+		h := s.usage.heard[id]
+		h.Samples = samplesFrom(h.Samples, time)
+		s.usage.heard[id] = h
+	}
+}
+
+// samplesFrom keeps the samples from a time on, and the last before it, which is dated anew.
+func samplesFrom(samples []sample, time int64) []sample {
+	first, _ := slices.BinarySearchFunc(samples, time, func(s sample, time int64) int { return cmp.Compare(s.Time, time) })
+	if first == 0 {
+		return samples
+	}
+	return append([]sample{{time, samples[first-1].Pages}}, samples[first:]...)
 }
 
 func (s *Space) pagesHomed() (pages int) {
 	for _, a := range s.arenas {
 		if a.pages.atHome() {
-			pages += a.pages.frames + a.pages.away
+			pages += a.pages.frames + a.pages.away + a.filePages()
 		}
 	}
 	return pages
 }
 
-// noteFrame comes before a page of o gets a frame, or loses one. The sum is taken only where it turns.
-func (s *Space) noteFrame(o *Object, had, has bool) {
-	if s.grown && !has {
-		s.peak = max(s.peak, s.Resident())
+// note comes before pagesHomed changes by so many. The sum is taken only where it turns, or has drifted.
+func (s *Space) note(change int) {
+	u := &s.usage
+	if change == 0 {
+		return
 	}
-	s.grown = has
-	if had != has && o.atHome() {
-		s.notePage(has)
+	if u.grown && change < 0 {
+		u.peak = max(u.peak, s.pagesHomed())
+	}
+	if u.grown = change > 0; !s.Spans() {
+		return
+	}
+	if u.drift += change; u.drift >= mostDrift || u.drift <= -mostDrift {
+		s.sample(s.pagesHomed() + change)
+	}
+}
+
+func (s *Space) sample(pages int) {
+	u, now := &s.usage, s.memory.node.LearntTime()
+	last, rising := len(u.samples)-1, u.drift >= 0
+	if last >= 0 && u.samples[last].Time == now && u.rising == rising {
+		u.samples = u.samples[:last]
+	}
+	u.samples, u.drift, u.rising = append(u.samples, sample{now, pages}), 0, rising
+	if len(u.samples) >= mostSamples {
+		s.askToGather()
 	}
 }
 
 // noteAway comes before another kernel begins or ceases to own a page of o.
-func (o *Object) noteAway(away bool) {
-	if o.space != nil {
-		o.space.notePage(away)
-	}
+func (o *Object) noteAway(index uint64, away bool) {
+	change := -1
 	if away {
-		o.away++
-	} else {
-		o.away--
+		change = 1
+	}
+	if o.space != nil {
+		if away {
+			o.arena().untouch(span{index, index + 1})
+		}
+		o.space.note(change)
+	}
+	o.away += change
+}
+
+func (s *Space) askToGather() {
+	if !s.usage.gathering {
+		s.usage.gathering = true
+		s.memory.node.Post(s.name.Home, &gatherHistories{Space: s.name})
 	}
 }
 
-// notePage comes before pagesHomed changes by one.
-func (s *Space) notePage(gained bool) {
-	if !s.Spans() {
-		return
-	}
-	if s.history == nil {
-		s.history = &History{Shift: firstPeriodShift}
-	}
-	h, now := s.history, s.memory.node.LearntTime()
-	for len(h.Periods) >= mostPeriods {
-		h.coarsen(h.Shift + 1)
-	}
-	if len(h.Periods) == 0 || h.Periods[len(h.Periods)-1].Number != now>>h.Shift {
-		h.Pages = s.pagesHomed()
-		h.Periods = append(h.Periods, period{now >> h.Shift, h.Pages, h.Pages})
-	}
-	if last := &h.Periods[len(h.Periods)-1]; gained {
-		h.Pages++
-		last.Most = max(last.Most, h.Pages)
-	} else {
-		h.Pages--
-	}
+type gatherHistories struct {
+	Space node.Name
+	round node.Round
 }
 
-func (h *History) coarsen(shift uint8) {
-	var longer []period
-	for _, p := range h.Periods {
-		p.Number >>= shift - h.Shift
-		if last := len(longer) - 1; last >= 0 && longer[last].Number == p.Number {
-			longer[last].Most = max(longer[last].Most, p.Most)
-		} else {
-			longer = append(longer, p)
+func (r *gatherHistories) Serve(t *node.Task) (any, error) {
+	s := Of(t.Node).spaces[r.Space]
+	if s != nil && r.round.Len() == 0 {
+		for _, id := range s.members.Holders() {
+			r.round.Ask(t, id, takeHistory{r.Space})
 		}
 	}
-	h.Shift, h.Periods = shift, longer
+	if err := r.round.Wait(); err != nil || s == nil {
+		return nil, err
+	}
+	s.usage.gathering = false
+	return nil, nil
 }
 
-// mostAtOnce is the greatest sum in any period.
-func mostAtOnce(histories []History) (most int) {
-	var shift uint8
-	for _, h := range histories {
-		shift = max(shift, h.Shift)
+type takeHistory struct{ Space node.Name }
+
+func (r takeHistory) Serve(t *node.Task) (any, error) {
+	if s := Of(t.Node).spaces[r.Space]; s != nil {
+		return s.TakeHistory(), nil
 	}
-	sum, steps := 0, map[int64]int{}
-	for _, h := range histories {
-		h.coarsen(shift)
-		level := h.Pages
-		for _, p := range slices.Backward(h.Periods) {
-			steps[p.Number+1] += level - p.Most
-			steps[p.Number] += p.Most - p.First
-			level = p.First
-		}
-		sum += level
-	}
-	most = sum
-	for _, number := range slices.Sorted(maps.Keys(steps)) {
-		sum += steps[number]
-		most = max(most, sum)
-	}
-	return most
+	return nil, nil
 }

@@ -67,7 +67,7 @@ func neighbourhood(index uint64, coldFaults int) span {
 	if size < 8 {
 		return span{}
 	}
-	return span{index &^ (size - 1), index&^(size-1) + size}
+	return alignedAround(index, size)
 }
 
 // fetch asks for a page that t needs now, and for those within bounds that it will probably need soon:

@@ -106,6 +106,9 @@ func (r *relocate) take(n *node.Node, taken *parcel) {
 		p.index += r.To>>pageShift - r.Start>>pageShift
 		r.load.Pages = append(r.load.Pages, p)
 	}
+	for _, run := range taken.Touched {
+		r.load.Touched = append(r.load.Touched, run.moved(r.Start, r.To))
+	}
 }
 
 type exchangeStep uint8

@@ -107,7 +107,7 @@ func (r remap) move(t *node.Task, a *arena, to uint64) error {
 	return nil
 }
 
-// shift copies the mappings of [start, end), and moves their frames, to a free range.
+// shift moves the mappings of [start, end), and their frames, to a free range.
 func (a *arena) shift(start, end, to uint64) {
 	var mappings []*Mapping
 	for _, m := range a.within(start, end) {
@@ -115,8 +115,13 @@ func (a *arena) shift(start, end, to uint64) {
 		moved.Start, moved.End = moved.Start-start+to, moved.End-start+to
 		mappings = append(mappings, moved)
 	}
+	touched := a.touched.appendRuns(nil, spanOf(start, end))
+	a.remove(start, end) // first, so that nothing counts twice
 	for _, m := range mappings {
 		a.insert(m)
+	}
+	for _, run := range touched {
+		a.touchRuns(run.moved(start, to))
 	}
 	type placed struct {
 		index uint64
@@ -125,11 +130,13 @@ func (a *arena) shift(start, end, to uint64) {
 	var frames []placed
 	for index, p := range a.pages.pages.each(spanOf(start, end)) {
 		if p.frame != nil {
+			p.frame.refs++
 			frames = append(frames, placed{index - start>>pageShift + to>>pageShift, p.frame})
 		}
 	}
+	a.pages.drop(spanOf(start, end))
 	for _, f := range frames {
-		a.pages.share(f.index, f.frame)
+		a.pages.setFrame(a.pages.pages.at(f.index), f.frame)
 	}
 }
 

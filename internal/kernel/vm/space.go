@@ -30,12 +30,7 @@ type Space struct {
 	watched    bool
 	frozen     bool
 	thawed     node.Queue
-	// peak is the most that was resident here, unless it has grown since.
-	peak  uint64
-	grown bool
-	// history is this kernel's, and heard has those of the others at the root (peak.go).
-	history *History
-	heard   map[node.ID]History
+	usage      usage
 
 	// The rest is kept at the root.
 
@@ -71,7 +66,12 @@ func Attach(n *node.Node, name node.Name) *Space {
 }
 
 // Admit, at the root, lists the kernel that t serves as one that knows the space. It may return ErrWait.
-func (s *Space) Admit(t *node.Task) error { return s.members.Grant(t) }
+func (s *Space) Admit(t *node.Task) error {
+	if !s.Spans() {
+		s.sample(s.pagesHomed())
+	}
+	return s.members.Grant(t)
+}
 
 // Name names the space.
 func (s *Space) Name() node.Name { return s.name }
@@ -89,7 +89,7 @@ func (s *Space) recount() {
 	s.memory.records -= s.records
 	s.records = 0
 	for _, a := range s.arenas {
-		s.records += uint64(len(a.mappings)*mappingCost + len(a.pages.pages.chunks)*chunkCost)
+		s.records += uint64(len(a.mappings)*mappingCost + len(a.pages.pages.chunks)*chunkCost + len(a.touched.words)*wordCost)
 	}
 	s.memory.records += s.records
 }

@@ -38,6 +38,8 @@ type page struct {
 	kept bool
 	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
 	dirty bool
+	// ahead marks a hole in a file that was given a frame before any store to it (ahead.go).
+	ahead bool
 	hints
 }
 
@@ -69,6 +71,23 @@ var everything = span{0, 1 << 52}
 func spanOf(start, end uint64) span { return span{start >> pageShift, RoundUp(end) >> pageShift} }
 
 func (s span) has(index uint64) bool { return s.First <= index && index < s.End }
+
+func (s span) length() int { return int(s.End - s.First) }
+
+// within is the part of s that lies in bounds. It may be empty.
+func (s span) within(bounds span) span {
+	first := max(s.First, bounds.First)
+	return span{first, max(first, min(s.End, bounds.End))}
+}
+
+// moved is where s lies once what was at one address is at another.
+func (s span) moved(from, to uint64) span {
+	shift := to>>pageShift - from>>pageShift
+	return span{s.First + shift, s.End + shift}
+}
+
+// alignedAround returns the range that holds a page, of a size that is a power of two.
+func alignedAround(index, size uint64) span { return span{index &^ (size - 1), index&^(size-1) + size} }
 
 const chunkPages = 64
 
