@@ -47,11 +47,11 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, qemu-user only for outputs that are not remembered, and of failover only the kill in build")
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
-	flags.IntVar(&o.AtOnce, "at-once", 1, "for workday: how many copies of build run side by side, to fill many hosts")
+	flags.IntVar(&o.AtOnce, "at-once", 1, "for build and workday: how many copies of build run side by side for the duration, to fill many hosts")
 	flags.StringVar(&o.Fault, "fault", "", "for workday: kill, pause or cut the busiest instance, a quarter of the way through")
 	flags.BoolVar(&o.Minority, "minority", false, "with --fault: do it again and again, to the largest minority, drawn at random")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
-	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day and workday: how long it runs")
+	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day, workday and --at-once: how long it runs")
 	flags.StringSliceVar(&o.Parts, "parts", nil, "for toolchains: run only some of "+strings.Join(bench.ToolNames(), ", ")+
 		"; for tree: of "+strings.Join(bench.TreeParts, ", "))
 	flags.IntSliceVar(&o.Beside, "beside", []int{16, 1}, "for toolchains: the other numbers of kernels to run on, or 0 for none")

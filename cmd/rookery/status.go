@@ -85,7 +85,7 @@ func printStatus(w io.Writer, s chip.Status) error {
 			reasons = append(reasons, fmt.Sprintf("host %s is %s", h.Name, describeHost(h)))
 		}
 	}
-	reasons = append(reasons, describeClocks(s)...)
+	reasons = slices.Concat(reasons, describeClocks(s), describeTakeovers(s))
 	fmt.Fprintln(table)
 	printCounters(table, s.Counters)
 	if len(reasons) > 0 {
@@ -105,6 +105,20 @@ func describeClocks(s chip.Status) (lines []string) {
 	if s.Clocks.Lead > 0 {
 		lines = append(lines, fmt.Sprintf("the guests' clock is %s the host's, which was set back: it runs slow until they meet",
 			instance.AheadOrBehind(s.Clocks.Lead)))
+	}
+	return lines
+}
+
+// describeTakeovers tells of the first few kernels that have had any.
+func describeTakeovers(s chip.Status) (lines []string) {
+	const most = 8
+	for _, k := range s.Kernels {
+		if k.LastTakeover != "" {
+			lines = append(lines, fmt.Sprintf("kernel %d was last taken over because %s", k.ID, k.LastTakeover))
+		}
+	}
+	if len(lines) > most {
+		return append(lines[:most], fmt.Sprintf("%d more kernels have been taken over: see --json", len(lines)-most))
 	}
 	return lines
 }

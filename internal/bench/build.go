@@ -17,6 +17,9 @@ func build(s *session) error {
 	if err != nil {
 		return err
 	}
+	if s.AtOnce > 1 {
+		return s.onChip(s.Binary, s.Chip, b.fill)
+	}
 	binary, phases := s.Binary, []string{"first"}
 	if !s.Quick && s.State == "" {
 		phases = []string{"cold", "warm"}
@@ -46,6 +49,18 @@ func build(s *session) error {
 		}
 		return s.addCounters("in all", chip)
 	})
+}
+
+// fill keeps Options.AtOnce copies of the workload going on a chip that has nothing else to do.
+func (b *builds) fill(chip *rig.Chip) error {
+	// It makes the translations, unless they are there already.
+	if _, err := b.runAndCompare(chip); err != nil || b.AtOnce <= 1 {
+		return err
+	}
+	if err := b.repeat(chip, "build alone", b.Duration, make(chan struct{}))(); err != nil {
+		return err
+	}
+	return b.addCounters("build alone", chip)
 }
 
 // builds is the seeded source of the workload, and what qemu-user makes of it.

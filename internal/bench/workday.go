@@ -31,14 +31,8 @@ func workday(s *session) error {
 		}
 	}
 	return s.onChip(s.Binary.With(stamp.Variable, stamps), s.dayChip(), func(chip *rig.Chip) error {
-		// It makes the translations, unless they are there already.
-		if _, err := b.runAndCompare(chip); err != nil {
+		if err := b.fill(chip); err != nil {
 			return err
-		}
-		if b.AtOnce > 1 {
-			if err := b.repeat(chip, "build alone", s.Duration, make(chan struct{}))(); err != nil {
-				return err
-			}
 		}
 		var finish, finishFault func() error
 		return s.converse(chip, day, func(name string) {

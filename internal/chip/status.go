@@ -60,6 +60,8 @@ type KernelStatus struct {
 	Reason   string `json:"reason,omitempty"`
 	// WaitsFor says what holds it up, or some of its work.
 	WaitsFor string `json:"waits_for,omitempty"`
+	// LastTakeover says why it was last taken over, if ever.
+	LastTakeover string `json:"last_takeover,omitempty"`
 	Counters
 }
 
@@ -103,7 +105,7 @@ func (c *Chip) status(ctx context.Context) Status {
 				continue
 			}
 			newest[told.ID] = told
-			k.Instance, k.State, k.Reason = inst.ID, told.State, told.Reason
+			k.Instance, k.State, k.Reason, k.LastTakeover = inst.ID, told.State, told.Reason, told.LastTakeover
 			if inst.awaited != "" && k.State == instance.Running {
 				k.State = instance.Waiting
 			}

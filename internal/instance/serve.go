@@ -115,16 +115,19 @@ type server struct {
 }
 
 func (s *server) loop() {
+	var stalls stallWatch
 	for !s.stopping.Load() {
 		for len(s.finished) > 0 {
 			(<-s.finished)()
 		}
 		s.readMailIfHurried()
 		next := s.step()
+		stalls.stepped()
 		if !s.poller.brisk() {
 			s.relief.rest()
 		}
 		s.poll(next, s.node.Appetite())
+		stalls.polled(next, s.poller.woke)
 	}
 	close(s.stopped)
 }

@@ -40,8 +40,8 @@ func (g *group) stepOusting() {
 		return
 	}
 	if o.tries > 0 { // the first wait keeps two seats from standing at once
+		g.loseLeader(ailing) // the leader may have no more to say, and then the election must be tried again
 		g.campaign()
-		g.loseLeader() // the leader may have no more to say, and then the election must be tried again
 	}
 	wait := backoff(firstWait, longestWait, o.tries/2)
 	o.due, o.tries = n.now+wait+n.cfg.Rand.Int64N(wait), o.tries+1

@@ -98,7 +98,7 @@ func (g *group) onReport(seat int, r *report) {
 	if g.lead != nil && seat != g.seat {
 		g.lead.tracker.onReport(seat, r)
 	} else if g.leaderID != 0 && seatOf(g.leaderID) == seat && r.id != g.leaderID {
-		g.loseLeader()
+		g.loseLeader(restarted)
 	}
 	if g.seat == 0 {
 		g.coordinate(seat, r)

@@ -35,6 +35,8 @@ type leader struct {
 	waiting            bool  // for a majority
 	holdUntil          int64 // see coolOff
 	commits, takeovers uint64
+	// reason is why this seat has taken over, if it has, and lastReason that of the last take-over in the log.
+	reason, lastReason string
 
 	inbox    inbox
 	post     post
@@ -61,7 +63,10 @@ func newLeader(g *group) *leader {
 	l := g.takeStandby()
 	l.term, l.post.term, l.holdUntil = g.term, g.term, g.coolOff()
 	l.windows, l.tracker = newWindows(g.n, g.store.log, g.seat != 0), newTracker(g)
-	if l.windows.inherited {
+	if g.seat != 0 {
+		l.reason = g.reasonForTakeover()
+		g.logf("taken over in term %d.%d: %s", epochOf(l.term), uint32(l.term), l.reason)
+	} else if l.windows.inherited {
 		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
 	}
 	return l
@@ -202,7 +207,7 @@ func (l *leader) feedUpTo(committed uint64) {
 func (l *leader) take(w *Window) []machine.Input {
 	l.commits++
 	if w.heir && w.standIn {
-		l.takeovers++
+		l.takeovers, l.lastReason = l.takeovers+1, w.reason
 	}
 	inputs := make([]machine.Input, 0, len(w.inputs))
 	for _, in := range w.inputs {
@@ -306,7 +311,7 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
-	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, Seed: n.cfg.Rand.Uint64()}
+	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n)
 	if !l.windows.inherited {
 		w.inputs = l.inbox.take()

@@ -5,6 +5,7 @@ import "rookery/internal/machine"
 // ledger is the leader's part of a checkpoint: the channels, as of the same window as the machine.
 type ledger struct {
 	commits, takeovers, issued uint64
+	lastReason                 string
 	lines                      []ledgerLine
 }
 
@@ -21,6 +22,7 @@ func (g *ledger) code(c *coder) {
 	c.uint(&g.commits)
 	c.uint(&g.takeovers)
 	c.uint(&g.issued)
+	c.string(&g.lastReason)
 	list(c, &g.lines, func(line *ledgerLine) {
 		number(c, &line.peer)
 		c.uint(&line.token)
@@ -34,7 +36,7 @@ func (g *ledger) code(c *coder) {
 
 // ledgerOfInputs starts the ledger of the window that has just been committed.
 func (l *leader) ledgerOfInputs() *ledger {
-	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.sessions.issued}
+	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.sessions.issued, lastReason: l.lastReason}
 	for _, c := range l.post.links {
 		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, taken: c.taken, ofTaken: c.ofTaken})
 	}
@@ -53,7 +55,7 @@ func (l *leader) addOutputs(g *ledger) {
 }
 
 func (l *leader) restore(g *ledger) {
-	l.commits, l.takeovers, l.sessions.issued = g.commits, g.takeovers, g.issued
+	l.commits, l.takeovers, l.sessions.issued, l.lastReason = g.commits, g.takeovers, g.issued, g.lastReason
 	for _, line := range g.lines {
 		c := l.post.addLink(line.peer)
 		c.taken, c.got, c.digests = line.taken, line.taken, digests{line.ofTaken, line.made, line.made}

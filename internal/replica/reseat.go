@@ -101,7 +101,7 @@ func (g *group) reseat(old Layout) {
 		case g.lead != nil:
 			g.lead.tracker.down(g.seats[seat])
 		case g.leaderID == 0 || seatOf(g.leaderID) == seat:
-			g.loseLeader()
+			g.loseLeader(reseated)
 		}
 	}
 	if g.lead != nil && l.Planning() {

@@ -41,6 +41,8 @@ type KernelStatus struct {
 	Counters  machine.Counters `json:"counters"`
 	Commits   uint64           `json:"commits"`
 	Takeovers uint64           `json:"takeovers"`
+	// LastTakeover says who suspected whom, and on what evidence.
+	LastTakeover string `json:"last_takeover,omitempty"`
 	// Lead is how far its clock is ahead of the date.
 	Lead time.Duration `json:"lead,omitempty"`
 	Wait Wait          `json:"wait,omitzero"`
@@ -68,7 +70,7 @@ func (n *Node) Status() Status {
 func (l *leader) status() KernelStatus {
 	s := KernelStatus{
 		ID: l.g.kernel, State: Running, Epoch: epochOf(l.term), Term: uint64(uint32(l.term)),
-		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers, Lead: l.n.leadOf(l.progress.clock),
+		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers, LastTakeover: l.lastReason, Lead: l.n.leadOf(l.progress.clock),
 	}
 	switch s.Wait = l.wait(); {
 	case l.halted != "":

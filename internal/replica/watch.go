@@ -18,6 +18,8 @@ type watch struct {
 	due    int64
 	heard  int64
 	misses int // probes since then; each beyond probeLimit was also an election
+	// suspicion is why it stands, if it does.
+	suspicion suspicion
 	// unborn is set until the first word from a new chip's leader, which may not have started yet.
 	unborn bool
 	// closing says that the leader is stopping cleanly. Most likely so is the whole chip, and a take-over
@@ -57,6 +59,7 @@ func (m *note) code(c *coder) {
 func (g *group) trustLeader(quiet int64) {
 	w, n := &g.watch, g.n
 	w.heard, w.misses, w.unborn, w.closing, w.due = n.now, 0, false, false, never
+	w.suspicion = suspicion{}
 	if quiet < never/2 {
 		w.due = n.now + quiet + n.stretch(silence)
 	}
@@ -88,12 +91,13 @@ func (g *group) leaderDown() {
 	if g.watch.closing {
 		g.suspect()
 	} else {
-		g.loseLeader()
+		g.loseLeader(disconnected)
 	}
 }
 
 // loseLeader skips the probes: the leader's process is known to be gone.
-func (g *group) loseLeader() {
+func (g *group) loseLeader(e evidence) {
+	g.accuse(e)
 	g.shutQueue() // what is there is then on this disk as soon as can be
 	if w := &g.watch; w.misses < probeLimit {
 		w.misses, w.due = probeLimit, g.n.now+g.turn()
@@ -141,7 +145,7 @@ func (g *group) stepWatch() {
 		w.due = n.now + g.probeInterval()
 		return
 	}
-	if g.mayVote() && (!n.ails(n.cfg.ID) || w.misses > probeLimit+ailingElections) {
+	if g.accuse(unanswered); g.mayVote() && (!n.ails(n.cfg.ID) || w.misses > probeLimit+ailingElections) {
 		g.campaign()
 	}
 	wait := backoff(20*millisecond, n.stretch(500*millisecond), w.misses-probeLimit-1)

@@ -26,6 +26,8 @@ type Window struct {
 	heir bool
 	// standIn marks a window proposed away from the kernel's own instance.
 	standIn bool
+	// reason is why the stand-in took over, if heir is set too.
+	reason string
 	// ticks and hash are the machine's just after it applied the previous window, unless heir is set.
 	ticks, hash uint64
 
@@ -55,7 +57,9 @@ func (w *Window) code(c *coder) {
 	w.previous.code(c)
 	c.uint(&w.Cut)
 	c.bool(&w.heir)
-	c.bool(&w.standIn)
+	if c.bool(&w.standIn); w.heir && w.standIn {
+		c.string(&w.reason)
+	}
 	c.uint(&w.ticks)
 	c.uint(&w.hash)
 	number(c, &w.Now)

@@ -347,6 +347,24 @@ func TestTakeoverOfUnusedKernelCounts(t *testing.T) {
 	s.must(s.RunUntil(func() bool { return s.takeovers() == 1 }))
 }
 
+func TestTakeoverSaysWhy(t *testing.T) {
+	for want, fault := range map[string]func(*script) (undo func(int)){
+		"instance 1 closed a connection": func(s *script) func(int) { s.Kill(1); return s.Restart },
+		"instance 1 did not answer":      func(s *script) func(int) { s.Pause(1); return s.Resume },
+	} {
+		s := begin(t, sim.Options{Kernels: 9})
+		client := s.attach(0, sim.AnyInstance)
+		s.call(client, toy.Job{Hops: 30})
+		undo := fault(s)
+		s.call(client, toy.Job{Hops: 100})
+		undo(1)
+		s.must(s.RunUntil(func() bool { return s.Whole() && len(s.Status(1).Kernels) == 1 && s.Status(1).Kernels[0].Takeovers > 0 }))
+		if got := s.Status(1).Kernels[0].LastTakeover; !strings.Contains(got, want) {
+			t.Errorf("back at home, the kernel gives %q as the reason, which should have %q", got, want)
+		}
+	}
+}
+
 func TestStoppingInTurnIsNoTakeover(t *testing.T) {
 	s := begin(t, sim.Options{Kernels: 5})
 	client := s.attach(0, sim.AnyInstance)
