@@ -67,7 +67,7 @@ func (s *steward) makeChanges(ctx context.Context) {
 // presides reports whether this is the first member that is well or, if none is, the first that is heard.
 func (s *steward) presides(r *members.Roster) bool {
 	heard := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return !s.peer(host).isHeard() })
-	first := max(0, slices.IndexFunc(heard, func(host int) bool { return s.peer(host).Ailment == "" }))
+	first := max(0, slices.IndexFunc(heard, func(host int) bool { return s.ailmentOf(host) == "" }))
 	return len(heard) > 0 && heard[first] == s.chip.Here
 }
 

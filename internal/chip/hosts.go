@@ -99,6 +99,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 	r := c.roster()
 	hosts, layout := c.AllHosts(), r.Layout()
 	list := make([]HostStatus, r.Hosts())
+	pulses := make([]*pulse, len(list))
 	_ = parallel.Each(len(list), max(1, len(list)), func(host int) error {
 		s, wanted := &list[host], r.Wish(host).Wanted
 		*s = HostStatus{Host: hosts[host], Member: layout.IsMember(host), State: Removed, Kernels: []int{}}
@@ -114,7 +115,9 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		if c.IsOutside() {
 			c.Instances().Knowing(o.Pulse.Decrees)
 		}
-		s.Vitals = o.Pulse.Vitals
+		if s.Vitals = o.Pulse.Vitals; err == nil && s.Member {
+			pulses[host] = &o.Pulse
+		}
 		switch {
 		case err != nil && s.Member:
 			s.State = Unreachable
@@ -132,6 +135,11 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		s.Reason = o.Pulse.Ailment
 		return nil
 	})
+	for host, s := range list {
+		if ailment := consensusOn(host, pulses); ailment != "" && s.State == HostUp {
+			list[host].State, list[host].Reason = Ailing, ailment
+		}
+	}
 	return list
 }
 

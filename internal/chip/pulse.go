@@ -1,10 +1,13 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"maps"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +20,8 @@ const (
 	pulseEvery = 500 * time.Millisecond
 	// judgeEvery is how often the disk is tried, and the host's health judged. Clients of other hosts wait until that says it ails.
 	judgeEvery = pulseEvery / 2
+	// secondLook is the gap after a pulse that was slow.
+	secondLook = pulseEvery / 5
 	// pulsePatience is how long a host has to answer before its connection is made anew.
 	pulsePatience = 3 * time.Second
 	// quiet is the silence after which a host is not counted on, though it is far from lost.
@@ -30,6 +35,8 @@ type pulse struct {
 	Decrees []members.Decree `json:",omitempty"`
 	Vitals  members.Vitals
 	Ailment string `json:",omitempty"`
+	// Complaints has, by host, those that it finds slow to answer.
+	Complaints map[int]string `json:",omitempty"`
 	// Stocked says that it has the image and the jobs' files, and can start instances.
 	Stocked bool
 	// Memory is what it has for the chip.
@@ -41,9 +48,7 @@ type peer struct {
 	pulse
 	// Time is counted in this steward's own beats, so that after a pause of its own it does not miss everybody.
 	missed, steady int
-	// trip is the last round trip, and askedAt the start of one that is under way.
-	trip    time.Duration
-	askedAt time.Time
+	reach          members.Reach
 }
 
 func (p peer) silence() time.Duration { return time.Duration(p.missed) * pulseEvery }
@@ -115,22 +120,24 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 	const seldom = 10 * time.Second
 	for ctx.Err() == nil {
 		_ = s.chip.call(ctx, host, errand{Verb: keepFeeling}, func(conn net.Conn) error {
-			defer s.update(func() { p.askedAt = time.Time{} })
 			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
 			_ = conn.SetDeadline(time.Now().Add(pulsePatience)) // it fails only if the read will
-			for err := in.Decode(new(pulse)); err == nil; sleep(ctx, pulseEvery) {
+			for gap, err := pulseEvery, in.Decode(new(pulse)); err == nil; sleep(ctx, gap) {
 				var told pulse
 				asked := time.Now()
-				s.update(func() { p.askedAt = asked })
+				s.update(func() { p.reach.Ask(asked) })
 				_ = conn.SetDeadline(asked.Add(pulsePatience))
 				if out.Encode(s.chip.roster().Len()) != nil || in.Decode(&told) != nil {
 					break
 				}
 				s.update(func() {
-					if told.Ailment != p.Ailment {
+					if told.Ailment != p.Ailment || !maps.Equal(told.Complaints, p.Complaints) {
 						s.announceSoon()
 					}
-					p.pulse, p.missed, p.trip, p.askedAt = told, 0, time.Since(asked), time.Time{}
+					p.pulse, p.missed, gap = told, 0, pulseEvery
+					if p.reach.Answered(time.Since(asked)) {
+						gap = secondLook
+					}
 				})
 				if told.Decrees != nil {
 					go s.acceptor.Learn(told.Decrees) // if that fails, the next pulse has them too
@@ -179,35 +186,76 @@ func compute() error {
 	return nil
 }
 
-// examine keeps the host's vitals and its verdict on them up to date.
+// examine keeps the host's vitals up to date, and its verdicts on them and on the other hosts' networks.
 func (s *steward) examine(ctx context.Context) {
 	var disk, processor probe
 	var health members.Health
 	go disk.repeat(ctx, judgeEvery, func() error { return instance.ProbeDisk(s.chip.Instances()) })
 	go processor.repeat(ctx, pulseEvery, compute)
-	for sleep(ctx, judgeEvery) {
+	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
-		var trips []time.Duration
-		for _, host := range s.chip.Layout().Members() {
-			if p := s.peer(host); host != s.chip.Here && p.isHeard() && p.trip > 0 {
-				others, trips = append(others, p.Vitals), append(trips, p.trip)
-				if !p.askedAt.IsZero() {
-					trips[len(trips)-1] = max(p.trip, time.Since(p.askedAt))
-				}
+		for _, host := range s.chip.others(s.chip.Here) {
+			if p := s.peer(host); p.isHeard() && p.Vitals.Processor > 0 {
+				others = append(others, p.Vitals)
 			}
 		}
-		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: members.Median(trips), Full: disk.full.Load()}
-		was := health.Ailment
+		usual, complaints := s.judgeNetworks()
+		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual, Full: disk.full.Load()}
 		health.Judge(time.Now(), own, others)
-		s.update(func() { s.own.Vitals, s.own.Ailment = own, health.Ailment })
-		switch health.Ailment {
-		case was:
-			continue
-		case "":
+		s.update(func() {
+			if health.Ailment != s.own.Ailment || !maps.Equal(complaints, s.own.Complaints) {
+				s.announceSoon()
+			}
+			s.own.Vitals, s.own.Ailment, s.own.Complaints = own, health.Ailment, complaints
+		})
+		ailment := s.ailmentOf(s.chip.Here)
+		if ailment == "" && was != "" {
 			s.say("this host is well again, and takes its kernels back")
-		default:
-			s.say("this host gives up its kernels: " + health.Ailment)
+		} else if ailment != "" && was == "" {
+			s.say("this host gives up its kernels: " + ailment)
 		}
-		s.announceSoon()
+		was = ailment
 	}
+}
+
+// judgeNetworks returns the median round trip to the other members, and the complaints of those to which it is far longer.
+func (s *steward) judgeNetworks() (usual time.Duration, complaints map[int]string) {
+	others, now := s.chip.others(s.chip.Here), time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	others = slices.DeleteFunc(others, func(host int) bool { return s.peers[host] == nil || s.peers[host].reach.Trip(now) == 0 })
+	var trips []time.Duration
+	for _, host := range others {
+		trips = append(trips, s.peers[host].reach.Trip(now))
+	}
+	usual, complaints = members.Median(trips), map[int]string{}
+	for _, host := range others {
+		if complaint := s.peers[host].reach.Judge(now, usual); complaint != "" {
+			complaints[host] = complaint
+		}
+	}
+	return usual, complaints
+}
+
+// ailmentOf says why a member should run no kernels, if so: by its own word, or by that of the others that are heard.
+func (s *steward) ailmentOf(host int) string {
+	hosts := s.chip.Layout().Members()
+	pulses := make([]*pulse, slices.Max(hosts)+1)
+	for _, other := range hosts {
+		if p := s.peer(other); p.isHeard() {
+			pulses[other] = &p.pulse
+		}
+	}
+	return cmp.Or(s.peer(host).Ailment, consensusOn(host, pulses))
+}
+
+// consensusOn takes the pulses by host, with nil for those that have no say.
+func consensusOn(host int, pulses []*pulse) string {
+	var complaints []string
+	for other, p := range pulses {
+		if p != nil && other != host {
+			complaints = append(complaints, p.Complaints[host])
+		}
+	}
+	return members.Consensus(complaints)
 }

@@ -130,7 +130,7 @@ func (s *steward) saveAdvice() instance.Chip {
 
 func (s *steward) advice() (a instance.Advice) {
 	for _, host := range s.chip.Layout().Members() {
-		if s.peer(host).Ailment != "" {
+		if s.ailmentOf(host) != "" {
 			a.Ailing = append(a.Ailing, host)
 		}
 	}

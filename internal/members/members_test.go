@@ -217,3 +217,60 @@ func pick(which bool, a, b Vitals) Vitals {
 	}
 	return b
 }
+
+// A host is asked again and again, and each question takes as long as trip says at that time.
+func TestReach(t *testing.T) {
+	const usual, tick = 2 * time.Millisecond, 10 * time.Millisecond
+	between := func(from, to time.Duration, slow func(at time.Duration) time.Duration) func(time.Duration) time.Duration {
+		return func(at time.Duration) time.Duration {
+			if at >= from && at < to {
+				return slow(at)
+			}
+			return usual
+		}
+	}
+	always := func(d time.Duration) func(time.Duration) time.Duration {
+		return func(time.Duration) time.Duration { return d }
+	}
+	const s = time.Second
+	for name, c := range map[string]struct {
+		trip func(at time.Duration) time.Duration
+		// It is complained of from between 5 s and by, until between from and to.
+		by, from, to time.Duration
+	}{
+		"one late answer":     {trip: between(5*s, 6*s, always(s))},
+		"60 ms away":          {between(5*s, 20*s, always(60*time.Millisecond)), 8 * s, 30 * s, 32 * s},
+		"a queue of seconds":  {between(5*s, 20*s, always(4*s)), 8 * s, 30 * s, 36 * s},
+		"frozen for a while":  {between(5*s, 20*s, func(at time.Duration) time.Duration { return 20*s - at }), 8 * s, 20 * s, 21 * s},
+		"under ten times off": {trip: always(9 * usual)},
+	} {
+		var r Reach
+		var began, ended, askAt, answerAt, trip time.Duration
+		for at := tick; at < time.Minute; at += tick {
+			now := time.Unix(0, 0).Add(at)
+			if answerAt != 0 && at >= answerAt {
+				r.Answered(trip)
+				askAt, answerAt = at+s/2, 0
+			}
+			if complains := r.Judge(now, usual) != ""; complains && began == 0 {
+				began = at
+			} else if complains {
+				ended = at
+			}
+			if answerAt == 0 && at >= askAt {
+				r.Ask(now)
+				trip = c.trip(at)
+				answerAt = at + trip
+			}
+		}
+		if began > c.by || c.by > 0 && began < 5*s || ended < c.from || ended > c.to {
+			t.Errorf("%s: it is complained of from %v to %v", name, began, ended)
+		}
+	}
+}
+
+func TestOneBadLinkIsNoAilment(t *testing.T) {
+	if Consensus([]string{"slow", ""}) != "" || Consensus([]string{"slow", "", "slow"}) != "slow" {
+		t.Error("it must take more than half")
+	}
+}

@@ -8,7 +8,8 @@ import (
 
 // Vitals are how long a host has lately taken over three small tasks, which are the same on every host.
 type Vitals struct {
-	// Disk is a write and a sync, Processor a fixed sum, and Network the median round trip to the other hosts.
+	// Disk is a write and a sync, Processor a fixed sum, and Network the median round trip to the other hosts. That one
+	// is only for people: see reach.go.
 	Disk      time.Duration `json:"disk"`
 	Processor time.Duration `json:"processor"`
 	Network   time.Duration `json:"network"`
@@ -28,39 +29,58 @@ const (
 	firstRest, longestRest = 10 * time.Second, 10 * time.Minute
 )
 
-// Health is a host's verdict on itself. All others take its word, so that they do not pull its kernels two ways.
+// verdict follows a complaint that comes and goes.
+type verdict struct {
+	ailment string
+
+	slowSince, wellSince, recovered time.Time
+	// rest is how long it had to be well after the last ailment.
+	rest time.Duration
+}
+
+// update takes what is now so many times slower than it should be, if anything. sudden says that this need not last to count.
+func (v *verdict) update(now time.Time, sudden bool, complaint func(times time.Duration) string) {
+	if v.ailment != "" {
+		if rest := min(max(firstRest, 2*v.rest), longestRest); complaint(wellTimes) != "" || v.wellSince.IsZero() {
+			v.wellSince = now
+		} else if now.Sub(v.wellSince) >= rest {
+			*v = verdict{recovered: now, rest: rest}
+		}
+		return
+	}
+	ailment := complaint(slowTimes)
+	if ailment == "" {
+		v.slowSince = time.Time{}
+		return
+	}
+	if v.slowSince.IsZero() {
+		v.slowSince = now
+	}
+	if sudden || now.Sub(v.slowSince) >= slowLasts {
+		if v.ailment = ailment; now.Sub(v.recovered) > longestRest {
+			v.rest = 0
+		}
+	}
+}
+
+// pardon ends an ailment as if it had never been.
+func (v *verdict) pardon() { *v = verdict{recovered: v.recovered, rest: v.rest} }
+
+func isSlow(own, usual, times time.Duration) bool {
+	return own >= times*max(usual, noticeable/slowTimes)
+}
+
+// Health is a host's verdict on its own disk and processor. All others take its word, so that they do not pull its kernels two ways.
 type Health struct {
 	// Ailment is why the host should run no kernels, or empty.
 	Ailment string
-
-	slowSince, wellSince, recovered time.Time
-	rest                            time.Duration
+	verdict verdict
 }
 
 // Judge takes this host's vitals, and those of the other members that it hears.
 func (h *Health) Judge(now time.Time, own Vitals, others []Vitals) {
-	if h.Ailment != "" {
-		if own.complaint(others, wellTimes) != "" || h.wellSince.IsZero() {
-			h.wellSince = now
-		} else if now.Sub(h.wellSince) >= h.rest {
-			*h = Health{recovered: now, rest: h.rest}
-		}
-		return
-	}
-	complaint := own.complaint(others, slowTimes)
-	if complaint == "" {
-		h.slowSince = time.Time{}
-		return
-	}
-	if h.slowSince.IsZero() {
-		h.slowSince = now
-	}
-	if own.Full || now.Sub(h.slowSince) >= slowLasts {
-		if now.Sub(h.recovered) > longestRest {
-			h.rest = 0
-		}
-		h.Ailment, h.rest = complaint, min(max(firstRest, 2*h.rest), longestRest)
-	}
+	h.verdict.update(now, own.Full, func(times time.Duration) string { return own.complaint(others, times) })
+	h.Ailment = h.verdict.ailment
 }
 
 // complaint says in what v is so many times slower than the median host, if in anything.
@@ -74,13 +94,12 @@ func (v Vitals) complaint(others []Vitals, times time.Duration) string {
 	}{
 		{"processor", func(v Vitals) time.Duration { return v.Processor }}, // first, since it makes the others slow too
 		{"disk", func(v Vitals) time.Duration { return v.Disk }},
-		{"network", func(v Vitals) time.Duration { return v.Network }},
 	} {
 		all := []time.Duration{part.of(v)}
 		for _, other := range others {
 			all = append(all, part.of(other))
 		}
-		if own, usual := part.of(v), Median(all); own >= times*max(usual, noticeable/slowTimes) {
+		if own, usual := part.of(v), Median(all); isSlow(own, usual, times) {
 			return fmt.Sprintf("its %s is slow, and takes %v where the median host takes %v", part.name,
 				own.Round(time.Millisecond), usual.Round(10*time.Microsecond))
 		}
