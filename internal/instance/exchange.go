@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"net"
 	"sync"
@@ -188,17 +189,22 @@ func (x *exchange) handOut(p parcel) bool {
 
 var warnRefused sync.Once
 
-// keep connects a trunk whenever there is something to send and it is not connected.
+// keep connects a trunk whenever there is something to send and it is not connected. One that ends shows only that a connection
+// has failed, or that the other host has changed its way. Its instances count as lost if the next call fails too.
 func (x *exchange) keep(ctx context.Context, t *trunk) {
-	for t.await(ctx) {
+	for again := false; again && ctx.Err() == nil || t.await(ctx); {
 		via, lasts := x.links[t.host].way()
 		conn, err := x.chip().callVia(lasts, via, t.host, request{Trunk: true, Lane: t.lane, Direct: via == direct})
-		switch {
-		case err == nil:
-			if shared := t.carry(lasts, x.connectTrunk(conn, t.host), via); shared {
-				continue // the other host may only have changed its way, which a call will show
+		again = err == nil
+		if again {
+			began := time.Now()
+			if err := t.carry(lasts, x.connectTrunk(conn, t.host), via); err != nil && err != io.EOF && lasts.Err() == nil {
+				log.Printf("a trunk to the host at %s has failed, and is made anew: %v", x.chip().Hosts[t.host], err)
 			}
-		case errors.Is(err, ErrRefused):
+			pause(lasts, redialAfter-time.Since(began))
+			continue
+		}
+		if errors.Is(err, ErrRefused) {
 			warnRefused.Do(func() { log.Print(err) })
 		}
 		if lasts.Err() != nil { // the way has changed, and nobody is lost
@@ -212,8 +218,8 @@ func (x *exchange) keep(ctx context.Context, t *trunk) {
 	}
 }
 
-// carry sends on j, or on what is offered in its place, until that ends or ctx is done. It reports whether that was an offer.
-func (t *trunk) carry(ctx context.Context, j *jack, via int) (shared bool) {
+// carry sends on j, or on what is offered in its place, until that fails or ctx is done.
+func (t *trunk) carry(ctx context.Context, j *jack, via int) error {
 	offered := t.offered
 	if via != direct {
 		offered = nil
@@ -227,13 +233,13 @@ func (t *trunk) carry(ctx context.Context, j *jack, via int) (shared bool) {
 		select {
 		case next := <-offered:
 			own := j
-			j, shared = next, true
+			j = next
 			t.plug(j)
 			time.AfterFunc(deadAfter, func() { own.wire.Close() }) // it may still have something to send
 		case <-j.ended:
-			return shared
+			return j.failure
 		case <-ctx.Done():
-			return shared
+			return nil
 		}
 	}
 }

@@ -45,6 +45,8 @@ type jack struct {
 	delay func() time.Duration
 	// ended is closed when the connection has failed, or been closed.
 	ended chan struct{}
+	// failure says why, once it is.
+	failure error
 
 	isFlagged bool // guarded by the board's mu
 
@@ -62,6 +64,8 @@ const (
 	mostReads = 16
 )
 
+var errNonsense = errors.New("what came on it made no sense")
+
 func startSwitchboard(ctx context.Context) (*switchboard, error) {
 	p, err := newPoller()
 	if err != nil {
@@ -76,10 +80,11 @@ func startSwitchboard(ctx context.Context) (*switchboard, error) {
 // connect takes over j.conn, which must have a wire beneath it.
 func (b *switchboard) connect(j *jack) *jack {
 	j.board, j.wire, j.ended = b, wireOf(j.conn), make(chan struct{})
-	if j.wire.seize() != nil {
+	if j.failure = j.wire.seize(); j.failure != nil {
 		j.over = true
 		close(j.ended)
 	} else if !b.flag(j) {
+		j.failure = net.ErrClosed
 		j.wire.release()
 		close(j.ended)
 	}
@@ -137,10 +142,10 @@ func (b *switchboard) close() {
 	b.closed = true
 	b.mu.Unlock()
 	for _, j := range b.takeFlagged(nil) {
-		b.end(j)
+		b.end(j, net.ErrClosed)
 	}
 	for _, j := range b.byFD {
-		b.end(j)
+		b.end(j, net.ErrClosed)
 	}
 	b.poller.close()
 }
@@ -151,8 +156,8 @@ func (b *switchboard) watch(j *jack) {
 		return
 	}
 	j.watched, b.byFD[j.wire.fd] = true, j
-	if b.poller.watch(unix.EPOLL_CTL_ADD, j.wire.fd, unix.EPOLLIN) != nil {
-		b.end(j)
+	if err := b.poller.watch(unix.EPOLL_CTL_ADD, j.wire.fd, unix.EPOLLIN); err != nil {
+		b.end(j, err)
 	}
 	b.read(j)
 }
@@ -166,8 +171,11 @@ func (b *switchboard) rewatch(j *jack) {
 	if j.blocked {
 		events |= unix.EPOLLOUT
 	}
-	if !j.over && b.poller.watch(unix.EPOLL_CTL_MOD, j.wire.fd, events) != nil {
-		b.end(j)
+	if j.over {
+		return
+	}
+	if err := b.poller.watch(unix.EPOLL_CTL_MOD, j.wire.fd, events); err != nil {
+		b.end(j, err)
 	}
 }
 
@@ -215,8 +223,10 @@ func (b *switchboard) read(j *jack) {
 	j.wire.setDrained(false)
 	for reads := 1; !j.over; reads++ {
 		count, err := j.conn.Read(b.in)
-		if !j.deliver(b.in[:count]) || err != nil && !errors.Is(err, errWouldWait) {
-			b.end(j)
+		if !j.deliver(b.in[:count]) {
+			b.end(j, errNonsense)
+		} else if err != nil && !errors.Is(err, errWouldWait) {
+			b.end(j, err)
 		}
 		if err != nil {
 			return
@@ -242,9 +252,9 @@ func (j *jack) deliver(data []byte) bool {
 		rest = rest[size:]
 	}
 	if !continued || len(rest) < len(data) {
-		j.begun = append(emptied(j.begun), rest...)
+		j.begun = append(emptied(j.begun), rest...) // which may write over rest
 	}
-	return frameSize(rest) <= maxFrame
+	return frameSize(j.begun) <= maxFrame
 }
 
 // write takes no more from the outlet while the socket is full, so that it is the outlet's limit that counts.
@@ -265,18 +275,18 @@ func (b *switchboard) write(j *jack) {
 		}
 	}
 	if err != nil {
-		b.end(j)
+		b.end(j, err)
 	} else if j.blocked == all {
 		j.blocked = !all
 		b.rewatch(j)
 	}
 }
 
-func (b *switchboard) end(j *jack) {
+func (b *switchboard) end(j *jack, why error) {
 	if j.over {
 		return
 	}
-	j.over = true
+	j.over, j.failure = true, why
 	delete(b.byFD, j.wire.fd)
 	_ = b.poller.watch(unix.EPOLL_CTL_DEL, j.wire.fd, 0) // a child between fork and exec would keep it watched
 	j.wire.release()

@@ -20,7 +20,7 @@ type evidence string
 
 const (
 	unanswered   evidence = "did not answer"
-	disconnected evidence = "closed a connection, or its host did"
+	disconnected evidence = "closed a connection, or its host refused one"
 	restarted    evidence = "had started again"
 	ailing       evidence = "is on a host that ails"
 	reseated     evidence = "had its seat moved to another host"
