@@ -43,8 +43,7 @@ type SetLease struct {
 	announce, census node.Round
 	readers          readerSearch
 	file             Ref
-	own              caps.Cap
-	open             node.Name
+	open             origin
 }
 
 // Apply implements caps.Operation.
@@ -66,7 +65,7 @@ func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if w.lease.kind != w.lease.target && op.Kind == abi.F_WRLCK {
 		return nil, abi.EAGAIN
 	}
-	op.old, op.file, op.own, op.open = w.lease.kind, w.file, d.Cap, file.named(t.Node)
+	op.old, op.file, op.open = w.lease.kind, w.file, file.origin(t.Node)
 	if op.old != abi.F_WRLCK { // a weaker one holds only once it is confirmed
 		w.lease.set(op.Kind)
 	}
@@ -100,7 +99,7 @@ func (op *SetLease) confirm(t *node.Task, w *signalling) error {
 // conflicts finds out whether the file is open in a way that the lease forbids. It may return ErrWait.
 func (op *SetLease) conflicts(t *node.Task) (bool, error) {
 	if op.Kind == abi.F_WRLCK && !op.file.readersAreCounted() {
-		err := op.readers.step(t, origin{op.file, op.open}, op.own)
+		err := op.readers.step(t, sought{Origin: op.open, ForLease: true})
 		if err == abi.EAGAIN {
 			return true, nil
 		}

@@ -108,8 +108,9 @@ func (o *OpenProgram) open(t *node.Task) error {
 		return err
 	}
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
-	if o.Interpreter && !a.hasObject() {
-		source.Origin = origin{File: p.found.Ref}
+	if !a.hasObject() {
+		opened := p.opened()
+		source.Origin = origin{Subject: opened.subject(), Open: t.Node.NewName()}
 	}
 	if t.Node.Watching {
 		o.watched = new(watchedExec)

@@ -138,7 +138,7 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && a.Content != (image.Hash{}) {
 			source := f.source(&a)
 			if !a.hasObject() && !f.opened.readersAreCounted() {
-				source.Origin = origin{f.opened.Ref, f.named(t.Node)}
+				source.Origin = f.origin(t.Node)
 			}
 			return source, err
 		}

@@ -273,7 +273,10 @@ func (r askGone) Serve(t *node.Task) (any, error) {
 }
 
 type watchedClose struct {
-	drop   node.Ask
+	drop node.Ask
+	// mapped is set if mappings may keep the file open, so that a search decides whether the close is told now.
+	mapped *tellIfClosed
+	search node.Ask
 	report Report
 }
 
@@ -291,18 +294,33 @@ func (h *handle) closeWatched(t *node.Task, c *caps.Call, mask uint32, holder no
 	if drop != nil && closing.drop.Do(t, holder, *drop) == node.ErrWait {
 		return node.ErrWait
 	}
+	if m := closing.mapped; m != nil && closing.search.Do(t, m.Origin.Open.Home, m) == node.ErrWait {
+		return node.ErrWait
+	}
 	return closing.report.Step(t)
 }
 
 func (f *regular) closeWatched(t *node.Task, c *caps.Call) error {
-	holder, mask := t.Node.ID, uint32(abi.IN_CLOSE_NOWRITE)
+	holder := t.Node.ID
 	if f.moved {
 		holder = f.holder
 	}
-	if f.access == writing {
-		mask = abi.IN_CLOSE_WRITE
+	if c.State == nil && f.name != nil {
+		closing := new(watchedClose)
+		if o := f.origin(t.Node); o.closeIsWanted(t.Node) {
+			closing.mapped = &tellIfClosed{Origin: o}
+		}
+		closing.report.toFile(f.opened.subject(), abi.IN_DELETE_SELF)
+		c.State, f.name = closing, nil // the search must not find this
 	}
-	return f.handle.closeWatched(t, c, mask, holder, &dropHold{File: f.opened.Ref, Access: f.access})
+	return f.handle.closeWatched(t, c, closeEvent(f.access == writing), holder, &dropHold{File: f.opened.Ref, Access: f.access})
+}
+
+func closeEvent(writes bool) uint32 {
+	if writes {
+		return abi.IN_CLOSE_WRITE
+	}
+	return abi.IN_CLOSE_NOWRITE
 }
 
 func (l *listing) Close(t *node.Task, c *caps.Call) error {

@@ -50,6 +50,8 @@ type watches struct {
 	leases  bool // some have been among them
 	// renamed is where open files were last found that have lost the name by which they were opened.
 	renamed map[Ref]place
+	// closed has the open files, named here, whose close a search has found and told (readers.go).
+	closed map[node.Name]bool
 	// calls counts those that must come back to their Report.
 	calls int
 
@@ -59,7 +61,7 @@ type watches struct {
 
 var watchPart = node.NewPart(func(*node.Node) *watches {
 	return &watches{
-		interests: map[Ref][]interest{}, volumes: map[Volume]uint32{}, renamed: map[Ref]place{},
+		interests: map[Ref][]interest{}, volumes: map[Volume]uint32{}, renamed: map[Ref]place{}, closed: map[node.Name]bool{},
 		watchers: map[node.Name]watcher{}, turns: map[node.Name]*node.Queue{},
 	}
 })
@@ -83,6 +85,7 @@ func (w *watches) publish(n *node.Node) {
 		w.leases = false
 		clear(w.volumes)
 		clear(w.renamed)
+		clear(w.closed)
 	}
 }
 

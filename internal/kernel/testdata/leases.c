@@ -19,6 +19,53 @@ static void end(pid_t pid) {
     sleep_ms(50); /* an exit does not wait for its closes */
 }
 
+static void no_event(int notify) { CHECK_EQ(poll(&(struct pollfd){notify, POLLIN}, 1, 100), 0); }
+
+static void one_close(int notify) {
+    CHECK_EQ(next_event(notify), IN_CLOSE_NOWRITE);
+    no_event(notify);
+}
+
+/* These are made while nothing is watched, so they hold no reference to their open files. */
+static void closes_of_earlier_mappings(void) {
+    pid_t runner = CHILD(1, OK(execl(PROGRAM, "stay", NULL)));
+    sleep_ms(200);
+    int fds[3];
+    char *maps[3];
+    for (int i = 0; i < 3; i++) {
+        fds[i] = OK(open(PROGRAM, O_RDONLY));
+        maps[i] = OK(mmap(NULL, 2 * PAGE, PROT_READ, MAP_PRIVATE, fds[i], 0));
+    }
+    OK(close(fds[2]));
+    int notify = OK(inotify_init1(IN_CLOEXEC));
+    OK(inotify_add_watch(notify, PROGRAM, IN_CLOSE));
+
+    OK(close(fds[0]));
+    OK(munmap(maps[0], PAGE));
+    no_event(notify);
+    OK(munmap(maps[0] + PAGE, PAGE));
+    one_close(notify);
+
+    OK(munmap(maps[1], 2 * PAGE));
+    no_event(notify);
+    OK(close(fds[1]));
+    one_close(notify);
+
+    pid_t heirs[2];
+    for (int heir = 0; heir < 2; heir++) heirs[heir] = CHILD(1, for (int i = heir;; i++) on_cpu(1 + i % 3));
+    OK(munmap(maps[2], 2 * PAGE));
+    no_event(notify);
+    OK(kill(heirs[0], SIGKILL));
+    end(heirs[1]);
+    OK(waitpid(heirs[0], NULL, 0));
+    one_close(notify);
+
+    end(runner);
+    one_close(notify);
+    OK(close(notify));
+    sleep_ms(50);
+}
+
 int main(int argc, char **argv) {
     find_cpus();
     if (!strcmp(argv[0], "stay")) return pause();
@@ -39,6 +86,8 @@ int main(int argc, char **argv) {
     sleep_ms(200);
     for (int i = 0; i < 20; i++) CHECK_ERR(fcntl(fd, F_SETLEASE, F_WRLCK), EAGAIN);
     end(reader);
+
+    closes_of_earlier_mappings();
 
     /* A mapping keeps its open file, which conflicts unless it is the lease's own. */
     int other = OK(open(PROGRAM, O_RDONLY));

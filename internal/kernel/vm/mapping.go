@@ -83,6 +83,9 @@ func (t travelling) arrive(n *node.Node) *Mapping {
 	if t.Ticket != nil {
 		t.Ticket.Redeem(n)
 	}
+	if origin := t.Mapping.watchedOrigin(n); origin != nil {
+		origin.MappingArrived(n)
+	}
 	return t.Mapping
 }
 
@@ -96,5 +99,14 @@ func (m *Mapping) retain(n *node.Node) *Mapping {
 func (m *Mapping) release(n *node.Node) {
 	if right := m.right(); right != nil {
 		right.Release(n)
+	} else if origin := m.watchedOrigin(n); origin != nil {
+		origin.MappingLeft(n)
 	}
+}
+
+func (m *Mapping) watchedOrigin(n *node.Node) Origin {
+	if !n.Watching || m.Source == nil {
+		return nil
+	}
+	return m.Source.Origin
 }

@@ -26,8 +26,8 @@ type Source struct {
 	Expected bool
 	// Path is for /proc/PID/maps.
 	Path string
-	// Origin, if it is set, tells the file system which open file Content was mapped from. Its type is registered.
-	Origin any
+	// Origin is nil unless Content was mapped from a file.
+	Origin Origin
 
 	// builtin is a page that the kernel itself provides, in place of Content.
 	builtin bool
@@ -88,8 +88,16 @@ func (x *Accessor) SourceAt(addr uint64) (*Source, uint64, error) {
 	return m.Source, m.Offset + addr - m.Start, x.Space.permit(x.task, m, riscv.Read)
 }
 
+// An Origin is the file system's note of an open file, to which a mapping need hold no reference. Its type is registered.
+// Its methods are called at the mapping's home, and only while some file is watched.
+type Origin interface {
+	MappingArrived(n *node.Node)
+	// MappingLeft is for one that has been removed, or has gone to another kernel.
+	MappingLeft(n *node.Node)
+}
+
 // MapsFrom reports whether the Origin of some mapping that is homed on n passes a test.
-func MapsFrom(n *node.Node, test func(origin any) bool) (found bool) {
+func MapsFrom(n *node.Node, test func(Origin) bool) (found bool) {
 	m := Of(n)
 	for _, name := range m.spaceNames() {
 		for _, a := range m.spaces[name].arenas {
