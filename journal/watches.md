@@ -29,6 +29,10 @@ opens files that no call names. A FIFO's capability says that it has a name, so 
 A mapping of such a file holds no reference to it, or every fork and exit of a compiler would have to count its libraries. It only notes which open file it came from, and the search looks at those notes too.
 One that is made while something is watched does hold a reference, so its close is told at the unmapping.
 
+That left the mappings that were made before any watch, whose close was told with the last descriptor's. Giving each a reference when the first watch is added would have meant finding open files that no longer exist.
+So the same search decides: where the close is watched, whatever goes, a descriptor or a mapping, looks for what is left of that open file. The kernel that named it serves all those searches and remembers what it has told,
+since two processes that end at once both find nothing. With nothing watched, an unmapping tests one flag.
+
 ## `sysinfo`
 It counted one kernel's memory, because every run of a compiler calls it. Asking all kernels each time would cost 512 messages a call on 256 kernels, and stop a compiler whenever one
 of them is down. Figures that ride on messages would tax every message, and figures that are pushed would wake idle kernels. Now the last kernel surveys the others when it is asked, at
