@@ -160,6 +160,13 @@ func TestAChipWithNoImageHasTheLeastThatTestsNeed(t *testing.T) {
 	in("--timeout", "300ms", "sleep", "infinity").ends(124)
 	expect(t, "echo", in("echo").ends(0)+in("echo", "a", "", "b c").ends(0), "\na  b c\n")
 	expect(t, "uname", in("uname").ends(0)+in("uname", "-m").ends(0)+in("uname", "-sm").ends(1), "Linux\nriscv64\n")
+	expect(t, "hostname", in("hostname").ends(0)+in("hostname", "other").ends(1), "rookery\n")
+	expect(t, "id", in("id").ends(0)+in("--user", "nobody", "id").ends(0)+in("--user", "1000:100", "id").ends(0),
+		"uid=0(root) gid=0(root)\nuid=65534(nobody) gid=65534(nogroup)\nuid=1000 gid=100(users)\n")
+	expect(t, "id's options", in("id", "-u").ends(0)+in("--user", "9:10", "id", "-g").ends(0)+in("id", "-un").ends(1), "0\n10\n")
+	if services := in("cat", "/etc/services").ends(0); !strings.Contains(services, "https 443/tcp") {
+		t.Errorf("the services are %q", services)
+	}
 	expect(t, "pwd", in("--cwd", "/usr/bin", "pwd").ends(0), "/usr/bin\n")
 	expect(t, "cat", in("cat", "a", "b", "missing").ends(1, "cat failed"), counted(30000)+"b\n")
 	s := in("cat")

@@ -4,16 +4,24 @@ package utilities
 
 import "rookery/internal/abi"
 
-// All returns each as an ELF file, by its name.
-func All() map[string][]byte {
+// An Account is a user or a group.
+type Account struct {
+	Name string
+	ID   int32
+}
+
+// All returns each as an ELF file, by its name. id knows the names of just these users and groups.
+func All(users, groups []Account) map[string][]byte {
 	return map[string][]byte{
-		"true":  assemble(func(p *program) { p.exit(0) }),
-		"false": assemble(func(p *program) { p.exit(1) }),
-		"pwd":   assemble(pwd),
-		"echo":  assemble(echo),
-		"cat":   assemble(cat),
-		"sleep": assemble(sleep),
-		"uname": assemble(uname),
+		"true":     assemble(func(p *program) { p.exit(0) }),
+		"false":    assemble(func(p *program) { p.exit(1) }),
+		"pwd":      assemble(pwd),
+		"echo":     assemble(echo),
+		"cat":      assemble(cat),
+		"sleep":    assemble(sleep),
+		"uname":    assemble(uname),
+		"hostname": assemble(hostname),
+		"id":       assemble(func(p *program) { id(p, users, groups) }),
 	}
 }
 
@@ -27,6 +35,8 @@ const (
 	sysExit      = 94
 	sysNanosleep = 101
 	sysUname     = 160
+	sysGetuid    = 174
+	sysGetgid    = 176
 )
 
 // The registers that keep their meanings. The buffer is below the arguments, on the stack.
@@ -67,15 +77,22 @@ func end(p *program, name string) {
 
 	p.label("failed")
 	complaint := name + " failed. With no image it is a minimal one, which lacks most options\n"
-	for i := range len(complaint) {
-		p.set(t0, int32(complaint[i]))
-		p.storeByte(t0, buffer, int32(i))
-	}
+	p.addi(t1, buffer, 0)
+	putText(p, complaint)
 	p.set(a0, 2)
 	p.addi(a1, buffer, 0)
 	p.set(a2, int32(len(complaint)))
 	p.call(sysWrite)
 	p.exit(1)
+}
+
+// putText stores it at t1, and moves that on.
+func putText(p *program, text string) {
+	for i := range len(text) {
+		p.set(t0, int32(text[i]))
+		p.storeByte(t0, t1, int32(i))
+	}
+	p.addi(t1, t1, int32(len(text)))
 }
 
 // nextArgument loads it into a register, which is zero after the last.
@@ -201,9 +218,12 @@ func sleep(p *program) {
 	end(p, "sleep")
 }
 
+// fieldSize is that of each string in a struct utsname.
+const fieldSize = 65
+
 // uname takes -a, or one of -s, -n, -r, -v and -m, which is the order of the fields.
 func uname(p *program) {
-	const fieldSize, option, source = 65, s4, a1
+	const option, source = s4, a1
 	begin(p)
 	p.addi(a0, buffer, 0)
 	p.call(sysUname)
@@ -239,6 +259,91 @@ func uname(p *program) {
 	p.branch(ifEqual, t1, from, "failed")
 	endLine(p)
 	end(p, "uname")
+}
+
+func hostname(p *program) {
+	begin(p)
+	nextArgument(p, t0)
+	p.branch(ifUnequal, t0, zero, "failed")
+	p.addi(a0, buffer, 0)
+	p.call(sysUname)
+	p.addi(from, buffer, fieldSize)
+	p.addi(t1, from, 0)
+	p.label("scan")
+	p.loadByte(t0, t1, 0)
+	p.addi(t1, t1, 1)
+	p.branch(ifUnequal, t0, zero, "scan")
+	endLine(p)
+	end(p, "hostname")
+}
+
+// id shows the user and the group, or with -u or -g the number of one. They are the real ones.
+func id(p *program, users, groups []Account) {
+	const option = s4
+	begin(p)
+	p.addi(from, buffer, 0)
+	nextArgument(p, t1)
+	p.branch(ifEqual, t1, zero, "both")
+	p.loadByte(option, t1, 1)
+	p.loadByte(t0, t1, 2)
+	nextArgument(p, t1)
+	p.add(t0, t0, t1)
+	p.branch(ifUnequal, t0, zero, "failed")
+	p.addi(t1, buffer, 0)
+	p.call(sysGetuid)
+	p.set(t0, 'u')
+	p.branch(ifEqual, t0, option, "one")
+	p.call(sysGetgid)
+	p.set(t0, 'g')
+	p.branch(ifUnequal, t0, option, "failed")
+	p.label("one")
+	putNumber(p, "the one")
+	p.jump(zero, "last")
+
+	p.label("both")
+	p.addi(t1, buffer, 0)
+	putAccount(p, "uid=", sysGetuid, users)
+	putAccount(p, " gid=", sysGetgid, groups)
+	p.label("last")
+	p.addi(t1, t1, 1)
+	endLine(p)
+	end(p, "id")
+}
+
+func putAccount(p *program, heading string, call int32, known []Account) {
+	putText(p, heading)
+	p.call(call)
+	putNumber(p, heading)
+	for _, account := range known {
+		other := heading + account.Name
+		p.set(t0, account.ID)
+		p.branch(ifUnequal, t0, a0, other)
+		putText(p, "("+account.Name+")")
+		p.label(other)
+	}
+}
+
+// putNumber stores a0 in decimal at t1, and moves that on. name keeps its labels apart from others.
+func putNumber(p *program, name string) {
+	const worth, rest, ten = a1, a2, a7
+	grow, digit := name+" grow", name+" digit"
+	p.set(ten, 10)
+	p.set(worth, 1)
+	p.addi(rest, a0, 0)
+	p.label(grow)
+	p.mul(worth, worth, ten)
+	p.branch(ifNotBelow, rest, worth, grow)
+	p.div(worth, worth, ten)
+	p.label(digit)
+	p.div(t0, rest, worth)
+	p.addi(t0, t0, '0')
+	p.storeByte(t0, t1, 0)
+	p.addi(t1, t1, 1)
+	p.addi(t0, t0, -'0')
+	p.mul(t0, t0, worth)
+	p.sub(rest, rest, t0)
+	p.div(worth, worth, ten)
+	p.branch(ifUnequal, worth, zero, digit)
 }
 
 // endLine writes the bytes from "from" up to t1, with a newline in the place of the last.
