@@ -50,4 +50,4 @@ A reservation with no frames would save the host that memory until it is written
 
 **Wrong guesses.**
 - Giving `mincore` the holes of every file mended `mlock201` and broke `mincore04`, where another process locks them. Only memory with no name shows its holes.
-- `fallocate05` and `06` fill their volume. On a chip with no `--host-memory`, its checkpoints filled the host's disk first.
+- `fallocate05` and `06` fill their volume. On a chip with no `--host-memory`, its checkpoints filled the host's disk first, until [writes were refused for that](one-memory.md#the-disk).

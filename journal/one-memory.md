@@ -88,6 +88,17 @@ and the next greedy job took the freed memory before it did.
 greedy guests one had Linux kill a keeper. Pools now follow where kernels run while a host is silent or ails. The same again, on 8 GiB machines: eight greedy guests were killed by the chip, with the message, and nothing by Linux.
 A kernel whose instance alone has died keeps its pool while a keeper stands in.
 
+## The disk
+A chip's memory is often larger than its host's disk, and checkpoints keep every file three times. So a guest that filled `/tmp` filled the disk, and instances failed.
+
+| option | |
+|---|---|
+| Bound files when the chip is made, by the free disk | Not built. It must assume that nothing compresses: with 45 GB free it would allow 7, where a `cp -r` of 20 GiB of text takes 12. Nor does it see other users of the disk |
+| **Leaders claim what their files may still take, and a window says when the claims do not fit** ([room.go](../internal/replica/room.go)) | Built. The objection to a logged reading, that it cannot say who may have the last gigabyte, is met by the claims, which a host's instances add up |
+
+A claim for files that are not yet saved assumes the worst, so writes first wait for a checkpoint to show what they really take. On a disk of 1 GiB and 16 kernels, guests wrote 128 to 192 MiB of random bytes before
+ENOSPC: one writer, four, eight from afar, and through stdin. The disk's peak was 655 MiB. We first only put off the checkpoint of a heap that did not fit. But a heap that is filled through a pipe then fills the disk with its log, so that process is now killed.
+
 ## Processors
 They were shared by job within a kernel, but by kernel on a host. So a job that spun on every kernel left another one kernel's part of the host.
 

@@ -154,3 +154,16 @@ func TestPoolsFollowTheHosts(t *testing.T) {
 		t.Fatalf("with the third host back, guests have %d MiB for %d", total(), small)
 	}
 }
+
+// Checkpoints keep every file on three disks, which here have room for far less than the chip's memory.
+func TestGuestsCannotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
+	t.Cleanup(func() { must(0, chip.Down())(t) })
+	const smallDisk = "mkdir instances; mount -t tmpfs -o size=500m none instances"
+	run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "8", "--host-memory", "2g"))
+	before := status(t, chip)
+	begin(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/fill_disk.c"), "30")).ends(0, "no room for more files", "no room to save process")
+	unharmed(t, chip, before)
+}

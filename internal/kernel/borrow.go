@@ -51,15 +51,31 @@ func countOverhead(n *node.Node) {
 	vm.Of(n).SetOverhead(proc.Of(n).Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n))
 }
 
-// killLargest ends the process that holds most of this kernel's memory.
-func (k *Kernel) killLargest() {
-	var largest *proc.Process
+// victim is the process that holds most of this kernel's memory, unless that is dying already.
+func (k *Kernel) victim() (largest *proc.Process) {
 	for _, p := range k.table.Processes() {
 		if largest == nil || p.Space.Weight() > largest.Space.Weight() {
 			largest = p
 		}
 	}
-	if largest != nil && !largest.Dying() && !largest.Condemned {
+	if largest == nil || largest.Dying() || largest.Condemned {
+		return nil
+	}
+	return largest
+}
+
+// relieveDisk kills a process that makes the kernel too large to save. The window may have been proposed before the last such kill, so a small one is spared.
+func (k *Kernel) relieveDisk() {
+	const leastWeight = 16 << 20
+	if p := k.victim(); p != nil && p.Space.Weight() > max(leastWeight, k.memory.FileBytes()) {
+		job.Report(k.node, p.Job, fmt.Sprintf("the disk that holds the chip's state has no room to save process %d, which held %d MiB, so it was killed",
+			p.PID, p.Space.Resident()>>20))
+		p.Condemn()
+	}
+}
+
+func (k *Kernel) killLargest() {
+	if largest := k.victim(); largest != nil {
 		job.Report(k.node, largest.Job, fmt.Sprintf("kernel %d ran out of its %d MiB of memory and killed process %d, which held %d MiB; "+
 			"a chip file can give it more", k.node.ID, k.node.Self().Memory>>20, largest.PID, largest.Space.Resident()>>20))
 		largest.Condemn()
@@ -230,13 +246,22 @@ func (e evict) Deliver(n *node.Node, _ node.ID) {
 	p.Condemn()
 }
 
-// explainFailure tells a job, once on each kernel, that a call has failed because the pool is dry.
+// explainFailure tells a job, once on each kernel, that a call has failed because the pool is dry or the disk is full.
 func explainFailure(t *proc.Thread, err error) {
 	n, account := t.Task.Node, t.Process.Account
-	if err != abi.ENOSPC && err != abi.ENOMEM || account.ToldOfDryPool || !vm.Of(n).FoundDry() {
+	if err != abi.ENOSPC && err != abi.ENOMEM || account.ToldOfDryPool {
+		return
+	}
+	diskIsFull := err == abi.ENOSPC && vm.Of(n).DiskIsFull()
+	if !diskIsFull && !vm.Of(n).FoundDry() {
 		return
 	}
 	account.ToldOfDryPool = true
+	if diskIsFull {
+		job.Report(n, t.Process.Job, fmt.Sprintf("the disk that holds the chip's state has no room for more files, so a call of process %d failed with %v; "+
+			"each file is kept there several times", t.Process.PID, err))
+		return
+	}
 	job.Report(n, t.Process.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory, which holds files too, so a call of process %d failed with %v; %s",
 		n.PoolSize()>>20, t.Process.PID, err, remedy(n)))
 }

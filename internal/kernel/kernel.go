@@ -73,6 +73,11 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	n.NoteDateSet(set)
 	n.BeginWindow(now, seed)
 	k.sched.BeginWindow()
+	disk := machine.DiskHasRoom
+	if last := len(inputs) - 1; last >= 0 && inputs[last].Disk != machine.DiskHasRoom {
+		disk, inputs = inputs[last].Disk, inputs[:last]
+	}
+	k.memory.NoteDisk(disk)
 	for _, in := range inputs {
 		if in.From.IsClient() {
 			n.Urgent = true
@@ -85,6 +90,9 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	k.sched.EndWindowInputs()
 	n.FireTimers()
 	k.settle()
+	if disk == machine.DiskIsOverrun {
+		k.relieveDisk()
+	}
 	k.reviewMemory()
 	k.makeWay(len(inputs) > 0)
 }
@@ -99,7 +107,8 @@ func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }
 func (k *Kernel) Hints() machine.Hints {
 	h := k.sched.Hints()
 	h.Urgent = h.Urgent || k.memory.NextReview() != math.MaxUint64
-	h.Size, h.Spare, h.Lasting = int64(k.memory.Charged()), k.node.Core.Spare(), k.memory.NewInFiles()
+	h.Size, h.Spare = int64(k.memory.Charged()), k.node.Core.Spare()
+	h.Files, h.Lasting = int64(k.memory.FileBytes()), k.memory.NewInFiles()
 	return h
 }
 

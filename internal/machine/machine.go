@@ -18,7 +18,7 @@ func (p Peer) IsClient() bool { return p >= FirstClient }
 // Number tells an attachment from all others of its kernel.
 func (p Peer) Number() uint64 { return uint64(p % FirstClient) }
 
-// Input is one message, or the end of an attachment.
+// Input is one message, or the end of an attachment, or news of the disk.
 type Input struct {
 	From Peer
 	// Payload is valid only during Apply, and is never written to.
@@ -26,7 +26,23 @@ type Input struct {
 	// Detached says that client From has left or expired. Nothing more comes from it, and what is
 	// sent to it is dropped.
 	Detached bool
+	// Disk, unless it is DiskHasRoom, is all that the input says, and it is the last. It holds for this window, and only a machine that has Hints.Files is told.
+	Disk Disk
 }
+
+// Disk says whether the host can keep more of a machine's files.
+type Disk uint8
+
+const (
+	// DiskHasRoom is what holds in a window that says nothing.
+	DiskHasRoom Disk = iota
+	// DiskIsShort asks that files wait to grow, until a later window says one of the others.
+	DiskIsShort
+	// DiskIsFull asks that they be refused.
+	DiskIsFull
+	// DiskIsOverrun asks that too, and that the machine get smaller: it is too large to save, and its log is filling the disk.
+	DiskIsOverrun
+)
 
 // Send takes a message from a machine, during Apply or Run. The payload is valid only during the
 // call. A machine never sends to itself. A payload is at most MaxPayload bytes.
@@ -137,8 +153,8 @@ type Hints struct {
 	Party uint64
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.
 	Size, Spare int64
-	// Lasting is how many of the bytes that are Unsaved will probably stay as they are.
-	Lasting int64
+	// Files is how much of the Size will probably stay as it is, and Lasting how much of that is Unsaved.
+	Files, Lasting int64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

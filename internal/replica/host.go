@@ -47,6 +47,8 @@ type Config struct {
 	// Date, if set, says how far the date is ahead of Host.Now, unless that is not known yet: see date.go.
 	// set is how much of that comes of setting clocks.
 	Date func() (ahead, set int64, known bool)
+	// Room, if set, keeps the machines' files from filling the disk: see room.go.
+	Room Room
 	// Failed, if set, is told when the disk has failed.
 	Failed func(error)
 	// Observer, if set, is told all that kernels do here.

@@ -53,7 +53,7 @@ type leader struct {
 // newReplayer returns as much of a leader as it takes to replay the log.
 func newReplayer(g *group) *leader {
 	base := &g.store.log.base
-	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size}}
+	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size, room: newRoom(g)}}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
 	return l
@@ -83,6 +83,7 @@ func (l *leader) stop() {
 		e.drop()
 	}
 	l.saver.dropChain()
+	l.saver.room.release()
 	for _, b := range l.tracker.backups {
 		b.outlet.close()
 	}
@@ -100,6 +101,7 @@ func (l *leader) step() {
 	if g.lead != l {
 		return
 	}
+	l.saver.claimRoom(&l.progress)
 	l.sessions.step()
 	l.inbox.step()
 	l.halt(l.post.flush(l.windows.manner()))
@@ -219,6 +221,8 @@ func (l *leader) take(w *Window) []machine.Input {
 				l.sessions.detach(c)
 				inputs = append(inputs, machine.Input{From: in.from, Detached: true})
 			}
+		case inputDisk:
+			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
 		default:
 			if l.post.take(in) {
 				inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
@@ -301,7 +305,8 @@ func (l *leader) ready() bool {
 }
 
 func (l *leader) wantsWindow() bool {
-	return len(l.inbox.ready) > 0 || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.windows.due(&l.progress, l.held())
+	return len(l.inbox.ready) > 0 || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.saver.room.hasNews() ||
+		l.windows.due(&l.progress, l.held())
 }
 
 func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.backups) }
@@ -321,6 +326,7 @@ func (l *leader) propose() {
 	if !w.heir {
 		l.saver.next = l.saveDue()
 		l.post.stakeClaims()
+		w.inputs = l.saver.room.tell(w.inputs, l.saver.overrun(&l.progress))
 		early = n.cfg.RunAhead && g.seat == 0 && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {

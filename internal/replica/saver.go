@@ -19,6 +19,9 @@ const (
 	// loadCostPerBlock is what a block adds to a take-over: it may still be on its way, is read, and is faulted in again.
 	loadCostPerBlock = 11 * microsecond
 
+	// New files are worth a checkpoint of their own when they are one part in leastLasting.
+	leastLasting = 32
+
 	// mostLogs is how many times Config.MaxLog a seat takes while it waits for a checkpoint.
 	mostLogs = 8
 
@@ -47,8 +50,49 @@ type saver struct {
 	logged int64
 	// The last checkpoint was ordered at orderedAt, and took took.
 	orderedAt, took int64
-	// It names so many blocks, and the machine had this size.
-	blocks, size int64
+	// It names so many blocks, of live bytes on disk, and the machine had this size.
+	blocks, live, size int64
+
+	room room
+}
+
+// claimRoom claims enough to save the machine's new files, and then to copy all its files to a new chain.
+func (v *saver) claimRoom(p *progress) {
+	c := Claim{Bytes: min(v.live, p.hints.Files-p.hints.Lasting) + 2*p.hints.Lasting}
+	if v.room.claimed && (v.saving != nil || v.wouldEase(p)) {
+		c.Provisional = c.Bytes
+	}
+	v.room.update(c)
+}
+
+// wasteful reports that the chain has garbage that is worth a new one, since the disk is short.
+func (v *saver) wasteful(p *progress) bool {
+	const part = 4
+	needed := min(v.live, p.hints.Size)
+	return v.room.short() && v.store.log.base.ledger > needed+needed/part+chainSlack
+}
+
+// wouldEase reports that a checkpoint would leave less of the disk used or claimed.
+func (v *saver) wouldEase(p *progress) bool {
+	return (p.hints.Lasting > p.hints.Files/leastLasting || v.wasteful(p)) && v.fits(p)
+}
+
+// overrun reports that no checkpoint fits, and that the log is half as large as the room that is left.
+func (v *saver) overrun(p *progress) bool {
+	return v.logged > 2*v.n.cfg.MaxLog && v.saving == nil && !v.fits(p) && 2*v.logged*v.room.seats > v.room.free
+}
+
+// startsChain reports that the next checkpoint will be a whole one.
+func (v *saver) startsChain(p *progress) bool {
+	return v.chain == nil || v.wholeWanted || v.shrunk(p) || v.wasteful(p) || v.store.log.base.size > 2*v.live+chainSlack
+}
+
+// fits reports that the disk has room for the next checkpoint.
+func (v *saver) fits(p *progress) bool {
+	if v.startsChain(p) {
+		return v.room.fits(min(v.live, p.hints.Size) + p.unsaved)
+	}
+	return v.room.fits(p.unsaved)
 }
 
 func (v *saver) debt(p *progress) int64 { return p.spent - v.before.spent }
@@ -68,8 +112,7 @@ func (v *saver) shrunk(p *progress) bool { return v.size > 2*p.hints.Size+shrink
 // kernel that writes files faster than it can save them would otherwise never be saved. Each checkpoint also names every
 // block, so those bytes must be a fair part of all.
 func owedAnyway(p *progress) bool {
-	const leastPart = 32
-	return p.hints.Lasting > p.unsaved/2 && p.hints.Lasting > p.hints.Size/leastPart
+	return p.hints.Lasting > p.unsaved/2 && p.hints.Lasting > p.hints.Size/leastLasting
 }
 
 // couldShed reports that an idle machine holds much memory that it could give back, if only it had been saved.
@@ -91,7 +134,7 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 	overdue := func(times, cost int64) bool {
 		return v.debt(p) > times*v.replayAllowed() && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
-	free := v.wanted || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
+	free := v.wanted || v.room.short() && v.wouldEase(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
 	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) {
 		return false
 	}
@@ -106,12 +149,12 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 			return false
 		}
 	}
-	return true
+	return v.fits(p)
 }
 
 // order returns where the engine is to save the window that has just committed, whose ledger has been begun.
 func (v *saver) order(begun *ledger, p *progress) *chainWriter {
-	if w := v.chain; w == nil || v.wholeWanted || v.shrunk(p) || w.tip.size > 2*w.live+chainSlack {
+	if v.startsChain(p) {
 		v.dropChain()
 		s := v.store
 		s.growing = v.n.cfg.Rand.Uint64() | 1
@@ -130,7 +173,7 @@ func (v *saver) finish(p *progress) {
 	v.chain.finish(v.saving)
 	must(v.chain.err)
 	v.before, v.took = *p, v.n.now-v.orderedAt
-	v.blocks, v.size = v.chain.count, max(v.size, p.hints.Size)
+	v.blocks, v.live, v.size = v.chain.count, v.chain.live, max(v.size, p.hints.Size)
 	v.syncing = v.n.syncChain(v.store, v.chain.tip.chain)
 }
 

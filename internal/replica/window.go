@@ -43,12 +43,13 @@ const (
 	inputMessage inputKind = iota
 	inputAttach
 	inputDetach
+	inputDisk
 )
 
 type input struct {
 	kind inputKind
 	from machine.Peer
-	// number is a message's place on its channel, or the token of a client that asks to attach.
+	// number is a message's place on its channel, or the token of a client that asks to attach, or a machine.Disk.
 	number  uint64
 	payload []byte
 }

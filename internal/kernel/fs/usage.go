@@ -13,13 +13,14 @@ func init() { codec.Register(measure{}, usage{}) }
 type usage struct {
 	Used, Spare        uint64 // bytes
 	Inodes, MostInodes uint64
+	DiskIsFull         bool
 }
 
 type measure struct{}
 
 func (measure) Serve(t *node.Task) (any, error) {
-	n := t.Node
-	return usage{vm.Of(n).FileBytes(), vm.Of(n).Unused(), uint64(part.Of(n).inodes.Len()), uint64(capacity(n))}, nil
+	n, m := t.Node, vm.Of(t.Node)
+	return usage{m.FileBytes(), m.Unused(), uint64(part.Of(n).inodes.Len()), uint64(capacity(n)), m.DiskIsFull()}, nil
 }
 
 // addUsage fills in the counts of a writable volume. Any kernel may hold its files, so all are asked.
@@ -28,17 +29,22 @@ func addUsage(t *node.Task, round *node.Round, st *abi.Statfs) error {
 		return err
 	}
 	var used uint64
+	diskIsFull := false
 	for i := range t.Node.Kernels() {
 		answer, _ := round.Answer(i)
 		u := answer.(usage)
 		st.Blocks += t.Node.ShareOf(node.ID(i)) / abi.BlockSize
 		used += (u.Used + abi.BlockSize - 1) / abi.BlockSize
 		st.Available += u.Spare / abi.BlockSize
+		diskIsFull = diskIsFull || u.DiskIsFull
 		st.Files += u.MostInodes
 		st.FreeFiles += u.MostInodes - min(u.Inodes, u.MostInodes)
 	}
 	st.Free = st.Blocks - min(used, st.Blocks)
 	st.Available = min(st.Available, st.Free)
+	if diskIsFull {
+		st.Available = 0
+	}
 	return nil
 }
 

@@ -122,6 +122,9 @@ func (m *Memory) Exhausted() bool {
 // AwaitRoom returns nil if files may take so many more bytes, or ErrWait, or ENOSPC after every kernel of the pool has
 // been asked since the call began.
 func (m *Memory) AwaitRoom(t *node.Task, bytes uint64) error {
+	if err := m.awaitDisk(t, bytes); err != nil {
+		return err
+	}
 	if !m.Pooled() && m.Unused() == 0 {
 		return abi.ENOSPC
 	}

@@ -27,6 +27,9 @@ type Memory struct {
 	frames  int
 	// fileFrames counts the frames that hold pages of files, copies among them.
 	fileFrames int
+	// disk is what this window says, and mostOnDisk what files may take unless that has room: see disk.go.
+	disk       machine.Disk
+	mostOnDisk uint64
 	// records is the bytes of the address spaces' own tables. A guest can make those large with no frames.
 	records uint64
 	// expected is the bytes that are kept for processes on their way here.
