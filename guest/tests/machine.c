@@ -191,6 +191,25 @@ static void fill_and_move(void) {
 
 CASE(usage_counts_what_was_remapped_once) { CHECK_ABOUT(PEAK_OF(fill_and_move()), 16); }
 
+static void *fill_32_mib_afar(void *unused) {
+    on_cpu(2);
+    for (int half = 0; half < 2; half++) store_to_16_mib(private_memory(16 * MIB));
+    return NULL;
+}
+
+CASE(proc_has_the_memory_of_threads_on_other_cpus) {
+    long size[2], resident[2], rss[2];
+    on_cpu(1);
+    for (int after = 0; after < 2; after++) {
+        if (after) join_thread(start_thread(fill_32_mib_afar, 0));
+        CHECK_EQ(sscanf(text_of("/proc/self/statm"), "%ld %ld", &size[after], &resident[after]), 2);
+        rss[after] = atol(strstr(text_of("/proc/self/status"), "VmRSS:") + strlen("VmRSS:"));
+    }
+    CHECK((size[1] - size[0]) * PAGE >= 32 * MIB);
+    CHECK_ABOUT((resident[1] - resident[0]) * PAGE / MIB, 32);
+    CHECK_ABOUT((rss[1] - rss[0]) / 1024, 32);
+}
+
 static void *take_turns_with_4_mib(void *cpu) {
     on_cpu((long)cpu);
     for (int turn = 0; turn < 160; turn++) {

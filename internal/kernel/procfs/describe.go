@@ -106,12 +106,34 @@ var stateNames = map[proc.State]string{
 	proc.Running: "running", proc.Sleeping: "sleeping", proc.Stopped: "stopped", proc.Zombie: "zombie",
 }
 
-func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string, error) {
+// measure completes a description with the memory that other kernels than the process's home keep count of.
+func measure(t *node.Task, q *fs.Query, d *proc.Description) (vm.Measured, error) {
 	if err := q.Round.AskAll(t, node.Set{t.Node.ID}, &proc.MeasureMemory{PID: d.PID}); err != nil {
-		return "", err
+		return vm.Measured{}, err
 	}
 	answer, _ := q.Round.Answer(0)
-	memory, _ := answer.(vm.Measured) // a zombie has none
+	m, _ := answer.(vm.Measured) // a zombie has none
+	d.Size, d.Resident, d.Shared = m.All.Size-m.All.Stack+m.All.StackMapped, m.Private, m.Files
+	return m, nil
+}
+
+// measured is a text that shows how much memory a process has.
+func measured(text processText) processText {
+	return func(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string, error) {
+		if len(d.Kernels) > 0 {
+			if _, err := measure(t, q, d); err != nil {
+				return "", err
+			}
+		}
+		return text(t, q, d, f)
+	}
+}
+
+func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string, error) {
+	memory, err := measure(t, q, d)
+	if err != nil {
+		return "", err
+	}
 	return withThread(func(d *proc.Description, thread *proc.ThreadDescription) string {
 		return statusText(d, thread, memory.All)
 	})(t, q, d, f)

@@ -18,7 +18,7 @@ func init() {
 		}},
 		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep},
 		Syscall{Name: "times", Run: sysTimes},
-		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time, and the most private memory that the process has had on one kernel"},
+		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time, and the most memory that the process has had"},
 		Syscall{Name: "getitimer", Run: sysGetitimer},
 		Syscall{Name: "setitimer", Run: sysSetitimer},
 		Syscall{Name: "timer_create", Run: sysTimerCreate},

@@ -71,7 +71,11 @@ func (s *Space) Totals() (sum Totals) {
 }
 
 // Measured has the totals of a space, and of a range in it.
-type Measured struct{ All, Within Totals }
+type Measured struct {
+	All, Within Totals
+	// Private and Files are the bytes of the whole space that are resident, on whatever kernels.
+	Private, Files uint64
+}
 
 // Measure adds up a space and the range [start, end), from any kernel that knows it. It may return ErrWait.
 func (s *Space) Measure(t *node.Task, ask *node.Ask, start, end uint64) (Measured, error) {
@@ -134,6 +138,7 @@ func (r *measureSpace) Serve(t *node.Task) (any, error) {
 func (m *Measured) add(other Measured) {
 	m.All.add(other.All)
 	m.Within.add(other.Within)
+	m.Private, m.Files = m.Private+other.Private, m.Files+other.Files
 }
 
 type measureArena struct {
@@ -142,7 +147,7 @@ type measureArena struct {
 }
 
 func (r measureArena) of(a *arena) Measured {
-	return Measured{a.totals(0, Top), a.totals(r.Start, r.End)}
+	return Measured{a.totals(0, Top), a.totals(r.Start, r.End), uint64(a.pages.frames+a.pages.away) * PageSize, uint64(a.filePages()) * PageSize}
 }
 
 func (r measureArena) Serve(t *node.Task) (any, error) {
