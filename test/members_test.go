@@ -122,6 +122,10 @@ func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
 
 // startMembers runs a chip on so many hosts, which are named from h0 on. file is the chip file but for them.
 func startMembers(t *testing.T, count int, file string) (hosts []*rig.Chip, addresses []string, key string) {
+	return startMembersOf(t, rookery(t), count, file, "--image", smallImage(t))
+}
+
+func startMembersOf(t *testing.T, b rig.Binary, count int, file string, flags ...string) (hosts []*rig.Chip, addresses []string, key string) {
 	root := t.TempDir()
 	key = root + "/chip.toml.key"
 	for i := range count {
@@ -132,8 +136,8 @@ func startMembers(t *testing.T, count int, file string) (hosts []*rig.Chip, addr
 	var running []*session
 	for i := range count {
 		dir := fmt.Sprint(root, "/", i)
-		hosts = append(hosts, &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"})
-		running = append(running, begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", smallImage(t))))
+		hosts = append(hosts, &rig.Chip{Binary: b.With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"})
+		running = append(running, begin(t, on(t, hosts[i], "host", append([]string{"--chip", root + "/chip.toml", "--name", fmt.Sprint("h", i)}, flags...)...)))
 		if i == 0 {
 			eventually(func() bool { _, err := os.Stat(key); return err == nil })
 		}

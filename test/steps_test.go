@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,7 +17,10 @@ import (
 	"rookery/internal/rig"
 )
 
-var stride = flag.Int("stride", 97, "TestKillAtEveryRealStep makes one in so many of its kills")
+var (
+	stride = flag.Int("stride", 97, "TestKillAtEveryRealStep makes one in so many of its kills")
+	prompt = flag.Bool("prompt", false, "the host has cores to spare, so TestKillAtEveryRealStep also plays the scene that needs those")
+)
 
 // A scene is one operation of the kernel's testdata/steps.c. Its parties are named by their instances.
 type scene struct {
@@ -27,9 +32,34 @@ type scene struct {
 	shows string
 }
 
-// Forced moves go to whichever kernel is the source's partner just then. So of that scene only the deltas are followed, and
-// theReceiver stands for the instance that the message is for.
-const seriesScene, theReceiver = "series", -1
+// A setting is what a few scenes need beyond the usual chip of 8 kernels on one host.
+type setting struct {
+	kernels int
+	flags   []string
+	// cores is a chip file, and hosts how many it is run on, if that is more than one.
+	cores string
+	hosts int
+	// synced is durability power, and not crash.
+	synced bool
+	// guest is the scene of steps.c, if that has another name.
+	guest string
+	// only is the tripwire's. Of the parties, theOther is then at the far end of the message from kernel 1.
+	only func(replica.Step) string
+	// prompt says that the short cut is taken only if requests come within milliseconds, and so not in every run.
+	prompt bool
+}
+
+func (s setting) size() int { return cmp.Or(s.kernels, 8) }
+
+const theOther = -1
+
+var settings = map[string]setting{
+	"series":    {flags: []string{"--least-moves", "8000"}, only: deltas}, // they go to whichever kernel is the source's partner just then
+	"allowance": {cores: "[[cores]]\ntype = 'a'\ncount = 8\nmemory = '16MiB'\n", only: ofKinds("kernel.askLoan", "kernel.loan")},
+	"errand":    {kernels: 16, only: ofKinds("vm.errand", "uint64"), prompt: true},
+	"synced":    {synced: true, guest: "process"},
+	"ahead":     {cores: "[[cores]]\ntype = 'a'\ncount = 8\n", hosts: 3, guest: "process"},
+}
 
 var (
 	holders = map[int]string{0: "caller", 1: "home", 2: "writing holder", 3: "reading holder"}
@@ -50,7 +80,18 @@ var (
 		{"mode", lenders, 2, "fs.recall"},
 		{"offer", lenders, 2, "vm.recallOffer"},
 		{"vacancy", lenders, 2, "vm.recallHoles"},
-		{seriesScene, map[int]string{1: "source", theReceiver: "destination"}, 2, "delta 3"},
+		{"series", map[int]string{1: "source", theOther: "destination"}, 2, "delta 3"},
+	}
+	// sideBySide are played at the same time as each other, once those have ended.
+	sideBySide = []scene{
+		{"run", lenders, 2, "vm.acquireRun"},
+		{"reliance", map[int]string{0: "home", 1: "relying holder", 2: "old shard", 3: "caller"}, 2, "fs.recallOwnership"},
+		{"stores", lenders, 2, "fs.unprotect"},
+		{"watch", map[int]string{0: "watcher", 1: "maker", 2: "bystander"}, 2, "fs.tellWatcher"},
+		{"allowance", map[int]string{1: "borrower", theOther: "lender"}, 2, "kernel.loan"},
+		{"errand", map[int]string{1: "asker", theOther: "home"}, 2, "vm.errand"},
+		{"synced", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"}, // where a leader leaves its entries to the keepers' disks
+		{"ahead", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"},  // between hosts, where keepers escort messages
 	}
 )
 
@@ -61,13 +102,18 @@ const stepsGuest = "../internal/kernel/testdata/steps.c"
 // that party SIGKILL while the instance that has the message stands at that stage. The guest checks the promises.
 func TestKillAtEveryRealStep(t *testing.T) {
 	b, guest := rookery(t), compile(t, crossCompiler, stepsGuest)
-	for _, s := range scenes {
+	for place, s := range slices.Concat(scenes, sideBySide) {
 		t.Run(s.name, func(t *testing.T) {
+			if settings[s.name].prompt && !*prompt {
+				t.Skip("it needs -prompt. The simulator's TestKillAtEveryStep plays it always")
+			} else if place >= len(scenes) {
+				t.Parallel()
+			}
 			usual, rare := s.discover(t, b, guest)
 			t.Logf("the messages are:\n%s\nand at times:\n%s", strings.Join(usual, "\n"), strings.Join(rare, "\n"))
 			kills := s.kills(slices.Concat(usual, rare))
 			kills = append(kills, s.postedKills(slices.Concat(usual, rare))...)
-			kills = append(kills, keeperKills(slices.Concat(usual, rare))...)
+			kills = append(kills, s.keeperKills(slices.Concat(usual, rare))...)
 			var hits, misses atomic.Int64
 			t.Cleanup(func() {
 				t.Logf("%d messages, %d places for a kill; %d were hit, and %d of a rare message never came", len(usual)+len(rare), len(kills), hits.Load(), misses.Load())
@@ -111,11 +157,15 @@ func (s scene) discover(t *testing.T, b rig.Binary, guest string) (usual, rare [
 			rare = append(rare, message)
 		}
 	}
+	expected := usual
+	if settings[s.name].prompt {
+		expected = slices.Concat(usual, rare)
+	}
 	has := func(text string) bool {
-		return slices.ContainsFunc(usual, func(message string) bool { return strings.Contains(message, text) })
+		return slices.ContainsFunc(expected, func(message string) bool { return strings.Contains(message, text) })
 	}
 	for id, party := range s.parties {
-		if id != theReceiver && !has(fmt.Sprint("k", id)) {
+		if id != theOther && !has(fmt.Sprint("k", id)) {
 			t.Fatalf("the %s has no part in %q", party, usual)
 		}
 	}
@@ -152,19 +202,28 @@ func (s scene) kills(messages []string) (all []kill) {
 	return all
 }
 
-// firstKeeper holds a backup of every party's log.
-const firstKeeper = 8
+// keepers has one that holds a backup of every party's log. On several hosts none does, so it has that of each.
+func (s scene) keepers() map[int]string {
+	first, keepers := settings[s.name].size(), map[int]string{}
+	for host := range max(1, settings[s.name].hosts) {
+		keepers[first+host] = "keeper"
+	}
+	return keepers
+}
 
 // keeperKills ends a backup at each step of a commit that waits for its disk.
-func keeperKills(messages []string) []kill {
-	return scene{parties: map[int]string{firstKeeper: "keeper"}}.kills(messages)
+func (s scene) keeperKills(messages []string) []kill {
+	return scene{parties: s.keepers()}.kills(messages)
 }
 
 // postedKills has a keeper among its victims. A posted entry is stored only later, so that is no step of the operation.
 func (s scene) postedKills(messages []string) (all []kill) {
+	if settings[s.name].hosts > 1 || settings[s.name].synced {
+		return nil // nothing is posted there
+	}
 	for _, message := range messages {
 		for _, stage := range slices.DeleteFunc(slices.Clone(replica.Stages), func(s replica.Stage) bool { return s == replica.Stored }) {
-			for _, victim := range append(slices.Sorted(maps.Keys(s.parties)), firstKeeper) {
+			for _, victim := range append(slices.Sorted(maps.Keys(s.parties)), settings[s.name].size()) {
 				all = append(all, kill{message, stage, victim, len(all)%2 == 1, true})
 			}
 		}
@@ -174,24 +233,21 @@ func (s scene) postedKills(messages []string) (all []kill) {
 
 // play runs the scene on a new chip, which must be whole again afterwards.
 func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire {
-	w := newTripwire(t, k, s.stamps)
-	flags := []string{"--kernels", "8", "--durability", map[bool]string{false: "crash", true: "instance"}[k.posted]}
-	if w.onlyDeltas = s.name == seriesScene; w.onlyDeltas {
-		flags = append(flags, "--least-moves", "8000")
-	}
-	chip := must(w.attach(b).Up(within(t, 1), flags...))(t)
-	defer func() { must(0, chip.Down())(t) }()
+	w, setting := newTripwire(t, k, s.stamps), settings[s.name]
+	w.only = setting.only
+	chip, down := setting.up(t, w.attach(b), map[bool]string{false: "crash", true: "instance"}[k.posted])
+	defer down()
 	instances := status(t, chip).All()
 	w.arm(func(step replica.Step) error {
-		if k.victim == theReceiver {
-			k.victim = int(step.To)
+		if k.victim == theOther {
+			k.victim = int(step.From + step.To - 1)
 		}
 		return k.strike(t, chip, instances[k.victim].PID)
 	})
 
 	load := begin(t, on(t, chip, "exec", "--via", fmt.Sprint(loadKernel), guest, "load"))
 	load.await("loaded\n")
-	job := begin(t, on(t, chip, "exec", guest, s.name, "live"))
+	job := begin(t, on(t, chip, "exec", guest, cmp.Or(setting.guest, s.name), "live"))
 	expect(t, "the guest's verdict", job.ends(0), "ok\n")
 	if k.staysDown && k.victim == loadKernel { // a forced move may go there, and the load's client has no other way in
 		run(t, on(t, chip, "fault", "restart", fmt.Sprint(k.victim)))
@@ -213,6 +269,28 @@ func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire 
 		}
 	}
 	return w
+}
+
+func (s setting) up(t *testing.T, b rig.Binary, durability string) (chip *rig.Chip, down func()) {
+	if s.synced {
+		durability = "power"
+	}
+	flags := append([]string{"--durability", durability}, s.flags...)
+	switch {
+	case s.hosts > 1:
+		hosts, _, _ := startMembersOf(t, b, s.hosts, s.cores, flags...)
+		chip = hosts[1] // the one that is known to be ready
+		awaitWhole(t, chip)
+		return chip, func() { run(t, on(t, chip, "down")) }
+	case s.cores != "":
+		file := filepath.Join(t.TempDir(), "chip.toml")
+		must(0, os.WriteFile(file, []byte(s.cores), 0o600))(t)
+		flags = append(flags, "--chip", file)
+	default:
+		flags = append(flags, "--kernels", fmt.Sprint(s.size()))
+	}
+	chip = must(b.Up(within(t, 1), flags...))(t)
+	return chip, func() { must(0, chip.Down())(t) }
 }
 
 // strike returns when the process is gone.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -28,8 +29,8 @@ type tripwire struct {
 	t         *testing.T
 	dir       string
 	lastStamp int
-	// onlyDeltas has it follow the first few that kernel 1 sends, to whatever kernel, and nothing else.
-	onlyDeltas bool
+	// only, if it is set, has it follow the first few messages of each kind that it names, between kernel 1 and whatever kernel, and nothing else.
+	only func(replica.Step) (kind string)
 
 	mu     sync.Mutex
 	target kill
@@ -89,10 +90,31 @@ func (w *tripwire) serve(conn net.Conn) {
 }
 
 func (w *tripwire) concerns(step replica.Step) bool {
-	if w.onlyDeltas {
-		return step.From == 1 && !step.To.IsClient() && node.InSeries(step.Payload)
+	if w.only != nil {
+		return (step.From == 1 || step.To == 1) && !step.From.IsClient() && !step.To.IsClient() && w.only(step) != ""
 	}
 	return step.From < loadKernel && step.To < loadKernel
+}
+
+func deltas(step replica.Step) string {
+	if step.From == 1 && node.InSeries(step.Payload) {
+		return "delta"
+	}
+	return ""
+}
+
+// ofKinds is for a tripwire's only.
+func ofKinds(kinds ...string) func(replica.Step) string {
+	return func(step replica.Step) string {
+		if len(step.Payload) > 0 && slices.Contains(kinds, kindOf(step)) {
+			return kindOf(step)
+		}
+		return ""
+	}
+}
+
+func kindOf(step replica.Step) string {
+	return strings.NewReplacer("*", "", "<nil>", "answer").Replace(fmt.Sprintf("%T", nodetest.BodyOf(step.Payload)))
 }
 
 func (w *tripwire) underWay() bool {
@@ -110,12 +132,12 @@ func (w *tripwire) follow(step replica.Step) {
 	channel := fmt.Sprintf("k%d to k%d", step.From, step.To)
 	key := channel + string(step.Payload)
 	if w.names[key] == "" && step.Stage == replica.Made && w.underWay() {
-		kind := channel + " " + strings.NewReplacer("*", "", "<nil>", "answer").Replace(fmt.Sprintf("%T", nodetest.BodyOf(step.Payload)))
-		const mostDeltas = 3
-		if w.onlyDeltas {
-			kind = "k1 delta"
+		const mostOfAKind = 3
+		kind := channel + " " + kindOf(step)
+		if w.only != nil {
+			kind = "k1 " + w.only(step)
 		}
-		if w.counts[kind]++; w.onlyDeltas && w.counts[kind] > mostDeltas {
+		if w.counts[kind]++; w.only != nil && w.counts[kind] > mostOfAKind {
 			return
 		}
 		w.names[key] = fmt.Sprint(kind, " ", w.counts[kind])

@@ -56,7 +56,11 @@ func (p *program) config(kernels, leastMoves int) node.Config {
 
 // factory gives quick paths to every other copy of a kernel, so the simulator's replays compare them with the general ones.
 func (p *program) factory(kernels, leastMoves int) machine.Factory {
-	config, copies := p.config(kernels, leastMoves), make([]atomic.Uint32, kernels)
+	return p.factoryOf(p.config(kernels, leastMoves))
+}
+
+func (p *program) factoryOf(config node.Config) machine.Factory {
+	copies := make([]atomic.Uint32, len(config.Cores))
 	return func(id int, send machine.Send) machine.Machine {
 		return kernel.New(config, id, kernel.Host{Disk: &p.disk, NoQuickPaths: copies[id].Add(1)%2 == 0}, send)
 	}

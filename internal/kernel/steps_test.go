@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
@@ -37,15 +38,38 @@ var (
 	holders  = []role{{"caller", 0}, {"home", 1}, {"writing holder", 2}, {"reading holder", 3}}
 	lenders  = []role{{"home", 0}, {"holder", 1}}
 	partners = []role{{"home", 0}, {"first partner", 1}, {"second partner", 2}}
+	reliers  = []role{{"home", 0}, {"relying holder", 1}, {"old shard", 2}, {"caller", 3}}
 	// A forced move goes wherever the source has been invited.
 	rovers = []role{{"source", 1}, {"first partner", 2}, {"second partner", 3}, {"third partner", 0}}
 	scenes = []scene{
 		{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders},
 		{"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
+		{"run", lenders}, {"reliance", reliers}, {"stores", lenders}, {"scan", lenders}, {"watch", append(lenders, role{"bystander", 2})},
+		{"allowance", []role{{"borrower", 1}, {"first lender", 2}, {"second lender", 3}, {"third lender", 0}}}, {"errand", []role{{"home", 0}, {"asker", 1}}},
 	}
 )
 
 const sceneKernels = 4
+
+// shows has a kind of message that some scenes must have between their stamps, or the short cut was not taken.
+var shows = map[string]string{"run": "vm.acquireRun", "stores": "fs.unprotect", "allowance": "kernel.askLoan", "errand": "*vm.errand"}
+
+// config is the chip that a scene needs.
+func (s scene) config(guest *program) node.Config {
+	switch s.name {
+	case "series":
+		return guest.config(sceneKernels, 4000)
+	case "errand":
+		return guest.config(16, 0)
+	case "allowance":
+		config := guest.config(sceneKernels, 0)
+		for id := range config.Cores {
+			config.Cores[id].Share = 2 << 20
+		}
+		return config
+	}
+	return guest.config(sceneKernels, 0)
+}
 
 // A kill ends an instance after the simulator's event of that number, and restarts it after a while.
 type kill struct {
@@ -61,6 +85,8 @@ type take struct {
 	steps [sceneKernels][]int
 	// atHome says that the operation returned on its process's home.
 	atHome bool
+	// shown says that the scene's kind of message was sent.
+	shown bool
 }
 
 // TestKillAtEveryStep plays each operation once, to list the steps of each instance: every frame, timer
@@ -73,6 +99,9 @@ func TestKillAtEveryStep(t *testing.T) {
 			calm, err := s.play(guest, kill{})
 			if err != nil || calm.begin == 0 || calm.end <= calm.begin || calm.atHome == (s.name == "thread") {
 				t.Fatalf("with no fault: %v (events %d to %d, at home: %t)", err, calm.begin, calm.end, calm.atHome)
+			}
+			if kind := shows[s.name]; kind != "" && !calm.shown {
+				t.Fatalf("with no fault there is no %s", kind)
 			}
 			kills, queue := s.kills(calm), make(chan kill)
 			t.Logf("%d events, %d kills", calm.end-calm.begin+1, len(kills))
@@ -123,11 +152,17 @@ func (s scene) play(guest *program, k kill) (got take, err error) {
 	var chip *sim.Chip
 	var handled [sceneKernels]int
 	seed, _ := seeds.Span(1, 1)
-	event, factory := 1, guest.factory(sceneKernels, map[string]int{"series": 4000}[s.name])
+	config := s.config(guest)
+	event, kernels, factory := 1, len(config.Cores), guest.factoryOf(config)
 	chip = sim.New(sim.Options{
-		Kernels: sceneKernels, Seed: seed,
+		Kernels: kernels, Seed: seed,
 		Factory: func(id int, send machine.Send) machine.Machine {
-			m := factory(id, send).(*kernel.Kernel)
+			m := factory(id, func(to machine.Peer, payload []byte) {
+				if k.event == 0 && got.begin != 0 && got.end == 0 && !to.IsClient() && shows[s.name] != "" {
+					got.shown = got.shown || fmt.Sprintf("%T", nodetest.BodyOf(payload)) == shows[s.name]
+				}
+				send(to, payload)
+			}).(*kernel.Kernel)
 			m.Node().Stamp = func(args [4]uint64, _ uint64) { got.stamp(m.Node(), args[0], event) }
 			return m
 		},
@@ -151,7 +186,7 @@ func (s scene) play(guest *program, k kill) (got take, err error) {
 		return got, err
 	}
 	if err := errors.Join(finish(), chip.RunUntil(chip.Whole)); err != nil {
-		return got, fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, sceneKernels)))
+		return got, fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
 	}
 	if err := chip.RunUntil(func() bool { return leftovers(chip) == nil }); err != nil {
 		return got, errors.Join(err, leftovers(chip))

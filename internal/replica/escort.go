@@ -104,6 +104,7 @@ func (p *post) await(out output, by *backup, manner flags) (urgent bool) {
 	if c == nil || out.to.IsClient() {
 		return c != nil
 	}
+	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), out.to, out.payload)
 	e := &c.escorts
 	next := e.gone == e.waiting && c.posted == c.sent && c.flying < maxFlying && c.owed == 0 && !c.forked()
 	if e.waiting++; by == nil || !next || e.gone > 0 && e.by != by || len(out.payload) > mostEscorted || p.n.now < e.pausedUntil {
@@ -151,4 +152,5 @@ func (g *group) onEscort(seat int, e *escort) {
 	if e.hurry {
 		n.send(e.instance, frameHurry, e.receiver, nil)
 	}
+	n.cfg.Breakpoint.atSent(n.cfg.Host, g.kernel, machine.Peer(e.receiver), e.batch.messages)
 }

@@ -180,6 +180,7 @@ func (p *post) absorb(c *link, from int, b *batch) {
 		p.inbox.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
 	}
 	for in, found := c.nextOvertaker(); found; in, found = c.nextOvertaker() {
+		p.n.cfg.Breakpoint.at(Arrived, c.peer, machine.Peer(p.kernel), in.payload)
 		p.inbox.arrive(in)
 	}
 	if len(b.messages) > 0 {

@@ -77,6 +77,12 @@ var plantedBugs = []struct {
 		{"escort.go", "|| !g.store.log.holds(e.window) ||", "||"},
 		{"escort.go", "b.eager && b.steady && len(b.held.entries) == 0 &&", "!b.eager &&"},
 	}},
+	{"keeping a standby whose leader is heard again", "TestKeepersStandByWarm", "standbys are left", []edit{
+		{"standby.go", "w.misses == 0 || ", ""},
+	}},
+	{"keeping a detour that leads nowhere", "TestDetoursHideNoPartition", "lead nowhere", []edit{
+		{"detour.go", "\t\tq.via = direct\n\t\treturn", "\t\tq.round, q.due = 0, n.now+hailRest\n\t\treturn"},
+	}},
 	{"running a posted entry that is not on the leader's disk", "TestPostedEntriesSurvive", "two histories|history is lost|counts", []edit{
 		{"posting.go", "g.store.append(", "g.store.appendLater("},
 	}},

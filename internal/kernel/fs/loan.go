@@ -15,7 +15,7 @@ import (
 // message. The loan goes back with that kernel's next request to the shard, or when anyone else wants it.
 //
 // Invariant: while a loan lasts, only the borrower knows what its names stand for. No grant covers them, and the
-// shard takes the loan back before it looks at either, lists its names, tells its time, is sealed or is spread.
+// shard takes the loan back before it looks at either, lists its names, tells its time, is sealed or is spread. spec/names is the model.
 
 func init() { codec.Register(recallLoan{}, sendRecall{}, (*borrowed)(nil)) }
 

@@ -14,6 +14,7 @@ import (
 // Invariant: a directory's mode and owner do not change between the last check of a call and its change of a name.
 // Nor does the owner of a file whose name it takes from a sticky directory.
 // A call that relies on anything asks for no such grant, and a chmod or a chown holds nothing else while it waits. So neither waits for ever.
+// spec/reliance is the model.
 
 // A premise is what a directory, or a file in a sticky one, was like when a verdict was given.
 type premise struct {

@@ -7,6 +7,7 @@
 #include "../../../guest/registers.h"
 #include "../../../guest/rookery.h"
 #include <poll.h>
+#include <sys/inotify.h>
 
 /* The job's client is attached to CPU 0. The two steps_test.go know these parts. */
 enum { SOURCE = 1, DESTINATION = 2 };
@@ -447,6 +448,197 @@ static void recall_a_vacancy(void) {
     change_under(probe, fill_the_hole);
 }
 
+/* The holder reads a stream of pages, and is granted the next ones in a run. */
+enum { RUN = 5 };
+
+static volatile long *page(long n) { return pages + n * PAGE / sizeof(long); }
+
+static void *read_in_order(void *unused) {
+    on_cpu(HOLDER);
+    CHECK_EQ(*page(0), 1);
+    begin();
+    CHECK_EQ(*page(1), 2);
+    await_change();
+    CHECK_EQ(*page(2), 77);
+    return NULL;
+}
+
+static void store_ahead(void) { *page(2) = 77; }
+
+static void recall_from_a_run(void) {
+    pages = (long *)((char *)private_memory((RUN + 2) * PAGE) + PAGE);
+    for (long n = 0; n < RUN; n++) *page(n) = n + 1;
+    change_under(read_in_order, store_ahead);
+}
+
+/* A rename goes by way of another kernel, so the chmod that forbids it finds it under way, and must wait. */
+static void rename_in_time(void) {
+    OK(setuid(1));
+    for (int warm = 0; warm < 2; warm++) OK(close(OK(creat(warm ? "/tmp/from/x" : "/tmp/to/other", 0600))));
+    CHECK_ERR(access("/tmp/to/x", F_OK), ENOENT);
+    OK(access("/tmp/from/x", F_OK));
+    begin();
+    CHECK_EQ(write(told[1], "", 1), 1);
+    if (rename("/tmp/from/x", "/tmp/to/x") == 0) _exit(0);
+    CHECK_EQ(errno, EACCES);
+    _exit(77);
+}
+
+static void recall_what_is_relied_on(void) {
+    char byte;
+    umask(0);
+    OK(mkdir("/tmp/to", 0777));
+    EXITS(CHILD(WRITER, OK(mkdir("/tmp/from", 0777))), 0);
+    pid_t renamer = CHILD(HOLDER, rename_in_time());
+    on_cpu(READER);
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    OK(chmod("/tmp/to", 0755));
+    int too_late = access("/tmp/to/x", F_OK) != 0;
+    EXITS(renamer, too_late ? 77 : 0);
+    end();
+    OK(unlink(too_late ? "/tmp/from/x" : "/tmp/to/x"));
+}
+
+/* To set a file's times takes back the right to store to it. The holder's next store asks for it again, and a stat collects the time. */
+static void *store_twice(void *unused) {
+    on_cpu(HOLDER);
+    volatile long *word = pages;
+    int telling = told[1], hearing = batons[0][0];
+    char byte;
+    for (long value = 1; value <= 2; value++) {
+        *word = value;
+        if (value == 1) begin();
+        CHECK_EQ(write(telling, "", 1), 1);
+        CHECK_EQ(read(hearing, &byte, 1), 1);
+    }
+    return NULL;
+}
+
+static void recall_the_right_to_store(void) {
+    const struct timespec long_ago[2] = {{1, 0}, {1, 0}};
+    struct stat st;
+    char byte;
+    int fd = OK(memfd_create("object", 0));
+    OK(ftruncate(fd, PAGE));
+    OK(pipe(batons[0]));
+    pages = OK(mmap(NULL, PAGE, RW, MAP_SHARED, fd, 0));
+    pthread_t storer = start_thread(store_twice, 0);
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    OK(futimens(fd, long_ago));
+    CHECK_EQ(write(batons[0][1], "", 1), 1);
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    OK(fstat(fd, &st));
+    CHECK(st.st_mtime > 1 && st.st_blocks == PAGE / 512);
+    end();
+    CHECK_EQ(write(batons[0][1], "", 1), 1);
+    join_thread(storer);
+    CHECK_EQ(pages[0], 2);
+}
+
+/* The holder has asked for the attributes of so many files that its next lookup brings a whole directory. */
+enum { SCANNED = 270 };
+
+static const char *numbered(int n) {
+    static __thread char name[32];
+    snprintf(name, sizeof name, "/tmp/many/%d.c", n);
+    return name;
+}
+
+static void *scan(void *unused) {
+    struct stat st;
+    on_cpu(HOLDER);
+    for (int n = 0; n < SCANNED; n++) OK(stat(numbered(n), &st));
+    begin();
+    OK(stat("/tmp/scanned/a.c", &st));
+    await_change();
+    CHECK_ERR(stat("/tmp/scanned/b.h", &st), ENOENT);
+    return NULL;
+}
+
+static void remove_what_was_scanned(void) { OK(unlink("/tmp/scanned/b.h")); }
+
+static void recall_from_a_scan(void) {
+    OK(mkdir("/tmp/scanned", 0700));
+    OK(mkdir("/tmp/many", 0700));
+    for (int n = 0; n < 2; n++) OK(close(OK(creat(n ? "/tmp/scanned/b.h" : "/tmp/scanned/a.c", 0600))));
+    for (int n = 0; n < SCANNED; n++) OK(mknod(numbered(n), S_IFREG | 0600, 0));
+    sleep_ms(200); /* until the names are calm enough to be granted */
+    change_under(scan, remove_what_was_scanned);
+}
+
+/* Every kernel is told of a watch, and the one that makes a name tells the watcher once. */
+static void watch_from_afar(void) {
+    char events[256], byte;
+    OK(mkdir("/tmp/watched", 0700));
+    OK(pipe(batons[0]));
+    pid_t maker = CHILD(HOLDER, {
+        CHECK_EQ(write(told[1], "", 1), 1);
+        CHECK_EQ(read(batons[0][0], &byte, 1), 1);
+        OK(symlink("nowhere", "/tmp/watched/x"));
+        CHECK_EQ(write(told[1], "", 1), 1);
+        pause();
+    });
+    int watcher = OK(inotify_init1(IN_NONBLOCK));
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    begin();
+    OK(inotify_add_watch(watcher, "/tmp/watched", IN_CREATE));
+    CHECK_EQ(write(batons[0][1], "", 1), 1);
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    CHECK_EQ(read(watcher, events, sizeof events), 2 * sizeof(struct inotify_event));
+    end();
+    sleep_ms(100); /* for a double to show itself */
+    CHECK_ERR(read(watcher, events, sizeof events), EAGAIN);
+    OK(kill(maker, SIGKILL));
+}
+
+/* A file outgrows its kernel's share of the memory, which the two steps_test.go make small. */
+static void borrow_memory(void) {
+    long share = live ? 16 << 20 : 2 << 20;
+    on_cpu(HOLDER);
+    int fd = OK(memfd_create("object", 0));
+    begin();
+    OK(fallocate(fd, 0, 0, share));
+    end();
+}
+
+/* Kernels rush at one counter until its page is central. In the last round their additions are errands. */
+enum { CROWD = 14 };
+
+#define RUSHES (live ? 20 : 6) /* on a real host few are close enough together */
+
+static struct { _Alignas(PAGE) int64_t value; } first_rush;
+
+static void *rush(void *cpu) {
+    on_cpu((long)cpu);
+    volatile long *count = pages;
+    long tickets = 0;
+    pthread_barrier_wait(&barrier);
+    for (int64_t round = 0, at = first_rush.value; round < RUSHES; round++, at += 100000000) {
+        clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){at / 1000000000, at % 1000000000}, NULL);
+        tickets += __atomic_fetch_add(count, 1, __ATOMIC_SEQ_CST);
+    }
+    sleep_ms(100); /* so that the exits come after the stamp */
+    return (void *)tickets;
+}
+
+static void run_errands(void) {
+    pthread_t threads[CROWD];
+    long tickets = 0, all = CROWD * RUSHES;
+    pages = private_memory(PAGE);
+    pages[0] = 0;
+    pthread_barrier_init(&barrier, NULL, CROWD + 1);
+    for (long n = 0; n < CROWD; n++) threads[n] = start_thread(rush, n + 1);
+    first_rush.value = now_ns() + 300000000;
+    pthread_barrier_wait(&barrier);
+    sleep_ms((first_rush.value - now_ns()) / 1000000 + (RUSHES - 1) * 100 - 40);
+    begin();
+    sleep_ms(60);
+    while (pages[0] < all) sleep_ms(10);
+    end();
+    for (long n = 0; n < CROWD; n++) tickets += join_thread(threads[n]);
+    CHECK(tickets == all * (all - 1) / 2 && pages[0] == all);
+}
+
 static void delegate(void (*scene)(void)) {
     on_cpu(CALLER);
     escape_from_faults();
@@ -507,6 +699,13 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "name")) delegate(recall_a_name);
     else if (!strcmp(argv[1], "offer")) delegate(withdraw_an_offer);
     else if (!strcmp(argv[1], "vacancy")) delegate(recall_a_vacancy);
+    else if (!strcmp(argv[1], "run")) delegate(recall_from_a_run);
+    else if (!strcmp(argv[1], "reliance")) delegate(recall_what_is_relied_on);
+    else if (!strcmp(argv[1], "stores")) delegate(recall_the_right_to_store);
+    else if (!strcmp(argv[1], "scan")) delegate(recall_from_a_scan);
+    else if (!strcmp(argv[1], "watch")) delegate(watch_from_afar);
+    else if (!strcmp(argv[1], "allowance")) delegate(borrow_memory);
+    else if (!strcmp(argv[1], "errand")) delegate(run_errands);
     else if (!strcmp(argv[1], "series")) force_moves();
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");

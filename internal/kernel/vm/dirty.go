@@ -13,7 +13,7 @@ import (
 // then ask the file's home to lift that, which recalls the times from those who have seen them.
 //
 // Invariant: a kernel that has a time of a store is the home or one of its storers. A page that leaves its owner
-// takes the time along, so that a kernel may forget a file of which it has no page.
+// takes the time along, so that a kernel may forget a file of which it has no page. spec/stores is the model.
 
 func init() { codec.Register((*cleanPages)(nil), storeGrant{}, Stores{}) }
 

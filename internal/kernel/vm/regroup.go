@@ -10,7 +10,7 @@ import (
 // host that has taken in more than fits kills nothing for it, and has nothing to lend until enough has come free.
 //
 // Invariant: in each version, the allowances of a pool less its debts, with what is on its way, add up to its shares.
-// Nothing passes between kernels of different versions.
+// Nothing passes between kernels of different versions. spec/allowance is the model.
 
 func init() { codec.Register(Regroup{}, (*collector)(nil), askRepayment{}, repayment{}) }
 
