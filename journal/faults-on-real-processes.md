@@ -69,3 +69,13 @@ It had failed once at a load of 500, and the output was not kept. Starving it of
 5 s, did: in 2 runs of 144 `taskset` failed with EAGAIN. The test pins a program to a kernel just after that kernel's host is lost, and a move waits only 8 s for its
 destination. Promise 3 allows that refusal, so the test asked for more than is promised. It now tries again after EAGAIN, and after nothing else. Whether this was the first failure
 cannot be known.
+
+## Scenes for the rest of the grants
+[The table](../spec/README.md#what-checks-each-protocol) showed which grants had no model, planted bug or scene. None of the new ones found a fault. What they taught:
+
+- A recall that must wait for a call needs four kernels. With two, it reaches the holder in one window with the answer that would have begun the call. So the scene's
+  rename goes by way of a third, and a planted bug shows that the kills reach the wait.
+- No scene had run with durability `power` or on several hosts, so two ways of committing had never met an aimed SIGKILL. Escorted messages had no breakpoints.
+- A scan and an errand begin only when requests come within milliseconds. On a crowded host neither began, and a real scan lapsed even on an idle one once kills ran side by side.
+- A standby that replays entries which have not committed went unnoticed in two minutes of `TestChaosWithKeepers`, so it is not among the planted bugs. We think it harmless: if that seat is elected they do
+  commit, and if another is, the standby is dropped.

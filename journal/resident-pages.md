@@ -29,3 +29,15 @@ A store to a mapped file gives frames to the holes after it, to save faults. Tho
 the blocks are counted or the page leaves its kernel. A file that is being filled with zeros gets none ahead. To know of every store of zeros would take a fault for each page.
 
 A hole whose owner had just given it up was counted as filled. The owner now says which pages it no longer has, and the home looks for those again.
+
+## What it costs
+Seconds, before and after, by turns, on 16 cores of a machine whose other 16 were overloaded. The differences are within the noise, which is large.
+
+| | before | after |
+|---|---|---|
+| mold, 16 kernels | 5.39, 6.03, 4.25, 4.00 | 5.27, 5.48, 5.14, 4.83 |
+| lld, 16 kernels | 6.83, 4.69, 5.09, 6.75 | 7.75, 5.03, 5.50, 6.34 |
+| mold, 1 kernel | 6.41, 4.96, 3.99, 4.49, 4.57, 4.29, 3.71 | 4.64, 4.03, 5.00, 4.66, 5.04, 3.54, 4.30 |
+| 300 starts of gcc and 30 small compiles | 2.45, 1.91, 1.63, 1.59 | 2.33, 1.81, 1.67, 1.77 |
+
+In a profile of mold on one kernel, our own Go had 1,608 samples before and 1,615 after. Taking all 2 MiB at the second fault was no faster (5.36, 4.58, 4.51, 4.81, 3.65, 4.30, 5.28), and counts more that was never read.
