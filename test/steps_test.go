@@ -44,7 +44,8 @@ type setting struct {
 	// guest is the scene of steps.c, if that has another name.
 	guest string
 	// only is the tripwire's. Of the parties, theOther is then at the far end of the message from kernel 1.
-	only func(replica.Step) string
+	only    func(replica.Step) string
+	gathers string // as the tripwire's
 	// prompt says that the short cut is taken only if requests come within milliseconds, and so not in every run.
 	prompt bool
 }
@@ -56,7 +57,7 @@ const theOther = -1
 var settings = map[string]setting{
 	"series":    {flags: []string{"--least-moves", "8000"}, only: deltas}, // they go to whichever kernel is the source's partner just then
 	"allowance": {cores: "[[cores]]\ntype = 'a'\ncount = 8\nmemory = '16MiB'\n", only: ofKinds("kernel.askLoan", "kernel.loan")},
-	"errand":    {kernels: 16, only: ofKinds("vm.errand", "uint64"), prompt: true},
+	"errand":    {kernels: 16, only: ofKinds("vm.errand", "uint64"), gathers: "vm.acquire", prompt: true},
 	"synced":    {synced: true, guest: "process"},
 	"ahead":     {cores: "[[cores]]\ntype = 'a'\ncount = 8\n", hosts: 3, guest: "process"},
 }
@@ -234,7 +235,7 @@ func (s scene) postedKills(messages []string) (all []kill) {
 // play runs the scene on a new chip, which must be whole again afterwards.
 func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire {
 	w, setting := newTripwire(t, k, s.stamps), settings[s.name]
-	w.only = setting.only
+	w.only, w.gathers = setting.only, setting.gathers
 	chip, down := setting.up(t, w.attach(b), map[bool]string{false: "crash", true: "instance"}[k.posted])
 	defer down()
 	instances := status(t, chip).All()

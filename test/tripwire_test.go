@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"rookery/internal/instance"
 	_ "rookery/internal/kernel" // for the types of its messages
@@ -31,6 +33,9 @@ type tripwire struct {
 	lastStamp int
 	// only, if it is set, has it follow the first few messages of each kind that it names, between kernel 1 and whatever kernel, and nothing else.
 	only func(replica.Step) (kind string)
+	// gathers, if it is set, is a kind of message to kernel 0 that is made to come in bursts.
+	gathers    string
+	gatheredAt atomic.Int64
 
 	mu     sync.Mutex
 	target kill
@@ -82,11 +87,23 @@ func (w *tripwire) serve(conn net.Conn) {
 		if steps.Decode(&step) != nil {
 			return
 		}
+		if w.gathers != "" && step.Stage == replica.Arrived && step.To == 0 && step.From != loadKernel && !step.From.IsClient() && kindOf(step) == w.gathers {
+			w.gather()
+		}
 		if w.concerns(step) {
 			w.follow(step)
 		}
 		_, _ = conn.Write([]byte{0}) // it may have been killed
 	}
+}
+
+// gather holds an instance up at the first of a burst of messages, so that the rest come in the same window.
+func (w *tripwire) gather() {
+	const pause, rest = 50 * time.Millisecond, 30 * time.Millisecond
+	if time.Now().UnixNano() > w.gatheredAt.Load()+int64(rest) {
+		time.Sleep(pause)
+	}
+	w.gatheredAt.Store(time.Now().UnixNano())
 }
 
 func (w *tripwire) concerns(step replica.Step) bool {

@@ -602,18 +602,18 @@ static void borrow_memory(void) {
 }
 
 /* Kernels rush at one counter until its page is central. In the last round their additions are errands. */
-enum { CROWD = 14 };
-
-#define RUSHES (live ? 20 : 6) /* on a real host few are close enough together */
+enum { CROWD = 14, RUSHES = 6 };
 
 static struct { _Alignas(PAGE) int64_t value; } first_rush;
+
+static long rush_gap_ms(void) { return live ? 300 : 100; }
 
 static void *rush(void *cpu) {
     on_cpu((long)cpu);
     volatile long *count = pages;
     long tickets = 0;
     pthread_barrier_wait(&barrier);
-    for (int64_t round = 0, at = first_rush.value; round < RUSHES; round++, at += 100000000) {
+    for (int64_t round = 0, at = first_rush.value; round < RUSHES; round++, at += rush_gap_ms() * 1000000) {
         clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){at / 1000000000, at % 1000000000}, NULL);
         tickets += __atomic_fetch_add(count, 1, __ATOMIC_SEQ_CST);
     }
@@ -630,9 +630,9 @@ static void run_errands(void) {
     for (long n = 0; n < CROWD; n++) threads[n] = start_thread(rush, n + 1);
     first_rush.value = now_ns() + 300000000;
     pthread_barrier_wait(&barrier);
-    sleep_ms((first_rush.value - now_ns()) / 1000000 + (RUSHES - 1) * 100 - 40);
+    sleep_ms((first_rush.value - now_ns()) / 1000000 + (RUSHES - 1) * rush_gap_ms() - rush_gap_ms() / 2);
     begin();
-    sleep_ms(60);
+    sleep_ms(rush_gap_ms() * 3 / 4);
     while (pages[0] < all) sleep_ms(10);
     end();
     for (long n = 0; n < CROWD; n++) tickets += join_thread(threads[n]);
