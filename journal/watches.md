@@ -52,6 +52,15 @@ step, from the time at which the window began: a reading late in a window was st
 Now such a reading waits for a commit too, within a ration for each kernel ([time.md](../docs/time.md#reading-a-clock)). A ration for each thread would have no bound where there are many.
 A loop like that test's, 20 times each in turn at a load of 70, passed 4 times before (16 failed at the first step), 14 times now (1), and 18 times under qemu-user. The rest are waits for a core of the host.
 
+**Linux fails that test too when it is as crowded.** Here is the test itself, run 30 times each in turn on four cores. It allows ten times as much where it finds a virtual machine, and none of the three found one.
+
+| runs that failed | the host's own Linux | qemu-user | a chip |
+|---|--:|--:|--:|
+| alone | 0 | 0 | 0 |
+| beside 6 busy loops | 10 | 11 | 14 |
+| beside 12 | 29 | 30 | 12 |
+| the longest step, ms | 40 | 24 | 10 |
+
 ## AddressSanitizer
 It has a shadow only for the first 256 GiB, and each kernel maps in an arena of its own far above that. Our guess was that only threads met this. But Debian 13's sanitizer also reserves 128 GiB
 at its start, which went as high. A program that has claimed the end of the first arena, as a shadow does, now gets all its memory below 256 GiB.
