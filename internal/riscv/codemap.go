@@ -149,7 +149,7 @@ func (s *space) fileFor(t *mappedText) File {
 			t.direct = s.core.engine.File(&t.Text, t.variant, true)
 			t.direct.Demand()
 		}
-		if !t.direct.Pending() || t.plain.Pending() && t.End-t.Start >= hugeText {
+		if !t.direct.Pending() || t.plain.Pending() {
 			best = t.direct
 		}
 	}

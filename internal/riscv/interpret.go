@@ -2,10 +2,10 @@ package riscv
 
 import "encoding/binary"
 
-// A decodeMemo remembers decoded instructions by their bits, not by their address. The interpreter
+// A DecodeMemo remembers decoded instructions by their bits, not by their address. The interpreter
 // therefore fetches every instruction from memory, and changed code needs no invalidation. The zero
 // value is right: a word of zeros is ILLEGAL.
-type decodeMemo [1 << memoBits]decoded
+type DecodeMemo [1 << memoBits]decoded
 
 type decoded struct {
 	word uint32
@@ -17,10 +17,10 @@ const memoBits = 12
 // scatter spreads words over the entries of a memo, by its top bits.
 const scatter = 0x9e3779b1
 
-func (m *decodeMemo) entry(word uint32) *decoded { return &m[word*scatter>>(32-memoBits)] }
+func (m *DecodeMemo) entry(word uint32) *decoded { return &m[word*scatter>>(32-memoBits)] }
 
-// decode is for all but the interpreter's own loop, into which the compiler would not inline it.
-func (m *decodeMemo) decode(word uint32) *Inst {
+// Decode is for all but the interpreter's own loop, into which the compiler would not inline it.
+func (m *DecodeMemo) Decode(word uint32) *Inst {
 	known := m.entry(word)
 	if known.word != word {
 		known.word, known.in = word, Decode(word)

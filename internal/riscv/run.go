@@ -16,7 +16,7 @@ type Core struct {
 	flushes     uint64 // calls of FlushAll
 	epoch       uint64 // counts those, and the times that the right to write was taken from every space
 	textLists   uint64 // that spaces have had
-	memo        *decodeMemo
+	memo        *DecodeMemo
 	vectorMemo  *vectorMemo
 	indirect    uint64                             // the address of the latest JALR that was interpreted, unless it went through RA
 	unsampled   int64                              // instructions of generated code since the last burst of samples
@@ -83,7 +83,7 @@ func (c *Core) prepare(v *View, r *Registers) *space {
 		s.forgetPages()
 	}
 	if c.memo == nil {
-		c.memo = new(decodeMemo)
+		c.memo = new(DecodeMemo)
 	}
 	c.runs++
 	s.lastRun, s.ignoredBits = c.runs, r.IgnoredBits

@@ -17,7 +17,7 @@ func (c *Core) trace(s *space, r *Registers, left int64) (_ int64, trap Trap) {
 		for range before - left {
 			word, _, _ := s.fetch(pc)
 			length := Length(word)
-			c.visit(pc, c.memo.decode(word&(1<<(8*length)-1)).Op, length)
+			c.visit(pc, c.memo.Decode(word&(1<<(8*length)-1)).Op, length)
 			pc += uint64(length)
 		}
 	}

@@ -62,7 +62,7 @@ func (s *State) describeVectors() {
 func (c *Core) stepVector(s *space) (was bool, _ Trap) {
 	r := &s.state.Registers
 	word, _, _ := s.fetch(r.PC)
-	in := c.memo.decode(word)
+	in := c.memo.Decode(word)
 	if !in.Op.IsVector() || !c.engine.HasVectors() {
 		return false, Trap{}
 	}
@@ -162,7 +162,7 @@ func (c *Core) executeVector(s *space, r *Registers, in Inst) Trap {
 	return trap
 }
 
-// A vectorMemo remembers instructions by their bits and a type, as decodeMemo does. No word is 0.
+// A vectorMemo remembers instructions by their bits and a type, as DecodeMemo does. No word is 0.
 type vectorMemo [1 << vectorMemoBits]preparedVector
 
 const vectorMemoBits = 9

@@ -28,10 +28,11 @@ func (*engine) NewArena(vlen int) riscv.Arena {
 // Translate implements riscv.Arena.
 func (a *arena) Translate(page *[riscv.PageSize]byte, addr uint64, entries *riscv.Halfwords) riscv.Code {
 	src := &source{text: page[:], slot: riscv.NoSlot, start: addr, sections: []span{{0, riscv.PageSize}}, entries: entries, vectorSize: a.vectorSize}
-	built, err := translate(src, a.room, a.emitters[:])
+	draft, err := translate(src, a.room, a.emitters[:])
 	if err != nil {
 		return untranslated
 	}
+	built := draft.front
 	start, end := a.used, a.used+len(built)
 	if end > len(a.memory) {
 		return nil

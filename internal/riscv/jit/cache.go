@@ -113,18 +113,20 @@ func (e cacheEntry) mapImage(file *os.File) image {
 }
 
 // store writes an image and returns its mapping, or nil.
-func (e cacheEntry) store(m image) image {
+func (e cacheEntry) store(m image) image { return e.storeDraft(draft{front: m}) }
+
+func (e cacheEntry) storeDraft(d draft) image {
 	if e == "" {
 		return nil
 	}
 	dir := filepath.Dir(string(e))
-	prune(dir, cacheLimit-int64(len(m)))
+	prune(dir, cacheLimit-int64(d.size()))
 	temporary, err := os.CreateTemp(dir, filepath.Base(string(e))+".new")
 	if err != nil {
 		return nil
 	}
 	defer os.Remove(temporary.Name())
-	if !e.writeChecked(temporary, m) || os.Rename(temporary.Name(), e.unsynced()) != nil {
+	if !e.writeChecked(temporary, d) || os.Rename(temporary.Name(), e.unsynced()) != nil {
 		return nil
 	}
 	go e.sync()

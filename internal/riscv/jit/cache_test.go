@@ -2,6 +2,7 @@ package jit
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,7 +71,7 @@ func TestSamplesLeadToTheLastGeneration(t *testing.T) {
 		if f, found := runAdder(t, dir, 0); !found || f.Generation() != lastGeneration {
 			t.Errorf("another process has generation %d", f.Generation())
 		}
-		if earlier, _ := filepath.Glob(filepath.Join(dir, "*-[01]")); len(earlier) > 0 {
+		if earlier, _ := filepath.Glob(filepath.Join(dir, fmt.Sprintf("*-[0-%d]", lastGeneration-1))); len(earlier) > 0 {
 			t.Errorf("left behind: %s", earlier)
 		}
 	}

@@ -40,13 +40,18 @@ func (e cacheEntry) matches(file *os.File, size int64) bool {
 }
 
 // writeChecked fills a new file of this entry, and closes it.
-func (e cacheEntry) writeChecked(file *os.File, m image) bool {
+func (e cacheEntry) writeChecked(file *os.File, d draft) bool {
 	sum := e.newChecksum()
-	var summing sync.WaitGroup
-	summing.Go(func() { sum.Write(m) })
-	backFile(file, len(m))
-	_, err := file.Write(m)
-	summing.Wait()
+	backFile(file, d.size())
+	var err error
+	for part := range d.parts {
+		var summing sync.WaitGroup
+		summing.Go(func() { sum.Write(part) })
+		_, err = file.Write(part)
+		if summing.Wait(); err != nil {
+			break
+		}
+	}
 	if err == nil {
 		_, err = file.Write(sum.Sum(nil))
 	}

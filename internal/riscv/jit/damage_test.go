@@ -79,7 +79,7 @@ func (u *user) run(t *testing.T, generation int) {
 }
 
 // The files of a cache, by kind.
-var kinds = map[string]string{"image": "*-[012]", "copy": "*-????????????????", "receipt": "*.checked", "lock": "*.lock0", "samples": "*.samples/*"}
+var kinds = map[string]string{"image": "*-[0-9]", "copy": "*-????????????????", "receipt": "*.checked", "lock": "*.lock0", "samples": "*.samples"}
 
 // Each kind of file suffers each damage while one process is using it. That process, and one that starts afterwards,
 // must both go on to the last generation and compute what is right.

@@ -18,6 +18,7 @@
 //   - emit*.go write the host's instructions, with the rare paths out of line; x86.go encodes them.
 //   - shorten.go gives the near jumps of traces their short form.
 //   - unit.go runs those steps in parallel, and links the pieces.
+//   - overlay.go spares a text that has been translated before all but its traces.
 //
 // A text has two translations. Plain code looks each address up in the TLB. Direct code leaves that to
 // the host's page tables, through a window (window.go), and a fault there comes back as an exit.

@@ -5,7 +5,7 @@ import "rookery/internal/riscv"
 // An emitter writes the code of one piece of a unit. It has two sections: the code that normally runs,
 // and the slow copies and exits, which are kept out of its way.
 type emitter struct {
-	*unit
+	reader
 	section         // the one being written
 	other   section // swapped with it
 	slow    bool    // whether that is the second
@@ -101,7 +101,7 @@ func (e *emitter) loadPlace(p place) {
 	e.int32(int32(p))
 }
 
-// emitUntraced writes the regions whose labels are in a span, but for those that traces define.
+// emitUntraced writes the regions whose labels are in a span, but for those that traces or the image underneath define.
 func (e *emitter) emitUntraced(in span) {
 	fallsIn := false
 	for label := e.nextUntraced(in.start, in.end); label < in.end; {
@@ -119,8 +119,8 @@ func (e *emitter) emitUntraced(in span) {
 }
 
 func (e *emitter) nextUntraced(from, end uint32) uint32 {
-	for from = e.labels.next(from, end); from < end && e.traced.has(int64(from)); {
-		from = e.labels.next(from+2, end)
+	for from = e.own.next(from, end); from < end && e.traced.has(int64(from)); {
+		from = e.own.next(from+2, end)
 	}
 	return from
 }

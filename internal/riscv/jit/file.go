@@ -127,6 +127,12 @@ func (f *file) obtain(number int, gather func() map[sample]int64) {
 	if gather != nil {
 		src.samples = gather()
 	}
+	// The last is made whole, since it runs for long, and a jump through a detour costs a line of the host's cache.
+	if 0 < number && number < lastGeneration {
+		under, done := f.first()
+		defer done()
+		src.under = under
+	}
 	switch built := build(src, entry); {
 	case built != nil:
 		f.publish(f.own(built), number)
@@ -137,6 +143,17 @@ func (f *file) obtain(number int, gather func() map[sample]int64) {
 	}
 }
 
+// first returns the first generation until done is called, or nil if that is no longer to be had.
+func (f *file) first() (_ image, done func()) {
+	for g := f.current.Load(); g != nil; g = g.previous {
+		if g.number == 0 {
+			return g.image, func() {}
+		}
+	}
+	loaded := f.entry.generation(0).load()
+	return loaded, func() { unmap(loaded) }
+}
+
 // build returns the image of src from the cache if it can be put there, or else from private memory, or nil.
 func build(src *source, entry cacheEntry) image {
 	room, err := mapAnonymous(imageBound(len(src.text)), writable)
@@ -145,9 +162,15 @@ func build(src *source, entry cacheEntry) image {
 	}
 	_ = unix.Madvise(room[min(len(room), hugePage):], unix.MADV_HUGEPAGE) // only advice
 	var shared image
-	if built, err := translateOnAllCores(src, room); err == nil {
-		if shared = entry.store(built); shared == nil && unix.Mprotect(room, executable) == nil {
-			return built
+	if d, err := translateOnAllCores(src, room); err == nil {
+		if shared = entry.storeDraft(d); shared == nil && d.size() <= len(room) {
+			built := room[:0]
+			for part := range d.parts {
+				built = append(built, part...)
+			}
+			if unix.Mprotect(room, executable) == nil {
+				return built
+			}
 		}
 	}
 	go unmap(room)
@@ -161,13 +184,15 @@ var widening sync.Mutex
 
 // translateOnAllCores may raise GOMAXPROCS for a while: an instance normally keeps to a core or two, but
 // a whole chip may be waiting for this.
-func translateOnAllCores(src *source, room []byte) (image, error) {
-	const bytesPerWorker = 256 << 10
+func translateOnAllCores(src *source, room []byte) (draft, error) {
+	const bytesPerWorker = 128 << 10
 	workers := min(runtime.NumCPU(), 1+len(src.text)/bytesPerWorker)
 	if workers > runtime.GOMAXPROCS(0) && widening.TryLock() {
 		defer widening.Unlock()
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(workers))
 	}
-	back(room[:min(len(room), src.likelySize())], unix.MADV_POPULATE_WRITE)
+	if src.under == nil {
+		back(room[:min(len(room), src.likelySize())], unix.MADV_POPULATE_WRITE)
+	}
 	return translate(src, room, make([]emitter, workers))
 }

@@ -33,7 +33,7 @@ const (
 // A symbol is what is known of a register: that it is a root plus an offset.
 type symbol struct {
 	root   root
-	offset int64
+	offset int32
 }
 
 const (
@@ -55,15 +55,20 @@ type planner struct {
 	bounded  [64]root  // in direct code, some of those that are known to be near the window
 }
 
+// unknownValues is how a region begins.
+var unknownValues = func() (values [32]symbol) {
+	for x := 1; x < len(values); x++ {
+		values[x] = symbol{root: unitRoot + root(x)}
+	}
+	return values
+}()
+
 func (p *planner) plan(nodes []node, guest *places, direct bool) {
 	if cap(p.groups) < len(nodes) {
 		p.groups = make([]group, 2*len(nodes))
 	}
 	p.groups, p.open, p.branches, p.current = p.groups[:0], p.open[:0], 0, nil
-	for x := 1; x < len(p.values); x++ {
-		p.values[x] = symbol{root: unitRoot + root(x)}
-	}
-	p.roots = unitRoot + root(len(p.values))
+	p.values, p.roots = unknownValues, unitRoot+root(len(p.values))
 	p.bounded, p.reaches = [len(p.bounded)]root{}, [len(p.reaches)]reach{0: 1}
 	for i := range nodes {
 		n := &nodes[i]
@@ -89,21 +94,20 @@ func usesScratch(op riscv.Op) bool {
 }
 
 func (p *planner) result(n *node) symbol {
-	result := symbol{offset: n.value}
+	from, offset := zeroRoot, n.value
 	switch n.Op {
 	case riscv.LUI:
 	case riscv.AUIPC:
-		result.root = unitRoot
+		from = unitRoot
 	case riscv.ADDI:
-		result = p.values[n.Rs1]
-		result.offset += int64(n.Imm)
+		from, offset = p.values[n.Rs1].root, int64(p.values[n.Rs1].offset+n.Imm)
 	default:
 		return p.fresh()
 	}
-	if !isModest(result.offset) {
+	if !isModest(offset) {
 		return p.fresh()
 	}
-	return result
+	return symbol{from, int32(offset)}
 }
 
 func (p *planner) fresh() symbol {
@@ -115,18 +119,18 @@ func (p *planner) fresh() symbol {
 func (p *planner) address(n *node) symbol {
 	switch n.from {
 	case fromConstant:
-		return symbol{zeroRoot, n.value}
+		return symbol{zeroRoot, int32(n.value)}
 	case fromUnit:
-		return symbol{unitRoot, n.value}
+		return symbol{unitRoot, int32(n.value)}
 	}
 	address := p.values[n.Rs1]
-	n.delta = int32(address.offset)
-	address.offset += int64(n.Imm)
+	n.delta = address.offset
+	address.offset += n.Imm
 	switch address.root {
 	case zeroRoot:
-		n.from, n.value = fromConstant, address.offset
+		n.from, n.value = fromConstant, int64(address.offset)
 	case unitRoot:
-		n.from, n.value = fromUnit, address.offset
+		n.from, n.value = fromUnit, int64(address.offset)
 	}
 	return address
 }
@@ -134,7 +138,7 @@ func (p *planner) address(n *node) symbol {
 // place puts the load or store at index i in a group.
 func (p *planner) place(n *node, i int, base operand) {
 	address := p.address(n)
-	low, high := address.offset, address.offset+int64(n.Op.Size())
+	low, high := int64(address.offset), int64(address.offset)+int64(n.Op.Size())
 	var g *group
 	for _, open := range p.open {
 		if open.root == address.root && p.admits(open, n, min(open.low, low), max(open.high, high)) {

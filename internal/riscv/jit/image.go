@@ -14,6 +14,7 @@ import (
 // It is a header, then an index with two words for every 32 halfwords of guest code: which of them have
 // labels, and how many labels come before. Then, for each label, the offset of its code. Then a directory
 // of the pieces of code, and the pieces, each followed by a list of its accesses to the window.
+// An overlay (overlay.go) is followed by a second image, which has the labels that it lacks.
 type image []byte
 
 // The header's words.
@@ -22,6 +23,7 @@ const (
 	directoryWord        // the word where the directory begins
 	piecesWord           // the number of pieces
 	untracedWord         // the offset at which the traces end
+	underWord            // the offset of that second image, or 0
 	headerWords
 )
 
@@ -41,13 +43,27 @@ func (m image) labelWord(offset uint64) uint64 {
 	return headerWords + 2*pairs + uint64(m.word(headerWords+2*pair+1)) + uint64(bits.OnesCount32(labels&(bit-1)))
 }
 
+// code returns the offset of the code for a label that m itself has.
+func (m image) code(label uint32) int { return int(m.word(m.labelWord(uint64(label)))) }
+
+// labels returns a copy of the set of those.
+func (m image) labels() offsetSet {
+	labels := make(offsetSet, m.word(indexWord))
+	for i := range labels {
+		labels[i] = m.word(uint64(headerWords + 2*i))
+	}
+	return labels
+}
+
 // Entry implements riscv.Code.
 func (m image) Entry(offset uint64) uintptr {
-	i := m.labelWord(offset)
-	if i == 0 {
-		return 0
+	if i := m.labelWord(offset); i != 0 {
+		return uintptr(unsafe.Pointer(&m[m.word(i)]))
 	}
-	return uintptr(unsafe.Pointer(&m[m.word(i)]))
+	if under := m.word(underWord); under != 0 {
+		return m[under:].Entry(offset)
+	}
+	return 0
 }
 
 // isTraced reports whether the entry for an offset leads into a trace.
@@ -59,6 +75,7 @@ func (m image) isTraced(offset uint64) bool {
 // writeIndex returns the offset at which code may begin.
 func (m image) writeIndex(labels offsetSet, pieces int) int {
 	m.setWord(indexWord, uint32(len(labels)))
+	m.setWord(underWord, 0)
 	before := 0
 	for i, word := range labels {
 		m.setWord(uint64(headerWords+2*i), word)
@@ -99,6 +116,9 @@ func (m image) Locate(host uintptr) (_ riscv.Site, ok bool) {
 	at := uint64(host - uintptr(unsafe.Pointer(&m[0])))
 	if at >= uint64(len(m)) {
 		return riscv.Site{}, false
+	}
+	if under := m.word(underWord); under != 0 && at >= uint64(under) {
+		return m[under:].Locate(host)
 	}
 	piece := sort.Search(int(m.word(piecesWord)), func(i int) bool { return uint64(m.word(m.pieceWord(i, codeWord))) > at }) - 1
 	list := uint64(m.word(m.pieceWord(piece, listWord))) / 4

@@ -2,8 +2,8 @@ package jit
 
 import (
 	"encoding/binary"
+	"io"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -11,28 +11,28 @@ import (
 )
 
 // While a file has a generation to come, cores sample it. A process writes its samples to the cache in
-// batches, each a file of its own, and the process that finds enough there makes the next generation.
+// batches, which it appends to one file, and the process that finds enough there makes the next generation.
 // So the layout follows what the whole host runs, not the first moments of one program.
 
 // An instruction that is sampled costs as much as hundreds that are not. So the first traces are made soon, from few samples
-// of a short time. They are then sampled more where they have gaps, so the worse they fit the work, the sooner they are
-// replaced. To spread the same samples over a longer time would cost as much, and keep the worse traces longer.
+// of a short time: of compilers that start together, they see only the parser. Traces are then sampled most where they have gaps,
+// so the worse they fit the work, the sooner they are replaced.
 
 // lastGeneration is the one that is no longer sampled.
-const lastGeneration = 2
+const lastGeneration = 3
 
 // schedule has a row for each generation that is sampled.
 var schedule = [lastGeneration]struct {
 	burst  int64 // instructions
-	shares int   // of samples that the next needs, with all the earlier ones
-}{{1024, 1}, {384, 5}}
+	shares int64 // of samples that the next needs, with all the earlier ones
+}{{1024, 2}, {768, 7}, {384, 20}}
 
 // tracedGap is how many chances of a burst there are in traces, for each that is taken.
-const tracedGap = 2
+const tracedGap = 4
 
 const (
 	sampleSize = 8
-	batchSize  = 8192 * sampleSize
+	batchSize  = 2048 * sampleSize
 	// maxSample bounds the work that one sample from a damaged file can cause.
 	maxSample = 1 << 10
 )
@@ -46,7 +46,7 @@ type profile struct {
 	chances atomic.Uint32 // of a burst, in traces
 
 	handing  sync.Mutex // held while a batch is handed in, and while a generation is made
-	unshared [][]byte   // the batches that could not be written
+	unshared []byte     // the batches that could not be written
 }
 
 // Burst implements riscv.File.
@@ -81,10 +81,11 @@ func (f *file) add(s sample) {
 	}
 }
 
-// batchesNeeded grows with the text, as do both its hot code and the cost of translating it again. The largest are mostly tables.
-func (f *file) batchesNeeded(generation int) int {
-	const largest = 48 << 20
-	return (2 + int(min(f.text.End-f.text.Start, largest)>>18)) * schedule[generation].shares
+// needed is how many bytes of samples lead from a generation to the next. It grows with the text, as does its hot code. The largest
+// are mostly tables.
+func (f *file) needed(generation int) int64 {
+	const largest, leastShare, textPerByte = 48 << 20, 32 << 10, 16
+	return int64(leastShare+min(f.text.End-f.text.Start, largest)/textPerByte) * schedule[generation].shares
 }
 
 func (f *file) handIn(batch []byte) {
@@ -98,39 +99,30 @@ func (f *file) handIn(batch []byte) {
 	}
 	shared, ok := f.entry.addBatch(batch)
 	if !ok {
-		f.unshared = append(f.unshared, batch)
+		f.unshared = append(f.unshared, batch...)
 	}
-	if len(shared)+len(f.unshared) < f.batchesNeeded(current) {
+	if shared+int64(len(f.unshared)) < f.needed(current) {
 		return
 	}
 	f.enough.Store(true)
 	defer f.enough.Store(false)
 	f.obtain(current+1, func() map[sample]int64 {
-		samples := map[sample]int64{}
-		for _, batch := range f.unshared {
-			tally(samples, batch)
-		}
-		for _, path := range shared {
-			tally(samples, hostfile.ReadUpTo(path, batchSize)) // any part of a batch will do
-		}
-		return samples
+		t := newTally()
+		t.add(f.unshared)
+		f.entry.readBatches(t, 2*f.needed(current))
+		return t.total()
 	})
-	f.entry.generation(current).remove()
+	if current > 0 {
+		f.entry.generation(current).remove()
+	}
 	if f.Generation() == lastGeneration {
 		f.unshared = nil
+		f.entry.generation(0).remove()
 		f.entry.samples().remove()
 	}
 }
 
-func tally(samples map[sample]int64, batch []byte) {
-	for ; len(batch) >= sampleSize; batch = batch[sampleSize:] {
-		if s := (sample{binary.LittleEndian.Uint32(batch), binary.LittleEndian.Uint32(batch[4:])}); s.instructions <= maxSample || s.isJump() {
-			samples[s]++
-		}
-	}
-}
-
-// samples is the folder of the batches for all generations.
+// samples is the file of the batches for all generations.
 func (e cacheEntry) samples() cacheEntry {
 	if e == "" {
 		return ""
@@ -138,21 +130,28 @@ func (e cacheEntry) samples() cacheEntry {
 	return e + ".samples"
 }
 
-// addBatch writes a batch of samples of a text, and returns the paths of all of them.
-func (e cacheEntry) addBatch(batch []byte) (paths []string, ok bool) {
-	dir := string(e.samples())
-	if e == "" || os.MkdirAll(dir, 0o700) != nil {
-		return nil, false
-	}
-	file, err := os.CreateTemp(dir, "")
+// addBatch appends a batch of samples of a text, and returns the size of all of them.
+func (e cacheEntry) addBatch(batch []byte) (size int64, ok bool) {
+	file, err := hostfile.OpenRegular(string(e.samples()), os.O_WRONLY|os.O_APPEND|os.O_CREATE)
 	if err != nil {
-		return nil, false
+		return 0, false
 	}
+	defer file.Close()
 	_, err = file.Write(batch)
-	ok = file.Close() == nil && err == nil
-	entries, _ := os.ReadDir(dir) // fewer only put the next generation off
-	for _, entry := range entries {
-		paths = append(paths, filepath.Join(dir, entry.Name()))
+	size, _ = file.Seek(0, io.SeekCurrent) // without it, the next generation is only put off
+	return size, err == nil
+}
+
+// readBatches adds up to so many bytes to a tally. Any bytes will do.
+func (e cacheEntry) readBatches(t *tally, most int64) {
+	file, err := hostfile.OpenRegular(string(e.samples()), os.O_RDONLY)
+	if err != nil {
+		return
 	}
-	return paths, ok
+	defer file.Close()
+	for batch, rest := make([]byte, 16*batchSize), io.LimitReader(file, most); err == nil; {
+		var n int
+		n, err = io.ReadFull(rest, batch)
+		t.add(batch[:n])
+	}
 }

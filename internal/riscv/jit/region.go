@@ -51,16 +51,23 @@ func (n *node) ends() bool {
 	return n.Op == riscv.JAL || n.Op == riscv.JALR || n.Op == riscv.ECALL || n.Op == riscv.ILLEGAL
 }
 
+// A reader decodes a unit for one goroutine.
+type reader struct {
+	*unit
+	memo riscv.DecodeMemo
+}
+
 // decodeRun appends the nodes from an offset on, up to a jump or the instruction that isLast picks.
 //
 // A region is one run from a label to the next, or several runs along a trace. Control enters it only
 // at its start.
-func (u *unit) decodeRun(nodes []node, at uint32, isLast func(*node) bool) []node {
+func (u *reader) decodeRun(nodes []node, at uint32, isLast func(*node) bool) []node {
 	for first := len(nodes); ; {
-		in, next := u.decode(at)
-		nodes = append(nodes, node{Inst: in, at: at, next: next, ticks: 1})
+		word, next := u.fetch(at)
+		nodes = append(nodes, node{})
 		last := len(nodes) - 1
 		n := &nodes[last]
+		n.Inst, n.at, n.next, n.ticks = *u.memo.Decode(word), at, next, 1
 		u.simplify(n)
 		if last > first && u.fuse(&nodes[last-1], n) {
 			nodes, n = nodes[:last], &nodes[last-1]

@@ -67,11 +67,18 @@ func cacheDir(t testing.TB) string {
 	return dir
 }
 
-// translateNow returns once the engine has both translations of a text, laid out for the samples.
+// translateNow returns once the engine has both translations of a text, laid out for the samples: half the time, as overlays.
 func translateNow(engine riscv.Engine, text *riscv.Text, samples map[sample]int64) {
 	for _, direct := range []bool{false, true} {
 		if f := engine.File(text, 0, direct).(*file); f.Pending() {
-			f.obtain(lastGeneration, func() map[sample]int64 { return samples })
+			gather := func() map[sample]int64 { return samples }
+			if len(samples)%2 == 0 {
+				f.obtain(lastGeneration, gather)
+				continue
+			}
+			f.obtain(0, nil)
+			f.obtain(1, gather)
+			f.publish(f.current.Load().image, lastGeneration)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (a *assembler) jumpBack(when condition, target int) {
 	patch(a.code, end, target)
 }
 
-func (a *assembler) routines(src *source) (r routines) {
+func (a *assembler) writeRoutines(src *source) (r routines) {
 	leave := len(a.code)
 	a.leave()
 	leaveWith := func(why riscv.Exit) {

@@ -37,6 +37,19 @@ func (s offsetSet) next(from, end uint32) uint32 {
 	return end
 }
 
+// previous returns the last member below an offset.
+func (s offsetSet) previous(offset uint32) (_ uint32, found bool) {
+	i := int(offset / bytesPerWord)
+	for word := s[i] & (1<<(offset/2%32) - 1); ; word = s[i] {
+		if word != 0 {
+			return uint32(i*bytesPerWord + 2*(bits.Len32(word)-1)), true
+		}
+		if i--; i < 0 {
+			return 0, false
+		}
+	}
+}
+
 // A scanner finds labels. A label too many costs a little speed, and so does one too few.
 type scanner struct {
 	*source
@@ -61,12 +74,13 @@ func (s *scanner) jumpTarget(in riscv.Inst, target int64) {
 
 // sweep decodes a span from end to end. If it begins in the middle of an instruction it soon falls
 // into step, as RISC-V code does.
-func (s *scanner) sweep(in span) {
+func (s *scanner) sweep(in span, memo *riscv.DecodeMemo) {
 	var upper [32]int64 // the offset that the latest LUI or AUIPC left in each register
 	var previous riscv.Inst
 	s.label(int64(in.start))
 	for at := in.start; at < in.end; {
-		inst, next := s.decode(at)
+		word, next := s.fetch(at)
+		inst := *memo.Decode(word)
 		switch op := inst.Op; {
 		case op == riscv.LUI:
 			upper[inst.Rd] = int64(inst.Imm) - int64(s.start)

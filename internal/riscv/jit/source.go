@@ -21,6 +21,7 @@ type source struct {
 	sections []span
 	entries  *riscv.Halfwords
 	samples  map[sample]int64 // with how often each was seen
+	under    image            // the text's translation without samples, if this one is to be an overlay
 }
 
 // A span is a range of offsets.
@@ -31,14 +32,20 @@ func (s *source) base() operand { return basesField.plus(8 * int32(s.slot)) }
 // decode returns the instruction at offset, and the offset of the next. One that is not wholly in the
 // text is ILLEGAL, which generated code leaves to the interpreter.
 func (s *source) decode(offset uint32) (riscv.Inst, uint32) {
-	var word uint32
+	word, next := s.fetch(offset)
+	return riscv.Decode(word), next
+}
+
+// fetch is decode's first half. The word has no bits of the next instruction, so a memo can be asked for it.
+func (s *source) fetch(offset uint32) (word, next uint32) {
 	switch rest := s.text[offset:]; {
 	case len(rest) >= 4:
 		word = binary.LittleEndian.Uint32(rest)
 	case len(rest) >= 2 && riscv.Length(uint32(rest[0])) == 2:
 		word = uint32(binary.LittleEndian.Uint16(rest))
 	}
-	return riscv.Decode(word), offset + uint32(riscv.Length(word))
+	full := word & (word >> 1) & 1 // with no branch, which could not be predicted
+	return word & (0xffff | -full), offset + 2 + 2*full
 }
 
 // linkedToAnAddress reports whether a file is an ELF executable that is always mapped in one place.

@@ -23,7 +23,7 @@ func BenchmarkTranslate(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				b.ReportMetric(float64(len(built))/(1<<20), "MiB")
+				b.ReportMetric(float64(built.size())/(1<<20), "MiB")
 			}
 		})
 	}

@@ -35,7 +35,7 @@ type block struct {
 
 // A tracer finds the traces of a unit.
 type tracer struct {
-	*unit
+	reader
 	blocks map[uint32]*block
 	nodes  []node
 }
@@ -43,7 +43,10 @@ type tracer struct {
 // traces returns the first block of each trace, in the order of the layout. It adds the labels that
 // they need.
 func (u *unit) traces(samples map[sample]int64) []*block {
-	t := tracer{unit: u, blocks: map[uint32]*block{}}
+	if len(samples) == 0 {
+		return nil
+	}
+	t := tracer{reader: reader{unit: u}, blocks: map[uint32]*block{}}
 	u.findTargets(samples)
 	for s := range samples {
 		if s.isJump() || !u.label(int64(s.offset)) {
@@ -82,6 +85,12 @@ func (t *tracer) block(start uint32) *block {
 		b.otherEnd, t.blocks[start] = b, b
 	}
 	return b
+}
+
+// nodesOf decodes a block. The result is good until the next.
+func (t *tracer) nodesOf(b *block) []node {
+	t.nodes = t.decodeRun(t.nodes[:0], b.start, func(n *node) bool { return n.next >= b.last.next })
+	return t.nodes
 }
 
 func (t *tracer) follow(s sample, weight int64) {

@@ -11,6 +11,7 @@ import (
 type unit struct {
 	scanner
 	traced   offsetSet           // the labels that traces define
+	own      offsetSet           // those that the image defines: all, unless it is an overlay
 	targets  map[uint32][]uint32 // of indirect jumps, the likeliest first
 	routines routines
 	image    image
@@ -28,8 +29,11 @@ const (
 
 var errTooBig = errors.New("the translation is too big")
 
+// maxImage is as far as a jump reaches.
+const maxImage = 1<<31 - 1<<12
+
 // imageBound is enough room for the image of any but a perverse text of this size.
-func imageBound(size int) int { return min(64*size+64<<10, 1<<31-1<<12) }
+func imageBound(size int) int { return min(64*size+64<<10, maxImage) }
 
 func newUnit(src *source, room []byte) *unit {
 	size := len(src.text)
@@ -37,18 +41,19 @@ func newUnit(src *source, room []byte) *unit {
 }
 
 // translate builds the image of src in room, with an emitter for each worker.
-func translate(src *source, room []byte, emitters []emitter) (image, error) {
+func translate(src *source, room []byte, emitters []emitter) (draft, error) {
 	size := len(src.text)
 	u := newUnit(src, room)
 	if src.entries != nil {
 		copy(u.labels, src.entries[:])
 	}
 	sweeps := pieces(src.sections...)
-	inParallel(len(emitters), len(sweeps), func(_, i int) { u.sweep(sweeps[i]) })
+	inParallel(len(emitters), len(sweeps), func(worker, i int) { u.sweep(sweeps[i], &emitters[worker].memo) })
 	traces := u.traces(src.samples)
+	u.own = u.ownLabels()
 	hot, spans := slices.Collect(slices.Chunk(traces, tracesPerPiece)), pieces(span{0, uint32(size)})
-	start := assembler{code: room[:u.image.writeIndex(u.labels, len(hot)+len(spans))]}
-	u.routines = start.routines(src)
+	start := assembler{code: room[:u.image.writeIndex(u.own, len(hot)+len(spans))]}
+	u.routines = start.writeRoutines(src)
 	u.used = start.align(cacheLine)
 
 	// The traces go first, so that they lie together.
@@ -64,15 +69,15 @@ func translate(src *source, room []byte, emitters []emitter) (image, error) {
 		e.emitUntraced(spans[i])
 		unlinked[len(hot)+i] = u.place(e, spans[i])
 	})
-	if u.used > len(room) {
-		return nil, errTooBig
+	if u.used > len(room) || u.used+len(src.under) > maxImage {
+		return draft{}, errTooBig
 	}
 	inParallel(len(emitters), len(unlinked), func(_, i int) {
 		for _, l := range unlinked[i] {
 			u.linkLabel(l)
 		}
 	})
-	return u.image[:u.used], nil
+	return u.draft(), nil
 }
 
 func pieces(spans ...span) (cut []span) {
@@ -139,7 +144,7 @@ func (u *unit) place(e *emitter, in span) (unlinked []link) {
 				patch(u.image, int(l.end), slow+to)
 			case l.kind == toExit:
 				patch(u.image, int(l.end), slow+stubs+to*exitSize)
-			case in.start <= l.to && l.to < in.end:
+			case in.start <= l.to && l.to < in.end && u.own.has(int64(l.to)):
 				u.linkLabel(l)
 			default:
 				unlinked = append(unlinked, l)
@@ -160,7 +165,12 @@ func (u *unit) allot(size int) (piece, offset int, ok bool) {
 }
 
 func (u *unit) linkLabel(l link) {
-	target := int(u.image.word(u.image.labelWord(uint64(l.to))))
+	var target int
+	if u.own.has(int64(l.to)) {
+		target = u.image.code(l.to)
+	} else {
+		target = u.used + u.under.code(l.to)
+	}
 	if l.kind == toFunction {
 		target -= functionEntrySize
 	}

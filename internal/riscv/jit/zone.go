@@ -139,8 +139,7 @@ func (t *tracer) makeZone(set []*block) {
 }
 
 func (t *tracer) countUses(b *block, uses *[32]int64) {
-	t.nodes = t.decodeRun(t.nodes[:0], b.start, func(n *node) bool { return n.next >= b.last.next })
-	for _, n := range t.nodes {
+	for _, n := range t.nodesOf(b) {
 		if n.Op.IsFloat() {
 			continue
 		}
