@@ -176,21 +176,31 @@ func (m miss) stretch() int64 {
 	return coldStretch
 }
 
-// entry returns the generated code for pc, or 0 and why not.
+// entry returns the generated code for pc, or 0 and why not. It sets the State's convention for that code.
 func (s *space) entry(pc uint64) (uintptr, miss) {
-	index := pc / 2 % JumpCacheSize
-	jump := &s.state.Jumps[index]
-	if jump.Guest == pc {
+	if jump := &s.state.Jumps[jumpIndex(pc, s.state.Convention)]; jump.Guest == pc {
 		return jump.Host, miss{}
 	}
 	code, why := s.findEntry(pc)
 	if code != 0 {
-		if jump.Host == 0 {
-			s.filledJumps = append(s.filledJumps, uint16(index))
+		index := jumpIndex(pc, s.state.Convention)
+		if s.state.Jumps[index].Host == 0 {
+			s.filledJumps = append(s.filledJumps, index)
 		}
-		*jump = Jump{pc, code}
+		s.state.Jumps[index] = Jump{pc, code}
 	}
 	return code, why
+}
+
+func jumpIndex(pc uint64, convention int) uint16 {
+	return uint16(convention*JumpCacheSize) + uint16(pc/2%JumpCacheSize)
+}
+
+func (s *space) adopt(convention int) {
+	if s.state.Convention != convention {
+		s.state.Convention = convention
+		s.forgetCalls()
+	}
 }
 
 func (s *space) findEntry(pc uint64) (uintptr, miss) {
@@ -206,6 +216,7 @@ func (s *space) findEntry(pc uint64) (uintptr, miss) {
 			return 0, miss{file: file}
 		}
 		if code := file.Entry(pc - text.Start); code != 0 {
+			s.adopt(file.Convention())
 			return code, miss{}
 		}
 	}
@@ -216,6 +227,7 @@ func (s *space) findEntry(pc uint64) (uintptr, miss) {
 	page := s.core.codePage(fetched)
 	code := page.entry(pc)
 	if code != 0 {
+		s.adopt(0)
 		if i, known := slices.BinarySearch(s.translatedPages, fetched.number); !known {
 			s.translatedPages = slices.Insert(s.translatedPages, i, fetched.number)
 		}
@@ -270,8 +282,8 @@ func (s *space) forgetEntries() {
 
 func (s *space) forgetCalls() {
 	state := s.state
-	if state.Jumps[0].Host == 0 {
-		state.Jumps[0].Guest = 2 // an address that belongs elsewhere, as 0 does for the others
+	if jump := &state.Jumps[jumpIndex(0, state.Convention)]; jump.Host == 0 {
+		jump.Guest = 2 // an address that belongs elsewhere, as 0 does for the others
 	}
 	state.Calls[len(state.Calls)-1].Guest = 1
 	state.Top, s.stall.resume = state.bottom(), 0

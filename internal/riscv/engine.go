@@ -43,6 +43,8 @@ type File interface {
 	Code
 	// Slot is the element of State.Bases where the code expects the text's address, or NoSlot.
 	Slot() int
+	// Convention is that of its code, once it has some. An Arena's code has convention 0.
+	Convention() int
 	// Pending reports whether the translation is still to come.
 	Pending() bool
 	// Interpreted says that so many instructions were interpreted for want of it. It may wait a little.
@@ -78,6 +80,8 @@ type Halfwords [PageSize / 2 / 32]uint32
 const (
 	Slots         = 512
 	JumpCacheSize = 1 << 14
+	// Conventions is in how many ways an engine may keep the guest's registers in the host's.
+	Conventions = 2
 	// MaxSlice is the most that generated code is given in Left. Go cannot preempt it, so this bounds
 	// how long a collection waits. It bounds the depth of Calls too, since a call checks Left.
 	MaxSlice = 1 << 19
@@ -90,8 +94,8 @@ type State struct {
 	// Calls is the host's stack while generated code runs, with room for a trampoline. It only predicts
 	// returns: any part of it may be dropped at any time.
 	Calls [8 + MaxSlice + keptCalls]Call
-	// Jumps is indexed by the guest address halved.
-	Jumps [JumpCacheSize]Jump
+	// Jumps has a part for each convention, which is indexed by the guest address halved.
+	Jumps [Conventions * JumpCacheSize]Jump
 	Bases [Slots]uint64
 
 	Top        uintptr // the address of the innermost of Calls
@@ -99,15 +103,16 @@ type State struct {
 	WindowSize uint64  // its Size, or the greatest number
 	// Addr is the host's address for ExitFault, with the low bit set for a store, and the guest's for
 	// ExitMiss. Code that is entered at Resume takes it for the host's.
-	Addr      uintptr
-	Resume    uintptr // for ExitMiss, where to go on
-	HostStack uintptr
-	HostFloat uint32 // room for the host's floating-point status
-	Left      int64  // the instructions left to run, which may fall below 0
-	Pending   int64  // for ExitMiss, how much of Left the code at Resume will count again
-	Swaps     uint64 // the engine's own: 0 for an entry, and left as it is for code that goes on
-	Exit      Exit
-	Missed    struct {
+	Addr       uintptr
+	Resume     uintptr // for ExitMiss, where to go on
+	HostStack  uintptr
+	HostFloat  uint32 // room for the host's floating-point status
+	Left       int64  // the instructions left to run, which may fall below 0
+	Pending    int64  // for ExitMiss, how much of Left the code at Resume will count again
+	Swaps      uint64 // the engine's own: 0 for an entry, and left as it is for code that goes on
+	Convention int    // of the code that is entered, and of all that Calls lead to
+	Exit       Exit
+	Missed     struct {
 		Size   uint8
 		Access Access
 	} // for ExitMiss

@@ -1,6 +1,7 @@
 package jit
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -96,6 +97,9 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	vlen := [...]int{0, 0, 128 << r.IntN(4)}[seed%3]
 	code, starts, loops := generate(r, vlen != 0)
 	how, at := r.IntN(mappings), [...]uint64{nearCode, nearCode, wideCode, farCode}[r.IntN(4)]
+	if engine.wantsSecond {
+		how, code = how%mutableCode, append(code, favouringSecond...)
+	}
 	if how == fixedText {
 		copy(code, "\x7fELF............\x02\x00")
 	}
@@ -194,6 +198,24 @@ func TestAgreesWithInterpreter(t *testing.T) {
 		if engine.instructions < runs*5000 || windowed && engine.faults < runs*100 || engine.copies < runs/16 || engine.swapped < runs*10 {
 			t.Errorf("only %d instructions ran as generated code, with %d faults, %d copies and %d exits from zones",
 				engine.instructions, engine.faults, engine.copies, engine.swapped)
+		}
+	})
+}
+
+// favouringSecond gives a text the second convention.
+var favouringSecond = bytes.Repeat(rt.Assemble(rt.R(rt.ADD, 5, 6, 7), 0), leastForSecond/4)[:leastForSecond]
+
+// The pages that are translated for the entries which a text lacks have the first convention, so the two call each other.
+func TestConventionsAgreeWithInterpreter(t *testing.T) {
+	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
+		engine, runs := newEngine(t, ""), int64(0)
+		engine.wantsSecond = true
+		for seed := range seeds.Each(30) {
+			compare(t, engine, seed, windowed)
+			runs++
+		}
+		if engine.crossings < runs*20 || engine.swapped < runs {
+			t.Errorf("only %d changes of convention, and %d exits from zones", engine.crossings, engine.swapped)
 		}
 	})
 }

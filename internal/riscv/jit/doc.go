@@ -8,6 +8,7 @@
 // A unit is made in these steps:
 //
 //   - scan.go sweeps the code for labels: the places where generated code can be entered.
+//   - convention.go chooses the registers that live in the host's.
 //   - trace.go finds the hot paths, once profile.go has gathered samples.
 //   - zone.go gives hot loops their own choice of registers.
 //   - port.go lets traces go to each other without counting instructions on the way.

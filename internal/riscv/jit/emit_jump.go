@@ -193,8 +193,9 @@ func (e *emitter) indirectJump(n *node) {
 	}
 	e.jumpToRoutine(notGreater, e.routines.stop)
 	e.jumpToLikely(n)
-	e.linkLast(toRoutine, e.lookUp(), uint32(e.routines.miss))
-	e.op(indirect, jumpTo, jumpFound)
+	miss, found := e.lookUp(e.convention)
+	e.linkLast(toRoutine, miss, uint32(e.routines.miss))
+	e.op(indirect, jumpTo, found)
 }
 
 func (e *emitter) guestReturn() {
@@ -223,8 +224,9 @@ func (e *emitter) indirectCall(n *node) {
 		e.jumpTo(notEqual, toSlow, aside)
 		e.jumpTo(call, toLabel, targets[0])
 	} else {
-		e.linkLast(toSlow, e.lookUp(), aside)
-		e.op(indirect, callTo, jumpFound)
+		miss, found := e.lookUp(e.convention)
+		e.linkLast(toSlow, miss, aside)
+		e.op(indirect, callTo, found)
 	}
 	e.swap()
 	e.op(test, leftReg, direct(leftReg))

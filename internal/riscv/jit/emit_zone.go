@@ -1,7 +1,7 @@
 package jit
 
 func (e *emitter) setZone(z *zone) {
-	if e.zone, e.guest = z, &usual; z != nil {
+	if e.zone, e.guest = z, &e.places; z != nil {
 		e.guest = &z.places
 	}
 }

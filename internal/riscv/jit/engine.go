@@ -87,9 +87,11 @@ var trampoline = sync.OnceValue(func() uintptr {
 // Enter implements riscv.Engine.
 func (e *engine) Enter(state *riscv.State, code uintptr) {
 	state.Calls[len(state.Calls)-1].Host = bottomRoutine
-	swaps(state.Swaps).apply(&state.X)
+	exchange(&state.X, conventions[state.Convention])
+	exchange(&state.X, swaps(state.Swaps))
 	enter(e.trampoline, state, code)
-	swaps(state.Swaps).apply(&state.X)
+	exchange(&state.X, swaps(state.Swaps))
+	exchange(&state.X, conventions[state.Convention])
 }
 
 // File implements riscv.Engine.

@@ -68,6 +68,8 @@ func (f *file) Slot() int                   { return f.slot }
 func (f *file) Pending() bool               { return f.current.Load() == nil }
 func (f *file) Entry(offset uint64) uintptr { return f.current.Load().Entry(offset) }
 
+func (f *file) Convention() int { return int(f.current.Load().word(conventionWord)) }
+
 func (f *file) Locate(host uintptr) (site riscv.Site, ok bool) {
 	for g := f.current.Load(); g != nil && !ok; g = g.previous {
 		site, ok = g.Locate(host)

@@ -23,7 +23,8 @@ const (
 	directoryWord        // the word where the directory begins
 	piecesWord           // the number of pieces
 	untracedWord         // the offset at which the traces end
-	underWord            // the offset of that second image, or 0
+	conventionWord
+	underWord // the offset of that second image, or 0
 	headerWords
 )
 

@@ -13,12 +13,19 @@ type countingEngine struct {
 	riscv.Engine
 	instructions, faults, copies, swapped int64
 	window                                uint64 // at the latest entry
+	convention                            int    // likewise
+	crossings                             int64
+	wantsSecond                           bool // random programs are to have the second convention
 }
 
 func (e *countingEngine) Enter(state *riscv.State, code uintptr) {
 	before := state.Left
 	e.Engine.Enter(state, code)
 	e.instructions += before - state.Left
+	if state.Convention != e.convention {
+		e.convention = state.Convention
+		e.crossings++
+	}
 	if state.Swaps != 0 {
 		e.swapped++
 	}

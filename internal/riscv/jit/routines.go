@@ -1,6 +1,10 @@
 package jit
 
-import "rookery/internal/riscv"
+import (
+	"unsafe"
+
+	"rookery/internal/riscv"
+)
 
 // routines holds the offsets of the code that a unit has once, at its start.
 type routines struct {
@@ -42,7 +46,7 @@ func (a *assembler) jumpBack(when condition, target int) {
 	patch(a.code, end, target)
 }
 
-func (a *assembler) writeRoutines(src *source) (r routines) {
+func (a *assembler) writeRoutines(src *source, convention int) (r routines) {
 	leave := len(a.code)
 	a.leave()
 	leaveWith := func(why riscv.Exit) {
@@ -84,9 +88,9 @@ func (a *assembler) writeRoutines(src *source) (r routines) {
 
 	r.stopOrJump = len(a.code)
 	a.jumpBack(notGreater, r.stop)
-	miss := a.lookUp()
+	miss, found := a.lookUp(convention)
 	patch(a.code, miss, r.miss)
-	a.op(indirect, jumpTo, jumpFound)
+	a.op(indirect, jumpTo, found)
 
 	r.ret = a.align(32)
 	a.move(rax, usual[riscv.RA])
@@ -137,15 +141,13 @@ func (a *assembler) address(r reg, src *source, offset int64) {
 	}
 }
 
-// jumpFound holds the code that lookUp has found.
-var jumpFound = element(jumpsField).plus(8)
-
-// lookUp looks for the guest address in rax in State.Jumps. It returns the jump taken on a miss.
-func (a *assembler) lookUp() (miss int) {
+// lookUp looks for the guest address in rax in State.Jumps. It returns the jump taken on a miss, and where the code is otherwise.
+func (a *assembler) lookUp(convention int) (miss int, found operand) {
+	jump := element(jumpsField).plus(int32(convention * riscv.JumpCacheSize * int(unsafe.Sizeof(riscv.Jump{}))))
 	a.op(load, rcx, direct(rax))
 	a.immediate(and, 0, direct(rcx), 2*(riscv.JumpCacheSize-1))
-	a.op(cmp.from()|wide, rax, element(jumpsField))
-	return a.jump(notEqual)
+	a.op(cmp.from()|wide, rax, jump)
+	return a.jump(notEqual), jump.plus(8)
 }
 
 // translateRoutine keeps the place on the stack, since the spare words may be in use.

@@ -54,7 +54,8 @@ func (s offsetSet) previous(offset uint32) (_ uint32, found bool) {
 type scanner struct {
 	*source
 	labels    offsetSet
-	functions offsetSet // the labels that are called
+	functions offsetSet    // the labels that are called
+	favour    atomic.Int64 // of the second convention
 	guesses   typeGuesses
 }
 
@@ -77,6 +78,7 @@ func (s *scanner) jumpTarget(in riscv.Inst, target int64) {
 func (s *scanner) sweep(in span, memo *riscv.DecodeMemo) {
 	var upper [32]int64 // the offset that the latest LUI or AUIPC left in each register
 	var previous riscv.Inst
+	var favour int64
 	s.label(int64(in.start))
 	for at := in.start; at < in.end; {
 		word, next := s.fetch(at)
@@ -110,8 +112,9 @@ func (s *scanner) sweep(in span, memo *riscv.DecodeMemo) {
 		case op.WritesX():
 			upper[inst.Rd] = 0
 		}
-		previous, at = inst, next
+		previous, at, favour = inst, next, favour+favourOf(inst)
 	}
+	s.favour.Add(favour)
 }
 
 // jumpTable guesses that an address which the code at user has formed is that of a switch's table, of

@@ -10,11 +10,13 @@ import (
 // A unit is a source on its way to being an image.
 type unit struct {
 	scanner
-	traced   offsetSet           // the labels that traces define
-	own      offsetSet           // those that the image defines: all, unless it is an overlay
-	targets  map[uint32][]uint32 // of indirect jumps, the likeliest first
-	routines routines
-	image    image
+	traced     offsetSet           // the labels that traces define
+	own        offsetSet           // those that the image defines: all, unless it is an overlay
+	targets    map[uint32][]uint32 // of indirect jumps, the likeliest first
+	convention int
+	places     places // by that
+	routines   routines
+	image      image
 
 	mutex  sync.Mutex
 	used   int // of image
@@ -49,11 +51,13 @@ func translate(src *source, room []byte, emitters []emitter) (draft, error) {
 	}
 	sweeps := pieces(src.sections...)
 	inParallel(len(emitters), len(sweeps), func(worker, i int) { u.sweep(sweeps[i], &emitters[worker].memo) })
+	u.chooseConvention()
 	traces := u.traces(src.samples)
 	u.own = u.ownLabels()
 	hot, spans := slices.Collect(slices.Chunk(traces, tracesPerPiece)), pieces(span{0, uint32(size)})
 	start := assembler{code: room[:u.image.writeIndex(u.own, len(hot)+len(spans))]}
-	u.routines = start.writeRoutines(src)
+	u.routines = start.writeRoutines(src, u.convention)
+	u.image.setWord(conventionWord, uint32(u.convention))
 	u.used = start.align(cacheLine)
 
 	// The traces go first, so that they lie together.
@@ -105,7 +109,7 @@ func inParallel(workers, jobs int, do func(worker, job int)) {
 }
 
 func (e *emitter) reset(u *unit) *emitter {
-	e.guest, e.ports, e.entrances = &usual, nil, e.entrances[:0]
+	e.guest, e.ports, e.entrances = &u.places, nil, e.entrances[:0]
 	e.unit, e.hot, e.stored, e.other.stored = u, false, stored{}, stored{}
 	e.code, e.links, e.other.code, e.other.links = e.code[:0], e.links[:0], e.other.code[:0], e.other.links[:0]
 	e.defined, e.exits, e.accesses = e.defined[:0], e.exits[:0], e.accesses[:0]

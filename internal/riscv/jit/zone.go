@@ -27,10 +27,19 @@ func (s swaps) pairs(yield func(resident, other uint8) bool) {
 	}
 }
 
-// apply is its own reverse.
-func (s swaps) apply(x *[32]uint64) {
+func swapOf(out, in uint8) swaps {
+	for i, r := range resident {
+		if r.guest == out {
+			return swaps(in) << (5 * i)
+		}
+	}
+	panic("jit: a swap of a register that is not resident")
+}
+
+// exchange makes the swaps in something that is indexed by register. It is its own reverse.
+func exchange[A ~[32]T, T any](x *A, s swaps) {
 	for a, b := range s.pairs {
-		x[a], x[b] = x[b], x[a]
+		(*x)[a], (*x)[b] = (*x)[b], (*x)[a]
 	}
 }
 
@@ -109,6 +118,7 @@ func (t *tracer) makeZone(set []*block) {
 			}
 		}
 	}
+	exchange(&uses, conventions[t.convention]) // a zone's swaps come after those
 	var victims, others []int
 	for i, r := range resident {
 		if r.guest != riscv.SP {
@@ -127,10 +137,11 @@ func (t *tracer) makeZone(set []*block) {
 		a, b := resident[i].guest, others[k]
 		if saved := uses[b] - uses[a] - swapCost*exits; saved > 0 {
 			gain += saved
-			z.swaps |= swaps(b) << (5 * i)
-			z.places[a], z.places[b] = usual[b], usual[a]
+			z.swaps |= swapOf(a, uint8(b))
 		}
 	}
+	exchange(&z.places, z.swaps)
+	exchange(&z.places, conventions[t.convention])
 	for _, b := range set {
 		if gain <= 0 {
 			b.zone = nil
