@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/parallel"
 	"rookery/internal/replica"
 )
 
@@ -35,7 +36,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(leastThreads)
+	parallel.SetThreads(leastThreads)
 	forLoops.setAll()
 	stopSamplingHeap()
 	defer runtime.KeepAlive(ballast(cfg.Chip))
@@ -106,6 +107,7 @@ type server struct {
 	cfg     Config
 	node    *replica.Node
 	runners []*runner
+	threads int // GOMAXPROCS, once it has grown
 	relief  *relief
 	// finished has what Background is to call on the loop.
 	finished     chan func()
@@ -145,8 +147,9 @@ func (s *server) step() int64 {
 		next := s.stepNode()
 		for _, e := range s.node.Started() {
 			s.runners = append(s.runners, &runner{engine: e, poller: s.poller, relief: s.relief, binding: &s.binding, signals: map[bool]chan struct{}{}})
-			if len(s.runners) >= runtime.GOMAXPROCS(0) {
-				runtime.GOMAXPROCS(2 * len(s.runners))
+			if len(s.runners) >= max(s.threads, leastThreads) {
+				s.threads = 2 * len(s.runners)
+				parallel.SetThreads(s.threads)
 			}
 		}
 		next = min(next, s.awaitTurn())

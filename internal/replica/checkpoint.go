@@ -3,13 +3,10 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
-	"github.com/zeebo/xxh3"
 
 	"rookery/internal/machine"
-	"rookery/internal/parallel"
 )
 
 // checkpoint names the state of a kernel just after it applied the window at position: a committed
@@ -118,8 +115,7 @@ type chainWriter struct {
 	next    manifest
 	live    int64 // bytes that the last checkpoint needs
 	count   int64 // and blocks
-	put     []putBlock
-	packed  [packers][]byte
+	packing packing
 	err     error
 }
 
@@ -136,9 +132,7 @@ func (w *chainWriter) finish(v coded) { w.write(appendRecord(nil, v)) }
 func (w *chainWriter) save(m machine.Machine, window *Window) {
 	w.tip.position = position{window.Term, window.Index}
 	w.next, w.live = manifest{length: window.Length, blocks: make([]extent, 0, w.count+w.count/4)}, 0
-	m.Save(w, w.tip.size == 0)
-	w.writePut()
-	w.put, w.packed = nil, [packers][]byte{}
+	w.saveBlocks(m)
 	w.tip.manifest = w.tip.size
 	w.finish(&w.next)
 	w.tip.ledger = w.tip.size
@@ -148,61 +142,6 @@ func (w *chainWriter) save(m machine.Machine, window *Window) {
 
 // Root is part of machine.Saver, as are Put and Keep.
 func (w *chainWriter) Root(data []byte) { w.next.root = s2.Encode(nil, data) }
-
-// A putBlock has been put, and is yet to be written.
-type putBlock struct {
-	key  uint64
-	data []byte
-	last *written
-	// size is what it has been compressed to, or zero if the chain has it already.
-	size int64
-}
-
-// The kernel stands still while it is saved, so a large checkpoint is compressed in pieces of pieceBlocks, packers at a time.
-const packers, pieceBlocks = 4, 512
-
-func (w *chainWriter) Put(key uint64, data []byte) {
-	if w.put = append(w.put, putBlock{key: key, data: data, last: w.archive.find(key)}); len(w.put) == packers*pieceBlocks {
-		w.writePut()
-	}
-}
-
-func (w *chainWriter) writePut() {
-	pieces := slices.Collect(slices.Chunk(w.put, pieceBlocks))
-	pack := func(i int) error {
-		w.packed[i] = w.pack(w.packed[i][:0], pieces[i])
-		return nil
-	}
-	if len(pieces) == 1 {
-		_ = pack(0)
-	} else {
-		_ = parallel.Each(len(pieces), packers, pack) // it cannot fail
-	}
-	for i, piece := range pieces {
-		at := w.tip.size
-		for _, b := range piece {
-			if b.size > 0 {
-				b.last.at, b.last.size, at = at, b.size, at+b.size
-			}
-			w.Keep(b.key)
-		}
-		w.write(w.packed[i])
-	}
-	w.put = w.put[:0]
-}
-
-// pack leaves out the blocks that are as the chain has them. A machine knows only which pages may have been
-// stored to, and half of a compiler's have not been.
-func (w *chainWriter) pack(buf []byte, piece []putBlock) []byte {
-	for i := range piece {
-		b, before := &piece[i], len(buf)
-		if digest := xxh3.Hash128Seed(b.data, w.tip.chain); b.last.size == 0 || b.last.digest != digest {
-			buf = appendBlock(buf, b.key, b.data)
-			b.size, b.last.digest = int64(len(buf)-before), digest
-		}
-	}
-	return buf
-}
 
 func (w *chainWriter) Keep(key uint64) {
 	e := w.archive.find(key)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/parallel"
 	"rookery/internal/riscv"
 )
 
@@ -181,18 +182,12 @@ func build(src *source, entry cacheEntry) image {
 
 const hugePage = 2 << 20
 
-// widening serialises the changes to GOMAXPROCS.
-var widening sync.Mutex
-
 // translateOnAllCores may raise GOMAXPROCS for a while: an instance normally keeps to a core or two, but
 // a whole chip may be waiting for this.
 func translateOnAllCores(src *source, room []byte) (draft, error) {
 	const bytesPerWorker = 128 << 10
 	workers := min(runtime.NumCPU(), 1+len(src.text)/bytesPerWorker)
-	if workers > runtime.GOMAXPROCS(0) && widening.TryLock() {
-		defer widening.Unlock()
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(workers))
-	}
+	defer parallel.Widen(workers)()
 	if src.under == nil {
 		back(room[:min(len(room), src.likelySize())], unix.MADV_POPULATE_WRITE)
 	}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/machine"
+	"rookery/internal/parallel"
+)
+
+// The kernel stands still while it is saved. So the blocks of a large checkpoint go through a pipeline, in pieces: the machine
+// goes on naming more, while packers compress some and one goroutine writes the rest.
+//
+// Invariant: pieces are written in the order in which they were put, so the chain does not depend on timing. While the
+// pipeline runs, only its writer uses the file, the tip and the error.
+
+const (
+	pieceBlocks = 256
+	packers     = 12
+	// To take more threads stops the whole instance for a moment, which is worth it from so many pieces on.
+	manyPieces = 8
+)
+
+// A putBlock has been put, and is yet to be written.
+type putBlock struct {
+	key  uint64
+	data []byte
+	last *written
+	// size is what it has been compressed to, or zero if the chain has it already.
+	size int64
+}
+
+type piece struct {
+	blocks []putBlock
+	packed []byte
+	ready  sync.WaitGroup
+}
+
+// packing is a chainWriter's state during one checkpoint.
+type packing struct {
+	filling *piece
+	// Pieces go round from toWrite to spare, once there is more than one.
+	toWrite, spare chan *piece
+	sent           int
+	writer         sync.WaitGroup
+	narrow         func()
+	// extents are those of the blocks that have been written.
+	extents []extent
+}
+
+func (w *chainWriter) saveBlocks(m machine.Machine) {
+	p := &w.packing
+	p.filling = new(piece)
+	func() {
+		defer p.drain() // after a panic too, since the blocks are the machine's memory
+		m.Save(w, w.tip.size == 0)
+		p.filling.pack(w.tip.chain)
+	}()
+	w.writePiece(p.filling)
+	for _, e := range p.extents {
+		w.live += e.size
+	}
+	w.next.blocks = append(w.next.blocks, p.extents...)
+	w.packing = packing{}
+}
+
+func (p *packing) drain() {
+	if p.toWrite != nil {
+		close(p.toWrite)
+		p.writer.Wait()
+	}
+	if p.narrow != nil {
+		p.narrow()
+	}
+}
+
+func (w *chainWriter) Put(key uint64, data []byte) {
+	p := &w.packing
+	full := p.filling
+	if full.blocks = append(full.blocks, putBlock{key: key, data: data, last: w.archive.find(key)}); len(full.blocks) < pieceBlocks {
+		return
+	}
+	switch p.sent++; p.sent {
+	case 1:
+		w.startWriter()
+	case manyPieces:
+		const others = 3 // the machine, the writer and the instance's loop
+		p.narrow = parallel.Widen(packers + others)
+	}
+	seed := w.tip.chain
+	full.ready.Go(func() { full.pack(seed) })
+	p.toWrite <- full
+	if p.sent <= packers {
+		p.filling = &piece{blocks: make([]putBlock, 0, pieceBlocks)}
+	} else {
+		p.filling = <-p.spare
+	}
+}
+
+func (w *chainWriter) startWriter() {
+	p := &w.packing
+	p.toWrite, p.spare = make(chan *piece, packers+1), make(chan *piece, packers+1)
+	p.writer.Go(func() {
+		for next := range p.toWrite {
+			next.ready.Wait()
+			w.writePiece(next)
+			p.spare <- next
+		}
+	})
+}
+
+// pack leaves out the blocks that are as the chain has them. A machine knows only which pages may have been
+// stored to, and half of a compiler's have not been.
+func (p *piece) pack(seed uint64) {
+	for i := range p.blocks {
+		b, before := &p.blocks[i], len(p.packed)
+		if digest := xxh3.Hash128Seed(b.data, seed); b.last.size == 0 || b.last.digest != digest {
+			p.packed = appendBlock(p.packed, b.key, b.data)
+			b.size, b.last.digest = int64(len(p.packed)-before), digest
+		}
+	}
+}
+
+// writePiece leaves the piece empty.
+func (w *chainWriter) writePiece(p *piece) {
+	at := w.tip.size
+	for _, b := range p.blocks {
+		if b.size > 0 {
+			b.last.at, b.last.size, at = at, b.size, at+b.size
+		}
+		w.packing.extents = append(w.packing.extents, extent{b.key, b.last.at, b.last.size})
+	}
+	w.write(p.packed)
+	p.blocks, p.packed = p.blocks[:0], p.packed[:0]
+}
