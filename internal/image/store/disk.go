@@ -120,10 +120,6 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 
 var errDamaged = errors.New("it was damaged, and has been removed")
 
-// checkedEachTime is the size up to which hashing a file costs little more than a receipt would.
-const checkedEachTime = 128 << 10
-
-// readLocked returns only what matches its name.
 func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	fd, err := unix.Open(d.store.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -137,8 +133,7 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	matches := func() bool { return image.Sum(data) == h }
-	if st.Size <= checkedEachTime && matches() || st.Size > checkedEachTime && hostfile.Intact(&st, d.store.path("checked", h.String()), matches) {
+	if d.store.isIntact(h, &st, data) {
 		return data, nil
 	}
 	d.store.removeDamaged(h)

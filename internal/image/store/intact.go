@@ -1,0 +1,41 @@
+package store
+
+import (
+	"bytes"
+	"os"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+)
+
+// checkedEachTime is the size up to which hashing a file costs little more than a receipt would.
+const checkedEachTime = 128 << 10
+
+// isIntact reports whether data, which is that of an open file, is the content named h.
+func (s Store) isIntact(h image.Hash, file *unix.Stat_t, data []byte) bool {
+	if len(data) <= checkedEachTime {
+		return image.Sum(data) == h
+	}
+	return hostfile.Intact(file, s.path("checked", h.String()), func() bool { return s.recheck(h, data) })
+}
+
+// recheck is for a file whose receipt has run out, as all do each minute. SHA-256 would hold a linker up for half a second. So once a
+// file has been found right, a quick checksum of it is kept, which shows damage as well. One that is missing or wrong only costs time.
+func (s Store) recheck(h image.Hash, data []byte) bool {
+	sum, path := xxh3.Hash128(data).Bytes(), s.path("checked", h.String()+".sum")
+	record := append(sum[:], h[:]...)
+	if bytes.Equal(hostfile.ReadUpTo(path, len(record)+1), record) {
+		return true
+	}
+	if image.Sum(data) != h {
+		return false
+	}
+	if f, err := hostfile.OpenRegular(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC); err == nil {
+		_, _ = f.Write(record)
+		f.Close()
+	}
+	return true
+}
