@@ -29,6 +29,9 @@ type Map[K comparable, R Record] struct {
 	byKey map[K]place[K, R]
 	loose []*entry[K, R] // in no box, in no order
 	boxes []*box[K, R]
+	// last is what byKey has for lastKey. One call looks for the same record several times, and a window on a file for each page.
+	lastKey K
+	last    place[K, R]
 }
 
 // place has the record too, which saves Look a load.
@@ -49,11 +52,18 @@ type entry[K comparable, R Record] struct {
 func (m *Map[K, R]) Len() int { return len(m.byKey) }
 
 // Look returns a record that will only be read, or nil.
-func (m *Map[K, R]) Look(key K) R { return m.byKey[key].record }
+func (m *Map[K, R]) Look(key K) R { return m.find(key).record }
+
+func (m *Map[K, R]) find(key K) place[K, R] {
+	if key != m.lastKey {
+		m.lastKey, m.last = key, m.byKey[key]
+	}
+	return m.last
+}
 
 // Get returns a record that this step may change, or nil.
 func (m *Map[K, R]) Get(key K) R {
-	p := m.byKey[key]
+	p := m.find(key)
 	if p.entry != nil {
 		p.entry.touch()
 	}
@@ -78,7 +88,8 @@ func (m *Map[K, R]) index(e *entry[K, R]) {
 	if m.byKey == nil {
 		m.byKey = map[K]place[K, R]{}
 	}
-	m.byKey[e.Key] = place[K, R]{e.Record, e}
+	m.lastKey, m.last = e.Key, place[K, R]{e.Record, e}
+	m.byKey[e.Key] = m.last
 }
 
 func (m *Map[K, R]) loosen(e *entry[K, R]) {
@@ -88,11 +99,12 @@ func (m *Map[K, R]) loosen(e *entry[K, R]) {
 
 // Delete removes a record, if it is there.
 func (m *Map[K, R]) Delete(key K) {
-	e := m.byKey[key].entry
+	e := m.find(key).entry
 	if e == nil {
 		return
 	}
 	delete(m.byKey, key)
+	m.last = place[K, R]{}
 	if e.touch(); e.box == nil {
 		last := len(m.loose) - 1
 		m.loose[e.at], m.loose[last].at = m.loose[last], e.at
