@@ -13,7 +13,7 @@ func Audit(nodes []*node.Node) error {
 	places := map[PID]node.ID{}
 	for _, n := range nodes {
 		k := Of(n)
-		queued := slices.AppendSeq(slices.Clone(k.Queue.urgent), k.Queue.Waiting)
+		queued := slices.AppendSeq(slices.Concat(k.Queue.urgent, k.Queue.dozing), k.Queue.Waiting)
 		for _, p := range k.Processes() {
 			for _, t := range p.threads {
 				if other, twice := places[t.TID]; twice {

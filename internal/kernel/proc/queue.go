@@ -14,7 +14,13 @@ const Slice = 2 << 20
 type RunQueue struct {
 	urgent []*Thread
 	jobs   []*jobQueue
-	length int
+	// dozing are those that a sibling has woken, and that found next to nothing to do the last time. A pool has a worker for each
+	// kernel of the chip, and while they share one core, a few do all the work. The others would be woken for each item only to sleep
+	// again, and as long as they stay here nobody need wake them. They run when nobody else wants the core, or else all at the
+	// first end of a slice after the tick dozeEnds.
+	dozing   []*Thread
+	dozeEnds uint64
+	length   int
 }
 
 type jobQueue struct {
@@ -69,6 +75,28 @@ func (q *RunQueue) Wake(t *Thread) {
 	q.length++
 }
 
+const (
+	// futileTicks is about what it takes to look at an empty queue of work.
+	futileTicks = 4000
+	// longestDoze is about as long as a window.
+	longestDoze = 64 * Slice
+)
+
+// WakeBeside is Wake for a thread that another of its process has woken, which still has the core.
+func (q *RunQueue) WakeBeside(t *Thread) {
+	const few = 2
+	futile := t.Ticks-t.Plans.Woke < futileTicks && t.Credit > 0 && !t.Attention && !t.Mem.Pinning() && t.Stride == nil
+	if !futile || len(q.urgent)+len(q.dozing) < few {
+		q.Wake(t)
+		return
+	}
+	if len(q.dozing) == 0 {
+		q.dozeEnds = t.Task.Node.Ticks + longestDoze
+	}
+	t.Plans.Woke, q.dozing = t.Ticks, append(q.dozing, t)
+	q.length++
+}
+
 // Yield adds a thread at the back, with a new slice.
 func (q *RunQueue) Yield(t *Thread) {
 	j := q.of(t.Process.Job)
@@ -77,6 +105,9 @@ func (q *RunQueue) Yield(t *Thread) {
 	}
 	j.threads = append(j.threads, t)
 	q.length++
+	if len(q.dozing) > 0 && t.Task.Node.Ticks >= q.dozeEnds {
+		q.urgent, q.dozing = append(q.urgent, q.dozing...), nil
+	}
 }
 
 // Preempt adds a thread that has had to make way, to be next but for the urgent ones.
@@ -101,7 +132,11 @@ func (q *RunQueue) Next() (t *Thread) {
 	if q.length == 0 {
 		return nil
 	}
-	q.length--
+	if q.length--; q.length < len(q.dozing) {
+		t = q.dozing[q.length] // the last to have been woken is the last to have run
+		q.dozing = slices.Delete(q.dozing, q.length, q.length+1)
+		return t
+	}
 	if len(q.urgent) > 0 {
 		t = q.urgent[0]
 		q.urgent = slices.Delete(q.urgent, 0, 1)
@@ -128,6 +163,9 @@ func (q *RunQueue) Waiting(yield func(*Thread) bool) {
 
 // Hurry makes a thread that is waiting urgent. It does nothing to any other.
 func (q *RunQueue) Hurry(t *Thread) {
+	if at := slices.Index(q.dozing, t); at >= 0 {
+		q.dozing, q.urgent = slices.Delete(q.dozing, at, at+1), append(q.urgent, t)
+	}
 	for i, j := range q.jobs {
 		at := slices.Index(j.threads, t)
 		if at < 0 {

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/machine"
@@ -48,6 +49,11 @@ func (s *Scheduler) Pressed(t *proc.Thread) bool {
 func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
 	if slept {
 		t.Rested, t.Plans.CameBehind = s.node.Now(), 0
+	}
+	waker := s.table.Current
+	if !slept && waker != nil && waker.Process == t.Process && t.Registers.X[abi.RegA7] == futexCall && t.Process.Together() {
+		s.table.Queue.WakeBeside(t)
+		return
 	}
 	s.table.Queue.Wake(t)
 }

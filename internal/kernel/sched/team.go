@@ -26,10 +26,12 @@ const (
 	passesPerReport, mostPasses = 2, 8
 )
 
+const futexCall = 98
+
 // NoteCall counts the calls that would be round trips away from the home: those on files, sockets and futexes.
 func NoteCall(t *proc.Thread, number uint64) {
-	const lastFileCall, futex, socket, recvmsg, statx = 88, 98, 198, 212, 291
-	if number <= lastFileCall || number == futex || socket <= number && number <= recvmsg || number == statx {
+	const lastFileCall, socket, recvmsg, statx = 88, 198, 212, 291
+	if number <= lastFileCall || number == futexCall || socket <= number && number <= recvmsg || number == statx {
 		t.Plans.HomeCalls++
 	}
 }
