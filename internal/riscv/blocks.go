@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// One call of the host's can show only frames that adjoin. So a view with many frames gets a block of
+// One call of the host's can show only frames that adjoin. So a view with many frames, or a large file, gets a block of
 // the pool for each part of its addresses, and each frame lies where its address says.
 
 const (
@@ -29,11 +29,24 @@ type block struct {
 	used   pageSet // of those, the ones that may not be zero
 	count  int     // of taken
 	huge   bool    // the host backs it with one page
+	// obstacle is the page that last kept a window from showing it whole, and so the first to look at.
+	obstacle int
 
-	// While any page is taken, it is the view's block for these addresses over blockSize.
-	view *View
-	at   uint64
+	// While any page is taken, it is the layout's block for these addresses over blockSize.
+	layout *Layout
+	at     uint64
 }
+
+// A Layout lays frames out by their addresses: those of a view, or the offsets in a file.
+type Layout struct {
+	pool     *framePool
+	frames   int // that it has been given, up to fewFrames
+	blocks   map[uint64]*block
+	inBlocks int // the frames that it has there
+}
+
+// NewLayout is for something that is known to be large.
+func (c *Core) NewLayout() *Layout { return &Layout{pool: &c.frames, frames: fewFrames} }
 
 // A pageSet has a bit for each page of a block.
 type pageSet [blockPages / 64]uint64
@@ -56,30 +69,48 @@ type blockPool struct {
 	spare             []*block
 	refusals          int // see restAfterRefusal
 	taken, peak, idle int // pages
+	// ready gets the blocks that are being made huge ahead, and ordered counts those until they are taken from it.
+	ready   chan readyBlock
+	ordered int
 }
 
-// Alloc is the core's Alloc, for a frame that v will show at addr.
-func (v *View) Alloc(f *Frame, addr uint64, zero bool) {
-	p, i := &v.core.frames, int(addr>>PageShift%blockPages)
-	if v.frames < fewFrames || !p.wantsFile {
-		v.frames++
-	} else if b := v.block(addr / blockSize); !b.taken.has(i) {
+// Alloc is the core's Alloc, for a frame that will be shown at addr.
+func (l *Layout) Alloc(f *Frame, addr uint64, zero bool) {
+	p, i := l.pool, int(addr>>PageShift%blockPages)
+	if l.frames < fewFrames || !p.wantsFile {
+		l.frames++
+	} else if b := l.block(addr / blockSize); !b.taken.has(i) {
 		p.give(f, b.first+i, p.takeFrom(b, i) && zero)
 		return
 	}
-	v.core.Alloc(f, zero)
+	p.alloc(f, zero)
 }
 
-func (v *View) block(at uint64) *block {
-	b := v.blocks[at]
-	if b == nil {
-		if v.blocks == nil {
-			v.blocks = map[uint64]*block{}
-		}
-		b = v.core.frames.spareBlock()
-		b.view, b.at, v.blocks[at] = v, at, b
+func (l *Layout) block(at uint64) *block {
+	if b := l.blocks[at]; b != nil {
+		return b
 	}
+	return l.addBlock(at, (l.isFull(at-1) || l.isFull(at+1)) && l.pool.affordsHuge(l))
+}
+
+// addBlock takes a block that is huge already, if that is wanted and there is one.
+func (l *Layout) addBlock(at uint64, huge bool) (b *block) {
+	if huge {
+		b = l.pool.takeReady()
+	}
+	if b == nil {
+		b = l.pool.spareBlock()
+	}
+	if l.blocks == nil {
+		l.blocks = map[uint64]*block{}
+	}
+	b.layout, b.at, l.blocks[at] = l, at, b
 	return b
+}
+
+func (l *Layout) isFull(at uint64) bool {
+	b := l.blocks[at]
+	return b != nil && b.count >= blockPages*3/4
 }
 
 func (p *framePool) spareBlock() *block {
@@ -109,7 +140,7 @@ func (p *blockPool) blockOf(f *Frame) *block {
 }
 
 func (p *framePool) takeFrom(b *block, i int) (used bool) {
-	if b.count == filling && p.affordsHuge(b.view) {
+	if b.count == filling && p.affordsHuge(b.layout) {
 		p.makeHuge(b)
 	}
 	if !b.backed.has(i) {
@@ -124,7 +155,7 @@ func (p *framePool) takeFrom(b *block, i int) (used bool) {
 	}
 	b.taken.flip(i)
 	b.count++
-	b.view.inBlocks++
+	b.layout.inBlocks++
 	p.taken++
 	p.peak = max(p.peak, p.taken)
 	return used
@@ -136,7 +167,7 @@ var zeroRun [writeAround]byte
 // next few: by a write to the file, which costs a third less than a fault for each.
 func (p *framePool) back(b *block, first int) {
 	end := first + 1
-	if (first == 0 || b.taken.has(first-1)) && b.view.inBlocks >= blockPages/2 && b.first < p.inFile {
+	if (first == 0 || b.taken.has(first-1)) && b.layout.inBlocks >= blockPages/2 && b.first < p.inFile {
 		for end%(writeAround/PageSize) != 0 && !b.backed.has(end) {
 			end++
 		}
@@ -158,18 +189,20 @@ func (p *framePool) giveBack(b *block, i int) {
 	b.taken.flip(i)
 	p.taken--
 	p.idle++
-	b.view.inBlocks--
+	b.layout.inBlocks--
 	if b.count--; b.count == 0 {
-		delete(b.view.blocks, b.at)
-		b.view, p.spare = nil, append(p.spare, b)
+		delete(b.layout.blocks, b.at)
+		b.layout, p.spare = nil, append(p.spare, b)
 		if b.huge {
 			p.dropHuge(b)
+			p.keepReady(p.worthOrdering() * 2)
 		}
 	}
 }
 
 // trimBlocks gives their free pages back to the host.
 func (p *framePool) trimBlocks() {
+	p.keepReady(0)
 	for _, b := range p.blocks {
 		if b == nil || b.backed == b.taken {
 			continue

@@ -22,9 +22,11 @@ type Frame struct {
 
 // Alloc gives f a page, outside the Go heap. Without zero, the page holds anything, and the kernel must
 // overwrite all of it.
-func (c *Core) Alloc(f *Frame, zero bool) {
-	number, used := c.frames.take()
-	c.frames.give(f, number, zero && used)
+func (c *Core) Alloc(f *Frame, zero bool) { c.frames.alloc(f, zero) }
+
+func (p *framePool) alloc(f *Frame, zero bool) {
+	number, used := p.take()
+	p.give(f, number, zero && used)
 }
 
 func (p *framePool) give(f *Frame, number int, wipe bool) {
@@ -170,6 +172,7 @@ func (p *framePool) discard(first, count int) {
 }
 
 func (p *framePool) close() {
+	p.keepReady(0)
 	for _, extent := range p.extents {
 		release(extent)
 	}

@@ -103,3 +103,32 @@ func TestHugeBlocksKeepTheirBytesAndGoBackToTheHost(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksThatAreMadeAheadAreZeroAndGoBackToTheHost(t *testing.T) {
+	c := NewCore(0, nil)
+	defer c.Close()
+	c.frames.wantsFile = true
+	for round := range 2 {
+		l, frames, mostOrdered := c.NewLayout(), make([]Frame, (2*readyShare+4)*blockPages), 0
+		for i := range frames {
+			if l.Alloc(&frames[i], uint64(i)*PageSize, true); frames[i].Bytes[0] != 0 {
+				t.Fatalf("round %d: page %d is not zero", round, i)
+			}
+			binary.LittleEndian.PutUint64(frames[i].Bytes[:], uint64(i)<<8|1)
+			mostOrdered = max(mostOrdered, c.frames.ordered)
+		}
+		if c.frames.refusals > 0 {
+			t.Skip("the host gives no huge pages")
+		}
+		for i := range frames {
+			if got := binary.LittleEndian.Uint64(frames[i].Bytes[:]); got>>8 != uint64(i) {
+				t.Fatalf("round %d: page %d holds %#x", round, i, got)
+			}
+			c.Free(&frames[i])
+		}
+		var info unix.Stat_t
+		if err := unix.Fstat(c.frames.file, &info); err != nil || mostOrdered == 0 || info.Blocks*512 > blockSize {
+			t.Errorf("round %d: %d blocks were made ahead, and the host still backs %d bytes: %v", round, mostOrdered, info.Blocks*512, err)
+		}
+	}
+}

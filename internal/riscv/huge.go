@@ -23,18 +23,18 @@ const (
 )
 
 // Expect says that all the pages of the block at addr are about to be given frames.
-func (v *View) Expect(addr uint64) {
-	if p := &v.core.frames; p.wantsFile && v.blocks[addr/blockSize] == nil {
-		v.frames = fewFrames
-		p.makeHuge(v.block(addr / blockSize))
+func (l *Layout) Expect(addr uint64) {
+	if p := l.pool; p.wantsFile && l.blocks[addr/blockSize] == nil {
+		l.frames = fewFrames
+		p.makeHuge(l.addBlock(addr/blockSize, true))
 	}
 }
 
-func (p *framePool) affordsHuge(v *View) bool {
-	return v.inBlocks >= leastForHuge && p.idle <= hugeSlack+p.taken/4
+func (p *framePool) affordsHuge(l *Layout) bool {
+	return l.inBlocks >= leastForHuge && p.idle <= hugeSlack+p.taken/4
 }
 
-// makeHuge leaves b as it is if the host refuses. It asks for one by collapsing, which needs no setting of the host's.
+// makeHuge leaves b as it is if the host refuses.
 func (p *framePool) makeHuge(b *block) {
 	if b.huge || b.first >= p.inFile {
 		return
@@ -43,13 +43,23 @@ func (p *framePool) makeHuge(b *block) {
 		p.refusals--
 		return
 	}
+	p.backFirst(b)
+	// It is raw, as a window's calls are.
+	_, _, errno := unix.RawSyscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&p.from(b.first)[0])), blockSize, unix.MADV_COLLAPSE)
+	p.collapsed(b, errno == 0)
+}
+
+// backFirst goes before a collapse. That needs no setting of the host's, but a range that is not empty.
+func (p *framePool) backFirst(b *block) {
 	if !b.backed.has(0) {
-		p.writeZeros(b.first, 1) // the host collapses no range that is empty
+		p.writeZeros(b.first, 1)
 		b.backed.flip(0)
 		p.idle++
 	}
-	// It is raw, as a window's calls are.
-	if _, _, errno := unix.RawSyscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&p.from(b.first)[0])), blockSize, unix.MADV_COLLAPSE); errno != 0 {
+}
+
+func (p *framePool) collapsed(b *block, ok bool) {
+	if !ok {
 		p.refusals = restAfterRefusal
 		return
 	}

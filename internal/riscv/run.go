@@ -45,7 +45,9 @@ func (c *Core) Trim() {
 }
 
 // Spare is the bytes of free pages that the host still backs.
-func (c *Core) Spare() int64 { return int64(c.frames.used.count+c.frames.idle) * PageSize }
+func (c *Core) Spare() int64 {
+	return int64(c.frames.used.count+c.frames.idle+c.frames.ordered*blockPages) * PageSize
+}
 
 // TrimTo gives free pages back to the host, if the core may have more than so many bytes of pages.
 func (c *Core) TrimTo(bytes uint64) {

@@ -9,18 +9,18 @@ import (
 // A View is the core's knowledge of one address space. It is small: the caches belong to a space,
 // which it borrows from the core when it runs and keeps until other views need it.
 type View struct {
-	core     *Core
-	memory   Memory
-	space    *space
-	frames   int // that it has been given, up to fewFrames
-	blocks   map[uint64]*block
-	inBlocks int  // the frames that it has there
-	ousted   bool // it has lost a window because another view needed its space
-	left     leftOff
+	core   *Core
+	memory Memory
+	space  *space
+	Layout
+	ousted bool // it has lost a window because another view needed its space
+	left   leftOff
 }
 
 // NewView returns a view of m.
-func (c *Core) NewView(m Memory) *View { return &View{core: c, memory: m} }
+func (c *Core) NewView(m Memory) *View {
+	return &View{core: c, memory: m, Layout: Layout{pool: &c.frames}}
+}
 
 // Flush forgets every page that overlaps [start, end).
 func (v *View) Flush(start, end uint64) {

@@ -22,6 +22,9 @@ type Window interface {
 	Allows(addr uint64) Access
 	// ShowFile shows size bytes of an open file from an offset on.
 	ShowFile(addr, size uint64, file int, offset int64, access Access)
+	// Stage says that ShowFile is likely to be asked for this range, for writing, from the front and a little at a time.
+	// None of it is shown, and the host backs all of it. It does nothing while the front is staged already.
+	Stage(addr, size uint64, file int, offset int64)
 	// ShowConstant shows pages that never change. If there are several, they are in one host mapping.
 	ShowConstant(addr uint64, pages []byte)
 	// Hide takes away the count pages from first on.
@@ -67,6 +70,8 @@ const (
 	readAround, writeAround = blockSize, 128 << 10
 	// But if so many such ranges of a block have been written, probably all of it will be.
 	manyWritten = 3
+	// mostStaged is how many pages are staged ahead of a heap.
+	mostStaged = 128
 )
 
 // account is told of each stretch of generated code, and opens or closes the window.
@@ -178,6 +183,27 @@ func (s *space) fillWindow(addr uint64, access Access) bool {
 	return s.window.Allows(addr)&access != 0
 }
 
+// Extended says that a heap has just been extended by [start, end), and will be again. That spares the host a fault, and makes
+// the next steps cheaper.
+func (v *View) Extended(start, end uint64) {
+	s := v.space
+	if s == nil || s.window == nil || s.flushes != s.core.flushes || !s.fillWindow(start, Write) {
+		return
+	}
+	b, first := v.blocks[end/blockSize], int(end>>PageShift%blockPages)
+	if b == nil || b.first >= s.core.frames.inFile {
+		return
+	}
+	next := first
+	for next < min(first+mostStaged, blockPages) && b.backed.has(next) && !b.taken.has(next) {
+		next++
+	}
+	if next > first+1 {
+		s.window.Stage(end, uint64(next-first)*PageSize, s.core.frames.file, int64(b.first+first)*PageSize)
+		s.pay(s.window.Shown(), 0)
+	}
+}
+
 // showBlock shows the whole block that a frame is in, if it lies at these addresses and is all in use.
 func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
 	b, start := s.core.frames.blockOf(f), addr&^(blockSize-1)
@@ -197,8 +223,10 @@ func (s *space) showBlock(addr uint64, f *Frame, access Access) bool {
 	case written > blockSize/writeAround/2:
 		return false // to show so much a second time costs more than the faults that are left
 	}
-	for i := range blockPages {
+	for n := range blockPages {
+		i := (b.obstacle + n) % blockPages
 		if page, ok := s.usable(start+uint64(i)*PageSize, access); !ok || page.Frame == nil || int(page.Frame.number) != b.first+i {
+			b.obstacle = i
 			return false
 		}
 	}

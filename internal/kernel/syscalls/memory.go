@@ -207,7 +207,18 @@ func sysMprotect(c *Call) (uint64, error) {
 	if c.Args[2]&^(abi.PROT_READ|abi.PROT_WRITE|abi.PROT_EXEC|abi.PROT_SEM|abi.PROT_GROWSDOWN) != 0 {
 		return 0, abi.EINVAL
 	}
-	return changeRange(c, vm.Change{Action: vm.Protect, Mapping: vm.Mapping{Prot: protection(c.Thread, c.Args[2])}}, abi.ENOMEM)
+	result, err := changeRange(c, vm.Change{Action: vm.Protect, Mapping: vm.Mapping{Prot: protection(c.Thread, c.Args[2])}}, abi.ENOMEM)
+	if err == nil {
+		noteProtected(c.Thread, &c.Args)
+	}
+	return result, err
+}
+
+// noteProtected follows an mprotect that has succeeded.
+func noteProtected(t *proc.Thread, args *[6]uint64) {
+	if args[2] == abi.PROT_READ|abi.PROT_WRITE && args[1] > 0 {
+		t.Mem.Extend(args[0], args[0]+vm.RoundUp(args[1]))
+	}
 }
 
 var remapLimits = stateOf[memoryLimits]()

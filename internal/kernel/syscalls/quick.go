@@ -86,9 +86,13 @@ func quickMmap(t *proc.Thread, args *[6]uint64) (uint64, bool) {
 
 func quickMprotect(t *proc.Thread, args *[6]uint64) bool {
 	prot := protection(t, args[2])
-	return isSmallRange(args[0], args[1]) && args[2]&^(abi.PROT_READ|abi.PROT_WRITE|abi.PROT_EXEC) == 0 &&
+	done := isSmallRange(args[0], args[1]) && args[2]&^(abi.PROT_READ|abi.PROT_WRITE|abi.PROT_EXEC) == 0 &&
 		(prot&riscv.Write == 0 || unlimited(t) != nil) &&
 		t.Mem.Space.QuickProtect(args[0], args[0]+vm.RoundUp(args[1]), prot)
+	if done {
+		noteProtected(t, args)
+	}
+	return done
 }
 
 func quickDerive(t *proc.Thread, args *[6]uint64) (uint64, bool) {

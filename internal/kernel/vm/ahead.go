@@ -9,6 +9,8 @@ const (
 	// A hash table fills in no order, and a stack backwards. So once an aligned range of mostAhead pages has
 	// so many that are written, or lies beside one that is full, it gets all the rest.
 	leastAround = 6
+	// mostExtension is the longest step of a heap that is taken to be for one allocation, and about to be written.
+	mostExtension = 8
 )
 
 // growAhead follows a store that faulted at addr. It gives frames only to empty pages that this kernel
@@ -72,6 +74,8 @@ func (o *Object) growAround(index uint64, bounds span) (grown span) {
 			p := o.pages.at(index)
 			p.dirty, p.ahead = dirty, o.id.isFile() // as dirty as if it were part of one larger page
 			o.memory.node.Charge(PageSize)
+		} else if dirty && p.frame != nil && o.modeOf(p) == owned {
+			o.pages.at(index).dirty = true // a file that was allocated beforehand
 		}
 	}
 	return around.within(bounds)
@@ -86,4 +90,26 @@ func (o *Object) isFilling(s span) bool {
 		}
 	}
 	return written >= leastAround
+}
+
+// Extend follows an mprotect that has made [start, end) writable. If that is a small step of a heap that is in use, its pages get frames
+// at once: the allocator is about to write there.
+func (x *Accessor) Extend(start, end uint64) {
+	a, pages := x.Space.arenaAt(start), spanOf(start, end)
+	if a == nil || a.pages.frames < leastFrames || pages.length() > mostExtension {
+		return
+	}
+	o, m := a.pages, a.find(start)
+	if m == nil || m.Start == start || m.End != end || m.Source != nil || m.Prot != readWrite || !m.written || !o.pages.get(pages.First-1).holdsData() {
+		return
+	}
+	for index := pages.First; index < pages.End; index++ {
+		if p := o.pages.get(index); p.frame != nil || p.line != nil || o.modeOf(p) != owned {
+			return
+		}
+		o.own(index, nil)
+		o.memory.node.Charge(PageSize)
+		x.Filled++
+	}
+	x.Space.View().Extended(start, end)
 }

@@ -225,15 +225,20 @@ func (a *arena) gap(size uint64) uint64 {
 	return placeBetween(floor, end, size)
 }
 
-// placeBetween returns the highest start for a mapping, or 0. One of whole huge pages is aligned to them, as on Linux.
+// placeBetween returns the highest start for a mapping, or 0. One of whole huge pages is aligned to them, as on Linux, and so is one
+// that may be of a large file.
 func placeBetween(floor, end, size uint64) uint64 {
-	if size%riscv.BlockSize == 0 {
-		end &^= riscv.BlockSize - 1
-	}
-	if end < floor || end-floor < size {
+	if end < size {
 		return 0
 	}
-	return end - size
+	start := end - size
+	if size%riscv.BlockSize == 0 || size >= largeFile {
+		start &^= riscv.BlockSize - 1
+	}
+	if start < floor {
+		return 0
+	}
+	return start
 }
 
 // fetchMapping asks an arena's home for the mapping that holds an address. EFAULT: there is none.

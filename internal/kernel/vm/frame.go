@@ -38,8 +38,8 @@ const fewFrames = 48
 func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
 	m, f := o.memory, o.memory.frameRecord()
 	blank := content == nil || content == &zeros
-	if o.space != nil && o.frames >= fewFrames {
-		o.space.View().Alloc(&f.core, index<<pageShift, blank)
+	if layout := o.layoutOfFrames(); layout != nil {
+		layout.Alloc(&f.core, index<<pageShift, blank)
 	} else {
 		m.node.Core.Alloc(&f.core, blank)
 	}
@@ -54,6 +54,22 @@ func (o *Object) newFrame(index uint64, content *[PageSize]byte) *frame {
 	m.frames++
 	m.unsaved++
 	return f
+}
+
+// largeFile is the size from which on a file gets blocks of the pool. Its last may be mostly unused.
+const largeFile = 8 << 20
+
+// layoutOfFrames returns nil if any free page will do.
+func (o *Object) layoutOfFrames() *riscv.Layout {
+	switch {
+	case o.frames < fewFrames:
+		return nil
+	case o.space != nil:
+		return &o.space.View().Layout
+	case o.layout == nil && max(o.size, int64(o.frames)*PageSize) >= largeFile:
+		o.layout = o.memory.node.Core.NewLayout()
+	}
+	return o.layout
 }
 
 // mostSpareFrames is enough for a small process that ends to leave its records to the next.

@@ -29,3 +29,28 @@ func TestOnlyAHeapThatIsFilledGetsWholeHugePages(t *testing.T) {
 		t.Errorf("a store in each of %d ranges left %d pages", ranges, got/PageSize)
 	}
 }
+
+func TestOnlyAHeapInUseGetsFramesAsItIsExtended(t *testing.T) {
+	r := newRig(t, 1)
+	x := r.threads[0]
+	end := x.Space.Room(riscv.BlockSize)
+	reserve := private(end, hugePages)
+	reserve.Prot = 0
+	r.finish(r.change(0, Fill, reserve))
+	extend := func() (gained uint64) {
+		before := x.Space.Resident()
+		r.finish(r.change(0, Protect, private(end, 1)))
+		x.Extend(end, end+PageSize)
+		end += PageSize
+		return (x.Space.Resident() - before) / PageSize
+	}
+	for page := range 2 * leastFrames {
+		if gained := extend(); (gained == 1) != (page >= leastFrames) {
+			t.Fatalf("step %d brought %d frames", page, gained)
+		}
+		r.finish(r.store(0, end-PageSize, 1))
+	}
+	if gained := extend() + extend() + extend(); gained != 1 {
+		t.Errorf("three steps with no store brought %d frames", gained)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/image"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
 )
 
 // ObjectID names an Object. The zero ObjectID names none.
@@ -29,6 +30,7 @@ type Object struct {
 	pages  table
 	frames int
 	sweep  sweep
+	layout *riscv.Layout `codec:"-"` // of a large file
 	// cuts are a file's truncates (cut.go). Away from the home they are a grant, while knowsCuts.
 	cuts      cuts
 	knowsCuts bool

@@ -39,6 +39,7 @@ type window struct {
 	mappings int64              // at least as many as the host has for it
 	shown    int64              // pages
 	spent    int64
+	stages   []stage
 }
 
 // A block64 has a bit for each of 64 pages.
@@ -59,6 +60,8 @@ const (
 	// Most programs keep to the first narrowWindow bytes. Threads on other kernels, and Go's heap, need a
 	// wider window, and the process has room for only a few of those.
 	narrowWindow, maxReserved = 1 << 36, 5 << 44
+	// The first few are ample for those all the same, since to change to a wider one loses all that has been shown.
+	ampleWindow, ampleWindows = 1 << 42, 2
 )
 
 // mappingLimit leaves a quarter of the host's limit to Go, which cannot do without. It is 0 if this
@@ -80,10 +83,18 @@ func (*engine) NewWindow(highest uint64) riscv.Window {
 	size := max(narrowWindow, uint64(1)<<bits.Len64(highest))
 	windows.Lock()
 	defer windows.Unlock()
-	if w := takeSpare(size, size); w != nil {
+	ample := max(size, ampleWindow)
+	if w := takeSpare(size, ample); w != nil {
 		return w
 	}
-	if windows.made < maxWindows && windows.reserved+size+2*guardSize <= maxReserved && mappingLimit() > 0 {
+	sizes := []uint64{ample, size}
+	if windows.made >= ampleWindows {
+		sizes = sizes[1:]
+	}
+	for _, size := range sizes {
+		if windows.made == maxWindows || windows.reserved+size+2*guardSize > maxReserved || mappingLimit() == 0 {
+			continue
+		}
 		if w := reserveWindow(size); w != nil {
 			windows.made++
 			windows.reserved += size + 2*guardSize
@@ -165,6 +176,7 @@ func (w *window) at(addr uint64) unsafe.Pointer { return unsafe.Add(w.base, addr
 
 // replace makes a raw call: it is short, and telling Go's scheduler would keep its monitor thread awake.
 func (w *window) replace(addr, size uint64, protection, flags, file int, offset int64) error {
+	w.unstage(addr, size)
 	_, _, errno := unix.RawSyscall6(unix.SYS_MMAP, uintptr(w.at(addr)), uintptr(size),
 		uintptr(protection), uintptr(flags|unix.MAP_FIXED), uintptr(file), uintptr(offset))
 	if errno != 0 {
@@ -245,7 +257,8 @@ func (w *window) ShowFile(addr, size uint64, file int, offset int64, access risc
 		protection = writable
 	}
 	w.show(addr, size, access, func() error {
-		if w.showsAll(addr, size) { // the same frames, or they would have been hidden
+		// What it shows already are the same frames, or they would have been hidden.
+		if w.showsAll(addr, size) || w.takeStaged(addr, size, offset) {
 			return w.protect(addr, size, protection)
 		}
 		return w.replace(addr, size, protection, unix.MAP_SHARED|unix.MAP_POPULATE, file, offset)
@@ -288,6 +301,7 @@ func (w *window) ShowConstant(addr uint64, pages []byte) {
 	w.show(addr, uint64(len(pages)), riscv.Read, func() error {
 		// Outside the window first: a host that refuses may still have unmapped the destination.
 		size := uintptr(len(pages))
+		w.unstage(addr, uint64(size))
 		twin, err := unix.MremapPtr(unsafe.Pointer(&pages[0]), 0, nil, size, unix.MREMAP_MAYMOVE)
 		if err != nil {
 			return w.showCopy(addr, pages) // they are not in a shared mapping
