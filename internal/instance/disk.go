@@ -101,9 +101,17 @@ func (f *file) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+// Sync leaves out the file's times, which nothing reads, and which would cost a second write.
 func (f *file) Sync() error {
 	injected.beforeSync()
-	return f.File.Sync()
+	err := error(unix.EINTR)
+	for err == unix.EINTR {
+		err = unix.Fdatasync(int(f.Fd()))
+	}
+	if err != nil {
+		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
+	}
+	return nil
 }
 
 // WriteAt writes an entry or a chunk by a raw call, for the reason given at poller. All else, and

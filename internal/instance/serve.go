@@ -55,14 +55,15 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 
 	var seed [32]byte
 	crand.Read(seed[:])
+	farApart := len(cfg.Chip.Hosts) > 1
 	config := replica.Config{
 		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Busy: new(usage).busy,
-		RunAhead: len(cfg.Chip.Hosts) > 1, Room: newClaims(cfg, disk),
+		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: newClaims(cfg, disk),
 		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
 	}
-	if cfg.Chip.Durability == Instance && len(cfg.Chip.Hosts) < 2 {
+	if cfg.Chip.Durability == Instance && !farApart {
 		config.OpenQueue = s.openQueue
 	}
 	s.node = replica.NewNode(config)

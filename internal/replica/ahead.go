@@ -6,7 +6,7 @@ import (
 	"rookery/internal/machine"
 )
 
-// Between hosts a commit takes milliseconds. A leader that waited for each would leave mail unread meanwhile, and would
+// Between hosts, or where it needs a sync, a commit takes milliseconds. A leader that waited for each would leave mail unread meanwhile, and would
 // have to guess how far its kernel gets by then. So there it runs its own window as soon as it has proposed it, and has
 // a few in flight. spec/windows has the model, and journal/running-ahead.md the reasons.
 //
@@ -25,6 +25,13 @@ type ahead struct {
 	expedited uint64
 	// made is what the engine has made and the channels have not been given, in order.
 	made []output
+}
+
+// runsAhead reports whether this leader would run a window before it commits. On one host a kernel that is paced does not:
+// it would make more windows, and has time to wait.
+func (l *leader) runsAhead() bool {
+	cfg := &l.n.cfg
+	return cfg.RunAhead && l.g.seat == 0 && (cfg.FarApart || !l.progress.hints.Paced)
 }
 
 // mayRun reports whether a window with these inputs may run before it commits, and if so counts them as given to the engine.
@@ -53,7 +60,7 @@ func (a *ahead) run(e *Engine, w *Window) {
 // withhold keeps an output until its window has committed.
 func (l *leader) withhold(out output) {
 	if out.waited = out.observe == nil; out.waited {
-		if urgent := l.post.await(out, l.tracker.escorter(out.window), l.windows.manner()); urgent && out.window > l.ahead.expedited {
+		if urgent := l.post.await(out, l.tracker.escorter(out.window), l.windows.manner()); urgent && l.n.cfg.FarApart && out.window > l.ahead.expedited {
 			l.ahead.expedited = l.ahead.last
 			l.tracker.expedite()
 		}

@@ -126,11 +126,16 @@ const recordHeader = 12
 func appendRecord(buf []byte, v coded) []byte {
 	start := len(buf)
 	buf = encode(append(buf, make([]byte, recordHeader)...), v)
-	header, body := buf[start:start+recordHeader], buf[start+recordHeader:]
+	sealRecord(buf[start:])
+	return buf
+}
+
+// sealRecord fills in the header.
+func sealRecord(record []byte) {
+	header, body := record[:recordHeader], record[recordHeader:]
 	binary.LittleEndian.PutUint32(header, uint32(len(body)))
 	binary.LittleEndian.PutUint32(header[4:], checksum(0, body))
 	binary.LittleEndian.PutUint32(header[8:], checksum(0, header[:8]))
-	return buf
 }
 
 type recordState int
@@ -142,14 +147,19 @@ const (
 	recordZeroed // a log's last, with zeros in place of some of it (label.go)
 )
 
+// recordEnd reads a header.
+func recordEnd(data []byte) (end int, sound bool) {
+	return recordHeader + int(binary.LittleEndian.Uint32(data)), checksum(0, data[:8]) == binary.LittleEndian.Uint32(data[8:])
+}
+
 func readRecord(data []byte, v coded) (rest []byte, state recordState) {
 	if len(data) < recordHeader {
 		return nil, recordTorn
 	}
-	if checksum(0, data[:8]) != binary.LittleEndian.Uint32(data[8:]) {
+	end, sound := recordEnd(data)
+	if !sound {
 		return nil, recordCorrupt
 	}
-	end := recordHeader + int(binary.LittleEndian.Uint32(data))
 	if end > len(data) {
 		return nil, recordTorn
 	}

@@ -85,7 +85,7 @@ func (c *link) nextOvertaker() (in input, found bool) {
 // escorter returns a keeper whose copy of a window would commit it, and that has been sent one.
 func (t *tracker) escorter(window uint64) *backup {
 	g := t.g
-	if g.seat != 0 || t.n.cfg.Layout.Keepers() == 0 || g.store.written() < window || g.commit < t.changing ||
+	if !t.n.cfg.FarApart || g.seat != 0 || t.n.cfg.Layout.Keepers() == 0 || g.store.written() < window || g.commit < t.changing ||
 		len(g.members.voters) != usualSeats || len(g.members.outgoing) > 0 || !g.members.votes(g.id) {
 		return nil
 	}

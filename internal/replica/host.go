@@ -32,6 +32,8 @@ type Config struct {
 	OpenQueue func(instance int, frame []byte) QueueWriter
 	// RunAhead lets a leader run its windows before they commit: see ahead.go. It excludes OpenQueue.
 	RunAhead bool
+	// FarApart says that frames cross a network. Those that can wait then do, and keepers escort what has been run ahead. It needs RunAhead.
+	FarApart bool
 	Factory  machine.Factory
 	Host     Host
 	Disk     Disk
@@ -70,7 +72,7 @@ const (
 	Lanes
 
 	// AtLeisure is added to the lane of a frame that may wait a few milliseconds for others to the same host, since a packet
-	// costs more than what is in it. A frame without it takes those along. Only a Node that runs ahead uses it.
+	// costs more than what is in it. A frame without it takes those along. It is only for instances that are FarApart.
 	AtLeisure Lane = 4
 )
 

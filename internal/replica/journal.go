@@ -38,6 +38,7 @@ type segment struct {
 	number   uint64
 	file     File // nil if an earlier process wrote it
 	size     int64
+	blankTo  int64 // see blank.go
 	unsynced bool
 }
 
@@ -50,7 +51,10 @@ type journalFile struct {
 	old     []byte // what earlier processes wrote, which is all that is ever read
 }
 
-type journalRecord struct{ writes []journalWrite }
+type journalRecord struct {
+	writes  []journalWrite
+	padding []byte
+}
 
 // journalWrite with no data removes the file.
 type journalWrite struct {
@@ -65,6 +69,7 @@ func (r *journalRecord) code(c *coder) {
 		number(c, &w.at)
 		c.bytes(&w.data)
 	})
+	c.rest(&r.padding)
 }
 
 const segmentPrefix = "journal."
@@ -104,11 +109,11 @@ func openJournal(disk Disk, syncs bool, segmentSize int64) *journal {
 func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
 	data, err := readFile(j.Disk, s.name())
 	s.size = int64(len(data))
-	for err == nil && !allZero(data) {
+	for err == nil && !allBlank(data) {
 		var r journalRecord
 		rest, state := readRecord(data, &r)
 		if state != recordWhole {
-			return state == recordTorn
+			return state == recordTorn || partlyBlank(data)
 		}
 		for _, w := range r.writes {
 			switch f := j.file(w.name); {
@@ -159,10 +164,18 @@ func (j *journal) dirty() bool { return len(j.pending.writes) > 0 || j.syncWante
 func (j *journal) commit() error {
 	if s := j.last(); len(j.pending.writes) > 0 {
 		j.buf = appendRecord(j.buf[:0], &j.pending)
+		if j.syncs {
+			j.buf = padRecord(j.buf)
+		}
+		end := s.size + int64(len(j.buf))
+		if j.syncs && end > s.blankTo {
+			j.buf = appendBlanks(j.buf, end)
+			s.blankTo = s.size + int64(len(j.buf))
+		}
 		if _, err := s.file.WriteAt(j.buf, s.size); err != nil {
 			return err
 		}
-		s.size, s.unsynced = s.size+int64(len(j.buf)), true
+		s.size, s.unsynced = end, true
 		clear(j.pending.writes)
 		j.pending.writes, j.data, j.buf = j.pending.writes[:0], reuse(j.data), reuse(j.buf)
 	}

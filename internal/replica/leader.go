@@ -239,7 +239,7 @@ func (l *leader) collect() {
 	l.progress.timer = l.calendar.due(l.n, l.progress.timer)
 	l.release()
 	l.windows.slack.update(l.progress.hints)
-	l.post.leisure = l.n.cfg.RunAhead && l.g.seat == 0 && l.progress.hints.Paced
+	l.post.leisure = l.n.cfg.FarApart && l.g.seat == 0 && l.progress.hints.Paced
 	for _, out := range outputs {
 		if out.window <= l.fed {
 			l.emit(out)
@@ -327,14 +327,14 @@ func (l *leader) propose() {
 		l.saver.next = l.saveDue()
 		l.post.stakeClaims()
 		w.inputs = l.saver.room.tell(w.inputs, l.saver.overrun(&l.progress))
-		early = n.cfg.RunAhead && g.seat == 0 && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
+		early = l.runsAhead() && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {
 			room = 0
 		}
 		w.Cut = l.engine.cut(max(minSlice, room))
 	}
-	g.leisure = early
+	g.leisure = early && n.cfg.FarApart
 	n.buf = encode(n.buf, w)
 	data := bytes.Clone(n.buf)
 	n.buf = reuse(n.buf)

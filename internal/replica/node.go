@@ -153,7 +153,7 @@ func (n *Node) group(kernel int) *group {
 }
 
 func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
-	n.sendAt(n.cfg.RunAhead && (kind == framePing || kind == framePong || kind == frameNote), to, kind, kernel, body)
+	n.sendAt(n.cfg.FarApart && (kind == framePing || kind == framePong || kind == frameNote), to, kind, kernel, body)
 }
 
 // sendAt is send, at leisure if so.

@@ -170,7 +170,7 @@ func (p *post) absorb(c *link, from int, b *batch) {
 		p.claims = slices.DeleteFunc(p.claims, func(k claim) bool { return k.link == c })
 		p.claims = append(p.claims, claim{c, b.taken, b.acked})
 	}
-	if p.n.cfg.RunAhead && !c.peer.IsClient() {
+	if p.n.cfg.FarApart && !c.peer.IsClient() {
 		c.keepOvertakers(b)
 	}
 	fresh := c.accept(b)
@@ -315,7 +315,7 @@ func (p *post) transmit(c *link, instance int, next batch) {
 // urge reports whether a batch may go at leisure, and whether its receiver is to be hurried.
 func (p *post) urge(c *link, b *batch, urgent bool) (leisure, hurry bool) {
 	if len(b.messages) == 0 {
-		return p.n.cfg.RunAhead && b.flags&(flagPoke|flagRewind) == 0, false
+		return p.n.cfg.FarApart && b.flags&(flagPoke|flagRewind) == 0, false
 	}
 	return p.leisure && !urgent, urgent && (c.slack || p.leisure)
 }

@@ -55,7 +55,7 @@ func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.la
 // nextAt is the earliest time for the next window.
 func (ws *windows) nextAt() int64 {
 	gap := ws.pace.gap()
-	if ws.n.cfg.RunAhead {
+	if ws.n.cfg.FarApart {
 		gap = min(gap, ws.pace.roundTrip/mostInFlight)
 	}
 	return ws.proposedAt + max(gap, ws.slack.length())

@@ -163,6 +163,21 @@ func TestChaosRunningAhead(t *testing.T) {
 	})
 }
 
+// TestChaosAheadOfSyncs is the same as on one host with durability "power".
+func TestChaosAheadOfSyncs(t *testing.T) {
+	usual := runtime.NumCPU() + 8
+	if testing.Short() {
+		usual = 2
+	}
+	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
+		kernels := []int{8, 9, 3, 1, 5}[seed%5]
+		return chaosOn(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Ahead: true, Near: true,
+			Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+		})
+	})
+}
+
 func inParallel(t *testing.T, usual int, chaos func(seed uint64, logf func(string, ...any)) (int, error)) {
 	if seed, alone := seeds.Only(); alone {
 		if _, err := chaos(seed, t.Logf); err != nil {

@@ -38,6 +38,8 @@ type Options struct {
 	Posted bool
 	// Ahead has leaders run ahead, as they do on many hosts. It excludes Posted.
 	Ahead bool
+	// Near has them do so as on one host, with no escorts.
+	Near bool
 	// Turns makes long computations wait half of the time, as on a crowded host.
 	Turns bool
 	// Lossy makes the network lose, repeat and reorder a few frames.

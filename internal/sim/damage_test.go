@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -111,4 +112,50 @@ func TestZeroedTailsStayRefused(t *testing.T) {
 		s.must(s.RunUntil(func() bool { return strings.Contains(s.Status(0).Reason, "2 of its 3 disks are bad") }))
 		s.each(s.Kill)
 	}
+}
+
+// Both keepers lose power while they write over their blanks. If either took that for damage, it and one bad disk would be two.
+func TestAJournalOutlivesEveryTornWrite(t *testing.T) {
+	for seed := range seeds.Each(32) {
+		s := begin(t, sim.Options{Kernels: 8, Seed: seed})
+		client, job := s.attach(0, 0), toy.Job{Cargo: bytes.Repeat([]byte("cargo"), 300)}
+		for range 40 {
+			s.call(client, job)
+		}
+		s.KillWhileWriting(keeperA)
+		s.KillWhileWriting(keeperB)
+		for range 12 {
+			client.Send(job.Encode())
+			s.must(s.RunFor(20 * time.Millisecond))
+		}
+		s.each(s.LosePower)
+		s.each(s.Restart)
+		for range 12 {
+			s.answer(client)
+		}
+		s.expectCount(client, 53)
+	}
+}
+
+// The last record of both journals was confirmed, and has lost a sector. Blanks follow it, but it is not torn.
+func TestDamageBeforeTheBlanksIsRefused(t *testing.T) {
+	const sector = 512
+	s := begin(t, sim.Options{Kernels: 8, MayHalt: true})
+	client := s.attach(0, 0)
+	for range 40 {
+		s.call(client, toy.Job{Cargo: bytes.Repeat([]byte("cargo"), 300)})
+	}
+	s.each(s.LosePower)
+	for _, keeper := range []int{keeperA, keeperB} {
+		s.Damage(keeper, "journal.", func(data []byte) []byte {
+			blanks := bytes.Index(data, []byte("not yet written"))
+			if blanks < 0 {
+				t.Fatal("the journal has no blanks")
+			}
+			clear(data[blanks-sector : blanks])
+			return data
+		})
+	}
+	s.each(s.Restart)
+	s.must(s.RunUntil(func() bool { return strings.Contains(s.Status(0).Reason, "2 of its 3 disks are bad") }))
 }

@@ -26,8 +26,12 @@ type disk struct {
 type file struct {
 	disk   *disk
 	data   []byte
-	synced int // the replicas only append, or write the same bytes again
+	synced int
+	// replaced has, by its offset, what each sector held at the last sync, if a write has changed that since.
+	replaced map[int][]byte
 }
+
+const sectorSize = 512
 
 var errDead = errors.New("the process is dead")
 
@@ -93,6 +97,12 @@ func (d *disk) losePower(r *rand.Rand) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
 		f := d.files[name]
+		for _, at := range slices.Sorted(maps.Keys(f.replaced)) {
+			if r.IntN(2) == 0 {
+				copy(f.data[at:], f.replaced[at])
+			}
+		}
+		f.replaced = nil
 		f.synced += r.IntN(len(f.data)-f.synced+1) * r.IntN(2)
 		f.data = f.data[:f.synced]
 	}
@@ -129,10 +139,27 @@ func (f *file) WriteAt(data []byte, at int64) (int, error) {
 	if err != nil {
 		data = data[:len(data)*2/3]
 	}
+	f.remember(data, int(at))
 	if missing := int(at) + len(data) - len(f.data); missing > 0 {
 		f.data = append(f.data, make([]byte, missing)...)
 	}
 	return copy(f.data[at:], data), err
+}
+
+// remember keeps the synced sectors that a write is about to change.
+func (f *file) remember(data []byte, at int) {
+	end := min(at+len(data), f.synced)
+	if at >= end || bytes.Equal(f.data[at:end], data[:end-at]) {
+		return
+	}
+	if f.replaced == nil {
+		f.replaced = map[int][]byte{}
+	}
+	for sector := at &^ (sectorSize - 1); sector < end; sector += sectorSize {
+		if f.replaced[sector] == nil {
+			f.replaced[sector] = bytes.Clone(f.data[sector:min(sector+sectorSize, f.synced)])
+		}
+	}
 }
 
 func (f *file) ReadAt(data []byte, at int64) (int, error) {
@@ -146,7 +173,7 @@ func (f *file) ReadAt(data []byte, at int64) (int, error) {
 func (f *file) Sync() error {
 	err := f.disk.spend()
 	if err == nil {
-		f.synced = len(f.data)
+		f.synced, f.replaced = len(f.data), nil
 	}
 	return err
 }

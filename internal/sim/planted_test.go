@@ -73,6 +73,12 @@ var plantedBugs = []struct {
 	{"sending what was run ahead before it commits", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
 		{"leader.go", "out.window <= l.fed {", "out.window <= l.fed || out.observe == nil && !out.saved {"},
 	}},
+	{"sending what was run ahead before it is synced", "TestChaosAheadOfSyncs", "two histories|history is lost|diverged", []edit{
+		{"leader.go", "out.window <= l.fed {", "out.window <= l.fed || out.observe == nil && !out.saved {"},
+	}},
+	{"taking a record that was written in part for a damaged one", "TestAJournalOutlivesEveryTornWrite", "cannot be recovered", []edit{
+		{"blank.go", "if bytes.HasSuffix(sector, blankMark) {", "if false && bytes.HasSuffix(sector, blankMark) {"},
+	}},
 	{"a keeper escorting the messages of a window that it lacks", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
 		{"escort.go", "|| !g.store.log.holds(e.window) ||", "||"},
 		{"escort.go", "b.eager && b.steady && len(b.held.entries) == 0 &&", "!b.eager &&"},
