@@ -77,5 +77,6 @@ cannot be known.
   rename goes by way of a third, and a planted bug shows that the kills reach the wait.
 - No scene had run with durability `power` or on several hosts, so two ways of committing had never met an aimed SIGKILL. Escorted messages had no breakpoints.
 - A scan and an errand begin only when requests come within milliseconds. On a crowded host neither began, and a real scan lapsed even on an idle one once kills ran side by side.
+  For errands the test now holds the home up, so that the crowd comes in one window. On an idle host 24 kills of 24 then met their step, and on a crowded one 9 of 18.
 - A standby that replays entries which have not committed went unnoticed in two minutes of `TestChaosWithKeepers`, so it is not among the planted bugs. We think it harmless: if that seat is elected they do
   commit, and if another is, the standby is dropped.
