@@ -87,11 +87,19 @@ var trampoline = sync.OnceValue(func() uintptr {
 // Enter implements riscv.Engine.
 func (e *engine) Enter(state *riscv.State, code uintptr) {
 	state.Calls[len(state.Calls)-1].Host = bottomRoutine
-	exchange(&state.X, conventions[state.Convention])
-	exchange(&state.X, swaps(state.Swaps))
+	convention := conventions[state.Convention]
+	convention.apply(state)
+	swaps(state.Swaps).apply(state)
 	enter(e.trampoline, state, code)
-	exchange(&state.X, swaps(state.Swaps))
-	exchange(&state.X, conventions[state.Convention])
+	swaps(state.Swaps).apply(state)
+	convention.apply(state)
+}
+
+// apply is on the path of every system call, and mostly has nothing to do.
+func (s swaps) apply(state *riscv.State) {
+	if s != 0 {
+		exchange(&state.X, s)
+	}
 }
 
 // File implements riscv.Engine.

@@ -1,6 +1,7 @@
 package jit
 
 import (
+	"math/bits"
 	"slices"
 
 	"rookery/internal/riscv"
@@ -20,10 +21,12 @@ type zone struct {
 type swaps uint64
 
 func (s swaps) pairs(yield func(resident, other uint8) bool) {
-	for i := 0; s != 0; i, s = i+1, s>>5 {
-		if other := uint8(s & 31); other != 0 && !yield(resident[i].guest, other) {
+	for s != 0 {
+		i := uint(bits.TrailingZeros64(uint64(s))) / 5
+		if !yield(resident[i].guest, uint8(s>>(5*i)&31)) {
 			return
 		}
+		s &^= 31 << (5 * i)
 	}
 }
 
