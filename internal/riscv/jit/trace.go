@@ -29,7 +29,6 @@ type block struct {
 	previous bool   // whether there is one
 	otherEnd *block // of its trace, if it is at an end
 	zone     *zone
-	outlook  *outlook
 	depth    int  // for findZones
 	defines  bool // the code for its label is here, and not in the untraced code
 }
@@ -61,7 +60,6 @@ func (u *unit) traces(samples map[sample]int64) []*block {
 	blocks := slices.SortedFunc(maps.Values(t.blocks), func(a, b *block) int { return int(a.start) - int(b.start) })
 	t.chain(blocks)
 	t.findZones(blocks)
-	t.planPrefetches(blocks)
 	for _, b := range blocks {
 		if next, weights := t.successors(b); b.last.stops && next[0] != nil {
 			next[0].stopsBefore += weights[0]

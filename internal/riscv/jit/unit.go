@@ -13,7 +13,6 @@ type unit struct {
 	traced     offsetSet           // the labels that traces define
 	own        offsetSet           // those that the image defines: all, unless it is an overlay
 	targets    map[uint32][]uint32 // of indirect jumps, the likeliest first
-	prefetches map[uint32]int32    // by the end of the instruction that forms the base, the offset from it
 	convention int
 	places     places // by that
 	routines   routines
