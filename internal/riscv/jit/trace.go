@@ -71,9 +71,6 @@ func (u *unit) traces(samples map[sample]int64) []*block {
 	for _, b := range blocks {
 		t.addLabels(b)
 	}
-	if rareInFunction > 0 {
-		return t.orderByCalls(blocks)
-	}
 	return order(blocks)
 }
 
@@ -147,9 +144,6 @@ func (t *tracer) chain(blocks []*block) {
 	}
 	slices.SortStableFunc(edges, func(a, b edge) int { return int(b.weight - a.weight) })
 	for _, e := range edges {
-		if splitRatio > 0 && !e.from.last.isCall() && e.weight*splitRatio < max(e.from.runs, e.to.runs) {
-			continue
-		}
 		if e.from.next == nil && !e.to.previous && e.from.otherEnd != e.to {
 			first, last := e.from.otherEnd, e.to.otherEnd
 			e.from.next, e.to.previous, e.to.entered = e.to, true, e.weight
@@ -193,7 +187,7 @@ func order(blocks []*block) (heads []*block) {
 }
 
 // classBits is the logarithm of the ratio of heat between one class and the next.
-var classBits, splitRatio, rareInFunction = 3, int64(8), 16
+const classBits = 3
 
 // emitTraces writes a piece of the traces that begin with these blocks.
 func (e *emitter) emitTraces(heads []*block) {
@@ -230,80 +224,4 @@ func (e *emitter) emitTrace(b *block) {
 	}
 	e.setZone(nil)
 	e.known.pending = 0
-}
-
-// orderByCalls puts a function's usual traces together, and each function after its usual caller.
-func (t *tracer) orderByCalls(blocks []*block) (heads []*block) {
-	type function struct {
-		heads            []*block
-		peak, work, size int64
-		caller           *function
-		calls            int64
-		cluster          *[]*function
-	}
-	var all []*function
-	var rare []*block
-	of, heat := map[*block]*function{}, map[*block]int64{}
-	last := uint32(0)
-	for _, b := range blocks {
-		if len(all) == 0 || t.functions.next(last+2, b.start+2) <= b.start {
-			all = append(all, &function{})
-		}
-		last = b.start
-		f := all[len(all)-1]
-		of[b], f.peak = f, max(f.peak, b.runs)
-	}
-	for _, head := range blocks {
-		f := of[head]
-		if to := t.blocks[uint32(head.last.value)]; head.last.isCall() && head.last.Op == riscv.JAL && to != nil && head.runs > of[to].calls && of[to] != f {
-			of[to].caller, of[to].calls = f, head.runs
-		}
-		if head.previous {
-			continue
-		}
-		var size, work int64
-		for b := head; b != nil; b = b.next {
-			heat[head], size, work = max(heat[head], b.runs), size+int64(b.instructions), work+b.runs*int64(b.instructions)
-		}
-		if heat[head]*int64(rareInFunction) < f.peak && heat[head] < 64 {
-			rare = append(rare, head)
-		} else {
-			f.heads, f.size, f.work = append(f.heads, head), f.size+size, f.work+work
-		}
-	}
-	for _, f := range all {
-		f.cluster = &[]*function{f}
-	}
-	density := func(c []*function) (d, size int64) {
-		for _, f := range c {
-			d, size = d+f.work, size+f.size
-		}
-		return d * 16 / (size + 1), size
-	}
-	slices.SortStableFunc(all, func(a, b *function) int { return int(b.work - a.work) })
-	for _, f := range all {
-		if f.caller == nil || f.caller.cluster == f.cluster {
-			continue
-		}
-		into := f.caller.cluster
-		d1, s1 := density(*into)
-		d2, s2 := density(*f.cluster)
-		if s1+s2 > 2000 || d1 > 8*d2 || d2 > 8*d1 {
-			continue
-		}
-		for _, g := range *f.cluster {
-			*into, g.cluster = append(*into, g), into
-		}
-	}
-	all = slices.DeleteFunc(all, func(f *function) bool { return (*f.cluster)[0] != f })
-	for _, f := range all {
-		f.peak, _ = density(*f.cluster)
-	}
-	slices.SortStableFunc(all, func(a, b *function) int { return int(b.peak - a.peak) })
-	for _, f := range all {
-		for _, g := range *f.cluster {
-			heads = append(heads, g.heads...)
-		}
-	}
-	return append(heads, rare...)
 }
