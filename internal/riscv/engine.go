@@ -105,7 +105,6 @@ type State struct {
 	// ExitMiss. Code that is entered at Resume takes it for the host's.
 	Addr       uintptr
 	Resume     uintptr // for ExitMiss, where to go on
-	Scratch    [2]uintptr
 	HostStack  uintptr
 	HostFloat  uint32 // room for the host's floating-point status
 	Left       int64  // the instructions left to run, which may fall below 0

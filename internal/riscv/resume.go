@@ -53,7 +53,7 @@ func (s *space) unstall() (code uintptr, pending int64) {
 			return 0, 0
 		}
 	} else if page := s.page(st.addr, st.access); page != nil {
-		s.state.Scratch[0] = uintptr(addend(st.addr, page) + st.addr)
+		s.state.Addr = uintptr(addend(st.addr, page) + st.addr)
 	} else {
 		return 0, 0
 	}

@@ -1,10 +1,6 @@
 package jit
 
-import (
-	"rookery/internal/riscv"
-)
-
-var tracksCopies = true
+import "rookery/internal/riscv"
 
 // An emitter writes the code of one piece of a unit. It has two sections: the code that normally runs,
 // and the slow copies and exits, which are kept out of its way.
@@ -205,11 +201,6 @@ func (e *emitter) countAllBut(pending int32) {
 }
 
 func (e *emitter) emitNode(n *node, index int) {
-	simple := e.hot && tracksCopies && e.direct && !e.slow && (n.Op.IsLoad() || n.Op.IsStore() || n.Op.IsBranch() || n.Op < riscv.MULH || n.Op >= zeroExtend32) && !n.Op.IsFloat() && n.Op != riscv.FLD && n.Op != riscv.FLW && n.Op != riscv.FSD && n.Op != riscv.FSW
-	if e.held.on = simple; !simple {
-		e.held.valid = 0
-	}
-	defer func() { e.held.on = false }()
 	if n.needs&^riscv.V != 0 { // for V itself, State.Shapes are tested
 		e.require(n, n.needs)
 	}

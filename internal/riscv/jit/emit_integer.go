@@ -92,10 +92,6 @@ func (e *emitter) setConstant(x uint8, v int64) {
 func (e *emitter) addImmediate(n *node) {
 	switch {
 	case n.Imm == 0:
-		if from := e.latest(e.guest[n.Rs1]); !from.memory && e.guest[n.Rd].memory {
-			e.write(n.Rd, from.base)
-			return
-		}
 		e.write(n.Rd, e.read(n.Rs1, e.target(n.Rd)))
 	case n.Rd == n.Rs1:
 		e.immediate(add, wide, e.guest[n.Rd], n.Imm)

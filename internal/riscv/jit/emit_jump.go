@@ -112,11 +112,9 @@ func (e *emitter) aside(when condition, write func()) {
 		patch(e.code, over, e.here())
 	} else {
 		e.jumpTo(when, toSlow, uint32(len(e.other.code)))
-		h := e.held
 		e.swap()
 		write()
 		e.swap()
-		e.held = h
 	}
 	e.known = known
 }

@@ -49,51 +49,17 @@ type access struct {
 // accessWindow does a load or a store in direct code. If the host refuses, nothing has changed.
 func (e *emitter) accessWindow(n *node) {
 	// The code goes on from here after a fault, with nothing in rax or rcx.
-	e.accesses = append(e.accesses, access{uint32(len(e.code)), placeOf(n.at, e.known.pending)})
-	e.stored = stored{}
+	e.accesses = append(e.accesses, access{uint32(e.here()), placeOf(n.at, e.known.pending)})
 	var memory operand
 	switch n.from {
 	case fromConstant:
-		e.held.valid &^= 1
 		memory = absolute(int32(n.value))
 	case fromUnit:
-		e.held.valid &^= 1
 		e.move(rax, e.base())
 		memory = at(rax, int32(n.value))
 	default:
-		base, value := e.latest(e.guest[n.Rs1]), direct(rsp)
-		if !e.held.on {
-			base = e.guest[n.Rs1]
-		}
-		if n.Op.IsStore() && e.held.on {
-			value = e.latest(e.guest[n.Rs2])
-		}
-		if base.memory {
-			base = direct(rax)
-			if value.is(rax) {
-				base = direct(rcx)
-			}
-			e.op(load|wide, base.base, e.guest[n.Rs1])
-		}
-		if memory = at(base.base, n.Imm); n.unbounded {
+		if memory = at(e.read(n.Rs1, rax), n.Imm); n.unbounded {
 			e.faultUnlessInWindow(memory.base)
-		}
-		if n.Op.IsStore() && e.held.on {
-			if memory.inWindow = true; value.memory {
-				scratch := rcx
-				if base.is(rcx) {
-					scratch = rax
-				}
-				if n.Rs2 == 0 {
-					e.constant(scratch, 0)
-					e.held.valid, e.held.disp[scratch] = e.held.valid|1<<scratch, home(0).disp
-				} else {
-					e.op(load|wide, scratch, value)
-				}
-				value = direct(scratch)
-			}
-			e.op(transfers[n.Op], value.base, memory)
-			return
 		}
 	}
 	memory.inWindow = true
@@ -111,7 +77,6 @@ func (a *assembler) faultUnlessInWindow(r reg) {
 		panic("jit: the limit is not where faultUnlessInWindow needs it")
 	}
 	a.code = append(a.code, boundsTrap>>8&0xff, boundsTrap>>16)
-	a.carry(2)
 }
 
 // addressOf puts the guest address of a load or store in rax.

@@ -6,7 +6,6 @@
 #define info_addr 16
 #define context_rax 144
 #define context_rcx 152
-#define context_rsp 160
 #define context_rip 168
 #define context_error 192
 
@@ -42,12 +41,6 @@ pageFault:
 	JAE  notOurs
 
 ours:
-	SUBQ $16, context_rsp(DX)
-	MOVQ context_rsp(DX), R8
-	MOVQ context_rax(DX), AX
-	MOVQ AX, (R8)
-	MOVQ context_rcx(DX), AX
-	MOVQ AX, 8(R8)
 	MOVQ context_error(DX), AX
 	SHRQ $1, AX                // the bit that says that it was a write
 	ANDQ $1, AX

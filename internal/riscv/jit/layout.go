@@ -94,7 +94,6 @@ var (
 	windowSizeField  = field(unsafe.Offsetof(layout.WindowSize))
 	swapsField       = field(unsafe.Offsetof(layout.Swaps))
 	addrField        = field(unsafe.Offsetof(layout.Addr))
-	scratchField     = field(unsafe.Offsetof(layout.Scratch))
 	resumeField      = field(unsafe.Offsetof(layout.Resume))
 	pendingField     = field(unsafe.Offsetof(layout.Pending))
 	missedField      = field(unsafe.Offsetof(layout.Missed))

@@ -194,10 +194,8 @@ func (a *assembler) trampoline() {
 	a.push(rax)
 	a.clearHostFlags()
 	a.pop(rcx)
-	a.op(store|wide, rcx, resumeField)
-	a.move(rax, scratchField)
-	a.move(rcx, scratchField.plus(8))
-	a.op(indirect, jumpTo, resumeField)
+	a.move(rax, addrField)
+	a.op(indirect, jumpTo, direct(rcx))
 }
 
 // enterWindow sets the limit, and GS if there is a window. Go makes no use of GS.
@@ -215,10 +213,6 @@ func (a *assembler) enterWindow() {
 // faultRoutine is where the handler of SIGSEGV resumes, with the host's pc in rax and State.Addr in rcx.
 func (a *assembler) faultRoutine() {
 	a.op(store|wide, rcx, addrField)
-	for i := range int32(2) {
-		a.pop(rcx)
-		a.op(store|wide, rcx, scratchField.plus(8*i))
-	}
 	a.constant(rcx, int64(riscv.ExitFault))
 	a.leave()
 }

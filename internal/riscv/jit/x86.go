@@ -141,7 +141,6 @@ const (
 type assembler struct {
 	code   []byte
 	stored stored
-	held   held
 }
 
 // stored says that, at an offset in the code, a register still holds what was stored from it.
@@ -153,15 +152,12 @@ type stored struct {
 
 // here returns the offset of the next instruction, for something else to go to.
 func (a *assembler) here() int {
-	a.stored, a.held.valid = stored{}, 0
+	a.stored = stored{}
 	return len(a.code)
 }
 
 // latest returns the cheapest place from which the next instruction can read the value of o.
 func (a *assembler) latest(o operand) operand {
-	if r, ok := a.heldIn(o); ok {
-		return direct(r)
-	}
 	if a.stored.end == len(a.code) && a.stored.to == o && o.memory {
 		return direct(a.stored.from)
 	}
@@ -179,9 +175,6 @@ func extensions(r reg, rm operand) byte { return byte(r>>3<<2 | rm.index>>3<<1 |
 
 func (a *assembler) op(op opcode, r reg, rm operand) {
 	code := a.code
-	if a.held.on {
-		defer a.note(len(code), op, r, rm)
-	}
 	if rm.inWindow {
 		code = append(code, 0x65)
 	}
@@ -243,21 +236,18 @@ func (a *assembler) immediate(op alu, size opcode, rm operand, v int32) {
 	case fits8(v):
 		a.op(0x83|size, reg(op), rm)
 		a.byte(byte(v))
-		a.carry(1)
 	case rm.is(rax) && size == wide:
 		a.code = append(a.code, 0x48, byte(op)<<3|5)
 		a.int32(v)
 	default:
 		a.op(0x81|size, reg(op), rm)
 		a.int32(v)
-		a.carry(4)
 	}
 }
 
 func (a *assembler) shift(op reg, size opcode, rm operand, count int32) {
 	a.op(0xc1|size, op, rm)
 	a.byte(byte(count))
-	a.carry(1)
 }
 
 func (a *assembler) testByte(rm operand, mask byte) {
@@ -278,10 +268,8 @@ func (a *assembler) constant(r reg, v int64) {
 	case v == 0:
 		a.op(xor.from(), r, direct(r))
 	case v == int64(uint32(v)):
-		n := len(a.code)
 		a.short(0xb8, r)
 		a.int32(int32(v))
-		a.note(n, load, r, direct(r))
 	case fits32(v):
 		a.op(movImm|wide, 0, direct(r))
 		a.int32(int32(v))
@@ -317,7 +305,6 @@ func (a *assembler) jump(when condition) int {
 		a.code = append(a.code, callOpcode, 0, 0, 0, 0)
 	default:
 		a.code = append(a.code, 0x0f, 0x80|byte(when), 0, 0, 0, 0)
-		a.carry(6)
 	}
 	return len(a.code)
 }
