@@ -167,7 +167,12 @@ func (s *server) step() int64 {
 // latest. A stand-in is behind with its work, and does not wait.
 func (s *server) awaitTurn() int64 {
 	wants := wantsNone
-	if len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID {
+	for _, r := range s.runners {
+		if r.engine.Replaying() {
+			wants.replays++
+		}
+	}
+	if wants.replays == 0 && len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID {
 		e := s.runners[0].engine
 		switch computing, idle := e.Computing(); {
 		case computing:
@@ -176,11 +181,12 @@ func (s *server) awaitTurn() int64 {
 			wants.bulkySince = hints.BulkySince
 		case !idle:
 			wants = s.turn.wants
+			wants.replays = 0
 		}
 	}
 	wait, until := s.askForTurn(wants)
 	for _, r := range s.runners {
-		r.engine.Defer(wait && wants != wantsNone)
+		r.engine.Defer(wait && wants.party != 0)
 	}
 	return until
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ import (
 // computations (machine.Hints) queue: the oldest, as many as there are cores, have turns like all others, and the rest
 // only those that nobody wants, and one now and then.
 //
+// A replay after a take-over holds up all who need its kernel. It waits for no turn, and there is one fewer for each while it lasts.
+//
 // It is only advice, on which nothing but speed depends. An instance that gets none computes when it likes.
 
 const (
@@ -44,24 +47,28 @@ const (
 	redialGap   = int64(time.Second)
 )
 
-// A claim is what an instance sends: the party for which it wants a core, or wantsNone.
+// A claim is what an instance sends: the party for which it wants a core, or how many cores its replays take, or wantsNone.
 type claim struct {
 	party      uint64
 	bulkySince int64
+	replays    int
 }
+
+const claimSize = 17
 
 var wantsNone claim
 
 func claimFor(party uint64) claim { return claim{party: party | 1} }
 
-func (c claim) bytes() (b [16]byte) {
+func (c claim) bytes() (b [claimSize]byte) {
 	binary.LittleEndian.PutUint64(b[:], c.party)
 	binary.LittleEndian.PutUint64(b[8:], uint64(c.bulkySince))
+	b[16] = byte(min(c.replays, math.MaxUint8))
 	return b
 }
 
-func claimIn(b [16]byte) claim {
-	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:]))}
+func claimIn(b [claimSize]byte) claim {
+	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16])}
 }
 
 // It is told one byte: one of these, or a core (binding.go).
@@ -77,6 +84,7 @@ type arbiter struct {
 
 	mu               sync.Mutex
 	running, waiting []*claimant
+	replays          int
 	// now is the time of the last update, and contested when a turn last went out of order.
 	now, contested time.Time
 	ages           []int64     // scratch
@@ -130,10 +138,14 @@ func (a *arbiter) update(c *claimant, wants claim) {
 	}
 	is := func(other *claimant) bool { return other == c }
 	if c != nil {
-		c.wants = wants
+		a.replays, c.wants = a.replays-c.wants.replays+wants.replays, wants
+	}
+	turns := max(1, a.cores-a.replays)
+	if a.replays > 0 {
+		a.contested = now
 	}
 	switch {
-	case wants == wantsNone:
+	case wants.party == 0:
 		a.running, a.waiting = slices.DeleteFunc(a.running, is), slices.DeleteFunc(a.waiting, is)
 	case slices.Contains(a.running, c) || slices.Contains(a.waiting, c):
 	case c.left > 0:
@@ -148,11 +160,11 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		return r.left <= 0
 	})
 	length := min(max(round*time.Duration(a.cores)/time.Duration(len(a.waiting)+1), turnLength), longestTurn)
-	for len(a.running) < a.cores && len(a.waiting) > 0 {
+	for len(a.running) < turns && len(a.waiting) > 0 {
 		next := a.takeNext()
 		a.running, next.left, next.since = append(a.running, next), length, now
 	}
-	a.bind(len(a.waiting) > 0)
+	a.bind(len(a.waiting) > 0 && a.replays == 0)
 	soonest := longestTurn
 	for _, r := range a.running {
 		r.tell(r.word(), now)
@@ -165,7 +177,7 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		}
 		w.tell(mustWait, now)
 	}
-	if len(a.running)+len(a.waiting) > a.cores {
+	if len(a.running)+len(a.waiting) > turns {
 		a.timer.Reset(max(soonest, time.Millisecond))
 	}
 }
@@ -267,7 +279,7 @@ func (n *network) askForTurn(wants claim) (wait bool, until int64) {
 	}
 	if wants != t.wants && t.fd >= 0 {
 		word := wants.bytes()
-		if t.wants == wantsNone {
+		if t.wants.party == 0 {
 			t.giveUpAt = now() + longestWait
 		}
 		if _, errno := raw(unix.SYS_SENDTO, t.fd, word[:], unix.MSG_NOSIGNAL); errno != 0 {
@@ -275,7 +287,7 @@ func (n *network) askForTurn(wants claim) (wait bool, until int64) {
 		}
 		t.wants = wants
 	}
-	if !t.waiting || t.wants == wantsNone {
+	if !t.waiting || t.wants.party == 0 {
 		return t.waiting, machine.Never
 	}
 	if now() >= t.giveUpAt {

@@ -92,3 +92,29 @@ func TestBulkyComputationsQueue(t *testing.T) {
 		t.Errorf("the turns went %v, and not %v", turns, want)
 	}
 }
+
+// Eight instances compute on four cores. While a keeper replays three kernels they share one.
+func TestReplaysTakeCoresFromTurns(t *testing.T) {
+	a := &arbiter{cores: 4, timer: time.NewTimer(time.Hour)}
+	claimantOn := func() *claimant {
+		conn, err := net.ListenUnixgram("unixgram", &net.UnixAddr{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return &claimant{conn: conn}
+	}
+	for range 8 {
+		a.update(claimantOn(), claimFor(0))
+	}
+	keeper := claimantOn()
+	for _, replays := range []int{3, 9, 0} {
+		for _, r := range a.running {
+			r.left = 0
+		}
+		a.update(keeper, claim{replays: replays})
+		if want := max(1, 4-replays); len(a.running) != want || len(a.waiting) != 8-want {
+			t.Errorf("beside %d replays, %d have a turn and %d wait", replays, len(a.running), len(a.waiting))
+		}
+	}
+}

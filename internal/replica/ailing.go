@@ -1,9 +1,13 @@
 package replica
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A host that is far slower than the others keeps its seats, and gives up leading. It is not asked to: its instances may
 // not get to answer for many seconds. The other seats elect one of themselves, and hand nothing back until it is well.
+// A slow leader is better than none, so they first replay its log, for a while at most, and stand when they have caught up.
 // This is only advice, on which no safety rests. Where no other seat can be elected, an ailing one still is.
 
 // ailingElections is how many elections an ailing seat leaves to the others.
@@ -29,14 +33,22 @@ func (g *group) leaderAils() bool { return g.leaderID != 0 && g.n.ails(g.seats[s
 
 // ousting is a seat's tries at replacing a leader that ails.
 type ousting struct {
-	due   int64
-	tries int
+	began, due int64
+	tries      int
 }
+
+func (g *group) ousts() bool { return g.leaderAils() && !g.n.ails(g.n.cfg.ID) && g.settled() }
 
 func (g *group) stepOusting() {
 	const firstWait, longestWait = 20 * millisecond, second
+	const longestWarmUp = 3 * second
 	n, o := g.n, &g.ousting
-	if !g.leaderAils() || n.ails(n.cfg.ID) || !g.settled() || !n.reached(o.due) {
+	if !g.ousts() || !n.reached(o.due) {
+		return
+	}
+	if o.began = cmp.Or(o.began, n.now); g.standby.isCold() && n.now < o.began+longestWarmUp {
+		o.due = n.now + firstWait
+		n.reached(o.due)
 		return
 	}
 	if o.tries > 0 { // the first wait keeps two seats from standing at once

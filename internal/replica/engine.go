@@ -43,13 +43,15 @@ type Engine struct {
 	// open is the one window that may run with no committed entry after it, and limit how far.
 	// Invariant: claimed <= limit. The machine has not run past the first stopping place from claimed on, and is not being told to.
 	open, limit, claimed uint64
-	published            progress
-	mail                 []output
-	ordered              *archive // of the last checkpoint that was ordered, which the engine is to close
-	stalled              bool     // Work has found nothing to do, and nothing has changed since
-	trimWanted, dropped  bool
-	shedWanted           bool // with that trim
-	deferred             bool // see Defer
+	// inherited is the last window that is another leader's, or that it loads.
+	inherited           uint64
+	published           progress
+	mail                []output
+	ordered             *archive // of the last checkpoint that was ordered, which the engine is to close
+	stalled             bool     // Work has found nothing to do, and nothing has changed since
+	trimWanted, dropped bool
+	shedWanted          bool // with that trim
+	deferred            bool // see Defer
 }
 
 // job is a committed window, or else a call of Trim, RunUrgent or Run.
@@ -122,7 +124,7 @@ const (
 )
 
 func newEngine(cfg *Config, kernel int, from checkpoint, file File) *Engine {
-	e := &Engine{kernel: kernel, cfg: cfg, from: from}
+	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.index}
 	if file != nil {
 		e.archive = newArchive(file)
 	}
@@ -147,6 +149,13 @@ func (e *Engine) Computing() (computing, idle bool) {
 	defer e.mu.Unlock()
 	p := &e.published
 	return p.loaded && !p.idle && !p.hints.Urgent, p.idle || e.dropped || p.failure != nil
+}
+
+// Replaying reports that it is still making again what an earlier leader has made.
+func (e *Engine) Replaying() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.published.begun < e.inherited && !e.dropped && e.published.failure == nil
 }
 
 // Hints are the machine's latest.
@@ -398,6 +407,8 @@ func (e *Engine) feed(j job, mine bool) {
 	}
 	if mine {
 		e.open, e.limit = j.window.Index, j.window.Length
+	} else {
+		e.inherited = j.window.Index
 	}
 }
 

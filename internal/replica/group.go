@@ -324,10 +324,10 @@ func (g *group) step() {
 	if g.lead != nil {
 		g.lead.step()
 	} else if g.raft != nil {
-		g.stepOusting()
 		g.stepWatch()
 		g.stepFetch()
 		g.stepStandby()
+		g.stepOusting()
 	}
 	g.stepJoin()
 	g.drain()

@@ -95,7 +95,15 @@ func (v *saver) fits(p *progress) bool {
 	return v.room.fits(p.unsaved)
 }
 
-func (v *saver) debt(p *progress) int64 { return p.spent - v.before.spent }
+// debt is how long a replay would take. Between hosts, where a checkpoint is dearest, it leaves out most of the time that went on waiting
+// for a core: the host that stands in gives a replay one of its own.
+func (v *saver) debt(p *progress) int64 {
+	spent := p.spent - v.before.spent
+	if v.n.cfg.RunAhead {
+		return max(p.worked-v.before.worked, spent/2)
+	}
+	return spent
+}
 
 // replayAllowed is what loading the last checkpoint leaves of Config.MaxReplay. More checkpoints cannot shorten a load, so
 // beyond a point it no longer counts.

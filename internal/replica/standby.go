@@ -2,6 +2,7 @@ package replica
 
 // A leader that falls silent is given over a second to answer, and its heir may then need two to replay. So a backup
 // whose probes go unanswered begins that replay at once, as a warm standby, and throws it away if the leader is heard again.
+// One that is about to oust an ailing leader does the same.
 //
 // Invariant: a standby is given only entries that are known to be committed, and nothing is taken from its engine, or sent,
 // before the seat has been elected and its first window has committed. So it is what a new leader would have made by then.
@@ -18,15 +19,24 @@ type standby struct {
 
 func (g *group) stepStandby() {
 	w, n := &g.watch, g.n
-	if w.misses == 0 || g.standby.of != g.store.log {
+	ousts := g.ousts()
+	if w.misses == 0 && !ousts || g.standby.of != g.store.log {
 		g.dropStandby()
 	}
 	// Where the host is overloaded, silence means little, and replays would add to it.
 	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && n.lag.overload(n.now) == 0
-	if wanted && g.standby.of == nil && g.mayVote() && g.crowding() == 0 {
+	if g.standby.of == nil && (ousts || wanted && g.mayVote() && g.crowding() == 0) {
 		g.standby = standby{newStandby(g), g.store.log}
 	}
+	if l := g.standby.leader; l != nil {
+		l.engine = l.warm
+		l.feedUpTo(max(l.fed, min(g.commit, g.store.log.lastIndex())))
+		l.engine = nil
+	}
 }
+
+// isCold reports whether the standby has more to replay.
+func (s standby) isCold() bool { return s.leader != nil && s.warm.Replaying() }
 
 // newStandby returns nil if the checkpoint cannot be read. A leader finds that out again, and acts on it.
 func newStandby(g *group) *leader {
@@ -35,7 +45,6 @@ func newStandby(g *group) *leader {
 		return nil
 	}
 	g.n.started = append(g.n.started, l.engine)
-	l.feedUpTo(max(l.fed, min(g.commit, g.store.log.lastIndex())))
 	l.warm, l.engine = l.engine, nil
 	return l
 }
