@@ -49,6 +49,7 @@ type layoutAt struct {
 
 // readDiary returns the faults of a diary. The hosts of a "cut" or "mute" are a minority that must stop.
 // While a fault hits just one host, every witness that does not talk to that host must carry on.
+// If its kind begins with "slow", the stall that is reported is of all clients that do not.
 func readDiary(text string, c *chip.Chip, layouts []layoutAt, began time.Time, witnesses []*agent) (faults []Fault, err error) {
 	for line := range strings.Lines(text) {
 		words := strings.Fields(line)
@@ -76,6 +77,9 @@ func readDiary(text string, c *chip.Chip, layouts []layoutAt, began time.Time, w
 		}
 		if f.Kind == "cut" || f.Kind == "mute" {
 			f.Isolated = hit
+		}
+		if strings.HasPrefix(f.Kind, "slow") && len(hosts) == 1 {
+			f.Slowed = hit
 		}
 		for _, a := range witnesses {
 			if len(hosts) == 1 && !slices.Contains(hit, a.Via) {

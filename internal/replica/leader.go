@@ -37,6 +37,8 @@ type leader struct {
 	commits, takeovers uint64
 	// reason is why this seat has taken over, if it has, and lastReason that of the last take-over in the log.
 	reason, lastReason string
+	// tookOverAt is set from a take-over until the kernel has been replayed.
+	tookOverAt int64
 
 	inbox    inbox
 	post     post
@@ -64,7 +66,7 @@ func newLeader(g *group) *leader {
 	l.term, l.post.term, l.holdUntil = g.term, g.term, g.coolOff()
 	l.windows, l.tracker = newWindows(g.n, g.store.log, g.seat != 0), newTracker(g)
 	if g.seat != 0 {
-		l.reason = g.reasonForTakeover()
+		l.reason, l.tookOverAt = g.reasonForTakeover(), g.n.now
 		g.logf("taken over in term %d.%d: %s", epochOf(l.term), uint32(l.term), l.reason)
 	} else if l.windows.inherited {
 		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
@@ -102,6 +104,7 @@ func (l *leader) step() {
 		return
 	}
 	l.saver.claimRoom(&l.progress)
+	l.tellOfReplay()
 	l.sessions.step()
 	l.inbox.step()
 	l.halt(l.post.flush(l.windows.manner()))

@@ -54,3 +54,11 @@ func (g *group) reasonForTakeover() string {
 	}
 	return reason + fmt.Sprintf("; other delays were up to %v", time.Duration(n.lag.value(n.now)).Round(time.Millisecond))
 }
+
+// tellOfReplay ends the story of a take-over.
+func (l *leader) tellOfReplay() {
+	if l.tookOverAt != 0 && !l.windows.inherited && l.windows.begun(&l.progress) {
+		l.g.logf("runs again, after %v of replay", time.Duration(l.n.now-l.tookOverAt).Round(time.Millisecond))
+		l.tookOverAt = 0
+	}
+}
