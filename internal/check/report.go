@@ -36,6 +36,8 @@ type Report struct {
 	MinoritySeconds float64 `json:"minority_seconds"`
 	// Stalls has, for each kind of fault, the longest that one held up a call of an agent that had to carry on.
 	Stalls map[string]float64 `json:"stall_seconds"`
+	// Stalled says which call that was.
+	Stalled map[string]string `json:"stalled"`
 	// Rounds counts the runs of each background workload, and Done the objects that they compiled or the calls that they made.
 	Rounds     map[string]int `json:"rounds,omitempty"`
 	Done       map[string]int `json:"done,omitempty"`
@@ -68,7 +70,7 @@ func (r *run) judge(ctx context.Context) (Report, error) {
 }
 
 func summarize(h *History) Report {
-	report := Report{Clients: len(h.Agents), Calls: len(h.Calls), Faults: map[string]int{}, Stalls: map[string]float64{}}
+	report := Report{Clients: len(h.Agents), Calls: len(h.Calls), Faults: map[string]int{}, Stalls: map[string]float64{}, Stalled: map[string]string{}}
 	objects, byAgent := map[Object]bool{}, h.byAgent()
 	for _, c := range h.Calls {
 		if c.Object.Kind != "" {
@@ -96,7 +98,7 @@ func summarize(h *History) Report {
 		for id, a := range h.Agents {
 			if slices.Contains(f.Spared, id) || f.Slowed != nil && !slices.Contains(f.Slowed, a.Via) {
 				for _, c := range byAgent[id] {
-					report.Stalls[f.Kind] = max(report.Stalls[f.Kind], (min(c.End, f.End) - max(c.Start, f.Start)).Seconds())
+					report.noteStall(f, a, c)
 				}
 			}
 			if slices.Contains(f.Isolated, a.Via) {
@@ -107,6 +109,13 @@ func summarize(h *History) Report {
 		}
 	}
 	return report
+}
+
+func (r *Report) noteStall(f Fault, a Agent, c *Call) {
+	if stall := (min(c.End, f.End) - max(c.Start, f.Start)).Seconds(); stall > r.Stalls[f.Kind] {
+		r.Stalls[f.Kind] = stall
+		r.Stalled[f.Kind] = fmt.Sprintf("%s by %s, sent %.1f s into the fault", c.Op, a.Name, (c.Start - f.Start).Seconds())
+	}
 }
 
 // leaveEvidence writes violations.txt, history.txt, status.json, and a copy of the chip's state folder.

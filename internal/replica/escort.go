@@ -90,7 +90,7 @@ func (t *tracker) escorter(window uint64) *backup {
 		return nil
 	}
 	for _, b := range t.backups {
-		if b.eager && b.steady && len(b.held.entries) == 0 && g.members.votes(b.id) {
+		if b.eager && b.steady && len(b.held.entries) == 0 && g.members.votes(b.id) && !t.ails(b) {
 			return b
 		}
 	}

@@ -164,10 +164,12 @@ func (t *tracker) release(b *backup) {
 func (t *tracker) sparesDisk() bool {
 	committed := t.onDisks()
 	behind := func(b *backup) bool {
-		return !b.steady || b.match+mostBehind < committed && t.n.now-b.heard > syncHedge
+		return !b.steady || t.ails(b) || b.match+mostBehind < committed && t.n.now-b.heard > syncHedge
 	}
 	return t.keepersSync() && !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
 }
+
+func (t *tracker) ails(b *backup) bool { return t.n.ails(t.g.seats[b.seat]) }
 
 func (t *tracker) keepersSync() bool {
 	return t.g.seat == 0 && t.g.store.syncs() && t.n.cfg.Layout.Keepers() > 0
