@@ -22,12 +22,13 @@ import (
 //
 // It never waits for a receiver: what does not fit in a queue is dropped, as by a network.
 type exchange struct {
-	chip     func() Chip
-	placed   atomic.Pointer[replica.Layout]
-	here     int
-	doors    []*door                 // by instance, also for those that may yet come here
-	trunks   [][replica.Lanes]*trunk // by host
-	board    *switchboard
+	chip   func() Chip
+	placed atomic.Pointer[replica.Layout]
+	here   int
+	doors  []*door                 // by instance, also for those that may yet come here
+	trunks [][replica.Lanes]*trunk // by host
+	// boards has the loop for each lane. Checkpoints have their own, or a commit would wait for every chunk that is encrypted.
+	boards   [replica.Lanes]*switchboard
 	links    []*hostLink // by host
 	clocks   *clocks
 	firewall firewall
@@ -69,10 +70,13 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 		chip: chip, here: c.Here,
 		doors: make([]*door, c.mostInstances()), trunks: make([][replica.Lanes]*trunk, c.mostHosts()),
 	}
-	if x.board, err = startSwitchboard(ctx); err != nil {
-		listener.Close()
-		return nil, err
+	for _, lane := range []replica.Lane{replica.Urgent, replica.Bulk} {
+		if x.boards[lane], err = startSwitchboard(ctx); err != nil {
+			listener.Close()
+			return nil, err
+		}
 	}
+	x.boards[replica.Mail] = x.boards[replica.Urgent]
 	for id := range x.doors {
 		x.doors[id] = new(door)
 		for lane := range replica.Lanes {
@@ -120,7 +124,7 @@ func (x *exchange) serveInstance(life context.Context, conn net.Conn) {
 	if h.lane == replica.Urgent {
 		_, _ = conn.Write(x.dateNotice()) // an error shows again in reading
 	}
-	j := x.board.connect(&jack{conn: conn, take: func(p parcel) bool {
+	j := x.boards[h.lane].connect(&jack{conn: conn, take: func(p parcel) bool {
 		if !x.addressed(p) || p.to() == everyone {
 			return false
 		}
@@ -149,13 +153,13 @@ func (x *exchange) addressed(p parcel) bool {
 }
 
 // connectTrunk has what comes on a connection from a host handed out.
-func (x *exchange) connectTrunk(conn net.Conn, host int) *jack {
-	return x.board.connect(&jack{conn: conn, take: x.handOut, delay: func() time.Duration { return x.firewall.delayOf(host) }})
+func (x *exchange) connectTrunk(conn net.Conn, host int, lane replica.Lane) *jack {
+	return x.boards[lane].connect(&jack{conn: conn, take: x.handOut, delay: func() time.Duration { return x.firewall.delayOf(host) }})
 }
 
 // serveTrunk returns when the connection ends.
 func (x *exchange) serveTrunk(conn net.Conn, req request) {
-	j := x.connectTrunk(conn, req.From)
+	j := x.connectTrunk(conn, req.From, req.Lane)
 	if req.Direct && req.From >= 0 && req.From < x.here && req.Lane == replica.Urgent {
 		select {
 		case x.trunks[req.From][req.Lane].offered <- j:
@@ -192,15 +196,17 @@ var warnRefused sync.Once
 // keep connects a trunk whenever there is something to send and it is not connected. One that ends shows only that a connection
 // has failed, or that the other host has changed its way. Its instances count as lost if the next call fails too.
 func (x *exchange) keep(ctx context.Context, t *trunk) {
+	var broken error
 	for again := false; again && ctx.Err() == nil || t.await(ctx); {
 		via, lasts := x.links[t.host].way()
 		conn, err := x.chip().callVia(lasts, via, t.host, request{Trunk: true, Lane: t.lane, Direct: via == direct})
-		again = err == nil
+		if again = err == nil; again && broken != nil && broken != io.EOF {
+			log.Printf("a trunk to the host at %s had failed, and is made anew: %v", x.chip().Hosts[t.host], broken)
+		}
+		broken = nil
 		if again {
 			began := time.Now()
-			if err := t.carry(lasts, x.connectTrunk(conn, t.host), via); err != nil && err != io.EOF && lasts.Err() == nil {
-				log.Printf("a trunk to the host at %s has failed, and is made anew: %v", x.chip().Hosts[t.host], err)
-			}
+			broken = t.carry(lasts, x.connectTrunk(conn, t.host, t.lane), via)
 			pause(lasts, redialAfter-time.Since(began))
 			continue
 		}
