@@ -18,7 +18,12 @@ func build(s *session) error {
 		return err
 	}
 	if s.AtOnce > 1 {
-		return s.onChip(s.Binary, s.Chip, b.fill)
+		return s.onChip(s.Binary, s.Chip, func(chip *rig.Chip) error {
+			if err := b.warmUp(chip); err != nil {
+				return err
+			}
+			return b.fill(chip)
+		})
 	}
 	binary, phases := s.Binary, []string{"first"}
 	if !s.Quick && s.State == "" {
@@ -51,12 +56,14 @@ func build(s *session) error {
 	})
 }
 
+// warmUp makes the translations, unless they are there already.
+func (b *builds) warmUp(chip *rig.Chip) error {
+	_, err := b.runAndCompare(chip)
+	return err
+}
+
 // fill keeps Options.AtOnce copies of the workload going on a chip that has nothing else to do.
 func (b *builds) fill(chip *rig.Chip) error {
-	// It makes the translations, unless they are there already.
-	if _, err := b.runAndCompare(chip); err != nil || b.AtOnce <= 1 {
-		return err
-	}
 	if err := b.repeat(chip, "build alone", b.Duration, make(chan struct{}))(); err != nil {
 		return err
 	}

@@ -31,8 +31,13 @@ func workday(s *session) error {
 		}
 	}
 	return s.onChip(s.Binary.With(stamp.Variable, stamps), s.dayChip(), func(chip *rig.Chip) error {
-		if err := b.fill(chip); err != nil {
+		if err := b.warmUp(chip); err != nil {
 			return err
+		}
+		if b.AtOnce > 1 && s.Fault == "" {
+			if err := b.fill(chip); err != nil {
+				return err
+			}
 		}
 		var finish, finishFault func() error
 		return s.converse(chip, day, func(name string) {
