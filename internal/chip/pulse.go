@@ -18,9 +18,9 @@ import (
 
 const (
 	pulseEvery = 500 * time.Millisecond
-	// judgeEvery is how often the disk is tried, and the host's health judged. Clients of other hosts wait until that says it ails.
-	judgeEvery = pulseEvery / 2
-	// secondLook is the gap after a pulse that was slow.
+	// diskEvery is how often the disk is tried, and judgeEvery health judged. Clients of other hosts wait until that says it ails.
+	diskEvery, judgeEvery = pulseEvery / 2, pulseEvery / 4
+	// secondLook is the gap between pulses after a slow answer. It is for all hosts while a complaint is brewing, since theirs are too.
 	secondLook = pulseEvery / 5
 	// pulsePatience is how long a host has to answer before its connection is made anew.
 	pulsePatience = 3 * time.Second
@@ -135,7 +135,7 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 						s.announceSoon()
 					}
 					p.pulse, p.missed, gap = told, 0, pulseEvery
-					if p.reach.Answered(time.Since(asked)) {
+					if doubtful := p.reach.Answered(time.Since(asked)); doubtful || time.Now().Before(s.alertUntil) {
 						gap = secondLook
 					}
 				})
@@ -190,7 +190,7 @@ func compute() error {
 func (s *steward) examine(ctx context.Context) {
 	var disk, processor probe
 	var health members.Health
-	go disk.repeat(ctx, judgeEvery, func() error { return instance.ProbeDisk(s.chip.Instances()) })
+	go disk.repeat(ctx, diskEvery, func() error { return instance.ProbeDisk(s.chip.Instances()) })
 	go processor.repeat(ctx, pulseEvery, compute)
 	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
@@ -230,8 +230,11 @@ func (s *steward) judgeNetworks() (usual time.Duration, complaints map[int]strin
 	}
 	usual, complaints = members.Median(trips), map[int]string{}
 	for _, host := range others {
-		if complaint := s.peers[host].reach.Judge(now, usual); complaint != "" {
+		reach := &s.peers[host].reach
+		if complaint := reach.Judge(now, usual); complaint != "" {
 			complaints[host] = complaint
+		} else if reach.IsSuspect() {
+			s.alertUntil = now.Add(2 * pulseEvery)
 		}
 	}
 	return usual, complaints

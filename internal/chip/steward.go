@@ -33,6 +33,8 @@ type steward struct {
 	own     pulse
 	peers   map[int]*peer
 	shunned []int
+	// alertUntil is how long pulses are felt at secondLook.
+	alertUntil time.Time
 }
 
 func (c *Chip) voteFile() string { return c.path("vote.json") }

@@ -63,6 +63,9 @@ func (r *Reach) Judge(now time.Time, usual time.Duration) string {
 	return v.ailment
 }
 
+// IsSuspect reports whether the host was found slow, even if not yet for long enough.
+func (r *Reach) IsSuspect() bool { return !r.verdict.slowSince.IsZero() }
+
 // Consensus takes what each other member says of a host, and returns one of their complaints if more than half have any.
 func Consensus(complaints []string) (ailment string) {
 	count := 0

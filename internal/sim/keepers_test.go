@@ -103,3 +103,30 @@ func TestKeepersStandByWarm(t *testing.T) {
 		s.Close()
 	}
 }
+
+// A leader that ails goes on until a keeper has replayed its log, and that copy then runs on.
+func TestAnAilingLeaderIsOustedWarm(t *testing.T) {
+	const kernels = 9
+	for seed := range seeds.Each(5) {
+		var copies []*copyOfKernel
+		s := begin(t, sim.Options{Kernels: kernels, Hosts: 3, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+			c := &copyOfKernel{Machine: toy.Factory(kernels, false)(id, send)}
+			if id == 0 {
+				copies = append(copies, c)
+			}
+			return c
+		}})
+		s.call(s.attach(0, sim.AnyInstance), toy.Job{Hops: 20, Pages: 3})
+		copies = nil
+		s.SetAiling(0)
+		s.must(s.RunUntil(func() bool { return len(copies) > 0 }))
+		if len(s.Status(0).Kernels) == 0 {
+			t.Fatalf("seed %d: the replay began only when the leader had been ousted", seed)
+		}
+		s.must(s.RunFor(5 * time.Second))
+		if left := slices.DeleteFunc(copies, func(c *copyOfKernel) bool { return c.closed }); len(left) != 1 || s.runningApartFrom([]int{0, 3, 6}) != kernels {
+			t.Fatalf("seed %d: %d copies are left, and %d kernels run on other hosts", seed, len(left), s.runningApartFrom([]int{0, 3, 6}))
+		}
+		s.Close()
+	}
+}
