@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -49,9 +50,14 @@ func (o emptyOffice) Chip() instance.Chip            { return o.chip }
 func (emptyOffice) Answer(context.Context, net.Conn) {}
 
 func (c *testChip) serveHost(host int, listener net.Listener) (stop func()) {
-	ctx, stop := context.WithCancel(c.ctx)
-	go instance.ServeHost(ctx, emptyOffice{c.onHost(host)}, listener)
-	return stop
+	ctx, cancel := context.WithCancel(c.ctx)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = instance.ServeHost(ctx, emptyOffice{c.onHost(host)}, listener) })
+	return func() { // the port is free when it returns
+		cancel()
+		serving.Wait()
+		listener.Close()
+	}
 }
 
 func TestHostIsLostAndReplaced(t *testing.T) {
