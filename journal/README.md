@@ -31,6 +31,8 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
 - [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
 - [carrying-on.md](carrying-on.md): links, lost and slow hosts, minorities and loss of power, under load and on real machines.
+- [false-take-overs.md](false-take-overs.md): take-overs say why they began, which showed that trunks broke under load.
+- [slow-hosts.md](slow-hosts.md): the other hosts judge a slow network, and a keeper replays before it ousts.
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
 - [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
 - [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.

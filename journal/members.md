@@ -38,7 +38,7 @@ With three hosts left, a kernel's own instance has only one place to go. Random 
 pairs of hosts, and with four hosts a levelling move is planned if any next loss would end so.
 
 ## A host that ails is not asked
-A hand-over needs the slow leader to act, and its loop may be in a sync for seconds. So the healthy seats simply elect one of themselves. Each host judges only itself, by probes that are the same everywhere, so two keepers never
+A hand-over needs the slow leader to act, and its loop may be in a sync for seconds. So the healthy seats simply elect one of themselves. Each host judges only itself ([its network no longer](slow-hosts.md)), by probes that are the same everywhere, so two keepers never
 disagree about it. With each sync taking 0.8 s, the longest call of a client of another host took 1.2 to 2.4 s in three runs. Counting the slow host's own clients too, and with a verdict that took about a second longer, it was 6.3 s.
 
 ## Figures

@@ -1,0 +1,25 @@
+# Leaving a slow host in time
+
+## The problem
+A host that is ten times slower than the rest must give up its kernels within 10 s, and nobody else may wait more than 5. On six machines of two saturated cores, 60 ms more on one's network took 11 s and held a client for 6.8.
+A network of 2 Mbit/s took 20 s.
+
+## Who judges a network
+**Each host judged its own,** from its round trips to those that it had heard in the last two seconds, and then told the others. Where the network is bad enough it has heard nobody, and cannot tell anybody. And one late answer in a row of prompt ones, which a busy host
+gives all the time, raised the median that it was held against.
+
+**Now the others judge** ([reach.go](../internal/members/reach.go)). Each host keeps the lesser of its last two round trips to each other, complains of one that has been ten times its median for 1.5 s, and a host ails while more than half complain. Nothing has to pass over the slow link.
+- Sending the times themselves, for each host to judge, would let two keepers rest a relapsed host for different lengths.
+- Silence counts too, which bounds a take-over however far a slow network has stretched the probes. But a host that was only silent is forgiven at its first prompt answer, or every pause would cost ten seconds of rest, doubling.
+- TCP's own round trip would tell a slow network from a paused process. We did not build that: the faults of `check` could not show it.
+
+It is the round trip that is judged, so a narrow link counts only once it is full. In one run 20 Mbit/s was enough for the load, and nothing moved.
+
+## What a client waits for
+| what | was | is |
+|---|---|---|
+| The replay, while the kernel stands still | after the election | before it, for up to 3 s, while the slow leader goes on |
+| The replay's share of a full host | that of any thread: 8 s for one second's work | the arbiter gives out one turn fewer for each |
+| A kernel elsewhere with a keeper on the slow host, under `power` | waited for both keepers, and might send its messages by the slow one | syncs its own disk, and uses the other |
+
+
