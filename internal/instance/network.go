@@ -330,7 +330,7 @@ func (n *network) drop(c *conn) {
 	}
 	switch {
 	case c.role == roleInstance && n.peers[c.id][c.lane] == c:
-		n.peers[c.id][c.lane] = nil
+		n.peers[c.id][c.lane] = n.another(c)
 		n.lost = append(n.lost, c)
 	case c.role == roleExchange:
 		n.lost = append(n.lost, c)
@@ -338,6 +338,18 @@ func (n *network) drop(c *conn) {
 		delete(n.clients, c.token)
 		n.lost = append(n.lost, c)
 	}
+}
+
+// another returns an open connection that can stand in for c, as there is if both ends called at once, or nil.
+func (n *network) another(c *conn) *conn {
+	if c.fd >= 0 { // a refused call, which may be repeated often, was made because there was none
+		for _, other := range n.byFD {
+			if other != nil && other.hello == c.hello {
+				return other
+			}
+		}
+	}
+	return nil
 }
 
 // reportLosses tells the handler of closed connections, and reports whether there were any.

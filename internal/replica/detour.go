@@ -89,9 +89,13 @@ func (d *detours) sendWrapped(to int, kind frameKind, far int, lane Lane, frame 
 func (d *detours) receive(from, via int, kind frameKind, body []byte) {
 	switch kind {
 	case frameHail:
-		d.sendVia(via, from, Urgent, append(appendFrame(nil, frameHailed, d.n.address(0), nil), body...))
+		answer := append(appendFrame(nil, frameHailed, d.n.address(0), nil), body...)
+		d.sendVia(via, from, Urgent, answer)
 		if via != direct {
 			d.doubt(from)
+		} else {
+			// A link may keep its old connections and refuse new ones. One that is opened from this end carries mail both ways.
+			d.sendVia(direct, from, Mail, answer)
 		}
 	case frameHailed:
 		handle(body, func(h *hail) { d.onAnswer(from, via, h) })

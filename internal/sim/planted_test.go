@@ -49,7 +49,7 @@ var plantedBugs = []struct {
 			"\t\tg.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), " +
 			"members{voters: []uint64{firstID(0), firstID(1), firstID(2)}})\n\t\treturn g"},
 	}},
-	{"a keeper acknowledging before its journal is written", "TestChaosWithKeepers", "two histories|history is lost|cannot be recovered", []edit{
+	{"a keeper acknowledging before its journal is written", "TestAKeeperAnswersOnlyForWhatItHasWritten", "on no disk", []edit{
 		{"barrier.go", "if n.journal != nil && (", "if false && ("},
 	}},
 	{"a keeper leaving its journal unsynced", "TestChaosWithKeepers", "two histories|history is lost|cannot be recovered", []edit{

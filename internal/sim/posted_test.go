@@ -137,6 +137,27 @@ func TestSparedDiskIsNotCounted(t *testing.T) {
 	}
 }
 
+// Neither keeper can write a job. If they had answered for it first, the client would hear of what the loss of power undoes.
+func TestAKeeperAnswersOnlyForWhatItHasWritten(t *testing.T) {
+	s := begin(t, sim.Options{Kernels: 8})
+	client := s.attach(0, 0)
+	count := s.call(client, toy.Job{})
+	s.must(s.RunFor(100 * time.Millisecond))
+	s.SetFull(keeperA, true)
+	s.SetFull(keeperB, true)
+	client.OnMessage = func([]byte) { t.Error("a job was answered that is on no disk") }
+	client.Send(toy.Job{}.Encode())
+	s.must(s.RunFor(100 * time.Millisecond))
+	client.OnMessage = nil
+	s.each(s.LosePower)
+	s.SetFull(keeperA, false)
+	s.SetFull(keeperB, false)
+	s.each(s.Restart)
+	if got := s.answer(client); got != count+1 {
+		t.Errorf("the kernel counts %d jobs of %d", got, count+1)
+	}
+}
+
 // One busy kernel fills the journal, and the idle ones must not hold on to it.
 func TestJournalStaysLevel(t *testing.T) {
 	s := begin(t, sim.Options{Kernels: 8, MaxLog: 20_000})

@@ -24,7 +24,7 @@ const (
 
 // hints is what the Hints are worked out from.
 type hints struct {
-	// alarms is the node's count at the start of this period, and lively says that the one before had many.
+	// alarms is the node's count at the start of this period, and lively says that it or the one before has had many.
 	alarms     uint64
 	periodEnds int64
 	lively     bool
@@ -35,6 +35,8 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 		h.lively = n.Alarms-h.alarms >= manyAlarms && now < h.periodEnds+alarmPeriod
 		h.alarms, h.periodEnds = n.Alarms, now+alarmPeriod
 	}
+	// Work that begins on many kernels at once is at its dearest just then, and must not go a whole period with no slack.
+	h.lively = h.lively || n.Alarms-h.alarms >= manyAlarms
 }
 
 // Pressed reports whether a thread has no time to spare: it computes, or has fallen behind its timers.
