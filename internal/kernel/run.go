@@ -67,10 +67,13 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	n.Core.SetWatchpoints(t.Process.Watchpoints())
 	var executed uint64
 	var trap riscv.Trap
-	if budget := max(min(target, due), n.Ticks+1) - n.Ticks; t.Observer == 0 {
-		executed, trap = n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, budget)
-	} else {
+	switch budget := max(min(target, due), n.Ticks+1) - n.Ticks; {
+	case t.Observer != 0:
 		executed, trap = t.RunObserved(budget)
+	case t.Surveyed():
+		executed, trap = t.RunSurveyed(budget)
+	default:
+		executed, trap = n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, budget)
 	}
 	countInstructions(n, t, executed)
 	if trap.Cause == riscv.Fault && t.Observer == 0 && !k.turn.watching {

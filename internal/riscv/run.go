@@ -21,6 +21,7 @@ type Core struct {
 	indirect    uint64                             // the address of the latest JALR that was interpreted, unless it went through RA
 	unsampled   int64                              // instructions of generated code since the last burst of samples
 	visit       func(pc uint64, op Op, length int) // during Trace
+	touch       func(page uint64, access Access)   // during Survey
 	watchpoints []Watchpoint
 	privateCode
 }
@@ -63,7 +64,7 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 	s := c.prepare(v, r)
 	start := int64(min(budget, math.MaxInt64/2))
 	var left int64
-	if c.engine == nil || c.visit != nil || c.watchpoints != nil {
+	if c.engine == nil || c.visit != nil || c.touch != nil || c.watchpoints != nil {
 		left, trap = c.interpretAll(s, r, start)
 	} else {
 		if s.stall.resume == 0 || s.state.Registers != *r {

@@ -186,7 +186,7 @@ func (s *space) keptUntil() uint64 {
 
 // forgetPages empties the caches of pages, and leaves what is known of texts.
 func (s *space) forgetPages() {
-	s.wear += s.state.TLB.reset()
+	s.emptyTLB()
 	s.flushes = s.core.flushes
 	s.forgetCodePages()
 	s.hideAll()
@@ -221,6 +221,9 @@ func (s *space) page(addr uint64, access Access) *[PageSize]byte {
 	}
 	if access == Write && page.Frame != nil {
 		s.core.Modify(page.Frame)
+	}
+	if s.core.touch != nil {
+		s.core.touch(addr>>PageShift, access)
 	}
 	s.changes++
 	s.highest = max(s.highest, addr)

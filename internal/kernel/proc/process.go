@@ -77,6 +77,11 @@ type Score struct {
 	Quietness int
 	Scouting  bool
 	Scouted   int64
+	// Survey is the one in progress, or nil. NextSurvey is when that ends at the latest, or when another is due. Entangled
+	// is how many must still find few clashes before a trial (sched/survey.go).
+	Survey     *Survey
+	NextSurvey int64
+	Entangled  int
 	// Grace is how far it may overdraw that, for the threads that have left.
 	Grace int64
 	// Strewn is when the last did, while its pages are still on other kernels.

@@ -126,6 +126,8 @@ type Plans struct {
 	Blocked int64
 	// Cold is its count of waits for pages new to this kernel, and Hot of those for pages that others held, as of then.
 	Cold, Hot int
+	// SurveyedUntil is Ticks at the end of its part in a Survey.
+	SurveyedUntil uint64
 	// Slices counts those that it has had in a row.
 	Slices int
 	// HomeCalls counts the calls in this slice that would be round trips from afar. Quiet says that the last had few.

@@ -34,8 +34,9 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 		return false
 	}
 	score := &p.Score
-	if p.Home == s.node.ID && score.Quietness <= 0 && score.Passes == 0 && now >= score.Scouted+scoutGap {
+	if p.Home == s.node.ID && (score.Quietness <= 0 || score.Grace == 0) && score.Passes == 0 && now >= score.Scouted+scoutGap {
 		score.Quietness, score.Scouting, score.Scouted = 0, true, now
+		forgetSurveys(p)
 		return false
 	}
 	if s.probe(p); s.takePass(p) {
@@ -45,7 +46,7 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 	if d.heldUntil == 0 {
 		d.heldUntil = now + longestHold
 	}
-	onTrial := score.Grace > 0 || now < score.Probed+probeGap || score.Scouting && now < score.Scouted+probeGap
+	onTrial := score.Grace > 0 || score.Survey != nil || now < score.Probed+probeGap || score.Scouting && now < score.Scouted+probeGap
 	return p.Home == s.node.ID && onTrial && now < d.heldUntil && now >= score.Failed+probeGap && (s.fetching > 0 || hasRunningSibling(t))
 }
 

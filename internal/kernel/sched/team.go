@@ -47,8 +47,9 @@ func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 		score.Ticks -= min(score.Ticks, uint64(max(proc.Slice-t.Credit, 0)))
 	}
 	s.noteSlice(t)
+	s.concludeSurvey(t.Process)
 	t.Plans.Slices, t.Plans.HomeCalls = t.Plans.Slices+1, 0
-	if yielded || !t.Process.Gathered() || t.Plans.Slices >= gatheredSlices {
+	if p := t.Process; yielded || !p.Gathered() && p.Score.Entangled == 0 || t.Plans.Slices >= gatheredSlices {
 		t.Plans.Slices = 0
 		s.table.Queue.Yield(t)
 		return
@@ -103,7 +104,7 @@ func (s *Scheduler) probe(p *proc.Process) {
 		if now > score.Heard+aftermath {
 			s.settleNow(p) // the trial's period begins here
 		}
-		if score.Credit > -firstTrial/2 {
+		if score.Credit > -firstTrial/2 && s.isCleared(p) {
 			score.Passes, score.Probed = firstPasses, now
 		}
 	}

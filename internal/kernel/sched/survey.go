@@ -1,0 +1,78 @@
+package sched
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// A trial that fails costs some tenths of a second, and uses up the credit that a later phase of the program would need.
+// Threads that are sure to fight, as those do that free into one heap, can be told for a few milliseconds and without leaving: in a
+// short stretch of each, they use pages that the others write. So a survey (proc/survey.go) comes before each trial.
+//
+// It sees too little to show that threads can part. That is still for the trial to find out.
+
+const (
+	// So many threads are surveyed, for so many ticks each. Together that is about as long as two round trips.
+	mostSurveyed, surveyTicks = 4, 256 << 10
+	// They are entangled if they clash on so many pages. A lock or two are not enough: those may only be taken to read.
+	leastClashes = 4
+	// It then takes so many surveys in a row without that to clear them, since threads that fight have their quiet moments.
+	surveysToClear = 3
+	// The next survey comes after entangledGap, or after clearGap if this one found few clashes. A clearance holds for as long.
+	entangledGap, clearGap = 400 * node.Millisecond, 50 * node.Millisecond
+	// A survey ends after longestSurvey, whatever its threads have done.
+	longestSurvey = 200 * node.Millisecond
+)
+
+// isCleared reports whether a process's threads may go on trial. If that is not known, it begins a survey.
+func (s *Scheduler) isCleared(p *proc.Process) bool {
+	score, now := &p.Score, s.node.Now()
+	if s.concludeSurvey(p); score.Survey != nil {
+		return false
+	}
+	if now < score.NextSurvey {
+		return score.Entangled == 0
+	}
+	threads := computing(p, mostSurveyed)
+	if len(threads) < 2 {
+		return score.Entangled == 0
+	}
+	p.BeginSurvey(threads, surveyTicks)
+	score.NextSurvey = now + longestSurvey
+	return false
+}
+
+// computing returns up to so many threads that want the core, and have had it for longer than it takes to start.
+func computing(p *proc.Process, most int) (threads []*proc.Thread) {
+	for _, t := range p.Threads() {
+		if len(threads) < most && !t.Task.Busy() && t.Ticks >= proc.Slice {
+			threads = append(threads, t)
+		}
+	}
+	return threads
+}
+
+// concludeSurvey ends a process's survey, if it has one that is over.
+func (s *Scheduler) concludeSurvey(p *proc.Process) {
+	score, now := &p.Score, s.node.Now()
+	goesOn := func(t *proc.Thread) bool { return !t.Gone() && !t.Task.Busy() && t.Surveyed() }
+	if score.Survey == nil || now < score.NextSurvey && slices.ContainsFunc(score.Survey.Threads, goesOn) {
+		return
+	}
+	if score.Survey.Clashes >= leastClashes {
+		score.Entangled, score.NextSurvey = surveysToClear, now+entangledGap
+	} else {
+		score.Entangled, score.NextSurvey = max(score.Entangled-1, 0), now+clearGap
+	}
+	score.Survey = nil
+	s.nursery.waiting.WakeAll()
+}
+
+// forgetSurveys is for when a batch of threads begins. If no others are at work but their maker, what was found was of other threads.
+func forgetSurveys(p *proc.Process) {
+	if len(computing(p, 2)) < 2 {
+		p.Score.Survey, p.Score.Entangled, p.Score.NextSurvey = nil, 0, 0
+	}
+}
