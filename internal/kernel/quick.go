@@ -17,17 +17,17 @@ func (k *Kernel) serveQuickly(t *proc.Thread, why riscv.Trap) bool {
 	if k.noQuickPaths || k.node.Watching || k.turn.watching || t.Attention || t.Newborn || t.Observer != 0 || t.Process.Space.Frozen() || !t.Mem.AtRest() {
 		return false
 	}
+	k.node.Ticks++ // for the step, which a reading of the clock shows
 	began := k.node.Ticks
 	switch {
 	case why.Cause == riscv.Ecall && syscalls.Quick(k.node, t):
 	case why.Cause == riscv.Fault && why.Access == riscv.Write && t.Mem.QuickStore(why.Addr):
 	default:
+		k.node.Ticks--
 		return false
 	}
-	charged := trapTicks + k.node.Ticks - began
-	k.node.Ticks++ // for the step
 	t.Credit -= trapTicks
-	t.ChargeKernel(charged)
+	t.ChargeKernel(trapTicks + k.node.Ticks - began)
 	k.resume(t, false)
 	return true
 }

@@ -43,17 +43,26 @@ func (c *Call) awaitFreshTime() error {
 		spin.Waiting, spin.Readings = false, 0
 		return nil
 	}
-	spinning := c.countReading() == clockSpinReadings
-	if !spinning && !c.mayRefreshClock(now) {
-		return nil
+	spinning := countReading(c.Thread) == clockSpinReadings
+	if !spinning {
+		if !mayRefreshClock(c.Node) {
+			return nil
+		}
+		f := freshnessPart.Of(c.Node)
+		f.spentUntil = max(f.spentUntil, now) + freshEvery
 	}
 	spin.Waiting, *clockWaitOf(c) = true, clockWait{now, spinning}
 	return c.Task.WakeAt(now + 1)
 }
 
+// mightAwaitFreshTime reports whether awaitFreshTime might do more than countReading.
+func mightAwaitFreshTime(n *node.Node, t *proc.Thread) bool {
+	spin := &t.Plans.ClockSpin
+	return spin.Waiting || spin.Readings+1 == clockSpinReadings || mayRefreshClock(n)
+}
+
 // countReading returns how many the thread has made in a row.
-func (c *Call) countReading() uint64 {
-	t := c.Thread
+func countReading(t *proc.Thread) uint64 {
 	spin, work := &t.Plans.ClockSpin, t.Plans.FileCalls+t.Process.Account.Counters.StateChanges
 	if t.Ticks-spin.Ticks > clockSpinTicks || work != spin.Work {
 		spin.Readings = 0
@@ -62,17 +71,11 @@ func (c *Call) countReading() uint64 {
 	return spin.Readings
 }
 
-// mayRefreshClock spends a fresh reading if the clock is stale. It spends none where the thread would then wait for
+// mayRefreshClock reports whether the clock is stale, and a fresh reading may be spent. None is where the thread would then wait for
 // long: behind others that want the core, or for a kernel that lets its timers gather.
-func (c *Call) mayRefreshClock(now int64) bool {
-	n := c.Node
-	if n.ClockAge() < staleTicks || proc.Of(n).Queue.Len() > 0 || sched.Of(n).Hints().Paced {
+func mayRefreshClock(n *node.Node) bool {
+	if n.ClockAge() < staleTicks || proc.Of(n).Queue.Len() > 0 {
 		return false
 	}
-	f := freshnessPart.Of(n)
-	if f.spentUntil-now > (freshBurst-1)*freshEvery {
-		return false
-	}
-	f.spentUntil = max(f.spentUntil, now) + freshEvery
-	return true
+	return freshnessPart.Of(n).spentUntil-n.Now() <= (freshBurst-1)*freshEvery && !sched.Of(n).Hints().Paced
 }

@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"encoding/binary"
 	"math"
 
 	"rookery/internal/abi"
@@ -13,13 +14,14 @@ import (
 
 // The numbers of the calls that have a quick path.
 const (
-	numberClose     = 57
-	numberPread     = 67
-	numberMunmap    = 215
-	numberMmap      = 222
-	numberMprotect  = 226
-	numberCapDerive = 4096
-	numberCapRevoke = 4097
+	numberClose        = 57
+	numberPread        = 67
+	numberClockGettime = 113
+	numberMunmap       = 215
+	numberMmap         = 222
+	numberMprotect     = 226
+	numberCapDerive    = 4096
+	numberCapRevoke    = 4097
 )
 
 // Quick makes the call in a thread's registers if it is one of the plainest, and cannot wait. Otherwise it
@@ -31,6 +33,8 @@ func Quick(n *node.Node, t *proc.Thread) (done bool) {
 	switch t.Registers.X[abi.RegA7] {
 	case numberPread:
 		return quickPread(t, args)
+	case numberClockGettime:
+		return quickClockGettime(n, t, args)
 	case numberCapDerive:
 		result, done = quickDerive(t, args)
 	case numberCapRevoke:
@@ -122,5 +126,26 @@ func quickPread(t *proc.Thread, args *[6]uint64) bool {
 	}
 	to.Write(data)
 	t.Return(uint64(len(data)), nil)
+	return true
+}
+
+// quickClockGettime is for the two clocks that a runtime reads all the time. Linux serves those with no call at all.
+func quickClockGettime(n *node.Node, t *proc.Thread, args *[6]uint64) bool {
+	var reading [16]byte
+	id := int32(args[0])
+	to, ready := t.Mem.QuickTarget(args[1], uint64(len(reading)))
+	if !ready || id != abi.CLOCK_REALTIME && id != abi.CLOCK_MONOTONIC || mightAwaitFreshTime(n, t) {
+		return false
+	}
+	countReading(t)
+	now := n.Now()
+	if id == abi.CLOCK_REALTIME {
+		now = n.Date()
+	}
+	ts := abi.NewTimespec(now)
+	binary.LittleEndian.PutUint64(reading[:], uint64(ts.Sec))
+	binary.LittleEndian.PutUint64(reading[8:], uint64(ts.Nsec))
+	to.Write(reading[:])
+	t.Return(0, nil)
 	return true
 }
