@@ -73,10 +73,11 @@ type Score struct {
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int
-	// Quietness is above 0 if its threads have lately made few calls. Scouting says that a new one was kept, at Scouted, to find that out.
+	// Quietness is above 0 if its threads have lately made few calls. Scouting says that a new one, the Scout, was kept at Scouted to find that out.
 	Quietness int
 	Scouting  bool
 	Scouted   int64
+	Scout     PID
 	// Survey is the one in progress, or nil. NextSurvey is when that ends at the latest, or when another is due. Entangled
 	// is how many must still find few clashes before a trial (sched/survey.go).
 	Survey     *Survey

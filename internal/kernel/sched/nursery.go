@@ -35,7 +35,7 @@ func (d *Departure) placeNewborn(s *Scheduler, t *proc.Thread) (held bool) {
 	}
 	score := &p.Score
 	if p.Home == s.node.ID && (score.Quietness <= 0 || score.Grace == 0) && score.Passes == 0 && now >= score.Scouted+scoutGap {
-		score.Quietness, score.Scouting, score.Scouted = 0, true, now
+		score.Quietness, score.Scouting, score.Scouted, score.Scout = 0, true, now, t.TID
 		forgetSurveys(p)
 		return false
 	}

@@ -32,12 +32,13 @@ func (s *Scheduler) isCleared(p *proc.Process) bool {
 	if s.concludeSurvey(p); score.Survey != nil {
 		return false
 	}
-	if now < score.NextSurvey {
+	if now < score.NextSurvey || !p.Together() {
 		return score.Entangled == 0
 	}
 	threads := computing(p, mostSurveyed)
 	if len(threads) < 2 {
-		return score.Entangled == 0
+		// A scout that is alone has nobody to clash with. An older thread must first have company.
+		return score.Entangled == 0 && (len(threads) == 0 || threads[0].TID == score.Scout)
 	}
 	p.BeginSurvey(threads, surveyTicks)
 	score.NextSurvey = now + longestSurvey
