@@ -67,6 +67,10 @@ func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) { runOnThreeKernels(t, "te
 
 func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) { runOnThreeKernels(t, "testdata/sharers.c") }
 
+func TestEntangledThreadsHaveNoTrial(t *testing.T) { runOnThreeKernels(t, "testdata/entangled.c") }
+
+func TestANewBatchOfThreadsHasANewTrial(t *testing.T) { runOnThreeKernels(t, "testdata/batches.c") }
+
 func TestWorkersThatShareLittleSpreadWidely(t *testing.T) { runOnKernels(t, 16, "testdata/workers.c") }
 
 func TestThreadsThatOnlyMakeCallsStayAtHome(t *testing.T) { runOnThreeKernels(t, "testdata/callers.c") }

@@ -73,6 +73,9 @@ type Score struct {
 	// Credit is the time that has been gained and earned, less what has been lost. Trials counts those that failed.
 	Credit int64
 	Trials int
+	// Last is the thread that last left, and Pardons counts the debts that were cancelled because it had ended.
+	Last    PID
+	Pardons int
 	// Quietness is above 0 if its threads have lately made few calls. Scouting says that a new one, the Scout, was kept at Scouted to find that out.
 	Quietness int
 	Scouting  bool

@@ -92,6 +92,9 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 	if t.Plans.Trial == proc.Tried {
 		t.Plans.Trial = proc.NoTrial
 	}
+	if t.Newborn {
+		s.pardon(t.Process)
+	}
 	t.Newborn = false
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
 	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {

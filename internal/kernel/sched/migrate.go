@@ -24,7 +24,7 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	a := &arrival{Reservation: plans.Reservation, Room: plans.Room, Gathering: plans.Gathering}
 	a.Retreats, a.Deserts = plans.Retreating && to == t.Process.Home, len(t.Process.Threads()) == 1
 	if score := &t.Process.Score; plans.Joined && t.Process.Home == s.node.ID && t.MayRunOn(s.node, s.node.ID) {
-		score.Grace = max(score.Grace, min(score.Grace+grace, mostGrace))
+		score.Grace, score.Last = max(score.Grace, min(score.Grace+grace, mostGrace)), t.TID
 	}
 	a.Parcel = t.Pack(to, !plans.Joined)
 	s.send(to, a)

@@ -1,6 +1,8 @@
 package sched
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -11,7 +13,7 @@ import (
 // how long that took. When the time lost exceeds the process's credit they are gathered at the home, until it
 // has earned another and longer trial.
 //
-// Invariant: beyond its first trial, a process loses only what it has gained by spreading, or one part in
+// Invariant: beyond its first trial and a few that are pardoned, a process loses only what it has gained by spreading, or one part in
 // earnings of the time that it computes. Threads that may not run at the home take no part.
 
 func init() { codec.Register(progress{}) }
@@ -36,6 +38,8 @@ const (
 	settledShare, mostSettled = 6, 8 * node.Second
 	// A trial costs about twice what the score shows, since the core's caches are emptied as pages come and go.
 	earnings = 32
+	// A debt is pardoned at most mostPardons times, and only once the process has gone on for leastServed times as long.
+	mostPardons, leastServed = 4, 4
 	// mostSaved bounds the credit from gains, so that a process that has begun to fight does not go on for long. It must outlast
 	// a checkpoint or a translation on a kernel that all the others wait for.
 	mostSaved = 2500 * node.Millisecond
@@ -174,6 +178,23 @@ func (s *Scheduler) settleNow(p *proc.Process) {
 		s.noteFailure(p)
 	}
 	p.Gather(gathered)
+}
+
+// pardon cancels a process's debt as it begins a new batch of threads, if those that ran it up have ended. The new ones may be
+// of another kind, and will never again be so cheap to move.
+func (s *Scheduler) pardon(p *proc.Process) {
+	score := &p.Score
+	inDebt := p.Gathered() || score.Credit < 0
+	if p.Home != s.node.ID || !inDebt || score.Pardons == mostPardons || !p.Together() {
+		return
+	}
+	remains := slices.ContainsFunc(p.Threads(), func(t *proc.Thread) bool { return t.TID == score.Last })
+	if remains || len(computing(p, 2)) > 1 || s.node.Now() < score.Failed-score.Credit*leastServed {
+		return
+	}
+	s.settleNow(p)
+	score.Credit, score.Trials, score.Pardons = max(score.Credit, 0), 0, score.Pardons+1
+	p.Gather(false)
 }
 
 // creditAt is the credit with what has been gained or lost since the score was last settled.

@@ -18,10 +18,12 @@ const (
 	mostSurveyed, surveyTicks = 4, 256 << 10
 	// They are entangled if they clash on so many pages. A lock or two are not enough: those may only be taken to read.
 	leastClashes = 4
-	// It then takes so many surveys in a row without that to clear them, since threads that fight have their quiet moments.
-	surveysToClear = 3
-	// The next survey comes after entangledGap, or after clearGap if this one found few clashes. A clearance holds for as long.
-	entangledGap, clearGap = 400 * node.Millisecond, 50 * node.Millisecond
+	// Threads that fight have their quiet moments. So each such finding must be followed by surveysToClear more without it, up
+	// to mostToClear. A thread that has run for veteranTicks is a suspect from the start: it may be handing its heap to the others.
+	surveysToClear, mostToClear = 3, 16
+	veteranTicks                = 64 * proc.Slice
+	// A finding stands for entangledGap, and a clearance for clearGap. In between, surveys come after suspectGap for each that is still needed.
+	entangledGap, suspectGap, clearGap = 400 * node.Millisecond, 15 * node.Millisecond, node.Second
 	// A survey ends after longestSurvey, whatever its threads have done.
 	longestSurvey = 200 * node.Millisecond
 )
@@ -39,6 +41,9 @@ func (s *Scheduler) isCleared(p *proc.Process) bool {
 	if len(threads) < 2 {
 		// A scout that is alone has nobody to clash with. An older thread must first have company.
 		return score.Entangled == 0 && (len(threads) == 0 || threads[0].TID == score.Scout)
+	}
+	if score.NextSurvey == 0 && slices.ContainsFunc(threads, func(t *proc.Thread) bool { return t.Ticks >= veteranTicks }) {
+		score.Entangled = surveysToClear
 	}
 	p.BeginSurvey(threads, surveyTicks)
 	score.NextSurvey = now + longestSurvey
@@ -62,10 +67,14 @@ func (s *Scheduler) concludeSurvey(p *proc.Process) {
 	if score.Survey == nil || now < score.NextSurvey && slices.ContainsFunc(score.Survey.Threads, goesOn) {
 		return
 	}
-	if score.Survey.Clashes >= leastClashes {
-		score.Entangled, score.NextSurvey = surveysToClear, now+entangledGap
-	} else {
-		score.Entangled, score.NextSurvey = max(score.Entangled-1, 0), now+clearGap
+	switch {
+	case score.Survey.Clashes >= leastClashes:
+		score.Entangled, score.NextSurvey = min(score.Entangled+surveysToClear, mostToClear), now+entangledGap
+	case score.Entangled > 1:
+		score.Entangled--
+		score.NextSurvey = now + int64(score.Entangled)*suspectGap
+	default:
+		score.Entangled, score.NextSurvey = 0, now+clearGap
 	}
 	score.Survey = nil
 	s.nursery.waiting.WakeAll()
