@@ -86,6 +86,10 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		m.holds.want(m.node, key)
 	}
 	x.awaited, x.awaitedFrom, x.Waits.ToWrite = key, m.node.Now(), write
+	if p.lost && m.asks.share(x.task, key, modeFor(write)) != nil {
+		x.inOrder = true
+		return p, node.ErrWait
+	}
 	var near span
 	if !p.lost && !key.Object.isFile() {
 		near = neighbourhood(key.Index, x.Waits.Cold)
@@ -103,6 +107,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 	switch {
 	case key == x.awaited:
 		o.memory.holds.pin(n, key, write || p.guessed)
+		o.memory.asks.end(x.task)
 		x.pins, x.awaited, x.PinnedFor = append(x.pins, key), pageKey{}, 0
 		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
 			w.Since = cmp.Or(w.Since, x.awaitedFrom)

@@ -37,6 +37,7 @@ type Memory struct {
 	allowance allowance
 	holds     holds
 	streams   streams
+	asks      pendingAsks
 	// merged has the frames that processes may share when they come here, by a hash (merge.go).
 	merged map[uint64]*frame
 	// halfCome has the consignments of which either the thread or the pages have come.
