@@ -86,7 +86,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		m.holds.want(m.node, key)
 	}
 	x.awaited, x.awaitedFrom, x.Waits.ToWrite = key, m.node.Now(), write
-	if p.lost && (!x.Pinning() && m.backOffs.of(key).wait(x.task, write) != nil || m.asks.share(x.task, key, modeFor(write)) != nil) {
+	if p.lost && m.asks.share(x.task, key, modeFor(write)) != nil {
 		x.inOrder = true
 		return p, node.ErrWait
 	}
@@ -110,8 +110,6 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		o.memory.asks.end(x.task)
 		x.pins, x.awaited, x.PinnedFor = append(x.pins, key), pageKey{}, 0
 		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
-			b := o.memory.backOffs.of(key)
-			b.cameAt, b.wrote = n.Ticks, x.Waits.ToWrite
 			w.Since = cmp.Or(w.Since, x.awaitedFrom)
 			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
 			if o.memory.holds.wasBusy(key) {

@@ -37,7 +37,6 @@ type Memory struct {
 	allowance allowance
 	holds     holds
 	streams   streams
-	backOffs  backOffs
 	asks      pendingAsks
 	// merged has the frames that processes may share when they come here, by a hash (merge.go).
 	merged map[uint64]*frame
