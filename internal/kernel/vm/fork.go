@@ -16,6 +16,7 @@ type Fork struct {
 	freezing, listing, thawing node.Round
 	child                      *Space
 	arena, page                int // how far the pages have been collected
+	asked                      int // and how far those of that arena have been asked for
 }
 
 // Step returns the copy, or ErrWait.
@@ -92,13 +93,14 @@ func (f *Fork) listed(i int) *arenaListing {
 // copyPages gets a read copy of each page in the usual way, and shares its frame with the child.
 func (f *Fork) copyPages(t *node.Task, s *Space) error {
 	m := s.memory
-	for ; f.arena < f.listing.Len(); f.arena, f.page = f.arena+1, 0 {
+	for ; f.arena < f.listing.Len(); f.arena, f.page, f.asked = f.arena+1, 0, 0 {
 		listing := f.listed(f.arena)
 		o := m.object(listing.Arena)
 		for ; f.page < len(listing.Pages); f.page++ {
 			index := listing.Pages[f.page]
 			if !m.has(pageKey{o.id, index}, shared) {
-				return m.fetchListed(t, o.id, listing.Pages[f.page:])
+				f.askAhead(m, listing)
+				return t.Fetch(o.id.home, acquire{Page: pageKey{o.id, index}})
 			}
 			if frame := o.pages.get(index).frame; frame != nil {
 				o.flush(span{index, index + 1})
@@ -109,16 +111,15 @@ func (f *Fork) copyPages(t *node.Task, s *Space) error {
 	return nil
 }
 
-// fetchListed waits for the first of some pages, and asks for the next ones with it.
-func (m *Memory) fetchListed(t *node.Task, id ObjectID, pages []uint64) error {
-	var ahead batch
-	for _, index := range pages[1:min(len(pages), mostRun)] {
-		if key := (pageKey{id, index}); !m.has(key, shared) {
-			ahead.add(id.home, acquire{Page: key, Guess: true})
-		}
+// mostAheadOfFork is how many pages a fork has on their way. It is several runs, so that their owners pack one while another is unpacked.
+const mostAheadOfFork = 8 * mostRun
+
+// askAhead asks for the pages after the one that is waited for, once each.
+func (f *Fork) askAhead(m *Memory, listing *arenaListing) {
+	id, pages := listing.Arena, listing.Pages
+	for f.asked = max(f.asked, f.page+1); f.asked < min(len(pages), f.page+mostAheadOfFork); f.asked += mostRun {
+		m.guess(id, pages[f.asked:min(f.asked+mostRun, len(pages))], false)
 	}
-	ahead.start(m.node)
-	return t.Fetch(id.home, acquire{Page: pageKey{id, pages[0]}})
 }
 
 // freezeAll, at the root, returns nil once no thread of the space runs anywhere. Every step must come back to
@@ -146,7 +147,10 @@ type freeze struct {
 }
 
 func (r freeze) Serve(t *node.Task) (any, error) {
-	Attach(t.Node, r.Space).setFrozen(r.Frozen)
+	s := Attach(t.Node, r.Space)
+	if s.setFrozen(r.Frozen); r.Frozen {
+		s.flush(0, Top) // at once is far cheaper than page by page, as they are asked for
+	}
 	return nil, nil
 }
 

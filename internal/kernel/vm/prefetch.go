@@ -86,7 +86,7 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	if err := t.Fetch(key.Object.home, demand); err != node.ErrWait {
 		return err
 	}
-	need, least := modeFor(write), uint64(0)
+	least := uint64(0)
 	if key.Object.isFile() && !write {
 		least = fileReadAhead
 	}
@@ -99,14 +99,25 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	} else if run = m.streams.advance(key, least); run > 0 {
 		near = span{key.Index, key.Index + 1 + run}
 	}
-	var ahead batch
-	together := acquireRun{Object: key.Object, Write: write}
+	var wanted []uint64
 	for index := max(near.First, bounds.First); index < min(near.End, bounds.End); index++ {
-		next := pageKey{key.Object, index}
-		switch {
-		case next == key || m.has(next, need) || run == 0 && o != nil && o.pages.get(index).lost:
-		case key.Object.home == m.node.ID || write && m.has(next, shared):
-			ahead.add(key.Object.home, m.request(next, write, true))
+		if index != key.Index && (run > 0 || o == nil || !o.pages.get(index).lost) {
+			wanted = append(wanted, index)
+		}
+	}
+	m.guess(key.Object, wanted, write)
+	return node.ErrWait
+}
+
+// guess asks for those of some pages that are not here, in as few messages as it can. Nothing waits for them.
+func (m *Memory) guess(id ObjectID, pages []uint64, write bool) {
+	var ahead batch
+	together := acquireRun{Object: id, Write: write}
+	for _, index := range pages {
+		switch next := (pageKey{id, index}); {
+		case m.has(next, modeFor(write)):
+		case id.home == m.node.ID || write && m.has(next, shared):
+			ahead.add(id.home, m.request(next, write, true))
 		default:
 			together.Pages = append(together.Pages, index)
 		}
@@ -115,7 +126,6 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 		m.node.Spawn(&runFetch{run: together})
 	}
 	ahead.start(m.node)
-	return node.ErrWait
 }
 
 // A batch asks for many grants at once. They leave together, and so cost each home one commit.
