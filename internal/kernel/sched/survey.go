@@ -18,9 +18,9 @@ const (
 	mostSurveyed, surveyTicks = 4, 256 << 10
 	// They are entangled if they clash on so many pages. A lock or two are not enough: those may only be taken to read.
 	leastClashes = 4
-	// Threads that fight have their quiet moments. So each such finding must be followed by surveysToClear more without it, up
-	// to mostToClear. A thread that has run for veteranTicks is a suspect from the start: it may be handing its heap to the others.
-	surveysToClear, mostToClear = 3, 16
+	// Threads that fight have their quiet moments. So for each of those clashes a later survey must find few, up to mostToClear.
+	// One that has run for veteranTicks may be handing its heap to the others, and then veteranToClear are needed from the start.
+	mostToClear, veteranToClear = 24, 3
 	veteranTicks                = 64 * proc.Slice
 	// A finding stands for entangledGap, and a clearance for clearGap. In between, surveys come after suspectGap for each that is still needed.
 	entangledGap, suspectGap, clearGap = 400 * node.Millisecond, 15 * node.Millisecond, node.Second
@@ -43,7 +43,7 @@ func (s *Scheduler) isCleared(p *proc.Process) bool {
 		return score.Entangled == 0 && (len(threads) == 0 || threads[0].TID == score.Scout)
 	}
 	if score.NextSurvey == 0 && slices.ContainsFunc(threads, func(t *proc.Thread) bool { return t.Ticks >= veteranTicks }) {
-		score.Entangled = surveysToClear
+		score.Entangled = veteranToClear
 	}
 	p.BeginSurvey(threads, surveyTicks)
 	score.NextSurvey = now + longestSurvey
@@ -69,7 +69,7 @@ func (s *Scheduler) concludeSurvey(p *proc.Process) {
 	}
 	switch {
 	case score.Survey.Clashes >= leastClashes:
-		score.Entangled, score.NextSurvey = min(score.Entangled+surveysToClear, mostToClear), now+entangledGap
+		score.Entangled, score.NextSurvey = min(score.Entangled+score.Survey.Clashes, mostToClear), now+entangledGap
 	case score.Entangled > 1:
 		score.Entangled--
 		score.NextSurvey = now + int64(score.Entangled)*suspectGap
