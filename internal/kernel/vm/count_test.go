@@ -206,3 +206,42 @@ func TestAFileReadInNoOrderComesInBlocks(t *testing.T) {
 		t.Errorf("reading %d pages took %d messages", pages, messages)
 	}
 }
+
+// A fork keeps many pages on their way, so that it waits for few round trips.
+func TestAForkAsksWellAhead(t *testing.T) {
+	const owner, pages = 1, 3000
+	r := newRig(t, 2)
+	m := private(address(0, 0), pages)
+	r.finish(r.change(0, Fill, m))
+	for addr := m.Start; addr < m.End; addr += PageSize {
+		r.finish(r.store(owner, addr, 1))
+	}
+	var fork Fork
+	got := r.finish(r.Start(0, func(t *node.Task, _ *node.Ask) (any, error) { return fork.Step(t, r.threads[0].Space) }))
+	if most := 32; got.Messages > 2*pages+most || got.Hops > most {
+		t.Errorf("it took %+v", got)
+	}
+}
+
+func TestThreadsOfAKernelShareARequest(t *testing.T) {
+	const home, reader, threads = 0, 1, 4
+	r := newRig(t, 2)
+	addr := address(home, 0)
+	r.finish(r.change(home, Fill, private(addr, 1)))
+	r.finish(r.store(home, addr, 1))
+	r.finish(r.load(reader, addr))
+	r.finish(r.store(home, addr, 2))
+	Of(r.Nodes[home]).Idle() // or it would hold the page
+	before := r.Nodes[reader].Counters.Messages
+	var loads []*nodetest.Call
+	for range threads {
+		r.threads[reader] = NewAccessor(r.threads[reader].Space, nil)
+		loads = append(loads, r.load(reader, addr))
+	}
+	for _, load := range loads {
+		r.finish(load)
+	}
+	if sent := r.Nodes[reader].Counters.Messages - before; sent != 1 {
+		t.Errorf("%d threads sent %d messages", threads, sent)
+	}
+}
