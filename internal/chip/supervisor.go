@@ -168,7 +168,9 @@ func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool)
 			due = append(due, id)
 		}
 	}
-	s.startAll(due, abort)
+	// Keepers come first, or every other instance would keep trying to connect to them.
+	first, _ := slices.BinarySearch(due, s.chip.Instances().Kernels)
+	s.startAll(slices.Concat(due[first:], due[:first]), abort)
 	return wait, false
 }
 
@@ -195,7 +197,7 @@ func (s *supervisor) start(id int) {
 	l := launch{
 		args:   []string{instanceCommand, s.chip.State, strconv.Itoa(id)},
 		output: s.chip.process(id).log(),
-		env:    []string{"GOMAXPROCS=4"}, // or the runtime sets up for every core of the host
+		env:    []string{"GOMAXPROCS=1"}, // until it chooses, or the runtime sets up for every core of the host
 	}
 	if w.first {
 		l.args = append(l.args, firstFlag)

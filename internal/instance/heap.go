@@ -4,7 +4,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,17 +14,40 @@ import (
 // A collection stops the loop twice, and each time waits for threads that on a full host have no core. That
 // sets the tail of every wait. So an instance trades memory for fewer collections, as far as its host has it.
 
+// shapeHeap is for a process that has just started. It returns the ballast, which is to be kept alive.
+func shapeHeap(chip Chip) []byte {
+	// One collection is enough, and on one thread: several spin for each other, which is dear while a whole chip is starting.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	kept := ballast(chip)
+	growInHugePages(chip)
+	return kept
+}
+
+// neighbours is about how many instances share a host.
+func neighbours(chip Chip) int { return chip.Kernels/max(1, len(chip.Hosts)) + 1 }
+
 // ballast makes the collector wait for more garbage while the heap is small, as most instances' are.
 // It is never touched, but the garbage is, so there is less of it on a chip with many instances.
-func ballast(chip Chip) []byte { return make([]byte, min(10<<20, (2500<<20)/chip.Kernels)) }
+func ballast(chip Chip) []byte { return untouched(min(10<<20, (2500<<20)/chip.Kernels)) }
+
+// untouched takes room in the heap and leaves it as it is. make would clear all of it, and so have the host back all of it,
+// whenever its first page happened to have been used before. A Builder is the one way to allocate that never clears.
+func untouched(size int) []byte {
+	var b strings.Builder
+	b.Grow(size)
+	b.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(b.String()), size)
+}
 
 // growInHugePages has the heap's next hugeGrowth bytes backed by huge pages, where Linux gives those on request. An instance
 // that wakes misses the TLB on most pages that it touches. What an idle one needs lies before them, and stays small.
 //
 // Go has no way to ask for that. But it never unmaps a range that it has had, so the advice outlasts the slice.
-func growInHugePages() {
-	const hugeGrowth, smallGrowth = 128 << 20, 4 << 20
-	room := make([]byte, smallGrowth+hugeGrowth)
+func growInHugePages(chip Chip) {
+	const smallGrowth = 4 << 20
+	hugeGrowth := min(128<<20, (32<<30)/neighbours(chip)) // even unused, each 64 MiB costs the runtime some memory
+	room := untouched(smallGrowth + hugeGrowth)
 	_ = unix.Madvise(room[smallGrowth:], unix.MADV_HUGEPAGE) // only advice
 	runtime.GC()
 }
@@ -49,8 +74,7 @@ func paceCollections(chip Chip) {
 	if percent := readMetric("/gc/gogc:percent"); percent != usualGarbage || unix.Sysinfo(&host) != nil {
 		return // the user has chosen
 	}
-	neighbours := chip.Kernels/max(1, len(chip.Hosts)) + 1
-	allowance := min(256<<20, uint64(host.Totalram)*uint64(host.Unit)/8/uint64(neighbours))
+	allowance := min(256<<20, uint64(host.Totalram)*uint64(host.Unit)/8/uint64(neighbours(chip)))
 	(&collections{allowance: allowance, percent: usualGarbage}).watch()
 }
 

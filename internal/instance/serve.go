@@ -36,11 +36,10 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	if err != nil {
 		return err
 	}
+	stopSamplingHeap()
+	defer runtime.KeepAlive(shapeHeap(cfg.Chip))
 	parallel.SetThreads(leastThreads)
 	forLoops.setAll()
-	stopSamplingHeap()
-	defer runtime.KeepAlive(ballast(cfg.Chip))
-	growInHugePages()
 	paceCollections(cfg.Chip)
 	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
 	if err != nil {
