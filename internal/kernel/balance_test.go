@@ -19,6 +19,7 @@ import (
 // TestBusyProcessesSpreadAndStay forks 256 busy processes on one of 64 kernels. The clock is the
 // simulator's, so the two seconds do not depend on the host.
 func TestBusyProcessesSpreadAndStay(t *testing.T) {
+	t.Parallel()
 	const kernels, processes = 64, 256
 	guest, engine := compile(t, "testdata/busy.c"), jit.New("")
 	if engine == nil || testing.Short() {
@@ -77,6 +78,7 @@ func TestThreadsThatOnlyMakeCallsStayAtHome(t *testing.T) { runOnThreeKernels(t,
 
 // The guest would end if its twelve workers came to use eight kernels.
 func TestThreadsKeepToAsManyKernelsAsTheHostHasCores(t *testing.T) {
+	t.Parallel()
 	const kernels, cores = 16, 3
 	guest, engine := compile(t, "testdata/workers.c"), jit.New("")
 	config := guest.config(kernels, 0)
@@ -104,6 +106,7 @@ func TestThreadsKeepToAsManyKernelsAsTheHostHasCores(t *testing.T) {
 
 // Of the guest's 3,600 sections, 18 write. With no elision there are about 800 transfers.
 func TestALockThatIsTakenToReadStaysShared(t *testing.T) {
+	t.Parallel()
 	const kernels, mostTransfers = 3, 400
 	guest := compile(t, "testdata/readers.c")
 	var runs, transfers uint64
@@ -147,21 +150,25 @@ func runOnKernels(t *testing.T, kernels int, source string) {
 
 // Forced moves must not gather the processes on the fast cores, which would leave the others nothing to move.
 func TestForcedMovesKeepTheirRate(t *testing.T) {
+	t.Parallel()
 	checkOneMessageAMove(t, "testdata/dozers.c")
 }
 
 // A reference to a shared mapping goes with its process, and its home need not hear of that.
 func TestForcedMovesTakeTheirReferencesAlong(t *testing.T) {
+	t.Parallel()
 	checkOneMessageAMove(t, "testdata/mapping_dozers.c")
 }
 
 // A child that is moved just before it ends costs several messages more.
 func TestForcedMovesSpareShortLivedChildren(t *testing.T) {
+	t.Parallel()
 	checkOneMessageAMove(t, "testdata/forking_dozers.c")
 }
 
 // A build that shared a chip with forced moves spent most of its time on moving young compilers.
 func TestForcedMovesSpareHeavyProcesses(t *testing.T) {
+	t.Parallel()
 	const lightPages = 32
 	if c := forceMoves(t, "testdata/heavy_dozers.c"); c.Migrations < 3*forcedRate || c.PageTransfers > c.Migrations*lightPages {
 		t.Errorf("three seconds had %d moves of %d pages; want %d moves, of small processes", c.Migrations, c.PageTransfers, 3*forcedRate)
@@ -170,6 +177,7 @@ func TestForcedMovesSpareHeavyProcesses(t *testing.T) {
 
 // Forced moves go as deltas, into frames that siblings share. Both ends must keep what that takes through any fault.
 func TestForcedMovesSurviveFaults(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/siblings.c")
 	eachSeed(t, 1, func(seed uint64) error {
 		chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 300), Lossy: seed%2 == 0})

@@ -18,6 +18,7 @@ import (
 // TestBorrowing runs greedy guests on a pool of 4 times 4 MiB, in every other round with instances failing. The simulator
 // replays each kernel, so every refusal and kill must come again.
 func TestBorrowing(t *testing.T) {
+	t.Parallel()
 	onSmallPool(t, []greed{
 		{args: "use 10"}, {args: "files 7"}, {args: "too_many_files 6"}, {args: "spread 5"},
 		{"spread 2", message.Start{Memory: 6 << 20}}, {"share 3", message.Start{Memory: 6 << 20}}, {"tasks 6", message.Start{PIDs: 6}},
@@ -26,11 +27,15 @@ func TestBorrowing(t *testing.T) {
 
 // On a full chip the right one is refused or killed, and only while it is full.
 func TestBlame(t *testing.T) {
+	t.Parallel()
 	onSmallPool(t, []greed{{args: "freed 0"}, {args: "inodes 1"}, {args: "pipes 6"}})
 }
 
 // Copies of a file's pages are no reason to refuse or kill.
-func TestCopiesMakeWay(t *testing.T) { onSmallPool(t, []greed{{args: "copies 5"}}) }
+func TestCopiesMakeWay(t *testing.T) {
+	t.Parallel()
+	onSmallPool(t, []greed{{args: "copies 5"}})
+}
 
 type greed struct {
 	args  string

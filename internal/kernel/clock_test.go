@@ -14,6 +14,7 @@ import (
 
 // The simulator checks each window's clock, and the guest its sleeps and the order of its files' times.
 func TestWrongClocksLeaveNoMark(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/timekeepers.c")
 	eachSeed(t, 2, func(seed uint64) error {
 		kernels := 3 + int(seed%3)
@@ -41,6 +42,7 @@ func TestWrongClocksLeaveNoMark(t *testing.T) {
 }
 
 func TestASleepEndsOnTimeWhenTheClockIsSetBack(t *testing.T) {
+	t.Parallel()
 	const length = 100 * time.Second
 	guest := compile(t, "testdata/timekeepers.c", fmt.Sprintf("-DNAP=%dL", length))
 	for _, back := range []time.Duration{time.Minute, time.Hour} {
@@ -60,6 +62,7 @@ func TestASleepEndsOnTimeWhenTheClockIsSetBack(t *testing.T) {
 
 // Only a wait for a date ends early, and that at once.
 func TestSettingTheDateForwardMovesOnlyTimersThatAreByTheDate(t *testing.T) {
+	t.Parallel()
 	const length, setAfter, slack = 100 * time.Second, 30 * time.Second, 2 * time.Second
 	guest := compile(t, "testdata/sleepers.c")
 	for _, way := range strings.Fields("smr sma sdr sda pmr fmr fma fda dmr dma ddr dda tmr tma tdr tda cma cda") {
@@ -81,6 +84,7 @@ func TestSettingTheDateForwardMovesOnlyTimersThatAreByTheDate(t *testing.T) {
 }
 
 func TestAJobBeginsAfterItsFilesThoughTheDateWasSetBack(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/timekeepers.c")
 	chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0)})
 	defer chip.Close()
@@ -97,6 +101,7 @@ func TestAJobBeginsAfterItsFilesThoughTheDateWasSetBack(t *testing.T) {
 }
 
 func TestNoTimerIsLateWhenTheDateIsSetBack(t *testing.T) {
+	t.Parallel()
 	const length, setAfter, slack = 100 * time.Second, 30 * time.Second, 200 * time.Millisecond
 	guest := compile(t, "testdata/sleepers.c")
 	for _, way := range strings.Fields("smr sma sdr sda pmr fmr fda dmr dda tmr tda") {
@@ -126,6 +131,7 @@ func TestNoTimerIsLateWhenTheDateIsSetBack(t *testing.T) {
 }
 
 func TestTheClockIsFreshWhenItIsRead(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/stopwatch.c")
 	for _, way := range []string{"spin", "work"} {
 		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0)})

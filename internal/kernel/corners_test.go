@@ -11,6 +11,7 @@ import (
 )
 
 func TestCorners(t *testing.T) {
+	t.Parallel()
 	for _, subject := range []string{"corners", "watch", "queue", "rare", "privilege", "users", "machine"} {
 		eachCase(t, subject, 2, communicate)
 	}
@@ -18,6 +19,7 @@ func TestCorners(t *testing.T) {
 
 // A watch changes the way of every call on a file, and must change no result.
 func TestFilesWhileWatched(t *testing.T) {
+	t.Parallel()
 	for _, subject := range []string{"files", "names"} {
 		t.Run(subject, func(t *testing.T) {
 			eachSeed(t, 1, casesOf(t, subject, communicate, "testdata/watching.c", "-Wl,--wrap=chdir"))
@@ -26,10 +28,12 @@ func TestFilesWhileWatched(t *testing.T) {
 }
 
 func TestAnExecThatIsLoadingIsARunner(t *testing.T) {
+	t.Parallel()
 	runFromFolder(t, compile(t, "testdata/runners.c"), 1, "loading")
 }
 
 func TestLeasesAndWatchesOfFilesThatNobodyCounts(t *testing.T) {
+	t.Parallel()
 	runFromFolder(t, compile(t, "testdata/leases.c"), 4)
 }
 
@@ -48,6 +52,7 @@ func runFromFolder(t *testing.T, guest *program, seeds int, args ...string) {
 
 // The search for runners is held up on its way to kernel 3, for a while that takes in the guest's open.
 func TestAChildThatIsForkedBehindTheSearchIsARunner(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/runners.c")
 	s := stageJob(t, guest, 1<<30, message.Start{Args: []string{"/guest", "forking"}, Folder: guest.image})
 	expectSuccessWithKernel3HeldUp(t, s)
@@ -82,11 +87,13 @@ func expectSuccessWithLinkHeldUp(t *testing.T, s *stage, held nodetest.Link, pas
 
 // The search for mappings is held up likewise, for a while that takes in the guest's seal.
 func TestAChildThatIsForkedBehindTheSearchKeepsTheSealOff(t *testing.T) {
+	t.Parallel()
 	s := stageJob(t, compile(t, "testdata/sealer.c"), 1<<30, message.Start{Args: []string{"/guest"}})
 	expectSuccessWithKernel3HeldUp(t, s)
 }
 
 func TestAMappingThatIsOnItsWayKeepsTheSealOff(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/midway.c")
 	for _, call := range []string{"mmap", "mremap"} {
 		for passing := range 3 {
@@ -99,6 +106,7 @@ func TestAMappingThatIsOnItsWayKeepsTheSealOff(t *testing.T) {
 }
 
 func TestLoadIsAnAverage(t *testing.T) {
+	t.Parallel()
 	chip := sim.New(sim.Options{Kernels: 2, Factory: compile(t, "testdata/load.c").factory(2, 0)})
 	defer chip.Close()
 	finish, err := startExpecting(chip, "")

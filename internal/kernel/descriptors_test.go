@@ -14,6 +14,7 @@ import (
 // TestDescriptorsInSimulation runs the guest tests of descriptors where messages are delayed by a seed,
 // and where each kernel is also replayed, saved and loaded. No reference may be left at the end.
 func TestDescriptorsInSimulation(t *testing.T) {
+	t.Parallel()
 	tooLong := map[string]bool{"large_transfers": true, "a_chain_of_100000": true, "huge_tables_harm_nobody_else": true}
 	for _, subject := range []string{"descriptor", "poll", "capability"} {
 		source := "../../guest/tests/" + subject + ".c"

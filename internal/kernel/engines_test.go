@@ -17,6 +17,7 @@ import (
 // the first run, the shadow that replays it, and each heir after a fault. The simulator compares them at
 // every window.
 func TestLogReplaysWithEitherEngine(t *testing.T) {
+	t.Parallel()
 	guest, translator := compile(t, "testdata/churn.c"), jit.New("")
 	if translator == nil {
 		t.Skip("this host has no translator")

@@ -15,6 +15,7 @@ import (
 // TestFiles runs the guest tests of the file tree with messages delayed at random, and in every other
 // run with instances failing. Each case removes what it made, and then nothing may be left of it.
 func TestFiles(t *testing.T) {
+	t.Parallel()
 	for _, subject := range []string{"files", "names", "locks", "long"} {
 		eachCase(t, subject, 2, useFiles)
 	}
@@ -61,6 +62,7 @@ func (s *sizes) Put(_ uint64, data []byte) {
 }
 
 func TestFilesAtRestAreNotSavedAgain(t *testing.T) {
+	t.Parallel()
 	chip := sim.New(sim.Options{Kernels: 1, Unsynced: true, Factory: compile(t, "testdata/hoard.c").factory(1, 0)})
 	defer chip.Close()
 	_, err := start(chip)
@@ -76,6 +78,7 @@ func TestFilesAtRestAreNotSavedAgain(t *testing.T) {
 }
 
 func TestAnOpenFileMovesWithItsProcess(t *testing.T) {
+	t.Parallel()
 	chip := sim.New(sim.Options{Kernels: 2, Factory: compile(t, "testdata/linker.c").factory(2, 0)})
 	defer chip.Close()
 	finish, err := startExpecting(chip, "")

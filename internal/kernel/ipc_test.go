@@ -27,6 +27,7 @@ var caseName = regexp.MustCompile(`(?m)^(?:CHIP_|ROOT_)?CASE\((\w+)\)`)
 // at random, threads on the move, and in every third run instances failing. So each kind of blocked call is saved,
 // loaded and replayed, and nothing may be left when its files are closed.
 func TestCommunication(t *testing.T) {
+	t.Parallel()
 	for subject := range strings.SplitSeq(*subjects, ",") {
 		eachCase(t, subject, 8, communicate)
 	}

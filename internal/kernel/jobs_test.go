@@ -72,6 +72,7 @@ func (h *haul) follow(client *sim.Client, messages int) error {
 
 // Clients die at random places, also after the job's last word, while instances fail. Each is given the same from the start.
 func TestAJobOutlivesClientsAndInstances(t *testing.T) {
+	t.Parallel()
 	const kernels, lines = 3, 600
 	guest := compile(t, "testdata/talker.c")
 	var want strings.Builder
@@ -123,6 +124,7 @@ func TestAJobOutlivesClientsAndInstances(t *testing.T) {
 
 // No finished job is dropped to make room. The new one is refused.
 func TestFinishedJobsAreBounded(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/talker.c")
 	chip := sim.New(sim.Options{Kernels: 1, Seed: 1, Factory: guest.factory(1, 0)})
 	defer chip.Close()

@@ -12,6 +12,7 @@ import (
 // TestMemoryOnWideChips runs the guest cases whose protocols need more kernels than TestInvariants has, with
 // an audit every so often, and in every other run with instances failing.
 func TestMemoryOnWideChips(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		subject, name string
 		kernels       int

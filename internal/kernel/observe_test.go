@@ -66,6 +66,7 @@ func hasProcesses(chip *sim.Chip, kernels int) bool {
 
 // The simulator's replays, in other slices, show that neither samples nor rounds depend on where the core happens to stop.
 func TestAnObservedJobEndsUnderFaults(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/racers.c")
 	eachSeed(t, 1, func(seed uint64) error {
 		kernels := 3 + int(seed%2)
@@ -89,6 +90,7 @@ func TestAnObservedJobEndsUnderFaults(t *testing.T) {
 }
 
 func TestAJobWaitsForItsObserverUntilThatHasGone(t *testing.T) {
+	t.Parallel()
 	const kernels, mostEvents = 3, 2 * 6000 // of 40,000
 	guest := compile(t, "testdata/racers.c")
 	chip := sim.New(sim.Options{Kernels: kernels, Factory: guest.factory(kernels, 0)})

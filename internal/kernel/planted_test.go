@@ -100,6 +100,7 @@ var plantedBugs = []struct {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it compiles the kernel once for each bug")
 	}

@@ -9,6 +9,7 @@ import (
 
 // TestQuickPathsAreInvisible rests on the simulator's replays, of which every other takes no quick path.
 func TestQuickPathsAreInvisible(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/plain.c")
 	eachSeed(t, 4, func(seed uint64) error {
 		kernels := 1 + int(seed%3)

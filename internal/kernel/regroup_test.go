@@ -18,6 +18,7 @@ import (
 // The pools are made anew again and again while a guest borrows, in every other round with instances failing. No pool is too small
 // for it, so it must live. In the end no debt is left, and each pool has exactly its shares.
 func TestRegrouping(t *testing.T) {
+	t.Parallel()
 	const kernels, share = 4, 2 << 20
 	guest := compile(t, "testdata/greed.c")
 	config := guest.config(kernels, 0)

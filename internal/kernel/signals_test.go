@@ -5,6 +5,7 @@ import "testing"
 // TestSignalsThatRace runs the guest cases in which one kernel's news can overtake another's. On a real chip
 // it seldom does.
 func TestSignalsThatRace(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "../../guest/tests/signal.c")
 	for _, name := range []string{
 		"first_thread_is_preferred_to_one_at_the_home",
@@ -23,12 +24,14 @@ func TestSignalsThatRace(t *testing.T) {
 
 // TestSleeperIsInItsQueue has the question about a thread's state race that thread's request to sleep.
 func TestSleeperIsInItsQueue(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "../../guest/tests/proc.c")
 	eachSeed(t, 4, func(seed uint64) error { return communicate(guest, "sleeper_is_in_its_queue", seed, int(seed)) })
 }
 
 // TestOrphanedGroups has the members of a group, and their parents, on different kernels.
 func TestOrphanedGroups(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "../../guest/tests/process.c")
 	names := []string{
 		"orphaned_group_is_not_stopped_from_the_keyboard",

@@ -130,6 +130,15 @@ func threadsOf(nodes []*node.Node) (text string) {
 	return text
 }
 
+// cores has a place for each seed that is running. All tests share it, so one fills the cores that another's last seeds leave idle.
+var cores = make(chan struct{}, runtime.NumCPU())
+
+func onACore(scenario func(seed uint64) error, seed uint64) error {
+	cores <- struct{}{}
+	defer func() { <-cores }()
+	return scenario(seed)
+}
+
 // eachSeed runs a scenario on many seeds, side by side, and names those that fail.
 func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 	if testing.Short() {
@@ -142,7 +151,7 @@ func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 	for range runtime.NumCPU() {
 		workers.Go(func() {
 			for seed := next.Add(1); seed <= last && !t.Failed(); seed = next.Add(1) {
-				if err := scenario(seed); err != nil {
+				if err := onACore(scenario, seed); err != nil {
 					t.Errorf("repeat with -run %s -seed %d: %v", t.Name(), seed, err)
 				}
 			}
@@ -178,6 +187,7 @@ func casesOf(t *testing.T, subject string, run trial, flags ...string) func(seed
 // TestInvariants checks the whole chip after every event, and that nothing is left at the end. The
 // simulator also replays each kernel's log with other slices, and saves and loads it at random.
 func TestInvariants(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/churn.c")
 	eachSeed(t, 32, func(seed uint64) error {
 		kernels := 2 + int(seed%4)
@@ -216,6 +226,7 @@ func TestInvariants(t *testing.T) {
 
 // TestGuestSurvivesFaults runs the same guest while instances crash, pause, lose their disks and are cut off.
 func TestGuestSurvivesFaults(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/churn.c")
 	eachSeed(t, 4, func(seed uint64) error {
 		kernels := 3 + int(seed%3)
@@ -231,6 +242,7 @@ func TestGuestSurvivesFaults(t *testing.T) {
 }
 
 func TestEveryTypeCanBeSaved(t *testing.T) {
+	t.Parallel()
 	if err := codec.Check(); err != nil {
 		t.Fatal(err)
 	}
@@ -238,6 +250,7 @@ func TestEveryTypeCanBeSaved(t *testing.T) {
 
 // A parent that ends lists its children in its group, and some of them have just ended too.
 func TestNoGroupOutlivesItsMembers(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/orphans.c")
 	eachSeed(t, 4, func(seed uint64) error {
 		chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 0)})

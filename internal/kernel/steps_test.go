@@ -93,6 +93,7 @@ type take struct {
 // and piece of work, and so every commit. Then, for each step of each role, it plays it again from the
 // same seed, and kills that instance exactly there. The guest checks the promises.
 func TestKillAtEveryStep(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/steps.c")
 	for _, s := range scenes {
 		t.Run(s.name, func(t *testing.T) {

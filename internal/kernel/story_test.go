@@ -27,6 +27,7 @@ import (
 //	k2 is full              wait 9 (seconds)   where is A
 //	k2 fills 3 (MiB of its 8)                  A fills 3           (of private memory)
 func TestStories(t *testing.T) {
+	t.Parallel()
 	puppet := compile(t, "testdata/puppet.S", "-nostdlib")
 	nodetest.TellStories(t, func(t *testing.T) nodetest.Stage {
 		s := newStage(t, puppet)

@@ -10,6 +10,7 @@ import (
 
 // A kernel that waits for its turn stops short of its target, and is cut there. Its shadow, which never does, must agree.
 func TestWaitingForTurnsChangesNothing(t *testing.T) {
+	t.Parallel()
 	guest := compile(t, "testdata/turns.c")
 	eachSeed(t, 2, func(seed uint64) error {
 		const kernels = 8

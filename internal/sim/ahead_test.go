@@ -21,6 +21,7 @@ func farApart(t *testing.T, opts sim.Options) (*script, *sim.Client) {
 const crossing = time.Millisecond
 
 func TestAHopIsTwoCrossings(t *testing.T) {
+	t.Parallel()
 	const hops = 200
 	crossings := func(ahead bool) float64 {
 		s, client := farApart(t, sim.Options{Ahead: ahead})
@@ -36,6 +37,7 @@ func TestAHopIsTwoCrossings(t *testing.T) {
 // Whoever has just acted is lost, after each event of a job that visits three kernels: a leader that has run ahead, a keeper
 // that has escorted its message, or the receiver. The cut comes first, so that what it has just sent may be lost too.
 func TestALossAtEachStepOfRunningAhead(t *testing.T) {
+	t.Parallel()
 	for events, answered := 0, false; !answered; events++ {
 		for _, lose := range []func(*script, int){(*script).kill, (*script).cutThenWipe} {
 			s, client := farApart(t, sim.Options{Ahead: true})

@@ -126,6 +126,7 @@ func chaosOn(opts sim.Options) (frames int, err error) {
 
 // TestChaos is the main test of the survival layer. To look into a failure: go test -run Chaos -seed N -v.
 func TestChaos(t *testing.T) {
+	t.Parallel()
 	usual := 6*runtime.NumCPU() + 40
 	if testing.Short() {
 		usual = 13
@@ -135,6 +136,7 @@ func TestChaos(t *testing.T) {
 
 // TestChaosWithKeepers is TestChaos on chips that have keepers, at each durability: half of them post their entries.
 func TestChaosWithKeepers(t *testing.T) {
+	t.Parallel()
 	usual := 2*runtime.NumCPU() + 12
 	if testing.Short() {
 		usual = 4
@@ -150,6 +152,7 @@ func TestChaosWithKeepers(t *testing.T) {
 
 // TestChaosRunningAhead is TestChaos with leaders that run ahead, most of them with keepers to escort their messages.
 func TestChaosRunningAhead(t *testing.T) {
+	t.Parallel()
 	usual := 2*runtime.NumCPU() + 12
 	if testing.Short() {
 		usual = 4
@@ -215,6 +218,7 @@ func inParallel(t *testing.T, usual int, chaos func(seed uint64, logf func(strin
 }
 
 func TestSeedRepeats(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(4) {
 		first, _ := chaos(seed, nil)
 		if second, _ := chaos(seed, nil); first != second || first == 0 {

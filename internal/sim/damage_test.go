@@ -14,6 +14,7 @@ import (
 // Instance 2 is far behind, instance 1 is away, and the leader's checkpoint has rotted. The leader cannot take
 // another without a commit, nor commit without sending this one.
 func TestRottenCheckpointThatAQuorumNeeds(t *testing.T) {
+	t.Parallel()
 	rots := map[string]func([]byte) []byte{
 		"flipped":   func(data []byte) []byte { data[0] ^= 1; return data },
 		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
@@ -53,6 +54,7 @@ func TestRottenCheckpointThatAQuorumNeeds(t *testing.T) {
 // A last record that ends in zeros may be a write that the power cut short. Here it is one that was synced and
 // confirmed, on the only two disks that have it. They look the same, so neither may pass as torn.
 func TestZeroedTailsOnTwoDisksAreRefused(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3, MayHalt: true})
 	s.Cut(2)
 	s.call(s.attach(0, 0), toy.Job{Cargo: []byte("confirmed")})
@@ -73,6 +75,7 @@ func (s *script) zeroTail(id int) {
 // The leader's last entry reached nobody, so it was never confirmed. The backups' last is whole on the leader's
 // disk. All three end in zeros, and nothing is lost: also if the power fails again before the recovery.
 func TestZeroedTailsThatHideNothingAreRecovered(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(8) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed})
 		client := s.attach(0, 0)
@@ -98,6 +101,7 @@ func TestZeroedTailsThatHideNothingAreRecovered(t *testing.T) {
 
 // A restart writes the log out again without its zeroed record, and must not forget what that may have held.
 func TestZeroedTailsStayRefused(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3, MayHalt: true})
 	s.Cut(2)
 	s.call(s.attach(0, 0), toy.Job{Cargo: []byte("confirmed")})

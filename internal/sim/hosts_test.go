@@ -55,6 +55,7 @@ func (s *script) change(kind replica.ChangeKind, host int) {
 }
 
 func TestChaosWhileHostsChange(t *testing.T) {
+	t.Parallel()
 	eachSeedAtOnce(t, 42, func(t *testing.T, seed uint64) {
 		const stormy = 15 * time.Second
 		s, l := beginOnHosts(t, onHosts(seed))
@@ -66,6 +67,7 @@ func TestChaosWhileHostsChange(t *testing.T) {
 }
 
 func TestOldHostsWhileHostsChange(t *testing.T) {
+	t.Parallel()
 	eachSeedAtOnce(t, 42, func(t *testing.T, seed uint64) {
 		const stormy = 15 * time.Second
 		opts := onHosts(seed)
@@ -80,6 +82,7 @@ func TestOldHostsWhileHostsChange(t *testing.T) {
 }
 
 func TestHostsAreLostDownToThreeAndAddedAgain(t *testing.T) {
+	t.Parallel()
 	eachSeedAtOnce(t, 14, func(t *testing.T, seed uint64) {
 		opts := onHosts(seed)
 		s, l := beginOnHosts(t, opts)
@@ -108,6 +111,7 @@ func TestHostsAreLostDownToThreeAndAddedAgain(t *testing.T) {
 
 // A drain must not use up the one loss that the chip can bear, however soon after it that comes.
 func TestAHostIsLostWhileAnotherIsDrained(t *testing.T) {
+	t.Parallel()
 	eachSeedAtOnce(t, 20, func(t *testing.T, seed uint64) {
 		opts := onHosts(seed)
 		opts.Kernels, opts.Hosts, opts.Factory = 10, 5, toy.Factory(10, false)
@@ -130,6 +134,7 @@ func TestAHostIsLostWhileAnotherIsDrained(t *testing.T) {
 }
 
 func TestAHostWhoseDiskIsFullCanBeDrained(t *testing.T) {
+	t.Parallel()
 	s, l := beginOnHosts(t, onHosts(0))
 	defer s.Close()
 	s.each(func(id int) { s.SetFull(id, s.Layout().HostOf(id) == 1) })
@@ -141,6 +146,7 @@ func TestAHostWhoseDiskIsFullCanBeDrained(t *testing.T) {
 
 // The second host's disks are all that some kernels have left, so it must not be written off.
 func TestASecondLostHostIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	s, l := beginOnHosts(t, sim.Options{Kernels: 10, Hosts: 5, Factory: toy.Factory(10, false)})
 	defer s.Close()
 	s.must(s.RunFor(time.Second))
@@ -156,6 +162,7 @@ func TestASecondLostHostIsWaitedFor(t *testing.T) {
 }
 
 func TestAnAilingHostGivesUpItsKernelsAndGetsThemBack(t *testing.T) {
+	t.Parallel()
 	eachSeedAtOnce(t, 14, func(t *testing.T, seed uint64) {
 		opts := onHosts(seed)
 		s, l := beginOnHosts(t, opts)

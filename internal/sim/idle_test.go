@@ -13,7 +13,10 @@ import (
 
 // TestIdleChipHeals is TestChaos with no load. An idle group sends nothing, so no later append makes up for a
 // frame that was lost or late.
-func TestIdleChipHeals(t *testing.T) { eachSeed(t, 300, idleChaos) }
+func TestIdleChipHeals(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 300, idleChaos)
+}
 
 // eachSeed runs a scenario for every seed. One that is asked for alone tells its story.
 func eachSeed(t *testing.T, usual int, run func(seed uint64, logf func(string, ...any)) error) {
@@ -67,6 +70,7 @@ func callEach(chip *sim.Chip, kernels int, n uint64) error {
 
 // The kernel's own seat is told to stand, but nobody hears it do so. It is then in a later term, and ignores its stand-in.
 func TestIdleKernelIsHandedBackAfterALostElection(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3})
 	client := s.attach(0, sim.AnyInstance)
 	s.Kill(0)

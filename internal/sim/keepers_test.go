@@ -28,6 +28,7 @@ func (s *script) runningApartFrom(lost []int) int {
 
 // The largest minority of the kernels' own instances is killed or cut off, and stays so. Most of those kernels are idle.
 func TestAnyMinorityIsTakenOver(t *testing.T) {
+	t.Parallel()
 	const kernels = 64
 	for seed := range seeds.Each(20) {
 		s := begin(t, sim.Options{Kernels: kernels, Seed: seed, Unsynced: seed%4 < 2})
@@ -70,6 +71,7 @@ func (c *copyOfKernel) Close() {
 
 // Keepers replay while they probe. Those copies are dropped if the leader answers after all, and otherwise one of them runs on.
 func TestKeepersStandByWarm(t *testing.T) {
+	t.Parallel()
 	const kernels = 8
 	for seed := range seeds.Each(10) {
 		var copies []*copyOfKernel

@@ -12,10 +12,14 @@ import (
 
 // TestLaggingBackups adds to TestChaos what leaves backups far behind, each at another place: slow checkpoints,
 // slow senders and long cuts. Half of the seeds then lose one instance for good, and must finish without it.
-func TestLaggingBackups(t *testing.T) { eachSeed(t, 8, laggingChaos) }
+func TestLaggingBackups(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 8, laggingChaos)
+}
 
 // A late refusal asks for a checkpoint that the kernel's own seat has by then, and the kernel is idle.
 func TestIdleKernelIsHandedBackAfterALateRefusal(t *testing.T) {
+	t.Parallel()
 	if err := laggingChaos(3006800010, nil); err != nil {
 		t.Error(err)
 	}

@@ -45,6 +45,7 @@ func forEachStrandedQuorum(t *testing.T, test func(t *testing.T, minority []int)
 
 // Pauses in a row cannot be told from overload. Even so, no call that is sent behind the cut is answered.
 func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(48) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		client := s.attach(0, 0)
@@ -63,6 +64,7 @@ func TestMinorityAnswersNothingAfterManyPauses(t *testing.T) {
 
 // What is running finishes the window that was committed before the pause, and starts no other.
 func TestMinorityStopsAfterManyPauses(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(24) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
@@ -77,6 +79,7 @@ func TestMinorityStopsAfterManyPauses(t *testing.T) {
 // Checkpoints reach one backup, and then both, far more slowly than they are made. With both, the
 // kernel has to wait for them.
 func TestSlowBackupKeepsItsDiskLevel(t *testing.T) {
+	t.Parallel()
 	for _, slow := range [][]int{{2}, {1, 2}} {
 		s := begin(t, sim.Options{Kernels: 3, MaxLog: 20_000})
 		client := s.attach(0, sim.AnyInstance)
@@ -102,6 +105,7 @@ func TestSlowBackupKeepsItsDiskLevel(t *testing.T) {
 
 // Only the last byte of what a replay sends differs, so the hashes in the log agree.
 func TestDivergenceInTheLastWindowHalts(t *testing.T) {
+	t.Parallel()
 	for _, job := range []toy.Job{{Cargo: []byte("echo")}, {Cargo: []byte("echo"), Hops: 1, Sleep: int64(time.Second)}} {
 		replaying := false
 		s := begin(t, sim.Options{Kernels: 3, MayHalt: true, Factory: func(id int, send machine.Send) machine.Machine {
@@ -133,6 +137,7 @@ func TestDivergenceInTheLastWindowHalts(t *testing.T) {
 // Word of a closed socket comes when the restarted instance has already caught up, and the kernel has nothing
 // more to do.
 func TestIdleKernelIsHandedBack(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(8) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed})
 		client := s.attach(0, sim.AnyInstance)
@@ -150,6 +155,7 @@ func TestIdleKernelIsHandedBack(t *testing.T) {
 
 // The minority hears the others and itself, but is not heard. The others' messages tell it of roll calls all the while.
 func TestMinorityThatStillHearsStops(t *testing.T) {
+	t.Parallel()
 	forEachStrandedQuorum(t, minorityThatStillHearsStops)
 }
 
@@ -183,6 +189,7 @@ func minorityThatStillHearsStops(t *testing.T, minority []int) {
 // Each frame of a restart in turn comes again when the instance has caught up. One of them is its refusal of the
 // first append. TestChaos found that, with seeds 128580, 1020315 and 1054674 at b9aa312.
 func TestIdleKernelIsHandedBackAfterAnEcho(t *testing.T) {
+	t.Parallel()
 	for idle := range 8 { // where the restart falls among the stand-in's retries
 		for n, frames := 1, 1; n <= frames; n++ {
 			s := begin(t, sim.Options{Kernels: 3})
@@ -203,6 +210,7 @@ func TestIdleKernelIsHandedBackAfterAnEcho(t *testing.T) {
 // Instance 2 is far behind, and has begun to copy a checkpoint that instance 1 lacks too, when their leader dies.
 // The heir needs it for a quorum, and has only an earlier checkpoint of the same chain to offer.
 func TestBackupTakesAnEarlierCheckpointFromAnHeir(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(8) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed, MaxLog: 20_000})
 		client := s.attach(0, sim.AnyInstance)
@@ -229,6 +237,7 @@ func TestBackupTakesAnEarlierCheckpointFromAnHeir(t *testing.T) {
 
 // On a crowded host a leader may wait seconds for a core, while its backups' timers are all on time.
 func TestCrowdedHostIsGivenLonger(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name      string
 		crowd     int
@@ -254,6 +263,7 @@ func TestCrowdedHostIsGivenLonger(t *testing.T) {
 
 // All that the seats of kernel 0 send to the others takes longer than a lease, while the others' news of roll calls is fresh.
 func TestSlowSenderThatHearsWellCarriesOn(t *testing.T) {
+	t.Parallel()
 	forEachStrandedQuorum(t, slowSenderCarriesOn)
 }
 

@@ -28,6 +28,7 @@ func (s *script) timeOf(client *sim.Client, job toy.Job) time.Duration {
 
 // The ends are any two instances, keepers too. Then the relay is lost, and at last the link is mended.
 func TestTrafficGoesRoundABrokenLink(t *testing.T) {
+	t.Parallel()
 	const goesRoundWithin = 5 * time.Second
 	found, slowest := 0, time.Duration(0)
 	for seed := range seeds.Each(40) {
@@ -66,6 +67,7 @@ func TestTrafficGoesRoundABrokenLink(t *testing.T) {
 
 // One instance is cut off link by link, so that it has detours when its last link goes.
 func TestDetoursHideNoPartition(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 5})
 	client := s.attach(0, 0)
 	for other := 1; other < 4; other++ {
@@ -85,6 +87,7 @@ func TestDetoursHideNoPartition(t *testing.T) {
 }
 
 func TestChaosWithBrokenLinks(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 15, func(seed uint64, logf func(string, ...any)) error {
 		kernels := []int{3, 4, 5, 8, 9}[seed%5]
 		chip := sim.New(sim.Options{

@@ -122,6 +122,7 @@ var plantedBugs = []struct {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it compiles the survival layer once for each bug")
 	}

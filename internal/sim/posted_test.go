@@ -38,6 +38,7 @@ func (s *script) expectCount(client *sim.Client, want uint64) {
 }
 
 func TestPostedEntriesSurvive(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(s *script){
 		"all are killed":                           func(s *script) { s.each(s.Kill) },
 		"both keepers are killed":                  func(s *script) { s.Kill(keeperA); s.Kill(keeperB) },
@@ -62,6 +63,7 @@ func TestPostedEntriesSurvive(t *testing.T) {
 
 // The keeper is back before its leader has told Raft of the posts, and the next window comes while it is being admitted.
 func TestKeeperRejoinsBehindPosts(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(40) {
 		s, client, count := beginPosting(t, sim.Options{Seed: seed})
 		s.Kill(keeperA)
@@ -75,6 +77,7 @@ func TestKeeperRejoinsBehindPosts(t *testing.T) {
 
 // This is what durability "instance" does not survive. It must say so, however often it is started.
 func TestLostQueuesAreRefused(t *testing.T) {
+	t.Parallel()
 	s, _, _ := beginPosting(t, sim.Options{MayHalt: true})
 	s.each(s.Kill)
 	s.Wipe(0)
@@ -90,6 +93,7 @@ func TestLostQueuesAreRefused(t *testing.T) {
 
 // The keepers wrongly hear that the leader has died. It learns of the new term only later, and has more to propose meanwhile.
 func TestDeposedLeaderCannotPost(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(40) {
 		s, client, count := beginPosting(t, sim.Options{Seed: seed})
 		const jobs = 200
@@ -107,6 +111,7 @@ func TestDeposedLeaderCannotPost(t *testing.T) {
 
 // Posts to keepers that are paused succeed, and are no word from a majority.
 func TestPostsRenewNoLease(t *testing.T) {
+	t.Parallel()
 	s, client, _ := beginPosting(t, sim.Options{})
 	client.Send(forever.Encode())
 	s.must(s.RunFor(time.Second))
@@ -123,6 +128,7 @@ func TestPostsRenewNoLease(t *testing.T) {
 
 // Only one keeper hears of a job. If that were enough to answer it, the loss of power and one bad disk would undo it.
 func TestSparedDiskIsNotCounted(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(8) {
 		s := begin(t, sim.Options{Kernels: 8, Seed: seed})
 		client := s.attach(0, 0)
@@ -160,6 +166,7 @@ func TestAKeeperAnswersOnlyForWhatItHasWritten(t *testing.T) {
 
 // One busy kernel fills the journal, and the idle ones must not hold on to it.
 func TestJournalStaysLevel(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 8, MaxLog: 20_000})
 	s.call(s.attach(1, 1), toy.Job{Hops: 50})
 	client := s.attach(0, 0)

@@ -85,6 +85,7 @@ func (s *script) takeovers() (total uint64) {
 }
 
 func TestIdleChipIsSilent(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 16})
 	client := s.attach(0, sim.AnyInstance)
 	s.call(client, toy.Job{Hops: 100, Pages: 10})
@@ -103,6 +104,7 @@ func TestIdleChipIsSilent(t *testing.T) {
 }
 
 func TestTimerOutlivesHungLeader(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3})
 	client := s.attach(0, sim.AnyInstance)
 	client.Send(toy.Job{Sleep: int64(10 * time.Second), Ticks: 5}.Encode())
@@ -114,6 +116,7 @@ func TestTimerOutlivesHungLeader(t *testing.T) {
 
 // On twelve kernels, kernel 0 has seats 0, 12 and 13: so the minority has a quorum of its group.
 func TestMinorityStops(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(6) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
 		s.attach(0, 0).Send(forever.Encode())
@@ -137,6 +140,7 @@ func TestMinorityStops(t *testing.T) {
 // An instance that is stopped with a question on its way gets the answer seconds late. That must not
 // buy it time in the next cut.
 func TestMinorityStopsAfterPause(t *testing.T) {
+	t.Parallel()
 	minority := []int{0, 4, 11, 6, 3, 12}
 	for seed := range seeds.Each(12) {
 		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
@@ -160,6 +164,7 @@ func TestMinorityStopsAfterPause(t *testing.T) {
 }
 
 func TestRollCallSlowerThanItsLeaseStillCounts(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 9, Patience: 5 * time.Minute})
 	client := s.attach(0, sim.AnyInstance)
 	s.Delay(900 * time.Millisecond)
@@ -168,6 +173,7 @@ func TestRollCallSlowerThanItsLeaseStillCounts(t *testing.T) {
 
 // When nobody answers in time, as on an overloaded host, the instances must not all call the roll.
 func TestRollCallsStayFew(t *testing.T) {
+	t.Parallel()
 	const kernels = 200
 	s := begin(t, sim.Options{Kernels: kernels})
 	s.must(s.RunFor(time.Second))
@@ -184,6 +190,7 @@ func TestRollCallsStayFew(t *testing.T) {
 
 // Retries must not feed the overload that causes them. The burst is some seconds' work for the host.
 func TestOverloadPasses(t *testing.T) {
+	t.Parallel()
 	const kernels, jobs = 300, 1000
 	for _, cost := range []time.Duration{30 * time.Microsecond, 100 * time.Microsecond, 300 * time.Microsecond} {
 		s := begin(t, sim.Options{Kernels: kernels, EventCost: cost, Patience: 5 * time.Minute})
@@ -205,6 +212,7 @@ func TestOverloadPasses(t *testing.T) {
 }
 
 func TestMajorityOfSmallChipCarriesOn(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 5})
 	client := s.attach(0, sim.AnyInstance)
 	s.Cut(0, 1)
@@ -215,6 +223,7 @@ func TestMajorityOfSmallChipCarriesOn(t *testing.T) {
 
 // Only instances 0 and 1 hold the second job. If 1 voted from its old disk, it would elect 2.
 func TestOldDiskDoesNotVote(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3})
 	client := s.attach(0, sim.AnyInstance)
 	s.call(client, toy.Job{})
@@ -240,6 +249,7 @@ func TestOldDiskDoesNotVote(t *testing.T) {
 }
 
 func TestRebootWithoutSync(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3, Unsynced: true, MayHalt: true, MaxLog: 1000})
 	client := s.attach(0, sim.AnyInstance)
 	s.call(client, toy.Job{Hops: 30, Pages: 10})
@@ -262,6 +272,7 @@ func TestRebootWithoutSync(t *testing.T) {
 }
 
 func TestFullDiskStopsOneReplica(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3})
 	client := s.attach(0, sim.AnyInstance)
 	s.SetFull(0, true)
@@ -272,6 +283,7 @@ func TestFullDiskStopsOneReplica(t *testing.T) {
 }
 
 func TestCheckpointRotsUnderRunningInstances(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(20) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed, MaxLog: 2000})
 		client := s.attach(0, sim.AnyInstance)
@@ -291,6 +303,7 @@ func TestCheckpointRotsUnderRunningInstances(t *testing.T) {
 
 // Two old disks and one more are outside the promise, but must not pass in silence.
 func TestLostHistoryHalts(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 9, MayHalt: true})
 	client := s.attach(1, sim.AnyInstance)
 	s.must(s.RunFor(time.Second))
@@ -325,6 +338,7 @@ type wayward struct {
 func (w wayward) Hash() uint64 { return w.Machine.Hash() + w.salt }
 
 func TestDivergenceHalts(t *testing.T) {
+	t.Parallel()
 	var copies uint64
 	s := begin(t, sim.Options{Kernels: 3, MayHalt: true, Factory: func(id int, send machine.Send) machine.Machine {
 		copies++
@@ -341,6 +355,7 @@ func TestDivergenceHalts(t *testing.T) {
 }
 
 func TestTakeoverOfUnusedKernelCounts(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3})
 	s.must(s.RunFor(time.Second))
 	s.Kill(1)
@@ -348,6 +363,7 @@ func TestTakeoverOfUnusedKernelCounts(t *testing.T) {
 }
 
 func TestTakeoverSaysWhy(t *testing.T) {
+	t.Parallel()
 	for want, fault := range map[string]func(*script) (undo func(int)){
 		"instance 1 closed a connection": func(s *script) func(int) { s.Kill(1); return s.Restart },
 		"instance 1 did not answer":      func(s *script) func(int) { s.Pause(1); return s.Resume },
@@ -366,6 +382,7 @@ func TestTakeoverSaysWhy(t *testing.T) {
 }
 
 func TestStoppingInTurnIsNoTakeover(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 5})
 	client := s.attach(0, sim.AnyInstance)
 	s.call(client, toy.Job{Hops: 30})
@@ -381,6 +398,7 @@ func TestStoppingInTurnIsNoTakeover(t *testing.T) {
 }
 
 func TestBusyKernelIsHandedBack(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3})
 	client := s.attach(0, sim.AnyInstance)
 	s.call(client, toy.Job{Pages: 3000})
@@ -396,6 +414,7 @@ func TestBusyKernelIsHandedBack(t *testing.T) {
 }
 
 func TestSlowNetworkCausesNoTakeover(t *testing.T) {
+	t.Parallel()
 	for _, kernels := range []int{3, 9} {
 		s := begin(t, sim.Options{Kernels: kernels})
 		client := s.attach(0, sim.AnyInstance)
@@ -408,6 +427,7 @@ func TestSlowNetworkCausesNoTakeover(t *testing.T) {
 }
 
 func TestDiskUseStaysLevel(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3, MaxLog: 20_000})
 	client := s.attach(0, sim.AnyInstance)
 	s.Kill(2) // a backup that is down must not make the others keep their logs
@@ -420,6 +440,7 @@ func TestDiskUseStaysLevel(t *testing.T) {
 }
 
 func TestSilentClientExpires(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3, Patience: 5 * time.Minute})
 	client := s.attach(0, 1)
 	s.Pause(1)
@@ -435,6 +456,7 @@ func TestSilentClientExpires(t *testing.T) {
 }
 
 func TestDeadClientExpiresSoon(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3, Patience: 5 * time.Second})
 	s.attach(0, sim.AnyInstance).Die()
 	s.must(s.RunUntil(func() bool { return s.Machine(0).Counters().UnknownCalls == 1 }))
