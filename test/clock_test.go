@@ -101,7 +101,7 @@ func planHosts(t *testing.T, count int) (hosts []*rig.Chip, start func(host int)
 	debian(t)
 	root, file := t.TempDir(), "[[cores]]\ntype = 'a'\ncount = 5\n"
 	for i := range count {
-		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
+		file += hostEntry(i, freeAddress(t))
 		hosts = append(hosts, &rig.Chip{Binary: rookery(t), State: fmt.Sprint(root, "/", i)})
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)

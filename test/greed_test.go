@@ -105,7 +105,7 @@ func TestPoolsFollowTheHosts(t *testing.T) {
 		text := file
 		for i := range count {
 			addresses[i] = cmp.Or(addresses[i], freeAddress(t))
-			text += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
+			text += hostEntry(i, addresses[i])
 		}
 		must(0, os.WriteFile(root+"/chip.toml", []byte(text), 0o600))(t)
 	}

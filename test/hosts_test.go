@@ -25,18 +25,29 @@ func freeAddress(t *testing.T) string {
 	return l.Addr().String()
 }
 
-// Each host has a folder and a store of its own, so all that they share goes through their ports.
-func TestHosts(t *testing.T) {
-	t.Parallel()
-	root, job := t.TempDir(), t.TempDir()
-	file := "[[cores]]\ntype = 'a'\ncount = 9\n"
-	var hosts [3]*rig.Chip
+// hostEntry is what a chip file says of one host.
+func hostEntry(i int, address string) string {
+	return fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, address)
+}
+
+// threeHosts writes root/chip.toml for the hosts h0 to h2, and gives each a folder and a store of its own.
+func threeHosts(t *testing.T, root string, kernels int) (hosts [3]*rig.Chip, addresses [3]string) {
+	file := fmt.Sprintf("[[cores]]\ntype = 'a'\ncount = %d\n", kernels)
 	for i := range hosts {
-		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
+		addresses[i] = freeAddress(t)
+		file += hostEntry(i, addresses[i])
 		dir := fmt.Sprint(root, "/", i)
 		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"}
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	return hosts, addresses
+}
+
+// Each host has a folder and a store of its own, so all that they share goes through their ports.
+func TestHosts(t *testing.T) {
+	t.Parallel()
+	root, job := t.TempDir(), t.TempDir()
+	hosts, _ := threeHosts(t, root, 9)
 	var running [3]*session
 	start := func(i int, flags ...string) *session {
 		running[i] = begin(t, on(t, hosts[i], "host", append(flags, "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i))...))

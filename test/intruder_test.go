@@ -203,7 +203,7 @@ func TestIntruderWithoutTheKey(t *testing.T) {
 	root, in := t.TempDir(), &intruder{Rand: rand.New(rand.NewPCG(*intruderSeed, 1))}
 	file, addresses := "[[cores]]\ntype = 'a'\ncount = 3\n", []string{freeAddress(t), freeAddress(t), freeAddress(t)}
 	for i, address := range addresses {
-		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, address)
+		file += hostEntry(i, address)
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
 	must(0, os.WriteFile(root+"/chip.toml.key", bytes.Repeat([]byte{7}, 32), 0o600))(t)

@@ -286,13 +286,7 @@ func TestAClientResumesWithNoGapAndNoRepeat(t *testing.T) {
 func TestAClientOutlivesItsHostsFolder(t *testing.T) {
 	t.Parallel()
 	root, dir := t.TempDir(), t.TempDir()
-	file := "[[cores]]\ntype = 'a'\ncount = 3\n"
-	var hosts [3]*rig.Chip
-	for i := range hosts {
-		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
-		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", fmt.Sprint(root, "/", i, "/store")), State: fmt.Sprint(root, "/", i, "/state")}
-	}
-	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	hosts, _ := threeHosts(t, root, 3)
 	image := smallImage(t)
 	run(t, runInImage(t, "--dir", image, "sh", "-c", "cp /bin/mv bin; cd /lib/riscv64-linux-gnu; cp -L libselinux.so.1 libacl.so.1 libattr.so.1 libpcre2-8.so.0 /job/lib"))
 	var running [3]*session

@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -11,14 +10,8 @@ import (
 
 // startHosts runs a chip on three hosts, h0 to h2, each with a folder and a store of its own. key is the name of a file.
 func startHosts(t *testing.T) (hosts [3]*rig.Chip, running [3]*session, addresses [3]string, key string) {
-	root, file := t.TempDir(), "[[cores]]\ntype = 'a'\ncount = 9\n"
-	for i := range hosts {
-		addresses[i] = freeAddress(t)
-		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
-		dir := fmt.Sprint(root, "/", i)
-		hosts[i] = &rig.Chip{Binary: rookery(t).With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"}
-	}
-	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
+	root := t.TempDir()
+	hosts, addresses = threeHosts(t, root, 9)
 	image := smallImage(t)
 	for i := range hosts {
 		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", image))

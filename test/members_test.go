@@ -48,7 +48,7 @@ func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
 	describe := func(named ...int) {
 		file := "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 9\n"
 		for _, i := range named {
-			file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
+			file += hostEntry(i, addresses[i])
 		}
 		must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
 	}
@@ -130,7 +130,7 @@ func startMembersOf(t *testing.T, b rig.Binary, count int, file string, flags ..
 	key = root + "/chip.toml.key"
 	for i := range count {
 		addresses = append(addresses, freeAddress(t))
-		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, addresses[i])
+		file += hostEntry(i, addresses[i])
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)
 	var running []*session
@@ -217,7 +217,7 @@ func TestABenchmarkGoesOnWithoutAHost(t *testing.T) {
 	var hosts [3]*rig.Chip
 	var running [len(hosts)]*session
 	for i := range hosts {
-		file += fmt.Sprintf("[[hosts]]\nname = 'h%d'\naddress = '%s'\n", i, freeAddress(t))
+		file += hostEntry(i, freeAddress(t))
 		hosts[i] = &rig.Chip{Binary: rookery(t), State: fmt.Sprint(root, "/", i)}
 	}
 	must(0, os.WriteFile(root+"/chip.toml", []byte(file), 0o600))(t)

@@ -24,6 +24,15 @@
 
 #include <ftw.h>
 
+/* Blocks one signal, and returns the set of it. */
+static inline sigset_t block(int signal) {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, signal);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    return set;
+}
+
 /* ---- Cases and helpers ---- */
 
 static struct entry {

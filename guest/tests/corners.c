@@ -11,14 +11,6 @@
 
 #define MIB (1L << 20)
 
-static sigset_t block(int signal) {
-    sigset_t set;
-    sigemptyset(&set);
-    sigaddset(&set, signal);
-    OK(sigprocmask(SIG_BLOCK, &set, NULL));
-    return set;
-}
-
 static int is_pending(int signal) {
     sigset_t set;
     OK(sigpending(&set));

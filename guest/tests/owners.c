@@ -55,14 +55,6 @@ CASE(nonblocking_pidfd_does_not_wait) {
     CHECK_EQ(info.si_pid, pid);
 }
 
-static sigset_t block(int signal) {
-    sigset_t set;
-    sigemptyset(&set);
-    sigaddset(&set, signal);
-    OK(sigprocmask(SIG_BLOCK, &set, NULL));
-    return set;
-}
-
 static atomic_int other_tid;
 
 static void *idle_elsewhere(void *cpu) {

@@ -7,14 +7,6 @@
 
 #define MS 1000000L
 
-static sigset_t block(int signal) {
-    sigset_t set;
-    sigemptyset(&set);
-    sigaddset(&set, signal);
-    OK(sigprocmask(SIG_BLOCK, &set, NULL));
-    return set;
-}
-
 CASE(clocks_exist) {
     clockid_t clocks[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID,
                           CLOCK_MONOTONIC_RAW, CLOCK_REALTIME_COARSE, CLOCK_MONOTONIC_COARSE, CLOCK_BOOTTIME};

@@ -340,14 +340,6 @@ ROOT_CASE(ambient_capability_outlasts_setuid_and_exec) {
     }), 0);
 }
 
-static sigset_t block(int signal) {
-    sigset_t set;
-    sigemptyset(&set);
-    sigaddset(&set, signal);
-    OK(sigprocmask(SIG_BLOCK, &set, NULL));
-    return set;
-}
-
 /* sleeper starts a process of a user's, in the group of another sleeper or else its own. */
 static pid_t sleeper(int user, int cpu, pid_t group) {
     atomic_int *ready = shared_memory(PAGE);

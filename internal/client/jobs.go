@@ -13,15 +13,11 @@ import (
 // Jobs lists the jobs that run or wait to be collected, in the order of their ids. If ctx ends before every kernel
 // has answered, it returns the jobs of those that have, and an error that names the others.
 func Jobs(ctx context.Context, c *chip.Chip) (jobs []message.Job, _ error) {
-	if err := c.CheckUsable(); err != nil {
-		return nil, err
-	}
-	l, err := attach(ctx, c, nil, false)
+	l, err := askAny(ctx, c, message.ListJobs{})
 	if err != nil {
 		return nil, err
 	}
 	defer l.Close()
-	l.send(ctx, message.ListJobs{})
 	silent := c.KernelIDs()
 	for len(silent) > 0 && err == nil {
 		var m any

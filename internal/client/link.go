@@ -39,6 +39,18 @@ func attachTo(ctx context.Context, c *chip.Chip, kernel int, via *int) (link, er
 	return link{a, kernel}, nil
 }
 
+// askAny sends a request that any kernel can serve, and returns the link on which the answers come.
+func askAny(ctx context.Context, c *chip.Chip, request any) (link, error) {
+	if err := c.CheckUsable(); err != nil {
+		return link{}, err
+	}
+	l, err := attach(ctx, c, nil, false)
+	if err == nil {
+		l.send(ctx, request)
+	}
+	return l, err
+}
+
 // attach opens a link to kernel via, through that instance alone. With no via it draws one of the
 // fastest cores, so that no kernel anchors every job; and if that one is silent, any other.
 func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, error) {

@@ -18,15 +18,11 @@ func Processes(ctx context.Context, c *chip.Chip) ([]message.Process, error) {
 
 // Survey is Processes, with whatever else question asks for.
 func Survey(ctx context.Context, c *chip.Chip, question message.List) (none message.Processes, _ error) {
-	if err := c.CheckUsable(); err != nil {
-		return none, err
-	}
-	l, err := attach(ctx, c, nil, false)
+	l, err := askAny(ctx, c, question)
 	if err != nil {
 		return none, err
 	}
 	defer l.Close()
-	l.send(ctx, question)
 	m, err := l.receive(ctx)
 	answer, ok := m.(message.Processes)
 	if !ok {

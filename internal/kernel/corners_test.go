@@ -109,11 +109,5 @@ func TestLoadIsAnAverage(t *testing.T) {
 	t.Parallel()
 	chip := sim.New(sim.Options{Kernels: 2, Factory: compile(t, "testdata/load.c").factory(2, 0)})
 	defer chip.Close()
-	finish, err := startExpecting(chip, "")
-	if err == nil {
-		err = finish()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	runSilent(t, chip)
 }

@@ -81,13 +81,7 @@ func TestAnOpenFileMovesWithItsProcess(t *testing.T) {
 	t.Parallel()
 	chip := sim.New(sim.Options{Kernels: 2, Factory: compile(t, "testdata/linker.c").factory(2, 0)})
 	defer chip.Close()
-	finish, err := startExpecting(chip, "")
-	if err == nil {
-		err = finish()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	runSilent(t, chip)
 	if sent := nodesOf(chip, 2)[1].Counters.Messages; sent > 100 {
 		t.Errorf("1,000 seeks and reads after a move took %d requests", sent)
 	}

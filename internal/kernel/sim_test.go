@@ -75,6 +75,18 @@ func startExpecting(chip *sim.Chip, want string, args ...string) (func() error, 
 	return startJob(chip, want, message.Start{Args: append([]string{"/guest"}, args...)})
 }
 
+// runSilent runs a job that must print nothing and exit with 0.
+func runSilent(t *testing.T, chip *sim.Chip) {
+	t.Helper()
+	finish, err := startExpecting(chip, "")
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func startJob(chip *sim.Chip, want string, job message.Start) (func() error, error) {
 	client, err := chip.Attach(0, sim.AnyInstance)
 	if err != nil {
@@ -130,13 +142,13 @@ func threadsOf(nodes []*node.Node) (text string) {
 	return text
 }
 
-// cores has a place for each seed that is running. All tests share it, so one fills the cores that another's last seeds leave idle.
+// cores has a place for each simulation that is running. All tests share it, so one fills the cores that another's last seeds leave idle.
 var cores = make(chan struct{}, runtime.NumCPU())
 
-func onACore(scenario func(seed uint64) error, seed uint64) error {
+func onACore(run func() error) error {
 	cores <- struct{}{}
 	defer func() { <-cores }()
-	return scenario(seed)
+	return run()
 }
 
 // eachSeed runs a scenario on many seeds, side by side, and names those that fail.
@@ -151,7 +163,7 @@ func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 	for range runtime.NumCPU() {
 		workers.Go(func() {
 			for seed := next.Add(1); seed <= last && !t.Failed(); seed = next.Add(1) {
-				if err := onACore(scenario, seed); err != nil {
+				if err := onACore(func() error { return scenario(seed) }); err != nil {
 					t.Errorf("repeat with -run %s -seed %d: %v", t.Name(), seed, err)
 				}
 			}

@@ -110,7 +110,11 @@ func TestKillAtEveryStep(t *testing.T) {
 			for range runtime.NumCPU() {
 				workers.Go(func() {
 					for k := range queue {
-						got, err := s.play(guest, k)
+						var got take
+						err := onACore(func() (err error) {
+							got, err = s.play(guest, k)
+							return err
+						})
 						if err == nil && (got.begin != calm.begin || got.end < k.event) {
 							err = fmt.Errorf("the kill missed the operation, which took events %d to %d", got.begin, got.end)
 						}

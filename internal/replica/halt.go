@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 )
@@ -85,8 +86,9 @@ func Replay(cfg Config, kernel int) (err error) {
 // replayStore executes the windows of a log that come before an index. The leader is nil if its checkpoint cannot be read.
 func replayStore(cfg Config, kernel int, s *store, before uint64) (_ *leader, err error) {
 	defer catchDisk(&err)
-	l := &leader{n: &Node{cfg: cfg}, g: &group{kernel: kernel, store: s}}
-	if l.openChannels(); l.loadEngine() != nil {
+	cfg.Rand = rand.New(rand.NewPCG(0, 0)) // it times only checkpoints, and none is taken here
+	l := newReplayer(&group{n: &Node{cfg: cfg}, kernel: kernel, store: s})
+	if l.loadEngine() != nil {
 		return nil, errDamaged
 	}
 	for _, e := range s.log.since(s.log.base.index) {
