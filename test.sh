@@ -1,6 +1,9 @@
 #!/usr/bin/env bash
 # Runs every check and every test, on a fresh Debian machine that has Go. The tests scale themselves
 # to the cores. Only installing missing packages needs root.
+#
+#   ./test.sh          all of it
+#   ./test.sh quick    every package with few seeds, and a few real chips: for use between edits
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -21,31 +24,80 @@ install_missing() {
 
 formatted() { ! gofmt -l . | grep .; }
 
-failed=()
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+# step says all that it has to say at its end, since others may be running.
 step() {
-	local name=$1 start=$SECONDS
+	local name=$1 start=$SECONDS said
 	shift
-	echo "== $name"
-	"$@" || failed+=("$name")
-	echo "== $name took $((SECONDS - start)) s"
+	said=$("$@" 2>&1) || echo "FAILED: $name" >>"$work/failed"
+	{ echo "== $name took $((SECONDS - start)) s"; grep -v '^$\|no test files]$' <<<"$said" || true; } | flock "$work" cat
 }
 
+# beside runs a lane of steps beside the others, on a machine that has the cores and the memory for that.
+beside() {
+	if [ "$(nproc)" -ge 8 ]; then "$@" & else "$@"; fi
+}
+
+# What follows a clock of its own, or none, gives way to the tests that wait by the real one.
+humbly() { nice -n 19 "$@"; }
+
+run_tests() { go test -vet=off -timeout 60m "$@"; }
+run_humbly() { humbly go test -vet=off -timeout 60m "$@"; }
+
+lint() {
+	step gofmt formatted
+	step "go vet" humbly go vet ./...
+	step staticcheck humbly go tool staticcheck ./...
+	step "no cgo" humbly env CGO_ENABLED=0 go build -o /dev/null ./cmd/rookery
+}
+
+in_real_time() {
+	step "packages in real time" run_tests "${real[@]}"
+	step "race detector, in real time" run_tests -race -short "${real[@]}"
+}
+
+# These tests of ./test need no quiet host. With them goes what the others would otherwise wait for.
+early='^Test(KernelIsDeterministic|RulesCatchBreaches|LayersKnowNothingOfEachOther|CheckFindsPlantedBugs|TheDebianImageIsMade)$'
+prepare() {
+	step "rules, and the image" run_tests -count=1 -run "$early" ./test
+	step "Go's library for guests" humbly env GOOS=linux GOARCH=riscv64 CGO_ENABLED=0 go build std
+}
+
+everything() {
+	beside lint
+	beside in_real_time
+	beside prepare
+	beside step "packages in simulation" run_humbly "${simulated[@]}"
+	# Kernel code and the models, but for their search, start no goroutine: the race detector would only make them ten times slower.
+	beside step "race detector, in simulation" run_humbly -race -short ./internal/sim ./spec/search
+	wait
+	# These have the host to themselves. Each starts whole chips, so fewer run at once than there are cores.
+	step "tests on real chips" run_tests -count=1 -parallel $(($(nproc) / 3 + 2)) -skip "$early" ./test
+}
+
+quick() {
+	beside step gofmt formatted
+	beside step "go vet" humbly go vet ./...
+	beside step "packages in real time" run_tests -short "${real[@]}"
+	beside step "packages in simulation" run_humbly -short "${simulated[@]}"
+	wait
+}
+
+case ${1:-everything} in
+everything | quick) ;;
+*) echo "usage: $0 [quick]" >&2 && exit 2 ;;
+esac
 install_missing
-mapfile -t units < <(go list ./... | grep -vx rookery/test)
-# Kernel code and the models, but for their search, start no goroutine: the race detector would only make them ten times slower.
-mapfile -t concurrent < <(printf '%s\n' "${units[@]}" | grep -v '^rookery/\(internal/kernel\|spec\)'; echo rookery/spec/search)
+simulation='^rookery/(internal/kernel|internal/sim|spec)(/|$)'
+mapfile -t simulated < <(go list ./... | grep -E "$simulation")
+mapfile -t real < <(go list ./... | grep -vE "$simulation" | grep -vx rookery/test)
+step build go build ./... # once, and not in each lane
+"${1:-everything}"
 
-step gofmt formatted
-step "go vet" go vet ./...
-step staticcheck go tool staticcheck ./...
-step "no cgo" env CGO_ENABLED=0 go build -o /dev/null ./cmd/rookery
-step "tests of each package" go test -timeout 30m "${units[@]}"
-step "race detector" go test -race -short -timeout 30m "${concurrent[@]}"
-# Each of these starts whole chips, so fewer run at once than there are cores.
-step "tests on real chips" go test -count=1 -timeout 60m -parallel $(($(nproc) / 3 + 2)) ./test
-
-if [ ${#failed[@]} -gt 0 ]; then
-	printf 'FAILED: %s\n' "${failed[@]}"
+if [ -e "$work/failed" ]; then
+	cat "$work/failed"
 	exit 1
 fi
-echo "all checks passed"
+echo "all checks passed in $SECONDS s"

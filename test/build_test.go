@@ -94,3 +94,6 @@ func TestDemo(t *testing.T) {
 		}
 	}
 }
+
+// Every test that needs the image makes it if it is missing. test.sh runs this one early, so that none has to.
+func TestTheDebianImageIsMade(t *testing.T) { debian(t) }
