@@ -3,7 +3,7 @@
 # to the cores. Only installing missing packages needs root.
 #
 #   ./test.sh          all of it
-#   ./test.sh quick    every package with few seeds, and a few real chips: for use between edits
+#   ./test.sh quick    every package with few seeds, and no whole chip: for use between edits
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -78,10 +78,13 @@ everything() {
 }
 
 quick() {
+	mapfile -t others < <(printf '%s\n' "${simulated[@]}" | grep -vxE 'rookery/internal/(kernel|sim)')
 	beside step gofmt formatted
 	beside step "go vet" humbly go vet ./...
 	beside step "packages in real time" run_tests -short "${real[@]}"
-	beside step "packages in simulation" run_humbly -short "${simulated[@]}"
+	beside step rules run_tests -short -skip PlantedBugs ./test
+	beside step "packages in simulation" run_humbly -short "${others[@]}"
+	beside step "the simulators, with two seeds" run_humbly -short -skip 'KillAtEveryStep|SlowBackup' ./internal/kernel ./internal/sim -seeds 2
 	wait
 }
 

@@ -163,7 +163,7 @@ func (m *Machine) Run(target uint64) {
 		m.state.Ticks += step + 1
 		m.state.Counters.Instructions += step
 		first := *t
-		m.Ready = m.Ready[1:]
+		m.Ready = slices.Delete(m.Ready, 0, 1)
 		if first.Left -= step; first.Left > 0 {
 			m.Ready = append(m.Ready, first)
 		} else {
