@@ -13,6 +13,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [keepers.md](keepers.md): why the backups moved to a few processes of their own, with one journal each.
 - [posted-entries.md](posted-entries.md): a write to a socket as an acknowledgement, and why that is a third durability.
 - [sharing-the-host.md](sharing-the-host.md): turns at the cores, slack for timers, and threads that cannot wait.
+- [starting-a-thousand.md](starting-a-thousand.md): an untouched slice that Go cleared, collectors that spun, and keepers that came last.
 - [hurrying.md](hurrying.md): what a window costs, urgency that travels with each message, and mail as datagrams, which lost.
 - [warm-standby.md](warm-standby.md): backups replay while they probe a silent leader.
 - [the-number.md](the-number.md): what a change of the typical day costs, by part, step by step.
@@ -102,6 +103,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [linux-test-project.md](linux-test-project.md): what other people's tests found, and where the state for the right answers is kept.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
+- [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 - [8f01c16/performance.md](8f01c16/performance.md): every figure of that commit, with its plots.

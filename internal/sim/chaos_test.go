@@ -168,6 +168,7 @@ func TestChaosRunningAhead(t *testing.T) {
 
 // TestChaosAheadOfSyncs is the same as on one host with durability "power".
 func TestChaosAheadOfSyncs(t *testing.T) {
+	t.Parallel()
 	usual := runtime.NumCPU() + 8
 	if testing.Short() {
 		usual = 2

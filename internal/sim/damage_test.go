@@ -120,6 +120,7 @@ func TestZeroedTailsStayRefused(t *testing.T) {
 
 // Both keepers lose power while they write over their blanks. If either took that for damage, it and one bad disk would be two.
 func TestAJournalOutlivesEveryTornWrite(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds.Each(32) {
 		s := begin(t, sim.Options{Kernels: 8, Seed: seed})
 		client, job := s.attach(0, 0), toy.Job{Cargo: bytes.Repeat([]byte("cargo"), 300)}
@@ -143,6 +144,7 @@ func TestAJournalOutlivesEveryTornWrite(t *testing.T) {
 
 // The last record of both journals was confirmed, and has lost a sector. Blanks follow it, but it is not torn.
 func TestDamageBeforeTheBlanksIsRefused(t *testing.T) {
+	t.Parallel()
 	const sector = 512
 	s := begin(t, sim.Options{Kernels: 8, MayHalt: true})
 	client := s.attach(0, 0)

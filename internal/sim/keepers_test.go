@@ -108,6 +108,7 @@ func TestKeepersStandByWarm(t *testing.T) {
 
 // A leader that ails goes on until a keeper has replayed its log, and that copy then runs on.
 func TestAnAilingLeaderIsOustedWarm(t *testing.T) {
+	t.Parallel()
 	const kernels = 9
 	for seed := range seeds.Each(5) {
 		var copies []*copyOfKernel
