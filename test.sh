@@ -25,7 +25,7 @@ install_missing() {
 formatted() { ! gofmt -l . | grep .; }
 
 work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
+trap 'jobs -pr | xargs -r kill; rm -rf "$work"' EXIT
 
 # step says all that it has to say at its end, since others may be running.
 step() {
@@ -40,7 +40,7 @@ beside() {
 	if [ "$(nproc)" -ge 8 ]; then "$@" & else "$@"; fi
 }
 
-# What follows a clock of its own, or none, gives way to the tests that wait by the real one.
+# Linters and simulations give way to the tests that wait by the real clock.
 humbly() { nice -n 19 "$@"; }
 
 run_tests() { go test -vet=off -timeout 60m "$@"; }

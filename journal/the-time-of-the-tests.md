@@ -7,7 +7,7 @@ No test's seeds, limits or workload were changed to shorten it.
 |---|---|
 | The simulator's tests ran one at a time, most with their seeds in a row: 4 minutes of CPU, and over 20 under the race detector | They run side by side. Each has a clock of its own, so no result depends on that |
 | Each of the kernel's tests filled the cores, and then waited for its slowest seed | They run side by side too, and share one place for each core, which bounds the memory |
-| One planted bug takes 3 minutes of CPU to show, and had two cores | Each has a quarter of the cores |
+| One planted bug took 3 minutes of CPU to show by chance, on two cores | It has a test that is aimed at it |
 | Linters, packages, the race detector, and making the Debian image waited for each other | From 8 cores up they run at once. What is simulated runs at the lowest priority, so tests that wait by the real clock come first |
 
 **The tests on real chips still run alone, in the same groups.** They leave most cores idle, and running the groups at once would save some minutes. But many wait for a take-over or judge by a limit in

@@ -62,19 +62,40 @@ func TestBusyProcessesSpreadAndStay(t *testing.T) {
 	}
 }
 
-func TestProcessesStayWithTheirBusyFiles(t *testing.T) { runOnThreeKernels(t, "testdata/linkers.c") }
+func TestProcessesStayWithTheirBusyFiles(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/linkers.c")
+}
 
-func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) { runOnThreeKernels(t, "testdata/newborns.c") }
+func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/newborns.c")
+}
 
-func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) { runOnThreeKernels(t, "testdata/sharers.c") }
+func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/sharers.c")
+}
 
-func TestEntangledThreadsHaveNoTrial(t *testing.T) { runOnThreeKernels(t, "testdata/entangled.c") }
+func TestEntangledThreadsHaveNoTrial(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/entangled.c")
+}
 
-func TestANewBatchOfThreadsHasANewTrial(t *testing.T) { runOnThreeKernels(t, "testdata/batches.c") }
+func TestANewBatchOfThreadsHasANewTrial(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/batches.c")
+}
 
-func TestWorkersThatShareLittleSpreadWidely(t *testing.T) { runOnKernels(t, 16, "testdata/workers.c") }
+func TestWorkersThatShareLittleSpreadWidely(t *testing.T) {
+	t.Parallel()
+	runOnKernels(t, 16, "testdata/workers.c")
+}
 
-func TestThreadsThatOnlyMakeCallsStayAtHome(t *testing.T) { runOnThreeKernels(t, "testdata/callers.c") }
+func TestThreadsThatOnlyMakeCallsStayAtHome(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/callers.c")
+}
 
 // The guest would end if its twelve workers came to use eight kernels.
 func TestThreadsKeepToAsManyKernelsAsTheHostHasCores(t *testing.T) {

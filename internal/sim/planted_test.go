@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -135,8 +133,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if strings.HasPrefix(bug.test, "TestChaos") {
 				cmd.Args = append(cmd.Args, "-seeds=2000", "-failures=1")
 			}
-			// One bug takes hundreds of seeds to show, and is left running when the rest are done.
-			cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/4)))
+			cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 			out, err := cmd.CombinedOutput()
 			if err == nil || !regexp.MustCompile("(?s)--- FAIL.*("+bug.symptom+")").Match(out) {
 				t.Errorf("%s does not report %q:\n%s", bug.test, bug.symptom, out)

@@ -145,6 +145,7 @@ func TestSparedDiskIsNotCounted(t *testing.T) {
 
 // Neither keeper can write a job. If they had answered for it first, the client would hear of what the loss of power undoes.
 func TestAKeeperAnswersOnlyForWhatItHasWritten(t *testing.T) {
+	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 8})
 	client := s.attach(0, 0)
 	count := s.call(client, toy.Job{})
