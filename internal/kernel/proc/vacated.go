@@ -9,14 +9,18 @@ import (
 // A build keeps a fixed number of children going. If each went to any idle kernel, every host would be sent as many as the
 // next, and they would pile up on the slowest until its memory was gone. So a new child goes where the last one ended: a host
 // gets work as fast as it finishes it. On one host it is better to look for the fastest core.
+//
+// That also keeps a program that the job has built on the few kernels that have fetched it, however short its runs are.
 
 const (
-	longComputation = 1 << 30 // ticks
+	longComputation = 1 << 30  // ticks
+	largeProgram    = 16 << 20 // bytes that it has touched
 	mostVacated     = 256
 )
 
-func (k *Table) noteVacated(id node.ID, cost Cost) {
-	if !k.node.Config.ManyHosts || cost.User < longComputation {
+func (k *Table) noteVacated(id node.ID, r report) {
+	dear := r.Cost.User >= longComputation || r.OwnProgram && r.Peak >= largeProgram
+	if !k.node.Config.ManyHosts || !dear {
 		return
 	}
 	k.Vacated = slices.DeleteFunc(k.Vacated, func(other node.ID) bool { return other == id })

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
@@ -29,10 +30,16 @@ type report struct {
 	Cost          Cost
 	UID           uint32
 	Peak          uint64
+	// OwnProgram says that the child ran a file of its job, and not of the image.
+	OwnProgram bool
 }
 
 func (p *Process) report(status abi.WaitStatus) report {
-	return report{p.attributes.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost), p.attributes.Credentials.Real().UID, max(p.peak, p.childPeak)}
+	a := p.attributes
+	return report{
+		a.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost), a.Credentials.Real().UID, max(p.peak, p.childPeak),
+		a.ExeFile.Ref.Volume.Kind == fs.Job,
+	}
 }
 
 func (r report) Serve(t *node.Task) (any, error) {
@@ -58,7 +65,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 	}
 	c.ended, c.status, c.cost, c.uid, c.peak = ended, r.Status, r.Cost, r.UID, r.Peak
 	if ended && t.From != k.node.ID {
-		k.noteVacated(t.From, r.Cost)
+		k.noteVacated(t.From, r)
 	}
 	if !slices.Contains(p.reports, r.Child) {
 		p.reports = append(p.reports, r.Child)
