@@ -15,6 +15,12 @@ type Custom interface {
 	Decode(*Decoder)
 }
 
+// Sole is a Custom type that can say that only one pointer to it is in the value. Encoding then need not look for it, nor remember it.
+type Sole interface {
+	Custom
+	Sole() bool
+}
+
 func isCustom(t reflect.Type) bool {
 	mayHaveMethods := t.PkgPath() != "" || t.Kind() == reflect.Struct
 	return mayHaveMethods && reflect.PointerTo(t).Implements(reflect.TypeFor[Custom]())

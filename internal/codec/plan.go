@@ -26,6 +26,8 @@ type plan struct {
 	slicePointer unsafe.Pointer
 	// methods is the first word of a Custom that points at a typ, if that is one.
 	methods unsafe.Pointer
+	// asSole is the plan that has those, if typ is a Sole.
+	asSole *plan
 }
 
 // An op deals with count values that lie side by side. Only scalars and the elements of arrays come in such runs.
@@ -144,6 +146,9 @@ func (c *compiler) plan(t reflect.Type) *plan {
 		p = &plan{typ: t, size: t.Size(), least: leastBytes(t)}
 		c.begun[t] = p
 		p.ops = c.flatten(nil, t, 0)
+		if isCustom(t) && reflect.PointerTo(t).Implements(reflect.TypeFor[Sole]()) {
+			p.asSole = p.ops[0].inner
+		}
 	}
 	return p
 }

@@ -31,7 +31,9 @@ func (e *Encoder) pointer(target *plan, addr unsafe.Pointer) {
 		e.buf = append(e.buf, pointerNil)
 		return
 	}
-	if target.hasIdentity() {
+	if target.asSole != nil && target.asSole.customAt(addr).(Sole).Sole() {
+		e.pointers.skipped++
+	} else if target.hasIdentity() {
 		if n, seen := e.pointers.number(object{addr, descriptorOf(target.typ)}); seen {
 			e.Uint(pointerSeen + uint64(n))
 			return
@@ -68,7 +70,10 @@ func (d *Decoder) allocate(pl *plan) unsafe.Pointer {
 // A numbering gives objects the numbers 0, 1, 2... as it meets them.
 type numbering struct {
 	objects []object
-	// slots is an open hash table of numbers plus one, at most half full, once there are more than fewObjects.
+	// numbers has those of the objects. They leave gaps for the ones that were skipped, which will not be met again.
+	numbers []uint32
+	skipped int
+	// slots is an open hash table of places in objects plus one, at most half full, once there are more than fewObjects.
 	slots []uint32
 }
 
@@ -79,7 +84,7 @@ const fewObjects = 16
 func (m *numbering) number(o object) (n int, seen bool) {
 	if len(m.objects) < fewObjects {
 		if n = slices.Index(m.objects, o); n >= 0 {
-			return n, true
+			return int(m.numbers[n]), true
 		}
 	} else {
 		if 2*len(m.objects) >= len(m.slots) {
@@ -87,12 +92,13 @@ func (m *numbering) number(o object) (n int, seen bool) {
 		}
 		slot := m.slot(o)
 		if *slot != 0 {
-			return int(*slot - 1), true
+			return int(m.numbers[*slot-1]), true
 		}
 		*slot = uint32(len(m.objects) + 1)
 	}
-	m.objects = append(m.objects, o)
-	return len(m.objects) - 1, false
+	n = len(m.objects) + m.skipped
+	m.objects, m.numbers = append(m.objects, o), append(m.numbers, uint32(n))
+	return n, false
 }
 
 // slot hashes the address, which is safe because the collector moves nothing that a value points at.
@@ -113,4 +119,6 @@ func (m *numbering) grow() {
 	}
 }
 
-func (m *numbering) reset() { m.objects, m.slots = emptied(m.objects), emptied(m.slots[:0]) }
+func (m *numbering) reset() {
+	*m = numbering{objects: emptied(m.objects), numbers: emptied(m.numbers[:0]), slots: emptied(m.slots[:0])}
+}

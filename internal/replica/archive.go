@@ -51,9 +51,11 @@ func (a *archive) block(key uint64) []byte {
 	return data
 }
 
+const readers = 8
+
 // Read implements machine.Archive. A take-over waits for it, and most of its time goes on getting fresh pages from the host.
 func (a *archive) Read(places ...machine.Place) {
-	const readers, batch = 8, 512
+	const batch = 512
 	found := make([]*written, len(places))
 	for i, p := range places {
 		found[i] = a.find(p.Key)

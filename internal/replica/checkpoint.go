@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
 
 	"rookery/internal/machine"
+	"rookery/internal/parallel"
 )
 
 // checkpoint names the state of a kernel just after it applied the window at position: a committed
@@ -89,9 +91,16 @@ func (m *manifest) code(c *coder) {
 
 // load puts m in the state of the checkpoint, and returns the length of its window. It fills in the archive, which m goes on using.
 func (k *checkpoint) load(a *archive, m machine.Machine) (length uint64, err error) {
+	// All that is read has a checksum of its own. The chain's is for the blocks that stay there, and need not be waited for first.
+	verified := make(chan error, 1)
+	go func() { verified <- k.verify(a.file) }()
+	defer func() { err = cmp.Or(<-verified, err) }()
 	var man manifest
-	if err := errors.Join(k.verify(a.file), readPart(a.file, k.manifest, k.ledger, &man)); err != nil {
+	if err := readPart(a.file, k.manifest, k.ledger, &man); err != nil {
 		return 0, err
+	}
+	if len(man.blocks) > manyPieces*pieceBlocks {
+		defer parallel.Widen(readers + 2)() // with the check of the chain, and the instance's loop
 	}
 	for _, e := range man.blocks {
 		*a.find(e.key) = written{at: e.at, size: e.size}

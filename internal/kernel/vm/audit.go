@@ -34,12 +34,17 @@ func Audit(nodes []*node.Node) error {
 }
 
 func (m *Memory) objects() []*Object {
-	byName := func(a, b node.Name) int { return int(a.Serial<<16|uint64(a.Home)) - int(b.Serial<<16|uint64(b.Home)) }
 	var all []*Object
 	for _, o := range m.files.Unordered() {
 		all = append(all, o)
 	}
 	slices.SortFunc(all, func(a, b *Object) int { return byName(a.id.name, b.id.name) })
+	return append(all, m.arenaPages()...)
+}
+
+func byName(a, b node.Name) int { return int(a.Serial<<16|uint64(a.Home)) - int(b.Serial<<16|uint64(b.Home)) }
+
+func (m *Memory) arenaPages() (all []*Object) {
 	for _, name := range slices.SortedFunc(maps.Keys(m.spaces), byName) {
 		for _, a := range m.spaces[name].arenas {
 			all = append(all, a.pages)

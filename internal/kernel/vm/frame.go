@@ -179,13 +179,13 @@ type Loading struct {
 	// Archive, if it is set, goes on reading the checkpoint's blocks. The pages of files are then left in it, and
 	// the others are read all at once, at the end.
 	Archive machine.Archive
-	unread  []machine.Place
+	unread  []*frame
 }
 
 // Done ends the loading of m.
 func (l *Loading) Done(m *Memory) {
 	if l.Archive != nil {
-		l.Archive.Read(l.unread...)
+		l.read(m)
 	}
 	l.Finish()
 	m.lastKey, m.archive = l.LastKey, l.Archive
@@ -194,6 +194,25 @@ func (l *Loading) Done(m *Memory) {
 		o.adoptFrames()
 	}
 }
+
+func (l *Loading) read(m *Memory) {
+	if len(l.unread) >= leastLaidOut {
+		for _, o := range m.arenaPages() {
+			o.layOut()
+		}
+	}
+	places := make([]machine.Place, len(l.unread))
+	for i, f := range l.unread {
+		if f.core.Bytes == nil {
+			l.Core.Alloc(&f.core, false)
+		}
+		places[i] = machine.Place{Key: f.key, Into: f.core.Bytes[:]}
+	}
+	l.Archive.Read(places...)
+}
+
+// Sole implements codec.Sole. Most frames are, and a compiler has hundreds of thousands.
+func (f *frame) Sole() bool { return f.refs == 1 && f.merged == nil }
 
 // Encode names the frame's block, and writes the block if it has changed.
 func (f *frame) Encode(e *codec.Encoder) {
@@ -240,8 +259,7 @@ func (f *frame) Decode(d *codec.Decoder) {
 	kind := d.Uint()
 	if l.Archive != nil {
 		if l.Name(f.key); kind == frameOfArena {
-			l.Core.Alloc(&f.core, false)
-			l.unread = append(l.unread, machine.Place{Key: f.key, Into: f.core.Bytes[:]})
+			l.unread = append(l.unread, f)
 		}
 		return
 	}

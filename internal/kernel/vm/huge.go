@@ -53,3 +53,36 @@ func (o *Object) isUsed(s span) bool {
 	}
 	return blank <= mostBlank
 }
+
+const leastLaidOut = 2 * hugePages
+
+// layOut gives the frames of a large arena that is being loaded the places that they would have grown into. Small pages in any
+// order take several times as long to get from the host and to show, and the replay that follows runs slower on them.
+func (o *Object) layOut() {
+	if o.frames < leastLaidOut {
+		return
+	}
+	view, judged := o.space.View(), uint64(0)
+	for index, p := range o.pages.each(everything) {
+		if p.frame == nil || p.frame.core.Bytes != nil {
+			continue
+		}
+		if index >= judged {
+			first := index / hugePages * hugePages
+			if judged = first + hugePages; o.mostlyFramed(span{first, judged}) {
+				view.Expect(first << pageShift)
+			}
+		}
+		view.Alloc(&p.frame.core, index<<pageShift, false)
+	}
+}
+
+func (o *Object) mostlyFramed(s span) bool {
+	framed := uint64(0)
+	for _, p := range o.pages.each(s) {
+		if p.frame != nil {
+			framed++
+		}
+	}
+	return framed > (s.End-s.First)/4*3
+}
