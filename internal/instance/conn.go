@@ -10,6 +10,8 @@ import (
 const (
 	// maxQueued is how much may wait for a peer before further frames are dropped.
 	maxQueued = 16 << 20
+	// bulkBuffer lets a socket take a whole chunk of a checkpoint, which would otherwise wake both ends several times.
+	bulkBuffer = 512 << 10
 	// keptBuffer is the largest buffer that a connection keeps while it is not in use.
 	keptBuffer = 16 << 10
 )

@@ -165,6 +165,9 @@ func (n *network) SendClient(token uint64, frame []byte) {
 func (n *network) connect(c *conn) {
 	fd, err := n.open(c.id)
 	if err == nil {
+		if c.lane == replica.Bulk {
+			rawSendBuffer(fd, bulkBuffer)
+		}
 		n.adopt(c, fd)
 		n.sort(c)
 		return

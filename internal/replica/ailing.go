@@ -46,7 +46,7 @@ func (g *group) stepOusting() {
 	if !g.ousts() || !n.reached(o.due) {
 		return
 	}
-	if o.began = cmp.Or(o.began, n.now); g.standby.isCold() && n.now < o.began+longestWarmUp {
+	if o.began = cmp.Or(o.began, n.now); (g.standby.isCold() || g.isSpared()) && n.now < o.began+longestWarmUp {
 		o.due = n.now + firstWait
 		n.reached(o.due)
 		return

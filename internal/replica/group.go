@@ -37,8 +37,10 @@ type group struct {
 	standby standby
 	watch   watch
 	fetch   fetch
-	join    join
-	round   round
+	// passedOver is the index of the last checkpoint that this seat was spared.
+	passedOver uint64
+	join       join
+	round      round
 	// vacant says that the seat is about to move, and takes no part meanwhile.
 	vacant  bool
 	ousting ousting
@@ -272,6 +274,8 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		handle(body, g.onOrder)
 	case frameOffer:
 		handle(body, g.onOffer)
+	case framePassOver:
+		handle(body, func(p *passOver) { g.passedOver = p.index })
 	case frameChunk:
 		handle(body, g.onChunk)
 	case framePull:
@@ -304,9 +308,15 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		if !g.mayVote() || g.defendsLeader() {
 			return
 		}
+		if m.index < g.store.log.lastIndex() {
+			g.passedOver = 0 // the heir cannot win
+		}
 	case pb.MsgVote, pb.MsgTimeoutNow:
 		if !g.mayVote() {
 			return
+		}
+		if m.kind == pb.MsgTimeoutNow && g.seat != 0 {
+			g.accuse(outrun)
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if g.lead != nil && m.term == g.lead.term {
@@ -351,6 +361,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 	}
 	if rd.SoftState != nil {
 		g.leaderID = rd.Lead
+		g.tellHeld()
 	}
 	if g.lead != nil && (g.leaderID != g.id || g.lead.term != g.term) {
 		g.resign()

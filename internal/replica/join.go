@@ -113,6 +113,7 @@ func (g *group) onWelcome(w *welcome) {
 	g.store.branch()
 	g.mustHold = w.members.index
 	g.follow(w.term, w.from, w.members)
+	g.tellHeld()
 	g.join = join{due: g.n.now} // its report makes the leader start sending
 }
 

@@ -69,6 +69,7 @@ func newLeader(g *group) *leader {
 		l.reason, l.tookOverAt = g.reasonForTakeover(), g.n.now
 		g.logf("taken over in term %d.%d: %s", epochOf(l.term), uint32(l.term), l.reason)
 	} else if l.windows.inherited {
+		l.tookOverAt = g.n.now
 		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
 	}
 	return l
@@ -109,6 +110,9 @@ func (l *leader) step() {
 	l.inbox.step()
 	l.halt(l.post.flush(l.windows.manner()))
 	if g.seat != 0 && l.halted == "" {
+		if l.windows.unproven && !l.windows.begun(&l.progress) {
+			l.tracker.yield(&l.progress)
+		}
 		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)
 	}
 	l.maybePropose()
@@ -186,6 +190,7 @@ func (l *leader) feedUpTo(committed uint64) {
 		w := windowOf(e)
 		j := job{window: w, inputs: l.take(w)}
 		l.saver.logged += int64(len(e.Data)) + entryOverhead
+		l.tracker.logged += int64(len(e.Data)) + entryOverhead
 		mine := w.Term == l.term
 		if mine {
 			if proposed := l.windows.flying[0].index; w.Index != proposed {
@@ -253,7 +258,7 @@ func (l *leader) collect() {
 	if l.saver.syncing.isDone() {
 		l.g.reportPosts() // before the entries go
 		l.saver.truncate()
-		l.tracker.offerAll()
+		l.tracker.offerAll(transient(&l.progress))
 	}
 	clear(outputs)
 	l.spare = outputs
@@ -312,7 +317,7 @@ func (l *leader) wantsWindow() bool {
 		l.windows.due(&l.progress, l.held())
 }
 
-func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.backups) }
+func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.copying) }
 
 // held reports whether the kernel's threads are to stand still. Its messages are applied all the same.
 func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.frozen }

@@ -98,5 +98,5 @@ func (l *log) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 
 func (l *log) FirstIndex() (uint64, error) { return l.before.index + 1, nil }
 
-// Snapshot never gives Raft one: every backup gets every checkpoint anyway (ship.go).
+// Snapshot never gives Raft one: a backup that needs one is offered it anyway (ship.go).
 func (l *log) Snapshot() (*pb.Snapshot, error) { return nil, raft.ErrSnapshotTemporarilyUnavailable }

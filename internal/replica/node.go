@@ -42,6 +42,7 @@ const (
 	frameRaftAtLeisure // raftMessage, whose answer need not hurry either
 	frameExpedite      // nothing: it takes along what is at leisure, to a keeper and back
 	frameEscorted      // escorted
+	framePassOver      // passOver
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {

@@ -11,13 +11,14 @@ const (
 	syncedSaveCost = 20 * millisecond
 
 	// It is taken when it costs less than 1/cheapRatio of the work since the last or, once a load and the debt have
-	// passed Config.MaxReplay, less than 1/dearRatio. Only large heaps come to that, and their bytes cost a quarter.
+	// passed Config.MaxReplay, less than 1/dearRatio. Only large heaps come to that, and their bytes cost a tenth:
+	// most have not really changed, the rest pack well, and they go to one backup.
 	cheapRatio   = 60
 	dearRatio    = 4
-	heapDiscount = 4
+	heapDiscount = 10
 
 	// loadCostPerBlock is what a block adds to a take-over: it may still be on its way, is read, and is faulted in again.
-	loadCostPerBlock = 11 * microsecond
+	loadCostPerBlock = 3 * microsecond
 
 	// New files are worth a checkpoint of their own when they are one part in leastLasting.
 	leastLasting = 32
@@ -82,9 +83,16 @@ func (v *saver) overrun(p *progress) bool {
 	return v.logged > 2*v.n.cfg.MaxLog && v.saving == nil && !v.fits(p) && 2*v.logged*v.room.seats > v.room.free
 }
 
+// transient reports that most of the machine will be gone when its processes end.
+func transient(p *progress) bool { return p.hints.Files <= p.hints.Size/2 }
+
 // startsChain reports that the next checkpoint will be a whole one.
 func (v *saver) startsChain(p *progress) bool {
-	return v.chain == nil || v.wholeWanted || v.shrunk(p) || v.wasteful(p) || v.store.log.base.size > 2*v.live+chainSlack
+	growth := int64(2)
+	if transient(p) {
+		growth = 3 // a heap is all garbage soon anyway, and to write it whole is half of what its checkpoints cost
+	}
+	return v.chain == nil || v.wholeWanted || v.shrunk(p) || v.wasteful(p) || v.store.log.base.size > growth*v.live+chainSlack
 }
 
 // fits reports that the disk has room for the next checkpoint.
@@ -129,7 +137,7 @@ func (v *saver) couldShed(p *progress) bool {
 }
 
 // due reports whether the next window is to be saved.
-func (v *saver) due(p *progress, backups []*backup) bool {
+func (v *saver) due(p *progress, copying func() bool) bool {
 	if v.saving != nil {
 		return false
 	}
@@ -152,12 +160,7 @@ func (v *saver) due(p *progress, backups []*backup) bool {
 	}
 	// A backup that is still copying the last checkpoint would never finish one, and if it took over it would replay all since its
 	// own last. It gets some time, and more for a large one.
-	for _, b := range backups {
-		if b.checkpoint < v.store.log.base.index && !overdue(3, cost) && !v.n.reached(b.pulledAt+silence) {
-			return false
-		}
-	}
-	return v.fits(p)
+	return (overdue(3, cost) || !copying()) && v.fits(p)
 }
 
 // order returns where the engine is to save the window that has just committed, whose ledger has been begun.

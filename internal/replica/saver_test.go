@@ -13,11 +13,7 @@ func TestASlowBackupGetsTimeForALargeCheckpoint(t *testing.T) {
 	}{{3 * second, false, true}, {10 * second, true, false}, {60 * second, true, true}} {
 		n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2800 * time.Millisecond, MaxLog: 4 << 20}}
 		v := saver{n: n, store: &store{log: emptyLog(checkpoint{position: position{1, 10}})}}
-		b := &backup{checkpoint: 10, pulledAt: n.now}
-		if c.copying {
-			b.checkpoint = 5
-		}
-		if due := v.due(&progress{spent: c.worked, worked: c.worked, unsaved: 400 << 20}, []*backup{b}); due != c.due {
+		if due := v.due(&progress{spent: c.worked, worked: c.worked, unsaved: 400 << 20}, func() bool { return c.copying }); due != c.due {
 			t.Errorf("after %v, with a backup copying: %t, a checkpoint is due: %t", time.Duration(c.worked), c.copying, due)
 		}
 	}

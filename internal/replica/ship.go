@@ -6,9 +6,11 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// Checkpoints travel beside Raft. The leader offers its newest to every backup, and a backup pulls
-// the part of the chain that it lacks, one chunk at a time: so a slow backup has at most one chunk
-// waiting for it, and holds up nobody.
+// Checkpoints travel beside Raft. The leader offers its newest to the backups (but see heir.go), and a backup pulls
+// the part of the chain that it lacks, chunk by chunk: so a slow backup has little waiting for it, and holds up nobody.
+
+// farChunks is how many chunks a backup asks for at once between hosts, where a round trip takes longer than one is in passing.
+const farChunks = 8
 
 type offer struct {
 	to, from, term uint64
@@ -54,13 +56,30 @@ func (t *tracker) offer(b *backup) {
 	}
 }
 
+// passOver tells a backup that others have been offered the checkpoint at index.
+type passOver struct{ index uint64 }
+
+func (p *passOver) code(c *coder) { c.uint(&p.index) }
+
 // offerAll tells every backup of a new checkpoint.
-func (t *tracker) offerAll() {
+func (t *tracker) offerAll(transient bool) {
+	t.noteCheckpoint(transient)
 	for _, b := range t.backups {
 		t.release(b)
-		t.offer(b)
+		if t.spares(b) {
+			t.g.send(b.seat, framePassOver, &passOver{t.g.store.log.base.index})
+		} else {
+			t.offer(b)
+		}
 	}
 	t.scheduleChores()
+}
+
+// copying reports that some heir is in the middle of the checkpoint.
+func (t *tracker) copying() bool {
+	return slices.ContainsFunc(t.backups, func(b *backup) bool {
+		return t.owes(b) && t.isHeir(b) && !t.n.reached(b.pulledAt+t.n.stretch(silence))
+	})
 }
 
 func (l *leader) onPull(seat int, k *chunk) {
@@ -88,6 +107,9 @@ func (l *leader) onHeld(seat int, h *held) {
 		return
 	}
 	b.checkpoint = max(b.checkpoint, h.index)
+	if b.checkpoint >= l.g.store.log.base.index {
+		b.arrears = arrears{}
+	}
 	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && l.saver.saving == nil {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
 		l.replaceDamaged(b)
@@ -125,6 +147,8 @@ type fetch struct {
 	sum      uint32
 	syncing  *chainSync // of all up to size
 	pulledAt int64
+	// All up to asked has been asked for. gapAt is size+1 as it was when a chunk was last found to be lost.
+	asked, gapAt int64
 }
 
 // overfull reports that this backup gets entries faster than the checkpoints that would let it drop them.
@@ -167,6 +191,9 @@ func (g *group) onOffer(o *offer) {
 	} else if f.offer.checkpoint.size > wanted.size {
 		return
 	}
+	if f.offer != nil && f.offer.checkpoint == *wanted && f.asked > f.size {
+		g.askFor(f.size) // the leader has had no pull for a while. The others may be on their way
+	}
 	f.offer = o
 	if g.pull(); f.size == wanted.size && s.log.holds(wanted.position) {
 		g.confirm(o)
@@ -174,17 +201,37 @@ func (g *group) onOffer(o *offer) {
 }
 
 func (g *group) pull() {
-	f := &g.fetch
-	if wanted := &f.offer.checkpoint; f.size < wanted.size {
-		g.send(seatOf(f.offer.from), framePull, &chunk{chain: wanted.chain, at: f.size, end: min(wanted.size, f.size+chunkSize)})
+	f, ahead := &g.fetch, int64(chunkSize)
+	if g.n.cfg.Layout.Hosts > 1 {
+		ahead *= farChunks
 	}
+	f.asked = max(f.asked, f.size)
+	for f.asked < min(f.offer.checkpoint.size, f.size+ahead) {
+		f.asked = g.askFor(f.asked)
+	}
+}
+
+// askFor pulls one chunk, and returns its end.
+func (g *group) askFor(at int64) int64 {
+	o := g.fetch.offer
+	end := min(o.checkpoint.size, at+chunkSize)
+	g.send(seatOf(o.from), framePull, &chunk{chain: o.checkpoint.chain, at: at, end: end})
+	return end
 }
 
 func (g *group) onChunk(k *chunk) {
 	f := &g.fetch
-	if f.offer == nil || k.chain != f.offer.checkpoint.chain || k.at != f.size || k.end > f.offer.checkpoint.size {
+	if f.offer == nil || k.chain != f.offer.checkpoint.chain || k.end <= f.size || k.end > f.offer.checkpoint.size || k.end-k.at != int64(len(k.data)) {
 		return
 	}
+	if k.at > f.size {
+		if f.gapAt != f.size+1 {
+			f.gapAt, f.asked = f.size+1, f.size
+			g.pull()
+		}
+		return
+	}
+	k.at, k.data = f.size, k.data[f.size-k.at:]
 	o := f.offer
 	_, err := f.file.WriteAt(k.data, k.at)
 	must(err)

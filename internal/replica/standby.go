@@ -15,18 +15,25 @@ type standby struct {
 	*leader
 	// of is the log that it replays. A checkpoint that arrives replaces that.
 	of *log
+	// It was begun in this term. Once the seat follows another leader, it is kept until dropAt.
+	term   uint64
+	dropAt int64
 }
 
 func (g *group) stepStandby() {
 	w, n := &g.watch, g.n
-	ousts := g.ousts()
-	if w.misses == 0 && !ousts || g.standby.of != g.store.log {
+	s, ousts := &g.standby, g.ousts()
+	heard := w.misses == 0 && !ousts
+	if s.leader != nil && heard && s.term != g.term && s.dropAt == 0 {
+		s.dropAt = n.now + n.stretch(yieldTime) // the winner may yield
+	}
+	if heard && n.reached(s.dropAt) || s.of != g.store.log {
 		g.dropStandby()
 	}
 	// Where the host is overloaded, silence means little, and replays would add to it.
 	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && n.lag.overload(n.now) == 0
-	if g.standby.of == nil && (ousts || wanted && g.mayVote() && g.crowding() == 0) {
-		g.standby = standby{newStandby(g), g.store.log}
+	if s.of == nil && !g.isSpared() && (ousts || wanted && g.mayVote() && g.crowding() == 0) {
+		g.standby = standby{leader: newStandby(g), of: g.store.log, term: g.term}
 	}
 	if l := g.standby.leader; l != nil {
 		l.engine = l.warm

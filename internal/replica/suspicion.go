@@ -23,6 +23,7 @@ const (
 	disconnected evidence = "closed a connection, or its host refused one"
 	restarted    evidence = "had started again"
 	ailing       evidence = "is on a host that ails"
+	outrun       evidence = "stood in for it, and had more to replay"
 	reseated     evidence = "had its seat moved to another host"
 )
 

@@ -30,6 +30,7 @@ type backup struct {
 	heard   int64
 	match   uint64 // its log is the leader's up to here
 	steady  bool   // it accepted the last append
+	lost    bool   // its socket has closed since it was heard
 	eager   bool
 
 	held      raftMessage // an append, unless its addressee is zero
@@ -38,6 +39,7 @@ type backup struct {
 	checkpoint uint64 // the index of the one that it has
 	damaged    uint64 // the last chain that it could not copy
 	pulledAt   int64
+	arrears    arrears
 	// noted is the index of the last quiet note that it was sent, and lastMatch its match at the
 	// last chores.
 	noted, lastMatch uint64
@@ -64,6 +66,9 @@ type tracker struct {
 	retries int
 	retryAt int64
 	beatAt  int64
+	// sparing says that only the heirs need the checkpoint, and logged counts this term's bytes of log: see heir.go.
+	sparing         bool
+	logged, yieldAt int64
 	// posted is the index up to which entries were committed by being posted, and toldQuiet says that the backups may have stopped watching since.
 	posted     uint64
 	toldQuiet  bool
@@ -79,6 +84,7 @@ func newTracker(g *group) tracker {
 		}
 	}
 	t.changing, t.hurryAt, t.choresAt = g.store.log.lastIndex()+1, never, t.n.now+choresEvery
+	t.noteCheckpoint(true)
 	return t
 }
 
@@ -98,7 +104,7 @@ func (t *tracker) identify(seat int, id uint64) *backup {
 		t.retries, t.retryAt, t.rush = 0, 0, true
 		t.scheduleChores()
 	}
-	b.heard = t.n.now
+	b.heard, b.lost = t.n.now, false
 	return b
 }
 
@@ -212,6 +218,7 @@ func (t *tracker) down(instance int) {
 	for _, b := range t.backups {
 		if t.g.seats[b.seat] == instance {
 			b.outlet.close()
+			b.lost = true
 		}
 		if t.g.seats[b.seat] == instance && b.steady {
 			b.steady, b.eager, t.rush = false, false, true
@@ -276,10 +283,13 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		// A late word of a closed socket, or a late refusal, leaves a backup unsteady with nothing more to be sent.
 		// The kernel's own seat is asked again, or an idle kernel would never be handed back.
 		stuck := b.match < t.released && b.match == b.lastMatch || b.seat == 0 && !b.steady && b.match == note.index
-		lacking := b.checkpoint < log.base.index && t.n.now-b.pulledAt > choresEvery
+		owed := t.owes(b)
+		lacking := owed && t.n.now-b.pulledAt > choresEvery
 		if retry && (stuck || lacking) {
 			t.heartbeat()
-			t.offer(b)
+			if !t.spares(b) || b.match < log.before.index {
+				t.offer(b)
+			}
 			if t.retries > 0 {
 				t.n.detours.doubt(t.g.seats[b.seat])
 			}
@@ -293,9 +303,12 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 			b.noted = note.index
 			t.g.send(b.seat, frameNote, note)
 		}
-		moving := b.match < note.index && !stuck || b.checkpoint < log.base.index && !lacking
+		moving := b.match < note.index && !stuck || owed && !lacking
 		if moving || b.noted != note.index && !halted {
 			t.scheduleChores()
+		}
+		if b.checkpoint < log.base.index && !owed {
+			t.choresAt = min(t.choresAt, b.arrears.since+sparedFor)
 		}
 	}
 	t.released = note.index

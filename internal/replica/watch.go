@@ -145,7 +145,7 @@ func (g *group) stepWatch() {
 		w.due = n.now + g.probeInterval()
 		return
 	}
-	if g.accuse(unanswered); g.mayVote() && (!n.ails(n.cfg.ID) || w.misses > probeLimit+ailingElections) {
+	if g.accuse(unanswered); g.mayVote() && (!n.ails(n.cfg.ID) || w.misses > probeLimit+ailingElections) && (!g.isSpared() || w.misses > probeLimit+sparedElections) {
 		g.campaign()
 	}
 	wait := backoff(20*millisecond, n.stretch(500*millisecond), w.misses-probeLimit-1)
