@@ -128,8 +128,9 @@ func TestFullDisk(t *testing.T) {
 	for name, script := range map[string]string{
 		"folder": `echo old >$small/a; $run --dir $small sh -c 'echo new >a; seq 2000000 >big' || s=$?
 			test "$(ls -A $small) $(cat $small/a)" = "a old"; exit $s`,
-		"store":          `seq 2000000 >big; ROOKERY_HOME=$small $rookery image import x . || s=$?; test -z "$(find $small -type f)"; exit $s`,
-		"state":          `seq 20000000 | TMPDIR=$small $run sh -c 'cat >/tmp/big'`,
+		"store": `seq 2000000 >big; ROOKERY_HOME=$small $rookery image import x . || s=$?; test -z "$(find $small -type f)"; exit $s`,
+		"state": `mkfifo in; TMPDIR=$small $run sh -c 'echo started; cat >/tmp/big' <in >out & exec 3>in
+			until test -s out; do sleep 0.05; done; cat /dev/zero >$small/filler 2>/dev/null || seq 20000000 >&3 || true; wait $!`,
 		"state at start": `cat /dev/zero >$small/filler 2>/dev/null || $rookery up --state $small/chip`,
 	} {
 		t.Run(name, func(t *testing.T) {

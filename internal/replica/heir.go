@@ -43,6 +43,17 @@ func (t *tracker) spares(b *backup) bool {
 	return !t.isHeir(b) && t.n.now < b.arrears.since+sparedFor && t.logged-b.arrears.logged <= mostLog
 }
 
+// endSparing makes an offer as soon as it is due, since a log can grow fast.
+func (t *tracker) endSparing() {
+	for _, b := range t.backups {
+		if b.passedOver && !t.spares(b) {
+			b.passedOver = false
+			t.offer(b)
+			t.scheduleChores()
+		}
+	}
+}
+
 // isHeir holds for the first seats that are well, and the kernel's own in any case. For a small checkpoint it holds for all.
 func (t *tracker) isHeir(b *backup) bool {
 	before := 0
@@ -55,7 +66,8 @@ func (t *tracker) isHeir(b *backup) bool {
 }
 
 func (t *tracker) isWell(b *backup) bool {
-	return !b.lost && !b.outside && t.g.members.votes(b.id) && !t.n.ails(t.g.seats[b.seat]) && t.n.now-b.heard < t.n.stretch(2*silence)
+	const mostStuck = 2
+	return !b.lost && !b.outside && t.g.members.votes(b.id) && !t.n.ails(t.g.seats[b.seat]) && b.stuckFor <= mostStuck
 }
 
 // owes reports that b lacks the checkpoint, and is to have it.

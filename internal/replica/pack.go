@@ -37,6 +37,9 @@ type piece struct {
 	ready  sync.WaitGroup
 }
 
+// pieces outlive a checkpoint, since fresh memory for them would be a tenth of its cost.
+var pieces = sync.Pool{New: func() any { return new(piece) }}
+
 // packing is a chainWriter's state during one checkpoint.
 type packing struct {
 	filling *piece
@@ -51,7 +54,7 @@ type packing struct {
 
 func (w *chainWriter) saveBlocks(m machine.Machine) {
 	p := &w.packing
-	p.filling = new(piece)
+	p.filling = pieces.Get().(*piece)
 	func() {
 		defer p.drain() // after a panic too, since the blocks are the machine's memory
 		m.Save(w, w.tip.size == 0)
@@ -62,6 +65,10 @@ func (w *chainWriter) saveBlocks(m machine.Machine) {
 		w.live += e.size
 	}
 	w.next.blocks = append(w.next.blocks, p.extents...)
+	pieces.Put(p.filling)
+	for len(p.spare) > 0 {
+		pieces.Put(<-p.spare)
+	}
 	w.packing = packing{}
 }
 
@@ -92,7 +99,7 @@ func (w *chainWriter) Put(key uint64, data []byte) {
 	full.ready.Go(func() { full.pack(seed) })
 	p.toWrite <- full
 	if p.sent <= packers {
-		p.filling = &piece{blocks: make([]putBlock, 0, pieceBlocks)}
+		p.filling = pieces.Get().(*piece)
 	} else {
 		p.filling = <-p.spare
 	}
@@ -132,5 +139,6 @@ func (w *chainWriter) writePiece(p *piece) {
 		w.packing.extents = append(w.packing.extents, extent{b.key, b.last.at, b.last.size})
 	}
 	w.write(p.packed)
+	clear(p.blocks)
 	p.blocks, p.packed = p.blocks[:0], p.packed[:0]
 }

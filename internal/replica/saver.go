@@ -89,7 +89,7 @@ func transient(p *progress) bool { return p.hints.Files <= p.hints.Size/2 }
 // startsChain reports that the next checkpoint will be a whole one.
 func (v *saver) startsChain(p *progress) bool {
 	growth := int64(2)
-	if transient(p) {
+	if transient(p) && v.live > chainSlack {
 		growth = 3 // a heap is all garbage soon anyway, and to write it whole is half of what its checkpoints cost
 	}
 	return v.chain == nil || v.wholeWanted || v.shrunk(p) || v.wasteful(p) || v.store.log.base.size > growth*v.live+chainSlack

@@ -66,7 +66,8 @@ func (t *tracker) offerAll(transient bool) {
 	t.noteCheckpoint(transient)
 	for _, b := range t.backups {
 		t.release(b)
-		if t.spares(b) {
+		b.passedOver = t.spares(b)
+		if b.passedOver {
 			t.g.send(b.seat, framePassOver, &passOver{t.g.store.log.base.index})
 		} else {
 			t.offer(b)

@@ -40,9 +40,12 @@ type backup struct {
 	damaged    uint64 // the last chain that it could not copy
 	pulledAt   int64
 	arrears    arrears
+	passedOver bool // it has been told that it is spared, and has had no offer since
 	// noted is the index of the last quiet note that it was sent, and lastMatch its match at the
 	// last chores.
 	noted, lastMatch uint64
+	// stuckFor counts the chores in a row that have found it behind, and no further on.
+	stuckFor int
 
 	outlet outlet
 }
@@ -243,6 +246,7 @@ func (t *tracker) scheduleChores() {
 func (t *tracker) step(idle bool) (chores bool) {
 	g := t.g
 	t.admit()
+	t.endSparing()
 	chores = t.n.fire(&t.choresAt)
 	if chores {
 		g.reportPosts()
@@ -295,7 +299,10 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 			}
 		}
 		behind = behind || stuck || lacking
-		b.lastMatch = b.match
+		b.lastMatch, b.stuckFor = b.match, b.stuckFor+1
+		if !stuck {
+			b.stuckFor = 0
+		}
 		if b.outlet.unread > 0 {
 			t.nudge(b)
 		}
