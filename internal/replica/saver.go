@@ -11,11 +11,11 @@ const (
 	syncedSaveCost = 20 * millisecond
 
 	// It is taken when it costs less than 1/cheapRatio of the work since the last or, once a load and the debt have
-	// passed Config.MaxReplay, less than 1/dearRatio. Only large heaps come to that, and their bytes cost a tenth:
+	// passed Config.MaxReplay, less than 1/dearRatio. Only large heaps come to that, and their bytes count for little:
 	// most have not really changed, the rest pack well, and they go to one backup.
 	cheapRatio   = 60
 	dearRatio    = 4
-	heapDiscount = 10
+	heapDiscount = 16
 
 	// loadCostPerBlock is what a block adds to a take-over: it may still be on its way, is read, and is faulted in again.
 	loadCostPerBlock = 3 * microsecond

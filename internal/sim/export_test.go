@@ -38,3 +38,11 @@ func (c *Chip) Damage(id int, prefix string, change func(data []byte) []byte) {
 func (c *Chip) Unread(id int) bool {
 	return slices.ContainsFunc(c.instances[id].process.queues, func(q *queue) bool { return len(q.data) > 0 && !q.shut })
 }
+
+// Ticks is how far a kernel has got. Between two leaders, that is where its last window began.
+func (c *Chip) Ticks(kernel int) uint64 {
+	if m := c.Machine(kernel); m != nil {
+		return m.Ticks()
+	}
+	return c.history.kernels[kernel].machine.Ticks()
+}

@@ -84,7 +84,7 @@ var plantedBugs = []struct {
 		{"escort.go", "b.eager && b.steady && len(b.held.entries) == 0 &&", "!b.eager &&"},
 	}},
 	{"keeping a standby whose leader is heard again", "TestKeepersStandByWarm", "standbys are left", []edit{
-		{"standby.go", "w.misses == 0 || ", ""},
+		{"standby.go", "heard && n.reached(s.dropAt) || ", ""},
 	}},
 	{"keeping a detour that leads nowhere", "TestDetoursHideNoPartition", "lead nowhere", []edit{
 		{"detour.go", "\t\tq.via = direct\n\t\treturn", "\t\tq.round, q.due = 0, n.now+hailRest\n\t\treturn"},

@@ -70,9 +70,9 @@ func (s *script) each(f func(id int)) {
 // ticksIn is how far a kernel gets in a while.
 func (s *script) ticksIn(kernel int, d time.Duration) uint64 {
 	s.t.Helper()
-	before := s.Machine(kernel).Ticks()
+	before := s.Ticks(kernel)
 	s.must(s.RunFor(d))
-	return s.Machine(kernel).Ticks() - before
+	return max(s.Ticks(kernel), before) - before
 }
 
 func (s *script) takeovers() (total uint64) {

@@ -42,7 +42,9 @@ func (m *Memory) objects() []*Object {
 	return append(all, m.arenaPages()...)
 }
 
-func byName(a, b node.Name) int { return int(a.Serial<<16|uint64(a.Home)) - int(b.Serial<<16|uint64(b.Home)) }
+func byName(a, b node.Name) int {
+	return int(a.Serial<<16|uint64(a.Home)) - int(b.Serial<<16|uint64(b.Home))
+}
 
 func (m *Memory) arenaPages() (all []*Object) {
 	for _, name := range slices.SortedFunc(maps.Keys(m.spaces), byName) {
