@@ -17,8 +17,6 @@ type Engine interface {
 	NewWindow(highest uint64) Window
 	// NewArena returns room for the private translations of one core, for one length of vectors.
 	NewArena(vlen int) Arena
-	// HasVectors reports whether generated code does most vector instructions.
-	HasVectors() bool
 	// Enter runs generated code until it exits.
 	Enter(state *State, code uintptr)
 }

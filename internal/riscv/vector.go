@@ -63,7 +63,7 @@ func (c *Core) stepVector(s *space) (was bool, _ Trap) {
 	r := &s.state.Registers
 	word, _, _ := s.fetch(r.PC)
 	in := c.memo.Decode(word)
-	if !in.Op.IsVector() || !c.engine.HasVectors() {
+	if !in.Op.IsVector() {
 		return false, Trap{}
 	}
 	trap := c.execute(s, r, *in)

@@ -8,12 +8,7 @@ import (
 
 // hostIsSupported takes LZCNT and F16C for granted: every processor with BMI2 has them.
 func hostIsSupported() bool {
-	return cpu.X86.HasAVX && cpu.X86.HasFMA && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ
-}
-
-// hostHasVectors reports whether vector instructions can be translated. Without AVX-512 they are interpreted.
-func hostHasVectors() bool {
-	return cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+	return cpu.X86.HasAVX2 && cpu.X86.HasFMA && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ
 }
 
 // enter calls the trampoline.

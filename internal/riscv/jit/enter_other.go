@@ -8,5 +8,3 @@ func catchFaults() bool     { return false }
 func hostIsSupported() bool { return false }
 
 func enter(uintptr, *riscv.State, uintptr) { panic("jit: the host is not x86-64") }
-
-func hostHasVectors() bool { return false }

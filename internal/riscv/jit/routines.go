@@ -21,6 +21,7 @@ type routines struct {
 	translate  [2][4]int
 	readFlags  int // brings FCSR up to date with the host's flags
 	clearFlags int // does clearHostFlags
+	patterns   int // the constant vectors
 }
 
 // A place is an instruction's offset in the unit, with the number of instructions before it that have
@@ -107,6 +108,7 @@ func (a *assembler) writeRoutines(src *source, convention int) (r routines) {
 		}
 	}
 	r.readFlags, r.clearFlags = a.flagRoutines()
+	r.patterns = a.patterns()
 	return r
 }
 
@@ -239,5 +241,6 @@ func (a *assembler) leave() {
 	a.move(rsp, hostStackField)
 	a.readHostFlags()
 	a.op(or.into(), rcx, fcsrField)
+	a.clearUpperHalves()
 	a.ret()
 }

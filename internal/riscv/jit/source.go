@@ -14,7 +14,7 @@ type source struct {
 	slot   int    // where its address is found at run time, or NoSlot
 	start  uint64 // its address, if it has no slot
 	direct bool   // loads and stores use a window
-	// vectorSize is the bytes in a vector register, or 0 to leave vectors to the interpreter.
+	// vectorSize is the bytes in a vector register.
 	vectorSize int
 	// sections are the parts of text that are worth scanning, in order. Like entries they are only a
 	// hint: what has no label is interpreted.

@@ -77,16 +77,8 @@ func (s *scanner) scanVector(in riscv.Inst, next uint32) {
 	}
 }
 
-// HasVectors implements riscv.Engine.
-func (*engine) HasVectors() bool { return hostHasVectors() }
-
-// vectorSize is the bytes in a register, or 0 if all vector instructions are left to the interpreter.
-func vectorSize(vlen int) int {
-	if !hostHasVectors() {
-		return 0
-	}
-	return max(vlen, riscv.MinVLEN) / 8
-}
+// vectorSize is the bytes in a register. A core without vectors shares the translations for the shortest.
+func vectorSize(vlen int) int { return max(vlen, riscv.MinVLEN) / 8 }
 
 // A vectorEmitter writes one vector instruction.
 type vectorEmitter struct {
@@ -98,7 +90,7 @@ type vectorEmitter struct {
 }
 
 func (e *emitter) vector(n *node) {
-	if e.vectorSize == 0 || !e.tryVector(n) {
+	if !e.tryVector(n) {
 		e.exit(always, n)
 	}
 }

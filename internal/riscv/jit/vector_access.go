@@ -20,23 +20,63 @@ func (v *vectorEmitter) access() {
 	case v.Fields == 1 && v.Op == vector.Strided && v.Vs2 == 0 && !stores:
 		v.hostAddress(v.n, tags, base, 0, 1<<data.Width)
 		v.loadElement(rax, memory, data.Width, false)
-		for c := range v.chunks(data.Width) {
-			c.do(broadcasts, vecA, 0, rax)
+		v.eachChunk(data.Width, func(c *chunk) {
+			c.fill(vecA, rax)
 			c.commit(vecA)
-		}
-	case v.Fields == 1 && v.Op <= vector.UntilFault:
-		v.hostAddress(v.n, tags, base, 0, int32(v.elements<<data.Width))
-		for c := range v.chunks(data.Width) {
-			if move, part := loadElements[data.Width], memory.plus(int32(c.first<<data.Width)); stores {
-				c.fetch(vecA, data, false, false)
-				v.evex(move+toStore, c.size, c.mask, vecA, 0, part)
-			} else {
-				v.evex(move, c.size, c.activeOnly(), vecA, 0, part)
-				c.commit(vecA)
-			}
-		}
+		})
+	case v.Op <= vector.UntilFault:
+		v.accessRun(tags, base)
 	default:
 		v.accessEach(tags, base)
+	}
+}
+
+// accessRun does an access of elements that lie side by side. It asks the TLB once, if VLMAX of them would be in one page.
+func (v *vectorEmitter) accessRun(tags, base operand) {
+	const fewElements = 16 // for more of them, the interpreter's two copies are quicker than accessEach
+	inOnePage := func() {
+		v.move(rax, element(addends))
+		v.op(add.from()|wide, rax, base)
+		if v.Fields == 1 {
+			v.eachChunk(v.groups.D.Width, (*chunk).access)
+		} else {
+			v.eachElement(v.accessSegment)
+		}
+	}
+	v.compareTag(tags, base, 0, int32(v.elements)*v.segmentSize()-1)
+	if v.Fields == 1 && v.elements > fewElements {
+		v.exit(notEqual, v.n)
+		inOnePage()
+		return
+	}
+	v.eitherOr(inOnePage, notEqual, func() { v.accessEach(tags, base) })
+}
+
+func (v *vectorEmitter) segmentSize() int32 { return int32(v.Fields) << v.groups.D.Width }
+
+// access moves a chunk of the run that rax points to.
+func (c *chunk) access() {
+	from, to := c.part(at(rax, 0), c.width), c.partOf(c.groups.D)
+	if c.Has(vector.Stores) {
+		from, to = to, from
+	}
+	c.loadBytes(vecA, from, c.count<<c.width)
+	c.commitTo(to, vecA)
+}
+
+// accessSegment is access for the body of eachElement.
+func (v *vectorEmitter) accessSegment() {
+	const multiplyByByte = 0x6b
+	data := v.groups.D
+	v.op(multiplyByByte, rdx, direct(rsi))
+	v.byte(byte(v.segmentSize()))
+	for field := range int(v.Fields) {
+		from, to := indexed(rax, rdx, 0, int32(field)<<data.Width), v.elementAt(data.Field(field), rsi)
+		if v.Has(vector.Stores) {
+			from, to = to, from
+		}
+		v.loadElement(rcx, from, data.Width, false)
+		v.storeElement(rcx, to, data.Width)
 	}
 }
 
@@ -77,8 +117,7 @@ func (v *vectorEmitter) accessEach(tags, base operand) {
 		if v.Has(vector.Stores) {
 			from, to = to, from
 		}
-		v.vex(loadMasks[data.Width], spareMask, 0, from)
-		v.vex(loadMasks[data.Width]+toStoreMask, spareMask, 0, to)
+		v.copyBytes(to, from, 1<<data.Width)
 	}
 	if v.Masked {
 		patch(v.code, inactive, v.here())

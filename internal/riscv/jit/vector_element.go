@@ -1,6 +1,9 @@
 package jit
 
-import "rookery/internal/riscv/vector"
+import (
+	"rookery/internal/riscv/softfloat"
+	"rookery/internal/riscv/vector"
+)
 
 // What the host has no vector instruction for is done by a loop, with the index in rsi. It borrows that and rdx, so it
 // must not exit or look at the guest's registers. The scalar operand waits in a spare word.
@@ -21,7 +24,7 @@ func (v *vectorEmitter) lacksHostVector() bool {
 func (v *vectorEmitter) oneByOne() bool {
 	d, a := v.groups.D, v.groups.A
 	switch {
-	case v.Op == vector.ReverseBitsOfBytes || v.Op == vector.ReverseBits || v.Reduces() && v.Has(vector.Float) && (v.Op != vector.Add || a.Width == vector.W16):
+	case v.Op == vector.ReverseBitsOfBytes || v.Op == vector.ReverseBits || v.Reduces() && v.Has(vector.Float) && v.Op == vector.Add && a.Width == vector.W16:
 		return false
 	case v.Op == vector.MoveWhole:
 		v.copyWhole(v.element(d, 0), v.element(a, 0))
@@ -52,11 +55,15 @@ func (v *vectorEmitter) oneByOne() bool {
 
 // copyWhole copies Fields registers.
 func (v *vectorEmitter) copyWhole(to, from operand) {
-	total, move := int(v.Fields)*v.vectorSize, loadElements[vector.W64]
+	total := int(v.Fields) * v.vectorSize
 	for done, size := 0, min(total, hostVector); done < total; done += size {
-		v.evex(move, size, noMask, vecA, 0, from.plus(int32(done)))
-		v.evex(move+toStore, size, noMask, vecA, 0, to.plus(int32(done)))
+		v.copyBytes(to.plus(int32(done)), from.plus(int32(done)), size)
 	}
+}
+
+func (v *vectorEmitter) copyBytes(to, from operand, size int) {
+	v.loadBytes(vecA, from, size)
+	v.storeBytes(vecA, to, size)
 }
 
 // storeFirst sets element 0 from rax, unless vl is 0.
@@ -101,8 +108,11 @@ func (v *vectorEmitter) eachElement(body func()) {
 
 func (v *vectorEmitter) reduce() {
 	a, b, signed := v.groups.A, v.groups.B, v.Has(vector.SignedA)
-	if v.Has(vector.Float) {
+	if v.Has(vector.Float) && v.Op == vector.Add {
 		v.sumFloats()
+		return
+	} else if v.Has(vector.Float) {
+		v.extremeFloat()
 		return
 	}
 	v.loadElement(rax, v.element(b, 0), b.Width, signed)
@@ -138,6 +148,45 @@ func (v *vectorEmitter) sumFloats() {
 		v.immediate(cmp, 0, direct(rcx), -1<<24)
 	}
 	v.exit(notBelow, v.n) // not finite. A comparison would raise a flag for a first element that was only passed on
+	v.storeFirst()
+}
+
+// extremeFloat finds the least or the greatest by comparing integers, which raises no flag. A float's key is its bits, at the top of a
+// word and in the order of its value, and moved round so far that a NaN of either sign wins. That is left to the interpreter.
+func (v *vectorEmitter) extremeFloat() {
+	a, format := v.groups.A, softfloat.Format(v.groups.A.Width)
+	unused, turn, replace := int32(64-a.Width.Bits()), int64(1)<<format.FractionBits()-1, greater
+	if v.Op == vector.Max {
+		turn, replace = -turn, less
+	}
+	reorder := func(r, scratch reg) { // it undoes itself
+		v.move(scratch, direct(r))
+		v.shift(sar, wide, direct(scratch), 63)
+		v.shift(shr, wide, direct(scratch), 1)
+		v.op(xor.from()|wide, r, direct(scratch))
+	}
+	loadKey := func(r reg, from operand, scratch reg) {
+		v.loadElement(r, from, a.Width, false)
+		v.shift(shl, wide, direct(r), unused)
+		reorder(r, scratch)
+		v.constant(scratch, turn<<unused)
+		v.op(add.from()|wide, r, direct(scratch))
+	}
+	loadKey(rax, v.element(v.groups.B, 0), rcx)
+	v.eachElement(func() {
+		loadKey(rcx, v.elementAt(a, rsi), rdx)
+		v.op(cmp.from()|wide, rax, direct(rcx))
+		v.op(cmov+opcode(replace)|wide, rax, direct(rcx))
+	})
+	v.constant(rcx, turn<<unused)
+	v.op(sub.from()|wide, rax, direct(rcx))
+	reorder(rax, rcx)
+	v.op(lea|wide, rcx, indexed(rax, rax, 0, 0))
+	v.op(store|wide, rcx, spare(0))
+	v.constant(rcx, int64(format.Infinity()<<(unused+1)))
+	v.op(cmp.from()|wide, rcx, spare(0))
+	v.exit(below, v.n)
+	v.shift(shr, wide, direct(rax), unused)
 	v.storeFirst()
 }
 

@@ -27,7 +27,7 @@ func TestStallDoesNotOutliveTheType(t *testing.T) {
 	}
 }
 
-// BenchmarkVectorLoop is a loop of five vector instructions on four words. With GODEBUG=cpu.avx512f=off the translator leaves them all.
+// BenchmarkVectorLoop is a loop of five vector instructions on four words.
 func BenchmarkVectorLoop(b *testing.B) {
 	const load, add, multiply, store = 0x02006087, 0x02108157, 0x962121d7, 0x020061a7 // into v1, v2 and v3, and from v3
 	code := rt.Assemble(rt.I(rt.VSETVLI, a1, 0, 0x10), rt.R(load, 0, a2, 0), add, multiply, rt.R(store, 0, a2, 0), rt.J(0, -20)).Pages()
