@@ -47,7 +47,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [windows-on-memory.md](windows-on-memory.md): letting the host's page tables stand in for the TLB.
 - [small-processes-on-the-core.md](small-processes-on-the-core.md): many small processes take turns in one set of the core's caches.
 - [just-built-programs.md](just-built-programs.md): the core copies a program that can change, to translate it whole.
-- [vectors.md](vectors.md): RVA23's vectors: state only for those who use it, accesses that fault half way, and guessing `vtype`.
+- [vectors.md](vectors.md): RVA23's vectors: state only for those who use it, accesses that fault half way, guessing `vtype`, and AVX2 against AVX-512.
 - [floating-point.md](floating-point.md): integers for the truth, the host for speed.
 
 ## The multikernel
