@@ -35,6 +35,8 @@ All threads get the same quantum, so on a chip with fast and slow cores the orde
 
 `build` on 16 kernels takes 14.5 s. No host was idle: the load was 55 to 75 on 32 processors. `rookery bench modelled` and `modelled-cargo` repeat these.
 
+With limits on memory in place, `modelled-cargo` gave 32.3 s on an idle host of 32 cores and 31.0 s on 8 of them, which is 4% less. At a load of 100 it gave 32.5 s on 16 cores and 32.3 s on 4. All four were sound.
+
 The test of soundness still cannot see that a job did something else. That can come in only where lockstep is loose: at a round that gave up on a thread, and along a chain of processes that each end within a quantum.
 
 Not built: a clock for each thread that rides on every pipe, futex and signal. It would order chains of short processes too, which now get on faster than a long one beside them.

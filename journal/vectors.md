@@ -9,7 +9,8 @@ A thread has no vector registers until its first vector instruction traps, as on
 that core's length. The length is one more bit among the extensions that a thread needs, so placement, the balancer and the hand-off needed no change.
 
 The other choice, an array in `Registers`, was not built: every switch, fork, move and checkpoint copies that. With a pointer, `migrate` on 4 kernels at
-scale 0.2 took 0.93, 0.94 and 1.01 s of host CPU before, and 0.96, 0.98 and 0.92 s after. `build` was not timed both ways.
+scale 0.2 took 0.93, 0.94 and 1.01 s of host CPU before, and 0.96, 0.98 and 0.92 s after. `build` was not timed both ways,
+but of 11,133 samples in a profile of it, 4 were in any function for vectors.
 
 `sched_setaffinity` forgets what a thread has needed if no core in the set has it. It cannot forget the length, which compiled code keeps in its
 frames, so that call fails with EINVAL.
