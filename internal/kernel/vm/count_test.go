@@ -245,3 +245,20 @@ func TestThreadsOfAKernelShareARequest(t *testing.T) {
 		t.Errorf("%d threads sent %d messages", threads, sent)
 	}
 }
+
+func TestOnlyALittleIsRegainedFromADesertedKernel(t *testing.T) {
+	const deserted = 1
+	for pages, comesBack := range map[uint64]bool{100: true, 2 * mostRegainedFrom: false} {
+		r := newRig(t, 2)
+		m := private(address(0, 0), pages)
+		r.finish(r.change(0, Fill, m))
+		for addr := m.Start; addr < m.End; addr += PageSize {
+			r.finish(r.store(deserted, addr, 1))
+		}
+		r.threads[0].Space.RegainFrom(deserted)
+		r.Nodes[0].Drain()
+		if r.Settle(); Of(r.Nodes[0]).has(r.keyOf(m.Start), owned) != comesBack {
+			t.Errorf("%d pages: want them back %v", pages, comesBack)
+		}
+	}
+}

@@ -19,19 +19,31 @@ func (s *Space) Regain() {
 	}
 }
 
-// RegainFrom is Regain for what one kernel alone has, and holds up nobody else. It asks for each page as a guess would.
+// mostRegainedFrom is more than a short trial takes away. Beyond that, most pages are the heaps of threads that have worked there
+// for long, and may have ended. To fetch those would keep the home, which all others wait for, busy for a second.
+const mostRegainedFrom = 1024
+
+// RegainFrom is Regain for what one kernel alone has, if that is little, and holds up nobody else. It asks for each page as a guess would.
 func (s *Space) RegainFrom(deserted node.ID) {
-	var b batch
+	var wanted []pageKey
 	for _, a := range s.arenas {
 		if !a.pages.atHome() || a.pages.lines == 0 {
 			continue
 		}
 		for index, p := range a.pages.pages.each(everything) {
-			if p.line != nil && slices.Equal(p.line.Holders(), node.Set{deserted}) {
-				b.add(a.home(), acquire{Page: pageKey{a.pages.id, index}, Write: true, Guess: true})
-				p.hints = hints{}
+			if p.line == nil || !slices.Equal(p.line.Holders(), node.Set{deserted}) {
+				continue
 			}
+			if len(wanted) == mostRegainedFrom {
+				return
+			}
+			wanted = append(wanted, pageKey{a.pages.id, index})
 		}
+	}
+	var b batch
+	for _, key := range wanted {
+		b.add(key.Object.home, acquire{Page: key, Write: true, Guess: true})
+		s.memory.object(key.Object).pages.at(key.Index).hints = hints{}
 	}
 	b.start(s.memory.node)
 }
