@@ -57,7 +57,7 @@ func (f *relief) leave(r *runner) {
 	}
 	f.mu.Unlock()
 	if relieved {
-		r.awake.Store(false)
+		r.holder.Store(heldByLoop)
 		r.poller.wake()
 		runtime.Goexit()
 	}
@@ -77,7 +77,7 @@ func (f *relief) standBy() {
 		f.mu.Lock()
 		r, closed := f.working, f.closed
 		if f.working = nil; r != nil {
-			r.awake.Store(true)
+			r.holder.Store(heldByThread)
 		}
 		f.mu.Unlock()
 		if closed {

@@ -19,6 +19,22 @@ const (
 	mostOnLoop = 7
 )
 
+// An engine is the loop's until the loop offers it to one of its threads. A humble thread may wait long for a core before it
+// takes the offer up, and all who need that kernel would wait with it. So the loop takes back an offer for work that has become urgent.
+const (
+	heldByLoop int32 = iota
+	offeredToThread
+	offeredToHumbleThread
+	heldByThread // or by a loop that has been relieved
+)
+
+func offerFor(humble bool) int32 {
+	if humble {
+		return offeredToHumbleThread
+	}
+	return offeredToThread
+}
+
 // runner is the thread on which an engine does its long work, so that the loop stays free for Raft.
 type runner struct {
 	engine  *replica.Engine
@@ -27,8 +43,8 @@ type runner struct {
 	binding *binding
 	// signals wake its two threads, by whether they are humble. Each is nil until it is first needed.
 	signals map[bool]chan struct{}
-	// awake says that the engine is the thread's, or that of a loop that has been relieved. Otherwise it is the loop's.
-	awake atomic.Bool
+	// holder says who may work the engine.
+	holder atomic.Int32
 	// turnEnds is when the loop's present turn with the engine ends, or zero.
 	turnEnds int64
 	turns    int // since the engine last had nothing to do
@@ -39,7 +55,7 @@ type runner struct {
 func (s *server) drive() replica.Effort {
 	result := replica.Stalled
 	for i, r := range s.runners {
-		if r.awake.Load() {
+		if !r.reclaim() {
 			s.poller.park()
 			continue
 		}
@@ -61,6 +77,12 @@ func (s *server) drive() replica.Effort {
 		r.turnEnds = 0
 	}
 	return result
+}
+
+// reclaim reports whether the engine is the loop's, as it is again if it need not wait for the humble thread.
+func (r *runner) reclaim() bool {
+	holder := r.holder.Load()
+	return holder == heldByLoop || holder == offeredToHumbleThread && !r.engine.Humble() && r.holder.CompareAndSwap(holder, heldByLoop)
 }
 
 func (r *runner) takeTurn(busy bool) replica.Effort {
@@ -100,8 +122,11 @@ func (r *runner) wake() {
 		go r.run(r.signals[humble], humble)
 	}
 	r.poller.park()
-	r.awake.Store(true)
-	r.signals[humble] <- struct{}{}
+	r.holder.Store(offerFor(humble))
+	select {
+	case r.signals[humble] <- struct{}{}:
+	default: // it has yet to see the signal for an offer that was taken back
+	}
 }
 
 func (r *runner) stop() {
@@ -114,6 +139,10 @@ func (r *runner) run(signal <-chan struct{}, humble bool) {
 	becomeGuestThread(humble)
 	core := anyCore
 	for range signal {
+		core = r.binding.follow(core) // which may wait for that core
+		if !r.holder.CompareAndSwap(offerFor(humble), heldByThread) {
+			continue
+		}
 		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
 			core = r.binding.follow(core)
 			effort = r.engine.Work(replica.Anything)
@@ -125,7 +154,8 @@ func (r *runner) run(signal <-chan struct{}, humble bool) {
 			}
 		}
 		// The loop may have fed the engine since it stalled, and left it to this thread.
-		if r.awake.Store(false); r.engine.Ready() {
+		r.holder.Store(heldByLoop)
+		if r.engine.Ready() {
 			r.poller.wake()
 		}
 	}
