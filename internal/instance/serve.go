@@ -177,7 +177,7 @@ func (s *server) awaitTurn() int64 {
 		case computing:
 			hints := e.Hints()
 			wants = claimFor(hints.Party)
-			wants.bulkySince = hints.BulkySince
+			wants.bulkySince, wants.behind = hints.BulkySince, hints.Behind
 		case !idle:
 			wants = s.turn.wants
 			wants.replays = 0

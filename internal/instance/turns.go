@@ -52,9 +52,10 @@ type claim struct {
 	party      uint64
 	bulkySince int64
 	replays    int
+	behind     bool
 }
 
-const claimSize = 17
+const claimSize = 18
 
 var wantsNone claim
 
@@ -64,11 +65,14 @@ func (c claim) bytes() (b [claimSize]byte) {
 	binary.LittleEndian.PutUint64(b[:], c.party)
 	binary.LittleEndian.PutUint64(b[8:], uint64(c.bulkySince))
 	b[16] = byte(min(c.replays, math.MaxUint8))
+	if c.behind {
+		b[17] = 1
+	}
 	return b
 }
 
 func claimIn(b [claimSize]byte) claim {
-	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16])}
+	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17] != 0}
 }
 
 // It is told one byte: one of these, or a core (binding.go).
@@ -85,6 +89,7 @@ type arbiter struct {
 	mu               sync.Mutex
 	running, waiting []*claimant
 	replays          int
+	restraint        restraint
 	// now is the time of the last update, and contested when a turn last went out of order.
 	now, contested time.Time
 	ages           []int64     // scratch
@@ -140,8 +145,8 @@ func (a *arbiter) update(c *claimant, wants claim) {
 	if c != nil {
 		a.replays, c.wants = a.replays-c.wants.replays+wants.replays, wants
 	}
-	turns := max(1, a.cores-a.replays)
-	if a.replays > 0 {
+	turns := max(1, a.restraint.turns(a, now)-a.replays)
+	if turns < a.cores {
 		a.contested = now
 	}
 	switch {
@@ -164,7 +169,7 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		next := a.takeNext()
 		a.running, next.left, next.since = append(a.running, next), length, now
 	}
-	a.bind(len(a.waiting) > 0 && a.replays == 0)
+	a.bind(len(a.waiting) > 0 && turns == a.cores)
 	soonest := longestTurn
 	for _, r := range a.running {
 		r.tell(r.word(), now)

@@ -118,3 +118,27 @@ func TestReplaysTakeCoresFromTurns(t *testing.T) {
 		}
 	}
 }
+
+func TestTurnsAreFewerWhileKernelsAreBehind(t *testing.T) {
+	a, now := &arbiter{cores: 32}, time.Now()
+	for range 80 {
+		a.waiting = append(a.waiting, &claimant{wants: claimFor(0)})
+	}
+	for _, step := range []struct {
+		behind      int
+		lasting     time.Duration
+		least, most int
+	}{{0, time.Second, 32, 32}, {2, time.Minute, 32, 32}, {0, time.Minute, 32, 32}, {80, 200 * time.Millisecond, 32, 32},
+		{6, time.Minute, 12, 28}, {80, 3 * time.Second, 8, 8}, {0, 5 * time.Second, 32, 32}} {
+		for i, c := range a.waiting {
+			c.wants.behind = i < step.behind
+		}
+		turns := 0
+		for end := now.Add(step.lasting); now.Before(end); now = now.Add(turnLength) {
+			turns = a.restraint.turns(a, now)
+		}
+		if turns < step.least || turns > step.most {
+			t.Errorf("after %v with %d of 80 behind there are %d turns, and should be %d to %d", step.lasting, step.behind, turns, step.least, step.most)
+		}
+	}
+}

@@ -18,6 +18,8 @@ const (
 	patience = 100 * node.Millisecond
 	// Between hosts a few calls in a row take that long, and to hurry costs packets, which slow all others.
 	farPatience = 2 * patience
+	// One that is farBehind its deadline has been hurried in vain.
+	farBehind = 2 * patience
 	// A process is bulky from bulkyBytes on, until it has run for bulkyTicks, which is some minutes. By then it may never end.
 	bulkyBytes, bulkyTicks = 64 << 20, 500e9
 )
@@ -28,6 +30,8 @@ type hints struct {
 	alarms     uint64
 	periodEnds int64
 	lively     bool
+	// behindUntil is a period after a thread was last seen to be farBehind.
+	behindUntil int64
 }
 
 func (h *hints) beginWindow(n *node.Node, now int64) {
@@ -45,6 +49,15 @@ func (s *Scheduler) Pressed(t *proc.Thread) bool {
 		return s.node.Now() >= t.Rested+farPatience
 	}
 	return s.node.Now() >= t.Rested+patience
+}
+
+// MissedDeadline notes that a thread has asked to sleep until a time that passed so long ago. It is no more behind than that.
+func (s *Scheduler) MissedDeadline(t *proc.Thread, by int64) {
+	now := s.node.Now()
+	t.Rested = max(t.Rested, now-by)
+	if by >= farBehind {
+		s.hints.behindUntil = now + alarmPeriod
+	}
 }
 
 // Wake gives the core back to a thread that has waited in a trap. slept says that a timer has ended the wait.
@@ -71,6 +84,7 @@ func (s *Scheduler) Hints() machine.Hints {
 	h := machine.Hints{
 		Urgent: s.Urgent(), Paced: s.hints.lively && s.napping == 0 && s.node.Sleepers() >= manySleepers,
 	}
+	h.Behind = h.Paced && s.node.Now() < s.hints.behindUntil
 	if !h.Urgent {
 		h.Party, h.BulkySince = s.table.Queue.Party(s.table.Current), s.bulkySince()
 	}

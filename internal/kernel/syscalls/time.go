@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sched"
 )
 
 func init() {
@@ -195,7 +196,7 @@ func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ ui
 	switch {
 	case left <= 0:
 		if absolute && (which.kind == dateClock || which.kind == monotonicClock) {
-			c.Thread.Rested = max(c.Thread.Rested, c.Node.Now()+left) // it is no more behind than that
+			sched.Of(c.Node).MissedDeadline(c.Thread, -left)
 		}
 		return 0, nil
 	case c.Task.Interrupted():

@@ -1,0 +1,38 @@
+package instance
+
+import "time"
+
+// A kernel that has a turn is deaf whenever Linux has set its thread aside in the middle of a slice. On a host that is short of
+// cores that is most of the time, so the turn gets little done, and delays every thread that needs that kernel. Those fall behind,
+// are hurried, and leave the turns still less. So while kernels say that they are Behind (machine.Hints), there are fewer turns.
+const (
+	// The turns shrink to leastTurns of the cores, as the part of the claimants that are behind goes from fewBehind to manyBehind.
+	fewBehind, manyBehind = 1.0 / 32, 1.0 / 8
+	leastTurns            = 0.25
+	// That part is a mean over about restraintMemory, so that one stall changes little.
+	restraintMemory = 2 * time.Second
+)
+
+// restraint is the arbiter's reason to give fewer turns than there are cores.
+type restraint struct {
+	behind float64
+	at     time.Time
+}
+
+// turns returns how many there may be now.
+func (r *restraint) turns(a *arbiter, now time.Time) int {
+	behind := 0
+	for _, list := range [...][]*claimant{a.running, a.waiting} {
+		for _, c := range list {
+			if c.wants.behind {
+				behind++
+			}
+		}
+	}
+	// With no more claimants than cores, one that is behind must not count for many.
+	part := min(float64(behind)/float64(max(len(a.running)+len(a.waiting), a.cores)), 2*manyBehind)
+	r.behind += (part - r.behind) * min(float64(now.Sub(r.at))/float64(restraintMemory), 1)
+	r.at = now
+	shortage := min(max((r.behind-fewBehind)/(manyBehind-fewBehind), 0), 1)
+	return a.cores - int(shortage*(1-leastTurns)*float64(a.cores))
+}
