@@ -82,7 +82,10 @@ func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) erro
 
 // dropLines makes the home the owner of pages that no other kernel holds any more.
 func (o *Object) dropLines(recall recallRange) {
-	o.eachLine(recall, func(_ uint64, p *page) {
+	o.eachLine(recall, func(index uint64, p *page) {
+		if p.line.exclusive() { // as the pages of a loan are, which end behind no fence
+			o.noteAway(index, false)
+		}
 		p.line, p.mode = nil, absent
 		o.lines--
 	})
