@@ -158,6 +158,9 @@ func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena,
 	if m := a.takeUp(addr); m != nil {
 		return a, m, nil
 	}
+	if access != 0 { // the page that comes with the mapping may be the first of a stream
+		a.pages.memory.streams.begin(a.pages.id, spanOf(addr, addr+1))
+	}
 	return a, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access, a.wantsOffer(access)})
 }
 
