@@ -46,6 +46,16 @@ humbly() { nice -n 19 "$@"; }
 run_tests() { go test -vet=off -timeout 60m "$@"; }
 run_humbly() { humbly go test -vet=off -timeout 60m "$@"; }
 
+# Each of the simulator's tests has a process of its own: many threads in one make the race detector twice as dear.
+race_simulations() (
+	run_humbly -race -short ./spec/search &&
+		run_humbly -race -c -o "$work/sim.test" ./internal/sim &&
+		cd internal/sim &&
+		"$work/sim.test" -test.list '^Test' |
+		GOMAXPROCS=4 humbly xargs -P "$(nproc)" -I {} "$work/sim.test" -test.short -test.timeout 60m -test.run '^{}$' |
+			sed '/^PASS$/d'
+)
+
 lint() {
 	step gofmt formatted
 	step "go vet" humbly go vet ./...
@@ -71,7 +81,7 @@ everything() {
 	beside prepare
 	beside step "packages in simulation" run_humbly "${simulated[@]}"
 	# Kernel code and the models, but for their search, start no goroutine: the race detector would only make them ten times slower.
-	beside step "race detector, in simulation" run_humbly -race -short ./internal/sim ./spec/search
+	beside step "race detector, in simulation" race_simulations
 	wait
 	# These have the host to themselves. Each starts whole chips, so fewer run at once than there are cores.
 	step "tests on real chips" run_tests -count=1 -parallel $(($(nproc) / 3 + 2)) -skip "$early" ./test

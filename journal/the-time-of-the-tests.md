@@ -6,6 +6,7 @@ No test's seeds, limits or workload were changed to shorten it.
 | where the time went | what was done |
 |---|---|
 | The simulator's tests ran one at a time, most with their seeds in a row: 4 minutes of CPU, and over 20 under the race detector | They run side by side. Each has a clock of its own, so no result depends on that |
+| Side by side under the race detector they took 33 minutes of CPU, and 300 s on 16 busy cores | Each has a process of its own there: 15 minutes, and 116 s, in one run each |
 | Each of the kernel's tests filled the cores, and then waited for its slowest seed | They run side by side too, and share one place for each core, which bounds the memory |
 | One planted bug took 3 minutes of CPU to show by chance, on two cores | It has a test that is aimed at it |
 | Linters, packages, the race detector, and making the Debian image waited for each other | From 8 cores up they run at once. What is simulated runs at the lowest priority, so tests that wait by the real clock come first |
