@@ -8,7 +8,6 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/kernel/sched"
 	"rookery/internal/riscv"
 )
 
@@ -103,7 +102,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		k.memory.ReviewHolds()
 	}
 	if trap.Cause == riscv.Ecall {
-		sched.NoteCall(t, t.Registers.X[abi.RegA7])
+		k.sched.NoteCall(t, t.Registers.X[abi.RegA7])
 	}
 	if trap.Cause != riscv.Budget {
 		if !k.serveQuickly(t, trap) {

@@ -77,7 +77,7 @@ type Score struct {
 	Last    PID
 	Pardons int
 	// Quietness is above 0 if its threads have lately made few calls. Scouting says that a new one, the Scout, was kept at Scouted to find that out.
-	Quietness int
+	Quietness int64
 	Scouting  bool
 	Scouted   int64
 	Scout     PID

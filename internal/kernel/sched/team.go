@@ -20,8 +20,11 @@ const (
 	// A trial begins with firstPasses, and no sooner than probeGap after the last report that was not good.
 	firstPasses = 2
 	probeGap    = 30 * node.Millisecond
-	// It begins only while the threads' slices have been quiet, at least busySlice times as often as not.
-	busySlice, mostQuietness = 3, 12
+	// It begins only while the threads have computed for longer than their calls would take from afar, which Quietness counts in
+	// ticks. Calls are remembered for longer: threads that read file after file come to a few large ones now and then.
+	mostQuietness, leastQuietness = 12 * proc.Slice, -96 * proc.Slice
+	// A slice that is given up counts as spinCost.
+	spinCost = 3 * proc.Slice
 	// Each good report lets passesPerReport more threads leave, up to mostPasses.
 	passesPerReport, mostPasses = 2, 8
 )
@@ -29,10 +32,18 @@ const (
 const futexCall = 98
 
 // NoteCall counts the calls that would be round trips away from the home: those on files, sockets and futexes.
-func NoteCall(t *proc.Thread, number uint64) {
+func (s *Scheduler) NoteCall(t *proc.Thread, number uint64) {
 	const lastFileCall, socket, recvmsg, statx = 88, 198, 212, 291
 	if number <= lastFileCall || number == futexCall || socket <= number && number <= recvmsg || number == statx {
 		t.Plans.HomeCalls++
+		addQuietness(t, -ticksPerFileCall*s.distance())
+	}
+}
+
+// addQuietness leaves out the first thread, since it often only feeds the others.
+func addQuietness(t *proc.Thread, ticks int64) {
+	if p := t.Process; t.TID != p.PID {
+		p.Score.Quietness = min(max(p.Score.Quietness+ticks, leastQuietness), mostQuietness)
 	}
 }
 
@@ -46,7 +57,7 @@ func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 	if score := &t.Process.Score; yielded { // it has probably been spinning, which is no progress
 		score.Ticks -= min(score.Ticks, uint64(max(proc.Slice-t.Credit, 0)))
 	}
-	s.noteSlice(t)
+	s.noteSlice(t, yielded)
 	s.concludeSurvey(t.Process)
 	t.Plans.Slices, t.Plans.HomeCalls = t.Plans.Slices+1, 0
 	if p := t.Process; yielded || !p.Gathered() && p.Score.Entangled == 0 || t.Plans.Slices >= gatheredSlices {
@@ -58,18 +69,17 @@ func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 	s.table.Queue.Preempt(t)
 }
 
-// noteSlice weighs a slice that has just ended. The first thread does not count, since it often only feeds the others.
-func (s *Scheduler) noteSlice(t *proc.Thread) {
-	score := &t.Process.Score
+// noteSlice weighs a slice that has just ended. The short one with which a thread begins says too little.
+func (s *Scheduler) noteSlice(t *proc.Thread, yielded bool) {
 	switch {
-	case t.TID == t.Process.PID:
+	case yielded:
+		addQuietness(t, -spinCost)
+	case t.Ticks < proc.Slice:
 		return
-	case t.Plans.Quiet:
-		score.Quietness = min(score.Quietness+1, mostQuietness)
 	default:
-		score.Quietness = max(score.Quietness-busySlice, -mostQuietness)
+		addQuietness(t, proc.Slice)
 	}
-	if score.Scouting {
+	if score := &t.Process.Score; score.Scouting && t.TID != t.Process.PID {
 		score.Scouting = false
 		s.nursery.waiting.WakeAll()
 	}
