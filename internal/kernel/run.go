@@ -128,9 +128,9 @@ func countInstructions(n *node.Node, t *proc.Thread, executed uint64) {
 // endSlice gives other threads their turn. A thread that has the same registers as at the end of its last
 // slice is first watched for a while: if it stores nothing, it spins, and naps.
 func (k *Kernel) endSlice(t *proc.Thread) {
-	was := t.Plans.Pose
-	t.Plans.Pose = pose(t)
-	if t.Plans.Pose == was && t.Process.Space.Contested() {
+	now := pose(t)
+	t.Plans.Pose, t.Plans.Unmoved = now, now == t.Plans.Pose
+	if t.Plans.Unmoved && t.Process.Space.Contested() {
 		if k.turn.watching {
 			tr := k.newTrap(t)
 			tr.napping = true

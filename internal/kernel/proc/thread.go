@@ -128,6 +128,8 @@ type Plans struct {
 	Cold, Hot int
 	// SurveyedUntil is Ticks at the end of its part in a Survey.
 	SurveyedUntil uint64
+	// Unmoved says that its last two slices ended with the same Pose, so that it may be spinning.
+	Unmoved bool
 	// Slices counts those that it has had in a row.
 	Slices int
 	// HomeCalls counts the calls in this slice that would be round trips from afar. Quiet says that the last had few.

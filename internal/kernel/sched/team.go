@@ -47,9 +47,26 @@ func addQuietness(t *proc.Thread, ticks int64) {
 	}
 }
 
-// gatheredSlices is how many slices in a row a gathered thread gets. The program has made a thread for each kernel, and
-// each that takes the core must fill the host's caches again.
-const gatheredSlices = 8
+// A program makes a thread for each kernel of the chip. While they must share one core, each that takes it has to fill the
+// host's caches again, and breaks into the work of the last. So they get several slices in a row: more if no other process is waiting.
+const sharingSlices, siblingSlices = 8, 64
+
+// slicesInTurn is how many in a row a thread may have.
+func (s *Scheduler) slicesInTurn(t *proc.Thread) int {
+	p := t.Process
+	sharesCore := p.Gathered() || p.Score.Entangled > 0 || p.Score.Quietness < leastQuietness/4
+	if !sharesCore || t.Plans.Unmoved || p.Score.Survey != nil {
+		return 1
+	} else if t.Plans.Slices < sharingSlices {
+		return sharingSlices
+	}
+	for other := range s.table.Queue.Waiting {
+		if other.Process != p {
+			return sharingSlices
+		}
+	}
+	return siblingSlices
+}
 
 // Requeue puts a thread back in the run queue at the end of its slice.
 func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
@@ -60,7 +77,7 @@ func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 	s.noteSlice(t, yielded)
 	s.concludeSurvey(t.Process)
 	t.Plans.Slices, t.Plans.HomeCalls = t.Plans.Slices+1, 0
-	if p := t.Process; yielded || !p.Gathered() && p.Score.Entangled == 0 || t.Plans.Slices >= gatheredSlices {
+	if yielded || t.Plans.Slices >= s.slicesInTurn(t) {
 		t.Plans.Slices = 0
 		s.table.Queue.Yield(t)
 		return
