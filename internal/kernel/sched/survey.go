@@ -18,12 +18,14 @@ const (
 	mostSurveyed, surveyTicks = 4, 256 << 10
 	// They are entangled if they clash on so many pages. A lock or two are not enough: those may only be taken to read.
 	leastClashes = 4
-	// Threads that fight have their quiet moments. So for each of those clashes a later survey must find few, up to mostToClear.
-	// One that has run for veteranTicks may be handing its heap to the others, and then veteranToClear are needed from the start.
-	mostToClear, veteranToClear = 24, 3
-	veteranTicks                = 64 * proc.Slice
-	// A finding stands for entangledGap, and a clearance for clearGap. In between, surveys come after suspectGap for each that is still needed.
-	entangledGap, suspectGap, clearGap = 400 * node.Millisecond, 15 * node.Millisecond, node.Second
+	// Threads that fight have their quiet moments, and the longer they have run, the more a wrong trial has to move. So it then
+	// takes leastToClear surveys that find few clashes, and one more for each veteranTicks of the eldest, up to mostToClear.
+	leastToClear, mostToClear = 2, 24
+	// A thread that has run for veteranTicks may be handing its heap to the others, and is a suspect from the start.
+	veteranTicks = 64 * proc.Slice
+	// The next survey comes after entangledGap for each that is still needed, or after suspectGap if this one found few
+	// clashes. A clearance stands for clearGap.
+	entangledGap, suspectGap, clearGap = 60 * node.Millisecond, 15 * node.Millisecond, node.Second
 	// A survey ends after longestSurvey, whatever its threads have done.
 	longestSurvey = 200 * node.Millisecond
 )
@@ -34,7 +36,10 @@ func (s *Scheduler) isCleared(p *proc.Process) bool {
 	if s.concludeSurvey(p); score.Survey != nil {
 		return false
 	}
-	if now < score.NextSurvey || !p.Together() {
+	if !p.Together() {
+		return true // they are on trial already, or pinned
+	}
+	if now < score.NextSurvey {
 		return score.Entangled == 0
 	}
 	threads := computing(p, mostSurveyed)
@@ -42,8 +47,8 @@ func (s *Scheduler) isCleared(p *proc.Process) bool {
 		// A scout that is alone has nobody to clash with. An older thread must first have company.
 		return score.Entangled == 0 && (len(threads) == 0 || threads[0].TID == score.Scout)
 	}
-	if score.NextSurvey == 0 && slices.ContainsFunc(threads, func(t *proc.Thread) bool { return t.Ticks >= veteranTicks }) {
-		score.Entangled = veteranToClear
+	if score.NextSurvey == 0 && seniority(threads) > 0 {
+		score.Entangled = leastToClear + 1
 	}
 	p.BeginSurvey(threads, surveyTicks)
 	score.NextSurvey = now + longestSurvey
@@ -60,6 +65,14 @@ func computing(p *proc.Process, most int) (threads []*proc.Thread) {
 	return threads
 }
 
+// seniority is how many times veteranTicks the eldest of some threads has run.
+func seniority(threads []*proc.Thread) (most int) {
+	for _, t := range threads {
+		most = max(most, int(t.Ticks/veteranTicks))
+	}
+	return most
+}
+
 // concludeSurvey ends a process's survey, if it has one that is over.
 func (s *Scheduler) concludeSurvey(p *proc.Process) {
 	score, now := &p.Score, s.node.Now()
@@ -69,7 +82,8 @@ func (s *Scheduler) concludeSurvey(p *proc.Process) {
 	}
 	switch {
 	case score.Survey.Clashes >= leastClashes:
-		score.Entangled, score.NextSurvey = min(score.Entangled+score.Survey.Clashes, mostToClear), now+entangledGap
+		score.Entangled = min(leastToClear+seniority(score.Survey.Threads), mostToClear)
+		score.NextSurvey = now + int64(score.Entangled)*entangledGap
 	case score.Entangled > 1:
 		score.Entangled--
 		score.NextSurvey = now + int64(score.Entangled)*suspectGap
