@@ -27,7 +27,10 @@ func begin(t *testing.T, opts sim.Options) *script {
 	}
 	opts.Logf = t.Logf
 	s := &script{sim.New(opts), t}
-	t.Cleanup(s.Close)
+	t.Cleanup(func() {
+		s.Close()
+		s.Chip = nil // or it would be kept until all the tests beside this one have ended
+	})
 	return s
 }
 
