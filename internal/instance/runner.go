@@ -38,6 +38,7 @@ func offerFor(humble bool) int32 {
 // runner is the thread on which an engine does its long work, so that the loop stays free for Raft.
 type runner struct {
 	engine  *replica.Engine
+	began   int64
 	poller  *poller
 	relief  *relief
 	binding *binding

@@ -146,7 +146,7 @@ func (s *server) step() int64 {
 	for {
 		next := s.stepNode()
 		for _, e := range s.node.Started() {
-			s.runners = append(s.runners, &runner{engine: e, poller: s.poller, relief: s.relief, binding: &s.binding, signals: map[bool]chan struct{}{}})
+			s.runners = append(s.runners, &runner{engine: e, began: now(), poller: s.poller, relief: s.relief, binding: &s.binding, signals: map[bool]chan struct{}{}})
 			if len(s.runners) >= max(s.threads, leastThreads) {
 				s.threads = 2 * len(s.runners)
 				parallel.SetThreads(s.threads)
@@ -163,14 +163,9 @@ func (s *server) step() int64 {
 }
 
 // awaitTurn defers the kernel's long computations while it is not this instance's turn, and returns when that ends at the
-// latest. A stand-in is behind with its work, and does not wait.
+// latest. A stand-in is behind with its work, and waits only for the replays beside it.
 func (s *server) awaitTurn() int64 {
-	wants := wantsNone
-	for _, r := range s.runners {
-		if r.engine.Replaying() {
-			wants.replays++
-		}
-	}
+	wants := claim{replays: s.countReplays()}
 	if wants.replays == 0 && len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID {
 		e := s.runners[0].engine
 		switch computing, idle := e.Computing(); {
@@ -185,9 +180,20 @@ func (s *server) awaitTurn() int64 {
 	}
 	wait, until := s.askForTurn(wants)
 	for _, r := range s.runners {
-		r.engine.Defer(wait && wants.party != 0)
+		r.engine.Defer(wait && wants.party != 0 || wants.replays > 0)
 	}
 	return until
+}
+
+// countReplays leaves out any that has gone on for very long. It may be waiting for a file, and others must not wait with it.
+func (s *server) countReplays() (count int) {
+	const longest = int64(10 * time.Second)
+	for _, r := range s.runners {
+		if r.engine.Replaying() && now() < r.began+longest {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *server) stepNode() int64 {

@@ -104,10 +104,10 @@ func (v *saver) fits(p *progress) bool {
 }
 
 // debt is how long a replay would take. Between hosts, where a checkpoint is dearest, it leaves out most of the time that went on waiting
-// for a core: the host that stands in gives a replay one of its own.
+// for a core: the host that stands in gives a replay one of its own. It cannot beside threads that are paced by timers, which take no turns.
 func (v *saver) debt(p *progress) int64 {
 	spent := p.spent - v.before.spent
-	if v.n.cfg.RunAhead {
+	if v.n.cfg.RunAhead && !p.hints.Paced {
 		return max(p.worked-v.before.worked, spent/2)
 	}
 	return spent

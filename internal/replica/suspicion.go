@@ -59,7 +59,8 @@ func (g *group) reasonForTakeover() string {
 // tellOfReplay ends the story of a take-over.
 func (l *leader) tellOfReplay() {
 	if l.tookOverAt != 0 && !l.windows.inherited && l.windows.begun(&l.progress) {
-		l.g.logf("runs again, after %v of replay", time.Duration(l.n.now-l.tookOverAt).Round(time.Millisecond))
+		l.g.logf("runs again, after %v of replay, which had a core for about %v",
+			time.Duration(l.n.now-l.tookOverAt).Round(time.Millisecond), time.Duration(l.progress.worked).Round(time.Millisecond))
 		l.tookOverAt = 0
 	}
 }
