@@ -10,6 +10,7 @@ import (
 	"io"
 	"log"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -163,15 +164,15 @@ func join(a, b io.ReadWriteCloser) {
 // ends its job. So it is shown one only if the client hung up, and not if the network broke the connection.
 func joinClient(ctx context.Context, near, far net.Conn) {
 	defer near.Close()
-	nearEnded := make(chan struct{})
+	nearEnded, out := make(chan struct{}), &breakableWriter{to: far}
 	go func() {
 		defer close(nearEnded)
 		defer far.Close()
-		if _, err := io.Copy(far, near); err != nil {
+		if _, err := io.Copy(out, near); err != nil {
 			_, _ = io.Copy(io.Discard, near) // the kernel repeats what is not acknowledged
 		}
 	}()
-	if _, err := io.Copy(near, far); err != nil {
+	if _, err := io.Copy(near, far); err != nil || out.foundBreak() {
 		far.Close()
 		select {
 		case <-nearEnded:
@@ -179,6 +180,30 @@ func joinClient(ctx context.Context, near, far net.Conn) {
 		case <-time.After(benefitOfDoubt):
 		}
 	}
+}
+
+// A breakableWriter remembers that the network has broken its connection. Linux tells that to one call only, and if that is
+// a write, the reader finds an ordinary end.
+type breakableWriter struct {
+	to     net.Conn
+	mu     sync.Mutex
+	broken bool
+}
+
+func (w *breakableWriter) Write(p []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	count, err := w.to.Write(p)
+	w.broken = w.broken || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ETIMEDOUT)
+	return count, err
+}
+
+// foundBreak ends any write that is under way.
+func (w *breakableWriter) foundBreak() bool {
+	w.to.Close()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.broken
 }
 
 // An Office is the program around a host's instances, which has business of its own with other hosts.
