@@ -9,22 +9,43 @@ import (
 )
 
 // usage follows how busy the cores are that this process may run on.
-type usage struct{ idle, total uint64 }
+type usage struct {
+	idle, total uint64
+	stat        *os.File // once it has been needed
+	buf         []byte
+}
 
 // busy gives the part of the time since the last call that those cores were not idle, or zero if Linux does not tell.
 func (u *usage) busy() float64 {
 	var allowed unix.CPUSet
-	text, err := os.ReadFile("/proc/stat")
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+	text := u.read()
+	if text == nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return 0
 	}
 	return u.update(text, &allowed)
 }
 
+// read returns the start of /proc/stat, up to a line that is about no core, or nil.
+func (u *usage) read() []byte {
+	if u.stat == nil {
+		u.stat, _ = os.Open("/proc/stat") // if that fails, so does the read
+		u.buf = make([]byte, 4<<10)
+	}
+	for ; ; u.buf = make([]byte, 2*len(u.buf)) {
+		n, errno := raw(unix.SYS_PREAD64, int(u.stat.Fd()), u.buf, 0)
+		if errno != 0 {
+			return nil
+		}
+		if n < len(u.buf) || bytes.Contains(u.buf, []byte("\nintr")) {
+			return u.buf[:n]
+		}
+	}
+}
+
 func (u *usage) update(stat []byte, allowed *unix.CPUSet) float64 {
 	const idleField, waitField, lastField = 4, 5, 8 // the fields after that are counted in earlier ones too
 	before := *u
-	*u = usage{}
+	u.idle, u.total = 0, 0
 	for line := range bytes.Lines(stat) {
 		rest, isCPU := bytes.CutPrefix(line, []byte("cpu"))
 		if !isCPU {

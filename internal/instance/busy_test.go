@@ -1,6 +1,9 @@
 package instance
 
 import (
+	"bytes"
+	"os"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -14,5 +17,18 @@ func TestOnlyAllowedCoresCountAsBusy(t *testing.T) {
 	later := "cpu  52 0 20 122 5 0 0 5 9 0\ncpu0 1 0 0 101 0 0 0 0 0 0\ncpu1 51 0 20 21 5 0 0 5 9 0\nintr 9\n"
 	if busy := u.update([]byte(later), &allowed); busy != 0.75 {
 		t.Errorf("the core is %v busy, want 0.75", busy)
+	}
+}
+
+func TestTheLineOfEveryCoreIsRead(t *testing.T) {
+	stat, err := os.Open("/proc/stat")
+	if err != nil {
+		t.Fatal(err)
+	}
+	u := usage{stat: stat, buf: make([]byte, 16)}
+	for range 2 {
+		if lines := bytes.Count(u.read(), []byte("\ncpu")); lines < runtime.NumCPU() {
+			t.Errorf("%d lines for %d cores", lines, runtime.NumCPU())
+		}
 	}
 }

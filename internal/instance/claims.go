@@ -37,7 +37,7 @@ func newClaims(cfg Config, disk *disk) *claims {
 func (c *claims) Free() int64 {
 	const unknown = math.MaxInt64 / 4
 	var st unix.Statfs_t
-	if unix.Fstatfs(int(c.disk.dir.Fd()), &st) != nil || st.Blocks == 0 {
+	if rawStatfs(int(c.disk.dir.Fd()), &st) != 0 || st.Blocks == 0 {
 		return unknown
 	}
 	return int64(min(st.Bavail*uint64(st.Bsize), unknown))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -120,6 +121,7 @@ func (w *chainWriter) startWriter() {
 // pack leaves out the blocks that are as the chain has them. A machine knows only which pages may have been
 // stored to, and half of a compiler's have not been.
 func (p *piece) pack(seed uint64) {
+	p.packed = slices.Grow(p.packed, len(p.blocks)*pageSize/2) // to grow by steps would touch five times the memory
 	for i := range p.blocks {
 		b, before := &p.blocks[i], len(p.packed)
 		if digest := xxh3.Hash128Seed(b.data, seed); b.last.size == 0 || b.last.digest != digest {

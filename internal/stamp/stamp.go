@@ -48,35 +48,44 @@ func Recorder(dir string, date func() int64) func(args [4]uint64, messages uint6
 	}
 }
 
-// reopenAfter is how long stamps may go to a file that has been removed.
-const reopenAfter = time.Second
+// checkEvery is how long stamps may go to a file that has been removed.
+const checkEvery = time.Second
 
 // file is shared by the kernels that an instance runs.
 type file struct {
 	path string
 
-	mu     sync.Mutex
-	fd     int // or -1
-	opened time.Time
+	mu      sync.Mutex
+	fd      int // or -1
+	checked time.Time
 }
 
 func (f *file) append(b []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.fd >= 0 && time.Since(f.opened) > reopenAfter {
-		syscall.Close(f.fd)
-		f.fd = -1
+	if f.fd >= 0 && time.Since(f.checked) > checkEvery {
+		f.closeIfRemoved()
 	}
 	if f.fd < 0 {
 		fd, err := syscall.Open(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_CLOEXEC, 0o600)
 		if err != nil { // nobody wants them
 			return
 		}
-		f.fd, f.opened = fd, time.Now()
+		f.fd, f.checked = fd, time.Now()
 	}
 	// An ordinary call would wake the runtime's monitor, and so add to the waits that it times.
 	if _, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(f.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b))); errno != 0 {
 		log.Printf("lost a stamp: %v", errno)
+	}
+}
+
+// closeIfRemoved makes a raw call too.
+func (f *file) closeIfRemoved() {
+	var st syscall.Stat_t
+	_, _, errno := syscall.RawSyscall(syscall.SYS_FSTAT, uintptr(f.fd), uintptr(unsafe.Pointer(&st)), 0)
+	if f.checked = time.Now(); errno != 0 || st.Nlink == 0 {
+		syscall.Close(f.fd)
+		f.fd = -1
 	}
 }
 

@@ -302,17 +302,18 @@ func (w *window) ShowConstant(addr uint64, pages []byte) {
 		// Outside the window first: a host that refuses may still have unmapped the destination.
 		size := uintptr(len(pages))
 		w.unstage(addr, uint64(size))
-		twin, err := unix.MremapPtr(unsafe.Pointer(&pages[0]), 0, nil, size, unix.MREMAP_MAYMOVE)
-		if err != nil {
+		twin, _, errno := unix.RawSyscall6(unix.SYS_MREMAP, uintptr(unsafe.Pointer(&pages[0])), 0, size, unix.MREMAP_MAYMOVE, 0, 0)
+		if errno != 0 {
 			return w.showCopy(addr, pages) // they are not in a shared mapping
 		}
-		if err = unix.Mprotect(unsafe.Slice((*byte)(twin), size), unix.PROT_READ); err == nil {
-			_, err = unix.MremapPtr(twin, size, w.at(addr), size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED)
+		if _, _, errno = unix.RawSyscall(unix.SYS_MPROTECT, twin, size, unix.PROT_READ); errno == 0 {
+			_, _, errno = unix.RawSyscall6(unix.SYS_MREMAP, twin, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, uintptr(w.at(addr)), 0)
 		}
-		if err != nil {
-			_ = unix.MunmapPtr(twin, size) // a failure only wastes address space
+		if errno != 0 {
+			unix.RawSyscall(unix.SYS_MUNMAP, twin, size, 0) // a failure only wastes address space
+			return errno
 		}
-		return err
+		return nil
 	})
 }
 
