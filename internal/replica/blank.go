@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"sync"
 )
 
 // A sync that lengthens a file must write the file system's own records too, and takes twice as long as one that does not.
@@ -11,11 +12,13 @@ import (
 // A loss of power may then leave any sectors of the last record as they were. Blanks are not zeros, or anything else that damage
 // leaves, so that cannot be mistaken for the loss of a record that was confirmed.
 //
-// Invariant: in such a journal every record is whole sectors, so no write changes a sector of an earlier one.
+// Invariant: in such a journal every record is whole sectors, and is written over blanks that have been synced. So no write changes
+// a sector of an earlier record, and none that is torn leaves zeros in a record.
 
 var (
 	blankMark   = []byte("not yet written\n")
 	blankSector = bytes.Repeat(blankMark, sectorSize/len(blankMark))
+	blankRun    = sync.OnceValue(func() []byte { return bytes.Repeat(blankSector, mostBlank/sectorSize) })
 )
 
 // The blanks are a part of the segment, but so few that writing them does not hold up a commit.
@@ -28,12 +31,37 @@ func padRecord(record []byte) []byte {
 	return record
 }
 
-// appendBlanks appends those that are to follow a segment of this size.
-func appendBlanks(buf []byte, size int64) []byte {
-	for range min(size/blankPart, mostBlank) / sectorSize {
-		buf = append(buf, blankSector...)
+// blanks says how far a segment's go.
+type blanks struct{ written, synced int64 }
+
+// overwrite writes a record. It adds blanks before they run out, so that they can share its sync.
+func (b *blanks) overwrite(file File, record []byte, at int64) error {
+	end := at + int64(len(record))
+	spare := min(end/blankPart, mostBlank) &^ (sectorSize - 1)
+	if b.written < end+spare/2 {
+		if err := b.extend(file, end+spare); err != nil {
+			return err
+		}
 	}
-	return buf
+	if b.synced < end {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		b.synced = b.written
+	}
+	_, err := file.WriteAt(record, at)
+	return err
+}
+
+func (b *blanks) extend(file File, to int64) error {
+	for b.written < to {
+		n, err := file.WriteAt(blankRun()[:min(to-b.written, mostBlank)], b.written)
+		if err != nil {
+			return err
+		}
+		b.written += int64(n)
+	}
+	return nil
 }
 
 // allBlank reports whether no record was begun in data. Some file systems leave zeros where a write that lengthened a file was lost.

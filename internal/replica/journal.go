@@ -38,7 +38,7 @@ type segment struct {
 	number   uint64
 	file     File // nil if an earlier process wrote it
 	size     int64
-	blankTo  int64 // see blank.go
+	blanks   blanks
 	unsynced bool
 }
 
@@ -164,18 +164,17 @@ func (j *journal) dirty() bool { return len(j.pending.writes) > 0 || j.syncWante
 func (j *journal) commit() error {
 	if s := j.last(); len(j.pending.writes) > 0 {
 		j.buf = appendRecord(j.buf[:0], &j.pending)
+		var err error
 		if j.syncs {
 			j.buf = padRecord(j.buf)
+			err = s.blanks.overwrite(s.file, j.buf, s.size)
+		} else {
+			_, err = s.file.WriteAt(j.buf, s.size)
 		}
-		end := s.size + int64(len(j.buf))
-		if j.syncs && end > s.blankTo {
-			j.buf = appendBlanks(j.buf, end)
-			s.blankTo = s.size + int64(len(j.buf))
-		}
-		if _, err := s.file.WriteAt(j.buf, s.size); err != nil {
+		if err != nil {
 			return err
 		}
-		s.size, s.unsynced = end, true
+		s.size, s.unsynced = s.size+int64(len(j.buf)), true
 		clear(j.pending.writes)
 		j.pending.writes, j.data, j.buf = j.pending.writes[:0], reuse(j.data), reuse(j.buf)
 	}
@@ -184,7 +183,7 @@ func (j *journal) commit() error {
 			if err := s.file.Sync(); err != nil {
 				return err
 			}
-			s.unsynced = false
+			s.unsynced, s.blanks.synced = false, s.blanks.written
 		}
 	}
 	j.syncWanted = false

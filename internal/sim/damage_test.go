@@ -120,6 +120,15 @@ func TestZeroedTailsStayRefused(t *testing.T) {
 
 // Both keepers lose power while they write over their blanks. If either took that for damage, it and one bad disk would be two.
 func TestAJournalOutlivesEveryTornWrite(t *testing.T) {
+	tearJournals(t, 300, (*sim.Chip).LosePower)
+}
+
+// So too if the records are longer than the blanks that were ready for them.
+func TestAJournalOutlivesATornWriteThatLengthensIt(t *testing.T) {
+	tearJournals(t, 30_000, (*sim.Chip).LosePowerLeavingZeros)
+}
+
+func tearJournals(t *testing.T, lastWords int, losePower func(*sim.Chip, int)) {
 	t.Parallel()
 	for seed := range seeds.Each(32) {
 		s := begin(t, sim.Options{Kernels: 8, Seed: seed})
@@ -130,10 +139,10 @@ func TestAJournalOutlivesEveryTornWrite(t *testing.T) {
 		s.KillWhileWriting(keeperA)
 		s.KillWhileWriting(keeperB)
 		for range 12 {
-			client.Send(job.Encode())
+			client.Send(toy.Job{Cargo: bytes.Repeat([]byte("cargo"), lastWords)}.Encode())
 			s.must(s.RunFor(20 * time.Millisecond))
 		}
-		s.each(s.LosePower)
+		s.each(func(id int) { losePower(s.Chip, id) })
 		s.each(s.Restart)
 		for range 12 {
 			s.answer(client)

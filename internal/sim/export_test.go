@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -45,4 +46,22 @@ func (c *Chip) Ticks(kernel int) uint64 {
 		return m.Ticks()
 	}
 	return c.history.kernels[kernel].machine.Ticks()
+}
+
+// LosePowerLeavingZeros is LosePower on a file system that may lengthen a keeper's journal before it has written what is in it.
+func (c *Chip) LosePowerLeavingZeros(id int) {
+	d := c.instances[id].disk
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		if f := d.files[name]; strings.HasPrefix(name, "journal.") {
+			for sector := range slices.Chunk(f.data[f.synced:], sectorSize) {
+				if c.rand.IntN(2) == 0 {
+					clear(sector)
+				}
+			}
+			if f.synced < len(f.data) {
+				f.synced, f.replaced = len(f.data), nil // what came before the old end has reached the disk
+			}
+		}
+	}
+	c.LosePower(id)
 }

@@ -79,6 +79,9 @@ var plantedBugs = []struct {
 	{"taking a record that was written in part for a damaged one", "TestAJournalOutlivesEveryTornWrite", "cannot be recovered", []edit{
 		{"blank.go", "if bytes.HasSuffix(sector, blankMark) {", "if false && bytes.HasSuffix(sector, blankMark) {"},
 	}},
+	{"writing a record over blanks that are not synced", "TestAJournalOutlivesATornWriteThatLengthensIt", "cannot be recovered", []edit{
+		{"blank.go", "if b.synced < end {", "if false {"},
+	}},
 	{"a keeper escorting the messages of a window that it lacks", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
 		{"escort.go", "|| !g.store.log.holds(e.window) ||", "||"},
 		{"escort.go", "b.eager && b.steady && len(b.held.entries) == 0 &&", "!b.eager &&"},
