@@ -40,6 +40,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	defer runtime.KeepAlive(shapeHeap(cfg.Chip))
 	parallel.SetThreads(leastThreads)
 	forLoops.setAll()
+	_ = slowMonitor() // without it, the host is only a little slower
 	paceCollections(cfg.Chip)
 	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
 	if err != nil {
