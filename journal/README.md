@@ -44,7 +44,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [shared-translations.md](shared-translations.md): translations shared by all kernels, against private ones.
 - [translator-third-look.md](translator-third-look.md): why better code gains a compiler little, and what windows still wasted.
 - [translator-fourth-look.md](translator-fourth-look.md): where a compile's CPU goes on the whole host; huge pages from the start; the first run.
-- [translator-fifth-look.md](translator-fifth-look.md): overlays for the first run; other registers for Go; why xz stays short of its bar.
+- [translator-fifth-look.md](translator-fifth-look.md): overlays for the first run; other registers for Go; Go's monitor thread; why xz stays short of its bar.
 - [windows-on-memory.md](windows-on-memory.md): letting the host's page tables stand in for the TLB.
 - [small-processes-on-the-core.md](small-processes-on-the-core.md): many small processes take turns in one set of the core's caches.
 - [just-built-programs.md](just-built-programs.md): the core copies a program that can change, to translate it whole.

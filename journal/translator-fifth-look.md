@@ -1,7 +1,7 @@
 # A fifth look at the translator: overlays, and a second convention
 
 Two bars were left after the [fourth look](translator-fourth-look.md): `ninja` at 3.5 times qemu-user's speed with no translations on disk, and `single`'s xz at 2.
-SUMMARY
+**`ninja`'s first run is about 8% quicker, and met its bar in one run of three. xz did not move.** Go's compiler gained most, and the largest gain for `workday` was not in the translator at all.
 
 The hosts are virtual AMD EPYC (Zen 5) with no hardware counters, and crowded. Unless said, variants ran side by side on one core with the same samples, and a figure is the median and range of 4 to 8 ratios of CPU time.
 Two copies of one variant gave 1.00 (0.99 to 1.01). Tuning was on Lua, `googletest`, Go's library, and text from SQLite and CMake for xz.
@@ -39,7 +39,8 @@ Samples go into one file, in batches a quarter as large: a linker on many kernel
 
 The host sped up during those six runs, which favours the later columns. Side by side, five small C++ builds from cold took 131, 127 and 125 s of CPU, and six of Lua 157, 155 and 151; the third variant there took a third of the samples, not a half.
 
-Decoding through a memo, with a smaller table for the planner, took only a tenth off a translation. We had guessed a quarter. The rest of its profile is flat.
+Decoding through a memo, with a smaller table for the planner, took only a tenth off a translation. We had guessed a quarter. The rest of its profile is flat, and an operand small enough for Go to keep in
+registers gained nothing. A third of the interpreter's time in samples is misses on its memo, but reading that through before each burst saved only 6% of their cost (one pair), and was dropped.
 
 ## Go's registers
 The eleven resident registers were chosen on `cc1`, and nobody had counted for other compilers' code.
@@ -73,6 +74,22 @@ Go allocates from t0 up, so its three busiest registers but SP were in memory. A
 Even samples of the very files that are then compiled give only 0.98 (0.97 to 0.99). A C compile leaves generated code once in 170,000 instructions, and finding entries and interpreting are about 1% of it.
 So **`build`'s steady state gained nothing here,** and we know of nothing in generated code that would give it more than 1 or 2%.
 
+## Go's monitor thread
+The fourth look left this. In a `workday` on 32 kernels and 4 cores it was nearly 5% of all busy samples, and the builds have less than half of those. It polls fifty times in quick succession after every system call that blocks.
+
+| | |
+|---|---|
+| A timer slack of 2 ms for the whole process, inherited from its starter | 0.6% (one run), with no privilege. Not kept: the runtime's other threads sleep for 3 µs before they take over a goroutine, and that would be 2 ms too. We did not measure the harm |
+| **The same for the monitor alone** ([monitor.go](../internal/instance/monitor.go)) | kept. It needs `CAP_SYS_NICE`, and without that nothing changes |
+
+| in turn, on 4 cores | before | after |
+|---|---|---|
+| the monitor's share of `workday`, % | 4.6, 4.7, 4.7 | 1.0, 0.9, 1.0 |
+| the share of generated code, % | 44, 45, 44 | 49, 50, 42 |
+| thousand jobs an hour, from only one or two builds | 10.1, 14.4, 14.6 | 16.1, 21.2, 11.9 |
+| p99 of the worst kind of call, ms | 192, 138, 154 | 125, 131, 127 |
+| `day`'s CPU with `crash`; with `power`, s (one run each) | 15.8; 17.9 | 14.2; 15.7 |
+
 ## xz is missed
 Two designs missed it: [huge pages from the start](translator-fourth-look.md#huge-pages-from-the-start), and the prefetches. The profile says why. Two thirds of the time in generated code is the match finder's walk down a tree, and more than half of
 that follows three loads: a byte of the text, and a node's left or right child. The prefetch did go where it was meant to, and the wait for the node stayed. Each node's address is in the one before, so the misses cannot overlap.
@@ -89,4 +106,15 @@ that follows three loads: a byte of the text, and a node's left or right child. 
 All but 4 MB of the guest's heap was mapped with huge pages. So on such input the bar is native code with huge pages, and no checkpoints.
 
 ## The figures that judge
-JUDGE
+cb74dfa and the new code took turns. Both chips had 256 kernels. The new code has other changes too, to checkpoints and to huge pages, but not the monitor's slack.
+
+| times qemu-user | bar | cb74dfa | new |
+|---|--:|---|---|
+| `ninja` on 16 cores, at e8a2bfb: with no translations on disk | 3.5 | 3.18, 3.35, 3.46 | **3.62, 3.37, 3.38** |
+| its seconds; qemu-user took 30.0 to 33.4 | | 10.3, 9.26, 9.67 | 8.73, 8.90, 9.28 |
+| again | | 3.76, 3.89, 4.38 | 4.10, 3.95, 3.76 |
+| `single`'s xz on 4 cores, at 991e814: first | 2 | 1.22, 1.32, 1.50 | **1.35, 1.32, 1.35** |
+| again | | 1.30, 1.35, 1.52 | 1.35, 1.35, 1.46 |
+
+So two designs have missed `ninja`'s bar from cold: [backing the translation's memory on all cores, with huge pages for heaps](translator-fourth-look.md#the-first-run), and overlays.
+A cold build of `googletest` now spends 57% of its CPU in generated code, 7% translating, 7% on checkpoints, 5% on samples, 4% backing frames and 2% interpreting. The other 18% are the kernels and instances, with the start of the chip.
