@@ -2,7 +2,6 @@ package instance
 
 import (
 	"bytes"
-	"os"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -11,8 +10,9 @@ import (
 // usage follows how busy the cores are that this process may run on.
 type usage struct {
 	idle, total uint64
-	stat        *os.File // once it has been needed
-	buf         []byte
+	// stat is /proc/stat, which is opened when it is first needed, and then has a buffer.
+	stat int
+	buf  []byte
 }
 
 // busy gives the part of the time since the last call that those cores were not idle, or zero if Linux does not tell.
@@ -27,12 +27,12 @@ func (u *usage) busy() float64 {
 
 // read returns the start of /proc/stat, up to a line that is about no core, or nil.
 func (u *usage) read() []byte {
-	if u.stat == nil {
-		u.stat, _ = os.Open("/proc/stat") // if that fails, so does the read
+	if u.buf == nil {
+		u.stat, _ = unix.Open("/proc/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0) // if that fails, so does the read
 		u.buf = make([]byte, 4<<10)
 	}
 	for ; ; u.buf = make([]byte, 2*len(u.buf)) {
-		n, errno := raw(unix.SYS_PREAD64, int(u.stat.Fd()), u.buf, 0)
+		n, errno := raw(unix.SYS_PREAD64, u.stat, u.buf, 0)
 		if errno != 0 {
 			return nil
 		}

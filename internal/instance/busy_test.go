@@ -25,7 +25,8 @@ func TestTheLineOfEveryCoreIsRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	u := usage{stat: stat, buf: make([]byte, 16)}
+	defer stat.Close()
+	u := usage{stat: int(stat.Fd()), buf: make([]byte, 16)}
 	for range 2 {
 		if lines := bytes.Count(u.read(), []byte("\ncpu")); lines < runtime.NumCPU() {
 			t.Errorf("%d lines for %d cores", lines, runtime.NumCPU())
