@@ -35,6 +35,8 @@ type Scheduler struct {
 	pace     pace
 	speed    speedometer
 	hints    hints
+	arrears  []arrears
+	lateness int64
 }
 
 var part = node.NewPart(func(n *node.Node) *Scheduler { return &Scheduler{node: n, table: proc.Of(n)} })
@@ -59,6 +61,7 @@ func (s *Scheduler) BeginWindow() {
 	s.lapse(now)
 	s.UpdateLoad()
 	s.keepPace(now)
+	s.noteLateness(now)
 	s.speed.beginWindow(s.node, now, s.table.Current != nil)
 	s.hints.beginWindow(s.node, now)
 }
