@@ -178,15 +178,6 @@ func (s *session) addArrears(p phase, waits []stamp.Wait) {
 			arrears = append(arrears, w.Length.Seconds())
 		}
 	}
-	if p.name == "offered" {
-		n := 0
-		for _, w := range waits {
-			if w.End.After(p.start.Add(s.Duration/3)) && w.End.Before(p.start.Add(s.Duration)) {
-				n++
-			}
-		}
-		s.add(p.name, "timed calls in the last two thirds", float64(n)/s.Duration.Seconds()*1.5, "a second")
-	}
 	if len(arrears) == 0 || quantile(arrears, 0.9) < behind.Seconds() {
 		return
 	}

@@ -75,13 +75,6 @@ func (q *RunQueue) Wake(t *Thread) {
 	q.length++
 }
 
-// Advance puts a thread that has just become urgent before those of its job that have rested since it did.
-func (q *RunQueue) Advance(t *Thread) {
-	for i := len(q.urgent) - 1; i > 0 && q.urgent[i] == t && q.urgent[i-1].Rested > t.Rested && q.urgent[i-1].Process.Job == t.Process.Job; i-- {
-		q.urgent[i-1], q.urgent[i] = t, q.urgent[i-1]
-	}
-}
-
 const (
 	// futileTicks is about what it takes to look at an empty queue of work.
 	futileTicks = 4000

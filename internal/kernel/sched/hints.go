@@ -71,9 +71,6 @@ func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
 		return
 	}
 	s.table.Queue.Wake(t)
-	if Mode == "edf" {
-		s.table.Queue.Advance(t)
-	}
 }
 
 // Urgent reports whether any thread wants the core for more than its turn at a long computation.

@@ -35,8 +35,6 @@ type Scheduler struct {
 	pace     pace
 	speed    speedometer
 	hints    hints
-	arrears  []arrears
-	lateness int64
 }
 
 var part = node.NewPart(func(n *node.Node) *Scheduler { return &Scheduler{node: n, table: proc.Of(n)} })
@@ -61,7 +59,6 @@ func (s *Scheduler) BeginWindow() {
 	s.lapse(now)
 	s.UpdateLoad()
 	s.keepPace(now)
-	s.noteLateness(now)
 	s.speed.beginWindow(s.node, now, s.table.Current != nil)
 	s.hints.beginWindow(s.node, now)
 }

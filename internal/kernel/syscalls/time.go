@@ -169,8 +169,7 @@ const leastCPUSleep = 4 * node.Millisecond
 
 func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ uint64, err error) {
 	s := sleepOf(c)
-	asking := !s.read
-	if asking {
+	if !s.read {
 		if s.time, err = c.Timespec(request); err != nil {
 			return 0, err
 		}
@@ -197,9 +196,6 @@ func sleep(c *Call, which clock, absolute bool, request, remainder uint64) (_ ui
 	switch {
 	case left <= 0:
 		if absolute && (which.kind == dateClock || which.kind == monotonicClock) {
-			if hold := sched.Of(c.Node).Hold(c.Thread, -left, asking); hold > 0 && !c.Task.Interrupted() {
-				return 0, c.Task.WakeAt(c.Node.Now() + hold)
-			}
 			sched.Of(c.Node).MissedDeadline(c.Thread, -left)
 		}
 		return 0, nil
