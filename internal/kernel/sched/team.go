@@ -60,6 +60,10 @@ func (s *Scheduler) slicesInTurn(t *proc.Thread) int {
 	} else if t.Plans.Slices < sharingSlices {
 		return sharingSlices
 	}
+	// One that sleeps by a timer is mostly a runtime's monitor, which shares the time out itself, and counts on the others to answer.
+	if slices.ContainsFunc(p.Threads(), func(other *proc.Thread) bool { return other.Task.HasAlarm() }) {
+		return sharingSlices
+	}
 	for other := range s.table.Queue.Waiting {
 		if other.Process != p {
 			return sharingSlices
