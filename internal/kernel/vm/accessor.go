@@ -92,7 +92,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 	}
 	var near span
 	if !p.lost && !key.Object.isFile() {
-		near = neighbourhood(key.Index, x.Waits.Cold)
+		near = neighbourhood(o, key.Index, x.Waits.Cold)
 	}
 	if err := m.fetch(x.task, key, write, bounds, near); err != node.ErrWait {
 		return p, ErrBeyondEnd

@@ -62,12 +62,26 @@ func (s *streams) begin(id ObjectID, block span) bool {
 // neighbourhood returns the pages to ask for around a fault, for a thread that has made so many on pages
 // that this kernel never had. One that keeps doing so has left its memory behind, or is filling memory
 // that it mapped elsewhere.
-func neighbourhood(index uint64, coldFaults int) span {
-	size := uint64(1) << min(coldFaults/4, 8)
-	if size < 8 {
-		return span{}
+//
+// Other threads may be at work a few pages away. So a block is asked for only once a part of it is here, and else a half of it.
+func neighbourhood(o *Object, index uint64, coldFaults int) (near span) {
+	const least, heldPart = 8, 4
+	for size := uint64(1) << min(coldFaults/4, 8); size >= least; size /= 2 {
+		if near = alignedAround(index, size); o.held(near)*heldPart >= near.length() {
+			break
+		}
 	}
-	return alignedAround(index, size)
+	return near
+}
+
+// held counts the pages of s that this kernel has been granted or has written.
+func (o *Object) held(s span) (count int) {
+	for _, p := range o.pages.each(s) {
+		if p.mode != absent || p.frame != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // fetch asks for a page that t needs now, and for those within bounds that it will probably need soon:
