@@ -11,8 +11,9 @@ import (
 
 const (
 	// It does so when its round trips have cost mostDebt more than it has computed, of which it may have saved up to mostAhead.
+	// That is long: one that has done well, and then suffers readers of its heap, would take that heap home and suffer them there.
 	mostDebt  = 16 * node.Millisecond
-	mostAhead = 100 * node.Millisecond
+	mostAhead = 2 * node.Second
 	// To that is added the time to move the pages that it has filled, at pageMove each.
 	pageMove = 40 * node.Microsecond
 	// It then stays for as long as it has ever run, and at least for leastRetreat.
