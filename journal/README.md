@@ -32,6 +32,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [trunks.md](trunks.md): one connection for each pair of hosts, open files that move, and traffic that was not checkpoints.
 - [broken-links.md](broken-links.md): going round a link between two hosts or two instances, with no heartbeats.
 - [carrying-on.md](carrying-on.md): links, lost and slow hosts, minorities and loss of power, under load and on real machines.
+- [overload.md](overload.md): more than the chip can carry, and two ways to slow all processes alike, which both lost.
 - [false-take-overs.md](false-take-overs.md): take-overs say why they began, which showed that trunks broke under load.
 - [slow-hosts.md](slow-hosts.md): the other hosts judge a slow network, and a keeper replays before it ousts.
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.

@@ -56,8 +56,3 @@ Half a second for 7 to 21% of the jobs is a bad trade, and the bound stays. A ke
 **No more than 5 s beside a slow host.** On hosts of two saturated cores, one whose network was slow had given up its kernels after 3 s. But the last of them, on the busiest of the
 other hosts, was replayed for 8 s, and a guest that visits every kernel waited 6.8 s. A host that is only somewhat slow could hand its kernels over as a stand-in does, with a fresh checkpoint. That is not
 built: where the host is very slow it would add its own wait to the same replay.
-
-## More than the chip can carry
-We offered a quarter of the day's processes 2 million changes a second for 90 s, on 8 cores that made 1.56 million. There was no take-over, and the machine's memory in use went from 5.6 GB after 25 s to 6.4 GB at the end.
-But processes were not slowed alike. Half of the last calls were at most 30 ms late, a tenth 48 s or more, and the worst 79 s. Threads get equal shares of a core, as on Linux, so those that want little
-get all of it. None was starved, and the slowest made an eighth of its offer. To slow all alike a kernel would have to know what each was offered.
