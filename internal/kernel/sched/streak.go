@@ -9,10 +9,10 @@ import (
 )
 
 // A process that does little but call one other kernel is drawn there, if that kernel is idle. A shell
-// that reads lines from a pipe would otherwise make a round trip for each byte.
+// that reads lines from a pipe would otherwise make a round trip for each byte, and a walk of a tree several for each directory.
 
 const (
-	// streakTicks of computing end a streak: they take about as long as a round trip.
+	// Each streakTicks of computing take a call off a streak: they last about as long as a round trip.
 	streakTicks = 50_000
 	// A streak must be leastStreak calls long, and a call more for each page that would move. So it has
 	// cost more than the move will, and a process that is drawn to and fro loses little.
@@ -26,9 +26,10 @@ const (
 // extendStreak counts a call that has begun to wait for another kernel.
 func extendStreak(t *proc.Thread) {
 	p := &t.Plans
-	if p.Callee != t.Task.Asked || t.Ticks-p.Stalled > streakTicks {
+	if p.Callee != t.Task.Asked {
 		p.Callee, p.Streak = t.Task.Asked, 0
 	}
+	p.Streak -= min(p.Streak, (t.Ticks-p.Stalled)/streakTicks)
 	p.Streak++
 	t.Attention = t.Attention || hasDoubled(p.Streak)
 }
