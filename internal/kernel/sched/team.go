@@ -48,8 +48,12 @@ func addQuietness(t *proc.Thread, ticks int64) {
 }
 
 // A program makes a thread for each kernel of the chip. While they must share one core, each that takes it has to fill the
-// host's caches again, and breaks into the work of the last. So they get several slices in a row: more if no other process is waiting.
-const sharingSlices, siblingSlices = 8, 64
+// host's caches again, and breaks into the work of the last. So they get several slices in a row: more if no other process is waiting, and there
+// is much to fill the caches with. Long turns are unfair in the short run, and the threads of a small process would gain nothing.
+const (
+	sharingSlices, siblingSlices = 8, 64
+	bytesPerSlice                = 512 << 10
+)
 
 // slicesInTurn is how many in a row a thread may have.
 func (s *Scheduler) slicesInTurn(t *proc.Thread) int {
@@ -69,7 +73,7 @@ func (s *Scheduler) slicesInTurn(t *proc.Thread) int {
 			return sharingSlices
 		}
 	}
-	return siblingSlices
+	return int(min(max(p.Space.Resident()/bytesPerSlice, sharingSlices), siblingSlices))
 }
 
 // Requeue puts a thread back in the run queue at the end of its slice.
