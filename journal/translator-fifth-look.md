@@ -1,7 +1,7 @@
 # A fifth look at the translator: overlays, and a second convention
 
 Two bars were left after the [fourth look](translator-fourth-look.md): `ninja` at 3.5 times qemu-user's speed with no translations on disk, and `single`'s xz at 2.
-**`ninja`'s first run is about 8% quicker, and met its bar in one run of three. xz did not move.** Go's compiler gained most, and the largest gain for `workday` was not in the translator at all.
+**`ninja`'s first run is about 8% quicker, and met its bar in two runs of five. xz did not move.** Go's compiler gained most, and the largest gain for `workday` was not in the translator at all.
 
 The hosts are virtual AMD EPYC (Zen 5) with no hardware counters, and crowded. Unless said, variants ran side by side on one core with the same samples, and a figure is the median and range of 4 to 8 ratios of CPU time.
 Two copies of one variant gave 1.00 (0.99 to 1.01). Tuning was on Lua, `googletest`, Go's library, and text from SQLite and CMake for xz.
@@ -115,6 +115,8 @@ cb74dfa and the new code took turns. Both chips had 256 kernels. The new code ha
 | again | | 3.76, 3.89, 4.38 | 4.10, 3.95, 3.76 |
 | `single`'s xz on 4 cores, at 991e814: first | 2 | 1.22, 1.32, 1.50 | **1.35, 1.32, 1.35** |
 | again | | 1.30, 1.35, 1.52 | 1.35, 1.35, 1.46 |
+
+Two more runs of `ninja` at b8b61e6, which has the slack, gave **3.57 and 3.09** from cold, and 4.22 and 3.63 again. The other 16 cores of that machine were busy in all of these, and it was not run on 32.
 
 So two designs have missed `ninja`'s bar from cold: [backing the translation's memory on all cores, with huge pages for heaps](translator-fourth-look.md#the-first-run), and overlays.
 A cold build of `googletest` now spends 57% of its CPU in generated code, 7% translating, 7% on checkpoints, 5% on samples, 4% backing frames and 2% interpreting. The other 18% are the kernels and instances, with the start of the chip.
