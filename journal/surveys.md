@@ -25,7 +25,7 @@ Each of Go's compilers also failed a trial or several.
 | **A fork keeps eight runs of pages on their way.** It used to ask for the next 127 again at each wait | rustc forks its linker, and that took 4.7 s once its threads had spread. 288 MiB on six kernels: 1.1, 1.1 s for 6.2, 4.2 |
 | **A thread that retreats brings back at most 4 MiB.** It used to bring all that its kernel had, which was the heaps of workers that had ended | At the end of some ThinLTO links nothing ran for 4 s, while the home took them in, kernel by kernel |
 | **A fault brings a large block only once a quarter of it is here.** It used to bring 256 pages after any 32 faults, among them other threads' | `regex-syntax` moved 42,000 to 79,000 pages for 91,000 to 118,000, in 17.9, 16.9, 14.7, 18.9 s for 15.8, 20.9, 16.8, 19.0. ThinLTO moved a seventh fewer, in the same time; xz is level |
-| **A thread may save up 2 s against a retreat,** not 0.1. Those whose heaps others read went home with them, to no avail, and left again, up to 61 times in a crate | `regex-automata` with what it needs: 30.8, 36.2 s for 37.2, 41.4, on a drifting machine |
+| **A thread may save up 2 s against a retreat,** not 0.1. Those whose heaps others read went home with them, to no avail, and left again, up to 61 times in a crate | `regex-automata` with what it needs: 30.8, 36.2, 34.3 s for 37.2, 41.4, 44.8, on a drifting machine |
 | A quick path for `clock_gettime` | Go's compiler calls it 7 million times in a build, which was 2% of its kernel's time. Not timed by itself |
 
 **Wrong guesses.** That a survey or two would do. A worker's first milliseconds clash with nobody, and its last seconds have runs of five surveys with no clash, yet a fault for every 20,000 instructions when it does leave: it frees in bursts.

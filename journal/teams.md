@@ -31,6 +31,7 @@ So a chip of one host records its cores when it is made, and a process's threads
 - That a gathered process earns slowly. Its home seemed to gain whenever its speed was misjudged, and `git grep` had a second trial of 150 ms within a second. Only what other kernels compute can now be a gain.
 
 ## What is left
+[surveys.md](surveys.md) has the next look at these.
 - **`git grep` still pays for one trial,** of about 150 ms, since a scout's first slice is quiet there. And with 256 CPUs it starts 128 threads, where on one kernel it starts none.
 - **rustc's first phase of LLVM does not spread.** Each worker gets a module that the main thread has built, and frees it into that thread's arena. For `regex-syntax` the front end took 12 s, that phase 14 and the phase of ThinLTO,
   which does spread, 8. Sharing of that kind needs something other than placement.
