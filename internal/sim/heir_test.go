@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"rookery/internal/machine/toy"
+	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
 
@@ -47,5 +49,26 @@ func TestTheSeatWithLeastToReplayTakesOver(t *testing.T) {
 			}
 			s.Close()
 		}
+	}
+}
+
+// A checkpoint of 32 chunks crosses a network on which each takes 100 ms, and some are lost, repeated or overtaken.
+func TestChunksTravelSideBySideBetweenHosts(t *testing.T) {
+	const chunkTime, oneByOne = 100 * time.Millisecond, 3200 * time.Millisecond
+	cargo := make([]byte, 8<<20)
+	rand.NewChaCha8([32]byte{}).Read(cargo)
+	for seed := range seeds.Each(4) {
+		s := begin(t, sim.Options{Kernels: 3, Hosts: 3, Seed: seed, Lossy: seed > 0})
+		s.attach(0, 0).Send(toy.Job{Sleep: int64(time.Hour), Cargo: cargo}.Encode())
+		s.must(s.RunFor(5 * time.Second))
+		s.SlowCheckpoints(chunkTime, 2)
+		s.Wipe(2)
+		s.Restart(2)
+		began := s.Now()
+		s.must(s.RunUntil(s.Whole))
+		if took := s.Now().Sub(began); took > oneByOne*3/4 || s.DiskUse(2) < len(cargo) {
+			t.Errorf("seed %d: a seat with an empty disk took %v to get %d bytes", seed, took, s.DiskUse(2))
+		}
+		s.Close()
 	}
 }
