@@ -30,7 +30,7 @@ type report struct {
 	Cost          Cost
 	UID           uint32
 	Peak          uint64
-	// OwnProgram says that the child ran a file of its job, and not of the image.
+	// OwnProgram says that the child ran a file that can be written, and not one of the image.
 	OwnProgram bool
 }
 
@@ -38,7 +38,7 @@ func (p *Process) report(status abi.WaitStatus) report {
 	a := p.attributes
 	return report{
 		a.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost), a.Credentials.Real().UID, max(p.peak, p.childPeak),
-		a.ExeFile.Ref.Volume.Kind == fs.Job,
+		a.ExeFile.Ref.Volume.Kind != fs.Image,
 	}
 }
 
