@@ -159,8 +159,8 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 		return false
 	}
 	// A backup that is still copying the last checkpoint would never finish one, and if it took over it would replay all since its
-	// own last. It gets some time, and more for a large one.
-	return (overdue(3, cost) || !copying()) && v.fits(p)
+	// own last. It gets some time, and more for a large one, but none for a heap that has gone since.
+	return (overdue(3, cost) || v.shrunk(p) || !copying()) && v.fits(p)
 }
 
 // order returns where the engine is to save the window that has just committed, whose ledger has been begun.

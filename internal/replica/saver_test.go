@@ -18,3 +18,11 @@ func TestASlowBackupGetsTimeForALargeCheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyWaitsForTheCopyOfAHeapThatHasGone(t *testing.T) {
+	n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2 * time.Second, MaxLog: 4 << 20}}
+	v := saver{n: n, store: &store{log: emptyLog(checkpoint{position: position{1, 10}})}, size: 1 << 30}
+	if !v.due(&progress{spent: second, worked: second, unsaved: 1 << 20}, func() bool { return true }) {
+		t.Error("a compiler has ended, and no checkpoint is due")
+	}
+}
