@@ -63,6 +63,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [hot-pages.md](hot-pages.md): how that policy was tuned.
 - [spreading-threads.md](spreading-threads.md): threads that leave on trial, runs of pages, and heaps that grow from afar.
 - [teams.md](teams.md): threads leave before they have run, for as many kernels as the host has cores, and go home one by one.
+- [short-threaded-tools.md](short-threaded-tools.md): linkers and git cannot spread, so what one kernel spends on them: huge pages made ahead, checkpoints in a pipeline, workers that doze.
 - [surveys.md](surveys.md): the critical paths of cargo and `go build`, and finding out that threads would fight before any leaves.
 - [false-sharing.md](false-sharing.md): eliding locks, against leases in logical time, for the few pages that all threads read.
 - [hand-overs.md](hand-overs.md): a page goes straight from owner to owner, and what that broke.
