@@ -7,14 +7,18 @@ import (
 
 // A compiler dirties 400 MB between checkpoints. A backup that copies them at 10 MB/s must get the time for that, but not for ever.
 func TestASlowBackupGetsTimeForALargeCheckpoint(t *testing.T) {
+	const lagging, newest = 5, 10
 	for _, c := range []struct {
-		worked       int64
-		copying, due bool
-	}{{3 * second, false, true}, {10 * second, true, false}, {60 * second, true, true}} {
+		worked, silent int64
+		checkpoint     uint64
+		due            bool
+	}{{3 * second, 0, newest, true}, {10 * second, 0, lagging, false}, {10 * second, 2 * silence, lagging, true}, {60 * second, 0, lagging, true}} {
 		n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2800 * time.Millisecond, MaxLog: 4 << 20}}
-		v := saver{n: n, store: &store{log: emptyLog(checkpoint{position: position{1, 10}})}}
-		if due := v.due(&progress{spent: c.worked, worked: c.worked, unsaved: 400 << 20}, func() bool { return c.copying }); due != c.due {
-			t.Errorf("after %v, with a backup copying: %t, a checkpoint is due: %t", time.Duration(c.worked), c.copying, due)
+		v := saver{n: n, store: &store{log: emptyLog(checkpoint{position: position{1, newest}})}}
+		backups := tracker{g: &group{store: v.store}, n: n, backups: []*backup{{seat: 1, checkpoint: c.checkpoint, pulledAt: n.now - c.silent}}}
+		if due := v.due(&progress{spent: c.worked, worked: c.worked, unsaved: 400 << 20}, backups.copying); due != c.due {
+			t.Errorf("after %v, with a backup at checkpoint %d that has been silent for %v, a checkpoint is due: %t",
+				time.Duration(c.worked), c.checkpoint, time.Duration(c.silent), due)
 		}
 	}
 }

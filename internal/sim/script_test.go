@@ -73,8 +73,11 @@ func (s *script) each(f func(id int)) {
 // ticksIn is how far a kernel gets in a while.
 func (s *script) ticksIn(kernel int, d time.Duration) uint64 {
 	s.t.Helper()
-	before := s.Ticks(kernel)
+	before, wasLed := s.Ticks(kernel), s.Machine(kernel) != nil
 	s.must(s.RunFor(d))
+	if !wasLed || s.Machine(kernel) == nil || s.Ticks(kernel) < before {
+		s.t.Errorf("kernel %d lost its machine, so what it ran meanwhile is not known", kernel)
+	}
 	return max(s.Ticks(kernel), before) - before
 }
 
