@@ -19,8 +19,8 @@ Each of Go's compilers also failed a trial or several.
 ## What was kept
 | change | what was seen |
 |---|---|
-| **A survey before each trial.** Four threads are interpreted for 256,000 instructions each, and the core names the pages that they use. It costs about 5 ms | rustc's second phase mostly has 5 to 200 pages that one writes and another uses, Go's compiler 24 to 65, and ThinLTO none. `go build` sends 150,000 to 190,000 messages for 550,000 |
-| **A debt is pardoned** for a new batch of threads, if the last that left has ended | The third phase of the two large crates spread at once in both whole builds that we traced afterwards: 10 to 12 s for 21 |
+| **A survey before each trial.** Four threads are interpreted for 256,000 instructions each, and the core names the pages that they use. It costs about 5 ms | rustc's second phase mostly has 5 to 200 pages that one writes and another uses, Go's compiler 24 to 65, and rustc's third phase none. `go build` sends 150,000 to 190,000 messages for 550,000 |
+| **A debt is pardoned** for a new batch of threads, if the last that left has ended | The last crate's third phase spread at once in the three whole builds that we traced afterwards: 11 to 13 s for 21 |
 | **One request a kernel** for a page that it has lost | ThinLTO: 126,000 requests and answers for 244,000, and 17.7, 15.7 s for 21.2, 19.3 |
 | **A fork keeps eight runs of pages on their way.** It used to ask for the next 127 again at each wait | rustc forks its linker, and that took 4.7 s once its threads had spread. 288 MiB on six kernels: 1.1, 1.1 s for 6.2, 4.2 |
 | **A thread that retreats brings back at most 4 MiB.** It used to bring all that its kernel had, which was the heaps of workers that had ended | At the end of some ThinLTO links nothing ran for 4 s, while the home took them in, kernel by kernel |
@@ -41,7 +41,7 @@ So the older the threads, the more surveys must clear them. And that a lone scou
 | A smaller team | ThinLTO on 32 cores, with teams of 8, 12, 16, 24 and 32: 18.0; 10.3; 16.7, 13.0; 15.3; 16.3, 14.6 s, before the stall at its end was mended. So it gains nothing beyond a dozen kernels. Threads that share nothing do, and the team stays as it was |
 
 ## `go build` misses its bar
-It needs 63 s on 32 cores. Its chain is about 235 thousand million instructions, of which the package `ssa` is 101. qemu-user runs four workers and the collector side by side there, and we run them in turn.
+It needs 63 s on 32 cores, and took 92 on 16 at 789c351. Its chain is about 235 thousand million instructions, of which the package `ssa` is 101. qemu-user runs four workers and the collector side by side there, and we run them in turn.
 
 Two designs missed: **threads on many kernels,** which is hundreds of times slower than one (above), and **all on one kernel, with surveys in place of trials.** This is a profile of the second, for the thread that runs `ssa`'s kernel:
 
