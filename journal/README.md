@@ -34,6 +34,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [carrying-on.md](carrying-on.md): links, lost and slow hosts, minorities and loss of power, under load and on real machines.
 - [overload.md](overload.md): more than the chip can carry, and two ways to slow all processes alike, which both lost.
 - [false-take-overs.md](false-take-overs.md): take-overs say why they began, which showed that trunks broke under load.
+- [full-hosts.md](full-hosts.md): what builds and the day wait for on 16 hosts, and the designs that missed its p99.
 - [slow-hosts.md](slow-hosts.md): the other hosts judge a slow network, and a keeper replays before it ousts.
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
 - [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.

@@ -55,4 +55,4 @@ Half a second for 7 to 21% of the jobs is a bad trade, and the bound stays. A ke
 
 **No more than 5 s beside a slow host.** On hosts of two saturated cores, one whose network was slow had given up its kernels after 3 s. But the last of them, on the busiest of the
 other hosts, was replayed for 8 s, and a guest that visits every kernel waited 6.8 s. A host that is only somewhat slow could hand its kernels over as a stand-in does, with a fresh checkpoint. That is not
-built: where the host is very slow it would add its own wait to the same replay.
+built: where the host is very slow it would add its own wait to the same replay. [slow-hosts.md](slow-hosts.md) has what was.

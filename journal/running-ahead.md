@@ -87,4 +87,27 @@ One run showed waits of 21 s and no stall. We take them for replays by backups, 
 
 **A wrong guess** was that placement should know hosts. A hop on one host is two crossings too, to the keeper and back, so a near kernel is no nearer.
 
-[performance.md](../docs/performance.md#on-many-hosts) has the results.
+## The results then
+`workday --state --at-once 8` on 16 hosts, one run each. The last three are on the 16 calmest of 20 machines. [full-hosts.md](full-hosts.md) has the later ones.
+
+| code | seconds | part made | p99 of the worst kind | jobs an hour: alone | beside the day |
+|---|--:|--:|--:|--:|--:|
+| before, with 6 copies | 50 | stopped after 84 s | | 241,000 | 173,000 beside a quarter of it |
+| a quarter of the cores kept idle, and half the checkpoints | 60 | 100% | 501 ms | 256,000 | 2 builds of 8 ended, in 57 s |
+| a quarter kept idle, at the worst time, with 10 copies | 90 | 99.7% | 11.5 s | 229,000 | none ended |
+| the same, with four slow hosts | 100 | 100% | 6.6 s | | 4 of 8 ended, in 84 to 94 s |
+| the same, with packets shared for longer | 100 | 100% | 694 ms, with replays counted | 347,000 | 247,000 |
+| no cores kept idle; one take-over | 100 | 100% | 379 ms | | 297,000 |
+| with computations bound to cores too; two take-overs | 100 | **100%** | **970 ms** | **440,000** | **389,000** |
+
+So builds keep 88% of their rate, against a bar of 70. The p99 met its bar of 500 ms in one run, and not in the last. No fault was made, and the take-overs were [a bug](false-take-overs.md).
+
+Slow hosts make it worse: with no cores kept idle, a run of 35 s among those four had 4.3 s. `day` alone with `power` made all of its 20 s, with a p99 of 2.4 s.
+
+| builds alone, jobs an hour | 16 hosts | the same machines as four chips | times their mean | as 16 chips | part of that |
+|---|--:|--:|--:|--:|--:|
+| 20 copies, with a fast machine that was then lost | 281,000 | | | | |
+| 20 copies | 271,000 | 77,000, 99,000, 79,000, 69,000 | **3.3** | 404,000 | 67% |
+| 28 copies, at a calmer time | 394,000 | 103,000, 128,000, 111,000, 145,000 | **3.2** | | |
+
+The bar is 3.5 times. These came before computations were bound to cores, and four hosts were not timed again. A full host spends about 4.3 cores in its kernels and 1.8 on the network, where most bytes are checkpoints, and idles for one. Each build also waits for the slowest host, and one host has all the clients.

@@ -22,4 +22,17 @@ It is the round trip that is judged, so a narrow link counts only once it is ful
 | The replay's share of a full host | that of any thread: 8 s for one second's work | the arbiter gives out one turn fewer for each |
 | A kernel elsewhere with a keeper on the slow host, under `power` | waited for both keepers, and might send its messages by the slow one | syncs its own disk, and uses the other |
 
+## Three runs
+Each had six machines of two cores, with `power`, under `check --load build,day`. Each cell is the seconds until the last of the host's kernels ran elsewhere, and the longest wait of any other host's client.
 
+| | the others judge; warm standby; replays take cores | and no escorts or waiting by an ailing keeper | and complaints are passed on sooner (dbdddfc) |
+|---|---|---|---|
+| no fault | | 1.9 of waiting | 1.5 of waiting |
+| 60 ms more | 4.5; **6.6** | 4.5; 4.0 | 3.2; 3.2 |
+| 500 ms more | | 3.5; 4.9 | about 4; 4.3 |
+| 20 Mbit/s | 8.1; **6.6** | it did not ail; 2.1 | |
+| 2 Mbit/s | 3.1; 3.9 | | 4.5; 4.1 |
+| 10 operations of the disk a second | 3.3; 3.1 | | 7.2; 4.5 |
+
+The first run did not say which calls had waited, so `check` now does. Since then each has been a computation that is queued behind 15 others, in a thread that is moved all the time.
+60 busy processes beside a host did nothing in the last run, and rightly: they were of another session, and Linux shared the cores by session.
