@@ -36,3 +36,6 @@ Each had six machines of two cores, with `power`, under `check --load build,day`
 
 The first run did not say which calls had waited, so `check` now does. Since then each has been a computation that is queued behind 15 others, in a thread that is moved all the time.
 60 busy processes beside a host did nothing in the last run, and rightly: they were of another session, and Linux shared the cores by session.
+
+## Getting well
+A host had to be well for its whole rest, and any one reading of four times the median began that again. On a busy machine under `check` one whose disk had been mended was still ailing after 90 s. Only slowness that lasts for 0.75 s now does.

@@ -274,3 +274,19 @@ func TestOneBadLinkIsNoAilment(t *testing.T) {
 		t.Error("it must take more than half")
 	}
 }
+
+// On a busy host one sync in some dozens is late. That must not keep it ailing for ever.
+func TestAHostRecoversThoughASyncIsLateNowAndThen(t *testing.T) {
+	const tick, slowUntil = 250 * time.Millisecond, 5 * time.Second
+	quick, slow := Vitals{Disk: time.Millisecond}, Vitals{Disk: 400 * time.Millisecond}
+	var h Health
+	for at := tick; at < slowUntil+2*firstRest; at += tick {
+		h.Judge(time.Unix(0, 0).Add(at), pick(at <= slowUntil || at%(3*time.Second) == 0, slow, quick), []Vitals{quick, quick})
+		if at == slowUntil+firstRest/2 && h.Ailment == "" {
+			t.Fatal("it has had no rest")
+		}
+	}
+	if h.Ailment != "" {
+		t.Error("it still ails")
+	}
+}

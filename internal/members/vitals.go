@@ -24,6 +24,8 @@ const (
 	noticeable = 30 * time.Millisecond
 	// slowLasts is how long it must be slow without a break.
 	slowLasts = 1500 * time.Millisecond
+	// setbackLasts is the same for one that ails, if its rest is to begin again. A single late reading lasts less.
+	setbackLasts = slowLasts / 2
 	// It must then be well for firstRest, and for twice as long after each relapse, up to longestRest. A host that is slow only
 	// while it has kernels would otherwise have them come and go all the time. Relapses are forgotten after longestRest too.
 	firstRest, longestRest = 10 * time.Second, 10 * time.Minute
@@ -40,24 +42,26 @@ type verdict struct {
 
 // update takes what is now so many times slower than it should be, if anything. sudden says that this need not last to count.
 func (v *verdict) update(now time.Time, sudden bool, complaint func(times time.Duration) string) {
+	times := time.Duration(slowTimes)
 	if v.ailment != "" {
-		if rest := min(max(firstRest, 2*v.rest), longestRest); complaint(wellTimes) != "" || v.wellSince.IsZero() {
-			v.wellSince = now
-		} else if now.Sub(v.wellSince) >= rest {
-			*v = verdict{recovered: now, rest: rest}
-		}
-		return
+		times = wellTimes
 	}
-	ailment := complaint(slowTimes)
+	ailment := complaint(times)
 	if ailment == "" {
 		v.slowSince = time.Time{}
+		if rest := min(max(firstRest, 2*v.rest), longestRest); v.ailment != "" && now.Sub(v.wellSince) >= rest {
+			*v = verdict{recovered: now, rest: rest}
+		}
 		return
 	}
 	if v.slowSince.IsZero() {
 		v.slowSince = now
 	}
-	if sudden || now.Sub(v.slowSince) >= slowLasts {
-		if v.ailment = ailment; now.Sub(v.recovered) > longestRest {
+	switch lasted := now.Sub(v.slowSince); {
+	case v.ailment != "" && (sudden || lasted >= setbackLasts):
+		v.wellSince = now
+	case v.ailment == "" && (sudden || lasted >= slowLasts):
+		if v.ailment, v.wellSince = ailment, now; now.Sub(v.recovered) > longestRest {
 			v.rest = 0
 		}
 	}
