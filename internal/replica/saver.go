@@ -107,7 +107,7 @@ func (v *saver) fits(p *progress) bool {
 // for a core: the host that stands in gives a replay one of its own. It cannot beside threads that are paced by timers, which take no turns.
 func (v *saver) debt(p *progress) int64 {
 	spent := p.spent - v.before.spent
-	if v.n.cfg.RunAhead && !p.hints.Paced {
+	if v.n.cfg.FarApart && !p.hints.Paced {
 		return max(p.worked-v.before.worked, spent/2)
 	}
 	return spent
