@@ -31,13 +31,24 @@ trap 'jobs -pr | xargs -r kill; rm -rf "$work"' EXIT
 step() {
 	local name=$1 start=$SECONDS said
 	shift
-	said=$("$@" 2>&1) || echo "FAILED: $name" >>"$work/failed"
+	said=$("$@" 2>&1) || echo "FAILED: $name" >>"$work/failed" || exit
 	{ echo "== $name took $((SECONDS - start)) s"; grep -v '^$\|no test files]$' <<<"$said" || true; } | flock "$work" cat
 }
 
 # beside runs a lane of steps beside the others, on a machine that has the cores and the memory for that.
 beside() {
-	if [ "$(nproc)" -ge 8 ]; then "$@" & else "$@"; fi
+	if [ "$(nproc)" -ge 8 ]; then
+		"$@" &
+		lanes+=($!)
+	else "$@"; fi
+}
+lanes=()
+
+# A lane records its own failures, unless it is killed.
+await_lanes() {
+	for lane in "${lanes[@]}"; do
+		wait "$lane" || echo "FAILED: a lane of steps ended with status $?" >>"$work/failed"
+	done
 }
 
 # Linters and simulations give way to the tests that wait by the real clock.
@@ -82,7 +93,7 @@ everything() {
 	beside step "packages in simulation" run_humbly "${simulated[@]}"
 	# Kernel code and the models, but for their search, start no goroutine: the race detector would only make them ten times slower.
 	beside step "race detector, in simulation" race_simulations
-	wait
+	await_lanes
 	# These have the host to themselves. Each starts whole chips, so fewer run at once than there are cores.
 	step "tests on real chips" run_tests -count=1 -parallel $(($(nproc) / 3 + 2)) -skip "$early" ./test
 }
@@ -95,7 +106,7 @@ quick() {
 	beside step rules run_tests -short -skip PlantedBugs ./test
 	beside step "packages in simulation" run_humbly -short "${others[@]}"
 	beside step "the simulators, with two seeds" run_humbly -short -skip 'KillAtEveryStep|SlowBackup' ./internal/kernel ./internal/sim -seeds 2
-	wait
+	await_lanes
 }
 
 case ${1:-everything} in
