@@ -108,6 +108,9 @@ func (l *Layout) addBlock(at uint64, huge bool) (b *block) {
 	return b
 }
 
+// isDense reports that the blocks have, on average, as many frames as are backed ahead.
+func (l *Layout) isDense() bool { return l.inBlocks >= len(l.blocks)*filling }
+
 func (l *Layout) isFull(at uint64) bool {
 	b := l.blocks[at]
 	return b != nil && b.count >= blockPages*3/4
@@ -167,7 +170,8 @@ var zeroRun [writeAround]byte
 // next few: by a write to the file, which costs a third less than a fault for each.
 func (p *framePool) back(b *block, first int) {
 	end := first + 1
-	if (first == 0 || b.taken.has(first-1)) && b.layout.inBlocks >= blockPages/2 && b.first < p.inFile {
+	goesOn := first == 0 && b.layout.isDense() || first > 0 && b.taken.has(first-1)
+	if goesOn && b.layout.inBlocks >= blockPages/2 && b.first < p.inFile {
 		for end%(writeAround/PageSize) != 0 && !b.backed.has(end) {
 			end++
 		}

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"rookery/internal/codec"
 )
 
 // mode is what a kernel may do with its copy of a page.
@@ -105,6 +107,35 @@ type chunk struct {
 	// untouched has a bit for some of the records that at has never given out, and so are blank. A small process
 	// has nearly all, and a fork, a move or an exit need not fetch those into the processor's caches.
 	untouched uint64 `codec:"-"`
+}
+
+// Encode implements codec.Custom. It leaves out the blank records, unless they are few: a guest may touch one page of each chunk.
+func (c *chunk) Encode(e *codec.Encoder) {
+	var used uint64
+	for rest := ^c.untouched; rest != 0; rest &= rest - 1 {
+		if i := bits.TrailingZeros64(rest); c.pages[i] != (page{}) {
+			used |= 1 << i
+		}
+	}
+	e.Uint(c.number)
+	e.Uint(used)
+	c.code(used, e.Value)
+}
+
+// Decode implements codec.Custom.
+func (c *chunk) Decode(d *codec.Decoder) {
+	*c = chunk{number: d.Uint(), pages: new([chunkPages]page)}
+	c.code(d.Uint(), d.Value)
+}
+
+func (c *chunk) code(used uint64, value func(any)) {
+	if bits.OnesCount64(used) > chunkPages/2 {
+		value(c.pages)
+		return
+	}
+	for ; used != 0; used &= used - 1 {
+		value(&c.pages[bits.TrailingZeros64(used)])
+	}
 }
 
 func (c *chunk) blank() bool {
