@@ -13,6 +13,8 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [keepers.md](keepers.md): why the backups moved to a few processes of their own, with one journal each.
 - [posted-entries.md](posted-entries.md): a write to a socket as an acknowledgement, and why that is a third durability.
 - [sharing-the-host.md](sharing-the-host.md): turns at the cores, slack for timers, and threads that cannot wait.
+- [cheaper-syncs.md](cheaper-syncs.md): `power` on one host: a journal that is overwritten, running ahead, and the consistent cut that was not built.
+- [short-of-cores.md](short-of-cores.md): why the day collapsed when time was stolen, fewer turns, and dividing the cores, which lost.
 - [starting-a-thousand.md](starting-a-thousand.md): an untouched slice that Go cleared, collectors that spun, and keepers that came last.
 - [hurrying.md](hurrying.md): what a window costs, urgency that travels with each message, and mail as datagrams, which lost.
 - [warm-standby.md](warm-standby.md): backups replay while they probe a silent leader.

@@ -56,7 +56,7 @@ A keeper's sync takes 1.3 ms, but a commit 5 to 7, and the busiest threads then 
 | running ahead | 97% | 5.3 s | |
 
 The second row was a storm: keepers were 4 ms late, so leaders made 14,000 syncs a second of their own, and the keepers' then took 20 ms. Running ahead makes more windows, and stays off on one host.
-Using it only for kernels that are not paced would probably give builds that 82%. We have not built the recovery to a consistent cut that would let `power` run on posted entries.
+Using it only for kernels that are not paced would probably give builds that 82%. We have not built the recovery to a consistent cut that would let `power` run on posted entries. [cheaper-syncs.md](cheaper-syncs.md) goes on from here.
 
 ## What lost
 | | result |
