@@ -94,14 +94,12 @@ func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 	s.table.Queue.Preempt(t)
 }
 
-// noteSlice weighs a slice that has just ended. The short one with which a thread begins says too little.
+// noteSlice weighs a slice that has just ended. The short one with which a thread begins counts too: a trial that
+// began any later would find the other threads with much to move.
 func (s *Scheduler) noteSlice(t *proc.Thread, yielded bool) {
-	switch {
-	case yielded:
+	if yielded {
 		addQuietness(t, -spinCost)
-	case t.Ticks < proc.Slice:
-		return
-	default:
+	} else {
 		addQuietness(t, proc.Slice)
 	}
 	if score := &t.Process.Score; score.Scouting && t.TID != t.Process.PID {
