@@ -45,8 +45,8 @@ After a loss of power every log would be cut back to that time, which leaves wha
 Against that, every word to a client would wait for all the host's checkpoints, one slow disk would hold up all clients, and hosts would need the present way as well.
 
 ## Where it ended
-[performance.md](../docs/performance.md) has the runs at full size. **Both bars are still missed.** The keepers are in a sync nearly all the time, so a commit takes several of them,
-and the threads that need 45 to 70 round trips a second are at their limit.
+[performance.md](../docs/performance.md) has the runs at full size. **Both bars are still missed.** On a host that lost time, the keepers were in a sync nearly all the time, so a commit took several of them,
+and the threads that need 45 to 70 round trips a second could not keep up. With four keepers for eight, on a calm host, the day was made with a p99 of 1.6 s, and of 0.4 after its first 4 s.
 
 ## A mistake
 Our first version wrote a record that ran past the blanks in the same write as the new blanks. A loss of power that lengthened the file, and left zeros in it, then made both keepers look damaged, and the chip refused to start.

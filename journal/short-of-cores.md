@@ -29,7 +29,7 @@ So binding had made it worse, as we had feared. But on a calm host of 32 cores [
 | **with restraint** | **257; 273** | 1.56; 1.62 | 11% |
 | with restraint, and nothing stolen | 114; 116 | 6.68; 6.48 | under 1%, so it does nothing |
 
-At full size, on machines that really lost time, the p99 was 0.35 s in one run and 3 to 4 s in two others: see [performance.md](../docs/performance.md). Restraint cannot help once the day alone is too much.
+At full size, on machines that really lost time, the p99 was 0.35 s in one run and 3 to 4 s in two others. In one of those, which lost a fifth, no build ended in 60 s. See [performance.md](../docs/performance.md). Restraint cannot help once the day alone is too much.
 
 **Go's monitor thread** took 4.6% of the host, since any ordinary system call wakes it for sixty polls. A breakpoint on that showed four callers, of which the worst was a new look at the disk's free space, ten times a second on each kernel.
 With raw calls there it takes under 1.5%.

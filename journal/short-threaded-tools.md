@@ -55,6 +55,9 @@ runnable, behind the others, for up to 64 slices, and need no waking. In turn on
 
 **`git grep` has no trial any more.** Only slices that ran to their end had been weighed, and those are the ones with a large file in them; a new thread's first slice is short, and so seemed quiet too. Now every call of every thread counts against what they compute.
 
+Leaving that first slice out went too far. A short `xz` on a busy host then reached fewer than 8 of 16 kernels in a third of its runs, where it had reached 15 or 16 in all, and a test caught that only now and then.
+We think that its trial began after the other threads had filled their tables. The first slice counts again, and 12 runs of 12 reached 13 or more.
+
 **A process that keeps calling one kernel is [drawn there](placement.md) even if it computes now and then.** A pause used to end its streak, and now only shortens it. `git status` in a tree of another kernel's makes 9,800 commits for 19,000.
 On a crowded host that took 1.5, 2.4 and 2.4 s for 2.2, 2.4 and 3.1, against 0.2 at the tree's home. What is left is its first phase, whose 20 threads cannot be drawn, and whose grants overflow a cache of 4,096.
 
