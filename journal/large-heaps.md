@@ -83,6 +83,7 @@ time, after hundreds of megabytes have gone through the caches that they share.
 
 All the same the bar may now be met, since the translator and huge pages have gained. On 16 cores, with all of them busy, 26 objects drawn at random took 27.4 s each under qemu-user and 5.0 s on the chip: **5.5 times.**
 That flatters it, since qemu-user had not finished the two longest of 28 when it was stopped, and long compiles pay most for checkpoints. The chip's memory was 6.7 GiB, and qemu-user's 11.7, on a shared host.
+On 32 quiet cores, 63 objects of 64 gave 5.5 times too: see [performance.md](../docs/performance.md).
 
 ## A disk that never stopped growing
 Half an hour into LLVM, six hosts held 90 GB for 60 compilers. A chain was replaced only at the checkpoint after the one that found it mostly garbage, and a kernel whose compiler had ended took none.

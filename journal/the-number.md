@@ -52,6 +52,7 @@ The cost of the day is nearly in proportion to its wake-ups, and only slack, whi
 | all of the above | 9.8 | 1.5, 2.1, 2.1 |
 | [slack by how busy the host is](hurrying.md), and huge pages | 8.2; 6.9 with the slack of a full host | 2.6, in one run |
 | and urgent messages, and turns bound to cores | 7.7, 8.0, 7.8 | 3.4, 3.5, 3.8; and 2.4 and 1.4 on two busier machines |
+| and [Go's monitor asleep, and fewer turns while kernels are behind](short-of-cores.md) | 7.3, in one run | 3.6, 3.4; and 2.8 and 1.6 on machines that lost time |
 
 [performance.md](../docs/performance.md) has every run. What follows was written at the second row.
 
