@@ -103,3 +103,21 @@ CASE(records_of_a_page_cross_a_pipe_whole_and_once) {
     OK(pipe(ends));
     race(pass);
 }
+
+/* Each reader has an open file of its own, so it reads through copies of the pages, and has some of them and not others. */
+CHIP_CASE(a_read_through_copies_sees_one_write) {
+    enum { WRITES = 40 };
+    size = LARGEST / 4 * 3, offset = 1000;
+    uint64_t *record = private_memory(size);
+    file = OK(open("file", O_RDWR | O_CREAT | O_TRUNC, 0600));
+    CHECK_EQ(pwrite(file, record, size, offset), size);
+    pid_t readers[2];
+    for (int n = 0; n < COUNT(readers); n++)
+        readers[n] = CHILD(n + 1, file = OK(open("file", O_RDONLY)); do CHECK_EQ(pread(file, record, size, offset), size); while (word_of(record) < WRITES && !usleep(100)));
+    for (int turn = 1; turn <= WRITES; turn++) {
+        for (long n = 0; n < size / 8; n++) record[n] = turn;
+        CHECK_EQ(pwrite(file, record, size, offset), size);
+        usleep(turn % 8 * 400);
+    }
+    for (int n = 0; n < COUNT(readers); n++) EXITS(readers[n], 0);
+}

@@ -41,9 +41,6 @@ type Call struct {
 	// Offset is where a Sized file is to read or write. A Write that appends sets it to where the data
 	// went. The File does not move it on.
 	Offset int64
-	// More is for a Read to set when it returns less than it could. It is then called for the rest,
-	// with a fresh Call.
-	More bool
 	// Spliced tells a stream to take what fits of a write, and not to wait for room.
 	Spliced bool
 	// Limit bounds a write to a regular file.

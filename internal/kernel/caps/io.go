@@ -2,7 +2,6 @@ package caps
 
 import (
 	"math"
-	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -80,7 +79,6 @@ type Read struct {
 	Caller Caller
 
 	transfer transfer
-	gathered []byte
 }
 
 // Data is what was read. Bytes are good only in the step that is given them.
@@ -96,30 +94,23 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	if err := x.begin(t, d, MayRead, r.At, r.Flags, r.Size); err != nil {
 		return nil, err
 	}
+	var data []byte
 	var err error
-	if r.Size == 0 {
-		if _, refuses := d.File().(Directory); refuses {
-			err = abi.EISDIR
-		}
-	}
-	x.call.Caller = r.Caller
-	for more := true; more && len(r.gathered) < r.Size; {
-		var b []byte
-		if b, err = d.File().Read(t, &x.call, r.Size-len(r.gathered)); err == node.ErrWait {
+	if r.Size > 0 {
+		x.call.Caller = r.Caller
+		if data, err = d.File().Read(t, &x.call, r.Size); err == node.ErrWait {
 			return nil, err
 		}
-		if more = err == nil && x.call.More && len(b) > 0; more || r.gathered != nil {
-			b = append(slices.Grow(r.gathered, len(b)), b...)
-		}
-		x.advance(t, len(b)-len(r.gathered))
-		r.gathered = b
+		x.advance(t, len(data))
+	} else if _, refuses := d.File().(Directory); refuses {
+		err = abi.EISDIR
 	}
-	x.end(t, d, len(r.gathered) > 0)
-	if err != nil && len(r.gathered) == 0 {
+	x.end(t, d, len(data) > 0)
+	if err != nil && len(data) == 0 {
 		return nil, err
 	}
 	_, sized := d.File().(Sized)
-	return Data{r.gathered, sized}, nil
+	return Data{data, sized}, nil
 }
 
 // Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,

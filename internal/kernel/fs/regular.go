@@ -67,16 +67,19 @@ func (f *regular) Trace(n *node.Node, into *footprint.Footprint) {
 
 // read uses the grants that it has, and fetches pages only while it has the attributes. Without those
 // it has the home read, which a busy writer cannot starve.
+//
+// Invariant: all the bytes are taken in one step, so no write falls between them.
 func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {
 	if !c.Ask.Begun() {
 		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
 			return window(content, c.Offset, size), nil
 		}
 		if a, ok := s.peekAttributes(t.Node, file); ok && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
-			data, err := s.readHere(t, &a, s.inodes.Look(file.Inode), c.Offset, size)
-			if err != abi.EFAULT {
-				c.More = len(data) < size && c.Offset+int64(len(data)) < a.Size
-				return data, err
+			err := awaitCopies(t, c, &a, size)
+			if err == nil {
+				return s.readHere(t, &a, s.inodes.Look(file.Inode), c.Offset, size)
+			} else if err == node.ErrWait {
+				return nil, err
 			}
 		}
 	}
@@ -88,6 +91,23 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 		return window(g.Content, c.Offset, size), nil
 	}
 	return g.Data, nil
+}
+
+// awaitCopies returns nil if this kernel is the file's home, or has every page of a read. It fetches them in order. If one
+// that it has fetched is missing, the error is not ErrWait, and the home must read.
+func awaitCopies(t *node.Task, c *caps.Call, a *Attributes, size int) error {
+	if !a.hasObject() || a.Object.Home() == t.Node.ID {
+		return nil
+	}
+	missing, found := vm.FirstMissing(t.Node, a.Object, c.Offset, min(c.Offset+int64(size), a.Size))
+	if !found {
+		return nil
+	}
+	if fetched, ok := c.State.(int64); ok && missing <= fetched {
+		return abi.EAGAIN
+	}
+	c.State = missing
+	return vm.FetchCopy(t, a.Object, a.Size, missing)
 }
 
 // readHere reads a file whose attributes are known. in is nil unless it is homed here.

@@ -161,10 +161,11 @@ func (a *arena) remove(start, end uint64) {
 }
 
 // protect changes the protection of a range, of which no other kernel has a copy any more.
+// A mapping that has never been writable shows zeros whoever holds its pages, so no recall of those would flush it.
 func (a *arena) protect(start, end uint64, prot riscv.Access) {
 	first, last := a.delimit(start, end)
 	for _, m := range a.mappings[first:last] {
-		if s := a.pages.space; m.Source != nil || m.Prot&riscv.Execute != 0 || prot == 0 {
+		if s := a.pages.space; m.Source != nil || !m.written && m.Prot != 0 || m.Prot&riscv.Execute != 0 || prot == 0 {
 			s.flush(m.Start, m.End)
 		} else if m.Prot&^prot&riscv.Write != 0 && s.view != nil {
 			s.view.Protect(m.Start, m.End) // plain data stays readable

@@ -281,9 +281,24 @@ func ReadObject(t *node.Task, id ObjectID, size int64, buf []byte, offset int64)
 			if done > 0 {
 				break
 			}
-			return 0, m.fetch(t, key, false, spanOf(0, uint64(size)), span{})
+			return 0, FetchCopy(t, id, size, int64(at))
 		}
 		done += copy(buf[done:], m.files.Get(id).bytes(key.Index)[at%PageSize:])
 	}
 	return done, nil
+}
+
+// FirstMissing returns the first offset in [start, end) of a file whose page this kernel may not read.
+func FirstMissing(n *node.Node, id ObjectID, start, end int64) (offset int64, found bool) {
+	for at := uint64(start); at < uint64(end); at = RoundDown(at) + PageSize {
+		if !Of(n).has(pageKey{id, at >> pageShift}, shared) {
+			return int64(at), true
+		}
+	}
+	return 0, false
+}
+
+// FetchCopy asks for the page at an offset in a file of this size, and some after it. It returns ErrWait or EFAULT.
+func FetchCopy(t *node.Task, id ObjectID, size, offset int64) error {
+	return Of(t.Node).fetch(t, pageKey{id, uint64(offset) >> pageShift}, false, spanOf(0, uint64(size)), span{})
 }
