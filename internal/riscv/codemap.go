@@ -7,7 +7,7 @@ import (
 
 // A codeMap is what a space knows of its executable pages.
 //
-// Invariant: State.Jumps and State.Calls lead only into code for texts and translatedPages.
+// Invariant: State.Jumps, State.Calls and the stall lead only into code for texts and translatedPages.
 type codeMap struct {
 	fetched         [fetchedSize]fetchedPage
 	fetchedSet      uint64 // which of fetched are good

@@ -113,6 +113,7 @@ const coldStretch = 200
 func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 	r := &s.state.Registers
 	for stopped := false; !stopped; {
+		s.openWindowIfDue()
 		s.keepWindowIfFit()
 		var code uintptr
 		if s.stall.resume != 0 {

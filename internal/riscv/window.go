@@ -74,13 +74,19 @@ const (
 	mostStaged = 128
 )
 
-// account is told of each stretch of generated code, and opens or closes the window.
+// account is told of each stretch of generated code.
 func (s *space) account(instructions int64) {
 	if s.window != nil {
 		s.credit = min(s.credit+instructions/instructionsPerSaving, maxCredit)
-		return
+	} else {
+		s.computed += instructions
 	}
-	if s.computed += instructions; s.computed >= period<<(2*s.failures) {
+}
+
+// openWindowIfDue forgets the entries if it opens one. So it must not come between an exit and the stall that is made of
+// it, which would lead into code that the space no longer lists, and that no change to its page would end.
+func (s *space) openWindowIfDue() {
+	if s.window == nil && s.computed >= period<<(2*s.failures) {
 		if s.changes*instructionsPerChange < s.computed {
 			// A large space is dear to show again. It may stake what a window would have saved while it waited.
 			s.openWindow(max(startingCredit, min(s.computed/instructionsPerSaving, maxCredit)))

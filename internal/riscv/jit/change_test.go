@@ -278,3 +278,32 @@ func TestGoStillGetsItsFaults(t *testing.T) {
 	var nothing *uint32
 	secret = *nothing
 }
+
+// A view gets its window in the middle of a stretch of private code, which then patches the instruction after its store.
+func TestAChangeToCodeTakesEffectJustAfterAWindowHasOpened(t *testing.T) {
+	const t0, t1, t2, a3, spins, patched = 5, 6, 7, 13, 2000, 9
+	code := rt.Assemble(
+		rt.U(rt.LUI, t2, riscv.PageSize),
+		rt.I(rt.ADDI, t0, 0, spins),
+		rt.I(rt.ADDI, t0, t0, -1), rt.B(rt.BNE, t0, 0, -4),
+		rt.I(rt.LD, t1, a1, 0), rt.R(rt.ADD, a1, a1, t2), // a miss ends each entry
+		rt.I(rt.ADDI, a0, a0, -1), rt.B(rt.BNE, a0, 0, -24),
+		rt.S(rt.SW, a2, a3, 4*patched), addStep(1), rt.ECALL).Pages()
+	const roundsToAWindow = 8 << 20 / (2*spins + 5)
+	for rounds := uint64(roundsToAWindow - 20); rounds < roundsToAWindow+60; rounds += 10 {
+		core := riscv.NewCore(0, newEngine(t, ""))
+		other, s := rt.NewSpace(core), rt.NewSpace(core)
+		other.Load(nearCode, rt.Assemble(rt.J(0, 0)), rt.All)
+		core.Run(other.View, &riscv.Registers{PC: nearCode}, riscv.MaxSlice/2) // or the window opens just as a slice ends
+		s.Load(nearCode, code, rt.All)
+		data := s.Load(dataAt, []byte{0}, rt.All)[0]
+		for page := range rounds {
+			s.Map(dataAt+page*riscv.PageSize, data, riscv.Read)
+		}
+		r := riscv.Registers{PC: nearCode, X: [32]uint64{a0: rounds, a1: dataAt, a2: uint64(addStep(2)), a3: nearCode}}
+		if _, trap := core.Run(s.View, &r, 1<<30); trap.Cause != riscv.Ecall || r.X[a0] != 2 {
+			t.Errorf("after %d rounds the step was %d, and the trap %+v", rounds, r.X[a0], trap)
+		}
+		core.Close()
+	}
+}
