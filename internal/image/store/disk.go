@@ -15,12 +15,11 @@ import (
 	"rookery/internal/image"
 )
 
-// Linux gives a process 65,530 mappings, and a Disk's stay for ever. So it maps only so many files,
-// keeping half of that budget for large ones, and copies any others into chunks of its own memory.
+// Linux gives a process only so many mappings, and a Disk's stay for ever. So it keeps to the store's share,
+// with half of that for large files, and copies any others into chunks of its own memory.
 const (
-	mappingBudget = 32 << 10
-	smallFile     = 64 << 10
-	chunkSize     = 64 << 20
+	smallFile = 64 << 10
+	chunkSize = 64 << 20
 )
 
 // processMappings counts those of all the process's Disks.
@@ -154,7 +153,7 @@ func (s Store) removeDamaged(h image.Hash) {
 
 func (d *Disk) mapLocked(fd, size int) ([]byte, error) {
 	room := (size + image.PageSize - 1) &^ (image.PageSize - 1)
-	if used := d.mappings.Load(); used < mappingBudget/2 || size > smallFile && used < mappingBudget {
+	if used, share := d.mappings.Load(), hostfile.Mappings().Store; used < share/2 || size > smallFile && used < share {
 		data, err := unix.Mmap(fd, 0, room, unix.PROT_READ, unix.MAP_SHARED) // so that the core can map it again
 		if err != nil {
 			return nil, err

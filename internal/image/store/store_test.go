@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
@@ -254,10 +255,11 @@ func TestReplacedImageStaysUsable(t *testing.T) {
 
 func TestContentWithAndWithoutMappings(t *testing.T) {
 	s := must(Open(t.TempDir()))
-	for _, used := range []int{0, mappingBudget / 2, mappingBudget} {
+	mappingBudget := hostfile.Mappings().Store
+	for _, used := range []int64{0, mappingBudget / 2, mappingBudget} {
 		disk := s.Disk()
 		disk.mappings = new(atomic.Int64)
-		disk.mappings.Store(int64(used))
+		disk.mappings.Store(used)
 		for _, size := range []int{1, image.PageSize, smallFile + 1} {
 			want := bytes.Repeat([]byte{7}, size)
 			got := disk.Content(must(s.Put(want)))

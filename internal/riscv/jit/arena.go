@@ -1,8 +1,11 @@
 package jit
 
 import (
+	"sync/atomic"
+
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/riscv"
 )
 
@@ -61,8 +64,22 @@ const (
 	anonymous  = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 )
 
+// codeMappings counts those that mapCode has made, and that are still there.
+var codeMappings atomic.Int64
+
+// mayMapTranslation reports whether the translations' share has room. A text that finds none is translated page by page.
+func mayMapTranslation() bool { return codeMappings.Load() < hostfile.Mappings().Translations }
+
+func mapCode(file, size, protection, flags int) ([]byte, error) {
+	memory, err := unix.Mmap(file, 0, size, protection, flags)
+	if err == nil {
+		codeMappings.Add(1)
+	}
+	return memory, err
+}
+
 func mapAnonymous(size, protection int) ([]byte, error) {
-	return unix.Mmap(-1, 0, size, protection, anonymous)
+	return mapCode(-1, size, protection, anonymous)
 }
 
 func unmap(memory []byte) {
@@ -72,5 +89,7 @@ func unmap(memory []byte) {
 	if _, file := unguard(memory); file != nil {
 		file.Close()
 	}
-	_ = unix.Munmap(memory) // a failure only wastes address space
+	if unix.Munmap(memory) == nil { // a failure only wastes address space
+		codeMappings.Add(-1)
+	}
 }

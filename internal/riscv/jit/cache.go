@@ -104,7 +104,7 @@ func (e cacheEntry) mapImage(file *os.File) image {
 		os.Remove(file.Name()) // so that nobody reads it again
 		return nil
 	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, int(info.Size-checksumSize), executable, unix.MAP_PRIVATE)
+	memory, err := mapCode(int(file.Fd()), int(info.Size-checksumSize), executable, unix.MAP_PRIVATE)
 	if err != nil {
 		return nil
 	}

@@ -42,7 +42,7 @@ func openFile(text riscv.Text, slot int, direct bool, entry cacheEntry) *file {
 
 // loadAfter takes the latest generation from the cache, and reports whether there was one after this.
 func (f *file) loadAfter(number int) bool {
-	for latest := lastGeneration; latest > number; latest-- {
+	for latest := lastGeneration; latest > number && mayMapTranslation(); latest-- {
 		if m := f.entry.generation(latest).load(); m != nil {
 			f.publish(f.own(m), latest)
 			return true
@@ -159,6 +159,9 @@ func (f *file) first() (_ image, done func()) {
 
 // build returns the image of src from the cache if it can be put there, or else from private memory, or nil.
 func build(src *source, entry cacheEntry) image {
+	if !mayMapTranslation() {
+		return nil
+	}
 	room, err := mapAnonymous(imageBound(len(src.text)), writable)
 	if err != nil {
 		return nil

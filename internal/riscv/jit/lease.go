@@ -128,6 +128,7 @@ func (l *lease) move() error {
 	if _, err := unix.MremapPtr(unsafe.Pointer(&spare[0]), size, unsafe.Pointer(&l.memory[0]), size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED); err != nil {
 		return err
 	}
+	codeMappings.Add(-1) // the two have become one
 	l.file.Close()
 	l.entry, l.file = entry, file
 	return nil

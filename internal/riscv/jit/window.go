@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/riscv"
 )
 
@@ -64,15 +65,12 @@ const (
 	ampleWindow, ampleWindows = 1 << 42, 2
 )
 
-// mappingLimit leaves a quarter of the host's limit to Go, which cannot do without. It is 0 if this
-// process can have no windows.
+// mappingLimit is for all windows together. It is 0 if this process can have none.
 var mappingLimit = sync.OnceValue(func() int64 {
-	text, _ := os.ReadFile("/proc/sys/vm/max_map_count")
-	most, err := strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64)
-	if err != nil || !catchFaults() {
+	if !catchFaults() {
 		return 0
 	}
-	return most * 3 / 4
+	return hostfile.Mappings().Windows
 })
 
 // NewWindow implements riscv.Engine.
@@ -376,10 +374,21 @@ func (w *window) hideAll() {
 	if w.mappings == 0 {
 		return
 	}
-	if err := w.replace(0, w.size, unix.PROT_NONE, anonymous, -1, 0); err != nil {
-		panic(fmt.Sprintf("jit: the host refused to empty a window: %v", err))
+	// A process that is out of mappings is refused even one that would replace thousands. To take all rights away needs
+	// none. What is there then stays counted, until the next try.
+	if w.replace(0, w.size, unix.PROT_NONE, anonymous, -1, 0) == nil {
+		windows.mappings.Add(-w.mappings)
+		w.mappings = 0
+	} else if err := w.protect(0, w.size, unix.PROT_NONE); err != nil {
+		endProcess(fmt.Sprintf("jit: the host refused to empty a window: %v", err))
 	}
-	windows.mappings.Add(-w.mappings)
-	w.mappings, w.shown = 0, 0
+	w.shown = 0
 	clear(w.blocks)
+}
+
+// endProcess is for trouble that is this process's alone. It is started again, and its kernels are replayed from their logs.
+// A panic of the caller's would halt its kernel for good, as a bug that every replay would meet.
+func endProcess(why string) {
+	go panic(why)
+	select {}
 }
