@@ -48,12 +48,13 @@ Now every file is opened without waiting, must be regular, and is read only so f
 real chip that crashed all three instances and halted a kernel.
 
 A private copy for each instance would close the gap, at 146 MB each for `cc1`. A sealed memfd would need descriptors to be passed, and would not outlive the chip. Catching
-SIGBUS would cover a truncation and no other change. None of these was built. Instead each mapped file is held under a read lease, which costs a descriptor. Linux makes a writer wait and sends SIGIO.
+SIGBUS would cover a truncation and no other change. So each mapped file is held under a read lease, which costs a descriptor. Linux makes a writer wait and sends SIGIO.
 One holder then copies the bytes to a spare file, each compares that with what it has and moves it to the same address with `mremap`, and the writer goes on. A
 writer that will not wait, such as `truncate`, gets EAGAIN once.
 
+On a file system that gives no leases, such as NFS, and beyond a process's share of descriptors (`mostLeases`), an instance does run a private copy ([a11](bugs/a11-translation-changes-under-a-kernel.md)).
+
 Not covered:
-- A store on a file system that gives no leases, such as NFS, and mappings beyond a process's share of descriptors (`mostLeases`). There a file is still checked when it is mapped, and no later.
 - An instance that is stopped for longer than Linux keeps a writer waiting, 45 s. When it wakes it finds the checksum wrong and ends itself, to be restarted, but may have run the damaged code for a moment.
 - A disk that returns other bytes for a mapped page than it did at the check, and damage that leaves the CRC right, which one in 2^32 does.
 

@@ -21,7 +21,7 @@ import (
 // Invariant: only a file that is as this build of the translator wrote it is run. Its name includes the
 // build, and it has a checksum (checksum.go). It is renamed into place once it is written, but under a
 // name that holds only until the host next boots, and gets its lasting name once it has been synced. While it is
-// mapped, a lease holds writers off (lease.go).
+// mapped, a lease holds writers off (lease.go). One that has no lease is not run, but copied.
 type cache struct{ dir string }
 
 // A cacheEntry is the path of an image's lasting name, or "" if it is not to be shared.
@@ -85,14 +85,35 @@ func (e cacheEntry) load() image {
 		if writers != hostfile.SomeWriter {
 			m = e.mapImage(file)
 		}
+		if m != nil && guard(m, e, file, writers) {
+			return m
+		}
+		defer file.Close()
 		if m == nil {
-			file.Close()
 			return nil
 		}
-		guard(m, e, file, writers)
-		return m
+		unmap(m)
+		return e.copyImage(file, len(m))
 	}
 	return nil
+}
+
+// copyImage reads an image into private memory, or returns nil. It checks the copy, since the file may be changing.
+func (e cacheEntry) copyImage(file *os.File, size int) image {
+	memory, err := mapAnonymous(size, writable)
+	if err != nil {
+		return nil
+	}
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only advice
+	sum, written := e.newChecksum(), make([]byte, checksumSize)
+	_, imageErr := file.ReadAt(memory, 0)
+	_, sumErr := file.ReadAt(written, int64(size))
+	sum.Write(memory)
+	if imageErr != nil || sumErr != nil || !slices.Equal(written, sum.Sum(nil)) || unix.Mprotect(memory, executable) != nil {
+		unmap(memory)
+		return nil
+	}
+	return memory
 }
 
 func (e cacheEntry) mapImage(file *os.File) image {

@@ -226,3 +226,25 @@ func TestADeadOrStoppedMakerHoldsNobodyUp(t *testing.T) {
 		u.run(t, 0)
 	}
 }
+
+func TestAFileWithoutALeaseKeepsItsBytes(t *testing.T) {
+	if !alone(t) {
+		return
+	}
+	mostLeases = func() int { return 0 }
+	entry, content := cacheEntry(cacheDir(t)+"/image"), noise(3*riscv.PageSize+5)
+	stored := entry.store(content)
+	for !settled(filepath.Dir(string(entry))) {
+		time.Sleep(time.Millisecond)
+	}
+	loaded := entry.load()
+	if err := damages["zeroed"](string(entry)); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(stored, content) || !bytes.Equal(loaded, content) {
+		t.Error("it has changed")
+	}
+	if entry.load() != nil {
+		t.Error("the damaged file was loaded")
+	}
+}

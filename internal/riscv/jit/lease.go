@@ -20,7 +20,7 @@ import (
 // lease. Linux then keeps a writer waiting and sends SIGIO, and the mapping moves to a spare file with the same bytes,
 // at the same address, before the lease is given up.
 //
-// There is no such guard where the file system gives no leases, as on NFS, or beyond mostLeases.
+// Where the file system gives no leases, as on NFS, or beyond mostLeases, the process runs a private copy instead.
 
 // A lease guards one mapping.
 type lease struct {
@@ -61,15 +61,13 @@ func watchLeases() {
 	}()
 }
 
-// guard keeps a file open, and so its lease, until its mapping is unmapped. It closes one that has no lease.
-func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writers) {
+// guard keeps a file open, and so its lease, until its mapping is unmapped. It reports whether it can.
+func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writers) bool {
 	leases.watched.Do(watchLeases)
 	leases.Lock()
 	defer leases.Unlock()
 	if writers == hostfile.CannotTell || len(leases.all) >= mostLeases() {
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // or it would last as long as the mapping
-		file.Close()
-		return
+		return false
 	}
 	// Linux would signal the thread that asked, which may have ended by then.
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETOWN, os.Getpid())
@@ -78,6 +76,7 @@ func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writ
 	if l.broken() { // its signal may have come too early
 		go l.yield()
 	}
+	return true
 }
 
 // unguard takes a mapping's lease off the list, and returns what it was on. The file is nil if there was none.
