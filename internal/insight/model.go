@@ -25,8 +25,11 @@ package insight
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"rookery/internal/chip"
 	"rookery/internal/kernel/event"
@@ -78,6 +81,7 @@ func (m *Model) setPart(events int) { m.partEvents, m.playAt = events, 4*events 
 // Add takes events in about the order in which they ended.
 func (m *Model) Add(events []event.Event) {
 	for _, e := range events { // each is copied, so that the few that are remembered do not keep the rest alive
+		e.Texts = abridged(e.Texts)
 		m.held = append(m.held, half{e.Began, &e, false}, half{e.Ended, &e, true})
 	}
 	if len(m.held) < m.playAt {
@@ -87,6 +91,21 @@ func (m *Model) Add(events []event.Event) {
 	m.write(len(m.held)-part, len(m.held) < mostParts*part)
 	m.stage.playAll(m.script.takePart(false))
 	m.playAt = len(m.held) + part
+}
+
+// longestText bounds what is held of each text of an event.
+const longestText = 256
+
+// abridged leaves of a long text its two ends, and a hash of it all, so that it still tells one path from another.
+func abridged(texts []string) (short []string) {
+	const end = longestText/2 - 16
+	for _, text := range texts {
+		if len(text) > longestText {
+			text = fmt.Sprintf("%s...%016x...%s", text[:end], xxh3.HashString(text), text[len(text)-end:])
+		}
+		short = append(short, text)
+	}
+	return short
 }
 
 // write adds so many of the earliest halves to the script. If it is patient, it stops at a thread that is not yet born.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"rookery/internal/abi"
@@ -280,5 +281,25 @@ func TestMemoryDoesNotGrowWithTheJob(t *testing.T) {
 	})
 	if used[1] > used[0]+1<<20 {
 		t.Errorf("the heap has grown from %d to %d bytes", used[0], used[1])
+	}
+}
+
+func TestLongPathsAreToldApartButNotHeld(t *testing.T) {
+	const calls = 20_000
+	long := func(i int) string { return fmt.Sprint("/", strings.Repeat("x", 2000), i, strings.Repeat("x", 2000)) }
+	var before, after runtime.MemStats
+	m := NewModel(eightCores, "make", nil)
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for i := range calls {
+		var s story
+		s.told = i
+		s.call(1, 0, "linkat", event.Event{Texts: []string{long(-i), long(i)}})
+		m.Add(s.events)
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if _ = m.Finish(); after.HeapAlloc > before.HeapAlloc+calls*1500 || len(m.script.made.young) != calls {
+		t.Errorf("%d paths take %d bytes", len(m.script.made.young), after.HeapAlloc-before.HeapAlloc)
 	}
 }

@@ -17,7 +17,7 @@ import (
 type observer struct {
 	*sim.Client
 	withholds        bool // its receipts
-	events           int
+	events, bytes    int
 	sampled, counted uint64 // instructions
 	output           string
 	done             bool
@@ -38,7 +38,7 @@ func (o *observer) read() bool {
 	for payload, ok := o.TryRecv(); ok; payload, ok = o.TryRecv() {
 		switch m, _ := codec.Decode(payload); m := m.(type) {
 		case event.Batch:
-			o.events += len(m.Events)
+			o.events, o.bytes = o.events+len(m.Events), o.bytes+len(payload)
 			for _, sample := range m.Samples {
 				o.sampled += sample.Weight
 			}
@@ -105,5 +105,20 @@ func TestAJobWaitsForItsObserverUntilThatHasGone(t *testing.T) {
 	o.Die()
 	if err := chip.RunUntil(func() bool { return !hasProcesses(chip, kernels) }); err != nil {
 		t.Errorf("%v\n%s", err, threadsOf(nodesOf(chip, kernels)))
+	}
+}
+
+// Each of the guest's events has 132 KiB of words. By their number alone, a batch would not fit in a message.
+func TestLongEventsWaitForTheirObserverToo(t *testing.T) {
+	t.Parallel()
+	const kernels, mostBytes = 3, 4 << 20
+	chip := sim.New(sim.Options{Kernels: kernels, Factory: compile(t, "testdata/wordy.c").factory(kernels, 0)})
+	defer chip.Close()
+	o, err := observe(chip, "")
+	if err == nil {
+		o.withholds, err = true, chip.RunFor(5*time.Second)
+	}
+	if o.read() || err != nil || o.bytes == 0 || o.bytes > mostBytes {
+		t.Fatalf("a client that takes nothing was sent %d bytes: %v", o.bytes, err)
 	}
 }

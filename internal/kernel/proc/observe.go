@@ -17,6 +17,9 @@ func init() { codec.Register((*diary)(nil), relay{}) }
 const (
 	diaryLength = 512
 	diaryTime   = 20 * node.Millisecond
+	// A guest decides how long the texts and tables are. Each bytesOfAnEvent of them count as one more event, which
+	// keeps a batch within one message, and bounds what waits for a receipt.
+	bytesOfAnEvent = 512
 	// mostTables bounds how many tables of symbols it remembers having sent.
 	mostTables = 64
 )
@@ -27,6 +30,7 @@ type diary struct {
 	anchor node.ID
 	client machine.Peer
 	batch  event.Batch
+	bytes  int   // of its texts, paths and tables
 	due    int64 // zero if no task waits for it
 	tables []uint64
 
@@ -53,6 +57,9 @@ func (t *Thread) Record(e event.Event) {
 	e.Began, e.Ended = cmp.Or(e.Began, n.Now()), n.Now()
 	e.Allowed = t.allowed(n)
 	d.batch.Events = append(d.batch.Events, e)
+	for _, text := range e.Texts {
+		d.bytes += len(text)
+	}
 	t.tendDiary()
 }
 
@@ -89,7 +96,9 @@ func (t *Thread) tendDiary() {
 	t.Attention = t.Attention || d.owed >= mostOwed
 }
 
-func (d *diary) length() int { return len(d.batch.Events) + len(d.batch.Samples) + len(d.batch.Tables) }
+func (d *diary) length() int {
+	return len(d.batch.Events) + len(d.batch.Samples) + len(d.batch.Tables) + d.bytes/bytesOfAnEvent
+}
 
 func (d *diary) count(in event.Instruction, weight uint64) {
 	if d.batch.Mix == nil {
@@ -103,16 +112,16 @@ func (d *diary) sample(place event.Place, offset, weight uint64) {
 	index := slices.Index(b.Places, place)
 	if index < 0 {
 		index, b.Places = len(b.Places), append(b.Places, place)
+		d.bytes += len(place.Program) + len(place.Path)
 	}
 	b.Samples = append(b.Samples, event.Sample{Place: index, Offset: offset, Weight: weight})
 }
 
 // sendTable does so at once, since the thread may go on to sample that file on another kernel.
 func (d *diary) sendTable(n *node.Node, table event.SymbolTable) {
-	const bytesOfAnEvent = 128
 	d.tables = append(d.tables[max(0, len(d.tables)+1-mostTables):], table.ID)
 	d.batch.Tables = append(d.batch.Tables, table)
-	d.unreceipted += (len(table.Table) + len(table.Names)) / bytesOfAnEvent
+	d.bytes += len(table.Sections) + len(table.Table) + len(table.Names)
 	d.send(n)
 }
 
@@ -144,7 +153,7 @@ func (d *diary) send(n *node.Node) {
 	}
 	n.Tell(d.anchor, relay{Client: d.client, Batch: d.batch})
 	d.unreceipted += d.length()
-	d.batch = event.Batch{}
+	d.batch, d.bytes = event.Batch{}, 0
 	if d.unreceipted >= receiptEvery {
 		d.unreceipted, d.owed = 0, d.owed+1
 		n.Spawn(&receipt{diary: d})
