@@ -95,6 +95,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	}
 	k.reviewMemory()
 	k.makeWay(len(inputs) > 0)
+	n.Urgent = false // as a checkpoint, which is taken here, would leave it
 }
 
 // Ticks implements machine.Machine.

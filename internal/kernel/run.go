@@ -47,12 +47,18 @@ func (k *Kernel) run(target uint64, onlyUrgent bool) {
 			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
 		case t.Attention || t.Process.Space.Frozen():
 			k.enter(t, riscv.Trap{Cause: riscv.Budget})
-		case t.Stride != nil && t.JoinRound():
+		case t.Stride != nil && k.joinRound(t):
 			k.node.Drain()
 		default:
 			k.execute(t, target)
 		}
 	}
+}
+
+// joinRound may send a message, and so begins a step.
+func (k *Kernel) joinRound(t *proc.Thread) bool {
+	k.node.Urgent = k.sched.Pressed(t)
+	return t.JoinRound()
 }
 
 // execute lets the core run a thread, until it traps or something is due.
