@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -20,11 +20,11 @@ import (
 type insightFlags struct {
 	filter, straceFile, trace, report, profileFile string
 
-	strace    *insight.Strace
-	straceOut *os.File
-	model     *insight.Model
-	timeline  *os.File
-	profile   *insight.Profile
+	strace  *insight.Strace
+	model   *insight.Model
+	profile *insight.Profile
+
+	straceOut, timeline, reportOut, profileOut *os.File
 }
 
 func (f *insightFlags) add(cmd *cobra.Command) {
@@ -42,23 +42,25 @@ func (f *insightFlags) begin(c *chip.Chip, job *client.Job) (err error) {
 	if f.straceFile != "" && f.filter == "" {
 		f.filter = "all"
 	}
-	if f.filter != "" {
-		if f.straceOut = os.Stderr; f.straceFile != "" {
-			if f.straceOut, err = os.Create(f.straceFile); err != nil {
-				return fmt.Errorf("--strace-file: %w", err)
-			}
+	create := func(flag, name string) (file *os.File) {
+		if err == nil {
+			file, err = createOutput(c, job, flag, name)
 		}
+		return file
+	}
+	f.straceOut, f.timeline = create("strace-file", f.straceFile), create("trace", f.trace)
+	f.reportOut, f.profileOut = create("report", f.report), create("profile", f.profileFile)
+	if err != nil {
+		return err
+	}
+	if f.filter != "" {
+		f.straceOut = cmp.Or(f.straceOut, os.Stderr)
 		if f.strace, err = insight.NewStrace(f.straceOut, f.filter); err != nil {
 			return err
 		}
 	}
 	var timeline io.Writer
-	if f.trace == "-" {
-		timeline = os.Stderr
-	} else if f.trace != "" {
-		if f.timeline, err = os.Create(f.trace); err != nil {
-			return fmt.Errorf("--trace: %w", err)
-		}
+	if f.timeline != nil {
 		timeline = f.timeline
 	}
 	if f.trace != "" || f.report != "" {
@@ -101,16 +103,13 @@ func (f *insightFlags) endCalls() error {
 
 // write writes all the files that are made from the whole job.
 func (f *insightFlags) write(args []string, result client.Result) error {
-	err := writeFile(f.profileFile, func(w io.Writer) error { return f.profile.Write(w, result.Counters.Instructions) })
+	err := writeOutput(f.profileOut, func(w io.Writer) error { return f.profile.Write(w, result.Counters.Instructions) })
 	if f.model == nil {
 		return err
 	}
 	done := showProgress("modelling the job")
-	err = errors.Join(err, f.model.Finish())
+	err = errors.Join(err, f.model.Finish(), writeOutput(f.timeline, func(io.Writer) error { return nil }))
 	done()
-	if f.timeline != nil {
-		err = errors.Join(err, f.timeline.Close())
-	}
 	if f.report == "" || result.Counters.Instructions == 0 {
 		return err
 	}
@@ -124,5 +123,5 @@ func (f *insightFlags) write(args []string, result client.Result) error {
 	case ".json":
 		write = func(w io.Writer) error { return printJSON(w, report) }
 	}
-	return errors.Join(err, writeFile(f.report, write))
+	return errors.Join(err, writeOutput(f.reportOut, write))
 }

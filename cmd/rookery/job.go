@@ -180,10 +180,9 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", true, true
-	for flag, file := range map[string]string{"stats": f.stats, "report": f.insight.report, "profile": f.insight.profileFile} {
-		if err := writeFile(file, func(io.Writer) error { return nil }); err != nil { // better now than after the job
-			return fmt.Errorf("--%s: %w", flag, err)
-		}
+	statsFile, err := createOutput(c, &job, "stats", f.stats)
+	if err != nil {
+		return err
 	}
 	if err := f.insight.begin(c, &job); err != nil {
 		return err
@@ -212,7 +211,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		return errors.Join(err, f.insight.endCalls())
 	}
 	stats := func(w io.Writer) error { return printStats(w, result) }
-	if err := errors.Join(f.insight.endCalls(), writeFile(f.stats, stats), f.insight.write(args, result)); err != nil {
+	if err := errors.Join(f.insight.endCalls(), writeOutput(statsFile, stats), f.insight.write(args, result)); err != nil {
 		return err
 	}
 	return exitStatus(result.Status)

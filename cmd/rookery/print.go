@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"rookery/internal/chip"
+	"rookery/internal/client"
 	"rookery/internal/insight"
 )
 
@@ -32,17 +33,35 @@ func printCounters(table io.Writer, c chip.Counters) {
 	fmt.Fprintf(table, "take-overs\t%s\n", insight.Grouped(c.Takeovers))
 }
 
-// writeFile does nothing if there is no name.
-func writeFile(name string, write func(io.Writer) error) error {
+// createOutput opens the file that a flag names, or returns nil if it names none. That is done once, and before the job, which
+// could put a link at the name.
+func createOutput(c *chip.Chip, job *client.Job, flag, name string) (*os.File, error) {
 	switch name {
 	case "":
-		return nil
+		return nil, nil
 	case "-":
-		return write(os.Stderr)
+		return os.Stderr, nil
 	}
-	f, err := os.Create(name)
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} { // opened anew, it would be written over from its start
+		named, errNamed := os.Stat(name)
+		if open, err := stream.Stat(); err == nil && errNamed == nil && os.SameFile(named, open) {
+			return stream, nil
+		}
+	}
+	f, err := job.CreateOutput(c, name)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("--%s: %w", flag, err)
+	}
+	return f, nil
+}
+
+// writeOutput writes the rest of a file of createOutput's, if there is one, and closes it.
+func writeOutput(f *os.File, write func(io.Writer) error) error {
+	switch f {
+	case nil:
+		return nil
+	case os.Stdout, os.Stderr:
+		return write(f)
 	}
 	return errors.Join(write(f), f.Close())
 }

@@ -95,7 +95,7 @@ var ErrNoChip = errors.New("there is no chip")
 
 // Open returns the chip in a state folder, whether it is running or not. It refuses a folder that another user could change.
 func Open(state string) (*Chip, error) {
-	state, err := filepath.Abs(state)
+	state, err := hostfile.Abs(state)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +119,9 @@ func Open(state string) (*Chip, error) {
 	return c, nil
 }
 
+// IsState reports whether a folder is the state of a chip, whoever's it is.
+func IsState(dir string) bool { return exists(dir+"/chip.json") && exists(dir+"/processes") }
+
 // makePrivate makes the state folder if it is missing, and fails if another user could change any of it, or the store.
 func (c *Chip) makePrivate() error {
 	if err := hostfile.MakePrivate(c.State); err != nil {
@@ -133,7 +136,7 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 	if c.Durability == "" {
 		c.Durability = durability
 	}
-	if c.State, err = filepath.Abs(state); err != nil {
+	if c.State, err = hostfile.Abs(state); err != nil {
 		return nil, err
 	}
 	if err := c.check(); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/machine"
 )
 
@@ -64,7 +65,7 @@ const highestFile = "counters"
 // executes, so nobody has a kernel's counts while it is leaderless, and they start again from a checkpoint
 // while it is replayed. The replay always gets as far as what was shown.
 func (c *Chip) keepFromFalling(kernels []KernelStatus) {
-	f, err := os.OpenFile(filepath.Join(c.State, highestFile), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := hostfile.OpenRegular(filepath.Join(c.State, highestFile), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return
 	}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
 )
 
 // self is this very program, even if its file has since been replaced.
@@ -98,7 +100,7 @@ type launch struct {
 // start returns the pid of a child, which the caller must reap.
 func (l launch) start() (int, error) {
 	keepInheritedFiles()
-	output, err := os.OpenFile(l.output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	output, err := os.OpenFile(l.output, os.O_WRONLY|os.O_CREATE|os.O_APPEND|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return 0, err
 	}
@@ -185,7 +187,13 @@ func until(ctx context.Context, done func() bool) error {
 	return nil
 }
 
-func touch(path string) error { return os.WriteFile(path, nil, 0o600) }
+func touch(path string) error {
+	f, err := hostfile.OpenRegular(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
 
 func remove(path string) error {
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {

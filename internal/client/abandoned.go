@@ -22,6 +22,8 @@ import (
 // A client that is killed while it copies leaves its staging folder behind, and the job's next client removes it.
 // Most of what is there the chip has too. But a file of the user's has a hidden name for a moment, while it is displaced
 // (displace.go). So a client lists each hidden name in its claim before it uses it, and the next goes through that list.
+//
+// Anything can have put a claim there, such as an archive. So only the names of its own staging folder are believed of it.
 
 // claimName starts the name of a file in a staging folder. Its client holds a lock on it.
 const claimName = "job-"
@@ -40,11 +42,15 @@ const (
 	anyInode = math.MaxUint64 // whatever is there is the job's
 )
 
+var errSweptAway = errors.New("another client has removed the new staging folder")
+
 // newClaimedStaging starts again if another client takes the new folder for an empty one that was left behind.
 func newClaimedStaging(top string, disk *store.Disk, job string) (*staging, error) {
 	for {
 		st, err := newStaging(top, disk)
-		if err != nil {
+		if err == errSweptAway {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if err := st.claim(job); !errors.Is(err, fs.ErrNotExist) {
@@ -56,8 +62,8 @@ func newClaimedStaging(top string, disk *store.Disk, job string) (*staging, erro
 
 // claim marks the folder as one that the named job's next client may remove, if this process dies.
 func (st *staging) claim(job string) (err error) {
-	if st.claimed, err = os.Create(filepath.Join(st.dir, claimName+job)); err != nil {
-		return err
+	if st.claimed, err = os.Create(at(st.folder, claimName+job)); err != nil {
+		return withoutPath(err)
 	}
 	_ = unix.Flock(int(st.claimed.Fd()), unix.LOCK_EX) // where locks fail, so do removeAbandoned and removeEmpty
 	_, err = os.Lstat(st.claimed.Name())
@@ -66,27 +72,41 @@ func (st *staging) claim(job string) (err error) {
 
 // removeEmpty removes the staging folders in which dead clients have left nothing, whatever their jobs were.
 func removeEmpty(top string) {
-	dirs, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*")
-	for _, dir := range dirs {
-		dir = filepath.Join(top, dir)
-		if entries, _ := os.ReadDir(dir); len(entries) == 1 && strings.HasPrefix(entries[0].Name(), claimName) {
-			removeBlankClaim(filepath.Join(dir, entries[0].Name()))
-		}
-		_ = unix.Rmdir(dir) // which fails if anything is there
-	}
-}
-
-func removeBlankClaim(path string) {
-	claim, err := os.OpenFile(path, os.O_RDWR, 0)
+	topDir, err := openFolder(top)
 	if err != nil {
 		return
 	}
-	defer claim.Close()
-	if unix.Flock(int(claim.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
-		return
+	defer topDir.Close()
+	for _, name := range ownFoldersIn(topDir, stagingPrefix) {
+		if dir, err := hostfile.OpenBeneath(topDir, name, openDirFlags); err == nil {
+			if names, _ := dir.Readdirnames(2); len(names) == 1 && strings.HasPrefix(names[0], claimName) {
+				removeBlankClaim(at(dir, names[0]))
+			}
+			dir.Close()
+		}
+		_ = unix.Rmdir(at(topDir, name)) // which fails if anything is there
 	}
-	if info, err := claim.Stat(); err == nil && info.Size() == 0 {
-		os.Remove(path)
+}
+
+// takeClaim returns nil unless there is a claim at path whose client is dead.
+func takeClaim(path string) *os.File {
+	claim, err := hostfile.OpenRegular(path, os.O_RDWR)
+	if err != nil {
+		return nil
+	}
+	if unix.Flock(int(claim.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		claim.Close()
+		return nil
+	}
+	return claim
+}
+
+func removeBlankClaim(path string) {
+	if claim := takeClaim(path); claim != nil {
+		if info, err := claim.Stat(); err == nil && info.Size() == 0 {
+			os.Remove(path)
+		}
+		claim.Close()
 	}
 }
 
@@ -133,33 +153,51 @@ func inodeOf(path string) uint64 {
 }
 
 // removeAbandoned removes what dead clients of the named job have left in its folder, and returns what the user has to be told.
-func removeAbandoned(top, job string, base *image.Tree) (notes []string) {
+func removeAbandoned(top, job string, base *image.Tree, l limits) (notes []string) {
 	removeEmpty(top)
-	claims, _ := fs.Glob(os.DirFS(top), stagingPrefix+"*/"+claimName+job)
-	for _, name := range claims {
-		claim, err := os.OpenFile(filepath.Join(top, name), os.O_RDWR, 0)
-		if err != nil {
+	for _, dir := range stagingFolders(top) {
+		st := takeOver(top, dir, job)
+		if st == nil {
 			continue
 		}
-		if unix.Flock(int(claim.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
-			in := &installer{staging: &staging{top: top, dir: filepath.Dir(claim.Name()), claimed: claim}, base: base}
-			if err := in.clearHidden(); err != nil {
-				in.notes = append(in.notes, fmt.Sprintf("a client that was killed has left %s, which may hold a file of yours (%v): look there and remove it", in.dir, err))
-			} else {
-				in.discard()
-			}
+		in, err := newInstaller(st, base, l)
+		if err == nil {
+			err = in.clearHidden()
 			in.sortOutOld()
+			in.dirs.close()
 			notes = append(notes, in.notes...)
 		}
-		claim.Close()
+		if st.kept = err != nil; st.kept {
+			notes = append(notes, fmt.Sprintf("a client that was killed has left %s, which may hold a file of yours (%v): look there and remove it", dir, err))
+			st.claimed.Close()
+		}
+		st.discard()
 	}
 	return notes
+}
+
+// takeOver returns the staging folder dir, in top, if a dead client of the named job has left it; and otherwise nil.
+func takeOver(top, dir, job string) *staging {
+	st, err := &staging{top: top, dir: dir}, error(nil)
+	if st.topDir, err = openFolder(top); err != nil {
+		return nil
+	}
+	if st.folder, err = hostfile.OpenBeneath(st.topDir, filepath.Base(dir), openDirFlags); err == nil {
+		if st.claimed = takeClaim(at(st.folder, claimName+job)); st.claimed != nil && strings.HasPrefix(filepath.Base(dir), stagingPrefix) {
+			return st
+		}
+	}
+	st.claimed.Close()
+	st.folder.Close()
+	st.topDir.Close()
+	return nil
 }
 
 // clearHidden frees the names that a dead client's claim lists.
 func (in *installer) clearHidden() error {
 	var names []hiddenName
 	lines := bufio.NewScanner(in.claimed)
+	lines.Buffer(nil, math.MaxInt) // a path may be of any length
 	for lines.Scan() {
 		var h hiddenName
 		// A line that is cut short was not acted on.
@@ -176,13 +214,28 @@ func (in *installer) clearHidden() error {
 	return failure
 }
 
+// locate returns a path for a hidden name, which is good until another directory is asked for. It fails with ENOENT for
+// a name that no client of this staging folder would have used.
+func (in *installer) locate(h hiddenName) (string, error) {
+	own, name := filepath.Base(in.dir), filepath.Base(h.path)
+	switch {
+	case parentOf(h.path) == own:
+		return at(in.folder, name), nil
+	case parentOf(h.path) != parentOf(h.name) || !strings.HasPrefix(name, own+"-"):
+		return "", unix.ENOENT
+	}
+	dir, err := in.dirs.reach(parentOf(h.path), false)
+	return hostfile.At(dir, name), err
+}
+
 func (in *installer) clear(h hiddenName) error {
-	hidden := filepath.Join(in.top, h.path)
+	hidden, err := in.locate(h)
+	if err != nil {
+		return unlessAbsent(err)
+	}
 	switch info, err := os.Lstat(hidden); {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ENOTDIR):
-		return nil
 	case err != nil:
-		return err
+		return unlessAbsent(withoutPath(err))
 	case h.own == anyInode || h.own == info.Sys().(*syscall.Stat_t).Ino:
 		return os.Remove(hidden)
 	}
@@ -194,11 +247,13 @@ func (in *installer) clear(h hiddenName) error {
 		return os.Remove(hidden)
 	}
 	if unchanged {
-		return in.old.keep(in.top, h.name, hidden, writers)
+		return in.keepOld(h.name, hidden, writers)
 	}
-	aside, err := firstFree(filepath.Base(h.name)+".old", func(aside string) error {
-		return renameNew(unix.AT_FDCWD, hidden, unix.AT_FDCWD, filepath.Join(in.top, parentOf(h.name), aside))
-	})
+	dir, err := in.dirs.reach(parentOf(h.name), false)
+	if err != nil {
+		return err
+	}
+	aside, err := firstFree(filepath.Base(h.name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
 	if err == nil {
 		in.notes = append(in.notes, fmt.Sprintf("conflict: %s changed on the host while a client that was killed was replacing it, so the host's is kept as %s",
 			filepath.Join(in.top, h.name), filepath.Join(in.top, parentOf(h.name), aside)))

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -33,11 +35,11 @@ func TestWhatAClientLeftHalfInPlaceIsClearedAway(t *testing.T) {
 		check(t, unix.Rename(dir+"/d/b", dir+"/"+hidden))
 
 		before := listing(t, dir)
-		if removeAbandoned(dir, "7", base); listing(t, dir) != before {
+		if removeAbandoned(dir, "7", base, limits{}); listing(t, dir) != before {
 			t.Errorf("a client that is alive has lost its files: %s", listing(t, dir))
 		}
 		check(t, st.claimed.Close())
-		notes := removeAbandoned(dir, "7", base)
+		notes := removeAbandoned(dir, "7", base, limits{})
 		if got := listing(t, dir); got != c.want || len(notes) != c.notes {
 			t.Errorf("there is %q with notes %q, want %q with %d", got, notes, c.want, c.notes)
 		}
@@ -49,10 +51,35 @@ func TestEmptyStagingFoldersAreClearedAway(t *testing.T) {
 	dir, disk, base := takeIn(t, "for n in 1 2 3; do mkdir .rookery-incoming-$n; done; touch .rookery-incoming-2/job-8; echo 0 >.rookery-incoming-3/0")
 	alive, err := newClaimedStaging(dir, disk, "9")
 	check(t, err)
-	removeAbandoned(dir, "7", base)
+	removeAbandoned(dir, "7", base, limits{})
 	stageAll(t, alive, "a=1")
 	alive.discard()
 	if got, want := listing(t, dir), ".rookery-incoming-3/ .rookery-incoming-3/0=0"; got != want {
 		t.Errorf("there is %q, want %q", got, want)
+	}
+}
+
+// An archive can bring a claim, and so could a job.
+func TestAForgedClaimReachesNothing(t *testing.T) {
+	dir, _, base := takeIn(t, `ln -s ../outside way; echo 0 >mine; mkdir .rookery-incoming-1; echo 0 >.rookery-incoming-1/0
+		echo 0 >../outside/.rookery-incoming-1-0; mkdir ../claims; echo >../claims/job-7; ln -s ../claims .rookery-incoming-2`)
+	for _, h := range []hiddenName{
+		{"way/f", "x", anyInode}, {"way/f", "loot", noInode}, {"mine", "mine", anyInode},
+		{"way/.rookery-incoming-1-0", "way/f", anyInode}, {".rookery-incoming-1/0", "way/planted", noInode},
+	} {
+		shell(t, dir, "mkdir -p .rookery-incoming-1; echo 0 >.rookery-incoming-1/0")
+		check(t, os.WriteFile(dir+"/.rookery-incoming-1/job-7", fmt.Appendf(nil, hiddenLine, h.path, h.name, h.own), 0o600))
+		removeAbandoned(dir, "7", base, limits{})
+	}
+	shell(t, dir, "test -f mine; test -f ../claims/job-7")
+	if got, want := listing(t, filepath.Dir(dir)+"/outside"), ".rookery-incoming-1-0=0 f=secret"; got != want {
+		t.Errorf("outside the folder there is %q, want %q", got, want)
+	}
+}
+
+func TestALinkWithAReservedNameHidesNothing(t *testing.T) {
+	dir, _, _ := takeIn(t, "mkdir src; echo 0 >src/a; ln -s src .rookery-old-1")
+	if _, tree := takeInFolder(t, dir); tree.Len() != 4 {
+		t.Errorf("a job is given %d of the 4 nodes", tree.Len())
 	}
 }

@@ -32,7 +32,7 @@ func (s *session) stageChange(ctx context.Context, c message.Change) error {
 func (s *session) beginStaging(f *folder, volume message.Volume) (err error) {
 	job := fmt.Sprintf("%d-%d-%v", s.id, volume, f.taken) // another chip may have a job with the same id
 	if s.stranger {
-		s.result.Notes = append(s.result.Notes, removeAbandoned(f.dir, job, f.base)...)
+		s.result.Notes = append(s.result.Notes, removeAbandoned(f.dir, job, f.base, s.limits())...)
 	}
 	if f.staging, err = newClaimedStaging(f.dir, s.disk, job); err == nil {
 		f.staging.refuge = func() (string, error) { return s.chip.Store.PlaceForDisplaced(f.dir, f.taken) }
@@ -106,7 +106,7 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 }
 
 func (s *session) install(f *folder) error {
-	notes, err := f.staging.install(f.base)
+	notes, err := f.staging.installWithin(s.limits(), f.base)
 	s.result.Notes = slices.Concat(s.result.Notes, notes, f.staging.xattrNotes())
 	if err != nil {
 		return f.copyError(err, "the job's files that are not in place yet are in "+f.staging.keep())
@@ -138,6 +138,9 @@ func (s *session) cannotStage(ctx context.Context, full *folder, cause error) er
 // divert has all the job's files go to a new folder: with its own paths, if it has other folders than /job.
 func (s *session) divert() (err error) {
 	if s.refuge, err = os.MkdirTemp("", "rookery-results-"); err != nil {
+		return err
+	}
+	if s.refuge, _, err = hostfile.Resolve(s.refuge); err != nil {
 		return err
 	}
 	for _, f := range s.folders {

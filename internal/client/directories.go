@@ -21,7 +21,7 @@ const openDirFlags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O
 // a link, and in the end gives them their modes and times.
 type directories struct {
 	in    *installer
-	top   int
+	top   *os.File
 	mount uint64                // of the staging folder
 	known map[string]*directory // by the job's path
 	// chain is the directories that are open, from just below the top down to the last one asked for.
@@ -42,25 +42,25 @@ type openDirectory struct {
 }
 
 func openDirectories(in *installer) (*directories, error) {
-	top, err := unix.Open(in.top, openDirFlags&^unix.O_NOFOLLOW, 0)
+	top, err := hostfile.OpenBeneath(in.topDir, ".", openDirFlags)
 	if err != nil {
 		return nil, err
 	}
-	seen, err := look(top, ".", false)
-	return &directories{in: in, top: top, mount: mountOf(unix.AT_FDCWD, in.dir), known: map[string]*directory{"": {theirs: seen.Mode}}}, err
+	seen, err := look(int(top.Fd()), ".", false)
+	return &directories{in: in, top: top, mount: mountOf(int(in.folder.Fd())), known: map[string]*directory{"": {theirs: seen.Mode}}}, err
 }
 
-func mountOf(dir int, name string) uint64 {
+func mountOf(dir int) uint64 {
 	var st unix.Statx_t
-	_ = unix.Statx(dir, name, unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st) // without it, the rename tells
+	_ = unix.Statx(dir, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st) // without it, the rename tells
 	return st.Mnt_id
 }
 
-func (d *directories) sameMount(fd int) bool { return mountOf(fd, "") == d.mount }
+func (d *directories) sameMount(fd int) bool { return mountOf(fd) == d.mount }
 
 func (d *directories) close() {
 	d.shorten(0)
-	unix.Close(d.top)
+	d.top.Close()
 }
 
 func (d *directories) shorten(length int) {
@@ -87,7 +87,7 @@ func (d *directories) open(dir string, create bool) (int, error) {
 
 func (d *directories) reach(dir string, create bool) (int, error) {
 	if dir == "" {
-		return d.top, nil
+		return int(d.top.Fd()), nil
 	}
 	depth := strings.Count(dir, "/")
 	if depth < len(d.chain) && d.chain[depth].path == dir {
@@ -101,7 +101,10 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 	if k == nil {
 		k = &directory{name: path.Base(dir)}
 	}
-	fd, err := unix.Openat(parent, k.name, openDirFlags, 0)
+	fd, err := -1, error(unix.ENOTDIR)
+	if d.known[dir] != nil || !d.in.isClosed(parent, k.name) {
+		fd, err = unix.Openat(parent, k.name, openDirFlags, 0)
+	}
 	if create && err != nil && unlessAbsent(err) == nil {
 		if k.name, err = d.make(dir); err == nil {
 			fd, err = unix.Openat(parent, k.name, openDirFlags, 0)
@@ -127,20 +130,23 @@ func (d *directories) make(dir string) (string, error) {
 	}
 	name := path.Base(dir)
 	if node, ok := d.in.base.Find(dir); ok && d.in.base.Mode(node).Type() != image.Dir {
-		if taken := d.in.entry(node); disposable(parent, name, taken) {
+		if taken := d.in.entry(node); d.in.disposable(parent, name, taken) {
 			if _, err := d.in.unlink(parent, dir, taken); err != nil {
 				return "", err
 			}
 		}
 	}
-	if err := unix.Mkdirat(parent, name, 0o755); err != unix.EEXIST {
-		return name, err
+	mkdir := func(name string) error { return unix.Mkdirat(parent, name, 0o755) }
+	if !d.in.isClosed(parent, name) {
+		if err := mkdir(name); err != unix.EEXIST {
+			return name, err
+		}
+		if theirs, _ := look(parent, name, false); theirs.Mode.Type() == image.Dir {
+			return name, nil // another job has just made it
+		}
 	}
-	if theirs, _ := look(parent, name, false); theirs.Mode.Type() == image.Dir {
-		return name, nil // another job has just made it
-	}
-	aside, err := firstFree(name, func(name string) error { return unix.Mkdirat(parent, name, 0o755) })
-	d.in.conflict(dir, aside)
+	aside, err := firstFree(name, mkdir)
+	d.in.conflict(parent, dir, aside)
 	return aside, err
 }
 
@@ -177,10 +183,10 @@ func (d *directories) deepestFirst() []string {
 	return list
 }
 
-// hostPath is only for syncing, which can do no harm wherever it leads.
+// hostPath is the way from the top to one of the job's directories.
 func (d *directories) hostPath(dir string) string {
 	if dir == "" {
-		return d.in.top
+		return "."
 	}
 	name := path.Base(dir)
 	if k := d.known[dir]; k != nil {
@@ -197,7 +203,7 @@ func (d *directories) sync() error {
 			paths, k.dirty = append(paths, d.hostPath(dir)), false
 		}
 	}
-	return hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return os.Open(paths[i]) })
+	return hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return hostfile.OpenBeneath(d.top, paths[i], openDirFlags) })
 }
 
 // settle sets modes and times, now that nothing more will be put in.

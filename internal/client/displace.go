@@ -15,13 +15,17 @@ import (
 // if it is unchanged there, and no program has it open for writing. Otherwise it is put back. If the host cannot
 // tell about writers, it is kept under another name (retire.go).
 
-// disposable reports whether what is at a name is as it was taken in, and is not known to be about to be written.
-func disposable(dir int, name string, taken image.Entry) bool {
+// disposable reports whether what is at a name is as it was taken in, is not known to be about to be written, and is
+// not to be spared.
+func (in *installer) disposable(dir int, name string, taken image.Entry) bool {
+	if in.isSpared(dir, name) {
+		return false
+	}
 	_, is := examine(dir, name, taken)
 	return is
 }
 
-// examine is disposable, and also says how sure it is that there is no writer.
+// examine is disposable for a file that is not spared, and also says how sure it is that there is no writer.
 func examine(dir int, name string, taken image.Entry) (writers hostfile.Writers, disposable bool) {
 	writers = hostfile.NoWriter
 	if taken.Mode.Type() == image.Regular { // first, or a writer could finish between the two looks
@@ -72,7 +76,7 @@ func (in *installer) unlink(dir int, full string, taken image.Entry) (bool, erro
 		return err == unix.ENOENT, unlessAbsent(err)
 	}
 	if writers, ok := examine(dir, hidden, taken); ok {
-		return true, in.retire(fmt.Sprintf("/proc/self/fd/%d/%s", dir, hidden), writers, dir, full)
+		return true, in.retire(hostfile.At(dir, hidden), writers, dir, full)
 	}
 	putBack := func(name string) error { return renameNew(dir, hidden, dir, name) }
 	err := putBack(name)

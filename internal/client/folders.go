@@ -12,6 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/kernel/job/message"
@@ -43,17 +46,20 @@ func ParseMount(text string) (m Mount, _ error) {
 	return m, nil
 }
 
-// resolved returns m with both its paths clean and absolute.
-func (m Mount) resolved() (_ Mount, err error) {
-	if m.Host, err = filepath.Abs(m.Host); err != nil {
-		return m, err
+// resolveMount returns m with a real path for Host, and a clean and absolute one for Guest.
+func (s *session) resolveMount(m Mount) (_ Mount, err error) {
+	if m.Guest == "" { // it is what the user calls the folder, links and all
+		if m.Guest, err = hostfile.Abs(m.Host); err != nil {
+			return m, fmt.Errorf("--mount: %w", err)
+		}
 	}
-	m.Guest = path.Clean(cmp.Or(m.Guest, m.Host))
-	switch info, err := os.Stat(m.Host); {
+	m.Guest = path.Clean(m.Guest)
+	if m.Host, err = s.resolveFolder(m.Host, !m.ReadOnly); errors.Is(err, unix.ENOTDIR) {
+		return m, fmt.Errorf("--mount: %s is not a folder: mount the one that holds it", m.Host)
+	}
+	switch {
 	case err != nil:
 		return m, fmt.Errorf("--mount: %w", err)
-	case !info.IsDir():
-		return m, fmt.Errorf("--mount: %s is not a folder: mount the one that holds it", m.Host)
 	case m.Guest == "/":
 		return m, errors.New("--mount: nothing can be mounted at /: give a root with --image")
 	case m.Guest == "/job":
@@ -62,9 +68,39 @@ func (m Mount) resolved() (_ Mount, err error) {
 	return m, nil
 }
 
+// resolveFolder returns the real path of a folder that the user gave.
+func (s *session) resolveFolder(dir string, writable bool) (string, error) {
+	real, err := s.resolve(dir)
+	if err != nil {
+		return dir, err
+	}
+	return real, s.checkFolder(real, writable)
+}
+
+// checkFolder fails unless a real path still is one, and is that of a folder which a job may have.
+func (s *session) checkFolder(real string, writable bool) error {
+	dir, err := hostfile.OpenReal(real, unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	if dir.Close(); !writable {
+		return nil
+	}
+	return checkNotOwn(s.chip, real)
+}
+
+// findAgain returns the real path of a folder that an earlier client took in at was, and that the user may say is now elsewhere.
+// A link on the old path is not followed, since a job may have made it.
+func (s *session) findAgain(was, now string) (string, error) {
+	if now != "" {
+		return s.resolveFolder(now, true)
+	}
+	return was, s.checkFolder(was, true)
+}
+
 // A folder is a volume of the job's whose changes come back.
 type folder struct {
-	dir          string // on the host
+	dir          string // its real path on the host
 	guest        string
 	taken, shown image.Hash
 	base         *image.Tree // as it was taken in
@@ -76,7 +112,7 @@ type folder struct {
 func (s *session) takeIn(ctx context.Context, dir string) (shown, taken image.Hash, _ error) {
 	removeEmpty(dir)
 	date := func() (time.Time, error) { return s.chip.Date(ctx) }
-	f, err := s.chip.Store.TakeInForJob(dir, date, append(stagingFolders(dir), s.chip.State)...)
+	f, err := s.chip.Store.TakeInForJob(dir, date, append(stagingFolders(dir), ownFolders(s.chip)...)...)
 	s.start.Newest = max(s.start.Newest, f.Newest)
 	s.noteSuspectTimes(f)
 	s.noteLateWrites(dir)
@@ -87,15 +123,15 @@ func (s *session) takeIn(ctx context.Context, dir string) (shown, taken image.Ha
 func (s *session) takeInFolders(ctx context.Context) (err error) {
 	s.start.TakenAt = time.Now().UnixNano()
 	if s.job.Dir != "" {
-		if s.start.Dir, err = filepath.Abs(s.job.Dir); err != nil {
-			return err
+		if s.start.Dir, err = s.resolveFolder(s.job.Dir, true); err != nil {
+			return fmt.Errorf("--dir: %w", err)
 		}
-		if s.start.Folder, s.start.Taken, err = s.takeIn(ctx, s.job.Dir); err != nil {
+		if s.start.Folder, s.start.Taken, err = s.takeIn(ctx, s.start.Dir); err != nil {
 			return err
 		}
 	}
 	for _, m := range s.job.Mounts {
-		m, err := m.resolved()
+		m, err := s.resolveMount(m)
 		if err != nil {
 			return err
 		}
@@ -123,9 +159,8 @@ func ownPlaceIn(mounts []message.Mount) (place string) {
 	}
 	nearest := ""
 	for _, m := range mounts {
-		dir, err := filepath.EvalSymlinks(m.Dir)
-		if rest, _ := filepath.Rel(dir, here); m.Dir != "" && err == nil && filepath.IsLocal(rest) && len(dir) > len(nearest) {
-			nearest, place = dir, path.Join(m.Guest, rest)
+		if rest, _ := filepath.Rel(m.Dir, here); m.Dir != "" && filepath.IsLocal(rest) && len(m.Dir) > len(nearest) {
+			nearest, place = m.Dir, path.Join(m.Guest, rest)
 		}
 	}
 	return place
@@ -134,7 +169,7 @@ func ownPlaceIn(mounts []message.Mount) (place string) {
 // redirectMounts is for a client that attaches, and may have been told where the job's folders are now.
 func (s *session) redirectMounts() error {
 	for _, m := range s.job.Mounts {
-		m, err := m.resolved()
+		m, err := s.resolveMount(m)
 		if err != nil {
 			return err
 		}
@@ -145,7 +180,10 @@ func (s *session) redirectMounts() error {
 		s.start.Mounts[i].Dir = m.Host
 	}
 	for _, m := range s.start.Mounts {
-		if _, err := os.Stat(m.Dir + "/"); err != nil && m.CopiesBack() {
+		if !m.CopiesBack() {
+			continue
+		}
+		if err := s.checkFolder(m.Dir, true); err != nil {
 			return fmt.Errorf("the job's files in %s have nowhere to go (%w): say where that folder is with --mount HOST:%[1]s", m.Guest, err)
 		}
 	}
@@ -154,9 +192,14 @@ func (s *session) redirectMounts() error {
 
 // openFolders makes a folder for each of the job's volumes.
 func (s *session) openFolders() (err error) {
+	s.spareOwnWays()
+	scratch, _, err := hostfile.Resolve(s.chip.Store.Scratch())
+	if err != nil {
+		return err
+	}
 	s.folders = []*folder{
-		message.JobFolder: {dir: s.job.Dir, guest: "/job", taken: s.start.Taken, shown: s.start.Folder},
-		message.RootLayer: {dir: s.chip.Store.Scratch(), guest: "/"},
+		message.JobFolder: {dir: s.start.Dir, guest: "/job", taken: s.start.Taken, shown: s.start.Folder},
+		message.RootLayer: {dir: scratch, guest: "/"},
 	}
 	for _, m := range s.start.Mounts {
 		s.folders = append(s.folders, &folder{dir: m.Dir, guest: m.Guest, taken: m.Taken, shown: m.Folder})

@@ -9,15 +9,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
 // installer moves staged changes into the job's folder.
 //
 // Invariant: it destroys only what is still as it was taken in, and so is also in the store (displace.go).
-// It follows no symbolic link, whoever made it.
+// It follows no symbolic link, whoever made it, and keeps within its limits.
 type installer struct {
 	*staging
+	limits
 	base     *image.Tree
 	dirs     *directories
 	notes    []string
@@ -26,10 +28,16 @@ type installer struct {
 	old      oldFiles
 }
 
-// install returns what the user has to be told. One failure does not hold up the other files.
-func (st *staging) install(base *image.Tree) (notes []string, err error) {
-	in := &installer{staging: st, base: base, removed: map[image.Node]bool{}}
-	if in.dirs, err = openDirectories(in); err != nil {
+func newInstaller(st *staging, base *image.Tree, l limits) (in *installer, err error) {
+	in = &installer{staging: st, limits: l, base: base, removed: map[image.Node]bool{}}
+	in.dirs, err = openDirectories(in)
+	return in, err
+}
+
+// installWithin returns what the user has to be told. One failure does not hold up the other files.
+func (st *staging) installWithin(l limits, base *image.Tree) (notes []string, err error) {
+	in, err := newInstaller(st, base, l)
+	if err != nil {
 		return nil, err
 	}
 	defer in.dirs.close()
@@ -90,24 +98,28 @@ func (in *installer) place(index int) error {
 			return err
 		}
 	}
-	if err := renameNew(unix.AT_FDCWD, staged, dir, name); err != unix.EEXIST {
-		return err
+	rename := func(name string) error { return renameNew(unix.AT_FDCWD, staged, dir, name) }
+	if !isReserved(name) {
+		if err := rename(name); err != unix.EEXIST {
+			return err
+		}
 	}
-	if known && disposable(dir, name, in.entry(node)) {
+	if known && in.disposable(dir, name, in.entry(node)) {
 		if swapped, err := in.swap(staged, dir, c.Path, in.entry(node)); swapped || err != nil {
 			return err
 		}
 	} else if sameBytes(staged, dir, name) {
 		return unix.Unlink(staged)
 	}
-	aside, err := firstFree(name, func(name string) error { return renameNew(unix.AT_FDCWD, staged, dir, name) })
-	in.conflict(c.Path, aside)
+	aside, err := firstFree(name, rename)
+	in.conflict(dir, c.Path, aside)
 	return err
 }
 
-func (in *installer) conflict(name, aside string) {
-	in.notes = append(in.notes, fmt.Sprintf("conflict: %s changed on the host while the job ran, so both are kept: the job's is %s",
-		path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
+// conflict tells that the job's version of name, whose directory on the host is dir, has been put aside.
+func (in *installer) conflict(dir int, name, aside string) {
+	in.notes = append(in.notes, fmt.Sprintf("conflict: %s %s, so both are kept: the job's is %s",
+		path.Join(in.top, name), in.whyKept(dir, path.Base(name)), path.Join(in.top, parentOf(name), aside)))
 }
 
 // remove takes away a node of the base, and all below it, as far as the host has not changed them.
@@ -131,18 +143,19 @@ func (in *installer) remove(node image.Node) error {
 	switch _, err := look(dir, name, false); {
 	case err != nil:
 		return unlessAbsent(err)
+	case in.isSpared(dir, name):
 	case isDir:
 		in.dirs.forget(full)
 		if err = unix.Unlinkat(dir, name, unix.AT_REMOVEDIR); err != unix.ENOTEMPTY && err != unix.ENOTDIR {
 			return err
 		}
-	case disposable(dir, name, in.entry(node)):
+	case in.disposable(dir, name, in.entry(node)):
 		if gone, err := in.unlink(dir, full, in.entry(node)); gone || err != nil {
 			return err
 		}
 	}
-	in.notes = append(in.notes, fmt.Sprintf("conflict: the job removed %s, but it changed on the host while the job ran, so it is kept",
-		path.Join(in.top, full)))
+	in.notes = append(in.notes, fmt.Sprintf("conflict: the job removed %s, but it %s, so it is kept",
+		path.Join(in.top, full), in.whyKept(dir, name)))
 	return nil
 }
 
@@ -159,7 +172,7 @@ func (in *installer) bringNear(staged string, dir int, full string) (string, err
 		return staged, nil
 	}
 	name := path.Base(in.dir) + "-" + path.Base(staged)
-	near, listed := fmt.Sprintf("/proc/self/fd/%d/%s", dir, name), hiddenName{path.Join(parentOf(full), name), full, anyInode}
+	near, listed := hostfile.At(dir, name), hiddenName{path.Join(parentOf(full), name), full, anyInode}
 	if err := in.list(false, listed); err != nil {
 		return "", err
 	}

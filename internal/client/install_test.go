@@ -72,6 +72,11 @@ func stageAll(t *testing.T, st *staging, changes string) {
 	}
 }
 
+// install copies back one folder that holds nothing of Rookery's.
+func (st *staging) install(base *image.Tree) (notes []string, err error) {
+	return st.installWithin(newLimits(nil, nil), base)
+}
+
 // takeIn makes a folder by a script, beside another called outside.
 func takeIn(t *testing.T, script string) (dir string, disk *store.Disk, base *image.Tree) {
 	root := t.TempDir()

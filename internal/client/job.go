@@ -3,7 +3,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +36,8 @@ type Job struct {
 	NoteUnkept bool
 	// Mounts are more folders. What the job changes in those that are not read-only is copied back too.
 	Mounts []Mount
+	// Outputs are the files that CreateOutput has made. The job cannot replace them.
+	Outputs []string
 	// WritableRoot gives the job a layer of its own over the image. So does SaveImage, which is the name to keep the
 	// result under if the job's status is 0.
 	WritableRoot bool
@@ -181,6 +182,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if err := s.takeInFolders(ctx); err != nil {
 		return err
 	}
+	s.start.Ways = s.waysInFolders()
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
@@ -198,8 +200,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 func (s *session) adopt(start message.Start) (err error) {
 	s.start = start
 	if start.CopyBack {
-		s.job.Dir = cmp.Or(s.job.Dir, start.Dir)
-		if _, err := os.Stat(s.job.Dir + "/"); err != nil {
+		if s.start.Dir, err = s.findAgain(start.Dir, s.job.Dir); err != nil {
 			return fmt.Errorf("the job's files have nowhere to go (%w): say where its folder is with --dir", err)
 		}
 	} else if s.job.Dir != "" {

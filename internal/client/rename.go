@@ -23,6 +23,9 @@ const conflictSuffix = ".rookery"
 
 // firstFree calls take with one name after another, beside name, until it does not meet EEXIST.
 func firstFree(name string, take func(string) error) (string, error) {
+	if isReserved(name) {
+		name = "job" + name
+	}
 	stem := name[:min(len(name), unix.NAME_MAX-20)] + conflictSuffix
 	aside := stem
 	for n := 2; ; n++ {

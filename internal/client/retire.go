@@ -22,7 +22,7 @@ const oldPrefix = ".rookery-old-"
 
 // oldFiles is what one installer has kept.
 type oldFiles struct {
-	dir         string   // "" until it is needed
+	dir         string   // a path through the open top of the job's folder; "" until it is needed
 	count       int      // of the files in dir
 	maybeMapped []string // those of them that a look at the host's processes may yet clear
 	doubtful    string   // in the store, and likewise "" until it is needed
@@ -34,7 +34,7 @@ func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, na
 	if writers == hostfile.NoWriter {
 		return unix.Unlink(hidden)
 	}
-	if in.old.keep(in.top, name, hidden, writers) == nil {
+	if in.keepOld(name, hidden, writers) == nil {
 		return nil
 	}
 	// The top of the job's folder cannot be written, or is on another mount.
@@ -49,9 +49,10 @@ func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, na
 	return err
 }
 
-// keep moves the old version of a file from the path hidden to the folder of old files.
-func (o *oldFiles) keep(top, name, hidden string, writers hostfile.Writers) error {
-	kept, err := o.makePlace(top, name)
+// keepOld moves the old version of a file from the path hidden to the folder of old files.
+func (in *installer) keepOld(name, hidden string, writers hostfile.Writers) error {
+	o := &in.old
+	kept, err := o.makePlace(at(in.dirs.top, ""), name)
 	if err != nil {
 		return err
 	}
@@ -96,7 +97,7 @@ func (in *installer) sortOutOld() {
 		return
 	}
 	in.notes = append(in.notes, fmt.Sprintf("the host cannot rule out that a program is still writing %d of the files that the job replaced or removed, "+
-		"so the old ones are kept in %s: remove it if none was", o.count, o.dir))
+		"so the old ones are kept in %s: remove it if none was", o.count, path.Join(in.top, path.Base(o.dir))))
 }
 
 // dispose gets rid of an old file that no process is known to use, which was the job's file at the path name. Unless it is

@@ -32,6 +32,7 @@ type session struct {
 	start   message.Start
 	disk    *store.Disk
 	folders []*folder // by message.Volume
+	ways    []string  // the host's names that lead to all that the command was given (limits.go)
 	fresh   bool      // the chip has only just been started
 	// stranger says that another client started the job.
 	stranger bool

@@ -23,8 +23,11 @@ import (
 // is touched until all of it is there and on the disk: so a failure half-way cannot leave the old name
 // of a renamed file removed and the new one missing.
 type staging struct {
-	top        string // the job's folder
-	dir        string
+	// top is the real path of the job's folder, and dir that of this one. They are for the user: files are reached through
+	// topDir and folder, which are those two, open.
+	top, dir       string
+	topDir, folder *os.File
+
 	disk       *store.Disk
 	changes    []message.Change // a file or link waits under its index here
 	indexes    map[string]int   // of files, by path
@@ -40,30 +43,70 @@ type staging struct {
 // stagingPrefix starts the name of a staging folder.
 const stagingPrefix = ".rookery-incoming-"
 
+// ownFoldersIn lists the names in an open folder that are directories and begin with a prefix.
+func ownFoldersIn(top *os.File, prefix string) (names []string) {
+	entries, _ := os.ReadDir(at(top, "."))
+	for _, e := range entries {
+		if e.IsDir() && strings.HasPrefix(e.Name(), prefix) {
+			names = append(names, e.Name())
+		}
+	}
+	return names
+}
+
 // stagingFolders lists those of other jobs in a folder, and the old files that they have kept.
 func stagingFolders(top string) (paths []string) {
-	for _, prefix := range []string{stagingPrefix, oldPrefix} {
-		names, _ := fs.Glob(os.DirFS(top), prefix+"*")
-		for _, name := range names {
-			paths = append(paths, filepath.Join(top, name))
-		}
+	dir, err := openFolder(top)
+	if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	for _, name := range append(ownFoldersIn(dir, stagingPrefix), ownFoldersIn(dir, oldPrefix)...) {
+		paths = append(paths, filepath.Join(top, name))
 	}
 	return paths
 }
 
-func newStaging(top string, disk *store.Disk) (*staging, error) {
-	dir, err := os.MkdirTemp(top, stagingPrefix)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
-		// A folder further down may be writable; and if none is, the user is still left the files.
-		dir, err = os.MkdirTemp("", stagingPrefix[1:])
-	}
-	if err != nil {
+func openFolder(real string) (*os.File, error) { return hostfile.OpenReal(real, openDirFlags) }
+
+// at is a path for a name in an open folder.
+func at(dir *os.File, name string) string { return hostfile.At(int(dir.Fd()), name) }
+
+func newStaging(top string, disk *store.Disk) (_ *staging, err error) {
+	st := &staging{top: top, disk: disk, indexes: map[string]int{}, began: time.Now()}
+	if st.topDir, err = openFolder(top); err != nil {
 		return nil, err
 	}
-	return &staging{top: top, dir: dir, disk: disk, indexes: map[string]int{}, began: time.Now()}, nil
+	made, err := os.MkdirTemp(at(st.topDir, ""), stagingPrefix)
+	st.dir = filepath.Join(top, filepath.Base(made))
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
+		// A folder further down may be writable; and if none is, the user is still left the files.
+		made, err = os.MkdirTemp("", stagingPrefix[1:])
+		st.dir = made
+	}
+	if err == nil {
+		if st.folder, err = os.OpenFile(made, openDirFlags, 0); errors.Is(err, fs.ErrNotExist) {
+			err = errSweptAway
+		}
+	}
+	if err != nil {
+		st.topDir.Close()
+		return nil, withoutPath(err)
+	}
+	return st, nil
 }
 
-func (st *staging) path(index int) string { return filepath.Join(st.dir, strconv.Itoa(index)) }
+func (st *staging) path(index int) string { return at(st.folder, strconv.Itoa(index)) }
+
+// withoutPath is for an error whose path would mean nothing to the user.
+func withoutPath(err error) error {
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return pathErr.Err
+	} else if linkErr, ok := errors.AsType[*os.LinkError](err); ok {
+		return linkErr.Err
+	}
+	return err
+}
 
 // isLocal accepts any bytes in a name, as Linux does, but no way out of the folder.
 func isLocal(path string) bool {
@@ -89,7 +132,7 @@ func (st *staging) add(c message.Change) error {
 		for key := range c.Xattrs.All() { // a link can have none of a user's
 			st.loseXattr(c.Path, key)
 		}
-		return errors.Join(os.Symlink(c.Target, path), setMtime(unix.AT_FDCWD, path, c.Mtime))
+		return st.blame(cmp.Or(os.Symlink(c.Target, path), setMtime(unix.AT_FDCWD, path, c.Mtime)))
 	case image.Regular:
 		return st.addFile(c, path)
 	}
@@ -104,10 +147,10 @@ func (st *staging) addFile(c message.Change, path string) (err error) {
 			st.changes = st.changes[:len(st.changes)-1] // its file was withdrawn
 			return nil
 		}
-		return os.Link(st.path(first), path)
+		return st.blame(os.Link(st.path(first), path))
 	}
 	if st.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-		return err
+		return st.blame(err)
 	}
 	if c.Content != (image.Hash{}) {
 		data, err := st.disk.Read(c.Content)
@@ -141,9 +184,7 @@ func (st *staging) write(d message.Data) error {
 
 // blame names the job's file in an error, and not its temporary one.
 func (st *staging) blame(err error) error {
-	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-		err = pathErr.Err
-	}
+	err = withoutPath(err)
 	switch path := st.changes[len(st.changes)-1].Path; {
 	case hostfile.IsFull(err):
 		return fmt.Errorf("%s: the disk is full (%w): make room and try again", path, err)
@@ -203,23 +244,27 @@ func (st *staging) keep() string {
 			list = fmt.Appendf(list, "%d\t%s\n", i, c.Path)
 		}
 	}
-	_ = os.WriteFile(filepath.Join(st.dir, "names"), list, 0o600) // the files matter more
+	_ = os.WriteFile(at(st.folder, "names"), list, 0o600) // the files matter more
 	return st.dir
 }
 
+// discard removes the folder, unless it is kept. It may be called again.
 func (st *staging) discard() {
-	if st == nil || st.kept {
+	if st == nil || st.folder == nil {
 		return
 	}
-	if st.open != nil {
-		st.open.Close()
-	}
-	entries, _ := os.ReadDir(st.dir)
-	for _, entry := range entries { // the claim goes last, in case this client is killed first
-		if !strings.HasPrefix(entry.Name(), claimName) {
-			os.RemoveAll(filepath.Join(st.dir, entry.Name()))
+	st.open.Close()
+	if !st.kept {
+		entries, _ := os.ReadDir(at(st.folder, "."))
+		for _, entry := range entries { // the claim goes last, in case this client is killed first
+			if !strings.HasPrefix(entry.Name(), claimName) {
+				os.RemoveAll(at(st.folder, entry.Name()))
+			}
 		}
+		st.unclaim()
+		_ = unix.Rmdir(at(st.folder, "../"+filepath.Base(st.dir))) // one that stays is only litter
 	}
-	st.unclaim()
-	os.RemoveAll(st.dir)
+	st.folder.Close()
+	st.topDir.Close()
+	st.folder = nil
 }

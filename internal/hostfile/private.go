@@ -94,7 +94,6 @@ func CheckSecret(path string) error {
 
 // resolve follows a path as Linux would, and fails at the first step that another user could redirect.
 func resolve(path string) (real string, err error) {
-	const maxLinks = 40
 	if !filepath.IsAbs(path) {
 		here, err := os.Getwd()
 		if err != nil {
@@ -102,47 +101,23 @@ func resolve(path string) (real string, err error) {
 		}
 		path = here + "/" + path
 	}
-	real = "/"
-	for links := 0; path != ""; {
-		var name string
-		name, path, _ = strings.Cut(path, "/")
-		next := filepath.Join(real, name)
-		if name == "" || name == "." || name == ".." {
-			real = next
-			continue
-		}
+	return follow("/", path, func(real, next string) error {
 		var dir, st unix.Stat_t
 		if err := lstat(real, &dir); err != nil {
-			return "", err
+			return err
 		}
 		// In a sticky folder, such as /tmp, others can add names, but not take away those of another owner.
 		if dir.Mode&unix.S_ISVTX == 0 && openToOthers(real, &dir) && reachable(real) {
-			return "", writableError(real)
+			return writableError(real)
 		}
 		if err := lstat(next, &st); err != nil {
-			return "", err
+			return err
 		}
 		if !isSelfOrRoot(st.Uid) && reachable(real) {
-			return "", ownerError(next, st.Uid)
+			return ownerError(next, st.Uid)
 		}
-		if st.Mode&unix.S_IFMT != unix.S_IFLNK {
-			real = next
-			continue
-		}
-		target, err := os.Readlink(next)
-		if err != nil {
-			return "", err
-		}
-		links++
-		if links > maxLinks {
-			return "", &fs.PathError{Op: "open", Path: next, Err: unix.ELOOP}
-		}
-		if filepath.IsAbs(target) {
-			real = "/"
-		}
-		path = target + "/" + path
-	}
-	return real, nil
+		return nil
+	})
 }
 
 // reachable reports whether other users can get into a folder, whose path has no links. Below one that they

@@ -20,14 +20,10 @@ func KeepsTimes(system *unix.Statfs_t) bool {
 }
 
 // ChangesWillShow reports whether it is certain that from now on a file's bytes cannot change unless its ctime
-// does. The file is on a file system that KeepsTimes.
-func ChangesWillShow(path string) bool {
-	fd, err := openToLook(unix.AT_FDCWD, path)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd)
+// does. The file is open for reading, on a file system that KeepsTimes.
+func ChangesWillShow(fd int) bool {
 	writers := Lease(fd)
+	_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // which fails if there is none
 	return writers == NoWriter || writers == MaybeMapped && writeBack(fd)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"sync"
 
@@ -84,22 +83,22 @@ func (b *batch) putReader(r io.Reader, size int64) (image.Hash, int64, error) {
 	return h, int64(buf.Len()), err
 }
 
-var errGone = errors.New("there is no such file")
-
 func (b *batch) putFile(path string) (e image.Entry, err error) {
 	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return e, fmt.Errorf("%s: %w", path, errGone)
-	} else if err != nil {
+	if err != nil {
 		return e, err
 	}
 	defer f.Close()
+	return b.putOpen(f)
+}
+
+func (b *batch) putOpen(f *os.File) (e image.Entry, _ error) {
 	info, err := f.Stat()
 	if err != nil {
 		return e, err
 	}
 	if !info.Mode().IsRegular() {
-		return e, fmt.Errorf("%s is not a regular file", path)
+		return e, fmt.Errorf("%s is not a regular file", f.Name())
 	}
 	e = image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: info.ModTime().UnixNano()}
 	if info.Size() > wholeInMemory { // reading it twice is cheaper than a copy that was not needed

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +31,7 @@ type found struct {
 
 // scan lists a folder.
 type scan struct {
-	top   string
+	top   string // its real path
 	skip  []inode
 	timed map[uint64]bool // whether each device keeps times
 	found []found
@@ -45,15 +44,23 @@ type scan struct {
 // dir, and leaves out devices, sockets and FIFOs, the store itself, and the folders in skip. It reads
 // only files that may have changed since dir was last taken in.
 func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
-	return s.takeIn(new(scan), dir, skip)
+	return s.resolveAndTakeIn(new(scan), dir, skip)
 }
 
 // TakeInImage is TakeIn for a root file system, whose files keep their owners.
 func (s Store) TakeInImage(dir string) (image.Hash, error) {
-	return s.takeIn(&scan{owners: true}, dir, nil)
+	return s.resolveAndTakeIn(&scan{owners: true}, dir, nil)
 }
 
-// takeIn leaves in sc what the tree was made from.
+func (s Store) resolveAndTakeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
+	real, _, err := hostfile.Resolve(dir)
+	if err != nil {
+		return image.Hash{}, fmt.Errorf("taking in %s: %w", dir, err)
+	}
+	return s.takeIn(sc, real, skip)
+}
+
+// takeIn is for a real path (hostfile.Resolve). It leaves in sc what the tree was made from.
 func (s Store) takeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
 	h, err := s.scanAndCopy(sc, dir, append(skip[:len(skip):len(skip)], string(s)))
 	if err != nil {
@@ -63,10 +70,12 @@ func (s Store) takeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
 }
 
 func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, err error) {
-	sc.timed = map[uint64]bool{}
-	if sc.top, err = filepath.Abs(dir); err != nil {
+	sc.top, sc.timed = dir, map[uint64]bool{}
+	top, err := hostfile.OpenReal(dir, unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
 		return h, err
 	}
+	defer top.Close()
 	for _, path := range skip {
 		var st unix.Stat_t
 		if unix.Stat(path, &st) == nil {
@@ -74,14 +83,14 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, e
 		}
 	}
 	began := time.Now()
-	if err := sc.visit(unix.AT_FDCWD, sc.top+"/.", "."); err != nil {
+	if err := sc.visit(int(top.Fd()), ".", "."); err != nil {
 		return h, err
 	}
 	if len(sc.found) == 0 {
 		return h, fs.ErrNotExist
 	}
 	unknown := s.readStamps(sc.top).fill(sc.found)
-	if err := s.copyAll(sc.top, unknown); err != nil {
+	if err := s.copyAll(top, unknown); err != nil {
 		return h, err
 	}
 	sc.found = slices.DeleteFunc(sc.found, func(f found) bool { return f.entry.Mode == 0 }) // removed before it could be read
@@ -114,9 +123,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 	}
 	switch f.entry.Mode.Type() {
 	case image.Regular:
-		f.entry.Size, f.unvouched = st.Size, !sc.keepsTimes(st.Dev, path)
+		f.entry.Size, f.unvouched = st.Size, !sc.keepsTimes(st.Dev, parent, name)
 		if st.Size == 0 { // it has no stamp, and is never read
-			f.readXattrs(sc.top)
+			f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name)))
 		}
 		sc.found = append(sc.found, f)
 	case image.Symlink:
@@ -129,7 +138,7 @@ func (sc *scan) visit(parent int, name, path string) error {
 		sc.found = append(sc.found, f)
 	case image.Dir:
 		if path == "." || !slices.Contains(sc.skip, f.stamp.inode) {
-			f.readXattrs(sc.top)
+			f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name)))
 			sc.found = append(sc.found, f)
 			return sc.visitChildren(parent, name, path)
 		}
@@ -150,11 +159,11 @@ func (sc *scan) ownerOf(path string, st *unix.Stat_t) (uid, gid uint32) {
 	return uid, gid
 }
 
-func (sc *scan) keepsTimes(device uint64, path string) bool {
+func (sc *scan) keepsTimes(device uint64, parent int, name string) bool {
 	is, known := sc.timed[device]
 	if !known {
 		var system unix.Statfs_t
-		if unix.Statfs(sc.top+"/"+path, &system) != nil {
+		if unix.Statfs(hostfile.At(parent, name), &system) != nil {
 			return false // which only costs time
 		}
 		is = hostfile.KeepsTimes(&system)
@@ -191,26 +200,43 @@ func unlessGone(err error, path string) error {
 }
 
 // copyAll puts files in the store, and fills in their size and content.
-func (s Store) copyAll(top string, files []*found) error {
+func (s Store) copyAll(top *os.File, files []*found) error {
 	return s.inBatch(func(b *batch) error {
-		return parallel.Each(len(files), copiers, func(i int) error {
-			path := top + "/" + files[i].path
-			// This comes first, or a writer could finish in between.
-			files[i].unvouched = files[i].unvouched || !hostfile.ChangesWillShow(path)
-			files[i].readXattrs(top)
-			e, err := b.putFile(path)
-			files[i].entry.Size, files[i].entry.Content = e.Size, e.Content
-			if errors.Is(err, errGone) {
-				files[i].entry.Mode, err = 0, nil
-			}
-			return err
-		})
+		return parallel.Each(len(files), copiers, func(i int) error { return files[i].copy(b, top) })
 	})
 }
 
-// readXattrs is for every file that has no remembered stamp. One that has any attributes never gets one.
-func (f *found) readXattrs(top string) {
-	f.entry.Xattrs = ownXattrs(hostfile.Xattrs(top + "/" + f.path))
+// copy reads the file that is at f's path now. That may be another than the scan saw, if it or a directory above it has been
+// replaced. So all that is said of it comes from the one descriptor: a stamp must never be tied to another file's bytes.
+func (f *found) copy(b *batch, top *os.File) error {
+	file, err := hostfile.OpenBeneath(top, f.path, os.O_RDONLY|unix.O_NONBLOCK)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		f.entry.Mode = 0
+		return nil
+	case errors.Is(err, unix.ENOTDIR), errors.Is(err, unix.ELOOP):
+		return fmt.Errorf("%w: something on that path was replaced just now, so try again", err)
+	case err != nil:
+		return err
+	}
+	defer file.Close()
+	var st unix.Stat_t
+	fd := int(file.Fd())
+	if err := unix.Fstat(fd, &st); err != nil {
+		return fmt.Errorf("%s: %w", f.path, err)
+	}
+	// This comes before the reading, or a writer could finish in between.
+	f.unvouched = f.unvouched || stampOf(&st).inode != f.stamp.inode || !hostfile.ChangesWillShow(fd)
+	f.stamp = stampOf(&st)
+	f.noteXattrs(hostfile.XattrsOf(fd))
+	e, err := b.putOpen(file)
+	f.entry.Mode, f.entry.Mtime, f.entry.Size, f.entry.Content = image.Mode(st.Mode), f.stamp.mtime, e.Size, e.Content
+	return err
+}
+
+// noteXattrs is for every file that has no remembered stamp. One that has any attributes never gets one.
+func (f *found) noteXattrs(values map[string]string) {
+	f.entry.Xattrs = ownXattrs(values)
 	f.unvouched = f.unvouched || f.entry.Xattrs != ""
 }
 

@@ -58,7 +58,7 @@ func (s Store) Prune() (freed int64, err error) {
 	if s.lock(unix.LOCK_EX|unix.LOCK_NB) != nil {
 		return 0, fmt.Errorf("another rookery command is using the store %s: try again when it has ended", s)
 	}
-	if users := s.users(); len(users) > 0 {
+	if users := s.Users(); len(users) > 0 {
 		return 0, fmt.Errorf("these chips may need any file of the store; stop and remove them first: %s", strings.Join(users, ", "))
 	}
 	if err := s.checkDisplaced(); err != nil {
@@ -100,7 +100,8 @@ func sizeOfFiles(path string) (size int64) {
 	return size
 }
 
-func (s Store) users() (dirs []string) {
+// Users lists the state folders of the chips that need the store.
+func (s Store) Users() (dirs []string) {
 	links, _ := os.ReadDir(s.path("users"))
 	for _, link := range links {
 		if _, err := os.Stat(s.path("users", link.Name())); !errors.Is(err, fs.ErrNotExist) {

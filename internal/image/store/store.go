@@ -23,6 +23,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -54,7 +55,7 @@ var parts = append([]string{"images"}, pruned...)
 
 // Open opens the store in dir, and makes it if it is missing. It refuses one that another user could change.
 func Open(dir string) (Store, error) {
-	dir, err := filepath.Abs(dir)
+	dir, err := hostfile.Abs(dir)
 	if err != nil {
 		return "", err
 	}
@@ -68,6 +69,27 @@ func Open(dir string) (Store, error) {
 	}
 	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
+}
+
+// IsStore reports whether a folder is a store, whoever's it is.
+func IsStore(dir string) bool {
+	return !slices.ContainsFunc([]string{"objects", "images", "folders", "translations", "tmp"}, func(part string) bool {
+		_, err := os.Lstat(dir + "/" + part)
+		return err != nil
+	})
+}
+
+// IsPart reports whether a store trusts what it has under a name. Of its own folders, only the rig's are for jobs to write.
+func IsPart(name string) bool { return name != "rig" && slices.Contains(parts, name) }
+
+// Parts lists the folders that the store trusts. Any of them may be a link to another disk.
+func (s Store) Parts() (dirs []string) {
+	for _, name := range parts {
+		if IsPart(name) {
+			dirs = append(dirs, s.path(name))
+		}
+	}
+	return dirs
 }
 
 // CheckPrivate is Open's check, for a store that was opened by an earlier command. One that has gone passes.

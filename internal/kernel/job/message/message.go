@@ -51,6 +51,8 @@ type Start struct {
 	Newest int64
 	// Dir is where the client took Folder from, for a client that attaches later.
 	Dir string
+	// Ways are the host's names in the job's folders that lead to one of those, or to the client's own files. No client lets the job change them.
+	Ways []string
 	// Root, if it is set, is the image with a directory at every mount point. The next three need it.
 	Root image.Hash
 	// Mounts are more folders, each after any that it is in.

@@ -1,0 +1,115 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"rookery/internal/image/store"
+	"rookery/internal/rig"
+)
+
+// in has a command run in a folder, as after a cd to it.
+func in(dir string, cmd *exec.Cmd) *exec.Cmd {
+	cmd.Dir = dir
+	cmd.Env = append(cmd.Environ(), "PWD="+dir)
+	return cmd
+}
+
+func TestDotDotIsTheFolderThatLinuxMeans(t *testing.T) {
+	t.Parallel()
+	chip, root := up(t, 3), t.TempDir()
+	onHost(t, root, "mkdir -p home data/build; ln -s ../data/build home/build; for d in home data; do echo $d >$d/main.c; echo >$d/old.o; done")
+	here := root + "/home/build"
+	begin(t, in(here, on(t, chip, "exec", "--dir", "..", "cp", "main.c", "out"))).ends(0)
+	begin(t, in(here, on(t, chip, "exec", "--mount", "..:/src", "rm", "/src/old.o"))).ends(0)
+	expect(t, "the folders", onHost(t, root, "cat data/out; ls data home | xargs"), "data\ndata: build main.c out home: build main.c old.o\n")
+	expect(t, "a mount's own name", run(t, in(here, on(t, chip, "exec", "--mount", here, "pwd"))), here+"\n")
+
+	run(t, in(here, rookery(t).With(store.HomeVariable, "../store").Command(within(t, 1), "image", "list")))
+	onHost(t, root, "test -d data/store; ln -s "+chip.State+" data/chip")
+	run(t, in(here, chip.Binary.Command(within(t, 1), "jobs", "--state", "../chip")))
+}
+
+func TestAJobCannotWriteInTheStateFolderOrTheStore(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	dir := t.TempDir()
+	chip := &rig.Chip{Binary: rookery(t), State: dir + "/chip"}
+	run(t, on(t, chip, "up", "--kernels", "3", "--image", imageName, "--durability", "crash"))
+	defer func() { run(t, on(t, chip, "down")) }()
+	must(store.Open(dir + "/store"))(t)
+	onHost(t, dir, "ln -s chip link")
+	byLink := &rig.Chip{Binary: chip.Binary, State: dir + "/link"}
+	begin(t, on(t, byLink, "exec", "--dir", dir, "sh", "-ec", `mkdir -m 777 chip; ln -s /nowhere chip/planted; echo >store/translations/planted
+		rm link; mkdir link; mkdir .rookery-incoming-1; echo >.rookery-incoming-1/planted`)).ends(0, "Rookery's own", "chip.rookery")
+	expect(t, "the folder", onHost(t, dir, "find . -name planted | LC_ALL=C sort | xargs; readlink link; stat -c %a chip"),
+		"./chip.rookery/planted ./job.rookery-incoming-1.rookery/planted ./store.rookery/translations/planted\nchip\n700\n")
+	for _, inside := range []string{"/chip", "/chip/processes", "/store", "/store/translations"} {
+		begin(t, on(t, chip, "exec", "--dir", dir+inside, "true")).ends(125, "Rookery's own")
+	}
+}
+
+func TestAJobCannotRedirectAMount(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for _, made := range []string{"mkdir big; ln -s ../big p/out", "mkdir p/out"} {
+		for _, detached := range []bool{false, true} {
+			root := t.TempDir()
+			onHost(t, root, "mkdir p; mkdir -m 700 ssh; "+made)
+			args := []string{"--dir", root + "/p", "--mount", root + "/p/out:/out", "sh", "-ec", "rm -r out; ln -s ../ssh out; chmod 777 /out; echo key >/out/keys"}
+			cmd := on(t, chip, "exec", args...)
+			if detached {
+				cmd = on(t, chip, "attach", detach(t, chip, args...))
+			}
+			begin(t, cmd).ends(0, "out.rookery")
+			expect(t, made, onHost(t, root, "stat -c %a ssh; ls ssh; cat p/out/keys"), "700\nkey\n")
+		}
+	}
+
+	// Another job, which has no such mount, makes the link while the first waits to be collected.
+	root := t.TempDir()
+	onHost(t, root, "mkdir -p p/out ssh")
+	id := detach(t, chip, "--dir", root+"/p/out", "touch", "keys")
+	run(t, on(t, chip, "exec", "--dir", root+"/p", "sh", "-ec", "rmdir out; ln -s ../ssh out"))
+	begin(t, on(t, chip, "attach", id)).ends(125, "--dir")
+	expect(t, "the folder outside", onHost(t, root, "ls ssh"), "")
+}
+
+func TestAReportFollowsNoLinkOfAJob(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for _, flag := range []string{"--stats", "--report", "--profile", "--trace", "--strace-file"} {
+		root := t.TempDir()
+		onHost(t, root, "mkdir -p p/d; echo precious >thesis")
+		job := func(name, script string) *session {
+			return begin(t, in(root+"/p", on(t, chip, "exec", "--dir", ".", flag, name, "sh", "-ec", script)))
+		}
+		job("out", "ln -sf ../thesis out; ln -s ../thesis next; ln -s .. up; ln -s d near").ends(0, "out.rookery")
+		job("d/thesis", "rm -r d; ln -s .. d").ends(0)
+		job("next", ":").ends(125, "is a link")
+		job("up/thesis", ":").ends(125, "is a link")
+		job("near/out", ":").ends(0)
+		expect(t, flag, onHost(t, root, "test -s p/out; test -s p/d/thesis; test -s p/d/out; cat thesis"), "precious\n")
+	}
+}
+
+func TestStatsGoToAStream(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	cmd := on(t, chip, "exec", "--stats", "/dev/stdout", "echo", "the job's output")
+	log := must(os.Create(dir + "/log"))(t)
+	defer log.Close()
+	cmd.Stdout = log
+	begin(t, cmd).ends(0)
+	if got := onHost(t, dir, "cat log"); !strings.HasPrefix(got, "the job's output\n{") {
+		t.Errorf("stdout has %.100q", got)
+	}
+	onHost(t, dir, "mkfifo fifo")
+	reader := begin(t, exec.CommandContext(within(t, 1), "cat", dir+"/fifo"))
+	begin(t, on(t, chip, "exec", "--stats", dir+"/fifo", "true")).ends(0)
+	if got := reader.ends(0); !strings.Contains(got, "wall_seconds") {
+		t.Errorf("the FIFO gave %.100q", got)
+	}
+}
