@@ -94,7 +94,8 @@ func (l limits) whyKept(dir int, name string) reason {
 
 // ownFolders lists the chip's state, and those parts of its store and of that store's other chips that it can find.
 func ownFolders(c *chip.Chip) []string {
-	return slices.Concat([]string{c.State}, c.Store.Parts(), c.Store.Users())
+	others := slices.DeleteFunc(c.Store.Users(), func(dir string) bool { return !chip.IsState(dir) })
+	return slices.Concat([]string{c.State}, c.Store.Parts(), others)
 }
 
 // checkNotOwn fails for a real path that is, or is inside, a state folder or a part of a store.
