@@ -75,6 +75,8 @@ type Chip struct {
 	Build string `json:"build"`
 	// Birth is random, and tells a chip on one machine from an earlier one in the same folder.
 	Birth string `json:"birth,omitempty"`
+	// Fleeting tells the other processes of a chip what IsTemporary tells its owner.
+	Fleeting bool `json:"fleeting,omitempty"`
 
 	// These are for a chip that has hosts. Here is the place of this one among them, and Founders tells
 	// the chip from any other (founding.go).
@@ -179,6 +181,7 @@ func (c *Chip) create() error {
 // Instances is what package instance needs to reach the chip.
 func (c *Chip) Instances() instance.Chip {
 	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Entry: c.entry, EntryAddress: c.entryAddress, Key: c.Key, Build: c.Build}
+	chip.Birth, chip.Temporary = c.Birth, c.Fleeting
 	for _, h := range c.Hosts {
 		chip.Hosts = append(chip.Hosts, h.Address)
 	}

@@ -5,6 +5,7 @@ package instance
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,7 +24,8 @@ const (
 	// Crash only writes it: it survives the end of every process, but not a reboot.
 	Crash Durability = "crash"
 	// Instance writes it to one disk, and to sockets that the keepers read later. It survives the end of every process
-	// too, and a bad disk, but not both at once. On a chip with no keepers, or on several hosts, it is Crash.
+	// too, and a bad disk, but not both at once. So it is only for a Temporary chip, whose loss is an error of its one command and
+	// of whose disks nobody has a copy. On any other, and with no keepers, it is Crash.
 	Instance Durability = "instance"
 )
 
@@ -43,6 +45,8 @@ type Chip struct {
 	// Kernels is the number of kernels. From three up, logs are replicated.
 	Kernels    int        `json:"kernels"`
 	Durability Durability `json:"durability"`
+	// Temporary says that the chip ends with the command that made it.
+	Temporary bool `json:"temporary,omitempty"`
 
 	// Hosts has the address of each host's ServeHost, or is empty if all instances are on this one.
 	Hosts []string `json:"hosts,omitempty"`
@@ -58,6 +62,8 @@ type Chip struct {
 	// Identity tells this chip from an earlier one that had the same key. A host lets nobody with
 	// another reach its instances.
 	Identity string `json:"identity,omitempty"`
+	// Birth does that for a chip that has no hosts.
+	Birth string `json:"birth,omitempty"`
 
 	roster *members.Roster // nil while the hosts are those that founded the chip
 }
@@ -111,6 +117,9 @@ func (c Chip) Layout() replica.Layout {
 	}
 	return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)}
 }
+
+// name is replica.Config's Chip.
+func (c Chip) name() string { return cmp.Or(c.Identity, c.Birth) }
 
 // boot is replica.Config's Boot.
 func (c Chip) boot() (string, error) {

@@ -16,7 +16,7 @@ func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
 		return err
 	}
 	defer dir.Close()
-	return replica.Replay(replica.Config{Layout: chip.Layout(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
+	return replica.Replay(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
 }
 
 // Salvage brings back what it can of each kernel, from copies of the hosts' State folders. It writes to those.
@@ -30,5 +30,5 @@ func Salvage(chip Chip, states []string, factory machine.Factory) []replica.Remn
 			}
 		}
 	}
-	return replica.Salvage(replica.Config{Layout: chip.Layout(), Factory: factory, Host: &server{}}, copies, runtime.NumCPU())
+	return replica.Salvage(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}}, copies, runtime.NumCPU())
 }

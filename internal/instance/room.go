@@ -17,7 +17,7 @@ import (
 	"rookery/internal/hostfile"
 )
 
-// An instance whose disk is full stops its replicas, and stays to say so. When there is room again it ends, and its
+// An instance whose disk is full or has failed stops its replicas, and stays to say so. When it can write again it ends, and its
 // supervisor starts another: that is the one way into a group that trusts nothing of what failed to be written.
 
 const (
@@ -28,14 +28,11 @@ const (
 
 // diskFailed is replica.Config's Failed.
 func (s *server) diskFailed(ctx context.Context, err error) {
-	s.waitsForRoom = hostfile.IsFull(err)
-	if !s.waitsForRoom {
-		return
-	}
+	s.failed, s.waitsForRoom = true, hostfile.IsFull(err)
 	go func() {
 		for dir := s.cfg.Chip.Dir(s.cfg.ID); pause(ctx, roomEvery); {
 			if hasRoom(dir) {
-				log.Print("the disk has room again: starting anew")
+				log.Print("the disk works, and has room: starting anew")
 				s.stop()
 				return
 			}

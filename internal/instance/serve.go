@@ -18,7 +18,7 @@ import (
 )
 
 // Serve runs an instance until ctx is done, and then syncs and marks its disk and returns nil. It also
-// returns nil, to be started again, when a disk that was full has room.
+// returns nil, to be started again, when a disk that had failed works again.
 // Instances may start in any order. Messages for people go to the standard logger. Serve sets
 // GOMAXPROCS and the priority of its threads, so it wants a process of its own.
 func Serve(ctx context.Context, cfg Config, factory machine.Factory) error {
@@ -57,13 +57,14 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	crand.Read(seed[:])
 	farApart := len(cfg.Chip.Hosts) > 1
 	config := replica.Config{
-		Layout: cfg.Chip.Layout(), ID: cfg.ID, First: cfg.First, Arrived: cfg.Arrived, Boot: boot,
+		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Busy: new(usage).busy,
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: newClaims(cfg, disk),
 		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
 	}
-	if cfg.Chip.Durability == Instance && !farApart {
+	// A test that stops at breakpoints needs a chip that lasts, to place its faults among the posts.
+	if cfg.Chip.Durability == Instance && !farApart && (cfg.Chip.Temporary || config.Breakpoint != nil) {
 		config.OpenQueue = s.openQueue
 	}
 	s.node = replica.NewNode(config)
@@ -79,7 +80,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	for _, r := range s.runners {
 		r.stop()
 	}
-	if s.waitsForRoom && ctx.Err() == nil {
+	if s.failed && ctx.Err() == nil {
 		return nil
 	}
 	return err
@@ -114,6 +115,7 @@ type server struct {
 	finished     chan func()
 	stopping     atomic.Bool
 	stopped      chan struct{}
+	failed       bool // its disk has
 	waitsForRoom bool
 }
 

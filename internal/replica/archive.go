@@ -44,7 +44,7 @@ func (a *archive) find(key uint64) *written {
 	return &a.lastRun[key%runLength]
 }
 
-// block and Read panic with errDamaged, since a machine may ask for a block anywhere.
+// block and Read panic with errDamaged or a diskError, since a machine may ask for a block anywhere.
 func (a *archive) block(key uint64) []byte {
 	data, err := a.read(new(blockBuffer), key, a.find(key), nil)
 	mustBeWhole(err)
@@ -89,7 +89,9 @@ func (a *archive) read(buf *blockBuffer, key uint64, where *written, into []byte
 }
 
 func mustBeWhole(err error) {
-	if err != nil {
+	if isDiskError(err) {
+		panic(err)
+	} else if err != nil {
 		panic(fmt.Errorf("%w: %v", errDamaged, err))
 	}
 }

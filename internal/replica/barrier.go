@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -51,9 +52,23 @@ func (n *Node) tidyJournal() {
 	name := j.tidy()
 	n.tidiedAt = j.last().size
 	for _, g := range n.groups {
-		if strings.HasPrefix(name, g.store.prefix) {
+		if strings.HasPrefix(name, g.store.prefix) && len(g.store.kept) == 0 {
 			g.store.rewrite()
 			n.tidiedAt = -j.segmentSize // there may be more
 		}
+	}
+}
+
+// dropOldSegments removes what earlier processes wrote, now that every log has been written anew: unless some of it is spoilt, and a seat
+// has yet to catch up. They go for good, or a reboot could bring back old damage, or the mark of a clean stop.
+func (n *Node) dropOldSegments() {
+	j := n.journal
+	if j.spoilt() && slices.ContainsFunc(n.groups, func(g *group) bool { return g.store.doubt != "" }) {
+		return
+	}
+	j.damaged, j.unread = false, nil
+	n.commitJournal()
+	if j.tidy(); !n.cfg.First {
+		must(j.syncNames())
 	}
 }

@@ -7,13 +7,13 @@ import (
 )
 
 // A sync that lengthens a file must write the file system's own records too, and takes twice as long as one that does not.
-// So a journal that syncs keeps some blank sectors after its last record, and writes the next ones over those.
+// So a journal or a log that syncs keeps some blank sectors after its last record, and writes the next ones over those.
 //
 // A loss of power may then leave any sectors of the last record as they were. Blanks are not zeros, or anything else that damage
 // leaves, so that cannot be mistaken for the loss of a record that was confirmed.
 //
-// Invariant: in such a journal every record is whole sectors, and is written over blanks that have been synced. So no write changes
-// a sector of an earlier record, and none that is torn leaves zeros in a record.
+// Invariant: in such a file every record is written over blanks that have been synced, so none that is torn leaves zeros in a record.
+// A journal's records are whole sectors. Those of a log are too many and too small for that: see label.go.
 
 var (
 	blankMark   = []byte("not yet written\n")
@@ -31,7 +31,7 @@ func padRecord(record []byte) []byte {
 	return record
 }
 
-// blanks says how far a segment's go.
+// blanks says how far a file's go.
 type blanks struct{ written, synced int64 }
 
 // overwrite writes a record. It adds blanks before they run out, so that they can share its sync.
@@ -39,7 +39,7 @@ func (b *blanks) overwrite(file File, record []byte, at int64) error {
 	end := at + int64(len(record))
 	spare := min(end/blankPart, mostBlank) &^ (sectorSize - 1)
 	if b.written < end+spare/2 {
-		if err := b.extend(file, end+spare); err != nil {
+		if err := b.extend(file, (end+spare+sectorSize-1)&^(sectorSize-1)); err != nil {
 			return err
 		}
 	}
@@ -55,7 +55,8 @@ func (b *blanks) overwrite(file File, record []byte, at int64) error {
 
 func (b *blanks) extend(file File, to int64) error {
 	for b.written < to {
-		n, err := file.WriteAt(blankRun()[:min(to-b.written, mostBlank)], b.written)
+		run := blankRun()[b.written%sectorSize:]
+		n, err := file.WriteAt(run[:min(to-b.written, int64(len(run)))], b.written)
 		if err != nil {
 			return err
 		}
@@ -64,15 +65,24 @@ func (b *blanks) extend(file File, to int64) error {
 	return nil
 }
 
-// allBlank reports whether no record was begun in data. Some file systems leave zeros where a write that lengthened a file was lost.
-func allBlank(data []byte) bool {
-	for sector := range slices.Chunk(data, sectorSize) {
-		if !allZero(sector) && !bytes.HasPrefix(blankSector, sector) {
+// isBlank reports whether a part of a file, which lies within one sector, is as the blanks were written.
+func isBlank(file []byte, from, to int) bool {
+	return bytes.HasPrefix(blankSector[from%sectorSize:], file[from:to])
+}
+
+// unused reports whether no record was begun in a part of a file. Some file systems leave zeros where a write that lengthened it was lost.
+func unused(file []byte, from, to int) bool {
+	for from < to {
+		end := min(to, sectorEnd(from))
+		if !allZero(file[from:end]) && !isBlank(file, from, end) {
 			return false
 		}
+		from = end
 	}
 	return true
 }
+
+func sectorEnd(offset int) int { return offset&^(sectorSize-1) + sectorSize }
 
 // partlyBlank reports whether the record that data begins with, and that is not whole, was never written in full.
 func partlyBlank(data []byte) bool {

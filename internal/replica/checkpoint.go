@@ -40,26 +40,31 @@ const chunkSize = 256 << 10
 var errDamaged = errors.New("the checkpoint is damaged")
 
 func (k *checkpoint) verify(f File) error {
-	buf := make([]byte, min(chunkSize, k.size))
-	var sum uint32
-	for at := int64(0); at < k.size; at += chunkSize {
-		chunk := buf[:min(chunkSize, k.size-at)]
+	sum, err := sumOf(f, k.size)
+	if err == nil && sum != k.sum {
+		return errDamaged
+	}
+	return err
+}
+
+// sumOf is the checksum of the start of a file.
+func sumOf(f File, size int64) (sum uint32, _ error) {
+	buf := make([]byte, min(chunkSize, size))
+	for at := int64(0); at < size; at += chunkSize {
+		chunk := buf[:min(chunkSize, size-at)]
 		if err := readFull(f, chunk, at); err != nil {
-			return fmt.Errorf("%w: %v", errDamaged, err)
+			return 0, err
 		}
 		sum = checksum(sum, chunk)
 	}
-	if sum != k.sum {
-		return errDamaged
-	}
-	return nil
+	return sum, nil
 }
 
 // readPart reads the record that lies between two offsets of a chain.
 func readPart(f File, from, to int64, v coded) error {
 	data, err := readRange(f, from, to)
 	if err != nil {
-		return fmt.Errorf("%w: %v", errDamaged, err)
+		return err
 	}
 	if _, state := readRecord(data, v); state != recordWhole {
 		return errDamaged

@@ -121,7 +121,8 @@ func checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagn
 
 // A record on disk is a length, the checksum of the body, the checksum of those two, and the body.
 // The header has a checksum of its own so that a damaged length does not pass for a torn write.
-const recordHeader = 12
+// The length has 64 bits, since one record may hold all the logs of a keeper.
+const recordHeader = 16
 
 func appendRecord(buf []byte, v coded) []byte {
 	start := len(buf)
@@ -133,9 +134,9 @@ func appendRecord(buf []byte, v coded) []byte {
 // sealRecord fills in the header.
 func sealRecord(record []byte) {
 	header, body := record[:recordHeader], record[recordHeader:]
-	binary.LittleEndian.PutUint32(header, uint32(len(body)))
-	binary.LittleEndian.PutUint32(header[4:], checksum(0, body))
-	binary.LittleEndian.PutUint32(header[8:], checksum(0, header[:8]))
+	binary.LittleEndian.PutUint64(header, uint64(len(body)))
+	binary.LittleEndian.PutUint32(header[8:], checksum(0, body))
+	binary.LittleEndian.PutUint32(header[12:], checksum(0, header[:12]))
 }
 
 type recordState int
@@ -149,7 +150,8 @@ const (
 
 // recordEnd reads a header.
 func recordEnd(data []byte) (end int, sound bool) {
-	return recordHeader + int(binary.LittleEndian.Uint32(data)), checksum(0, data[:8]) == binary.LittleEndian.Uint32(data[8:])
+	end = recordHeader + int(binary.LittleEndian.Uint64(data))
+	return end, end >= recordHeader && checksum(0, data[:12]) == binary.LittleEndian.Uint32(data[12:])
 }
 
 func readRecord(data []byte, v coded) (rest []byte, state recordState) {
@@ -164,7 +166,7 @@ func readRecord(data []byte, v coded) (rest []byte, state recordState) {
 		return nil, recordTorn
 	}
 	body := data[recordHeader:end]
-	if checksum(0, body) != binary.LittleEndian.Uint32(data[4:]) || !decode(body, v) {
+	if checksum(0, body) != binary.LittleEndian.Uint32(data[8:]) || !decode(body, v) {
 		return nil, recordCorrupt
 	}
 	return data[end:], recordWhole

@@ -188,7 +188,7 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	defer func() {
 		if p := recover(); p != nil {
 			e.now.failure = fmt.Errorf("panic: %v\n\n%s", p, debug.Stack())
-			if err, ok := p.(error); ok && errors.Is(err, errDamaged) {
+			if err, ok := p.(error); ok && (errors.Is(err, errDamaged) || isDiskError(err)) {
 				e.now.failure = err
 			}
 			e.outputs = nil

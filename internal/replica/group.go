@@ -60,17 +60,20 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 	prefix := n.cfg.Layout.seatPrefix(kernel, seat)
 	if !n.cfg.First || n.cfg.Layout.tenure(kernel, seat).since > 0 {
 		if covered {
-			g.store = newStore(n.cfg.Disk, prefix, n.cfg.Boot)
+			g.store = newStore(&n.cfg, prefix)
 		} else {
-			g.store = reopenStore(n.cfg.Disk, prefix, n.cfg.Boot)
+			g.store = reopenStore(&n.cfg, prefix)
 		}
-		if g.store.doubt != "" {
+		if u := g.store.unread; u != nil {
+			g.logf("the log here cannot be read (%v), and is kept until it can be or has been replaced", u.err)
+			n.rereading.due = n.now + rereadEvery
+		} else if g.store.doubt != "" {
 			g.logf("the log here is %s, and will be replaced", g.store.doubt)
 		}
 		g.leave()
 		return g
 	}
-	g.store, g.id = newStore(n.cfg.Disk, prefix, n.cfg.Boot), firstID(seat)
+	g.store, g.id = newStore(&n.cfg, prefix), firstID(seat)
 	ids := make([]uint64, len(seats))
 	for i := range ids {
 		ids[i] = firstID(i)

@@ -16,7 +16,7 @@ func (l *leader) halt(why string) {
 		return
 	}
 	s := l.g.store
-	bundle := &store{disk: s.disk, prefix: bundlePrefix(l.g.kernel)}
+	bundle := &store{disk: s.disk, prefix: bundlePrefix(l.g.kernel), chip: s.chip}
 	summary, _, _ := strings.Cut(why, "\n")
 	l.halted = fmt.Sprintf("kernel %d has halted: %s; see %s", l.g.kernel, summary, s.disk.Path(bundle.prefix+"txt"))
 	l.n.cfg.Host.Logf("kernel %d has halted: %s", l.g.kernel, why)
@@ -33,7 +33,7 @@ func bundlePrefix(kernel int) string { return "halted." + storePrefix(kernel) }
 func (s *store) fill(from *store, report string) (err error) {
 	defer catchDisk(&err)
 	s.readBest("") // finds a generation that an earlier bundle has not used
-	s.standing = standing{boot: from.boot}
+	s.standing, s.kept = standing{boot: from.boot}, nil
 	s.copyIn(s.prefix+"txt", strings.NewReader(report+"\n"))
 	base := from.log.base
 	if base.chain != 0 {
@@ -67,12 +67,12 @@ func catchDisk(err *error) {
 }
 
 // Replay executes the bundle that a halted kernel left on cfg.Disk, and returns the panic or the
-// divergence that it meets, if any. It uses cfg's Layout, Factory, Observer and Host.Now.
+// divergence that it meets, if any. It uses cfg's Layout, Chip, Factory, Observer and Host.Now.
 func Replay(cfg Config, kernel int) (err error) {
 	defer catchDisk(&err)
-	s := &store{disk: cfg.Disk, prefix: bundlePrefix(kernel)}
+	s := &store{disk: cfg.Disk, prefix: bundlePrefix(kernel), chip: cfg.Chip}
 	log := s.readBest("")
-	if s.doubt == doubtEmpty || s.doubt == doubtCorrupt || s.doubt == doubtZeroed {
+	if s.doubt != "" && s.doubt != doubtRebooted {
 		return fmt.Errorf("the bundle %s* is %s", cfg.Disk.Path(s.prefix), s.doubt)
 	}
 	s.log = log

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -20,6 +21,8 @@ const (
 type Config struct {
 	Layout Layout
 	ID     int
+	// Chip tells this chip from any other. Every log has it, and one with another is not believed.
+	Chip string
 	// First says that no process has been this instance before, so that it may vote at once.
 	First bool
 	// Arrived, unless zero, is a version of the Layout since which no other process has been this instance on this host.
@@ -51,7 +54,7 @@ type Config struct {
 	Date func() (ahead, set int64, known bool)
 	// Room, if set, keeps the machines' files from filling the disk: see room.go.
 	Room Room
-	// Failed, if set, is told when the disk has failed.
+	// Failed, if set, is told when the disk has failed. Another process should take this one's place once that may have passed.
 	Failed func(error)
 	// Observer, if set, is told all that kernels do here.
 	Observer   Observer
@@ -146,6 +149,10 @@ type Observer interface {
 // diskError unwinds to the Node's entry point, which stops every replica: after a failed write
 // nothing is known of the disk, so no caller in between could do better.
 type diskError struct{ error }
+
+func (e diskError) Unwrap() error { return e.error }
+
+func isDiskError(err error) bool { return errors.As(err, new(diskError)) }
 
 func must(err error) {
 	if err != nil {

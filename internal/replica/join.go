@@ -124,7 +124,8 @@ func (g *group) checkCaughtUp() {
 	if g.mustHold == 0 || last.index < g.mustHold || epochOf(last.term) != epochOf(g.term) {
 		return
 	}
-	g.mustHold, g.store.doubt, g.store.queued = 0, "", false
+	g.mustHold = 0
+	g.store.trust()
 	g.store.merge()
 }
 

@@ -23,8 +23,10 @@ type journal struct {
 
 	files    map[string]*journalFile
 	segments []*segment // oldest first
-	// damaged says that earlier processes wrote something that cannot be read. It may have been any group's.
+	// damaged says that some of what earlier processes wrote is wrong, and unread that some could not be read. It may have been any group's.
+	// Their segments stay, and count against the disk at each start, until no seat has a doubt.
 	damaged bool
+	unread  *unread
 
 	pending    journalRecord
 	data       []byte // of the pending writes
@@ -108,8 +110,12 @@ func openJournal(disk Disk, syncs bool, segmentSize int64) *journal {
 // replay reads a segment, and reports whether it is whole but for a torn end.
 func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
 	data, err := readFile(j.Disk, s.name())
+	if err != nil {
+		j.unread = &unread{s.name(), err}
+		return false
+	}
 	s.size = int64(len(data))
-	for err == nil && !allBlank(data) {
+	for !unused(data, 0, len(data)) {
 		var r journalRecord
 		rest, state := readRecord(data, &r)
 		if state != recordWhole {
@@ -130,8 +136,10 @@ func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
 		}
 		data = rest
 	}
-	return err == nil
+	return true
 }
+
+func (j *journal) spoilt() bool { return j != nil && (j.damaged || j.unread != nil) }
 
 func (j *journal) last() *segment { return j.segments[len(j.segments)-1] }
 
@@ -197,7 +205,7 @@ func (j *journal) tidy() (oldFile string) {
 	if j.last().size >= j.segmentSize {
 		j.startSegment()
 	}
-	if len(j.segments) == 1 {
+	if len(j.segments) == 1 || j.spoilt() {
 		return ""
 	}
 	var live, total int64

@@ -7,11 +7,11 @@ import (
 
 // A label comes before each record of a log file, in the same write, and says how far the log goes with it.
 //
-// A loss of power can leave some sectors of the last write as zeros. A record that was synced, acknowledged
-// and then damaged looks the same, so the disk alone cannot tell whether anything is lost. The label lets
-// the other seats tell: see report.mayLack.
+// A loss of power leaves some sectors of the last write blank (blank.go), and that write was never acknowledged. Zeros in
+// the last record are damage, and it may have been. The label lets the other seats tell whether anything is lost: see report.mayLack.
 //
-// Invariant: a label lies within one sector, so a disk keeps all of it or none.
+// Invariant: a label lies within one sector, so a disk keeps all of it or none. And a write has at least leastPiece bytes in
+// each sector that it touches, so that no piece looks blank by chance.
 type label struct {
 	size  int // of the record
 	fence uint64
@@ -24,6 +24,7 @@ type label struct {
 const (
 	sectorSize = 512
 	mostLabel  = 48 // bytes, with its header
+	leastPiece = 8
 )
 
 func (b *label) code(c *coder) {
@@ -34,20 +35,26 @@ func (b *label) code(c *coder) {
 	}
 }
 
-// padding is how many zeros come before a label that would otherwise start at an offset.
-func padding(offset int64) int {
-	if room := sectorSize - int(offset%sectorSize); room < mostLabel {
-		return room
+// writeStart is where the write begins that follows one that ended at an offset.
+func writeStart(offset int) int {
+	if sectorEnd(offset)-offset < mostLabel {
+		return sectorEnd(offset)
 	}
-	return 0
+	return offset
 }
 
-// appendLabelled appends r as the next write to l.
-func (s *store) appendLabelled(buf []byte, l *log, r *logRecord) []byte {
-	buf = append(buf, make([]byte, padding(l.size))...)
-	start := len(buf)
-	buf = appendRecord(buf, r)
-	s.label = label{size: len(buf) - start, fence: s.fence, reach: l.last()}
+// writeEnd is where a write ends whose record does so at an offset. Zeros fill the rest.
+func writeEnd(offset int) int {
+	if piece := offset % sectorSize; piece > 0 && piece < leastPiece {
+		return offset - piece + leastPiece
+	}
+	return offset
+}
+
+// labelled returns r as a write to l that begins at an offset. It is valid until the next call.
+func (s *store) labelled(l *log, r *logRecord, at int) []byte {
+	buf := appendRecord(s.buf[:0], r)
+	s.label = label{size: len(buf), fence: s.fence, reach: l.last()}
 	s.label.bounded = s.syncs() && (s.doubt == "" || s.doubt == doubtZeroed)
 	if n := len(r.entries); n > 0 {
 		s.label.reach = position{r.entries[n-1].GetTerm(), r.entries[n-1].GetIndex()}
@@ -56,33 +63,54 @@ func (s *store) appendLabelled(buf []byte, l *log, r *logRecord) []byte {
 		s.label.reach = s.reach
 	}
 	s.labelBuf = appendRecord(s.labelBuf[:0], &s.label)
-	return slices.Insert(buf, start, s.labelBuf...)
+	buf = slices.Insert(buf, 0, s.labelBuf...)
+	buf = append(buf, make([]byte, writeEnd(at+len(buf))-at-len(buf))...)
+	s.buf = reuse(buf)
+	return buf
 }
 
-// readLabelled reads the write that starts at an offset of a log file.
+// readLabelled reads the write that follows an offset of a log file.
 func readLabelled(file []byte, offset int, b *label, r *logRecord) (next int, state recordState) {
-	data, gap := file[offset:], padding(int64(offset))
-	if len(data) < gap || allZero(data) { // some file systems leave zeros where a whole write was lost
+	start := writeStart(offset)
+	switch {
+	case start+recordHeader > len(file) || unused(file, offset, len(file)):
+		return 0, recordTorn
+	case !unused(file, offset, start):
+		return 0, recordCorrupt
+	case isBlank(file, start, min(sectorEnd(start), len(file))):
 		return 0, recordTorn
 	}
-	if !allZero(data[:gap]) {
-		return 0, recordCorrupt
-	}
-	data, state = readRecord(data[gap:], b)
+	data, state := readRecord(file[start:], b)
 	if state != recordWhole {
 		return 0, state
 	}
-	if len(data) < b.size {
+	end := len(file) - len(data) + b.size
+	if next = writeEnd(end); b.size < 0 || next > len(file) {
 		return 0, recordTorn
 	}
-	if rest, state := readRecord(data, r); state == recordWhole {
-		return len(file) - len(rest), state
+	data = data[:b.size]
+	if _, state := readRecord(data, r); state == recordWhole && allZero(file[end:next]) {
+		return next, state
+	}
+	if unused(file, next, len(file)) && hasBlankPiece(file, start, next) {
+		return 0, recordTorn
 	}
 	lostSector := bytes.HasSuffix(data, []byte{0}) || bytes.Contains(data, make([]byte, sectorSize))
-	if b.bounded && len(data) == b.size && lostSector {
+	if b.bounded && lostSector && unused(file, next, len(file)) && !bytes.Contains(file[next:], []byte{0}) {
 		return 0, recordZeroed
 	}
 	return 0, recordCorrupt
+}
+
+// hasBlankPiece reports whether a write did not reach the end of its part of some sector.
+func hasBlankPiece(file []byte, from, to int) bool {
+	for from < to {
+		from = min(to, sectorEnd(from))
+		if isBlank(file, from-leastPiece, from) {
+			return true
+		}
+	}
+	return false
 }
 
 func allZero(data []byte) bool {

@@ -263,7 +263,7 @@ func (l *leader) collect() {
 	clear(outputs)
 	l.spare = outputs
 	switch err := l.progress.failure; {
-	case errors.Is(err, errDamaged):
+	case errors.Is(err, errDamaged) || isDiskError(err):
 		l.g.discard(err)
 	case l.fed < l.ahead.last: // it may have failed in a window that will be no part of history
 	case err != nil:

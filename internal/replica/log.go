@@ -19,9 +19,10 @@ type log struct {
 	before  position // of the entry that precedes entries[0]
 	entries []*pb.Entry
 
-	name string
-	file File
-	size int64
+	name   string
+	file   File
+	size   int64 // without the blanks
+	blanks blanks
 }
 
 func (l *log) last() position {

@@ -91,6 +91,7 @@ type Node struct {
 	next                int64 // when Step is due
 	again               bool  // something has happened that another pass of Step must see
 	lag                 lag
+	rereading           rereading
 	load                hostLoad
 	suspectedAt         int64 // see suspectAll
 	loopback            [][]byte
@@ -103,6 +104,7 @@ type Node struct {
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
 func NewNode(cfg Config) (n *Node) {
 	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
+	n.rereading = rereading{since: n.now, due: never}
 	n.majority.init(n)
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
@@ -113,7 +115,9 @@ func NewNode(cfg Config) (n *Node) {
 	n.openSeats(cfg.Arrived)
 	if n.journal != nil {
 		n.commitJournal()
-		n.journal.tidy() // every log has been written anew, and old damage must not count a second time
+		n.dropOldSegments()
+	} else if !cfg.First {
+		must(cfg.Disk.Sync()) // or a reboot could bring back a log with the mark of a clean stop
 	}
 	return n
 }
@@ -129,7 +133,7 @@ func (n *Node) catch() {
 		panic(p)
 	}
 	n.failure = fmt.Errorf("instance %d has stopped its replicas because its disk failed: %w; "+
-		"nothing that was confirmed is lost; make room, or mend the disk and restart it", n.cfg.ID, err.error)
+		"nothing that was confirmed is lost; make room, or mend the disk, and it starts again", n.cfg.ID, err.error)
 	n.cfg.Host.Logf("%v", n.failure)
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
@@ -290,6 +294,10 @@ func (n *Node) step() {
 		}
 		n.majority.step()
 		n.detours.step()
+		n.reread()
+		if n.journal.spoilt() {
+			n.dropOldSegments()
+		}
 		if !n.again && n.commitJournal() {
 			if !tidied {
 				n.tidyJournal()

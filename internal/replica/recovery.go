@@ -64,6 +64,8 @@ func (o *order) code(c *coder) {
 
 func (g *group) onOrder(o *order) {
 	switch {
+	case g.store.unread != nil && g.n.now < g.n.rereading.since+rereadPatience:
+		return
 	case o.pass == passFence && o.epoch > g.store.fence:
 		g.leave()
 		g.store.fence = o.epoch
@@ -77,8 +79,9 @@ func (g *group) onOrder(o *order) {
 		g.round.refusal = o.refusal
 	case o.pass == passLead && o.winner == g.id && g.raft == nil:
 		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.log.lastIndex())
-		g.store.doubt, g.store.queued = "", false
+		g.store.trust()
 		g.store.writeStanding()
+		g.store.sweep()
 		g.found(o.epoch, o.ids)
 		g.drain()
 	}

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
 	"strconv"
 	"strings"
 )
@@ -11,74 +15,103 @@ const (
 	doubtCorrupt  = "corrupt"
 	doubtZeroed   = "partly zeros in its last record"
 	doubtRebooted = "unsynced across a reboot"
+	doubtForeign  = "another chip's"
+	// doubtUnreadable is the one doubt that a later process may lift: see reread.go.
+	doubtUnreadable = "unreadable"
 )
 
 // newStore makes the store of a seat that can have lost nothing.
-func newStore(disk Disk, prefix, boot string) *store {
-	s := &store{disk: disk, prefix: prefix, standing: standing{fence: firstEpoch, boot: boot}}
+func newStore(cfg *Config, prefix string) *store {
+	s := &store{disk: cfg.Disk, prefix: prefix, chip: cfg.Chip, standing: standing{fence: firstEpoch, boot: cfg.Boot}}
 	s.log = s.create(emptyLog(checkpoint{}))
 	return s
 }
 
 // reopenStore takes the best that earlier processes left, and writes it out again without any torn
 // or damaged tail.
-func reopenStore(disk Disk, prefix, boot string) *store {
-	s := &store{disk: disk, prefix: prefix}
-	best := s.readBest(boot)
-	if j, ok := disk.(*journal); ok && j.damaged {
+func reopenStore(cfg *Config, prefix string) *store {
+	s := &store{disk: cfg.Disk, prefix: prefix, chip: cfg.Chip}
+	j, _ := s.disk.(*journal)
+	if j != nil && j.spoilt() {
+		// What could not be read must not be replaced by a new file of the same name.
+		s.generation, s.unread = j.last().number<<32, j.unread
+	}
+	best := s.readBest(cfg.Boot)
+	if j != nil && j.damaged && s.unread == nil {
 		s.doubt = doubtCorrupt
 	}
-	modeChanged := s.boot != boot
-	s.boot = boot
-	if modeChanged && best.base.chain != 0 {
-		f := s.openChain(best.base.chain)
-		defer f.Close()
-		must(f.Sync())
+	modeChanged := s.boot != cfg.Boot
+	s.boot = cfg.Boot
+	if modeChanged || s.syncs() { // the folder may be a copy that nobody has synced
+		s.syncCheckpoint(best)
 	}
 	s.log = s.create(best)
 	if modeChanged {
 		s.syncAll() // or a reboot could bring back the mark of a clean stop
 	}
 	s.sweep()
-	if modeChanged {
-		must(disk.Sync())
-	}
 	return s
+}
+
+// A reading is what has been made of one log file.
+type reading struct {
+	name string
+	// log is as much as can be trusted, or nil if it has no head or no checkpoint.
+	log *log
+	standing
+	reach  position // of its last label
+	spoilt bool     // there may be more in it than that
 }
 
 // readBest returns the most advanced log that is whole, and sets the standing from all of them.
 func (s *store) readBest(boot string) *log {
 	names, err := s.disk.List()
 	must(err)
-	var best *log
+	var readings []reading
+	var chains []string
 	for _, name := range names {
 		digits, isLog := strings.CutPrefix(name, s.prefix+"log.")
-		generation, err := strconv.ParseUint(digits, 10, 64)
-		if !isLog || err != nil {
-			continue
+		if generation, err := strconv.ParseUint(digits, 10, 64); isLog && err == nil {
+			s.generation = max(s.generation, generation)
+			readings = append(readings, s.readLog(name))
+		} else if strings.HasPrefix(name, s.prefix+"chain.") {
+			chains = append(chains, name)
 		}
-		s.generation = max(s.generation, generation)
-		l, st, reach := s.readLog(name)
-		if st.boot != "" {
-			if s.boot = st.boot; st.boot != boot {
-				st.doubt = doubtRebooted
+	}
+	var best *log
+	vouched := false // by a log from before any failed read
+	for _, r := range readings {
+		interim := r.doubt == doubtUnreadable
+		if interim {
+			r.doubt = ""
+		}
+		vouched = vouched || !interim && r.log != nil
+		if r.boot != "" {
+			if s.boot = r.boot; r.boot != boot {
+				r.doubt, interim = doubtRebooted, false
 			}
 		}
-		s.fence, s.doubt = max(s.fence, st.fence), graver(s.doubt, st.doubt)
-		s.queued = s.queued || st.queued
-		if reach.after(s.reach) {
-			s.reach = reach
+		if r.spoilt || s.unread != nil && !interim {
+			s.kept = append(s.kept, r.name)
 		}
-		if l != nil && (best == nil || l.last().after(best.last())) {
-			best = l
+		s.fence, s.doubt = max(s.fence, r.fence), graver(s.doubt, r.doubt)
+		s.queued = s.queued || r.queued
+		if r.reach.after(s.reach) {
+			s.reach = r.reach
 		}
-	}
-	if best == nil {
-		if best = emptyLog(checkpoint{}); s.doubt == "" {
-			s.doubt = doubtEmpty
+		if r.log != nil && (best == nil || r.log.last().after(best.last())) {
+			best = r.log
 		}
 	}
-	return best
+	if s.unread != nil {
+		s.doubt = doubtUnreadable // any other is in the files that are kept
+	} else if !vouched && s.doubt == "" {
+		s.doubt = doubtEmpty
+	}
+	if s.unread != nil || len(s.kept) > 0 {
+		s.kept = append(s.kept, chains...)
+	}
+	return cmp.Or(best, emptyLog(checkpoint{}))
 }
 
 // graver returns the doubt to keep of two. Only doubtZeroed has a bound, so it gives way to any other.
@@ -89,50 +122,62 @@ func graver(a, b string) string {
 	return b
 }
 
-// readLog returns as much of a log as can be trusted, or nil if it has no head or no checkpoint.
-// reach is that of its last label.
-func (s *store) readLog(name string) (l *log, st standing, reach position) {
+// readLog reads a log file, and checks its checkpoint.
+func (s *store) readLog(name string) reading {
 	data, err := readFile(s.disk, name)
 	if err != nil {
-		return nil, standing{doubt: doubtCorrupt}, reach
+		s.unread = &unread{name, err}
+		return reading{name: name, spoilt: true}
 	}
+	r := parseLog(data, s.chip)
+	if r.name = name; r.log == nil || r.log.base.chain == 0 {
+		return r
+	}
+	chain := s.chainName(r.log.base.chain)
+	f, err := s.disk.Open(chain)
+	if err == nil {
+		err = r.log.base.verify(f)
+		f.Close()
+	}
+	if errors.Is(err, errDamaged) {
+		r.log, r.doubt, r.spoilt = nil, doubtCorrupt, true
+	} else if err != nil {
+		r.log, r.spoilt, s.unread = nil, true, &unread{chain, err}
+	}
+	return r
+}
+
+func parseLog(data []byte, chip string) (got reading) {
 	for offset := 0; offset < len(data); {
 		var b label
 		var r logRecord
 		next, state := readLabelled(data, offset, &b, &r)
-		if state == recordTorn {
-			break
-		}
-		if state == recordZeroed {
-			st.fence, st.doubt, reach = b.fence, graver(st.doubt, doubtZeroed), b.reach
-			break
-		}
-		if state == recordCorrupt || !r.follows(l) {
-			st.doubt = doubtCorrupt
-			break
-		}
-		if r.kind == recordHead {
-			l = emptyLog(r.base)
+		switch {
+		case state == recordTorn:
+			return got
+		case state == recordZeroed && got.log != nil:
+			got.fence, got.doubt, got.reach, got.spoilt = b.fence, graver(got.doubt, doubtZeroed), b.reach, true
+			return got
+		case state != recordWhole || !r.follows(got.log):
+			got.doubt, got.spoilt = doubtCorrupt, true
+			return got
+		case r.kind == recordHead && r.chip != chip:
+			return reading{standing: standing{doubt: doubtForeign}, spoilt: true} // its epochs mean nothing here
+		case r.kind == recordHead:
+			got.log = emptyLog(r.base)
 		}
 		if r.kind != recordEntries {
-			st = r.standing
+			got.standing = r.standing
 		}
 		if len(r.entries) > 0 {
-			l.add(r.entries)
+			got.log.add(r.entries)
 		}
-		if st.doubt == doubtZeroed && !b.bounded {
-			st.doubt = doubtCorrupt
+		if got.doubt == doubtZeroed && !b.bounded {
+			got.doubt = doubtCorrupt
 		}
-		offset, reach = next, b.reach
+		offset, got.reach = next, b.reach
 	}
-	if l != nil && l.base.chain != 0 {
-		f := s.openChain(l.base.chain)
-		defer f.Close()
-		if l.base.verify(f) != nil {
-			l, st.doubt = nil, doubtCorrupt
-		}
-	}
-	return l, st, reach
+	return got
 }
 
 // follows reports whether r can be the next record of l, which is nil before its head.
@@ -168,9 +213,14 @@ func readRange(f File, from, to int64) ([]byte, error) {
 	return data, readFull(f, data, from)
 }
 
+// readFull tells a file that is too short, which is errDamaged, from a call that failed, which is a diskError and says nothing of the file.
 func readFull(f File, data []byte, at int64) error {
-	if n, err := f.ReadAt(data, at); n < len(data) {
-		return err
+	switch n, err := f.ReadAt(data, at); {
+	case n == len(data):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: it is cut short", errDamaged)
+	default:
+		return diskError{err}
 	}
-	return nil
 }

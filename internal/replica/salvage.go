@@ -29,11 +29,11 @@ type Remnant struct {
 
 var errNoLog = errors.New("no copy of its log can be read")
 
-// Salvage uses cfg's Layout, Factory and Host.Now. It replays so many kernels at once.
+// Salvage uses cfg's Layout, Chip, Factory and Host.Now. It replays so many kernels at once.
 func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
 	stores := make([][]*store, cfg.Layout.Kernels)
 	for _, c := range copies {
-		_ = readCopy(cfg.Layout, c, stores) // what cannot be read counts as missing
+		_ = readCopy(&cfg, c, stores) // what cannot be read counts as missing
 	}
 	leaders, remnants := make([]*leader, len(stores)), make([]Remnant, len(stores))
 	_ = parallel.Each(len(stores), atOnce, func(kernel int) error {
@@ -48,9 +48,9 @@ func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
 }
 
 // readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.
-func readCopy(layout Layout, c Copy, stores [][]*store) (err error) {
+func readCopy(cfg *Config, c Copy, stores [][]*store) (err error) {
 	defer catchDisk(&err)
-	if layout.IsKeeper(c.Instance) {
+	if cfg.Layout.IsKeeper(c.Instance) {
 		c.Disk = openJournal(c.Disk, false, math.MaxInt64)
 	}
 	names, err := c.Disk.List()
@@ -65,7 +65,7 @@ func readCopy(layout Layout, c Copy, stores [][]*store) (err error) {
 		if _, err := fmt.Sscanf(prefix, "k%d", &kernel); err != nil || kernel >= uint(len(stores)) {
 			continue
 		}
-		s := &store{disk: c.Disk, prefix: prefix}
+		s := &store{disk: c.Disk, prefix: prefix, chip: cfg.Chip}
 		s.log = s.readBest("")
 		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && (s.doubt == "" || s.doubt == doubtRebooted) {
 			stores[kernel] = append(stores[kernel], s)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -94,10 +95,13 @@ func (l *leader) onPull(seat int, k *chunk) {
 	n := l.n
 	head := appendFrame(n.buf, frameChunk, n.address(l.g.kernel), k)
 	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
-	if n.buf = reuse(frame); readFull(f, frame[len(head):], k.at) != nil {
+	n.buf = reuse(frame)
+	err := readFull(f, frame[len(head):], k.at)
+	if errors.Is(err, errDamaged) {
 		l.replaceDamaged(l.tracker.backup(seat))
 		return
 	}
+	must(err)
 	l.tracker.backup(seat).pulledAt = n.now
 	n.dispatch(l.g.seats[seat], Bulk, frame)
 }
@@ -293,11 +297,15 @@ func (g *group) confirm(o *offer) {
 	}
 }
 
-// discard gives up a log whose checkpoint cannot be read. The seat then joins like one that was wiped.
+// discard gives up a log whose checkpoint is damaged. The seat then joins like one that was wiped. A read that merely failed stops the Node instead.
 func (g *group) discard(why error) {
+	if isDiskError(why) {
+		must(why)
+	}
 	g.logf("%v; the log here will be replaced", why)
 	g.leave()
-	g.store.doubt = doubtCorrupt
-	g.store.replace(emptyLog(checkpoint{}))
+	s := g.store
+	s.doubt, s.unread, s.kept = doubtCorrupt, nil, append(s.kept, s.log.name, s.chainName(s.log.base.chain))
+	s.replace(emptyLog(checkpoint{}))
 	g.n.again = true
 }

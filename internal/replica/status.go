@@ -60,6 +60,9 @@ func (n *Node) Status() Status {
 		} else if (!g.settled() || g.overfull()) && s.State == Up {
 			s.State = CatchingUp
 		}
+		if u := g.store.unread; u != nil && s.Reason == "" {
+			s.Reason = u.err.Error()
+		}
 		if g.lead != nil {
 			s.Kernels = append(s.Kernels, g.lead.status())
 		}

@@ -16,12 +16,17 @@ import (
 type store struct {
 	disk   Disk
 	prefix string
+	chip   string // Config.Chip
 	standing
 	// reach bounds what the seat has acknowledged, while its doubt is doubtZeroed. Labels keep it.
 	reach position
 	log   *log
 	// old is the log that this seat had before it joined its group. It is kept until log is ahead.
 	old *log
+	// kept names the files that could not be read whole. They may yet be the best that is left, so they stay for as long as the doubt.
+	kept []string
+	// unread is set while the doubt is doubtUnreadable.
+	unread *unread
 	// unwritten counts the entries at the end of log that a leader has put off writing.
 	unwritten int
 	// On a keeper, the entries after settled are not on the disk until the journal has made more than so many commits.
@@ -53,6 +58,7 @@ type standing struct {
 type logRecord struct {
 	kind     recordKind
 	standing standing    // recordHead, recordStanding
+	chip     string      // recordHead
 	base     checkpoint  // recordHead
 	entries  []*pb.Entry // recordHead, recordEntries
 }
@@ -74,6 +80,7 @@ func (r *logRecord) code(c *coder) {
 		c.bool(&r.standing.queued)
 	}
 	if r.kind == recordHead {
+		c.string(&r.chip)
 		r.base.code(c)
 	}
 	if r.kind != recordStanding {
@@ -94,13 +101,20 @@ func (s *store) openChain(chain uint64) File {
 func (s *store) syncs() bool { return s.boot == "" }
 
 func (s *store) write(l *log, r *logRecord) {
-	s.buf = s.appendLabelled(s.buf[:0], l, r)
-	_, err := l.file.WriteAt(s.buf, l.size)
-	must(err)
-	l.size += int64(len(s.buf))
-	s.buf = reuse(s.buf)
+	at := int64(writeStart(int(l.size)))
+	data := s.labelled(l, r, int(at))
+	_, journalled := l.file.(*journalFile) // the journal has blanks of its own
+	if s.syncs() && !journalled {
+		l.blanks.written = max(l.blanks.written, l.size)
+		must(l.blanks.overwrite(l.file, data, at))
+	} else {
+		_, err := l.file.WriteAt(slices.Insert(data, 0, make([]byte, at-l.size)...), l.size)
+		must(err)
+	}
+	l.size = at + int64(len(data))
 	if s.syncs() {
 		must(l.file.Sync())
+		l.blanks.synced = l.blanks.written
 	}
 }
 
@@ -159,11 +173,11 @@ func (s *store) writeStanding() {
 // create gives l a file. Its checkpoint must be on disk already.
 func (s *store) create(l *log) *log {
 	s.generation++
-	l.name, l.size = fmt.Sprintf("%slog.%d", s.prefix, s.generation), 0
+	l.name, l.size, l.blanks = fmt.Sprintf("%slog.%d", s.prefix, s.generation), 0, blanks{}
 	var err error
 	l.file, err = s.disk.Open(l.name)
 	must(err)
-	s.write(l, &logRecord{kind: recordHead, standing: s.standing, base: l.base, entries: l.since(l.base.index)})
+	s.write(l, &logRecord{kind: recordHead, standing: s.standing, chip: s.chip, base: l.base, entries: l.since(l.base.index)})
 	if s.syncs() {
 		must(s.disk.Sync())
 	}
@@ -206,9 +220,12 @@ func (s *store) merge() {
 	s.sweep()
 }
 
+// trust notes that the log is known to have all that the seat has acknowledged. The standing is yet to be written.
+func (s *store) trust() { s.doubt, s.queued, s.kept, s.unread = "", false, nil, nil }
+
 // sweep removes the files that nothing needs.
 func (s *store) sweep() {
-	needed := []string{s.log.name, s.chainName(s.log.base.chain), s.chainName(s.growing)}
+	needed := append([]string{s.log.name, s.chainName(s.log.base.chain), s.chainName(s.growing)}, s.kept...)
 	if s.old != nil {
 		needed = append(needed, s.old.name, s.chainName(s.old.base.chain))
 	}
@@ -231,13 +248,17 @@ func (s *store) sweep() {
 
 // syncAll makes the log and its checkpoint durable, whatever the mode.
 func (s *store) syncAll() {
-	if chain := s.log.base.chain; chain != 0 {
-		f := s.openChain(chain)
+	s.syncCheckpoint(s.log)
+	must(s.log.file.Sync())
+	must(s.disk.Sync())
+}
+
+func (s *store) syncCheckpoint(l *log) {
+	if l.base.chain != 0 {
+		f := s.openChain(l.base.chain)
 		defer f.Close()
 		must(f.Sync())
 	}
-	must(s.log.file.Sync())
-	must(s.disk.Sync())
 }
 
 // close marks the log as one that a reboot does not age.

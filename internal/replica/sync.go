@@ -13,10 +13,7 @@ func (n *Node) syncChain(s *store, chain uint64) *chainSync {
 	if c.done {
 		return c
 	}
-	file, disk := s.openChain(chain), s.disk
-	if n.journal != nil {
-		disk = n.journal.Disk // which two goroutines may use
-	}
+	file, disk := s.openChain(chain), n.realDisk()
 	n.cfg.Host.Background(func() error { return errors.Join(file.Sync(), file.Close(), disk.Sync()) }, func(err error) {
 		if n.groups == nil {
 			return

@@ -19,7 +19,7 @@ func samples() []coded {
 		&report{id: 9, members: m, doubt: doubtEmpty}, &welcome{1, 2, 3, m}, &offer{1, 2, 3, k, m},
 		&order{1, passLead, 2, "", 3, []uint64{4}}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
-		&logRecord{recordHead, standing{2, doubtCorrupt, "boot", true}, k, entries},
+		&logRecord{recordHead, standing{2, doubtCorrupt, "boot", true}, "chip", k, entries},
 		&label{1, 2, true, position{3, 4}},
 		&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1}, &handshake{1, 2, 3, 4}, &posted{position{1, 2}, 3, entries},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},

@@ -22,6 +22,9 @@ func (c *Chip) Chaos(d time.Duration) {
 	if c.opts.Links {
 		m.strikeLinks()
 	}
+	if c.opts.Frail {
+		m.strikeFrail()
+	}
 	if c.opts.Hosts > 0 {
 		m.gap *= 8 // or the chip would never be whole enough for a change
 		m.strikeHosts()
@@ -36,7 +39,7 @@ func (c *Chip) Chaos(d time.Duration) {
 			m.mendHosts()
 		}
 		for id, in := range c.instances {
-			in.disk.fuse = 0
+			in.disk.fuse, in.disk.failing = 0, 0
 			m.mend(id)
 		}
 	})
@@ -153,6 +156,36 @@ func (m *monkey) strikeLinks() {
 	}
 }
 
+// strikeFrail does to some instances at once what is no bad disk, however many it meets.
+func (m *monkey) strikeFrail() {
+	if m.now >= m.until {
+		return
+	}
+	m.After(m.between(0, 3*time.Second), m.strikeFrail)
+	ids := m.rand.Perm(len(m.instances))
+	if m.rand.IntN(2) == 0 {
+		ids = ids[:1+m.rand.IntN(len(ids))]
+	}
+	if m.opts.Unsynced || m.rand.IntN(2) == 0 {
+		calls := Calls(1 + m.rand.IntN(int(Reads|Syncs|Opens)))
+		m.logf("fault: calls %03b fail on %v", calls, ids)
+		for _, id := range ids {
+			d := m.instances[id].disk
+			d.failing = calls
+			m.later(fmt.Sprint("failing calls ", id), func() { d.failing = 0 })
+		}
+		return
+	}
+	for _, id := range ids {
+		m.KillWhileWriting(id)
+	}
+	m.later("the power", func() {
+		for _, id := range ids {
+			m.inflict(fault{"power off, tearing", m.LosePowerTearing}, id)
+		}
+	})
+}
+
 func (m *monkey) strikeDisk(id int) {
 	image, imaged := m.images[id]
 	if !imaged {
@@ -176,6 +209,9 @@ func (m *monkey) strikeDisk(id int) {
 	faults := []fault{
 		{"wipe", m.Wipe}, {"power off", m.LosePower},
 		{"corrupt", func(id int) { m.Kill(id); m.Corrupt(id) }},
+	}
+	if m.opts.Frail {
+		faults = append(faults, fault{"bad sectors", func(id int) { m.Kill(id); m.SpoilSectors(id) }})
 	}
 	if imaged && m.opts.Hosts == 0 { // an old disk passes for a good one, and a host may be lost beside it
 		age := fault{"age", func(id int) { m.Restore(id, image) }}

@@ -48,6 +48,8 @@ type Options struct {
 	Skews bool
 	// Links makes Chaos break single links too.
 	Links bool
+	// Frail makes Chaos fail reads and syncs too, and cut the power of many instances at once, tearing any file.
+	Frail bool
 	// EventCost, if set, puts all instances on one core, which takes this long over each frame, timer
 	// or piece of work.
 	EventCost time.Duration

@@ -51,8 +51,7 @@ func TestRottenCheckpointThatAQuorumNeeds(t *testing.T) {
 	}
 }
 
-// A last record that ends in zeros may be a write that the power cut short. Here it is one that was synced and
-// confirmed, on the only two disks that have it. They look the same, so neither may pass as torn.
+// A last record that was synced and confirmed ends in zeros, on the only two disks that have it. Neither may pass as torn.
 func TestZeroedTailsOnTwoDisksAreRefused(t *testing.T) {
 	t.Parallel()
 	s := begin(t, sim.Options{Kernels: 3, MayHalt: true})
@@ -60,16 +59,24 @@ func TestZeroedTailsOnTwoDisksAreRefused(t *testing.T) {
 	s.call(s.attach(0, 0), toy.Job{Cargo: []byte("confirmed")})
 	s.each(s.Kill)
 	for id := range 2 {
-		s.Damage(id, "k0.log.", func(data []byte) []byte { clear(data[len(data)-12:]); return data })
+		s.zeroTail(id)
 	}
 	s.Heal()
 	s.each(s.Restart)
 	s.must(s.RunUntil(func() bool { return strings.Contains(s.Status(0).Reason, "2 of its 3 disks are bad") }))
 }
 
-// zeroTail zeros the end of kernel 0's log on a disk, as a loss of power may.
+// zeroTail zeros the end of the last record of kernel 0's log on a disk. The blanks after it stay.
 func (s *script) zeroTail(id int) {
-	s.Damage(id, "k0.log.", func(data []byte) []byte { clear(data[len(data)-12:]); return data })
+	const blank = "not yet written\n"
+	s.Damage(id, "k0.log.", func(data []byte) []byte {
+		end := len(data)
+		for data[end-1] == blank[(end-1)%len(blank)] {
+			end--
+		}
+		clear(data[end-12 : end])
+		return data
+	})
 }
 
 // The leader's last entry reached nobody, so it was never confirmed. The backups' last is whole on the leader's

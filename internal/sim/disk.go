@@ -18,6 +18,8 @@ type disk struct {
 	files   map[string]*file
 	durable map[string]*file // the names as of the last Sync
 	full    bool
+	// failing says which calls fail with EIO, and leave the files as they are.
+	failing Calls
 	// fuse, if positive, counts down the operations until the process dies, in the middle of the last.
 	// It is negative from then on.
 	fuse int
@@ -29,7 +31,19 @@ type file struct {
 	synced int
 	// replaced has, by its offset, what each sector held at the last sync, if a write has changed that since.
 	replaced map[int][]byte
+	// unreadable is a bad sector, which only writing the file from its start mends.
+	unreadable bool
 }
+
+// Calls is a set of the kinds of call on a disk.
+type Calls int
+
+// The kinds of call.
+const (
+	Reads Calls = 1 << iota
+	Syncs
+	Opens
+)
 
 const sectorSize = 512
 
@@ -55,6 +69,9 @@ func (d *disk) Path(name string) string { return name }
 func (d *disk) List() ([]string, error) { return slices.Sorted(maps.Keys(d.files)), nil }
 
 func (d *disk) Open(name string) (replica.File, error) {
+	if d.failing&Opens != 0 {
+		return nil, syscall.EIO
+	}
 	if d.files[name] == nil {
 		if err := d.spend(); err != nil {
 			return nil, err
@@ -76,6 +93,9 @@ func (d *disk) Remove(name string) error {
 }
 
 func (d *disk) Sync() error {
+	if d.failing&Syncs != 0 {
+		return syscall.EIO
+	}
 	err := d.spend()
 	if err == nil {
 		d.durable = maps.Clone(d.files)
@@ -109,6 +129,20 @@ func (d *disk) losePower(r *rand.Rand) {
 	d.durable = maps.Clone(d.files)
 }
 
+// tear is what a loss of power does first on a file system that may lengthen a file before it has written what is in it:
+// each sector that was never synced reaches the disk, or reads as zeros.
+func (d *disk) tear(r *rand.Rand) {
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		f := d.files[name]
+		for at := f.synced; at < len(f.data); at = (at + sectorSize) &^ (sectorSize - 1) {
+			if r.IntN(2) == 0 {
+				clear(f.data[at:min(len(f.data), (at+sectorSize)&^(sectorSize-1))])
+			}
+		}
+		f.synced = len(f.data)
+	}
+}
+
 func (d *disk) clone() *disk {
 	c := newDisk()
 	for name, f := range d.files {
@@ -139,6 +173,7 @@ func (f *file) WriteAt(data []byte, at int64) (int, error) {
 	if err != nil {
 		data = data[:len(data)*2/3]
 	}
+	f.unreadable = f.unreadable && at > 0
 	f.remember(data, int(at))
 	if missing := int(at) + len(data) - len(f.data); missing > 0 {
 		f.data = append(f.data, make([]byte, missing)...)
@@ -163,6 +198,9 @@ func (f *file) remember(data []byte, at int) {
 }
 
 func (f *file) ReadAt(data []byte, at int64) (int, error) {
+	if f.disk.failing&Reads != 0 || f.unreadable {
+		return 0, syscall.EIO
+	}
 	n := copy(data, f.data[min(int(at), len(f.data)):])
 	if n < len(data) {
 		return n, io.EOF
@@ -171,6 +209,9 @@ func (f *file) ReadAt(data []byte, at int64) (int, error) {
 }
 
 func (f *file) Sync() error {
+	if f.disk.failing&Syncs != 0 {
+		return syscall.EIO
+	}
 	err := f.disk.spend()
 	if err == nil {
 		f.synced, f.replaced = len(f.data), nil

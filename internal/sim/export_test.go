@@ -35,6 +35,18 @@ func (c *Chip) Damage(id int, prefix string, change func(data []byte) []byte) {
 	}
 }
 
+// Files copies an instance's files.
+func (c *Chip) Files(id int) map[string]string {
+	files := map[string]string{}
+	for name, f := range c.instances[id].disk.files {
+		files[name] = string(f.data)
+	}
+	return files
+}
+
+// KillAtOperation makes an instance die in the middle of the n-th operation on its disk from now.
+func (c *Chip) KillAtOperation(id, n int) { c.instances[id].disk.fuse = n }
+
 // Unread reports whether anything has been posted to an instance that it has not read.
 func (c *Chip) Unread(id int) bool {
 	return slices.ContainsFunc(c.instances[id].process.queues, func(q *queue) bool { return len(q.data) > 0 && !q.shut })

@@ -41,6 +41,12 @@ func (c *Chip) LosePower(id int) {
 	c.instances[id].disk.losePower(c.rand)
 }
 
+// LosePowerTearing is LosePower on a file system that may leave zeros in any sector that was never synced.
+func (c *Chip) LosePowerTearing(id int) {
+	c.instances[id].disk.tear(c.rand)
+	c.LosePower(id)
+}
+
 // Stop ends an instance cleanly.
 func (c *Chip) Stop(id int) {
 	if p := c.instances[id].process; p != nil {
@@ -96,6 +102,16 @@ func (c *Chip) Corrupt(id int) { c.instances[id].disk.corrupt(c.rand) }
 
 // SetFull says whether writes to an instance's disk fail.
 func (c *Chip) SetFull(id int, full bool) { c.instances[id].disk.full = full }
+
+// SetFailing says which calls on an instance's disk fail. It starts again by itself, as a real one does.
+func (c *Chip) SetFailing(id int, calls Calls) { c.instances[id].disk.failing = calls }
+
+// SpoilSectors makes the files that an instance has now unreadable for good.
+func (c *Chip) SpoilSectors(id int) {
+	for _, f := range c.instances[id].disk.files {
+		f.unreadable = true
+	}
+}
 
 // DiskUse is the bytes on an instance's disk.
 func (c *Chip) DiskUse(id int) (size int) {

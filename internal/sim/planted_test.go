@@ -82,6 +82,9 @@ var plantedBugs = []struct {
 	{"writing a record over blanks that are not synced", "TestAJournalOutlivesATornWriteThatLengthensIt", "cannot be recovered", []edit{
 		{"blank.go", "if b.synced < end {", "if false {"},
 	}},
+	{"appending to a log that syncs", "TestATornLogIsNoBadDisk", "has a good disk only for", []edit{
+		{"store.go", "if s.syncs() && !journalled {", "if false && !journalled {"},
+	}},
 	{"a keeper escorting the messages of a window that it lacks", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
 		{"escort.go", "|| !g.store.log.holds(e.window) ||", "||"},
 		{"escort.go", "b.eager && b.steady && len(b.held.entries) == 0 &&", "!b.eager &&"},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"rookery/internal/machine"
@@ -45,13 +46,14 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	p := &process{chip: c, instance: in, stepAt: machine.Never}
 	in.process, in.disk.fuse = p, 0
 	cfg := replica.Config{
-		Layout: c.hosts[in.host].layout, ID: in.id, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
+		Layout: c.hosts[in.host].layout, ID: in.id, Chip: fmt.Sprint("seed ", c.opts.Seed), First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
 		RunAhead: c.opts.Ahead, FarApart: c.opts.Ahead && !c.opts.Near,
 		Crowd: func() int { return c.opts.Crowd },
 		Date:  func() (int64, int64, bool) { return int64(in.skew), int64(in.skew), true },
 	}
+	cfg.Failed = p.diskFailed
 	if c.opts.Unsynced {
 		cfg.Boot = fmt.Sprint("boot ", in.boots)
 	}
@@ -61,6 +63,16 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	p.node = replica.NewNode(cfg)
 	p.node.SetAiling(c.ailing)
 	p.stepSoon()
+}
+
+// diskFailed has another process take this one's place soon, unless a test is to make room first.
+func (p *process) diskFailed(err error) {
+	if errors.Is(err, syscall.EIO) {
+		p.do(p.chip.now+int64(time.Second), func() {
+			p.chip.kill(p.instance)
+			p.chip.restart(p.instance)
+		})
+	}
 }
 
 // do runs f in the process at time t, or when it is resumed, or never if it dies.

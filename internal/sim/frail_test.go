@@ -1,0 +1,196 @@
+package sim_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/machine/toy"
+	"rookery/internal/replica"
+	"rookery/internal/seeds"
+	"rookery/internal/sim"
+)
+
+// TestFrailDisks is TestChaos with disks whose calls fail, and with losses of power that tear the files of many at once.
+func TestFrailDisks(t *testing.T) {
+	t.Parallel()
+	usual := 40
+	if testing.Short() {
+		usual = 6
+	}
+	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
+		kernels := []int{3, 8, 5, 3, 9}[seed%5]
+		return chaosOn(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Frail: true,
+			Unsynced: seed%4 == 0, Ahead: seed%8 > 4, Near: true, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+		})
+	})
+}
+
+// The power of the whole chip fails while a call that nobody has been answered is being written. No disk is bad.
+func TestATornLogIsNoBadDisk(t *testing.T) {
+	t.Parallel()
+	for _, kernels := range []int{1, 3, 5, 8} {
+		for seed := range seeds.Each(24) {
+			s := begin(t, sim.Options{Kernels: kernels, Seed: seed})
+			client, job := s.attach(0, 0), toy.Job{Cargo: bytes.Repeat([]byte("cargo"), 600+int(seed))}
+			for range 5 {
+				s.call(client, job)
+			}
+			s.must(s.RunFor(time.Second))
+			s.each(func(id int) { s.KillAtOperation(id, 1+int(seed%4)) })
+			client.Send(job.Encode())
+			s.must(s.RunFor(3 * time.Millisecond))
+			s.each(s.LosePowerTearing)
+			s.each(s.Restart)
+			s.each(func(id int) {
+				if sound := s.Status(id).Seating.Sound; len(sound) == 0 || sound[0] != 0 && id == 0 {
+					t.Fatalf("%d kernels, seed %d: instance %d has a good disk only for %v", kernels, seed, id, sound)
+				}
+			})
+			if count := s.answer(client); count != 6 {
+				t.Errorf("%d kernels, seed %d: the kernel counts %d jobs of 6", kernels, seed, count)
+			}
+		}
+	}
+}
+
+// withCheckpoints returns a chip whose kernel 0 has done 20 jobs, and has a checkpoint on every seat.
+func withCheckpoints(t *testing.T, opts sim.Options) (*script, *sim.Client) {
+	opts.MaxLog = 20_000
+	s := begin(t, opts)
+	client := s.attach(0, sim.AnyInstance)
+	for range 20 {
+		s.call(client, toy.Job{Pages: 5, Cargo: make([]byte, 5000)})
+		s.must(s.RunFor(50 * time.Millisecond))
+	}
+	s.must(s.RunFor(time.Second))
+	return s, client
+}
+
+func onSmallAndLarge(t *testing.T, test func(t *testing.T, kernels int)) {
+	t.Parallel()
+	for _, kernels := range []int{3, 8} {
+		t.Run(fmt.Sprint(kernels, " kernels"), func(t *testing.T) { test(t, kernels) })
+	}
+}
+
+func TestReadsThatFailAtAStartLoseNothing(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		for _, outage := range []time.Duration{3 * time.Second, time.Minute} {
+			s, _ := withCheckpoints(t, sim.Options{Kernels: kernels, MayHalt: outage == time.Minute})
+			for range 2 {
+				s.each(s.Kill)
+				s.each(func(id int) { s.SetFailing(id, sim.Reads) })
+				s.each(s.Restart)
+				s.must(s.RunFor(outage))
+			}
+			if reason := s.Status(0).Reason; outage == time.Minute && !strings.Contains(reason, "instance 0's is unreadable") {
+				t.Errorf("after a minute it says %q", reason)
+			}
+			s.each(func(id int) { s.SetFailing(id, 0) })
+			s.must(s.RunUntil(s.Whole))
+			s.expectCount(s.attach(0, 0), 21)
+		}
+	})
+}
+
+// Each seat that takes over meets the same error in its own checkpoint.
+func TestReadsThatFailInMidRunLoseNothing(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		s, client := withCheckpoints(t, sim.Options{Kernels: kernels})
+		s.each(func(id int) { s.SetFailing(id, sim.Reads) })
+		s.Kill(0)
+		s.must(s.RunFor(100 * time.Millisecond))
+		s.Restart(0)
+		s.must(s.RunFor(3 * time.Second))
+		s.each(func(id int) { s.SetFailing(id, 0) })
+		s.expectCount(client, 21)
+		s.must(s.RunUntil(s.Whole))
+	})
+}
+
+func TestABadSectorKeepsNobodyOut(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		s, client := withCheckpoints(t, sim.Options{Kernels: kernels})
+		for i, id := range s.Layout().Seats(0) {
+			s.each(s.Kill)
+			s.SpoilSectors(id)
+			s.each(s.Restart)
+			s.must(s.RunUntil(s.Whole))
+			s.expectCount(client, uint64(21+i))
+		}
+	})
+}
+
+func TestDamagedFilesStayUntilTheyAreReplaced(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		s, client := withCheckpoints(t, sim.Options{Kernels: kernels})
+		id := s.Layout().Seats(0)[1]
+		s.each(s.Kill)
+		for _, prefix := range []string{"k0.", "journal."} {
+			s.Damage(id, prefix, func(data []byte) []byte { data[len(data)/2] ^= 1; return data })
+		}
+		before := s.Files(id)
+		for range 2 {
+			s.Kill(id)
+			s.Restart(id)
+			s.must(s.RunFor(time.Second))
+		}
+		for name, data := range before {
+			if (strings.HasPrefix(name, "k0.") || strings.HasPrefix(name, "journal.")) && s.Files(id)[name] != data {
+				t.Errorf("%s is gone, and nothing has taken its place", name)
+			}
+		}
+		s.each(s.Restart)
+		s.expectCount(client, 21)
+		s.must(s.RunUntil(s.Whole))
+		s.Kill(id)
+		s.Restart(id)
+		if sound := s.Status(id).Seating.Sound; len(sound) != kernels {
+			t.Errorf("once it has caught up, its disk is good only for %v", sound)
+		}
+	})
+}
+
+// The other chip has been through more recoveries, so its log would win.
+func TestADiskOfAnotherChipIsNotBelieved(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		other, _ := withCheckpoints(t, sim.Options{Kernels: kernels, Seed: 1})
+		other.each(other.Stop)
+		other.each(other.Restart)
+		other.must(other.RunUntil(other.Whole))
+		s := begin(t, sim.Options{Kernels: kernels})
+		client := s.attach(0, sim.AnyInstance)
+		for i, id := range s.Layout().Seats(0) {
+			s.expectCount(client, uint64(1+i))
+			s.Restore(id, other.Image(id))
+			s.Restart(id)
+			s.must(s.RunFor(4 * time.Second))
+			s.must(s.RunUntil(s.Whole))
+		}
+		s.expectCount(client, 4)
+	})
+}
+
+// Where nothing is synced a loss of power may end the chip. But then it must refuse to start, and not go on from its last clean stop.
+func TestTheMarkOfACleanStopStaysGone(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(150) {
+		s := begin(t, sim.Options{Kernels: 8, Seed: seed, Unsynced: true, MayHalt: true})
+		s.Unwatch()
+		for _, end := range []func(int){s.Stop, s.Kill, s.LosePower} {
+			client := s.attach(0, 0)
+			s.call(client, toy.Job{})
+			s.must(client.Close())
+			s.each(end)
+			s.each(s.Restart)
+		}
+		s.must(s.RunFor(2 * time.Second))
+		if status := s.Status(0); status.State != replica.Refused {
+			t.Fatalf("seed %d: the chip says %+v", seed, status)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+# c4: with durability `instance`, one bad disk lost confirmed writes
+
+**How it showed.** Kernel 0's three seats were killed at once, and its own disk came back old or empty. The last 200 ms of confirmed writes were gone in silence, or the chip was refused for good.
+
+**Cause.** A posted entry is on one disk and in two sockets, and the sockets die with the keepers.
+
+**Fix.** Entries are posted only on a chip that ends with its command (`run`, `demo`, `check`). Nobody has an old copy of its disks, and its results are confirmed only once they are copied back:
+if it loses three processes and a disk at once, the command fails and says so. On a chip of `up`, `instance` means `crash`. The test that kills at every step still has its chips post, by way of its breakpoints.
+
+**Test.** `TestALastingChipOutlivesThreeKillsAndABadDisk` in test.
+
+**Cost.** `up --durability instance`, and so what `bench` measures on such a chip, now has the speed of `crash`: see the row "by durability" in docs/performance.md.
