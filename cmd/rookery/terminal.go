@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -30,10 +31,8 @@ func lendTerminal(job *client.Job) (restore func()) {
 	if modes, err := unix.IoctlGetTermios(int(os.Stdin.Fd()), unix.TCGETS); err != nil || modes.Lflag&unix.ICANON == 0 {
 		return func() {}
 	}
-	saved, err := term.MakeRaw(int(os.Stdin.Fd()))
-	if err != nil {
-		return func() {}
-	}
+	var saved *term.State
+	take := sync.OnceFunc(func() { saved, _ = term.MakeRaw(int(os.Stdin.Fd())) })
 	changed, resized := make(chan os.Signal, 1), make(chan message.Size)
 	signal.Notify(changed, syscall.SIGWINCH)
 	go func() {
@@ -41,8 +40,12 @@ func lendTerminal(job *client.Job) (restore func()) {
 			resized <- terminalSize()
 		}
 	}()
-	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr)}
-	return func() { _ = term.Restore(int(os.Stdin.Fd()), saved) } // it fails if the terminal has gone
+	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr), Take: take}
+	return func() {
+		if saved != nil {
+			_ = term.Restore(int(os.Stdin.Fd()), saved) // it fails if the terminal has gone
+		}
+	}
 }
 
 func terminalSize() message.Size {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"rookery/internal/abi"
@@ -18,12 +19,14 @@ type debugger struct {
 	halted  chan debug.Halted
 	exited  chan message.Exited
 	over    chan struct{} // closed when gdb has been told all
+	awaited atomic.Bool   // gdb has yet to connect
 }
 
 // startDebugger serves the first gdb that connects.
 func (s *session) startDebugger(ctx context.Context) *debugger {
 	listener := s.job.Debugger
-	d := &debugger{make(chan debug.Answer, 1), make(chan debug.Halted, 1), make(chan message.Exited, 1), make(chan struct{})}
+	d := &debugger{answers: make(chan debug.Answer, 1), halted: make(chan debug.Halted, 1), exited: make(chan message.Exited, 1), over: make(chan struct{})}
+	d.awaited.Store(true)
 	ask := func(r debug.Request) debug.Answer {
 		s.link.send(ctx, r)
 		select {
@@ -42,6 +45,7 @@ func (s *session) startDebugger(ctx context.Context) *debugger {
 			return
 		}
 		defer conn.Close()
+		d.awaited.Store(false)
 		gdb.Serve(conn, gdb.Target{
 			Ask: ask, Halted: d.halted, Exited: d.exited, ReadFile: s.readProgram,
 			Kill: func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },

@@ -94,6 +94,8 @@ type Terminal struct {
 	Resized <-chan message.Size
 	// StderrApart keeps stderr a pipe.
 	StderrApart bool
+	// Take, if set, makes the terminal raw. It is called once the job has started, and perhaps again.
+	Take func()
 }
 
 // Result tells how a job went.
@@ -127,7 +129,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if job.Prepared != nil {
 		job.Prepared(&s.job, true)
 	}
-	s.start.OneOutput = s.job.OneOutput
+	s.start.OneOutput, s.start.Input = s.job.OneOutput, describeInput(s.job.Stdin)
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
 		if t.Kind != "" && !slices.ContainsFunc(job.Env, hasKey("TERM")) {

@@ -97,9 +97,12 @@ func (s *session) collect(ctx context.Context) {
 	}
 }
 
+// outlivesClient reports whether another client could take the job up.
+func (s *session) outlivesClient() bool { return s.start.Lasting && !s.chip.IsTemporary() }
+
 // kept tells the user how to get at a job that this client is leaving, if there is a way.
 func (s *session) kept() string {
-	if !s.start.Lasting || s.chip.IsTemporary() {
+	if !s.outlivesClient() {
 		return ""
 	}
 	return fmt.Sprintf("the chip keeps job %d: get it back with `rookery attach %s %[1]d`, or end it with `rookery kill`", s.id, s.chip.Flags())

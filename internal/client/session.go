@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,6 +24,9 @@ const (
 	patience          = 3 * time.Second
 	patienceWithFiles = 20 * time.Second
 )
+
+// insistence is how soon a second Ctrl-C must follow the first, to count as a sign that the first did nothing.
+const insistence = 10 * time.Second
 
 // session is the client's end of one job.
 type session struct {
@@ -66,6 +70,10 @@ type session struct {
 	// ending is the last signal that should end the job, until the kernel has delivered them all.
 	ending      syscall.Signal
 	undelivered int
+	// askedToEnd is when the last such signal came, and insisted says that it came soon after another.
+	askedToEnd time.Time
+	insisted   bool
+	killedFor  syscall.Signal // in whose place SIGKILL was sent
 }
 
 // errOver ends a session whose result is complete.
@@ -152,8 +160,9 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.dropStaging()
-	s.startStreams(ctx)
+	s.startStreams(ctx, greeting)
 	if greeting != nil {
+		s.takeTerminal()
 		s.skip(*greeting)
 		s.goOn(ctx, *greeting)
 	}
@@ -171,6 +180,13 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	return s.close(ctx, err)
 }
 
+// takeTerminal is for a job that has started. Until then nobody reads keys, so Ctrl-C must stay a signal.
+func (s *session) takeTerminal() {
+	if t := s.job.Terminal; t != nil && t.Take != nil {
+		t.Take()
+	}
+}
+
 // await deals with the next thing that happens.
 func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 	var resized <-chan message.Size
@@ -181,7 +197,9 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 	select {
 	case e := <-s.arrivals:
 		if e.err == nil {
-			defer func() { s.heardAt = time.Now() }() // the time that handling takes is no silence of the chip's
+			if !s.isEcho(e.message) {
+				defer func() { s.heardAt = time.Now() }() // the time that handling takes is no silence of the chip's
+			}
 			return s.handle(ctx, e.message)
 		} else if !errors.Is(e.err, instance.ErrExpired) || !s.start.Lasting {
 			return fmt.Errorf("the job was lost: %w", errors.Join(context.Cause(ctx), e.err))
@@ -217,6 +235,12 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 	return nil
 }
 
+// isEcho reports whether a message only shows a Ctrl-C. The terminal does that even if the job cannot run.
+func (s *session) isEcho(m any) bool {
+	d, ok := m.(message.Data)
+	return ok && s.job.Terminal != nil && d.Stream == message.Stdout && len(bytes.Trim(d.Bytes, "^C")) == 0
+}
+
 // close writes the last of the output, and has the chip forget a job of which this client has had everything.
 func (s *session) close(ctx context.Context, err error) error {
 	if err != errOver {
@@ -237,6 +261,9 @@ func (s *session) close(ctx context.Context, err error) error {
 		return errors.New("the job ran to its end, but this client was out of touch for minutes, so some of its calls were not recorded")
 	}
 	if s.job.Terminal == nil { // a terminal's error is its hang-up
+		if seam := s.input.seam(); seam != "" {
+			s.note("%s", seam)
+		}
 		return cmp.Or(s.input.failure(), errOver)
 	}
 	return errOver
@@ -278,6 +305,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 		if s.greeted, s.result.ID = true, s.id; s.job.Detach {
 			return errOver
 		}
+		s.takeTerminal()
 		if s.skip(m); s.resuming {
 			s.goOn(ctx, m)
 		}
@@ -293,6 +321,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 		if m.Stream != message.Files {
 			s.received[m.Stream] += int64(len(m.Bytes))
 			s.outputs[m.Stream].add(m)
+			if s.job.Terminal != nil && s.ending == syscall.SIGINT && s.insisted && !s.isEcho(m) {
+				s.ending = 0 // a shell or an editor has answered the key
+			}
 			return nil
 		}
 		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.write(m) })
@@ -321,6 +352,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 func (s *session) exit(m message.Exited) {
 	if s.exited {
 		return // it is told again after a resumption
+	}
+	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
+		m.Signal = int(s.killedFor)
 	}
 	if s.exited, s.result.Status = true, m.Status(); s.debugger != nil {
 		offer(s.debugger.exited, m)
@@ -351,6 +385,13 @@ func (s *session) pass(ctx context.Context, sig syscall.Signal) {
 func (s *session) signal(ctx context.Context, m message.Signal, ending syscall.Signal) {
 	if s.ending == 0 && !s.overdue {
 		s.heardAt = time.Now()
+	}
+	if ending != 0 {
+		s.insisted = time.Since(s.askedToEnd) < insistence
+		m.Insistent, s.askedToEnd = s.insisted, time.Now()
+	}
+	if ending != 0 && s.debugger != nil && s.debugger.awaited.Load() { // a process that is halted takes no other
+		m, s.killedFor = message.Signal{Number: int(syscall.SIGKILL)}, ending
 	}
 	s.ending = cmp.Or(ending, s.ending)
 	s.signals, s.undelivered = append(s.signals, m), s.undelivered+1

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"rookery/internal/kernel/job/message"
 )
@@ -18,9 +21,15 @@ const inputChunk = 256 << 10
 
 const controlC = 3
 
+// retryPause follows an EAGAIN. That is no failure: another program that shares the stream has made it non-blocking.
+const retryPause = 5 * time.Millisecond
+
 // startStreams starts the goroutines that carry the job's streams.
-func (s *session) startStreams(ctx context.Context) {
+func (s *session) startStreams(ctx context.Context, greeting *message.Attached) {
 	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), failed: make(chan error, 1)}
+	if greeting != nil {
+		s.input.inherit(s.job.Stdin, s.start.Input, greeting.EarlierInput)
+	}
 	if !s.job.Detach { // whose job's input waits for the next client
 		go s.input.run(ctx, s.job.Stdin)
 	}
@@ -42,6 +51,9 @@ type input struct {
 	interrupted chan struct{}
 	// failed gets the error that cut the input short, before the job is told of its end.
 	failed chan error
+	// unfinished says that another client has left the job in the middle of its input, after earlier bytes.
+	unfinished bool
+	earlier    int64
 
 	mu sync.Mutex
 	// recent is what has been read from offset on. It has all that the kernel may not have had, which is at most a window.
@@ -51,6 +63,41 @@ type input struct {
 	suspended    bool
 	// ended says that there is no more to read, and endSent that the link has been told.
 	ended, endSent bool
+}
+
+// describeInput tells a later client what the job would miss if this one were lost.
+func describeInput(r io.Reader) message.Source {
+	f, isFile := r.(*os.File)
+	if !isFile {
+		return message.Source{Some: r != nil}
+	}
+	info, err := f.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return message.Source{Some: err == nil && info.Mode()&fs.ModeCharDevice == 0}
+	}
+	offset, _ := f.Seek(0, io.SeekCurrent)
+	return message.Source{Some: info.Size() > offset, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
+}
+
+// inherit takes the input over from clients that have sent so many bytes. Given the same file again, it goes on after those.
+func (in *input) inherit(r io.Reader, first message.Source, earlier int64) {
+	if first.Size > 0 && describeInput(r) == first {
+		if _, err := r.(*os.File).Seek(earlier, io.SeekCurrent); err == nil {
+			return
+		}
+	}
+	whole := first.Size > 0 && earlier == first.Size-first.Offset
+	in.unfinished, in.earlier = !whole && (first.Some || earlier > 0), earlier
+}
+
+// seam tells the user where this client's input was joined to that of another, if it was.
+func (in *input) seam() string {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.unfinished || in.earlier == 0 || in.sent == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the job had %d bytes of input from an earlier client, and this one's followed those", in.earlier)
 }
 
 // update makes a change, sends what it allows, and returns how much more there is credit for.
@@ -103,7 +150,7 @@ func (in *input) run(ctx context.Context, r io.Reader) {
 
 func (in *input) copy(ctx context.Context, r io.Reader) {
 	var buf []byte
-	for ctx.Err() == nil {
+	for some := false; ctx.Err() == nil; {
 		room := min(in.update(ctx, func() {}), inputChunk)
 		if room == 0 {
 			select {
@@ -120,12 +167,18 @@ func (in *input) copy(ctx context.Context, r io.Reader) {
 		if bytes.IndexByte(buf[:n], controlC) >= 0 {
 			nudge(in.interrupted)
 		}
-		if err != nil {
-			if err != io.EOF && !errors.Is(err, syscall.EBADF) { // nohup leaves a stdin that is not open for reading
-				in.failed <- err
-			}
-			return
+		switch some = some || n > 0; {
+		case err == nil:
+			continue
+		case errors.Is(err, syscall.EAGAIN):
+			time.Sleep(retryPause)
+			continue
+		case err != io.EOF && !errors.Is(err, syscall.EBADF): // nohup leaves a stdin that is not open for reading
+			in.failed <- err
+		case in.unfinished && !some:
+			in.failed <- fmt.Errorf("its client was lost after %d bytes, and this one has no more", in.earlier)
 		}
+		return
 	}
 }
 
@@ -148,6 +201,7 @@ type output struct {
 	ends     [message.Streams]int64
 	finished bool
 	added    chan struct{}
+	told     [message.Streams]int64 // to the kernel, by copy
 
 	broken atomic.Bool
 	done   chan struct{}
@@ -159,15 +213,18 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 	if w == nil {
 		w = io.Discard
 	}
+	kept := s.stranger || s.outlivesClient()
 	go func() {
 		defer close(out.done)
 		switch out.err = out.copy(ctx, &s.link, w); {
 		case out.err == nil:
-		case s.stranger, s.start.Lasting && !readerLeft(out.err): // a full disk here must not cost the job its life
-			nudge(s.broken)
-		default:
+		case readerLeft(out.err) && !s.stranger:
 			out.broken.Store(true)
 			s.link.send(ctx, message.End{Stream: stream})
+		case kept: // a full disk here must not cost the job its life, nor its output
+			nudge(s.broken)
+		default: // no other client will come, so this one must see the job through, and bring its files
+			_ = out.copy(ctx, &s.link, io.Discard)
 		}
 	}()
 	return out
@@ -204,7 +261,8 @@ func (out *output) finish() <-chan struct{} {
 
 func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error {
 	var batch []byte
-	var written, told [message.Streams]int64
+	var written [message.Streams]int64
+	nudge(out.added) // an earlier call may have failed with credit owed, or with the last batch
 	for last := false; !last; {
 		select {
 		case <-out.added:
@@ -214,17 +272,19 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		out.mu.Lock()
 		batch, out.queued, written, last = out.queued, batch[:0], out.ends, out.finished
 		out.mu.Unlock()
-		if len(batch) == 0 {
-			continue
-		}
-		if _, err := w.Write(batch); err != nil {
-			return err
+		for rest := batch; len(rest) > 0; {
+			n, err := w.Write(rest)
+			if rest = rest[n:]; errors.Is(err, syscall.EAGAIN) && ctx.Err() == nil {
+				time.Sleep(retryPause)
+			} else if err != nil {
+				return err
+			}
 		}
 		// Each message costs the kernel a commit, so credit goes back in lumps.
 		for stream, offset := range written {
-			if owed := offset - told[stream]; owed >= message.Window/4 {
+			if owed := offset - out.told[stream]; owed >= message.Window/4 {
 				l.send(ctx, message.Credit{Stream: message.Stream(stream), Bytes: int(owed), Offset: offset})
-				told[stream] = offset
+				out.told[stream] = offset
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -38,21 +39,31 @@ type accesses struct {
 	Moved bool
 }
 
-func (s *state) countAccess(file node.Name, kind access, more int32) {
+func (s *state) countAccess(file Ref, kind access, more int32) {
 	if kind == onlyReads {
 		return
 	}
-	a := s.accesses[file]
+	a := s.accesses[file.Inode]
 	a.Count[kind] += more
-	if s.accesses[file] = a; a.Count[writing]+a.Count[running] == 0 {
-		delete(s.accesses, file)
+	if s.accesses[file.Inode] = a; a.Count[writing]+a.Count[running] == 0 {
+		delete(s.accesses, file.Inode)
 	}
+	if volume := file.Volume.Name(); kind == writing && file.Volume.Kind == Job {
+		if s.volumeWriters[volume] += more; s.volumeWriters[volume] == 0 {
+			delete(s.volumeWriters, volume)
+		}
+	}
+}
+
+// Writing reports whether a file of one of a job's volumes has been opened for writing on this kernel, and is still open.
+func Writing(n *node.Node, volumes []node.Name) bool {
+	return slices.ContainsFunc(volumes, func(volume node.Name) bool { return part.Of(n).volumeWriters[volume] > 0 })
 }
 
 // begin counts what the open file does, until it is closed.
 func (f *regular) begin(n *node.Node, kind access) *regular {
 	f.access = kind
-	part.Of(n).countAccess(f.opened.Inode, kind, 1)
+	part.Of(n).countAccess(f.opened.Ref, kind, 1)
 	return f
 }
 

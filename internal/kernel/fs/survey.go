@@ -84,9 +84,7 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	if r.changes == nil {
 		a, err := s.acquire(t, &r.ask, r.File, wantTimes)
-		if err == abi.ESTALE {
-			return nil, nil // a process that outlives the job has removed it
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		r.changes = []Change{{
@@ -98,7 +96,7 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 	}
 	if r.extended {
 		list, err := askXattrs(t, &r.ask, readXattrs{File: r.File.Ref, Values: true})
-		if err == node.ErrWait {
+		if err != nil {
 			return nil, err
 		}
 		r.changes[0].Xattrs, r.extended = packXattrs(list), false
@@ -112,7 +110,7 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 			return r.changes, nil
 		}
 		p, err := s.listWritable(t, &r.list, r.File.Ref, max(r.after, parentPosition))
-		if err == node.ErrWait {
+		if err != nil { // a directory that cannot be listed must not pass for an empty one
 			return nil, err
 		}
 		for _, l := range p.Names {
@@ -128,7 +126,10 @@ func (r *surveyFile) gather() error {
 		return err
 	}
 	for i := range r.children.Len() {
-		answer, _ := r.children.Answer(i)
+		answer, err := r.children.Answer(i)
+		if err != nil {
+			return err
+		}
 		changes, _ := answer.([]Change)
 		r.changes = append(r.changes, changes...)
 	}

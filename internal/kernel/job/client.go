@@ -25,6 +25,7 @@ type client struct {
 
 	greeted, toldExit bool
 	sending           sending
+	reading           bool // it is counted among the standstill's readers
 	// gone says that it has detached, or been displaced.
 	gone bool
 }
@@ -36,7 +37,8 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		old.leave(n)
 	}
 	if request.Resumes == 0 {
-		j.owner, j.signals, j.streams.stdin.received = peer, 0, 0
+		in := j.streams.stdin
+		j.owner, j.signals, in.earlier, in.received = peer, 0, in.earlier+in.received, 0
 	}
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
 	j.serving++
@@ -73,7 +75,9 @@ func (c *client) Serve(t *node.Task) (any, error) {
 	if err := c.step(t); err != nil {
 		return nil, j.changed.Wait(t)
 	}
-	j.serving--
+	if j.serving--; c.reading {
+		j.standstill.readers--
+	}
 	j.changed.WakeAll()
 	return nil, nil
 }
@@ -101,6 +105,18 @@ func (c *client) step(t *node.Task) error {
 		n.TellClient(c.peer, j.exited)
 		c.toldExit = true
 	}
+	if j.outlived && !c.sending.begun {
+		if !c.reading {
+			c.reading = true
+			j.standstill.readers++
+			j.changed.WakeAll()
+		}
+		if c.gone && !j.standstill.still {
+			return nil
+		} else if !j.standstill.still {
+			return node.ErrWait
+		}
+	}
 	if err := c.sending.step(t, c); err != nil || c.gone {
 		return err
 	}
@@ -117,7 +133,7 @@ func (c *client) step(t *node.Task) error {
 
 func (c *client) greet(n *node.Node) {
 	j, s := c.job, c.job.streams
-	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals}
+	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals, EarlierInput: s.stdin.earlier}
 	if c.stranger {
 		answer.Start = &j.start
 	}

@@ -22,10 +22,6 @@ import (
 
 func init() { codec.Register((*job)(nil)) }
 
-// linger is how long, after the first process has ended, others that still hold its output may write.
-// The last stage of a shell's pipeline or substitution is often a little late.
-const linger = 250 * node.Millisecond
-
 // A job is the Request that sees one job through, one stage after another.
 //
 // Invariant: the results of a lasting job are given up only on a client's word, by Collected or by Kill.
@@ -54,8 +50,12 @@ type job struct {
 	startTime, exitTime int64
 	stopping            *stop
 	exited              message.Exited
-	tally               proc.Tally
-	notes               notes
+	lingering           lingering
+	// outlived says that it has files to give back, and has left processes that could change them. Its accounts then stay open.
+	outlived   bool
+	standstill standstill
+	tally      proc.Tally
+	notes      notes
 }
 
 type stage uint8
@@ -115,7 +115,7 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 	case counting:
 		return finished, j.count(t)
 	}
-	if !j.discarded || j.serving > 0 {
+	if err := j.standstill.step(t, j); err != nil || !j.discarded || j.serving > 0 {
 		return finished, node.ErrWait
 	}
 	return over, nil
@@ -123,7 +123,7 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 
 // watchClock ends the job at its timeout, whether or not a client is there to ask for that.
 func (j *job) watchClock(t *node.Task) {
-	if j.start.Timeout <= 0 || j.stage > running || j.stopping != nil {
+	if j.start.Timeout <= 0 || j.stage > draining || j.stopping != nil {
 		return
 	}
 	if left := j.start.Timeout - (t.Node.Now() - j.startTime); left > 0 {
@@ -147,7 +147,6 @@ func (j *job) wait(t *node.Task) error {
 	for _, breach := range j.root.Breaches() {
 		j.notes.add("%s", breach)
 	}
-	j.exitTime = t.Node.Now()
 	return nil
 }
 
@@ -156,9 +155,13 @@ func (j *job) drain(t *node.Task) error {
 	if j.stopping != nil && !j.stopping.finished {
 		return node.ErrWait
 	}
-	if err := j.streams.drain(t, j.exitTime+linger); err != nil {
+	if err := j.lingering.step(t, j); err != nil {
 		return err
 	}
+	if err := j.streams.lastRead(t); err != nil {
+		return err
+	}
+	j.exitTime = t.Node.Now()
 	j.streams.orphan(t.Node)
 	return nil
 }
@@ -167,10 +170,10 @@ func (j *job) drain(t *node.Task) error {
 // needs every kernel that the job has been on.
 func (j *job) count(t *node.Task) error {
 	if !j.start.Count {
-		t.Node.Spawn(&proc.Tally{Job: j.root.Job})
+		t.Node.Spawn(&proc.Tally{Job: j.root.Job, Keep: j.outlived})
 		return nil
 	}
-	j.tally.Job = j.root.Job
+	j.tally.Job, j.tally.Keep = j.root.Job, j.outlived
 	_, err := j.tally.Serve(t)
 	return err
 }
@@ -198,6 +201,9 @@ func (j *job) forget(n *node.Node) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 	if j.root != nil {
 		delete(s.named, j.root.Job)
+	}
+	if j.outlived {
+		n.Spawn(&proc.Tally{Job: j.root.Job})
 	}
 }
 

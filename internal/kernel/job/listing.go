@@ -78,10 +78,10 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	tr, until := j.streams.transcript, n.Now()
 	d := message.Job{
 		ID: j.id, State: message.Running, Attached: j.client != nil, Kernel: int(n.ID), Dir: j.start.Dir,
-		Output: tr.logs[message.Stdout].end + tr.logs[message.Stderr].end, Args: proc.Abridge(j.start.Args, room),
+		Output: tr.written(), Args: proc.Abridge(j.start.Args, room),
 	}
 	switch {
-	case j.stage > running:
+	case j.stage > draining:
 		status := j.exited.Status()
 		d.State, d.Status, until = message.Finished, &status, j.exitTime
 	case j.client == nil && tr.room(n, message.Stdout) < j.streams.leastRoom():

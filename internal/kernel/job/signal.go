@@ -17,9 +17,10 @@ const stopGrace = node.Second
 // signalling delivers a client's signal.
 type signalling struct {
 	message.Signal
-	job    *job
-	client machine.Peer
-	ask    node.Ask
+	job     *job
+	client  machine.Peer
+	ask     node.Ask
+	lookout lookout
 }
 
 func (s *signalling) Serve(t *node.Task) (any, error) {
@@ -36,8 +37,31 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
+	for s.Insistent && j.stage == running {
+		now, before, err := s.lookout.look(t, j, false)
+		if err != nil {
+			return nil, j.changed.Wait(t)
+		}
+		s.Insistent = now.Busy > 0 && (before.Threads < 0 || now.Instructions == before.Instructions)
+		s.lookout.rest(t.Node)
+	}
+	if signal := s.ending(); j.stage == draining && signal != 0 && !s.ask.Begun() {
+		j.lingering.cutBy = signal
+		return nil, j.changed.Wait(t)
+	}
 	t.Node.TellClient(s.client, message.Signalled{})
 	return nil, nil
+}
+
+// ending is the signal, if it is one by which a user asks for a job to be over. Number 0 follows a Ctrl-C on a terminal.
+func (s *signalling) ending() abi.Signal {
+	switch signal := abi.Signal(s.Number); signal {
+	case 0:
+		return abi.SIGINT
+	case abi.SIGINT, abi.SIGQUIT, abi.SIGTERM, abi.SIGHUP:
+		return signal
+	}
+	return 0
 }
 
 // stop ends every process of a job, whatever group or session it has gone to.
@@ -49,17 +73,20 @@ type stop struct {
 	finished bool
 }
 
-// stop does nothing to a job whose first process has ended: what that left running was meant to stay.
+// stop does nothing to a job that has ended: what that left running was meant to stay.
 func (j *job) stop(n *node.Node, grace int64) {
-	if j.stopping == nil && j.stage <= running {
+	if j.stopping == nil && j.stage <= draining {
 		j.stopping = &stop{job: j, deadline: n.Now() + grace}
 		n.Spawn(j.stopping)
+		if j.stage == draining {
+			j.cutShort(abi.SIGKILL)
+		}
 	}
 }
 
 // timeOut stops a job that is not ending already.
 func (j *job) timeOut(n *node.Node) {
-	if j.stopping == nil && j.stage <= running {
+	if j.stopping == nil && j.stage <= draining {
 		j.exited.TimedOut = true
 		j.stop(n, stopGrace)
 	}
@@ -67,7 +94,7 @@ func (j *job) timeOut(n *node.Node) {
 
 // kill stops a job on the word of a client that need not be its own.
 func (j *job) kill(n *node.Node, from machine.Peer, discard bool) {
-	n.Spawn(&killing{job: j, client: from, already: j.stage > running})
+	n.Spawn(&killing{job: j, client: from, already: j.stage > draining})
 	if !discard {
 		j.stop(n, stopGrace)
 		return
@@ -87,7 +114,7 @@ type killing struct {
 }
 
 func (k *killing) Serve(t *node.Task) (any, error) {
-	if j := k.job; j.stage <= running || j.stopping != nil && !j.stopping.finished {
+	if j := k.job; j.stage <= draining || j.stopping != nil && !j.stopping.finished {
 		return nil, j.changed.Wait(t)
 	}
 	t.Node.TellClient(k.client, message.Killed{Already: k.already})

@@ -53,6 +53,7 @@ type input struct {
 	client   machine.Peer // or 0, and then readers wait
 	credit   int          // that the client has
 	received int64        // from the job's owner
+	earlier  int64        // from those before
 }
 
 // want asks for more, once there is room for a good deal. Nothing is asked for before the first read
@@ -123,6 +124,8 @@ type output struct {
 	// server that was left running does not die of its log.
 	orphaned bool
 }
+
+func (out *output) isOpen() bool { return !out.closed && !out.orphaned }
 
 func (out *output) orphan() {
 	out.orphaned = true

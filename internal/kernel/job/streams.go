@@ -130,24 +130,34 @@ func (s *streams) end(n *node.Node, which message.Stream) {
 	}
 }
 
-// drain returns nil when no process can write any more, or else at the deadline; but only once the
-// screen has shown what was written until then.
-func (s *streams) drain(t *node.Task, deadline int64) error {
-	late := t.Node.Now() >= deadline
+// isOpen reports whether any process can still write to the job's output.
+func (s *streams) isOpen() bool { return s.stdout.isOpen() || s.stderr.isOpen() }
+
+// awaitClose is isOpen, and has the task woken when that changes.
+func (s *streams) awaitClose(t *node.Task) (open bool) {
 	for _, out := range []*output{s.stdout, s.stderr} {
-		switch {
-		case out.closed || out.orphaned:
-			continue
-		case !late:
-			_ = t.WakeAt(deadline)
-		case out == s.stdout && s.screen != nil:
-			s.screen.Interrupt()
-		default:
-			continue
+		if out.isOpen() {
+			out.activity.Report(t, 0)
 		}
-		return out.activity.Wait(t, false)
 	}
-	return nil
+	return s.isOpen()
+}
+
+// stalled reports whether a writer would have to wait for the job's client.
+func (s *streams) stalled(n *node.Node) bool {
+	full := func(out *output) bool {
+		return out.isOpen() && !out.ended && s.transcript.room(n, out.which) < s.leastRoom()
+	}
+	return full(s.stdout) || full(s.stderr)
+}
+
+// lastRead returns nil once the screen, if there is one, has shown all that has been written.
+func (s *streams) lastRead(t *node.Task) error {
+	if s.screen == nil || !s.stdout.isOpen() {
+		return nil
+	}
+	s.screen.Interrupt()
+	return s.stdout.activity.Wait(t, false)
 }
 
 // orphan ends the streams, and hangs the terminal up.

@@ -102,6 +102,11 @@ func (tr *transcript) droppable() (size int64) {
 	return size
 }
 
+// written counts the bytes of both streams.
+func (tr *transcript) written() int64 {
+	return tr.logs[message.Stdout].end + tr.logs[message.Stderr].end
+}
+
 // behind reports whether the reader has yet to be sent some of a stream.
 func (tr *transcript) behind(stream message.Stream) bool {
 	at := &tr.reader.cursors[stream]

@@ -21,6 +21,10 @@ type Account struct {
 	// ToldOfDryPool says that the job has been told why a call failed here for want of memory.
 	ToldOfDryPool bool
 	sent          node.Set
+	left, came    uint64 // threads
+	// held keeps its threads from their next instruction, until they are released: see Census.
+	held     bool
+	released node.Queue
 	// doomed kills whatever is born or arrives after the rest of the job was killed.
 	doomed bool
 	// culledUntil is a while after one of its processes was killed here for want of memory.
@@ -38,40 +42,55 @@ func (k *Table) account(job node.Name) *Account {
 	return a
 }
 
-// A Tally visits every kernel that a job has been on, from its anchor. It adds up the job's accounts
-// and closes them, or with Kill ends all of its processes.
-type Tally struct {
-	Job      node.Name
-	Kill     bool
-	Counters machine.Counters
-
+// A tour visits every kernel that a job has been on, from its anchor.
+type tour struct {
 	found node.Set
 	wave  node.Round
 }
 
-// Serve returns ErrWait or nil.
-func (r *Tally) Serve(t *node.Task) (any, error) {
+func (r *tour) begun() bool { return len(r.found) > 0 }
+
+// step returns ErrWait or nil. It gives each visit's answer to take, once, which returns that kernel's sent.
+func (r *tour) step(t *node.Task, visit func() node.Request, take func(answer any) node.Set) error {
 	next := node.Set{t.Node.ID}
 	for {
 		if err := r.wave.Wait(); err != nil {
-			return nil, err
+			return err
 		}
 		for i := range r.wave.Len() {
 			answer, _ := r.wave.Answer(i)
-			r.add(answer.(Account).Counters)
-			next.AddAll(answer.(Account).sent)
+			next.AddAll(take(answer))
 		}
 		r.wave = node.Round{}
 		for _, id := range next {
 			if !r.found.Has(id) {
 				r.found.Add(id)
-				r.wave.Ask(t, id, audit{r.Job, r.Kill})
+				r.wave.Ask(t, id, visit())
 			}
 		}
 		if r.wave.Len() == 0 {
-			return nil, nil
+			return nil
 		}
 	}
+}
+
+// A Tally adds up a job's accounts and closes them, or with Kill ends all of its processes.
+type Tally struct {
+	Job  node.Name
+	Kill bool
+	// Keep leaves the accounts open, for a Census. Another Tally must follow.
+	Keep     bool
+	Counters machine.Counters
+
+	tour tour
+}
+
+// Serve returns ErrWait or nil.
+func (r *Tally) Serve(t *node.Task) (any, error) {
+	return nil, r.tour.step(t, func() node.Request { return audit{r.Job, r.Kill, r.Keep} }, func(answer any) node.Set {
+		r.add(answer.(Account).Counters)
+		return answer.(Account).sent
+	})
 }
 
 func (r *Tally) add(c machine.Counters) {
@@ -84,8 +103,8 @@ func (r *Tally) add(c machine.Counters) {
 
 // audit is a Tally's visit. It answers with the Account.
 type audit struct {
-	Job  node.Name
-	Kill bool
+	Job        node.Name
+	Kill, Keep bool
 }
 
 func (r audit) Serve(t *node.Task) (any, error) {
@@ -101,7 +120,7 @@ func (r audit) Serve(t *node.Task) (any, error) {
 			}
 		}
 	}
-	if !a.doomed { // a thread of a doomed job may still be on its way here
+	if !a.doomed && !r.Keep { // a thread of a doomed job may still be on its way here
 		delete(k.accounts, r.Job)
 	}
 	return Account{Counters: a.Counters, sent: slices.Clone(a.sent)}, nil

@@ -67,6 +67,9 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	if err := t.awaitObserver(); err != nil {
 		return true, err
 	}
+	if err := t.awaitRelease(); err != nil {
+		return true, err
+	}
 	return true, t.awaitRound()
 }
 

@@ -49,6 +49,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	t.Record(event.Event{Kind: event.Leave, Number: uint64(to)})
 	t.remove()
 	p.Account.sent.Add(to)
+	p.Account.left++
 	t.Registers.Reservation = 0
 	if !whole {
 		k.went[traveller{t.TID, true}] = to
@@ -84,6 +85,7 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 		fs.NoteArrival(n)
 	}
 	t := k.processes[parcel.PID].addThread(parcel.Context)
+	t.Process.Account.came++
 	t.Mem.Follow(parcel.Recent)
 	return t
 }

@@ -50,6 +50,8 @@ type Attached struct {
 	// Input and Signals count the bytes of stdin and the signals that have come from this client.
 	Input   int64
 	Signals int
+	// EarlierInput counts the bytes of stdin that came from the clients before it.
+	EarlierInput int64
 }
 
 // Collected says that the job's output has been written and its files are in place, so that it can be forgotten.

@@ -77,6 +77,8 @@ type Start struct {
 	// to be kept apart.
 	Terminal    *Size
 	StderrApart bool
+	// Input is what the first client has for stdin, for a client that attaches later.
+	Input Source
 	// OneOutput makes stderr the same pipe as stdout, if there is no Terminal.
 	OneOutput bool
 	// Unkept asks for a note if it leaves files in a /job that is not sent back.
@@ -159,10 +161,20 @@ type Credit struct {
 	Offset int64
 }
 
+// A Source describes a client's stdin.
+type Source struct {
+	// Some says that it may have bytes: it is not known to be empty, and is no terminal.
+	Some bool
+	// If it is a regular file, these tell it from another. Offset is where the input begins.
+	Size, Mtime, Offset int64
+}
+
 // Signal is for the job's first process, or its whole process group. Number 0 does nothing to them.
 type Signal struct {
 	Number int
 	Group  bool
+	// Insistent puts Signalled off while the job waits for a kernel, and so cannot take the signal.
+	Insistent bool
 }
 
 // Signalled says that a Signal has been delivered.

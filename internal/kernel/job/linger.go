@@ -1,0 +1,171 @@
+package job
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// A job's first process often ends before the last stage of its pipeline has, as after `exec > >(tee log)`. So the job
+// lasts while any of its processes holds its output, or has a file open for writing in a folder that is copied back.
+// But a server that was left running must not hold the job for ever, so there is a patience.
+//
+// Invariant: patience is spent only while those processes get on, or sleep by their own choice. No wait for a kernel
+// or for the reader of the output counts, however long it is. Whenever it runs out, the user is told.
+const (
+	// busyPatience is for processes that keep working, dozingPatience for those that mostly sleep, and idlePatience
+	// for those that neither run nor have a time to wake at.
+	busyPatience   = 60 * node.Second
+	dozingPatience = 10 * node.Second
+	idlePatience   = node.Second
+	// The pause between two looks doubles, so that a short wait is not made long.
+	leastPause, mostPause = node.Millisecond, 100 * node.Millisecond
+)
+
+// A lookout takes one census of a job after another.
+type lookout struct {
+	census      *proc.Census // while it is being taken
+	last        proc.Presence
+	looked      bool // last is known
+	pause, next int64
+}
+
+// look returns a census once it is complete, and the one before. If there was none, that has -1 threads.
+func (l *lookout) look(t *node.Task, j *job, hold bool) (now *proc.Census, before proc.Presence, _ error) {
+	if l.census == nil {
+		if t.Node.Now() < l.next {
+			return nil, before, t.WakeAt(l.next)
+		}
+		l.census = &proc.Census{Job: j.root.Job, Hold: hold}
+		for _, r := range j.results() {
+			l.census.Volumes = append(l.census.Volumes, r.top.Volume.Name())
+		}
+	}
+	if err := l.census.Step(t); err != nil {
+		return nil, before, err
+	}
+	if now, before = l.census, l.last; !l.looked {
+		before.Threads = -1
+	}
+	l.census, l.last, l.looked = nil, now.Presence, true
+	return now, before, nil
+}
+
+// rest puts the next look off.
+func (l *lookout) rest(n *node.Node) {
+	l.pause = min(max(2*l.pause, leastPause), mostPause)
+	l.next = n.Now() + l.pause
+}
+
+// lingering waits for the processes that a job's first has left.
+type lingering struct {
+	lookout
+	// held says that the output was open when the census began. If it was not, the census finds any file that has taken its place.
+	held        bool
+	written     int64 // of the output, at the last look
+	spent, idle int64
+	// cutBy is a signal by which the user has asked for the wait to end.
+	cutBy abi.Signal
+	over  bool
+}
+
+// step returns nil once the job has all that it is going to get.
+func (l *lingering) step(t *node.Task, j *job) error {
+	for !l.over {
+		open := j.streams.awaitClose(t)
+		if j.discarded || !open && len(j.results()) == 0 {
+			break
+		}
+		if l.census == nil {
+			if l.held && !open {
+				l.next = 0
+			}
+			l.held = open
+		}
+		now, before, err := l.look(t, j, false)
+		if err != nil {
+			return err
+		}
+		l.judge(t.Node, j, now, before)
+	}
+	l.over = true
+	return nil
+}
+
+func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Presence) {
+	gone := now.Threads == 0 && !now.Travelling()
+	switch {
+	case gone && now.Presence != before:
+		return // look again at once
+	case !l.held && (gone || !now.Writing):
+		l.over, j.outlived = true, !gone
+		return
+	}
+	written := j.streams.transcript.written()
+	stalled := j.streams.stalled(n)
+	ran := now.Instructions != before.Instructions
+	switch dozing := l.pause * (busyPatience / dozingPatience); {
+	case stalled && written == l.written, !ran && (now.Busy > 0 || now.Travelling()):
+		l.idle = 0
+	case ran && (now.Busy > 0 || now.Travelling() || stalled):
+		l.idle, l.spent = 0, l.spent+l.pause
+	case ran || now.Soonest <= (busyPatience-l.spent)/(busyPatience/dozingPatience):
+		l.idle, l.spent = 0, l.spent+dozing
+	default:
+		l.idle += l.pause
+	}
+	l.written = written
+	l.rest(n)
+	if l.spent < busyPatience && l.idle < idlePatience && (l.cutBy == 0 || gone) {
+		return
+	}
+	l.over, j.outlived = true, !gone && len(j.results()) > 0
+	if j.streams.isOpen() {
+		j.notes.add("the job has ended, but a process that it left running still holds its output: what that writes from now on is dropped")
+	} else if !now.Writing {
+		return
+	}
+	if now.Writing {
+		j.notes.add("the job has ended, but a process that it left running still has a file of its folders open for writing: what that writes from now on is not copied back")
+	}
+	if l.cutBy != 0 {
+		j.cutShort(l.cutBy)
+	}
+}
+
+// cutShort keeps a job from passing for a success, when the user has ended the wait for its last processes.
+func (j *job) cutShort(by abi.Signal) {
+	if j.exited.Status() == 0 {
+		j.exited.Signal = int(by)
+	}
+}
+
+// A standstill holds the processes that outlive a job while a client lists and reads its files. A listing is no snapshot:
+// a file that was moved meanwhile could be missed in both places, and would then be removed from the host.
+type standstill struct {
+	lookout
+	readers int
+	// holding says that some of the processes may be held, and still that all are, and that none has a call to finish.
+	holding, still bool
+}
+
+// step returns nil once the processes are as the readers need them.
+func (s *standstill) step(t *node.Task, j *job) error {
+	for s.census != nil || s.readers > 0 && !s.still || s.readers == 0 && s.holding {
+		s.still = false
+		now, before, err := s.look(t, j, s.readers > 0)
+		switch {
+		case err != nil:
+			return err
+		case !now.Hold:
+			s.holding, s.lookout = false, lookout{}
+		case now.Busy > 0 || now.Travelling():
+			s.holding = true
+			s.rest(t.Node)
+		default:
+			s.holding, s.still = true, now.Presence == before
+			j.changed.WakeAll()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register((*headcount)(nil), heads{}, (*sleepCheck)(nil)) }
+
+// A Presence is what is left of a job whose first process has ended.
+//
+// The kernels are asked at different moments, so one Presence can miss a thread that moves. Two in a row that are equal,
+// with nobody Travelling, have missed none.
+type Presence struct {
+	Threads int
+	// Busy counts threads that get on by themselves, or will when some kernel answers. The others wait for an event.
+	// Under a hold it counts only those that still have a call to finish.
+	Busy int
+	// Left and Came count the threads that have left a kernel, and that have arrived at one.
+	Left, Came uint64
+	// Instructions grows whenever any of them runs.
+	Instructions uint64
+	// Writing says that a file of one of the volumes is open for writing.
+	Writing bool
+}
+
+// Travelling reports whether a thread is between kernels.
+func (p Presence) Travelling() bool { return p.Left != p.Came }
+
+// A Census visits every kernel that a job has been on, from its anchor, while the job's accounts are open.
+// It has no end while one of them does not run, so its answer never mistakes a fault for a job that is idle.
+type Census struct {
+	Job     node.Name
+	Volumes []node.Name
+	// Hold keeps the job's threads from their next instruction, until a Census without it. They still take signals, and can die.
+	Hold bool
+
+	Presence
+	// Soonest is how long it is until a time for which one of the sleepers waits, or machine.Never.
+	Soonest int64
+
+	tour tour
+}
+
+// Step returns ErrWait or nil.
+func (c *Census) Step(t *node.Task) error {
+	if !c.tour.begun() {
+		c.Soonest = machine.Never
+	}
+	visit := func() node.Request { return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold} }
+	return c.tour.step(t, visit, func(answer any) node.Set {
+		h := answer.(heads)
+		c.Presence = Presence{
+			c.Threads + h.Threads, c.Busy + h.Busy, c.Left + h.Left, c.Came + h.Came, c.Instructions + h.Instructions, c.Writing || h.Writing,
+		}
+		c.Soonest = min(c.Soonest, h.Soonest)
+		return h.Sent
+	})
+}
+
+// heads is one kernel's part of a Census.
+type heads struct {
+	Presence
+	Soonest int64
+	Sent    node.Set
+}
+
+// headcount is a Census's visit.
+type headcount struct {
+	Job     node.Name
+	Volumes []node.Name
+	Hold    bool
+
+	found  heads
+	checks node.Round
+}
+
+func (r *headcount) Serve(t *node.Task) (any, error) {
+	if r.checks.Len() == 0 {
+		r.count(t)
+	}
+	if err := r.checks.Wait(); err != nil {
+		return nil, err
+	}
+	for i := range r.checks.Len() {
+		if asleep, _ := r.checks.Answer(i); !asleep.(bool) {
+			r.found.Busy++
+		}
+	}
+	return r.found, nil
+}
+
+func (r *headcount) count(task *node.Task) {
+	n, k := task.Node, Of(task.Node)
+	r.found.Soonest = machine.Never
+	a := k.accounts[r.Job]
+	if a == nil { // the first thread to come here is still on its way
+		return
+	}
+	r.found.Presence = Presence{Left: a.left, Came: a.came, Instructions: a.Counters.Instructions, Writing: fs.Writing(n, r.Volumes)}
+	r.found.Sent = slices.Clone(a.sent)
+	if a.held = r.Hold; !a.held {
+		a.released.WakeAll()
+	}
+	for _, p := range k.Processes() {
+		if p.Job != r.Job {
+			continue
+		}
+		for _, t := range p.threads {
+			r.found.Threads++
+			t.Attention = t.Attention || r.Hold
+			switch {
+			case t.Calling || t.renaming():
+				r.found.Busy++
+			case t.inCall():
+				r.checks.Ask(task, n.ID, &sleepCheck{target: t.Task})
+				if t.Task.HasAlarm() {
+					r.found.Soonest = min(r.found.Soonest, t.Task.Alarm()-n.Now())
+				}
+			case !r.Hold && !t.held():
+				r.found.Busy++
+			}
+		}
+	}
+}
+
+// renaming reports whether the thread is in the one call that changes two directories, which must not be seen half done.
+// It can wait for its turn there, and that would pass for sleep.
+func (t *Thread) renaming() bool {
+	const renameat2 = 276
+	if !t.inCall() {
+		return false
+	}
+	stall, _ := t.Task.Request().(Waiter).Awaited()
+	return stall.What == renameat2
+}
+
+// sleepCheck answers whether a task of this kernel is asleep.
+type sleepCheck struct {
+	target *node.Task
+	probe  node.Probe
+}
+
+func (r *sleepCheck) Serve(t *node.Task) (any, error) { return r.probe.Asleep(t, r.target) }
+
+// awaitRelease returns ErrWait while a Census holds the thread's job.
+func (t *Thread) awaitRelease() error {
+	a := t.Process.Account
+	if !a.held {
+		return nil
+	}
+	t.Mem.Unpin() // whoever reads the job's files may need those pages
+	return a.released.Wait(t.Task)
+}

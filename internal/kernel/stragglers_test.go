@@ -1,0 +1,155 @@
+package kernel_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/sim"
+)
+
+// An ending is all that a client gets of a job whose first process leaves a child behind.
+type ending struct {
+	output  int
+	files   string
+	changes []message.Change
+	status  int
+	notes   string
+	took    time.Duration
+}
+
+// straggle runs testdata/stragglers.c. Its client returns no credit by itself, and calls heard with each message.
+func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
+	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 0)})
+	defer chip.Close()
+	client, err := chip.Attach(0, 0)
+	if err != nil {
+		return e, err
+	}
+	job.Args = append([]string{"/guest"}, job.Args...)
+	client.Send(codec.Append(nil, job))
+	for began := chip.Now(); ; {
+		payload, err := client.Recv()
+		if err != nil {
+			return e, fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, sceneKernels)))
+		}
+		m, _ := codec.Decode(payload)
+		if heard != nil {
+			heard(chip, client, m)
+		}
+		switch m := m.(type) {
+		case message.Data:
+			if m.Stream == message.Stdout {
+				e.output += len(m.Bytes)
+			} else if m.Stream == message.Files {
+				e.files += string(m.Bytes)
+			}
+		case message.Change:
+			e.changes = append(e.changes, m)
+		case message.Refused:
+			return e, errors.New(m.Reason)
+		case message.Exited:
+			e.status = m.Status()
+		case message.Done:
+			e.notes, e.took = strings.Join(m.Notes, "\n")+m.Failure, chip.Now().Sub(began)
+			return e, client.Close()
+		}
+	}
+}
+
+func TestAJobWaitsForItsLastStage(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	const block, window = 4096, message.Window / 4096
+	// atWarning does something just before the first process writes all that it has, and ends.
+	atWarning := func(do func(*sim.Chip, *sim.Client)) func(*sim.Chip, *sim.Client, any) {
+		return func(chip *sim.Chip, client *sim.Client, m any) {
+			if d, ok := m.(message.Data); ok && d.Stream == message.Stderr {
+				do(chip, client)
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		job    message.Start
+		heard  func(*sim.Chip, *sim.Client, any)
+		output int
+		files  string
+	}{
+		"on a paused kernel": {job: message.Start{Args: []string{"tee", "4"}}, output: 4 * block,
+			heard: atWarning(func(chip *sim.Chip, _ *sim.Client) { chip.Pause(2) })},
+		"behind a slow reader": {job: message.Start{Args: []string{"tee", fmt.Sprint(window + 4)}}, output: (window + 4) * block,
+			heard: atWarning(func(chip *sim.Chip, client *sim.Client) {
+				chip.After(20*time.Second, func() {
+					client.Send(codec.Append(nil, message.Credit{Stream: message.Stdout, Bytes: message.Window}))
+				})
+			})},
+		"that sleeps first":       {job: message.Start{Args: []string{"late"}}, output: len("late")},
+		"that writes only a file": {job: message.Start{Args: []string{"file"}, CopyBack: true}, files: "late"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 1, func(seed uint64) error {
+				e, err := straggle(guest, seed, c.job, c.heard)
+				if err == nil && (e.output != c.output || e.files != c.files || e.status != 0 || e.notes != "") {
+					return fmt.Errorf("the job gave %+v, and not %d bytes of output and %q in its files", e, c.output, c.files)
+				}
+				return err
+			})
+		})
+	}
+}
+
+func TestAServerDoesNotHoldItsJob(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	interrupt := func(chip *sim.Chip, client *sim.Client, m any) {
+		if _, ok := m.(message.Attached); ok {
+			chip.After(2*time.Second, func() { client.Send(codec.Append(nil, message.Signal{Number: int(abi.SIGTERM)})) })
+		}
+	}
+	for name, c := range map[string]struct {
+		job    message.Start
+		heard  func(*sim.Chip, *sim.Client, any)
+		within time.Duration
+		status int
+		note   string
+	}{
+		"waiting for an event": {job: message.Start{Args: []string{"server"}}, within: 4 * time.Second, note: "holds its output"},
+		"sleeping for long":    {job: message.Start{Args: []string{"sleeper"}}, within: 4 * time.Second, note: "holds its output"},
+		"waking often":         {job: message.Start{Args: []string{"ticker"}}, within: 30 * time.Second, note: "holds its output"},
+		"with a log":           {job: message.Start{Args: []string{"log"}, CopyBack: true}, within: 4 * time.Second, note: "open for writing"},
+		"at a signal":          {job: message.Start{Args: []string{"ticker"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
+		"at the timeout":       {job: message.Start{Args: []string{"ticker"}, Timeout: int64(2 * time.Second)}, within: 4 * time.Second, status: message.TimedOut},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 1, func(seed uint64) error {
+				e, err := straggle(guest, seed, c.job, c.heard)
+				if err == nil && (e.took > c.within || e.status != c.status || !strings.Contains(e.notes, c.note)) {
+					return fmt.Errorf("the job gave %+v, and not status %d and %q within %v", e, c.status, c.note, c.within)
+				}
+				return err
+			})
+		})
+	}
+}
+
+// A file that a leftover process keeps moving has exactly one name at any time, and must come back with one.
+func TestChangesAreListedAtAStandstill(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	folder := guest.disk.PutFiles(map[string][]byte{"a/f": []byte("precious")})
+	eachSeed(t, 8, func(seed uint64) error {
+		e, err := straggle(guest, seed, message.Start{Args: []string{"mover"}, Folder: folder, CopyBack: true}, nil)
+		removed := slices.ContainsFunc(e.changes, func(c message.Change) bool { return c.Path == "a/f" && c.Mode == 0 })
+		moved := slices.ContainsFunc(e.changes, func(c message.Change) bool { return c.Path == "z/y/f" })
+		if err == nil && (removed != moved || e.notes != "") {
+			return fmt.Errorf("the old name is gone: %t; the new one has come: %t; notes: %q", removed, moved, e.notes)
+		}
+		return err
+	})
+}

@@ -1,0 +1,81 @@
+// The first process ends, and leaves a child on kernel 2 that does what argv[1] names.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sched.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static void run_on(int kernel) {
+	cpu_set_t set;
+	CPU_ZERO(&set);
+	CPU_SET(kernel, &set);
+	while (sched_setaffinity(0, sizeof set, &set) != 0) {
+	}
+}
+
+static void say(int fd, const char *text, size_t size) {
+	if (write(fd, text, size) != size) exit(1);
+}
+
+static char block[4096];
+static const char *what;
+
+static int is(const char *name) { return strcmp(what, name) == 0; }
+
+static void close_output(void) {
+	close(1);
+	close(2);
+}
+
+static void child(int ready, int input) {
+	run_on(2);
+	int file = is("file") || is("log") ? open("log", O_WRONLY | O_CREAT, 0644) : -1;
+	if (file >= 0 || is("mover")) close_output();
+	close(ready);
+	if (is("tee"))
+		for (ssize_t size; (size = read(input, block, sizeof block)) > 0;) say(1, block, size);
+	if (is("late") || is("file")) {
+		sleep(3);
+		say(file >= 0 ? file : 1, "late", 4);
+	}
+	if (is("server") || is("log")) pause();
+	if (is("sleeper")) sleep(100000);
+	while (is("ticker")) usleep(200000);
+	while (is("mover") && rename("a/f", "z/y/f") == 0 && rename("z/y/f", "a/f") == 0) {
+	}
+	exit(0);
+}
+
+int main(int argc, char **argv) {
+	what = argv[1];
+	if (is("mover")) { // the two directories are on other kernels, and so are listed at different times
+		run_on(1);
+		mkdir("z", 0777);
+		run_on(2);
+		mkdir("z/y", 0777);
+	}
+	run_on(0);
+	int ready[2], data[2];
+	if (pipe(ready) != 0 || pipe(data) != 0) return 1;
+	if (fork() == 0) {
+		close(data[1]);
+		if (is("tee") && fork() != 0) { // the first process cannot end while a child of its own is on a paused kernel
+			close(ready[1]);
+			return wait(NULL) < 0;
+		}
+		child(ready[1], data[0]);
+	}
+	close(ready[1]);
+	if (read(ready[0], block, 1) != 0) return 1;
+	if (is("mover")) usleep(20000);
+	if (is("tee")) {
+		say(2, "!", 1);
+		usleep(100000);
+		for (int i = atoi(argv[2]); i > 0; i--) say(data[1], block, sizeof block);
+	}
+	return 0;
+}

@@ -1,0 +1,12 @@
+# a9: after `attach`, input that was lost with the first client passed for its end
+
+**How it showed.** The client of `wc -l <input` was killed, and `attach` had no input of its own. The job counted 165,668 lines of a million, with status 0. `attach <input` gave it the first part twice.
+
+**Cause.** A client that attached simply went on with its own stdin, and knew nothing of what had come before.
+
+**Fix.** The job keeps what kind of stdin its first client had, and how many bytes earlier clients have sent. Given the same file, `attach` goes on after those. With other input it says where the two were joined.
+If the job asks for more and `attach` has none, it ends with 125 and says not to trust the result. A job that was detached, had no input, or does not read it, is as before.
+
+**Test.** `TestInputThatWasLostWithItsClient`.
+
+**Cost.** `Start` and `Attached` have a field more. The status is 125 also if the first client's pipe happened to have nothing more to give, which nobody can know.

@@ -1,0 +1,126 @@
+package test
+
+import (
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestTheLastStageOfALogIsWhole(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := begin(t, runInImage(t, "--dir", dir, "bash", "-c", "exec > >(sleep 2; tee log); seq 10000"))
+	expect(t, "stdout", s.ends(0), counted(10000))
+	expect(t, "stderr", s.stderr.String(), "")
+	expect(t, "the log", onHost(t, dir, "cat log"), counted(10000))
+}
+
+// No other client can come for the files of `run`, so it must bring them whatever becomes of its output.
+func TestRunOutlivesItsFullOutput(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	full := must(os.OpenFile("/dev/full", os.O_WRONLY, 0))(t)
+	defer full.Close()
+	var said strings.Builder
+	cmd := runInImage(t, "--dir", dir, "sh", "-ec", "echo made >early; head -c 5000000 /dev/zero; echo made >late")
+	cmd.Stdout, cmd.Stderr = full, &said
+	begin(t, cmd).ends(125)
+	if !strings.Contains(said.String(), "no space left") {
+		t.Errorf("run does not say what was lost: %s", &said)
+	}
+	expect(t, "the folder", onHost(t, dir, "ls"), "early\nlate\n")
+}
+
+func TestAnOutputThatTurnsNonBlocking(t *testing.T) {
+	t.Parallel()
+	r, w, err := os.Pipe()
+	must(0, err)(t)
+	defer r.Close()
+	cmd := runInImage(t, "sh", "-c", "echo; read go; seq 200000")
+	fd := int(w.Fd()) // which makes it blocking
+	cmd.Stdout = w
+	s := begin(t, cmd)
+	must(r.Read(make([]byte, 1)))(t)
+	must(0, syscall.SetNonblock(fd, true))(t)
+	w.Close()
+	s.enter("go\n")
+	time.Sleep(time.Second) // for the pipe to fill
+	expect(t, "the output", string(must(io.ReadAll(r))(t)), counted(200000))
+	s.ends(0)
+}
+
+func TestInputThatWasLostWithItsClient(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	input := t.TempDir() + "/input"
+	must(0, os.WriteFile(input, []byte(counted(1000000)), 0o644))(t)
+	with := func(stdin, command string, args ...string) *session {
+		cmd := on(t, chip, command, args...)
+		file := must(os.Open(stdin))(t)
+		defer file.Close()
+		cmd.Stdin = file
+		return begin(t, cmd)
+	}
+	abandon := func(first string) (id string) {
+		s := with(input, "exec", "--dir", dir, "sh", "-c", first+"; echo begun; until rm /tmp/go 2>/dev/null; do sleep 0.1; done; wc -l >count")
+		s.await("begun")
+		_ = s.cmd.Process.Kill()
+		_ = s.cmd.Wait()
+		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+		return jobsOf(t, chip)[0].ID.String()
+	}
+	with(os.DevNull, "attach", abandon("read x")).ends(125, "its client was lost after", "do not trust")
+	with(os.DevNull, "attach", abandon("true")).ends(125, "its client was lost after 0 bytes")
+	with(input, "attach", abandon("read x")).ends(0)
+	expect(t, "the lines that were left", onHost(t, dir, "cat count"), "999999\n")
+}
+
+// press types Ctrl-C on a session's terminal, once a second until the test ends.
+func press(s *session) {
+	go func() {
+		for s.t.Context().Err() == nil {
+			_, _ = s.stdin.Write([]byte{3})
+			time.Sleep(time.Second)
+		}
+	}()
+}
+
+func TestControlCOnATerminal(t *testing.T) {
+	t.Parallel()
+	t.Run("with no majority", func(t *testing.T) {
+		t.Parallel()
+		chip := up(t, 3)
+		run(t, on(t, chip, "fault", "pause", "1,2"))
+		s, _ := beginOnTerminal(t, on(t, chip, "exec", "true"))
+		s.await("no majority")
+		press(s)
+		s.ends(130)
+		run(t, on(t, chip, "fault", "resume", "1,2"))
+	})
+	t.Run("behind a blocked kernel", func(t *testing.T) {
+		t.Parallel()
+		chip := up(t, 8)
+		run(t, on(t, chip, "exec", "--via", "5", "taskset", "-c", "5", "sh", "-c", "seq 100000 >/tmp/far"))
+		s, _ := beginOnTerminal(t, on(t, chip, "exec", "--via", "0", "taskset", "-c", "0", "sh", "-c", "exec 3</tmp/far; echo ready; read go; read x </tmp/far"))
+		s.await("ready")
+		run(t, on(t, chip, "fault", "pause", "5,8"))
+		s.enter("go\r")
+		s.await("this may have to wait")
+		press(s)
+		s.ends(130)
+		s.await("rookery attach")
+		run(t, on(t, chip, "fault", "resume", "5,8"))
+	})
+	t.Run("before gdb has come", func(t *testing.T) {
+		t.Parallel()
+		s, fd := beginOnTerminal(t, runInImage(t, "--gdb", "0", "true"))
+		eventually(func() bool { return must(unix.IoctlGetTermios(fd, unix.TCGETS))(t).Lflag&unix.ICANON == 0 })
+		press(s)
+		s.ends(130)
+	})
+}
