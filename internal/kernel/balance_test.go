@@ -211,7 +211,8 @@ func TestForcedMovesSurviveFaults(t *testing.T) {
 		if err := errors.Join(finish(), chip.RunUntil(chip.Whole), chip.RunFor(time.Second)); err != nil {
 			return err
 		}
-		return leftovers(chip)
+		// A frame that was lost is sent again only after more than a second.
+		return errors.Join(chip.RunUntil(func() bool { return leftovers(chip) == nil }), leftovers(chip))
 	})
 }
 

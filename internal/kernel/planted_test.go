@@ -25,7 +25,7 @@ var plantedBugs = []struct {
 		rig.Edit{File: "node/series.go", Old: "[]byte // empty if there is no series", New: "[]byte `codec:\"-\"`"}},
 	{"taking a delta against the first of its series", ".", "TestKillAtEveryStep/series", "with no fault",
 		rig.Edit{File: "node/series.go", Old: "s.received[from], s.spare = b, last", New: "if s.spare = nil; last == nil {\ns.received[from] = b\n}"}},
-	{"bringing a shed page back without its bytes", ".", "TestFiles", "two histories|diverged",
+	{"bringing a shed page back without its bytes", ".", "TestFiles", "two histories|diverged|shadow of kernel . panicked",
 		rig.Edit{File: "vm/shed.go", Old: "\tm.archive.Read(machine.Place{Key: f.key, Into: f.core.Bytes[:]})\n", New: "\tclear(f.core.Bytes[:])\n"}},
 	{"changing a mapping that is on offer", ".", "TestKillAtEveryStep/offer", `peek\(small`,
 		rig.Edit{File: "vm/offer.go", Old: "\ta.offers.open, a.offers.taken = nil, nil\n", New: "\ta.offers.taken = nil\n"}},

@@ -81,6 +81,12 @@ func TestEveryUsableCopyOfASlotIsCurrent(t *testing.T) {
 					if _, copied := table.copies[fd]; !copied {
 						continue
 					}
+					if table.blockOf(fd) != nil { // Lookup answers from the block, and the home's slot is empty
+						if table.closing[fd] == 0 {
+							t.Fatalf("seed %d: kernel %d has both a block and a usable copy of slot %d", seed, table.node.ID, fd)
+						}
+						continue
+					}
 					if c, err := table.Lookup(table.node.NewTask(), fd); err == nil && (!r.tables[0].has(fd) || r.tables[0].slots[fd].cap != c) {
 						t.Fatalf("seed %d: kernel %d has a stale copy of slot %d", seed, table.node.ID, fd)
 					}
@@ -93,10 +99,6 @@ func TestEveryUsableCopyOfASlotIsCurrent(t *testing.T) {
 				t.Fatalf("seed %d: a call never ended", seed)
 			}
 		}
-		for _, table := range r.tables[1:] {
-			table.Detach()
-		}
-		r.finish(r.exit(r.tables[0]))
-		r.requireEmpty()
+		r.end()
 	}
 }

@@ -1,0 +1,9 @@
+# j3: `TestForcedMovesSurviveFaults` reported a leak that was none
+
+**How it showed.** At seed 7100070 one record of a process was left, a second after the job's end.
+
+**Cause.** The message that removes it had been lost, and is sent again only after 1.4 s.
+
+**Fix.** After that second the test waits until nothing is left, within the simulator's usual patience, as `TestKillAtEveryStep` does. A real leak still fails it.
+
+**Cost.** None.
