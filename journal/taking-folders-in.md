@@ -84,5 +84,5 @@ The two differ only in the constant `readers` of `internal/kernel/job/sending.go
 ## A damaged store
 A file of the store was trusted by its name, so one that the disk had damaged gave a guest wrong bytes, and importing it again changed nothing.
 Now each is hashed when a process first maps it; above 128 KiB one process a minute does that for all, as for
-[translations](shared-translations.md). A damaged file is removed, and fetched again on a chip of many hosts. Otherwise the kernel that needs it
-halts, and says to import it again.
+[translations](shared-translations.md). A damaged file is put aside, and fetched again from another host or from
+[the chip's own copy](bugs/e15-damaged-store-file-kills-the-chip.md). If there is none, the kernel that needs it halts, and says to import it again.

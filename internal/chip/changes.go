@@ -64,9 +64,13 @@ func (s *steward) makeChanges(ctx context.Context) {
 	}
 }
 
-// presides reports whether this is the first member that is well or, if none is, the first that is heard.
+// presides reports whether this is the first member that is well or, if none is, the first that is heard. One that stays
+// behind with the decrees is passed over: it may be unable to save them, and would never do what they ask.
 func (s *steward) presides(r *members.Roster) bool {
-	heard := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return !s.peer(host).isHeard() })
+	heard := slices.DeleteFunc(r.Layout().Members(), func(host int) bool {
+		p := s.peer(host)
+		return !p.isHeard() || host != s.chip.Here && p.behind > steadyBeats
+	})
 	first := max(0, slices.IndexFunc(heard, func(host int) bool { return s.ailmentOf(host) == "" }))
 	return len(heard) > 0 && heard[first] == s.chip.Here
 }
@@ -128,6 +132,9 @@ func (s *steward) census(ctx context.Context, layout replica.Layout, hosts []int
 	})
 	census := replica.Census{}
 	for _, inst := range s.chip.query(ctx, ids) {
+		if inst.onlyUnstocked { // a change of seats takes no copy of a folder away, but for the one that waits for stockAll
+			inst.State = instance.Up
+		}
 		if inst.State == instance.Up || inst.State == instance.CatchingUp || inst.State == instance.Refused {
 			census[inst.ID] = replica.Status{State: inst.State, Seating: inst.seating}
 		}

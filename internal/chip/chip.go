@@ -5,7 +5,9 @@
 //
 //	chip.json          what the chip is
 //	counters           the highest counts that a status has shown
+//	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)
 //	down               is there while the chip is meant to be stopped
+//	uses-store         is what the store's links lead to, which keep it from being pruned
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found
 //	processes/N.log    what that process has said
 //	processes/N.held   is there while instance N is meant to stay dead
@@ -17,6 +19,7 @@
 //	members.json       the decrees by which the hosts have changed
 //	vote.json          this host's vote on the next
 //	trees/             names the images and job folders that this host holds for the chip
+//	stocked            says whether it has them all (stock.go)
 //
 // The rest belongs to package instance. Instances and the supervisor are the calling program
 // itself, so that program must call Main first.
@@ -175,7 +178,15 @@ func (c *Chip) create() error {
 	if c.IsTemporary() { // nothing will look for it after a reboot
 		return os.WriteFile(c.path("chip.json"), text, 0o600)
 	}
-	return errors.Join(c.Store.Sync(), c.Store.NeededBy(c.path("chip.json")), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))
+	return errors.Join(c.Store.Sync(), c.claimStore(), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))
+}
+
+// claimStore keeps the store from being pruned while the chip exists. The bare image can always be made again.
+func (c *Chip) claimStore() error {
+	if c.ImageName == "" {
+		return c.Store.NeededBy(c.path("uses-store"))
+	}
+	return c.Store.NeededBy(c.path("uses-store"), c.Image)
 }
 
 // Instances is what package instance needs to reach the chip.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"rookery/internal/hostfile"
@@ -109,13 +108,9 @@ func (c *Chip) faults(ctx context.Context) (f instance.Faults, err error) {
 
 // push is Secure from outside. It sends one host the files that it lacks, and has that one secure them.
 func (c *Chip) push(ctx context.Context, trees []image.Hash) error {
-	files := slices.Clone(trees)
-	for _, tree := range trees {
-		contents, err := c.Store.Contents(tree)
-		if err != nil {
-			return err
-		}
-		files = append(files, contents...)
+	files, err := c.Store.Files(trees...)
+	if err != nil {
+		return err
 	}
 	return c.onAnyHost(func(host int) error {
 		o, err := c.ask(ctx, host, errand{Verb: lacks, Hashes: files})
@@ -126,16 +121,6 @@ func (c *Chip) push(ctx context.Context, trees []image.Hash) error {
 			_, err = c.ask(ctx, host, errand{Verb: secure, Hashes: trees})
 		}
 		return err
-	})
-}
-
-// lacking lists, each once, those of the files that this host does not hold.
-func (c *Chip) lacking(files []image.Hash) []image.Hash {
-	seen := map[image.Hash]bool{}
-	return slices.DeleteFunc(c.Store.Lacking(files), func(h image.Hash) bool {
-		repeated := seen[h]
-		seen[h] = true
-		return repeated
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ type errand struct {
 	Verb verb
 	// IDs are instances of that host.
 	IDs []int
-	// Hashes are files to send, or trees to pull from host From.
+	// Hashes are files to send, or trees to pull from host From, or the sum of the trees that need not be listed.
 	Hashes []image.Hash
 	From   int
 	// Prefix starts the names of the files that are wanted of the disks.
@@ -71,12 +72,15 @@ type outcome struct {
 	Instances   []sighting
 	Faults      instance.Faults
 	Lacking     []image.Hash
+	Store       string         `json:",omitempty"` // its Identity
 	Waits       []stamp.Wait   `json:",omitempty"`
 	Trees       []image.Hash   `json:",omitempty"`
 	Answer      members.Answer `json:",omitzero"`
 	Pulse       pulse          `json:",omitzero"`
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
 	Detours map[int]int
+	// Unstocked is why the host cannot yet be counted on for the jobs' folders, if it cannot.
+	Unstocked string `json:",omitempty"`
 }
 
 // sighting is an InstanceStatus with nothing left out.
@@ -101,9 +105,9 @@ func isUnreachable(err error) bool { return errors.As(err, new(unreachableError)
 func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	switch e.Verb {
 	case pull:
-		return o, c.pullTrees(ctx, e.Hashes, e.From)
+		return outcome{Store: c.Store.Identity()}, c.pullTrees(ctx, e.Hashes, e.From)
 	case lacks:
-		o.Lacking = c.lacking(e.Hashes)
+		o.Lacking = c.Store.Lacking(e.Hashes)
 		return o, nil
 	case secure:
 		if err := c.pullTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
@@ -111,7 +115,10 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		}
 		return o, c.secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask
 	case listTrees:
-		return outcome{Trees: c.notedTrees()}, nil
+		if trees := c.notedTrees(); !slices.Contains(e.Hashes, sumOfTrees(trees)) {
+			o.Trees = trees
+		}
+		return o, nil
 	case stamps:
 		o.Waits, err = c.readStamps()
 		return o, err
@@ -120,10 +127,11 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	case dropStamps:
 		return o, os.RemoveAll(c.ownStampsPath())
 	case stock:
-		return o, c.stock(ctx)
+		return o, c.stockUp(ctx)
 	case look:
 		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs), c.Instances().Detours(ctx)
+		o.Unstocked = c.unstocked()
 		return o, nil
 	case resume:
 		return o, c.resumeHere(e.IDs)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"net"
 	"slices"
@@ -22,8 +23,9 @@ const silenceLimit = 15 * time.Second
 // cutLimit is how long a job waits for a second host. A kernel waits as long for a client.
 const cutLimit = 2 * time.Minute
 
-// Secure returns when trees that have been put in this host's store are as safe as a log entry that
-// names them will be: synced if the durability asks for it, and on a second host if there is one.
+// Secure returns when trees that have been put in this host's store are as safe as a log entry that names them will be:
+// synced if the durability asks for it, and in a second place unless the chip is temporary. That is other hosts' stores,
+// or else the state folder.
 func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
 	if trees = slices.DeleteFunc(trees, func(h image.Hash) bool { return h == image.Hash{} }); len(trees) == 0 {
 		return nil
@@ -41,14 +43,21 @@ func (c *Chip) secureHere(ctx context.Context, trees []image.Hash) error {
 			return err
 		}
 	}
-	if len(c.Hosts) < 2 {
+	if c.IsTemporary() {
 		return nil
 	}
-	if err := c.noteTrees(trees); err != nil {
-		return err
+	if len(c.Hosts) > 1 {
+		if err := c.noteTrees(trees); err != nil {
+			return err
+		}
+		if apart, err := c.spread(ctx, trees); apart || err != nil {
+			return err
+		}
 	}
-	return c.spread(ctx, trees)
+	return c.spare().Keep(c.Store, trees)
 }
+
+func (c *Chip) spare() store.Spare { return store.Spare(c.path("files")) }
 
 // outlastCut tries again while hosts cannot be reached. They may come back, and until then nothing could be started anyway.
 func outlastCut(ctx context.Context, try func() error) error {
@@ -60,14 +69,22 @@ func outlastCut(ctx context.Context, try func() error) error {
 	}
 }
 
-// spread offers trees to all other hosts, and fails if none has taken them.
-func (c *Chip) spread(ctx context.Context, trees []image.Hash) error {
-	others := c.others(c.Here)
-	results := make(chan error, len(others))
+// spread offers trees to all other members. It fails unless two have them, and half of all: any majority that could
+// go on without this host then has a copy. apart says that one is in another store than this host's.
+func (c *Chip) spread(ctx context.Context, trees []image.Hash) (apart bool, err error) {
+	type result struct {
+		store string
+		err   error
+	}
+	members, own := c.Layout().Members(), c.Store.Identity()
+	wanted := max(2, (len(members)+1)/2)
+	others := slices.DeleteFunc(slices.Clone(members), func(host int) bool { return host == c.Here })
+	wanted -= len(members) - len(others)
+	results := make(chan result, len(others))
 	for _, host := range others {
 		go func() {
-			_, err := c.ask(ctx, host, errand{Verb: pull, Hashes: trees, From: c.Here})
-			results <- err
+			o, err := c.ask(ctx, host, errand{Verb: pull, Hashes: trees, From: c.Here})
+			results <- result{o.Store, err}
 		}()
 	}
 	// A host that is late gets each file when a kernel first wants it, which is slower but as safe.
@@ -77,17 +94,21 @@ func (c *Chip) spread(ctx context.Context, trees []image.Hash) error {
 	for range others {
 		select {
 		case <-enough:
-			return nil
-		case err := <-results:
-			if failures = errors.Join(failures, err); err == nil && enough == nil {
+			return apart, nil
+		case r := <-results:
+			if failures = errors.Join(failures, r.err); r.err != nil {
+				continue
+			}
+			apart = apart || r.store != own
+			if wanted--; wanted == 0 {
 				enough = time.After(time.Second + 2*time.Since(began))
 			}
 		}
 	}
-	if enough == nil {
-		return fmt.Errorf("no other host could take a copy of the job's files, so it was not started: %w", failures)
+	if wanted > 0 {
+		return false, fmt.Errorf("too few other hosts could take a copy of the job's files, so it was not started: %w", failures)
 	}
-	return nil
+	return apart, nil
 }
 
 // others lists the other members from first on and round, and first itself even if it is none.
@@ -108,6 +129,11 @@ func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) erro
 			return err
 		}
 	}
+	return c.holdTrees(trees)
+}
+
+// holdTrees answers for trees that have come into the store.
+func (c *Chip) holdTrees(trees []image.Hash) error {
 	if err := c.Store.Sync(); err != nil {
 		return err
 	}
@@ -115,32 +141,46 @@ func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) erro
 }
 
 func (c *Chip) pullTree(ctx context.Context, tree image.Hash, from int) error {
-	if err := c.pullFiles(ctx, []image.Hash{tree}, from); err != nil {
+	if err := c.pullFiles(ctx, c.Store, []image.Hash{tree}, c.others(from)); err != nil {
 		return err
 	}
 	contents, err := c.Store.Contents(tree)
 	if err != nil {
 		return err
 	}
-	return c.pullFiles(ctx, contents, from)
+	return c.pullFiles(ctx, c.Store, contents, c.others(from))
 }
 
-// pullFiles asks one host after another, starting at from, for what is still missing.
-func (c *Chip) pullFiles(ctx context.Context, files []image.Hash, from int) (failures error) {
-	files = c.Store.Lacking(files)
-	for _, host := range c.others(from) {
-		if len(files) == 0 {
+// pullFiles looks among the spares, and then asks one host after another, for what is still missing.
+func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image.Hash, hosts []int) (failures error) {
+	files = into.Lacking(files)
+	if err := c.spare().Restore(into, files); errors.Is(err, store.ErrCannotKeep) {
+		return err
+	}
+	for _, host := range hosts {
+		if files = into.Lacking(files); len(files) == 0 {
 			break
 		}
-		failures = errors.Join(failures, c.call(ctx, host, errand{Verb: send, Hashes: files}, func(conn net.Conn) error {
-			return c.Store.Receive(impatient{conn}, files)
-		}))
-		files = c.Store.Lacking(files)
+		var received error
+		err := c.call(ctx, host, errand{Verb: send, Hashes: files}, func(conn net.Conn) error {
+			received = into.Receive(impatient{conn}, files)
+			return received
+		})
+		if errors.Is(received, store.ErrCannotKeep) { // which is no fault of that host's
+			return received
+		}
+		failures = errors.Join(failures, err)
 	}
-	if len(files) == 0 {
+	if files = into.Lacking(files); len(files) == 0 {
 		return nil
 	}
 	return cmp.Or(failures, fmt.Errorf("%w %v", errNoCopy, files[0]))
+}
+
+// sendFiles answers pullFiles.
+func (c *Chip) sendFiles(w io.Writer, files []image.Hash) error {
+	_ = c.spare().Restore(c.Store, c.Store.Lacking(files)) // the caller sees what is missing
+	return c.Store.Send(w, files)
 }
 
 var errNoCopy = errors.New("no host has file")
@@ -153,24 +193,30 @@ func (r impatient) Read(b []byte) (int, error) {
 	return r.Conn.Read(b)
 }
 
-// Disk returns a new view of the chip's files, which gets from the other hosts those that this one lacks.
+// Disk returns a new view of the chip's files, which finds another copy of any that this host's store lacks.
 func (c *Chip) Disk() *store.Disk {
 	disk := c.Store.Disk()
-	if len(c.Hosts) > 1 || c.IsOutside() {
-		disk.Fetch = c.fetch
-	}
+	disk.Fetch = c.fetch
 	return disk
+}
+
+// sources lists the hosts that may have a file: the members, and after them those that were lost and may come back.
+func (c *Chip) sources() []int {
+	r, hosts := c.roster(), c.others(max(c.Here, c.entry))
+	for host := range r.Hosts() {
+		if host != c.Here && r.Concerns(host) && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // fetch brings in a file that a kernel wants now. It waits for as long as a host that may have it
 // cannot be reached, since a kernel has no way to do without.
-func (c *Chip) fetch(h image.Hash) error {
-	if _, err := store.Open(string(c.Store)); err != nil { // it may have been removed with the host's folder
-		return err
-	}
+func (c *Chip) fetch(h image.Hash, into store.Receiver) error {
 	defer instance.Await("")
 	for {
-		err := c.pullFiles(context.Background(), []image.Hash{h}, max(c.Here, c.entry))
+		err := c.pullFiles(context.Background(), into, []image.Hash{h}, c.sources())
 		if !isUnreachable(err) {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/instance"
 	"rookery/internal/replica"
 )
@@ -95,6 +96,12 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if err := c.office().claim(); err != nil {
 		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
 	}
+	if err := remove(c.stockedFile()); err != nil { // it may have missed jobs, or lost files, since then
+		return nil, err
+	}
+	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
+		return nil, err
+	}
 	if c.Founders == nil { // the folder may have waited to join another chip
 		return c, errors.Join(remove(c.path("members.json")), remove(c.voteFile()))
 	}
@@ -169,8 +176,8 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 		return nil, err
 	}
 	c.owner.proceed()
-	if st != nil {
-		go st.keepStocked(open)
+	if len(c.Hosts) > 1 {
+		go c.keepStocked(open, st.noteStock)
 	}
 	return &c, nil
 }

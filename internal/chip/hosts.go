@@ -21,7 +21,7 @@ import (
 // The states of a host, besides Unreachable.
 const (
 	HostUp = "up"
-	// Ailing is a member that is too slow to run kernels, or whose disk is full.
+	// Ailing is a member that is too slow to run kernels, or whose disk is full or fails.
 	Ailing = "ailing"
 	// Joining and Leaving are on their way, as a person has asked or because one that was lost is back.
 	Joining = "joining"

@@ -45,7 +45,7 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()
 	case e.Verb == send:
-		if err := c.Store.Send(conn, e.Hashes); err != nil {
+		if err := c.sendFiles(conn, e.Hashes); err != nil {
 			log.Printf("sending files to %s: %v", conn.RemoteAddr(), err)
 		}
 		return

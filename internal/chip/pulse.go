@@ -5,10 +5,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"rookery/internal/hostfile"
@@ -48,6 +51,7 @@ type peer struct {
 	pulse
 	// Time is counted in this steward's own beats, so that after a pause of its own it does not miss everybody.
 	missed, steady int
+	behind         int // how long it has known fewer decrees
 	reach          members.Reach
 }
 
@@ -93,6 +97,7 @@ func (s *steward) answerPulses(conn net.Conn) {
 // feelAll beats the time, and has every host felt from when it gets a place.
 func (s *steward) feelAll(ctx context.Context) {
 	for ok := true; ok; ok = sleep(ctx, pulseEvery) {
+		known := s.chip.roster().Len()
 		for host := range s.chip.roster().Hosts() {
 			s.update(func() {
 				p := s.peers[host]
@@ -107,6 +112,9 @@ func (s *steward) feelAll(ctx context.Context) {
 					p.missed++
 				}
 				p.steady++
+				if p.behind++; p.Known >= known {
+					p.behind = 0
+				}
 				if !p.isHeard() {
 					p.steady = 0
 				}
@@ -154,7 +162,7 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 // A probe times a task again and again. One that is still under way counts for as long as it has taken so far.
 type probe struct {
 	took, began atomic.Int64 // the latter since the start, or zero
-	full        atomic.Bool
+	failure     atomic.Pointer[error]
 }
 
 var started = time.Now()
@@ -163,10 +171,18 @@ func (p *probe) repeat(ctx context.Context, gap time.Duration, task func() error
 	for sleep(ctx, gap) {
 		began := time.Since(started)
 		p.began.Store(int64(began))
-		p.full.Store(hostfile.IsFull(task()))
+		p.failure.Store(new(task()))
 		p.took.Store(int64(time.Since(started) - began))
 		p.began.Store(0)
 	}
+}
+
+// lastError is that of the last task that has ended.
+func (p *probe) lastError() error {
+	if err := p.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (p *probe) reading() time.Duration {
@@ -200,7 +216,8 @@ func (s *steward) examine(ctx context.Context) {
 			}
 		}
 		usual, complaints := s.judgeNetworks()
-		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual, Full: disk.full.Load()}
+		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual}
+		s.update(func() { own.Full, own.Broken = diskTrouble(cmp.Or(disk.lastError(), s.cannotKeep)) })
 		health.Judge(time.Now(), own, others)
 		s.update(func() {
 			if health.Ailment != s.own.Ailment || !maps.Equal(complaints, s.own.Complaints) {
@@ -216,6 +233,15 @@ func (s *steward) examine(ctx context.Context) {
 		}
 		was = ailment
 	}
+}
+
+// diskTrouble reads the error of a write. A lack of descriptors or memory says nothing of the disk.
+func diskTrouble(err error) (full bool, broken string) {
+	if err == nil || hostfile.IsFull(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return hostfile.IsFull(err), ""
+	}
+	broken, _, _ = strings.Cut(err.Error(), "\n")
+	return false, broken
 }
 
 // judgeNetworks returns the median round trip to the other members, and the complaints of those to which it is far longer.

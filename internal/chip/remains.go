@@ -2,9 +2,7 @@ package chip
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -61,7 +59,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		}
 	}
 	r.Disk = c.Store.Disk()
-	r.Disk.Fetch = func(h image.Hash) error { return c.fetchOnce(ctx, h, others) }
+	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return c.fetchOnce(ctx, h, into, others) }
 	var lost []int
 	for id, remnant := range instance.Salvage(c.Instances(), copies, c.factoryOn(r.Disk)) {
 		if r.Kernels = append(r.Kernels, nil); remnant.Machine == nil {
@@ -80,16 +78,11 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 }
 
 // fetchOnce looks for a file in the stores of other state folders and on other hosts, and waits for none.
-func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, others []*Chip) error {
+func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, into store.Receiver, others []*Chip) error {
 	files := []image.Hash{h}
-	for _, other := range others {
-		if other.Store != c.Store && other.Store.Has(h) {
-			r, w := io.Pipe()
-			go func() { w.CloseWithError(other.Store.Send(w, files)) }()
-			if errors.Join(c.Store.Receive(r, files), r.Close()) == nil {
-				return nil
-			}
-		}
+	for _, other := range others { // pullFiles says what is still amiss
+		_ = other.Store.CopyTo(into, files)
+		_ = other.spare().Restore(into, files)
 	}
-	return c.pullFiles(ctx, files, c.entry)
+	return c.pullFiles(ctx, into, files, c.sources())
 }

@@ -82,6 +82,8 @@ type InstanceStatus struct {
 	hostDetours  map[int]int
 	seating      replica.Seating
 	waitsForRoom bool
+	// onlyUnstocked says that it is CatchingUp for its host's files, and that its logs are Up.
+	onlyUnstocked bool
 }
 
 // Status asks every instance at once. It answers during any fault.
@@ -164,6 +166,9 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 			}
 			if s.State == instance.Up && s.seating.Version < version {
 				s.State = instance.CatchingUp
+			}
+			if s.State == instance.Up && o.Unstocked != "" {
+				s.State, s.Reason, s.onlyUnstocked = instance.CatchingUp, o.Unstocked, true
 			}
 			if len(c.Hosts) > 0 {
 				s.Host = name

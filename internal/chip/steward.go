@@ -33,6 +33,8 @@ type steward struct {
 	own     pulse
 	peers   map[int]*peer
 	shunned []int
+	// cannotKeep is why the store has failed to take the jobs' files, for as long as it does.
+	cannotKeep error
 	// alertUntil is how long pulses are felt at secondLook.
 	alertUntil time.Time
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/image/store"
 	"rookery/internal/instance"
 )
 
@@ -79,10 +80,13 @@ func (c *Chip) Up(ctx context.Context) error {
 		}
 		return c.Ready(ctx)
 	}
-	if !c.Store.Has(c.Image) {
-		return fmt.Errorf("the store %s has lost the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
+	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
+		return err
 	}
-	if err := c.Store.NeededBy(c.path("chip.json")); err != nil { // the folder may have been moved
+	if !c.Store.IsWhole(c.Image) && !c.Store.Remake(c.ImageName, c.Image) {
+		return fmt.Errorf("the store %s has lost all or part of the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
+	}
+	if err := c.claimStore(); err != nil { // the folder may have been moved
 		return err
 	}
 	wasRunning := c.running()

@@ -13,8 +13,9 @@ type Vitals struct {
 	Disk      time.Duration `json:"disk"`
 	Processor time.Duration `json:"processor"`
 	Network   time.Duration `json:"network"`
-	// Full says that the write found no room.
-	Full bool `json:"full,omitempty"`
+	// Full says that the write found no room, and Broken how else it failed.
+	Full   bool   `json:"full,omitempty"`
+	Broken string `json:"broken,omitempty"`
 }
 
 const (
@@ -83,7 +84,7 @@ type Health struct {
 
 // Judge takes this host's vitals, and those of the other members that it hears.
 func (h *Health) Judge(now time.Time, own Vitals, others []Vitals) {
-	h.verdict.update(now, own.Full, func(times time.Duration) string { return own.complaint(others, times) })
+	h.verdict.update(now, own.Full || own.Broken != "", func(times time.Duration) string { return own.complaint(others, times) })
 	h.Ailment = h.verdict.ailment
 }
 
@@ -91,6 +92,9 @@ func (h *Health) Judge(now time.Time, own Vitals, others []Vitals) {
 func (v Vitals) complaint(others []Vitals, times time.Duration) string {
 	if v.Full {
 		return "its disk is full"
+	}
+	if v.Broken != "" {
+		return "its disk fails: " + v.Broken
 	}
 	for _, part := range []struct {
 		name string

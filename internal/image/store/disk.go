@@ -27,8 +27,8 @@ var processMappings atomic.Int64
 
 // Disk is a store as kernels see it. It opens nothing until asked, and is safe for concurrent use.
 type Disk struct {
-	// Fetch, if it is set before the first use, is given a chance to put a missing file in the store.
-	Fetch func(image.Hash) error
+	// Fetch, if it is set before the first use, is asked for a file that the store cannot give. It may take long.
+	Fetch func(h image.Hash, into Receiver) error
 
 	store Store
 
@@ -104,10 +104,8 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 		return data, nil
 	}
 	data, err := d.readLocked(h)
-	if (err == unix.ENOENT || err == errDamaged) && d.Fetch != nil {
-		if err = d.Fetch(h); err == nil {
-			data, err = d.readLocked(h)
-		}
+	if err != nil && d.Fetch != nil {
+		data, err = d.fetchLocked(h)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the store %s cannot give file %v (%w): import the image or folder that held it again",
@@ -117,7 +115,31 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 	return data, nil
 }
 
-var errDamaged = errors.New("it was damaged, and has been removed")
+// fetchLocked keeps the file in memory if the store cannot, since a kernel has no way to do without.
+func (d *Disk) fetchLocked(h image.Hash) (data []byte, err error) {
+	fetch := func(into Receiver) error {
+		d.mu.Unlock() // other kernels want other files
+		defer d.mu.Lock()
+		return d.Fetch(h, into)
+	}
+	switch err = fetch(d.store); {
+	case d.contents[h] != nil:
+		return d.contents[h], nil
+	case err == nil:
+		if data, err = d.readLocked(h); err == nil {
+			return data, nil
+		}
+	case !errors.Is(err, ErrCannotKeep):
+		return nil, err
+	}
+	var held heldFile
+	if err := fetch(&held); err != nil || d.contents[h] != nil {
+		return d.contents[h], err
+	}
+	return held.data, nil
+}
+
+var errDamaged = errors.New("it was damaged, and has been put aside")
 
 func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	fd, err := unix.Open(d.store.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0)
@@ -139,16 +161,10 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	return nil, errDamaged
 }
 
-// removeDamaged lets the next import put a file in again. Stamps go first, as in Prune. If it fails, the
-// next reader finds the damage too.
+// removeDamaged lets the next import put a file in again. What is left of it may be all that there is, and stays
+// until Prune. If this fails, the next reader finds the damage too.
 func (s Store) removeDamaged(h image.Hash) {
-	stamps, _ := os.ReadDir(s.path("folders"))
-	for _, e := range stamps {
-		os.Remove(s.path("folders", e.Name()))
-	}
-	if hostfile.SyncDir(s.path("folders")) == nil {
-		os.Remove(s.object(h))
-	}
+	_ = os.Rename(s.object(h), s.path("tmp", "damaged-"+h.String()))
 }
 
 func (d *Disk) mapLocked(fd, size int) ([]byte, error) {

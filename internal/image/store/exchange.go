@@ -2,13 +2,18 @@ package store
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/image"
+	"rookery/internal/parallel"
 )
 
 // Between stores, files travel as a size and then the bytes, in the order in which they were asked for.
@@ -35,27 +40,71 @@ func (s Store) sendOne(w io.Writer, h image.Hash) error {
 	if err == nil {
 		err = binary.Write(w, binary.LittleEndian, info.Size())
 	}
-	if err == nil {
-		_, err = io.CopyN(w, f, info.Size())
+	if err != nil {
+		return err
+	}
+	sent, size, err := Sum(io.TeeReader(io.LimitReader(f, info.Size()), w))
+	if err == nil && size != info.Size() {
+		return io.ErrUnexpectedEOF
+	}
+	if err == nil && sent != h && info.Mode().IsRegular() { // the receiver refuses it, and must not be offered it for ever
+		s.removeDamaged(h)
 	}
 	return err
+}
+
+// A Receiver is where files go that another store sends.
+type Receiver interface {
+	Lacking(hashes []image.Hash) []image.Hash
+	Receive(r io.Reader, hashes []image.Hash) error
+}
+
+// ErrCannotKeep is in the error of a Receive that has failed for its own disk, and not for the sender or the way.
+var ErrCannotKeep = errors.New("the files cannot be kept")
+
+// CopyTo gives a Receiver those of some files that it lacks and the store has.
+func (s Store) CopyTo(into Receiver, hashes []image.Hash) error {
+	if hashes = slices.DeleteFunc(slices.Clone(into.Lacking(hashes)), func(h image.Hash) bool { return !s.Has(h) }); len(hashes) == 0 {
+		return nil
+	}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(s.Send(w, hashes)) }()
+	return into.Receive(r, hashes)
 }
 
 // Receive keeps what Send wrote. Files that came whole are kept even if the rest does not come, and
 // none is ever kept under a name that is not its own.
 func (s Store) Receive(r io.Reader, hashes []image.Hash) (err error) {
-	in := bufio.NewReaderSize(r, 256<<10)
+	if err := s.makeParts("objects", "tmp"); err != nil { // it may have been cleaned away
+		return fmt.Errorf("%w: %w", ErrCannotKeep, err)
+	}
+	source := &watchedReader{Reader: r}
+	in := bufio.NewReaderSize(source, 256<<10)
 	failure := s.inBatch(func(b *batch) error {
 		for i := 0; i < len(hashes) && err == nil; i++ {
 			err = b.receive(in, hashes[i])
 		}
 		return nil
 	})
-	if failure != nil {
-		return failure
+	if failure == nil && (err == nil || source.failed || errors.Is(err, errCameWrong)) {
+		return err
 	}
-	return s.writeError(err)
+	return fmt.Errorf("%w: %w", ErrCannotKeep, cmp.Or(failure, s.writeError(err)))
 }
+
+type watchedReader struct {
+	io.Reader
+	failed bool
+}
+
+func (r *watchedReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	r.failed = r.failed || err != nil
+	return n, err
+}
+
+var errCameWrong = errors.New("came damaged or cut short")
 
 func (b *batch) receive(r io.Reader, want image.Hash) error {
 	var size int64
@@ -64,14 +113,46 @@ func (b *batch) receive(r io.Reader, want image.Hash) error {
 	}
 	got, _, err := b.putReader(io.LimitReader(r, size), size)
 	if err == nil && got != want {
-		err = fmt.Errorf("file %v came damaged or cut short", want)
+		err = fmt.Errorf("file %v %w", want, errCameWrong)
 	}
 	return err
 }
 
+// heldFile is a Receiver of one file, into memory that is laid out as a Disk's.
+type heldFile struct{ data []byte }
+
+func (f *heldFile) Lacking(hashes []image.Hash) []image.Hash {
+	if f.data != nil {
+		return nil
+	}
+	return hashes
+}
+
+func (f *heldFile) Receive(r io.Reader, hashes []image.Hash) error {
+	var size int64
+	if err := binary.Read(r, binary.LittleEndian, &size); err != nil || size <= 0 {
+		return err
+	}
+	room, err := unix.Mmap(-1, 0, int(size+image.PageSize-1)&^(image.PageSize-1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCannotKeep, err)
+	}
+	if _, err := io.ReadFull(r, room[:size]); err != nil || image.Sum(room[:size]) != hashes[0] {
+		return errors.Join(fmt.Errorf("file %v %w", hashes[0], errCameWrong), unix.Munmap(room))
+	}
+	f.data = room[:size]
+	return nil
+}
+
 // Lacking returns those of the files that the store does not hold.
 func (s Store) Lacking(hashes []image.Hash) []image.Hash {
-	return slices.DeleteFunc(slices.Clone(hashes), s.Has)
+	const share = 1024
+	lacking := make([][]image.Hash, (len(hashes)+share-1)/share)
+	_ = parallel.Each(len(lacking), copiers, func(i int) error {
+		lacking[i] = slices.DeleteFunc(slices.Clone(hashes[i*share:min((i+1)*share, len(hashes))]), s.Has)
+		return nil
+	})
+	return slices.Concat(lacking...)
 }
 
 // Contents lists the files of a tree, each once.
@@ -89,14 +170,43 @@ func (s Store) Contents(tree image.Hash) (hashes []image.Hash, err error) {
 	return hashes, nil
 }
 
+// Files lists all that some trees consist of, each once: their indexes and their files.
+func (s Store) Files(trees ...image.Hash) (files []image.Hash, err error) {
+	seen := map[image.Hash]bool{{}: true}
+	for _, tree := range trees {
+		contents, err := s.Contents(tree)
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range append(contents, tree) {
+			if !seen[h] {
+				seen[h], files = true, append(files, h)
+			}
+		}
+	}
+	return files, nil
+}
+
+// IsWhole reports whether the store has a tree, with all its files.
+func (s Store) IsWhole(tree image.Hash) bool {
+	files, err := s.Contents(tree)
+	return err == nil && len(s.Lacking(files)) == 0
+}
+
 // readTree is for one use: unlike a Disk, it leaves nothing mapped.
 func (s Store) readTree(h image.Hash) (*image.Tree, error) {
 	if h == (image.Hash{}) {
 		return image.Empty(), nil
 	}
+	var st unix.Stat_t
+	unknown := unix.Stat(s.object(h), &st)
 	index, err := os.ReadFile(s.object(h))
-	if err != nil {
+	if err = cmp.Or(err, unknown); err != nil {
 		return nil, err
+	}
+	if !s.isIntact(h, &st, index) {
+		s.removeDamaged(h)
+		return nil, fmt.Errorf("%s: %w", s.object(h), errDamaged)
 	}
 	return image.Open(index)
 }

@@ -89,7 +89,7 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, e
 	if len(sc.found) == 0 {
 		return h, fs.ErrNotExist
 	}
-	unknown := s.readStamps(sc.top).fill(sc.found)
+	unknown := s.readStamps(sc.top).fill(s, sc.found)
 	if err := s.copyAll(top, unknown); err != nil {
 		return h, err
 	}

@@ -80,10 +80,19 @@ func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 		return s.bare()
 	}
 	h, err := s.Named(nameOrDir)
+	if err == nil && !s.IsWhole(h) {
+		return h, fmt.Errorf("image %q has lost files in the store %s: make it again", nameOrDir, s)
+	}
 	if errors.Is(err, ErrNoImage) {
 		if info, statErr := os.Stat(nameOrDir); statErr == nil && info.IsDir() {
 			return s.TakeInImage(nameOrDir)
 		}
 	}
 	return h, err
+}
+
+// Remake puts back the files of a tree that Resolve once gave for nameOrDir, if what that stands for still has them.
+func (s Store) Remake(nameOrDir string, tree image.Hash) bool {
+	_, err := s.Resolve(nameOrDir)
+	return err == nil && s.IsWhole(tree)
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -39,17 +40,35 @@ func (s Store) lock(how int) error {
 	}
 }
 
-// NeededBy keeps Prune from removing anything for as long as the file at path exists.
-func (s Store) NeededBy(path string) error {
-	err := os.Symlink(path, s.path("users", image.Sum([]byte(path)).String()))
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return s.writeError(err)
+// A chip is found by a symbolic link to a file in its folder. That leads nowhere once the folder has been moved, so a hard link to
+// the same file is a witness: its count of links shows that the chip is still somewhere. Across file systems there can be none, and
+// a chip that cannot be found may be on a disk that is not mounted. Then its image is kept. Its jobs' folders have other copies.
+const witnessPrefix, imageSuffix = "witness-", ".image-"
+
+// NeededBy keeps Prune from removing anything for as long as the file at path exists, which it makes if need be.
+// images are kept even after that, if it cannot be told whether the file has only been moved.
+func (s Store) NeededBy(path string, images ...image.Hash) error {
+	var st unix.Stat_t
+	if unix.Stat(path, &st) != nil {
+		if err := errors.Join(os.WriteFile(path, nil, 0o600), unix.Stat(path, &st)); err != nil {
+			return err
+		}
+	}
+	links := []string{s.path("users", image.Sum([]byte(path)).String())}
+	if err := os.Link(path, s.path("users", fmt.Sprint(witnessPrefix, st.Ino))); err != nil && !errors.Is(err, fs.ErrExist) {
+		for _, h := range images {
+			links = append(links, links[0]+imageSuffix+h.String())
+		}
+	}
+	for _, link := range links {
+		if err := os.Symlink(path, link); err != nil && !errors.Is(err, fs.ErrExist) {
+			return s.writeError(err)
+		}
 	}
 	return hostfile.SyncDir(s.path("users"))
 }
 
-// pruned lists the folders that Prune goes through. Stamps go first, and for good: one must never name a file
-// that is not there.
+// pruned lists the folders that Prune goes through.
 var pruned = []string{"folders", "histories", "marks", "displaced", "objects", "checked", "translations", "rig", "tmp", "users"}
 
 // Prune removes all but the named images and the histories of folders that exist, and returns how many bytes that freed.
@@ -58,10 +77,15 @@ func (s Store) Prune() (freed int64, err error) {
 	if s.lock(unix.LOCK_EX|unix.LOCK_NB) != nil {
 		return 0, fmt.Errorf("another rookery command is using the store %s: try again when it has ended", s)
 	}
-	if users := s.Users(); len(users) > 0 {
+	if users, left := s.findUsers(); len(users) > 0 {
 		return 0, fmt.Errorf("these chips may need any file of the store; stop and remove them first: %s", strings.Join(users, ", "))
+	} else if len(left) > 0 {
+		return 0, fmt.Errorf("a chip that may need any file of the store has been moved from %s; stop and remove it first", strings.Join(left, " or "))
 	}
 	if err := s.checkDisplaced(); err != nil {
+		return 0, err
+	}
+	if err := s.nameOrphans(); err != nil {
 		return 0, err
 	}
 	keep, err := s.namedFiles()
@@ -100,16 +124,50 @@ func sizeOfFiles(path string) (size int64) {
 	return size
 }
 
-// Users lists the state folders of the chips that need the store.
-func (s Store) Users() (dirs []string) {
+// Users lists the state folders of the chips that need the store, and are where they were.
+func (s Store) Users() []string {
+	dirs, _ := s.findUsers()
+	return dirs
+}
+
+// findUsers also says where chips may have been moved from, if some chip that cannot be found still exists.
+func (s Store) findUsers() (dirs, left []string) {
 	links, _ := os.ReadDir(s.path("users"))
+	witnessed := false
 	for _, link := range links {
-		if _, err := os.Stat(s.path("users", link.Name())); !errors.Is(err, fs.ErrNotExist) {
-			target, _ := os.Readlink(s.path("users", link.Name()))
+		var st unix.Stat_t
+		target, _ := os.Readlink(s.path("users", link.Name()))
+		switch err := unix.Stat(s.path("users", link.Name()), &st); {
+		case strings.HasPrefix(link.Name(), witnessPrefix):
+			witnessed = witnessed || err != nil || st.Nlink > 1
+		case strings.Contains(link.Name(), imageSuffix):
+		case err == unix.ENOENT:
+			left = append(left, filepath.Dir(target))
+		default:
 			dirs = append(dirs, filepath.Dir(target))
 		}
 	}
-	return dirs
+	if !witnessed {
+		return dirs, nil
+	}
+	return dirs, left
+}
+
+// nameOrphans gives a name to each image that has none, and whose chip cannot be shown to be gone. Its user can then remove it.
+func (s Store) nameOrphans() error {
+	links, _ := os.ReadDir(s.path("users"))
+	names, err := s.Names()
+	for _, link := range links {
+		var h image.Hash
+		_, text, _ := strings.Cut(link.Name(), imageSuffix)
+		if h.UnmarshalText([]byte(text)) != nil || !s.Has(h) {
+			continue
+		}
+		if !slices.ContainsFunc(names, func(name string) bool { named, _ := s.Named(name); return named == h }) {
+			err = errors.Join(err, s.SetName("of-a-lost-chip-"+text[:8], h))
+		}
+	}
+	return err
 }
 
 func (s Store) namedFiles() (map[string]bool, error) {

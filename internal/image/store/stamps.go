@@ -59,15 +59,16 @@ func (s Store) readStamps(dir string) stamps {
 	return known
 }
 
-// fill gives each file its remembered content, and returns those that have to be read.
-func (known stamps) fill(files []found) (unknown []*found) {
+// fill gives each file its remembered content, and returns those that have to be read. Among them are those that the
+// store has lost: it is a cache, which people and their programs clean.
+func (known stamps) fill(s Store, files []found) (unknown []*found) {
 	for i := range files {
 		f := &files[i]
 		if f.entry.Mode.Type() != image.Regular || f.entry.Size == 0 {
 			continue
 		}
 		var ok bool
-		if f.entry.Content, ok = known[f.stamp]; !ok {
+		if f.entry.Content, ok = known[f.stamp]; !ok || !s.Has(f.entry.Content) {
 			unknown = append(unknown, f)
 		}
 	}

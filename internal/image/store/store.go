@@ -13,10 +13,12 @@
 //	translations/  the translator's cache
 //	rig/           what tests and benchmarks have unpacked, fetched or remembered
 //	tmp/           files on their way in
-//	users/         a link to each chip that outlives its command
+//	users/         links to each chip that outlives its command
+//	identity       a link to a random name
 package store
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -24,6 +26,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -62,10 +65,8 @@ func Open(dir string) (Store, error) {
 	if err := hostfile.MakePrivate(dir, parts...); err != nil {
 		return "", fmt.Errorf("the store: %w; %s says where it is", err, HomeVariable)
 	}
-	for _, sub := range parts {
-		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
-			return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
-		}
+	if err := Store(dir).makeParts(parts...); err != nil {
+		return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 	}
 	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
@@ -90,6 +91,34 @@ func (s Store) Parts() (dirs []string) {
 		}
 	}
 	return dirs
+}
+
+// makeParts makes those that are missing. Somebody else may have made the folder itself anew, if that had gone.
+func (s Store) makeParts(names ...string) error {
+	for _, name := range names {
+		if _, err := os.Stat(s.path(name)); err == nil {
+			continue
+		}
+		for _, dir := range []string{string(s), s.path(name)} {
+			if err := hostfile.MakePrivate(dir); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Identity is the same for hosts that share the store, and for no others. It is empty if it cannot be had.
+func (s Store) Identity() string {
+	_ = os.Symlink(rand.Text(), s.path("identity")) // the first one stays
+	identity, _ := os.Readlink(s.path("identity"))
+	return identity
+}
+
+// ChangedSince reports whether a file may have come or gone since then.
+func (s Store) ChangedSince(when time.Time) bool {
+	var st unix.Stat_t
+	return unix.Stat(s.path("objects"), &st) != nil || !stampOf(&st).settled(when)
 }
 
 // CheckPrivate is Open's check, for a store that was opened by an earlier command. One that has gone passes.

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/image"
+)
+
+// stampedFolder has one file, which the store remembers.
+func stampedFolder(t *testing.T, s Store, content string) (dir string, tree image.Hash) {
+	dir = t.TempDir()
+	check(t, os.WriteFile(dir+"/a", []byte(content), 0o600))
+	time.Sleep(100 * time.Millisecond) // so that it is stamped
+	return dir, must(s.TakeIn(dir))
+}
+
+func TestAFileThatTheStoreHasLostIsTakenInAgain(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	dir, _ := stampedFolder(t, s, "one")
+	h := image.Sum([]byte("one"))
+	check(t, os.Remove(s.object(h)))
+	if must(s.TakeIn(dir)); !s.Has(h) {
+		t.Error("the file is still missing")
+	}
+}
+
+func TestAnImageThatHasLostAFileIsRefused(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	_, tree := stampedFolder(t, s, "one")
+	check(t, s.SetName("x", tree))
+	check(t, os.Remove(s.object(image.Sum([]byte("one")))))
+	if _, err := s.Resolve("x"); err == nil {
+		t.Error("it is given to a chip")
+	}
+}
+
+func TestPruneSparesAChipThatWasMoved(t *testing.T) {
+	s, root := must(Open(t.TempDir())), t.TempDir()
+	_, tree := stampedFolder(t, s, "one")
+	check(t, os.Mkdir(root+"/old", 0o700))
+	check(t, os.WriteFile(root+"/old/chip", nil, 0o600))
+	check(t, s.NeededBy(root+"/old/chip"))
+	check(t, os.Rename(root+"/old", root+"/new"))
+	if _, err := s.Prune(); err == nil || !s.Has(tree) {
+		t.Fatal("pruned under a chip")
+	}
+	check(t, s.NeededBy(root+"/new/chip"))
+	check(t, os.RemoveAll(root+"/new"))
+	if must(s.Prune()); s.Has(tree) {
+		t.Error("a chip that was moved and then removed still counts")
+	}
+}
+
+func TestPruneKeepsTheImageOfAChipOnAnotherDisk(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	state, err := os.MkdirTemp("/dev/shm", "rookery-test-")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(state)
+	var here, there unix.Stat_t
+	if unix.Stat(string(s), &here) != nil || unix.Stat(state, &there) != nil || here.Dev == there.Dev {
+		t.Skip("there is no second file system")
+	}
+	_, tree := stampedFolder(t, s, "one")
+	check(t, s.NeededBy(state+"/chip", tree))
+	check(t, os.Remove(state+"/chip")) // which is how a disk looks that is not mounted
+	must(s.Prune())
+	names := must(s.Names())
+	if !s.IsWhole(tree) || len(names) != 1 {
+		t.Fatalf("the images are %q", names)
+	}
+	check(t, s.RemoveName(names[0]))
+	if must(s.Prune()); s.Has(tree) {
+		t.Error("the image cannot be got rid of")
+	}
+}
+
+func TestAFileThatTheStoreCannotKeepIsHeldInMemory(t *testing.T) {
+	from, s := must(Open(t.TempDir())), must(Open(t.TempDir()))
+	h := must(from.Put([]byte("one")))
+	check(t, os.Remove(s.Scratch()))
+	check(t, os.WriteFile(s.Scratch(), nil, 0o600)) // nothing can be written below that
+	disk := s.Disk()
+	disk.Fetch = func(h image.Hash, into Receiver) error { return from.CopyTo(into, []image.Hash{h}) }
+	if data := must(disk.Read(h)); string(data) != "one" || cap(data) != image.PageSize {
+		t.Errorf("got %q, with room for %d", data, cap(data))
+	}
+}
+
+func TestAFetchHoldsUpNoOtherFile(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	there, disk := must(s.Put([]byte("one"))), s.Disk()
+	disk.Fetch = func(image.Hash, Receiver) error {
+		if !disk.mu.TryLock() {
+			t.Fatal("the Disk is locked")
+		}
+		disk.mu.Unlock()
+		must(disk.Read(there))
+		return os.ErrNotExist
+	}
+	if _, err := disk.Read(image.Sum([]byte("two"))); err == nil {
+		t.Error("a file came from nowhere")
+	}
+}
+
+func TestADamagedFileIsSentOnlyOnce(t *testing.T) {
+	from, to := must(Open(t.TempDir())), must(Open(t.TempDir()))
+	h := must(from.Put([]byte("one")))
+	check(t, os.Chmod(from.object(h), 0o600))
+	check(t, os.WriteFile(from.object(h), []byte("onf"), 0))
+	var wire bytes.Buffer
+	check(t, from.Send(&wire, []image.Hash{h}))
+	if err := to.Receive(&wire, []image.Hash{h}); err == nil || from.Has(h) || to.Has(h) {
+		t.Errorf("%v; the sender has it: %v", err, from.Has(h))
+	}
+}
+
+func TestSparesMakeWayForNewOnes(t *testing.T) {
+	s, p := must(Open(t.TempDir())), Spare(t.TempDir()+"/files")
+	var files []image.Hash
+	for i, letter := range []string{"a", "b", "c"} {
+		content := strings.Repeat(letter, 1000)
+		_, tree := stampedFolder(t, s, content)
+		check(t, p.Keep(s, []image.Hash{tree}))
+		files = append(files, image.Sum([]byte(content)))
+		long := time.Now().Add(time.Duration(i-3) * time.Hour)
+		check(t, os.Chtimes(Store(p).object(files[i]), long, long))
+	}
+	if p.makeRoom(blockSize, nil); len(Store(p).Lacking(files)) > 0 {
+		t.Fatal("spares have gone though there is room")
+	}
+	p.makeRoom(1<<60, files[1:2])
+	if lacking := Store(p).Lacking(files); !slices.Equal(lacking, []image.Hash{files[0], files[2]}) {
+		t.Errorf("of %v, %v have gone", files, lacking)
+	}
+}

@@ -1,0 +1,11 @@
+# e10: a file that was missing from the store halted every job in its folder
+
+**How it showed.** A cleaner removed one object. Each later job in that folder halted a kernel, though the folder was whole.
+
+**Cause.** A remembered hash was believed without a look at the store.
+
+**Fix.** A file whose object is missing is read again, for jobs and imports alike. A named image is checked for missing files before a chip is made, and any image before one is resumed. `up` makes the bare image, or one from a folder, again.
+
+**Test.** `TestAFileThatTheStoreHasLostIsTakenInAgain`, `TestAnImageThatHasLostAFileIsRefused`.
+
+**Cost.** One lstat for each file of a folder or image.

@@ -1,0 +1,164 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+	"rookery/internal/rig"
+)
+
+// cluster is a chip on several hosts, each with a folder and a store of its own, that a test stops and starts.
+type cluster struct {
+	t         *testing.T
+	root      string
+	hosts     []*rig.Chip
+	running   []*session
+	addresses []string
+}
+
+// newCluster returns when the chip is ready. It has the bare image.
+func newCluster(t *testing.T, count int, file string) *cluster {
+	c := &cluster{t: t, root: t.TempDir(), running: make([]*session, count)}
+	for i := range count {
+		c.hosts = append(c.hosts, &rig.Chip{Binary: rookery(t).With(store.HomeVariable, c.store(i)), State: fmt.Sprint(c.root, "/", i, "/state")})
+		c.addresses = append(c.addresses, freeAddress(t))
+		file += hostEntry(i, c.addresses[i])
+	}
+	must(0, os.WriteFile(c.root+"/chip.toml", []byte(file), 0o600))(t)
+	must(0, os.WriteFile(c.root+"/chip.toml.key", make([]byte, 32), 0o600))(t)
+	for i := range count {
+		c.start(i)
+	}
+	c.running[0].awaitSaid("ready")
+	return c
+}
+
+const threeKernels = "[[cores]]\ntype = 'a'\ncount = 3\n"
+
+func (c *cluster) store(host int) string { return fmt.Sprint(c.root, "/", host, "/store") }
+
+func (c *cluster) start(host int, flags ...string) *session {
+	flags = append([]string{"--chip", c.root + "/chip.toml", "--name", fmt.Sprint("h", host)}, flags...)
+	c.running[host] = begin(c.t, on(c.t, c.hosts[host], "host", flags...))
+	return c.running[host]
+}
+
+func (c *cluster) stop(host int) {
+	_ = c.running[host].cmd.Process.Signal(syscall.SIGTERM)
+	c.running[host].ends(0)
+}
+
+// await returns when a command on a host prints something that matches.
+func (c *cluster) await(host int, pattern, command string, args ...string) {
+	c.t.Helper()
+	var text string
+	if !eventually(func() bool {
+		text = run(c.t, on(c.t, c.hosts[host], command, args...))
+		return regexp.MustCompile(pattern).MatchString(text)
+	}) {
+		c.t.Fatalf("`%s` never matches %q:\n%s", command, pattern, text)
+	}
+}
+
+// giveFolder runs a job whose folder has a file with that content.
+func (c *cluster) giveFolder(content string) {
+	dir := c.t.TempDir()
+	must(0, os.WriteFile(dir+"/a", []byte(content), 0o600))(c.t)
+	run(c.t, on(c.t, c.hosts[0], "exec", "--dir", dir, "true"))
+}
+
+func objectIn(home, content string) string {
+	return filepath.Join(home, "objects", image.Sum([]byte(content)).String())
+}
+
+func isThere(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func TestAHostIsNotUpUntilItHasTheFolders(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	c.giveFolder("one")
+	c.stop(2)
+	must(0, os.RemoveAll(c.root+"/2"))(t)
+	var held []string
+	for host := range 2 { // a sender waits at a FIFO, so the new host cannot get the file yet
+		object := objectIn(c.store(host), "one")
+		eventually(func() bool { return isThere(object) })
+		must(0, syscall.Mkfifo(object+".fifo", 0o600))(t)
+		must(0, os.Link(object+".fifo", object+".new"))(t)
+		must(0, os.Rename(object+".new", object))(t)
+		held = append(held, object)
+	}
+	c.start(2)
+	var last rig.Status
+	if !eventually(func() bool {
+		last = status(t, c.hosts[0])
+		return last.Instances[2].State == "up" || strings.Contains(run(t, on(t, c.hosts[0], "status")), "jobs' folders")
+	}) || last.Instances[2].State == "up" {
+		t.Fatalf("a host without the folder is %s", last.Instances[2].State)
+	}
+	for _, object := range held {
+		must(0, os.WriteFile(object+".new", []byte("one"), 0o600))(t)
+		must(0, os.Rename(object+".new", object))(t)
+	}
+	for _, object := range held {
+		defer must(os.OpenFile(object+".fifo", os.O_RDWR, 0))(t).Close()
+	}
+	awaitWhole(t, c.hosts[0])
+	if !isThere(objectIn(c.store(2), "one")) {
+		t.Error("the host is up without the folder")
+	}
+}
+
+func TestAHostRefillsItsStore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	c.giveFolder("one")
+	eventually(func() bool { return isThere(objectIn(c.store(1), "one")) && isThere(objectIn(c.store(2), "one")) })
+	c.stop(2)
+	must(0, os.RemoveAll(c.store(2)))(t)
+	c.start(2).awaitSaid("ready")
+	if !isThere(objectIn(c.store(2), "one")) {
+		t.Error("a host that started with no store is ready without the folder")
+	}
+	must(0, os.Rename(c.store(1), c.store(1)+".gone"))(t)
+	if awaitWhole(t, c.hosts[0]); !isThere(objectIn(c.store(1), "one")) {
+		t.Error("a host whose store went while it ran is up without the folder")
+	}
+	must(0, os.Remove(objectIn(c.store(0), "one")))(t)
+	if !eventually(func() bool { return isThere(objectIn(c.store(0), "one")) }) {
+		t.Error("a single file never comes back")
+	}
+}
+
+func TestAHostWhoseDiskFailsAils(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	eventually(func() bool { return os.MkdirAll(c.hosts[0].State+"/probe/x", 0o700) == nil }) // which then cannot be written
+	c.await(1, `h0 .*ailing.*its disk fails`, "hosts", "list")
+}
+
+func TestAJobOutlivesTheStoresCopyOfItsFolder(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
+	onHost(t, dir, "printf one >a; printf two >b")
+	id := strings.TrimSpace(run(t, on(t, chip, "exec", "--detach", "--dir", dir, "sh", "-c", "read x; cat a b")))
+	run(t, on(t, chip, "down"))
+	must(0, os.Remove(objectIn(home, "one")))(t)
+	must(0, os.Chmod(objectIn(home, "two"), 0o600))(t)
+	must(0, os.WriteFile(objectIn(home, "two"), []byte("twp"), 0))(t)
+	run(t, on(t, chip, "up"))
+	s := begin(t, on(t, chip, "attach", id))
+	s.enter("\n")
+	expect(t, "the job's output", s.ends(0), "onetwo")
+}
