@@ -27,6 +27,8 @@ type trap struct {
 	call                       syscalls.Call
 	fault                      riscv.Trap
 	fetching                   bool // the fault waits for another kernel
+	missing                    riscv.Extensions
+	choice                     *proc.LengthChoice
 	outing                     vm.Outing
 	growth                     *vm.Growth // once the fault has found nothing mapped
 	stackLimit                 vm.GrowthLimits
@@ -68,7 +70,7 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 	case riscv.Counter:
 		k.readCounter(t, why)
 	case riscv.Missing:
-		k.needExtension(t, why.Needs)
+		tr.missing = why.Needs
 	case riscv.Misaligned:
 		t.Force(abi.FaultInfo(abi.SIGBUS, abi.BUS_ADRALN, why.Addr))
 	case riscv.Breakpoint:
@@ -143,15 +145,6 @@ func (k *Kernel) readCounter(t *proc.Thread, why riscv.Trap) {
 	}
 }
 
-// needExtension has a thread move to a core that can run its next instruction, if it may run on any.
-func (k *Kernel) needExtension(t *proc.Thread, needs riscv.Extensions) {
-	if !sched.Possible(k.node, proc.Context{Affinity: t.Affinity, Needs: t.Needs | needs}) {
-		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, t.Registers.PC))
-		return
-	}
-	t.Need(needs)
-}
-
 // Serve implements node.Request.
 func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
@@ -194,6 +187,11 @@ func (tr *trap) step(t *proc.Thread) error {
 	}
 	if tr.faulting {
 		if err := tr.stepFault(t); err != nil {
+			return err
+		}
+	}
+	if tr.missing != 0 {
+		if err := tr.stepMissing(t); err != nil {
 			return err
 		}
 	}
@@ -246,6 +244,25 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 	return nil
 }
 
+// stepMissing has a thread move to a core that can run its next instruction, if it may run on any.
+func (tr *trap) stepMissing(t *proc.Thread) error {
+	needs := tr.missing
+	if needs&riscv.V != 0 && t.Vectors == nil {
+		if tr.choice == nil {
+			tr.choice = new(proc.LengthChoice)
+		}
+		length, err := tr.choice.Step(t, needs)
+		if err != nil {
+			return err
+		}
+		needs |= length
+	}
+	if tr.missing = 0; !sched.Require(t, needs) {
+		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, t.Registers.PC))
+	}
+	return nil
+}
+
 func (tr *trap) stepFault(t *proc.Thread) error {
 	addr := tr.fault.Addr
 	err := tr.serveFault(t)
@@ -255,6 +272,8 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	}
 	if tr.fault.Foreseen && err != node.ErrWait {
 		err = nil
+	} else if err == vm.ErrForbidden && t.Process.Space.WouldOnlyLoad(t.Registers.PC, tr.fault) {
+		err = nil // the mapping has changed while it waited
 	}
 	switch err {
 	case node.ErrWait:

@@ -116,6 +116,9 @@ func (s *space) executeAtomic(r *Registers, in Inst) Trap {
 		return Trap{Cause: Misaligned, Access: Write, Addr: addr}
 	}
 	old, trap := s.load(addr, size, Write)
+	if in.Op == LR && trap.Cause == Fault && s.view.memory.OnlyLoads(trap.Addr) {
+		old, trap = s.load(addr, size, Read)
+	}
 	if trap.Cause != noTrap {
 		return trap
 	}

@@ -30,7 +30,7 @@ type Registers struct {
 type Access uint8
 
 // The kinds of access. An atomic memory operation and an SC are Writes; LR is a Write too, so that
-// a kernel owns the page before the pair begins.
+// a kernel owns the page before the pair begins, but where Memory.OnlyLoads.
 const (
 	Read Access = 1 << iota
 	Write
@@ -44,6 +44,9 @@ type Memory interface {
 	// answer stands until the kernel calls View.Flush or View.Protect for that page. A page that may be written
 	// may be read.
 	Resolve(addr uint64, access Access) (Page, bool)
+	// OnlyLoads is asked when Resolve has refused an LR its Write. It reports whether the LR is to be a Read, as in
+	// the manual: because it may not have a Write, or because a guest could tell that from a Read.
+	OnlyLoads(addr uint64) bool
 }
 
 // Page is where one page of an address space is.

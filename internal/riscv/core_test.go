@@ -97,6 +97,8 @@ type fickleMemory struct {
 	view       *riscv.View
 }
 
+func (*fickleMemory) OnlyLoads(uint64) bool { return false }
+
 func (m *fickleMemory) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 	if access == riscv.Execute {
 		return riscv.Page{Bytes: m.code.Bytes, Frame: &m.code}, true

@@ -217,7 +217,9 @@ func halfOp(op Op) Op {
 	switch {
 	case op == FCVTFF || op == FMVXF || op == FMVFX:
 		return HALFMOVE
-	case op >= FLI:
+	case op == FLI:
+		return HALFFLI
+	case op > FLI:
 		return HALFZFA
 	}
 	return HALF

@@ -43,6 +43,8 @@ const (
 
 	// ZbbOrZbkb stands for the instructions that are in both.
 	ZbbOrZbkb
+	// ZfhOrZvfh is what fli.h needs besides Zfa.
+	ZfhOrZvfh
 
 	// A core with V has exactly one of the four lengths from vlen128 on. So a thread that needs its length goes to no other.
 	vlen128
@@ -73,6 +75,9 @@ func (e Extensions) Complete() Extensions {
 	if e&(Zbb|Zbkb) != 0 {
 		e |= ZbbOrZbkb
 	}
+	if e&(Zfh|Zvfh) != 0 {
+		e |= ZfhOrZvfh
+	}
 	if e&V != 0 && e.VLEN() == 0 {
 		e = e.WithVLEN(MinVLEN)
 	}
@@ -91,8 +96,8 @@ var opNeeds = func() (needs [1 << 8]Extensions) {
 	firsts := map[Op]Extensions{
 		ADDUW: Zba, ANDN: ZbbOrZbkb, CLZ: Zbb, ZEXTH: ZbbOrZbkb, ORCB: Zbb, REV8: ZbbOrZbkb, BCLR: Zbs, CZEROEQZ: Zicond,
 		CLMUL: Zbc, PACK: Zbkb, MOP: Zimop, CMOP: Zcmop, CLBU: Zcb, CSEXTB: Zcb | Zbb, CZEXTW: Zcb | Zba,
-		WRS: Zawrs, CBOFLUSH: Zicbom, CBOZERO: Zicboz, FLI: Zfa, FLH: Zfhmin, HALF: Zfh, HALFZFA: Zfh | Zfa,
-		VSETVLI: V, VZVKB: V | Zvkb, VZVBB: V | Zvbb,
+		WRS: Zawrs, CBOFLUSH: Zicbom, CBOZERO: Zicboz, FLI: Zfa, FLH: Zfhmin, HALF: Zfh,
+		HALFFLI: ZfhOrZvfh | Zfa, HALFZFA: Zfh | Zfa, VSETVLI: V, VZVKB: V | Zvkb, VZVBB: V | Zvbb,
 	}
 	for op := ADDUW; op <= LastOp; op++ {
 		if needs[op] = firsts[op]; needs[op] == 0 {

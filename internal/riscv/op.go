@@ -218,9 +218,10 @@ const (
 
 	FLH
 	FSH
-	// Each of these three stands for the floating-point operations of one extension on halves. Imm says which.
+	// Each of these four stands for the floating-point operations of one extension on halves. Imm says which.
 	HALFMOVE
 	HALF
+	HALFFLI
 	HALFZFA
 
 	VSETVLI
@@ -308,7 +309,7 @@ func (in Inst) Wide() bool { return in.Imm&wideBit != 0 }
 // Rounding returns the rounding mode of an operation that Rounds.
 func (in Inst) Rounding() uint8 { return uint8(in.Imm & 7) }
 
-// Inner returns the operation that HALFMOVE, HALF or HALFZFA stands for.
+// Inner returns the operation that HALFMOVE, HALF, HALFFLI or HALFZFA stands for.
 func (in Inst) Inner() Op { return Op(in.Imm >> innerShift) }
 
 // Rs3 returns the addend of a fused multiply-add.

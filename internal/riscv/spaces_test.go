@@ -5,6 +5,7 @@ import "testing"
 // oneText is a program of one page.
 type oneText struct{ text *Text }
 
+func (oneText) OnlyLoads(uint64) bool                 { return true }
 func (m oneText) Resolve(uint64, Access) (Page, bool) { return Page{Text: m.text}, true }
 
 func TestProgramsThatStartAmongSmallViewsLeaveNoSpacesBehind(t *testing.T) {

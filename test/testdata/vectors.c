@@ -169,9 +169,10 @@ static void *store_until_fault(void *cpu) {
                      :: "r"(SPAN), "r"(pages), "r"(PAGE), "r"(n), "r"(pages + PAGE + 64) : "memory");
 }
 
-CHIP_CASE(no_element_is_stored_after_an_unmap) {
-    on_cpu(PLAIN);
+/* A process has one length of vectors, so each length has its rounds in a process of its own. */
+static void unmap_under_storers(int on_long_cores) {
     for (int round = 0; round < 20; round++) {
+        if ((round % PLAIN >= LONG) != on_long_cores) continue;
         int file = OK(memfd_create("span", 0));
         OK(ftruncate(file, SPAN * PAGE));
         char *view = mmap(NULL, SPAN * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
@@ -185,6 +186,10 @@ CHIP_CASE(no_element_is_stored_after_an_unmap) {
         join_thread(storer);
         for (int i = 0; i < SPAN * 256; i++) CHECK_EQ(view[i / 256 * PAGE + i % 256], 0);
     }
+}
+
+CHIP_CASE(no_element_is_stored_after_an_unmap) {
+    for (int on_long_cores = 0; on_long_cores < 2; on_long_cores++) EXITS(CHILD(PLAIN, unmap_under_storers(on_long_cores)), 0);
 }
 
 static long probe(long key, int cores) {

@@ -65,11 +65,14 @@ func (c Crash) whyIllegal() string {
 	if lacks&riscv.ZbbOrZbkb != 0 {
 		lacks |= riscv.Zbb
 	}
+	if lacks&riscv.ZfhOrZvfh != 0 {
+		lacks |= riscv.Zfh
+	}
 	switch {
 	case lacks != 0:
 		return fmt.Sprintf("needs %s, which no core that it may run on has; see isa in docs/chip-file.md", strings.Join(lacks.Names(), " and "))
 	case op.IsVector():
-		return "is in v, but is illegal with this vtype, vstart or rounding mode, or needs zvfh"
+		return "is in v, but is illegal with this vtype, vstart or rounding mode, or needs zvfh, or a core with the vlen that its process has"
 	case op != riscv.ILLEGAL:
 		return "has a rounding mode or a control register that is not allowed"
 	}

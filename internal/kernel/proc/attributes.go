@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/riscv"
 )
 
 func init() {
@@ -30,6 +31,8 @@ type Attributes struct {
 	NewMarks vm.Marks
 	// Barriers are the commands of membarrier for which the program has registered.
 	Barriers uint8
+	// VectorLength is that of all its threads' vector registers, as one of riscv.VectorLengths, once any has had some.
+	VectorLength riscv.Extensions
 	// MayGrow says that the program has made a mapping that grows down, and StackGrows that its first stack is one.
 	MayGrow, StackGrows bool
 	// ToldOfCrashes is the client that wants a debug.Crash if it has one, or 0.

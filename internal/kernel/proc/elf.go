@@ -86,6 +86,7 @@ type elfLayout struct {
 	interpreter          string
 	segments             []segment
 	start, end           uint64
+	align                uint64 // the most that any segment asks for, and at least a page
 	// stackProt is what the stack allows besides reading and writing. GCC's nested functions run there.
 	stackProt riscv.Access
 }
@@ -109,7 +110,7 @@ func (e *executable) parse(t *node.Task) (*elfLayout, error) {
 	at := le.Uint64(header[32:])
 	l := &elfLayout{
 		movable: le.Uint16(header[16:]) == elfShared, entry: le.Uint64(header[24:]),
-		headerCount: uint64(le.Uint16(header[56:])), start: vm.Top,
+		headerCount: uint64(le.Uint16(header[56:])), start: vm.Top, align: vm.PageSize,
 	}
 	table, err := e.read(t, at, l.headerCount*elfSegmentSize)
 	if err != nil {
@@ -127,6 +128,9 @@ func (e *executable) parse(t *node.Task) (*elfLayout, error) {
 		case kind == segmentLoad && s.size > 0:
 			s.prot = riscv.Access(flags>>2&1)*riscv.Read | riscv.Access(flags>>1&1)*riscv.Write | riscv.Access(flags&1)*riscv.Execute
 			err = e.addSegment(t, l, s)
+			if align := le.Uint64(table[48:]); align&(align-1) == 0 { // as Linux, which ignores any other
+				l.align = max(l.align, align)
+			}
 			if s.offset <= at && at-s.offset < s.fileSize {
 				l.headers = s.addr + at - s.offset
 			}
@@ -184,10 +188,20 @@ func (e *executable) addSegment(t *node.Task, l *elfLayout, s segment) (err erro
 	return err
 }
 
+// biasFor returns the least bias that keeps the segments aligned, and puts them at addr or above.
+func (l *elfLayout) biasFor(addr uint64) uint64 {
+	return (addr - l.start + l.align - 1) &^ (l.align - 1)
+}
+
 // mapAt maps the segments, moved by bias.
 func (e *executable) mapAt(space *vm.Space, l *elfLayout, bias uint64) error {
 	if !vm.OneArena(l.start+bias, l.end+bias) {
 		return e.corrupt("it does not fit in memory")
+	}
+	for _, s := range l.segments {
+		if s.addr+bias < sigreturnAddress+vm.PageSize && s.addr+bias+s.size > vm.StackTop-vm.MaxStack {
+			return &LoadError{Errno: abi.ENOMEM, Reason: e.Source.Path + " reaches the addresses that are kept for its stack"}
+		}
 	}
 	source := e.Source
 	for _, s := range l.segments {

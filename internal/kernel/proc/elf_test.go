@@ -1,8 +1,10 @@
 package proc
 
 import (
+	"errors"
 	"testing"
 
+	"rookery/internal/abi"
 	"rookery/internal/image"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
@@ -25,6 +27,12 @@ func smallELF() []byte {
 
 // load maps a file, touches what it has mapped, and checks that nothing is left afterwards.
 func load(t *testing.T, file []byte) error {
+	_, err := loadAt(t, file)
+	return err
+}
+
+// loadAt also says where the file's entry has gone, as its own interpreter.
+func loadAt(t *testing.T, file []byte) (entry uint64, _ error) {
 	var disk image.MemoryDisk
 	core := riscv.NewCore(0, nil)
 	defer core.Close()
@@ -35,7 +43,7 @@ func load(t *testing.T, file []byte) error {
 	task := n.NewTask()
 	layout, err := l.program.parse(task)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	result := &loaded{space: vm.NewSpace(n)}
 	if err = l.build(n, result, layout, layout, &Attributes{Limits: firstLimits()}); err == nil {
@@ -50,12 +58,30 @@ func load(t *testing.T, file []byte) error {
 	if result.space.Release(); vm.Of(n).Used() != 0 {
 		t.Errorf("%d bytes are left", vm.Of(n).Used())
 	}
-	return err
+	return result.registers.PC, err
 }
 
 func TestLoadsSmallELF(t *testing.T) {
 	if err := load(t, smallELF()); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestASegmentIsAlignedAsItAsks(t *testing.T) {
+	for _, align := range []uint64{vm.PageSize, 64 << 10, 2 << 20} {
+		file := smallELF()
+		le.PutUint64(file[elfHeaderSize+48:], align)
+		if entry, err := loadAt(t, file); err != nil || entry%align != 0 {
+			t.Errorf("for an alignment of %#x it is at %#x: %v", align, entry, err)
+		}
+	}
+}
+
+func TestAProgramThatReachesTheStackIsRefused(t *testing.T) {
+	file := smallELF()
+	le.PutUint64(file[elfHeaderSize+40:], vm.StackTop-MovableBase)
+	if err := load(t, file); !errors.Is(err, abi.ENOMEM) {
+		t.Errorf("loading it gave %v", err)
 	}
 }
 

@@ -111,6 +111,7 @@ func (e *Exec) describe(a *Attributes) error {
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.NewMarks, a.Barriers, a.MayGrow, a.StackGrows = 0, 0, e.loaded.stackGrows, e.loaded.stackGrows
 	a.Credentials, a.Undumpable = e.loaded.credentials, e.loaded.secure || e.loaded.unreadable
+	a.VectorLength = 0
 	a.dropHandlers()
 	return nil
 }

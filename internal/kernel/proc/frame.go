@@ -64,8 +64,9 @@ func (t *Thread) enterHandler(info abi.SigInfo, action abi.SigAction) {
 	t.deadline = 0
 
 	sp, stack := r.X[abi.RegSP], t.SignalStack()
+	alternate := stack.Flags&abi.SS_ONSTACK != 0
 	if action.Flags&abi.SA_ONSTACK != 0 && stack.Flags&(abi.SS_DISABLE|abi.SS_ONSTACK) == 0 {
-		sp = stack.Base + stack.Size
+		sp, alternate = stack.Base+stack.Size, true
 	}
 	frame := t.frame(info, stack)
 	if v := t.Vectors; v == nil {
@@ -73,6 +74,10 @@ func (t *Thread) enterHandler(info abi.SigInfo, action abi.SigAction) {
 	} else {
 		sp = (sp - uint64(frameSize+vectorFrameSize(v.Size()))) &^ 15
 		frame, v.Start = appendVectors(frame, v, sp), 0
+	}
+	if alternate && sp-stack.Base-1 >= stack.Size { // the frame would overwrite whatever lies below that stack
+		t.ExitGroup(abi.StatusKilled(abi.SIGSEGV))
+		return
 	}
 	t.Mem.Write(sp, frame)
 	t.framing = true

@@ -187,7 +187,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 	space := result.space
 	var bias, helperBias uint64
 	if main.movable {
-		bias = MovableBase - main.start
+		bias = main.biasFor(MovableBase)
 	}
 	if err := l.program.mapAt(space, main, bias); err != nil {
 		return err
@@ -196,7 +196,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 	result.registers.PC = main.entry + bias
 	if helper != nil {
 		if helper.movable {
-			helperBias = space.Room(helper.end-helper.start) - helper.start
+			helperBias = helper.biasFor(space.Room(helper.end - helper.start + helper.align - vm.PageSize))
 		}
 		if err := l.helper.mapAt(space, helper, helperBias); err != nil {
 			return err

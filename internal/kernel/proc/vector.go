@@ -2,26 +2,61 @@ package proc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"rookery/internal/abi"
+	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
 	"rookery/internal/riscv/vector"
 )
 
-// A thread gets vector registers at its first vector instruction, of the length of the core that it is on then. It keeps
-// them until exec, and its children get copies. Compiled code keeps that length in its frames and loop counters.
+// A thread gets vector registers at its first vector instruction. It keeps them until exec, and its children get copies.
+// Compiled code keeps their length in its frames and loop counters, and libraries keep it in globals. So the first thread to
+// get some fixes the length for its whole process, at that of its core.
 //
-// Invariant: a thread with Vectors has their length among its Needs, so it runs on no core of another.
+// Invariant: a thread with Vectors has its process's length among its Needs, so it runs on no core of another.
 
-// Need notes that the thread's next instruction is in these extensions. If this core will do, and the instruction needs
-// vector registers, it now has them. If not it moves, and comes here again.
+func init() { codec.Register(fixLength{}) }
+
+// A LengthChoice finds the length for a thread that has met its first vector instruction.
+type LengthChoice struct{ ask node.Ask }
+
+// Step returns the length as a need, or ErrWait. It is 0 if none is fixed yet, and this core cannot run the instruction.
+func (c *LengthChoice) Step(t *Thread, needs riscv.Extensions) (riscv.Extensions, error) {
+	n := t.Task.Node
+	if !c.ask.Begun() {
+		a, err := t.Process.Attributes(t.Task)
+		if err != nil {
+			return 0, err
+		}
+		if a.VectorLength != 0 || !(&Context{Affinity: t.Affinity, Needs: t.Bound() | needs}).MayRunOn(n, n.ID) {
+			return a.VectorLength, nil
+		}
+	}
+	length, err := Change(t.Task, &c.ask, t.Process.PID, fixLength{n.Self().Extensions & riscv.VectorLengths})
+	if err == node.ErrWait {
+		return 0, err
+	}
+	return riscv.Extensions(length), nil
+}
+
+// fixLength answers with the length that stands, since another thread may have come first.
+type fixLength struct{ Length riscv.Extensions }
+
+func (f fixLength) Apply(a *Attributes) (uint64, error) {
+	a.VectorLength = cmp.Or(a.VectorLength, f.Length)
+	return uint64(a.VectorLength), nil
+}
+
+// Need notes that the thread's next instruction is in these extensions. If this core will do, and they include a length of
+// vectors, it now has its registers. If not it moves, and comes here again.
 func (t *Thread) Need(needs riscv.Extensions) {
 	n := t.Task.Node
 	t.Needs, t.Attention = t.Needs|needs, true
-	if has := n.Self().Extensions; needs&riscv.V != 0 && t.Vectors == nil && t.MayRunOn(n, n.ID) {
-		t.Vectors, t.Needs = vector.NewRegisters(has.VLEN()/8), t.Needs.WithVLEN(has.VLEN())
+	if needs.VLEN() != 0 && t.Vectors == nil && t.MayRunOn(n, n.ID) {
+		t.Vectors = vector.NewRegisters(needs.VLEN() / 8)
 	}
 }
 

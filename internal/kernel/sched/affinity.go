@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/riscv"
 )
 
 func init() { codec.Register((*SetAffinity)(nil), GetAffinity{}, node.Set(nil)) }
@@ -36,6 +37,23 @@ func checkAffinity(t *proc.Thread, affinity node.Set) error {
 		t.Needs = t.Bound() // it may be done with those instructions; if not, it gets SIGILL
 	}
 	return nil
+}
+
+// CanRequire reports whether a thread may run on a core that has these extensions, and can hold its registers.
+func CanRequire(t *proc.Thread, needs riscv.Extensions) bool {
+	return Possible(t.Task.Node, proc.Context{Affinity: t.Affinity, Needs: t.Bound() | needs})
+}
+
+// Require has a thread go to such a core, if it can. It prefers one that also has all that it has used before.
+func Require(t *proc.Thread, needs riscv.Extensions) bool {
+	if !CanRequire(t, needs) {
+		return false
+	}
+	if !Possible(t.Task.Node, proc.Context{Affinity: t.Affinity, Needs: t.Needs | needs}) {
+		t.Needs = t.Bound() // if it is not done with those instructions, it moves again
+	}
+	t.Need(needs)
+	return true
 }
 
 // Possible reports whether there is a core that a thread may run on.

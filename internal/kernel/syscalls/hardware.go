@@ -3,7 +3,6 @@ package syscalls
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
-	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/sched"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
@@ -127,9 +126,7 @@ func probe(key int64, has riscv.Extensions) [2]int64 {
 func controlHardware(c *Call) (uint64, error) {
 	const vectorsOn, lengthShift, longestMask = 2, 24, 16
 	t, arg := c.Thread, c.Args[1]
-	may := func(needs riscv.Extensions) bool {
-		return sched.Possible(c.Node, proc.Context{Affinity: t.Affinity, Needs: t.Needs | needs})
-	}
+	may := func(needs riscv.Extensions) bool { return sched.CanRequire(t, needs) }
 	switch option := c.Int(0); {
 	case option == abi.PR_RISCV_V_GET_CONTROL && may(riscv.V):
 		return vectorsOn, nil
@@ -146,7 +143,7 @@ func controlHardware(c *Call) (uint64, error) {
 		if t.Registers.IgnoredBits = 7; arg>>lengthShift > 7 {
 			t.Registers.IgnoredBits = longestMask
 		}
-		t.Needs, t.Attention = t.Needs|riscv.Supm, true
+		sched.Require(t, riscv.Supm)
 		return 0, nil
 	}
 	return 0, abi.EINVAL

@@ -45,6 +45,22 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 	return s.resolveSource(m, addr, access)
 }
 
+// OnlyLoads implements riscv.Memory. To own a page of a file for writing would move the file's times. A mapping that is
+// not here yet is fetched by the Read, and the question is then asked again.
+func (s *Space) OnlyLoads(addr uint64) bool {
+	a := s.arenaAt(addr)
+	if a == nil {
+		return true
+	}
+	m := a.find(addr)
+	return m == nil || m.Prot&riscv.Write == 0 || m.movesTimes()
+}
+
+// WouldOnlyLoad reports whether the instruction that has faulted is an LR which asked for a Write, and would no longer.
+func (s *Space) WouldOnlyLoad(pc uint64, fault riscv.Trap) bool {
+	return fault.Access == riscv.Write && s.OnlyLoads(fault.Addr) && riscv.Decode(s.instruction(pc)).Op == riscv.LR
+}
+
 // CodeAt returns the file that is mapped at an address which the core has just executed, if any is, and the offset in it.
 func (s *Space) CodeAt(pc uint64) (_ *Source, offset uint64) {
 	m := s.arenaAt(pc).find(pc)

@@ -39,6 +39,11 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 	return m.Page, m.allowed&access != 0
 }
 
+// OnlyLoads implements riscv.Memory.
+func (s *Space) OnlyLoads(addr uint64) bool {
+	return s.pages[addr>>riscv.PageShift].allowed&riscv.Write == 0
+}
+
 // Map shows a frame at addr.
 func (s *Space) Map(addr uint64, f *riscv.Frame, allowed riscv.Access) {
 	s.pages[addr>>riscv.PageShift] = mapping{riscv.Page{Bytes: f.Bytes, Frame: f}, allowed}
