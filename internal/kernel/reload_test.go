@@ -13,31 +13,31 @@ import (
 	"rookery/internal/sim"
 )
 
-// reloading is a kernel that goes through a checkpoint just after each entry, which is where real ones are taken. The
+// A reloader is a kernel that goes through a checkpoint just after each entry, which is where real ones are taken. The
 // simulator compares it with a copy that seldom does, so whatever is used but not saved shows at once.
-type reloading struct {
+type reloader struct {
 	machine.Machine
 	fresh func() machine.Machine
 	left  int // reloads, after which a long guest goes on at the usual speed
 }
 
-type wholeCopy struct {
+type wholeCheckpoint struct {
 	root   []byte
 	blocks map[uint64][]byte
 }
 
-func (w *wholeCopy) Root(data []byte)            { w.root = bytes.Clone(data) }
-func (w *wholeCopy) Put(key uint64, data []byte) { w.blocks[key] = bytes.Clone(data) }
-func (w *wholeCopy) Keep(uint64)                 { panic("a whole checkpoint kept a block") }
+func (w *wholeCheckpoint) Root(data []byte)            { w.root = bytes.Clone(data) }
+func (w *wholeCheckpoint) Put(key uint64, data []byte) { w.blocks[key] = bytes.Clone(data) }
+func (w *wholeCheckpoint) Keep(uint64)                 { panic("a whole checkpoint kept a block") }
 
-func (r *reloading) Save(w machine.Saver, _ bool) { r.Machine.Save(w, true) }
+func (r *reloader) Save(w machine.Saver, _ bool) { r.Machine.Save(w, true) }
 
-func (r *reloading) Apply(now, set int64, seed uint64, inputs []machine.Input) {
+func (r *reloader) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	r.Machine.Apply(now, set, seed, inputs)
 	if r.left--; r.left < 0 {
 		return
 	}
-	saved := &wholeCopy{blocks: map[uint64][]byte{}}
+	saved := &wholeCheckpoint{blocks: map[uint64][]byte{}}
 	r.Machine.Save(saved, true)
 	r.Machine.Close()
 	r.Machine = r.fresh()
@@ -53,7 +53,7 @@ func (p *program) reloadingChip(config node.Config, seed uint64) *sim.Chip {
 	return sim.New(sim.Options{Kernels: len(copies), Seed: seed, Unsynced: true, Factory: func(id int, send machine.Send) machine.Machine {
 		fresh := func() machine.Machine { return kernel.New(config, id, kernel.Host{Disk: &p.disk}, send) }
 		if copies[id]++; copies[id] == 1 {
-			return &reloading{fresh(), fresh, mostReloads}
+			return &reloader{fresh(), fresh, mostReloads}
 		}
 		return fresh()
 	}})
@@ -68,7 +68,7 @@ func fewSeeds(t *testing.T, count int, scenario func(seed uint64) error) {
 	}
 }
 
-func TestAJobInLockstepReplaysFromAnyCheckpoint(t *testing.T) {
+func TestLockstepReplaysFromAnyCheckpoint(t *testing.T) {
 	t.Parallel()
 	for _, source := range []string{"yielders", "racers"} {
 		guest := compile(t, "testdata/"+source+".c")

@@ -6,6 +6,6 @@
 
 **Fix.** The run loop sets it before `JoinRound`. `Apply` also clears it at its end, where checkpoints are taken, so that no later slip of that kind can matter.
 
-**Test.** `TestAJobInLockstepReplaysFromAnyCheckpoint`, in internal/kernel. `TestGuestsReplayFromAnyCheckpoint` reloads in the same way under the guest tests of fifteen subjects, and under `churn.c`.
+**Test.** `TestLockstepReplaysFromAnyCheckpoint`, in internal/kernel. `TestGuestsReplayFromAnyCheckpoint` reloads in the same way under the guest tests of fifteen subjects, and under `churn.c`.
 
 **Cost.** None.
