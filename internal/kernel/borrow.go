@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,11 +17,13 @@ import (
 )
 
 // A kernel that is short of memory borrows allowance (vm/allowance.go) from the others of its pool. Nothing is ever paid
-// back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of files. If that is
+// back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of pages. If that is
 // not enough, calls are refused if files are to blame, and otherwise the largest process of the largest job is killed.
 //
 // Invariant: nothing is refused or killed until every kernel of the pool has answered, and no call is refused on
 // answers that are older than it. So a kernel that is paused or cut off costs time, and never a process.
+//
+// Invariant: no call waits long for a kill. The victim may be making that call, or be queued behind it.
 
 func init() { codec.Register((*borrower)(nil), askLoan{}, loan{}, evict{}) }
 
@@ -29,6 +32,8 @@ const (
 	lenderPatience = 20 * node.Millisecond
 	// retryGap is how long it waits for a killed process to give its memory up, before it asks again.
 	retryGap = 10 * node.Millisecond
+	// killPatience is how long calls wait for that.
+	killPatience = node.Second
 )
 
 // reviewMemory follows each entry, and each step that has taken the kernel's memory above its mark.
@@ -90,12 +95,14 @@ type borrower struct {
 	round    node.Round
 	deadline int64
 	forFiles bool
-	// dropping says that this pass has everybody drop their copies of files first, and so do all that follow it.
+	// dropping says that this pass has everybody drop their copies of pages first, and so do all that follow it.
 	dropping bool
 	// killing says that this pass asks everybody what their jobs hold.
 	killing bool
 	// costs are what the pass before it has found.
 	costs caps.Costs
+	// killingSince is when it first had to resort to a kill, if it has got nothing since.
+	killingSince int64
 }
 
 func (b *borrower) Serve(t *node.Task) (any, error) {
@@ -109,6 +116,7 @@ func (b *borrower) Serve(t *node.Task) (any, error) {
 			return nil, t.WakeAt(b.deadline)
 		}
 		if err := m.AwaitNeed(t); err != nil {
+			b.killingSince = 0
 			return nil, err
 		}
 		b.begin(n)
@@ -157,9 +165,10 @@ func (b *borrower) conclude(n *node.Node) {
 	}
 	m, dropping, killing := vm.Of(n), b.dropping, b.killing
 	filesToBlame := sum.Refusable > sum.Charged/2
-	*b = borrower{}
+	*b = borrower{killingSince: b.killingSince}
 	switch {
 	case sum.Bytes > 0: // there may be more
+		b.killingSince = 0
 	case filesToBlame && !m.Overdrawn() && !m.Awaited(): // so nobody is refused, and the copies can stay
 		m.Refuse()
 	case !dropping || !m.AskedInTime():
@@ -171,12 +180,19 @@ func (b *borrower) conclude(n *node.Node) {
 	case !killing:
 		b.dropping, b.killing, b.costs = true, true, costs
 	default:
-		if victim, found := sum.Holdings.Victim(); found {
-			n.Tell(victim.Kernel, evict{victim.PID})
-		} else if len(sum.Holdings.Jobs) == 0 && !sum.Holdings.Freeing {
-			m.Refuse()
-		}
-		b.deadline = n.Now() + retryGap
+		b.kill(n, &sum.Holdings)
+	}
+}
+
+func (b *borrower) kill(n *node.Node, holdings *proc.Holdings) {
+	if victim, found := holdings.Victim(); found {
+		n.Tell(victim.Kernel, evict{victim.PID})
+	}
+	b.killingSince, b.deadline = cmp.Or(b.killingSince, n.Now()), n.Now()+retryGap
+	if m := vm.Of(n); len(holdings.Jobs) == 0 && !holdings.Freeing {
+		m.Refuse()
+	} else if n.Now() >= b.killingSince+killPatience {
+		m.Dismiss()
 	}
 }
 
@@ -246,8 +262,8 @@ func (e evict) Deliver(n *node.Node, _ node.ID) {
 	p.Condemn()
 }
 
-// explainFailure tells a job, once on each kernel, that a call has failed because the pool is dry or the disk is full.
-func explainFailure(t *proc.Thread, err error) {
+// explainFailure tells a job, once on each kernel, that a call or a store has failed because the pool is dry or the disk is full.
+func explainFailure(t *proc.Thread, what string, err error) {
 	n, account := t.Task.Node, t.Process.Account
 	if err != abi.ENOSPC && err != abi.ENOMEM || account.ToldOfDryPool {
 		return
@@ -258,12 +274,12 @@ func explainFailure(t *proc.Thread, err error) {
 	}
 	account.ToldOfDryPool = true
 	if diskIsFull {
-		job.Report(n, t.Process.Job, fmt.Sprintf("the disk that holds the chip's state has no room for more files, so a call of process %d failed with %v; "+
-			"each file is kept there several times", t.Process.PID, err))
+		job.Report(n, t.Process.Job, fmt.Sprintf("the disk that holds the chip's state has no room for more files, so %s of process %d failed with %v; "+
+			"each file is kept there several times", what, t.Process.PID, err))
 		return
 	}
-	job.Report(n, t.Process.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory, which holds files too, so a call of process %d failed with %v; %s",
-		n.PoolSize()>>20, t.Process.PID, err, remedy(n)))
+	job.Report(n, t.Process.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory, which holds files too, so %s of process %d failed with %v; %s",
+		n.PoolSize()>>20, what, t.Process.PID, err, remedy(n)))
 }
 
 func remedy(n *node.Node) string {

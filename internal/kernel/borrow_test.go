@@ -37,6 +37,24 @@ func TestCopiesMakeWay(t *testing.T) {
 	onSmallPool(t, []greed{{args: "copies 5"}})
 }
 
+// When the chip is full a call fails or a process dies, soon, and the next one runs.
+func TestAFullChipGoesOn(t *testing.T) {
+	t.Parallel()
+	eachOnSmallPool(t, greed{args: "killed_writer 10"}, greed{args: "signalled 0"}, greed{args: "mapped 0"}, greed{args: "attach 1"})
+}
+
+// Nothing is killed for pages that it has not touched, or for copies of its own.
+func TestWhatFitsLives(t *testing.T) {
+	t.Parallel()
+	eachOnSmallPool(t, greed{args: "sparse 5"}, greed{args: "readers 6"}, greed{"readers 2", message.Start{Memory: 4 << 20}}, greed{args: "fork_afar 9"})
+}
+
+func eachOnSmallPool(t *testing.T, cases ...greed) {
+	for _, c := range cases {
+		t.Run(c.args, func(t *testing.T) { onSmallPool(t, []greed{c}) })
+	}
+}
+
 type greed struct {
 	args  string
 	quota message.Start

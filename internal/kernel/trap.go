@@ -237,7 +237,7 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 		}
 	}
 	if tr.err != nil {
-		explainFailure(t, tr.err)
+		explainFailure(t, "a call", tr.err)
 	}
 	t.Return(tr.result, tr.err)
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
@@ -286,7 +286,8 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_MAPERR, addr))
 	case vm.ErrForbidden:
 		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_ACCERR, addr))
-	case vm.ErrBeyondEnd:
+	case vm.ErrBeyondEnd, vm.ErrNoRoom:
+		explainFailure(t, "a store to a mapped file", err)
 		t.Force(abi.FaultInfo(abi.SIGBUS, abi.BUS_ADRERR, addr))
 	}
 	tr.faulting = false

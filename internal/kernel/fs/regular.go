@@ -221,5 +221,5 @@ func NewAnonymous(n *node.Node, size int64) vm.Source {
 	made, in := Ref{Volume{Kind: Anonymous}, n.NewName()}, newInode(n, abi.S_IFREG|0o777)
 	in.Links, in.opens, in.Size = 0, 1, size
 	part.Of(n).inodes.Set(made.Inode, in)
-	return unnamed(made).keep(n, vm.Source{Object: in.pages(n).ID(), Path: "/dev/zero (deleted)"})
+	return unnamed(made).keep(n, vm.Source{Object: in.pages(n).ID(), Transient: true, Path: "/dev/zero (deleted)"})
 }

@@ -44,14 +44,16 @@ const (
 func (k *Table) Overhead() uint64 { return uint64(len(k.threads)+len(k.zombies)) * threadOverhead }
 
 // Holdings are those of one job on this kernel, or of all for the zero Name. With costs, open files count too.
+// A process that is dying counts against the chip, so that no smaller one is killed in its place, but not against its job's quota.
 func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 	h, seen := Holdings{Freeing: k.node.Now() < k.freeingUntil}, map[*vm.Space]bool{}
 	files := map[vm.ObjectID]bool{}
 	for _, p := range k.Processes() {
 		switch {
 		case job != node.Name{} && p.Job != job:
-		case p.Condemned || p.Dying():
-			h.Freeing = h.Freeing || p.Condemned
+		case p.Condemned:
+			h.Freeing = true
+		case p.Dying() && job != node.Name{}:
 		case !seen[p.Space]:
 			seen[p.Space] = true
 			bytes := p.Space.Proportional() + p.Space.SharedWeight(files) + costs.Of(p.Files)

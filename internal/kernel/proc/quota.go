@@ -136,6 +136,8 @@ type inspection struct {
 	ledger *ledger
 	round  node.Round
 	next   int64
+	// dropping says that the last count was too high. Before a kill, this one has the job's kernels drop their copies of its pages.
+	dropping bool
 }
 
 func (r *inspection) Serve(t *node.Task) (any, error) {
@@ -147,7 +149,7 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 	if n.Now() < r.next {
 		return nil, t.WakeAt(r.next)
 	}
-	if err := r.round.AskAll(t, l.kernels, askHoldings{l.job}); err != nil {
+	if err := r.round.AskAll(t, l.kernels, askHoldings{l.job, r.dropping}); err != nil {
 		return nil, err
 	}
 	var all Holdings
@@ -156,7 +158,11 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 		all.Add(answer.(Holdings))
 	}
 	r.round, r.next = node.Round{}, n.Now()+inspectionGap
-	if victim, found := all.Victim(); found && all.Jobs[0].Bytes > l.quota.Memory {
+	victim, found := all.Victim()
+	over := found && all.Jobs[0].Bytes > l.quota.Memory
+	if r.dropping = over && !r.dropping; r.dropping {
+		r.next = n.Now()
+	} else if over {
 		if len(l.breaches) < mostBreaches {
 			l.breaches = append(l.breaches, fmt.Sprintf("the job went over its --memory of %d MiB, so process %d was killed, which held %d MiB",
 				l.quota.Memory>>20, victim.PID, victim.Bytes>>20))
@@ -168,9 +174,20 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 	return nil, t.WakeAt(r.next)
 }
 
-type askHoldings struct{ Job node.Name }
+type askHoldings struct {
+	Job  node.Name
+	Drop bool
+}
 
-func (r askHoldings) Serve(t *node.Task) (any, error) { return Of(t.Node).Holdings(r.Job, nil), nil }
+func (r askHoldings) Serve(t *node.Task) (any, error) {
+	k := Of(t.Node)
+	for _, p := range k.Processes() {
+		if r.Drop && p.Job == r.Job {
+			p.Space.DropCopies()
+		}
+	}
+	return k.Holdings(r.Job, nil), nil
+}
 
 type condemn struct{ PID PID }
 

@@ -203,6 +203,12 @@ func (t *Thread) Gone() bool { return t.gone }
 func (t *Thread) poke() {
 	t.Attention = true
 	t.Task.Interrupt()
+	// A task is interrupted only once in a trap. That does for a call, but not for the waits on the way back from one.
+	if w, ok := t.Task.Request().(Waiter); ok {
+		if _, inCall := w.Awaited(); !inCall {
+			t.Task.Wake()
+		}
+	}
 }
 
 // MayRunOn reports whether the thread's affinity and needs allow a kernel.

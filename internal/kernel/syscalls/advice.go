@@ -14,7 +14,7 @@ func init() {
 	const lockGap = "a locked page is given memory when it is first touched"
 	codec.Register(setNewMarks(0))
 	declare(
-		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored"},
+		Syscall{Name: "madvise", Run: sysMadvise, Gap: "hints are ignored, but for MADV_NOHUGEPAGE"},
 		Syscall{Name: "msync", Run: sysMsync},
 		Syscall{Name: "mincore", Run: sysMincore},
 		Syscall{Name: "mlock", Run: lockRange(marking(vm.Locked, vm.OnFault)), Gap: lockGap},
@@ -51,7 +51,11 @@ func sysMadvise(c *Call) (uint64, error) {
 		change.Terms.Anonymous = true
 	case abi.MADV_KEEPONFORK:
 		change = marking(0, vm.WipeOnFork)
-	case abi.MADV_NORMAL, abi.MADV_RANDOM, abi.MADV_SEQUENTIAL, abi.MADV_WILLNEED, abi.MADV_HUGEPAGE, abi.MADV_NOHUGEPAGE,
+	case abi.MADV_NOHUGEPAGE:
+		change = marking(vm.Sparse, 0)
+	case abi.MADV_HUGEPAGE:
+		change = marking(0, vm.Sparse)
+	case abi.MADV_NORMAL, abi.MADV_RANDOM, abi.MADV_SEQUENTIAL, abi.MADV_WILLNEED,
 		abi.MADV_DONTDUMP, abi.MADV_DODUMP, abi.MADV_POPULATE_READ, abi.MADV_POPULATE_WRITE:
 	default:
 		return 0, abi.EINVAL

@@ -41,7 +41,7 @@ func sysShmat(c *Call) (uint64, error) {
 	if err == abi.EEXIST {
 		err = abi.EINVAL
 	}
-	return addr, err
+	return addr, s.limits.end(c, err)
 }
 
 func planShmat(c *Call, change *vm.Change, addr uint64, segment sysv.Attached) error {

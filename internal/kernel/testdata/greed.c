@@ -1,7 +1,10 @@
 /* greed WHAT N: takes memory, processes or processors, for the tests of the limits on them. Sizes are in MiB. */
 #include "../../../guest/base.h"
+#include <sys/resource.h>
+#include <sys/shm.h>
 #include <sys/statfs.h>
 #include <sys/sysinfo.h>
+#include <sys/time.h>
 
 #define MIB (1L << 20)
 
@@ -245,11 +248,90 @@ static void compute(long millions) {
     for (volatile long n = 0; n < millions * 1000000; n++) {}
 }
 
+/* A process with a large heap is killed as it writes a file: first alone, and then behind a small one that writes the same file. */
+static void killed_writer(long mib) {
+    static char block[4 * PAGE];
+    for (int small = 0; small < 2; small++) {
+        int fd = OK(open("/tmp", O_TMPFILE | O_WRONLY | O_APPEND, 0600)), go[2];
+        OK(pipe(go));
+        pid_t large = CHILD(0, fill(mib); OK(write(go[1], "", 1)); for (;;) OK(write(fd, block, small ? 1 : sizeof block)));
+        pid_t other = CHILD(0, OK(read(go[0], block, 1)); while (small) OK(write(fd, block, sizeof block)));
+        DIES(large, SIGKILL);
+        kill(other, SIGKILL), wait_status(other), close(fd);
+    }
+}
+
+static void ignore(int) {}
+
+/* A process that has taken a signal while it waited for memory can still be killed. */
+static void signalled(long) {
+    struct itimerval often = {{0, 1000}, {0, 1000}};
+    DIES(CHILD(1, signal(SIGALRM, ignore); OK(setitimer(ITIMER_REAL, &often, NULL)); endless(0)), SIGKILL);
+}
+
+/* Stores on each CPU fill the chip through a file or a segment, which outlives them. They leave room for a process on every CPU. */
+static void mapped(long) {
+    for (int segment = 0; segment < 2; segment++) {
+        long part = 16 * MIB;
+        int id = OK(segment ? shmget(IPC_PRIVATE, cpus * part, 0600) : open("/tmp", O_TMPFILE | O_RDWR, 0600));
+        if (!segment) OK(ftruncate(id, cpus * part));
+        for (int cpu = 0; cpu < cpus; cpu++)
+            DIES(CHILD(cpu, char *all = OK(segment ? shmat(id, NULL, 0) : mmap(NULL, cpus * part, PROT_WRITE, MAP_SHARED, id, 0));
+                       for (long at = 0; at < part; at += PAGE) all[cpu * part + at] = 1), SIGBUS);
+        for (int cpu = 0; cpu < cpus; cpu++) EXITS(CHILD(cpu, memset(private_memory(MIB / 2), 1, MIB / 2)), 0);
+        OK(segment ? shmctl(id, IPC_RMID, NULL) : close(id));
+    }
+}
+
+static long *table, table_mib;
+
+static void *scan(void *cpu) { return on_cpu((long)cpu), verify(table, table_mib), NULL; }
+
+/* Threads on every CPU read what fits the chip only once or twice. */
+static void readers(long mib) {
+    pthread_t threads[cpus];
+    on_cpu(0), table = fill(table_mib = mib);
+    for (long cpu = 0; cpu < cpus; cpu++) threads[cpu] = start_thread(scan, cpu);
+    for (long cpu = 0; cpu < cpus; cpu++) join_thread(threads[cpu]);
+}
+
+static void *fill_afar(void *) { return on_cpu(1), table = fill(table_mib), NULL; }
+
+/* A fork needs no room for a second copy of a heap that is on another CPU. */
+static void fork_afar(long mib) {
+    on_cpu(0), table_mib = mib;
+    join_thread(start_thread(fill_afar, 0));
+    EXITS(CHILD(0, verify(table, mib); sleep_ms(200)), 0);
+}
+
+/* A limit's turn is given back after shmat, whether that succeeds or not. */
+static void attach(long mib) {
+    OK(setrlimit(RLIMIT_AS, &(struct rlimit){1024 * MIB, 1024 * MIB}));
+    int id = OK(shmget(IPC_PRIVATE, PAGE, 0600));
+    void *attached = OK(shmat(id, NULL, 0));
+    CHECK_ERR(shmat(id, attached, 0), EINVAL);
+    use(mib), OK(shmctl(id, IPC_RMID, NULL));
+}
+
+/* Stores that are far apart take a page each, and after MADV_NOHUGEPAGE so do all. Each pattern would take more than the chip has. */
+static void sparse(long mib) {
+    static const struct { long stride, run; } patterns[] = {{64, 1}, {16, 1}, {4, 1}, {32, 7}};
+    for (int i = 0; i < COUNT(patterns); i++) {
+        long stride = patterns[i].stride, run = patterns[i].run, pages = mib * MIB / PAGE / run * stride;
+        char *memory = OK(mmap(NULL, pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+        if (run > 1) OK(madvise(memory, pages * PAGE, MADV_NOHUGEPAGE));
+        for (long page = 0; page < pages; page++)
+            if (page % stride < run) memory[page * PAGE] = 1;
+        OK(munmap(memory, pages * PAGE));
+    }
+}
+
 int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
+        W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(attach), W(sparse),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

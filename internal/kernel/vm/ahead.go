@@ -1,5 +1,7 @@
 package vm
 
+import "rookery/internal/machine"
+
 // A heap that grows, or a file that is filled through a mapping, takes a fault for each page, and if the core has a window the host takes one too. So
 // a fault that ends a run of written pages brings the next few with it.
 const (
@@ -18,6 +20,8 @@ const (
 func (x *Accessor) growAhead(addr uint64) {
 	a := x.Space.arenaAt(addr)
 	switch m := a.find(addr); {
+	case m.Marks&Sparse != 0:
+		x.Filled++
 	case m.written && m.Source == nil:
 		before := a.pages.frames
 		a.pages.growAround(addr>>pageShift, spanOf(m.Start, m.End))
@@ -29,6 +33,9 @@ func (x *Accessor) growAhead(addr uint64) {
 			bounds = span{max(bounds.First, o.basePages), min(bounds.End, RoundUp(uint64(o.size))>>pageShift)}
 		}
 		if o.frames < leastFrames || !o.followsData(key.Index) {
+			return
+		}
+		if !m.Source.Transient && (o.memory.disk != machine.DiskHasRoom || !o.memory.hasRoomForFiles(mostAhead*PageSize)) {
 			return
 		}
 		a.touchRuns(o.growAround(key.Index, bounds).moved(m.Offset, m.Start))
@@ -81,15 +88,16 @@ func (o *Object) growAround(index uint64, bounds span) (grown span) {
 	return around.within(bounds)
 }
 
-// isFilling reports whether so many pages of s have been written that the rest probably will be.
+// isFilling reports whether so many pages of s have been written that the rest probably will be. Some two must be neighbours,
+// as no stores at a stride are.
 func (o *Object) isFilling(s span) bool {
-	written := 0
-	for _, p := range o.pages.each(s) {
+	written, neighbours, next := 0, false, s.End
+	for index, p := range o.pages.each(s) {
 		if p.frame != nil {
-			written++
+			written, neighbours, next = written+1, neighbours || index == next, index+1
 		}
 	}
-	return written >= leastAround
+	return written >= leastAround && neighbours
 }
 
 // Extend follows an mprotect that has made [start, end) writable. If that is a small step of a heap that is in use, its pages get frames
@@ -100,7 +108,8 @@ func (x *Accessor) Extend(start, end uint64) {
 		return
 	}
 	o, m := a.pages, a.find(start)
-	if m == nil || m.Start == start || m.End != end || m.Source != nil || m.Prot != readWrite || !m.written || !o.pages.get(pages.First-1).holdsData() {
+	if m == nil || m.Start == start || m.End != end || m.Source != nil || m.Prot != readWrite || !m.written || m.Marks&Sparse != 0 ||
+		!o.pages.get(pages.First-1).holdsData() {
 		return
 	}
 	for index := pages.First; index < pages.End; index++ {

@@ -26,8 +26,9 @@ type allowance struct {
 	overhead uint64
 	// dryUntil is the time until which the pool is taken to have nothing to lend. It is 0 once the kernel is no longer short.
 	dryUntil int64
-	// refused are those who waited for room, while they learn that there is none.
+	// refused are those who waited for room, while they learn that there is none. With lenient, they may use up the margin.
 	refused []*node.Task
+	lenient bool
 	// latecomer says that a call has begun to wait since the pool began to be asked. Memory may have come free between the two.
 	latecomer bool
 	// lentToFiles says what the last loan that this kernel gave was for.
@@ -125,23 +126,34 @@ func (m *Memory) AwaitRoom(t *node.Task, bytes uint64) error {
 	if err := m.awaitDisk(t, bytes); err != nil {
 		return err
 	}
-	if !m.Pooled() && m.Unused() == 0 {
-		return abi.ENOSPC
+	switch a := &m.allowance; {
+	case m.hasRoomForFiles(bytes):
+		return nil
+	case m.Pooled() && !slices.Contains(a.refused, t):
+		a.demand, a.latecomer = max(a.demand, bytes+m.leftToProcesses()), true
+		return m.awaitLoan(t)
+	case a.lenient && m.Charged()+bytes <= a.bytes:
+		return nil
 	}
-	// No kill frees files, so where they are many, here or at a borrower, they leave some of the allowance to processes.
+	return abi.ENOSPC
+}
+
+// hasRoomForFiles reports that they may take so many more bytes of memory at once.
+func (m *Memory) hasRoomForFiles(bytes uint64) bool {
+	if !m.Pooled() {
+		return m.Unused() > 0
+	}
+	return !m.lacks(bytes + m.leftToProcesses())
+}
+
+// leftToProcesses is how much of what is free files may not have. No kill frees them, so where they are many, here or
+// at a borrower, they leave some of the allowance alone.
+func (m *Memory) leftToProcesses() uint64 {
 	kept := m.keptFromFiles() + m.allowance.margin
 	if !m.allowance.lentToFiles {
 		kept = min(kept, m.Refusable()/4)
 	}
-	bytes += kept - min(kept, m.Charged()-m.Refusable())
-	switch {
-	case !m.Pooled() || !m.lacks(bytes):
-		return nil
-	case slices.Contains(m.allowance.refused, t):
-		return abi.ENOSPC
-	}
-	m.allowance.demand, m.allowance.latecomer = max(m.allowance.demand, bytes), true
-	return m.awaitLoan(t)
+	return kept - min(kept, m.Charged()-m.Refusable())
 }
 
 func (m *Memory) keptFromFiles() uint64 { return m.node.Self().Share / 8 }
@@ -263,8 +275,17 @@ func (m *Memory) Borrowed(bytes uint64) {
 
 // Refuse says that the pool is dry. Those who wait in AwaitRoom get ENOSPC, until the next AwaitNeed.
 func (m *Memory) Refuse() {
-	m.allowance.refused, m.allowance.dryUntil = m.allowance.waiters.Tasks(), m.node.Now()+dryFor
-	m.allowance.wake()
+	m.allowance.dryUntil = m.node.Now() + dryFor
+	m.allowance.answer(false)
+}
+
+// Dismiss is for a pool that is dry until a process has gone, which may itself be waiting for one of the calls in AwaitRoom.
+// Those that fit in the margin go on, and the others get ENOSPC.
+func (m *Memory) Dismiss() { m.allowance.answer(true) }
+
+func (a *allowance) answer(lenient bool) {
+	a.refused, a.lenient = a.waiters.Tasks(), lenient
+	a.wake()
 }
 
 // Proportional is Weight, with each frame divided among those that share it. It takes time for every page.

@@ -17,6 +17,8 @@ type Fork struct {
 	child                      *Space
 	arena, page                int // how far the pages have been collected
 	asked                      int // and how far those of that arena have been asked for
+	// taking says that there may be no room for the pages twice. So the root takes them from their homes, and not copies.
+	taking bool
 }
 
 // Step returns the copy, or ErrWait.
@@ -77,7 +79,12 @@ func (f *Fork) copyMappings(t *node.Task, s *Space) error {
 		return err
 	}
 	f.child = s.newChild()
+	afar := uint64(0)
 	for i := range f.listing.Len() {
+		if listing := f.listed(i); listing.Arena.home != t.Node.ID {
+			afar += uint64(len(listing.Pages)) * PageSize
+		}
+		f.taking = afar > s.memory.Unused()
 		for _, m := range f.listed(i).Mappings {
 			f.child.learnArena(m.Mapping.Start>>arenaShift, t.Node.ID).insert(m.arrive(t.Node))
 		}
@@ -90,7 +97,7 @@ func (f *Fork) listed(i int) *arenaListing {
 	return listing.(*arenaListing)
 }
 
-// copyPages gets a read copy of each page in the usual way, and shares its frame with the child.
+// copyPages gets each page in the usual way, and shares its frame with the child.
 func (f *Fork) copyPages(t *node.Task, s *Space) error {
 	m := s.memory
 	for ; f.arena < f.listing.Len(); f.arena, f.page, f.asked = f.arena+1, 0, 0 {
@@ -100,7 +107,7 @@ func (f *Fork) copyPages(t *node.Task, s *Space) error {
 			index := listing.Pages[f.page]
 			if !m.has(pageKey{o.id, index}, shared) {
 				f.askAhead(m, listing)
-				return t.Fetch(o.id.home, acquire{Page: pageKey{o.id, index}})
+				return t.Fetch(o.id.home, acquire{Page: pageKey{o.id, index}, Write: f.taking})
 			}
 			if frame := o.pages.get(index).frame; frame != nil {
 				o.flush(span{index, index + 1})
@@ -118,7 +125,7 @@ const mostAheadOfFork = 8 * mostRun
 func (f *Fork) askAhead(m *Memory, listing *arenaListing) {
 	id, pages := listing.Arena, listing.Pages
 	for f.asked = max(f.asked, f.page+1); f.asked < min(len(pages), f.page+mostAheadOfFork); f.asked += mostRun {
-		m.guess(id, pages[f.asked:min(f.asked+mostRun, len(pages))], false)
+		m.guess(id, pages[f.asked:min(f.asked+mostRun, len(pages))], f.taking)
 	}
 }
 

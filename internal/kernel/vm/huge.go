@@ -12,7 +12,7 @@ func (x *Accessor) growHuge(addr uint64) {
 	if a == nil || a.pages.frames < hugePages {
 		return
 	}
-	if m := a.soleMapping(start, start+riscv.BlockSize); m == nil || !m.written || m.Prot&riscv.Write == 0 {
+	if m := a.soleMapping(start, start+riscv.BlockSize); m == nil || !m.written || m.Prot&riscv.Write == 0 || m.Marks&Sparse != 0 {
 		return
 	}
 	here := spanOf(start, start+riscv.BlockSize)
@@ -41,13 +41,12 @@ func (o *Object) besideUsed(s span) bool {
 	return s.First >= length && o.isUsed(span{s.First - length, s.First}) || o.isUsed(span{s.End, s.End + length})
 }
 
-// isUsed goes by what a few of the pages hold. Their frames prove nothing, since they may have been given ahead:
-// a program that touched one page in each range would go on getting all.
+// isUsed goes by what the pages hold. Their frames prove nothing, since they may have been given ahead:
+// a program that touched one page in each range would go on getting all. Nor do samples, which some stride would hit.
 func (o *Object) isUsed(s span) bool {
-	const samples, mostBlank = 8, 2
-	blank := 0
-	for index := s.First; index < s.End && blank <= mostBlank; index += (s.End - s.First) / samples {
-		if f := o.pages.get(index).frame; f == nil || *f.page() == zeros {
+	blank, mostBlank := 0, s.length()/4
+	for index := s.First; index < s.End && blank <= mostBlank; index++ {
+		if !o.pages.get(index).holdsData() {
 			blank++
 		}
 	}

@@ -14,6 +14,8 @@ const (
 	ErrForbidden = abi.EACCES
 	// ErrBeyondEnd is for a page past the end of a mapped file.
 	ErrBeyondEnd = abi.ENXIO
+	// ErrNoRoom is for a store to a hole in a file, when files may take no more.
+	ErrNoRoom = abi.ENOSPC
 )
 
 // Resolve is how the core asks for a page. It only looks.
@@ -265,11 +267,17 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 			return nil, nil, err
 		}
 	}
-	if _, err := x.need(o, key, write, m.sourcePages()); err != nil {
+	p, err := x.need(o, key, write, m.sourcePages())
+	if err != nil {
 		return nil, nil, err
 	}
 	if !write {
 		return o.bytes(key.Index), nil, nil
+	}
+	if p.frame == nil && !m.Source.Transient { // no kill would free the page, so it is asked for as by a write
+		if err := o.memory.AwaitRoom(x.task, PageSize); err != nil {
+			return nil, nil, err
+		}
 	}
 	if m.movesTimes() {
 		o.noteStore(key.Index)

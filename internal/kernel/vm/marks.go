@@ -9,8 +9,8 @@ import (
 
 // Marks are what mmap, mlock and madvise have said of a mapping.
 //
-// No access depends on them, and only the arena's home reads them. So they change with no recall, and those of
-// a granted copy mean nothing.
+// No access depends on them, and only the arena's home goes by them. So they change with no recall, and those of
+// a granted copy are at most a hint.
 type Marks uint8
 
 // The marks.
@@ -20,6 +20,7 @@ const (
 	GrowsDown                    // a fault just below it makes it longer
 	WipeOnFork                   // a child has it empty
 	OnFault                      // it is Locked only as its pages are touched
+	Sparse                       // no page gets a frame ahead of its own first store
 )
 
 // Terms are the details of a Change that few calls need.

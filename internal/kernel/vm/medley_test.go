@@ -498,3 +498,16 @@ func (m *medley) end() {
 		m.require(Of(n).Used() == 0, "kernel %d is left with %d bytes", n.ID, Of(n).Used())
 	}
 }
+
+// TestCopiesMayBeDroppedAtAnyTime is the same, on kernels that keep running short of memory.
+func TestCopiesMayBeDroppedAtAnyTime(t *testing.T) {
+	for seed := range seeds.Each(100) {
+		m := newMedley(t, seed)
+		for range 800 {
+			if m.step(); m.random.IntN(8) == 0 {
+				Of(m.Nodes[m.random.IntN(4)]).DropCopies()
+			}
+		}
+		m.end()
+	}
+}

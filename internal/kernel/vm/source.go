@@ -24,6 +24,8 @@ type Source struct {
 	Denied riscv.Access
 	// Expected says that Object's home waits for Made (seal.go).
 	Expected bool
+	// Transient says that nothing but mappings can keep Object alive.
+	Transient bool
 	// Path is for /proc/PID/maps.
 	Path string
 	// Origin is nil unless Content was mapped from a file.

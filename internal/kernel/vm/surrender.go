@@ -57,18 +57,32 @@ func (o *Object) letGo(index uint64, p *page) {
 	p.lost, p.migratory = false, false // not in a fight
 }
 
-// DropCopies forgets the pages of other kernels' files that this one may only read, and no access is waiting for.
+// DropCopies forgets the pages that this kernel may only read, away from their homes, and that no access is waiting for.
 // A reader need not tell the home.
 func (m *Memory) DropCopies() {
 	for _, o := range m.objects() {
-		if !o.id.isFile() || o.atHome() || o.frames == 0 {
-			continue
-		}
+		o.dropCopies()
+	}
+}
+
+// DropCopies is the same for the private pages of one space.
+func (s *Space) DropCopies() {
+	for _, a := range s.arenas {
+		a.pages.dropCopies()
+	}
+}
+
+func (o *Object) dropCopies() {
+	if o.atHome() || o.frames == 0 {
+		return
+	}
+	if o.id.isFile() {
 		o.touch()
-		for index, p := range o.pages.each(everything) {
-			if p.mode == shared && p.frame != nil && !p.kept && p.stay == notPassed && m.holds.find(pageKey{o.id, index}) == nil {
-				o.letGo(index, p)
-			}
+	}
+	for index, p := range o.pages.each(everything) {
+		if p.mode == shared && p.frame != nil && !p.kept && p.stay == notPassed && o.memory.holds.find(pageKey{o.id, index}) == nil {
+			o.letGo(index, p)
+			p.lost = !o.id.isFile() // a thread that keeps coming back for private pages is better off at their home
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# f4: a process that was killed for want of memory while it wrote a file never ended
+
+**How it showed.** A process with a large heap wrote a file until the chip was full. The chip said that it had killed it, and it was still there minutes later.
+
+**Cause.** The write waited for room, the borrower waited for the victim's memory, and the victim could not end before its write did. It was the same if the victim was queued
+behind another process's write.
+
+**Fix.** No call waits more than a second for a kill. The borrower then dismisses the calls that wait: those that fit in the kernel's margin go on, and the others get ENOSPC.
+That covers every caller of `AwaitRoom`, wherever the victim is. A process that is dying for another reason now counts as a candidate too, so that no smaller one is killed while it still holds the memory.
+
+**Test.** `TestAFullChipGoesOn/killed_writer_10` (internal/kernel).
+
+**Cost.** Such a victim takes a second to end. If one is held up for longer, by a paused kernel on another host, other writes on the full host can get ENOSPC.
