@@ -177,3 +177,19 @@ func TestAChipWithNoImageHasTheLeastThatTestsNeed(t *testing.T) {
 		t.Errorf("the hosts are %q", hosts)
 	}
 }
+
+func TestAnotherJobCannotUnhookAMount(t *testing.T) {
+	t.Parallel()
+	chip, out := up(t, 3), t.TempDir()
+	s := begin(t, on(t, chip, "exec", "--mount", out+":/tmp/ci/out", "sh", "-c", "echo ready; read go; mkdir -p /tmp/ci/out; echo result >/tmp/ci/out/file"))
+	s.await("ready")
+	for _, tidy := range []string{"rm -r /tmp/ci", "mv /tmp/ci /tmp/old", "mv /tmp/ci/out /tmp/old", "mkdir /tmp/new; mv -T /tmp/new /tmp/ci/out"} {
+		begin(t, on(t, chip, "exec", "sh", "-c", tidy)).ends(1, "busy")
+	}
+	s.enter("go\n")
+	s.ends(0)
+	expect(t, "the file", onHost(t, out, "cat file"), "result\n")
+	if !eventually(func() bool { return on(t, chip, "exec", "rm", "-r", "/tmp/ci").Run() == nil }) {
+		t.Error("the mount point cannot be removed after its job")
+	}
+}

@@ -111,6 +111,9 @@ func (r *removeName) step(t *node.Task) (Entry, error) {
 	if err := c.prepare(t, true); err != nil {
 		return old, err
 	}
+	if err := mayUnhook(t.Node, r.At, false); err != nil && !r.remove.Begun() {
+		return old, err
+	}
 	if old.isDir() {
 		dir := Ref{r.At.Dir.Volume, old.Inode}
 		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir}); err != nil {

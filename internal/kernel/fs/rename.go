@@ -25,6 +25,8 @@ type move struct {
 	// volume's moves are held up.
 	AboveFrom, AboveTo []node.Name
 	Clearance          *clearance
+	// OwnStake says that the caller's job has staked the old name. Its own mounts move with it, as on Linux.
+	OwnStake bool
 }
 
 func (m *move) exchange() bool { return m.Flags&abi.RENAME_EXCHANGE != 0 }
@@ -66,7 +68,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 	}
 	what := move{
 		From: place{Dir: p.dir, Name: p.name}, To: place{Dir: to.dir, Name: to.name},
-		Flags: flags, FromDir: p.rest != "", ToDir: to.rest != "",
+		Flags: flags, FromDir: p.rest != "", ToDir: to.rest != "", OwnStake: p.caller.Mounts.hasStaked(p.dir, p.name),
 	}
 	if p.more != nil && p.more.renamed != nil {
 		return p.finishRename(t)
@@ -186,6 +188,9 @@ func (r *moveFrom) step(t *node.Task) (renamed, error) {
 	if err := c.prepare(t, true); err != nil {
 		return renamed{}, err
 	}
+	if err := mayUnhook(t.Node, m.From, m.OwnStake); err != nil && !r.to.Begun() {
+		return renamed{}, err
+	}
 	old, err := changePlace[Entry](t, &r.to, m.To.Dir, m.To.Name, func(at place) node.Request {
 		next := &moveTo{Move: *m, Moved: moved}
 		next.Move.To = at
@@ -302,6 +307,8 @@ func (r *moveTo) replace(t *node.Task) error {
 		if err := c.mayAdd(t); err != nil {
 			return err
 		}
+	} else if err := mayUnhook(t.Node, m.To, false); err != nil && !r.remove.Begun() {
+		return err
 	} else if r.old.isDir() && !m.exchange() {
 		dir := Ref{m.To.Dir.Volume, r.old.Inode}
 		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir}); err != nil {

@@ -17,8 +17,9 @@ import (
 // Mounts is such a table. It is complete before the job's first process starts, and never changes afterwards.
 // All its methods take nil for the table of a plain job, which is empty.
 type Mounts struct {
-	Root Ref
-	List []Mount
+	Root   Ref
+	List   []Mount
+	stakes []stake
 }
 
 // A Mount puts the directory Top at a name in another.
@@ -91,8 +92,9 @@ func MountRoot(n *node.Node, ctx Context, base image.Hash, writable bool) Contex
 // A Mounting adds a folder to a job's table. It makes the directories that the mount point lacks, where they can be made.
 // Its zero value is ready, and so it is after each answer.
 type Mounting struct {
-	made int // how much of the path is known to exist
-	path *Path
+	made    int // how much of the path is known to exist
+	path    *Path
+	staking node.Round
 }
 
 // Step mounts a new volume at a clean, absolute path, and returns its top.
@@ -122,6 +124,9 @@ func (m *Mounting) reach(t *node.Task, ctx Context, at string) error {
 		prefix := path.Join(at[:m.made+1], next)
 		if m.path == nil {
 			m.path = new(NewPath(Caller{Context: ctx}, abi.AT_FDCWD, prefix, 0))
+		}
+		if err := ctx.Mounts.stake(t, &m.staking, m.path); err != nil {
+			return err
 		}
 		if _, err := m.path.Make(t, NewFile{Mode: abi.S_IFDIR | 0o755}); err != nil && err != abi.EEXIST {
 			return err

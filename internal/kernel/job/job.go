@@ -89,6 +89,9 @@ func (j *job) Serve(t *node.Task) (any, error) {
 			j.watchClock(t)
 			return nil, j.changed.Wait(t)
 		}
+		if j.stage <= draining && next > draining {
+			fs.Unstake(t.Node, j.view)
+		}
 		j.stage = next
 		j.changed.WakeAll()
 	}

@@ -1,0 +1,80 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A job's mount may be in a directory that all jobs share, such as /tmp. To the others it is a chain of empty directories, and
+// if one of them removed or renamed that, the job would go on to write beside its mount. So those names are staked while it runs.
+//
+// Invariant: a name is staked at both kernels that can be its home, before it is looked up. A change asks for stakes last,
+// when the name is claimed and its grants are back. So either the change is refused, or the lookup sees what came of it.
+
+func init() { codec.Register(countStake{}) }
+
+// A stake is a name that no other job may remove or rename.
+type stake struct {
+	Dir  Ref
+	Name string
+}
+
+func (p stake) homes(n *node.Node) (homes node.Set) {
+	homes.Add(p.Dir.Inode.Home)
+	homes.Add(shardHome(n, p.Dir, shardIndex(n, p.Name)))
+	return homes
+}
+
+// stake returns nil once the last name of a path is staked for the table's job, if it is in the shared volume.
+func (m *Mounts) stake(t *node.Task, round *node.Round, at *Path) error {
+	if err := at.parent(t); err != nil || at.dir.Volume.Kind != Shared || at.namesNoEntry() {
+		return err
+	}
+	if p := (stake{at.dir, at.name}); !slices.Contains(m.stakes, p) {
+		if err := round.AskAll(t, p.homes(t.Node), countStake{p, 1}); err != nil {
+			return err
+		}
+		m.stakes, *round = append(m.stakes, p), node.Round{}
+	}
+	return nil
+}
+
+func (m *Mounts) hasStaked(dir Ref, name string) bool {
+	return m != nil && slices.Contains(m.stakes, stake{dir, name})
+}
+
+// Unstake lets other jobs have the directories above a job's mounts. It is called once, when the job has ended.
+func Unstake(n *node.Node, ctx Context) {
+	if ctx.Mounts == nil {
+		return
+	}
+	for _, p := range ctx.Mounts.stakes {
+		for _, home := range p.homes(n) {
+			n.Post(home, countStake{p, -1})
+		}
+	}
+}
+
+type countStake struct {
+	Stake stake
+	More  int
+}
+
+func (r countStake) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	if s.stakes[r.Stake] += r.More; s.stakes[r.Stake] == 0 {
+		delete(s.stakes, r.Stake)
+	}
+	return nil, nil
+}
+
+// mayUnhook refuses to take a name away that is staked, unless only the caller's own job has staked it.
+func mayUnhook(n *node.Node, at place, own bool) error {
+	if stakes := part.Of(n).stakes[stake{at.Dir, at.Name}]; stakes > 1 || stakes == 1 && !own {
+		return abi.EBUSY
+	}
+	return nil
+}
