@@ -114,6 +114,7 @@ type state struct {
 	tables       map[node.Name]*Table // that have a name: homed or attached here
 	lenders      map[Cap]Stream       // homed here, with bytes on loan: see readahead.go
 	borrowers    map[Cap]borrower     // homed elsewhere
+	guards       map[node.Name]*Guard // of calls that are made here
 	extraSlots   int                  // see quota.go
 	reserved     int                  // likewise
 	finished     *revocation          // stands for every revoke that had nothing to wait for
@@ -124,7 +125,7 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		descriptions: register{older: map[uint64]*Description{}}, holdings: map[Cap]*holding{},
 		granted: map[Cap]bool{}, tables: map[node.Name]*Table{}, finished: &revocation{finished: true},
-		lenders: map[Cap]Stream{}, borrowers: map[Cap]borrower{},
+		lenders: map[Cap]Stream{}, borrowers: map[Cap]borrower{}, guards: map[node.Name]*Guard{},
 	}
 })
 
@@ -132,7 +133,7 @@ var part = node.NewPart(func(*node.Node) *state {
 // has ended.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return s.descriptions.count() + len(s.holdings) + len(s.granted) + len(s.tables) + len(s.lenders) + len(s.borrowers) + s.extraSlots + s.reserved
+	return s.descriptions.count() + len(s.holdings) + len(s.granted) + len(s.tables) + len(s.lenders) + len(s.borrowers) + len(s.guards) + s.extraSlots + s.reserved
 }
 
 // openOnly are the flags of open that say nothing about the description.

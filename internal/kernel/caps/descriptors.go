@@ -244,6 +244,9 @@ func (tb *Table) Share(t *node.Task, ask *node.Ask, fd int) (Ticket, error) {
 type share struct{ fd int }
 
 func (s share) apply(t *node.Task, tb *Table) (any, error) {
+	if err := tb.awaitSummons(t); err != nil {
+		return nil, err
+	}
 	if err := tb.requireFilled(t, s.fd); err != nil {
 		return nil, err
 	}
@@ -266,6 +269,12 @@ func List(t *node.Task, ask *node.Ask, table node.Name) ([]Entry, error) {
 type list struct{}
 
 func (list) apply(t *node.Task, tb *Table) (any, error) {
+	if tb.ended { // while this waited
+		return nil, abi.EBADF
+	}
+	if err := tb.awaitSummons(t); err != nil {
+		return nil, err
+	}
 	if err := tb.reclaimAll(t); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,13 @@
 package caps
 
-import "rookery/internal/kernel/node"
+import (
+	"math/bits"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register(readExtent{}) }
 
 // RLIMIT_NOFILE is a guest's own to raise, so it does not bound a kernel's memory. Every table may have
 // ordinarySlots. What tables have beyond that comes out of one allowance for the kernel, so that those
@@ -27,6 +34,21 @@ func (tb *Table) Movable() bool { return tb.Span() <= ordinarySlots }
 
 // Span is one more than the highest descriptor, at the table's home.
 func (tb *Table) Span() int { return len(tb.used()) }
+
+// Extent is how far select looks, from any kernel. As on Linux it is a power of two, above every descriptor that the table
+// has had here. It may return ErrWait.
+func (tb *Table) Extent(t *node.Task, ask *node.Ask) (int, error) {
+	return atHome[int](t, ask, tb, readExtent{})
+}
+
+// LeastExtent is that of an ordinary table.
+const LeastExtent = ordinarySlots
+
+type readExtent struct{}
+
+func (readExtent) apply(_ *node.Task, tb *Table) (any, error) {
+	return 1 << bits.Len(uint(ordinarySlots+tb.extra-1)), nil
+}
 
 // charge has the table's slots paid for. It keeps the most that it has ever had, as their memory does.
 func (tb *Table) charge() {

@@ -13,6 +13,21 @@ func init() { codec.Register(summons{}, summoned{}) }
 // each time that the count has doubled, so a file that cannot come costs little.
 const leastUses = 16
 
+// A summoning has taken the reference out of one slot, and left only a name there, which may be about to change.
+// Another process that looks into the table must wait for its end.
+type summoning struct {
+	ask   node.Ask
+	ended node.Queue
+}
+
+// awaitSummons returns nil if every slot has its reference, and otherwise ErrWait.
+func (tb *Table) awaitSummons(t *node.Task) error {
+	if tb.summoning != nil {
+		return tb.summoning.ended.Wait(t)
+	}
+	return nil
+}
+
 // Summon goes before a use of a descriptor by a process that has one thread. Now and then it asks for
 // the file to be moved here, which it is if the descriptor has become its only reference. Otherwise a
 // file that a child shared at the moment of a move would stay behind for good.
@@ -24,13 +39,14 @@ func (tb *Table) Summon(t *node.Task, fd int) error {
 			return nil
 		}
 		c := tb.slots[fd].cap
-		tb.summoning = new(node.Ask)
-		return tb.summoning.Do(t, c.Home, summons{c.take(t.Node)})
+		tb.summoning = new(summoning)
+		return tb.summoning.ask.Do(t, c.Home, summons{c.take(t.Node)})
 	}
-	answer, err := node.Do[summoned](t, tb.summoning, 0, nil)
+	answer, err := node.Do[summoned](t, &tb.summoning.ask, 0, nil)
 	if err != nil {
 		return err
 	}
+	tb.summoning.ended.WakeAll()
 	tb.summoning = nil
 	if answer.family == nil {
 		answer.ticket.Redeem(t.Node)

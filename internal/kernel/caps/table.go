@@ -24,7 +24,7 @@ type Table struct {
 	lockOwner int32
 	lines     map[int]*coherence.Line // of the slots that are granted
 	leaving   *removal                // of CloseOnExec or CloseAll
-	summoning *node.Ask
+	summoning *summoning
 	delegated *delegations
 	pins      int // see Pin
 

@@ -194,10 +194,12 @@ func (d *device) Read(t *node.Task, _ *caps.Call, size int) ([]byte, error) {
 	}
 	s := part.Of(t.Node)
 	s.buffer = slices.Grow(s.buffer[:0], size)[:size]
-	if d.random() {
-		t.Node.FillRandom(s.buffer)
-	} else {
+	if !d.random() {
 		clear(s.buffer)
+	} else if err := t.AwaitRandom(); err != nil {
+		return nil, err
+	} else {
+		t.Node.FillRandom(s.buffer)
 	}
 	return s.buffer[:size:size], nil
 }

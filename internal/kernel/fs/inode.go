@@ -78,6 +78,8 @@ type inode struct {
 	xattrs    *xattrs
 	// owners lists those who have been granted the ownership alone (ownership.go). It is nil while it is unused.
 	owners *coherence.Line
+	// ownersChanger is the chmod or chown that has begun its turn on that line, if any.
+	ownersChanger *node.Task
 
 	opens   int32    // on this kernel
 	users   node.Set // other kernels that have it open, and may have no grant

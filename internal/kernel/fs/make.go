@@ -56,9 +56,10 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 	return abi.EROFS
 }
 
-// knownToExist saves a request, and so is false once one has been made.
+// knownToExist saves a request, and so is false once one has been made. It is also false once the call relies on
+// anything, since only add lets go of that.
 func (p *Path) knownToExist(n *node.Node) bool {
-	if p.ask.Begun() || p.finder.ask.Begun() {
+	if p.ask.Begun() || p.finder.ask.Begun() || p.more != nil && p.more.reliesOn != nil {
 		return false
 	}
 	s := part.Of(n)

@@ -37,7 +37,8 @@ func (a *Attributes) grantedOwnership() cred.File {
 // ownershipOf is for a file of a writable volume. It may return ErrWait.
 func (s *state) ownershipOf(t *node.Task, file Ref) (cred.File, error) {
 	if file.Inode.Home == t.Node.ID {
-		if in := s.inodes.Look(file.Inode); in != nil && in.ownershipBusy() {
+		// Only a change is waited for. Two that waited for each other's fetches would do so for ever.
+		if in := s.inodes.Look(file.Inode); in != nil && in.ownersChanger != nil {
 			return cred.File{}, t.Fetch(file.Inode.Home, fetchOwnership{file})
 		} else if a, _ := s.peekAttributes(t.Node, Node{Ref: file}); a.Mode != 0 {
 			return a.grantedOwnership(), nil
@@ -106,7 +107,11 @@ func (r *update) recallOwnership(t *node.Task, in *inode) error {
 		if _, chmod := r.Edit.(SetMode); chmod && in.directory == nil {
 			return nil
 		}
-		if err := allocate(&in.owners).Change(t, recallOwnership{r.File.Inode}); err != nil {
+		if err := allocate(&in.owners).Lock(t); err != nil {
+			return err
+		}
+		in.ownersChanger = t
+		if err := in.owners.Change(t, recallOwnership{r.File.Inode}); err != nil {
 			return err
 		}
 		return part.Of(t.Node).awaitReliant(t, r.File.Inode)
@@ -117,6 +122,9 @@ func (r *update) recallOwnership(t *node.Task, in *inode) error {
 func (in *inode) endOwnershipTurn(t *node.Task) {
 	if in.owners == nil {
 		return
+	}
+	if in.ownersChanger == t {
+		in.ownersChanger = nil
 	}
 	if in.owners.Unlock(t); in.owners.Unused() {
 		in.owners = nil

@@ -47,6 +47,7 @@ func (n *Node) BeginWindow(now int64, seed uint64) {
 	n.learnTime(time, max(now, n.dateAfter(time-n.Now())))
 	n.calendar.leads = n.calendar.ahead > n.calendar.set
 	n.random ^= seed
+	n.secret.stir(seed)
 }
 
 // FireTimers steps the tasks whose time has come.

@@ -104,6 +104,7 @@ type Node struct {
 	host     hostClock
 	calendar calendar
 	random   uint64
+	secret   secret
 	digest   uint64
 	serial   uint64
 	parts    []any
@@ -151,23 +152,13 @@ func (n *Node) NewName() Name {
 func (n *Node) Charge(bytes int) { n.Ticks += uint64(bytes) / 16 }
 
 // Random returns the next number of a sequence (SplitMix64) that is stirred by every log entry.
+// One number gives the others away, so it is for the kernel's own choices. Guests get FillRandom.
 func (n *Node) Random() uint64 {
 	n.random += 0x9e3779b97f4a7c15
 	z := n.random
 	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
 	z = (z ^ z>>27) * 0x94d049bb133111eb
 	return z ^ z>>31
-}
-
-// FillRandom fills b from Random.
-func (n *Node) FillRandom(b []byte) {
-	var r uint64
-	for i := range b {
-		if i%8 == 0 {
-			r = n.Random()
-		}
-		b[i] = byte(r >> (i % 8 * 8))
-	}
 }
 
 // Mix adds a value to the digest by which a replay is compared with the first run.

@@ -246,11 +246,15 @@ func (r *SetLimit) Serve(t *node.Task) (any, error) {
 	if r.PID == Init && r.Limit == nil && r.By.MayLimit(nil) {
 		return firstLimits()[r.Resource], nil
 	}
+	if err := r.sharers.Wait(); err != nil { // a request with questions out cannot follow the process
+		return nil, err
+	}
 	p, err := r.lookup.find(t, &r.PID)
 	if err != nil {
 		return nil, err
 	}
 	if p.PID != r.Caller && !r.By.MayLimit(p.attributes.Credentials) {
+		p.line.Unlock(t) // it may have queued behind the very change of credentials
 		return nil, abi.EPERM
 	}
 	old := p.attributes.Limits[r.Resource]

@@ -50,8 +50,7 @@ type Clone struct {
 	undoList node.Name
 	// pinned says that the parent's descriptors are all at its home.
 	pinned bool
-	// forking says that it counts among the parent's forks, and came after so many of the missed signals.
-	forking bool
+	// after is how many of the parent's missed signals came before it began.
 	after   int
 	vfork   *vforkWait
 	sibling *becomeSibling
@@ -110,7 +109,7 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 			return 0, abi.EAGAIN
 		}
 		if c.Flags&abi.CLONE_THREAD == 0 {
-			if err := k.births.begin(t.Task, &c.held); err != nil {
+			if err := c.beginFork(t); err != nil {
 				return 0, err
 			}
 		}
@@ -124,7 +123,10 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 		}
 		err := create(t)
 		if err != node.ErrWait && c.Flags&abi.CLONE_THREAD == 0 {
-			k.births.end()
+			t.Process.endFork()
+		}
+		if err != nil && err != node.ErrWait {
+			delete(k.taken, c.tid)
 		}
 		if err != nil {
 			return 0, err
@@ -132,6 +134,33 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 		c.made = true
 	}
 	return c.tid, nil
+}
+
+// beginFork is the moment at which a fork takes its place among the signals, as in Linux. The parent acts on those that
+// came before, and only then forks. Those that its group is sent from now on cannot see the child, and are kept for it.
+func (c *Clone) beginFork(t *Thread) error {
+	p := t.Process
+	for _, taker := range p.threads { // this one may block them all, as posix_spawn does
+		if taker.exit == nil {
+			taker.heedFatalSignals()
+		}
+	}
+	if t.hasDueSignal() || t.held() || p.mood.Dying {
+		return abi.ERESTARTNOINTR
+	}
+	if err := p.table.births.begin(t.Task, &c.held); err != nil {
+		return err
+	}
+	c.after = len(p.missed)
+	p.forks++
+	return nil
+}
+
+func (p *Process) endFork() {
+	p.table.births.end()
+	if p.forks--; p.forks == 0 {
+		p.missed = nil
+	}
 }
 
 // Step returns the child's id.
@@ -166,10 +195,7 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 
 func (c *Clone) thread(t *Thread) error {
 	p := t.Process
-	if err := c.ask.Do(t.Task, p.Home, addThread{p.PID, c.tid, c.chooseUndoList(t)}); err == node.ErrWait {
-		return err
-	} else if err != nil {
-		delete(p.table.taken, c.tid)
+	if err := c.ask.Do(t.Task, p.Home, addThread{p.PID, c.tid, c.chooseUndoList(t)}); err != nil {
 		return err
 	}
 	child := c.start(t, p)
@@ -195,28 +221,16 @@ func (r addThread) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// space returns the child's memory, and the signals that its group was sent while that was copied. The walks
-// could not see the child, and the parent's memory was perhaps copied before its handlers ran.
-func (c *Clone) space(t *Thread) (_ *vm.Space, missed []abi.SigInfo, err error) {
+// space returns the child's memory.
+func (c *Clone) space(t *Thread) (*vm.Space, error) {
 	parent := t.Process
 	if c.Flags&abi.CLONE_VM != 0 {
 		parent.Space.Retain()
-		return parent.Space, nil, nil
-	}
-	if !c.forking {
-		c.forking, c.after = true, len(parent.missed)
-		parent.forks++
+		return parent.Space, nil
 	}
 	space, err := c.fork.Step(t.Task, parent.Space)
 	sysv.Attribute(t.Task.Node, parent.PID)
-	if err == node.ErrWait {
-		return nil, nil, err
-	}
-	missed = parent.missed[c.after:]
-	if parent.forks--; parent.forks == 0 {
-		parent.missed = nil
-	}
-	return space, missed, err
+	return space, err
 }
 
 func (c *Clone) process(t *Thread) error {
@@ -230,7 +244,7 @@ func (c *Clone) process(t *Thread) error {
 		}
 		c.pinned = true
 	}
-	space, missed, err := c.space(t)
+	space, err := c.space(t)
 	if err != node.ErrWait {
 		defer parent.Files.Unpin()
 	}
@@ -266,7 +280,7 @@ func (c *Clone) process(t *Thread) error {
 	if parent.mood.Dying { // whatever killed it has not seen the child. Linux would have failed the fork
 		p.signal(abi.SigInfo{Signal: abi.SIGKILL})
 	}
-	for _, info := range missed {
+	for _, info := range parent.missed[c.after:] {
 		p.signal(info)
 	}
 	return nil

@@ -10,9 +10,9 @@ import (
 // orders the two: a stop signal for a thread first learns there how many SIGCONTs have come before it. Wherever the
 // thread is, it drops the signal when its process's mood shows more.
 //
-// Invariant: a call that sends SIGCONT returns only when every member has that mood.
+// Invariant: a call that sends SIGCONT returns only when every member has that mood, and the parent has heard that a stop has ended.
 
-func init() { codec.Register(announceStop{}, heedMood{}) }
+func init() { codec.Register(announceStop{}, heedMood{}, (*continuation)(nil), awaitContinuation{}) }
 
 // announceStop discards a pending SIGCONT, and answers with the count of them, a uint32.
 type announceStop struct{ PID PID }
@@ -48,11 +48,41 @@ type heedMood struct{}
 
 func (heedMood) Serve(*node.Task) (any, error) { return nil, nil }
 
-// awaitMembers adds to a round what the sender of a signal must wait for.
-func (p *Process) awaitMembers(t *node.Task, round *node.Round, signal abi.Signal) {
-	if signal == abi.SIGCONT {
-		for _, id := range p.members {
-			round.Ask(t, id, heedMood{})
-		}
+// A continuation tells the parent that a stop has ended.
+type continuation struct {
+	report  report
+	ask     node.Ask
+	told    bool
+	senders node.Queue
+}
+
+func (c *continuation) Serve(t *node.Task) (any, error) {
+	err := c.ask.Do(t, t.Node.ID, c.report)
+	if c.told = err != node.ErrWait; c.told {
+		c.senders.WakeAll()
+	}
+	return nil, err
+}
+
+// awaitContinuation is served where it is made.
+type awaitContinuation struct{ of *continuation }
+
+func (r awaitContinuation) Serve(t *node.Task) (any, error) {
+	if !r.of.told {
+		return nil, r.of.senders.Wait(t)
+	}
+	return nil, nil
+}
+
+// awaitEffect adds to a round what the sender of a signal must wait for.
+func (p *Process) awaitEffect(t *node.Task, round *node.Round, signal abi.Signal) {
+	if signal != abi.SIGCONT {
+		return
+	}
+	for _, id := range p.members {
+		round.Ask(t, id, heedMood{})
+	}
+	if c := p.continuation; c != nil && !c.told {
+		round.Ask(t, t.Node.ID, awaitContinuation{c})
 	}
 }

@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"slices"
@@ -145,10 +146,17 @@ func (c *coreDump) fileName(t *Thread) string {
 	).Replace(values.Texts[sysctl.CorePattern])
 }
 
-// gather reads the next page, or passes over it. The last of all is read in any case, to give the file its length.
+// gather reads the next page, or passes over the next holes. The last page of all is read in any case, to give the file its length.
+// Before each stride it gives way to SIGKILL, and stops if nothing more would fit.
 func (c *coreDump) gather(t *Thread) (err error) {
 	m := &c.left[0]
 	if len(c.resident) == 0 {
+		if !c.ask.Begun() && t.Process.mood.Killed {
+			return abi.EINTR
+		} else if c.offset >= c.limit().Bytes() {
+			c.left = nil
+			return nil
+		}
 		if c.resident, err = t.Mem.Space.Residency(t.Task, &c.ask, m.Start, min(m.End, m.Start+residencyStride)); err != nil {
 			return err
 		}
@@ -156,27 +164,32 @@ func (c *coreDump) gather(t *Thread) (err error) {
 			return t.Task.WakeAt(t.Task.Node.Now() + 1)
 		}
 	}
-	if c.resident[0] == 0 && (len(c.left) > 1 || m.Start+vm.PageSize < m.End) {
-		c.offset += vm.PageSize
-	} else {
+	pages := len(c.resident) - len(bytes.TrimLeft(c.resident, "\x00"))
+	if len(c.left) == 1 {
+		pages = min(pages, int((m.End-m.Start)/vm.PageSize)-1)
+	}
+	if c.offset += int64(pages) * vm.PageSize; pages == 0 {
 		page := make([]byte, vm.PageSize)
 		if t.Mem.Read(m.Start, page) == node.ErrWait { // what cannot be read is zeros
 			return node.ErrWait
 		}
 		t.Mem.Unpin()
-		c.data = page
+		c.data, pages = page, 1
 	}
-	if m.Start, c.resident = m.Start+vm.PageSize, c.resident[1:]; m.Start == m.End {
+	if m.Start, c.resident = m.Start+uint64(pages)*vm.PageSize, c.resident[pages:]; m.Start == m.End {
 		c.left = c.left[1:]
 	}
 	return nil
 }
 
+func (c *coreDump) limit() caps.SizeLimit {
+	return caps.LimitSize(min(c.attributes.Limits[abi.RLIMIT_CORE].Cur, c.attributes.Limits[abi.RLIMIT_FSIZE].Cur))
+}
+
 // flush cuts the file short at the limit, as Linux does, and still counts that as a dump.
 func (c *coreDump) flush(t *Thread) error {
-	limit := caps.LimitSize(min(c.attributes.Limits[abi.RLIMIT_CORE].Cur, c.attributes.Limits[abi.RLIMIT_FSIZE].Cur))
 	for len(c.data) > 0 {
-		write := &caps.Write{At: caps.Position{Explicit: true, Offset: c.offset}, Bytes: c.data[:min(len(c.data), caps.MaxTransfer)], Limit: limit}
+		write := &caps.Write{At: caps.Position{Explicit: true, Offset: c.offset}, Bytes: c.data[:min(len(c.data), caps.MaxTransfer)], Limit: c.limit()}
 		count, err := caps.DoCap[int](t.Task, &c.ask, c.file.Cap, write)
 		if err == caps.ErrOverLimit {
 			c.data, c.left = nil, nil

@@ -43,10 +43,12 @@ func (r terminate) Deliver(n *node.Node, _ node.ID) {
 }
 
 func (p *Process) terminate(status abi.WaitStatus) {
-	if !p.mood.Dying || p.mood.Survivor != 0 {
-		p.status = status
-		p.setMood(mood{Dying: true})
+	m := p.mood
+	if !p.Dying() {
+		p.status, m = status, mood{Dying: true}
 	}
+	m.Killed = m.Killed || status == abi.StatusKilled(abi.SIGKILL)
+	p.setMood(m)
 }
 
 // Dying reports that the process is on its way out.
@@ -150,6 +152,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		}
 		r.released, p.peak = true, p.peakMemory()
 		p.Space.Release()
+		p.Space = vm.NoSpace(k.node) // others can find the process for as long as it waits below
 		sysv.Attribute(k.node, p.PID)
 		p.setTimers(nil)
 		p.releaseVfork()

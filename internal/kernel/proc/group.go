@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	codec.Register(enrol{}, (*signalGroup)(nil), (*walk)(nil), (*SetGroup)(nil), markRooted{}, markRemains{}, groupSession{})
+	codec.Register(enrol{}, (*signalGroup)(nil), (*walk)(nil), (*SetGroup)(nil), markRooted{}, markRemains{}, groupSession{}, (*FindSession)(nil))
 }
 
 // A group is a process group, at the kernel that made its number.
@@ -100,18 +100,24 @@ func SignalGroup(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo, by *Send
 	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Info: info, By: by})
 }
 
+// SignalGroupOf is SignalGroup by the kernel, for a group of one session. It does not find that of another.
+func SignalGroupOf(t *node.Task, ask *node.Ask, session, id PID, info abi.SigInfo) error {
+	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Session: session, Info: info})
+}
+
 // signalGroup answers whether any member is stopped.
 type signalGroup struct {
-	Group PID
-	Info  abi.SigInfo
-	By    *Sender
-	round node.Round
+	Group   PID
+	Session PID // if it is not 0, the group must be of it
+	Info    abi.SigInfo
+	By      *Sender
+	round   node.Round
 }
 
 func (r *signalGroup) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	g := k.groups[r.Group]
-	if g == nil {
+	if g == nil || r.Session != 0 && r.Session != g.session {
 		return nil, abi.ESRCH
 	}
 	if err := g.line.Lock(t); err != nil {
@@ -179,7 +185,7 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	if w.permitted && p.attributes.Group == w.Group {
 		w.stopped = p.mood.Stopped
 		p.signal(w.Info)
-		p.awaitMembers(t, &w.round, w.Info.Signal)
+		p.awaitEffect(t, &w.round, w.Info.Signal)
 		if p.forks > 0 && w.Info.Signal != 0 && len(p.missed) < mostMissed {
 			p.missed = append(p.missed, w.Info)
 		}
@@ -198,6 +204,22 @@ func (w *walk) answer() (any, error) {
 		return false, anyPermitted(&w.round)
 	}
 	return w.stopped || anyTrue(&w.round), nil
+}
+
+// FindSession answers with the session of the process group that has an ID, or else of the process that has it.
+// Serve it on any kernel.
+type FindSession struct {
+	ID             PID
+	group, process node.Ask
+}
+
+// Serve implements node.Request.
+func (r *FindSession) Serve(t *node.Task) (any, error) {
+	if session, err := GroupSession(t, &r.group, r.ID); err != abi.ESRCH {
+		return session, err
+	}
+	d, err := Describe(t, &r.process, r.ID)
+	return d.Attributes.Session, err
 }
 
 // GroupSession returns the session of a process group, or ESRCH. It may return ErrWait.

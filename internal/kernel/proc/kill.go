@@ -27,8 +27,10 @@ func KillRequest(id PID, info abi.SigInfo) node.Request {
 
 type killByID struct {
 	kill
-	thread  node.Ask
-	members node.Round
+	// OnlyProcess says that the id is not to be taken for a thread's.
+	OnlyProcess bool
+	thread      node.Ask
+	members     node.Round
 }
 
 func (r *killByID) Serve(t *node.Task) (any, error) {
@@ -37,9 +39,9 @@ func (r *killByID) Serve(t *node.Task) (any, error) {
 	}
 	if !r.thread.Begun() {
 		if _, err := r.kill.Serve(t); err == nil && Of(t.Node).processes[r.PID] != nil {
-			Of(t.Node).processes[r.PID].awaitMembers(t, &r.members, r.Info.Signal)
+			Of(t.Node).processes[r.PID].awaitEffect(t, &r.members, r.Info.Signal)
 			return nil, r.members.Wait()
-		} else if err != abi.ESRCH {
+		} else if err != abi.ESRCH || r.OnlyProcess {
 			return nil, err
 		}
 	}
@@ -96,7 +98,7 @@ func (r *killVia) Serve(t *node.Task) (any, error) {
 			r.PID = thread.Process.PID
 		}
 	}
-	return nil, r.home.Do(t, t.Node.ID, kill{r.PID, r.Info, r.By})
+	return nil, r.home.Do(t, t.Node.ID, &killByID{kill: kill{r.PID, r.Info, r.By}, OnlyProcess: true})
 }
 
 // KillThread sends a signal to a thread, wherever it is. If pid is not 0, it must be that process's.
@@ -217,7 +219,7 @@ func (r *killMade) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
 		for _, pid := range slices.Sorted(maps.Keys(Of(t.Node).taken)) {
 			if pid != r.But {
-				r.round.Ask(t, t.Node.ID, kill{pid, r.Info, r.By})
+				r.round.Ask(t, t.Node.ID, &killByID{kill: kill{pid, r.Info, r.By}, OnlyProcess: true})
 			}
 		}
 	}

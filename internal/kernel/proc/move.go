@@ -35,10 +35,11 @@ type wholeProcess struct {
 // Solitary reports whether the process is homed here and has one thread.
 func (p *Process) Solitary() bool { return p.atHome() && len(p.tids) == 1 }
 
-// Movable reports whether the process could go with its thread: it has only one, it lives on this
-// kernel alone, and nothing is being done to it. So a home never moves during a recall.
+// Movable reports whether the process could go with its thread: it has only its first, it lives on this
+// kernel alone, and nothing is being done to it. So a home never moves during a recall. Any other thread
+// must go alone, and leave pointers under its own id, or FindThread would lose it.
 func (p *Process) Movable() bool {
-	return p.Solitary() && len(p.members) == 0 && p.Space.Movable() && p.Files.Movable() &&
+	return p.Solitary() && p.tids[0] == p.PID && len(p.members) == 0 && p.Space.Movable() && p.Files.Movable() &&
 		p.anchors == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
 }
 

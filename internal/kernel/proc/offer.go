@@ -19,7 +19,7 @@ func init() { codec.Register((*takeLeftSignal)(nil), offerAgain{}) }
 func (t *Thread) takeDue(wanted abi.SigSet) (info *abi.SigInfo, err error) {
 	p := t.Process
 	if t.TID == p.PID {
-		info, err = t.TakeSignal(wanted)
+		info, err = t.take(wanted, true)
 	} else {
 		info, err = t.takeAfterFirst(wanted)
 	}
@@ -74,7 +74,13 @@ func (r *takeLeftSignal) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	// An ignored signal does not wake the first thread, so anyone may drop it.
-	return takeSignal{r.PID, r.Wanted &^ (r.Claimed &^ p.mood.Ignored)}.Serve(t)
+	return takeSignal{r.PID, r.Wanted &^ (r.Claimed &^ p.mood.Ignored), true}.Serve(t)
+}
+
+// hasDueSignal reports whether takeDue has anything to ask for.
+func (t *Thread) hasDueSignal() bool {
+	m := &t.Process.mood
+	return t.signals.set&^t.Mask != 0 || !t.deferred && m.Pending&^(m.Ignored|t.Mask) != 0
 }
 
 // passOn says that the thread will not take these signals after all.

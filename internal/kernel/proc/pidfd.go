@@ -62,6 +62,7 @@ type NamedPID struct{}
 type Named struct {
 	PID         PID
 	Nonblocking bool
+	Cap         caps.Cap
 }
 
 // Apply implements caps.Operation.
@@ -73,5 +74,5 @@ func (NamedPID) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	case f.reaped:
 		return Named{}, nil
 	}
-	return Named{f.pid, d.Flags&abi.O_NONBLOCK != 0}, nil
+	return Named{f.pid, d.Flags&abi.O_NONBLOCK != 0, d.Cap}, nil
 }

@@ -46,6 +46,7 @@ type Process struct {
 	alarm        *node.Task
 	vfork        *vforkWait
 	stopping     *groupStop
+	continuation *continuation // of the last stop
 	// anchors counts the requests in progress that need the process to stay at this home.
 	anchors int
 	// forks counts the children that are being made, and missed is what the group has been sent since there was none.
@@ -150,6 +151,8 @@ type mood struct {
 	// Dying ends every thread but Survivor, which is the one that has called exec, or 0.
 	Dying    bool
 	Survivor PID
+	// Killed says that SIGKILL has come, even if it was dying already. That ends a core dump.
+	Killed bool
 	tracing
 }
 

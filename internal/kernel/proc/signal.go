@@ -75,10 +75,10 @@ func (a *Attributes) ignores(signal abi.Signal) bool {
 func (p *Process) signal(info abi.SigInfo) error {
 	signal := info.Signal
 	switch {
-	case signal == 0 || p.mood.Dying && p.mood.Survivor == 0:
-		return nil
 	case signal == abi.SIGKILL:
 		p.terminate(abi.StatusKilled(signal))
+		return nil
+	case signal == 0 || p.Dying():
 		return nil
 	case signal == abi.SIGCONT:
 		p.discard(stoppers)
@@ -225,7 +225,9 @@ func (t *Thread) Pending(ask *node.Ask) (abi.SigSet, error) {
 
 // TakeSignal removes a pending signal that is wanted. It returns nil if there is none, and may return
 // ErrWait.
-func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) {
+func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) { return t.take(wanted, false) }
+
+func (t *Thread) take(wanted abi.SigSet, due bool) (*abi.SigInfo, error) {
 	p := t.Process
 	for {
 		if !t.taking.Begun() && t.signals.set&wanted != 0 {
@@ -234,7 +236,7 @@ func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) {
 		if !t.taking.Begun() && p.mood.Pending&wanted == 0 {
 			return nil, nil
 		}
-		info, err := node.Do[abi.SigInfo](t.Task, &t.taking, p.Home, takeSignal{p.PID, wanted})
+		info, err := node.Do[abi.SigInfo](t.Task, &t.taking, p.Home, takeSignal{p.PID, wanted, due})
 		if err != nil {
 			return nil, err
 		}
@@ -252,18 +254,22 @@ func (t *Thread) takeOwn(wanted abi.SigSet) *abi.SigInfo {
 }
 
 // heedFatalSignals is for a thread that can take no signal, as in vfork. It ends the process if one is pending
-// that would do so. As in Linux, one that would dump core waits to be taken, and so does any that a debugger must see.
+// that would do so.
 func (t *Thread) heedFatalSignals() {
 	p := t.Process
-	if p.attributes == nil || p.mood.Debugger != 0 {
-		return
-	}
-	for rest := (t.signals.set | p.signals.set) &^ (t.Mask | harmless | stoppers | dumping); rest != 0; rest &= rest - 1 {
-		if signal := abi.Signal(bits.TrailingZeros64(uint64(rest)) + 1); p.attributes.Action(signal).Handler == abi.SIG_DFL {
+	for rest := (t.signals.set | p.signals.set) &^ t.Mask; rest != 0; rest &= rest - 1 {
+		if signal := abi.Signal(bits.TrailingZeros64(uint64(rest)) + 1); p.endsAtOnce(signal) {
 			p.Terminate(abi.StatusKilled(signal))
 			return
 		}
 	}
+}
+
+// endsAtOnce reports whether a signal that is not blocked ends the process with no help from a thread. As in Linux, one that
+// would dump core waits to be taken, and so does any that a debugger must see.
+func (p *Process) endsAtOnce(signal abi.Signal) bool {
+	return p.attributes != nil && p.mood.Debugger == 0 && !(harmless | stoppers | dumping).Has(signal) &&
+		p.attributes.Action(signal).Handler == abi.SIG_DFL
 }
 
 // AwaitSignal has the thread's task stepped when a signal arrives, blocked or not.
@@ -272,6 +278,8 @@ func (t *Thread) AwaitSignal() error { return t.Process.changed.Wait(t.Task) }
 type takeSignal struct {
 	PID    PID
 	Wanted abi.SigSet
+	// Due says that the thread will act on it, and is not reading it.
+	Due bool
 }
 
 func (r takeSignal) Serve(t *node.Task) (any, error) {
@@ -282,5 +290,8 @@ func (r takeSignal) Serve(t *node.Task) (any, error) {
 	info := p.signals.take(r.Wanted)
 	p.publishPending()
 	p.noteTaken(info)
+	if r.Due && p.endsAtOnce(info.Signal) { // or another thread could fork while the signal is on its way, and the child live on
+		p.terminate(abi.StatusKilled(info.Signal))
+	}
 	return info, nil
 }

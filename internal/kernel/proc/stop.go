@@ -37,7 +37,8 @@ func (p *Process) resume() {
 	m.Continues++
 	p.setMood(m)
 	if wasStopped {
-		p.table.node.Post(p.Home, p.report(abi.StatusContinued))
+		p.continuation = &continuation{report: p.report(abi.StatusContinued)}
+		p.table.node.Spawn(p.continuation)
 	}
 }
 

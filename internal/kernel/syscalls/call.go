@@ -32,6 +32,7 @@ type Call struct {
 
 	state   any
 	watched *watchedCall
+	guarded *guardedCall
 	sofar   uint64 // the result, while it is not known whether errCutShort ends the call
 }
 
@@ -63,7 +64,7 @@ func (c *Call) Step() (uint64, error) {
 	if c.Node.Watching && stories[row.Name] != nil {
 		run = runWatched
 	}
-	result, err := c.run(run)
+	result, err := c.runGuarded(run)
 	if err == nil && (row.Changes || c.Changed) {
 		c.Node.Counters.StateChanges++
 		c.Thread.Process.Account.Counters.StateChanges++

@@ -26,6 +26,7 @@ type copier struct {
 	in, out copyEnd
 	checked bool
 	limit   caps.SizeLimit
+	size    uint64 // how many bytes to copy, at most
 	done    int
 	data    []byte // read and not yet written
 	stopped bool
@@ -52,6 +53,13 @@ func (e *copyEnd) appends() bool       { return e.status.Flags&abi.O_APPEND != 0
 func (e *copyEnd) rereadable() bool {
 	return e.is(abi.S_IFREG) || e.is(abi.S_IFCHR) && fs.Inexhaustible(e.stat.Rdev)
 }
+
+func (e *copyEnd) sameFile(other *copyEnd) bool {
+	return e.is(abi.S_IFREG) && e.stat.Dev == other.stat.Dev && e.stat.Ino == other.stat.Ino
+}
+
+// rest is how many bytes a file had beyond start, when the call began.
+func (e *copyEnd) rest() uint64 { return uint64(max(0, e.stat.Size-e.start())) }
 
 // start is where the copy begins.
 func (e *copyEnd) start() int64 {
@@ -124,7 +132,7 @@ func sysSendfile(c *Call) (uint64, error) {
 func sysCopyFileRange(c *Call) (uint64, error) {
 	a := copyArguments{in: c.Int(0), inOffset: c.Args[1], out: c.Int(2), outOffset: c.Args[3], size: c.Args[4]}
 	return copyBetween(c, a, func(in, out *copyEnd) error {
-		size := int64(min(a.size, uint64(max(0, in.stat.Size-in.start()))))
+		size := int64(min(a.size, in.rest()))
 		overlap := in.start() < out.start()+size && out.start() < in.start()+size
 		switch {
 		case c.Int(5) != 0:
@@ -141,7 +149,7 @@ func sysCopyFileRange(c *Call) (uint64, error) {
 			return abi.EINVAL
 		case out.start() >= fs.MaxSize:
 			return abi.EFBIG
-		case overlap && in.stat.Dev == out.stat.Dev && in.stat.Ino == out.stat.Ino:
+		case overlap && in.sameFile(out):
 			return abi.EINVAL
 		}
 		return nil
@@ -225,7 +233,10 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 	if err != nil {
 		return err
 	}
-	x.limit = limit
+	x.limit, x.size = limit, min(a.size, abi.MAX_RW_COUNT)
+	if x.in.sameFile(&x.out) { // it must not go on to read what it has written
+		x.size = min(x.size, x.in.rest())
+	}
 	x.checked, x.in.at = true, caps.Position{Explicit: x.in.is(abi.S_IFREG), Offset: x.in.start()}
 	return nil
 }
@@ -239,9 +250,12 @@ func (x *copier) splice(c *Call, a copyArguments, size int) error {
 }
 
 func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
-	size := int(min(min(a.size, abi.MAX_RW_COUNT)-uint64(x.done), caps.MaxTransfer))
+	size := int(min(x.size-uint64(x.done), caps.MaxTransfer))
 	if x.in.stream() {
 		return false, x.splice(c, a, size)
+	}
+	if err := c.guard(x.in.cap); err != nil { // bytes that have been read may wait long for room
+		return false, err
 	}
 	if len(x.data) == 0 {
 		data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.in.cap, &caps.Read{At: x.in.at, Size: size, Flags: a.flags})

@@ -5,6 +5,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	_ "rookery/internal/kernel/procfs" // mounts /proc and /sys
 )
@@ -107,6 +108,10 @@ func (how target) load(c *Call, p *pathArgument) error {
 type openState struct {
 	path   pathArgument
 	ticket caps.Ticket
+	// The rest is for an open that may change its file.
+	aside   node.Ask
+	opened  bool
+	failure error
 }
 
 var opening = stateOf[openState]()
@@ -116,6 +121,9 @@ func sysOpenat(c *Call) (uint64, error) {
 	if err := s.path.load(c, c.Int(0), c.Args[1], 0); err != nil {
 		return 0, err
 	}
+	if flags&(abi.O_CREAT|abi.O_TRUNC) != 0 {
+		return s.openToChange(c, flags)
+	}
 	if s.ticket.Cap == (caps.Cap{}) {
 		ticket, err := s.path.Open(c.Task, flags, uint32(c.Args[3]))
 		if err != nil {
@@ -124,6 +132,28 @@ func sysOpenat(c *Call) (uint64, error) {
 		s.ticket = ticket
 	}
 	return c.InstallOne(&c.Ask, flags, s.ticket)
+}
+
+// openToChange sets the descriptor aside first, so that an open which fails for want of one has made or emptied nothing.
+func (s *openState) openToChange(c *Call, flags uint32) (uint64, error) {
+	limit, err := c.descriptorLimit(&s.aside)
+	if err != nil {
+		return 0, err
+	}
+	fd, err := c.Files().SetAside(c.Task, &s.aside, limit)
+	if err != nil {
+		return 0, err
+	}
+	if !s.opened {
+		if s.ticket, err = s.path.Open(c.Task, flags, uint32(c.Args[3])); err == node.ErrWait {
+			return 0, err
+		}
+		s.opened, s.failure = true, err
+	}
+	if err := c.Files().Fill(c.Task, &c.Ask, fd, flags&abi.O_CLOEXEC != 0, s.ticket); err != nil {
+		return 0, err
+	}
+	return uint64(fd), s.failure
 }
 
 const statFlags = abi.AT_SYMLINK_NOFOLLOW | abi.AT_EMPTY_PATH | abi.AT_NO_AUTOMOUNT | abi.AT_STATX_SYNC_TYPE

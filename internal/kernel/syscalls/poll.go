@@ -165,9 +165,15 @@ func (p *polling) loadPoll(c *Call, count int) error {
 var selectEvents = [3]uint32{abi.POLLIN | abi.POLLHUP | abi.POLLERR, abi.POLLOUT | abi.POLLERR, abi.POLLPRI}
 
 func sysPselect(c *Call) (uint64, error) {
-	p, count := pollingState(c), min(c.Int(0), caps.MaxDescriptors)
+	p, count := pollingState(c), c.Int(0)
 	if count < 0 {
 		return 0, abi.EINVAL
+	} else if count > caps.LeastExtent { // programs pass their limit, with sets that are far shorter
+		extent, err := c.Files().Extent(c.Task, &c.Ask)
+		if err != nil {
+			return 0, err
+		}
+		count = min(count, extent)
 	}
 	setSize := (count + 63) / 64 * 8
 	if !p.loaded {

@@ -213,7 +213,7 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 	}
 	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller}))
 	if wanted, ok := err.(proc.SignalsWanted); ok {
-		data.Bytes, err = readSignal(c, wanted)
+		data.Bytes, err = readSignal(c, x.cap, wanted)
 	}
 	if err != nil {
 		return 0, false, err

@@ -29,7 +29,10 @@ func sysSignalfd(c *Call) (_ uint64, err error) {
 }
 
 // readSignal takes one signal, and returns it as a struct signalfd_siginfo.
-func readSignal(c *Call, wanted proc.SignalsWanted) ([]byte, error) {
+func readSignal(c *Call, from caps.Cap, wanted proc.SignalsWanted) ([]byte, error) {
+	if err := c.guard(from); err != nil {
+		return nil, err
+	}
 	info, err := c.Thread.TakeSignal(wanted.Signals)
 	switch {
 	case err != nil:

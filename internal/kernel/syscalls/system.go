@@ -12,7 +12,7 @@ import (
 func init() {
 	declare(
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
-		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "not fit for secrets: the logs hold the seeds"},
+		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "whoever can read the chip's logs can work the bytes out"},
 		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
 		Syscall{Name: "prlimit64", Run: func(c *Call) (uint64, error) {
@@ -55,6 +55,9 @@ func sysGetrandom(c *Call) (uint64, error) {
 	const knownFlags, most = 7, 1 << 20
 	if c.Int(2)&^knownFlags != 0 {
 		return 0, abi.EINVAL
+	}
+	if err := c.Task.AwaitRandom(); err != nil {
+		return 0, err
 	}
 	b := make([]byte, min(c.Args[1], most))
 	c.Node.FillRandom(b)

@@ -21,9 +21,9 @@ func init() {
 	codec.Register((*openTerminal)(nil), setTerminal{})
 	fs.OpenTerminal = func(device fs.Special) node.Request { return &openTerminal{Special: device} }
 	terminal.Orphaned = proc.Orphaned
-	terminal.Kill = func(t *node.Task, ask *node.Ask, target int32, info abi.SigInfo) error {
+	terminal.Kill = func(t *node.Task, ask *node.Ask, session, target int32, info abi.SigInfo) error {
 		if target < 0 {
-			return proc.SignalGroup(t, ask, -target, info, nil)
+			return proc.SignalGroupOf(t, ask, session, -target, info)
 		}
 		return proc.Kill(t, ask, target, info, nil)
 	}
@@ -101,19 +101,13 @@ func loadTerminalControl(c *Call, op *terminal.Control) error {
 	return nil
 }
 
-// loadForeground refuses a group of another session. One that is not found may be all zombies, which
-// groups do not list, and a shell must be able to name that.
-func loadForeground(c *Call, op *terminal.Control) error {
-	if err := c.Load(c.Args[2], &op.Number); err != nil {
+// loadForeground finds the session of the group that is named. As on Linux, a process may stand for the group that it is yet to lead.
+func loadForeground(c *Call, op *terminal.Control) (err error) {
+	if err := c.Load(c.Args[2], &op.Number); err != nil || op.Number <= 0 {
 		return err
 	}
-	switch session, err := proc.GroupSession(c.Task, secondAsk(c), op.Number); {
-	case err == node.ErrWait:
-		return err
-	case err == nil && session != op.Caller.Session:
-		return abi.EPERM
-	}
-	return nil
+	op.Session, err = node.Do[proc.PID](c.Task, secondAsk(c), c.Node.ID, &proc.FindSession{ID: op.Number})
+	return onlyWaiting(err)
 }
 
 func ioctlOpenPeer(c *Call) (uint64, error) {

@@ -73,6 +73,9 @@ func sysWaitid(c *Call) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
+		if err := c.guard(named.Cap); err != nil {
+			return 0, err
+		}
 		if child = named.PID; named.Nonblocking {
 			options |= abi.WNOHANG
 		}

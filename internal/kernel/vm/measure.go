@@ -112,7 +112,9 @@ type measureSpace struct {
 func (r *measureSpace) Serve(t *node.Task) (any, error) {
 	if r.round.Len() == 0 {
 		s := Of(t.Node).spaces[r.Space]
-		if r.ToChange && s.limitedChange != nil {
+		if s == nil { // its process has ended
+			return Measured{}, nil
+		} else if r.ToChange && s.limitedChange != nil {
 			return nil, s.limitedChange.Wait(t)
 		} else if r.ToChange {
 			s.limitedChange = new(node.Queue)

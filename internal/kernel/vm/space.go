@@ -56,6 +56,9 @@ func NewSpace(n *node.Node) *Space {
 	return s
 }
 
+// NoSpace stands in for the space of a process that has released its own, but can still be looked at. Nothing is mapped in it.
+func NoSpace(n *node.Node) *Space { return &Space{memory: Of(n), name: node.Name{Home: n.ID}} }
+
 // Attach returns this kernel's part of a space. The root must have called Admit for it.
 func Attach(n *node.Node, name node.Name) *Space {
 	m := Of(n)

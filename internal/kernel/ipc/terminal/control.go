@@ -22,6 +22,8 @@ type Control struct {
 	Narrow *abi.Termio
 	Size   abi.Winsize
 	Number int32
+	// Session is that of the group which TIOCSPGRP names, or 0 if there is none.
+	Session int32
 
 	admission, signals node.Round
 	applied            bool
@@ -131,7 +133,7 @@ func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
 	case abi.TIOCSWINSZ:
 		if tty.size != op.Size {
 			tty.size = op.Size
-			send(t, &op.signals, -tty.foreground, abi.SIGWINCH)
+			tty.send(t, &op.signals, -tty.foreground, abi.SIGWINCH)
 		}
 	case abi.TIOCSPTLCK:
 		if !onMaster {

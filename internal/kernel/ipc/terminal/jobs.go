@@ -10,28 +10,29 @@ import (
 func init() { codec.Register((*signalling)(nil), (*suspension)(nil), (*Release)(nil)) }
 
 // Kill sends a signal to a process, or to a group if target is negative. The package above, which
-// knows processes, sets it.
-var Kill func(t *node.Task, ask *node.Ask, target int32, info abi.SigInfo) error
+// knows processes, sets it. A terminal's signals are the kernel's, and need no right. So it spares a group of another
+// session than the terminal's, which may have the number that the foreground once had.
+var Kill func(t *node.Task, ask *node.Ask, session, target int32, info abi.SigInfo) error
 
 // Orphaned reports whether a process group is. It is set as Kill is.
 var Orphaned func(t *node.Task, ask *node.Ask, group int32) (bool, error)
 
 // send adds to a round the sending of some signals, one after another. A target of zero is nobody.
-func send(t *node.Task, round *node.Round, target int32, signals ...abi.Signal) {
+func (tty *terminal) send(t *node.Task, round *node.Round, target int32, signals ...abi.Signal) {
 	if target != 0 {
-		round.Ask(t, t.Node.ID, &signalling{target: target, signals: signals})
+		round.Ask(t, t.Node.ID, &signalling{session: tty.session, target: target, signals: signals})
 	}
 }
 
 type signalling struct {
-	target  int32
-	signals []abi.Signal
-	ask     node.Ask
+	session, target int32
+	signals         []abi.Signal
+	ask             node.Ask
 }
 
 func (s *signalling) Serve(t *node.Task) (any, error) {
 	for ; len(s.signals) > 0; s.signals, s.ask = s.signals[1:], (node.Ask{}) {
-		if err := Kill(t, &s.ask, s.target, abi.SigInfo{Signal: s.signals[0], Code: abi.SI_KERNEL}); err != nil {
+		if err := Kill(t, &s.ask, s.session, s.target, abi.SigInfo{Signal: s.signals[0], Code: abi.SI_KERNEL}); err != nil {
 			return nil, err
 		}
 	}
@@ -40,7 +41,7 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 
 // suspension signals a group in the background. It fails with EIO if the signal would not stop that.
 type suspension struct {
-	group          int32
+	session, group int32
 	signal         abi.Signal
 	orphaned, kill node.Ask
 }
@@ -52,7 +53,7 @@ func (s *suspension) Serve(t *node.Task) (any, error) {
 	case orphaned:
 		return nil, abi.EIO
 	}
-	return nil, Kill(t, &s.kill, -s.group, abi.SigInfo{Signal: s.signal, Code: abi.SI_KERNEL})
+	return nil, Kill(t, &s.kill, s.session, -s.group, abi.SigInfo{Signal: s.signal, Code: abi.SI_KERNEL})
 }
 
 func (tty *terminal) controls(c caps.Caller) bool {
@@ -69,7 +70,7 @@ func (tty *terminal) admit(t *node.Task, round *node.Round, c caps.Caller, signa
 	case c.Deaf.Has(signal):
 		return refuseUnless(signal == abi.SIGTTOU, abi.EIO)
 	default:
-		round.Ask(t, t.Node.ID, &suspension{group: c.Group, signal: signal})
+		round.Ask(t, t.Node.ID, &suspension{session: c.Session, group: c.Group, signal: signal})
 	}
 	if err := round.Wait(); err != nil {
 		return err
@@ -101,6 +102,10 @@ func (op *Control) changeSession(t *node.Task, tty *terminal) error {
 		return abi.ENOTTY
 	case op.Number <= 0:
 		return abi.EINVAL
+	case op.Session == 0:
+		return abi.ESRCH
+	case op.Session != tty.session:
+		return abi.EPERM
 	default:
 		tty.foreground = op.Number
 	}
@@ -108,7 +113,7 @@ func (op *Control) changeSession(t *node.Task, tty *terminal) error {
 }
 
 func (tty *terminal) release(t *node.Task, round *node.Round, signals ...abi.Signal) {
-	send(t, round, -tty.foreground, signals...)
+	tty.send(t, round, -tty.foreground, signals...)
 	tty.session, tty.foreground = 0, 0
 }
 

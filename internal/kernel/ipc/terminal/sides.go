@@ -46,7 +46,7 @@ func (m *master) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	tty, p := m.tty, progressOf(c)
 	for p.typed < len(data) && p.signals.Len() == 0 && (!tty.inputFull() || tty.signalOf(data[p.typed]) != 0) {
 		if signal := tty.press(t.Node, data[p.typed]); signal != 0 {
-			send(t, &p.signals, -tty.foreground, signal)
+			tty.send(t, &p.signals, -tty.foreground, signal)
 		}
 		p.typed++
 		tty.activity.Arrived()
@@ -81,10 +81,10 @@ func (m *master) Close(t *node.Task, c *caps.Call) error {
 		tty.flushInput(t.Node)
 		tty.output.Clear(t.Node)
 		tty.activity.Changed()
-		send(t, signals, tty.session, abi.SIGHUP, abi.SIGCONT)
+		tty.send(t, signals, tty.session, abi.SIGHUP, abi.SIGCONT)
 		// The leader's exit will find no terminal, so its jobs are told now.
 		if tty.foreground != tty.session {
-			send(t, signals, -tty.foreground, abi.SIGHUP, abi.SIGCONT)
+			tty.send(t, signals, -tty.foreground, abi.SIGHUP, abi.SIGCONT)
 		}
 	}
 	return signals.Wait()

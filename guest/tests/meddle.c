@@ -1,0 +1,151 @@
+/* One process looks into another, or changes what it uses, at the worst of moments. */
+#include "check.h"
+
+#include <linux/capability.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+enum { USER = 1000 };
+
+static void become_user(void) { OK(setgid(USER)), OK(setuid(USER)); }
+
+static void kill_and_reap(pid_t pid) {
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
+/* Each shell leaves a child on another CPU, and so takes some messages to end. */
+CASE(proc_of_a_process_that_is_ending) {
+    static const char *const files[] = {"status", "statm", "maps"};
+    atomic_int *latest = shared_memory(PAGE);
+    pid_t readers[COUNT(files)];
+    for (int i = 0; i < COUNT(files); i++)
+        readers[i] = CHILD(1, for (;; usleep(50)) {
+            char path[40], text[4096];
+            sprintf(path, "/proc/%d/%s", *latest, files[i]);
+            int fd = open(path, O_RDONLY);
+            while (fd >= 0 && pread(fd, text, sizeof text, 0) > 0) usleep(50);
+            close(fd);
+        });
+    for (int round = 0; round < 8; round++)
+        EXITS(CHILD(0, CHILD(2, sleep_ms(20)); on_cpu(1); *latest = getpid(); sleep_ms(5)), 0);
+    for (int i = 0; i < COUNT(files); i++) kill_and_reap(readers[i]);
+}
+
+/* The reader keeps asking for files that were opened elsewhere to be moved to it. */
+CASE(getfd_of_a_file_that_is_moving) {
+    int fds[8];
+    char byte;
+    on_cpu(0);
+    for (int i = 0; i < COUNT(fds); i++) fds[i] = OK(open("file", O_RDWR | O_CREAT, 0600));
+    atomic_int *current = shared_memory(PAGE);
+    pid_t reader = CHILD(1, for (int i = 0; i < COUNT(fds); i++) {
+        *current = i;
+        for (int n = 0; n < 70; n++) CHECK_EQ(pread(fds[i], &byte, 1, 0), 0);
+    });
+    on_cpu(2);
+    int pidfd = OK(syscall(SYS_pidfd_open, reader, 0)), status;
+    while (OK(waitpid(reader, &status, WNOHANG)) != reader) close(syscall(SYS_pidfd_getfd, pidfd, fds[*current], 0));
+    CHECK_EQ(status, 0);
+}
+
+/* Three walkers are on the folder's home, and one has a grant elsewhere, which each chmod must wait for. */
+ROOT_CASE(chmod_of_a_folder_that_is_walked_through) {
+    pid_t walkers[4];
+    on_cpu(1);
+    OK(mkdir("folder", 0755)), OK(chown("folder", USER, USER)), OK(chdir("folder"));
+    for (int i = 0; i < COUNT(walkers); i++)
+        walkers[i] = CHILD(i ? 1 : 2, become_user(); for (;; usleep(100)) CHECK_ERR(access("absent", F_OK), ENOENT));
+    for (int round = 0; round < 30; round++, sleep_ms(1)) OK(chmod(".", round % 2 ? 0755 : 0750));
+    for (int i = 0; i < COUNT(walkers); i++) kill_and_reap(walkers[i]);
+}
+
+static void *read_attributes(void *unused) {
+    for (on_cpu(2);; usleep(20)) getppid();
+    return unused;
+}
+
+/* A prlimit that is allowed when it comes may be refused once it has waited for a change of user. */
+ROOT_CASE(prlimit_of_a_process_that_changes_user) {
+    pid_t target = CHILD(1,
+        start_thread(read_attributes, 0);
+        OK(prctl(PR_SET_KEEPCAPS, 1)), OK(syscall(SYS_setgid, USER));
+        for (int round = 0; round < 100; round++, usleep(500)) {
+            struct __user_cap_data_struct kept[2] = {{1 << CAP_SETUID, 1 << CAP_SETUID, 0}};
+            uid_t uid = USER + round % 2;
+            OK(syscall(SYS_setresuid, uid, uid, uid));
+            OK(syscall(SYS_capset, &(struct __user_cap_header_struct){_LINUX_CAPABILITY_VERSION_3, 0}, kept));
+        });
+    pid_t setter = CHILD(0, become_user(); for (;; usleep(20)) prlimit(target, RLIMIT_CORE, &(struct rlimit){0, 0}, NULL));
+    EXITS(target, 0);
+    kill_and_reap(setter);
+}
+
+static pthread_t first_thread;
+
+static void *seek_thread(void *tid) {
+    cpu_set_t set;
+    on_cpu(1);
+    OK(syscall(SYS_tgkill, getpid(), (long)tid, 0));
+    OK(sched_getaffinity((long)tid, sizeof set, &set));
+    return NULL;
+}
+
+static void *outlive_first_thread(void *unused) {
+    join_thread(first_thread);
+    sleep_ms(10);
+    on_cpu(2);
+    join_thread(start_thread(seek_thread, gettid()));
+    _exit(0);
+    return unused;
+}
+
+CASE(last_thread_is_found_after_it_moves) {
+    EXITS(CHILD(0, first_thread = pthread_self(); start_thread(outlive_first_thread, 0); pthread_exit(NULL)), 0);
+}
+
+static void *fork_for_ever(void *blocked) {
+    if (blocked) block(SIGTERM);
+    for (on_cpu(2);; usleep(300))
+        if (fork() == 0)
+            for (sigset_t none = {0};;) sigsuspend(&none);
+    return NULL;
+}
+
+/* Each member holds a pipe open, so its end shows that all have gone. */
+CASE(no_child_escapes_a_signal_to_its_group) {
+    on_cpu(0);
+    for (int round = 0; round < 12; round++) {
+        int alive[2];
+        char byte;
+        OK(pipe(alive));
+        pid_t leader = CHILD(1,
+            OK(setpgid(0, 0));
+            CHECK_EQ(write(alive[1], "", 1), 1);
+            if (round % 3 == 0) fork_for_ever(NULL);
+            start_thread(fork_for_ever, round % 3 - 1);
+            pause());
+        OK(close(alive[1]));
+        CHECK_EQ(read(alive[0], &byte, 1), 1);
+        usleep(3000 + 337 * round);
+        OK(kill(-leader, SIGTERM));
+        CHECK_EQ(read(alive[0], &byte, 1), 0);
+        OK(close(alive[0]));
+        DIES(leader, SIGTERM);
+    }
+}
+
+/* The file would have 16 TiB, nearly all holes. */
+CHIP_CASE(sigkill_ends_a_core_dump) {
+    const long size = 16L << 40;
+    pid_t child = CHILD(1,
+        OK(setrlimit(RLIMIT_CORE, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY}));
+        char *sparse = OK(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+        for (long at = 0; at < size; at += size / 16) sparse[at] = 1;
+        abort());
+    AWAIT(access("core", F_OK) == 0);
+    OK(kill(child, SIGKILL));
+    int status = wait_status(child);
+    CHECK(WIFSIGNALED(status) && !WCOREDUMP(status));
+}

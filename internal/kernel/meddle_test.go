@@ -1,0 +1,48 @@
+package kernel_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/sim"
+)
+
+// TestEachCase runs every case of some files of guest/tests, on any number of cores, and nothing may be left after it.
+func TestEachCase(t *testing.T) {
+	t.Parallel()
+	for _, subject := range []string{"meddle", "answers"} {
+		path := "../../guest/tests/" + subject + ".c"
+		source, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		guest := compile(t, path)
+		for _, name := range caseName.FindAllStringSubmatch(string(source), -1) {
+			t.Run(name[1], func(t *testing.T) {
+				eachSeed(t, 2, func(seed uint64) error { return communicate(guest, name[1], seed, int(seed)) })
+			})
+		}
+	}
+}
+
+// A quota makes each fork wait for the job's anchor.
+func TestNoChildEscapesWhileItsParentAsksForQuota(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "../../guest/tests/meddle.c")
+	eachSeed(t, 2, func(seed uint64) error {
+		chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 0)})
+		defer chip.Close()
+		finish, err := startJob(chip, "", message.Start{Args: []string{"/guest", "no_child_escapes_a_signal_to_its_group"}, PIDs: 1000})
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(finish(), chip.RunFor(time.Second), leftovers(chip)); err != nil {
+			return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, sceneKernels)))
+		}
+		return nil
+	})
+}

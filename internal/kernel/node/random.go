@@ -1,0 +1,63 @@
+package node
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// A secret is the source of guests' random bytes. It follows from the log's seeds alone, so a replay draws the same.
+//
+// Invariant: no bytes that are given out tell anything of any others. Each draw is a stream of AES-256, whose beginning
+// becomes the next key. Seeds go into the key only a whole key's worth at a time, so they cannot be guessed one by one.
+type secret struct {
+	key [32]byte
+	// seeds has those of the windows since the key last took any, and fresh counts them.
+	seeds [32]byte
+	fresh int
+	// windows counts up to fullKey.
+	windows int
+}
+
+const (
+	seedsPerKey = 4
+	// fullKey is how many windows it takes to have 256 bits that no earlier draw has used.
+	fullKey = 1 + seedsPerKey
+)
+
+func (s *secret) stir(seed uint64) {
+	place := s.seeds[s.fresh%seedsPerKey*8:]
+	binary.LittleEndian.PutUint64(place, binary.LittleEndian.Uint64(place)^seed)
+	s.fresh++
+	if s.windows == 0 { // for a program that starts at once
+		s.takeSeeds()
+	}
+	s.windows = min(s.windows+1, fullKey)
+}
+
+func (s *secret) takeSeeds() {
+	*s = secret{key: sha256.Sum256(append(s.key[:], s.seeds[:]...)), windows: s.windows}
+}
+
+// AwaitRandom returns ErrWait until FillRandom is fit for keys, which is so from a kernel's fifth window on.
+func (t *Task) AwaitRandom() error {
+	if t.Node.secret.windows < fullKey {
+		return t.WakeAt(t.Node.Now() + 1)
+	}
+	return nil
+}
+
+// FillRandom fills b with bytes that nobody can work out without the log.
+func (n *Node) FillRandom(b []byte) {
+	s := &n.secret
+	if s.fresh >= seedsPerKey {
+		s.takeSeeds()
+	}
+	block, _ := aes.NewCipher(s.key[:]) // it refuses only a key of a wrong length
+	stream := cipher.NewCTR(block, make([]byte, aes.BlockSize))
+	for _, out := range [...][]byte{s.key[:], b} {
+		clear(out)
+		stream.XORKeyStream(out, out)
+	}
+}

@@ -1,0 +1,12 @@
+# a10: 8 random bytes gave all the others away
+
+**How it showed.** A process of `nobody` drew 8 bytes, and computed the key that root had just drawn on that kernel.
+
+**Cause.** Guests were given the outputs of SplitMix64, which can be inverted, and has a state of 64 bits.
+
+**Fix.** They have a generator of their own (node/random.go): AES-256 in counter mode, whose key is replaced by each draw. The log's seeds go into the key four at a time, through SHA-256.
+`getrandom` and the two devices wait for a kernel's fifth window, when the key has 256 bits. `AT_RANDOM` cannot wait, so that of a program which starts earlier rests on the first window's 64 bits, which the later key does not depend on for its strength.
+
+**Test.** `random_bytes_do_not_give_the_next_away`, in guest/tests/answers.c, which `TestEachCase` simulates.
+
+**Cost.** A first draw on a new kernel may wait for up to four windows. Checkpoints have the new state.

@@ -1,0 +1,12 @@
+# g10: a child that was being forked escaped a signal to its group
+
+**How it showed.** A group was sent SIGTERM while a member was forking. The parent died, and the child lived on.
+
+**Cause.** Signals were kept for the child only while memory was copied. One that came while the call waited for a quota or went home stayed pending in the parent, and the fork went on.
+
+**Fix.** A fork has one moment (`beginFork`), as in Linux. If the thread has a signal to take then, or must stop or end, the call starts again afterwards. From then on the group's signals are kept for the child, also after `vfork`.
+A fatal signal ends the process at its home, when a thread takes it or when a fork finds it waiting for a thread there, so no other thread can fork meanwhile. A fork that fails now gives its pid back.
+
+**Test.** `TestNoChildEscapesWhileItsParentAsksForQuota`, in internal/kernel.
+
+**Cost.** A fork may be started again. One more field in a message.
