@@ -3,12 +3,18 @@
 
 #include "../rookery.h"
 
+#include <linux/futex.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/select.h>
 #include <sys/sendfile.h>
+#include <sys/shm.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <termios.h>
 
 CASE(open_with_no_descriptor_left_changes_nothing) {
@@ -179,4 +185,176 @@ CHIP_CASE(revoke_wakes_a_copy_to_a_full_pipe) {
     CHECK_EQ(read(full_pipe[0], bytes, sizeof bytes), sizeof bytes);
     CHECK_EQ(sendfile(full_pipe[1], OK(cap_derive(root, CAP_READ)), NULL, 200), 100);
     CHECK_EQ(read(full_pipe[0], bytes, sizeof bytes), 100);
+}
+
+static void expect_close_of(int fd, int watch, const char *name) {
+    char events[4096] __attribute__((aligned(8)));
+    EXITS(CHILD(2, OK(close(OK(open("first", O_RDONLY | O_CREAT, 0600))))), 0);
+    OK(close(fd));
+    OK(read(watch, events, sizeof events));
+    CHECK_STR(((struct inotify_event *)events)->name, name);
+}
+
+CASE(a_removed_file_is_told_of_by_its_last_name) {
+    int fd = OK(open("first", O_RDWR | O_CREAT, 0600)), watch = OK(inotify_init1(0));
+    OK(inotify_add_watch(watch, ".", IN_CLOSE_WRITE));
+    EXITS(CHILD(1, OK(rename("first", "second")); OK(unlink("second"))), 0);
+    expect_close_of(fd, watch, "second");
+    fd = OK(open("first", O_RDWR));
+    OK(link("first", "other")), OK(unlink("first")), OK(unlink("other"));
+    expect_close_of(fd, watch, "first");
+}
+
+static void send_descriptor(int over, int fd) {
+    union { struct cmsghdr head; char room[CMSG_SPACE(sizeof fd)]; } c = {{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}};
+    memcpy(CMSG_DATA(&c.head), &fd, sizeof fd);
+    OK(sendmsg(over, &(struct msghdr){.msg_iov = &(struct iovec){"x", 1}, .msg_iovlen = 1, .msg_control = &c, .msg_controllen = sizeof c}, 0));
+}
+
+/* The socket's inbox has a pipe's writing end, and two capabilities of the socket itself. A third is kept at first. */
+CHIP_CASE(a_cycle_through_derived_sockets_is_collected) {
+    int pair[2], ends[2], derived[3];
+    char byte;
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair)), OK(pipe(ends));
+    on_cpu(1);
+    for (int i = 0; i < 3; i++) derived[i] = OK(cap_derive(pair[1], CAP_READ));
+    int sent[] = {derived[0], derived[1], ends[1]};
+    for (int i = 0; i < 3; i++) send_descriptor(pair[0], sent[i]), OK(close(sent[i]));
+    OK(close(pair[0])), OK(close(pair[1]));
+    CHECK_EQ(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, 400), 0);
+    OK(close(derived[2]));
+    CHECK_EQ(read(ends[0], &byte, 1), 0);
+}
+
+enum { RW = PROT_READ | PROT_WRITE };
+
+CHIP_CASE(revoke_ends_a_shared_mapping_of_dev_zero) {
+    int root = OK(open("/dev/zero", O_RDWR)), derived = OK(cap_derive(root, cap_rights(root)));
+    volatile char *p = OK(mmap(NULL, PAGE, RW, MAP_SHARED, derived, 0));
+    OK(close(derived));
+    EXITS(CHILD(1, *p = 1), 0);
+    CHECK_EQ(*p, 1);
+    OK(madvise((void *)p, PAGE, MADV_REMOVE));
+    CHECK_EQ(*p, 0);
+    OK(cap_revoke(root));
+    DIES(CHILD(2, *p = 1), SIGSEGV);
+    CHECK_ERR(madvise((void *)p, PAGE, MADV_REMOVE), EKEYREVOKED);
+}
+
+CASE(madv_remove_empties_a_segment) {
+    int id = OK(shmget(IPC_PRIVATE, 2 * PAGE, 0600));
+    volatile char *p = OK(shmat(id, NULL, 0));
+    OK(shmctl(id, IPC_RMID, NULL));
+    on_cpu(1);
+    p[0] = p[PAGE] = 1;
+    OK(madvise((void *)p, PAGE, MADV_REMOVE));
+    CHECK(p[0] == 0 && p[PAGE] == 1);
+}
+
+CASE(madv_dontneed_goes_past_a_hole) {
+    volatile char *p = private_memory(3 * PAGE);
+    p[0] = p[2 * PAGE] = 1;
+    OK(munmap((void *)p + PAGE, PAGE));
+    CHECK_ERR(madvise((void *)p, 3 * PAGE, MADV_DONTNEED), ENOMEM);
+    CHECK(p[0] == 0 && p[2 * PAGE] == 0);
+}
+
+CASE(a_read_to_beyond_a_mapped_files_end_loses_nothing) {
+    int ends[2], mapped = OK(memfd_create("short", 0)), source = OK(memfd_create("source", 0));
+    OK(ftruncate(mapped, PAGE)), OK(ftruncate(source, 4 * PAGE)), OK(pipe2(ends, O_NONBLOCK));
+    for (int round = 0; round < 4; round++) {
+        on_cpu(round / 2);
+        char *p = OK(mmap(NULL, 2 * PAGE, RW, round % 2 ? MAP_PRIVATE : MAP_SHARED, mapped, 0));
+        CHECK_EQ(write(ends[1], "bytes", 5), 5);
+        CHECK_ERR(read(ends[0], p + PAGE, 5), EFAULT);
+        CHECK_EQ(read(ends[0], p, 8), 5);
+        CHECK_EQ(read(source, p, 2 * PAGE), PAGE);
+        CHECK_EQ(lseek(source, 0, SEEK_CUR), (round + 1) * PAGE);
+    }
+}
+
+HELPER(nothing) { return 0; }
+
+static int leave_memory(void *by_exec) {
+    if (by_exec) exec_helper("nothing");
+    return syscall(SYS_exit_group, 0);
+}
+
+CASE(a_child_that_shares_memory_clears_its_tid) {
+    static volatile int tid;
+    for (long by_exec = 0; by_exec < 2; by_exec++) {
+        tid = 1;
+        EXITS(OK(clone(leave_memory, bytes + sizeof bytes, CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, (void *)by_exec, NULL, NULL, &tid)), 0);
+        CHECK_EQ(tid, 0);
+    }
+}
+
+static atomic_uint owned;
+static atomic_int turns;
+
+static long owned_futex(int op, const struct timespec *deadline) { return syscall(SYS_futex, &owned, op, 0, deadline); }
+
+static void *take_a_turn(void *cpu) {
+    on_cpu((long)cpu);
+    OK(owned_futex(FUTEX_LOCK_PI, NULL));
+    CHECK_EQ(owned & FUTEX_TID_MASK, gettid());
+    turns++;
+    OK(owned_futex(FUTEX_UNLOCK_PI, NULL));
+    return NULL;
+}
+
+/* An unlock can miss a waiter that is not asleep just then, so a slow machine may take some rounds. */
+CASE(an_owned_futex_is_handed_to_its_waiter) {
+    on_cpu(0);
+    OK(owned_futex(FUTEX_LOCK_PI, NULL));
+    pthread_t waiter = start_thread(take_a_turn, 1);
+    for (int round = 0; !turns; round++) {
+        CHECK(round < 50);
+        AWAIT(owned & FUTEX_WAITERS);
+        sleep_ms(10 + 10 * round);
+        OK(owned_futex(FUTEX_UNLOCK_PI, NULL));
+        OK(owned_futex(FUTEX_LOCK_PI, NULL));
+    }
+    join_thread(waiter);
+}
+
+static void *contend_impatiently(void *cpu) {
+    on_cpu((long)cpu);
+    for (int round = 0; round < 20;) {
+        struct timespec soon;
+        OK(clock_gettime(CLOCK_REALTIME, &soon));
+        soon.tv_nsec = (soon.tv_nsec + 200000 * round) % 1000000000;
+        if (owned_futex(FUTEX_LOCK_PI, &soon)) {
+            CHECK(errno == ETIMEDOUT && (owned & FUTEX_TID_MASK) != (unsigned)gettid());
+            continue;
+        }
+        CHECK_EQ(turns++, 0);
+        usleep(300);
+        turns--;
+        round++;
+        OK(owned_futex(FUTEX_UNLOCK_PI, NULL));
+    }
+    return NULL;
+}
+
+CASE(a_timeout_that_crosses_a_hand_over_loses_no_lock) {
+    pthread_t threads[3];
+    for (int i = 0; i < COUNT(threads); i++) threads[i] = start_thread(contend_impatiently, i);
+    for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}
+
+static void *own_and_end(void *unused) {
+    on_cpu(1);
+    owned = gettid();
+    AWAIT(owned & FUTEX_WAITERS);
+    sleep_ms(20);
+    return unused;
+}
+
+CHIP_CASE(an_owned_futex_outlives_its_owner) {
+    on_cpu(0);
+    start_thread(own_and_end, 0);
+    AWAIT(owned);
+    OK(owned_futex(FUTEX_LOCK_PI, NULL));
+    CHECK_EQ(owned & ~FUTEX_WAITERS, gettid() | FUTEX_OWNER_DIED);
 }

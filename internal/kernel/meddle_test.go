@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/sim"
 )
@@ -45,4 +46,27 @@ func TestNoChildEscapesWhileItsParentAsksForQuota(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestWhatWaitingCallsKeepIsPaidFor(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/hoarders.c")
+	config := guest.config(1, 0)
+	config.Cores[0].Memory = 24 << 20
+	for _, kind := range []string{"poll", "epoll", "queue", "locks", "watches"} {
+		t.Run(kind, func(t *testing.T) {
+			chip := sim.New(sim.Options{Kernels: 1, Factory: guest.factoryOf(config)})
+			defer chip.Close()
+			finish, err := startExpecting(chip, "", kind)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
+				t.Fatal(err)
+			}
+			if left := caps.Leftovers(nodesOf(chip, 1)[0]); left != 0 {
+				t.Errorf("%d bytes or capabilities are left", left)
+			}
+		})
+	}
 }

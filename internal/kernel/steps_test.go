@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -46,10 +47,15 @@ var (
 		{"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
 		{"run", lenders}, {"reliance", reliers}, {"stores", lenders}, {"scan", lenders}, {"watch", append(lenders, role{"bystander", 2})},
 		{"allowance", []role{{"borrower", 1}, {"first lender", 2}, {"second lender", 3}, {"third lender", 0}}}, {"errand", []role{{"home", 0}, {"asker", 1}}},
+		{slowReliance, reliers[:1]},
 	}
 )
 
 const sceneKernels = 4
+
+// slowReliance is that scene with the caller far away until the rename has set out, and the old shard from then on. So the
+// chmod is sure to find the rename under way, which is otherwise up to the seed.
+const slowReliance = "reliance-slow"
 
 // shows has a kind of message that some scenes must have between their stamps, or the short cut was not taken.
 var shows = map[string]string{"run": "vm.acquireRun", "stores": "fs.unprotect", "allowance": "kernel.askLoan", "errand": "*vm.errand"}
@@ -166,6 +172,9 @@ func (s scene) play(guest *program, k kill) (got take, err error) {
 				if k.event == 0 && got.begin != 0 && got.end == 0 && !to.IsClient() && shows[s.name] != "" {
 					got.shown = got.shown || fmt.Sprintf("%T", nodetest.BodyOf(payload)) == shows[s.name]
 				}
+				if s.name == slowReliance && !to.IsClient() && id == 1 && fmt.Sprintf("%T", nodetest.BodyOf(payload)) == "*fs.moveFrom" {
+					chip.DelayFrom(20*time.Millisecond, 2)
+				}
 				send(to, payload)
 			}).(*kernel.Kernel)
 			m.Node().Stamp = func(args [4]uint64, _ uint64) { got.stamp(m.Node(), args[0], event) }
@@ -186,7 +195,10 @@ func (s scene) play(guest *program, k kill) (got take, err error) {
 		},
 	})
 	defer chip.Close()
-	finish, err := start(chip, s.name)
+	if s.name == slowReliance {
+		chip.DelayFrom(5*time.Millisecond, 3)
+	}
+	finish, err := start(chip, strings.TrimSuffix(s.name, "-slow"))
 	if err != nil {
 		return got, err
 	}

@@ -147,23 +147,35 @@ func (c Cap) take(n *node.Node) Ticket {
 	return h.ticket
 }
 
-// References is what a capability's home knows of the references to it, at one moment.
+// References is what an open file's home knows of the references to it, through all its capabilities, at one moment.
 type References struct {
 	// onlyTickets says that nothing at the home uses the file.
 	onlyTickets bool
-	exported    ledger
+	exported    []exportedThrough
+}
+
+type exportedThrough struct {
+	cap    Cap
+	ledger ledger
 }
 
 // References returns a copy.
 func (d *Description) References() References {
-	return References{d.references == 0 && len(d.calls) == 0 && d.object.open == 1, slices.Clone(d.exported)}
+	r := References{onlyTickets: true}
+	for _, member := range d.object.family.members(d) {
+		r.onlyTickets = r.onlyTickets && member.references == 0 && len(member.calls) == 0
+		r.exported = append(r.exported, exportedThrough{member.Cap, slices.Clone(member.exported)})
+	}
+	return r
 }
 
 // AreAll reports whether the file would be closed if these tickets, which existed at that moment, were given up.
-func (r References) AreAll(tickets []Ticket) bool {
-	left := slices.Clone(r.exported)
-	for _, t := range tickets {
-		left.settle(t)
-	}
-	return r.onlyTickets && len(left) == 0
+func (r References) AreAll(tickets map[Cap][]Ticket) bool {
+	return r.onlyTickets && !slices.ContainsFunc(r.exported, func(e exportedThrough) bool {
+		left := slices.Clone(e.ledger)
+		for _, t := range tickets[e.cap] {
+			left.settle(t)
+		}
+		return len(left) > 0
+	})
 }

@@ -72,3 +72,16 @@ func (f *family) descendants(d *Description, found []*Description) []*Descriptio
 	}
 	return found
 }
+
+// members returns d and all its relatives.
+func (f *family) members(d *Description) (found []*Description) {
+	if d.first == 0 {
+		return []*Description{d}
+	}
+	for p := f.marks[0].next; p != 0; p = f.marks[p].next {
+		if opens := f.marks[p].opens; opens != nil {
+			found = append(found, opens)
+		}
+	}
+	return found
+}

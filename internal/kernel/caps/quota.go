@@ -106,3 +106,22 @@ func (c Costs) Of(tb *Table) (bytes uint64) {
 	}
 	return bytes + uint64(tb.extra*slotOverhead)
 }
+
+// A Bill is what one holder has reserved. Its zero value is ready.
+type Bill struct{ bytes int }
+
+// Cover has at least so many bytes reserved, and reports whether there was room.
+func (b *Bill) Cover(n *node.Node, bytes int) bool {
+	if bytes > b.bytes && Reserve(n, bytes-b.bytes) {
+		b.bytes = bytes
+	}
+	return bytes <= b.bytes
+}
+
+// Refund gives all of it back.
+func (b *Bill) Refund(n *node.Node) {
+	if b.bytes > 0 {
+		Unreserve(n, b.bytes)
+		b.bytes = 0
+	}
+}

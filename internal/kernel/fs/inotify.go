@@ -30,6 +30,7 @@ type inotify struct {
 	caps.Inert
 	name    node.Name
 	watches map[Ref]*inotifyWatch
+	bill    caps.Bill     // for the most watches that it has had
 	files   map[int32]Ref // by the number of the watch
 	last    int32
 
@@ -141,6 +142,7 @@ func (in *inotify) Poll(t *node.Task) caps.Readiness {
 
 func (in *inotify) Close(t *node.Task, _ *caps.Call) error {
 	in.takeAll(t.Node, in.unread)
+	in.bill.Refund(t.Node)
 	delete(watchPart.Of(t.Node).watchers, in.name)
 	var files []Ref
 	for _, number := range slices.Sorted(maps.Keys(in.files)) {
@@ -164,6 +166,9 @@ func (p *Path) Watchable(t *node.Task, onlyDirectory bool) (Node, error) {
 	}
 	return p.found, p.require(t, abi.R_OK, wantAttributes)
 }
+
+// watchCost is about how many bytes a watch takes, of which every kernel keeps a part.
+const watchCost = 256
 
 // AddWatch is the Operation of inotify_add_watch. Its answer is the watch's number, an int32.
 type AddWatch struct {
@@ -199,7 +204,8 @@ func (op *AddWatch) add(t *node.Task, in *inotify) error {
 	switch {
 	case w != nil && op.Mask&abi.IN_MASK_CREATE != 0:
 		return abi.EEXIST
-	case w == nil && (len(watchPart.Of(t.Node).interests) >= mostWatched || in.last == math.MaxInt32):
+	case w == nil && (len(watchPart.Of(t.Node).interests) >= mostWatched || in.last == math.MaxInt32),
+		w == nil && !in.bill.Cover(t.Node, (len(in.watches)+1)*watchCost):
 		return abi.ENOSPC
 	case w == nil:
 		in.last++

@@ -19,6 +19,9 @@ func init() {
 // maxLocks bounds the ranges that are locked in one file.
 const maxLocks = 1 << 12
 
+// A file may have ordinaryLocks for nothing. It pays so many bytes for each further one, until it has none.
+const ordinaryLocks, lockCost = 16, 128
+
 // A lockOwner is a process or an open file.
 type lockOwner struct {
 	PID  int32
@@ -55,6 +58,7 @@ type lockTable struct {
 	// one's locks are together, by position.
 	locks   []lock
 	waiters node.Queue
+	bill    caps.Bill
 }
 
 // set gives a range its type, for one owner. It splits and joins that owner's other ranges.
@@ -94,9 +98,23 @@ func (lt *lockTable) set(l lock) {
 	lt.locks = slices.Replace(lt.locks, from, to, pieces...)
 }
 
-func (s *state) locksChanged(file Ref, lt *lockTable) {
+// countAfter is the most locks that there can be once l is set. An unlock adds one only if it splits one, so any other is never refused.
+func (lt *lockTable) countAfter(l lock) int {
+	splits := func(old lock) bool {
+		return old.Owner == l.Owner && old.overlaps(l) && old.First < l.First && l.Last < old.Last
+	}
+	if l.Type != abi.F_UNLCK {
+		return len(lt.locks) + 2
+	} else if slices.ContainsFunc(lt.locks, splits) {
+		return len(lt.locks) + 1
+	}
+	return len(lt.locks)
+}
+
+func (s *state) locksChanged(n *node.Node, file Ref, lt *lockTable) {
 	lt.waiters.WakeAll()
 	if s.locks[file] = lt; len(lt.locks) == 0 {
+		lt.bill.Refund(n)
 		delete(s.locks, file)
 	}
 }
@@ -145,9 +163,11 @@ func (r *setLock) step(t *node.Task) (any, error) {
 		return nil, r.refuse(t, lt)
 	case len(lt.locks) >= maxLocks && (r.Lock.Type != abi.F_UNLCK || len(lt.locks) >= 2*maxLocks):
 		return nil, abi.ENOLCK
+	case !lt.bill.Cover(t.Node, (lt.countAfter(r.Lock)-ordinaryLocks)*lockCost):
+		return nil, abi.ENOLCK
 	}
 	lt.set(r.Lock)
-	s.locksChanged(r.File, lt)
+	s.locksChanged(t.Node, r.File, lt)
 	return nil, nil
 }
 
@@ -204,7 +224,7 @@ func (r unlockAll) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	if lt := s.locks[r.File]; lt != nil {
 		lt.locks = slices.DeleteFunc(lt.locks, func(l lock) bool { return l.Owner == r.Owner || l.Via == r.Owner.File })
-		s.locksChanged(r.File, lt)
+		s.locksChanged(t.Node, r.File, lt)
 	}
 	return nil, nil
 }

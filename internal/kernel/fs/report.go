@@ -11,7 +11,9 @@ import (
 
 // How what a call has done becomes events, and gets to the watchers.
 
-func init() { codec.Register(askGone{}, askSubject{}, Subject{}, (*watchedClose)(nil)) }
+func init() {
+	codec.Register(askGone{}, noteLost{}, lastName{}, askSubject{}, Subject{}, (*watchedClose)(nil))
+}
 
 // A Subject is a file, and the name by which a call came to it. Either may be unknown.
 type Subject struct {
@@ -58,9 +60,9 @@ func (s Subject) IsRegular() bool { return s.file.Type == abi.S_IFREG }
 type Report struct {
 	deeds []deed
 	// These are for the first of the deeds.
-	name, links, gone node.Ask
-	searching         bool
-	search            node.Round
+	name, links, gone, lost node.Ask
+	searching               bool
+	search                  node.Round
 
 	events  []event
 	telling node.Round
@@ -178,6 +180,11 @@ func (r *Report) interpret(t *node.Task, d *deed) error {
 	w, mask := watchPart.Of(t.Node), d.mask
 	known := d.file.Type != 0 && d.file.Type != foreign
 	if mask == abi.IN_DELETE_SELF {
+		if r.lost.Begun() || d.IsRegular() && !d.open && d.at.Name != "" && w.volumes[d.file.Volume] != 0 {
+			if err := r.lost.Do(t, d.file.Inode.Home, noteLost{d.file.Ref, d.at}); err != nil {
+				return err
+			}
+		}
 		if !r.gone.Begun() && !(known && d.file.Volume.writable() && w.wants(d.file.Ref, mask)) {
 			return nil
 		}
@@ -237,7 +244,11 @@ func (r *Report) findName(t *node.Task, subject *Subject) (unlinked bool, _ erro
 		if a, err := s.attributesOf(t, &r.links, file); err == node.ErrWait {
 			return false, err
 		} else if a.Links == 0 {
-			return true, nil
+			at, err := node.Do[place](t, &r.lost, file.Inode.Home, lastName{file.Ref, subject.at})
+			if err == nil {
+				subject.at = at
+			}
+			return true, err
 		}
 	}
 	if err := r.search.AskAll(t, t.Node.Everyone(), findName{file.Ref}); err != nil {
@@ -254,6 +265,38 @@ func (r *Report) findName(t *node.Task, subject *Subject) (unlinked bool, _ erro
 		}
 	}
 	return true, nil
+}
+
+// noteLost tells a file's home of a name that it has lost.
+type noteLost struct {
+	File Ref
+	At   place
+}
+
+func (r noteLost) Serve(t *node.Task) (any, error) {
+	const mostKept = 8
+	if w := watchPart.Of(t.Node); part.Of(t.Node).inodes.Look(r.File.Inode) != nil {
+		if len(w.lost) >= attributesLimit {
+			clear(w.lost)
+		}
+		names := w.lost[r.File]
+		w.lost[r.File] = append(names[max(0, len(names)+1-mostKept):], r.At)
+	}
+	return nil, nil
+}
+
+// lastName answers with the place that a file with no name was last at. That is the one that is Known, unless it was renamed from there.
+type lastName struct {
+	File  Ref
+	Known place
+}
+
+func (r lastName) Serve(t *node.Task) (any, error) {
+	names := watchPart.Of(t.Node).lost[r.File]
+	if len(names) == 0 || slices.ContainsFunc(names, func(at place) bool { return at.Dir == r.Known.Dir && at.Name == r.Known.Name }) {
+		return r.Known, nil
+	}
+	return names[len(names)-1], nil
 }
 
 // askGone answers whether a file has lost its last name and is open nowhere.

@@ -50,6 +50,8 @@ type watches struct {
 	leases  bool // some have been among them
 	// renamed is where open files were last found that have lost the name by which they were opened.
 	renamed map[Ref]place
+	// lost has the latest names that were taken from files which are homed here, and were not gone by then.
+	lost map[Ref][]place
 	// closed has the open files, named here, whose close a search has found and told (readers.go).
 	closed map[node.Name]bool
 	// calls counts those that must come back to their Report.
@@ -61,7 +63,7 @@ type watches struct {
 
 var watchPart = node.NewPart(func(*node.Node) *watches {
 	return &watches{
-		interests: map[Ref][]interest{}, volumes: map[Volume]uint32{}, renamed: map[Ref]place{}, closed: map[node.Name]bool{},
+		interests: map[Ref][]interest{}, volumes: map[Volume]uint32{}, renamed: map[Ref]place{}, lost: map[Ref][]place{}, closed: map[node.Name]bool{},
 		watchers: map[node.Name]watcher{}, turns: map[node.Name]*node.Queue{},
 	}
 })
@@ -85,6 +87,7 @@ func (w *watches) publish(n *node.Node) {
 		w.leases = false
 		clear(w.volumes)
 		clear(w.renamed)
+		clear(w.lost)
 		clear(w.closed)
 	}
 }

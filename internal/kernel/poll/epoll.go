@@ -23,6 +23,7 @@ type Epoll struct {
 	clock, widened uint64
 	edges          uint64 // see peek
 	waiters        node.Queue
+	watched        bool // by a watch that the items have paid for
 }
 
 const (
@@ -157,16 +158,44 @@ type watch struct {
 	since uint64  // the epoll's clock when they were listed
 	// unpeeked says that only what has changed since the last peek counts.
 	unpeeked bool
+
+	// Each watch copies the interests. The items have paid for one, and any other at the same time pays for itself.
+	first bool
+	bill  caps.Bill
+}
+
+// pay reports whether there is room for the watch's copy. end must follow in any case.
+func (w *watch) pay(n *node.Node, e *Epoll, nested bool) bool {
+	const ordinary, ownCost = 256, 1 << 10
+	if !e.watched {
+		e.watched, w.first = true, true
+	}
+	// A thread is in one wait at most, but that can peek at thousands of epolls.
+	return w.first || !nested && len(e.items) <= ordinary || w.bill.Cover(n, ownCost+len(e.items)*InterestCost)
+}
+
+// end does nothing if err is ErrWait. It returns err.
+func (w *watch) end(n *node.Node, e *Epoll, err error) error {
+	if err != node.ErrWait {
+		w.bill.Refund(n)
+		e.watched = e.watched && !w.first
+	}
+	return err
 }
 
 // step returns what is found of the items that are as they were listed. It may return nothing early.
 func (w *watch) step(t *node.Task, e *Epoll, wait *Wait) ([]Found, error) {
 	if !wait.begun {
+		if !w.pay(t.Node, e, wait.depth > 0) {
+			return nil, abi.ENOMEM
+		}
 		w.list(e, wait)
 	}
 	found, err := wait.attempt(t, e.widened > w.since)
-	if err != nil {
+	if err == node.ErrWait {
 		return nil, e.waiters.Wait(t)
+	} else if err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(found, func(f Found) bool {
 		it := w.items[f.Key]
@@ -212,6 +241,14 @@ type collect struct {
 
 func (c *collect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	e, err := epollOf(d, caps.MayRead)
+	if err != nil {
+		return nil, err
+	}
+	events, err := c.step(t, e)
+	return events, c.watch.end(t.Node, e, err)
+}
+
+func (c *collect) step(t *node.Task, e *Epoll) (_ []Event, err error) {
 	for err == nil {
 		var found []Found
 		switch found, err = c.watch.step(t, e, &c.wait); {
@@ -219,7 +256,7 @@ func (c *collect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		case len(found) > 0:
 			return c.deliver(e, found), nil
 		case t.Node.Now() >= c.wait.Deadline:
-			return []Event(nil), nil
+			return nil, nil
 		case t.Interrupted():
 			err = abi.ERESTARTNOHAND
 		}

@@ -36,6 +36,11 @@ type peek struct {
 
 func (p *peek) Apply(t *node.Task, d *caps.Description) (any, error) {
 	e := d.File().(*Epoll)
+	found, err := p.step(t, e)
+	return found, p.watch.end(t.Node, e, err)
+}
+
+func (p *peek) step(t *node.Task, e *Epoll) ([]Found, error) {
 	for {
 		p.watch.unpeeked = p.outer.edge && p.outer.seen.Arrivals == e.edges
 		found, err := p.watch.step(t, e, &p.wait)

@@ -34,6 +34,9 @@ type Interest struct {
 	asleep    bool
 }
 
+// InterestCost is about how many bytes a wait keeps for each.
+const InterestCost = 160
+
 // Found is an Interest that has ended a wait.
 type Found struct {
 	Key int
@@ -75,7 +78,7 @@ type Wait struct {
 }
 
 // Step returns the interests that are met, in the order of their keys. It returns none only at the
-// deadline, or if t is interrupted.
+// deadline, or if t is interrupted. It fails with ENOMEM if an epoll among them has no room for another wait.
 func (w *Wait) Step(t *node.Task) ([]Found, error) {
 	for {
 		found, err := w.attempt(t, false)
@@ -110,9 +113,9 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 	if err := w.round.Wait(); err != nil {
 		return nil, err
 	}
-	found = w.gather(t, found)
+	found, err := w.gather(t, found)
 	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, Waiter: w.Waiter, depth: w.depth}
-	return found, nil
+	return found, err
 }
 
 // settle waits until the readiness of every file that is homed here is known.
@@ -208,7 +211,7 @@ func (w *Wait) askElsewhere(t *node.Task) {
 }
 
 // gather keeps the first of what is found for each key, so the whole of a relayed readiness goes before its part.
-func (w *Wait) gather(t *node.Task, found []Found) []Found {
+func (w *Wait) gather(t *node.Task, found []Found) ([]Found, error) {
 	next := 0
 	for _, r := range w.relayed {
 		if whole, met := r.join(t, &w.round, next); met {
@@ -217,13 +220,15 @@ func (w *Wait) gather(t *node.Task, found []Found) []Found {
 		next += len(r.parts)
 	}
 	for i := next; i < w.round.Len(); i++ {
-		// A nested epoll fails only when it is closed or revoked, which lookHere has seen too.
-		answer, _ := w.round.Answer(i)
+		answer, err := w.round.Answer(i)
+		if err == abi.ENOMEM { // otherwise a nested epoll has been closed or revoked, which lookHere has seen too
+			return nil, err
+		}
 		more, _ := answer.([]Found)
 		found = append(found, more...)
 	}
 	slices.SortStableFunc(found, func(a, b Found) int { return cmp.Compare(a.Key, b.Key) })
-	return slices.CompactFunc(found, func(a, b Found) bool { return a.Key == b.Key })
+	return slices.CompactFunc(found, func(a, b Found) bool { return a.Key == b.Key }), nil
 }
 
 // scan is the part of a Wait that one other kernel does.

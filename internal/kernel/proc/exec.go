@@ -21,12 +21,13 @@ func init() { codec.Register((*LoadError)(nil)) }
 
 // Exec replaces a process's program. It runs at the process's home.
 type Exec struct {
-	loader  loader
-	loaded  *loaded
-	robust  robustWalk
-	alone   bool // the other threads have been told to end
-	members node.Round
-	closed  bool
+	loader   loader
+	loaded   *loaded
+	robust   robustWalk
+	clearing tidClearing
+	alone    bool // the other threads have been told to end
+	members  node.Round
+	closed   bool
 }
 
 // NewExec prepares an execveat.
@@ -68,6 +69,9 @@ func (e *Exec) step(t *Thread) (err error) {
 		return err
 	}
 	if err := e.robust.step(t); err != nil {
+		return err
+	}
+	if err := e.clearing.step(t, !p.Space.Sole()); err != nil {
 		return err
 	}
 	if err := p.dismissMembers(t.Task, &e.members); err != nil {

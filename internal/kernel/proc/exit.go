@@ -45,7 +45,7 @@ func (r terminate) Deliver(n *node.Node, _ node.ID) {
 func (p *Process) terminate(status abi.WaitStatus) {
 	m := p.mood
 	if !p.Dying() {
-		p.status, m = status, mood{Dying: true}
+		p.status, m = status, mood{Dying: true, SharesMemory: !p.Space.Sole()}
 	}
 	m.Killed = m.Killed || status == abi.StatusKilled(abi.SIGKILL)
 	p.setMood(m)
@@ -56,10 +56,31 @@ func (p *Process) Dying() bool { return p.mood.Dying && p.mood.Survivor == 0 }
 
 // threadExit is the end of a thread, where it is.
 type threadExit struct {
-	status  abi.WaitStatus
-	robust  robustWalk
-	cleared bool
-	wake    node.Ask
+	status   abi.WaitStatus
+	robust   robustWalk
+	clearing tidClearing
+}
+
+// A tidClearing tells the others that use a thread's memory that it has done with it, through the word at ClearTID.
+type tidClearing struct {
+	begun bool
+	wake  node.Ask
+}
+
+// step returns ErrWait or nil. With nobody left to see it, it begins nothing.
+func (c *tidClearing) step(t *Thread, seen bool) error {
+	if !c.begun {
+		if t.ClearTID == 0 || !seen {
+			return nil
+		}
+		t.Mem.Write(t.ClearTID, make([]byte, 4))
+		c.begun = true
+	}
+	if t.Mem.Flush() == node.ErrWait || wakeOne(t, &c.wake, t.ClearTID) == node.ErrWait {
+		return node.ErrWait
+	}
+	t.ClearTID, c.begun = 0, false
+	return nil
 }
 
 func (e *threadExit) step(t *Thread) error {
@@ -67,14 +88,8 @@ func (e *threadExit) step(t *Thread) error {
 	if err := e.robust.step(t); err != nil {
 		return err
 	}
-	if t.ClearTID != 0 && !p.Dying() {
-		if !e.cleared {
-			t.Mem.Write(t.ClearTID, make([]byte, 4))
-			e.cleared = true
-		}
-		if t.Mem.Flush() == node.ErrWait || wakeOne(t, &e.wake, t.ClearTID) == node.ErrWait {
-			return node.ErrWait
-		}
+	if err := e.clearing.step(t, !p.Dying() || p.mood.SharesMemory); err != nil {
+		return err
 	}
 	t.passOn(^abi.SigSet(0))
 	t.Record(event.Event{Kind: event.End})

@@ -153,6 +153,8 @@ type mood struct {
 	Survivor PID
 	// Killed says that SIGKILL has come, even if it was dying already. That ends a core dump.
 	Killed bool
+	// SharesMemory says that another process had its address space too, when it began to die.
+	SharesMemory bool
 	tracing
 }
 

@@ -60,6 +60,7 @@ func sysMadvise(c *Call) (uint64, error) {
 	default:
 		return 0, abi.EINVAL
 	}
+	change.Terms.PastHoles = true
 	return changeRange(c, change, abi.ENOMEM)
 }
 

@@ -33,7 +33,8 @@ type Call struct {
 	state   any
 	watched *watchedCall
 	guarded *guardedCall
-	sofar   uint64 // the result, while it is not known whether errCutShort ends the call
+	bill    caps.Bill // see keep
+	sofar   uint64    // the result, while it is not known whether errCutShort ends the call
 }
 
 // stateOf declares what a handler remembers between steps. Call it only to set a package-level
@@ -65,6 +66,9 @@ func (c *Call) Step() (uint64, error) {
 		run = runWatched
 	}
 	result, err := c.runGuarded(run)
+	if err != node.ErrWait {
+		c.bill.Refund(c.Node)
+	}
 	if err == nil && (row.Changes || c.Changed) {
 		c.Node.Counters.StateChanges++
 		c.Thread.Process.Account.Counters.StateChanges++
@@ -94,6 +98,16 @@ func (c *Call) run(h handler) (uint64, error) {
 		}
 		c.sofar = result
 	}
+}
+
+// keep pays until the call ends for so many bytes in all, which it may hold while it waits. Many threads can name one
+// buffer, so the guest's own memory does not bound that. It fails with ENOMEM, but never for an ordinary call.
+func (c *Call) keep(bytes int) error {
+	const ordinary = 64 << 10
+	if !c.bill.Cover(c.Node, bytes-ordinary) {
+		return abi.ENOMEM
+	}
+	return nil
 }
 
 // cutShort reports whether a call that has moved so many bytes, and had more to move, stopped for an interruption.

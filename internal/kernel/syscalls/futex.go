@@ -12,7 +12,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "futex", Run: sysFutex, Gap: "no FUTEX_WAIT_REQUEUE_PI; an owned futex is not handed to its first waiter"},
+		Syscall{Name: "futex", Run: sysFutex, Gap: "no FUTEX_WAIT_REQUEUE_PI"},
 		Syscall{Name: "set_robust_list", Run: sysSetRobustList},
 		Syscall{Name: "get_robust_list", Run: sysGetRobustList},
 	)
@@ -40,7 +40,7 @@ func sysFutex(c *Call) (uint64, error) {
 	case abi.FUTEX_WAKE_OP:
 		return futexWakeOp(c)
 	case abi.FUTEX_LOCK_PI, abi.FUTEX_LOCK_PI2, abi.FUTEX_TRYLOCK_PI:
-		return 0, lockingFutex(c).lock(c, op == abi.FUTEX_TRYLOCK_PI)
+		return 0, lockingFutex(c).lock(c, op)
 	case abi.FUTEX_UNLOCK_PI:
 		return 0, unlockFutex(c)
 	}

@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -14,7 +15,12 @@ import (
 // The futexes that Linux has for priority inheritance, whose word is the id of the thread that owns them. No thread
 // has a priority to lend, so they are plain locks, and no kernel keeps anything of them but their sleepers.
 //
-// Invariant: a thread sleeps only on a word that has FUTEX_WAITERS, and whoever clears that wakes all.
+// Invariant: a thread sleeps only on a word that has FUTEX_WAITERS, and whoever clears that wakes all. An unlock
+// that finds a sleeper does not clear it, but writes that thread's id into the word, and then wakes it alone.
+
+// ownerWatch is how often a sleeper looks whether the owner has ended. No thread knows which futexes it owns, unless
+// they are on its robust list.
+const ownerWatch = 100 * node.Millisecond
 
 // ownedWord returns the futex's word, which can be written in this step.
 func ownedWord(c *Call) (word []byte, value uint32, err error) {
@@ -30,28 +36,40 @@ func ownedWord(c *Call) (word []byte, value uint32, err error) {
 func ownerOf(value uint32) proc.PID { return proc.PID(value & abi.FUTEX_TID_MASK) }
 
 type futexLocking struct {
-	timed    bool
+	claim    vm.Claim // zero until the timeout has been read
+	clock    node.Clock
 	deadline int64
-	owner    proc.PID // whom search is for
-	search   node.Ask
+	// slept says that it has waited for an owner, last that its latest sleep was until the deadline, and heir that the
+	// owner has chosen it.
+	slept, last, heir bool
+	owner             proc.PID // whom search is for
+	search            node.Ask
 }
 
 var lockingFutex = stateOf[futexLocking]()
 
-func (s *futexLocking) lock(c *Call, try bool) (err error) {
-	if !s.timed {
+func (s *futexLocking) lock(c *Call, op int) (err error) {
+	try := op == abi.FUTEX_TRYLOCK_PI
+	if s.claim.TID == 0 {
 		if s.deadline = machine.Never; c.Args[3] != 0 && !try {
 			if s.deadline, err = c.Timespec(c.Args[3]); err != nil {
 				return err
 			}
+			if op == abi.FUTEX_LOCK_PI || c.Int(1)&abi.FUTEX_CLOCK_REALTIME != 0 {
+				s.clock = node.Realtime
+			}
 		}
-		s.timed = true
+		s.claim = vm.Claim{TID: c.Thread.TID, Since: c.Node.Now()}
 	}
 	for {
 		if c.Ask.Begun() {
-			if err := c.Ask.Do(c.Task, 0, nil); err == abi.ERESTARTSYS {
+			s.heir, err = node.Do[bool](c.Task, &c.Ask, 0, nil)
+			switch {
+			case err == abi.ERESTARTSYS:
 				return abi.ERESTARTNOINTR
-			} else if err != nil && err != vm.ErrOvertaken {
+			case err == abi.ETIMEDOUT && !s.last:
+				s.owner, s.search = 0, node.Ask{}
+			case err != nil && err != vm.ErrOvertaken:
 				return err
 			}
 			c.Ask = node.Ask{}
@@ -81,36 +99,66 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 	case owner == 0:
 		binary.LittleEndian.PutUint32(word, value|uint32(c.Thread.TID))
 		return true, nil
+	case owner == c.Thread.TID && s.heir:
+		return true, nil
 	case owner == c.Thread.TID:
 		return false, abi.EDEADLK
 	case owner != s.owner:
 		s.owner, s.search = owner, node.Ask{}
 		_ = s.search.Do(c.Task, c.Node.ID, proc.Tune{TID: owner})
 		return false, nil
-	case absent != nil: // it had ended before the word was read, and so will never unlock
+	case absent != nil && s.slept: // it had ended before the word was read, and so will never unlock
+		binary.LittleEndian.PutUint32(word, uint32(c.Thread.TID)|abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)
+		return true, nil
+	case absent != nil:
 		return false, absent
 	case try:
 		return false, abi.EAGAIN
 	}
 	binary.LittleEndian.PutUint32(word, value|abi.FUTEX_WAITERS)
-	sleep := &vm.FutexWait{Key: key, Bits: abi.FUTEX_BITSET_MATCH_ANY, Deadline: s.deadline, Sight: key.Sight(c.Node)}
+	until := min(s.deadline, c.Node.Read(s.clock)+ownerWatch)
+	s.slept, s.last = true, until == s.deadline
+	sleep := &vm.FutexWait{Key: key, Bits: abi.FUTEX_BITSET_MATCH_ANY, Deadline: until, Clock: s.clock, Sight: key.Sight(c.Node), Claim: s.claim}
 	_ = c.Ask.Do(c.Task, key.Home(), sleep)
 	return false, nil
 }
 
-var unlockedFutex = stateOf[bool]()
+type futexUnlocking struct {
+	key      vm.FutexKey
+	bequest  node.Ask
+	unlocked bool
+	failure  error
+}
 
-func unlockFutex(c *Call) error {
-	if unlocked := unlockedFutex(c); !*unlocked {
-		word, value, err := ownedWord(c)
-		if err != nil {
+var unlockingFutex = stateOf[futexUnlocking]()
+
+func unlockFutex(c *Call) (err error) {
+	s := unlockingFutex(c)
+	if !s.bequest.Begun() {
+		if s.key, err = c.Mem.FutexKey(c.Args[0]); err != nil {
+			return err
+		}
+		if _, value, err := ownedWord(c); err != nil {
 			return err
 		} else if ownerOf(value) != c.Thread.TID {
 			return abi.EPERM
 		}
-		clear(word[:4])
-		*unlocked = true
 	}
-	_, err := futexWake(c, &c.Ask, c.Args[0], vm.FutexWake{Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: math.MaxInt32})
-	return err
+	heir, err := node.Do[proc.PID](c.Task, &s.bequest, s.key.Home(), vm.FutexBequeath{Key: s.key})
+	if err != nil {
+		return err
+	}
+	if !s.unlocked {
+		word, _, err := ownedWord(c)
+		if err == node.ErrWait {
+			return err
+		} else if err == nil && heir != 0 {
+			binary.LittleEndian.PutUint32(word, uint32(heir)|abi.FUTEX_WAITERS)
+		} else if err == nil {
+			clear(word)
+		}
+		s.unlocked, s.failure = true, err // an heir must be woken even if the word has been unmapped
+	}
+	wake := vm.FutexWake{Key: s.key, Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: math.MaxInt32, Heir: heir}
+	return cmp.Or(c.Ask.Do(c.Task, s.key.Home(), wake), s.failure)
 }

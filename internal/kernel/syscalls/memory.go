@@ -137,15 +137,18 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 		change.Offset = offset
 	}
 	if source.Zeros() && change.Shared {
-		if source.Right != nil {
-			source.Right.Release(c.Node)
-		}
+		through, revocable := source.Right.(caps.Cap)
 		if fs.Full(c.Node) {
+			if revocable {
+				through.Release(c.Node)
+			}
 			return abi.ENOMEM
 		}
 		denied := source.Denied
 		source, change.Offset = fs.NewAnonymous(c.Node, int64(end-addr)), 0
-		source.Denied = denied
+		if source.Denied = denied; revocable {
+			source.Right = caps.Backed{Through: through, Memory: source.Right.(caps.Cap)}
+		}
 	}
 	if !source.Zeros() || source.Right != nil {
 		change.Source = new(source)

@@ -111,6 +111,9 @@ func sysMqSend(c *Call) (_ uint64, err error) {
 		return 0, abi.EINVAL
 	}
 	if !c.Ask.Begun() && op.Size <= mqueue.LargestMessage {
+		if err = c.keep(int(op.Size)); err != nil {
+			return 0, err
+		}
 		if err = s.left.gatherAll(c, &s.text, c.Args[1], op.Size); err == node.ErrWait {
 			return 0, err
 		}

@@ -5,7 +5,6 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
-	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/poll"
 	"rookery/internal/machine"
 )
@@ -53,6 +52,9 @@ func (c *Call) maskWhileWaiting(addr, size uint64) error {
 
 // load goes on reading guest memory into raw, until that has so many bytes. addr is where raw begins.
 func (p *polling) load(c *Call, addr uint64, size int) error {
+	if err := c.keep(size); err != nil {
+		return err
+	}
 	left, err := oneBuffer(addr+uint64(len(p.raw)), uint64(max(0, size-len(p.raw))))
 	if err != nil || len(left) == 0 {
 		return err
@@ -66,6 +68,9 @@ func (p *polling) lookUp(c *Call, count int, entry func(key int) (fd int, events
 		fd, events := entry(p.next)
 		if fd < 0 {
 			continue
+		}
+		if err := c.keep(len(p.raw) + (len(p.wait.Interests)+len(p.closed)+1)*poll.InterestCost); err != nil {
+			return err
 		}
 		switch named, err := c.Files().Lookup(c.Task, fd); err {
 		case nil:
@@ -88,7 +93,7 @@ func (c *Call) waiter() caps.Waiter {
 func (p *polling) await(c *Call, timeout uint64) ([]poll.Found, error) {
 	p.wait.Waiter = c.waiter()
 	found, err := p.wait.Step(c.Task)
-	if err == node.ErrWait {
+	if err != nil {
 		return nil, err
 	}
 	left := max(0, p.wait.Deadline-c.Node.Now())

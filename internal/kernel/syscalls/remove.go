@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -54,11 +55,23 @@ func punchBehind(c *Call, m *vm.Mapping, from, to uint64) error {
 	if m.Marks&vm.Locked != 0 || m.Source == nil || m.Source.Zeros() {
 		return abi.EINVAL
 	}
-	file, isCap := m.Source.Right.(caps.Cap)
-	if !m.Shared || !isCap || m.Source.Denied&riscv.Write != 0 {
+	right := m.Source.Right
+	if !m.Shared || right == nil || m.Source.Denied&riscv.Write != 0 {
 		return abi.EACCES
 	}
-	offset := int64(m.Offset + from - m.Start)
-	_, err := caps.DoCap[any](c.Task, &c.Ask, file, &fs.EditOpen{Edit: fs.PunchHole{Start: offset, End: offset + int64(to-from), By: c.Thread.Credentials}})
+	if backed, is := right.(caps.Backed); is {
+		if !c.Ask.Begun() {
+			if err := backed.Check(c.Node, c.Task); err != nil {
+				return err
+			}
+		}
+		right = backed.Memory
+	}
+	start, end := m.Offset+from-m.Start, m.Offset+to-m.Start
+	file, isFile := right.(caps.Cap)
+	if !isFile {
+		return sysv.Punch(c.Task, &c.Ask, right, start, end)
+	}
+	_, err := caps.DoCap[any](c.Task, &c.Ask, file, &fs.EditOpen{Edit: fs.PunchHole{Start: int64(start), End: int64(end), By: c.Thread.Credentials}})
 	return err
 }

@@ -32,6 +32,9 @@ func sysMsgsnd(c *Call) (uint64, error) {
 		if c.Args[2] > values.Numbers[sysctl.MsgMax] || send.ID < 0 || m.Type < 1 {
 			return 0, abi.EINVAL
 		}
+		if err := c.keep(int(c.Args[2])); err != nil {
+			return 0, err
+		}
 		m.Text = make([]byte, c.Args[2])
 		if err := c.Mem.Read(c.Args[1]+messageTypeSize, m.Text); err != nil {
 			return 0, err

@@ -34,8 +34,9 @@ type Change struct {
 	Mapping
 	Terms Terms
 
-	done uint64 // bytes
-	ask  node.Ask
+	done  uint64 // bytes
+	holed bool   // see Terms.PastHoles
+	ask   node.Ask
 	// For Place: whether the hint has been tried, and the request for new arenas.
 	hinted bool
 	allot  node.Ask
@@ -57,10 +58,15 @@ func (c *Change) Step(t *node.Task, s *Space) (uint64, error) {
 		} else if err == abi.EFAULT {
 			err = abi.ENOMEM
 		}
-		if err != nil {
+		if err == abi.ENOMEM && c.Terms.PastHoles {
+			c.holed = true
+		} else if err != nil {
 			return 0, err
 		}
 		c.done = end - c.Start
+	}
+	if c.holed {
+		return 0, abi.ENOMEM
 	}
 	return c.Start, nil
 }

@@ -92,7 +92,7 @@ func (x *Accessor) Word(addr uint64) ([]byte, error) {
 	return to[:4], nil
 }
 
-// Writable returns nil if the range is mapped for writing, so that data need not be consumed in vain.
+// Writable returns nil if the range is mapped for writing, and is not beyond a file's end, so that data need not be consumed in vain.
 // It may return ErrWait.
 func (x *Accessor) Writable(addr, size uint64) error {
 	if addr+size < addr {
@@ -103,12 +103,24 @@ func (x *Accessor) Writable(addr, size uint64) error {
 		if err == nil {
 			err = x.Space.permit(x.task, m, riscv.Write)
 		}
+		if err == nil && !m.anonymous() {
+			err = x.withinFile(m, min(end, m.End)-1)
+		}
 		if err != nil {
 			return x.failure(addr, err)
 		}
 		addr = m.End
 	}
 	return nil
+}
+
+// withinFile fails if an address of a mapping is beyond its file's end. Away from the file's home, only asking for the page tells.
+func (x *Accessor) withinFile(m *Mapping, addr uint64) error {
+	if _, here := x.Space.Resolve(addr, riscv.Read); here {
+		return nil
+	}
+	_, _, err := x.locateSource(m, addr, false)
+	return err
 }
 
 type pendingWrite struct {

@@ -49,6 +49,9 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 		if e.Action == Protect && t.From != t.Node.ID {
 			answer = a.grantProtected(t, m.Start, m.End)
 		}
+		if e.Terms.PastHoles && !a.covers(m.Start, m.End) {
+			err = abi.ENOMEM
+		}
 		a.recountAtTimes()
 	} else if e.Ticket != nil {
 		m.release(t.Node)
@@ -68,7 +71,7 @@ func (e *edit) check(a *arena) error {
 			return abi.EEXIST
 		}
 	case Protect, Discard, Probe, Sync, Mark:
-		if !e.Terms.overHoles && !a.covers(start, end) {
+		if !e.Terms.overHoles && !e.Terms.PastHoles && !a.covers(start, end) {
 			return abi.ENOMEM
 		}
 		for _, m := range a.within(start, end) {

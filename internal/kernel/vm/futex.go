@@ -10,7 +10,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register((*FutexWait)(nil), FutexWake{}) }
+func init() { codec.Register((*FutexWait)(nil), FutexWake{}, FutexBequeath{}) }
 
 // FutexKey names a word by its object, so that all who map it agree. Its sleepers are kept at the home
 // of its page.
@@ -83,6 +83,15 @@ type sleeper struct {
 	key   FutexKey
 	bits  uint32
 	woken bool
+	claim Claim
+	heir  bool // see FutexBequeath
+}
+
+// A Claim is a sleeper's wish to own the futex. The zero Claim is none.
+type Claim struct {
+	TID int32
+	// Since is when its call began, however often it has slept.
+	Since int64
 }
 
 // ErrOvertaken says that a FutexWait may have missed its wake, so that the word must be checked again.
@@ -117,13 +126,14 @@ func (k FutexKey) page(n *node.Node) page {
 	return page{}
 }
 
-// FutexWait sleeps until a wake, an interruption or the deadline.
+// FutexWait sleeps until a wake, an interruption or the deadline. It answers true if it has been made the heir.
 type FutexWait struct {
 	Key      FutexKey
 	Bits     uint32
 	Deadline int64
 	Clock    node.Clock // of the deadline
 	Sight    Sight
+	Claim    Claim
 	sleeper  *sleeper
 }
 
@@ -134,13 +144,17 @@ func (w *FutexWait) Serve(t *node.Task) (any, error) {
 		if line := w.Key.page(t.Node).line; w.Sight.Far && (line == nil || w.Sight.Tenure < line.soundFrom) {
 			return nil, ErrOvertaken
 		}
-		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits}
+		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits, claim: w.Claim}
 		m.futexes[w.Key] = append(m.futexes[w.Key], w.sleeper)
 	}
 	var err error
 	switch {
+	case w.sleeper.woken && w.sleeper.heir:
+		return true, nil
 	case w.sleeper.woken:
 		return nil, nil
+	case w.sleeper.heir:
+		return nil, node.ErrWait
 	case t.Node.Read(w.Clock) >= w.Deadline:
 		err = abi.ETIMEDOUT
 	case t.Interrupted():
@@ -169,6 +183,25 @@ func (m *Memory) takeSleepers(key FutexKey, limit int, match func(*sleeper) bool
 	return taken
 }
 
+// FutexBequeath makes the sleeper with the oldest Claim the heir, and answers with its TID, or 0 if there is none.
+// The heir sleeps on, whatever happens, until the FutexWake for it that must follow.
+type FutexBequeath struct{ Key FutexKey }
+
+// Serve runs at the futex's home.
+func (b FutexBequeath) Serve(t *node.Task) (any, error) {
+	var oldest *sleeper
+	for _, s := range Of(t.Node).futexes[b.Key] {
+		if s.claim.TID != 0 && !s.heir && (oldest == nil || s.claim.Since < oldest.claim.Since) {
+			oldest = s
+		}
+	}
+	if oldest == nil {
+		return int32(0), nil
+	}
+	oldest.heir = true
+	return oldest.claim.TID, nil
+}
+
 // FutexWake wakes Count sleepers, and moves Requeue more to another futex. It answers how many in all.
 type FutexWake struct {
 	Key     FutexKey
@@ -176,6 +209,8 @@ type FutexWake struct {
 	Count   int
 	To      FutexKey
 	Requeue int
+	// Heir, unless it is 0, is the one to wake. No other wake reaches an heir.
+	Heir int32
 }
 
 // Serve runs at the futex's home.
@@ -184,7 +219,12 @@ func (w FutexWake) Serve(t *node.Task) (any, error) {
 	if line := w.Key.page(t.Node).line; line != nil {
 		line.soundFrom = max(line.soundFrom, line.tenure)
 	}
-	taken := m.takeSleepers(w.Key, w.Count+w.Requeue, func(s *sleeper) bool { return s.bits&w.Bits != 0 })
+	taken := m.takeSleepers(w.Key, w.Count+w.Requeue, func(s *sleeper) bool {
+		if s.heir || w.Heir != 0 {
+			return s.heir && s.claim.TID == w.Heir
+		}
+		return s.bits&w.Bits != 0
+	})
 	for i, s := range taken {
 		// One that would have to change homes is woken instead, which futexes allow at any time.
 		if i >= w.Count && w.To.Home() == t.Node.ID {

@@ -31,6 +31,8 @@ type Terms struct {
 	IfLocked abi.Errno
 	// Anonymous makes it EINVAL if a part of the range is shared, or shows a file.
 	Anonymous bool
+	// PastHoles has all that is mapped changed, before a hole makes it ENOMEM.
+	PastHoles bool
 
 	overHoles bool // they are no error
 }

@@ -14,6 +14,9 @@ import (
 // It makes three passes. The first lists what each socket holds, the second reads the counts of references, and the
 // third checks that nothing was taken out of a socket meanwhile. So the counts were read while the lists were true.
 // A socket whose references are all in the lists of such sockets is garbage, and stays so.
+//
+// A socket may have many capabilities, and its first may be closed. So the suspects are the capabilities that wait, which
+// lead to every socket of a cycle, and a socket's references are those of its whole family.
 
 func init() { codec.Register((*collector)(nil), inspect{}, inspection{}, purge{}) }
 
@@ -30,6 +33,7 @@ type collector struct {
 	due      int64
 	task     *node.Task
 
+	name     node.Name // of the collection that is under way
 	suspects []caps.Cap
 	listed   map[caps.Cap]bool
 	passes   [3]node.Round // each with a question for each suspect
@@ -70,7 +74,7 @@ func (c *collector) Serve(t *node.Task) (any, error) {
 		if n.Now() < c.due {
 			return nil, t.WakeAt(c.due)
 		}
-		if c.begin(); len(c.carriers) == 0 {
+		if c.begin(n); len(c.carriers) == 0 {
 			part.Of(n).collector = nil
 			return nil, nil
 		}
@@ -85,11 +89,13 @@ func (c *collector) Serve(t *node.Task) (any, error) {
 	return nil, t.WakeAt(c.due)
 }
 
-func (c *collector) begin() {
-	c.listed = map[caps.Cap]bool{}
+func (c *collector) begin(n *node.Node) {
+	c.name, c.listed = n.NewName(), map[caps.Cap]bool{}
 	for _, s := range c.carriers {
-		if s.carrier = len(s.held()) > 0; s.carrier {
-			c.suspect(s.cap)
+		held := s.held()
+		s.carrier = len(held) > 0
+		for _, ticket := range held {
+			c.suspect(ticket.Cap)
 		}
 	}
 	c.carriers = slices.DeleteFunc(c.carriers, func(s *socket) bool { return !s.carrier })
@@ -106,7 +112,7 @@ func (c *collector) look(t *node.Task) error {
 	for pass := range c.passes {
 		for round := &c.passes[pass]; round.Len() < len(c.suspects) || round.Wait() != nil || c.followed < round.Len(); {
 			for _, name := range c.suspects[round.Len():] {
-				round.Ask(t, name.Home, name.Request(inspect{}))
+				round.Ask(t, name.Home, name.Request(inspect{c.name, pass}))
 			}
 			if err := round.Wait(); err != nil {
 				return err
@@ -128,47 +134,77 @@ func (c *collector) seen(pass, suspect int) inspection {
 	return seen
 }
 
+// sockets returns what a pass has seen of each, by its first capability.
+func (c *collector) sockets(pass int) map[caps.Cap]inspection {
+	all := map[caps.Cap]inspection{}
+	for i := range c.suspects {
+		if seen := c.seen(pass, i); seen.whole && !all[seen.socket].whole {
+			all[seen.socket] = seen
+		}
+	}
+	return all
+}
+
+// garbage returns a capability of each socket that is.
 func (c *collector) garbage() (garbage []caps.Cap) {
+	first, counted, last := c.sockets(0), c.sockets(1), c.sockets(2)
+	socketOf := map[caps.Cap]caps.Cap{}
 	parked, held := map[caps.Cap][]caps.Ticket{}, map[caps.Cap][]caps.Ticket{}
+	var sockets, reachable []caps.Cap
 	for i, name := range c.suspects {
-		if first, last := c.seen(0, i), c.seen(2, i); last.open && first.taken == last.taken {
-			held[name] = first.held
-			for _, ticket := range first.held {
+		s := c.seen(0, i).socket
+		socketOf[name] = s
+		if _, listed := held[s]; !listed && first[s].whole && last[s].whole && first[s].taken == last[s].taken {
+			held[s], sockets = first[s].held, append(sockets, s)
+			for _, ticket := range held[s] {
 				parked[ticket.Cap] = append(parked[ticket.Cap], ticket)
 			}
 		}
 	}
-	var reachable []caps.Cap
-	for i, name := range c.suspects {
-		if !c.seen(1, i).references.AreAll(parked[name]) {
-			reachable = append(reachable, name)
+	for _, s := range sockets {
+		if !counted[s].references.AreAll(parked) {
+			reachable = append(reachable, s)
 		}
 	}
 	for i := 0; i < len(reachable); i++ {
 		for _, ticket := range held[reachable[i]] {
-			reachable = append(reachable, ticket.Cap)
+			reachable = append(reachable, socketOf[ticket.Cap])
 		}
 		delete(held, reachable[i])
 	}
-	return slices.DeleteFunc(c.suspects, func(name caps.Cap) bool { return len(held[name]) == 0 })
+	for _, name := range c.suspects {
+		if s := socketOf[name]; len(held[s]) > 0 {
+			garbage = append(garbage, name)
+			delete(held, s)
+		}
+	}
+	return garbage
 }
 
 // inspect is the caps.Operation of a pass. Its answer is an inspection.
-type inspect struct{}
+type inspect struct {
+	collection node.Name
+	pass       int
+}
 
 type inspection struct {
-	open       bool
+	socket caps.Cap // its first capability, as a name for it
+	// whole says that the rest is there. It is left out if this pass has just been told it through another capability.
+	whole      bool
 	held       []caps.Ticket // only to be looked at
 	taken      uint64
 	references caps.References
 }
 
-func (inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (i inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	s, err := of(d, 0)
 	if err != nil {
 		return nil, err
+	} else if s.inspected == i {
+		return inspection{socket: s.cap}, nil
 	}
-	return inspection{true, s.held(), s.inbox.taken, d.References()}, nil
+	s.inspected = i
+	return inspection{s.cap, true, s.held(), s.inbox.taken, d.References()}, nil
 }
 
 // purge is the caps.Operation that gives up what a socket holds, after which counting does the rest.

@@ -67,7 +67,8 @@ type socket struct {
 
 	inbox               inbox
 	ahead               caps.ReadAhead
-	carrier             bool // the collector lists it
+	carrier             bool    // the collector lists it
+	inspected           inspect // the last that it has answered in full
 	cork                *cork
 	readShut, writeShut bool
 	failure             abi.Errno // to be reported once

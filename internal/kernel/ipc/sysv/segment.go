@@ -12,7 +12,7 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-func init() { codec.Register((*segment)(nil)) }
+func init() { codec.Register((*segment)(nil), punch{}) }
 
 // largestSegment is the most that still fits the size of a file when it is rounded up to pages.
 const largestSegment = math.MaxInt64 &^ (vm.PageSize - 1)
@@ -66,6 +66,22 @@ func (s *segment) remove(n *node.Node) {
 		s.perm.Mode |= abi.SHM_DEST
 		s.cap.Release(n)
 	}
+}
+
+// Punch frees the pages from start to end of a segment, given the Right of a mapping of it. It may return ErrWait.
+func Punch(t *node.Task, ask *node.Ask, right vm.Right, start, end uint64) error {
+	_, err := caps.DoCap[any](t, ask, right.(attachment).cap, punch{start, end})
+	return err
+}
+
+type punch struct{ start, end uint64 }
+
+func (p punch) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s := d.File().(*segment)
+	if end := min(p.end, vm.RoundUp(s.bytes)); p.start < end {
+		return nil, vm.File(t.Node, s.pages).Zero(t, p.start, end)
+	}
+	return nil, nil
 }
 
 // Close implements caps.File.

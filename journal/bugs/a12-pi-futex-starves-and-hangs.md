@@ -1,0 +1,12 @@
+# a12: a futex with an owner starved its waiter, and outlasted its owner
+
+**How it showed.** A thread that unlocked a `PTHREAD_PRIO_INHERIT` mutex and locked it again never let a waiter on another kernel in. A waiter slept on after an owner with no robust list had ended.
+
+**Cause.** An unlock cleared the word and woke all, and the old owner was quickest. The owner's absence was looked for only before a sleep.
+
+**Fix.** An unlock asks the futex's home for the sleeper whose call is oldest, writes its id into the word, and wakes it alone. From being chosen until that wake, the heir heeds no timeout and no signal, so it cannot own the lock unawares.
+A sleeper looks every 100 ms whether the owner still exists, and if not takes the word with `FUTEX_OWNER_DIED`. The timeout of `FUTEX_LOCK_PI` now runs by the date.
+
+**Test.** `an_owned_futex_is_handed_to_its_waiter`, `a_timeout_that_crosses_a_hand_over_loses_no_lock` and `an_owned_futex_outlives_its_owner`, in guest/tests/answers.c, which `TestEachCase` simulates.
+
+**Cost.** A contended unlock takes one more round trip. A sleeper on such a futex wakes ten times a second, and hears of an owner's end up to 100 ms late.
