@@ -97,9 +97,11 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 			return unsaved
 		}
 	}
-	for _, f := range s.changedFolders() {
-		failures = errors.Join(failures, s.install(f))
-	}
+	s.withHistory(m.Time, func() {
+		for _, f := range s.changedFolders() {
+			failures = errors.Join(failures, s.install(f))
+		}
+	})
 	failures = errors.Join(failures, unsaved)
 	s.installed = failures == nil
 	return cmp.Or(failures, errOver)
@@ -110,9 +112,6 @@ func (s *session) install(f *folder) error {
 	s.result.Notes = slices.Concat(s.result.Notes, notes, f.staging.xattrNotes())
 	if err != nil {
 		return f.copyError(err, "the job's files that are not in place yet are in "+f.staging.keep())
-	}
-	if s.diverted == nil {
-		s.noteOutputs(f)
 	}
 	return nil
 }

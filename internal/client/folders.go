@@ -108,15 +108,31 @@ type folder struct {
 	outputs      []store.Output
 }
 
-// takeIn returns the trees of a folder.
-func (s *session) takeIn(ctx context.Context, dir string) (shown, taken image.Hash, _ error) {
-	removeEmpty(dir)
+// skipped lists what is left out of a job's folders.
+func (s *session) skipped(places []store.Place) []string {
+	skip := ownFolders(s.chip)
+	for _, p := range places {
+		skip = append(skip, stagingFolders(p.Dir)...)
+	}
+	return skip
+}
+
+// takeIn returns the trees of the job's folders.
+func (s *session) takeIn(ctx context.Context, places []store.Place) ([]store.Folder, error) {
+	if len(places) == 0 {
+		return nil, nil
+	}
+	for _, p := range places {
+		removeEmpty(p.Dir)
+	}
 	date := func() (time.Time, error) { return s.chip.Date(ctx) }
-	f, err := s.chip.Store.TakeInForJob(dir, date, append(stagingFolders(dir), ownFolders(s.chip)...)...)
-	s.start.Newest = max(s.start.Newest, f.Newest)
-	s.noteSuspectTimes(f)
-	s.noteLateWrites(dir)
-	return f.Shown, f.Taken, err
+	folders, err := s.chip.Store.TakeInForJob(places, date, s.skipped(places)...)
+	for i, f := range folders {
+		s.start.Newest = max(s.start.Newest, f.Newest)
+		s.noteSuspectTimes(f)
+		s.noteLateWrites(places[i].Dir)
+	}
+	return folders, err
 }
 
 // takeInFolders fills in the folders of the job's Start.
@@ -126,10 +142,9 @@ func (s *session) takeInFolders(ctx context.Context) (err error) {
 		if s.start.Dir, err = s.resolveFolder(s.job.Dir, true); err != nil {
 			return fmt.Errorf("--dir: %w", err)
 		}
-		if s.start.Folder, s.start.Taken, err = s.takeIn(ctx, s.start.Dir); err != nil {
-			return err
-		}
 	}
+	var places []store.Place
+	first := len(s.start.Mounts)
 	for _, m := range s.job.Mounts {
 		m, err := s.resolveMount(m)
 		if err != nil {
@@ -138,11 +153,22 @@ func (s *session) takeInFolders(ctx context.Context) (err error) {
 		if slices.ContainsFunc(s.start.Mounts, func(other message.Mount) bool { return other.Guest == m.Guest && other.Dir != "" }) {
 			return fmt.Errorf("--mount: two folders cannot both be %s", m.Guest)
 		}
-		shown, taken, err := s.takeIn(ctx, m.Host)
-		if err != nil {
-			return err
+		places = append(places, store.Place{Dir: m.Host, Guest: m.Guest})
+		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: m.Guest, ReadOnly: m.ReadOnly, Dir: m.Host})
+	}
+	if s.job.Dir != "" {
+		places = append(places, store.Place{Dir: s.start.Dir, Guest: "/job"})
+	}
+	folders, err := s.takeIn(ctx, places)
+	if err != nil {
+		return err
+	}
+	for i, f := range folders {
+		if i < len(s.job.Mounts) {
+			s.start.Mounts[first+i].Folder, s.start.Mounts[first+i].Taken = f.Shown, f.Taken
+		} else {
+			s.start.Folder, s.start.Taken = f.Shown, f.Taken
 		}
-		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: m.Guest, ReadOnly: m.ReadOnly, Folder: shown, Taken: taken, Dir: m.Host})
 	}
 	slices.SortStableFunc(s.start.Mounts, func(a, b message.Mount) int { return cmp.Compare(len(a.Guest), len(b.Guest)) })
 	if s.job.Dir == "" && s.job.Cwd == "" && len(s.start.Mounts) > 0 {

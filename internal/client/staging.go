@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -35,7 +34,6 @@ type staging struct {
 	kept       bool
 	lostXattrs []string
 	claimed    *os.File // see abandoned.go
-	began      time.Time
 	// refuge, if it is set, makes a folder out of the user's way for old files (retire.go).
 	refuge func() (string, error)
 }
@@ -73,7 +71,7 @@ func openFolder(real string) (*os.File, error) { return hostfile.OpenReal(real, 
 func at(dir *os.File, name string) string { return hostfile.At(int(dir.Fd()), name) }
 
 func newStaging(top string, disk *store.Disk) (_ *staging, err error) {
-	st := &staging{top: top, disk: disk, indexes: map[string]int{}, began: time.Now()}
+	st := &staging{top: top, disk: disk, indexes: map[string]int{}}
 	if st.topDir, err = openFolder(top); err != nil {
 		return nil, err
 	}

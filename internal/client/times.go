@@ -1,9 +1,8 @@
 package client
 
 import (
+	"cmp"
 	"math"
-	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -52,39 +51,23 @@ func hostTimes(changes []message.Change, taken, shown *image.Tree, ended, presen
 	return times
 }
 
-// retime gives the staged changes their times on the host, and lists the files and links among them.
+// retime gives the staged changes their times on the host, and lists them.
 func (st *staging) retime(taken, shown *image.Tree, ended, present int64) (outputs []store.Output, err error) {
 	if err := st.closeFile(); err != nil {
 		return nil, err
 	}
 	for i, host := range hostTimes(st.changes, taken, shown, ended, present) {
 		c := &st.changes[i]
-		if kind := c.Mode.Type(); kind == image.Regular || kind == image.Symlink {
-			size := max(c.Size, int64(len(c.Target)))
-			outputs = append(outputs, store.Output{Path: c.Path, Size: size, Host: host, Shown: c.Mtime, Future: c.Mtime > ended})
-			if host != c.Mtime {
-				err = setMtime(unix.AT_FDCWD, st.path(i), host)
-			}
+		kind, size := c.Mode.Type(), max(c.Size, int64(len(c.Target)))
+		outputs = append(outputs, store.Output{Path: c.Path, Type: kind, Size: size, Host: host, Shown: c.Mtime, Future: c.Mtime > ended})
+		if host != c.Mtime && (kind == image.Regular || kind == image.Symlink) {
+			err = setMtime(unix.AT_FDCWD, st.path(i), host)
 		}
 		if c.Mtime = host; err != nil {
 			return nil, err
 		}
 	}
 	return outputs, nil
-}
-
-// inPlace returns the outputs that the folder now holds, with their times as its file system keeps them.
-func inPlace(top string, outputs []store.Output) (kept []store.Output) {
-	const finestRounding, coarsestRounding = 100, int64(2 * time.Second)
-	for _, o := range outputs {
-		seen, err := look(unix.AT_FDCWD, filepath.Join(top, o.Path), false)
-		rounded := seen.Mtime%finestRounding == 0 && seen.Mtime < o.Host && o.Host-seen.Mtime < coarsestRounding
-		if err == nil && seen.Size == o.Size && (seen.Mtime == o.Host || rounded) {
-			o.Host = seen.Mtime
-			kept = append(kept, o)
-		}
-	}
-	return kept
 }
 
 // retime is for a job whose clock had reached ended.
@@ -96,13 +79,28 @@ func (s *session) retime(f *folder, ended int64) error {
 	return err
 }
 
-// noteOutputs lets the next job in the folder tell what has changed since this one.
-func (s *session) noteOutputs(f *folder) {
-	if err := s.chip.Store.NoteOutputs(f.dir, f.taken, f.base, inPlace(f.dir, f.outputs)); err != nil {
-		s.note("the job's files are in place, but the next job will know them only by their times: %v", err)
+// withHistory calls install, and lets later jobs tell what this one wrote, and what has changed since it was given its folders.
+func (s *session) withHistory(ended int64, install func()) {
+	job, failure := store.Job{Began: s.start.TakenAt, Ended: ended}, error(nil)
+	if s.diverted != nil || len(s.changedFolders()) == 0 {
+		install()
+		return
 	}
-	if len(f.outputs) > 0 {
-		s.chip.Store.Seal(f.dir, time.Unix(0, s.start.TakenAt), f.staging.began)
+	var places []store.Place
+	for volume, f := range s.folders {
+		if f.dir == "" || message.Volume(volume) == message.RootLayer {
+			continue
+		}
+		shown, err := s.disk.OpenTree(f.shown)
+		if failure = cmp.Or(failure, err); err == nil {
+			job.Visits = append(job.Visits, store.Visit{Dir: f.dir, Taken: f.base, Shown: shown, Outputs: f.outputs})
+			places = append(places, store.Place{Dir: f.dir})
+		}
+	}
+	_ = s.chip.Store.Expect(job) // NoteJob does the same and more, and tells of what fails
+	install()
+	if err := cmp.Or(failure, s.chip.Store.NoteJob(job, s.skipped(places)...)); err != nil {
+		s.note("the next job will know this one's files only by their times: %v", err)
 	}
 }
 

@@ -27,6 +27,8 @@ type found struct {
 	stamp stamp
 	// unvouched says that it may change and keep its stamp: see stamp.
 	unvouched bool
+	// seal is that of a directory, or "".
+	seal string
 }
 
 // scan lists a folder.
@@ -70,25 +72,12 @@ func (s Store) takeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
 }
 
 func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, err error) {
-	sc.top, sc.timed = dir, map[uint64]bool{}
-	top, err := hostfile.OpenReal(dir, unix.O_PATH|unix.O_DIRECTORY)
+	began := time.Now()
+	top, err := sc.list(dir, skip)
 	if err != nil {
 		return h, err
 	}
 	defer top.Close()
-	for _, path := range skip {
-		var st unix.Stat_t
-		if unix.Stat(path, &st) == nil {
-			sc.skip = append(sc.skip, stampOf(&st).inode)
-		}
-	}
-	began := time.Now()
-	if err := sc.visit(int(top.Fd()), ".", "."); err != nil {
-		return h, err
-	}
-	if len(sc.found) == 0 {
-		return h, fs.ErrNotExist
-	}
 	unknown := s.readStamps(sc.top).fill(s, sc.found)
 	if err := s.copyAll(top, unknown); err != nil {
 		return h, err
@@ -98,6 +87,29 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, e
 		return h, err
 	}
 	return h, s.writeStamps(sc.top, sc.found, began)
+}
+
+// list finds all the names in a folder, and reads no file. It returns the folder open.
+func (sc *scan) list(dir string, skip []string) (*os.File, error) {
+	sc.top, sc.timed = dir, map[uint64]bool{}
+	top, err := hostfile.OpenReal(dir, unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range skip {
+		var st unix.Stat_t
+		if unix.Stat(path, &st) == nil {
+			sc.skip = append(sc.skip, stampOf(&st).inode)
+		}
+	}
+	if err = sc.visit(int(top.Fd()), ".", "."); err == nil && len(sc.found) == 0 {
+		err = fs.ErrNotExist
+	}
+	if err != nil {
+		top.Close()
+		return nil, err
+	}
+	return top, nil
 }
 
 func (s Store) putFound(files []found) (image.Hash, error) {
@@ -236,6 +248,7 @@ func (f *found) copy(b *batch, top *os.File) error {
 
 // noteXattrs is for every file that has no remembered stamp. One that has any attributes never gets one.
 func (f *found) noteXattrs(values map[string]string) {
+	f.seal = values[sealName]
 	f.entry.Xattrs = ownXattrs(values)
 	f.unvouched = f.unvouched || f.entry.Xattrs != ""
 }

@@ -1,10 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -16,94 +17,164 @@ import (
 
 // history is what the last jobs saw and left in one folder. Without it, a job is shown the order of the host's times.
 type history struct {
-	tree  image.Hash        // that was last taken in
+	// floor is the newest time that a job which was given the folder has written, in any of its folders.
+	floor int64
 	files map[uint64]record // by keyOf
+	// seals are the latest of those that have nothing to add to this history, on any folder of a job that was given this one.
+	seals []uint64
+	// beside has the other folders that jobs last saw with this one, by keyOf the path at which they saw each.
+	beside map[uint64]neighbour
 }
 
 type record struct {
-	// digest stands for the file's type and bytes.
+	// digest stands for the file's type and bytes, or a directory's names.
 	digest uint64
 	// host is its mtime in the folder, and shown what a job saw or left.
 	host, shown int64
-	flags       recordFlags
+	// born orders the names as they were first made, those of the host before those of jobs. A file is made after what it is made from.
+	born  int64
+	flags recordFlags
 }
+
+// hostBorn is added to the time of a name that no job made.
+const hostBorn = -1 << 62
+
+func bornOnHost(mtime int64) int64 { return hostBorn + min(max(mtime, 0), -hostBorn/2) }
 
 type recordFlags uint64
 
 const (
-	output recordFlags = 1 << iota // a job wrote it
-	unread                         // it has not been taken in since, so its digest is only its size
-	future                         // it was dated in the future on purpose
+	output    recordFlags = 1 << iota // a job wrote it
+	unread                            // its digest is only its size
+	future                            // it was dated in the future on purpose
+	written                           // a job wrote it, or an earlier file of its name
+	directory                         // it is one, and so never an output
+	gone                              // a job has been given the folder without it
+	overtaken                         // it is an output, and shown as older than a file that the host dates no later
+	ahead                             // it is an output, and has overtaken another
 )
 
 func (r *record) is(flag recordFlags) bool { return r.flags&flag != 0 }
 
+// neighbour stands for the path of a folder on the host, and for all the names and bytes in it.
+type neighbour struct{ dir, sum uint64 }
+
 func keyOf(path string) uint64 { return xxh3.HashString(strings.TrimPrefix(path, "./")) }
 
-// A history's file has the folder's path, a zero byte, the tree's name, and then a key and a record for each file.
-const recordSize = 5 * 8
+// historyFormat ends the name of each history. Those of other formats are passed over.
+const historyFormat = "-2"
 
-// changeHistory rewrites the history of dir, if change changes it. It may replace the map of files or write to it.
-func (s Store) changeHistory(dir string, change func(*history)) error {
-	dir, err := filepath.Abs(dir)
-	if err == nil {
-		dir, err = filepath.EvalSymlinks(dir)
-	}
-	if err != nil {
-		return err
-	}
-	name := image.Sum([]byte(dir)).String()
-	lock, err := s.lockHistory(name)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	path := s.path("histories", name)
-	_, h := readHistory(path)
-	before := history{h.tree, maps.Clone(h.files)}
-	if change(&h); h.tree == before.tree && maps.Equal(h.files, before.files) {
-		return nil
-	}
-	data := append(append(append(make([]byte, 0, len(h.files)*recordSize), dir...), 0), h.tree[:]...)
-	for key, r := range h.files {
-		for _, word := range []uint64{key, r.digest, uint64(r.host), uint64(r.shown), uint64(r.flags)} {
+// historyName is for a real path.
+func historyName(dir string) string { return image.Sum([]byte(dir)).String() + historyFormat }
+
+// A history's file has the folder's path, a zero byte, and then words: the floor, the counts of seals and of
+// neighbours, those, and a key and a record for each file.
+func (h *history) encode(dir string) []byte {
+	data := append([]byte(dir), 0)
+	add := func(words ...uint64) {
+		for _, word := range words {
 			data = binary.LittleEndian.AppendUint64(data, word)
 		}
 	}
-	if err := hostfile.Write(path, data); err != nil {
+	add(uint64(h.floor), uint64(len(h.seals)), uint64(len(h.beside)))
+	add(h.seals...)
+	for key, n := range h.beside {
+		add(key, n.dir, n.sum)
+	}
+	for key, r := range h.files {
+		add(key, r.digest, uint64(r.host), uint64(r.shown), uint64(r.born), uint64(r.flags))
+	}
+	return data
+}
+
+func decodeHistory(file []byte) *history {
+	_, data, _ := bytes.Cut(file, []byte{0})
+	word := func() (w uint64) {
+		if len(data) >= 8 {
+			w, data = binary.LittleEndian.Uint64(data), data[8:]
+		}
+		return w
+	}
+	h := &history{floor: int64(word()), files: make(map[uint64]record, len(data)/48), beside: map[uint64]neighbour{}}
+	seals, neighbours := word(), word()
+	for ; seals > 0 && len(data) >= 8; seals-- {
+		h.seals = append(h.seals, word())
+	}
+	for ; neighbours > 0 && len(data) >= 8; neighbours-- {
+		key := word()
+		h.beside[key] = neighbour{word(), word()}
+	}
+	for len(data) >= 8 {
+		key := word()
+		h.files[key] = record{word(), int64(word()), int64(word()), int64(word()), recordFlags(word())}
+	}
+	return h
+}
+
+func (s Store) readHistory(name string) []byte {
+	file, _ := os.ReadFile(s.path("histories", name)) // a folder has none at first
+	return file
+}
+
+// changeHistory rewrites the history of a real path, if change changes it.
+func (s Store) changeHistory(dir string, change func(*history)) error {
+	unlock, err := s.lockHistories(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	was := decodeHistory(s.readHistory(historyName(dir)))
+	h := was.clone()
+	change(h)
+	return s.writeHistory(dir, was, h)
+}
+
+func (h *history) clone() *history {
+	return &history{h.floor, maps.Clone(h.files), slices.Clone(h.seals), maps.Clone(h.beside)}
+}
+
+// writeHistory is for one who holds the lock.
+func (s Store) writeHistory(dir string, was, h *history) error {
+	if h.floor == was.floor && maps.Equal(h.files, was.files) && slices.Equal(h.seals, was.seals) && maps.Equal(h.beside, was.beside) {
+		return nil
+	}
+	name := historyName(dir)
+	if err := hostfile.Write(s.path("histories", name), h.encode(dir)); err != nil {
 		return s.writeError(err)
 	}
-	s.moveMarks(name, before.marks(), h.marks())
+	s.moveMarks(name, was.marks(), h.marks())
 	return nil
 }
 
-// lockHistory waits until no other process is changing the history of that name, or any of the few that share its lock.
-func (s Store) lockHistory(name string) (*os.File, error) {
-	lock, err := os.OpenFile(s.path("histories", ".lock-"+name[:2]), os.O_RDONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, s.writeError(err)
+// lockHistories waits until no other process is changing the histories of those real paths, or any of the few that share their locks.
+func (s Store) lockHistories(dirs ...string) (unlock func(), _ error) {
+	var names []string
+	for _, dir := range dirs {
+		names = append(names, ".lock-"+historyName(dir)[:2])
 	}
-	for unix.Flock(int(lock.Fd()), unix.LOCK_EX) == unix.EINTR {
+	slices.Sort(names) // all take them in one order
+	var locks []*os.File
+	unlock = func() {
+		for _, lock := range locks {
+			lock.Close()
+		}
 	}
-	return lock, nil
-}
-
-func readHistory(path string) (dir string, h history) {
-	file, _ := os.ReadFile(path) // a folder has none at first
-	dir, _, _ = strings.Cut(string(file[:min(len(file), unix.PathMax)]), "\x00")
-	data := file[min(len(file), len(dir)+1):]
-	data = data[copy(h.tree[:], data):]
-	h.files = make(map[uint64]record, len(data)/recordSize)
-	for ; len(data) >= recordSize; data = data[recordSize:] {
-		word := func(i int) uint64 { return binary.LittleEndian.Uint64(data[8*i:]) }
-		h.files[word(0)] = record{word(1), int64(word(2)), int64(word(3)), recordFlags(word(4))}
+	for _, name := range slices.Compact(names) {
+		lock, err := os.OpenFile(s.path("histories", name), os.O_RDONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			unlock()
+			return nil, s.writeError(err)
+		}
+		for unix.Flock(int(lock.Fd()), unix.LOCK_EX) == unix.EINTR {
+		}
+		locks = append(locks, lock)
 	}
-	return dir, h
+	return unlock, nil
 }
 
 // isLiveHistory reports whether a file among the histories is that of a folder which still exists.
 func (s Store) isLiveHistory(name string) bool {
-	dir, _ := readHistory(s.path("histories", name))
-	_, err := os.Stat(dir)
-	return err == nil
+	dir, _, _ := bytes.Cut(s.readHistory(name), []byte{0})
+	_, err := os.Stat(string(dir))
+	return err == nil && historyName(string(dir)) == name
 }

@@ -3,9 +3,9 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,13 +13,17 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
-// A history belongs to one store. Another goes by the seal: an extended attribute that each job with outputs leaves on its
-// folder. That is too small to name files, so a file that has changed and has an old time may be an edited source or an old
-// output that was put back, which need opposite times. But it can tell the outputs that are still in place, by their times.
+// A history belongs to one store and one folder. Another store, and a job that is given a folder above or below, go by the seal:
+// an extended attribute that each job with outputs leaves on its folder. That is too small to name files, so a file that
+// has changed and has an old time may be an edited source or an old output that was put back, which need opposite times.
+// But it can tell the outputs that are still in place, by their times.
 // Those are then shown as older than all else, so that make builds them again, which is right in both cases.
+//
+// Invariant: a seal is heeded until all of a job's histories have, and before it is replaced. So a seal says all that those before it said.
 
 const sealName = "user.rookery.job"
 
@@ -30,12 +34,12 @@ type seal struct {
 }
 
 type sealHead struct {
-	Store, Folder uint64 // the store's identity, and the folder's inode
-	// By the host's clock, the job was given its files at Taken, and its outputs took their places from Copying to Copied.
-	Taken, Copying, Copied int64
-	// Sources is a sum of the names and bytes of the files that no period covers.
-	Sources uint64
-	// Overtaken says that a source is newer than an output, though the host dates it earlier.
+	Folder uint64 // its inode
+	// At is when the job's folders were last looked at, by the host's clock. The seal allows for all changes until then.
+	At int64
+	// Sources is a sum of the names and bytes of the files that no period covers, and Directories of the names and inodes of those.
+	Sources, Directories uint64
+	// Overtaken says that a file, in any of the job's folders, is newer than an output, though the host dates it no later.
 	Overtaken bool
 	Periods   uint8
 }
@@ -44,6 +48,8 @@ type period struct {
 	First, Last int64
 	// Mixed says that it covers a source too, as it must if a job has copied one with its time.
 	Mixed bool
+	// Upper says that its outputs may be sources of others: their names were the host's, or they are ahead.
+	Upper bool
 }
 
 // mostPeriods keeps a seal well within the one block that ext4 has for all of a folder's attributes. The last takes in all that would follow.
@@ -56,85 +62,148 @@ func (l *seal) encode() []byte {
 	return data
 }
 
-func readSeal(dir string) (l seal, err error) {
-	data := make([]byte, binary.Size(l.sealHead)+mostPeriods*binary.Size(period{}))
-	size, err := unix.Getxattr(dir, sealName, data)
+// decode reports false for what is no seal of this format.
+func (l *seal) decode(data []byte) bool {
+	head, err := binary.Decode(data, binary.LittleEndian, &l.sealHead)
 	if err != nil {
-		return l, err
-	}
-	head, err := binary.Decode(data[:size], binary.LittleEndian, &l.sealHead)
-	if err != nil {
-		return l, err
+		return false
 	}
 	l.outputs = make([]period, l.Periods)
-	_, err = binary.Decode(data[head:size], binary.LittleEndian, l.outputs)
-	return l, err
+	rest, err := binary.Decode(data[head:], binary.LittleEndian, l.outputs)
+	return err == nil && head+rest == len(data) && l.Periods > 0
+}
+
+// readSeal is for a real path.
+func readSeal(dir string) ([]byte, error) {
+	folder, err := hostfile.OpenReal(dir, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	data := make([]byte, binary.Size(sealHead{})+mostPeriods*binary.Size(period{}))
+	size, err := unix.Fgetxattr(int(folder.Fd()), sealName, data)
+	return data[:max(size, 0)], err
+}
+
+// placedSeal is a seal that a view has to do with.
+type placedSeal struct {
+	seal
+	id uint64
+	// dir is the real path of the folder that bears it.
+	dir string
+}
+
+func (v *view) findSeals() (seals []placedSeal) {
+	add := func(dir string, data []byte) {
+		if l := (placedSeal{id: xxh3.Hash(data), dir: dir}); l.decode(data) {
+			seals = append(seals, l)
+		}
+	}
+	for dir := v.dir; dir != filepath.Dir(dir); {
+		dir = filepath.Dir(dir)
+		data, _ := readSeal(dir)
+		add(dir, data)
+	}
+	for _, f := range v.scan.found {
+		if f.seal != "" && f.entry.Mode.Type() == image.Dir {
+			add(filepath.Join(v.dir, f.path), []byte(f.seal))
+		}
+	}
+	return seals
 }
 
 // coarseTick is how far a file system's clock may be behind the host's.
 const coarseTick = 10 * time.Millisecond
 
-// identity tells a store from any other, and from an earlier one at its path.
-func (s Store) identity() uint64 {
-	var st unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, s.path("histories"), 0, unix.STATX_INO|unix.STATX_BTIME, &st) // it was made by Open
-	return xxh3.HashString(fmt.Sprint(s, st.Ino, st.Btime))
+// seal seals the view's folder, which was scanned at that time. Without a seal, the next store takes it as Linux would.
+func (v *view) seal(at time.Time, unsure bool) (_ placedSeal, done bool) {
+	l := placedSeal{seal: seal{sealHead: sealHead{Folder: v.scan.found[0].stamp.number, At: at.UnixNano(), Overtaken: unsure}}, dir: v.dir}
+	h := history{files: make(map[uint64]record, len(v.files))}
+	for _, f := range v.files {
+		h.files[f.key] = f.record
+	}
+	l.summarize(&h)
+	l.Directories = sumOfDirectories(v.scan.found)
+	data := l.encode()
+	l.id = xxh3.Hash(data)
+	folder, err := hostfile.OpenReal(v.dir, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return l, false
+	}
+	defer folder.Close()
+	return l, unix.Fsetxattr(int(folder.Fd()), sealName, data, 0) == nil
 }
 
-// Seal notes on dir that a job which took it in at one time has been putting its outputs there since another.
-// They must be in its history.
-func (s Store) Seal(dir string, taken, copying time.Time) {
-	var st unix.Stat_t
-	if unix.Stat(dir, &st) != nil {
+func sumOfDirectories(files []found) (sum uint64) {
+	for _, f := range files {
+		if f.entry.Mode.Type() == image.Dir {
+			sum += xxh3.HashStringSeed(f.path, f.stamp.number)
+		}
+	}
+	return sum
+}
+
+// markOvertaken marks the outputs that the host's times would show as newer than they are to be seen, among the files of one job.
+// Only a job that writes such an output anew takes the mark away, since the next may not be given the folder that was the cause.
+func markOvertaken(all []*file) {
+	if !slices.ContainsFunc(all, func(f *file) bool { return f.shown != f.host }) {
 		return
 	}
-	l := seal{sealHead: sealHead{Store: s.identity(), Folder: st.Ino, Taken: taken.UnixNano(), Copying: copying.Add(-coarseTick).UnixNano(), Copied: time.Now().UnixNano()}}
-	// Without a seal, the next store takes the folder as Linux would.
-	_ = s.changeHistory(dir, func(h *history) {
-		l.summarize(h)
-		_ = unix.Setxattr(dir, sealName, l.encode(), 0)
-	})
+	all = slices.DeleteFunc(all, func(f *file) bool { return f.is(future) || f.is(directory) && f.shown <= f.host })
+	slices.SortFunc(all, func(a, b *file) int { return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(b.shown, a.shown)) })
+	newest := int64(math.MinInt64)
+	for _, f := range all {
+		if f.is(output) && f.shown < newest {
+			f.flags |= overtaken
+		}
+		newest = max(newest, f.shown)
+	}
+	oldest := int64(math.MaxInt64)
+	for _, f := range slices.Backward(all) {
+		if f.is(output) {
+			if f.shown > oldest && !f.is(overtaken) {
+				f.flags |= ahead
+			}
+			oldest = min(oldest, f.shown)
+		}
+	}
 }
 
 // summarize fills in what the seal says of the files.
 func (l *seal) summarize(h *history) {
-	directory := digestOf(image.Entry{Mode: image.Dir})
-	passedOver := func(r record) bool { return r.digest == directory || r.is(future) }
-	records := slices.SortedFunc(maps.Values(h.files), func(a, b record) int {
-		return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.shown, b.shown))
-	})
-	records = slices.DeleteFunc(records, passedOver)
+	records := slices.SortedFunc(maps.Values(h.files), func(a, b record) int { return cmp.Compare(a.host, b.host) })
+	records = slices.DeleteFunc(records, func(r record) bool { return r.is(directory | future) })
 	sourceAt := map[int64]bool{}
 	for _, r := range records {
 		sourceAt[r.host] = sourceAt[r.host] || !r.is(output)
 	}
-	newestSource, afterSource := int64(math.MinInt64), true
+	afterSource := true
 	for _, r := range records {
 		if !r.is(output) {
-			newestSource, afterSource = max(newestSource, r.shown), true
+			afterSource = true
 			continue
 		}
-		l.Overtaken = l.Overtaken || newestSource > r.shown
-		l.cover(r.host, sourceAt[r.host], afterSource)
+		l.Overtaken = l.Overtaken || r.is(overtaken)
+		l.cover(period{r.host, r.host, sourceAt[r.host], r.born < 0 || r.is(ahead)}, afterSource)
 		afterSource = false
 	}
 	for key, r := range h.files {
-		if r.digest != directory && l.periodOf(r.host) == nil {
+		if !r.is(directory) && l.periodOf(r.host) == nil {
 			l.Sources += key ^ r.digest
 		}
 	}
 }
 
 // cover adds the time of the next output, which a source may share, or may part from the one before.
-func (l *seal) cover(mtime int64, shared, parted bool) {
+func (l *seal) cover(next period, parted bool) {
 	if n := len(l.outputs); n > 0 {
 		last := &l.outputs[n-1]
-		if last.Last == mtime || n == mostPeriods || !parted && last.Mixed == shared {
-			last.Last, last.Mixed = mtime, last.Mixed || shared || parted
+		if last.Last == next.Last || n == mostPeriods || !parted && last.Mixed == next.Mixed && last.Upper == next.Upper {
+			last.Last, last.Mixed, last.Upper = next.Last, last.Mixed || next.Mixed || parted, last.Upper || next.Upper
 			return
 		}
 	}
-	l.outputs = append(l.outputs, period{mtime, mtime, shared})
+	l.outputs = append(l.outputs, next)
 }
 
 // periodOf returns nil for a time that no output has.
@@ -148,88 +217,126 @@ func (l *seal) periodOf(mtime int64) *period {
 
 const unseen = " a build that this store has not seen"
 
-// heedSeal amends the records of a folder that was last built through another store, and returns for the user what
-// it made of it, or "". known says that the store has a history of the folder, and familiar that an output in that is still there.
-func (s Store) heedSeal(sc *scan, records []record, known, familiar bool) string {
-	l, err := readSeal(sc.top)
-	if err == unix.EOPNOTSUPP && !known {
-		name := strings.TrimPrefix(setBackPastAnother(sc.found), "./")
-		if name != "" {
-			return name + " was changed after a newer file was written, perhaps by" + unseen + "; if make left something out, build afresh"
-		}
-	}
-	copied := l.Folder != sc.found[0].stamp.number
-	if err != nil || familiar && (copied || l.Store == s.identity()) {
-		return ""
-	}
-	// A file with an output's time that has changed may be either, so it goes between the outputs and the sources.
-	var intact, changed []*int64
-	oldestSource := int64(math.MaxInt64)
-	for i, f := range sc.found {
-		r := &records[i]
-		switch in := l.periodOf(r.host); {
-		case f.entry.Mode.Type() == image.Dir || r.is(future):
-		case in == nil:
-			oldestSource = min(oldestSource, r.shown)
-		case copied || !l.changedSince(f):
-			if !in.Mixed {
-				r.flags |= output
+// heedSeals amends the records of folders that have been built behind the back of any of their histories, and returns for the user what it made of that, or "".
+func (vs views) heedSeals() (doubt string) {
+	covered := map[*file]bool{}
+	for _, v := range vs {
+		if _, err := readSeal(v.dir); err == unix.EOPNOTSUPP && len(v.history.files) == 0 {
+			if name := strings.TrimPrefix(setBackPastAnother(v.scan.found), "./"); name != "" {
+				doubt = name + " was changed after a newer file was written, perhaps by" + unseen + "; if make left something out, build afresh"
 			}
-			intact = append(intact, &r.shown)
-		default:
-			changed = append(changed, &r.shown)
 		}
 	}
-	if len(intact)+len(changed) == 0 {
-		return ""
+	why := ""
+	for _, v := range vs {
+		for _, l := range v.seals {
+			if slices.ContainsFunc(vs, func(v *view) bool { return !slices.Contains(v.history.seals, vs.idOf(&l)) }) {
+				why = cmp.Or(why, l.heed(v, vs, covered))
+			}
+		}
 	}
-	why := l.doubt(sc.found, copied)
 	if why == "" {
-		return ""
+		return doubt
 	}
-	image.LowerTimes(changed, oldestSource)
-	for _, shown := range changed {
+	// What may be a source goes between the sources and the sure outputs. So does an output that has overtaken others.
+	var sure, either []*int64
+	oldestSource, oldestOther := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, f := range vs.files() {
+		switch changed, is := covered[f]; {
+		case f.is(future):
+		case !is && !f.is(output) && f.is(written):
+			oldestOther = min(oldestOther, f.shown)
+		case !is && !f.is(output):
+			oldestSource = min(oldestSource, f.shown)
+		case changed || f.is(output) && (f.born < 0 || f.is(ahead)):
+			either = append(either, &f.shown)
+		default:
+			sure = append(sure, &f.shown)
+		}
+	}
+	image.LowerTimes(either, oldestSource)
+	for _, shown := range either {
 		oldestSource = min(oldestSource, *shown)
 	}
-	image.LowerTimes(intact, oldestSource)
+	image.LowerTimes(sure, min(oldestSource, oldestOther))
 	return why + ", so the job sees all of that build's outputs as out of date"
 }
 
-// doubt says why the order of the host's times may hide an edit, or "". A copy's ctimes say nothing.
-func (l *seal) doubt(files []found, copied bool) string {
-	var sources uint64
-	var setBack, amongOutputs string
-	for _, f := range files {
-		switch {
-		case f.entry.Mode.Type() == image.Dir:
-		case l.periodOf(f.stamp.mtime) == nil:
-			sources += keyOf(f.path) ^ digestOf(f.entry)
-			if f.stamp.ctime > l.Taken-int64(coarseTick) && f.stamp.mtime < l.outputs[len(l.outputs)-1].Last {
-				setBack = f.path
-			}
-		case l.changedSince(f):
-			amongOutputs = f.path
+// holds reports whether a file of a view is beneath the seal.
+func (l *placedSeal) holds(v *view, f *file) bool {
+	return hostfile.Within(v.dir+f.path[1:], l.dir)
+}
+
+// heed marks the outputs that the seal tells of, and returns its doubt. It adds to covered each file that has an output's
+// time, and whether that has changed since.
+func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
+	var st unix.Stat_t
+	copied, some := unix.Lstat(l.dir, &st) != nil || st.Ino != l.Folder, false
+	for _, f := range v.files {
+		in := l.periodOf(f.host)
+		if in == nil || f.is(future|directory) || !l.holds(v, f) {
+			continue
+		}
+		changed := !copied && f.stamp.ctime > l.At
+		if some, covered[f] = true, changed || covered[f]; !changed && !in.Mixed {
+			f.becomeOutput(in)
 		}
 	}
-	if sources == l.Sources {
-		setBack = ""
+	if !some {
+		return ""
 	}
-	clockSetBack := time.Now().UnixNano() < l.Copied
-	switch name := cmp.Or(setBack, amongOutputs); {
-	case name != "" && !copied:
-		return strings.TrimPrefix(name, "./") + " was changed after" + unseen + ", and has an old time"
-	case sources != l.Sources && (copied || clockSetBack):
+	return l.doubt(v, vs, copied)
+}
+
+func (f *file) becomeOutput(in *period) {
+	switch {
+	case in.Upper && f.born >= 0:
+		f.flags |= ahead
+	case !in.Upper && !f.is(written):
+		f.born = f.host
+	}
+	f.flags |= output | written
+}
+
+// doubt says why the order of the host's times may hide an edit, or "". A copy's ctimes say nothing.
+func (l *placedSeal) doubt(v *view, vs views, copied bool) string {
+	var sources uint64
+	var setBack, name string
+	last := l.outputs[len(l.outputs)-1].Last
+	for _, other := range vs {
+		moved, summed := movedDirectories(other.scan.found), other == v && l.dir == v.dir
+		for _, f := range other.scan.found {
+			if f.seal != "" { // that has moved its ctime
+				delete(moved, f.path)
+			}
+		}
+		for _, f := range other.files {
+			switch covered := l.periodOf(f.host) != nil && l.holds(other, f); {
+			case f.is(directory):
+			case summed && !covered:
+				sources += f.key ^ f.digest
+				if f.stamp.ctime > l.At-int64(coarseTick) && f.host < last {
+					setBack = f.name()
+				}
+			case copied && l.holds(other, f):
+			case covered && f.stamp.ctime > l.At, !covered && moved.arrival(f.found) > l.At && f.host <= last:
+				name = f.name()
+			}
+		}
+	}
+	differ := l.dir == v.dir && sources != l.Sources
+	if differ && !copied {
+		name = cmp.Or(setBack, name)
+	}
+	switch clockSetBack := time.Now().UnixNano() < l.At; {
+	case name != "":
+		return name + " was changed after" + unseen + ", and has an old time"
+	case differ && (copied || clockSetBack || sumOfDirectories(v.scan.found) != l.Directories):
 		return "the sources have changed since" + unseen
 	case l.Overtaken:
 		return "an edit had an old time at" + unseen
 	}
 	return ""
-}
-
-// changedSince reports whether anything but the job's copying has changed a file since the job was given it.
-func (l *seal) changedSince(f found) bool {
-	byCopying := f.stamp.ctime >= l.Copying && f.stamp.ctime <= l.Copied && l.periodOf(f.stamp.mtime) != nil
-	return f.stamp.ctime > l.Taken && !byCopying
 }
 
 // setBackPastAnother is for a file system that holds no seal. It names a file that has changed after another was

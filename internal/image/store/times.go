@@ -2,13 +2,10 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"rookery/internal/image"
 )
@@ -17,9 +14,13 @@ import (
 // and each of those before and after it was set. So a job is not always shown the host's times. The folder's
 // history (history.go) tells what has changed since the last job, whatever the times say.
 //
-// Invariant: a job sees files that have not changed in the order in which the last job left them, a changed source
-// as newer than all that jobs have written, and all of them as older than its own clock. Where the clocks agree,
-// the host's times do that already, and are shown as they are.
+// Invariant: whatever has other bytes or names than a job was shown is newer, for every later job, than all that this job
+// wrote, in any of its folders. What has not changed keeps its order, and all is older than the job's own clock. Where the
+// clocks agree, the host's times mostly do that already, and are shown as they are.
+//
+// This file sees to what has changed between jobs, and outputs.go to what changes while one runs. A changed source is
+// raised above the outputs. But a changed file that may itself be an output has to stay older than its sources, so there
+// the outputs are lowered beneath it, and make builds them again.
 
 const (
 	// A file whose mtime is within setByClock of its ctime was dated by the clock, and not by a program.
@@ -28,6 +29,9 @@ const (
 	// one is taken to have been copied from a machine with a wrong clock, or the wrong time zone.
 	widestSkew = int64(15 * time.Hour)
 )
+
+// Place is a folder of the host, by its real path, and the path at which a job sees it.
+type Place struct{ Dir, Guest string }
 
 // Folder names a folder as it was taken in for a job. The two trees differ only in times, and are usually one.
 type Folder struct {
@@ -39,135 +43,229 @@ type Folder struct {
 	// Their place in the order is a guess.
 	Suspects int
 	Suspect  string
-	// Doubt says why an edit may look older than the outputs, if one may, and what was done about it (seal.go).
+	// Doubt says why an edit may look older than the outputs, if one may, and what was done about it.
 	Doubt string
 }
 
-// TakeInForJob is TakeIn for a job's folder. date returns a time that the job's clock will have reached.
-func (s Store) TakeInForJob(dir string, date func() (time.Time, error), skip ...string) (f Folder, err error) {
-	var sc scan
-	if f.Taken, err = s.takeIn(&sc, dir, skip); err != nil {
-		return f, err
+// TakeInForJob is TakeIn for all of a job's folders. date returns a time that the job's clock will have reached.
+func (s Store) TakeInForJob(places []Place, date func() (time.Time, error), skip ...string) ([]Folder, error) {
+	folders, vs := make([]Folder, len(places)), make(views, len(places))
+	for i, p := range places {
+		vs[i] = &view{dir: p.Dir}
 	}
-	now, err := date()
-	if err != nil {
-		return f, err
-	}
-	retimed := false
-	err = s.changeHistory(sc.top, func(h *history) {
-		known := len(h.files) > 0
-		if !h.hasOutputAmong(sc.found) {
-			s.inherit(h, sc.found)
-		}
-		records := h.order(sc.found, now.UnixNano())
-		f.Doubt = s.heedSeal(&sc, records, known, h.hasOutputAmong(sc.found))
-		f.survey(h, sc.found, records, now.UnixNano())
-		h.tree, h.files = f.Taken, make(map[uint64]record, len(records))
-		for i, r := range records {
-			file := &sc.found[i]
-			h.files[keyOf(file.path)] = r
-			retimed, file.entry.Mtime = retimed || r.shown != r.host, r.shown
-		}
-	})
-	if f.Shown = f.Taken; err == nil && retimed {
-		f.Shown, err = s.putFound(sc.found)
-	}
-	return f, err
-}
-
-// survey fills in Newest and the suspects. h is the history as the last job left it.
-func (f *Folder) survey(h *history, files []found, records []record, now int64) {
-	for i, r := range records {
-		if r.is(future) {
-			continue
-		}
-		f.Newest = max(f.Newest, r.shown)
-		// A source that was edited since the last job has a sure place, whatever its time.
-		old, known := h.files[keyOf(files[i].path)]
-		sure := known && (old.host == r.host || !old.is(output))
-		if !sure && r.host > now+setByClock && files[i].entry.Mode.Type() != image.Dir {
-			f.Suspects++
-			f.Suspect = cmp.Or(f.Suspect, strings.TrimPrefix(files[i].path, "./"))
-		}
-	}
-}
-
-// order returns a record for each file, with the time that a job is to see whose clock has reached now.
-func (h *history) order(files []found, now int64) []record {
-	records := make([]record, len(files))
-	var altered []*record
-	var copies []copied
-	newestOutput, newestKept := int64(math.MinInt64), int64(math.MinInt64)
-	oldestEdit, oldestWrite := int64(math.MaxInt64), int64(math.MaxInt64)
-	moved := movedDirectories(files)
-	for i, f := range files {
-		r := &records[i]
-		*r = record{digest: digestOf(f.entry), host: f.entry.Mtime, shown: f.entry.Mtime}
-		old, known := h.files[keyOf(f.path)]
-		sameBytes := known && (old.digest == r.digest || old.is(unread) && old.host == r.host && old.digest == uint64(sizeOf(f.entry)))
-		if sameBytes && old.host == r.host {
-			r.shown, r.flags = old.shown, old.flags&^unread
-			if !r.is(future) && f.entry.Mode.Type() != image.Dir {
-				newestKept = max(newestKept, r.shown)
+	var now, asked time.Time
+	look := func() (err error) {
+		for i, v := range vs {
+			v.scan = scan{}
+			if folders[i].Taken, err = s.takeIn(&v.scan, v.dir, skip); err != nil {
+				return err
 			}
-			continue
 		}
-		// A source that has only been given a later time was not copied from a machine with a fast clock.
-		touched := sameBytes && !old.is(output) && f.entry.Mode.Type() != image.Dir
-		if r.host > max(now, f.stamp.ctime+widestSkew) || touched && r.host > max(now, f.stamp.ctime+setByClock) {
-			r.flags = future
-			continue
+		if asked.IsZero() {
+			now, err = date()
+		} else { // date may wait for the chip, and this look may hold the locks
+			now = now.Add(time.Since(asked))
 		}
-		if f.entry.Mode.Type() == image.Dir {
-			continue
-		}
-		// An old time that a program gave to a new file, or to an output that it put back, says how old that is.
-		source := known && !old.is(output)
-		byClock := r.host == f.stamp.ctime || source && max(r.host-f.stamp.ctime, f.stamp.ctime-r.host) < setByClock
-		byClock = byClock && !moved.brought(f)
-		if !source && r.host != f.stamp.ctime {
-			copies = append(copies, copied{&r.shown, f.stamp.ctime})
-		}
-		switch {
-		case byClock && known:
-			oldestWrite = min(oldestWrite, r.host)
-		case byClock || source && !sameBytes:
-			oldestEdit = min(oldestEdit, r.host)
-		case sameBytes && old.is(output):
-			r.flags = output
-			continue
-		}
-		altered = append(altered, r)
+		asked = time.Now()
+		return err
 	}
-	backdate(copies)
-	for i := range records {
-		if r := &records[i]; r.flags == output {
-			newestOutput = max(newestOutput, r.shown)
+	err := s.review(vs, look, func() {
+		folders[0].Doubt = vs.order(now.UnixNano())
+		for i, v := range vs {
+			folders[i].Doubt = cmp.Or(v.meetNeighbours(vs, places), folders[i].Doubt)
+		}
+		markOvertaken(vs.files())
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, v := range vs {
+		f, retimed := &folders[i], false
+		f.survey(v.files, now.UnixNano())
+		for _, file := range v.files {
+			retimed, file.entry.Mtime = retimed || file.shown != file.host, file.shown
+		}
+		if f.Shown = f.Taken; retimed {
+			if f.Shown, err = s.putFound(v.scan.found); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return folders, nil
+}
+
+// survey fills in Newest and the suspects.
+func (f *Folder) survey(files []*file, now int64) {
+	for _, file := range files {
+		if file.is(future) {
+			continue
+		}
+		f.Newest = max(f.Newest, file.shown)
+		// A source that was edited since the last job has a sure place, whatever its time.
+		sure := file.known && !file.old.is(gone) && (file.old.host == file.host || !file.old.is(output))
+		if !sure && file.host > now+setByClock && !file.is(directory) {
+			f.Suspects++
+			f.Suspect = cmp.Or(f.Suspect, file.name())
+		}
+	}
+}
+
+// ordering sorts files by what has become of them since their histories were written.
+type ordering struct {
+	now int64
+	// altered are the files that have changed, and listings the directories whose names have.
+	altered  []*file
+	listings []*int64
+	// unsure are those of altered that may be edited sources, or old outputs that were put back.
+	unsure []*file
+	copies []copied
+	// The host's times of the oldest edit, and of the oldest known file that the clock has dated anew.
+	oldestEdit, oldestWrite int64
+}
+
+// order gives each file the time that a job is to see whose clock has reached now. It returns what the user is to be told, or "".
+func (vs views) order(now int64) (doubt string) {
+	o := ordering{now: now, oldestEdit: math.MaxInt64, oldestWrite: math.MaxInt64}
+	newestOutput, newestKept := int64(math.MinInt64), int64(math.MinInt64)
+	for _, v := range vs {
+		moved := movedDirectories(v.scan.found)
+		for _, f := range v.files {
+			o.add(f, moved)
+		}
+		if v.history.floor != 0 {
+			newestOutput = max(newestOutput, v.history.floor)
+		}
+	}
+	backdate(o.copies)
+	all := slices.DeleteFunc(vs.files(), func(f *file) bool { return f.is(future) })
+	for _, f := range all {
+		if f.is(output) {
+			newestOutput = max(newestOutput, f.shown)
+		}
+		if f.kept && !f.is(directory) {
+			newestKept = max(newestKept, f.shown)
 		}
 	}
 	// What the host dates after an edit stays after it. One that the clock dated is newer than all that has not
 	// changed, since any of that may be the output of a build that this store never saw.
-	raiseFrom(altered, min(oldestEdit, oldestWrite), newestOutput)
-	raiseFrom(altered, oldestWrite, max(newestOutput, newestKept))
-	var all []*int64
-	for i := range records {
-		if r := &records[i]; !r.is(future) {
-			all = append(all, &r.shown)
-		}
+	raiseFrom(o.altered, min(o.oldestEdit, o.oldestWrite), newestOutput)
+	raiseFrom(o.altered, o.oldestWrite, max(newestOutput, newestKept))
+	image.RaiseTimes(o.listings, newestOutput)
+	cause := sinkBeneath(o.unsure, all)
+	if doubt = vs.heedSeals(); doubt == "" && cause != nil {
+		doubt = cause.name() + " has changed and has an old time, so the job sees the outputs that may be made from it as out of date"
 	}
-	image.LowerTimes(all, now)
-	return records
+	image.LowerTimes(timesOf(all), now)
+	return doubt
 }
 
-// raiseFrom shows the records that the host dates at or after oldest as newer than floor.
-func raiseFrom(records []*record, oldest, floor int64) {
-	var times []*int64
-	for _, r := range records {
-		if r.host >= oldest {
-			times = append(times, &r.shown)
+func (o *ordering) add(f *file, moved moves) {
+	present := f.known && !f.old.is(gone)
+	sameBytes := present && f.sameBytes()
+	if f.kept = sameBytes && f.old.host == f.host; f.kept {
+		digest, flags := f.digest, f.old.flags&^unread
+		if f.is(unread) {
+			digest, flags = f.old.digest, f.old.flags
+		}
+		f.record = f.old
+		f.digest, f.flags = digest, flags
+		return
+	}
+	// A source that has only been given a later time was not copied from a machine with a fast clock.
+	touched := sameBytes && !f.old.is(output|directory)
+	if f.host > max(o.now, f.stamp.ctime+widestSkew) || touched && f.host > max(o.now, f.stamp.ctime+setByClock) {
+		f.flags |= future
+		return
+	}
+	if f.is(directory) {
+		// The host's time of a directory also moves when names come and go again, as those of a copy-back do.
+		if present && (!sameBytes || f.old.shown > f.old.host) {
+			if f.shown = max(f.shown, f.old.shown); !sameBytes {
+				o.listings = append(o.listings, &f.shown)
+			}
+		}
+		return
+	}
+	// An old time that a program gave to a new file, or to an output that it put back, says how old that is.
+	source := present && !f.old.is(written)
+	byClock := f.host == f.stamp.ctime || source && max(f.host-f.stamp.ctime, f.stamp.ctime-f.host) < setByClock
+	byClock = byClock && moved.arrival(f.found) == f.stamp.ctime
+	if !source && f.host != f.stamp.ctime {
+		o.copies = append(o.copies, copied{&f.shown, f.stamp.ctime})
+	}
+	switch {
+	case byClock && present:
+		o.oldestWrite = min(o.oldestWrite, f.host)
+	case byClock || source && !sameBytes:
+		o.oldestEdit = min(o.oldestEdit, f.host)
+	case sameBytes && f.old.is(output):
+		f.flags |= output
+		return
+	case f.known && !sameBytes:
+		o.unsure = append(o.unsure, f)
+	}
+	o.altered = append(o.altered, f)
+}
+
+func timesOf(files []*file) []*int64 {
+	times := make([]*int64, len(files))
+	for i, f := range files {
+		times[i] = &f.shown
+	}
+	return times
+}
+
+// raiseFrom shows the files that the host dates at or after oldest as newer than floor.
+func raiseFrom(files []*file, oldest, floor int64) {
+	image.RaiseTimes(timesOf(slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.host < oldest })), floor)
+}
+
+// sinkBeneath shows as older than the changed files the outputs that may have been made from what those held before: all born later.
+// It returns the oldest of the changed, unless that was so already.
+func sinkBeneath(changed, all []*file) (cause *file) {
+	if len(changed) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(changed, byBirth).born
+	oldest := slices.MinFunc(changed, func(a, b *file) int { return cmp.Compare(a.shown, b.shown) })
+	var made []*int64
+	for _, f := range all {
+		if f.kept && f.is(output) && !f.is(future) && f.born > first {
+			if made = append(made, &f.shown); f.shown >= oldest.shown {
+				cause = oldest
+			}
 		}
 	}
-	image.RaiseTimes(times, floor)
+	image.LowerTimes(made, oldest.shown)
+	return cause
+}
+
+func byBirth(a, b *file) int { return cmp.Compare(a.born, b.born) }
+
+// meetNeighbours is for a job that sees other files at a path than the last did, because another folder is mounted there.
+// It lowers the view's outputs beneath those, and returns for the user what it did, or "".
+func (v *view) meetNeighbours(vs views, places []Place) (doubt string) {
+	for i, other := range vs {
+		if other.dir == v.dir {
+			continue
+		}
+		now, oldest := neighbour{dir: keyOf(other.dir)}, int64(math.MaxInt64)
+		for _, f := range other.files {
+			if now.sum += f.key ^ f.digest; !f.is(directory) {
+				oldest = min(oldest, f.shown)
+			}
+		}
+		key := keyOf(places[i].Guest)
+		if was, met := v.history.beside[key]; met && was.dir != now.dir && was.sum != now.sum {
+			outputs := slices.DeleteFunc(slices.Clone(v.files), func(f *file) bool { return !f.is(output) || f.is(future) })
+			if slices.ContainsFunc(outputs, func(f *file) bool { return f.shown >= oldest }) {
+				doubt = places[i].Guest + " is another folder than it was for the last job in " + v.dir + ", so this one sees the outputs there as out of date"
+			}
+			image.LowerTimes(timesOf(outputs), oldest)
+		}
+		v.history.beside[key] = now
+	}
+	return doubt
 }
 
 // copied is the time of a file that a program dated, and the ctime at which it did so.
@@ -207,61 +305,11 @@ func movedDirectories(files []found) moves {
 	return m
 }
 
-// brought reports whether a file may have come with its directory. Then its ctime does not say that it is new.
-func (m moves) brought(f found) bool {
+// arrival returns when a file may have come to its path: at its ctime, or later with a directory.
+func (m moves) arrival(f *found) int64 {
+	at := f.stamp.ctime
 	for end := strings.LastIndexByte(f.path, '/'); end > 0; end = strings.LastIndexByte(f.path[:end], '/') {
-		if m[f.path[:end]] > f.stamp.ctime {
-			return true
-		}
+		at = max(at, m[f.path[:end]])
 	}
-	return false
+	return at
 }
-
-// Output is a file or link that a job has left in its folder.
-type Output struct {
-	Path string
-	Size int64
-	// Host is the time that it has in the folder, and Shown the one that it had in the job.
-	Host, Shown int64
-	// Future says that the job dated it after its own clock.
-	Future bool
-}
-
-// NoteOutputs adds to the history of dir what a job wrote, which had been given the tree that is named taken.
-func (s Store) NoteOutputs(dir string, taken image.Hash, tree *image.Tree, outputs []Output) error {
-	return s.changeHistory(dir, func(h *history) {
-		if h.tree != taken {
-			h.doubtEditsSince(tree)
-		}
-		for _, o := range outputs {
-			r := record{digest: uint64(o.Size), host: o.Host, shown: o.Shown, flags: output | unread}
-			if o.Future {
-				r.flags |= future
-			}
-			h.files[keyOf(o.Path)] = r
-		}
-	})
-}
-
-// doubtEditsSince is for a job that ends after another has begun. A source that was edited in between has been
-// seen once, but not by this job, so it must count as edited again. And where the job was begun through another store,
-// this one learns only now what it saw.
-func (h *history) doubtEditsSince(tree *image.Tree) {
-	for node := range image.Node(tree.Len()) {
-		key := keyOf(tree.Path(node))
-		digest := digestOf(image.Entry{Mode: tree.Mode(node), Content: tree.Content(node), Target: tree.Target(node)})
-		if r, known := h.files[key]; !known {
-			h.files[key] = record{digest: digest, host: tree.Mtime(node), shown: tree.Mtime(node)}
-		} else if !r.is(output) && r.digest != digest {
-			r.digest = 0
-			h.files[key] = r
-		}
-	}
-}
-
-func digestOf(e image.Entry) uint64 {
-	return xxh3.HashStringSeed(e.Target, uint64(e.Mode.Type())) ^ binary.LittleEndian.Uint64(e.Content[:])
-}
-
-// sizeOf is what stat gives for a file or a link.
-func sizeOf(e image.Entry) int64 { return max(e.Size, int64(len(e.Target))) }

@@ -35,7 +35,7 @@ func (f folder) begin(order string) Folder {
 	f.Helper()
 	now := time.Now()
 	*f.taken = now
-	job := must(f.store.TakeInForJob(f.dir, func() (time.Time, error) { return now, nil }))
+	job := must(f.store.TakeInForJob([]Place{{f.dir, "/job"}}, func() (time.Time, error) { return now, nil }))[0]
 	tree, times, names := must(f.store.Disk().OpenTree(job.Shown)), map[string]int64{"now": now.UnixNano()}, []string{"now"}
 	for node := image.Root + 1; int(node) < tree.Len(); node++ {
 		times[tree.Name(node)], names = tree.Mtime(node), append(names, tree.Name(node))
@@ -48,12 +48,12 @@ func (f folder) begin(order string) Folder {
 }
 
 func (f folder) end(job Folder, output string) {
-	began := time.Now()
 	shown := time.Now().UnixNano()
 	f.write(output, "out", time.Nanosecond)
-	outputs := []Output{{Path: output, Size: 3, Host: must(os.Stat(f.dir + "/" + output)).ModTime().UnixNano(), Shown: shown}}
-	check(f, f.store.NoteOutputs(f.dir, job.Taken, must(f.store.Disk().OpenTree(job.Taken)), outputs))
-	f.store.Seal(f.dir, *f.taken, began)
+	outputs := []Output{{Path: output, Type: image.Regular, Size: 3, Host: must(os.Stat(f.dir + "/" + output)).ModTime().UnixNano(), Shown: shown}}
+	disk := f.store.Disk()
+	visit := Visit{f.dir, must(disk.OpenTree(job.Taken)), must(disk.OpenTree(job.Shown)), outputs}
+	check(f, f.store.NoteJob(Job{[]Visit{visit}, f.taken.UnixNano(), shown}))
 }
 
 func TestAChangedSourceIsNewerThanTheOutputs(t *testing.T) {
@@ -97,4 +97,17 @@ func TestOnlyAFarFutureIsShownAsTheFuture(t *testing.T) {
 	f.end(f.begin("soon later now far"), "out")
 	must(f.store.Prune())
 	f.begin("soon later out now far")
+}
+
+func TestAScanDoesNotUndoWhatAJobHasNotedMeanwhile(t *testing.T) {
+	f := newFolder(t)
+	f.write("a.c", "one", -time.Hour)
+	f.end(f.begin("a.c now"), "earlier.o")
+	job := f.begin("a.c earlier.o now")
+	f.sh("echo two >a.c")
+	must(f.store.TakeInForJob([]Place{{f.dir, "/job"}}, func() (time.Time, error) {
+		f.end(job, "a.o") // after the scan, and before the history is written
+		return time.Now(), nil
+	}))
+	f.begin("earlier.o a.o a.c now")
 }

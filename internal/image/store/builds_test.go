@@ -1,0 +1,284 @@
+package store
+
+import (
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/image"
+	"rookery/internal/seeds"
+)
+
+// The project of TestTheLastMakeIsACleanBuild. Each target holds what it is made from, and a directory stands for its names.
+var rules = []struct {
+	target string
+	from   []string
+}{
+	{"build/a.o", []string{"src/a.c", "src/lib/l.h"}},
+	{"build/b.o", []string{"src/b.c"}},
+	{"build/list", []string{"src/lib"}},
+	{"build/prog", []string{"build/a.o", "build/b.o"}},
+}
+
+var sources = []string{"src/a.c", "src/b.c", "src/lib/l.h"}
+
+// The ways to give a job that project. The first folder is written in, and only a job that edits writes in any other.
+var layouts = [][]string{{"."}, {"build", "src"}, {"build", "."}}
+
+type item struct {
+	text  string
+	mtime int64
+	dir   bool
+}
+
+// standIn is a job and its client.
+type standIn struct {
+	job          Job
+	folders      []string
+	given, files map[string]item // by the path from the project's top
+	changed      []string
+	goal         string
+	ran          bool
+}
+
+type workshop struct {
+	*testing.T
+	*rand.Rand
+	top, aside string
+	stores     []Store
+	running    []*standIn
+	versions   int
+	layouts    [][]string
+	// Without its history, a source that a job has edited cannot be told from an output, nor an old output from a source.
+	// So only jobs that always have the same history get both.
+	jobsEdit, outputsReturn bool
+}
+
+// tick waits until the file system's clock has passed the present.
+func (w *workshop) tick() {
+	for now := time.Now(); ; time.Sleep(time.Millisecond) {
+		check(w, os.WriteFile(w.aside+"/clock", []byte("tick"), 0o600))
+		if must(os.Stat(w.aside + "/clock")).ModTime().After(now) {
+			return
+		}
+	}
+}
+
+func (w *workshop) version() string {
+	w.versions++
+	return fmt.Sprintf("v%03d", w.versions)
+}
+
+func (w *workshop) put(name, text string, mtime int64) {
+	check(w, os.WriteFile(w.aside+"/new", []byte(text), 0o600))
+	if mtime != 0 {
+		check(w, os.Chtimes(w.aside+"/new", time.Time{}, time.Unix(0, mtime)))
+	}
+	w.tick()
+	check(w, os.Rename(w.aside+"/new", w.top+"/"+name))
+}
+
+func (w *workshop) longAgo() int64 {
+	return time.Now().Add(-time.Hour - time.Duration(w.Int64N(int64(time.Hour)))).UnixNano()
+}
+
+func (w *workshop) edit() {
+	name := sources[w.IntN(len(sources))]
+	switch w.IntN(6) {
+	case 0, 1:
+		w.Log("write", name)
+		check(w, os.WriteFile(w.top+"/"+name, []byte(w.version()), 0o600))
+	case 2:
+		w.Log("save by a rename", name)
+		w.put(name, w.version(), 0)
+	case 3:
+		w.Log("replace with an old time", name)
+		w.put(name, w.version(), w.longAgo())
+	case 4:
+		w.Log("add or remove src/lib/more")
+		if os.Remove(w.top+"/src/lib/more") != nil {
+			w.put("src/lib/more", "", 0)
+		}
+	case 5:
+		if !w.outputsReturn {
+			break
+		}
+		w.Log("put back an old build/a.o")
+		w.put("build/a.o", "from a backup", time.Now().Add(-1000*time.Hour).UnixNano()+int64(w.versions))
+	}
+}
+
+func (w *workshop) read() map[string]item {
+	files := map[string]item{}
+	check(w, filepath.WalkDir(w.top, func(name string, e fs.DirEntry, err error) error {
+		text, _ := os.ReadFile(name)
+		files[must(filepath.Rel(w.top, name))] = item{string(text), must(e.Info()).ModTime().UnixNano(), e.IsDir()}
+		return err
+	}))
+	return files
+}
+
+func (w *workshop) begin(goal string) *standIn {
+	which, folders := w.IntN(len(w.stores)), w.layouts[w.IntN(len(w.layouts))]
+	j := &standIn{job: Job{Began: time.Now().UnixNano()}, folders: folders, given: w.read(), goal: goal}
+	var places []Place
+	for _, f := range folders {
+		places = append(places, Place{filepath.Join(w.top, f), "/" + f})
+	}
+	s := w.stores[which]
+	taken := must(s.TakeInForJob(places, func() (time.Time, error) { return time.Now(), nil }))
+	j.files = maps.Clone(j.given)
+	for i, f := range slices.Backward(taken) {
+		visit := Visit{Dir: places[i].Dir, Taken: must(s.Disk().OpenTree(f.Taken)), Shown: must(s.Disk().OpenTree(f.Shown))}
+		j.job.Visits = slices.Insert(j.job.Visits, 0, visit)
+		for node := range image.Node(visit.Shown.Len()) {
+			name := path.Join(folders[i], visit.Shown.Path(node))
+			j.files[name] = item{j.given[name].text, visit.Shown.Mtime(node), j.given[name].dir}
+		}
+	}
+	w.Logf("begin %p: %q in %v, through store %d", j, goal, folders, which)
+	return j
+}
+
+func (j *standIn) write(name, text string) {
+	time.Sleep(time.Microsecond)
+	j.files[name], j.changed = item{text: text, mtime: time.Now().UnixNano()}, append(j.changed, name)
+}
+
+func madeOf(files map[string]item, from []string) (text string) {
+	for _, name := range from {
+		text += "(" + files[name].text
+		for _, inside := range slices.Sorted(maps.Keys(files)) {
+			if path.Dir(inside) == name {
+				text += " " + inside
+			}
+		}
+		text += ")"
+	}
+	return text
+}
+
+func (w *workshop) run(j *standIn) {
+	if j.ran {
+		return
+	}
+	if w.jobsEdit && slices.Contains(sources, j.goal) {
+		j.write(j.goal, w.version())
+	}
+	for _, r := range rules {
+		target, made := j.files[r.target]
+		newer := func(name string) bool { return j.files[name].mtime > target.mtime }
+		if (j.goal == "all" || j.goal == r.target && r.target != "build/prog") && (!made || slices.ContainsFunc(r.from, newer)) {
+			j.write(r.target, madeOf(j.files, r.from))
+		}
+	}
+	j.ran, j.job.Ended = true, time.Now().UnixNano()
+	w.Logf("run %p: it writes %v", j, j.changed)
+}
+
+// collect puts a job's files in place, unless they have changed meanwhile. A client that is cut off does only the first.
+func (w *workshop) collect(j *standIn, cutOff bool) {
+	w.run(j)
+	which := w.IntN(len(w.stores))
+	w.Logf("collect %p through store %d, cut off: %v", j, which, cutOff)
+	if len(j.changed) == 0 {
+		return
+	}
+	for _, name := range j.changed {
+		in := slices.IndexFunc(j.folders, func(f string) bool { return f == "." || strings.HasPrefix(name, f+"/") })
+		f, visit := j.files[name], &j.job.Visits[in]
+		rest := must(filepath.Rel(j.folders[in], name))
+		visit.Outputs = append(visit.Outputs, Output{Path: rest, Type: image.Regular, Size: int64(len(f.text)), Host: f.mtime, Shown: f.mtime})
+	}
+	check(w, w.stores[which].Expect(j.job))
+	now := w.read()
+	for _, name := range j.changed {
+		if now[name] == j.given[name] {
+			w.put(name, j.files[name].text, j.files[name].mtime)
+		}
+		if cutOff {
+			break
+		}
+	}
+	if cutOff { // the job is attached to again
+		w.tick()
+		j.job.Visits = slices.Clone(j.job.Visits)
+		for i := range j.job.Visits {
+			j.job.Visits[i].Outputs = nil
+		}
+		w.running = append(w.running, j)
+		return
+	}
+	check(w, w.stores[which].NoteJob(j.job))
+}
+
+func (w *workshop) step() {
+	goals := []string{"all", "all", "all", "build/a.o", "build/b.o", "build/list", sources[w.IntN(len(sources))]}
+	goal := goals[w.IntN(len(goals))]
+	switch choice := w.IntN(10); {
+	case choice < 3:
+		w.edit()
+	case choice < 5:
+		w.collect(w.begin(goal), false)
+	case choice < 7 || len(w.running) == 0:
+		w.running = append(w.running, w.begin(goal))
+	case choice < 8:
+		w.run(w.running[w.IntN(len(w.running))])
+	default:
+		i := w.IntN(len(w.running))
+		j := w.running[i]
+		w.running = slices.Delete(w.running, i, i+1)
+		w.collect(j, w.IntN(5) == 0)
+	}
+	w.tick()
+}
+
+func TestTheLastMakeIsACleanBuild(t *testing.T) {
+	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
+		t.Skip(err)
+	}
+	for seed := range seeds.Each(36) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := &workshop{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), top: must(filepath.EvalSymlinks(t.TempDir())), aside: t.TempDir()}
+			if w.layouts, w.jobsEdit, w.outputsReturn = layouts, seed%6 >= 2, seed%6 < 2; seed%6 == 4 {
+				w.layouts, w.outputsReturn = layouts[seed/6%3:][:1], true
+			}
+			for range 1 + seed%2 {
+				w.stores = append(w.stores, must(Open(t.TempDir())))
+			}
+			check(t, os.MkdirAll(w.top+"/src/lib", 0o700))
+			check(t, os.Mkdir(w.top+"/build", 0o700))
+			for _, name := range sources {
+				w.put(name, w.version(), w.longAgo())
+			}
+			if w.jobsEdit && w.outputsReturn { // a history cannot tell which of the names that it begins with came first
+				w.begin("")
+			}
+			for range 4 + w.IntN(12) {
+				w.step()
+			}
+			for _, j := range w.running {
+				w.collect(j, false)
+				w.tick()
+			}
+			w.collect(w.begin("all"), false)
+			files := w.read()
+			for _, r := range rules {
+				if clean := madeOf(files, r.from); files[r.target].text != clean {
+					t.Errorf("%s is %s, and a clean build makes %s", r.target, files[r.target].text, clean)
+				}
+			}
+		})
+	}
+}

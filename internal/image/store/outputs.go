@@ -1,0 +1,354 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+	"rookery/internal/parallel"
+)
+
+// A job works on a copy, so it dates its outputs after edits that it has not seen. When they are in place, all of its
+// folders are therefore held against the trees that it was given, and whatever it has missed is put after all that it wrote.
+
+// Output is a change that a job has made in a folder.
+type Output struct {
+	Path string
+	// Type is 0 for a name that it removed.
+	Type image.Mode
+	Size int64
+	// Host is the time that it has in the folder, and Shown the one that it had in the job.
+	Host, Shown int64
+	// Future says that the job dated it after its own clock.
+	Future bool
+}
+
+// Visit is what a job saw and did in one folder.
+type Visit struct {
+	Dir          string // its real path
+	Taken, Shown *image.Tree
+	Outputs      []Output
+}
+
+// Job is a job that has ended.
+type Job struct {
+	// Visits has all of its folders, also those that it could only read.
+	Visits []Visit
+	// Began is when they were taken in, by the host's clock, and Ended is the date that the job's clock had reached.
+	Began, Ended int64
+}
+
+// record is for an output whose name was born so.
+func (o *Output) record(born int64) record {
+	r := record{digest: uint64(o.Size), host: o.Host, shown: o.Shown, born: born, flags: output | written | unread}
+	if o.Future {
+		r.flags |= future
+	}
+	return r
+}
+
+// isAt reports whether the output is what the folder holds, whose file system may round times.
+func (o *Output) isAt(f *found) bool {
+	const finestRounding, coarsestRounding = 100, int64(2 * time.Second)
+	mtime := f.entry.Mtime
+	rounded := mtime%finestRounding == 0 && mtime < o.Host && o.Host-mtime < coarsestRounding
+	return o.Type == f.entry.Mode.Type() && o.Size == sizeOf(f.entry) && (mtime == o.Host || rounded)
+}
+
+// Expect notes a job's outputs before they take their places, so that they are known for outputs even if NoteJob never comes.
+func (s Store) Expect(job Job) (failures error) {
+	for _, visit := range job.Visits {
+		if len(visit.Outputs) > 0 {
+			failures = errors.Join(failures, s.changeHistory(visit.Dir, visit.expect))
+		}
+	}
+	return failures
+}
+
+func (visit *Visit) expect(h *history) {
+	for _, o := range visit.Outputs {
+		node, given := visit.Taken.Find(o.Path)
+		old, known := h.files[keyOf(o.Path)]
+		switch {
+		case o.Type != image.Regular && o.Type != image.Symlink:
+		case !known && given:
+			h.files[keyOf(o.Path)] = o.record(bornOnHost(visit.Taken.Mtime(node)))
+		case !known:
+			h.files[keyOf(o.Path)] = o.record(o.Shown)
+		case old.is(gone) || given && old.host == visit.Taken.Mtime(node): // otherwise there will be a conflict
+			h.files[keyOf(o.Path)] = o.record(old.born)
+		}
+	}
+}
+
+// ending is a job whose outputs are in place, as far as they ever will be.
+type ending struct {
+	Job
+	views views
+	// outputs has those of all its folders, by real path: it may see one folder inside another.
+	outputs map[string]*Output
+	scanned time.Time
+	// blind says that one of its folders cannot be looked at from here.
+	blind bool
+}
+
+// NoteJob adds to the histories of a job's folders what it wrote and what it missed, and seals those that it wrote in.
+func (s Store) NoteJob(job Job, skip ...string) error {
+	e := ending{Job: job, outputs: map[string]*Output{}}
+	e.Visits = nil
+	for _, visit := range job.Visits {
+		top, err := hostfile.OpenReal(visit.Dir, unix.O_PATH|unix.O_DIRECTORY)
+		if err != nil {
+			e.blind = true
+			continue
+		}
+		top.Close()
+		e.Visits, e.views = append(e.Visits, visit), append(e.views, &view{dir: visit.Dir})
+		for i, o := range visit.Outputs {
+			e.outputs[filepath.Join(visit.Dir, o.Path)] = &visit.Outputs[i]
+		}
+	}
+	return s.review(e.views, func() error { return e.look(s, skip) }, e.note)
+}
+
+func (e *ending) outputAt(v *view, name string) *Output { return e.outputs[filepath.Join(v.dir, name)] }
+
+// largestGlance is the size up to which a file is read when a job ends. A larger one goes by its size and time until the next begins.
+const largestGlance = 1 << 20
+
+// look scans the folders, and keeps no copy of any file.
+func (e *ending) look(s Store, skip []string) error {
+	e.scanned = time.Now()
+	for i, v := range e.views {
+		v.scan = scan{}
+		top, err := v.scan.list(v.dir, append(skip[:len(skip):len(skip)], string(s)))
+		if err != nil {
+			return err
+		}
+		unknown, taken := s.readStamps(v.dir).fill(s, v.scan.found), e.Visits[i].Taken
+		_ = parallel.Each(len(unknown), copiers, func(i int) error {
+			f := unknown[i]
+			node, given := taken.Find(f.path)
+			same := given && taken.Size(node) == f.entry.Size && taken.Mtime(node) == f.entry.Mtime
+			if small := f.entry.Size <= largestGlance; same && (!small || f.stamp.ctime < e.Began-int64(coarseTick)) {
+				f.entry.Content = taken.Content(node)
+			} else if small {
+				f.entry.Content = glanceAt(top, f.path)
+			}
+			return nil
+		})
+		top.Close()
+	}
+	return nil
+}
+
+// glanceAt returns the zero hash for a file that cannot be read, which then counts as unread.
+func glanceAt(top *os.File, name string) (h image.Hash) {
+	if f, err := hostfile.OpenBeneath(top, name, os.O_RDONLY|unix.O_NONBLOCK); err == nil {
+		h, _, _ = Sum(io.LimitReader(f, largestGlance))
+		f.Close()
+	}
+	return h
+}
+
+func (e *ending) note() {
+	// First the histories catch up with all that is not the job's doing, as they would for a job that began now.
+	own := make([][]*file, len(e.views))
+	for i, v := range e.views {
+		own[i] = e.takeOwn(v, &e.Visits[i])
+	}
+	e.views.order(max(e.Ended, time.Now().UnixNano()))
+	var missed []*file
+	for i, v := range e.views {
+		missed = append(missed, e.missed(v, &e.Visits[i], own[i])...)
+		v.files = append(v.files, own[i]...)
+	}
+	e.place(slices.Concat(own...), missed)
+	markOvertaken(e.views.files())
+	for i, v := range e.views {
+		if len(e.Visits[i].Outputs) > 0 && slices.ContainsFunc(own[i], func(f *file) bool { return f.is(output) }) {
+			if l, done := v.seal(e.scanned, e.blind); done {
+				v.seals = append(v.seals, l)
+			}
+		}
+	}
+}
+
+// takeOwn takes out of a view what the job has left there, with the times that it saw. Of a job that was begun through
+// another store, the history learns only now what it was shown.
+func (e *ending) takeOwn(v *view, visit *Visit) (own []*file) {
+	v.files = slices.DeleteFunc(v.files, func(f *file) bool {
+		node, given := visit.Taken.Find(f.path)
+		f.given = given
+		switch o := e.outputAt(v, f.path); {
+		case o != nil && o.Type == image.Dir && f.is(directory):
+			if f.host == o.Host && !o.Future {
+				f.shown = o.Shown
+			} else if o.Future {
+				f.flags |= future
+			}
+			if f.known && f.old.shown > f.old.host { // it has been raised above another job's outputs
+				f.shown = max(f.shown, f.old.shown)
+			}
+		case o != nil && o.isAt(f.found):
+			r := o.record(f.born)
+			if r.host = f.host; !given && (!f.known || !f.old.is(written|gone)) {
+				r.born = o.Shown
+			}
+			if !f.is(unread) {
+				r.digest, r.flags = f.digest, r.flags&^unread
+			}
+			if f.record = r; given { // the history's own record has given way to Expect's
+				f.old = recordAt(visit, node)
+			}
+		default:
+			if given && !f.known && !f.is(directory) {
+				f.known, f.old = true, recordAt(visit, node)
+				f.born = f.old.born
+				if f.old.shown > e.Ended {
+					f.old.flags = future
+				}
+			}
+			return false
+		}
+		own = append(own, f)
+		return true
+	})
+	return own
+}
+
+// recordAt describes a file as the job was given it.
+func recordAt(visit *Visit, node image.Node) record {
+	t := visit.Taken
+	digest := digestOf(image.Entry{Mode: t.Mode(node), Content: t.Content(node), Target: t.Target(node)})
+	return record{digest: digest, host: t.Mtime(node), shown: visit.Shown.Mtime(node), born: bornOnHost(t.Mtime(node))}
+}
+
+// missed lists the files that have other bytes than the job was shown, and the directories with other names than it saw or left.
+func (e *ending) missed(v *view, visit *Visit, own []*file) (missed []*file) {
+	taken, listings, there := visit.Taken, map[string]bool{}, make([]bool, visit.Taken.Len())
+	for _, f := range own {
+		if node, given := taken.Find(f.path); given {
+			there[node] = true
+		}
+	}
+	for _, f := range v.files {
+		node, given := taken.Find(f.path)
+		if given {
+			there[node] = true
+		} else {
+			listings[path.Dir(f.path)] = true
+		}
+		if !f.is(directory) && (!given || recordAt(visit, node).digest != f.digest) {
+			missed = append(missed, f)
+		}
+	}
+	for node := range image.Node(taken.Len()) {
+		if !there[node] && there[taken.Parent(node)] && e.outputAt(v, taken.Path(node)) == nil {
+			listings[path.Dir(taken.Path(node))] = true
+		}
+	}
+	for _, f := range slices.Concat(v.files, own) {
+		if f.is(directory) && listings[path.Clean(f.path)] {
+			missed = append(missed, f)
+		}
+	}
+	return slices.DeleteFunc(missed, func(f *file) bool { return f.is(future) })
+}
+
+// place puts the job's own files in order among the rest.
+func (e *ending) place(own, missed []*file) {
+	start, floor := int64(math.MinInt64), int64(math.MinInt64)
+	for i, visit := range e.Visits {
+		for node := range image.Node(visit.Shown.Len()) {
+			if shown := visit.Shown.Mtime(node); shown <= e.Ended {
+				start = max(start, shown)
+			}
+		}
+		floor = max(floor, e.views[i].history.floor)
+	}
+	var wrote, byClock, backdated []*file
+	for _, f := range own {
+		switch {
+		case f.is(future):
+			continue
+		case f.shown > start:
+			byClock = append(byClock, f)
+		case f.is(output) && f.given && f.digest != f.old.digest:
+			backdated = append(backdated, f)
+		}
+		if f.is(output) {
+			wrote = append(wrote, f)
+		}
+	}
+	// Jobs that ended while this one ran have missed what it did, and their outputs may be in folders that it was not given.
+	image.RaiseTimes(timesOf(byClock), floor)
+	sinkBeneath(backdated, e.views.files())
+	if len(wrote) > 0 {
+		e.putAfter(missed, wrote)
+	}
+}
+
+// putAfter shows what the job has missed as newer than all that it wrote.
+func (e *ending) putAfter(missed, wrote []*file) {
+	newest := slices.MaxFunc(wrote, func(a, b *file) int { return cmp.Compare(a.shown, b.shown) }).shown
+	var edits []*int64
+	var rivals, unsure []*file
+	for _, f := range missed {
+		switch {
+		case f.is(output):
+			rivals = append(rivals, f)
+		case f.is(directory) || f.host >= e.Began-int64(coarseTick) || f.given && !f.is(written):
+			edits = append(edits, &f.shown)
+		default: // it may be an old output, which has to stay old
+			unsure = append(unsure, f)
+		}
+	}
+	image.RaiseTimes(edits, newest)
+	for _, f := range wrote {
+		f.kept = true // from here on they are outputs like any other
+	}
+	sinkBeneath(unsure, e.views.files())
+	if len(rivals) > 0 {
+		interleave(wrote, rivals, e.views.files())
+	}
+	for _, v := range e.views {
+		v.history.floor = max(v.history.floor, newest)
+	}
+}
+
+// interleave is for the outputs of two jobs that overlapped. Neither saw the other's, so each would have to be newer than
+// the other, which no times can say. But a file can only be made from one that was born before it. So each is shown as
+// older than those of the other job that were, and all that was born after it goes down with it.
+func interleave(ours, theirs, all []*file) {
+	const us, them, neither = 0, 1, 2
+	side := map[*file]int{}
+	all = slices.DeleteFunc(all, func(f *file) bool { side[f] = neither; return !f.is(output) || f.is(future) })
+	for i, files := range [...][]*file{us: ours, them: theirs} {
+		for _, f := range files {
+			side[f] = i
+		}
+	}
+	slices.SortStableFunc(all, byBirth)
+	ceilings := [...]int64{math.MaxInt64, math.MaxInt64, math.MaxInt64}
+	for _, f := range all {
+		if ceiling := ceilings[side[f]]; f.shown >= ceiling {
+			f.shown = ceiling - int64(time.Microsecond)
+			for i := range ceilings {
+				ceilings[i] = min(ceilings[i], f.shown)
+			}
+		} else if side[f] != neither {
+			ceilings[us+them-side[f]] = min(ceilings[us+them-side[f]], f.shown)
+		}
+	}
+}

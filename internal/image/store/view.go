@@ -1,0 +1,197 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/image"
+)
+
+// view is one of a job's folders as it is now, beside its history.
+type view struct {
+	dir  string // its real path
+	scan scan
+	// seals are those on it, above it and below it.
+	seals   []placedSeal
+	history *history
+	files   []*file
+}
+
+// file is one name in a view, with the record that it is to have.
+type file struct {
+	*found
+	record
+	key uint64
+	// old is its record in the history, if it is known. It is kept if its bytes and time are the same.
+	old         record
+	known, kept bool
+	// given says that the job which has just ended was given something of this name.
+	given bool
+}
+
+func (f *file) name() string { return strings.TrimPrefix(f.path, "./") }
+
+// views are all the folders of one job. make compares times across them, so they are put in order together.
+type views []*view
+
+func (vs views) files() (all []*file) {
+	for _, v := range vs {
+		all = append(all, v.files...)
+	}
+	return all
+}
+
+// idOf stands for a seal as these folders have heeded it. What was made of it may be spread over all of their histories.
+func (vs views) idOf(l *placedSeal) uint64 {
+	id := l.id
+	for _, v := range vs {
+		id += keyOf(v.dir)
+	}
+	return id
+}
+
+// unlockedTries is how often folders are scanned while others may change their histories, before those are made to wait.
+const unlockedTries = 2
+
+// review calls look to scan the folders, and then change, whose changes to their histories are kept. No history and no
+// seal has changed from the start of the one to that of the other: a scan must not undo what a job has noted since.
+func (s Store) review(vs views, look func() error, change func()) error {
+	var dirs []string
+	for _, v := range vs {
+		dirs = append(dirs, v.dir)
+	}
+	for range unlockedTries {
+		before := s.traces(dirs)
+		if err := look(); err != nil {
+			return err
+		}
+		unlock, err := s.lockHistories(dirs...)
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(before, s.traces(dirs)) {
+			defer unlock()
+			return s.changeHistories(vs, change)
+		}
+		unlock()
+	}
+	unlock, err := s.lockHistories(dirs...)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := look(); err != nil {
+		return err
+	}
+	return s.changeHistories(vs, change)
+}
+
+// traces stands for all that jobs have noted of the folders.
+func (s Store) traces(dirs []string) (sums []byte) {
+	for _, dir := range dirs {
+		seal, _ := readSeal(dir)
+		sums = binary.LittleEndian.AppendUint64(sums, xxh3.Hash(s.readHistory(historyName(dir)))^xxh3.Hash(seal))
+	}
+	return sums
+}
+
+func (s Store) changeHistories(vs views, change func()) error {
+	was, now := map[string]*history{}, map[string]*history{}
+	for _, v := range vs {
+		if now[v.dir] == nil { // a job may be given a folder twice
+			was[v.dir] = decodeHistory(s.readHistory(historyName(v.dir)))
+			if now[v.dir] = was[v.dir].clone(); !was[v.dir].hasOutputAmong(v.scan.found) {
+				s.inherit(now[v.dir], v.scan.found)
+			}
+		}
+		v.history = now[v.dir]
+		v.describe()
+	}
+	change()
+	for _, v := range vs {
+		v.remember(vs)
+	}
+	for dir, h := range now {
+		if err := s.writeHistory(dir, was[dir], h); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// describe gives each file a record that has the host's time.
+func (v *view) describe() {
+	files, directories := make([]file, len(v.scan.found)), map[string]*file{}
+	v.files = make([]*file, len(files))
+	for i := range files {
+		f, e := &files[i], &v.scan.found[i].entry
+		f.found, f.key, v.files[i] = &v.scan.found[i], keyOf(v.scan.found[i].path), f
+		f.record = record{digest: digestOf(*e), host: e.Mtime, shown: e.Mtime, born: bornOnHost(e.Mtime)}
+		if f.old, f.known = v.history.files[f.key]; f.known {
+			f.born, f.flags = f.old.born, f.old.flags&written
+		} else if len(v.history.files) > 0 { // it came after all that is known, however it is dated
+			f.born = bornOnHost(f.stamp.ctime)
+		}
+		switch {
+		case e.Mode.Type() == image.Dir:
+			f.flags, directories[f.path] = directory, f
+		case e.Mode.Type() == image.Regular && e.Size > 0 && e.Content == image.Hash{}:
+			f.digest, f.flags = uint64(e.Size), f.flags|unread
+		}
+		if end := strings.LastIndexByte(f.path, '/'); end > 0 {
+			directories[f.path[:end]].digest += f.key
+		}
+	}
+	v.seals = v.findSeals()
+}
+
+// These bound how many names a history keeps of files that are no longer there, and how many seals from before its last job.
+const mostGone, mostSeals = 1 << 16, 256
+
+// remember puts the files in the history. One that has gone is remembered too: jobs that never saw it may be out of date if it comes back.
+func (v *view) remember(vs views) {
+	h := v.history
+	for key, r := range h.files {
+		r.flags = r.flags&written | gone
+		h.files[key] = r
+	}
+	for _, f := range v.files {
+		h.files[f.key] = f.record
+	}
+	if len(h.files) > len(v.files)+mostGone {
+		maps.DeleteFunc(h.files, func(_ uint64, r record) bool { return r.is(gone) })
+	}
+	var present []uint64
+	for _, other := range vs {
+		for _, l := range other.seals {
+			present = append(present, vs.idOf(&l))
+		}
+	}
+	earlier := slices.DeleteFunc(h.seals, func(id uint64) bool { return slices.Contains(present, id) })
+	h.seals = append(earlier[max(0, len(earlier)-mostSeals):], present...)
+}
+
+// sameBytes reports whether a known file holds what it held. If either record is unread, its time has to tell.
+func (f *file) sameBytes() bool {
+	switch {
+	case f.old.digest == f.digest && !f.is(unread):
+		return true
+	case f.old.host != f.host:
+		return false
+	case f.old.is(unread):
+		return f.old.digest == uint64(sizeOf(f.entry))
+	}
+	return f.is(unread)
+}
+
+func digestOf(e image.Entry) uint64 {
+	return xxh3.HashStringSeed(e.Target, uint64(e.Mode.Type())) ^ binary.LittleEndian.Uint64(e.Content[:])
+}
+
+// sizeOf is what stat gives for a file or a link.
+func sizeOf(e image.Entry) int64 { return max(e.Size, int64(len(e.Target))) }

@@ -1,0 +1,177 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/rig"
+)
+
+// workplace has a folder p, with a source and two targets, and two clients that each have a store of their own.
+type workplace struct {
+	t      *testing.T
+	dir    string
+	client func(store, command string, args ...string) *exec.Cmd
+	stores [2]string
+}
+
+func (w workplace) sh(script string) {
+	w.t.Helper()
+	onHost(w.t, w.dir, "sleep 0.02; "+script+"; sleep 0.02") // a file system's clock has ticks
+}
+
+func (w workplace) by(client int, command string, args ...string) string {
+	w.t.Helper()
+	cmd := w.client(w.stores[client], command, args...)
+	cmd.Dir = w.dir
+	return strings.TrimSpace(run(w.t, cmd))
+}
+
+func (w workplace) job(client int, folders, script string) string {
+	w.t.Helper()
+	return w.by(client, "exec", append(strings.Fields(folders), "sh", "-ec", script)...)
+}
+
+// held gives a job its folders. It runs when it is attached to.
+func (w workplace) held(client int, folders, script string) (id string) {
+	w.t.Helper()
+	return w.by(client, "exec", append(strings.Fields(folders), "--detach", "sh", "-c", "read line; "+script)...)
+}
+
+// builds wants make to leave both targets with that text, and then to have nothing to do.
+func (w workplace) builds(client int, folders, want string) {
+	w.t.Helper()
+	expect(w.t, "the targets", w.job(client, folders, "make -s; cat one two | xargs"), want+" "+want)
+	w.job(client, folders, "make -q one two")
+}
+
+func TestNoEditIsLostToMake(t *testing.T) {
+	t.Parallel()
+	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
+		t.Skip(err)
+	}
+	const p, apart = "--dir p", "--dir build --mount p:/src:ro"
+	const backdate = "echo new >p/a.c; touch -d '1 hour ago' p/a.c"
+	const outOfTree = "mkdir build; sed 's,a.c,/src/a.c,' p/Makefile >build/Makefile"
+	during := func(w workplace, folders, edit string) {
+		id := w.held(0, folders, "make -s")
+		w.sh(edit)
+		w.by(0, "attach", id)
+	}
+	stories := map[string]func(w workplace){
+		"e2 in a mount": func(w workplace) {
+			w.sh(outOfTree)
+			during(w, apart, "echo new >p/a.c")
+			w.job(0, p, "true")
+			w.builds(0, apart, "new")
+		},
+		"e2 in a subfolder": func(w workplace) {
+			during(w, "--dir . --cwd p", "echo new >p/a.c")
+			w.builds(0, p, "new")
+		},
+		"e2 with another folder mounted": func(w workplace) {
+			w.sh(outOfTree + "; mkdir q; echo new >q/a.c")
+			w.job(0, "--dir q", "true")
+			w.builds(0, apart, "old")
+			w.builds(0, "--dir build --mount q:/src:ro", "new")
+		},
+		"e3 by a rename": func(w workplace) {
+			w.job(0, p, "echo older >a.c")
+			during(w, p, "echo new >p/a.tmp; sleep 0.05; mv p/a.tmp p/a.c")
+			w.builds(0, p, "new")
+		},
+		"e3 in a directory": func(w workplace) {
+			w.sh("mkdir p/d; touch p/d/new p/d/old; sed -i 's,a.c,d,; s,cat,ls,' p/Makefile")
+			during(w, p, "rm p/d/old")
+			w.builds(0, p, "new")
+		},
+		"e23 with the build collected last": func(w workplace) {
+			id := w.held(0, p, "make -s")
+			w.job(0, p, "echo new >a.c")
+			w.by(0, "attach", id)
+			w.builds(0, p, "new")
+		},
+		"e23 with the edit collected last": func(w workplace) {
+			w.sh(outOfTree)
+			id := w.by(0, "exec", "--detach", "--dir", "p", "sh", "-c", "echo new >a.c")
+			w.builds(0, apart, "old")
+			w.by(0, "attach", id)
+			w.builds(0, apart, "new")
+		},
+		"a3 after a job's edit": func(w workplace) {
+			w.job(0, p, "sed -i s/old/older/ a.c; make -s")
+			w.sh(backdate)
+			w.builds(0, p, "new")
+		},
+		"a3 after an absence": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.sh("rm p/a.c")
+			w.job(0, p, "true")
+			w.sh(backdate)
+			w.builds(0, p, "new")
+		},
+		"a3 by a job": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.job(0, p, "echo new >a.c; touch -d '1 hour ago' a.c")
+			w.builds(0, p, "new")
+		},
+		"m1": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.sh(backdate)
+			w.by(1, "attach", w.held(0, p, "make -s one"))
+			w.builds(1, p, "new")
+		},
+		"m8": func(w workplace) {
+			first, second := w.held(0, p, "make -s one"), w.held(1, p, "make -s two")
+			w.sh("echo new >p/a.c")
+			w.by(1, "attach", second)
+			w.by(0, "attach", first)
+			w.builds(0, p, "new")
+		},
+		"m2": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.sh("mv p/a.c .; echo tried >p/a.c")
+			w.job(1, p, "make -s one")
+			w.sh("mv a.c p; cp -a p q")
+			w.builds(0, "--dir q", "old")
+		},
+		"m6": func(w workplace) {
+			w.sh("mkdir p/lib v2; mv p/a.c p/lib; echo new >v2/a.c; sed -i s,a.c,lib/a.c, p/Makefile")
+			w.job(0, p, "make -s")
+			w.sh("mv p/lib v1; mv v2 p/lib; touch p/lib/x; rm p/lib/x")
+			w.builds(1, p, "new")
+		},
+		"nothing is built twice": func(w workplace) {
+			const inside = "--dir p/build --mount p:/src:ro"
+			w.sh(outOfTree + "; mv build p")
+			w.builds(0, inside, "old")
+			w.job(1, inside, "make -q one two")
+			w.sh("echo new >p/a.c")
+			w.builds(1, inside, "new")
+			w.job(0, inside, "make -q one two")
+			w.job(0, "--mount p:/src --cwd /src/build", "make -q one two")
+		},
+	}
+	debian(t)
+	root, address := t.TempDir(), freeAddress(t)
+	chip, key := &rig.Chip{Binary: rookery(t), State: root + "/state"}, root+"/chip.toml.key"
+	must(0, os.WriteFile(root+"/chip.toml", []byte("[[cores]]\ntype = 'a'\ncount = 3\n"+hostEntry(0, address)), 0o600))(t)
+	host := begin(t, on(t, chip, "host", "--chip", root+"/chip.toml", "--name", "h0", "--image", imageName, "--durability", "crash"))
+	host.awaitSaid("ready")
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			w := workplace{t: t, dir: t.TempDir(), stores: [2]string{t.TempDir(), t.TempDir()}}
+			w.client = func(store, command string, args ...string) *exec.Cmd {
+				return rookery(t).With("ROOKERY_HOME", store).Command(within(t, 1), append([]string{command, "--connect", address, "--key", key}, args...)...)
+			}
+			w.sh(`mkdir p; echo old >p/a.c; printf 'all: one two\none two: a.c\n\tcat $< >$@\n' >p/Makefile`)
+			story(w)
+		})
+	}
+	run(t, on(t, chip, "down"))
+	host.ends(0)
+}
