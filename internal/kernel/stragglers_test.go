@@ -153,3 +153,33 @@ func TestChangesAreListedAtAStandstill(t *testing.T) {
 		return err
 	})
 }
+
+func TestAJobThatIsStoppedMayRemoveWhatIsHalfMade(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	for name, end := range map[string]any{
+		"the timeout": nil,
+		"a stop":      message.Stop{},
+		"a signal":    message.Signal{Number: int(abi.SIGTERM)},
+	} {
+		for _, how := range []string{"making", "making apart", "making behind"} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				job := message.Start{Args: []string{how}, CopyBack: true}
+				if end == nil {
+					job.Timeout = int64(2 * time.Second)
+				}
+				eachSeed(t, 1, func(seed uint64) error {
+					e, err := straggle(guest, seed, job, func(chip *sim.Chip, client *sim.Client, m any) {
+						if _, ok := m.(message.Attached); ok && end != nil {
+							chip.After(2*time.Second, func() { client.Send(codec.Append(nil, end)) })
+						}
+					})
+					if err == nil && (e.files != "" || e.status == 0 || e.took > 4*time.Second) {
+						return fmt.Errorf("the job gave %+v", e)
+					}
+					return err
+				})
+			})
+		}
+	}
+}

@@ -37,8 +37,10 @@ type job struct {
 	client         *client // or nil
 	serving        int     // clients, present or past, that may still read its files
 	signals        int     // from the owner
-	discarded      bool
-	collected      bool // by the starter
+	// interrupted says that the first process was sent a signal that asks for the job to be over, and terminated that it alone was.
+	interrupted, terminated bool
+	discarded               bool
+	collected               bool // by the starter
 
 	view    fs.Context
 	mounted []fs.Ref // the top of each of start.Mounts
@@ -150,16 +152,22 @@ func (j *job) wait(t *node.Task) error {
 	for _, breach := range j.root.Breaches() {
 		j.notes.add("%s", breach)
 	}
+	if j.terminated && j.exited.Status() != 0 { // a shell does not pass the signal on to its make
+		j.stop(t.Node, stopGrace)
+	}
 	return nil
 }
 
 // drain waits for the last of the job's output.
 func (j *job) drain(t *node.Task) error {
-	if j.stopping != nil && !j.stopping.finished {
+	if j.isBeingStopped() {
 		return node.ErrWait
 	}
 	if err := j.lingering.step(t, j); err != nil {
 		return err
+	}
+	if j.isBeingStopped() { // the wait may have ended so
+		return node.ErrWait
 	}
 	if err := j.streams.lastRead(t); err != nil {
 		return err

@@ -120,6 +120,12 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		return
 	}
 	l.over, j.outlived = true, !gone && len(j.results()) > 0
+	if now.Writing && (l.cutBy != 0 || j.interrupted && j.exited.Status() != 0) {
+		// The user wants the job over. What is half written would pass for a result, unless its make can remove it.
+		j.cutShort(l.cutBy)
+		j.stop(n, stopGrace)
+		return
+	}
 	if j.streams.isOpen() {
 		j.notes.add("the job has ended, but a process that it left running still holds its output: what that writes from now on is dropped")
 	} else if !now.Writing {

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
@@ -9,7 +11,9 @@ import (
 	"rookery/internal/machine"
 )
 
-func init() { codec.Register((*signalling)(nil), (*stop)(nil), (*warning)(nil), (*killing)(nil)) }
+func init() {
+	codec.Register((*signalling)(nil), (*stop)(nil), (*warning)(nil), (*warnGroup)(nil), (*killing)(nil))
+}
 
 // stopGrace is how long a job has between SIGTERM and SIGKILL.
 const stopGrace = node.Second
@@ -29,6 +33,8 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 		return nil, j.changed.Wait(t)
 	}
 	if j.stage == running || s.ask.Begun() {
+		j.interrupted = j.interrupted || s.ending() != 0
+		j.terminated = j.terminated || s.ending() == abi.SIGTERM && !s.Group
 		send := proc.Kill
 		if s.Group {
 			send = proc.SignalGroup
@@ -69,6 +75,7 @@ type stop struct {
 	job      *job
 	deadline int64
 	warned   bool
+	obeyed   bool // none is left to kill
 	kill     proc.Tally
 	finished bool
 }
@@ -83,6 +90,8 @@ func (j *job) stop(n *node.Node, grace int64) {
 		}
 	}
 }
+
+func (j *job) isBeingStopped() bool { return j.stopping != nil && !j.stopping.finished }
 
 // timeOut stops a job that is not ending already.
 func (j *job) timeOut(n *node.Node) {
@@ -114,7 +123,7 @@ type killing struct {
 }
 
 func (k *killing) Serve(t *node.Task) (any, error) {
-	if j := k.job; j.stage <= draining || j.stopping != nil && !j.stopping.finished {
+	if j := k.job; j.stage <= draining || j.isBeingStopped() {
 		return nil, j.changed.Wait(t)
 	}
 	t.Node.TellClient(k.client, message.Killed{Already: k.already})
@@ -127,10 +136,11 @@ func (s *stop) Serve(t *node.Task) (any, error) {
 		return nil, j.changed.Wait(t)
 	}
 	if j.root != nil && !s.kill.Kill {
-		if j.stage == running && t.Node.Now() < s.deadline {
+		// The first process may be a shell that dies at once, while a make below it has yet to remove what is half made.
+		if !s.obeyed && t.Node.Now() < s.deadline {
 			// The warning has a task of its own, so a member that is cut off does not spare the others.
 			if !s.warned {
-				t.Node.Spawn(&warning{Group: j.root.PID})
+				t.Node.Spawn(&warning{stop: s})
 				s.warned = true
 			}
 			_ = j.changed.Wait(t)
@@ -148,12 +158,49 @@ func (s *stop) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// warning sends SIGTERM to a process group.
+// warning sends SIGTERM to each process group of a job, and watches until all have gone or are to be killed. A group gets
+// it only once, which spares what its members start in order to clean up.
 type warning struct {
+	stop    *stop
+	lookout lookout
+	groups  []proc.PID
+}
+
+func (w *warning) Serve(t *node.Task) (any, error) {
+	j := w.stop.job
+	w.warn(t.Node, j.root.PID)
+	for !w.stop.kill.Kill || w.lookout.census != nil {
+		now, before, err := w.lookout.look(t, j, false)
+		if err != nil {
+			return nil, err
+		}
+		w.warn(t.Node, now.Groups...)
+		if now.Threads > 0 || now.Travelling() {
+			w.lookout.rest(t.Node)
+		} else if now.Presence == before {
+			w.stop.obeyed = true
+			j.changed.WakeAll()
+			break
+		}
+	}
+	return nil, nil
+}
+
+func (w *warning) warn(n *node.Node, groups ...proc.PID) {
+	for _, group := range groups {
+		if !slices.Contains(w.groups, group) {
+			w.groups = append(w.groups, group)
+			n.Spawn(&warnGroup{Group: group})
+		}
+	}
+}
+
+// warnGroup sends SIGTERM to a process group.
+type warnGroup struct {
 	Group proc.PID
 	ask   node.Ask
 }
 
-func (w *warning) Serve(t *node.Task) (any, error) {
+func (w *warnGroup) Serve(t *node.Task) (any, error) {
 	return nil, proc.SignalGroup(t, &w.ask, w.Group, abi.SigInfo{Signal: abi.SIGTERM, Code: abi.SI_KERNEL}, nil)
 }

@@ -42,6 +42,8 @@ type Census struct {
 	Presence
 	// Soonest is how long it is until a time for which one of the sleepers waits, or machine.Never.
 	Soonest int64
+	// Groups has the process groups of those that it found, some more than once.
+	Groups []PID
 
 	tour tour
 }
@@ -58,6 +60,7 @@ func (c *Census) Step(t *node.Task) error {
 			c.Threads + h.Threads, c.Busy + h.Busy, c.Left + h.Left, c.Came + h.Came, c.Instructions + h.Instructions, c.Writing || h.Writing,
 		}
 		c.Soonest = min(c.Soonest, h.Soonest)
+		c.Groups = append(c.Groups, h.Groups...)
 		return h.Sent
 	})
 }
@@ -66,6 +69,7 @@ func (c *Census) Step(t *node.Task) error {
 type heads struct {
 	Presence
 	Soonest int64
+	Groups  []PID
 	Sent    node.Set
 }
 
@@ -109,6 +113,9 @@ func (r *headcount) count(task *node.Task) {
 	for _, p := range k.Processes() {
 		if p.Job != r.Job {
 			continue
+		}
+		if a := p.attributes; a != nil && !slices.Contains(r.found.Groups, a.Group) {
+			r.found.Groups = append(r.found.Groups, a.Group)
 		}
 		for _, t := range p.threads {
 			r.found.Threads++

@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,6 +24,7 @@ static void say(int fd, const char *text, size_t size) {
 
 static char block[4096];
 static const char *what;
+static int making;
 
 static int is(const char *name) { return strcmp(what, name) == 0; }
 
@@ -31,8 +33,21 @@ static void close_output(void) {
 	close(2);
 }
 
+// As make does, though slowly.
+static void remove_target(int signal) {
+	usleep(300000);
+	_exit(unlink("half"));
+}
+
 static void child(int ready, int input) {
 	run_on(2);
+	if (making) {
+		if (is("making apart")) setsid();
+		signal(SIGTERM, remove_target);
+		say(open("half", O_WRONLY | O_CREAT, 0644), "half", 4);
+		close(ready);
+		for (;;) usleep(200000);
+	}
 	int file = is("file") || is("log") ? open("log", O_WRONLY | O_CREAT, 0644) : -1;
 	if (file >= 0 || is("mover")) close_output();
 	close(ready);
@@ -52,6 +67,7 @@ static void child(int ready, int input) {
 
 int main(int argc, char **argv) {
 	what = argv[1];
+	making = strncmp(what, "making", 6) == 0;
 	if (is("mover")) { // the two directories are on other kernels, and so are listed at different times
 		run_on(1);
 		mkdir("z", 0777);
@@ -72,6 +88,7 @@ int main(int argc, char **argv) {
 	close(ready[1]);
 	if (read(ready[0], block, 1) != 0) return 1;
 	if (is("mover")) usleep(20000);
+	if (making && !is("making behind")) pause();
 	if (is("tee")) {
 		say(2, "!", 1);
 		usleep(100000);
