@@ -1,10 +1,12 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"rookery/internal/rig"
 )
@@ -70,4 +72,68 @@ func TestADiskOfAnEarlierChip(t *testing.T) {
 	must(0, rig.CopyDisk(earlier.disk(2), d.disk(2)))(t)
 	d.do("up")
 	d.holds("confirmed")
+}
+
+// The instances of the first start never get as far as their logs.
+func TestAFirstStartThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	must(0, os.MkdirAll(filepath.Join(d.State, "processes"), 0o700))(t)
+	for _, id := range []int{0, 8, 9} {
+		must(0, os.WriteFile(filepath.Join(d.State, "processes", fmt.Sprint(id, ".held")), nil, 0o600))(t)
+	}
+	first := begin(t, on(t, d.Chip, "up", "--kernels", "8", "--image", imageName))
+	if !eventually(func() bool { _, err := os.Stat(d.disk(7)); return err == nil }) {
+		t.Fatal("the chip does not begin")
+	}
+	_ = first.cmd.Process.Kill()
+	d.do("down")
+	d.do("up")
+	d.write("confirmed")
+
+	d.do("down") // from now on an empty disk is a bad one
+	must(0, errors.Join(os.RemoveAll(d.disk(0)), os.RemoveAll(d.disk(8))))(t)
+	begin(t, on(t, d.Chip, "up")).ends(125, "2 of its 3 disks are bad")
+}
+
+func TestDownSealsTheDisksOfDeadInstances(t *testing.T) {
+	t.Parallel()
+	b := openBook(t, "crash", "")
+	b.do("fault", "kill", "1-4")
+	b.do("down")
+	run(t, b.up(t, reboot))
+	b.close()
+}
+
+func TestADiskThatIsEmptiedUnderItsInstance(t *testing.T) {
+	t.Parallel()
+	for name, empty := range map[string]string{"its files": "rm 8/*", "its folder": "rm -r 8", "another folder": "mv 8 old; mkdir 8"} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.found("8", "crash")
+			d.write("confirmed")
+			d.do("fault", "pause", "8") // so that it is not writing
+			onHost(t, filepath.Dir(d.disk(8)), empty)
+			time.Sleep(300 * time.Millisecond) // an instance does not look for its files at every status
+			d.do("fault", "resume", "8")
+			awaitWhole(t, d.Chip)
+			d.do("fault", "kill", "0,8,9")
+			must(0, os.RemoveAll(d.disk(0)))(t)
+			d.do("up")
+			d.holds("confirmed")
+		})
+	}
+}
+
+func TestSalvageGetsPastDeepFoldersAndHoles(t *testing.T) {
+	t.Parallel()
+	chip, into := up(t, 3), t.TempDir()
+	s := begin(t, on(t, chip, "exec", "--dir", t.TempDir(), "bash", "-ec", `echo x | dd of=hole bs=1 seek=64G status=none; echo y | dd of=hole conv=notrunc status=none
+		(name=$(printf %0200d 0); for i in {1..25}; do mkdir $name; cd $name; done; echo deep >file); echo ready; read x`))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
+	const look = `cd *; find . -name file -execdir cat {} +; head -c 2 hole; tail -c 2 hole; test $(stat -c %b hole) -lt 1000`
+	expect(t, "the files", onHost(t, into, look), "deep\ny\nx\n")
 }

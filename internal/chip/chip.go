@@ -11,6 +11,7 @@
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found
 //	processes/N.log    what that process has said
 //	processes/N.held   is there while instance N is meant to stay dead
+//	processes/N.sealed is there if its last process synced and marked its disk
 //	processes/trouble  why the supervisor cannot keep an instance up
 //	processes/supervisor.{lock,log}, and processes/host.lock for `rookery host`
 //

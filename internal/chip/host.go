@@ -103,7 +103,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	if c.Founders == nil { // the folder may have waited to join another chip
-		return c, errors.Join(remove(c.path("members.json")), remove(c.voteFile()))
+		return c, errors.Join(remove(c.path("members.json")), remove(c.voteFile()), instance.ForgetUnborn(c.State))
 	}
 	return c, nil
 }
@@ -138,7 +138,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	} else {
 		c, err = o.enrol(ctx, waiting)
 		if slices.Contains(c.Founders, o.process) {
-			flags = append(flags, firstFlag)
+			flags, err = append(flags, firstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
 		}
 	}
 	if err != nil {

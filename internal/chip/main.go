@@ -74,5 +74,12 @@ func serve(state string, args []string) error {
 			return err
 		}
 	}
-	return instance.Serve(ctx, cfg, c.factory())
+	if err := remove(c.process(id).sealMark()); err != nil {
+		return err
+	}
+	if err := instance.Serve(ctx, cfg, c.factory()); err != nil || ctx.Err() == nil {
+		return err
+	}
+	_ = touch(c.process(id).sealMark()) // without it, `down` only does the same again
+	return nil
 }

@@ -74,6 +74,9 @@ func (p process) hold() error    { return touch(string(p) + ".held") }
 func (p process) held() bool     { return exists(string(p) + ".held") }
 func (p process) release() error { return remove(string(p) + ".held") }
 
+// sealMark is there if the instance's last process stopped cleanly.
+func (p process) sealMark() string { return string(p) + ".sealed" }
+
 func (p process) log() string { return string(p) + ".log" }
 
 // lastWords returns the end of the log, from the start of a panic if there was one.

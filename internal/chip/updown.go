@@ -5,19 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
+	"rookery/internal/parallel"
 )
 
-// stopGrace is how long an instance may take to sync its disk before it is killed. A killed one
-// loses nothing, unless its durability is "crash" and the host then reboots.
+// stopGrace is how long an instance may take to sync its disk before it is killed.
 const stopGrace = 2 * time.Minute
 
 var errHasHosts = errors.New("the chip file names hosts: run `rookery host` on each of them (see docs/hosts.md)")
@@ -39,7 +42,11 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) || c.office().pid() != 0 {
 			return fmt.Errorf("%s already holds all or part of a chip: choose another folder", c.State)
 		}
-		if err := c.create(); err != nil {
+		err := instance.MarkUnborn(c.Instances())
+		if err == nil {
+			err = c.create()
+		}
+		if err != nil {
 			return fmt.Errorf("writing the chip's state: %w", err)
 		}
 		return c.startSupervisor(ctx, firstFlag)
@@ -91,7 +98,7 @@ func (c *Chip) Up(ctx context.Context) error {
 	}
 	wasRunning := c.running()
 	if !wasRunning {
-		if err := checkLimits(c.Description); err != nil {
+		if err := cmp.Or(checkLimits(c.Description), c.syncDescription()); err != nil {
 			return err
 		}
 	}
@@ -168,12 +175,48 @@ func (c *Chip) downHere(ctx context.Context) error {
 				return err
 			}
 		}
-		if c.owner != nil || len(c.Hosts) > 0 { // it ends with its owner
-			return nil
+		if c.owner == nil && len(c.Hosts) == 0 { // or else it ends with its owner
+			// It ends by itself once it has reaped the instances.
+			if err := stop(ctx, []process{c.supervisor()}, lookAgain); err != nil {
+				return err
+			}
 		}
-		// It ends by itself once it has reaped the instances.
-		return stop(ctx, []process{c.supervisor()}, lookAgain)
+		return c.seal()
 	})
+}
+
+// seal syncs what a stopped chip has left unsynced: the names in its store, and the disks of the instances that did not stop cleanly.
+// The logs of another build are left as they are.
+func (c *Chip) seal() error {
+	if c.Durability == instance.Power || c.Fleeting || c.checkBuild() != nil || !exists(c.path("chip.json")) {
+		return nil
+	}
+	chip, ids := c.Instances(), c.local()
+	failures := make([]error, len(ids))
+	_ = parallel.Each(len(ids), 16, func(i int) error {
+		if mark := c.process(ids[i]).sealMark(); !exists(mark) && exists(chip.Dir(ids[i])) {
+			if failures[i] = instance.Seal(chip, ids[i]); failures[i] == nil {
+				_ = touch(mark) // without it, the next `down` only does the same again
+			}
+		}
+		return nil
+	})
+	if err := c.Store.Sync(); !errors.Is(err, fs.ErrNotExist) {
+		failures = append(failures, err)
+	}
+	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("the chip has stopped, but may not outlive a reboot until `rookery down` has succeeded: %w", err)
+	}
+	return nil
+}
+
+// syncDescription is for a folder that may be a fresh copy. Each instance syncs its own files.
+func (c *Chip) syncDescription() error {
+	f, err := os.Open(c.path("chip.json"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close(), hostfile.SyncDir(c.State), hostfile.SyncDir(filepath.Dir(c.State)))
 }
 
 func (c *Chip) processes(ids []int) []process {

@@ -40,7 +40,7 @@ func (d Durability) Check() error {
 // Chip is what every instance and every client must agree on. It can be kept as JSON.
 type Chip struct {
 	// State is an existing folder, of any length of name. It holds a folder for each instance of
-	// this host, their sockets (under "sockets"), and the faults in force ("faults.json").
+	// this host, their sockets (under "sockets"), the marks of birth.go ("unborn"), and the faults in force ("faults.json").
 	State string `json:"state"`
 	// Kernels is the number of kernels. From three up, logs are replicated.
 	Kernels    int        `json:"kernels"`

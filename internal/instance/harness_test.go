@@ -69,6 +69,7 @@ type testChip struct {
 	ctx       context.Context
 	log       *os.File
 	processes map[int]*exec.Cmd
+	files     int // the most that a process may have open, unless zero
 }
 
 func startChip(t testing.TB, kernels int, durability instance.Durability) *testChip {
@@ -125,6 +126,9 @@ func (c *testChip) spawn(id int, first bool) {
 	text, err := json.Marshal(instance.Config{Chip: c.onHost(c.HostOf(id)), ID: id, First: first})
 	c.must(err)
 	cmd := exec.Command(os.Args[0])
+	if c.files > 0 {
+		cmd = exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0"`, c.files), os.Args[0])
+	}
 	cmd.Env = append(os.Environ(), configVariable+"="+string(text), "GORACE=atexit_sleep_ms=0")
 	cmd.Stderr, cmd.SysProcAttr = c.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	c.must(cmd.Start())

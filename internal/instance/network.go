@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -40,8 +41,10 @@ type network struct {
 	turn    turn
 	binding binding
 	clients map[uint64]*conn
-	dirty   []*conn // with something to write
-	lost    []*conn // closed, and not yet reported
+	// clientFDs is the first descriptor that no client may have. Linux gives out the lowest that is free, so the rest are kept for the chip.
+	clientFDs int
+	dirty     []*conn // with something to write
+	lost      []*conn // closed, and not yet reported
 	// absent are the connections to instances that have not started yet, to be tried again at retryAt
 	// and with each frame. The gap grows, or those that have started would starve those that have not.
 	absent   []*conn
@@ -69,7 +72,7 @@ type delayedFrame struct {
 func listen(cfg Config, h handler) (*network, error) {
 	n := &network{
 		cfg: cfg, handler: h, retryAt: machine.Never, turn: turn{fd: -1}, buf: make([]byte, 64<<10),
-		peers: make([][replica.Lanes]*conn, cfg.Chip.mostInstances()), clients: map[uint64]*conn{},
+		peers: make([][replica.Lanes]*conn, cfg.Chip.mostInstances()), clients: map[uint64]*conn{}, clientFDs: clientFDs(cfg.Chip),
 	}
 	var err error
 	_ = os.Mkdir(cfg.Chip.socketsPath(), 0o700) // if it is not there after that, opening it says why
@@ -85,6 +88,17 @@ func listen(cfg Config, h handler) (*network, error) {
 	n.loadFaults() // after binding, so that a change is either read here or announced later
 	n.joinExchange()
 	return n, nil
+}
+
+// clientFDs leaves enough for the sockets and files that an instance may have for each other one, or half of all if that is less.
+func clientFDs(chip Chip) int {
+	const each, spare = 2*int(replica.Lanes) + 6, 64
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt
+	}
+	all := int(min(limit.Cur, math.MaxInt32))
+	return max(all/2, all-each*chip.Size()-spare)
 }
 
 // bind puts the socket in place only once it listens. So a socket that is missing belongs to an
@@ -312,6 +326,10 @@ func (n *network) greet(c *conn, frame []byte) {
 		// If both ends called at once, each sends on its own connection and reads both.
 		if n.peers[c.id][c.lane] == nil && !c.closed {
 			n.peers[c.id][c.lane] = c
+		}
+	case roleClient:
+		if c.fd >= n.clientFDs {
+			n.drop(c) // it tries again
 		}
 	case roleStatus:
 		n.queue(c, n.handler.status())

@@ -31,7 +31,7 @@ func (s *server) diskFailed(ctx context.Context, err error) {
 	s.failed, s.waitsForRoom = true, hostfile.IsFull(err)
 	go func() {
 		for dir := s.cfg.Chip.Dir(s.cfg.ID); pause(ctx, roomEvery); {
-			if hasRoom(dir) {
+			if err := os.Mkdir(dir, 0o700); (err == nil || errors.Is(err, fs.ErrExist)) && hasRoom(dir) {
 				log.Print("the disk works, and has room: starting anew")
 				s.stop()
 				return

@@ -47,7 +47,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		return err
 	}
 	defer disk.close()
-	s := &server{cfg: cfg, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
+	s := &server{cfg: cfg, disk: disk, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
 	if s.network, err = listen(cfg, s); err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	crand.Read(seed[:])
 	farApart := len(cfg.Chip.Hosts) > 1
 	config := replica.Config{
-		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Arrived: cfg.Arrived, Boot: boot,
+		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: cfg.Chip.isUnborn(cfg.ID), Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Busy: new(usage).busy,
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: newClaims(cfg, disk),
@@ -68,7 +68,13 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		config.OpenQueue = s.openQueue
 	}
 	s.node = replica.NewNode(config)
+	if config.Unborn && !s.failed {
+		if err := cfg.Chip.noteBirth(cfg.ID); err != nil {
+			return err
+		}
+	}
 	s.rearrange()
+	s.scrubLater(0)
 	defer context.AfterFunc(ctx, s.stop)()
 	if s.relief, err = newRelief(s.loop); err != nil {
 		return err
@@ -107,6 +113,7 @@ func maxReplay(kernels int) time.Duration {
 type server struct {
 	*network
 	cfg     Config
+	disk    *disk
 	node    *replica.Node
 	runners []*runner
 	threads int // GOMAXPROCS, once it has grown
@@ -117,6 +124,7 @@ type server struct {
 	stopped      chan struct{}
 	failed       bool // its disk has
 	waitsForRoom bool
+	lookedAt     int64 // see lookForFiles
 }
 
 func (s *server) loop() {
@@ -216,9 +224,14 @@ func (s *server) Background(work func() error, done func(error)) {
 	s.poller.park()
 	go func() {
 		err := work()
-		s.finished <- func() { done(err) }
-		s.poller.wake()
+		s.onLoop(func() { done(err) })
 	}()
+}
+
+// onLoop is for other goroutines.
+func (s *server) onLoop(f func()) {
+	s.finished <- f
+	s.poller.wake()
 }
 
 // Logf is part of replica.Host.
@@ -239,6 +252,7 @@ func (s *server) lostInstance(id int) { s.node.Down(id) }
 func (s *server) lostClient(token uint64, kernel int) { s.node.ClientGone(token, kernel) }
 
 func (s *server) status() []byte {
+	s.lookForFiles()
 	told := s.node.Status()
 	status := Status{ID: s.cfg.ID, PID: os.Getpid(), State: told.State, Reason: told.Reason, Kernels: told.Kernels, Detours: told.Detours}
 	status.Awaited, _ = awaited.Load().(string)

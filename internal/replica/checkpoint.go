@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 
@@ -130,12 +131,16 @@ type chainWriter struct {
 	live    int64 // bytes that the last checkpoint needs
 	count   int64 // and blocks
 	packing packing
-	err     error
+	// writes is odd while one is under way. The leader may look at it at any time.
+	writes atomic.Uint64
+	err    error
 }
 
 func (w *chainWriter) write(data []byte) {
 	if w.err == nil && len(data) > 0 {
+		w.writes.Add(1)
 		_, w.err = w.file.WriteAt(data, w.tip.size)
+		w.writes.Add(1)
 	}
 	w.tip.size, w.tip.sum = w.tip.size+int64(len(data)), checksum(w.tip.sum, data)
 }

@@ -39,6 +39,7 @@ type group struct {
 	fetch   fetch
 	// passedOver is the index of the last checkpoint that this seat was spared.
 	passedOver uint64
+	remindAt   int64 // see stepRot
 	join       join
 	round      round
 	// vacant says that the seat is about to move, and takes no part meanwhile.
@@ -63,6 +64,10 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 			g.store = newStore(&n.cfg, prefix)
 		} else {
 			g.store = reopenStore(&n.cfg, prefix)
+		}
+		if n.cfg.Unborn && g.store.doubt == doubtEmpty && n.cfg.Layout.tenure(kernel, seat).since == 0 {
+			g.store.trust()
+			g.store.writeStanding()
 		}
 		if u := g.store.unread; u != nil {
 			g.logf("the log here cannot be read (%v), and is kept until it can be or has been replaced", u.err)
@@ -285,6 +290,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		if g.lead != nil {
 			handle(body, func(c *chunk) { g.lead.onPull(seat, c) })
 		}
+	case frameRotten:
+		if g.lead != nil {
+			handle(body, func(h *held) { g.lead.onRotten(seat, h) })
+		}
 	case frameHeld:
 		if g.lead != nil {
 			handle(body, func(h *held) { g.lead.onHeld(seat, h) })
@@ -342,6 +351,7 @@ func (g *group) step() {
 		g.stepStandby()
 		g.stepOusting()
 	}
+	g.stepRot()
 	g.stepJoin()
 	g.drain()
 }

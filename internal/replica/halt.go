@@ -76,15 +76,20 @@ func Replay(cfg Config, kernel int) (err error) {
 		return fmt.Errorf("the bundle %s* is %s", cfg.Disk.Path(s.prefix), s.doubt)
 	}
 	s.log = log
-	l, err := replayStore(cfg, kernel, s, math.MaxUint64)
+	l, err := replayStore(cfg, kernel, s, wholeLog)
 	if l != nil {
 		l.engine.release()
 	}
 	return err
 }
 
-// replayStore executes the windows of a log that come before an index. The leader is nil if its checkpoint cannot be read.
-func replayStore(cfg Config, kernel int, s *store, before uint64) (_ *leader, err error) {
+// replayEnd is so many ticks into a window.
+type replayEnd struct{ window, ticks uint64 }
+
+var wholeLog = replayEnd{math.MaxUint64, math.MaxUint64}
+
+// replayStore executes a log, or the start of it. The leader is nil if its checkpoint cannot be read.
+func replayStore(cfg Config, kernel int, s *store, end replayEnd) (_ *leader, err error) {
 	defer catchDisk(&err)
 	cfg.Rand = rand.New(rand.NewPCG(0, 0)) // it times only checkpoints, and none is taken here
 	l := newReplayer(&group{n: &Node{cfg: cfg}, kernel: kernel, store: s})
@@ -92,11 +97,12 @@ func replayStore(cfg Config, kernel int, s *store, before uint64) (_ *leader, er
 		return nil, errDamaged
 	}
 	for _, e := range s.log.since(s.log.base.index) {
-		if isWindow(e) && e.GetIndex() < before {
+		if isWindow(e) && e.GetIndex() <= end.window {
 			w := windowOf(e)
 			l.engine.feed(job{window: w, inputs: l.take(w)}, true)
 		}
 	}
+	l.engine.limit = min(l.engine.limit, end.ticks)
 	for l.engine.Work(Anything) != Stalled {
 		var outputs []output
 		outputs, l.progress = l.engine.collect(nil)

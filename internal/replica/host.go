@@ -25,6 +25,8 @@ type Config struct {
 	Chip string
 	// First says that no process has been this instance before, so that it may vote at once.
 	First bool
+	// Unborn says that no process has got as far as to speak for this instance, so that its disk lacks nothing even if it is empty.
+	Unborn bool
 	// Arrived, unless zero, is a version of the Layout since which no other process has been this instance on this host.
 	Arrived int
 	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log

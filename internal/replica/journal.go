@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strconv"
@@ -40,6 +42,7 @@ type segment struct {
 	number   uint64
 	file     File // nil if an earlier process wrote it
 	size     int64
+	sum      uint32 // of so much, if this process wrote it
 	blanks   blanks
 	unsynced bool
 }
@@ -182,7 +185,7 @@ func (j *journal) commit() error {
 		if err != nil {
 			return err
 		}
-		s.size, s.unsynced = s.size+int64(len(j.buf)), true
+		s.size, s.sum, s.unsynced = s.size+int64(len(j.buf)), checksum(s.sum, j.buf), true
 		clear(j.pending.writes)
 		j.pending.writes, j.data, j.buf = j.pending.writes[:0], reuse(j.data), reuse(j.buf)
 	}
@@ -232,7 +235,9 @@ func (j *journal) tidy() (oldFile string) {
 // removeOldest leaves no gap in the row, whenever the power fails.
 func (j *journal) removeOldest() {
 	s := j.segments[0]
-	must(j.Remove(s.name()))
+	if err := j.Remove(s.name()); !errors.Is(err, fs.ErrNotExist) { // which may be why it is not needed
+		must(err)
+	}
 	if j.syncs {
 		must(j.syncNames())
 	}

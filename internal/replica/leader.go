@@ -48,6 +48,7 @@ type leader struct {
 	calendar calendar
 	tracker  tracker
 	saver    saver
+	hang     hangWatch
 	trimmer  trimmer
 	handback handback
 }
@@ -102,6 +103,12 @@ func (l *leader) step() {
 		l.collect()
 	}
 	if g.lead != l {
+		return
+	}
+	if l.diskHangs() {
+		g.logf("the disk here does not take its checkpoint, so another seat is to lead")
+		g.leave()
+		l.n.again = true
 		return
 	}
 	l.saver.claimRoom(&l.progress)

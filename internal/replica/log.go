@@ -21,7 +21,8 @@ type log struct {
 
 	name   string
 	file   File
-	size   int64 // without the blanks
+	size   int64  // without the blanks
+	sum    uint32 // of so much
 	blanks blanks
 }
 

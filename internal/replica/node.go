@@ -43,6 +43,7 @@ const (
 	frameExpedite      // nothing: it takes along what is at leisure, to a keeper and back
 	frameEscorted      // escorted
 	framePassOver      // passOver
+	frameRotten        // held
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
@@ -145,6 +146,12 @@ func (n *Node) catch() {
 	if n.cfg.Failed != nil {
 		n.cfg.Failed(err.error)
 	}
+}
+
+// Fail stops every replica, for something that the Node cannot see to be wrong with its disk.
+func (n *Node) Fail(err error) {
+	defer n.catch()
+	must(err)
 }
 
 // group returns nil if this instance has no seat in a kernel's group, or has stopped. The group will be stepped.
@@ -381,6 +388,7 @@ func (n *Node) Close() error {
 		}
 		n.commitJournal()
 		n.cfg.Host.Flush()
+		n.scrubLogs()
 		for _, g := range n.groups {
 			g.leave()
 			g.store.close()

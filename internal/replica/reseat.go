@@ -141,7 +141,7 @@ type Seating struct {
 func (n *Node) seating() Seating {
 	s := Seating{Version: n.cfg.Layout.Version()}
 	for _, g := range n.groups {
-		if g.store.doubt == "" && !n.journal.spoilt() {
+		if g.store.doubt == "" && !g.store.hasRotted() && !n.journal.spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
 		}
 		if g.lead != nil && g.lead.tracker.covers() {

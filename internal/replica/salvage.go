@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -74,27 +75,29 @@ func readCopy(cfg *Config, c Copy, stores [][]*store) (err error) {
 	return nil
 }
 
-// revive replays the furthest of a kernel's logs. If a window fails, it does so again up to the one before.
-func revive(cfg Config, kernel int, stores []*store) (*leader, error) {
-	var best *store
+// revive replays the furthest of a kernel's logs. If that fails, it does so again as far as went well. Failing that too it
+// settles for the checkpoint, and then for the next log.
+func revive(cfg Config, kernel int, stores []*store) (_ *leader, trouble error) {
+	slices.SortStableFunc(stores, func(a, b *store) int {
+		p, q := a.log.last(), b.log.last()
+		return cmp.Or(cmp.Compare(q.term, p.term), cmp.Compare(q.index, p.index))
+	})
 	for _, s := range stores {
-		if best == nil || s.log.last().after(best.log.last()) {
-			best = s
+		ends := []replayEnd{wholeLog, {}, {window: s.log.base.index}}
+		for i := range ends {
+			l, err := replayStore(cfg, kernel, s, ends[i])
+			if err == nil {
+				return l, trouble
+			}
+			if trouble = cmp.Or(trouble, err); l == nil {
+				break
+			}
+			if l.engine.release(); i == 0 {
+				ends[1] = replayEnd{l.progress.begun, l.progress.ran}
+			}
 		}
 	}
-	if best == nil {
-		return nil, errNoLog
-	}
-	l, trouble := replayStore(cfg, kernel, best, math.MaxUint64)
-	if trouble == nil || l == nil {
-		return l, trouble
-	}
-	l.engine.release()
-	l, err := replayStore(cfg, kernel, best, l.progress.begun)
-	if err != nil {
-		return nil, trouble
-	}
-	return l, trouble
+	return nil, cmp.Or(trouble, errNoLog)
 }
 
 // deliverRest applies the messages that were on their way, and those that they cause, since a page or a name may be in one.

@@ -191,6 +191,7 @@ func (g *group) onOffer(o *offer) {
 		s.growing, f.file, f.pulledAt = wanted.chain, s.openChain(wanted.chain), g.n.now
 		s.sweep() // of any chain that was given up half way
 		if base := s.log.base; base.chain == wanted.chain {
+			s.checkLength() // before the file is lengthened
 			f.size, f.sum = base.size, base.sum
 		}
 	} else if f.offer.checkpoint.size > wanted.size {

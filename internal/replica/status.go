@@ -57,7 +57,7 @@ func (n *Node) Status() Status {
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal
-		} else if (!g.settled() || g.overfull()) && s.State == Up {
+		} else if (!g.settled() || g.overfull() || g.store.hasRotted()) && s.State == Up {
 			s.State = CatchingUp
 		}
 		if u := g.store.unread; u != nil && s.Reason == "" {

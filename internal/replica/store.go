@@ -27,6 +27,8 @@ type store struct {
 	kept []string
 	// unread is set while the doubt is doubtUnreadable.
 	unread *unread
+	// rotten is a chain that has been found damaged: see scrub.go.
+	rotten uint64
 	// unwritten counts the entries at the end of log that a leader has put off writing.
 	unwritten int
 	// On a keeper, the entries after settled are not on the disk until the journal has made more than so many commits.
@@ -92,6 +94,8 @@ func storePrefix(kernel int) string { return fmt.Sprintf("k%d.", kernel) }
 
 func (s *store) chainName(chain uint64) string { return fmt.Sprintf("%schain.%016x", s.prefix, chain) }
 
+func isChain(name string) bool { return strings.Contains(name, ".chain.") }
+
 func (s *store) openChain(chain uint64) File {
 	f, err := s.disk.Open(s.chainName(chain))
 	must(err)
@@ -107,11 +111,13 @@ func (s *store) write(l *log, r *logRecord) {
 	if s.syncs() && !journalled {
 		l.blanks.written = max(l.blanks.written, l.size)
 		must(l.blanks.overwrite(l.file, data, at))
+		l.sum = checksum(l.sum, blankSector[l.size%sectorSize:][:at-l.size])
 	} else {
-		_, err := l.file.WriteAt(slices.Insert(data, 0, make([]byte, at-l.size)...), l.size)
+		data, at = slices.Insert(data, 0, make([]byte, at-l.size)...), l.size
+		_, err := l.file.WriteAt(data, at)
 		must(err)
 	}
-	l.size = at + int64(len(data))
+	l.size, l.sum = at+int64(len(data)), checksum(l.sum, data)
 	if s.syncs() {
 		must(l.file.Sync())
 		l.blanks.synced = l.blanks.written
@@ -173,7 +179,7 @@ func (s *store) writeStanding() {
 // create gives l a file. Its checkpoint must be on disk already.
 func (s *store) create(l *log) *log {
 	s.generation++
-	l.name, l.size, l.blanks = fmt.Sprintf("%slog.%d", s.prefix, s.generation), 0, blanks{}
+	l.name, l.size, l.sum, l.blanks = fmt.Sprintf("%slog.%d", s.prefix, s.generation), 0, 0, blanks{}
 	var err error
 	l.file, err = s.disk.Open(l.name)
 	must(err)
@@ -190,15 +196,18 @@ func (s *store) replace(l *log) {
 	s.log = s.create(l)
 	s.wrote()
 	must(previous.file.Close())
+	s.checkLength()
 	s.sweep()
 }
 
-// rewrite gives the logs new files with the same entries, so that a journal can let go of the old ones.
+// rewrite gives the logs new files with the same entries, so that the old ones can go.
 func (s *store) rewrite() {
-	if s.old != nil {
-		s.create(s.old)
+	for _, l := range []*log{s.old, s.log} {
+		if l != nil {
+			must(l.file.Close())
+			s.create(l)
+		}
 	}
-	s.create(s.log)
 	s.wrote()
 	s.sweep()
 }

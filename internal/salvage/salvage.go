@@ -8,13 +8,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"rookery/internal/abi"
 	"rookery/internal/chip"
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/kernel/fs"
@@ -47,6 +50,11 @@ func Run(ctx context.Context, c *chip.Chip, others []string, into string) (jobs 
 	if err != nil {
 		return nil, remains.Troubles, err
 	}
+	top, err := os.OpenRoot(into)
+	if err != nil {
+		return nil, remains.Troubles, err
+	}
+	defer top.Close()
 	for _, n := range remains.Kernels {
 		if n == nil {
 			continue
@@ -54,10 +62,10 @@ func Run(ctx context.Context, c *chip.Chip, others []string, into string) (jobs 
 		described, views := job.Anchored(n)
 		for i, d := range described {
 			w := writer{Job: Job{Job: d, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: remains.Kernels, disk: remains.Disk, seen: map[fs.Ref]bool{}}
-			if err := w.copy(ctx, ".", w.remains.Top(views[i])); err != nil {
+			if err := w.copy(ctx, place{top, fmt.Sprint(d.ID), "."}, w.remains.Top(views[i])); err != nil {
 				return jobs, remains.Troubles, err
 			}
-			if err := w.copyMounts(ctx, views[i].Mounts); err != nil {
+			if err := w.copyMounts(ctx, top, views[i].Mounts); err != nil {
 				return jobs, remains.Troubles, err
 			}
 			jobs = append(jobs, w.Job)
@@ -79,7 +87,7 @@ func (w *writer) lose(path string, why any) {
 
 // copyMounts puts the folders that the job could write beside its own, under their paths. One that is inside another
 // comes later, and takes the place of its mount point.
-func (w *writer) copyMounts(ctx context.Context, table *fs.Mounts) error {
+func (w *writer) copyMounts(ctx context.Context, top *os.Root, table *fs.Mounts) error {
 	if table == nil {
 		return nil
 	}
@@ -87,103 +95,145 @@ func (w *writer) copyMounts(ctx context.Context, table *fs.Mounts) error {
 		if m.Path == "" || !m.Top.Writable() {
 			continue
 		}
-		path := filepath.Join("..", filepath.Base(w.Folder)+".mounts", m.Path)
-		if err := makePlace(filepath.Dir(w.Folder), filepath.Join(filepath.Base(w.Folder)+".mounts", m.Path)); err != nil {
-			w.lose(path, err)
-		} else if err := w.copy(ctx, path, fs.Node{Ref: m.Top, Type: abi.S_IFDIR}); err != nil {
+		name := filepath.Join(filepath.Base(w.Folder)+".mounts", m.Path)
+		at := place{top, name, filepath.Join("..", name)}
+		if err := errors.Join(top.MkdirAll(filepath.Dir(name), 0o700), top.RemoveAll(name)); err != nil {
+			w.lose(at.path, err)
+		} else if err := w.copy(ctx, at, fs.Node{Ref: m.Top, Type: abi.S_IFDIR}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// makePlace leaves a name free, in a folder that exists. No link that the job made can lead it out of top.
-func makePlace(top, name string) error {
-	root, err := os.OpenRoot(top)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	return errors.Join(root.MkdirAll(filepath.Dir(name), 0o700), root.RemoveAll(name))
+// A place is a name in an open folder. So no link that a job made can lead out of it, and no path is too long.
+type place struct {
+	dir  *os.Root
+	name string
+	path string // for people
 }
 
-// copy fails only if this machine cannot write, or ctx is done.
-func (w *writer) copy(ctx context.Context, path string, f fs.Node) error {
+// copy names what it cannot write as lost. It fails only if this machine can write nothing at all, or ctx is done.
+func (w *writer) copy(ctx context.Context, at place, f fs.Node) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	defer func() {
 		if p := recover(); p != nil { // which is how a kernel's disk says that the store lacks a file
-			w.lose(path, p)
+			w.lose(at.path, p)
 		}
 	}()
-	target := filepath.Join(w.Folder, path)
+	err := w.write(ctx, at, f)
+	if err == nil || ctx.Err() != nil || hostfile.IsFull(err) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO) {
+		return err
+	}
+	w.lose(at.path, err)
+	return nil
+}
+
+func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 	a, known := w.remains.Attributes(f)
 	switch {
 	case f.Type == abi.S_IFLNK:
-		w.Files++
-		return os.Symlink(f.Target, target)
+		err := at.dir.Symlink(f.Target, at.name)
+		if err == nil {
+			w.Files++
+		}
+		return err
 	case f.Type == abi.S_IFDIR:
-		if err := w.copyDirectory(ctx, path, f); err != nil || !known {
+		if err := w.copyDirectory(ctx, at, f); err != nil || !known {
 			return err
 		}
 		a.Mode |= 0o700
 	case f.Type != abi.S_IFREG:
 		return nil
 	case !known:
-		w.lose(path, fmt.Sprintf("it was on kernel %d", f.Inode.Home))
-		return nil
+		return fmt.Errorf("it was on kernel %d", f.Inode.Home)
 	default:
-		if whole, err := w.copyFile(path, a); err != nil || !whole {
+		if whole, err := w.copyFile(at, a); err != nil || !whole {
 			return err
 		}
 	}
-	return errors.Join(os.Chmod(target, os.FileMode(a.Mode).Perm()), os.Chtimes(target, time.Time{}, time.Unix(0, a.Mtime)))
+	return errors.Join(at.dir.Chmod(at.name, os.FileMode(a.Mode).Perm()), at.dir.Chtimes(at.name, time.Time{}, time.Unix(0, a.Mtime)))
 }
 
-func (w *writer) copyDirectory(ctx context.Context, path string, dir fs.Node) error {
-	if err := os.Mkdir(filepath.Join(w.Folder, path), 0o700); err != nil {
+func (w *writer) copyDirectory(ctx context.Context, at place, dir fs.Node) error {
+	if err := at.dir.Mkdir(at.name, 0o700); err != nil {
 		return err
 	}
 	if w.seen[dir.Ref] {
-		w.lose(path, "it was being moved, and its files are under its other name")
+		w.lose(at.path, "it was being moved, and its files are under its other name")
 		return nil
 	}
 	w.seen[dir.Ref] = true
+	inside, err := at.dir.OpenRoot(at.name)
+	if err != nil {
+		return err
+	}
+	defer inside.Close()
 	names, files, whole := w.remains.List(dir)
 	if !whole {
-		w.lose(path+"/", "some of its names were on a kernel that is lost or behind")
+		w.lose(at.path+"/", "some of its names were on a kernel that is lost or behind")
 	}
 	for i, name := range names {
-		if err := w.copy(ctx, filepath.Join(path, name), files[i]); err != nil {
+		if err := w.copy(ctx, place{inside, name, filepath.Join(at.path, name)}, files[i]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// copyFile finds all of a file before it writes any.
-func (w *writer) copyFile(path string, a fs.Attributes) (whole bool, _ error) {
-	var pieces [][]byte
-	if a.Content != (image.Hash{}) {
-		pieces = append(pieces, w.disk.Content(a.Content)[:a.Size])
-	}
-	for at := int64(0); at < a.Size && a.Object != (vm.ObjectID{}); at += vm.PageSize {
-		page := vm.SalvagePage(w.remains, a.Object, uint64(at/vm.PageSize))
-		if page == nil {
-			w.lose(path, fmt.Sprintf("its page at %d was on a kernel that is lost or behind", at))
-			return false, nil
-		}
-		pieces = append(pieces, page[:min(vm.PageSize, a.Size-at)])
-	}
-	f, err := os.OpenFile(filepath.Join(w.Folder, path), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+// copyFile leaves nothing of a file that it cannot write whole. One that is too large for the disk is lost, and the next may fit.
+func (w *writer) copyFile(at place, a fs.Attributes) (whole bool, _ error) {
+	f, err := at.dir.OpenFile(at.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return false, err
 	}
-	out := bufio.NewWriterSize(f, 256<<10)
-	for _, piece := range pieces {
-		_, _ = out.Write(piece) // Flush tells
+	defer func() {
+		if f.Close(); !whole {
+			_ = at.dir.Remove(at.name) // it has been named as lost
+		}
+	}()
+	if err := errors.Join(w.fill(f, a), f.Truncate(a.Size), f.Close()); err != nil {
+		w.lose(at.path, err)
+		return false, nil
 	}
 	w.Files++
-	return true, errors.Join(out.Flush(), f.Truncate(a.Size), f.Close())
+	return true, nil
+}
+
+// fill leaves holes for pages of zeros.
+func (w *writer) fill(f *os.File, a fs.Attributes) error {
+	if a.Content != (image.Hash{}) {
+		_, err := f.Write(w.disk.Content(a.Content)[:a.Size])
+		return err
+	}
+	if a.Object == (vm.ObjectID{}) {
+		return nil
+	}
+	out, end := bufio.NewWriterSize(f, 256<<10), int64(0)
+	for index := uint64(0); ; index++ {
+		index = vm.SalvageNext(w.remains, a.Object, index)
+		at := int64(index) * vm.PageSize
+		if at >= a.Size {
+			return out.Flush()
+		}
+		page := vm.SalvagePage(w.remains, a.Object, index)
+		if page == nil {
+			return fmt.Errorf("its page at %d was on a kernel that is lost or behind", at)
+		}
+		if *page == ([vm.PageSize]byte{}) {
+			continue
+		}
+		if at != end {
+			if err := out.Flush(); err != nil {
+				return err
+			}
+			out.Reset(io.NewOffsetWriter(f, at))
+		}
+		n, err := out.Write(page[:min(vm.PageSize, a.Size-at)])
+		if end = at + int64(n); err != nil {
+			return err
+		}
+	}
 }

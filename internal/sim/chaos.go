@@ -162,6 +162,9 @@ func (m *monkey) strikeFrail() {
 		return
 	}
 	m.After(m.between(0, 3*time.Second), m.strikeFrail)
+	for id := range m.instances {
+		m.Scrub(id, func() {})
+	}
 	ids := m.rand.Perm(len(m.instances))
 	if m.rand.IntN(2) == 0 {
 		ids = ids[:1+m.rand.IntN(len(ids))]

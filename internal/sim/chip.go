@@ -28,6 +28,8 @@ type Options struct {
 	Kernels int
 	Seed    uint64
 	Factory machine.Factory
+	// Name tells its disks from another chip's.
+	Name string
 	// AfterStep is called after every event, and an error from it ends the run.
 	AfterStep func() error
 	// Patience is how long, on the simulated clock, anything is waited for. The default is a minute.

@@ -20,6 +20,8 @@ type disk struct {
 	full    bool
 	// failing says which calls fail with EIO, and leave the files as they are.
 	failing Calls
+	// hung says that work in the background never ends.
+	hung bool
 	// fuse, if positive, counts down the operations until the process dies, in the middle of the last.
 	// It is negative from then on.
 	fuse int

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"time"
+
+	"rookery/internal/replica"
 )
 
 // Unwatch stops the shadow's objections from ending the run, to see what the chip notices by itself.
@@ -46,6 +48,25 @@ func (c *Chip) Files(id int) map[string]string {
 
 // KillAtOperation makes an instance die in the middle of the n-th operation on its disk from now.
 func (c *Chip) KillAtOperation(id, n int) { c.instances[id].disk.fuse = n }
+
+// Unsync makes an instance's files as if they had just been written.
+func (c *Chip) Unsync(id int) {
+	for _, f := range c.instances[id].disk.files {
+		f.synced = 0
+	}
+}
+
+// SetHung says whether the syncs of an instance's checkpoints hang.
+func (c *Chip) SetHung(id int, hung bool) { c.instances[id].disk.hung = hung }
+
+// Salvage brings back what it can from copies of all the disks.
+func (c *Chip) Salvage() []replica.Remnant {
+	var copies []replica.Copy
+	for id := range c.instances {
+		copies = append(copies, replica.Copy{Instance: id, Disk: c.Image(id).disk})
+	}
+	return replica.Salvage(replica.Config{Layout: c.layout, Chip: c.opts.Name, Factory: c.opts.Factory, Host: &process{chip: c}}, copies, 1)
+}
 
 // Unread reports whether anything has been posted to an instance that it has not read.
 func (c *Chip) Unread(id int) bool {

@@ -113,6 +113,23 @@ func (c *Chip) SpoilSectors(id int) {
 	}
 }
 
+// Erase removes the files of an instance, which may be running and have them open.
+func (c *Chip) Erase(id int) {
+	d := c.instances[id].disk
+	clear(d.files)
+	clear(d.durable)
+}
+
+// Scrub has an instance read its files back, and calls done if it lives to the end of that.
+func (c *Chip) Scrub(id int, done func()) {
+	if p := c.instances[id].process; p != nil {
+		p.do(c.now, func() {
+			p.node.Scrub(func(int64) { done() })
+			p.stepSoon()
+		})
+	}
+}
+
 // DiskUse is the bytes on an instance's disk.
 func (c *Chip) DiskUse(id int) (size int) {
 	for _, f := range c.instances[id].disk.files {

@@ -112,6 +112,19 @@ func TestReadsThatFailInMidRunLoseNothing(t *testing.T) {
 	})
 }
 
+// The folders are fresh copies, which nobody has synced, and the power fails just after the start.
+func TestAStartSyncsTheCheckpointsThatItFinds(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		s, client := withCheckpoints(t, sim.Options{Kernels: kernels})
+		s.each(s.Stop)
+		s.each(s.Unsync)
+		s.each(s.Restart)
+		s.each(s.LosePower)
+		s.allSound(0)
+		s.expectCount(client, 21)
+	})
+}
+
 func TestABadSectorKeepsNobodyOut(t *testing.T) {
 	onSmallAndLarge(t, func(t *testing.T, kernels int) {
 		s, client := withCheckpoints(t, sim.Options{Kernels: kernels})
@@ -158,7 +171,7 @@ func TestDamagedFilesStayUntilTheyAreReplaced(t *testing.T) {
 // The other chip has been through more recoveries, so its log would win.
 func TestADiskOfAnotherChipIsNotBelieved(t *testing.T) {
 	onSmallAndLarge(t, func(t *testing.T, kernels int) {
-		other, _ := withCheckpoints(t, sim.Options{Kernels: kernels, Seed: 1})
+		other, _ := withCheckpoints(t, sim.Options{Kernels: kernels, Name: "another"})
 		other.each(other.Stop)
 		other.each(other.Restart)
 		other.must(other.RunUntil(other.Whole))

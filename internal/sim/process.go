@@ -46,7 +46,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	p := &process{chip: c, instance: in, stepAt: machine.Never}
 	in.process, in.disk.fuse = p, 0
 	cfg := replica.Config{
-		Layout: c.hosts[in.host].layout, ID: in.id, Chip: fmt.Sprint("seed ", c.opts.Seed), First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
+		Layout: c.hosts[in.host].layout, ID: in.id, Chip: c.opts.Name, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, Observer: &c.history,
 		RunAhead: c.opts.Ahead, FarApart: c.opts.Ahead && !c.opts.Near,
@@ -184,6 +184,10 @@ func (p *process) Flush() {}
 // Background is part of replica.Host.
 func (p *process) Background(work func() error, done func(error)) {
 	p.do(p.chip.now+int64(p.chip.between(0, 20*time.Millisecond)), func() {
+		if p.disk.hung {
+			p.Background(work, done)
+			return
+		}
 		done(work())
 		p.stepSoon()
 	})

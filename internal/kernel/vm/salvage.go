@@ -14,3 +14,13 @@ func SalvagePage(nodes []*node.Node, id ObjectID, index uint64) *[PageSize]byte 
 	}
 	return nil
 }
+
+// SalvageNext returns the first page of a file, from this one on, that is not known to be a hole.
+func SalvageNext(nodes []*node.Node, id ObjectID, index uint64) uint64 {
+	if n := nodes[id.home]; n != nil {
+		if o := Of(n).peek(id); o != nil {
+			return max(index, uint64(o.NextData(int64(index<<pageShift)))>>pageShift)
+		}
+	}
+	return index
+}

@@ -1,0 +1,38 @@
+package instance_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"rookery/internal/instance"
+	"rookery/internal/machine/toy"
+)
+
+// Checkpoints need descriptors, and so does a status.
+func TestClientsCannotTakeAllDescriptors(t *testing.T) {
+	const files = 100
+	c := newChip(t, 1, instance.Crash)
+	c.files = files
+	c.spawn(0, true)
+	first := c.attach(0, 0)
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	tried := make(chan *instance.Attachment)
+	for range files {
+		go func() {
+			a, _ := instance.Attach(ctx, c.Chip, 0, 0) // not all get in
+			tried <- a
+		}()
+	}
+	for range files {
+		if a := <-tried; a != nil {
+			defer instance.Abandon(a)
+		}
+	}
+	for range 40 {
+		_, err := call(c.ctx, first, toy.Job{Cargo: make([]byte, 200<<10)})
+		c.must(err)
+	}
+	c.awaitWhole()
+}

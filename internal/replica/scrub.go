@@ -1,0 +1,180 @@
+package replica
+
+import "slices"
+
+// A file may be removed or damaged under a Node that has it open, or that will not read it until it is needed. The seat would
+// count as a good disk, and be none. So its files are looked for often, and read back now and then. A log is all in memory, and is
+// written anew. For a chain the leader takes a whole checkpoint, and the seat is catching up until it has that.
+
+// remindEvery is how often a seat whose chain has rotted asks for another.
+const remindEvery = second
+
+// A holding is the start of a file, as it was written.
+type holding struct {
+	name string
+	size int64
+	sum  uint32
+	// needed reports whether the Node still relies on it.
+	needed func() bool
+	mend   func()
+}
+
+func (n *Node) holdings() (all []holding) {
+	j := n.journal
+	if j.spoilt() {
+		return nil // the whole disk is in doubt already
+	}
+	if j != nil {
+		for _, s := range j.segments {
+			needed := func() bool { return slices.Contains(j.segments, s) }
+			if s.file != nil {
+				all = append(all, holding{s.name(), s.size, s.sum, needed, n.rewriteJournal})
+			}
+		}
+	}
+	for _, g := range n.groups {
+		s := g.store
+		name, base := s.log.name, s.log.base
+		held := func() bool { return n.byKernel[g.kernel] == g }
+		if j == nil {
+			all = append(all, holding{name, s.log.size, s.log.sum, func() bool { return held() && s.log.name == name }, s.rewrite})
+		}
+		if base.chain != 0 {
+			needed := func() bool { return held() && s.log.base.chain == base.chain && !s.hasRotted() }
+			all = append(all, holding{s.chainName(base.chain), base.size, base.sum, needed, g.noteRot})
+		}
+		if f := g.fetch; f.offer != nil {
+			needed := func() bool { return held() && g.fetch.file == f.file }
+			all = append(all, holding{s.chainName(f.offer.checkpoint.chain), f.size, f.sum, needed, g.dropFetch})
+		}
+	}
+	return all
+}
+
+func (n *Node) mend(h *holding, why string) {
+	if h.needed() {
+		n.cfg.Host.Logf("%s %s, and will be replaced", n.cfg.Disk.Path(h.name), why)
+		h.mend()
+	}
+}
+
+// LookForFiles mends those that have been removed. It reads none.
+func (n *Node) LookForFiles() {
+	defer n.catch()
+	if n.groups == nil {
+		return
+	}
+	names, err := n.realDisk().List()
+	must(err)
+	slices.Sort(names)
+	for _, h := range n.holdings() {
+		if _, found := slices.BinarySearch(names, h.name); !found {
+			n.mend(&h, "is gone")
+		}
+	}
+}
+
+// Scrub reads the files back in the background, one by one, and mends those that are not as they were written. Then it calls done
+// with the bytes that it has read.
+func (n *Node) Scrub(done func(bytes int64)) {
+	n.LookForFiles()
+	n.scrub(n.holdings(), 0, done)
+}
+
+func (n *Node) scrub(rest []holding, bytes int64, done func(int64)) {
+	for ; len(rest) > 0 && n.groups != nil; rest = rest[1:] {
+		h := &rest[0]
+		if !h.needed() {
+			continue
+		}
+		f, err := n.realDisk().Open(h.name)
+		if err != nil {
+			continue // which says nothing of the file
+		}
+		n.cfg.Host.Background(func() error { return h.readBack(f) }, func(err error) {
+			defer n.scrub(rest[1:], bytes+h.size, done)
+			defer n.catch()
+			if err != nil && n.groups != nil {
+				n.mend(h, "cannot be read back")
+			}
+		})
+		return
+	}
+	done(bytes)
+}
+
+// readBack closes f.
+func (h *holding) readBack(f File) error {
+	defer f.Close()
+	return (&checkpoint{size: h.size, sum: h.sum}).verify(f)
+}
+
+// scrubLogs is for a Node that is about to stop, and to forget what it could mend them from. Nothing could be done about a chain.
+func (n *Node) scrubLogs() {
+	for _, h := range n.holdings() {
+		if isChain(h.name) || !h.needed() {
+			continue
+		}
+		if f, err := n.realDisk().Open(h.name); err == nil && h.readBack(f) != nil {
+			n.mend(&h, "cannot be read back")
+		}
+	}
+}
+
+// rewriteJournal gives all the logs a new segment, and removes the others.
+func (n *Node) rewriteJournal() {
+	n.commitJournal()
+	n.journal.startSegment()
+	for _, g := range n.groups {
+		g.store.rewrite()
+	}
+	n.commitJournal()
+	n.journal.tidy()
+}
+
+// checkLength notices that the log's chain was removed while it grew. Opening it since has made an empty one of that name.
+func (s *store) checkLength() {
+	if base := &s.log.base; base.chain != 0 {
+		f := s.openChain(base.chain)
+		defer f.Close()
+		if size, err := f.Size(); err == nil && size < base.size {
+			s.rotten = base.chain
+		}
+	}
+}
+
+func (s *store) hasRotted() bool { return s.rotten != 0 && s.rotten == s.log.base.chain }
+
+func (g *group) noteRot() { g.store.rotten, g.remindAt, g.stepAt = g.store.log.base.chain, 0, 0 }
+
+// stepRot asks for a checkpoint in another chain.
+func (g *group) stepRot() {
+	base := &g.store.log.base
+	if !g.store.hasRotted() || !g.n.reached(g.remindAt) {
+		return
+	}
+	g.remindAt, g.n.again = g.n.now+remindEvery, true
+	if g.lead != nil {
+		g.lead.saver.leave(base.chain)
+	} else if g.leaderID != 0 {
+		g.send(seatOf(g.leaderID), frameRotten, &held{id: g.id, index: base.index, damaged: base.chain})
+	}
+}
+
+func (l *leader) onRotten(seat int, h *held) {
+	b, base := l.tracker.backup(seat), &l.g.store.log.base
+	switch {
+	case b.id != h.id:
+	case base.chain != h.damaged && base.index > h.index:
+		l.tracker.offer(b) // though it may have been spared
+	default:
+		l.saver.leave(h.damaged)
+	}
+}
+
+// leave sees to it that a checkpoint is taken soon, in any chain but this.
+func (v *saver) leave(chain uint64) {
+	if v.saving == nil {
+		v.wanted, v.wholeWanted = true, v.wholeWanted || v.chain != nil && v.chain.tip.chain == chain
+	}
+}

@@ -1,0 +1,13 @@
+# c7: an instance stayed `up` with a disk that had been emptied or damaged under it
+
+**How it showed.** The files of a running keeper were removed, or a few of their bytes changed. `status` showed every instance `up`, so the next disk was emptied, and the chip was refused for good.
+
+**Cause.** A disk was read only when a process started. Writes and syncs succeed on a file that has no name any more.
+
+**Fix.** An instance looks for its files before it gives a status, and reads them back every 30 to 45 s, plus a second for each 2 MiB. It reads its logs back at a clean stop too (`replica/scrub.go`).
+A log or a journal that is not as it was written is written anew from memory. For a chain the leader takes a whole checkpoint, and the seat is `catching up` until it has that. If the folder itself has gone or been
+replaced, the instance starts again on what is there. The reads go through the host's cache, so rot beneath that shows only once the cache has let the file go.
+
+**Test.** `TestDamageUnderARunningInstanceIsMended`, `TestALogIsMendedAtACleanStop` and `TestGoodFilesAreNotMended` in internal/sim, and `TestADiskThatIsEmptiedUnderItsInstance` in test.
+
+**Cost.** An idle instance wakes about every 40 s, and reads at most 2 MiB a second on average. A checksum more of each write to a log, and a new kind of frame.
