@@ -1,0 +1,197 @@
+// stunts NAME [ARG...]: what ordinary programs do, in the ways that have once halted a kernel or given a wrong answer.
+// Each says "started", and then "kept" or what was wrong. Only `on` and `count` say nothing of their own.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <sched.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, RW = PROT_READ | PROT_WRITE, PRIVATE = MAP_PRIVATE | MAP_ANONYMOUS };
+static void fail(const char *what, long n) { dprintf(1, "%s: %ld\n", what, n), _exit(1); }
+#define OK(call) ({ long r_ = (long)(call); if (r_ == -1) fail(#call, errno); r_; })
+
+static int first, cpus;
+// Goes to the n-th CPU, counted from one that the seed has chosen.
+static void pin(int n) {
+	cpu_set_t set = {0};
+	CPU_SET((first + n) % cpus, &set);
+	while (sched_setaffinity(0, sizeof set, &set) && errno == EAGAIN) {}
+}
+
+static void reap(pid_t child, int want) {
+	int status;
+	OK(waitpid(child, &status, 0));
+	if (status != want) fail("a child's status", status);
+}
+
+static void end(pid_t child) { OK(kill(child, SIGKILL)), reap(child, SIGKILL); }
+
+// Reads what ps reads, of processes that are ending and leave a child on another kernel.
+static void ps(void) {
+	static const char *files[] = {"status", "stat", "statm", "status", "maps", "cmdline"};
+	volatile pid_t *latest = (pid_t *)OK(mmap(0, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+	pid_t reader = OK(fork());
+	if (!reader)
+		for (pin(1);; usleep(200)) {
+			char text[PAGE];
+			sprintf(text, "/proc/%d/%s", *latest, files[rand() % 6]);
+			int fd = open(text, O_RDONLY);
+			for (int n = 0; n < 5000 && pread(fd, text, sizeof text, 0) > 0; n++) {}
+			close(fd);
+		}
+	pin(0);
+	for (int round = 0; round < 25; round++) {
+		pid_t shell = OK(fork());
+		if (!shell) {
+			if (!OK(fork())) close(1), close(2), pin(2), usleep(20000), _exit(0);
+			pin(1), *latest = getpid(), usleep(5000), _exit(0);
+		}
+		reap(shell, 0);
+	}
+	end(reader);
+}
+
+// An ordinary user changes the mode of a folder that others are walking through, on its home and elsewhere.
+static void modes(void) {
+	char folder[] = "/dev/shm/modeXXXXXX";
+	pid_t walkers[4];
+	struct stat st;
+	pin(1), OK(chdir(mkdtemp(folder))), OK(chown(".", 1000, 1000)), OK(setgid(1000)), OK(setuid(1000));
+	for (int i = 0; i < 4; i++)
+		if (!(walkers[i] = OK(fork())))
+			for (pin(i ? 1 : 2);; usleep(50))
+				if (!access("absent", F_OK) || errno != ENOENT) fail("access", errno);
+	for (int round = 0; round < 60; round++) {
+		mode_t mode = round % 2 ? 0755 : 0750;
+		OK(chmod(folder, mode)), OK(stat(folder, &st)), usleep(1000);
+		if ((st.st_mode & 0777) != mode) fail("the mode", st.st_mode);
+	}
+	for (int i = 0; i < 4; i++) end(walkers[i]);
+	OK(rmdir(folder));
+}
+
+// Takes the descriptors of a child while that uses them, far from where they were opened.
+static void getfd(void) {
+	enum { FILES = 40 };
+	char path[] = "/dev/shm/getfdXXXXXX", byte;
+	int fds[FILES], status;
+	pin(0), OK(write(OK(mkstemp(path)), "x", 1));
+	for (int i = 0; i < FILES; i++) fds[i] = OK(open(path, O_RDWR));
+	OK(unlink(path));
+	pid_t reader = OK(fork());
+	if (!reader) {
+		pin(1);
+		for (int n = 0; n < FILES * 70; n++)
+			if (OK(pread(fds[n / 70], &byte, 1, 0)) != 1 || byte != 'x') fail("the child read", byte);
+		_exit(0);
+	}
+	for (int i = 0; i < FILES; i++) close(fds[i]);
+	pid_t parent = getpid();
+	for (int takers = 0; takers < 3 && getpid() == parent; takers++) OK(fork());
+	if (getpid() == parent) {
+		while (wait(&status) > 0) if (status) fail("a child's status", status);
+		return;
+	}
+	pin(2);
+	for (int pidfd = syscall(SYS_pidfd_open, reader, 0), copy; (copy = syscall(SYS_pidfd_getfd, pidfd, fds[rand() % FILES], 0)) >= 0; close(copy))
+		if (OK(pread(copy, &byte, 1, 0)) != 1 || byte != 'x') fail("a taken descriptor read", byte);
+	_exit(0);
+}
+
+// Generated code computes, with a fresh page now and then, and then patches the instruction that gives its answer.
+asm(".section .rodata\n.balign 4\n.option push\n.option norvc\n.option norelax\n"
+	"code: li t2,4096\n 1: li t0,2500\n 2: addi t0,t0,-1\n bnez t0,2b\n ld t1,0(a1)\n add a1,a1,t2\n addi a0,a0,-1\n bnez a0,1b\n"
+	"lla t0,3f\n sw a2,0(t0)\n fence.i\n 3: li a0,1\n ret\n code_end:\n.option pop\n.text");
+extern const char code[], code_end[];
+static void patch(void) {
+	for (int child = 0; child < 20; child++) {
+		long rounds = 1500 + rand() % 500;
+		pid_t pid = OK(fork());
+		if (pid) { reap(pid, 0); continue; }
+		char *page = (char *)OK(mmap(0, PAGE, RW | PROT_EXEC, PRIVATE, -1, 0)), *data = (char *)OK(mmap(0, rounds * PAGE, PROT_READ, PRIVATE, -1, 0));
+		memcpy(page, code, code_end - code), __builtin___clear_cache(page, page + PAGE);
+		if (((int (*)(long, char *, unsigned))page)(rounds, data, 0x00200513 /* li a0,2 */) != 2) fail("the old instruction ran, after rounds", rounds);
+		_exit(0);
+	}
+}
+
+// A page is mapped anew for reading, follows a thread that moves, is read elsewhere, and is only then made writable and written.
+static pthread_barrier_t turn;
+static volatile long *page;
+static void meet(int times) { while (times--) pthread_barrier_wait(&turn); }
+static void *writer(void *unused) {
+	pin(1), meet(1), ++*page, OK(mmap((void *)page, PAGE, PROT_READ, MAP_FIXED | PRIVATE, -1, 0));
+	pin(2), meet(2), OK(mprotect((void *)page, PAGE, RW)), *page = 42;
+	return 0;
+}
+
+static void zeros(void) {
+	pin(0), pthread_barrier_init(&turn, 0, 2);
+	for (int round = 0; round < 5; round++) {
+		pthread_t thread;
+		page = (long *)OK(mmap(0, PAGE, RW, PRIVATE, -1, 0));
+		pthread_create(&thread, 0, writer, 0), meet(2);
+		if (*page) fail("a fresh page held", *page);
+		meet(1), pthread_join(thread, 0);
+		if (*page != 42) fail("a load missed a store, and saw", *page);
+	}
+}
+
+// Fails to exec with long words, which an observer has to note.
+static void execs(void) {
+	static char word[PAGE];
+	char *args[34] = {0};
+	memset(word, 'x', sizeof word - 1);
+	for (int i = 0; i < 33; i++) args[i] = word;
+	for (int i = 0; i < 600; i++) execv(word, args);
+}
+
+// Has exactly so many processes at most, all over the chip.
+static void forks(int most) {
+	pid_t children[100];
+	int n = 0;
+	for (; n < 100 && (children[n] = fork()) >= 0; n++)
+		if (!children[n]) for (pin(n);;) pause();
+	if (n != most - 1 || errno != EAGAIN) fail("children", n);
+	while (n--) end(children[n]);
+}
+
+// Takes 96 MiB, and waits to be killed for it.
+static void hog(void) {
+	pin(0), memset((void *)OK(mmap(0, 96 << 20, RW, PRIVATE, -1, 0)), 1, 96 << 20);
+	for (;;) pause();
+}
+
+int main(int argc, char **argv) {
+	char *name = argv[1];
+	int n = atoi(argv[2]);
+	cpus = sysconf(_SC_NPROCESSORS_ONLN), first = n % cpus, srand(n);
+	if (!strcmp(name, "on")) pin(0), OK(execvp(argv[3], argv + 3));
+	if (!strcmp(name, "count")) { // n blocks of 64 KiB, each full of its number
+		for (long i = 0, block[8192]; i < n; i++) {
+			for (int j = 0; j < 8192; j++) block[j] = i;
+			fwrite(block, sizeof block, 1, stdout);
+		}
+		return 0;
+	}
+	dprintf(1, "started\n");
+	if (!strcmp(name, "ps")) ps();
+	else if (!strcmp(name, "modes")) modes();
+	else if (!strcmp(name, "getfd")) getfd();
+	else if (!strcmp(name, "patch")) patch();
+	else if (!strcmp(name, "zeros")) zeros();
+	else if (!strcmp(name, "execs")) execs();
+	else if (!strcmp(name, "forks")) forks(n);
+	else if (!strcmp(name, "hog")) hog();
+	else fail("no such stunt", 0);
+	return dprintf(1, "kept\n") < 0;
+}
