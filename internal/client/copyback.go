@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,9 @@ func (s *session) stageChange(ctx context.Context, c message.Change) error {
 			return s.cannotStage(ctx, s.filling, err)
 		}
 	}
+	if c.Volume == message.JobFolder && c.Path == "" && s.filling.dir == s.refuge {
+		c.Mode = image.Dir | 0o700 // it is in a folder that all can enter
+	}
 	return s.stage(ctx, c.Cost(), func(st *staging) error { return st.add(c) })
 }
 
@@ -36,6 +40,7 @@ func (s *session) beginStaging(f *folder, volume message.Volume) (err error) {
 	}
 	if f.staging, err = newClaimedStaging(f.dir, s.disk, job); err == nil {
 		f.staging.refuge = func() (string, error) { return s.chip.Store.PlaceForDisplaced(f.dir, f.taken) }
+		f.staging.lastResort = s.diverted != nil
 	}
 	return err
 }
@@ -81,14 +86,16 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 	for _, f := range s.changedFolders() {
 		err := s.retime(f, m.Time)
 		if err == nil {
-			err = cmp.Or(f.staging.sync(), f.staging.listStaged(f.base))
+			err = cmp.Or(f.staging.takeAccess(f.base), f.staging.sync(), f.staging.listStaged(f.base))
 		}
 		if err != nil {
 			return s.cannotStage(ctx, f, err)
 		}
 	}
 	var unsaved error
-	if s.start.SaveImage != "" {
+	if s.start.SaveImage != "" && (m.Partial || s.droppedAny()) {
+		unsaved = errPartial
+	} else if s.start.SaveImage != "" {
 		unsaved = s.saveImage(ctx)
 	}
 	if unsaved != nil {
@@ -97,30 +104,76 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 			return unsaved
 		}
 	}
-	s.withHistory(m.Time, func() {
-		for _, f := range s.changedFolders() {
-			failures = errors.Join(failures, s.install(f))
-		}
-	})
-	failures = errors.Join(failures, unsaved)
+	s.withHistory(m.Time, func() { failures = s.install(m.Partial) })
+	failures = errors.Join(failures, s.syncTops(), unsaved)
 	s.installed = failures == nil
 	return cmp.Or(failures, errOver)
 }
 
-func (s *session) install(f *folder) error {
-	notes, err := f.staging.installWithin(s.limits(), f.base)
-	s.result.Notes = slices.Concat(s.result.Notes, notes, f.staging.xattrNotes())
-	if err != nil {
-		return f.copyError(err, "the job's files that are not in place yet are in "+f.staging.keep())
-	}
-	return nil
+var errPartial = errors.New("some of the job's files could not be copied back")
+
+func (s *session) droppedAny() bool {
+	return slices.ContainsFunc(s.folders, func(f *folder) bool { return f.staging != nil && len(f.staging.dropped) > 0 })
 }
 
-// cannotStage ends the session, and the chip keeps the files for another try. But a temporary chip is about to end. So if
-// a folder's disk is full, the files are asked for again and put in a new folder elsewhere.
+// install puts all that has been collected in place. partial says that it is not all that the job changed.
+func (s *session) install(partial bool) (failures error) {
+	folders, limits := s.changedFolders(), s.limits()
+	var all []*installer
+	for _, f := range folders {
+		in, err := newInstaller(f.staging, f.base, limits)
+		if err != nil {
+			for _, in := range all {
+				in.dirs.close()
+			}
+			return f.copyError(err, "nothing there was changed")
+		}
+		in.partial = partial
+		all = append(all, in)
+	}
+	installAll(all)
+	for i, f := range folders {
+		in := all[i]
+		s.result.Notes = slices.Concat(s.result.Notes, in.notes, in.xattrNotes(), in.copyNotes())
+		switch err := errors.Join(in.failures...); {
+		case err != nil && in.folder != nil:
+			failures = errors.Join(failures, f.copyError(err, "the job's files that are not in place yet are in "+in.keep()))
+		case err != nil:
+			failures = errors.Join(failures, f.copyError(err, "the job's files are in place, but not all modes may be"))
+		case len(in.dropped) > 0:
+			failures = errors.Join(failures, f.copyError(in.dropped[0], fmt.Sprintf("files that are lost: %d", len(in.dropped))))
+		}
+	}
+	if partial {
+		failures = errors.Join(failures, fmt.Errorf("%w, so nothing that it removed was removed on the host", errPartial))
+	}
+	if failures != nil && s.diverted != nil {
+		failures = errors.Join(s.diverted, failures, fmt.Errorf("the other files that the job made or changed are in %s", s.refuge))
+	}
+	return failures
+}
+
+// syncTops comes last: the staging folders are gone and the seals are set, and the chip is about to forget the job.
+func (s *session) syncTops() (failures error) {
+	for _, f := range s.changedFolders() {
+		top, err := openFolder(f.dir)
+		if errors.Is(err, fs.ErrPermission) { // the job has closed it to the user, so it has no new seal, and was synced then
+			continue
+		} else if err == nil {
+			err = errors.Join(top.Sync(), top.Close())
+		}
+		if err != nil {
+			failures = errors.Join(failures, f.copyError(err, "the job's files may not all be on the disk"))
+		}
+	}
+	return failures
+}
+
+// cannotStage ends the session, and the chip keeps the files for another try. But a temporary chip is about to end. So
+// then the files are asked for again and put in a new folder elsewhere.
 func (s *session) cannotStage(ctx context.Context, full *folder, cause error) error {
 	failure := full.copyError(cause, "nothing there was changed")
-	if !s.start.Lasting || !s.chip.IsTemporary() || !hostfile.IsFull(cause) {
+	if !s.start.Lasting || !s.chip.IsTemporary() {
 		return failure
 	}
 	if s.dropStaging(); s.diverted != nil {

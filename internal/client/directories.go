@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -26,10 +27,13 @@ type directories struct {
 	known map[string]*directory // by the job's path
 	// chain is the directories that are open, from just below the top down to the last one asked for.
 	chain []openDirectory
+	// setting is the last directory that was set.
+	setting message.Change
 }
 
 type directory struct {
 	name   string // on the host: another than the job's after a conflict
+	made   bool   // by this installer
 	dirty  bool   // may have names that are not on the disk
 	mode   uint32 // to be set in the end, if not zero
 	mtime  *int64 // likewise, if not nil
@@ -108,6 +112,7 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 	if create && err != nil && unlessAbsent(err) == nil {
 		if k.name, err = d.make(dir); err == nil {
 			fd, err = unix.Openat(parent, k.name, openDirFlags, 0)
+			k.made = true
 		}
 	}
 	if err != nil {
@@ -136,7 +141,7 @@ func (d *directories) make(dir string) (string, error) {
 			}
 		}
 	}
-	mkdir := func(name string) error { return unix.Mkdirat(parent, name, 0o755) }
+	mkdir := func(name string) error { return unix.Mkdirat(parent, name, d.firstMode(dir)) }
 	if !d.in.isClosed(parent, name) {
 		if err := mkdir(name); err != unix.EEXIST {
 			return name, err
@@ -150,16 +155,35 @@ func (d *directories) make(dir string) (string, error) {
 	return aside, err
 }
 
+// firstMode is the mode that a directory is made with. Others never have more rights in it than they will in the end.
+func (d *directories) firstMode(dir string) uint32 {
+	mode := image.Mode(0o755)
+	if _, moved := d.in.moved[dir]; moved {
+		mode = 0 // it has yet to get its group
+	} else if d.setting.Mode != 0 && d.setting.Path == dir {
+		mode = d.setting.Mode
+	} else if node, known := d.in.base.Find(dir); known && d.in.base.Mode(node).Type() == image.Dir {
+		mode = d.in.base.Mode(node)
+	}
+	return hostPerm(mode) | 0o700
+}
+
 // set makes a directory of the job's, and notes its mode and time for the end.
 func (d *directories) set(c message.Change) error {
+	d.setting = c
 	fd, err := d.open(c.Path, true)
 	if err != nil {
 		return err
 	}
 	k := d.known[c.Path]
+	a, moved := d.in.moved[c.Path]
+	if moved {
+		c.Mode = a.give(hostfile.At(fd, "."), c.Mode)
+	}
+	d.in.noteInPlace(fd, ".")
 	k.mtime = &c.Mtime
 	node, known := d.in.base.Find(c.Path)
-	if !known || d.in.base.Mode(node) != c.Mode {
+	if !known || moved || k.made || d.in.base.Mode(node) != c.Mode {
 		k.mode = uint32(c.Mode)
 	}
 	var taken image.Xattrs
@@ -203,10 +227,14 @@ func (d *directories) sync() error {
 			paths, k.dirty = append(paths, d.hostPath(dir)), false
 		}
 	}
-	return hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return hostfile.OpenBeneath(d.top, paths[i], openDirFlags) })
+	err := hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return hostfile.OpenBeneath(d.top, paths[i], openDirFlags) })
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok && pathErr.Op == "open" { // its mode shuts the user out, or it has gone
+		return os.NewSyscallError("syncfs", unix.Syncfs(int(d.top.Fd())))
+	}
+	return err
 }
 
-// settle sets modes and times, now that nothing more will be put in.
+// settle sets modes and times, now that nothing more will be put in, and returns when they are on the disk.
 func (d *directories) settle() (err error) {
 	for _, dir := range d.deepestFirst() {
 		k := d.known[dir]
@@ -214,12 +242,12 @@ func (d *directories) settle() (err error) {
 		if gone != nil {
 			continue
 		}
-		if k.mtime != nil {
+		if k.dirty = k.mtime != nil || k.mode != 0; k.mtime != nil {
 			_ = setMtime(fd, ".", *k.mtime) // only its owner may, and a folder can be shared
 		}
 		if k.mode != 0 {
 			err = errors.Join(err, unix.Fchmod(fd, hostPerm(image.Mode(k.mode))))
 		}
 	}
-	return err
+	return errors.Join(err, d.sync())
 }

@@ -160,6 +160,7 @@ func TestAnOldFileIsKeptBesideItsPlace(t *testing.T) {
 				check(t, err)
 			})
 			defer writer.Close()
+			t.Setenv("TMPDIR", root) // where the files are staged instead; root's own may be closed to this user
 			got, notes := copyBackUnderAWriter(t, root+"/job", job, func() { writer.WriteString("2") })
 			if got != want || len(notes) != 1 || !strings.Contains(notes[0], "d/a.old.rookery") {
 				t.Errorf("there is %q with notes %q, want %q with one that names the old file", got, notes, want)

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +29,9 @@ type installer struct {
 	removed  map[image.Node]bool // or kept with a note
 	unlinked int                 // how many files, for their hidden names
 	old      oldFiles
+	// partial says that some of the job's files did not come. What it removed or replaced may be among them, and so is kept.
+	partial  bool
+	failures []error
 }
 
 func newInstaller(st *staging, base *image.Tree, l limits) (in *installer, err error) {
@@ -34,32 +40,50 @@ func newInstaller(st *staging, base *image.Tree, l limits) (in *installer, err e
 	return in, err
 }
 
-// installWithin returns what the user has to be told. One failure does not hold up the other files.
-func (st *staging) installWithin(l limits, base *image.Tree) (notes []string, err error) {
-	in, err := newInstaller(st, base, l)
-	if err != nil {
-		return nil, err
+// installAll puts in place what a job changed in all its folders, and leaves notes and failures in each installer. One failure
+// does not hold up the other files. But removals come last, once all that might be the same data under a new name is on the disk.
+func installAll(all []*installer) {
+	for _, in := range all {
+		in.applyAll(false)
 	}
-	defer in.dirs.close()
-	var failures []error
-	// Removals come last, once all that might be the same data under a new name is on the disk.
-	for _, removals := range []bool{false, true} {
-		for i, c := range st.changes {
-			if removals != (c.Mode == 0) {
-				continue
-			}
-			if err := in.apply(i); err != nil && len(failures) < 5 {
-				failures = append(failures, fmt.Errorf("%s: %w", c.Path, err))
-			}
-		}
-		if err := errors.Join(append(failures, in.dirs.sync())...); err != nil {
-			in.sortOutOld()
-			return in.notes, errors.Join(err, in.dirs.settle())
+	if !slices.ContainsFunc(all, func(in *installer) bool { return in.partial || len(in.failures) > 0 }) {
+		for _, in := range all {
+			in.applyAll(true)
 		}
 	}
-	st.discard()
-	in.sortOutOld()
-	return in.notes, in.dirs.settle()
+	for _, in := range all {
+		if len(in.failures) == 0 {
+			in.discard()
+		}
+		in.sortOutOld()
+	}
+	for _, in := range all {
+		in.fail(in.dirs.settle())
+		in.dirs.close()
+	}
+}
+
+// applyAll makes either the removals or all the other changes, and returns when they are on the disk.
+func (in *installer) applyAll(removals bool) {
+	for i, c := range in.changes {
+		if removals != (c.Mode == 0) {
+			continue
+		}
+		if err := in.apply(i); err != nil {
+			in.fail(fmt.Errorf("%s: %w", c.Path, err))
+		}
+	}
+	in.dirs.shorten(0) // another installer may remove them
+	in.fail(in.dirs.sync())
+}
+
+// mostFailures is how many the user is told of, for one folder.
+const mostFailures = 5
+
+func (in *installer) fail(err error) {
+	if err != nil && len(in.failures) < mostFailures {
+		in.failures = append(in.failures, err)
+	}
 }
 
 func (in *installer) apply(index int) error {
@@ -80,16 +104,19 @@ func (in *installer) apply(index int) error {
 func (in *installer) place(index int) error {
 	c, staged := in.changes[index], in.path(index)
 	node, known := in.base.Find(c.Path)
-	if known && in.base.Mode(node).Type() == image.Dir {
-		if err := in.remove(node); err != nil {
-			return err
-		}
-	}
 	dir, err := in.dirs.open(parentOf(c.Path), true)
 	if err != nil {
 		return err
 	}
 	name := path.Base(c.Path)
+	if known && in.base.Mode(node).Type() == image.Dir {
+		if theirs, _ := look(dir, name, false); theirs.Mode.Type() == image.Dir { // or an earlier client has replaced it
+			if err := in.remove(node); err != nil {
+				return err
+			}
+		}
+		in.removed[node] = true
+	}
 	if staged, err = in.bringNear(staged, dir, c.Path); err != nil {
 		return err
 	}
@@ -98,6 +125,7 @@ func (in *installer) place(index int) error {
 			return err
 		}
 	}
+	in.noteInPlace(unix.AT_FDCWD, staged)
 	rename := func(name string) error { return renameNew(unix.AT_FDCWD, staged, dir, name) }
 	if !isReserved(name) {
 		if err := rename(name); err != unix.EEXIST {
@@ -109,6 +137,7 @@ func (in *installer) place(index int) error {
 			return err
 		}
 	} else if sameBytes(staged, dir, name) {
+		in.noteInPlace(dir, name)
 		return unix.Unlink(staged)
 	}
 	aside, err := firstFree(name, rename)
@@ -189,6 +218,7 @@ func (in *installer) bringNear(staged string, dir int, full string) (string, err
 	return near, errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime), in.list(true, listed))
 }
 
+// copyFile makes a file like a staged one, all but its time.
 func copyFile(from, to string, mode image.Mode) error {
 	src, err := os.Open(from)
 	if err != nil {
@@ -199,8 +229,31 @@ func copyFile(from, to string, mode image.Mode) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(dst, src)
-	return errors.Join(err, unix.Fchmod(int(dst.Fd()), hostPerm(mode)), dst.Sync(), dst.Close())
+	err = copyData(dst, src)
+	for key, value := range hostfile.Xattrs(from) {
+		if strings.HasPrefix(key, "user.") {
+			_ = unix.Fsetxattr(int(dst.Fd()), key, []byte(value), 0) // the file matters more
+		}
+	}
+	a, _ := readAccess(from, image.Regular)
+	return cmp.Or(err, unix.Fchmod(int(dst.Fd()), hostPerm(a.give(to, mode))), dst.Sync(), dst.Close())
+}
+
+// copyData copies a file to an empty one, and passes over its holes.
+func copyData(dst, src *os.File) error {
+	size, err := src.Seek(0, io.SeekEnd)
+	for end := int64(0); err == nil && end < size; {
+		var start int64
+		if start, err = src.Seek(end, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+			return dst.Truncate(size)
+		} else if err != nil {
+			return err
+		}
+		if end, err = src.Seek(start, unix.SEEK_HOLE); err == nil {
+			_, err = io.Copy(io.NewOffsetWriter(dst, start), io.NewSectionReader(src, start, end-start))
+		}
+	}
+	return err
 }
 
 func parentOf(name string) string {

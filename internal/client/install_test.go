@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -74,7 +75,12 @@ func stageAll(t *testing.T, st *staging, changes string) {
 
 // install copies back one folder that holds nothing of Rookery's.
 func (st *staging) install(base *image.Tree) (notes []string, err error) {
-	return st.installWithin(newLimits(nil, nil), base)
+	in, err := newInstaller(st, base, newLimits(nil, nil))
+	if err != nil {
+		return nil, err
+	}
+	installAll([]*installer{in})
+	return in.notes, errors.Join(in.failures...)
 }
 
 // takeIn makes a folder by a script, beside another called outside.
@@ -228,5 +234,41 @@ func TestADirectoryKeepsATimeOfZero(t *testing.T) {
 	info, err := os.Stat(dir + "/d")
 	if check(t, err); info.ModTime().UnixNano() != 0 {
 		t.Errorf("its time is %v", info.ModTime())
+	}
+}
+
+// An earlier client of the job was killed when it had done as much.
+func TestADirectoryThatIsReplacedAlreadyIsNoConflict(t *testing.T) {
+	dir, disk, base := takeIn(t, "mkdir a; echo 0 >a/b")
+	shell(t, dir, "rm -r a; printf 1 >a")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	stageAll(t, st, "-a/b a=1")
+	check(t, st.sync())
+	notes, err := st.install(base)
+	if got := listing(t, dir); got != "a=1" || len(notes) > 0 || err != nil {
+		t.Errorf("got %q with notes %q and %v", got, notes, err)
+	}
+}
+
+// Every file system refuses a link to what is not there. Some refuse them all.
+func TestAHardLinkThatIsRefusedBecomesACopy(t *testing.T) {
+	dir, disk, base := takeIn(t, ":")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	stageAll(t, st, "l->a")
+	check(t, os.Rename(st.path(0), dir+"/../aside"))
+	check(t, st.add(message.Change{Path: "m", Mode: image.Symlink | 0o777, Target: "a", Link: "l"}))
+	check(t, os.Rename(dir+"/../aside", st.path(0)))
+	stageAll(t, st, "a=1")
+	const mostLinks = 70000 // more than ext4 and btrfs allow
+	links := t.TempDir()
+	for i := 0; i < mostLinks && os.Link(st.path(2), fmt.Sprint(links, "/", i)) == nil; i++ {
+	}
+	check(t, st.add(message.Change{Path: "b", Mode: image.Regular | 0o644, Size: 1, Link: "a"}))
+	check(t, st.sync())
+	_, err = st.install(base)
+	if got, want := listing(t, dir), "a=1 b=1 l->a m->a"; got != want || len(st.copyNotes()) != 1 || err != nil {
+		t.Errorf("got %q with notes %q and %v, want %q with one", got, st.copyNotes(), err, want)
 	}
 }

@@ -43,6 +43,7 @@ type reason string
 const (
 	changedOnHost reason = "changed on the host while the job ran"
 	isOwn         reason = "is Rookery's own"
+	isInPlace     reason = "is also what the job left under another name or mount"
 	isOnTheWay    reason = "is, or leads to, a folder or file that Rookery was given"
 )
 
@@ -80,6 +81,14 @@ func (l limits) isClosed(dir int, name string) bool {
 // isSpared reports whether what is at a name must stay there.
 func (l limits) isSpared(dir int, name string) bool {
 	return isReserved(name) || l.spared[idOf(dir, name)] != ""
+}
+
+// noteInPlace spares what is at a name, which stands for something of the job's. Two mounts of one folder, or two spellings of
+// a name, would otherwise let the removal of the old name take away the new.
+func (l limits) noteInPlace(dir int, name string) {
+	if id := idOf(dir, name); id != (fileID{}) && l.spared[id] == "" {
+		l.spared[id] = isInPlace
+	}
 }
 
 // whyKept is for a name at which the job could not have its way.

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 )
@@ -26,7 +27,7 @@ func look(dir int, name string, content bool) (image.Entry, error) {
 	if err := unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return image.Entry{}, err
 	}
-	s := image.Entry{Mode: image.Mode(st.Mode), Mtime: st.Mtim.Nano(), Size: st.Size}
+	s := image.Entry{Mode: image.Mode(st.Mode), Mtime: hostfile.Nanoseconds(st.Mtim), Size: st.Size}
 	switch {
 	case s.Mode.Type() == image.Symlink:
 		var buf [unix.PathMax]byte
@@ -36,6 +37,9 @@ func look(dir int, name string, content bool) (image.Entry, error) {
 		}
 		s.Target, s.Size = string(buf[:n]), int64(n)
 	case s.Mode.Type() == image.Regular && content:
+		if err := store.CheckHoles(st.Size, st.Blocks); err != nil {
+			return image.Entry{}, err
+		}
 		fd, err := unix.Openat(dir, name, openFileFlags, 0)
 		if err != nil {
 			return image.Entry{}, err

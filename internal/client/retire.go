@@ -31,6 +31,10 @@ type oldFiles struct {
 // retire disposes of a displaced file, which is as it was taken in, and is now at the path hidden.
 // It was the job's file at the path name, whose directory on the host is dir.
 func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, name string) error {
+	why := "the host cannot tell whether a program is still writing the old %s, so it is kept as %s"
+	if in.partial {
+		writers, why = hostfile.CannotTell, "the old %s may be among what did not come back, so it is kept as %s"
+	}
 	if writers == hostfile.NoWriter {
 		return unix.Unlink(hidden)
 	}
@@ -44,8 +48,7 @@ func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, na
 		}
 	}
 	aside, err := firstFree(path.Base(name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
-	in.notes = append(in.notes, fmt.Sprintf("the host cannot tell whether a program is still writing the old %s, so it is kept as %s",
-		path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
+	in.notes = append(in.notes, fmt.Sprintf(why, path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
 	return err
 }
 
@@ -96,8 +99,11 @@ func (in *installer) sortOutOld() {
 		os.RemoveAll(o.dir)
 		return
 	}
-	in.notes = append(in.notes, fmt.Sprintf("the host cannot rule out that a program is still writing %d of the files that the job replaced or removed, "+
-		"so the old ones are kept in %s: remove it if none was", o.count, path.Join(in.top, path.Base(o.dir))))
+	why := "the host cannot rule out that a program is still writing %d of the files that the job replaced or removed, so the old ones are kept in %s: remove it if none was"
+	if in.partial {
+		why = "%d files that the job replaced may be among what did not come back, so the old ones are kept in %s"
+	}
+	in.notes = append(in.notes, fmt.Sprintf(why, o.count, path.Join(in.top, path.Base(o.dir))))
 }
 
 // dispose gets rid of an old file that no process is known to use, which was the job's file at the path name. Unless it is

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -29,10 +30,16 @@ type staging struct {
 
 	disk       *store.Disk
 	changes    []message.Change // a file or link waits under its index here
-	indexes    map[string]int   // of files, by path
+	indexes    map[string]int   // of files and links, by path
 	open       *os.File         // of the last change, while its Data comes
 	kept       bool
 	lostXattrs []string
+	copies     []string          // the names that are not the hard links that they were
+	moved      map[string]access // see takeAccess
+	// lastResort says that the files have nowhere else to go. One that cannot be staged is then dropped, for the sake of the others.
+	lastResort bool
+	dropping   bool     // the last was, and its Data may still come
+	dropped    []error  // why each was
 	claimed    *os.File // see abandoned.go
 	// refuge, if it is set, makes a folder out of the user's way for old files (retire.go).
 	refuge func() (string, error)
@@ -91,6 +98,7 @@ func newStaging(top string, disk *store.Disk) (_ *staging, err error) {
 		st.topDir.Close()
 		return nil, withoutPath(err)
 	}
+	passNothingOn(st.folder)
 	return st, nil
 }
 
@@ -123,73 +131,97 @@ func (st *staging) add(c message.Change) error {
 	if !isLocal(c.Path) && (c.Path != "" || c.Mode.Type() != image.Dir) {
 		return fmt.Errorf("%q is no name in the job's folder", c.Path)
 	}
+	first, linked := st.indexes[c.Link]
+	if st.dropping = false; c.Link != "" && !linked {
+		return nil // its file was withdrawn
+	}
 	path := st.path(len(st.changes))
-	st.changes = append(st.changes, c)
-	switch c.Mode.Type() {
-	case image.Symlink:
+	if st.changes = append(st.changes, c); c.Mode.Type() != image.Regular && c.Mode.Type() != image.Symlink {
+		return nil
+	}
+	if st.indexes[c.Path] = len(st.changes) - 1; linked {
+		if os.Link(st.path(first), path) == nil {
+			return nil
+		}
+		st.copies = append(st.copies, c.Path) // some file systems have no hard links, and all a limit
+	}
+	switch {
+	case c.Mode.Type() == image.Symlink:
 		for key := range c.Xattrs.All() { // a link can have none of a user's
 			st.loseXattr(c.Path, key)
 		}
 		return st.blame(cmp.Or(os.Symlink(c.Target, path), setMtime(unix.AT_FDCWD, path, c.Mtime)))
-	case image.Regular:
-		return st.addFile(c, path)
+	case linked:
+		return st.blame(cmp.Or(copyFile(st.path(first), path, c.Mode|0o400), setMtime(unix.AT_FDCWD, path, c.Mtime)))
 	}
-	return nil
+	return st.blame(st.addFile(c, path))
 }
 
 func (st *staging) addFile(c message.Change, path string) (err error) {
-	st.indexes[c.Path] = len(st.changes) - 1
-	if c.Link != "" {
-		first, ok := st.indexes[c.Link]
-		if !ok {
-			st.changes = st.changes[:len(st.changes)-1] // its file was withdrawn
-			return nil
-		}
-		return st.blame(os.Link(st.path(first), path))
+	if st.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil || c.Content == (image.Hash{}) {
+		return err
 	}
-	if st.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-		return st.blame(err)
+	data, err := st.disk.Read(c.Content)
+	if err == nil {
+		_, err = hostfile.CopySparse(st.open, bytes.NewReader(data))
 	}
-	if c.Content != (image.Hash{}) {
-		data, err := st.disk.Read(c.Content)
-		if err != nil {
-			return st.blame(err)
-		}
-		return st.write(message.Data{Bytes: data})
-	}
-	return nil
+	return err
 }
 
 // withdraw forgets the last change.
 func (st *staging) withdraw() error {
-	if st.open == nil {
+	switch {
+	case st.dropping:
+	case st.open == nil:
 		return errors.New("the kernel withdrew no file")
+	default:
+		st.dropLast()
 	}
-	err := errors.Join(st.open.Close(), os.Remove(st.open.Name()))
+	return nil
+}
+
+func (st *staging) dropLast() {
 	last := len(st.changes) - 1
+	st.open.Close()
+	os.Remove(st.path(last)) // if it is there and stays, the next file fails
 	delete(st.indexes, st.changes[last].Path)
-	st.open, st.changes = nil, st.changes[:last]
-	return err
+	st.open, st.changes, st.dropping = nil, st.changes[:last], true
 }
 
 func (st *staging) write(d message.Data) error {
-	if st.open == nil {
+	if st.dropping {
+		return nil
+	} else if st.open == nil {
 		return errors.New("the kernel sent data for no file")
 	}
 	_, err := st.open.WriteAt(d.Bytes, d.Offset)
 	return st.blame(err)
 }
 
-// blame names the job's file in an error, and not its temporary one.
+// blame is for every error in staging the last change. It names the job's file, and not its temporary one.
 func (st *staging) blame(err error) error {
-	err = withoutPath(err)
-	switch path := st.changes[len(st.changes)-1].Path; {
+	switch path, cause := st.changes[len(st.changes)-1].Path, withoutPath(err); {
+	case err == nil:
+		return nil
 	case hostfile.IsFull(err):
-		return fmt.Errorf("%s: the disk is full (%w): make room and try again", path, err)
-	case err != nil:
-		return fmt.Errorf("%s: %w", path, err)
+		err = fmt.Errorf("%s: the disk is full (%w): make room and try again", path, cause)
+	default:
+		err = fmt.Errorf("%s: %w", path, cause)
 	}
+	if !st.lastResort {
+		return err
+	}
+	st.dropLast()
+	st.dropped = append(st.dropped, err)
 	return nil
+}
+
+// copyNotes tells of the hard links that could not be made.
+func (st *staging) copyNotes() []string {
+	if len(st.copies) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the host refused a hard link, so %s is a copy (names that are: %d)", filepath.Join(st.top, st.copies[0]), len(st.copies))}
 }
 
 func (st *staging) closeFile() error {

@@ -1,6 +1,7 @@
 package hostfile
 
 import (
+	"math"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,15 @@ func KeepsTimes(system *unix.Statfs_t) bool {
 		return true
 	}
 	return false
+}
+
+// Nanoseconds is a file's time as the chip can hold it. One after 2262 or before 1678 becomes the nearest that fits.
+func Nanoseconds(t unix.Timespec) int64 {
+	const farthest = math.MaxInt64/1_000_000_000 - 1
+	if t.Sec > farthest || t.Sec < -farthest {
+		t = unix.Timespec{Sec: max(-farthest, min(t.Sec, farthest))}
+	}
+	return t.Nano()
 }
 
 // ChangesWillShow reports whether it is certain that from now on a file's bytes cannot change unless its ctime

@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -83,6 +85,16 @@ func (b *batch) putReader(r io.Reader, size int64) (image.Hash, int64, error) {
 	return h, int64(buf.Len()), err
 }
 
+// CheckHoles fails for a file of some size and number of blocks that is not to be read. A file is named by all its bytes,
+// and holes cost nothing to make, so a job could leave one that would take hours to name.
+func CheckHoles(size, blocks int64) error {
+	const mostHoles, blockSize = 64 << 30, 512
+	if size-blocks*blockSize > mostHoles {
+		return fmt.Errorf("it has more than %d GiB of holes, which would take too long to read", mostHoles>>30)
+	}
+	return nil
+}
+
 func (b *batch) putFile(path string) (e image.Entry, err error) {
 	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
@@ -100,6 +112,9 @@ func (b *batch) putOpen(f *os.File) (e image.Entry, _ error) {
 	if !info.Mode().IsRegular() {
 		return e, fmt.Errorf("%s is not a regular file", f.Name())
 	}
+	if err := CheckHoles(info.Size(), info.Sys().(*syscall.Stat_t).Blocks); err != nil {
+		return e, fmt.Errorf("%s: %w: remove it, or move it out of the folder", f.Name(), err)
+	}
 	e = image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: info.ModTime().UnixNano()}
 	if info.Size() > wholeInMemory { // reading it twice is cheaper than a copy that was not needed
 		if e.Content, e.Size, err = Sum(io.NewSectionReader(f, 0, 1<<62)); err != nil || b.has(e.Content) {
@@ -116,7 +131,12 @@ func (b *batch) copyIn(r io.Reader) (image.Hash, int64, error) {
 	if err != nil {
 		return image.Hash{}, 0, err
 	}
-	h, size, err := Sum(io.TeeReader(r, tmp))
+	var h image.Hash
+	sum := sha256.New()
+	size, err := hostfile.CopySparse(tmp, io.TeeReader(r, sum))
+	if size > 0 {
+		h = image.Hash(sum.Sum(nil))
+	}
 	err = errors.Join(err, tmp.Chmod(0o444), tmp.Close())
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
@@ -70,7 +71,7 @@ func (s Store) writtenIn(batch string, thorough bool) (paths []string) {
 func isAsTaken(file string, tree *image.Tree, path string, thorough bool) bool {
 	var st unix.Stat_t
 	node, known := tree.Find(path)
-	if !known || unix.Lstat(file, &st) != nil || st.Mtim.Nano() != tree.Mtime(node) {
+	if !known || unix.Lstat(file, &st) != nil || hostfile.Nanoseconds(st.Mtim) != tree.Mtime(node) {
 		return false
 	}
 	if !thorough {

@@ -22,7 +22,7 @@ type stamp struct {
 }
 
 func stampOf(st *unix.Stat_t) stamp {
-	return stamp{inode{st.Dev, st.Ino}, st.Size, st.Mtim.Nano(), st.Ctim.Nano()}
+	return stamp{inode{st.Dev, st.Ino}, st.Size, hostfile.Nanoseconds(st.Mtim), st.Ctim.Nano()}
 }
 
 // settled reports whether any write after the moment when would give the file another stamp. File

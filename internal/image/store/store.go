@@ -40,7 +40,7 @@ const HomeVariable = "ROOKERY_HOME"
 // Store is the absolute path of a store.
 type Store string
 
-// Default opens the user's store: $ROOKERY_HOME, or rookery in the user's cache folder.
+// Default opens the user's store: $ROOKERY_HOME, or rookery in the user's cache folder. It refuses a folder that holds other things.
 func Default() (Store, error) {
 	dir := os.Getenv(HomeVariable)
 	if dir == "" {
@@ -50,7 +50,23 @@ func Default() (Store, error) {
 		}
 		dir = filepath.Join(cache, "rookery")
 	}
+	if hostfile.CheckPrivate(dir, parts...) == nil && !isFree(dir) && !IsStore(dir) { // in this order, since another command may be making it
+		return "", fmt.Errorf("%s has files in it and is not a store, so `rookery image prune` could remove them: set %s to a new folder, such as one inside it",
+			dir, HomeVariable)
+	}
 	return Open(dir)
+}
+
+// signName names the empty folder by which a store is known. It is made first.
+const signName = ".is-a-rookery-store"
+
+// isFree reports whether a folder has nothing in it but empty folders, and what a new file system has.
+func isFree(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	return !slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		inside, err := os.ReadDir(dir + "/" + e.Name())
+		return e.Name() != "lost+found" && (err != nil || len(inside) > 0)
+	})
 }
 
 // parts are the folders of a store.
@@ -72,12 +88,13 @@ func Open(dir string) (Store, error) {
 	return Store(dir), nil
 }
 
-// IsStore reports whether a folder is a store, whoever's it is.
+// IsStore reports whether a folder is a store, whoever's it is. Those of earlier builds have no sign, and are known by their parts.
 func IsStore(dir string) bool {
-	return !slices.ContainsFunc([]string{"objects", "images", "folders", "translations", "tmp"}, func(part string) bool {
-		_, err := os.Lstat(dir + "/" + part)
+	lacks := func(name string) bool {
+		_, err := os.Lstat(dir + "/" + name)
 		return err != nil
-	})
+	}
+	return !lacks(signName) || !slices.ContainsFunc([]string{"objects", "images", "folders", "translations", "tmp"}, lacks)
 }
 
 // IsPart reports whether a store trusts what it has under a name. Of its own folders, only the rig's are for jobs to write.
@@ -95,7 +112,7 @@ func (s Store) Parts() (dirs []string) {
 
 // makeParts makes those that are missing. Somebody else may have made the folder itself anew, if that had gone.
 func (s Store) makeParts(names ...string) error {
-	for _, name := range names {
+	for _, name := range append([]string{signName}, names...) {
 		if _, err := os.Stat(s.path(name)); err == nil {
 			continue
 		}

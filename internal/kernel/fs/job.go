@@ -154,3 +154,18 @@ func (r *Read) Step(t *node.Task, file Ref, offset int64, size int) ([]byte, err
 	}
 	return g.Data, nil
 }
+
+// Seek finds the data in a file that a Survey found. Its zero value is ready, and so it is after each answer.
+type Seek struct{ ask node.Ask }
+
+// Begun reports whether it waits for an answer.
+func (s *Seek) Begun() bool { return s.ask.Begun() }
+
+// Step is lseek with SEEK_DATA.
+func (s *Seek) Step(t *node.Task, file Ref, offset int64) (int64, error) {
+	data, err := node.Do[int64](t, &s.ask, file.Inode.Home, seekHole{File: file, Offset: offset})
+	if err != node.ErrWait {
+		s.ask = node.Ask{}
+	}
+	return data, err
+}

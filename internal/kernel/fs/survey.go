@@ -2,6 +2,7 @@ package fs
 
 import (
 	"path"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -15,10 +16,12 @@ func init() { codec.Register((*surveyFile)(nil), []Change(nil)) }
 type Change struct {
 	// Path is relative to the top of its volume, and "." for that itself.
 	Path string
-	// Removed says that what the tree has at Path is gone, and nothing has taken its place.
+	// Removed says that what the tree has at Path is gone, and nothing that can be copied back has taken its place.
 	Removed bool
 	// Skipped says why what is at Path cannot be copied back, if it cannot.
 	Skipped string
+	// Origin is the path that the tree has it at, if that is another.
+	Origin string
 
 	Mode     image.Mode
 	UID, GID uint32
@@ -30,6 +33,15 @@ type Change struct {
 	Content image.Hash
 	File    Ref
 }
+
+// TooLong is the Skipped of a file or directory whose path is longer than longestPath, or has more names than deepestPath.
+// Linux has no such bounds, but every Change holds its whole path.
+const TooLong = "its path is too long"
+
+const (
+	longestPath = 8 * abi.PATH_MAX
+	deepestPath = abi.PATH_MAX / 2
+)
 
 // A Survey lists what a job has changed, at its anchor. Its zero value is ready.
 //
@@ -49,7 +61,31 @@ func (s *Survey) Step(t *node.Task, top Ref) ([]Change, error) {
 	if err != node.ErrWait {
 		s.ask = node.Ask{}
 	}
-	return changes, err
+	if err != nil {
+		return nil, err
+	}
+	return withOtherNames(changes), nil
+}
+
+// withOtherNames adds the names that files of the base still have there, if they are listed under another. A client
+// can keep two names one file only if it is told of both.
+func withOtherNames(changes []Change) []Change {
+	var listed map[string]bool
+	for _, c := range changes {
+		if c.Origin == "" || c.Mode.Type() == image.Dir {
+			continue
+		}
+		if listed == nil {
+			listed = make(map[string]bool, len(changes))
+			for _, c := range changes {
+				listed[c.Path] = true
+			}
+		}
+		if c.Path, c.Origin = c.Origin, ""; !listed[c.Path] { // so it is neither removed nor replaced
+			listed[c.Path], changes = true, append(changes, c)
+		}
+	}
+	return changes
 }
 
 // Names returns the first few in the top of a volume that began empty.
@@ -93,6 +129,11 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 		}}
 		r.listed, r.present = r.File.Type != abi.S_IFDIR, map[image.Node]bool{}
 		r.extended = a.Extended
+		if r.File.inBase() && r.Path != "." {
+			if origin := s.tree(t.Node, r.File.Volume).Path(r.File.node()); origin != r.Path {
+				r.changes[0].Origin = origin
+			}
+		}
 	}
 	if r.extended {
 		list, err := askXattrs(t, &r.ask, readXattrs{File: r.File.Ref, Values: true})
@@ -140,7 +181,8 @@ func (r *surveyFile) gather() error {
 func (r *surveyFile) visit(t *node.Task, name string, e Entry) {
 	n, s, v := t.Node, part.Of(t.Node), r.File.Volume
 	child := &surveyFile{File: v.node(e), Path: path.Join(r.Path, name)}
-	if was := v.node(s.lookupBase(n, r.Was, name)); was.Type != 0 {
+	was := v.node(s.lookupBase(n, r.Was, name))
+	if was.Type != 0 {
 		r.present[was.node()] = true
 		switch {
 		case was.Inode == e.Inode && !s.differs(n, was):
@@ -153,9 +195,9 @@ func (r *surveyFile) visit(t *node.Task, name string, e Entry) {
 	}
 	switch {
 	case e.Type != abi.S_IFREG && e.Type != abi.S_IFDIR && e.Type != abi.S_IFLNK:
-		r.changes = append(r.changes, Change{Path: child.Path, Skipped: "it is a FIFO, socket or device"})
-	case len(child.Path) >= abi.PATH_MAX:
-		r.changes = append(r.changes, Change{Path: child.Path, Skipped: "its path is too long"})
+		r.changes = append(r.changes, Change{Path: child.Path, Removed: was.Type != 0, Skipped: "it is a FIFO, socket or device"})
+	case len(child.Path) > longestPath || strings.Count(child.Path, "/") >= deepestPath:
+		r.changes = append(r.changes, Change{Path: child.Path, Skipped: TooLong})
 	default:
 		r.children.Ask(t, n.ID, child)
 	}

@@ -124,7 +124,7 @@ func (c *client) step(t *node.Task) error {
 		return node.ErrWait
 	}
 	sent := &c.sending
-	n.TellClient(c.peer, message.Done{Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Time: sent.time})
+	n.TellClient(c.peer, message.Done{Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial, Time: sent.time})
 	if !j.start.Lasting {
 		j.discard(n, 0)
 	}

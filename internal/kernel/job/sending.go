@@ -23,12 +23,15 @@ type sending struct {
 	time      int64 // when the changes were listed
 	notes     notes
 	failure   string // why the changes are not all there
+	partial   bool   // a file could not be sent
 	begun     bool
 	left      []result
 	survey    fs.Survey
 	surveyed  bool
-	changes   []fs.Change       // not yet cut into pieces
-	offset    int64             // in the first of them
+	changes   []fs.Change // not yet cut into pieces
+	offset    int64       // in the first of them
+	sparse    bool        // that has had a piece of zeros, so its holes are sought
+	seek      fs.Seek
 	first     map[fs.Ref]string // the path under which each file is sent
 	withdrawn string            // the last file that could not be read whole
 	pieces    []*piece          // in the order in which they go
@@ -59,7 +62,7 @@ func (s *sending) step(t *node.Task, c *client) error {
 		if err := s.sendVolume(t, c); err != nil {
 			return err
 		}
-		s.left, s.surveyed, s.withdrawn = s.left[1:], false, ""
+		s.left, s.surveyed, s.withdrawn, s.sparse = s.left[1:], false, "", false
 	}
 	return nil
 }
@@ -78,13 +81,18 @@ func (s *sending) sendVolume(t *node.Task, c *client) error {
 	}
 	for {
 		if c.gone {
+			if s.seek.Begun() && !s.skipHole(t) {
+				return node.ErrWait
+			}
 			s.changes = nil // the reads that have begun are still seen through
 		}
-		for len(s.pieces) < readers && len(s.changes) > 0 {
+		for len(s.pieces) < readers && len(s.changes) > 0 && s.skipHole(t) {
 			s.cut()
 		}
-		if len(s.pieces) == 0 {
+		if len(s.pieces) == 0 && len(s.changes) == 0 {
 			return nil
+		} else if len(s.pieces) == 0 {
+			return node.ErrWait
 		}
 		for _, p := range s.pieces {
 			p.fetch(t)
@@ -95,6 +103,24 @@ func (s *sending) sendVolume(t *node.Task, c *client) error {
 		s.send(t.Node, c.peer, s.pieces[0])
 		s.pieces = s.pieces[1:]
 	}
+}
+
+// skipHole reports whether the next piece can be cut. A file may have terabytes of holes, which must not be read one piece
+// at a time. Its last byte always is, and so shows if it has shrunk.
+func (s *sending) skipHole(t *node.Task) bool {
+	if !s.sparse {
+		return true
+	}
+	c := s.changes[0]
+	data, err := s.seek.Step(t, c.File, s.offset)
+	if err == node.ErrWait {
+		return false
+	}
+	if err != nil || data >= c.Size {
+		data = c.Size - 1
+	}
+	s.offset = data
+	return true
 }
 
 // cut makes the next piece.
@@ -108,24 +134,27 @@ func (s *sending) cut() {
 		p.size = int(min(c.Size-s.offset, caps.MaxTransfer))
 	}
 	if s.offset += int64(p.size); p.size == 0 || s.offset == c.Size {
-		s.changes, s.offset = s.changes[1:], 0
+		s.changes, s.offset, s.sparse = s.changes[1:], 0, false
 	}
 	s.pieces = append(s.pieces, p)
 }
 
 func (s *sending) describe(c fs.Change) *message.Change {
-	switch {
-	case c.Skipped != "":
+	if c.Skipped != "" {
 		s.notes.add("%q was not copied back: %s", path.Join(s.left[0].path, c.Path), c.Skipped)
-		return nil
+		s.partial = s.partial || c.Skipped == fs.TooLong
+	}
+	switch {
 	case c.Removed:
 		return &message.Change{Path: c.Path}
+	case c.Skipped != "":
+		return nil
 	case c.Path == ".":
 		c.Path = ""
 	}
 	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content}
-	m.UID, m.GID, m.Xattrs = c.UID, c.GID, c.Xattrs
-	if c.Mode.Type() == image.Regular {
+	m.UID, m.GID, m.Xattrs, m.Origin = c.UID, c.GID, c.Xattrs, c.Origin
+	if c.Mode.Type() != image.Dir {
 		if m.Link = s.first[c.File]; m.Link == "" {
 			s.first[c.File] = c.Path
 		}
@@ -155,12 +184,13 @@ func (s *sending) send(n *node.Node, to machine.Peer, p *piece) {
 	}
 	switch {
 	case p.failed && s.withdrawn != p.path:
-		s.withdrawn = p.path
+		s.withdrawn, s.partial = p.path, true
 		s.notes.add("%q was not copied back: a process that outlived the job changed it meanwhile", path.Join(s.left[0].path, p.path))
 		n.TellClient(to, message.Withdrawn{})
 	case p.hasData && s.withdrawn != p.path:
 		data := message.Data{Stream: message.Files, Offset: p.offset, Bytes: p.data}
 		s.credit -= data.Cost()
 		n.TellClient(to, data)
+		s.sparse = s.sparse || len(p.data) == 0 && s.offset > 0 && len(s.changes) > 0 && s.changes[0].File == p.file
 	}
 }

@@ -241,10 +241,14 @@ type Change struct {
 	// of the same file. With neither, Data follows.
 	Content image.Hash
 	Link    string
+	// Origin is the path at which it was taken in, if that is another.
+	Origin string
 }
 
 // Cost is the credit that a Change takes.
-func (c Change) Cost() int { return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Xattrs) }
+func (c Change) Cost() int {
+	return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Origin) + len(c.Xattrs)
+}
 
 // Withdrawn takes back the last Change, whose file could not be read whole.
 type Withdrawn struct{}
@@ -258,6 +262,8 @@ type Done struct {
 	Time int64
 	// Failure, if not empty, says why the Changes are not all there.
 	Failure string
+	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.
+	Partial bool
 }
 
 // List asks for the chip's processes.

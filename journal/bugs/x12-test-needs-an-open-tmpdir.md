@@ -1,0 +1,6 @@
+# x12: a test failed as root if `TMPDIR` was closed to others
+**Showed:** `TestAnOldFileIsKeptBesideItsPlace` failed if `TMPDIR` could not be written by all.
+
+**Cause:** it becomes another user, for whom the files are staged in `TMPDIR`. The system was right.
+
+**Fix:** it gives that user a `TMPDIR` of their own. It checks all that it did. **Cost:** none.

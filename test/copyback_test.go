@@ -1,0 +1,156 @@
+package test
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image/store"
+)
+
+// bury is a script that moves what is in d below so many directories with long names.
+func bury(levels string) string {
+	return `name=$(printf %0250d 0); for i in $(seq ` + levels + `); do mkdir e; mv d e/$name; mv e d; done;`
+}
+
+func TestALongPathLosesNothing(t *testing.T) {
+	t.Parallel()
+	chip, dir, other := up(t, 3), t.TempDir(), t.TempDir()
+	onHost(t, dir, "mkdir d; echo precious >d/a; echo >stale")
+	begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", bury("17")+"rm stale")).ends(0)
+	expect(t, "the next job", run(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", `ls; find . -name a -execdir cat {} +; rm -r d`)), "d\nprecious\n")
+	expect(t, "the folder", onHost(t, dir, "ls -A"), "")
+
+	// These paths are too long for the kernel to list.
+	onHost(t, dir, "echo moved >a; echo replaced >b")
+	onHost(t, other, "echo mounted >c")
+	begin(t, on(t, chip, "exec", "--dir", dir, "--mount", other+":/other", "sh", "-ec", "mkdir d; mv a b /other/c d; echo new >b;"+bury("140"))).
+		ends(125, "too long", "nothing that it removed was removed", ".rookery-old-")
+	expect(t, "the folders", onHost(t, dir, "cat a b .rookery-old-*/b "+other+"/c"), "moved\nnew\nreplaced\nmounted\n")
+}
+
+func TestAFileThatMovesBetweenTwoMountsOfAFolderStays(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for _, job := range []string{"mv /out/f /job/dist/f", "mv /job/dist/f /out/f", "mv /out/f /job/dist/f; echo new >/out/f"} {
+		dir := t.TempDir()
+		onHost(t, dir, "mkdir dist; echo precious >dist/f")
+		begin(t, on(t, chip, "exec", "--dir", dir, "--mount", dir+"/dist:/out", "sh", "-ec", job)).ends(0, "conflict")
+		expect(t, job, onHost(t, dir, "cat dist/f"), "precious\n")
+	}
+}
+
+// The chip of `run` ends with it, so what its folder refuses goes elsewhere, and only what that refuses too is lost.
+func TestRunKeepsWhatItsFolderRefuses(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ limit, meanwhile, want string }{
+		"a file that is too large anywhere": {"ulimit -f 4000000", ":", "after result\n"},
+		"a folder that has gone":            {":", "rmdir p", "after big result\n"},
+	} {
+		root := t.TempDir()
+		onHost(t, root, "mkdir tmp; mkdir -m 775 p")
+		job := runInImage(t, "--dir", root+"/p", "sh", "-ec", "echo ready; read x; echo >after; truncate -s 9G big; echo >result")
+		cmd := exec.CommandContext(within(t, 1), "sh", append([]string{"-ec", `trap "" XFSZ; ` + c.limit + `; exec "$@"`, "sh"}, job.Args...)...)
+		cmd.Env = append(job.Environ(), "TMPDIR="+root+"/tmp")
+		s := begin(t, cmd)
+		s.await("ready")
+		onHost(t, root, c.meanwhile)
+		s.enter("\n")
+		s.ends(125, "/rookery-results-")
+		expect(t, name, onHost(t, root, "cd tmp/rookery-results-*; stat -c %a .; ls -A | xargs"), "700\n"+c.want)
+	}
+}
+
+func TestAccessIsAsLinuxWouldLeaveIt(t *testing.T) {
+	t.Parallel()
+	needTwoUsers(t)
+	if err := exec.Command("setfacl", "-m", "u:1234:r", t.TempDir()).Run(); err != nil {
+		t.Skip("setfacl: ", err)
+	}
+	const before = `umask 022; mkdir private shared plain dir; for f in acl group owned renamed dir/f; do echo a >$f; done
+		chmod 600 acl renamed; setfacl -m u:1234:rw acl renamed; chgrp 777 group shared dir; chmod 640 group; chown 1234 owned; chmod 2775 shared
+		setfacl -d -m g::---,o::--- private; setfacl -m u:1234:rx dir; setfacl -d -m u:1234:r,g::r,o::r .; chgrp 778 .; chmod g+s .`
+	const job = `umask 022; for f in acl group owned renamed private/new shared/new plain/new new; do echo b >>$f; done
+		mkdir private/sub shared/sub; echo b >private/sub/new; echo b >shared/sub/new; mv renamed dir plain`
+	const list = `find . | LC_ALL=C sort | xargs getfacl -nE`
+	chip, host := t.TempDir(), t.TempDir()
+	onHost(t, chip, before)
+	onHost(t, host, before+"\n"+job)
+	begin(t, runInImage(t, "--dir", chip, "sh", "-ec", job)).ends(0)
+	if got, want := onHost(t, chip, list), onHost(t, host, list); got != want {
+		t.Errorf("the chip left\n%s\nand the host\n%s", got, want)
+	}
+}
+
+func TestAFolderWithOtherFilesIsNoStore(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir -p data/tmp data/objects empty/lost+found; echo precious | tee data/tmp/draft data/objects/model")
+	prune := func(home string) *session {
+		return begin(t, rookery(t).With(store.HomeVariable, dir+home).Command(within(t, 1), "image", "prune"))
+	}
+	prune("/data").ends(125, "is not a store", store.HomeVariable)
+	expect(t, "the folder", onHost(t, dir, "cat data/*/*; ls -A data | xargs"), "precious\nprecious\nobjects tmp\n")
+	prune("/empty").ends(0)
+	onHost(t, dir, "echo >empty/tmp/1; rmdir empty/.is-*") // as an earlier build has left it
+	prune("/empty").ends(0)
+}
+
+func TestHolesAreNeitherSentNorStored(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	const job = `truncate -s 1T big; echo middle >>big; truncate -s 2T big; truncate -s 300M small; echo end >>small`
+	if err := exec.Command("truncate", "-s", "2T", t.TempDir()+"/probe").Run(); err != nil {
+		t.Skip("this file system has no such files: ", err)
+	}
+	begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", job)).ends(0)
+	expect(t, "the files", onHost(t, dir, "stat -c %s big; dd if=big bs=1 skip=1T count=7 status=none; tail -c 4 small"), "2199023255552\nmiddle\nend\n")
+	begin(t, on(t, chip, "exec", "--dir", dir, "true")).ends(125, "big", "holes")
+	must(0, os.Remove(dir+"/big"))(t)
+	begin(t, on(t, chip, "exec", "--dir", dir, "mv", "small", "moved")).ends(0)
+	s, _ := debian(t)
+	for _, megabytes := range strings.Fields(onHost(t, dir, "du -m moved "+string(s)+"/objects/$(sha256sum <moved | cut -c-64) | cut -f1")) {
+		if len(megabytes) > 2 {
+			t.Errorf("a hole of 300 MiB takes %s", megabytes)
+		}
+	}
+}
+
+func TestOddFilesComeBackAsTheyWereLeft(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir d; for f in a d/a pipe far; do echo old >$f; done; touch -d 2400-01-01 far")
+	begin(t, runInImage(t, "--dir", dir, "sh", "-ec", `ln a b; ln d/a c; ln -s a s; ln -P s t; rm pipe; mkfifo pipe; test far -nt a; mv far farther`)).ends(0, "FIFO")
+	onHost(t, dir, `test a -ef b; test d/a -ef c; test $(stat -c %h t) = 2; test ! -e pipe; test farther -nt a`)
+}
+
+// The folder's file system loses power as soon as the command has returned.
+// It runs alone, since a test that makes a mount namespace meanwhile would keep the disk mounted.
+func TestACopyBackOutlastsALossOfPower(t *testing.T) {
+	needTwoUsers(t)
+	root := t.TempDir()
+	mount := func() error { return exec.Command("mount", "-o", "loop", root+"/image", root+"/disk").Run() }
+	if err := exec.Command("sh", "-ec", "cd "+root+"; mkdir disk; truncate -s 16M image; mkfs.ext4 -q image").Run(); err != nil || mount() != nil {
+		t.Skip("this host cannot mount a file of ext4")
+	}
+	defer func() { _ = exec.Command("umount", "-l", root+"/disk").Run() }()
+	onHost(t, root, "mkdir disk/p; echo old >disk/p/file")
+	begin(t, runInImage(t, "--dir", root+"/disk/p", "sh", "-ec", "echo new >file; mkdir -m 500 keys; touch -d @1000 keys")).ends(0)
+	const list = "cd disk/p; ls -A; cat file; stat -c '%a %Y' keys"
+	seals := hostfile.Xattrs(root + "/disk/p")
+	const shutDown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
+	disk := must(os.Open(root + "/disk"))(t)
+	must(0, errors.Join(unix.IoctlSetPointerInt(int(disk.Fd()), shutDown, noLogFlush), disk.Close()))(t)
+	onHost(t, root, "umount disk")
+	must(0, mount())(t)
+	expect(t, "the folder", onHost(t, root, list), "file\nkeys\nnew\n500 1000\n")
+	if !maps.Equal(seals, hostfile.Xattrs(root+"/disk/p")) {
+		t.Error("the folder has lost its seal")
+	}
+}
