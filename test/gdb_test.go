@@ -32,6 +32,52 @@ func TestGDB(t *testing.T) {
 	})
 }
 
+func TestGDBDoesOnlyWhatItIsAsked(t *testing.T) {
+	t.Parallel()
+	chip, program := up(t, 3), t.TempDir()+"/patient"
+	onHost(t, ".", crossCompiler+" -g -static -pthread testdata/patient.c -o "+program)
+	scene := func(name string) *exec.Cmd { return on(t, chip, "exec", "--gdb", "0", program, name) }
+	// waiting starts a job, and has it run up to its read with a breakpoint set.
+	waiting := func(t *testing.T) (*session, *exec.Cmd) {
+		job := begin(t, scene("input"))
+		job.awaitSaid("'\n")
+		gdb := exec.CommandContext(within(t, 1), "gdb-multiarch", "-nx", "-batch", "-ex", "set remotetimeout 600",
+			"-ex", "target remote "+loopback.FindString(job.stderr.String()), "-ex", "break marker", "-ex", "continue")
+		must(0, gdb.Start())(t)
+		t.Cleanup(func() { gdb.Process.Kill(); gdb.Wait() })
+		job.await("reading\n")
+		return job, gdb
+	}
+	t.Run("the job outlives its client", func(t *testing.T) { // first, so that it is the only one listed
+		job, _ := waiting(t)
+		id := regexp.MustCompile(`"id": *(\d+)`).FindStringSubmatch(run(t, on(t, chip, "jobs", "--json")))[1]
+		job.cmd.Process.Kill()
+		job.cmd.Wait()
+		next := begin(t, on(t, chip, "attach", id))
+		next.enter("\n")
+		next.ends(0)
+	})
+	t.Run("the job outlives gdb", func(t *testing.T) {
+		job, gdb := waiting(t)
+		gdb.Process.Kill()
+		gdb.Process.Wait()
+		job.enter("\n")
+		job.ends(0)
+	})
+	t.Run("children pass its breakpoints", func(t *testing.T) {
+		debugCommand(t, scene("children"), 0, `(?s)Breakpoint 1, marker.*exited normally`, "break marker", "continue", "continue")
+	})
+	t.Run("a read outlasts a call of a function", func(t *testing.T) {
+		debugCommand(t, scene("read"), 0, `\$1 = 4`, "break marker", "continue", "thread 2", "print twice(2)", "delete", "continue")
+	})
+	t.Run("it gives and withholds signals", func(t *testing.T) {
+		debugCommand(t, scene("signals"), 0, `(?s)received signal SIGTERM.*exited normally`, "tbreak marker", "continue", "signal SIGUSR1", "signal 0")
+	})
+	t.Run("a thread stops where its breakpoint is", func(t *testing.T) {
+		debugCommand(t, scene("busy"), 0, `exited normally`, "break marker", "ignore 1 1000", "continue")
+	})
+}
+
 // debug runs a job under gdb, and checks how it ends and what gdb says.
 func debug(t *testing.T, job []string, status int, want string, commands ...string) {
 	debugCommand(t, runInImage(t, append([]string{"--gdb", "0"}, job...)...), status, want, commands...)

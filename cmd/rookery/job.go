@@ -188,7 +188,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		return err
 	}
 	if f.gdb >= 0 {
-		listener, err := gdb.Listen(f.gdb, sync.OnceFunc(func() { say("--gdb: refused a connection that is not yours, and still waiting") }))
+		listener, err := gdb.Listen(f.gdb, sync.OnceFunc(func() { say("--gdb: refused a connection that is not yours, or not gdb's, and still waiting") }))
 		if err != nil {
 			return fmt.Errorf("--gdb: %w; give another port, or 0 for any", err)
 		}

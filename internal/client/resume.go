@@ -47,6 +47,9 @@ func (s *session) resume(ctx context.Context, l link) {
 	s.link.Store(&l)
 	s.listen(ctx, l)
 	s.dropStaging()
+	if s.debugger != nil && !s.exited {
+		s.note("--gdb: the chip lost touch with this client, so the process runs on without its debugger")
+	}
 	s.missedEvents = s.missedEvents || s.start.Observe && s.diverted == nil
 }
 

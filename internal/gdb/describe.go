@@ -53,7 +53,7 @@ func describeVectors(b *strings.Builder, size int) {
 func signalNumber(signal int) int {
 	renumbered := map[abi.Signal]int{
 		abi.SIGBUS: 10, abi.SIGUSR1: 30, abi.SIGUSR2: 31, abi.SIGSTKFLT: 143, abi.SIGIO: 23, abi.SIGPWR: 32, abi.SIGSYS: 12,
-		abi.SIGRTMIN: 77, abi.MaxSignal: 78,
+		abi.SIGURG: 16, abi.SIGSTOP: 17, abi.SIGTSTP: 18, abi.SIGCONT: 19, abi.SIGCHLD: 20, abi.SIGRTMIN: 77, abi.MaxSignal: 78,
 	}
 	if number, found := renumbered[abi.Signal(signal)]; found {
 		return number
@@ -62,4 +62,14 @@ func signalNumber(signal int) int {
 		return signal + 12
 	}
 	return signal
+}
+
+// signalOf is the reverse, and 0 for a signal that Linux lacks.
+func signalOf(number int) int {
+	for signal := 1; signal <= int(abi.MaxSignal); signal++ {
+		if signalNumber(signal) == number {
+			return signal
+		}
+	}
+	return 0
 }

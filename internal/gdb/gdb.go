@@ -32,13 +32,16 @@ type stub struct {
 	thread      int32 // whose registers are meant
 	files       [][]byte
 	watchpoints []riscv.Watchpoint
+	breakpoints
+	// reported has the signal that each thread was said to have halted for, until that thread is resumed.
+	reported map[int32]int
 }
 
 const failure = "E01"
 
 // Serve talks to one gdb, until it leaves or the process ends. If gdb just goes, the process runs on.
 func Serve(conn io.ReadWriter, target Target) {
-	s := &stub{target: target}
+	s := &stub{target: target, reported: map[int32]int{}}
 	packets, done := make(chan string), make(chan struct{})
 	defer close(done)
 	go readPackets(conn, packets, done)
@@ -46,6 +49,7 @@ func Serve(conn io.ReadWriter, target Target) {
 	for {
 		select {
 		case s.halted = <-target.Halted:
+			s.reported[s.halted.TID] = s.halted.Signal
 			if s.thread = s.halted.TID; requests != nil {
 				writePacket(conn, s.why())
 			}
@@ -69,7 +73,7 @@ func Serve(conn io.ReadWriter, target Target) {
 			case packet == interrupt:
 				target.Ask(debug.Request{Op: debug.Halt})
 			case strings.HasPrefix(packet, "vCont;"):
-				target.Ask(s.resume(packet))
+				s.resume(packet)
 			default:
 				writePacket(conn, s.answer(packet))
 			}
@@ -81,20 +85,30 @@ func (s *stub) why() string {
 	return fmt.Sprintf("T%02x%sthread:%x;", signalNumber(s.halted.Signal), s.watched(), s.halted.TID)
 }
 
-// resume reads the actions of a vCont. gdb resumes one thread alone to take it past a breakpoint.
-func (s *stub) resume(packet string) debug.Request {
+// resume does the actions of a vCont. gdb resumes one thread alone to take it past a breakpoint.
+func (s *stub) resume(packet string) {
 	r, actions := debug.Request{Op: debug.Resume, Watchpoints: s.watchpoints}, strings.Split(packet, ";")[1:]
 	for _, action := range actions {
 		verb, thread, _ := strings.Cut(action, ":")
 		tid := int32(number(thread))
-		if strings.HasPrefix(verb, "C") {
-			r.Pass = cmp.Or(tid, s.halted.TID)
+		if signal, given := strings.CutPrefix(verb, "C"); given {
+			s.setSignal(cmp.Or(tid, s.halted.TID), signalOf(int(number(signal))))
 		}
 		if len(actions) == 1 {
 			r.TID = tid
 		}
 	}
-	return r
+	for tid := range s.reported {
+		if r.TID == 0 || r.TID == tid {
+			s.setSignal(tid, 0)
+		}
+	}
+	s.target.Ask(r)
+}
+
+func (s *stub) setSignal(tid int32, signal int) {
+	s.target.Ask(debug.Request{Op: debug.SetSignal, TID: tid, Signal: signal, Reported: s.reported[tid]})
+	delete(s.reported, tid)
 }
 
 // number reads hexadecimal. Anything else, such as the -1 that means all threads, is 0.
@@ -125,8 +139,12 @@ func (s *stub) answer(packet string) string {
 		return done(s.target.Ask(debug.Request{Op: debug.WriteRegisters, TID: s.thread, Data: data}))
 	case 'm':
 		addr, size, _ := strings.Cut(rest, ",")
-		return bytesOf(s.target.Ask(debug.Request{Op: debug.ReadMemory, Addr: number(addr), Size: number(size)}))
+		return bytesOf(s.readMemory(number(addr), number(size)))
 	case 'Z', 'z':
+		if place, found := strings.CutPrefix(rest, "0,"); found {
+			addr, _, _ := strings.Cut(place, ",")
+			return s.changeBreakpoint(number(addr), packet[0] == 'Z')
+		}
 		return s.changeWatchpoint(rest, packet[0] == 'Z')
 	case 'M':
 		return s.writeMemory(rest)
@@ -153,6 +171,9 @@ func (s *stub) writeMemory(request string) string {
 	start, _, _ := strings.Cut(request, ",")
 	_, digits, _ := strings.Cut(request, ":")
 	data, _ := hex.DecodeString(digits)
+	if !s.writeBeneath(number(start), data) {
+		return failure
+	}
 	for addr := number(start); len(data) > 0; {
 		size := min(uint64(len(data)), page-addr%page)
 		if s.target.Ask(debug.Request{Op: debug.WriteMemory, Addr: addr, Data: data[:size]}).Failed {

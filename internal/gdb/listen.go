@@ -1,6 +1,8 @@
 package gdb
 
 import (
+	"bufio"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"net"
@@ -9,34 +11,79 @@ import (
 	"strings"
 )
 
-// Listen opens a loopback port, or any that is free for 0. A debugger can do all that its job can, so the listener
-// accepts only this user's connections. It closes any other, tells refused, and goes on waiting.
+// Listen opens a loopback port, or any that is free for 0. A debugger can do all that its job can, so the listener accepts
+// only this user's connections, and only if they begin as gdb's do: a web page can have the user's browser send a request, with
+// packets in its body. It closes any other, tells refused, and goes on waiting.
 func Listen(port int, refused func()) (net.Listener, error) {
 	listener, err := net.Listen("tcp4", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
 		return nil, err
 	}
-	return ownerOnly{listener, refused}, nil
+	l := &gate{Listener: listener, refused: refused, admitted: make(chan net.Conn)}
+	var shut context.CancelCauseFunc
+	l.open, shut = context.WithCancelCause(context.Background())
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				shut(err)
+				return
+			}
+			if callerOf(conn) == strconv.Itoa(os.Geteuid()) {
+				go l.admit(conn) // a silent caller must not hold up the next
+			} else {
+				l.refuse(conn)
+			}
+		}
+	}()
+	return l, nil
 }
 
-type ownerOnly struct {
+type gate struct {
 	net.Listener
-	refused func()
+	refused  func()
+	admitted chan net.Conn
+	open     context.Context // ends with the listener
 }
 
-func (l ownerOnly) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if callerOf(conn) == strconv.Itoa(os.Geteuid()) {
-			return conn, nil
-		}
-		conn.Close()
+func (l *gate) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.admitted:
+		return conn, nil
+	case <-l.open.Done():
+		return nil, context.Cause(l.open)
+	}
+}
+
+func (l *gate) refuse(conn net.Conn) {
+	conn.Close()
+	if l.open.Err() == nil {
 		l.refused()
 	}
 }
+
+// admit waits for a caller's first byte, which must be an acknowledgement or begin a packet.
+func (l *gate) admit(conn net.Conn) {
+	r := bufio.NewReader(conn)
+	stop := context.AfterFunc(l.open, func() { conn.Close() })
+	first, err := r.Peek(1)
+	if !stop() || err != nil || first[0] != '+' && first[0] != '$' {
+		l.refuse(conn)
+		return
+	}
+	select {
+	case l.admitted <- peeked{conn, r}:
+	case <-l.open.Done():
+		conn.Close()
+	}
+}
+
+type peeked struct {
+	net.Conn
+	r *bufio.Reader
+}
+
+func (p peeked) Read(b []byte) (int, error) { return p.r.Read(b) }
 
 // callerOf returns the uid that owns the other end of a loopback connection, or "" if it cannot tell. TCP has no
 // SO_PEERCRED, but Linux lists that end among the host's sockets.

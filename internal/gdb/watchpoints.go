@@ -10,7 +10,7 @@ import (
 
 // A thread halts before the access, as gdb expects of RISC-V. gdb then takes the watchpoint away for one step.
 
-// These are by the type in a Z packet. Breakpoints, which are the other two, gdb writes into memory itself.
+// These are by the type in a Z packet. 0 is a breakpoint, and 1, one in hardware, is not served.
 var (
 	watchedAccess = map[string]riscv.Access{"2": riscv.Write, "3": riscv.Read, "4": riscv.Read | riscv.Write}
 	watchNames    = map[riscv.Access]string{riscv.Write: "watch", riscv.Read: "rwatch", riscv.Read | riscv.Write: "awatch"}

@@ -70,6 +70,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	}
 	due = min(due, k.memory.NextReview())
 	n.Core.SetWatchpoints(t.Process.Watchpoints())
+	n.Core.SetLapsedCovers(t.Process.LapsedCovers())
 	var executed uint64
 	var trap riscv.Trap
 	switch budget := max(min(target, due), n.Ticks+1) - n.Ticks; {

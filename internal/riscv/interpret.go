@@ -53,6 +53,7 @@ func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ 
 			}
 			codeAt = pc &^ pageMask
 		}
+	decode:
 		full := word & (word >> 1) & 1
 		word &= 0xffff | -full
 		next := pc + 2 + 2*uint64(full)
@@ -169,6 +170,11 @@ func (c *Core) interpret(s *space, r *Registers, left, pause int64) (_ int64, _ 
 		case Ecall, Pause, Counter:
 			r.PC = next
 			return left - 1, trap, true
+		case Breakpoint:
+			if word, trap = s.uncover(pc, known.word); trap.Cause == noTrap {
+				goto decode
+			}
+			fallthrough
 		default:
 			r.PC = pc
 			return left, trap, true

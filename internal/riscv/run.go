@@ -23,6 +23,7 @@ type Core struct {
 	visit       func(pc uint64, op Op, length int) // during Trace
 	touch       func(page uint64, access Access)   // during Survey
 	watchpoints []Watchpoint
+	lapsed      []Cover
 	privateCode
 }
 

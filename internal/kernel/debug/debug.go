@@ -23,6 +23,8 @@ const (
 	WriteRegisters    // the same
 	ReadMemory        // up to Size bytes at Addr
 	WriteMemory       // even if it is code
+	SetCovers         // before a new one is written
+	SetSignal         // of TID, before it is resumed
 )
 
 // RegistersSize is the length of the Data that holds a thread's registers. If any core has vectors there follow the words
@@ -41,9 +43,12 @@ type Request struct {
 	TID        int32
 	Addr, Size uint64
 	Data       []byte
-	// Pass is the thread that is to take the fault that it halted for, on Resume. Any other that halted for
-	// one tries its instruction again.
-	Pass int32
+	// Signal is the one that the thread is to take when it goes on, or 0. Reported is the one that it was said to have
+	// halted for, if any, which it takes only if that is the same.
+	Signal, Reported int
+	// Covers are the breakpoints that memory, or a copy that fork is making of it, may have. They stand only for this process
+	// and while it has a debugger. Any other process, and this one afterwards, runs the instructions beneath them.
+	Covers []riscv.Cover
 	// Watchpoints apply from a Resume until the next halt.
 	Watchpoints []riscv.Watchpoint
 }

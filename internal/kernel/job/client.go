@@ -59,6 +59,9 @@ func (c *client) leave(n *node.Node) {
 	c.gone, c.job.client = true, nil
 	delete(part.Of(n).clients, c.peer)
 	c.job.streams.part()
+	if c.job.start.Debug && c.peer == c.job.starter {
+		n.Spawn(&release{job: c.job})
+	}
 	c.job.changed.WakeAll()
 }
 

@@ -44,14 +44,18 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		return false, nil
 	case t.held():
 		return false, t.park()
-	case t.shown != nil:
+	case t.shown != nil || t.passed != nil:
 		t.resumeSignal()
 		return false, nil
 	}
-	if t.taken, err = t.takeDue(^t.Mask); t.taken != nil || err != nil {
+	wanted := ^t.Mask
+	if t.shown != nil {
+		wanted = 0 // it only waits for the home to hear of that, and must halt where it is
+	}
+	if t.taken, err = t.takeDue(wanted); t.taken != nil || err != nil {
 		return false, err
 	}
-	if p.mood.Dying && p.mood.Survivor != t.TID || t.held() || t.shown != nil {
+	if p.mood.Dying && p.mood.Survivor != t.TID || t.held() || t.shown != nil || t.passed != nil {
 		return false, nil // learnt while asking the home
 	}
 	if t.savedMask != nil {

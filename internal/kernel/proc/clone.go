@@ -262,6 +262,7 @@ func (c *Clone) process(t *Thread) error {
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
 	p.Space, p.Files, p.exitSignal = space, parent.Files.Fork(), abi.Signal(c.Flags&abi.CSIGNAL)
+	p.mood.Covers = parent.mood.Covers
 	p.setQuota(parent.quota)
 	if parent.children == nil {
 		parent.children = map[PID]*child{}

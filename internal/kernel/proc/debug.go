@@ -13,7 +13,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register(halt{}, tellDebugger{}, (*Debug)(nil), registers{}) }
+func init() { codec.Register(halt{}, tellDebugger{}, (*Debug)(nil), (*debugThread)(nil)) }
 
 // tracing is the part of a process's mood that belongs to a debugger. So it reaches every kernel that the
 // process's threads are on, and moves with the process. It ends at exec, and a child does not inherit it.
@@ -22,7 +22,6 @@ type tracing struct {
 	// Halted holds every thread but Only.
 	Halted bool
 	Only   PID
-	Pass   PID // see debug.Request
 	// Watchpoints is a pointer, so that moods can be compared.
 	Watchpoints *[]riscv.Watchpoint
 }
@@ -41,12 +40,40 @@ func (t *Thread) held() bool {
 	return m.Stopped || m.Halted && m.Only != t.TID
 }
 
+// LapsedCovers are the breakpoints in its memory that no debugger waits at.
+func (p *Process) LapsedCovers() []riscv.Cover {
+	if p.mood.Covers == nil || p.mood.Debugger != 0 {
+		return nil
+	}
+	return *p.mood.Covers
+}
+
+// setCovers also tells the children that share its memory, which stay at its home while they do.
+func (p *Process) setCovers(covers *[]riscv.Cover) {
+	for _, sharer := range p.table.Processes() {
+		if sharer.Space == p.Space && sharer.atHome() {
+			m := sharer.mood
+			m.Covers = covers
+			sharer.setMood(m)
+		}
+	}
+}
+
+// metLapsedTrap reports whether a fault was for a breakpoint or a watchpoint of a debugger that has since gone.
+func (t *Thread) metLapsedTrap(info abi.SigInfo) bool {
+	_, covered := riscv.CoverAt(t.Process.LapsedCovers(), t.Registers.PC)
+	return info.Signal == abi.SIGTRAP && t.Process.mood.Debugger == 0 && (covered || info.Code == abi.TRAP_HWBKPT)
+}
+
 // haltsFor has a traced process halt for a fault, or for a signal that would kill it, and reports whether
-// it did. The thread comes back to the signal when it is resumed.
+// the thread is done with it for now. It comes back to the signal when it is resumed.
 func (t *Thread) haltsFor(info abi.SigInfo, fault, fatal bool) bool {
-	if t.shown != nil && *t.shown == info {
-		t.shown = nil
+	if t.passed != nil && *t.passed == info {
+		t.passed = nil
 		return false
+	}
+	if fault && t.metLapsedTrap(info) {
+		return true
 	}
 	if t.Process.mood.Debugger == 0 || t.shown != nil || !fault && !fatal {
 		return false
@@ -60,13 +87,37 @@ func (t *Thread) haltsFor(info abi.SigInfo, fault, fatal bool) bool {
 	return true
 }
 
-// resumeSignal takes up the signal that the thread halted for, unless it is a fault that is not passed on.
+// resumeSignal takes up the signal that the debugger has given. One that the thread halted for, and that the debugger has
+// not been told of, comes up again: a fault when its instruction is tried.
 func (t *Thread) resumeSignal() {
-	if isFault(*t.shown) && t.Process.mood.Pass != t.TID {
+	switch {
+	case t.passed != nil && !isFault(*t.passed) && t.Mask.Has(t.passed.Signal):
+		_ = t.Signal(*t.passed) // as on Linux, it waits to be unblocked
+		t.passed = nil
+	case t.passed != nil:
+		t.taken = t.passed
+	case isFault(*t.shown):
 		t.shown = nil
-		return
+	default:
+		t.taken, t.shown = t.shown, nil
 	}
-	t.taken = t.shown
+}
+
+// setSignal serves debug.SetSignal.
+func (t *Thread) setSignal(signal, reported abi.Signal) error {
+	if signal < 0 || signal > abi.MaxSignal {
+		return abi.EINVAL
+	}
+	if t.Attention = true; signal != 0 {
+		t.passed = &abi.SigInfo{Signal: signal}
+	}
+	if t.shown != nil && t.shown.Signal == reported {
+		if signal == reported {
+			t.passed = t.shown
+		}
+		t.shown = nil
+	}
+	return nil
 }
 
 // halt is served at the home. Only the first of several threads that halt at once is reported.
@@ -110,8 +161,8 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 		data, err := d.memory.Step()
 		return debug.Answer{Data: data}, err
 	}
-	if d.Op == debug.ReadRegisters || d.Op == debug.WriteRegisters {
-		return node.Do[debug.Answer](t, &d.thread, t.Node.ID, registers{d.PID, d.Request})
+	if d.Op == debug.ReadRegisters || d.Op == debug.WriteRegisters || d.Op == debug.SetSignal {
+		return node.Do[debug.Answer](t, &d.thread, t.Node.ID, &debugThread{PID: d.PID, Request: d.Request})
 	}
 	p, err := Of(t.Node).find(t, d.PID)
 	if err != nil {
@@ -125,7 +176,7 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	case debug.Halt:
 		p.halt(debug.Halted{TID: cmp.Or(m.Only, p.tids[0]), Signal: int(abi.SIGINT)})
 	case debug.Resume:
-		m.Halted, m.Only, m.Pass = d.TID != 0, d.TID, d.Pass
+		m.Halted, m.Only = d.TID != 0, d.TID
 		if m.Watchpoints = nil; len(d.Watchpoints) > 0 {
 			m.Watchpoints = new(d.Watchpoints)
 		}
@@ -133,6 +184,8 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	case debug.Detach:
 		m.tracing = tracing{}
 		p.setMood(m)
+	case debug.SetCovers:
+		p.setCovers(new(d.Covers))
 	case debug.ListThreads:
 		return debug.Answer{Threads: slices.Clone(p.tids)}, nil
 	case debug.ReadAux:
@@ -144,14 +197,21 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	return debug.Answer{}, nil
 }
 
-// registers reads or writes those of a thread, wherever it is.
-type registers struct {
+// debugThread serves a request about one thread, wherever that is.
+type debugThread struct {
 	PID PID
 	debug.Request
+
+	deadline int64
 }
 
-func (r registers) Serve(task *node.Task) (any, error) {
+// callPatience is how long a thread is given to leave its call. Only one that no signal interrupts, as vfork, takes long.
+const callPatience = 2 * node.Second
+
+func (r *debugThread) Serve(task *node.Task) (any, error) {
 	t, err := Of(task.Node).FindThread(task, r.TID)
+	now := task.Node.Now()
+	r.deadline = cmp.Or(r.deadline, now+callPatience)
 	switch {
 	case err != nil:
 		return nil, err
@@ -159,7 +219,14 @@ func (r registers) Serve(task *node.Task) (any, error) {
 		return nil, abi.ESRCH
 	case !t.held():
 		// The news of the halt has not come yet, and the thread may move before it does.
-		return nil, task.WakeAt(task.Node.Now() + node.Millisecond)
+		return nil, task.WakeAt(now + node.Millisecond)
+	case r.Op == debug.SetSignal:
+		return debug.Answer{}, t.setSignal(abi.Signal(r.Signal), abi.Signal(r.Reported))
+	case !t.Calling && !t.inCall():
+	case now < r.deadline: // the call's result would overwrite what is written, or be lost if what is read were put back
+		return nil, task.WakeAt(now + node.Millisecond)
+	case r.Op == debug.WriteRegisters:
+		return nil, abi.EBUSY
 	}
 	regs, vectorSize := &t.Registers, task.Node.Config.LongestVector()
 	if r.Op == debug.WriteRegisters && len(r.Data) >= debug.RegistersSize {
@@ -170,15 +237,24 @@ func (r registers) Serve(task *node.Task) (any, error) {
 		for i := range 32 {
 			regs.X[i], regs.F[i] = word(i), word(33+i)
 		}
-		if regs.PC != word(32) {
-			t.interrupted = 0 // it is sent somewhere else, and must not step back to its call there
+		if pc := word(32) &^ 1; pc != t.nextPC() {
+			regs.PC, t.interrupted, t.deadline = pc, 0, 0 // it must not step back to its call there
 		}
-		regs.X[0], regs.PC, regs.FCSR = 0, word(32)&^1, uint32(word(65))&0xff
+		regs.X[0], regs.FCSR = 0, uint32(word(65))&0xff
 	}
 	answer := debug.Answer{Kernel: int(task.Node.ID)}
-	for _, word := range slices.Concat(regs.X[:], []uint64{regs.PC}, regs.F[:], []uint64{uint64(regs.FCSR)}) {
+	for _, word := range slices.Concat(regs.X[:], []uint64{t.nextPC()}, regs.F[:], []uint64{uint64(regs.FCSR)}) {
 		answer.Data = le.AppendUint64(answer.Data, word)
 	}
 	answer.Data = append(answer.Data, t.showVectors(vectorSize)...)
 	return answer, nil
+}
+
+// nextPC is where the thread goes on unless a handler comes first. A call that the halt has interrupted is made again, and
+// so it also is if a debugger puts these registers back after it has run something else.
+func (t *Thread) nextPC() uint64 {
+	if t.interrupted != 0 {
+		return t.Registers.PC - ecallSize
+	}
+	return t.Registers.PC
 }

@@ -172,7 +172,7 @@ func (e *Exec) commit(t *Thread) {
 		t.Plans.Trial = TrialDue
 	}
 	if m := p.mood; !p.Dying() {
-		m.Dying, m.Survivor, m.tracing = false, 0, tracing{}
+		m.Dying, m.Survivor, m.tracing, m.Covers = false, 0, tracing{}, nil
 		p.setMood(m)
 	}
 	p.releaseVfork()

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
 )
 
 func init() { codec.Register(moodChanged{}, join{}, membership{}, dismiss{}) }
@@ -156,6 +157,8 @@ type mood struct {
 	// SharesMemory says that another process had its address space too, when it began to die.
 	SharesMemory bool
 	tracing
+	// Covers are where its memory may have a debugger's breakpoints. They outlast the debugger, and fork copies them.
+	Covers *[]riscv.Cover
 }
 
 func (p *Process) atHome() bool { return p.Home == p.table.node.ID }

@@ -85,6 +85,7 @@ type Thread struct {
 	taken       *abi.SigInfo // a signal that is on its way to a handler
 	continues   uint32       // the mood's, when that was taken
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger
+	passed      *abi.SigInfo // one that the debugger has given it
 	parkedUntil uint32       // the count of SIGCONTs that ends the last stop that it parked for
 	framing     bool         // its frame is being written
 	counted     Cost         // how much of its CPU time its process has been charged

@@ -1,0 +1,11 @@
+# d22: a web page could drive a job that waited for gdb
+
+**How it showed.** A POST to the port of `--gdb`, with `$k#6b` for its body, killed the job.
+
+**Cause.** The stub skipped every byte up to a `$`, and the listener told callers apart only by their user, who is the browser's too.
+
+**Fix.** The listener accepts a connection only once its first byte has come, and only if that is `+` or `$`. Each caller is waited for on its own, so a silent one holds up no other.
+
+**Test.** `TestOnlyACallerThatSpeaksAsGDBIsAccepted`, in internal/gdb.
+
+**Cost.** None.
