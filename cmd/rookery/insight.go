@@ -108,8 +108,13 @@ func (f *insightFlags) write(args []string, result client.Result) error {
 		return err
 	}
 	done := showProgress("modelling the job")
-	err = errors.Join(err, f.model.Finish(), writeOutput(f.timeline, func(io.Writer) error { return nil }))
-	done()
+	failure := f.model.Finish()
+	err = errors.Join(err, writeOutput(f.timeline, func(io.Writer) error { return nil }))
+	if done(); errors.Is(failure, insight.ErrModel) {
+		say("there is no report, and any timeline is cut short: %v", failure)
+		return err
+	}
+	err = errors.Join(err, failure)
 	if f.report == "" || result.Counters.Instructions == 0 {
 		return err
 	}

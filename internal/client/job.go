@@ -111,8 +111,8 @@ type Result struct {
 	Counters chip.Counters
 	// Wall runs from asking for the job until its folder has been copied back.
 	Wall time.Duration
-	// ReadProgram returns a program of the job's by the name that it was started by, or nil.
-	ReadProgram func(name string) []byte
+	// ReadProgram returns a reader of a program of the job's by the name that it was started by, or nil.
+	ReadProgram func(name string) debug.Reader
 }
 
 // Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then nothing is

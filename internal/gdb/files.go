@@ -15,11 +15,11 @@ func (s *stub) file(request string) string {
 	switch op {
 	case "open":
 		path, _ := hex.DecodeString(first)
-		content := s.target.ReadFile(string(path))
-		if content == nil {
+		read := s.target.ReadFile(string(path))
+		if read == nil {
 			return noSuchFile
 		}
-		s.files = append(s.files, content)
+		s.files = append(s.files, read)
 		return fmt.Sprintf("F%x", len(s.files)-1)
 	case "pread":
 		fd := number(first)
@@ -27,8 +27,9 @@ func (s *stub) file(request string) string {
 			return badDescriptor
 		}
 		length, offset, _ := strings.Cut(rest, ",")
-		part, _ := window(s.files[fd], offset+","+length)
-		return fmt.Sprintf("F%x;%s", len(part), escape(part))
+		part := make([]byte, min(number(length), longestPacket))
+		n, _ := s.files[fd](part, int64(number(offset))) // the end, or a failure, shows as fewer bytes
+		return fmt.Sprintf("F%x;%s", n, escape(part[:n]))
 	case "close", "setfs":
 		return "F0"
 	}

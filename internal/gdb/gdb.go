@@ -22,15 +22,15 @@ type Target struct {
 	Halted <-chan debug.Halted
 	Exited <-chan message.Exited
 	Kill   func()
-	// ReadFile returns a file as the job was given it, or nil.
-	ReadFile func(path string) []byte
+	// ReadFile returns a reader of a file as the job was given it, or nil.
+	ReadFile func(path string) debug.Reader
 }
 
 type stub struct {
 	target      Target
 	halted      debug.Halted
 	thread      int32 // whose registers are meant
-	files       [][]byte
+	files       []debug.Reader
 	watchpoints []riscv.Watchpoint
 	breakpoints
 	// reported has the signal that each thread was said to have halted for, until that thread is resumed.

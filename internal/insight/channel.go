@@ -1,6 +1,11 @@
 package insight
 
-import "rookery/internal/kernel/event"
+import (
+	"slices"
+	"strings"
+
+	"rookery/internal/kernel/event"
+)
 
 // A channel is a pipe, a FIFO, one direction of a socket pair, or an eventfd.
 //
@@ -13,6 +18,9 @@ type channel struct {
 	taken   int   // how many writes have been read from
 	surplus int64 // the bytes of those that are left
 	stream  bool  // or else a read takes all that was written
+	// backlog is how many bytes have been written and not read, and lastRead when the last read began.
+	backlog  int64
+	lastRead mark
 }
 
 // mostUnread is as many writes as a pipe can hold.
@@ -26,9 +34,12 @@ type write struct {
 // An openFile is what the calls have shown of one.
 type openFile struct {
 	in, out *channel
-	socket  bool // whose peer is not known
+	unseen  bool // what is read from it comes by ways that are not followed, as for a socket whose peer is not known
 	timer   bool
 }
+
+// streamPaths begin the names of terminals, and those by which a pipe is opened again.
+var streamPaths = []string{"/dev/pt", "/dev/tty", "/dev/fd/", "/dev/std", "/proc/self/fd/"}
 
 // noteFiles follows the calls that make channels.
 func (s *script) noteFiles(e *event.Event) {
@@ -45,9 +56,11 @@ func (s *script) noteFiles(e *event.Event) {
 	case "openat":
 		if c := s.fifos.get(e.Texts[0]); c != nil {
 			s.files.put(file, openFile{in: c, out: c})
+		} else if file.Named || slices.ContainsFunc(streamPaths, func(start string) bool { return strings.HasPrefix(e.Texts[0], start) }) {
+			s.files.put(file, openFile{unseen: true})
 		}
-	case "socket", "accept", "accept4":
-		s.files.put(file, openFile{socket: true})
+	case "socket", "accept", "accept4", "inotify_init1", "signalfd4":
+		s.files.put(file, openFile{unseen: true})
 	case "timerfd_create":
 		s.files.put(file, openFile{timer: true})
 	}
@@ -58,16 +71,18 @@ func (c *channel) write(t *thread, size uint64) {
 	if len(c.unread) == mostUnread { // they are taken by a call that is not followed
 		c.taken, c.unread = c.taken+1, c.unread[1:]
 	}
-	c.unread = append(c.unread, write{t.sofar(), int64(size)})
+	c.unread, c.backlog = append(c.unread, write{t.sofar(), int64(size)}), c.backlog+int64(size)
 }
 
-// read returns what a read of so many bytes had to wait for. The end of a stream follows all its writes.
-func (c *channel) read(size uint64) mark {
+// read returns what a read of so many bytes had to wait for. The end of a stream follows all its writes. That is not
+// all that it waited for, nor is it if some bytes came by a call that is not followed, such as splice.
+func (c *channel) read(size uint64) (_ mark, isAll bool) {
+	c.backlog = max(0, c.backlog-int64(size))
 	c.surplus -= int64(size)
 	for len(c.unread) > 0 && (c.surplus < 0 || size == 0 || !c.stream) {
 		c.unread[0].done.noteAwaited()
 		c.taken, c.surplus, c.unread = c.taken+1, c.surplus+c.unread[0].size, c.unread[1:]
 	}
-	c.surplus = max(c.surplus, 0) // the rest came by a call that is not followed, such as splice
-	return mark{&c.writes, c.taken}
+	isAll, c.surplus = size > 0 && c.surplus >= 0, max(c.surplus, 0)
+	return mark{&c.writes, c.taken}, isAll
 }

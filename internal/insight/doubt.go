@@ -30,7 +30,7 @@ var explanations = []struct{ cause, why string }{
 	{"busy", "threads wait in a busy loop, for as long as the host took"},
 	{"killed", "threads work until they are killed, and got as far as the host let them"},
 	{"placement", "threads wait for other kernels, as often as this run's placement made them"},
-	{"unseen", "threads wait for each other through sockets, file locks or memory, which the model does not follow"},
+	{"unseen", "threads wait for each other through sockets, file locks, memory or other means that the model does not follow"},
 }
 
 const (

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strings"
 
 	"rookery/internal/image"
 	"rookery/internal/kernel/debug"
@@ -33,19 +32,23 @@ type functions struct {
 }
 
 func (d *directory) add(key fileKey, symbols debug.Symbols) *functions {
-	f := &functions{slices.Collect(symbols.Functions()), debug.Symbols{Names: symbols.Names}}
 	// Of several names for one function, the one that a programmer would use sorts first.
-	obscurity := func(function debug.Function) int {
-		name := f.symbols.Name(function)
-		return len(name) + 100*(len(name)-len(strings.TrimLeft(name, "_")))
+	type named struct {
+		debug.Function
+		obscurity int
 	}
-	slices.SortFunc(f.list, func(a, b debug.Function) int {
-		if a.Offset != b.Offset {
-			return cmp.Compare(a.Offset, b.Offset)
-		}
-		return cmp.Or(obscurity(a)-obscurity(b), cmp.Compare(a.Name, b.Name))
+	var all []named
+	for function := range symbols.Functions() {
+		name := symbols.Name(function)
+		all = append(all, named{function, len(name) + 100*(len(name)-len(bytes.TrimLeft(name, "_")))})
+	}
+	slices.SortFunc(all, func(a, b named) int {
+		return cmp.Or(cmp.Compare(a.Offset, b.Offset), a.obscurity-b.obscurity, cmp.Compare(a.Name, b.Name))
 	})
-	f.list = slices.CompactFunc(f.list, func(a, b debug.Function) bool { return a.Offset == b.Offset })
+	f := &functions{symbols: debug.Symbols{Names: symbols.Names}}
+	for _, function := range slices.CompactFunc(all, func(a, b named) bool { return a.Offset == b.Offset }) {
+		f.list = append(f.list, function.Function)
+	}
 	d.keep(key, f)
 	return f
 }
@@ -85,5 +88,5 @@ func (f *functions) at(offset uint64) string {
 	if i < 0 || offset-f.list[i].Offset >= f.list[i].Size {
 		return ""
 	}
-	return f.symbols.Name(f.list[i])
+	return string(f.symbols.Name(f.list[i]))
 }

@@ -25,6 +25,7 @@ package insight
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -58,7 +59,19 @@ type Model struct {
 
 	partEvents int
 	held       []half
-	playAt     int // so many halves
+	playAt     int                  // so many halves
+	woken      recent[int32, int64] // when each thread last was
+	failure    error
+}
+
+// ErrModel is for a bug in the model, after which it has no result. That must cost the job nothing else.
+var ErrModel = errors.New("the model of time has failed, which is a bug in Rookery")
+
+// contain is deferred, and turns a panic into ErrModel.
+func contain(err *error) {
+	if why := recover(); why != nil {
+		*err = fmt.Errorf("%w: %v", ErrModel, why)
+	}
 }
 
 // Each event has two halves. A call wakes others when it begins, and is woken before it ends.
@@ -66,6 +79,8 @@ type half struct {
 	time  int64
 	event *event.Event
 	ends  bool
+	// woken says that its thread's wait ended at this very time. It then follows the halves of others, which may be the cause.
+	woken bool
 }
 
 // NewModel begins a job whose first program has that name. It writes a timeline as it goes, unless that is nil.
@@ -80,16 +95,26 @@ func (m *Model) setPart(events int) { m.partEvents, m.playAt = events, 4*events 
 
 // Add takes events in about the order in which they ended.
 func (m *Model) Add(events []event.Event) {
+	if m.failure != nil {
+		return
+	}
+	defer contain(&m.failure)
 	for _, e := range events { // each is copied, so that the few that are remembered do not keep the rest alive
 		e.Texts = abridged(e.Texts)
-		m.held = append(m.held, half{e.Began, &e, false}, half{e.Ended, &e, true})
+		woken := m.woken.get(e.TID)
+		m.held = append(m.held, half{e.Began, &e, false, e.Began == woken})
+		if e.Waited && e.Began < e.Ended {
+			woken = e.Ended
+			m.woken.put(e.TID, woken)
+		}
+		m.held = append(m.held, half{e.Ended, &e, true, e.Ended == woken})
 	}
 	if len(m.held) < m.playAt {
 		return
 	}
 	part := 2 * m.partEvents
 	m.write(len(m.held)-part, len(m.held) < mostParts*part)
-	m.stage.playAll(m.script.takePart(false))
+	m.failure = m.stage.playAll(m.script.takePart(false))
 	m.playAt = len(m.held) + part
 }
 
@@ -110,7 +135,14 @@ func abridged(texts []string) (short []string) {
 
 // write adds so many of the earliest halves to the script. If it is patient, it stops at a thread that is not yet born.
 func (m *Model) write(count int, patient bool) {
-	slices.SortStableFunc(m.held, func(a, b half) int { return cmp.Compare(a.time, b.time) })
+	slices.SortStableFunc(m.held, func(a, b half) int {
+		if a.time != b.time || a.woken == b.woken {
+			return cmp.Compare(a.time, b.time)
+		} else if a.woken {
+			return 1
+		}
+		return -1
+	})
 	for i, h := range m.held[:count] {
 		if patient && m.script.isUnborn(h.event) {
 			count = i
@@ -121,8 +153,12 @@ func (m *Model) write(count int, patient bool) {
 	m.held = slices.Delete(m.held, 0, count)
 }
 
-// Finish plays what is left. Its error is the timeline's.
-func (m *Model) Finish() error {
+// Finish plays what is left. Its error is ErrModel, or the timeline's.
+func (m *Model) Finish() (err error) {
+	if m.failure != nil {
+		return m.failure
+	}
+	defer contain(&err)
 	m.write(len(m.held), false)
 	end := m.stage.playLast(m.script.takePart(true))
 	m.WellPlaced, m.AsRun = end(playing{byModel, 0}), end(playing{asRun, 0})

@@ -1,6 +1,7 @@
 package insight
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -18,6 +19,7 @@ type process struct {
 	children     children
 	signal       mark // the last that was sent to it, until it takes effect
 	lastExit     mark
+	released     mark   // its first exec or its end, which a parent in vfork waits for
 	unjoined     []mark // the ends of its threads
 }
 
@@ -43,17 +45,25 @@ func (s *script) cause(t *thread, e *event.Event) {
 			t.creator.unmet = append(t.creator.unmet, p.lastExit)
 		}
 		p.children.round.end()
-		if p.parent != nil {
+		if p.released = cmp.Or(p.released, p.lastExit); p.parent != nil {
 			p.parent.children.last = p
 		}
+	case "execve", "execveat":
+		p.released = cmp.Or(p.released, t.sofar())
 	case "clone", "clone3":
+		t.hunches = nil
 		s.fork(t, e)
 	case "write", "writev", "sendto", "sendmsg":
 		if c := s.files.get(e.Files[0]).out; c != nil {
 			c.write(t, e.Result)
+			t.hunches, t.filled = nil, c.stream && c.backlog > leastRoom
 		}
-	case "kill", "tgkill":
-		s.process(int32(e.Args[0])).signal = t.sofar()
+	case "read", "readv", "recvfrom", "recvmsg":
+		if c := s.files.get(e.Files[0]).in; c != nil {
+			c.lastRead = t.sofar()
+		}
+	case "kill", "tgkill", "rt_sigqueueinfo", "rt_tgsigqueueinfo":
+		t.hunches, s.process(int32(e.Args[0])).signal = nil, t.sofar()
 	}
 }
 
@@ -84,6 +94,9 @@ func (s *script) effect(t *thread, e *event.Event) {
 		return
 	}
 	s.noteMissedWake(t)
+	if e.Waited && mayHaveSlept(e) {
+		s.suspect(t)
+	}
 	switch name {
 	case "ppoll", "pselect6", "epoll_pwait", "epoll_pwait2", "rt_sigsuspend":
 		if e.Errno != 0 {
@@ -104,6 +117,10 @@ func (s *script) effect(t *thread, e *event.Event) {
 		s.sleep(t, e)
 	case name == "read" || name == "readv" || name == "recvfrom" || name == "recvmsg":
 		s.receive(t, e)
+	case name == "write" || name == "writev" || name == "sendto" || name == "sendmsg":
+		s.awaitRoom(t, e)
+	case name == "clone" && e.Args[0]&abi.CLONE_VFORK != 0 || name == "clone3": // whose flags are not told, but no other returns so late
+		s.await(t, s.process(int32(e.Result)).released)
 	case name == "execve" || name == "openat" && e.Args[2]&abi.O_ACCMODE == abi.O_RDONLY:
 		s.awaitMade(t, e.Texts[0])
 	case name == "wait4":
@@ -130,18 +147,37 @@ func (s *script) receive(t *thread, e *event.Event) {
 	const ofOneChild = 2 // sources: its stdout and its stderr
 	switch f := s.files.get(e.Files[0]); {
 	case f.in != nil:
-		if m := f.in.read(e.Result); m.count > 0 {
+		m, isAll := f.in.read(e.Result)
+		if m.count > 0 {
 			s.await(t, m)
 			if t.polled > ofOneChild {
 				t.doubtLast(doubtOrder)
 			}
 		}
-	case f.socket:
+		if !isAll && (e.Waited || t.pollTime > 0) {
+			s.suspect(t)
+		}
+	case f.unseen:
 		s.guess(t)
 	case f.timer:
 		t.awaitTimer(t.pollTime + e.Ended - e.Began)
 	}
 	t.pollTime = 0
+}
+
+// leastRoom is what the smallest pipe holds.
+const leastRoom = 4096
+
+// awaitRoom is for a write. How much its pipe holds is not known, so to wait for the reader is only a guess.
+func (s *script) awaitRoom(t *thread, e *event.Event) {
+	switch f := s.files.get(e.Files[0]); {
+	case !e.Waited:
+	case t.filled && f.out != nil && f.out.lastRead != mark{}:
+		t.wait(step{after: f.out.lastRead, doubt: doubtUnseen})
+	case t.filled || f.unseen && e.Result > leastRoom:
+		s.guess(t)
+	}
+	t.filled = false
 }
 
 func (s *script) takeSignal(t *thread, e *event.Event) {
@@ -163,8 +199,10 @@ var crashes = []abi.Signal{abi.SIGILL, abi.SIGTRAP, abi.SIGABRT, abi.SIGBUS, abi
 
 func waitsUnseen(e *event.Event) bool {
 	switch nameOf(e) {
-	case "flock", "semop", "semtimedop", "msgrcv", "mq_timedreceive", "futex_waitv":
+	case "flock", "semop", "semtimedop", "msgsnd", "msgrcv", "mq_timedsend", "mq_timedreceive", "futex_waitv":
 		return true
+	case "futex":
+		return slices.Contains([]uint64{abi.FUTEX_LOCK_PI, abi.FUTEX_LOCK_PI2}, e.Args[1]&0x7f)
 	case "fcntl":
 		return e.Args[1] == abi.F_SETLKW || e.Args[1] == abi.F_OFD_SETLKW
 	}
@@ -174,6 +212,49 @@ func waitsUnseen(e *event.Event) bool {
 // guess is for a wait whose cause is not known. It can have been for no more than the job's latest event.
 func (s *script) guess(t *thread) {
 	t.wait(step{after: s.latest.besides(t), doubt: doubtUnseen})
+}
+
+// mayHaveSlept reports whether a call that took more than one step may have waited for another thread, by a cause that its
+// own event does not show. Any call may have, if it was cut short.
+func mayHaveSlept(e *event.Event) bool {
+	if errno := abi.Errno(e.Errno); errno != 0 {
+		return errno == abi.EINTR || errno.Restarts() || errno == abi.EPIPE || errno == abi.ECONNRESET || errno == abi.EIDRM
+	}
+	switch nameOf(e) {
+	case "ppoll", "pselect6", "epoll_pwait", "epoll_pwait2", "rt_sigtimedwait", "sendfile", "splice", "tee", "vmsplice",
+		"connect", "sendmmsg", "recvmmsg", "preadv2", "pwritev2":
+		return true
+	case "openat":
+		return e.Files[0].Named
+	case "clone":
+		return e.Args[0]&abi.CLONE_VFORK != 0
+	}
+	return false
+}
+
+// A hunch is a guess that is dropped if the thread goes straight on to a wait whose cause is known, as when a poll is
+// followed by a read, or the end of a child's output by a wait for the child. Otherwise no build would be sound.
+type hunch struct {
+	step         int
+	instructions uint64
+}
+
+// straightOn is how many instructions may lie between.
+const straightOn = 200_000
+
+func (s *script) suspect(t *thread) {
+	const mostHunches = 64
+	t.hunches = append(lastOf(t.hunches, mostHunches), hunch{t.sofar().count, t.instructions})
+	s.guess(t)
+}
+
+func (t *thread) dropHunches() {
+	for _, h := range t.hunches {
+		if step := t.step(h.step); step != nil && t.instructions-h.instructions < straightOn {
+			step.after, step.doubt = mark{}, 0
+		}
+	}
+	t.hunches = nil
 }
 
 // latest has the last event to begin, and the last of any other thread.

@@ -1,6 +1,7 @@
 package insight
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -100,6 +101,9 @@ var playings = func() []playing {
 		if one := doubts(1) << bit; one != doubtUnseen {
 			all = append(all, playing{byModel, leastTime &^ one})
 		}
+		if one := doubts(1) << bit; one != doubtUnseen && one != doubtSleeps { // for a job that turns out to have few sleeps
+			all = append(all, playing{byModel, leastTime &^ one &^ doubtSleeps})
+		}
 	}
 	return all
 }()
@@ -129,15 +133,21 @@ func (p *part) alike(how playing) int {
 }
 
 // playAll is for a part that is not the last, when it is not known which playings will be asked for.
-func (s *stage) playAll(p *part) {
-	players := make([]*player, len(playings))
+func (s *stage) playAll(p *part) error {
+	players, failures := make([]*player, len(playings)), make([]error, len(playings))
 	var all sync.WaitGroup
 	for i, how := range playings {
 		if p.alike(how) == i {
-			all.Go(func() { players[i] = s.play(p, i) })
+			all.Go(func() {
+				defer contain(&failures[i])
+				players[i] = s.play(p, i)
+			})
 		}
 	}
 	all.Wait()
+	if err := cmp.Or(failures...); err != nil {
+		return err
+	}
 	for _, t := range p.tallies {
 		if t.at == nil {
 			t.at = make([]float64, len(playings))
@@ -151,6 +161,7 @@ func (s *stage) playAll(p *part) {
 		}
 	}
 	p.forget()
+	return nil
 }
 
 // playLast returns a function that gives the job's time in one of the playings.

@@ -18,6 +18,7 @@ import (
 type Profile struct {
 	mix       event.Mix
 	sites     map[site]uint64
+	siteBytes int
 	directory directory
 }
 
@@ -25,8 +26,8 @@ type Profile struct {
 type site struct{ program, file, symbol string }
 
 const (
-	// mostSites bounds how many are told apart.
-	mostSites = 200_000
+	// mostSites and mostSiteBytes bound how many are told apart.
+	mostSites, mostSiteBytes = 200_000, 32 << 20
 	// mostFunctions is how many a report keeps, so that another can be compared with it.
 	mostFunctions = 500
 )
@@ -52,11 +53,14 @@ func (p *Profile) Add(b event.Batch) {
 	for _, table := range b.Tables {
 		p.directory.add(fileKey{table: table.ID}, table.Symbols)
 	}
-	for _, sample := range b.Samples {
+	// By place, since the directory may not hold all their tables at once.
+	for _, sample := range slices.SortedFunc(slices.Values(b.Samples), func(a, b event.Sample) int { return a.Place - b.Place }) {
 		place := b.Places[sample.Place]
 		at := site{path.Base(place.Program), place.Path, p.directory.of(place).at(sample.Offset)}
-		if _, known := p.sites[at]; !known && len(p.sites) >= mostSites {
+		if _, known := p.sites[at]; !known && (len(p.sites) >= mostSites || p.siteBytes >= mostSiteBytes) {
 			at = site{others, others, others}
+		} else if !known {
+			p.siteBytes += len(place.Program) + len(at.file) + len(at.symbol)
 		}
 		p.sites[at] += sample.Weight
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rookery/internal/chip"
+	"rookery/internal/kernel/debug"
 )
 
 // mostRows bounds each of a report's lists of the worst.
@@ -76,8 +77,8 @@ type Page struct {
 }
 
 // Report fills in all but a Profile's part, and what only the client knows: Command, WallSeconds and Counters.
-// read returns the bytes of a program or library of the job's, or nil.
-func (m *Model) Report(read func(path string) []byte) Report {
+// read returns a reader of a program or library of the job's, or nil.
+func (m *Model) Report(read func(path string) debug.Reader) Report {
 	u := m.usage
 	r := Report{
 		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.AsRun / 1e9, LatencySeconds: float64(m.chip.MessageLatency()) / 1e9, Unsound: m.Unsound,

@@ -89,6 +89,8 @@ type thread struct {
 	// unmet has the ends, since its last event, of threads that it made. A join that comes late makes no call.
 	unmet []mark
 
+	hunches        []hunch
+	filled         bool // its present write may have found no room
 	vigil          vigil
 	holding        holding
 	clockRead      *event.Event // the last, unless it has slept since
@@ -158,7 +160,7 @@ func (s *script) threadOf(e *event.Event) *thread {
 
 // end forgets all of a thread that could keep others alive.
 func (s *script) end(t *thread) {
-	t.ended, t.creator, t.vigil, t.holding = true, nil, vigil{}, holding{}
+	t.ended, t.creator, t.vigil, t.holding, t.hunches = true, nil, vigil{}, holding{}, nil
 	delete(s.byTID, t.tid)
 	if t.tid != t.pid {
 		s.processes.remove(t.tid)
@@ -189,6 +191,7 @@ func (s *script) await(t *thread, m mark) {
 	if m != (mark{}) {
 		m.noteAwaited()
 		t.endVigil(m)
+		t.dropHunches()
 		t.wait(step{after: m})
 	}
 }
@@ -225,6 +228,7 @@ func (t *thread) cross(e *event.Event, latency float64) {
 
 // awaitTimer adds a wait whose length is known only by the host's clock.
 func (t *thread) awaitTimer(length int64) {
+	t.dropHunches()
 	t.wait(step{delay: float64(length), sleeps: true, doubt: doubtTimer})
 }
 

@@ -140,7 +140,7 @@ func words(t *proc.Thread, addr uint64) (string, error) {
 
 func fileOf(t *proc.Thread, fd int32) (event.File, error) {
 	c, err := t.Process.Files.Lookup(t.Task, int(fd))
-	return event.File{Home: uint16(c.Home), Serial: c.Serial}, err
+	return event.File{Home: uint16(c.Home), Serial: c.Serial, Named: c.Named}, err
 }
 
 // waitsForDate reports whether a call's timeout is a time of CLOCK_REALTIME.

@@ -122,3 +122,16 @@ func TestLongEventsWaitForTheirObserverToo(t *testing.T) {
 		t.Fatalf("a client that takes nothing was sent %d bytes: %v", o.bytes, err)
 	}
 }
+
+func TestLongCallsCountInLockstep(t *testing.T) {
+	t.Parallel()
+	chip := sim.New(sim.Options{Kernels: 3, Factory: compile(t, "testdata/bulky.c").factory(3, 0)})
+	defer chip.Close()
+	o, err := observe(chip, "")
+	if err == nil {
+		err = chip.RunUntil(o.read)
+	}
+	if err != nil || o.output != "ok\n" {
+		t.Errorf("the guest said %q: %v", o.output, err)
+	}
+}

@@ -156,6 +156,7 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 	}
 	err := tr.step(t)
 	t.ChargeKernel(trapTicks + task.Node.Ticks - began)
+	t.ChargeStride(task.Node.Ticks - began)
 	switch {
 	case err != nil && t.Mem.Waiting():
 		t.Attention = true // as in execute

@@ -1,11 +1,13 @@
 package web
 
 import (
+	"bytes"
 	"fmt"
 
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/insight"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/job/message"
 )
 
@@ -53,8 +55,8 @@ func describe(w message.Wait, all []message.MappedFile, disk *store.Disk) string
 	if files == nil {
 		return "?"
 	}
-	return insight.Describe(w.What, files, func(path string) []byte {
+	return insight.Describe(w.What, files, func(path string) debug.Reader {
 		data, _ := disk.Read(contents[path])
-		return data
+		return bytes.NewReader(data).ReadAt
 	})
 }

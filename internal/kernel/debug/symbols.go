@@ -86,10 +86,25 @@ func (s *Symbols) ReadName(read Reader, f Function, longest uint64) (string, err
 	return string(text), err
 }
 
-// Name looks in the Names.
-func (s *Symbols) Name(f Function) string {
-	text, _, _ := bytes.Cut(s.Names[min(int(f.Name), len(s.Names)):], []byte{0})
-	return string(text)
+// LongestName is where a name is cut. Every symbol may have the same one, as long as the whole table.
+const LongestName = 4096
+
+// Name returns a part of the Names.
+func (s *Symbols) Name(f Function) []byte {
+	text := s.Names[min(int(f.Name), len(s.Names)):]
+	text, _, _ = bytes.Cut(text[:min(len(text), LongestName)], []byte{0})
+	return text
+}
+
+// At finds the first symbol in the Table, of code or of data, that holds an address as the file was linked. It returns that
+// with its address in place of its Offset.
+func (s *Symbols) At(addr uint64) (_ Function, found bool) {
+	for raw := s.Table; len(raw) >= symbolSize; raw = raw[symbolSize:] {
+		if start, size := le.Uint64(raw[8:]), le.Uint64(raw[16:]); addr-start < size && elf.ST_TYPE(raw[4]) != elf.STT_TLS {
+			return Function{start, size, le.Uint32(raw)}, true
+		}
+	}
+	return Function{}, false
 }
 
 func (s *Symbols) sections() []elf.Section64 {

@@ -88,6 +88,8 @@ func (e *Event) IsFutexWait() bool {
 type File struct {
 	Home   uint16
 	Serial uint64
+	// Named is set for a FIFO.
+	Named bool
 }
 
 // Unreadable stands for a text whose address was bad.

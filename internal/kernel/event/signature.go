@@ -28,7 +28,7 @@ func Opens(number uint64) bool {
 		return false
 	}
 	switch abi.SyscallNames[number] {
-	case "openat", "socket", "accept", "accept4", "eventfd2", "timerfd_create":
+	case "openat", "socket", "accept", "accept4", "eventfd2", "timerfd_create", "inotify_init1", "signalfd4":
 		return true
 	}
 	return false

@@ -117,6 +117,15 @@ func (t *Thread) strideLeft() uint64 {
 	return s.until - min(s.until, t.Ticks)
 }
 
+// ChargeStride takes the kernel's long work for a thread out of its quantum. One that did little but make long calls would
+// otherwise hold up its round, and so all the others, for hours.
+func (t *Thread) ChargeStride(ticks uint64) {
+	if s := t.Stride; s != nil && !t.gone {
+		left := t.strideLeft() // which may begin its quantum
+		s.until -= min(ticks, left, s.until)
+	}
+}
+
 // awaitRound returns ErrWait while the thread has had its quantum. One that has pinned pages uses them first.
 func (t *Thread) awaitRound() error {
 	if t.Stride == nil || t.strideLeft() > 0 || t.Mem.Pinning() {
