@@ -105,7 +105,7 @@ func (t *Thread) resumeSignal() {
 
 // setSignal serves debug.SetSignal.
 func (t *Thread) setSignal(signal, reported abi.Signal) error {
-	if signal < 0 || signal > abi.MaxSignal {
+	if signal > abi.MaxSignal {
 		return abi.EINVAL
 	}
 	if t.Attention = true; signal != 0 {
