@@ -1,9 +1,11 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,10 +21,19 @@ func smallImage(t *testing.T) string {
 	return dir
 }
 
+var portsGiven atomic.Int32
+
+// freeAddress has a port below those that Linux gives to callers, one of which could take it before its host starts, or while that is down.
 func freeAddress(t *testing.T) string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-	defer l.Close()
-	return l.Addr().String()
+	const first, count = 10_000, 22_000
+	for {
+		address := fmt.Sprint("127.0.0.1:", first+(os.Getpid()*331+int(portsGiven.Add(1)))%count)
+		l, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			must(l, err)(t).Close()
+			return address
+		}
+	}
 }
 
 // hostEntry is what a chip file says of one host.
