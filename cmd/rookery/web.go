@@ -45,7 +45,7 @@ It also serves Go's profiles of each instance, as /debug/pprof/profile, goroutin
 			page.Token = token
 		}
 		fmt.Printf("http://%s/?token=%s\n", listener.Addr(), url.QueryEscape(page.Token))
-		return (&http.Server{Handler: page, ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
+		return (&http.Server{Handler: page, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second}).Serve(listener)
 	}
 	return cmd
 }

@@ -17,7 +17,7 @@
 //
 // A chip on several hosts has such a folder on each, and commands reach the others through errands. It also has:
 //
-//	members.json       the decrees by which the hosts have changed
+//	members.json       the decrees by which the hosts have changed, as has members.copy.json
 //	vote.json          this host's vote on the next
 //	trees/             names the images and job folders that this host holds for the chip
 //	stocked            says whether it has them all (stock.go)
@@ -73,6 +73,8 @@ type Chip struct {
 	Store     store.Store `json:"store"`
 	// HostMemory is what each host had for the chip when that was made (memory.go). Until then it is only this one's.
 	HostMemory []Bytes `json:"host_memory"`
+	// OwnMemory is what this host had when it was given this folder. One that replaces a founder may have less than that did.
+	OwnMemory Bytes `json:"own_memory,omitempty"`
 	// HostCores is how many cores this host had then.
 	HostCores int `json:"host_cores"`
 	// Build names the program that made the chip. No other could replay its logs.
@@ -87,6 +89,9 @@ type Chip struct {
 	Here     int      `json:"here,omitempty"`
 	Key      []byte   `json:"key,omitempty"`
 	Founders []string `json:"founders,omitempty"`
+	// Filed has the addresses that the chip file last gave, by name. Moves has those that replace a decree's (enrol.go).
+	Filed map[string]string     `json:"filed,omitempty"`
+	Moves map[int]instance.Move `json:"moves,omitempty"`
 
 	// From outside, entry is the host that was first reached, and flags say how (connect.go).
 	entry        int
@@ -116,7 +121,8 @@ func Open(state string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = json.Unmarshal(text, c); err == nil {
+	// What an earlier build has made has no checksum, and can still be taken down.
+	if err = hostfile.UnmarshalSummed(text, c); err == nil || err == hostfile.ErrNoSum && c.Build != build() {
 		err = c.check()
 	}
 	if err != nil {
@@ -173,6 +179,7 @@ func (c *Chip) create() error {
 	if err != nil {
 		return err
 	}
+	text = hostfile.WithSum(text)
 	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
 		return err
 	}
@@ -193,7 +200,7 @@ func (c *Chip) claimStore() error {
 // Instances is what package instance needs to reach the chip.
 func (c *Chip) Instances() instance.Chip {
 	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Entry: c.entry, EntryAddress: c.entryAddress, Key: c.Key, Build: c.Build}
-	chip.Birth, chip.Temporary = c.Birth, c.Fleeting
+	chip.Birth, chip.Temporary, chip.Moves = c.Birth, c.Fleeting, c.Moves
 	for _, h := range c.Hosts {
 		chip.Hosts = append(chip.Hosts, h.Address)
 	}

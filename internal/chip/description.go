@@ -13,6 +13,7 @@ import (
 
 	"rookery/chips"
 	"rookery/internal/instance"
+	"rookery/internal/replica"
 )
 
 // MaxKernels is the most cores that a chip can have: as many as glibc's set of CPUs holds.
@@ -196,6 +197,15 @@ func (d Description) check() error {
 		return fmt.Errorf("there are %d cores, and %d is the most", d.Kernels(), MaxKernels)
 	}
 	return d.checkHosts()
+}
+
+// checkSpread refuses to found a chip that is meant to bear the loss of any host, and cannot.
+func (d Description) checkSpread() error {
+	if hosts := len(d.Hosts); hosts >= replica.LeastHosts && 2*((d.Kernels()+hosts-1)/hosts) >= d.Kernels() {
+		return fmt.Errorf("of %d kernels on %d hosts, one host would have half, and no majority would survive its loss: use one kernel more or less, or another host",
+			d.Kernels(), hosts)
+	}
+	return nil
 }
 
 func (d Description) checkHosts() error {

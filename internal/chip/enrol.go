@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"rookery/internal/instance"
+	"rookery/internal/members"
 )
 
 // A host that joins a running chip has a chip file that names itself and at least one member, in any order. So it
@@ -26,17 +28,41 @@ func readdressed(hosts, file []Host) []Host {
 	return hosts
 }
 
+// noteMoves is readdressed for the hosts whose addresses are in decrees. The chip file wins only where it has been changed,
+// and to an address that is new: one that is merely out of date must not undo a `hosts add`.
+func (c *Chip) noteMoves(file []Host) {
+	r, all := c.roster(), c.AllHosts()
+	filed, moves := map[string]string{}, map[int]instance.Move{}
+	maps.Copy(filed, c.Filed)
+	maps.Copy(moves, c.Moves)
+	for _, h := range file {
+		host := placeOf(all, h.Name)
+		wished := func(d members.Decree) bool { return d.Wish.Host == host && d.Wish.Address == h.Address }
+		switch {
+		case host < 0 || h.Address == filed[h.Name]:
+		case r.Wish(host).Address == h.Address:
+			delete(moves, host)
+		case r.Wish(host).Address != "" && !slices.ContainsFunc(r.Decrees(), wished):
+			moves[host] = instance.Move{Address: h.Address, After: r.Len()}
+		}
+		filed[h.Name] = h.Address
+	}
+	c.Filed, c.Moves = filed, moves
+}
+
 // adopt makes c the chip of a record, as its host of this name. It reports false if the record has none.
 func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
 	c.HostMemory = record.HostMemory
-	c.Hosts = readdressed(record.Description.Hosts, c.Hosts)
+	file := c.Hosts
+	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
 	if len(record.Decrees) > c.roster().Len() {
 		if err := instance.SaveRoster(c.Instances(), record.Decrees); err != nil {
 			return false, err
 		}
 	}
 	c.Here = placeOf(c.AllHosts(), name)
+	c.noteMoves(file)
 	return c.Here >= 0, nil
 }
 

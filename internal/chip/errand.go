@@ -173,7 +173,7 @@ func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.C
 		if err := write(conn); err != nil {
 			return err
 		}
-		return json.NewDecoder(conn).Decode(&o)
+		return json.NewDecoder(impatient{conn}).Decode(&o)
 	})
 	if err == nil && o.Error != "" {
 		err = fmt.Errorf("host %s: %s", c.hostName(host), o.Error)

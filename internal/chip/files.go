@@ -17,8 +17,8 @@ import (
 	"rookery/internal/instance"
 )
 
-// silenceLimit is how long a host may send nothing in the middle of a file.
-const silenceLimit = 15 * time.Second
+// silenceLimit is how long a host may send nothing in the middle of a file, or of an errand. Only tests change it.
+var silenceLimit = 15 * time.Second
 
 // cutLimit is how long a job waits for a second host. A kernel waits as long for a client.
 const cutLimit = 2 * time.Minute

@@ -34,7 +34,7 @@ func offices(t *testing.T, count, open int) (chips []*Chip) {
 		s, err := store.Open(t.TempDir())
 		check(t, err)
 		c := &Chip{State: t.TempDir(), Here: i, Key: make([]byte, 32), Founders: []string{"founder"}, Store: s, owner: new(owner)}
-		c.Cores, c.Hosts = []CoreType{{Count: count}}, hosts
+		c.Cores, c.Hosts = []CoreType{{Type: "a", Count: count, Memory: 1 << 30, Clock: 1e9}}, hosts
 		chips = append(chips, c)
 		if i >= open {
 			go func() {

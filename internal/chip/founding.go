@@ -36,6 +36,8 @@ type greeting struct {
 	Decrees   []members.Decree
 	// HostMemory is that of each of the Founders, or before there are any that of this host.
 	HostMemory []Bytes
+	Filed      map[string]string
+	Moves      map[int]instance.Move
 }
 
 const greetingTimeout = 3 * time.Second
@@ -57,7 +59,7 @@ func (o *office) found(ctx context.Context, waiting func(string)) (record greeti
 				}
 			}
 		} else if len(silent) == 0 && c.Here == 0 {
-			record = newRecord(heard)
+			record, err = newRecord(heard), c.checkSpread()
 		} else if len(silent) > 0 {
 			waiting("waiting for " + strings.Join(silent, "; "))
 		}
@@ -82,21 +84,27 @@ func newRecord(all []greeting) (record greeting) {
 // with which this one could never make a chip.
 func (o *office) greetAll(ctx context.Context) (heard []greeting, silent []string, err error) {
 	c := o.chip.Load()
-	heard, errs := make([]greeting, len(c.Hosts)), make([]error, len(c.Hosts))
+	heard, errs, r := make([]greeting, len(c.Hosts)), make([]error, len(c.Hosts)), c.roster()
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	_ = parallel.Each(len(c.Hosts), len(c.Hosts), func(host int) error {
 		answer := outcome{Greeting: o.greeting()}
-		if host != c.Here {
+		if host != c.Here && !r.Concerns(host) { // its machine may serve another chip by now
+			answer, errs[host] = outcome{}, fmt.Errorf("host %s has been removed", c.Hosts[host].Name)
+		} else if host != c.Here {
 			answer, errs[host] = c.ask(ctx, host, errand{Verb: greet})
 		}
 		heard[host] = answer.Greeting
 		return nil
 	})
+	backed := false // by another host, of the chip that this one is in or asks for
+	for host, g := range heard {
+		backed = backed || host != c.Here && g.Founders != nil && c.quarrel("", g, errs[host]) == nil
+	}
 	for host, g := range heard {
 		quarrel := c.quarrel(c.Hosts[host].Name, g, errs[host])
 		// One of the two must go, and it should be the newcomer: never a host that others rely on.
-		if quarrel != nil && (g.Founders != nil || host == 0 && c.Founders == nil) {
+		if quarrel != nil && !backed && (g.Founders != nil || host == 0 && c.Founders == nil) {
 			return nil, nil, quarrel
 		}
 		if err := cmp.Or(quarrel, errs[host]); err != nil {

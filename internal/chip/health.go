@@ -17,11 +17,17 @@ import (
 // Watch asks so many instances a second how they are, in turn, so that it costs a large chip little.
 const watchedEachSecond = 32
 
+var errTakenDown = errors.New("the chip was taken down before it was ready")
+
 // Ready returns when every instance is up and every kernel runs, or with the reason why that will
 // never be. It waits for as long as a fault lasts.
 func (c *Chip) Ready(ctx context.Context) (err error) {
 	waiting := c.All() // spares those that are up from being asked again and again
 	stopped := until(ctx, func() bool {
+		if c.isDown() {
+			err = errTakenDown
+			return true
+		}
 		layout := c.Layout()
 		asked := c.query(ctx, slices.DeleteFunc(waiting, func(id int) bool { return !layout.Exists(id) }))
 		waiting = waiting[:0]

@@ -61,8 +61,8 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		return unlessStopped(ctx, err)
 	}
 	defer c.Close()
-	s.watch(ctx, c)
-	err = c.downHere(context.WithoutCancel(ctx))
+	err = s.watch(ctx, c, o.steward.Load())
+	err = errors.Join(err, c.downHere(context.WithoutCancel(ctx)))
 	o.busy.Lock() // for good
 	return err
 }
@@ -78,10 +78,10 @@ func unlessStopped(ctx context.Context, err error) error {
 func (s Share) open(state string) (c *Chip, err error) {
 	if c, err = Open(state); errors.Is(err, ErrNoChip) {
 		if c, err = plan(state, s.Options, instance.Power); err == nil {
-			c.Here = s.Here
+			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
 		}
 	} else if err == nil {
-		err = errors.Join(c.checkBuild(), s.agreesWith(c), checkLimits(c.Description))
+		err = errors.Join(c.checkBuild(), cmp.Or(instance.CheckRoster(c.Instances()), s.agreesWith(c)), checkLimits(c.Description))
 	}
 	if err != nil {
 		return nil, err
@@ -103,7 +103,11 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	if c.Founders == nil { // the folder may have waited to join another chip
-		return c, errors.Join(remove(c.path("members.json")), remove(c.voteFile()), instance.ForgetUnborn(c.State))
+		return c, errors.Join(instance.ForgetRoster(c.Instances()), remove(c.voteFile()), instance.ForgetUnborn(c.State))
+	}
+	c.noteMoves(s.Description.Hosts)
+	if r := c.roster(); r.Len() > 0 {
+		_ = instance.SaveRoster(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
 	return c, nil
 }
@@ -116,8 +120,8 @@ func (s Share) agreesWith(c *Chip) error {
 	if !d.sameButForHosts(c.Description) || d.Hosts[s.Here].Name != c.hostName(c.Here) {
 		return fmt.Errorf("%s holds another chip, or another host's share: give the same chip file and name as before, or an empty folder", c.State)
 	}
-	if s.HostMemory != 0 && c.Here < len(c.HostMemory) && s.HostMemory < c.HostMemory[c.Here] {
-		return fmt.Errorf("the chip in %s was made with a --host-memory of %v for this host, which cannot change", c.State, c.HostMemory[c.Here])
+	if s.HostMemory != 0 && c.Here < len(c.HostMemory) && s.HostMemory < c.ownMemory() {
+		return fmt.Errorf("the chip in %s was made with a --host-memory of %v for this host, which cannot change", c.State, c.ownMemory())
 	}
 	return nil
 }
@@ -152,7 +156,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	}
 	var st *steward
 	if len(c.Hosts) >= replica.LeastHosts {
-		if st, err = newSteward(&c, slices.Contains(flags, firstFlag), cmp.Or(s.HostMemory, hostMemory()), s.Say); err != nil {
+		if st, err = newSteward(&c, o.process, slices.Contains(flags, firstFlag), cmp.Or(s.HostMemory, hostMemory()), s.Say); err != nil {
 			return nil, err
 		}
 	}
@@ -182,8 +186,8 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	return &c, nil
 }
 
-// watch returns when ctx is done or the chip has been taken down.
-func (s Share) watch(ctx context.Context, c *Chip) {
+// watch returns when ctx is done or the chip has been taken down, or with the reason why this host must stop.
+func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -193,9 +197,16 @@ func (s Share) watch(ctx context.Context, c *Chip) {
 			s.Say("the chip is ready: use it with --state " + c.State)
 			err = c.watch(ctx, c.local, nil)
 		}
-		if unlessStopped(ctx, err) != nil {
+		if unlessStopped(ctx, err) != nil && err != errTakenDown {
 			s.Say(err.Error())
 		}
 	}()
-	_ = until(ctx, func() bool { return c.isDown() || !exists(c.path("chip.json")) }) // both ends are good ones
+	_ = until(ctx, func() bool { // both ends are good ones
+		if st != nil && st.isReplaced() {
+			err = fmt.Errorf("the other hosts know another process as host %s, so this one stops: "+
+				"if it is the right one, stop the other, and run `rookery hosts add %[1]s ADDRESS`", c.hostName(c.Here))
+		}
+		return err != nil || c.isDown() || !exists(c.path("chip.json"))
+	})
+	return err
 }

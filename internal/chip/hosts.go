@@ -60,6 +60,8 @@ func (c *Chip) AllHosts() []Host {
 	return hosts
 }
 
+func (c *Chip) addressOf(host int) string { return c.AllHosts()[host].Address }
+
 func (c *Chip) hostName(host int) string {
 	if all := c.AllHosts(); host < len(all) {
 		return all[host].Name
@@ -149,6 +151,9 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 	if _, _, err := net.SplitHostPort(h.Address); err != nil || h.Name == "" {
 		return false, fmt.Errorf("a host needs a name and an address like HOST:PORT, and has %q and %q", h.Name, h.Address)
 	}
+	if other := c.whoAnswers(ctx, h.Address); other != "" && other != h.Name {
+		return false, fmt.Errorf("it is host %s that answers at %s: each host needs an address of its own", other, h.Address)
+	}
 	host, err := c.wish(ctx, func(r *members.Roster, hosts []Host) (members.Wish, error) {
 		host := placeOf(hosts, h.Name)
 		taken := slices.IndexFunc(hosts, func(other Host) bool { return other.Address == h.Address })
@@ -173,6 +178,19 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 		return false, err
 	}
 	return err == nil, nil
+}
+
+// whoAnswers returns the name of the host of this chip that is at an address, if any is.
+func (c *Chip) whoAnswers(ctx context.Context, address string) string {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	caller := &Chip{Here: instance.Outside, Key: c.Key, Build: c.Build}
+	caller.Hosts = []Host{{address, address}}
+	o, err := caller.ask(ctx, 0, errand{Verb: greet})
+	if err != nil || c.Founders == nil || !slices.Equal(o.Greeting.Founders, c.Founders) {
+		return ""
+	}
+	return c.hostName(o.Greeting.Here)
 }
 
 // RemoveHost asks for a host to be drained, and not to be taken in again.
@@ -240,7 +258,7 @@ func (c *Chip) AwaitHost(ctx context.Context, name string) error {
 	err = until(ctx, func() bool {
 		c.catchUp(ctx)
 		r := c.roster()
-		return r.Layout().IsMember(host) == r.Wish(host).Wanted
+		return r.Layout().IsMember(host) == r.Wish(host).Wanted || c.isDown()
 	})
 	if err != nil {
 		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list --state %s`): %w", c.State, err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"rookery/internal/instance"
 )
@@ -68,6 +69,10 @@ func serve(state string, args []string) error {
 	if c.process(id).held() || c.isDown() {
 		return nil
 	}
+	if err := c.checkBuild(); err != nil { // an old supervisor may have started it in a new chip's folder
+		return err
+	}
+	go c.keepSupervised(ctx, c.process(id).watchClaim())
 	cfg := instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag)}
 	if i := slices.Index(args[:len(args)-1], arrivedFlag); i >= 0 {
 		if cfg.Arrived, err = strconv.Atoi(args[i+1]); err != nil {
@@ -82,4 +87,32 @@ func serve(state string, args []string) error {
 	}
 	_ = touch(c.process(id).sealMark()) // without it, `down` only does the same again
 	return nil
+}
+
+// keepSupervised is an instance's watch over what it depends on. It ends the process once the state folder has been removed,
+// since no command could find it any more. On a chip with no owner, it replaces a supervisor that has stayed away for a while.
+func (c *Chip) keepSupervised(ctx context.Context, isDisowned func() bool) {
+	const lookEvery = 2500 * time.Millisecond
+	for missed := false; sleep(ctx, lookEvery); {
+		if isDisowned() {
+			log.Fatal("the state folder has been removed")
+		}
+		missing := len(c.Hosts) == 0 && !c.Fleeting && c.supervisor().pid() == 0
+		if missing && missed {
+			if err := c.exclusively(func() error { return c.replaceSupervisor(ctx) }); err != nil {
+				log.Print(err)
+			}
+		}
+		missed = missing
+	}
+}
+
+func (c *Chip) replaceSupervisor(ctx context.Context) error {
+	if c.isDown() || ctx.Err() != nil || !exists(c.path("chip.json")) {
+		return nil
+	}
+	if os.Getenv("GOMAXPROCS") == "1" { // which the last one gave to this instance
+		os.Unsetenv("GOMAXPROCS")
+	}
+	return c.wakeSupervisor(ctx)
 }

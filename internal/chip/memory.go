@@ -24,6 +24,9 @@ func hostMemory() Bytes {
 	return Bytes(min(total, cgroupLimit("memory", "memory.limit_in_bytes", "memory.max")))
 }
 
+// ownMemory is what this host has for the chip, if it is in a founder's place.
+func (c *Chip) ownMemory() Bytes { return min(c.HostMemory[c.Here], c.OwnMemory) }
+
 // guestMemory is what guests may use of one of so many hosts, and how many kernels at most share that.
 func (d Description) guestMemory(host Bytes, hosts int) (_ Bytes, kernels int) {
 	instances := (d.Layout().Instances() + hosts - 1) / hosts

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"rookery/internal/instance"
 )
@@ -27,7 +28,7 @@ func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
 
 func (o *office) greeting() greeting {
 	c := o.chip.Load()
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory, c.Filed, c.Moves}
 }
 
 // Answer implements instance.Office.
@@ -50,7 +51,9 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		}
 		return
 	case e.Verb == receive:
+		stop := showLife(conn, s)
 		err = c.receiveFiles(io.MultiReader(decoder.Buffered(), impatient{conn}), e.Hashes)
+		stop()
 	case e.Verb == disks:
 		if err := c.packDisks(conn, e.Prefix); err != nil {
 			log.Printf("sending disks to %s: %v", conn.RemoteAddr(), err)
@@ -69,12 +72,32 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 	case e.Verb == decide && s != nil:
 		answer.Answer = s.acceptor.Answer(e.Request)
 	default:
+		stop := showLife(conn, s)
 		answer, err = c.carryOut(ctx, e)
+		stop()
 	}
 	if err != nil {
 		answer.Error, answer.Unreachable = err.Error(), isUnreachable(err)
 	}
 	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
+}
+
+// showLife writes a blank now and then until it is stopped, by which the caller tells a long errand from a host that is frozen.
+// A host whose disk hangs is no better, and writes none.
+func showLife(w io.Writer, s *steward) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		for sleep(ctx, time.Second) {
+			if s == nil || s.peer(s.chip.Here).Vitals.Disk < cutLimit/2 {
+				_, _ = io.WriteString(w, " ") // the answer will fail too
+			}
+		}
+	})
+	return func() {
+		cancel()
+		showing.Wait()
+	}
 }
 
 // Listen opens a host's port. An address that is written as a number is listened on alone. A name may

@@ -4,6 +4,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // owner ties a chip's instances to this process. The supervisor reads a pipe that only this process can
@@ -43,10 +44,19 @@ func (o *owner) startSupervisor(flags ...string) (int, error) {
 // proceed lets a supervisor start. It can only fail after Close, when that is not wanted.
 func (o *owner) proceed() { _, _ = o.writer.Write([]byte{1}) }
 
-// keepSupervisor replaces a supervisor that is killed. Its instances die with it, and recover.
+// keepSupervisor replaces a supervisor that is killed, or a host's that fails. Its instances die with it, and recover.
 func (o *owner) keepSupervisor(pid int) {
 	defer close(o.gone)
-	for reap(pid).Signaled() && !o.closing.Load() {
+	for {
+		status := reap(pid)
+		if failed := status.ExitStatus() > 0 && o.tie == tiedFlag; failed && !o.closing.Load() {
+			time.Sleep(time.Second)
+		} else if !status.Signaled() {
+			return
+		}
+		if o.closing.Load() {
+			return
+		}
 		var err error
 		if pid, err = o.startSupervisor(); err != nil {
 			return

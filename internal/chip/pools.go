@@ -43,7 +43,7 @@ func (s *steward) keepPools(ctx context.Context, first bool) {
 		}
 		standingIn = len(away) > 0
 		pools, known := founded, true
-		if standingIn || layout.Version() > 0 {
+		if standingIn || layout.Version() > 0 || slices.ContainsFunc(heard, s.hasShrunk) {
 			pools, known = s.chip.poolsOn(layout, away, func(host int) Bytes { return s.peer(host).Memory })
 		}
 		if !known || pools.Equal(told) && (told.Equal(founded) || time.Since(toldAt) < poolsAgain) {
@@ -54,6 +54,12 @@ func (s *steward) keepPools(ctx context.Context, first bool) {
 			told, toldAt = pools, time.Now()
 		}
 	}
+}
+
+// hasShrunk reports whether a founder has been replaced by a host with less memory.
+func (s *steward) hasShrunk(host int) bool {
+	memory := s.peer(host).Memory
+	return host < len(s.chip.HostMemory) && memory != 0 && memory < s.chip.HostMemory[host]
 }
 
 // standIns returns the host of each kernel that runs elsewhere than its own instance is.

@@ -42,6 +42,15 @@ func (p process) claim() error {
 	return err
 }
 
+// watchClaim follows claim. What it returns reports whether the lock has lost its name, so that no command can find the caller.
+func (p process) watchClaim() func() bool {
+	claimed, unknown := os.Stat(string(p) + ".lock")
+	return func() bool {
+		now, err := os.Stat(string(p) + ".lock")
+		return errors.Is(err, fs.ErrNotExist) || err == nil && unknown == nil && !os.SameFile(claimed, now)
+	}
+}
+
 // pid returns 0 if there is no such process.
 func (p process) pid() int {
 	fd, err := unix.Open(string(p)+".lock", unix.O_RDONLY|unix.O_CLOEXEC, 0)

@@ -33,6 +33,9 @@ const (
 
 // A pulse is what a steward says of its host.
 type pulse struct {
+	// Process names its `rookery host`, and Hears has those that answer it for the other hosts.
+	Process string
+	Hears   map[int]hearing `json:",omitempty"`
 	// Known counts the decrees that it knows. It lists them for one who asks with fewer.
 	Known   int
 	Decrees []members.Decree `json:",omitempty"`
@@ -46,6 +49,12 @@ type pulse struct {
 	Memory Bytes
 }
 
+// A hearing counts the pulses that have come from one process.
+type hearing struct {
+	Process string
+	Pulses  int
+}
+
 // peer is what a steward knows of another host.
 type peer struct {
 	pulse
@@ -53,6 +62,9 @@ type peer struct {
 	missed, steady int
 	behind         int // how long it has known fewer decrees
 	reach          members.Reach
+	heard          hearing
+	// rival is the first that it told of another process in this host's place.
+	rival hearing
 }
 
 func (p peer) silence() time.Duration { return time.Duration(p.missed) * pulseEvery }
@@ -80,7 +92,12 @@ func (s *steward) update(change func()) {
 // pulse is for one who knows so many decrees.
 func (s *steward) pulse(known int) pulse {
 	p, r := s.peer(s.chip.Here).pulse, s.chip.roster()
-	p.Known = r.Len()
+	p.Process, p.Known, p.Hears = s.process, r.Len(), map[int]hearing{}
+	s.update(func() {
+		for host, other := range s.peers {
+			p.Hears[host] = other.heard
+		}
+	})
 	if known < p.Known {
 		p.Decrees = r.Decrees()
 	}
@@ -127,10 +144,11 @@ func (s *steward) feelAll(ctx context.Context) {
 func (s *steward) feel(ctx context.Context, host int, p *peer) {
 	const seldom = 10 * time.Second
 	for ctx.Err() == nil {
+		address := s.chip.addressOf(host)
 		_ = s.chip.call(ctx, host, errand{Verb: keepFeeling}, func(conn net.Conn) error {
 			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
 			_ = conn.SetDeadline(time.Now().Add(pulsePatience)) // it fails only if the read will
-			for gap, err := pulseEvery, in.Decode(new(pulse)); err == nil; sleep(ctx, gap) {
+			for gap, err := pulseEvery, in.Decode(new(pulse)); err == nil && s.chip.addressOf(host) == address; sleep(ctx, gap) {
 				var told pulse
 				asked := time.Now()
 				s.update(func() { p.reach.Ask(asked) })
@@ -143,6 +161,13 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 						s.announceSoon()
 					}
 					p.pulse, p.missed, gap = told, 0, pulseEvery
+					if told.Process != p.heard.Process {
+						p.heard = hearing{Process: told.Process}
+					}
+					p.heard.Pulses++
+					if mine := told.Hears[s.chip.Here]; mine.Process != p.rival.Process {
+						p.rival = mine
+					}
 					if doubtful := p.reach.Answered(time.Since(asked)); doubtful || time.Now().Before(s.alertUntil) {
 						gap = secondLook
 					}
@@ -157,6 +182,20 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 			waited += pulseEvery
 		}
 	}
+}
+
+// isReplaced reports whether most of the other members go on hearing another process in this host's place. That cannot be an
+// earlier one in this folder, which has ended. The two would take each other's seats without end.
+func (s *steward) isReplaced() bool {
+	const pulses = 3 // more than can have been on their way
+	others, count := s.chip.others(s.chip.Here), 0
+	for _, host := range others {
+		p := s.peer(host)
+		if now := p.Hears[s.chip.Here]; p.isHeard() && now.Process != s.process && now.Pulses >= p.rival.Pulses+pulses {
+			count++
+		}
+	}
+	return 2*count > len(others)
 }
 
 // A probe times a task again and again. One that is still under way counts for as long as it has taken so far.

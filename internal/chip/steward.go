@@ -22,6 +22,7 @@ import (
 // member that is well also proposes the changes that are due (changes.go). Two may do so at once, which costs only time.
 type steward struct {
 	chip     *Chip
+	process  string // the office's
 	say      func(string)
 	acceptor *members.Acceptor
 	// changed has a token if the instances may not have been told the latest roster and advice.
@@ -42,18 +43,18 @@ type steward struct {
 func (c *Chip) voteFile() string { return c.path("vote.json") }
 
 // newSteward reads the host's vote. first says that the host has had no earlier process. memory counts unless it is a founder.
-func newSteward(c *Chip, first bool, memory Bytes, say func(string)) (*steward, error) {
-	s := &steward{chip: c, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
+func newSteward(c *Chip, process string, first bool, memory Bytes, say func(string)) (*steward, error) {
+	s := &steward{chip: c, process: process, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
 	s.own.Memory = memory
 	if c.Here < len(c.HostMemory) {
-		s.own.Memory = c.HostMemory[c.Here]
+		s.own.Memory = c.ownMemory()
 	}
 	vote := new(members.Vote)
 	text, err := os.ReadFile(c.voteFile())
 	switch {
 	case first:
 		err = s.SaveVote(*vote)
-	case errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(text, vote) != nil:
+	case errors.Is(err, fs.ErrNotExist) || err == nil && hostfile.UnmarshalSummed(text, vote) != nil:
 		vote, err = nil, nil
 	case vote.Number == c.roster().Len():
 		s.shun(*vote)
@@ -98,7 +99,7 @@ func (s *steward) SaveRoster(r *members.Roster) error {
 func (s *steward) SaveVote(v members.Vote) error {
 	text, err := json.Marshal(v)
 	if err == nil {
-		err = hostfile.Write(s.chip.voteFile(), text)
+		err = hostfile.Write(s.chip.voteFile(), hostfile.WithSum(text))
 	}
 	if err == nil && s.shun(v) { // before the vote is counted
 		instance.Announce(s.saveAdvice())

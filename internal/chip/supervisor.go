@@ -45,6 +45,8 @@ type supervisor struct {
 	local    []int
 	wards    []ward      // by instance
 	children map[int]int // instances by pid
+	// isDisowned reports that the state folder has been removed, even if there is another in its place.
+	isDisowned func() bool
 }
 
 // ward is what the supervisor knows of one instance.
@@ -84,9 +86,18 @@ func supervise(state string, flags []string) error {
 	if s.chip, err = Open(state); err != nil {
 		return err
 	}
-	if err := s.chip.supervisor().claim(); err != nil {
+	// That of an owner which has been killed may still be waiting for its instances to die.
+	for err = s.chip.supervisor().claim(); err == errTaken && s.tied; err = s.chip.supervisor().claim() {
+		select {
+		case <-ownerGone:
+			return nil
+		case <-time.After(adoptedPoll):
+		}
+	}
+	if err != nil {
 		return err
 	}
+	s.isDisowned = s.chip.supervisor().watchClaim()
 	go func() {
 		// Without it they are only slower.
 		log.Print(instance.ServeTurns(context.Background(), s.chip.Instances(), runtime.GOMAXPROCS(0)))
@@ -145,7 +156,7 @@ func (s *supervisor) noteFailure(id int, how string) {
 // nothing happens, and whether the supervisor's work is over.
 func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool) {
 	wait = time.Second
-	if !exists(s.chip.path("chip.json")) {
+	if !exists(s.chip.path("chip.json")) || s.isDisowned() {
 		log.Print("the state folder has been removed: killing the instances")
 		s.killChildren()
 		return 0, true

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -129,7 +130,7 @@ func (c *Chip) liftHolds() error {
 // readyOrDown leaves no processes of a chip that did not start.
 func (c *Chip) readyOrDown(ctx context.Context) error {
 	err := c.Ready(ctx)
-	if err != nil {
+	if err != nil && err != errTakenDown {
 		err = errors.Join(err, c.Down(context.WithoutCancel(ctx)))
 	}
 	return err
@@ -140,24 +141,49 @@ func (c *Chip) Down(ctx context.Context) error {
 	if len(c.Hosts) == 0 {
 		return c.downHere(ctx)
 	}
-	var others sync.WaitGroup
-	defer others.Wait()
-	r := c.roster()
-	for host := range r.Hosts() {
+	// A host that others are reached through goes after them. Or else their refusal to be reached would pass for their end.
+	r, relays := c.roster(), c.relays(ctx)
+	errs := make([]error, r.Hosts())
+	takeDown := func(host int) {
 		if !r.Layout().IsMember(host) {
-			others.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, hostTimeout)
-				defer cancel()
-				_, _ = c.ask(ctx, host, errand{Verb: down}) // it may be gone for good
-			})
+			ctx, cancel := context.WithTimeout(ctx, hostTimeout)
+			defer cancel()
+			_, _ = c.ask(ctx, host, errand{Verb: down}) // it may be gone for good
+		} else if _, err := c.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
+			errs[host] = err
 		}
 	}
-	return c.byHost(c.All(), func(host int, _ []int) error {
-		if _, err := c.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
-			return err
+	var first sync.WaitGroup
+	for host := range errs {
+		if !slices.Contains(relays, host) {
+			first.Go(func() { takeDown(host) })
 		}
-		return nil
-	})
+	}
+	first.Wait()
+	for _, host := range relays {
+		takeDown(host)
+	}
+	return errors.Join(errs...)
+}
+
+// relays lists the hosts that calls to other members go through, in an order in which they can be done without.
+func (c *Chip) relays(ctx context.Context) []int {
+	members, last := c.Layout().Members(), c.Here
+	if c.IsOutside() { // which finds its ways by trying them
+		c.feelHosts(ctx)
+		last = c.entry
+	}
+	detours := c.Instances().Detours(ctx)
+	var relays []int
+	for _, host := range members {
+		if via, found := detours[host]; found && via != last && !slices.Contains(relays, via) {
+			relays = append(relays, via)
+		}
+	}
+	if len(detours) > 0 {
+		relays = append(relays, last)
+	}
+	return relays
 }
 
 func (c *Chip) downHere(ctx context.Context) error {
@@ -277,13 +303,16 @@ func (c *Chip) startSupervisor(ctx context.Context, flags ...string) error {
 	return fmt.Errorf("the supervisor did not start: %s", p.lastWords())
 }
 
-// exclusively keeps commands that start and stop processes from crossing.
+// exclusively keeps commands that start and stop processes from crossing. It does not lock the state folder itself, which other users
+// may be able to read, and so to lock.
 func (c *Chip) exclusively(do func() error) error {
-	dir, err := os.Open(c.State)
+	_ = os.Mkdir(c.path("processes"), 0o700) // if it is missing still, Open says so
+	dir, err := os.Open(c.path("processes"))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
+	_ = dir.Chmod(0o700) // for one that was restored with other modes
 	for err = unix.EINTR; err == unix.EINTR; {
 		err = unix.Flock(int(dir.Fd()), unix.LOCK_EX)
 	}

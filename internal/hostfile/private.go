@@ -192,15 +192,34 @@ var ownGroup = sync.OnceValue(func() string {
 	if err != nil {
 		return ""
 	}
-	groups, _ := os.ReadFile("/etc/group") // without it, no group is trusted
-	for line := range strings.Lines(string(groups)) {
-		f := strings.Split(strings.TrimSpace(line), ":") // name, password, id and members
-		if len(f) == 4 && f[0] == me.Username && f[2] == me.Gid && (f[3] == "" || f[3] == me.Username) {
-			return me.Gid
-		}
+	groups, _ := os.ReadFile("/etc/group") // without these, no group is trusted
+	users, _ := os.ReadFile("/etc/passwd")
+	if isAloneInGroup(me, string(users), string(groups)) {
+		return me.Gid
 	}
 	return ""
 })
+
+// isAloneInGroup takes the texts of /etc/passwd and /etc/group. The second never lists those whose primary group it is.
+func isAloneInGroup(me *user.User, users, groups string) (alone bool) {
+	for line := range strings.Lines(groups) {
+		f := strings.Split(strings.TrimSpace(line), ":") // name, password, id and members
+		if len(f) != 4 || f[2] != me.Gid {
+			continue
+		}
+		if f[3] != "" && f[3] != me.Username {
+			return false
+		}
+		alone = alone || f[0] == me.Username
+	}
+	for line := range strings.Lines(users) {
+		f := strings.Split(line, ":") // name, password, id and group
+		if len(f) > 3 && f[3] == me.Gid && f[2] != me.Uid && f[2] != "0" {
+			return false
+		}
+	}
+	return alone && users != ""
+}
 
 func ownerError(path string, uid uint32) error {
 	name := strconv.Itoa(int(uid))

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,7 +47,10 @@ type Attachment struct {
 
 	timer   *time.Timer
 	closing bool
-	refusal error
+	// refusals has why each instance's host refused the last line to it. That may be a stranger at a lost host's address,
+	// so the attachment ends with a refusal only when there is no other way to the kernel.
+	refusals map[int]error
+	refusal  error
 }
 
 type line struct {
@@ -63,7 +67,7 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	}
 	var token [8]byte
 	rand.Read(token[:])
-	a := &Attachment{chip: chip, lines: map[int]*line{}, heard: map[int]bool{}}
+	a := &Attachment{chip: chip, lines: map[int]*line{}, heard: map[int]bool{}, refusals: map[int]error{}}
 	a.life, a.cancel = context.WithCancel(context.Background())
 	a.changed.L = &a.mu
 	a.mu.Lock()
@@ -199,10 +203,11 @@ func (a *Attachment) queue(instance int, frame []byte) {
 func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line) {
 	defer l.hangUp()
 	conn, err := chip.dial(ctx, instance, roleClient)
+	a.update(func() { a.noteDial(instance, err) })
+	if errors.Is(err, ErrRefused) {
+		pause(ctx, redialAfter)
+	}
 	if err != nil {
-		if errors.Is(err, ErrRefused) {
-			a.update(func() { a.refusal = err })
-		}
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -211,6 +216,17 @@ func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line
 		l.hangUp()
 	}()
 	l.drain(ctx, conn)
+}
+
+func (a *Attachment) noteDial(instance int, err error) {
+	if !errors.Is(err, ErrRefused) {
+		delete(a.refusals, instance)
+		return
+	}
+	a.refusals[instance] = err
+	if !slices.ContainsFunc(a.client.Seats(), func(seat int) bool { return a.refusals[seat] == nil }) {
+		a.refusal = err
+	}
 }
 
 func (a *Attachment) listen(instance int, conn io.Reader) {

@@ -50,6 +50,8 @@ type Chip struct {
 
 	// Hosts has the address of each host's ServeHost, or is empty if all instances are on this one.
 	Hosts []string `json:"hosts,omitempty"`
+	// Moves has, by host, addresses that take the place of the roster's.
+	Moves map[int]Move `json:"moves,omitempty"`
 	// Here is this machine's place in Hosts, or Outside. Each host has a State of its own.
 	Here int `json:"here,omitempty"`
 	// Entry is a host that a client Outside has been able to reach.

@@ -97,7 +97,7 @@ func startExchange(ctx context.Context, chip func() Chip) (*exchange, error) {
 		x.trunks[host][replica.Mail] = x.trunks[host][replica.Urgent]
 	}
 	x.keepDate(ctx, c)
-	go acceptAll(ctx, listener, func(conn net.Conn) { x.serveInstance(ctx, &wire{Conn: conn}) })
+	go acceptAll(ctx, listener, func(conn net.Conn) { go x.serveInstance(ctx, &wire{Conn: conn}) })
 	return x, nil
 }
 

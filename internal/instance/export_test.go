@@ -23,3 +23,5 @@ func MonotonicAhead(c Chip) time.Duration {
 }
 
 const NextWayAfter = nextWayAfter
+
+const MostInLobby, CallTime = mostInLobby, callTime

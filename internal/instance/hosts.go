@@ -26,7 +26,10 @@ import (
 // ErrRefused says that a host will not talk to this program.
 var ErrRefused = errors.New("refused")
 
-var errNotJoined = errors.New("it has not joined the chip yet")
+var (
+	errNotJoined   = errors.New("it has not joined the chip yet")
+	errAnotherHost = errors.New("another of the chip's hosts answers there")
+)
 
 // hostError is the answer of a host that was reached, and could not do what was asked.
 type hostError struct {
@@ -64,6 +67,8 @@ type request struct {
 	Relay *int
 	// From is the host that has dialled the connection: the relay, if there is one.
 	From int
+	// To is the host that is meant. All show the same certificate, and an address may lead to another.
+	To int
 	// Patience is how long any part of the way may go unacknowledged.
 	Patience time.Duration
 }
@@ -130,7 +135,7 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	}
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	var answer reply
-	req.Build, req.Identity = c.Build, c.Identity
+	req.Build, req.Identity, req.To = c.Build, c.Identity, host
 	if err = writeJSON(conn, req); err == nil {
 		err = readJSON(conn, &answer)
 	}
@@ -139,6 +144,8 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 		err = fmt.Errorf("%w: %s", ErrRefused, answer.Error)
 	case answer.Error == errNotJoined.Error():
 		err = errNotJoined
+	case answer.Error == errAnotherHost.Error():
+		err = errAnotherHost
 	case answer.Error != "":
 		err = hostError{host, answer.Error}
 	}
@@ -236,17 +243,22 @@ func ServeHost(ctx context.Context, office Office, listener net.Listener) error 
 	if err != nil {
 		return err
 	}
-	return acceptAll(ctx, listener, func(conn net.Conn) { office.Chip().answer(ctx, &wire{Conn: conn}, config, office, x) })
+	callers := newLobby()
+	return acceptAll(ctx, listener, func(conn net.Conn) {
+		plain := &wire{Conn: conn}
+		callers.enter(plain)
+		go func() { office.Chip().answer(ctx, plain, config, office, x, callers) }()
+	})
 }
 
-// acceptAll serves each connection in a goroutine. It closes the listener and returns nil when ctx is done.
+// acceptAll hands each connection to serve, which must not wait. It closes the listener and returns nil when ctx is done.
 func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn)) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			go serve(conn)
+			serve(conn)
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -258,7 +270,7 @@ func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn))
 	}
 }
 
-func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, office Office, x *exchange) {
+func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, office Office, x *exchange, callers *lobby) {
 	if tcp, ok := plain.Conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = giveUpAfter(deadAfter)("", "", raw)
@@ -269,9 +281,13 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, offic
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	var req request
 	_ = far.SetDeadline(time.Now().Add(callTime))
-	if err := readJSON(far, &req); err != nil {
+	err := callers.challenge(far)
+	if err == nil {
+		err = readJSON(far, &req)
+	}
+	if err != nil {
 		if err != io.EOF {
-			log.Printf("turned away %s: %v", plain.RemoteAddr(), err)
+			callers.turnedAway(plain.RemoteAddr(), err)
 		}
 		return
 	}
@@ -284,11 +300,12 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, offic
 		}
 	}
 	var near net.Conn
-	var err error
 	switch id := req.Instance; {
 	case req.Build != c.Build:
 		_ = writeJSON(far, reply{fmt.Sprintf("it runs build %s and this is build %s; use one binary everywhere", c.Build, req.Build), true})
 		return
+	case req.Identity == c.Identity && c.Identity != "" && req.To != c.Here: // until then, places are only those of a chip file
+		err = errAnotherHost
 	case req.Office:
 		defer office.Answer(ctx, far)
 	case req.Relay != nil && *req.Relay >= 0 && *req.Relay < len(c.Hosts):

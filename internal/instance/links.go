@@ -152,9 +152,16 @@ func (x *exchange) detours() map[int]int {
 }
 
 // Detours asks this host's exchange which hosts it reaches only through another, and through which. It has none if
-// that does not answer at once.
+// that does not answer at once. From outside, they are the ways that this process last took.
 func (c Chip) Detours(ctx context.Context) (via map[int]int) {
-	if len(c.Hosts) > 2 && c.Here != Outside {
+	if c.Here == Outside {
+		via = map[int]int{}
+		for host, address := range c.Hosts {
+			if way, tried := lastWays.Load(address); tried && way != direct {
+				via[host] = way.(int)
+			}
+		}
+	} else if len(c.Hosts) > 2 {
 		ctx, cancel := context.WithTimeout(ctx, askAgainEvery)
 		defer cancel()
 		if frame, err := c.ask(ctx, theExchange, roleStatus); err == nil {

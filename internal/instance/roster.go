@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +19,7 @@ import (
 )
 
 // A host keeps the decrees that it has learned in a file, which only ever grows. Its instances, its exchange and its
-// clients all read that.
+// clients all read that. A host that was added does not know its own place without them, so it keeps the file twice.
 
 // rosters has the longest that this process has seen of each chip, which saves working the Layout out again.
 var rosters = struct {
@@ -26,10 +29,20 @@ var rosters = struct {
 
 type knownRoster struct {
 	*members.Roster
-	fileSize int64
+	fileSizes [2]int64
 }
 
-func (c Chip) rosterFile() string { return filepath.Join(c.State, "members.json") }
+func (c Chip) rosterFiles() [2]string {
+	return [2]string{filepath.Join(c.State, "members.copy.json"), filepath.Join(c.State, "members.json")}
+}
+
+func readDecrees(path string) (decrees []members.Decree, size int64, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = hostfile.UnmarshalSummed(text, &decrees)
+	}
+	return decrees, int64(len(text)), err
+}
 
 // Roster is the one that c was made with: see Current.
 func (c Chip) Roster() *members.Roster {
@@ -55,10 +68,11 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 		rosters.byChip[[2]string{c.State, c.Identity}] = known
 	}
 	// What cannot be read leaves the host behind the others, which is as safe as being late.
-	if info, err := os.Stat(c.rosterFile()); err == nil && info.Size() != known.fileSize {
-		var saved []members.Decree
-		if text, err := os.ReadFile(c.rosterFile()); err == nil && json.Unmarshal(text, &saved) == nil {
-			known.Roster, known.fileSize = known.With(saved), int64(len(text))
+	for i, path := range c.rosterFiles() {
+		if info, err := os.Stat(path); err == nil && info.Size() != known.fileSizes[i] {
+			if saved, size, err := readDecrees(path); err == nil {
+				known.Roster, known.fileSizes[i] = known.With(saved), size
+			}
 		}
 	}
 	known.Roster = known.With(decrees)
@@ -68,11 +82,27 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 	c.roster, c.Hosts = known.Roster, append(slices.Clone(c.Hosts), make([]string, known.Hosts()-len(c.Hosts))...)
 	for host := range c.Hosts {
 		c.Hosts[host] = cmp.Or(known.Wish(host).Address, c.Hosts[host])
+		if move, moved := c.Moves[host]; moved && move.holds(known.Roster, host) {
+			c.Hosts[host] = move.Address
+		}
 	}
 	if c.Here == Outside && c.Entry < len(c.Hosts) {
 		c.Hosts[c.Entry] = cmp.Or(c.EntryAddress, c.Hosts[c.Entry])
 	}
 	return c
+}
+
+// A Move is an address that a host was given without a decree, After so many had been made.
+type Move struct {
+	Address string `json:"address"`
+	After   int    `json:"after"`
+}
+
+// holds reports that no later decree has given the host another.
+func (m Move) holds(r *members.Roster, host int) bool {
+	return !slices.ContainsFunc(r.Decrees()[min(m.After, r.Len()):], func(d members.Decree) bool {
+		return d.Wish.Host == host && d.Wish.Wanted
+	})
 }
 
 // mostHosts and mostInstances bound what the chip may grow to, so that tables need never be made again.
@@ -92,7 +122,33 @@ func SaveRoster(chip Chip, decrees []members.Decree) error {
 	if err != nil {
 		return err
 	}
-	return hostfile.Write(chip.rosterFile(), text)
+	for _, path := range chip.rosterFiles() {
+		if err := hostfile.Write(path, hostfile.WithSum(text)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckRoster fails if the decrees are damaged, and there is no good copy.
+func CheckRoster(chip Chip) (damage error) {
+	for _, path := range chip.rosterFiles() {
+		switch _, _, err := readDecrees(path); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, fs.ErrNotExist):
+			damage = fmt.Errorf("%s is damaged (%w), and has no good copy: restore it, or start this host with an empty folder", path, err)
+		}
+	}
+	return damage
+}
+
+// ForgetRoster removes the decrees from the disk.
+func ForgetRoster(chip Chip) (err error) {
+	for _, path := range chip.rosterFiles() {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }
 
 // Advice is what a host tells its instances of the hosts, besides the roster.

@@ -115,7 +115,7 @@ func ServeTurns(ctx context.Context, chip Chip, cores int) error {
 	forExchanges.setAll()
 	a := &arbiter{cores: cores}
 	a.timer = time.AfterFunc(turnLength, func() { a.update(nil, wantsNone) })
-	return acceptAll(ctx, listener, a.serve)
+	return acceptAll(ctx, listener, func(conn net.Conn) { go a.serve(conn) })
 }
 
 func (a *arbiter) serve(conn net.Conn) {

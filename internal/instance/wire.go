@@ -21,6 +21,8 @@ type wire struct {
 	// delay is a fault, and held is what has come during it. They are for a wire that has not been seized.
 	delay atomic.Int64
 	held  []byte
+	// ration, while it is set, is how much more may be read.
+	ration *int
 
 	mu     sync.Mutex
 	seized bool
@@ -118,7 +120,13 @@ func (w *wire) Read(p []byte) (int, error) {
 // readWaiting has the first bytes of a burst wait for the delay, and those that come meanwhile go with them. So the link is late, and not narrow.
 func (w *wire) readWaiting(p []byte) (int, error) {
 	const mostHeld = 1 << 20
+	if w.ration != nil && *w.ration <= 0 {
+		return 0, errLongHandshake
+	}
 	count, err := w.Conn.Read(p)
+	if w.ration != nil {
+		*w.ration -= count
+	}
 	if delay := time.Duration(w.delay.Load()); delay > 0 && err == nil {
 		time.Sleep(delay)
 		w.control(func(fd int) { // any error is left for the next read to find

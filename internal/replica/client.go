@@ -53,6 +53,9 @@ func (c *Client) SetLayout(layout Layout) {
 	}
 }
 
+// Seats lists the instances that it talks to.
+func (c *Client) Seats() []int { return c.seats }
+
 // Peer is the name of the attachment, or zero until the kernel has issued it.
 func (c *Client) Peer() machine.Peer { return c.peer }
 

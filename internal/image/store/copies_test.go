@@ -5,11 +5,13 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
@@ -140,5 +142,22 @@ func TestSparesMakeWayForNewOnes(t *testing.T) {
 	p.makeRoom(1<<60, files[1:2])
 	if lacking := Store(p).Lacking(files); !slices.Equal(lacking, []image.Hash{files[0], files[2]}) {
 		t.Errorf("of %v, %v have gone", files, lacking)
+	}
+}
+
+func TestFilesBeyondTheMappingsCanBeEvicted(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	if f := s.namelessFile(chunkSize); f == nil {
+		t.Skip("the disk is short of room")
+	} else {
+		f.Close()
+	}
+	disk := s.Disk()
+	disk.mappings = new(atomic.Int64)
+	disk.mappings.Store(hostfile.Mappings().Store)
+	data := disk.Content(must(s.Put([]byte("one"))))
+	check(t, unix.Madvise(data[:cap(data)], unix.MADV_DONTNEED)) // which leaves zeros of anonymous memory
+	if string(data) != "one" {
+		t.Errorf("it has become %q", data)
 	}
 }

@@ -16,10 +16,12 @@ import (
 )
 
 // Linux gives a process only so many mappings, and a Disk's stay for ever. So it keeps to the store's share,
-// with half of that for large files, and copies any others into chunks of its own memory.
+// with half of that for large files, and copies any others into chunks. Those are files with no name, which Linux
+// can evict from memory, for as long as the store's disk has plenty of room.
 const (
 	smallFile = 64 << 10
 	chunkSize = 64 << 20
+	plenty    = 16 * chunkSize
 )
 
 // processMappings counts those of all the process's Disks.
@@ -37,6 +39,9 @@ type Disk struct {
 	trees    map[image.Hash]*image.Tree
 	mappings *atomic.Int64
 	spare    []byte // the unused end of the newest chunk
+	// chunk is the file that that shows, unless it is memory. spareAt is where spare starts in it.
+	chunk   *os.File
+	spareAt int64
 }
 
 // Disk returns a new view of the store. What it maps stays until the process ends.
@@ -177,29 +182,61 @@ func (d *Disk) mapLocked(fd, size int) ([]byte, error) {
 		d.mappings.Add(1)
 		return data[:size], nil
 	}
-	data, err := d.allocateLocked(room)
-	if err != nil {
-		return nil, err
-	}
-	for done := 0; done < size; {
-		n, err := unix.Read(fd, data[done:size])
-		if done += n; n <= 0 {
-			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
-		}
-	}
-	return data[:size], nil
-}
-
-func (d *Disk) allocateLocked(room int) ([]byte, error) {
 	if room > len(d.spare) {
-		chunk, err := unix.Mmap(-1, 0, max(room, chunkSize), unix.PROT_READ|unix.PROT_WRITE,
-			unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
-		if err != nil {
+		if err := d.newChunkLocked(max(room, chunkSize)); err != nil {
 			return nil, err
 		}
-		d.spare = chunk
 	}
-	data := d.spare[:room:room]
-	d.spare = d.spare[room:]
-	return data, nil
+	data, at := d.spare[:size:room], d.spareAt
+	d.spare, d.spareAt = d.spare[room:], at+int64(room)
+	from := io.LimitReader(descriptor(fd), int64(size))
+	if d.chunk == nil {
+		_, err := io.ReadFull(from, data)
+		return data, err
+	}
+	copied, err := io.Copy(io.NewOffsetWriter(d.chunk, at), from)
+	if err == nil && copied < int64(size) {
+		err = io.ErrUnexpectedEOF
+	}
+	return data, err
+}
+
+type descriptor int
+
+func (fd descriptor) Read(b []byte) (int, error) {
+	n, err := unix.Read(int(fd), b)
+	if n <= 0 {
+		return 0, cmp.Or(err, io.EOF)
+	}
+	return n, nil
+}
+
+func (d *Disk) newChunkLocked(size int) (err error) {
+	if d.chunk != nil {
+		d.chunk.Close() // its mapping keeps it
+	}
+	d.spareAt = 0
+	if d.chunk = d.store.namelessFile(int64(size)); d.chunk != nil {
+		d.spare, err = unix.Mmap(int(d.chunk.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	} else {
+		d.spare, err = unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	}
+	return err
+}
+
+// namelessFile has all its blocks, so that no write to it fails for want of room. It is nil if that cannot be had.
+func (s Store) namelessFile(size int64) *os.File {
+	var disk unix.Statfs_t
+	if unix.Statfs(s.Scratch(), &disk) != nil || disk.Type == unix.TMPFS_MAGIC || int64(disk.Bavail)*disk.Bsize < max(plenty+size, int64(disk.Blocks)*disk.Bsize/10) {
+		return nil
+	}
+	f, err := os.OpenFile(s.Scratch(), os.O_RDWR|unix.O_TMPFILE, 0o600)
+	if err != nil {
+		return nil
+	}
+	if unix.Fallocate(int(f.Fd()), 0, 0, size) != nil {
+		f.Close()
+		return nil
+	}
+	return f
 }

@@ -25,7 +25,7 @@ var locks sync.Map // of each open Store, an *os.File
 func (s Store) lock(how int) error {
 	dir, held := locks.Load(s)
 	if !held {
-		f, err := os.Open(string(s))
+		f, err := os.Open(s.path("users")) // the store itself may be open for others to read, and so to lock
 		if err != nil {
 			return err
 		}

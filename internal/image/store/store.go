@@ -84,7 +84,8 @@ func Open(dir string) (Store, error) {
 	if err := Store(dir).makeParts(parts...); err != nil {
 		return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 	}
-	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
+	_ = os.Chmod(Store(dir).path("users"), 0o700) // it is the lock
+	_ = Store(dir).lock(unix.LOCK_SH)             // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
 }
 

@@ -304,7 +304,7 @@ func TestPruneKeepsWhatIsNeeded(t *testing.T) {
 		t.Fatal("pruned under a chip")
 	}
 	check(t, os.Remove(state))
-	other := must(os.Open(string(s)))
+	other := must(os.Open(s.path("users")))
 	check(t, syscall.Flock(int(other.Fd()), syscall.LOCK_SH))
 	if _, err := s.Prune(); err == nil || !s.Has(job) {
 		t.Fatal("pruned under another command")

@@ -1,0 +1,13 @@
+# d4: an instance kept every file that it had read in memory
+
+**How it showed.** Past 16,384 files, each job's new files stayed in the instance's anonymous memory for ever.
+
+**Cause.** A Disk never forgets a file, and copied those beyond its share of mappings into anonymous chunks.
+
+**Fix.** The chunks are files with no name in the store, which Linux can evict. Memory is used only where that disk is short of room, or is itself memory.
+
+**Test.** `TestFilesBeyondTheMappingsCanBeEvicted`.
+
+**Cost.** The copies take disk in the place of memory, until the instance ends.
+
+Still open: a Disk still forgets nothing, and the store keeps the folders of all jobs while the chip exists. To drop either, it must be known that no kernel and no replay names the file.

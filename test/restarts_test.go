@@ -1,0 +1,120 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"rookery/internal/image/store"
+	"rookery/internal/rig"
+)
+
+func supervisorOf(chip *rig.Chip) []int {
+	return processesNaming("_supervisor\x00" + chip.State + "\x00")
+}
+
+func TestAHostThatHasBeenReplacedStops(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	old, address := c.running[0], freeAddress(t)
+	must(0, old.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	file := strings.Replace(string(must(os.ReadFile(c.root+"/chip.toml"))(t)), c.addresses[0], address, 1)
+	must(0, os.WriteFile(c.root+"/chip.toml", []byte(file), 0o600))(t)
+	c.hosts[0] = &rig.Chip{Binary: c.hosts[0].Binary, State: c.root + "/new"}
+	c.start(0)
+	run(t, on(t, c.hosts[1], "hosts", "add", "h0", address))
+	awaitWhole(t, c.hosts[1])
+	must(0, old.cmd.Process.Signal(syscall.SIGCONT))(t)
+	old.ends(125, "another process as host h0")
+	awaitWhole(t, c.hosts[1])
+}
+
+func TestASmallerReplacementResumes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	c.stop(2)
+	must(0, os.RemoveAll(c.hosts[2].State))(t)
+	for range 2 {
+		c.start(2, "--host-memory", "500MiB").awaitSaid("ready")
+		c.stop(2)
+	}
+}
+
+func TestAHostWaitsForItsOldSupervisor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	old := supervisorOf(c.hosts[2])[0]
+	must(0, syscall.Kill(old, syscall.SIGSTOP))(t)
+	defer syscall.Kill(old, syscall.SIGCONT)
+	_ = c.running[2].cmd.Process.Kill()
+	_ = c.running[2].cmd.Wait()
+	c.start(2).awaitSaid("runs 1 of")
+	time.Sleep(time.Second) // for the new one to give up, if it will
+	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
+	if !eventually(func() bool { now := supervisorOf(c.hosts[2]); return len(now) == 1 && now[0] != old }) {
+		t.Fatal("the host has no supervisor")
+	}
+	awaitWhole(t, c.hosts[0])
+}
+
+func TestAKilledSupervisorIsReplaced(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	victim := status(t, chip).Instances[1].PID
+	must(0, syscall.Kill(supervisorOf(chip)[0], syscall.SIGKILL))(t)
+	must(0, syscall.Kill(victim, syscall.SIGKILL))(t)
+	if !eventually(func() bool { s := status(t, chip); return s.Instances[1].PID != victim && s.Whole() }) {
+		t.Error("the instance is never restarted")
+	}
+}
+
+func TestAChipEndsWhenAnotherTakesItsFolder(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	supervisor := supervisorOf(chip)[0]
+	old := processesNaming(chip.State + "\x00")
+	must(0, syscall.Kill(supervisor, syscall.SIGSTOP))(t) // so that it does not see the folder empty
+	must(0, os.Rename(chip.State, t.TempDir()+"/old"))(t)
+	run(t, on(t, chip, "up", "--kernels", "3"))
+	must(0, syscall.Kill(supervisor, syscall.SIGCONT))(t)
+	for _, pid := range old {
+		if !eventually(func() bool {
+			command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+			return !strings.Contains(string(command), chip.State)
+		}) {
+			t.Errorf("process %d runs on", pid)
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+		}
+	}
+}
+
+// Whoever can read a folder can lock it.
+func TestALockOnTheFoldersHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3")
+	run(t, on(t, chip, "down"))
+	for _, dir := range []string{home, chip.State} {
+		f := must(os.Open(dir))(t)
+		defer f.Close()
+		must(0, syscall.Flock(int(f.Fd()), syscall.LOCK_EX))(t)
+	}
+	run(t, chip.Binary.Command(within(t, 1), "image", "list"))
+	run(t, on(t, chip, "up"))
+	run(t, on(t, chip, "down"))
+}
+
+func TestFourKernelsOnThreeHostsAreRefused(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	hosts, _ := threeHosts(t, root, 4)
+	must(0, os.WriteFile(root+"/chip.toml.key", make([]byte, 32), 0o600))(t)
+	var running []*session
+	for i, host := range hosts {
+		running = append(running, begin(t, on(t, host, "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i))))
+	}
+	running[0].ends(125, "no majority would survive")
+}
