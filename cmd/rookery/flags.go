@@ -102,10 +102,8 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 		return fmt.Errorf("the chip in %s has least_moves = %d", c.State, c.LeastMoves)
 	case f.hostMemory != 0 && !slices.Contains(c.HostMemory, f.hostMemory):
 		return fmt.Errorf("the chip in %s was made with a --host-memory of %v", c.State, c.HostMemory[0])
-	case f.image != "" && f.image != c.ImageName:
-		if h, _ := c.Store.Resolve(f.image); h != c.Image {
-			return fmt.Errorf("the chip in %s has the image %q", c.State, c.ImageName)
-		}
+	case f.image != "":
+		return c.CheckImage(f.image)
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func imagePullCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	cmd.Long = cmd.Short + "." + containerHelp
-	insecure := cmd.Flags().Bool("insecure", false, "allow plain HTTP, which otherwise only a registry on this machine or at a private address may use")
+	insecure := cmd.Flags().Bool("insecure", false, "allow plain HTTP, which otherwise only a registry on this machine may use")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()

@@ -16,6 +16,7 @@ import (
 	"rookery/internal/chip"
 	"rookery/internal/client"
 	"rookery/internal/gdb"
+	"rookery/internal/image/store"
 	"rookery/internal/kernel/debug"
 )
 
@@ -179,6 +180,7 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 // run runs the job with this process's streams and signals.
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
+	job.OwnStore = store.Default
 	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", true, true
 	statsFile, err := createOutput(c, &job, "stats", f.stats)
 	if err != nil {

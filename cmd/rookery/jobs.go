@@ -15,6 +15,7 @@ import (
 
 	"rookery/internal/chip"
 	"rookery/internal/client"
+	"rookery/internal/image/store"
 	"rookery/internal/insight"
 	"rookery/internal/kernel/job/message"
 )
@@ -99,7 +100,7 @@ func attachCommand() *cobra.Command {
 
 It goes on as "rookery exec" does: it passes stdin and signals to the job, waits for it, copies back what it
 changed, and exits with its status. Then the chip forgets the job. A client that the job had is told to leave.`
-	var job client.Job
+	job := client.Job{OwnStore: store.Default}
 	cmd.Flags().StringVar(&job.Dir, "dir", "", "copy back to `DIR`, if the job's folder is no longer where it was")
 	cmd.Flags().Var(mounts{&job.Mounts}, "mount", "likewise for a folder that it had mounted, as `HOST:GUEST`")
 	must(cmd.MarkFlagDirname("dir"))

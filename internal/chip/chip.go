@@ -142,6 +142,21 @@ func (c *Chip) makePrivate() error {
 	return cmp.Or(hostfile.CheckContents(c.State), c.Store.CheckPrivate())
 }
 
+// CheckImage fails if the argument of --image stands for another image than the chip's, in the user's store.
+func (c *Chip) CheckImage(nameOrDir string) error {
+	own, err := store.Default()
+	if err != nil {
+		return err
+	}
+	switch h, err := own.Resolve(nameOrDir); {
+	case err == nil && h == c.Image, err != nil && nameOrDir == c.ImageName:
+		return nil
+	case nameOrDir == c.ImageName:
+		return fmt.Errorf("the chip in %s has the image %q as it was when the chip was made, and that is another now", c.State, c.ImageName)
+	}
+	return fmt.Errorf("the chip in %s has the image %q", c.State, c.ImageName)
+}
+
 // plan checks that this host can run a chip, and finds its image. It writes no state.
 func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {
 	c = &Chip{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: build()}

@@ -180,6 +180,12 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 		return nil, err
 	}
 	c.owner.proceed()
+	// This is no reason to refuse: a service gives the same flags for ever, and of the hosts' images only the first counts.
+	if s.Image != "" {
+		if err := c.CheckImage(s.Image); err != nil {
+			s.Say(fmt.Sprintf("%v, so --image %s is passed over: a chip keeps its image for good", err, s.Image))
+		}
+	}
 	if len(c.Hosts) > 1 {
 		go c.keepStocked(open, st.noteStock)
 	}

@@ -42,6 +42,8 @@ type Job struct {
 	// result under if the job's status is 0.
 	WritableRoot bool
 	SaveImage    string
+	// OwnStore, if set, returns the store to keep that image in, which is otherwise the chip's.
+	OwnStore func() (store.Store, error)
 	// Cwd is absolute, or relative to /job. With neither it nor Dir, it is this process's own if a mount has that.
 	Cwd string
 	// Via is the one instance to talk to, and the kernel to start on.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
 	"rookery/internal/image"
 	"rookery/internal/image/store"
@@ -14,13 +16,27 @@ import (
 
 // makeRoot gives the job a root of its own, if it needs one: the image, with a directory at each mount point.
 func (s *session) makeRoot(tree *image.Tree) (err error) {
-	if len(s.start.Mounts) == 0 && !s.start.WritableRoot {
+	if len(s.start.Mounts) == 0 && !s.start.WritableRoot && !isLink(tree, "var") {
 		return nil
 	}
 	b := image.BuilderOf(tree, image.Root)
-	points := fs.FixedMountPoints
+	points := slices.Clone(fs.FixedMountPoints)
 	if s.start.Carried != (image.Hash{}) {
-		points = append(slices.Clip(points), "host")
+		points = append(points, "host")
+	}
+	// A link at /var or /root stays, or it would hide what the image has there, and be cut in a saved image.
+	s.start.Var = "var"
+	if to, ok := leadsTo(b, "var"); ok {
+		b.MakeDirectories(to)
+		points = slices.DeleteFunc(points, func(point string) bool { return point == "var" || point == "var/tmp" })
+		if s.start.Var = ""; !isHidden(to) {
+			s.start.Var, points = to, append(points, to+"/tmp")
+		}
+	}
+	ownHome := slices.ContainsFunc(s.start.Mounts, func(m message.Mount) bool { return m.Dir == "" })
+	if to, ok := leadsTo(b, "root"); ok && (ownHome || s.start.WritableRoot) {
+		b.MakeDirectories(to)
+		points = slices.DeleteFunc(points, func(point string) bool { return point == "root" })
 	}
 	for _, point := range points {
 		if e, _ := b.Get(point); e.Mode.Type() != image.Dir {
@@ -36,16 +52,41 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 	return err
 }
 
+func isLink(tree *image.Tree, name string) bool {
+	node, exists := tree.Find(name)
+	return exists && tree.Mode(node).Type() == image.Symlink
+}
+
+// leadsTo follows a link of an image's. It is ok if a directory is there, or could be made.
+func leadsTo(b *image.Builder, link string) (to string, ok bool) {
+	to, err := b.Resolve(link)
+	for above := to; above != "." && above != ""; above = path.Dir(above) {
+		if e, exists := b.Get(above); exists && e.Mode.Type() != image.Dir {
+			return "", false
+		}
+	}
+	return to, err == nil && to != link
+}
+
+// isHidden reports whether a path of an image's is the root, or in one of the chip's own mounts.
+func isHidden(name string) bool {
+	first, _, _ := strings.Cut(name, "/")
+	return slices.Contains([]string{"", "dev", "job", "proc", "sys", "tmp"}, first)
+}
+
 // mountHome gives the job a /root of its own, if the chip's shared one would hide something of the image's.
 // It comes before the job's other mounts, which may cover it.
 func (s *session) mountHome(tree *image.Tree) error {
-	const home = "/root"
+	home := "root"
+	if isLink(tree, home) {
+		home, _ = leadsTo(image.BuilderOf(tree, image.Root), home)
+	}
 	dir, exists := tree.Find(home)
-	if !exists || s.start.WritableRoot || !holdsFiles(tree, dir) {
+	if !exists || isHidden(home) || s.start.WritableRoot || !holdsFiles(tree, dir) {
 		return nil
 	}
 	h, err := s.chip.Store.PutTree(image.BuilderOf(tree, dir))
-	s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: home, Folder: h})
+	s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: "/" + home, Folder: h})
 	return err
 }
 
@@ -87,5 +128,21 @@ func (s *session) saveImage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.chip.Store.SetName(s.start.SaveImage, h)
+	own := s.chip.Store
+	if s.job.OwnStore != nil {
+		if own, err = s.job.OwnStore(); err != nil {
+			return err
+		}
+	}
+	files, err := s.chip.Store.Files(h)
+	if err == nil {
+		err = s.chip.Store.CopyTo(own, files)
+	}
+	if err == nil && !own.IsWhole(h) {
+		err = fmt.Errorf("the store %s has lost some of its files", s.chip.Store)
+	}
+	if err != nil {
+		return err
+	}
+	return own.SetName(s.start.SaveImage, h)
 }

@@ -2,8 +2,10 @@ package hostfile
 
 import (
 	"math"
+	"os"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,6 +29,21 @@ func Nanoseconds(t unix.Timespec) int64 {
 		t = unix.Timespec{Sec: max(-farthest, min(t.Sec, farthest))}
 	}
 	return t.Nano()
+}
+
+// IsImage reports whether a file system is of a kind that a program makes whole, with whatever times it likes.
+func IsImage(system *unix.Statfs_t) bool {
+	return uint32(system.Type) == unix.SQUASHFS_MAGIC || uint32(system.Type) == unix.EROFS_SUPER_MAGIC_V1
+}
+
+// MountOf returns a number for the mount that has a name in an open directory, which no other mount will ever have. It is 0 before Linux 6.8.
+func MountOf(dir int, name string) uint64 {
+	var st unix.Statx_t
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_MNT_ID_UNIQUE, &st) != nil || st.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		return 0
+	}
+	return xxh3.HashSeed(boot, st.Mnt_id)
 }
 
 // ChangesWillShow reports whether it is certain that from now on a file's bytes cannot change unless its ctime

@@ -184,3 +184,13 @@ func TestBadImagesLeaveNothing(t *testing.T) {
 	refuses(t, root, "another architecture")
 	refuses(t, pack(t, root), "another architecture")
 }
+
+func TestAWhiteoutGoesThroughLinks(t *testing.T) {
+	s := must(store.Open(t.TempDir()))
+	img := build("riscv64", compression.GZip, "u/old=1 u/kept=1 v/old=1 lib->u all->v real->u",
+		"lib/.wh.old lib/new=2 all/.wh..wh..opq real/.wh.kept real/")
+	const want = "all->v lib->u real/ u/ v/ u/kept=1 u/new=2"
+	if got := describe(s, s.Disk().Tree(must(Import(t.Context(), s, writeLayout(t, img))))); got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
@@ -19,17 +20,18 @@ import (
 )
 
 // Pull makes an image of one in a registry, with the credentials that Docker or Podman would use. Plain HTTP is
-// tried only for a registry on this machine or at a private address, unless insecure is set.
+// spoken only to this machine, unless insecure is set.
 func Pull(ctx context.Context, s store.Store, reference string, insecure bool) (h image.Hash, err error) {
 	var options []name.Option
+	var way http.RoundTripper = secure{remote.DefaultTransport}
 	if insecure {
-		options = append(options, name.Insecure)
+		options, way = append(options, name.Insecure), remote.DefaultTransport
 	}
 	ref, err := name.ParseReference(reference, options...)
 	if err != nil {
 		return h, fmt.Errorf("%w; write it as for `docker pull`, such as registry.example/team/image:tag", err)
 	}
-	c, err := locate(ctx, ref)
+	c, err := locate(ctx, ref, way)
 	if err == nil {
 		h, err = c.keep(ctx, s)
 	}
@@ -42,8 +44,23 @@ func Pull(ctx context.Context, s store.Store, reference string, insecure bool) (
 	return h, nil
 }
 
-func locate(ctx context.Context, ref name.Reference) (c container, _ error) {
-	found, err := remote.Get(ref, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithPlatform(platform))
+// secure refuses plain HTTP to any other machine. The library would fall back to that at a private address, and a redirect
+// or the address of a token may name it too. Each request passes here.
+type secure struct{ http.RoundTripper }
+
+func (s secure) RoundTrip(r *http.Request) (*http.Response, error) {
+	host := r.URL.Hostname()
+	if address, _ := netip.ParseAddr(host); r.URL.Scheme == "https" || host == "localhost" || address.IsLoopback() {
+		return s.RoundTripper.RoundTrip(r)
+	}
+	if r.Body != nil {
+		r.Body.Close()
+	}
+	return nil, fmt.Errorf("plain HTTP to %s would show your password to the network, and anyone there could supply the image: give --insecure to allow it", r.URL.Host)
+}
+
+func locate(ctx context.Context, ref name.Reference, way http.RoundTripper) (c container, _ error) {
+	found, err := remote.Get(ref, remote.WithContext(ctx), remote.WithTransport(way), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithPlatform(platform))
 	if err != nil {
 		return c, err
 	}

@@ -33,10 +33,10 @@ type found struct {
 
 // scan lists a folder.
 type scan struct {
-	top   string // its real path
-	skip  []inode
-	timed map[uint64]bool // whether each device keeps times
-	found []found
+	top     string // its real path
+	skip    []inode
+	systems map[uint64]system // by device
+	found   []found
 	// owners says to note who owns each file. The owner of the top, and its group, stand for root.
 	owners         bool
 	topUID, topGID uint32
@@ -91,7 +91,7 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, e
 
 // list finds all the names in a folder, and reads no file. It returns the folder open.
 func (sc *scan) list(dir string, skip []string) (*os.File, error) {
-	sc.top, sc.timed = dir, map[uint64]bool{}
+	sc.top, sc.systems = dir, map[uint64]system{}
 	top, err := hostfile.OpenReal(dir, unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
 		return nil, err
@@ -135,7 +135,12 @@ func (sc *scan) visit(parent int, name, path string) error {
 	}
 	switch f.entry.Mode.Type() {
 	case image.Regular:
-		f.entry.Size, f.unvouched = st.Size, !sc.keepsTimes(st.Dev, parent, name)
+		on := sc.systemOf(st.Dev, parent, name)
+		f.entry.Size, f.unvouched = st.Size, !on.keepsTimes
+		// Two images of a file system may have all of a stamp in common, if their makers set the ctimes. Linux's own clock hardly ever gives a whole second.
+		if on.isImage || st.Ctim.Nsec == 0 {
+			f.stamp.mount, f.unvouched = on.mount, f.unvouched || on.mount == 0
+		}
 		if st.Size == 0 { // it has no stamp, and is never read
 			f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name)))
 		}
@@ -171,17 +176,20 @@ func (sc *scan) ownerOf(path string, st *unix.Stat_t) (uid, gid uint32) {
 	return uid, gid
 }
 
-func (sc *scan) keepsTimes(device uint64, parent int, name string) bool {
-	is, known := sc.timed[device]
-	if !known {
-		var system unix.Statfs_t
-		if unix.Statfs(hostfile.At(parent, name), &system) != nil {
-			return false // which only costs time
-		}
-		is = hostfile.KeepsTimes(&system)
-		sc.timed[device] = is
+// system is what a scan knows of a file system. Its zero value has every file read, which only costs time.
+type system struct {
+	keepsTimes, isImage bool
+	mount               uint64 // or 0
+}
+
+func (sc *scan) systemOf(device uint64, parent int, name string) system {
+	on, known := sc.systems[device]
+	var facts unix.Statfs_t
+	if !known && unix.Statfs(hostfile.At(parent, name), &facts) == nil {
+		on = system{hostfile.KeepsTimes(&facts), hostfile.IsImage(&facts), hostfile.MountOf(parent, name)}
+		sc.systems[device] = on
 	}
-	return is
+	return on
 }
 
 func (sc *scan) visitChildren(parent int, name, path string) error {
@@ -239,7 +247,9 @@ func (f *found) copy(b *batch, top *os.File) error {
 	}
 	// This comes before the reading, or a writer could finish in between.
 	f.unvouched = f.unvouched || stampOf(&st).inode != f.stamp.inode || !hostfile.ChangesWillShow(fd)
+	mount := f.stamp.mount
 	f.stamp = stampOf(&st)
+	f.stamp.mount = mount
 	f.noteXattrs(hostfile.XattrsOf(fd))
 	e, err := b.putOpen(file)
 	f.entry.Mode, f.entry.Mtime, f.entry.Size, f.entry.Content = image.Mode(st.Mode), f.stamp.mtime, e.Size, e.Content

@@ -6,6 +6,8 @@ import (
 	"io"
 	"path"
 	"strings"
+
+	"rookery/internal/image"
 )
 
 // The names by which a layer of a container's image removes what lower layers have: one file, or all in a directory.
@@ -18,27 +20,57 @@ const (
 func (d *Draft) AddLayer(r io.Reader) error {
 	// A whiteout is of the lower layers wherever it comes in the archive, so the rest waits.
 	var members []member
+	var whiteouts []string
+	replaced := map[string]bool{}
 	err := d.files.readTar(r, func(m member) error {
 		if !isInside(m.Name) || m.Typeflag == tar.TypeLink && !isInside(m.Linkname) {
 			return fmt.Errorf("%q is a path that leaves the root, or a link to one", m.Name)
 		}
-		m.Name = path.Clean("/" + m.Name)
-		switch dir, name := path.Split(m.Name); {
-		case name == opaqueWhiteout:
-			for _, hidden := range d.Names(dir) {
-				d.Remove(dir + hidden)
-			}
-		case strings.HasPrefix(name, whiteoutPrefix):
-			d.Remove(dir + name[len(whiteoutPrefix):])
-		default:
-			members = append(members, m)
+		if m.Name = path.Clean("/" + m.Name); strings.HasPrefix(path.Base(m.Name), whiteoutPrefix) {
+			whiteouts = append(whiteouts, m.Name)
+		} else {
+			members, replaced[m.Name] = append(members, m), true
 		}
 		return nil
 	})
+	if err == nil {
+		_, err = io.Copy(io.Discard, r) // a decompressor checks its sum at the end
+	}
+	var hidden []string
+	for _, name := range whiteouts {
+		hidden = append(hidden, d.hiddenBy(name, replaced)...)
+	}
+	for _, name := range hidden {
+		d.Remove(name)
+	}
 	for i := 0; i < len(members) && err == nil; i++ {
 		err = d.lay(members[i])
 	}
 	return err
+}
+
+// hiddenBy lists what a whiteout removes. It goes through links as any member does, but not through one that its own layer replaces.
+func (d *Draft) hiddenBy(whiteout string, replaced map[string]bool) (hidden []string) {
+	for above := path.Dir(whiteout); above != "/"; above = path.Dir(above) {
+		if replaced[above] {
+			real, _ := d.throughLinks(above)
+			if e, _ := d.Get(real); e.Mode.Type() == image.Symlink {
+				return nil
+			}
+		}
+	}
+	dir, err := d.Resolve(path.Dir(whiteout))
+	if err != nil { // it leads to nothing in the image
+		return nil
+	}
+	names := []string{path.Base(whiteout)[len(whiteoutPrefix):]}
+	if path.Base(whiteout) == opaqueWhiteout {
+		names = d.Names(dir)
+	}
+	for _, name := range names {
+		hidden = append(hidden, dir+"/"+name)
+	}
+	return hidden
 }
 
 func isInside(name string) bool { return !strings.Contains("/"+name+"/", "/../") }

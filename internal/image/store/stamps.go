@@ -19,10 +19,12 @@ type inode struct{ device, number uint64 }
 type stamp struct {
 	inode
 	size, mtime, ctime int64
+	// mount is 0 unless the file's times may be made up: then its stamp is good only for the mount that this names.
+	mount uint64
 }
 
 func stampOf(st *unix.Stat_t) stamp {
-	return stamp{inode{st.Dev, st.Ino}, st.Size, hostfile.Nanoseconds(st.Mtim), st.Ctim.Nano()}
+	return stamp{inode{st.Dev, st.Ino}, st.Size, hostfile.Nanoseconds(st.Mtim), st.Ctim.Nano(), 0}
 }
 
 // settled reports whether any write after the moment when would give the file another stamp. File
@@ -38,11 +40,11 @@ func (s stamp) settled(when time.Time) bool {
 // stamps remembers the content of files, so that they need not be read again.
 type stamps map[stamp]image.Hash
 
-const stampSize = 5*8 + len(image.Hash{})
+const stampSize = 6*8 + len(image.Hash{})
 
 // stampRules names the rules by which a file is remembered, and is part of the name of each list. Change it whenever they
 // get stricter: what was remembered by laxer ones may be wrong, and would be believed until the file is next written.
-const stampRules = "4"
+const stampRules = "5"
 
 func (s Store) stampsPath(dir string) string {
 	return s.path("folders", image.Sum([]byte(dir)).String()+"-"+stampRules)
@@ -54,7 +56,7 @@ func (s Store) readStamps(dir string) stamps {
 	known := make(stamps, len(data)/stampSize)
 	for ; len(data) >= stampSize; data = data[stampSize:] {
 		word := func(i int) uint64 { return binary.LittleEndian.Uint64(data[8*i:]) }
-		known[stamp{inode{word(0), word(1)}, int64(word(2)), int64(word(3)), int64(word(4))}] = image.Hash(data[40:])
+		known[stamp{inode{word(0), word(1)}, int64(word(2)), int64(word(3)), int64(word(4)), word(5)}] = image.Hash(data[48:])
 	}
 	return known
 }
@@ -82,7 +84,7 @@ func (s Store) writeStamps(dir string, files []found, began time.Time) error {
 		if f.entry.Content == (image.Hash{}) || f.unvouched || !f.stamp.settled(began) {
 			continue
 		}
-		for _, word := range []uint64{f.stamp.device, f.stamp.number, uint64(f.stamp.size), uint64(f.stamp.mtime), uint64(f.stamp.ctime)} {
+		for _, word := range []uint64{f.stamp.device, f.stamp.number, uint64(f.stamp.size), uint64(f.stamp.mtime), uint64(f.stamp.ctime), f.stamp.mount} {
 			data = binary.LittleEndian.AppendUint64(data, word)
 		}
 		data = append(data, f.entry.Content[:]...)

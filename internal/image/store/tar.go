@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/bzip2"
 	"compress/gzip"
 	"errors"
@@ -67,7 +68,48 @@ func ReadOutput(cmd *exec.Cmd, read func(io.Reader) error) error {
 
 // AddTar adds an archive to the draft. It writes only under the hash of what it has read, so no name in the
 // archive ever becomes a name on the host.
-func (d *Draft) AddTar(r io.Reader) error { return d.files.readTar(r, d.addMember) }
+// No digest vouches for it, so it must be whole by its own account: members, then the blocks of zeros that end it, and nothing more.
+func (d *Draft) AddTar(r io.Reader) error {
+	in, members := &tarStream{r: r}, 0
+	err := d.files.readTar(in, func(m member) error {
+		members++
+		in.zeros = 0
+		return d.addMember(m)
+	})
+	switch {
+	case err != nil:
+		return err
+	case members == 0:
+		return errors.New("it is no tar archive, or one with nothing in it")
+	case in.zeros < endOfTar:
+		return errors.New("the archive is cut short")
+	}
+	if rest, err := io.Copy(io.Discard, in); err != nil || in.zeros < endOfTar+rest { // a decompressor checks its sum at the end
+		return cmp.Or(err, errors.New("there is more after the end of the archive"))
+	}
+	return nil
+}
+
+const endOfTar = 2 * 512
+
+// tarStream counts the zeros that it has read since anything else. Package tar takes an archive that stops between two members for whole.
+type tarStream struct {
+	r     io.Reader
+	zeros int64
+}
+
+func (s *tarStream) Read(b []byte) (int, error) {
+	n, err := s.r.Read(b)
+	other := len(bytes.TrimRight(b[:n], "\x00"))
+	if other > 0 {
+		s.zeros = 0
+	}
+	s.zeros += int64(n - other)
+	return n, err
+}
+
+// The types of GNU tar's for a directory in an incremental archive, and for the label of a volume.
+const typeDumpDir, typeLabel = 'D', 'V'
 
 // A member is one of an archive, whose bytes have been kept. A hard link or a device has no entry.
 type member struct {
@@ -90,13 +132,13 @@ func (d *Draft) addMember(m member) error {
 	return d.Add(m.Name, m.entry)
 }
 
+// readTar reads no further than the end of the archive.
 func (b *batch) readTar(r io.Reader, each func(member) error) error {
 	archive := tar.NewReader(r)
 	for {
 		header, err := archive.Next()
 		if err == io.EOF {
-			_, err = io.Copy(io.Discard, r) // a decompressor checks its sum at the end
-			return err
+			return nil
 		}
 		if err != nil {
 			return err
@@ -104,7 +146,7 @@ func (b *batch) readTar(r io.Reader, each func(member) error) error {
 		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: header.ModTime.UnixNano(), Xattrs: xattrsOf(header)}
 		e.UID, e.GID = uint32(header.Uid), uint32(header.Gid)
 		switch header.Typeflag {
-		case tar.TypeDir:
+		case tar.TypeDir, typeDumpDir:
 			e.Mode |= image.Dir
 		case tar.TypeSymlink:
 			e.Mode, e.Target = image.Symlink|0o777, header.Linkname
@@ -113,8 +155,12 @@ func (b *batch) readTar(r io.Reader, each func(member) error) error {
 			if e.Content, e.Size, err = b.putReader(archive, header.Size); err != nil {
 				return fmt.Errorf("%q: %w", header.Name, err)
 			}
-		default:
+		case tar.TypeLink, tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
 			e = image.Entry{}
+		case tar.TypeXGlobalHeader, typeLabel:
+			continue
+		default:
+			return fmt.Errorf("%q is of the unknown type %q", header.Name, header.Typeflag)
 		}
 		if err := each(member{header, e}); err != nil {
 			return err

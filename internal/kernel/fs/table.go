@@ -72,19 +72,26 @@ func (m *Mounts) has(v Volume) bool {
 func (r Ref) Writable() bool { return r.Volume.writable() }
 
 // MountRoot gives a job a table, and a root that starts as a tree which has the FixedMountPoints. If the root is
-// writable, /root is a part of it.
-func MountRoot(n *node.Node, ctx Context, base image.Hash, writable bool) Context {
+// writable, /root is a part of it. So it is if it is a link. /var may be one too: varPath is where the tree has the
+// directory that it leads to, or "" if it leads into a mount.
+func MountRoot(n *node.Node, ctx Context, base image.Hash, varPath string, writable bool) Context {
 	s := part.Of(n)
 	root := s.newVolume(n, Contents{Base: base, Writable: writable}, rootNumber).root()
-	table := &Mounts{Root: root}
+	table, tree := &Mounts{Root: root}, s.tree(n, root.Volume)
+	sharesHome := !writable && lookupTree(tree, root, "root").isDir()
 	for _, name := range mountNames {
 		mount, exists := s.mounted(n, &ctx, Ref{}, name)
-		if exists && name != "var" && (name != "root" || !writable) {
+		if exists && name != "var" && (name != "root" || sharesHome) {
 			table.List = append(table.List, Mount{Dir: root, Name: name, Top: mount.Ref})
 		}
 	}
-	varDir := root.Volume.node(lookupTree(s.tree(n, root.Volume), root, "var"))
-	table.List = append(table.List, Mount{Dir: varDir.Ref, Name: "tmp", Top: top(n, varTmp).Ref})
+	if varPath != "" {
+		varDir := root
+		for name := range strings.SplitSeq(varPath, "/") {
+			varDir = root.Volume.node(lookupTree(tree, varDir, name)).Ref
+		}
+		table.List = append(table.List, Mount{Dir: varDir, Name: "tmp", Top: top(n, varTmp).Ref})
+	}
 	ctx.Mounts, ctx.Root = table, &root
 	return ctx
 }

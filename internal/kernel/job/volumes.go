@@ -17,7 +17,7 @@ import (
 func newView(n *node.Node, start *message.Start, owner cred.Owner) fs.Context {
 	view := fs.MountJob(n, start.Folder, start.Carried, owner)
 	if start.Root != (image.Hash{}) {
-		view = fs.MountRoot(n, view, start.Root, start.WritableRoot)
+		view = fs.MountRoot(n, view, start.Root, start.Var, start.WritableRoot)
 	}
 	return view
 }

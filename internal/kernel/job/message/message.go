@@ -53,8 +53,10 @@ type Start struct {
 	Dir string
 	// Ways are the host's names in the job's folders that lead to one of those, or to the client's own files. No client lets the job change them.
 	Ways []string
-	// Root, if it is set, is the image with a directory at every mount point. The next three need it.
+	// Root, if it is set, is the image with a directory at every mount point. The next four need it.
 	Root image.Hash
+	// Var is the path in Root of the directory that /var is or leads to, with no slash at either end, if Root has that.
+	Var string
 	// Mounts are more folders, each after any that it is in.
 	Mounts []Mount
 	// WritableRoot gives the job a layer of its own over Root. SaveImage, unless it is empty, has the changes in that

@@ -1,0 +1,46 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+func TestLinksAtVarAndRootAreFollowed(t *testing.T) {
+	t.Parallel()
+	own, dir := rookery(t).With("ROOKERY_HOME", t.TempDir()), smallImage(t)
+	job := func(image string, args ...string) string {
+		return run(t, own.Command(within(t, 1), append([]string{"run", "--kernels", "3", "--image", image}, args...)...))
+	}
+	onHost(t, dir, "mkdir -p data/var data/home; echo db >data/var/db; echo key >data/home/key; ln -s data/var var; ln -s /data/home root")
+	expect(t, "a plain job", job(dir, "sh", "-ec", "echo t >/var/tmp/t; echo h >/root/h; cat /var/db /root/key /var/tmp/t /root/h"), "db\nkey\nt\nh\n")
+	job(dir, "--save-image", "saved", "sh", "-ec", "echo more >>/var/db; echo more >>/root/key")
+	expect(t, "the saved image", job("saved", "sh", "-ec", "test -L /var -a -L /root; cat /data/var/db /data/home/key"), "db\nmore\nkey\nmore\n")
+	onHost(t, dir, "rm var; ln -s tmp var")
+	expect(t, "a link into a mount", job(dir, "sh", "-ec", "echo t >/var/t; cat /tmp/t"), "t\n")
+}
+
+func TestAnImagesNameIsTheUsers(t *testing.T) {
+	t.Parallel()
+	first, dir := rookery(t).With("ROOKERY_HOME", t.TempDir()), smallImage(t)
+	second := first.With("ROOKERY_HOME", t.TempDir())
+	by := func(b rig.Binary, args ...string) *session { return begin(t, b.Command(within(t, 1), args...)) }
+	by(first, "image", "import", "mine", dir).ends(0)
+	chip := upWith(t, first, "--image", "mine", "--kernels", "3")
+	by(second, "exec", "--state", chip.State, "--save-image", "mine", "sh", "-c", "echo one >/saved").ends(0)
+	expect(t, "the client's image", by(second, "run", "--kernels", "3", "--image", "mine", "cat", "/saved").ends(0), "one\n")
+	by(first, "up", "--state", chip.State, "--image", "mine").ends(0)
+	by(second, "up", "--state", chip.State, "--image", "mine").ends(125, "another now")
+
+	root := t.TempDir()
+	must(0, os.WriteFile(root+"/chip.toml", fmt.Append(nil, "[[cores]]\ntype = 'a'\ncount = 3\n", hostEntry(0, freeAddress(t))), 0o600))(t)
+	for _, words := range []string{"ready", "--image mine is passed over"} {
+		host := by(first, "host", "--state", root+"/state", "--chip", root+"/chip.toml", "--name", "h0", "--image", "mine", "--durability", "crash")
+		host.awaitSaid("ready")
+		by(first, "exec", "--state", root+"/state", "--save-image", "mine", "sh", "-c", "echo two >/saved").ends(0)
+		by(first, "down", "--state", root+"/state").ends(0)
+		host.ends(0, words)
+	}
+}
