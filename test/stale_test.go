@@ -79,6 +79,14 @@ func TestNoEditIsLostToMake(t *testing.T) {
 			w.builds(0, apart, "old")
 			w.builds(0, "--dir build --mount q:/src:ro", "new")
 		},
+		"e2 with another folder mounted meanwhile": func(w workplace) {
+			const other = "--dir build --mount q:/src:ro"
+			w.sh(outOfTree + "; mkdir q; echo new >q/a.c")
+			id := w.held(0, apart, "make -s")
+			w.job(0, other, "true")
+			w.by(0, "attach", id)
+			w.builds(0, other, "new")
+		},
 		"e3 by a rename": func(w workplace) {
 			w.job(0, p, "echo older >a.c")
 			during(w, p, "echo new >p/a.tmp; sleep 0.05; mv p/a.tmp p/a.c")

@@ -93,8 +93,9 @@ func (s *session) withHistory(ended int64, install func()) {
 		}
 		shown, err := s.disk.OpenTree(f.shown)
 		if failure = cmp.Or(failure, err); err == nil {
-			job.Visits = append(job.Visits, store.Visit{Dir: f.dir, Taken: f.base, Shown: shown, Outputs: f.outputs})
-			places = append(places, store.Place{Dir: f.dir})
+			place := store.Place{Dir: f.dir, Guest: f.guest}
+			job.Visits = append(job.Visits, store.Visit{Place: place, Taken: f.base, Shown: shown, Outputs: f.outputs})
+			places = append(places, place)
 		}
 	}
 	_ = s.chip.Store.Expect(job) // NoteJob does the same and more, and tells of what fails

@@ -139,7 +139,7 @@ func (w *workshop) begin(goal string) *standIn {
 	taken := must(s.TakeInForJob(places, func() (time.Time, error) { return time.Now(), nil }))
 	j.files = maps.Clone(j.given)
 	for i, f := range slices.Backward(taken) {
-		visit := Visit{Dir: places[i].Dir, Taken: must(s.Disk().OpenTree(f.Taken)), Shown: must(s.Disk().OpenTree(f.Shown))}
+		visit := Visit{Place: places[i], Taken: must(s.Disk().OpenTree(f.Taken)), Shown: must(s.Disk().OpenTree(f.Shown))}
 		j.job.Visits = slices.Insert(j.job.Visits, 0, visit)
 		for node := range image.Node(visit.Shown.Len()) {
 			name := path.Join(folders[i], visit.Shown.Path(node))

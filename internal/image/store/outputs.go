@@ -35,7 +35,7 @@ type Output struct {
 
 // Visit is what a job saw and did in one folder.
 type Visit struct {
-	Dir          string // its real path
+	Place
 	Taken, Shown *image.Tree
 	Outputs      []Output
 }
@@ -113,7 +113,7 @@ func (s Store) NoteJob(job Job, skip ...string) error {
 			continue
 		}
 		top.Close()
-		e.Visits, e.views = append(e.Visits, visit), append(e.views, &view{dir: visit.Dir})
+		e.Visits, e.views = append(e.Visits, visit), append(e.views, &view{dir: visit.Dir, guest: visit.Guest})
 		for i, o := range visit.Outputs {
 			e.outputs[filepath.Join(visit.Dir, o.Path)] = &visit.Outputs[i]
 		}

@@ -51,7 +51,7 @@ type Folder struct {
 func (s Store) TakeInForJob(places []Place, date func() (time.Time, error), skip ...string) ([]Folder, error) {
 	folders, vs := make([]Folder, len(places)), make(views, len(places))
 	for i, p := range places {
-		vs[i] = &view{dir: p.Dir}
+		vs[i] = &view{dir: p.Dir, guest: p.Guest}
 	}
 	var now, asked time.Time
 	look := func() (err error) {
@@ -71,9 +71,6 @@ func (s Store) TakeInForJob(places []Place, date func() (time.Time, error), skip
 	}
 	err := s.review(vs, look, func() {
 		folders[0].Doubt = vs.order(now.UnixNano())
-		for i, v := range vs {
-			folders[i].Doubt = cmp.Or(v.meetNeighbours(vs, places), folders[i].Doubt)
-		}
 		markOvertaken(vs.files())
 	})
 	if err != nil {
@@ -154,6 +151,9 @@ func (vs views) order(now int64) (doubt string) {
 	cause := sinkBeneath(o.unsure, all)
 	if doubt = vs.heedSeals(); doubt == "" && cause != nil {
 		doubt = cause.name() + " has changed and has an old time, so the job sees the outputs that may be made from it as out of date"
+	}
+	for _, v := range vs {
+		doubt = cmp.Or(v.meetNeighbours(vs), doubt)
 	}
 	image.LowerTimes(timesOf(all), now)
 	return doubt
@@ -244,8 +244,8 @@ func byBirth(a, b *file) int { return cmp.Compare(a.born, b.born) }
 
 // meetNeighbours is for a job that sees other files at a path than the last did, because another folder is mounted there.
 // It lowers the view's outputs beneath those, and returns for the user what it did, or "".
-func (v *view) meetNeighbours(vs views, places []Place) (doubt string) {
-	for i, other := range vs {
+func (v *view) meetNeighbours(vs views) (doubt string) {
+	for _, other := range vs {
 		if other.dir == v.dir {
 			continue
 		}
@@ -255,11 +255,11 @@ func (v *view) meetNeighbours(vs views, places []Place) (doubt string) {
 				oldest = min(oldest, f.shown)
 			}
 		}
-		key := keyOf(places[i].Guest)
+		key := keyOf(other.guest)
 		if was, met := v.history.beside[key]; met && was.dir != now.dir && was.sum != now.sum {
 			outputs := slices.DeleteFunc(slices.Clone(v.files), func(f *file) bool { return !f.is(output) || f.is(future) })
 			if slices.ContainsFunc(outputs, func(f *file) bool { return f.shown >= oldest }) {
-				doubt = places[i].Guest + " is another folder than it was for the last job in " + v.dir + ", so this one sees the outputs there as out of date"
+				doubt = other.guest + " is another folder than it was for the last job in " + v.dir + ", so this one sees the outputs there as out of date"
 			}
 			image.LowerTimes(timesOf(outputs), oldest)
 		}

@@ -14,8 +14,9 @@ import (
 
 // view is one of a job's folders as it is now, beside its history.
 type view struct {
-	dir  string // its real path
-	scan scan
+	dir   string // its real path
+	guest string
+	scan  scan
 	// seals are those on it, above it and below it.
 	seals   []placedSeal
 	history *history
