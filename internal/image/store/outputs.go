@@ -57,12 +57,13 @@ func (o *Output) record(born int64) record {
 	return r
 }
 
-// isAt reports whether the output is what the folder holds, whose file system may round times.
+// grains are what file systems cut their times down to.
+var grains = []time.Duration{time.Nanosecond, 100 * time.Nanosecond, time.Microsecond, time.Millisecond, 10 * time.Millisecond, time.Second, 2 * time.Second}
+
+// isAt reports whether the output is what the folder holds. After a conflict that may be another job's, of the same size and nearly the same time.
 func (o *Output) isAt(f *found) bool {
-	const finestRounding, coarsestRounding = 100, int64(2 * time.Second)
-	mtime := f.entry.Mtime
-	rounded := mtime%finestRounding == 0 && mtime < o.Host && o.Host-mtime < coarsestRounding
-	return o.Type == f.entry.Mode.Type() && o.Size == sizeOf(f.entry) && (mtime == o.Host || rounded)
+	sameTime := func(grain time.Duration) bool { return f.entry.Mtime == o.Host-o.Host%int64(grain) }
+	return o.Type == f.entry.Mode.Type() && o.Size == sizeOf(f.entry) && slices.ContainsFunc(grains, sameTime)
 }
 
 // Expect notes a job's outputs before they take their places, so that they are known for outputs even if NoteJob never comes.

@@ -111,3 +111,12 @@ func TestAScanDoesNotUndoWhatAJobHasNotedMeanwhile(t *testing.T) {
 	}))
 	f.begin("earlier.o a.o a.c now")
 }
+
+func TestAnotherJobsOutputDoesNotPassForOneWithARoundedTime(t *testing.T) {
+	ours := Output{Type: image.Regular, Size: 3, Host: 1_700_000_001_234_567_891}
+	for mtime, is := range map[int64]bool{ours.Host: true, 1_700_000_001_234_567_800: true, 1_700_000_000e9: true, 1_700_000_001_111_111_100: false} {
+		if ours.isAt(&found{entry: image.Entry{Mode: image.Regular, Size: 3, Mtime: mtime}}) != is {
+			t.Errorf("a file with the time %d is the output: %v", mtime, !is)
+		}
+	}
+}
