@@ -38,6 +38,7 @@ type Kernel struct {
 	table  *proc.Table
 	sched  *sched.Scheduler
 	turn   *turn
+	toll   *toll
 
 	noQuickPaths bool
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
@@ -59,7 +60,7 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 }
 
 func (k *Kernel) adopt(n *node.Node) {
-	k.node, k.memory, k.table, k.sched, k.turn = n, vm.Of(n), proc.Of(n), sched.Of(n), turnPart.Of(n)
+	k.node, k.memory, k.table, k.sched, k.turn, k.toll = n, vm.Of(n), proc.Of(n), sched.Of(n), turnPart.Of(n), tollPart.Of(n)
 }
 
 // Node is the kernel's state, for tests to look at.
@@ -99,7 +100,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 }
 
 // Ticks implements machine.Machine.
-func (k *Kernel) Ticks() uint64 { return k.node.Ticks }
+func (k *Kernel) Ticks() uint64 { return k.node.Ticks + k.toll.ticks }
 
 // Idle implements machine.Machine.
 func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }

@@ -36,7 +36,7 @@ func (k *Kernel) Run(target uint64) { k.run(target, false) }
 func (k *Kernel) RunUrgent(target uint64) { k.run(target, true) }
 
 func (k *Kernel) run(target uint64, onlyUrgent bool) {
-	for k.node.Ticks < target && !k.Idle() && (!onlyUrgent || k.Hints().Urgent) {
+	for k.Ticks() < target && !k.Idle() && (!onlyUrgent || k.Hints().Urgent) {
 		switch t := k.table.Current; {
 		case t == nil:
 			k.node.Ticks++
@@ -73,7 +73,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	n.Core.SetLapsedCovers(t.Process.LapsedCovers())
 	var executed uint64
 	var trap riscv.Trap
-	switch budget := max(min(target, due), n.Ticks+1) - n.Ticks; {
+	switch budget := min(k.affordable(t, target), max(due, n.Ticks+1)-n.Ticks); {
 	case t.Observer != 0:
 		executed, trap = t.RunObserved(budget)
 	case t.Surveyed():
@@ -82,6 +82,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		executed, trap = n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, budget)
 	}
 	countInstructions(n, t, executed)
+	k.toll.ticks += executed * t.Gauge.Toll
 	if trap.Cause == riscv.Fault && t.Observer == 0 && !k.turn.watching {
 		elided, lacked := t.Mem.Elide(&t.Registers, trap)
 		if countInstructions(n, t, elided); elided > 0 {

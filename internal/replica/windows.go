@@ -8,7 +8,9 @@ const (
 	// way through, or after renewEvery if it is kept waiting for a core.
 	windowTime = 100 * millisecond
 	renewEvery = 150 * millisecond
-	minWindow  = 200_000
+	// maxWindow bounds what an heir must run when ticks have become dearer than they were. A machine charges for the worst that
+	// its work may cost, so the rate can be a hundred times too high for what follows.
+	minWindow, maxWindow = 200_000, 1 << 31
 )
 
 // windows decides when a leader's next window is due, and how long it and the one before are.
@@ -77,7 +79,7 @@ func (ws *windows) nextLength(p *progress, held bool) uint64 {
 	if held || ws.inherited {
 		return 0
 	}
-	return max(minWindow, p.ticksIn(windowTime))
+	return min(max(minWindow, p.ticksIn(windowTime)), maxWindow)
 }
 
 // due reports whether the kernel needs a window even if it has no input.
