@@ -162,3 +162,17 @@ func TestAJobOutlivesTheStoresCopyOfItsFolder(t *testing.T) {
 	s.enter("\n")
 	expect(t, "the job's output", s.ends(0), "onetwo")
 }
+
+func TestAnImageThatLosesAFileHaltsNoKernel(t *testing.T) {
+	t.Parallel()
+	home, root := t.TempDir(), smallImage(t)
+	onHost(t, root, "printf one >a")
+	b := rookery(t).With(store.HomeVariable, home)
+	run(t, b.Command(within(t, 1), "image", "import", "x", root))
+	chip := upWith(t, b, "--kernels", "3", "--image", "x")
+	run(t, on(t, chip, "exec", "cat", "/dev/null"))
+	must(0, os.Remove(objectIn(home, "one")))(t)
+	begin(t, on(t, chip, "exec", "cat", "/a")).ends(125, "import the same image again")
+	run(t, b.Command(within(t, 1), "image", "import", "x", root))
+	expect(t, "the file", run(t, on(t, chip, "exec", "cat", "/a")), "one")
+}

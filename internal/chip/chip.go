@@ -7,6 +7,7 @@
 //	counters           the highest counts that a status has shown
 //	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)
 //	down               is there while the chip is meant to be stopped
+//	image-whole        has the time at which the store last had all of the image
 //	uses-store         is what the store's links lead to, which keep it from being pruned
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found
 //	processes/N.log    what that process has said

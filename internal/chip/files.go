@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -54,7 +55,7 @@ func (c *Chip) secureHere(ctx context.Context, trees []image.Hash) error {
 			return err
 		}
 	}
-	return c.spare().Keep(c.Store, trees)
+	return c.spare().Keep(c.Store, trees, c.Image)
 }
 
 func (c *Chip) spare() store.Spare { return store.Spare(c.path("files")) }
@@ -183,7 +184,7 @@ func (c *Chip) sendFiles(w io.Writer, files []image.Hash) error {
 	return c.Store.Send(w, files)
 }
 
-var errNoCopy = errors.New("no host has file")
+var errNoCopy = errors.New("there is no other copy of file")
 
 // impatient gives up on a host that has stopped sending.
 type impatient struct{ net.Conn }
@@ -224,6 +225,31 @@ func (c *Chip) fetch(h image.Hash, into store.Receiver) error {
 		instance.Await(fmt.Sprintf("file %v, which no host that answers has: %s", h, strings.ReplaceAll(err.Error(), "\n", "; ")))
 		time.Sleep(time.Second)
 	}
+}
+
+// imageReceipt has the time at which the store last had all of the image.
+func (c *Chip) imageReceipt() string { return c.path("image-whole") }
+
+// CheckImageIsWhole fails if the store has lost any of the image and cannot make it again, since a kernel would halt for that. Where
+// there are other hosts, it is fetched from them.
+func (c *Chip) CheckImageIsWhole() error {
+	if len(c.Hosts) > 1 || c.IsOutside() || c.IsTemporary() {
+		return nil
+	}
+	receipt, began := c.imageReceipt(), time.Now()
+	if info, err := os.Stat(receipt); err == nil && info.ModTime().Before(began) && !c.Store.ChangedSince(info.ModTime()) {
+		return nil
+	}
+	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
+		return err
+	}
+	if !c.Store.IsWhole(c.Image) && !c.Store.Remake(c.ImageName, c.Image) {
+		return fmt.Errorf("the store %s has lost all or part of the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
+	}
+	if touch(receipt) != nil || os.Chtimes(receipt, began, began) != nil {
+		os.Remove(receipt) // it only saves time
+	}
+	return nil
 }
 
 // BringImage makes sure that this machine's store has all of the chip's image.

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
-	"rookery/internal/image/store"
 	"rookery/internal/instance"
 	"rookery/internal/parallel"
 )
@@ -88,11 +87,8 @@ func (c *Chip) Up(ctx context.Context) error {
 		}
 		return c.Ready(ctx)
 	}
-	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
+	if err := errors.Join(remove(c.imageReceipt()), c.CheckImageIsWhole()); err != nil { // the store may be a restored one
 		return err
-	}
-	if !c.Store.IsWhole(c.Image) && !c.Store.Remake(c.ImageName, c.Image) {
-		return fmt.Errorf("the store %s has lost all or part of the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
 	}
 	if err := c.claimStore(); err != nil { // the folder may have been moved
 		return err

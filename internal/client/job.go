@@ -173,6 +173,9 @@ func (s *session) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := s.chip.CheckImageIsWhole(); err != nil {
+		return err
+	}
 	root, err := s.disk.OpenTree(s.chip.Image)
 	if err != nil {
 		return err

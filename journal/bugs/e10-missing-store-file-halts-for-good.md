@@ -4,8 +4,8 @@
 
 **Cause.** A remembered hash was believed without a look at the store.
 
-**Fix.** A file whose object is missing is read again, for jobs and imports alike. A named image is checked for missing files before a chip is made, and any image before one is resumed. `up` makes the bare image, or one from a folder, again.
+**Fix.** A file whose object is missing is read again, for jobs and imports alike. A named image is checked for missing files before a chip is made, and any image before one is resumed or given a job. The bare image is then made again, and so is one from a folder with an absolute path.
 
-**Test.** `TestAFileThatTheStoreHasLostIsTakenInAgain`, `TestAnImageThatHasLostAFileIsRefused`.
+**Test.** `TestAFileThatTheStoreHasLostIsTakenInAgain`, `TestAnImageThatHasLostAFileIsRefused`, `TestAnImageThatLosesAFileHaltsNoKernel`.
 
 **Cost.** One lstat for each file of a folder or image.

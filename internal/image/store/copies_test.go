@@ -131,7 +131,7 @@ func TestSparesMakeWayForNewOnes(t *testing.T) {
 	for i, letter := range []string{"a", "b", "c"} {
 		content := strings.Repeat(letter, 1000)
 		_, tree := stampedFolder(t, s, content)
-		check(t, p.Keep(s, []image.Hash{tree}))
+		check(t, p.Keep(s, []image.Hash{tree}, image.Hash{}))
 		files = append(files, image.Sum([]byte(content)))
 		long := time.Now().Add(time.Duration(i-3) * time.Hour)
 		check(t, os.Chtimes(Store(p).object(files[i]), long, long))
@@ -159,5 +159,16 @@ func TestFilesBeyondTheMappingsCanBeEvicted(t *testing.T) {
 	check(t, unix.Madvise(data[:cap(data)], unix.MADV_DONTNEED)) // which leaves zeros of anonymous memory
 	if string(data) != "one" {
 		t.Errorf("it has become %q", data)
+	}
+}
+
+func TestSparesLeaveTheImageOut(t *testing.T) {
+	s, p := must(Open(t.TempDir())), Spare(t.TempDir()+"/files")
+	dir, base := stampedFolder(t, s, "one")
+	check(t, os.WriteFile(dir+"/b", []byte("two"), 0o600))
+	root, one := must(s.TakeIn(dir)), image.Sum([]byte("one"))
+	check(t, p.Keep(s, []image.Hash{root}, base))
+	if lacking := Store(p).Lacking(must(s.Files(root))); !slices.Equal(lacking, []image.Hash{one}) {
+		t.Errorf("there are no spares of %v", lacking)
 	}
 }

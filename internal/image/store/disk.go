@@ -110,7 +110,10 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 	}
 	data, err := d.readLocked(h)
 	if err != nil && d.Fetch != nil {
-		data, err = d.fetchLocked(h)
+		here := err
+		if data, err = d.fetchLocked(h); err != nil {
+			err = fmt.Errorf("%w; %w", here, err)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the store %s cannot give file %v (%w): import the image or folder that held it again",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"rookery/internal/hostfile"
@@ -92,7 +93,11 @@ func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 }
 
 // Remake puts back the files of a tree that Resolve once gave for nameOrDir, if what that stands for still has them.
+// A relative path stood for a folder that cannot be told any more.
 func (s Store) Remake(nameOrDir string, tree image.Hash) bool {
+	if nameOrDir != "" && !filepath.IsAbs(nameOrDir) {
+		return false
+	}
 	_, err := s.Resolve(nameOrDir)
 	return err == nil && s.IsWhole(tree)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,12 +33,19 @@ const (
 // Restore gives a Receiver those of some files that it lacks and that there are spares of.
 func (p Spare) Restore(into Receiver, files []image.Hash) error { return Store(p).CopyTo(into, files) }
 
-// Keep returns when the spares of some trees of a store are on the disk, as far as there is room.
-func (p Spare) Keep(from Store, trees []image.Hash) error {
+// Keep returns when the spares of some trees of a store are on the disk, as far as there is room. It leaves out the
+// files of the chip's image, which a job's own root has too: those are many, and the image can be imported again.
+func (p Spare) Keep(from Store, trees []image.Hash, chipImage image.Hash) error {
 	files, err := from.Files(trees...)
-	if err != nil {
+	ofImage, unread := from.Contents(chipImage)
+	if err = cmp.Or(err, unread); err != nil {
 		return err
 	}
+	leftOut := make(map[image.Hash]bool, len(ofImage))
+	for _, h := range ofImage {
+		leftOut[h] = true
+	}
+	files = slices.DeleteFunc(files, func(h image.Hash) bool { return leftOut[h] })
 	if err := Store(p).makeParts("objects", "tmp"); err != nil {
 		return unlessFull(err)
 	}
