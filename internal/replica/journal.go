@@ -106,8 +106,24 @@ func openJournal(disk Disk, syncs bool, segmentSize int64) *journal {
 		}
 	}
 	j.damaged = j.damaged || len(incomplete) > 0
+	if syncs {
+		j.syncInherited()
+	}
 	j.startSegment()
 	return j
+}
+
+// syncInherited makes durable what an earlier process left between a write and its sync. This one acts on all that it has read: if a loss of
+// power took some of that back, the row could have a gap, or a log that was removed could return without its chain.
+func (j *journal) syncInherited() {
+	for _, s := range j.segments {
+		if s.size > 0 { // and so it could be read
+			f, err := j.Disk.Open(s.name())
+			must(err)
+			must(errors.Join(f.Sync(), f.Close()))
+		}
+	}
+	must(j.Disk.Sync())
 }
 
 // replay reads a segment, and reports whether it is whole but for a torn end.

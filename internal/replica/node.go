@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -379,6 +380,7 @@ func (n *Node) Started() []*Engine {
 
 // Close ends the Node cleanly: its disk will still count as good after a reboot.
 func (n *Node) Close() error {
+	var unmarked error
 	func() {
 		defer n.catch()
 		for _, g := range n.groups {
@@ -391,6 +393,9 @@ func (n *Node) Close() error {
 		n.scrubLogs()
 		for _, g := range n.groups {
 			g.leave()
+			if u := g.store.unread; u != nil && !g.store.syncs() {
+				unmarked = fmt.Errorf("instance %d cannot mark the logs that it could not read: %w", n.cfg.ID, u.err)
+			}
 			g.store.close()
 		}
 		if n.journal != nil {
@@ -399,5 +404,5 @@ func (n *Node) Close() error {
 		}
 		n.groups = nil
 	}()
-	return n.failure
+	return cmp.Or(n.failure, unmarked)
 }

@@ -57,6 +57,23 @@ func TestATornLogIsNoBadDisk(t *testing.T) {
 	}
 }
 
+// A keeper dies twice in its start, each time before a sync, and then loses power.
+func TestUnsyncedStartsLeaveNoGapInAJournal(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(16) {
+		s := begin(t, sim.Options{Kernels: 8, Seed: seed})
+		s.call(s.attach(0, 0), toy.Job{})
+		s.SetFailing(keeperA, sim.Syncs)
+		for range 2 {
+			s.Kill(keeperA)
+			s.Restart(keeperA)
+		}
+		s.LosePower(keeperA)
+		s.SetFailing(keeperA, 0)
+		s.allSound(0)
+	}
+}
+
 // withCheckpoints returns a chip whose kernel 0 has done 20 jobs, and has a checkpoint on every seat.
 func withCheckpoints(t *testing.T, opts sim.Options) (*script, *sim.Client) {
 	opts.MaxLog = 20_000
