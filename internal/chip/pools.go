@@ -95,7 +95,9 @@ func (c *Chip) poolsOn(layout replica.Layout, away map[int]int, memoryOf func(ho
 		}
 		instances[host]++
 		if !layout.IsKeeper(id) {
-			pools.Of = append(pools.Of, host)
+			if pools.Of = append(pools.Of, host); moved {
+				pools.Away = append(pools.Away, id)
+			}
 			wanted[host] += float64(c.Core(id).Memory)
 		}
 	}

@@ -23,15 +23,18 @@ import (
 // Invariant: nothing is refused or killed until every kernel of the pool has answered, and no call is refused on
 // answers that are older than it. So a kernel that is paused or cut off costs time, and never a process.
 //
+// Invariant: nothing is refused or killed for memory that a stand-in has brought into the pool, or taken out of its guests' reach.
+// The kernel goes into debt (vm/regroup.go), or waits until the pools are made anew.
+//
 // Invariant: no call waits long for a kill. The victim may be making that call, or be queued behind it.
 
 func init() { codec.Register((*borrower)(nil), askLoan{}, loan{}, evict{}) }
 
 const (
-	// lenderPatience is how long a borrower waits for some lenders before it asks more.
-	lenderPatience = 20 * node.Millisecond
-	// retryGap is how long it waits for a killed process to give its memory up, before it asks again.
+	// retryGap is how long a borrower waits for a killed process to give its memory up, before it asks again.
 	retryGap = 10 * node.Millisecond
+	// crowdedGap is how long it waits while a stand-in has the memory.
+	crowdedGap = 200 * node.Millisecond
 	// killPatience is how long calls wait for that.
 	killPatience = node.Second
 )
@@ -150,18 +153,22 @@ func (b *borrower) askMore(t *node.Task) {
 	for _, id := range b.unasked[:count] {
 		b.round.Ask(t, id, askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Drop: b.dropping, Holdings: b.killing, Costs: b.costs})
 	}
-	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+lenderPatience
+	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+vm.LenderPatience
 }
 
 // conclude ends a pass after which the kernel is still short.
 func (b *borrower) conclude(n *node.Node) {
 	var sum loan
+	var strangers uint64 // what those hold that would be in another pool, but for a fault
 	costs := make(caps.Costs, n.Kernels())
 	for i := range b.round.Len() {
 		answer, _ := b.round.Answer(i)
 		l := answer.(loan)
 		sum.add(l)
 		costs[l.Lender] = l.PerOpenFile
+		if n.Pools.Away.Has(l.Lender) != n.Pools.Away.Has(n.ID) {
+			strangers += l.Charged
+		}
 	}
 	m, dropping, killing := vm.Of(n), b.dropping, b.killing
 	filesToBlame := sum.Refusable > sum.Charged/2
@@ -175,6 +182,10 @@ func (b *borrower) conclude(n *node.Node) {
 		b.dropping = true
 	case sum.Allowance < n.PoolSize() || sum.Freeing: // a loan was on its way between two others, or will be possible soon
 		b.deadline = n.Now() + retryGap
+	case m.Overdraw(withoutMargins(n, sum.Charged)):
+		b.killingSince = 0
+	case strangers > n.PoolSize()/16:
+		b.deadline = n.Now() + crowdedGap
 	case filesToBlame && !m.Overdrawn():
 		m.Refuse()
 	case !killing:
@@ -182,6 +193,16 @@ func (b *borrower) conclude(n *node.Node) {
 	default:
 		b.kill(n, &sum.Holdings)
 	}
+}
+
+// withoutMargins is how much this kernel could have if the others kept no more than they use, or 0 if the pool has no kernel
+// that is away. Those bring margins that were made for another pool, and would leave its own guests less than they had.
+func withoutMargins(n *node.Node, charged uint64) uint64 {
+	if !slices.ContainsFunc(n.Pool(), n.Pools.Away.Has) {
+		return 0
+	}
+	size := n.PoolSize() / 16 * 15
+	return size - min(size, charged-min(charged, vm.Of(n).Charged()))
 }
 
 func (b *borrower) kill(n *node.Node, holdings *proc.Holdings) {

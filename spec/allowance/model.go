@@ -2,7 +2,8 @@
 // (internal/kernel/borrow.go, vm/allowance.go and vm/regroup.go).
 //
 // Three kernels take memory up to their allowances, borrow a unit at a time, and each hears at its own time that the shares are
-// now smaller. One that uses more keeps the excess as a debt, which loans go to pay. A kernel asks one lender at a time.
+// now smaller. One that uses more keeps the excess as a debt, which loans go to pay. A kernel asks one lender at a time, and
+// may go back into debt up to the allowance that it had.
 //
 // Safety: in each version, the allowances less the debts, with the loans that are on their way, add up to no more than the shares,
 // and to just that once every kernel has heard. No kernel is left with less than it uses.
@@ -42,6 +43,7 @@ const (
 type kernel struct {
 	version               uint8
 	allowance, debt, used int8
+	assured               int8
 	// Its request, or the loan that answers it, is on its way.
 	phase               phase
 	lender, loanVersion uint8
@@ -93,6 +95,9 @@ func (v Variant) next(x *search.Stepper[state]) {
 		if k.version == 0 {
 			try("kernel %d hears of the new pool", func(_ *state, k *kernel) { v.regroup(k) })
 		}
+		if k.used == k.allowance && k.allowance < k.assured {
+			try("kernel %d goes back into debt", func(_ *state, k *kernel) { k.allowance, k.debt = k.allowance+1, k.debt+1 })
+		}
 		switch k.phase {
 		case asked:
 			try("the lender answers %d", v.lend)
@@ -109,6 +114,7 @@ func (v Variant) next(x *search.Stepper[state]) {
 }
 
 func (v Variant) regroup(k *kernel) {
+	k.assured = k.allowance
 	if k.version, k.allowance = 1, max(shares[1], k.used); v != NoDebt {
 		k.debt = k.allowance - shares[1]
 	}

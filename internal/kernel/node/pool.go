@@ -10,6 +10,8 @@ type Pools struct {
 	Version int
 	Of      []int // by kernel, as are the shares
 	Shares  []uint64
+	// Away are the kernels that run on a host which only stands in for theirs.
+	Away Set
 }
 
 // ShareOf is a kernel's FirstAllowance in the present pools.

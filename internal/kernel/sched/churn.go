@@ -47,6 +47,9 @@ type askInvitation struct{}
 
 func (askInvitation) Serve(t *node.Task) (any, error) {
 	n, s, bytes := t.Node, Of(t.Node), vm.Spare(t.Node)/4
+	if !samePool(n, t.From) {
+		bytes = vm.Of(n).Unused() / 4
+	}
 	return invitation{s.reserve(&s.invitations, bytes), bytes, n.Now()}, nil
 }
 

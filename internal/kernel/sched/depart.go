@@ -98,7 +98,7 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 	t.Newborn = false
 	d.wish = wish{affinity: t.Affinity, mostMoved: mostMovedOnDemand, patience: placePatience}
 	if t.Plans.Evicted = !t.MayRunOn(n, n.ID); t.Plans.Evicted {
-		d.reason, d.wish.patience = forbidden, pinPatience
+		d.reason, d.wish.patience, d.wish.desperate = forbidden, pinPatience, d.retry != 0
 	} else if p := t.Process; s.homeward(t) {
 		d.reason, d.wish.affinity = gathered, node.Set{p.Home}
 	} else if p.Gathered() {

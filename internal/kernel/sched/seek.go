@@ -31,6 +31,10 @@ type seek struct {
 	Join bool
 	// Bytes is the memory that will come with it otherwise.
 	Bytes uint64
+	// Follows is the memory that will probably come after a thread that joins.
+	Follows uint64
+	// Deadline is when the asker stops waiting.
+	Deadline int64
 	// Insist says that the thread is past being refused, and so will come even to a Full kernel.
 	Insist   bool
 	Affinity node.Set
@@ -42,6 +46,7 @@ type seek struct {
 	Seen []sighting
 
 	reservation node.Name
+	advance     vm.Advance
 	joining     node.Ask
 }
 
@@ -68,14 +73,21 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, Of(t.Node)
 	if r.reservation == (node.Name{}) {
 		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
-		if load := max(s.demand(), s.siblings(r)); !r.suits(load) || r.Bytes >= vm.Spare(n) && !r.Insist {
-			r.Seen = append(r.Seen, sighting{n.ID, load})
+		load, bytes, fits := max(s.demand(), s.siblings(r)), uint64(0), false
+		if r.suits(load) {
+			var err error
+			if bytes, fits, err = r.findRoom(t); err != nil {
+				return nil, err
+			}
+		}
+		if !fits {
+			r.Seen, r.advance = append(r.Seen, sighting{n.ID, load}), vm.Advance{}
 			if next, found := s.choose(r); found && len(r.Seen) <= mostHops {
 				return nil, t.Forward(next)
 			}
 			return verdict{Seen: r.Seen}, nil
 		}
-		r.reservation = s.reserve(&s.reservations, r.Bytes)
+		r.reservation = s.reserve(&s.reservations, bytes)
 		s.UpdateLoad()
 	}
 	if r.Join {
@@ -88,6 +100,26 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	}
 	return verdict{r.reservation, r.Seen}, nil
 }
+
+// findRoom returns how many bytes to reserve, and whether they fit, or ErrWait. Within a pool a loan can be counted on, since the source
+// will have it to give. What comes from another pool must have the allowance first, or others might be killed for it.
+func (r *seek) findRoom(t *node.Task) (bytes uint64, fits bool, err error) {
+	n := t.Node
+	if r.Insist || samePool(n, r.Seen[0].Kernel) {
+		return r.Bytes, r.Insist || r.Bytes < vm.Spare(n), nil
+	}
+	bytes = r.Bytes + r.Follows
+	if p := proc.Of(n).Process(r.Process.PID); p != nil {
+		bytes -= min(r.Follows, p.Space.Resident()) // it may be coming back to them
+	}
+	if bytes == 0 {
+		return 0, vm.Spare(n) > 0, nil
+	}
+	fits, err = r.advance.Step(t, bytes, r.Deadline)
+	return bytes, fits, err
+}
+
+func samePool(n *node.Node, other node.ID) bool { return n.PoolOf(other) == n.PoolOf(n.ID) }
 
 // siblings is 1 if the thread's process has a thread here already and the search can still be choosy. One
 // that sleeps now is most likely waiting for work from the same source, and will want the core at the same time.
@@ -181,6 +213,8 @@ type wish struct {
 	// mostMoved is the most memory that is worth sending to keep the process whole.
 	mostMoved uint64
 	patience  int64
+	// desperate says that the thread may not stay, and has been refused already. It then asks for no room for its pages.
+	desperate bool
 }
 
 // step returns ErrWait, EAGAIN if there is no room or no answer in time, or nil with the thread's Plans
@@ -192,12 +226,16 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 	if !search.ask.Begun() {
 		*search = Search{bytes: p.Space.Resident(), space: p.Space.Name(), deadline: n.Now() + w.patience}
 		insist := t.Plans.TurnedAway && t.Plans.Evicted
+		follows := search.bytes / uint64(max(len(p.Threads()), 1))
 		if !p.Movable() || search.bytes > w.mostMoved || insist {
 			search.join, search.bytes = true, 0
 		}
+		if !search.join || w.desperate {
+			follows = 0
+		}
 		r = &seek{
 			Process: p.Address(), Join: search.join, Bytes: search.bytes, Insist: insist, Affinity: w.affinity, Needs: t.Needs,
-			Load: w.load, Seen: []sighting{{Kernel: n.ID}},
+			Load: w.load, Seen: []sighting{{Kernel: n.ID}}, Follows: follows, Deadline: search.deadline,
 		}
 		var found bool
 		if first, found = Of(n).choose(r); !found {

@@ -21,7 +21,8 @@ func (s *Scheduler) turnAway(t *proc.Thread, from node.ID, route []node.ID) bool
 	n := s.node
 	// The source takes back whatever fits. Any other kernel also needs room for the process to go on running.
 	m := vm.Of(n)
-	fits := m.MayBorrow() || m.Charged()+2*mostGrowth(n, n.ID) <= m.Allowance()
+	mayBorrow := m.MayBorrow() && (!m.Overdrawn() || samePool(n, from) && len(route) == 0) // another pool lends nothing
+	fits := mayBorrow || m.Charged()+2*mostGrowth(n, n.ID) <= m.Allowance()
 	if len(route) > 0 && route[0] == n.ID {
 		fits = m.MayBorrow() || !m.Overdrawn() || slices.Contains(route[1:], n.ID)
 	}

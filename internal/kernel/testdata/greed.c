@@ -326,12 +326,78 @@ static void sparse(long mib) {
     }
 }
 
+/* Holds so much on a CPU, and then does what is said, in a child that ends when its pipe is closed. It returns once the memory is held. */
+#define HOLDER(cpu, mib, ends, ...) ({ \
+    int ready[2]; \
+    OK(pipe(ready)); \
+    pid_t holder = CHILD(cpu, close(ends[1]); long *held = fill(mib); OK(write(ready[1], "", 1)); __VA_ARGS__; verify(held, mib)); \
+    OK(read(ready[0], &(char){0}, 1)), close(ready[0]), close(ready[1]); \
+    holder; })
+
+static void await_end(int fd) { CHECK_EQ(read(fd, &(char){0}, 1), 0); }
+
+static void rewrite(long *memory, long mib) {
+    for (long i = 0; i < mib * MIB / 8; i += PAGE / 8) ((volatile long *)memory)[i] = i + 1;
+}
+
+/* CPUs 0 and 1 are one pool, and the others a second, which a sleeper nearly fills. What moves there kills nothing, and fits once it has gone. */
+static void move_in(long mib) {
+    int ends[2];
+    OK(pipe(ends));
+    pid_t sleeper = HOLDER(2, 6, ends, await_end(ends[0]));
+    on_cpu(0);
+    long *memory = fill(mib);
+    cpu_set_t set = {0};
+    CPU_SET(3, &set);
+    CHECK_ERR(sched_setaffinity(0, sizeof set, &set), EAGAIN);
+    CHECK_EQ(sched_getcpu(), 0), rewrite(memory, mib);
+    close(ends[1]), EXITS(sleeper, 0);
+    on_cpu(3), rewrite(memory, mib), verify(memory, mib);
+}
+
+static void cycle(long mib) { OK(munmap(fill(mib), mib * MIB)); }
+
+static void cycle_file(long mib) {
+    static char block[4 * PAGE];
+    int fd = OK(open("/tmp", O_TMPFILE | O_WRONLY, 0600));
+    for (long at = 0; at < mib * MIB; at += sizeof block) CHECK_EQ(write(fd, block, sizeof block), sizeof block);
+    close(fd);
+}
+
+static long total_mib(void) {
+    struct sysinfo info;
+    return OK(sysinfo(&info)), info.totalram / MIB;
+}
+
+/* Guests on CPUs 0 and 2 each hold so much, when their two pools become one. They go on taking what they took before, in a heap and in a file. */
+static void steady(long mib) {
+    int ends[2];
+    pid_t guests[2];
+    OK(pipe(ends));
+    long before = total_mib();
+    for (int i = 0; i < 2; i++)
+        guests[i] = HOLDER(2 * i, mib, ends, cycle(2); AWAIT(total_mib() < before);
+                           for (int round = 0; round < 3; round++) sleep_ms(600), cycle(2), cycle_file(1));
+    for (int i = 0; i < 2; i++) EXITS(guests[i], 0);
+}
+
+/* The same, but one of them wants more than it ever had, which only its own pool has room for. */
+static void grow_meanwhile(long mib) {
+    int ends[2];
+    OK(pipe(ends));
+    long before = total_mib();
+    pid_t sleeper = HOLDER(0, mib, ends, await_end(ends[0]));
+    EXITS(HOLDER(2, mib, ends, AWAIT(total_mib() < before); use(mib)), 0);
+    close(ends[1]), EXITS(sleeper, 0);
+}
+
 int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
         W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(attach), W(sparse),
+        W(move_in), W(steady), W(grow_meanwhile),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

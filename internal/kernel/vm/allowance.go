@@ -17,7 +17,8 @@ import (
 type allowance struct {
 	bytes uint64
 	// debt is 0 but after a change of hosts: see regroup.go.
-	debt uint64
+	debt       uint64
+	collecting bool
 	// margin is what a kernel keeps for page faults, which cannot be refused. It borrows when it has less.
 	margin uint64
 	// mark is the Used above which the kernel must look at its memory, and step how far ahead of Used that may be, or 0.

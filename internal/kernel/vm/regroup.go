@@ -9,10 +9,13 @@ import (
 // the old pools are void. One that already uses more keeps that, as a debt, and collects it from what the others can spare. So a
 // host that has taken in more than fits kills nothing for it, and has nothing to lend until enough has come free.
 //
+// What came free may be wanted again, by a guest that takes and gives back. So where a process is older than the change, the kernel
+// may go back into debt, up to the allowance that it had. That is its last resort, and ends with those processes.
+//
 // Invariant: in each version, the allowances of a pool less its debts, with what is on its way, add up to its shares.
 // Nothing passes between kernels of different versions. spec/allowance is the model.
 
-func init() { codec.Register(Regroup{}, (*collector)(nil), askRepayment{}, repayment{}) }
+func init() { codec.Register(Regroup{}, (*collector)(nil), askSurplus{}, surplus{}) }
 
 // Regroup tells a kernel of new pools.
 type Regroup struct{ Pools node.Pools }
@@ -25,14 +28,40 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	}
 	n.Pools = r.Pools
 	a, share := &m.allowance, n.ShareOf(n.ID)
+	for _, name := range m.spaceNames() {
+		m.spaces[name].assured = max(m.spaces[name].assured, a.bytes+2*a.margin) // it may have been about to borrow
+	}
 	a.bytes = max(share, m.Charged()+m.expected+2*a.margin)
 	a.debt, a.dryUntil, a.latecomer = a.bytes-share, 0, true // a pass that is under way proves nothing
 	m.setMark()
 	n.Core.TrimTo(a.bytes)
 	a.wake()
-	if a.debt > 0 {
-		n.Spawn(&collector{version: r.Pools.Version})
+	a.collecting = false
+	m.collect()
+}
+
+func (m *Memory) collect() {
+	if a := &m.allowance; a.debt > 0 && !a.collecting {
+		a.collecting = true
+		m.node.Spawn(&collector{version: m.node.Pools.Version})
 	}
+}
+
+// Overdraw takes as a debt what a kernel wants and its pool cannot lend. The allowance may come to what the kernel's
+// processes are assured of, or to the limit if that is more. It reports whether it got anything.
+func (m *Memory) Overdraw(limit uint64) bool {
+	for _, name := range m.spaceNames() {
+		limit = max(limit, m.spaces[name].assured)
+	}
+	a := &m.allowance
+	if limit <= a.bytes {
+		return false
+	}
+	taken := min(m.Wanted(), limit-a.bytes)
+	a.debt += taken
+	m.Borrowed(taken)
+	m.collect()
+	return true
 }
 
 // Debt is how much of the allowance the pool has yet to cover.
@@ -56,7 +85,7 @@ func (c *collector) Serve(t *node.Task) (any, error) {
 		if len(c.unasked) == 0 {
 			c.unasked = n.Pool()
 		}
-		err := c.ask.Do(t, c.unasked[0], askRepayment{c.version, m.Debt()})
+		err := c.ask.Do(t, c.unasked[0], askSurplus{c.version, m.Debt(), true})
 		c.asking = err == node.ErrWait
 		if c.asking {
 			return nil, err
@@ -66,24 +95,32 @@ func (c *collector) Serve(t *node.Task) (any, error) {
 			c.restsTo = n.Now() + dryFor
 		}
 	}
+	if c.version == n.Pools.Version {
+		m.allowance.collecting = false
+	}
 	return nil, nil
 }
 
-type askRepayment struct {
+// askSurplus asks for allowance that a kernel can spare, and leaves it what Lend does. It goes to the asker's debt first.
+type askSurplus struct {
+	Version  int
+	Bytes    uint64
+	ForFiles bool
+}
+
+func (r askSurplus) Serve(t *node.Task) (any, error) {
+	if r.Version != t.Node.Pools.Version {
+		return nil, nil
+	}
+	return surplus{r.Version, Of(t.Node).Lend(r.Bytes, r.ForFiles)}, nil
+}
+
+type surplus struct {
 	Version int
 	Bytes   uint64
 }
 
-func (r askRepayment) Serve(t *node.Task) (any, error) {
-	if r.Version != t.Node.Pools.Version {
-		return nil, nil
-	}
-	return repayment{r.Version, Of(t.Node).Lend(r.Bytes, true)}, nil
-}
-
-type repayment askRepayment
-
-func (r repayment) Install(n *node.Node) {
+func (r surplus) Install(n *node.Node) {
 	if m := Of(n); r.Version == n.Pools.Version && r.Bytes > 0 {
 		m.Borrowed(r.Bytes - m.allowance.repay(r.Bytes))
 	}

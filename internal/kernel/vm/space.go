@@ -31,6 +31,8 @@ type Space struct {
 	frozen     bool
 	thawed     node.Queue
 	usage      usage
+	// assured is the most allowance that this kernel has had at a change of pools, since it has known the space (regroup.go).
+	assured uint64
 
 	// The rest is kept at the root.
 
