@@ -25,6 +25,9 @@ const (
 	MaxStack = 1 << 30
 	// mmap chooses addresses in arena 0 from here down.
 	mmapTop = firstTop - 2*MaxStack
+	// In the others it begins up to 60 times arenaOffset below the end, so an empty one has a gap for up to largestGap.
+	arenaOffset = 48 << 20
+	largestGap  = arenaSize - 61*arenaOffset
 	// mostMappings is Linux's usual limit, applied to each arena.
 	mostMappings = 65530
 )
@@ -212,7 +215,7 @@ func (a *arena) recountAtTimes() {
 // gap returns the start of the highest free range of this size, or 0.
 func (a *arena) gap(size uint64) uint64 {
 	// Arenas start at different offsets, so that their first pages do not meet in the TLB.
-	floor, end := max(a.number<<arenaShift, Bottom), a.end()-(5+a.number%56)*(48<<20)
+	floor, end := max(a.number<<arenaShift, Bottom), a.end()-(5+a.number%56)*arenaOffset
 	if a.number == 0 {
 		end = mmapTop
 	}

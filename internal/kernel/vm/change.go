@@ -37,6 +37,9 @@ type Change struct {
 	done  uint64 // bytes
 	holed bool   // see Terms.PastHoles
 	ask   node.Ask
+	// undo unmaps what a Fill had done in other arenas when it met its failure.
+	undo    *Change
+	failure error
 	// For Place: whether the hint has been tried, and the request for new arenas.
 	hinted bool
 	allot  node.Ask
@@ -44,16 +47,29 @@ type Change struct {
 
 // Step returns the start of the range.
 func (c *Change) Step(t *node.Task, s *Space) (uint64, error) {
-	if c.Action == Place {
-		return c.place(t, s)
+	var err error
+	switch c.Action {
+	case Place:
+		err = c.place(t, s)
+	case Fill:
+		err = c.fill(t, s)
+	default:
+		err = c.apply(t, s, c.Action)
 	}
+	if err != nil {
+		return 0, err
+	}
+	return c.Start, nil
+}
+
+func (c *Change) apply(t *node.Task, s *Space, action Action) error {
 	for c.done < c.End-c.Start {
 		start := c.Start + c.done
 		end := min(c.End, arenaEnd(start))
-		a, err := s.reach(t, start, c.Action >= Replace)
+		a, err := s.reach(t, start, action >= Replace)
 		if err == nil {
-			err = c.send(t, a, c.Action, start, end)
-		} else if err == abi.EFAULT && c.Action == Unmap {
+			err = c.send(t, a, action, start, end)
+		} else if err == abi.EFAULT && action == Unmap {
 			err = nil
 		} else if err == abi.EFAULT {
 			err = abi.ENOMEM
@@ -61,14 +77,30 @@ func (c *Change) Step(t *node.Task, s *Space) (uint64, error) {
 		if err == abi.ENOMEM && c.Terms.PastHoles {
 			c.holed = true
 		} else if err != nil {
-			return 0, err
+			return err
 		}
 		c.done = end - c.Start
 	}
 	if c.holed {
-		return 0, abi.ENOMEM
+		return abi.ENOMEM
 	}
-	return c.Start, nil
+	return nil
+}
+
+// fill maps all of the range or none of it. After a failure it may be called for another range.
+func (c *Change) fill(t *node.Task, s *Space) error {
+	if c.undo == nil {
+		err := c.apply(t, s, Fill)
+		if err == nil || err == node.ErrWait || c.done == 0 {
+			return err
+		}
+		c.undo, c.failure = &Change{Action: Unmap, Mapping: Mapping{Start: c.Start, End: c.Start + c.done}}, err
+	}
+	if _, err := c.undo.Step(t, s); err == node.ErrWait {
+		return err
+	}
+	c.undo, c.done = nil, 0
+	return c.failure
 }
 
 var edits, editedRanges = node.NewScratch[edit](), node.NewScratch[Mapping]()
@@ -98,16 +130,12 @@ func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) 
 }
 
 // place looks for room in an arena that this kernel is home to, so that the call sends nothing.
-func (c *Change) place(t *node.Task, s *Space) (uint64, error) {
+func (c *Change) place(t *node.Task, s *Space) error {
 	size := c.End - c.Start
 	for {
-		if c.Start >= Bottom && c.Start>>arenaShift == (c.End-1)>>arenaShift && c.End <= Top && !c.hinted {
-			a, err := s.reach(t, c.Start, true)
-			if err == nil {
-				err = c.send(t, a, Fill, c.Start, c.End)
-			}
-			if err != abi.EEXIST {
-				return c.Start, err
+		if c.Start >= Bottom && c.End <= Top && !c.hinted {
+			if err := c.fill(t, s); err != abi.EEXIST {
+				return err
 			}
 		}
 		// The gap is tried like a hint, because another thread may take it while this one waits its turn.
@@ -116,15 +144,11 @@ func (c *Change) place(t *node.Task, s *Space) (uint64, error) {
 			continue
 		}
 		c.hinted = true
-		allotted, err := node.Do[arenaGrant](t, &c.allot, s.name.Home, allotArenas{s.name, (size + arenaSize - 1) >> arenaShift, size})
+		allotted, err := node.Do[arenaGrant](t, &c.allot, s.name.Home, &allotArenas{Space: s.name, Size: size})
 		if err != nil {
-			return 0, err
+			return err
 		}
-		if c.allot = (node.Ask{}); allotted.Count > 1 {
-			start := cmp.Or(allotted.Instead, allotted.First<<arenaShift)
-			c.Action, c.Start, c.End = Fill, start, start+size
-			return c.Step(t, s)
-		} else if allotted.Instead != 0 {
+		if c.allot = (node.Ask{}); allotted.Instead != 0 {
 			c.Start, c.End, c.hinted = allotted.Instead, allotted.Instead+size, false
 		}
 	}

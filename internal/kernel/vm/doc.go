@@ -12,7 +12,7 @@
 //     space.go, arena.go, mapping.go and source.go for
 //     address spaces; file.go for a file's pages at its home, allocate.go for fallocate, dirty.go for the times of stores to them, and seal.go for who could store.
 //   - An access: locate.go finds the page, accessor.go waits for it, and copy.go serves system calls.
-//   - A change: change.go at the caller and edit.go at the home, remap.go and relocate.go, heap.go, and cut.go for
+//   - A change: change.go at the caller and edit.go at the home, remap.go and relocate.go, allot.go for new arenas, heap.go, and cut.go for
 //     truncates. Each first takes its range back from those who hold any of it, with reclaim.go.
 //     To follow a munmap, start at Change.Step.
 //   - A whole space: build.go makes one, fork.go copies one, and image.go and parcel.go move one. regain.go brings its pages home.

@@ -1,12 +1,9 @@
 package vm
 
 import (
-	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
 )
-
-func init() { codec.Register((*parcel)(nil)) }
 
 // A parcel is the mappings and pages of a range, each in order, on their way to another home: with a whole
 // process (image.go), or to another arena (relocate.go).

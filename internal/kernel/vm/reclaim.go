@@ -22,7 +22,12 @@ const (
 type fence struct {
 	recall  recallRange
 	holders node.Set
+	// piece says that it is for a part of the ranges, and that more is to follow.
+	piece bool
 }
+
+// mostInPiece bounds the pages that a reclaim or a relocate has on their way. No allowance counts those, and they are in three logs.
+const mostInPiece = 1024
 
 func (o *Object) fenced(index uint64) bool {
 	return o.fence != nil && o.fence.recall.covers(index)
@@ -62,22 +67,56 @@ func (a *arena) reclaim(t *node.Task, recall recallRange, occupied span) error {
 //
 // It never waits for a hold's time. Requests for single pages are abandoned wherever they have got to, and
 // start again once the fence is down.
+//
+// If many pages must come home, most do so first, a piece at a time. The last round is for the whole ranges all the same.
 func (o *Object) reclaim(t *node.Task, recall recallRange, others node.Set) error {
-	if o.fence == nil {
-		if o.lines == 0 && len(others) == 0 {
+	for from := uint64(0); ; {
+		if o.fence == nil {
+			if o.lines == 0 && len(others) == 0 {
+				return nil
+			}
+			if piece, found := o.nextPiece(&recall, from); found {
+				o.raiseFence(recallRange{Object: o.id, Spans: [2]span{piece}, Pages: returnPages}, nil)
+				o.fence.piece = true
+			} else {
+				o.raiseFence(recall, others)
+			}
+		}
+		f := o.fence
+		if err := o.line.Recall(t, f.holders, &f.recall); err != nil {
+			return err
+		}
+		o.dropLines(f.recall)
+		if len(f.holders) > 0 {
+			t.Node.Spawn(wakeLater{&o.unfenced})
+		}
+		if o.fence, from = nil, f.recall.Spans[0].End; !f.piece {
 			return nil
 		}
-		o.raiseFence(recall, others)
 	}
-	if err := o.line.Recall(t, o.fence.holders, &o.fence.recall); err != nil {
-		return err
+}
+
+// nextPiece returns the first part of a recall's ranges, from a page on, that would bring mostInPiece pages home and leave more.
+func (o *Object) nextPiece(recall *recallRange, from uint64) (_ span, found bool) {
+	if recall.Pages != returnPages || o.away <= mostInPiece {
+		return span{}, false
 	}
-	o.dropLines(o.fence.recall)
-	if len(o.fence.holders) > 0 {
-		t.Node.Spawn(wakeLater{&o.unfenced})
+	spans := recall.Spans
+	if spans[1].First < spans[0].First {
+		spans[0], spans[1] = spans[1], spans[0]
 	}
-	o.fence = nil
-	return nil
+	for _, s := range spans {
+		count, rest := 0, s.within(span{from, everything.End})
+		for index, p := range o.pages.each(rest) {
+			if p.line == nil || !p.line.exclusive() || recall.Doomed.has(index) {
+				continue
+			}
+			if count++; count > mostInPiece {
+				return span{rest.First, index}, true
+			}
+		}
+	}
+	return span{}, false
 }
 
 // dropLines makes the home the owner of pages that no other kernel holds any more.
@@ -92,7 +131,7 @@ func (o *Object) dropLines(recall recallRange) {
 }
 
 func (o *Object) raiseFence(recall recallRange, others node.Set) {
-	o.fence = &fence{recall, slices.Clone(others)}
+	o.fence = &fence{recall: recall, holders: slices.Clone(others)}
 	o.eachLine(recall, func(index uint64, p *page) {
 		if line := p.line; len(line.passers) > 0 {
 			o.fence.holders.AddAll(line.passers)

@@ -1,12 +1,14 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*relocate)(nil), (*exchange)(nil)) }
+func init() { codec.Register((*relocate)(nil), (*exchange)(nil), (*collected)(nil)) }
 
 // relocate is a Remap that concerns more than one arena, served at the root. No one home can make it in
 // one step, so the space is frozen meanwhile, as for a fork: nobody sees the range in both places or in neither.
@@ -14,12 +16,12 @@ type relocate struct {
 	Space node.Name
 	Remap
 
-	freezing, thawing node.Round
-	planned           bool
-	plan              []*exchange // what is left to do, in order
-	ask               node.Ask
-	load              parcel // at its new addresses
-	failure           error
+	freezing, thawing, search node.Round
+	planned                   bool
+	plan                      []*exchange // what is left to do, in order
+	ask                       node.Ask
+	load                      parcel // at its new addresses
+	failure                   error
 }
 
 func (r *relocate) Serve(t *node.Task) (any, error) {
@@ -28,19 +30,24 @@ func (r *relocate) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if !r.planned {
-		r.planned, r.failure = true, r.makePlan(s, t.From)
+		err := r.makePlan(t, s)
+		if err == node.ErrWait {
+			return nil, err
+		}
+		r.planned, r.failure = true, err
 	}
-	for ; r.failure == nil && len(r.plan) > 0; r.plan, r.ask = r.plan[1:], (node.Ask{}) {
+	for r.failure == nil && len(r.plan) > 0 {
 		next := r.plan[0]
 		if next.Step == deliver && !r.ask.Begun() {
 			next.Load = r.load.unload(t.Node, next.Start, next.End)
 		}
-		taken, err := node.Do[*parcel](t, &r.ask, next.Arena.home, next)
+		taken, err := node.Do[*collected](t, &r.ask, next.Arena.home, next)
 		if err == node.ErrWait {
 			return nil, err
 		}
-		if r.failure = err; taken != nil {
-			r.take(t.Node, taken)
+		if r.plan[0], r.plan, r.ask, r.failure = nil, r.plan[1:], (node.Ask{}), err; taken != nil {
+			r.take(t.Node, &taken.parcel)
+			r.plan = slices.Concat(r.sequel(t, s, next, taken.End), r.plan)
 		}
 	}
 	if err := s.thawAll(t, &r.thawing); err != nil {
@@ -49,8 +56,17 @@ func (r *relocate) Serve(t *node.Task) (any, error) {
 	return r.To, r.failure
 }
 
-// makePlan puts all that can fail first. The caller's kernel becomes the home of any new arena.
-func (r *relocate) makePlan(s *Space, caller node.ID) error {
+// exchanges returns a step for each arena of a range. The caller's kernel becomes the home of any that is new.
+func exchanges(t *node.Task, s *Space, step exchangeStep, start, end uint64) (list []*exchange) {
+	for ; start < end; start = arenaEnd(start) {
+		a := s.learnArena(start>>arenaShift, t.From)
+		list = append(list, &exchange{Arena: a.pages.id, Step: step, Start: start, End: min(end, a.end())})
+	}
+	return list
+}
+
+// makePlan puts all that can fail first. It may return ErrWait.
+func (r *relocate) makePlan(t *node.Task, s *Space) error {
 	end, kept := r.Start+r.Size, min(r.Size, r.NewSize)
 	for addr := r.Start; addr < end; addr = arenaEnd(addr) {
 		if s.arenaAt(addr) == nil {
@@ -58,11 +74,9 @@ func (r *relocate) makePlan(s *Space, caller node.ID) error {
 		}
 	}
 	add := func(step exchangeStep, start, end uint64) {
-		for ; start < end; start = arenaEnd(start) {
-			a := s.learnArena(start>>arenaShift, caller)
-			r.plan = append(r.plan, &exchange{Arena: a.pages.id, Step: step, Start: start, End: min(end, a.end())})
-		}
+		r.plan = append(r.plan, exchanges(t, s, step, start, end)...)
 	}
+	r.plan = nil
 	add(verify, r.Start, end)
 	add(deliver, r.Start+kept, end) // nothing is bound for there, so this unmaps it
 	if r.To == 0 && r.NewSize <= r.Size {
@@ -77,23 +91,35 @@ func (r *relocate) makePlan(s *Space, caller node.ID) error {
 		r.To = r.Start
 		add(vacant, end, r.Start+r.NewSize)
 		add(collect, end-PageSize, end)
-		add(deliver, end-PageSize, r.Start+r.NewSize)
 		return nil
 	}
 	if r.To == 0 {
-		first, found := s.freeArenas((r.NewSize + arenaSize - 1) >> arenaShift)
+		first, found := s.freeArenas(r.NewSize)
+		to, err := first<<arenaShift, error(nil)
 		if !found {
-			return abi.ENOMEM
+			if to, err = s.searchRoom(t, &r.search, r.NewSize); err != nil {
+				return err
+			}
 		}
-		r.To = first << arenaShift
+		r.To = to
+		add(vacant, r.To, r.To+r.NewSize)
 	}
 	add(collect, r.Start, r.Start+kept)
-	add(deliver, r.To, r.To+r.NewSize)
 	return nil
 }
 
-// take adds what was collected from one arena to the load. The last mapping grows to the new size.
+// sequel delivers what a step has collected, up to an address, and then collects the rest of that step's range.
+func (r *relocate) sequel(t *node.Task, s *Space, step *exchange, reached uint64) []*exchange {
+	end := r.To + reached - r.Start
+	if reached == r.Start+r.Size {
+		end = r.To + r.NewSize
+	}
+	return append(exchanges(t, s, deliver, r.To+step.Start-r.Start, end), exchanges(t, s, collect, reached, step.End)...)
+}
+
+// take makes the load of a piece that was collected. The last mapping grows to the new size.
 func (r *relocate) take(n *node.Node, taken *parcel) {
+	r.load = parcel{}
 	for _, arrived := range taken.Mappings {
 		m := arrived.arrive(n)
 		if m.End == r.Start+r.Size {
@@ -116,7 +142,7 @@ type exchangeStep uint8
 const (
 	verify  exchangeStep = iota // EFAULT if the range has a hole
 	vacant                      // ENOMEM if anything is mapped there
-	collect                     // unmap it, and answer with a parcel of what it held
+	collect                     // unmap it, or as much as makes one piece, and answer with what is collected
 	deliver                     // put Load in place of what it holds
 )
 
@@ -126,6 +152,14 @@ type exchange struct {
 	Step       exchangeStep
 	Start, End uint64
 	Load       parcel
+
+	reach uint64 // where it will end, once it has its turn
+}
+
+// collected is what a range held, up to End.
+type collected struct {
+	parcel
+	End uint64
 }
 
 func (x *exchange) Serve(t *node.Task) (answer any, err error) {
@@ -151,7 +185,10 @@ func (x *exchange) Serve(t *node.Task) (answer any, err error) {
 }
 
 func (x *exchange) replace(t *node.Task, a *arena) (taken any, err error) {
-	pages := spanOf(x.Start, x.End)
+	if x.reach == 0 {
+		x.reach = x.pieceEnd(a)
+	}
+	pages := spanOf(x.Start, x.reach)
 	recall := recallRange{Object: x.Arena, Spans: [2]span{pages}, Pages: discardPages, Mappings: true}
 	if x.Step == collect {
 		recall.Pages = returnPages
@@ -160,12 +197,25 @@ func (x *exchange) replace(t *node.Task, a *arena) (taken any, err error) {
 		return nil, err
 	}
 	if x.Step == collect {
-		p := new(parcel)
-		p.pack(a, x.Start, x.End)
-		taken = p
+		c := &collected{End: x.reach}
+		c.pack(a, x.Start, x.reach)
+		taken = c
 	}
-	a.remove(x.Start, x.End)
+	a.remove(x.Start, x.reach)
 	a.pages.drop(pages)
 	x.Load.unpack(a.pages.space)
 	return taken, nil
+}
+
+func (x *exchange) pieceEnd(a *arena) uint64 {
+	if x.Step != collect {
+		return x.End
+	}
+	count := 0
+	for index := range a.pages.pages.each(spanOf(x.Start, x.End)) {
+		if count++; count > mostInPiece {
+			return index << pageShift
+		}
+	}
+	return x.End
 }

@@ -10,7 +10,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register(findArena{}, allotArenas{}, arenaGrant{}, dropSpace{}) }
+func init() { codec.Register(findArena{}, arenaGrant{}, dropSpace{}) }
 
 // A Space is an address space, as one kernel knows it.
 //
@@ -266,47 +266,12 @@ func (r findArena) Serve(t *node.Task) (any, error) {
 	return arenaGrant{Space: r.Space, First: r.Number, Count: 1, Home: s.learnArena(r.Number, t.From).home()}, nil
 }
 
-// allotArenas makes the asker the home of so many unused arenas in a row.
-type allotArenas struct {
-	Space       node.Name
-	Count, Size uint64
-}
-
-// firstFreeArena leaves the low addresses to programs that ask for them by name, as Go's heap does.
-const firstFreeArena = 32
-
-// freeArenas returns the first of so many unused arenas in a row, at the root.
-func (s *Space) freeArenas(count uint64) (first uint64, found bool) {
-	first = firstFreeArena
-	for _, a := range s.arenas {
-		if a.number >= first && a.number < first+count {
-			first = a.number + 1
-		}
-	}
-	return first, first+count <= Top>>arenaShift
-}
-
-func (r allotArenas) Serve(t *node.Task) (any, error) {
-	s := Of(t.Node).spaces[r.Space]
-	if grant, found := s.roomInSv39(r.Size, t.From); found {
-		grant.Install(t.Node)
-		return grant, nil
-	}
-	first, found := s.freeArenas(r.Count)
-	if !found {
-		return nil, abi.ENOMEM
-	}
-	grant := arenaGrant{Space: r.Space, First: first, Count: r.Count, Home: t.From}
-	grant.Install(t.Node)
-	return grant, nil
-}
-
 // arenaGrant names the home of some arenas. It is never recalled.
 type arenaGrant struct {
 	Space        node.Name
 	First, Count uint64
 	Home         node.ID
-	// Instead, if it is not 0, is where the asker's mapping is to start (sv39.go).
+	// Instead, if it is not 0, is where the asker's mapping is to start, if that is still free by then.
 	Instead uint64
 }
 
