@@ -73,7 +73,7 @@ func serve(state string, args []string) error {
 		return err
 	}
 	go c.keepSupervised(ctx, c.process(id).watchClaim())
-	cfg := instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag)}
+	cfg := instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag), Memory: int64(c.memoryHere())}
 	if i := slices.Index(args[:len(args)-1], arrivedFlag); i >= 0 {
 		if cfg.Arrived, err = strconv.Atoi(args[i+1]); err != nil {
 			return err

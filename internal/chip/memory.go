@@ -27,6 +27,14 @@ func hostMemory() Bytes {
 // ownMemory is what this host has for the chip, if it is in a founder's place.
 func (c *Chip) ownMemory() Bytes { return min(c.HostMemory[c.Here], c.OwnMemory) }
 
+// memoryHere is what this host has for the chip, or 0 if that is not known.
+func (c *Chip) memoryHere() Bytes {
+	if c.OwnMemory != 0 || len(c.HostMemory) == 0 {
+		return c.OwnMemory
+	}
+	return c.HostMemory[0]
+}
+
 // guestMemory is what guests may use of one of so many hosts, and how many kernels at most share that.
 func (d Description) guestMemory(host Bytes, hosts int) (_ Bytes, kernels int) {
 	instances := (d.Layout().Instances() + hosts - 1) / hosts

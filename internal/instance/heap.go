@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -53,7 +54,7 @@ func growInHugePages(chip Chip) {
 }
 
 const (
-	usualGarbage, ampleGarbage = 100, 300 // percent of what is live
+	scantGarbage, usualGarbage, ampleGarbage = 25, 100, 300 // percent of what is live
 	// Collections are frequent if so many in a row come within frequentGap, and no longer once one takes rareGap.
 	frequentRun = 3
 	frequentGap = int64(4 * time.Second)
@@ -64,18 +65,20 @@ const (
 type collections struct {
 	// allowance is the most garbage that may be called ample.
 	allowance uint64
-	last      int64
-	run       int
-	percent   int
+	// A heap is large if the host cannot spare as much again for its garbage.
+	large   uint64
+	last    int64
+	run     int
+	percent int
 }
 
-func paceCollections(chip Chip) {
+func paceCollections(cfg Config) {
 	var host unix.Sysinfo_t
 	if percent := readMetric("/gc/gogc:percent"); percent != usualGarbage || unix.Sysinfo(&host) != nil {
 		return // the user has chosen
 	}
-	allowance := min(256<<20, uint64(host.Totalram)*uint64(host.Unit)/8/uint64(neighbours(chip)))
-	(&collections{allowance: allowance, percent: usualGarbage}).watch()
+	memory := cmp.Or(uint64(cfg.Memory), uint64(host.Totalram)*uint64(host.Unit))
+	(&collections{allowance: min(256<<20, memory/8/uint64(neighbours(cfg.Chip))), large: memory / 32, percent: usualGarbage}).watch()
 }
 
 // watch has collected called after the next collection.
@@ -91,10 +94,11 @@ func (c *collections) collected() {
 		c.run = 0
 	}
 	c.last = now()
-	percent := usualGarbage
-	if c.run >= frequentRun {
-		afforded := c.allowance / max(1, readMetric("/gc/heap/live:bytes"))
-		percent = min(max(100*int(afforded), usualGarbage), ampleGarbage)
+	percent, live := usualGarbage, max(1, readMetric("/gc/heap/live:bytes"))
+	if live > c.large {
+		percent = max(int(100*c.large/live), scantGarbage)
+	} else if c.run >= frequentRun {
+		percent = min(max(100*int(c.allowance/live), usualGarbage), ampleGarbage)
 	}
 	if percent != c.percent {
 		c.percent = percent

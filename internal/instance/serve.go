@@ -41,7 +41,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	parallel.SetThreads(leastThreads)
 	forLoops.setAll()
 	_ = slowMonitor() // without it, the host is only a little slower
-	paceCollections(cfg.Chip)
+	paceCollections(cfg)
 	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	config := replica.Config{
 		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: cfg.Chip.isUnborn(cfg.ID), Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
-		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), Crowd: crowd, Busy: new(usage).busy,
+		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: newClaims(cfg, disk),
 		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
 	}
@@ -99,6 +99,9 @@ func (s *server) stop() {
 
 // maxLog is how much a kernel may log or send before it is saved. Three instances keep that in memory.
 func maxLog(kernels int) int64 { return min(4<<20, (1000<<20)/int64(kernels)+1<<20) }
+
+// logRoom gives the logs of a host's kernels a thirty-second of its memory. Each is there three times, and then again as garbage.
+func logRoom(cfg Config) int64 { return cfg.Memory / 32 / int64(neighbours(cfg.Chip)) }
 
 // leastThreads is GOMAXPROCS at first. It grows with the kernels that run here: the loop must never wait for a place.
 const leastThreads = 4

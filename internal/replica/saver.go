@@ -1,5 +1,7 @@
 package replica
 
+import "math"
+
 // The leader decides when to take a checkpoint by weighing its debt, the time that a replay would
 // take now, against the cost of saving. A kernel whose compiler has just exited has much debt and
 // little to save, so that is when most checkpoints are taken.
@@ -136,6 +138,16 @@ func (v *saver) couldShed(p *progress) bool {
 	return p.idle && p.hints.Lasting > muchSpare/4 && v.n.reached(v.orderedAt+trimAfter)
 }
 
+// longestLog bounds the part of a log that grows with its machine. Every seat has the log in memory, and no allowance counts it.
+// A large machine may have a small part of its size, or it would do nothing but be saved.
+func (cfg *Config) longestLog(size int64) int64 {
+	const part = 32
+	if cfg.LogRoom == 0 {
+		return math.MaxInt64 / 2
+	}
+	return max(cfg.LogRoom, size/part)
+}
+
 // due reports whether the next window is to be saved.
 func (v *saver) due(p *progress, copying func() bool) bool {
 	if v.saving != nil {
@@ -149,6 +161,9 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	dear := cost - unsaved*saveCostPerByte + unsaved*saveCostPerByte/heapDiscount
 	overdue := func(times, cost int64) bool {
 		return v.debt(p) > times*v.replayAllowed() && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
+	}
+	if v.logged > 2*cfg.MaxLog+cfg.longestLog(p.hints.Size) { // whatever it costs. A backup that cannot keep up stops taking entries
+		return v.fits(p)
 	}
 	free := v.wanted || v.room.short() && v.wouldEase(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
 	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) {

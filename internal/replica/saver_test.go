@@ -30,3 +30,21 @@ func TestNobodyWaitsForTheCopyOfAHeapThatHasGone(t *testing.T) {
 		t.Error("a compiler has ended, and no checkpoint is due")
 	}
 }
+
+// A heap of 512 MiB is filled from a pipe, on a host that has 4 MiB for each log.
+func TestALogDoesNotGrowWithItsHeap(t *testing.T) {
+	const heap, long = 512 << 20, 64 << 20
+	n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2 * time.Second, MaxLog: 4 << 20, LogRoom: 4 << 20}}
+	s := &store{log: emptyLog(checkpoint{position: position{1, 10}})}
+	v := saver{n: n, store: s, logged: long, orderedAt: n.now - second, took: second}
+	p := &progress{unsaved: heap}
+	p.hints.Size = heap
+	if !v.due(p, func() bool { return true }) {
+		t.Error("the leader waits for a cheaper moment, or for a backup")
+	}
+	s.log.size = long
+	g := &group{n: n, store: s, fetch: fetch{offer: &offer{checkpoint: checkpoint{size: heap}}, pulledAt: n.now}}
+	if !g.overfull() {
+		t.Error("a backup that is copying the heap takes more entries")
+	}
+}

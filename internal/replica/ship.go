@@ -163,7 +163,8 @@ func (g *group) overfull() bool {
 	const patience = 10 * second
 	f := &g.fetch
 	return f.offer != nil && !f.syncing.isDone() && f.offer.term == g.term &&
-		g.store.log.size > mostLogs*g.n.cfg.MaxLog+2*f.offer.checkpoint.size && g.n.now-f.pulledAt < patience
+		g.store.log.size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.size, g.n.cfg.longestLog(f.offer.checkpoint.size)) &&
+		g.n.now-f.pulledAt < patience
 }
 
 func (g *group) dropFetch() {

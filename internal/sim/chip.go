@@ -63,6 +63,8 @@ type Options struct {
 	Crowd int
 	// MaxLog is the bytes of log after which a checkpoint is due. The default is a megabyte.
 	MaxLog int64
+	// LogRoom is replica.Config's.
+	LogRoom int64
 	// MayHalt lets a kernel halt, or be refused, without ending the run.
 	MayHalt bool
 	// Logf, if set, is told of faults and of what the instances say.
