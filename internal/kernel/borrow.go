@@ -160,6 +160,7 @@ func (b *borrower) askMore(t *node.Task) {
 func (b *borrower) conclude(n *node.Node) {
 	var sum loan
 	var strangers uint64 // what those hold that would be in another pool, but for a fault
+	var held uint64      // by this kernel's processes
 	costs := make(caps.Costs, n.Kernels())
 	for i := range b.round.Len() {
 		answer, _ := b.round.Answer(i)
@@ -169,9 +170,15 @@ func (b *borrower) conclude(n *node.Node) {
 		if n.Pools.Away.Has(l.Lender) != n.Pools.Away.Has(n.ID) {
 			strangers += l.Charged
 		}
+		if l.Lender == n.ID {
+			held = l.Holdings.Bytes()
+		}
 	}
 	m, dropping, killing := vm.Of(n), b.dropping, b.killing
 	filesToBlame := sum.Refusable > sum.Charged/2
+	if killing && filesToBlame && sum.Bytes == 0 {
+		m.Pardon(held)
+	}
 	*b = borrower{killingSince: b.killingSince}
 	switch {
 	case sum.Bytes > 0: // there may be more

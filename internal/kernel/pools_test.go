@@ -49,6 +49,11 @@ func TestAMoveToAFullHostIsRefused(t *testing.T) {
 	onTwoHosts(t, 4<<20, "move_in 5", nil)
 }
 
+func TestAHostThatFilesHaveOverdrawnRunsSmallProcesses(t *testing.T) {
+	t.Parallel()
+	onTwoHosts(t, 4<<20, "draw_in 5", nil)
+}
+
 // Two pools of 12 MiB become one: for good, while their guests want no more than before, and for a while, in which one grows.
 func TestALostHostKillsNothing(t *testing.T) {
 	t.Parallel()

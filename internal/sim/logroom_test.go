@@ -4,8 +4,8 @@ import (
 	"runtime"
 	"testing"
 
-	"rookery/internal/sim"
 	"rookery/internal/machine/toy"
+	"rookery/internal/sim"
 )
 
 // TestChaosWithNoRoomForLogs is TestChaos where checkpoints wait for nobody, and backups soon refuse entries.

@@ -83,6 +83,14 @@ func (h *Holdings) add(one Holding) {
 	}
 }
 
+// Bytes is what all the jobs hold.
+func (h *Holdings) Bytes() (bytes uint64) {
+	for _, job := range h.Jobs {
+		bytes += job.Bytes
+	}
+	return bytes
+}
+
 // Victim is the largest process of the largest job, unless it is too soon to choose.
 func (h *Holdings) Victim() (_ Victim, found bool) {
 	if h.Freeing || len(h.Jobs) == 0 {

@@ -357,11 +357,21 @@ static void move_in(long mib) {
 
 static void cycle(long mib) { OK(munmap(fill(mib), mib * MIB)); }
 
-static void cycle_file(long mib) {
-    static char block[4 * PAGE];
-    int fd = OK(open("/tmp", O_TMPFILE | O_WRONLY, 0600));
+static int file_on(int cpu, long mib) {
+    static char block[4 * PAGE] = {1};
+    on_cpu(cpu);
+    int fd = OK(open("/tmp", O_TMPFILE | O_RDWR, 0600));
     for (long at = 0; at < mib * MIB; at += sizeof block) CHECK_EQ(write(fd, block, sizeof block), sizeof block);
-    close(fd);
+    return fd;
+}
+
+/* Stores draw a file of one pool into another, which has no room for it. Small processes still run there, and can remove it. */
+static void draw_in(long mib) {
+    int far = file_on(0, mib), near = file_on(2, mib);
+    DIES(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), SIGKILL);
+    sleep_ms(1100); /* for a second after a kill, its job may not fork */
+    for (int round = 0; round < 3; round++) EXITS(CHILD(2, memset(private_memory(MIB / 4), 1, MIB / 4); sleep_ms(100)), 0);
+    close(far), close(near);
 }
 
 static long total_mib(void) {
@@ -377,7 +387,7 @@ static void steady(long mib) {
     long before = total_mib();
     for (int i = 0; i < 2; i++)
         guests[i] = HOLDER(2 * i, mib, ends, cycle(2); AWAIT(total_mib() < before);
-                           for (int round = 0; round < 3; round++) sleep_ms(600), cycle(2), cycle_file(1));
+                           for (int round = 0; round < 3; round++) sleep_ms(600), cycle(2), close(file_on(2 * i, 1)));
     for (int i = 0; i < 2; i++) EXITS(guests[i], 0);
 }
 
@@ -397,7 +407,7 @@ int main(int argc, char **argv) {
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
         W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(attach), W(sparse),
-        W(move_in), W(steady), W(grow_meanwhile),
+        W(move_in), W(steady), W(grow_meanwhile), W(draw_in),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

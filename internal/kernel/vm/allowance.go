@@ -16,7 +16,7 @@ import (
 
 type allowance struct {
 	bytes uint64
-	// debt is 0 but after a change of hosts: see regroup.go.
+	// debt is 0 but after a change of hosts, or where files have overdrawn the pool: see regroup.go.
 	debt       uint64
 	collecting bool
 	// margin is what a kernel keeps for page faults, which cannot be refused. It borrows when it has less.

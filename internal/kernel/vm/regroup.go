@@ -64,6 +64,21 @@ func (m *Memory) Overdraw(limit uint64) bool {
 	return true
 }
 
+// Pardon is for a kernel that files have overdrawn: their pages can come from another pool, and no kill sends them back. If its processes hold
+// less than is kept for programs, they are assured of that much, so that one can remove the files. That is done once for each, since
+// it may be drawing the pages in.
+func (m *Memory) Pardon(held uint64) {
+	if held >= m.keptFromFiles() || m.FileBytes() <= m.Charged()/2 {
+		return
+	}
+	enough := m.Charged() - held + m.keptFromFiles() + m.allowance.margin
+	for _, name := range m.spaceNames() {
+		if s := m.spaces[name]; !s.pardoned {
+			s.assured, s.pardoned = max(s.assured, enough), true
+		}
+	}
+}
+
 // Debt is how much of the allowance the pool has yet to cover.
 func (m *Memory) Debt() uint64 { return m.allowance.debt }
 

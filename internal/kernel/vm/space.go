@@ -31,8 +31,10 @@ type Space struct {
 	frozen     bool
 	thawed     node.Queue
 	usage      usage
-	// assured is the most allowance that this kernel has had at a change of pools, since it has known the space (regroup.go).
-	assured uint64
+	// assured is the allowance up to which this kernel may go into debt while it has the space, and pardoned says that
+	// Pardon has raised that (regroup.go).
+	assured  uint64
+	pardoned bool
 
 	// The rest is kept at the root.
 
