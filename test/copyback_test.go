@@ -154,3 +154,42 @@ func TestACopyBackOutlastsALossOfPower(t *testing.T) {
 		t.Error("the folder has lost its seal")
 	}
 }
+
+// Each step is a job of its own, and must see and leave what it does on the host.
+func TestHardLinksStayOneFile(t *testing.T) {
+	t.Parallel()
+	running, chip, host := up(t, 4), t.TempDir(), t.TempDir()
+	const list = `find . -type f | LC_ALL=C sort | while read f; do echo $(stat -c '%h %a' $f) $(cat $f) $(find . -samefile $f | LC_ALL=C sort); done`
+	for _, step := range []string{
+		"umask 022; mkdir d e; echo old >a; ln a b; ln a d/c; ln a e/c; : >empty; ln empty d/empty",
+		"pinned 1 cat b; pinned 2 sh -c 'echo new >d/c'; pinned 1 cat b; pinned 3 cat a",
+		"echo more >>a; rm a; echo x >>d/empty",
+		"mv d moved",
+		"mv b e/b; ln empty again",
+		"chmod 600 e/c; cp -a e copy; rm again",
+		"cp empty new; mv new e/b",
+		"host: ln empty fresh; echo y >>empty",
+		"echo z >>fresh; cat moved/empty",
+	} {
+		if script, is := strings.CutPrefix(step, "host:"); is {
+			onHost(t, chip, script)
+			onHost(t, host, script)
+			continue
+		}
+		want := onHost(t, host, `umask 022; pinned() { shift; "$@"; };`+step+";"+list)
+		expect(t, step, run(t, on(t, running, "exec", "--dir", chip, "sh", "-ec", pinned+step+";"+list)), want)
+		expect(t, "after "+step, onHost(t, chip, list), onHost(t, host, list))
+	}
+}
+
+func TestHardLinksOfAnImageStayOneFile(t *testing.T) {
+	t.Parallel()
+	dir, program := t.TempDir(), compile(t, crossCompiler, "testdata/samefile.c")
+	b := rookery(t).With(store.HomeVariable, t.TempDir())
+	onHost(t, dir, "mkdir -p root/d; echo old >root/a; ln root/a root/d/b; tar -C root -cf root.tar .")
+	for _, source := range []string{"root", "root.tar"} {
+		run(t, b.Command(within(t, 1), "image", "import", "first", dir+"/"+source))
+		run(t, b.Command(within(t, 1), "run", "--kernels", "3", "--image", "first", "--save-image", "second", program, "/a", "/d/b"))
+		run(t, b.Command(within(t, 1), "run", "--kernels", "3", "--image", "second", "--writable-root", program, "/d/b", "/a"))
+	}
+}

@@ -137,12 +137,23 @@ func (in *installer) place(index int) error {
 			return err
 		}
 	} else if sameBytes(staged, dir, name) {
+		if in.mustRelink(staged, dir, name) {
+			return unix.Renameat(unix.AT_FDCWD, staged, dir, name)
+		}
 		in.noteInPlace(dir, name)
 		return unix.Unlink(staged)
 	}
 	aside, err := firstFree(name, rename)
 	in.conflict(dir, c.Path, aside)
 	return err
+}
+
+// mustRelink is for a staged file whose bytes are at its name already. It reports whether it has other names, and an
+// earlier client of the job put this one in place, as its time shows. If that were left, the names would be two files.
+func (in *installer) mustRelink(staged string, dir int, name string) bool {
+	var ours, theirs unix.Stat_t
+	return unix.Lstat(staged, &ours) == nil && unix.Fstatat(dir, name, &theirs, unix.AT_SYMLINK_NOFOLLOW) == nil &&
+		ours.Nlink > 1 && ours.Mtim == theirs.Mtim && !in.isSpared(dir, name) && hostfile.FindWriters(dir, name) != hostfile.SomeWriter
 }
 
 // conflict tells that the job's version of name, whose directory on the host is dir, has been put aside.

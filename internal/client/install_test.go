@@ -272,3 +272,19 @@ func TestAHardLinkThatIsRefusedBecomesACopy(t *testing.T) {
 		t.Errorf("got %q with notes %q and %v, want %q with one", got, st.copyNotes(), err, want)
 	}
 }
+
+func TestHardLinksThatAKilledClientLeftHalfInPlaceAreJoined(t *testing.T) {
+	dir, disk, base := takeIn(t, ":")
+	for _, names := range [][]string{nil, {"b", "c"}} {
+		st, err := newStaging(dir, disk)
+		check(t, err)
+		stageAll(t, st, "a=1")
+		for _, name := range names {
+			check(t, st.add(message.Change{Path: name, Mode: image.Regular | 0o644, Size: 1, Link: "a"}))
+		}
+		check(t, st.sync())
+		_, err = st.install(base)
+		check(t, err)
+	}
+	shell(t, dir, "test a -ef b; test a -ef c")
+}

@@ -118,7 +118,7 @@ func (s *session) saveImage(ctx context.Context) error {
 		}
 		for i, c := range st.changes {
 			entry := image.Entry{Mode: c.Mode, Mtime: c.Mtime, Target: c.Target, UID: c.UID, GID: c.GID, Xattrs: c.Xattrs}
-			edits = append(edits, store.Edit{Path: c.Path, Entry: entry, File: st.path(i)})
+			edits = append(edits, store.Edit{Path: c.Path, Entry: entry, File: st.path(i), Link: c.Link})
 		}
 	}
 	if err := s.chip.BringImage(ctx); err != nil {

@@ -18,6 +18,9 @@ type Entry struct {
 
 	UID, GID uint32
 	Xattrs   Xattrs
+
+	// Inode, unless it is zero, makes one regular file of all the entries that have it and are equal. Any number will do.
+	Inode uint64
 }
 
 // Linux's limits on a name and on the target of a link.
@@ -30,8 +33,9 @@ const (
 // added. The zero Builder holds an empty root.
 type Builder struct {
 	// Env is the KEY=VALUE pairs that the tree gives its programs, if it is an image.
-	Env  []string
-	root draft
+	Env    []string
+	root   draft
+	linked uint64 // how many files Link has given a number
 }
 
 type draft struct {
@@ -73,6 +77,20 @@ func (b *Builder) Add(path string, e Entry) error {
 	return nil
 }
 
+// Link is Add for another name of what is at target, which must not be a directory. It follows no link.
+func (b *Builder) Link(path, target string) error {
+	const firstNumber = 1 << 32 // above those of BuilderOf
+	file := b.find(target)
+	if file == nil || file.Mode == 0 || file.Mode.Type() == Dir {
+		return fmt.Errorf("%q is a hard link to %q, which is no earlier file", path, target)
+	}
+	if file.Inode == 0 {
+		file.Inode = firstNumber + b.linked
+		b.linked++
+	}
+	return b.Add(path, file.Entry)
+}
+
 // BuilderOf returns a Builder that holds what a tree has at and below a directory.
 func BuilderOf(t *Tree, dir Node) *Builder {
 	b := &Builder{root: *draftOf(t, dir)}
@@ -84,7 +102,9 @@ func BuilderOf(t *Tree, dir Node) *Builder {
 
 func draftOf(t *Tree, n Node) *draft {
 	d := &draft{Entry: Entry{Mode: t.Mode(n), Mtime: t.Mtime(n), Size: t.Size(n), Content: t.Content(n), Target: t.Target(n), Xattrs: t.Xattrs(n)}}
-	d.UID, d.GID = t.Owner(n)
+	if d.UID, d.GID = t.Owner(n); t.Names(n) > 1 {
+		d.Inode = uint64(t.FirstName(n))
+	}
 	if first, count := t.Children(n); count > 0 {
 		d.children = make(map[string]*draft, count)
 		for child := first; child < first+Node(count); child++ {
@@ -246,6 +266,7 @@ func (b *Builder) Index() []byte {
 		}
 		le.PutUint32(index[slotsAt+slot*4:], uint32(n))
 	}
+	encodeNames(nodes, index[headerSize:])
 	copy(index, magic)
 	le.PutUint32(index[8:], uint32(len(nodes)))
 	le.PutUint32(index[12:], uint32(slots))
@@ -253,6 +274,31 @@ func (b *Builder) Index() []byte {
 	annex := encodeAnnex(nodes, b.Env)
 	le.PutUint32(index[20:], uint32(len(annex)))
 	return append(append(index, text...), annex...)
+}
+
+// encodeNames joins the records of each file that has more names than one.
+func encodeNames(nodes []placed, records []byte) {
+	files := map[Entry][]Node{}
+	for n, p := range nodes {
+		if p.Inode != 0 && p.Mode.Type() == Regular {
+			files[p.Entry] = append(files[p.Entry], Node(n))
+		}
+	}
+	for _, p := range nodes {
+		if p.Inode == 0 {
+			continue
+		}
+		names := files[p.Entry]
+		for i := 0; i < len(names) && len(names) > 1; i++ {
+			record := records[int(names[i])*recordSize:]
+			le.PutUint32(record[atFirstName:], uint32(names[0]))
+			le.PutUint32(record[atNames:], uint32(len(names)))
+			if i+1 < len(names) {
+				le.PutUint32(record[atNextName:], uint32(names[i+1]))
+			}
+		}
+		delete(files, p.Entry)
+	}
 }
 
 func (p placed) encode(record, text []byte) []byte {

@@ -1,8 +1,10 @@
 package image
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"strings"
 	"unsafe"
 
@@ -51,6 +53,11 @@ const (
 	atMtime    = 32 // int64
 	atContent  = 40 // Hash
 	recordSize = 72
+
+	// A regular file with more names than one has a record for each, with these in it. Others have zeros.
+	atFirstName = atFirst
+	atNames     = atChildren // how many
+	atNextName  = atSubdirs  // or Root
 )
 
 var le = binary.LittleEndian
@@ -133,12 +140,39 @@ func (t *Tree) Target(n Node) string {
 
 // Children returns the nodes in dir, which are first to first+count-1, sorted by name.
 func (t *Tree) Children(dir Node) (first Node, count int) {
+	if t.Mode(dir).Type() != Dir {
+		return 0, 0
+	}
 	r := t.record(dir)
 	return Node(le.Uint32(r[atFirst:])), int(le.Uint32(r[atChildren:]))
 }
 
 // Subdirs counts the children of dir that are directories.
 func (t *Tree) Subdirs(dir Node) int { return int(le.Uint32(t.record(dir)[atSubdirs:])) }
+
+// Names counts the names of what is not a directory. More than one are hard links.
+func (t *Tree) Names(n Node) int { return max(1, int(t.ofFile(n, atNames))) }
+
+// FirstName is the node that stands for a file, under whichever name it is found.
+func (t *Tree) FirstName(n Node) Node { return cmp.Or(Node(t.ofFile(n, atFirstName)), n) }
+
+// NextName is the one after n among the names of its file, or Root if n is the last.
+func (t *Tree) NextName(n Node) Node { return Node(t.ofFile(n, atNextName)) }
+
+// AllNames yields the names of the file that n names. Anything else has only n.
+func (t *Tree) AllNames(n Node) iter.Seq[Node] {
+	return func(yield func(Node) bool) {
+		for n := t.FirstName(n); yield(n) && t.NextName(n) != Root; n = t.NextName(n) {
+		}
+	}
+}
+
+func (t *Tree) ofFile(n Node, field int) uint32 {
+	if t.Mode(n).Type() != Regular {
+		return 0
+	}
+	return le.Uint32(t.record(n)[field:])
+}
 
 // Lookup finds one name in dir. It knows nothing of "." and "..".
 func (t *Tree) Lookup(dir Node, name string) (Node, bool) {

@@ -11,6 +11,8 @@ type Edit struct {
 	image.Entry
 	// File is where the host has the bytes of a regular file, which give it its Size and Content.
 	File string
+	// Link, if it is set, is the path of an earlier Edit of the same file.
+	Link string
 }
 
 // Derive keeps the tree that some edits make of another, and returns its name.
@@ -23,7 +25,7 @@ func (s Store) Derive(base image.Hash, edits []Edit) (h image.Hash, err error) {
 	err = s.inBatch(func(files *batch) error {
 		err := parallel.Each(len(edits), copiers, func(i int) error {
 			e := &edits[i]
-			if e.Mode.Type() != image.Regular {
+			if e.Mode.Type() != image.Regular || e.Link != "" {
 				return nil
 			}
 			kept, err := files.putFile(e.File)
@@ -33,6 +35,8 @@ func (s Store) Derive(base image.Hash, edits []Edit) (h image.Hash, err error) {
 		for i := 0; i < len(edits) && err == nil; i++ {
 			if e := edits[i]; e.Mode == 0 {
 				b.Remove(e.Path)
+			} else if e.Link != "" {
+				err = b.Link(e.Path, e.Link)
 			} else {
 				err = b.Add(e.Path, e.Entry)
 			}

@@ -37,6 +37,8 @@ type scan struct {
 	skip    []inode
 	systems map[uint64]system // by device
 	found   []found
+	// linked numbers the files that have other names.
+	linked map[inode]uint64
 	// owners says to note who owns each file. The owner of the top, and its group, stand for root.
 	owners         bool
 	topUID, topGID uint32
@@ -91,7 +93,7 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, e
 
 // list finds all the names in a folder, and reads no file. It returns the folder open.
 func (sc *scan) list(dir string, skip []string) (*os.File, error) {
-	sc.top, sc.systems = dir, map[uint64]system{}
+	sc.top, sc.systems, sc.linked = dir, map[uint64]system{}, map[inode]uint64{}
 	top, err := hostfile.OpenReal(dir, unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
 		return nil, err
@@ -141,6 +143,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 		if on.isImage || st.Ctim.Nsec == 0 {
 			f.stamp.mount, f.unvouched = on.mount, f.unvouched || on.mount == 0
 		}
+		if st.Nlink > 1 {
+			f.entry.Inode = sc.numberOf(f.stamp.inode)
+		}
 		if st.Size == 0 { // it has no stamp, and is never read
 			f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name)))
 		}
@@ -161,6 +166,13 @@ func (sc *scan) visit(parent int, name, path string) error {
 		}
 	}
 	return nil
+}
+
+func (sc *scan) numberOf(file inode) uint64 {
+	if sc.linked[file] == 0 {
+		sc.linked[file] = uint64(len(sc.linked)) + 1
+	}
+	return sc.linked[file]
 }
 
 func (sc *scan) ownerOf(path string, st *unix.Stat_t) (uid, gid uint32) {
@@ -245,8 +257,11 @@ func (f *found) copy(b *batch, top *os.File) error {
 	if err := unix.Fstat(fd, &st); err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
+	if stampOf(&st).inode != f.stamp.inode {
+		f.unvouched, f.entry.Inode = true, 0
+	}
 	// This comes before the reading, or a writer could finish in between.
-	f.unvouched = f.unvouched || stampOf(&st).inode != f.stamp.inode || !hostfile.ChangesWillShow(fd)
+	f.unvouched = f.unvouched || !hostfile.ChangesWillShow(fd)
 	mount := f.stamp.mount
 	f.stamp = stampOf(&st)
 	f.stamp.mount = mount

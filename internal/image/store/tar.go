@@ -120,11 +120,7 @@ type member struct {
 func (d *Draft) addMember(m member) error {
 	switch {
 	case m.Typeflag == tar.TypeLink:
-		e, ok := d.Get(m.Linkname)
-		if !ok || e.Mode.Type() == image.Dir {
-			return fmt.Errorf("%q is a hard link to %q, which is no earlier file", m.Name, m.Linkname)
-		}
-		return d.Add(m.Name, e)
+		return d.Link(m.Name, m.Linkname)
 	case m.entry.Mode == 0: // the chip makes its own devices
 		d.Remove(m.Name)
 		return nil

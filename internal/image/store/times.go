@@ -71,6 +71,9 @@ func (s Store) TakeInForJob(places []Place, date func() (time.Time, error), skip
 	}
 	err := s.review(vs, look, func() {
 		folders[0].Doubt = vs.order(now.UnixNano())
+		for _, v := range vs {
+			v.uniteLinks()
+		}
 		markOvertaken(vs.files())
 	})
 	if err != nil {
@@ -89,6 +92,27 @@ func (s Store) TakeInForJob(places []Place, date func() (time.Time, error), skip
 		}
 	}
 	return folders, nil
+}
+
+// uniteLinks gives all the names of a file one time, though each has a history of its own: the oldest if one of them is an
+// output, and otherwise the newest. Either way make does more, and not less.
+func (v *view) uniteLinks() {
+	files := map[uint64][]*file{}
+	for _, f := range v.files {
+		if f.entry.Inode != 0 {
+			files[f.entry.Inode] = append(files[f.entry.Inode], f)
+		}
+	}
+	byShown := func(a, b *file) int { return cmp.Compare(a.shown, b.shown) }
+	for _, names := range files {
+		shown := slices.MaxFunc(names, byShown).shown
+		if slices.ContainsFunc(names, func(f *file) bool { return f.is(output) }) {
+			shown = slices.MinFunc(names, byShown).shown
+		}
+		for _, f := range names {
+			f.shown = shown
+		}
+	}
 }
 
 // survey fills in Newest and the suspects.

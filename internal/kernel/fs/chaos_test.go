@@ -11,6 +11,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 )
@@ -19,8 +20,36 @@ import (
 // every kernel, with true link counts; the survey must tell how to make it from the base; and when the
 // job has gone, nothing may be left.
 func TestChaosLeavesATree(t *testing.T) {
+	leavesATree(t, func(t *testing.T) *chip {
+		return newChip(t, 5, nil, []string{"a/a/a", "a/b", "a/c.o/a", "b/a/b/c.o", "c.o"})
+	})
+}
+
+func TestChaosLeavesATreeOfABaseWithHardLinks(t *testing.T) {
+	leavesATree(t, func(t *testing.T) *chip {
+		c := newChip(t, 5, nil, nil)
+		var b image.Builder
+		for i, names := range [][]string{{"a/a/a", "a/b", "b/c.o", "c.o"}, {"a/c.o", "b/a/b/c.o"}} {
+			e := c.disk.PutFile(0o755, []byte(names[0]))
+			e.Inode = uint64(i + 1)
+			for _, name := range names {
+				if err := b.Add(name, e); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		ReleaseJob(c.Nodes[0], c.job)
+		c.job = MountJob(c.Nodes[0], c.disk.PutTree(&b), image.Hash{}, cred.Owner{})
+		if first, last := c.stat(1, "/job/a/a/a"), c.stat(2, "/job/c.o"); first != last || first.Nlink != 4 {
+			t.Fatalf("two names of one file are %+v and %+v", first, last)
+		}
+		return c
+	})
+}
+
+func leavesATree(t *testing.T, newChip func(*testing.T) *chip) {
 	eachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
-		c := newChip(t, 5, nil, []string{"a/a/a", "a/b", "a/c.o/a", "b/a/b/c.o", "c.o"})
+		c := newChip(t)
 		before := c.snapshot(0, "/job")
 		var open []caps.Ticket
 		left := 20 << random.IntN(6)

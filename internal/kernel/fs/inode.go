@@ -56,7 +56,7 @@ func treeAttributes(tree *image.Tree, r Ref) Attributes {
 	at := r.node()
 	time := tree.Mtime(at)
 	a := Attributes{
-		Mode: uint32(tree.Mode(at)), Links: 1, Size: tree.Size(at), Content: tree.Content(at),
+		Mode: uint32(tree.Mode(at)), Links: uint32(tree.Names(at)), Size: tree.Size(at), Content: tree.Content(at),
 		Atime: time, Mtime: time, Ctime: time, Extended: tree.Xattrs(at) != "",
 	}
 	a.UID, a.GID = tree.Owner(at)
@@ -89,7 +89,7 @@ type inode struct {
 	// kept is set on a file of a running job's base. It outlives its links, since it may have been
 	// opened from the base, which nobody is told of.
 	kept     bool
-	hidden   bool // of the base, and its name does not yet differ: see exposeName
+	hidden   bool // of the base, and its names do not all differ yet: see exposeName
 	modified bool
 	linkable bool // though it has no link, since it has never had a name
 }

@@ -29,8 +29,13 @@ func (s *state) job(n *node.Node, v Volume) *jobVolume {
 }
 
 func (s *state) noteTouched(n *node.Node, r Ref) {
-	if job := s.job(n, r.Volume); job != nil && r.inBase() {
-		for at := r.node(); !job.touched[at]; at = s.tree(n, r.Volume).Parent(at) {
+	job := s.job(n, r.Volume)
+	if job == nil || !r.inBase() || job.touched[r.node()] {
+		return
+	}
+	tree := s.tree(n, r.Volume)
+	for name := range tree.AllNames(r.node()) {
+		for at := name; !job.touched[at]; at = tree.Parent(at) {
 			job.touched[at] = true
 		}
 	}

@@ -155,9 +155,9 @@ type Context struct {
 // Top is the directory that appears as /job.
 func (c *Context) Top() Ref { return c.Job.root() }
 
-// baseEntry describes a node of an immutable tree.
+// baseEntry describes a node of an immutable tree. A file's inode is that of its first name.
 func baseEntry(v Volume, tree *image.Tree, at image.Node) Entry {
-	return Entry{v.baseInode(at), uint32(tree.Mode(at).Type()), tree.Target(at)}
+	return Entry{v.baseInode(tree.FirstName(at)), uint32(tree.Mode(at).Type()), tree.Target(at)}
 }
 
 // lookupBase finds a name as it was before any change. A directory that was made started empty.

@@ -64,25 +64,29 @@ func (s *Survey) Step(t *node.Task, top Ref) ([]Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withOtherNames(changes), nil
+	return withOtherNames(part.Of(t.Node).tree(t.Node, top.Volume), changes), nil
 }
 
 // withOtherNames adds the names that files of the base still have there, if they are listed under another. A client
 // can keep two names one file only if it is told of both.
-func withOtherNames(changes []Change) []Change {
+func withOtherNames(tree *image.Tree, changes []Change) []Change {
 	var listed map[string]bool
+	done := map[image.Node]bool{}
 	for _, c := range changes {
-		if c.Origin == "" || c.Mode.Type() == image.Dir {
+		file := c.File.node()
+		if !c.File.inBase() || c.Mode.Type() == image.Dir || c.Origin == "" && tree.Names(file) == 1 || done[file] {
 			continue
 		}
-		if listed == nil {
+		if done[file] = true; listed == nil {
 			listed = make(map[string]bool, len(changes))
 			for _, c := range changes {
 				listed[c.Path] = true
 			}
 		}
-		if c.Path, c.Origin = c.Origin, ""; !listed[c.Path] { // so it is neither removed nor replaced
-			listed[c.Path], changes = true, append(changes, c)
+		for name := range tree.AllNames(file) {
+			if c.Path, c.Origin = tree.Path(name), ""; !listed[c.Path] { // so it is neither removed nor replaced
+				changes = append(changes, c)
+			}
 		}
 	}
 	return changes
@@ -183,7 +187,8 @@ func (r *surveyFile) visit(t *node.Task, name string, e Entry) {
 	child := &surveyFile{File: v.node(e), Path: path.Join(r.Path, name)}
 	was := v.node(s.lookupBase(n, r.Was, name))
 	if was.Type != 0 {
-		r.present[was.node()] = true
+		at, _ := s.tree(n, v).Lookup(r.Was.node(), name)
+		r.present[at] = true
 		switch {
 		case was.Inode == e.Inode && !s.differs(n, was):
 			return

@@ -1,10 +1,12 @@
 package fs
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -79,6 +81,7 @@ type update struct {
 	Dropped bool // as in a place
 
 	expose, stores node.Ask
+	exposing       image.Node // the name that expose is for, unless that is the first
 	mappings       *search
 	census         *census
 	telling        node.Round // the shards of a directory, once its group for children has changed
@@ -86,7 +89,7 @@ type update struct {
 
 func (r *update) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
-	if r.expose.Begun() && r.exposeBaseName(t) == node.ErrWait {
+	if r.expose.Begun() && r.exposeBaseNames(t) == node.ErrWait {
 		return nil, node.ErrWait // it has claimed the name, and must let go of it even if the job has ended
 	}
 	if err := r.telling.Wait(); err != nil {
@@ -105,7 +108,7 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		r.Dropped = false
 	}
 	if in.hidden {
-		if r.exposeBaseName(t) == node.ErrWait { // any other error says that the name is gone
+		if r.exposeBaseNames(t) == node.ErrWait { // any other error says that the name is gone
 			return nil, node.ErrWait
 		}
 		in.hidden = false
@@ -183,12 +186,19 @@ func (r *update) recallRunners(t *node.Task, in *inode) error {
 	return in.refuseIfRun(t, allocate(&r.census), r.File)
 }
 
-func (r *update) exposeBaseName(t *node.Task) error {
-	v, at := r.File.Volume, r.File.node()
+// exposeBaseNames goes through all that the file has in the base, since a kernel may take it to be unchanged under any of them.
+func (r *update) exposeBaseNames(t *node.Task) error {
+	v := r.File.Volume
 	tree := part.Of(t.Node).tree(t.Node, v)
-	_, err := changePlace[any](t, &r.expose, Ref{v, v.baseInode(tree.Parent(at))}, tree.Name(at),
-		func(p place) node.Request { return &exposeName{At: p} })
-	return err
+	for {
+		at := cmp.Or(r.exposing, r.File.node())
+		_, err := changePlace[any](t, &r.expose, Ref{v, v.baseInode(tree.Parent(at))}, tree.Name(at),
+			func(p place) node.Request { return &exposeName{At: p} })
+		if err == node.ErrWait || tree.NextName(at) == image.Root {
+			return err
+		}
+		r.exposing, r.expose = tree.NextName(at), node.Ask{}
+	}
 }
 
 // allocate returns a part of a request that few have, and makes it if need be.
