@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/chip"
+	"rookery/internal/hostfile"
 )
 
 func init() { commands = append(commands, hostCommand) }
@@ -56,6 +57,9 @@ func placeShare(ctx context.Context, share *chip.Share, state, chipFile, name st
 	case state == "":
 		return "", "", errors.New("give a folder for this host's state with --state DIR")
 	case len(hosts) == 0 && chip.UnderSlurm():
+		if state, err = hostfile.Abs(state); err != nil {
+			return "", "", err
+		}
 		dir, err = share.FromSlurm(ctx, state)
 		return dir, filepath.Join(state, "key"), err
 	case len(hosts) == 0:

@@ -59,6 +59,10 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 
 // AwaitHost returns once a `rookery host` in the folder, if there is one, has met the others and begun its instances.
 func AwaitHost(ctx context.Context, state string) error {
+	state, err := hostfile.Abs(state)
+	if err != nil {
+		return err
+	}
 	office := (&Chip{State: state}).office()
 	if office.pid() == 0 {
 		return nil

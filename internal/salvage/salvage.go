@@ -38,6 +38,10 @@ type Job struct {
 // Run copies the whole of each job's folder into a folder of its own, under into, which must be empty or missing.
 // others are state folders of hosts that do not run. It returns the troubles of chip.Remains too.
 func Run(ctx context.Context, c *chip.Chip, others []string, into string) (jobs []Job, troubles []string, _ error) {
+	into, err := hostfile.Abs(into)
+	if err != nil {
+		return nil, nil, err
+	}
 	if err := os.MkdirAll(into, 0o700); err != nil {
 		return nil, nil, err
 	}
