@@ -93,7 +93,7 @@ func TestNoJobStarvesAnother(t *testing.T) {
 // A job that by then holds more than is left is not killed for that.
 func TestPoolsFollowTheHosts(t *testing.T) {
 	t.Parallel()
-	root, file := t.TempDir(), "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 4\n"
+	root, file := t.TempDir(), "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 5\n"
 	var hosts [4]*rig.Chip
 	var running [len(hosts)]*session
 	var addresses [len(hosts)]string
