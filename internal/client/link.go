@@ -11,6 +11,7 @@ import (
 	"rookery/internal/chip"
 	"rookery/internal/codec"
 	"rookery/internal/instance"
+	"rookery/internal/kernel/node"
 )
 
 // firstTry is how long one kernel is given to answer before another is tried.
@@ -81,11 +82,7 @@ func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, erro
 func (l link) send(ctx context.Context, m any) { _ = l.Send(ctx, codec.Append(nil, m)) }
 
 func (l link) receive(ctx context.Context) (any, error) {
-	b, err := l.Recv(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return codec.Decode(b)
+	return node.ReadAsClient(func() ([]byte, error) { return l.Recv(ctx) })
 }
 
 // currentLink is a session's link, which is replaced when it expires. What is sent meanwhile is lost: see resume.go.

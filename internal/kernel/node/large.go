@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"rookery/internal/codec"
 	"rookery/internal/machine"
 )
 
@@ -75,5 +76,40 @@ func (n *Node) receivePiece(from ID, piece []byte, last bool) {
 		whole := n.pieces[from]
 		delete(n.pieces, from)
 		n.receive(from, whole)
+	}
+}
+
+// A clientPiece is a part of a message for a client that one payload cannot hold. Few are so long, but a guest can make a path
+// of any length. Nothing comes between the pieces.
+type clientPiece struct {
+	Bytes []byte
+	Last  bool
+}
+
+func init() { codec.Register(clientPiece{}) }
+
+func (n *Node) tellInPieces(to machine.Peer, b []byte) {
+	for len(b) > 0 {
+		size := min(len(b), pieceSize)
+		n.transmit(to, codec.Append(nil, clientPiece{b[:size], size == len(b)}))
+		b = b[size:]
+	}
+}
+
+// ReadAsClient returns the next value that a kernel has told a client, from as many payloads as that takes.
+func ReadAsClient(receive func() ([]byte, error)) (any, error) {
+	for whole := []byte(nil); ; {
+		b, err := receive()
+		if err != nil {
+			return nil, err
+		}
+		m, err := codec.Decode(b)
+		piece, isPiece := m.(clientPiece)
+		if !isPiece {
+			return m, err
+		}
+		if whole = append(whole, piece.Bytes...); piece.Last {
+			return codec.Decode(whole)
+		}
 	}
 }

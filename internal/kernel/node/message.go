@@ -75,8 +75,11 @@ func (n *Node) Post(home ID, r Request) { n.pose(home, Name{}, r, false) }
 // TellClient sends a registered value to a client that is attached to this kernel.
 func (n *Node) TellClient(to machine.Peer, message any) {
 	b := n.encoder.Append(n.buffer[:0], message)
-	n.keep(b)
-	n.transmit(to, b)
+	if n.keep(b); len(b) > machine.MaxPayload {
+		n.tellInPieces(to, b)
+	} else {
+		n.transmit(to, b)
+	}
 }
 
 func (n *Node) pose(to ID, question Name, r Request, interrupted bool) {
