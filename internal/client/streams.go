@@ -53,7 +53,9 @@ type input struct {
 	failed chan error
 	// unfinished says that another client has left the job in the middle of its input, after earlier bytes.
 	unfinished bool
-	earlier    int64
+	// piecewise says that the job began with no input, so that whoever attaches is expected to add some.
+	piecewise bool
+	earlier   int64
 
 	mu sync.Mutex
 	// recent is what has been read from offset on. It has all that the kernel may not have had, which is at most a window.
@@ -87,14 +89,14 @@ func (in *input) inherit(r io.Reader, first message.Source, earlier int64) {
 		}
 	}
 	whole := first.Size > 0 && earlier == first.Size-first.Offset
-	in.unfinished, in.earlier = !whole && (first.Some || earlier > 0), earlier
+	in.unfinished, in.piecewise, in.earlier = !whole && (first.Some || earlier > 0), !first.Some, earlier
 }
 
 // seam tells the user where this client's input was joined to that of another, if it was.
 func (in *input) seam() string {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if !in.unfinished || in.earlier == 0 || in.sent == 0 {
+	if !in.unfinished || in.piecewise || in.earlier == 0 || in.sent == 0 {
 		return ""
 	}
 	return fmt.Sprintf("the job had %d bytes of input from an earlier client, and this one's followed those", in.earlier)
