@@ -27,6 +27,7 @@ The new cases found a second cause that we had not guessed. `mremap` gave the fr
 ## Blocks
 A store to a mapped file gives frames to the holes after it, to save faults. Those are now marked, and become holes again if they still hold zeros when
 the blocks are counted or the page leaves its kernel. A file that is being filled with zeros gets none ahead. To know of every store of zeros would take a fault for each page.
+Later that price was paid, and files now get nothing ahead ([a5](bugs/a5-calls-that-pretend.md)).
 
 A hole whose owner had just given it up was counted as filled. The owner now says which pages it no longer has, and the home looks for those again.
 

@@ -4,6 +4,8 @@
 #include "../rookery.h"
 
 #include <linux/futex.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/inotify.h>
@@ -357,4 +359,116 @@ CHIP_CASE(an_owned_futex_outlives_its_owner) {
     AWAIT(owned);
     OK(owned_futex(FUTEX_LOCK_PI, NULL));
     CHECK_EQ(owned & ~FUTEX_WAITERS, gettid() | FUTEX_OWNER_DIED);
+}
+
+CASE(faults_and_sleeps_are_counted) {
+    struct rusage usage;
+    pid_t child = CHILD(1,
+        memset(private_memory(64 * PAGE), 1, 64 * PAGE);
+        on_cpu(2);
+        for (int i = 0; i < 10; i++) sleep_ms(1);
+        OK(getrusage(RUSAGE_SELF, &usage));
+        CHECK(usage.ru_minflt >= 2 && usage.ru_nvcsw >= 5));
+    int status;
+    OK(wait4(child, &status, 0, &usage));
+    CHECK(status == 0 && usage.ru_minflt >= 2 && usage.ru_nvcsw >= 5);
+}
+
+static int resident(void *p, int pages) {
+    unsigned char each[pages];
+    int count = 0;
+    OK(mincore(p, pages * PAGE, each));
+    while (pages--) count += each[pages] & 1;
+    return count;
+}
+
+/* An older Linux has no such advice. */
+CHIP_CASE(populating_touches_each_page) {
+    int file = OK(memfd_create("short", 0));
+    OK(ftruncate(file, PAGE));
+    char *p = private_memory(16 * PAGE), *mapped = OK(mmap(NULL, 2 * PAGE, PROT_READ, MAP_SHARED | MAP_POPULATE, file, 0));
+    on_cpu(1);
+    OK(madvise(p, 16 * PAGE, MADV_POPULATE_WRITE));
+    CHECK_EQ(resident(p, 16), 16);
+    CHECK_EQ(resident(OK(mmap(NULL, 16 * PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0)), 16), 16);
+    OK(madvise(mapped, PAGE, MADV_POPULATE_READ));
+    CHECK_ERR(madvise(mapped, PAGE, MADV_POPULATE_WRITE), EINVAL);
+    CHECK_ERR(madvise(mapped, 2 * PAGE, MADV_POPULATE_READ), EFAULT);
+    OK(mprotect(p, PAGE, PROT_NONE)), OK(munmap(p + 2 * PAGE, PAGE));
+    CHECK_ERR(madvise(p, PAGE, MADV_POPULATE_READ), EINVAL);
+    CHECK_ERR(madvise(p + PAGE, 2 * PAGE, MADV_POPULATE_READ), ENOMEM);
+}
+
+CASE(stored_zeros_are_data) {
+    enum { PAGES = 256 };
+    struct stat st;
+    int fd = OK(memfd_create("filled", 0));
+    OK(ftruncate(fd, 2 * PAGES * PAGE));
+    volatile char *p = OK(mmap(NULL, 2 * PAGES * PAGE, RW, MAP_SHARED, fd, 0));
+    for (int i = 0; i < 2 * PAGES; i++) {
+        if (i % PAGES == 0) on_cpu(i / PAGES);
+        p[i * PAGE] = i % PAGES < 200 || i % PAGES > 203;
+    }
+    CHECK_EQ(lseek(fd, 0, SEEK_HOLE), 2 * PAGES * PAGE);
+    OK(fstat(fd, &st));
+    CHECK(st.st_blocks * 512 >= 2 * PAGES * PAGE);
+}
+
+static void *close_and_drain(void *unused) {
+    long total = 0;
+    on_cpu(1);
+    CHECK_EQ(poll(&(struct pollfd){full_pipe[0], POLLIN, 0}, 1, -1), 1);
+    OK(close(full_pipe[1]));
+    for (long count; (count = OK(read(full_pipe[0], bytes, sizeof bytes)));) total += count;
+    CHECK_EQ(total, 1 << 20);
+    return unused;
+}
+
+CASE(a_long_write_outlives_a_close) {
+    OK(pipe(full_pipe));
+    pthread_t closer = start_thread(close_and_drain, 0);
+    CHECK_EQ(write(full_pipe[1], private_memory(1 << 20), 1 << 20), 1 << 20);
+    join_thread(closer);
+}
+
+static int set_option(int fd, int level, int name, int value) { return setsockopt(fd, level, name, &value, sizeof value); }
+
+CASE(options_of_sockets_are_heeded) {
+    int pair[2], value, taken = 0;
+    OK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair));
+    OK(set_option(pair[0], SOL_SOCKET, SO_SNDBUF, 4096));
+    while (taken <= 32768 && write(pair[0], bytes, 1024) > 0) taken += 1024;
+    CHECK(taken > 0 && taken <= 32768);
+    CHECK_EQ(poll(&(struct pollfd){pair[0], POLLOUT, 0}, 1, 0), 0);
+    while (read(pair[1], bytes, sizeof bytes) > 0) {}
+    CHECK_EQ(poll(&(struct pollfd){pair[0], POLLOUT, 0}, 1, 0), 1);
+
+    int udp = OK(socket(AF_INET, SOCK_DGRAM, 0)), tcp = OK(socket(AF_INET, SOCK_STREAM, 0));
+    struct sockaddr_in all = {.sin_family = AF_INET, .sin_port = htons(9), .sin_addr = {htonl(0x7fffffff)}};
+    CHECK_ERR(connect(udp, (void *)&all, sizeof all), EACCES);
+    OK(set_option(udp, SOL_SOCKET, SO_BROADCAST, 1));
+    OK(connect(udp, (void *)&all, sizeof all));
+    CHECK_ERR(set_option(tcp, IPPROTO_TCP, TCP_KEEPIDLE, 0), EINVAL);
+    OK(set_option(tcp, SOL_SOCKET, SO_KEEPALIVE, 5));
+    OK(getsockopt(tcp, SOL_SOCKET, SO_KEEPALIVE, &value, &(socklen_t){sizeof value}));
+    CHECK_EQ(value, 1);
+}
+
+/* Older Linux differs in some of this. No SIGPIPE may come. */
+CHIP_CASE(messages_to_a_peer_that_has_gone) {
+    int pair[2];
+    OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, pair));
+    OK(shutdown(pair[1], SHUT_RD));
+    CHECK_ERR(write(pair[0], "x", 1), EPIPE);
+    OK(write(pair[1], "x", 1)), OK(close(pair[1]));
+    CHECK_ERR(write(pair[0], "x", 1), ECONNREFUSED);
+    CHECK_ERR(send(pair[0], "x", 1, 0), ENOTCONN);
+    CHECK_ERR(read(pair[0], bytes, 1), EAGAIN);
+    for (int reads_first = 0; reads_first < 2; reads_first++) {
+        OK(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair));
+        OK(write(pair[0], "x", 1)), OK(write(pair[1], "x", 1)), OK(close(pair[1]));
+        CHECK_ERR(reads_first ? read(pair[0], bytes, 1) : write(pair[0], "x", 1), ECONNRESET);
+        CHECK_ERR(send(pair[0], "x", 1, 0), EPIPE);
+        CHECK_EQ(read(pair[0], bytes, 1), 1);
+    }
 }

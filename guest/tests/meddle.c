@@ -3,6 +3,7 @@
 
 #include <linux/capability.h>
 #include <poll.h>
+#include <sys/inotify.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -148,4 +149,47 @@ CHIP_CASE(sigkill_ends_a_core_dump) {
     OK(kill(child, SIGKILL));
     int status = wait_status(child);
     CHECK(WIFSIGNALED(status) && !WCOREDUMP(status));
+}
+
+static void do_nothing(int signal) { (void)signal; }
+
+/* Each write is cut short by a signal, and then has a watcher on another CPU to tell. A checkpoint may come meanwhile. */
+CASE(watched_write_that_is_cut_short) {
+    static char bytes[100000];
+    OK(mkfifo("fifo", 0600));
+    OK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = do_nothing}, NULL));
+    on_cpu(1);
+    OK(inotify_add_watch(OK(inotify_init1(0)), "fifo", IN_MODIFY));
+    on_cpu(0);
+    int fifo = OK(open("fifo", O_RDWR));
+    pid_t writer = getpid(), signaller = CHILD(0, for (;; usleep(500)) kill(writer, SIGUSR1));
+    for (int round = 0; round < 150; round++) {
+        long count = OK(TEMP_FAILURE_RETRY(write(fifo, bytes, sizeof bytes)));
+        CHECK_EQ(read(fifo, bytes, sizeof bytes), count);
+    }
+    kill_and_reap(signaller);
+}
+
+/* An open that may create finds its file there, and then gone. */
+CASE(creates_and_removals_are_told_in_order) {
+    static char events[1 << 16] __attribute__((aligned(8)));
+    on_cpu(0);
+    OK(mkdir("folder", 0700)), OK(chdir("folder"));
+    int watch = OK(inotify_init1(IN_NONBLOCK));
+    OK(inotify_add_watch(watch, ".", IN_CREATE | IN_DELETE));
+    struct { atomic_int over, removals; } *shared = shared_memory(PAGE);
+    pid_t remover = CHILD(0, for (; !shared->over; usleep(100)) shared->removals += unlink("name") == 0), makers[3];
+    for (int i = 0; i < COUNT(makers); i++)
+        makers[i] = CHILD(i, for (int round = 0; round < 40; round++, usleep(100)) OK(close(OK(creat("name", 0600)))));
+    for (int i = 0; i < COUNT(makers); i++) EXITS(makers[i], 0);
+    shared->over = 1;
+    EXITS(remover, 0);
+    uint32_t expected = IN_CREATE;
+    for (char *at = events, *end = events + OK(read(watch, events, sizeof events)); at < end; expected ^= IN_CREATE | IN_DELETE) {
+        struct inotify_event *event = (void *)at;
+        CHECK_EQ(event->mask, expected);
+        shared->removals -= expected == IN_DELETE;
+        at += sizeof *event + event->len;
+    }
+    CHECK_EQ(shared->removals, 0); /* two that came together would have been merged */
 }

@@ -20,6 +20,8 @@ const (
 	MAP_GROWSDOWN       = 0x100
 	MAP_LOCKED          = 0x2000
 	MAP_NORESERVE       = 0x4000
+	MAP_POPULATE        = 0x8000
+	MAP_NONBLOCK        = 0x10000
 	MAP_HUGETLB         = 0x40000
 	MAP_FIXED_NOREPLACE = 0x100000
 	// MAP_VALID are the flags that MAP_SHARED_VALIDATE lets through.

@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/sim"
 )
 
@@ -69,4 +70,10 @@ func TestWhatWaitingCallsKeepIsPaidFor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAParentKnowsWhatAPidfdHasTold(t *testing.T) {
+	t.Parallel()
+	s := stageJob(t, compile(t, "testdata/hearsay.c"), 1<<30, message.Start{Args: []string{"/guest"}})
+	expectSuccessWithLinkHeldUp(t, s, nodetest.Link{From: 0, To: 2}, 0)
 }

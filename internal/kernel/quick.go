@@ -22,6 +22,7 @@ func (k *Kernel) serveQuickly(t *proc.Thread, why riscv.Trap) bool {
 	switch {
 	case why.Cause == riscv.Ecall && syscalls.Quick(k.node, t):
 	case why.Cause == riscv.Fault && why.Access == riscv.Write && t.Mem.QuickStore(why.Addr):
+		t.CountFault()
 	default:
 		k.node.Ticks--
 		return false

@@ -94,6 +94,9 @@ func (k *Kernel) start(t *proc.Thread, tr *trap) {
 	yielded := tr.call.Yielded
 	switch {
 	case t.Task.Busy():
+		if tr.calling {
+			t.CountSleep()
+		}
 		k.sched.Blocked(t)
 		if t.Task.Crossed {
 			k.sched.Stalled(t, tr.calling)
@@ -280,6 +283,7 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	case node.ErrWait:
 		return err
 	case nil:
+		t.CountFault()
 		if tr.observation != nil {
 			tr.observation.resolved(t, addr)
 		}

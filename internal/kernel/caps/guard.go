@@ -9,6 +9,7 @@ func init() { codec.Register((*Guard)(nil), (*standGuard)(nil), attendGuard{}) }
 
 // A Guard is for a call that uses a derived capability, but waits somewhere else than in an Operation on it. It keeps
 // an Operation waiting at the home in the call's stead. So a revoke interrupts the call, and waits for it, as for any other.
+// It also keeps a file open between the Operations of a call that makes many.
 //
 // The guard has a task of its own, which nothing but a revoke interrupts.
 type Guard struct {

@@ -88,9 +88,12 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 
 // create makes an open regular file under the last name, or returns what is there.
 func (p *Path) create(t *node.Task, mode uint32) (Node, error) {
-	if !p.dir.Volume.writable() || p.namesNoEntry() || p.tooLong() || p.knownToExist(t.Node) {
+	seen := p.seen() != nil && *p.seen() == place{Dir: p.dir, Name: p.name}
+	if seen || !p.dir.Volume.writable() || p.namesNoEntry() || p.tooLong() || p.knownToExist(t.Node) {
 		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
-		if err == nil && old.Type == 0 {
+		if err == nil && old.Type == 0 && seen {
+			err = abi.ERESTARTNOINTR
+		} else if err == nil && old.Type == 0 {
 			err = abi.EROFS
 		}
 		return old, err

@@ -70,9 +70,10 @@ type progress struct {
 	open        opened // where a link of /proc leads
 	namer       Namer
 	backoff     backoff
-	followed    bool // open is set
-	opensAtHome bool // the file has turned out to be a program
-	holdsMoves  bool // the rename has met errMoves
+	seen        *place // see NameTurn.Forgo
+	followed    bool   // open is set
+	opensAtHome bool   // the file has turned out to be a program
+	holdsMoves  bool   // the rename has met errMoves
 }
 
 func (p *Path) progress() *progress {
@@ -324,7 +325,11 @@ func (p *Path) stale(err error) bool {
 	if err != abi.ESTALE || !p.byName() || p.restarts == maxRestarts {
 		return false
 	}
+	seen := p.seen()
 	*p = Path{caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
+	if seen != nil {
+		p.progress().seen = seen
+	}
 	return true
 }
 

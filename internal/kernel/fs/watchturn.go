@@ -117,6 +117,22 @@ func (nt *NameTurn) Renamed(t *node.Task, p, to *Path) (s [2]Subject) {
 // Taken reports whether the first name was there already.
 func (nt *NameTurn) Taken() bool { return nt.before[0].Type != 0 }
 
+// Forgo gives up the turn of an open that has found its name Taken. The open may then not make that name, and
+// starts again if it has gone meanwhile.
+func (nt *NameTurn) Forgo(n *node.Node, p *Path) {
+	if len(nt.held) > 0 {
+		p.progress().seen = &place{Dir: p.dir, Name: p.name}
+	}
+	nt.End(n)
+}
+
+func (p *Path) seen() *place {
+	if p.more == nil {
+		return nil
+	}
+	return p.more.seen
+}
+
 // End gives the turns up. It may be called again.
 func (nt *NameTurn) End(n *node.Node) {
 	for _, dir := range nt.held {

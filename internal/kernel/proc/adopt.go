@@ -109,6 +109,9 @@ func (h *handOver) step(t *node.Task, p *Process, toParent bool, children func()
 func (r orphan) adoptZombie(k *Table) (any, error) {
 	z := k.zombies[r.PID]
 	z.Attributes.Parent, z.end.Parent, z.rooted = r.Parent, r.Parent, z.rooted || r.Listed && z.Attributes.Group == r.Group
+	if r.Listed && z.Attributes.Group != r.Group {
+		k.unlist(r.PID, r.Group)
+	}
 	if !r.Sibling {
 		z.end.Signal = abi.SIGCHLD
 	}
@@ -131,6 +134,7 @@ func (s *becomeSibling) step(t *node.Task, p *Process, pid PID) error {
 	err := s.handOver.step(t, p, true, func() []orphan { return []orphan{{PID: pid, Parent: Init, Group: group, Listed: true, Sibling: true}} })
 	if err == nil {
 		p.dropChild(pid)
+		p.childChanged.WakeAll()
 	}
 	return err
 }

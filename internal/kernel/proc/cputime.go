@@ -28,16 +28,33 @@ func Duration(n *node.Node, ticks uint64) int64 {
 }
 
 // A Cost is CPU time in ticks: that of a program's own instructions, and that of the kernel on its behalf.
-type Cost struct{ User, System uint64 }
+// The counts of page faults and of calls that have waited go wherever it does.
+type Cost struct{ User, System, Faults, Sleeps uint64 }
 
-func (c Cost) plus(d Cost) Cost  { return Cost{c.User + d.User, c.System + d.System} }
-func (c Cost) minus(d Cost) Cost { return Cost{c.User - d.User, c.System - d.System} }
+func (c Cost) plus(d Cost) Cost {
+	return Cost{c.User + d.User, c.System + d.System, c.Faults + d.Faults, c.Sleeps + d.Sleeps}
+}
 
-// Times is a Cost in nanoseconds.
-type Times struct{ User, System int64 }
+func (c Cost) minus(d Cost) Cost {
+	return Cost{c.User - d.User, c.System - d.System, c.Faults - d.Faults, c.Sleeps - d.Sleeps}
+}
+
+// Times is a Cost with its times in nanoseconds.
+type Times struct {
+	User, System   int64
+	Faults, Sleeps uint64
+}
 
 // Times converts it.
-func (c Cost) Times(n *node.Node) Times { return Times{Duration(n, c.User), Duration(n, c.System)} }
+func (c Cost) Times(n *node.Node) Times {
+	return Times{Duration(n, c.User), Duration(n, c.System), c.Faults, c.Sleeps}
+}
+
+// CountFault is for a page fault that has been served.
+func (t *Thread) CountFault() { t.charged.Faults++ }
+
+// CountSleep is for a call that has begun to wait.
+func (t *Thread) CountSleep() { t.charged.Sleeps++ }
 
 // Total is what a CPU clock shows.
 func (t Times) Total() int64 { return t.User + t.System }

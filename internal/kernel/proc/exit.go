@@ -240,6 +240,9 @@ func (r orphan) Serve(t *node.Task) (any, error) {
 		a.Parent, p.rooted = r.Parent, p.rooted || a.Group == r.Group
 		return nil
 	})
+	if err == nil && r.Listed {
+		p.noteListed(r.Group)
+	}
 	if err == nil && !r.Sibling {
 		p.exitSignal = abi.SIGCHLD
 		p.signal(abi.SigInfo{Signal: p.deathWish})

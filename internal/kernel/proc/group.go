@@ -95,6 +95,15 @@ func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID, heirs []PID) e
 // unlist takes a process that has ended off a group's roots.
 func (k *Table) unlist(pid, group PID) { k.node.Post(k.maker(group), enrol{Group: group, Remove: pid}) }
 
+// noteListed follows a listing that another has made, who could not know whether the process was still in the group.
+func (p *Process) noteListed(group PID) {
+	if p.attributes.Group == group {
+		p.rooted = true
+	} else if p.joining != group {
+		p.table.unlist(p.PID, group)
+	}
+}
+
 // SignalGroup sends a signal to every member of a process group.
 func SignalGroup(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo, by *Sender) error {
 	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Info: info, By: by})
@@ -262,10 +271,11 @@ func (r *SetGroup) Serve(t *node.Task) (_ any, err error) {
 		if err := r.check(p); err != nil || p.attributes.Group == r.Group {
 			return nil, err
 		}
-		r.process, r.old = p, p.attributes.Group
+		r.process, r.old, p.joining = p, p.attributes.Group, r.Group
 		p.anchors++
 	}
 	if err = r.move(t, r.process); err != node.ErrWait {
+		r.process.joining = 0
 		r.process.anchors--
 		r.process.changed.WakeAll()
 	}
@@ -351,8 +361,8 @@ func (r markRemains) Serve(t *node.Task) (any, error) {
 	p, err := k.find(t, r.PID)
 	if err == abi.ESRCH {
 		k.unlist(r.PID, r.Group)
-	} else if err == nil && p.attributes.Group == r.Group {
-		p.rooted = true
+	} else if err == nil {
+		p.noteListed(r.Group)
 	}
 	return nil, err
 }

@@ -50,6 +50,8 @@ type Process struct {
 	continuation *continuation // of the last stop
 	// anchors counts the requests in progress that need the process to stay at this home.
 	anchors int
+	// joining is the group that a setpgid is moving it to, or 0.
+	joining PID
 	// forks counts the children that are being made, and missed is what the group has been sent since there was none.
 	forks  int
 	missed []abi.SigInfo

@@ -10,7 +10,9 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(report{}, (*reap)(nil), (*Wait)(nil), Waited{}, regroupChild{}) }
+func init() {
+	codec.Register(report{}, (*reap)(nil), (*Wait)(nil), Waited{}, regroupChild{}, findEnded{})
+}
 
 // child is a parent's record of a child, so that wait needs to ask nobody.
 type child struct {
@@ -142,6 +144,7 @@ type Wait struct {
 
 	found   Waited
 	reaping node.Ask
+	makers  node.Round // see awaitReports
 }
 
 // Waited is what a child had to tell. PID is 0 if none had anything, with WNOHANG.
@@ -157,6 +160,9 @@ type Waited struct {
 func (w *Wait) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	p := k.processes[w.Parent]
+	if err := w.makers.Wait(); err != nil {
+		return nil, err
+	}
 	if w.found.PID == 0 {
 		if reaped := w.take(p); w.found.PID != 0 && !reaped {
 			return w.found, nil
@@ -168,9 +174,59 @@ func (w *Wait) Serve(t *node.Task) (any, error) {
 	case !w.anyChild(p):
 		return nil, abi.ECHILD
 	case w.Options&abi.WNOHANG != 0:
-		return w.found, nil
+		return w.found, w.awaitReports(t, p)
 	}
 	return nil, p.childChanged.WaitInterruptibly(t)
+}
+
+// awaitReports comes before the answer that no child has ended. The kernel that made a pid hears of its end first, and
+// a pidfd or /proc shows it from then on. So if that is not this one it is asked, and a report that is on its way is waited for.
+func (w *Wait) awaitReports(t *node.Task, p *Process) error {
+	if w.makers.Len() == 0 {
+		var makers node.Set
+		made := map[node.ID][]PID{}
+		for _, pid := range w.living(p) {
+			if maker := p.table.maker(pid); maker != t.Node.ID {
+				makers.Add(maker)
+				made[maker] = append(made[maker], pid)
+			}
+		}
+		for _, maker := range makers {
+			w.makers.Ask(t, maker, findEnded{p.PID, made[maker]})
+		}
+		return w.makers.Wait()
+	}
+	for i := range w.makers.Len() {
+		answer, _ := w.makers.Answer(i)
+		if c := p.children[answer.(PID)]; c != nil && !c.ended {
+			return p.childChanged.Wait(t)
+		}
+	}
+	return nil
+}
+
+// living lists the children that are wanted, and not known to have ended.
+func (w *Wait) living(p *Process) []PID {
+	all := []PID{w.Child}
+	if w.Child == 0 {
+		all = slices.Sorted(maps.Keys(p.children))
+	}
+	return slices.DeleteFunc(all, func(pid PID) bool { return p.children[pid].ended || !w.matches(pid, p.children[pid]) })
+}
+
+// findEnded answers with one of a parent's children that is a zombie, or 0.
+type findEnded struct {
+	Parent   PID
+	Children []PID
+}
+
+func (r findEnded) Serve(t *node.Task) (any, error) {
+	for _, pid := range r.Children {
+		if z := Of(t.Node).zombies[pid]; z != nil && z.Attributes.Parent == r.Parent {
+			return pid, nil
+		}
+	}
+	return PID(0), nil
 }
 
 func (w *Wait) matches(pid PID, c *child) bool {

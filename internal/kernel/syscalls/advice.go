@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
 )
 
 // The calls that say or ask how memory is kept, and leave the mappings where they are.
@@ -34,6 +35,10 @@ func sysMadvise(c *Call) (uint64, error) {
 	switch c.Int(2) {
 	case abi.MADV_REMOVE:
 		return removePages(c)
+	case abi.MADV_POPULATE_READ:
+		return populate(c, riscv.Read)
+	case abi.MADV_POPULATE_WRITE:
+		return populate(c, riscv.Write)
 	case abi.MADV_DONTNEED:
 		change.Action, change.Terms.IfLocked = vm.Discard, abi.EINVAL
 	case abi.MADV_DONTNEED_LOCKED:
@@ -56,7 +61,7 @@ func sysMadvise(c *Call) (uint64, error) {
 	case abi.MADV_HUGEPAGE:
 		change = marking(0, vm.Sparse)
 	case abi.MADV_NORMAL, abi.MADV_RANDOM, abi.MADV_SEQUENTIAL, abi.MADV_WILLNEED,
-		abi.MADV_DONTDUMP, abi.MADV_DODUMP, abi.MADV_POPULATE_READ, abi.MADV_POPULATE_WRITE:
+		abi.MADV_DONTDUMP, abi.MADV_DODUMP:
 	default:
 		return 0, abi.EINVAL
 	}

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -66,6 +67,9 @@ func (c *Call) Step() (uint64, error) {
 		run = runWatched
 	}
 	result, err := c.runGuarded(run)
+	if err == socket.ErrShut {
+		err = abi.EPIPE
+	}
 	if err != node.ErrWait {
 		c.bill.Refund(c.Node)
 	}
@@ -82,7 +86,14 @@ func (c *Call) Step() (uint64, error) {
 
 // errCutShort comes from a handler with a result that is not 0, and is short because the call was interrupted.
 // The handler is called again for the rest, with a new Ask, if the signal turns out to be another thread's.
-var errCutShort = errors.New("the call was interrupted with a part of its work done")
+// A watched call keeps it while it tells the watchers, so it must be fit for a checkpoint.
+const errCutShort = cutShortError(0)
+
+type cutShortError uint8
+
+func init() { codec.Register(errCutShort) }
+
+func (cutShortError) Error() string { return "the call was interrupted with a part of its work done" }
 
 func (c *Call) run(h handler) (uint64, error) {
 	for {

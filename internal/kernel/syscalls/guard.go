@@ -20,6 +20,11 @@ func (c *Call) guard(named caps.Cap) error {
 	if !named.Derived {
 		return nil
 	}
+	return c.holdOpen(named)
+}
+
+// holdOpen is guard for any capability, whose file then stays open until the call ends, even if its descriptor is closed.
+func (c *Call) holdOpen(named caps.Cap) error {
 	if c.guarded == nil {
 		c.guarded = &guardedCall{guard: caps.NewGuard(c.Task, named)}
 	}

@@ -55,12 +55,29 @@ type mmapState struct {
 	limits memoryLimits
 	warn   node.Ask
 	ready  bool
+	// mapped is the result, while MAP_POPULATE is at work.
+	mapped     uint64
+	populating populating
 }
 
 var mmapOf = stateOf[mmapState]()
 
 func sysMmap(c *Call) (uint64, error) {
 	s := mmapOf(c)
+	if s.mapped == 0 {
+		addr, err := s.makeMapping(c)
+		if err != nil || c.Args[3]&(abi.MAP_POPULATE|abi.MAP_NONBLOCK) != abi.MAP_POPULATE {
+			return addr, err
+		}
+		s.mapped, s.populating = addr, populating{addr, addr + vm.RoundUp(c.Args[1]), riscv.Read}
+		if s.change.Prot&riscv.Write != 0 && !s.change.Shared {
+			s.populating.access = riscv.Write
+		}
+	}
+	return s.mapped, onlyWaiting(s.populating.step(c)) // as on Linux, the mapping stands whatever comes of that
+}
+
+func (s *mmapState) makeMapping(c *Call) (uint64, error) {
 	if !s.ready {
 		if c.Args[3]&abi.MAP_GROWSDOWN != 0 {
 			if _, err := c.Edit(&s.warn, proc.AllowGrowth{}); err != nil {

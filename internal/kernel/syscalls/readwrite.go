@@ -46,7 +46,9 @@ type transfer struct {
 	room int    // of a read: how much of this chunk's memory is known to be writable
 	data []byte // of a write: this chunk
 
-	long *longWrite // if it is to a file, and has several chunks
+	// exposed says that it has several chunks, and that another thread could close the descriptor between them.
+	exposed bool
+	long    *longWrite // if it is to a file, and has several chunks
 
 	refusal *caps.Refuse // if the arguments are bad
 }
@@ -174,7 +176,7 @@ func (x *transfer) begin(c *Call, need caps.Rights, form transferForm) error {
 	} else if err != nil {
 		x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: err.(abi.Errno)}
 	}
-	x.cap = named
+	x.cap, x.exposed = named, !c.Thread.Process.Solitary() && x.left.size(caps.MaxTransfer+1) > caps.MaxTransfer
 	return nil
 }
 
@@ -225,6 +227,11 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 }
 
 func writeChunk(c *Call, x *transfer) (int, bool, error) {
+	if x.exposed {
+		if err := c.holdOpen(x.cap); err != nil {
+			return 0, false, err
+		}
+	}
 	if !c.Ask.Begun() && x.cap.Rights.Has(caps.MayWrite) {
 		if err := x.left.gather(c, &x.data, caps.MaxTransfer); err == node.ErrWait || err != nil && len(x.data) == 0 {
 			return 0, false, err

@@ -19,7 +19,7 @@ func init() {
 		}},
 		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep},
 		Syscall{Name: "times", Run: sysTimes},
-		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time, and the most memory that the process has had"},
+		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time, minor faults, sleeps, and the most memory that the process has had"},
 		Syscall{Name: "getitimer", Run: sysGetitimer},
 		Syscall{Name: "setitimer", Run: sysSetitimer},
 		Syscall{Name: "timer_create", Run: sysTimerCreate},
@@ -241,7 +241,10 @@ func sysGetrusage(c *Call) (uint64, error) {
 }
 
 func rusage(u proc.Usage) abi.Rusage {
-	return abi.Rusage{User: abi.NewTimeval(u.Own.User), System: abi.NewTimeval(u.Own.System), MaxRSS: int64(u.Peak >> 10)}
+	return abi.Rusage{
+		User: abi.NewTimeval(u.Own.User), System: abi.NewTimeval(u.Own.System), MaxRSS: int64(u.Peak >> 10),
+		MinorFaults: u.Own.Faults, VoluntarySwitches: u.Own.Sleeps,
+	}
 }
 
 func (c *Call) setTimer(id int, times *[2]abi.Timespec, absolute bool) (proc.TimerState, error) {

@@ -250,7 +250,7 @@ func beforeOpen(c *Call, w *watchedCall) error {
 		if !w.turn.Taken() {
 			return nil
 		}
-		w.turn.End(c.Node)
+		w.turn.Forgo(c.Node, &p.Path)
 	}
 	if flags&exclusive == exclusive {
 		return nil

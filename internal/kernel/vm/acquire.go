@@ -166,7 +166,6 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 			return grant, err
 		}
 	}
-	o.settleAhead(r.Page.Index, p)
 	listed := p.line.Holders().Has(t.From)
 	owns := listed && p.line.exclusive()
 	if grant.Held = owns || listed && r.Keeps; !grant.Held {

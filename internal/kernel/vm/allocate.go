@@ -55,7 +55,6 @@ func (a *Allocation) fill(t *node.Task, o *Object, piece span) error {
 	}
 	for index := piece.First; index < piece.End; index++ {
 		if o.pages.get(index).frame != nil {
-			o.pages.at(index).ahead = false
 			continue
 		}
 		o.own(index, o.beneath(index))

@@ -153,9 +153,8 @@ func (r *cleanPages) awaitPins(t *node.Task, m *Memory) error {
 // clean makes the next store to each page of s fault, on this kernel.
 func (o *Object) clean(s span) {
 	found := false
-	for index, p := range o.pages.each(s) {
+	for _, p := range o.pages.each(s) {
 		found, p.dirty = found || p.dirty, false
-		o.settleAhead(index, p)
 	}
 	if found {
 		o.flush(s)

@@ -43,7 +43,6 @@ func (r recallPage) Serve(t *node.Task) (any, error) {
 	}
 	var answer any
 	if p.mode == owned {
-		o.settleAhead(r.Page.Index, p)
 		answer = returnedPage{r.Page, p.frame.data(), o.storedAt}
 	}
 	keep := absent

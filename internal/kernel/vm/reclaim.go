@@ -236,7 +236,6 @@ func (r *recallRange) giveUp(t *node.Task, o *Object) {
 		}
 		if r.Pages == returnPages {
 			for index, p := range o.pages.each(s) {
-				o.settleAhead(index, p)
 				if p.mode == owned && p.frame != nil && !r.Doomed.has(index) {
 					t.Node.Tell(r.Object.home, returnedPage{pageKey{r.Object, index}, significant(p.frame.page()), o.storedAt})
 					t.Node.Counters.PageTransfers++

@@ -42,7 +42,6 @@ func (o *Object) strike(line *pageLine, owner node.ID) {
 
 // surrender sends home a page that this kernel owns.
 func (o *Object) surrender(index uint64, p *page) {
-	o.settleAhead(index, p)
 	returned := returnedPage{Page: pageKey{o.id, index}, StoredAt: o.storedAt}
 	if p.frame != nil {
 		returned.Data = significant(p.frame.page())

@@ -40,8 +40,6 @@ type page struct {
 	kept bool
 	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
 	dirty bool
-	// ahead marks a hole in a file that was given a frame before any store to it (ahead.go).
-	ahead bool
 	hints
 }
 

@@ -24,10 +24,11 @@ type Address struct {
 type ip [16]byte
 
 var (
-	any6      = ip{}
-	any4      = ip{10: 0xff, 0xff}
-	loopback6 = ip{15: 1}
-	loopback4 = ip{10: 0xff, 0xff, 127, 0, 0, 1}
+	any6       = ip{}
+	any4       = ip{10: 0xff, 0xff}
+	loopback6  = ip{15: 1}
+	loopback4  = ip{10: 0xff, 0xff, 127, 0, 0, 1}
+	broadcast4 = ip{10: 0xff, 0xff, 127, 255, 255, 255}
 )
 
 func (a ip) is4() bool      { return [12]byte(a[:]) == [12]byte(any4[:]) }
@@ -109,8 +110,10 @@ func (s *socket) destination(to Address) (Address, error) {
 		return to, nil
 	case to.Family != s.family && (to.Family != abi.AF_INET || s.kind != abi.SOCK_DGRAM):
 		return to, abi.EAFNOSUPPORT
-	case !to.ip.local(), to.ip.is4() && s.only6():
+	case !to.ip.local(), to.ip.is4() && s.only6(), to.ip == broadcast4 && !s.datagram():
 		return to, abi.ENETUNREACH
+	case to.ip == broadcast4 && !s.options.on(broadcast):
+		return to, abi.EACCES
 	case to.ip == any6 && s.own.ip.is4():
 		to.ip = loopback4
 	case to.ip.wildcard():

@@ -41,8 +41,20 @@ func (m *message) plain() bool { return len(m.rights) == 0 && m.urgency == ordin
 
 // room is how much more the socket's inbox should take.
 func (s *socket) room() int {
-	size := max(s.options.number(receiveBuffer), bufferSize)
-	return size - s.inbox.data.Len() - s.activity.Held() - messageCost*len(s.inbox.messages)
+	return max(s.options.number(receiveBuffer), bufferSize) - s.waiting()
+}
+
+func (s *socket) waiting() int {
+	return s.inbox.data.Len() + s.activity.Held() + messageCost*len(s.inbox.messages)
+}
+
+// roomIn is how much more the socket may send to the other end. All that waits there for a unix connection counts against
+// the sender's SO_SNDBUF.
+func (s *socket) roomIn(other *socket) int {
+	if size := s.options.number(sendBuffer); size < bufferSize && s.unix() && !s.datagram() {
+		return size - other.waiting()
+	}
+	return other.room()
 }
 
 // put adds a message to the socket's inbox.

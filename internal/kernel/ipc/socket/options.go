@@ -2,6 +2,8 @@ package socket
 
 import (
 	"maps"
+	"math"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -25,6 +27,7 @@ var (
 	receiveBuffer   = Option{abi.SOL_SOCKET, abi.SO_RCVBUF}
 	sendTimeout     = Option{abi.SOL_SOCKET, abi.SO_SNDTIMEO}
 	receiveTimeout  = Option{abi.SOL_SOCKET, abi.SO_RCVTIMEO}
+	broadcast       = Option{abi.SOL_SOCKET, abi.SO_BROADCAST}
 	tcpCork         = Option{abi.IPPROTO_TCP, abi.TCP_CORK}
 	noDelay         = Option{abi.IPPROTO_TCP, abi.TCP_NODELAY}
 	only6           = Option{abi.IPPROTO_IPV6, abi.IPV6_V6ONLY}
@@ -36,7 +39,7 @@ const bufferSize = 212992
 // defaults has every option that can be set. Those with no name above tune a network that is not
 // there, and are only remembered.
 var defaults = map[Option][]byte{
-	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0), urgentInline: word(0),
+	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0), urgentInline: word(0), broadcast: word(0),
 	linger: make([]byte, 8), sendTimeout: make([]byte, 16), receiveTimeout: make([]byte, 16),
 	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0),
 	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
@@ -44,7 +47,6 @@ var defaults = map[Option][]byte{
 
 	{abi.SOL_SOCKET, abi.SO_DEBUG}:              word(0),
 	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:          word(0),
-	{abi.SOL_SOCKET, abi.SO_BROADCAST}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_PRIORITY}:           word(0),
 	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           word(536),
@@ -54,6 +56,23 @@ var defaults = map[Option][]byte{
 	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:         word(1),
 	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:     word(0),
 	{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}: word(1),
+}
+
+// flags are the options that are on or off, and so read back as 1 or 0.
+var flags = []Option{
+	reuseAddress, reusePort, passCredentials, only6, urgentInline, broadcast, tcpCork, noDelay, linger,
+	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass,
+	{abi.SOL_SOCKET, abi.SO_DEBUG}, {abi.SOL_SOCKET, abi.SO_DONTROUTE}, {abi.SOL_SOCKET, abi.SO_KEEPALIVE}, {abi.IPPROTO_TCP, abi.TCP_QUICKACK},
+}
+
+// ranges has the least and the greatest that Linux takes for some options.
+var ranges = map[Option][2]int32{
+	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         {1, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:        {1, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:          {1, math.MaxInt8},
+	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           {0, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:     {0, math.MaxInt32},
+	{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}: {-1, math.MaxUint8},
 }
 
 func word(v int) []byte { return le.AppendUint32(nil, uint32(v)) }
@@ -116,11 +135,18 @@ func (op SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EINVAL
 	}
 	value := op.Value[:size]
+	number := int32(le.Uint32(value))
+	if allowed, bounded := ranges[op.Option]; bounded && (number < allowed[0] || number > allowed[1]) {
+		return nil, abi.EINVAL
+	} else if number != 0 && slices.Contains(flags, op.Option) {
+		value = append(word(1), value[4:]...)
+	}
 	switch op.Option {
 	case sendBuffer, receiveBuffer:
 		value = word(2 * max(min(int(le.Uint32(value)), bufferSize), 2304))
+		s.activity.Changed() // there may be room now
 	case ipv4.hops, ipv6.hops, ipv6.class:
-		switch number := int32(le.Uint32(value)); {
+		switch {
 		case number == -1:
 			value = defaults[op.Option]
 		case number < 0, number > 255, number == 0 && op.Option == ipv4.hops:

@@ -72,6 +72,8 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		hidden = 0
 	}
 	switch {
+	case s.failure != 0 && s.kind == abi.SOCK_SEQPACKET:
+		return Received{}, s.takeFailure()
 	case len(s.inbox.messages) > hidden:
 		return op.take(t.Node, s, hidden), nil
 	case s.failure != 0:
@@ -116,7 +118,7 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 // madeRoom wakes senders. Those of a connection wait on their own socket, and others on this one.
 func (s *socket) madeRoom(n *node.Node) {
 	if other := s.other(n); other != nil {
-		if s.room() > 0 {
+		if other.roomIn(s) > 0 {
 			other.async.noteRoom()
 		}
 		other.activity.Departed()

@@ -7,7 +7,14 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Send)(nil), (*deliver)(nil)) }
+func init() { codec.Register((*Send)(nil), (*deliver)(nil), ErrShut) }
+
+// ErrShut is EPIPE with no SIGPIPE, which Linux sends only for a stream.
+const ErrShut = shutError(0)
+
+type shutError uint8
+
+func (shutError) Error() string { return "the socket takes no more messages" }
 
 // maxUDP is the longest payload that fits in an IPv4 packet.
 const maxUDP = 65507
@@ -97,8 +104,10 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return abi.ENOTCONN
 	case s.unix() && op.To != nil && s.kind == abi.SOCK_STREAM:
 		return abi.EISCONN
-	case !s.unix() && s.failure != 0 && op.sent == 0:
+	case (!s.unix() || s.kind != abi.SOCK_STREAM) && s.failure != 0 && op.sent == 0:
 		return s.takeFailure()
+	case s.writeShut && s.kind != abi.SOCK_STREAM:
+		return ErrShut
 	case s.writeShut || !s.connected:
 		return abi.EPIPE
 	case s.kind == abi.SOCK_STREAM && len(op.Bytes) == 0:
@@ -110,7 +119,7 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		op.sent = len(op.Bytes)
 		s.shut(true, true)
 		return nil
-	case other.room() <= 0:
+	case s.roomIn(other) <= 0:
 		return op.patience.wait(t, s)
 	}
 	if err := other.ahead.Settle(t); err != nil {
@@ -123,11 +132,11 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		op.sent = len(op.Bytes)
 		return nil
 	}
-	if other.room() <= 0 { // the cork has filled it
+	if s.roomIn(other) <= 0 { // the cork has filled it
 		return op.patience.wait(t, s)
 	}
 	if s.kind == abi.SOCK_STREAM {
-		data = data[:min(len(data), other.room())]
+		data = data[:min(len(data), s.roomIn(other))]
 	}
 	if err := op.put(t.Node, s, other, data); err != nil {
 		return err
@@ -172,7 +181,7 @@ func (op *Send) aim(s *socket) (err error) {
 	case s.failure != 0:
 		return s.takeFailure()
 	case s.writeShut:
-		return abi.EPIPE
+		return ErrShut
 	case s.cork != nil:
 		op.to = s.cork.to
 	case op.To != nil:
@@ -214,7 +223,19 @@ func (op *Send) sendDatagram(t *node.Task, s *socket) error {
 		}
 		return nil
 	}
+	if err == abi.ECONNREFUSED && s.connected && op.To == nil && s.peer == op.receiver {
+		s.forgetPeer(t.Node)
+	}
 	return err
+}
+
+// forgetPeer is for a unix datagram socket that has found its peer closed. As on Linux, what that had sent goes too.
+func (s *socket) forgetPeer(n *node.Node) {
+	s.connected, s.peer = false, node.Name{}
+	closing := new(caps.Closing)
+	s.inbox.discard(n, closing)
+	n.Spawn(closing)
+	s.madeRoom(n)
 }
 
 func (op *Send) route(t *node.Task, s *socket) error {
@@ -250,7 +271,7 @@ func (d *deliver) Serve(t *node.Task) (any, error) {
 	case s.connected && s.peer != d.sender:
 		return nil, abi.EPERM
 	case s.readShut:
-		return nil, abi.EPIPE
+		return nil, ErrShut
 	case s.room() <= 0:
 		return nil, d.patience.wait(t, s)
 	}

@@ -210,7 +210,7 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 	return s.activity.Report(t, ipc.If(readable && !unsettled, abi.POLLIN)|
 		ipc.If(s.inbox.urgent, abi.POLLPRI)|
 		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|
-		ipc.If(!s.connecting && (other == nil || s.writeShut || other.room() > 0), abi.POLLOUT)|
+		ipc.If(!s.connecting && (other == nil || s.writeShut || s.roomIn(other) > 0), abi.POLLOUT)|
 		ipc.If(s.readShut && s.writeShut || !s.datagram() && !s.connected && !s.connecting, abi.POLLHUP)|
 		ipc.If(s.failure != 0, abi.POLLERR))
 }

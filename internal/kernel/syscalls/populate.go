@@ -1,0 +1,59 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
+)
+
+// A populating touches each page of a range, as the guest's own loads or stores would.
+type populating struct {
+	next, end uint64
+	access    riscv.Access
+}
+
+// step returns ErrWait, nil, or what MADV_POPULATE_READ gives for the first page that would fault.
+func (p *populating) step(c *Call) error {
+	const pagesPerStep = 1024
+	for pages := 0; p.next < p.end; pages++ {
+		if c.Thread.Process.Dying() {
+			return abi.EINTR
+		} else if pages == pagesPerStep {
+			return c.Task.WakeAt(c.Node.Now() + 1)
+		} else if err := vm.AwaitSolvency(c.Task); err != nil {
+			return err
+		}
+		switch err := c.Mem.Fault(p.next, p.access); err {
+		case nil:
+		case node.ErrWait:
+			return err
+		case vm.ErrUnmapped:
+			return abi.ENOMEM
+		case vm.ErrForbidden:
+			return abi.EINVAL
+		default:
+			return abi.EFAULT
+		}
+		c.Mem.Unpin()
+		p.next += vm.PageSize
+	}
+	return nil
+}
+
+var populatingOf = stateOf[populating]()
+
+// populate is MADV_POPULATE_READ and MADV_POPULATE_WRITE.
+func populate(c *Call, access riscv.Access) (uint64, error) {
+	p := populatingOf(c)
+	if p.access == 0 {
+		end, fits := pages(c.Args[0], c.Args[1])
+		if c.Args[0]%vm.PageSize != 0 {
+			return 0, abi.EINVAL
+		} else if !fits {
+			return 0, abi.ENOMEM
+		}
+		*p = populating{c.Args[0], end, access}
+	}
+	return 0, p.step(c)
+}
