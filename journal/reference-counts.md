@@ -50,8 +50,8 @@ an exit would have had to collect them from every such kernel before a pipe coul
 side either: the home keeps the file open for calls that wait there. A request that finds the file gone fails with EBADF, as if
 the close had come first.
 
-This departs from Linux in one way. If one thread closes the last descriptor while another is in a write of more than 256 KiB,
-the write returns short at the end of a chunk instead of going on.
+A write of more than 256 KiB is several operations, and another thread could close the last descriptor between them. So in a process
+with several threads it keeps the file open with one more, which only waits ([a5](bugs/a5-calls-that-pretend.md)).
 
 ## The cost that is left
 
