@@ -431,6 +431,13 @@ CASE(a_long_write_outlives_a_close) {
     join_thread(closer);
 }
 
+CASE(a_long_send_outlives_a_close) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, full_pipe));
+    pthread_t closer = start_thread(close_and_drain, 0);
+    CHECK_EQ(send(full_pipe[1], private_memory(1 << 20), 1 << 20, 0), 1 << 20);
+    join_thread(closer);
+}
+
 static int set_option(int fd, int level, int name, int value) { return setsockopt(fd, level, name, &value, sizeof value); }
 
 CASE(options_of_sockets_are_heeded) {

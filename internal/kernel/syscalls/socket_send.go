@@ -183,8 +183,13 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 			return false, err
 		}
 	}
-	if len(s.data) == caps.MaxTransfer && len(s.left) > 0 { // only the very last byte is urgent
-		flags &^= abi.MSG_OOB
+	if len(s.data) == caps.MaxTransfer && len(s.left) > 0 {
+		flags &^= abi.MSG_OOB // only the very last byte is urgent
+		if !c.Ask.Begun() && !c.Thread.Process.Solitary() {
+			if err := c.holdOpen(s.cap); err != nil {
+				return false, err
+			}
+		}
 	}
 	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, By: s.by, Rights: s.rights, Controls: s.controls}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, s.cap, op)
