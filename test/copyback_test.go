@@ -131,8 +131,8 @@ func TestOddFilesComeBackAsTheyWereLeft(t *testing.T) {
 }
 
 // The folder's file system loses power as soon as the command has returned.
-// It runs alone, since a test that makes a mount namespace meanwhile would keep the disk mounted.
 func TestACopyBackOutlastsALossOfPower(t *testing.T) {
+	t.Parallel()
 	needTwoUsers(t)
 	root := t.TempDir()
 	mount := func() error { return exec.Command("mount", "-o", "loop", root+"/image", root+"/disk").Run() }
@@ -147,7 +147,8 @@ func TestACopyBackOutlastsALossOfPower(t *testing.T) {
 	const shutDown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
 	disk := must(os.Open(root + "/disk"))(t)
 	must(0, errors.Join(unix.IoctlSetPointerInt(int(disk.Fd()), shutDown, noLogFlush), disk.Close()))(t)
-	onHost(t, root, "umount disk")
+	// What is mounted again is a copy, since any mount namespace that was made meanwhile keeps the dead file system.
+	onHost(t, root, "umount -l disk; cp image copy; mv copy image")
 	must(0, mount())(t)
 	expect(t, "the folder", onHost(t, root, list), "file\nkeys\nnew\n500 1000\n")
 	if !maps.Equal(seals, hostfile.Xattrs(root+"/disk/p")) {

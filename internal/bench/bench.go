@@ -186,6 +186,9 @@ func (s *session) withoutCaches() (rig.Binary, error) {
 	for _, kept := range []string{"objects", "images", "tmp"} {
 		err = errors.Join(err, os.Symlink(filepath.Join(string(s.Store), kept), filepath.Join(dir, kept)))
 	}
+	if err == nil {
+		_, err = store.Open(dir) // a command would not take a folder with things in it for a store
+	}
 	return s.Binary.With(store.HomeVariable, dir), err
 }
 
