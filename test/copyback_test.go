@@ -194,3 +194,13 @@ func TestHardLinksOfAnImageStayOneFile(t *testing.T) {
 		run(t, b.Command(within(t, 1), "run", "--kernels", "3", "--image", "second", "--writable-root", program, "/d/b", "/a"))
 	}
 }
+
+func TestHardLinksComeBackToAnotherMount(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	job := runInImage(t, "--dir", ".", "sh", "-ec", "cd sub; mkdir d; echo new >>a; ln a d/c")
+	cmd := exec.CommandContext(within(t, 1), "unshare", append([]string{"-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs none sub; echo >sub/a; ln sub/a sub/b
+		"$@"; test sub/a -ef sub/b; test sub/a -ef sub/d/c; ls -A sub`, "sh"}, job.Args...)...)
+	cmd.Dir = t.TempDir()
+	expect(t, "the folder", run(t, cmd), "a\nb\nd\n")
+}

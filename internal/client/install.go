@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
+	"rookery/internal/kernel/job/message"
 )
 
 // installer moves staged changes into the job's folder.
@@ -28,6 +29,7 @@ type installer struct {
 	notes    []string
 	removed  map[image.Node]bool // or kept with a note
 	unlinked int                 // how many files, for their hidden names
+	brought  map[string]fileID   // the copies on other mounts, by the job's paths
 	old      oldFiles
 	// partial says that some of the job's files did not come. What it removed or replaced may be among them, and so is kept.
 	partial  bool
@@ -35,7 +37,7 @@ type installer struct {
 }
 
 func newInstaller(st *staging, base *image.Tree, l limits) (in *installer, err error) {
-	in = &installer{staging: st, limits: l, base: base, removed: map[image.Node]bool{}}
+	in = &installer{staging: st, limits: l, base: base, removed: map[image.Node]bool{}, brought: map[string]fileID{}}
 	in.dirs, err = openDirectories(in)
 	return in, err
 }
@@ -117,7 +119,7 @@ func (in *installer) place(index int) error {
 		}
 		in.removed[node] = true
 	}
-	if staged, err = in.bringNear(staged, dir, c.Path); err != nil {
+	if staged, err = in.bringNear(staged, dir, c); err != nil {
 		return err
 	}
 	if c.Mode.Type() == image.Regular && c.Mode&0o400 == 0 {
@@ -207,12 +209,12 @@ func unlessAbsent(err error) error {
 }
 
 // bringNear returns a name for a staged file on the file system of dir, where a rename can reach.
-func (in *installer) bringNear(staged string, dir int, full string) (string, error) {
+func (in *installer) bringNear(staged string, dir int, c message.Change) (string, error) {
 	if in.dirs.sameMount(dir) {
 		return staged, nil
 	}
 	name := path.Base(in.dir) + "-" + path.Base(staged)
-	near, listed := hostfile.At(dir, name), hiddenName{path.Join(parentOf(full), name), full, anyInode}
+	near, listed := hostfile.At(dir, name), hiddenName{path.Join(parentOf(c.Path), name), c.Path, anyInode}
 	if err := in.list(false, listed); err != nil {
 		return "", err
 	}
@@ -220,13 +222,29 @@ func (in *installer) bringNear(staged string, dir int, full string) (string, err
 	if err != nil {
 		return "", err
 	}
-	if seen.Mode.Type() == image.Symlink {
+	switch {
+	case c.Link != "" && in.linkNear(c, near):
+	case seen.Mode.Type() == image.Symlink:
 		err = os.Symlink(seen.Target, near)
-	} else {
+	default:
 		err = copyFile(staged, near, seen.Mode)
 	}
+	in.brought[c.Path] = idOf(unix.AT_FDCWD, near)
 	listed.own = inodeOf(near)
 	return near, errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime), in.list(true, listed))
+}
+
+// linkNear makes near another name of the copy that bringNear made of a file's first, if that is in its place.
+func (in *installer) linkNear(c message.Change, near string) bool {
+	dir, err := hostfile.OpenBeneath(in.dirs.top, in.dirs.hostPath(parentOf(c.Link)), unix.O_PATH|unix.O_DIRECTORY)
+	if err == nil {
+		defer dir.Close()
+		if first := at(dir, path.Base(c.Link)); idOf(unix.AT_FDCWD, first) == in.brought[c.Link] && os.Link(first, near) == nil {
+			return true
+		}
+	}
+	in.copies = append(in.copies, c.Path)
+	return false
 }
 
 // copyFile makes a file like a staged one, all but its time.

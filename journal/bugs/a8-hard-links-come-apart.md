@@ -9,6 +9,7 @@ so the client replaces them together, also after an earlier client was killed ha
 
 A name outside the folder cannot be kept: it has the old bytes afterwards. The names of a symbolic link are taken in apart, which only `stat` can tell.
 
-**Tests:** `TestHardLinksStayOneFile`, `TestHardLinksOfAnImageStayOneFile`, `TestChaosLeavesATreeOfABaseWithHardLinks`, `TestHardLinksThatAKilledClientLeftHalfInPlaceAreJoined`.
+**Tests:** `TestHardLinksStayOneFile`, `TestHardLinksOfAnImageStayOneFile`, `TestHardLinksComeBackToAnotherMount`,
+`TestChaosLeavesATreeOfABaseWithHardLinks`, `TestHardLinksThatAKilledClientLeftHalfInPlaceAreJoined`.
 
 **Cost:** a tree with hard links has another index, and so another name. Those without are as they were. An image that was imported before keeps its separate files.
