@@ -4,7 +4,7 @@
 
 **Cause.** A Disk never forgets a file, and copied those beyond its share of mappings into anonymous chunks.
 
-**Fix.** The chunks are files with no name in the store, which Linux can evict. Memory is used only where that disk is short of room, or is itself memory.
+**Fix.** The chunks are files with no name in the store, which Linux can evict. Memory is used only where that disk has less than 4 GiB free, or is itself memory.
 
 **Test.** `TestFilesBeyondTheMappingsCanBeEvicted`.
 

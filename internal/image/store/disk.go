@@ -21,7 +21,7 @@ import (
 const (
 	smallFile = 64 << 10
 	chunkSize = 64 << 20
-	plenty    = 16 * chunkSize
+	plenty    = 4 << 30
 )
 
 // processMappings counts those of all the process's Disks.
@@ -230,7 +230,7 @@ func (d *Disk) newChunkLocked(size int) (err error) {
 // namelessFile has all its blocks, so that no write to it fails for want of room. It is nil if that cannot be had.
 func (s Store) namelessFile(size int64) *os.File {
 	var disk unix.Statfs_t
-	if unix.Statfs(s.Scratch(), &disk) != nil || disk.Type == unix.TMPFS_MAGIC || int64(disk.Bavail)*disk.Bsize < max(plenty+size, int64(disk.Blocks)*disk.Bsize/10) {
+	if unix.Statfs(s.Scratch(), &disk) != nil || disk.Type == unix.TMPFS_MAGIC || int64(disk.Bavail)*disk.Bsize < plenty+size {
 		return nil
 	}
 	f, err := os.OpenFile(s.Scratch(), os.O_RDWR|unix.O_TMPFILE, 0o600)
