@@ -205,7 +205,7 @@ func (g *group) mayVote() bool { return g.raft != nil && g.mustHold == 0 }
 
 // settled reports whether the seat has caught up and votes.
 func (g *group) settled() bool {
-	return g.mayVote() && g.members.votes(g.id) && len(g.members.outgoing) == 0
+	return !g.vacant && g.mayVote() && g.members.votes(g.id) && len(g.members.outgoing) == 0
 }
 
 func (g *group) campaign() {

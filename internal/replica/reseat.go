@@ -13,7 +13,7 @@ import (
 //   - The files of a seat are named for its tenure. So a seat that comes back to an instance never finds an old disk.
 //   - A lost host's seats begin with a disk that is known to be bad. Census.Permits keeps those a minority.
 //   - A planned move must not use up the one bad disk that a group can bear. So the seat is first vacated, and keeps its
-//     disk. Only when the others are seen to hold all that is committed does it move, and then its empty disk lacks nothing.
+//     disk and its vote. Only when the others are seen to hold all that is committed does it move, and then its empty disk lacks nothing.
 
 // SetLayout takes a later version of the Layout, in which this instance is still on its host.
 func (n *Node) SetLayout(l Layout) {
@@ -110,10 +110,21 @@ func (g *group) reseat(old Layout) {
 	}
 }
 
+// vacateIfPlanned makes the seat silent, which to Raft is a cut. It keeps its id: if another seat is lost and the plan is
+// given up, there is no quorum that could admit a new one.
 func (g *group) vacateIfPlanned() {
 	g.vacant = g.n.cfg.Layout.vacant(g.kernel, g.seat)
-	if g.vacant {
-		g.leave()
+	if !g.vacant {
+		return
+	}
+	led := g.lead != nil
+	g.shutQueue()
+	g.resign()
+	g.store.flush()
+	g.dropFetch()
+	if led { // to Raft this is a restart that forgets neither term nor vote
+		g.leaderID, g.ahead = 0, 0
+		g.startRaft()
 	}
 }
 

@@ -186,3 +186,25 @@ func TestAnAilingHostGivesUpItsKernelsAndGetsThemBack(t *testing.T) {
 		s.must(l.finish())
 	})
 }
+
+// Three hosts cannot write one off. So the seats that were vacated for a fourth must get their votes back.
+func TestAHostIsLostWhileAFourthIsPlanned(t *testing.T) {
+	t.Parallel()
+	eachSeedAtOnce(t, 12, func(t *testing.T, seed uint64) {
+		opts := onHosts(seed)
+		opts.Kernels, opts.Hosts, opts.Factory = 8, 3, toy.Factory(8, false)
+		s, l := beginOnHosts(t, opts)
+		defer s.Close()
+		s.must(s.RunFor(time.Second))
+		s.change(replica.PlanAdd, 3)
+		s.must(s.RunFor(time.Duration(l.rand.Int64N(int64(time.Second) >> l.rand.IntN(20)))))
+		lost := (s.Layout().HostOf(l.via) + 1 + int(seed%2)) % 3 // one client has no other way in
+		s.LoseHost(lost, true)
+		s.change(replica.Cancel, 0)
+		s.must(s.RunFor(3 * time.Second))
+		l.stopped = true
+		s.must(s.RunUntil(func() bool { return len(l.pending) == 0 }))
+		s.MendHost(lost)
+		s.must(l.finish())
+	})
+}

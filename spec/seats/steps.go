@@ -92,7 +92,7 @@ func (x stepper) learn(a uint8) {
 		h.version = version
 		was, seat := old.seatOf(a), l.seatOf(a)
 		moved := seat == none || was != seat || old.since[seat] != l.since[seat]
-		if moved || t.seat(a) == none {
+		if moved { // a vacant seat is only silent, and votes again if the plan is given up
 			h.votes, h.admitted = false, 0
 		}
 		if moved && seat != none && !(is("old-files") && h.log > 0) {
