@@ -247,7 +247,11 @@ func TestTheLastMakeIsACleanBuild(t *testing.T) {
 	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
 		t.Skip(err)
 	}
-	for seed := range seeds.Each(36) {
+	all := slices.Collect(seeds.Each(36))
+	if _, only := seeds.Only(); !only {
+		all = append(all, 3479, 4613) // where seals of several folders and stores disagree
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := &workshop{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), top: must(filepath.EvalSymlinks(t.TempDir())), aside: t.TempDir()}

@@ -48,8 +48,8 @@ type period struct {
 	First, Last int64
 	// Mixed says that it covers a source too, as it must if a job has copied one with its time.
 	Mixed bool
-	// Upper says that its outputs may be sources of others: their names were the host's, or they are ahead.
-	Upper bool
+	// These say that its outputs may be sources of others: their names were the host's, or they have overtaken those.
+	HostBorn, Ahead bool
 }
 
 // mostPeriods keeps a seal well within the one block that ext4 has for all of a folder's attributes. The last takes in all that would follow.
@@ -184,7 +184,7 @@ func (l *seal) summarize(h *history) {
 			continue
 		}
 		l.Overtaken = l.Overtaken || r.is(overtaken)
-		l.cover(period{r.host, r.host, sourceAt[r.host], r.born < 0 || r.is(ahead)}, afterSource)
+		l.cover(period{r.host, r.host, sourceAt[r.host], r.born < 0, r.is(ahead)}, afterSource)
 		afterSource = false
 	}
 	for key, r := range h.files {
@@ -198,8 +198,9 @@ func (l *seal) summarize(h *history) {
 func (l *seal) cover(next period, parted bool) {
 	if n := len(l.outputs); n > 0 {
 		last := &l.outputs[n-1]
-		if last.Last == next.Last || n == mostPeriods || !parted && last.Mixed == next.Mixed && last.Upper == next.Upper {
-			last.Last, last.Mixed, last.Upper = next.Last, last.Mixed || next.Mixed || parted, last.Upper || next.Upper
+		if last.Last == next.Last || n == mostPeriods || !parted && last.Mixed == next.Mixed && last.HostBorn == next.HostBorn && last.Ahead == next.Ahead {
+			last.Last, last.Mixed = next.Last, last.Mixed || next.Mixed || parted
+			last.HostBorn, last.Ahead = last.HostBorn || next.HostBorn, last.Ahead || next.Ahead
 			return
 		}
 	}
@@ -268,7 +269,7 @@ func (l *placedSeal) holds(v *view, f *file) bool {
 }
 
 // heed marks the outputs that the seal tells of, and returns its doubt. It adds to covered each file that has an output's
-// time, and whether that has changed since.
+// time, and whether that has changed since all the seals that say so.
 func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
 	var st unix.Stat_t
 	copied, some := unix.Lstat(l.dir, &st) != nil || st.Ino != l.Folder, false
@@ -278,7 +279,8 @@ func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
 			continue
 		}
 		changed := !copied && f.stamp.ctime > l.At
-		if some, covered[f] = true, changed || covered[f]; !changed && !in.Mixed {
+		changedForOthers, is := covered[f]
+		if some, covered[f] = true, changed && (changedForOthers || !is); !changed && !in.Mixed {
 			f.becomeOutput(in)
 		}
 	}
@@ -289,11 +291,11 @@ func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
 }
 
 func (f *file) becomeOutput(in *period) {
-	switch {
-	case in.Upper && f.born >= 0:
-		f.flags |= ahead
-	case !in.Upper && !f.is(written):
+	if !in.HostBorn && !f.is(written) {
 		f.born = f.host
+	}
+	if in.Ahead || in.HostBorn && f.born >= 0 {
+		f.flags |= ahead
 	}
 	f.flags |= output | written
 }
