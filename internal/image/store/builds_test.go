@@ -249,7 +249,7 @@ func TestTheLastMakeIsACleanBuild(t *testing.T) {
 	}
 	all := slices.Collect(seeds.Each(36))
 	if _, only := seeds.Only(); !only {
-		all = append(all, 3479, 4613) // where seals of several folders and stores disagree
+		all = append(all, 3479, 4613, 7851, 9322, 10785) // where seals of several folders and stores disagree
 	}
 	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -9,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -69,6 +69,15 @@ func (o *Output) isAt(f *found) bool {
 // Expect notes a job's outputs before they take their places, so that they are known for outputs even if NoteJob never comes.
 func (s Store) Expect(job Job) (failures error) {
 	for _, visit := range job.Visits {
+		visit.Outputs = nil // it may hold another of the job's folders, or be inside one
+		for _, other := range job.Visits {
+			for _, o := range other.Outputs {
+				if name, within := strings.CutPrefix(filepath.Join(other.Dir, o.Path), visit.Dir+"/"); within {
+					o.Path = name
+					visit.Outputs = append(visit.Outputs, o)
+				}
+			}
+		}
 		if len(visit.Outputs) > 0 {
 			failures = errors.Join(failures, s.changeHistory(visit.Dir, visit.expect))
 		}
@@ -302,7 +311,7 @@ func (e *ending) place(own, missed []*file) {
 
 // putAfter shows what the job has missed as newer than all that it wrote.
 func (e *ending) putAfter(missed, wrote []*file) {
-	newest := slices.MaxFunc(wrote, func(a, b *file) int { return cmp.Compare(a.shown, b.shown) }).shown
+	newest := slices.MaxFunc(wrote, byShown).shown
 	var edits []*int64
 	var rivals, unsure []*file
 	for _, f := range missed {

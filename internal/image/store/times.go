@@ -179,6 +179,10 @@ func (vs views) order(now int64) (doubt string) {
 	for _, v := range vs {
 		doubt = cmp.Or(v.meetNeighbours(vs), doubt)
 	}
+	if len(vs) > 1 {
+		vs.agreeOnOutputs()
+		sinkWithSources(all)
+	}
 	image.LowerTimes(timesOf(all), now)
 	return doubt
 }
@@ -251,7 +255,7 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 		return nil
 	}
 	first := slices.MinFunc(changed, byBirth).born
-	oldest := slices.MinFunc(changed, func(a, b *file) int { return cmp.Compare(a.shown, b.shown) })
+	oldest := slices.MinFunc(changed, byShown)
 	var made []*int64
 	for _, f := range all {
 		if f.kept && f.is(output) && !f.is(future) && f.born > first {
@@ -264,6 +268,45 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 	return cause
 }
 
+// agreeOnOutputs is for a job that has one of its folders inside another. An output that was lowered in the history of
+// the outer, by a job that had only that, is as old in the inner.
+func (vs views) agreeOnOutputs() {
+	for _, inner := range vs {
+		for _, outer := range vs {
+			prefix, within := strings.CutPrefix(inner.dir, outer.dir+"/")
+			if !within {
+				continue
+			}
+			for _, f := range inner.files {
+				if r := outer.history.files[keyOf(prefix+f.path[1:])]; f.is(output) && r.is(output) && r.host == f.host {
+					f.shown = min(f.shown, r.shown)
+				}
+			}
+		}
+	}
+}
+
+// sinkWithSources is for a source that a job rewrote, and that was lowered as an output by a job which was not given the
+// folder with what is made from it. All that the host dates before it must go down with it.
+func sinkWithSources(all []*file) {
+	outputs := slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !f.is(output) })
+	slices.SortFunc(outputs, func(a, b *file) int { return cmp.Compare(b.host, a.host) })
+	var made []*int64
+	oldestLater, ceiling := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, f := range outputs {
+		switch {
+		case f.born >= 0:
+			if made = append(made, &f.shown); f.shown >= oldestLater {
+				ceiling = oldestLater
+			}
+		case f.shown < f.host:
+			oldestLater = min(oldestLater, f.shown)
+		}
+	}
+	image.LowerTimes(made, ceiling)
+}
+
+func byShown(a, b *file) int { return cmp.Compare(a.shown, b.shown) }
 func byBirth(a, b *file) int { return cmp.Compare(a.born, b.born) }
 
 // meetNeighbours is for a job that sees other files at a path than the last did, because another folder is mounted there.
