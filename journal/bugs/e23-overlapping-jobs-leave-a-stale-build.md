@@ -10,3 +10,5 @@ No order of times can make each of two files newer than the other, so where the 
 **Test.** `TestNoEditIsLostToMake/e23`, and `TestTheLastMakeIsACleanBuild`. `TestAScanDoesNotUndoWhatAJobHasNotedMeanwhile`.
 
 **Cost.** After jobs that overlapped in a folder, make may build some of their outputs again. See also [e2](e2-edit-in-another-folder-is-missed.md).
+
+Still open: if two overlapping jobs rewrite a source and a file that is made from it, and the file's name is the older, the source is shown as the older, and make leaves the file stale.
