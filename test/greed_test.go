@@ -167,3 +167,16 @@ func TestGuestsCannotFillTheDisk(t *testing.T) {
 	begin(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/fill_disk.c"), "30")).ends(0, "no room for more files", "no room to save process")
 	unharmed(t, chip, before)
 }
+
+// No one of the processes is large, but together they cannot be saved.
+func TestManySmallHeapsCannotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
+	t.Cleanup(func() { must(0, chip.Down())(t) })
+	const smallDisk = "mkdir instances; mount -t tmpfs -o size=300m none instances"
+	run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "8", "--host-memory", "2g"))
+	before := status(t, chip)
+	begin(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/small_heaps.c"))).ends(0, "no room to save process")
+	unharmed(t, chip, before)
+}

@@ -5,26 +5,30 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/replica"
 )
 
 // claims is replica.Room. A claim is the length of a file with nothing in it, in a folder that the host's instances share.
-// They are only advice: one that is lost or left behind makes a write fail later or sooner, and that is logged.
+// No safety rests on them: one that is lost or left behind makes a write fail later or sooner, and that is logged.
 type claims struct {
 	disk     *disk
 	dir      string
 	instance int
+	made     map[int]replica.Claim // by kernel
 }
 
-const provisionalSuffix = ".provisional"
+// parts names the file of each part of a claim.
+func parts(c *replica.Claim) map[string]*int64 {
+	return map[string]*int64{".files": &c.Files, ".provisional": &c.Provisional, ".writing": &c.Writing, ".owed": &c.Owed, ".spare": &c.Spare, ".wanted": &c.Wanted}
+}
 
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
-	c := &claims{disk, filepath.Join(cfg.Chip.State, "claims"), cfg.ID}
+	c := &claims{disk, filepath.Join(cfg.Chip.State, "claims"), cfg.ID, map[int]replica.Claim{}}
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
@@ -43,23 +47,59 @@ func (c *claims) Free() int64 {
 	return int64(min(st.Bavail*uint64(st.Bsize), unknown))
 }
 
-func (c *claims) Claim(kernel int, claim replica.Claim) (all replica.Claim) {
-	name := fmt.Sprintf("%d.k%d", c.instance, kernel)
-	c.set(name, claim.Bytes)
-	c.set(name+provisionalSuffix, claim.Provisional)
-	entries, _ := os.ReadDir(c.dir)
-	for _, e := range entries {
-		info, err := e.Info()
-		switch {
-		case err != nil: // it has just been withdrawn
-		case strings.HasSuffix(e.Name(), provisionalSuffix):
-			all.Provisional += info.Size()
-		default:
-			all.Bytes += info.Size()
+func (c *claims) Lacked(err error) bool { return hostfile.IsFull(err) }
+
+func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
+	name, before := fmt.Sprintf("%d.k%d", c.instance, kernel), c.made[kernel]
+	was := parts(&before)
+	for suffix, bytes := range parts(&claim) {
+		if *bytes != *was[suffix] {
+			c.set(name+suffix, *bytes)
 		}
 	}
-	all.Bytes = max(all.Bytes, claim.Bytes) // in case its file could not be made
-	return all
+	c.made[kernel] = claim
+	var one replica.Claim
+	partsOfOne := parts(&one)
+	entries, _ := os.ReadDir(c.dir)
+	for _, e := range entries {
+		suffix := filepath.Ext(e.Name())
+		if info, err := e.Info(); err == nil && partsOfOne[suffix] != nil && e.Name() != name+suffix { // it may just have been withdrawn
+			one = replica.Claim{}
+			*partsOfOne[suffix] = info.Size()
+			others = others.Join(one)
+		}
+	}
+	return others
+}
+
+// logsEach is how many times its MaxLog is kept free for a kernel's log, on all its seats and with the garbage of journals.
+const logsEach = 8
+
+// sizeLogs returns replica.Config's MaxLog and LogSpace. Logs get at most a quarter of what the disk has for the chip.
+func (c *claims) sizeLogs(chip Chip) (most, space int64) {
+	const part, least = 4, 256 << 10
+	hosts := max(1, len(chip.Hosts))
+	logs, has := logsEach*int64((chip.Kernels+hosts-1)/hosts), c.Free()
+	if most = maxLog(chip.Kernels); has/part < logs*most {
+		for id := range chip.Size() {
+			has += sizeOf(chip.Dir(id), "*")
+		}
+	}
+	space = min(logs*most, has/part)
+	return max(space/logs, least), space
+}
+
+// sizeOf adds up the files of a folder whose names match.
+func sizeOf(dir, pattern string) (bytes int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if matches, _ := filepath.Match(pattern, e.Name()); matches {
+			if info, err := e.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+	}
+	return bytes
 }
 
 func (c *claims) set(name string, bytes int64) {

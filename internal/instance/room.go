@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -22,16 +23,19 @@ import (
 
 const (
 	roomEvery = time.Second
-	// spareRoom is wanted beyond what the folder holds, which a new process writes again before it removes it.
+	// spareRoom is wanted beyond the logs, which a new process writes again before it removes them. It leaves its chains as they are.
 	spareRoom = 1 << 20
 )
 
 // diskFailed is replica.Config's Failed.
-func (s *server) diskFailed(ctx context.Context, err error) {
+func (s *server) diskFailed(ctx context.Context, err error, journalled int64) {
 	s.failed, s.waitsForRoom = true, hostfile.IsFull(err)
 	go func() {
-		for dir := s.cfg.Chip.Dir(s.cfg.ID); pause(ctx, roomEvery); {
-			if err := os.Mkdir(dir, 0o700); (err == nil || errors.Is(err, fs.ErrExist)) && hasRoom(dir) {
+		dir := s.cfg.Chip.Dir(s.cfg.ID)
+		need := roomToStart(dir, journalled)
+		log.Printf("it starts anew when the disk works, and has %d MiB free", need>>20+1)
+		for pause(ctx, roomEvery) {
+			if err := os.Mkdir(dir, 0o700); (err == nil || errors.Is(err, fs.ErrExist)) && hasRoom(dir, need) {
 				log.Print("the disk works, and has room: starting anew")
 				s.stop()
 				return
@@ -40,16 +44,13 @@ func (s *server) diskFailed(ctx context.Context, err error) {
 	}()
 }
 
-func hasRoom(dir string) bool {
-	need := uint64(spareRoom)
-	entries, _ := os.ReadDir(dir)
-	for _, e := range entries {
-		if info, err := e.Info(); err == nil {
-			need += uint64(info.Size())
-		}
-	}
+func roomToStart(dir string, journalled int64) int64 {
+	return spareRoom + cmp.Or(journalled, sizeOf(dir, "k*.log.*")+sizeOf(dir, "journal.*"))
+}
+
+func hasRoom(dir string, need int64) bool {
 	var st unix.Statfs_t
-	if unix.Statfs(dir, &st) != nil || st.Blocks > 0 && st.Bavail*uint64(st.Bsize) < need {
+	if unix.Statfs(dir, &st) != nil || st.Blocks > 0 && st.Bavail*uint64(st.Bsize) < uint64(need) {
 		return false
 	}
 	return tryWriting(filepath.Join(dir, "room"), &injected) == nil // a quota shows only so

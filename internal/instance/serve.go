@@ -56,13 +56,15 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	var seed [32]byte
 	crand.Read(seed[:])
 	farApart := len(cfg.Chip.Hosts) > 1
+	room := newClaims(cfg, disk)
 	config := replica.Config{
 		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: cfg.Chip.isUnborn(cfg.ID), Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
-		MaxReplay: maxReplay(cfg.Chip.Kernels), MaxLog: maxLog(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
-		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: newClaims(cfg, disk),
-		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error) { s.diskFailed(ctx, err) },
+		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
+		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room,
+		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
+	config.MaxLog, config.LogSpace = room.sizeLogs(cfg.Chip)
 	// A test that stops at breakpoints needs a chip that lasts, to place its faults among the posts.
 	if cfg.Chip.Durability == Instance && !farApart && (cfg.Chip.Temporary || config.Breakpoint != nil) {
 		config.OpenQueue = s.openQueue

@@ -49,7 +49,7 @@ func (n *Node) tidyJournal() {
 	if size := j.last().size; size > 0 && size-n.tidiedAt < j.segmentSize/timesASegment {
 		return
 	}
-	name := j.tidy()
+	name := j.tidy(n.cfg.Room != nil && n.cfg.tight(n.cfg.Room.Free()))
 	n.tidiedAt = j.last().size
 	for _, g := range n.groups {
 		if strings.HasPrefix(name, g.store.prefix) && len(g.store.kept) == 0 {
@@ -68,7 +68,7 @@ func (n *Node) dropOldSegments() {
 	}
 	j.damaged, j.unread = false, nil
 	n.commitJournal()
-	if j.tidy(); !n.cfg.First {
+	if j.tidy(false); !n.cfg.First {
 		must(j.syncNames())
 	}
 }

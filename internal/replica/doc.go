@@ -5,7 +5,7 @@
 // kernel. The group's leader turns the messages that reach the kernel into windows (windows.go), and
 // an Engine executes a window once it is committed (engine.go). What the machine sends leaves on
 // numbered channels (channel.go, post.go, attach.go). The log is cut short behind checkpoints
-// (checkpoint.go, ship.go).
+// (checkpoint.go, ship.go), for which room is claimed first (room.go).
 //
 // When things fail: a backup notices (watch.go) and takes the kernel over, a restarted seat rejoins
 // (join.go) and gets its kernel back (handback.go), a group without a quorum starts a new epoch

@@ -39,9 +39,11 @@ type group struct {
 	fetch   fetch
 	// passedOver is the index of the last checkpoint that this seat was spared.
 	passedOver uint64
-	remindAt   int64 // see stepRot
-	join       join
-	round      round
+	// shyFor is how long the seat waits before it writes to a chain, if the last such write found no room.
+	shyFor   int64
+	remindAt int64 // see stepRot
+	join     join
+	round    round
 	// vacant says that the seat is about to move, and takes no part meanwhile.
 	vacant  bool
 	ousting ousting
@@ -294,6 +296,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		if g.lead != nil {
 			handle(body, func(h *held) { g.lead.onRotten(seat, h) })
 		}
+	case frameStarved:
+		if g.lead != nil {
+			handle(body, func(s *starvation) { g.lead.tracker.onStarved(seat, s) })
+		}
 	case frameHeld:
 		if g.lead != nil {
 			handle(body, func(h *held) { g.lead.onHeld(seat, h) })
@@ -313,7 +319,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 	}
 	switch m.kind {
 	case pb.MsgApp:
-		if m.term == g.term && g.overfull() {
+		if m.term == g.term && g.overfull() && !g.trickles(m) {
 			return
 		}
 	case pb.MsgPreVote:

@@ -56,10 +56,12 @@ type Config struct {
 	// Date, if set, says how far the date is ahead of Host.Now, unless that is not known yet: see date.go.
 	// set is how much of that comes of setting clocks.
 	Date func() (ahead, set int64, known bool)
-	// Room, if set, keeps the machines' files from filling the disk: see room.go.
-	Room Room
+	// Room, if set, keeps the machines from filling the disk, of which LogSpace is kept free for the host's logs: see room.go.
+	Room     Room
+	LogSpace int64
 	// Failed, if set, is told when the disk has failed. Another process should take this one's place once that may have passed.
-	Failed func(error)
+	// It will write its logs again. If they are in a journal, which has garbage too, they take so many bytes. Otherwise that is 0.
+	Failed func(err error, journalled int64)
 	// Observer, if set, is told all that kernels do here.
 	Observer   Observer
 	Breakpoint Breakpoint

@@ -220,17 +220,17 @@ func (j *journal) commit() error {
 
 // tidy starts a new segment if it is time, and removes those that no file needs. The journal must not be dirty.
 // If there is much garbage, it names a file that holds on to the oldest segment, and should be written anew.
-func (j *journal) tidy() (oldFile string) {
+// Less is much where the disk is tight.
+func (j *journal) tidy(tight bool) (oldFile string) {
 	if j.last().size >= j.segmentSize {
 		j.startSegment()
 	}
 	if len(j.segments) == 1 || j.spoilt() {
 		return ""
 	}
-	var live, total int64
+	var total int64
 	var oldest *journalFile
 	for _, f := range j.files {
-		live += f.size
 		if oldest == nil || f.first < oldest.first || f.first == oldest.first && f.name < oldest.name {
 			oldest = f
 		}
@@ -242,10 +242,24 @@ func (j *journal) tidy() (oldFile string) {
 		total += s.size
 	}
 	// Logs that are each begun anew in turn leave as much garbage as they hold, and that goes by itself.
-	if total > 3*live+2*j.segmentSize && oldest.first < j.last().number {
+	most := 3 * j.live()
+	if tight {
+		most /= 2
+	}
+	if total > most+2*j.segmentSize && oldest.first < j.last().number {
 		return oldest.name
 	}
 	return ""
+}
+
+// live is the size of the logs. j may be nil.
+func (j *journal) live() (bytes int64) {
+	if j != nil {
+		for _, f := range j.files {
+			bytes += f.size
+		}
+	}
+	return bytes
 }
 
 // removeOldest leaves no gap in the row, whenever the power fails.

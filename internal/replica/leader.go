@@ -56,7 +56,8 @@ type leader struct {
 // newReplayer returns as much of a leader as it takes to replay the log.
 func newReplayer(g *group) *leader {
 	base := &g.store.log.base
-	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size, room: newRoom(g)}}
+	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size}}
+	l.saver.budget = budget{room: newRoom(g), shyFor: g.shyFor}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
 	return l
@@ -111,7 +112,7 @@ func (l *leader) step() {
 		l.n.again = true
 		return
 	}
-	l.saver.claimRoom(&l.progress)
+	l.saver.claimRoom(&l.progress, int64(l.post.queued), &l.tracker)
 	l.tellOfReplay()
 	l.sessions.step()
 	l.inbox.step()
@@ -256,6 +257,9 @@ func (l *leader) collect() {
 	l.windows.slack.update(l.progress.hints)
 	l.post.leisure = l.n.cfg.FarApart && l.g.seat == 0 && l.progress.hints.Paced
 	for _, out := range outputs {
+		if l.saver.spoilt {
+			break // the machine may since have read a block that it had shed from the wrong place
+		}
 		if out.window <= l.fed {
 			l.emit(out)
 		} else {
@@ -265,11 +269,16 @@ func (l *leader) collect() {
 	if l.saver.syncing.isDone() {
 		l.g.reportPosts() // before the entries go
 		l.saver.truncate()
-		l.tracker.offerAll(transient(&l.progress))
+		l.g.shyFor = 0
+		l.tracker.offerAll(transient(&l.progress) && !l.saver.room.pressed()) // a seat that is spared has a longer log
 	}
 	clear(outputs)
 	l.spare = outputs
 	switch err := l.progress.failure; {
+	case l.saver.spoilt:
+		l.g.giveUpChain()
+		l.g.leave()
+		l.n.again = true
 	case errors.Is(err, errDamaged) || isDiskError(err):
 		l.g.discard(err)
 	case l.fed < l.ahead.last: // it may have failed in a window that will be no part of history
@@ -296,7 +305,7 @@ func (l *leader) emit(out output) {
 func (l *leader) maybePropose() {
 	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
+	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(max(l.holdUntil, l.saver.restUntil)) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
 		return
 	}
 	if !l.n.reached(ws.nextAt()) {
@@ -339,9 +348,11 @@ func (l *leader) propose() {
 	ahead := l.windows.plan(w, &l.progress, l.held())
 	early := false
 	if !w.heir {
-		l.saver.next = l.saveDue()
+		if l.saver.next = false; l.saveDue() {
+			l.saver.reserve(&l.progress)
+		}
 		l.post.stakeClaims()
-		w.inputs = l.saver.room.tell(w.inputs, l.saver.overrun(&l.progress))
+		w.inputs = l.saver.room.tell(w.inputs, l.saver.overrun())
 		early = l.runsAhead() && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {
@@ -360,6 +371,7 @@ func (l *leader) propose() {
 		l.ahead.run(l.engine, windowOf(newEntry(w.Term, w.Index, pb.EntryNormal, data)))
 	}
 	clear(w.inputs)
+	l.saver.brake(len(data))
 	l.windows.proposed(w)
 	l.tracker.expectCommit(n.now, ahead)
 }

@@ -45,6 +45,7 @@ const (
 	frameEscorted      // escorted
 	framePassOver      // passOver
 	frameRotten        // held
+	frameStarved       // starvation
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
@@ -137,15 +138,20 @@ func (n *Node) catch() {
 	n.failure = fmt.Errorf("instance %d has stopped its replicas because its disk failed: %w; "+
 		"nothing that was confirmed is lost; make room, or mend the disk, and it starts again", n.cfg.ID, err.error)
 	n.cfg.Host.Logf("%v", n.failure)
+	for _, g := range n.groups {
+		g.removeHalfChain()
+	}
+	journalled := n.journal.live()
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
 		g.resign()
 		g.dropQueue()
+		g.dropFetch()
 		g.broadcast(frameFailed, nil)
 	}
 	n.groups, n.next = nil, n.now
 	if n.cfg.Failed != nil {
-		n.cfg.Failed(err.error)
+		n.cfg.Failed(err.error, journalled)
 	}
 }
 

@@ -6,48 +6,76 @@ import (
 	"rookery/internal/machine"
 )
 
-// A machine's files are in its checkpoints, on every seat's disk, and the host's disk may well be smaller than its memory.
-// So a leader claims room for what its files may still take, and while the claims of a host do not fit, its windows
+// A log that finds no room stops its instance, and the host's disk may well be smaller than its memory. So Config.LogSpace is
+// kept free for logs, and all else is claimed first.
+//
+// Invariant: a seat writes to a chain only what it has claimed, and has then seen to fit beside the host's other claims. Two that
+// claim at once may both back off, but never both go on. Only what is slight needs no claim.
+//
+// A leader also claims room for what its files may still take, and while the claims of a host do not fit, its windows
 // tell the machine to let them grow no more. That is an input like any other, so a replay refuses the same writes.
 //
-// A checkpoint that would not fit is put off, whatever has made it large. That costs a longer replay, and no work,
-// until the log is about to fill the disk instead. Then the machine is told to get smaller.
+// A checkpoint that would not fit is put off, whatever has made it large. That costs a longer replay, and no work, until
+// the log is about to fill the disk instead. Then the windows slow down, and if waiting cannot help the machine is told to get smaller.
 
 // Room is the free space of a host's disk, and the claims on it.
 type Room interface {
 	Free() int64
-	// Claim replaces what this instance has claimed for a kernel, and returns the sum over the host.
-	Claim(kernel int, c Claim) (all Claim)
+	// Claim replaces what this instance has claimed for a kernel, and returns the host's other claims, joined.
+	Claim(kernel int, c Claim) (others Claim)
+	// Lacked reports whether a write failed for want of room.
+	Lacked(err error) bool
 }
 
 // A Claim is for bytes that are yet to be written.
 type Claim struct {
-	// Provisional is the part that a checkpoint may show to be needless, since it compresses files and drops garbage.
-	Bytes, Provisional int64
+	// Files is for saving new files, and for copying all files to new chains. Provisional is the part of it that a checkpoint may
+	// show to be needless, since it compresses files and drops garbage.
+	Files, Provisional int64
+	// Writing is what the seat is adding to a chain now, and Owed what its backups will take once they have all caught up.
+	Writing, Owed int64
+	// Spare is one more copy of the machine, which a new leader must write before it can drop the last. Seats take turns at
+	// that, so a host needs only the largest.
+	Spare int64
+	// Wanted has been refused. It asks the others to drop their garbage.
+	Wanted int64
 }
 
+// Join is the claim of two seats together.
+func (c Claim) Join(d Claim) Claim {
+	return Claim{c.Files + d.Files, c.Provisional + d.Provisional, c.Writing + d.Writing, c.Owed + d.Owed, max(c.Spare, d.Spare), c.Wanted + d.Wanted}
+}
+
+func (c Claim) total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Wanted }
+
 const (
-	// At least one part in unclaimedPart of the free space is for logs, and another for the kernels whose files are too few to claim for.
+	// One part in unclaimedPart of the free space is for the kernels whose needs are too slight to claim for.
 	unclaimedPart = 8
-	// roomFresh is how long a reading serves, while the need is much the same. An idle kernel with a claim reads every roomWatch.
+	// roomFresh is how long a reading serves, while the need is much the same. An idle kernel with a claim or with garbage reads every roomWatch.
 	roomFresh, roomWatch = 100 * millisecond, 2 * second
 	// Writes wait for roomGrace before they are refused, so that idle kernels can drop what they need not keep. For provisional
 	// claims they wait up to roomPatience.
 	roomGrace, roomPatience = roomWatch + second/2, 60 * second
 )
 
-// room is what a leader knows of that.
+// tight reports that logs should be kept short, at a cost in speed.
+func (cfg *Config) tight(free int64) bool { return free < 3*cfg.LogSpace }
+
+// room is what a seat knows of that.
 type room struct {
 	n      *Node
 	host   Room // or nil
 	kernel int
 	seats  int64
 
-	// At readAt the kernel had this need, and had claimed it unless it was slight. The host had free and all.
+	// At readAt the seat had this need, and had claimed it unless it was slight. The host had free, and others if they were looked at.
 	readAt, free int64
-	need, all    Claim
+	need, others Claim
 	claimed      bool
-	shortSince   int64 // or zero
+	// watching says that the seat has garbage, and so looks at the others' claims even if it has none.
+	watching   bool
+	shortSince int64 // or zero
+	famine     famine
 	// told is what the last window said.
 	told machine.Disk
 }
@@ -56,13 +84,12 @@ func newRoom(g *group) room {
 	return room{n: g.n, host: g.n.cfg.Room, kernel: g.kernel, seats: int64(len(g.seats))}
 }
 
-// update takes what each seat may yet have to write, though the files grew no more.
-func (r *room) update(each Claim) {
-	need := Claim{each.Bytes * r.seats, each.Provisional * r.seats}
-	if r.host != nil && r.stale(need) {
+// update takes a leader's need.
+func (r *room) update(need Claim, watching bool) {
+	if r.watching = watching; r.stale(need) {
 		r.read(need)
 	}
-	if r.claimed {
+	if r.claimed || r.watching {
 		r.n.reached(r.readAt + roomWatch) // so that the Node steps then
 	}
 }
@@ -73,18 +100,21 @@ func (r *room) stale(need Claim) bool {
 	if r.short() {
 		fresh = millisecond // a file that has just been removed, on any kernel, must make room
 	}
-	change := max(need.Bytes-r.need.Bytes, r.need.Bytes-need.Bytes)
-	return r.n.now >= r.readAt+fresh && (need.Bytes > 0 || r.claimed) || change > r.free/slightPart
+	change := max(need.total()-r.need.total(), r.need.total()-need.total())
+	return r.n.now >= r.readAt+fresh || change > r.free/slightPart || r.claimed && need.Writing < r.need.Writing
 }
 
 func (r *room) read(need Claim) {
 	r.readAt, r.need, r.free = r.n.now, need, r.host.Free()
-	if r.slight(need.Bytes) {
-		r.release()
+	if r.slight(need.total()) {
+		if r.release(); r.watching {
+			r.others = r.host.Claim(r.kernel, Claim{})
+		}
 		return
 	}
-	r.claimed, r.all = true, r.host.Claim(r.kernel, need)
-	if r.all.Bytes <= r.claimable() {
+	r.claimed, r.others = true, r.host.Claim(r.kernel, need)
+	r.free = min(r.free, r.host.Free()) // a claim may have become a file meanwhile
+	if r.slight(need.Files) || r.excess() <= 0 {
 		r.shortSince = 0
 	} else if !r.short() {
 		r.shortSince = r.n.now
@@ -95,39 +125,95 @@ func (r *room) release() {
 	if r.claimed {
 		r.host.Claim(r.kernel, Claim{})
 	}
-	r.claimed, r.all, r.shortSince = false, Claim{}, 0
+	r.claimed, r.others, r.shortSince = false, Claim{}, 0
 }
 
+// excess is by how much the host's claims leave no room for more files. Half of what files claim is spare copies already.
+func (r *room) excess() int64 {
+	all := r.others.Join(r.need)
+	return all.Files/2 + max(all.Files/2, all.Spare) + all.Owed + r.n.cfg.LogSpace + r.free/unclaimedPart - r.free
+}
+
+// short reports that this kernel's files may not grow.
 func (r *room) short() bool { return r.shortSince != 0 }
 
-func (r *room) forLogs() int64 { return max(r.free/unclaimedPart, r.seats*mostLogs*r.n.cfg.MaxLog) }
-
-func (r *room) claimable() int64 { return r.free - r.free/unclaimedPart - min(r.forLogs(), r.free/2) }
+// pressed reports that somebody on the host lacks room, whoever that is, or a backup elsewhere.
+func (r *room) pressed() bool {
+	return r.host != nil && (r.excess() > 0 || r.others.Wanted > 0 || r.famine.some)
+}
 
 // slight reports that every kernel could take so much.
 func (r *room) slight(bytes int64) bool {
 	return bytes <= r.free/unclaimedPart/int64(r.n.cfg.Layout.Kernels)
 }
 
-// fits reports whether each seat may write so much. Half of the claims bounds the new files that others may save meanwhile.
-func (r *room) fits(each int64) bool {
-	if r.host == nil {
-		return true
-	}
-	if r.n.now >= r.readAt+roomFresh {
-		r.read(r.need)
-	}
-	bytes := each * r.seats
-	likeALog := each <= r.n.cfg.MaxLog && bytes <= r.free/2
-	return likeALog || r.slight(bytes) || max(bytes, r.all.Bytes/2) <= r.free-r.forLogs()
+// leastFree is what a chain leaves to the logs if it is to take the place of one that is no smaller, or has been promised its room.
+func (r *room) leastFree() int64 { return min(r.n.cfg.LogSpace/8, r.free/2) }
+
+// An outlay is what a checkpoint takes of each seat's disk.
+type outlay struct {
+	whole bool
+	// It writes so many bytes, and the seat has then grown by growth. The machine needs live of its chain.
+	bytes, growth, live int64
+	// pays says that it frees far more of log, and forFiles that the claim for files has provided for it.
+	pays, forFiles bool
 }
 
+// admits reports whether there is room for o on every seat, beside these claims. Seats that begin a new chain take turns
+// if they must, and each drops its old one before the next begins.
+func (r *room) admits(o outlay, others Claim) bool {
+	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.seats*o.growth
+	twice := o.bytes - o.growth
+	switch {
+	case r.slight(r.seats * o.bytes):
+		return true
+	case o.growth == 0:
+		return left-twice >= r.leastFree()
+	case o.pays:
+		return left-twice >= logs/4
+	case o.forFiles:
+		return left-twice-others.Owed >= logs/2
+	}
+	return left-others.Owed-others.Files/2 >= max(logs, max(o.live, others.Spare)+logs/2)
+}
+
+// forLogs is what is free, but for the spare copy: logs that took that could keep the very checkpoint from a seat that would cut them.
+func (r *room) forLogs() int64 { return max(r.free-max(r.need.Spare, r.others.Spare), r.free/8) }
+
+// cramps reports that a log of this length is about to fill the disk. A journal may have it twice.
+func (r *room) cramps(logged int64) bool {
+	return r.host != nil && logged > 2*r.n.cfg.MaxLog && 2*logged*r.seats > r.forLogs()-r.n.cfg.LogSpace/2
+}
+
+// timeFor is how long it should take to log so much, so that all the kernels together need some seconds for what is left.
+func (r *room) timeFor(bytes int64) int64 {
+	const toFill, longest = 4 * second, second
+	share := float64(r.forLogs()) / float64(r.seats) / float64(r.n.cfg.Layout.Kernels)
+	return int64(min(float64(longest), float64(toFill)*float64(bytes)/max(share, 1)))
+}
+
+// reserve claims what a backup is about to pull, and reports whether it fits. Its leader has provided for it, if that is on this host.
+func (r *room) reserve(bytes int64) bool {
+	if r.read(Claim{Writing: bytes}); !r.claimed || bytes+r.others.Writing <= r.free-r.leastFree() {
+		return true
+	}
+	r.read(Claim{Wanted: bytes})
+	return false
+}
+
+// retryAt is when to ask again for what has been refused. Those who were refused together must not come back together.
+func (r *room) retryAt() int64 { return r.n.now + roomFresh/2 + r.n.cfg.Rand.Int64N(roomFresh) }
+
+func (r *room) lacked(err error) bool { return err != nil && r.host != nil && r.host.Lacked(err) }
+
 func (r *room) verdict() machine.Disk {
-	if !r.short() {
+	if r.famine.most {
+		return machine.DiskIsFull
+	} else if !r.short() {
 		return machine.DiskHasRoom
 	}
 	patience := roomGrace
-	if r.need.Provisional > 0 || r.all.Bytes-r.all.Provisional <= r.claimable() {
+	if r.need.Provisional > 0 || r.excess() <= r.others.Provisional {
 		patience = roomPatience
 	}
 	if r.n.now < r.shortSince+patience {

@@ -46,6 +46,8 @@ type saver struct {
 	saving *ledger
 	// syncing is set once that checkpoint has been written, until the log has been truncated behind it.
 	syncing *chainSync
+	// spoilt says that it found no room. The machine takes its blocks for saved all the same, and so must be given up.
+	spoilt bool
 	// wanted asks for a checkpoint whatever it costs, and wholeWanted that it start a new chain.
 	wanted, wholeWanted bool
 	// before is the engine's progress at the last checkpoint, and logged the bytes logged or sent since.
@@ -56,54 +58,22 @@ type saver struct {
 	// It names so many blocks, of live bytes on disk, and the machine had this size.
 	blocks, live, size int64
 
-	room room
-}
-
-// claimRoom claims enough to save the machine's new files, and then to copy all its files to a new chain.
-func (v *saver) claimRoom(p *progress) {
-	c := Claim{Bytes: min(v.live, p.hints.Files-p.hints.Lasting) + 2*p.hints.Lasting}
-	if v.room.claimed && (v.saving != nil || v.wouldEase(p)) {
-		c.Provisional = c.Bytes
-	}
-	v.room.update(c)
-}
-
-// wasteful reports that the chain has garbage that is worth a new one, since the disk is short.
-func (v *saver) wasteful(p *progress) bool {
-	const part = 4
-	needed := min(v.live, p.hints.Size)
-	return v.room.short() && v.store.log.base.ledger > needed+needed/part+chainSlack
-}
-
-// wouldEase reports that a checkpoint would leave less of the disk used or claimed.
-func (v *saver) wouldEase(p *progress) bool {
-	return (p.hints.Lasting > p.hints.Files/leastLasting || v.wasteful(p)) && v.fits(p)
-}
-
-// overrun reports that no checkpoint fits, and that the log is half as large as the room that is left.
-func (v *saver) overrun(p *progress) bool {
-	return v.logged > 2*v.n.cfg.MaxLog && v.saving == nil && !v.fits(p) && 2*v.logged*v.room.seats > v.room.free
+	budget
 }
 
 // transient reports that most of the machine will be gone when its processes end.
 func transient(p *progress) bool { return p.hints.Files <= p.hints.Size/2 }
 
-// startsChain reports that the next checkpoint will be a whole one.
+// startsChain reports that the next checkpoint had best be a whole one.
 func (v *saver) startsChain(p *progress) bool {
 	growth := int64(2)
 	if transient(p) && v.live > chainSlack {
 		growth = 3 // a heap is all garbage soon anyway, and to write it whole is half of what its checkpoints cost
 	}
-	return v.chain == nil || v.wholeWanted || v.shrunk(p) || v.wasteful(p) || v.store.log.base.size > growth*v.live+chainSlack
+	return v.mustStartChain() || v.shrunk(p) || v.wasteful(p) || v.store.log.base.size > growth*v.live+chainSlack
 }
 
-// fits reports that the disk has room for the next checkpoint.
-func (v *saver) fits(p *progress) bool {
-	if v.startsChain(p) {
-		return v.room.fits(min(v.live, p.hints.Size) + p.unsaved)
-	}
-	return v.room.fits(p.unsaved)
-}
+func (v *saver) mustStartChain() bool { return v.chain == nil || v.wholeWanted }
 
 // debt is how long a replay would take. Between hosts, where a checkpoint is dearest, it leaves out most of the time that went on waiting
 // for a core: the host that stands in gives a replay one of its own. It cannot beside threads that are paced by timers, which take no turns.
@@ -162,11 +132,15 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	overdue := func(times, cost int64) bool {
 		return v.debt(p) > times*v.replayAllowed() && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
-	if v.logged > 2*cfg.MaxLog+cfg.longestLog(p.hints.Size) { // whatever it costs. A backup that cannot keep up stops taking entries
+	longest := cfg.longestLog(p.hints.Size)
+	if cfg.tight(v.room.free) {
+		longest = min(longest, unsaved/2)
+	}
+	if v.logged > 2*cfg.MaxLog+longest || v.room.cramps(v.logged) { // whatever it costs. A backup that cannot keep up stops taking entries
 		return v.fits(p)
 	}
-	free := v.wanted || v.room.short() && v.wouldEase(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
-	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) {
+	free := v.wanted || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
+	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) && !v.couldDropGarbage(p) {
 		return false
 	}
 	// Whatever the estimate says, the kernel does not spend most of its time being saved.
@@ -180,8 +154,9 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 
 // order returns where the engine is to save the window that has just committed, whose ledger has been begun.
 func (v *saver) order(begun *ledger, p *progress) *chainWriter {
-	if v.startsChain(p) {
+	if v.reserved.whole {
 		v.dropChain()
+		v.wholeWanted = false
 		s := v.store
 		s.growing = v.n.cfg.Rand.Uint64() | 1
 		v.chain = &chainWriter{
@@ -190,13 +165,16 @@ func (v *saver) order(begun *ledger, p *progress) *chainWriter {
 		}
 	}
 	v.saving, v.orderedAt, v.size = begun, v.n.now, p.hints.Size
-	v.next, v.wanted, v.wholeWanted, v.logged = false, false, false, v.headStart()
+	v.next, v.wanted, v.logged = false, v.wholeWanted, v.headStart()
 	return v.chain
 }
 
 // finish completes the checkpoint that the engine has written. The kernel runs on while that is synced.
 func (v *saver) finish(p *progress) {
-	v.chain.finish(v.saving)
+	if v.chain.finish(v.saving); v.room.lacked(v.chain.err) {
+		v.spoilt = true
+		return
+	}
 	must(v.chain.err)
 	v.before, v.took = *p, v.n.now-v.orderedAt
 	v.blocks, v.live, v.size = v.chain.count, v.chain.live, max(v.size, p.hints.Size)

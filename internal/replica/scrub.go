@@ -129,7 +129,7 @@ func (n *Node) rewriteJournal() {
 		g.store.rewrite()
 	}
 	n.commitJournal()
-	n.journal.tidy()
+	n.journal.tidy(false)
 }
 
 // checkLength notices that the log's chain was removed while it grew. Opening it since has made an empty one of that name.

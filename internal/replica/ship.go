@@ -13,6 +13,9 @@ import (
 // farChunks is how many chunks a backup asks for at once between hosts, where a round trip takes longer than one is in passing.
 const farChunks = 8
 
+// A leader that sends no chunk for chunkPatience has stopped.
+const chunkPatience = 10 * second
+
 type offer struct {
 	to, from, term uint64
 	checkpoint     checkpoint
@@ -113,7 +116,7 @@ func (l *leader) onHeld(seat int, h *held) {
 	}
 	b.checkpoint = max(b.checkpoint, h.index)
 	if b.checkpoint >= l.g.store.log.base.index {
-		b.arrears = arrears{}
+		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.size
 	}
 	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && l.saver.saving == nil {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
@@ -154,23 +157,34 @@ type fetch struct {
 	pulledAt int64
 	// All up to asked has been asked for. gapAt is size+1 as it was when a chunk was last found to be lost.
 	asked, gapAt int64
+	// There is room for all up to reserved. If that is less than is on offer, more is asked for at retryAt.
+	room              room
+	reserved, retryAt int64
+	trickleAt         int64 // see trickles
+}
+
+func (f *fetch) waitsForRoom() bool {
+	return f.room.host != nil && f.reserved < f.offer.checkpoint.size
 }
 
 // overfull reports that this backup gets entries faster than the checkpoints that would let it drop them.
 // It then takes no more until it has one. That holds nobody up unless a quorum needs it, and then no new
-// checkpoint is made, so it catches up. It never waits for a leader that has stopped sending chunks.
+// checkpoint is made, so it catches up. It never waits for a leader that has stopped sending chunks, and for room only if its log would fill the disk.
 func (g *group) overfull() bool {
-	const patience = 10 * second
 	f := &g.fetch
+	if f.waitsForRoom() {
+		return f.offer.term == g.term && f.room.cramps(g.store.log.size)
+	}
 	return f.offer != nil && !f.syncing.isDone() && f.offer.term == g.term &&
 		g.store.log.size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.size, g.n.cfg.longestLog(f.offer.checkpoint.size)) &&
-		g.n.now-f.pulledAt < patience
+		g.n.now-f.pulledAt < chunkPatience
 }
 
 func (g *group) dropFetch() {
 	if g.fetch.file != nil {
 		g.fetch.file.Close()
 	}
+	g.fetch.room.release()
 	g.fetch = fetch{}
 }
 
@@ -190,6 +204,7 @@ func (g *group) onOffer(o *offer) {
 	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain || f.offer.term != o.term {
 		g.dropFetch()
 		s.growing, f.file, f.pulledAt = wanted.chain, s.openChain(wanted.chain), g.n.now
+		f.room, f.retryAt = newRoom(g), g.n.now+g.shyFor
 		s.sweep() // of any chain that was given up half way
 		if base := s.log.base; base.chain == wanted.chain {
 			s.checkLength() // before the file is lengthened
@@ -212,8 +227,16 @@ func (g *group) pull() {
 	if g.n.cfg.Layout.Hosts > 1 {
 		ahead *= farChunks
 	}
+	if size := f.offer.checkpoint.size; f.waitsForRoom() && g.n.reached(f.retryAt) {
+		if f.room.reserve(size - f.size) {
+			f.reserved, f.pulledAt = size, g.n.now
+		} else {
+			f.retryAt = f.room.retryAt()
+			g.tellOfStarvation()
+		}
+	}
 	f.asked = max(f.asked, f.size)
-	for f.asked < min(f.offer.checkpoint.size, f.size+ahead) {
+	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.size, f.size+ahead) {
 		f.asked = g.askFor(f.asked)
 	}
 }
@@ -241,6 +264,11 @@ func (g *group) onChunk(k *chunk) {
 	k.at, k.data = f.size, k.data[f.size-k.at:]
 	o := f.offer
 	_, err := f.file.WriteAt(k.data, k.at)
+	if f.room.lacked(err) {
+		g.dropFetch()
+		g.giveUpChain()
+		return
+	}
 	must(err)
 	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), checksum(f.sum, k.data), g.n.now
 	whole := f.size == o.checkpoint.size
@@ -253,10 +281,28 @@ func (g *group) onChunk(k *chunk) {
 	g.pull()
 }
 
+// tendClaim asks again for room that was refused, and gives back what no leader is going to fill.
+func (g *group) tendClaim() {
+	switch f := &g.fetch; {
+	case f.room.claimed && (f.offer.term != g.term || !f.waitsForRoom() && g.n.reached(f.pulledAt+g.n.stretch(chunkPatience))):
+		g.dropFetch()
+		g.store.growing = 0
+		g.store.sweep()
+	case f.waitsForRoom():
+		if g.pull(); f.waitsForRoom() {
+			g.n.reached(f.retryAt) // so that the Node steps then
+		}
+	}
+}
+
 // stepFetch puts a checkpoint that has arrived whole to use.
 func (g *group) stepFetch() {
 	o, s := g.fetch.offer, g.store
-	if o == nil || g.fetch.size < o.checkpoint.size {
+	if o == nil {
+		return
+	}
+	if g.fetch.size < o.checkpoint.size {
+		g.tendClaim()
 		return
 	}
 	k := o.checkpoint
@@ -273,6 +319,7 @@ func (g *group) stepFetch() {
 	if continues && g.commit < k.index {
 		return // Raft must first hear that the entries it covers are committed
 	}
+	g.shyFor = 0
 	g.dropFetch()
 	if continues {
 		s.replace(s.log.rebased(k))

@@ -37,6 +37,8 @@ type backup struct {
 	heldBytes int
 
 	checkpoint uint64 // the index of the one that it has
+	chainSize  int64  // when it last had the newest
+	hunger     hunger
 	damaged    uint64 // the last chain that it could not copy
 	pulledAt   int64
 	arrears    arrears

@@ -65,6 +65,8 @@ type Options struct {
 	MaxLog int64
 	// LogRoom is replica.Config's.
 	LogRoom int64
+	// Capacity, if set, is the size of a disk that each host's instances share.
+	Capacity int64
 	// MayHalt lets a kernel halt, or be refused, without ending the run.
 	MayHalt bool
 	// Logf, if set, is told of faults and of what the instances say.
@@ -99,6 +101,7 @@ type Chip struct {
 	furthestAhead time.Duration
 	// coreFree is when the core of Options.EventCost has done all that is waiting for it.
 	coreFree int64
+	hidden   int64 // see HideRoom
 }
 
 // epoch is when every simulated chip starts: 2027-01-01.

@@ -18,6 +18,8 @@ type disk struct {
 	files   map[string]*file
 	durable map[string]*file // the names as of the last Sync
 	full    bool
+	// takes, if set, reports whether there is room for so many more bytes.
+	takes func(bytes int) bool
 	// failing says which calls fail with EIO, and leave the files as they are.
 	failing Calls
 	// hung says that work in the background never ends.
@@ -169,6 +171,9 @@ func (f *file) WriteAt(data []byte, at int64) (int, error) {
 		return 0, errDead
 	}
 	err := f.disk.spend()
+	if more := int(at) + len(data) - len(f.data); more > 0 && f.disk.takes != nil && !f.disk.takes(more) {
+		return 0, syscall.ENOSPC
+	}
 	if f.disk.full {
 		err = syscall.ENOSPC
 	}

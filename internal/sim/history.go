@@ -136,7 +136,7 @@ func (h *history) follow(s *shadow, w *replica.Window, inputs []machine.Input) {
 		h.maybeReload(s)
 	}
 	for _, in := range inputs {
-		if !in.Detached {
+		if !in.Detached && in.Disk == machine.DiskHasRoom {
 			s.received[in.From]++
 			h.delivery(in.From, s.id, s.received[in.From], in.Payload)
 		}

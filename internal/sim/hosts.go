@@ -10,6 +10,7 @@ import (
 // host is one machine of a chip with Options.Hosts. The hosts' agreement is not simulated: a change is simply made, and each
 // host learns of it in its own time. Until then it runs what it ran before, so an instance may be on two hosts at once.
 type host struct {
+	occupied  int64 // see Occupy
 	layout    replica.Layout
 	instances map[int]*instance // all that it has ever run
 	off, cut  bool

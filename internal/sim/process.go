@@ -14,6 +14,7 @@ import (
 
 // instance outlives its processes.
 type instance struct {
+	room     *room // of its last process, if there is an Options.Capacity
 	id, host int
 	disk     *disk
 	boots    int
@@ -57,6 +58,9 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	if c.opts.Unsynced {
 		cfg.Boot = fmt.Sprint("boot ", in.boots)
 	}
+	if c.opts.Capacity != 0 {
+		c.shareDisk(in, &cfg)
+	}
 	if c.opts.Posted {
 		cfg.OpenQueue = p.openQueue
 	}
@@ -66,7 +70,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 }
 
 // diskFailed has another process take this one's place soon, unless a test is to make room first.
-func (p *process) diskFailed(err error) {
+func (p *process) diskFailed(err error, _ int64) {
 	if errors.Is(err, syscall.EIO) {
 		p.do(p.chip.now+int64(time.Second), func() {
 			p.chip.kill(p.instance)

@@ -1,0 +1,40 @@
+package instance
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"rookery/internal/replica"
+)
+
+func TestAFailedInstanceWaitsOnlyForTheRoomOfItsLogs(t *testing.T) {
+	dir := t.TempDir()
+	for name, size := range map[string]int64{"k1.chain.0000000000000001": 1 << 40, "k1.log.2": 3000, "journal.4": 50_000} {
+		path := filepath.Join(dir, name)
+		if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if all, live := roomToStart(dir, 0), roomToStart(dir, 700); all != spareRoom+53_000 || live != spareRoom+700 || !hasRoom(dir, all) {
+		t.Errorf("it wants %d bytes, and %d if it knows what is alive in its journal", all, live)
+	}
+}
+
+func TestClaimsAreSeenByTheOtherSeatsOfAHost(t *testing.T) {
+	chip := Chip{State: t.TempDir()}
+	one, two := newClaims(Config{Chip: chip, ID: 1}, nil), newClaims(Config{Chip: chip, ID: 2}, nil)
+	claim := replica.Claim{Files: 1, Provisional: 2, Writing: 3, Owed: 4, Spare: 5, Wanted: 6}
+	one.Claim(0, claim)
+	if others := one.Claim(1, claim); others != claim {
+		t.Errorf("the others are %+v", others)
+	}
+	if others := two.Claim(0, claim); others != claim.Join(claim) || others.Spare != claim.Spare {
+		t.Errorf("the others are %+v", others)
+	}
+	newClaims(Config{Chip: chip, ID: 1}, nil)
+	if others := two.Claim(0, replica.Claim{}); others != (replica.Claim{}) {
+		t.Errorf("a process that has ended still claims %+v", others)
+	}
+}

@@ -1,0 +1,199 @@
+package replica
+
+// This is the saver's side of room.go: what a leader claims, and which checkpoint it can afford.
+
+// budget is what a saver knows of that.
+type budget struct {
+	room room
+	// queued is the bytes of messages that a checkpoint would hold, and owed what the backups on this host lack of the last.
+	queued, owed int64
+	// reserved is for the checkpoint that is next, or is being saved.
+	reserved outlay
+	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at retryAt.
+	lacks, refusedAt, retryAt int64
+	// hopelessSince is when it was first seen not to fit even if nobody else were copying a chain, or zero.
+	hopelessSince int64
+	// The machine was last told to shrink at overrunAt.
+	overrunAt int64
+	// shyFor puts off the term's first checkpoint from when it is due, so that the kernel gets on between two that find no room.
+	shyFor int64
+	// restUntil puts off the next window.
+	restUntil int64
+}
+
+// claimRoom is called at every step.
+func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
+	if v.room.host == nil {
+		return
+	}
+	v.queued, v.owed, v.room.famine = queued, t.owedHere(), t.famine()
+	if v.lacks > 0 && v.n.reached(v.refusedAt+roomWatch) {
+		v.lacks, v.hopelessSince = 0, 0 // it is no longer due
+	}
+	const times = 4 // garbage that is not watched takes at most a quarter of what is left unclaimed
+	v.room.update(v.claim(p), !v.room.slight(times*v.room.seats*v.garbage(p)))
+}
+
+// claim is enough to save the machine's new files and then to copy all its files to a new chain, and to get its checkpoints to every seat.
+func (v *saver) claim(p *progress) Claim {
+	seats := v.room.seats
+	c := Claim{
+		Files: seats * (min(v.live, p.hints.Files-p.hints.Lasting) + 2*p.hints.Lasting),
+		Owed:  v.owed, Spare: min(v.live, p.hints.Size), Wanted: v.lacks,
+	}
+	if v.room.claimed && (v.saving != nil || v.couldSaveFiles(p) || v.couldDropGarbage(p)) {
+		c.Provisional = c.Files
+	}
+	if o := &v.reserved; v.next || v.saving != nil {
+		c.Writing, c.Owed, c.Spare = o.bytes, c.Owed+(seats-1)*o.growth, max(c.Spare, o.live)
+	}
+	return c
+}
+
+// owedHere is how much more the backups on this host will hold when they have the checkpoint. One that is away may come back with nothing.
+func (t *tracker) owedHere() (bytes int64) {
+	layout, size := &t.n.cfg.Layout, t.g.store.log.base.size
+	for _, b := range t.backups {
+		switch {
+		case layout.HostOf(t.g.seats[b.seat]) != layout.HostOf(t.n.cfg.ID):
+		case b.lost || b.checkpoint == 0:
+			bytes += size
+		case b.checkpoint < t.g.store.log.base.index:
+			bytes += max(0, size-b.chainSize)
+		}
+	}
+	return bytes
+}
+
+// garbage is how much smaller a new chain would be, or may be, since the machine has shrunk. It leaves out what is never worth one.
+func (v *saver) garbage(p *progress) int64 {
+	return max(v.store.log.base.size-v.live-v.queued, min(v.live, v.size-p.hints.Size)) - v.n.cfg.MaxLog/4
+}
+
+// wasteful reports that the chain has garbage, and that the host needs the room. Far less is too much once it eats into the spare
+// copy, without which no chain could be begun to get rid of it.
+func (v *saver) wasteful(p *progress) bool {
+	const part, partOfLogs = 4, 32
+	r, most := &v.room, v.live/part
+	if logs := v.n.cfg.LogSpace; r.free < max(r.need.Spare, r.others.Spare)+logs {
+		most = min(most, logs/partOfLogs)
+	}
+	return r.pressed() && v.garbage(p) > most
+}
+
+// couldDropGarbage reports that it is wasteful, and that a new chain fits.
+func (v *saver) couldDropGarbage(p *progress) bool {
+	return v.wasteful(p) && v.room.admits(v.outlay(p, true), v.room.others)
+}
+
+// couldSaveFiles reports that new files wait to grow, and that a checkpoint would show how little room they take.
+func (v *saver) couldSaveFiles(p *progress) bool {
+	if !v.room.short() || p.hints.Lasting <= p.hints.Files/leastLasting {
+		return false
+	}
+	_, fits := v.choose(p, v.room.others)
+	return fits
+}
+
+// outlay estimates a checkpoint. What is new counts as if it did not compress.
+func (v *saver) outlay(p *progress, whole bool) outlay {
+	o := outlay{whole: whole, live: max(p.unsaved, min(v.live+p.unsaved, p.hints.Size)), forFiles: !transient(p)}
+	if whole {
+		o.bytes = o.live + v.queued
+		o.growth = max(0, o.bytes-v.store.log.base.size)
+	} else {
+		o.bytes = p.unsaved + v.queued
+		o.growth = o.bytes
+	}
+	o.pays = o.growth <= v.logged/2
+	return o
+}
+
+// choose returns the kind of checkpoint that is best, unless only the other fits beside these claims.
+func (v *saver) choose(p *progress, others Claim) (_ outlay, fits bool) {
+	best := v.outlay(p, v.startsChain(p))
+	if v.room.host == nil || v.room.admits(best, others) {
+		return best, true
+	}
+	if other := v.outlay(p, !best.whole); !v.mustStartChain() && v.room.admits(other, others) {
+		return other, true
+	}
+	return best, false
+}
+
+// fits reports that the disk seems to have room for a checkpoint that is due.
+func (v *saver) fits(p *progress) bool {
+	if v.shyFor != 0 {
+		v.retryAt, v.shyFor = v.n.now+v.shyFor, 0
+	}
+	if !v.n.reached(v.retryAt) {
+		return false
+	}
+	o, fits := v.choose(p, v.room.others)
+	if !fits {
+		v.refuse(p, o)
+	}
+	return fits
+}
+
+// reserve claims room for a checkpoint of the next window, and only then looks whether there is any. It sets next if so.
+func (v *saver) reserve(p *progress) {
+	v.reserved, v.next = v.choose(p, v.room.others)
+	if v.room.host == nil {
+		return
+	}
+	v.lacks = 0
+	if v.room.read(v.claim(p)); v.next && v.room.admits(v.reserved, v.room.others) {
+		v.hopelessSince = 0
+		return
+	}
+	v.next = false
+	v.refuse(p, v.reserved)
+	v.room.read(v.claim(p))
+}
+
+func (v *saver) refuse(p *progress, o outlay) {
+	v.lacks, v.refusedAt, v.retryAt = o.bytes, v.n.now, v.room.retryAt()
+	v.n.reached(v.retryAt) // so that the Node steps then
+	if _, later := v.choose(p, Claim{Files: v.room.others.Files, Spare: v.room.others.Spare}); later {
+		v.hopelessSince = 0
+	} else if v.hopelessSince == 0 {
+		v.hopelessSince = v.n.now
+	}
+}
+
+// overrun reports that the log is about to fill the disk, and that no checkpoint fits though the others have had time to drop their garbage.
+// The machine then gets a moment to shrink before that is said again.
+func (v *saver) overrun() bool {
+	here := v.hopelessSince != 0 && v.refusedAt > max(v.hopelessSince+roomGrace, v.overrunAt+roomFresh) && v.room.cramps(v.logged)
+	there := v.room.famine.cramped && v.n.now > v.overrunAt+roomGrace
+	if here || there {
+		v.overrunAt = v.n.now
+	}
+	return here || there
+}
+
+// brake follows a window of so many bytes. It slows a log that is about to fill the disk, but does not stop it, since what
+// would make room comes that way too.
+func (v *saver) brake(bytes int) {
+	if !v.next && v.room.cramps(v.logged) {
+		v.restUntil = v.n.now + v.room.timeFor(int64(bytes))
+	}
+}
+
+// giveUpChain follows a write to a chain that found no room after all. Nothing has been promised of those bytes, so it is only a delay.
+func (g *group) giveUpChain() {
+	g.logf("a checkpoint has found no room on the disk, and is put off")
+	g.store.growing, g.shyFor = 0, min(max(second, 2*g.shyFor), 60*second)
+	g.store.sweep()
+}
+
+// removeHalfChain is for a Node that has failed, and will need room to start again. No log names a chain that was never finished.
+func (g *group) removeHalfChain() {
+	s, f := g.store, &g.fetch
+	pulling := f.offer != nil && f.size < f.offer.checkpoint.size
+	saving := g.lead != nil && g.lead.saver.saving != nil && g.lead.saver.syncing == nil
+	if g.n.cfg.Room != nil && (pulling || saving) && s.growing != s.log.base.chain && s.old == nil && len(s.kept) == 0 {
+		_ = g.n.realDisk().Remove(s.chainName(s.growing)) // the disk may be past that
+	}
+}

@@ -1,0 +1,12 @@
+# p4: after a restart, a process that had been saved was killed as too large to save
+
+**How it showed.** A process with 250 MiB of noise, on a disk of 1.5 GB, read a long stream. With no fault it ended well. After one restart of its instance it was killed.
+
+**Cause.** A new leader's first checkpoint begins a new chain. It wanted room for three more copies beside the three that were there, and nobody had claimed any.
+
+**Fix.** Seats take turns at a new chain if they must, and each drops its old one before the next begins, so one more copy is enough. The host keeps room for one copy of its largest machine. Files and heaps may not grow into that,
+logs are slowed before they do, and garbage that does is dropped. No process is killed for room that is only taken while another seat is copying, or is away. The rest is in [c1](c1-heaps-fill-the-disk.md).
+
+**Test.** `TestANewLeaderNeedsRoomForOneMoreCopy` in internal/sim.
+
+**Cost.** On a disk that is nearly full, backups get a new chain one after the other, and new chains are begun more often.
