@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,8 +16,8 @@ import (
 )
 
 // A kernel that is short of memory borrows allowance (vm/allowance.go) from the others of its pool. Nothing is ever paid
-// back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of pages. If that is
-// not enough, calls are refused if files are to blame, and otherwise the largest process of the largest job is killed.
+// back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of pages, and send
+// back those of other pools. If that is not enough, calls are refused if files are to blame, and otherwise the largest process of the largest job is killed.
 //
 // Invariant: nothing is refused or killed until every kernel of the pool has answered, and no call is refused on
 // answers that are older than it. So a kernel that is paused or cut off costs time, and never a process.
@@ -28,15 +27,15 @@ import (
 //
 // Invariant: no call waits long for a kill. The victim may be making that call, or be queued behind it.
 
-func init() { codec.Register((*borrower)(nil), askLoan{}, loan{}, evict{}) }
+func init() { codec.Register((*borrower)(nil), (*askLoan)(nil), loan{}, evict{}) }
 
 const (
 	// retryGap is how long a borrower waits for a killed process to give its memory up, before it asks again.
 	retryGap = 10 * node.Millisecond
+	// killPatience is how many times it does so while calls wait. They are counted and not timed, so a pause uses none of it up.
+	killPatience = 100
 	// crowdedGap is how long it waits while a stand-in has the memory.
 	crowdedGap = 200 * node.Millisecond
-	// killPatience is how long calls wait for that.
-	killPatience = node.Second
 )
 
 // reviewMemory follows each entry, and each step that has taken the kernel's memory above its mark.
@@ -108,8 +107,8 @@ type borrower struct {
 	killing bool
 	// costs are what the pass before it has found.
 	costs caps.Costs
-	// killingSince is when it first had to resort to a kill, if it has got nothing since.
-	killingSince int64
+	// kills is how often it has had to resort to a kill, since it last got anything.
+	kills int
 }
 
 func (b *borrower) Serve(t *node.Task) (any, error) {
@@ -123,7 +122,7 @@ func (b *borrower) Serve(t *node.Task) (any, error) {
 			return nil, t.WakeAt(b.deadline)
 		}
 		if err := m.AwaitNeed(t); err != nil {
-			b.killingSince = 0
+			b.kills = 0
 			return nil, err
 		}
 		b.begin(n)
@@ -155,7 +154,7 @@ func (b *borrower) begin(n *node.Node) {
 func (b *borrower) askMore(t *node.Task) {
 	count := min(b.round.Len()+1, len(b.unasked))
 	for _, id := range b.unasked[:count] {
-		b.round.Ask(t, id, askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Drop: b.dropping, Holdings: b.killing, Costs: b.costs})
+		b.round.Ask(t, id, &askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Drop: b.dropping, Holdings: b.killing, Costs: b.costs})
 	}
 	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+vm.LenderPatience
 }
@@ -171,7 +170,7 @@ func (b *borrower) conclude(n *node.Node) {
 		l := answer.(loan)
 		sum.add(l)
 		costs[l.Lender] = l.PerOpenFile
-		if n.Pools.Away.Has(l.Lender) != n.Pools.Away.Has(n.ID) {
+		if vm.Of(n).IsStranger(l.Lender) {
 			strangers += l.Charged
 		}
 		if l.Lender == n.ID {
@@ -183,10 +182,10 @@ func (b *borrower) conclude(n *node.Node) {
 	if killing && filesToBlame && sum.Bytes == 0 {
 		m.Pardon(held)
 	}
-	*b = borrower{killingSince: b.killingSince}
+	*b = borrower{kills: b.kills}
 	switch {
 	case sum.Bytes > 0: // there may be more
-		b.killingSince = 0
+		b.kills = 0
 	case filesToBlame && !m.Overdrawn() && !m.Awaited(): // so nobody is refused, and the copies can stay
 		m.Refuse()
 	case !dropping || !m.AskedInTime():
@@ -194,8 +193,8 @@ func (b *borrower) conclude(n *node.Node) {
 	case sum.Allowance < n.PoolSize() || sum.Freeing: // a loan was on its way between two others, or will be possible soon
 		b.deadline = n.Now() + retryGap
 	case m.Overdraw(withoutMargins(n, sum.Charged)):
-		b.killingSince = 0
-	case strangers > n.PoolSize()/16:
+		b.kills = 0
+	case strangers+m.LeftBehind() > n.PoolSize()/16:
 		b.deadline = n.Now() + crowdedGap
 	case filesToBlame && !m.Overdrawn():
 		m.Refuse()
@@ -220,10 +219,10 @@ func (b *borrower) kill(n *node.Node, holdings *proc.Holdings) {
 	if victim, found := holdings.Victim(); found {
 		n.Tell(victim.Kernel, evict{victim.PID})
 	}
-	b.killingSince, b.deadline = cmp.Or(b.killingSince, n.Now()), n.Now()+retryGap
+	b.kills, b.deadline = b.kills+1, n.Now()+retryGap
 	if m := vm.Of(n); len(holdings.Jobs) == 0 && !holdings.Freeing {
 		m.Refuse()
-	} else if n.Now() >= b.killingSince+killPatience {
+	} else if b.kills > killPatience {
 		m.Dismiss()
 	}
 }
@@ -234,6 +233,8 @@ type askLoan struct {
 	Bytes                    uint64
 	ForFiles, Drop, Holdings bool
 	Costs                    caps.Costs
+
+	exile vm.Exile
 }
 
 // A loan may be of no Bytes. The rest describes the lender, as it was before.
@@ -247,7 +248,7 @@ type loan struct {
 	Holdings                      proc.Holdings
 }
 
-func (r askLoan) Serve(t *node.Task) (any, error) {
+func (r *askLoan) Serve(t *node.Task) (any, error) {
 	m := vm.Of(t.Node)
 	if r.Version != t.Node.Pools.Version {
 		return loan{Lender: t.Node.ID}, nil // so the allowances do not add up, and the borrower asks again
@@ -255,12 +256,22 @@ func (r askLoan) Serve(t *node.Task) (any, error) {
 	if countOverhead(t.Node); r.Drop {
 		m.DropCopies()
 	}
+	own := t.From == t.Node.ID
+	relieved := own && r.Drop && !m.Short()
+	if relieved {
+		m.Borrowed(0) // those who wait go on, before the copies come back
+	}
+	if r.Drop {
+		if err := r.exile.Step(t, r.Bytes); err != nil {
+			return nil, err
+		}
+	}
 	l := loan{
 		Version: r.Version, Lender: t.Node.ID, Allowance: m.Allowance() - m.Debt(), Charged: m.Charged(), Refusable: m.Refusable(),
-		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing(),
+		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing() || relieved, Bytes: r.exile.Lent,
 	}
-	if t.From != t.Node.ID {
-		l.Bytes = m.Lend(r.Bytes, r.ForFiles)
+	if !own {
+		l.Bytes += m.Lend(r.Bytes, r.ForFiles)
 	}
 	if r.Holdings {
 		l.Holdings = proc.Of(t.Node).Holdings(node.Name{}, r.Costs)

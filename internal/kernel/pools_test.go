@@ -51,7 +51,19 @@ func TestAMoveToAFullHostIsRefused(t *testing.T) {
 
 func TestAHostThatFilesHaveOverdrawnRunsSmallProcesses(t *testing.T) {
 	t.Parallel()
-	onTwoHosts(t, 4<<20, "draw_in 5", nil)
+	onTwoHosts(t, 4<<20, "draw_in 5", func(chip *sim.Chip, regroup func(message.Regroup)) error {
+		err := chip.RunFor(2 * time.Second)
+		regroup(message.Regroup{Of: []int{0, 0, 1, 1}, Shares: []uint64{5 << 18, 5 << 18, 4 << 20, 4 << 20}})
+		return err
+	})
+}
+
+// A pool is not full for pages that can go back to another, or be dropped.
+func TestPagesOfAnotherHostMakeWay(t *testing.T) {
+	t.Parallel()
+	for _, args := range []string{"sent_in 5", "draw_back 5", "move_to_copies 3"} {
+		t.Run(args, func(t *testing.T) { onTwoHosts(t, 4<<20, args, nil) })
+	}
 }
 
 // Two pools of 12 MiB become one: for good, while their guests want no more than before, and for a while, in which one grows.
@@ -77,4 +89,23 @@ func TestALostHostKillsNothing(t *testing.T) {
 			return err
 		})
 	})
+}
+
+// Both cases have other pools for a while.
+func TestPoolsThatComeBack(t *testing.T) {
+	t.Parallel()
+	const share = 6 << 20
+	apart := message.Regroup{Of: []int{0, 0, 1, 1}, Shares: []uint64{share, share, share, share}}
+	merged := message.Regroup{Of: []int{0, 0, 0, 0}, Shares: []uint64{share / 4, share / 4, share / 4, share / 4}, Away: []int{2, 3}}
+	for _, args := range []string{"grow_on_less 9", "grow_afterwards 7"} {
+		t.Run(args, func(t *testing.T) {
+			onTwoHosts(t, share, args, func(chip *sim.Chip, regroup func(message.Regroup)) error {
+				err := chip.RunFor(2 * time.Second)
+				regroup(merged)
+				err = errors.Join(err, chip.RunFor(3*time.Second))
+				regroup(apart)
+				return err
+			})
+		})
+	}
 }

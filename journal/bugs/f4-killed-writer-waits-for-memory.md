@@ -5,7 +5,7 @@
 **Cause.** The write waited for room, the borrower waited for the victim's memory, and the victim could not end before its write did. It was the same if the victim was queued
 behind another process's write.
 
-**Fix.** No call waits more than a second for a kill. The borrower then dismisses the calls that wait: those that fit in the kernel's margin go on, and the others get ENOSPC.
+**Fix.** No call waits for a kill through more than a hundred tries, 10 ms apart. They are counted and not timed, so a pause in the pool uses none of them up. The borrower then dismisses the calls that wait: those that fit in the kernel's margin go on, and the others get ENOSPC.
 That covers every caller of `AwaitRoom`, wherever the victim is. A process that is dying for another reason now counts as a candidate too, so that no smaller one is killed while it still holds the memory.
 
 **Test.** `TestAFullChipGoesOn/killed_writer_10` (internal/kernel).

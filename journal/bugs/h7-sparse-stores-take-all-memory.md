@@ -5,7 +5,8 @@
 **Cause.** `isUsed` judged a range to be filled by eight samples at even steps, all of which such a stride hit. `isFilling` likewise took any stride of up to five pages for a range that is being filled.
 
 **Fix.** `isUsed` counts the pages that hold data. `isFilling` wants two of the written pages to be neighbours. So stores at any stride take one page each. After MADV_NOHUGEPAGE no page of the range
-gets a frame ahead of its own store, whatever the pattern. Without that advice, runs of neighbouring pages still bring up to about five times as many, which is less than Linux's huge pages do.
+gets a frame ahead of its own store, whatever the pattern. Without that advice, runs of neighbouring pages still bring up to about five times as many, but those that
+are still blank are taken back before anything is refused or killed (`dropSpares`).
 
 **Test.** `TestWhatFitsLives/sparse_5` (internal/kernel).
 

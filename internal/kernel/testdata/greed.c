@@ -313,15 +313,16 @@ static void attach(long mib) {
     use(mib), OK(shmctl(id, IPC_RMID, NULL));
 }
 
-/* Stores that are far apart take a page each, and after MADV_NOHUGEPAGE so do all. Each pattern would take more than the chip has. */
+/* Pages that are never touched get nothing killed, with MADV_NOHUGEPAGE or without. Each pattern would take more than the chip has. */
 static void sparse(long mib) {
-    static const struct { long stride, run; } patterns[] = {{64, 1}, {16, 1}, {4, 1}, {32, 7}};
+    static const struct { long stride, run, advised; } patterns[] = {{64, 1}, {16, 1}, {4, 1}, {32, 7, 1}, {32, 7}, {1024, 400}};
     for (int i = 0; i < COUNT(patterns); i++) {
         long stride = patterns[i].stride, run = patterns[i].run, pages = mib * MIB / PAGE / run * stride;
         char *memory = OK(mmap(NULL, pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
-        if (run > 1) OK(madvise(memory, pages * PAGE, MADV_NOHUGEPAGE));
+        if (patterns[i].advised) OK(madvise(memory, pages * PAGE, MADV_NOHUGEPAGE));
         for (long page = 0; page < pages; page++)
             if (page % stride < run) memory[page * PAGE] = 1;
+        for (long page = 0; page < pages; page += stride) CHECK_EQ(memory[(page + run - 1) * PAGE], 1);
         OK(munmap(memory, pages * PAGE));
     }
 }
@@ -355,6 +356,18 @@ static void move_in(long mib) {
     on_cpu(3), rewrite(memory, mib), verify(memory, mib);
 }
 
+/* The same, but another sends it there, so that it cannot be refused. Its pages do not stay. */
+static void sent_in(long mib) {
+    int ends[2];
+    OK(pipe(ends));
+    pid_t sleeper = HOLDER(2, 6, ends, await_end(ends[0]));
+    pid_t sent = HOLDER(0, mib, ends, AWAIT(sched_getcpu() == 3); rewrite(held, mib); rewrite(held, mib));
+    cpu_set_t set = {0};
+    CPU_SET(3, &set);
+    OK(sched_setaffinity(sent, sizeof set, &set));
+    EXITS(sent, 0), close(ends[1]), EXITS(sleeper, 0);
+}
+
 static void cycle(long mib) { OK(munmap(fill(mib), mib * MIB)); }
 
 static int file_on(int cpu, long mib) {
@@ -365,18 +378,40 @@ static int file_on(int cpu, long mib) {
     return fd;
 }
 
-/* Stores draw a file of one pool into another, which has no room for it. Small processes still run there, and can remove it. */
-static void draw_in(long mib) {
+/* Stores draw a file of one pool into another, which has no room for it. Its pages go back. */
+static void draw_back(long mib) {
     int far = file_on(0, mib), near = file_on(2, mib);
-    DIES(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), SIGKILL);
-    sleep_ms(1100); /* for a second after a kill, its job may not fork */
-    for (int round = 0; round < 3; round++) EXITS(CHILD(2, memset(private_memory(MIB / 4), 1, MIB / 4); sleep_ms(100)), 0);
+    EXITS(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), 0);
+    verify(OK(mmap(NULL, mib * MIB, PROT_READ, MAP_SHARED, far, 0)), mib);
+    close(far), close(near);
+}
+
+/* A pool that is full of copies has room for a process. */
+static void move_to_copies(long mib) {
+    int far = file_on(0, mib);
+    volatile long *pages = OK(mmap(NULL, mib * MIB, PROT_READ, MAP_SHARED, far, 0));
+    int near = file_on(2, 3);
+    for (long i = 0; i < mib * MIB / 8; i += PAGE / 8) (void)pages[i];
+    EXITS(CHILD(0, long *memory = fill(2); on_cpu(3); verify(memory, 2)), 0);
     close(far), close(near);
 }
 
 static long total_mib(void) {
     struct sysinfo info;
     return OK(sysinfo(&info)), info.totalram / MIB;
+}
+
+/* Stores draw a file into a pool that has no room for it, and its own has shrunk. Small processes still run there, and can remove
+ * the file, but cannot draw in more of it. */
+static void draw_in(long mib) {
+    long before = total_mib();
+    int far = file_on(0, mib), near = file_on(2, mib);
+    AWAIT(total_mib() < before);
+    DIES(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), SIGKILL);
+    sleep_ms(1100); /* for a second after a kill, its job may not fork */
+    for (int round = 0; round < 3; round++) EXITS(CHILD(2, memset(private_memory(MIB / 4), 1, MIB / 4); sleep_ms(100)), 0);
+    DIES(CHILD(2, rewrite(OK(mmap(NULL, mib * MIB, PROT_WRITE, MAP_SHARED, far, 0)), mib)), SIGBUS);
+    close(far), close(near);
 }
 
 /* Guests on CPUs 0 and 2 each hold so much, when their two pools become one. They go on taking what they took before, in a heap and in a file. */
@@ -401,13 +436,33 @@ static void grow_meanwhile(long mib) {
     close(ends[1]), EXITS(sleeper, 0);
 }
 
+/* The pool of CPU 2 gets smaller, and then one there takes what only its own has room for. */
+static void grow_on_less(long mib) {
+    long before = total_mib();
+    EXITS(CHILD(2, AWAIT(total_mib() < before); use(mib)), 0);
+}
+
+/* The pools change and change back. Then two guests want more than their pool has. */
+static void grow_afterwards(long mib) {
+    int ends[2], status;
+    OK(pipe(ends));
+    long before = total_mib();
+    on_cpu(0), cycle(mib);
+    AWAIT(total_mib() < before);
+    AWAIT(total_mib() == before);
+    pid_t sleeper = HOLDER(1, mib, ends, await_end(ends[0]));
+    status = wait_status(CHILD(0, use(mib)));
+    close(ends[1]);
+    CHECK((wait_status(sleeper) | status) == SIGKILL);
+}
+
 int main(int argc, char **argv) {
     static const struct { const char *name; void (*take)(long); } ways[] = {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
         W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(attach), W(sparse),
-        W(move_in), W(steady), W(grow_meanwhile), W(draw_in),
+        W(move_in), W(steady), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

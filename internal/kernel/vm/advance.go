@@ -2,12 +2,13 @@ package vm
 
 import "rookery/internal/kernel/node"
 
-// An Advance borrows allowance for a process that is to come from another pool. Unlike the kernel's borrower, it takes only what
-// is free: nothing is dropped, refused or killed for what could as well stay where it is.
+// An Advance borrows allowance for what is to come from another pool. Unlike the kernel's borrower, it takes only what
+// is free, or holds copies: nothing is refused or killed for what could as well stay where it is.
 type Advance struct {
 	round    node.Round
 	deadline int64 // for those asked so far
 	passes   int
+	forFiles bool
 }
 
 // LenderPatience is how long a kernel that borrows waits for some lenders before it asks more.
@@ -24,8 +25,11 @@ func (a *Advance) Step(t *node.Task, bytes uint64, deadline int64) (enough bool,
 	}
 	pool := n.Pool()
 	pool.Remove(n.ID)
-	if a.round.Len() >= len(pool) && a.round.Wait() == nil && a.passes+1 < mostPasses && a.gained() {
-		*a = Advance{passes: a.passes + 1}
+	if a.round.Len() >= len(pool) && a.round.Wait() == nil && a.passes+1 < mostPasses && (a.passes == 0 || a.gained()) {
+		*a = Advance{passes: a.passes + 1, forFiles: a.forFiles}
+		if m.DropCopies(); m.Unused() > bytes {
+			return true, nil
+		}
 	}
 	asked := a.round.Len()
 	switch answered := a.round.Wait() == nil; {
@@ -36,7 +40,7 @@ func (a *Advance) Step(t *node.Task, bytes uint64, deadline int64) (enough bool,
 	case answered || n.Now() >= a.deadline:
 		lacking := m.Charged() + m.expected + 2*m.allowance.margin + bytes - m.Allowance()
 		for _, id := range pool[asked:min(2*asked+1, len(pool))] {
-			a.round.Ask(t, id, askSurplus{Version: n.Pools.Version, Bytes: lacking})
+			a.round.Ask(t, id, askSurplus{Version: n.Pools.Version, Bytes: lacking, ForFiles: a.forFiles, Drop: a.passes > 0})
 		}
 		a.deadline = n.Now() + LenderPatience
 	}

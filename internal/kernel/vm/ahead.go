@@ -42,10 +42,36 @@ func (o *Object) growAround(index uint64, bounds span) {
 	if !o.isFilling(around) && !o.besideUsed(span{first, first + mostAhead}) {
 		around = span{max(index+1, around.First), min(index+1+ahead, around.End)}
 	}
+	spare := o.hasData(span{first - min(first, mostAhead), first + 2*mostAhead}) // a range that is being filled with zeros is in use all the same
 	for index = around.First; index < around.End; index++ {
 		if p := o.pages.get(index); p.frame == nil && p.line == nil && o.modeOf(p) == owned {
 			o.own(index, nil)
+			o.pages.at(index).spare = spare
 			o.memory.node.Charge(PageSize)
+		}
+	}
+}
+
+func (o *Object) hasData(s span) bool {
+	for _, p := range o.pages.each(s) {
+		if p.holdsData() {
+			return true
+		}
+	}
+	return false
+}
+
+// dropSpares takes back the frames that were given ahead and are still blank, so that nothing is killed for pages that it never touched.
+func (a *arena) dropSpares() {
+	o := a.pages
+	for index, p := range o.pages.each(everything) {
+		if !p.spare {
+			continue
+		}
+		p.spare = false
+		if m := a.find(index << pageShift); m != nil && m.Source == nil && p.line == nil && o.modeOf(*p) == owned && !p.holdsData() {
+			o.flush(span{index, index + 1})
+			o.setFrame(p, nil)
 		}
 	}
 }

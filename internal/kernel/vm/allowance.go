@@ -19,6 +19,8 @@ type allowance struct {
 	// debt is 0 but after a change of hosts, or where files have overdrawn the pool: see regroup.go.
 	debt       uint64
 	collecting bool
+	// ownPool is that of the kernel's own host, as it last was there.
+	ownPool pool
 	// margin is what a kernel keeps for page faults, which cannot be refused. It borrows when it has less.
 	margin uint64
 	// mark is the Used above which the kernel must look at its memory, and step how far ahead of Used that may be, or 0.

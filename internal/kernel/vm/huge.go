@@ -22,6 +22,7 @@ func (x *Accessor) growHuge(addr uint64) {
 	x.Space.View().Expect(start)
 	for index := here.First; index < here.End; index++ {
 		a.pages.own(index, nil)
+		a.pages.pages.at(index).spare = true
 	}
 	x.Filled += hugePages
 	x.task.Node.Charge(riscv.BlockSize)

@@ -267,6 +267,11 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 			return nil, nil, err
 		}
 	}
+	if memory := x.Space.memory; write && !m.Source.Transient && memory.wouldDeepenDebt(key) {
+		if err := memory.AwaitRoom(x.task, PageSize); err != nil {
+			return nil, nil, err
+		}
+	}
 	p, err := x.need(o, key, write, m.sourcePages())
 	if err != nil {
 		return nil, nil, err

@@ -511,3 +511,16 @@ func TestCopiesMayBeDroppedAtAnyTime(t *testing.T) {
 		m.end()
 	}
 }
+
+// TestPagesMayGoHomeAtAnyTime is the same, on kernels that keep sending back what they own.
+func TestPagesMayGoHomeAtAnyTime(t *testing.T) {
+	for seed := range seeds.Each(100) {
+		m := newMedley(t, seed)
+		for range 800 {
+			if m.step(); m.random.IntN(3) == 0 {
+				Of(m.Nodes[m.random.IntN(4)]).sendHome(abode{node.ID(m.random.IntN(4)), m.random.IntN(2) == 0}, 3)
+			}
+		}
+		m.end()
+	}
+}

@@ -124,7 +124,7 @@ func (o *Object) setFrame(p *page, f *frame) {
 // own returns the frame of an owned page, ready to be written. An empty page starts as beneath.
 func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 	p := o.pages.at(index)
-	if p.guessed = false; p.frame == nil || p.frame.refs > 1 {
+	if p.guessed, p.spare = false, false; p.frame == nil || p.frame.refs > 1 {
 		if p.frame != nil {
 			beneath = p.frame.page()
 		}

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -10,7 +12,8 @@ import (
 // host that has taken in more than fits kills nothing for it, and has nothing to lend until enough has come free.
 //
 // What came free may be wanted again, by a guest that takes and gives back. So where a process is older than the change, the kernel
-// may go back into debt, up to the allowance that it had. That is its last resort, and ends with those processes.
+// may go back into debt, up to the allowance that it had. That is its last resort. It ends with those processes, or when the pool is
+// again as good as any that they have known.
 //
 // Invariant: in each version, the allowances of a pool less its debts, with what is on its way, add up to its shares.
 // Nothing passes between kernels of different versions. spec/allowance is the model.
@@ -26,10 +29,15 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	if !m.Pooled() {
 		return
 	}
+	a, before := &m.allowance, presentPool(n)
+	if !n.Pools.Away.Has(n.ID) {
+		a.ownPool = before
+		a.ownPool.kernels = slices.DeleteFunc(n.Pool(), n.Pools.Away.Has)
+	}
 	n.Pools = r.Pools
-	a, share := &m.allowance, n.ShareOf(n.ID)
+	share, after := n.ShareOf(n.ID), presentPool(n)
 	for _, name := range m.spaceNames() {
-		m.spaces[name].assured = max(m.spaces[name].assured, a.bytes+2*a.margin) // it may have been about to borrow
+		m.spaces[name].assurance.regroup(before, after, a.bytes+2*a.margin) // it may have been about to borrow
 	}
 	a.bytes = max(share, m.Charged()+m.expected+2*a.margin)
 	a.debt, a.dryUntil, a.latecomer = a.bytes-share, 0, true // a pass that is under way proves nothing
@@ -38,6 +46,55 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	a.wake()
 	a.collecting = false
 	m.collect()
+}
+
+// A pool is the kernels that share so many bytes.
+type pool struct {
+	kernels node.Set
+	size    uint64
+}
+
+func presentPool(n *node.Node) pool { return pool{n.Pool(), n.PoolSize()} }
+
+// An assurance is the allowance up to which a kernel may go into debt while it has some address space.
+type assurance struct {
+	bytes uint64
+	// best has the kernels that were in every pool that the space has known, and the largest size. It is zero until one was worse.
+	best pool
+	// pardoned says that Pardon has raised the bytes.
+	pardoned bool
+}
+
+func (a *assurance) regroup(before, after pool, allowance uint64) {
+	if a.best.size != 0 {
+		before = pool{common(before.kernels, a.best.kernels), max(before.size, a.best.size)}
+	}
+	if after.size >= before.size && len(common(after.kernels, before.kernels)) == len(after.kernels) {
+		*a = assurance{}
+	} else {
+		a.bytes, a.best = max(a.bytes, allowance), pool{slices.Clone(before.kernels), before.size}
+	}
+}
+
+func common(a, b node.Set) node.Set {
+	return slices.DeleteFunc(slices.Clone(a), func(id node.ID) bool { return !b.Has(id) })
+}
+
+// IsStranger reports that a kernel of this one's pool would be in another, but for a fault.
+func (m *Memory) IsStranger(id node.ID) bool {
+	if n := m.node; !n.Pools.Away.Has(n.ID) {
+		return n.Pools.Away.Has(id)
+	}
+	return !m.allowance.ownPool.kernels.Has(id)
+}
+
+// LeftBehind is by how much this kernel's own pool is larger than that of the host which stands in for it.
+func (m *Memory) LeftBehind() uint64 {
+	n, own := m.node, m.allowance.ownPool.size
+	if !n.Pools.Away.Has(n.ID) {
+		return 0
+	}
+	return own - min(own, n.PoolSize())
 }
 
 func (m *Memory) collect() {
@@ -51,7 +108,7 @@ func (m *Memory) collect() {
 // processes are assured of, or to the limit if that is more. It reports whether it got anything.
 func (m *Memory) Overdraw(limit uint64) bool {
 	for _, name := range m.spaceNames() {
-		limit = max(limit, m.spaces[name].assured)
+		limit = max(limit, m.spaces[name].assurance.bytes)
 	}
 	a := &m.allowance
 	if limit <= a.bytes {
@@ -73,10 +130,17 @@ func (m *Memory) Pardon(held uint64) {
 	}
 	enough := m.Charged() - held + m.keptFromFiles() + m.allowance.margin
 	for _, name := range m.spaceNames() {
-		if s := m.spaces[name]; !s.pardoned {
-			s.assured, s.pardoned = max(s.assured, enough), true
+		if a := &m.spaces[name].assurance; !a.pardoned {
+			a.bytes, a.pardoned = max(a.bytes, enough), true
 		}
 	}
+}
+
+// wouldDeepenDebt reports that a store would draw a file's page from another pool to a kernel that is in debt. It must then find room as
+// a write does, or one small process after another would be pardoned for more.
+func (m *Memory) wouldDeepenDebt(key pageKey) bool {
+	n := m.node
+	return m.Debt() > 0 && n.PoolOf(key.Object.home) != n.PoolOf(n.ID) && !m.has(key, owned)
 }
 
 // Debt is how much of the allowance the pool has yet to cover.
@@ -100,7 +164,7 @@ func (c *collector) Serve(t *node.Task) (any, error) {
 		if len(c.unasked) == 0 {
 			c.unasked = n.Pool()
 		}
-		err := c.ask.Do(t, c.unasked[0], askSurplus{c.version, m.Debt(), true})
+		err := c.ask.Do(t, c.unasked[0], askSurplus{Version: c.version, Bytes: m.Debt(), ForFiles: true})
 		c.asking = err == node.ErrWait
 		if c.asking {
 			return nil, err
@@ -118,14 +182,17 @@ func (c *collector) Serve(t *node.Task) (any, error) {
 
 // askSurplus asks for allowance that a kernel can spare, and leaves it what Lend does. It goes to the asker's debt first.
 type askSurplus struct {
-	Version  int
-	Bytes    uint64
-	ForFiles bool
+	Version        int
+	Bytes          uint64
+	ForFiles, Drop bool
 }
 
 func (r askSurplus) Serve(t *node.Task) (any, error) {
 	if r.Version != t.Node.Pools.Version {
 		return nil, nil
+	}
+	if r.Drop {
+		Of(t.Node).DropCopies()
 	}
 	return surplus{r.Version, Of(t.Node).Lend(r.Bytes, r.ForFiles)}, nil
 }

@@ -31,10 +31,7 @@ type Space struct {
 	frozen     bool
 	thawed     node.Queue
 	usage      usage
-	// assured is the allowance up to which this kernel may go into debt while it has the space, and pardoned says that
-	// Pardon has raised that (regroup.go).
-	assured  uint64
-	pardoned bool
+	assurance  assurance
 
 	// The rest is kept at the root.
 

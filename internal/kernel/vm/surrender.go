@@ -57,7 +57,7 @@ func (o *Object) letGo(index uint64, p *page) {
 }
 
 // DropCopies forgets the pages that this kernel may only read, away from their homes, and that no access is waiting for.
-// A reader need not tell the home.
+// A reader need not tell the home. Frames that were given ahead in vain go too.
 func (m *Memory) DropCopies() {
 	for _, o := range m.objects() {
 		o.dropCopies()
@@ -72,6 +72,9 @@ func (s *Space) DropCopies() {
 }
 
 func (o *Object) dropCopies() {
+	if o.space != nil {
+		o.arena().dropSpares()
+	}
 	if o.atHome() || o.frames == 0 {
 		return
 	}

@@ -59,6 +59,8 @@ type hints struct {
 	unelided uint8
 	// elided marks a page on which one has not had to.
 	elided bool
+	// spare marks a private page that was given a frame beside pages that hold data, before any store to it (ahead.go).
+	spare bool
 }
 
 // span is a range of page numbers.
