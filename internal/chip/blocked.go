@@ -29,6 +29,9 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 		return "a quorum of its log: " + describeSeats(w.Seats, all, "instances "+spans(slices.Sorted(slices.Values(w.Seats)))+" do not answer it")
 	case w.Majority:
 		return "word from a majority, which comes by way of a keeper: " + describeSeats(c.All(), all, "all instances are up, so it is cut off")
+	case w.Memory:
+		return "memory, since no host that can stand in has room for it within its --host-memory: " +
+			describeSeats(c.Layout().Seats(k.ID)[:1], all, "its own instance is cut off")
 	case len(w.Kernels) > 0:
 		return "an answer from kernels " + spans(w.Kernels)
 	}

@@ -69,7 +69,7 @@ func (s Status) Holdup(via *int) (h Holdup) {
 		causes = append(causes, "every instance answers, so suspect the network between hosts or a slow disk")
 	}
 	for _, k := range s.Kernels {
-		if k.Instance >= 0 && k.State == instance.Waiting && s.Instance(k.Instance).awaited != "" {
+		if k.Instance >= 0 && k.State == instance.Waiting && (k.cramped || s.Instance(k.Instance).awaited != "") {
 			causes = append(causes, fmt.Sprintf("kernel %d waits for %s", k.ID, k.WaitsFor))
 			break // one is enough to tell what is wrong
 		}

@@ -63,6 +63,8 @@ type KernelStatus struct {
 	// LastTakeover says why it was last taken over, if ever.
 	LastTakeover string `json:"last_takeover,omitempty"`
 	Counters
+
+	cramped bool // it waits for memory
 }
 
 // InstanceStatus describes one instance.
@@ -108,6 +110,7 @@ func (c *Chip) status(ctx context.Context) Status {
 			}
 			newest[told.ID] = told
 			k.Instance, k.State, k.Reason, k.LastTakeover = inst.ID, told.State, told.Reason, told.LastTakeover
+			k.cramped = told.Wait.Memory
 			if inst.awaited != "" && k.State == instance.Running {
 				k.State = instance.Waiting
 			}

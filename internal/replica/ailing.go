@@ -43,7 +43,7 @@ func (g *group) stepOusting() {
 	const firstWait, longestWait = 20 * millisecond, second
 	const longestWarmUp = 3 * second
 	n, o := g.n, &g.ousting
-	if !g.ousts() || !n.reached(o.due) {
+	if !g.ousts() || !n.reached(o.due) || !g.couldRun() {
 		return
 	}
 	if o.began = cmp.Or(o.began, n.now); (g.standby.isCold() || g.isSpared()) && n.now < o.began+longestWarmUp {

@@ -24,6 +24,7 @@ type checkpoint struct {
 	chain                  uint64
 	manifest, ledger, size int64
 	sum                    uint32
+	weight                 uint64 // see memory.go
 }
 
 func (k *checkpoint) code(c *coder) {
@@ -33,6 +34,7 @@ func (k *checkpoint) code(c *coder) {
 	number(c, &k.ledger)
 	number(c, &k.size)
 	number(c, &k.sum)
+	c.uint(&k.weight)
 }
 
 // A chain is read and sent chunkSize bytes at a time.
@@ -149,7 +151,7 @@ func (w *chainWriter) write(data []byte) {
 func (w *chainWriter) finish(v coded) { w.write(appendRecord(nil, v)) }
 
 func (w *chainWriter) save(m machine.Machine, window *Window) {
-	w.tip.position = position{window.Term, window.Index}
+	w.tip.position, w.tip.weight = position{window.Term, window.Index}, window.weight
 	w.next, w.live = manifest{length: window.Length, blocks: make([]extent, 0, w.count+w.count/4)}, 0
 	w.saveBlocks(m)
 	w.tip.manifest = w.tip.size

@@ -7,7 +7,7 @@
 // numbered channels (channel.go, post.go, attach.go). The log is cut short behind checkpoints
 // (checkpoint.go, ship.go), for which room is claimed first (room.go).
 //
-// When things fail: a backup notices (watch.go) and takes the kernel over, a restarted seat rejoins
+// When things fail: a backup notices (watch.go) and takes the kernel over if it has room (memory.go), a restarted seat rejoins
 // (join.go) and gets its kernel back (handback.go), a group without a quorum starts a new epoch
 // (recovery.go), the minority side of a cut stops (majority.go, inbox.go), and a kernel that
 // diverges (digest.go) or panics halts (halt.go).

@@ -47,6 +47,9 @@ type group struct {
 	// vacant says that the seat is about to move, and takes no part meanwhile.
 	vacant  bool
 	ousting ousting
+	// weight is what the seat holds of its host's memory. It looks for no room before crampedUntil.
+	weight       uint64
+	crampedUntil int64
 	// leisure says that the kernel does not wait for its last window's commit, so that its entries and their answers travel AtLeisure.
 	leisure bool
 
@@ -330,7 +333,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 			g.passedOver = 0 // the heir cannot win
 		}
 	case pb.MsgVote, pb.MsgTimeoutNow:
-		if !g.mayVote() {
+		if !g.mayVote() || m.kind == pb.MsgTimeoutNow && !g.couldRun() {
 			return
 		}
 		if m.kind == pb.MsgTimeoutNow && g.seat != 0 {

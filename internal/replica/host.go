@@ -59,6 +59,8 @@ type Config struct {
 	// Room, if set, keeps the machines from filling the disk, of which LogSpace is kept free for the host's logs: see room.go.
 	Room     Room
 	LogSpace int64
+	// Memory, if set, keeps stand-ins from filling the host: see memory.go.
+	Memory Memory
 	// Failed, if set, is told when the disk has failed. Another process should take this one's place once that may have passed.
 	// It will write its logs again. If they are in a journal, which has garbage too, they take so many bytes. Otherwise that is 0.
 	Failed func(err error, journalled int64)

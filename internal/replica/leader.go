@@ -32,6 +32,7 @@ type leader struct {
 	fed      uint64 // the index up to which the engine has been given the log
 
 	halted             string
+	cramped            bool  // the host has no room for the engine
 	waiting            bool  // for a majority
 	holdUntil          int64 // see coolOff
 	commits, takeovers uint64
@@ -87,6 +88,7 @@ func (l *leader) stop() {
 	if e := cmp.Or(l.engine, l.warm); e != nil {
 		e.drop()
 	}
+	l.g.hold(0)
 	l.saver.dropChain()
 	l.saver.room.release()
 	for _, b := range l.tracker.backups {
@@ -97,7 +99,11 @@ func (l *leader) stop() {
 func (l *leader) step() {
 	g := l.g
 	if l.engine == nil && !l.windows.inherited && !l.inFlight() {
-		l.startEngine()
+		if l.warm != nil || g.findRoom() {
+			l.startEngine()
+		} else {
+			l.passOn()
+		}
 	}
 	if l.engine != nil && g.lead == l {
 		l.feed()
@@ -117,7 +123,7 @@ func (l *leader) step() {
 	l.sessions.step()
 	l.inbox.step()
 	l.halt(l.post.flush(l.windows.manner()))
-	if g.seat != 0 && l.halted == "" {
+	if g.seat != 0 && l.halted == "" && !l.cramped {
 		if l.windows.unproven && !l.windows.begun(&l.progress) {
 			l.tracker.yield(&l.progress)
 		}
@@ -151,7 +157,7 @@ func (l *leader) caughtUp() bool {
 }
 
 func (l *leader) startEngine() {
-	l.engine, l.warm = l.warm, nil
+	l.engine, l.warm, l.cramped = l.warm, nil, false
 	if l.engine == nil {
 		if err := l.loadEngine(); err != nil {
 			l.g.discard(err)
@@ -254,6 +260,7 @@ func (l *leader) collect() {
 	outputs, l.progress = l.engine.collect(l.spare)
 	l.progress.timer = l.calendar.due(l.n, l.progress.timer)
 	l.release()
+	l.weigh()
 	l.windows.slack.update(l.progress.hints)
 	l.post.leisure = l.n.cfg.FarApart && l.g.seat == 0 && l.progress.hints.Paced
 	for _, out := range outputs {

@@ -15,6 +15,8 @@ type budget struct {
 	hopelessSince int64
 	// The machine was last told to shrink at overrunAt.
 	overrunAt int64
+	// overweight says that the host has no memory for a log which no checkpoint can cut.
+	overweight bool
 	// shyFor puts off the term's first checkpoint from when it is due, so that the kernel gets on between two that find no room.
 	shyFor int64
 	// restUntil puts off the next window.
@@ -162,10 +164,10 @@ func (v *saver) refuse(p *progress, o outlay) {
 	}
 }
 
-// overrun reports that the log is about to fill the disk, and that no checkpoint fits though the others have had time to drop their garbage.
+// overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint fits though the others have had time to drop their garbage.
 // The machine then gets a moment to shrink before that is said again.
 func (v *saver) overrun() bool {
-	here := v.hopelessSince != 0 && v.refusedAt > max(v.hopelessSince+roomGrace, v.overrunAt+roomFresh) && v.room.cramps(v.logged)
+	here := v.hopelessSince != 0 && v.refusedAt > max(v.hopelessSince+roomGrace, v.overrunAt+roomFresh) && (v.room.cramps(v.logged) || v.overweight)
 	there := v.room.famine.cramped && v.n.now > v.overrunAt+roomGrace
 	if here || there {
 		v.overrunAt = v.n.now

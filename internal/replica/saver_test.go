@@ -48,3 +48,24 @@ func TestALogDoesNotGrowWithItsHeap(t *testing.T) {
 		t.Error("a backup that is copying the heap takes more entries")
 	}
 }
+
+// smallHost has so much memory.
+type smallHost struct{ memory, held int64 }
+
+func (h *smallHost) Hold(_ int, bytes int64) { h.held = bytes }
+func (h *smallHost) Fits() bool              { return h.held <= h.memory }
+
+// The same heap, on a disk that has long had no room for its checkpoint, but has for a log that would not fit in memory.
+func TestALogThatCannotBeCutIsBoundedByMemory(t *testing.T) {
+	const heap = 512 << 20
+	n := &Node{now: 100 * second, cfg: Config{MaxLog: 4 << 20, LogRoom: 4 << 20, Memory: &smallHost{memory: 896 << 20}}}
+	g := &group{n: n, seats: []int{0, 8, 9}}
+	l := &leader{g: g, n: n, saver: saver{n: n, budget: budget{room: newRoom(g), lacks: heap, hopelessSince: second, refusedAt: n.now}}}
+	l.progress.hints.Size = heap
+	for _, logged := range []int64{64 << 20, 128 << 20} {
+		l.saver.logged = logged
+		if l.weigh(); l.saver.overrun() != (logged > 64<<20) {
+			t.Errorf("a log of %d MiB is misjudged", logged>>20)
+		}
+	}
+}

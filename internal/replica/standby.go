@@ -32,7 +32,7 @@ func (g *group) stepStandby() {
 	}
 	// Where the host is overloaded, silence means little, and replays would add to it.
 	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && n.lag.overload(n.now) == 0
-	if s.of == nil && !g.isSpared() && (ousts || wanted && g.mayVote() && g.crowding() == 0) {
+	if s.of == nil && !g.isSpared() && (ousts || wanted && g.mayVote() && g.crowding() == 0) && g.findRoom() {
 		g.standby = standby{leader: newStandby(g), of: g.store.log, term: g.term}
 	}
 	if l := g.standby.leader; l != nil {
@@ -49,6 +49,7 @@ func (s standby) isCold() bool { return s.leader != nil && s.warm.Replaying() }
 func newStandby(g *group) *leader {
 	l := newReplayer(g)
 	if l.loadEngine() != nil {
+		g.hold(0)
 		return nil
 	}
 	g.n.started = append(g.n.started, l.engine)

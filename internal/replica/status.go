@@ -78,7 +78,7 @@ func (l *leader) status() KernelStatus {
 	switch s.Wait = l.wait(); {
 	case l.halted != "":
 		s.State, s.Reason = Halted, l.halted
-	case l.waiting || l.commitOverdue() || len(l.inbox.quarantine) > 0:
+	case l.waiting || l.cramped || l.commitOverdue() || len(l.inbox.quarantine) > 0:
 		s.State = Waiting
 	case l.windows.inherited || l.windows.unproven:
 		s.State = Replaying

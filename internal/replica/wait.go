@@ -10,6 +10,8 @@ type Wait struct {
 	// Date says that the date is not known, and Majority that no majority has lately been heard from.
 	Date     bool `json:"date,omitempty"`
 	Majority bool `json:"majority,omitempty"`
+	// Memory says that the host of its stand-in has no room to load it.
+	Memory bool `json:"memory,omitempty"`
 	// Seats are the instances that have not acknowledged a window whose commit is overdue.
 	Seats []int `json:"seats,omitempty"`
 	// Kernels have been asked again and again to acknowledge its messages. Its other work goes on.
@@ -19,6 +21,7 @@ type Wait struct {
 func (l *leader) commitOverdue() bool { return l.inFlight() && l.n.now-l.windows.proposedAt > overdue }
 
 func (l *leader) wait() (w Wait) {
+	w.Memory = l.cramped
 	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
 	for _, b := range l.tracker.backups {
 		if l.commitOverdue() && b.match < l.windows.last.index {

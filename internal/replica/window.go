@@ -19,6 +19,8 @@ type Window struct {
 	// Term and Index are those of the entry. They are not encoded.
 	Term, Index uint64
 
+	// weight is how much memory the machine held. It is encoded first, so that it can be read alone (memory.go).
+	weight   uint64
 	previous position
 	// Cut is how long the previous window ran, if that is less than its Length.
 	Cut uint64
@@ -55,6 +57,7 @@ type input struct {
 }
 
 func (w *Window) code(c *coder) {
+	c.uint(&w.weight)
 	w.previous.code(c)
 	c.uint(&w.Cut)
 	c.bool(&w.heir)

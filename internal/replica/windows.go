@@ -99,7 +99,7 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 	if w.heir {
 		return ws.pace.roundTrip
 	}
-	w.ticks, w.hash = p.ticks, p.hash
+	w.ticks, w.hash, w.weight = p.ticks, p.hash, weightOf(p.hints)
 	timer := ws.n.now >= p.timer
 	ws.pace.count(w, ws.n.now-ws.proposedAt, timer)
 	// With nobody waiting, leave room for a slow commit.

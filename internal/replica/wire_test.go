@@ -9,7 +9,7 @@ import (
 
 // samples has one value of everything that is decoded.
 func samples() []coded {
-	k := checkpoint{position{5, 6}, 7, 8, 9, 10, 11}
+	k := checkpoint{position{5, 6}, 7, 8, 9, 10, 11, 12}
 	m := members{3, []uint64{8, 9, 10}, []uint64{8, 9, 18}, []uint64{17}}
 	entries := []*pb.Entry{newEntry(1, 2, pb.EntryNormal, []byte("data"))}
 	return []coded{

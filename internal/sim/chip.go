@@ -67,6 +67,8 @@ type Options struct {
 	LogRoom int64
 	// Capacity, if set, is the size of a disk that each host's instances share.
 	Capacity int64
+	// HostMemory, unless it is 0, is how much the machines of each host may hold.
+	HostMemory int64
 	// MayHalt lets a kernel halt, or be refused, without ending the run.
 	MayHalt bool
 	// Logf, if set, is told of faults and of what the instances say.

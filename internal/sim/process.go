@@ -35,7 +35,8 @@ type process struct {
 	dead, paused bool
 	backlog      []func() // what fell due while it was paused
 	stepAt       int64
-	said         string // in this event
+	holds        map[int]int64 // of the host's memory, by kernel
+	said         string        // in this event
 }
 
 type engine struct {
@@ -60,6 +61,9 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	}
 	if c.opts.Capacity != 0 {
 		c.shareDisk(in, &cfg)
+	}
+	if c.opts.HostMemory != 0 {
+		cfg.Memory, p.holds = p, map[int]int64{}
 	}
 	if c.opts.Posted {
 		cfg.OpenQueue = p.openQueue

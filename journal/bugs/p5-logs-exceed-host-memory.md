@@ -8,8 +8,9 @@ and measured what it could afford by the whole machine.
 **Fix.** Each instance is told what its host has for the chip. A log may pass `2 * MaxLog` by a thirty-second of its machine, or by its kernel's part of a thirty-second of the host if that is more.
 Then a checkpoint is taken, whatever it costs. A backup that is still copying refuses entries at a like bound, which holds the leader up if a quorum needs it. An instance whose heap is more than a thirty-second of
 the host keeps down to a quarter as much garbage. The same job now holds about 850 MiB, whether its bytes compress or not.
-A machine whose checkpoint does not fit on the disk still runs on unsaved, and its log is then bounded by the disk alone.
+A machine whose checkpoint does not fit on the disk still runs on unsaved. Its log then counts with what the host's machines hold (p2), and when they no longer fit its largest process
+is killed, as it would have been once the log filled the disk.
 
-**Test.** `TestALogDoesNotGrowWithItsHeap` (internal/replica). `TestChaosWithNoRoomForLogs` (internal/sim) runs the faults with the tightest bound.
+**Test.** `TestALogDoesNotGrowWithItsHeap` and `TestALogThatCannotBeCutIsBoundedByMemory` (internal/replica). `TestChaosWithNoRoomForLogs` (internal/sim) runs the faults with the tightest bound.
 
 **Cost.** A kernel with a large heap that takes in much from others is saved more often: about 32 times for each heap's worth.

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/machine"
+)
+
+// A host keeps no room for the kernels that it may stand in for, and one that has too little loses others to Linux. So each window says how
+// much memory its machine holds, and a backup loads a machine only if the most that the replay will come to fits its host. One that
+// has been elected all the same leads with no machine. It lets seats rejoin, and offers the kernel to the others, until one has room.
+//
+// The kernel's own instance never waits, so that there is an end to this: when it is back, or has been given another host.
+
+// Memory is what the machines of a host hold of it.
+type Memory interface {
+	// Hold replaces what this instance holds for a kernel.
+	Hold(kernel int, bytes int64)
+	// Fits reports whether the host has room for all that its living instances hold.
+	Fits() bool
+}
+
+const (
+	// memoryUnit is what memory is counted in, rounded down. So a small kernel is taken over in any case.
+	memoryUnit = 4 << 20
+	// crampedRetry is about how long a seat that has found no room takes that for granted.
+	crampedRetry = 100 * millisecond
+)
+
+// weightOf leaves out files, which are not loaded until they are used.
+func weightOf(hints machine.Hints) uint64 { return uint64(max(0, hints.Size-hints.Files) / memoryUnit) }
+
+// heaviest is the greatest weight that a replay meets.
+func (l *log) heaviest() uint64 {
+	most := l.base.weight
+	for _, e := range l.since(l.base.index) {
+		if isWindow(e) {
+			weight, _ := binary.Uvarint(e.Data)
+			most = max(most, weight)
+		}
+	}
+	return most
+}
+
+// hold says how much this seat's machine weighs, or is about to.
+func (g *group) hold(weight uint64) {
+	if memory := g.n.cfg.Memory; memory != nil && weight != g.weight {
+		g.weight = weight
+		memory.Hold(g.kernel, int64(weight*memoryUnit))
+	}
+}
+
+// findRoom reports whether a seat that has no machine may load one, and then holds the memory. Of two that try at once
+// each sees what the other holds, so they never both succeed in vain.
+func (g *group) findRoom() bool {
+	n := g.n
+	if n.cfg.Memory == nil {
+		return true
+	}
+	if !n.reached(g.crampedUntil) {
+		return false
+	}
+	if g.hold(g.store.log.heaviest()); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() {
+		return true
+	}
+	g.hold(0)
+	g.crampedUntil = n.now + crampedRetry + n.cfg.Rand.Int64N(crampedRetry)
+	n.reached(g.crampedUntil) // so that the Node steps then
+	return false
+}
+
+// couldRun reports whether a backup has a machine, or room for one.
+func (g *group) couldRun() bool {
+	if g.lead != nil || g.standby.leader != nil {
+		return true
+	}
+	defer g.hold(0)
+	return g.findRoom()
+}
+
+// weigh keeps what a leader holds up to date. During a replay that only grows. A long log that no checkpoint can cut
+// counts too, at each seat and as garbage.
+func (l *leader) weigh() {
+	g, v, memory := l.g, &l.saver, l.n.cfg.Memory
+	weight, uncut := weightOf(l.progress.hints), memory != nil && v.lacks > 0 && v.logged > l.n.cfg.longestLog(l.progress.hints.Size)
+	if uncut {
+		weight += uint64(v.logged * (v.room.seats + 1) / memoryUnit)
+	}
+	if weight > g.weight || weight < g.weight && l.caughtUp() {
+		g.hold(weight)
+		v.overweight = uncut && !memory.Fits()
+	}
+}
+
+// passOn asks one backup after another to lead instead. Those that have no room either take no notice.
+func (l *leader) passOn() {
+	g, t := l.g, &l.tracker
+	if !l.cramped {
+		l.cramped = true
+		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", g.store.log.heaviest()*memoryUnit>>20)
+	}
+	if len(g.members.outgoing) > 0 || !l.n.reached(t.yieldAt) {
+		return
+	}
+	t.yieldAt = l.n.now + l.n.stretch(crampedRetry)
+	l.n.reached(t.yieldAt)
+	if b := t.backups[l.n.cfg.Rand.IntN(len(t.backups))]; b.match == g.store.log.lastIndex() && g.members.votes(b.id) {
+		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: b.id, from: g.id, term: t.term})
+	}
+}
