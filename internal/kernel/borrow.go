@@ -27,7 +27,7 @@ import (
 //
 // Invariant: no call waits long for a kill. The victim may be making that call, or be queued behind it.
 
-func init() { codec.Register((*borrower)(nil), (*askLoan)(nil), loan{}, evict{}) }
+func init() { codec.Register((*borrower)(nil), askLoan{}, (*makeRoom)(nil), loan{}, evict{}) }
 
 const (
 	// retryGap is how long a borrower waits for a killed process to give its memory up, before it asks again.
@@ -154,7 +154,7 @@ func (b *borrower) begin(n *node.Node) {
 func (b *borrower) askMore(t *node.Task) {
 	count := min(b.round.Len()+1, len(b.unasked))
 	for _, id := range b.unasked[:count] {
-		b.round.Ask(t, id, &askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Drop: b.dropping, Holdings: b.killing, Costs: b.costs})
+		b.round.Ask(t, id, askLoan{Version: b.version, Bytes: vm.Of(t.Node).Wanted(), ForFiles: b.forFiles, Drop: b.dropping, Holdings: b.killing, Costs: b.costs})
 	}
 	b.unasked, b.deadline = b.unasked[count:], t.Node.Now()+vm.LenderPatience
 }
@@ -233,8 +233,6 @@ type askLoan struct {
 	Bytes                    uint64
 	ForFiles, Drop, Holdings bool
 	Costs                    caps.Costs
-
-	exile vm.Exile
 }
 
 // A loan may be of no Bytes. The rest describes the lender, as it was before.
@@ -248,34 +246,53 @@ type loan struct {
 	Holdings                      proc.Holdings
 }
 
-func (r *askLoan) Serve(t *node.Task) (any, error) {
+func (r askLoan) Serve(t *node.Task) (any, error) {
+	if r.Drop {
+		return t.Become(&makeRoom{ask: r})
+	}
+	return r.answer(t), nil
+}
+
+func (r askLoan) answer(t *node.Task) loan {
 	m := vm.Of(t.Node)
 	if r.Version != t.Node.Pools.Version {
-		return loan{Lender: t.Node.ID}, nil // so the allowances do not add up, and the borrower asks again
+		return loan{Lender: t.Node.ID} // so the allowances do not add up, and the borrower asks again
 	}
-	if countOverhead(t.Node); r.Drop {
-		m.DropCopies()
-	}
-	own := t.From == t.Node.ID
-	relieved := own && r.Drop && !m.Short()
-	if relieved {
-		m.Borrowed(0) // those who wait go on, before the copies come back
-	}
-	if r.Drop {
-		if err := r.exile.Step(t, r.Bytes); err != nil {
-			return nil, err
-		}
-	}
+	countOverhead(t.Node)
 	l := loan{
 		Version: r.Version, Lender: t.Node.ID, Allowance: m.Allowance() - m.Debt(), Charged: m.Charged(), Refusable: m.Refusable(),
-		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing() || relieved, Bytes: r.exile.Lent,
+		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing(),
 	}
-	if !own {
-		l.Bytes += m.Lend(r.Bytes, r.ForFiles)
+	if t.From != t.Node.ID {
+		l.Bytes = m.Lend(r.Bytes, r.ForFiles)
 	}
 	if r.Holdings {
 		l.Holdings = proc.Of(t.Node).Holdings(node.Name{}, r.Costs)
 	}
+	return l
+}
+
+// makeRoom is an askLoan for which the lender first gives up all that it can have again.
+type makeRoom struct {
+	ask   askLoan
+	exile vm.Exile
+}
+
+func (r *makeRoom) Serve(t *node.Task) (any, error) {
+	n, m := t.Node, vm.Of(t.Node)
+	if r.ask.Version != n.Pools.Version {
+		return r.ask.answer(t), nil
+	}
+	countOverhead(n)
+	m.DropCopies()
+	relieved := t.From == n.ID && !m.Short()
+	if relieved {
+		m.Borrowed(0) // those who wait go on, before the copies come back
+	} else if err := r.exile.Step(t, r.ask.Bytes); err != nil {
+		return nil, err
+	}
+	l := r.ask.answer(t)
+	l.Bytes, l.Freeing = l.Bytes+r.exile.Lent, l.Freeing || relieved
 	return l, nil
 }
 
