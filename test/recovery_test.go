@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -107,7 +108,10 @@ func TestDownSealsTheDisksOfDeadInstances(t *testing.T) {
 
 func TestADiskThatIsEmptiedUnderItsInstance(t *testing.T) {
 	t.Parallel()
-	for name, empty := range map[string]string{"its files": "rm 8/*", "its folder": "rm -r 8", "another folder": "mv 8 old; mkdir 8"} {
+	for name, empty := range map[string]string{
+		"its files": "rm 8/*", "its folder": "rm -r 8", "another folder": "mv 8 old; mkdir 8",
+		"a few bytes": "for f in 8/journal.*; do printf rot | dd of=$f bs=1 seek=20 conv=notrunc status=none; done",
+	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t)
 			d.found("8", "crash")
@@ -136,4 +140,27 @@ func TestSalvageGetsPastDeepFoldersAndHoles(t *testing.T) {
 	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
 	const look = `cd *; find . -name file -execdir cat {} +; head -c 2 hole; tail -c 2 hole; test $(stat -c %b hole) -lt 1000`
 	expect(t, "the files", onHost(t, into, look), "deep\ny\nx\n")
+}
+
+// The disk takes writes, and yet every start fails: nobody can remove this log. Each start leaves another behind.
+func TestAnInstanceThatFailsAtEveryStartSlowsDown(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.found("3", "crash")
+	d.do("fault", "kill", "2")
+	must(0, os.MkdirAll(filepath.Join(d.disk(2), "k0.chain.stuck", "inside"), 0o700))(t)
+	began := time.Now()
+	d.do("fault", "restart", "2")
+	starts := func() int {
+		return bytes.Count(must(os.ReadFile(filepath.Join(d.State, "processes", "2.log")))(t), []byte("starting anew"))
+	}
+	if !eventually(func() bool { return starts() >= 6 }) {
+		t.Fatal("it does not try again")
+	}
+	if took := time.Since(began); took < 10*time.Second {
+		t.Errorf("it has started six times more within %v", took)
+	}
+	must(0, os.RemoveAll(filepath.Join(d.disk(2), "k0.chain.stuck")))(t)
+	d.do("fault", "kill", "2")
+	d.do("up")
 }

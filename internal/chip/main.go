@@ -17,10 +17,11 @@ import (
 // The hidden commands, and their flags. They skip the command line's parser, since a chip starts
 // a thousand of them.
 const (
-	instanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION]
+	instanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N]
 	supervisorCommand = "_supervisor" // STATE [--first] [--tied|--temporary]
 	firstFlag         = "--first"
 	arrivedFlag       = "--arrived"
+	relapsesFlag      = "--relapses"
 	tiedFlag          = "--tied"
 	temporaryFlag     = "--temporary"
 )
@@ -74,9 +75,11 @@ func serve(state string, args []string) error {
 	}
 	go c.keepSupervised(ctx, c.process(id).watchClaim())
 	cfg := instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag), Memory: int64(c.memoryHere())}
-	if i := slices.Index(args[:len(args)-1], arrivedFlag); i >= 0 {
-		if cfg.Arrived, err = strconv.Atoi(args[i+1]); err != nil {
-			return err
+	for flag, value := range map[string]*int{arrivedFlag: &cfg.Arrived, relapsesFlag: &cfg.Relapses} {
+		if i := slices.Index(args[:len(args)-1], flag); i >= 0 {
+			if *value, err = strconv.Atoi(args[i+1]); err != nil {
+				return err
+			}
 		}
 	}
 	if err := remove(c.process(id).sealMark()); err != nil {

@@ -34,6 +34,8 @@ const (
 	firstBackoff = 10 * time.Millisecond
 	lastBackoff  = 5 * time.Second
 	hopeless     = 5
+	// One that ends within relapseWithin to be started again has relapsed. That is longer than it waits before it does so.
+	relapseWithin = 90 * time.Second
 )
 
 // supervisor restarts instances that die. Its only other duty is to have them take turns at the
@@ -56,6 +58,7 @@ type ward struct {
 	arrived   int // instance.Config's, until it has been started
 	started   time.Time
 	failures  int
+	relapses  int // instance.Config's
 	notBefore time.Time
 }
 
@@ -132,7 +135,10 @@ func (s *supervisor) reapChildren() {
 		}
 		id := s.children[pid]
 		delete(s.children, pid)
-		s.wards[id].pid = 0
+		w := &s.wards[id]
+		if w.pid, w.relapses = 0, w.relapses+1; status.ExitStatus() != 0 || time.Since(w.started) > relapseWithin {
+			w.relapses = 0
+		}
 		if status.Exited() && status.ExitStatus() != 0 {
 			s.noteFailure(id, fmt.Sprintf("exited with status %d: %s", status.ExitStatus(), s.chip.process(id).lastWords()))
 		}
@@ -215,6 +221,9 @@ func (s *supervisor) start(id int) {
 	}
 	if w.arrived > 0 {
 		l.args = append(l.args, arrivedFlag, strconv.Itoa(w.arrived))
+	}
+	if w.relapses > 0 {
+		l.args = append(l.args, relapsesFlag, strconv.Itoa(w.relapses))
 	}
 	if s.tied {
 		l.sys.Pdeathsig = syscall.SIGKILL

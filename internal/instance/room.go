@@ -34,6 +34,9 @@ func (s *server) diskFailed(ctx context.Context, err error, journalled int64) {
 		dir := s.cfg.Chip.Dir(s.cfg.ID)
 		need := roomToStart(dir, journalled)
 		log.Printf("it starts anew when the disk works, and has %d MiB free", need>>20+1)
+		if !hostfile.IsFull(err) {
+			pause(ctx, respite(s.cfg.Relapses))
+		}
 		for pause(ctx, roomEvery) {
 			if err := os.Mkdir(dir, 0o700); (err == nil || errors.Is(err, fs.ErrExist)) && hasRoom(dir, need) {
 				log.Print("the disk works, and has room: starting anew")
@@ -42,6 +45,12 @@ func (s *server) diskFailed(ctx context.Context, err error, journalled int64) {
 			}
 		}
 	}()
+}
+
+// respite is for a disk that takes writes, and yet fails each process. Every one of those leaves its logs behind, and costs its groups a change of members.
+func respite(relapses int) time.Duration {
+	const tolerated, doublings = 3, 5
+	return roomEvery<<min(max(relapses-tolerated, 0), doublings) - roomEvery
 }
 
 func roomToStart(dir string, journalled int64) int64 {

@@ -14,6 +14,8 @@ const (
 	scrubRate = 2 << 20 // bytes a second
 	// lookGap is the least time from one look for the files to the next.
 	lookGap = int64(200 * time.Millisecond)
+	// lookBytes is how much a look reads back. It holds up the loop.
+	lookBytes = 1 << 20
 )
 
 // scrubLater is given the bytes that the last round read. The instances of a host do not all wake at once.
@@ -36,7 +38,7 @@ func (s *server) lookForFiles() {
 		s.node.Fail(errDisplaced)
 		return
 	}
-	s.node.LookForFiles()
+	s.node.LookForFiles(lookBytes)
 }
 
 var errDisplaced = errors.New("its folder has been removed, or another has taken its place")

@@ -31,6 +31,7 @@ type report struct {
 	doubt    string
 	reach    position // with doubtZeroed
 	queued   bool
+	lineage  lineage
 }
 
 func (r *report) code(c *coder) {
@@ -48,12 +49,14 @@ func (r *report) code(c *coder) {
 	c.string(&r.doubt)
 	r.reach.code(c)
 	c.bool(&r.queued)
+	r.lineage.code(c)
 }
 
 // welcome lets the process with id to into the group. The change that named it is committed.
 type welcome struct {
 	to, from, term uint64
 	members        members
+	lineage        lineage
 }
 
 func (w *welcome) code(c *coder) {
@@ -61,6 +64,7 @@ func (w *welcome) code(c *coder) {
 	c.uint(&w.from)
 	c.uint(&w.term)
 	w.members.code(c)
+	w.lineage.code(c)
 }
 
 func (g *group) report() *report {
@@ -109,7 +113,11 @@ func (g *group) onWelcome(w *welcome) {
 	if g.raft != nil || w.to != g.id || epochOf(w.term) < g.store.fence {
 		return
 	}
-	g.store.fence, g.round.fencedBy, g.round.refusal = epochOf(w.term), 0, ""
+	if w.lineage.disowns(g.store) {
+		g.discard(errForked) // it then asks again, with a new id
+		return
+	}
+	g.store.fence, g.store.lineage, g.round.fencedBy, g.round.refusal = epochOf(w.term), w.lineage, 0, ""
 	g.store.branch()
 	g.mustHold = w.members.index
 	g.follow(w.term, w.from, w.members)
@@ -145,7 +153,7 @@ func (t *tracker) onReport(seat int, r *report) {
 
 func (t *tracker) welcome(b *backup) {
 	if g := t.g; b.outside && g.members.has(b.id) {
-		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, t.term, g.members})
+		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, t.term, g.members, g.store.lineage})
 	}
 }
 

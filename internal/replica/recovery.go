@@ -51,6 +51,7 @@ type order struct {
 	refusal string
 	winner  uint64   // passLead
 	ids     []uint64 // passLead
+	lineage lineage  // passLead
 }
 
 func (o *order) code(c *coder) {
@@ -60,6 +61,7 @@ func (o *order) code(c *coder) {
 	c.string(&o.refusal)
 	c.uint(&o.winner)
 	list(c, &o.ids, c.uint)
+	o.lineage.code(c)
 }
 
 func (g *group) onOrder(o *order) {
@@ -80,6 +82,7 @@ func (g *group) onOrder(o *order) {
 	case o.pass == passLead && o.winner == g.id && g.raft == nil:
 		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.log.lastIndex())
 		g.store.trust()
+		g.store.lineage = o.lineage
 		g.store.writeStanding()
 		g.store.sweep()
 		g.found(o.epoch, o.ids)
@@ -88,7 +91,7 @@ func (g *group) onOrder(o *order) {
 	r := g.report()
 	if r.round, r.pass = o.round, o.pass; o.pass == passRead {
 		r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
-		r.queued = g.store.queued
+		r.queued, r.lineage = g.store.queued, g.store.lineage
 	}
 	g.send(0, frameReport, r)
 }
@@ -149,6 +152,7 @@ func (g *group) endPass() {
 		if o.refusal != "" {
 			return
 		}
+		setAsideForks(rd.reports)
 		best := rd.reports[0]
 		for _, r := range rd.reports {
 			if r.last.after(best.last) {
@@ -163,7 +167,7 @@ func (g *group) endPass() {
 		for _, r := range rd.reports {
 			o.ids = append(o.ids, r.id)
 		}
-		o.winner = best.id
+		o.winner, o.lineage = best.id, nextLineage(rd.reports, founding{o.epoch, o.round, best.last.index + 1})
 	}
 	o.pass++
 	g.startPass(o)

@@ -100,7 +100,7 @@ func (s *store) readBest(boot string) *log {
 			s.reach = r.reach
 		}
 		if r.log != nil && (best == nil || r.log.last().after(best.last())) {
-			best = r.log
+			best, s.lineage = r.log, r.lineage
 		}
 	}
 	if s.unread != nil {

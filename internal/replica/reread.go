@@ -61,6 +61,19 @@ func (n *Node) reread() {
 	}, done)
 }
 
+// isShutOutOf reports that a chain's name is taken by a file that is kept, and cannot be opened. No later process could copy that chain either.
+func (s *store) isShutOutOf(chain uint64) bool {
+	name := s.chainName(chain)
+	if !slices.Contains(s.kept, name) {
+		return false
+	}
+	f, err := s.disk.Open(name)
+	if err == nil {
+		f.Close()
+	}
+	return err != nil
+}
+
 // realDisk is the one beneath a keeper's journal. Two goroutines may use it.
 func (n *Node) realDisk() Disk {
 	if n.journal != nil {

@@ -58,8 +58,8 @@ func (n *Node) mend(h *holding, why string) {
 	}
 }
 
-// LookForFiles mends those that have been removed. It reads none.
-func (n *Node) LookForFiles() {
+// LookForFiles mends those that have been removed. It reads back there and then as many as fit in so many bytes.
+func (n *Node) LookForFiles(bytes int64) {
 	defer n.catch()
 	if n.groups == nil {
 		return
@@ -70,6 +70,9 @@ func (n *Node) LookForFiles() {
 	for _, h := range n.holdings() {
 		if _, found := slices.BinarySearch(names, h.name); !found {
 			n.mend(&h, "is gone")
+		} else if h.size <= bytes {
+			bytes -= h.size
+			n.scrubNow(&h)
 		}
 	}
 }
@@ -77,7 +80,7 @@ func (n *Node) LookForFiles() {
 // Scrub reads the files back in the background, one by one, and mends those that are not as they were written. Then it calls done
 // with the bytes that it has read.
 func (n *Node) Scrub(done func(bytes int64)) {
-	n.LookForFiles()
+	n.LookForFiles(0)
 	n.scrub(n.holdings(), 0, done)
 }
 
@@ -112,12 +115,18 @@ func (h *holding) readBack(f File) error {
 // scrubLogs is for a Node that is about to stop, and to forget what it could mend them from. Nothing could be done about a chain.
 func (n *Node) scrubLogs() {
 	for _, h := range n.holdings() {
-		if isChain(h.name) || !h.needed() {
-			continue
+		if !isChain(h.name) {
+			n.scrubNow(&h)
 		}
-		if f, err := n.realDisk().Open(h.name); err == nil && h.readBack(f) != nil {
-			n.mend(&h, "cannot be read back")
-		}
+	}
+}
+
+func (n *Node) scrubNow(h *holding) {
+	if h.size == 0 || !h.needed() {
+		return
+	}
+	if f, err := n.realDisk().Open(h.name); err == nil && h.readBack(f) != nil {
+		n.mend(h, "cannot be read back")
 	}
 }
 

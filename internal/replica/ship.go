@@ -197,6 +197,10 @@ func (g *group) onOffer(o *offer) {
 		g.confirm(o)
 		return
 	}
+	if s.isShutOutOf(wanted.chain) {
+		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.index, damaged: wanted.chain}) // which asks for another
+		return
+	}
 	if f.syncing != nil && !f.syncing.done && f.offer.term == o.term {
 		return // or checkpoints that come faster than they are synced would keep it from ever using one
 	}
@@ -346,7 +350,7 @@ func (g *group) confirm(o *offer) {
 	}
 }
 
-// discard gives up a log whose checkpoint is damaged. The seat then joins like one that was wiped. A read that merely failed stops the Node instead.
+// discard gives up a log whose checkpoint is damaged, or of another history. The seat then joins like one that was wiped. A read that merely failed stops the Node instead.
 func (g *group) discard(why error) {
 	if isDiskError(why) {
 		must(why)
@@ -355,6 +359,9 @@ func (g *group) discard(why error) {
 	g.leave()
 	s := g.store
 	s.doubt, s.unread, s.kept = doubtCorrupt, nil, append(s.kept, s.log.name, s.chainName(s.log.base.chain))
+	if s.lineage = nil; why == errForked {
+		s.doubt = doubtForked
+	}
 	s.replace(emptyLog(checkpoint{}))
 	g.n.again = true
 }

@@ -54,6 +54,8 @@ type standing struct {
 	// queued says that the log may lack entries that were posted to this seat: it has a queue open, or died with one.
 	// It stays until the queue has been read to its end, or the seat has caught up.
 	queued bool
+	// lineage has at least the epochs of the entries that are in the same file.
+	lineage lineage
 }
 
 // logRecord is one record of a log file. The first is a head.
@@ -80,6 +82,7 @@ func (r *logRecord) code(c *coder) {
 		c.string(&r.standing.doubt)
 		c.string(&r.standing.boot)
 		c.bool(&r.standing.queued)
+		r.standing.lineage.code(c)
 	}
 	if r.kind == recordHead {
 		c.string(&r.chip)

@@ -11,15 +11,16 @@ import (
 func samples() []coded {
 	k := checkpoint{position{5, 6}, 7, 8, 9, 10, 11, 12}
 	m := members{3, []uint64{8, 9, 10}, []uint64{8, 9, 18}, []uint64{17}}
+	l := lineage{{2, 3, 4}}
 	entries := []*pb.Entry{newEntry(1, 2, pb.EntryNormal, []byte("data"))}
 	return []coded{
 		&raftMessage{kind: pb.MsgApp, to: 9, from: 8, term: 4, entries: entries},
 		&batch{peer: 1, flags: flagPoke, stamp: -1, first: 1, messages: [][]byte{{1}, {}}, token: 2, failure: "no"},
 		&Window{Cut: inFull, heir: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
-		&report{id: 9, members: m, doubt: doubtEmpty}, &welcome{1, 2, 3, m}, &offer{1, 2, 3, k, m},
-		&order{1, passLead, 2, "", 3, []uint64{4}}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
+		&report{id: 9, members: m, doubt: doubtEmpty, lineage: l}, &welcome{1, 2, 3, m, l}, &offer{1, 2, 3, k, m},
+		&order{1, passLead, 2, "", 3, []uint64{4}, l}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
-		&logRecord{recordHead, standing{2, doubtCorrupt, "boot", true}, "chip", k, entries},
+		&logRecord{recordHead, standing{2, doubtCorrupt, "boot", true, l}, "chip", k, entries},
 		&label{1, 2, true, position{3, 4}},
 		&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1}, &handshake{1, 2, 3, 4}, &posted{position{1, 2}, 3, entries},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},

@@ -37,6 +37,8 @@ type file struct {
 	replaced map[int][]byte
 	// unreadable is a bad sector, which only writing the file from its start mends.
 	unreadable bool
+	// forbidden says that it can be removed, but not opened.
+	forbidden bool
 }
 
 // Calls is a set of the kinds of call on a disk.
@@ -75,6 +77,9 @@ func (d *disk) List() ([]string, error) { return slices.Sorted(maps.Keys(d.files
 func (d *disk) Open(name string) (replica.File, error) {
 	if d.failing&Opens != 0 {
 		return nil, syscall.EIO
+	}
+	if f := d.files[name]; f != nil && f.forbidden {
+		return nil, syscall.EIO // and not EACCES, so that its instance starts again
 	}
 	if d.files[name] == nil {
 		if err := d.spend(); err != nil {

@@ -56,6 +56,13 @@ func (c *Chip) Unsync(id int) {
 	}
 }
 
+// Forbid makes the files that an instance has now impossible to open.
+func (c *Chip) Forbid(id int) {
+	for _, f := range c.instances[id].disk.files {
+		f.forbidden = true
+	}
+}
+
 // SetHung says whether the syncs of an instance's checkpoints hang.
 func (c *Chip) SetHung(id int, hung bool) { c.instances[id].disk.hung = hung }
 

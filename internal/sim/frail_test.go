@@ -155,6 +155,27 @@ func TestABadSectorKeepsNobodyOut(t *testing.T) {
 	})
 }
 
+// One disk has come back from a backup with its files read-only. Among them is the chain that its leader has.
+func TestFilesThatCannotBeOpenedKeepNobodyOut(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		for seat := range 3 {
+			for _, allRestart := range []bool{false, true} {
+				s, client := withCheckpoints(t, sim.Options{Kernels: kernels})
+				id := s.Layout().Seats(0)[seat]
+				if s.Kill(id); allRestart {
+					s.each(s.Kill)
+				}
+				s.Forbid(id)
+				s.each(s.Restart)
+				s.must(s.RunUntil(s.Whole))
+				s.each(s.Kill)
+				s.allSound(0)
+				s.expectCount(client, 21)
+			}
+		}
+	})
+}
+
 func TestDamagedFilesStayUntilTheyAreReplaced(t *testing.T) {
 	onSmallAndLarge(t, func(t *testing.T, kernels int) {
 		s, client := withCheckpoints(t, sim.Options{Kernels: kernels})
@@ -223,4 +244,60 @@ func TestTheMarkOfACleanStopStaysGone(t *testing.T) {
 			t.Fatalf("seed %d: the chip says %+v", seed, status)
 		}
 	}
+}
+
+// The chip is put back whole to a backup, and goes on. Then one disk of the history that was given up returns. That history went on in the
+// backup's own epoch, or through as many recoveries as the present one, or through more.
+func TestADiskOfAHistoryThatWasGivenUpIsNotBelieved(t *testing.T) {
+	onSmallAndLarge(t, func(t *testing.T, kernels int) {
+		for recoveries := range 3 {
+			for _, allRestart := range []bool{false, true} {
+				s, client := withCheckpoints(t, sim.Options{Kernels: kernels, MayHalt: true})
+				s.Unwatch() // the shadow knows of one history
+				s.must(client.Close())
+				images := func() (all []sim.Image) {
+					s.must(s.RunFor(time.Second))
+					s.each(func(id int) { all = append(all, s.Image(id)) })
+					return all
+				}
+				restartAll := func() {
+					s.each(s.Kill)
+					s.each(s.Restart)
+					s.must(s.RunUntil(s.Whole))
+				}
+				backup := images()
+				for range recoveries {
+					restartAll()
+				}
+				client = s.attach(0, sim.AnyInstance)
+				for range 40 {
+					s.call(client, toy.Job{Pages: 5, Cargo: make([]byte, 5000)})
+					s.must(s.RunFor(50 * time.Millisecond))
+				}
+				s.must(client.Close())
+				givenUp := images()
+				s.each(func(id int) { s.Restore(id, backup[id]) })
+				restartAll()
+				client = s.attach(0, sim.AnyInstance)
+				for i, id := range s.Layout().Seats(0) {
+					s.expectCount(client, uint64(21+i))
+					s.Restore(id, givenUp[id])
+					if allRestart {
+						s.each(s.Kill)
+					}
+					s.each(s.Restart)
+					s.must(s.RunFor(4 * time.Second))
+					s.must(s.RunUntil(s.Whole))
+				}
+				restartAll()
+				s.expectCount(client, 24)
+
+				s.each(s.Kill) // beside an empty disk, nobody can tell which history is the chip's
+				s.Restore(0, givenUp[0])
+				s.Wipe(s.Layout().Seats(0)[1])
+				s.each(s.Restart)
+				s.must(s.RunUntil(func() bool { return recoveries == 0 || s.Status(0).State == replica.Refused }))
+			}
+		}
+	})
 }

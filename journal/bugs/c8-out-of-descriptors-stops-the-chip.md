@@ -7,6 +7,6 @@
 **Fix.** A client whose socket has one of the highest descriptors is hung up on, and tries again or goes through another seat. Those are kept for the chip: twelve for each instance and 64 more, or half of all.
 An instance whose disk has failed in any way starts again as soon as it can write.
 
-**Test.** `TestClientsCannotTakeAllDescriptors` in internal/instance.
+**Test.** `TestClientsCannotTakeAllDescriptors` in internal/instance, and `TestAnInstanceThatFailsAtEveryStartSlowsDown` in test.
 
-**Cost.** Clients beyond that number wait. An instance whose disk takes a write, and then fails again, restarts once a second.
+**Cost.** Clients beyond that number wait. An instance whose disk takes a write, and then fails again, restarts after a second, and from the fifth time in a row ever more slowly, up to 32 s.

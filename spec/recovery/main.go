@@ -16,6 +16,13 @@
 //     term of the new epoch, unelected. Each other process that reported votes once it
 //     holds that log and an entry of the new epoch. Only such an entry commits the log.
 //
+// With -forks the chip is one that was put back whole to a backup, and a bad disk may also be of the history
+// that was given up. It comes while every seat votes, after a recovery. That is checked for three seats: with more, the code
+// also goes by which disks it can tell to be bad. The rule then has more to it:
+//   - A disk has the rounds that it knows to have begun an epoch. A round hands on all that it was told of.
+//   - A round passes over a log if most seats know a round that it does not, and it knows one that they do not.
+//   - A seat that knows a round which its leader does not gives up its log. No good disk may come to that.
+//
 // Restarts are unbounded. A bad disk is empty, or an image from any earlier moment. At most
 // half of the seats are bad at a time, each until it is a voter again.
 // A membership change is one step, and Raft is trusted to make it so.
@@ -43,6 +50,8 @@ var variants = map[string]string{
 	"id-from-disk":    "the new Raft id is a counter on the disk, so an old disk repeats one",
 	"tail-committed":  "the recovered log counts as committed at once",
 	"votes-early":     "a seat votes in the new epoch before it holds the recovered log",
+	"no-lineage":      "with -forks: a disk does not know which rounds it comes from",
+	"ahead-is-forked": "with -forks: a log is passed over if it knows a round that most do not",
 	"two-bad":         "one disk too many is bad: outside the promise",
 }
 
@@ -50,7 +59,7 @@ var variants = map[string]string{
 var (
 	variant                           string
 	maxLog, maxTerm, maxRounds, seats int
-	images                            bool
+	images, forks                     bool
 )
 
 // entry's round stands for its content. The protocol never looks at it.
@@ -64,19 +73,24 @@ type log struct {
 type disk struct {
 	log   log
 	fence uint8
+	known uint8 // bit per round, with -forks
 }
+
+// givenUp is a round of the history that was given up.
+const givenUp = 7
 
 type seat struct {
 	disk
 	image         disk // an old copy that may come back
 	bad           bool
 	voter, leader bool
-	group         entry // a voter's epoch and term, and the round that made its group
-	round         uint8 // the recovery that this process has answered
-	runs          bool  // it is collecting that recovery's reports
-	fenced        uint8 // bit per unfinished round that has this seat's answer to its fence
-	reported      uint8 // bit per unfinished round that has this seat's log
-	best          uint8 // bit per round in which that log is the greatest
+	group         entry   // a voter's epoch and term, and the round that made its group
+	round         uint8   // the recovery that this process has answered
+	runs          bool    // it is collecting that recovery's reports
+	fenced        uint8   // bit per unfinished round that has this seat's answer to its fence
+	reported      uint8   // bit per unfinished round that has this seat's log
+	best          uint8   // bit per round in which that log is the greatest
+	told          [4]disk // with -forks, what it reported to each unfinished round
 	// Its last acknowledgement, which may outlive it. Three seats need none: one commits.
 	ackedIn entry
 	acked   uint8
@@ -86,6 +100,7 @@ type round struct {
 	epoch   uint8
 	best    log
 	decided bool
+	known   uint8
 }
 
 type global struct {
@@ -173,6 +188,38 @@ func (s *state) report(i, r uint8) {
 		rd.best, n.best = n.log, n.best|1<<r
 	}
 	rd.decided = s.quorum(r, func(n *seat) uint8 { return n.reported })
+	if forks {
+		if n.told[r] = n.disk; rd.decided {
+			s.passOverForks(r)
+		}
+	}
+}
+
+// passOverForks decides round r anew, and works out what it hands on.
+func (s *state) passOverForks(r uint8) {
+	rd := &s.rounds[r]
+	var rest []*seat
+	rd.best, rd.known = log{}, 1<<r
+	for i := range seats {
+		n := &s.s[i]
+		n.best &^= 1 << r
+		own := n.told[r]
+		against := s.count(func(o *seat) bool {
+			return own.known&^o.told[r].known != 0 && (o.told[r].known&^own.known != 0 || is("ahead-is-forked"))
+		})
+		if against <= others() || is("no-lineage") {
+			rest, rd.known = append(rest, n), rd.known|own.known
+			if own.log.rank() > rd.best.rank() {
+				rd.best = own.log
+			}
+		}
+	}
+	for _, n := range rest {
+		if n.told[r].log == rd.best {
+			n.best |= 1 << r
+			return
+		}
+	}
 }
 
 // open reports whether round r can still take reports.
@@ -201,6 +248,7 @@ func (s *state) tidy() {
 			n := &s.s[i]
 			n.fenced &^= 1 << r
 			n.reported &^= 1 << r
+			n.told[r] = disk{}
 			if n.round != r || !s.rounds[r].decided {
 				n.best &^= 1 << r
 			}
@@ -226,6 +274,7 @@ func check(args []string) search.Result {
 	flags.IntVar(&maxRounds, "rounds", 2, "cold recoveries, finished or not, at most 3")
 	flags.IntVar(&seats, "seats", 3, "seats, at most 5")
 	flags.BoolVar(&images, "images", true, "old disks as well as empty ones")
+	flags.BoolVar(&forks, "forks", false, "disks of a history that was given up as well")
 	_ = flags.Parse(args) // which exits on an error
 	var start state
 	for i := range seats {

@@ -11,6 +11,7 @@ func TestDesignHolds(t *testing.T) {
 	searchtest.Commands(t, check, searchtest.Holds,
 		"-images=false",
 		"-terms 1",
+		"-forks -images=false -terms 1",
 		"-seats 4 -images=false -terms 1 -rounds 1",
 		"-seats 5 -images=false -terms 1 -rounds 1",
 	)
@@ -30,6 +31,8 @@ func TestWrongVariantsFail(t *testing.T) {
 		"-images=false -variant id-from-disk",
 		"-images=false -variant tail-committed",
 		"-images=false -variant votes-early",
+		"-images=false -forks -terms 1 -variant no-lineage",
+		"-images=false -forks -terms 1 -variant ahead-is-forked",
 		"-images=false -variant two-bad",
 		"-images=false -variant two-bad -seats 5 -terms 1 -rounds 1",
 	)

@@ -130,10 +130,19 @@ func (s *state) count(yes func(*seat) bool) (count int) {
 // admit lets leader i bring in seat j, which is no voter.
 func (x stepper) admit(i, j uint8) {
 	n, p := &x.From.s[i], &x.From.s[j]
+	if p.known&^n.known != 0 && !is("no-lineage") {
+		tp, fault := &x.begin()[j], ""
+		if tp.leave(); !p.bad {
+			fault = "a good disk is given up"
+		}
+		tp.disk = disk{fence: p.fence}
+		x.do("%d knows a round that %d does not, and gives up its log", j, i, 0, fault)
+		return
+	}
 	enter := func() *seat {
 		tp := &x.begin()[j]
 		tp.leave()
-		tp.voter, tp.bad, tp.group, tp.fence = true, false, n.group, n.group.epoch
+		tp.voter, tp.bad, tp.group, tp.fence, tp.known = true, false, n.group, n.group.epoch, n.known
 		return tp
 	}
 	named := p.round != 0 && p.round == n.group.round
@@ -141,7 +150,7 @@ func (x stepper) admit(i, j uint8) {
 		piece := n.log.prefix(k)
 		if piece.rank() > p.log.rank() || is("learner-drops") {
 			tp := &x.begin()[j]
-			tp.log, tp.fence = piece, n.group.epoch
+			tp.log, tp.fence, tp.known = piece, n.group.epoch, n.known
 			x.do("learner %d takes %d entries from %d", j, k, i, "")
 		}
 		if named && k > 0 && piece.e[k].epoch == n.group.epoch {
@@ -187,7 +196,7 @@ func (x stepper) recover(i uint8) {
 		if rd.decided && n.round == r && n.best>>r&1 == 1 {
 			tn := &x.begin()[i]
 			tn.leave()
-			tn.voter, tn.leader, tn.bad, tn.group = true, true, false, entry{rd.epoch, 1, r}
+			tn.voter, tn.leader, tn.bad, tn.group, tn.known = true, true, false, entry{rd.epoch, 1, r}, rd.known
 			fault := x.To.checkLeader(tn)
 			if is("tail-committed") {
 				fault = x.To.commit(tn.log)
@@ -213,6 +222,15 @@ func (x stepper) fail(i uint8) {
 				tn.voter, tn.group = n.voter, n.group
 			}
 			x.do([2]string{"%d restarts with an empty disk", "%d restarts with its old image"}[k], i, 0, 0, "")
+		}
+	}
+	if forks && x.From.count(func(o *seat) bool { return o.voter && o.group.round != 0 }) == seats {
+		for e := uint8(1); int(e) < maxRounds; e++ {
+			tn := &x.begin()[i]
+			tn.leave()
+			last := entry{e, uint8(maxTerm), givenUp}
+			tn.disk, tn.bad = disk{log{[5]entry{1: last, 2: last}, 2}, e, 1 << givenUp}, true
+			x.do("%d restarts with a disk from epoch %d of the history that was given up", i, e, 0, "")
 		}
 	}
 	if images && !slices.ContainsFunc(x.From.s[:], func(o seat) bool { return o.image != disk{} }) {

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// A chip that is put back whole to a backup uses the same epochs and indexes again. A disk of the history that was given up is then no
+// old copy: its log may win a recovery, and its checkpoint would pass for committed. So each log has its lineage, the epochs that its
+// seat knows to have begun. A recovery hands on all that its seats know, and a seat takes that over as it is welcomed.
+//
+// Invariant: of the lineages of any two good disks, one has all that the other has.
+type lineage []founding
+
+// A founding is the beginning of an epoch.
+type founding struct {
+	epoch uint64
+	round uint64 // which is random
+	start uint64 // the index of its first entry. All that earlier epochs committed comes before it
+}
+
+// longestLineage is how many are remembered.
+const longestLineage = 256
+
+const doubtForked = "from the other of two histories"
+
+var errForked = errors.New("the disk is " + doubtForked)
+
+func (l *lineage) code(c *coder) {
+	list(c, (*[]founding)(l), func(f *founding) {
+		c.uint(&f.epoch)
+		c.uint(&f.round)
+		c.uint(&f.start)
+	})
+}
+
+// lacks reports whether other has an epoch that l has never heard of.
+func (l lineage) lacks(other lineage) bool {
+	return slices.ContainsFunc(other, func(f founding) bool {
+		forgotten := len(l) == longestLineage && f.epoch <= l[0].epoch
+		return !forgotten && !slices.Contains(l, f)
+	})
+}
+
+// disowns reports whether a store has anything that would pass for committed, and is no part of l's history.
+func (l lineage) disowns(s *store) bool {
+	base := s.log.base.position
+	return l.lacks(s.lineage) || slices.ContainsFunc(l, func(f founding) bool { return f.epoch > epochOf(base.term) && f.start <= base.index })
+}
+
+// setAsideForks counts as empty and bad each log that has parted ways with others, if they and the disks in doubt would be too many bad ones.
+// One that is merely ahead of the others has not parted ways: they may be old copies.
+func setAsideForks(reports []*report) {
+	var forks []*report
+	for _, r := range reports {
+		against, doubted := 0, 0
+		for _, other := range reports {
+			if r.lineage.lacks(other.lineage) && other.lineage.lacks(r.lineage) {
+				against++
+			} else if other != r && other.doubt != "" {
+				doubted++
+			}
+		}
+		if against > 0 && against+doubted > len(reports)/2 {
+			forks = append(forks, r)
+		}
+	}
+	for _, r := range forks {
+		r.last, r.lineage, r.doubt = position{}, nil, doubtForked
+	}
+}
+
+// nextLineage is that of the epoch which a recovery begins.
+func nextLineage(reports []*report, next founding) lineage {
+	all := lineage{next}
+	for _, r := range reports {
+		all = append(all, r.lineage...)
+	}
+	slices.SortFunc(all, func(a, b founding) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.round, b.round)) })
+	all = slices.Compact(all)
+	return all[max(0, len(all)-longestLineage):]
+}
