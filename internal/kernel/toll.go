@@ -8,13 +8,16 @@ import (
 
 // The survival layer measures slices and windows in ticks, at the rate of the last. If a quick loop were followed by one of
 // costly instructions at one tick each, the kernel would be deaf for minutes, and an heir would need far longer to run the window in full.
-// So the code that a thread runs is gauged now and then, and its instructions move the kernel's position on by what they may cost.
+// So a thread is gauged now and then, and its instructions move the kernel's position on by what they are expected to cost.
+// The core counts what its vector instructions did cost, and if that is more, the position jumps by the rest.
 //
-// Invariant: only the position has the toll. No decision and no clock sees it, and a thread is gauged at places that follow
-// from its own ticks, so where else the core stops changes nothing.
+// Invariant: only the position has the toll. No decision and no clock sees it. A thread is gauged, and the position jumps, only
+// at places where every execution stops, so where else the core stops changes nothing.
 
-// toll is how far the position is ahead of the node's Ticks.
-type toll struct{ ticks uint64 }
+type toll struct {
+	ticks uint64 // by which the position is ahead of the node's Ticks
+	owed  int64  // for work on vectors, less what has been paid, since the last place where it could jump
+}
 
 var tollPart = node.NewPart(func(*node.Node) *toll { return new(toll) })
 
@@ -35,8 +38,23 @@ func stretchOf(t *proc.Thread) uint64 {
 // affordable is how many instructions take a thread to a target position, or to its next gauging.
 func (k *Kernel) affordable(t *proc.Thread, target uint64) uint64 {
 	g := &t.Gauge
-	if t.Ticks-g.At >= stretchOf(t) {
-		g.At, g.Toll = t.Ticks, riscv.MeanCost(t.Process.Space, &t.Registers, t.Vectors)-1
+	if ran := t.Ticks - g.At; ran >= stretchOf(t) {
+		g.At, g.Toll, g.Work = t.Ticks, max(riscv.MeanCost(t.Process.Space, &t.Registers)-1, g.Work/ran), 0
 	}
 	return min((target-k.Ticks()-1)/(1+g.Toll)+1, g.At+stretchOf(t)-t.Ticks)
+}
+
+// charge follows a run of the core. certain says that it has stopped at a trap, or for something that is due.
+func (to *toll) charge(t *proc.Thread, executed uint64, certain bool) {
+	g := &t.Gauge
+	to.ticks += executed * g.Toll
+	v := t.Vectors
+	if v == nil {
+		return
+	}
+	to.owed += int64(v.Work - executed*g.Toll)
+	g.Work, v.Work = g.Work+v.Work, 0
+	if certain || t.Ticks-g.At >= stretchOf(t) {
+		to.ticks, to.owed = to.ticks+uint64(max(to.owed, 0)), 0
+	}
 }

@@ -9,16 +9,11 @@ import (
 
 // Most instructions take the host a fraction of a nanosecond, and some take ten microseconds. Which do can depend on the
 // operands and on the engine, so a cost is the worst that an instruction of its kind may have, at about two nanoseconds a unit.
-
-// The costs of an element, or of a scalar, that the host may have to work out in software.
-const (
-	floatCost   = 16
-	integerCost = 4
-)
+// The costs of vector instructions are counted as they are done, in vector.Registers.Work. Those of the others are estimated here.
 
 // MeanCost estimates what each of a thread's next instructions costs, by reading on to the next stopping place along both ways
 // of each forward branch. It is at least 1, and follows from the registers and the memory alone.
-func MeanCost(m Memory, r *Registers, vectors *vector.Registers) uint64 {
+func MeanCost(m Memory, r *Registers) uint64 {
 	const mostRead = 96
 	var page Page
 	ways, pageAt, total, count := append(make([]uint64, 0, mostRead+1), r.PC), noPage, uint64(0), uint64(0)
@@ -38,7 +33,7 @@ func MeanCost(m Memory, r *Registers, vectors *vector.Registers) uint64 {
 		word := binary.LittleEndian.Uint32(page.Bytes[pc&pageMask:])
 		length := Length(word)
 		in := Decode(word & (1<<(8*length) - 1))
-		total, count = total+costOf(in, r, vectors), count+1
+		total, count = total+costOf(in, r), count+1
 		jumps := in.Op == JAL || in.Op.IsBranch()
 		if jumps && in.Imm > 0 {
 			ways = append(ways, pc+uint64(in.Imm))
@@ -50,25 +45,12 @@ func MeanCost(m Memory, r *Registers, vectors *vector.Registers) uint64 {
 	return max(total/max(count, 1), 1)
 }
 
-func costOf(in Inst, r *Registers, vectors *vector.Registers) uint64 {
+func costOf(in Inst, r *Registers) uint64 {
 	const nearest, towardZero = 0, 1 // which the host can do
 	switch {
-	case in.Op >= VLOAD && vectors != nil:
-		v, _ := vector.Decode(uint32(in.Imm))
-		elements := uint64(vectors.Size())
-		if vectors.Type != vector.Illegal {
-			elements = uint64(vectors.Type.Elements(vectors.Size()))
-		}
-		switch {
-		case v.Has(vector.Float):
-			return elements * floatCost
-		case v.Op == vector.UnitStride || v.Op < vector.SaturatingAdd && v.Op != vector.Div && v.Op != vector.Rem:
-			return elements
-		}
-		return elements * integerCost
 	case !in.Op.Rounds() || in.Rounding() == nearest || in.Rounding() == towardZero:
 	case in.Rounding() != Dynamic || r.FCSR>>roundShift&7 != nearest:
-		return floatCost
+		return vector.FloatCost
 	}
 	return 1
 }

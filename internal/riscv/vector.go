@@ -201,8 +201,13 @@ func (c *Core) executeOnElements(s *space, r *Registers, in Inst) Trap {
 		return Trap{Cause: Missing, Needs: V | v.needs}
 	}
 	if in.Op == VLOAD || in.Op == VSTORE {
-		return s.accessVector(&v.Inst, &v.operands, r.X[in.Rs1], r.X[in.Rs2])
+		trap := s.accessVector(&v.Inst, &v.operands, r.X[in.Rs1], r.X[in.Rs2])
+		if trap.Cause == noTrap {
+			u.Work += uint64(v.Cost(u.Type, u.Size))
+		}
+		return trap
 	}
+	u.Work += uint64(v.Cost(u.Type, u.Size))
 	scalar := r.X[in.Rs1]
 	if v.FromF {
 		scalar = r.F[v.Vs1]

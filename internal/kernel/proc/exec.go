@@ -165,7 +165,7 @@ func (e *Exec) commit(t *Thread) {
 	*t.Mem = *vm.NewAccessor(p.Space, t.Task)
 	t.Mem.Grower = t
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
-	t.Vectors, t.Gauge.Toll = nil, 0
+	t.Vectors, t.Gauge.Toll, t.Gauge.Work = nil, 0, 0
 	t.Sampler.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial

@@ -30,8 +30,9 @@ type Context struct {
 	// Vectors is nil until it has needed them.
 	Vectors *vector.Registers
 	Ticks   uint64
-	// Gauge has the Toll that each of its instructions pays, as was found when its Ticks were At: see kernel/toll.go.
-	Gauge struct{ At, Toll uint64 }
+	// Gauge has the Toll that each of its instructions pays, as was found when its Ticks were At, and its Work on vectors since:
+	// see kernel/toll.go.
+	Gauge struct{ At, Toll, Work uint64 }
 	// Truce is the time until which the balancer leaves it where it went to stop a fight, or a streak of calls.
 	Truce int64
 	// Rested is when a timer last woke it, or the thread that made it.

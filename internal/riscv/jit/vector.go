@@ -22,6 +22,7 @@ var (
 	vectorLengthField = vectorField(unsafe.Offsetof(layout.Vector.Length))
 	vectorStartField  = vectorField(unsafe.Offsetof(layout.Vector.Start))
 	vectorStatusField = vectorField(unsafe.Offsetof(layout.Vector.Status))
+	vectorWorkField   = vectorField(unsafe.Offsetof(layout.Vector.Work))
 )
 
 // vectorKnowledge is the part of knowledge that is about vectors.
@@ -127,6 +128,16 @@ func (e *emitter) tryVector(n *node) bool {
 	if v.Has(vector.Float) {
 		v.requireFloats()
 	}
+	if !v.onElements() {
+		return false
+	}
+	// This comes after every exit, since the interpreter counts an instruction that it is left.
+	e.immediate(add, wide, vectorWorkField, int32(v.Cost(t, e.vectorSize)))
+	return true
+}
+
+// onElements is tryVector, once the type is known to fit.
+func (v *vectorEmitter) onElements() bool {
 	switch {
 	case v.Op >= vector.UnitStride:
 		v.access()

@@ -62,11 +62,13 @@ type Control struct {
 type Registers struct {
 	Control
 	Bytes []byte // v0 to v31
+	// Work grows by the Cost of each instruction that is completed, whichever engine does it. No guest sees it.
+	Work uint64
 }
 
 // NewRegisters returns the first state of registers of size bytes.
 func NewRegisters(size int) *Registers {
-	return &Registers{Control{Type: Illegal}, make([]byte, 32*size)}
+	return &Registers{Control: Control{Type: Illegal}, Bytes: make([]byte, 32*size)}
 }
 
 // Size is the bytes in one register: vlenb.
@@ -77,7 +79,7 @@ func (r *Registers) Clone() *Registers {
 	if r == nil {
 		return nil
 	}
-	return &Registers{r.Control, slices.Clone(r.Bytes)}
+	return &Registers{r.Control, slices.Clone(r.Bytes), r.Work}
 }
 
 // Restore sets the control registers from values that a guest or a debugger may have made up.
@@ -100,15 +102,18 @@ type Unit struct {
 	File [32*MaxSize + 64]byte
 	Control
 	Size int // of a register, or 0 if the thread has none
+	Work uint64
 }
 
 // Load copies a thread's registers in.
-func (u *Unit) Load(r *Registers) { u.Control, u.Size = r.Control, copy(u.File[:], r.Bytes)/32 }
+func (u *Unit) Load(r *Registers) {
+	u.Control, u.Size, u.Work = r.Control, copy(u.File[:], r.Bytes)/32, r.Work
+}
 
 // Unload copies them out again, and leaves the unit with none.
 func (u *Unit) Unload(r *Registers) {
 	copy(r.Bytes, u.File[:])
-	r.Control, u.Size = u.Control, 0
+	r.Control, r.Work, u.Size = u.Control, u.Work, 0
 }
 
 // At returns the bytes from element i of a group on.
