@@ -2,6 +2,7 @@ package gdb
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -62,12 +63,11 @@ func (l *gate) refuse(conn net.Conn) {
 	}
 }
 
-// admit waits for a caller's first byte, which must be an acknowledgement or begin a packet.
+// admit waits for a caller's first bytes.
 func (l *gate) admit(conn net.Conn) {
 	r := bufio.NewReader(conn)
 	stop := context.AfterFunc(l.open, func() { conn.Close() })
-	first, err := r.Peek(1)
-	if !stop() || err != nil || first[0] != '+' && first[0] != '$' {
+	if isGDB := beginsAsGDB(r); !stop() || !isGDB {
 		l.refuse(conn)
 		return
 	}
@@ -76,6 +76,17 @@ func (l *gate) admit(conn net.Conn) {
 	case <-l.open.Done():
 		conn.Close()
 	}
+}
+
+// beginsAsGDB wants an acknowledgement or a packet. But those can also begin the method of an HTTP request, which a browser
+// sends in one piece with the space that follows it.
+func beginsAsGDB(r *bufio.Reader) bool {
+	if first, err := r.Peek(1); err != nil || first[0] != '+' && first[0] != '$' {
+		return false
+	}
+	start, _ := r.Peek(r.Buffered())
+	method, _, spaced := bytes.Cut(start, []byte(" "))
+	return !spaced && len(start) < r.Size() || bytes.ContainsAny(method, ":;?") // which no method has
 }
 
 type peeked struct {
