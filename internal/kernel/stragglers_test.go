@@ -90,6 +90,8 @@ func TestAJobWaitsForItsLastStage(t *testing.T) {
 				})
 			})},
 		"that sleeps first":       {job: message.Start{Args: []string{"late"}}, output: len("late")},
+		"that awaits an alarm":    {job: message.Start{Args: []string{"alarm"}}, output: len("late")},
+		"that has a timeout":      {job: message.Start{Args: []string{"semaphore"}}, output: len("late")},
 		"that writes only a file": {job: message.Start{Args: []string{"file"}, CopyBack: true}, files: "late"},
 	} {
 		t.Run(name, func(t *testing.T) {

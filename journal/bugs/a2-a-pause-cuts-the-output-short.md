@@ -5,7 +5,7 @@
 **Cause.** Once the first process had ended, the others got 250 ms by the anchor's clock, whether or not their kernels could run.
 
 **Fix.** The anchor takes a census of the job (`proc.Census`), again and again, while the output is held or a file of its folders is open for writing. A census has no end while one of the job's kernels does not run,
-and it follows each waiting call to where it is served, so it tells a process that sleeps from one that is held up. Only time in which the processes get on, or sleep by their own choice, counts against a patience
+and it follows each waiting call to where it is served, so it tells a process that sleeps from one that is held up, and finds when it will wake: by a timeout there, or by one of its timers. Only time in which the processes get on, or sleep by their own choice, counts against a patience
 (`internal/kernel/job/linger.go`). When that runs out, the user is told what is dropped. `--timeout`, `kill` and Ctrl-C end the wait, with a status that is not 0.
 
 Waiting until nobody holds the output, as `ssh` does, would need no patience at all. But a server that is left running would then hold its job for ever, and nothing that a kernel can see tells a server from a slow last stage.

@@ -92,8 +92,13 @@ func (t *Task) WakeAt(time int64) error {
 // HasAlarm reports whether the task waits for a time, among other things.
 func (t *Task) HasAlarm() bool { return t.timer != 0 }
 
-// Alarm is that time, for a task that HasAlarm.
-func (t *Task) Alarm() int64 { return t.Node.timers[t.timer-1].alarm }
+// UntilAlarm is how long it is until that time, or machine.Never.
+func (t *Task) UntilAlarm() int64 {
+	if !t.HasAlarm() {
+		return machine.Never
+	}
+	return t.Node.timers[t.timer-1].alarm - t.Node.Now()
+}
 
 func (t *Task) clearAlarm() {
 	if t.timer != 0 {

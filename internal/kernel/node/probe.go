@@ -1,8 +1,11 @@
 package node
 
-import "rookery/internal/codec"
+import (
+	"rookery/internal/codec"
+	"rookery/internal/machine"
+)
 
-func init() { codec.Register((*probe)(nil)) }
+func init() { codec.Register((*probe)(nil), Sleep{}) }
 
 // A Probe finds out whether a task is asleep: whether it waits for an event, and not merely for a message
 // that is on its way. It travels behind each of the task's requests to where that is served. So a thread that
@@ -13,12 +16,19 @@ type Probe struct {
 	round  Round
 }
 
-// Asleep may return ErrWait. Only its first call looks at target.
-func (p *Probe) Asleep(t, target *Task) (bool, error) {
+// A Sleep is what a Probe finds.
+type Sleep struct {
+	Asleep bool
+	// For is how long it is until a time for which the task waits, or one that serves it; or machine.Never.
+	For int64
+}
+
+// Step may return ErrWait. Only its first call looks at target.
+func (p *Probe) Step(t, target *Task) (Sleep, error) {
 	if p.target == nil {
 		// A task that probes is at work. That also ends the search of one that has been led back to itself.
 		if target == nil || target == t || target.probing || !target.Busy() || target.woken || target.fetching != nil {
-			return false, nil
+			return Sleep{For: machine.Never}, nil
 		}
 		p.target, p.turn, t.probing = target, target.turn, true
 		for _, q := range target.open {
@@ -26,21 +36,22 @@ func (p *Probe) Asleep(t, target *Task) (bool, error) {
 		}
 	}
 	if err := p.round.Wait(); err != nil {
-		return false, err
+		return Sleep{}, err
 	}
 	t.probing = false
-	asleep := p.target.turn == p.turn && !p.target.woken
+	found := Sleep{p.target.turn == p.turn && !p.target.woken, p.target.UntilAlarm()}
 	for i := range p.round.Len() {
 		answer, _ := p.round.Answer(i)
-		asleep = asleep && answer.(bool)
+		further := answer.(Sleep)
+		found = Sleep{found.Asleep && further.Asleep, min(found.For, further.For)}
 	}
-	return asleep, nil
+	return found, nil
 }
 
-// probe answers whether the task that serves a question is asleep.
+// probe answers with the Sleep of the task that serves a question.
 type probe struct {
 	Question Name
 	further  Probe
 }
 
-func (r *probe) Serve(t *Task) (any, error) { return r.further.Asleep(t, t.Node.serving[r.Question]) }
+func (r *probe) Serve(t *Task) (any, error) { return r.further.Step(t, t.Node.serving[r.Question]) }

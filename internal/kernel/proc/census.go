@@ -40,7 +40,7 @@ type Census struct {
 	Hold bool
 
 	Presence
-	// Soonest is how long it is until a time for which one of the sleepers waits, or machine.Never.
+	// Soonest is how long it is until a time for which one of the sleepers waits, or a timer is set; or machine.Never.
 	Soonest int64
 	// Groups has the process groups of those that it found, some more than once.
 	Groups []PID
@@ -91,7 +91,9 @@ func (r *headcount) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	for i := range r.checks.Len() {
-		if asleep, _ := r.checks.Answer(i); !asleep.(bool) {
+		answer, _ := r.checks.Answer(i)
+		sleep := answer.(node.Sleep)
+		if r.found.Soonest = min(r.found.Soonest, sleep.For); !sleep.Asleep {
 			r.found.Busy++
 		}
 	}
@@ -117,6 +119,9 @@ func (r *headcount) count(task *node.Task) {
 		if a := p.attributes; a != nil && !slices.Contains(r.found.Groups, a.Group) {
 			r.found.Groups = append(r.found.Groups, a.Group)
 		}
+		if p.alarm != nil {
+			r.found.Soonest = min(r.found.Soonest, p.alarm.UntilAlarm())
+		}
 		for _, t := range p.threads {
 			r.found.Threads++
 			t.Attention = t.Attention || r.Hold
@@ -125,9 +130,6 @@ func (r *headcount) count(task *node.Task) {
 				r.found.Busy++
 			case t.inCall():
 				r.checks.Ask(task, n.ID, &sleepCheck{target: t.Task})
-				if t.Task.HasAlarm() {
-					r.found.Soonest = min(r.found.Soonest, t.Task.Alarm()-n.Now())
-				}
 			case !r.Hold && !t.held():
 				r.found.Busy++
 			}
@@ -146,13 +148,13 @@ func (t *Thread) renaming() bool {
 	return stall.What == renameat2
 }
 
-// sleepCheck answers whether a task of this kernel is asleep.
+// sleepCheck answers with the Sleep of a task of this kernel.
 type sleepCheck struct {
 	target *node.Task
 	probe  node.Probe
 }
 
-func (r *sleepCheck) Serve(t *node.Task) (any, error) { return r.probe.Asleep(t, r.target) }
+func (r *sleepCheck) Serve(t *node.Task) (any, error) { return r.probe.Step(t, r.target) }
 
 // awaitRelease returns ErrWait while a Census holds the thread's job.
 func (t *Thread) awaitRelease() error {

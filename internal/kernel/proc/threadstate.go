@@ -64,8 +64,8 @@ func (r *describeThread) Serve(task *node.Task) (any, error) {
 			r.found.State = Stopped
 		}
 	}
-	asleep, err := r.probe.Asleep(task, calling)
-	if asleep {
+	sleep, err := r.probe.Step(task, calling)
+	if sleep.Asleep {
 		r.found.State = Sleeping
 	}
 	return r.found, err

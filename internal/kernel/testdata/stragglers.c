@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/sem.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -39,6 +40,11 @@ static void remove_target(int signal) {
 	_exit(unlink("half"));
 }
 
+static void say_late(int signal) {
+	say(1, "late", 4);
+	_exit(0);
+}
+
 static void child(int ready, int input) {
 	run_on(2);
 	if (making) {
@@ -56,6 +62,17 @@ static void child(int ready, int input) {
 	if (is("late") || is("file")) {
 		sleep(3);
 		say(file >= 0 ? file : 1, "late", 4);
+	}
+	if (is("alarm")) {
+		signal(SIGALRM, say_late);
+		alarm(3);
+		pause();
+	}
+	if (is("semaphore")) { // the time is kept where the wait is served
+		int set = semget(IPC_PRIVATE, 1, 0600);
+		run_on(1);
+		semtimedop(set, &(struct sembuf){.sem_op = -1}, 1, &(struct timespec){.tv_sec = 3});
+		say_late(0);
 	}
 	if (is("server") || is("log")) pause();
 	if (is("sleeper")) sleep(100000);
