@@ -80,6 +80,26 @@ func TestInputThatWasLostWithItsClient(t *testing.T) {
 	expect(t, "the lines that were left", onHost(t, dir, "cat count"), "999999\n")
 }
 
+// The client that ends the input for want of any may itself be lost before it has said so.
+func TestInputThatWasCutShortIsToldToEveryClient(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	lose := func(s *session, after string) {
+		s.await(after)
+		_ = s.cmd.Process.Kill()
+		_ = s.cmd.Wait()
+	}
+	first := begin(t, on(t, chip, "exec", "sh", "-c", "read x; echo begun; cat; echo ended; until rm /tmp/go 2>/dev/null; do sleep 0.1; done"))
+	first.enter("one\n")
+	lose(first, "begun")
+	id := jobsOf(t, chip)[0].ID.String()
+	second := begin(t, on(t, chip, "attach", id))
+	second.stdin.Close()
+	lose(second, "ended")
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	begin(t, on(t, chip, "attach", id)).ends(125, "its client was lost after 4 bytes", "do not trust")
+}
+
 // press types Ctrl-C on a session's terminal, once a second until the test ends.
 func press(s *session) {
 	go func() {

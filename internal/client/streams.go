@@ -26,9 +26,10 @@ const retryPause = 5 * time.Millisecond
 
 // startStreams starts the goroutines that carry the job's streams.
 func (s *session) startStreams(ctx context.Context, greeting *message.Attached) {
-	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), failed: make(chan error, 1)}
+	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1)}
 	if greeting != nil {
 		s.input.inherit(s.job.Stdin, s.start.Input, greeting.EarlierInput)
+		s.input.cutBy = greeting.InputFailure
 	}
 	if !s.job.Detach { // whose job's input waits for the next client
 		go s.input.run(ctx, s.job.Stdin)
@@ -49,8 +50,6 @@ type input struct {
 	granted chan struct{}
 	// interrupted is nudged when Ctrl-C is read.
 	interrupted chan struct{}
-	// failed gets the error that cut the input short, before the job is told of its end.
-	failed chan error
 	// unfinished says that another client has left the job in the middle of its input, after earlier bytes.
 	unfinished bool
 	// piecewise says that the job began with no input, so that whoever attaches is expected to add some.
@@ -65,6 +64,8 @@ type input struct {
 	suspended    bool
 	// ended says that there is no more to read, and endSent that the link has been told.
 	ended, endSent bool
+	// cutBy is what has cut the input short, here or at an earlier client. It is set before the job is told of the end.
+	cutBy string
 }
 
 // describeInput tells a later client what the job would miss if this one were lost.
@@ -115,7 +116,7 @@ func (in *input) update(ctx context.Context, change func()) (room int) {
 		in.sent, in.credit, unsent = in.sent+int64(size), in.credit-size, unsent[size:]
 	}
 	if in.ended && !in.endSent && len(unsent) == 0 {
-		in.link.send(ctx, message.End{Stream: message.Stdin})
+		in.link.send(ctx, message.End{Stream: message.Stdin, Failure: in.cutBy})
 		in.endSent = true
 	}
 	if old := in.sent - in.offset - message.Window; old > 0 {
@@ -176,9 +177,11 @@ func (in *input) copy(ctx context.Context, r io.Reader) {
 			time.Sleep(retryPause)
 			continue
 		case err != io.EOF && !errors.Is(err, syscall.EBADF): // nohup leaves a stdin that is not open for reading
-			in.failed <- err
+			in.update(ctx, func() { in.cutBy = err.Error() })
 		case in.unfinished && !some:
-			in.failed <- fmt.Errorf("its client was lost after %d bytes, and this one has no more", in.earlier)
+			in.update(ctx, func() {
+				in.cutBy = fmt.Sprintf("its client was lost after %d bytes, and the next had no more", in.earlier)
+			})
 		}
 		return
 	}
@@ -186,12 +189,12 @@ func (in *input) copy(ctx context.Context, r io.Reader) {
 
 // failure is not nil if the job has been given only a part of its input, which it cannot tell from the whole.
 func (in *input) failure() error {
-	select {
-	case err := <-in.failed:
-		return fmt.Errorf("reading the job's input: %w; the job took that for its end, so do not trust what it made", err)
-	default:
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.cutBy == "" {
 		return nil
 	}
+	return fmt.Errorf("reading the job's input: %s; the job took that for its end, so do not trust what it made", in.cutBy)
 }
 
 // output writes stdout or stderr, or both, on a goroutine of its own, so that a reader who stalls holds up

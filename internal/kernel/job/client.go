@@ -136,7 +136,7 @@ func (c *client) step(t *node.Task) error {
 
 func (c *client) greet(n *node.Node) {
 	j, s := c.job, c.job.streams
-	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals, EarlierInput: s.stdin.earlier}
+	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals, EarlierInput: s.stdin.earlier, InputFailure: s.stdin.failure}
 	if c.stranger {
 		answer.Start = &j.start
 	}
@@ -150,7 +150,7 @@ func (c *client) receive(n *node.Node, m any) {
 	case message.Data:
 		j.streams.stdin.arrive(n, m.Bytes)
 	case message.End:
-		j.streams.end(n, m.Stream)
+		j.streams.end(n, m)
 		j.changed.WakeAll()
 	case message.Credit:
 		if m.Stream == message.Files {

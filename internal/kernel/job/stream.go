@@ -54,6 +54,7 @@ type input struct {
 	credit   int          // that the client has
 	received int64        // from the job's owner
 	earlier  int64        // from those before
+	failure  string       // see message.End
 }
 
 // want asks for more, once there is room for a good deal. Nothing is asked for before the first read

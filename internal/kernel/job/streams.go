@@ -117,14 +117,17 @@ func (s *streams) output(which message.Stream) *output {
 	return nil
 }
 
-func (s *streams) end(n *node.Node, which message.Stream) {
-	out := s.output(which)
+func (s *streams) end(n *node.Node, m message.End) {
+	out := s.output(m.Stream)
 	if out == nil {
+		if !s.stdin.ended {
+			s.stdin.failure = m.Failure
+		}
 		s.stdin.end()
 		return
 	}
 	if out.end(); s.transcript.reader != nil {
-		s.transcript.reader.cursors[which].deaf = true
+		s.transcript.reader.cursors[m.Stream].deaf = true
 		s.transcript.send(n) // the other stream may have waited for this one
 		s.wakeWriters()
 	}

@@ -52,6 +52,8 @@ type Attached struct {
 	Signals int
 	// EarlierInput counts the bytes of stdin that came from the clients before it.
 	EarlierInput int64
+	// InputFailure is that with which one of them has ended it.
+	InputFailure string
 }
 
 // Collected says that the job's output has been written and its files are in place, so that it can be forgotten.

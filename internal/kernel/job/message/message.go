@@ -153,7 +153,11 @@ type Data struct {
 func (d Data) Cost() int { return 1024 + len(d.Bytes) }
 
 // End closes Stdin, or says that nobody reads Stdout or Stderr any more.
-type End struct{ Stream Stream }
+type End struct {
+	Stream Stream
+	// Failure is why Stdin ends too soon, if it does. The job keeps it for the clients that follow.
+	Failure string
+}
 
 // Credit lets the other end send so many more bytes.
 type Credit struct {
