@@ -193,3 +193,17 @@ func TestAnotherJobCannotUnhookAMount(t *testing.T) {
 		t.Error("the mount point cannot be removed after its job")
 	}
 }
+
+func TestAnotherJobCannotUnhookAMountBehindALink(t *testing.T) {
+	t.Parallel()
+	chip, out := up(t, 3), t.TempDir()
+	run(t, on(t, chip, "exec", "sh", "-ec", "cd /tmp; mkdir -p real/ci other; ln -s ../real/ci other/hop; ln -s /tmp/other/hop link"))
+	s := begin(t, on(t, chip, "exec", "--mount", out+":/tmp/link/out", "sh", "-c", "echo ready; read go; echo result >/tmp/link/out/file"))
+	s.await("ready")
+	for _, tidy := range []string{"rm /tmp/link", "rm /tmp/other/hop", "mv /tmp/other /tmp/old", "mv /tmp/real /tmp/old", "mv /tmp/real/ci /tmp/old"} {
+		begin(t, on(t, chip, "exec", "sh", "-c", tidy)).ends(1, "busy")
+	}
+	s.enter("go\n")
+	s.ends(0)
+	expect(t, "the file", onHost(t, out, "cat file"), "result\n")
+}

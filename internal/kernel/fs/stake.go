@@ -2,6 +2,7 @@ package fs
 
 import (
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -38,6 +39,39 @@ func (m *Mounts) stake(t *node.Task, round *node.Round, at *Path) error {
 			return err
 		}
 		m.stakes, *round = append(m.stakes, p), node.Round{}
+	}
+	return nil
+}
+
+// A way goes along the path to a mount point, to stake also the names that its symbolic links lead through.
+type way struct {
+	done, rest string
+	links      int
+	path       *Path
+	round      node.Round
+}
+
+// stake returns ErrWait or nil. Whatever is wrong with the path is left to the lookup that follows.
+func (w *way) stake(t *node.Task, ctx Context) error {
+	for w.rest != "" && w.links <= maxSymlinks {
+		name, rest, _ := strings.Cut(trimSlashes(w.rest), "/")
+		if w.path == nil {
+			w.path = new(NewPath(Caller{Context: ctx}, abi.AT_FDCWD, w.done+"/"+name, abi.AT_SYMLINK_NOFOLLOW))
+		}
+		target, err := "", ctx.Mounts.stake(t, &w.round, w.path)
+		if err == nil {
+			target, err = w.path.Readlink(t)
+		}
+		if err == node.ErrWait {
+			return err
+		}
+		if w.path = nil; err != nil {
+			w.done, w.rest = w.done+"/"+name, rest
+			continue
+		}
+		if w.rest, w.links = target+"/"+rest, w.links+1; strings.HasPrefix(target, "/") {
+			w.done = ""
+		}
 	}
 	return nil
 }

@@ -102,6 +102,7 @@ type Mounting struct {
 	made    int // how much of the path is known to exist
 	path    *Path
 	staking node.Round
+	way     way
 }
 
 // Step mounts a new volume at a clean, absolute path, and returns its top.
@@ -138,7 +139,10 @@ func (m *Mounting) reach(t *node.Task, ctx Context, at string) error {
 		if _, err := m.path.Make(t, NewFile{Mode: abi.S_IFDIR | 0o755}); err != nil && err != abi.EEXIST {
 			return err
 		}
-		m.made, m.path = len(prefix), nil
+		m.made, m.path, m.way.rest = len(prefix), nil, at
+	}
+	if err := m.way.stake(t, ctx); err != nil {
+		return err
 	}
 	if m.path == nil {
 		m.path = new(NewPath(Caller{Context: ctx}, abi.AT_FDCWD, at, 0))
