@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -207,8 +208,10 @@ func (t *Tree) Find(path string) (n Node, ok bool) {
 
 // Path is the way from Root to n, with no slash at either end.
 func (t *Tree) Path(n Node) string {
-	if t.Parent(n) == Root {
-		return t.Name(n)
+	names := []string{t.Name(n)}
+	for n = t.Parent(n); n != Root; n = t.Parent(n) {
+		names = append(names, t.Name(n))
 	}
-	return t.Path(t.Parent(n)) + "/" + t.Name(n)
+	slices.Reverse(names)
+	return strings.Join(names, "/")
 }

@@ -129,8 +129,8 @@ func (c *chip) anyCall(random *rand.Rand, open []caps.Ticket) action {
 
 func (c *chip) applySurvey(files map[string]string) map[string]string {
 	survey, seen := new(Survey), map[string]bool{}
-	changes, _ := c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return survey.Step(t, c.job.Top()) }).([]Change)
-	for _, change := range changes {
+	changes, _ := c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return survey.Step(t, c.job.Top()) }).(Findings)
+	for change := changes.Take(c.Nodes[0]); change != nil; change = changes.Take(c.Nodes[0]) {
 		if seen[change.Path] {
 			c.t.Fatalf("%s is listed twice", change.Path)
 		}
@@ -142,7 +142,7 @@ func (c *chip) applySurvey(files map[string]string) map[string]string {
 			content = c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return read.Step(t, change.File, 0, 4096) }).([]byte)
 		}
 		if files[change.Path] = describe(uint32(change.Mode), change.Mtime, string(content)); change.Removed {
-			delete(files, change.Path)
+			maps.DeleteFunc(files, func(name, _ string) bool { return strings.HasPrefix(name+"/", change.Path+"/") })
 		}
 	}
 	return files

@@ -1,27 +1,26 @@
 package fs
 
 import (
-	"path"
-	"strings"
-
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*surveyFile)(nil), []Change(nil)) }
+func init() { codec.Register((*surveyFile)(nil)) }
 
 // A Change is one way in which a job's folder differs from the tree that it started as.
 type Change struct {
 	// Path is relative to the top of its volume, and "." for that itself.
 	Path string
-	// Removed says that what the tree has at Path is gone, and nothing that can be copied back has taken its place.
+	// Removed says that what the tree has at Path is gone with all below it, and nothing that can be copied back has taken its place.
 	Removed bool
 	// Skipped says why what is at Path cannot be copied back, if it cannot.
 	Skipped string
 	// Origin is the path that the tree has it at, if that is another.
 	Origin string
+	// Link is the Path of the first Change of the same file, if this is a later one.
+	Link string
 
 	Mode     image.Mode
 	UID, GID uint32
@@ -35,7 +34,7 @@ type Change struct {
 }
 
 // TooLong is the Skipped of a file or directory whose path is longer than longestPath, or has more names than deepestPath.
-// Linux has no such bounds, but every Change holds its whole path.
+// Linux has no such bounds, but every Change is sent with its whole path.
 const TooLong = "its path is too long"
 
 const (
@@ -45,51 +44,31 @@ const (
 
 // A Survey lists what a job has changed, at its anchor. Its zero value is ready.
 //
-// No path is listed twice. A directory comes before what is in it, and after what was in it if it is
-// gone. The cost is that of the directories that were changed: the rest of the base is never looked at.
+// No path is listed twice. A directory comes before what is in it, and what replaces one comes after the removals of
+// what was in it. The cost is that of the directories that were changed: the rest of the base is never looked at.
 type Survey struct {
 	ask  node.Ask
+	top  *finding
 	list node.Round
 }
 
 // Step returns the changes below the top of one of the job's volumes, and is then ready for another.
-func (s *Survey) Step(t *node.Task, top Ref) ([]Change, error) {
-	if job := part.Of(t.Node).job(t.Node, top.Volume); !s.ask.Begun() && !job.touched[image.Root] {
-		return nil, nil
-	}
-	changes, err := node.Do[[]Change](t, &s.ask, t.Node.ID, &surveyFile{File: directory(top), Path: ".", Was: top})
-	if err != node.ErrWait {
-		s.ask = node.Ask{}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return withOtherNames(part.Of(t.Node).tree(t.Node, top.Volume), changes), nil
-}
-
-// withOtherNames adds the names that files of the base still have there, if they are listed under another. A client
-// can keep two names one file only if it is told of both.
-func withOtherNames(tree *image.Tree, changes []Change) []Change {
-	var listed map[string]bool
-	done := map[image.Node]bool{}
-	for _, c := range changes {
-		file := c.File.node()
-		if !c.File.inBase() || c.Mode.Type() == image.Dir || c.Origin == "" && tree.Names(file) == 1 || done[file] {
-			continue
+func (s *Survey) Step(t *node.Task, top Ref) (Findings, error) {
+	if !s.ask.Begun() {
+		if !part.Of(t.Node).job(t.Node, top.Volume).touched[image.Root] {
+			return Findings{}, nil
 		}
-		if done[file] = true; listed == nil {
-			listed = make(map[string]bool, len(changes))
-			for _, c := range changes {
-				listed[c.Path] = true
-			}
-		}
-		for name := range tree.AllNames(file) {
-			if c.Path, c.Origin = tree.Path(name), ""; !listed[c.Path] { // so it is neither removed nor replaced
-				changes = append(changes, c)
-			}
-		}
+		s.top = &finding{Change: Change{Path: "."}}
 	}
-	return changes
+	err := s.ask.Do(t, t.Node.ID, &surveyFile{File: directory(top), Was: top, found: s.top})
+	if err == node.ErrWait {
+		return Findings{}, err
+	}
+	found := s.top
+	if s.ask, s.top = (node.Ask{}), nil; err != nil {
+		return Findings{}, err
+	}
+	return newFindings(part.Of(t.Node).tree(t.Node, top.Volume), top.Volume, found), nil
 }
 
 // Names returns the first few in the top of a volume that began empty.
@@ -104,13 +83,16 @@ func (s *Survey) Names(t *node.Task, top Ref) (names []string, _ error) {
 	return names, err
 }
 
-// surveyFile describes one file that may differ from the base, and all that differs beneath it.
+// surveyFile fills in the finding of one file that may differ from the base, and those of all that differs beneath it.
+// It is served where it is made.
 type surveyFile struct {
 	File Node
-	Path string
-	Was  Ref // the directory that the base has at Path, if both have one
+	Was  Ref // the directory that the base has at its path, if both have one
 
-	changes  []Change
+	found    *finding
+	length   int // of its path, with a slash before it
+	depth    int
+	begun    bool
 	ask      node.Ask
 	after    uint64
 	listed   bool
@@ -122,29 +104,24 @@ type surveyFile struct {
 
 func (r *surveyFile) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
-	if r.changes == nil {
+	if !r.begun {
 		a, err := s.acquire(t, &r.ask, r.File, wantTimes)
 		if err != nil {
 			return nil, err
 		}
-		r.changes = []Change{{
-			Path: r.Path, Mode: image.Mode(a.Mode), Mtime: a.Mtime, Size: a.Size, Target: r.File.Target,
+		r.found.Change = Change{
+			Path: r.found.Path, Mode: image.Mode(a.Mode), Mtime: a.Mtime, Size: a.Size, Target: r.File.Target,
 			Content: a.Content, File: r.File.Ref, UID: a.UID, GID: a.GID,
-		}}
-		r.listed, r.present = r.File.Type != abi.S_IFDIR, map[image.Node]bool{}
-		r.extended = a.Extended
-		if r.File.inBase() && r.Path != "." {
-			if origin := s.tree(t.Node, r.File.Volume).Path(r.File.node()); origin != r.Path {
-				r.changes[0].Origin = origin
-			}
 		}
+		r.listed, r.present = r.File.Type != abi.S_IFDIR, map[image.Node]bool{}
+		r.begun, r.extended = true, a.Extended
 	}
 	if r.extended {
 		list, err := askXattrs(t, &r.ask, readXattrs{File: r.File.Ref, Values: true})
 		if err != nil {
 			return nil, err
 		}
-		r.changes[0].Xattrs, r.extended = packXattrs(list), false
+		r.found.Xattrs, r.extended = packXattrs(list), false
 	}
 	for {
 		if err := r.gather(); err != nil {
@@ -152,7 +129,7 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 		}
 		if r.listed {
 			r.noteMissing(t.Node)
-			return r.changes, nil
+			return nil, nil
 		}
 		p, err := s.listWritable(t, &r.list, r.File.Ref, max(r.after, parentPosition))
 		if err != nil { // a directory that cannot be listed must not pass for an empty one
@@ -171,12 +148,9 @@ func (r *surveyFile) gather() error {
 		return err
 	}
 	for i := range r.children.Len() {
-		answer, err := r.children.Answer(i)
-		if err != nil {
+		if _, err := r.children.Answer(i); err != nil {
 			return err
 		}
-		changes, _ := answer.([]Change)
-		r.changes = append(r.changes, changes...)
 	}
 	r.children = node.Round{}
 	return nil
@@ -184,25 +158,29 @@ func (r *surveyFile) gather() error {
 
 func (r *surveyFile) visit(t *node.Task, name string, e Entry) {
 	n, s, v := t.Node, part.Of(t.Node), r.File.Volume
-	child := &surveyFile{File: v.node(e), Path: path.Join(r.Path, name)}
+	found := &finding{Change: Change{Path: name}, above: r.found}
+	child := &surveyFile{File: v.node(e), found: found, length: r.length + 1 + len(name), depth: r.depth + 1}
 	was := v.node(s.lookupBase(n, r.Was, name))
 	if was.Type != 0 {
-		at, _ := s.tree(n, v).Lookup(r.Was.node(), name)
-		r.present[at] = true
+		found.at, _ = s.tree(n, v).Lookup(r.Was.node(), name)
+		r.present[found.at] = true
 		switch {
 		case was.Inode == e.Inode && !s.differs(n, was):
 			return
 		case was.Type != e.Type:
-			r.removeBeneath(s.tree(n, v), was.node())
+			for at := range children(s.tree(n, v), was.node()) {
+				r.remove(at)
+			}
 		case e.isDir():
 			child.Was = was.Ref
 		}
 	}
+	r.found.below = append(r.found.below, found)
 	switch {
 	case e.Type != abi.S_IFREG && e.Type != abi.S_IFDIR && e.Type != abi.S_IFLNK:
-		r.changes = append(r.changes, Change{Path: child.Path, Removed: was.Type != 0, Skipped: "it is a FIFO, socket or device"})
-	case len(child.Path) > longestPath || strings.Count(child.Path, "/") >= deepestPath:
-		r.changes = append(r.changes, Change{Path: child.Path, Skipped: TooLong})
+		found.Removed, found.Skipped = was.Type != 0, "it is a FIFO, socket or device"
+	case child.length-1 > longestPath || child.depth > deepestPath:
+		found.Skipped = TooLong
 	default:
 		r.children.Ask(t, n.ID, child)
 	}
@@ -222,21 +200,13 @@ func (r *surveyFile) noteMissing(n *node.Node) {
 	if !r.Was.inBase() {
 		return
 	}
-	tree := part.Of(n).tree(n, r.Was.Volume)
-	for child := range children(tree, r.Was.node()) {
+	for child := range children(part.Of(n).tree(n, r.Was.Volume), r.Was.node()) {
 		if !r.present[child] {
-			r.remove(tree, child)
+			r.remove(child)
 		}
 	}
 }
 
-func (r *surveyFile) remove(tree *image.Tree, at image.Node) {
-	r.removeBeneath(tree, at)
-	r.changes = append(r.changes, Change{Path: tree.Path(at), Removed: true, Mode: tree.Mode(at)})
-}
-
-func (r *surveyFile) removeBeneath(tree *image.Tree, at image.Node) {
-	for child := range children(tree, at) {
-		r.remove(tree, child)
-	}
+func (r *surveyFile) remove(at image.Node) {
+	r.found.below = append(r.found.below, &finding{Change: Change{Removed: true}, at: at})
 }

@@ -28,13 +28,13 @@ type sending struct {
 	left      []result
 	survey    fs.Survey
 	surveyed  bool
-	changes   []fs.Change // not yet cut into pieces
-	offset    int64       // in the first of them
-	sparse    bool        // that has had a piece of zeros, so its holes are sought
+	changes   fs.Findings
+	next      *fs.Change // taken from those, and not yet all cut into pieces
+	offset    int64      // in that
+	sparse    bool       // that has had a piece of zeros, so its holes are sought
 	seek      fs.Seek
-	first     map[fs.Ref]string // the path under which each file is sent
-	withdrawn string            // the last file that could not be read whole
-	pieces    []*piece          // in the order in which they go
+	withdrawn string   // the last file that could not be read whole
+	pieces    []*piece // in the order in which they go
 }
 
 // A piece is a Change, or some bytes of the file that it describes, or both.
@@ -77,19 +77,20 @@ func (s *sending) sendVolume(t *node.Task, c *client) error {
 			s.failure = fmt.Sprintf("listing what the job changed: %v", err)
 		}
 		s.time = t.Node.Date()
-		s.changes, s.surveyed, s.first = changes, true, map[fs.Ref]string{}
+		s.changes, s.surveyed = changes, true
+		s.next = s.changes.Take(t.Node)
 	}
 	for {
 		if c.gone {
 			if s.seek.Begun() && !s.skipHole(t) {
 				return node.ErrWait
 			}
-			s.changes = nil // the reads that have begun are still seen through
+			s.changes, s.next = fs.Findings{}, nil // the reads that have begun are still seen through
 		}
-		for len(s.pieces) < readers && len(s.changes) > 0 && s.skipHole(t) {
-			s.cut()
+		for len(s.pieces) < readers && s.next != nil && s.skipHole(t) {
+			s.cut(t.Node)
 		}
-		if len(s.pieces) == 0 && len(s.changes) == 0 {
+		if len(s.pieces) == 0 && s.next == nil {
 			return nil
 		} else if len(s.pieces) == 0 {
 			return node.ErrWait
@@ -111,7 +112,7 @@ func (s *sending) skipHole(t *node.Task) bool {
 	if !s.sparse {
 		return true
 	}
-	c := s.changes[0]
+	c := s.next
 	data, err := s.seek.Step(t, c.File, s.offset)
 	if err == node.ErrWait {
 		return false
@@ -124,8 +125,8 @@ func (s *sending) skipHole(t *node.Task) bool {
 }
 
 // cut makes the next piece.
-func (s *sending) cut() {
-	c := s.changes[0]
+func (s *sending) cut(n *node.Node) {
+	c := *s.next
 	p := &piece{path: c.Path, file: c.File, offset: s.offset}
 	if s.offset == 0 {
 		p.change = s.describe(c)
@@ -134,7 +135,7 @@ func (s *sending) cut() {
 		p.size = int(min(c.Size-s.offset, caps.MaxTransfer))
 	}
 	if s.offset += int64(p.size); p.size == 0 || s.offset == c.Size {
-		s.changes, s.offset, s.sparse = s.changes[1:], 0, false
+		s.next, s.offset, s.sparse = s.changes.Take(n), 0, false
 	}
 	s.pieces = append(s.pieces, p)
 }
@@ -153,12 +154,7 @@ func (s *sending) describe(c fs.Change) *message.Change {
 		c.Path = ""
 	}
 	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content}
-	m.UID, m.GID, m.Xattrs, m.Origin = c.UID, c.GID, c.Xattrs, c.Origin
-	if c.Mode.Type() != image.Dir {
-		if m.Link = s.first[c.File]; m.Link == "" {
-			s.first[c.File] = c.Path
-		}
-	}
+	m.UID, m.GID, m.Xattrs, m.Origin, m.Link = c.UID, c.GID, c.Xattrs, c.Origin, c.Link
 	return m
 }
 
@@ -191,6 +187,6 @@ func (s *sending) send(n *node.Node, to machine.Peer, p *piece) {
 		data := message.Data{Stream: message.Files, Offset: p.offset, Bytes: p.data}
 		s.credit -= data.Cost()
 		n.TellClient(to, data)
-		s.sparse = s.sparse || len(p.data) == 0 && s.offset > 0 && len(s.changes) > 0 && s.changes[0].File == p.file
+		s.sparse = s.sparse || len(p.data) == 0 && s.offset > 0 && s.next != nil && s.next.File == p.file
 	}
 }
