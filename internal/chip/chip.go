@@ -41,6 +41,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"rookery/internal/hostfile"
@@ -122,25 +123,74 @@ func Open(state string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	// What an earlier build has made has no checksum, and can still be taken down.
-	if err = hostfile.UnmarshalSummed(text, c); err == nil || err == hostfile.ErrNoSum && c.Build != build() {
-		err = c.check()
-	}
-	if err != nil {
+	if err := c.decode(text); err != nil {
 		return nil, fmt.Errorf("%s is damaged (%w): restore it, or start a new chip in another folder", c.path("chip.json"), err)
 	}
 	return c, nil
 }
 
-// IsState reports whether a folder is the state of a chip, whoever's it is.
-func IsState(dir string) bool { return exists(dir+"/chip.json") && exists(dir+"/processes") }
+// longestDescription is far more than any chip.json has.
+const longestDescription = 16 << 20
+
+// decode reads the text of a chip.json.
+func (c *Chip) decode(text []byte) error {
+	if len(text) > longestDescription {
+		return errors.New("it is too long")
+	}
+	// What an earlier build has made has no checksum, and can still be taken down.
+	if err := hostfile.UnmarshalSummed(text, c); err != nil && (err != hostfile.ErrNoSum || c.Build == build()) {
+		return err
+	}
+	return c.check()
+}
+
+// MakesState reports whether the file at path, if it had that name in some folder, could make Open take the folder for a chip's.
+func MakesState(name, path string) bool {
+	if !strings.EqualFold(name, "chip.json") {
+		return false
+	}
+	if _, err := os.Readlink(path); err == nil { // what it leads to may come later
+		return true
+	}
+	f, err := hostfile.OpenRegular(path, os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, longestDescription+1))
+	return err != nil || new(Chip).decode(text) == nil
+}
+
+// IsState reports whether a folder is the state of a chip, whoever's it is. It may be damaged, or be of a host that still waits for the others.
+func IsState(dir string) bool {
+	if info, err := os.Lstat(dir + "/chip.json"); err != nil {
+		return exists(dir + "/processes/host.lock")
+	} else if info.Mode().IsRegular() && MakesState("chip.json", dir+"/chip.json") {
+		return true
+	}
+	return exists(dir + "/processes/supervisor.lock")
+}
 
 // makePrivate makes the state folder if it is missing, and fails if another user could change any of it, or the store.
 func (c *Chip) makePrivate() error {
 	if err := hostfile.MakePrivate(c.State); err != nil {
 		return fmt.Errorf("the state folder: %w", err)
 	}
-	return cmp.Or(hostfile.CheckContents(c.State), c.Store.CheckPrivate())
+	return cmp.Or(hostfile.CheckContents(c.State), c.Store.CheckPrivate(), c.checkUnplanted())
+}
+
+// checkUnplanted fails if a folder that is about to become a chip's has a link that leads elsewhere. Until now it was a folder
+// like any other, in which a job or an archive can have put one, and the chip would write through it.
+func (c *Chip) checkUnplanted() error {
+	if exists(c.path("chip.json")) {
+		return nil
+	}
+	return filepath.WalkDir(c.State+"/.", func(path string, _ fs.DirEntry, _ error) error {
+		if target, _ := os.Readlink(path); target == ".." || strings.Contains(target, "/") {
+			return fmt.Errorf("%s is a link, which a job may have made and the chip could write through: remove it, or give --state a new folder", path)
+		}
+		return nil
+	})
 }
 
 // CheckImage fails if the argument of --image stands for another image than the chip's, in the user's store.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -142,6 +143,11 @@ func (d *directories) make(dir string) (string, error) {
 		}
 	}
 	mkdir := func(name string) error { return unix.Mkdirat(parent, name, d.firstMode(dir)) }
+	if forges(parent, name, "") {
+		aside, err := firstFree(name, mkdir)
+		d.in.conflict(dir, aside, isForged)
+		return aside, err
+	}
 	if !d.in.isClosed(parent, name) {
 		if err := mkdir(name); err != unix.EEXIST {
 			return name, err
@@ -151,7 +157,7 @@ func (d *directories) make(dir string) (string, error) {
 		}
 	}
 	aside, err := firstFree(name, mkdir)
-	d.in.conflict(parent, dir, aside)
+	d.in.conflict(dir, aside, d.in.whyKept(parent, name))
 	return aside, err
 }
 
@@ -183,7 +189,11 @@ func (d *directories) set(c message.Change) error {
 	d.in.noteInPlace(fd, ".")
 	k.mtime = &c.Mtime
 	node, known := d.in.base.Find(c.Path)
-	if !known || moved || k.made || d.in.base.Mode(node) != c.Mode {
+	switch {
+	case known && !moved && !k.made && d.in.base.Mode(node) == c.Mode:
+	case d.in.exposes(fd, k.theirs, c.Mode):
+		d.in.notes = append(d.in.notes, fmt.Sprintf("%s keeps its mode, since it leads to a state folder or a store", path.Join(d.in.top, c.Path)))
+	default:
 		k.mode = uint32(c.Mode)
 	}
 	var taken image.Xattrs

@@ -119,6 +119,7 @@ func (in *installer) place(index int) error {
 		}
 		in.removed[node] = true
 	}
+	forged := forges(dir, name, staged)
 	if staged, err = in.bringNear(staged, dir, c); err != nil {
 		return err
 	}
@@ -129,6 +130,11 @@ func (in *installer) place(index int) error {
 	}
 	in.noteInPlace(unix.AT_FDCWD, staged)
 	rename := func(name string) error { return renameNew(unix.AT_FDCWD, staged, dir, name) }
+	if forged && !sameBytes(staged, dir, name) {
+		aside, err := firstFree(name, rename)
+		in.conflict(c.Path, aside, isForged)
+		return err
+	}
 	if !isReserved(name) {
 		if err := rename(name); err != unix.EEXIST {
 			return err
@@ -146,7 +152,7 @@ func (in *installer) place(index int) error {
 		return unix.Unlink(staged)
 	}
 	aside, err := firstFree(name, rename)
-	in.conflict(dir, c.Path, aside)
+	in.conflict(c.Path, aside, in.whyKept(dir, name))
 	return err
 }
 
@@ -158,10 +164,10 @@ func (in *installer) mustRelink(staged string, dir int, name string) bool {
 		ours.Nlink > 1 && ours.Mtim == theirs.Mtim && !in.isSpared(dir, name) && hostfile.FindWriters(dir, name) != hostfile.SomeWriter
 }
 
-// conflict tells that the job's version of name, whose directory on the host is dir, has been put aside.
-func (in *installer) conflict(dir int, name, aside string) {
+// conflict tells that the job's version of name has been put aside.
+func (in *installer) conflict(name, aside string, why reason) {
 	in.notes = append(in.notes, fmt.Sprintf("conflict: %s %s, so both are kept: the job's is %s",
-		path.Join(in.top, name), in.whyKept(dir, path.Base(name)), path.Join(in.top, parentOf(name), aside)))
+		path.Join(in.top, name), why, path.Join(in.top, parentOf(name), aside)))
 }
 
 // remove takes away a node of the base, and all below it, as far as the host has not changed them.

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,13 +12,14 @@ import (
 
 	"rookery/internal/chip"
 	"rookery/internal/hostfile"
+	"rookery/internal/image"
 	"rookery/internal/image/store"
 )
 
 // A job's folder may hold things that Rookery itself trusts: a state folder, a store, what other clients are copying back,
 // and the names that lead to a folder or a file on the command line. Whoever can change those can act as the user.
 //
-// Invariant: no job changes any of them. What it has at such a name is put beside it.
+// Invariant: no job changes any of them, or makes a folder pass for a state folder or a store. What it has at such a name is put beside it.
 
 // A fileID tells a file of any type from all others. Unlike a path, it is the same through every mount and spelling.
 type fileID struct{ device, inode uint64 }
@@ -34,6 +36,7 @@ func idOf(dir int, name string) fileID {
 // limits are shared by the installers of all of a job's folders.
 type limits struct {
 	closed map[fileID]bool   // directories that are not to be entered
+	above  map[fileID]bool   // those that lead to them
 	spared map[fileID]reason // what is not to be removed or replaced
 }
 
@@ -43,15 +46,20 @@ type reason string
 const (
 	changedOnHost reason = "changed on the host while the job ran"
 	isOwn         reason = "is Rookery's own"
+	isForged      reason = "would make its folder pass for one of Rookery's own"
 	isInPlace     reason = "is also what the job left under another name or mount"
-	isOnTheWay    reason = "is, or leads to, a folder or file that Rookery was given"
+	isOnTheWay    reason = "is, or leads to, a folder or file on Rookery's command line"
 )
 
-// newLimits takes the paths of directories to close, and the real paths of names to spare.
+// newLimits takes the absolute paths of directories to close, and the real paths of names to spare.
 func newLimits(closed, ways []string) limits {
-	l := limits{map[fileID]bool{}, map[fileID]reason{}}
+	l := limits{map[fileID]bool{}, map[fileID]bool{}, map[fileID]reason{}}
 	for _, dir := range closed {
 		l.closed[idOf(unix.AT_FDCWD, dir+"/.")] = true
+		_, way, _ := hostfile.Resolve(dir)
+		for _, name := range way {
+			l.above[idOf(unix.AT_FDCWD, name)] = true
+		}
 	}
 	for _, name := range ways {
 		l.spared[idOf(unix.AT_FDCWD, name)] = isOnTheWay
@@ -76,6 +84,16 @@ func (l limits) isClosed(dir int, name string) bool {
 		return false
 	}
 	return l.closed[fileID{st.Dev, st.Ino}] || chip.IsState(hostfile.At(dir, name)) || store.IsStore(hostfile.At(dir, name))
+}
+
+// forges reports whether something new at a name would have a later command trust its directory. staged is its path, unless it is a directory.
+func forges(dir int, name, staged string) bool {
+	return store.MakesStore(hostfile.At(dir, "."), name) || staged != "" && chip.MakesState(name, staged)
+}
+
+// exposes reports whether a new mode for an open directory would let other users replace a closed one below it, or shut this user out.
+func (l limits) exposes(dir int, was, mode image.Mode) bool {
+	return l.above[idOf(dir, ".")] && (mode&^was&0o022 != 0 || was&^mode&(unix.S_ISVTX|0o100) != 0)
 }
 
 // isSpared reports whether what is at a name must stay there.
@@ -134,9 +152,12 @@ func (s *session) limits() limits {
 	return newLimits(ownFolders(s.chip), slices.Concat(s.ways, s.start.Ways))
 }
 
-// spareOwnWays keeps the job from redirecting the paths that this command uses besides those of its folders.
+// spareOwnWays keeps the job from redirecting the paths that this command uses besides those of its folders. One is its own program.
 func (s *session) spareOwnWays() {
-	paths := slices.Concat(ownFolders(s.chip), s.job.Outputs)
+	paths := slices.Concat(ownFolders(s.chip), s.job.Outputs, []string{"/proc/self/exe"})
+	if program, err := exec.LookPath(os.Args[0]); err == nil {
+		paths = append(paths, program)
+	}
 	if _, err := s.chip.Store.Named(s.chip.ImageName); err != nil && s.chip.ImageName != "" && s.chip.IsTemporary() {
 		paths = append(paths, s.chip.ImageName) // it is a folder, and the next run takes it in again
 	}

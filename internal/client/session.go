@@ -74,6 +74,9 @@ type session struct {
 	askedToEnd time.Time
 	insisted   bool
 	killedFor  syscall.Signal // in whose place SIGKILL was sent
+	// tiredBy is the last such signal that came while files did, and tired fires when those are to be given up.
+	tiredBy syscall.Signal
+	tired   <-chan time.Time
 }
 
 // errOver ends a session whose result is complete.
@@ -228,6 +231,10 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 		}
 	case <-s.silence():
 		s.leave(ctx)
+		return errOver
+	case <-s.tired:
+		s.result.Status = 128 + int(s.tiredBy)
+		s.note("interrupted while the job's files were coming: nothing was copied back, and %s", cmp.Or(s.kept(), "they are lost"))
 		return errOver
 	case <-s.broken:
 		return errOver
@@ -389,6 +396,7 @@ func (s *session) signal(ctx context.Context, m message.Signal, ending syscall.S
 	if ending != 0 {
 		s.insisted = time.Since(s.askedToEnd) < insistence
 		m.Insistent, s.askedToEnd = s.insisted, time.Now()
+		s.tire(ending)
 	}
 	if ending != 0 && s.debugger != nil && s.debugger.awaited.Load() { // a process that is halted takes no other
 		m, s.killedFor = message.Signal{Number: int(syscall.SIGKILL)}, ending
@@ -398,6 +406,18 @@ func (s *session) signal(ctx context.Context, m message.Signal, ending syscall.S
 	if !s.resuming {
 		s.link.send(ctx, m)
 	}
+}
+
+// tire is for a signal by which the user wants the job over. If only its files are still to come, they get a moment more.
+// Where leaving would lose them, that takes a second signal.
+func (s *session) tire(by syscall.Signal) {
+	if s.filling == nil || s.tired != nil {
+		return
+	}
+	if s.tiredBy != 0 || s.kept() != "" {
+		s.tired = time.After(patience)
+	}
+	s.tiredBy = by
 }
 
 // silence fires when the chip has kept a user waiting who wants the job over.

@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"math"
+	"path"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/kernel/job/message"
@@ -66,8 +68,26 @@ func (st *staging) retime(taken, shown *image.Tree, ended, present int64) (outpu
 		if c.Mtime = host; err != nil {
 			return nil, err
 		}
+		if kind != image.Dir && hostfile.IsFarthest(host) {
+			st.giveExactTime(i)
+		}
 	}
 	return outputs, nil
+}
+
+// giveExactTime is for a staged file whose time may be only the nearest that the chip can hold. It gets that of the file that it was.
+func (st *staging) giveExactTime(index int) {
+	c := st.changes[index]
+	was := cmp.Or(c.Origin, c.Path)
+	dir, err := hostfile.OpenBeneath(st.topDir, parentOf(was), unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	var old unix.Stat_t
+	if unix.Lstat(at(dir, path.Base(was)), &old) == nil && hostfile.Nanoseconds(old.Mtim) == c.Mtime {
+		_ = unix.UtimesNanoAt(unix.AT_FDCWD, st.path(index), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, old.Mtim}, unix.AT_SYMLINK_NOFOLLOW) // or it keeps the nearest
+	}
 }
 
 // retime is for a job whose clock had reached ended.

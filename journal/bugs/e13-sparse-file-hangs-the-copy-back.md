@@ -7,3 +7,6 @@
 memory bounds. The store and the client leave runs of zeros unwritten. A file is named by all its bytes, so one with more than 64 GiB of holes is not taken in: the error names it.
 
 **Test:** `TestHolesAreNeitherSentNorStored`. **Cost:** a round trip for each later piece of a file that has 256 KiB of zeros.
+
+**Later:** the client was still deaf to a signal while files came. Now it gives them three seconds more and leaves (`tire`), after one signal if the chip keeps the job, and after
+two if they would be lost. It never stops while it puts them in place. **Test:** `TestASecondSignalEndsTheWaitForFiles`.

@@ -8,3 +8,6 @@
 | `attach` told of a false conflict | it removed a directory that an earlier client had replaced | it looks first |
 
 **Tests:** `TestOddFilesComeBackAsTheyWereLeft`, `TestADirectoryThatIsReplacedAlreadyIsNoConflict`. **Cost:** a file that gets another name is written anew on the host.
+
+**Later:** a file of 2400 that the job renamed, or whose mode it changed, came back as of 2262. It now gets the exact time of the file that it was (`giveExactTime`).
+**Test:** `TestATimeThatTheChipCannotHoldComesBack`.

@@ -7,3 +7,6 @@
 One of an earlier build is known by its parts, and is given the sign.
 
 **Test:** `TestAFolderWithOtherFilesIsNoStore`. **Cost:** one more name in the store.
+
+**Later:** a folder that an earlier build had made a store of still lost the user's files. In `tmp`, `objects`, `folders`, `checked` and `users`, prune now removes only names of the kinds
+that a store makes (`ownNames`). **Test:** `TestPruneLeavesWhatNoStoreHasMade`.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -71,6 +72,16 @@ func (s Store) NeededBy(path string, images ...image.Hash) error {
 // pruned lists the folders that Prune goes through.
 var pruned = []string{"folders", "histories", "marks", "displaced", "objects", "checked", "translations", "rig", "tmp", "users"}
 
+// ownNames match what a store puts in those of its parts that are named as a person might name a folder. Earlier builds made a store of
+// any folder, so the user may have files there.
+var ownNames = map[string]*regexp.Regexp{
+	"objects": regexp.MustCompile(`[0-9a-f]{64}`),
+	"folders": regexp.MustCompile(`[0-9a-f]{64}`),
+	"checked": regexp.MustCompile(`[0-9a-f]{64}`),
+	"users":   regexp.MustCompile(`[0-9a-f]{64}|^` + witnessPrefix + `[0-9]+$`),
+	"tmp":     regexp.MustCompile(`[0-9a-f]{64}|^(debs-|\.rookery-[a-z]+-)[0-9]+$|^[0-9]{5,10}$`),
+}
+
 // Prune removes all but the named images and the histories of folders that exist, and returns how many bytes that freed.
 func (s Store) Prune() (freed int64, err error) {
 	defer func() { err = errors.Join(err, s.lock(unix.LOCK_SH)) }()
@@ -95,6 +106,9 @@ func (s Store) Prune() (freed int64, err error) {
 	for _, sub := range pruned {
 		entries, _ := os.ReadDir(s.path(sub))
 		for _, e := range entries {
+			if own := ownNames[sub]; own != nil && !own.MatchString(e.Name()) {
+				continue
+			}
 			if sub == "objects" && keep[e.Name()] || sub == "histories" && s.isLiveHistory(e.Name()) || sub == "marks" && s.isLiveMark(e.Name()) {
 				continue
 			}
@@ -140,7 +154,7 @@ func (s Store) findUsers() (dirs, left []string) {
 		switch err := unix.Stat(s.path("users", link.Name()), &st); {
 		case strings.HasPrefix(link.Name(), witnessPrefix):
 			witnessed = witnessed || err != nil || st.Nlink > 1
-		case strings.Contains(link.Name(), imageSuffix):
+		case target == "", strings.Contains(link.Name(), imageSuffix):
 		case err == unix.ENOENT:
 			left = append(left, filepath.Dir(target))
 		default:
