@@ -10,3 +10,5 @@ may move are called home if it goes on. A fork whose pages are homed elsewhere, 
 **Test.** `TestWhatFitsLives` (internal/kernel): `readers_6`, `readers_2` under a quota, and `fork_afar_9`. `TestCopiesMayBeDroppedAtAnyTime` (internal/kernel/vm) drops copies at random among all the protocols.
 
 **Cost.** Pinned readers whose copies do not fit fetch them again and again. A kill for `--memory` comes one round trip later. After a large fork, the parent's threads fetch their pages back.
+
+Still open: a page's home always keeps the bytes of what others read. So if a fork's child lives on at the root while the parent reads its heap at another home, the heap is needed twice, and one of them can be killed for it.
