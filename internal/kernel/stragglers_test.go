@@ -164,7 +164,7 @@ func TestAJobThatIsStoppedMayRemoveWhatIsHalfMade(t *testing.T) {
 		"a stop":      message.Stop{},
 		"a signal":    message.Signal{Number: int(abi.SIGTERM)},
 	} {
-		for _, how := range []string{"making", "making apart", "making behind"} {
+		for _, how := range []string{"making", "making apart", "making behind", "making stopped"} {
 			t.Run(name+", "+how, func(t *testing.T) {
 				job := message.Start{Args: []string{how}, CopyBack: true}
 				if end == nil {

@@ -6,6 +6,7 @@
 
 **Fix.** A stop sends SIGTERM once to every process group of the job, and kills only when all have gone or the second is over (job/signal.go). A job is stopped so, too, if its first process
 fails after the client's SIGTERM, or if the user has interrupted it and it still has a file of its folders open for writing when the wait for that ends.
+SIGCONT follows SIGTERM, as with `timeout`: at first a make that was itself stopped could not clean up.
 
 **Test.** `TestAJobThatIsStoppedMayRemoveWhatIsHalfMade`.
 

@@ -195,12 +195,19 @@ func (w *warning) warn(n *node.Node, groups ...proc.PID) {
 	}
 }
 
-// warnGroup sends SIGTERM to a process group.
+// warnGroup sends SIGTERM to a process group, and then SIGCONT, without which a member that is stopped could not act on it.
 type warnGroup struct {
-	Group proc.PID
-	ask   node.Ask
+	Group      proc.PID
+	term, cont node.Ask
+	warned     bool
 }
 
 func (w *warnGroup) Serve(t *node.Task) (any, error) {
-	return nil, proc.SignalGroup(t, &w.ask, w.Group, abi.SigInfo{Signal: abi.SIGTERM, Code: abi.SI_KERNEL}, nil)
+	if !w.warned {
+		if err := proc.SignalGroup(t, &w.term, w.Group, abi.SigInfo{Signal: abi.SIGTERM, Code: abi.SI_KERNEL}, nil); err != nil {
+			return nil, err
+		}
+		w.warned = true
+	}
+	return nil, proc.SignalGroup(t, &w.cont, w.Group, abi.SigInfo{Signal: abi.SIGCONT, Code: abi.SI_KERNEL}, nil)
 }

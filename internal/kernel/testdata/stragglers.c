@@ -48,10 +48,11 @@ static void say_late(int signal) {
 static void child(int ready, int input) {
 	run_on(2);
 	if (making) {
-		if (is("making apart")) setsid();
+		if (is("making apart") || is("making stopped")) setsid();
 		signal(SIGTERM, remove_target);
 		say(open("half", O_WRONLY | O_CREAT, 0644), "half", 4);
 		close(ready);
+		if (is("making stopped")) raise(SIGSTOP);
 		for (;;) usleep(200000);
 	}
 	int file = is("file") || is("log") ? open("log", O_WRONLY | O_CREAT, 0644) : -1;
