@@ -57,6 +57,7 @@ func TestNoEditIsLostToMake(t *testing.T) {
 	const p, apart = "--dir p", "--dir build --mount p:/src:ro"
 	const backdate = "echo new >p/a.c; touch -d '1 hour ago' p/a.c"
 	const outOfTree = "mkdir build; sed 's,a.c,/src/a.c,' p/Makefile >build/Makefile"
+	const elf, compiled = "\x7fELF", `sed -i "s,cat .<,(printf '\\\\177ELF'; &)," p/Makefile`
 	during := func(w workplace, folders, edit string) {
 		id := w.held(0, folders, "make -s")
 		w.sh(edit)
@@ -152,6 +153,99 @@ func TestNoEditIsLostToMake(t *testing.T) {
 			w.job(0, p, "make -s")
 			w.sh("mv p/lib v1; mv v2 p/lib; touch p/lib/x; rm p/lib/x")
 			w.builds(1, p, "new")
+		},
+		"a3 met by a job that has only the sources": func(w workplace) {
+			w.sh(outOfTree)
+			w.job(0, p, "echo older >a.c")
+			w.builds(0, apart, "older")
+			w.sh(backdate)
+			w.job(0, p, "true")
+			w.builds(0, apart, "new")
+		},
+		"a3 by a job that has only the sources": func(w workplace) {
+			w.sh(outOfTree)
+			w.builds(0, apart, "old")
+			w.job(0, p, "echo new >a.c; touch -d '1 hour ago' a.c")
+			w.builds(0, apart, "new")
+			w.job(0, "--dir build --mount p:/src", "echo newer >/src/a.c; touch -d '1 hour ago' /src/a.c; make -sB")
+			w.job(0, apart, "make -q one two")
+		},
+		"a3 in a folder that the host built": func(w workplace) {
+			w.sh(compiled + "; make -sC p")
+			w.sh("echo later >p/a.c")
+			w.job(0, p, "echo older >a.c; make -s")
+			w.sh(backdate)
+			w.builds(0, p, elf+"new")
+		},
+		"a3 with a source that a job added late": func(w workplace) {
+			w.sh(compiled)
+			w.job(0, p, "make -s")
+			w.job(0, p, "sed -i s/a.c/b.c/ Makefile; echo older >b.c; make -s")
+			w.sh(strings.ReplaceAll(backdate, "a.c", "b.c"))
+			w.builds(0, p, elf+"new")
+		},
+		"a3 leaves a job's edit newer than what the host built": func(w workplace) {
+			w.sh("touch -d yesterday p/notes; make -sC p")
+			w.job(0, p, "echo one >notes; echo new >a.c")
+			w.sh("echo two >p/notes; touch -d '1 hour ago' p/notes")
+			w.builds(0, p, "new")
+		},
+		"e23 with a product that was out of date before the first job": func(w workplace) {
+			w.sh(compiled + "; make -sC p")
+			w.sh("echo later >p/a.c")
+			id := w.held(0, p, "make -s")
+			w.job(0, p, "echo new >a.c")
+			w.by(0, "attach", id)
+			w.builds(0, p, elf+"new")
+		},
+		"e2 with another folder mounted through another store": func(w workplace) {
+			w.sh(outOfTree + "; mkdir q; echo new >q/a.c")
+			w.builds(0, apart, "old")
+			w.builds(1, "--dir build --mount q:/src:ro", "new")
+			w.builds(0, apart, "old")
+		},
+		"m6 with the top of a mount": func(w workplace) {
+			w.sh(outOfTree + "; mkdir q; echo new >q/a.c")
+			w.builds(0, apart, "old")
+			w.sh("mv p was; mv q p")
+			w.builds(1, apart, "new")
+		},
+		"e2 with a folder mounted over the sources": func(w workplace) {
+			w.sh("mkdir p/lib q; mv p/a.c p/lib; echo new >q/a.c; touch -d yesterday q/a.c; sed -i s,a.c,lib/a.c, p/Makefile")
+			w.builds(0, p, "old")
+			w.builds(0, p+" --mount q:/job/lib:ro", "new")
+			w.builds(0, p, "old")
+		},
+		"an object of the host's is put back": func(w workplace) {
+			w.sh(compiled + "; make -sC p; cp -p p/one .")
+			w.sh("echo new >p/a.c; make -sBC p")
+			w.job(0, p, "touch log")
+			w.sh("cp -p one p")
+			w.builds(0, p, elf+"new")
+		},
+		"an object is put back after another store's job has edited its source": func(w workplace) {
+			w.sh(compiled)
+			w.job(0, p, "make -s")
+			w.job(0, p, "echo new >a.c; make -s")
+			w.sh(`printf '\177ELFold' >p/one; touch -d yesterday p/one`)
+			w.builds(1, p, elf+"new")
+		},
+		"another store leaves a job's edit newer than what the host compiled": func(w workplace) {
+			w.sh(compiled + "; make -sC p")
+			w.job(0, p, "echo new >a.c")
+			w.sh("echo two >p/notes; touch -d '1 hour ago' p/notes")
+			w.builds(1, p, elf+"new")
+		},
+		"another store with no extended attributes": func(w workplace) {
+			w.sh("mv p was; mkdir p")
+			if err := unix.Mount("ramfs", w.dir+"/p", "ramfs", 0, "mode=700"); err != nil {
+				w.t.Skip(err)
+			}
+			defer func() { _ = unix.Unmount(w.dir+"/p", unix.MNT_DETACH) }()
+			w.sh("cp was/* p")
+			during(w, p, "echo new >p/a.c")
+			w.builds(1, p, "new")
+			w.builds(0, p, "new")
 		},
 		"nothing is built twice": func(w workplace) {
 			const inside = "--dir p/build --mount p:/src:ro"

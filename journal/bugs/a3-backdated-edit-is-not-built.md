@@ -5,7 +5,15 @@
 **Cause.** Such a file passed for an old output that was put back, which must stay old.
 
 **Fix.** It keeps its time, and all outputs that were first made after it are shown as older still (`sinkBeneath`), which is right whichever it is. So too if a job gives it the old time. A history remembers names that have gone.
+That first fix left three holes, and made one:
+- The job that first met the edit had only the sources' folder. Such a file is now marked, and the other folders' outputs sink when a job next has both (`meetNeighbours`).
+- The product's name was the older: the source was added late, or edited before the first job. Compiled outputs now sink whatever their age, and far enough to be made again.
+- A job itself gave the old time, and had only the sources' folder. That is marked too.
+- Another source, which a job had rewritten, sank beneath what the host had built from it. That now sinks with it (`madeOnHost`).
 
 **Test.** `TestNoEditIsLostToMake/a3`, and `TestTheLastMakeIsACleanBuild`.
 
 **Cost.** Putting back an old output rebuilds the later ones too. See also [e2](e2-edit-in-another-folder-is-missed.md).
+An old time on a source that a job once wrote rebuilds all that is compiled, if any of that is newer and has the older name.
+
+Still open: a product that is no ELF file or library, and whose name is older than the source's, stays stale, as on Linux. It cannot be told from a source that a job has edited since an output was made which is now put back, and that needs the opposite order.

@@ -22,7 +22,7 @@ type history struct {
 	files map[uint64]record // by keyOf
 	// seals are the latest of those that have nothing to add to this history, on any folder of a job that was given this one.
 	seals []uint64
-	// beside has the other folders that jobs last saw with this one, by keyOf the path at which they saw each.
+	// beside has the other folders that jobs last saw with this one, by placeOf each.
 	beside map[uint64]neighbour
 }
 
@@ -52,17 +52,33 @@ const (
 	gone                              // a job has been given the folder without it
 	overtaken                         // it is an output, and shown as older than a file that the host dates no later
 	ahead                             // it is an output, and has overtaken another
+	setBack                           // it came with other bytes and an old time, and kept that time
 )
 
 func (r *record) is(flag recordFlags) bool { return r.flags&flag != 0 }
 
-// neighbour stands for the path of a folder on the host, and for all the names and bytes in it.
-type neighbour struct{ dir, sum uint64 }
+// neighbour is what a job saw at the path of one of its folders.
+type neighbour struct {
+	mounted
+	// setBack is the latest ctime of a file there that is so marked.
+	setBack int64
+}
+
+// mounted stands for the folders of the host that are at and beneath a job's path, and for all the names and bytes in them.
+type mounted struct{ Dirs, Sum uint64 }
+
+// placeOf returns the key of a folder of the same job in the view's beside. Its own stands for those that are mounted inside it.
+func (v *view) placeOf(other *view) uint64 {
+	if other == v {
+		return 0
+	}
+	return keyOf(other.guest)
+}
 
 func keyOf(path string) uint64 { return xxh3.HashString(strings.TrimPrefix(path, "./")) }
 
 // historyFormat ends the name of each history. Those of other formats are passed over.
-const historyFormat = "-2"
+const historyFormat = "-3"
 
 // historyName is for a real path.
 func historyName(dir string) string { return image.Sum([]byte(dir)).String() + historyFormat }
@@ -79,7 +95,7 @@ func (h *history) encode(dir string) []byte {
 	add(uint64(h.floor), uint64(len(h.seals)), uint64(len(h.beside)))
 	add(h.seals...)
 	for key, n := range h.beside {
-		add(key, n.dir, n.sum)
+		add(key, n.Dirs, n.Sum, uint64(n.setBack))
 	}
 	for key, r := range h.files {
 		add(key, r.digest, uint64(r.host), uint64(r.shown), uint64(r.born), uint64(r.flags))
@@ -102,7 +118,7 @@ func decodeHistory(file []byte) *history {
 	}
 	for ; neighbours > 0 && len(data) >= 8; neighbours-- {
 		key := word()
-		h.beside[key] = neighbour{word(), word()}
+		h.beside[key] = neighbour{mounted{word(), word()}, int64(word())}
 	}
 	for len(data) >= 8 {
 		key := word()

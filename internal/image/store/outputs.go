@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -184,6 +185,7 @@ func (e *ending) note() {
 		v.files = append(v.files, own[i]...)
 	}
 	e.place(slices.Concat(own...), missed)
+	e.redateUnsealed(own, missed)
 	markOvertaken(e.views.files())
 	for i, v := range e.views {
 		if len(e.Visits[i].Outputs) > 0 && slices.ContainsFunc(own[i], func(f *file) bool { return f.is(output) }) {
@@ -191,6 +193,56 @@ func (e *ending) note() {
 				v.seals = append(v.seals, l)
 			}
 		}
+	}
+}
+
+// redateUnsealed is for a file system that holds no seal, where another store has only the host's times to go by.
+// It dates the job's outputs there before the edits that were made while it ran, but for those that may be sources.
+func (e *ending) redateUnsealed(own [][]*file, missed []*file) {
+	oldestEdit := int64(math.MaxInt64)
+	for _, f := range missed {
+		if !f.is(output) && f.host >= e.Began-int64(coarseTick) {
+			oldestEdit = min(oldestEdit, f.host)
+		}
+	}
+	var late []*file
+	for i, v := range e.views {
+		if _, err := readSeal(v.dir); err == unix.EOPNOTSUPP {
+			late = append(late, own[i]...)
+		}
+	}
+	late = slices.DeleteFunc(late, func(f *file) bool {
+		return !f.is(output) || f.is(future) || f.host < oldestEdit || f.born < 0 && !f.isCompiled()
+	})
+	times := make([]*int64, len(late))
+	for i, f := range late {
+		mtime := f.host
+		times[i] = &mtime
+	}
+	image.LowerTimes(slices.Clone(times), oldestEdit)
+	for i, f := range late {
+		f.redate(*times[i])
+	}
+}
+
+// redate gives a file an earlier time on the host, unless it has changed since it was scanned.
+func (f *file) redate(mtime int64) {
+	dir, name := filepath.Split(filepath.Join(f.top, f.path))
+	parent, err := hostfile.OpenReal(filepath.Clean(dir), unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return
+	}
+	defer parent.Close()
+	var st unix.Stat_t
+	isThere := func() bool {
+		return unix.Fstatat(int(parent.Fd()), name, &st, unix.AT_SYMLINK_NOFOLLOW) == nil && st.Ino == f.stamp.number
+	}
+	if isThere() && stampOf(&st).ctime == f.stamp.ctime {
+		times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(mtime)}
+		_ = unix.UtimesNanoAt(int(parent.Fd()), name, times, unix.AT_SYMLINK_NOFOLLOW) // the history is still right
+	}
+	if isThere() && stampOf(&st).mtime <= mtime { // it may be rounded, or have been set by another of its names
+		f.host = stampOf(&st).mtime
 	}
 }
 
@@ -288,6 +340,7 @@ func (e *ending) place(own, missed []*file) {
 		floor = max(floor, e.views[i].history.floor)
 	}
 	var wrote, byClock, backdated []*file
+	var latest int64
 	for _, f := range own {
 		switch {
 		case f.is(future):
@@ -295,7 +348,8 @@ func (e *ending) place(own, missed []*file) {
 		case f.shown > start:
 			byClock = append(byClock, f)
 		case f.is(output) && f.given && f.digest != f.old.digest:
-			backdated = append(backdated, f)
+			backdated, f.flags = append(backdated, f), f.flags|setBack
+			latest = max(latest, f.stamp.ctime)
 		}
 		if f.is(output) {
 			wrote = append(wrote, f)
@@ -304,6 +358,14 @@ func (e *ending) place(own, missed []*file) {
 	// Jobs that ended while this one ran have missed what it did, and their outputs may be in folders that it was not given.
 	image.RaiseTimes(timesOf(byClock), floor)
 	sinkBeneath(backdated, e.views.files())
+	for _, v := range e.views { // these folders have now met them
+		for _, other := range e.views {
+			if n, met := v.history.beside[v.placeOf(other)]; met {
+				n.setBack = max(n.setBack, latest)
+				v.history.beside[v.placeOf(other)] = n
+			}
+		}
+	}
 	if len(wrote) > 0 {
 		e.putAfter(missed, wrote)
 	}
@@ -349,7 +411,14 @@ func interleave(ours, theirs, all []*file) {
 			side[f] = i
 		}
 	}
-	slices.SortStableFunc(all, byBirth)
+	// The host's names are born by their times, which put a product that was out of date before its source.
+	births := map[*file]int64{}
+	for _, f := range all {
+		if births[f] = f.born; f.born < 0 && f.isCompiled() {
+			births[f] = (f.born - hostBorn/2) / 4 // after the host's others, and before those of jobs
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *file) int { return cmp.Compare(births[a], births[b]) })
 	ceilings := [...]int64{math.MaxInt64, math.MaxInt64, math.MaxInt64}
 	for _, f := range all {
 		if ceiling := ceilings[side[f]]; f.shown >= ceiling {

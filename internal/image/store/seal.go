@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"maps"
@@ -31,6 +32,13 @@ type seal struct {
 	sealHead
 	// outputs covers the times of all that jobs have written, in order.
 	outputs []period
+	// beside is that of the folder's history.
+	beside []mountedAt
+}
+
+type mountedAt struct {
+	Key     uint64
+	Mounted mounted
 }
 
 type sealHead struct {
@@ -40,8 +48,8 @@ type sealHead struct {
 	// Sources is a sum of the names and bytes of the files that no period covers, and Directories of the names and inodes of those.
 	Sources, Directories uint64
 	// Overtaken says that a file, in any of the job's folders, is newer than an output, though the host dates it no later.
-	Overtaken bool
-	Periods   uint8
+	Overtaken           bool
+	Periods, Neighbours uint8
 }
 
 type period struct {
@@ -55,22 +63,26 @@ type period struct {
 // mostPeriods keeps a seal well within the one block that ext4 has for all of a folder's attributes. The last takes in all that would follow.
 const mostPeriods = 100
 
+// mostNeighbours does so too. A folder that has had more is always doubted.
+const mostNeighbours = 32
+
 func (l *seal) encode() []byte {
-	l.Periods = uint8(len(l.outputs))
+	l.Periods, l.Neighbours = uint8(len(l.outputs)), uint8(len(l.beside))
 	data, _ := binary.Append(nil, binary.LittleEndian, l.sealHead) // all sizes are fixed
 	data, _ = binary.Append(data, binary.LittleEndian, l.outputs)
+	data, _ = binary.Append(data, binary.LittleEndian, l.beside)
 	return data
 }
 
 // decode reports false for what is no seal of this format.
 func (l *seal) decode(data []byte) bool {
-	head, err := binary.Decode(data, binary.LittleEndian, &l.sealHead)
-	if err != nil {
+	in := bytes.NewReader(data)
+	read := func(into any) bool { return binary.Read(in, binary.LittleEndian, into) == nil }
+	if !read(&l.sealHead) {
 		return false
 	}
-	l.outputs = make([]period, l.Periods)
-	rest, err := binary.Decode(data[head:], binary.LittleEndian, l.outputs)
-	return err == nil && head+rest == len(data) && l.Periods > 0
+	l.outputs, l.beside = make([]period, l.Periods), make([]mountedAt, l.Neighbours)
+	return read(l.outputs) && read(l.beside) && in.Len() == 0 && l.Periods > 0
 }
 
 // readSeal is for a real path.
@@ -80,7 +92,7 @@ func readSeal(dir string) ([]byte, error) {
 		return nil, err
 	}
 	defer folder.Close()
-	data := make([]byte, binary.Size(sealHead{})+mostPeriods*binary.Size(period{}))
+	data := make([]byte, binary.Size(sealHead{})+mostPeriods*binary.Size(period{})+mostNeighbours*binary.Size(mountedAt{}))
 	size, err := unix.Fgetxattr(int(folder.Fd()), sealName, data)
 	return data[:max(size, 0)], err
 }
@@ -124,6 +136,12 @@ func (v *view) seal(at time.Time, unsure bool) (_ placedSeal, done bool) {
 	}
 	l.summarize(&h)
 	l.Directories = sumOfDirectories(v.scan.found)
+	for _, key := range slices.Sorted(maps.Keys(v.history.beside)) {
+		l.beside = append(l.beside, mountedAt{key, v.history.beside[key].mounted})
+	}
+	if len(l.beside) > mostNeighbours {
+		l.beside, l.Overtaken = nil, true
+	}
 	data := l.encode()
 	l.id = xxh3.Hash(data)
 	folder, err := hostfile.OpenReal(v.dir, unix.O_RDONLY|unix.O_DIRECTORY)
@@ -239,28 +257,51 @@ func (vs views) heedSeals() (doubt string) {
 	if why == "" {
 		return doubt
 	}
-	// What may be a source goes between the sources and the sure outputs. So does an output that has overtaken others.
-	var sure, either []*int64
-	oldestSource, oldestOther := int64(math.MaxInt64), int64(math.MaxInt64)
-	for _, f := range vs.files() {
+	sinkOutputs(vs.files(), covered)
+	return why + ", so the job sees all of that build's outputs as out of date"
+}
+
+// sinkOutputs shows all outputs as older than all sources. What may be a source goes between the sources and the sure outputs,
+// and so does an output that has overtaken others.
+func sinkOutputs(all []*file, covered map[*file]bool) {
+	var sources, either, compiled, sure []*file
+	oldestOther := int64(math.MaxInt64)
+	for _, f := range all {
 		switch changed, is := covered[f]; {
 		case f.is(future):
-		case !is && !f.is(output) && f.is(written):
-			oldestOther = min(oldestOther, f.shown)
 		case !is && !f.is(output):
-			oldestSource = min(oldestSource, f.shown)
-		case changed || f.is(output) && (f.born < 0 || f.is(ahead)):
-			either = append(either, &f.shown)
+			sources = append(sources, f)
+		case !changed && !(f.is(output) && (f.born < 0 || f.is(ahead))):
+			sure = append(sure, f)
+		case f.isCompiled():
+			compiled = append(compiled, f)
 		default:
-			sure = append(sure, &f.shown)
+			either = append(either, f)
 		}
 	}
-	image.LowerTimes(either, oldestSource)
-	for _, shown := range either {
-		oldestSource = min(oldestSource, *shown)
+	// A source that a job has rewritten stays newer than what the host compiled from it, or has put back.
+	var onHost []*file
+	rewritten := map[string]int64{}
+	for _, f := range either {
+		rewritten[f.top] = max(rewritten[f.top], f.shown)
 	}
-	image.LowerTimes(sure, min(oldestSource, oldestOther))
-	return why + ", so the job sees all of that build's outputs as out of date"
+	ceiling := int64(math.MaxInt64)
+	for _, f := range sources {
+		switch newest, is := rewritten[f.top]; {
+		case is && f.shown < newest && f.isCompiled():
+			onHost, f.flags = append(onHost, f), f.flags|output|written
+		case f.is(written):
+			oldestOther = min(oldestOther, f.shown)
+		default:
+			ceiling = min(ceiling, f.shown)
+		}
+	}
+	for _, files := range [][]*file{either, onHost, compiled} {
+		if image.LowerTimes(timesOf(files), ceiling); len(files) > 0 {
+			ceiling = slices.MinFunc(files, byShown).shown
+		}
+	}
+	image.LowerTimes(timesOf(sure), min(ceiling, oldestOther))
 }
 
 // holds reports whether a file of a view is beneath the seal.
@@ -271,6 +312,11 @@ func (l *placedSeal) holds(v *view, f *file) bool {
 // heed marks the outputs that the seal tells of, and returns its doubt. It adds to covered each file that has an output's
 // time, and whether that has changed since all the seals that say so.
 func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
+	for _, at := range l.beside {
+		if l.dir == v.dir {
+			v.history.beside[at.Key] = neighbour{at.Mounted, v.history.beside[at.Key].setBack}
+		}
+	}
 	var st unix.Stat_t
 	copied, some := unix.Lstat(l.dir, &st) != nil || st.Ino != l.Folder, false
 	for _, f := range v.files {

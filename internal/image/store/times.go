@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"rookery/internal/image"
 )
 
@@ -173,9 +175,7 @@ func (vs views) order(now int64) (doubt string) {
 	raiseFrom(o.altered, o.oldestWrite, max(newestOutput, newestKept))
 	image.RaiseTimes(o.listings, newestOutput)
 	cause := sinkBeneath(o.unsure, all)
-	if doubt = vs.heedSeals(); doubt == "" && cause != nil {
-		doubt = cause.name() + " has changed and has an old time, so the job sees the outputs that may be made from it as out of date"
-	}
+	doubt = cmp.Or(vs.heedSeals(), setBackDoubt(cause))
 	for _, v := range vs {
 		doubt = cmp.Or(v.meetNeighbours(vs), doubt)
 	}
@@ -215,7 +215,8 @@ func (o *ordering) add(f *file, moved moves) {
 		return
 	}
 	// An old time that a program gave to a new file, or to an output that it put back, says how old that is.
-	source := present && !f.old.is(written)
+	// What is compiled may be an output of the host's.
+	source := present && !f.old.is(written) && (sameBytes || f.host == f.stamp.ctime || !f.isCompiled())
 	byClock := f.host == f.stamp.ctime || source && max(f.host-f.stamp.ctime, f.stamp.ctime-f.host) < setByClock
 	byClock = byClock && moved.arrival(f.found) == f.stamp.ctime
 	if !source && f.host != f.stamp.ctime {
@@ -230,7 +231,7 @@ func (o *ordering) add(f *file, moved moves) {
 		f.flags |= output
 		return
 	case f.known && !sameBytes:
-		o.unsure = append(o.unsure, f)
+		o.unsure, f.flags = append(o.unsure, f), f.flags|setBack
 	}
 	o.altered = append(o.altered, f)
 }
@@ -248,24 +249,57 @@ func raiseFrom(files []*file, oldest, floor int64) {
 	image.RaiseTimes(timesOf(slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.host < oldest })), floor)
 }
 
-// sinkBeneath shows as older than the changed files the outputs that may have been made from what those held before: all born later.
-// It returns the oldest of the changed, unless that was so already.
+// sinkBeneath shows as older than the changed files the outputs that may have been made from what those held before: all born later,
+// and the compiled. It returns the oldest of the changed, unless that was so already.
 func sinkBeneath(changed, all []*file) (cause *file) {
 	if len(changed) == 0 {
 		return nil
 	}
-	first := slices.MinFunc(changed, byBirth).born
-	oldest := slices.MinFunc(changed, byShown)
-	var made []*int64
+	first, oldest := slices.MinFunc(changed, byBirth).born, slices.MinFunc(changed, byShown)
+	// The birth of what a job has compiled tells what can be made from it. A source may have been added late, or edited before the first job.
+	anyBirth := slices.ContainsFunc(changed, func(f *file) bool { return f.born < 0 || !f.isCompiled() })
+	var made, rest []*file
+	remake, isChanged := false, map[*file]bool{}
+	for _, f := range changed {
+		isChanged[f] = true
+	}
 	for _, f := range all {
-		if f.kept && f.is(output) && !f.is(future) && f.born > first {
-			if made = append(made, &f.shown); f.shown >= oldest.shown {
-				cause = oldest
-			}
+		switch candidate := f.kept && f.is(output); {
+		case f.is(future|directory) || isChanged[f]:
+		case candidate && f.born > first:
+			made = append(made, f)
+		case candidate && anyBirth && f.shown >= oldest.shown && f.isCompiled():
+			made, remake = append(made, f), true
+		default:
+			rest = append(rest, f)
 		}
 	}
-	image.LowerTimes(made, oldest.shown)
-	return cause
+	if !slices.ContainsFunc(made, func(f *file) bool { return f.shown >= oldest.shown }) {
+		return nil
+	}
+	ceiling := oldest.shown
+	if remake && len(rest) > 0 { // the changed may be made from such a one instead, and then are made again once it is
+		ceiling = min(ceiling, slices.MinFunc(rest, byShown).shown)
+	}
+	image.LowerTimes(timesOf(append(made, madeOnHost(made, rest, ceiling)...)), ceiling)
+	return oldest
+}
+
+// madeOnHost is for outputs that are to sink beneath ceiling. One of those may be a source that a job has rewritten, and what
+// the host built from it before must stay older. It returns those of the rest that may be so, which count as outputs from now on.
+func madeOnHost(sinking, rest []*file, ceiling int64) (made []*file) {
+	first, newest := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, f := range sinking {
+		if f.born < 0 && f.shown >= ceiling && !f.isCompiled() {
+			first, newest = min(first, f.born), max(newest, f.shown)
+		}
+	}
+	for _, f := range rest {
+		if f.kept && !f.is(output) && f.born > first && f.shown < newest {
+			made, f.flags = append(made, f), f.flags|output|written
+		}
+	}
+	return made
 }
 
 // agreeOnOutputs is for a job that has one of its folders inside another. An output that was lowered in the history of
@@ -309,30 +343,58 @@ func sinkWithSources(all []*file) {
 func byShown(a, b *file) int { return cmp.Compare(a.shown, b.shown) }
 func byBirth(a, b *file) int { return cmp.Compare(a.born, b.born) }
 
-// meetNeighbours is for a job that sees other files at a path than the last did, because another folder is mounted there.
-// It lowers the view's outputs beneath those, and returns for the user what it did, or "".
+// meetNeighbours is for a job that sees other files at a path than the last did: because another folder is mounted there or beneath,
+// or because a job without this folder has met a file that was set back. It lowers the view's outputs beneath those, and returns
+// for the user what it did, or "".
 func (v *view) meetNeighbours(vs views) (doubt string) {
 	for _, other := range vs {
-		if other.dir == v.dir {
+		if other != v && other.dir == v.dir {
 			continue
 		}
-		now, oldest := neighbour{dir: keyOf(other.dir)}, int64(math.MaxInt64)
-		for _, f := range other.files {
-			if now.sum += f.key ^ f.digest; !f.is(directory) {
-				oldest = min(oldest, f.shown)
+		key := v.placeOf(other)
+		was, met := v.history.beside[key]
+		now, oldest := neighbour{setBack: was.setBack}, int64(math.MaxInt64)
+		var changed []*file
+		for _, part := range vs {
+			within, is := strings.CutPrefix(part.guest+"/", other.guest+"/")
+			if !is {
+				continue
+			}
+			if part.dir != v.dir {
+				now.Dirs += xxh3.HashStringSeed(within+part.dir, part.scan.found[0].stamp.number)
+			}
+			for _, f := range part.files {
+				if !f.is(directory) && (part.dir != v.dir || !f.is(output)) {
+					oldest = min(oldest, f.shown)
+				}
+				if part.dir == v.dir {
+					continue
+				}
+				if now.Sum += f.key ^ f.digest; f.is(setBack) && f.stamp.ctime > was.setBack {
+					changed, now.setBack = append(changed, f), max(now.setBack, f.stamp.ctime)
+				}
 			}
 		}
-		key := keyOf(other.guest)
-		if was, met := v.history.beside[key]; met && was.dir != now.dir && was.sum != now.sum {
+		if met && was.Dirs != now.Dirs && was.Sum != now.Sum {
 			outputs := slices.DeleteFunc(slices.Clone(v.files), func(f *file) bool { return !f.is(output) || f.is(future) })
 			if slices.ContainsFunc(outputs, func(f *file) bool { return f.shown >= oldest }) {
-				doubt = other.guest + " is another folder than it was for the last job in " + v.dir + ", so this one sees the outputs there as out of date"
+				doubt = other.guest + " has other folders than it had for the last job in " + v.dir + ", so this one sees the outputs there as out of date"
 			}
-			image.LowerTimes(timesOf(outputs), oldest)
+			sources := slices.DeleteFunc(slices.Clone(v.files), func(f *file) bool { return f.is(output | future | directory) })
+			image.LowerTimes(timesOf(append(outputs, madeOnHost(outputs, sources, oldest)...)), oldest)
+		} else if met {
+			doubt = cmp.Or(setBackDoubt(sinkBeneath(changed, v.files)), doubt)
 		}
 		v.history.beside[key] = now
 	}
 	return doubt
+}
+
+func setBackDoubt(cause *file) string {
+	if cause == nil {
+		return ""
+	}
+	return cause.name() + " has changed and has an old time, so the job sees the outputs that may be made from it as out of date"
 }
 
 // copied is the time of a file that a program dated, and the ctime at which it did so.

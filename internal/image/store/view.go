@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
@@ -28,6 +31,7 @@ type file struct {
 	*found
 	record
 	key uint64
+	top string // the real path of its view
 	// old is its record in the history, if it is known. It is kept if its bytes and time are the same.
 	old         record
 	known, kept bool
@@ -36,6 +40,22 @@ type file struct {
 }
 
 func (f *file) name() string { return strings.TrimPrefix(f.path, "./") }
+
+// isCompiled reports whether it is an object file, a program or a library. Where no history tells a source from what is made
+// of it, this does. It reads the file, and so is only for cases of doubt.
+func (f *file) isCompiled() bool {
+	if f.entry.Mode.Type() != image.Regular {
+		return false
+	}
+	in, err := hostfile.OpenReal(filepath.Join(f.top, f.path), unix.O_RDONLY|unix.O_NONBLOCK)
+	if err != nil {
+		return false
+	}
+	defer in.Close()
+	var head [8]byte
+	_, _ = in.ReadAt(head[:], 0) // a short file is none
+	return string(head[:4]) == "\x7fELF" || string(head[:]) == "!<arch>\n" || string(head[:]) == "!<thin>\n"
+}
 
 // views are all the folders of one job. make compares times across them, so they are put in order together.
 type views []*view
@@ -131,7 +151,7 @@ func (v *view) describe() {
 	v.files = make([]*file, len(files))
 	for i := range files {
 		f, e := &files[i], &v.scan.found[i].entry
-		f.found, f.key, v.files[i] = &v.scan.found[i], keyOf(v.scan.found[i].path), f
+		f.found, f.key, f.top, v.files[i] = &v.scan.found[i], keyOf(v.scan.found[i].path), v.dir, f
 		f.record = record{digest: digestOf(*e), host: e.Mtime, shown: e.Mtime, born: bornOnHost(e.Mtime)}
 		if f.old, f.known = v.history.files[f.key]; f.known {
 			f.born, f.flags = f.old.born, f.old.flags&written
