@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -51,6 +52,9 @@ func TestALastingChipOutlivesThreeKillsAndABadDisk(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
 	d.found("8", "instance")
+	var said struct{ Durability string }
+	must(0, json.Unmarshal([]byte(d.do("status", "--json")), &said))(t)
+	expect(t, "its durability", said.Durability, "crash")
 	d.write("confirmed")
 	d.do("fault", "pause", "8,9") // or they would read their queues as instance 0 ends
 	d.do("fault", "kill", "0,8,9")

@@ -40,12 +40,13 @@ type Status struct {
 	// Hosts is empty for a chip on one machine.
 	Hosts []HostStatus `json:"hosts,omitempty"`
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
-	Counters    Counters            `json:"counters"`
-	Faults      instance.Faults     `json:"faults"`
-	Blocked     []Blocked           `json:"blocked"`
-	BrokenLinks []BrokenLink        `json:"broken_links"`
-	Clocks      Clocks              `json:"clocks"`
-	Durability  instance.Durability `json:"durability"`
+	Counters    Counters        `json:"counters"`
+	Faults      instance.Faults `json:"faults"`
+	Blocked     []Blocked       `json:"blocked"`
+	BrokenLinks []BrokenLink    `json:"broken_links"`
+	Clocks      Clocks          `json:"clocks"`
+	// Durability is the one in force, which may be more than was asked for.
+	Durability instance.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
 	Supervisor int `json:"supervisor"`
 }
@@ -96,6 +97,9 @@ func (c *Chip) status(ctx context.Context) Status {
 	go func() { hosts <- c.feelHosts(ctx) }()
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
+	if s.Durability == instance.Instance && (!c.Fleeting || len(s.Keepers) == 0) {
+		s.Durability = instance.Crash
+	}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks, s.Hosts = clocksOf(all), c.brokenLinks(all), <-hosts
 	newest := make([]instance.KernelStatus, c.Kernels())
