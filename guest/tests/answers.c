@@ -133,6 +133,19 @@ CASE(random_bytes_do_not_give_the_next_away) {
     }
 }
 
+/* A UUID hides six bits, which are tried in turn. */
+CASE(a_uuid_does_not_give_the_next_away) {
+    char text[37] = "";
+    unsigned long parts[5];
+    CHECK_EQ(read(OK(open("/proc/sys/kernel/random/uuid", O_RDONLY)), text, 36), 36);
+    CHECK_EQ(sscanf(text, "%lx-%lx-%lx-%lx-%lx", parts, parts + 1, parts + 2, parts + 3, parts + 4), 5);
+    for (uint64_t hidden = 0; hidden < 64; hidden++) {
+        uint64_t first = parts[0] << 32 | parts[1] << 16 | hidden % 16 << 12 | (parts[2] & 0xfff);
+        uint64_t second = hidden / 16 << 62 | (parts[3] & 0x3fff) << 48 | parts[4];
+        CHECK(unmix(second) - unmix(first) != 0x9e3779b97f4a7c15);
+    }
+}
+
 static int lent, full_pipe[2];
 static char bytes[65536];
 
@@ -478,4 +491,50 @@ CHIP_CASE(messages_to_a_peer_that_has_gone) {
         CHECK_ERR(send(pair[0], "x", 1, 0), EPIPE);
         CHECK_EQ(read(pair[0], bytes, 1), 1);
     }
+}
+
+CASE(an_owned_futex_outlives_an_owner_that_is_not_reaped) {
+    atomic_uint *word = shared_memory(PAGE);
+    pid_t owner = CHILD(1, *word = gettid(); AWAIT(*word & FUTEX_WAITERS));
+    AWAIT(*word);
+    long taken = syscall(SYS_futex, word, FUTEX_LOCK_PI, 0, &(struct timespec){time(NULL) + 50, 0});
+    CHECK(taken == 0 ? (pid_t)(*word & FUTEX_TID_MASK) == gettid() : errno == ESRCH); /* the owner may have been quicker */
+    EXITS(owner, 0);
+}
+
+enum { MANY_CHUNKS = 1 << 20 };
+static char many_bytes[MANY_CHUNKS];
+static int ends[2];
+
+static void *send_file(void *file) {
+    on_cpu(1);
+    return (void *)sendfile(ends[0], (long)file, NULL, MANY_CHUNKS);
+}
+
+CASE(a_long_sendfile_outlives_a_close) {
+    int file = OK(open("data", O_RDWR | O_CREAT, 0600));
+    OK(ftruncate(file, MANY_CHUNKS));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    pthread_t sender = start_thread(send_file, file);
+    CHECK_EQ(read(ends[1], many_bytes, 1), 1);
+    OK(close(file)), OK(close(ends[0]));
+    CHECK_EQ(recv(ends[1], many_bytes, MANY_CHUNKS, MSG_WAITALL), MANY_CHUNKS - 1);
+    CHECK_EQ(join_thread(sender), MANY_CHUNKS);
+}
+
+static void *receive_all(void *unused) {
+    (void)unused;
+    on_cpu(1);
+    return (void *)recv(ends[0], bytes, 3, MSG_WAITALL);
+}
+
+CASE(a_receive_of_all_outlives_a_close) {
+    int unread;
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    CHECK_EQ(write(ends[1], "a", 1), 1);
+    pthread_t receiver = start_thread(receive_all, 0);
+    AWAIT((OK(ioctl(ends[0], FIONREAD, &unread)), unread == 0));
+    OK(close(ends[0]));
+    for (int i = 0; i < 2; i++) sleep_ms(20), CHECK_EQ(send(ends[1], "b", 1, MSG_NOSIGNAL), 1);
+    CHECK_EQ(join_thread(receiver), 3);
 }

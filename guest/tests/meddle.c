@@ -193,3 +193,70 @@ CASE(creates_and_removals_are_told_in_order) {
     }
     CHECK_EQ(shared->removals, 0); /* two that came together would have been merged */
 }
+
+static atomic_int *taker_has_left;
+
+static int await_signal(void *unused) {
+    (void)unused;
+    return syscall(SYS_rt_sigsuspend, &(uint64_t){0}, 8);
+}
+
+/* As posix_spawn does, it blocks every signal and copies no memory. Another thread takes the signal, on another kernel. */
+static void *fork_deafly(void *cpu) {
+    enum { MOST_BORN = 100 };
+    char *stacks = private_memory(MOST_BORN * PAGE);
+    sigset_t all;
+    sigfillset(&all);
+    OK(sigprocmask(SIG_BLOCK, &all, NULL));
+    on_cpu((long)cpu);
+    AWAIT(*taker_has_left);
+    for (int i = 1; i <= MOST_BORN; i++, usleep(100)) OK(clone(await_signal, stacks + i * PAGE, CLONE_VM | SIGCHLD, NULL));
+    for (;;) pause();
+    return NULL;
+}
+
+/* Linux has a moment in which a child escapes a signal that dumps core. */
+CHIP_CASE(no_child_escapes_a_signal_that_another_thread_takes) {
+    on_cpu(0);
+    for (int round = 0; round < 12; round++) {
+        int alive[2], signal = round % 2 ? SIGQUIT : SIGTERM;
+        taker_has_left = shared_memory(PAGE);
+        OK(pipe(alive));
+        pid_t leader = CHILD(1,
+            OK(setpgid(0, 0));
+            OK(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}));
+            start_thread(fork_deafly, 1), start_thread(fork_deafly, 1);
+            on_cpu(2);
+            *taker_has_left = 1;
+            pause());
+        OK(close(alive[1]));
+        AWAIT(*taker_has_left);
+        usleep(3000 + 337 * round);
+        OK(kill(-leader, signal));
+        DIES(leader, signal);
+        CHECK_EQ(poll(&(struct pollfd){alive[0], POLLIN, 0}, 1, 50000), 1);
+        OK(close(alive[0]));
+    }
+}
+
+static void *populate_for_hours(void *begun) {
+    const long size = 16L << 40;
+    on_cpu(1);
+    void *zeros = OK(mmap(NULL, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+    *(atomic_int *)begun = 1;
+    madvise(zeros, size, MADV_POPULATE_READ);
+    FAIL("the populating has returned");
+}
+
+HELPER(succeed) { return 0; }
+
+CHIP_CASE(populating_gives_way_to_sigterm_and_exec) {
+    atomic_int *begun = shared_memory(PAGE);
+    pid_t child = CHILD(0, populate_for_hours(begun));
+    AWAIT(*begun);
+    sleep_ms(5);
+    OK(kill(child, SIGTERM));
+    DIES(child, SIGTERM);
+    *begun = 0;
+    EXITS(CHILD(0, start_thread(populate_for_hours, (long)begun); AWAIT(*begun); sleep_ms(5); exec_helper("succeed")), 0);
+}

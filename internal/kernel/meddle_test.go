@@ -54,7 +54,7 @@ func TestWhatWaitingCallsKeepIsPaidFor(t *testing.T) {
 	guest := compile(t, "testdata/hoarders.c")
 	config := guest.config(1, 0)
 	config.Cores[0].Memory = 24 << 20
-	for _, kind := range []string{"poll", "epoll", "queue", "locks", "watches"} {
+	for _, kind := range []string{"poll", "epoll", "glance", "queue", "locks", "watches"} {
 		t.Run(kind, func(t *testing.T) {
 			chip := sim.New(sim.Options{Kernels: 1, Factory: guest.factoryOf(config)})
 			defer chip.Close()

@@ -5,8 +5,10 @@
 **Cause.** An unlock cleared the word and woke all, and the old owner was quickest. The owner's absence was looked for only before a sleep.
 
 **Fix.** An unlock asks the futex's home for the sleeper whose call is oldest, writes its id into the word, and wakes it alone. From being chosen until that wake, the heir heeds no timeout and no signal, so it cannot own the lock unawares.
-A sleeper looks every 100 ms whether the owner still exists, and if not takes the word with `FUTEX_OWNER_DIED`. The timeout of `FUTEX_LOCK_PI` now runs by the date.
+A sleeper looks every 100 ms whether the owner still lives, which a zombie does not, and if not takes the word with `FUTEX_OWNER_DIED`. The timeout of `FUTEX_LOCK_PI` now runs by the date.
 
-**Test.** `an_owned_futex_is_handed_to_its_waiter`, `a_timeout_that_crosses_a_hand_over_loses_no_lock` and `an_owned_futex_outlives_its_owner`, in guest/tests/answers.c, which `TestEachCase` simulates.
+Still open: an owner that calls `exec` keeps a futex that is not on its robust list until it ends. Linux hands it to the sleeper at the `exec`.
+
+**Test.** `an_owned_futex_outlives_an_owner_that_is_not_reaped`, `an_owned_futex_is_handed_to_its_waiter`, `a_timeout_that_crosses_a_hand_over_loses_no_lock` and `an_owned_futex_outlives_its_owner`, in guest/tests/answers.c, which `TestEachCase` simulates.
 
 **Cost.** A contended unlock takes one more round trip. A sleeper on such a futex wakes ten times a second, and hears of an owner's end up to 100 ms late.

@@ -6,7 +6,8 @@
 
 **Fix.** Only a stream raises SIGPIPE. A datagram socket that finds its peer closed forgets it, and what it had sent. A seqpacket socket tells of a reset at its next call. The probe now agrees with Linux throughout.
 
-Still open: the extra EPOLLOUT and inotify events that were noted with this have no reproducer, and were not looked for.
+Still open: with `EPOLLET`, each read from a pipe or a TCP connection gives its writer an `EPOLLOUT`, where Linux gives one only if there had been no room. Bytes that arrive give one to a socket
+that does not ask for `EPOLLIN`. `chown` to -1 and -1 gives `IN_ATTRIB`, where Linux gives no event. None of these loses a wake-up.
 
 **Test.** `messages_to_a_peer_that_has_gone`, in guest/tests/answers.c, which `TestEachCase` simulates.
 

@@ -47,6 +47,9 @@ func (g *Guard) Stand() error {
 	return nil
 }
 
+// Of reports whether c is the capability that it guards.
+func (g *Guard) Of(c Cap) bool { return g.cap == c }
+
 // Revoked reports whether a revoke is waiting for the call.
 func (g *Guard) Revoked() bool { return g.revoked }
 

@@ -186,7 +186,7 @@ func (w *watch) end(n *node.Node, e *Epoll, err error) error {
 // step returns what is found of the items that are as they were listed. It may return nothing early.
 func (w *watch) step(t *node.Task, e *Epoll, wait *Wait) ([]Found, error) {
 	if !wait.begun {
-		if !w.pay(t.Node, e, wait.depth > 0) {
+		if len(e.items)*wait.paths > mostPeeked || !w.pay(t.Node, e, wait.depth > 0) {
 			return nil, abi.ENOMEM
 		}
 		w.list(e, wait)

@@ -13,6 +13,9 @@ func init() { codec.Register((*peek)(nil), (*Probe)(nil)) }
 const (
 	maxDepth  = 4
 	maxNested = 8 // epolls in one epoll
+	// mostPeeked bounds the items that a wait looks at on each level. Many paths may lead to one epoll, so the epolls
+	// in an epoll divide its share among them.
+	mostPeeked = maxNested * maxItems
 )
 
 func (e *Epoll) nested() (inner []caps.Cap) {

@@ -69,6 +69,7 @@ type Wait struct {
 	Waiter   caps.Waiter
 
 	depth   int // how many epolls it is inside
+	paths   int // among how many mostPeeked is divided, if it is inside any
 	begun   bool
 	hurried bool       // the questions have been told to answer now
 	stale   bool       // they are no longer the ones to ask
@@ -78,7 +79,7 @@ type Wait struct {
 }
 
 // Step returns the interests that are met, in the order of their keys. It returns none only at the
-// deadline, or if t is interrupted. It fails with ENOMEM if an epoll among them has no room for another wait.
+// deadline, or if t is interrupted. It fails with ENOMEM if an epoll among them has no room for another wait, or is beyond mostPeeked.
 func (w *Wait) Step(t *node.Task) ([]Found, error) {
 	for {
 		found, err := w.attempt(t, false)
@@ -114,7 +115,7 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 		return nil, err
 	}
 	found, err := w.gather(t, found)
-	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, Waiter: w.Waiter, depth: w.depth}
+	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, Waiter: w.Waiter, depth: w.depth, paths: w.paths}
 	return found, err
 }
 
@@ -191,7 +192,8 @@ func (w *Wait) askElsewhere(t *node.Task) {
 		}
 	}
 	for _, i := range w.nested {
-		w.round.Ask(t, i.Cap.Home, i.Cap.Request(&peek{outer: i, wait: Wait{Deadline: deadline, Waiter: w.Waiter, depth: w.depth + 1}}))
+		inner := Wait{Deadline: deadline, Waiter: w.Waiter, depth: w.depth + 1, paths: max(w.paths, 1) * len(w.nested)}
+		w.round.Ask(t, i.Cap.Home, i.Cap.Request(&peek{outer: i, wait: inner}))
 	}
 	var far []Interest
 	for _, i := range w.Interests {
@@ -205,7 +207,7 @@ func (w *Wait) askElsewhere(t *node.Task) {
 		for count < len(far) && far[count].Cap.Home == home {
 			count++
 		}
-		w.round.Ask(t, home, &scan{Wait{Interests: far[:count], Deadline: deadline, Waiter: w.Waiter, depth: w.depth}})
+		w.round.Ask(t, home, &scan{Wait{Interests: far[:count], Deadline: deadline, Waiter: w.Waiter, depth: w.depth, paths: w.paths}})
 		far = far[count:]
 	}
 }

@@ -49,7 +49,8 @@ type Clone struct {
 	// undoList is the child's, if it has a new one.
 	undoList node.Name
 	// pinned says that the parent's descriptors are all at its home.
-	pinned bool
+	pinned  bool
+	inquest inquest
 	// after is how many of the parent's missed signals came before it began.
 	after   int
 	vfork   *vforkWait
@@ -101,6 +102,9 @@ func (c *Clone) makeEnrolled(t *Thread) (PID, error) {
 func (c *Clone) makeChild(t *Thread) (PID, error) {
 	k := t.Process.table
 	if c.tid == 0 {
+		if err := c.inquest.round.Wait(); err != nil {
+			return 0, err
+		}
 		n := k.node
 		if !vm.RoomToFork(n) || t.Process.Account.culled(n) || c.Flags&abi.CLONE_THREAD == 0 && !t.Process.Files.Forkable() {
 			return 0, abi.ENOMEM
@@ -140,10 +144,8 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 // came before, and only then forks. Those that its group is sent from now on cannot see the child, and are kept for it.
 func (c *Clone) beginFork(t *Thread) error {
 	p := t.Process
-	for _, taker := range p.threads { // this one may block them all, as posix_spawn does
-		if taker.exit == nil {
-			taker.heedFatalSignals()
-		}
+	if err := c.inquest.step(t); err != nil {
+		return err
 	}
 	if t.hasDueSignal() || t.held() || p.mood.Dying {
 		return abi.ERESTARTNOINTR

@@ -55,6 +55,8 @@ type Process struct {
 	// forks counts the children that are being made, and missed is what the group has been sent since there was none.
 	forks  int
 	missed []abi.SigInfo
+	// dumpsTaken counts the signals that threads have taken and might dump core for, and dumpsSurvived those that a fork has seen come to nothing.
+	dumpsTaken, dumpsSurvived uint32
 }
 
 // A Score tells whether spreading a process's threads pays (sched/spread.go).

@@ -272,6 +272,34 @@ func (p *Process) endsAtOnce(signal abi.Signal) bool {
 		p.attributes.Action(signal).Handler == abi.SIG_DFL
 }
 
+// GiveWay is for a long call that no handler interrupts. It returns ERESTARTNOINTR if the thread is to stop or end, and
+// otherwise nil or ErrWait.
+func (t *Thread) GiveWay() error {
+	p := t.Process
+	if p.mood.Dying || t.held() {
+		return abi.ERESTARTNOINTR
+	}
+	due := (t.signals.set | p.mood.Pending) &^ (t.Mask | harmless)
+	if due == 0 {
+		return nil
+	}
+	attributes, err := p.Attributes(t.Task)
+	if err == nil && attributes.unhandled(due) != 0 {
+		return abi.ERESTARTNOINTR
+	}
+	return err
+}
+
+// unhandled returns those of some signals that have their default action.
+func (a *Attributes) unhandled(set abi.SigSet) abi.SigSet {
+	for rest := set; rest != 0; rest &= rest - 1 {
+		if a.Action(abi.Signal(bits.TrailingZeros64(uint64(rest))+1)).Handler != abi.SIG_DFL {
+			set &^= rest & -rest
+		}
+	}
+	return set
+}
+
 // AwaitSignal has the thread's task stepped when a signal arrives, blocked or not.
 func (t *Thread) AwaitSignal() error { return t.Process.changed.Wait(t.Task) }
 
@@ -292,6 +320,8 @@ func (r takeSignal) Serve(t *node.Task) (any, error) {
 	p.noteTaken(info)
 	if r.Due && p.endsAtOnce(info.Signal) { // or another thread could fork while the signal is on its way, and the child live on
 		p.terminate(abi.StatusKilled(info.Signal))
+	} else if r.Due && dumping.Has(info.Signal) {
+		p.dumpsTaken++
 	}
 	return info, nil
 }

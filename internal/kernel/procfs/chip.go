@@ -1,7 +1,6 @@
 package procfs
 
 import (
-	"encoding/binary"
 	"fmt"
 	"strconv"
 	"strings"
@@ -39,7 +38,7 @@ var chipFiles = []fixedFile{
 	{"sys/kernel/ostype", constant("Linux")},
 	{"sys/kernel/pid_max", constant(strconv.Itoa(proc.MaxPID + 1))},
 	{"sys/kernel/random/entropy_avail", constant(strconv.Itoa(abi.EntropyBits))},
-	{"sys/kernel/random/uuid", text(uuid)},
+	{"sys/kernel/random/uuid", uuid},
 	{"sys/kernel/tainted", constant("0")},
 	{"sys/kernel/version", constant(abi.KernelVersion)},
 	{"sys/vm/overcommit_memory", constant("1")},
@@ -99,10 +98,14 @@ func cpuinfo(n *node.Node, _ int) string {
 	return strings.Join(blocks, "\n")
 }
 
-func uuid(n *node.Node, _ int) string {
-	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Random()), n.Random())
+func uuid(t *node.Task, _ *fs.Query, _ int) (string, error) {
+	if err := t.AwaitRandom(); err != nil {
+		return "", err
+	}
+	b := make([]byte, 16)
+	t.Node.FillRandom(b)
 	b[6], b[8] = b[6]&0x0f|0x40, b[8]&0x3f|0x80
-	return fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
+	return fmt.Sprintf("%x-%x-%x-%x-%x\n", b[:4], b[4:6], b[6:8], b[8:10], b[10:]), nil
 }
 
 const (

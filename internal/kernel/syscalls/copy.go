@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -27,6 +28,7 @@ type copier struct {
 	checked bool
 	limit   caps.SizeLimit
 	size    uint64 // how many bytes to copy, at most
+	exposed bool   // as a transfer may be
 	done    int
 	data    []byte // read and not yet written
 	stopped bool
@@ -237,6 +239,8 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 	if x.in.sameFile(&x.out) { // it must not go on to read what it has written
 		x.size = min(x.size, x.in.rest())
 	}
+	several := x.size > caps.MaxTransfer && !x.out.is(abi.S_IFIFO) && (!x.in.is(abi.S_IFREG) || x.in.rest() > caps.MaxTransfer)
+	x.exposed = several && !c.Thread.Process.Solitary()
 	x.checked, x.in.at = true, caps.Position{Explicit: x.in.is(abi.S_IFREG), Offset: x.in.start()}
 	return nil
 }
@@ -256,6 +260,11 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 	}
 	if err := c.guard(x.in.cap); err != nil { // bytes that have been read may wait long for room
 		return false, err
+	}
+	if x.exposed {
+		if err := cmp.Or(c.holdOpen(x.in.cap), c.holdOpen(x.out.cap)); err != nil {
+			return false, err
+		}
 	}
 	if len(x.data) == 0 {
 		data, err := caps.DoCap[caps.Data](c.Task, &c.Ask, x.in.cap, &caps.Read{At: x.in.at, Size: size, Flags: a.flags})

@@ -105,7 +105,7 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 		return false, abi.EDEADLK
 	case owner != s.owner:
 		s.owner, s.search = owner, node.Ask{}
-		_ = s.search.Do(c.Task, c.Node.ID, proc.Tune{TID: owner})
+		_ = s.search.Do(c.Task, c.Node.ID, proc.Lives{TID: owner})
 		return false, nil
 	case absent != nil && s.slept: // it had ended before the word was read, and so will never unlock
 		binary.LittleEndian.PutUint32(word, uint32(c.Thread.TID)|abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)

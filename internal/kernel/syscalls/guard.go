@@ -1,14 +1,16 @@
 package syscalls
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
-// A guardedCall has a caps.Guard, and keeps its result while that is released.
+// A guardedCall has a caps.Guard for each of some capabilities, and keeps its result while they are released.
 type guardedCall struct {
-	guard  *caps.Guard
+	guards []*caps.Guard
 	ended  bool
 	result uint64
 	err    error
@@ -26,12 +28,19 @@ func (c *Call) guard(named caps.Cap) error {
 // holdOpen is guard for any capability, whose file then stays open until the call ends, even if its descriptor is closed.
 func (c *Call) holdOpen(named caps.Cap) error {
 	if c.guarded == nil {
-		c.guarded = &guardedCall{guard: caps.NewGuard(c.Task, named)}
+		c.guarded = new(guardedCall)
 	}
-	return c.guarded.guard.Stand()
+	for _, guard := range c.guarded.guards {
+		if guard.Of(named) {
+			return guard.Stand()
+		}
+	}
+	guard := caps.NewGuard(c.Task, named)
+	c.guarded.guards = append(c.guarded.guards, guard)
+	return guard.Stand()
 }
 
-// runGuarded is run, and then releases the guard if the handler has asked for one.
+// runGuarded is run, and then releases the guards that the handler has asked for.
 func (c *Call) runGuarded(h handler) (uint64, error) {
 	g := c.guarded
 	if g == nil || !g.ended {
@@ -39,13 +48,15 @@ func (c *Call) runGuarded(h handler) (uint64, error) {
 		if g = c.guarded; g == nil || err == node.ErrWait {
 			return result, err
 		}
-		if err == abi.ERESTARTSYS && g.guard.Revoked() {
+		if err == abi.ERESTARTSYS && slices.ContainsFunc(g.guards, (*caps.Guard).Revoked) {
 			err = abi.EKEYREVOKED
 		}
 		g.ended, g.result, g.err = true, result, err
 	}
-	if err := g.guard.Release(); err != nil {
-		return 0, err
+	for _, guard := range g.guards {
+		if err := guard.Release(); err != nil {
+			return 0, err
+		}
 	}
 	return g.result, g.err
 }

@@ -13,13 +13,14 @@ type populating struct {
 	access    riscv.Access
 }
 
-// step returns ErrWait, nil, or what MADV_POPULATE_READ gives for the first page that would fault.
+// step returns ErrWait, nil, ERESTARTNOINTR, or what MADV_POPULATE_READ gives for the first page that would fault.
 func (p *populating) step(c *Call) error {
 	const pagesPerStep = 1024
+	if err := c.Thread.GiveWay(); err != nil {
+		return err
+	}
 	for pages := 0; p.next < p.end; pages++ {
-		if c.Thread.Process.Dying() {
-			return abi.EINTR
-		} else if pages == pagesPerStep {
+		if pages == pagesPerStep {
 			return c.Task.WakeAt(c.Node.Now() + 1)
 		} else if err := vm.AwaitSolvency(c.Task); err != nil {
 			return err

@@ -147,6 +147,12 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 			return err
 		}
 	}
+	wantsAll := flags&(abi.MSG_WAITALL|abi.MSG_PEEK) == abi.MSG_WAITALL
+	if wantsAll && !c.Ask.Begun() && !c.Thread.Process.Solitary() {
+		if err := c.holdOpen(r.cap); err != nil {
+			return err
+		}
+	}
 	size := r.left.size(caps.MaxTransfer)
 	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags, Continued: r.done > 0})
 	if err != nil {
@@ -172,7 +178,6 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 	}
 	got.Bytes, c.Ask = nil, node.Ask{}
 	r.last, r.done, r.room = got, r.done+count, 0
-	wantsAll := flags&(abi.MSG_WAITALL|abi.MSG_PEEK) == abi.MSG_WAITALL
 	r.finished = !wantsAll || !got.Stream || count == 0 || len(r.left) == 0 || len(got.Rights) > 0
 	return nil
 }

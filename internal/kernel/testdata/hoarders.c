@@ -34,16 +34,16 @@ static void crowd(void *(*body)(void *), long argument) {
     for (int i = 0; i < THREADS; i++) join_thread(threads[i]);
 }
 
-static void nest_epolls(void) {
+static void nest_epolls(int items, int timeout) {
     struct epoll_event event = {.events = EPOLLIN};
     int inner = OK(epoll_create1(0));
-    for (int i = 0; i < 300; i++) OK(epoll_ctl(inner, EPOLL_CTL_ADD, OK(dup(quiet[0])), &event));
+    for (int i = 0; i < items; i++) OK(epoll_ctl(inner, EPOLL_CTL_ADD, OK(dup(quiet[0])), &event));
     for (int level = 0; level < 3; level++) {
         int outer = OK(epoll_create1(0));
         for (int i = 0; i < 8; i++) OK(epoll_ctl(outer, EPOLL_CTL_ADD, OK(dup(inner)), &event));
         inner = outer;
     }
-    note(epoll_wait(inner, &event, 1, 500), ENOMEM);
+    note(epoll_wait(inner, &event, 1, timeout), ENOMEM);
 }
 
 static void lock_ranges(void) {
@@ -70,7 +70,8 @@ int main(int argc, char **argv) {
     struct pollfd *entries = shared = private_memory(LARGE);
     for (int i = 0; i < ENTRIES; i++) entries[i] = (struct pollfd){quiet[0], POLLIN, 0};
     if (!strcmp(argv[1], "poll")) crowd(poll_all, 0);
-    if (!strcmp(argv[1], "epoll")) nest_epolls();
+    if (!strcmp(argv[1], "epoll")) nest_epolls(300, 500);
+    if (!strcmp(argv[1], "glance")) nest_epolls(1100, 0); /* which keeps little, but would take long */
     if (!strcmp(argv[1], "locks")) lock_ranges();
     if (!strcmp(argv[1], "watches")) watch_files();
     if (!strcmp(argv[1], "queue")) {
