@@ -538,3 +538,16 @@ CASE(a_receive_of_all_outlives_a_close) {
     for (int i = 0; i < 2; i++) sleep_ms(20), CHECK_EQ(send(ends[1], "b", 1, MSG_NOSIGNAL), 1);
     CHECK_EQ(join_thread(receiver), 3);
 }
+
+CHIP_CASE(revoke_ends_a_sendfile_that_has_sent_a_part) {
+    int file = OK(open("data", O_RDWR | O_CREAT, 0600));
+    OK(ftruncate(file, MANY_CHUNKS));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    pthread_t sender = start_thread(send_file, OK(cap_derive(file, cap_rights(file))));
+    CHECK_EQ(read(ends[1], many_bytes, 1), 1);
+    OK(cap_revoke(file));
+    long sent = join_thread(sender);
+    CHECK(sent > 0 && sent < MANY_CHUNKS);
+    OK(close(ends[0]));
+    CHECK_EQ(recv(ends[1], many_bytes, MANY_CHUNKS, MSG_WAITALL), sent - 1);
+}

@@ -106,6 +106,8 @@ func (c *Call) run(h handler) (uint64, error) {
 		result, err := h(c)
 		if err != errCutShort {
 			return result, err
+		} else if c.revoked() { // which would cut it short again, for ever
+			return result, nil
 		}
 		c.sofar = result
 	}

@@ -40,6 +40,11 @@ func (c *Call) holdOpen(named caps.Cap) error {
 	return guard.Stand()
 }
 
+// revoked reports whether a revoke is waiting for the call.
+func (c *Call) revoked() bool {
+	return c.guarded != nil && slices.ContainsFunc(c.guarded.guards, (*caps.Guard).Revoked)
+}
+
 // runGuarded is run, and then releases the guards that the handler has asked for.
 func (c *Call) runGuarded(h handler) (uint64, error) {
 	g := c.guarded
@@ -48,7 +53,7 @@ func (c *Call) runGuarded(h handler) (uint64, error) {
 		if g = c.guarded; g == nil || err == node.ErrWait {
 			return result, err
 		}
-		if err == abi.ERESTARTSYS && slices.ContainsFunc(g.guards, (*caps.Guard).Revoked) {
+		if err == abi.ERESTARTSYS && c.revoked() {
 			err = abi.EKEYREVOKED
 		}
 		g.ended, g.result, g.err = true, result, err
