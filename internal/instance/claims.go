@@ -23,7 +23,10 @@ type claims struct {
 
 // parts names the file of each part of a claim.
 func parts(c *replica.Claim) map[string]*int64 {
-	return map[string]*int64{".files": &c.Files, ".provisional": &c.Provisional, ".writing": &c.Writing, ".owed": &c.Owed, ".spare": &c.Spare, ".wanted": &c.Wanted}
+	return map[string]*int64{
+		".files": &c.Files, ".provisional": &c.Provisional, ".writing": &c.Writing, ".owed": &c.Owed, ".spare": &c.Spare,
+		".logs": &c.Logs, ".wanted": &c.Wanted,
+	}
 }
 
 // newClaims withdraws those of the instance's last process.

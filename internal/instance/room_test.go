@@ -25,7 +25,7 @@ func TestAFailedInstanceWaitsOnlyForTheRoomOfItsLogs(t *testing.T) {
 func TestClaimsAreSeenByTheOtherSeatsOfAHost(t *testing.T) {
 	chip := Chip{State: t.TempDir()}
 	one, two := newClaims(Config{Chip: chip, ID: 1}, nil), newClaims(Config{Chip: chip, ID: 2}, nil)
-	claim := replica.Claim{Files: 1, Provisional: 2, Writing: 3, Owed: 4, Spare: 5, Wanted: 6}
+	claim := replica.Claim{Files: 1, Provisional: 2, Writing: 3, Owed: 4, Spare: 5, Logs: 6, Wanted: 7}
 	one.Claim(0, claim)
 	if others := one.Claim(1, claim); others != claim {
 		t.Errorf("the others are %+v", others)

@@ -71,14 +71,14 @@ func (k *Kernel) victim() (largest *proc.Process) {
 	return largest
 }
 
-// relieveDisk kills the largest of the processes that make the kernel too large to save. If they are small even together, that would not help.
+// relieveDisk kills the largest of the processes that make the kernel too large to save. If together they are next to nothing, or little beside its files, that would not help.
 func (k *Kernel) relieveDisk() {
-	const leastWeight = 16 << 20
+	const leastWeight, partOfFiles = 1 << 20, 8
 	var weight uint64
 	for _, p := range k.table.Processes() {
 		weight += p.Space.Weight()
 	}
-	if p := k.victim(); p != nil && weight > max(leastWeight, k.memory.FileBytes()) {
+	if p := k.victim(); p != nil && weight > max(leastWeight, k.memory.FileBytes()/partOfFiles) {
 		job.Report(k.node, p.Job, fmt.Sprintf("the disk that holds the chip's state has no room to save process %d, which held %d MiB, so it was killed",
 			p.PID, p.Space.Resident()>>20))
 		p.Condemn()

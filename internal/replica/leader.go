@@ -204,6 +204,7 @@ func (l *leader) feedUpTo(committed uint64) {
 		w := windowOf(e)
 		j := job{window: w, inputs: l.take(w)}
 		l.saver.logged += int64(len(e.Data)) + entryOverhead
+		l.saver.entered += int64(len(e.Data))
 		l.tracker.logged += int64(len(e.Data)) + entryOverhead
 		mine := w.Term == l.term
 		if mine {
@@ -312,7 +313,7 @@ func (l *leader) emit(out output) {
 func (l *leader) maybePropose() {
 	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(max(l.holdUntil, l.saver.restUntil)) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
+	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
 		return
 	}
 	if !l.n.reached(ws.nextAt()) {
@@ -336,8 +337,8 @@ func (l *leader) ready() bool {
 }
 
 func (l *leader) wantsWindow() bool {
-	return len(l.inbox.ready) > 0 || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.saver.room.hasNews() ||
-		l.windows.due(&l.progress, l.held())
+	return len(l.inbox.ready) > 0 && l.saver.takesMail() || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.saver.room.hasNews() ||
+		l.saver.overrun() || l.windows.due(&l.progress, l.held())
 }
 
 func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.copying) }
@@ -349,7 +350,8 @@ func (l *leader) propose() {
 	g, n := l.g, l.n
 	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n)
-	if !l.windows.inherited {
+	withMail := !l.windows.inherited && l.saver.takesMail()
+	if withMail {
 		w.inputs = l.inbox.take()
 	}
 	ahead := l.windows.plan(w, &l.progress, l.held())
@@ -359,7 +361,7 @@ func (l *leader) propose() {
 			l.saver.reserve(&l.progress)
 		}
 		l.post.stakeClaims()
-		w.inputs = l.saver.room.tell(w.inputs, l.saver.overrun())
+		w.inputs = l.saver.tell(w.inputs)
 		early = l.runsAhead() && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {
@@ -378,7 +380,9 @@ func (l *leader) propose() {
 		l.ahead.run(l.engine, windowOf(newEntry(w.Term, w.Index, pb.EntryNormal, data)))
 	}
 	clear(w.inputs)
-	l.saver.brake(len(data))
+	if withMail {
+		l.saver.brake(len(data))
+	}
 	l.windows.proposed(w)
 	l.tracker.expectCommit(n.now, ahead)
 }

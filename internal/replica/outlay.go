@@ -13,14 +13,14 @@ type budget struct {
 	lacks, refusedAt, retryAt int64
 	// hopelessSince is when it was first seen not to fit even if nobody else were copying a chain, or zero.
 	hopelessSince int64
-	// The machine was last told to shrink at overrunAt.
-	overrunAt int64
+	// The machine was last told to shrink at overrunAt, when it had overrunSize. At the last refusal it had refusedSize.
+	overrunAt, overrunSize, refusedSize int64
 	// overweight says that the host has no memory for a log which no checkpoint can cut.
 	overweight bool
 	// shyFor puts off the term's first checkpoint from when it is due, so that the kernel gets on between two that find no room.
 	shyFor int64
-	// restUntil puts off the next window.
-	restUntil int64
+	// entered is the bytes of log since the last checkpoint was ordered. Mail is held back until restUntil.
+	entered, restUntil int64
 }
 
 // claimRoom is called at every step.
@@ -42,6 +42,9 @@ func (v *saver) claim(p *progress) Claim {
 	c := Claim{
 		Files: seats * (min(v.live, p.hints.Files-p.hints.Lasting) + 2*p.hints.Lasting),
 		Owed:  v.owed, Spare: min(v.live, p.hints.Size), Wanted: v.lacks,
+	}
+	if v.room.isLong(v.entered) {
+		c.Logs = seats * v.entered
 	}
 	if v.room.claimed && (v.saving != nil || v.couldSaveFiles(p) || v.couldDropGarbage(p)) {
 		c.Provisional = c.Files
@@ -107,7 +110,7 @@ func (v *saver) outlay(p *progress, whole bool) outlay {
 		o.bytes = p.unsaved + v.queued
 		o.growth = o.bytes
 	}
-	o.pays = o.growth <= v.logged/2
+	o.pays, o.wanted = o.growth <= v.entered/2, v.wanted
 	return o
 }
 
@@ -156,8 +159,9 @@ func (v *saver) reserve(p *progress) {
 
 func (v *saver) refuse(p *progress, o outlay) {
 	v.lacks, v.refusedAt, v.retryAt = o.bytes, v.n.now, v.room.retryAt()
+	v.refusedSize = p.hints.Size
 	v.n.reached(v.retryAt) // so that the Node steps then
-	if _, later := v.choose(p, Claim{Files: v.room.others.Files, Spare: v.room.others.Spare}); later {
+	if _, later := v.choose(p, Claim{Files: v.room.others.Files, Spare: v.room.others.Spare, Logs: v.room.others.Logs}); later {
 		v.hopelessSince = 0
 	} else if v.hopelessSince == 0 {
 		v.hopelessSince = v.n.now
@@ -165,22 +169,39 @@ func (v *saver) refuse(p *progress, o outlay) {
 }
 
 // overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint fits though the others have had time to drop their garbage.
-// The machine then gets a moment to shrink before that is said again.
+// Once the machine has been told, it gets a moment to shrink, and if it does not there is no hurry to tell it again.
 func (v *saver) overrun() bool {
-	here := v.hopelessSince != 0 && v.refusedAt > max(v.hopelessSince+roomGrace, v.overrunAt+roomFresh) && (v.room.cramps(v.logged) || v.overweight)
-	there := v.room.famine.cramped && v.n.now > v.overrunAt+roomGrace
-	if here || there {
-		v.overrunAt = v.n.now
+	again := v.overrunAt + roomGrace
+	if v.refusedSize < v.overrunSize && !v.room.famine.cramped {
+		again = v.overrunAt + roomFresh
 	}
-	return here || there
+	here := v.hopelessSince != 0 && v.refusedAt > max(v.hopelessSince+roomGrace, again) && (v.room.cramps(v.entered) || v.overweight)
+	return here || v.room.famine.cramped && v.n.now > again
 }
 
-// brake follows a window of so many bytes. It slows a log that is about to fill the disk, but does not stop it, since what
-// would make room comes that way too.
+// tell adds what the machine should know of the disk to a window's inputs.
+func (v *saver) tell(inputs []input) []input {
+	overrun := v.overrun()
+	if overrun {
+		v.overrunAt, v.overrunSize = v.n.now, v.refusedSize
+	}
+	return v.room.tell(inputs, overrun)
+}
+
+// brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since
+// what would make room comes by mail too.
 func (v *saver) brake(bytes int) {
-	if !v.next && v.room.cramps(v.logged) {
+	if v.room.cramps(v.entered) {
 		v.restUntil = v.n.now + v.room.timeFor(int64(bytes))
 	}
+}
+
+// takesMail reports whether the next window may have any. It waits for a checkpoint that has borrowed most of the logs' room.
+func (v *saver) takesMail() bool {
+	if r := &v.room; v.saving != nil && r.claimed && v.reserved.whole && r.free-v.reserved.bytes < v.n.cfg.LogSpace/2 {
+		return false
+	}
+	return !v.room.cramps(v.entered) || v.n.reached(v.restUntil) && !v.room.exhausted()
 }
 
 // giveUpChain follows a write to a chain that found no room after all. Nothing has been promised of those bytes, so it is only a delay.

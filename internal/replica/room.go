@@ -16,7 +16,7 @@ import (
 // tell the machine to let them grow no more. That is an input like any other, so a replay refuses the same writes.
 //
 // A checkpoint that would not fit is put off, whatever has made it large. That costs a longer replay, and no work, until
-// the log is about to fill the disk instead. Then the windows slow down, and if waiting cannot help the machine is told to get smaller.
+// the log is about to fill the disk instead. Then the machine's mail is held back, and if waiting cannot help the machine is told to get smaller.
 
 // Room is the free space of a host's disk, and the claims on it.
 type Room interface {
@@ -37,16 +37,18 @@ type Claim struct {
 	// Spare is one more copy of the machine, which a new leader must write before it can drop the last. Seats take turns at
 	// that, so a host needs only the largest.
 	Spare int64
+	// Logs is for writing again a log that has outgrown its part of Config.LogSpace, as a journal or a restart does.
+	Logs int64
 	// Wanted has been refused. It asks the others to drop their garbage.
 	Wanted int64
 }
 
 // Join is the claim of two seats together.
 func (c Claim) Join(d Claim) Claim {
-	return Claim{c.Files + d.Files, c.Provisional + d.Provisional, c.Writing + d.Writing, c.Owed + d.Owed, max(c.Spare, d.Spare), c.Wanted + d.Wanted}
+	return Claim{c.Files + d.Files, c.Provisional + d.Provisional, c.Writing + d.Writing, c.Owed + d.Owed, max(c.Spare, d.Spare), c.Logs + d.Logs, c.Wanted + d.Wanted}
 }
 
-func (c Claim) total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Wanted }
+func (c Claim) total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Logs + c.Wanted }
 
 const (
 	// One part in unclaimedPart of the free space is for the kernels whose needs are too slight to claim for.
@@ -131,7 +133,7 @@ func (r *room) release() {
 // excess is by how much the host's claims leave no room for more files. Half of what files claim is spare copies already.
 func (r *room) excess() int64 {
 	all := r.others.Join(r.need)
-	return all.Files/2 + max(all.Files/2, all.Spare) + all.Owed + r.n.cfg.LogSpace + r.free/unclaimedPart - r.free
+	return all.Files/2 + max(all.Files/2, all.Spare) + all.Owed + all.Logs + r.n.cfg.LogSpace + r.free/unclaimedPart - r.free
 }
 
 // short reports that this kernel's files may not grow.
@@ -155,8 +157,8 @@ type outlay struct {
 	whole bool
 	// It writes so many bytes, and the seat has then grown by growth. The machine needs live of its chain.
 	bytes, growth, live int64
-	// pays says that it frees far more of log, and forFiles that the claim for files has provided for it.
-	pays, forFiles bool
+	// pays says that it frees far more of log, and forFiles that the claim for files has provided for it. wanted is the saver's.
+	pays, forFiles, wanted bool
 }
 
 // admits reports whether there is room for o on every seat, beside these claims. Seats that begin a new chain take turns
@@ -165,7 +167,7 @@ func (r *room) admits(o outlay, others Claim) bool {
 	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.seats*o.growth
 	twice := o.bytes - o.growth
 	switch {
-	case r.slight(r.seats * o.bytes):
+	case r.slight(r.seats*o.bytes) && (o.pays || o.wanted || r.free > logs):
 		return true
 	case o.growth == 0:
 		return left-twice >= r.leastFree()
@@ -174,27 +176,41 @@ func (r *room) admits(o outlay, others Claim) bool {
 	case o.forFiles:
 		return left-twice-others.Owed >= logs/2
 	}
-	return left-others.Owed-others.Files/2 >= max(logs, max(o.live, others.Spare)+logs/2)
+	return left-others.Owed-others.Logs-others.Files/2 >= max(o.live, others.Spare)+logs
 }
 
-// forLogs is what is free, but for the spare copy: logs that took that could keep the very checkpoint from a seat that would cut them.
-func (r *room) forLogs() int64 { return max(r.free-max(r.need.Spare, r.others.Spare), r.free/8) }
-
-// cramps reports that a log of this length is about to fill the disk. A journal may have it twice.
-func (r *room) cramps(logged int64) bool {
-	return r.host != nil && logged > 2*r.n.cfg.MaxLog && 2*logged*r.seats > r.forLogs()-r.n.cfg.LogSpace/2
+// forLogs is what is free, but for the spare copy and for writing long logs again. A log that took those could keep from a seat
+// the very checkpoint that would cut it.
+func (r *room) forLogs() int64 {
+	return r.free - max(r.need.Spare, r.others.Spare) - r.need.Logs - r.others.Logs
 }
 
-// timeFor is how long it should take to log so much, so that all the kernels together need some seconds for what is left.
+// isLong reports that a log has outgrown its part of Config.LogSpace.
+func (r *room) isLong(log int64) bool { return r.host != nil && log > 2*r.n.cfg.MaxLog }
+
+// cramps reports that a log is about to take what is kept for the others.
+func (r *room) cramps(log int64) bool { return r.isLong(log) && r.forLogs() < r.n.cfg.LogSpace }
+
+// exhausted reports that long logs may not grow at all.
+func (r *room) exhausted() bool { return r.free < r.n.cfg.LogSpace/8 }
+
+// timeFor is how long it should take to log so much. All the kernels together then need seconds to take half of Config.LogSpace, and minutes for the rest.
 func (r *room) timeFor(bytes int64) int64 {
-	const toFill, longest = 4 * second, second
-	share := float64(r.forLogs()) / float64(r.seats) / float64(r.n.cfg.Layout.Kernels)
-	return int64(min(float64(longest), float64(toFill)*float64(bytes)/max(share, 1)))
+	const toFill, lastPart, longest = 4 * second, 32, 20 * second
+	left := max(r.forLogs()-r.n.cfg.LogSpace/2, r.free/lastPart, 1)
+	return int64(min(float64(longest), float64(toFill)*float64(bytes*r.seats*int64(r.n.cfg.Layout.Kernels))/float64(left)))
 }
 
 // reserve claims what a backup is about to pull, and reports whether it fits. Its leader has provided for it, if that is on this host.
-func (r *room) reserve(bytes int64) bool {
-	if r.read(Claim{Writing: bytes}); !r.claimed || bytes+r.others.Writing <= r.free-r.leastFree() {
+// One that has long waited may leave less free, since the logs that have grown meanwhile will be cut only by what it pulls.
+func (r *room) reserve(bytes, since int64) bool {
+	const lastPart = 4
+	r.read(Claim{Writing: bytes})
+	least := r.leastFree()
+	if r.n.now > since+roomWatch/2 {
+		least /= lastPart
+	}
+	if !r.claimed || bytes+r.others.Writing <= r.free-least {
 		return true
 	}
 	r.read(Claim{Wanted: bytes})

@@ -136,7 +136,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	if cfg.tight(v.room.free) {
 		longest = min(longest, unsaved/2)
 	}
-	if v.logged > 2*cfg.MaxLog+longest || v.room.cramps(v.logged) { // whatever it costs. A backup that cannot keep up stops taking entries
+	if v.logged > 2*cfg.MaxLog+longest || v.room.cramps(v.entered) { // whatever it costs. A backup that cannot keep up stops taking entries
 		return v.fits(p)
 	}
 	free := v.wanted || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
@@ -165,7 +165,7 @@ func (v *saver) order(begun *ledger, p *progress) *chainWriter {
 		}
 	}
 	v.saving, v.orderedAt, v.size = begun, v.n.now, p.hints.Size
-	v.next, v.wanted, v.logged = false, v.wholeWanted, v.headStart()
+	v.next, v.wanted, v.logged, v.entered = false, v.wholeWanted, v.headStart(), 0
 	return v.chain
 }
 

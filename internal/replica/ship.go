@@ -160,6 +160,7 @@ type fetch struct {
 	// There is room for all up to reserved. If that is less than is on offer, more is asked for at retryAt.
 	room              room
 	reserved, retryAt int64
+	occupied          int64 // of the disk, by the file, when room was last asked for
 	trickleAt         int64 // see trickles
 }
 
@@ -231,17 +232,26 @@ func (g *group) pull() {
 	if g.n.cfg.Layout.Hosts > 1 {
 		ahead *= farChunks
 	}
-	if size := f.offer.checkpoint.size; f.waitsForRoom() && g.n.reached(f.retryAt) {
-		if f.room.reserve(size - f.size) {
-			f.reserved, f.pulledAt = size, g.n.now
-		} else {
-			f.retryAt = f.room.retryAt()
-			g.tellOfStarvation()
-		}
+	if f.waitsForRoom() && g.n.reached(f.retryAt) {
+		g.reserveFetch()
 	}
 	f.asked = max(f.asked, f.size)
 	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.size, f.size+ahead) {
 		f.asked = g.askFor(f.asked)
+	}
+}
+
+// reserveFetch asks for room for the rest of the chain. What an earlier leader's offer has left in the file is only written over.
+func (g *group) reserveFetch() {
+	f, size := &g.fetch, g.fetch.offer.checkpoint.size
+	var err error
+	f.occupied, err = f.file.Size()
+	must(err)
+	if f.room.reserve(max(0, size-f.occupied), f.pulledAt) {
+		f.reserved, f.pulledAt = size, g.n.now
+	} else {
+		f.retryAt = f.room.retryAt()
+		g.tellOfStarvation()
 	}
 }
 
@@ -285,10 +295,18 @@ func (g *group) onChunk(k *chunk) {
 	g.pull()
 }
 
-// tendClaim asks again for room that was refused, and gives back what no leader is going to fill.
+// tendClaim asks again for room that was refused. It gives back what no leader is going to fill, and half a chain that finds no room
+// for the rest, since two such could wait for each other.
 func (g *group) tendClaim() {
-	switch f := &g.fetch; {
-	case f.room.claimed && (f.offer.term != g.term || !f.waitsForRoom() && g.n.reached(f.pulledAt+g.n.stretch(chunkPatience))):
+	f := &g.fetch
+	abandoned := func() bool {
+		if f.waitsForRoom() {
+			return f.occupied > 0 && f.offer.checkpoint.chain != g.store.log.base.chain && g.n.now > f.pulledAt+roomWatch
+		}
+		return g.n.reached(f.pulledAt + g.n.stretch(chunkPatience))
+	}
+	switch {
+	case f.room.claimed && (f.offer.term != g.term || abandoned()):
 		g.dropFetch()
 		g.store.growing = 0
 		g.store.sweep()

@@ -54,7 +54,7 @@ func (t *tracker) famine() famine {
 // without it, since what makes the machine smaller must go through the log too.
 func (g *group) trickles(m *raftMessage) bool {
 	f := &g.fetch
-	if !f.waitsForRoom() || m.commit > g.store.log.lastIndex() || g.n.now < f.trickleAt || f.room.free < g.n.cfg.LogSpace/8 {
+	if !f.waitsForRoom() || m.commit > g.store.log.lastIndex() || g.n.now < f.trickleAt || f.room.exhausted() {
 		return false
 	}
 	var bytes int64

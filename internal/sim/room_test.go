@@ -148,12 +148,15 @@ func TestGarbageIsGivenBackWhenAnotherKernelNeedsTheRoom(t *testing.T) {
 	c.unharmed()
 }
 
-// The disk has room for a fourth copy of the heap, but not for a fifth.
+// Beside the logs, the disk has just room for a fourth copy of the heap.
 func TestANewLeaderNeedsRoomForOneMoreCopy(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(3) {
 		c := beginCramped(t, sim.Options{Seed: seed, Capacity: 32 * mib})
-		c.grow(13*mib/2, 0)
+		c.grow(23*mib/4, 0)
+		if use := c.DiskUse(0); use < 5*mib {
+			t.Fatalf("seed %d: the heap has not been saved: its instance has %d bytes", seed, use)
+		}
 		c.Kill(0)
 		c.Restart(0)
 		c.stream(0, 12*mib)
@@ -187,6 +190,22 @@ func TestALogThatCannotBeCutSlowsDown(t *testing.T) {
 	}
 	if c.unharmed(); c.disk != machine.DiskIsOverrun {
 		t.Errorf("the machine was told %d of the disk", c.disk)
+	}
+}
+
+// No log is long enough to fill the disk by itself.
+func TestManyLogsThatCannotBeCutSlowDown(t *testing.T) {
+	t.Parallel()
+	c := beginCramped(t, sim.Options{Capacity: 32 * mib})
+	c.grow(7*mib, 0, 1, 2, 3, 4, 5, 6, 7)
+	job := toy.Job{Pages: 1, Cargo: make([]byte, 32<<10)}.Encode()
+	for _, client := range c.clients {
+		client.OnMessage = func([]byte) { client.Send(job) }
+		client.Send(job)
+	}
+	c.must(c.RunFor(time.Minute))
+	if c.unharmed(); c.disk != machine.DiskIsOverrun {
+		t.Errorf("the machines were told %d of the disk", c.disk)
 	}
 }
 
