@@ -22,7 +22,7 @@ import (
 func TestSIGKILLEndsABrawl(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/brawl.c")
-	eachSeed(t, 1, func(seed uint64) error {
+	eachSeed(t, 4, func(seed uint64) error {
 		kernels := 2 + int(seed%3)
 		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, int(seed%2)*2000)})
 		defer chip.Close()
