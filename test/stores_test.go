@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -175,4 +176,68 @@ func TestAnImageThatLosesAFileHaltsNoKernel(t *testing.T) {
 	begin(t, on(t, chip, "exec", "cat", "/a")).ends(125, "import the same image again")
 	run(t, b.Command(within(t, 1), "image", "import", "x", root))
 	expect(t, "the file", run(t, on(t, chip, "exec", "cat", "/a")), "one")
+}
+
+// The files come back afterwards, and every replay must still have the same calls fail.
+func TestCallsFailOnAFileOfWhichEveryCopyIsLost(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
+	other := strings.TrimSpace(run(t, on(t, chip, "exec", "--via", "0", "--detach", "sh", "-c", "echo kept")))
+	onHost(t, dir, "for f in a b c d; do printf $f$f >$f; done; chmod +x d")
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", pinned+`exec 2>&1; echo ready; read x
+		pinned 0 cat a; pinned 2 cat a; echo more >>b; echo new >c; ./d; echo tried
+		read x; cat a b c; echo read; read x`))
+	s.await("ready")
+	for _, content := range []string{"aa", "bb", "cc", "dd"} {
+		must(0, errors.Join(os.Remove(objectIn(home, content)), os.Remove(objectIn(chip.State+"/files", content))))(t)
+	}
+	s.enter("\n")
+	s.await("tried\n")
+	run(t, on(t, chip, "exec", "--dir", dir, "cat", "/dev/null"))
+	for _, fault := range [][3]string{{"pause", "resume", "0"}, {"kill", "restart", "2"}} {
+		run(t, on(t, chip, "fault", fault[0], fault[2]))
+		run(t, on(t, chip, "exec", "--via", "1", "sh", "-c", pinned+"pinned "+fault[2]+" cat /dev/null"))
+		run(t, on(t, chip, "fault", fault[1], fault[2]))
+		awaitWhole(t, chip)
+	}
+	s.enter("\n")
+	s.await("read\n")
+	s.enter("\n")
+	if out := s.ends(0); !regexp.MustCompile(`^ready\n(.*(I/O|[Ii]nput/output) error\n){4}tried\naabbnew\nread\n$`).MatchString(out) {
+		t.Errorf("the job printed:\n%s", out)
+	}
+	run(t, on(t, chip, "down"))
+	run(t, on(t, chip, "up"))
+	expect(t, "another job's output", run(t, on(t, chip, "attach", other)), "kept\n")
+}
+
+func TestADamagedFileOfTheImageHaltsNoKernel(t *testing.T) {
+	t.Parallel()
+	home, root := t.TempDir(), smallImage(t)
+	onHost(t, root, "printf one >a")
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", root)
+	must(0, errors.Join(os.Chmod(objectIn(home, "one"), 0o600), os.WriteFile(objectIn(home, "one"), []byte("onf"), 0)))(t)
+	begin(t, on(t, chip, "exec", "cat", "/a")).ends(1)
+	expect(t, "the file, once the image has been made again", run(t, on(t, chip, "exec", "cat", "/a")), "one")
+}
+
+// The job's id means another job there, or none.
+func TestAClientWhoseChipWasReplacedAdvisesNoKill(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	outside := rookery(t).With(store.HomeVariable, t.TempDir())
+	s := begin(t, outside.Command(within(t, 1), "exec", "--connect", c.addresses[0], "--key", c.root+"/chip.toml.key", "cat"))
+	s.enter("ready\n")
+	s.await("ready")
+	for host := range c.hosts {
+		c.stop(host)
+		must(0, os.RemoveAll(c.hosts[host].State))(t)
+	}
+	for host := range c.hosts {
+		c.start(host)
+	}
+	if s.ends(125, "another chip"); strings.Contains(s.stderr.String(), "rookery kill") {
+		t.Errorf("the client said: %s", &s.stderr)
+	}
 }

@@ -4,9 +4,12 @@ package image
 
 // Disk gives a kernel the immutable files.
 //
-// A kernel's behaviour must not depend on the host, so these never fail: a hash that is in a log
-// and not on the disk is a panic, which halts the kernel with a report.
+// A kernel's behaviour must not depend on the host, so Tree and Content never fail: a hash that is in a log
+// and not on the disk is a panic, which halts the kernel with a report. A call that can fail asks Node.CanRead first.
 type Disk interface {
+	// CanGive reports whether Content would succeed. Once it has said so, that holds for ever.
+	CanGive(Hash) bool
+
 	// Tree returns the tree whose index has this hash, or an empty one for the zero Hash.
 	Tree(Hash) *Tree
 

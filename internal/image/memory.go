@@ -63,6 +63,9 @@ func (d *MemoryDisk) Tree(h Hash) *Tree {
 	return t
 }
 
+// CanGive implements Disk.
+func (d *MemoryDisk) CanGive(h Hash) bool { return d.contents[h] != nil }
+
 // Content implements Disk.
 func (d *MemoryDisk) Content(h Hash) []byte {
 	data := d.contents[h]

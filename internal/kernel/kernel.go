@@ -177,6 +177,12 @@ func (k *Kernel) Trim() {
 	k.node.Core.Trim()
 }
 
+// CheckWith implements machine.Reader.
+func (k *Kernel) CheckWith(check machine.Check) { k.node.Check = check }
+
+// Finds implements machine.Reader.
+func (k *Kernel) Finds(file [32]byte) bool { return k.node.Disk.CanGive(file) }
+
 // Shed implements machine.Shedder.
 func (k *Kernel) Shed(archive machine.Archive) {
 	k.archive = archive

@@ -128,6 +128,17 @@ type Shedder interface {
 	ShedAll()
 }
 
+// A Reader is a Machine that reads files of the host's, and can do without one that it has not yet begun to use.
+type Reader interface {
+	// CheckWith comes before Load and Apply.
+	CheckWith(Check)
+	// Finds reports whether the host can give a file now. Once it has said so, it always does. It changes nothing.
+	Finds(file [32]byte) bool
+}
+
+// A Check says whether a file is to be taken as readable. The answer is the same on every replay, and for the rest of the window.
+type Check func(file [32]byte) bool
+
 // An Archive reads the blocks of a checkpoint. It panics if the disk has failed.
 type Archive interface {
 	// Read copies each block to a place of just its size. Many are read side by side.

@@ -54,7 +54,7 @@ func (a *ahead) run(e *Engine, w *Window) {
 		inputs[i] = machine.Input{From: in.from, Payload: in.payload}
 	}
 	a.last = w.Index
-	e.feed(job{window: w, inputs: inputs, early: true}, true)
+	e.feed(job{window: w, inputs: inputs, early: true, firstRun: true}, true)
 }
 
 // withhold keeps an output until its window has committed.

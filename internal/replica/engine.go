@@ -37,6 +37,8 @@ type Engine struct {
 	now      progress
 	runTicks float64 // recent ticks of Run,
 	runTime  float64 // and the time that they took
+	losses   map[loss]bool
+	firstRun bool // nobody has run the window before
 
 	mu    sync.Mutex
 	queue []job
@@ -59,18 +61,20 @@ type job struct {
 	trim, onlyUrgent bool
 	shed             bool // ShedAll comes before Trim
 	early            bool // the window has yet to commit
+	firstRun         bool
 	window           *Window
 	inputs           []machine.Input
 	save             *chainWriter // if set, a checkpoint is taken just after Apply
 }
 
-// output is a message, or the news that the checkpoint that was ordered is written, or a call for the Observer.
+// output is a message, or the news that the checkpoint that was ordered is written, or a call for the Observer, or a loss.
 type output struct {
 	window  uint64 // that made it
 	to      machine.Peer
 	payload []byte
 	saved   bool
 	observe func()
+	missed  *loss
 	// The leader sets waited if it came before its window's commit.
 	waited bool
 }
@@ -123,8 +127,11 @@ const (
 	Spent
 )
 
-func newEngine(cfg *Config, kernel int, from checkpoint, file File) *Engine {
-	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.index}
+func newEngine(cfg *Config, kernel int, from checkpoint, file File, losses []loss) *Engine {
+	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.index, losses: map[loss]bool{}}
+	for _, logged := range losses {
+		e.losses[logged] = true
+	}
 	if file != nil {
 		e.archive = newArchive(file)
 	}
@@ -270,6 +277,9 @@ func (e *Engine) load() {
 		}
 		e.outputs = append(e.outputs, output{window: e.window.index, to: to, payload: bytes.Clone(payload)})
 	})
+	if r, ok := e.machine.(machine.Reader); ok {
+		r.CheckWith(e.canRead)
+	}
 	if e.archive != nil {
 		if e.length, e.now.failure = e.from.load(e.archive, e.machine); e.now.failure != nil {
 			return
@@ -287,6 +297,7 @@ func (e *Engine) apply(j job) {
 	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
 	e.window = position{w.Term, w.Index} // what Apply sends is this window's
+	e.firstRun = j.firstRun
 	e.machine.Apply(w.Now, w.Set, w.Seed, j.inputs)
 	e.account(began)
 	e.cfg.Breakpoint.atInputs(Applied, e.kernel, j.inputs)

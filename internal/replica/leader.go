@@ -27,6 +27,7 @@ type leader struct {
 
 	engine   *Engine // nil until the log is known to be committed as far as the last window
 	warm     *Engine // until then, the one that it began with as a standby
+	losses   []loss  // that the log had when the engine was made
 	progress progress
 	spare    []output
 	fed      uint64 // the index up to which the engine has been given the log
@@ -46,6 +47,7 @@ type leader struct {
 	sessions sessions
 	windows  windows
 	ahead    ahead
+	unlogged unlogged
 	calendar calendar
 	tracker  tracker
 	saver    saver
@@ -127,7 +129,7 @@ func (l *leader) step() {
 		if l.windows.unproven && !l.windows.begun(&l.progress) {
 			l.tracker.yield(&l.progress)
 		}
-		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven)
+		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven && len(l.unlogged.made) == 0)
 	}
 	l.maybePropose()
 	shed := l.trimmer.shedDue(l.n, &l.progress, l.windows.proposedAt)
@@ -185,7 +187,8 @@ func (l *leader) loadEngine() error {
 		}
 		l.restore(&saved)
 	}
-	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file)
+	l.losses = lossesIn(l.g.store.log)
+	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file, l.losses)
 	return nil
 }
 
@@ -207,6 +210,7 @@ func (l *leader) feedUpTo(committed uint64) {
 		l.saver.entered += int64(len(e.Data))
 		l.tracker.logged += int64(len(e.Data)) + entryOverhead
 		mine := w.Term == l.term
+		j.firstRun = mine
 		if mine {
 			if proposed := l.windows.flying[0].index; w.Index != proposed {
 				panic(fmt.Sprintf("replica: kernel %d's window %d was proposed as %d", g.kernel, w.Index, proposed))
@@ -244,6 +248,7 @@ func (l *leader) take(w *Window) []machine.Input {
 				l.sessions.detach(c)
 				inputs = append(inputs, machine.Input{From: in.from, Detached: true})
 			}
+		case inputLoss: // the engine knows of it already
 		case inputDisk:
 			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
 		default:
@@ -264,7 +269,7 @@ func (l *leader) collect() {
 	l.weigh()
 	l.windows.slack.update(l.progress.hints)
 	l.post.leisure = l.n.cfg.FarApart && l.g.seat == 0 && l.progress.hints.Paced
-	for _, out := range outputs {
+	for _, out := range l.unlogged.sift(outputs, l.fed) {
 		if l.saver.spoilt {
 			break // the machine may since have read a block that it had shed from the wrong place
 		}
@@ -338,7 +343,7 @@ func (l *leader) ready() bool {
 
 func (l *leader) wantsWindow() bool {
 	return len(l.inbox.ready) > 0 && l.saver.takesMail() || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.saver.room.hasNews() ||
-		l.saver.overrun() || l.windows.due(&l.progress, l.held())
+		l.saver.overrun() || len(l.unlogged.untold) > 0 || l.windows.due(&l.progress, l.held())
 }
 
 func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.copying) }
@@ -361,6 +366,7 @@ func (l *leader) propose() {
 			l.saver.reserve(&l.progress)
 		}
 		l.post.stakeClaims()
+		l.unlogged.tell(w)
 		w.inputs = l.saver.tell(w.inputs)
 		early = l.runsAhead() && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)

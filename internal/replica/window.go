@@ -46,12 +46,14 @@ const (
 	inputAttach
 	inputDetach
 	inputDisk
+	inputLoss
 )
 
 type input struct {
 	kind inputKind
 	from machine.Peer
-	// number is a message's place on its channel, or the token of a client that asks to attach, or a machine.Disk.
+	// number is a message's place on its channel, or the token of a client that asks to attach, or a machine.Disk,
+	// or the window in which the file that payload names was missed.
 	number  uint64
 	payload []byte
 }

@@ -6,8 +6,10 @@
 
 **Fix.** Before a job starts on a lasting chip, its trees are checked and copied into `files/` in the state folder (`store.Spare`), unless a host with another store has them. A file that the store cannot give is restored from there. A damaged one is put aside.
 
-**Test.** `TestAJobOutlivesTheStoresCopyOfItsFolder`, `TestSparesMakeWayForNewOnes`.
+If no copy is left, the call that reads, maps, runs or changes the file fails with `EIO`, as for a bad sector. That depends on the host, so the leader's engine notes the miss, the next window logs it, and nothing that the kernel has made since is shown before that commits (internal/replica/losses.go, spec/losses). A replay goes by the log alone, even if the file has come back. This also covers the image, which has no second copy on one host.
 
-**Cost.** New files of a job's folder are written and synced twice. The copies take up to a quarter of the room on the state's disk; beyond that, those that were wanted longest ago go, and are kept once again.
+**Test.** `TestCallsFailOnAFileOfWhichEveryCopyIsLost`, `TestADamagedFileOfTheImageHaltsNoKernel`, `TestAJobOutlivesTheStoresCopyOfItsFolder`, `TestSparesMakeWayForNewOnes`.
 
-Still open: if every copy of a file is lost, the kernel that needs it still halts until the file is put back, and the chip is restarted. So it does for a damaged file of the image, which has no second copy on one host. A window that has run with the good bytes cannot be replayed without them, so for that no fix is possible. For a file that was never read, the loss could be a logged input, which is not done.
+**Cost.** New files of a job's folder are written and synced twice. The copies take up to a quarter of the room on the state's disk; beyond that, those that were wanted longest ago go, and are kept once again. A window has a new kind of input. A take-over decodes its log once more, and an `mmap` loads its file at once.
+
+Still open: the kernel halts, until the file is put back and the chip restarted, if every copy is lost of a file that is already in use, or of a tree's index. A window that has run with the good bytes cannot be replayed without them, so for that no fix is possible. A page fault and a lookup have no way to fail for it yet.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,8 @@ type Disk struct {
 	// Fetch, if it is set before the first use, is asked for a file that the store cannot give. It may take long.
 	Fetch func(h image.Hash, into Receiver) error
 
-	store Store
+	store  Store
+	missed sync.Map // has the files whose loss has been logged
 
 	mu       sync.RWMutex
 	contents map[image.Hash][]byte
@@ -56,6 +58,17 @@ func (d *Disk) Content(h image.Hash) []byte {
 		panic(err)
 	}
 	return data
+}
+
+// CanGive implements image.Disk.
+func (d *Disk) CanGive(h image.Hash) bool {
+	_, err := d.Read(h)
+	if err != nil {
+		if _, told := d.missed.Swap(h, true); !told {
+			log.Print(err) // the guest learns only that its call has failed
+		}
+	}
+	return err == nil
 }
 
 // Read is Content for callers that can handle an error.

@@ -113,7 +113,7 @@ func (in *inode) mayRunUncounted(n *node.Node, file Ref) bool {
 		return false
 	}
 	content := part.Of(n).tree(n, file.Volume).Content(file.node())
-	return content != (image.Hash{}) && bytes.HasPrefix(n.Disk.Content(content), []byte("\x7fELF"))
+	return content != (image.Hash{}) && n.CanRead(content) && bytes.HasPrefix(n.Disk.Content(content), []byte("\x7fELF"))
 }
 
 // A census finds out whether a file has an access of some kind.

@@ -139,6 +139,8 @@ func (e Resize) apply(t *node.Task, in *inode) (any, error) {
 		return nil, abi.EPERM
 	case e.Size == 0 && in.object == nil:
 		in.Content = image.Hash{}
+	case !t.Node.CanRead(in.Content):
+		return nil, abi.EIO
 	case e.Size != in.Size:
 		if err := in.pages(t.Node).Truncate(t, e.Size, nil, nil); err != nil {
 			return nil, err
@@ -168,6 +170,8 @@ func (e *Allocate) apply(t *node.Task, in *inode) (any, error) {
 		return nil, caps.ErrOverLimit
 	case e.End > in.Size && in.Seals&abi.F_SEAL_GROW != 0:
 		return nil, abi.EPERM
+	case !t.Node.CanRead(in.Content):
+		return nil, abi.EIO
 	}
 	if err := e.progress.Step(t, in.pages(t.Node), uint64(e.Start), uint64(e.End)); err != nil {
 		return nil, err
@@ -190,6 +194,9 @@ func (e PunchHole) apply(t *node.Task, in *inode) (any, error) {
 		return nil, abi.EPERM
 	}
 	if e.Start < in.Size {
+		if !t.Node.CanRead(in.Content) {
+			return nil, abi.EIO
+		}
 		if err := in.pages(t.Node).Zero(t, uint64(e.Start), uint64(min(e.End, in.Size))); err != nil {
 			return nil, err
 		}
@@ -239,6 +246,8 @@ func (e *write) apply(t *node.Task, in *inode) (any, error) {
 		return nil, abi.EFBIG
 	case in.Seals&writeSeals != 0, end > in.Size && in.Seals&abi.F_SEAL_GROW != 0:
 		return nil, abi.EPERM
+	case !t.Node.CanRead(in.Content):
+		return nil, abi.EIO
 	}
 	if err := in.pages(t.Node).WriteAt(t, data, e.Offset); err != nil {
 		return nil, err

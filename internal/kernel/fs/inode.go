@@ -140,7 +140,7 @@ func (s *state) makeInode(t *node.Task, v Volume, mode uint32, owner cred.Owner)
 	return r, in, nil
 }
 
-// pages returns the file's object, which it makes if need be. Only a change may call it.
+// pages returns the file's object, which it makes if need be. Only a change may call it, and only if the Content can be read.
 func (in *inode) pages(n *node.Node) *vm.Object {
 	if in.object == nil {
 		in.object = vm.NewObject(n, in.Content, in.Size)

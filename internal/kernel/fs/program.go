@@ -107,6 +107,9 @@ func (o *OpenProgram) open(t *node.Task) error {
 	if err := o.By.Permit(a.ownership(), abi.X_OK); err != nil {
 		return err
 	}
+	if !t.Node.CanRead(a.Content) {
+		return abi.EIO
+	}
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
 	if !a.hasObject() {
 		opened := p.opened()

@@ -116,6 +116,8 @@ func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, s
 	switch {
 	case size <= 0:
 		return nil, nil
+	case !t.Node.CanRead(a.Content):
+		return nil, abi.EIO
 	case !a.hasObject():
 		return window(t.Node.Disk.Content(a.Content), offset, size), nil
 	}
@@ -155,6 +157,9 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 	if c.State == nil && !c.MayStore {
 		a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
+		if err == nil && !t.Node.CanRead(a.Content) {
+			return vm.Source{}, abi.EIO
+		}
 		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && a.Content != (image.Hash{}) {
 			source := f.source(&a)
 			if !a.hasObject() && !f.opened.readersAreCounted() {

@@ -19,6 +19,9 @@ func init() { codec.Register(share{}, unprotect{}, grantStores{}, watchMappings{
 type share struct{ MayStore bool }
 
 func (e share) apply(t *node.Task, in *inode) (any, error) {
+	if !t.Node.CanRead(in.Content) {
+		return nil, abi.EIO
+	}
 	pages := in.pages(t.Node)
 	if e.MayStore && in.Seals&writeSeals == 0 {
 		in.Mapped, in.Storing, in.modified, in.Holes = true, true, true, 0

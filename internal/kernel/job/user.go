@@ -89,14 +89,17 @@ func accountOf(n *node.Node, user string) (account, error) {
 		return account{}, nil
 	}
 	tree := n.Disk.Tree(n.Config.Image)
-	read := func(name string) string {
+	var texts [2]string
+	for i, name := range []string{"passwd", "group"} {
 		etc, found := tree.Lookup(image.Root, "etc")
 		if file, listed := tree.Lookup(etc, name); found && listed && tree.Content(file) != (image.Hash{}) {
-			return string(n.Disk.Content(tree.Content(file)))
+			if !n.CanRead(tree.Content(file)) {
+				return account{}, fmt.Errorf("--user %s: the store has lost the image's /etc/%s: import the same image again", user, name)
+			}
+			texts[i] = string(n.Disk.Content(tree.Content(file)))
 		}
-		return ""
 	}
-	return findAccount(user, read("passwd"), read("group"))
+	return findAccount(user, texts[0], texts[1])
 }
 
 // environment adds HOME, unless the client has set it.

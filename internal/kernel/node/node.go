@@ -75,8 +75,15 @@ type Host struct {
 	Disk   image.Disk
 	Core   *riscv.Core
 	Send   machine.Send
+	// Check, if not nil, is for CanRead.
+	Check machine.Check
 	// Stamp, if not nil, is told of each stamp call. Nothing comes back: see package stamp.
 	Stamp func(args [4]uint64, messages uint64)
+}
+
+// CanRead reports whether a call may begin to use an immutable file. If not, every copy of that is lost, and the call fails with EIO.
+func (h *Host) CanRead(content image.Hash) bool {
+	return h.Check == nil || content == image.Hash{} || h.Check(content)
 }
 
 // Node is the root of one kernel's state.
