@@ -1,10 +1,12 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -86,4 +88,29 @@ func TestSlurm(t *testing.T) {
 	cmd.Env = append(os.Environ(), env, "PATH="+filepath.Dir(chip.Binary.Path)+":"+os.Getenv("PATH"))
 	begin(t, cmd).ends(3)
 	expect(t, "the log, in a batch job", onHost(t, job, "cat log"), counted(2))
+}
+
+func TestABatchJobOutlivesAHost(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	env, shared := startSlurm(t), t.TempDir()
+	chip := &rig.Chip{Binary: rookery(t), State: shared + "/n1"}
+	cmd := exec.CommandContext(within(t, 1), "sbatch", "--wait", "-N3", "--output", shared+"/output", "../deploy/rookery.sbatch",
+		shared, "3", imageName, "--", "sh", "-c", "echo started; until [ -e /tmp/go ]; do sleep 0.1; done; exit 3")
+	cmd.Env = append(os.Environ(), env, "PATH="+filepath.Dir(chip.Binary.Path)+":"+os.Getenv("PATH"))
+	batch := begin(t, cmd)
+	if !eventually(func() bool {
+		text, _ := os.ReadFile(shared + "/output")
+		return bytes.Contains(text, []byte("started"))
+	}) {
+		t.Fatal("the job does not start")
+	}
+	pid := status(t, chip).Instances[2].PID
+	for range 2 { // its supervisor, and that one's `rookery host`
+		stat := must(os.ReadFile(fmt.Sprint("/proc/", pid, "/stat")))(t)
+		pid = must(strconv.Atoi(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')'):]))[2]))(t)
+	}
+	must(0, syscall.Kill(pid, syscall.SIGKILL))(t)
+	run(t, on(t, chip, "exec", "sh", "-c", pinned+"pinned 2 sleep 2; touch /tmp/go"))
+	batch.ends(3)
 }
