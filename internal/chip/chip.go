@@ -3,7 +3,7 @@
 // All that there is to know is in the chip's state folder, so any command can act on a chip, and
 // the chip outlives every one of them, its supervisor included:
 //
-//	chip.json          what the chip is
+//	chip.json          what the chip is. Its logs are of no use without that, so chip.copy.json has it too
 //	counters           the highest counts that a status has shown
 //	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)
 //	down               is there while the chip is meant to be stopped
@@ -114,7 +114,7 @@ func Open(state string) (*Chip, error) {
 	}
 	c := &Chip{State: state}
 	var text []byte
-	if err = hostfile.CheckPrivate(state, "chip.json", "processes", "sockets"); err == nil {
+	if err = hostfile.CheckPrivate(state, "chip.json", descriptionCopy, "processes", "sockets"); err == nil {
 		text, err = os.ReadFile(c.path("chip.json"))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -123,10 +123,31 @@ func Open(state string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.decode(text); err != nil {
-		return nil, fmt.Errorf("%s is damaged (%w): restore it, or start a new chip in another folder", c.path("chip.json"), err)
+	damage := c.decode(text)
+	if damage == nil {
+		return c, nil
+	}
+	c = &Chip{State: state}
+	if text, err = os.ReadFile(c.path(descriptionCopy)); err != nil || c.decode(text) != nil {
+		return nil, fmt.Errorf("%s is damaged (%w), and has no good copy: restore it, or start a new chip in another folder", c.path("chip.json"), damage)
 	}
 	return c, nil
+}
+
+const descriptionCopy = "chip.copy.json"
+
+// mendDescription makes a damaged copy anew from a good one.
+func (c *Chip) mendDescription() error {
+	paths := [2]string{c.path("chip.json"), c.path(descriptionCopy)}
+	for i, path := range paths {
+		if text, err := os.ReadFile(path); err == nil && new(Chip).decode(text) == nil {
+			if other, _ := os.ReadFile(paths[1-i]); bytes.Equal(other, text) {
+				break
+			}
+			return hostfile.Write(paths[1-i], text)
+		}
+	}
+	return nil
 }
 
 // longestDescription is far more than any chip.json has.
@@ -146,7 +167,7 @@ func (c *Chip) decode(text []byte) error {
 
 // MakesState reports whether the file at path, if it had that name in some folder, could make Open take the folder for a chip's.
 func MakesState(name, path string) bool {
-	if !strings.EqualFold(name, "chip.json") {
+	if !strings.EqualFold(name, "chip.json") && !strings.EqualFold(name, descriptionCopy) {
 		return false
 	}
 	if _, err := os.Readlink(path); err == nil { // what it leads to may come later
@@ -252,7 +273,8 @@ func (c *Chip) create() error {
 	if c.IsTemporary() { // nothing will look for it after a reboot
 		return os.WriteFile(c.path("chip.json"), text, 0o600)
 	}
-	return errors.Join(c.Store.Sync(), c.claimStore(), hostfile.Write(c.path("chip.json"), text), hostfile.SyncDir(filepath.Dir(c.State)))
+	return errors.Join(c.Store.Sync(), c.claimStore(), hostfile.Write(c.path(descriptionCopy), text), hostfile.Write(c.path("chip.json"), text),
+		hostfile.SyncDir(filepath.Dir(c.State)))
 }
 
 // claimStore keeps the store from being pruned while the chip exists. The bare image can always be made again.

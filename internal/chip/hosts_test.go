@@ -46,7 +46,15 @@ func TestADamagedDescriptionIsRefused(t *testing.T) {
 	check(t, c.create())
 	_, err = Open(c.State)
 	check(t, err)
+	for _, name := range []string{"chip.json", descriptionCopy} {
+		damage(t, c.path(name), `"count": 3`, `"count": 7`)
+		if again, err := Open(c.State); err != nil || again.Kernels() != 3 {
+			t.Fatalf("with a damaged %s the chip is not what it was: %v", name, err)
+		}
+		check(t, c.syncDescription())
+	}
 	damage(t, c.path("chip.json"), `"count": 3`, `"count": 7`)
+	damage(t, c.path(descriptionCopy), `"count": 3`, `"count": 7`)
 	if _, err := Open(c.State); err == nil {
 		t.Error("it is believed")
 	}

@@ -238,6 +238,7 @@ func (c *Chip) seal() error {
 
 // syncDescription is for a folder that may be a fresh copy. Each instance syncs its own files.
 func (c *Chip) syncDescription() error {
+	_ = c.mendDescription() // the good copy serves without that
 	f, err := os.Open(c.path("chip.json"))
 	if err != nil {
 		return err

@@ -4,7 +4,7 @@
 
 **Cause.** members.json, vote.json and chip.json had no checksum, and rosters are compared by length.
 
-**Fix.** Each has a checksum (`hostfile.WithSum`). The decrees are kept twice, and a damaged copy is passed over and written anew; with no good copy the host refuses to start. A damaged vote counts as lost, and is recalled. A damaged chip.json is refused.
+**Fix.** Each has a checksum (`hostfile.WithSum`). The decrees are kept twice, and a damaged copy is passed over and written anew; with no good copy the host refuses to start. A damaged vote counts as lost, and is recalled. A damaged chip.json is not believed (see [n9](n9-one-bit-of-the-description.md)).
 
 **Test.** `TestEveryFlippedBitIsFound`, `TestADamagedRosterIsNotBelieved`, `TestADamagedDescriptionIsRefused`.
 

@@ -12,4 +12,4 @@ If no copy is left, the call that reads, maps, runs or changes the file fails wi
 
 **Cost.** New files of a job's folder are written and synced twice. The copies take up to a quarter of the room on the state's disk; beyond that, those that were wanted longest ago go, and are kept once again. A window has a new kind of input. A take-over decodes its log once more, and an `mmap` loads its file at once.
 
-Still open: the kernel halts, until the file is put back and the chip restarted, if every copy is lost of a file that is already in use, or of a tree's index. A window that has run with the good bytes cannot be replayed without them, so for that no fix is possible. A page fault and a lookup have no way to fail for it yet.
+Still open: the kernel halts, until the file is put back and the chip restarted, if every copy is lost of a file that is already in use, or of a tree's index. A window that has run with the good bytes cannot be replayed without them, so for that no fix is possible. An heir cannot tell that from a miss that its leader had no time to log, and halts for both. A page fault and a lookup have no way to fail for it yet.
