@@ -61,7 +61,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: cfg.Chip.isUnborn(cfg.ID), Arrived: cfg.Arrived, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
-		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg),
+		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,
 		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = room.sizeLogs(cfg.Chip)

@@ -61,6 +61,8 @@ type Config struct {
 	LogSpace int64
 	// Memory, if set, keeps stand-ins from filling the host: see memory.go.
 	Memory Memory
+	// MaxPeak, if set, is how much more memory a replay may need than its machine does now.
+	MaxPeak int64
 	// Failed, if set, is told when the disk has failed. Another process should take this one's place once that may have passed.
 	// It will write its logs again. If they are in a journal, which has garbage too, they take so many bytes. Otherwise that is 0.
 	Failed func(err error, journalled int64)

@@ -59,7 +59,7 @@ type leader struct {
 // newReplayer returns as much of a leader as it takes to replay the log.
 func newReplayer(g *group) *leader {
 	base := &g.store.log.base
-	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size}}
+	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size, peak: base.weight}}
 	l.saver.budget = budget{room: newRoom(g), shyFor: g.shyFor}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
@@ -209,6 +209,7 @@ func (l *leader) feedUpTo(committed uint64) {
 		l.saver.logged += int64(len(e.Data)) + entryOverhead
 		l.saver.entered += int64(len(e.Data))
 		l.tracker.logged += int64(len(e.Data)) + entryOverhead
+		l.saver.peak = max(l.saver.peak, w.weight)
 		mine := w.Term == l.term
 		j.firstRun = mine
 		if mine {
@@ -225,7 +226,7 @@ func (l *leader) feedUpTo(committed uint64) {
 			continue
 		}
 		if mine && l.saver.next {
-			j.save = l.saver.order(l.ledgerOfInputs(), &l.progress)
+			j.save, l.saver.peak = l.saver.order(l.ledgerOfInputs(), &l.progress), w.weight
 		}
 		l.engine.feed(j, mine)
 	}

@@ -44,6 +44,13 @@ func (l *log) heaviest() uint64 {
 	return most
 }
 
+// pastItsPeak reports that a replay would need far more memory than the machine now has. That calls for a checkpoint, however
+// short the replay: others take what has been given back, and the kernel could then not be taken over though it is small.
+func (v *saver) pastItsPeak(p *progress) bool {
+	most := v.n.cfg.MaxPeak
+	return most > 0 && v.peak > weightOf(p.hints)+uint64(most/memoryUnit)
+}
+
 // hold says how much this seat's machine weighs, or is about to.
 func (g *group) hold(weight uint64) {
 	if memory := g.n.cfg.Memory; memory != nil && weight != g.weight {

@@ -57,6 +57,8 @@ type saver struct {
 	orderedAt, took int64
 	// It names so many blocks, of live bytes on disk, and the machine had this size.
 	blocks, live, size int64
+	// peak is the greatest weight since.
+	peak uint64
 
 	budget
 }
@@ -140,7 +142,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 		return v.fits(p)
 	}
 	free := v.wanted || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
-	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) && !v.couldDropGarbage(p) {
+	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) && !v.pastItsPeak(p) && !v.couldDropGarbage(p) {
 		return false
 	}
 	// Whatever the estimate says, the kernel does not spend most of its time being saved.

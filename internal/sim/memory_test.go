@@ -83,6 +83,36 @@ func TestAStandInNeedsRoom(t *testing.T) {
 	}
 }
 
+// swelling is heavy while it has many pages.
+type swelling struct{ *toy.Machine }
+
+func (s swelling) Hints() machine.Hints {
+	if s.Pages > 8 {
+		return heavy(s).Hints()
+	}
+	return s.Machine.Hints()
+}
+
+// Kernel 0 was heavy for too short a time to be saved, and another has had the memory since.
+func TestAKernelThatHasShrunkNeedsNoRoomForItsPast(t *testing.T) {
+	const kernels = 3
+	toys := toy.Factory(kernels, false)
+	s := begin(t, sim.Options{Kernels: kernels, HostMemory: heavyHeap * 3 / 2, Factory: func(id int, send machine.Send) machine.Machine {
+		return swelling{toys(id, send).(*toy.Machine)}
+	}})
+	defer s.Close()
+	first := s.attach(0, 1)
+	s.call(first, toy.Job{Pages: 16})
+	s.call(first, toy.Job{})
+	s.call(s.attach(1, 1), toy.Job{Pages: 16})
+	s.must(s.RunFor(time.Second))
+	s.Kill(0)
+	s.must(s.RunFor(5 * time.Second))
+	if _, k := s.standIn(); k.State != replica.Running {
+		t.Errorf("its stand-in says %+v", k)
+	}
+}
+
 // TestChaosWithNoRoomToStandIn is TestChaos where a heavy kernel can stand in only for one that has gone.
 func TestChaosWithNoRoomToStandIn(t *testing.T) {
 	t.Parallel()

@@ -63,7 +63,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 		c.shareDisk(in, &cfg)
 	}
 	if c.opts.HostMemory != 0 {
-		cfg.Memory, p.holds = p, map[int]int64{}
+		cfg.Memory, cfg.MaxPeak, p.holds = p, c.opts.HostMemory/8, map[int]int64{}
 	}
 	if c.opts.Posted {
 		cfg.OpenQueue = p.openQueue
