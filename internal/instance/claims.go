@@ -5,6 +5,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -13,12 +15,15 @@ import (
 )
 
 // claims is replica.Room. A claim is the length of a file with nothing in it, in a folder that the host's instances share.
-// No safety rests on them: one that is lost or left behind makes a write fail later or sooner, and that is logged.
+// It counts while its instance lives: one that stays down would keep its kernels' stand-ins from ever being saved.
+// No safety rests on them: one that is lost makes a write fail later, and that is logged.
 type claims struct {
 	disk     *disk
 	dir      string
 	instance int
 	made     map[int]replica.Claim // by kernel
+	// roll is a file of which each living instance has locked the byte with its number, or -1.
+	roll int
 }
 
 // parts names the file of each part of a claim.
@@ -31,14 +36,25 @@ func parts(c *replica.Claim) map[string]*int64 {
 
 // newClaims withdraws those of the instance's last process.
 func newClaims(cfg Config, disk *disk) *claims {
-	c := &claims{disk, filepath.Join(cfg.Chip.State, "claims"), cfg.ID, map[int]replica.Claim{}}
+	c := &claims{disk, filepath.Join(cfg.Chip.State, "claims"), cfg.ID, map[int]replica.Claim{}, -1}
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
 			os.Remove(filepath.Join(c.dir, e.Name()))
 		}
 	}
+	_ = os.Mkdir(c.dir, 0o700)
+	c.roll, _ = unix.Open(filepath.Join(c.dir, "roll"), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	_ = unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(c.instance), Len: 1})
 	return c
+}
+
+// stands reports whether the maker of the claim with this name lives, or may.
+func (c *claims) stands(name string) bool {
+	number, _, _ := strings.Cut(name, ".")
+	maker, _ := strconv.Atoi(number)
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(maker), Len: 1}
+	return maker == c.instance || unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK
 }
 
 func (c *claims) Free() int64 {
@@ -66,7 +82,10 @@ func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
 	entries, _ := os.ReadDir(c.dir)
 	for _, e := range entries {
 		suffix := filepath.Ext(e.Name())
-		if info, err := e.Info(); err == nil && partsOfOne[suffix] != nil && e.Name() != name+suffix { // it may just have been withdrawn
+		if partsOfOne[suffix] == nil || e.Name() == name+suffix || !c.stands(e.Name()) {
+			continue
+		}
+		if info, err := e.Info(); err == nil { // it may just have been withdrawn
 			one = replica.Claim{}
 			*partsOfOne[suffix] = info.Size()
 			others = others.Join(one)

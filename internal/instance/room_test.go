@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/replica"
 )
 
@@ -36,5 +38,16 @@ func TestClaimsAreSeenByTheOtherSeatsOfAHost(t *testing.T) {
 	newClaims(Config{Chip: chip, ID: 1}, nil)
 	if others := two.Claim(0, replica.Claim{}); others != (replica.Claim{}) {
 		t.Errorf("a process that has ended still claims %+v", others)
+	}
+}
+
+func TestAnInstanceThatStaysDownClaimsNothing(t *testing.T) {
+	chip := Chip{State: t.TempDir()}
+	one, two := newClaims(Config{Chip: chip, ID: 1}, nil), newClaims(Config{Chip: chip, ID: 12}, nil)
+	one.Claim(1, replica.Claim{Writing: 100})
+	two.Claim(12, replica.Claim{Writing: 20})
+	unix.Close(one.roll)
+	if others := two.Claim(1, replica.Claim{}); others != (replica.Claim{Writing: 20}) {
+		t.Errorf("the others are %+v", others)
 	}
 }

@@ -88,12 +88,12 @@ func (g *group) couldRun() bool {
 }
 
 // weigh keeps what a leader holds up to date. During a replay that only grows. A long log that no checkpoint can cut
-// counts too, at each seat and as garbage.
+// counts too, at each seat and as garbage. What the machine has sent is no part of that.
 func (l *leader) weigh() {
 	g, v, memory := l.g, &l.saver, l.n.cfg.Memory
-	weight, uncut := weightOf(l.progress.hints), memory != nil && v.lacks > 0 && v.logged > l.n.cfg.longestLog(l.progress.hints.Size)
+	weight, uncut := weightOf(l.progress.hints), memory != nil && v.lacks > 0 && v.entered > l.n.cfg.longestLog(l.progress.hints.Size)
 	if uncut {
-		weight += uint64(v.logged * (v.room.seats + 1) / memoryUnit)
+		weight += uint64(v.entered * (v.room.seats + 1) / memoryUnit)
 	}
 	if weight > g.weight || weight < g.weight && l.caughtUp() {
 		g.hold(weight)

@@ -63,7 +63,7 @@ func TestALogThatCannotBeCutIsBoundedByMemory(t *testing.T) {
 	l := &leader{g: g, n: n, saver: saver{n: n, budget: budget{room: newRoom(g), lacks: heap, hopelessSince: second, refusedAt: n.now}}}
 	l.progress.hints.Size = heap
 	for _, logged := range []int64{64 << 20, 128 << 20} {
-		l.saver.logged = logged
+		l.saver.entered, l.saver.logged = logged, logged+1<<30 // the rest has been sent, and takes no memory
 		if l.weigh(); l.saver.overrun() != (logged > 64<<20) {
 			t.Errorf("a log of %d MiB is misjudged", logged>>20)
 		}

@@ -40,7 +40,7 @@ func (r *room) Free() int64 {
 func (r *room) Claim(kernel int, c replica.Claim) (others replica.Claim) {
 	r.claims[kernel] = c
 	for _, in := range r.chip.instances {
-		if in.host != r.instance.host || in.room == nil {
+		if in.host != r.instance.host || in.room == nil || in.process == nil && in.room != r {
 			continue
 		}
 		for k, claim := range in.room.claims {

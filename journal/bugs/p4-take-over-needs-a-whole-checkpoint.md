@@ -7,6 +7,8 @@
 **Fix.** Seats take turns at a new chain if they must, and each drops its old one before the next begins, so one more copy is enough. The host keeps room for one copy of its largest machine. Files and heaps may not grow into that,
 logs are slowed before they do, and garbage that does is dropped. No process is killed for room that is only taken while another seat is copying, or is away. The rest is in [c1](c1-heaps-fill-the-disk.md).
 
-**Test.** `TestANewLeaderNeedsRoomForOneMoreCopy` in internal/sim.
+An instance that was killed in the middle of a checkpoint, and stayed down, first kept its claim. Its stand-in could then not be saved, and the kernel crawled. A claim now counts only while its instance lives.
+
+**Test.** `TestANewLeaderNeedsRoomForOneMoreCopy` in internal/sim, and `TestAnInstanceThatStaysDownClaimsNothing` in internal/instance.
 
 **Cost.** On a disk that is nearly full, backups get a new chain one after the other, and new chains are begun more often.

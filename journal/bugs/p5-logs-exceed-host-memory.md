@@ -9,7 +9,7 @@ and measured what it could afford by the whole machine.
 Then a checkpoint is taken, whatever it costs. A backup that is still copying refuses entries at a like bound, which holds the leader up if a quorum needs it. An instance whose heap is more than a thirty-second of
 the host keeps down to a quarter as much garbage. The same job now holds about 850 MiB, whether its bytes compress or not.
 A machine whose checkpoint does not fit on the disk still runs on unsaved. Its log then counts with what the host's machines hold (p2), and when they no longer fit its largest process
-is killed, as it would have been once the log filled the disk.
+is killed, as it would have been once the log filled the disk. At first that also counted what the kernel had sent, which is in no log, and so killed a process that only wrote to a pipe.
 
 **Test.** `TestALogDoesNotGrowWithItsHeap` and `TestALogThatCannotBeCutIsBoundedByMemory` (internal/replica). `TestChaosWithNoRoomForLogs` (internal/sim) runs the faults with the tightest bound.
 
