@@ -9,7 +9,7 @@ cd "$(dirname "$0")"
 
 packages=(slurmctld slurmd slurm-client munge
 	make gcc libc6-dev gcc-riscv64-linux-gnu libc6-dev-riscv64-cross gcc-12-source qemu-user qemu-user-static
-	chromium gdb-multiarch mmdebstrap docker-registry debian-archive-keyring util-linux xz-utils acl)
+	chromium gdb-multiarch mmdebstrap docker-registry debian-archive-keyring util-linux xz-utils python3 jq acl)
 
 install_missing() {
 	local missing=() sudo=()

@@ -28,14 +28,21 @@ func NewPeer(ctx context.Context, s store.Store, h image.Hash) (*Peer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: install qemu-user-static", err)
 	}
-	p := &Peer{qemu, s.Rig("root-" + h.String())}
-	if err := MakeOnce(p.root, func(dir string) error { return unpack(s.Disk(), h, dir) }); err != nil {
+	root, err := Unpacked(s, h)
+	if err != nil {
 		return nil, err
 	}
+	p := &Peer{qemu, root}
 	if _, err := Output(p.Command(ctx, Job{Args: []string{"true"}})); err != nil {
 		return nil, fmt.Errorf("%w (it needs user namespaces and Linux 6.7): %w", ErrNoPeer, err)
 	}
 	return p, nil
+}
+
+// Unpacked returns a folder that holds an image's files. It must not be changed.
+func Unpacked(s store.Store, h image.Hash) (string, error) {
+	root := s.Rig("root-" + h.String())
+	return root, MakeOnce(root, func(dir string) error { return unpack(s.Disk(), h, dir) })
 }
 
 // ErrNoPeer says that this host does not allow what Peer needs.

@@ -1,0 +1,57 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"rookery/internal/rig"
+)
+
+// openBugs are the README's known issues. Each has a folder in open/, whose `run` is expected to fail: it exits with 1 and
+// names its symptom while the bug is there, with 0 once it is gone, and with 2 if it could not set the case up.
+var openBugs = []struct {
+	id, symptom string
+	// racy says that the bug need not show in every run, or on a crowded host.
+	racy bool
+}{
+	{id: "a7", symptom: "no job ran"},
+	{id: "d6", symptom: "while draining, kernels .* do not run", racy: true},
+}
+
+// TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.
+func TestOpenBugs(t *testing.T) {
+	environment := append(os.Environ(), "ROOKERY="+rookery(t).Path, "IMAGE="+must(rig.Unpacked(debian(t)))(t))
+	_, issues, _ := strings.Cut(string(must(os.ReadFile("../README.md"))(t)), "## Known issues")
+	if folders := must(filepath.Glob("open/*/run"))(t); len(folders) != len(openBugs) {
+		t.Errorf("there are %d reproducers in open/, and %d in the table", len(folders), len(openBugs))
+	}
+	for _, bug := range openBugs {
+		t.Run(bug.id, func(t *testing.T) {
+			t.Parallel()
+			scripts := must(filepath.Glob("open/" + bug.id + "-*/run"))(t)
+			if len(scripts) != 1 || !strings.Contains(issues, filepath.Dir(scripts[0])) {
+				t.Fatalf("it needs one folder, which the README's known issues link to; it has %q", scripts)
+			}
+			cmd := exec.CommandContext(within(t, 2), "./"+scripts[0])
+			cmd.Env, cmd.WaitDelay = environment, time.Minute
+			cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it takes its chips down
+			said, _ := cmd.CombinedOutput()
+			switch status := cmd.ProcessState.ExitCode(); {
+			case status == 1 && regexp.MustCompile(bug.symptom).Match(said):
+				t.Skipf("fails as expected: %s", regexp.MustCompile(".*"+bug.symptom+".*").Find(said))
+			case bug.racy:
+				t.Skipf("did not show this time (status %d): %s", status, said)
+			case status == 0:
+				t.Errorf("it is gone: give it a test of its own, and take it out of open/ and the README\n%s", said)
+			default:
+				t.Errorf("it ended with %d, and not with its symptom %q:\n%s", status, bug.symptom, said)
+			}
+		})
+	}
+}
