@@ -144,3 +144,28 @@ func TestControlCOnATerminal(t *testing.T) {
 		s.ends(130)
 	})
 }
+
+// Once another input has been joined on, the count of bytes is no place in the first client's file.
+func TestInputIsNotSkippedAfterAnotherWasJoinedOn(t *testing.T) {
+	t.Parallel()
+	chip, input := up(t, 3), t.TempDir()+"/input"
+	must(0, os.WriteFile(input, []byte(counted(1000000)), 0o644))(t)
+	withFile := func(command string, args ...string) *session {
+		cmd, file := on(t, chip, command, args...), must(os.Open(input))(t)
+		defer file.Close()
+		cmd.Stdin = file
+		return begin(t, cmd)
+	}
+	lose := func(s *session, after string) {
+		s.await(after)
+		_ = s.cmd.Process.Kill()
+		_ = s.cmd.Wait()
+	}
+	lose(withFile("exec", "sh", "-c", "read x; echo begun; until test -e /tmp/go; do sleep 0.1; done; grep -q other; echo joined; wc -l"), "begun")
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	id := jobsOf(t, chip)[0].ID.String()
+	second := begin(t, on(t, chip, "attach", id))
+	second.enter("other\n")
+	lose(second, "joined")
+	expect(t, "the output", withFile("attach", id).ends(0, "from an earlier client"), "begun\njoined\n1000000\n")
+}

@@ -120,7 +120,7 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	}
 	s.id, s.stranger = id, true
 	done := s.job.Waiting("waiting for the chip")
-	l, greeting, err := question[message.Attached](ctx, c, id, message.Attach{Job: id, InOrder: s.inOrder()})
+	l, greeting, err := question[message.Attached](ctx, c, id, message.Attach{Job: id, InOrder: s.inOrder(), Input: describeInput(job.Stdin)})
 	if done(); err != nil {
 		return Result{Status: message.Failure}, err
 	}

@@ -28,8 +28,7 @@ const retryPause = 5 * time.Millisecond
 func (s *session) startStreams(ctx context.Context, greeting *message.Attached) {
 	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1)}
 	if greeting != nil {
-		s.input.inherit(s.job.Stdin, s.start.Input, greeting.EarlierInput)
-		s.input.cutBy = greeting.InputFailure
+		s.input.inherit(s.job.Stdin, s.start.Input, greeting)
 	}
 	if !s.job.Detach { // whose job's input waits for the next client
 		go s.input.run(ctx, s.job.Stdin)
@@ -82,14 +81,15 @@ func describeInput(r io.Reader) message.Source {
 	return message.Source{Some: info.Size() > offset, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
 }
 
-// inherit takes the input over from clients that have sent so many bytes. Given the same file again, it goes on after those.
-func (in *input) inherit(r io.Reader, first message.Source, earlier int64) {
-	if first.Size > 0 && describeInput(r) == first {
+// inherit takes the input over from earlier clients. Given the same file as they had, it goes on after what they have sent.
+func (in *input) inherit(r io.Reader, first message.Source, greeting *message.Attached) {
+	earlier, oneFile := greeting.EarlierInput, first.Size > 0 && !greeting.ForeignInput
+	if in.cutBy = greeting.InputFailure; oneFile && describeInput(r) == first {
 		if _, err := r.(*os.File).Seek(earlier, io.SeekCurrent); err == nil {
 			return
 		}
 	}
-	whole := first.Size > 0 && earlier == first.Size-first.Offset
+	whole := oneFile && earlier == first.Size-first.Offset
 	in.unfinished, in.piecewise, in.earlier = !whole && (first.Some || earlier > 0), !first.Some, earlier
 }
 

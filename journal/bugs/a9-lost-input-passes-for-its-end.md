@@ -4,7 +4,7 @@
 
 **Cause.** A client that attached simply went on with its own stdin, and knew nothing of what had come before.
 
-**Fix.** The job keeps what kind of stdin its first client had, and how many bytes earlier clients have sent. Given the same file, `attach` goes on after those. With other input it says where the two were joined, unless the job began with no input and is fed by one `attach` after another.
+**Fix.** The job keeps what kind of stdin its first client had, and how many bytes earlier clients have sent. Given the same file, and if no client in between has sent another, `attach` goes on after those. With other input it says where the two were joined, unless the job began with no input and is fed by one `attach` after another.
 If the job asks for more and `attach` has none, it ends with 125 and says not to trust the result. The job keeps that, as it does a client's error in reading, so a later client says the same. A job that was detached, had no input, or does not read it, is as before.
 
 **Tests.** `TestInputThatWasLostWithItsClient` and `TestInputThatWasCutShortIsToldToEveryClient`.

@@ -39,6 +39,7 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 	if request.Resumes == 0 {
 		in := j.streams.stdin
 		j.owner, j.signals, in.earlier, in.received = peer, 0, in.earlier+in.received, 0
+		in.other = peer != j.starter && request.Input != j.start.Input
 	}
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
 	j.serving++
@@ -136,7 +137,8 @@ func (c *client) step(t *node.Task) error {
 
 func (c *client) greet(n *node.Node) {
 	j, s := c.job, c.job.streams
-	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals, EarlierInput: s.stdin.earlier, InputFailure: s.stdin.failure}
+	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals}
+	answer.EarlierInput, answer.ForeignInput, answer.InputFailure = s.stdin.earlier, s.stdin.foreign, s.stdin.failure
 	if c.stranger {
 		answer.Start = &j.start
 	}

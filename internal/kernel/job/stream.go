@@ -54,7 +54,9 @@ type input struct {
 	credit   int          // that the client has
 	received int64        // from the job's owner
 	earlier  int64        // from those before
-	failure  string       // see message.End
+	// other says that the owner has another Source than the first client had, and foreign that such a one has sent something.
+	other, foreign bool
+	failure        string // see message.End
 }
 
 // want asks for more, once there is room for a good deal. Nothing is asked for before the first read
@@ -69,7 +71,7 @@ func (in *input) want(n *node.Node) {
 // arrive drops what a client had no credit for.
 func (in *input) arrive(n *node.Node, data []byte) {
 	data = data[:min(len(data), in.credit)]
-	in.received += int64(len(data))
+	in.received, in.foreign = in.received+int64(len(data)), in.foreign || in.other
 	if in.credit -= len(data); !in.closed {
 		in.data.Put(n, data)
 		in.activity.Arrived()

@@ -30,7 +30,9 @@ func (id JobID) Anchor(kernels int) int { return int(id % JobID(kernels)) }
 
 // Attach asks to be a job's client, in place of any that it has.
 type Attach struct {
-	Job JobID
+	// Input is what the client has for stdin. It counts only if Resumes is 0.
+	Input Source
+	Job   JobID
 	// Resumes, if not zero, is the first attachment of a client that had the job until its attachment expired.
 	// That is refused if another client has come since.
 	Resumes machine.Peer
@@ -52,6 +54,8 @@ type Attached struct {
 	Signals int
 	// EarlierInput counts the bytes of stdin that came from the clients before it.
 	EarlierInput int64
+	// ForeignInput says that some of those were not from the first client's Source.
+	ForeignInput bool
 	// InputFailure is that with which one of them has ended it.
 	InputFailure string
 }
