@@ -17,6 +17,8 @@ import (
 	"rookery/internal/rig"
 )
 
+// -expiry tests on a real chip what becomes of a job whose client is silent. It is off because it waits for over two minutes; what
+// it finds beyond the simulator was not measured. Turn it on after a change to attachments. See journal/audit.md.
 var expiry = flag.Bool("expiry", false, "wait out the two minutes after which the attachment of a client that is not heard expires")
 
 // rewrite is a job that gives every file in its folder new contents, renames one, and says when it is about to end.

@@ -15,6 +15,8 @@ import (
 	"rookery/internal/rig"
 )
 
+// -planted shows that `rookery check` can fail: it found ten bugs of ten, in 2 minutes. It is off because a find is a matter of
+// chance, and one bug has been missed in nine runs. Turn it on after a change to the checker. See journal/audit.md.
 var planted = flag.Bool("planted", false, "build rookery with each of some bugs, and want `rookery check` to find them")
 
 // verdict runs `rookery check`, and returns its report and the beginning of its explanations.

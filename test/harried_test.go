@@ -16,6 +16,8 @@ import (
 )
 
 var (
+	// -harried puts the guests' own cases through real faults: at 15, that was 994 runs and 457 faults, which all passed. It is off
+	// for its time, which was not recorded. Turn it on for an audit. See journal/audit.md.
 	harriedGuests = flag.Int64("harried", 0, "run each file of guest/tests again and again, through so many faults")
 	harriedSeed   = flag.Uint64("harried-seed", 1, "what the faults of the harried tests follow from")
 )

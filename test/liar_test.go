@@ -14,6 +14,8 @@ import (
 	"time"
 )
 
+// -liar finds numbers in frames that are used unchecked: it found two that crashed an instance. It is off because instances that
+// lie are outside the promises, and may halt kernels. Turn it on after a change to a frame. See journal/audit.md.
 var liar = flag.Bool("liar", false, "send instances frames that are well formed and false")
 
 // bend puts a number that is out of range in some place of a frame, in a byte, a word or a varint.

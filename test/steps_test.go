@@ -19,6 +19,8 @@ import (
 
 var (
 	stride = flag.Int("stride", 97, "TestKillAtEveryRealStep makes one in so many of its kills")
+	// -prompt adds aimed kills of errands. It is off because they need an idle host: there 24 kills of 24 met their step, and on a
+	// crowded one 9 of 18. Turn it on after a change to errands. See journal/faults-on-real-processes.md.
 	prompt = flag.Bool("prompt", false, "the host has cores to spare, so TestKillAtEveryRealStep also plays the scene that needs those")
 )
 

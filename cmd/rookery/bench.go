@@ -45,9 +45,13 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 	var o bench.Options
 	flags.Uint64Var(&o.Seed, "seed", 1, "what the workload's data and choices follow from")
 	flags.Float64Var(&o.Scale, "scale", 1, "do this part of the work; only figures at 1 are the workload's")
+	// This saves the runs that it leaves out, which was not timed. It is off because the workload's figures include them. Turn it on
+	// to profile, or to compare two builds. journal/benchmarks.md says how workloads are timed.
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, qemu-user only for outputs that are not remembered, and of failover only the kill in build")
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
 	flags.IntVar(&o.AtOnce, "at-once", 1, "for build and workday: how many copies of build run side by side for the duration, to fill many hosts")
+	// These two show how long faults delay calls. They are off because the workload's own figure is that of a whole chip, and they
+	// gain no speed. Turn them on after a change to take-overs. See journal/workday.md and journal/carrying-on.md.
 	flags.StringVar(&o.Fault, "fault", "", "for workday: kill, pause or cut the busiest instance, a quarter of the way through")
 	flags.BoolVar(&o.Minority, "minority", false, "with --fault: do it again and again, to the largest minority, drawn at random")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
@@ -58,6 +62,7 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 	state := addStateFlagAs(cmd, "use the running chip in `DIR`, which may be on many hosts")
 	chipFlags.exclude("state")
 	chipFlags.exclude("connect")
+	// Off by default, for the reason in status.go.
 	asJSON := flags.Bool("json", false, "print JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

@@ -54,6 +54,7 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	cmd.MarkFlagsMutuallyExclusive("connect", "hosts")
 	chipFlags.exclude("state")
 	chipFlags.exclude("connect")
+	// Off by default, for the reason in status.go.
 	asJSON := flags.Bool("json", false, "print JSON")
 	verbose := flags.BoolP("verbose", "v", false, "tell of each fault, even if stderr is no terminal")
 

@@ -52,6 +52,8 @@ func faultCommand() *cobra.Command {
 	onInstances("resume", "Wake paused instances", (*chip.Chip).Resume)
 	onInstances("cut", "Drop all traffic between these instances and the others", (*chip.Chip).Cut)
 	onInstances("mute", "Drop what these instances send, but let them hear", (*chip.Chip).Mute)
+	// --one-way tries a break behind which the peer is still heard, which is harder to notice; there is no gain to measure. It is off
+	// because a cut means both ways unless said. Turn it on to test the detours. See journal/broken-links.md.
 	var oneWay bool
 	add("cut-link A B", "Break the link between two hosts, or two instances, and no other", cobra.ExactArgs(2), func(c *chip.Chip, args []string) error {
 		return c.CutLink(args[0], args[1], oneWay)

@@ -38,6 +38,7 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
 	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check), crash (of all processes, and a bad disk too), or instance (either of those, but not both at once; the default for run and demo. With up, host and bench it means crash)")
+	// Off by default: chip.Description.LeastMoves says why, and when to turn it on.
 	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
 	flags.Var(size{&f.hostMemory}, "host-memory", "the `SIZE` of memory for the whole chip on this host, such as 16GiB (default: all that the host has, or its control group)")
 	must(cmd.MarkFlagFilename("chip", "toml"))

@@ -68,6 +68,8 @@ func execCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + "." + jobHelp + "\nIf this command is lost the job goes on: see `rookery jobs` and `rookery attach`."
 	state, jobFlags := addStateFlag(cmd), addJobFlags(cmd)
+	// Detaching frees the terminal, and gains no speed. It is off because only a client brings back the output, the status and the
+	// files. Turn it on for a long job that `attach` will collect. See journal/lasting-jobs.md.
 	cmd.Flags().BoolVar(&jobFlags.job.Detach, "detach", false, "print the job's id and return once it has started")
 	for _, needsClient := range []string{"stats", "gdb", "strace", "strace-file", "report", "trace", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
@@ -122,6 +124,8 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.SetInterspersed(false)
 	flags.StringVar(&f.job.Dir, "dir", "", "show the host's folder `DIR` as /job, and copy back what changes")
 	flags.Var(mounts{&f.job.Mounts}, "mount", "show another folder, as `HOST[:GUEST][:ro]`; GUEST is HOST's own path unless given. Repeat it for more")
+	// A layer lets a job write outside its folders. It is off because lookups in the image then need messages: a build of Lua sent
+	// about 4,500 for 2,500 to 3,700, and `true` took 53 ms for 21. Turn it on to install packages. See journal/own-roots.md.
 	flags.BoolVar(&f.job.WritableRoot, "writable-root", false, "give the job a layer of its own over the image, to install packages in")
 	flags.StringVar(&f.job.SaveImage, "save-image", "", "as --writable-root, and keep the result as the image `NAME` if the job exits with 0")
 	flags.StringVar(&f.job.Cwd, "cwd", "", "start in `GUEST_DIR`, which may be relative to /job")
@@ -129,8 +133,12 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringVar(&f.job.User, "user", "", "run as `USER`[:GROUP], each a name in the image or a number, and not as root")
 	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
+	// These two limits keep one job from taking the chip. They are off because no bound suits every job, and each fork and exit then
+	// costs a round trip, which was not timed. Set them on a chip that is shared. See journal/one-memory.md.
 	flags.Var(size{&f.job.Memory}, "memory", "kill the job's largest process when all together hold more than `SIZE`, such as 2GiB")
 	flags.UintVar(&f.job.PIDs, "pids", 0, "let the job have at most `N` processes and threads at once")
+	// Off, because the job then waits for a debugger. Turn it on to step through a guest. Its cost while on was not measured;
+	// journal/looking-in.md has that while off.
 	flags.IntVar(&f.gdb, "gdb", -1, "wait for your own gdb on this loopback `PORT`, or on any that is free for 0")
 	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)

@@ -32,6 +32,7 @@ func jobsCommand() *cobra.Command {
 
 A job is running, finished, or blocked: it has no client, and has written all the output that the chip keeps.
 It is listed until a client has had its output, files and status, or "rookery kill --discard" drops them.`
+	// Off by default, for the reason in status.go.
 	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for every kernel to answer")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -123,6 +124,8 @@ func killCommand() *cobra.Command {
 	cmd.Long = cmd.Short + `: by SIGTERM, and a second later by SIGKILL for all of its processes.
 
 Its output and what it has made are kept for "rookery attach", unless --discard is given.`
+	// This frees what the chip keeps for the job; how much was not measured. It is off because the results are then lost. Turn it on
+	// for a job that nobody will collect. See journal/lasting-jobs.md.
 	discard := cmd.Flags().Bool("discard", false, "drop the job's output and files too, also if it has finished")
 	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
 		already, err := client.Kill(ctx, c, id, *discard)

@@ -23,6 +23,7 @@ func psCommand() *cobra.Command {
 		Short: "List the processes on a chip",
 		Args:  cobra.NoArgs,
 	}
+	// Off by default, for the reason in status.go.
 	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for every kernel to answer")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

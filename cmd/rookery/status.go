@@ -24,6 +24,8 @@ func statusCommand() *cobra.Command {
 		Short: "Show a chip's kernels, instances and counters, during faults too",
 		Args:  cobra.NoArgs,
 	}
+	// --json and --verbose only change what is printed, so they have no measured gain and no journal entry. They are off because
+	// people read the plain form. Turn --json on in scripts, and --verbose where stderr goes to a log.
 	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := state.open()

@@ -17,6 +17,7 @@ func syscallsCommand() *cobra.Command {
 		Short: "List Linux's system calls, and where Rookery's fall short",
 		Args:  cobra.NoArgs,
 	}
+	// Off by default, for the reason in status.go.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		rows := syscallRows()

@@ -22,11 +22,17 @@ const MaxKernels = 1024
 // Description is what a chip file says. docs/chip-file.md is its reference.
 type Description struct {
 	// Pace makes slower cores really get through fewer instructions.
+	// It is off because the resting only makes jobs slower, and a report models the clocks without it. Turn it on to see how a program
+	// behaves when its cores differ in speed. Its effect was not measured, and it has no journal entry of its own;
+	// journal/modelled-time.md has the model.
 	Pace bool `toml:"pace" json:"pace"`
 	// Durability is empty if the command is to choose.
 	Durability instance.Durability `toml:"durability" json:"durability"`
 	// LeastMoves makes the balancer move at least so many running threads a second, if it finds them. It
 	// passes over processes with one thread and more than 4 MiB.
+	// That gives a load test its migrations: the typical day takes 5,000. It is off because such moves only cost: at 100 on 16
+	// kernels, one gcc -O2 took 81 s for 8, before large processes were passed over. Turn it on for load tests alone. See
+	// journal/hot-pages.md and journal/audit.md.
 	LeastMoves int `toml:"least_moves" json:"least_moves"`
 	// Latency is how long a message between cores takes in a report's model. Zero is the default.
 	Latency time.Duration `toml:"latency" json:"latency"`

@@ -13,6 +13,8 @@ import (
 )
 
 // EngineVariable, set to "interpreter" in the environment, switches the translator off.
+// That gains no speed, only a second opinion: set it to learn whether a wrong result is the translator's. It is unset because the
+// interpreter took about 110 times as long as native code, and the translator about 2. See journal/translator.md.
 const EngineVariable = "ROOKERY_ENGINE"
 
 // factory makes the chip's kernels. Those of one process share its disk and its translator.

@@ -12,6 +12,8 @@ import (
 
 // BreakpointVariable, in the environment, names a Unix socket. An instance then writes each replica.Step
 // there as JSON, and stands still until it gets one byte back. It is for tests that place a fault exactly.
+// Set it only there: every step then waits for the listener, at a cost that was not measured, and unset it costs a test for nil.
+// See journal/faults-on-real-processes.md.
 const BreakpointVariable = "ROOKERY_BREAKPOINTS"
 
 // breakpoint returns nil unless somebody listens.

@@ -46,6 +46,8 @@ func Profile(ctx context.Context, chip Chip, id int, name string, duration time.
 }
 
 // stopSamplingHeap undoes a cost that merely linking runtime/pprof brings, unless the user has asked for it.
+// Sampling gains a profile of the heap, and is off because every instance would pay for it while nobody looks; how much was not
+// measured. Set GODEBUG=memprofilerate=524288 to find where an instance's memory goes. See journal/looking-in.md.
 func stopSamplingHeap() {
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
 		runtime.MemProfileRate = 0

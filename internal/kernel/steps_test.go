@@ -21,6 +21,8 @@ import (
 	"rookery/internal/sim"
 )
 
+// -every-event adds kills that differ only in when the others notice. It is off because it takes over three times as many runs; no
+// gain was measured. Turn it on after a change to how failures are noticed. See journal/audit.md.
 var everyEvent = flag.Bool("every-event", false, "TestKillAtEveryStep also kills after the events of other instances")
 
 // A scene is one operation of testdata/steps.c, and the instances that have a part in it.

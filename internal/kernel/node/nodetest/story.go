@@ -12,6 +12,8 @@ import (
 	"rookery/internal/kernel/node"
 )
 
+// -rewrite saves editing the stories by hand; there is no gain to measure. It is off because it accepts whatever the code does.
+// Turn it on after a change of protocol that was meant, and read the difference. journal/unmap.md says what the stories catch.
 var rewrite = flag.Bool("rewrite", false, "record what the stories in testdata now do")
 
 // A Stage is a chip on which stories are played.
