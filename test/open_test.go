@@ -20,6 +20,7 @@ var openBugs = []struct {
 	// racy says that the bug need not show in every run, or on a crowded host.
 	racy bool
 }{
+	{id: "e2", symptom: "left a stale product"},
 	{id: "a7", symptom: "no job ran"},
 	{id: "d6", symptom: "while draining, kernels .* do not run", racy: true},
 }
