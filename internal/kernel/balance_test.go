@@ -211,8 +211,9 @@ func TestForcedMovesSurviveFaults(t *testing.T) {
 		if err := errors.Join(finish(), chip.RunUntil(chip.Whole), chip.RunFor(time.Second)); err != nil {
 			return err
 		}
-		// A frame that was lost is sent again only after more than a second.
-		return errors.Join(chip.RunUntil(func() bool { return leftovers(chip) == nil }), leftovers(chip))
+		// A frame that was lost is sent again only after more than a second. The wait is too short for a move's own timeout to tidy up.
+		end := chip.Now().Add(3 * time.Second)
+		return errors.Join(chip.RunUntil(func() bool { return leftovers(chip) == nil || chip.Now().After(end) }), leftovers(chip))
 	})
 }
 

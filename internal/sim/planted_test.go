@@ -12,24 +12,30 @@ import (
 
 type edit struct{ file, old, new string }
 
+// The chip would refuse the disks of the history that a wrong recovery has left, before the shadow could object. It is the shadow that is on trial.
+var (
+	noForksSetAside = edit{"recovery.go", "setAsideForks(rd.reports)", ""}
+	noDisksDisowned = edit{"join.go", "if w.lineage.disowns(g.store) {", "if false {"}
+)
+
 // Each of these is compiled into internal/replica, and the named test must then fail as described.
 var plantedBugs = []struct {
 	name, test, symptom string
 	edits               []edit
 }{
-	{"running an entry before it commits", "TestChaos", "two histories", []edit{
+	{"running an entry before it commits", "TestChaos", "has two histories", []edit{
 		{"leader.go", "committed := l.committed()", "committed := l.g.store.log.lastIndex()"},
 	}},
-	{"an heir cutting the window that it inherits", "TestChaos", "two histories", []edit{
+	{"an heir cutting the window that it inherits", "TestChaos", "has two histories", []edit{
 		{"windows.go", "ws.last, inFull,", "ws.last, 0,"},
 		// The chip's own guards would halt it first, and it is the shadow that is on trial.
 		{"post.go", "range p.staked {", "range p.staked[:0] {"},
 		{"post.go", "if c.forked() && breach", "if false && breach"},
 	}},
-	{"an heir cutting the window that it inherits, with the guards on", "TestChaos", "diverged|history is lost|two histories", []edit{
+	{"an heir cutting the window that it inherits, with the guards on", "TestChaos", "diverged|history is lost|has two histories", []edit{
 		{"windows.go", "ws.last, inFull,", "ws.last, 0,"},
 	}},
-	{"running past a proposed cut", "TestChaos", "two histories", []edit{
+	{"running past a proposed cut", "TestChaos", "has two histories", []edit{
 		{"engine.go", "e.limit = min(e.limit, e.claimed+ahead)\n\treturn e.limit", "return min(e.limit, e.claimed+ahead)"},
 	}},
 	{"delivering a message twice", "TestChaos", "is not the message that was sent|came in place of", []edit{
@@ -38,13 +44,14 @@ var plantedBugs = []struct {
 	{"acknowledging a message before it commits", "TestChaos", "history is lost|not answered", []edit{
 		{"channel.go", "taken: c.taken, got", "taken: c.got, got"},
 	}},
-	{"acknowledging an entry before it is synced", "TestChaos", "two histories|history is lost|cannot be recovered", []edit{
+	{"acknowledging an entry before it is synced", "TestChaos", "has two histories|history is lost|cannot be recovered", []edit{
 		{"store.go", "\tif s.syncs() {\n\t\tmust(l.file.Sync())", "\tif s.syncs() && r.kind != recordEntries {\n\t\tmust(l.file.Sync())"},
 	}},
-	{"recovering from the first log and not the greatest", "TestChaos", "two histories|history is lost|panic", []edit{
+	{"recovering from the first log and not the greatest", "TestChaos", "has two histories|history is lost|panic", []edit{
 		{"recovery.go", "r.last.after(best.last)", "false"},
+		noForksSetAside, noDisksDisowned,
 	}},
-	{"voting from an old disk", "TestOldDiskDoesNotVote", "two histories|without the one good copy", []edit{
+	{"voting from an old disk", "TestOldDiskDoesNotVote", "has two histories|without the one good copy", []edit{
 		{"group.go", "\t\tg.leave()\n\t\treturn g", "\t\tg.id = firstID(seat)\n" +
 			"\t\tg.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), " +
 			"members{voters: []uint64{firstID(0), firstID(1), firstID(2)}})\n\t\treturn g"},
@@ -52,28 +59,28 @@ var plantedBugs = []struct {
 	{"a keeper acknowledging before its journal is written", "TestAKeeperAnswersOnlyForWhatItHasWritten", "on no disk", []edit{
 		{"barrier.go", "if n.journal != nil && (", "if false && ("},
 	}},
-	{"a keeper leaving its journal unsynced", "TestChaosWithKeepers", "two histories|history is lost|cannot be recovered", []edit{
+	{"a keeper leaving its journal unsynced", "TestChaosWithKeepers", "has two histories|history is lost|cannot be recovered", []edit{
 		{"journal.go", "f.journal.syncWanted = true", ""},
 	}},
 	{"truncating a log behind a checkpoint that is not synced", "TestChaos", "cannot be recovered", []edit{
 		{"sync.go", "done: !s.syncs()", "done: true"},
 	}},
-	{"a leader counting an entry that it has not written", "TestSparedDiskIsNotCounted", "two histories|counts", []edit{
+	{"a leader counting an entry that it has not written", "TestSparedDiskIsNotCounted", "has two histories|counts", []edit{
 		{"tracker.go", "if commit <= written {", "if true {"},
 	}},
-	{"a backup leaving its term without reading its queue", "TestChaosWithKeepers", "two histories|history is lost", []edit{
+	{"a backup leaving its term without reading its queue", "TestChaosWithKeepers", "has two histories|history is lost", []edit{
 		{"queue.go", "\tg.queue.reader.Shut()\n\tg.takePosts()", "\tg.queue.reader.Shut()"},
 	}},
-	{"a backup leaving its term with its queue open", "TestDeposedLeaderCannotPost", "two histories|history is lost|out of range", []edit{
+	{"a backup leaving its term with its queue open", "TestDeposedLeaderCannotPost", "has two histories|history is lost|out of range", []edit{
 		{"queue.go", "\tg.queue.reader.Shut()\n\tg.takePosts()\n\tg.dropQueue()", "\tg.takePosts()\n\tg.queue = queue{}"},
 	}},
-	{"counting a post that failed", "TestChaosWithKeepers", "two histories|history is lost|panic", []edit{
+	{"counting a post that failed", "TestChaosWithKeepers", "has two histories|history is lost|panic", []edit{
 		{"posting.go", "if !o.writer.Write(t.postBuf) {", "if !o.writer.Write(t.postBuf) && false {"},
 	}},
-	{"sending what was run ahead before it commits", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
+	{"sending what was run ahead before it commits", "TestChaosRunningAhead", "has two histories|history is lost|diverged", []edit{
 		{"leader.go", "out.window <= l.fed {", "out.window <= l.fed || out.observe == nil && !out.saved {"},
 	}},
-	{"sending what was run ahead before it is synced", "TestChaosAheadOfSyncs", "two histories|history is lost|diverged", []edit{
+	{"sending what was run ahead before it is synced", "TestChaosAheadOfSyncs", "has two histories|history is lost|diverged", []edit{
 		{"leader.go", "out.window <= l.fed {", "out.window <= l.fed || out.observe == nil && !out.saved {"},
 	}},
 	{"taking a record that was written in part for a damaged one", "TestAJournalOutlivesEveryTornWrite", "cannot be recovered", []edit{
@@ -85,7 +92,7 @@ var plantedBugs = []struct {
 	{"appending to a log that syncs", "TestATornLogIsNoBadDisk", "has a good disk only for", []edit{
 		{"store.go", "if s.syncs() && !journalled {", "if false && !journalled {"},
 	}},
-	{"a keeper escorting the messages of a window that it lacks", "TestChaosRunningAhead", "two histories|history is lost|diverged", []edit{
+	{"a keeper escorting the messages of a window that it lacks", "TestChaosRunningAhead", "has two histories|history is lost|diverged", []edit{
 		{"escort.go", "|| !g.store.log.holds(e.window) ||", "||"},
 		{"escort.go", "b.eager && b.steady && len(b.held.entries) == 0 &&", "!b.eager &&"},
 	}},
@@ -95,10 +102,10 @@ var plantedBugs = []struct {
 	{"keeping a detour that leads nowhere", "TestDetoursHideNoPartition", "lead nowhere", []edit{
 		{"detour.go", "\t\tq.via = direct\n\t\treturn", "\t\tq.round, q.due = 0, n.now+hailRest\n\t\treturn"},
 	}},
-	{"running a posted entry that is not on the leader's disk", "TestPostedEntriesSurvive", "two histories|history is lost|counts", []edit{
+	{"running a posted entry that is not on the leader's disk", "TestPostedEntriesSurvive", "has two histories|history is lost|counts", []edit{
 		{"posting.go", "g.store.append(", "g.store.appendLater("},
 	}},
-	{"recovering though the keepers died with their queues", "TestLostQueuesAreRefused", "two histories|history is lost|nothing came of waiting", []edit{
+	{"recovering though the keepers died with their queues", "TestLostQueuesAreRefused", "has two histories|history is lost|nothing came of waiting", []edit{
 		{"queue.go", "g.store.queued = true", ""},
 	}},
 	{"removing a host whatever the other disks are like", "TestASecondLostHostIsWaitedFor", "it was removed", []edit{
@@ -110,8 +117,9 @@ var plantedBugs = []struct {
 	{"counting a lost host's seats as good disks", "TestASecondLostHostIsWaitedFor", "it was removed", []edit{
 		{"reseat.go", "t.covered && unheld > 0", "unheld > 0"},
 	}},
-	{"recovering from the log of a host that was put back", "TestOldHostsWhileHostsChange", "two histories|history is lost|panic", []edit{
+	{"recovering from the log of a host that was put back", "TestOldHostsWhileHostsChange", "has two histories|history is lost|panic", []edit{
 		{"recovery.go", "r.last.after(best.last)", "false"},
+		noForksSetAside, noDisksDisowned,
 	}},
 	{"ignoring the majority rule", "TestMinorityStops", "the minority side ran", []edit{
 		{"majority.go", "return age < majorityLease", "return true || age < majorityLease"},

@@ -4,6 +4,6 @@
 
 **Cause.** The message that removes it had been lost, and is sent again only after 1.4 s.
 
-**Fix.** After that second the test waits until nothing is left, within the simulator's usual patience, as `TestKillAtEveryStep` does. A real leak still fails it.
+**Fix.** After that second the test waits until nothing is left, for three seconds more at most. A real leak still fails it, and so does one that only a timeout would clear.
 
 **Cost.** None.

@@ -11,4 +11,5 @@ An instance that was killed in the middle of a checkpoint, and stayed down, firs
 
 **Test.** `TestANewLeaderNeedsRoomForOneMoreCopy` in internal/sim, and `TestAnInstanceThatStaysDownClaimsNothing` in internal/instance.
 
-**Cost.** On a disk that is nearly full, backups get a new chain one after the other, and new chains are begun more often.
+**Cost.** On a disk that is nearly full, backups get a new chain one after the other, and new chains are begun more often. A heap is saved only if all of the logs' room is left beside its fourth copy:
+on the test's disk of 32 MiB that is a heap of 5.75 MiB, and no longer one of 6.5.

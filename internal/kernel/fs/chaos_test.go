@@ -134,6 +134,11 @@ func (c *chip) applySurvey(files map[string]string) map[string]string {
 		if seen[change.Path] {
 			c.t.Fatalf("%s is listed twice", change.Path)
 		}
+		for name := range seen {
+			if _, there := files[name]; there && change.Removed && strings.HasPrefix(name, change.Path+"/") {
+				c.t.Fatalf("%s is listed, and then removed with %s", name, change.Path)
+			}
+		}
 		seen[change.Path] = true
 		var content []byte
 		if change.Content != (image.Hash{}) {
