@@ -551,3 +551,208 @@ CHIP_CASE(revoke_ends_a_sendfile_that_has_sent_a_part) {
     OK(close(ends[0]));
     CHECK_EQ(recv(ends[1], many_bytes, MANY_CHUNKS, MSG_WAITALL), sent - 1);
 }
+
+static void *open_through_lent(void *name) {
+    char path[64];
+    snprintf(path, sizeof path, "/proc/self/fd/%d/fifo", lent);
+    on_cpu(1);
+    CHECK_ERR(openat(lent, name ?: path, O_RDONLY), EKEYREVOKED);
+    return NULL;
+}
+
+static void revoke_under_open(const char *name) {
+    int root = OK(open(".", O_RDONLY | O_DIRECTORY));
+    lent = OK(cap_derive(root, cap_rights(root)));
+    pthread_t thread = start_thread(open_through_lent, (long)name);
+    sleep_ms(50);
+    OK(cap_revoke(root));
+    CHECK_ERR(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO); /* nobody is opening it any more */
+    join_thread(thread);
+}
+
+CHIP_CASE(revoke_wakes_an_open_through_a_directory) {
+    OK(mkfifo("fifo", 0600));
+    revoke_under_open("fifo");
+    revoke_under_open(NULL);
+    block(SIGIO);
+    int leased = OK(open("leased", O_RDWR | O_CREAT, 0600));
+    OK(fcntl(leased, F_SETLEASE, F_WRLCK));
+    revoke_under_open("leased");
+
+    int root = OK(open(".", O_RDONLY | O_DIRECTORY)), directory = OK(cap_derive(root, cap_rights(root)));
+    pid_t writer = CHILD(2, CHECK_EQ(write(OK(openat(directory, "fifo", O_WRONLY)), "x", 1), 1));
+    on_cpu(1);
+    CHECK_EQ(read(OK(openat(directory, "fifo", O_RDONLY)), bytes, 2), 1);
+    EXITS(writer, 0);
+}
+
+HELPER(stay) { return pause(); }
+
+CASE(an_owned_futex_is_given_up_at_exec) {
+    atomic_uint *word = shared_memory(PAGE);
+    pid_t owner = CHILD(1, *word = gettid(); AWAIT(*word & FUTEX_WAITERS); exec_helper("stay"));
+    AWAIT(*word);
+    long taken = syscall(SYS_futex, word, FUTEX_LOCK_PI, 0, &(struct timespec){time(NULL) + 50, 0});
+    CHECK_EQ(taken, 0);
+    CHECK_EQ(*word & ~FUTEX_WAITERS, gettid() | FUTEX_OWNER_DIED);
+    OK(kill(owner, SIGKILL));
+    DIES(owner, SIGKILL);
+}
+
+HELPER(own_futex) {
+    *(atomic_uint *)OK(mmap(NULL, PAGE, RW, MAP_SHARED, OK(open("word", O_RDWR)), 0)) = gettid();
+    return pause();
+}
+
+CASE(a_futex_that_is_taken_after_exec_stays_owned) {
+    int file = OK(open("word", O_RDWR | O_CREAT, 0600));
+    OK(ftruncate(file, PAGE));
+    atomic_uint *word = OK(mmap(NULL, PAGE, RW, MAP_SHARED, file, 0));
+    pid_t owner = CHILD(1, exec_helper("own_futex"));
+    AWAIT(*word);
+    CHECK_ERR(syscall(SYS_futex, word, FUTEX_LOCK_PI, 0, &(struct timespec){time(NULL) + 2, 0}), ETIMEDOUT);
+    OK(kill(owner, SIGKILL));
+    DIES(owner, SIGKILL);
+}
+
+/* Returns an epoll that has had the first edge of a writer. */
+static int edges_of(int writer) {
+    struct epoll_event event = {EPOLLOUT | EPOLLET};
+    int epoll = OK(epoll_create1(0));
+    OK(fcntl(writer, F_SETFL, O_NONBLOCK));
+    OK(epoll_ctl(epoll, EPOLL_CTL_ADD, writer, &event));
+    CHECK_EQ(epoll_wait(epoll, &event, 1, -1), 1);
+    return epoll;
+}
+
+static void expect_an_edge_only_after_lack(int reader, int writer) {
+    struct epoll_event event;
+    int epoll = edges_of(writer);
+    CHECK_EQ(write(writer, "x", 1), 1);
+    CHECK_EQ(read(reader, bytes, 1), 1);
+    CHECK_EQ(epoll_wait(epoll, &event, 1, 20), 0);
+    for (int round = 0; round < 2; round++) {
+        long unread = 0;
+        for (long count; (count = write(writer, bytes, sizeof bytes)) > 0;) unread += count;
+        while (unread > 0) unread -= OK(read(reader, bytes, sizeof bytes));
+        CHECK_EQ(epoll_wait(epoll, &event, 1, -1), 1);
+    }
+}
+
+CASE(room_is_an_edge_only_if_there_was_none) {
+    OK(pipe(ends));
+    on_cpu(1);
+    expect_an_edge_only_after_lack(ends[0], ends[1]);
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int listener = OK(socket(AF_INET, SOCK_STREAM, 0)), client = OK(socket(AF_INET, SOCK_STREAM, 0));
+    OK(bind(listener, (struct sockaddr *)&address, sizeof address));
+    OK(listen(listener, 1));
+    OK(getsockname(listener, (struct sockaddr *)&address, &(socklen_t){sizeof address}));
+    OK(connect(client, (struct sockaddr *)&address, sizeof address));
+    expect_an_edge_only_after_lack(OK(accept(listener, NULL, NULL)), client);
+}
+
+CASE(bytes_are_no_edge_for_a_writer) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    int epoll = edges_of(ends[0]);
+    CHECK_EQ(write(ends[1], "x", 1), 1);
+    CHECK_EQ(epoll_wait(epoll, &(struct epoll_event){0}, 1, 20), 0);
+}
+
+CASE(a_splice_that_empties_a_socket_wakes_its_sender) {
+    int through[2];
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    OK(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){4096}, sizeof(int)));
+    pid_t sender = CHILD(0, CHECK_EQ(write(ends[0], bytes, sizeof bytes), sizeof bytes));
+    on_cpu(1);
+    OK(pipe(through));
+    for (long left = sizeof bytes, count; left > 0; left -= count) {
+        count = OK(splice(ends[1], NULL, through[1], NULL, sizeof bytes, 0));
+        CHECK_EQ(read(through[0], bytes, sizeof bytes), count);
+    }
+    EXITS(sender, 0);
+}
+
+/* Takes the one event that there must be. */
+static void expect_event(int watch, uint32_t mask, const char *name) {
+    char events[4096] __attribute__((aligned(8)));
+    struct inotify_event *event = (struct inotify_event *)events;
+    long size = OK(read(watch, events, sizeof events));
+    CHECK_EQ(size, sizeof *event + event->len);
+    CHECK_EQ(event->mask, mask);
+    CHECK_STR(event->name, name);
+}
+
+CASE(a_chown_to_nobody_is_told_only_if_the_mode_changes) {
+    int fd = OK(open("data", O_RDWR | O_CREAT, 0600)), watch = OK(inotify_init1(IN_NONBLOCK));
+    OK(inotify_add_watch(watch, ".", IN_ATTRIB));
+    on_cpu(1);
+    OK(chown("data", -1, -1)), OK(fchown(fd, -1, -1));
+    CHECK_ERR(read(watch, bytes, sizeof bytes), EAGAIN);
+    OK(chown("data", getuid(), -1));
+    expect_event(watch, IN_ATTRIB, "data");
+    for (int by_name = 0; by_name < 2; by_name++) {
+        OK(fchmod(fd, 04700));
+        expect_event(watch, IN_ATTRIB, "data");
+        OK(by_name ? chown("data", -1, -1) : fchown(fd, -1, -1));
+        expect_event(watch, IN_ATTRIB, "data");
+    }
+}
+
+/* What Linux tells of it depends on its version and on the file system. */
+CHIP_CASE(a_file_with_no_name_is_told_of_by_its_number) {
+    int watch = OK(inotify_init1(IN_NONBLOCK)), of_named = OK(inotify_init1(IN_NONBLOCK));
+    OK(inotify_add_watch(watch, ".", IN_ALL_EVENTS));
+    OK(inotify_add_watch(of_named, ".", IN_OPEN | IN_MODIFY | IN_CLOSE | IN_EXCL_UNLINK));
+    on_cpu(1);
+    struct stat st;
+    char name[32], path[32];
+    int fd = OK(open(".", O_TMPFILE | O_RDWR, 0600));
+    OK(fstat(fd, &st));
+    sprintf(name, "#%lu", st.st_ino), sprintf(path, "/proc/self/fd/%d", fd);
+    expect_event(watch, IN_OPEN, name);
+    bytes[OK(readlink(path, bytes, PATH_MAX))] = 0;
+    CHECK_STR(strrchr(bytes, '/') + 1 + strlen(name), " (deleted)");
+    CHECK_EQ(write(fd, "x", 1), 1);
+    expect_event(watch, IN_MODIFY, name);
+    OK(linkat(AT_FDCWD, path, AT_FDCWD, "named", AT_SYMLINK_FOLLOW));
+    expect_event(watch, IN_CREATE, "named");
+    OK(close(fd));
+    expect_event(watch, IN_CLOSE_WRITE, name);
+    CHECK_ERR(read(of_named, bytes, sizeof bytes), EAGAIN);
+}
+
+static long faults(void) {
+    struct rusage usage;
+    return OK(getrusage(RUSAGE_SELF, &usage)), usage.ru_minflt;
+}
+
+/* Linux may count one fault for a huge page. */
+CHIP_CASE(each_new_page_is_a_fault) {
+    enum { PAGES = 1600, FEW = 100, SLACK = 600 };
+    char *many = private_memory(PAGES * PAGE), *few = private_memory(FEW * PAGE);
+    long before = faults();
+    for (int i = 0; i < PAGES; i++) many[i * PAGE] = 1;
+    CHECK(faults() - before >= PAGES && faults() - before < PAGES + SLACK);
+    OK(munmap(many, PAGES * PAGE));
+    before = faults();
+    CHECK_EQ(read(OK(open("/dev/zero", O_RDONLY)), few, FEW * PAGE), FEW * PAGE);
+    CHECK(faults() - before >= FEW);
+}
+
+static pthread_barrier_t together;
+
+static void *map_the_last(void *cpu) {
+    on_cpu((long)cpu);
+    pthread_barrier_wait(&together), pthread_barrier_wait(&together);
+    return (void *)(long)(mmap(NULL, 600L << 20, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+}
+
+CHIP_CASE(only_one_thread_gets_the_last_of_a_limit) {
+    pthread_barrier_init(&together, NULL, 3);
+    pthread_t first = start_thread(map_the_last, 1), second = start_thread(map_the_last, 2);
+    pthread_barrier_wait(&together);
+    OK(setrlimit(RLIMIT_AS, &(struct rlimit){1L << 30, 1L << 30}));
+    pthread_barrier_wait(&together);
+    CHECK_EQ(join_thread(first) + join_thread(second), 1);
+}

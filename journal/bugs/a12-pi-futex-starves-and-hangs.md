@@ -7,8 +7,9 @@
 **Fix.** An unlock asks the futex's home for the sleeper whose call is oldest, writes its id into the word, and wakes it alone. From being chosen until that wake, the heir heeds no timeout and no signal, so it cannot own the lock unawares.
 A sleeper looks every 100 ms whether the owner still lives, which a zombie does not, and if not takes the word with `FUTEX_OWNER_DIED`. The timeout of `FUTEX_LOCK_PI` now runs by the date.
 
-Still open: an owner that calls `exec` keeps a futex that is not on its robust list until it ends. Linux hands it to the sleeper at the `exec`.
+An owner that called `exec` still kept a futex that was not on its robust list (**found by** a tester of the fix). Now a thread notes when it last called `exec`, and when it last unlocked each futex through the kernel.
+A sleeper says since when it has seen that owner in the word. If an `exec` has come since then, and no unlock, it takes the word as it does a dead owner's (proc/owned.go).
 
-**Test.** `an_owned_futex_outlives_an_owner_that_is_not_reaped`, `an_owned_futex_is_handed_to_its_waiter`, `a_timeout_that_crosses_a_hand_over_loses_no_lock` and `an_owned_futex_outlives_its_owner`, in guest/tests/answers.c, which `TestEachCase` simulates.
+**Test.** `an_owned_futex_is_given_up_at_exec`, `a_futex_that_is_taken_after_exec_stays_owned`, `an_owned_futex_outlives_an_owner_that_is_not_reaped`, `an_owned_futex_is_handed_to_its_waiter`, `a_timeout_that_crosses_a_hand_over_loses_no_lock` and `an_owned_futex_outlives_its_owner`, in guest/tests/answers.c, which `TestEachCase` simulates.
 
-**Cost.** A contended unlock takes one more round trip. A sleeper on such a futex wakes ten times a second, and hears of an owner's end up to 100 ms late.
+**Cost.** A contended unlock takes one more round trip. A sleeper on such a futex wakes ten times a second, and hears of an owner's end up to 100 ms late. A thread takes the times of up to 1,024 unlocks along when it moves.

@@ -5,7 +5,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Guard)(nil), (*standGuard)(nil), attendGuard{}) }
+func init() { codec.Register((*Guard)(nil), (*standGuard)(nil), attendGuard{}, (*onBehalf)(nil)) }
 
 // A Guard is for a call that uses a derived capability, but waits somewhere else than in an Operation on it. It keeps
 // an Operation waiting at the home in the call's stead. So a revoke interrupts the call, and waits for it, as for any other.
@@ -94,4 +94,23 @@ func (a attendGuard) Serve(t *node.Task) (any, error) {
 	g.standing, g.revoked = true, t.Interrupted()
 	g.caller.Wake()
 	return nil, g.attendant.Wait(t)
+}
+
+// Revocably is for a call that has used c, which may be the zero Cap, and goes on to wait in one request. It returns what to
+// ask and where, so that a revoke of c interrupts the request and waits for it.
+func (c Cap) Revocably(to node.ID, request node.Request) (node.ID, node.Request) {
+	if !c.Derived {
+		return to, request
+	}
+	return c.Home, c.Request(&onBehalf{to: to, request: request})
+}
+
+type onBehalf struct {
+	to      node.ID
+	request node.Request
+	ask     node.Ask
+}
+
+func (o *onBehalf) Apply(t *node.Task, _ *Description) (any, error) {
+	return node.Do[any](t, &o.ask, o.to, o.request)
 }

@@ -60,6 +60,7 @@ func (e SetMode) apply(t *node.Task, in *inode) (any, error) {
 }
 
 // SetOwner sets the owner and the group, each unless it is cred.NoID.
+// Its answer is whether watchers are to be told, which they are not if it names no id and clears no set-id bit.
 type SetOwner struct {
 	cred.Owner
 	By *cred.Credentials
@@ -70,10 +71,11 @@ func (e SetOwner) apply(t *node.Task, in *inode) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	told := e.UID != cred.NoID || e.GID != cred.NoID || next != in.ownership()
 	in.setOwnership(next)
 	in.dropCapabilities()
 	in.changed(t.Node)
-	return nil, nil
+	return told, nil
 }
 
 // SetTimes sets the times of access and of modification, as utimensat does.

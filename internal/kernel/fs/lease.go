@@ -167,15 +167,16 @@ func (b *LeaseBreak) Before(t *node.Task, p *Path, flags uint32) error {
 	} else if err != nil {
 		return nil
 	}
-	return b.Step(t, b.path.Subject(), flags)
+	return b.Step(t, b.path, flags)
 }
 
-// Step breaks the leases of a file that is opened with these flags.
-func (b *LeaseBreak) Step(t *node.Task, s Subject, flags uint32) error {
+// Step breaks the leases of the file that p has led to, which is opened with these flags.
+func (b *LeaseBreak) Step(t *node.Task, p *Path, flags uint32) error {
 	if b.round.Len() == 0 {
-		for _, i := range watchPart.Of(t.Node).interests[s.file.Ref] {
+		for _, i := range watchPart.Of(t.Node).interests[p.found.Ref] {
 			if i.mask == aboutToOpen {
-				b.round.Ask(t, i.watcher.Home, &breakLease{Watcher: i.watcher, Flags: flags})
+				to, request := p.through().Revocably(i.watcher.Home, &breakLease{Watcher: i.watcher, Flags: flags})
+				b.round.Ask(t, to, request)
 			}
 		}
 	}

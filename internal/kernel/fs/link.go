@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -98,7 +99,7 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 // nameLink makes the new name, or returns what is there. ESTALE says that the old one no longer stands for the file.
 func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 	file := Entry{p.found.Inode, p.found.Type, p.found.Target}
-	named := p.dir.Volume == p.found.Volume && !p.namesNoEntry()
+	named := p.dir.Volume == p.found.Volume && !p.namesNoEntry() && !strings.HasPrefix(p.name, standIn)
 	if named && p.byName() {
 		return p.linkFrom(t, place{Dir: p.dir, Name: p.name}, to, file)
 	}

@@ -88,7 +88,7 @@ func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
 	switch {
 	case o.Type == abi.S_IFDIR:
 		dir, name = o.Ref, ""
-	case name == "":
+	case name == "" || strings.HasPrefix(name, standIn):
 		return o.Path, nil
 	}
 	path, err := namer.Step(t, dir)

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"strconv"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
@@ -215,8 +217,14 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	}
 	in.inherit(group, mode, p.caller.Credentials)
 	in.linkable = flags&abi.O_EXCL == 0
-	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, p.caller.Mounts, dir, "# (deleted)")), nil
+	name := "#" + strconv.FormatUint(file.opened.number(), 10)
+	p.found, p.dir, p.name = file.opened.Node, dir, standIn+name
+	file.opened = p.opened()
+	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, p.caller.Mounts, dir, name+" (deleted)")), nil
 }
+
+// standIn begins the Name of a file that O_TMPFILE has made, as it can no true name. The rest is what Linux calls the file.
+const standIn = "/"
 
 func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32, owner cred.Owner) (*regular, *inode, error) {
 	made, in, err := s.makeInode(t, v, abi.S_IFREG|permissions, owner)

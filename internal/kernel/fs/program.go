@@ -67,7 +67,7 @@ func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd i
 
 // tell breaks the file's leases, and then tells its watchers. A signal ends the wait for a lease, and the exec.
 func (o *OpenProgram) tell(t *node.Task) error {
-	err := o.watched.leases.Step(t, o.path.Subject(), abi.O_RDONLY)
+	err := o.watched.leases.Step(t, o.path, abi.O_RDONLY)
 	if err == nil {
 		return o.watched.report.Step(t)
 	}

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -203,7 +204,7 @@ func (r *Report) interpret(t *node.Task, d *deed) error {
 		}
 	}
 	if d.toDirectory && d.at.Name != "" && d.file.Type != foreign {
-		r.events = append(r.events, event{d.at.Dir, d.at.Name, mask, d.cookie, unlinked})
+		r.events = append(r.events, event{d.at.Dir, strings.TrimPrefix(d.at.Name, standIn), mask, d.cookie, unlinked})
 	}
 	if d.toFile && known {
 		r.events = append(r.events, event{File: d.file.Ref, Mask: mask, Unlinked: unlinked})
@@ -225,6 +226,8 @@ func (r *Report) findName(t *node.Task, subject *Subject) (unlinked bool, _ erro
 		}
 		subject.at = place{Dir: Ref{file.Volume, up.Inode}, Name: up.Target}
 		return false, nil
+	case strings.HasPrefix(subject.at.Name, standIn):
+		return true, nil
 	case !subject.open || !file.Volume.writable() || subject.at.Name == "" || subject.at.Dir.Volume != file.Volume:
 		return false, nil
 	}

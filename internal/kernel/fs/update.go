@@ -33,6 +33,12 @@ func (p *Path) Edit(t *node.Task, e Edit) error {
 	}
 }
 
+// Edited is the answer of an Edit that has succeeded.
+func (p *Path) Edited(t *node.Task) any {
+	answer, _ := node.Do[any](t, &p.ask, t.Node.ID, nil)
+	return answer
+}
+
 func (p *Path) mayEdit(t *node.Task, e Edit) error {
 	_, resize := e.(Resize)
 	switch {

@@ -70,10 +70,11 @@ type progress struct {
 	open        opened // where a link of /proc leads
 	namer       Namer
 	backoff     backoff
-	seen        *place // see NameTurn.Forgo
-	followed    bool   // open is set
-	opensAtHome bool   // the file has turned out to be a program
-	holdsMoves  bool   // the rename has met errMoves
+	seen        *place   // see NameTurn.Forgo
+	through     caps.Cap // the last derived capability that the walk has gone by
+	followed    bool     // open is set
+	opensAtHome bool     // the file has turned out to be a program
+	holdsMoves  bool     // the rename has met errMoves
 }
 
 func (p *Path) progress() *progress {
@@ -120,6 +121,7 @@ func (p *Path) start(t *node.Task) error {
 			return err
 		}
 		p.finder.ask = node.Ask{}
+		p.goBy(open.Cap)
 		if from = open.Node; p.whole == "" {
 			p.via, p.dir, p.name = open.Cap, open.Dir, open.Name
 		}
@@ -136,6 +138,20 @@ func (p *Path) start(t *node.Task) error {
 		p.enter(p.whole)
 	}
 	return nil
+}
+
+func (p *Path) goBy(c caps.Cap) {
+	if c.Derived {
+		p.progress().through = c
+	}
+}
+
+// through is the capability whose revoke must end a wait for the file, or the zero Cap.
+func (p *Path) through() caps.Cap {
+	if p.more == nil {
+		return caps.Cap{}
+	}
+	return p.more.through
 }
 
 // enter goes on along a path that is not empty, from dir or from the root.
@@ -282,6 +298,7 @@ func (p *Path) follow(t *node.Task) error {
 	if open.Type == foreign && !p.caller.admits(&open.Dir.Volume) {
 		return abi.EACCES
 	}
+	p.goBy(link.Cap)
 	p.via, p.dir, p.name = link.Cap, open.Dir, open.Name
 	return p.jump(open.Node)
 }

@@ -72,7 +72,8 @@ func (b *Buffer) Clear(n *node.Node) { b.Take(n, b.Len()) }
 type Activity struct {
 	waiters              node.Queue
 	arrivals, departures uint64
-	held                 int // bytes that a Splice may put back
+	held                 int  // bytes that a Splice may put back
+	full                 bool // see NoteRoom
 }
 
 // AwaitSplice waits while a splice holds bytes of the stream. That is not long, so even a call that must not
@@ -97,6 +98,17 @@ func (a *Activity) Arrived() {
 func (a *Activity) Departed() {
 	a.departures++
 	a.waiters.WakeAll()
+}
+
+// Wake is Departed for a pipe or a TCP connection, where room is an edge only if there had been none.
+func (a *Activity) Wake() { a.waiters.WakeAll() }
+
+// NoteRoom finds those edges. It must follow each write, even one that must wait, and go before each Report.
+func (a *Activity) NoteRoom(some bool) {
+	if some && a.full {
+		a.departures++
+	}
+	a.full = !some
 }
 
 // Changed says that something has happened which concerns readers and writers alike.

@@ -34,6 +34,7 @@ type pipe struct {
 	// drops what it has no room for.
 	packets []packet
 	written int64 // bytes, ever
+	reads   uint64
 }
 
 // A packet's bounds count from the first byte that was ever written.
@@ -79,11 +80,13 @@ func (p *pipe) room() int {
 	return p.size - max(p.data.Len()+p.activity.Held(), len(p.packets)*abi.PIPE_BUF)
 }
 
+func (p *pipe) writable() bool { return p.room() >= abi.PIPE_BUF }
+
 func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if some, err := e.Await(t, c); !some {
 		return nil, err
 	}
-	e.pipe.activity.Departed()
+	e.MadeRoom(t.Node)
 	if len(e.pipe.packets) > 0 {
 		return e.pipe.takePacket(t.Node, size, c.Caller.PID != 0), nil
 	}
@@ -120,7 +123,7 @@ func (e *pipeEnd) Activity() *Activity { return &e.pipe.activity }
 func (e *pipeEnd) ReadAhead() *caps.ReadAhead { return &e.pipe.ahead }
 
 func (e *pipeEnd) Lendable() []byte {
-	if p := e.pipe; len(p.packets) == 0 && p.activity.Held() == 0 && p.room() >= abi.PIPE_BUF {
+	if p := e.pipe; len(p.packets) == 0 && p.activity.Held() == 0 && p.writable() {
 		return p.data.Bytes()
 	}
 	return nil
@@ -128,7 +131,18 @@ func (e *pipeEnd) Lendable() []byte {
 
 func (e *pipeEnd) Skip(n *node.Node, count int) {
 	e.pipe.data.Take(n, count)
-	e.pipe.activity.Departed()
+	e.MadeRoom(n)
+}
+
+func (e *pipeEnd) MadeRoom(*node.Node) {
+	e.pipe.reads++
+	e.pipe.activity.Wake()
+}
+
+// SignalledEdges implements proc.Reticent. With O_ASYNC, Linux tells a writer of every read.
+func (e *pipeEnd) SignalledEdges(r caps.Readiness) caps.Readiness {
+	r.Departures += e.pipe.reads
+	return r
 }
 
 func (e *pipeEnd) Rewind(n *node.Node, data []byte) {
@@ -150,6 +164,7 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	}
 	count := min(len(data), p.room())
 	if count <= 0 || count < len(data) && len(data) <= abi.PIPE_BUF {
+		p.activity.NoteRoom(false)
 		return 0, p.activity.Wait(t, c.Nonblocking())
 	}
 	if err := Spare(t.Node); err != nil {
@@ -160,6 +175,7 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	}
 	p.data.Put(t.Node, data[:count])
 	p.written += int64(count)
+	p.activity.NoteRoom(p.writable())
 	p.activity.Arrived()
 	p.ahead.Wrote(t.Node, p.data.Len() == count)
 	return count, nil
@@ -181,7 +197,8 @@ func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 	p := e.pipe
 	unsettled := e.reads && p.ahead.Poll(t)
 	reading := If(p.data.Len() > 0 && !unsettled, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > e.pastWriters, abi.POLLHUP)
-	writing := If(p.room() >= abi.PIPE_BUF, abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
+	writing := If(p.writable(), abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
+	p.activity.NoteRoom(p.writable())
 	return p.activity.Report(t, If(e.reads, reading)|If(e.writes, writing))
 }
 

@@ -15,6 +15,8 @@ type Source interface {
 	Activity() *Activity
 	// Rewind puts bytes back in front. The stream has kept room for them: see Activity.Held.
 	Rewind(n *node.Node, data []byte)
+	// MadeRoom wakes its writers.
+	MadeRoom(n *node.Node)
 }
 
 // Splice is the Operation that moves bytes from a stream to another file. Its answer is how many, an int.
@@ -83,7 +85,8 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 		source.Rewind(t.Node, s.data[count:])
 	}
 	source.Activity().held = 0
-	source.Activity().Departed()
+	source.Activity().Wake() // other readers
+	source.MadeRoom(t.Node)
 	if err == abi.EAGAIN && s.ToStream && !s.nonblocking { // another writer has taken the room
 		s.room, s.write, s.read, s.data = node.Ask{}, node.Ask{}, caps.Read{}, nil
 		return s.move(t, d)

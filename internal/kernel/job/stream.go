@@ -104,6 +104,9 @@ func (in *input) Rewind(n *node.Node, data []byte) {
 	in.activity.Arrived()
 }
 
+// MadeRoom has nobody to wake: the client is given credit by the next read or poll.
+func (in *input) MadeRoom(*node.Node) {}
+
 func (in *input) Unread() int { return in.data.Len() }
 
 func (in *input) Poll(t *node.Task) caps.Readiness {

@@ -56,7 +56,7 @@ func (i *Interest) met(r caps.Readiness) bool {
 	if hit == 0 || !i.edge {
 		return hit != 0
 	}
-	return r.Events&^i.seen.Events != 0 ||
+	return hit&^i.seen.Events != 0 ||
 		hit&^writable != 0 && r.Arrivals != i.seen.Arrivals ||
 		hit&^readable != 0 && r.Departures != i.seen.Departures
 }

@@ -50,8 +50,8 @@ func (c Cost) Times(n *node.Node) Times {
 	return Times{Duration(n, c.User), Duration(n, c.System), c.Faults, c.Sleeps}
 }
 
-// CountFault is for a page fault that has been served.
-func (t *Thread) CountFault() { t.charged.Faults++ }
+// CountFault is for a page fault that has been served, and that counts even if it has made no page.
+func (t *Thread) CountFault() { t.Mem.Faults = max(t.Mem.Faults, 1) }
 
 // CountSleep is for a call that has begun to wait.
 func (t *Thread) CountSleep() { t.charged.Sleeps++ }
@@ -87,6 +87,7 @@ func (t *Thread) chargeUser(time int64) {
 // ChargeKernel adds to the thread's system time. Long calls can make that grow far within one slice.
 func (t *Thread) ChargeKernel(ticks uint64) {
 	t.charged.System += ticks
+	t.charged.Faults, t.Mem.Faults = t.charged.Faults+t.Mem.Faults, 0
 	if t.charged.System%Slice < ticks && !t.gone {
 		t.CheckCPUTime()
 	}

@@ -150,7 +150,7 @@ func (e *Exec) commit(t *Thread) {
 	p.Settled, p.Gatherings, p.Score = 0, 0, Score{}
 	p.Gather(false)
 	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 && timer.Owner == 0 }))
-	t.timers = nil
+	t.timers, t.ownership.execed = nil, k.node.Now()
 	if t.Credentials = e.loaded.credentials; e.loaded.secure {
 		p.deathWish = 0
 	}

@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(Tune{}, Tuned{}, Lives{}, (*tuneWithinLimit)(nil)) }
+func init() { codec.Register(Tune{}, Tuned{}, (*tuneWithinLimit)(nil)) }
 
 // Settings are what a thread has chosen for itself, keeps across exec, and passes on to its children.
 type Settings struct {
@@ -150,16 +150,4 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 		thread.IOPriority = *r.IOPriority
 	}
 	return Tuned{thread.Settings, thread.RobustList, thread.Process.PID}, nil
-}
-
-// Lives fails with ESRCH unless a thread does. A zombie does not. Serve it on any kernel.
-type Lives struct{ TID PID }
-
-// Serve implements node.Request.
-func (r Lives) Serve(t *node.Task) (any, error) {
-	if r.TID == Init {
-		return nil, nil
-	}
-	_, err := Of(t.Node).FindThread(t, r.TID)
-	return nil, err
 }

@@ -55,8 +55,9 @@ type Context struct {
 	timers     []Timer    // on its own CPU clock
 	charged    Cost       // its CPU time, beyond Ticks
 	// deadline is that of the call in progress, or of the one about to start again.
-	deadline int64
-	visited  node.Set
+	deadline  int64
+	visited   node.Set
+	ownership ownership
 }
 
 // A Thread is on exactly one kernel, or in exactly one message.

@@ -18,7 +18,7 @@ import (
 // Invariant: a thread sleeps only on a word that has FUTEX_WAITERS, and whoever clears that wakes all. An unlock
 // that finds a sleeper does not clear it, but writes that thread's id into the word, and then wakes it alone.
 
-// ownerWatch is how often a sleeper looks whether the owner has ended. No thread knows which futexes it owns, unless
+// ownerWatch is how often a sleeper looks whether the owner has ended or called exec. No thread knows which futexes it owns, unless
 // they are on its robust list.
 const ownerWatch = 100 * node.Millisecond
 
@@ -44,6 +44,9 @@ type futexLocking struct {
 	slept, last, heir bool
 	owner             proc.PID // whom search is for
 	search            node.Ask
+	// holder has had the word, with FUTEX_WAITERS, at each look since that time.
+	holder proc.PID
+	since  int64
 }
 
 var lockingFutex = stateOf[futexLocking]()
@@ -93,9 +96,14 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 		return false, err
 	}
 	word, value, err := ownedWord(c)
-	switch owner := ownerOf(value); {
-	case err != nil:
+	if err != nil {
 		return false, err
+	}
+	owner := ownerOf(value)
+	if owner != s.holder || value&abi.FUTEX_WAITERS == 0 {
+		s.holder, s.since = 0, 0
+	}
+	switch {
 	case owner == 0:
 		binary.LittleEndian.PutUint32(word, value|uint32(c.Thread.TID))
 		return true, nil
@@ -105,9 +113,9 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 		return false, abi.EDEADLK
 	case owner != s.owner:
 		s.owner, s.search = owner, node.Ask{}
-		_ = s.search.Do(c.Task, c.Node.ID, proc.Lives{TID: owner})
+		_ = s.search.Do(c.Task, c.Node.ID, proc.MayOwn{TID: owner, Key: key, Since: s.since})
 		return false, nil
-	case absent != nil && s.slept: // it had ended before the word was read, and so will never unlock
+	case absent != nil && s.slept: // it had gone before the word was read, and so will never unlock
 		binary.LittleEndian.PutUint32(word, uint32(c.Thread.TID)|abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)
 		return true, nil
 	case absent != nil:
@@ -116,6 +124,7 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 		return false, abi.EAGAIN
 	}
 	binary.LittleEndian.PutUint32(word, value|abi.FUTEX_WAITERS)
+	s.holder, s.since = owner, cmp.Or(s.since, c.Node.Now())
 	until := min(s.deadline, c.Node.Read(s.clock)+ownerWatch)
 	s.slept, s.last = true, until == s.deadline
 	sleep := &vm.FutexWait{Key: key, Bits: abi.FUTEX_BITSET_MATCH_ANY, Deadline: until, Clock: s.clock, Sight: key.Sight(c.Node), Claim: s.claim}
@@ -157,6 +166,7 @@ func unlockFutex(c *Call) (err error) {
 		} else if err == nil {
 			clear(word)
 		}
+		c.Thread.NoteUnlock(s.key)
 		s.unlocked, s.failure = true, err // an heir must be woken even if the word has been unmapped
 	}
 	wake := vm.FutexWake{Key: s.key, Bits: abi.FUTEX_BITSET_MATCH_ANY, Count: math.MaxInt32, Heir: heir}

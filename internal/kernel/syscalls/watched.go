@@ -37,8 +37,10 @@ func init() {
 	tell(movesData(abi.IN_MODIFY), "write writev pwrite64 pwritev pwritev2")
 	tell(story{opens: copied, after: afterCopy}, "sendfile copy_file_range splice tee")
 	tell(usesOpen(abi.IN_MODIFY), "ftruncate fallocate")
-	tell(usesOpen(abi.IN_ATTRIB), "fchmod fchown")
-	tell(story{after: func(c *Call, w *watchedCall) { w.report.Used(onePath(c).Subject(), abi.IN_ATTRIB) }}, "fchmodat fchmodat2 fchownat")
+	tell(usesOpen(abi.IN_ATTRIB), "fchmod")
+	tell(story{after: func(c *Call, w *watchedCall) { w.report.Used(onePath(c).Subject(), abi.IN_ATTRIB) }}, "fchmodat fchmodat2")
+	tell(story{opens: firstArgument, after: afterFchown}, "fchown")
+	tell(story{after: afterFchownat}, "fchownat")
 	tell(story{opens: firstArgument, after: afterUtimensat}, "utimensat")
 	tell(story{before: beforeTruncate, after: afterTruncate}, "truncate")
 	tell(story{before: beforeOpen, after: afterOpen}, "openat")
@@ -65,7 +67,7 @@ type watchedCall struct {
 	turned bool
 	leases fs.LeaseBreak
 	// opened is set if the file's leases are to be looked for again.
-	opened *fs.Subject
+	opened bool
 	report fs.Report
 }
 
@@ -123,10 +125,10 @@ func (w *watchedCall) step(c *Call, row *Syscall) (uint64, error) {
 		s.after(c, w)
 		w.stage, w.leases = reporting, fs.LeaseBreak{}
 	}
-	if w.opened != nil && w.leases.Step(c.Task, *w.opened, uint32(c.Args[2])) == node.ErrWait {
+	if w.opened && w.leases.Step(c.Task, &opening(c).path.Path, uint32(c.Args[2])) == node.ErrWait {
 		return 0, node.ErrWait
 	}
-	w.opened = nil
+	w.opened = false
 	if err := w.report.Step(c.Task); err != nil {
 		return 0, err
 	}
@@ -203,6 +205,18 @@ func usesOpen(mask uint32) story {
 	return story{opens: firstArgument, after: func(_ *Call, w *watchedCall) { w.report.Used(w.files[0], mask) }}
 }
 
+func afterFchown(c *Call, w *watchedCall) {
+	if told, _ := node.Do[any](c.Task, &c.Ask, c.Node.ID, nil); told != false {
+		w.report.Used(w.files[0], abi.IN_ATTRIB)
+	}
+}
+
+func afterFchownat(c *Call, w *watchedCall) {
+	if p := onePath(c); p.Edited(c.Task) != false {
+		w.report.Used(p.Subject(), abi.IN_ATTRIB)
+	}
+}
+
 func afterUtimensat(c *Call, w *watchedCall) {
 	s, file := touching(c), w.files[0]
 	if s.path.loaded {
@@ -260,14 +274,14 @@ func beforeOpen(c *Call, w *watchedCall) error {
 
 func afterOpen(c *Call, w *watchedCall) {
 	p, flags := &opening(c).path, uint32(c.Args[2])
-	if flags&(abi.O_PATH|abi.O_TMPFILE&^abi.O_DIRECTORY) != 0 {
+	if flags&abi.O_PATH != 0 {
 		return
 	}
 	file := p.Subject()
 	if p.Created() {
 		w.report.Made(file, false)
 	} else {
-		w.opened = &file
+		w.opened = true
 	}
 	w.report.Used(file, abi.IN_OPEN)
 	if flags&abi.O_TRUNC != 0 && file.IsRegular() && !p.Created() {

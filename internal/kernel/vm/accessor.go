@@ -23,6 +23,9 @@ type Accessor struct {
 	PinnedFor uint64
 	// Filled is about how many pages the thread has written first on this kernel, and so would want after a move.
 	Filled uint64
+	// Faults are those that the thread has yet to be charged. Each private page that is made for it is one, as on Linux, even if that
+	// is done in a call, or ahead of its use.
+	Faults uint64
 
 	task        *node.Task
 	pins        []pageKey
@@ -147,6 +150,13 @@ func (x *Accessor) Waiting() (unpinned bool) {
 
 // Pinning reports whether any page is pinned.
 func (x *Accessor) Pinning() bool { return len(x.pins) > 0 }
+
+// countNew goes before a private page is owned for writing.
+func (x *Accessor) countNew(p page) {
+	if p.frame == nil || p.frame.refs > 1 {
+		x.Faults++
+	}
+}
 
 // Fault serves a page fault. It returns nil when the instruction can be tried again, ErrWait, or why
 // the access can never succeed.

@@ -23,7 +23,8 @@ func (x *Accessor) growAhead(addr uint64) {
 	case m.written && m.Source == nil:
 		before := a.pages.frames
 		a.pages.growAround(addr>>pageShift, spanOf(m.Start, m.End))
-		x.Filled += uint64(a.pages.frames-before) + 1
+		ahead := uint64(a.pages.frames - before)
+		x.Filled, x.Faults = x.Filled+ahead+1, x.Faults+ahead
 	}
 }
 
@@ -107,6 +108,7 @@ func (x *Accessor) Extend(start, end uint64) {
 		o.own(index, nil)
 		o.memory.node.Charge(PageSize)
 		x.Filled++
+		x.Faults++
 	}
 	x.Space.View().Extended(start, end)
 }

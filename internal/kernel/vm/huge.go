@@ -24,7 +24,7 @@ func (x *Accessor) growHuge(addr uint64) {
 		a.pages.own(index, nil)
 		a.pages.pages.at(index).spare = true
 	}
-	x.Filled += hugePages
+	x.Filled, x.Faults = x.Filled+hugePages, x.Faults+hugePages
 	x.task.Node.Charge(riscv.BlockSize)
 }
 

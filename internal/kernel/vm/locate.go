@@ -227,6 +227,7 @@ func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Acce
 	if !write {
 		return bytes, nil, nil
 	}
+	x.countNew(p)
 	f := a.pages.own(index, bytes)
 	return f.page(), f, nil
 }

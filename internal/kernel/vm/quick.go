@@ -118,6 +118,7 @@ func (x *Accessor) QuickStore(addr uint64) bool {
 		return false
 	}
 	x.growHuge(addr)
+	x.countNew(a.pages.pages.get(index))
 	a.pages.own(index, nil)
 	x.growAhead(addr)
 	return true

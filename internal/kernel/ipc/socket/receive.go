@@ -108,23 +108,34 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 	n.Charge(len(r.Bytes))
 	if op.Flags&abi.MSG_PEEK == 0 && hidden == 0 {
 		r.Rights = s.inbox.consume(n, r.Length)
-		s.madeRoom(n)
+		s.MadeRoom(n)
 	} else {
 		r.Rights = s.inbox.peekRights(hidden, r.Length)
 	}
 	return r
 }
 
-// madeRoom wakes senders. Those of a connection wait on their own socket, and others on this one.
-func (s *socket) madeRoom(n *node.Node) {
+// MadeRoom wakes senders. Those of a connection wait on their own socket, and others on this one.
+func (s *socket) MadeRoom(n *node.Node) {
 	if other := s.other(n); other != nil {
 		if other.roomIn(s) > 0 {
 			other.async.noteRoom()
 		}
-		other.activity.Departed()
+		if s.tcp() {
+			other.activity.Wake()
+		} else {
+			other.activity.Departed()
+		}
 	}
 	if s.datagram() {
 		s.activity.Departed()
+	}
+}
+
+// noteRoom is ipc.Activity.NoteRoom.
+func (s *socket) noteRoom(n *node.Node) {
+	if other := s.other(n); other != nil && s.tcp() {
+		s.activity.NoteRoom(s.roomIn(other) > 0)
 	}
 }
 
@@ -153,7 +164,7 @@ func (s *socket) Lendable() []byte {
 // Skip implements caps.Stream.
 func (s *socket) Skip(n *node.Node, count int) {
 	s.inbox.consume(n, count)
-	s.madeRoom(n)
+	s.MadeRoom(n)
 }
 
 // Await implements caps.Awaiter.

@@ -88,6 +88,7 @@ func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
 		return len(op.Bytes), err
 	}
 	err := op.sendConnected(t, s)
+	s.noteRoom(t.Node)
 	s.async.lacksRoom = s.async.lacksRoom || err == abi.EAGAIN || err == node.ErrWait
 	if err != node.ErrWait && op.sent > 0 {
 		err = nil
@@ -235,7 +236,7 @@ func (s *socket) forgetPeer(n *node.Node) {
 	closing := new(caps.Closing)
 	s.inbox.discard(n, closing)
 	n.Spawn(closing)
-	s.madeRoom(n)
+	s.MadeRoom(n)
 }
 
 func (op *Send) route(t *node.Task, s *socket) error {

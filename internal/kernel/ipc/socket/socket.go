@@ -166,6 +166,7 @@ func of(d *caps.Description, need caps.Rights) (*socket, error) {
 }
 
 func (s *socket) unix() bool     { return s.family == abi.AF_UNIX }
+func (s *socket) tcp() bool      { return !s.unix() && s.kind == abi.SOCK_STREAM }
 func (s *socket) datagram() bool { return s.kind == abi.SOCK_DGRAM }
 func (s *socket) only6() bool    { return s.options.on(only6) }
 
@@ -205,6 +206,7 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 	if other != nil && s.datagram() && other.room() <= 0 {
 		other.activity.Report(t, 0) // it does not know who is connected to it
 	}
+	s.noteRoom(t.Node)
 	unsettled := s.ahead.Poll(t)
 	readable := len(s.inbox.messages) > 0 && (s.unix() || len(s.inbox.messages) > s.hidden())
 	return s.activity.Report(t, ipc.If(readable && !unsettled, abi.POLLIN)|

@@ -55,7 +55,7 @@ func (s *socket) passOver(n *node.Node, marks int) {
 	for _, ticket := range s.inbox.consume(n, marks) {
 		ticket.Drop(n)
 	}
-	s.madeRoom(n)
+	s.MadeRoom(n)
 }
 
 // dropSpent removes marks that a later one has replaced, so that a read goes on past them.
