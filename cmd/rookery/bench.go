@@ -51,7 +51,7 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
 	flags.IntVar(&o.AtOnce, "at-once", 1, "for build and workday: how many copies of build run side by side for the duration, to fill many hosts")
 	// These two show how long faults delay calls. They are off because the workload's own figure is that of a whole chip, and they
-	// gain no speed. Turn them on after a change to take-overs. See journal/workday.md and journal/carrying-on.md.
+	// gain no speed. Turn them on after a change to take-overs. See journal/carrying-on.md.
 	flags.StringVar(&o.Fault, "fault", "", "for workday: kill, pause or cut the busiest instance, a quarter of the way through")
 	flags.BoolVar(&o.Minority, "minority", false, "with --fault: do it again and again, to the largest minority, drawn at random")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")

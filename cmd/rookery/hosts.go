@@ -38,6 +38,7 @@ func hostsCommand() *cobra.Command {
 		cmd.AddCommand(sub)
 		return sub
 	}
+	// Off by default, for the reason in status.go.
 	var asJSON bool
 	add("list", "Show each host, how it is, and how many kernels are its own", 0, func(ctx context.Context, c *chip.Chip, _ []string) error {
 		if asJSON {

@@ -9,6 +9,8 @@ import (
 	"rookery/spec/search/searchtest"
 )
 
+// -larger checks bounds of up to 232 million states (spec/README.md). It is off because the usual bounds take 28 s and 0.31 GB,
+// and these would not fit a small machine. Turn it on after a change to the model. See journal/checking-the-models.md.
 var larger = flag.Bool("larger", false, "also check bounds that take many minutes, and gigabytes")
 
 var usualBounds = []Bounds{

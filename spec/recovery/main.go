@@ -274,6 +274,8 @@ func check(args []string) search.Result {
 	flags.IntVar(&maxRounds, "rounds", 2, "cold recoveries, finished or not, at most 3")
 	flags.IntVar(&seats, "seats", 3, "seats, at most 5")
 	flags.BoolVar(&images, "images", true, "old disks as well as empty ones")
+	// This adds a kind of bad disk, and the tests turn it on at small bounds. It is off because it multiplies the states, by a factor
+	// that was not measured. Turn it on after a change to lineages. See journal/bugs/c5-disk-of-an-earlier-chip-wins.md.
 	flags.BoolVar(&forks, "forks", false, "disks of a history that was given up as well")
 	_ = flags.Parse(args) // which exits on an error
 	var start state

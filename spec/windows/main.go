@@ -126,6 +126,9 @@ func check(args []string) search.Result {
 	flags.IntVar(&maxLog, "log", 3, "entries, at most 5")
 	flags.IntVar(&maxTerm, "terms", 4, "terms")
 	flags.IntVar(&width, "window", 2, "instructions in a window")
+	// Each of these adds a part of the protocol to the model, and the tests turn each on at small bounds. They are off because they
+	// multiply the states, by a factor that was not measured. Turn one on after a change to that part. See
+	// journal/checking-the-models.md and journal/running-ahead.md.
 	flags.BoolVar(&checkpoints, "checkpoints", false, "let one checkpoint be taken, and loaded by anyone")
 	flags.BoolVar(&ahead, "ahead", false, "let leaders run their entries before they commit")
 	_ = flags.Parse(args) // which exits on an error
