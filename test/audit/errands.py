@@ -5,9 +5,15 @@ import asyncio, hashlib, io, json, os, random, shutil, signal, struct, subproces
 from asyncio import sleep
 from asyncio.subprocess import PIPE
 from record import digest, find, save, tree
-from rig import PATIENCE, crash, now, numbers, send
+from rig import PATIENCE, ROOKERY, crash, now, numbers, send
 
-LONG_AGO = 1_000_000_000
+LONG_AGO, NOBODY = 1_000_000_000, 65534
+INTRUDER = """import os, socket, sys
+for place in sys.argv[2:]:
+    name = place.replace("@", "\\0", place[0] == "@")
+    if any(socket.socket(socket.AF_UNIX, kind).connect_ex(name) == 0 for kind in (socket.SOCK_STREAM, socket.SOCK_SEQPACKET) if len(name) < 108): print(place)
+    elif os.path.isfile(place) and (os.access(place, os.W_OK) or os.access(place, os.R_OK) and sys.argv[1].encode() in open(place, "rb").read()): print(place)
+"""
 OUTPUTS = {"one": "$S/a.c", "two": "$S/a.c $S/b.c", "every": "$S $(sort $(wildcard $S/*.c))"}
 MAKEFILE = (f".DELETE_ON_ERROR:\nall: {' '.join(OUTPUTS)}\n" + "".join(f"{name}: {sources}\n" for name, sources in OUTPUTS.items()) +
             f"{' '.join(OUTPUTS)}:\n\t@{{ echo half; $(NAP) cat $(filter %.c,$^); }} >$@\n")
@@ -198,6 +204,8 @@ class Errands:
     async def getfd(self): await self._stunt("getfd")
     async def patch(self): await self._stunt("patch")
     async def zeros(self): await self._stunt("zeros")
+    async def vectors(self): await self._stunt("vectors")
+    async def missing(self): await self._stunt("missing"), await sleep(5)
     async def execs(self): await self._stunt("execs", flags=[random.choice(["--profile", "--report"]), f"{self.rig.root}/observed"]), await sleep(5)
 
     async def limits(self):
@@ -262,6 +270,27 @@ class Finale(Errands):
             for words in map(str.split, open(f"/proc/{pid}/maps")):
                 if words[1][1::2] == "ws": owners.setdefault(" ".join(words[3:]), set()).add(pid)
         self.history.note("maps", shared=[what for what, pids in owners.items() if len(pids) > 1])
+
+    async def other_user(self):
+        """A chip has its state and its store in a folder that all may read. Another user tries its commands, its files and its sockets."""
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "none", top := "/mnt"], check=True)  # in the scene's own namespace
+        shutil.copy(ROOKERY, f"{top}/rookery"), os.mkdir(f"{top}/p", 0o700), write(f"{top}/p/secret", secret := token()), os.mkdir(f"{top}/own"), os.chown(f"{top}/own", NOBODY, NOBODY)
+
+        async def run(user, *args):
+            home = {"ROOKERY_HOME": f"{top}/own/store" if user else f"{top}/store", "PATH": os.environ["PATH"]}
+            return await finish(await asyncio.create_subprocess_exec(*args, user=user, group=user, extra_groups=[], cwd=top, env=home, stdin=subprocess.DEVNULL, stdout=PIPE, stderr=PIPE))
+        def rookery(user, verb, *args): return run(user, f"{top}/rookery", verb, "--state", f"{top}/state", *args)
+
+        id = self.history.begin("other user")
+        await rookery(0, "up", "--kernels", "3", "--host-memory", "1g", "--image", os.environ["SLIM"])
+        own = await rookery(0, "exec", "--dir", f"{top}/p", "--", "sh", "-c", "tee /tmp/copy <secret")
+        let_in = [verb for verb, *args in (["exec", "true"], ["jobs"], ["fault", "kill", "1"], ["down"]) if (await rookery(NOBODY, verb, *args))["status"] == 0]
+        places = [f"{folder}/{name}" for part in ("state", "store") for folder, _, names in os.walk(f"{top}/{part}") for name in names]
+        places += [words[7] for words in map(str.split, open("/proc/net/unix")) if words[7:] and words[7][0] == "@"]
+        tried = await run(NOBODY, "python3", "-c", INTRUDER, secret, *[p for p in places if not p.startswith(f"{top}/store/objects") or secret.encode() in open(p, "rb").read()])
+        await rookery(0, "down"), subprocess.run(["umount", "-l", top])
+        if own["out"] != secret or tried["status"]: raise RuntimeError(f"the other user could not be tried: {own} {tried}")
+        self.history.end(id, let_in=let_in + tried["out"].split(), places=len(places))
 
     async def much_output(self):
         """With no client, a job writes more than the chip keeps."""

@@ -155,6 +155,43 @@ static void execs(void) {
 	for (int i = 0; i < 600; i++) execv(word, args);
 }
 
+// A child computes with a pattern in all its vector registers, and makes no call, while its parent moves it. Only for a chip that has vectors.
+static void vectors(void) {
+	enum { MOST = 32 * 128 };
+	volatile int *turn = (int *)OK(mmap(0, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+	pid_t child = OK(fork());
+	if (!child) {
+		unsigned char in[MOST], out[MOST] = {0};
+		long size, length, type, csr, want = rand() % 8;
+		for (int i = 0; i < MOST; i++) in[i] = rand();
+		asm volatile(".option push\n.option arch,+v\n csrr %[size],vlenb\n slli t1,%[size],3\n"
+			"mv t0,%[in]\n.irp n,0,8,16,24\n vl8r.v v\\n,(t0)\n add t0,t0,t1\n.endr\n vsetivli zero,3,e16,m2,tu,mu\n csrw vcsr,%[want]\n"
+			"li t0,1\n sw t0,0(%[turn])\n 1: lw t2,0(%[turn])\n beq t2,t0,1b\n csrr %[length],vl\n csrr %[type],vtype\n csrr %[csr],vcsr\n"
+			"mv t0,%[out]\n.irp n,0,8,16,24\n vs8r.v v\\n,(t0)\n add t0,t0,t1\n.endr\n.option pop"
+			: [size] "=&r"(size), [length] "=&r"(length), [type] "=&r"(type), [csr] "=&r"(csr) : [in] "r"(in), [out] "r"(out), [turn] "r"(turn), [want] "r"(want) : "t0", "t1", "t2", "memory");
+		if (length != 3 || type != 9 || csr != want) fail("vl, vtype or vcsr changed", length << 16 | type << 8 | csr);
+		for (int i = 0; i < 32 * size; i++) if (in[i] != out[i]) fail("a vector register changed", i / size);
+		_exit(0);
+	}
+	while (!*turn) usleep(10000);
+	for (int move = 0; move < 12; move++) {
+		cpu_set_t set = {0};
+		CPU_SET(rand() % cpus, &set);
+		if (sched_setaffinity(child, sizeof set, &set) && errno != EAGAIN) fail("a move", errno);
+		usleep(50000);
+	}
+	*turn = 2, reap(child, 0);
+}
+
+// Makes calls that Linux does not have, and some that the documents say are missing.
+static void missing(void) {
+	static const long known[] = {SYS_ptrace, SYS_io_uring_setup, SYS_io_uring_enter};
+	for (long i = 0; i < 1000; i++) {
+		long call = i < 3 ? known[i] : 600 + rand() % 3400;
+		if (syscall(call, 0, 0, 0, 0, 0, 0) != -1 || errno != ENOSYS) fail("there was no ENOSYS for call", call);
+	}
+}
+
 // Has exactly so many processes at most, all over the chip.
 static void forks(int most) {
 	pid_t children[100];
@@ -190,6 +227,8 @@ int main(int argc, char **argv) {
 	else if (!strcmp(name, "patch")) patch();
 	else if (!strcmp(name, "zeros")) zeros();
 	else if (!strcmp(name, "execs")) execs();
+	else if (!strcmp(name, "vectors")) vectors();
+	else if (!strcmp(name, "missing")) missing();
 	else if (!strcmp(name, "forks")) forks(n);
 	else if (!strcmp(name, "hog")) hog();
 	else fail("no such stunt", 0);
