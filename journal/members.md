@@ -31,7 +31,7 @@ The price is that a group with a vacant seat stalls at any fault until the cance
 ## Paxos, and not the Raft library
 There are a few decisions in a chip's life, each changes who makes the next, and a command must be able to propose one. That is one round of Paxos each, in about 300 lines. The hard part is the same
 either way: a host may start with an empty disk, or an old one. It takes over the greatest promise and vote of enough others. That alone is not safe, since a round may have counted its earlier process and no other yet
-(`spec/decrees -variant no-wait`). So rounds last at most 4 s, and it waits for 5. This is the only place where safety rests on clocks, and only on their rates.
+(`spec/decrees -variant asks-once`). At first rounds lasted at most 4 s, and it waited for 5, which rested on the rates of clocks. Now a proposer [asks twice](bugs/k25-two-decrees-in-one-place.md).
 
 ## An uneven load
 With three hosts left, a kernel's own instance has only one place to go. Random changes of 8 kernels ended as 4, 2 and 2, where losing the first host leaves no majority for the roll call. Backups are now spread by

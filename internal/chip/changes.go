@@ -45,7 +45,7 @@ func (s *steward) makeChanges(ctx context.Context) {
 			change = s.due(ctx, r, time.Now().After(planAt))
 		}
 		// A vote that is left pending may be all that remains of a decree whose proposer died.
-		if change.Kind == "" && time.Since(votedAt) < members.RoundTime {
+		if change.Kind == "" && time.Since(votedAt) < members.AskTime {
 			continue
 		}
 		next, err := proposer.Propose(ctx, r, members.Decree{Change: change})

@@ -276,7 +276,7 @@ func (c *Chip) askAcceptor(ctx context.Context, host int, req members.Request) (
 // this one or, from outside, for any. One that misses them finds them in a pulse.
 func (c *Chip) proclaim(ctx context.Context, r *members.Roster) {
 	tell := func(host int) error {
-		ctx, cancel := context.WithTimeout(ctx, members.RoundTime)
+		ctx, cancel := context.WithTimeout(ctx, members.AskTime)
 		defer cancel()
 		_, err := c.askAcceptor(ctx, host, members.Request{Decrees: r.Decrees()})
 		return err

@@ -172,14 +172,14 @@ func (s *steward) announce(ctx context.Context) {
 
 // recall gets the host its vote back, whenever it has none.
 func (s *steward) recall(ctx context.Context) {
-	for wait := members.RecallAfter; sleep(ctx, wait); wait = pulseEvery {
+	for sleep(ctx, pulseEvery) {
 		r, _, votes := s.acceptor.State()
 		if votes {
 			continue
 		}
 		var mu sync.Mutex
 		answers, hosts := map[int]members.Answer{}, r.Layout().Members()
-		asking, cancel := context.WithTimeout(ctx, members.RoundTime)
+		asking, cancel := context.WithTimeout(ctx, members.AskTime)
 		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
 			if answer, err := s.chip.askAcceptor(asking, hosts[i], members.Request{Decrees: r.Decrees()}); err == nil {
 				mu.Lock()

@@ -3,6 +3,7 @@ package members
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -10,15 +11,12 @@ import (
 )
 
 // A disk may be empty, or an old copy that looks good. So a host that starts does not vote on the strength of its own.
-// It waits until every round is over that may have counted its earlier process, and then takes over the greatest promise and vote of
-// so many others that one of them was in every majority: see Recall. spec/decrees is the model.
+// It takes over the greatest promise and vote of so many others that one of them was in every majority: see Recall. A majority counts only
+// if all its processes had granted the request before any of them ended (Proposer.gather), so none is still in the making that has
+// counted this host's earlier process. spec/decrees is the model.
 
-const (
-	// RoundTime bounds a proposer's round, by its own clock.
-	RoundTime = 4 * time.Second
-	// RecallAfter is how long a process must have lived before it begins a Recall.
-	RecallAfter = RoundTime + RoundTime/4
-)
+// AskTime is how long a host's answer is waited for. Only progress depends on it.
+const AskTime = 4 * time.Second
 
 // A Ballot names a round. Its nonce is random, so no two rounds have the same.
 type Ballot struct{ Round, Nonce uint64 }
@@ -53,6 +51,8 @@ type Answer struct {
 	Granted bool
 	// Objects says that the host hears one whose loss is proposed, and Blank that its Vote was lost with its disk.
 	Objects, Blank bool
+	// Process is random, and tells the host's process from its others.
+	Process uint64
 }
 
 // Storage is what an Acceptor needs of its host. Both ways of saving return when it is on the disk.
@@ -66,6 +66,7 @@ type Storage interface {
 // An Acceptor is one host's part in the decisions. It is safe for concurrent use.
 type Acceptor struct {
 	here    int
+	process uint64
 	storage Storage
 
 	mu     sync.Mutex
@@ -78,7 +79,7 @@ type Acceptor struct {
 
 // NewAcceptor takes what the host's disk has, with a nil vote if that has none. first says that the host has had no earlier process.
 func NewAcceptor(here int, storage Storage, roster *Roster, vote *Vote, first bool) *Acceptor {
-	a := &Acceptor{here: here, storage: storage, roster: roster, vote: Vote{Number: roster.Len()}, blank: vote == nil && !first}
+	a := &Acceptor{here: here, process: rand.Uint64(), storage: storage, roster: roster, vote: Vote{Number: roster.Len()}, blank: vote == nil && !first}
 	if vote != nil && vote.Number == roster.Len() {
 		a.vote = *vote
 	}
@@ -125,10 +126,10 @@ func (a *Acceptor) Answer(req Request) Answer {
 		if req.Accept {
 			next.Accepted, next.Decree = req.Ballot, req.Decree
 		}
-		granted = a.cast(next) == nil
+		granted = next == a.vote || a.cast(next) == nil
 	}
 	objects := req.Decree.Change.Kind == replica.Lose && !a.storage.Misses(req.Decree.Change.Host)
-	return Answer{a.roster.Decrees(), a.vote, granted, objects, a.blank}
+	return Answer{a.roster.Decrees(), a.vote, granted, objects, a.blank, a.process}
 }
 
 func (a *Acceptor) cast(v Vote) error {
@@ -139,8 +140,7 @@ func (a *Acceptor) cast(v Vote) error {
 	return err
 }
 
-// Recall lets the host vote, if the answers are enough. They are by host, to requests with no Ballot that were sent when
-// this process had lived for RecallAfter.
+// Recall lets the host vote, if the answers are enough. They are by host, to requests with no Ballot that this process sent.
 func (a *Acceptor) Recall(answers map[int]Answer) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -18,7 +18,6 @@ import (
 type machine struct {
 	mu       sync.Mutex
 	acceptor *Acceptor
-	born     time.Time
 	saved    disk
 	misses   bool
 }
@@ -56,13 +55,13 @@ func (m *machine) start(here int, from *disk, first bool) {
 	}
 	p := &process{machine: m}
 	p.acceptor = NewAcceptor(here, p, m.saved.roster, m.saved.vote, first)
-	m.acceptor, m.born = p.acceptor, time.Now()
+	m.acceptor = p.acceptor
 }
 
-func (m *machine) look() (*Acceptor, time.Time, disk) {
+func (m *machine) look() (*Acceptor, disk) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.acceptor, m.born, m.saved
+	return m.acceptor, m.saved
 }
 
 type cluster []*machine
@@ -81,7 +80,7 @@ func (c cluster) ask(ctx context.Context, host int, req Request) (Answer, error)
 	answers := make(chan Answer, 1)
 	go func() {
 		time.Sleep(rand.N(2 * time.Second >> rand.IntN(4)))
-		if acceptor, _, _ := c[host].look(); rand.IntN(5) > 0 {
+		if acceptor, _ := c[host].look(); rand.IntN(5) > 0 {
 			answer := acceptor.Answer(req)
 			time.Sleep(rand.N(2 * time.Second >> rand.IntN(4)))
 			answers <- answer
@@ -96,14 +95,14 @@ func (c cluster) ask(ctx context.Context, host int, req Request) (Answer, error)
 }
 
 func (c cluster) recall(ctx context.Context, host int) {
-	acceptor, born, _ := c[host].look()
+	acceptor, _ := c[host].look()
 	r, _, votes := acceptor.State()
-	if votes || time.Since(born) < RecallAfter {
+	if votes {
 		return
 	}
 	answers := map[int]Answer{}
 	for _, other := range r.Layout().Members() {
-		ctx, cancel := context.WithTimeout(ctx, RoundTime)
+		ctx, cancel := context.WithTimeout(ctx, AskTime)
 		if answer, err := c.ask(ctx, other, Request{Decrees: r.Decrees()}); err == nil {
 			answers[other] = answer
 		}
@@ -151,11 +150,11 @@ func TestNoTwoDecreesTakeOnePlace(t *testing.T) {
 			}
 			repeat(time.Second, func() {
 				host := rand.IntN(len(c))
-				_, _, old := c[host].look()
+				_, old := c[host].look()
 				time.Sleep(rand.N(10 * time.Second))
 				c[host].start(host, []*disk{nil, &old, {roster: founding}}[rand.IntN(3)], false)
 				for votes := false; !votes && ctx.Err() == nil; time.Sleep(time.Second) {
-					acceptor, _, _ := c[host].look()
+					acceptor, _ := c[host].look()
 					_, _, votes = acceptor.State()
 				}
 			})
@@ -163,6 +162,56 @@ func TestNoTwoDecreesTakeOnePlace(t *testing.T) {
 			time.Sleep(time.Minute)
 			if len(made) < 10 {
 				t.Errorf("only %d decrees were made", len(made))
+			}
+		})
+	}
+}
+
+// Host 0 grants a slow proposer's request, and loses its disk. It recalls from the others before they have heard of that request, and
+// helps a quick proposer to a decree. No time passes: that is how it looks to a proposer whose clock stands still, as in a suspended machine.
+func TestAGrantEndsWithItsProcess(t *testing.T) {
+	for _, accept := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, founding := newCluster(3, 3)
+			wish := func(name string) Decree { return Decree{Wish: Wish{Name: name}} }
+			goOn, made := make(chan struct{}), make(chan *Roster)
+			answer := func(host int, req Request) (Answer, error) {
+				acceptor, _ := c[host].look()
+				return acceptor.Answer(req), nil
+			}
+			// Its ballot is the higher one if it is held up at the promise, and the lower one if at the vote.
+			slow := Proposer{round: map[bool]uint64{false: 9}[accept], Ask: func(_ context.Context, host int, req Request) (Answer, error) {
+				if host == 2 {
+					return Answer{}, errors.New("it is cut off")
+				}
+				if host == 1 && req.Accept == accept {
+					<-goOn
+				}
+				return answer(host, req)
+			}}
+			go func() {
+				r, _ := slow.Propose(t.Context(), founding, wish("slow"))
+				made <- r
+			}()
+			synctest.Wait()
+
+			c[0].start(0, &disk{roster: founding}, false)
+			recalled := map[int]Answer{}
+			recalled[1], _ = answer(1, Request{})
+			recalled[2], _ = answer(2, Request{})
+			if err := c[0].acceptor.Recall(recalled); err != nil {
+				t.Fatal(err)
+			}
+			quick := Proposer{round: 5, Ask: func(_ context.Context, host int, req Request) (Answer, error) {
+				if host == 1 {
+					return Answer{}, errors.New("it is cut off")
+				}
+				return answer(host, req)
+			}}
+			first, err := quick.Propose(t.Context(), founding, wish("quick"))
+			close(goOn)
+			if second := <-made; err != nil || second.Len() > 0 && !slices.Equal(first.Decrees(), second.Decrees()) {
+				t.Errorf("the first decree is both %v and %v (%v)", first.Decrees(), second.Decrees(), err)
 			}
 		})
 	}

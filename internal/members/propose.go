@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"time"
 )
 
 // Ask puts a request to a host. It must return soon after ctx is done.
@@ -27,11 +26,9 @@ type Proposer struct {
 // Propose has one round decide the decree that follows r, and returns a longer roster. That may have another decree in its
 // place. With the zero Decree it only finishes what another proposer has begun.
 func (p *Proposer) Propose(ctx context.Context, r *Roster, d Decree) (*Roster, error) {
-	ctx, cancel := context.WithTimeout(ctx, RoundTime)
-	defer cancel()
 	p.round++
 	req := Request{Decrees: r.Decrees(), Ballot: Ballot{p.round, rand.Uint64()}, Decree: d}
-	promises, later := p.poll(ctx, r, req)
+	promises, later := p.gather(ctx, r, req)
 	if later != nil {
 		return later, nil
 	}
@@ -48,7 +45,7 @@ func (p *Proposer) Propose(ctx context.Context, r *Roster, d Decree) (*Roster, e
 		return r, errHeard
 	}
 	req.Accept = true
-	votes, later := p.poll(ctx, r, req)
+	votes, later := p.gather(ctx, r, req)
 	if later != nil {
 		return later, nil
 	}
@@ -62,8 +59,23 @@ func consenting(answers []Answer) int {
 	return len(slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Objects }))
 }
 
-// poll returns the answers that grant a request, as soon as they are enough, or else a later roster that one has.
-func (p *Proposer) poll(ctx context.Context, r *Roster, req Request) (granted []Answer, later *Roster) {
+// gather returns the answers that grant a request, or else a later roster that one has. It asks twice, and counts only the processes
+// that grant both: there was then a moment at which they all had. A host that has started again in between may have recalled
+// from others who had yet to hear of the request, and so go back on its word.
+func (p *Proposer) gather(ctx context.Context, r *Roster, req Request) (granted []Answer, later *Roster) {
+	first, later := p.poll(ctx, r, req, func(Answer) bool { return true })
+	if len(first) < r.majority() {
+		return first, later
+	}
+	return p.poll(ctx, r, req, func(again Answer) bool {
+		return slices.ContainsFunc(first, func(a Answer) bool { return a.Process == again.Process })
+	})
+}
+
+// poll returns the answers that grant a request and count, as soon as they are enough, or else a later roster that one has.
+func (p *Proposer) poll(ctx context.Context, r *Roster, req Request, counts func(Answer) bool) (granted []Answer, later *Roster) {
+	ctx, cancel := context.WithTimeout(ctx, AskTime)
+	defer cancel()
 	members := r.layout.Members()
 	answers := make(chan Answer, len(members))
 	for _, host := range members {
@@ -81,9 +93,7 @@ func (p *Proposer) poll(ctx context.Context, r *Roster, req Request) (granted []
 		switch {
 		case len(answer.Decrees) > r.Len():
 			return nil, r.With(answer.Decrees)
-		case expired(ctx):
-			return granted, nil
-		case answer.Granted:
+		case answer.Granted && counts(answer):
 			granted = append(granted, answer)
 		}
 		if consenting(granted) >= r.majority() || req.Accept && len(granted) >= r.majority() {
@@ -91,10 +101,4 @@ func (p *Proposer) poll(ctx context.Context, r *Roster, req Request) (granted []
 		}
 	}
 	return granted, nil
-}
-
-// expired reads the clock, since a process that wakes from a pause may get here before its timers have gone off.
-func expired(ctx context.Context) bool {
-	deadline, _ := ctx.Deadline()
-	return ctx.Err() != nil || !time.Now().Before(deadline)
 }

@@ -2,9 +2,9 @@
 //
 // Property: no two proposers learn different decrees.
 //
-// Each round has a proposer and a decree of its own. Its requests may arrive at any time, also after it has ended. A
-// round ends when its time is up, and a host can outwait the rounds that were under way when it started: that is all that
-// is assumed of clocks. One host at a time is without its vote. The step from one decree to the next, at which the
+// Each round has a proposer and a decree of its own. Its requests may arrive at any time, also after it has ended, and it may
+// take any time: nothing is assumed of clocks. A proposer that has a majority of grants asks again, and counts only the processes that
+// answer both times. So a grant does not count if its host has started again before the last one was given. One host at a time is without its vote. The step from one decree to the next, at which the
 // members change, is left to the tests of internal/members.
 package main
 
@@ -17,7 +17,7 @@ import (
 
 var variants = map[string]string{
 	"trusts-disk": "a host votes as soon as it starts",
-	"no-wait":     "it recalls while a round that counted its earlier process may be under way",
+	"asks-once":   "a proposer counts the grant of a process that has since ended",
 	"too-few":     "it recalls from as many hosts as make a majority with itself",
 	"no-promise":  "it recalls the others' votes, and not their promises",
 }
@@ -42,9 +42,9 @@ type round struct {
 type state struct {
 	h [5]vote
 	r [3]round
-	// A host that has started again is recalling, counted from 1. It has waits and heard, with a bit for each round and host.
-	recalling, waits, heard uint8
-	restarts, learned       uint8
+	// A host that has started again is recalling, counted from 1. heard has a bit for each host that it has recalled from.
+	recalling, heard  uint8
+	restarts, learned uint8
 }
 
 func is(v string) bool { return variant == v }
@@ -80,8 +80,7 @@ func (x stepper) propose(r uint8) {
 		x.Begin().r[r].begun = true
 		x.do("round %d begins", r+1, 0, "")
 	case !now.over:
-		t := x.Begin()
-		t.r[r], t.waits = round{begun: true, over: true, decree: now.decree}, t.waits&^(1<<r)
+		x.Begin().r[r] = round{begun: true, over: true, decree: now.decree}
 		x.do("round %d ends", r+1, 0, "")
 	}
 }
@@ -132,9 +131,9 @@ func (x stepper) restart(h uint8) {
 	if !is("trusts-disk") {
 		t.recalling = h + 1
 	}
-	for r, p := range t.r {
-		if p.begun && !p.over && !is("no-wait") {
-			t.waits |= 1 << r
+	for r := range t.r {
+		if p := &t.r[r]; !is("asks-once") {
+			p.promises, p.votes = p.promises&^(1<<h), p.votes&^(1<<h)
 		}
 	}
 	x.do("%d starts again, and has forgotten its vote", h, 0, "")
@@ -142,7 +141,7 @@ func (x stepper) restart(h uint8) {
 
 func (x stepper) recall(from uint8) {
 	s := &x.From
-	if s.recalling == 0 || s.recalling == from+1 || s.waits != 0 || s.heard>>from&1 == 1 {
+	if s.recalling == 0 || s.recalling == from+1 || s.heard>>from&1 == 1 {
 		return
 	}
 	t := x.Begin()
