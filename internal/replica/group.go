@@ -192,9 +192,13 @@ func (g *group) leave() {
 	g.store.flush()
 	g.dropFetch()
 	g.raft, g.leaderID, g.mustHold, g.round.fencedBy, g.ahead = nil, 0, 0, 0, 0
-	g.id = g.n.cfg.Rand.Uint64()>>1&^(1<<seatBits-1) | 1<<62 | uint64(g.seat)
+	g.id = g.n.newID(g.seat)
 	g.store.merge()
 	g.join = join{due: g.n.now}
+}
+
+func (n *Node) newID(seat int) uint64 {
+	return n.cfg.Rand.Uint64()>>1&^(1<<seatBits-1) | 1<<62 | uint64(seat)
 }
 
 func (g *group) resign() {
@@ -284,7 +288,7 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameWelcome:
 		handle(body, g.onWelcome)
 	case frameOrder:
-		handle(body, g.onOrder)
+		handle(body, func(o *order) { g.onOrder(seat, o) })
 	case frameOffer:
 		handle(body, g.onOffer)
 	case framePassOver:
@@ -313,6 +317,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 func (g *group) onRaft(seat int, m *raftMessage) {
 	if seat == g.seat {
 		return // it was meant for this seat's former id
+	}
+	if g.raft != nil && epochOf(m.term) > epochOf(g.term) {
+		g.drain()
+		g.leave() // a recovery has left this seat out
 	}
 	if g.raft == nil || m.to != g.id {
 		if m.kind == pb.MsgHeartbeat {

@@ -49,6 +49,8 @@ type Config struct {
 	MaxLog    int64
 	// LogRoom, if it is not 0, is how much more of the host's memory a log may take, where that saves checkpoints.
 	LogRoom int64
+	// AbsentAfter, if it is not 0, is how long a recovery waits for a seat that it can do without. Only speed depends on it.
+	AbsentAfter time.Duration
 	// Crowd, if set, says how many threads want each of the host's cores now.
 	Crowd func() int
 	// Busy, if set, says for what part of the time since it was last called the host's cores were in use.

@@ -27,7 +27,7 @@ type report struct {
 	round    uint64
 	pass     pass
 	fencedBy uint64
-	last     position // from passRead on
+	last     position // final from passRead on
 	doubt    string
 	reach    position // with doubtZeroed
 	queued   bool
@@ -104,7 +104,7 @@ func (g *group) onReport(seat int, r *report) {
 	} else if g.leaderID != 0 && seatOf(g.leaderID) == seat && r.id != g.leaderID {
 		g.loseLeader(restarted)
 	}
-	if g.seat == 0 {
+	if g.seat <= g.mostAbsent() {
 		g.coordinate(seat, r)
 	}
 }

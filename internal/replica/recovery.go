@@ -6,10 +6,10 @@ import (
 	"strings"
 )
 
-// Recovery starts a new epoch for a group whose live processes are no quorum. It needs every seat,
-// so the kernel's own seat always coordinates it. spec/recovery is its model.
+// Recovery starts a new epoch for a group whose live processes are no quorum. It needs every seat but those
+// that it can do without (absent.go), and the first of them coordinates it. spec/recovery is its model.
 //
-// A round has four passes, and goes on to the next only when every seat has answered. Any answer
+// A round has four passes, and goes on to the next only when all those seats have answered. Any answer
 // that shows a restart since the fence voids the round.
 type pass uint8
 
@@ -26,7 +26,7 @@ const (
 	passLead
 )
 
-// stuckAfter is how long a group may look able to elect a leader, with every seat present, and not
+// stuckAfter is how long a group may look able to elect a leader, with enough seats present, and not
 // do so. A swap of ids that was cut short can leave it so.
 const stuckAfter = 5 * second
 
@@ -37,6 +37,7 @@ type round struct {
 	refusal string
 
 	// The rest is the coordinator's.
+	absences
 	order      order
 	reports    []*report
 	sentAt     int64
@@ -64,13 +65,13 @@ func (o *order) code(c *coder) {
 	o.lineage.code(c)
 }
 
-func (g *group) onOrder(o *order) {
+func (g *group) onOrder(coordinator int, o *order) {
 	switch {
 	case g.store.unread != nil && g.n.now < g.n.rereading.since+rereadPatience:
 		return
 	case o.pass == passFence && o.epoch > g.store.fence:
 		g.leave()
-		g.store.fence = o.epoch
+		g.store.fence, g.store.lineage = o.epoch, merged(g.store.lineage, lineage{{epoch: o.epoch, round: o.round}})
 		g.store.writeStanding()
 		g.round.fencedBy, g.round.refusal = o.round, ""
 	case g.round.fencedBy != o.round:
@@ -89,31 +90,41 @@ func (g *group) onOrder(o *order) {
 		g.drain()
 	}
 	r := g.report()
-	if r.round, r.pass = o.round, o.pass; o.pass == passRead {
-		r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
-		r.queued, r.lineage = g.store.queued, g.store.lineage
-	}
-	g.send(0, frameReport, r)
+	r.round, r.pass = o.round, o.pass
+	r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
+	r.queued, r.lineage = g.store.queued, g.store.lineage
+	g.send(coordinator, frameReport, r)
 }
 
 // coordinate takes a report. Those that seats send unasked are its clock: they start a survey, or
 // repeat the order in force.
 func (g *group) coordinate(seat int, r *report) {
 	rd := &g.round
+	if r.round != 0 {
+		rd.asked[seat] = 0
+	}
 	switch {
 	case r.round == 0:
 		if r.settled || g.n.now-rd.sentAt < 5*millisecond {
 			return
 		}
+		absent := g.absentSeats()
+		if rd.order.pass != passNone && slices.ContainsFunc(absent, func(seat int) bool { return rd.reports[seat] == nil }) {
+			if rd.order.pass != passSurvey {
+				rd.abandoned++
+			}
+			rd.order = order{} // the others' answers are stale by now
+		}
 		if rd.order.pass == passNone {
+			rd.leftOut = absent
 			g.startPass(order{round: g.n.cfg.Rand.Uint64() | 1, pass: passSurvey})
 		} else {
 			g.sendOrder()
 		}
-	case r.round != rd.order.round || r.pass != rd.order.pass:
+	case r.round != rd.order.round || r.pass != rd.order.pass || slices.Contains(rd.leftOut, seat):
 	case r.pass == passLead:
 		if seat == seatOf(rd.order.winner) {
-			rd.order = order{}
+			rd.order, rd.abandoned = order{}, 0
 		}
 	case r.pass != passSurvey && r.fencedBy != r.round:
 		rd.order = order{}
@@ -126,12 +137,16 @@ func (g *group) coordinate(seat int, r *report) {
 
 func (g *group) startPass(o order) {
 	g.round.order, g.round.reports = o, make([]*report, len(g.seats))
+	for _, seat := range g.round.leftOut {
+		g.round.reports[seat] = &report{id: g.n.newID(seat), doubt: doubtAbsent} // no process has that id, so none votes by it
+	}
 	g.sendOrder()
 }
 
 func (g *group) sendOrder() {
 	g.round.sentAt = g.n.now
 	for seat := range g.seats {
+		g.round.ask(seat, g.n.now)
 		g.send(seat, frameOrder, &g.round.order)
 	}
 }
@@ -139,9 +154,14 @@ func (g *group) sendOrder() {
 func (g *group) endPass() {
 	rd := &g.round
 	o := rd.order
+	if !g.mayGoOn() {
+		rd.order = order{}
+		return
+	}
 	switch o.pass {
 	case passSurvey:
-		if !g.needsRecovery() {
+		outranked := slices.ContainsFunc(rd.reports[:g.seat], func(r *report) bool { return r.doubt != doubtAbsent })
+		if outranked || !g.needsRecovery() {
 			rd.order = order{}
 			return
 		}
@@ -152,8 +172,10 @@ func (g *group) endPass() {
 		if o.refusal != "" {
 			return
 		}
-		setAsideForks(rd.reports)
-		best := rd.reports[0]
+		for _, r := range forksAmong(rd.reports) {
+			r.last, r.lineage, r.doubt = position{}, nil, doubtForked
+		}
+		best := rd.reports[g.seat]
 		for _, r := range rd.reports {
 			if r.last.after(best.last) {
 				best = r

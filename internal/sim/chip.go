@@ -63,8 +63,9 @@ type Options struct {
 	Crowd int
 	// MaxLog is the bytes of log after which a checkpoint is due. The default is a megabyte.
 	MaxLog int64
-	// LogRoom is replica.Config's.
-	LogRoom int64
+	// LogRoom and AbsentAfter are replica.Config's.
+	LogRoom     int64
+	AbsentAfter time.Duration
 	// Capacity, if set, is the size of a disk that each host's instances share.
 	Capacity int64
 	// HostMemory, unless it is 0, is how much the machines of each host may hold.

@@ -14,7 +14,7 @@ type edit struct{ file, old, new string }
 
 // The chip would refuse the disks of the history that a wrong recovery has left, before the shadow could object. It is the shadow that is on trial.
 var (
-	noForksSetAside = edit{"recovery.go", "setAsideForks(rd.reports)", ""}
+	noForksSetAside = edit{"recovery.go", "forksAmong(rd.reports)", "forksAmong(nil)"}
 	noDisksDisowned = edit{"join.go", "if w.lineage.disowns(g.store) {", "if false {"}
 )
 
@@ -50,6 +50,12 @@ var plantedBugs = []struct {
 	{"recovering from the first log and not the greatest", "TestChaos", "has two histories|history is lost|panic", []edit{
 		{"recovery.go", "r.last.after(best.last)", "false"},
 		noForksSetAside, noDisksDisowned,
+	}},
+	{"leaving out a seat whatever the other disks are like", "TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy", "has two histories|history is lost|went on without", []edit{
+		{"absent.go", "if bad > len(reports)/2 {", "if false {"},
+	}},
+	{"forgetting the round of a fence", "TestAWinnerThatIsLeftOutKeepsItsDisk", "other of two histories", []edit{
+		{"recovery.go", "lineage{{epoch: o.epoch, round: o.round}}", "nil"},
 	}},
 	{"voting from an old disk", "TestOldDiskDoesNotVote", "has two histories|without the one good copy", []edit{
 		{"group.go", "\t\tg.leave()\n\t\treturn g", "\t\tg.id = firstID(seat)\n" +

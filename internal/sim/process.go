@@ -51,7 +51,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 		Layout: c.hosts[in.host].layout, ID: in.id, Chip: c.opts.Name, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, LogRoom: c.opts.LogRoom, Observer: &c.history,
-		RunAhead: c.opts.Ahead, FarApart: c.opts.Ahead && !c.opts.Near,
+		RunAhead: c.opts.Ahead, FarApart: c.opts.Ahead && !c.opts.Near, AbsentAfter: c.opts.AbsentAfter,
 		Crowd: func() int { return c.opts.Crowd },
 		Date:  func() (int64, int64, bool) { return int64(in.skew), int64(in.skew), true },
 	}

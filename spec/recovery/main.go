@@ -16,18 +16,25 @@
 //     term of the new epoch, unelected. Each other process that reported votes once it
 //     holds that log and an entry of the new epoch. Only such an entry commits the log.
 //
+// With -absent a round goes on without so many seats, and so many fewer disks may be bad. Those that it leaves out may be
+// alive, and lead or vote in the old group. The rule then has more to it:
+//   - Only the seats that were fenced before any log was asked for may report.
+//   - A seat that was left out joins as after a restart.
+//
 // With -forks the chip is one that was put back whole to a backup, and a bad disk may also be of the history
-// that was given up. It comes while every seat votes, after a recovery. That is checked for three seats: with more, the code
+// that was given up. It comes while every seat votes, after a recovery. That is checked for one bad disk: with more, the code
 // also goes by which disks it can tell to be bad. The rule then has more to it:
-//   - A disk has the rounds that it knows to have begun an epoch. A round hands on all that it was told of.
-//   - A round passes over a log if most seats know a round that it does not, and it knows one that they do not.
-//   - A seat that knows a round which its leader does not gives up its log. No good disk may come to that.
+//   - A disk has the rounds that it knows to have begun an epoch, and those that it has only heard of, as by their fence.
+//     A round hands on all that it was told of.
+//   - A round passes over a log if it knows a round that most seats have not heard of, and they know one that it has not.
+//     Absent seats count among those, if there is any other.
+//   - A seat that knows a round which its leader has not heard of gives up its log. No good disk may come to that.
 //
 // Restarts are unbounded. A bad disk is empty, or an image from any earlier moment. At most
 // half of the seats are bad at a time, each until it is a voter again.
 // A membership change is one step, and Raft is trusted to make it so.
 //
-// internal/replica/recovery.go does less than the rule allows: only the kernel's own seat starts a
+// internal/replica/recovery.go does less than the rule allows: only the first seat that is there starts a
 // round, after a survey, and it refuses to go on when it can tell that too many disks are bad.
 package main
 
@@ -41,7 +48,8 @@ import (
 var variants = map[string]string{
 	"one-pass":        "a seat reports its log in its answer to the fence",
 	"old-reports":     "one-pass, and the collector was not fenced before the reports were made",
-	"two-reports":     "recovery goes on with one seat missing",
+	"two-reports":     "recovery goes on with one seat too few",
+	"fence-unheard":   "with -absent and -forks: a disk does not note the round that fences it",
 	"no-fence":        "a seat reports, and stays in the old group",
 	"fence-in-memory": "the fence's epoch is not written to disk",
 	"longest-log":     "'most advanced' means longest",
@@ -59,6 +67,7 @@ var variants = map[string]string{
 var (
 	variant                           string
 	maxLog, maxTerm, maxRounds, seats int
+	absent                            int
 	images, forks                     bool
 )
 
@@ -74,7 +83,11 @@ type disk struct {
 	log   log
 	fence uint8
 	known uint8 // bit per round, with -forks
+	heard uint8 // those, and more
 }
+
+// lacks reports whether other knows a round that d has not heard of.
+func (d disk) lacks(other disk) bool { return other.known&^d.heard != 0 }
 
 // givenUp is a round of the history that was given up.
 const givenUp = 7
@@ -101,6 +114,7 @@ type round struct {
 	best    log
 	decided bool
 	known   uint8
+	heard   uint8
 }
 
 type global struct {
@@ -162,7 +176,12 @@ func (s *state) quorum(r uint8, answered func(*seat) uint8) bool {
 	for i := range s.s {
 		count += int(answered(&s.s[i]) >> r & 1)
 	}
-	return count == seats || count == seats-1 && is("two-reports")
+	return count >= seats-absent || count == seats-absent-1 && is("two-reports")
+}
+
+// reading reports whether any seat has told round r of its log.
+func (s *state) reading(r uint8) bool {
+	return slices.ContainsFunc(s.s[:], func(n seat) bool { return n.reported>>r&1 == 1 })
 }
 
 func (s *state) fence(i, r uint8) {
@@ -171,6 +190,13 @@ func (s *state) fence(i, r uint8) {
 		n.leave()
 	}
 	n.fence, n.round, n.runs = s.rounds[r].epoch, r, false
+	if forks && !is("fence-unheard") {
+		n.heard |= 1 << r
+	}
+	if absent > 0 && s.reading(r) {
+		n.round = 0
+		return
+	}
 	n.fenced |= 1 << r
 	if is("one-pass") || is("old-reports") {
 		s.report(i, r)
@@ -179,7 +205,7 @@ func (s *state) fence(i, r uint8) {
 
 func (s *state) report(i, r uint8) {
 	n, rd := &s.s[i], &s.rounds[r]
-	first := !slices.ContainsFunc(s.s[:], func(n seat) bool { return n.reported>>r&1 == 1 })
+	first := !s.reading(r)
 	n.reported |= 1 << r
 	if first || n.log.recoveryRank() > rd.best.recoveryRank() {
 		for j := range s.s {
@@ -188,6 +214,11 @@ func (s *state) report(i, r uint8) {
 		rd.best, n.best = n.log, n.best|1<<r
 	}
 	rd.decided = s.quorum(r, func(n *seat) uint8 { return n.reported })
+	for j := range s.s {
+		if o := &s.s[j]; absent > 0 && rd.decided && o.round == r && o.reported>>r&1 == 0 {
+			o.round, o.runs = 0, false // it is left out
+		}
+	}
 	if forks {
 		if n.told[r] = n.disk; rd.decided {
 			s.passOverForks(r)
@@ -199,16 +230,17 @@ func (s *state) report(i, r uint8) {
 func (s *state) passOverForks(r uint8) {
 	rd := &s.rounds[r]
 	var rest []*seat
-	rd.best, rd.known = log{}, 1<<r
+	rd.best, rd.known, rd.heard = log{}, 1<<r, 1<<r
 	for i := range seats {
 		n := &s.s[i]
 		n.best &^= 1 << r
 		own := n.told[r]
 		against := s.count(func(o *seat) bool {
-			return own.known&^o.told[r].known != 0 && (o.told[r].known&^own.known != 0 || is("ahead-is-forked"))
+			other := o.told[r]
+			return o.reported>>r&1 == 1 && (other.lacks(own) && own.lacks(other) || is("ahead-is-forked") && own.known&^other.known != 0)
 		})
-		if against <= others() || is("no-lineage") {
-			rest, rd.known = append(rest, n), rd.known|own.known
+		if n.reported>>r&1 == 1 && (against == 0 || against+absent <= others() || is("no-lineage")) {
+			rest, rd.known, rd.heard = append(rest, n), rd.known|own.known, rd.heard|own.heard
 			if own.log.rank() > rd.best.rank() {
 				rd.best = own.log
 			}
@@ -273,6 +305,7 @@ func check(args []string) search.Result {
 	flags.IntVar(&maxTerm, "terms", 2, "terms in each epoch")
 	flags.IntVar(&maxRounds, "rounds", 2, "cold recoveries, finished or not, at most 3")
 	flags.IntVar(&seats, "seats", 3, "seats, at most 5")
+	flags.IntVar(&absent, "absent", 0, "seats that a round goes on without")
 	flags.BoolVar(&images, "images", true, "old disks as well as empty ones")
 	// This adds a kind of bad disk, and the tests turn it on at small bounds. It is off because it multiplies the states, by a factor
 	// that was not measured. Turn it on after a change to lineages. See journal/bugs/c5-disk-of-an-earlier-chip-wins.md.

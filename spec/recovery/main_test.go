@@ -14,6 +14,8 @@ func TestDesignHolds(t *testing.T) {
 		"-forks -images=false -terms 1",
 		"-seats 4 -images=false -terms 1 -rounds 1",
 		"-seats 5 -images=false -terms 1 -rounds 1",
+		"-seats 5 -absent 1 -images=false -terms 1 -rounds 1",
+		"-seats 4 -absent 1 -forks -images=false -terms 1 -log 1",
 	)
 }
 
@@ -34,6 +36,9 @@ func TestWrongVariantsFail(t *testing.T) {
 		"-images=false -forks -terms 1 -variant no-lineage",
 		"-images=false -forks -terms 1 -variant ahead-is-forked",
 		"-images=false -variant two-bad",
+		"-images=false -seats 4 -absent 1 -terms 1 -rounds 1 -variant two-bad",
+		"-images=false -seats 4 -absent 1 -terms 1 -rounds 1 -variant two-reports",
+		"-images=false -seats 4 -absent 1 -terms 1 -log 1 -forks -variant fence-unheard",
 		"-images=false -variant two-bad -seats 5 -terms 1 -rounds 1",
 	)
 }

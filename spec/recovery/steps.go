@@ -130,7 +130,7 @@ func (s *state) count(yes func(*seat) bool) (count int) {
 // admit lets leader i bring in seat j, which is no voter.
 func (x stepper) admit(i, j uint8) {
 	n, p := &x.From.s[i], &x.From.s[j]
-	if p.known&^n.known != 0 && !is("no-lineage") {
+	if n.lacks(p.disk) && !is("no-lineage") {
 		tp, fault := &x.begin()[j], ""
 		if tp.leave(); !p.bad {
 			fault = "a good disk is given up"
@@ -142,7 +142,7 @@ func (x stepper) admit(i, j uint8) {
 	enter := func() *seat {
 		tp := &x.begin()[j]
 		tp.leave()
-		tp.voter, tp.bad, tp.group, tp.fence, tp.known = true, false, n.group, n.group.epoch, n.known
+		tp.voter, tp.bad, tp.group, tp.fence, tp.known, tp.heard = true, false, n.group, n.group.epoch, n.known, n.heard
 		return tp
 	}
 	named := p.round != 0 && p.round == n.group.round
@@ -150,7 +150,7 @@ func (x stepper) admit(i, j uint8) {
 		piece := n.log.prefix(k)
 		if piece.rank() > p.log.rank() || is("learner-drops") {
 			tp := &x.begin()[j]
-			tp.log, tp.fence, tp.known = piece, n.group.epoch, n.known
+			tp.log, tp.fence, tp.known, tp.heard = piece, n.group.epoch, n.known, n.heard
 			x.do("learner %d takes %d entries from %d", j, k, i, "")
 		}
 		if named && k > 0 && piece.e[k].epoch == n.group.epoch {
@@ -196,7 +196,7 @@ func (x stepper) recover(i uint8) {
 		if rd.decided && n.round == r && n.best>>r&1 == 1 {
 			tn := &x.begin()[i]
 			tn.leave()
-			tn.voter, tn.leader, tn.bad, tn.group, tn.known = true, true, false, entry{rd.epoch, 1, r}, rd.known
+			tn.voter, tn.leader, tn.bad, tn.group, tn.known, tn.heard = true, true, false, entry{rd.epoch, 1, r}, rd.known, rd.heard
 			fault := x.To.checkLeader(tn)
 			if is("tail-committed") {
 				fault = x.To.commit(tn.log)
@@ -214,7 +214,7 @@ func (x stepper) fail(i uint8) {
 	}
 	x.do("%d restarts", i, 0, 0, "")
 
-	if bad := x.From.count(func(o *seat) bool { return o.bad && o != n }); bad < others() || bad == others() && is("two-bad") {
+	if bad := x.From.count(func(o *seat) bool { return o.bad && o != n }); bad < others()-absent || bad == others()-absent && is("two-bad") {
 		for k, d := range [2]disk{{}, n.image} {
 			tn := &x.begin()[i]
 			tn.leave()
@@ -229,7 +229,7 @@ func (x stepper) fail(i uint8) {
 			tn := &x.begin()[i]
 			tn.leave()
 			last := entry{e, uint8(maxTerm), givenUp}
-			tn.disk, tn.bad = disk{log{[5]entry{1: last, 2: last}, 2}, e, 1 << givenUp}, true
+			tn.disk, tn.bad = disk{log{[5]entry{1: last, 2: last}, 2}, e, 1 << givenUp, 1 << givenUp}, true
 			x.do("%d restarts with a disk from epoch %d of the history that was given up", i, e, 0, "")
 		}
 	}
