@@ -282,6 +282,32 @@ func TestAClientResumesWithNoGapAndNoRepeat(t *testing.T) {
 	awaitNoJobs(t, chip)
 }
 
+// A chip that is put back to a backup gives out the same numbers again.
+func TestAClientDoesNotResumeAnotherJobOfItsNumber(t *testing.T) {
+	t.Parallel()
+	chip, backup := up(t, 3), t.TempDir()
+	restart := func(script string) {
+		run(t, on(t, chip, "down"))
+		onHost(t, chip.State, script)
+		run(t, on(t, chip, "up"))
+	}
+	start := func(name string) *session {
+		s := begin(t, on(t, chip, "exec", "--via", "0", "sh", "-c", "echo ready; read x; echo "+name))
+		s.await("ready")
+		return s
+	}
+	restart("cp -a instances " + backup)
+	old := start("old")
+	_ = old.cmd.Process.Signal(syscall.SIGSTOP)
+	restart("rm -r instances; cp -a " + backup + "/instances .")
+	fresh := start("new")
+	_ = old.cmd.Process.Signal(syscall.SIGCONT)
+	old.enter("\n")
+	expect(t, "the old client's output", old.ends(125), "ready\n")
+	fresh.enter("\n")
+	expect(t, "the new client's output", fresh.ends(0), "ready\nnew\n")
+}
+
 // One client lives through the loss of all that its host had. Another's job is collected on a host that never had its folder.
 func TestAClientOutlivesItsHostsFolder(t *testing.T) {
 	t.Parallel()

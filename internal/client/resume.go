@@ -42,7 +42,7 @@ func (s *session) redial(ctx context.Context) {
 
 // resume asks for the job again.
 func (s *session) resume(ctx context.Context, l link) {
-	request := message.Attach{Job: s.id, Resumes: s.first, InOrder: s.inOrder(), Output: s.received}
+	request := message.Attach{Job: s.id, Resumes: s.first, Nonce: s.nonce, Latest: s.latest, InOrder: s.inOrder(), Output: s.received}
 	l.send(ctx, request)
 	s.link.Store(&l)
 	s.listen(ctx, l)
@@ -96,7 +96,9 @@ func (s *session) collect(ctx context.Context) {
 	if err := s.link.Load().Send(ctx, codec.Append(nil, message.Collected{})); errors.Is(err, instance.ErrExpired) {
 		ctx, cancel := context.WithTimeout(ctx, collectWait)
 		defer cancel()
-		_, _ = Kill(ctx, s.chip, s.id, true)
+		if l, _, err := question[message.Killed](ctx, s.chip, s.id, message.Kill{Job: s.id, Discard: true, Nonce: s.nonce}); err == nil {
+			l.Close()
+		}
 	}
 }
 
@@ -120,7 +122,7 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	}
 	s.id, s.stranger = id, true
 	done := s.job.Waiting("waiting for the chip")
-	l, greeting, err := question[message.Attached](ctx, c, id, message.Attach{Job: id, InOrder: s.inOrder(), Input: describeInput(job.Stdin)})
+	l, greeting, err := question[message.Attached](ctx, c, id, message.Attach{Job: id, Nonce: s.nonce, InOrder: s.inOrder(), Input: describeInput(job.Stdin)})
 	if done(); err != nil {
 		return Result{Status: message.Failure}, err
 	}
@@ -129,7 +131,7 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	if err := s.adopt(*greeting.Start); err != nil {
 		return Result{Status: message.Failure}, fmt.Errorf("%w; %s", err, s.kept())
 	}
-	s.first, s.greeted = l.Peer(), true
+	s.first, s.latest, s.greeted = l.Peer(), l.Peer(), true
 	return s.conclude(s.converse(ctx, nil, &greeting))
 }
 

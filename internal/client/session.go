@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -43,6 +44,8 @@ type session struct {
 
 	link      currentLink
 	first     machine.Peer // the attachment by which the kernel knows this client
+	latest    machine.Peer // the last on which Attached has come
+	nonce     uint64       // see message.Start
 	arrivals  chan arrival
 	redialled chan dialled
 	heardAt   time.Time
@@ -93,7 +96,7 @@ func newSession(c *chip.Chip, job Job) (*session, error) {
 		job.Waiting = func(string) func() { return func() {} }
 	}
 	return &session{
-		chip: c, job: job, disk: c.Disk(), copied: func() {}, redialled: make(chan dialled),
+		chip: c, job: job, disk: c.Disk(), copied: func() {}, redialled: make(chan dialled), nonce: rand.Uint64() | 1<<63,
 	}, c.CheckUsable()
 }
 
@@ -129,6 +132,7 @@ func (s *session) run(ctx context.Context) error {
 func (s *session) askForJob(ctx context.Context) {
 	l := s.link.Load()
 	s.first, s.id = l.Peer(), message.JobOf(l.Peer(), l.kernel, s.chip.Kernels())
+	s.start.Nonce = s.nonce
 	l.send(ctx, s.start)
 }
 
@@ -310,7 +314,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.refuse(m)
 		return errOver
 	case message.Attached:
-		if s.greeted, s.result.ID = true, s.id; s.job.Detach {
+		if s.greeted, s.latest, s.result.ID = true, s.link.Load().Peer(), s.id; s.job.Detach {
 			return errOver
 		}
 		s.takeTerminal()

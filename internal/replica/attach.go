@@ -117,8 +117,25 @@ func (s *sessions) onBatch(from int, b *batch) {
 			s.applicants = append(s.applicants, applicant{b.token, from})
 			s.post.inbox.ready = append(s.post.inbox.ready, input{kind: inputAttach, number: b.token})
 		}
-	case b.peer <= clientPeer(s.post.kernel, s.issued): // a later one may have been issued by a later leader
-		s.n.send(from, frameToClient, s.post.kernel, &batch{peer: b.peer, token: b.token, term: s.post.term, flags: flagExpired})
+	case b.peer <= clientPeer(s.post.kernel, s.issued):
+		s.post.disown(stray{b.peer, b.token, from})
+	case !slices.ContainsFunc(s.post.strays, func(other stray) bool { return other.token == b.token }):
+		s.post.strays = append(s.post.strays, stray{b.peer, b.token, from})
+	}
+}
+
+// A stray is a client whose attachment this leader has not issued. A later leader may have. But if a window that is
+// proposed afterwards commits and it is still unknown, the chip has been put back to a backup, and the client would wait for ever.
+type stray struct {
+	peer     machine.Peer
+	token    uint64
+	instance int
+}
+
+// disown tells a client that its attachment has expired, unless it exists.
+func (p *post) disown(s stray) {
+	if c := p.byPeer[s.peer]; c == nil || c.token != s.token {
+		p.n.send(s.instance, frameToClient, p.kernel, &batch{peer: s.peer, token: s.token, term: p.term, flags: flagExpired})
 	}
 }
 

@@ -343,7 +343,7 @@ func (l *leader) ready() bool {
 }
 
 func (l *leader) wantsWindow() bool {
-	return len(l.inbox.ready) > 0 && l.saver.takesMail() || l.windows.unproven || len(l.post.claims) > 0 || l.saveDue() || l.saver.room.hasNews() ||
+	return len(l.inbox.ready) > 0 && l.saver.takesMail() || l.windows.unproven || l.post.hasClaims() || l.saveDue() || l.saver.room.hasNews() ||
 		l.saver.overrun() || len(l.unlogged.untold) > 0 || l.windows.due(&l.progress, l.held())
 }
 
@@ -369,7 +369,7 @@ func (l *leader) propose() {
 		l.post.stakeClaims()
 		l.unlogged.tell(w)
 		w.inputs = l.saver.tell(w.inputs)
-		early = l.runsAhead() && !l.saver.next && len(l.post.staked) == 0 && l.post.mayRun(w.inputs)
+		early = l.runsAhead() && !l.saver.next && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {
 			room = 0

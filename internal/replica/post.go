@@ -37,6 +37,8 @@ type post struct {
 
 	// claims are to be tested by the next window, and staked by the one in flight.
 	claims, staked []claim
+	// strays and stakedStrays are the same for clients that it does not know.
+	strays, stakedStrays []stray
 }
 
 func newPost(n *Node, kernel int, term uint64, in *inbox) post {
@@ -201,7 +203,11 @@ func (p *post) oweAck(c *link) {
 	p.scanAt = min(p.scanAt, c.ackAt)
 }
 
-func (p *post) stakeClaims() { p.staked, p.claims = p.claims, nil }
+func (p *post) hasClaims() bool { return len(p.claims)+len(p.strays) > 0 }
+
+func (p *post) stakeClaims() {
+	p.staked, p.claims, p.stakedStrays, p.strays = p.claims, nil, p.strays, nil
+}
 
 // testClaims is called when the window that staked them has begun. It says why the kernel must halt, if so.
 func (p *post) testClaims() (breach string) {
@@ -211,7 +217,10 @@ func (p *post) testClaims() (breach string) {
 				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.peer, k.sent, k.taken, c.sent, c.taken)
 		}
 	}
-	p.staked = nil
+	for _, s := range p.stakedStrays {
+		p.disown(s)
+	}
+	p.staked, p.stakedStrays = nil, nil
 	return breach
 }
 

@@ -301,3 +301,19 @@ func TestADiskOfAHistoryThatWasGivenUpIsNotBelieved(t *testing.T) {
 		}
 	})
 }
+
+// The chip is put back whole to a backup from before a client attached, and nobody else comes.
+func TestAClientOfAHistoryThatWasGivenUpExpires(t *testing.T) {
+	t.Parallel()
+	s := begin(t, sim.Options{Kernels: 3})
+	s.Unwatch() // the shadow knows of one history
+	var backup []sim.Image
+	s.each(func(id int) { backup = append(backup, s.Image(id)) })
+	client := s.attach(0, sim.AnyInstance)
+	s.call(client, toy.Job{})
+	s.each(func(id int) { s.Restore(id, backup[id]) })
+	s.each(s.Restart)
+	if _, err := client.Recv(); err == nil || !strings.Contains(err.Error(), "expired") {
+		t.Errorf("the client is told %v", err)
+	}
+}

@@ -80,7 +80,7 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 	case message.Attach:
 		s.attach(n, from, m)
 	case message.Kill:
-		if j := s.find(m.Job); j != nil {
+		if j := s.find(m.Job); j != nil && (m.Nonce == 0 || m.Nonce == j.nonce) {
 			j.kill(n, from, m.Discard)
 		} else {
 			n.TellClient(from, unknown(m.Job))
@@ -138,7 +138,7 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 	j := newJob(n, from, start)
 	s.jobs = append(s.jobs, j)
 	n.Spawn(j)
-	j.attach(n, from, message.Attach{})
+	j.attach(n, from, message.Attach{Nonce: start.Nonce})
 }
 
 func (s *state) attach(n *node.Node, from machine.Peer, m message.Attach) {
@@ -151,6 +151,8 @@ func (s *state) attach(n *node.Node, from machine.Peer, m message.Attach) {
 		refuse(n, from, "job %d belongs to the command that started it, and cannot be attached to", j.id)
 	case m.Resumes != 0 && m.Resumes != j.owner:
 		n.TellClient(from, j.displaced())
+	case m.Resumes != 0 && (m.Nonce != j.nonce || m.Latest > j.latest):
+		refuse(n, from, "the job was lost: the chip has been put back to a backup, and its job %d is not as this client knew it", j.id)
 	default:
 		j.attach(n, from, m).stranger = m.Resumes == 0
 	}

@@ -41,6 +41,7 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		j.owner, j.signals, in.earlier, in.received = peer, 0, in.earlier+in.received, 0
 		in.other = peer != j.starter && request.Input != j.start.Input
 	}
+	j.nonce, j.latest = request.Nonce, peer
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
 	j.serving++
 	part.Of(n).clients[peer] = j.client

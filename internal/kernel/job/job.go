@@ -37,6 +37,9 @@ type job struct {
 	client         *client // or nil
 	serving        int     // clients, present or past, that may still read its files
 	signals        int     // from the owner
+	// nonce is the owner's, and latest its last attachment.
+	nonce  uint64
+	latest machine.Peer
 	// interrupted says that the first process was sent a signal that asks for the job to be over, and terminated that it alone was.
 	interrupted, terminated bool
 	discarded               bool

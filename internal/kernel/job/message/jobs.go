@@ -36,6 +36,10 @@ type Attach struct {
 	// Resumes, if not zero, is the first attachment of a client that had the job until its attachment expired.
 	// That is refused if another client has come since.
 	Resumes machine.Peer
+	// Nonce is as in Start, and Latest is the last attachment on which that client was answered. With Resumes, they
+	// show whether the chip has since been put back to a backup, after which it gives out the same numbers again.
+	Nonce  uint64
+	Latest machine.Peer
 	// Output is how much of each stream the client has already.
 	Output [Streams]int64
 	// InOrder has stdout and stderr sent in the order in which they were written, so each may hold up the other.
@@ -67,6 +71,8 @@ type Collected struct{}
 type Kill struct {
 	Job     JobID
 	Discard bool
+	// Nonce, if not zero, spares a job whose latest client has another.
+	Nonce uint64
 }
 
 // Killed answers Kill, when the job has no process left.

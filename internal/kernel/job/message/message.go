@@ -63,6 +63,8 @@ type Start struct {
 	// sent back if the job's status is 0, for the client to keep under that name.
 	WritableRoot bool
 	SaveImage    string
+	// Nonce is random, and tells this client from any other that the chip has given the same numbers.
+	Nonce uint64
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.
 	Lasting bool
 	// Detached says that the client wants nothing after Attached.
