@@ -21,8 +21,13 @@ var openBugs = []struct {
 	racy bool
 }{
 	{id: "e2", symptom: "left a stale product"},
+	{id: "e15", symptom: "a kernel has halted", racy: true},
+	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
+	{id: "c4", symptom: "one empty disk ended the command", racy: true},
+	{id: "p2", symptom: "MiB of a --host-memory", racy: true},
+	{id: "d4", symptom: "the store keeps"},
+	{id: "d6", symptom: "kernels still do not run", racy: true},
 	{id: "a7", symptom: "no job ran"},
-	{id: "d6", symptom: "while draining, kernels .* do not run", racy: true},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.

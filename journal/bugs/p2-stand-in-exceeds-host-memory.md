@@ -17,5 +17,5 @@ given back an eighth of its host is now saved, however short its replay.
 What must fit is the most that the kernel has had since its last checkpoint. Speed: one more checkpoint when a process that large ends.
 Format: a window and a checkpoint's record have one more number.
 
-Still open: a kernel's own instance never waits for room, so after a host has been removed for good, the one that inherits its kernels can go past the limit. The other choices are to wait for ever, or to kill a guest for a fault.
-A kernel that stands in for a dead instance of a living host keeps its pool, and so can grow past the limit after it was loaded.
+Still open: a kernel's own instance never waits for room, so after a host has been removed for good, the one that inherits its kernels can go past the limit. The other choices are to wait for ever, or to kill a guest for a fault: guests that fitted four hosts need not fit three, so for that no fix is possible, short of keeping a host empty.
+A kernel that stands in for a dead instance of a living host keeps its pool, and so can grow past the limit after it was loaded. That could be mended by moving its pool too, and was not tried.
