@@ -112,31 +112,39 @@ func Open(state string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Chip{State: state}
-	var text []byte
-	if err = hostfile.CheckPrivate(state, "chip.json", descriptionCopy, "processes", "sockets"); err == nil {
-		text, err = os.ReadFile(c.path("chip.json"))
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w in %s: start one with `rookery up --state %[2]s`", ErrNoChip, state)
-	}
-	if err != nil {
+	noChip := fmt.Errorf("%w in %s: start one with `rookery up --state %[2]s`", ErrNoChip, state)
+	if err := hostfile.CheckPrivate(state, "chip.json", descriptionCopy, "processes", "sockets"); errors.Is(err, fs.ErrNotExist) {
+		return nil, noChip
+	} else if err != nil {
 		return nil, err
 	}
-	damage := c.decode(text)
+	c, damage := readDescription(state, "chip.json")
 	if damage == nil {
 		return c, nil
 	}
-	c = &Chip{State: state}
-	if text, err = os.ReadFile(c.path(descriptionCopy)); err != nil || c.decode(text) != nil {
-		return nil, fmt.Errorf("%s is damaged (%w), and has no good copy: restore it, or start a new chip in another folder", c.path("chip.json"), damage)
+	switch c, err = readDescription(state, descriptionCopy); {
+	case err == nil:
+		return c, nil
+	case errors.Is(damage, fs.ErrNotExist):
+		return nil, noChip
+	case errors.As(damage, new(*fs.PathError)):
+		return nil, damage
 	}
-	return c, nil
+	return nil, fmt.Errorf("%s is damaged (%w), and has no good copy: restore it, or start a new chip in another folder", filepath.Join(state, "chip.json"), damage)
+}
+
+func readDescription(state, name string) (*Chip, error) {
+	c := &Chip{State: state}
+	text, err := os.ReadFile(c.path(name))
+	if err != nil {
+		return nil, err
+	}
+	return c, c.decode(text)
 }
 
 const descriptionCopy = "chip.copy.json"
 
-// mendDescription makes a damaged copy anew from a good one.
+// mendDescription makes a damaged or missing copy anew from a good one.
 func (c *Chip) mendDescription() error {
 	paths := [2]string{c.path("chip.json"), c.path(descriptionCopy)}
 	for i, path := range paths {
@@ -185,7 +193,7 @@ func MakesState(name, path string) bool {
 // IsState reports whether a folder is the state of a chip, whoever's it is. It may be damaged, or be of a host that still waits for the others.
 func IsState(dir string) bool {
 	if info, err := os.Lstat(dir + "/chip.json"); err != nil {
-		return exists(dir + "/processes/host.lock")
+		return exists(dir+"/processes/host.lock") || MakesState(descriptionCopy, dir+"/"+descriptionCopy)
 	} else if info.Mode().IsRegular() && MakesState("chip.json", dir+"/chip.json") {
 		return true
 	}

@@ -60,6 +60,20 @@ func TestADamagedDescriptionIsRefused(t *testing.T) {
 	}
 }
 
+func TestALostDescriptionIsMadeAnew(t *testing.T) {
+	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: offices(t, 1, 0)[0].Store}, instance.Crash)
+	check(t, err)
+	check(t, c.create())
+	for _, name := range []string{"chip.json", descriptionCopy} {
+		check(t, remove(c.path(name)))
+		again, err := Open(c.State)
+		if err != nil || again.Birth != c.Birth || !IsState(c.State) {
+			t.Fatalf("without %s the chip is not what it was: %v", name, err)
+		}
+		check(t, again.syncDescription())
+	}
+}
+
 func TestAHostAnswersForNoOther(t *testing.T) {
 	c := offices(t, 4, 4)[0]
 	_, port, _ := net.SplitHostPort(c.Hosts[1].Address)
