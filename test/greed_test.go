@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -179,4 +180,21 @@ func TestManySmallHeapsCannotFillTheDisk(t *testing.T) {
 	before := status(t, chip)
 	begin(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/small_heaps.c"))).ends(0, "no room to save process")
 	unharmed(t, chip, before)
+}
+
+// The second copies of a job's files are beside the logs, which need new files all the time.
+func TestManySmallFilesCannotTakeTheDisksInodes(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir disk job; for i in $(seq 500); do echo $i >job/$i; done")
+	const script = `mount -t tmpfs -o size=300m,nr_inodes=400,mode=700 none disk; export ROOKERY_HOME=$PWD/store
+		trap '"$0" down --state disk/chip' EXIT
+		"$0" up --state disk/chip --kernels 3
+		"$0" exec --state disk/chip --dir job -- cat 1 500
+		"$0" down --state disk/chip
+		"$0" up --state disk/chip`
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
+	cmd.Dir = dir
+	expect(t, "the output", run(t, cmd), "1\n500\n")
 }

@@ -20,8 +20,8 @@ import (
 // A Spare is a folder with second copies of files, laid out as a store. A chip keeps one beside its logs, which name
 // those files and cannot be replayed without them: the store is a cache, and has each only once.
 //
-// The logs need that disk too. So the spares never take more than a quarter of the room that it would have without
-// them, and those that no job has been given for longest make way for new ones.
+// The logs need that disk too. So the spares never take more than a quarter of the room or the inodes that it would have
+// without them, and those that no job has been given for longest make way for new ones.
 type Spare string
 
 const (
@@ -52,6 +52,7 @@ func (p Spare) Keep(from Store, trees []image.Hash, chipImage image.Hash) error 
 	var lacking []image.Hash
 	var sizes []int64
 	var need int64
+	onDisk := p.measure()
 	for _, h := range slices.Backward(files) { // an index comes first, since it is of most use
 		if p.renew(h) {
 			continue
@@ -90,7 +91,15 @@ func unlessFull(err error) error {
 	return fmt.Errorf("keeping a second copy of the job's files: %w", err)
 }
 
-func onDisk(info fs.FileInfo) int64 { return (info.Size() + blockSize - 1) &^ (blockSize - 1) }
+// measure returns what a file counts for. That is at least the disk's free bytes for each free inode, so one bound serves for both.
+func (p Spare) measure() func(fs.FileInfo) int64 {
+	var disk unix.Statfs_t
+	var least int64
+	if unix.Statfs(string(p), &disk) == nil && disk.Files > 0 {
+		least = int64(disk.Bavail) * disk.Bsize / int64(max(disk.Ffree, 1))
+	}
+	return func(info fs.FileInfo) int64 { return max(least, (info.Size()+blockSize-1)&^(blockSize-1)) }
+}
 
 // renew reports whether there is a spare of a file, and notes in its time that it has been wanted.
 func (p Spare) renew(h image.Hash) bool {
@@ -131,7 +140,7 @@ func (p Spare) makeRoom(need int64, wanted []image.Hash) int64 {
 			os.Remove(Store(p).path("tmp", info.Name()))
 		}
 	}
-	all, keep := p.list("objects"), map[string]bool{}
+	all, keep, onDisk := p.list("objects"), map[string]bool{}, p.measure()
 	for _, h := range wanted {
 		keep[h.String()] = true
 	}
