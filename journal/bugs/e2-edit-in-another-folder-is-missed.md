@@ -10,6 +10,6 @@ Seals above and below a folder are heeded, and so is any seal that this very set
 
 **Test.** `TestNoEditIsLostToMake/e2`, and `TestTheLastMakeIsACleanBuild`.
 
-**Cost.** A job that changes anything scans its folders a second time, and reads the changed files of up to 1 MiB. Histories and seals have new formats, and old ones are passed over, so the first job takes a folder as Linux would.
+**Cost.** A job that changes anything scans its folders a second time, and reads the changed files of up to 1 MiB. Histories and seals have new formats, and old seals are passed over. For old histories see [n39](n39-upgrade-misses-an-edit.md).
 While an output is in place that the host's times wrongly show as up to date, each change of store or of the set of folders rebuilds all.
 With 100,000 files, a short job on three busy cores took 2.1 s where it had taken 0.8, with the other changes to the client that came at the same time.

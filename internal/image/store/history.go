@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -77,7 +78,7 @@ func (v *view) placeOf(other *view) uint64 {
 
 func keyOf(path string) uint64 { return xxh3.HashString(strings.TrimPrefix(path, "./")) }
 
-// historyFormat ends the name of each history. Those of other formats are passed over.
+// historyFormat ends the name of each history. One of the first format has no such end, and those of any other are passed over.
 const historyFormat = "-3"
 
 // historyName is for a real path.
@@ -127,6 +128,46 @@ func decodeHistory(file []byte) *history {
 	return h
 }
 
+// decodeFirstHistory reads the first format. That has the folder's path, a zero byte, the name of a tree, and then for each
+// file a key, a digest, the two times and the flags. Its directories have no digests, and so are left out.
+func decodeFirstHistory(file []byte) *history {
+	const recordSize = 5 * 8
+	_, data, _ := bytes.Cut(file, []byte{0})
+	h, anyDirectory := decodeHistory(nil), digestOf(image.Entry{Mode: image.Dir})
+	for data = data[min(len(data), len(image.Hash{})):]; len(data) >= recordSize; data = data[recordSize:] {
+		word := func(i int) uint64 { return binary.LittleEndian.Uint64(data[8*i:]) }
+		r := record{digest: word(1), host: int64(word(2)), shown: int64(word(3)), flags: recordFlags(word(4)) & (output | unread | future)}
+		if r.born = bornOnHost(r.host); r.is(output) {
+			r.born, r.flags = r.shown, r.flags|written
+		}
+		if r.digest != anyDirectory {
+			h.files[word(0)] = r
+		}
+	}
+	return h
+}
+
+// latestHistory names the one that was last written of a real path. That is an earlier build's if there is one, since this build
+// removes what it has taken over. Without it, the first job after an upgrade would miss an edit that has an old time.
+func (s Store) latestHistory(dir string) string {
+	first := strings.TrimSuffix(historyName(dir), historyFormat)
+	if _, err := os.Lstat(s.path("histories", first)); err == nil {
+		return first
+	}
+	return historyName(dir)
+}
+
+// loadHistory returns an empty one for a name that it does not know.
+func (s Store) loadHistory(name string) *history {
+	switch {
+	case strings.HasSuffix(name, historyFormat):
+		return decodeHistory(s.readHistory(name))
+	case !strings.Contains(name, "-"):
+		return decodeFirstHistory(s.readHistory(name))
+	}
+	return decodeHistory(nil)
+}
+
 func (s Store) readHistory(name string) []byte {
 	file, _ := os.ReadFile(s.path("histories", name)) // a folder has none at first
 	return file
@@ -139,7 +180,7 @@ func (s Store) changeHistory(dir string, change func(*history)) error {
 		return err
 	}
 	defer unlock()
-	was := decodeHistory(s.readHistory(historyName(dir)))
+	was := s.loadHistory(s.latestHistory(dir))
 	h := was.clone()
 	change(h)
 	return s.writeHistory(dir, was, h)
@@ -154,11 +195,17 @@ func (s Store) writeHistory(dir string, was, h *history) error {
 	if h.floor == was.floor && maps.Equal(h.files, was.files) && slices.Equal(h.seals, was.seals) && maps.Equal(h.beside, was.beside) {
 		return nil
 	}
-	name := historyName(dir)
+	name, marked := historyName(dir), was.marks()
 	if err := hostfile.Write(s.path("histories", name), h.encode(dir)); err != nil {
 		return s.writeError(err)
 	}
-	s.moveMarks(name, was.marks(), h.marks())
+	if taken := s.latestHistory(dir); taken != name {
+		if err := errors.Join(os.Remove(s.path("histories", taken)), hostfile.SyncDir(s.path("histories"))); err != nil {
+			return err
+		}
+		marked = nil // they led to that one
+	}
+	s.moveMarks(name, marked, h.marks())
 	return nil
 }
 
@@ -192,5 +239,5 @@ func (s Store) lockHistories(dirs ...string) (unlock func(), _ error) {
 func (s Store) isLiveHistory(name string) bool {
 	dir, _, _ := bytes.Cut(s.readHistory(name), []byte{0})
 	_, err := os.Stat(string(dir))
-	return err == nil && historyName(string(dir)) == name
+	return err == nil && s.latestHistory(string(dir)) == name
 }

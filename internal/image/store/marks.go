@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // A history is kept by its folder's path. So that it is found again when the folder has been moved, or copied with
@@ -71,7 +70,7 @@ func (s Store) inherit(h *history, files []found) {
 	for _, f := range files {
 		if mark, is := marks[markOf(keyOf(f.path), f.entry.Mtime)]; is {
 			name, _ := os.Readlink(s.path("marks", mark))
-			if from := decodeHistory(s.readHistory(name)); len(from.files) > 0 && strings.HasSuffix(name, historyFormat) {
+			if from := s.loadHistory(name); len(from.files) > 0 {
 				*h = *from
 				return
 			}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"os"
 	"slices"
 	"strings"
@@ -118,5 +119,28 @@ func TestAnotherJobsOutputDoesNotPassForOneWithARoundedTime(t *testing.T) {
 		if ours.isAt(&found{entry: image.Entry{Mode: image.Regular, Size: 3, Mtime: mtime}}) != is {
 			t.Errorf("a file with the time %d is the output: %v", mtime, !is)
 		}
+	}
+}
+
+// The earlier build may also be used again between two jobs of this one.
+func TestAnEditIsNotLostToAnUpgrade(t *testing.T) {
+	for _, knownBefore := range []bool{false, true} {
+		f := newFolder(t)
+		f.write("a.c", "one", -2*time.Hour)
+		if knownBefore {
+			f.begin("a.c now")
+		}
+		f.write("a.o", "out", -time.Minute)
+		data := append([]byte(f.dir), make([]byte, 1+len(image.Hash{}))...)
+		source := digestOf(image.Entry{Mode: image.Regular, Content: image.Sum([]byte("one"))})
+		for name, r := range map[string]record{"a.c": {digest: source}, "a.o": {digest: 3, flags: output | unread}} {
+			mtime := uint64(must(os.Stat(f.dir + "/" + name)).ModTime().UnixNano())
+			data = must(binary.Append(data, binary.LittleEndian, []uint64{keyOf(name), r.digest, mtime, mtime, uint64(r.flags)}))
+		}
+		check(t, os.WriteFile(f.store.path("histories", image.Sum([]byte(f.dir)).String()), data, 0o600))
+		must(f.store.Prune())
+		f.write("a.c", "two", -3*time.Hour)
+		f.end(f.begin("a.o a.c now"), "a.o")
+		f.begin("a.c a.o now")
 	}
 }

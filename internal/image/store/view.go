@@ -125,7 +125,7 @@ func (s Store) changeHistories(vs views, change func()) error {
 	was, now := map[string]*history{}, map[string]*history{}
 	for _, v := range vs {
 		if now[v.dir] == nil { // a job may be given a folder twice
-			was[v.dir] = decodeHistory(s.readHistory(historyName(v.dir)))
+			was[v.dir] = s.loadHistory(s.latestHistory(v.dir))
 			if now[v.dir] = was[v.dir].clone(); !was[v.dir].hasOutputAmong(v.scan.found) {
 				s.inherit(now[v.dir], v.scan.found)
 			}
