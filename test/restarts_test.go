@@ -22,7 +22,9 @@ func TestAHostThatHasBeenReplacedStops(t *testing.T) {
 	old, address := c.running[0], freeAddress(t)
 	must(0, old.cmd.Process.Signal(syscall.SIGSTOP))(t)
 	file := strings.Replace(string(must(os.ReadFile(c.root+"/chip.toml"))(t)), c.addresses[0], address, 1)
+	must(0, os.Rename(c.root+"/chip.toml", c.root+"/old.toml"))(t)
 	must(0, os.WriteFile(c.root+"/chip.toml", []byte(file), 0o600))(t)
+	oldHost := c.hosts[0]
 	c.hosts[0] = &rig.Chip{Binary: c.hosts[0].Binary, State: c.root + "/new"}
 	c.start(0)
 	run(t, on(t, c.hosts[1], "hosts", "add", "h0", address))
@@ -30,6 +32,10 @@ func TestAHostThatHasBeenReplacedStops(t *testing.T) {
 	must(0, old.cmd.Process.Signal(syscall.SIGCONT))(t)
 	old.ends(125, "another process as host h0")
 	awaitWhole(t, c.hosts[1])
+	again := begin(t, on(t, oldHost, "host", "--chip", c.root+"/old.toml", "--key", c.root+"/chip.toml.key", "--name", "h0"))
+	if again.ends(125, "another process as host h0"); strings.Contains(again.stderr.String(), "instances") {
+		t.Errorf("when a service started it again, it said: %s", &again.stderr)
+	}
 }
 
 func TestASmallerReplacementResumes(t *testing.T) {

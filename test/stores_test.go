@@ -22,11 +22,17 @@ type cluster struct {
 	hosts     []*rig.Chip
 	running   []*session
 	addresses []string
+	oneStore  bool // all share that of the first
 }
 
 // newCluster returns when the chip is ready. It has the bare image.
 func newCluster(t *testing.T, count int, file string) *cluster {
-	c := &cluster{t: t, root: t.TempDir(), running: make([]*session, count)}
+	return (&cluster{t: t}).found(count, file)
+}
+
+func (c *cluster) found(count int, file string) *cluster {
+	t := c.t
+	c.root, c.running = t.TempDir(), make([]*session, count)
 	for i := range count {
 		c.hosts = append(c.hosts, &rig.Chip{Binary: rookery(t).With(store.HomeVariable, c.store(i)), State: fmt.Sprint(c.root, "/", i, "/state")})
 		c.addresses = append(c.addresses, freeAddress(t))
@@ -43,7 +49,12 @@ func newCluster(t *testing.T, count int, file string) *cluster {
 
 const threeKernels = "[[cores]]\ntype = 'a'\ncount = 3\n"
 
-func (c *cluster) store(host int) string { return fmt.Sprint(c.root, "/", host, "/store") }
+func (c *cluster) store(host int) string {
+	if c.oneStore {
+		host = 0
+	}
+	return fmt.Sprint(c.root, "/", host, "/store")
+}
 
 func (c *cluster) start(host int, flags ...string) *session {
 	flags = append([]string{"--chip", c.root + "/chip.toml", "--name", fmt.Sprint("h", host)}, flags...)
@@ -240,4 +251,31 @@ func TestAClientWhoseChipWasReplacedAdvisesNoKill(t *testing.T) {
 	if s.ends(125, "another chip"); strings.Contains(s.stderr.String(), "rookery kill") {
 		t.Errorf("the client said: %s", &s.stderr)
 	}
+}
+
+func TestHostsThatShareAStoreOutliveIt(t *testing.T) {
+	t.Parallel()
+	c := (&cluster{t: t, oneStore: true}).found(3, threeKernels)
+	c.giveFolder("one")
+	c.stop(0)
+	must(0, os.RemoveAll(c.hosts[0].State))(t)
+	c.start(0).awaitSaid("ready")
+	if !isThere(objectIn(c.hosts[0].State+"/files", "one")) {
+		t.Error("the host that had the second copy was replaced, and the new one is ready without it")
+	}
+	run(t, on(t, c.hosts[0], "down"))
+	for _, host := range c.running {
+		host.ends(0)
+	}
+	must(0, os.RemoveAll(c.store(0)))(t)
+	for host := range c.hosts {
+		c.start(host)
+	}
+	c.running[0].awaitSaid("ready")
+	if !isThere(objectIn(c.store(0), "one")) {
+		t.Error("the folder is lost")
+	}
+	must(0, os.Rename(c.store(0), c.store(0)+".gone"))(t)
+	awaitWhole(t, c.hosts[0])
+	c.giveFolder("two")
 }

@@ -22,6 +22,7 @@
 //	vote.json          this host's vote on the next
 //	trees/             names the images and job folders that this host holds for the chip
 //	stocked            says whether it has them all (stock.go)
+//	replaced           is there once another process has been found in this host's place
 //
 // The rest belongs to package instance. Instances and the supervisor are the calling program
 // itself, so that program must call Main first.
@@ -285,12 +286,11 @@ func (c *Chip) create() error {
 		hostfile.SyncDir(filepath.Dir(c.State)))
 }
 
-// claimStore keeps the store from being pruned while the chip exists. The bare image can always be made again.
-func (c *Chip) claimStore() error {
-	if c.ImageName == "" {
-		return c.Store.NeededBy(c.path("uses-store"))
-	}
-	return c.Store.NeededBy(c.path("uses-store"), c.Image)
+// claimStore keeps the store from being pruned while the chip exists, and its image and some trees while it may. The bare
+// image can always be made again.
+func (c *Chip) claimStore(trees ...image.Hash) error {
+	trees = slices.DeleteFunc(slices.Concat(trees, []image.Hash{c.Image}), func(h image.Hash) bool { return h == c.Image && c.ImageName == "" })
+	return c.Store.NeededBy(c.path("uses-store"), trees...)
 }
 
 // Instances is what package instance needs to reach the chip.

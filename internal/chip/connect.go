@@ -68,7 +68,7 @@ func (c *Chip) Flags() string {
 
 // onAnyHost tries one other host after another, until one has done something.
 func (c *Chip) onAnyHost(do func(host int) error) (failures error) {
-	for _, host := range c.others(c.entry) {
+	for _, host := range answeringFirst(c.others(c.entry)) {
 		err := do(host)
 		if err == nil {
 			return nil

@@ -42,6 +42,7 @@ const (
 	greet      verb = "greet"
 	send       verb = "send" // is answered with the files, and no outcome
 	pull       verb = "pull"
+	bring      verb = "bring" // is pull, with no promise to keep them
 	lacks      verb = "lacks"
 	receive    verb = "receive" // is followed by the files
 	secure     verb = "secure"
@@ -106,11 +107,16 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	switch e.Verb {
 	case pull:
 		return outcome{Store: c.Store.Identity()}, c.pullTrees(ctx, e.Hashes, e.From)
+	case bring:
+		return o, c.bringTrees(ctx, e.Hashes, e.From)
 	case lacks:
 		o.Lacking = c.Store.Lacking(e.Hashes)
 		return o, nil
 	case secure:
-		if err := c.pullTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
+		if err := c.bringTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
+			return o, err
+		}
+		if err := c.Store.Sync(); err != nil {
 			return o, err
 		}
 		return o, c.secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask
@@ -118,6 +124,7 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		if trees := c.notedTrees(); !slices.Contains(e.Hashes, sumOfTrees(trees)) {
 			o.Trees = trees
 		}
+		o.Store = c.Store.Identity()
 		return o, nil
 	case stamps:
 		o.Waits, err = c.readStamps()
@@ -196,10 +203,27 @@ func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn)
 			err = read(conn)
 		}
 	}
+	silent.Store(host, err != nil)
 	if err != nil {
 		return unreachableError{fmt.Errorf("host %s: %w", c.hostName(host), err)}
 	}
 	return nil
+}
+
+// silent says of each host whether this process's last call to it failed.
+var silent sync.Map
+
+// answeringFirst puts those hosts last, for a caller whom any will do. A frozen one takes many seconds to fail, each time.
+func answeringFirst(hosts []int) []int {
+	var first, last []int
+	for _, host := range hosts {
+		if failed, _ := silent.Load(host); failed == true {
+			last = append(last, host)
+		} else {
+			first = append(first, host)
+		}
+	}
+	return append(first, last...)
 }
 
 // byHost calls do for each host that has any of the instances, all at once.

@@ -47,16 +47,35 @@ func (c *Chip) secureHere(ctx context.Context, trees []image.Hash) error {
 	if c.IsTemporary() {
 		return nil
 	}
-	if len(c.Hosts) > 1 {
-		if err := c.noteTrees(trees); err != nil {
-			return err
-		}
-		if apart, err := c.spread(ctx, trees); apart || err != nil {
-			return err
-		}
+	apart, err := c.secureElsewhere(ctx, trees)
+	if err == nil {
+		err = c.claimStore(trees...)
+	}
+	if apart || err != nil {
+		return err
 	}
 	return c.spare().Keep(c.Store, trees, c.Image)
 }
+
+// secureElsewhere has other hosts hold trees, if there are any. Whatever one host has noted, all must fetch (stock.go). So
+// none notes a tree until enough have shown that they have room: that of a job which is refused would burden them for good.
+func (c *Chip) secureElsewhere(ctx context.Context, trees []image.Hash) (apart bool, err error) {
+	if len(c.Hosts) < 2 {
+		return false, nil
+	}
+	if c.copiesWanted() > 2 { // or else the first that has room is enough
+		if _, err := c.spread(ctx, bring, trees); err != nil {
+			return false, err
+		}
+	}
+	if apart, err = c.spread(ctx, pull, trees); err != nil {
+		return false, err
+	}
+	return apart, c.noteTrees(trees)
+}
+
+// copiesWanted is two, and half of all hosts: any majority that could go on without this host then has a copy.
+func (c *Chip) copiesWanted() int { return max(2, (len(c.Layout().Members())+1)/2) }
 
 func (c *Chip) spare() store.Spare { return store.Spare(c.path("files")) }
 
@@ -70,21 +89,21 @@ func outlastCut(ctx context.Context, try func() error) error {
 	}
 }
 
-// spread offers trees to all other members. It fails unless two have them, and half of all: any majority that could
-// go on without this host then has a copy. apart says that one is in another store than this host's.
-func (c *Chip) spread(ctx context.Context, trees []image.Hash) (apart bool, err error) {
+// spread offers trees to all other members. It fails unless there are the copies that are wanted.
+// apart says that one is in another store than this host's.
+func (c *Chip) spread(ctx context.Context, v verb, trees []image.Hash) (apart bool, err error) {
 	type result struct {
 		store string
 		err   error
 	}
 	members, own := c.Layout().Members(), c.Store.Identity()
-	wanted := max(2, (len(members)+1)/2)
+	wanted := c.copiesWanted()
 	others := slices.DeleteFunc(slices.Clone(members), func(host int) bool { return host == c.Here })
 	wanted -= len(members) - len(others)
 	results := make(chan result, len(others))
 	for _, host := range others {
 		go func() {
-			o, err := c.ask(ctx, host, errand{Verb: pull, Hashes: trees, From: c.Here})
+			o, err := c.ask(ctx, host, errand{Verb: v, Hashes: trees, From: c.Here})
 			results <- result{o.Store, err}
 		}()
 	}
@@ -123,19 +142,27 @@ func (c *Chip) others(first int) (hosts []int) {
 	return hosts
 }
 
-// pullTrees brings trees, with all their files, into this host's store.
+// pullTrees brings trees, and holds them.
 func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) error {
+	if err := c.bringTrees(ctx, trees, from); err != nil {
+		return err
+	}
+	return c.holdTrees(trees)
+}
+
+// bringTrees brings trees, with all their files, into this host's store.
+func (c *Chip) bringTrees(ctx context.Context, trees []image.Hash, from int) error {
 	for _, tree := range trees {
 		if err := c.pullTree(ctx, tree, from); err != nil {
 			return err
 		}
 	}
-	return c.holdTrees(trees)
+	return nil
 }
 
 // holdTrees answers for trees that have come into the store.
 func (c *Chip) holdTrees(trees []image.Hash) error {
-	if err := c.Store.Sync(); err != nil {
+	if err := errors.Join(c.Store.Sync(), c.claimStore(trees...)); err != nil {
 		return err
 	}
 	return c.noteTrees(trees)
@@ -158,7 +185,7 @@ func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image
 	if err := c.spare().Restore(into, files); errors.Is(err, store.ErrCannotKeep) {
 		return err
 	}
-	for _, host := range hosts {
+	for _, host := range answeringFirst(hosts) {
 		if files = into.Lacking(files); len(files) == 0 {
 			break
 		}
@@ -231,7 +258,7 @@ func (c *Chip) fetch(h image.Hash, into store.Receiver) error {
 func (c *Chip) imageReceipt() string { return c.path("image-whole") }
 
 // CheckImageIsWhole fails if the store has lost any of the image and cannot make it again, since a kernel would halt for that. Where
-// there are other hosts, it is fetched from them.
+// there are other hosts, each host sees to that itself (stock.go).
 func (c *Chip) CheckImageIsWhole() error {
 	if len(c.Hosts) > 1 || c.IsOutside() || c.IsTemporary() {
 		return nil

@@ -2,10 +2,15 @@ package chip
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"net"
+	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"rookery/internal/hostfile/disktest"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
@@ -83,5 +88,102 @@ func TestHostsThatShareAStoreKeepASpare(t *testing.T) {
 	check(t, chips[0].Secure(context.Background(), tree))
 	if !store.Store(chips[0].spare()).Has(tree) {
 		t.Error("there is no second copy")
+	}
+}
+
+// noise returns a folder of so many files of 1 MiB, in a host's store.
+func noise(t *testing.T, c *Chip, files int) image.Hash {
+	dir, data := t.TempDir(), make([]byte, 1<<20)
+	for i := range files {
+		rand.Read(data)
+		check(t, os.WriteFile(fmt.Sprint(dir, "/", i), data, 0o600))
+	}
+	tree, err := c.Store.TakeIn(dir)
+	check(t, err)
+	return tree
+}
+
+func TestPruneKeepsAFolderThatOnlyStoresHave(t *testing.T) {
+	disk := disktest.Small(t, "16m")
+	if disk == "" {
+		return
+	}
+	chips := offices(t, 2, 2)
+	for i, c := range chips {
+		c.State = fmt.Sprint(disk, "/", i)
+		check(t, os.Mkdir(c.State, 0o700))
+	}
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	for i, c := range chips {
+		check(t, os.Rename(c.State, c.State+".moved"))
+		if _, err := c.Store.Prune(); err != nil || !c.Store.IsWhole(tree) {
+			t.Errorf("host %d has lost the folder: %v", i, err)
+		}
+	}
+}
+
+func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
+	disk := disktest.Small(t, "8m")
+	if disk == "" {
+		return
+	}
+	for _, count := range []int{2, 5} {
+		chips := offices(t, count, min(count, 3))
+		small, err := store.Open(disk + "/store")
+		check(t, err)
+		chips[1].Store = small
+		tree := noise(t, chips[0], 10)
+		if chips[0].secureHere(t.Context(), []image.Hash{tree}) == nil {
+			t.Fatal("it was secured")
+		}
+		for i, c := range chips {
+			if len(c.notedTrees()) > 0 {
+				t.Errorf("host %d of %d would have the others fetch it", i, count)
+			}
+		}
+		if files, _ := chips[0].Store.Contents(tree); len(small.Lacking(files)) < len(files) {
+			t.Error("a host with no room has kept a part")
+		}
+	}
+}
+
+func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
+	chips := offices(t, 3, 3)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer l.Close()
+	var calls atomic.Int32
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			calls.Add(1)
+			conn.Close()
+		}
+	}()
+	silent.Clear()
+	chips[0].Hosts = slices.Clone(chips[0].Hosts)
+	chips[0].Hosts[1].Address = l.Addr().String()
+	const files = 20
+	for i := range files {
+		h, err := chips[2].Store.Put(fmt.Append(nil, i))
+		check(t, err)
+		check(t, chips[0].fetch(h, chips[0].Store))
+	}
+	if calls.Load() > files/2 {
+		t.Errorf("it was called %d times", calls.Load())
+	}
+}
+
+func TestAHostResumesBesideOneStranger(t *testing.T) {
+	for open, resumes := range map[int]bool{2: true, 3: false} {
+		chips := offices(t, 3, open)
+		for _, c := range chips[1:] {
+			c.Founders = []string{"of another chip"}
+		}
+		o := new(office)
+		o.chip.Store(chips[0])
+		if _, _, err := o.greetAll(t.Context()); (err == nil) != resumes {
+			t.Errorf("with %d strangers of 2: %v", open-1, err)
+		}
 	}
 }

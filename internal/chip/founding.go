@@ -98,9 +98,18 @@ func (o *office) greetAll(ctx context.Context) (heard []greeting, silent []strin
 		return nil
 	})
 	backed := false // by another host, of the chip that this one is in or asks for
+	strangers := 0
 	for host, g := range heard {
-		backed = backed || host != c.Here && g.Founders != nil && c.quarrel("", g, errs[host]) == nil
+		switch {
+		case host == c.Here || g.Founders == nil:
+		case c.quarrel("", g, errs[host]) == nil:
+			backed = true
+		default:
+			strangers++
+		}
 	}
+	// The machine of a lost host may serve another chip by now. So one that resumes gives way only to most of the others.
+	backed = backed || c.Founders != nil && 2*strangers <= len(heard)-1
 	for host, g := range heard {
 		quarrel := c.quarrel(c.Hosts[host].Name, g, errs[host])
 		// One of the two must go, and it should be the newcomer: never a host that others rely on.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 
 	"rookery/internal/image"
 	"rookery/internal/image/store"
@@ -85,6 +86,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if exists(c.replacedFile()) {
+		return nil, c.replacedError()
 	}
 	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, s.Description.Hosts), s.Description.LostAfter
 	if err := c.makePrivate(); err != nil {
@@ -168,9 +172,11 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	if st != nil {
 		st.run(open, slices.Contains(flags, firstFlag))
 	}
+	remake := sync.OnceFunc(func() { c.Store.Remake(c.ImageName, c.Image) }) // hosts that share a store lose the image together
 	err = until(ctx, func() bool {
 		err := c.pullTrees(ctx, []image.Hash{c.Image}, c.Layout().Members()[0])
 		if err != nil {
+			remake()
 			waiting(fmt.Sprintf("waiting for the image %q: %v", c.ImageName, err))
 		}
 		return err == nil
@@ -209,10 +215,17 @@ func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
 	}()
 	_ = until(ctx, func() bool { // both ends are good ones
 		if st != nil && st.isReplaced() {
-			err = fmt.Errorf("the other hosts know another process as host %s, so this one stops: "+
-				"if it is the right one, stop the other, and run `rookery hosts add %[1]s ADDRESS`", c.hostName(c.Here))
+			err = errors.Join(c.replacedError(), touch(c.replacedFile()))
 		}
 		return err != nil || c.isDown() || !exists(c.path("chip.json"))
 	})
 	return err
+}
+
+// replacedFile keeps a host from starting. A service starts it again and again, and it would stall its successor's kernels each time.
+func (c *Chip) replacedFile() string { return c.path("replaced") }
+
+func (c *Chip) replacedError() error {
+	return fmt.Errorf("the other hosts know another process as host %s, so this one stops: if it is the right one, "+
+		"stop the other, remove %s, start this one, and run `rookery hosts add %[1]s ADDRESS`", c.hostName(c.Here), c.replacedFile())
 }

@@ -75,12 +75,14 @@ func (c *Chip) unstocked() string {
 }
 
 // stock fetches the trees that the other members have and this host lacks. It fails if one could not be reached.
-func (c *Chip) stock(ctx context.Context) (failures error) {
+// apart says that one of them has another store.
+func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
 	for _, host := range c.others(c.Here) {
 		have := c.notedTrees()
 		asking, cancel := context.WithTimeout(ctx, hostTimeout)
 		o, err := c.ask(asking, host, errand{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
 		cancel()
+		apart = apart || err == nil && o.Store != c.Store.Identity()
 		for _, tree := range o.Trees {
 			if _, found := slices.BinarySearchFunc(have, tree, func(a, b image.Hash) int { return slices.Compare(a[:], b[:]) }); found {
 				continue
@@ -94,12 +96,12 @@ func (c *Chip) stock(ctx context.Context) (failures error) {
 		}
 		failures = errors.Join(failures, err)
 	}
-	return failures
+	return apart, failures
 }
 
 // stockUp is stock, and fails too while the host is not stocked for another reason.
 func (c *Chip) stockUp(ctx context.Context) error {
-	if err := c.stock(ctx); err != nil {
+	if _, err := c.stock(ctx); err != nil {
 		return err
 	}
 	if why := c.unstocked(); why != "" {
@@ -126,6 +128,8 @@ type inventory struct {
 	files, listed map[image.Hash]bool
 	// lost are those that no member had when they were last asked for.
 	lost map[image.Hash]bool
+	// spared are the trees of which this process has made spares.
+	spared map[image.Hash]bool
 	// whole is when the store last had them all.
 	whole time.Time
 }
@@ -177,6 +181,9 @@ func (v *inventory) refill(ctx context.Context, alarm func()) error {
 		if err != nil && !errors.Is(err, errNoCopy) {
 			return err
 		}
+		if err != nil && news && !c.Store.IsWhole(c.Image) && c.Store.Remake(c.ImageName, c.Image) {
+			continue
+		}
 		if err != nil && news {
 			log.Printf("a job's folder is not whole any more: %v", err)
 		}
@@ -184,10 +191,26 @@ func (v *inventory) refill(ctx context.Context, alarm func()) error {
 		for _, h := range c.Store.Lacking(missing) {
 			v.lost[h] = true
 		}
-		if err := errors.Join(c.Store.Sync(), c.claimStore()); err != nil {
+		if err := errors.Join(c.Store.Sync(), c.claimStore(c.notedTrees()...)); err != nil {
 			return err
 		}
 	}
+}
+
+// keepSpares is for a host whose store all the others share. That is one copy, and the host that made a job's spares may be gone.
+func (v *inventory) keepSpares() error {
+	c := v.chip
+	trees := slices.DeleteFunc(c.notedTrees(), func(tree image.Hash) bool { return v.spared[tree] || len(v.lost) > 0 && !c.Store.IsWhole(tree) })
+	if len(trees) == 0 {
+		return nil
+	}
+	if err := c.spare().Keep(c.Store, trees, c.Image); err != nil {
+		return err
+	}
+	for _, tree := range trees {
+		v.spared[tree] = true
+	}
+	return nil
 }
 
 // keepStocked begins when the host has the image, and a supervisor. After each round it tells whether the host is stocked,
@@ -200,7 +223,7 @@ func (c *Chip) keepStocked(ctx context.Context, tell func(stocked bool, err erro
 		// restShare keeps the rounds of a large store from taking much of the host's time.
 		restShare = 20
 	)
-	v := &inventory{chip: c, files: map[image.Hash]bool{}, listed: map[image.Hash]bool{}, lost: map[image.Hash]bool{}}
+	v := &inventory{chip: c, files: map[image.Hash]bool{}, listed: map[image.Hash]bool{}, lost: map[image.Hash]bool{}, spared: map[image.Hash]bool{}}
 	written := ""
 	write := func(text string) {
 		if text == written {
@@ -214,7 +237,11 @@ func (c *Chip) keepStocked(ctx context.Context, tell func(stocked bool, err erro
 		version, began := c.Layout().Version(), time.Now()
 		err := v.refill(ctx, func() { stocked = -1; write("") })
 		rest := max(routine, min(restShare*time.Since(began), time.Minute))
-		switch err = errors.Join(err, c.stock(ctx)); {
+		apart, missed := c.stock(ctx)
+		if err = errors.Join(err, missed); err == nil && !apart {
+			err = v.keepSpares()
+		}
+		switch {
 		case err == nil:
 			stocked = version
 		case errors.Is(err, store.ErrCannotKeep):

@@ -4,7 +4,7 @@
 
 **Cause.** A link in `users/` that led nowhere was taken for a chip that had been removed.
 
-**Fix.** A hard link beside it shows by its count that the chip is still somewhere, and `prune` refuses. Where the state is on another file system, the image of a chip that cannot be found is kept, under the name `of-a-lost-chip-...`. Jobs' folders have second copies in any case (see [e15](e15-damaged-store-file-kills-the-chip.md)).
+**Fix.** A hard link beside it shows by its count that the chip is still somewhere, and `prune` refuses. Where the state is on another file system, the image and the jobs' folders of a chip that cannot be found are kept (see [n21](n21-prune-loses-the-folders-of-many-hosts.md)).
 
 **Test.** `TestPruneSparesAChipThatWasMoved`, `TestPruneKeepsTheImageOfAChipOnAnotherDisk`.
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
+	"rookery/internal/hostfile/disktest"
 	"rookery/internal/image"
 )
 
@@ -170,5 +172,21 @@ func TestSparesLeaveTheImageOut(t *testing.T) {
 	check(t, p.Keep(s, []image.Hash{root}, base))
 	if lacking := Store(p).Lacking(must(s.Files(root))); !slices.Equal(lacking, []image.Hash{one}) {
 		t.Errorf("there are no spares of %v", lacking)
+	}
+}
+
+func TestPruneKeepsTheFoldersOfAChipOnAnotherDisk(t *testing.T) {
+	state := disktest.Small(t, "1m")
+	if state == "" {
+		return
+	}
+	s := must(Open(t.TempDir()))
+	_, one := stampedFolder(t, s, "one")
+	_, two := stampedFolder(t, s, "two")
+	check(t, errors.Join(s.NeededBy(state+"/chip", one), s.NeededBy(state+"/chip", two), os.Rename(state+"/chip", state+"/moved")))
+	must(s.Prune())
+	must(s.Prune())
+	if names := must(s.Names()); !s.IsWhole(one) || !s.IsWhole(two) || len(names) != 1 {
+		t.Errorf("the images are %q", names)
 	}
 }

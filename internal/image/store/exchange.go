@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/parallel"
 )
@@ -75,15 +76,21 @@ func (s Store) CopyTo(into Receiver, hashes []image.Hash) error {
 
 // Receive keeps what Send wrote. Files that came whole are kept even if the rest does not come, and
 // none is ever kept under a name that is not its own.
+//
+// A chip's logs may need the same disk. So it leaves a quarter of the room that it finds, and keeps nothing if that is not
+// enough: otherwise each new try would take more.
 func (s Store) Receive(r io.Reader, hashes []image.Hash) (err error) {
 	if err := s.makeParts("objects", "tmp"); err != nil { // it may have been cleaned away
 		return fmt.Errorf("%w: %w", ErrCannotKeep, err)
 	}
-	source := &watchedReader{Reader: r}
+	source := &watchedReader{Reader: r, store: s, floor: s.room() / 4}
 	in := bufio.NewReaderSize(source, 256<<10)
 	failure := s.inBatch(func(b *batch) error {
 		for i := 0; i < len(hashes) && err == nil; i++ {
 			err = b.receive(in, hashes[i])
+		}
+		if hostfile.IsFull(err) {
+			return err
 		}
 		return nil
 	})
@@ -93,12 +100,25 @@ func (s Store) Receive(r io.Reader, hashes []image.Hash) (err error) {
 	return fmt.Errorf("%w: %w", ErrCannotKeep, cmp.Or(failure, s.writeError(err)))
 }
 
+// room is how many bytes are free on the store's disk, or 0 if that cannot be told.
+func (s Store) room() uint64 {
+	var disk unix.Statfs_t
+	_ = unix.Statfs(s.path("objects"), &disk)
+	return disk.Bavail * uint64(disk.Bsize)
+}
+
+// A watchedReader notes whether its source has failed, and stops when the store's room is below a floor.
 type watchedReader struct {
 	io.Reader
 	failed bool
+	store  Store
+	floor  uint64
 }
 
 func (r *watchedReader) Read(b []byte) (int, error) {
+	if r.store.room() < r.floor {
+		return 0, unix.ENOSPC
+	}
 	n, err := r.Reader.Read(b)
 	r.failed = r.failed || err != nil
 	return n, err

@@ -1,13 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 
@@ -43,12 +43,12 @@ func (s Store) lock(how int) error {
 
 // A chip is found by a symbolic link to a file in its folder. That leads nowhere once the folder has been moved, so a hard link to
 // the same file is a witness: its count of links shows that the chip is still somewhere. Across file systems there can be none, and
-// a chip that cannot be found may be on a disk that is not mounted. Then its image is kept. Its jobs' folders have other copies.
+// a chip that cannot be found may be on a disk that is not mounted. Then its image and its jobs' folders are kept.
 const witnessPrefix, imageSuffix = "witness-", ".image-"
 
 // NeededBy keeps Prune from removing anything for as long as the file at path exists, which it makes if need be.
-// images are kept even after that, if it cannot be told whether the file has only been moved.
-func (s Store) NeededBy(path string, images ...image.Hash) error {
+// trees are kept even after that, if it cannot be told whether the file has only been moved.
+func (s Store) NeededBy(path string, trees ...image.Hash) error {
 	var st unix.Stat_t
 	if unix.Stat(path, &st) != nil {
 		if err := errors.Join(os.WriteFile(path, nil, 0o600), unix.Stat(path, &st)); err != nil {
@@ -57,7 +57,7 @@ func (s Store) NeededBy(path string, images ...image.Hash) error {
 	}
 	links := []string{s.path("users", image.Sum([]byte(path)).String())}
 	if err := os.Link(path, s.path("users", fmt.Sprint(witnessPrefix, st.Ino))); err != nil && !errors.Is(err, fs.ErrExist) {
-		for _, h := range images {
+		for _, h := range trees {
 			links = append(links, links[0]+imageSuffix+h.String())
 		}
 	}
@@ -167,21 +167,36 @@ func (s Store) findUsers() (dirs, left []string) {
 	return dirs, left
 }
 
-// nameOrphans gives a name to each image that has none, and whose chip cannot be shown to be gone. Its user can then remove it.
+// nameOrphans gathers in one image all that chips need which cannot be shown to be gone. Their user can then remove that.
 func (s Store) nameOrphans() error {
 	links, _ := os.ReadDir(s.path("users"))
-	names, err := s.Names()
+	var orphans image.Builder
 	for _, link := range links {
-		var h image.Hash
-		_, text, _ := strings.Cut(link.Name(), imageSuffix)
-		if h.UnmarshalText([]byte(text)) != nil || !s.Has(h) {
+		var tree image.Hash
+		if _, text, _ := strings.Cut(link.Name(), imageSuffix); tree.UnmarshalText([]byte(text)) != nil || !s.Has(tree) {
 			continue
 		}
-		if !slices.ContainsFunc(names, func(name string) bool { named, _ := s.Named(name); return named == h }) {
-			err = errors.Join(err, s.SetName("of-a-lost-chip-"+text[:8], h))
+		files, err := s.Files(tree)
+		if err != nil {
+			return err
+		}
+		for _, h := range files {
+			if info, lost := os.Lstat(s.object(h)); lost == nil {
+				err = cmp.Or(err, orphans.Add(h.String(), image.Entry{Mode: image.Regular | 0o400, Content: h, Size: info.Size()}))
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	if len(orphans.Names("")) == 0 {
+		return nil
+	}
+	all, err := s.PutTree(&orphans)
+	if err != nil {
+		return err
+	}
+	return s.SetName("of-lost-chips-"+all.String()[:8], all)
 }
 
 func (s Store) namedFiles() (map[string]bool, error) {

@@ -141,7 +141,9 @@ func (e cacheEntry) storeDraft(d draft) image {
 		return nil
 	}
 	dir := filepath.Dir(string(e))
-	prune(dir, cacheLimit-int64(d.size()))
+	if !makeRoom(dir, int64(d.size())) {
+		return nil
+	}
 	temporary, err := os.CreateTemp(dir, filepath.Base(string(e))+".new")
 	if err != nil {
 		return nil
@@ -189,7 +191,30 @@ func (e cacheEntry) sync() {
 // cacheLimit is the size of a cache in bytes, beyond which its oldest files are removed.
 const cacheLimit = 4 << 30
 
-func prune(dir string, limit int64) {
+// makeRoom reports whether the cache can take a file of some size. A chip's logs may need the same disk, so the cache never
+// takes more than a quarter of the room that the disk would have without it. Only other builds' files make way for that: one
+// that is removed while it is mapped keeps its room, and is no longer counted.
+func makeRoom(dir string, size int64) bool {
+	fits := func() bool {
+		var disk unix.Statfs_t
+		held := prune(dir, cacheLimit-size)
+		return unix.Statfs(dir, &disk) != nil || disk.Blocks == 0 || held+size <= (int64(disk.Bavail)*disk.Bsize+held)/4
+	}
+	if fits() {
+		return true
+	}
+	build, _ := hostIdentity()
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !strings.Contains(entry.Name(), "-"+build) {
+			os.RemoveAll(filepath.Join(dir, entry.Name()))
+		}
+	}
+	return fits()
+}
+
+// prune returns the size of what is left.
+func prune(dir string, limit int64) (held int64) {
 	entries, _ := os.ReadDir(dir) // what cannot be listed cannot be pruned
 	var files []os.FileInfo
 	for _, entry := range entries {
@@ -202,6 +227,9 @@ func prune(dir string, limit int64) {
 		const overhead = 64 << 10 // so that the number of files is bounded too
 		if limit -= info.Size() + overhead; limit < 0 {
 			os.RemoveAll(filepath.Join(dir, info.Name()))
+		} else {
+			held += info.Size()
 		}
 	}
+	return held
 }

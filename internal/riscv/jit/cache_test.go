@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile/disktest"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
 )
@@ -164,4 +165,23 @@ func FuzzTranslatesAnything(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTheCacheLeavesMostOfItsDisk(t *testing.T) {
+	dir := disktest.Small(t, "64m")
+	if dir == "" {
+		return
+	}
+	if err := os.WriteFile(dir+"/of-another-build", make([]byte, 15<<20), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	stored := 0
+	for i := range 100 { // each stays mapped
+		if (cache{dir}).entry([32]byte{byte(i)}).store(make(image, 1<<20)) != nil {
+			stored++
+		}
+	}
+	if stored < 8 || stored > 16 {
+		t.Errorf("it took %d MiB of 64", stored)
+	}
 }
