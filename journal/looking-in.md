@@ -33,7 +33,7 @@ and none as `ipc`: a read is an operation on a capability, whatever is behind it
 ## Counts are remembered by who shows them
 In the tutorial's take-over, `status` showed 0 instructions for the kernel that ran the job. Only a leader executes, so no backup
 knows the counts, and putting them in the log would make every entry longer. The state folder now keeps the greatest that any `status` has
-shown. A `status` that finds another writing only reads, so with several at once a count can still fall back by what came since the last.
+shown. Each `status` maps that file and raises the counts atomically, so none waits for another ([k28](bugs/k28-limits-and-counts.md)).
 
 ## Profiles come through the instance's own socket
 A listener in each of 1,000 instances would be 1,000 more ports to guard. The event loop hands the asking connection to a goroutine instead.

@@ -54,9 +54,9 @@ writer that will not wait, such as `truncate`, gets EAGAIN once.
 
 On a file system that gives no leases, such as NFS, and beyond a process's share of descriptors (`mostLeases`), an instance does run a private copy ([a11](bugs/a11-translation-changes-under-a-kernel.md)).
 
-Not covered:
-- An instance that is stopped for longer than Linux keeps a writer waiting, 45 s. When it wakes it finds the checksum wrong and ends itself, to be restarted, but may have run the damaged code for a moment.
-- A disk that returns other bytes for a mapped page than it did at the check, and damage that leaves the CRC right, which one in 2^32 does.
+An instance that is stopped for longer than Linux keeps a writer waiting, 45 s, finds the checksum wrong when it wakes. It ends itself, to be restarted, before anything has come of the damaged code ([k22](bugs/k22-damage-during-a-long-stop.md)).
+
+Not covered: a disk that returns other bytes for a mapped page than it did at the check, and damage that leaves the CRC right, which one in 2^32 does.
 
 ## Position independence
 An executable that is linked to an address is translated for that address. Any other text finds its base in a slot that its hash

@@ -36,6 +36,17 @@ func TestRunOutlivesItsFullOutput(t *testing.T) {
 	expect(t, "the folder", onHost(t, dir, "ls"), "early\nlate\n")
 }
 
+func TestAnEndlessWriterHearsOfAFullOutput(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	full := must(os.OpenFile("/dev/full", os.O_WRONLY, 0))(t)
+	defer full.Close()
+	cmd := runInImage(t, "--dir", dir, "sh", "-c", "yes 2>said; echo $? >status")
+	cmd.Stdout = full
+	begin(t, cmd).ends(125)
+	expect(t, "yes", onHost(t, dir, "cat status said"), "1\nyes: standard output: Input/output error\n")
+}
+
 func TestAnOutputThatTurnsNonBlocking(t *testing.T) {
 	t.Parallel()
 	r, w, err := os.Pipe()

@@ -115,3 +115,10 @@ func TestAnotherStoreTellsOfAnEditWithAnOldTime(t *testing.T) {
 		t.Errorf("the third build said %q", said)
 	}
 }
+
+func TestAPrivateMappingOfAFoldersFileFollowsIt(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "echo a >data; echo a >cut; cp "+compile(t, crossCompiler, "testdata/private.c")+" private")
+	begin(t, runInImage(t, "--dir", dir, "./private")).ends(0)
+}

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"bytes"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -36,5 +38,11 @@ func TestReplay(t *testing.T) {
 	if out := run(t, rookery(t).Command(within(t, 1), replay...)); !strings.Contains(out, "without failing") {
 		t.Errorf("without the bug, the replay gave %s", out)
 	}
+	// To this build, the log of one that had another format is as good as noise.
+	for _, log := range must(filepath.Glob(replay[2] + "/instances/*/halted.*log*"))(t) {
+		must(0, os.WriteFile(log, bytes.Repeat([]byte("another format"), 100), 0o600))(t)
+	}
+	begin(t, rookery(t).Command(within(t, 1), replay...)).ends(125, "another build")
+	begin(t, buggy.Command(within(t, 1), replay...)).ends(125, "corrupt")
 	begin(t, on(t, up(t, 3), "replay")).ends(125, "nothing to replay")
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -31,14 +33,18 @@ is 1 if a kernel fails again.`,
 			return fmt.Errorf("no kernel of the chip has halted, so there is nothing to replay: see `rookery status %s`", c.Flags())
 		}
 		status := 0
+		var unread error
 		for _, b := range c.Bundles() {
 			outcome := "replayed to the end of its log without failing"
-			if err := c.Replay(b); err != nil {
-				outcome, status = err.Error(), 1
+			if failure, err := c.Replay(b); err != nil {
+				unread = errors.Join(unread, err)
+				continue
+			} else if failure != nil {
+				outcome, status = failure.Error(), 1
 			}
 			fmt.Printf("kernel %d, on instance %d: %s\n", b.Kernel, b.Instance, outcome)
 		}
-		return exitStatus(status)
+		return cmp.Or[error](unread, exitStatus(status))
 	}
 	return cmd
 }

@@ -34,6 +34,9 @@ func (c *Chip) waitsFor(k KernelStatus, told instance.KernelStatus, all []Instan
 			describeSeats(c.Layout().Seats(k.ID)[:1], all, "its own instance is cut off")
 	case len(w.Kernels) > 0:
 		return "an answer from kernels " + spans(w.Kernels)
+	case w.Pool:
+		return "memory for a guest, which a host that stands in for another cannot give until that is back or has been removed: " +
+			describeSeats(c.All(), all, "some kernels are away from their hosts")
 	}
 	return ""
 }

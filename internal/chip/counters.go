@@ -1,9 +1,11 @@
 package chip
 
 import (
-	"encoding/binary"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -70,20 +72,27 @@ func (c *Chip) keepFromFalling(kernels []KernelStatus) {
 		return
 	}
 	defer f.Close()
-	// The holder may have been stopped, and a status must answer. So without the lock it only reads.
-	locked := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
 	var counts []*uint64
 	for id := range kernels {
 		counts = append(counts, kernels[id].fields()...)
 	}
-	highest, risen := make([]byte, 8*len(counts)), false
-	_, _ = f.ReadAt(highest, 0) // what is missing is zero
-	for i, count := range counts {
-		was := binary.LittleEndian.Uint64(highest[8*i:])
-		risen, *count = risen || *count > was, max(*count, was)
-		binary.LittleEndian.PutUint64(highest[8*i:], *count)
+	// A status must answer even if another has been stopped, so they share the counts and take no lock.
+	size := 8 * len(counts)
+	if f.Truncate(int64(size)) != nil {
+		return
 	}
-	if locked && risen {
-		_, _ = f.WriteAt(highest, 0)
+	shared, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return
+	}
+	defer unix.Munmap(shared)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }() // a store faults if the disk is full
+	for i, count := range counts {
+		highest := (*atomic.Uint64)(unsafe.Pointer(&shared[8*i]))
+		for was := highest.Load(); was < *count && !highest.CompareAndSwap(was, *count); {
+			was = highest.Load()
+		}
+		*count = highest.Load()
 	}
 }

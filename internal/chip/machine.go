@@ -23,7 +23,7 @@ func (c *Chip) factory() machine.Factory { return c.factoryOn(c.Disk()) }
 func (c *Chip) factoryOn(disk image.Disk) machine.Factory {
 	config, host := c.kernelConfig(), kernel.Host{Disk: disk}
 	if os.Getenv(EngineVariable) != "interpreter" {
-		host.Engine = jit.New(c.Store.Translations())
+		host.Engine, host.Vouch = jit.New(c.Store.Translations()), jit.Vouch
 	}
 	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
 	return func(id int, send machine.Send) machine.Machine {

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"rookery/internal/instance"
+	"rookery/internal/replica"
 )
 
 // bundlePrefix starts the names of the files that a halted kernel leaves in its instance's folder.
@@ -40,7 +41,13 @@ func (c *Chip) FetchBundles(ctx context.Context) (err error) {
 	return err
 }
 
-// Replay executes a bundle in this process, and returns the panic or divergence that it meets.
-func (c *Chip) Replay(b Bundle) error {
-	return instance.Replay(c.Instances(), b.Instance, b.Kernel, c.factory())
+// Replay executes a bundle in this process. The failure is the panic or divergence that it meets, and err says why it could not begin.
+func (c *Chip) Replay(b Bundle) (failure, err error) {
+	switch err = instance.Replay(c.Instances(), b.Instance, b.Kernel, c.factory()); {
+	case !errors.Is(err, replica.ErrBadBundle):
+		return err, nil
+	case c.Build != build(): // a format that is not known looks like damage
+		return nil, fmt.Errorf("the bundle of kernel %d was written by another build of rookery, and this one cannot read it: replay it with that build", b.Kernel)
+	}
+	return nil, err
 }

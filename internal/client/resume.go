@@ -63,9 +63,9 @@ func (s *session) goOn(ctx context.Context, m message.Attached) {
 	for _, signal := range s.signals[m.Signals:] {
 		s.link.send(ctx, signal)
 	}
-	for stream, out := range s.outputs {
-		if out != nil && out.broken.Load() {
-			s.link.send(ctx, message.End{Stream: message.Stream(stream)})
+	for _, out := range s.outputs {
+		if out != nil && out.ended.Load() != nil {
+			s.link.send(ctx, *out.ended.Load())
 		}
 	}
 	if s.job.Terminal != nil {

@@ -208,9 +208,9 @@ type output struct {
 	added    chan struct{}
 	told     [message.Streams]int64 // to the kernel, by copy
 
-	broken atomic.Bool
-	done   chan struct{}
-	err    error // once done is closed
+	ended atomic.Pointer[message.End] // what the kernel has been told, if anything
+	done  chan struct{}
+	err   error // once done is closed
 }
 
 func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.Writer) *output {
@@ -224,15 +224,43 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 		switch out.err = out.copy(ctx, &s.link, w); {
 		case out.err == nil:
 		case readerLeft(out.err) && !s.stranger:
-			out.broken.Store(true)
-			s.link.send(ctx, message.End{Stream: stream})
+			out.end(ctx, &s.link, message.End{Stream: stream})
 		case kept: // a full disk here must not cost the job its life, nor its output
 			nudge(s.broken)
 		default: // no other client will come, so this one must see the job through, and bring its files
-			_ = out.copy(ctx, &s.link, io.Discard)
+			if out.copy(ctx, &s.link, &drain{left: mostDrained, until: time.Now().Add(longestDrain)}) == errDrained {
+				out.end(ctx, &s.link, message.End{Stream: stream, Failure: out.err.Error()})
+			}
 		}
 	}()
 	return out
+}
+
+func (out *output) end(ctx context.Context, l *currentLink, m message.End) {
+	out.ended.Store(&m)
+	l.send(ctx, m)
+}
+
+// A job that is seen through may go on so far as if its output were written. Then its writes fail, since it may never
+// end otherwise.
+const (
+	mostDrained  = 64 << 20
+	longestDrain = time.Minute
+)
+
+var errDrained = errors.New("enough has been dropped")
+
+// A drain drops what is written to it, within bounds.
+type drain struct {
+	left  int
+	until time.Time
+}
+
+func (d *drain) Write(b []byte) (int, error) {
+	if d.left -= len(b); d.left < 0 || time.Now().After(d.until) {
+		return 0, errDrained
+	}
+	return len(b), nil
 }
 
 // readerLeft tells a reader who has had enough from an output that has failed.

@@ -116,6 +116,7 @@ func (b *borrower) Serve(t *node.Task) (any, error) {
 	countOverhead(n)
 	if !m.Short() {
 		*b = borrower{} // a loan that comes later still counts
+		m.SetCrowded(false)
 	}
 	if b.round.Len() == 0 {
 		if n.Now() < b.deadline {
@@ -195,6 +196,7 @@ func (b *borrower) conclude(n *node.Node) {
 	case m.Overdraw(withoutMargins(n, sum.Charged)):
 		b.kills = 0
 	case strangers+m.LeftBehind() > n.PoolSize()/16:
+		m.SetCrowded(true)
 		b.deadline = n.Now() + crowdedGap
 	case filesToBlame && !m.Overdrawn():
 		m.Refuse()

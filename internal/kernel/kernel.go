@@ -27,6 +27,8 @@ type Host struct {
 	Disk image.Disk
 	// Engine runs guest code. With nil, the interpreter does.
 	Engine riscv.Engine
+	// Vouch, if set, is called when guests have run, before anything can come of that. It ends the process if their code may have been damaged.
+	Vouch func()
 	// NoQuickPaths sends every trap the general way, so that tests can compare the two.
 	NoQuickPaths bool
 }
@@ -41,6 +43,7 @@ type Kernel struct {
 	toll   *toll
 
 	noQuickPaths bool
+	vouch        func()
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
 	blocks   int // that it named
@@ -50,7 +53,7 @@ type Kernel struct {
 
 // New returns kernel id in its first state.
 func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
-	k := &Kernel{noQuickPaths: host.NoQuickPaths}
+	k := &Kernel{noQuickPaths: host.NoQuickPaths, vouch: host.Vouch}
 	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
 	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: send}))
 	if k.memory.Pooled() {
@@ -111,6 +114,7 @@ func (k *Kernel) Hints() machine.Hints {
 	h.Urgent = h.Urgent || k.memory.NextReview() != math.MaxUint64
 	h.Size, h.Spare = int64(k.memory.Charged()), k.node.Core.Spare()
 	h.Files, h.Lasting = int64(k.memory.FileBytes()), k.memory.NewInFiles()
+	h.Crowded = k.memory.Crowded()
 	return h
 }
 

@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/kernel"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/machine"
 	"rookery/internal/sim"
 )
 
@@ -72,8 +75,63 @@ func TestWhatWaitingCallsKeepIsPaidFor(t *testing.T) {
 	}
 }
 
+func TestWhatIsKeptForAnotherKernelIsPaidFor(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/afar.c")
+	for kind, memory := range map[string]uint64{"queue": 12 << 20, "msg": 12 << 20, "watches": 4 << 20} {
+		t.Run(kind, func(t *testing.T) {
+			config := guest.config(2, 0)
+			config.Cores[0].Memory = memory
+			chip := sim.New(sim.Options{Kernels: 2, Factory: guest.factoryOf(config)})
+			defer chip.Close()
+			finish, err := startExpecting(chip, "", kind)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
+				t.Fatal(err)
+			}
+			if n := nodesOf(chip, 2)[0]; caps.Leftovers(n)+fs.WatchLeftovers(n) != 0 {
+				t.Errorf("%d bytes or capabilities and %d watches are left", caps.Leftovers(n), fs.WatchLeftovers(n))
+			}
+		})
+	}
+}
+
 func TestAParentKnowsWhatAPidfdHasTold(t *testing.T) {
 	t.Parallel()
 	s := stageJob(t, compile(t, "testdata/hearsay.c"), 1<<30, message.Start{Args: []string{"/guest"}})
 	expectSuccessWithLinkHeldUp(t, s, nodetest.Link{From: 0, To: 2}, 0)
+}
+
+// guessable is a kernel whose first windows have seeds that are known.
+type guessable struct {
+	*kernel.Kernel
+	windows int
+}
+
+func (g *guessable) Apply(now, set int64, seed uint64, inputs []machine.Input) {
+	if g.windows++; g.windows < 4 {
+		seed = 0
+	}
+	g.Kernel.Apply(now, set, seed, inputs)
+}
+
+func TestAKernelsFirstProgramWaitsForAWholeKey(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/canary.c")
+	canary := func(seed uint64) string {
+		chip := sim.New(sim.Options{Kernels: 1, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+			return &guessable{Kernel: guest.factory(1, 0)(id, send).(*kernel.Kernel)}
+		}})
+		defer chip.Close()
+		finish, err := startExpecting(chip, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return fmt.Sprint(finish()) // which says what was printed
+	}
+	if first := canary(1); first == canary(2) {
+		t.Errorf("on both chips, %s", first)
+	}
 }

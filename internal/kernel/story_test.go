@@ -86,6 +86,9 @@ func stageJob(t *testing.T, puppet *program, memory uint64, job message.Start) *
 	s.Receive = func(link nodetest.Link, payload []byte) {
 		s.run(link.To, machine.Input{From: machine.Peer(link.From), Payload: payload})
 	}
+	for range 3 { // a program starts in a kernel's fourth window at the earliest, and here none comes by itself
+		s.pass(0)
+	}
 	s.run(0, machine.Input{From: machine.FirstClient, Payload: codec.Append(nil, job)})
 	s.Settle()
 	return s

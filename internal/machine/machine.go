@@ -162,6 +162,8 @@ type Hints struct {
 	Behind bool
 	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.
 	Paced bool
+	// Crowded says that some of its work waits for memory that a fault has taken away. It is only shown.
+	Crowded bool
 	// Party is the same for machines whose long computations are for the same users. A host shares its cores among the parties.
 	Party uint64
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -28,6 +29,9 @@ func (l *leader) halt(why string) {
 }
 
 func bundlePrefix(kernel int) string { return "halted." + storePrefix(kernel) }
+
+// ErrBadBundle is among the errors of a Replay that could not begin.
+var ErrBadBundle = errors.New("the bundle cannot be read")
 
 // fill makes s a copy of another store, with a report.
 func (s *store) fill(from *store, report string) (err error) {
@@ -73,12 +77,15 @@ func Replay(cfg Config, kernel int) (err error) {
 	s := &store{disk: cfg.Disk, prefix: bundlePrefix(kernel), chip: cfg.Chip}
 	log := s.readBest("")
 	if s.doubt != "" && s.doubt != doubtRebooted {
-		return fmt.Errorf("the bundle %s* is %s", cfg.Disk.Path(s.prefix), s.doubt)
+		return fmt.Errorf("%w: %s* is %s", ErrBadBundle, cfg.Disk.Path(s.prefix), s.doubt)
 	}
 	s.log = log
 	l, err := replayStore(cfg, kernel, s, wholeLog)
 	if l != nil {
 		l.engine.release()
+	}
+	if l == nil || !l.progress.loaded {
+		return fmt.Errorf("%w: %s*: %w", ErrBadBundle, cfg.Disk.Path(s.prefix), err)
 	}
 	return err
 }

@@ -12,6 +12,8 @@ type Wait struct {
 	Majority bool `json:"majority,omitempty"`
 	// Memory says that the host of its stand-in has no room to load it.
 	Memory bool `json:"memory,omitempty"`
+	// Pool says that some of its guests wait for memory that a fault has taken from its pool. Its other work goes on.
+	Pool bool `json:"pool,omitempty"`
 	// Seats are the instances that have not acknowledged a window whose commit is overdue.
 	Seats []int `json:"seats,omitempty"`
 	// Kernels have been asked again and again to acknowledge its messages. Its other work goes on.
@@ -21,7 +23,7 @@ type Wait struct {
 func (l *leader) commitOverdue() bool { return l.inFlight() && l.n.now-l.windows.proposedAt > overdue }
 
 func (l *leader) wait() (w Wait) {
-	w.Memory = l.cramped
+	w.Memory, w.Pool = l.cramped, l.progress.hints.Crowded
 	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
 	for _, b := range l.tracker.backups {
 		if l.commitOverdue() && b.match < l.windows.last.index {

@@ -6,8 +6,8 @@
 
 **Fix.** They have a generator of their own (node/random.go): AES-256 in counter mode, whose key is replaced by each draw. The log's seeds go into the key four at a time, through SHA-256.
 `/proc/sys/kernel/random/uuid`, which the first fix had missed and which gave the seeds away, draws from it too.
-`getrandom`, that file and the two devices wait for a kernel's fifth window, when the key has 256 bits. `AT_RANDOM` cannot wait, so that of a program which starts earlier rests on the first window's 64 bits, which the later key does not depend on for its strength.
+`getrandom`, that file and the two devices wait for a kernel's fourth window, when the key has 256 bits. So does the start of a program: at first it did not, and its `AT_RANDOM` could rest on the first window's 64 bits (**found by** the author of the fix).
 
-**Test.** `random_bytes_do_not_give_the_next_away` and `a_uuid_does_not_give_the_next_away`, in guest/tests/answers.c, which `TestEachCase` simulates.
+**Test.** `random_bytes_do_not_give_the_next_away` and `a_uuid_does_not_give_the_next_away`, in guest/tests/answers.c, which `TestEachCase` simulates, and `TestAKernelsFirstProgramWaitsForAWholeKey` in internal/kernel.
 
-**Cost.** A first draw on a new kernel may wait for up to four windows. Checkpoints have the new state.
+**Cost.** The first draw or program on a new kernel may wait for up to three windows. Checkpoints have the new state.

@@ -8,6 +8,9 @@
 A file's locks beyond 16 are refused with ENOLCK, and watches with ENOSPC.
 A wait with a timeout of 0 keeps little, but could still look at one epoll by 4,096 paths. So the epolls in an epoll divide a bound on items among them (`mostPeeked`), beyond which it is ENOMEM too.
 
-**Test.** `TestWhatWaitingCallsKeepIsPaidFor`, in internal/kernel.
+At first all was charged on one kernel only (**found by** a tester of the fix). But a message that waits for room is at its queue's home too, so senders on many kernels could fill that one: it is now paid for there as well.
+And every kernel keeps every watch. So each counts them all as its overhead, and a watch is refused if the smallest kernel has no room for it.
+
+**Test.** `TestWhatWaitingCallsKeepIsPaidFor` and `TestWhatIsKeptForAnotherKernelIsPaidFor`, in internal/kernel.
 
 **Cost.** Very large waits can now fail on a chip with little memory. Checkpoints have the bills.

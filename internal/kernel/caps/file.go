@@ -51,6 +51,8 @@ type Call struct {
 	Caller Caller
 	// These tell Map that the mapping is MAP_SHARED, and that it is so and is writable or could be made so.
 	Shared, MayStore bool
+	// Library tells Map that a dynamic linker makes it, for which the file is not to change (MAP_DENYWRITE).
+	Library bool
 
 	// Ask and State are the File's to use. State holds a registered type.
 	Ask   node.Ask

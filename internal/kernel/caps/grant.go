@@ -91,8 +91,8 @@ func (f forgetGrant) Deliver(n *node.Node, _ node.ID) { delete(part.Of(n).grante
 
 // Map returns what a mapping of a descriptor shows. The Source's Right, if it has one, comes with one
 // reference on this kernel, however often Map is called with the same ask.
-func Map(t *node.Task, ask *node.Ask, table *Table, fd int, prot riscv.Access, shared bool) (vm.Source, error) {
-	m, err := Do[mapped](t, ask, table, fd, &mapping{write: shared && prot&riscv.Write != 0, call: Call{Shared: shared}})
+func Map(t *node.Task, ask *node.Ask, table *Table, fd int, prot riscv.Access, shared, library bool) (vm.Source, error) {
+	m, err := Do[mapped](t, ask, table, fd, &mapping{write: shared && prot&riscv.Write != 0, call: Call{Shared: shared, Library: library}})
 	return m.source, err
 }
 

@@ -118,6 +118,15 @@ func (b *Bill) Cover(n *node.Node, bytes int) bool {
 	return bytes <= b.bytes
 }
 
+// OrdinaryCall is how many bytes a waiting call may keep on a kernel without paying.
+const OrdinaryCall = 64 << 10
+
+// Keep is for a request that is about to wait with so many bytes, and reports whether it may. Its caller has paid for them
+// on its own kernel only.
+func (b *Bill) Keep(t *node.Task, bytes int) bool {
+	return t.From == t.Node.ID || b.Cover(t.Node, bytes-OrdinaryCall)
+}
+
 // Refund gives all of it back.
 func (b *Bill) Refund(n *node.Node) {
 	if b.bytes > 0 {

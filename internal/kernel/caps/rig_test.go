@@ -80,7 +80,7 @@ func (r *rig) derive(on node.ID, parent descriptor) descriptor {
 // mmap leaves a reference on d's kernel, and returns the name that the mapping would keep.
 func (r *rig) mmap(d descriptor) Cap {
 	r.finish(r.Start(d.on, func(t *node.Task, ask *node.Ask) (any, error) {
-		return Map(t, ask, r.tables[d.on], d.fd, riscv.Read, true)
+		return Map(t, ask, r.tables[d.on], d.fd, riscv.Read, true, false)
 	}))
 	return r.capOf(d)
 }

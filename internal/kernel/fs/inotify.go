@@ -167,9 +167,6 @@ func (p *Path) Watchable(t *node.Task, onlyDirectory bool) (Node, error) {
 	return p.found, p.require(t, abi.R_OK, wantAttributes)
 }
 
-// watchCost is about how many bytes a watch takes, of which every kernel keeps a part.
-const watchCost = 256
-
 // AddWatch is the Operation of inotify_add_watch. Its answer is the watch's number, an int32.
 type AddWatch struct {
 	File Node
@@ -204,7 +201,7 @@ func (op *AddWatch) add(t *node.Task, in *inotify) error {
 	switch {
 	case w != nil && op.Mask&abi.IN_MASK_CREATE != 0:
 		return abi.EEXIST
-	case w == nil && (len(watchPart.Of(t.Node).interests) >= mostWatched || in.last == math.MaxInt32),
+	case w == nil && (!roomForWatch(t.Node) || in.last == math.MaxInt32),
 		w == nil && !in.bill.Cover(t.Node, (len(in.watches)+1)*watchCost):
 		return abi.ENOSPC
 	case w == nil:

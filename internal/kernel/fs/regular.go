@@ -152,15 +152,15 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 	return a.Size, err
 }
 
-// Map shows immutable content wherever it can, since that needs no grants, and its code is translated
-// once for all kernels. POSIX leaves it open whether a private mapping sees later writes.
+// Map shows immutable content if the file cannot change, or is a library: that needs no grants, and its code is translated
+// once for all kernels. Any other mapping must follow later writes and truncates.
 func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 	if c.State == nil && !c.MayStore {
 		a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
 		if err == nil && !t.Node.CanRead(a.Content) {
 			return vm.Source{}, abi.EIO
 		}
-		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && a.Content != (image.Hash{}) {
+		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && c.Library && a.Content != (image.Hash{}) {
 			source := f.source(&a)
 			if !a.hasObject() && !f.opened.readersAreCounted() {
 				source.Origin = f.origin(t.Node)

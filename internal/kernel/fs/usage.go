@@ -51,5 +51,7 @@ func addUsage(t *node.Task, round *node.Round, st *abi.Statfs) error {
 // inodeOverhead is about what a file with one name takes of the host's memory, beside its pages.
 const inodeOverhead = 2 << 10
 
-// Overhead is about what the files that are homed here take, beside their pages.
-func Overhead(n *node.Node) uint64 { return uint64(part.Of(n).inodes.Len()) * inodeOverhead }
+// Overhead is about what the files that are homed here take, beside their pages, and the chip's watches.
+func Overhead(n *node.Node) uint64 {
+	return uint64(part.Of(n).inodes.Len()*inodeOverhead + watchPart.Of(n).kept*watchCost)
+}

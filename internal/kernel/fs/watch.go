@@ -45,6 +45,7 @@ type event struct {
 
 type watches struct {
 	interests map[Ref][]interest
+	kept      int // how many there are in all
 	// volumes has all that has been wanted in each since nothing was watched.
 	volumes map[Volume]uint32
 	leases  bool // some have been among them
@@ -71,7 +72,7 @@ var watchPart = node.NewPart(func(*node.Node) *watches {
 // WatchLeftovers is zero on a kernel once nothing is watched.
 func WatchLeftovers(n *node.Node) int {
 	w := watchPart.Of(n)
-	return len(w.interests) + len(w.watchers) + len(w.turns) + w.calls + count(n.Watching) + len(lookoutsPart.Of(n).all)
+	return len(w.interests) + w.kept + len(w.watchers) + len(w.turns) + w.calls + count(n.Watching) + len(lookoutsPart.Of(n).all)
 }
 
 // CountWatchedCalls keeps Node.Watching set for so many more calls.
@@ -112,6 +113,7 @@ func (r setInterest) Serve(t *node.Task) (any, error) {
 			w.volumes[file.Volume] |= r.Mask
 			w.leases = w.leases || r.Mask == aboutToOpen
 		}
+		w.kept += len(rest) - len(w.interests[file])
 		w.interests[file] = rest
 		if len(rest) == 0 {
 			delete(w.interests, file)
@@ -119,6 +121,17 @@ func (r setInterest) Serve(t *node.Task) (any, error) {
 	}
 	w.publish(t.Node)
 	return nil, nil
+}
+
+// watchCost is about how many bytes a watch takes at its watcher's home, and at most on each other kernel.
+const watchCost = 256
+
+// roomForWatch reports whether every kernel can keep one more. They all keep the same, so none need be asked.
+func roomForWatch(n *node.Node) bool {
+	w := watchPart.Of(n)
+	return len(w.interests) < mostWatched && !slices.ContainsFunc(n.Config.Cores, func(c node.Core) bool {
+		return c.MostBuffered() > 0 && uint64(w.kept)*watchCost >= c.MostBuffered()
+	})
 }
 
 // announce adds to a round the requests that make a watch known.

@@ -129,6 +129,7 @@ type output struct {
 	// orphaned says that the job is over. What its leftover processes write is dropped, so that a
 	// server that was left running does not die of its log.
 	orphaned bool
+	failed   bool // see message.End
 }
 
 func (out *output) isOpen() bool { return !out.closed && !out.orphaned }
@@ -149,6 +150,8 @@ func (out *output) room(t *node.Task, wanted int) int {
 
 func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	switch {
+	case out.failed:
+		return 0, abi.EIO
 	case out.ended:
 		return 0, abi.EPIPE
 	case out.orphaned:

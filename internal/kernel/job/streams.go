@@ -126,6 +126,7 @@ func (s *streams) end(n *node.Node, m message.End) {
 		s.stdin.end()
 		return
 	}
+	out.failed = m.Failure != ""
 	if out.end(); s.transcript.reader != nil {
 		s.transcript.reader.cursors[m.Stream].deaf = true
 		s.transcript.send(n) // the other stream may have waited for this one

@@ -16,33 +16,26 @@ type secret struct {
 	// seeds has those of the windows since the key last took any, and fresh counts them.
 	seeds [32]byte
 	fresh int
-	// windows counts up to fullKey.
+	// windows counts up to seedsPerKey.
 	windows int
 }
 
-const (
-	seedsPerKey = 4
-	// fullKey is how many windows it takes to have 256 bits that no earlier draw has used.
-	fullKey = 1 + seedsPerKey
-)
+const seedsPerKey = 4
 
 func (s *secret) stir(seed uint64) {
 	place := s.seeds[s.fresh%seedsPerKey*8:]
 	binary.LittleEndian.PutUint64(place, binary.LittleEndian.Uint64(place)^seed)
 	s.fresh++
-	if s.windows == 0 { // for a program that starts at once
-		s.takeSeeds()
-	}
-	s.windows = min(s.windows+1, fullKey)
+	s.windows = min(s.windows+1, seedsPerKey)
 }
 
 func (s *secret) takeSeeds() {
 	*s = secret{key: sha256.Sum256(append(s.key[:], s.seeds[:]...)), windows: s.windows}
 }
 
-// AwaitRandom returns ErrWait until FillRandom is fit for keys, which is so from a kernel's fifth window on.
+// AwaitRandom returns ErrWait until FillRandom may be called, which is from a kernel's fourth window on.
 func (t *Task) AwaitRandom() error {
-	if t.Node.secret.windows < fullKey {
+	if t.Node.secret.windows < seedsPerKey {
 		return t.WakeAt(t.Node.Now() + 1)
 	}
 	return nil

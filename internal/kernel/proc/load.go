@@ -114,6 +114,9 @@ func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **exe
 }
 
 func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, error) {
+	if err := t.AwaitRandom(); err != nil { // for AT_RANDOM
+		return nil, err
+	}
 	for elf := false; !elf; {
 		if err := l.open(t, a, files, &l.program); err != nil {
 			return nil, err

@@ -116,8 +116,7 @@ func (c *Call) run(h handler) (uint64, error) {
 // keep pays until the call ends for so many bytes in all, which it may hold while it waits. Many threads can name one
 // buffer, so the guest's own memory does not bound that. It fails with ENOMEM, but never for an ordinary call.
 func (c *Call) keep(bytes int) error {
-	const ordinary = 64 << 10
-	if !c.bill.Cover(c.Node, bytes-ordinary) {
+	if !c.bill.Cover(c.Node, bytes-caps.OrdinaryCall) {
 		return abi.ENOMEM
 	}
 	return nil

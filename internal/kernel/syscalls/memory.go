@@ -148,7 +148,7 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 			return abi.EOVERFLOW
 		}
 		var err error
-		if source, err = caps.Map(c.Task, &c.Ask, c.Files(), c.Int(4), change.Prot, change.Shared); err != nil {
+		if source, err = caps.Map(c.Task, &c.Ask, c.Files(), c.Int(4), change.Prot, change.Shared, flags&abi.MAP_DENYWRITE != 0); err != nil {
 			return err
 		}
 		change.Offset = offset

@@ -27,6 +27,7 @@ type allowance struct {
 	mark, step uint64
 	// overhead is what other packages keep for guests.
 	overhead uint64
+	crowded  bool // see SetCrowded
 	// dryUntil is the time until which the pool is taken to have nothing to lend. It is 0 once the kernel is no longer short.
 	dryUntil int64
 	// refused are those who waited for room, while they learn that there is none. With lenient, they may use up the margin.
@@ -216,6 +217,12 @@ func (m *Memory) setMark() {
 		a.mark = min(a.mark, m.Used()+a.step)
 	}
 }
+
+// SetCrowded says whether the kernel's borrower has resolved to wait for the end of a fault.
+func (m *Memory) SetCrowded(crowded bool) { m.allowance.crowded = crowded }
+
+// Crowded is what SetCrowded was last told.
+func (m *Memory) Crowded() bool { return m.allowance.crowded }
 
 // SetOverhead says how much other packages keep for guests.
 func (m *Memory) SetOverhead(bytes uint64) { m.allowance.overhead = bytes }

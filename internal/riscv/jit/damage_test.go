@@ -248,3 +248,35 @@ func TestAFileWithoutALeaseKeepsItsBytes(t *testing.T) {
 		t.Error("the damaged file was loaded")
 	}
 }
+
+// A lease that is given up unasked is what a process finds that has been stopped for too long, before it hears the signal.
+func TestNothingIsVouchedForOnceALeaseHasLapsed(t *testing.T) {
+	if entry := cacheEntry(os.Getenv(lockVariable)); entry != "" {
+		mapped := entry.store(noise(3 * riscv.PageSize))
+		for !settled(filepath.Dir(string(entry))) {
+			time.Sleep(time.Millisecond)
+		}
+		Vouch()
+		leases.Lock()
+		l := leases.all[&mapped[0]]
+		leases.Unlock()
+		if l == nil {
+			fmt.Println("no lease")
+			return
+		}
+		unix.FcntlInt(l.file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+		damages["cut short"](string(entry))
+		started = started.Add(-time.Minute)
+		Vouch()
+		fmt.Println("vouched")
+		return
+	}
+	sleeper := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	sleeper.Env = append(os.Environ(), lockVariable+"="+cacheDir(t)+"/image")
+	said, _ := sleeper.CombinedOutput()
+	if bytes.Contains(said, []byte("no lease")) {
+		t.Skip("this file system gives no leases")
+	} else if !bytes.Contains(said, []byte("cannot be trusted")) || bytes.Contains(said, []byte("vouched")) {
+		t.Errorf("it said %.500s", said)
+	}
+}

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -59,6 +63,34 @@ func watchLeases() {
 			leases.Unlock()
 		}
 	}()
+}
+
+// vouched is the time since started at which all leases were last found to hold.
+var (
+	started = time.Now()
+	vouched atomic.Int64
+)
+
+// Vouch returns only if no mapped file has changed until now. A process that has been stopped for longer than Linux keeps a
+// writer waiting runs on for a moment before it hears the signal, and nothing may come of what it does then.
+func Vouch() {
+	const trust = time.Second // far less than a writer waits
+	now := time.Since(started)
+	if now < time.Duration(vouched.Load())+trust {
+		return
+	}
+	leases.Lock()
+	all := slices.Collect(maps.Values(leases.all))
+	leases.Unlock()
+	checked := make(chan struct{})
+	go func() { // whose panic no kernel can take for its own
+		for _, l := range all {
+			l.yield()
+		}
+		close(checked)
+	}()
+	<-checked
+	vouched.Store(int64(now))
 }
 
 // guard keeps a file open, and so its lease, until its mapping is unmapped. It reports whether it can.

@@ -134,10 +134,12 @@ type Send struct {
 	Sender     socket.Identity
 
 	notice node.Round
+	bill   caps.Bill // while it waits
 }
 
 // Apply implements caps.Operation.
 func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
+	op.bill.Refund(t.Node)
 	q, err := queueOf(d, caps.MayWrite)
 	switch {
 	case op.notice.Len() > 0:
@@ -149,7 +151,10 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case op.Unreadable:
 		return nil, abi.EFAULT
 	case len(q.messages) >= q.most:
-		return nil, q.wait(t, d, op.Deadline)
+		if err = q.wait(t, d, op.Deadline); err == node.ErrWait && !op.bill.Keep(t, len(op.Text)) {
+			err = abi.ENOMEM
+		}
+		return nil, err
 	case !caps.Reserve(t.Node, len(op.Text)+overhead):
 		return nil, abi.ENOMEM
 	}

@@ -92,10 +92,13 @@ func (c *QueueCall) wait(t *node.Task, on *node.Queue, refusal abi.Errno) error 
 type Send struct {
 	QueueCall
 	Message Message
+
+	bill caps.Bill // while it waits
 }
 
 // Serve implements node.Request.
 func (s *Send) Serve(t *node.Task) (any, error) {
+	s.bill.Refund(t.Node)
 	q, err := s.queue(t.Node, abi.W_OK)
 	if err != nil {
 		return nil, err
@@ -103,7 +106,10 @@ func (s *Send) Serve(t *node.Task) (any, error) {
 	// The capacity bounds the number of messages too, since they may be empty.
 	size := len(s.Message.Text)
 	if q.bytes+uint64(size) > q.capacity || uint64(len(q.messages)) >= q.capacity {
-		return nil, s.wait(t, &q.senders, abi.EAGAIN)
+		if err = s.wait(t, &q.senders, abi.EAGAIN); err == node.ErrWait && !s.bill.Keep(t, size) {
+			err = abi.ENOMEM
+		}
+		return nil, err
 	}
 	if !caps.Reserve(t.Node, size+messageCost) {
 		return nil, abi.ENOMEM

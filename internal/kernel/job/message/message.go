@@ -158,6 +158,7 @@ func (d Data) Cost() int { return 1024 + len(d.Bytes) }
 type End struct {
 	Stream Stream
 	// Failure is why Stdin ends too soon, if it does. The job keeps it for the clients that follow.
+	// An output that ends with one fails with EIO, and not as a broken pipe.
 	Failure string
 }
 
