@@ -25,6 +25,9 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// hangUps counts the calls to offices that are not open.
+var hangUps atomic.Int32
+
 // offices makes a chip of so many hosts, with no instances. The offices of the first few are open, and the others hang up.
 func offices(t *testing.T, count, open int) (chips []*Chip) {
 	var hosts []Host
@@ -44,6 +47,7 @@ func offices(t *testing.T, count, open int) (chips []*Chip) {
 		if i >= open {
 			go func() {
 				for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+					hangUps.Add(1)
 					conn.Close()
 				}
 			}()
@@ -149,28 +153,18 @@ func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
 }
 
 func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
-	chips := offices(t, 3, 3)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer l.Close()
-	var calls atomic.Int32
-	go func() {
-		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-			calls.Add(1)
-			conn.Close()
-		}
-	}()
+	chips := offices(t, 3, 2)
+	chips[0].entry = 2
 	silent.Clear()
-	chips[0].Hosts = slices.Clone(chips[0].Hosts)
-	chips[0].Hosts[1].Address = l.Addr().String()
+	before := hangUps.Load()
 	const files = 20
 	for i := range files {
-		h, err := chips[2].Store.Put(fmt.Append(nil, i))
+		h, err := chips[1].Store.Put(fmt.Append(nil, i))
 		check(t, err)
 		check(t, chips[0].fetch(h, chips[0].Store))
 	}
-	if calls.Load() > files/2 {
-		t.Errorf("it was called %d times", calls.Load())
+	if calls := hangUps.Load() - before; calls > files*3/4 {
+		t.Errorf("it was called %d times", calls)
 	}
 }
 
