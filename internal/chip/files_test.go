@@ -29,7 +29,7 @@ func check(t *testing.T, err error) {
 var hangUps atomic.Int32
 
 // offices makes a chip of so many hosts, with no instances. The offices of the first few are open, and the others hang up.
-func offices(t *testing.T, count, open int) (chips []*Chip) {
+func offices(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Chip) {
 	var hosts []Host
 	var listeners []net.Listener
 	for i := range count {
@@ -43,6 +43,9 @@ func offices(t *testing.T, count, open int) (chips []*Chip) {
 		check(t, err)
 		c := &Chip{State: t.TempDir(), Here: i, Key: make([]byte, 32), Founders: []string{"founder"}, Store: s, owner: new(owner)}
 		c.Cores, c.Hosts = []CoreType{{Type: "a", Count: count, Memory: 1 << 30, Clock: 1e9}}, hosts
+		for _, change := range changes {
+			change(c)
+		}
 		chips = append(chips, c)
 		if i >= open {
 			go func() {
@@ -112,11 +115,10 @@ func TestPruneKeepsAFolderThatOnlyStoresHave(t *testing.T) {
 	if disk == "" {
 		return
 	}
-	chips := offices(t, 2, 2)
-	for i, c := range chips {
-		c.State = fmt.Sprint(disk, "/", i)
+	chips := offices(t, 2, 2, func(c *Chip) {
+		c.State = fmt.Sprint(disk, "/", c.Here)
 		check(t, os.Mkdir(c.State, 0o700))
-	}
+	})
 	tree := noise(t, chips[0], 1)
 	check(t, chips[0].Secure(t.Context(), tree))
 	for i, c := range chips {
@@ -133,10 +135,13 @@ func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
 		return
 	}
 	for _, count := range []int{2, 5} {
-		chips := offices(t, count, min(count, 3))
 		small, err := store.Open(disk + "/store")
 		check(t, err)
-		chips[1].Store = small
+		chips := offices(t, count, min(count, 3), func(c *Chip) {
+			if c.Here == 1 {
+				c.Store = small
+			}
+		})
 		tree := noise(t, chips[0], 10)
 		if chips[0].secureHere(t.Context(), []image.Hash{tree}) == nil {
 			t.Fatal("it was secured")
@@ -153,8 +158,7 @@ func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
 }
 
 func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
-	chips := offices(t, 3, 2)
-	chips[0].entry = 2
+	chips := offices(t, 3, 2, func(c *Chip) { c.entry = 2 })
 	silent.Clear()
 	before := hangUps.Load()
 	const files = 20
@@ -170,10 +174,11 @@ func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
 
 func TestAHostResumesBesideOneStranger(t *testing.T) {
 	for open, resumes := range map[int]bool{2: true, 3: false} {
-		chips := offices(t, 3, open)
-		for _, c := range chips[1:] {
-			c.Founders = []string{"of another chip"}
-		}
+		chips := offices(t, 3, open, func(c *Chip) {
+			if c.Here > 0 {
+				c.Founders = []string{"of another chip"}
+			}
+		})
 		o := new(office)
 		o.chip.Store(chips[0])
 		if _, _, err := o.greetAll(t.Context()); (err == nil) != resumes {
