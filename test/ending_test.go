@@ -180,3 +180,21 @@ func TestInputIsNotSkippedAfterAnotherWasJoinedOn(t *testing.T) {
 	lose(second, "joined")
 	expect(t, "the output", withFile("attach", id).ends(0, "from an earlier client"), "begun\njoined\n1000000\n")
 }
+
+func TestTheLastStageOfALogIsWholeOnATerminal(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s, _ := beginOnTerminal(t, runInImage(t, "--dir", dir, "bash", "-c", "exec > >(sleep 1; tee log); seq 100; true"))
+	s.ends(0)
+	expect(t, "the log", onHost(t, dir, "cat log"), counted(100))
+	s.await("99\r\n100\r\n")
+}
+
+func TestAServerOutlivesItsJobsTerminal(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	s, _ := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "mkfifo /tmp/go /tmp/said; (read x </tmp/go; echo log; echo $? >/tmp/said) &"))
+	s.ends(0)
+	s.await("still holds its output")
+	expect(t, "the status of its write", run(t, on(t, chip, "exec", "sh", "-c", "echo >/tmp/go; cat /tmp/said")), "0\n")
+}

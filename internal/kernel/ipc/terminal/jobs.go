@@ -128,6 +128,9 @@ type Release struct {
 // Serve implements node.Request.
 func (r *Release) Serve(t *node.Task) (any, error) {
 	if tty := part.Of(t.Node).named[r.Terminal]; tty != nil && tty.session == r.Session {
+		if tty.lent {
+			tty.foreground = 0
+		}
 		tty.release(t, &r.signals, abi.SIGHUP)
 	}
 	return nil, r.signals.Wait()

@@ -142,6 +142,8 @@ func (s *slave) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		}
 	}
 	switch {
+	case tty.hungUp && tty.lent:
+		return len(data), nil
 	case tty.hungUp:
 		return 0, abi.EIO
 	case !tty.writable():

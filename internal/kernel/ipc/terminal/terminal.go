@@ -58,6 +58,9 @@ type terminal struct {
 	hungUp      bool // the master is closed
 
 	session, foreground int32 // zero if it is no session's
+	// lent says that it is a job's, and stands for the user's own. There the shell leads the session and outlives the job. So the
+	// end of the job's first process hangs nobody up, and a process that outlives the job does not fail for writing to it.
+	lent bool
 
 	input   ipc.Buffer // ready to be read
 	lines   []int      // in canonical mode, the lengths into which input is cut. An empty line is the end of the file
@@ -131,7 +134,7 @@ func NewPair(n *node.Node, size abi.Winsize, owner uint32) (Pair, error) {
 	if err != nil {
 		return Pair{}, err
 	}
-	tty.size = size
+	tty.size, tty.lent = size, true
 	return Pair{tty.name, tty.openMaster(n, abi.O_RDWR), tty.openSlave(n, abi.O_RDWR)}, nil
 }
 
