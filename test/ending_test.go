@@ -198,3 +198,42 @@ func TestAServerOutlivesItsJobsTerminal(t *testing.T) {
 	s.await("still holds its output")
 	expect(t, "the status of its write", run(t, on(t, chip, "exec", "sh", "-c", "echo >/tmp/go; cat /tmp/said")), "0\n")
 }
+
+// The timeout is the job's. What that wrote before is often why it hung.
+func TestATimeoutLosesNoOutputToASlowReader(t *testing.T) {
+	t.Parallel()
+	r, w, err := os.Pipe()
+	must(0, err)(t)
+	defer r.Close()
+	said := new(transcript)
+	cmd := runInImage(t, "--timeout", "5s", "sh", "-c", "seq 30000; echo >&2 written; sleep 1000")
+	cmd.Stdout, cmd.Stderr = w, said
+	s := begin(t, cmd)
+	w.Close()
+	time.Sleep(10 * time.Second)
+	got := string(must(io.ReadAll(r))(t))
+	if s.ends(124); strings.Contains(said.String(), "written\n") { // on a crowded host the time can be up before
+		expect(t, "the output's last line", got[max(0, len(got)-6):], "30000\n")
+	}
+}
+
+func TestDetachDropsNoInputInSilence(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	script := `seq 100 >input; on() { verb=$1; shift; ` + chip.Binary.Path + ` $verb --state ` + chip.State + ` "$@"; }
+		on attach $(on exec --detach wc -l <input) <input
+		on attach $(on exec --detach wc -l <input) </dev/null || echo $?
+		on attach $(on exec --detach wc -l </dev/null) </dev/null
+		on attach $(printf 'a\nb\n' | { read a; on exec --detach wc -l; }) </dev/null || echo $?
+		on exec --detach true >/dev/full || echo $?`
+	expect(t, "the results", onHost(t, dir, "exec 2>said; "+script), "100\n0\n125\n0\n0\n125\n125\n")
+}
+
+func TestInputThatAJobDoesNotReadIsLeft(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	exec := chip.Binary.Path + " exec --state " + chip.State
+	expect(t, "the rest of a file", onHost(t, dir, "seq 4 >input; { read a; "+exec+" sh -c 'read b'; cat; "+exec+" cat; } <input"), "3\n4\n")
+	const glance = `perl -MIO::Poll -e 'IO::Poll::_poll(0, my $fd = 0, my $events = 0); sleep 1'`
+	expect(t, "a pipe that was only checked", onHost(t, dir, "seq 2 | { "+exec+" "+glance+"; cat; }"), "1\n2\n")
+}

@@ -160,10 +160,10 @@ func sameFile(a, b *os.File) bool {
 
 // lendStreams gives a job this process's streams and signals, and its terminal if that is allowed.
 func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
-	if job.Waiting = showProgress; job.Detach {
+	if job.Waiting, job.Stdin = showProgress, os.Stdin; job.Detach {
 		return func() {}
 	}
-	job.Stdin, job.Stdout, job.Stderr = os.Stdin, os.Stdout, os.Stderr
+	job.Stdout, job.Stderr = os.Stdout, os.Stderr
 	job.OneOutput = sameFile(os.Stdout, os.Stderr)
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		job.Crashed = func(c debug.Crash) { say("%v\r", c) } // the terminal may be raw
@@ -212,7 +212,9 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		say("%s", note)
 	}
 	if job.Detach && result.ID != 0 {
-		fmt.Println(result.ID)
+		if _, failure := fmt.Println(result.ID); failure != nil {
+			err = errors.Join(err, fmt.Errorf("job %d has started, but its id could not be written: %w", result.ID, failure))
+		}
 	}
 	if err != nil && len(c.Bundles()) > 0 {
 		err = fmt.Errorf("%w\nUnless a file was missing or damaged, that is a bug in Rookery. To repeat it: rookery replay --state %s", err, c.State)

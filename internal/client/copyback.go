@@ -104,7 +104,7 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 			return unsaved
 		}
 	}
-	s.withHistory(m.Time, func() { failures = s.install(m.Partial) })
+	s.withHistory(m.Time, func() { failures = s.install(m) })
 	failures = errors.Join(failures, s.syncTops(), unsaved)
 	s.installed = failures == nil
 	return cmp.Or(failures, errOver)
@@ -116,8 +116,8 @@ func (s *session) droppedAny() bool {
 	return slices.ContainsFunc(s.folders, func(f *folder) bool { return f.staging != nil && len(f.staging.dropped) > 0 })
 }
 
-// install puts all that has been collected in place. partial says that it is not all that the job changed.
-func (s *session) install(partial bool) (failures error) {
+// install puts all that has been collected in place.
+func (s *session) install(m message.Done) (failures error) {
 	folders, limits := s.changedFolders(), s.limits()
 	var all []*installer
 	for _, f := range folders {
@@ -128,7 +128,7 @@ func (s *session) install(partial bool) (failures error) {
 			}
 			return f.copyError(err, "nothing there was changed")
 		}
-		in.partial = partial
+		in.partial, in.again = m.Partial, m.Again
 		all = append(all, in)
 	}
 	installAll(all)
@@ -144,7 +144,7 @@ func (s *session) install(partial bool) (failures error) {
 			failures = errors.Join(failures, f.copyError(in.dropped[0], fmt.Sprintf("files that are lost: %d", len(in.dropped))))
 		}
 	}
-	if partial {
+	if m.Partial {
 		failures = errors.Join(failures, fmt.Errorf("%w, so nothing that it removed was removed on the host", errPartial))
 	}
 	if failures != nil && s.diverted != nil {

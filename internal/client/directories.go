@@ -82,12 +82,28 @@ func (d *directories) open(dir string, create bool) (int, error) {
 		return -1, err
 	}
 	k := d.known[dir]
-	k.dirty = true
-	if k.theirs&0o300 != 0o300 && k.mode == 0 { // guests are root, and the user may not be
+	if k.dirty = true; k.mode != 0 {
+		return fd, nil
+	}
+	if isShut(k.theirs) { // guests are root, and the user may not be
 		k.mode = uint32(k.theirs)
 		return fd, unix.Fchmod(fd, uint32(k.theirs.Perm())|0o700)
 	}
+	if taken := d.takenMode(dir); d.in.again && taken != 0 && isShut(taken) && k.theirs == taken|0o700 {
+		k.mode = uint32(taken) // an earlier client has opened it so
+	}
 	return fd, nil
+}
+
+// isShut reports whether a directory's mode keeps its owner from changing what is in it.
+func isShut(mode image.Mode) bool { return mode&0o300 != 0o300 }
+
+// takenMode is zero unless a directory was taken in at that path.
+func (d *directories) takenMode(dir string) image.Mode {
+	if node, known := d.in.base.Find(dir); known && d.in.base.Mode(node).Type() == image.Dir {
+		return d.in.base.Mode(node)
+	}
+	return 0
 }
 
 func (d *directories) reach(dir string, create bool) (int, error) {
@@ -168,8 +184,8 @@ func (d *directories) firstMode(dir string) uint32 {
 		mode = 0 // it has yet to get its group
 	} else if d.setting.Mode != 0 && d.setting.Path == dir {
 		mode = d.setting.Mode
-	} else if node, known := d.in.base.Find(dir); known && d.in.base.Mode(node).Type() == image.Dir {
-		mode = d.in.base.Mode(node)
+	} else if taken := d.takenMode(dir); taken != 0 {
+		mode = taken
 	}
 	return hostPerm(mode) | 0o700
 }
@@ -183,7 +199,9 @@ func (d *directories) set(c message.Change) error {
 	}
 	k := d.known[c.Path]
 	a, moved := d.in.moved[c.Path]
-	if moved {
+	// The host has made the directory meanwhile, or given it a mode, unless that was an earlier client or this one (copyback.go, divert).
+	hostsMode := !k.made && k.theirs != d.takenMode(c.Path) && k.theirs != c.Mode && !d.in.again && !d.in.lastResort
+	if moved && !hostsMode {
 		c.Mode = a.give(hostfile.At(fd, "."), c.Mode)
 	}
 	d.in.noteInPlace(fd, ".")
@@ -191,6 +209,9 @@ func (d *directories) set(c message.Change) error {
 	node, known := d.in.base.Find(c.Path)
 	switch {
 	case known && !moved && !k.made && d.in.base.Mode(node) == c.Mode:
+	case hostsMode:
+		d.in.notes = append(d.in.notes, fmt.Sprintf("conflict: %s %s, so it keeps its mode of %03o: the job's is %03o",
+			path.Join(d.in.top, c.Path), changedOnHost, k.theirs.Perm(), c.Mode.Perm()))
 	case d.in.exposes(fd, k.theirs, c.Mode):
 		d.in.notes = append(d.in.notes, fmt.Sprintf("%s keeps its mode, since it leads to a state folder or a store", path.Join(d.in.top, c.Path)))
 	default:

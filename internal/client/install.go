@@ -32,7 +32,9 @@ type installer struct {
 	brought  map[string]fileID   // the copies on other mounts, by the job's paths
 	old      oldFiles
 	// partial says that some of the job's files did not come. What it removed or replaced may be among them, and so is kept.
-	partial  bool
+	partial bool
+	// again says that an earlier client may have been killed at this work, before it had given the directories their modes.
+	again    bool
 	failures []error
 }
 
@@ -140,7 +142,7 @@ func (in *installer) place(index int) error {
 			return err
 		}
 	}
-	if known && in.disposable(dir, name, in.entry(node)) {
+	if known && in.disposable(dir, name, in.entry(node)) && mergeXattrs(staged, hostfile.At(dir, name), in.base.Xattrs(node), c.Xattrs) {
 		if swapped, err := in.swap(staged, dir, c.Path, in.entry(node)); swapped || err != nil {
 			return err
 		}

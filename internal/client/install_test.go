@@ -10,6 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/kernel/job/message"
@@ -287,4 +290,60 @@ func TestHardLinksThatAKilledClientLeftHalfInPlaceAreJoined(t *testing.T) {
 		check(t, err)
 	}
 	shell(t, dir, "test a -ef b; test a -ef c")
+}
+
+// installing copies back some changes, and returns the notes.
+func installing(t *testing.T, dir string, disk *store.Disk, base *image.Tree, again bool, changes ...message.Change) []string {
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	for _, c := range changes {
+		check(t, st.add(c))
+	}
+	check(t, st.sync())
+	in, err := newInstaller(st, base, newLimits(nil, nil))
+	check(t, err)
+	in.again = again
+	installAll([]*installer{in})
+	check(t, errors.Join(in.failures...))
+	return in.notes
+}
+
+func TestTheModeOfADirectory(t *testing.T) {
+	for _, c := range []struct {
+		name, before, meanwhile string
+		again                   bool
+		job                     image.Mode
+		want                    string
+		conflicts               int
+	}{
+		{"the job changes it", "mkdir d", ":", false, 0o700, "700", 0},
+		{"the host changes it", "mkdir d", "chmod 700 d", false, 0o755, "700", 0},
+		{"both change it", "mkdir d", "chmod 700 d", false, 0o777, "700", 1},
+		{"both make it", ":", "mkdir -m 700 d", false, 0o755, "700", 1},
+		{"the host opens it", "mkdir -m 555 d", "chmod 755 d", false, 0o555, "755", 0},
+		{"a killed client has opened it", "mkdir -m 555 d", "chmod 755 d", true, 0o555, "555", 0},
+		{"a killed client has made it", ":", "mkdir d", true, 0o555, "555", 0},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			dir, disk, base := takeIn(t, c.before)
+			shell(t, dir, c.meanwhile)
+			if notes := installing(t, dir, disk, base, c.again, message.Change{Path: "d", Mode: image.Dir | c.job}); len(notes) != c.conflicts {
+				t.Errorf("the notes are %q", notes)
+			}
+			shell(t, dir, "stat -c %a d; test $(stat -c %a d) = "+c.want)
+		})
+	}
+}
+
+func TestAnAttributeThatTheHostSetsMeanwhileIsKept(t *testing.T) {
+	for jobs, want := range map[string]string{"user.other": "f=", "user.hosts": "f=old f.rookery="} {
+		dir, disk, base := takeIn(t, "echo old >f")
+		if unix.Setxattr(dir+"/f", "user.hosts", []byte("h"), 0) != nil {
+			t.Skip("the file system has no attributes")
+		}
+		installing(t, dir, disk, base, false, message.Change{Path: "f", Mode: image.Regular | 0o644, Xattrs: image.MakeXattrs(map[string]string{jobs: "j"})})
+		if got, values := listing(t, dir), hostfile.Xattrs(dir+"/f"); got != want || values["user.hosts"] != "h" {
+			t.Errorf("the job sets %s: the folder has %q, and the file %q", jobs, got, values)
+		}
+	}
 }

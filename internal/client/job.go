@@ -68,6 +68,7 @@ type Job struct {
 	// it is killed when its client is lost.
 	Lasting bool
 	// Detach has Run return as soon as the program has started, with only Result.ID. The job must be Lasting.
+	// Stdin is then not read, but the next client is told if the job misses it.
 	Detach bool
 	// Stats asks for Result.Counters.
 	Stats bool
@@ -132,6 +133,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		job.Prepared(&s.job, true)
 	}
 	s.start.OneOutput, s.start.Input = s.job.OneOutput, describeInput(s.job.Stdin)
+	if job.Detach && s.start.Input.Size == 0 {
+		s.start.Input.Some = holdsBytes(s.job.Stdin)
+	}
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
 		if t.Kind != "" && !slices.ContainsFunc(job.Env, hasKey("TERM")) {

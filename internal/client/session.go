@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"syscall"
 	"time"
@@ -20,7 +21,7 @@ import (
 )
 
 // How long the chip may be silent after it was told to end a job, before the client leaves without
-// it. It waits longer when leaving would lose files, or leave a script without them.
+// it. It waits longer when leaving would lose files or output, or leave a script without its files.
 const (
 	patience          = 3 * time.Second
 	patienceWithFiles = 20 * time.Second
@@ -262,8 +263,8 @@ func (s *session) close(ctx context.Context, err error) error {
 		return s.withAdvice(err)
 	case whole && s.installed:
 		s.collect(ctx)
-	case s.installed && s.kept() != "":
-		s.note("not all of the output was written; %s", s.kept())
+	case s.installed:
+		s.note("not all of the output was written; %s", cmp.Or(s.kept(), "the rest is lost"))
 	}
 	if s.diverted != nil && s.installed {
 		return fmt.Errorf("%w; the files that the job made or changed are in %s", s.diverted, s.refuge)
@@ -354,6 +355,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case event.Receipt:
 		s.link.send(ctx, m)
 	case message.Done:
+		if file := s.inputFile(); file != nil {
+			_, _ = file.Seek(s.start.Input.Offset+m.Input, io.SeekStart) // a regular file allows any offset
+		}
 		return s.finish(ctx, m)
 	default:
 		return fmt.Errorf("the kernel sent an unexpected %T", m)
@@ -431,7 +435,7 @@ func (s *session) silence() <-chan time.Time {
 	switch {
 	case !s.overdue && s.ending == 0:
 		return nil
-	case s.start.HasResults() && (s.ending == 0 || s.kept() == ""):
+	case s.start.HasResults() && (s.ending == 0 || s.kept() == ""), s.exited && s.ending == 0 && s.kept() == "":
 		wait = patienceWithFiles
 	}
 	return time.After(wait - time.Since(s.heardAt))
@@ -470,6 +474,7 @@ func (s *session) flush(ctx context.Context) (whole bool, _ error) {
 			s.result.Status = 128 + int(sig.(syscall.Signal))
 			return false, nil
 		case <-s.silence():
+			s.result.Status = cmp.Or(s.result.Status, 128+int(s.ending)) // output that is cut short is no success
 			return false, nil
 		}
 		switch left := readerLeft(out.err); {

@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/job/message"
 )
@@ -26,18 +29,31 @@ const retryPause = 5 * time.Millisecond
 
 // startStreams starts the goroutines that carry the job's streams.
 func (s *session) startStreams(ctx context.Context, greeting *message.Attached) {
-	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1)}
+	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), detached: s.start.Detached}
 	if greeting != nil {
 		s.input.inherit(s.job.Stdin, s.start.Input, greeting)
 	}
 	if !s.job.Detach { // whose job's input waits for the next client
-		go s.input.run(ctx, s.job.Stdin)
+		stdin := s.job.Stdin
+		if file := s.inputFile(); file != nil {
+			stdin = io.NewSectionReader(file, s.start.Input.Offset, math.MaxInt64)
+		}
+		go s.input.run(ctx, stdin)
 	}
 	s.broken = make(chan struct{}, 1)
 	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, s.job.Stdout)
 	if s.outputs[message.Stderr] = s.outputs[message.Stdout]; !s.inOrder() {
 		s.outputs[message.Stderr] = s.startOutput(ctx, message.Stderr, s.job.Stderr)
 	}
+}
+
+// inputFile returns stdin if that is a regular file, and this client has started the job. It is read ahead of the job, so its
+// offset, which the next command of a script shares, is moved only in the end: past what the job has taken.
+func (s *session) inputFile() *os.File {
+	if s.stranger || s.start.Input.Size == 0 {
+		return nil
+	}
+	return s.job.Stdin.(*os.File)
 }
 
 // inOrder reports whether this client must join stdout and stderr. One that starts a job has the kernel do that.
@@ -53,6 +69,7 @@ type input struct {
 	unfinished bool
 	// piecewise says that the job began with no input, so that whoever attaches is expected to add some.
 	piecewise bool
+	detached  bool // by its first client
 	earlier   int64
 
 	mu sync.Mutex
@@ -79,6 +96,16 @@ func describeInput(r io.Reader) message.Source {
 	}
 	offset, _ := f.Seek(0, io.SeekCurrent)
 	return message.Source{Some: info.Size() > offset, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
+}
+
+// holdsBytes reports whether r is a pipe or a socket with something in it. Many a command inherits an empty one that is not meant for it.
+func holdsBytes(r io.Reader) bool {
+	f, isFile := r.(*os.File)
+	if !isFile || !describeInput(f).Some {
+		return false
+	}
+	size, err := unix.IoctlGetInt(int(f.Fd()), unix.TIOCINQ)
+	return err == nil && size > 0
 }
 
 // inherit takes the input over from earlier clients. Given the same file as they had, it goes on after what they have sent.
@@ -181,6 +208,9 @@ func (in *input) copy(ctx context.Context, r io.Reader) {
 		case in.unfinished && !some:
 			in.update(ctx, func() {
 				in.cutBy = fmt.Sprintf("its client was lost after %d bytes, and the next had no more", in.earlier)
+				if in.detached && in.earlier == 0 {
+					in.cutBy = "--detach sends none, and attach was given none"
+				}
 			})
 		}
 		return

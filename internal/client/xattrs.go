@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
@@ -31,10 +33,37 @@ func (st *staging) setXattrs(fd int, name string, taken, left image.Xattrs) {
 		}
 	}
 	for key := range old {
-		if !strings.HasPrefix(key, "user.") || unix.Fremovexattr(fd, key) != nil {
+		if !strings.HasPrefix(key, "user.") {
+			st.loseXattr(name, key)
+		} else if err := unix.Fremovexattr(fd, key); err != nil && err != unix.ENODATA { // an earlier client may have removed it
 			st.loseXattr(name, key)
 		}
 	}
+}
+
+// mergeXattrs gives a staged file those of the user's attributes that the host has set or removed since the file which it replaces
+// was taken in. It reports false if the job has changed one of them too, or if one cannot be set.
+func mergeXattrs(staged, old string, taken, left image.Xattrs) bool {
+	was, jobs, hosts := maps.Collect(taken.All()), maps.Collect(left.All()), hostfile.Xattrs(old)
+	same := func(a, b map[string]string, key string) bool {
+		x, inA := a[key]
+		y, inB := b[key]
+		return x == y && inA == inB
+	}
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(hosts)) {
+		if !strings.HasPrefix(key, "user.") || same(was, hosts, key) || same(jobs, hosts, key) {
+			continue
+		}
+		if !same(was, jobs, key) {
+			return false
+		}
+		if value, set := hosts[key]; !set {
+			_ = unix.Lremovexattr(staged, key) // another of its names may have come first
+		} else if unix.Lsetxattr(staged, key, []byte(value), 0) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (st *staging) loseXattr(name, key string) {

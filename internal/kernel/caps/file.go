@@ -127,6 +127,12 @@ type Poller interface {
 	Poll(t *node.Task) Readiness
 }
 
+// A Fetcher is a Poller that takes input from outside the chip when it is polled, and cannot give that back.
+type Fetcher interface {
+	// Glance is Poll, and takes none. It is for a caller who neither asks for input nor waits.
+	Glance(t *node.Task) Readiness
+}
+
 // A Relay is a Poller of whose readiness a part may be known only on other kernels.
 type Relay interface {
 	// Parts returns POLLIN or POLLOUT, and the parts that tell it in the file's place. It returns no event while the

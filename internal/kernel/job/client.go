@@ -129,8 +129,11 @@ func (c *client) step(t *node.Task) error {
 		return node.ErrWait
 	}
 	sent := &c.sending
-	n.TellClient(c.peer, message.Done{Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial, Time: sent.time})
-	if !j.start.Lasting {
+	n.TellClient(c.peer, message.Done{
+		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial, Time: sent.time,
+		Again: j.delivered, Input: j.streams.stdin.taken,
+	})
+	if j.delivered = true; !j.start.Lasting {
 		j.discard(n, 0)
 	}
 	return nil

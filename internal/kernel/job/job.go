@@ -44,6 +44,7 @@ type job struct {
 	interrupted, terminated bool
 	discarded               bool
 	collected               bool // by the starter
+	delivered               bool // a client has been sent Done
 
 	view    fs.Context
 	mounted []fs.Ref // the top of each of start.Mounts

@@ -54,6 +54,7 @@ type input struct {
 	credit   int          // that the client has
 	received int64        // from the job's owner
 	earlier  int64        // from those before
+	taken    int64        // by guests
 	// other says that the owner has another Source than the first client had, and foreign that such a one has sent something.
 	other, foreign bool
 	failure        string // see message.End
@@ -83,7 +84,9 @@ func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		return nil, err
 	}
 	defer in.want(t.Node)
-	return in.data.Take(t.Node, size), nil
+	data := in.data.Take(t.Node, size)
+	in.taken += int64(len(data))
+	return data, nil
 }
 
 func (in *input) Await(t *node.Task, c *caps.Call) (bool, error) {
@@ -101,6 +104,7 @@ func (in *input) Activity() *ipc.Activity { return &in.activity }
 
 func (in *input) Rewind(n *node.Node, data []byte) {
 	in.data.PutFirst(n, data)
+	in.taken -= int64(len(data))
 	in.activity.Arrived()
 }
 
@@ -111,6 +115,11 @@ func (in *input) Unread() int { return in.data.Len() }
 
 func (in *input) Poll(t *node.Task) caps.Readiness {
 	in.want(t.Node)
+	return in.Glance(t)
+}
+
+// Glance implements caps.Fetcher.
+func (in *input) Glance(t *node.Task) caps.Readiness {
 	return in.activity.Report(t, ipc.If(in.data.Len() > 0, abi.POLLIN)|ipc.If(in.ended, abi.POLLHUP))
 }
 

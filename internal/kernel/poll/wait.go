@@ -147,7 +147,7 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 		}
 		d.Watch(t)
 		if _, nested := d.File().(*Epoll); !nested {
-			r := readiness(t, d.File())
+			r := w.readinessFor(t, i, d.File())
 			r.Events &^= w.relay(t.Node, i, d.File())
 			if i.wakes(t.Node, r) {
 				found = append(found, Found{Key: i.Key, Readiness: r})
@@ -157,6 +157,14 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 		}
 	}
 	return found
+}
+
+// readinessFor leaves a job's stdin alone for a poll that only checks its descriptors, as every Rust program makes at its start.
+func (w *Wait) readinessFor(t *node.Task, i *Interest, file any) caps.Readiness {
+	if fetcher, is := file.(caps.Fetcher); is && i.Events&readable == 0 && w.over(t) {
+		return fetcher.Glance(t)
+	}
+	return readiness(t, file)
 }
 
 func readiness(t *node.Task, file any) caps.Readiness {

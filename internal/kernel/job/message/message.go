@@ -273,6 +273,10 @@ type Done struct {
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.
 	Partial bool
+	// Again says that an earlier client has been sent all this too, and may have put some of it in place.
+	Again bool
+	// Input is how many bytes of stdin the job's processes have read.
+	Input int64
 }
 
 // List asks for the chip's processes.
