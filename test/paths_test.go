@@ -113,3 +113,12 @@ func TestStatsGoToAStream(t *testing.T) {
 		t.Errorf("the FIFO gave %.100q", got)
 	}
 }
+
+func TestAProgramBehindALinkOfTheFolderComesFirst(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	run(t, runInImage(t, "--dir", dir, "sh", "-ec", "mkdir -p job/real bin; ln -s real job/bin; cp /bin/true job/real/p; cp /bin/false bin/p"))
+	cmd := runInImage(t, "--dir", "job", "bin/p")
+	cmd.Dir = dir
+	begin(t, cmd).ends(0)
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -81,4 +82,43 @@ func TestTerminalIsNeverATrap(t *testing.T) {
 	run(t, on(t, chip, "fault", "pause", "0-2"))
 	s.enter("\x03")
 	s.ends(130)
+}
+
+// Nobody has typed the end of the job's input, whatever a client that has no terminal finds on its own stdin.
+func TestATerminalOutlastsAClientThatHasNone(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	lose := func(s *session, after string) {
+		s.await(after)
+		_ = s.cmd.Process.Kill()
+		_ = s.cmd.Wait()
+	}
+	withNoInput := func(id string) *session {
+		s := begin(t, on(t, chip, "attach", id))
+		s.stdin.Close()
+		return s
+	}
+	first, fd := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; read x; echo got $x; read x; echo got $x; until test -e /tmp/go; do sleep 0.1; done"))
+	first.await("ready")
+	first.enter("one\r")
+	lose(first, "got one")
+	must(0, unix.IoctlSetTermios(fd, unix.TCSETS, cookedModes(t)))(t)
+	id := jobsOf(t, chip)[0].ID.String()
+
+	second := withNoInput(id)
+	second.await("got one")
+	time.Sleep(time.Second) // for it to find that it has no input
+	lose(second, "")
+	third := begin(t, on(t, chip, "attach", id))
+	third.enter("two\r")
+	lose(third, "got two")
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	withNoInput(id).ends(0)
+}
+
+// cookedModes are those of a new terminal, which a client that is killed cannot put back.
+func cookedModes(t *testing.T) *unix.Termios {
+	master := must(os.OpenFile("/dev/ptmx", os.O_RDWR, 0))(t)
+	defer master.Close()
+	return must(unix.IoctlGetTermios(int(master.Fd()), unix.TCGETS))(t)
 }

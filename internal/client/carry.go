@@ -17,10 +17,7 @@ import (
 // A file of the job's own folders comes first, and so needs no carrying.
 func (s *session) carry() (image.Hash, error) {
 	program := s.job.Args[0]
-	if strings.Contains(program, "/") && s.wasTakenIn(program) {
-		return image.Hash{}, nil
-	}
-	if machine, ok := machineOf(program); !ok || machine != elf.EM_RISCV {
+	if machine, ok := machineOf(program); !ok || machine != elf.EM_RISCV || strings.Contains(program, "/") && s.wasTakenIn(program) {
 		return image.Hash{}, nil
 	}
 	file, err := filepath.EvalSymlinks(program)

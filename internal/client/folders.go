@@ -258,5 +258,10 @@ func (s *session) inFolder(name string) (in *folder, rest string) {
 func (s *session) wasTakenIn(name string) bool {
 	f, rest := s.inFolder(name)
 	node, found := f.base.Find(rest)
+	if !found { // there may be a link on the way
+		if real, err := image.BuilderOf(f.base, image.Root).Resolve(rest); err == nil {
+			node, found = f.base.Find(real)
+		}
+	}
 	return found && node != image.Root
 }

@@ -272,7 +272,7 @@ func (s *session) close(ctx context.Context, err error) error {
 	if s.missedEvents {
 		return errors.New("the job ran to its end, but this client was out of touch for minutes, so some of its calls were not recorded")
 	}
-	if s.job.Terminal == nil { // a terminal's error is its hang-up
+	if s.start.Terminal == nil { // a terminal's input has no end that the job could mistake
 		if seam := s.input.seam(); seam != "" {
 			s.note("%s", seam)
 		}

@@ -156,7 +156,9 @@ func (c *client) receive(n *node.Node, m any) {
 	case message.Data:
 		j.streams.stdin.arrive(n, m.Bytes)
 	case message.End:
-		j.streams.end(n, m)
+		if m.Stream != message.Stdin || j.start.Terminal == nil { // a keyboard has no end: the next client may type on
+			j.streams.end(n, m)
+		}
 		j.changed.WakeAll()
 	case message.Credit:
 		if m.Stream == message.Files {
