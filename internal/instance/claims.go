@@ -44,7 +44,7 @@ func newClaims(cfg Config, disk *disk) *claims {
 		}
 	}
 	_ = os.Mkdir(c.dir, 0o700)
-	c.roll, _ = unix.Open(filepath.Join(c.dir, "roll"), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	c.roll, _ = unix.Open(filepath.Join(c.dir, "roll"), unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	_ = unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(c.instance), Len: 1})
 	return c
 }
