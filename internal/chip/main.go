@@ -75,6 +75,9 @@ func serve(state string, args []string) error {
 	}
 	go c.keepSupervised(ctx, c.process(id).watchClaim())
 	cfg := instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag), Memory: int64(c.memoryHere())}
+	for _, cores := range c.Cores {
+		cfg.CoreMemory = max(cfg.CoreMemory, int64(cores.Memory))
+	}
 	for flag, value := range map[string]*int{arrivedFlag: &cfg.Arrived, relapsesFlag: &cfg.Relapses} {
 		if i := slices.Index(args[:len(args)-1], flag); i >= 0 {
 			if *value, err = strconv.Atoi(args[i+1]); err != nil {

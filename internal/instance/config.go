@@ -104,6 +104,8 @@ type Config struct {
 	Relapses int `json:"relapses,omitempty"`
 	// Memory is the bytes that this host has for the whole chip, or 0 if they are not known.
 	Memory int64 `json:"memory,omitempty"`
+	// CoreMemory is the memory of the chip's largest core, or 0 if it is not known.
+	CoreMemory int64 `json:"core_memory,omitempty"`
 }
 
 func (c Config) check() error {

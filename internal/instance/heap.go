@@ -78,7 +78,9 @@ func paceCollections(cfg Config) {
 		return // the user has chosen
 	}
 	memory := cmp.Or(uint64(cfg.Memory), uint64(host.Totalram)*uint64(host.Unit))
-	(&collections{allowance: min(256<<20, memory/8/uint64(neighbours(cfg.Chip))), large: memory / 32, percent: usualGarbage}).watch()
+	// A core's memory is meant to bound its instance, so the garbage is never ample beyond that.
+	allowance := min(256<<20, memory/8/uint64(neighbours(cfg.Chip)), cmp.Or(uint64(cfg.CoreMemory), memory))
+	(&collections{allowance: allowance, large: memory / 32, percent: usualGarbage}).watch()
 }
 
 // watch has collected called after the next collection.
