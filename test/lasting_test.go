@@ -232,11 +232,28 @@ func newTap(t *testing.T, socket string) *tap {
 func (tp *tap) join(near, far net.Conn) {
 	tp.mu.Lock()
 	defer tp.mu.Unlock()
-	if tp.conns = append(tp.conns, near, far); tp.broken {
-		tp.hangUp()
+	onward := io.Writer(far)
+	if !isFromAnInstance(near) {
+		if tp.conns, onward = append(tp.conns, near, far), io.MultiWriter(tp, far); tp.broken {
+			tp.hangUp()
+		}
 	}
 	go func() { _, _ = io.Copy(near, far); near.Close() }()
-	go func() { _, _ = io.Copy(io.MultiWriter(tp, far), near); far.Close() }()
+	go func() { _, _ = io.Copy(onward, near); far.Close() }()
+}
+
+// isFromAnInstance tells the calls that a tap spares. To cut those too would cause a take-over, and a new leader gives a client
+// that it has not heard two minutes.
+func isFromAnInstance(conn net.Conn) (is bool) {
+	if raw, err := conn.(*net.UnixConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if caller, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
+				args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", caller.Pid))
+				is = strings.Contains(string(args), "\x00_instance\x00")
+			}
+		})
+	}
+	return is
 }
 
 func (tp *tap) Write(b []byte) (int, error) {
