@@ -279,3 +279,16 @@ func TestHostsThatShareAStoreOutliveIt(t *testing.T) {
 	awaitWhole(t, c.hosts[0])
 	c.giveFolder("two")
 }
+
+func TestARemovalThatIsOvertakenFails(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, "[[cores]]\ntype = 'a'\ncount = 5\n")
+	run(t, on(t, c.hosts[0], "fault", "pause", "0")) // which holds the drain up
+	removal := begin(t, on(t, c.hosts[0], "hosts", "remove", "h3"))
+	removal.awaitSaid("draining")
+	addition := begin(t, on(t, c.hosts[0], "hosts", "add", "h3", c.addresses[3]))
+	addition.awaitSaid("taking")
+	run(t, on(t, c.hosts[0], "fault", "resume", "0"))
+	removal.ends(125, "asked for the opposite")
+	addition.ends(0)
+}

@@ -52,7 +52,7 @@ func hostsCommand() *cobra.Command {
 			return err
 		}
 		say("draining host %s, which needs every other instance to be up", args[0])
-		return c.AwaitHost(ctx, args[0])
+		return c.AwaitHost(ctx, args[0], false)
 	})
 	return cmd
 }
@@ -67,7 +67,7 @@ func addHost(ctx context.Context, c *chip.Chip, args []string) error {
 		return nil
 	}
 	say("taking host %s in, which needs every instance to be up", args[0])
-	return c.AwaitHost(ctx, args[0])
+	return c.AwaitHost(ctx, args[0], true)
 }
 
 func printHosts(w io.Writer, hosts []chip.HostStatus) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -48,8 +49,15 @@ func imageCommand() *cobra.Command {
 				return err
 			}
 			freed, err := s.Prune()
-			if err == nil {
-				say("freed %.1f MiB in %s", float64(freed)/(1<<20), s)
+			if err != nil {
+				return err
+			}
+			say("freed %.1f MiB in %s", float64(freed)/(1<<20), s)
+			names, err := s.Names()
+			for _, name := range names {
+				if strings.HasPrefix(name, store.OrphansPrefix) {
+					say("kept the files of chips that may only have been moved; if those are gone for good, run `rookery image remove %s`, and prune again", name)
+				}
 			}
 			return err
 		},

@@ -282,7 +282,7 @@ func (c *Chip) create() error {
 	if c.IsTemporary() { // nothing will look for it after a reboot
 		return os.WriteFile(c.path("chip.json"), text, 0o600)
 	}
-	return errors.Join(c.Store.Sync(), c.claimStore(), hostfile.Write(c.path(descriptionCopy), text), hostfile.Write(c.path("chip.json"), text),
+	return errors.Join(c.Store.Sync(), c.claimStore(c.notedTrees()...), hostfile.Write(c.path(descriptionCopy), text), hostfile.Write(c.path("chip.json"), text),
 		hostfile.SyncDir(filepath.Dir(c.State)))
 }
 
@@ -290,7 +290,11 @@ func (c *Chip) create() error {
 // image can always be made again.
 func (c *Chip) claimStore(trees ...image.Hash) error {
 	trees = slices.DeleteFunc(slices.Concat(trees, []image.Hash{c.Image}), func(h image.Hash) bool { return h == c.Image && c.ImageName == "" })
-	return c.Store.NeededBy(c.path("uses-store"), trees...)
+	err := c.Store.NeededBy(c.path("uses-store"), trees...)
+	if err == nil && len(c.Hosts) > 1 { // a state that has no spares takes no copy along, wherever it is moved
+		err = c.Store.KeepFor(c.path("uses-store"), trees...)
+	}
+	return err
 }
 
 // Instances is what package instance needs to reach the chip.
@@ -372,7 +376,7 @@ func (c *Chip) supervisor() process { return process(c.path("processes/superviso
 // office is the process of `rookery host`.
 func (c *Chip) office() process { return process(c.path("processes/host")) }
 
-func (c *Chip) isDown() bool { return exists(c.path("down")) }
+func (c *Chip) isDown() bool { return exists(c.path("down")) || c.owner != nil && c.owner.down.Load() }
 
 func (c *Chip) running() bool {
 	if c.isDown() {

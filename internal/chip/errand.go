@@ -116,7 +116,7 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		if err := c.bringTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
 			return o, err
 		}
-		if err := c.Store.Sync(); err != nil {
+		if err := errors.Join(c.Store.Sync(), c.CheckImageIsWhole()); err != nil {
 			return o, err
 		}
 		return o, c.secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask

@@ -258,9 +258,9 @@ func (c *Chip) fetch(h image.Hash, into store.Receiver) error {
 func (c *Chip) imageReceipt() string { return c.path("image-whole") }
 
 // CheckImageIsWhole fails if the store has lost any of the image and cannot make it again, since a kernel would halt for that. Where
-// there are other hosts, each host sees to that itself (stock.go).
+// there are other hosts, it fails only if they all say that they have lost it too.
 func (c *Chip) CheckImageIsWhole() error {
-	if len(c.Hosts) > 1 || c.IsOutside() || c.IsTemporary() {
+	if c.IsOutside() || c.IsTemporary() {
 		return nil
 	}
 	receipt, began := c.imageReceipt(), time.Now()
@@ -270,7 +270,11 @@ func (c *Chip) CheckImageIsWhole() error {
 	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
 		return err
 	}
-	if !c.Store.IsWhole(c.Image) && !c.Store.Remake(c.ImageName, c.Image) {
+	whole := c.Store.IsWhole(c.Image)
+	if !whole && len(c.Hosts) > 1 && !errors.Is(c.BringImage(context.Background()), errNoCopy) {
+		return nil
+	}
+	if !whole && !c.Store.Remake(c.ImageName, c.Image) {
 		return fmt.Errorf("the store %s has lost all or part of the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
 	}
 	if touch(receipt) != nil || os.Chtimes(receipt, began, began) != nil {

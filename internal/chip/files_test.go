@@ -186,3 +186,35 @@ func TestAHostResumesBesideOneStranger(t *testing.T) {
 		}
 	}
 }
+
+// A move to another disk leaves the store no sign that the state is still somewhere.
+func TestPruneKeepsTheFoldersOfHostsThatSeemRemoved(t *testing.T) {
+	chips := offices(t, 2, 2)
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	for i, c := range chips {
+		check(t, os.RemoveAll(c.State))
+		if _, err := c.Store.Prune(); err != nil || !c.Store.IsWhole(tree) {
+			t.Errorf("host %d has lost the folder: %v", i, err)
+		}
+	}
+}
+
+func TestHostsRefuseAJobOnlyIfNoneHasAllOfTheImage(t *testing.T) {
+	chips := offices(t, 3, 3, func(c *Chip) { c.ImageName = "named" })
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	files, err := chips[0].Store.Contents(tree)
+	check(t, err)
+	lose := func(c *Chip) { _ = os.Remove(fmt.Sprint(c.Store, "/objects/", files[0])) } // one may have been late
+	client := *chips[0]
+	client.Image = tree
+	lose(chips[0])
+	check(t, client.CheckImageIsWhole())
+	for _, c := range chips {
+		lose(c)
+	}
+	if client.CheckImageIsWhole() == nil {
+		t.Error("it passes for whole")
+	}
+}

@@ -249,8 +249,9 @@ func (c *Chip) wish(ctx context.Context, makeWish func(*members.Roster, []Host) 
 	return 0, fmt.Errorf("%w, and may yet: see `rookery hosts list --state %s`", cmp.Or(err, members.ErrNoMajority), c.State)
 }
 
-// AwaitHost returns when a host is a member, or is none, as has been asked, and every log has all its copies.
-func (c *Chip) AwaitHost(ctx context.Context, name string) error {
+// AwaitHost returns when a host is a member, or is none, and every log has all its copies. It fails if somebody has asked
+// for the opposite by then, since the caller may go on to switch the host off.
+func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	host, err := c.HostNamed(name)
 	if err != nil {
 		return err
@@ -258,12 +259,18 @@ func (c *Chip) AwaitHost(ctx context.Context, name string) error {
 	err = until(ctx, func() bool {
 		c.catchUp(ctx)
 		r := c.roster()
-		return r.Layout().IsMember(host) == r.Wish(host).Wanted || c.isDown()
+		return r.Layout().IsMember(host) == member || r.Wish(host).Wanted != member || c.isDown()
 	})
 	if err != nil {
 		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list --state %s`): %w", c.State, err)
 	}
-	return c.Ready(ctx)
+	if c.roster().Wish(host).Wanted == member {
+		err = c.Ready(ctx)
+	}
+	if c.roster().Wish(host).Wanted != member {
+		return fmt.Errorf("somebody has asked for the opposite for host %s meanwhile: see `rookery hosts list %s`", name, c.Flags())
+	}
+	return err
 }
 
 // askAcceptor is a members.Ask.

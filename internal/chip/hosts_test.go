@@ -8,9 +8,11 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"rookery/internal/hostfile/disktest"
 	"rookery/internal/instance"
 	"rookery/internal/members"
 	"rookery/internal/replica"
@@ -188,5 +190,49 @@ func TestDownStopsItsRelayLast(t *testing.T) {
 	}))
 	if check(t, <-ended); !chips[0].isDown() || !chips[3].isDown() {
 		t.Error("a host is left")
+	}
+}
+
+// The caller can reach only its first host, which has been drained and still runs.
+func TestDownGoesThroughAHostThatIsNoMember(t *testing.T) {
+	chips := offices(t, 4, 4)
+	caller := *chips[0]
+	caller.Here, caller.State, caller.Hosts = instance.Outside, t.TempDir(), slices.Clone(caller.Hosts)
+	for host := 1; host < len(chips); host++ {
+		caller.Hosts[host].Address = fmt.Sprintf("127.0.0.%d:2", host)
+	}
+	caller.Instances().Knowing([]members.Decree{{Change: replica.Change{Kind: replica.PlanRemove}}, {Change: replica.Change{Kind: replica.Finish}}})
+	if caller.Layout().IsMember(0) {
+		t.Fatal("it is a member")
+	}
+	check(t, caller.Down(t.Context()))
+	for host, c := range chips {
+		if !c.isDown() {
+			t.Errorf("host %d is left", host)
+		}
+	}
+}
+
+func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
+	disk := disktest.Small(t, "1m")
+	if disk == "" {
+		return
+	}
+	chips := offices(t, 3, 3, func(c *Chip) {
+		c.State = fmt.Sprint(disk, "/", c.Here)
+		check(t, os.MkdirAll(c.path("processes"), 0o700))
+	})
+	for host, c := range chips { // an office writes before it first answers
+		_, err := c.askOffice(t.Context(), host, errand{Verb: greet})
+		check(t, err)
+	}
+	check(t, syscall.Mount("", disk, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+	command := *chips[0]
+	command.owner = nil
+	check(t, command.Down(t.Context()))
+	for host, c := range chips {
+		if !c.isDown() {
+			t.Errorf("host %d goes on", host)
+		}
 	}
 }

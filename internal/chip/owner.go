@@ -14,6 +14,7 @@ type owner struct {
 	tie            string // tiedFlag or temporaryFlag
 	reader, writer *os.File
 	used, closing  atomic.Bool
+	down           atomic.Bool // stands in for the file of that name, where that cannot be made
 	gone           chan struct{}
 }
 

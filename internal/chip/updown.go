@@ -145,11 +145,15 @@ func (c *Chip) Down(ctx context.Context) error {
 	r, relays := c.roster(), c.relays(ctx)
 	errs := make([]error, r.Hosts())
 	takeDown := func(host int) {
+		ask := c.ask
+		if host == c.Here && touch(c.path("down")) != nil { // `rookery host` has no other way to learn of it
+			ask = c.askOffice
+		}
 		if !r.Layout().IsMember(host) {
 			ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 			defer cancel()
-			_, _ = c.ask(ctx, host, errand{Verb: down}) // it may be gone for good
-		} else if _, err := c.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
+			_, _ = ask(ctx, host, errand{Verb: down}) // it may be gone for good
+		} else if _, err := ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
 			errs[host] = err
 		}
 	}
@@ -188,8 +192,10 @@ func (c *Chip) relays(ctx context.Context) []int {
 
 func (c *Chip) downHere(ctx context.Context) error {
 	return c.exclusively(func() error {
-		// Without the mark a full disk could not be stopped, so then the supervisor goes first.
-		if touch(c.path("down")) != nil && c.owner == nil {
+		// A disk that is full or has failed may not take the mark. Then an owner remembers it, or else the supervisor goes first.
+		if unmarked := touch(c.path("down")) != nil; unmarked && c.owner != nil {
+			c.owner.down.Store(true)
+		} else if unmarked {
 			if err := stop(ctx, []process{c.supervisor()}, syscall.SIGKILL); err != nil {
 				return err
 			}

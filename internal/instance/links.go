@@ -206,9 +206,12 @@ var lastWays sync.Map
 // a person's machine may be able to reach only some of the hosts.
 func (c Chip) callFromOutside(ctx context.Context, host int, req request) (net.Conn, error) {
 	ways := []int{direct}
-	members := c.Layout().Members()
-	for i := range min(len(members), relaysAtOnce) {
-		if relay := members[(max(0, slices.Index(members, c.Entry))+i)%len(members)]; relay != host && c.Identity != "" { // until then these are mere addresses
+	relays := c.Layout().Members()
+	if !slices.Contains(relays, c.Entry) { // it may still run, and be the only one that can be reached
+		relays = slices.Concat([]int{c.Entry}, relays)
+	}
+	for i := range min(len(relays), relaysAtOnce) {
+		if relay := relays[(slices.Index(relays, c.Entry)+i)%len(relays)]; relay != host && c.Identity != "" { // until then these are mere addresses
 			ways = append(ways, relay)
 		}
 	}

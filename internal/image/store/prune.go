@@ -55,11 +55,17 @@ func (s Store) NeededBy(path string, trees ...image.Hash) error {
 			return err
 		}
 	}
+	if err := os.Link(path, s.path("users", fmt.Sprint(witnessPrefix, st.Ino))); err == nil || errors.Is(err, fs.ErrExist) {
+		trees = nil
+	}
+	return s.KeepFor(path, trees...)
+}
+
+// KeepFor keeps trees even if the file at path seems to have been removed, as it does after a move to another file system.
+func (s Store) KeepFor(path string, trees ...image.Hash) error {
 	links := []string{s.path("users", image.Sum([]byte(path)).String())}
-	if err := os.Link(path, s.path("users", fmt.Sprint(witnessPrefix, st.Ino))); err != nil && !errors.Is(err, fs.ErrExist) {
-		for _, h := range trees {
-			links = append(links, links[0]+imageSuffix+h.String())
-		}
+	for _, h := range trees {
+		links = append(links, links[0]+imageSuffix+h.String())
 	}
 	for _, link := range links {
 		if err := os.Symlink(path, link); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -167,6 +173,9 @@ func (s Store) findUsers() (dirs, left []string) {
 	return dirs, left
 }
 
+// OrphansPrefix starts the names that nameOrphans gives.
+const OrphansPrefix = "of-lost-chips-"
+
 // nameOrphans gathers in one image all that chips need which cannot be shown to be gone. Their user can then remove that.
 func (s Store) nameOrphans() error {
 	links, _ := os.ReadDir(s.path("users"))
@@ -196,7 +205,7 @@ func (s Store) nameOrphans() error {
 	if err != nil {
 		return err
 	}
-	return s.SetName("of-lost-chips-"+all.String()[:8], all)
+	return s.SetName(OrphansPrefix+all.String()[:8], all)
 }
 
 func (s Store) namedFiles() (map[string]bool, error) {
