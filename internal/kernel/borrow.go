@@ -276,14 +276,21 @@ func (r askLoan) answer(t *node.Task) loan {
 
 // makeRoom is an askLoan for which the lender first gives up all that it can have again.
 type makeRoom struct {
-	ask   askLoan
-	exile vm.Exile
+	ask    askLoan
+	owning node.Round
+	exile  vm.Exile
 }
 
 func (r *makeRoom) Serve(t *node.Task) (any, error) {
 	n, m := t.Node, vm.Of(t.Node)
 	if r.ask.Version != n.Pools.Version {
 		return r.ask.answer(t), nil
+	}
+	if r.owning.Len() == 0 {
+		m.OwnLastingCopies(t, &r.owning)
+	}
+	if err := r.owning.Wait(); err != nil {
+		return nil, err
 	}
 	countOverhead(n)
 	m.DropCopies()

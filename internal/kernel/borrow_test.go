@@ -46,7 +46,8 @@ func TestAFullChipGoesOn(t *testing.T) {
 // Nothing is killed for pages that it has not touched, or for copies of its own.
 func TestWhatFitsLives(t *testing.T) {
 	t.Parallel()
-	eachOnSmallPool(t, greed{args: "sparse 5"}, greed{args: "readers 6"}, greed{"readers 2", message.Start{Memory: 4 << 20}}, greed{args: "fork_afar 9"})
+	eachOnSmallPool(t, greed{args: "sparse 5"}, greed{args: "readers 6"}, greed{"readers 2", message.Start{Memory: 4 << 20}}, greed{args: "fork_afar 9"},
+		greed{args: "read_after_fork 9"})
 }
 
 func eachOnSmallPool(t *testing.T, cases ...greed) {

@@ -11,4 +11,6 @@ may move are called home if it goes on. A fork whose pages are homed elsewhere, 
 
 **Cost.** Pinned readers whose copies do not fit fetch them again and again. A kill for `--memory` comes one round trip later. After a large fork, the parent's threads fetch their pages back.
 
-Still open: a page's home always keeps the bytes of what others read. So if a fork's child lives on at the root while the parent reads its heap at another home, the heap is needed twice, and one of them can be killed for it.
+**The rest**, which its author **found by** reading: a page's home always keeps the bytes of what others read. So if a fork's child lived on at the root while the parent read its heap at another home, the heap was needed twice, and one of them was killed.
+Now a kernel that must make room first asks to own those of its copies that it cannot free, which frees the home's (`OwnLastingCopies`). After a fork, a load no longer takes a page for writing on a guess, since that would part it from the child's for good.
+The test is `TestWhatFitsLives/read_after_fork_9`. Such a parent fetches its pages again and again while memory is short, and its first store to a page that it has loaded since the fork takes one more round trip.

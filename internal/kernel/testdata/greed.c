@@ -304,6 +304,17 @@ static void fork_afar(long mib) {
     EXITS(CHILD(0, verify(table, mib); sleep_ms(200)), 0);
 }
 
+/* Nor does the parent, to read that heap on its CPU while the child lives on. */
+static void read_after_fork(long mib) {
+    int alive[2];
+    on_cpu(0), table_mib = mib, OK(pipe(alive));
+    join_thread(start_thread(fill_afar, 0));
+    pid_t child = CHILD(0, close(alive[1]); OK(read(alive[0], &(char){0}, 1)); verify(table, mib));
+    for (int round = 0; round < 2; round++) join_thread(start_thread(scan, 1));
+    close(alive[1]);
+    EXITS(child, 0);
+}
+
 /* A limit's turn is given back after shmat, whether that succeeds or not. */
 static void attach(long mib) {
     OK(setrlimit(RLIMIT_AS, &(struct rlimit){1024 * MIB, 1024 * MIB}));
@@ -461,7 +472,7 @@ int main(int argc, char **argv) {
 #define W(name) {#name, name}
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
-        W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(attach), W(sparse),
+        W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse),
         W(move_in), W(steady), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
     };
     find_cpus();

@@ -157,8 +157,20 @@ func (r freeze) Serve(t *node.Task) (any, error) {
 	s := Attach(t.Node, r.Space)
 	if s.setFrozen(r.Frozen); r.Frozen {
 		s.flush(0, Top) // at once is far cheaper than page by page, as they are asked for
+	} else {
+		s.forgetWrites()
 	}
 	return nil, nil
+}
+
+// forgetWrites has the next load of each page ask only for a copy. To own it in case it is stored to would part it from
+// the fork's, for good.
+func (s *Space) forgetWrites() {
+	for _, a := range s.arenas {
+		for _, p := range a.pages.pages.each(everything) {
+			p.migratory = false
+		}
+	}
 }
 
 func (s *Space) setFrozen(frozen bool) {

@@ -60,18 +60,19 @@ func (o *Object) letGo(index uint64, p *page) {
 // A reader need not tell the home. Frames that were given ahead in vain go too.
 func (m *Memory) DropCopies() {
 	for _, o := range m.objects() {
-		o.dropCopies()
+		o.dropCopies(true)
 	}
 }
 
 // DropCopies is the same for the private pages of one space.
 func (s *Space) DropCopies() {
 	for _, a := range s.arenas {
-		a.pages.dropCopies()
+		a.pages.dropCopies(false)
 	}
 }
 
-func (o *Object) dropCopies() {
+// dropCopies leaves those that OwnLastingCopies is for, if it is sparing.
+func (o *Object) dropCopies(sparing bool) {
 	if o.space != nil {
 		o.arena().dropSpares()
 	}
@@ -82,9 +83,34 @@ func (o *Object) dropCopies() {
 		o.touch()
 	}
 	for index, p := range o.pages.each(everything) {
-		if p.mode == shared && p.frame != nil && !p.kept && p.stay == notPassed && o.memory.holds.find(pageKey{o.id, index}) == nil {
+		if o.isIdleCopy(index, p) && !p.kept && !(sparing && o.isLasting(p)) {
 			o.letGo(index, p)
 			p.lost = !o.id.isFile() // a thread that keeps coming back for private pages is better off at their home
+		}
+	}
+}
+
+func (o *Object) isIdleCopy(index uint64, p *page) bool {
+	return p.mode == shared && p.frame != nil && p.stay == notPassed && o.memory.holds.find(pageKey{o.id, index}) == nil
+}
+
+// isLasting reports whether a copy of a private page is the one that its pool should keep: it cannot be dropped, or
+// its frame is a fork's too, so that nothing would be freed.
+func (o *Object) isLasting(p *page) bool {
+	n := o.memory.node
+	return o.space != nil && (p.kept || p.frame.refs > 1) && n.PoolOf(o.id.home) == n.PoolOf(n.ID)
+}
+
+// OwnLastingCopies asks for them in a round, as if to write. Only so does a home give up its own bytes of a page.
+func (m *Memory) OwnLastingCopies(t *node.Task, round *node.Round) {
+	for _, o := range m.objects() {
+		if o.atHome() || o.space == nil {
+			continue
+		}
+		for index, p := range o.pages.each(everything) {
+			if o.isIdleCopy(index, p) && o.isLasting(p) {
+				round.Ask(t, o.id.home, m.request(pageKey{o.id, index}, true, true))
+			}
 		}
 	}
 }
