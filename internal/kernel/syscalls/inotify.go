@@ -11,7 +11,7 @@ import (
 func init() {
 	declare(
 		Syscall{Name: "inotify_init1", Run: sysInotifyInit, Changes: true},
-		Syscall{Name: "inotify_add_watch", Run: sysInotifyAddWatch, Gap: "asks every kernel; no events for exec or for the use of a FIFO"},
+		Syscall{Name: "inotify_add_watch", Run: sysInotifyAddWatch, Gap: "asks every kernel"},
 		Syscall{Name: "inotify_rm_watch", Run: func(c *Call) (uint64, error) {
 			_, err := apply[any](c, fs.RemoveWatch{Number: int32(c.Args[1])})
 			return 0, err
