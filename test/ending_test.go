@@ -206,7 +206,7 @@ func TestATimeoutLosesNoOutputToASlowReader(t *testing.T) {
 	must(0, err)(t)
 	defer r.Close()
 	said := new(transcript)
-	cmd := runInImage(t, "--timeout", "5s", "sh", "-c", "seq 30000; echo >&2 written; sleep 1000")
+	cmd := runInImage(t, "--timeout", "5s", "sh", "-c", "seq 30000 && echo >&2 written; sleep 1000")
 	cmd.Stdout, cmd.Stderr = w, said
 	s := begin(t, cmd)
 	w.Close()

@@ -122,3 +122,13 @@ func cookedModes(t *testing.T) *unix.Termios {
 	defer master.Close()
 	return must(unix.IoctlGetTermios(int(master.Fd()), unix.TCGETS))(t)
 }
+
+func TestAHangUpReachesTheCommandOfAShell(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s, _ := beginOnTerminal(t, runInImage(t, "--dir", dir, "sh", "-mc", `sh -c 'trap "echo yes >told; exit" HUP; echo ready; sleep 1000 & wait'; true`))
+	s.await("ready")
+	must(0, s.cmd.Process.Signal(syscall.SIGHUP))(t)
+	s.ends(129)
+	expect(t, "the hang-up", onHost(t, dir, "cat told"), "yes\n")
+}

@@ -57,10 +57,12 @@ func mergeXattrs(staged, old string, taken, left image.Xattrs) bool {
 		if !same(was, jobs, key) {
 			return false
 		}
-		if value, set := hosts[key]; !set {
+		if value, set := hosts[key]; set {
+			if unix.Lsetxattr(staged, key, []byte(value), 0) != nil {
+				return false
+			}
+		} else if _, err := unix.Lgetxattr(old, key, nil); err == unix.ENODATA { // or else it only could not be read
 			_ = unix.Lremovexattr(staged, key) // another of its names may have come first
-		} else if unix.Lsetxattr(staged, key, []byte(value), 0) != nil {
-			return false
 		}
 	}
 	return true

@@ -5,7 +5,7 @@ With no terminal it was whole (a2). **Found by** a tester of the clients.
 
 **Cause.** The job's first process leads the session of the job's terminal, so its exit sent SIGHUP to the foreground, as that of a login shell does. On the host the leader is the user's shell, which lives on.
 
-**Fix.** A job's own terminal hangs nobody up when that process ends. The job then waits for its last processes as one with pipes does, and what they write after its end is dropped, where it failed with EIO.
+**Fix.** A job's own terminal does not hang that process's group up when it ends. Another group in the foreground is still told, as when the user closes a terminal under a shell. The job then waits for its last processes as one with pipes does, and what they write after its end is dropped, where it failed with EIO.
 Terminals that guests make are as they were.
 
 **Tests.** `TestTheLastStageOfALogIsWholeOnATerminal` and `TestAServerOutlivesItsJobsTerminal`.

@@ -128,7 +128,7 @@ type Release struct {
 // Serve implements node.Request.
 func (r *Release) Serve(t *node.Task) (any, error) {
 	if tty := part.Of(t.Node).named[r.Terminal]; tty != nil && tty.session == r.Session {
-		if tty.lent {
+		if tty.lent && tty.foreground == tty.session { // another group is a command of a shell that has been killed
 			tty.foreground = 0
 		}
 		tty.release(t, &r.signals, abi.SIGHUP)

@@ -59,7 +59,7 @@ type terminal struct {
 
 	session, foreground int32 // zero if it is no session's
 	// lent says that it is a job's, and stands for the user's own. There the shell leads the session and outlives the job. So the
-	// end of the job's first process hangs nobody up, and a process that outlives the job does not fail for writing to it.
+	// end of the job's first process does not hang its own group up, and a process that outlives the job does not fail for writing to it.
 	lent bool
 
 	input   ipc.Buffer // ready to be read
