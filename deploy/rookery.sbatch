@@ -22,7 +22,7 @@ done
 : >"$ready"
 rookery exec --state "$state" "$@"
 status=$?
-rookery down --state "$state"
+rookery down --state "$state" || kill $hosts # one that is frozen would never end
 wait
 rm -f "$ready"
 exit $status

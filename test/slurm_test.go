@@ -90,7 +90,10 @@ func TestSlurm(t *testing.T) {
 	expect(t, "the log, in a batch job", onHost(t, job, "cat log"), counted(2))
 }
 
-func TestABatchJobOutlivesAHost(t *testing.T) {
+func TestABatchJobOutlivesAHost(t *testing.T)         { signalAHostOfABatchJob(t, syscall.SIGKILL) }
+func TestABatchJobEndsBesideAFrozenHost(t *testing.T) { signalAHostOfABatchJob(t, syscall.SIGSTOP) }
+
+func signalAHostOfABatchJob(t *testing.T, sig syscall.Signal) {
 	t.Parallel()
 	debian(t)
 	env, shared := startSlurm(t), t.TempDir()
@@ -110,7 +113,7 @@ func TestABatchJobOutlivesAHost(t *testing.T) {
 		stat := must(os.ReadFile(fmt.Sprint("/proc/", pid, "/stat")))(t)
 		pid = must(strconv.Atoi(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')'):]))[2]))(t)
 	}
-	must(0, syscall.Kill(pid, syscall.SIGKILL))(t)
+	must(0, syscall.Kill(pid, sig))(t)
 	run(t, on(t, chip, "exec", "sh", "-c", pinned+"pinned 2 sleep 2; touch /tmp/go"))
 	batch.ends(3)
 }
