@@ -158,7 +158,7 @@ func TestJobsAreEnded(t *testing.T) {
 		s.ends(status)
 	}
 
-	begin(t, on(t, chip, "exec", "sh", "-c", "while sleep 0.1; do echo x; echo x >>/tmp/log; done &")).ends(0)
+	begin(t, on(t, chip, "exec", "sh", "-c", "while sleep 0.1; do echo x; echo x >>/tmp/log; done &")).ends(125)
 	begin(t, on(t, chip, "exec", "sh", "-c", "rm -f /tmp/log; until test -s /tmp/log; do sleep 0.1; done")).ends(0)
 }
 

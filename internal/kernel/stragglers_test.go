@@ -122,8 +122,9 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 		note   string
 	}{
 		"waiting for an event": {job: message.Start{Args: []string{"server"}}, within: 4 * time.Second, note: "holds its output"},
-		"sleeping for long":    {job: message.Start{Args: []string{"sleeper"}}, within: 4 * time.Second, note: "holds its output"},
-		"waking often":         {job: message.Start{Args: []string{"ticker"}}, within: 30 * time.Second, note: "holds its output"},
+		"sleeping for long":    {job: message.Start{Args: []string{"sleeper"}}, within: 4 * time.Second, status: message.Failure, note: "holds its output"},
+		"waking often":         {job: message.Start{Args: []string{"ticker"}}, within: 30 * time.Second, status: message.Failure, note: "holds its output"},
+		"waiting for input":    {job: message.Start{Args: []string{"reader"}}, within: 4 * time.Second, status: message.Failure, note: "holds its output"},
 		"with a log":           {job: message.Start{Args: []string{"log"}, CopyBack: true}, within: 4 * time.Second, note: "open for writing"},
 		"at a signal":          {job: message.Start{Args: []string{"ticker"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
 		"at the timeout":       {job: message.Start{Args: []string{"ticker"}, Timeout: int64(2 * time.Second)}, within: 4 * time.Second, status: message.TimedOut},
@@ -136,6 +137,21 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 				}
 				return err
 			})
+		})
+	}
+}
+
+func TestAHalfMadeFileDoesNotPassForFinished(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	for how, status := range map[string]int{"making behind": message.Failure, "log": 0} {
+		eachSeed(t, 1, func(seed uint64) error {
+			e, err := straggle(guest, seed, message.Start{Args: []string{how}, CopyBack: true}, nil)
+			isOld := func(c message.Change) bool { return c.Path != "" && time.Unix(0, c.Mtime).Year() == 1970 }
+			if err == nil && (e.status != status || !slices.ContainsFunc(e.changes, isOld) || !strings.Contains(e.notes, "dated 1970")) {
+				return fmt.Errorf("%s: the job gave %+v, and not status %d and a file that is dated 1970", how, e, status)
+			}
+			return err
 		})
 	}
 }

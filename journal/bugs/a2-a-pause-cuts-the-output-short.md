@@ -9,8 +9,12 @@ and it follows each waiting call to where it is served, so it tells a process th
 (`internal/kernel/job/linger.go`). When that runs out, the user is told what is dropped. `--timeout`, `kill` and Ctrl-C end the wait, with a status that is not 0.
 
 Waiting until nobody holds the output, as `ssh` does, would need no patience at all. But a server that is left running would then hold its job for ever, and nothing that a kernel can see tells a server from a slow last stage.
-So a stage that works for over a minute after the first process has ended, or sleeps for over ten seconds, is still cut, with a note.
+So a stage that works for over a minute after the first process has ended, or sleeps for over ten seconds, is still cut.
 
-**Tests.** `TestAJobWaitsForItsLastStage` and `TestAServerDoesNotHoldItsJob` in internal/kernel; `TestTheLastStageOfALogIsWhole` on a real chip.
+At first that left a note and status 0, and a file that the stage had half made passed for finished in the next make. Now the status is 125 if any of the processes could have gone on: it ran, had a time to wake at, or waited for stdin.
+Only those that wait for something else from outside the job, as an idle server does, leave it 0. And whatever the status, a file that is open for writing when the job's files are listed comes back dated 1970, with a note.
+
+**Tests.** `TestAJobWaitsForItsLastStage`, `TestAHalfMadeFileDoesNotPassForFinished` and `TestAServerDoesNotHoldItsJob` in internal/kernel; `TestTheLastStageOfALogIsWhole` on a real chip.
 
 **Cost.** A job with a folder ends two rounds of messages later, and only when every kernel that it has been on runs. One that leaves a server on its output ends 1 to 60 s later, and not 0.25 s. `jobs` shows it as running meanwhile.
+If that server has a timer, the job ends with 125 and saves no image, unless the server writes only to `/tmp` or `/dev/null`. A server's log in a folder of the job is dated 1970 too, and if it replaces an earlier one, make builds again as in [a3](a3-backdated-edit-is-not-built.md).

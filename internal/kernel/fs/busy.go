@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"rookery/internal/abi"
@@ -58,6 +59,12 @@ func (s *state) countAccess(file Ref, kind access, more int32) {
 // Writing reports whether a file of one of a job's volumes has been opened for writing on this kernel, and is still open.
 func Writing(n *node.Node, volumes []node.Name) bool {
 	return slices.ContainsFunc(volumes, func(volume node.Name) bool { return part.Of(n).volumeWriters[volume] > 0 })
+}
+
+// Written lists the inodes of all files that have been opened for writing on this kernel, and are still open.
+func Written(n *node.Node) []node.Name {
+	all := part.Of(n).accesses
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(all), compareInodes), func(file node.Name) bool { return all[file].Count[writing] == 0 })
 }
 
 // begin counts what the open file does, until it is closed.

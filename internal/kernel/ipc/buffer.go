@@ -125,6 +125,9 @@ func (a *Activity) Wait(t *node.Task, nonblocking bool) error {
 	return a.waiters.WaitInterruptibly(t)
 }
 
+// Awaited reports whether a task waits for it to change.
+func (a *Activity) Awaited() bool { return a.waiters.Waiting() }
+
 // Report does the rest of caps.Poller's work, given the events.
 func (a *Activity) Report(t *node.Task, events uint32) caps.Readiness {
 	_ = a.waiters.Wait(t)

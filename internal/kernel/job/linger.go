@@ -2,8 +2,10 @@ package job
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/machine"
 )
 
 // A job's first process often ends before the last stage of its pipeline has, as after `exec > >(tee log)`. So the job
@@ -11,7 +13,8 @@ import (
 // But a server that was left running must not hold the job for ever, so there is a patience.
 //
 // Invariant: patience is spent only while those processes get on, or sleep by their own choice. No wait for a kernel
-// or for the reader of the output counts, however long it is. Whenever it runs out, the user is told.
+// or for the reader of the output counts, however long it is. Whenever it runs out, the user is told. And the job is then
+// no success, unless none of them can do anything more until somebody outside the job calls on it.
 const (
 	// busyPatience is for processes that keep working, dozingPatience for those that mostly sleep, and idlePatience
 	// for those that neither run nor have a time to wake at.
@@ -134,8 +137,13 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	if now.Writing {
 		j.notes.add("the job has ended, but a process that it left running still has a file of its folders open for writing: what that writes from now on is not copied back")
 	}
-	if l.cutBy != 0 {
+	unfinished := ran || now.Busy > 0 || now.Travelling() || now.Soonest != machine.Never || j.streams.awaitInput()
+	switch {
+	case l.cutBy != 0:
 		j.cutShort(l.cutBy)
+	case !gone && unfinished && j.exited.Status() == 0:
+		j.exited.Code = message.Failure
+		j.notes.add("that process may not have finished, so the job has failed: `wait` for it, or if it is a server, let it write only to /tmp or /dev/null")
 	}
 }
 
@@ -153,6 +161,8 @@ type standstill struct {
 	readers int
 	// holding says that some of the processes may be held, and still that all are, and that none has a call to finish.
 	holding, still bool
+	// written has the inodes of the files that they have open for writing, once they are still.
+	written []node.Name
 }
 
 // step returns nil once the processes are as the readers need them.
@@ -169,7 +179,7 @@ func (s *standstill) step(t *node.Task, j *job) error {
 			s.holding = true
 			s.rest(t.Node)
 		default:
-			s.holding, s.still = true, now.Presence == before
+			s.holding, s.still, s.written = true, now.Presence == before, now.Written
 			j.changed.WakeAll()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path"
+	"slices"
 
 	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
@@ -17,6 +18,9 @@ import (
 // made, so one at a time would cost a round trip for each.
 const readers = 32
 
+// unfinishedTime is given to a file that is still being written. It is older than any source, so make builds that file again.
+const unfinishedTime = 24 * 60 * 60 * node.Second
+
 // sending streams what a job has changed to its client.
 type sending struct {
 	credit    int
@@ -26,6 +30,7 @@ type sending struct {
 	partial   bool   // a file could not be sent
 	begun     bool
 	left      []result
+	written   []node.Name // see standstill
 	survey    fs.Survey
 	surveyed  bool
 	changes   fs.Findings
@@ -56,7 +61,7 @@ func (s *sending) step(t *node.Task, c *client) error {
 		if err := s.noteUnkept(t, j); err != nil {
 			return err
 		}
-		s.begun, s.left = true, j.results()
+		s.begun, s.left, s.written = true, j.results(), j.standstill.written
 	}
 	for len(s.left) > 0 {
 		if err := s.sendVolume(t, c); err != nil {
@@ -152,6 +157,10 @@ func (s *sending) describe(c fs.Change) *message.Change {
 		return nil
 	case c.Path == ".":
 		c.Path = ""
+	}
+	if c.Mode.Type() == image.Regular && slices.Contains(s.written, c.File.Inode) {
+		c.Mtime = unfinishedTime
+		s.notes.add("%q was still being written, so it is dated 1970, and make will not take it for finished", path.Join(s.left[0].path, c.Path))
 	}
 	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content}
 	m.UID, m.GID, m.Xattrs, m.Origin, m.Link = c.UID, c.GID, c.Xattrs, c.Origin, c.Link

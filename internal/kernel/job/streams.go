@@ -55,6 +55,11 @@ func (s *streams) confirm(n *node.Node, m message.Credit) {
 	}
 }
 
+// awaitInput reports whether a process waits for stdin, and more of that may come. A terminal's keyboard always does, and is no process.
+func (s *streams) awaitInput() bool {
+	return s.keyboard == nil && !s.stdin.ended && !s.stdin.closed && s.stdin.activity.Awaited()
+}
+
 // leastRoom is the room in the transcript below which a writer may have to wait.
 func (s *streams) leastRoom() int {
 	if s.screen != nil {

@@ -44,6 +44,8 @@ type Census struct {
 	Soonest int64
 	// Groups has the process groups of those that it found, some more than once.
 	Groups []PID
+	// Written has, under a hold, the inodes of the volumes' files that are open for writing, and may have others.
+	Written []node.Name
 
 	tour tour
 }
@@ -60,7 +62,7 @@ func (c *Census) Step(t *node.Task) error {
 			c.Threads + h.Threads, c.Busy + h.Busy, c.Left + h.Left, c.Came + h.Came, c.Instructions + h.Instructions, c.Writing || h.Writing,
 		}
 		c.Soonest = min(c.Soonest, h.Soonest)
-		c.Groups = append(c.Groups, h.Groups...)
+		c.Groups, c.Written = append(c.Groups, h.Groups...), append(c.Written, h.Written...)
 		return h.Sent
 	})
 }
@@ -70,6 +72,7 @@ type heads struct {
 	Presence
 	Soonest int64
 	Groups  []PID
+	Written []node.Name
 	Sent    node.Set
 }
 
@@ -109,6 +112,9 @@ func (r *headcount) count(task *node.Task) {
 	}
 	r.found.Presence = Presence{Left: a.left, Came: a.came, Instructions: a.Counters.Instructions, Writing: fs.Writing(n, r.Volumes)}
 	r.found.Sent = slices.Clone(a.sent)
+	if r.Hold && r.found.Writing {
+		r.found.Written = fs.Written(n)
+	}
 	if a.held = r.Hold; !a.held {
 		a.released.WakeAll()
 	}

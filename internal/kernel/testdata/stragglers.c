@@ -76,6 +76,7 @@ static void child(int ready, int input) {
 		say_late(0);
 	}
 	if (is("server") || is("log")) pause();
+	if (is("reader") && read(0, block, 1) > 0) say_late(0);
 	if (is("sleeper")) sleep(100000);
 	while (is("ticker")) usleep(200000);
 	while (is("mover") && rename("a/f", "z/y/f") == 0 && rename("z/y/f", "a/f") == 0) {
